@@ -1,0 +1,60 @@
+// The one type through which shared words are touched. Every operation is sequentially consistent unless
+// its name says otherwise: on x86-64 that costs extra for `store` alone, and the wake-up protocol needs it.
+#pragma once
+
+namespace nearwire::channel {
+
+#ifdef NEARWIRE_SIMULATION
+// Supplied by the simulation, which may switch to another party, or freeze or kill this one, at each call.
+void step();
+#else
+inline void step() {}
+#endif
+
+template <typename T>
+class Atomic {
+ public:
+  [[nodiscard]] T load() const {
+    step();
+    return __atomic_load_n(&value_, __ATOMIC_SEQ_CST);
+  }
+  void store(T value) {
+    step();
+    __atomic_store_n(&value_, value, __ATOMIC_SEQ_CST);
+  }
+  // Earlier accesses stay before it, but a later load may pass it.
+  void store_release(T value) {
+    step();
+    __atomic_store_n(&value_, value, __ATOMIC_RELEASE);
+  }
+  T exchange(T value) {
+    step();
+    return __atomic_exchange_n(&value_, value, __ATOMIC_SEQ_CST);
+  }
+  // On failure, `expected` receives the current value.
+  bool compare_exchange(T& expected, T desired) {
+    step();
+    return __atomic_compare_exchange_n(&value_, &expected, desired, false, __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST);
+  }
+  T fetch_or(T bits) {
+    step();
+    return __atomic_fetch_or(&value_, bits, __ATOMIC_SEQ_CST);
+  }
+  T fetch_and(T bits) {
+    step();
+    return __atomic_fetch_and(&value_, bits, __ATOMIC_SEQ_CST);
+  }
+  T fetch_add(T amount) {
+    step();
+    return __atomic_fetch_add(&value_, amount, __ATOMIC_SEQ_CST);
+  }
+  T fetch_sub(T amount) {
+    step();
+    return __atomic_fetch_sub(&value_, amount, __ATOMIC_SEQ_CST);
+  }
+
+ private:
+  T value_{};
+};
+
+}  // namespace nearwire::channel

@@ -1,0 +1,123 @@
+// What a guest and its host's agent say to each other. The guest never waits for an answer, except to
+// HandBack.
+//
+// A process connects (SOCK_SEQPACKET) to the abstract address kAgentAddress in its own network namespace, and
+// sends Hello. That begins a session, which ends when either closes the socket. A guest closes it only by
+// dying or after leaving all its slots. The agent sets Mailbox::kHungUp before it closes.
+//
+//   Offer    ->   from each end of a connection. The agent keeps an offer until it is paired or refused, the
+//                 session ends, or another names the same descriptor. So an offer whose peer is on another
+//                 host gets no answer, and is paired when that peer arrives and offers.
+//   <- Grant      if the two (process, lane) pairs share no channel with a free slot
+//   Mapped   ->   from both. Only then does the agent enable the channel, by giving out its slots.
+//   <- Attach     to both. An end that no longer wants the slot marks it left; the other end offers again.
+//
+// After each message the agent sets Mailbox::kMessages. It does not wake the guest, which looks at its next
+// call. To seal a channel, the agent seals every ring it gave out, sees to linger (channel::Tenancy), sets
+// Header::kSealed, wakes the futex sleepers of every such ring, and then for each side sets Mailbox::kSeals
+// and rings the process's bell.
+//
+// A bell is an unconnected Unix datagram socket, shut down for reading. It is always readable, and is watched
+// edge-triggered. Ringing it is shutdown(SHUT_RD) again: that wakes the watchers, queues nothing, and, unlike
+// a write to an eventfd, cannot be made to block by whoever else holds it.
+#pragma once
+
+#include <cstdint>
+
+namespace nearwire::wire {
+
+// Raise on any change to the structures in this folder or their meaning.
+inline constexpr uint32_t kVersion = 1;
+
+// The abstract address, without its leading zero byte and with no trailing one.
+inline constexpr char kAgentAddress[] = "nearwire-agent";
+
+enum class Type : uint32_t { kHello = 1, kOffer, kMapped, kGrow, kHandBack, kGrant, kAttach, kRefuse, kHandedBack };
+
+// Carries two descriptors: the mailbox (a memfd sealed against shrinking) and the process's bell. If a version
+// differs, the agent closes the socket without touching the mailbox, and the process stays on TCP.
+struct Hello {
+  Type type = Type::kHello;
+  uint32_t wire_version;
+  uint32_t layout_version;
+};
+
+struct Endpoint {
+  uint8_t address[16];  // IPv4 in its mapped form, ::ffff:a.b.c.d
+  uint16_t port;        // in host order
+  uint16_t unused;
+};
+
+struct Offer {
+  // The socket was open across a fork, or was inherited or passed. Before pairing, the agent must find that
+  // this process's `descriptor_count` descriptors are the only ones to it; otherwise it refuses with kShared.
+  static constexpr uint32_t kMayBeShared = 1;
+  // NEARWIRE_EAGER: the other end may be in this same VM (even this process), on any address.
+  static constexpr uint32_t kWithinVm = 2;
+
+  Type type = Type::kOffer;
+  uint32_t flags;
+  uint64_t token;   // the guest's own, returned in Attach or Refuse
+  uint64_t cookie;  // SO_COOKIE
+  int32_t descriptor;
+  uint32_t descriptor_count;
+  uint32_t lane;  // connections of different lanes get different channels, so that threads share little
+  uint32_t unused;
+  Endpoint local;
+  Endpoint remote;
+};
+
+// Carries three descriptors: the channel's memfd, this side's bell and the other side's. If both sides are
+// one process, it gets two Grants.
+struct Grant {
+  Type type = Type::kGrant;
+  uint32_t side;
+  uint64_t channel;  // unique among all that this agent grants
+};
+
+// With `accepted` 0 the guest has no room for the channel: the agent drops it and refuses the offers.
+struct Mapped {
+  Type type = Type::kMapped;
+  uint16_t side;
+  uint16_t accepted;
+  uint64_t channel;
+};
+
+struct Attach {
+  Type type = Type::kAttach;
+  uint16_t side;
+  uint16_t slot;
+  uint64_t channel;
+  uint64_t token;
+};
+
+// The agent has dropped the offer. The guest offers again later, ever less often, if traffic goes on.
+struct Refuse {
+  Type type = Type::kRefuse;
+  uint32_t reason;  // a Reason
+  uint64_t token;
+};
+
+// A writer found the pool empty. The agent grants more blocks if the budget allows, and clears
+// Header::starved when it is willing to be asked again.
+struct Grow {
+  Type type = Type::kGrow;
+  uint32_t unused;
+  uint64_t channel;
+};
+
+// The only message on a connection of its own, with no Hello. Carries two descriptors: a TCP socket, and a
+// memfd whose whole content goes to the front of that socket's receive queue. The agent keeps the stream's
+// positions the same (positions.hpp), closes both descriptors and then answers with HandedBack.
+struct HandBack {
+  Type type = Type::kHandBack;
+  uint32_t wire_version;
+};
+
+// `error` is 0 or an errno. On an error, or with no answer, the guest resets the connection.
+struct HandedBack {
+  Type type = Type::kHandedBack;
+  int32_t error;
+};
+
+}  // namespace nearwire::wire

@@ -1,0 +1,32 @@
+// How many bytes a socket has given to TCP and taken from it, by the kernel's counters, so that both ends
+// agree whoever held the socket before. Erring high on `sent` or low on `taken` only keeps a ring closed.
+//
+// A hand-back restarts the kernel's counters. The agent then records the differences where every holder of
+// the socket finds them: in its inode's times (futimens), which nothing else uses.
+#pragma once
+
+#include <linux/tcp.h>
+#include <sys/stat.h>
+
+#include <cstdint>
+
+namespace nearwire::wire {
+
+// In st_mtim.tv_nsec: st_mtim.tv_sec is to be added to the bytes sent, and st_atim.tv_sec to those received.
+inline constexpr long kRebased = 1;
+
+// `queued` is SIOCOUTQ, read while `info.tcpi_bytes_acked` stood still, on an established socket.
+inline uint64_t bytes_sent(const tcp_info& info, uint32_t queued, const struct stat& inode) {
+  const uint64_t sequence = info.tcpi_bytes_acked + queued;
+  if (inode.st_mtim.tv_nsec == kRebased) return sequence + inode.st_mtim.tv_sec;
+  // The end that connected counts its SYN as acknowledged. The counters of data alone give that away.
+  const uint64_t data = info.tcpi_bytes_sent - info.tcpi_bytes_retrans + info.tcpi_notsent_bytes;
+  return data + 1 == sequence ? data : sequence;
+}
+
+// `unread` is FIONREAD, read while `info.tcpi_bytes_received` stood still, on an established socket.
+inline uint64_t bytes_taken(const tcp_info& info, uint32_t unread, const struct stat& inode) {
+  return info.tcpi_bytes_received - unread + (inode.st_mtim.tv_nsec == kRebased ? inode.st_atim.tv_sec : 0);
+}
+
+}  // namespace nearwire::wire
