@@ -1,0 +1,2 @@
+add_library(nearwire_launch STATIC launch.cpp)
+target_link_libraries(nearwire_parts INTERFACE nearwire_launch)

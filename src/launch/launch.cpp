@@ -1,0 +1,48 @@
+#include "launch/launch.hpp"
+
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <filesystem>
+#include <stdexcept>
+#include <system_error>
+
+namespace nearwire::launch {
+namespace {
+
+std::string library_path() {
+  const auto prefix = std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path();
+  std::string library = prefix / "lib/nearwire/libnearwire.so";
+  if (access(library.c_str(), R_OK) != 0) {
+    throw std::runtime_error("cannot read " + library + "; build or install Nearwire again");
+  }
+  if (library.find_first_of(" :") != std::string::npos) {
+    throw std::runtime_error("LD_PRELOAD cannot hold a path with a space or a colon: " + library);
+  }
+  return library;
+}
+
+// Libraries that the user preloads come first, so that their calls to the next definition reach ours.
+void add_to_preload(const std::string& library) {
+  const char* inherited = std::getenv("LD_PRELOAD");
+  std::string list = inherited != nullptr ? inherited : "";
+  if (list.find(library) != std::string::npos) return;
+  list += list.empty() ? library : ":" + library;
+  setenv("LD_PRELOAD", list.c_str(), 1);
+}
+
+}  // namespace
+
+void exec(const std::vector<std::string>& command) {
+  if (command.empty()) throw std::invalid_argument("no command to run");
+  add_to_preload(library_path());
+  std::vector<char*> arguments;
+  arguments.reserve(command.size() + 1);
+  for (const auto& word : command) arguments.push_back(const_cast<char*>(word.c_str()));
+  arguments.push_back(nullptr);
+  execvp(arguments[0], arguments.data());
+  throw std::system_error(errno, std::generic_category(), "cannot run " + command[0]);
+}
+
+}  // namespace nearwire::launch
