@@ -1,0 +1,109 @@
+#include "sockets/diag.hpp"
+
+#include <arpa/inet.h>
+#include <linux/inet_diag.h>
+#include <linux/sock_diag.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+#include <system_error>
+
+namespace nearwire::sockets {
+namespace {
+
+template <typename Body>
+struct Request {
+  Request(uint16_t type, uint16_t flags)
+      : header{sizeof *this, type, static_cast<uint16_t>(NLM_F_REQUEST | flags), 0, 0} {}
+
+  nlmsghdr header;
+  Body body{};
+};
+
+constexpr uint32_t bit(State state) {
+  return 1U << static_cast<int>(state);
+}
+
+// The kernel files IPv6 sockets with mapped addresses under IPv4, so the address alone decides the family.
+Request<inet_diag_req_v2> request_for(uint16_t type, const Flow& flow, uint64_t cookie, uint32_t interface) {
+  Request<inet_diag_req_v2> request(type, NLM_F_ACK);
+  request.body.sdiag_family = flow.local.address.family();
+  request.body.sdiag_protocol = IPPROTO_TCP;
+  inet_diag_sockid& id = request.body.id;
+  id.idiag_sport = htons(flow.local.port);
+  id.idiag_dport = htons(flow.remote.port);
+  std::memcpy(id.idiag_src, flow.local.address.raw(), flow.local.address.raw_size());
+  std::memcpy(id.idiag_dst, flow.remote.address.raw(), flow.remote.address.raw_size());
+  id.idiag_if = interface;
+  std::memcpy(id.idiag_cookie, &cookie, sizeof cookie);
+  return request;
+}
+
+int copy_info(const nlattr* attribute, void* info) {
+  if (mnl_attr_get_type(attribute) == INET_DIAG_INFO) {
+    const size_t size = std::min<size_t>(mnl_attr_get_payload_len(attribute), sizeof(tcp_info));
+    std::memcpy(info, mnl_attr_get_payload(attribute), size);
+  }
+  return MNL_CB_OK;
+}
+
+TcpSocket decode(const nlmsghdr& message) {
+  const auto& record = *static_cast<const inet_diag_msg*>(mnl_nlmsg_get_payload(&message));
+  TcpSocket socket{};
+  socket.flow.local = {Address::from(record.idiag_family, record.id.idiag_src), ntohs(record.id.idiag_sport)};
+  socket.flow.remote = {Address::from(record.idiag_family, record.id.idiag_dst),
+                        ntohs(record.id.idiag_dport)};
+  std::memcpy(&socket.cookie, record.id.idiag_cookie, sizeof socket.cookie);
+  socket.interface = record.id.idiag_if;
+  socket.state = static_cast<State>(record.idiag_state);
+  socket.inode = record.idiag_inode;
+  socket.uid = record.idiag_uid;
+  socket.unread = record.idiag_rqueue;
+  socket.unacknowledged = record.idiag_wqueue;
+  mnl_attr_parse(&message, sizeof record, copy_info, &socket.info);
+  return socket;
+}
+
+// False for "no such socket".
+bool found(int error, const char* what) {
+  if (error == 0 || error == ENOENT || error == ESTALE) return error == 0;
+  throw std::system_error(error, std::generic_category(), what);
+}
+
+}  // namespace
+
+Diag::Diag() : netlink_(NETLINK_SOCK_DIAG) {}
+
+std::optional<TcpSocket> Diag::find(const Flow& flow, uint64_t cookie) {
+  const auto request = request_for(SOCK_DIAG_BY_FAMILY, flow, cookie, 0);
+  TcpSocket socket{};
+  const int error =
+      netlink_.ask(&request, sizeof request, [&](const nlmsghdr& message) { socket = decode(message); });
+  // With no such connection, the kernel answers with the listener that would accept it.
+  if (!found(error, "cannot look up a TCP socket") || socket.flow != flow || socket.state == State::kListen) {
+    return std::nullopt;
+  }
+  return socket;
+}
+
+std::vector<TcpSocket> Diag::list(bool with_info) {
+  // The older request covers both families in one walk of the table.
+  Request<inet_diag_req> request(TCPDIAG_GETSOCK, NLM_F_DUMP);
+  request.body.idiag_ext = with_info ? 1U << (INET_DIAG_INFO - 1) : 0;
+  request.body.idiag_states = bit(State::kEstablished) | bit(State::kSynSent) | bit(State::kFinWait1) |
+                              bit(State::kFinWait2) | bit(State::kCloseWait) | bit(State::kLastAck) |
+                              bit(State::kClosing);
+  std::vector<TcpSocket> sockets;
+  const int error = netlink_.ask(&request, sizeof request,
+                                 [&](const nlmsghdr& message) { sockets.push_back(decode(message)); });
+  if (error != 0) throw std::system_error(error, std::generic_category(), "cannot list TCP sockets");
+  return sockets;
+}
+
+bool Diag::destroy(const TcpSocket& socket) {
+  const auto request = request_for(SOCK_DESTROY, socket.flow, socket.cookie, socket.interface);
+  return found(netlink_.ask(&request, sizeof request), "cannot reset a TCP socket");
+}
+
+}  // namespace nearwire::sockets

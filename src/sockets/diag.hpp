@@ -1,0 +1,64 @@
+// The kernel's view of the TCP sockets in one network namespace (sock_diag).
+#pragma once
+
+#include <linux/tcp.h>
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "sockets/flow.hpp"
+#include "sockets/netlink.hpp"
+
+namespace nearwire::sockets {
+
+// The kernel's numbers, as in tcp_info::tcpi_state.
+enum class State : uint8_t {
+  kEstablished = 1,
+  kSynSent,
+  kSynReceived,
+  kFinWait1,
+  kFinWait2,
+  kTimeWait,
+  kClosed,
+  kCloseWait,
+  kLastAck,
+  kListen,
+  kClosing,
+};
+
+struct TcpSocket {
+  Flow flow;
+  uint64_t cookie;     // SO_COOKIE
+  uint32_t interface;  // the one it is bound to, or 0
+  State state;
+  uint32_t inode;  // 0 before accept and after the last close
+  uint32_t uid;
+  uint32_t unread;          // bytes in the receive queue
+  uint32_t unacknowledged;  // bytes in the send queue
+  tcp_info info;            // all zero unless asked for
+};
+
+// Construct it while the thread is in the namespace of interest. Calls never wait for anything but the
+// kernel, and throw std::system_error if it refuses.
+class Diag {
+ public:
+  static constexpr uint64_t kAnyCookie = ~uint64_t{0};
+
+  Diag();
+
+  // The socket that is `flow.local`'s end of `flow`, if it has that cookie. Never a listener.
+  std::optional<TcpSocket> find(const Flow& flow, uint64_t cookie = kAnyCookie);
+
+  // Every socket with a peer, except those in TIME_WAIT. It walks the kernel's whole table of connections,
+  // which namespaces share unless net.ipv4.tcp_child_ehash_entries gave them their own.
+  std::vector<TcpSocket> list(bool with_info = false);
+
+  // Resets the socket. Its holders read what had arrived and then get ECONNABORTED. False if it is gone.
+  bool destroy(const TcpSocket& socket);
+
+ private:
+  Netlink netlink_;
+};
+
+}  // namespace nearwire::sockets

@@ -1,0 +1,39 @@
+#include "sockets/netlink.hpp"
+
+#include <array>
+#include <cerrno>
+#include <system_error>
+
+namespace nearwire::sockets {
+namespace {
+
+constexpr size_t kLargestAnswer = 32768;
+
+int show(const nlmsghdr* message, void* visitor) {
+  const auto& visit = *static_cast<Netlink::Visitor*>(visitor);
+  if (visit) visit(*message);
+  return MNL_CB_OK;
+}
+
+}  // namespace
+
+Netlink::Netlink(int protocol) : socket_(mnl_socket_open2(protocol, SOCK_CLOEXEC), mnl_socket_close) {
+  if (!socket_ || mnl_socket_bind(socket_.get(), 0, MNL_SOCKET_AUTOPID) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot open a netlink socket");
+  }
+}
+
+int Netlink::ask(const void* requests, size_t size, const Visitor& visit) {
+  if (mnl_socket_sendto(socket_.get(), requests, size) < 0) return errno;
+  alignas(nlmsghdr) std::array<char, kLargestAnswer> answer;
+  Visitor visitor = visit;
+  int outcome = MNL_CB_OK;
+  while (outcome == MNL_CB_OK) {
+    const ssize_t length = mnl_socket_recvfrom(socket_.get(), answer.data(), answer.size());
+    if (length < 0) return errno;
+    outcome = mnl_cb_run(answer.data(), length, 0, 0, show, &visitor);
+  }
+  return outcome == MNL_CB_STOP ? 0 : errno;
+}
+
+}  // namespace nearwire::sockets

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <libmnl/libmnl.h>
+
+#include <functional>
+#include <memory>
+
+namespace nearwire::sockets {
+
+// A netlink socket. It belongs for good to the network namespace that the constructing thread is in, and
+// keeps that namespace alive.
+class Netlink {
+ public:
+  using Visitor = std::function<void(const nlmsghdr&)>;
+
+  explicit Netlink(int protocol);
+
+  // Sends `size` bytes of requests, of which one asks for an acknowledgement or a dump, and shows `visit`
+  // each message of the answer. Returns 0 or the kernel's errno.
+  int ask(const void* requests, size_t size, const Visitor& visit = {});
+
+ private:
+  std::unique_ptr<mnl_socket, int (*)(mnl_socket*)> socket_;
+};
+
+}  // namespace nearwire::sockets
