@@ -1,0 +1,45 @@
+# make              builds build/bin/nearwire
+# sudo make deps    installs the Debian packages that the build needs
+# sudo make demo    installs what the demo needs, builds and runs it
+# sudo make test    installs what the tests need, builds and runs them; ONLY=REGEX picks some by name
+# sudo make lint    installs the linters and runs them
+
+BUILD ?= build
+CORES := $(shell nproc)
+# One compiler for each core, but no more than one for each 1.5 GiB of free memory.
+JOBS ?= $(shell awk '/^MemAvailable/ { n = int($$2 / 1572864); print (n < 1 ? 1 : n < $(CORES) ? n : $(CORES)) }' /proc/meminfo)
+
+PRODUCT_PACKAGES := packages.txt $(wildcard src/*/packages.txt)
+TEST_PACKAGES := $(PRODUCT_PACKAGES) $(wildcard tests/*/packages.txt)
+CONFIGURE := cmake -S . -B $(BUILD) -G Ninja
+COMPILE := cmake --build $(BUILD) --parallel $(JOBS)
+
+.PHONY: all deps demo test-build test lint clean
+.NOTPARALLEL:
+
+all: $(BUILD)/build.ninja
+	$(COMPILE)
+
+$(BUILD)/build.ninja:
+	$(CONFIGURE) -DNEARWIRE_TESTS=OFF
+
+deps:
+	scripts/install-packages $(PRODUCT_PACKAGES)
+
+demo: deps all
+	$(BUILD)/bin/nearwire demo
+
+test-build:
+	scripts/install-packages $(TEST_PACKAGES)
+	$(CONFIGURE) -DNEARWIRE_TESTS=ON
+	$(COMPILE)
+
+test: test-build
+	ctest --test-dir $(BUILD) --parallel $(CORES) --output-on-failure --no-tests=error $(if $(ONLY),-R '$(ONLY)')
+
+lint: test-build
+	scripts/install-packages .ci/packages.txt
+	JOBS=$(JOBS) .ci/lint $(BUILD)
+
+clean:
+	rm -rf $(BUILD)
