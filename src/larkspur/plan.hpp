@@ -1,0 +1,59 @@
+// Who calls whom. Every process works out its own part from the same topology and seed.
+//
+// Each host runs four tiers: gateways (a tenth of its VMs), which make the requests, front ends (a fifth),
+// middle services (three tenths) and stores. A service calls up to six services of the next tier, each
+// through a pool of connections to its own host and a pool to one other host.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <istream>
+#include <string>
+#include <vector>
+
+namespace nearwire::larkspur {
+
+enum class Tier { kGateway, kFront, kMiddle, kStore };
+constexpr size_t kMinVmsPerHost = 4;
+
+struct Vm {
+  std::string address;
+  std::string port;
+  size_t host;
+  size_t position;  // among its host's VMs
+};
+
+struct Topology {
+  std::vector<Vm> vms;
+  std::vector<std::vector<size_t>> hosts;  // each host's VMs
+};
+
+// One VM a line: "ADDRESS HOST [PORT]". HOST is any label; # starts a comment.
+Topology read_topology(std::istream& lines);
+
+struct Shape {
+  uint64_t seed = 1;
+  size_t connections = 12'000;  // opened by the VMs of each host
+  size_t services = 900;        // in all hosts; VMs beyond this many are replicas
+  double local_share = 0.85;    // of calls and connections; 1 if there is one host
+  double tail_share = 0.01;     // of requests past 200 KB and replies past 560 KB
+};
+
+struct Edge {
+  size_t vm;
+  size_t connections;
+};
+
+struct Plan {
+  Tier tier;
+  size_t service;
+  size_t gateway;   // this gateway's number on its host, if it is one
+  size_t gateways;  // on this host
+  double local_share;
+  std::vector<Edge> local;  // most popular first
+  std::vector<Edge> remote;
+};
+
+Plan make_plan(const Topology& topology, const Shape& shape, size_t index);
+
+}  // namespace nearwire::larkspur

@@ -1,0 +1,211 @@
+#include "larkspur/program.hpp"
+
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <fstream>
+#include <iostream>
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "base/error.hpp"
+#include "larkspur/service.hpp"
+#include "larkspur/sockets.hpp"
+
+namespace nearwire::larkspur {
+namespace {
+
+using base::check;
+
+constexpr const char* kFooter =
+    R"(Run one process for each line of the topology, all with the same options but --index.
+Each prints {"ready":true} once its connections are made, and a JSON report when it ends:
+after --seconds, on SIGTERM or SIGINT, or at the end of --control's input. Reports add up.
+
+--control reads these lines from a pipe on standard input:
+  rate N | concurrency N   change the load; 0 stops it
+  report                   print the counts since the last report
+
+Exit status: 2 after a wrong message; 1 after a lost call, unless --reconnect; else 0.)";
+
+struct Options {
+  std::string topology;
+  size_t index = 0;
+  Shape shape;
+  Load load;
+  double seconds = 0;
+  double warmup = 0;
+  bool reconnect = false;
+  bool control = false;
+};
+
+void define_options(CLI::App& app, Options& options) {
+  app.option_defaults()->always_capture_default();
+  app.footer(kFooter);
+  app.add_option("--topology", options.topology, "File with one VM a line: ADDRESS HOST [PORT]")
+      ->required()
+      ->check(CLI::ExistingFile);
+  app.add_option("--index", options.index, "Which VM this is, from 0")->required();
+  app.add_option("--seed", options.shape.seed, "Decides the call graph, the calls and their bytes");
+  app.add_option("--connections", options.shape.connections, "Connections opened by each host's VMs")
+      ->check(CLI::Range(1, 200'000));
+  app.add_option("--services", options.shape.services, "Distinct services; further VMs are replicas")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--local-share", options.shape.local_share, "Share of calls that stay on their host")
+      ->check(CLI::Range(0.0, 1.0));
+  app.add_option("--tail-share", options.shape.tail_share,
+                 "Share of requests past 200 KB and replies past 560 KB")
+      ->check(CLI::Range(1e-9, 0.25));
+  auto* rate = app.add_option("--rate", options.load.rate, "Open loop: requests a second on each host")
+                   ->check(CLI::Range(0.0, 1e7));
+  app.add_option("--concurrency", options.load.concurrency, "Closed loop: requests in flight on each host")
+      ->check(CLI::Range(0, 20'000))
+      ->excludes(rate);
+  app.add_option("--warmup", options.warmup, "Seconds of load to leave out of the report's speeds")
+      ->check(CLI::Range(0.0, 1e6));
+  app.add_option("--seconds", options.seconds, "Seconds of load after that; ends once its callers have")
+      ->check(CLI::Range(0.0, 1e6));
+  app.add_flag("--reconnect", options.reconnect, "Replace lost connections, and only count the errors");
+  app.add_flag("--control", options.control, "Take commands from standard input");
+}
+
+base::Descriptor catch_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal : {SIGINT, SIGTERM}) sigaddset(&signals, signal);
+  check(sigprocmask(SIG_BLOCK, &signals, nullptr), "sigprocmask");
+  return base::Descriptor(check(signalfd(-1, &signals, SFD_CLOEXEC), "signalfd"));
+}
+
+bool readable(int descriptor) {
+  pollfd entry{descriptor, POLLIN, 0};
+  return poll(&entry, 1, 0) > 0;
+}
+
+// Takes one service through its run: connecting, warming up, measuring, and waiting for its callers to leave.
+class Driver {
+ public:
+  Driver(const Options& options, Transport& transport, const Plan& plan)
+      : options_(options),
+        transport_(transport),
+        service_(transport, plan, options.shape, options.index, options.reconnect) {
+    transport.watch(signals_.get());
+    if (options.control) transport.watch(STDIN_FILENO);
+  }
+
+  int run() {
+    for (;;) {
+      if (phase_ == Phase::kConnecting ? service_.connected()
+                                       : phase_ends_ != kNever && now() >= phase_ends_) {
+        next_phase();
+      }
+      if (phase_ == Phase::kDraining && !service_.busy() && !service_.has_callers()) break;
+      const bool input = transport_.wait(std::min(service_.advance(), phase_ends_), service_);
+      if (input && (readable(signals_.get()) || !read_commands())) break;
+    }
+    print_report();
+    if (wrong_) return 2;
+    return lost_ && !options_.reconnect ? 1 : 0;
+  }
+
+ private:
+  enum class Phase { kConnecting, kWarming, kMeasuring, kDraining };
+
+  void next_phase() {
+    if (phase_ == Phase::kConnecting) {
+      std::cout << R"({"ready":true})" << std::endl;
+      service_.set_load(options_.load);
+      phase_ = Phase::kWarming;
+      phase_ends_ = now() + nanoseconds(options_.warmup);
+    } else if (phase_ == Phase::kWarming) {
+      if (options_.warmup > 0) forget_speeds();
+      phase_ = Phase::kMeasuring;
+      phase_ends_ = options_.seconds > 0 ? now() + nanoseconds(options_.seconds) : kNever;
+    } else {
+      service_.set_load({});
+      phase_ = Phase::kDraining;
+      phase_ends_ = kNever;
+    }
+  }
+
+  void forget_speeds() {
+    const Report warmup = service_.take_report();
+    carried_.wrong = warmup.wrong;
+    carried_.errors = warmup.errors;
+    carried_.failed_calls = warmup.failed_calls;
+    carried_.failed_requests = warmup.failed_requests;
+  }
+
+  void print_report() {
+    Report report = service_.take_report();
+    report += std::exchange(carried_, {});
+    wrong_ |= report.wrong > 0;
+    lost_ |= report.failed_calls + report.failed_requests > 0;
+    std::cout << nlohmann::json(report) << std::endl;
+  }
+
+  // False at the end of the input.
+  bool read_commands() {
+    std::array<char, 256> buffer{};
+    const ssize_t size = check(read(STDIN_FILENO, buffer.data(), buffer.size()), "read commands");
+    input_.append(buffer.data(), size);
+    for (size_t end = 0; (end = input_.find('\n')) != std::string::npos; input_.erase(0, end + 1)) {
+      obey(input_.substr(0, end));
+    }
+    return size > 0;
+  }
+
+  void obey(const std::string& line) {
+    std::istringstream words(line);
+    std::string command;
+    double amount = 0;
+    const bool has_amount = words >> command >> amount && amount >= 0 && amount <= 1e7;
+    if (command == "report") {
+      print_report();
+    } else if (command == "rate" && has_amount) {
+      service_.set_load({.rate = amount});
+    } else if (command == "concurrency" && has_amount) {
+      service_.set_load({.concurrency = static_cast<size_t>(amount)});
+    } else {
+      base::fail("bad command '{}': expected rate N, concurrency N or report", line);
+    }
+  }
+
+  const Options& options_;
+  Transport& transport_;
+  Service service_;
+  base::Descriptor signals_ = catch_signals();
+  Phase phase_ = Phase::kConnecting;
+  int64_t phase_ends_ = kNever;
+  Report carried_;  // faults during the warm-up
+  std::string input_;
+  bool wrong_ = false;
+  bool lost_ = false;
+};
+
+}  // namespace
+
+int run_program(int argc, char** argv, const MakeTransport& make_transport) try {
+  CLI::App app{"One VM of Larkspur, a microservice shop that checks every byte it receives.", "larkspur"};
+  Options options;
+  define_options(app, options);
+  CLI11_PARSE(app, argc, argv);
+
+  std::ifstream file(options.topology);
+  const Topology topology = read_topology(file);
+  const Plan plan = make_plan(topology, options.shape, options.index);
+  prepare_for_sockets();
+  // The default slack of 50 us would be added to the latency of every request in an open loop.
+  if (plan.tier == Tier::kGateway) check(prctl(PR_SET_TIMERSLACK, 1), "prctl");
+  const auto transport = make_transport(topology, options.index);
+  return Driver(options, *transport, plan).run();
+} catch (const std::exception& error) {
+  std::cerr << "larkspur: " << error.what() << '\n';
+  return 1;
+}
+
+}  // namespace nearwire::larkspur

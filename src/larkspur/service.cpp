@@ -1,0 +1,274 @@
+#include "larkspur/service.hpp"
+
+#include <fmt/core.h>
+
+#include <system_error>
+#include <utility>
+
+namespace nearwire::larkspur {
+namespace {
+
+constexpr size_t kMaxFanOut = 5;
+constexpr size_t kMaxRequestsInFlight = 20'000;  // for each gateway
+constexpr size_t kMaxConnectingPerPool = 2;      // more would overflow the peers' queues at start
+constexpr int64_t kRetryPause = 50 * kMillisecond;
+
+}  // namespace
+
+Service::Pool::Pool(const Edge& edge, bool is_local)
+    : vm(edge.vm), local(is_local), popularity(edge.connections), idle(edge.connections) {
+  for (size_t place = edge.connections; place-- > 0;) unconnected.push_back(place);
+}
+
+Service::Service(Transport& transport, const Plan& plan, const Shape& shape, size_t index, bool reconnect)
+    : transport_(transport),
+      plan_(plan),
+      codec_(shape),
+      index_(index),
+      reconnect_(reconnect),
+      local_popularity_(plan.local.size()),
+      remote_popularity_(plan.remote.size()),
+      random_(mix(mix(shape.seed, 0), index)) {
+  for (const Edge& edge : plan.local) pools_.emplace_back(edge, true);
+  for (const Edge& edge : plan.remote) pools_.emplace_back(edge, false);
+  for (const Pool& pool : pools_) planned_connections_ += pool.idle.size();
+}
+
+void Service::set_load(const Load& load) {
+  if (plan_.tier != Tier::kGateway) return;
+  load_ = {.rate = load.rate / static_cast<double>(plan_.gateways),
+           .concurrency = (load.concurrency + plan_.gateways - 1 - plan_.gateway) / plan_.gateways};
+  next_request_ = load_.rate > 0 ? now() + nanoseconds(random_.exponential(1 / load_.rate)) : 0;
+}
+
+int64_t Service::advance() {
+  return std::min(connected() ? kNever : open_connections(), make_requests());
+}
+
+Report Service::take_report() {
+  report_.connections = connections_;
+  report_.in_flight = jobs_in_flight();
+  const int64_t time = now();
+  for (const Job& job : jobs_) {
+    if (job.calls_left > 0 && plan_.tier == Tier::kGateway) {
+      report_.oldest_ms = std::max<uint64_t>(report_.oldest_ms, (time - job.due) / kMillisecond);
+    }
+  }
+  return std::exchange(report_, {});
+}
+
+Service::Connection& Service::fresh_connection(Stream stream) {
+  streams_.resize(std::max(streams_.size(), stream + 1));
+  return streams_[stream] = {};
+}
+
+int64_t Service::open_connections() {
+  const int64_t time = now();
+  int64_t next = kNever;
+  for (Pool& pool : pools_) {
+    if (pool.retry_at > time) {
+      next = std::min(next, pool.retry_at);
+      continue;
+    }
+    for (; !pool.unconnected.empty() && pool.connecting < kMaxConnectingPerPool; ++pool.connecting) {
+      Connection& connection = fresh_connection(transport_.connect(pool.vm));
+      connection.pool = &pool;
+      connection.place = pool.unconnected.back();
+      pool.unconnected.pop_back();
+    }
+  }
+  return next;
+}
+
+int64_t Service::make_requests() {
+  if (load_.rate == 0 && jobs_in_flight() >= load_.concurrency) return kNever;
+  const int64_t time = now();
+  if (load_.rate == 0) {
+    while (next_request_ <= time && jobs_in_flight() < load_.concurrency) {
+      start_job({.caller = {}, .due = time}, random_.next(), 1);
+    }
+    return next_request_ > time ? next_request_ : kNever;
+  }
+  for (; next_request_ <= time; next_request_ += nanoseconds(random_.exponential(1 / load_.rate))) {
+    if (jobs_in_flight() < kMaxRequestsInFlight) {
+      start_job({.caller = {}, .due = next_request_}, random_.next(), 1);
+    } else {
+      ++report_.shed_requests;
+    }
+  }
+  return next_request_;
+}
+
+void Service::start_job(const Job& job, uint64_t number, size_t calls) {
+  if (free_jobs_.empty()) {
+    free_jobs_.push_back(jobs_.size());
+    jobs_.emplace_back();
+  }
+  const size_t index = free_jobs_.back();
+  free_jobs_.pop_back();
+  jobs_[index] = job;
+  jobs_[index].calls_left = calls;
+  if (job.caller) streams_[*job.caller].job = index;
+
+  Random random(number);
+  for (size_t i = 0; i < calls; ++i) {
+    const size_t pool = random.unit() < plan_.local_share
+                            ? local_popularity_.draw(random)
+                            : plan_.local.size() + remote_popularity_.draw(random);
+    start_call(pools_[pool], {random.next(), index}, random);
+  }
+}
+
+void Service::start_call(Pool& pool, const Call& call, Random& random) {
+  if (pool.open == 0 && pool.lost_one) return fail_call(call.job);
+  size_t place = pool.popularity.draw(random);
+  for (size_t tried = 0; pool.waiting.empty() && tried < pool.idle.size(); ++tried) {
+    if (const auto stream = std::exchange(pool.idle[place], {})) return send_call(*stream, call);
+    if (++place == pool.idle.size()) place = 0;
+  }
+  pool.waiting.push_back(call);
+}
+
+void Service::send_call(Stream stream, const Call& call) {
+  Connection& connection = streams_[stream];
+  connection.job = call.job;
+  connection.out = {codec_.header(Kind::kRequest, call.number, connection.sequence)};
+  flush(stream);
+}
+
+void Service::release(Stream stream) {
+  Pool& pool = *streams_[stream].pool;
+  if (pool.waiting.empty()) {
+    pool.idle[streams_[stream].place] = stream;
+  } else {
+    send_call(stream, pool.waiting.front());
+    pool.waiting.pop_front();
+  }
+}
+
+void Service::end_call(size_t index, bool failed) {
+  Job& job = jobs_[index];
+  job.failed |= failed;
+  if (--job.calls_left > 0) return;
+  free_jobs_.push_back(index);
+  if (job.caller) {
+    reply(*job.caller, job.failed ? Kind::kFailure : Kind::kReply);
+  } else if (plan_.tier == Tier::kGateway && job.failed) {
+    ++report_.failed_requests;
+    if (load_.rate == 0) next_request_ = now() + kMillisecond;  // or a closed loop would spin on failures
+  } else if (plan_.tier == Tier::kGateway) {
+    ++report_.requests;
+    report_.latency.add(now() - job.due);
+  }
+}
+
+void Service::fail_call(size_t job) {
+  ++report_.failed_calls;
+  end_call(job, true);
+}
+
+void Service::reply(Stream stream, Kind kind) {
+  Connection& connection = streams_[stream];
+  connection.out = {codec_.header(kind, connection.in.header.call, connection.sequence++)};
+  connection.in = {};
+  connection.job.reset();
+  flush(stream);
+}
+
+void Service::flush(Stream stream) {
+  Transfer& out = streams_[stream].out;
+  Codec::Pieces pieces;
+  out.done += transport_.send(stream, codec_.unsent(out, pieces), out.header.size - out.done);
+}
+
+void Service::on_accepted(Stream stream) {
+  fresh_connection(stream).open = true;
+  ++callers_;
+}
+
+void Service::on_connected(Stream stream) {
+  streams_[stream].open = true;
+  Pool& pool = *streams_[stream].pool;
+  --pool.connecting;
+  ++pool.open;
+  ++connections_;
+  if (pool.lost_one) ++report_.reconnects;
+  release(stream);
+}
+
+void Service::on_writable(Stream stream) {
+  flush(stream);
+}
+
+void Service::on_bytes(Stream stream, std::span<const char> bytes) {
+  Connection& connection = streams_[stream];
+  const Header& got = connection.in.header;
+  const bool calling = connection.pool != nullptr;
+  const bool expected =
+      connection.job.has_value() == calling && connection.out.done == connection.out.header.size;
+  bool right = expected && codec_.receive(connection.in, connection.sequence, bytes);
+  if (right && connection.in.complete()) {
+    right = calling ? got.kind != Kind::kRequest && got.call == connection.out.header.call
+                    : got.kind == Kind::kRequest;
+  }
+  if (!right) {
+    fmt::print(stderr, "larkspur {}: wrong {} within the first {} bytes of message {} on its connection\n",
+               index_, calling ? "reply" : "request", connection.in.done, connection.sequence);
+    ++report_.wrong;
+    return transport_.abort(stream);
+  }
+  report_.bytes += bytes.size();
+  if (connection.in.complete()) calling ? on_reply(stream) : on_request(stream);
+}
+
+void Service::on_request(Stream stream) {
+  if (plan_.tier == Tier::kStore) return reply(stream, Kind::kReply);
+  const uint64_t number = streams_[stream].in.header.call;
+  start_job({.caller = stream}, ~number, 1 + number % kMaxFanOut);
+}
+
+void Service::on_reply(Stream stream) {
+  Connection& connection = streams_[stream];
+  const size_t job = std::exchange(connection.job, {}).value();
+  const bool failed = std::exchange(connection.in, {}).header.kind == Kind::kFailure;
+  ++connection.sequence;
+  ++report_.calls;
+  if (connection.pool->local) ++report_.local_calls;
+  release(stream);
+  end_call(job, failed);
+}
+
+void Service::on_closed(Stream stream, int error) {
+  const Connection connection = std::exchange(streams_[stream], {});
+  if (connection.open && (error != 0 || connection.job || connection.in.done > 0)) {
+    ++report_.errors;
+    if (!reconnect_) {
+      fmt::print(stderr, "larkspur {}: lost a connection {}: {}\n", index_,
+                 connection.pool != nullptr ? fmt::format("to {}", connection.pool->vm) : "from a caller",
+                 error != 0 ? std::generic_category().message(error) : "it ended in the middle of a call");
+    }
+  }
+  if (connection.pool == nullptr) {
+    --callers_;
+    if (connection.job) jobs_[*connection.job].caller.reset();
+    return;
+  }
+
+  Pool& pool = *connection.pool;
+  pool.retry_at = now() + kRetryPause;
+  if (!connection.open || reconnect_) pool.unconnected.push_back(connection.place);
+  if (!connection.open) {
+    --pool.connecting;
+    return;
+  }
+  --pool.open;
+  --connections_;
+  pool.lost_one = true;
+  pool.idle[connection.place].reset();
+  if (connection.job) fail_call(*connection.job);
+  if (pool.open == 0) {
+    for (const Call& call : std::exchange(pool.waiting, {})) fail_call(call.job);
+  }
+}
+
+}  // namespace nearwire::larkspur

@@ -1,0 +1,122 @@
+// One VM's service: it answers each request after calling one to five services of the next tier at once. A
+// gateway's request is one call to a front end, so a request makes 1 + 3 + 9 calls on average. A connection
+// carries one call at a time, and a service does no work but check what it receives.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "larkspur/clock.hpp"
+#include "larkspur/message.hpp"
+#include "larkspur/plan.hpp"
+#include "larkspur/report.hpp"
+#include "larkspur/transport.hpp"
+
+namespace nearwire::larkspur {
+
+// A whole host's load, which its gateways divide. At most one of the two is not zero.
+struct Load {
+  double rate = 0;         // open loop: requests a second, at Poisson times
+  size_t concurrency = 0;  // closed loop: requests in flight
+};
+
+class Service final : public Events {
+ public:
+  // With `reconnect`, a connection that ends is made again. Either way, one never made is retried.
+  Service(Transport& transport, const Plan& plan, const Shape& shape, size_t index, bool reconnect);
+
+  void set_load(const Load& load);
+  // Starts the requests and connections that are due, and returns when more will be.
+  int64_t advance();
+  Report take_report();
+
+  bool connected() const { return connections_ == planned_connections_; }
+  bool busy() const { return jobs_in_flight() > 0; }
+  bool has_callers() const { return callers_ > 0; }
+
+  void on_accepted(Stream stream) override;
+  void on_connected(Stream stream) override;
+  void on_bytes(Stream stream, std::span<const char> bytes) override;
+  void on_writable(Stream stream) override;
+  void on_closed(Stream stream, int error) override;
+
+ private:
+  // A request that waits for its calls.
+  struct Job {
+    std::optional<Stream> caller;  // none in a gateway, or once the caller has gone
+    int64_t due = 0;               // in a gateway
+    size_t calls_left = 0;
+    bool failed = false;
+  };
+
+  struct Call {
+    uint64_t number;
+    size_t job;
+  };
+
+  // The connections to one VM. A call takes the first idle one from a Zipf-distributed place on, so a few are
+  // hot and most are rarely used.
+  struct Pool {
+    Pool(const Edge& edge, bool is_local);
+
+    size_t vm;
+    bool local;
+    Zipf popularity;
+    std::vector<std::optional<Stream>> idle;  // by place
+    std::vector<size_t> unconnected;          // places
+    std::deque<Call> waiting;                 // while none is idle
+    size_t open = 0;
+    size_t connecting = 0;
+    bool lost_one = false;
+    int64_t retry_at = 0;
+  };
+
+  struct Connection {
+    Pool* pool = nullptr;  // none if accepted
+    size_t place = 0;
+    bool open = false;
+    uint64_t sequence = 0;      // calls completed
+    std::optional<size_t> job;  // the job that it waits for, or that waits for it
+    Transfer in;
+    Transfer out;
+  };
+
+  Connection& fresh_connection(Stream stream);
+  int64_t open_connections();
+  int64_t make_requests();
+  void start_job(const Job& job, uint64_t number, size_t calls);
+  void start_call(Pool& pool, const Call& call, Random& random);
+  void send_call(Stream stream, const Call& call);
+  void release(Stream stream);
+  void end_call(size_t job, bool failed);
+  void fail_call(size_t job);
+  void reply(Stream stream, Kind kind);
+  void flush(Stream stream);
+  void on_request(Stream stream);
+  void on_reply(Stream stream);
+  size_t jobs_in_flight() const { return jobs_.size() - free_jobs_.size(); }
+
+  Transport& transport_;
+  const Plan plan_;
+  const Codec codec_;
+  const size_t index_;
+  const bool reconnect_;
+  const Zipf local_popularity_;
+  const Zipf remote_popularity_;
+  Random random_;
+
+  std::vector<Pool> pools_;  // the local ones, then the remote ones
+  std::vector<Connection> streams_;
+  std::vector<Job> jobs_;
+  std::vector<size_t> free_jobs_;
+  size_t planned_connections_ = 0;
+  size_t connections_ = 0;
+  size_t callers_ = 0;
+
+  Load load_;  // this gateway's part
+  int64_t next_request_ = kNever;
+  Report report_;
+};
+
+}  // namespace nearwire::larkspur
