@@ -84,7 +84,7 @@ class Lab:
     def __exit__(self, *_):
         for process in self._processes:
             process.kill_group()
-            print(f"--- {' '.join(process.args[3:])}\n{process.output()[-2000:]}")  # Shown after a failure.
+            print(f"--- {' '.join(process.args[3:])[:200]}\n{process.output()[-2000:]}")
         self.cli("lab", "down")
 
     def cli(self, *args, check=True, timeout=120, env=None, **options):
@@ -137,9 +137,9 @@ class Lab:
         wait_until(lambda: self.totals()["shm_bytes"] > before, "bytes to flow on rings", timeout)
 
     @contextlib.contextmanager
-    def on_rings(self, share=0.9, at_least=1):
+    def on_rings(self, share=0.9, at_least=1, since_start=False):
         """Asserts that over `share` of the bytes written in the block, and `at_least` bytes, used rings."""
-        before = self.totals()
+        before = {"shm_bytes": 0, "tcp_bytes": 0} if since_start else self.totals()
         yield
         after = self.totals()
         ring, tcp = (after[key] - before[key] for key in ("shm_bytes", "tcp_bytes"))

@@ -1,0 +1,81 @@
+"""Tools that move bulk data: iperf3, curl, socat, and scp with sshd."""
+
+import filecmp
+import random
+import subprocess
+from pathlib import Path
+
+import pytest
+from ordeal import CLIENT, HTTP_ECHO, PORT, SERVER, endure, watching
+
+
+@pytest.fixture
+def original(folder):
+    path = folder / "original"
+    path.write_bytes(random.randbytes(64_000_000))
+    return path
+
+
+def check_and_remove(copy, original):
+    assert filecmp.cmp(copy, original, shallow=False)
+    copy.unlink()
+
+
+@pytest.mark.parametrize("flags", [["--bidir"], ["--zerocopy", "--parallel=2"]], ids=["bidir", "sendfile"])
+def test_iperf3(lab, flags):
+    server = lab.serve(SERVER, PORT, "iperf3", "--server", "--one-off", f"--port={PORT}")
+    client = lab.start(CLIENT, "iperf3", "-c", lab.addr(SERVER), f"--port={PORT}", "--time=3600", *flags)
+    endure(lab, watching(client, server))
+
+
+def test_curl(lab, folder, original):
+    lab.serve(SERVER, PORT, *HTTP_ECHO)
+    url = f"http://{lab.addr(SERVER)}:{PORT}/"
+
+    def step():
+        lab.run(CLIENT, "curl", "--silent", "--show-error", "--fail", "--noproxy", "*",
+                "--data-binary", f"@{original}", "--output", folder / "copy", url)
+        check_and_remove(folder / "copy", original)
+
+    endure(lab, step)
+
+
+def test_socat(lab, folder, original):
+    patience = "-t60"  # After one direction's end, socat otherwise gives the other half a second.
+    lab.serve(SERVER, PORT, "socat", patience, f"TCP-LISTEN:{PORT},fork", "EXEC:cat")
+    address = f"TCP:{lab.addr(SERVER)}:{PORT}"
+
+    def step():
+        lab.run(CLIENT, "socat", patience, f"OPEN:{original}!!CREATE:{folder / 'copy'}", address)
+        check_and_remove(folder / "copy", original)
+
+    endure(lab, step)
+
+
+def test_sshd_with_scp(lab, folder, original):
+    for key in ("host_key", "user_key"):
+        subprocess.run(["ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", folder / key], check=True)
+    (folder / "known_hosts").write_text("* " + (folder / "host_key.pub").read_text())
+    (folder / "sshd_config").write_text(f"""
+        Port {PORT}
+        HostKey {folder}/host_key
+        AuthorizedKeysFile {folder}/user_key.pub
+        AuthenticationMethods publickey
+        StrictModes no
+        UsePAM yes
+        PidFile none
+        Subsystem sftp internal-sftp
+    """)
+    Path("/run/sshd").mkdir(exist_ok=True)  # The empty folder to which sshd confines itself before a login.
+    lab.serve(SERVER, PORT, "/usr/sbin/sshd", "-D", "-e", "-f", folder / "sshd_config")
+    scp = ("scp", "-B", "-F", "none", "-P", PORT, "-i", folder / "user_key", "-o", "IdentitiesOnly=yes",
+           "-o", f"UserKnownHostsFile={folder}/known_hosts", "-o", "UpdateHostKeys=no")
+    uploaded = f"root@{lab.addr(SERVER)}:{folder}/uploaded"
+
+    def step():
+        lab.run(CLIENT, *scp, original, uploaded)
+        lab.run(CLIENT, *scp, uploaded, folder / "copy")
+        check_and_remove(folder / "uploaded", original)
+        check_and_remove(folder / "copy", original)
+
+    endure(lab, step)
