@@ -1,0 +1,84 @@
+// The checker's rules. It shares nothing with the product, and reads only the record.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "chaos/evidence.hpp"
+
+namespace nearwire::chaos {
+
+enum class Promise {
+  kExactBytes,
+  kHonestEof,
+  kCrashReported,
+  kNoHang,
+  kNoNeedlessReset,
+  kRingsUsed,
+  kNothingLeaked,
+  kWithinBudget,
+  kNothingElseFailed,
+};
+inline constexpr int kPromises = 9;
+
+const char* name_of(Promise promise);
+
+struct Limits {
+  // From a VM's crash to its partner's error, less the time that the partner was paused or cut off.
+  static constexpr Time kCrashToError = 2 * kSecond;
+  // A wait with no cause in the timeline.
+  static constexpr Time kHang = 5 * kSecond;
+  // A shorter partition must not cost a connection.
+  static constexpr Time kFatalPartition = kSecond;
+  // An address or host counts as reachable again this long after it is back.
+  static constexpr Time kRecovery = 2 * kSecond;
+
+  Time clock_error = 0;            // between the machines that made the record
+  double least_ring_share = 0.05;  // of bytes, for each style of program and each third of the run
+};
+
+struct Breach {
+  Promise promise;
+  std::string what;
+  std::string details;
+};
+
+struct Verdict {
+  std::vector<Breach> breaches;
+  std::map<std::string, double> figures;
+};
+
+Verdict judge(const Evidence& evidence, const Limits& limits);
+
+// The rules for one end, which `judge` applies to all.
+class EndJudge {
+ public:
+  EndJudge(const Evidence& evidence, const Limits& limits, const Witness& witness)
+      : evidence_(evidence), limits_(limits), witness_(witness), end_(*witness.end) {}
+
+  void apply_rules();
+
+  std::vector<Breach> breaches;
+  Time crash_to_error = -1;      // if it was the partner of a VM that crashed
+  Time longest_quiet_stall = 0;  // among those with no pause, partition, loss or death nearby
+
+ private:
+  void check_bytes();
+  void check_eof();
+  void check_crash_report();
+  void check_reset();
+  void check_stall(Interval stall);
+  [[nodiscard]] bool separates(const Fault& fault) const;
+  [[nodiscard]] Time awake_and_reachable(Interval during) const;
+  [[nodiscard]] bool peer_died_by(Time moment) const;
+  [[nodiscard]] std::string explain_difference() const;
+  void breach(Promise promise, Time moment, std::string what);
+
+  const Evidence& evidence_;
+  const Limits& limits_;
+  const Witness& witness_;
+  const End& end_;
+};
+
+}  // namespace nearwire::chaos

@@ -1,0 +1,192 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+
+#include "chaos/judge.hpp"
+
+namespace nearwire::chaos {
+namespace {
+
+// A reset that was lost in a blackout is made up for by the second keepalive at the latest.
+constexpr Time kTwoKeepalives = 6 * kSecond;
+
+uint32_t digest_of(uint64_t key, Role writer, uint64_t length) {
+  thread_local std::vector<std::byte> buffer(size_t{64} * 1024);
+  uint32_t digest = 0;
+  for (uint64_t offset = 0; offset < length; offset += buffer.size()) {
+    const auto part = std::span(buffer).first(std::min<uint64_t>(buffer.size(), length - offset));
+    fill(key, writer, offset, part);
+    digest = extend_digest(digest, part);
+  }
+  return digest;
+}
+
+bool is_reset(int error) {
+  return error == ECONNRESET || error == EPIPE || error == ECONNABORTED;
+}
+
+}  // namespace
+
+void EndJudge::apply_rules() {
+  check_bytes();
+  if (end_.eof != 0) check_eof();
+  if (end_.established != 0) check_crash_report();
+  if (end_.failed != 0) check_reset();
+  for (const Interval& stall : end_.stalls) check_stall(stall);
+  if (end_.established == 0 || end_.closed != 0) return;
+  // An answerer may wait as long as its caller likes, so its wait counts from when the caller had gone.
+  Time since = end_.waiting_since();
+  const Time finish = evidence_.timeline().finish;
+  if (end_.role == Role::kAnswerer) {
+    const Fault* death = witness_.peer_death;
+    const Time gone = death != nullptr ? death->during.begin : finish;
+    since = std::max(since, witness_.peer != nullptr ? witness_.peer->last_alive(finish) : gone);
+  }
+  check_stall({since, witness_.last_alive(finish)});
+  if (witness_.death == nullptr && breaches.empty()) breach(Promise::kNoHang, since, "it never finished");
+}
+
+void EndJudge::breach(Promise promise, Time moment, std::string what) {
+  breaches.push_back({promise, std::move(what), evidence_.describe(witness_, moment)});
+}
+
+void EndJudge::check_bytes() {
+  const Received& received = end_.received;
+  if (witness_.peer == nullptr && received.bytes < sizeof end_.key) return;
+  if (digest_of(witness_.key(), other(end_.role), received.bytes) != received.digest) {
+    breach(Promise::kExactBytes, end_.progress,
+           "it read other bytes than were written" + explain_difference());
+  } else if (witness_.peer != nullptr && received.bytes > witness_.peer->end->offered) {
+    breach(Promise::kExactBytes, end_.progress, "it read more than was written");
+  }
+}
+
+std::string EndJudge::explain_difference() const {
+  if (end_.odd_count == 0) return "";
+  constexpr uint64_t kReach = uint64_t{8} << 20;
+  const auto odd = std::span(end_.odd_bytes).first(std::min<size_t>(end_.odd_count, end_.odd_bytes.size()));
+  const uint64_t first = end_.odd_offset - std::min(end_.odd_offset, kReach);
+  std::vector<std::byte> nearby(2 * kReach);
+  fill(witness_.key(), other(end_.role), first, nearby);
+  const auto found = std::ranges::search(nearby, odd);
+  if (found.empty() || odd.size() < sizeof(uint64_t)) {
+    return fmt::format(": at offset {} came {:02x}", end_.odd_offset, fmt::join(odd, ""));
+  }
+  return fmt::format(": at offset {} came the bytes of offset {}", end_.odd_offset,
+                     first + (found.begin() - nearby.begin()));
+}
+
+bool EndJudge::peer_died_by(Time moment) const {
+  return witness_.peer_death != nullptr && witness_.peer_death->during.begin <= moment + limits_.clock_error;
+}
+
+// The kernel closes for a program that is killed, but a VM that crashes says nothing.
+void EndJudge::check_eof() {
+  const bool killed = peer_died_by(end_.eof) && !witness_.peer_death->is_crash();
+  if (witness_.peer == nullptr) {
+    // With no record of the peer, a caller must have had every reply, and an answerer whole requests.
+    const Script script(end_.key);
+    const bool whole = end_.role == Role::kCaller
+                           ? end_.shut_down != 0 && end_.shut_down <= end_.eof &&
+                                 end_.received.bytes == end_.wrote / script.request_bytes * script.reply_bytes
+                           : end_.received.bytes % script.request_bytes == 0;
+    if (!whole && !killed) breach(Promise::kHonestEof, end_.eof, "EOF in the middle of a conversation");
+    return;
+  }
+  const End& peer = *witness_.peer->end;
+  const bool shut = peer.shut_down != 0 && peer.shut_down <= end_.eof + limits_.clock_error;
+  if (end_.received.bytes < peer.wrote) {
+    breach(Promise::kHonestEof, end_.eof,
+           fmt::format("EOF with {} bytes lost", peer.wrote - end_.received.bytes));
+  } else if (!shut && !killed) {
+    breach(Promise::kHonestEof, end_.eof, "EOF, though the peer had not shut down");
+  }
+}
+
+bool EndJudge::separates(const Fault& fault) const {
+  return fault.kind == FaultKind::kPartition &&
+         fault.hits(end_.local.address) != fault.hits(end_.remote.address);
+}
+
+// An ordinary migration's blackout is not taken off.
+Time EndJudge::awake_and_reachable(Interval during) const {
+  Time excused = 0;
+  Time counted = during.begin;
+  for (const Fault* fault : evidence_.faults_around(end_, during)) {
+    if (!separates(*fault) && !(fault->kind == FaultKind::kPause && fault->hits(end_.local.address)))
+      continue;
+    const Interval overlap{std::max(counted, fault->during.begin), std::min(during.end, fault->during.end)};
+    excused += std::max<Time>(overlap.length(), 0);
+    counted = std::max(counted, overlap.end);
+  }
+  return during.length() - excused;
+}
+
+void EndJudge::check_crash_report() {
+  const Fault* crash = witness_.peer_death;
+  const Time learned = witness_.last_alive(evidence_.timeline().finish);
+  if (crash == nullptr || !crash->is_crash() || crash == witness_.death || learned < crash->at) return;
+  // A connection that was never accepted may have reached the VM's next life.
+  if (witness_.peer == nullptr && end_.received.bytes == 0 && end_.established > crash->during.end) return;
+  const Time asked = std::max({crash->at, end_.established, end_.awake});
+  const Time delay = std::max<Time>(awake_and_reachable({asked, learned}), 0);
+  const bool reported = end_.failed == learned;
+  if (reported) crash_to_error = delay;
+  const Time limit = Limits::kCrashToError + limits_.clock_error;
+  if (delay >= limit) {
+    breach(Promise::kCrashReported, crash->at,
+           fmt::format("{} {:.3f} s after its peer's crash", reported ? "the error came" : "no error",
+                       in_seconds(delay)));
+  } else if (awake_and_reachable({crash->at, end_.last_write}) >= limit) {
+    breach(Promise::kCrashReported, crash->at, "a write succeeded 2 s after its peer's crash");
+  } else if (reported &&
+             (!is_reset(end_.error) || (end_.error == ECONNABORTED && witness_.record->program.plain == 0))) {
+    breach(Promise::kCrashReported, crash->at,
+           fmt::format("its peer's crash gave {}", strerrorname_np(end_.error)));
+  }
+}
+
+void EndJudge::check_reset() {
+  const bool connecting = end_.established == 0;
+  if (connecting && !is_reset(end_.error)) return;  // refused or unreachable: there was no connection
+  if (peer_died_by(end_.failed)) return;
+  if (witness_.death != nullptr && witness_.death->during.begin <= end_.failed + limits_.clock_error) return;
+  // If both ends failed, the first is the one to answer for it.
+  const End* peer = witness_.peer != nullptr ? witness_.peer->end : nullptr;
+  if (peer != nullptr && peer->failed != 0 && peer->failed < end_.failed) return;
+  const Time opened = peer != nullptr ? std::min(end_.opened, peer->opened) : end_.opened;
+  for (const Fault* fault :
+       evidence_.faults_around(end_, {opened - Limits::kRecovery, end_.failed + limits_.clock_error})) {
+    if (separates(*fault) && fault->during.length() >= Limits::kFatalPartition) return;
+    if (peer == nullptr && end_.received.bytes == 0 && fault->is_crash() && fault->hits(end_.remote.address))
+      return;
+  }
+  breach(Promise::kNoNeedlessReset, end_.failed,
+         fmt::format("{} while both ends were healthy and reachable", strerrorname_np(end_.error)));
+}
+
+// TCP doubles its timeout at each loss, so after a disturbance it may be silent as long again.
+void EndJudge::check_stall(Interval stall) {
+  if (stall.length() <= 0) return;
+  const End* peer = witness_.peer != nullptr ? witness_.peer->end : nullptr;
+  const bool peer_gone =
+      peer_died_by(stall.end) || (peer != nullptr && peer->failed != 0 && peer->failed < stall.end);
+  const Time patience = Limits::kHang + (peer_gone ? kTwoKeepalives : 0);
+  Time excused = stall.begin;
+  // A disturbance shortly before may have left TCP's timeout long.
+  for (const Fault* fault : evidence_.faults_around(end_, {stall.begin - Limits::kRecovery, stall.end})) {
+    const bool disturbs =
+        fault->kind == FaultKind::kPause || fault->kind == FaultKind::kLoss || separates(*fault);
+    if (!disturbs || fault->during.begin > excused + patience) continue;
+    excused = std::max(excused, 2 * fault->during.end - std::min(stall.begin, fault->during.end));
+  }
+  if (excused == stall.begin && !peer_gone)
+    longest_quiet_stall = std::max(longest_quiet_stall, stall.length());
+  if (stall.end > excused + patience) {
+    breach(Promise::kNoHang, stall.begin, fmt::format("it waited {:.3f} s", in_seconds(stall.length())));
+  }
+}
+
+}  // namespace nearwire::chaos

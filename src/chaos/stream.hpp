@@ -1,0 +1,81 @@
+// The stream program: plain socket code that knows nothing of Nearwire. It answers every connection to its
+// listener, and keeps a number of calls of its own going to its peers.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/descriptor.hpp"
+#include "chaos/conversation.hpp"
+#include "chaos/record.hpp"
+
+namespace nearwire::chaos {
+
+inline constexpr size_t kLargestCall = size_t{256} * 1024;
+inline constexpr Time kRedialDelay = 200 * kMillisecond;
+
+// A socket and its conversation. Each function makes one call, and returns its result or -errno.
+class Connection {
+ public:
+  Connection(base::Descriptor socket, End& end, double pace);
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+  ~Connection();
+
+  [[nodiscard]] int socket() const { return socket_.get(); }
+  [[nodiscard]] const End& end() const { return *end_; }
+  Conversation& conversation() { return conversation_; }
+
+  void begin_connect();  // and finishes it, if the socket blocks
+  void finish_connect();
+  long write_some(std::span<std::byte> buffer);
+  // Sets `drained` if the call returned less than it was asked for.
+  long read_some(std::span<std::byte> buffer, bool& drained);
+  void shut_down();
+
+ private:
+  base::Descriptor socket_;
+  End* end_;
+  Conversation conversation_;
+  unsigned calls_ = 0;
+};
+
+struct StreamSettings {
+  std::filesystem::path record;
+  Program program;
+  std::vector<Endpoint> peers;  // one that is named twice is called twice as often
+  unsigned calls = 6;
+  uint64_t seed = 1;
+  double pace = 1;
+};
+
+// Makes connections, and enters them in the record. For any thread.
+class Switchboard {
+ public:
+  // `socket_flags` is 0 or SOCK_NONBLOCK, for the listener and every connection.
+  Switchboard(const StreamSettings& settings, int socket_flags);
+
+  [[nodiscard]] int listener() const { return listener_.get(); }
+  [[nodiscard]] unsigned calls() const { return settings_.peers.empty() ? 0 : settings_.calls; }
+  std::unique_ptr<Connection> dial();
+  std::unique_ptr<Connection> answer();  // null if none is waiting
+
+  // After SIGTERM the program finishes its calls and makes no more. It answers until it is killed.
+  static bool winding_up();
+
+ private:
+  StreamSettings settings_;
+  int socket_flags_;
+  Recorder recorder_;
+  base::Descriptor listener_;
+  std::atomic<uint64_t> dialled_ = 0;
+};
+
+enum class Readiness { kPoll, kEpollLevel, kEpollEdge };
+
+[[noreturn]] void serve_with_threads(const StreamSettings& settings);
+[[noreturn]] void serve_with_events(const StreamSettings& settings, Readiness readiness);
+
+}  // namespace nearwire::chaos

@@ -1,0 +1,80 @@
+// What was done to the lab, and what was measured from outside the programs. A timeline is a file with one
+// JSON object a line, so that other tools can add the faults that they cause. Times are Unix nanoseconds.
+//
+//   {"fault": KIND, "begin": T, "end": T, "addresses": [...]}     with "at", "port" and "note" as below
+//   {"census": "start" | "end", "figures": {NAME: N, ...}}        each must end no higher than it started
+//   {"larkspur": {"verified": N, "wrong": N, "failed": N}}
+//   {"memory": {"peak": N, "budget": N}}                          the fullest host's shared memory
+//   {"trouble": TEXT, "at": T}                                    a command failed, or a program died
+//   unbidden
+//   {"finish": T}                                                 every connection should have ended by now
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "base/descriptor.hpp"
+#include "chaos/record.hpp"
+
+namespace nearwire::chaos {
+
+inline constexpr char kTimelineExtension[] = ".timeline";
+
+enum class FaultKind {
+  kMigration,
+  kPause,  // a migration whose blackout is long enough to excuse a delay
+  kVmCrash,
+  kHostCrash,
+  kVmStop,
+  kProgramKill,
+  kAgentKill,
+  kPartition,  // `addresses` are cut off from all others
+  kLoss,
+};
+
+const char* name_of(FaultKind kind);
+
+struct Fault {
+  FaultKind kind = FaultKind::kMigration;
+  Interval during;                  // it took effect wholly within this
+  std::vector<uint32_t> addresses;  // of the VMs that it hit
+  Time at = 0;                      // of a crash, if known more exactly than `during.begin`
+  uint32_t port = 0;                // of a killed program's listener
+  std::string note;
+
+  [[nodiscard]] bool hits(uint32_t address) const;
+  [[nodiscard]] bool is_crash() const { return kind == FaultKind::kVmCrash || kind == FaultKind::kHostCrash; }
+};
+
+using Figures = std::map<std::string, int64_t>;
+
+struct Timeline {
+  std::vector<Fault> faults;  // in order of their beginnings
+  Figures at_start;
+  Figures at_end;
+  Figures larkspur;
+  std::vector<std::pair<int64_t, int64_t>> memory;  // peak and budget
+  std::vector<std::string> troubles;
+  Time finish = 0;
+
+  // Adds a file's lines. Figures of several files are summed.
+  void read(const std::filesystem::path& path);
+};
+
+// For any thread.
+class TimelineWriter {
+ public:
+  explicit TimelineWriter(const std::filesystem::path& path);
+
+  void add(const Fault& fault);
+  void add(const nlohmann::json& line);
+  void trouble(const std::string& what);
+
+ private:
+  base::Descriptor file_;
+};
+
+}  // namespace nearwire::chaos

@@ -1,0 +1,212 @@
+// The checker must pass an honest record and catch each planted fault. Records come from the stream program's
+// own conversations, joined by a pipe that can be made to cheat.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <cerrno>
+#include <functional>
+
+#include "chaos/conversation.hpp"
+#include "chaos/judge.hpp"
+
+namespace nearwire::chaos {
+namespace {
+
+using Bytes = std::vector<std::byte>;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Endpoint kCaller{0x0a000001, 40000};
+constexpr Endpoint kAnswerer{0x0a000002, 7100};
+
+uint64_t key_of_a_short_script() {
+  for (uint64_t key = 1;; ++key) {
+    const Script script(key);
+    if (script.rounds >= 8 && script.rounds <= 32 && script.request_bytes >= 100 &&
+        script.request_bytes <= 8192 && script.reply_bytes <= 8192) {
+      return key;
+    }
+  }
+}
+
+class Checker : public testing::Test {
+ protected:
+  Checker() {
+    caller.key = key_of_a_short_script();
+    caller.local = answerer.remote = kCaller;
+    caller.remote = answerer.local = kAnswerer;
+    answerer.role = Role::kAnswerer;
+    caller.opened = caller.established = answerer.opened = answerer.established = now();
+  }
+
+  // Moves one write to the reader. `cheat` may change the first piece of 16 bytes or more after the key.
+  void carry(Conversation& writer, Conversation& reader, std::function<void(Bytes&)>& cheat) const {
+    Bytes bytes(65536);
+    bytes.resize(writer.begin_write(bytes).size());
+    writer.end_write(static_cast<long>(bytes.size()));
+    if (cheat && answerer.key != 0 && bytes.size() >= 16) std::exchange(cheat, nullptr)(bytes);
+    reader.end_read(static_cast<long>(bytes.size()), bytes);
+  }
+
+  // Runs the script as far as it goes. With `to_the_end`, both ends then see EOF and close.
+  void converse(bool to_the_end, std::function<void(Bytes&)> cheat = nullptr) {
+    Conversation calling(caller, 0);
+    Conversation answering(answerer, 0);
+    while (calling.wants_write() || answering.wants_write()) {
+      if (calling.wants_write()) carry(calling, answering, cheat);
+      if (answering.wants_write()) carry(answering, calling, cheat);
+    }
+    ASSERT_FALSE(cheat) << "the fault was not planted";
+    caller.awake = answerer.awake = 0;
+    if (to_the_end) {
+      calling.begin_shutdown();
+      answering.end_read(0, {});
+      answering.begin_close(0);
+      calling.end_read(0, {});
+      calling.begin_close(0);
+    }
+    last_call = now();
+  }
+
+  void add_fault(FaultKind kind, Endpoint victim, Time begin, Time length = kMillisecond) {
+    timeline.faults.push_back({kind, {begin, begin + length}, {victim.address}, begin, victim.port, ""});
+  }
+
+  static void fail_at(End& end, Time moment, int error = ECONNRESET) {
+    end.error = error;
+    end.failed = end.closed = end.shut_down = moment;
+  }
+
+  std::vector<Promise> broken(double least_ring_share = 0) {
+    timeline.finish = last_call + 100 * kSecond;
+    const Evidence evidence({{"caller", {.listener = {kCaller.address, kCaller.port}}, {caller}},
+                             {"answerer", {.listener = kAnswerer}, {answerer}}},
+                            timeline);
+    std::vector<Promise> promises;
+    for (const Breach& breach : judge(evidence, {.least_ring_share = least_ring_share}).breaches) {
+      promises.push_back(breach.promise);
+    }
+    return promises;
+  }
+
+  End caller;
+  End answerer;
+  Timeline timeline;
+  Time last_call = 0;
+};
+
+TEST_F(Checker, PassesAnHonestConversation) {
+  converse(true);
+  EXPECT_GT(answerer.received.bytes, 800U);
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Checker, CatchesALostByte) {
+  converse(true, [](Bytes& bytes) { bytes.erase(bytes.begin() + 3); });
+  EXPECT_THAT(broken(), Contains(Promise::kExactBytes));
+}
+
+TEST_F(Checker, CatchesARepeatedByte) {
+  converse(true, [](Bytes& bytes) { bytes.insert(bytes.begin() + 3, bytes[3]); });
+  EXPECT_THAT(broken(), Contains(Promise::kExactBytes));
+}
+
+TEST_F(Checker, CatchesReorderedBytes) {
+  converse(true, [](Bytes& bytes) { std::swap(bytes[3], bytes[4]); });
+  EXPECT_THAT(broken(), ElementsAre(Promise::kExactBytes));
+}
+
+TEST_F(Checker, CatchesAnEofAfterALostLastByte) {
+  converse(true);
+  answerer.offered = ++answerer.wrote;
+  EXPECT_THAT(broken(), ElementsAre(Promise::kHonestEof));
+}
+
+TEST_F(Checker, CatchesAnEofFromAVmThatCrashed) {
+  converse(false);
+  add_fault(FaultKind::kVmCrash, kAnswerer, last_call);
+  caller.eof = caller.closed = last_call + 10 * kMillisecond;
+  EXPECT_THAT(broken(), ElementsAre(Promise::kHonestEof));
+}
+
+TEST_F(Checker, AllowsAnEofFromAKilledProgramOnlyAfterAllItsBytes) {
+  converse(false);
+  add_fault(FaultKind::kProgramKill, kAnswerer, last_call);
+  caller.eof = caller.closed = last_call + 10 * kMillisecond;
+  EXPECT_THAT(broken(), IsEmpty());
+  answerer.offered = ++answerer.wrote;
+  EXPECT_THAT(broken(), ElementsAre(Promise::kHonestEof));
+}
+
+TEST_F(Checker, CatchesAConnectionThatNeverEnds) {
+  converse(false);
+  EXPECT_THAT(broken(), Contains(Promise::kNoHang));
+}
+
+TEST_F(Checker, CatchesAHangThatEndsInACrash) {
+  converse(false);
+  add_fault(FaultKind::kVmCrash, kCaller, last_call + 20 * kSecond);
+  fail_at(answerer, last_call + 21 * kSecond);
+  EXPECT_THAT(broken(), ElementsAre(Promise::kNoHang));
+}
+
+TEST_F(Checker, ExcusesALongWaitByAPauseButNotByAMigration) {
+  converse(true);
+  caller.stalls[0] = {last_call, last_call + 9 * kSecond};
+  add_fault(FaultKind::kMigration, kAnswerer, last_call + 8 * kSecond);
+  EXPECT_THAT(broken(), ElementsAre(Promise::kNoHang));
+  add_fault(FaultKind::kPause, kAnswerer, last_call, 8 * kSecond);
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Checker, WantsAnErrorWithinTwoSecondsOfACrash) {
+  converse(false);
+  add_fault(FaultKind::kHostCrash, kAnswerer, last_call);
+  fail_at(caller, last_call + 1999 * kMillisecond);
+  EXPECT_THAT(broken(), IsEmpty());
+  fail_at(caller, last_call + 2001 * kMillisecond);
+  EXPECT_THAT(broken(), ElementsAre(Promise::kCrashReported));
+  fail_at(caller, last_call + kSecond, ETIMEDOUT);
+  EXPECT_THAT(broken(), ElementsAre(Promise::kCrashReported));
+}
+
+TEST_F(Checker, CatchesAWriteThatSucceedsLongAfterACrash) {
+  converse(false);
+  add_fault(FaultKind::kVmCrash, kAnswerer, last_call);
+  caller.awake = caller.last_write = last_call + 5 * kSecond;
+  fail_at(caller, caller.awake + kMillisecond);
+  EXPECT_THAT(broken(), ElementsAre(Promise::kCrashReported));
+}
+
+TEST_F(Checker, ExcusesAResetOnlyByALongPartition) {
+  converse(false);
+  fail_at(caller, last_call + kSecond);
+  fail_at(answerer, last_call + 2 * kSecond);
+  add_fault(FaultKind::kAgentKill, kAnswerer, last_call);
+  add_fault(FaultKind::kPause, kAnswerer, last_call, 30 * kSecond);
+  add_fault(FaultKind::kPartition, kAnswerer, last_call, 500 * kMillisecond);
+  EXPECT_THAT(broken(), ElementsAre(Promise::kNoNeedlessReset));
+  add_fault(FaultKind::kPartition, kAnswerer, last_call, 3 * kSecond);
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Checker, CatchesARunThatNeverLeftTcp) {
+  converse(true);
+  EXPECT_THAT(broken(0.05), IsEmpty());
+  caller.kernel_received = caller.received.bytes;
+  answerer.kernel_received = answerer.received.bytes;
+  EXPECT_THAT(broken(0.05), Contains(Promise::kRingsUsed));
+}
+
+TEST_F(Checker, CatchesALeakAnOverspentBudgetAndAWrongReply) {
+  converse(true);
+  timeline.at_start = {{"descriptors", 40}};
+  timeline.at_end = {{"descriptors", 41}};
+  timeline.memory = {{1025, 1024}};
+  timeline.larkspur = {{"verified", 10}, {"wrong", 1}};
+  EXPECT_THAT(broken(), ElementsAre(Promise::kNothingLeaked, Promise::kWithinBudget, Promise::kExactBytes));
+}
+
+}  // namespace
+}  // namespace nearwire::chaos
