@@ -1,0 +1,110 @@
+#include "lab/agents.hpp"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "base/error.hpp"
+#include "base/files.hpp"
+#include "base/netns.hpp"
+#include "base/paths.hpp"
+#include "control/client.hpp"
+#include "lab/cgroup.hpp"
+#include "lab/daemon.hpp"
+#include "lab/wait.hpp"
+
+namespace nearwire::lab {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::vector<std::string> agent_command(const Lab& lab, Host host) {
+  std::vector<std::string> words{base::nearwire_command(), "agent", "--state-dir", lab.agent_folder(host),
+                                 "--name", host.name()};
+  if (!lab.plan().budget.empty()) words.insert(words.end(), {"--budget", lab.plan().budget});
+  for (const std::string& setting : lab.plan().settings) words.insert(words.end(), {"--set", setting});
+  return words;
+}
+
+control::VmSpec spec_of(const Lab& lab, Vm vm, uint64_t incarnation) {
+  return {vm.name(), lab.netns(vm.name()), {vm.ipv4(), vm.ipv6()}, {}, incarnation};
+}
+
+// 0 if the process has ended.
+pid_t parent_of(pid_t process) {
+  try {
+    const std::string stat = base::read_file(fmt::format("/proc/{}/stat", process));
+    std::istringstream fields(stat.substr(stat.rfind(')') + 1));
+    char state = 0;
+    pid_t parent = 0;
+    fields >> state >> parent;
+    return parent;
+  } catch (const std::system_error&) {
+    return 0;
+  }
+}
+
+}  // namespace
+
+void start_agent(const Lab& lab, Host host) {
+  // Made anew: on some kernels a process born into a cgroup that was once killed is killed too.
+  const std::filesystem::path cgroup = lab.cgroup(host.name());
+  Cgroup(cgroup).destroy();
+  create_directory(cgroup);
+  create_directories(lab.agent_folder(host));
+  if (!lab.plan().agents) return;
+
+  const base::Descriptor log = base::open_file(lab.log(host), O_WRONLY | O_CREAT | O_APPEND);
+  base::in_netns(base::open_file(lab.netns(host.name()), O_RDONLY).get(),
+                 [&] { start_daemon(agent_command(lab, host), cgroup, log.get()); });
+  bool answers = false;
+  wait_until(30s, [&] {
+    if (exists(lab.agent_folder(host) / control::kSocketName)) {
+      try {
+        answers = !control::Client(lab.agent_folder(host), 1s).status().empty();
+      } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the log says more
+      }
+    }
+    return answers || Cgroup(cgroup).processes().empty();
+  });
+  if (!answers) base::fail("the agent of {} did not start:\n{}", host.name(), base::read_file(lab.log(host)));
+}
+
+pid_t agent_pid(const Lab& lab, Host host) {
+  if (lab.record(host).state != State::kRunning) return 0;
+  const std::vector<pid_t> processes = Cgroup(lab.cgroup(host.name())).processes();
+  const auto worker = std::ranges::find_if(
+      processes, [&](pid_t process) { return std::ranges::count(processes, parent_of(process)) != 0; });
+  return worker != processes.end() ? *worker : 0;
+}
+
+template <typename Call>
+void Agent::tell(const Call& call) const {
+  if (!lab_.plan().agents) return;
+  try {
+    call(control::Client(lab_.agent_folder(host_), patience_));
+  } catch (const std::exception& error) {
+    base::fail("{}: {}", host_.name(), error.what());
+  }
+}
+
+uint64_t Agent::add(Vm vm) const {
+  uint64_t incarnation = lab_.record(vm).incarnation + 1;
+  tell([&](const control::Client& agent) { incarnation = agent.add(spec_of(lab_, vm, 0)); });
+  return incarnation;
+}
+
+void Agent::depart(Vm vm, Host to) const {
+  tell([&](const control::Client& agent) { agent.depart(vm.name(), to.name()); });
+}
+
+void Agent::arrive(Vm vm, uint64_t incarnation) const {
+  tell([&](const control::Client& agent) { agent.arrive(spec_of(lab_, vm, incarnation)); });
+}
+
+void Agent::remove(Vm vm) const {
+  tell([&](const control::Client& agent) { agent.remove(vm.name()); });
+}
+
+}  // namespace nearwire::lab

@@ -1,0 +1,37 @@
+// All that the lab says to its hosts' agents. In a lab without agents none of it does anything.
+#pragma once
+
+#include <chrono>
+
+#include "lab/lab.hpp"
+
+namespace nearwire::lab {
+
+// Returns when the agent answers.
+void start_agent(const Lab& lab, Host host);
+
+// The process that serves the host now, and that its supervisor would replace; or 0.
+pid_t agent_pid(const Lab& lab, Host host);
+
+// The events of a VM's life, told to one host. Each throws if the agent refuses or has not answered in time.
+class Agent {
+ public:
+  Agent(const Lab& lab, Host host, std::chrono::milliseconds patience = std::chrono::seconds(10))
+      : lab_(lab), host_(host), patience_(patience) {}
+
+  // Returns the VM's new incarnation.
+  [[nodiscard]] uint64_t add(Vm vm) const;
+  void depart(Vm vm, Host to) const;
+  void arrive(Vm vm, uint64_t incarnation) const;
+  void remove(Vm vm) const;
+
+ private:
+  template <typename Call>
+  void tell(const Call& call) const;
+
+  const Lab& lab_;
+  Host host_;
+  std::chrono::milliseconds patience_;
+};
+
+}  // namespace nearwire::lab

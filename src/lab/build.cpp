@@ -1,0 +1,98 @@
+#include "lab/build.hpp"
+
+#include <fcntl.h>
+#include <sys/mount.h>
+#include <sys/random.h>
+
+#include "base/error.hpp"
+#include "base/files.hpp"
+#include "lab/cgroup.hpp"
+#include "lab/lifecycle.hpp"
+#include "lab/network.hpp"
+#include "lab/wait.hpp"
+
+namespace nearwire::lab {
+namespace {
+
+void write_key(const Lab& lab) {
+  std::string key(32, '\0');
+  base::check(getrandom(key.data(), key.size(), 0), "making the fleet's key");
+  if (!lab.plan().key_file.empty()) key = base::read_file(lab.plan().key_file);
+  base::open_file(lab.key_file(), O_WRONLY | O_CREAT, 0600);
+  base::write_file(lab.key_file(), key);
+}
+
+void build(const Lab& lab) {
+  for (const char* part : {"hosts", "logs", "netns", "records"}) create_directory(lab.folder() / part);
+  // With all the namespaces mounted below one mount, a single call drops them.
+  const std::filesystem::path namespaces = lab.folder() / "netns";
+  base::check(mount("nearwire-lab", namespaces.c_str(), "tmpfs", 0, "mode=755"),
+              "mounting {}, which needs CAP_SYS_ADMIN", namespaces.string());
+  Cgroup(lab.cgroup()).destroy();
+  create_directories(lab.cgroup(Site::kHypervisor));
+
+  write_key(lab);
+  for (const Host host : lab.hosts()) lab.save(host, {});
+  for (const Vm vm : lab.vms()) {
+    create_directory(lab.cgroup(vm.name()));
+    lab.save(vm, {.host = vm.number / lab.plan().vms});
+  }
+  network::add_fabric(lab);
+  for_each_at_once(lab.hosts(), [&](Host host) { start(lab, host); });
+  for_each_at_once(lab.vms(), [&](Vm vm) { start(lab, vm); });
+  base::replace_file(lab.plan_file(), nlohmann::json(lab.plan()).dump());
+}
+
+void demolish(const Site& site) {
+  std::filesystem::remove(site.plan_file());
+  Cgroup(site.cgroup()).destroy();
+  try {
+    network::remove_tunnel(site);
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): a half-built fabric has none
+  }
+  umount2((site.folder() / "netns").c_str(), MNT_DETACH);  // a half-built lab may have no such mount
+  // A command that began before may still add a lock file.
+  std::error_code error;
+  if (!wait_until(std::chrono::seconds(5), [&] { return remove_all(site.folder(), error), !error; })) {
+    base::fail("removing {}: {}", site.folder().string(), error.message());
+  }
+}
+
+Lock lock_folder(const Site& site) {
+  return lock_file(base::open_file(site.folder(), O_RDONLY | O_DIRECTORY));
+}
+
+}  // namespace
+
+Lab up(const Plan& plan, const std::string& name) {
+  Lab lab(Site(name), plan);
+  plan.check();
+  require_privilege();
+  if (!create_directories(lab.folder())) {
+    base::fail("lab '{}' is {}: take it down with `nearwire lab down`, or name another in NEARWIRE_LAB", name,
+               exists(lab.plan_file()) ? "already up" : "half built");
+  }
+  const Lock lock = lock_folder(lab);
+  try {
+    build(lab);
+  } catch (...) {
+    demolish(lab);
+    throw;
+  }
+  return lab;
+}
+
+bool down(const std::string& name) {
+  const Site site(name);
+  if (!exists(site.folder()) && !exists(site.cgroup())) return false;
+  require_privilege();
+  if (base::read_file("/proc/self/cgroup").find(site.cgroup().filename().string() + "/") != std::string::npos) {
+    base::fail("lab '{}' cannot be taken down from inside one of its VMs", name);
+  }
+  create_directories(site.folder());
+  const Lock lock = lock_folder(site);
+  demolish(site);
+  return true;
+}
+
+}  // namespace nearwire::lab

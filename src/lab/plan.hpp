@@ -1,0 +1,65 @@
+// A lab's shape, and the names and addresses that follow from it.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+namespace nearwire::lab {
+
+inline constexpr int kMostHosts = 256;  // in a fleet: each has a neighbour entry for every other
+inline constexpr int kMostVmsOnHost = 1000;  // a bridge has 1,023 ports
+inline constexpr int kMostVms = 64000;  // what 10.1.0.0/16 holds at 250 to a /24
+
+using Mac = std::array<uint8_t, 6>;
+
+struct Vm {
+  int number;
+
+  [[nodiscard]] std::string name() const;
+  [[nodiscard]] std::string ipv4() const;  // in 10.1.0.0/16
+  [[nodiscard]] std::string ipv6() const;  // in fd00:6e77::/64
+  [[nodiscard]] Mac mac() const;
+  bool operator==(const Vm&) const = default;
+};
+
+struct Host {
+  int number;
+
+  [[nodiscard]] std::string name() const;
+  [[nodiscard]] std::string ipv4() const;  // the agent's, in 10.2.0.0/16
+  [[nodiscard]] Mac mac() const;
+  bool operator==(const Host&) const = default;
+};
+
+struct Plan {
+  // Raise on any change to what a lab keeps in its folder.
+  static constexpr int kVersion = 1;
+
+  int version = kVersion;
+  int hosts = 2;
+  int vms = 2;  // on each host, at the start
+  int mtu = 1500;
+  std::string budget;                 // of each agent, such as "64MiB"; empty for the agent's default
+  std::vector<std::string> settings;  // KEY=VALUE, for each agent
+  bool agents = true;                 // false: the network and the hypervisor alone
+
+  // To join labs of one shape on several machines: the IPv4 addresses of them all, and this one's position.
+  std::vector<std::string> machines;
+  int machine = 0;
+  int vxlan_port = 4789;
+  std::string key_file;  // the fleet's shared key; a lab by itself makes its own
+
+  [[nodiscard]] int first_host() const { return machine * hosts; }
+  [[nodiscard]] int first_vm() const { return first_host() * vms; }
+  [[nodiscard]] int fleet_hosts() const { return machines.empty() ? hosts : hosts * static_cast<int>(machines.size()); }
+
+  // Throws if no lab can have this shape.
+  void check() const;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, version, hosts, vms, mtu, budget, settings, agents, machines, machine,
+                                   vxlan_port, key_file)
+
+}  // namespace nearwire::lab
