@@ -88,7 +88,7 @@ void define_building(CLI::App& parent, const Shared& given) {
 
 void print_list(const nlohmann::json& all) {
   const auto text = [](const nlohmann::json& part, const char* key) { return part.at(key).get<std::string>(); };
-  constexpr char kRow[] = "{:<8} {:<8} {:<14} {}\n";
+  static constexpr char kRow[] = "{:<8} {:<8} {:<14} {}\n";
   fmt::print(kRow, "NAME", "HOST", "ADDRESS", "STATE");
   for (const auto& host : all.at("hosts")) {
     fmt::print(kRow, text(host, "name"), "-", text(host, "address"),

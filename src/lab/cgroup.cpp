@@ -2,6 +2,7 @@
 
 #include <mntent.h>
 
+#include <array>
 #include <csignal>
 #include <iterator>
 #include <memory>
