@@ -8,7 +8,7 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
-#include "sockets/flow.hpp"
+#include "sockets/repair.hpp"
 
 namespace nearwire::sockets {
 
@@ -23,15 +23,11 @@ inline void enter_fresh_namespace() {
   close(control);
 }
 
-inline Endpoint endpoint_of(int socket, decltype(getsockname) get) {
+inline Endpoint name_of(int socket) {
   sockaddr_storage name{};
   socklen_t size = sizeof name;
-  EXPECT_EQ(get(socket, reinterpret_cast<sockaddr*>(&name), &size), 0);
+  EXPECT_EQ(getsockname(socket, reinterpret_cast<sockaddr*>(&name), &size), 0);
   return Endpoint::from(name);
-}
-
-inline Flow flow_of(int socket) {
-  return {endpoint_of(socket, getsockname), endpoint_of(socket, getpeername)};
 }
 
 struct Family {
@@ -47,7 +43,7 @@ struct Connection {
     sockaddr_storage name = Endpoint{Address::parse(family.address), 0}.name(family.domain);
     EXPECT_EQ(bind(listener, reinterpret_cast<sockaddr*>(&name), sizeof name), 0);
     EXPECT_EQ(listen(listener, 1), 0);
-    name = endpoint_of(listener, getsockname).name(family.domain);
+    name = name_of(listener).name(family.domain);
     EXPECT_EQ(connect(client, reinterpret_cast<sockaddr*>(&name), sizeof name), 0);
     server = accept(listener, nullptr, nullptr);
   }

@@ -1,0 +1,327 @@
+#include "sockets/repair.hpp"
+
+#include <linux/sockios.h>
+#include <netinet/in.h>
+#include <poll.h>
+
+#include <algorithm>
+#include <chrono>
+#include <thread>
+#include <vector>
+
+#include "sockets/diag.hpp"
+#include "sockets/options.hpp"
+#include "sockets/segment.hpp"
+
+namespace nearwire::sockets {
+namespace {
+
+constexpr uint16_t kDiscardPort = 9;
+constexpr size_t kLargestPacket = 65536;
+constexpr uint32_t kLargestUserSegment = 32767;  // what TCP_MAXSEG accepts
+constexpr int kMostGrownBuffer = 4 << 20;
+constexpr int kReceiveBufferLocked = 2;
+
+// TCP option kinds.
+constexpr uint32_t kMaximumSegment = 2;
+constexpr uint32_t kWindowScale = 3;
+constexpr uint32_t kSackPermitted = 4;
+constexpr uint32_t kTimestamps = 8;
+
+void set_tcp(int socket, int name, uint32_t value) {
+  set_option(socket, IPPROTO_TCP, name, value);
+}
+
+uint32_t get_tcp(int socket, int name) {
+  return get_option<uint32_t>(socket, IPPROTO_TCP, name);
+}
+
+// Puts an option back as it was, at the end of the scope.
+class Kept {
+ public:
+  Kept(int socket, int level, int name)
+      : socket_(socket), level_(level), name_(name), value_(get_option(socket, level, name)) {}
+  Kept(const Kept&) = delete;
+  Kept& operator=(const Kept&) = delete;
+  ~Kept() { setsockopt(socket_, level_, name_, &value_, sizeof value_); }
+
+  [[nodiscard]] int value() const { return value_; }
+
+ private:
+  int socket_;
+  int level_;
+  int name_;
+  int value_;
+};
+
+// Repair mode for a scope. Entering and leaving it overwrite SO_REUSEADDR.
+class Repairing {
+ public:
+  explicit Repairing(int socket, int exit = TCP_REPAIR_OFF_NO_WP)
+      : reuse_(socket, SOL_SOCKET, SO_REUSEADDR), socket_(socket), exit_(exit) {
+    set_tcp(socket, TCP_REPAIR, TCP_REPAIR_ON);
+  }
+  Repairing(const Repairing&) = delete;
+  Repairing& operator=(const Repairing&) = delete;
+  ~Repairing() { setsockopt(socket_, IPPROTO_TCP, TCP_REPAIR, &exit_, sizeof exit_); }
+
+ private:
+  Kept reuse_;
+  int socket_;
+  int exit_;
+};
+
+// Selects a queue, and returns the sequence number after it.
+uint32_t end_of(int socket, int queue) {
+  set_tcp(socket, TCP_REPAIR_QUEUE, queue);
+  return get_tcp(socket, TCP_QUEUE_SEQ);
+}
+
+bool polls(int socket, short event) {
+  pollfd watched{socket, event, 0};
+  base::check(poll(&watched, 1, 0), "cannot poll the socket");
+  return (watched.revents & event) != 0;
+}
+
+int disconnect(int socket) {
+  const sockaddr nowhere{AF_UNSPEC, {}};
+  return connect(socket, &nowhere, sizeof nowhere);
+}
+
+bool is_one_of(uint8_t state, std::initializer_list<State> states) {
+  return std::ranges::find(states, static_cast<State>(state)) != states.end();
+}
+
+// Reads rather than peeks, as a peek cannot pass an urgent byte.
+void take_received(int socket, Image& image) {
+  const Kept in_line(socket, SOL_SOCKET, SO_OOBINLINE);
+  set_option(socket, SOL_SOCKET, SO_OOBINLINE, 1);
+  image.received.resize(query(socket, SIOCINQ));
+  for (size_t done = 0; done < image.received.size();) {
+    if (query(socket, SIOCATMARK) != 0) image.urgent = {done, polls(socket, POLLPRI)};
+    const ssize_t size = recv(socket, &image.received[done], image.received.size() - done, MSG_DONTWAIT);
+    if (base::check(size, "cannot read the receive queue") == 0) base::fail("the receive queue shrank");
+    done += size;
+  }
+}
+
+void take_outgoing(int socket, Image& image) {
+  // A FIN has a sequence number, so it counts in both figures until it is acknowledged or sent.
+  const uint32_t unsent = query(socket, SIOCOUTQNSD);
+  const uint32_t queued = query(socket, SIOCOUTQ);
+  const uint32_t fin = image.fin_queued ? 1 : 0;
+  const size_t size = std::max(queued, fin) - fin;
+  image.unsent = std::max(unsent, fin) - fin;
+  image.fin_sent = image.fin_queued && unsent == 0;
+  image.outgoing_start = end_of(socket, TCP_SEND_QUEUE) - fin - size;
+  if (size == 0) return;
+  // The kernel also gives the part of the first packet that has been acknowledged.
+  std::string packets(size + 8 * kLargestPacket, '\0');
+  const size_t got = base::check(recv(socket, packets.data(), packets.size(), MSG_PEEK | MSG_DONTWAIT),
+                                 "cannot read the send queue");
+  if (got < size) base::fail("the send queue shrank");
+  image.outgoing = packets.substr(got - size, size);
+}
+
+class Builder {
+ public:
+  Builder(int socket, const Image& image)
+      : socket_(socket), image_(image), flow_(image.closed ? stand_in(image.flow) : image.flow) {}
+
+  void build() {
+    const std::string_view outgoing = image_.outgoing;
+    {
+      const Repairing repairing(socket_);
+      reconnect();
+      restore_options();
+      restore_received();
+      set_tcp(socket_, TCP_REPAIR_QUEUE, TCP_SEND_QUEUE);  // what goes there now counts as sent
+      write(outgoing.substr(0, outgoing.size() - image_.unsent));
+      if (image_.fin_sent) shut(SHUT_WR);
+    }
+    write(outgoing.substr(outgoing.size() - image_.unsent));
+    if (image_.fin_queued && !image_.fin_sent) shut(SHUT_WR);
+    if (image_.reading_shut) shut(SHUT_RD);
+    if (is_one_of(image_.info.tcpi_state, {State::kFinWait2})) {
+      inject({.flags = Segment::kAck,
+              .sequence = image_.received_end,
+              .acknowledged = image_.outgoing_start + 1},
+             [&] { return query(socket_, SIOCOUTQ) == 0; });
+    }
+    if (image_.closed) close_again();
+  }
+
+ private:
+  void reconnect() {
+    set_tcp(socket_, TCP_REPAIR_QUEUE, TCP_RECV_QUEUE);
+    set_tcp(socket_, TCP_QUEUE_SEQ, image_.received_end - image_.received.size());
+    set_tcp(socket_, TCP_REPAIR_QUEUE, TCP_SEND_QUEUE);
+    set_tcp(socket_, TCP_QUEUE_SEQ, image_.outgoing_start);
+    // Connecting computes the segment size, and would assume 536 bytes.
+    set_tcp(socket_, TCP_MAXSEG, std::clamp<uint32_t>(image_.largest_segment, 88, kLargestUserSegment));
+    const sockaddr_storage local = flow_.local.name(image_.family);
+    const sockaddr_storage remote = flow_.remote.name(image_.family);
+    // EINVAL: the program bound the socket itself, and it has stayed bound.
+    if (bind(socket_, reinterpret_cast<const sockaddr*>(&local), sizeof local) != 0 && errno != EINVAL) {
+      base::fail_errno("cannot bind to {} again", flow_.local.text());
+    }
+    base::check(connect(socket_, reinterpret_cast<const sockaddr*>(&remote), sizeof remote),
+                "cannot connect to {} again", flow_.remote.text());
+    set_tcp(socket_, TCP_MAXSEG, 0);
+    if (flow_of(socket_) != flow_) base::fail("the socket came back with another address");
+  }
+
+  void restore_options() {
+    const tcp_info& info = image_.info;
+    const uint32_t scales = info.tcpi_snd_wscale | static_cast<uint32_t>(info.tcpi_rcv_wscale) << 16;
+    std::vector<tcp_repair_opt> options{{kMaximumSegment, image_.largest_segment}, {kWindowScale, scales}};
+    if ((info.tcpi_options & TCPI_OPT_SACK) != 0) options.push_back({kSackPermitted, 0});
+    if ((info.tcpi_options & TCPI_OPT_TIMESTAMPS) != 0) options.push_back({kTimestamps, 0});
+    base::check(setsockopt(socket_, IPPROTO_TCP, TCP_REPAIR_OPTIONS, options.data(),
+                           options.size() * sizeof options[0]),
+                "cannot restore the negotiated options");
+  }
+
+  // Opens the receive window as far as the peer was promised, from wherever the queue now ends.
+  uint32_t restore_windows() {
+    const uint32_t next = end_of(socket_, TCP_RECV_QUEUE);
+    const auto promised = static_cast<int32_t>(image_.window.rcv_wup + image_.window.rcv_wnd - next);
+    tcp_repair_window window = image_.window;
+    window.snd_wl1 = next - 1;
+    window.rcv_wup = next;
+    window.rcv_wnd = std::max(promised, image_.closed || image_.fin_received || image_.urgent ? 1 : 0);
+    set_option(socket_, IPPROTO_TCP, TCP_REPAIR_WINDOW, window);
+    return next;
+  }
+
+  void restore_received() {
+    std::string_view bytes = image_.received;
+    set_tcp(socket_, TCP_REPAIR_QUEUE, TCP_RECV_QUEUE);
+    if (image_.urgent) {
+      write(bytes.substr(0, image_.urgent->offset));
+      restore_urgent(bytes[image_.urgent->offset], image_.urgent->unread);
+      bytes.remove_prefix(image_.urgent->offset + 1);
+    }
+    write(bytes);
+    restore_windows();
+    if (image_.fin_received) receive_one({.flags = Segment::kFin | Segment::kAck});
+  }
+
+  void restore_urgent(char byte, bool unread) {
+    receive_one({.flags = Segment::kUrgent | Segment::kAck, .urgent_byte = byte});
+    if (!unread) recv(socket_, &byte, 1, MSG_OOB | MSG_DONTWAIT);
+  }
+
+  // For a segment that takes the next sequence number.
+  void receive_one(Segment segment) {
+    segment.sequence = restore_windows();
+    segment.acknowledged = image_.outgoing_start;
+    inject(segment, [&] { return end_of(socket_, TCP_RECV_QUEUE) != segment.sequence; });
+  }
+
+  void close_again() {
+    inject({.flags = Segment::kReset, .sequence = image_.received_end + (image_.fin_received ? 1 : 0)},
+           [&] { return polls(socket_, POLLERR); });
+    if (image_.error == 0) get_option(socket_, SOL_SOCKET, SO_ERROR);
+  }
+
+  // The kernel as a rule handles the segment before the call returns, but may defer it under load.
+  template <typename Condition>
+  void inject(Segment segment, const Condition& arrived) {
+    segment.window = std::min<uint32_t>(image_.window.snd_wnd >> image_.info.tcpi_snd_wscale, UINT16_MAX);
+    Injector(flow_.local.address.family()).send(flow_.reversed(), segment);
+    for (int waited_ms = 0; !arrived(); ++waited_ms) {
+      if (waited_ms == 1000) base::fail("the VM dropped a segment sent over its loopback interface");
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+  }
+
+  void write(std::string_view bytes) const {
+    while (!bytes.empty()) {
+      bytes.remove_prefix(base::check(send(socket_, bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL),
+                                      "cannot refill a queue"));
+    }
+  }
+
+  void shut(int direction) const { base::check(shutdown(socket_, direction), "cannot shut the socket down"); }
+
+  int socket_;
+  const Image& image_;
+  Flow flow_;
+};
+
+}  // namespace
+
+Flow flow_of(int socket) {
+  sockaddr_storage local{};
+  socklen_t size = sizeof local;
+  base::check(getsockname(socket, reinterpret_cast<sockaddr*>(&local), &size),
+              "cannot read a socket's address");
+  sockaddr_storage remote{};
+  base::check(getsockopt(socket, SOL_SOCKET, SO_PEERNAME, &remote, &size), "cannot read a socket's peer");
+  return {Endpoint::from(local), Endpoint::from(remote)};
+}
+
+Flow stand_in(Flow flow) {
+  flow.remote.port = kDiscardPort;
+  return flow;
+}
+
+Image dismantle(int socket) {
+  Image image;
+  image.family = get_option(socket, SOL_SOCKET, SO_DOMAIN);
+  image.flow = flow_of(socket);
+  image.info = get_option<tcp_info>(socket, IPPROTO_TCP, TCP_INFO);
+  const uint8_t state = image.info.tcpi_state;
+  if (is_one_of(state, {State::kSynSent, State::kSynReceived})) base::fail("the socket is not connected yet");
+  image.closed = is_one_of(state, {State::kClosed});
+  image.error = image.closed ? get_option(socket, SOL_SOCKET, SO_ERROR) : 0;
+  // A reset that follows a FIN leaves EPIPE.
+  image.fin_received =
+      is_one_of(state, {State::kCloseWait, State::kLastAck, State::kClosing}) || image.error == EPIPE;
+  image.fin_queued = is_one_of(state, {State::kFinWait1, State::kFinWait2, State::kLastAck, State::kClosing});
+  image.reading_shut = !image.closed && !image.fin_received && polls(socket, POLLRDHUP);
+  take_received(socket, image);
+
+  const Repairing repairing(socket);
+  const uint32_t next = end_of(socket, TCP_RECV_QUEUE);
+  const bool overtaken = get_option<tcp_info>(socket, IPPROTO_TCP, TCP_INFO).tcpi_bytes_received !=
+                         image.info.tcpi_bytes_received;
+  image.received_end = next - (image.fin_received ? 1 : 0);
+  image.largest_segment = get_tcp(socket, TCP_MAXSEG);
+  image.window = get_option<tcp_repair_window>(socket, IPPROTO_TCP, TCP_REPAIR_WINDOW);
+  if (!image.closed) take_outgoing(socket, image);
+  base::check(disconnect(socket), "cannot disconnect the socket");
+  if (overtaken || end_of(socket, TCP_RECV_QUEUE) != next) base::fail("a packet got past the guard");
+  return image;
+}
+
+void rebuild(int socket, const Image& image) {
+  const Kept locks(socket, SOL_SOCKET, SO_BUF_LOCK);
+  const Kept low_water(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT);
+  set_tcp(socket, TCP_NOTSENT_LOWAT, INT32_MAX);
+  // The kernel doubles a size that is set, to allow for its own overhead, and reports the doubled one.
+  const int send_buffer = get_option(socket, SOL_SOCKET, SO_SNDBUF) / 2;
+  const int receive_buffer = get_option(socket, SOL_SOCKET, SO_RCVBUF) / 2;
+  const int receive_room =
+      std::max<int>(receive_buffer, static_cast<int>(image.received.size() + image.window.rcv_wnd));
+  set_option(socket, SOL_SOCKET, SO_SNDBUFFORCE, INT32_MAX / 2);
+  set_option<int>(socket, SOL_SOCKET, SO_RCVBUFFORCE, receive_room + kLargestPacket);
+  Builder(socket, image).build();
+  set_option(socket, SOL_SOCKET, SO_SNDBUFFORCE, send_buffer);
+  // A buffer that the kernel tunes keeps room for the window that the peer was promised, within a bound:
+  // a larger buffer invites a longer queue, which the next hand-back would turn into a larger buffer.
+  const int grown = std::max(receive_buffer, std::min(receive_room, kMostGrownBuffer));
+  const bool locked = (locks.value() & kReceiveBufferLocked) != 0;
+  set_option(socket, SOL_SOCKET, SO_RCVBUFFORCE, locked ? receive_buffer : grown);
+}
+
+void resume(int socket) {
+  const Repairing repairing(socket, TCP_REPAIR_OFF);
+}
+
+void abandon(int socket) {
+  disconnect(socket);
+}
+
+}  // namespace nearwire::sockets

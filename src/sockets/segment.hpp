@@ -1,0 +1,46 @@
+#pragma once
+
+#include <netinet/in.h>
+
+#include <cstdint>
+
+#include "base/descriptor.hpp"
+#include "sockets/flow.hpp"
+
+namespace nearwire::sockets {
+
+struct Segment {
+  static constexpr uint8_t kFin = 1;
+  static constexpr uint8_t kSyn = 2;
+  static constexpr uint8_t kReset = 4;
+  static constexpr uint8_t kAck = 16;
+  static constexpr uint8_t kUrgent = 32;
+
+  uint8_t flags = 0;
+  uint32_t sequence = 0;
+  uint32_t acknowledged = 0;
+  uint16_t window = 0;
+  char urgent_byte = 0;  // the payload, with kUrgent; there is none without
+};
+
+// Sends made-up TCP segments inside the network namespace that the constructing thread is in.
+class Injector {
+ public:
+  // The packet mark of all that it sends, which lets them through a Guard.
+  static constexpr uint32_t kMark = 0x4e570000;
+
+  explicit Injector(int family);
+
+  // Sends `segment` from `flow.local` to `flow.remote`.
+  void send(const Flow& flow, const Segment& segment) const;
+
+  // Finds out whether `flow.remote`'s socket has lost its peer, and if so resets it. The socket answers a
+  // stray SYN with an acknowledgement (RFC 5961), which a living peer ignores and any other kernel at that
+  // address answers with a reset. So this is harmless to a healthy connection.
+  void challenge(const Flow& flow) const { send(flow, {.flags = Segment::kSyn}); }
+
+ private:
+  base::Descriptor socket_;
+};
+
+}  // namespace nearwire::sockets
