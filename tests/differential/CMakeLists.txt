@@ -1,0 +1,33 @@
+find_package(GTest REQUIRED)
+
+add_library(differential_calls STATIC harness/calls.cpp harness/ring_counts.cpp)
+target_include_directories(differential_calls PUBLIC .)
+
+add_executable(differential_echo echo.cpp)
+add_executable(differential_echo_static echo.cpp)
+target_link_options(differential_echo_static PRIVATE -static)
+
+file(GLOB cases CONFIGURE_DEPENDS cases/*.cpp)
+add_library(differential_cases OBJECT ${cases} harness/concurrency.cpp harness/main.cpp harness/streams.cpp)
+target_link_libraries(differential_cases PUBLIC differential_calls GTest::gtest uring seccomp)
+# Cases pass bad buffers and lengths on purpose.
+target_compile_options(differential_cases PRIVATE -Wno-stringop-overflow -Wno-nonnull -Wno-dangling-else)
+target_compile_definitions(differential_cases PRIVATE
+  ECHO_PROGRAM="$<TARGET_FILE:differential_echo>" STATIC_ECHO_PROGRAM="$<TARGET_FILE:differential_echo_static>")
+add_dependencies(differential_cases differential_echo differential_echo_static)
+
+# The same cases for each front end.
+add_executable(differential)
+target_link_libraries(differential differential_cases)
+add_executable(differential_static)
+target_link_libraries(differential_static differential_cases -static)
+
+add_executable(differential_end sequences/end.cpp)
+target_link_libraries(differential_end PRIVATE differential_calls nearwire_base)
+add_executable(differential_driver sequences/driver.cpp sequences/generate.cpp)
+target_link_libraries(differential_driver PRIVATE differential_calls rapidcheck)
+
+include(../support/pytest.cmake)
+add_pytest(differential.cases test_cases.py PROCESSORS 8 TIMEOUT 1500)
+add_pytest(differential.sequences test_sequences.py PROCESSORS 8 TIMEOUT 1500)
+add_pytest(differential.footprint test_footprint.py)

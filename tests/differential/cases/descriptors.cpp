@@ -1,0 +1,154 @@
+// Descriptors: duplicates, numbers, limits, and calls that close what the program does not know of.
+#include <sys/epoll.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+
+#include "harness/suite.hpp"
+
+namespace nearwire::differential {
+namespace {
+
+int descriptor_limit() {
+  return static_cast<int>(sysconf(_SC_OPEN_MAX));
+}
+
+void limit_descriptors(rlim_t count) {
+  const rlimit limit{count, count};
+  must(setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
+}
+
+// Unread bytes are there, sleepers are woken, and rings are in use.
+void expect_working(int a, int b) {
+  EXPECT_TAKES(b, "unread");
+  warm_up(a, b);
+  EXPECT_GIVES(meanwhile([&] { return mask(b, kIn, -1); }, [&] { put(a, "x"); }), kIn);
+  EXPECT_TAKES(b, "x");
+  new_pair();
+}
+
+CASE(Descriptors, DuplicatesShareOneStream) {
+  put(a, "abcd");
+  const int copies[] = {dup(b), dup2(b, 50), dup3(b, 51, O_CLOEXEC), fcntl(b, F_DUPFD, 60)};
+  EXPECT_GIVES(close(b), 0);
+  for (size_t i = 0; i < std::size(copies); ++i) {
+    EXPECT_GIVES(mask(a), kOut);
+    EXPECT_TAKES(copies[i], std::string(1, "abcd"[i]));
+    close(copies[i]);
+  }
+  EXPECT_GIVES(read(a, scratch, 1), 0);
+}
+
+CASE(Descriptors, DuplicatesShareFlagsButNotCloseOnExec) {
+  const int copy = fcntl(b, F_DUPFD_CLOEXEC, 0);
+  EXPECT_GIVES(fcntl(b, F_GETFD), 0);
+  int on = 1;
+  EXPECT_GIVES(ioctl(copy, FIONBIO, &on), 0);
+  EXPECT_GIVES(read(b, scratch, 1), -EAGAIN);
+  set_nonblocking(b, false);
+  EXPECT_GIVES(meanwhile([&] { return read(copy, scratch, 1); }, [&] { put(a, "x"); }), 1);
+  EXPECT_GIVES(shutdown(copy, SHUT_WR), 0);
+  EXPECT_GIVES(send(b, "x", 1, MSG_NOSIGNAL), -EPIPE);
+}
+
+CASE(Descriptors, Dup2OntoASocketClosesIt) {
+  put(a, "unread");
+  EXPECT_GIVES(dup2(b, b), b);
+  EXPECT_GIVES(dup2(900, b), -EBADF);
+  EXPECT_EQ(take(b, 100, MSG_PEEK), "unread");
+  const int file = memfd_create("file", 0);
+  EXPECT_GIVES(dup2(file, b), b);
+  EXPECT_GIVES(write(b, "to the file", 11), 11);
+  EXPECT_GIVES(lseek(file, 0, SEEK_CUR), 11);
+  EXPECT_GIVES(read(a, scratch, 100), -ECONNRESET);
+}
+
+CASE(Descriptors, NumberReusedAfterFcloseIsAFile) {
+  put(b, "bye");
+  EXPECT_GIVES(fclose(fdopen(b, "r+")), 0);
+  const int file = fcntl(memfd_create("file", 0), F_DUPFD, b);
+  EXPECT_GIVES(write(b, "to the file", 11), 11);
+  EXPECT_GIVES(lseek(file, 0, SEEK_CUR), 11);
+  EXPECT_EQ(take(a, 100, MSG_WAITALL), "bye");
+}
+
+CASE(Descriptors, NumbersAreTheLowestFree) {
+  const int listener_was = std::min(a, b) - 1;
+  EXPECT_EQ(std::abs(a - b), 1);
+  EXPECT_GIVES(epoll_create1(0), listener_was);
+  epoll_event event{EPOLLIN, {}};
+  EXPECT_GIVES(epoll_ctl(listener_was, EPOLL_CTL_ADD, b, &event), 0);
+  EXPECT_GIVES(epoll_wait(listener_was, &event, 1, 1), 0);
+  put(a, "x");
+  for (int expected = listener_was + 3; expected < 500; ++expected) ASSERT_EQ(dup(STDOUT_FILENO), expected);
+}
+
+CASE(Descriptors, CloseRangeSparesWhatItDoesNotCover) {
+  put(a, "unread");
+  EXPECT_GIVES(close_range(std::max(a, b) + 1, ~0U, 0), 0);
+  closefrom(std::max(a, b) + 1);
+  expect_working(a, b);
+}
+
+CASE(Descriptors, CloseRangeClosesSockets) {
+  put(a, "unread");
+  EXPECT_GIVES(close_range(b, b, CLOSE_RANGE_CLOEXEC), 0);
+  EXPECT_EQ(take(b, 100, MSG_PEEK), "unread");
+  EXPECT_GIVES(close_range(b, b, 0), 0);
+  EXPECT_GIVES(read(b, scratch, 1), -EBADF);
+  EXPECT_GIVES(read(a, scratch, 1), -ECONNRESET);
+}
+
+CASE(Descriptors, ClosingEveryNumberFindsNoStrangers) {
+  put(a, "unread");
+  step();
+  for (int number = std::max(a, b) + 1; number < descriptor_limit(); ++number) {
+    ASSERT_EQ(outcome_of(close(number)), Outcome{-EBADF}) << number;
+  }
+  expect_working(a, b);
+}
+
+CASE(Descriptors, Dup2MayTakeAnyNumber) {
+  put(a, "unread");
+  const int file = memfd_create("file", 0);
+  step();
+  for (int number = std::max(a, b) + 1; number < descriptor_limit(); ++number) {
+    ASSERT_EQ(dup2(file, number), number);
+    ASSERT_EQ(close(number), 0) << number;
+  }
+  expect_working(a, b);
+  EXPECT_GIVES(lseek(file, 0, SEEK_END), 0);
+}
+
+CASE(Descriptors, LowLimitIsAllTheProgramsToUse) {
+  put(a, "unread");
+  limit_descriptors(24);
+  const int epoll = epoll_create1(0);
+  epoll_event event{EPOLLIN, {}};
+  EXPECT_GIVES(epoll_ctl(epoll, EPOLL_CTL_ADD, b, &event), 0);
+  for (int expected = std::max(a, b) + 1; expected < 24; ++expected) ASSERT_EQ(dup(STDOUT_FILENO), expected);
+  EXPECT_GIVES(socket(AF_INET, SOCK_STREAM, 0), -EMFILE);
+  EXPECT_GIVES(epoll_wait(epoll, &event, 1, -1), 1);
+  EXPECT_TAKES(b, "unread");
+  EXPECT_GIVES(mask(b, kIn, 1), 0);
+  EXPECT_GIVES(epoll_wait(epoll, &event, 1, 1), 0);
+  put(a, "more");
+  EXPECT_GIVES(mask(b, kIn, -1), kIn);
+  EXPECT_TAKES(b, "more");
+}
+
+CASE(Descriptors, ProcessThatStartsWithALowLimit) {
+  EXPECT_EQ(exit_status(in_child([&] {
+              closefrom(3);
+              limit_descriptors(6);
+              const int listener = new_listener();
+              const int client = new_socket();
+              EXPECT_GIVES(connect_to(client, listener), 0);
+              for (int i = 0; i < 20; ++i) put(client, "x");
+              EXPECT_GIVES(accept(listener, nullptr, nullptr), 5);
+              EXPECT_TAKES(5, std::string(20, 'x'));
+            })),
+            0);
+}
+
+}  // namespace
+}  // namespace nearwire::differential

@@ -1,0 +1,238 @@
+// Every way into the kernel that moves a socket's bytes must see the same stream.
+#include <sys/epoll.h>
+#include <sys/mman.h>
+#include <sys/sendfile.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include "harness/suite.hpp"
+
+// What _FORTIFY_SOURCE turns calls into.
+// NOLINTBEGIN(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
+extern "C" {
+ssize_t __read_chk(int, void*, size_t, size_t);
+ssize_t __recv_chk(int, void*, size_t, size_t, int);
+ssize_t __recvfrom_chk(int, void*, size_t, size_t, int, sockaddr*, socklen_t*);
+int __poll_chk(pollfd*, nfds_t, int, size_t);
+int __ppoll_chk(pollfd*, nfds_t, const timespec*, const sigset_t*, size_t);
+}
+// NOLINTEND(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
+
+namespace nearwire::differential {
+namespace {
+
+iovec piece(const char* text) {
+  return {const_cast<char*>(text), strlen(text)};
+}
+
+int file_with(std::string_view bytes) {
+  const int file = must(memfd_create("source", 0), "memfd_create");
+  must(pwrite(file, bytes.data(), bytes.size(), 0), "pwrite");
+  return file;
+}
+
+struct Pipe {
+  Pipe() { must(pipe(&out), "pipe"); }
+  int out = -1;
+  int in = -1;
+};
+
+CASE(Vectors, GatherAndScatter) {
+  const iovec out[] = {piece("he"), piece(""), piece("llo w"), piece("orld")};
+  EXPECT_SENDS(writev(a, out, 4), 11);
+  const iovec in[] = {{scratch + 20, 6}, {nullptr, 0}, {scratch, 10}};
+  EXPECT_GIVES(readv(b, in, 3), 11);
+  EXPECT_STREQ(scratch + 20, "hello ");
+  EXPECT_STREQ(scratch, "world");
+}
+
+CASE(Vectors, OfTheGreatestLength) {
+  std::string sent = pattern(3072);
+  std::string received(sent.size(), 0);
+  std::vector<iovec> out;
+  std::vector<iovec> in;
+  for (size_t i = 0; i < sent.size(); i += 3) {
+    out.push_back({&sent[i], 3});
+    in.push_back({&received[i], 3});
+  }
+  EXPECT_SENDS(writev(a, out.data(), 1024), 3072);
+  EXPECT_GIVES(readv(b, in.data(), 1024), 3072);
+  EXPECT_TRUE(same_bytes(received, sent));
+}
+
+CASE(Vectors, PositionedFormsWorkOnlyWithoutAPosition) {
+  const iovec out = piece("abc");
+  const iovec in{scratch, 3};
+  EXPECT_SENDS(pwritev2(a, &out, 1, -1, 0), 3);
+  EXPECT_SENDS(pwritev64v2(a, &out, 1, -1, 0), 3);
+  EXPECT_GIVES(pwritev2(a, &out, 1, 0, 0), -ESPIPE);
+  EXPECT_GIVES(pread(b, scratch, 3, 0), -ESPIPE);
+  EXPECT_GIVES(preadv2(b, &in, 1, 0, 0), -ESPIPE);
+  EXPECT_GIVES(preadv2(b, &in, 1, -1, 0), 3);
+  EXPECT_GIVES(preadv64v2(b, &in, 1, -1, RWF_NOWAIT), 3);
+  EXPECT_GIVES(preadv2(b, &in, 1, -1, RWF_NOWAIT), -EAGAIN);
+}
+
+CASE(Messages, SeveralInOneCall) {
+  iovec pieces[] = {piece("one "), piece("two "), piece("three")};
+  mmsghdr messages[3]{};
+  for (int i = 0; i < 3; ++i) messages[i].msg_hdr = {nullptr, 0, &pieces[i], 1, nullptr, 0, 0};
+  step();
+  const RingWatch watch;
+  EXPECT_EQ(sendmmsg(a, messages, 3, 0), 3);
+  EXPECT_TRUE(watch.carried(13));
+  EXPECT_EQ(messages[2].msg_len, 5U);
+  for (size_t i = 0; i < 3; ++i) pieces[i] = {scratch + 8 * i, 8};
+  EXPECT_GIVES(recvmmsg(b, messages, 3, MSG_WAITFORONE, nullptr), 2);
+  EXPECT_EQ(std::pair(messages[0].msg_len, messages[1].msg_len), std::pair(8U, 5U));
+  EXPECT_STREQ(scratch, "one two three");
+  EXPECT_GIVES(recvmmsg(b, messages, 3, MSG_DONTWAIT, nullptr), -EAGAIN);
+  put(a, "first...");
+  EXPECT_GIVES(meanwhile([&] { return recvmmsg(b, messages, 2, 0, nullptr); }, [&] { put(a, "second"); }), 2);
+}
+
+CASE(Symbols, Fortified) {
+  put(a, "abcdef");
+  pollfd entry{b, POLLIN, 0};
+  EXPECT_GIVES(__poll_chk(&entry, 1, -1, sizeof entry), 1);
+  EXPECT_GIVES(__ppoll_chk(&entry, 1, nullptr, nullptr, sizeof entry), 1);
+  EXPECT_GIVES(__read_chk(b, scratch, 2, 2), 2);
+  EXPECT_GIVES(__recv_chk(b, scratch + 2, 2, 2, 0), 2);
+  EXPECT_GIVES(__recvfrom_chk(b, scratch + 4, 2, 2, 0, nullptr, nullptr), 2);
+  EXPECT_STREQ(scratch, "abcdef");
+}
+
+CASE(Symbols, FortifiedStillCatchOverflows) {
+  put(a, "abcdef");
+  EXPECT_EQ(exit_status(in_child([&] {
+              close(STDERR_FILENO);
+              __read_chk(b, scratch, 6, 2);
+            })),
+            -SIGABRT);
+}
+
+CASE(Symbols, SixtyFourBitForms) {
+  EXPECT_SENDS(sendfile64(a, file_with("hello"), nullptr, 5), 5);
+  const int copy = fcntl64(b, F_DUPFD_CLOEXEC, 100);
+  EXPECT_GIVES(fcntl64(copy, F_SETFL, O_NONBLOCK), 0);
+  EXPECT_GIVES(read(copy, scratch, 9), 5);
+  EXPECT_GIVES(read(b, scratch, 9), -EAGAIN);
+}
+
+CASE(Symbols, SyscallFunction) {
+  EXPECT_SENDS(syscall(SYS_write, a, "abc", 3), 3);
+  EXPECT_SENDS(syscall(SYS_sendto, a, "def", 3, 0, nullptr, 0), 3);
+  pollfd entry{b, POLLIN, 0};
+  EXPECT_GIVES(syscall(SYS_poll, &entry, 1, -1), 1);
+  const long epoll = syscall(SYS_epoll_create1, 0);
+  epoll_event event{EPOLLIN, {}};
+  EXPECT_GIVES(syscall(SYS_epoll_ctl, epoll, EPOLL_CTL_ADD, b, &event), 0);
+  EXPECT_GIVES(syscall(SYS_epoll_wait, epoll, &event, 1, -1), 1);
+  EXPECT_GIVES(syscall(SYS_read, syscall(SYS_dup, b), scratch, 9), 6);
+  EXPECT_STREQ(scratch, "abcdef");
+  EXPECT_GIVES(syscall(SYS_recvfrom, b, scratch, 9, MSG_DONTWAIT, nullptr, nullptr), -EAGAIN);
+}
+
+CASE(Symbols, SuccessLeavesErrnoAlone) {
+  put(a, "abc");
+  errno = EDOM;
+  EXPECT_EQ(write(a, "def", 3) + mask(b, kIn) + read(b, scratch, 9) + close(a), 3 + kIn + 6);
+  EXPECT_EQ(errno, EDOM);
+}
+
+CASE(Sendfile, MovesOnlyTheOffsetItWasGiven) {
+  const int file = file_with("hello world");
+  off_t offset = 6;
+  EXPECT_SENDS(sendfile(a, file, &offset, 100), 5);
+  EXPECT_EQ(offset, 11);
+  EXPECT_SENDS(sendfile(a, file, nullptr, 5), 5);
+  EXPECT_GIVES(lseek(file, 0, SEEK_CUR), 5);
+  EXPECT_GIVES(sendfile(a, file, &offset, 100), 0);
+  EXPECT_GIVES(sendfile(a, 900, nullptr, 1), -EBADF);
+  offset = -1;
+  EXPECT_GIVES(sendfile(a, file, &offset, 1), -EINVAL);
+  EXPECT_EQ(take(b, 100), "worldhello");
+}
+
+CASE(Sendfile, KeepsItsPlaceAmongWrites) {
+  put(a, "head ");
+  EXPECT_GIVES(sendfile(a, file_with(pattern(300'000)), nullptr, 300'000), 300'000);
+  put(a, " tail");
+  EXPECT_TAKES(b, "head " + pattern(300'000) + " tail");
+}
+
+CASE(Sendfile, ConsumesNoMoreThanTheSocketTook) {
+  constexpr size_t kSize = 16 << 20;
+  const int file = file_with(pattern(kSize));
+  set_nonblocking(a);
+  step();
+  size_t sent = 0;
+  for (ssize_t count = 0; (count = sendfile(a, file, nullptr, kSize)) > 0;) sent += count;
+  EXPECT_LT(sent, kSize);
+  EXPECT_GIVES(lseek(file, 0, SEEK_CUR), sent);
+  EXPECT_TAKES(b, pattern(sent));
+}
+
+CASE(Sendfile, FromASocketToAPipe) {
+  put(a, "hello");
+  const Pipe pipe;
+  EXPECT_GIVES(sendfile(pipe.in, b, nullptr, 100), 5);
+  EXPECT_GIVES(read(pipe.out, scratch, 100), 5);
+  EXPECT_STREQ(scratch, "hello");
+}
+
+CASE(Splice, FromAPipe) {
+  const Pipe pipe;
+  EXPECT_GIVES(splice(pipe.out, nullptr, a, nullptr, 100, SPLICE_F_NONBLOCK), -EAGAIN);
+  must(write(pipe.in, "hello world", 11), "write");
+  EXPECT_SENDS(splice(pipe.out, nullptr, a, nullptr, 5, 0), 5);
+  EXPECT_SENDS(splice(pipe.out, nullptr, a, nullptr, 100, 0), 6);
+  close(pipe.in);
+  EXPECT_GIVES(splice(pipe.out, nullptr, a, nullptr, 100, 0), 0);
+  EXPECT_GIVES(splice(file_with("no pipe"), nullptr, a, nullptr, 100, 0), -EINVAL);
+  EXPECT_EQ(take(b, 100), "hello world");
+}
+
+CASE(Splice, ToAPipe) {
+  const Pipe pipe;
+  put(a, "hello world");
+  EXPECT_GIVES(splice(b, nullptr, file_with(""), nullptr, 5, 0), -EINVAL);
+  EXPECT_GIVES(splice(b, nullptr, pipe.in, nullptr, 5, 0), 5);
+  EXPECT_GIVES(splice(b, nullptr, pipe.in, nullptr, 100, 0), 6);
+  EXPECT_GIVES(meanwhile([&] { return splice(b, nullptr, pipe.in, nullptr, 100, 0); }, [&] { put(a, "!"); }),
+               1);
+  EXPECT_GIVES(read(pipe.out, scratch, 100), 12);
+  EXPECT_STREQ(scratch, "hello world!");
+  set_nonblocking(b);
+  EXPECT_GIVES(splice(b, nullptr, pipe.in, nullptr, 100, 0), -EAGAIN);
+  warm_up(a, b);
+}
+
+CASE(Splice, ToAFullOrBrokenPipeKeepsTheBytes) {
+  const Pipe pipe;
+  put(a, "hello");
+  must(fcntl(pipe.in, F_SETPIPE_SZ, sizeof scratch), "F_SETPIPE_SZ");
+  must(write(pipe.in, scratch, sizeof scratch), "write");
+  EXPECT_GIVES(splice(b, nullptr, pipe.in, nullptr, 100, SPLICE_F_NONBLOCK), -EAGAIN);
+  close(pipe.out);
+  EXPECT_GIVES(splice(b, nullptr, pipe.in, nullptr, 100, 0), -EPIPE);
+  EXPECT_EQ(sigpipes(), 1);
+  EXPECT_TAKES(b, "hello");
+}
+
+CASE(Splice, ToAFullSocketKeepsTheBytes) {
+  const Pipe pipe;
+  set_nonblocking(a);
+  step();
+  size_t sent = 0;
+  size_t piped = 0;
+  for (ssize_t count = 0; count >= 0; count = splice(pipe.out, nullptr, a, nullptr, 1 << 20, 0)) {
+    sent += count;
+    if (sent == piped) piped += must(write(pipe.in, pattern(50'000, piped).data(), 50'000), "write");
+  }
+  EXPECT_GIVES(ioctl_value(pipe.out, FIONREAD), piped - sent);
+  EXPECT_TAKES(b, pattern(sent));
+}
+
+}  // namespace
+}  // namespace nearwire::differential

@@ -1,0 +1,357 @@
+// Reading and writing: flags, counts, bad buffers and back-pressure.
+#include <linux/sockios.h>
+#include <sys/mman.h>
+#include <sys/uio.h>
+
+#include <climits>
+#include <thread>
+
+#include "harness/suite.hpp"
+
+namespace nearwire::differential {
+namespace {
+
+constexpr size_t kPage = 4096;
+
+// A page that can be used, just before one that cannot. Returns where they meet.
+char* edge_of_memory() {
+  auto* pages = static_cast<char*>(
+      mmap(nullptr, 2 * kPage, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  must(mprotect(pages + kPage, kPage, PROT_NONE), "mprotect");
+  return pages + kPage;
+}
+
+CASE(Reading, OneReadTakesEverythingThatArrived) {
+  put(a, "one ");
+  put(a, "two ");
+  put(a, pattern(20'000));
+  EXPECT_GIVES(ioctl_value(b, FIONREAD), 20'008);
+  EXPECT_TRUE(same_bytes(take(b, 30'000), "one two " + pattern(20'000)));
+}
+
+CASE(Reading, PeekLeavesTheBytes) {
+  put(a, "hello");
+  put(a, " world");
+  EXPECT_EQ(take(b, 3, MSG_PEEK), "hel");
+  EXPECT_EQ(take(b, 100, MSG_PEEK), "hello world");
+  EXPECT_TAKES(b, "he");
+  EXPECT_EQ(take(b, 100, MSG_PEEK), "llo world");
+  EXPECT_GIVES(ioctl_value(b, FIONREAD), 9);
+}
+
+CASE(Reading, PeekOffsetAdvances) {
+  put(a, "hello world");
+  const int start = 0;
+  if (setsockopt(b, SOL_SOCKET, SO_PEEK_OFF, &start, sizeof start) != 0) return;  // TCP has it from Linux 6.9
+  EXPECT_EQ(take(b, 5, MSG_PEEK), "hello");
+  EXPECT_EQ(take(b, 3, MSG_PEEK), " wo");
+  EXPECT_TAKES(b, "hel");
+  EXPECT_GIVES(option(b, SO_PEEK_OFF), 5);
+  EXPECT_EQ(take(b, 100, MSG_PEEK), "rld");
+}
+
+CASE(Reading, WaitallGathersSeveralWrites) {
+  put(a, "hello");
+  EXPECT_GIVES(meanwhile([&] { return recv(b, scratch, 11, MSG_WAITALL); },
+                         [&] {
+                           put(a, " wo");
+                           put(a, "rld!");
+                         }),
+               11);
+  EXPECT_STREQ(scratch, "hello world");
+}
+
+CASE(Reading, WaitallWithPeekWaitsForTheFullLength) {
+  put(a, "hello");
+  EXPECT_GIVES(
+      meanwhile([&] { return recv(b, scratch, 11, MSG_WAITALL | MSG_PEEK); }, [&] { put(a, " world"); }), 11);
+  EXPECT_STREQ(scratch, "hello world");
+  EXPECT_TAKES(b, "hello world");
+}
+
+CASE(Reading, WaitallIsShortWithDontwaitOrAtTheEnd) {
+  put(a, "hello");
+  EXPECT_EQ(take(b, 9, MSG_WAITALL | MSG_DONTWAIT), "hello");
+  put(a, "bye");
+  EXPECT_GIVES(meanwhile([&] { return recv(b, scratch, 9, MSG_WAITALL); }, [&] { close_with_reset(a); }), 3);
+  EXPECT_GIVES(recv(b, scratch, 9, MSG_WAITALL), -ECONNRESET);
+}
+
+CASE(Reading, LowWaterMarkGatesPollAndBlockingRecv) {
+  put(a, "12345");
+  set_option(b, SO_RCVLOWAT, 10);
+  EXPECT_GIVES(mask(b), kOut);
+  EXPECT_GIVES(ioctl_value(b, FIONREAD), 5);
+  EXPECT_EQ(take(b, 2, 0), "12");
+  EXPECT_EQ(take(b, 100), "345");
+  put(a, "12345");
+  EXPECT_GIVES(meanwhile([&] { return mask(b, kIn, -1); }, [&] { put(a, "67890"); }), kIn);
+  EXPECT_EQ(take(b, 100, 0), "1234567890");
+  EXPECT_GIVES(meanwhile([&] { return recv(b, scratch, 100, 0); }, [&] { put(a, "1234567890"); }), 10);
+  const int mark = 10;
+  EXPECT_GIVES(setsockopt(a, SOL_SOCKET, SO_SNDLOWAT, &mark, sizeof mark), -ENOPROTOOPT);
+}
+
+CASE(Reading, ZeroLengths) {
+  EXPECT_GIVES(read(b, scratch, 0), 0);
+  EXPECT_GIVES(recv(b, scratch, 0, MSG_DONTWAIT), -EAGAIN);
+  EXPECT_GIVES(send(a, "", 0, 0), 0);
+  EXPECT_GIVES(writev(a, nullptr, 0), 0);
+  EXPECT_GIVES(mask(b), kOut);
+  put(a, "hello");
+  EXPECT_GIVES(recv(b, scratch, 0, 0), 0);
+  EXPECT_GIVES(readv(b, nullptr, 0), 0);
+  EXPECT_TAKES(b, "hello");
+}
+
+CASE(Reading, TruncDiscards) {
+  put(a, "hello world");
+  EXPECT_GIVES(recv(b, nullptr, 3, MSG_TRUNC), 3);
+  EXPECT_GIVES(recv(b, scratch, 100, MSG_TRUNC | MSG_PEEK), 8);
+  EXPECT_GIVES(recv(b, scratch, 3, MSG_TRUNC), 3);
+  EXPECT_STREQ(scratch, "");
+  EXPECT_TAKES(b, "world");
+}
+
+CASE(Reading, GivesNoAddressAndNoControlData) {
+  put(a, "hello world");
+  sockaddr_storage address{};
+  socklen_t size = sizeof address;
+  EXPECT_GIVES(recvfrom(b, scratch, 5, 0, reinterpret_cast<sockaddr*>(&address), &size), 5);
+  EXPECT_EQ(size, 0U);
+  iovec piece{scratch, 100};
+  char control[64];
+  msghdr message{&address, sizeof address, &piece, 1, control, sizeof control, MSG_OOB};
+  EXPECT_GIVES(recvmsg(b, &message, 0), 6);
+  EXPECT_EQ(message.msg_namelen, 0U);
+  EXPECT_EQ(message.msg_controllen, 0U);
+  EXPECT_EQ(message.msg_flags, 0);
+}
+
+CASE(Reading, InqCountsWhatRemains) {
+  put(a, "hello world");
+  set_option(b, TCP_INQ, 1, IPPROTO_TCP);
+  iovec piece{scratch, 5};
+  alignas(cmsghdr) char control[64]{};
+  msghdr message{nullptr, 0, &piece, 1, control, sizeof control, 0};
+  EXPECT_GIVES(recvmsg(b, &message, 0), 5);
+  ASSERT_NE(CMSG_FIRSTHDR(&message), nullptr);
+  EXPECT_EQ(*reinterpret_cast<int*>(CMSG_DATA(CMSG_FIRSTHDR(&message))), 6);
+}
+
+CASE(Reading, ErrorQueueHoldsNoStreamBytes) {
+  put(a, "hello");
+  EXPECT_GIVES(recv(b, scratch, 5, MSG_ERRQUEUE), -EAGAIN);
+  EXPECT_GIVES(recv(b, scratch, 5, MSG_OOB), -EINVAL);
+  EXPECT_TAKES(b, "hello");
+}
+
+CASE(Reading, CountsLeaveOutTheFinAndWhatThePeerHolds) {
+  put(a, "hello");
+  EXPECT_TRUE(eventually([&] { return ioctl_value(a, SIOCOUTQ) == 0; }));
+  EXPECT_GIVES(shutdown(a, SHUT_WR), 0);
+  EXPECT_GIVES(ioctl_value(b, FIONREAD), 5);
+  EXPECT_TAKES(b, "hello");
+  EXPECT_GIVES(ioctl_value(b, FIONREAD), 0);
+}
+
+CASE(Reading, CountsAddUpWhenFull) {
+  const long written = static_cast<long>(fill(a));
+  EXPECT_TRUE(eventually([&] { return ioctl_value(a, SIOCOUTQ) + ioctl_value(b, FIONREAD) == written; }));
+}
+
+CASE(BadBuffers, ReadKeepsTheData) {
+  char* bad = edge_of_memory();
+  put(a, "hello");
+  EXPECT_GIVES(read(b, bad, 5), -EFAULT);
+  EXPECT_GIVES(recv(b, bad, 5, MSG_PEEK), -EFAULT);
+  EXPECT_GIVES(read(b, const_cast<char*>("read-only"), 5), -EFAULT);
+  const iovec piece{bad, 5};
+  EXPECT_GIVES(readv(b, &piece, 1), -EFAULT);
+  EXPECT_GIVES(readv(b, reinterpret_cast<iovec*>(bad), 1), -EFAULT);
+  EXPECT_GIVES(recvmsg(b, reinterpret_cast<msghdr*>(bad), 0), -EFAULT);
+  EXPECT_GIVES(ioctl(b, FIONREAD, bad), -EFAULT);
+  EXPECT_GIVES(poll(reinterpret_cast<pollfd*>(bad), 1, 0), -EFAULT);
+  EXPECT_TAKES(b, "hello");
+}
+
+CASE(BadBuffers, WriteSendsNothing) {
+  char* bad = edge_of_memory();
+  put(a, "hello");
+  EXPECT_GIVES(write(a, bad, 5), -EFAULT);
+  EXPECT_GIVES(write(a, bad - 2, 5), -EFAULT);
+  EXPECT_GIVES(writev(a, reinterpret_cast<iovec*>(bad), 1), -EFAULT);
+  EXPECT_GIVES(sendmsg(a, reinterpret_cast<msghdr*>(bad), 0), -EFAULT);
+  put(a, " world");
+  EXPECT_EQ(take(b, 100), "hello world");
+}
+
+CASE(BadBuffers, BufferMayEndWhereMemoryDoes) {
+  char* edge = edge_of_memory();
+  EXPECT_SENDS(write(a, edge - 5, 5), 5);
+  EXPECT_GIVES(read(b, edge - 5, 100), 5);
+}
+
+CASE(BadBuffers, ProgramsOwnFaultHandlerIsNotCalled) {
+  on_signal(SIGSEGV, [](int) { _exit(255); });
+  put(a, "hello");
+  EXPECT_GIVES(read(b, edge_of_memory(), 5), -EFAULT);
+  EXPECT_TAKES(b, "hello");
+}
+
+CASE(BadBuffers, ProgramsOwnFaultsStillReachIt) {
+  put(a, "hello");
+  const auto touch = [] { *static_cast<volatile char*>(edge_of_memory()) = 1; };
+  EXPECT_EQ(exit_status(in_child(touch)), -SIGSEGV);
+  on_signal(SIGSEGV, [](int) { _exit(42); });
+  EXPECT_EQ(exit_status(in_child(touch)), 42);
+}
+
+CASE(BadBuffers, BadVectorsAreRefused) {
+  put(a, "hello");
+  const std::vector<iovec> many(IOV_MAX + 1, iovec{scratch, 1});
+  EXPECT_GIVES(readv(b, many.data(), IOV_MAX + 1), -EINVAL);
+  EXPECT_GIVES(writev(a, many.data(), IOV_MAX + 1), -EINVAL);
+  const iovec negative{scratch, ~size_t{0}};
+  EXPECT_GIVES(readv(b, &negative, 1), -EINVAL);
+  EXPECT_GIVES(writev(a, &negative, 1), -EINVAL);
+  EXPECT_EQ(take(b, 100), "hello");
+}
+
+CASE(Urgent, OnlyTheLastByteIsUrgentAndReadsStopAtTheMark) {
+  put(a, "abc");
+  EXPECT_GIVES(send(a, "de!", 3, MSG_OOB), 3);
+  put(a, "fgh");
+  EXPECT_GIVES(mask(b), kIn | kOut | kPri);
+  EXPECT_GIVES(ioctl_value(b, FIONREAD), 5);
+  EXPECT_GIVES(sockatmark(b), 0);
+  EXPECT_EQ(take(b, 100), "abcde");
+  EXPECT_GIVES(ioctl_value(b, SIOCATMARK), 1);
+  EXPECT_EQ(take(b, 1, MSG_OOB), "!");
+  EXPECT_GIVES(recv(b, scratch, 1, MSG_OOB), -EINVAL);
+  EXPECT_EQ(take(b, 100), "fgh");
+}
+
+CASE(Urgent, MarkRightAfterUnreadBytes) {
+  put(a, "abc");
+  EXPECT_GIVES(send(a, "!", 1, MSG_OOB), 1);
+  put(a, "def");
+  EXPECT_GIVES(ioctl_value(b, SIOCATMARK), 0);
+  EXPECT_EQ(take(b, 100), "abc");
+  EXPECT_GIVES(ioctl_value(b, SIOCATMARK), 1);
+  EXPECT_EQ(take(b, 100), "def");
+}
+
+CASE(Urgent, Inline) {
+  put(a, "abc");
+  set_option(b, SO_OOBINLINE, 1);
+  EXPECT_GIVES(send(a, "!", 1, MSG_OOB), 1);
+  put(a, "def");
+  EXPECT_EQ(take(b, 100), "abc");
+  EXPECT_EQ(take(b, 100), "!def");
+}
+
+CASE(Writing, MegabytesFitBeforeThePeerReads) {
+  const std::string bytes = pattern(1 << 20);
+  for (const int socket : {a, b}) EXPECT_GIVES(write(socket, bytes.data(), bytes.size()), bytes.size());
+  for (const int socket : {a, b}) EXPECT_TAKES(socket, bytes);
+}
+
+CASE(Writing, FullSocketPushesBackUntilThePeerReads) {
+  const size_t written = fill(a);
+  EXPECT_LT(written, 16U << 20);
+  EXPECT_GIVES(mask(a), 0);
+  EXPECT_GIVES(meanwhile([&] { return mask(a, kOut, -1); }, [&] { EXPECT_TAKES(b, pattern(written)); }),
+               kOut);
+  warm_up(a, b);
+}
+
+CASE(Writing, BufferSizesReadBackDoubled) {
+  set_option(a, SO_SNDBUF, 16'384);
+  EXPECT_GIVES(option(a, SO_SNDBUF), 32'768);
+  put(a, "hello");
+  EXPECT_TAKES(b, "hello");
+}
+
+HEAVY_CASE(Writing, MoreAndCorkGoOutByThemselves) {
+  put(a, "one ");
+  EXPECT_GIVES(send(a, "two ", 4, MSG_MORE), 4);
+  EXPECT_TAKES(b, "one two ");
+  set_option(a, TCP_CORK, 1, IPPROTO_TCP);
+  put(a, "three");
+  EXPECT_TAKES(b, "three");
+}
+
+CASE(Writing, UncorkingKeepsTheOrder) {
+  put(a, "one ");
+  set_option(a, TCP_CORK, 1, IPPROTO_TCP);
+  put(a, "two ");
+  set_option(a, TCP_CORK, 0, IPPROTO_TCP);
+  EXPECT_GIVES(send(a, "three ", 6, MSG_MORE), 6);
+  put(a, "four");
+  EXPECT_TAKES(b, "one two three four");
+}
+
+CASE(Writing, ZeroCopyIsAcknowledgedOnTheErrorQueue) {
+  put(a, "one ");
+  EXPECT_GIVES(send(a, "two ", 4, MSG_ZEROCOPY), 4);  // without the option, the flag means nothing
+  set_option(a, SO_ZEROCOPY, 1);
+  EXPECT_GIVES(send(a, "three", 5, MSG_ZEROCOPY), 5);
+  EXPECT_TAKES(b, "one two three");
+  EXPECT_GIVES(mask(a, 0, 5000), kErr);
+  msghdr message{nullptr, 0, nullptr, 0, scratch, sizeof scratch, 0};
+  EXPECT_GIVES(recvmsg(a, &message, MSG_ERRQUEUE), 0);
+  EXPECT_GT(message.msg_controllen, 0U);
+}
+
+CASE(Writing, AddressIsIgnoredWhenConnected) {
+  const sockaddr_in6 elsewhere{AF_INET6, 9, 0, IN6ADDR_LOOPBACK_INIT, 0};
+  EXPECT_GIVES(sendto(a, "hello", 5, 0, reinterpret_cast<const sockaddr*>(&elsewhere), sizeof elsewhere), 5);
+  EXPECT_TAKES(b, "hello");
+}
+
+HEAVY_CASE(Writing, ThreadsOnBothEndsLoseNothing) {
+  constexpr int kThreads = 3;
+  constexpr long kWrites = 20'000;
+  const RingWatch watch;
+  std::atomic<long> seen[kThreads] = {};
+  std::vector<std::jthread> readers;
+  std::vector<std::jthread> writers;
+  for (int id = 0; id < kThreads; ++id) {
+    writers.emplace_back([=] {
+      const std::string record(37, static_cast<char>(id));
+      for (long i = 0; i < kWrites; ++i) ASSERT_EQ(write(a, record.data(), record.size()), 37);
+    });
+    readers.emplace_back([&] {
+      unsigned char bytes[500];
+      for (ssize_t count = 0; (count = read(b, bytes, sizeof bytes)) > 0;) {
+        for (ssize_t i = 0; i < count; ++i) ++seen[bytes[i] % kThreads];
+      }
+    });
+  }
+  writers.clear();
+  shutdown(a, SHUT_WR);
+  readers.clear();
+  for (const auto& count : seen) EXPECT_EQ(count, kWrites * 37);
+  EXPECT_TRUE(watch.carried(37));
+}
+
+HUGE_CASE(Writing, StreamPassesFourGibibytes) {
+  constexpr size_t kPiece = 65'521;  // the pattern's period, so that each piece is the same
+  constexpr uint64_t kTotal = (uint64_t{1} << 32) + (64 << 20);
+  std::string sent = pattern(kPiece);
+  std::string received(kPiece, 0);
+  const RingWatch watch;
+  for (uint64_t offset = 0; offset < kTotal; offset += kPiece) {
+    memcpy(sent.data(), &offset, sizeof offset);
+    ASSERT_EQ(write(a, sent.data(), kPiece), static_cast<ssize_t>(kPiece));
+    ASSERT_EQ(recv(b, received.data(), kPiece, MSG_WAITALL), static_cast<ssize_t>(kPiece));
+    ASSERT_TRUE(sent == received) << "at " << offset;
+  }
+  EXPECT_TRUE(watch.carried(uint64_t{1} << 32));
+  put(a, "the end");
+  EXPECT_EQ(take(b, 100), "the end");
+}
+
+}  // namespace
+}  // namespace nearwire::differential

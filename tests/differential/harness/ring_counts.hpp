@@ -1,0 +1,11 @@
+// How many bytes this process has put on rings, read from its own mailbox.
+#pragma once
+
+#include <cstdint>
+
+namespace nearwire::differential {
+
+// Over all its sockets, closed ones included. 0 in a process that runs without Nearwire.
+uint64_t ring_bytes_written();
+
+}  // namespace nearwire::differential

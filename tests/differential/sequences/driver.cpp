@@ -1,0 +1,210 @@
+// driver IPV4 IPV6 END END END END
+//
+// Makes each generated step on two connections between the same two VMs, one on plain TCP and one under
+// Nearwire, and compares the answers. The addresses are the server's. The ENDs are descriptors that lead to
+// the plain client and server, then to those under Nearwire. Writing 0 or 1 to standard input has the
+// client's or the server's VM moved to the other host. RC_PARAMS gives the seed and the number of sequences.
+#include <arpa/inet.h>
+#include <unistd.h>
+
+#include <iostream>
+#include <sstream>
+
+#include "harness/calls.hpp"
+#include "sequences/generate.hpp"
+
+namespace nearwire::differential {
+namespace {
+
+constexpr int kAnswerLimitMs = 30'000;
+constexpr int kMostExchanges = 5000;
+
+// One packet, so that a peer that resets on arriving data cannot cut the write short.
+constexpr uint32_t kOnePacket = 1000;
+
+struct Totals {
+  uint64_t sequences = 0;
+  uint64_t steps = 0;
+  uint64_t migrations = 0;
+  uint64_t sends = 0;
+  uint64_t sends_on_rings = 0;
+};
+
+class Driver {
+ public:
+  explicit Driver(char** arguments) {
+    for (int i = 0; i < 4; ++i) ends_[i / 2][i % 2] = std::stoi(arguments[2 + i]);
+    inet_pton(AF_INET6, (std::string("::ffff:") + arguments[0]).c_str(), &addresses_[0]);
+    inet_pton(AF_INET6, arguments[1], &addresses_[1]);
+    for (int path = 0; path < 2; ++path) ports_[path] = ask(path, {Action::kListen, 1}).result;
+  }
+
+  void check(bool ipv6, const std::vector<Step>& steps) {
+    connect(ipv6);
+    rejoin();
+    log_.str("");
+    for (const Step& step : steps) perform(step);
+    // Whatever is left must come out the same, up to the end of the stream.
+    for (uint8_t end = 0; end < 2; ++end) {
+      compare({Action::kPoll, end});
+      drain(end);
+    }
+    ++totals_.sequences;
+    totals_.steps += steps.size();
+  }
+
+  void report() const {
+    std::cout << "{\"sequences\": " << totals_.sequences << ", \"steps\": " << totals_.steps
+              << ", \"migrations\": " << totals_.migrations << ", \"sends\": " << totals_.sends
+              << ", \"sends_on_rings\": " << totals_.sends_on_rings << "}\n";
+  }
+
+ private:
+  static constexpr int kKernel = 0;
+  static constexpr int kNearwire = 1;
+
+  // What the steps so far imply, as far as it decides which steps have one right answer.
+  struct Direction {
+    uint64_t sent = 0;
+    uint64_t taken = 0;
+    bool refused = false;  // the reader may answer data with a reset
+  };
+
+  Answer ask(int path, const Step& step) {
+    const int end = ends_[path][step.end];
+    Answer answer;
+    if (send(end, &step, sizeof step, MSG_NOSIGNAL) < 0 || mask(end, kIn, kAnswerLimitMs) == 0 ||
+        read(end, &answer, sizeof answer) != sizeof answer) {
+      std::cout << log_.str() << step << ": the end died or hangs" << std::endl;
+      _exit(1);
+    }
+    return answer;
+  }
+
+  void connect(bool ipv6) {
+    for (int path = 0; path < 2; ++path) {
+      for (uint8_t end = 0; end < 2; ++end) ask(path, {Action::kReset, end});
+      Step step{Action::kConnect};
+      step.address = {AF_INET6, htons(ports_[path]), 0, addresses_[ipv6 ? 1 : 0], 0};
+      ask(path, step);
+      ask(path, {Action::kAccept, 1});
+    }
+    from_[0] = from_[1] = {};
+    undisturbed_ = true;
+  }
+
+  void perform(Step step) {
+    Direction& out = from_[step.end];
+    Direction& in = from_[1 - step.end];
+    switch (step.action) {
+      case Action::kMigrate:
+        return migrate(step.end);
+      case Action::kRejoin:
+        return rejoin();
+      case Action::kSend:
+        step.size =
+            std::min<uint64_t>(step.size, out.refused ? kOnePacket : kMostUnread - (out.sent - out.taken));
+        ++totals_.sends;
+        totals_.sends_on_rings += compare(step).ring_bytes > 0 ? 1 : 0;
+        return;
+      case Action::kShutdown:
+      case Action::kClose:
+      case Action::kReset:
+        in.refused = true;
+        [[fallthrough]];
+      case Action::kUrgent:
+      case Action::kLowWater:
+        undisturbed_ = false;
+        [[fallthrough]];
+      default:
+        compare(step);
+    }
+  }
+
+  Answer compare(Step step) {
+    step.offset = from_[step.end].sent;
+    Answer answers[2];
+    const Action action = step.action;
+    const bool sends = action == Action::kSend || action == Action::kUrgent;
+    for (int path = 0; path < 2; ++path) {
+      answers[path] = ask(path, step);
+      if (sends || action == Action::kShutdown || action == Action::kClose) {
+        ask(path, {Action::kAcknowledge, static_cast<uint8_t>(1 - step.end)});
+      }
+    }
+    const auto& [kernel, nearwire] = answers;
+    log_ << step << " -> " << Outcome{kernel.result} << (nearwire.ring_bytes > 0 ? " (ring)\n" : "\n");
+    if (!nearwire.same_as(kernel)) {
+      log_ << "  but Nearwire gave " << Outcome{nearwire.result}
+           << (nearwire.digest != kernel.digest ? ", other bytes" : "") << ", SIGPIPEs " << nearwire.sigpipes
+           << " for " << kernel.sigpipes;
+      RC_FAIL(log_.str());
+    }
+    const long count = std::max(kernel.result, 0L);
+    if (sends) from_[step.end].sent += count;
+    if (action == Action::kFork ||
+        (action == Action::kRecv && kRecvWays[step.variant] != std::string("peek"))) {
+      from_[1 - step.end].taken += count;
+    }
+    return nearwire;
+  }
+
+  void drain(uint8_t end) {
+    const Direction& in = from_[1 - end];
+    while (
+        compare({Action::kRecv, end, 0, static_cast<uint32_t>(std::min(in.sent - in.taken, 1UL << 20) + 1)})
+            .result > 0) {
+    }
+  }
+
+  void migrate(uint8_t end) {
+    log_ << Step{Action::kMigrate, end} << '\n';
+    must(write(STDIN_FILENO, &end, 1), "asking for a migration");
+    if (read(STDIN_FILENO, &end, 1) != 1) _exit(1);
+    apart_ = !apart_;
+    ++totals_.migrations;
+  }
+
+  void rejoin() {
+    if (apart_) migrate(0);
+    if (!undisturbed_) return;
+    drain(0);
+    drain(1);
+    const std::string before = log_.str();
+    for (int exchanges = 0; exchanges < kMostExchanges; ++exchanges) {
+      int on_rings = 0;
+      for (uint8_t end = 0; end < 2; ++end) {
+        on_rings += static_cast<int>(compare({Action::kSend, end, 0, 1}).ring_bytes);
+        compare({Action::kRecv, static_cast<uint8_t>(1 - end), 0, 1});
+      }
+      log_.str(before);
+      log_ << "(exchanges of one byte)\n";
+      if (on_rings == 2) return;
+    }
+    RC_FAIL(log_.str() + "the connection did not move to rings");
+  }
+
+  int ends_[2][2]{};  // by path, then client and server
+  long ports_[2]{};
+  in6_addr addresses_[2]{};
+  bool apart_ = false;
+  bool undisturbed_ = true;  // no step so far may keep the connection on TCP for good
+  Direction from_[2];
+  std::ostringstream log_{std::ios::ate};
+  Totals totals_;
+};
+
+}  // namespace
+}  // namespace nearwire::differential
+
+int main(int argc, char** argv) {
+  using namespace nearwire::differential;
+  if (argc != 7) return 2;
+  Driver driver(argv + 1);
+  const bool same = rc::check("Nearwire answers as the kernel does", [&] {
+    const bool ipv6 = *rc::gen::arbitrary<bool>();
+    driver.check(ipv6, *sequences());
+  });
+  driver.report();
+  return same ? 0 : 1;
+}

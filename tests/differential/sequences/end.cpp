@@ -1,0 +1,249 @@
+// One end of the connections of generated sequences. Takes each Step from standard input, a packet socket,
+// makes the call on a non-blocking socket, and sends back an Answer. It knows nothing of which path its bytes
+// take.
+#include <fcntl.h>
+#include <linux/sockios.h>
+#include <netinet/tcp.h>
+#include <sys/epoll.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/sendfile.h>
+#include <sys/uio.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "base/passing.hpp"
+#include "harness/calls.hpp"
+#include "harness/ring_counts.hpp"
+#include "sequences/step.hpp"
+
+namespace nearwire::differential {
+namespace {
+
+using base::Descriptor;
+
+volatile sig_atomic_t sigpipes = 0;
+
+std::array<Descriptor, 2> descriptor_pair(int (*make)(int*)) {
+  int ends[2];
+  must(make(ends), "making a pair of descriptors");
+  return {Descriptor(ends[0]), Descriptor(ends[1])};
+}
+
+// A pipe with room for any one step's bytes.
+std::array<Descriptor, 2> new_pipe() {
+  auto ends = descriptor_pair(pipe);
+  must(fcntl(ends[1].get(), F_SETPIPE_SZ, 1 << 20), "F_SETPIPE_SZ");
+  return ends;
+}
+
+int new_socket(int family) {
+  const int made = must(socket(family, SOCK_STREAM, 0), "socket");
+  set_option(made, TCP_NODELAY, 1, IPPROTO_TCP);
+  for (const int buffer : {SO_RCVBUFFORCE, SO_SNDBUFFORCE}) set_option(made, buffer, 8 * kMostUnread);
+  return made;
+}
+
+class End {
+ public:
+  Answer perform(const Step& step) {
+    received_.clear();
+    sigpipes = 0;
+    const uint64_t before = ring_bytes_written();
+    const long result = outcome_of(call(step)).value;
+    if (result > 0 && step.action == Action::kSend) await_transmission();
+    return {result, std::hash<std::string>{}(received_), sigpipes, ring_bytes_written() - before};
+  }
+
+ private:
+  long call(const Step& step) {
+    const int own = socket_.get();
+    switch (step.action) {
+      case Action::kSend:
+        return send_by(kSendWays[step.variant], pattern(step.size, step.offset));
+      case Action::kUrgent:
+        return send(own, pattern(step.size, step.offset).data(), step.size, MSG_OOB);
+      case Action::kRecv:
+        return receive(kRecvWays[step.variant], step.size);
+      case Action::kPoll:
+        return mask(own);
+      case Action::kUnread:
+        return ioctl_value(own, FIONREAD);
+      case Action::kAtMark:
+        return sockatmark(own);
+      case Action::kError:
+        return option(own, SO_ERROR);
+      case Action::kLowWater:
+        return setsockopt(own, SOL_SOCKET, SO_RCVLOWAT, &step.size, sizeof step.size);
+      case Action::kWatch:
+        return watch(kWatchModes[step.variant]);
+      case Action::kEvents:
+        return events();
+      case Action::kShutdown:
+        return shutdown(own, step.variant);
+      case Action::kReset:
+        if (socket_) set_option(own, SO_LINGER, linger{1, 0});
+        [[fallthrough]];
+      case Action::kClose:
+        return close(socket_.release());
+      case Action::kDuplicate:
+        return go_on_with(dup(own));
+      case Action::kFork:
+        return receive_in_child(step.size);
+      case Action::kPass:
+        return pass();
+      case Action::kListen:
+        return listen_anywhere();
+      case Action::kConnect:
+        return connect_to(step.address);
+      case Action::kAccept:
+        return begin(accept(listener_.get(), nullptr, nullptr));
+      default:
+        const int on = 1;
+        return setsockopt(own, IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
+    }
+  }
+
+  long send_by(std::string_view way, std::string bytes) {
+    const int own = socket_.get();
+    const size_t half = bytes.size() / 2;
+    iovec pieces[] = {{bytes.data(), half}, {&bytes[half], bytes.size() - half}};
+    const msghdr message{nullptr, 0, pieces, 2, nullptr, 0, 0};
+    if (way == "write") return write(own, bytes.data(), bytes.size());
+    if (way == "send") return send(own, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    if (way == "writev") return writev(own, pieces, 2);
+    if (way == "sendmsg") return sendmsg(own, &message, MSG_DONTWAIT);
+    if (way == "sendfile") {
+      const Descriptor file(memfd_create("source", 0));
+      must(pwrite(file.get(), bytes.data(), bytes.size(), 0), "pwrite");
+      return sendfile(own, file.get(), nullptr, bytes.size());
+    }
+    const auto ends = new_pipe();
+    must(write(ends[1].get(), bytes.data(), bytes.size()), "filling a pipe");
+    return splice(ends[0].get(), nullptr, own, nullptr, bytes.size(), 0);
+  }
+
+  long receive(std::string_view way, size_t size) {
+    received_.assign(size, 0);
+    const int own = socket_.get();
+    char* bytes = received_.data();
+    iovec pieces[] = {{bytes, size / 3}, {bytes + size / 3, size - size / 3}};
+    msghdr message{nullptr, 0, pieces, 2, nullptr, 0, 0};
+    if (way == "read") return read(own, bytes, size);
+    if (way == "readv") return readv(own, pieces, 2);
+    if (way == "recvmsg") return recvmsg(own, &message, 0);
+    if (way == "splice") {
+      const auto ends = new_pipe();
+      const long count = splice(own, nullptr, ends[1].get(), nullptr, std::min<size_t>(size, 50'000), 0);
+      return count <= 0 ? count : read(ends[0].get(), bytes, size);
+    }
+    return recv(own, bytes, size,
+                way == "peek"      ? MSG_PEEK
+                : way == "trunc"   ? MSG_TRUNC
+                : way == "waitall" ? MSG_WAITALL
+                : way == "oob"     ? MSG_OOB
+                                   : 0);
+  }
+
+  long receive_in_child(size_t size) {
+    const auto ends = new_pipe();
+    const pid_t child = must(fork(), "fork");
+    if (child == 0) {
+      const Outcome outcome = outcome_of(receive("read", size));
+      const Answer answer{outcome.value, std::hash<std::string>{}(received_)};
+      _exit(write(ends[1].get(), &answer, sizeof answer) < 0 ? 1 : 0);
+    }
+    Answer answer;
+    must(read(ends[0].get(), &answer, sizeof answer), "hearing from the child");
+    waitpid(child, nullptr, 0);
+    received_ = std::to_string(answer.digest);
+    errno = static_cast<int>(-answer.result);
+    return std::max(answer.result, -1L);
+  }
+
+  long pass() {
+    const auto ends = descriptor_pair([](int* made) { return socketpair(AF_UNIX, SOCK_STREAM, 0, made); });
+    std::byte byte{};
+    const int own = socket_.get();
+    if (base::send_message(ends[0].get(), {&byte, 1}, {&own, 1}) < 0) return -1;
+    std::vector<Descriptor> copies;
+    must(base::receive_message(ends[1].get(), {&byte, 1}, copies), "receiving a descriptor");
+    return go_on_with(copies.at(0).release());
+  }
+
+  // Drops the registration, which would outlive the number that it was made under.
+  long go_on_with(int copy) {
+    if (copy < 0) return -1;
+    epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, socket_.get(), nullptr);
+    socket_.reset(copy);
+    return 0;
+  }
+
+  long watch(std::string_view mode) {
+    if (mode == "none") return epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, socket_.get(), nullptr);
+    epoll_event event{EPOLLIN | EPOLLPRI | EPOLLRDHUP, {.u32 = 7}};
+    if (mode == "edge") event.events |= EPOLLET | EPOLLOUT;
+    if (mode == "oneshot") event.events |= EPOLLONESHOT;
+    const int added = epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket_.get(), &event);
+    return added == 0 || errno != EEXIST ? added
+                                         : 1 + epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, socket_.get(), &event);
+  }
+
+  long events() {
+    epoll_event found[2]{};
+    const int count = epoll_wait(epoll_.get(), found, 2, 0);
+    received_ = std::to_string(count) + " " + std::to_string(found[0].data.u32);
+    return count <= 0 ? count : static_cast<long>(found[0].events);
+  }
+
+  long listen_anywhere() {
+    listener_.reset(new_socket(AF_INET6));
+    sockaddr_in6 address{};
+    socklen_t size = sizeof address;
+    must(listen(listener_.get(), 1), "listen");
+    must(getsockname(listener_.get(), reinterpret_cast<sockaddr*>(&address), &size), "getsockname");
+    return ntohs(address.sin6_port);
+  }
+
+  long connect_to(const sockaddr_in6& address) {
+    const bool v4 = IN6_IS_ADDR_V4MAPPED(&address.sin6_addr);
+    const sockaddr_in short_form{AF_INET, address.sin6_port, {address.sin6_addr.s6_addr32[3]}, {}};
+    const int made = new_socket(v4 ? AF_INET : AF_INET6);
+    must(v4 ? connect(made, reinterpret_cast<const sockaddr*>(&short_form), sizeof short_form)
+            : connect(made, reinterpret_cast<const sockaddr*>(&address), sizeof address),
+         "connect");
+    return begin(made);
+  }
+
+  long begin(int connected) {
+    socket_.reset(must(connected, "accept"));
+    set_nonblocking(connected);
+    epoll_.reset(epoll_create1(0));
+    return 0;
+  }
+
+  // What a write left in the send queue goes out as acknowledgements come. The next step must not race them.
+  void await_transmission() {
+    eventually([own = socket_.get()] { return ioctl_value(own, SIOCOUTQNSD) == 0 || mask(own, 0) != 0; });
+  }
+
+  Descriptor listener_;
+  Descriptor socket_;
+  Descriptor epoll_;
+  std::string received_;
+};
+
+}  // namespace
+}  // namespace nearwire::differential
+
+int main() {
+  using namespace nearwire::differential;
+  (void)signal(SIGPIPE, [](int) { sigpipes = sigpipes + 1; });
+  End end;
+  for (Step step; read(STDIN_FILENO, &step, sizeof step) == sizeof step;) {
+    const Answer answer = end.perform(step);
+    must(write(STDIN_FILENO, &answer, sizeof answer), "answering");
+  }
+}

@@ -1,0 +1,61 @@
+#include "sequences/generate.hpp"
+
+namespace nearwire::differential {
+namespace {
+
+template <typename Number>
+rc::Gen<Number> below(size_t limit, Number least = 0) {
+  return rc::gen::resize(rc::kNominalSize, rc::gen::inRange<Number>(least, static_cast<Number>(limit)));
+}
+
+// Mostly small, often across a chunk or a block of a channel's pool, and now and then enough to spill.
+rc::Gen<uint32_t> sizes() {
+  return rc::gen::weightedOneOf<uint32_t>({{8, below<uint32_t>(20)},
+                                           {6, below<uint32_t>(1200)},
+                                           {3, below<uint32_t>(70'000)},
+                                           {1, below<uint32_t>(1'000'000)}});
+}
+
+rc::Gen<Step> steps_of(Action action, size_t variants = 1, rc::Gen<uint32_t> size = rc::gen::just(0U)) {
+  return rc::gen::build<Step>(
+      rc::gen::set(&Step::action, rc::gen::just(action)), rc::gen::set(&Step::end, below<uint8_t>(2)),
+      rc::gen::set(&Step::variant, below<uint8_t>(variants)), rc::gen::set(&Step::size, std::move(size)));
+}
+
+}  // namespace
+
+rc::Gen<std::vector<Step>> sequences() {
+  // Steps that end a connection's time on rings are rare, so that most of a sequence is spent there.
+  return rc::gen::container<std::vector<Step>>(rc::gen::weightedOneOf<Step>({
+      {90, steps_of(Action::kSend, std::size(kSendWays), sizes())},
+      {80, steps_of(Action::kRecv, std::size(kRecvWays), sizes())},
+      {25, steps_of(Action::kPoll)},
+      {15, steps_of(Action::kUnread)},
+      {15, steps_of(Action::kWatch, std::size(kWatchModes))},
+      {40, steps_of(Action::kEvents)},
+      {4, steps_of(Action::kError)},
+      {3, steps_of(Action::kAtMark)},
+      {3, steps_of(Action::kDuplicate)},
+      {2, steps_of(Action::kUrgent, 1, below<uint32_t>(20, 1))},
+      {2, steps_of(Action::kLowWater, 1, below<uint32_t>(40))},
+      {4, steps_of(Action::kShutdown, 3)},
+      {2, steps_of(Action::kClose)},
+      {1, steps_of(Action::kReset)},
+      {3, steps_of(Action::kFork, 1, sizes())},
+      {2, steps_of(Action::kPass)},
+      {4, steps_of(Action::kMigrate)},
+      {5, steps_of(Action::kRejoin)},
+  }));
+}
+
+std::ostream& operator<<(std::ostream& out, const Step& step) {
+  out << (step.end == 0 ? "client " : "server ") << kActionNames[static_cast<int>(step.action)];
+  if (step.action == Action::kSend) out << " by " << kSendWays[step.variant];
+  if (step.action == Action::kRecv) out << " by " << kRecvWays[step.variant];
+  if (step.action == Action::kWatch) out << ' ' << kWatchModes[step.variant];
+  if (step.action == Action::kShutdown) out << ' ' << std::array{"RD", "WR", "RDWR"}[step.variant];
+  if (step.size != 0) out << ' ' << step.size;
+  return out;
+}
+
+}  // namespace nearwire::differential

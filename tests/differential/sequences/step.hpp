@@ -1,0 +1,69 @@
+// What the driver of generated sequences asks of one end of a connection, and what it hears back.
+#pragma once
+
+#include <netinet/in.h>
+
+#include <cstdint>
+
+namespace nearwire::differential {
+
+enum class Action : uint8_t {
+  kSend,    // `size` bytes of the pattern from `offset`, by kSendWays[variant]
+  kUrgent,  // the same with MSG_OOB
+  kRecv,    // at most `size` bytes, by kRecvWays[variant]
+  kPoll,
+  kUnread,  // FIONREAD
+  kAtMark,
+  kError,     // SO_ERROR
+  kLowWater,  // SO_RCVLOWAT of `size`
+  kWatch,     // puts the socket in the end's epoll set, in kWatchModes[variant]
+  kEvents,    // epoll_wait
+  kShutdown,  // `variant` is how
+  kClose,
+  kReset,
+  kDuplicate,  // goes on with a dup, and closes the original
+  kFork,       // a child receives at most `size` bytes
+  kPass,       // goes on with a copy that came through SCM_RIGHTS
+  // The driver's own.
+  kMigrate,
+  kRejoin,  // brings the VMs together, drains both directions, and exchanges bytes until rings carry them
+  // Setting the scene.
+  kListen,  // gives the port
+  kConnect,
+  kAccept,
+  kAcknowledge,  // sends any delayed ACK now, so that no later step depends on the timer
+};
+inline constexpr const char* kActionNames[] = {
+    "send",    "urgent", "recv",     "poll",    "unread", "at_mark",    "error", "low_water",
+    "watch",   "events", "shutdown", "close",   "reset",  "duplicate",  "fork",  "pass",
+    "migrate", "rejoin", "listen",   "connect", "accept", "acknowledge"};
+
+inline constexpr const char* kSendWays[] = {"write", "send", "writev", "sendmsg", "sendfile", "splice"};
+inline constexpr const char* kRecvWays[] = {"read",   "recv",  "readv",   "recvmsg", "peek",
+                                            "splice", "trunc", "waitall", "oob"};
+inline constexpr const char* kWatchModes[] = {"level", "edge", "oneshot", "none"};
+
+// Each socket's buffers are forced to hold this much many times over, so that no write is ever short.
+inline constexpr uint32_t kMostUnread = 2 << 20;
+
+struct Step {
+  Action action = Action::kPoll;
+  uint8_t end = 0;
+  uint8_t variant = 0;
+  uint32_t size = 0;
+  uint64_t offset = 0;
+  sockaddr_in6 address{};  // for kConnect; IPv4 in its mapped form
+};
+
+struct Answer {
+  long result = 0;      // or -errno
+  uint64_t digest = 0;  // of the bytes received
+  int sigpipes = 0;
+  uint64_t ring_bytes = 0;  // that the step wrote
+
+  [[nodiscard]] bool same_as(const Answer& other) const {
+    return result == other.result && digest == other.digest && sigpipes == other.sigpipes;
+  }
+};
+
+}  // namespace nearwire::differential

@@ -1,0 +1,43 @@
+"""Runs the cases in cases/ on the kernel, and then under Nearwire in each state.
+
+NEARWIRE_CASES narrows the run to a GoogleTest pattern, such as 'Epoll.*'.
+"""
+
+import os
+import re
+
+import pytest
+from harness import TEST_BIN
+from mover import SHARDS, in_shards, serve_migrations
+
+STATES = ["kernel", "tcp", "rings", "sealed", "spilled", "migrating"]
+
+
+def run_cases(make_lab, program, state):
+    labs = [make_lab(2, 1) for _ in range(SHARDS)]
+    patterns = os.environ.get("NEARWIRE_CASES", "*").split(":")
+    selection = ":".join(f"{pattern}/{state}_v?" for pattern in patterns)
+
+    def run_shard(shard):
+        env = {"GTEST_TOTAL_SHARDS": str(SHARDS), "GTEST_SHARD_INDEX": str(shard)}
+        # Both ends are in one VM, so without this they are never paired.
+        env |= {"NEARWIRE_EAGER": "1"} if state != "tcp" else {}
+        command = [TEST_BIN / program, f"--gtest_filter={selection}", "--gtest_brief=1"]
+
+        def start(stdin):
+            return labs[shard].start("vm0", *command, plain=state == "kernel", env=env, stdin=stdin)
+
+        return serve_migrations(labs[shard], start, lambda _: "vm0")
+
+    shards = in_shards(run_shard)
+    failures = "".join(shard.output() for shard in shards if shard.returncode != 0)
+    if any(shard.returncode != 0 for shard in shards):
+        pytest.fail(failures, pytrace=False)
+    passed = sum(int(re.search(r"PASSED +\] (\d+)", shard.output())[1]) for shard in shards)
+    print(f"{passed} cases passed")
+    assert passed > 0
+
+
+@pytest.mark.parametrize("state", STATES)
+def test_libc_front_end(make_lab, state):
+    run_cases(make_lab, "differential", state)

@@ -1,0 +1,48 @@
+"""What the library adds to a program that has no use for it."""
+
+import subprocess
+
+from harness import BUILD, PYTHON
+
+LIBRARY = BUILD / "lib" / "nearwire" / "libnearwire.so"
+LIBC = "/lib/x86_64-linux-gnu/libc.so.6"
+
+# Uses everything that Nearwire intercepts except a TCP socket, and then lists what the process holds.
+NO_TCP = """
+import os, select, signal, socket, subprocess
+signal.signal(signal.SIGUSR1, print)
+one, other = socket.socketpair()
+datagrams = socket.socket(type=socket.SOCK_DGRAM)
+epoll = select.epoll()
+epoll.register(other, select.EPOLLIN)
+epoll.poll(0.001)
+select.select([other], [], [], 0.001)
+one.send(b"x")
+other.recv(1)
+subprocess.run("true")
+print(sorted(os.listdir("/proc/self/fd")), len(os.listdir("/proc/self/task")))
+print([line for line in open("/proc/self/maps") if "memfd" in line])
+"""
+
+
+def exported(library):
+    listing = subprocess.check_output(["nm", "-D", "--defined-only", "--format=just-symbols", library], text=True)
+    return {name.partition("@")[0] for name in listing.split()}
+
+
+def test_exports_only_names_that_libc_has():
+    names = exported(LIBRARY)
+    assert {"read", "write", "epoll_wait"} <= names
+    assert names - exported(LIBC) == set()
+
+
+def test_needs_no_library_but_libc():
+    headers = subprocess.check_output(["objdump", "-p", LIBRARY], text=True)
+    needed = {line.split()[1] for line in headers.splitlines() if "NEEDED" in line}
+    assert needed <= {"libc.so.6", "ld-linux-x86-64.so.2"}
+
+
+def test_program_without_tcp_gains_no_thread_descriptor_or_shared_memory(lab):
+    plain, under_nearwire = (lab.run("vm0", PYTHON, "-c", NO_TCP, plain=plain).stdout for plain in (True, False))
+    assert under_nearwire == plain
+    assert LIBRARY.name in lab.run("vm0", "cat", "/proc/self/maps").stdout

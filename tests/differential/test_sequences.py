@@ -1,0 +1,45 @@
+"""Compares Nearwire with the kernel on generated call sequences, between two VMs that migrate.
+
+NEARWIRE_SEQUENCES sets how many, and NEARWIRE_SEED repeats a run.
+"""
+
+import collections
+import json
+import os
+import random
+import socket
+
+import pytest
+from harness import TEST_BIN, Process
+from mover import SHARDS, in_shards, serve_migrations
+
+COUNT = int(os.environ.get("NEARWIRE_SEQUENCES", "2000"))
+VMS = ["vm0", "vm1"]
+
+
+def run_driver(lab, seed, count):
+    ends = []
+    for plain in (True, False):
+        for vm in VMS:
+            ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+            with theirs:
+                lab.start(vm, TEST_BIN / "differential_end", plain=plain, stdin=theirs)
+            ends.append(ours)
+    numbers = [end.fileno() for end in ends]
+    command = [TEST_BIN / "differential_driver", lab.addr("vm1"), lab.addr("vm1", ipv6=True), *map(str, numbers)]
+    env = os.environ | {"RC_PARAMS": f"seed={seed} max_success={count} max_size=80"}
+    return serve_migrations(lab, lambda stdin: Process(command, env=env, stdin=stdin, pass_fds=numbers), VMS.__getitem__)
+
+
+def test_sequences_give_the_kernels_answers(make_lab):
+    seed = int(os.environ.get("NEARWIRE_SEED", random.randrange(2**32)))
+    labs = [make_lab(2, 2) for _ in range(SHARDS)]
+    drivers = in_shards(lambda shard: run_driver(labs[shard], seed + shard, -(-COUNT // SHARDS)))
+    if failed := [driver.output() for driver in drivers if driver.returncode != 0]:
+        pytest.fail(f"NEARWIRE_SEED={seed} NEARWIRE_SHARDS={SHARDS}\n" + "\n".join(failed), pytrace=False)
+    totals = collections.Counter()
+    for driver in drivers:
+        totals.update(json.loads(driver.output().splitlines()[-1]))
+    print(f"seed {seed}: {dict(totals)}")
+    assert totals["sequences"] >= COUNT and totals["migrations"] > 0
+    assert totals["sends_on_rings"] > totals["sends"] / 3
