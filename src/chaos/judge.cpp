@@ -99,6 +99,7 @@ void judge_the_rest(const Timeline& timeline, Verdict& verdict) {
     verdict.breaches.push_back(
         {Promise::kNothingLeaked, fmt::format("{} went from {} to {}", name, before, after->second), ""});
   }
+  for (const auto& [name, value] : timeline.observed) verdict.figures[name] = static_cast<double>(value);
   for (const auto& [peak, budget] : timeline.memory) {
     double& highest = verdict.figures["peak_share_of_budget"];
     highest = std::max(highest, static_cast<double>(peak) / static_cast<double>(budget));

@@ -25,7 +25,8 @@ inline constexpr int kPromises = 9;
 const char* name_of(Promise promise);
 
 struct Limits {
-  // From a VM's crash to its partner's error, less the time that the partner was paused or cut off.
+  // From a VM's crash to its partner's error, less the time that the partner was paused or cut off, or that
+  // either's agent was frozen.
   static constexpr Time kCrashToError = 2 * kSecond;
   // A wait with no cause in the timeline.
   static constexpr Time kHang = 5 * kSecond;

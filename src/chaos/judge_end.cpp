@@ -110,13 +110,13 @@ bool EndJudge::separates(const Fault& fault) const {
          fault.hits(end_.local.address) != fault.hits(end_.remote.address);
 }
 
-// An ordinary migration's blackout is not taken off.
+// An ordinary migration's blackout is not taken off, nor is an agent's restart.
 Time EndJudge::awake_and_reachable(Interval during) const {
   Time excused = 0;
   Time counted = during.begin;
   for (const Fault* fault : evidence_.faults_around(end_, during)) {
-    if (!separates(*fault) && !(fault->kind == FaultKind::kPause && fault->hits(end_.local.address)))
-      continue;
+    const bool paused = fault->kind == FaultKind::kPause && fault->hits(end_.local.address);
+    if (!paused && !separates(*fault) && fault->kind != FaultKind::kAgentPause) continue;
     const Interval overlap{std::max(counted, fault->during.begin), std::min(during.end, fault->during.end)};
     excused += std::max<Time>(overlap.length(), 0);
     counted = std::max(counted, overlap.end);

@@ -14,8 +14,9 @@ namespace {
 
 using nlohmann::json;
 
-constexpr std::array kNames{"migration",    "pause",      "vm-crash",  "host-crash", "vm-stop",
-                            "program-kill", "agent-kill", "partition", "loss"};
+constexpr std::array kNames{"migration",   "broken-migration", "pause",        "vm-crash",
+                            "host-crash",  "vm-stop",          "program-kill", "agent-kill",
+                            "agent-pause", "partition",        "loss"};
 
 Fault parse_fault(const json& line) {
   const std::string name = line.at("fault");
@@ -42,6 +43,10 @@ void take_line(Timeline& timeline, const json& line) {
     accumulate(line["census"] == "start" ? timeline.at_start : timeline.at_end, line.at("figures"));
   } else if (line.contains("larkspur")) {
     accumulate(timeline.larkspur, line["larkspur"]);
+  } else if (line.contains("observed")) {
+    for (const auto& [name, value] : line["observed"].items()) {
+      timeline.observed[name] = std::max(timeline.observed[name], value.get<int64_t>());
+    }
   } else if (line.contains("memory")) {
     timeline.memory.emplace_back(line["memory"].at("peak"), line["memory"].at("budget"));
   } else if (line.contains("trouble")) {

@@ -5,6 +5,7 @@
 //   {"census": "start" | "end", "figures": {NAME: N, ...}}        each must end no higher than it started
 //   {"larkspur": {"verified": N, "wrong": N, "failed": N}}
 //   {"memory": {"peak": N, "budget": N}}                          the fullest host's shared memory
+//   {"observed": {NAME: N, ...}}                                  reported, and not judged
 //   {"trouble": TEXT, "at": T}                                    a command failed, or a program died
 //   unbidden
 //   {"finish": T}                                                 every connection should have ended by now
@@ -25,12 +26,14 @@ inline constexpr char kTimelineExtension[] = ".timeline";
 
 enum class FaultKind {
   kMigration,
-  kPause,  // a migration whose blackout is long enough to excuse a delay
+  kBrokenMigration,  // cut short by a crash
+  kPause,            // a migration whose blackout is long enough to excuse a delay
   kVmCrash,
   kHostCrash,
   kVmStop,
   kProgramKill,
   kAgentKill,
+  kAgentPause,
   kPartition,  // `addresses` are cut off from all others
   kLoss,
 };
@@ -43,7 +46,7 @@ struct Fault {
   std::vector<uint32_t> addresses;  // of the VMs that it hit
   Time at = 0;                      // of a crash, if known more exactly than `during.begin`
   uint32_t port = 0;                // of a killed program's listener
-  std::string note;
+  std::string note{};
 
   [[nodiscard]] bool hits(uint32_t address) const;
   [[nodiscard]] bool is_crash() const { return kind == FaultKind::kVmCrash || kind == FaultKind::kHostCrash; }
@@ -56,11 +59,12 @@ struct Timeline {
   Figures at_start;
   Figures at_end;
   Figures larkspur;
+  Figures observed;
   std::vector<std::pair<int64_t, int64_t>> memory;  // peak and budget
   std::vector<std::string> troubles;
   Time finish = 0;
 
-  // Adds a file's lines. Figures of several files are summed.
+  // Adds a file's lines. Figures of several files are summed; of those observed, the highest is kept.
   void read(const std::filesystem::path& path);
 };
 

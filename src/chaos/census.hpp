@@ -1,0 +1,38 @@
+// Counts what agents and programs hold, from /proc and from the agents' own status.
+#pragma once
+
+#include <sys/types.h>
+
+#include <set>
+#include <vector>
+
+#include "chaos/timeline.hpp"
+#include "lab/lab.hpp"
+
+namespace nearwire::chaos {
+
+// Descriptors, mappings, shared memory and connections, summed over the lab's agents.
+Figures count_agents(const lab::Lab& lab);
+
+// "programs.channel_mappings", summed over the processes.
+Figures count_programs(const std::vector<pid_t>& processes);
+int64_t count_descriptors(pid_t process);
+
+// What the agents were seen to do during a run.
+class AgentWatch {
+ public:
+  explicit AgentWatch(const lab::Lab& lab) : lab_(lab) {}
+
+  // Passes over an agent that does not answer.
+  void sample();
+
+  [[nodiscard]] int64_t peak_memory() const { return peak_memory_; }
+  [[nodiscard]] int restarts(lab::Host host) { return static_cast<int>(workers_[host.number].size()) - 1; }
+
+ private:
+  const lab::Lab& lab_;
+  int64_t peak_memory_ = 0;
+  std::map<int, std::set<pid_t>> workers_;
+};
+
+}  // namespace nearwire::chaos

@@ -1,0 +1,91 @@
+// Causes faults in a lab, many at once, and enters each in the timeline. The seed decides which fault comes
+// when; which VM is free to be hit at that moment depends on timing.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+#include <set>
+#include <shared_mutex>
+#include <vector>
+
+#include "chaos/dice.hpp"
+#include "chaos/workload.hpp"
+
+namespace nearwire::chaos {
+
+class Havoc {
+ public:
+  Havoc(const lab::Lab& lab, const Settings& settings, Workload& workload, TimelineWriter& timeline);
+
+  // Returns when every fault has been caused and undone, so that all VMs and hosts run.
+  void wreak(const std::atomic<bool>& interrupted);
+
+  // How often a host's agent has been ended on purpose.
+  [[nodiscard]] int agent_deaths(lab::Host host);
+
+ private:
+  struct VmState {
+    enum class Use { kFree, kMoving, kHeld };
+
+    lab::Vm vm;
+    lab::Host host;
+    Use use = Use::kFree;
+    bool dead = false;     // set before a crash begins, and cleared when the VM runs again
+    bool mourned = false;  // a program of this life was reported missing
+  };
+
+  struct HostState {
+    lab::Host host;
+    bool held = false;    // by a fault of the whole host
+    bool closed = false;  // no VM may arrive, leave or start
+    int visitors = 0;     // migrations under way
+    int long_visitors = 0;
+    int starts = 0;  // and stops, of VMs or programs, under way
+    int crashes = 0;
+    int agent_deaths = 0;
+    std::set<uint32_t> arrivals{};  // since a loss began
+  };
+
+  using Guard = std::unique_lock<std::mutex>;
+
+  void cause(FaultKind kind, Dice dice);
+  void migrate(Dice& dice, bool long_pause);
+  void crash_vm(Dice& dice);
+  void stop_vm(Dice& dice);
+  void kill_program(Dice& dice);
+  void crash_host(Dice& dice);
+  void kill_agent(Dice& dice);
+  void cut_off_host(Dice& dice, FaultKind kind);
+  void lose_packets(Dice& dice);
+  void revive(VmState& state);
+
+  // These wait until something suits.
+  template <typename State, typename Suits>
+  State& pick(Guard& guard, std::vector<State>& states, Dice& dice, const Suits& suits);
+  VmState& hold_vm(Dice& dice);
+  HostState& hold_host(Dice& dice, bool close);
+
+  // Runs `action`, and enters a failure in the timeline. Returns whether it succeeded.
+  template <typename Action>
+  bool attempt(const Action& action);
+  template <typename Change>
+  void update(const Change& change);
+  void report_missing_programs(VmState& state);
+  HostState& state_of(lab::Host host) { return hosts_.at(host.number - hosts_.front().host.number); }
+  [[nodiscard]] std::vector<uint32_t> addresses_on(lab::Host host) const;
+
+  const lab::Lab& lab_;
+  const Settings& settings_;
+  Workload& workload_;
+  TimelineWriter& timeline_;
+  Time end_ = 0;
+
+  std::shared_mutex host_crash_;  // keeps the two kinds of crash from claiming one VM
+  std::mutex mutex_;              // guards the states
+  std::condition_variable changed_;
+  std::vector<VmState> vms_;
+  std::vector<HostState> hosts_;
+};
+
+}  // namespace nearwire::chaos

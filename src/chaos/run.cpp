@@ -1,0 +1,122 @@
+#include "chaos/run.hpp"
+
+#include <csignal>
+#include <future>
+
+#include "base/error.hpp"
+#include "chaos/census.hpp"
+#include "chaos/havoc.hpp"
+#include "lab/build.hpp"
+#include "lab/cgroup.hpp"
+#include "lab/wait.hpp"
+
+namespace nearwire::chaos {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Time kWarmUp = 2 * kSecond;
+constexpr Time kDrainPatience = 30 * kSecond;
+// Idle memory is to be given back within 30 s.
+constexpr auto kSettlePatience = 40s;
+constexpr int64_t kMiB = 1 << 20;
+
+std::atomic<bool> interrupted;
+
+// Counts until no figure is above its starting value, or patience is spent.
+template <typename Count>
+Figures settle(const Figures& start, const Count& count) {
+  Figures figures;
+  lab::wait_until(kSettlePatience, [&] {
+    std::this_thread::sleep_for(250ms);
+    figures = count();
+    return std::ranges::all_of(figures,
+                               [&](const auto& entry) { return entry.second <= start.at(entry.first); });
+  });
+  return figures;
+}
+
+void cause_faults(const lab::Lab& lab, const Settings& settings, Workload& workload,
+                  TimelineWriter& timeline) {
+  Havoc havoc(lab, settings, workload, timeline);
+  AgentWatch watch(lab);
+  std::future<void> faults = std::async(std::launch::async, [&] { havoc.wreak(interrupted); });
+  do {
+    watch.sample();
+  } while (faults.wait_for(1s) != std::future_status::ready);
+  faults.get();
+  for (const lab::Host host : lab.hosts()) {
+    if (watch.restarts(host) <= havoc.agent_deaths(host)) continue;
+    timeline.trouble(fmt::format("the agent of {} restarted {} times, but was ended only {} times",
+                                 host.name(), watch.restarts(host), havoc.agent_deaths(host)));
+  }
+  if (settings.existing_lab)
+    return timeline.add({{"observed", {{"peak_shm_memory_bytes", watch.peak_memory()}}}});
+  timeline.add({{"memory", {{"peak", watch.peak_memory()}, {"budget", settings.budget_mib * kMiB}}}});
+}
+
+void run_in(const lab::Lab& lab, const Settings& settings) {
+  if (lab.hosts().size() < 2 &&
+      settings.per_minute.at(FaultKind::kMigration) + settings.per_minute.at(FaultKind::kPause) > 0) {
+    base::fail("migrations and pauses need two hosts or more");
+  }
+  TimelineWriter timeline(settings.folder /
+                          fmt::format("machine{}{}", lab.plan().machine, kTimelineExtension));
+  Figures start = count_agents(lab);
+  start.merge(count_programs({}));
+  timeline.add({{"census", "start"}, {"figures", start}});
+
+  Workload workload(lab, settings, timeline);
+  lab::for_each_at_once(lab.vms(), [&](lab::Vm vm) { workload.start(vm); });
+  sleep_until(now() + kWarmUp);
+  cause_faults(lab, settings, workload, timeline);
+
+  workload.wind_up_streams(kDrainPatience);
+  sleep_until(now() + static_cast<Time>(settings.linger_seconds * kSecond));
+  workload.finish_larkspur();
+  timeline.add({{"finish", now()}});
+
+  // Programs that still run, with no connection left, must have let go too.
+  const std::vector<pid_t> idle = workload.stream_processes();
+  Figures end = settle(start, [&] { return count_programs(idle); });
+  int64_t descriptors = 0;
+  for (const pid_t process : idle) descriptors = std::max(descriptors, count_descriptors(process));
+  timeline.add({{"observed", {{"most_descriptors_in_an_idle_program", descriptors}}}});
+  lab::for_each_at_once(lab.vms(), [&](lab::Vm vm) { lab::Cgroup(lab.cgroup(vm.name())).kill(); });
+  end.merge(settle(start, [&] { return count_agents(lab); }));
+  timeline.add({{"census", "end"}, {"figures", end}});
+}
+
+void keep_agent_logs(const lab::Lab& lab, const std::filesystem::path& folder) {
+  create_directories(folder / "logs");
+  for (const lab::Host host : lab.hosts()) copy(lab.log(host), folder / "logs");
+}
+
+}  // namespace
+
+void run(const Settings& settings) {
+  lab::require_privilege();
+  create_directories(settings.folder);
+  if (!is_empty(settings.folder))
+    base::fail("{} is not empty: name a new folder for the record", settings.folder.string());
+  for (const int number : {SIGINT, SIGTERM}) {
+    if (std::signal(number, [](int) { interrupted = true; }) == SIG_ERR)
+      base::fail_errno("cannot handle signals");
+  }
+  lab::Plan plan;
+  plan.hosts = settings.hosts;
+  plan.vms = settings.vms;
+  plan.budget = fmt::format("{}MiB", settings.budget_mib);
+  const lab::Lab lab = settings.existing_lab ? lab::Lab() : lab::up(plan);
+  std::exception_ptr failure;
+  try {
+    run_in(lab, settings);
+    keep_agent_logs(lab, settings.folder);
+  } catch (...) {
+    failure = std::current_exception();
+  }
+  if (!settings.existing_lab) lab::down();
+  if (failure) std::rethrow_exception(failure);
+}
+
+}  // namespace nearwire::chaos
