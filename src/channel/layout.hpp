@@ -33,7 +33,8 @@ struct Tail {
   static constexpr int kNewestShift = 32;
   static constexpr int kRunShift = 46;
   static constexpr uint64_t kNewestMask = uint64_t{kChunks - 1} << kNewestShift;
-  static constexpr uint64_t kRunMask = uint64_t{0xffff} << kRunShift;
+  static constexpr uint64_t kRunMask = uint64_t{0x7fff} << kRunShift;
+  static constexpr uint64_t kWriterWaits = uint64_t{1} << 61;  // the reader clears it once there is room
   static constexpr uint64_t kArmed = uint64_t{1} << 62;   // the reader takes ring bytes
   static constexpr uint64_t kSealed = uint64_t{1} << 63;  // no write ever counts again
 
@@ -43,6 +44,7 @@ struct Tail {
   [[nodiscard]] uint32_t written() const { return static_cast<uint32_t>(word); }
   // The first chunk of the last record written.
   [[nodiscard]] uint32_t newest() const { return (word & kNewestMask) >> kNewestShift; }
+  [[nodiscard]] bool writer_waits() const { return (word & kWriterWaits) != 0; }
   [[nodiscard]] bool sealed() const { return (word & kSealed) != 0; }
   [[nodiscard]] bool open() const { return (word & (kArmed | kSealed)) == kArmed; }
 };
@@ -57,7 +59,7 @@ struct RecordHeader {
 struct Ring {
   Atomic<uint64_t> tail;       // a Tail
   Atomic<uint64_t> tcp_taken;  // reader: "I have taken this many bytes from TCP", set before arming
-  Atomic<uint64_t> tcp_sent;   // writer: bytes given to TCP, counting calls under way in full. A hint
+  Atomic<uint64_t> tcp_sent;   // writer: 1 + bytes given to TCP, calls under way included; 0 if unknown
   Atomic<uint32_t> consumed;   // reader: ring bytes read, modulo 2^32
   Atomic<uint32_t> sleeping;   // a futex. The reader sets it to 1; whoever clears it wakes all on it
 };
@@ -77,6 +79,7 @@ struct Tenancy {
   // A guest that finds kLingerBegun as it leaves waits for kLingerDone, and puts the program's value back.
   static constexpr uint32_t kLingerBegun = 4;
   static constexpr uint32_t kLingerDone = 8;
+  static constexpr uint32_t kShut = 16;  // guest: its FIN comes from shutdown, not from its death
 
   Atomic<uint32_t> state;
   Atomic<int32_t> descriptor;  // of the socket in its process. Set by the agent, kept current by the guest

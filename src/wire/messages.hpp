@@ -32,7 +32,7 @@ inline constexpr uint32_t kVersion = 1;
 // The abstract address, without its leading zero byte and with no trailing one.
 inline constexpr char kAgentAddress[] = "nearwire-agent";
 
-enum class Type : uint32_t { kHello = 1, kOffer, kMapped, kGrow, kHandBack, kGrant, kAttach, kRefuse, kHandedBack };
+enum class Type : uint32_t { kHello = 1, kOffer, kMapped, kGrow, kHandBack, kGrant, kAttach, kRefuse, kHandedBack, kUnread };
 
 // Carries two descriptors: the mailbox (a memfd sealed against shrinking) and the process's bell. If a version
 // differs, the agent closes the socket without touching the mailbox, and the process stays on TCP.
@@ -103,6 +103,15 @@ struct Refuse {
 struct Grow {
   Type type = Type::kGrow;
   uint32_t unused;
+  uint64_t channel;
+};
+
+// The guest has sealed and left a slot, and keeps the socket, while the other end has bytes unread. The agent
+// sees to that end's linger (channel::Tenancy). `side` is the sender's.
+struct Unread {
+  Type type = Type::kUnread;
+  uint16_t side;
+  uint16_t slot;
   uint64_t channel;
 };
 

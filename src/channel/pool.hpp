@@ -1,0 +1,60 @@
+// A channel's chunks, which both sides take and give back without a lock. The lowest free chunks go first, so
+// the same few stay in the cache, and the highest blocks fall idle for the agent to reclaim.
+#pragma once
+
+#include "channel/layout.hpp"
+
+namespace nearwire::channel {
+
+inline constexpr uint32_t kMaxRecordBytes = kBlockBytes - sizeof(RecordHeader);
+
+// Consecutive chunks of one block.
+struct Extent {
+  uint32_t first = 0;
+  uint32_t chunks = 0;
+
+  [[nodiscard]] uint64_t bits() const { return (~uint64_t{0} >> (64 - chunks)) << (first % kChunksPerBlock); }
+};
+
+inline uint32_t chunks_for(uint32_t record_length) {
+  return (record_length + sizeof(RecordHeader) + kChunkBytes - 1) / kChunkBytes;
+}
+
+inline unsigned char* record_at(Channel& channel, uint32_t chunk) {
+  return &channel.pool[0][0] + size_t{chunk} * kChunkBytes;
+}
+
+// The bits of `free` at which `chunks` set bits in a row begin.
+inline uint64_t run_starts(uint64_t free, uint32_t chunks) {
+  for (uint32_t have = 1; have < chunks && free != 0;) {
+    const uint32_t shift = have < chunks - have ? have : chunks - have;
+    free &= free >> shift;
+    have += shift;
+  }
+  return free;
+}
+
+// Returns an empty extent if there is no room. Gives up on a word that keeps changing, so that the other side
+// cannot keep it here.
+inline Extent take_chunks(Channel& channel, uint32_t chunks) {
+  constexpr int kTries = 8;
+  const uint32_t limit = channel.header.block_limit.load();
+  for (uint32_t block = 0; block < limit && block < kBlocks; ++block) {
+    uint64_t free = channel.free_chunks[block].load();
+    for (int tries = 0; tries < kTries; ++tries) {
+      const uint64_t starts = run_starts(free, chunks);
+      if (starts == 0) break;
+      const Extent extent{block * kChunksPerBlock + __builtin_ctzll(starts), chunks};
+      if (!channel.free_chunks[block].compare_exchange(free, free & ~extent.bits())) continue;
+      if (channel.header.blocks_used.load() <= block) channel.header.blocks_used.store_release(block + 1);
+      return extent;
+    }
+  }
+  return {};
+}
+
+inline void give_back(Channel& channel, Extent extent) {
+  channel.free_chunks[extent.first / kChunksPerBlock].fetch_or(extent.bits());
+}
+
+}  // namespace nearwire::channel
