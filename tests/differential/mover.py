@@ -5,7 +5,8 @@ import random
 import socket
 from concurrent.futures import ThreadPoolExecutor
 
-SHARDS = min(int(os.environ.get("NEARWIRE_SHARDS", "8")), len(os.sched_getaffinity(0)))
+# A shard mostly waits for migrations, so several fit on a core.
+SHARDS = int(os.environ.get("NEARWIRE_SHARDS", min(16, 3 * len(os.sched_getaffinity(0)))))
 
 
 def in_shards(work):

@@ -88,7 +88,8 @@ CASE(Messages, SeveralInOneCall) {
   EXPECT_STREQ(scratch, "one two three");
   EXPECT_GIVES(recvmmsg(b, messages, 3, MSG_DONTWAIT, nullptr), -EAGAIN);
   put(a, "first...");
-  EXPECT_GIVES(meanwhile([&] { return recvmmsg(b, messages, 2, 0, nullptr); }, [&] { put(a, "second"); }), 2);
+  EXPECT_GIVES(
+      meanwhile([&] { return recvmmsg(b, messages, 2, 0, nullptr); }, [&] { put_at_once(a, "second"); }), 2);
 }
 
 CASE(Symbols, Fortified) {

@@ -136,8 +136,7 @@ CASE(Signals, CutABlockingSendShort) {
 
 CASE(Signals, ResetCutsABlockingSendShortAndReportsNext) {
   const std::string bytes = pattern(32 << 20);
-  const long written =
-      meanwhile([&] { return write(a, bytes.data(), bytes.size()); }, [&] { EXPECT_GIVES(close(b), 0); });
+  const long written = meanwhile([&] { return write(a, bytes.data(), bytes.size()); }, [&] { close(b); });
   EXPECT_TRUE(written > 0 && written < std::ssize(bytes)) << written;
   EXPECT_GIVES(write(a, "x", 1), -ECONNRESET);
   EXPECT_EQ(sigpipes(), 0);

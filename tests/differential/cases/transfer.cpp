@@ -54,8 +54,8 @@ CASE(Reading, WaitallGathersSeveralWrites) {
   put(a, "hello");
   EXPECT_GIVES(meanwhile([&] { return recv(b, scratch, 11, MSG_WAITALL); },
                          [&] {
-                           put(a, " wo");
-                           put(a, "rld!");
+                           put_at_once(a, " wo");
+                           put_at_once(a, "rld!");
                          }),
                11);
   EXPECT_STREQ(scratch, "hello world");
@@ -63,8 +63,9 @@ CASE(Reading, WaitallGathersSeveralWrites) {
 
 CASE(Reading, WaitallWithPeekWaitsForTheFullLength) {
   put(a, "hello");
-  EXPECT_GIVES(
-      meanwhile([&] { return recv(b, scratch, 11, MSG_WAITALL | MSG_PEEK); }, [&] { put(a, " world"); }), 11);
+  EXPECT_GIVES(meanwhile([&] { return recv(b, scratch, 11, MSG_WAITALL | MSG_PEEK); },
+                         [&] { put_at_once(a, " world"); }),
+               11);
   EXPECT_STREQ(scratch, "hello world");
   EXPECT_TAKES(b, "hello world");
 }

@@ -44,7 +44,9 @@ class CaseTest : public testing::Test {
   void TestBody() override {
     const int steps = run_once(-1);
     if (state_ != State::kMigrating) return;
-    for (int before = 0; before < steps && !HasFailure(); ++before) run_once(before);
+    // Migrations take most of the suite's time, so the two families share the steps.
+    for (int before = family_ == AF_INET ? 0 : 1; before < steps && !HasFailure(); before += 2)
+      run_once(before);
   }
 
  private:

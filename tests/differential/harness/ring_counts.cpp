@@ -37,9 +37,11 @@ uint64_t ring_bytes_written() {
 bool has_used_rings(int socket) {
   const wire::Mailbox* mailbox = own_mailbox();
   if (mailbox == nullptr) return false;
-  return std::any_of(mailbox->sockets, mailbox->sockets + mailbox->socket_limit.load(), [&](const auto& record) {
-    return record.descriptor.load() == socket && record.ring_sent.load() + record.ring_received.load() > 0;
-  });
+  return std::any_of(mailbox->sockets, mailbox->sockets + mailbox->socket_limit.load(),
+                     [&](const auto& record) {
+                       return record.descriptor.load() == socket &&
+                              record.ring_sent.load() + record.ring_received.load() > 0;
+                     });
 }
 
 }  // namespace nearwire::differential

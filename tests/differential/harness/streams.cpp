@@ -14,13 +14,9 @@ bool has_rings() {
   return run.state != State::kKernel && run.state != State::kTcp;
 }
 
-void write_all(int socket, std::string_view text) {
-  EXPECT_EQ(outcome_of(write(socket, text.data(), text.size())), Outcome{static_cast<long>(text.size())});
-}
-
 void write_on_ring(int socket, std::string_view text) {
   const uint64_t before = ring_bytes_written();
-  write_all(socket, text);
+  put_at_once(socket, text);
   EXPECT_EQ(ring_bytes_written() - before, text.size()) << "bytes on the ring";
 }
 
@@ -28,18 +24,18 @@ void put_across_seal(int socket, std::string_view text) {
   const size_t half = (text.size() + 1) / 2;
   write_on_ring(socket, text.substr(0, half));
   migrate();
-  write_all(socket, text.substr(half));
+  put_at_once(socket, text.substr(half));
 }
 
 void put_behind_spill(int socket, int reader, std::string_view text) {
   const uint64_t before = ring_bytes_written();
   size_t filler = 0;
   while (ring_bytes_written() - before == filler) {
-    write_all(socket, pattern(kPieceBytes, filler));
+    put_at_once(socket, pattern(kPieceBytes, filler));
     filler += kPieceBytes;
   }
   EXPECT_GT(ring_bytes_written(), before) << "the filler began on the ring";
-  write_all(socket, text);
+  put_at_once(socket, text);
   for (size_t taken = 0; taken < filler;) {
     std::string piece(filler - taken, 0);
     ASSERT_TRUE(eventually([&] { return ioctl_value(reader, FIONREAD) > 0; }));
@@ -94,9 +90,13 @@ testing::AssertionResult takes(int socket, std::string_view wanted) {
   return same_bytes(take(socket, wanted.size(), MSG_WAITALL), wanted);
 }
 
+void put_at_once(int socket, std::string_view text) {
+  EXPECT_EQ(outcome_of(write(socket, text.data(), text.size())), Outcome{static_cast<long>(text.size())});
+}
+
 void put(int socket, std::string_view text) {
   step();
-  if (run.state_reached.exchange(true)) return write_all(socket, text);
+  if (run.state_reached.exchange(true)) return put_at_once(socket, text);
   switch (run.state) {
     case State::kRings:
       return write_on_ring(socket, text);
@@ -105,7 +105,7 @@ void put(int socket, std::string_view text) {
     case State::kSpilled:
       return put_behind_spill(socket, socket == run.pair.a ? run.pair.b : run.pair.a, text);
     default:
-      return write_all(socket, text);
+      return put_at_once(socket, text);
   }
 }
 

@@ -78,6 +78,8 @@ testing::AssertionResult takes(int socket, std::string_view wanted);
 // Writes all of `text`. The first use in a run brings about the run's state, so it needs both ends open and
 // nothing unread, and checks the path that the bytes took.
 void put(int socket, std::string_view text);
+// Writes with no step before it. On plain TCP too, a freeze cuts short a call that has part of its bytes.
+void put_at_once(int socket, std::string_view text);
 // The bytes of one recv, or the error's name in angle brackets.
 std::string take(int socket, size_t size, int flags = MSG_DONTWAIT);
 // Reads to the end of the stream or an error, which goes to `end`.
