@@ -1,0 +1,25 @@
+find_package(CLI11 REQUIRED)
+pkg_check_modules(libbpf REQUIRED IMPORTED_TARGET libbpf)
+find_program(BPF_COMPILER clang REQUIRED)
+
+add_library(nearwire_bench STATIC
+  cpus.cpp interrupt.cpp mesh.cpp mesh_scenarios.cpp meter.cpp mover.cpp neighbours.cpp pair.cpp process.cpp
+  rig.cpp run.cpp server_scenarios.cpp socket_scenarios.cpp sockmap.cpp table.cpp)
+target_link_libraries(nearwire_bench PUBLIC nearwire_lab larkspur_parts PkgConfig::libbpf)
+target_precompile_headers(nearwire_bench PRIVATE <nlohmann/json.hpp> <fmt/format.h>)
+target_link_libraries(nearwire_parts INTERFACE nearwire_bench)
+
+add_executable(asker asker/answer.cpp asker/ask.cpp asker/io.cpp asker/main.cpp asker/script.cpp asker/waiter.cpp)
+target_link_libraries(asker PRIVATE larkspur_parts CLI11::CLI11)
+add_executable(bare-larkspur bare/main.cpp)
+target_link_libraries(bare-larkspur PRIVATE larkspur_parts)
+set_target_properties(asker bare-larkspur PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY})
+install(TARGETS asker bare-larkspur DESTINATION lib/nearwire)
+
+set(sockmap ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/sockmap.bpf.o)
+add_custom_command(OUTPUT ${sockmap} DEPENDS sockmap.bpf.c
+  COMMAND ${CMAKE_COMMAND} -E make_directory ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}
+  COMMAND ${BPF_COMPILER} -target bpf -O2 -g -Wall -I/usr/include/${CMAKE_LIBRARY_ARCHITECTURE}
+          -c ${CMAKE_CURRENT_SOURCE_DIR}/sockmap.bpf.c -o ${sockmap})
+add_custom_target(sockmap ALL DEPENDS ${sockmap})
+install(FILES ${sockmap} DESTINATION lib/nearwire)

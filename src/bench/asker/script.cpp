@@ -1,0 +1,61 @@
+#include "bench/asker/script.hpp"
+
+#include <fmt/format.h>
+
+#include "base/files.hpp"
+#include "larkspur/random.hpp"
+
+namespace nearwire::bench {
+namespace {
+
+constexpr size_t kValues = 256;
+constexpr size_t kStride = 61;  // between the starts of two values
+constexpr size_t kTextsPerValue = 3;
+
+}  // namespace
+
+Script::Script(const AskerOptions& options) {
+  larkspur::Random random(options.seed);
+  payload_.resize(std::max(options.size, options.reply_size) + (kValues + 1) * kStride);
+  for (char& byte : payload_) byte = static_cast<char>(random.next());
+  texts_.reserve(kValues * kTextsPerValue);  // so that none moves
+
+  const size_t size = options.size;
+  for (size_t key = 0; key < kValues; ++key) {
+    const std::string_view value = payload().substr(key * kStride, size);
+    if (options.protocol == "echo") {
+      exchanges_.push_back({value, payload().substr((key + 1) * kStride, options.reply_size)});
+    } else if (options.protocol == "redis") {
+      const std::string name = fmt::format("$7\r\nkey:{:03}\r\n", key);
+      const std::string_view bulk = keep(fmt::format("${}\r\n{}\r\n", size, value));
+      preparation_.push_back({keep(fmt::format("*3\r\n$3\r\nSET\r\n{}{}", name, bulk)), "+OK\r\n"});
+      exchanges_.push_back({keep("*2\r\n$3\r\nGET\r\n" + name), bulk});
+    } else if (options.protocol == "memcached") {
+      preparation_.push_back(
+          {keep(fmt::format("set key:{} 0 0 {}\r\n{}\r\n", key, size, value)), "STORED\r\n"});
+      exchanges_.push_back({keep(fmt::format("get key:{}\r\n", key)),
+                            keep(fmt::format("VALUE key:{} 0 {}\r\n{}\r\nEND\r\n", key, size, value))});
+    } else {
+      const char* connection = options.protocol == "http-close" ? "close" : "keep-alive";
+      exchanges_.push_back(
+          {keep(fmt::format("GET /{} HTTP/1.1\r\nHost: shop\r\nConnection: {}\r\n\r\n", key, connection)),
+           value});
+    }
+  }
+}
+
+const Exchange& Script::exchange(uint16_t port, uint64_t count) const {
+  return exchanges_[larkspur::mix(port, count) % kValues];
+}
+
+void Script::write_site(const std::string& folder) const {
+  for (size_t key = 0; key < kValues; ++key) {
+    base::replace_file(fmt::format("{}/{}", folder, key), exchanges_[key].reply);
+  }
+}
+
+std::string_view Script::keep(std::string text) {
+  return texts_.emplace_back(std::move(text));
+}
+
+}  // namespace nearwire::bench

@@ -1,0 +1,78 @@
+#include "bench/cpus.hpp"
+
+#include <fmt/ranges.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <regex>
+#include <set>
+#include <sstream>
+
+#include "base/error.hpp"
+
+namespace nearwire::bench {
+namespace {
+
+int set_affinity(const Cpus& cpus) {
+  cpu_set_t set{};
+  for (const int cpu : cpus) CPU_SET(cpu, &set);
+  return sched_setaffinity(0, sizeof set, &set);
+}
+
+}  // namespace
+
+Cpus allowed_cpus() {
+  cpu_set_t set{};
+  base::check(sched_getaffinity(0, sizeof set, &set), "sched_getaffinity");
+  Cpus cpus;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &set)) cpus.push_back(cpu);
+  }
+  return cpus;
+}
+
+Cpus parse_cpus(const std::string& list) {
+  const std::regex range(R"((\d{1,4})(?:-(\d{1,4}))?)");
+  const Cpus allowed = allowed_cpus();
+  std::set<int> cpus;
+  std::istringstream parts(list);
+  for (std::string part; std::getline(parts, part, ',');) {
+    std::smatch ends;
+    const int last = std::regex_match(part, ends, range) ? std::stoi(ends[ends[2].matched ? 2 : 1]) : -1;
+    if (last < 0 || last < std::stoi(ends[1])) base::fail("'{}' is not a list of CPUs such as 0-3,8", list);
+    for (int cpu = std::stoi(ends[1]); cpu <= last; ++cpu) {
+      if (!std::ranges::binary_search(allowed, cpu)) base::fail("this process may not use CPU {}", cpu);
+      cpus.insert(cpu);
+    }
+  }
+  return {cpus.begin(), cpus.end()};
+}
+
+Pinned::Pinned(const Cpus& cpus) {
+  base::check(set_affinity(cpus), "pinning to CPUs {}", cpus);
+}
+
+Pinned::~Pinned() {
+  set_affinity(before_);
+}
+
+Seconds idle_time(const Cpus& cpus) {
+  std::ifstream stat("/proc/stat");
+  std::string line;
+  std::getline(stat, line);  // the sum of all CPUs
+  double ticks = 0;
+  while (std::getline(stat, line) && line.starts_with("cpu")) {
+    std::istringstream fields(line.substr(3));
+    int cpu = 0;
+    double busy = 0;
+    double idle = 0;
+    double waiting = 0;
+    fields >> cpu >> busy >> busy >> busy >> idle >> waiting;
+    if (std::ranges::binary_search(cpus, cpu)) ticks += idle + waiting;
+  }
+  return Seconds(ticks / static_cast<double>(sysconf(_SC_CLK_TCK)));
+}
+
+}  // namespace nearwire::bench
