@@ -3,15 +3,15 @@ find_package(nlohmann_json REQUIRED)
 find_package(Threads REQUIRED)
 pkg_check_modules(deflate REQUIRED IMPORTED_TARGET libdeflate)
 
-add_library(nearwire_chaos_record STATIC conversation.cpp record.cpp script.cpp timeline.cpp)
+add_library(nearwire_chaos_record STATIC conversation.cpp ledger.cpp record.cpp script.cpp timeline.cpp)
 target_link_libraries(nearwire_chaos_record PUBLIC nearwire_base nlohmann_json::nlohmann_json Threads::Threads
-                                            PRIVATE PkgConfig::deflate)
+                                            PRIVATE CLI11::CLI11 PkgConfig::deflate)
 
 add_library(nearwire_chaos_judge STATIC evidence.cpp judge.cpp judge_end.cpp)
 target_link_libraries(nearwire_chaos_judge PUBLIC nearwire_chaos_record)
 
 add_executable(chaos-stream stream.cpp stream_events.cpp stream_main.cpp stream_threads.cpp)
-target_link_libraries(chaos-stream PRIVATE nearwire_chaos_record CLI11::CLI11)
+target_link_libraries(chaos-stream PRIVATE nearwire_chaos_record)
 
 add_executable(chaos-check check_main.cpp)
 target_link_libraries(chaos-check PRIVATE nearwire_chaos_judge CLI11::CLI11)

@@ -29,6 +29,7 @@ int64_t count_descriptors(pid_t process) {
 
 Figures count_agents(const lab::Lab& lab) {
   Figures figures;
+  if (!lab.plan().agents) return figures;
   for (const lab::Host host : lab.hosts()) {
     // Before the question, whose own connection would be counted.
     const pid_t worker = lab::agent_pid(lab, host);

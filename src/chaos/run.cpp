@@ -88,7 +88,7 @@ void run_in(const lab::Lab& lab, const Settings& settings) {
 }
 
 void keep_agent_logs(const lab::Lab& lab, const std::filesystem::path& folder) {
-  create_directories(folder / "logs");
+  if (!lab.plan().agents) return;
   for (const lab::Host host : lab.hosts()) copy(lab.log(host), folder / "logs");
 }
 

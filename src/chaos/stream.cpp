@@ -105,9 +105,8 @@ void Connection::shut_down() {
 }
 
 Switchboard::Switchboard(const StreamSettings& settings, int socket_flags)
-    : settings_(settings),
+    : ledger_(settings),
       socket_flags_(socket_flags),
-      recorder_(settings.record, settings.program),
       listener_(bound_socket(settings.program.listener, socket_flags)) {
   base::check(listen(listener(), SOMAXCONN), "cannot listen");
   if (std::signal(SIGPIPE, SIG_IGN) == SIG_ERR ||
@@ -120,19 +119,13 @@ bool Switchboard::winding_up() {
   return told_to_wind_up;
 }
 
-// The socket is bound first, so that the record names both ends before the peer can see the connection.
 std::unique_ptr<Connection> Switchboard::dial() {
-  Dice dice(Dice::mix(settings_.seed) + Dice::mix(++dialled_));
-  base::Descriptor socket = bound_socket({settings_.program.listener.address, 0}, socket_flags_);
+  base::Descriptor socket = bound_socket({ledger_.settings().program.listener.address, 0}, socket_flags_);
   sockaddr_in local{};
   socklen_t size = sizeof local;
   base::check(getsockname(socket.get(), reinterpret_cast<sockaddr*>(&local), &size), "cannot name a socket");
-  End end;
-  end.opened = now();
-  end.key = dice.next();
-  end.local = to_endpoint(local);
-  end.remote = dice.one_of(settings_.peers);
-  auto connection = std::make_unique<Connection>(std::move(socket), recorder_.add(end), settings_.pace);
+  End& end = ledger_.enter_call(ntohs(local.sin_port));
+  auto connection = std::make_unique<Connection>(std::move(socket), end, ledger_.settings().pace);
   connection->begin_connect();
   return connection;
 }
@@ -143,12 +136,8 @@ std::unique_ptr<Connection> Switchboard::answer() {
   base::Descriptor socket(accept4(listener(), reinterpret_cast<sockaddr*>(&remote), &size, socket_flags_));
   if (!socket && (errno == EAGAIN || errno == EINTR || errno == ECONNABORTED)) return nullptr;
   if (!socket) base::fail_errno("cannot accept");
-  End end;
-  end.opened = end.established = now();
-  end.role = Role::kAnswerer;
-  end.local = settings_.program.listener;
-  end.remote = to_endpoint(remote);
-  return std::make_unique<Connection>(std::move(socket), recorder_.add(end), settings_.pace);
+  End& end = ledger_.enter_answer(to_endpoint(remote));
+  return std::make_unique<Connection>(std::move(socket), end, ledger_.settings().pace);
 }
 
 }  // namespace nearwire::chaos

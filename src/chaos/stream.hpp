@@ -2,19 +2,13 @@
 // listener, and keeps a number of calls of its own going to its peers.
 #pragma once
 
-#include <atomic>
 #include <memory>
-#include <mutex>
-#include <vector>
 
 #include "base/descriptor.hpp"
 #include "chaos/conversation.hpp"
-#include "chaos/record.hpp"
+#include "chaos/ledger.hpp"
 
 namespace nearwire::chaos {
-
-inline constexpr size_t kLargestCall = size_t{256} * 1024;
-inline constexpr Time kRedialDelay = 200 * kMillisecond;
 
 // A socket and its conversation. Each function makes one call, and returns its result or -errno.
 class Connection {
@@ -42,15 +36,6 @@ class Connection {
   unsigned calls_ = 0;
 };
 
-struct StreamSettings {
-  std::filesystem::path record;
-  Program program;
-  std::vector<Endpoint> peers;  // one that is named twice is called twice as often
-  unsigned calls = 6;
-  uint64_t seed = 1;
-  double pace = 1;
-};
-
 // Makes connections, and enters them in the record. For any thread.
 class Switchboard {
  public:
@@ -58,7 +43,7 @@ class Switchboard {
   Switchboard(const StreamSettings& settings, int socket_flags);
 
   [[nodiscard]] int listener() const { return listener_.get(); }
-  [[nodiscard]] unsigned calls() const { return settings_.peers.empty() ? 0 : settings_.calls; }
+  [[nodiscard]] unsigned calls() const { return ledger_.settings().calls; }
   std::unique_ptr<Connection> dial();
   std::unique_ptr<Connection> answer();  // null if none is waiting
 
@@ -66,11 +51,9 @@ class Switchboard {
   static bool winding_up();
 
  private:
-  StreamSettings settings_;
+  Ledger ledger_;
   int socket_flags_;
-  Recorder recorder_;
   base::Descriptor listener_;
-  std::atomic<uint64_t> dialled_ = 0;
 };
 
 enum class Readiness { kPoll, kEpollLevel, kEpollEdge };

@@ -18,7 +18,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::array kStyles{"blocking", "poll", "epoll", "edge"};
+constexpr std::array kStyles{"blocking", "poll", "epoll", "edge", "go"};
 constexpr int kOneInIsPlain = 7;
 constexpr int kPeersAtHome = 8;
 constexpr int kPeersAnywhere = 4;
@@ -78,19 +78,21 @@ void Workload::start_stream(lab::Vm vm, int program) {
   const auto endpoint = [](int number, int which) {
     return fmt::format("{}:{}", lab::Vm{number}.ipv4(), port_of(which));
   };
-  std::vector<std::string> command{base::installed_part("chaos-stream"),
-                                   "--listen",
-                                   endpoint(vm.number, program),
-                                   "--record",
-                                   record_of(vm, program),
-                                   "--style",
-                                   kStyles.at(index % kStyles.size()),
-                                   "--seed",
-                                   std::to_string(dice.next()),
-                                   "--calls",
-                                   std::to_string(settings_.calls),
-                                   "--pace",
-                                   std::to_string(settings_.pace)};
+  const std::string style = kStyles.at(index % (kStyles.size() - (settings_.go_stream.empty() ? 1 : 0)));
+  std::vector<std::string> command{
+      style == "go" ? absolute(settings_.go_stream) : base::installed_part("chaos-stream"),
+      "--listen",
+      endpoint(vm.number, program),
+      "--record",
+      record_of(vm, program),
+      "--style",
+      style,
+      "--seed",
+      std::to_string(dice.next()),
+      "--calls",
+      std::to_string(settings_.calls),
+      "--pace",
+      std::to_string(settings_.pace)};
   if (plain) command.emplace_back("--plain");
   const lab::Plan& plan = lab_.plan();
   for (int count = 0; count < kPeersAtHome + kPeersAnywhere; ++count) {

@@ -48,6 +48,8 @@ void define_workload(CLI::App& command, chaos::Settings& settings) {
       ->check(CLI::Range(0, 200'000));
   command.add_option("--larkspur-rate", settings.larkspur_rate, "Requests a second on each host")
       ->check(CLI::Range(1.0, 1e7));
+  command.add_option("--go-stream", settings.go_stream, "The stream program in Go, which the tests build")
+      ->check(CLI::ExistingFile);
   command.add_flag("--plain", settings.plain, "Run every program without Nearwire, as a control");
 }
 
