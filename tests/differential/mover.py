@@ -16,11 +16,11 @@ def in_shards(work):
 
 
 def serve_migrations(lab, start, vm_for):
-    """Calls start(stdin), and until that process ends moves the VM that each byte from it names."""
+    """Calls start(stdin=...), and until that process ends moves the VM that each byte from it names."""
     ours, theirs = socket.socketpair()
     with ours:
         with theirs:
-            process = start(theirs)
+            process = start(stdin=theirs)
         while request := ours.recv(1):
             vm = vm_for(request[0])
             (other,) = set(lab.hosts) - {lab.host_of[vm]}

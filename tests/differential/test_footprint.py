@@ -26,7 +26,7 @@ print([line for line in open("/proc/self/maps") if "memfd" in line])
 
 
 def exported(library):
-    listing = subprocess.check_output(["nm", "-D", "--defined-only", "--format=just-symbols", library], text=True)
+    listing = subprocess.check_output(["nm", "-Dj", "--defined-only", library], text=True)
     return {name.partition("@")[0] for name in listing.split()}
 
 
@@ -43,6 +43,6 @@ def test_needs_no_library_but_libc():
 
 
 def test_program_without_tcp_gains_no_thread_descriptor_or_shared_memory(lab):
-    plain, under_nearwire = (lab.run("vm0", PYTHON, "-c", NO_TCP, plain=plain).stdout for plain in (True, False))
-    assert under_nearwire == plain
+    command = ["vm0", PYTHON, "-c", NO_TCP]
+    assert lab.run(*command).stdout == lab.run(*command, plain=True).stdout
     assert LIBRARY.name in lab.run("vm0", "cat", "/proc/self/maps").stdout

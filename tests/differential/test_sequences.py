@@ -4,6 +4,7 @@ NEARWIRE_SEQUENCES sets how many, and NEARWIRE_SEED repeats a run.
 """
 
 import collections
+import functools
 import json
 import os
 import random
@@ -26,9 +27,11 @@ def run_driver(lab, seed, count):
                 lab.start(vm, TEST_BIN / "differential_end", plain=plain, stdin=theirs)
             ends.append(ours)
     numbers = [end.fileno() for end in ends]
-    command = [TEST_BIN / "differential_driver", lab.addr("vm1"), lab.addr("vm1", ipv6=True), *map(str, numbers)]
+    addresses = [lab.addr("vm1"), lab.addr("vm1", ipv6=True)]
+    command = [TEST_BIN / "differential_driver", *addresses, *map(str, numbers)]
     env = os.environ | {"RC_PARAMS": f"seed={seed} max_success={count} max_size=80"}
-    return serve_migrations(lab, lambda stdin: Process(command, env=env, stdin=stdin, pass_fds=numbers), VMS.__getitem__)
+    start = functools.partial(Process, command, env=env, pass_fds=numbers)
+    return serve_migrations(lab, start, VMS.__getitem__)
 
 
 def test_sequences_give_the_kernels_answers(make_lab):

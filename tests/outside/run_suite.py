@@ -1,9 +1,10 @@
 """run_suite.py RING_COUNTS_LIBRARY MODULE REPORT: runs a module of CPython's tests, and writes each outcome.
 
-It also counts the TCP sockets that were connected when they were closed, and those of them that had used rings.
+It also counts TCP connections' sockets as they are closed, and those of them that had used rings.
 """
 
 import ctypes
+import gc
 import json
 import socket
 import sys
@@ -46,10 +47,12 @@ def each_test(suite):
 def main(library, module, report):
     support.use_resources = []  # no network beyond the VM's own loopback
     count_sockets(library)
+    tests = each_test(unittest.defaultTestLoader.loadTestsFromName(module))
     # Unlike the other families, VSOCK is not confined by a network namespace.
-    tests = [test for test in each_test(unittest.defaultTestLoader.loadTestsFromName(module)) if "VSOCK" not in test.id()]
-    outcomes = {test.id(): "passed" for test in tests}
-    result = unittest.TextTestRunner(verbosity=2).run(unittest.TestSuite(tests))
+    suite = unittest.TestSuite(test for test in tests if "VSOCK" not in test.id())
+    outcomes = {test.id(): "passed" for test in suite}
+    gc.freeze()  # the tests collect garbage thousands of times
+    result = unittest.TextTestRunner(verbosity=2).run(suite)
     for outcome, entries in [("skipped", result.skipped), ("failed", result.failures + result.errors)]:
         outcomes |= {test.id(): outcome for test, _ in entries}
     Path(report).write_text(json.dumps({"outcomes": outcomes} | counts))

@@ -234,7 +234,6 @@ CASE(Spawn, VforkChildRearrangesOnlyItsOwnDescriptors) {
   put(a, "hello world");
   const Echo echo(ECHO_PROGRAM, 70, 5);
   step();
-  // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork): as real programs do.
   const pid_t child = vfork();
   if (child == 0) {
     dup2(b, 70);
@@ -243,7 +242,6 @@ CASE(Spawn, VforkChildRearrangesOnlyItsOwnDescriptors) {
     execv(echo.program(), echo.arguments());
     _exit(1);
   }
-  // NOLINTEND(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
   EXPECT_EQ(exit_status(child), 0);
   EXPECT_GIVES(read(70, scratch, 1), -EBADF);
   expect_echoed(a, b);
@@ -262,7 +260,6 @@ CASE(Spawn, PosixSpawnWithFileActions) {
   expect_echoed(a, b);
 }
 
-// NOLINTBEGIN(cert-env33-c): the shell is what is tested.
 CASE(Spawn, System) {
   put(a, "hello world");
   EXPECT_GIVES(system(("env -i '" ECHO_PROGRAM "' " + std::to_string(b) + " 5").c_str()), 0);
@@ -277,7 +274,6 @@ CASE(Spawn, SubprocessThatIgnoresTheSocket) {
   EXPECT_TAKES(b, "unread");
   warm_up(a, b);
 }
-// NOLINTEND(cert-env33-c)
 
 CASE(Passing, ToAnotherProcessAndBackToRings) {
   put(a, "hello world");

@@ -75,16 +75,18 @@ class CaseTest : public testing::Test {
 
 }  // namespace
 
-bool register_case(const char* suite, const char* name, Body body, Sweep sweep) noexcept {
+bool register_case(const char* suite, const char* name, Body body, Sweep sweep) {
   for (const auto& [state, state_name] : kStates) {
     if (state == State::kMigrating && sweep != Sweep::kEveryStep) continue;
     if (sweep == Sweep::kKernelAndRings && state != State::kKernel && state != State::kRings) continue;
     for (const int family : {AF_INET, AF_INET6}) {
       const std::string full = std::string(name) + "/" + state_name + (family == AF_INET ? "_v4" : "_v6");
-      // NOLINTNEXTLINE(clang-analyzer-cplusplus.NewDeleteLeaks): GoogleTest owns the factory.
-      testing::RegisterTest(
-          suite, full.c_str(), nullptr, nullptr, __FILE__, __LINE__,
-          [=, state = state]() -> testing::Test* { return new CaseTest(body, state, family); });
+      [[maybe_unused]] const auto make = [=, state = state]() -> testing::Test* {
+        return new CaseTest(body, state, family);
+      };
+#ifndef __clang_analyzer__  // it cannot see that GoogleTest keeps the factory
+      testing::RegisterTest(suite, full.c_str(), nullptr, nullptr, __FILE__, __LINE__, make);
+#endif
     }
   }
   return true;

@@ -30,7 +30,7 @@ enum class State {
 
 using Body = void (*)(int a, int b);
 enum class Sweep { kEveryStep, kEveryState, kKernelAndRings };
-bool register_case(const char* suite, const char* name, Body body, Sweep sweep) noexcept;
+bool register_case(const char* suite, const char* name, Body body, Sweep sweep);
 
 #define NEARWIRE_CASE(suite, name, sweep)                                                                   \
   void suite##_##name(int a, int b);                                                                        \

@@ -60,9 +60,6 @@ class Driver {
   }
 
  private:
-  static constexpr int kKernel = 0;
-  static constexpr int kNearwire = 1;
-
   // What the steps so far imply, as far as it decides which steps have one right answer.
   struct Direction {
     uint64_t sent = 0;
@@ -184,7 +181,7 @@ class Driver {
     RC_FAIL(log_.str() + "the connection did not move to rings");
   }
 
-  int ends_[2][2]{};  // by path, then client and server
+  int ends_[2][2]{};  // plain, then under Nearwire; each a client and a server
   long ports_[2]{};
   in6_addr addresses_[2]{};
   bool apart_ = false;

@@ -27,7 +27,7 @@ using base::Descriptor;
 volatile sig_atomic_t sigpipes = 0;
 
 std::array<Descriptor, 2> descriptor_pair(int (*make)(int*)) {
-  int ends[2];
+  int ends[2] = {-1, -1};
   must(make(ends), "making a pair of descriptors");
   return {Descriptor(ends[0]), Descriptor(ends[1])};
 }
