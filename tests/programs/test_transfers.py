@@ -6,6 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from harness import wait_until
 from ordeal import CLIENT, HTTP_ECHO, PORT, SERVER, endure, watching
 
 
@@ -68,14 +69,30 @@ def test_sshd_with_scp(lab, folder, original):
     """)
     Path("/run/sshd").mkdir(exist_ok=True)  # The empty folder to which sshd confines itself before a login.
     lab.serve(SERVER, PORT, "/usr/sbin/sshd", "-D", "-e", "-f", folder / "sshd_config")
-    scp = ("scp", "-B", "-F", "none", "-P", PORT, "-i", folder / "user_key", "-o", "IdentitiesOnly=yes",
-           "-o", f"UserKnownHostsFile={folder}/known_hosts", "-o", "UpdateHostKeys=no")
-    uploaded = f"root@{lab.addr(SERVER)}:{folder}/uploaded"
+    (folder / "ssh_config").write_text(f"""
+        Port {PORT}
+        User root
+        BatchMode yes
+        IdentityFile {folder}/user_key
+        IdentitiesOnly yes
+        UserKnownHostsFile {folder}/known_hosts
+        ControlPath {folder}/master
+    """)
+    settings = ("-F", folder / "ssh_config")
+    address = lab.addr(SERVER)
 
-    def step():
-        lab.run(CLIENT, *scp, original, uploaded)
-        lab.run(CLIENT, *scp, uploaded, folder / "copy")
+    def copy_there_and_back():
+        lab.run(CLIENT, "scp", *settings, original, f"{address}:{folder}/uploaded")
+        lab.run(CLIENT, "scp", *settings, f"{address}:{folder}/uploaded", folder / "copy")
         check_and_remove(folder / "uploaded", original)
         check_and_remove(folder / "copy", original)
 
-    endure(lab, step)
+    with lab.on_rings():
+        copy_there_and_back()
+
+    # Under migration the copies share one login. The lab's freezer makes a sleeping process call
+    # restart_syscall, for which the sandbox of a login in progress kills it, with or without Nearwire.
+    master = lab.start(CLIENT, "ssh", *settings, "-M", "-N", address)
+    wait_until((folder / "master").exists, "the login")
+    endure(lab, copy_there_and_back)
+    master.assert_running()
