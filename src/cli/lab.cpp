@@ -12,6 +12,7 @@
 #include "lab/faults.hpp"
 #include "lab/lifecycle.hpp"
 #include "lab/migration.hpp"
+#include "lab/verify.hpp"
 #include "launch/launch.hpp"
 
 namespace nearwire::cli {
@@ -124,6 +125,10 @@ void define_use(CLI::App& parent, const Shared& given) {
   addr->callback([given] {
     const Vm vm = Lab().vm(given->vm);
     fmt::print("{}\n", given->ipv6 ? vm.ipv6() : vm.ipv4());
+  });
+
+  add_action(parent, "verify", "Check that no page is shared between hosts", [](const Lab& lab) {
+    fmt::print("no page is shared between hosts ({} shared files checked)\n", lab::verify(lab));
   });
 
   CLI::App* exec = add_action(parent, "exec", "Become a program inside a VM", [given](const Lab& lab) {

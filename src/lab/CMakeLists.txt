@@ -2,11 +2,13 @@ pkg_check_modules(lab_libraries REQUIRED IMPORTED_TARGET libnl-route-3.0 libnfta
 
 add_library(nearwire_lab STATIC
   agents.cpp build.cpp cgroup.cpp daemon.cpp faults.cpp lab.cpp lifecycle.cpp links.cpp migration.cpp network.cpp
-  plan.cpp)
+  plan.cpp process.cpp verify.cpp)
 target_link_libraries(nearwire_lab PUBLIC nearwire_control PRIVATE PkgConfig::lab_libraries)
 target_link_libraries(nearwire_parts INTERFACE nearwire_lab)
 
-add_executable(lab-hypervisor hypervisor/main.cpp hypervisor/move.cpp)
+add_executable(lab-hypervisor
+  hypervisor/batch.S hypervisor/copy.cpp hypervisor/main.cpp hypervisor/move.cpp hypervisor/parting.cpp
+  hypervisor/remap.cpp hypervisor/tracer.cpp)
 target_link_libraries(lab-hypervisor PRIVATE nearwire_lab)
 set_target_properties(lab-hypervisor PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY})
 install(TARGETS lab-hypervisor DESTINATION lib/nearwire)

@@ -12,6 +12,7 @@
 #include "control/client.hpp"
 #include "lab/cgroup.hpp"
 #include "lab/daemon.hpp"
+#include "lab/process.hpp"
 #include "lab/wait.hpp"
 
 namespace nearwire::lab {
@@ -33,16 +34,12 @@ control::VmSpec spec_of(const Lab& lab, Vm vm, uint64_t incarnation) {
 
 // 0 if the process has ended.
 pid_t parent_of(pid_t process) {
-  try {
-    const std::string stat = base::read_file(fmt::format("/proc/{}/stat", process));
-    std::istringstream fields(stat.substr(stat.rfind(')') + 1));
-    char state = 0;
-    pid_t parent = 0;
-    fields >> state >> parent;
-    return parent;
-  } catch (const std::system_error&) {
-    return 0;
-  }
+  const std::string stat = read_proc(process, "stat");
+  std::istringstream fields(stat.substr(stat.rfind(')') + 1));
+  char state = 0;
+  pid_t parent = 0;
+  fields >> state >> parent;
+  return parent;
 }
 
 }  // namespace

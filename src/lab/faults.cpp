@@ -19,7 +19,7 @@ void set_paused(const Lab& lab, Vm vm, bool paused) {
   const Host host{record.host};
   const Cgroup cgroup(lab.cgroup(vm.name()));
   if (paused) cgroup.freeze();
-  network::connect(lab, vm, host, host, !paused);
+  network::connect(lab, vm, host, !paused);
   if (!paused) cgroup.thaw();
 }
 

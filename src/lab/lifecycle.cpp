@@ -73,7 +73,7 @@ void start(const Lab& lab, Vm vm, std::optional<Host> where) {
     const Lock lock = lab.lock(vm);
     const Lock host_lock = lab.lock(host);
     lab.running(host);
-    network::connect(lab, vm, host, host);
+    network::connect(lab, vm, host);
     lab.save(vm, record);
   } catch (...) {
     destroy(lab, vm);
@@ -98,7 +98,7 @@ void stop(const Lab& lab, Vm vm) {
   {
     const Lock lock = lab.lock(vm);
     host = Host{lab.running(vm).host};
-    network::connect(lab, vm, host, host);  // it may have been paused
+    network::connect(lab, vm, host);  // it may have been paused
     cgroup.thaw();
   }
   const bool idle = cgroup.processes().empty();

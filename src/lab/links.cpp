@@ -72,11 +72,10 @@ bool Links::works(const std::string& link) const {
   return rtnl_link_get_operstate(find(link).get()) == IF_OPER_UP;
 }
 
-void Links::add_bridge(const Mac& mac, int mtu) const {
+void Links::add_bridge(const std::string& link, int mtu) const {
   const Link bridge = new_link();
   check(rtnl_link_set_type(bridge.get(), "bridge"), "describing a bridge");
-  rtnl_link_set_name(bridge.get(), kBridge);
-  rtnl_link_set_addr(bridge.get(), address_of(mac).get());
+  rtnl_link_set_name(bridge.get(), link.c_str());
   rtnl_link_set_mtu(bridge.get(), mtu);
   set_up_flag(bridge.get(), true);
   add(bridge);
@@ -85,9 +84,8 @@ void Links::add_bridge(const Mac& mac, int mtu) const {
 void Links::add_veth(const Veth& veth, const Links& peer_side) const {
   const Link port = own(rtnl_link_veth_alloc(), rtnl_link_put);
   rtnl_link_set_name(port.get(), veth.port.c_str());
-  rtnl_link_set_ifindex(port.get(), veth.index);
   rtnl_link_set_mtu(port.get(), veth.mtu);
-  rtnl_link_set_master(port.get(), index(kBridge));
+  rtnl_link_set_master(port.get(), index(veth.bridge));
   const Link peer = own(rtnl_link_veth_get_peer(port.get()), rtnl_link_put);
   rtnl_link_set_name(peer.get(), veth.peer.c_str());
   rtnl_link_set_addr(peer.get(), address_of(veth.peer_mac).get());
@@ -143,9 +141,9 @@ void Links::add_neighbour(const std::string& link, const std::string& address, c
   check(rtnl_neigh_add(socket_.get(), entry.get(), NLM_F_CREATE | NLM_F_REPLACE), "adding neighbour {} to {}", address, name_);
 }
 
-void Links::join_bridge(const std::string& link) const {
+void Links::join_bridge(const std::string& link, const std::string& bridge) const {
   const Link changes = new_link();
-  rtnl_link_set_master(changes.get(), index(kBridge));
+  rtnl_link_set_master(changes.get(), index(bridge));
   change(link, changes);
 }
 
@@ -161,14 +159,6 @@ void Links::set_up(const std::string& link, bool up) const {
   const Link changes = new_link();
   set_up_flag(changes.get(), up);
   change(link, changes);
-}
-
-void Links::move_port(const std::string& port, const Links& to, bool up) const {
-  const Link changes = new_link();
-  rtnl_link_set_ns_fd(changes.get(), to.netns());
-  rtnl_link_set_master(changes.get(), to.index(kBridge));
-  set_up_flag(changes.get(), up);
-  change(port, changes);
 }
 
 void Links::remove(const std::string& link) const {

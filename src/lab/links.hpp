@@ -13,15 +13,13 @@ struct rtnl_link;
 
 namespace nearwire::lab {
 
-// The links of one network namespace, by netlink. Each namespace has at most one bridge.
+// The links of one network namespace, by netlink.
 class Links {
  public:
-  static constexpr char kBridge[] = "br0";
-
-  // One end of a veth pair, which is a port of the bridge, and what its peer is to be.
+  // One end of a veth pair, which is a port of a bridge, and what its peer is to be.
   struct Veth {
+    std::string bridge;
     std::string port;
-    int index;
     std::string peer;
     Mac peer_mac;
     int mtu;
@@ -34,7 +32,7 @@ class Links {
   // True once the link has a carrier, and the kernel has acted on that.
   [[nodiscard]] bool works(const std::string& link) const;
 
-  void add_bridge(const Mac& mac, int mtu) const;
+  void add_bridge(const std::string& link, int mtu) const;
   void add_veth(const Veth& veth, const Links& peer_side) const;
   // The tunnel's UDP socket stays in this namespace, and the link appears in `inside`.
   void add_vxlan(const std::string& link, const std::string& local, int udp_port, int mtu, const Links& inside) const;
@@ -43,13 +41,12 @@ class Links {
   void add_address(const std::string& link, const std::string& address_and_prefix) const;
   // A permanent entry needs no ARP, and does not count against the machine's limit on neighbours.
   void add_neighbour(const std::string& link, const std::string& address, const Mac& mac) const;
-  void join_bridge(const std::string& link) const;
-  // The bridge sends frames for `mac` to this port.
+  // Also takes it off any other.
+  void join_bridge(const std::string& link, const std::string& bridge) const;
+  // Its bridge sends frames for `mac` to this port.
   void direct(const Mac& mac, const std::string& port) const;
 
   void set_up(const std::string& link, bool up) const;
-  // Moves a port to another namespace's bridge in one request, and leaves it up or down.
-  void move_port(const std::string& port, const Links& to, bool up) const;
   void remove(const std::string& link) const;
 
  private:

@@ -11,6 +11,15 @@ struct MigrationOptions {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MigrationOptions, blackout_ms, freeze_first, delay_events_ms)
 
+// What was replaced by copies.
+struct Parted {
+  uint64_t channels = 0;
+  uint64_t mappings = 0;
+  uint64_t descriptors = 0;
+  uint64_t bytes = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Parted, channels, mappings, descriptors, bytes)
+
 struct MigrationReport {
   std::string vm;
   std::string from;
@@ -24,12 +33,10 @@ struct MigrationReport {
   double depart_ms = 0;    // the source agent's sealing, which is in the pause only with freeze_first
   double arrive_ms = 0;    // the target agent's registering
 
-  uint64_t channels = 0;  // memfds copied
-  uint64_t mappings = 0;
-  uint64_t copied_bytes = 0;
+  Parted parted;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MigrationReport, vm, from, to, pause_ms, nearwire_ms, freeze_ms, copy_ms, link_ms,
-                                   depart_ms, arrive_ms, channels, mappings, copied_bytes)
+                                   depart_ms, arrive_ms, parted)
 
 // Moves a VM, after any migration of it that is under way. On a failure the VM runs where it was. The work is
 // done by a process of the lab's, and goes on if the caller dies. A move to the VM's own host does nothing.

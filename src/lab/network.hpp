@@ -1,8 +1,10 @@
-// The lab's one Ethernet segment:
+// The lab's one Ethernet segment. Every bridge is in the fabric's namespace, so that a migration only changes a
+// port's bridge: moving a link to another namespace takes the kernel tens of milliseconds.
 //
-//   vmN: eth0 --- hostH: vmN, br0, uplink --- fabric: hostH, br0, tunnel --- other machines
+//   vmN's eth0   --- vmN   [br-hostH] up-hostH --- to-hostH [core] tunnel --- other machines
+//   hostH's eth0 --- hostH [br-hostH]
 //
-// A host's agent has its address on that host's bridge. Callers hold the lock of the VM or host they change.
+// Callers hold the lock of the VM or host they change.
 #pragma once
 
 #include "lab/lab.hpp"
@@ -21,10 +23,9 @@ void remove_host(const Lab& lab, Host host);
 
 // Leaves the VM's link cut.
 void add_vm(const Lab& lab, Vm vm, Host host);
-void cut(const Lab& lab, Vm vm, Host host);
-// Puts the VM's link on the bridge of `to`, from that of `from` if it is still there. If `up`, traffic flows on
-// return.
-void connect(const Lab& lab, Vm vm, Host from, Host to, bool up = true);
+void cut(const Lab& lab, Vm vm);
+// Puts the VM's link on a host's bridge. If `up`, traffic flows on return.
+void connect(const Lab& lab, Vm vm, Host host, bool up = true);
 void remove_vm(const Lab& lab, Vm vm);
 
 }  // namespace nearwire::lab::network

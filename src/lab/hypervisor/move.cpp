@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "lab/agents.hpp"
+#include "lab/hypervisor/parting.hpp"
 #include "lab/network.hpp"
 
 namespace nearwire::lab {
@@ -43,7 +44,9 @@ void Move::begin(Host to) {
     VmRecord record = lab_.running(vm_);
     lab_.running(to);
     from = Host{record.host};
-    report_ = {.vm = vm_.name(), .from = from.name(), .to = to.name()};
+    report_.vm = vm_.name();
+    report_.from = from.name();
+    report_.to = to.name();
     if (from == to) return;
     record.origin = from.number;
     ++record.moves;
@@ -56,7 +59,12 @@ void Move::begin(Host to) {
   } else {
     freeze();
   }
-  if (options_.blackout_ms > 0) black_out(from);
+  {
+    const Lock lock = lab_.lock(vm_);  // parting thaws the cgroup, which must not undo a crash's freeze
+    lab_.running(vm_);
+    report_.copy_ms = timed([&] { report_.parted = part_memory(cgroup_); });
+  }
+  if (options_.blackout_ms > 0) black_out();
   report_.link_ms = timed([&] { commit(from, to); });
 }
 
@@ -65,11 +73,11 @@ void Move::freeze() {
   report_.freeze_ms = timed([&] { cgroup_.freeze(); });
 }
 
-void Move::black_out(Host from) const {
+void Move::black_out() const {
   {
     const Lock lock = lab_.lock(vm_);
     lab_.running(vm_);
-    network::cut(lab_, vm_, from);
+    network::cut(lab_, vm_);
   }
   wait_until(std::chrono::milliseconds(options_.blackout_ms), [&] { return !lab_.record(vm_).moving(); });
 }
@@ -81,17 +89,10 @@ void Move::commit(Host from, Host to) {
   VmRecord record = lab_.running(vm_);
   lab_.running(from);
   lab_.running(to);
+  network::connect(lab_, vm_, to, !record.paused);
   record.host = to.number;
   lab_.save(vm_, record);
-  try {
-    network::connect(lab_, vm_, from, to, !record.paused);
-    linked_ = true;
-  } catch (const std::runtime_error&) {  // such as a full bridge
-    record.host = from.number;
-    lab_.save(vm_, record);
-    network::connect(lab_, vm_, to, from, !record.paused);
-    throw;
-  }
+  linked_ = true;
 }
 
 void Move::resume() {
@@ -112,7 +113,7 @@ void Move::resume() {
       lab_.record(Host{record.origin}).state == State::kCrashed) {
     return;
   }
-  if (!linked_) network::connect(lab_, vm_, Host{record.origin}, host, !record.paused);
+  if (!linked_) network::connect(lab_, vm_, host, !record.paused);
   if (!record.paused) cgroup_.thaw();
   report_.pause_ms = milliseconds_since(frozen_at_);
   arrival_due_ = Clock::now() + std::chrono::milliseconds(options_.delay_events_ms);

@@ -26,7 +26,7 @@ class Move {
 
  private:
   void freeze();
-  void black_out(Host from) const;
+  void black_out() const;
   void commit(Host from, Host to);
   [[nodiscard]] bool tell_agents(const VmRecord& record);
 

@@ -1,0 +1,221 @@
+// The borrowed thread starts one more, which drops the process's descriptor table for an empty one of its own,
+// connects to the hypervisor, and maps each memfd that it is sent. So a full table is no obstacle, and the
+// program's descriptors are never touched.
+#include "lab/hypervisor/remap.hpp"
+
+#include <fcntl.h>
+#include <linux/close_range.h>
+#include <poll.h>
+#include <sys/mman.h>
+#include <sys/ptrace.h>
+#include <sys/syscall.h>
+
+#include <cstring>
+
+#include "base/error.hpp"
+#include "base/files.hpp"
+#include "base/netns.hpp"
+#include "base/passing.hpp"
+
+extern "C" const std::byte nearwire_batch_code[], nearwire_batch_code_end[];
+
+namespace nearwire::lab {
+namespace {
+
+// As batch.S reads it.
+struct Step {
+  Call call;
+  int64_t result = -ECANCELED;
+};
+static_assert(sizeof(Step) == 64);
+
+// What the steps point to. It follows the code's page, and they follow it.
+struct Operands {
+  sockaddr_un address;
+  msghdr message;
+  iovec part;
+  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(int))> control;
+  uint64_t byte;
+};
+
+constexpr uint64_t kOperandsAt = 4096;
+constexpr uint64_t kStepsAt = kOperandsAt + sizeof(Operands);
+
+// Memory in the borrowed thread's process, for as long as this lives.
+class Scratch {
+ public:
+  Scratch(Borrowed& thread, uint64_t size, int protection)
+      : thread_(thread),
+        size_(size),
+        address_(thread.call("mapping scratch memory",
+                             {SYS_mmap, {0, size, static_cast<uint64_t>(protection), MAP_PRIVATE | MAP_ANONYMOUS, ~uint64_t{0}}})) {}
+  Scratch(const Scratch&) = delete;
+  Scratch& operator=(const Scratch&) = delete;
+  ~Scratch() {
+    try {
+      thread_.call("unmapping scratch memory", {SYS_munmap, {address_, size_}});
+    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the process has been killed
+    }
+  }
+
+  [[nodiscard]] uint64_t at(uint64_t offset) const { return address_ + offset; }
+
+ private:
+  Borrowed& thread_;
+  uint64_t size_;
+  uint64_t address_;
+};
+
+// Listens at an abstract address of the kernel's choice, in the thread's network namespace.
+class Listener {
+ public:
+  explicit Listener(pid_t thread) {
+    const base::Descriptor netns = base::open_file(fmt::format("/proc/{}/ns/net", thread), O_RDONLY);
+    socket_.reset(base::in_netns(netns.get(), [] {
+      return base::check(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0), "making a socket");
+    }));
+    auto* generic = reinterpret_cast<sockaddr*>(&address);
+    base::check(bind(socket_.get(), generic, sizeof(sa_family_t)), "binding a socket");
+    base::check(listen(socket_.get(), SOMAXCONN), "listening");
+    base::check(getsockname(socket_.get(), generic, &address_size), "naming a socket");
+  }
+
+  // Nothing, if no thread of `thread`'s process has connected within a millisecond.
+  [[nodiscard]] base::Descriptor accept_from(pid_t thread) const {
+    pollfd waiting{socket_.get(), POLLIN, 0};
+    if (poll(&waiting, 1, 1) <= 0) return {};
+    base::Descriptor peer(base::check(accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC), "accepting"));
+    ucred caller{};
+    socklen_t size = sizeof caller;
+    base::check(getsockopt(peer.get(), SOL_SOCKET, SO_PEERCRED, &caller, &size), "identifying a caller");
+    if (!std::filesystem::exists(fmt::format("/proc/{}/task/{}", caller.pid, thread))) return {};
+    return peer;
+  }
+
+  sockaddr_un address{AF_UNIX, {}};
+  socklen_t address_size = sizeof address;
+
+ private:
+  base::Descriptor socket_;
+};
+
+// The thread that runs the steps.
+class Helper {
+ public:
+  Helper(Tracer& tracer, pid_t id) : tracer_(tracer), id_(id) {}
+  Helper(const Helper&) = delete;
+  Helper& operator=(const Helper&) = delete;
+  // With the hypervisor's sockets closed, its next step fails if there is one left.
+  ~Helper() {
+    try {
+      while (!ended_) resume(id_, PTRACE_CONT, tracer_.await(id_));
+    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): its end is what was awaited
+    }
+  }
+
+  // Keeps it going if a SIGSTOP has stopped it. False once it has ended.
+  bool tend() {
+    try {
+      if (const std::optional<int> status = tracer_.check(id_)) resume(id_, PTRACE_CONT, *status);
+    } catch (const ThreadEnded&) {
+      ended_ = true;
+    }
+    return !ended_;
+  }
+
+ private:
+  Tracer& tracer_;
+  pid_t id_;
+  bool ended_ = false;
+};
+
+Operands operands_for(const Scratch& scratch, const Listener& listener) {
+  const auto remote = [&](size_t field) { return reinterpret_cast<void*>(scratch.at(kOperandsAt + field)); };
+  Operands operands{};
+  operands.address = listener.address;
+  operands.part = {remote(offsetof(Operands, byte)), 1};
+  operands.message.msg_iov = static_cast<iovec*>(remote(offsetof(Operands, part)));
+  operands.message.msg_iovlen = 1;
+  operands.message.msg_control = remote(offsetof(Operands, control));
+  operands.message.msg_controllen = operands.control.size();
+  return operands;
+}
+
+std::vector<Step> steps_for(const std::vector<Mapping>& mappings, uint64_t operands, socklen_t address_size) {
+  constexpr uint64_t kSocket = 0;
+  constexpr uint64_t kMemfd = 1;
+  std::vector<Step> steps{{{SYS_close_range, {0, ~0U, CLOSE_RANGE_UNSHARE}}},
+                          {{SYS_socket, {AF_UNIX, SOCK_SEQPACKET}}},
+                          {{SYS_connect, {kSocket, operands + offsetof(Operands, address), address_size}}}};
+  for (const Mapping& mapping : mappings) {
+    const uint64_t size = mapping.end - mapping.start;
+    const auto protection = static_cast<uint64_t>(mapping.protection);
+    steps.insert(steps.end(), {{{SYS_recvmsg, {kSocket, operands + offsetof(Operands, message)}}},
+                               {{SYS_mmap, {mapping.start, size, protection, MAP_SHARED | MAP_FIXED, kMemfd, mapping.offset}}},
+                               {{SYS_madvise, {mapping.start, size, MADV_DONTFORK}}},
+                               {{SYS_close, {kMemfd}}}});
+  }
+  steps.push_back({{SYS_exit}, 0});
+  return steps;
+}
+
+// Returns early if the helper ends, whose results then say why.
+void feed(Helper& helper, Listener listener, pid_t thread, const std::vector<Mapping>& mappings,
+          const std::function<int(const Mapping&)>& replacement) {
+  base::Descriptor peer;
+  while (!(peer = listener.accept_from(thread))) {
+    if (!helper.tend()) return;
+  }
+  for (const Mapping& mapping : mappings) {
+    const std::array<int, 1> memfd{replacement(mapping)};
+    const std::array<std::byte, 1> byte{};
+    while (base::send_message(peer.get(), byte, memfd, MSG_DONTWAIT) < 0) {
+      if (errno != EAGAIN || !helper.tend()) return;
+      pollfd room{peer.get(), POLLOUT, 0};
+      poll(&room, 1, 1);
+    }
+  }
+}
+
+}  // namespace
+
+void replace_mappings(Borrowed& thread, const std::vector<Mapping>& mappings,
+                      const std::function<int(const Mapping&)>& replacement) {
+  Listener listener(thread.id());
+  const uint64_t size = kStepsAt + steps_for(mappings, 0, 0).size() * sizeof(Step);
+  const Scratch scratch(thread, size, PROT_READ | PROT_WRITE | PROT_EXEC);
+  std::vector<Step> steps = steps_for(mappings, scratch.at(kOperandsAt), listener.address_size);
+  const Operands operands = operands_for(scratch, listener);
+  thread.write(scratch.at(0), {nearwire_batch_code, nearwire_batch_code_end});
+  thread.write(scratch.at(kOperandsAt), std::as_bytes(std::span(&operands, 1)));
+  thread.write(scratch.at(kStepsAt), std::as_bytes(std::span(steps)));
+  {
+    Helper helper(thread.tracer(), thread.start_thread(scratch.at(0), scratch.at(kStepsAt)));
+    feed(helper, std::move(listener), thread.id(), mappings, replacement);
+  }
+  thread.read(scratch.at(kStepsAt), std::as_writable_bytes(std::span(steps)));
+  for (const Step& step : steps) {
+    if (step.result >= 0) continue;
+    throw std::system_error(static_cast<int>(-step.result), std::generic_category(),
+                            fmt::format("system call {} in thread {}", step.call.number, thread.id()));
+  }
+}
+
+base::Descriptor replace_descriptor(Borrowed& thread, int descriptor, std::string_view name) {
+  const std::string terminated = std::string(name) + '\0';
+  const Scratch scratch(thread, terminated.size(), PROT_READ | PROT_WRITE);
+  thread.write(scratch.at(0), std::as_bytes(std::span(terminated)));
+  const auto place = static_cast<uint64_t>(descriptor);
+  const bool close_on_exec = (thread.call("examining a descriptor", {SYS_fcntl, {place, F_GETFD}}) & FD_CLOEXEC) != 0;
+  // Closed first, in case the table is full.
+  thread.call("closing a channel", {SYS_close, {place}});
+  const uint64_t made = thread.call(
+      "making a memfd", {SYS_memfd_create, {scratch.at(0), MFD_ALLOW_SEALING | (close_on_exec ? MFD_CLOEXEC : 0U)}});
+  if (made != place) {
+    thread.call("moving a memfd", {SYS_dup3, {made, place, close_on_exec ? uint64_t{O_CLOEXEC} : 0}});
+    thread.call("moving a memfd", {SYS_close, {made}});
+  }
+  return base::open_file(fmt::format("/proc/{}/fd/{}", thread.id(), descriptor), O_RDWR);
+}
+
+}  // namespace nearwire::lab
