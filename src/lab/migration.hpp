@@ -16,11 +16,10 @@ struct Parted {
   uint64_t channels = 0;
   uint64_t mappings = 0;
   uint64_t descriptors = 0;
-  uint64_t bytes = 0;
+  uint64_t copied_bytes = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Parted, channels, mappings, descriptors, bytes)
 
-struct MigrationReport {
+struct MigrationReport : Parted {
   std::string vm;
   std::string from;
   std::string to;
@@ -32,11 +31,9 @@ struct MigrationReport {
   double link_ms = 0;      // of the pause: moving the link
   double depart_ms = 0;    // the source agent's sealing, which is in the pause only with freeze_first
   double arrive_ms = 0;    // the target agent's registering
-
-  Parted parted;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MigrationReport, vm, from, to, pause_ms, nearwire_ms, freeze_ms, copy_ms, link_ms,
-                                   depart_ms, arrive_ms, parted)
+                                   depart_ms, arrive_ms, channels, mappings, descriptors, copied_bytes)
 
 // Moves a VM, after any migration of it that is under way. On a failure the VM runs where it was. The work is
 // done by a process of the lab's, and goes on if the caller dies. A move to the VM's own host does nothing.

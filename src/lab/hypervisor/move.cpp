@@ -62,7 +62,7 @@ void Move::begin(Host to) {
   {
     const Lock lock = lab_.lock(vm_);  // parting thaws the cgroup, which must not undo a crash's freeze
     lab_.running(vm_);
-    report_.copy_ms = timed([&] { report_.parted = part_memory(cgroup_); });
+    report_.copy_ms = timed([&] { static_cast<Parted&>(report_) = part_memory(cgroup_); });
   }
   if (options_.blackout_ms > 0) black_out();
   report_.link_ms = timed([&] { commit(from, to); });

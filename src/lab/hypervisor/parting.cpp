@@ -154,7 +154,7 @@ class Parting {
   }
 
   void fill(Channel& channel, base::Descriptor copy) {
-    parted_.bytes += copy_channel(channel.original.get(), copy.get());
+    parted_.copied_bytes += copy_channel(channel.original.get(), copy.get());
     if (channel.copy) return;
     channel.copy = std::move(copy);
     ++parted_.channels;
