@@ -65,6 +65,28 @@ TcpSocket decode(const nlmsghdr& message) {
   return socket;
 }
 
+// The kernel's filter is a program of forward jumps, which accepts a socket by landing exactly on its end.
+struct Clause {
+  inet_diag_bc_op test{INET_DIAG_BC_D_COND, offsetof(Clause, accept), sizeof(Clause)};
+  uint8_t family = 0;  // with the next three, an inet_diag_hostcond
+  uint8_t prefix_bits = 0;
+  int32_t port = -1;
+  std::array<uint8_t, 16> address{};
+  inet_diag_bc_op accept{INET_DIAG_BC_JMP, sizeof(inet_diag_bc_op), 0};  // left off the last clause
+};
+
+std::vector<Clause> filter_for(std::span<const Address> peers) {
+  std::vector<Clause> clauses;
+  for (const Address& peer : peers) {
+    Clause& clause = clauses.emplace_back();
+    clause.family = peer.family();
+    clause.prefix_bits = 8 * peer.raw_size();
+    std::copy_n(peer.raw(), peer.raw_size(), clause.address.begin());
+    clause.accept.no = (peers.size() - clauses.size()) * sizeof(Clause);
+  }
+  return clauses;
+}
+
 // False for "no such socket".
 bool found(int error, const char* what) {
   if (error == 0 || error == ENOENT || error == ESTALE) return error == 0;
@@ -87,15 +109,23 @@ std::optional<TcpSocket> Diag::find(const Flow& flow, uint64_t cookie) {
   return socket;
 }
 
-std::vector<TcpSocket> Diag::list(bool with_info) {
+std::vector<TcpSocket> Diag::list(bool with_info, std::span<const Address> peers) {
   // The older request covers both families in one walk of the table.
   Request<inet_diag_req> request(TCPDIAG_GETSOCK, NLM_F_DUMP);
   request.body.idiag_ext = with_info ? 1U << (INET_DIAG_INFO - 1) : 0;
   request.body.idiag_states = bit(State::kEstablished) | bit(State::kSynSent) | bit(State::kFinWait1) |
                               bit(State::kFinWait2) | bit(State::kCloseWait) | bit(State::kLastAck) |
                               bit(State::kClosing);
+  alignas(nlmsghdr) std::array<char, sizeof request + MNL_ATTR_HDRLEN + kMostPeers * sizeof(Clause)> bytes{};
+  auto* header = static_cast<nlmsghdr*>(std::memcpy(bytes.data(), &request, sizeof request));
+  if (peers.size() > kMostPeers) throw std::length_error("too many peers for one filter");
+  if (!peers.empty()) {
+    const std::vector<Clause> clauses = filter_for(peers);
+    mnl_attr_put(header, INET_DIAG_REQ_BYTECODE, clauses.size() * sizeof(Clause) - sizeof(inet_diag_bc_op),
+                 clauses.data());
+  }
   std::vector<TcpSocket> sockets;
-  const int error = netlink_.ask(&request, sizeof request,
+  const int error = netlink_.ask(header, header->nlmsg_len,
                                  [&](const nlmsghdr& message) { sockets.push_back(decode(message)); });
   if (error != 0) throw std::system_error(error, std::generic_category(), "cannot list TCP sockets");
   return sockets;

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "sockets/flow.hpp"
@@ -45,14 +46,17 @@ class Diag {
  public:
   static constexpr uint64_t kAnyCookie = ~uint64_t{0};
 
+  static constexpr size_t kMostPeers = 128;
+
   Diag();
 
   // The socket that is `flow.local`'s end of `flow`, if it has that cookie. Never a listener.
   std::optional<TcpSocket> find(const Flow& flow, uint64_t cookie = kAnyCookie);
 
   // Every socket with a peer, except those in TIME_WAIT. It walks the kernel's whole table of connections,
-  // which namespaces share unless net.ipv4.tcp_child_ehash_entries gave them their own.
-  std::vector<TcpSocket> list(bool with_info = false);
+  // which namespaces share unless net.ipv4.tcp_child_ehash_entries gave them their own. Up to kMostPeers
+  // `peers` restrict the list to their connections.
+  std::vector<TcpSocket> list(bool with_info = false, std::span<const Address> peers = {});
 
   // Resets the socket. Its holders read what had arrived and then get ECONNABORTED. False if it is gone.
   bool destroy(const TcpSocket& socket);

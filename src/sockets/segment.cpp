@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/error.hpp"
+#include "sockets/checksum.hpp"
 
 namespace nearwire::sockets {
 namespace {
@@ -27,10 +28,7 @@ uint16_t checksum(const Flow& flow, const Bytes& tcp) {
   append(covered, flow.local.address.raw(), flow.local.address.raw_size());
   append(covered, flow.remote.address.raw(), flow.remote.address.raw_size());
   append(covered, tcp.data(), tcp.size());
-  uint32_t sum = IPPROTO_TCP + tcp.size();
-  for (size_t index = 0; index < covered.size(); ++index) sum += covered[index] << (index % 2 == 0 ? 8 : 0);
-  while (sum > 0xffff) sum = (sum & 0xffff) + (sum >> 16);
-  return htons(~sum);
+  return internet_checksum(std::as_bytes(std::span(covered)), IPPROTO_TCP + tcp.size());
 }
 
 Bytes tcp_part(const Flow& flow, const Segment& segment) {

@@ -42,6 +42,18 @@ TEST_P(DiagTest, ListsBothEndsWithTheirCounters) {
   EXPECT_EQ(sockets[0].info.tcpi_bytes_sent + sockets[1].info.tcpi_bytes_sent, 3);
 }
 
+TEST_P(DiagTest, ListsOnlyTheConnectionsOfGivenPeers) {
+  const Connection connection(GetParam());
+  const Address peer = Address::parse(GetParam().address);
+  std::vector<Address> peers{Address::parse("127.0.0.2"), Address::parse("::2")};
+  EXPECT_TRUE(Diag().list(false, peers).empty());
+  for (size_t place = 0; place <= peers.size(); ++place) {
+    auto more = peers;
+    more.insert(more.begin() + static_cast<int>(place), peer);
+    EXPECT_EQ(Diag().list(false, more).size(), 2);
+  }
+}
+
 TEST_P(DiagTest, ADestroyedSocketGivesItsBytesAndThenAnError) {
   const Connection connection(GetParam());
   ASSERT_EQ(write(connection.client, "abc", 3), 3);

@@ -1,0 +1,10 @@
+find_package(nlohmann_json REQUIRED)
+find_package(spdlog REQUIRED)
+pkg_check_modules(SODIUM REQUIRED IMPORTED_TARGET GLOBAL libsodium)
+
+add_library(nearwire_fleet STATIC
+  anchors.cpp detector.cpp directory.cpp identity.cpp message.cpp node.cpp store.cpp sweep.cpp sweeper.cpp
+  transport.cpp watch.cpp)
+target_link_libraries(nearwire_fleet
+  PUBLIC nearwire_sockets nlohmann_json::nlohmann_json
+  PRIVATE PkgConfig::SODIUM spdlog::spdlog)

@@ -1,0 +1,82 @@
+// Decides which hosts are silent. Pure: the caller sends the probes and reports the answers.
+//
+// A host is alive while its kernel answers an ICMP echo, whatever its agent is doing. Hosts stand in a ring,
+// in the order of their addresses, and each probes the next few. One whose probes go unanswered canvasses the
+// whole fleet once, as the cause may be a partition, and names all who do not answer in an alarm. Any cut
+// crosses the ring in both directions, so each side raises its own. An alarm only makes its receivers probe
+// for themselves: every verdict is first-hand. Rounds are counted, not time, so an agent that is starved or
+// paused judges late and never wrongly.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "fleet/record.hpp"
+
+namespace nearwire::fleet {
+
+class Detector {
+ public:
+  static constexpr Time kTick = 100ms;
+
+  struct Round {
+    std::vector<Endpoint> echo;     // ask these hosts' kernels
+    std::vector<Endpoint> hail;     // and these hosts' agents, in case ICMP is filtered or lost
+    std::vector<Endpoint> accused;  // tell every reachable host
+    std::vector<Endpoint> judged;   // newly silent
+  };
+
+  explicit Detector(const Endpoint& self);
+
+  // Starts probing a host that is new to this agent.
+  void admit(const Endpoint& host);
+  void forget(const Endpoint& host);
+  // `host` was alive at `time`. True if that makes it reachable again, or for the first time.
+  bool heard(const Endpoint& host, Time time);
+  // Another host's alarm names `host`.
+  void accuse(const Endpoint& host);
+  // A host whose agent does not answer watches nobody, so the host before it watches further.
+  void set_mute(const Endpoint& host, bool mute);
+  // Withdraws an old verdict, and gives it again shortly unless the host answers.
+  void recheck(const Endpoint& host, Time now);
+  void recheck_all(Time now);
+
+  Round tick(Time now);
+
+  [[nodiscard]] const std::set<Endpoint>& reachable() const { return reachable_; }
+  // Equal on two hosts that can reach the same hosts.
+  [[nodiscard]] uint64_t digest() const { return digest_; }
+  // Those that this host probes as a matter of routine.
+  [[nodiscard]] std::vector<Endpoint> watched() const;
+  // True also for a host that will be among them once it is reachable.
+  [[nodiscard]] bool would_watch(const Endpoint& host) const;
+  [[nodiscard]] std::optional<Time> verdict(const Endpoint& host) const;
+  // Those that have not answered since before `time`.
+  [[nodiscard]] std::vector<Endpoint> unheard_since(Time time) const;
+
+ private:
+  struct Doubt {
+    int strikes = 0;              // unanswered rounds, here or at the host that raised the alarm
+    std::optional<Time> asked{};  // only an answer from after this counts
+    bool on_watch = false;        // it falls to this host to raise the alarm
+    std::optional<Time> verdict{};
+  };
+
+  void doubt(const Endpoint& host, int strikes);
+  void doubt_all(int strikes);
+  [[nodiscard]] bool watch_reaches(std::initializer_list<int> thresholds, int step) const;
+  void probe(const Endpoint& host, Doubt& doubt, Time now, Round& round);
+  void set_reachable(const Endpoint& host, bool reachable);
+
+  Endpoint self_;
+  std::set<Endpoint> reachable_;
+  std::set<Endpoint> mute_;
+  std::map<Endpoint, Doubt> doubts_;
+  uint64_t digest_;
+  uint64_t ticks_ = 0;
+  std::optional<Time> last_tick_;
+};
+
+}  // namespace nearwire::fleet

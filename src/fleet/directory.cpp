@@ -1,0 +1,178 @@
+#include "fleet/directory.hpp"
+
+#include <algorithm>
+
+namespace nearwire::fleet {
+namespace {
+
+constexpr Time kInFlight = 50ms;     // how long after a death the VM's last packets may arrive
+constexpr Time kClockGrain = 20ms;   // the kernel times a socket in ticks of up to 10 ms
+constexpr Time kConnecting = 500ms;  // a connection begun later than this after a death is left to the kernel
+
+}  // namespace
+
+void Directory::claim(const Resident& vm, uint64_t version, Time now) {
+  for (const Key& key : vm.keys) {
+    residents_[key] = vm;
+    if (version != 0 || find(key) == nullptr) {
+      announce(key, vm, version, now);
+    } else {
+      defend(key, now);
+    }
+  }
+}
+
+void Directory::release(const Resident& vm) {
+  for (const Key& key : vm.keys) {
+    const auto found = residents_.find(key);
+    if (found != residents_.end() && found->second.incarnation == vm.incarnation) residents_.erase(found);
+  }
+}
+
+void Directory::end(const Resident& vm, Fate fate, Time now) {
+  release(vm);
+  for (const Key& key : vm.keys) {
+    const Record* known = find(key);
+    if (known == nullptr || known->fate != Fate::kRunning || known->incarnation != vm.incarnation ||
+        known->host.boot != self_.boot) {
+      continue;
+    }
+    // One step up and no more, so that a late report never outranks a move or a successor.
+    Record ended = *known;
+    ++ended.version;
+    ended.fate = fate;
+    ended.since = now;
+    store(ended, true);
+  }
+}
+
+void Directory::merge(const Record& record, Time now) {
+  const Record* known = find(record.key);
+  if (known != nullptr && !record.supersedes(*known)) return;
+  // A VM's old host passes on its arrival too, in case the new host dies before everyone has heard.
+  const bool left = known != nullptr && known->host.boot == self_.boot && known->fate == Fate::kRunning;
+  const bool before_reboot = record.host.endpoint == self_.endpoint && record.host.boot != self_.boot;
+  Record kept = record;
+  if (before_reboot && record.fate == Fate::kRunning) {
+    ++kept.version;
+    kept.fate = Fate::kDead;
+    kept.since = now;
+  }
+  store(kept, left || before_reboot || record.host.boot == self_.boot);
+  defend(record.key, now);
+}
+
+void Directory::adopt(const Endpoint& host) {
+  for (auto& [key, entry] : entries_) {
+    const bool passed_on = entry.logged != 0 && !log_.at(entry.logged).for_its_host;
+    if (entry.record.host.endpoint == host && !passed_on) log(entry, false);
+  }
+}
+
+void Directory::remind(const Endpoint& host) {
+  for (auto& [key, entry] : entries_) {
+    if (entry.record.host.endpoint == host && entry.logged == 0) log(entry, true);
+  }
+}
+
+void Directory::drop(const std::function<bool(const Record&)>& unwanted) {
+  std::erase_if(entries_, [&](const auto& item) {
+    const bool dropped = unwanted(item.second.record);
+    if (dropped) log_.erase(item.second.logged);
+    return dropped;
+  });
+}
+
+void Directory::read_log(Message& message) const {
+  message.through = log_end_;
+  for (auto next = log_.upper_bound(message.after); next != log_.end(); ++next) {
+    if (message.records.size() == kRecordsPerMessage) {
+      message.through = next->first - 1;
+      return;
+    }
+    const Record& record = *find(next->second.key);
+    if (!next->second.for_its_host || record.host.endpoint == message.to) message.records.push_back(record);
+  }
+}
+
+const Record* Directory::find(const Key& key) const {
+  const auto found = entries_.find(key);
+  return found == entries_.end() ? nullptr : &found->second.record;
+}
+
+std::vector<Record> Directory::select(const std::function<bool(const Record&)>& wanted) const {
+  std::vector<Record> records;
+  for (const auto& [key, entry] : entries_) {
+    if (wanted(entry.record)) records.push_back(entry.record);
+  }
+  return records;
+}
+
+std::vector<Record> Directory::hosted() const {
+  std::vector<Record> records;
+  for (const auto& [place, logged] : log_) {
+    const Record& record = *find(logged.key);
+    if (record.host.boot == self_.boot && record.fate == Fate::kRunning) records.push_back(record);
+  }
+  return records;
+}
+
+Ruling Directory::ruling(const Key& key, Time now) const {
+  const auto found = entries_.find(key);
+  if (found == entries_.end()) return {};
+  const Record& record = found->second.record;
+  const auto resident = residents_.find(key);
+  // Two hosts use one address, and the record is about the other's VM.
+  if (resident != residents_.end() && resident->second.incarnation != record.incarnation) return {};
+  if (record.fate == Fate::kRunning) {
+    return {.reset_before = std::min(found->second.predecessor_died + kInFlight, record.since - kClockGrain),
+            .challenge_before = record.since + kClockGrain};
+  }
+  if (record.fate == Fate::kRemoved || now < record.since + kSettling) return {};
+  return {.reset_before = record.since + kInFlight, .reset_connecting = now < record.since + kConnecting};
+}
+
+void Directory::store(const Record& record, bool pass_on) {
+  const auto [place, fresh] = entries_.try_emplace(record.key);
+  Entry& entry = place->second;
+  const bool reused = !fresh && entry.record.incarnation != record.incarnation;
+  if (reused) entry.predecessor_died = entry.record.fate == Fate::kDead ? entry.record.since : kNever;
+  if (reused || record.fate == Fate::kDead) changes_.suspect.insert(record.key);
+  changes_.hosted |= record.host.boot == self_.boot || entry.record.host.boot == self_.boot;
+  changes_.records.push_back(record);
+  entry.record = record;
+  log_.erase(std::exchange(entry.logged, 0));
+  if (pass_on) log(entry, false);
+}
+
+void Directory::log(Entry& entry, bool for_its_host) {
+  log_.erase(entry.logged);
+  entry.logged = ++log_end_;
+  log_.emplace(entry.logged, Logged{entry.record.key, for_its_host});
+}
+
+void Directory::announce(const Key& key, const Resident& vm, uint64_t version, Time now) {
+  Record record{key, version, vm.incarnation, Fate::kRunning, now, self_, vm.anchor};
+  if (const Record* known = find(key)) {
+    record.version = std::max(version, known->version + 2);  // above an end that is on its way
+    if (known->incarnation == vm.incarnation) record.since = known->since;
+  }
+  store(record, true);
+}
+
+// Announces a resident again if the record for its address is out of date, as a slow clock or a lost state
+// folder can leave it. No two hosts ever answer each other in this way.
+void Directory::defend(const Key& key, Time now) {
+  const auto resident = residents_.find(key);
+  if (resident == residents_.end()) return;
+  const Resident& vm = resident->second;
+  const Record& known = *find(key);
+  const bool readdressed =
+      known.fate == Fate::kRunning && known.host.boot == self_.boot && known.host != self_;
+  if (known.incarnation < vm.incarnation ||
+      (known.incarnation == vm.incarnation && (known.fate == Fate::kRemoved || readdressed))) {
+    announce(key, vm, 0, now);
+  }
+}
+
+}  // namespace nearwire::fleet

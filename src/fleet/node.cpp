@@ -1,0 +1,279 @@
+#include "fleet/node.hpp"
+
+#include <algorithm>
+
+namespace nearwire::fleet {
+namespace {
+
+constexpr int kEagerRetries = 20;  // one a tick. After them the peer's agent counts as down
+constexpr int kLazyRetryTicks = 10;
+constexpr int kSyncTicks = 10;
+constexpr int kForgetTicks = 600;
+constexpr Time kPartitionMemory = 10min;  // far longer than a VM stays in transit
+
+}  // namespace
+
+Node::Node(const Host& self, const Secret& secret, const std::vector<Endpoint>& seeds, uint64_t random)
+    : self_(self),
+      secret_(secret),
+      random_(random),
+      session_(random_() | 1),
+      directory_(self),
+      detector_(self.endpoint),
+      synced_(self.endpoint) {
+  for (const Endpoint& seed : seeds) {
+    if (seed != self.endpoint) peer(seed).seed = true;
+  }
+}
+
+void Node::learn(const Record& record, Time now) {
+  const Record* known = directory_.find(record.key);
+  if (known != nullptr && !record.supersedes(*known)) return;
+  directory_.merge(record, now);
+  if (record.fate != Fate::kRunning || record.host.endpoint == self_.endpoint ||
+      record.host.boot == self_.boot)
+    return;
+  peer(record.host.endpoint);
+  if (detector_.verdict(record.host.endpoint)) effects_.changes.suspect.insert(record.key);
+  detector_.recheck(record.host.endpoint, now);
+}
+
+void Node::welcome(const Resident& vm, uint64_t version, Time now) {
+  directory_.claim(vm, version, now);
+  detector_.recheck_all(now);
+}
+
+void Node::receive(std::string_view datagram, Time arrived, Time now) {
+  ++counters_.received;
+  const auto bytes = secret_.open(datagram);
+  const auto message = bytes ? decode(*bytes, arrived) : std::nullopt;
+  if (!message || message->to != self_.endpoint || message->from == self_.endpoint) {
+    ++counters_.rejected;
+    return;
+  }
+  Peer& sender = peer(message->from);
+  const Link::Verdict verdict = sender.link.admit(*message);
+  if (verdict == Link::Verdict::kRepeated) {
+    ++counters_.repeated;
+    return;
+  }
+  if (verdict == Link::Verdict::kUnproven) {
+    Message challenge;
+    challenge.response = message->challenge;
+    return send(Kind::kHail, message->from, now, challenge);
+  }
+  heard(message->from, arrived, now);
+  if (verdict == Link::Verdict::kNewSession) begin_session(message->from, sender);
+  read_header(*message, sender, now);
+  act_on(*message, sender, now);
+  if (verdict == Link::Verdict::kNewSession && sender.seed) send(Kind::kSync, message->from, now);
+  catch_up(message->from, now);
+}
+
+void Node::echoed(const Endpoint& host, Time asked, Time now) {
+  if (peers_.contains(host)) heard(host, asked, now);
+}
+
+void Node::tick(Time now) {
+  const std::vector<Endpoint> watched = detector_.watched();
+  Detector::Round round = detector_.tick(now);
+  counters_.echoes += round.echo.size();
+  effects_.echoes = std::move(round.echo);
+  for (const Endpoint& host : round.hail) send(Kind::kHail, host, now);
+  if (!round.accused.empty()) {
+    ++counters_.alarms;
+    for (const Endpoint& host : detector_.reachable()) {
+      if (!std::ranges::binary_search(round.accused, host))
+        send_hosts(Kind::kAlarm, host, round.accused, now);
+    }
+  }
+  if (!round.judged.empty()) judge(round.judged, watched, now);
+  ++ticks_;
+  retransmit(now);
+  if (ticks_ % kSyncTicks == 0) sync_with_next(now);
+  if (ticks_ % kForgetTicks == 0) forget_old(now);
+}
+
+Node::Effects Node::take_effects(Time now) {
+  if (std::exchange(announced_, directory_.log_end()) != directory_.log_end()) {
+    for (const auto& [host, unused] : peers_) catch_up(host, now);
+  }
+  Directory::Changes changes = directory_.take_changes();
+  changes.suspect.merge(effects_.changes.suspect);
+  effects_.changes = std::move(changes);
+  return std::exchange(effects_, {});
+}
+
+Ruling Node::ruling(const Key& key, Time now) const {
+  Ruling ruling = directory_.ruling(key, now);
+  if (ruling.challenge_before == kNever) return ruling;  // not the address of a running VM
+  if (now - partitioned_ < kPartitionMemory)
+    ruling.challenge_before = std::max(ruling.challenge_before, partitioned_);
+  if (const auto verdict = detector_.verdict(directory_.find(key)->host.endpoint)) {
+    return {.reset_before = *verdict + Detector::kTick, .reset_connecting = true};
+  }
+  return ruling;
+}
+
+Node::Peer& Node::peer(const Endpoint& host) {
+  const auto found = peers_.find(host);
+  if (found != peers_.end()) return found->second;
+  detector_.admit(host);
+  awaited_.insert(host);
+  return peers_.emplace(host, Peer{Link(random_() | 1)}).first->second;
+}
+
+void Node::heard(const Endpoint& host, Time time, Time now) {
+  Peer& state = peers_.at(host);
+  if (!detector_.heard(host, time) || !state.silent) return;
+  // The resets that followed the verdict never reached it, so it has to learn of the verdict.
+  state.silent = false;
+  state.answer_due = true;
+  state.unanswered = 0;
+  partitioned_ = now;
+  effects_.returned.push_back(host);
+  catch_up(host, now);
+}
+
+void Node::begin_session(const Endpoint& host, Peer& peer) {
+  peer.received = 0;
+  peer.acknowledged = 0;
+  peer.verdicts_suffered = 0;
+  peer.answer_due = true;  // its answer shows that it trusts this session too
+  awaited_.erase(host);
+  if (detector_.would_watch(host)) directory_.remind(host);
+}
+
+void Node::read_header(const Message& message, Peer& peer, Time now) {
+  const uint64_t acknowledged = message.your_session == session_ ? message.received : 0;
+  const bool progress =
+      acknowledged != peer.acknowledged || (peer.answer_due && message.kind == Kind::kAnswer);
+  peer.acknowledged = acknowledged;
+  if (message.kind == Kind::kAnswer) peer.answer_due = false;
+  if (progress) awaited_.erase(message.from);
+  if (std::exchange(peer.unanswered, 0) > kEagerRetries) detector_.set_mute(message.from, false);
+  if (std::exchange(peer.verdicts_suffered, message.verdicts) != message.verdicts) {
+    partitioned_ = now;
+    effects_.suspect_all = true;
+  }
+}
+
+void Node::act_on(const Message& message, Peer& peer, Time now) {
+  switch (message.kind) {
+    case Kind::kAnswer:
+      return;
+    case Kind::kRoster:
+      for (const Endpoint& host : message.hosts) {
+        if (host != self_.endpoint) this->peer(host);
+      }
+      return;
+    case Kind::kAlarm:
+      for (const Endpoint& host : message.hosts) detector_.accuse(host);
+      return;
+    case Kind::kSync:
+      if (message.digest != detector_.digest()) {
+        const auto& hosts = detector_.reachable();
+        send_hosts(Kind::kRoster, message.from, {hosts.begin(), hosts.end()}, now);
+      }
+      break;
+    case Kind::kUpdate:
+      for (const Record& record : message.records) learn(record, now);
+      if (message.after <= peer.received) peer.received = std::max(peer.received, message.through);
+      break;
+    case Kind::kHail:
+      break;
+  }
+  send(Kind::kAnswer, message.from, now);
+}
+
+void Node::judge(const std::vector<Endpoint>& hosts, const std::vector<Endpoint>& watched, Time now) {
+  partitioned_ = now;
+  for (const Endpoint& host : hosts) {
+    Peer& state = peers_.at(host);
+    awaited_.erase(host);
+    ++state.verdicts_given;
+    if (std::exchange(state.silent, true)) continue;
+    ++counters_.verdicts;
+    effects_.fell_silent.push_back(host);
+    if (std::ranges::find(watched, host) != watched.end()) directory_.adopt(host);
+  }
+  const auto lost = [&](const Record& record) {
+    return record.fate == Fate::kRunning && std::ranges::binary_search(hosts, record.host.endpoint);
+  };
+  for (const Record& record : directory_.select(lost)) effects_.changes.suspect.insert(record.key);
+}
+
+// One datagram at a time is on its way to each peer.
+void Node::catch_up(const Endpoint& host, Time now) {
+  const Peer& state = peers_.at(host);
+  const bool lacking =
+      !state.link.established() || state.answer_due || state.acknowledged < directory_.log_end();
+  if (!lacking) awaited_.erase(host);
+  if (lacking && !state.silent && awaited_.insert(host).second) send_lacking(host, now);
+}
+
+void Node::send_lacking(const Endpoint& host, Time now) {
+  const Peer& state = peers_.at(host);
+  if (!state.link.established()) return send(Kind::kHail, host, now);
+  Message update;
+  update.to = host;
+  update.after = state.acknowledged;
+  directory_.read_log(update);
+  send(Kind::kUpdate, host, now, std::move(update));
+}
+
+void Node::retransmit(Time now) {
+  for (const Endpoint& host : awaited_) {
+    const int tries = ++peers_.at(host).unanswered;
+    if (tries > kEagerRetries) detector_.set_mute(host, true);
+    if (tries <= kEagerRetries || tries % kLazyRetryTicks == 0) send_lacking(host, now);
+  }
+}
+
+void Node::sync_with_next(Time now) {
+  const auto& hosts = detector_.reachable();
+  if (hosts.empty()) return;
+  const auto next = hosts.upper_bound(synced_);
+  synced_ = next == hosts.end() ? *hosts.begin() : *next;
+  send(Kind::kSync, synced_, now);
+}
+
+void Node::forget_old(Time now) {
+  const std::vector<Endpoint> gone = detector_.unheard_since(now - kMemory);
+  directory_.drop([&](const Record& record) {
+    return record.fate == Fate::kRunning ? std::ranges::binary_search(gone, record.host.endpoint)
+                                         : record.since < now - kMemory;
+  });
+  for (const Endpoint& host : gone) {
+    Peer& state = peers_.at(host);
+    state.received = 0;
+    if (state.seed) continue;
+    detector_.forget(host);
+    awaited_.erase(host);
+    peers_.erase(host);
+  }
+}
+
+void Node::send_hosts(Kind kind, const Endpoint& to, const std::vector<Endpoint>& hosts, Time now) {
+  for (size_t start = 0; start < hosts.size(); start += kHostsPerMessage) {
+    Message message;
+    message.hosts.assign(&hosts[start], &hosts[start] + std::min(kHostsPerMessage, hosts.size() - start));
+    send(kind, to, now, std::move(message));
+  }
+}
+
+void Node::send(Kind kind, const Endpoint& to, Time now, Message message) {
+  const Peer& state = peers_.at(to);
+  message.kind = kind;
+  message.from = self_.endpoint;
+  message.to = to;
+  message.session = session_;
+  message.counter = ++counters_.sent;
+  message.received = state.received;
+  message.verdicts = state.verdicts_given;
+  message.digest = detector_.digest();
+  state.link.stamp(message);
+  effects_.datagrams.push_back({to, secret_.seal(encode(message, now))});
+}
+
+}  // namespace nearwire::fleet

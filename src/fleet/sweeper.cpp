@@ -1,0 +1,97 @@
+#include "fleet/sweeper.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "fleet/directory.hpp"
+#include "fleet/transport.hpp"
+
+namespace nearwire::fleet {
+namespace {
+
+// Before each attempt. A socket answers one challenge in 500 ms at most.
+constexpr std::array kDelays{Directory::kSettling, 550ms, 550ms, 3000ms};
+constexpr Time kGrain = 25ms;  // jobs due within it are merged
+
+}  // namespace
+
+void Sweeper::add(const std::string& name, uint64_t tenant, base::Descriptor netns) {
+  vms_[name] = {tenant, std::move(netns)};
+  job(name, 0).everything = true;
+  job(name, 1).everything = true;  // by then a restarted agent has the other hosts' records
+  arm();
+}
+
+void Sweeper::suspect(const std::set<Key>& peers) {
+  for (const auto& [name, vm] : vms_) {
+    for (const Key& peer : peers) {
+      if (peer.tenant == vm.tenant) job(name, 0).peers.insert(peer.address);
+    }
+  }
+  arm();
+}
+
+void Sweeper::suspect_all() {
+  for (const auto& [name, vm] : vms_) job(name, 0).everything = true;
+  arm();
+}
+
+Sweeper::Job& Sweeper::job(const std::string& vm, size_t attempt) {
+  const Time due = ((steady_now() + kDelays.at(attempt)) / kGrain + 1) * kGrain;
+  Job& job = jobs_[{due, vm}];
+  job.attempt = std::min(job.attempt, attempt);
+  return job;
+}
+
+// One VM a turn of the loop, so that ticks and datagrams come in between. A backlog merges.
+void Sweeper::run_due() {
+  const Time now = steady_now();
+  if (!jobs_.empty() && jobs_.begin()->first.first <= now) {
+    const std::string name = jobs_.begin()->first.second;
+    Job merged;
+    for (auto next = jobs_.begin(); next != jobs_.end() && next->first.first <= now;) {
+      if (next->first.second != name) {
+        ++next;
+        continue;
+      }
+      merged.everything |= next->second.everything;
+      merged.peers.merge(next->second.peers);
+      merged.attempt = std::min(merged.attempt, next->second.attempt);
+      next = jobs_.erase(next);
+    }
+    if (vms_.contains(name)) run(name, merged);
+  }
+  arm();
+}
+
+void Sweeper::run(const std::string& name, const Job& due) {
+  const Vm& vm = vms_.at(name);
+  Job again = due;
+  try {
+    const auto peers =
+        due.everything ? std::vector<Address>() : std::vector(due.peers.begin(), due.peers.end());
+    const Swept swept = sweep(vm.netns.get(), peers, [&](const Address& peer) {
+      return rule_({vm.tenant, peer});
+    });
+    if (swept.reset != 0) spdlog::info("reset {} connections of {}, whose peers are gone", swept.reset, name);
+    reset_ += swept.reset;
+    challenged_ += swept.challenged;
+    again = {.peers = swept.unsettled};
+  } catch (const std::exception& error) {
+    spdlog::warn("cannot check the connections of {}: {}", name, error.what());
+  }
+  if ((again.everything || !again.peers.empty()) && due.attempt + 1 < kDelays.size()) {
+    Job& next = job(name, due.attempt + 1);
+    next.everything |= again.everything;
+    next.peers.merge(again.peers);
+  }
+}
+
+void Sweeper::arm() {
+  if (jobs_.empty()) return;
+  timer_.expires_at(std::chrono::steady_clock::time_point(jobs_.begin()->first.first));
+  timer_.async_wait([this](std::error_code cancelled) {
+    if (!cancelled) run_due();
+  });
+}
+
+}  // namespace nearwire::fleet

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/steady_timer.hpp>
+#include <atomic>
+#include <map>
+
+#include "base/descriptor.hpp"
+#include "fleet/sweep.hpp"
+
+namespace nearwire::fleet {
+
+// Schedules sweeps of the resident VMs, merging those that fall due together. Use it on its loop's thread.
+class Sweeper {
+ public:
+  using Rule = std::function<Ruling(const Key&)>;
+
+  Sweeper(asio::io_context& loop, Rule rule) : timer_(loop), rule_(std::move(rule)) {}
+
+  // Sweeps the VM soon, as it may have missed rulings on its way here or while no agent ran.
+  void add(const std::string& name, uint64_t tenant, base::Descriptor netns);
+  void remove(const std::string& name) { vms_.erase(name); }
+
+  void suspect(const std::set<Key>& peers);
+  void suspect_all();
+
+  // These two are for any thread.
+  [[nodiscard]] uint64_t sockets_reset() const { return reset_; }
+  [[nodiscard]] uint64_t sockets_challenged() const { return challenged_; }
+
+ private:
+  struct Vm {
+    uint64_t tenant;
+    base::Descriptor netns;
+  };
+  struct Job {
+    bool everything = false;
+    std::set<Address> peers;
+    size_t attempt = SIZE_MAX;
+  };
+
+  Job& job(const std::string& vm, size_t attempt);
+  void run_due();
+  void run(const std::string& name, const Job& job);
+  void arm();
+
+  asio::steady_timer timer_;
+  Rule rule_;
+  std::map<std::string, Vm> vms_;
+  std::map<std::pair<Time, std::string>, Job> jobs_;  // by when they are due, and the VM
+  std::atomic<uint64_t> reset_ = 0;
+  std::atomic<uint64_t> challenged_ = 0;
+};
+
+}  // namespace nearwire::fleet
