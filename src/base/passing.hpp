@@ -14,7 +14,7 @@
 
 namespace nearwire::base {
 
-inline constexpr size_t kMostDescriptors = 8;  // in one message
+inline constexpr size_t kMostDescriptors = 253;  // in one message: the kernel's SCM_MAX_FD
 
 // A path, or an abstract name with its leading zero byte. Throws if it is too long.
 class UnixAddress {

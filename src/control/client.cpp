@@ -1,6 +1,8 @@
 #include "control/client.hpp"
 
+#include <fcntl.h>
 #include <poll.h>
+#include <sys/file.h>
 
 #include <array>
 #include <optional>
@@ -40,6 +42,16 @@ std::optional<std::string> exchange(const std::filesystem::path& path, const std
 }
 
 }  // namespace
+
+Client Client::if_running(const std::filesystem::path& state_folder) {
+  // The supervisor holds a lock on the folder.
+  const base::Descriptor folder(open(state_folder.c_str(), O_RDONLY | O_CLOEXEC));
+  if ((!folder && errno == ENOENT) || flock(folder.get(), LOCK_SH | LOCK_NB) == 0) {
+    base::fail("no agent is running in {}: start one with `nearwire agent`, or a lab with `nearwire lab up`",
+               state_folder.native());
+  }
+  return Client(state_folder, std::chrono::seconds(5));
+}
 
 nlohmann::json Client::call(const std::string& command, nlohmann::json arguments) const {
   arguments["version"] = kVersion;

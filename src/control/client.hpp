@@ -16,6 +16,9 @@ class Client {
                   std::chrono::milliseconds patience = std::chrono::seconds(10))
       : state_folder_(std::move(state_folder)), patience_(patience) {}
 
+  // Throws at once unless an agent is running there, and waits only as long as its restart could take.
+  static Client if_running(const std::filesystem::path& state_folder);
+
   // A VM has started on this host. Returns its incarnation.
   uint64_t add(const VmSpec& vm) const;  // NOLINT(modernize-use-nodiscard)
   // The VM is about to leave. On return all its channels are sealed, and the agent maps none of its memory.
@@ -25,7 +28,7 @@ class Client {
   // The VM has stopped or crashed, or, after `depart`, now runs elsewhere.
   void remove(const std::string& name, bool crashed = false) const;
 
-  // {"host", "pid" (the supervisor), "worker_pid", "totals": {...}, "vms": [{"name", "totals", ...}], ...}
+  // {"host", "pid" (the supervisor), "worker_pid", "totals": {...}, "vms": [{"name", "state", ...}], ...}
   [[nodiscard]] nlohmann::json status() const;
 
   nlohmann::json call(const std::string& command,  // NOLINT(modernize-use-nodiscard)

@@ -21,7 +21,8 @@ struct VmSpec {
   std::vector<std::string> addresses;  // IPv4 or IPv6, with no prefix length
   std::string tenant;                  // only VMs of one tenant are paired
   uint64_t incarnation = 0;  // kept through migrations, higher after a restart; 0: the agent chooses
+  int pid = 0;               // a process whose end means that the VM has crashed, or 0
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VmSpec, name, netns, addresses, tenant, incarnation)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VmSpec, name, netns, addresses, tenant, incarnation, pid)
 
 }  // namespace nearwire::control

@@ -1,16 +1,16 @@
 #include "control/status.hpp"
 
+#include <algorithm>
 #include <future>
+#include <set>
 
+#include "base/error.hpp"
 #include "control/client.hpp"
 
 namespace nearwire::control {
 namespace {
 
 using nlohmann::json;
-
-// Long enough for a supervisor to replace a hung agent.
-constexpr std::chrono::seconds kPatience{3};
 
 void add_to(json& sums, const json& figures) {
   if (sums.is_null()) sums = json::object();
@@ -25,7 +25,7 @@ json combined_status(const std::vector<std::filesystem::path>& state_folders) {
   answers.reserve(state_folders.size());
   for (const auto& folder : state_folders) {
     answers.push_back(
-        std::async(std::launch::async, [&folder] { return Client(folder, kPatience).status(); }));
+        std::async(std::launch::async, [&folder] { return Client::if_running(folder).status(); }));
   }
   json all{{"totals", nullptr}, {"vms", json::object()}, {"hosts", json::array()}};
   std::string error = "no agent is running";
@@ -33,8 +33,7 @@ json combined_status(const std::vector<std::filesystem::path>& state_folders) {
     try {
       json host = answers[i].get();
       add_to(all["totals"], host.at("totals"));
-      for (const json& vm : host.at("vms"))
-        add_to(all["vms"][vm.at("name").get<std::string>()], vm.at("totals"));
+      for (const auto& [name, totals] : host.at("vm_totals").items()) add_to(all["vms"][name], totals);
       all["hosts"].push_back(std::move(host));
     } catch (const std::runtime_error& failure) {
       error = failure.what();
@@ -42,6 +41,27 @@ json combined_status(const std::vector<std::filesystem::path>& state_folders) {
     }
   }
   if (all["totals"].is_null()) throw std::runtime_error(error);
+  return all;
+}
+
+json combined_connections(const std::vector<std::filesystem::path>& state_folders, const json& status,
+                          const std::vector<std::string>& only_vms) {
+  json all = json::array();
+  std::set<std::string> unseen(only_vms.begin(), only_vms.end());
+  for (size_t i = 0; i < state_folders.size(); ++i) {
+    const json& host = status.at("hosts").at(i);
+    // One request a VM keeps each of the agent's pauses short.
+    for (const json& vm : host.value("vms", json::array())) {
+      const std::string name = vm.at("name");
+      if (!only_vms.empty() && std::ranges::count(only_vms, name) == 0) continue;
+      unseen.erase(name);
+      for (json& connection : Client::if_running(state_folders[i]).call("connections", {{"name", name}})) {
+        connection["host"] = host.at("host");
+        all.push_back(std::move(connection));
+      }
+    }
+  }
+  if (!unseen.empty()) base::fail("no VM named {} is registered", *unseen.begin());
   return all;
 }
 

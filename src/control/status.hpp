@@ -13,4 +13,10 @@ namespace nearwire::control {
 // not answer is {"host", "error"}; if none answers, this throws.
 nlohmann::json combined_status(const std::vector<std::filesystem::path>& state_folders);
 
+// What `nearwire ss --json` prints: the connections of the VMs in `status`, which came from the same folders,
+// or of those in `only_vms`. Throws if one of those is on no host.
+nlohmann::json combined_connections(const std::vector<std::filesystem::path>& state_folders,
+                                    const nlohmann::json& status,
+                                    const std::vector<std::string>& only_vms = {});
+
 }  // namespace nearwire::control

@@ -1,0 +1,16 @@
+// The per-host agent is two processes: a supervisor, which does next to nothing, and a worker that it
+// replaces whenever it dies, is paused or hangs. SIGHUP replaces the worker gently, with the configuration
+// file and the program as they now are on disk. SIGTERM sends every connection back to TCP and stops both.
+#pragma once
+
+#include "agent/settings.hpp"
+
+namespace nearwire::agent {
+
+// Returns when told to stop. Throws if the settings are wrong or the first worker cannot start.
+void supervise(const Invocation& invocation);
+
+// What `nearwire agent --worker` runs. Only a supervisor starts it.
+[[noreturn]] void work();
+
+}  // namespace nearwire::agent

@@ -1,0 +1,101 @@
+#include "agent/conntrack.hpp"
+
+#include <arpa/inet.h>
+#include <linux/netfilter/nfnetlink.h>
+#include <linux/netfilter/nfnetlink_conntrack.h>
+
+#include <array>
+#include <fstream>
+
+namespace nearwire::agent {
+namespace {
+
+using sockets::Address;
+using sockets::Flow;
+
+// Netlink attributes by type.
+class Attributes {
+ public:
+  Attributes(const nlmsghdr& message, size_t offset) { mnl_attr_parse(&message, offset, keep, this); }
+  explicit Attributes(const nlattr* nest) {
+    if (nest != nullptr) mnl_attr_parse_nested(nest, keep, this);
+  }
+
+  const nlattr* operator[](size_t type) const { return by_type_.at(type); }
+
+ private:
+  static int keep(const nlattr* attribute, void* self) {
+    auto& by_type = static_cast<Attributes*>(self)->by_type_;
+    if (const size_t type = mnl_attr_get_type(attribute); type < by_type.size()) by_type[type] = attribute;
+    return MNL_CB_OK;
+  }
+
+  std::array<const nlattr*, CTA_IP_V6_DST + 1> by_type_{};
+};
+
+uint16_t source_type(int family) {
+  return family == AF_INET ? CTA_IP_V4_SRC : CTA_IP_V6_SRC;
+}
+
+uint16_t destination_type(int family) {
+  return family == AF_INET ? CTA_IP_V4_DST : CTA_IP_V6_DST;
+}
+
+// A tuple's source is `local`.
+void put_tuple(nlmsghdr* request, const Flow& flow) {
+  const Address& source = flow.local.address;
+  nlattr* tuple = mnl_attr_nest_start(request, CTA_TUPLE_ORIG);
+  nlattr* addresses = mnl_attr_nest_start(request, CTA_TUPLE_IP);
+  mnl_attr_put(request, source_type(source.family()), source.raw_size(), source.raw());
+  mnl_attr_put(request, destination_type(source.family()), flow.remote.address.raw_size(),
+               flow.remote.address.raw());
+  mnl_attr_nest_end(request, addresses);
+  nlattr* ports = mnl_attr_nest_start(request, CTA_TUPLE_PROTO);
+  mnl_attr_put_u8(request, CTA_PROTO_NUM, IPPROTO_TCP);
+  mnl_attr_put_u16(request, CTA_PROTO_SRC_PORT, htons(flow.local.port));
+  mnl_attr_put_u16(request, CTA_PROTO_DST_PORT, htons(flow.remote.port));
+  mnl_attr_nest_end(request, ports);
+  mnl_attr_nest_end(request, tuple);
+}
+
+Flow get_tuple(const nlattr* nest, int family) {
+  const Attributes tuple(nest);
+  const Attributes addresses(tuple[CTA_TUPLE_IP]);
+  const Attributes ports(tuple[CTA_TUPLE_PROTO]);
+  const auto endpoint = [&](uint16_t address, uint16_t port) {
+    return sockets::Endpoint{Address::from(family, mnl_attr_get_payload(addresses[address])),
+                             ntohs(mnl_attr_get_u16(ports[port]))};
+  };
+  return {endpoint(source_type(family), CTA_PROTO_SRC_PORT),
+          endpoint(destination_type(family), CTA_PROTO_DST_PORT)};
+}
+
+}  // namespace
+
+Conntrack::Conntrack() : netlink_(NETLINK_NETFILTER) {}
+
+std::optional<Conntrack::Entry> Conntrack::find(const Flow& flow) {
+  const int family = flow.local.address.family();
+  alignas(nlmsghdr) std::array<char, 256> buffer{};
+  nlmsghdr* request = mnl_nlmsg_put_header(buffer.data());
+  request->nlmsg_type = NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_GET;
+  request->nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK;
+  static_cast<nfgenmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(nfgenmsg)))->nfgen_family = family;
+  put_tuple(request, flow);  // The kernel matches it against both directions.
+  std::optional<Entry> entry;
+  netlink_.ask(request, request->nlmsg_len, [&](const nlmsghdr& answer) {
+    const Attributes attributes(answer, sizeof(nfgenmsg));
+    const Flow original = get_tuple(attributes[CTA_TUPLE_ORIG], family);
+    const Flow reply = get_tuple(attributes[CTA_TUPLE_REPLY], family);
+    entry = Entry{(original == flow ? reply : original).reversed(), original == flow};
+  });
+  return entry;
+}
+
+std::optional<std::chrono::seconds> Conntrack::idle_timeout() {
+  std::ifstream file("/proc/sys/net/netfilter/nf_conntrack_tcp_timeout_established");
+  if (int64_t seconds = 0; file >> seconds) return std::chrono::seconds(seconds);
+  return std::nullopt;
+}
+
+}  // namespace nearwire::agent

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+
+#include "agent/discovery.hpp"
+#include "agent/registry.hpp"
+#include "agent/tether.hpp"
+
+namespace nearwire::agent {
+
+// The worker's parts put together, and the commands of src/control that act on them.
+class Host {
+ public:
+  // Recovers from whatever an earlier worker left. `saved` gets the records' text after each change.
+  Host(asio::io_context& loop, Briefing briefing, int ledger_file,
+       std::function<void(const std::string&)> saved);
+
+  // One line of the control protocol.
+  std::string answer(const std::string& line);
+  nlohmann::json status();
+
+  void save();
+  void count_bytes() { guests_.count(); }
+  void stop() { registry_.close_all(); }
+
+ private:
+  nlohmann::json obey(const nlohmann::json& request);
+  void on_crash(const std::string& name, uint64_t incarnation);
+  void switch_to_tcp(const nlohmann::json& request);
+  void apply_adjustments();
+
+  Briefing briefing_;
+  std::function<void(const std::string&)> saved_;
+  Quotas quotas_;
+  Ledger ledger_;
+  Guests guests_;
+  fleet::Watch watch_;
+  Registry registry_;
+  Adjustments adjustments_;
+  std::optional<Discovery> discovery_;
+};
+
+}  // namespace nearwire::agent

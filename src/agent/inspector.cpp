@@ -1,0 +1,42 @@
+#include "agent/inspector.hpp"
+
+#include <asio/post.hpp>
+
+namespace nearwire::agent {
+
+void Inspector::ask(const HolderQuery& query, Verdict verdict) {
+  queries_.push_back(query);
+  waiting_.push_back(std::move(verdict));
+  if (!busy_) schedule();
+}
+
+void Inspector::schedule() {
+  busy_ = true;
+  timer_.expires_at(std::max(allowance_.next_start(), Clock::now()));
+  timer_.async_wait([weak = weak_from_this()](std::error_code) {
+    if (const auto inspector = weak.lock()) inspector->start_batch();
+  });
+}
+
+void Inspector::start_batch() {
+  under_way_ = std::exchange(waiting_, {});
+  errands_.add([weak = weak_from_this(), loop = timer_.get_executor(), netns = netns_,
+                queries = std::exchange(queries_, {})] {
+    const auto start = Clock::now();
+    asio::post(loop, [weak, start, reasons = inspect_holders(netns, queries)] {
+      if (const auto inspector = weak.lock()) inspector->finish_batch(reasons, start);
+    });
+  });
+}
+
+void Inspector::finish_batch(const std::vector<wire::Reason>& reasons, Clock::time_point start) {
+  allowance_.spend_since(start);
+  auto verdicts = std::exchange(under_way_, {});
+  for (size_t i = 0; i < verdicts.size(); ++i) {
+    turns_->add([verdict = std::move(verdicts[i]), reason = reasons[i]] { verdict(reason); });
+  }
+  busy_ = false;
+  if (!queries_.empty()) schedule();
+}
+
+}  // namespace nearwire::agent

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "agent/holders.hpp"
+#include "agent/scheduling.hpp"
+
+namespace nearwire::agent {
+
+// Runs inspect_holders for one VM: away from the agent's thread, in batches, and at a limited rate.
+class Inspector : public std::enable_shared_from_this<Inspector> {
+ public:
+  using Verdict = std::function<void(wire::Reason)>;
+
+  Inspector(asio::io_context& loop, ino_t netns, std::shared_ptr<Turns> turns)
+      : netns_(netns), turns_(std::move(turns)), timer_(loop) {}
+
+  // `verdict` is called later, in one of the VM's turns.
+  void ask(const HolderQuery& query, Verdict verdict);
+
+ private:
+  void schedule();
+  void start_batch();
+  void finish_batch(const std::vector<wire::Reason>& reasons, Clock::time_point start);
+
+  ino_t netns_;
+  std::shared_ptr<Turns> turns_;
+  std::vector<HolderQuery> queries_;  // for the next batch
+  std::vector<Verdict> waiting_;      // in the order of `queries_`
+  std::vector<Verdict> under_way_;
+  bool busy_ = false;
+  Allowance allowance_{std::chrono::milliseconds(500), 4};
+  asio::steady_timer timer_;
+  Errands errands_;
+};
+
+}  // namespace nearwire::agent

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+#include <nlohmann/json.hpp>
+#include <set>
+#include <string>
+
+namespace nearwire::agent {
+
+// What the operator keeps on TCP.
+struct Policy {
+  bool drained = false;  // everything
+  std::set<std::string> vms;
+  std::set<uint16_t> ports;  // of either end
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Policy, drained, vms, ports)
+
+}  // namespace nearwire::agent

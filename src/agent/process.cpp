@@ -1,0 +1,149 @@
+#include "agent/process.hpp"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+
+#include <array>
+#include <charconv>
+#include <sstream>
+
+namespace nearwire::agent {
+namespace {
+
+base::Descriptor open_at(int folder, const std::string& name, int flags = O_RDONLY) {
+  return base::Descriptor(openat(folder, name.c_str(), flags | O_CLOEXEC));
+}
+
+// The entries of a folder whose names are numbers.
+std::vector<int> numbers_in(const base::Descriptor& folder) {
+  std::vector<int> numbers;
+  alignas(dirent64) std::array<char, 16384> buffer;
+  for (ssize_t size = 0; (size = getdents64(folder.get(), buffer.data(), buffer.size())) > 0;) {
+    for (ssize_t offset = 0; offset < size;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(buffer.data() + offset);
+      const std::string_view name = entry->d_name;
+      if (int number = 0; std::from_chars(name.begin(), name.end(), number).ec == std::errc{}) {
+        numbers.push_back(number);
+      }
+      offset += entry->d_reclen;
+    }
+  }
+  return numbers;
+}
+
+std::optional<Located> locate_task(pid_t task) {
+  // Reading the link is several times cheaper than following it, which makes an inode.
+  constexpr std::string_view kPrefix = "net:[";
+  std::array<char, 32> link{};
+  if (readlink(fmt::format("/proc/{}/ns/net", task).c_str(), link.data(), link.size() - 1) < 0) return {};
+  return Located{task, std::strtoull(link.data() + kPrefix.size(), nullptr, 10)};
+}
+
+}  // namespace
+
+std::vector<pid_t> all_processes() {
+  return numbers_in(open_at(AT_FDCWD, "/proc"));
+}
+
+std::optional<Located> locate(pid_t pid) {
+  if (const auto located = locate_task(pid)) return located;
+  for (const pid_t task : numbers_in(open_at(AT_FDCWD, fmt::format("/proc/{}/task", pid)))) {
+    if (const auto located = locate_task(task)) return located;
+  }
+  return std::nullopt;
+}
+
+Process::Process(pid_t pid) : pid_(pid), folder_(open_at(AT_FDCWD, fmt::format("/proc/{}", pid))) {}
+
+std::string Process::read(const std::string& file) const {
+  const base::Descriptor source = open_at(folder_.get(), file);
+  std::string text;
+  std::array<char, 4096> buffer;
+  for (ssize_t size = 0; (size = ::read(source.get(), buffer.data(), buffer.size())) > 0;) {
+    text.append(buffer.data(), size);
+  }
+  return text;
+}
+
+std::optional<Process::Socket> Process::socket_at(int descriptor) const {
+  // Without AT_STATX_DONT_SYNC, a file on FUSE or NFS could make this wait.
+  struct statx file {};
+  if (statx(folder_.get(), fmt::format("fd/{}", descriptor).c_str(), AT_STATX_DONT_SYNC,
+            STATX_TYPE | STATX_INO | STATX_UID, &file) != 0) {
+    return std::nullopt;
+  }
+  // A socket's name in a file system has the same type, and an inode number that its maker could choose.
+  static const dev_t socket_system = [] {
+    struct stat own {};
+    fstat(base::Descriptor(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0)).get(), &own);
+    return own.st_dev;
+  }();
+  if (makedev(file.stx_dev_major, file.stx_dev_minor) != socket_system) return std::nullopt;
+  return Socket{file.stx_ino, file.stx_uid};
+}
+
+void Process::each_descriptor(const std::function<void(int, std::string_view)>& visit) const {
+  const base::Descriptor table = open_at(folder_.get(), "fd");
+  std::array<char, 64> link;
+  for (const int descriptor : numbers_in(table)) {
+    const ssize_t size =
+        readlinkat(table.get(), std::to_string(descriptor).c_str(), link.data(), link.size());
+    if (size > 0) visit(descriptor, {link.data(), static_cast<size_t>(size)});
+  }
+}
+
+pid_t Process::parent() const {
+  const std::string stat = read("stat");
+  std::istringstream fields(stat.substr(stat.rfind(')') + 1));
+  char state = 0;
+  pid_t parent = 0;
+  fields >> state >> parent;
+  return parent;
+}
+
+std::vector<pid_t> Process::children() const {
+  std::vector<pid_t> children;
+  for (const pid_t task : numbers_in(open_at(folder_.get(), "task"))) {
+    std::istringstream list(read(fmt::format("task/{}/children", task)));
+    for (pid_t child = 0; list >> child;) children.push_back(child);
+  }
+  return children;
+}
+
+std::vector<Process::Memfd> Process::memfds() const {
+  constexpr std::string_view kPrefix = "/memfd:";
+  std::vector<Memfd> memfds;
+  std::istringstream maps(read("maps"));
+  for (std::string line; std::getline(maps, line);) {
+    if (line.find("/memfd:nearwire-") == std::string::npos) continue;
+    std::istringstream fields(line);
+    uint64_t start = 0;
+    uint64_t end = 0;
+    uint64_t offset = 0;
+    char dash = 0;
+    std::string access;
+    std::string ignored;
+    std::string path;
+    fields >> std::hex >> start >> dash >> end >> access >> offset >> ignored >> ignored >> path;
+    if (access.ends_with('s') && offset == 0 && path.starts_with(kPrefix)) {
+      memfds.push_back({path.substr(kPrefix.size()), fmt::format("{:x}-{:x}", start, end)});
+    }
+  }
+  return memfds;
+}
+
+base::Descriptor Process::open(const Memfd& memfd) const {
+  return open_at(folder_.get(), "map_files/" + memfd.range, O_RDWR | O_NONBLOCK);
+}
+
+base::Descriptor Process::borrow(int descriptor) const {
+  if (!socket_at(descriptor)) return {};
+  const base::Descriptor handle(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)));
+  return base::Descriptor(static_cast<int>(syscall(SYS_pidfd_getfd, handle.get(), descriptor, 0)));
+}
+
+}  // namespace nearwire::agent

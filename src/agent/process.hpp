@@ -1,0 +1,70 @@
+// Other processes, through /proc. Any of them may end at any moment, which reads as an empty result.
+#pragma once
+
+#include <sys/socket.h>
+#include <sys/types.h>
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/descriptor.hpp"
+
+namespace nearwire::agent {
+
+std::vector<pid_t> all_processes();
+
+// A process that is not a zombie. `task` is its id, or that of a live thread if its first thread has ended.
+struct Located {
+  pid_t task;
+  ino_t netns;
+};
+std::optional<Located> locate(pid_t pid);
+
+// Stays with one process even if its id is reused, except in `borrow`.
+class Process {
+ public:
+  struct Socket {
+    uint64_t inode;
+    uid_t uid;
+  };
+  struct Memfd {
+    std::string name;
+    std::string range;  // its entry in map_files
+  };
+
+  explicit Process(pid_t pid);
+
+  [[nodiscard]] pid_t pid() const { return pid_; }
+  // A file under /proc/PID.
+  [[nodiscard]] std::string read(const std::string& file) const;
+  [[nodiscard]] std::optional<Socket> socket_at(int descriptor) const;
+  // `visit` gets each descriptor and its link's text, such as "socket:[17]".
+  void each_descriptor(const std::function<void(int, std::string_view)>& visit) const;
+  [[nodiscard]] pid_t parent() const;
+  [[nodiscard]] std::vector<pid_t> children() const;
+
+  // The memfds whose start it maps shared, and whose names begin with "nearwire-".
+  [[nodiscard]] std::vector<Memfd> memfds() const;
+  [[nodiscard]] base::Descriptor open(const Memfd& memfd) const;
+
+  // A duplicate of one of its sockets. The number may have been reused, so the caller checks what it got.
+  [[nodiscard]] base::Descriptor borrow(int descriptor) const;
+
+ private:
+  pid_t pid_;
+  base::Descriptor folder_;
+};
+
+// A socket-level option, or -1.
+template <typename T>
+T socket_option(int socket, int option) {
+  T value{};
+  socklen_t size = sizeof value;
+  return getsockopt(socket, SOL_SOCKET, option, &value, &size) == 0 ? value : static_cast<T>(-1);
+}
+
+}  // namespace nearwire::agent

@@ -1,0 +1,62 @@
+#include "agent/scheduling.hpp"
+
+#include <asio/post.hpp>
+#include <thread>
+
+namespace nearwire::agent {
+namespace {
+
+constexpr std::chrono::microseconds kTurn{200};
+
+}  // namespace
+
+void Turns::add(std::function<void()> task) {
+  tasks_.push_back(std::move(task));
+  if (!scheduled_) schedule();
+}
+
+void Turns::schedule() {
+  scheduled_ = true;
+  auto resume = [weak = weak_from_this()](auto&&...) {
+    if (const auto turns = weak.lock()) turns->take_turn();
+  };
+  if (allowance_.next_start() <= Clock::now()) {
+    asio::post(timer_.get_executor(), resume);
+  } else {
+    timer_.expires_at(allowance_.next_start());
+    timer_.async_wait(resume);
+  }
+}
+
+void Turns::take_turn() {
+  const auto start = Clock::now();
+  while (!tasks_.empty() && Clock::now() - start < kTurn) {
+    const auto task = std::move(tasks_.front());
+    tasks_.pop_front();
+    task();
+  }
+  allowance_.spend_since(start);
+  scheduled_ = false;
+  if (!tasks_.empty()) schedule();
+}
+
+void Errands::push(std::packaged_task<void()> job) {
+  const std::lock_guard lock(queue_->mutex);
+  queue_->jobs.push_back(std::move(job));
+  if (!std::exchange(queue_->running, true)) std::thread(run, queue_).detach();
+}
+
+void Errands::run(const std::shared_ptr<Queue>& queue) {
+  std::unique_lock lock(queue->mutex);
+  while (!queue->jobs.empty()) {
+    auto job = std::move(queue->jobs.front());
+    queue->jobs.pop_front();
+    lock.unlock();
+    job();
+    job = {};
+    lock.lock();
+  }
+  queue->running = false;
+}
+
+}  // namespace nearwire::agent

@@ -1,0 +1,73 @@
+// How work done for one VM is kept from delaying the others.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/steady_timer.hpp>
+#include <chrono>
+#include <deque>
+#include <functional>
+#include <future>
+#include <memory>
+#include <mutex>
+
+namespace nearwire::agent {
+
+using Clock = std::chrono::steady_clock;
+
+// Lets some work take `burst` of time at once, and 1/`divisor` of all time in the long run.
+class Allowance {
+ public:
+  Allowance(Clock::duration burst, int divisor) : burst_(burst), divisor_(divisor) {}
+
+  // Records work from `start` until now.
+  void spend_since(Clock::time_point start) {
+    repaid_ = std::max(repaid_, start) + (Clock::now() - start) * divisor_;
+  }
+  [[nodiscard]] Clock::time_point next_start() const { return repaid_ - burst_ * divisor_; }
+
+ private:
+  Clock::duration burst_;
+  int divisor_;
+  Clock::time_point repaid_;
+};
+
+// One VM's queue of short tasks on the agent's thread. VMs take turns, however many tasks each has.
+class Turns : public std::enable_shared_from_this<Turns> {
+ public:
+  explicit Turns(asio::io_context& loop) : timer_(loop) {}
+
+  void add(std::function<void()> task);
+
+ private:
+  void schedule();
+  void take_turn();
+
+  std::deque<std::function<void()>> tasks_;
+  bool scheduled_ = false;
+  Allowance allowance_{std::chrono::seconds(1), 2};
+  asio::steady_timer timer_;
+};
+
+// One VM's queue of jobs that the VM can make slow or endless, such as closing a descriptor that it sent
+// (think of SO_LINGER). They run in order, on a thread that exists only while there are some.
+class Errands {
+ public:
+  template <typename Job>
+  void add(Job job) {
+    push(std::packaged_task<void()>(std::move(job)));
+  }
+
+ private:
+  struct Queue {
+    std::mutex mutex;
+    std::deque<std::packaged_task<void()>> jobs;
+    bool running = false;
+  };
+
+  void push(std::packaged_task<void()> job);
+  static void run(const std::shared_ptr<Queue>& queue);
+
+  std::shared_ptr<Queue> queue_ = std::make_shared<Queue>();
+};
+
+}  // namespace nearwire::agent

@@ -1,0 +1,74 @@
+#include "agent/sealing.hpp"
+
+#include <linux/futex.h>
+#include <netinet/in.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <climits>
+#include <sstream>
+
+#include <fmt/format.h>
+
+namespace nearwire::agent {
+namespace {
+
+using channel::Tenancy;
+
+// Lends `use` the tenant's socket, unless it has left. A guest that leaves meanwhile waits for kLingerDone,
+// so the loan never outlasts the program's own close.
+template <typename Use>
+void with_socket(const Tenant& tenant, Use use) {
+  if ((tenant.tenancy.state.fetch_or(Tenancy::kLingerBegun) & Tenancy::kLeft) != 0) return;
+  base::Descriptor socket = tenant.process.borrow(tenant.tenancy.descriptor.load());
+  if (socket && socket_option<uint64_t>(socket.get(), SO_COOKIE) == tenant.cookie) {
+    use(socket.get());
+  } else {
+    tenant.vm.discard(std::move(socket));
+  }
+}
+
+}  // namespace
+
+std::string ChannelName::text() const {
+  return fmt::format("{}:{}:{}:{}:{}", channel::kMemfdPrefix, layout_version, id, pids[0], pids[1]);
+}
+
+std::optional<ChannelName> ChannelName::parse(const std::string& text) {
+  std::string words = text;
+  std::ranges::replace(words, ':', ' ');
+  std::istringstream fields(words);
+  std::string prefix;
+  ChannelName name{};
+  fields >> prefix >> name.layout_version >> name.id >> name.pids[0] >> name.pids[1];
+  return fields && prefix == channel::kMemfdPrefix ? std::optional(name) : std::nullopt;
+}
+
+void set_linger(const Tenant& reader) {
+  with_socket(reader, [](int socket) {
+    const linger abortive{1, 0};
+    setsockopt(socket, SOL_SOCKET, SO_LINGER, &abortive, sizeof abortive);
+  });
+  reader.tenancy.state.fetch_or(Tenancy::kLingerDone);
+}
+
+void send_probe(const Tenant& sender) {
+  uint32_t before = sender.tenancy.state.load();
+  if (before != Tenancy::kAttached) return;
+  with_socket(sender, [](int socket) {
+    // Leaving repair mode sends a probe even if the socket never entered it. It also clears SO_REUSEADDR.
+    const int reuse = socket_option<int>(socket, SO_REUSEADDR);
+    const int off = TCP_REPAIR_OFF;
+    setsockopt(socket, IPPROTO_TCP, TCP_REPAIR, &off, sizeof off);
+    if (reuse > 0) setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &reuse, sizeof reuse);
+  });
+  uint32_t lent = before | Tenancy::kLingerBegun;
+  if (!sender.tenancy.state.compare_exchange(lent, before))
+    sender.tenancy.state.fetch_or(Tenancy::kLingerDone);
+}
+
+void wake_sleepers(channel::Ring& ring) {
+  syscall(SYS_futex, &ring.sleeping, FUTEX_WAKE, INT_MAX, nullptr, nullptr, 0);
+}
+
+}  // namespace nearwire::agent

@@ -1,0 +1,40 @@
+// The steps that a live channel and one left by an earlier agent have in common.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+
+#include "agent/process.hpp"
+#include "agent/vm.hpp"
+#include "channel/layout.hpp"
+
+namespace nearwire::agent {
+
+// What a channel's memfd is called. Unlike its content, guests cannot change it.
+struct ChannelName {
+  uint32_t layout_version;
+  uint64_t id;
+  std::array<pid_t, 2> pids;  // by side
+
+  [[nodiscard]] std::string text() const;
+  static std::optional<ChannelName> parse(const std::string& text);
+};
+
+// One end of a slot, and the socket that it stands for.
+struct Tenant {
+  Vm& vm;
+  const Process& process;
+  channel::Tenancy& tenancy;
+  uint64_t cookie;
+};
+
+// Makes the socket send a reset if its process dies, as it would with unread bytes in the kernel.
+void set_linger(const Tenant& reader);
+
+// Sends a window probe on the kernel's connection, so that firewalls on its way keep their state.
+void send_probe(const Tenant& sender);
+
+void wake_sleepers(channel::Ring& ring);
+
+}  // namespace nearwire::agent

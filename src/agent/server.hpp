@@ -1,0 +1,35 @@
+#pragma once
+
+#include <asio/basic_socket_acceptor.hpp>
+#include <asio/generic/stream_protocol.hpp>
+#include <asio/io_context.hpp>
+#include <functional>
+#include <memory>
+#include <string>
+
+namespace nearwire::agent {
+
+// Answers requests that end in a delimiter: lines on the control socket, and HTTP heads for metrics. A
+// request may have 64 KiB, and there may be 256 clients. A client that takes over a minute on one exchange is
+// dropped.
+class Server {
+ public:
+  struct Protocol {
+    std::string delimiter;
+    bool many_requests;  // on one connection
+    std::function<std::string(const std::string& request)> answer;
+  };
+
+  // Throws if the address is taken.
+  Server(asio::io_context& loop, const asio::generic::stream_protocol::endpoint& address, Protocol protocol);
+  ~Server();
+
+ private:
+  struct State;
+  class Client;
+  static void accept(const std::shared_ptr<State>& state);
+
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace nearwire::agent

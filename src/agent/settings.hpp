@@ -1,0 +1,47 @@
+// The agent's configuration: defaults, then a TOML file, then KEY=VALUE overrides.
+#pragma once
+
+#include <cstdint>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+namespace nearwire::agent {
+
+inline constexpr char kDefaultConfigFile[] = "/etc/nearwire/agent.toml";
+
+struct Settings {
+  std::string name;  // of the host
+  uint64_t budget = uint64_t{256} << 20;
+  uint32_t probe_seconds = 60;
+  std::vector<std::string> tcp_vms;
+  std::vector<uint16_t> tcp_ports;
+  bool discovery_enabled = false;
+  std::string discovery_folder = "/run/netns";
+  std::string discovery_tenant;
+  std::string metrics_listen;
+  std::string log_level = "info";
+  std::string fleet_listen;
+  std::vector<std::string> fleet_peers;
+  std::string fleet_key_file = "/etc/nearwire/fleet.key";
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, name, budget, probe_seconds, tcp_vms, tcp_ports,
+                                                discovery_enabled, discovery_folder, discovery_tenant,
+                                                metrics_listen, log_level, fleet_listen, fleet_peers,
+                                                fleet_key_file)
+
+// What `nearwire agent` was told.
+struct Invocation {
+  std::string state_folder;
+  std::string config_file;  // empty: kDefaultConfigFile, if it exists
+  std::vector<std::string> overrides;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Invocation, state_folder, config_file, overrides)
+
+// Throws an error that names the line, the key and what was expected.
+Settings load_settings(const Invocation& invocation);
+
+// Reads sizes such as 4096, 512KiB or "1.5 GiB". Throws on anything else.
+uint64_t parse_size(const std::string& text);
+
+}  // namespace nearwire::agent

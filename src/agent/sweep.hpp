@@ -1,0 +1,16 @@
+// Recovery. An agent adopts nothing that an earlier one left: it seals it all, and the guests offer again.
+#pragma once
+
+#include <vector>
+
+#include "agent/ledger.hpp"
+#include "agent/vm.hpp"
+
+namespace nearwire::agent {
+
+// Seals every channel that the VMs' processes map, wakes their sleepers, counts their bytes and tells them to
+// connect again. The VMs must have no sessions. Every step can be repeated, so it does not matter where the
+// earlier agent, or an earlier sweep, was killed. Returns the VMs that have a channel of an unknown layout.
+std::vector<const Vm*> sweep(const std::vector<Vm*>& vms, Ledger& ledger);
+
+}  // namespace nearwire::agent

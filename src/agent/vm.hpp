@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "agent/conntrack.hpp"
+#include "agent/inspector.hpp"
+#include "agent/quota.hpp"
+#include "agent/scheduling.hpp"
+#include "base/descriptor.hpp"
+#include "control/protocol.hpp"
+#include "sockets/diag.hpp"
+
+namespace nearwire::agent {
+
+struct Quotas {
+  std::shared_ptr<Quota> memory;  // bytes
+  std::shared_ptr<Quota> descriptors;
+  std::shared_ptr<Quota> offers;
+};
+
+// An open network namespace.
+struct Netns {
+  explicit Netns(const std::string& path);
+
+  base::Descriptor descriptor;
+  ino_t inode = 0;      // as processes name it; reused once the namespace is gone
+  uint64_t cookie = 0;  // never reused
+  bool had_sockets = false;
+};
+
+// What the agent holds for one registered VM.
+struct Vm {
+  Vm(asio::io_context& loop, const Quotas& quotas, control::VmSpec description, Netns opened);
+
+  [[nodiscard]] bool owns(const sockets::Address& address) const { return addresses.contains(address); }
+
+  // Closes descriptors that the VM has had a hand in. They count against it until that is done.
+  void discard(std::vector<base::Descriptor> foreign);
+  void discard(base::Descriptor foreign);
+
+  control::VmSpec spec;
+  std::set<sockets::Address> addresses;  // those of `spec` that are beyond dispute
+  bool discovered = false;
+  bool departed = false;
+  std::string destination;  // the host it has departed for, if known
+
+  Netns netns;
+  sockets::Diag diag;
+  Conntrack conntrack;
+
+  std::shared_ptr<Share> memory;
+  std::shared_ptr<Share> descriptors;
+  std::shared_ptr<Share> offers;
+  Claim own_descriptors;
+  std::shared_ptr<Turns> turns;
+  std::shared_ptr<Inspector> inspector;
+  Errands errands;
+};
+
+}  // namespace nearwire::agent

@@ -1,0 +1,106 @@
+#include "agent/agent.hpp"
+
+#include <thread>
+
+#include "base/error.hpp"
+#include "cli/agent_options.hpp"
+#include "cli/command.hpp"
+#include "control/client.hpp"
+
+namespace nearwire::cli {
+namespace {
+
+using nlohmann::json;
+
+// Adds a subcommand that does `act` to each chosen agent, even if some fail.
+CLI::App* add_operation(CLI::App& agent, const std::string& name, const std::string& description,
+                        std::function<void(const control::Client&)> act) {
+  CLI::App* command = agent.add_subcommand(name, description);
+  command->callback([&agent, agents = AgentChoice(*command), act = std::move(act)] {
+    const CLI::Option* earlier = agent.get_option("--state-dir");
+    std::vector<std::string> errors;
+    for (const auto& folder :
+         *earlier ? std::vector<std::filesystem::path>{earlier->as<std::string>()} : agents.folders()) {
+      try {
+        act(control::Client::if_running(folder));
+      } catch (const std::runtime_error& error) {
+        errors.emplace_back(error.what());
+      }
+    }
+    if (!errors.empty()) base::fail("{}", fmt::join(errors, "\n"));
+  });
+  return command;
+}
+
+void reload(const control::Client& agent) {
+  const json old_worker = agent.call("reload").at("worker_pid");
+  while (agent.status().at("worker_pid") == old_worker)
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+}
+
+void add_operations(CLI::App& agent) {
+  add_operation(agent, "drain", "Send every connection to TCP, and keep it there",
+                [](const auto& client) { client.call("drain"); });
+  add_operation(agent, "undrain", "Let connections use shared memory again",
+                [](const auto& client) { client.call("undrain"); });
+  add_operation(agent, "reload", "Take up a new configuration or a new version, with no connection dropped",
+                reload);
+
+  const auto size = std::make_shared<std::string>();
+  add_operation(
+      agent, "budget", "Change the limit on shared memory",
+      [size](const auto& client) {
+        client.call("budget", {{"bytes", *size == "default" ? json() : json(agent::parse_size(*size))}});
+      })
+      ->add_option("size", *size, "Such as 128MiB, or `default` for the configured one")
+      ->required();
+
+  struct Switch {
+    std::vector<std::string> vms;
+    std::vector<int> ports;
+    bool off = false;
+  };
+  const auto which = std::make_shared<Switch>();
+  CLI::App* tcp = add_operation(
+      agent, "tcp", "Send a VM's or a port's connections to TCP at once", [which](const auto& client) {
+        if (which->vms.empty() && which->ports.empty()) base::fail("give --vm or --port");
+        client.call("tcp", {{"vms", which->vms}, {"ports", which->ports}, {"on", !which->off}});
+      });
+  tcp->add_option("--vm", which->vms, "A VM's name");
+  tcp->add_option("--port", which->ports, "A port, of either end")->check(CLI::Range(1, 65535));
+  tcp->add_flag("--undo", which->off, "Let them use shared memory again");
+}
+
+const Command kAgent([](CLI::App& nearwire) {
+  CLI::App* command =
+      nearwire.add_subcommand("agent", "Run this host's agent, or adjust one that is running");
+  const auto invocation = std::make_shared<agent::Invocation>();
+  invocation->state_folder = control::kMachineStateFolder;
+  command->add_option("--config", invocation->config_file,
+                      fmt::format("A TOML file (default: {}, if it exists)", agent::kDefaultConfigFile));
+  command
+      ->add_option("--state-dir", invocation->state_folder, "Where the agent keeps its state and its socket")
+      ->envname("NEARWIRE_STATE_DIR")
+      ->capture_default_str();
+  const CLI::Option* name =
+      command->add_option("--name", "This host's name (default: the machine's)")->type_name("HOST");
+  const CLI::Option* budget =
+      command->add_option("--budget", "The most shared memory (default: 256MiB)")->type_name("SIZE");
+  command->add_option("--set", invocation->overrides, "Override a setting")
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false);
+  const CLI::Option* worker = command->add_flag("--worker")->group("");
+  command->require_subcommand(0, 1);
+  add_operations(*command);
+  command->callback([=] {
+    if (!command->get_subcommands().empty()) return;
+    if (*worker) agent::work();
+    if (*name) invocation->overrides.push_back("name=" + name->as<std::string>());
+    if (*budget) invocation->overrides.push_back("budget=" + budget->as<std::string>());
+    invocation->state_folder = std::filesystem::absolute(invocation->state_folder);
+    agent::supervise(*invocation);
+  });
+});
+
+}  // namespace
+}  // namespace nearwire::cli

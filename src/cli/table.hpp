@@ -1,0 +1,21 @@
+// Text for people: aligned columns and short sizes.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace nearwire::cli {
+
+using Row = std::vector<std::string>;
+
+// `alignment` has '<' or '>' for each column.
+std::string table_text(const std::vector<Row>& rows, const std::string& alignment);
+
+// Such as "512 B" or "1.5 MiB".
+std::string size_text(double bytes);
+
+// The share of `ring_bytes` in the two, such as "97.2%", or "-" if both are 0.
+std::string share_text(double ring_bytes, double tcp_bytes);
+
+}  // namespace nearwire::cli
