@@ -23,3 +23,5 @@ add_custom_command(OUTPUT ${sockmap} DEPENDS sockmap.bpf.c
           -c ${CMAKE_CURRENT_SOURCE_DIR}/sockmap.bpf.c -o ${sockmap})
 add_custom_target(sockmap ALL DEPENDS ${sockmap})
 install(FILES ${sockmap} DESTINATION lib/nearwire)
+# Never built: it gives editors and clang-tidy a C command for the file.
+add_library(sockmap_for_tools OBJECT EXCLUDE_FROM_ALL sockmap.bpf.c)

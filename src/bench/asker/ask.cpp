@@ -156,7 +156,7 @@ void ask(const AskerOptions& options) {
   for (size_t thread = 0; thread < options.threads; ++thread) {
     askers.push_back(std::make_unique<Asker>(options, script, thread));
   }
-  for (size_t i = 0; i < options.connections; ++i) askers[i % options.threads]->add_connection();
+  for (size_t i = 0; i < options.connections; ++i) askers[i % askers.size()]->add_connection();
   for (const Exchange& exchange : script.preparation()) askers[0]->make_one(exchange);
 
   std::vector<larkspur::Report> reports(options.threads);

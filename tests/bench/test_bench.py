@@ -1,0 +1,97 @@
+"""`nearwire bench`. These check what it reports, never how fast anything is."""
+
+import json
+import socket
+import subprocess
+
+import pytest
+from harness import BUILD, NEARWIRE
+
+SMALL = ["--vms", 4, "--connections", 60, "--concurrency", 8, "--warmup", 0.3]
+BRIEF = ["--rounds", 1, "--seconds", 0.3]
+
+
+def run(*args):
+    argv = [str(word) for word in (NEARWIRE, "bench", *args)]
+    return subprocess.run(argv, capture_output=True, text=True, timeout=400)
+
+
+def rows(*args):
+    """Each row's figures by path, from a run of one round."""
+    done = run(*args, "--json")
+    assert done.returncode == 0, done.stderr
+    print(done.stderr)
+    return [{path: only for path, (only,) in row["paths"].items()} for row in json.loads(done.stdout)["rows"]]
+
+
+def test_full_size_larkspur_has_no_wrong_reply_while_vms_migrate():
+    """Two hosts of 40 VMs and 12,000 connections. A wrong byte or a lost call would fail the command."""
+    (row,) = rows("--migrations", 120, "--paths", "nearwire", "--rounds", 1, "--warmup", 10, "--seconds", 15)
+    assert row["nearwire"]["migrations"] >= 10
+    assert row["nearwire"]["requests_per_second"] > 0
+    assert 60 < row["nearwire"]["ring_percent"] < 88  # 85% of calls are local
+
+
+def test_peak_reports_every_figure_on_every_path():
+    (row,) = rows(*SMALL, *BRIEF)
+    assert list(row) == ["tcp", "sockmap", "nearwire", "bare"]
+    for figures in row.values():
+        assert 0 < figures["requests_per_cpu_second"] <= figures["requests_per_cgroup_second"]
+        assert 0 < figures["p50_us"] <= figures["p99_us"] <= figures["p99.9_us"]
+        assert figures["gb_per_second"] > 0
+        assert figures["page_tables_mib"] > 0
+    assert row["nearwire"]["ring_percent"] > 90
+    assert row["nearwire"]["shared_mib"] > row["tcp"]["shared_mib"]
+
+
+@pytest.mark.parametrize("scenario", ["load", "bound", "locality", "migration", "neighbours", "memory"])
+def test_larkspur_scenario_runs(scenario):
+    found = rows(scenario, *SMALL, *BRIEF, "--paths", "nearwire")
+    assert found
+    assert all(row["nearwire"] for row in found)
+
+
+@pytest.mark.parametrize(
+    "scenario",
+    [
+        ["pingpong", "--only", "by epoll"],
+        ["stream", "--only", "checked stream with sendfile"],
+        ["sweep", "--only", "splice block size=65536"],
+        ["sweep", "--only", "select size=1024 threads=4"],
+        ["redis"],
+        ["memcached"],
+        ["nginx"],
+        ["pgbench"],
+    ],
+    ids=lambda scenario: " ".join(scenario[::2]),
+)
+def test_pair_scenario_runs_on_rings(scenario):
+    for row in rows(*scenario, *BRIEF, "--paths", "nearwire"):
+        assert row["nearwire"]["requests_per_second"] > 0
+        assert row["nearwire"]["ring_percent"] > 50
+
+
+def test_the_asker_notices_a_wrong_answer():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        argv = [BUILD / "lib/nearwire/asker", "--address=127.0.0.1", f"--port={listener.getsockname()[1]}"]
+        with subprocess.Popen(argv, stderr=subprocess.PIPE, text=True) as asker, listener.accept()[0] as peer:
+            peer.sendall(peer.recv(64, socket.MSG_WAITALL))  # The right reply differs from the request.
+            assert "wrong bytes" in asker.communicate(timeout=30)[1]
+            assert asker.returncode == 1
+
+
+@pytest.mark.parametrize(
+    "args, message",
+    [
+        (["nonsense"], "no scenario 'nonsense'"),
+        (["--cpus", "3-1"], "not a list of CPUs"),
+        (["--cpus", "1000"], "may not use CPU 1000"),
+        (["--hosts", 1, "--migrations", 10], "at least 2 hosts"),
+        (["locality", "--paths", "sockmap"], "leave nothing"),
+        (["--paths", "udp"], "udp"),
+    ],
+)
+def test_bad_arguments_are_named(args, message):
+    done = run(*args)
+    assert done.returncode != 0
+    assert message in done.stderr
