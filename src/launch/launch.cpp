@@ -4,24 +4,13 @@
 
 #include <cerrno>
 #include <cstdlib>
-#include <filesystem>
 #include <stdexcept>
 #include <system_error>
 
+#include "launch/library.hpp"
+
 namespace nearwire::launch {
 namespace {
-
-std::string library_path() {
-  const auto prefix = std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path();
-  std::string library = prefix / "lib/nearwire/libnearwire.so";
-  if (access(library.c_str(), R_OK) != 0) {
-    throw std::runtime_error("cannot read " + library + "; build or install Nearwire again");
-  }
-  if (library.find_first_of(" :") != std::string::npos) {
-    throw std::runtime_error("LD_PRELOAD cannot hold a path with a space or a colon: " + library);
-  }
-  return library;
-}
 
 // Libraries that the user preloads come first, so that their calls to the next definition reach ours.
 void add_to_preload(const std::string& library) {
