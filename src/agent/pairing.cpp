@@ -22,11 +22,9 @@ bool is_loopback(const sockets::Address& address) {
 
 // Whether the VM has that very connection now, and the process holds it.
 bool is_true(const Session& session, const wire::Offer& offer) {
-  if (offer.cookie == sockets::Diag::kAnyCookie) return false;
   const auto held = session.process().socket_at(offer.descriptor);
-  const auto socket = held ? session.vm().diag.find(flow_of(offer), offer.cookie) : std::nullopt;
-  return socket && socket->state == sockets::State::kEstablished && socket->inode == held->inode &&
-         socket->uid == held->uid;
+  const auto socket = held ? session.vm().tcp.find(flow_of(offer), offer.cookie) : std::nullopt;
+  return socket && socket->established && socket->inode == held->inode && socket->uid == held->uid;
 }
 
 }  // namespace

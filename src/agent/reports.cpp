@@ -123,14 +123,14 @@ json report_figures(const Registry& registry, Guests& guests, const Ledger& ledg
 json report_connections(Vm& vm, const Guests& guests) {
   const auto accounts = accounts_by_inode(vm, guests);
   json connections = json::array();
-  for (const sockets::TcpSocket& socket : vm.diag.list(true)) {
+  for (const TcpTable::Socket& socket : vm.tcp.list()) {
     const auto found = accounts.find(socket.inode);
     const Account account = found != accounts.end() ? found->second : Account{0, -1, Reason::kNone, 0, 0};
     const bool on_rings = found != accounts.end() && account.reason == Reason::kNone;
     const char* reason = text_of(account.reason);
     if (found == accounts.end()) {
-      reason = socket.state != sockets::State::kEstablished ? "opening or closing"
-               : socket.inode == 0                          ? "not accepted yet"
+      reason = !socket.established ? "opening or closing"
+               : socket.inode == 0 ? "not accepted yet"
                                    : "process is not under Nearwire, or has written nothing yet";
     }
     connections.push_back({{"vm", vm.spec.name},
@@ -143,8 +143,8 @@ json report_connections(Vm& vm, const Guests& guests) {
                            {"reason", reason},
                            {"shm_sent", account.ring_sent},
                            {"shm_received", account.ring_received},
-                           {"tcp_sent", socket.info.tcpi_bytes_sent - socket.info.tcpi_bytes_retrans},
-                           {"tcp_received", socket.info.tcpi_bytes_received}});
+                           {"tcp_sent", socket.sent},
+                           {"tcp_received", socket.received}});
   }
   return connections;
 }

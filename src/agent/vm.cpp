@@ -34,7 +34,7 @@ Netns::Netns(const std::string& path) : descriptor(base::open_file(path, O_RDONL
 Vm::Vm(asio::io_context& loop, const Quotas& quotas, control::VmSpec description, Netns opened)
     : spec(std::move(description)),
       netns(std::move(opened)),
-      diag(base::in_netns(netns.descriptor.get(), [] { return sockets::Diag(); })),
+      tcp(base::in_netns(netns.descriptor.get(), [] { return TcpTable(); })),
       conntrack(base::in_netns(netns.descriptor.get(), [] { return Conntrack(); })),
       memory(std::make_shared<Share>(quotas.memory)),
       descriptors(std::make_shared<Share>(quotas.descriptors)),

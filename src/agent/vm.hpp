@@ -8,9 +8,9 @@
 #include "agent/inspector.hpp"
 #include "agent/quota.hpp"
 #include "agent/scheduling.hpp"
+#include "agent/tcp_table.hpp"
 #include "base/descriptor.hpp"
 #include "control/protocol.hpp"
-#include "sockets/diag.hpp"
 
 namespace nearwire::agent {
 
@@ -47,7 +47,7 @@ struct Vm {
   std::string destination;  // the host it has departed for, if known
 
   Netns netns;
-  sockets::Diag diag;
+  TcpTable tcp;
   Conntrack conntrack;
 
   std::shared_ptr<Share> memory;

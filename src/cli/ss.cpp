@@ -26,7 +26,7 @@ const Command kSs([](CLI::App& nearwire) {
   CLI::App* command = nearwire.add_subcommand("ss", "List connections, their paths, and why any is on TCP");
   const auto vms = std::make_shared<std::vector<std::string>>();
   command->add_option("vm", *vms, "Only these VMs");
-  const CLI::Option* as_json = command->add_flag("--json", "Print JSON");
+  const CLI::Option* as_json = command->add_flag("--json")->description("Print JSON");
   command->callback([=, agents = AgentChoice(*command)] {
     const auto folders = agents.folders();
     const json connections = control::combined_connections(folders, control::combined_status(folders), *vms);

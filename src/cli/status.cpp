@@ -56,8 +56,9 @@ std::string status_text(const json& status) {
 
 const Command kStatus([](CLI::App& nearwire) {
   CLI::App* command = nearwire.add_subcommand("status", "Show each host's VMs, traffic and memory");
-  CLI::Option* as_json = command->add_flag("--json", "Print JSON");
-  CLI::Option* as_metrics = command->add_flag("--prometheus", "Print Prometheus metrics")->excludes(as_json);
+  CLI::Option* as_json = command->add_flag("--json")->description("Print JSON");
+  CLI::Option* as_metrics =
+      command->add_flag("--prometheus")->description("Print Prometheus metrics")->excludes(as_json);
   command->callback([=, agents = AgentChoice(*command)] {
     const json status = control::combined_status(agents.folders());
     std::cout << (*as_json      ? status.dump(2) + '\n'

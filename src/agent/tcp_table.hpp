@@ -1,0 +1,40 @@
+// sockets::Diag behind a wall, because its <linux/tcp.h> clashes with the <netinet/tcp.h> that Asio includes.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "sockets/flow.hpp"
+
+namespace nearwire::sockets {
+class Diag;
+}
+
+namespace nearwire::agent {
+
+// Construct it while the thread is in the namespace of interest.
+class TcpTable {
+ public:
+  struct Socket {
+    sockets::Flow flow;
+    uint64_t cookie;
+    bool established;
+    uint32_t inode;  // 0 before accept and after the last close
+    uint32_t uid;
+    uint64_t sent;  // this and `received` are 0 from `find`
+    uint64_t received;
+  };
+
+  TcpTable();
+  ~TcpTable();
+
+  std::optional<Socket> find(const sockets::Flow& flow, uint64_t cookie);
+  std::vector<Socket> list();
+
+ private:
+  std::unique_ptr<sockets::Diag> diag_;
+};
+
+}  // namespace nearwire::agent
