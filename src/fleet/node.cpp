@@ -8,6 +8,7 @@ namespace {
 constexpr int kEagerRetries = 20;  // one a tick. After them the peer's agent counts as down
 constexpr int kLazyRetryTicks = 10;
 constexpr int kSyncTicks = 10;
+constexpr int kRollCallTicks = 20;
 constexpr int kForgetTicks = 600;
 constexpr Time kPartitionMemory = 10min;  // far longer than a VM stays in transit
 
@@ -91,6 +92,7 @@ void Node::tick(Time now) {
   ++ticks_;
   retransmit(now);
   if (ticks_ % kSyncTicks == 0) sync_with_next(now);
+  if (ticks_ % kRollCallTicks == 0) call_roll(now);
   if (ticks_ % kForgetTicks == 0) forget_old(now);
 }
 
@@ -227,6 +229,14 @@ void Node::retransmit(Time now) {
     const int tries = ++peers_.at(host).unanswered;
     if (tries > kEagerRetries) detector_.set_mute(host, true);
     if (tries <= kEagerRetries || tries % kLazyRetryTicks == 0) send_lacking(host, now);
+  }
+}
+
+// Finds out which of the watched hosts have no agent to watch others.
+void Node::call_roll(Time now) {
+  for (const Endpoint& host : detector_.watched()) {
+    peers_.at(host).answer_due = true;
+    catch_up(host, now);
   }
 }
 

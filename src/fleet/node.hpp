@@ -86,6 +86,7 @@ class Node {
   void catch_up(const Endpoint& host, Time now);
   void send_lacking(const Endpoint& host, Time now);
   void retransmit(Time now);
+  void call_roll(Time now);
   void sync_with_next(Time now);
   void forget_old(Time now);
   void send_hosts(Kind kind, const Endpoint& to, const std::vector<Endpoint>& hosts, Time now);

@@ -1,0 +1,232 @@
+#include <gtest/gtest.h>
+
+#include "simulation.hpp"
+
+namespace nearwire::fleet {
+namespace {
+
+constexpr size_t kVmsPerHost = 3;
+constexpr Time kPromise = 2s;
+
+// Runs in fleets of several sizes, with a fresh seed each time. VM h is on host h.
+class Fleet : public testing::TestWithParam<size_t> {
+ protected:
+  void SetUp() override {
+    RecordProperty("seed", std::to_string(seed));
+    expect_all_known();
+  }
+  void TearDown() override {
+    if (HasFailure()) std::cerr << "seed " << seed << '\n';
+  }
+
+  void expect_all_known() {
+    for (auto& machine : fleet.machines) {
+      ASSERT_EQ(machine.agent->reachable_hosts(), hosts - 1);
+      ASSERT_EQ(machine.agent->directory().size(), hosts * kVmsPerHost);
+    }
+  }
+
+  void split(const std::function<bool(size_t)>& apart) {
+    for (size_t host = 0; host < hosts; ++host) fleet.machines[host].side = apart(host) ? 1 : 0;
+  }
+
+  const size_t hosts = GetParam();
+  const size_t last = hosts - 1;
+  const uint64_t seed = std::random_device()();
+  Simulation fleet{hosts, kVmsPerHost, seed};
+};
+
+TEST_P(Fleet, EveryHostLearnsOfACrashedVm) {
+  const Time crashed = fleet.now;
+  fleet.crash_vm(last, last);
+  fleet.run(5s);
+  EXPECT_LE(fleet.slowest(last, crashed), 200ms);
+  EXPECT_EQ(fleet.condemnations(), hosts);
+}
+
+TEST_P(Fleet, EveryHostNoticesACrashedHostUnderLoss) {
+  fleet.loss = 0.05;
+  fleet.run(Time(seed % 1000));
+  const Time crashed = fleet.now;
+  fleet.crash_host(last);
+  fleet.run(5s);
+  EXPECT_LE(fleet.slowest(last, crashed), kPromise);
+  EXPECT_EQ(fleet.condemnations(), (hosts - 1) * kVmsPerHost);
+}
+
+TEST_P(Fleet, AgentsThatAreDownOrPausedCondemnNobody) {
+  fleet.machines[0].agent.reset();
+  fleet.machines[last].paused = true;
+  fleet.run(30s);
+  fleet.restart_agent(0);
+  fleet.resume_agent(last);
+  fleet.run(5s);
+  EXPECT_EQ(fleet.condemnations(), 0);
+  expect_all_known();
+}
+
+TEST_P(Fleet, LossAndFilteredIcmpCondemnNobody) {
+  fleet.loss = 0.1;
+  fleet.run(20s);
+  fleet.loss = 0;
+  fleet.icmp_filtered = true;
+  fleet.run(10s);
+  EXPECT_EQ(fleet.condemnations(), 0);
+}
+
+TEST_P(Fleet, AShortCutCondemnsNobody) {
+  split([](size_t host) { return host % 2 == 1; });
+  fleet.run(900ms);
+  split([](size_t) { return false; });
+  fleet.run(5s);
+  EXPECT_EQ(fleet.condemnations(), 0);
+}
+
+TEST_P(Fleet, EachSideOfAPartitionCondemnsAllOfTheOtherAndHealsAfterwards) {
+  const Time cut = fleet.now;
+  split([&](size_t host) { return host >= hosts / 2; });
+  fleet.run(5s);
+  for (size_t vm = 0; vm < hosts; ++vm) {
+    const auto across = [&](const auto& machine) { return machine.side != fleet.machines[vm].side; };
+    EXPECT_LE(fleet.slowest(vm, cut, across), kPromise) << vm;
+  }
+  EXPECT_EQ(fleet.condemnations(), hosts * hosts / 2 * kVmsPerHost);
+  fleet.crash_vm(0, 0);
+  split([](size_t) { return false; });
+  fleet.run(2s);
+  expect_all_known();
+  for (const auto& machine : fleet.machines) {
+    EXPECT_GT(machine.full_sweeps, 0);
+    EXPECT_GT(machine.agent->ruling(Simulation::key(0), fleet.now).reset_before, cut);
+    EXPECT_LT(machine.agent->ruling(Simulation::key(last), fleet.now).reset_before, Time{});
+  }
+}
+
+TEST_P(Fleet, AHostThatWasJudgedWhileItsAgentWasPausedIsTold) {
+  fleet.machines[last].paused = true;
+  split([&](size_t host) { return host == last; });
+  fleet.run(3s);
+  split([](size_t) { return false; });
+  fleet.run(3s);
+  fleet.resume_agent(last);
+  fleet.run(1s);
+  EXPECT_TRUE(fleet.machines[last].condemned.empty());
+  EXPECT_GT(fleet.machines[last].full_sweeps, 0);
+}
+
+TEST_P(Fleet, AVmThatHasMovedOutlivesItsOldHostAndDiesWithItsNewOne) {
+  fleet.migrate(last, last, 0);
+  fleet.migrate(0, 0, last);
+  fleet.run(10ms);
+  const Time crashed = fleet.now;
+  fleet.crash_host(last);
+  fleet.run(5s);
+  EXPECT_LE(fleet.slowest(0, crashed), kPromise);
+  for (const auto& machine : fleet.machines) EXPECT_FALSE(machine.condemned.contains(Simulation::key(last)));
+}
+
+TEST_P(Fleet, AHostThatRebootsAtOnceReportsTheVmsItHad) {
+  const Time crashed = fleet.now;
+  fleet.crash_host(last);
+  fleet.run(200ms);
+  fleet.reboot(last);
+  fleet.run(5s);
+  EXPECT_LE(fleet.slowest(last, crashed), kPromise);
+  EXPECT_EQ(fleet.condemnations(), hosts * kVmsPerHost);
+}
+
+TEST_P(Fleet, ALateVerdictSparesTheNextOwnerOfTheAddress) {
+  fleet.machines[0].paused = true;
+  const Time crashed = fleet.now;
+  fleet.crash_vm(last, last);
+  fleet.run(1s);
+  const Time reborn = fleet.now;
+  fleet.start_vm(last, last);
+  fleet.run(20s);
+  fleet.resume_agent(0);
+  for (int look = 0; look < 2; ++look) {
+    const Ruling ruling = fleet.machines[0].agent->ruling(Simulation::key(last), fleet.now);
+    EXPECT_GT(ruling.reset_before, crashed);
+    EXPECT_LT(ruling.reset_before, reborn);
+    EXPECT_FALSE(ruling.reset_connecting);
+    fleet.run(2s);
+  }
+}
+
+TEST_P(Fleet, ReplayedAndAlteredDatagramsChangeNothing) {
+  std::vector<Node::Datagram> recorded;
+  fleet.tap = [&](const Node::Datagram& datagram) { recorded.push_back(datagram); };
+  fleet.restart_agent(last);
+  fleet.run(2s);
+  fleet.crash_vm(last, last);
+  fleet.run(1s);
+  fleet.tap = {};
+  // Every agent starts afresh, so only the replay could tell them of the crash.
+  for (size_t host = 0; host < hosts; ++host) fleet.restart_agent(host);
+  fleet.run(3s);
+  for (Node::Datagram& datagram : recorded) {
+    ASSERT_LE(datagram.bytes.size(), kLargestDatagram);
+    fleet.deliver(datagram);
+    datagram.bytes[seed % datagram.bytes.size()] ^= 1;
+    fleet.deliver(datagram);
+    fleet.run(1ms);
+  }
+  size_t rejected = 0;
+  for (auto& machine : fleet.machines) {
+    EXPECT_EQ(machine.agent->directory().find(Simulation::key(last)), nullptr);
+    rejected += machine.agent->counters().rejected;
+  }
+  EXPECT_EQ(rejected, recorded.size());
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, Fleet, testing::Values(2, 6, 64));
+
+TEST(LargeFleet, ACrashIsNoticedThoughItsWatchersAgentsAreDown) {
+  Simulation fleet(30, 1, std::random_device()());
+  for (size_t host = 10; host < 18; ++host) fleet.machines[host].agent.reset();
+  fleet.migrate(0, 0, 1);
+  fleet.run(15s);
+  const Time crashed = fleet.now;
+  fleet.crash_host(18);
+  fleet.run(5s);
+  EXPECT_LE(fleet.slowest(18, crashed), kPromise);
+}
+
+TEST(LargeFleet, AnAgentWithNoStateLearnsOfAHostThatDiedMeanwhile) {
+  Simulation fleet(30, 1, std::random_device()());
+  fleet.machines[5].agent.reset();
+  fleet.crash_host(20);
+  fleet.run(5s);
+  const Time restarted = fleet.now;
+  fleet.restart_agent(5);
+  fleet.run(5s);
+  EXPECT_LE(fleet.slowest(20, restarted), kPromise);
+}
+
+TEST(SmallFleet, ForgetsTheDeadAndTakesAForgottenHostBack) {
+  Simulation fleet(5, 1, std::random_device()());
+  fleet.crash_vm(0, 0);
+  fleet.machines[4].side = 1;
+  fleet.run(Node::kMemory + 2min);
+  EXPECT_EQ(fleet.machines[1].agent->known_hosts(), 3);
+  EXPECT_EQ(fleet.machines[1].agent->directory().size(), 3);
+  fleet.machines[4].side = 0;
+  fleet.run(5s);
+  for (auto& machine : fleet.machines) EXPECT_EQ(machine.agent->directory().size(), 4);
+}
+
+TEST(Message, SurvivesEncodingAndNoTruncationCrashesTheDecoder) {
+  Message message;
+  message.kind = Kind::kUpdate;
+  message.records.assign(kRecordsPerMessage, {Simulation::key(7), 3, 4, Fate::kDead, 900ms, {}, {5, 6}});
+  const std::string bytes = encode(message, 1000ms);
+  EXPECT_LE(bytes.size() + sizeof(Secret::Tag), kLargestDatagram);
+  EXPECT_EQ(decode(bytes, 5000ms).value().records.back().since, 4900ms);
+  size_t accepted = 0;
+  for (size_t size = 0; size < bytes.size(); ++size) accepted += decode(bytes.substr(0, size), 0ms) ? 1 : 0;
+  EXPECT_EQ(accepted, kRecordsPerMessage);
+  EXPECT_FALSE(decode(static_cast<char>(kVersion + 1) + bytes.substr(1), 0ms));
+}
+
+}  // namespace
+}  // namespace nearwire::fleet
