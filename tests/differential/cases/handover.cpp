@@ -1,11 +1,8 @@
-// Sockets that change hands while they have unread bytes.
+// Sockets with unread bytes that reach code which cannot see rings, or whose process confines itself.
 #include <liburing.h>
 #include <seccomp.h>
-#include <spawn.h>
-#include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
-
-#include <array>
 
 #include "harness/suite.hpp"
 
@@ -13,36 +10,6 @@ namespace nearwire::differential {
 namespace {
 
 constexpr uid_t kNobody = 65534;
-
-// The command line of a program that reads `count` bytes from a socket and writes them back.
-class Echo {
- public:
-  Echo(const char* program, int socket, size_t count)
-      : socket_(std::to_string(socket)),
-        count_(std::to_string(count)),
-        arguments_{const_cast<char*>(program), socket_.data(), count_.data(), nullptr} {}
-  [[nodiscard]] const char* program() const { return arguments_[0]; }
-  [[nodiscard]] char* const* arguments() const { return arguments_.data(); }
-
- private:
-  std::string socket_;
-  std::string count_;
-  std::array<char*, 4> arguments_;
-};
-
-// Another process has echoed the first five of "hello world". The rest is still there, and rings come back.
-void expect_echoed(int a, int b) {
-  EXPECT_TAKES(a, "hello");
-  EXPECT_EQ(take(b, 100), " world");
-  warm_up(a, b);
-}
-
-void expect_exec_continues(int a, int b, const char* program, char** environment) {
-  put(a, "hello world");
-  const Echo echo(program, b, 5);
-  EXPECT_EQ(exit_status(in_child([&] { execve(echo.program(), echo.arguments(), environment); })), 0);
-  expect_echoed(a, b);
-}
 
 void send_descriptor(int unix_socket, int descriptor) {
   alignas(cmsghdr) char control[CMSG_SPACE(sizeof descriptor)]{};
@@ -63,218 +30,6 @@ int receive_descriptor(int unix_socket) {
   return descriptor;
 }
 
-Pair unix_pair() {
-  int ends[2];
-  must(socketpair(AF_UNIX, SOCK_STREAM, 0, ends), "socketpair");
-  return {ends[0], ends[1]};
-}
-
-CASE(Fork, HoldersShareTheReadPosition) {
-  put(a, "one two three");
-  EXPECT_TAKES(b, "one ");
-  EXPECT_EQ(exit_status(in_child([&] {
-              EXPECT_TAKES(b, "two ");
-              put(b, "from the child");
-            })),
-            0);
-  EXPECT_EQ(take(b, 100), "three");
-  put(b, ", then the parent");
-  EXPECT_TAKES(a, "from the child, then the parent");
-  warm_up(a, b);
-}
-
-CASE(Fork, ChildsCloseIsNotTheLast) {
-  put(a, "unread");
-  EXPECT_EQ(exit_status(in_child([&] { EXPECT_EQ(close(a) + close(b), 0); })), 0);
-  EXPECT_GIVES(mask(a), kOut);
-  EXPECT_TAKES(b, "unread");
-  warm_up(a, b);
-}
-
-CASE(Fork, ChildKeepsTheSocketAndMovesItToRings) {
-  put(a, "hello world");
-  const Pair signal = unix_pair();
-  const pid_t child = in_child([&] {
-    must(read(signal.b, scratch, 1), "read");
-    EXPECT_TAKES(b, "hello world");
-    warm_up(a, b);
-  });
-  EXPECT_GIVES(close(a) + close(b), 0);
-  put(signal.a, "x");
-  EXPECT_EQ(exit_status(child), 0);
-}
-
-CASE(Fork, ChildsFlagsAndShutdownReachTheParent) {
-  put(a, "unread");
-  EXPECT_EQ(exit_status(in_child([&] { set_nonblocking(b); })), 0);
-  EXPECT_TAKES(b, "unread");
-  warm_up(a, b);
-  EXPECT_GIVES(read(b, scratch, 1), -EAGAIN);
-  EXPECT_EQ(exit_status(in_child([&] { shutdown(b, SHUT_WR); })), 0);
-  EXPECT_GIVES(send(b, "x", 1, MSG_NOSIGNAL), -EPIPE);
-  EXPECT_GIVES(read(a, scratch, 1), 0);
-}
-
-CASE(Fork, WhileAnotherThreadWaitsOnTheSocket) {
-  EXPECT_GIVES(meanwhile([&] { return read(b, scratch, 100); },
-                         [&] { EXPECT_EQ(exit_status(in_child([&] { put(a, "from the child"); })), 0); }),
-               14);
-  warm_up(a, b);
-}
-
-// A child that owns one end of a connection on rings, and does `last` once "unread" has been written to it.
-// Returns the other end.
-int connection_to_child_that(const std::function<void(int)>& last, pid_t* child) {
-  const int listener = new_listener();
-  const Pair signal = unix_pair();
-  *child = in_child([&] {
-    const int own = new_socket();
-    must(connect_to(own, listener), "connect");
-    while (read(own, scratch, 1) == 1 && scratch[0] != '.') must(write(own, scratch, 1), "write");
-    must(write(signal.b, "x", 1), "write");
-    must(read(signal.b, scratch, 1), "read");
-    last(own);
-  });
-  const int accepted = accept(listener, nullptr, nullptr);
-  warm_up_with_echo(accepted);
-  must(write(accepted, ".", 1), "write");
-  must(read(signal.a, scratch, 1), "read");
-  EXPECT_SENDS(write(accepted, "unread", 6), 6);
-  step();
-  must(write(signal.a, "x", 1), "write");
-  return accepted;
-}
-
-CASE(Death, OnUnreadBytesResets) {
-  for (const auto last : {+[](int) { (void)raise(SIGKILL); }, +[](int) { _exit(0); }}) {
-    pid_t child = 0;
-    const int survivor = connection_to_child_that(last, &child);
-    EXPECT_GIVES(read(survivor, scratch, 1), -ECONNRESET);
-    exit_status(child);
-  }
-}
-
-CASE(Death, AfterReadingDeliversTheLastBytesAndAFin) {
-  pid_t child = 0;
-  const int survivor = connection_to_child_that(
-      [](int own) {
-        EXPECT_TAKES(own, "unread");
-        put(own, "last words");
-        (void)raise(SIGKILL);
-      },
-      &child);
-  EXPECT_EQ(exit_status(child), -SIGKILL);
-  EXPECT_EQ(take(survivor, 100, MSG_WAITALL), "last words");
-  EXPECT_GIVES(read(survivor, scratch, 1), 0);
-}
-
-CASE(Exec, WithoutAForkKeepsUnreadBytes) {
-  pid_t child = 0;
-  const int survivor = connection_to_child_that(
-      [](int own) {
-        const Echo echo(ECHO_PROGRAM, own, 6);
-        execv(echo.program(), echo.arguments());
-      },
-      &child);
-  EXPECT_EQ(take(survivor, 100, MSG_WAITALL), "unread");
-  EXPECT_EQ(exit_status(child), 0);
-}
-
-CASE(Exec, ClosingOnUnreadBytesResets) {
-  pid_t child = 0;
-  const int survivor = connection_to_child_that(
-      [](int own) {
-        fcntl(own, F_SETFD, FD_CLOEXEC);
-        execl("/bin/true", "true", nullptr);
-      },
-      &child);
-  EXPECT_GIVES(read(survivor, scratch, 1), -ECONNRESET);
-  EXPECT_EQ(exit_status(child), 0);
-}
-
-CASE(Exec, IntoADynamicProgram) {
-  expect_exec_continues(a, b, ECHO_PROGRAM, environ);
-}
-
-CASE(Exec, IntoAStaticProgram) {
-  expect_exec_continues(a, b, STATIC_ECHO_PROGRAM, environ);
-}
-
-CASE(Exec, WithAnEmptyEnvironment) {
-  char* nothing = nullptr;
-  expect_exec_continues(a, b, ECHO_PROGRAM, &nothing);
-}
-
-CASE(Exec, ThatFailsChangesNothing) {
-  put(a, "unread");
-  EXPECT_GIVES(execl("/no/such/program", "none", nullptr), -ENOENT);
-  EXPECT_TAKES(b, "unread");
-  warm_up(a, b);
-}
-
-CASE(Exec, AfterThePeersFinAndWithDataOnItsWayBack) {
-  put(a, "hello world");
-  put(b, "earlier, ");
-  EXPECT_GIVES(shutdown(a, SHUT_WR), 0);
-  const Echo echo(STATIC_ECHO_PROGRAM, b, 5);
-  EXPECT_EQ(exit_status(in_child([&] { execv(echo.program(), echo.arguments()); })), 0);
-  EXPECT_TAKES(a, "earlier, hello");
-  EXPECT_EQ(take(b, 100, MSG_WAITALL), " world");
-}
-
-CASE(Exec, WithMegabytesUnread) {
-  const size_t written = fill(a);
-  const Echo echo(STATIC_ECHO_PROGRAM, b, written);
-  const pid_t child = in_child([&] { execv(echo.program(), echo.arguments()); });
-  EXPECT_TAKES(a, pattern(written));
-  EXPECT_EQ(exit_status(child), 0);
-}
-
-CASE(Spawn, VforkChildRearrangesOnlyItsOwnDescriptors) {
-  put(a, "hello world");
-  const Echo echo(ECHO_PROGRAM, 70, 5);
-  step();
-  const pid_t child = vfork();
-  if (child == 0) {
-    dup2(b, 70);
-    close(a);
-    close(b);
-    execv(echo.program(), echo.arguments());
-    _exit(1);
-  }
-  EXPECT_EQ(exit_status(child), 0);
-  EXPECT_GIVES(read(70, scratch, 1), -EBADF);
-  expect_echoed(a, b);
-}
-
-CASE(Spawn, PosixSpawnWithFileActions) {
-  fcntl(b, F_SETFD, FD_CLOEXEC);
-  put(a, "hello world");
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, b, STDIN_FILENO);
-  const Echo echo(STATIC_ECHO_PROGRAM, STDIN_FILENO, 5);
-  pid_t child = 0;
-  EXPECT_GIVES(posix_spawn(&child, echo.program(), &actions, nullptr, echo.arguments(), environ), 0);
-  EXPECT_EQ(exit_status(child), 0);
-  expect_echoed(a, b);
-}
-
-CASE(Spawn, System) {
-  put(a, "hello world");
-  EXPECT_GIVES(system(("env -i '" ECHO_PROGRAM "' " + std::to_string(b) + " 5").c_str()), 0);
-  expect_echoed(a, b);
-}
-
-CASE(Spawn, SubprocessThatIgnoresTheSocket) {
-  for (const int socket : {a, b}) fcntl(socket, F_SETFD, FD_CLOEXEC);
-  put(a, "unread");
-  EXPECT_GIVES(pclose(popen("true", "r")), 0);
-  EXPECT_GIVES(system("true"), 0);
-  EXPECT_TAKES(b, "unread");
-  warm_up(a, b);
-}
-
 CASE(Passing, ToAnotherProcessAndBackToRings) {
   put(a, "hello world");
   const Pair path = unix_pair();
@@ -286,7 +41,9 @@ CASE(Passing, ToAnotherProcessAndBackToRings) {
   });
   send_descriptor(path.a, b);
   EXPECT_EQ(exit_status(child), 0);
-  expect_echoed(a, b);
+  EXPECT_TAKES(a, "hello");
+  EXPECT_EQ(take(b, 100), " world");
+  warm_up(a, b);
 }
 
 CASE(Passing, SocketLivesOnInTheMessage) {
@@ -313,6 +70,34 @@ CASE(Passing, ToItselfMakesADuplicate) {
   EXPECT_TAKES(b, " world");
   put(a, "more");
   EXPECT_TAKES(received, "more");
+}
+
+CASE(Passing, WhileAnotherThreadIsBlockedWriting) {
+  put(a, "unread");
+  const std::string bytes = pattern(16 << 20);
+  const Pair path = unix_pair();
+  const auto write_everything = [&] {
+    size_t done = 0;
+    while (done < bytes.size()) done += must(write(b, &bytes[done], bytes.size() - done), "write");
+    return 0;
+  };
+  meanwhile(write_everything, [&] {
+    send_descriptor(path.a, b);
+    EXPECT_TAKES(a, bytes);
+  });
+  EXPECT_TAKES(receive_descriptor(path.b), "unread");
+}
+
+CASE(Passing, WithNoDescriptorToSpare) {
+  put(a, "unread");
+  const Pair path = unix_pair();
+  const rlimit limit{20, 20};
+  must(setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
+  while (dup(STDOUT_FILENO) >= 0) {
+  }
+  send_descriptor(path.a, b);
+  close(b);
+  EXPECT_TAKES(receive_descriptor(path.b), "unread");
 }
 
 CASE(Stdio, ReadsAndWrites) {

@@ -200,6 +200,19 @@ CASE(BadBuffers, ProgramsOwnFaultHandlerIsNotCalled) {
   EXPECT_TAKES(b, "hello");
 }
 
+CASE(BadBuffers, InAThreadThatBlocksEverySignal) {
+  put(a, "hello");
+  sigset_t all;
+  sigset_t seen;
+  sigfillset(&all);
+  sigdelset(&all, SIGALRM);  // the harness's
+  pthread_sigmask(SIG_SETMASK, &all, nullptr);
+  EXPECT_GIVES(read(b, edge_of_memory(), 5), -EFAULT);
+  pthread_sigmask(SIG_SETMASK, nullptr, &seen);
+  EXPECT_EQ(sigismember(&seen, SIGSEGV), 1);
+  EXPECT_TAKES(b, "hello");
+}
+
 CASE(BadBuffers, ProgramsOwnFaultsStillReachIt) {
   put(a, "hello");
   const auto touch = [] { *static_cast<volatile char*>(edge_of_memory()) = 1; };

@@ -178,6 +178,12 @@ int connect_to(int socket, int listener) {
   return connect(socket, reinterpret_cast<sockaddr*>(&address), size);
 }
 
+Pair unix_pair() {
+  int ends[2];
+  must(socketpair(AF_UNIX, SOCK_STREAM, 0, ends), "socketpair");
+  return {ends[0], ends[1]};
+}
+
 Pair new_pair() {
   const int listener = new_listener();
   Pair pair{new_socket(), -1};

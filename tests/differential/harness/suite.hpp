@@ -116,6 +116,7 @@ int connect_to(int socket, int listener);
 struct Pair {
   int a, b;
 };
+Pair unix_pair();
 // Another connection, warmed up.
 Pair new_pair();
 

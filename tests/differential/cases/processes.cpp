@@ -1,0 +1,286 @@
+// Sockets with unread bytes through fork, exec and a process's death.
+#include <spawn.h>
+#include <sys/syscall.h>
+
+#include <array>
+#include <thread>
+
+#include "harness/suite.hpp"
+
+namespace nearwire::differential {
+namespace {
+
+// The command line of a program that reads `count` bytes from a socket and writes them back.
+class Echo {
+ public:
+  Echo(const char* program, int socket, size_t count)
+      : socket_(std::to_string(socket)),
+        count_(std::to_string(count)),
+        arguments_{const_cast<char*>(program), socket_.data(), count_.data(), nullptr} {}
+  [[nodiscard]] const char* program() const { return arguments_[0]; }
+  [[nodiscard]] char* const* arguments() const { return arguments_.data(); }
+
+ private:
+  std::string socket_;
+  std::string count_;
+  std::array<char*, 4> arguments_;
+};
+
+// Another process has echoed the first five of "hello world". The rest is still there, and rings come back.
+void expect_echoed(int a, int b) {
+  EXPECT_TAKES(a, "hello");
+  EXPECT_EQ(take(b, 100), " world");
+  warm_up(a, b);
+}
+
+void expect_exec_continues(int a, int b, const char* program, char** environment) {
+  put(a, "hello world");
+  const Echo echo(program, b, 5);
+  EXPECT_EQ(exit_status(in_child([&] { execve(echo.program(), echo.arguments(), environment); })), 0);
+  expect_echoed(a, b);
+}
+
+CASE(Fork, HoldersShareTheReadPosition) {
+  put(a, "one two three");
+  EXPECT_TAKES(b, "one ");
+  EXPECT_EQ(exit_status(in_child([&] {
+              EXPECT_TAKES(b, "two ");
+              put(b, "from the child");
+            })),
+            0);
+  EXPECT_EQ(take(b, 100), "three");
+  put(b, ", then the parent");
+  EXPECT_TAKES(a, "from the child, then the parent");
+  warm_up(a, b);
+}
+
+CASE(Fork, ChildsCloseIsNotTheLast) {
+  put(a, "unread");
+  EXPECT_EQ(exit_status(in_child([&] { EXPECT_EQ(close(a) + close(b), 0); })), 0);
+  EXPECT_GIVES(mask(a), kOut);
+  EXPECT_TAKES(b, "unread");
+  warm_up(a, b);
+}
+
+CASE(Fork, ChildKeepsTheSocketAndMovesItToRings) {
+  put(a, "hello world");
+  const Pair signal = unix_pair();
+  const pid_t child = in_child([&] {
+    must(read(signal.b, scratch, 1), "read");
+    EXPECT_TAKES(b, "hello world");
+    warm_up(a, b);
+  });
+  EXPECT_GIVES(close(a) + close(b), 0);
+  put(signal.a, "x");
+  EXPECT_EQ(exit_status(child), 0);
+}
+
+CASE(Fork, OtherWaysToMakeAChild) {
+  for (const auto make : {+[] { return _Fork(); }, +[] { return static_cast<pid_t>(syscall(SYS_fork)); },
+                          +[] { return static_cast<pid_t>(syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0)); }}) {
+    put(a, "hello world");
+    const pid_t child = make();
+    if (child == 0) _exit(read(b, scratch, 5) + write(b, scratch, 5) + close(b));
+    EXPECT_EQ(exit_status(child), 10);
+    expect_echoed(a, b);
+  }
+}
+
+HEAVY_CASE(Fork, AgainAndAgainBesideAStream) {
+  for (const int socket : {a, b}) fcntl(socket, F_SETFD, FD_CLOEXEC);
+  std::atomic<bool> done = false;
+  const RingWatch watch;
+  std::jthread writer([&] {
+    for (uint64_t offset = 0; !done; offset += 3000) put_at_once(a, pattern(3000, offset));
+    shutdown(a, SHUT_WR);
+  });
+  std::jthread reader([&] {
+    char bytes[5000];
+    uint64_t offset = 0;
+    for (ssize_t count = 0; (count = must(read(b, bytes, sizeof bytes), "read")) > 0; offset += count) {
+      ASSERT_TRUE(same_bytes({bytes, static_cast<size_t>(count)}, pattern(count, offset)));
+    }
+  });
+  for (int i = 0; i < 30; ++i) {
+    const pid_t child = i % 2 == 0 ? fork() : vfork();
+    if (child == 0) _exit(execl("/bin/true", "true", nullptr));
+    EXPECT_EQ(exit_status(child), 0);
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
+  done = true;
+  EXPECT_TRUE(watch.carried(3000));
+}
+
+CASE(Fork, ChildsFlagsAndShutdownReachTheParent) {
+  put(a, "unread");
+  EXPECT_EQ(exit_status(in_child([&] { set_nonblocking(b); })), 0);
+  EXPECT_TAKES(b, "unread");
+  warm_up(a, b);
+  EXPECT_GIVES(read(b, scratch, 1), -EAGAIN);
+  EXPECT_EQ(exit_status(in_child([&] { shutdown(b, SHUT_WR); })), 0);
+  EXPECT_GIVES(send(b, "x", 1, MSG_NOSIGNAL), -EPIPE);
+  EXPECT_GIVES(read(a, scratch, 1), 0);
+}
+
+CASE(Fork, WhileAnotherThreadWaitsOnTheSocket) {
+  EXPECT_GIVES(meanwhile([&] { return read(b, scratch, 100); },
+                         [&] { EXPECT_EQ(exit_status(in_child([&] { put(a, "from the child"); })), 0); }),
+               14);
+  warm_up(a, b);
+}
+
+// A child that owns one end of a connection on rings, and does `last` once "unread" has been written to it.
+// Returns the other end.
+int connection_to_child_that(const std::function<void(int)>& last, pid_t* child) {
+  const int listener = new_listener();
+  const Pair signal = unix_pair();
+  *child = in_child([&] {
+    const int own = new_socket();
+    must(connect_to(own, listener), "connect");
+    while (read(own, scratch, 1) == 1 && scratch[0] != '.') must(write(own, scratch, 1), "write");
+    must(write(signal.b, "x", 1), "write");
+    must(read(signal.b, scratch, 1), "read");
+    last(own);
+  });
+  const int accepted = accept(listener, nullptr, nullptr);
+  warm_up_with_echo(accepted);
+  must(write(accepted, ".", 1), "write");
+  must(read(signal.a, scratch, 1), "read");
+  EXPECT_SENDS(write(accepted, "unread", 6), 6);
+  step();
+  must(write(signal.a, "x", 1), "write");
+  return accepted;
+}
+
+CASE(Death, OnUnreadBytesResets) {
+  for (const auto last : {+[](int) { (void)raise(SIGKILL); }, +[](int) { _exit(0); }}) {
+    pid_t child = 0;
+    const int survivor = connection_to_child_that(last, &child);
+    EXPECT_GIVES(read(survivor, scratch, 1), -ECONNRESET);
+    exit_status(child);
+  }
+}
+
+CASE(Death, AfterReadingDeliversTheLastBytesAndAFin) {
+  pid_t child = 0;
+  const int survivor = connection_to_child_that(
+      [](int own) {
+        EXPECT_TAKES(own, "unread");
+        put(own, "last words");
+        (void)raise(SIGKILL);
+      },
+      &child);
+  EXPECT_EQ(exit_status(child), -SIGKILL);
+  EXPECT_EQ(take(survivor, 100, MSG_WAITALL), "last words");
+  EXPECT_GIVES(read(survivor, scratch, 1), 0);
+}
+
+CASE(Exec, WithoutAForkKeepsUnreadBytes) {
+  pid_t child = 0;
+  const int survivor = connection_to_child_that(
+      [](int own) {
+        const Echo echo(ECHO_PROGRAM, own, 6);
+        execv(echo.program(), echo.arguments());
+      },
+      &child);
+  EXPECT_EQ(take(survivor, 100, MSG_WAITALL), "unread");
+  EXPECT_EQ(exit_status(child), 0);
+}
+
+CASE(Exec, ClosingOnUnreadBytesResets) {
+  pid_t child = 0;
+  const int survivor = connection_to_child_that(
+      [](int own) {
+        fcntl(own, F_SETFD, FD_CLOEXEC);
+        execl("/bin/true", "true", nullptr);
+      },
+      &child);
+  EXPECT_GIVES(read(survivor, scratch, 1), -ECONNRESET);
+  EXPECT_EQ(exit_status(child), 0);
+}
+
+CASE(Exec, IntoADynamicProgram) {
+  expect_exec_continues(a, b, ECHO_PROGRAM, environ);
+}
+
+CASE(Exec, IntoAStaticProgram) {
+  expect_exec_continues(a, b, STATIC_ECHO_PROGRAM, environ);
+}
+
+CASE(Exec, WithAnEmptyEnvironment) {
+  char* nothing = nullptr;
+  expect_exec_continues(a, b, ECHO_PROGRAM, &nothing);
+}
+
+CASE(Exec, ThatFailsChangesNothing) {
+  put(a, "unread");
+  EXPECT_GIVES(execl("/no/such/program", "none", nullptr), -ENOENT);
+  EXPECT_TAKES(b, "unread");
+  warm_up(a, b);
+}
+
+CASE(Exec, AfterThePeersFinAndWithDataOnItsWayBack) {
+  put(a, "hello world");
+  put(b, "earlier, ");
+  EXPECT_GIVES(shutdown(a, SHUT_WR), 0);
+  const Echo echo(STATIC_ECHO_PROGRAM, b, 5);
+  EXPECT_EQ(exit_status(in_child([&] { execv(echo.program(), echo.arguments()); })), 0);
+  EXPECT_TAKES(a, "earlier, hello");
+  EXPECT_EQ(take(b, 100, MSG_WAITALL), " world");
+}
+
+CASE(Exec, WithMegabytesUnread) {
+  const size_t written = fill(a);
+  const Echo echo(STATIC_ECHO_PROGRAM, b, written);
+  const pid_t child = in_child([&] { execv(echo.program(), echo.arguments()); });
+  EXPECT_TAKES(a, pattern(written));
+  EXPECT_EQ(exit_status(child), 0);
+}
+
+CASE(Spawn, VforkChildRearrangesOnlyItsOwnDescriptors) {
+  put(a, "hello world");
+  const Echo echo(ECHO_PROGRAM, 70, 5);
+  step();
+  const pid_t child = vfork();
+  if (child == 0) {
+    dup2(b, 70);
+    close(a);
+    close(b);
+    execv(echo.program(), echo.arguments());
+    _exit(1);
+  }
+  EXPECT_EQ(exit_status(child), 0);
+  EXPECT_GIVES(read(70, scratch, 1), -EBADF);
+  expect_echoed(a, b);
+}
+
+CASE(Spawn, PosixSpawnWithFileActions) {
+  fcntl(b, F_SETFD, FD_CLOEXEC);
+  put(a, "hello world");
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, b, STDIN_FILENO);
+  const Echo echo(STATIC_ECHO_PROGRAM, STDIN_FILENO, 5);
+  pid_t child = 0;
+  EXPECT_GIVES(posix_spawn(&child, echo.program(), &actions, nullptr, echo.arguments(), environ), 0);
+  EXPECT_EQ(exit_status(child), 0);
+  expect_echoed(a, b);
+}
+
+CASE(Spawn, System) {
+  put(a, "hello world");
+  EXPECT_GIVES(system(("env -i '" ECHO_PROGRAM "' " + std::to_string(b) + " 5").c_str()), 0);
+  expect_echoed(a, b);
+}
+
+CASE(Spawn, SubprocessThatIgnoresTheSocket) {
+  for (const int socket : {a, b}) fcntl(socket, F_SETFD, FD_CLOEXEC);
+  put(a, "unread");
+  EXPECT_GIVES(pclose(popen("true", "r")), 0);
+  EXPECT_GIVES(system("true"), 0);
+  EXPECT_TAKES(b, "unread");
+  warm_up(a, b);
+}
+
+}  // namespace
+}  // namespace nearwire::differential
