@@ -5,13 +5,14 @@
 #include "base/error.hpp"
 #include "lab/agents.hpp"
 #include "lab/cgroup.hpp"
+#include "lab/migration.hpp"
 #include "lab/network.hpp"
 #include "lab/wait.hpp"
 
 namespace nearwire::lab {
 
 void set_paused(const Lab& lab, Vm vm, bool paused) {
-  const Lock turn = lab.take_turn(vm.name());
+  const Lock turn = take_settled_turn(lab, vm);
   const Lock lock = lab.lock(vm);
   VmRecord record = lab.running(vm);
   record.paused = paused;

@@ -9,6 +9,7 @@
 #include "lab/agents.hpp"
 #include "lab/daemon.hpp"
 #include "lab/cgroup.hpp"
+#include "lab/migration.hpp"
 #include "lab/network.hpp"
 #include "lab/wait.hpp"
 
@@ -92,7 +93,7 @@ void start(const Lab& lab, Host host) {
 }
 
 void stop(const Lab& lab, Vm vm) {
-  const Lock turn = lab.take_turn(vm.name());
+  const Lock turn = take_settled_turn(lab, vm);
   const Cgroup cgroup(lab.cgroup(vm.name()));
   Host host{};
   {

@@ -36,6 +36,13 @@ MigrationReport migrate(const Lab& lab, Vm vm, Host to, const MigrationOptions& 
   base::fail("migrating {} to {}: {}", vm.name(), to.name(), text.empty() ? "the hypervisor was killed" : text);
 }
 
+Lock take_settled_turn(const Lab& lab, Vm vm) {
+  while (true) {
+    if (Lock turn = lab.take_turn(vm.name()); !lab.record(vm).moving()) return turn;
+    migrate(lab, vm, lab.host_of(vm));
+  }
+}
+
 std::vector<MigrationReport> evacuate(const Lab& lab, Host host, const MigrationOptions& options) {
   lab.running(host);
   std::map<int, int> load;

@@ -39,6 +39,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MigrationReport, vm, from, to, pause_ms, near
 // done by a process of the lab's, and goes on if the caller dies. A move to the VM's own host does nothing.
 MigrationReport migrate(const Lab& lab, Vm vm, Host to, const MigrationOptions& options = {});
 
+// Waits for the VM's turn. If a migration of it was left unfinished, has that settled first.
+[[nodiscard]] Lock take_settled_turn(const Lab& lab, Vm vm);
+
 // Moves each VM of a host to the running host that has the fewest.
 std::vector<MigrationReport> evacuate(const Lab& lab, Host host, const MigrationOptions& options = {});
 

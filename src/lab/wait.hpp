@@ -25,8 +25,8 @@ bool wait_until(Clock::duration patience, const Condition& done) {
 
 // Calls `work` on each part, several at a time. Waits for all that began, and throws the first failure.
 template <typename Part, typename Work>
-void for_each_at_once(const std::vector<Part>& parts, const Work& work) {
-  const size_t threads = std::min<size_t>(parts.size(), 16);
+void for_each_at_once(const std::vector<Part>& parts, const Work& work, size_t most_threads = 16) {
+  const size_t threads = std::min(parts.size(), most_threads);
   std::vector<std::future<void>> results;
   for (size_t first = 0; first < threads; ++first) {
     results.push_back(std::async(std::launch::async, [&, first] {

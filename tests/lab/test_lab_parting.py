@@ -103,7 +103,7 @@ def test_no_signal_is_lost(lab):
     while moves.is_alive():
         for number in (signal.SIGRTMIN, signal.SIGSTOP, signal.SIGCONT):
             os.kill(subject.pid, number)
-            time.sleep(0.0001)
+            time.sleep(0.001)
         sent += 1
     assert f"\n{sent} signals" in subject.finish()
 

@@ -74,6 +74,7 @@ class Parting {
 
   Parted run() {
     if (channels_.empty()) return {};
+    copy_all();
     for (Process& process : processes_) hold(process);
     vm_.thaw();
     try {
@@ -86,6 +87,8 @@ class Parting {
     }
     vm_.begin_freeze();
     for (const Process& process : skipped_) require_parted(process);
+    parted_.channels = channels_.size();
+    for (const auto& [inode, channel] : channels_) parted_.copied_bytes += channel.copied_bytes;
     return parted_;
   }
 
@@ -93,15 +96,20 @@ class Parting {
   struct Channel {
     base::Descriptor original;
     base::Descriptor copy;
+    std::string name;
+    uint64_t copied_bytes = 0;
+    bool is_open = false;  // some process has a descriptor for it, and will make the copy's memfd itself
   };
 
-  ino_t open_original(const std::string& link, std::string_view path) {
+  Channel& open_original(const std::string& link, std::string_view path) {
     base::Descriptor file = base::open_file(link, O_RDONLY);
     struct stat identity {};
     base::check(fstat(file.get(), &identity), "examining {}", link);
     require_sealed(file.get(), memfd_name(path));
-    channels_[identity.st_ino].original = std::move(file);
-    return identity.st_ino;
+    Channel& channel = channels_[identity.st_ino];
+    channel.original = std::move(file);
+    channel.name = memfd_name(path);
+    return channel;
   }
 
   void open_originals(const Process& process) {
@@ -109,7 +117,18 @@ class Parting {
       if (channels_.contains(mapping.inode)) continue;
       open_original(fmt::format("/proc/{}/map_files/{:x}-{:x}", process.viewer, mapping.start, mapping.end), mapping.path);
     }
-    for (const OpenFile& file : process.files) open_original(link_to(process, file), file.path);
+    for (const OpenFile& file : process.files) open_original(link_to(process, file), file.path).is_open = true;
+  }
+
+  void copy_all() {
+    std::vector<Channel*> mapped_only;
+    for (auto& [inode, channel] : channels_) {
+      if (!channel.is_open) mapped_only.push_back(&channel);
+    }
+    constexpr size_t kWorthAThread = 32;
+    for_each_at_once(
+        mapped_only, [&](Channel* channel) { fill(*channel, make_memfd(channel->name)); },
+        std::min<size_t>(4, 1 + mapped_only.size() / kWorthAThread));
   }
 
   static std::string link_to(const Process& process, const OpenFile& file) {
@@ -140,24 +159,22 @@ class Parting {
     Borrowed thread(tracer_, stopped, find_system_call(stopped, process.vdso.start, process.vdso.end));
     // First, so that such a descriptor's copy can be the one that is mapped.
     for (const OpenFile& file : process.files) {
-      Channel& channel = channels_.at(open_original(link_to(process, file), file.path));
-      fill(channel, replace_descriptor(thread, file.descriptor, memfd_name(file.path)));
+      Channel& channel = open_original(link_to(process, file), file.path);
+      fill(channel, replace_descriptor(thread, file.descriptor, channel.name));
       ++parted_.descriptors;
     }
     if (process.mappings.empty()) return;
     replace_mappings(thread, process.mappings, [&](const Mapping& mapping) {
       Channel& channel = channels_.at(mapping.inode);
-      if (!channel.copy) fill(channel, make_memfd(memfd_name(mapping.path)));
+      if (!channel.copy) fill(channel, make_memfd(channel.name));
       return channel.copy.get();
     });
     parted_.mappings += process.mappings.size();
   }
 
-  void fill(Channel& channel, base::Descriptor copy) {
-    parted_.copied_bytes += copy_channel(channel.original.get(), copy.get());
-    if (channel.copy) return;
-    channel.copy = std::move(copy);
-    ++parted_.channels;
+  static void fill(Channel& channel, base::Descriptor copy) {
+    channel.copied_bytes += copy_channel(channel.original.get(), copy.get());
+    if (!channel.copy) channel.copy = std::move(copy);
   }
 
   // A vfork parent's mappings were replaced through its child. Its descriptors cannot be.
@@ -177,18 +194,21 @@ class Parting {
   Parted parted_;
 };
 
-// Each channel takes two descriptors.
-void raise_descriptor_limit() {
+// Each channel takes two descriptors. The table is grown at once, since in a process with threads every growth
+// waits for a grace period of the kernel's.
+void make_room_for_descriptors() {
   rlimit limit{};
   base::check(getrlimit(RLIMIT_NOFILE, &limit), "reading the limit on descriptors");
   limit.rlim_cur = limit.rlim_max;
   base::check(setrlimit(RLIMIT_NOFILE, &limit), "raising the limit on descriptors");
+  constexpr rlim_t kPlenty = 8192;
+  close(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kPlenty) - 1));
 }
 
 }  // namespace
 
 Parted part_memory(const Cgroup& vm) {
-  raise_descriptor_limit();
+  make_room_for_descriptors();
   return std::async(std::launch::async, [&] { return Parting(vm).run(); }).get();
 }
 
