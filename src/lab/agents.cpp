@@ -23,13 +23,22 @@ using namespace std::chrono_literals;
 std::vector<std::string> agent_command(const Lab& lab, Host host) {
   std::vector<std::string> words{base::nearwire_command(), "agent", "--state-dir", lab.agent_folder(host),
                                  "--name", host.name()};
+  const auto endpoint = [](Host each) { return each.ipv4() + ":7946"; };
+  std::vector<std::string> peers;
+  for (Host other{0}; other.number < lab.plan().fleet_hosts(); ++other.number) {
+    if (other != host) peers.push_back(endpoint(other));
+  }
+  words.insert(words.end(), {"--set", "fleet.listen=" + endpoint(host), "--set", "fleet.key_file=" + lab.key_file().string()});
+  if (!peers.empty()) words.insert(words.end(), {"--set", fmt::format("fleet.peers={}", fmt::join(peers, ","))});
   if (!lab.plan().budget.empty()) words.insert(words.end(), {"--budget", lab.plan().budget});
   for (const std::string& setting : lab.plan().settings) words.insert(words.end(), {"--set", setting});
   return words;
 }
 
 control::VmSpec spec_of(const Lab& lab, Vm vm, uint64_t incarnation) {
-  return {vm.name(), lab.netns(vm.name()), {vm.ipv4(), vm.ipv6()}, {}, incarnation};
+  const std::vector<pid_t> anchor = Cgroup(lab.anchor_cgroup(vm)).processes();
+  if (anchor.empty()) base::fail("{} has lost its anchor process", vm.name());
+  return {vm.name(), lab.netns(vm.name()), {vm.ipv4(), vm.ipv6()}, {}, incarnation, anchor[0]};
 }
 
 // 0 if the process has ended.

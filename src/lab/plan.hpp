@@ -44,7 +44,7 @@ struct Plan {
   int mtu = 1500;
   std::string budget;                 // of each agent, such as "64MiB"; empty for the agent's default
   std::vector<std::string> settings;  // KEY=VALUE, for each agent
-  bool agents = false;                // false: the network and the hypervisor alone
+  bool agents = true;                 // false: the network and the hypervisor alone
 
   // To join labs of one shape on several machines: the IPv4 addresses of them all, and this one's position.
   std::vector<std::string> machines;
