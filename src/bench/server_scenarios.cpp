@@ -101,7 +101,7 @@ Figures wrk(const Rig& rig, uint64_t /*seed*/, Seconds time) {
 }
 
 Words to_postgres(const char* program) {
-  return {program, "-h", kServerVm.ipv4(), "-p", std::to_string(kServerPort), "-U", "postgres"};
+  return {program, "-h", kServerVm.ipv4(), "-p", std::to_string(kServerPort), "-U", "postgres", "postgres"};
 }
 
 std::unique_ptr<Process> postgres(const Rig& rig, uint64_t /*seed*/) {

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <vector>
 
 namespace nearwire::bench {
 namespace {
@@ -35,20 +34,6 @@ std::string range_of(const Values& values, const char* unit = "") {
   return (low == high ? low : low + "-" + high) + unit;
 }
 
-std::string align(const std::vector<std::vector<std::string>>& lines) {
-  std::vector<size_t> widths(lines.front().size());
-  for (const auto& line : lines) {
-    for (size_t i = 0; i < line.size(); ++i) widths[i] = std::max(widths[i], line[i].size());
-  }
-  std::string text;
-  for (const auto& line : lines) {
-    text += fmt::format("  {:<{}}", line[0], widths[0]);
-    for (size_t i = 1; i < line.size(); ++i) text += fmt::format("  {:>{}}", line[i], widths[i]);
-    text += '\n';
-  }
-  return text;
-}
-
 }  // namespace
 
 std::string short_number(double value) {
@@ -59,7 +44,7 @@ std::string short_number(double value) {
   return fmt::format("{:.{}f}", value, value >= 10 ? 1 : value >= 0.1 ? 2 : 4);
 }
 
-std::string format_row(const Json& row) {
+std::vector<std::vector<std::string>> cells_of(const Json& row) {
   const Json& paths = row.at("paths");
   std::vector<std::string> figures;
   std::vector<std::string> rivals;
@@ -76,7 +61,7 @@ std::string format_row(const Json& row) {
   for (const std::string& rival : rivals) lines[0].push_back("to " + rival);
 
   for (const std::string& figure : figures) {
-    auto& line = lines.emplace_back(1, figure);
+    auto& line = lines.emplace_back(1, "  " + figure);
     std::ranges::replace(line[0], '_', ' ');
     for (const Json& rounds : paths) line.push_back(range_of(values_of(rounds, figure)));
     for (const std::string& rival : rivals) {
@@ -84,8 +69,7 @@ std::string format_row(const Json& row) {
           range_of(ratios(values_of(paths["nearwire"], figure), values_of(paths[rival], figure)), "x"));
     }
   }
-  return fmt::format("{} (CPUs {})\n{}", row.at("name").get<std::string>(),
-                     fmt::join(row.at("cpus").get<std::vector<int>>(), ","), align(lines));
+  return lines;
 }
 
 }  // namespace nearwire::bench

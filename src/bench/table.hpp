@@ -2,14 +2,15 @@
 
 #include <nlohmann/json.hpp>
 #include <string>
+#include <vector>
 
 namespace nearwire::bench {
 
 // To about three digits.
 std::string short_number(double value);
 
-// A row of results as text: each figure's range on each path, and the range of Nearwire's ratio to each other
-// path within a round.
-std::string format_row(const nlohmann::ordered_json& row);
+// A row of results as a table: each figure's range on each path, and the range of Nearwire's ratio to each
+// other path within a round.
+std::vector<std::vector<std::string>> cells_of(const nlohmann::ordered_json& row);
 
 }  // namespace nearwire::bench

@@ -5,6 +5,7 @@
 #include "bench/run.hpp"
 #include "bench/table.hpp"
 #include "cli/command.hpp"
+#include "cli/table.hpp"
 
 namespace nearwire::cli {
 namespace {
@@ -43,10 +44,17 @@ void define_larkspur(CLI::App& command, bench::Settings& settings) {
   add("--warmup", settings.warmup, "Seconds at peak before measuring")->check(CLI::Range(0.0, 3600.0));
 }
 
+std::string row_text(const nlohmann::ordered_json& row) {
+  const std::vector<Row> cells = bench::cells_of(row);
+  return fmt::format("{} (CPUs {})\n{}", row.at("name").get<std::string>(),
+                     fmt::join(row.at("cpus").get<std::vector<int>>(), ","),
+                     table_text(cells, "<" + std::string(cells[0].size() - 1, '>')));
+}
+
 void run(Arguments& given) {
   for (const std::string& path : given.paths) given.settings.paths.push_back(nlohmann::json(path));
   const auto results = bench::run(given.settings, [&](const auto& row) {
-    (given.json ? std::cerr : std::cout) << bench::format_row(row) << std::endl;
+    (given.json ? std::cerr : std::cout) << row_text(row) << std::endl;
   });
   std::cout << (given.json ? results.dump() : "seeds " + results.at("seeds").dump()) << '\n';
 }
