@@ -1,0 +1,51 @@
+"""Checks the protocol's models exhaustively with spin, and that each planted bug is found."""
+
+import os
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+
+LONG = bool(os.environ.get("NEARWIRE_LONG"))
+SIZES = {"switch": f"BYTES={5 if LONG else 3}", "pairing": f"DISTURBANCES={5 if LONG else 3}"}
+
+
+def search(folder, model, *defines):
+    """Returns the verifier's output."""
+    options = [f"-D{define}" for define in (SIZES[model], *defines)]
+    for command in (
+        ["spin", "-a", *options, Path(__file__).with_name(f"{model}.pml")],
+        ["cc", "-O1", "-w", "-DSAFETY", "-DCOLLAPSE", "-DMEMLIM=16384", "-o", "pan", "pan.c"],
+    ):
+        subprocess.run(command, cwd=folder, check=True)
+    return subprocess.run(["./pan", "-m100000"], cwd=folder, capture_output=True, text=True).stdout
+
+
+@pytest.mark.parametrize("model", [["switch"], ["switch", "DOORBELL"], ["pairing"]], ids="-".join)
+def test_no_state_breaks_a_promise(tmp_path, model):
+    output = search(tmp_path, *model)
+    print(re.search(r"\d+ states, stored", output)[0])
+    assert "errors: 0" in output and "not completed" not in output and "too small" not in output, output
+
+
+@pytest.mark.parametrize(
+    "model, bug, symptom",
+    [
+        (["switch"], "NO_SEAL_CHECK", "assertion violated"),
+        (["switch"], "NO_COUNT_CHECK", "assertion violated"),
+        (["switch"], "STORE_NOT_SWAP", "assertion violated"),
+        (["switch"], "DISARM_OVER_RECORDS", "assertion violated"),
+        (["switch", "DOORBELL"], "PART_BEFORE_SEAL", "assertion violated"),
+        (["switch"], "SEAL_TRUSTS_THE_FLAG", "invalid end state"),
+        (["switch"], "SILENT_SPILL", "invalid end state"),
+        (["switch"], "NO_SECOND_LOOK", "invalid end state"),
+        (["pairing"], "NO_COOKIE_CHECK", "assertion violated"),
+        (["pairing"], "ENABLE_BEFORE_MAPPED", "assertion violated"),
+        (["pairing"], "PAIR_WHILE_DEPARTING", "assertion violated"),
+        (["pairing"], "NO_RECOVERY", "assertion violated"),
+        (["pairing"], "NO_HANG_UP_AFTER_RESTART", "assertion violated"),
+    ],
+)
+def test_a_planted_bug_is_found(tmp_path, model, bug, symptom):
+    assert f"pan:1: {symptom}" in search(tmp_path, *model, f"BUG_{bug}")

@@ -1,0 +1,176 @@
+#include "parties.hpp"
+
+#include <algorithm>
+#include <cstring>
+#include <numeric>
+
+namespace nearwire::simulation {
+namespace {
+
+using channel::step;
+
+constexpr uint64_t kWithheld = ~uint64_t{0} << 3;
+
+unsigned char byte_at(int side, size_t offset) {
+  return static_cast<unsigned char>((((offset + 1) * 0x9e3779b1) >> 16) + side);
+}
+
+// A copy can be interrupted half-way.
+void fill(unsigned char* bytes, uint32_t size, int side, size_t offset) {
+  for (uint32_t index = 0; index < size; ++index) {
+    if (index == size / 2) step();
+    bytes[index] = byte_at(side, offset + index);
+  }
+}
+
+void compare(const unsigned char* bytes, size_t size, int side, size_t& offset) {
+  for (size_t index = 0; index < size; ++index) {
+    if (index == size / 2) step();
+    if (bytes[index] != byte_at(side, offset++)) fail("a byte was lost, repeated, reordered or changed");
+  }
+}
+
+}  // namespace
+
+World::World(channel::Channel& channel, std::array<channel::Ledger, 2>& ledgers, bool event_loops, bool tight)
+    : channel_(channel), ledgers_(ledgers), event_loops_(event_loops) {
+  channel.header.block_limit.store(1);
+  channel::grant_block(channel, 0);
+  if (tight) channel.free_chunks[0].fetch_and(~kWithheld);
+}
+
+void World::expect(int side, const Flow& flow) {
+  directions_.at(side).tcp.resize(std::reduce(flow.writes.begin(), flow.writes.end(), size_t{0}));
+}
+
+void World::wake_sleepers(int side) {
+  if (!channel::claim_sleepers(ring(side))) return;
+  step();
+  if (!parted_) ++directions_.at(side).futex_wakes;
+}
+
+bool World::write_to_ring(int side, channel::Writer& writer, uint32_t size, uint64_t sent) {
+  Direction& direction = directions_.at(side);
+  if (!writer.open(sent)) return false;
+  channel::Writer::Draft draft = writer.reserve(size);
+  if (draft.bytes == nullptr) {
+    writer.await_room();
+    return false;
+  }
+  fill(draft.bytes, size, side, direction.wrote);
+  if (!writer.commit(draft, size, sent)) {
+    writer.discard(draft);
+    return false;
+  }
+  direction.ring_bytes += size;
+  wake_sleepers(side);
+  if (channel::announce(channel_.doorbell[side], 0)) {
+    step();
+    if (!parted_) direction.bell = true;
+  }
+  return true;
+}
+
+void World::write(int side, const Flow& flow) {
+  Direction& direction = directions_.at(side);
+  channel::Writer writer(channel_, ring(side));
+  const auto notify_of_tcp = [&] {
+    wake_sleepers(side);
+    step();
+  };
+  uint64_t sent = 0;
+  writer.publish_sent(sent);
+  for (const uint32_t size : flow.writes) {
+    direction.offered += size;
+    if (deviate() || !write_to_ring(side, writer, size, sent)) {
+      writer.publish_sent(sent + size);
+      notify_of_tcp();
+      fill(&direction.tcp.at(sent), size, side, direction.wrote);
+      sent += size;
+      direction.tcp_end = sent;
+    }
+    direction.wrote += size;
+    // Like a program that waits for an answer, which leaves a lost wake-up with nothing to hide it.
+    block_until([&] { return direction.read + flow.ahead >= direction.wrote || direction.reader_is_dead; });
+  }
+  channel::seal(ring(side));
+  notify_of_tcp();
+  direction.fin = true;
+}
+
+void World::sleep_on_futex(int side, const channel::Reader& reader, uint64_t taken) {
+  Direction& direction = directions_.at(side);
+  ring(side).sleeping.store(1);
+  if (channel::Tail{ring(side).tail.load()}.written() != reader.collected() || !reader.tcp_is_quiet(taken))
+    return;
+  const uint32_t wakes = direction.futex_wakes;
+  if (ring(side).sleeping.load() == 1) block_until([&] { return direction.futex_wakes != wakes; });
+}
+
+void World::sleep_in_event_loop(int side, uint64_t taken) {
+  Direction& direction = directions_.at(side);
+  channel::Doorbell& doorbell = channel_.doorbell[side];
+  doorbell.wanted.store(1);
+  if (doorbell.ready[0].load() == 0) {
+    block_until([&] { return direction.bell || direction.fin || direction.tcp_end > taken; });
+    direction.bell = false;
+  }
+  doorbell.ready[0].exchange(0);
+}
+
+void World::read(int side, const Flow& flow) {
+  Direction& direction = directions_.at(side);
+  channel::Reader reader(channel_, ring(side), ledgers_.at(side));
+  size_t offset = 0;
+  uint64_t taken = 0;
+  reader.arm(taken);
+  for (;; direction.read = offset) {
+    if (!reader.collect()) fail("an honest ring was taken for nonsense");
+    if (reader.unread() > 0) {
+      const uint32_t count =
+          reader.read(flow.read_size, false, [&](const unsigned char* bytes, uint32_t size) {
+            compare(bytes, size, side, offset);
+            direction.ring_read += size;
+            return size;
+          });
+      if (count == 0) fail("unread bytes could not be read");
+      static_cast<void>(reader.claim_waiting_writer(taken));
+    } else if (reader.tcp_is_quiet(taken) && !(event_loops_ && direction.fin) && !deviate()) {
+      event_loops_ ? sleep_in_event_loop(side, taken) : sleep_on_futex(side, reader, taken);
+    } else if (reader.disarm()) {
+      step();
+      block_until([&] { return direction.fin || direction.tcp_end > taken; });
+      const size_t count = std::min<size_t>(direction.tcp_end - taken, flow.read_size);
+      if (count == 0) break;
+      compare(&direction.tcp.at(taken), count, side, offset);
+      taken += count;
+      reader.arm(taken);
+    }
+  }
+  if (offset < direction.wrote) fail("EOF after lost bytes");
+  if (offset > direction.offered) fail("more was read than was written");
+}
+
+void World::seal_and_wake() {
+  for (const int side : {0, 1}) {
+    Direction& direction = directions_.at(side);
+    // The agent sets linger on the reader's socket unless this count is 0.
+    if (channel::seal(ring(side)) == 0 && direction.ring_read < direction.ring_bytes)
+      fail("a seal missed unread bytes");
+  }
+  for (const int side : {0, 1}) {
+    ring(side).sleeping.store(0);
+    step();
+    ++directions_.at(side).futex_wakes;
+    directions_.at(side).bell = true;
+  }
+}
+
+void World::reclaim_and_grant_again() {
+  if (!channel::reclaim_block(channel_, 0)) return;
+  step();
+  std::memset(channel_.pool, 0, channel::kBlockBytes);
+  channel::grant_block(channel_, 0);
+}
+
+}  // namespace nearwire::simulation

@@ -1,0 +1,80 @@
+// The parties to a channel, running the real code of src/channel over a mock kernel. They follow the guest's
+// and the agent's order of calls, but no wait has a timeout, so that a lost wake-up is a deadlock.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <functional>
+#include <vector>
+
+#include "channel/host.hpp"
+#include "channel/reader.hpp"
+#include "channel/writer.hpp"
+
+namespace nearwire::simulation {
+
+// Whatever runs the parties defines these.
+bool deviate();                                       // usually false
+void block_until(const std::function<bool()>& done);  // `done` reads the mock kernel alone
+[[noreturn]] void fail(const char* what);
+
+// The bytes that one side sends to the other.
+struct Flow {
+  std::vector<uint32_t> writes;  // their sizes
+  uint32_t read_size;
+  size_t ahead;  // how many bytes the writer may be ahead of the reader as it begins a write
+};
+
+// The kernel's part of one direction, and what its programs have seen.
+struct Direction {
+  std::vector<unsigned char> tcp;
+  std::atomic<size_t> tcp_end = 0;
+  std::atomic<bool> fin = false;
+  std::atomic<uint32_t> futex_wakes = 0;
+  std::atomic<bool> bell = false;
+
+  std::atomic<size_t> wrote = 0;    // by the results of calls
+  std::atomic<size_t> offered = 0;  // with the call under way
+  std::atomic<size_t> read = 0;
+  std::atomic<bool> reader_is_dead = false;
+  std::atomic<size_t> ring_bytes = 0;
+  std::atomic<size_t> ring_read = 0;
+};
+
+class World {
+ public:
+  // The pool is one block, or, if `tight`, three chunks of it.
+  World(channel::Channel& channel, std::array<channel::Ledger, 2>& ledgers, bool event_loops, bool tight);
+
+  // `side` is the reader's, here and below. Call before any party starts.
+  void expect(int side, const Flow& flow);
+  void write(int side, const Flow& flow);
+  void read(int side, const Flow& flow);
+
+  void seal_and_wake();
+  void reclaim_and_grant_again();
+  // The kernel closes the sockets of a process that has died.
+  void close_for_dead(int side) {
+    directions_.at(1 - side).fin = true;
+    directions_.at(side).reader_is_dead = true;
+  }
+  // From now on neither side's wake-ups reach the other.
+  void part() { parted_ = true; }
+
+  [[nodiscard]] const Direction& direction(int side) const { return directions_.at(side); }
+
+ private:
+  channel::Ring& ring(int side) { return channel_.slots[0].ring[side]; }
+  bool write_to_ring(int side, channel::Writer& writer, uint32_t size, uint64_t sent);
+  void wake_sleepers(int side);
+  void sleep_on_futex(int side, const channel::Reader& reader, uint64_t taken);
+  void sleep_in_event_loop(int side, uint64_t taken);
+
+  channel::Channel& channel_;
+  std::array<channel::Ledger, 2>& ledgers_;
+  bool event_loops_;
+  bool parted_ = false;
+  std::array<Direction, 2> directions_;
+};
+
+}  // namespace nearwire::simulation

@@ -1,0 +1,71 @@
+"""Builds the simulation of the real channel code: as it is, with sanitizers, and with bugs planted in it."""
+
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+HERE = Path(__file__).parent
+SOURCE = HERE.parents[1] / "src"
+DEVIATIONS = "4" if os.environ.get("NEARWIRE_LONG") else "3"
+SIMULATION = ["-DNEARWIRE_SIMULATION", HERE / "explore.cpp"]
+
+# The file, the text as it is, and the text with the bug.
+BUGS = {
+    "no seal check": ("layout.hpp", "(word & (kArmed | kSealed)) == kArmed", "(word & kArmed) != 0"),
+    "no check of the TCP count": ("writer.hpp", "ring_->tcp_taken.load() == sent", "true"),
+    "a store for the swap": (
+        "writer.hpp",
+        "if (!ring_->tail.compare_exchange(word, (word & kKept) | position)) continue;",
+        "ring_->tail.store((word & kKept) | position);",
+    ),
+    "disarming over unseen records": ("reader.hpp", "if (Tail{word}.written() != collected_) return false;", ""),
+    "a chunk freed while it is read": ("reader.hpp", "if (taken < rest) break;", "if (taken < rest) {"
+                                       " give_back(*channel_, {at.chunk, chunks_for(entry.length)}); break; }"),
+    "a chunk taken without a swap": (
+        "pool.hpp",
+        "if (!channel.free_chunks[block].compare_exchange(free, free & ~extent.bits())) continue;",
+        "channel.free_chunks[block].store(free & ~extent.bits());",
+    ),
+    "a block reclaimed while in use": (
+        "host.hpp",
+        "return channel.free_chunks[block].compare_exchange(all_free, 0);",
+        "return channel.free_chunks[block].exchange(0) != 0 || all_free == 0;",
+    ),
+    "no ready bit": ("host.hpp", "if ((word.load() & bit) == 0) word.fetch_or(bit);", ""),
+    "sleeping with bytes on TCP": ("reader.hpp", "ring_->tcp_sent.load() == taken + 1", "true"),
+}
+
+
+def build_and_run(folder, source, options, *arguments):
+    program = folder / "program"
+    compiler = ["c++", "-std=c++20", "-O2", "-g1", f"-I{source}", "-o", program, HERE / "parties.cpp"]
+    subprocess.run([*compiler, *options], check=True)
+    done = subprocess.run([program, *arguments], capture_output=True, text=True)
+    print(done.stdout, done.stderr)
+    return done
+
+
+def test_every_schedule_keeps_the_stream_intact(tmp_path):
+    assert build_and_run(tmp_path, SOURCE, SIMULATION, DEVIATIONS).returncode == 0
+
+
+def test_no_schedule_trips_the_address_or_undefined_behaviour_sanitizer(tmp_path):
+    options = [*SIMULATION, "-fsanitize=address,undefined", "-fno-sanitize-recover=all"]
+    assert build_and_run(tmp_path, SOURCE, options, "2").returncode == 0
+
+
+def test_real_threads_do_not_race(tmp_path):
+    assert build_and_run(tmp_path, SOURCE, ["-fsanitize=thread", HERE / "threads.cpp"]).returncode == 0
+
+
+@pytest.mark.parametrize("bug", BUGS)
+def test_a_planted_bug_is_found(tmp_path, bug):
+    name, right, wrong = BUGS[bug]
+    header = shutil.copytree(SOURCE / "channel", tmp_path / "channel") / name
+    assert right in header.read_text(), f"{name} has changed: plant this bug in its new text"
+    header.write_text(header.read_text().replace(right, wrong))
+    verdict = build_and_run(tmp_path, tmp_path, SIMULATION, "3").stdout
+    assert "FAILED" in verdict and "proves too little" not in verdict
