@@ -34,7 +34,8 @@ class Atomic {
   // On failure, `expected` receives the current value.
   bool compare_exchange(T& expected, T desired) {
     step();
-    return __atomic_compare_exchange_n(&value_, &expected, desired, false, __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST);
+    return __atomic_compare_exchange_n(&value_, &expected, desired, false, __ATOMIC_SEQ_CST,
+                                       __ATOMIC_SEQ_CST);
   }
   T fetch_or(T bits) {
     step();

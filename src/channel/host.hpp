@@ -17,7 +17,8 @@ inline bool reclaim_block(Channel& channel, uint32_t block) {
 }
 
 inline bool slot_is_vacated(const Channel& channel, uint32_t slot) {
-  return (channel.tenancy[slot][0].state.load() & channel.tenancy[slot][1].state.load() & Tenancy::kLeft) != 0;
+  return (channel.tenancy[slot][0].state.load() & channel.tenancy[slot][1].state.load() & Tenancy::kLeft) !=
+         0;
 }
 
 // Prepares a new or vacated slot, apart from its tenancies' descriptors and cookies.
@@ -37,12 +38,16 @@ inline bool claim_sleepers(Ring& ring) {
   return ring.sleeping.load() != 0 && ring.sleeping.exchange(0) != 0;
 }
 
-// Tells the side that reads `slot` to look at it. True if the caller must now ring that side's bell. The
-// sleeper sets `wanted` and then reads `ready`; this sets `ready` and then reads `wanted`.
-inline bool announce(Doorbell& doorbell, uint32_t slot) {
+inline void mark_ready(Doorbell& doorbell, uint32_t slot) {
   Atomic<uint64_t>& word = doorbell.ready[slot / 64];
   const uint64_t bit = uint64_t{1} << (slot % 64);
   if ((word.load() & bit) == 0) word.fetch_or(bit);
+}
+
+// Tells the side that reads `slot` to look at it. True if the caller must now ring that side's bell. The
+// sleeper sets `wanted` and then reads `ready`; this sets `ready` and then reads `wanted`.
+inline bool announce(Doorbell& doorbell, uint32_t slot) {
+  mark_ready(doorbell, slot);
   return doorbell.wanted.load() != 0 && doorbell.wanted.exchange(0) != 0;
 }
 

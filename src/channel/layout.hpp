@@ -22,8 +22,8 @@ inline constexpr char kMemfdPrefix[] = "nearwire-channel";
 inline constexpr uint32_t kReadyWords = 7;  // what fits in a cache line beside Doorbell::wanted
 inline constexpr uint32_t kSlots = kReadyWords * 64;
 
-inline constexpr uint32_t kChunkBytes = 512;                           // the unit a write takes
-inline constexpr uint32_t kChunksPerBlock = 64;                        // one word of the free map
+inline constexpr uint32_t kChunkBytes = 512;                            // the unit a write takes
+inline constexpr uint32_t kChunksPerBlock = 64;                         // one word of the free map
 inline constexpr uint32_t kBlockBytes = kChunkBytes * kChunksPerBlock;  // the unit the agent grants
 inline constexpr uint32_t kBlocks = 256;
 inline constexpr uint32_t kChunks = kBlocks * kChunksPerBlock;
@@ -35,8 +35,8 @@ struct Tail {
   static constexpr uint64_t kNewestMask = uint64_t{kChunks - 1} << kNewestShift;
   static constexpr uint64_t kRunMask = uint64_t{0x7fff} << kRunShift;
   static constexpr uint64_t kWriterWaits = uint64_t{1} << 61;  // the reader clears it once there is room
-  static constexpr uint64_t kArmed = uint64_t{1} << 62;   // the reader takes ring bytes
-  static constexpr uint64_t kSealed = uint64_t{1} << 63;  // no write ever counts again
+  static constexpr uint64_t kArmed = uint64_t{1} << 62;        // the reader takes ring bytes
+  static constexpr uint64_t kSealed = uint64_t{1} << 63;       // no write ever counts again
 
   uint64_t word;
 
@@ -100,8 +100,9 @@ struct alignas(64) Header {
   uint32_t layout_version;
   Atomic<uint32_t> state;
   Atomic<uint32_t> block_limit;  // agent: no block at or past this one is granted
-  Atomic<uint32_t> blocks_used;  // guests raise it to the highest block they took, plus 1; the agent resets it
-  Atomic<uint32_t> starved;      // a guest that finds no chunk sets it and sends Grow; the agent clears it
+  Atomic<uint32_t>
+      blocks_used;           // guests raise it to the highest block they took, plus 1; the agent resets it
+  Atomic<uint32_t> starved;  // a guest that finds no chunk sets it and sends Grow; the agent clears it
 };
 
 struct Channel {

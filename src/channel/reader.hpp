@@ -1,8 +1,8 @@
 // The reading end of a ring. The protocol is at the top of writer.hpp.
 //
 // Records are chained from newest to oldest, so that a writer never touches one after its commit and the
-// reader can free each as soon as it is read. `collect` walks the new ones, checks them, and notes their order
-// in private memory. Nothing but payload is read from shared memory after that.
+// reader can free each as soon as it is read. `collect` walks the new ones, checks them, and notes their
+// order in private memory. Nothing but payload is read from shared memory after that.
 #pragma once
 
 #include "channel/pool.hpp"
@@ -34,7 +34,8 @@ class Reader {
     uint32_t next = 0;
     for (uint32_t records = 0;; ++records) {
       const RecordHeader header = read_header(chunk);
-      if (records == kChunks || header.length == 0 || header.length > missing || !fits(chunk, header.length)) {
+      if (records == kChunks || header.length == 0 || header.length > missing ||
+          !fits(chunk, header.length)) {
         return false;
       }
       ledger_->entries[chunk] = {static_cast<uint16_t>(header.length), static_cast<uint16_t>(next)};
@@ -97,7 +98,8 @@ class Reader {
     }
   }
 
-  // True if no record can follow those collected, so that the kernel's queue comes next. Otherwise collect again.
+  // True if no record can follow those collected, so that the kernel's queue comes next. Otherwise collect
+  // again.
   [[nodiscard]] bool disarm() {
     uint64_t word = ring_->tail.load();
     if (Tail{word}.written() != collected_) return false;
@@ -111,7 +113,8 @@ class Reader {
 
   // After a read. True if the writer waits and now has room; the caller must tell it.
   [[nodiscard]] bool claim_waiting_writer(uint64_t taken) {
-    if (!Tail{ring_->tail.load()}.writer_waits() || unread() > peak_ / 2 || !tcp_is_quiet(taken)) return false;
+    if (!Tail{ring_->tail.load()}.writer_waits() || unread() > peak_ / 2 || !tcp_is_quiet(taken))
+      return false;
     peak_ = unread();
     ring_->tail.fetch_and(~Tail::kWriterWaits);
     return true;

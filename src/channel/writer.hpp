@@ -1,13 +1,13 @@
 // The switch protocol, by which one direction of a connection alternates between TCP and its ring.
 //
 // Ring bytes always come before the kernel's queue. The reader arms the ring with the number of bytes it has
-// taken from TCP. The writer adds to the ring only while it is armed with exactly the number that it has sent,
-// so nothing is left on TCP for the new bytes to overtake. The writer may turn to TCP at any moment: the
-// numbers then differ, and the ring stays closed until the reader has caught up. Before any kernel read the
-// reader disarms, which succeeds only if it has seen every record.
+// taken from TCP. The writer adds to the ring only while it is armed with exactly the number that it has
+// sent, so nothing is left on TCP for the new bytes to overtake. The writer may turn to TCP at any moment:
+// the numbers then differ, and the ring stays closed until the reader has caught up. Before any kernel read
+// the reader disarms, which succeeds only if it has seen every record.
 //
-// Arming, disarming, sealing and writing all change the tail word, a write by compare-and-swap after its bytes
-// are in place. So a write is wholly before a disarm or a seal, or it fails and is made again over TCP.
+// Arming, disarming, sealing and writing all change the tail word, a write by compare-and-swap after its
+// bytes are in place. So a write is wholly before a disarm or a seal, or it fails and is made again over TCP.
 #pragma once
 
 #include "channel/pool.hpp"
@@ -65,8 +65,8 @@ class Writer {
 
   void discard(const Draft& draft) { give_back(*channel_, draft.extent); }
 
-  // Lets the reader know, without a system call, whether the kernel can have bytes for it. Call before a kernel
-  // write, with that write counted in full, and again after it.
+  // Lets the reader know, without a system call, whether the kernel can have bytes for it. Call before a
+  // kernel write, with that write counted in full, and again after it.
   void publish_sent(uint64_t sent) { ring_->tcp_sent.store(sent + 1); }
 
   // Asks to be told when there is room. The caller then checks `reader_progress` once more.
@@ -74,7 +74,9 @@ class Writer {
 
  private:
   // `tail` is read first: if the reader arms with another number after that, the run's number changes too.
-  [[nodiscard]] bool open(Tail tail, uint64_t sent) const { return tail.open() && ring_->tcp_taken.load() == sent; }
+  [[nodiscard]] bool open(Tail tail, uint64_t sent) const {
+    return tail.open() && ring_->tcp_taken.load() == sent;
+  }
 
   void trim(Draft& draft, uint32_t length) {
     const uint32_t needed = chunks_for(length);

@@ -22,6 +22,9 @@ void start(char** environment);
 // Whether `dispatch` ever does more with this system call than make it. Process creation is apart, below.
 bool intercepts(long number);
 
+// The same for this one call, cheaply. False for most calls on descriptors other than TCP sockets.
+bool concerns(const Call& call);
+
 // Makes the call, and returns its result or -errno. The program's signal handlers never run inside the guest:
 // a signal that arrives meanwhile is held, and delivered just before this returns or restarts the call.
 // rt_sigaction must come here too, as must execve and execveat.
@@ -35,9 +38,15 @@ void before_child(Child child);
 void after_child_in_parent(Child child);  // also if it failed
 void after_fork_in_child();
 
+// Around an exec that does not go through `dispatch`.
+void before_exec();
+void after_failed_exec();
+
 // The socket is about to reach code that cannot see rings. Its unread bytes go back to the kernel.
 void keep_on_tcp(int descriptor, wire::Reason reason);
-// The same for every socket of the process, now and later.
+// The same, and the guest forgets the descriptor, because that code may also close it.
+void give_away(int descriptor, wire::Reason reason);
+// keep_on_tcp for every socket of the process, now and later.
 void keep_process_on_tcp(wire::Reason reason);
 
 // Lets go of what an interrupted `dispatch` held, in a thread that is cancelled inside `front::block`.

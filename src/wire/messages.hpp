@@ -32,10 +32,21 @@ inline constexpr uint32_t kVersion = 1;
 // The abstract address, without its leading zero byte and with no trailing one.
 inline constexpr char kAgentAddress[] = "nearwire-agent";
 
-enum class Type : uint32_t { kHello = 1, kOffer, kMapped, kGrow, kHandBack, kGrant, kAttach, kRefuse, kHandedBack, kUnread };
+enum class Type : uint32_t {
+  kHello = 1,
+  kOffer,
+  kMapped,
+  kGrow,
+  kHandBack,
+  kGrant,
+  kAttach,
+  kRefuse,
+  kHandedBack,
+  kUnread
+};
 
-// Carries two descriptors: the mailbox (a memfd sealed against shrinking) and the process's bell. If a version
-// differs, the agent closes the socket without touching the mailbox, and the process stays on TCP.
+// Carries two descriptors: the mailbox (a memfd sealed against shrinking) and the process's bell. If a
+// version differs, the agent closes the socket without touching the mailbox, and the process stays on TCP.
 struct Hello {
   Type type = Type::kHello;
   uint32_t wire_version;

@@ -13,12 +13,15 @@
 namespace nearwire::wire {
 
 // In st_mtim.tv_nsec: st_mtim.tv_sec is to be added to the bytes sent, and st_atim.tv_sec to those received.
-inline constexpr long kRebased = 1;
+// The kernel recycles socket inodes without clearing their times, so the mark depends on the inode's number.
+inline long rebased_tag(const struct stat& inode) {
+  return static_cast<long>(1 + inode.st_ino % 999'999'999);
+}
 
 // `queued` is SIOCOUTQ, read while `info.tcpi_bytes_acked` stood still, on an established socket.
 inline uint64_t bytes_sent(const tcp_info& info, uint32_t queued, const struct stat& inode) {
   const uint64_t sequence = info.tcpi_bytes_acked + queued;
-  if (inode.st_mtim.tv_nsec == kRebased) return sequence + inode.st_mtim.tv_sec;
+  if (inode.st_mtim.tv_nsec == rebased_tag(inode)) return sequence + inode.st_mtim.tv_sec;
   // The end that connected counts its SYN as acknowledged. The counters of data alone give that away.
   const uint64_t data = info.tcpi_bytes_sent - info.tcpi_bytes_retrans + info.tcpi_notsent_bytes;
   return data + 1 == sequence ? data : sequence;
@@ -26,7 +29,8 @@ inline uint64_t bytes_sent(const tcp_info& info, uint32_t queued, const struct s
 
 // `unread` is FIONREAD, read while `info.tcpi_bytes_received` stood still, on an established socket.
 inline uint64_t bytes_taken(const tcp_info& info, uint32_t unread, const struct stat& inode) {
-  return info.tcpi_bytes_received - unread + (inode.st_mtim.tv_nsec == kRebased ? inode.st_atim.tv_sec : 0);
+  return info.tcpi_bytes_received - unread +
+         (inode.st_mtim.tv_nsec == rebased_tag(inode) ? inode.st_atim.tv_sec : 0);
 }
 
 }  // namespace nearwire::wire

@@ -1,0 +1,39 @@
+// How a socket takes a slot and leaves it.
+#pragma once
+
+#include "guest/socket.hpp"
+
+namespace nearwire::guest {
+
+// With the lock of that direction, and a slot. Each does nothing while a kernel call is under way.
+void open_incoming(Socket& socket);  // arms the ring
+void open_outgoing(Socket& socket);  // lets the reader know how much is on TCP
+
+// Reads the options that rings honour from the kernel.
+void load_options(Socket& socket);
+
+// True if the slot is of no more use. With either lock, and a slot.
+bool slot_is_spent(Socket& socket);
+
+enum class Cause {
+  kChoice,     // the connection goes on over TCP
+  kClose,      // the last descriptor is about to be closed
+  kKernelEnd,  // the kernel has reported FIN or an error
+  kNonsense,   // the ring cannot be believed
+};
+
+// With no lock held.
+void lock_and_detach(Socket& socket, Cause cause);
+
+// The rest need process_lock and no other.
+
+void attach(Socket& socket, Mapping& mapping, uint32_t slot);
+// Seals both rings, and moves unread bytes to the socket's residue. Does nothing without a slot.
+void detach(Socket& socket, Cause cause = Cause::kChoice);
+void detach_all(Mapping& mapping);
+void detach_all();
+
+// Drops the connection with a reset. The socket then reports ECONNRESET, as if the peer had sent one.
+void reset_connection(Socket& socket, int descriptor);
+
+}  // namespace nearwire::guest

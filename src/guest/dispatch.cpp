@@ -1,0 +1,379 @@
+// Which part of the guest takes which system call.
+#include <fcntl.h>
+#include <linux/aio_abi.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+
+#include "guest/buffers.hpp"
+#include "guest/epoll.hpp"
+#include "guest/files.hpp"
+#include "guest/options.hpp"
+#include "guest/poll.hpp"
+#include "guest/session.hpp"
+#include "guest/splice.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+using Kind = File::Kind;
+using wire::Reason;
+
+// What makes a call the guest's business.
+enum class Trigger {
+  kNever,
+  kFirstDescriptor,   // its first argument is followed
+  kEitherDescriptor,  // its first or second
+  kSplice,            // its first or third
+  kAnyFile,           // the process has had something followed
+  kAlways,
+};
+
+constexpr Trigger trigger_of(long number) {
+  switch (number) {
+    case SYS_read:
+    case SYS_readv:
+    case SYS_recvfrom:
+    case SYS_preadv2:
+    case SYS_write:
+    case SYS_writev:
+    case SYS_sendto:
+    case SYS_pwritev2:
+    case SYS_connect:
+    case SYS_listen:
+    case SYS_shutdown:
+    case SYS_close:
+    case SYS_dup:
+    case SYS_setsockopt:
+    case SYS_getsockopt:
+    case SYS_ioctl:
+    case SYS_fcntl:
+    case SYS_epoll_wait:
+    case SYS_epoll_pwait:
+    case SYS_epoll_pwait2:
+      return Trigger::kFirstDescriptor;
+    case SYS_sendfile:
+    case SYS_dup2:
+    case SYS_dup3:
+      return Trigger::kEitherDescriptor;
+    case SYS_splice:
+    case SYS_epoll_ctl:
+      return Trigger::kSplice;
+    case SYS_poll:
+    case SYS_ppoll:
+    case SYS_select:
+    case SYS_pselect6:
+    case SYS_sendmsg:
+    case SYS_sendmmsg:
+    case SYS_close_range:
+    case SYS_io_submit:
+    case SYS_execve:
+    case SYS_execveat:
+      return Trigger::kAnyFile;
+    case SYS_socket:
+    case SYS_accept:
+    case SYS_accept4:
+    case SYS_epoll_create:
+    case SYS_epoll_create1:
+    case SYS_recvmsg:
+    case SYS_recvmmsg:
+    case SYS_rt_sigaction:
+    case SYS_prctl:
+    case SYS_seccomp:
+    case SYS_io_uring_setup:
+      return Trigger::kAlways;
+    default:
+      return Trigger::kNever;
+  }
+}
+
+// Runs `handle` inside the guest, again for as long as a signal restarts the call.
+template <typename Handle>
+long inside(const Call& call, Handle&& handle) {
+  Thread& thread = front::this_thread();
+  for (;;) {
+    enter(thread);
+    thread.wait_mask = nullptr;
+    attend();
+    const long result = handle();
+    leave(thread);
+    if (result == kPass) return front::block(call);
+    if (result != kRestart) return result;
+  }
+}
+
+template <typename T, typename Handle>
+long with(Kind kind, long descriptor, Handle&& handle) {
+  File* file = acquire(kind, descriptor);
+  if (file == nullptr) return is_a(Kind::kPrivate, descriptor) ? -EBADF : kPass;
+  const OnExit released([file] { release(*file); });
+  return handle(static_cast<T&>(*file));
+}
+
+long on_socket(const Call& call, long descriptor, long (*handle)(Socket&, const Call&)) {
+  return inside(call, [&] {
+    return with<Socket>(Kind::kSocket, descriptor, [&](Socket& socket) { return handle(socket, call); });
+  });
+}
+
+long on_socket(const Call& call, long (*handle)(Socket&, const Call&)) {
+  return on_socket(call, call.arg[0], handle);
+}
+
+// Calls `visit` with each descriptor that a message passes. `read` copies from the program's memory.
+template <typename Read, typename Visit>
+void for_each_passed(const msghdr* programs, Read&& read, Visit&& visit) {
+  msghdr message{};
+  cmsghdr header{};
+  if (!read(&message, programs, sizeof message)) return;
+  const auto* control = static_cast<const char*>(message.msg_control);
+  for (size_t at = 0; at + sizeof header <= message.msg_controllen; at += CMSG_ALIGN(header.cmsg_len)) {
+    if (!read(&header, control + at, sizeof header) || header.cmsg_len < sizeof header ||
+        header.cmsg_len > message.msg_controllen - at) {
+      return;
+    }
+    if (header.cmsg_level != SOL_SOCKET || header.cmsg_type != SCM_RIGHTS) continue;
+    int descriptor = -1;
+    for (size_t offset = CMSG_LEN(0); offset + sizeof descriptor <= header.cmsg_len;
+         offset += sizeof descriptor) {
+      if (read(&descriptor, control + at + offset, sizeof descriptor)) visit(descriptor);
+    }
+  }
+}
+
+// Message `index` of a call that has one message or an array of them.
+const msghdr* message_of(const Call& call, long index) {
+  return &pointer<mmsghdr>(call.arg[1])[index].msg_hdr;
+}
+
+long send_rights(const Call& call) {
+  const long count =
+      call.number == SYS_sendmsg ? 1 : std::min<long>(static_cast<uint32_t>(call.arg[2]), UIO_MAXIOV);
+  for (long index = 0; index < count; ++index) {
+    for_each_passed(message_of(call, index), copy, [](int descriptor) {
+      if (file_at(descriptor) != nullptr) prepare_to_pass(descriptor);
+    });
+  }
+  return kPass;
+}
+
+long receive_rights(const Call& call) {
+  const long result = front::block(call);
+  for (long index = 0; result >= 0 && index < (call.number == SYS_recvmsg ? 1 : result); ++index) {
+    for_each_passed(message_of(call, index), copy, [](int descriptor) {
+      const Inside held;
+      adopt(descriptor);
+    });
+  }
+  return result;
+}
+
+long epoll_control(const Call& call) {
+  const File* target = file_at(call.arg[2]);
+  const Kind kind = target != nullptr ? target->kind : Kind::kFree;
+  if (kind == Kind::kPrivate) return -EBADF;
+  if (kind == Kind::kFree || (kind == Kind::kSocket && static_cast<const Socket*>(target)->listening &&
+                              target->watches == nullptr)) {
+    if (auto* set =
+            static_cast<EpollSet*>(is_a(Kind::kEpoll, call.arg[0]) ? file_at(call.arg[0]) : nullptr)) {
+      set->kernel_is_due.store_release(true);
+    }
+    return make(call);
+  }
+  const long result = with<EpollSet>(Kind::kEpoll, call.arg[0], [&](EpollSet& set) {
+    return with<File>(kind, call.arg[2], [&](File& file) { return control_epoll(set, file, call); });
+  });
+  if (result != kPass) return result;
+  // The guest does not follow this set, so whoever waits on it sees the kernel alone.
+  const long unseen = make(call);
+  if (unseen == 0 && kind == Kind::kSocket) keep_on_tcp(static_cast<int>(call.arg[2]), Reason::kShared);
+  if (unseen == 0 && kind == Kind::kEpoll) prepare_to_pass(static_cast<int>(call.arg[2]));
+  return unseen;
+}
+
+long file_control(const Call& call) {
+  const int command = static_cast<int>(call.arg[1]);
+  if (command == F_DUPFD || command == F_DUPFD_CLOEXEC) return inside(call, [&] { return duplicate(call); });
+  if (command == F_SETFL) return on_socket(call, set_socket_flags);
+  return is_a(Kind::kPrivate, call.arg[0]) ? -EBADF : make(call);
+}
+
+long listen_on(Socket& socket, const Call& call) {
+  const long result = make(call);
+  const Locked locked(process_lock);
+  socket.listening |= result == 0;
+  fill_record(socket);
+  return result;
+}
+
+long submit_io(const Call& call) {
+  for (long index = 0; index < call.arg[1]; ++index) {
+    const iocb* request = nullptr;
+    uint32_t descriptor = 0;
+    if (!copy(static_cast<void*>(&request), pointer<iocb*>(call.arg[2]) + index, sizeof(void*)) ||
+        !copy(&descriptor, &request->aio_fildes, sizeof descriptor)) {
+      break;
+    }
+    keep_on_tcp(static_cast<int>(descriptor), Reason::kRawSystemCalls);
+  }
+  return make(call);
+}
+
+// Libraries probe for seccomp with calls that must fail.
+bool installs_filter(const Call& call) {
+  if (call.number == SYS_prctl) {
+    return static_cast<int>(call.arg[0]) == PR_SET_SECCOMP &&
+           (call.arg[1] == SECCOMP_MODE_STRICT || call.arg[2] != 0);
+  }
+  const auto operation = static_cast<uint32_t>(call.arg[0]);
+  return (operation == SECCOMP_SET_MODE_STRICT && static_cast<uint32_t>(call.arg[1]) == 0) ||
+         (operation == SECCOMP_SET_MODE_FILTER && call.arg[2] != 0);
+}
+
+long execute(const Call& call) {
+  before_exec();
+  const long result = make(call);
+  after_failed_exec();
+  return result;
+}
+
+// The child changes nothing that the guest follows. What it takes through exec is seen to then.
+long dispatch_in_vfork_child(const Call& call) {
+  if (call.number == SYS_close && is_a(Kind::kPrivate, call.arg[0])) return -EBADF;
+  if (call.number == SYS_close_range) return inside(call, [&] { return close_descriptors(call); });
+  const long result = make(call);
+  if (call.number == SYS_dup || call.number == SYS_dup2 || call.number == SYS_dup3 ||
+      call.number == SYS_fcntl) {
+    raise_descriptor_limit(static_cast<int>(result));
+  }
+  return result;
+}
+
+long dispatch_on_files(const Call& call) {
+  const bool first_is_socket = is_a(Kind::kSocket, call.arg[0]);
+  switch (call.number) {
+    case SYS_recvmsg:
+      return first_is_socket ? on_socket(call, receive_into_buffers) : receive_rights(call);
+    case SYS_read:
+    case SYS_readv:
+    case SYS_recvfrom:
+    case SYS_preadv2:
+      return on_socket(call, receive_into_buffers);
+    case SYS_sendmsg:
+      return first_is_socket ? on_socket(call, send_from_buffers)
+                             : inside(call, [&] { return send_rights(call); });
+    case SYS_write:
+    case SYS_writev:
+    case SYS_sendto:
+    case SYS_pwritev2:
+      return on_socket(call, send_from_buffers);
+    case SYS_recvmmsg:
+      return first_is_socket ? on_socket(call, receive_messages) : receive_rights(call);
+    case SYS_sendmmsg:
+      return first_is_socket ? on_socket(call, send_messages)
+                             : inside(call, [&] { return send_rights(call); });
+    case SYS_sendfile:
+      return first_is_socket ? on_socket(call, send_file) : on_socket(call, call.arg[1], splice_from_socket);
+    case SYS_splice:
+      return first_is_socket ? on_socket(call, splice_from_socket)
+                             : on_socket(call, call.arg[2], splice_into_socket);
+    case SYS_epoll_wait:
+    case SYS_epoll_pwait:
+    case SYS_epoll_pwait2:
+      return inside(call, [&] {
+        return with<EpollSet>(Kind::kEpoll, call.arg[0],
+                              [&](EpollSet& set) { return wait_on_epoll(set, call); });
+      });
+    case SYS_epoll_ctl:
+      return inside(call, [&] { return epoll_control(call); });
+    case SYS_poll:
+    case SYS_ppoll:
+      return inside(call, [&] { return poll_descriptors(call); });
+    case SYS_select:
+    case SYS_pselect6:
+      return inside(call, [&] { return select_descriptors(call); });
+    case SYS_setsockopt:
+      return on_socket(call, set_socket_option);
+    case SYS_getsockopt:
+      return on_socket(call, get_socket_option);
+    case SYS_ioctl:
+      return on_socket(call, control_socket);
+    case SYS_shutdown:
+      return on_socket(call, shut_down);
+    case SYS_listen:
+      return on_socket(call, listen_on);
+    case SYS_fcntl:
+      return file_control(call);
+    case SYS_dup:
+    case SYS_dup2:
+    case SYS_dup3:
+      return inside(call, [&] { return duplicate(call); });
+    case SYS_close_range:
+      return inside(call, [&] { return close_descriptors(call); });
+    case SYS_close:
+      return close_descriptor(call);
+    case SYS_connect:
+      return connect_socket(call);
+    case SYS_socket:
+      return open_socket(call);
+    case SYS_accept:
+    case SYS_accept4:
+      return accept_socket(call);
+    case SYS_epoll_create:
+    case SYS_epoll_create1:
+      return open_epoll_set(call);
+    case SYS_io_submit:
+      return submit_io(call);
+    default:
+      return make(call);
+  }
+}
+
+}  // namespace
+
+bool intercepts(long number) {
+  return trigger_of(number) != Trigger::kNever;
+}
+
+bool concerns(const Call& call) {
+  switch (trigger_of(call.number)) {
+    case Trigger::kFirstDescriptor:
+      return file_at(call.arg[0]) != nullptr;
+    case Trigger::kEitherDescriptor:
+      return file_at(call.arg[0]) != nullptr || file_at(call.arg[1]) != nullptr;
+    case Trigger::kSplice:
+      return file_at(call.arg[0]) != nullptr || file_at(call.arg[2]) != nullptr;
+    case Trigger::kAnyFile:
+      return signals_taken_over() && process_barrier() != Reason::kSeccomp;
+    case Trigger::kAlways:
+      return call.number == SYS_rt_sigaction || process_barrier() != Reason::kSeccomp;
+    default:
+      return false;
+  }
+}
+
+long dispatch(const Call& call) {
+  if (!concerns(call)) return make(call);
+  switch (call.number) {
+    case SYS_rt_sigaction:
+      return change_signal_action(call);
+    case SYS_execve:
+    case SYS_execveat:
+      return execute(call);
+    case SYS_prctl:
+    case SYS_seccomp:
+      if (installs_filter(call)) keep_process_on_tcp(Reason::kSeccomp);
+      return make(call);
+    case SYS_io_uring_setup: {
+      const long ring = make(call);
+      if (ring >= 0) keep_process_on_tcp(Reason::kIoUring);
+      return ring;
+    }
+    default:
+      return in_vfork_child(front::this_thread()) ? dispatch_in_vfork_child(call) : dispatch_on_files(call);
+  }
+}
+
+}  // namespace nearwire::guest

@@ -1,0 +1,354 @@
+#include "guest/files.hpp"
+
+#include <fcntl.h>
+#include <linux/close_range.h>
+#include <netinet/in.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "guest/attachment.hpp"
+#include "guest/epoll.hpp"
+#include "guest/hand_back.hpp"
+#include "guest/offers.hpp"
+#include "guest/session.hpp"
+#include "guest/signals.hpp"
+
+namespace nearwire::guest {
+
+Slab<Socket, wire::Mailbox::kSockets> sockets;
+
+namespace {
+
+using Kind = File::Kind;
+using wire::Reason;
+
+// stdio can reach descriptors 0 to 2 at any time.
+constexpr int kFirstFollowed = STDERR_FILENO + 1;
+
+void set_descriptor(File& file, int descriptor) {
+  if (file.kind == Kind::kEpoll) {
+    const Locked locked(static_cast<EpollSet&>(file).lock);
+    file.descriptor = descriptor;
+    return;
+  }
+  auto& socket = static_cast<Socket&>(file);
+  const BothLocked locked(socket);
+  socket.descriptor = descriptor;
+  socket.offering.epoch = 0;  // the agent knows an offer by its descriptor
+  if (socket.slot.load() != nullptr)
+    socket.mapping->shared->tenancy[socket.slot_index][socket.side].descriptor.store(descriptor);
+  fill_record(socket);
+}
+
+void drop_residue(Socket& socket) {
+  const BothLocked locked(socket);
+  if (Residue* residue = socket.residue.exchange(nullptr)) residue->unmap();
+}
+
+// All that must happen while the kernel's file is still open.
+void finish(File& file) {
+  const bool is_socket = file.kind == Kind::kSocket;
+  if (is_socket) {
+    detach(static_cast<Socket&>(file), Cause::kClose);
+    if (static_cast<Socket&>(file).residue.load() != nullptr) drop_residue(static_cast<Socket&>(file));
+  }
+  drop_watches(file, is_socket && may_be_shared(static_cast<Socket&>(file)));
+  set_descriptor(file, -1);
+}
+
+// With process_lock, which the last user needs.
+void release_locked(File& file) {
+  if (int kept = file.descriptor; kept >= 0) {
+    finish(file);
+    close_private(kept);
+  }
+  const Kind kind = file.kind;
+  if (kind == Kind::kEpoll) empty_epoll_set(static_cast<EpollSet&>(file));
+  file.kind = Kind::kFree;
+  if (kind == Kind::kEpoll) epoll_sets.give_back(static_cast<EpollSet&>(file));
+  if (kind == Kind::kSocket) sockets.give_back(static_cast<Socket&>(file));
+}
+
+// A thread asleep in the kernel keeps its file open. One that waits for a ring needs a descriptor to do that.
+bool is_awaited(File& file) {
+  if (file.users.load() == 1) return false;
+  return file.kind == Kind::kEpoll || static_cast<Socket&>(file).slot.load() != nullptr;
+}
+
+// With process_lock. Before the descriptor is closed, or, if `is_open` is false, on finding that it was.
+void unfollow(int descriptor, bool is_open) {
+  File* file = file_at(descriptor);
+  if (file == nullptr || file->kind == Kind::kPrivate) return;
+  set_file_at(descriptor, nullptr);
+  if (--file->descriptor_count > 0) {
+    if (file->descriptor != descriptor) return;
+    int other = 0;
+    while (file_at(other) != file) ++other;
+    return set_descriptor(*file, other);
+  }
+  const int kept = is_open && is_awaited(*file) ? private_copy(descriptor) : -1;
+  if (kept >= 0 || !is_open) set_descriptor(*file, kept);
+  if (kept < 0) finish(*file);
+  if (file->users.fetch_sub(1) == 1) release_locked(*file);
+}
+
+void follow(File& file, Kind kind, int descriptor) {
+  file.kind = kind;
+  file.descriptor = descriptor;
+  file.descriptor_count = 1;
+  file.users.store(1);
+  set_file_at(descriptor, &file);
+}
+
+Socket* follow_socket(int descriptor, bool inherited) {
+  unfollow(descriptor, false);
+  const bool wanted =
+      descriptor >= kFirstFollowed && descriptor < kMaxDescriptors && process_barrier() != Reason::kSeccomp;
+  Socket* socket = wanted && map_mailbox() ? sockets.take() : nullptr;
+  if (socket == nullptr) return nullptr;
+  socket->in.tcp = socket->out.tcp = {};
+  socket->out.tcp_under_way = 0;
+  socket->throttled.store_release(false);
+  socket->error.store_release(0);
+  socket->nonblocking = socket->listening = socket->shut_for_reading = socket->reports_queue =
+      socket->has_failed = false;
+  begin_offering(*socket, inherited);
+  follow(*socket, Kind::kSocket, descriptor);
+  record_of(*socket) = {};
+  fill_record(*socket);
+  return socket;
+}
+
+void follow_new_socket(long descriptor) {
+  take_over_signals();
+  const Inside inside;
+  const Locked locked(process_lock);
+  follow_socket(static_cast<int>(descriptor), false);
+}
+
+// The number may have been closed where the guest could not see.
+long not_followed(long descriptor) {
+  if (descriptor < 0 || file_at(descriptor) == nullptr) return descriptor;
+  const Inside inside;
+  const Locked locked(process_lock);
+  unfollow(static_cast<int>(descriptor), false);
+  return descriptor;
+}
+
+bool is_tcp(int descriptor) {
+  int protocol = 0;
+  int type = 0;
+  int domain = 0;
+  return get_option(descriptor, SOL_SOCKET, SO_PROTOCOL, protocol) && protocol == IPPROTO_TCP &&
+         get_option(descriptor, SOL_SOCKET, SO_TYPE, type) && type == SOCK_STREAM &&
+         get_option(descriptor, SOL_SOCKET, SO_DOMAIN, domain) && (domain == AF_INET || domain == AF_INET6);
+}
+
+// If the guest's own descriptors are what the program lacks, it gets them.
+long make_descriptor(const Call& call, long (*make_call)(const Call&)) {
+  const long result = make_call(call);
+  if (result != -EMFILE || !signals_taken_over()) return result;
+  {
+    const Inside inside;
+    const Locked locked(process_lock);
+    if (!takes_programs_descriptors()) return result;
+    set_process_barrier(Reason::kDescriptors);
+    give_up_descriptors(-1);
+  }
+  return make_call(call);
+}
+
+void offer_if_eager(long descriptor) {
+  if (!eager) return;
+  const Inside inside;
+  if (File* file = acquire(Kind::kSocket, descriptor)) {
+    offer_eagerly(static_cast<Socket&>(*file), false);
+    release(*file);
+  }
+}
+
+// connect with AF_UNSPEC discards what is unread, and leaves a socket that may be connected again.
+void disconnect(Socket& socket) {
+  detach(socket);
+  if (Residue* residue = socket.residue.load()) {
+    const BothLocked locked(socket);
+    const Residue::Turn turn(residue);
+    residue->consume(residue->unread(), socket.descriptor);
+  }
+  drop_residue(socket);
+  const Reason barrier = socket.offering.barrier;
+  begin_offering(socket, may_be_shared(socket));
+  if (barrier != Reason::kClosing) socket.offering.barrier = barrier;
+  socket.shut_for_reading = socket.has_failed = false;
+  socket.error.store(0);
+}
+
+void pin_file(File& file) {
+  if (file.kind == Kind::kSocket) pin_to_kernel(static_cast<Socket&>(file), Reason::kShared);
+}
+
+void unfollow_everywhere(const File& file) {
+  for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) {
+    if (file_at(descriptor) == &file) unfollow(descriptor, true);
+  }
+}
+
+}  // namespace
+
+void release(File& file) {
+  if (file.users.fetch_sub(1) != 1) return;
+  const Locked locked(process_lock);
+  release_locked(file);
+}
+
+long open_socket(const Call& call) {
+  const long descriptor = make_descriptor(call, make);
+  const int domain = static_cast<int>(call.arg[0]);
+  const int protocol = static_cast<int>(call.arg[2]);
+  const bool tcp = (domain == AF_INET || domain == AF_INET6) && (protocol == 0 || protocol == IPPROTO_TCP) &&
+                   (static_cast<int>(call.arg[1]) & ~(SOCK_NONBLOCK | SOCK_CLOEXEC)) == SOCK_STREAM;
+  if (descriptor < 0 || !tcp) return not_followed(descriptor);
+  follow_new_socket(descriptor);
+  return descriptor;
+}
+
+long accept_socket(const Call& call) {
+  const long descriptor = make_descriptor(call, front::block);
+  if (descriptor < 0 || !(is_a(Kind::kSocket, call.arg[0]) || is_tcp(static_cast<int>(descriptor)))) {
+    return not_followed(descriptor);
+  }
+  follow_new_socket(descriptor);
+  offer_if_eager(descriptor);
+  return descriptor;
+}
+
+long open_epoll_set(const Call& call) {
+  const long descriptor = not_followed(make_descriptor(call, make));
+  if (descriptor < 0 || descriptor >= kMaxDescriptors) return descriptor;
+  take_over_signals();
+  const Inside inside;
+  const Locked locked(process_lock);
+  if (EpollSet* set = process_barrier() == Reason::kNone ? epoll_sets.take() : nullptr) {
+    set->has_bells = set->lacks_a_bell = false;
+    follow(*set, Kind::kEpoll, static_cast<int>(descriptor));
+  }
+  return descriptor;
+}
+
+long connect_socket(const Call& call) {
+  sa_family_t family = AF_INET;
+  if (static_cast<int>(call.arg[2]) >= static_cast<int>(sizeof family) &&
+      copy(&family, pointer<void>(call.arg[1]), sizeof family) && family == AF_UNSPEC) {
+    const Inside inside;
+    const Locked locked(process_lock);
+    if (Socket* socket = socket_at(call.arg[0])) disconnect(*socket);
+    return make(call);
+  }
+  const long result = front::block(call);
+  if (result == 0 || result == -EINPROGRESS) offer_if_eager(call.arg[0]);
+  return result;
+}
+
+long close_descriptor(const Call& call) {
+  {
+    const Inside inside;
+    const Locked locked(process_lock);
+    if (is_a(Kind::kPrivate, call.arg[0])) return -EBADF;
+    unfollow(static_cast<int>(call.arg[0]), true);
+  }
+  return make(call);  // may linger
+}
+
+long duplicate(const Call& call) {
+  const int from = static_cast<int>(call.arg[0]);
+  const int onto = static_cast<int>(call.arg[1]);
+  const bool replaces = call.number == SYS_dup2 || call.number == SYS_dup3;
+  const Locked locked(process_lock);
+  if (is_a(Kind::kPrivate, from)) return -EBADF;
+  if (replaces && (from == onto || (call.number == SYS_dup3 && (call.arg[2] & ~O_CLOEXEC) != 0) ||
+                   (file_at(onto) != nullptr && sys(SYS_fcntl, from, F_GETFD) < 0))) {
+    return make(call);  // which changes nothing
+  }
+  if (replaces && is_a(Kind::kPrivate, onto)) give_up_descriptors(onto);
+  if (replaces && is_a(Kind::kPrivate, onto)) return -EBUSY;  // another thread is closing the file behind it
+  if (replaces) unfollow(onto, true);
+  const long result = make(call);
+  File* file = file_at(from);
+  if (result < 0) return result;
+  const int descriptor = static_cast<int>(result);
+  unfollow(descriptor, false);
+  if (file == nullptr) return result;
+  if (descriptor >= kMaxDescriptors || (file->kind == Kind::kSocket && descriptor < kFirstFollowed)) {
+    if (file->kind == Kind::kSocket) pin_to_kernel(static_cast<Socket&>(*file), Reason::kStdio);
+    return result;
+  }
+  ++file->descriptor_count;
+  if (file->kind == Kind::kSocket)
+    static_cast<Socket*>(file)->offering.epoch = 0;  // an offer gives the count
+  set_file_at(descriptor, file);
+  return result;
+}
+
+long close_descriptors(const Call& call) {
+  auto first = static_cast<uint32_t>(call.arg[0]);
+  const auto last = static_cast<uint32_t>(call.arg[1]);
+  const auto flags = static_cast<uint32_t>(call.arg[2]);
+  if (first > last || (flags & ~CLOSE_RANGE_UNSHARE) != 0) return make(call);
+  const Locked locked(process_lock);
+  if (!in_vfork_child(front::this_thread())) {
+    for (uint32_t descriptor = first;
+         descriptor <= last && descriptor < static_cast<uint32_t>(descriptor_limit()); ++descriptor) {
+      unfollow(static_cast<int>(descriptor), true);
+    }
+  }
+  for (int own = next_private(first); own >= 0 && static_cast<uint32_t>(own) <= last;
+       own = next_private(first)) {
+    if (first < static_cast<uint32_t>(own)) sys(SYS_close_range, first, own - 1, flags);
+    first = own + 1;
+  }
+  return first <= last ? sys(SYS_close_range, first, last, flags) : 0;
+}
+
+void adopt(int descriptor) {
+  if (!is_tcp(descriptor)) {
+    not_followed(descriptor);
+    return;
+  }
+  take_over_signals();
+  int listening = 0;
+  get_option(descriptor, SOL_SOCKET, SO_ACCEPTCONN, listening);
+  const Locked locked(process_lock);
+  if (Socket* socket = follow_socket(descriptor, true)) {
+    socket->listening = listening != 0;
+    fill_record(*socket);
+  }
+}
+
+void prepare_to_pass(int descriptor) {
+  const Locked locked(process_lock);
+  File* file = file_at(descriptor);
+  if (file != nullptr && file->kind == Kind::kSocket) {
+    auto& socket = static_cast<Socket&>(*file);
+    detach(socket);
+    hand_back(socket, descriptor);
+    expect_new_holder(socket);
+  } else if (file != nullptr && file->kind == Kind::kEpoll) {
+    untag_epoll_set(static_cast<EpollSet&>(*file), pin_file);
+    unfollow_everywhere(*file);
+  }
+}
+
+void forget_descriptor(int descriptor) {
+  const Locked locked(process_lock);
+  Socket* socket = socket_at(descriptor);
+  if (socket != nullptr) expect_new_holder(*socket);  // its registrations live on
+  unfollow(descriptor, true);
+}
+
+void pin_to_kernel(Socket& socket, Reason reason) {
+  bar_from_rings(socket, reason);
+  hand_back(socket, socket.descriptor);
+}
+
+}  // namespace nearwire::guest

@@ -1,0 +1,123 @@
+// System calls and clocks, without libc.
+#pragma once
+
+#include <poll.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+
+#include <cerrno>
+#include <cstddef>
+#include <cstdint>
+#include <ctime>
+#include <type_traits>
+
+#include "guest/guest.hpp"
+
+namespace nearwire::guest {
+
+template <typename T>
+long word(T value) {
+  if constexpr (std::is_null_pointer_v<T>) {
+    return 0;
+  } else if constexpr (std::is_pointer_v<T>) {
+    return reinterpret_cast<long>(value);
+  } else {
+    return static_cast<long>(value);
+  }
+}
+
+template <typename T>
+T* pointer(long argument) {
+  return reinterpret_cast<T*>(argument);  // NOLINT(performance-no-int-to-ptr): how the kernel passes pointers
+}
+
+template <typename... Arguments>
+Call call_of(long number, Arguments... arguments) {
+  return {number, {word(arguments)...}};
+}
+
+inline long make(const Call& call) {
+  register long fourth asm("r10") = call.arg[3];
+  register long fifth asm("r8") = call.arg[4];
+  register long sixth asm("r9") = call.arg[5];
+  long result = call.number;
+  asm volatile("syscall"
+               : "+a"(result)
+               : "D"(call.arg[0]), "S"(call.arg[1]), "d"(call.arg[2]), "r"(fourth), "r"(fifth), "r"(sixth)
+               : "rcx", "r11", "memory");
+  return result;
+}
+
+template <typename... Arguments>
+long sys(long number, Arguments... arguments) {
+  return make(call_of(number, arguments...));
+}
+
+// There the guest's memory is the parent's, and the descriptors are not.
+inline bool in_vfork_child(const Thread& thread) {
+  return thread.vfork_parent != 0 && thread.vfork_parent != sys(SYS_getpid);
+}
+
+// Returns null on failure. With `at`, replaces whatever is there.
+inline void* map_memory(size_t bytes, int flags, int descriptor = -1, void* at = nullptr) {
+  const long result =
+      sys(SYS_mmap, at, bytes, PROT_READ | PROT_WRITE, flags | (at ? MAP_FIXED : 0), descriptor, 0);
+  return result < 0 ? nullptr : pointer<void>(result);
+}
+
+inline void* map_private(size_t bytes, void* at = nullptr) {
+  return map_memory(bytes, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, at);
+}
+
+template <typename T>
+bool get_option(int descriptor, int level, int name, T& value) {
+  socklen_t length = sizeof value;
+  return sys(SYS_getsockopt, descriptor, level, name, &value, &length) == 0;
+}
+
+template <typename T>
+bool set_option(int descriptor, int level, int name, const T& value) {
+  return sys(SYS_setsockopt, descriptor, level, name, &value, sizeof value) == 0;
+}
+
+// The count that an ioctl such as FIONREAD gives, or 0.
+inline uint32_t queued_bytes(int descriptor, unsigned long request) {
+  int count = 0;
+  sys(SYS_ioctl, descriptor, request, &count);
+  return count;
+}
+
+inline uint32_t poll_now(int descriptor, uint32_t events) {
+  pollfd entry{descriptor, static_cast<short>(events), 0};
+  while (sys(SYS_poll, &entry, 1, 0) == -EINTR) {
+  }
+  return static_cast<uint16_t>(entry.revents);
+}
+
+inline constexpr int64_t kMicrosecond = 1000;
+inline constexpr int64_t kMillisecond = 1000 * kMicrosecond;
+inline constexpr int64_t kSecond = 1000 * kMillisecond;
+
+inline timespec to_timespec(int64_t nanoseconds) {
+  return {nanoseconds / kSecond, nanoseconds % kSecond};
+}
+
+inline int64_t exact_now() {
+  timespec now{};
+  sys(SYS_clock_gettime, CLOCK_MONOTONIC, &now);
+  return now.tv_sec * kSecond + now.tv_nsec;
+}
+
+// Nanoseconds if the time-stamp counter runs at 2.67 GHz, and within a factor of two on any server. It costs
+// no system call. For policy only, never for a timeout that the program asked for.
+inline int64_t rough_now() {
+  return static_cast<int64_t>(__builtin_ia32_rdtsc() / 8 * 3);
+}
+
+inline void nap(int64_t nanoseconds) {
+  const timespec duration = to_timespec(nanoseconds);
+  sys(SYS_nanosleep, &duration, nullptr);
+}
+
+}  // namespace nearwire::guest

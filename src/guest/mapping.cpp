@@ -1,0 +1,83 @@
+#include "guest/mapping.hpp"
+
+#include "guest/attachment.hpp"
+#include "guest/descriptors.hpp"
+#include "guest/epoll.hpp"
+#include "guest/poll.hpp"
+
+namespace nearwire::guest {
+
+Mapping mappings[kMaxMappings];
+MappingSet live_mappings;
+
+namespace {
+
+Mapping* unused_mapping() {
+  for (Mapping& mapping : mappings) {
+    if (!mapping.in_use) return &mapping;
+  }
+  return nullptr;
+}
+
+void clear(Mapping& mapping) {
+  live_mappings.remove(index_of(mapping));
+  if (mapping.shared != nullptr) map_private(sizeof *mapping.shared, mapping.shared);
+  close_private(mapping.bell);
+  close_private(mapping.their_bell);
+  mapping.in_use = false;
+}
+
+bool map_shared(Mapping& mapping, int memory) {
+  if (mapping.ledger == nullptr)
+    mapping.ledger = static_cast<channel::Ledger*>(map_private(sizeof *mapping.ledger));
+  if (mapping.ledger == nullptr) return false;
+  void* shared = map_memory(sizeof *mapping.shared, MAP_SHARED, memory, mapping.shared);
+  if (shared == nullptr) return false;
+  mapping.shared = static_cast<channel::Channel*>(shared);
+  // A child, which may become another user, must not see the connections that its parent makes later. A core
+  // dump would fault in the whole pool.
+  sys(SYS_madvise, shared, sizeof *mapping.shared, MADV_DONTFORK);
+  sys(SYS_madvise, shared, sizeof *mapping.shared, MADV_DONTDUMP);
+  return mapping.shared->header.layout_version == channel::kLayoutVersion && !mapping.sealed();
+}
+
+}  // namespace
+
+bool map_channel(uint64_t id, uint32_t side, const int (&descriptors)[3]) {
+  Mapping* mapping = unused_mapping();
+  if (mapping != nullptr) {
+    mapping->id = id;
+    mapping->side = side;
+    mapping->bell = private_copy(descriptors[1]);
+    mapping->their_bell = private_copy(descriptors[2]);
+    mapping->in_use = mapping->bell >= 0 && mapping->their_bell >= 0 && map_shared(*mapping, descriptors[0]);
+    if (mapping->in_use) {
+      live_mappings.add(index_of(*mapping));
+    } else {
+      clear(*mapping);
+    }
+  }
+  for (const int descriptor : descriptors) sys(SYS_close, descriptor);
+  return mapping != nullptr && mapping->in_use;
+}
+
+Mapping* find_mapping(uint64_t id, uint32_t side) {
+  Mapping* found = nullptr;
+  live_mappings.for_each([&](Mapping& mapping) {
+    if (mapping.id == id && mapping.side == side) found = &mapping;
+  });
+  return found;
+}
+
+void unmap_channel(Mapping& mapping) {
+  detach_all(mapping);
+  remove_from_epoll_sets(mapping);
+  remove_from_sleepers(mapping);
+  clear(mapping);
+}
+
+void forget_mappings() {
+  live_mappings.for_each(clear);
+}
+
+}  // namespace nearwire::guest

@@ -1,0 +1,217 @@
+#include "guest/offers.hpp"
+
+#include <netinet/in.h>
+
+#include <algorithm>
+
+#include "guest/attachment.hpp"
+#include "guest/options.hpp"
+#include "guest/session.hpp"
+
+namespace nearwire::guest {
+
+bool eager;
+
+namespace {
+
+using wire::Reason;
+
+// Traffic is a point a call, and one more for each kBytesPerPoint. A connection that serves one request stays
+// under the threshold, and so costs nothing.
+constexpr uint32_t kTrafficToOffer = 6;
+constexpr size_t kBytesPerPoint = 32768;
+
+constexpr int64_t kFirstRetry = 2 * kMillisecond;
+constexpr uint32_t kMostDoublings = 10;
+constexpr int64_t kEagerWait = 30 * kMillisecond;
+
+// For a descriptor to get from the guest's last sight of it to where the agent's search for holders finds it.
+constexpr int64_t kHandOver = 20 * kMillisecond;
+
+constexpr int kTokenIndexBits = 16;
+static_assert(wire::Mailbox::kSockets == 1U << kTokenIndexBits);
+
+Atomic<uint32_t> epoch;  // offers carry this plus 1
+uint32_t children;
+uint32_t children_starting;
+uint64_t offers_made;
+
+bool is_offered(const Socket& socket) {
+  return socket.offering.epoch == epoch.load() + 1;
+}
+
+bool wants_slot(const Socket& socket) {
+  return socket.offering.barrier == Reason::kNone && process_barrier() == Reason::kNone &&
+         socket.slot.load() == nullptr && socket.residue.load() == nullptr && socket.descriptor >= 0;
+}
+
+bool offer_is_due(const Socket& socket) {
+  return !is_offered(socket) && wants_slot(socket) && rough_now() >= socket.offering.not_before;
+}
+
+bool read_endpoint(long call, int descriptor, wire::Endpoint& endpoint) {
+  union {
+    sockaddr_in v4;
+    sockaddr_in6 v6;
+  } address{};
+  socklen_t length = sizeof address;
+  if (sys(call, descriptor, &address, &length) != 0) return false;
+  endpoint.port = __builtin_bswap16(address.v4.sin_port);
+  if (address.v4.sin_family == AF_INET6) {
+    __builtin_memcpy(endpoint.address, &address.v6.sin6_addr, sizeof endpoint.address);
+  } else {
+    endpoint.address[10] = endpoint.address[11] = 0xff;
+    __builtin_memcpy(endpoint.address + 12, &address.v4.sin_addr, sizeof address.v4.sin_addr);
+  }
+  return true;
+}
+
+void back_off(Socket& socket) {
+  Socket::Offering& offering = socket.offering;
+  offering.epoch = 0;
+  offering.not_before = rough_now() + (kFirstRetry << std::min(offering.refusals++, kMostDoublings));
+}
+
+void offer(Socket& socket) {
+  if (!begin_session() || !offer_is_due(socket)) return;
+  wire::Offer message{};
+  if (!read_endpoint(SYS_getpeername, socket.descriptor, message.remote) ||
+      !read_endpoint(SYS_getsockname, socket.descriptor, message.local) ||
+      !get_option(socket.descriptor, SOL_SOCKET, SO_COOKIE, message.cookie)) {
+    return;
+  }
+  message.flags =
+      (may_be_shared(socket) ? wire::Offer::kMayBeShared : 0) | (eager ? wire::Offer::kWithinVm : 0);
+  message.token = (++offers_made << kTokenIndexBits) | sockets.index_of(socket);
+  message.descriptor = socket.descriptor;
+  message.descriptor_count = socket.descriptor_count;
+  message.lane = socket.offering.lane;
+  if (!send_to_agent(message)) return back_off(socket);
+  socket.offering.token = message.token;
+  socket.offering.cookie = message.cookie;
+  socket.offering.epoch = epoch.load() + 1;
+  fill_record(socket);
+}
+
+Socket* offered_socket(uint64_t token) {
+  Socket* socket = sockets.at(token % wire::Mailbox::kSockets);
+  const bool current =
+      socket != nullptr && socket->kind == File::Kind::kSocket && socket->offering.token == token;
+  return current && is_offered(*socket) ? socket : nullptr;
+}
+
+bool ring_is_open(Socket& socket) {
+  const Locked locked(socket.out.lock);
+  return socket.slot.load() != nullptr && socket.out.ring.open(socket.out.tcp.bytes);
+}
+
+}  // namespace
+
+void count_tcp_traffic(Socket& socket, size_t bytes, bool sent) {
+  if (sent) totals().tcp_bytes.fetch_add(bytes);
+  uint32_t& traffic = socket.offering.traffic;  // threads may lose each other's points, which does no harm
+  if (traffic < kTrafficToOffer) traffic += 1 + bytes / kBytesPerPoint;
+  const bool due = (traffic >= kTrafficToOffer || eager) && offer_is_due(socket);
+  // A session begins with the first write, so that the agent can count the process's bytes.
+  if (!due && !(sent && session_is_due())) return;
+  const Locked locked(process_lock);
+  if (begin_session() && due) offer(socket);
+}
+
+void offer_eagerly(Socket& socket, bool wait) {
+  if (socket.offering.awaited || socket.listening) return;
+  {
+    const Locked locked(process_lock);
+    if (wants_slot(socket)) offer(socket);
+  }
+  if (!wait || (!is_offered(socket) && socket.slot.load() == nullptr)) return;
+  socket.offering.awaited = true;
+  const int64_t until = rough_now() + kEagerWait;
+  for (attend(); !ring_is_open(socket) && rough_now() < until && front::this_thread().held == 0; attend()) {
+    // Once the peer has used TCP, waiting longer opens nothing.
+    if (poll_now(socket.descriptor, POLLIN) != 0 && socket.slot.load() != nullptr) return;
+    nap(20 * kMicrosecond);
+  }
+}
+
+void accept_slot(const wire::Attach& message) {
+  Mapping* mapping = find_mapping(message.channel, message.side);
+  Socket* socket = offered_socket(message.token);
+  if (socket != nullptr) socket->offering.epoch = 0;
+  if (mapping == nullptr || message.slot >= channel::kSlots) return;
+  // The other side can forge this end's leaving, to have the agent give the slot out again.
+  if (Socket* tenant = mapping->sockets[message.slot].load()) {
+    detach(*tenant, Cause::kNonsense);
+    socket = nullptr;
+  }
+  if (socket != nullptr && wants_slot(*socket)) review_options(*socket);
+  if (socket != nullptr && wants_slot(*socket) && children_starting == 0) {
+    socket->offering.children = children;
+    socket->offering.inherited = false;
+    socket->offering.refusals = 0;
+    attach(*socket, *mapping, message.slot);
+    fill_record(*socket);
+    return;
+  }
+  for (channel::Ring& ring : mapping->shared->slots[message.slot].ring) channel::seal(ring);
+  mapping->shared->tenancy[message.slot][message.side].state.fetch_or(channel::Tenancy::kLeft);
+}
+
+void accept_refusal(const wire::Refuse& message) {
+  Socket* socket = offered_socket(message.token);
+  if (socket == nullptr) return;
+  back_off(*socket);
+  record_of(*socket).reason.store(message.reason);
+}
+
+void offer_again_later(Socket& socket) {
+  socket.offering.epoch = 0;
+  socket.offering.not_before = 0;
+  fill_record(socket);
+}
+
+void void_offers() {
+  epoch.fetch_add(1);
+}
+
+void child_is_starting() {
+  ++children;
+  ++children_starting;
+  void_offers();
+}
+
+void child_has_started(bool in_child) {
+  children_starting = in_child ? 0 : children_starting - 1;
+  ++children;  // for the sockets made meanwhile
+  void_offers();
+}
+
+void begin_offering(Socket& socket, bool inherited) {
+  socket.offering = {};
+  socket.offering.children = children;
+  socket.offering.inherited = inherited;
+}
+
+void expect_new_holder(Socket& socket) {
+  socket.offering.inherited = true;
+  socket.offering.epoch = 0;
+  socket.offering.not_before = rough_now() + kHandOver;
+}
+
+bool may_be_shared(const Socket& socket) {
+  return socket.offering.inherited || socket.offering.children != children;
+}
+
+void bar_from_rings(Socket& socket, Reason reason) {
+  socket.offering.barrier = reason;
+  detach(socket);
+  fill_record(socket);
+}
+
+Reason reason_for_tcp(const Socket& socket) {
+  if (socket.slot.load() != nullptr) return Reason::kNone;
+  if (socket.offering.barrier != Reason::kNone) return socket.offering.barrier;
+  return is_offered(socket) ? Reason::kOffered : Reason::kLittleTraffic;
+}
+
+}  // namespace nearwire::guest

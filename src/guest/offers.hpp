@@ -1,0 +1,37 @@
+// When a connection is offered to the agent, and what becomes of the offer.
+#pragma once
+
+#include "guest/socket.hpp"
+#include "wire/messages.hpp"
+
+namespace nearwire::guest {
+
+// NEARWIRE_EAGER.
+[[gnu::visibility("hidden")]] extern bool eager;
+
+// With no lock held.
+
+// After `bytes` have gone through the kernel's socket.
+void count_tcp_traffic(Socket& socket, size_t bytes, bool sent);
+// For NEARWIRE_EAGER: offers at once, and with `wait` gives the agent and the peer a moment, once.
+void offer_eagerly(Socket& socket, bool wait);
+
+// The rest need process_lock.
+
+void accept_slot(const wire::Attach& message);
+void accept_refusal(const wire::Refuse& message);
+void offer_again_later(Socket& socket);
+// Offers made so far will be declined, and made again.
+void void_offers();
+// Every socket that exists now may get another holder. No slot is taken until `child_has_started`.
+void child_is_starting();
+void child_has_started(bool in_child);
+void begin_offering(Socket& socket, bool inherited);
+// The socket, which has no slot, is about to be passed on.
+void expect_new_holder(Socket& socket);
+bool may_be_shared(const Socket& socket);
+// The socket leaves its slot, and takes no other.
+void bar_from_rings(Socket& socket, wire::Reason reason);
+wire::Reason reason_for_tcp(const Socket& socket);
+
+}  // namespace nearwire::guest

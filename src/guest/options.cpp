@@ -1,0 +1,171 @@
+#include "guest/options.hpp"
+
+#include <fcntl.h>
+#include <linux/net_tstamp.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <iterator>
+
+#include "guest/attachment.hpp"
+#include "guest/files.hpp"
+#include "guest/offers.hpp"
+#include "guest/signals.hpp"
+#include "guest/transfer.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+using wire::Reason;
+
+// Options that are harmless at their usual value.
+constexpr struct {
+  int name;
+  int usual;
+} kReviewed[] = {
+    {SO_RCVLOWAT, 1}, {SO_PEEK_OFF, -1}, {SO_TIMESTAMP, 0}, {SO_TIMESTAMPNS, 0}, {SO_TIMESTAMPING, 0}};
+
+bool needs_kernel(int descriptor) {
+  char upper_layer[16] = {};
+  get_option(descriptor, IPPROTO_TCP, TCP_ULP, upper_layer);
+  return upper_layer[0] != 0 || (sys(SYS_fcntl, descriptor, F_GETFL) & O_ASYNC) != 0 ||
+         std::any_of(std::begin(kReviewed), std::end(kReviewed), [&](const auto& option) {
+           int value = 0;
+           return get_option(descriptor, SOL_SOCKET, option.name, value) && value != option.usual;
+         });
+}
+
+bool is_option(const Call& call, int level, int name) {
+  return static_cast<int>(call.arg[1]) == level && static_cast<int>(call.arg[2]) == name;
+}
+
+bool changes_the_stream(const Call& call) {
+  int value = 0;
+  const bool unusual = std::any_of(std::begin(kReviewed), std::end(kReviewed), [&](const auto& option) {
+    return is_option(call, SOL_SOCKET, option.name) &&
+           copy(&value, pointer<void>(call.arg[3]), sizeof value) && value != option.usual;
+  });
+  return unusual || is_option(call, IPPROTO_TCP, TCP_ULP) || is_option(call, IPPROTO_TCP, TCP_REPAIR) ||
+         is_option(call, SOL_SOCKET, SO_ATTACH_FILTER) || is_option(call, SOL_SOCKET, SO_ATTACH_BPF);
+}
+
+void lock_and_pin(Socket& socket) {
+  const Locked locked(process_lock);
+  pin_to_kernel(socket, Reason::kSocketOption);
+}
+
+void load_queue_reporting(Socket& socket) {
+  int reports = 0;
+  socket.reports_queue = get_option(socket.descriptor, IPPROTO_TCP, TCP_INQ, reports) && reports != 0;
+}
+
+long change_and_reload(Socket& socket, const Call& call) {
+  const BothLocked locked(socket);
+  const long result = make(call);
+  if (socket.slot.load() != nullptr) load_options(socket);
+  return result;
+}
+
+long set_linger(Socket& socket, const Call& call) {
+  const BothLocked locked(socket);
+  Residue* residue = socket.residue.load();
+  const Residue::Turn turn(residue);
+  const long result = make(call);
+  if (result != 0) return result;
+  get_option(socket.descriptor, SOL_SOCKET, SO_LINGER, socket.programs_linger);
+  if (residue != nullptr) residue->hold_linger(socket.descriptor, socket.programs_linger);
+  return 0;
+}
+
+// After a getsockopt that succeeded, so the program's memory is good.
+template <typename T>
+void overwrite_value(const Call& call, const T& value) {
+  copy(pointer<void>(call.arg[3]), &value, std::min<size_t>(*pointer<socklen_t>(call.arg[4]), sizeof value));
+}
+
+void show_programs_linger(Socket& socket, const Call& call) {
+  const Locked locked(socket.in.lock);
+  Residue* residue = socket.residue.load();
+  const Residue::Turn turn(residue);
+  if (residue != nullptr && residue->unread() > 0) overwrite_value(call, residue->programs_linger());
+  if (socket.slot.load() != nullptr) overwrite_value(call, socket.programs_linger);
+}
+
+}  // namespace
+
+void review_options(Socket& socket) {
+  load_queue_reporting(socket);
+  if (needs_kernel(socket.descriptor)) bar_from_rings(socket, Reason::kSocketOption);
+}
+
+long set_socket_option(Socket& socket, const Call& call) {
+  if (is_option(call, SOL_SOCKET, SO_LINGER)) return set_linger(socket, call);
+  if (is_option(call, SOL_SOCKET, SO_RCVTIMEO) || is_option(call, SOL_SOCKET, SO_SNDTIMEO)) {
+    return change_and_reload(socket, call);
+  }
+  if (changes_the_stream(call)) lock_and_pin(socket);
+  const long result = make(call);
+  if (is_option(call, IPPROTO_TCP, TCP_INQ)) load_queue_reporting(socket);
+  return result;
+}
+
+long get_socket_option(Socket& socket, const Call& call) {
+  if (is_option(call, IPPROTO_TCP, TCP_ZEROCOPY_RECEIVE)) lock_and_pin(socket);
+  const long result = make(call);
+  if (result == 0 && is_option(call, SOL_SOCKET, SO_LINGER)) show_programs_linger(socket, call);
+  if (result == 0 && is_option(call, SOL_SOCKET, SO_ERROR) &&
+      *pointer<socklen_t>(call.arg[4]) == sizeof(int)) {
+    int error = socket.error.exchange(0);
+    if (error == 0) copy(&error, pointer<void>(call.arg[3]), sizeof error);
+    overwrite_value(call, static_cast<int>(-as_reported(socket, -error)));
+  }
+  return result;
+}
+
+long control_socket(Socket& socket, const Call& call) {
+  const auto request = static_cast<uint32_t>(call.arg[1]);
+  int value = 0;
+  if (request == FIONBIO) return change_and_reload(socket, call);
+  if (request == FIOASYNC && copy(&value, pointer<void>(call.arg[2]), sizeof value) && value != 0)
+    lock_and_pin(socket);
+  if (request != FIONREAD && request != SIOCATMARK) return kPass;
+  const size_t buffered = buffered_bytes(socket);
+  const long result = make(call);
+  if (result != 0 || buffered == 0) return result;
+  copy(&value, pointer<void>(call.arg[2]), sizeof value);
+  value = request == FIONREAD ? value + static_cast<int>(buffered) : 0;
+  copy(pointer<void>(call.arg[2]), &value, sizeof value);
+  return 0;
+}
+
+long set_socket_flags(Socket& socket, const Call& call) {
+  if ((call.arg[2] & O_ASYNC) != 0) lock_and_pin(socket);
+  return change_and_reload(socket, call);
+}
+
+// Each direction that is shut down goes back to the kernel. The other keeps its ring.
+long shut_down(Socket& socket, const Call& call) {
+  const int how = static_cast<int>(call.arg[1]);
+  if (socket.listening || how < SHUT_RD || how > SHUT_RDWR) return kPass;
+  const Locked process(process_lock);
+  const BothLocked locked(socket);
+  const Residue::Turn turn(socket.residue.load());
+  channel::Slot* slot = socket.slot.load();
+  if (slot != nullptr && how != SHUT_RD) {
+    socket.mapping->shared->tenancy[socket.slot_index][socket.side].state.fetch_or(channel::Tenancy::kShut);
+    channel::seal(socket.outgoing(*slot));
+  }
+  if (slot != nullptr && how != SHUT_WR) channel::seal(socket.incoming(*slot));
+  const long result = make(call);
+  if (result == 0 && socket.offering.barrier == Reason::kNone) socket.offering.barrier = Reason::kClosing;
+  socket.shut_for_reading |= how != SHUT_WR;
+  if (slot != nullptr) {
+    notify_peer(socket);
+    wake_sleepers(socket.incoming(*slot));
+  }
+  return result;
+}
+
+}  // namespace nearwire::guest

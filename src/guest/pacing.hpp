@@ -1,0 +1,44 @@
+// What a writer does when its ring is full, or closed because its reader is behind on TCP.
+//
+// TCP takes megabytes before the peer reads, and programs rely on that, so the answer by default is to spill
+// into TCP. But a writer that is merely faster than its reader would then never return to the ring. So a
+// writer that has seen its reader make progress at that very moment is paced instead: it blocks, or gets a
+// short write, as if the send buffer were full. A reader that stalls ends the pacing.
+#pragma once
+
+#include "guest/socket.hpp"
+
+namespace nearwire::guest {
+
+inline constexpr int64_t kStall = 20 * kMillisecond;
+
+enum class Pace {
+  kRetry,  // something has changed
+  kHold,   // wait for room, until `stall_at`
+  kSpill,
+};
+
+// With the sending lock, and a slot. Waits for a fraction of a millisecond at most.
+Pace pace(Socket& socket, bool ring_is_open, bool may_block);
+
+inline int64_t stall_at(const Socket& socket) {
+  return socket.out.pacing.progress_at + kStall;
+}
+
+// Whether a held writer should try again. Needs no lock.
+inline bool hold_is_over(const Socket& socket) {
+  channel::Slot* slot = socket.slot.load();
+  if (slot == nullptr) return true;
+  const channel::Tail tail{socket.outgoing(*slot).tail.load()};
+  return !tail.writer_waits() || tail.sealed() || rough_now() >= stall_at(socket);
+}
+
+// Whether the socket is to look unwritable, whatever the kernel says.
+inline bool is_throttled(Socket& socket) {
+  if (!socket.throttled.load()) return false;
+  if (!hold_is_over(socket)) return true;
+  socket.throttled.store(false);
+  return false;
+}
+
+}  // namespace nearwire::guest

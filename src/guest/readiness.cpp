@@ -1,0 +1,43 @@
+#include "guest/readiness.hpp"
+
+#include "guest/transfer.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+// Asks again, since another holder's hand-back makes the kernel's socket look closed for a moment.
+uint32_t events_with_residue(Socket& socket, uint32_t wanted) {
+  const Locked locked(socket.in.lock);
+  Residue* residue = socket.residue.load();
+  const Residue::Turn turn(residue);
+  return poll_now(socket.descriptor, wanted) | (residue != nullptr && residue->unread() > 0 ? kReadable : 0);
+}
+
+}  // namespace
+
+// The slot first: a socket gains its residue before it loses its slot.
+bool has_buffered(Socket& socket) {
+  channel::Slot* slot = socket.slot.load();
+  if (slot != nullptr && has_unread(socket.incoming(*slot))) return true;
+  return socket.residue.load() != nullptr && buffered_bytes(socket) > 0;
+}
+
+uint32_t amend_events(Socket& socket, uint32_t from_kernel, uint32_t wanted) {
+  uint32_t events = from_kernel;
+  if (channel::Slot* slot = socket.slot.load()) {
+    if ((events & ~kWritable) != 0) socket.kernel_has_news.store(true);
+    if (has_unread(socket.incoming(*slot))) events |= kReadable;
+    if ((events & kAlwaysReported) == 0 && is_throttled(socket)) events &= ~kWritable;
+  }
+  if (socket.residue.load() != nullptr) events = events_with_residue(socket, wanted);
+  if (socket.error.load() != 0) events |= POLLERR;
+  return events & (wanted | kAlwaysReported);
+}
+
+uint32_t current_events(Socket& socket, uint32_t wanted) {
+  channel::Slot* slot = socket.slot.load();
+  if (slot != nullptr && rings_tell_all(socket, *slot, wanted)) return ring_events(socket, *slot) & wanted;
+  return amend_events(socket, poll_now(socket.descriptor, wanted), wanted);
+}
+
+}  // namespace nearwire::guest

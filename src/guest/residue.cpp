@@ -1,0 +1,47 @@
+#include "guest/residue.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+// A zombie counts as dead: its parent may be the caller.
+bool is_alive(uint32_t process) {
+  const long handle = sys(SYS_pidfd_open, process, 0);
+  if (handle < 0) return handle != -ESRCH;
+  const bool alive = poll_now(static_cast<int>(handle), POLLIN) == 0;
+  sys(SYS_close, handle);
+  return alive;
+}
+
+}  // namespace
+
+Residue* Residue::create(size_t capacity) {
+  auto* residue = static_cast<Residue*>(map_memory(sizeof(Residue) + capacity, MAP_SHARED | MAP_ANONYMOUS));
+  if (residue != nullptr) residue->capacity_ = capacity;
+  return residue;
+}
+
+Residue::Turn::Turn(Residue* residue) : residue_(residue) {
+  if (residue_ == nullptr) return;
+  const auto self = static_cast<uint32_t>(sys(SYS_getpid));
+  uint32_t holder = 0;
+  for (int tries = 1; !residue_->turn_.compare_exchange(holder, self); ++tries) {
+    nap(20 * kMicrosecond);
+    if (tries % 100 != 0 || is_alive(holder)) holder = 0;
+  }
+}
+
+Residue::Turn::~Turn() {
+  if (residue_ != nullptr) residue_->turn_.store(0);
+}
+
+void Residue::consume(size_t count, int descriptor) {
+  read_ += count;
+  if (count > 0 && unread() == 0) set_option(descriptor, SOL_SOCKET, SO_LINGER, programs_linger_);
+}
+
+void Residue::hold_linger(int descriptor, const linger& programs) {
+  programs_linger_ = programs;
+  if (unread() > 0) set_option(descriptor, SOL_SOCKET, SO_LINGER, kResetOnClose);
+}
+
+}  // namespace nearwire::guest

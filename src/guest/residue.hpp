@@ -1,0 +1,51 @@
+#pragma once
+
+#include "guest/lock.hpp"
+
+namespace nearwire::guest {
+
+// The bytes that were unread when a socket left its slot. They come before the kernel's queue. The memory is
+// this VM's alone, and is shared over fork, so that every holder of the socket reads from one position.
+//
+// While any is unread the socket has linger {1,0}, so that closing or dying on them sends a reset.
+class Residue {
+ public:
+  // Null if there is no memory.
+  static Residue* create(size_t capacity);
+  void unmap() { sys(SYS_munmap, this, sizeof(Residue) + capacity_); }
+
+  // Keeps the other holders away from the residue and from the kernel's socket, which one of them may be
+  // rebuilding (hand_back.hpp). Survives the death of the process that has it.
+  class Turn {
+   public:
+    explicit Turn(Residue* residue);  // does nothing with null
+    ~Turn();
+    Turn(const Turn&) = delete;
+    Turn& operator=(const Turn&) = delete;
+
+   private:
+    Residue* residue_;
+  };
+
+  [[nodiscard]] unsigned char* front() { return reinterpret_cast<unsigned char*>(this + 1) + read_; }
+  [[nodiscard]] unsigned char* back() { return front() + unread(); }
+  [[nodiscard]] size_t unread() const { return size_ - read_; }
+  void grow(size_t count) { size_ += count; }
+
+  // Puts the program's linger back with the last byte.
+  void consume(size_t count, int descriptor);
+
+  void hold_linger(int descriptor, const linger& programs);
+  [[nodiscard]] const linger& programs_linger() const { return programs_linger_; }
+
+ private:
+  Atomic<uint32_t> turn_;  // the id of the process that has it, or 0
+  linger programs_linger_;
+  size_t capacity_;
+  size_t size_;
+  size_t read_;
+};
+
+inline constexpr linger kResetOnClose{1, 0};
+
+}  // namespace nearwire::guest

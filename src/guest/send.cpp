@@ -1,0 +1,261 @@
+// Writing a socket: to its ring while that is open and has room, and otherwise to the kernel.
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "guest/attachment.hpp"
+#include "guest/epoll.hpp"
+#include "guest/offers.hpp"
+#include "guest/pacing.hpp"
+#include "guest/session.hpp"
+#include "guest/transfer.hpp"
+#include "guest/waiting.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+// A peer that keeps changing the ring's words cannot keep a write from reaching TCP.
+constexpr int kMostRetries = 16;
+
+class Transmission {
+ public:
+  Transmission(Socket& socket, Transfer& transfer) : socket_(socket), transfer_(transfer) {}
+
+  long run() {
+    for (bool more = true; more;) {
+      switch (look()) {
+        case Next::kReturn:
+          more = false;
+          break;
+        case Next::kThrottle:
+          watch_for_room(socket_);
+          more = false;
+          break;
+        case Next::kHold:
+          more = wait_for_room();
+          break;
+        case Next::kKernel:
+          more = write_kernel();
+          break;
+        case Next::kAwaitKernel:
+          more = wait_for_kernel();
+          break;
+      }
+    }
+    if (spent_) lock_and_detach(socket_, Cause::kChoice);
+    if (by_tcp_ > 0) count_tcp_traffic(socket_, by_tcp_, true);
+    return transfer_.done > 0 ? static_cast<long>(transfer_.done) : failure_;
+  }
+
+ private:
+  enum class Next { kReturn, kThrottle, kHold, kKernel, kAwaitKernel };
+
+  [[nodiscard]] int descriptor() const { return descriptor_for(socket_, transfer_.descriptor); }
+  [[nodiscard]] bool may_block() const {
+    return !socket_.nonblocking && (transfer_.flags & MSG_DONTWAIT) == 0;
+  }
+
+  // Does all that can be done without sleeping under one lock, so that threads' writes do not interleave
+  // where TCP's would not. kKernel leaves a kernel call counted.
+  Next look() {
+    const Locked locked(socket_.out.lock);
+    slot_ = socket_.slot.load();
+    if (slot_ != nullptr && socket_.out.tcp.known && socket_.out.tcp.calls == 0 && !transfer_.kernel_only) {
+      if (const Next next = try_ring(); next != Next::kKernel) return next;
+    }
+    Residue* residue = socket_.residue.load();
+    if (residue != nullptr || waited_) load_options(socket_);
+    // With a residue, no call may sleep in the kernel's socket: see Residue::Turn.
+    if ((residue != nullptr || waited_ || transfer_.done > 0) && (transfer_.takes_flags || !may_block())) {
+      const Residue::Turn turn(residue);
+      if (!write_kernel_at_once()) return Next::kReturn;
+      return Next::kAwaitKernel;
+    }
+    begin_kernel_call(0);
+    return Next::kKernel;
+  }
+
+  Next try_ring() {
+    for (int retries = 0; retries < kMostRetries; ++retries) {
+      const bool open = socket_.out.ring.open(socket_.out.tcp.bytes);
+      const size_t before = transfer_.done;
+      if (open && !fill_ring()) return transfer_.left() == 0 || failure_ != 0 ? Next::kReturn : Next::kKernel;
+      if (transfer_.done != before) retries = 0;
+      const Pace next = pace(socket_, open, may_block());
+      if (next == Pace::kSpill) break;
+      if (next == Pace::kRetry) continue;
+      if (may_block()) return Next::kHold;
+      socket_.throttled.store(true);
+      failure_ = -EAGAIN;
+      return Next::kThrottle;
+    }
+    return Next::kKernel;
+  }
+
+  // True if it stopped for lack of room.
+  bool fill_ring() {
+    channel::Writer& ring = socket_.out.ring;
+    size_t written = 0;
+    bool full = false;
+    while (transfer_.left() > 0) {
+      const auto wanted = static_cast<uint32_t>(std::min<size_t>(transfer_.left(), channel::kMaxRecordBytes));
+      channel::Writer::Draft draft = ring.reserve(wanted);
+      full = draft.bytes == nullptr;
+      if (full) break;
+      // If the source fails, the kernel is asked next, and gives the right error.
+      const long length = transfer_.move(draft.bytes, wanted);
+      if (length <= 0 || !ring.commit(draft, length, socket_.out.tcp.bytes)) {
+        if (length > 0 && transfer_.consumes) rescue(draft.bytes, length);
+        if (length == 0) transfer_.size = transfer_.done;
+        ring.discard(draft);
+        break;
+      }
+      transfer_.done += length;
+      written += length;
+      notify_peer(socket_);
+    }
+    if (written == 0) return full;
+    totals().ring_bytes.fetch_add(written);
+    auto& sent = record_of(socket_).ring_sent;
+    sent.store_release(sent.load() + written);
+    if (socket_.throttled.load()) socket_.throttled.store(false);
+    return full;
+  }
+
+  // The ring closed on bytes that have left their pipe. It was open, so the kernel's queue is empty and takes
+  // them with little waiting.
+  void rescue(const unsigned char* bytes, size_t count) {
+    while (count > 0) {
+      announce_tcp(count);
+      const long result =
+          sys(SYS_sendto, descriptor(), bytes, count, MSG_DONTWAIT | MSG_NOSIGNAL, nullptr, 0);
+      end_kernel_call(result);
+      if (result > 0) {
+        bytes += result;
+        count -= result;
+      } else if (result == -EAGAIN) {
+        nap(100 * kMicrosecond);
+      } else {
+        settle(result);
+        return;
+      }
+    }
+  }
+
+  void announce_tcp(size_t span) {
+    span_ = span;
+    ++socket_.out.tcp.calls;
+    socket_.out.tcp_under_way += span;
+    if (slot_ == nullptr) return;
+    socket_.throttled.store(false);
+    open_outgoing(socket_);
+    notify_peer_of_tcp(socket_);
+  }
+
+  // SIGPIPE is for a call that has sent nothing.
+  void begin_kernel_call(int more_flags) {
+    const Transfer::KernelStep step =
+        transfer_.kernel_step(descriptor(), SIZE_MAX, more_flags | (transfer_.done > 0 ? MSG_NOSIGNAL : 0));
+    call_ = step.call;
+    announce_tcp(step.span);
+  }
+
+  void end_kernel_call(long result) {
+    TcpCount& tcp = socket_.out.tcp;
+    --tcp.calls;
+    socket_.out.tcp_under_way -= span_;
+    if (result == kUnknown) tcp.known = false;  // cancelled, perhaps after bytes were sent
+    if (result > 0) {
+      tcp.bytes += result;
+      transfer_.done += result;
+      by_tcp_ += result;
+    }
+    channel::Slot* slot = socket_.slot.load();
+    if (slot == nullptr) return;
+    open_outgoing(socket_);
+    spent_ = channel::Tail{socket_.outgoing(*slot).tail.load()}.sealed() && slot_is_spent(socket_);
+  }
+
+  // An error after some bytes belongs to the next call.
+  void settle(long result) {
+    failure_ = as_reported(socket_, result);
+    if (transfer_.done > 0 && (failure_ == -ECONNRESET || failure_ == -ETIMEDOUT)) {
+      socket_.error.store(static_cast<int>(-failure_));
+    }
+  }
+
+  // True if the call should wait for the kernel to have room.
+  bool write_kernel_at_once() {
+    long result = 0;
+    do {
+      begin_kernel_call(MSG_DONTWAIT);
+      result = make(call_);
+      end_kernel_call(result);
+    } while (result == static_cast<long>(span_) && transfer_.left() > 0);
+    if (result < 0) settle(result);
+    return may_block() && transfer_.left() > 0 && (result > 0 || result == -EAGAIN);
+  }
+
+  // These three return false if the call is over.
+
+  bool write_kernel() {
+    long result = kUnknown;
+    const OnExit counted([&] {
+      const Locked locked(socket_.out.lock);
+      end_kernel_call(result);
+    });
+    result = front::block(call_);
+    if (result < 0) settle(result == kRestart && waited_ ? interrupted(deadline_) : result);
+    return false;
+  }
+
+  bool wait_for_kernel() {
+    begin_waiting();
+    if (!sleep_in_kernel(descriptor(), POLLOUT, deadline_.remaining())) return failure_ = -EAGAIN, false;
+    if (signal_is_held()) return failure_ = interrupted(deadline_), false;
+    failure_ = 0;
+    return true;
+  }
+
+  bool wait_for_room() {
+    const auto is_over = [&] { return socket_.slot.load() != slot_ || hold_is_over(socket_); };
+    // A send timeout or a signal cannot end a write that TCP would have taken at once. So they end the hold.
+    for (Spinner spinner; !is_over();) {
+      if (spinner.again()) continue;
+      if (signal_is_held()) return transfer_.kernel_only = true;
+      sleep_on(socket_.incoming(*slot_), std::max<int64_t>(stall_at(socket_) - rough_now(), 0), is_over);
+    }
+    return true;
+  }
+
+  void begin_waiting() {
+    if (!waited_) deadline_ = Deadline(socket_.send_timeout);
+    waited_ = true;
+  }
+
+  static constexpr long kUnknown = -10000;  // beyond every errno
+
+  Socket& socket_;
+  Transfer& transfer_;
+  channel::Slot* slot_ = nullptr;
+  Call call_;
+  size_t span_ = 0;
+  size_t by_tcp_ = 0;
+  long failure_ = 0;
+  bool waited_ = false;
+  bool spent_ = false;
+  Deadline deadline_{Deadline::kNever};
+};
+
+}  // namespace
+
+long send(Socket& socket, Transfer& transfer) {
+  if (eager) offer_eagerly(socket, true);
+  if (socket.error.load() != 0) {
+    if (const int error = socket.error.exchange(0); error != 0) return as_reported(socket, -error);
+  }
+  if (transfer.size == 0) transfer.kernel_only = true;
+  return Transmission(socket, transfer).run();
+}
+
+}  // namespace nearwire::guest

@@ -1,0 +1,131 @@
+// A TCP socket of the program. The kernel's connection is always there; a slot in a channel comes and goes.
+#pragma once
+
+#include "channel/writer.hpp"
+#include "guest/descriptors.hpp"
+#include "guest/mapping.hpp"
+#include "guest/residue.hpp"
+#include "guest/slab.hpp"
+
+namespace nearwire::guest {
+
+// One direction's share of the kernel's connection.
+struct TcpCount {
+  uint64_t bytes;  // taken or sent. Meaningful only if `known`
+  uint32_t calls;  // kernel calls under way. The ring stays closed until there is none
+  bool known;      // read from the kernel since the socket took its slot, and kept since
+};
+
+// What a writer has seen of its reader while there was no room. See pacing.hpp.
+struct Pacing {
+  uint64_t progress;    // Writer::reader_progress, as last seen
+  int64_t progress_at;  // when it last changed
+  uint64_t next_probe;  // the TCP count at which to see again whether the reader can catch up
+  uint8_t failed_probes;
+  bool reader_is_active;
+};
+
+struct alignas(64) Socket : File {
+  // The slot. Set and cleared under process_lock and both locks below.
+  Atomic<channel::Slot*> slot;
+  Mapping* mapping;
+  uint16_t slot_index;
+  uint8_t side;
+  bool nonblocking;  // this, the timeouts and the linger are kept only while it has a slot
+  uint32_t noticed;  // the incoming ring's byte count when epoll sets last heard of it. Under watches_lock
+
+  // The kernel has reported something on the socket, and no kernel read has found it empty since.
+  Atomic<bool> kernel_has_news;
+  Atomic<bool> throttled;  // a write was cut short for lack of ring room, and the socket is not writable yet
+  Atomic<int> error;       // taken from the kernel too early, or not known to it: the next call reports it
+  Atomic<Residue*> residue;  // dropped under both locks
+
+  struct Receiving {
+    Lock lock;
+    uint32_t empty_reads;  // in a row, answered without asking the kernel
+    channel::Reader ring;
+    TcpCount tcp;
+  } in;
+
+  struct Sending {
+    Lock lock;
+    channel::Writer ring;
+    TcpCount tcp;
+    uint64_t tcp_under_way;  // bytes that those calls may yet send
+    Pacing pacing;
+  } out;
+
+  int64_t kernel_read_at;  // when a non-blocking read last asked the kernel
+  int64_t receive_timeout;
+  int64_t send_timeout;
+  linger programs_linger;
+  // Threads asleep in poll that watch the kernel's socket alone, so the ring must not be armed. They hold no
+  // reference, so this outlives the socket.
+  Atomic<uint32_t> blind_pollers;
+
+  // Its way to a slot (offers.hpp), under process_lock.
+  struct Offering {
+    uint32_t traffic;
+    uint32_t lane;
+    uint32_t epoch;  // in which it was last offered, or 0
+    uint32_t refusals;
+    uint64_t token;
+    uint64_t cookie;
+    int64_t not_before;
+    uint32_t children;  // the process's count of them when it was last known to be the only holder
+    bool inherited;
+    bool awaited;          // NEARWIRE_EAGER has waited for its slot
+    wire::Reason barrier;  // if not kNone, why it stays on TCP for good
+  } offering;
+
+  bool listening;
+  bool shut_for_reading;
+  bool reports_queue;  // TCP_INQ
+  bool has_failed;     // the program has been given a fatal error
+
+  [[nodiscard]] channel::Ring& incoming(channel::Slot& from) const { return from.ring[side]; }
+  [[nodiscard]] channel::Ring& outgoing(channel::Slot& from) const { return from.ring[1 - side]; }
+};
+
+[[gnu::visibility("hidden")]] extern Slab<Socket, wire::Mailbox::kSockets> sockets;
+
+inline Socket* socket_at(long descriptor) {
+  File* file = file_at(descriptor);
+  return file != nullptr && file->kind == File::Kind::kSocket ? static_cast<Socket*>(file) : nullptr;
+}
+
+// The descriptor for a call that the program made on `given`, which another thread may have closed since.
+inline int descriptor_for(const Socket& socket, int given) {
+  return file_at(given) == &socket ? given : socket.descriptor;
+}
+
+class BothLocked {
+ public:
+  explicit BothLocked(Socket& socket) : in_(socket.in.lock), out_(socket.out.lock) {}
+
+ private:
+  Locked in_;
+  Locked out_;
+};
+
+// Tells the other end that its rings or its kernel socket have news. With either lock held, and a slot.
+inline void notify_peer(Socket& socket) {
+  const Mapping& mapping = *socket.mapping;
+  wake_sleepers(socket.outgoing(*socket.slot.load()));
+  if (channel::announce(mapping.their_doorbell(), socket.slot_index)) ring_bell(mapping.their_bell);
+}
+
+// The same for news that comes through the kernel, which itself wakes whoever sleeps in poll or epoll.
+inline void notify_peer_of_tcp(Socket& socket) {
+  wake_sleepers(socket.outgoing(*socket.slot.load()));
+  channel::mark_ready(socket.mapping->their_doorbell(), socket.slot_index);
+}
+
+// What the program is told of a kernel error. An agent's abort, for a crashed peer, shows as ECONNABORTED.
+inline long as_reported(Socket& socket, long result) {
+  if (result == -ECONNABORTED) result = -ECONNRESET;
+  if (result == -ECONNRESET || result == -ETIMEDOUT) socket.has_failed = true;
+  return result;
+}
+
+}  // namespace nearwire::guest

@@ -1,0 +1,141 @@
+#include "guest/splice.hpp"
+
+#include <fcntl.h>
+#include <sys/ioctl.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <climits>
+
+#include "guest/offers.hpp"
+#include "guest/transfer.hpp"
+#include "guest/waiting.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+// Reads at an offset of its own, so the file is consumed only as far as the socket took it.
+class FileSource final : public Transfer {
+ public:
+  FileSource(const Call& call, bool may_use_ring)
+      : call_(call), start_(may_use_ring ? find_start(call) : -1) {
+    descriptor = static_cast<int>(call.arg[0]);
+    size = std::min<size_t>(call.arg[3], kMostBytes);
+    kernel_only = start_ < 0 || call.arg[3] < 0;
+  }
+
+  long move(unsigned char* ring_bytes, size_t count) override {
+    return sys(SYS_pread64, call_.arg[1], ring_bytes, count, start_ + done);
+  }
+
+  KernelStep kernel_step(int through, size_t /*limit*/, int /*more_flags*/) override {
+    call_.arg[0] = through;
+    if (start_ < 0) return {call_, size};
+    position_ = start_ + static_cast<off_t>(done);
+    return {call_of(SYS_sendfile, through, call_.arg[1], &position_, call_.arg[3] - done), left()};
+  }
+
+  bool advance() {
+    if (start_ < 0 || done == 0) return true;
+    const off_t end = start_ + static_cast<off_t>(done);
+    if (call_.arg[2] != 0) return copy(pointer<void>(call_.arg[2]), &end, sizeof end);
+    return sys(SYS_lseek, call_.arg[1], end, SEEK_SET) >= 0;
+  }
+
+ private:
+  static off_t find_start(const Call& call) {
+    if (call.arg[2] == 0) return sys(SYS_lseek, call.arg[1], 0, SEEK_CUR);
+    off_t start = -1;
+    return copy(&start, pointer<void>(call.arg[2]), sizeof start) ? start : -1;
+  }
+
+  Call call_;
+  off_t start_;
+  off_t position_ = 0;
+};
+
+class Pipe final : public Transfer {
+ public:
+  Pipe(int socket, int pipe, size_t length, unsigned splice_flags, bool receiving)
+      : pipe_(pipe), splice_flags_(splice_flags), receiving_(receiving) {
+    descriptor = socket;
+    size = std::min(length, kMostBytes);
+    consumes = !receiving;
+  }
+
+  // False if the kernel will refuse the call.
+  [[nodiscard]] bool is_usable() const {
+    constexpr unsigned kKnown = SPLICE_F_MOVE | SPLICE_F_NONBLOCK | SPLICE_F_MORE | SPLICE_F_GIFT;
+    const long unusable_mode = receiving_ ? O_RDONLY : O_WRONLY;
+    return size > 0 && (splice_flags_ & ~kKnown) == 0 && sys(SYS_fcntl, pipe_, F_GETPIPE_SZ) > 0 &&
+           (sys(SYS_fcntl, pipe_, F_GETFL) & O_ACCMODE) != unusable_mode;
+  }
+
+  // Returns 0 once the pipe is ready, or the call's result.
+  [[nodiscard]] long await() const {
+    const short events = receiving_ ? POLLOUT : POLLIN;
+    while (poll_now(pipe_, events) == 0) {
+      if ((splice_flags_ & SPLICE_F_NONBLOCK) != 0 || (sys(SYS_fcntl, pipe_, F_GETFL) & O_NONBLOCK) != 0)
+        return -EAGAIN;
+      sleep_in_kernel(pipe_, events, Deadline::kNever);
+      if (signal_is_held()) return interrupted(Deadline(Deadline::kNever));
+    }
+    return 0;
+  }
+
+  long move(unsigned char* ring_bytes, size_t count) override {
+    const iovec bytes{ring_bytes, count};
+    const long result = sys(receiving_ ? SYS_pwritev2 : SYS_preadv2, pipe_, &bytes, 1, -1, 0, RWF_NOWAIT);
+    if (result != -EOPNOTSUPP) return result;
+    // The kernel refuses RWF_NOWAIT on a pipe that has been spliced. A ready pipe takes one page without
+    // waiting.
+    if (poll_now(pipe_, receiving_ ? POLLOUT : POLLIN) == 0) return -EAGAIN;
+    if (!receiving_) return sys(SYS_read, pipe_, ring_bytes, count);
+    const size_t room = queued_bytes(pipe_, FIONREAD) == 0 ? sys(SYS_fcntl, pipe_, F_GETPIPE_SZ) : PIPE_BUF;
+    return sys(SYS_write, pipe_, ring_bytes, std::min(count, room));
+  }
+
+  KernelStep kernel_step(int through, size_t limit, int /*more_flags*/) override {
+    const size_t span = std::min(left(), limit);
+    const unsigned wait = done > 0 ? SPLICE_F_NONBLOCK : 0;
+    return {call_of(SYS_splice, receiving_ ? through : pipe_, 0, receiving_ ? pipe_ : through, 0, span,
+                    splice_flags_ | wait),
+            span};
+  }
+
+ private:
+  int pipe_;
+  unsigned splice_flags_;
+  bool receiving_;
+};
+
+}  // namespace
+
+long send_file(Socket& socket, const Call& call) {
+  FileSource source(call, socket.slot.load() != nullptr || eager);
+  const long result = send(socket, source);
+  return source.advance() ? result : -EFAULT;
+}
+
+long splice_into_socket(Socket& socket, const Call& call) {
+  const int source = static_cast<int>(call.arg[0]);
+  Pipe pipe(static_cast<int>(call.arg[2]), source, call.arg[4], call.arg[5], false);
+  if (call.arg[1] != 0 || call.arg[3] != 0 || !pipe.is_usable()) return kPass;
+  if (const long result = pipe.await(); result != 0) return result;
+  if (const size_t queued = queued_bytes(source, FIONREAD); queued > 0)
+    pipe.size = std::min(pipe.size, queued);
+  return send(socket, pipe);
+}
+
+long splice_from_socket(Socket& socket, const Call& call) {
+  const bool spliced = call.number == SYS_splice;
+  Pipe pipe(static_cast<int>(call.arg[spliced ? 0 : 1]), static_cast<int>(call.arg[spliced ? 2 : 0]),
+            call.arg[spliced ? 4 : 3], spliced ? call.arg[5] : 0, true);
+  const bool has_offset = spliced ? call.arg[1] != 0 || call.arg[3] != 0 : call.arg[2] != 0;
+  if (has_offset || !pipe.is_usable()) return kPass;
+  if (const long result = pipe.await(); result != 0) return result;
+  return receive(socket, pipe);
+}
+
+}  // namespace nearwire::guest
