@@ -101,7 +101,7 @@ HEAVY_CASE(Fork, AgainAndAgainBesideAStream) {
       ASSERT_TRUE(same_bytes({bytes, static_cast<size_t>(count)}, pattern(count, offset)));
     }
   });
-  for (int i = 0; i < 30; ++i) {
+  for (static int i = 0; i < 30; ++i) {  // static, to be safe from vfork
     const pid_t child = i % 2 == 0 ? fork() : vfork();
     if (child == 0) _exit(execl("/bin/true", "true", nullptr));
     EXPECT_EQ(exit_status(child), 0);
