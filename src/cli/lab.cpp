@@ -48,8 +48,8 @@ CLI::App* add_action(CLI::App& parent, const char* name, const char* description
 
 // Adds one that takes a VM or a host, and calls `action` with the lab and that.
 template <typename Action>
-CLI::App* add_action_on_either(CLI::App& parent, const Shared& given, const char* name, const char* description,
-                               Action action) {
+CLI::App* add_action_on_either(CLI::App& parent, const Shared& given, const char* name,
+                               const char* description, Action action) {
   CLI::App* command = add_action(parent, name, description, [given, action](const Lab& lab) {
     if (given->vm_or_host.starts_with("host")) return action(lab, lab.host(given->vm_or_host));
     return action(lab, lab.vm(given->vm_or_host));
@@ -61,8 +61,8 @@ CLI::App* add_action_on_either(CLI::App& parent, const Shared& given, const char
 template <typename Action>
 CLI::App* add_action_on_host(CLI::App& parent, const Shared& given, const char* name, const char* description,
                              Action action) {
-  CLI::App* command =
-      add_action(parent, name, description, [given, action](const Lab& lab) { action(lab, lab.host(given->host)); });
+  CLI::App* command = add_action(parent, name, description,
+                                 [given, action](const Lab& lab) { action(lab, lab.host(given->host)); });
   command->add_option("host", given->host, "Such as host0")->required();
   return command;
 }
@@ -76,7 +76,8 @@ void define_building(CLI::App& parent, const Shared& given) {
   up->add_option("--set", plan.settings, "KEY=VALUE: a setting for every agent");
   up->add_option("--mtu", plan.mtu, "Of every link")->capture_default_str();
   up->add_flag("!--no-agents", plan.agents, "Build the network and the hypervisor alone");
-  up->add_option("--machines", plan.machines, "Join labs over VXLAN: every machine's IPv4 address, with commas")
+  up->add_option("--machines", plan.machines,
+                 "Join labs over VXLAN: every machine's IPv4 address, with commas")
       ->delimiter(',');
   up->add_option("--machine", plan.machine, "This machine's position in --machines, from 0");
   up->add_option("--vxlan-port", plan.vxlan_port, "UDP port of the tunnels")->capture_default_str();
@@ -88,7 +89,9 @@ void define_building(CLI::App& parent, const Shared& given) {
 }
 
 void print_list(const nlohmann::json& all) {
-  const auto text = [](const nlohmann::json& part, const char* key) { return part.at(key).get<std::string>(); };
+  const auto text = [](const nlohmann::json& part, const char* key) {
+    return part.at(key).get<std::string>();
+  };
   static constexpr char kRow[] = "{:<8} {:<8} {:<14} {}\n";
   fmt::print(kRow, "NAME", "HOST", "ADDRESS", "STATE");
   for (const auto& host : all.at("hosts")) {
@@ -107,7 +110,8 @@ void become(std::vector<std::string>& command, bool plain) {
     base::fail_errno("cannot run {}", command[0]);
   } catch (const std::system_error& error) {
     fmt::print(stderr, "nearwire: {}\n", error.what());
-    throw CLI::RuntimeError(error.code() == std::errc::no_such_file_or_directory ? 127 : 126);  // as shells do
+    throw CLI::RuntimeError(error.code() == std::errc::no_such_file_or_directory ? 127
+                                                                                 : 126);  // as shells do
   }
 }
 
@@ -142,28 +146,36 @@ void define_use(CLI::App& parent, const Shared& given) {
 
 void add_migration_options(CLI::App& command, Arguments& given) {
   const CLI::Range up_to_an_hour(0, 3'600'000);
-  command.add_option("--blackout-ms", given.migration.blackout_ms, "Keep the VM frozen and silent this much longer")
+  command
+      .add_option("--blackout-ms", given.migration.blackout_ms,
+                  "Keep the VM frozen and silent this much longer")
       ->check(up_to_an_hour);
-  command.add_flag("--freeze-first", given.migration.freeze_first, "Freeze the VM before its channels are sealed");
-  command.add_option("--delay-events-ms", given.migration.delay_events_ms, "Tell the agents of the arrival this late")
+  command.add_flag("--freeze-first", given.migration.freeze_first,
+                   "Freeze the VM before its channels are sealed");
+  command
+      .add_option("--delay-events-ms", given.migration.delay_events_ms,
+                  "Tell the agents of the arrival this late")
       ->check(up_to_an_hour);
   command.add_flag("--json", given.json, "Print where the time went");
 }
 
 void define_migration(CLI::App& parent, const Shared& given) {
-  CLI::App* migrate = add_action(parent, "migrate", "Move a running VM to another host", [given](const Lab& lab) {
-    const nlohmann::json report = lab::migrate(lab, lab.vm(given->vm), lab.host(given->host), given->migration);
-    if (given->json) fmt::print("{}\n", report.dump());
-  });
+  CLI::App* migrate =
+      add_action(parent, "migrate", "Move a running VM to another host", [given](const Lab& lab) {
+        const Vm vm = lab.vm(given->vm);
+        const nlohmann::json report = lab::migrate(lab, vm, lab.host(given->host), given->migration);
+        if (given->json) fmt::print("{}\n", report.dump());
+      });
   migrate->add_option("vm", given->vm, "Such as vm0")->required();
   migrate->add_option("host", given->host, "Such as host1")->required();
   add_migration_options(*migrate, *given);
 
-  CLI::App* evacuate = add_action_on_host(parent, given, "evacuate", "Move all of a host's VMs to the other hosts",
-                                          [given](const Lab& lab, Host host) {
-                                            const nlohmann::json reports = lab::evacuate(lab, host, given->migration);
-                                            if (given->json) fmt::print("{}\n", reports.dump());
-                                          });
+  CLI::App* evacuate =
+      add_action_on_host(parent, given, "evacuate", "Move all of a host's VMs to the other hosts",
+                         [given](const Lab& lab, Host host) {
+                           const nlohmann::json reports = lab::evacuate(lab, host, given->migration);
+                           if (given->json) fmt::print("{}\n", reports.dump());
+                         });
   add_migration_options(*evacuate, *given);
 }
 
@@ -202,7 +214,8 @@ void define_faults(CLI::App& parent, const Shared& given) {
                        [](const Lab& lab, auto part) { lab::set_paused(lab, part, true); });
   add_action_on_either(parent, given, "resume", "Undo a pause",
                        [](const Lab& lab, auto part) { lab::set_paused(lab, part, false); });
-  add_action_on_host(parent, given, "kill-agent", "Kill a host's agent, which its supervisor replaces", lab::kill_agent);
+  add_action_on_host(parent, given, "kill-agent", "Kill a host's agent, which its supervisor replaces",
+                     lab::kill_agent);
   add_action_on_host(parent, given, "partition", "Cut a host off from all others",
                      [](const Lab& lab, Host host) { lab::set_partitioned(lab, host, true); });
   add_action_on_host(parent, given, "heal", "Undo a partition",
@@ -223,10 +236,13 @@ const Command command([](CLI::App& nearwire) {
 }  // namespace
 
 CLI::App& lab_command(CLI::App& nearwire) {
-  for (CLI::App* existing : nearwire.get_subcommands([](CLI::App* app) { return app->get_name() == "lab"; })) {
+  for (CLI::App* existing :
+       nearwire.get_subcommands([](CLI::App* app) { return app->get_name() == "lab"; })) {
     return *existing;
   }
-  return *nearwire.add_subcommand("lab", "Hosts and VMs on this machine, made of namespaces (NEARWIRE_LAB names the lab)")
+  return *nearwire
+              .add_subcommand(
+                  "lab", "Hosts and VMs on this machine, made of namespaces (NEARWIRE_LAB names the lab)")
               ->require_subcommand(1);
 }
 

@@ -1,7 +1,7 @@
 pkg_check_modules(lab_libraries REQUIRED IMPORTED_TARGET libnl-route-3.0 libnftables)
 
 add_library(nearwire_lab STATIC
-  agents.cpp build.cpp cgroup.cpp daemon.cpp faults.cpp lab.cpp lifecycle.cpp links.cpp migration.cpp network.cpp
+  agents.cpp build.cpp cgroup.cpp daemon.cpp faults.cpp lab.cpp lifecycle.cpp limits.cpp links.cpp migration.cpp network.cpp
   plan.cpp process.cpp verify.cpp)
 target_link_libraries(nearwire_lab PUBLIC nearwire_control PRIVATE PkgConfig::lab_libraries)
 target_link_libraries(nearwire_parts INTERFACE nearwire_lab)

@@ -21,15 +21,17 @@ namespace {
 using namespace std::chrono_literals;
 
 std::vector<std::string> agent_command(const Lab& lab, Host host) {
-  std::vector<std::string> words{base::nearwire_command(), "agent", "--state-dir", lab.agent_folder(host),
-                                 "--name", host.name()};
+  std::vector<std::string> words{base::nearwire_command(), "agent",  "--state-dir",
+                                 lab.agent_folder(host),   "--name", host.name()};
   const auto endpoint = [](Host each) { return each.ipv4() + ":7946"; };
   std::vector<std::string> peers;
   for (Host other{0}; other.number < lab.plan().fleet_hosts(); ++other.number) {
     if (other != host) peers.push_back(endpoint(other));
   }
-  words.insert(words.end(), {"--set", "fleet.listen=" + endpoint(host), "--set", "fleet.key_file=" + lab.key_file().string()});
-  if (!peers.empty()) words.insert(words.end(), {"--set", fmt::format("fleet.peers={}", fmt::join(peers, ","))});
+  words.insert(words.end(), {"--set", "fleet.listen=" + endpoint(host), "--set",
+                             "fleet.key_file=" + lab.key_file().string()});
+  if (!peers.empty())
+    words.insert(words.end(), {"--set", fmt::format("fleet.peers={}", fmt::join(peers, ","))});
   if (!lab.plan().budget.empty()) words.insert(words.end(), {"--budget", lab.plan().budget});
   for (const std::string& setting : lab.plan().settings) words.insert(words.end(), {"--set", setting});
   return words;
@@ -111,6 +113,10 @@ void Agent::arrive(Vm vm, uint64_t incarnation) const {
 
 void Agent::remove(Vm vm) const {
   tell([&](const control::Client& agent) { agent.remove(vm.name()); });
+}
+
+void Agent::ended(Vm vm) const {
+  tell([&](const control::Client& agent) { agent.remove(vm.name(), true); });
 }
 
 }  // namespace nearwire::lab

@@ -23,7 +23,10 @@ class Agent {
   [[nodiscard]] uint64_t add(Vm vm) const;
   void depart(Vm vm, Host to) const;
   void arrive(Vm vm, uint64_t incarnation) const;
+  // After `depart`: it now runs elsewhere.
   void remove(Vm vm) const;
+  // It has shut down. Partners that its FINs did not reach get an error.
+  void ended(Vm vm) const;
 
  private:
   template <typename Call>

@@ -8,6 +8,7 @@
 #include "base/files.hpp"
 #include "lab/cgroup.hpp"
 #include "lab/lifecycle.hpp"
+#include "lab/limits.hpp"
 #include "lab/network.hpp"
 #include "lab/wait.hpp"
 
@@ -68,6 +69,7 @@ Lab up(const Plan& plan, const std::string& name) {
   Lab lab(Site(name), plan);
   plan.check();
   require_privilege();
+  check_limits(plan);
   if (!create_directories(lab.folder())) {
     base::fail("lab '{}' is {}: take it down with `nearwire lab down`, or name another in NEARWIRE_LAB", name,
                exists(lab.plan_file()) ? "already up" : "half built");
@@ -86,7 +88,8 @@ bool down(const std::string& name) {
   const Site site(name);
   if (!exists(site.folder()) && !exists(site.cgroup())) return false;
   require_privilege();
-  if (base::read_file("/proc/self/cgroup").find(site.cgroup().filename().string() + "/") != std::string::npos) {
+  if (base::read_file("/proc/self/cgroup").find(site.cgroup().filename().string() + "/") !=
+      std::string::npos) {
     base::fail("lab '{}' cannot be taken down from inside one of its VMs", name);
   }
   create_directories(site.folder());

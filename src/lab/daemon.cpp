@@ -47,8 +47,8 @@ void start_daemon(const std::vector<std::string>& command, const std::filesystem
   clone_args arguments{};
   arguments.flags = CLONE_INTO_CGROUP;
   arguments.cgroup = folder.get();
-  const auto child =
-      static_cast<pid_t>(base::check(syscall(SYS_clone3, &arguments, sizeof arguments), "starting {}", command[0]));
+  const auto child = static_cast<pid_t>(
+      base::check(syscall(SYS_clone3, &arguments, sizeof arguments), "starting {}", command[0]));
   if (child == 0) detach_and_exec(words.data(), output);
   int status = 0;
   base::check(TEMP_FAILURE_RETRY(waitpid(child, &status, __WALL)), "starting {}", command[0]);

@@ -61,8 +61,8 @@ Site::Site(std::string name) : name_(std::move(name)) {
   constexpr size_t kLongest = 56;  // so that the path of an agent's socket fits in a sockaddr_un
   const auto plain = [](unsigned char c) { return std::isalnum(c) != 0 || c == '-' || c == '_' || c == '.'; };
   if (name_.empty() || name_.size() > kLongest || name_[0] == '.' || !std::ranges::all_of(name_, plain)) {
-    base::fail("'{}' cannot name a lab: NEARWIRE_LAB takes up to {} letters, digits, '-', '_' and inner dots", name_,
-               kLongest);
+    base::fail("'{}' cannot name a lab: NEARWIRE_LAB takes up to {} letters, digits, '-', '_' and inner dots",
+               name_, kLongest);
   }
 }
 
@@ -158,7 +158,8 @@ void Lab::enter(Vm vm) const {
   base::write_file(cgroup(vm.name()) / "cgroup.procs", "0");
   // A crash or stop that this second look misses comes after the joining, and ends this process.
   running(vm);
-  base::check(setns(base::open_file(netns(vm.name()), O_RDONLY).get(), CLONE_NEWNET), "entering {}", vm.name());
+  base::check(setns(base::open_file(netns(vm.name()), O_RDONLY).get(), CLONE_NEWNET), "entering {}",
+              vm.name());
 }
 
 Lock Lab::take_turn(const std::string& part) const {
@@ -191,7 +192,8 @@ Lock lock_file(base::Descriptor file) {
 }
 
 void require_privilege() {
-  if (geteuid() != 0) base::fail("the lab needs root, to make and enter namespaces and cgroups: run this with sudo");
+  if (geteuid() != 0)
+    base::fail("the lab needs root, to make and enter namespaces and cgroups: run this with sudo");
 }
 
 }  // namespace nearwire::lab

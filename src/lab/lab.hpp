@@ -1,5 +1,5 @@
-// A lab: hosts and VMs made of namespaces and cgroups, with an agent on each host. All its state is in files, so
-// any number of threads and processes may work on one lab at once. Every failure is an exception.
+// A lab: hosts and VMs made of namespaces and cgroups, with an agent on each host. All its state is in files,
+// so any number of threads and processes may work on one lab at once. Every failure is an exception.
 //
 //   /run/nearwire/labs/LAB/plan.json       written last by `up`
 //                          hosts/HOST/     the agent's state folder
@@ -62,9 +62,15 @@ class Site {
   [[nodiscard]] std::filesystem::path folder() const;
   [[nodiscard]] std::filesystem::path plan_file() const { return folder() / "plan.json"; }
   [[nodiscard]] std::filesystem::path key_file() const { return folder() / "fleet.key"; }
-  [[nodiscard]] std::filesystem::path netns(const std::string& part) const { return folder() / "netns" / part; }
-  [[nodiscard]] std::filesystem::path agent_folder(Host host) const { return folder() / "hosts" / host.name(); }
-  [[nodiscard]] std::filesystem::path log(Host host) const { return folder() / "logs" / (host.name() + ".log"); }
+  [[nodiscard]] std::filesystem::path netns(const std::string& part) const {
+    return folder() / "netns" / part;
+  }
+  [[nodiscard]] std::filesystem::path agent_folder(Host host) const {
+    return folder() / "hosts" / host.name();
+  }
+  [[nodiscard]] std::filesystem::path log(Host host) const {
+    return folder() / "logs" / (host.name() + ".log");
+  }
   // Holds every process of the lab: its cpu.stat counts them all, and BPF attached to it sees every VM.
   [[nodiscard]] std::filesystem::path cgroup() const;
   // A VM's processes, wherever it is; or a host's agent, without its VMs.
@@ -101,8 +107,8 @@ class Lab : public Site {
   // The running VMs of a host.
   [[nodiscard]] std::vector<Vm> vms_on(Host host) const;
   // These throw unless it is running.
-  VmRecord running(Vm vm) const;         // NOLINT(modernize-use-nodiscard)
-  HostRecord running(Host host) const;   // NOLINT(modernize-use-nodiscard)
+  VmRecord running(Vm vm) const;        // NOLINT(modernize-use-nodiscard)
+  HostRecord running(Host host) const;  // NOLINT(modernize-use-nodiscard)
   // What `lab list --json` prints.
   [[nodiscard]] nlohmann::json describe() const;
 
@@ -118,7 +124,8 @@ class Lab : public Site {
   void save(Host host, const HostRecord& record) const;
 
  private:
-  [[nodiscard]] std::filesystem::path record_file(const std::string& part, const char* ending = ".json") const;
+  [[nodiscard]] std::filesystem::path record_file(const std::string& part,
+                                                  const char* ending = ".json") const;
 
   Plan plan_;
 };

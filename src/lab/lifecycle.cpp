@@ -7,8 +7,8 @@
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "lab/agents.hpp"
-#include "lab/daemon.hpp"
 #include "lab/cgroup.hpp"
+#include "lab/daemon.hpp"
 #include "lab/migration.hpp"
 #include "lab/network.hpp"
 #include "lab/wait.hpp"
@@ -39,7 +39,8 @@ void destroy(const Lab& lab, Vm vm) {
 
 void start_anchor(const Lab& lab, Vm vm) {
   create_directory(lab.anchor_cgroup(vm));
-  start_daemon({"/bin/sleep", "infinity"}, lab.anchor_cgroup(vm), base::open_file("/dev/null", O_WRONLY).get());
+  start_daemon({"/bin/sleep", "infinity"}, lab.anchor_cgroup(vm),
+               base::open_file("/dev/null", O_WRONLY).get());
 }
 
 // A VM belongs to both hosts while it migrates, unless its link has yet to move.
@@ -107,7 +108,7 @@ void stop(const Lab& lab, Vm vm) {
   cgroup.signal(SIGCONT);
   if (!cgroup.wait_until_empty(2s)) cgroup.kill();
   if (!idle) std::this_thread::sleep_for(50ms);  // for its kernel to send the last bytes and FINs
-  Agent(lab, host).remove(vm);
+  Agent(lab, host).ended(vm);
   const Lock lock = lab.lock(vm);
   mark_ended(lab, vm, State::kStopped);
   destroy(lab, vm);

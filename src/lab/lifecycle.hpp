@@ -24,8 +24,8 @@ struct Crash {
   std::vector<Vm> vms;
 };
 
-// Cuts the link, kills afterwards, and tells no agent. Waits for no migration: a VM dies with its source until
-// the migration is over, and with its target once its link has moved.
+// Cuts the link, kills afterwards, and tells no agent. Waits for no migration: a VM dies with its source
+// until the migration is over, and with its target once its link has moved.
 Crash crash(const Lab& lab, Vm vm);
 Crash crash(const Lab& lab, Host host);
 

@@ -55,8 +55,11 @@ auto new_neighbour(int link, const Mac& mac, int state) {
 }  // namespace
 
 Links::Links(const std::filesystem::path& netns)
-    : name_(netns.filename()), netns_(base::open_file(netns, O_RDONLY)), socket_(own(nl_socket_alloc(), nl_socket_free)) {
-  base::in_netns(netns_.get(), [&] { check(nl_connect(socket_.get(), NETLINK_ROUTE), "netlink in {}", name_); });
+    : name_(netns.filename()),
+      netns_(base::open_file(netns, O_RDONLY)),
+      socket_(own(nl_socket_alloc(), nl_socket_free)) {
+  base::in_netns(netns_.get(),
+                 [&] { check(nl_connect(socket_.get(), NETLINK_ROUTE), "netlink in {}", name_); });
 }
 
 bool Links::has(const std::string& link) const {
@@ -130,15 +133,21 @@ void Links::add_vxlan_peer(const std::string& link, const std::string& address) 
 void Links::add_address(const std::string& link, const std::string& address_and_prefix) const {
   const auto address = own(rtnl_addr_alloc(), rtnl_addr_put);
   rtnl_addr_set_ifindex(address.get(), index(link));
-  check(rtnl_addr_set_local(address.get(), address_of(address_and_prefix).get()), "address {}", address_and_prefix);
+  check(rtnl_addr_set_local(address.get(), address_of(address_and_prefix).get()), "address {}",
+        address_and_prefix);
   if (rtnl_addr_get_family(address.get()) == AF_INET6) rtnl_addr_set_flags(address.get(), IFA_F_NODAD);
   check(rtnl_addr_add(socket_.get(), address.get(), 0), "giving {} to {}", address_and_prefix, name_);
 }
 
-void Links::add_neighbour(const std::string& link, const std::string& address, const Mac& mac) const {
-  const auto entry = new_neighbour(index(link), mac, NUD_PERMANENT);
-  check(rtnl_neigh_set_dst(entry.get(), address_of(address).get()), "address {}", address);
-  check(rtnl_neigh_add(socket_.get(), entry.get(), NLM_F_CREATE | NLM_F_REPLACE), "adding neighbour {} to {}", address, name_);
+void Links::add_neighbours(const std::string& link,
+                           const std::vector<std::pair<std::string, Mac>>& neighbours) const {
+  const int link_index = index(link);
+  for (const auto& [address, mac] : neighbours) {
+    const auto entry = new_neighbour(link_index, mac, NUD_PERMANENT);
+    check(rtnl_neigh_set_dst(entry.get(), address_of(address).get()), "address {}", address);
+    check(rtnl_neigh_add(socket_.get(), entry.get(), NLM_F_CREATE | NLM_F_REPLACE),
+          "adding neighbour {} to {}", address, name_);
+  }
 }
 
 void Links::join_bridge(const std::string& link, const std::string& bridge) const {
@@ -151,8 +160,8 @@ void Links::direct(const Mac& mac, const std::string& port) const {
   const auto entry = new_neighbour(index(port), mac, NUD_NOARP);
   rtnl_neigh_set_family(entry.get(), AF_BRIDGE);
   rtnl_neigh_set_flags(entry.get(), NTF_MASTER);
-  check(rtnl_neigh_add(socket_.get(), entry.get(), NLM_F_CREATE | NLM_F_REPLACE), "directing frames to {} in {}",
-        port, name_);
+  check(rtnl_neigh_add(socket_.get(), entry.get(), NLM_F_CREATE | NLM_F_REPLACE),
+        "directing frames to {} in {}", port, name_);
 }
 
 void Links::set_up(const std::string& link, bool up) const {

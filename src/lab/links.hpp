@@ -35,12 +35,14 @@ class Links {
   void add_bridge(const std::string& link, int mtu) const;
   void add_veth(const Veth& veth, const Links& peer_side) const;
   // The tunnel's UDP socket stays in this namespace, and the link appears in `inside`.
-  void add_vxlan(const std::string& link, const std::string& local, int udp_port, int mtu, const Links& inside) const;
+  void add_vxlan(const std::string& link, const std::string& local, int udp_port, int mtu,
+                 const Links& inside) const;
   // Broadcasts on a VXLAN link go to each machine added so.
   void add_vxlan_peer(const std::string& link, const std::string& address) const;
   void add_address(const std::string& link, const std::string& address_and_prefix) const;
   // A permanent entry needs no ARP, and does not count against the machine's limit on neighbours.
-  void add_neighbour(const std::string& link, const std::string& address, const Mac& mac) const;
+  void add_neighbours(const std::string& link,
+                      const std::vector<std::pair<std::string, Mac>>& neighbours) const;
   // Also takes it off any other.
   void join_bridge(const std::string& link, const std::string& bridge) const;
   // Its bridge sends frames for `mac` to this port.

@@ -16,7 +16,8 @@ namespace {
 std::string read_all(int pipe) {
   std::string text;
   std::array<char, 1024> part{};
-  while (const ssize_t size = base::check(TEMP_FAILURE_RETRY(read(pipe, part.data(), part.size())), "reading a pipe")) {
+  while (const ssize_t size =
+             base::check(TEMP_FAILURE_RETRY(read(pipe, part.data(), part.size())), "reading a pipe")) {
     text.append(part.data(), size);
   }
   return text;
@@ -28,12 +29,14 @@ MigrationReport migrate(const Lab& lab, Vm vm, Host to, const MigrationOptions& 
   std::array<int, 2> ends{};
   base::check(pipe2(ends.data(), O_CLOEXEC), "making a pipe");
   const base::Descriptor answers(ends[0]);
-  start_daemon({base::installed_part("lab-hypervisor"), lab.name(), vm.name(), to.name(), nlohmann::json(options).dump()},
+  start_daemon({base::installed_part("lab-hypervisor"), lab.name(), vm.name(), to.name(),
+                nlohmann::json(options).dump()},
                lab.cgroup(Site::kHypervisor), base::Descriptor(ends[1]).get());
   const std::string text = read_all(answers.get());
   const nlohmann::json answer = nlohmann::json::parse(text, nullptr, false);
   if (answer.is_object()) return answer.get<MigrationReport>();
-  base::fail("migrating {} to {}: {}", vm.name(), to.name(), text.empty() ? "the hypervisor was killed" : text);
+  base::fail("migrating {} to {}: {}", vm.name(), to.name(),
+             text.empty() ? "the hypervisor was killed" : text);
 }
 
 Lock take_settled_turn(const Lab& lab, Vm vm) {

@@ -32,8 +32,9 @@ struct MigrationReport : Parted {
   double depart_ms = 0;    // the source agent's sealing, which is in the pause only with freeze_first
   double arrive_ms = 0;    // the target agent's registering
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MigrationReport, vm, from, to, pause_ms, nearwire_ms, freeze_ms, copy_ms, link_ms,
-                                   depart_ms, arrive_ms, channels, mappings, descriptors, copied_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MigrationReport, vm, from, to, pause_ms, nearwire_ms, freeze_ms, copy_ms,
+                                   link_ms, depart_ms, arrive_ms, channels, mappings, descriptors,
+                                   copied_bytes)
 
 // Moves a VM, after any migration of it that is under way. On a failure the VM runs where it was. The work is
 // done by a process of the lab's, and goes on if the caller dies. A move to the VM's own host does nothing.

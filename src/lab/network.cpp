@@ -23,8 +23,8 @@ constexpr char kTunnel[] = "tunnel";
 
 using Sysctls = std::initializer_list<std::pair<const char*, const char*>>;
 
-// Bridges pass frames without netfilter, and send no IPv6 chatter of their own. A namespace made from this one
-// gets its own table of TCP sockets, as a real VM has, so that listing them does not walk the machine's.
+// Bridges pass frames without netfilter, and send no IPv6 chatter of their own. A namespace made from this
+// one gets its own table of TCP sockets, as a real VM has, so that listing them does not walk the machine's.
 const Sysctls kFabricSysctls = {{"bridge/bridge-nf-call-iptables", "0"},
                                 {"bridge/bridge-nf-call-ip6tables", "0"},
                                 {"bridge/bridge-nf-call-arptables", "0"},
@@ -155,9 +155,11 @@ void remove_tunnel(const Site& site) {
 void add_host(const Lab& lab, Host host) {
   remove_host(lab, host);
   const Links links = add_guest(lab, host, host);
+  std::vector<std::pair<std::string, Mac>> neighbours;
   for (Host other{0}; other.number < lab.plan().fleet_hosts(); ++other.number) {
-    if (other != host) links.add_neighbour(kGuestLink, other.ipv4(), other.mac());
+    if (other != host) neighbours.emplace_back(other.ipv4(), other.mac());
   }
+  links.add_neighbours(kGuestLink, neighbours);
   plug_in(lab, host, host, true);
   set_uplink(lab, host, true);
 }
@@ -198,7 +200,15 @@ void remove_host(const Lab& lab, Host host) {
 }
 
 void add_vm(const Lab& lab, Vm vm, Host host) {
-  add_guest(lab, vm, host).add_address(kGuestLink, vm.ipv6() + "/64");
+  const Links links = add_guest(lab, vm, host);
+  links.add_address(kGuestLink, vm.ipv6() + "/64");
+  if (!lab.plan().fixes_neighbours()) return;
+  std::vector<std::pair<std::string, Mac>> neighbours;
+  for (Vm other{0}; other.number < lab.plan().fleet_hosts() * lab.plan().vms; ++other.number) {
+    if (other != vm)
+      neighbours.insert(neighbours.end(), {{other.ipv4(), other.mac()}, {other.ipv6(), other.mac()}});
+  }
+  links.add_neighbours(kGuestLink, neighbours);
 }
 
 void cut(const Lab& lab, Vm vm) {

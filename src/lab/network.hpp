@@ -1,5 +1,5 @@
-// The lab's one Ethernet segment. Every bridge is in the fabric's namespace, so that a migration only changes a
-// port's bridge: moving a link to another namespace takes the kernel tens of milliseconds.
+// The lab's one Ethernet segment. Every bridge is in the fabric's namespace, so that a migration only changes
+// a port's bridge: moving a link to another namespace takes the kernel tens of milliseconds.
 //
 //   vmN's eth0   --- vmN   [br-hostH] up-hostH --- to-hostH [core] tunnel --- other machines
 //   hostH's eth0 --- hostH [br-hostH]

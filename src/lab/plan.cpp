@@ -15,7 +15,12 @@ constexpr uint8_t kHostNetwork = 2;
 // A locally administered address that ends in the IPv4 one.
 Mac mac_of(uint8_t network, int number) {
   constexpr int kPerBlock = 250;
-  return {2, 0, 10, network, static_cast<uint8_t>(number / kPerBlock), static_cast<uint8_t>(number % kPerBlock + 1)};
+  return {2,
+          0,
+          10,
+          network,
+          static_cast<uint8_t>(number / kPerBlock),
+          static_cast<uint8_t>(number % kPerBlock + 1)};
 }
 
 std::string ipv4_of(const Mac& mac) {
@@ -23,7 +28,8 @@ std::string ipv4_of(const Mac& mac) {
 }
 
 void check_range(const char* option, int value, int least, int most) {
-  if (value < least || value > most) base::fail("{} must be from {} to {}, not {}", option, least, most, value);
+  if (value < least || value > most)
+    base::fail("{} must be from {} to {}, not {}", option, least, most, value);
 }
 
 }  // namespace
@@ -59,16 +65,19 @@ Mac Host::mac() const {
 void Plan::check() const {
   check_range("--hosts", hosts, 1, kMostHosts);
   check_range("--vms", vms, 1, kMostVmsOnHost);
-  check_range("--mtu", mtu, 1280, 65000);  // IPv6 needs the least, and VXLAN's headers must fit beyond the most
+  check_range("--mtu", mtu, 1280,
+              65000);  // IPv6 needs the least, and VXLAN's headers must fit beyond the most
   check_range("--vxlan-port", vxlan_port, 1, 65535);
   check_range("--machine", machine, 0, std::max(1, static_cast<int>(machines.size())) - 1);
-  if (fleet_hosts() > kMostHosts) base::fail("{} hosts are too many for one fleet of labs: {} at most", fleet_hosts(), kMostHosts);
+  if (fleet_hosts() > kMostHosts)
+    base::fail("{} hosts are too many for one fleet of labs: {} at most", fleet_hosts(), kMostHosts);
   if (const int64_t all = int64_t{fleet_hosts()} * vms; all > kMostVms) {
     base::fail("{} VMs are too many: there are addresses for {}", all, kMostVms);
   }
   for (const std::string& address : machines) {
     in_addr parsed{};
-    if (inet_pton(AF_INET, address.c_str(), &parsed) != 1) base::fail("--machines: '{}' is not an IPv4 address", address);
+    if (inet_pton(AF_INET, address.c_str(), &parsed) != 1)
+      base::fail("--machines: '{}' is not an IPv4 address", address);
     if (std::ranges::count(machines, address) > 1) base::fail("--machines names {} twice", address);
   }
   if (!machines.empty() && agents && key_file.empty()) {

@@ -9,9 +9,9 @@
 
 namespace nearwire::lab {
 
-inline constexpr int kMostHosts = 256;  // in a fleet: each has a neighbour entry for every other
+inline constexpr int kMostHosts = 256;       // in a fleet: each has a neighbour entry for every other
 inline constexpr int kMostVmsOnHost = 1000;  // a bridge has 1,023 ports
-inline constexpr int kMostVms = 64000;  // what 10.1.0.0/16 holds at 250 to a /24
+inline constexpr int kMostVms = 64000;       // what 10.1.0.0/16 holds at 250 to a /24
 
 using Mac = std::array<uint8_t, 6>;
 
@@ -54,12 +54,20 @@ struct Plan {
 
   [[nodiscard]] int first_host() const { return machine * hosts; }
   [[nodiscard]] int first_vm() const { return first_host() * vms; }
-  [[nodiscard]] int fleet_hosts() const { return machines.empty() ? hosts : hosts * static_cast<int>(machines.size()); }
+  [[nodiscard]] int fleet_hosts() const {
+    return machines.empty() ? hosts : hosts * static_cast<int>(machines.size());
+  }
+
+  // Whether each VM gets a permanent neighbour entry for every other. Linux allows a whole machine 1,024
+  // learnt entries by default, which 40 busy VMs use up; but permanent ones grow with the square of the lab.
+  [[nodiscard]] bool fixes_neighbours() const {
+    return int64_t{hosts} * vms * fleet_hosts() * vms <= 250'000;
+  }
 
   // Throws if no lab can have this shape.
   void check() const;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, version, hosts, vms, mtu, budget, settings, agents, machines, machine,
-                                   vxlan_port, key_file)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, version, hosts, vms, mtu, budget, settings, agents, machines,
+                                   machine, vxlan_port, key_file)
 
 }  // namespace nearwire::lab

@@ -38,12 +38,12 @@ Mapping parse_mapping(const std::string& line) {
   Mapping mapping;
   std::array<char, 5> rights{};
   int path_at = 0;
-  if (std::sscanf(line.c_str(), "%" SCNx64 "-%" SCNx64 " %4s %" SCNx64 " %*s %lu %n", &mapping.start, &mapping.end,
-                  rights.data(), &mapping.offset, &mapping.inode, &path_at) != 5) {
+  if (std::sscanf(line.c_str(), "%" SCNx64 "-%" SCNx64 " %4s %" SCNx64 " %*s %lu %n", &mapping.start,
+                  &mapping.end, rights.data(), &mapping.offset, &mapping.inode, &path_at) != 5) {
     base::fail("cannot understand the mapping '{}'", line);
   }
-  mapping.protection =
-      (rights[0] == 'r' ? PROT_READ : 0) | (rights[1] == 'w' ? PROT_WRITE : 0) | (rights[2] == 'x' ? PROT_EXEC : 0);
+  mapping.protection = (rights[0] == 'r' ? PROT_READ : 0) | (rights[1] == 'w' ? PROT_WRITE : 0) |
+                       (rights[2] == 'x' ? PROT_EXEC : 0);
   mapping.shared = rights[3] == 's';
   mapping.path = line.substr(path_at);
   return mapping;

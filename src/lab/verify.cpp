@@ -32,8 +32,8 @@ std::set<ino_t> add_holders(SharedFiles& files, const Lab& lab, const std::strin
       if (!mapping.shared || memfd_name(mapping.path).empty()) continue;
       SharedFile& file = files[mapping.inode];
       file.name = memfd_name(mapping.path);
-      file.holder_on[host.number] =
-          fmt::format("process {} of {} on {}", process, part == host.name() ? "the agent" : part, host.name());
+      file.holder_on[host.number] = fmt::format("process {} of {} on {}", process,
+                                                part == host.name() ? "the agent" : part, host.name());
       found.insert(mapping.inode);
     }
   }

@@ -17,7 +17,8 @@ bool wait_until(Clock::duration patience, const Condition& done) {
   while (!done()) {
     const Clock::duration waited = Clock::now() - start;
     if (waited >= patience) return false;
-    const auto pause = std::clamp<Clock::duration>(waited / 8, std::chrono::microseconds(20), std::chrono::milliseconds(10));
+    const auto pause =
+        std::clamp<Clock::duration>(waited / 8, std::chrono::microseconds(20), std::chrono::milliseconds(10));
     std::this_thread::sleep_for(std::min(pause, patience - waited));
   }
   return true;

@@ -1,5 +1,5 @@
-// lab_subject HABIT DESCRIPTOR...: a process whose memory the lab is to part. It maps each descriptor, takes up
-// an awkward habit and prints "ready". It succeeds at the end of its input, unless it was disturbed.
+// lab_subject HABIT DESCRIPTOR...: a process whose memory the lab is to part. It maps each descriptor, takes
+// up an awkward habit and prints "ready". It succeeds at the end of its input, unless it was disturbed.
 //
 // lab_subject layout: prints where things are in a channel.
 #include <fcntl.h>
@@ -150,9 +150,9 @@ int main(int argc, char** argv) {
   require(argc >= 2, "usage");
   const std::string habit = argv[1];
   if (habit == "layout") {
-    std::printf(R"({"size": %zu, "state": %zu, "free_chunks": %zu, "pool": %zu, "block": %u})", sizeof(Channel),
-                offsetof(Channel, header.state), offsetof(Channel, free_chunks), offsetof(Channel, pool),
-                nearwire::channel::kBlockBytes);
+    std::printf(R"({"size": %zu, "state": %zu, "free_chunks": %zu, "pool": %zu, "block": %u})",
+                sizeof(Channel), offsetof(Channel, header.state), offsetof(Channel, free_chunks),
+                offsetof(Channel, pool), nearwire::channel::kBlockBytes);
     return 0;
   }
   for (int next = 2; next < argc && habit != "unmapped"; ++next) {

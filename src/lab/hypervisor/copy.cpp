@@ -28,18 +28,20 @@ Value read_at(int file, off_t offset) {
 
 using FreeMap = std::array<uint64_t, channel::kBlocks>;
 
-// A writer that is frozen half-way through has taken its chunks, and unread ones stay taken until this VM reads
-// them. So the map cannot come to hide anything that this VM needs.
+// A writer that is frozen half-way through has taken its chunks, and unread ones stay taken until this VM
+// reads them. So the map cannot come to hide anything that this VM needs.
 bool in_use(const FreeMap& free_chunks, off_t page) {
   if (page < kPool || page >= static_cast<off_t>(sizeof(Channel))) return true;
   constexpr uint64_t kPageMask = (uint64_t{1} << (kPage / channel::kChunkBytes)) - 1;
   const auto chunk = (page - kPool) / channel::kChunkBytes;
-  return (~free_chunks[chunk / channel::kChunksPerBlock] >> (chunk % channel::kChunksPerBlock) & kPageMask) != 0;
+  return (~free_chunks[chunk / channel::kChunksPerBlock] >> (chunk % channel::kChunksPerBlock) & kPageMask) !=
+         0;
 }
 
 void copy_range(int from, int to, off_t start, off_t end) {
   for (off_t source = start, target = start; source < end;) {
-    if (base::check(copy_file_range(from, &source, to, &target, end - source, 0), "copying a channel") == 0) return;
+    if (base::check(copy_file_range(from, &source, to, &target, end - source, 0), "copying a channel") == 0)
+      return;
   }
 }
 
@@ -47,22 +49,24 @@ void copy_range(int from, int to, off_t start, off_t end) {
 
 void require_sealed(int channel, std::string_view name) {
   const auto version = read_at<uint32_t>(channel, offsetof(channel::Header, layout_version));
-  if (version > channel::kLayoutVersion) base::fail("{} has layout {}, which this lab cannot copy", name, version);
+  if (version > channel::kLayoutVersion)
+    base::fail("{} has layout {}, which this lab cannot copy", name, version);
   if ((read_at<uint32_t>(channel, offsetof(channel::Header, state)) & channel::Header::kSealed) == 0) {
     base::fail("{} is not sealed, so a copy could lose bytes", name);
   }
 }
 
 base::Descriptor make_memfd(std::string_view name) {
-  return base::Descriptor(
-      base::check(memfd_create(std::string(name).c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING), "making a memfd"));
+  return base::Descriptor(base::check(
+      memfd_create(std::string(name).c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING), "making a memfd"));
 }
 
 uint64_t copy_channel(int channel, int copy) {
   struct stat original {};
   base::check(fstat(channel, &original), "examining a channel");
   base::check(ftruncate(copy, original.st_size), "sizing a channel's copy");
-  base::check(fcntl(copy, F_ADD_SEALS, F_SEAL_GROW | F_SEAL_SHRINK | F_SEAL_SEAL), "sealing a channel's copy");
+  base::check(fcntl(copy, F_ADD_SEALS, F_SEAL_GROW | F_SEAL_SHRINK | F_SEAL_SEAL),
+              "sealing a channel's copy");
 
   const auto free_chunks = read_at<FreeMap>(channel, offsetof(Channel, free_chunks));
   uint64_t copied = 0;

@@ -1,6 +1,7 @@
 // lab-hypervisor LAB VM HOST OPTIONS: carries out one migration, apart from the command that asked for it, so
 // that killing the command interrupts nothing. It answers on standard output, with a MigrationReport or with
-// the text of an error, and then closes it. A child does the work, and the parent settles what the child leaves.
+// the text of an error, and then closes it. A child does the work, and the parent settles what the child
+// leaves.
 #include <fcntl.h>
 #include <sys/wait.h>
 
@@ -34,7 +35,8 @@ void work(const Lab& lab, Vm vm, Host to, const MigrationOptions& options) {
     move.begin(to);
     const bool heard = move.settle(kAgentPatience);
     lab.running(vm);
-    if (!heard) base::fail("it runs on {}, but an agent has yet to answer; the lab goes on telling it", to.name());
+    if (!heard)
+      base::fail("it runs on {}, but an agent has yet to answer; the lab goes on telling it", to.name());
     answer(nlohmann::json(move.report()).dump());
   } catch (const std::exception& error) {
     answer(error.what());
@@ -54,7 +56,8 @@ void run(const Lab& lab, Vm vm, Host to, const MigrationOptions& options) {
   base::check(waitpid(child, &status, 0), "waiting for the migration");
   Move rest(lab, vm, {});
   const bool settled = rest.settle(0s);
-  if (status != 0) answer(fmt::format("the migration was killed, and the VM is on {}", lab.host_of(vm).name()));
+  if (status != 0)
+    answer(fmt::format("the migration was killed, and the VM is on {}", lab.host_of(vm).name()));
   stop_answering();
   if (!settled) rest.settle(24h);
 }

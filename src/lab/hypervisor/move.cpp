@@ -108,7 +108,8 @@ void Move::resume() {
   const Lock lock = lab_.lock(vm_);
   // If either host is crashing, the VM is about to be killed, and must stay as it is.
   const Lock first = lab_.lock(Host{std::min(record.origin, record.host)});
-  const Lock second = record.origin != record.host ? lab_.lock(Host{std::max(record.origin, record.host)}) : Lock();
+  const Lock second =
+      record.origin != record.host ? lab_.lock(Host{std::max(record.origin, record.host)}) : Lock();
   if (!lab_.record(vm_).moving() || lab_.record(host).state == State::kCrashed ||
       lab_.record(Host{record.origin}).state == State::kCrashed) {
     return;

@@ -115,9 +115,11 @@ class Parting {
   void open_originals(const Process& process) {
     for (const Mapping& mapping : process.mappings) {
       if (channels_.contains(mapping.inode)) continue;
-      open_original(fmt::format("/proc/{}/map_files/{:x}-{:x}", process.viewer, mapping.start, mapping.end), mapping.path);
+      open_original(fmt::format("/proc/{}/map_files/{:x}-{:x}", process.viewer, mapping.start, mapping.end),
+                    mapping.path);
     }
-    for (const OpenFile& file : process.files) open_original(link_to(process, file), file.path).is_open = true;
+    for (const OpenFile& file : process.files)
+      open_original(link_to(process, file), file.path).is_open = true;
   }
 
   void copy_all() {
@@ -194,8 +196,8 @@ class Parting {
   Parted parted_;
 };
 
-// Each channel takes two descriptors. The table is grown at once, since in a process with threads every growth
-// waits for a grace period of the kernel's.
+// Each channel takes two descriptors. The table is grown at once, since in a process with threads every
+// growth waits for a grace period of the kernel's.
 void make_room_for_descriptors() {
   rlimit limit{};
   base::check(getrlimit(RLIMIT_NOFILE, &limit), "reading the limit on descriptors");

@@ -5,8 +5,9 @@
 
 namespace nearwire::lab {
 
-// Replaces every channel that a frozen VM has mapped or open by a copy, one for the whole VM, and leaves the VM
-// frozen. None of its programs runs meanwhile. If a channel is not sealed, it throws before changing anything.
+// Replaces every channel that a frozen VM has mapped or open by a copy, one for the whole VM, and leaves the
+// VM frozen. None of its programs runs meanwhile. If a channel is not sealed, it throws before changing
+// anything.
 Parted part_memory(const Cgroup& vm);
 
 }  // namespace nearwire::lab

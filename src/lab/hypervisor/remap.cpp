@@ -1,6 +1,6 @@
-// The borrowed thread starts one more, which drops the process's descriptor table for an empty one of its own,
-// connects to the hypervisor, and maps each memfd that it is sent. So a full table is no obstacle, and the
-// program's descriptors are never touched.
+// The borrowed thread starts one more, which drops the process's descriptor table for an empty one of its
+// own, connects to the hypervisor, and maps each memfd that it is sent. So a full table is no obstacle, and
+// the program's descriptors are never touched.
 #include "lab/hypervisor/remap.hpp"
 
 #include <fcntl.h>
@@ -47,8 +47,9 @@ class Scratch {
   Scratch(Borrowed& thread, uint64_t size, int protection)
       : thread_(thread),
         size_(size),
-        address_(thread.call("mapping scratch memory",
-                             {SYS_mmap, {0, size, static_cast<uint64_t>(protection), MAP_PRIVATE | MAP_ANONYMOUS, ~uint64_t{0}}})) {}
+        address_(thread.call("mapping scratch memory", {SYS_mmap,
+                                                        {0, size, static_cast<uint64_t>(protection),
+                                                         MAP_PRIVATE | MAP_ANONYMOUS, ~uint64_t{0}}})) {}
   Scratch(const Scratch&) = delete;
   Scratch& operator=(const Scratch&) = delete;
   ~Scratch() {
@@ -150,10 +151,12 @@ std::vector<Step> steps_for(const std::vector<Mapping>& mappings, uint64_t opera
   for (const Mapping& mapping : mappings) {
     const uint64_t size = mapping.end - mapping.start;
     const auto protection = static_cast<uint64_t>(mapping.protection);
-    steps.insert(steps.end(), {{{SYS_recvmsg, {kSocket, operands + offsetof(Operands, message)}}},
-                               {{SYS_mmap, {mapping.start, size, protection, MAP_SHARED | MAP_FIXED, kMemfd, mapping.offset}}},
-                               {{SYS_madvise, {mapping.start, size, MADV_DONTFORK}}},
-                               {{SYS_close, {kMemfd}}}});
+    steps.insert(
+        steps.end(),
+        {{{SYS_recvmsg, {kSocket, operands + offsetof(Operands, message)}}},
+         {{SYS_mmap, {mapping.start, size, protection, MAP_SHARED | MAP_FIXED, kMemfd, mapping.offset}}},
+         {{SYS_madvise, {mapping.start, size, MADV_DONTFORK}}},
+         {{SYS_close, {kMemfd}}}});
   }
   steps.push_back({{SYS_exit}, 0});
   return steps;
@@ -206,11 +209,13 @@ base::Descriptor replace_descriptor(Borrowed& thread, int descriptor, std::strin
   const Scratch scratch(thread, terminated.size(), PROT_READ | PROT_WRITE);
   thread.write(scratch.at(0), std::as_bytes(std::span(terminated)));
   const auto place = static_cast<uint64_t>(descriptor);
-  const bool close_on_exec = (thread.call("examining a descriptor", {SYS_fcntl, {place, F_GETFD}}) & FD_CLOEXEC) != 0;
+  const bool close_on_exec =
+      (thread.call("examining a descriptor", {SYS_fcntl, {place, F_GETFD}}) & FD_CLOEXEC) != 0;
   // Closed first, in case the table is full.
   thread.call("closing a channel", {SYS_close, {place}});
   const uint64_t made = thread.call(
-      "making a memfd", {SYS_memfd_create, {scratch.at(0), MFD_ALLOW_SEALING | (close_on_exec ? MFD_CLOEXEC : 0U)}});
+      "making a memfd",
+      {SYS_memfd_create, {scratch.at(0), MFD_ALLOW_SEALING | (close_on_exec ? MFD_CLOEXEC : 0U)}});
   if (made != place) {
     thread.call("moving a memfd", {SYS_dup3, {made, place, close_on_exec ? uint64_t{O_CLOEXEC} : 0}});
     thread.call("moving a memfd", {SYS_close, {made}});

@@ -9,8 +9,8 @@
 
 namespace nearwire::lab {
 
-// Maps the memfd that `replacement` gives for each mapping in its place, and keeps it from forked children. The
-// process needs no free descriptor, and no right to open anything.
+// Maps the memfd that `replacement` gives for each mapping in its place, and keeps it from forked children.
+// The process needs no free descriptor, and no right to open anything.
 void replace_mappings(Borrowed& thread, const std::vector<Mapping>& mappings,
                       const std::function<int(const Mapping&)>& replacement);
 

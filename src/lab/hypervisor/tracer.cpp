@@ -99,7 +99,8 @@ void resume(pid_t thread, int request, int status) {
 
 uint64_t find_system_call(pid_t thread, uint64_t vdso_start, uint64_t vdso_end) {
   std::string code(vdso_end - vdso_start, '\0');
-  check_transfer(pread(open_memory(thread).get(), code.data(), code.size(), static_cast<off_t>(vdso_start)), code.size());
+  check_transfer(pread(open_memory(thread).get(), code.data(), code.size(), static_cast<off_t>(vdso_start)),
+                 code.size());
   const size_t offset = code.find("\x0f\x05");
   if (offset == std::string::npos) base::fail("the vDSO of thread {} has no system call instruction", thread);
   return vdso_start + offset;
@@ -124,7 +125,8 @@ Borrowed::Borrowed(Tracer& tracer, pid_t thread, uint64_t instruction)
 Borrowed::~Borrowed() {
   try {
     give_back();
-  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): it is dead, or PTRACE_O_EXITKILL will see to it
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): it is dead, or PTRACE_O_EXITKILL will
+                                     // see to it
   }
 }
 
@@ -154,7 +156,7 @@ void Borrowed::run_until(int request, bool (*wanted)(int status)) {
 uint64_t Borrowed::call(const char* what, const Call& call) {
   user_regs_struct registers = registers_;
   registers.rip = instruction_;
-  registers.orig_rax = -1;  // nothing to restart
+  registers.orig_rax = -1;               // nothing to restart
   registers.eflags &= ~uint64_t{0x100};  // no single step
   registers.rax = call.number;
   registers.rdi = call.arguments[0];
@@ -174,13 +176,15 @@ uint64_t Borrowed::call(const char* what, const Call& call) {
     result = static_cast<int64_t>(after.rax);
   }
   if (result < 0) {
-    throw std::system_error(static_cast<int>(-result), std::generic_category(), fmt::format("{} in thread {}", what, thread_));
+    throw std::system_error(static_cast<int>(-result), std::generic_category(),
+                            fmt::format("{} in thread {}", what, thread_));
   }
   return result;
 }
 
 pid_t Borrowed::start_thread(uint64_t code, uint64_t argument) {
-  call("starting a thread", {SYS_clone, {CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM}});
+  call("starting a thread",
+       {SYS_clone, {CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM}});
   tracer_.await(started_);
   user_regs_struct registers{};
   trace(PTRACE_GETREGS, started_, 0L, &registers);
@@ -197,7 +201,8 @@ void Borrowed::read(uint64_t address, std::span<std::byte> bytes) const {
 }
 
 void Borrowed::write(uint64_t address, std::span<const std::byte> bytes) const {
-  check_transfer(pwrite(memory_.get(), bytes.data(), bytes.size(), static_cast<off_t>(address)), bytes.size());
+  check_transfer(pwrite(memory_.get(), bytes.data(), bytes.size(), static_cast<off_t>(address)),
+                 bytes.size());
 }
 
 }  // namespace nearwire::lab

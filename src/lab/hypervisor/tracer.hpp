@@ -43,8 +43,8 @@ struct Call {
   std::array<uint64_t, 6> arguments{};
 };
 
-// A stopped thread, borrowed to make system calls. Its seccomp filter is suspended and its signals wait. If the
-// tracer dies meanwhile, the process is killed, since it could not go on from where it is.
+// A stopped thread, borrowed to make system calls. Its seccomp filter is suspended and its signals wait. If
+// the tracer dies meanwhile, the process is killed, since it could not go on from where it is.
 class Borrowed {
  public:
   // `instruction` is the address of a `syscall` instruction in its process.
