@@ -1,0 +1,91 @@
+#include <cstring>
+
+#include "two_guests.hpp"
+
+namespace nearwire::test {
+namespace {
+
+using channel::kBlockBytes;
+
+constexpr int64_t kBudgetBytes = 8 << 20;
+constexpr std::chrono::seconds kLongerThanPromised{40};
+
+class Budget : public TwoGuests {
+ protected:
+  Budget() : TwoGuests("8MiB") {}
+  void SetUp() override { ASSERT_TRUE(pair(client, server, connection)); }
+
+  // Returns the channel's blocks afterwards.
+  static uint32_t grow(ScriptedGuest& guest, const ScriptedGuest::Seat& seat) {
+    channel::Header& header = seat.channel->header;
+    header.starved.store(1);
+    guest.send(wire::Grow{.unused = 0, .channel = seat.attach.channel});
+    EXPECT_TRUE(eventually([&] { return header.starved.load() == 0; }));
+    return header.block_limit.load();
+  }
+
+  [[nodiscard]] int64_t granted() const { return host.agent.status().at("granted_bytes"); }
+};
+
+TEST_F(Budget, GrowthDoublesUntilTwoVmsHaveAThird) {
+  EXPECT_EQ(client_seat().channel->header.block_limit.load(), 2);
+  for (const uint32_t blocks : {4, 8, 16, 32, 64}) EXPECT_EQ(grow(client, client_seat()), blocks);
+  EXPECT_GT(grow(client, client_seat()), 64);
+  EXPECT_LE(granted(), kBudgetBytes / 3);
+  ScriptedGuest third(host, 2);
+  const Connection other = host.connect(0, 2);
+  ASSERT_TRUE(pair(client, third, other));
+  EXPECT_EQ(grow(client, client.seats.at(other.client.get())), 4);
+}
+
+TEST_F(Budget, AThirdVmCannotGrowAChannel) {
+  ScriptedGuest third(host, 2);
+  third.send(wire::Grow{.unused = 0, .channel = client_seat().attach.channel});
+  ASSERT_TRUE(pair(third, server, host.connect(2, 1)));
+  EXPECT_EQ(client_seat().channel->header.block_limit.load(), 2);
+}
+
+TEST_F(Budget, AHoarderOfChannelsGetsHalfAndItsServerStillServesOthers) {
+  ScriptedGuest hoarder(host, 2);
+  const Connection bait = host.connect(2, 1);
+  uint32_t lanes = 0;
+  while (pair(hoarder, server, bait, 0, lanes)) ++lanes;
+  EXPECT_GT(lanes, 40);
+  EXPECT_LE(granted(), kBudgetBytes / 2 + 4 * kBlockBytes);
+  EXPECT_TRUE(pair(client, server, connection, 0, 1));
+}
+
+TEST_F(Budget, IdleMemoryIsGivenBackButNotBlocksInUse) {
+  channel::Channel& memory = *client_seat().channel;
+  while (grow(client, client_seat()) < 32) {
+  }
+  std::memset(memory.pool, 'x', 32 * kBlockBytes);
+  memory.header.blocks_used.store(32);
+  memory.free_chunks[20].store(~uint64_t{1});
+  ASSERT_GE(host.total("shm_memory_bytes"), 32 * kBlockBytes);
+  EXPECT_TRUE(
+      eventually([&] { return host.total("shm_memory_bytes") < 2 * kBlockBytes; }, kLongerThanPromised));
+  EXPECT_EQ(memory.pool[20 * channel::kChunksPerBlock][0], 'x');
+  EXPECT_EQ(memory.header.block_limit.load(), 21);
+  EXPECT_EQ(memory.free_chunks[0].load(), ~uint64_t{0});
+  EXPECT_FALSE(client_seat().sealed());
+}
+
+TEST_F(Budget, AChannelWithNoConnectionIsDropped) {
+  client_seat().tenancy().state.fetch_or(channel::Tenancy::kLeft);
+  server_seat().tenancy().state.fetch_or(channel::Tenancy::kLeft);
+  EXPECT_TRUE(eventually([&] { return client.has_notice(wire::Mailbox::kSeals); }, kLongerThanPromised));
+  EXPECT_EQ(granted(), 0);
+}
+
+TEST_F(Budget, LoweringItTakesEffectAtOnce) {
+  host.agent.call("budget", {{"bytes", 0}});
+  EXPECT_TRUE(client_seat().sealed());
+  EXPECT_EQ(granted(), 0);
+  EXPECT_FALSE(pair(client, server, connection));
+  host.agent.call("budget", {{"bytes", nullptr}});
+  EXPECT_EQ(host.agent.status().at("budget_bytes"), kBudgetBytes);
+}
+
+}  // namespace
+}  // namespace nearwire::test

@@ -1,0 +1,207 @@
+#include <linux/io_uring.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "two_guests.hpp"
+
+namespace nearwire::test {
+namespace {
+
+using channel::Tenancy;
+using wire::Offer;
+using wire::Reason;
+
+class Pairing : public TwoGuests {
+ protected:
+  // The server's true offer waits, and `guest` makes a false one for the other end.
+  void expect_refused(ScriptedGuest& guest, const Offer& offer) {
+    server.offer(connection.server);
+    guest.send(offer);
+    ASSERT_TRUE(attend_until(guest, server, [&] { return guest.refusals.contains(offer.token); }));
+    EXPECT_EQ(guest.refusals.at(offer.token), Reason::kUnverified);
+    EXPECT_TRUE(guest.channels.empty());
+    EXPECT_TRUE(pair(client, server, connection));
+  }
+};
+
+TEST_F(Pairing, TwoEndsGetOppositeSidesOfOneSlot) {
+  ASSERT_TRUE(pair(client, server, connection));
+  EXPECT_EQ(client_seat().attach.channel, server_seat().attach.channel);
+  EXPECT_EQ(client_seat().attach.slot, server_seat().attach.slot);
+  EXPECT_NE(client_seat().attach.side, server_seat().attach.side);
+  EXPECT_EQ(client_seat().tenancy().cookie, ScriptedGuest::offer_of(connection.client).cookie);
+  EXPECT_EQ(server_seat().tenancy().descriptor.load(), connection.server.get());
+  EXPECT_EQ(host.total("shm_connections"), 1);
+  EXPECT_EQ(host.total("paired_connections"), 1);
+}
+
+TEST_F(Pairing, WorksOverIpv6) {
+  EXPECT_TRUE(pair(client, server, host.connect(0, 1, lab::Vm{1}.ipv6())));
+}
+
+TEST_F(Pairing, NoSlotIsGivenBeforeBothHaveMapped) {
+  client.offer(connection.client);
+  server.offer(connection.server);
+  ASSERT_TRUE(attend_until(client, client, [&] { return !client.channels.empty(); }));
+  EXPECT_EQ(host.total("paired_connections"), 0);
+  server.accepts_channels = false;
+  ASSERT_TRUE(attend_until(client, server, [&] { return client.has_answer(connection.client); }));
+  EXPECT_EQ(client.refusals.at(connection.client.get()), Reason::kDescriptors);
+}
+
+TEST_F(Pairing, ConnectionsShareAChannelUnlessLanesDifferOrItIsFull) {
+  std::vector<Connection> more;
+  while (more.size() < channel::kSlots)
+    ASSERT_TRUE(pair(client, server, more.emplace_back(host.connect(0, 1))));
+  EXPECT_EQ(client.channels.size(), 1);
+  ASSERT_TRUE(pair(client, server, connection));
+  EXPECT_EQ(client.channels.size(), 2);
+  ASSERT_TRUE(pair(client, server, host.connect(0, 1), 0, 1));
+  EXPECT_EQ(client.channels.size(), 3);
+}
+
+TEST_F(Pairing, ASlotIsReusedOnlyWhenBothEndsHaveLeft) {
+  ASSERT_TRUE(pair(client, server, connection));
+  const auto first = std::pair(client_seat(), server_seat());
+  first.first.tenancy().state.fetch_or(Tenancy::kLeft);
+  ASSERT_TRUE(pair(client, server, connection));
+  EXPECT_EQ(client_seat().attach.slot, 1);
+  first.second.incoming().tail.store(channel::Tail::kSealed);
+  first.second.tenancy().state.fetch_or(Tenancy::kLeft);
+  ASSERT_TRUE(pair(client, server, connection));
+  EXPECT_EQ(client_seat().attach.slot, 0);
+  EXPECT_FALSE(server_seat().sealed());
+}
+
+TEST_F(Pairing, AWrongCookieIsRefused) {
+  Offer offer = ScriptedGuest::offer_of(connection.client);
+  offer.cookie = ~uint64_t{0};  // which sock_diag takes for "any"
+  expect_refused(client, offer);
+}
+
+TEST_F(Pairing, ADescriptorThatIsNotTheSocketIsRefused) {
+  Offer offer = ScriptedGuest::offer_of(connection.client);
+  offer.descriptor = client.session.get();
+  expect_refused(client, offer);
+}
+
+TEST_F(Pairing, AThirdVmCannotOfferAnothersAddress) {
+  ScriptedGuest third(host, 2);
+  expect_refused(third, ScriptedGuest::offer_of(connection.client));
+}
+
+TEST_F(Pairing, VmsOfDifferentTenantsAreNeverPaired) {
+  control::VmSpec spec = host.spec(1);
+  spec.tenant = "other";
+  host.agent.add(spec);
+  server.call();
+  client.offer(connection.client);
+  server.offer(connection.server);
+  ASSERT_TRUE(offers_become(2));
+  // Work is done in order, so by the time a later connection is paired the first has had its chance.
+  ScriptedGuest third(host, 2);
+  ASSERT_TRUE(pair(client, third, host.connect(0, 2)));
+  EXPECT_EQ(host.agent.status().at("offers"), 2);
+  EXPECT_EQ(host.total("paired_connections"), 1);
+}
+
+TEST_F(Pairing, LoopbackNeedsTheFlagAndMayJoinAProcessToItself) {
+  const Connection inside = host.connect(0, 0, "127.0.0.1");
+  EXPECT_FALSE(pair(client, client, inside));
+  ASSERT_TRUE(attend_until(client, client, [&] { return client.refusals.size() == 2; }));
+  EXPECT_TRUE(pair(client, client, inside, Offer::kWithinVm));
+}
+
+TEST_F(Pairing, ALaterOfferReplacesThatOfTheSameDescriptor) {
+  Offer offer = ScriptedGuest::offer_of(connection.client);
+  client.send(offer);
+  offer.token = 7777;
+  client.send(offer);
+  ASSERT_TRUE(pair(client, server, host.connect(0, 1)));
+  EXPECT_EQ(host.agent.status().at("offers"), 1);
+  server.offer(connection.server);
+  EXPECT_TRUE(attend_until(client, server, [&] { return client.seats.contains(offer.token); }));
+}
+
+TEST_F(Pairing, ASocketIsSharedUntilTheChildHasGone) {
+  const pid_t child = fork();
+  if (child == 0) _exit(pause());
+  EXPECT_FALSE(pair(client, server, connection, Offer::kMayBeShared));
+  EXPECT_TRUE(
+      attend_until(client, server, [&] { return client.refusals.size() + server.refusals.size() == 2; }));
+  EXPECT_EQ(client.refusals[connection.client.get()], Reason::kShared);
+  kill(child, SIGKILL);
+  waitpid(child, nullptr, 0);
+  EXPECT_TRUE(pair(client, server, connection, Offer::kMayBeShared));
+}
+
+TEST_F(Pairing, ASocketIsSharedWhileItIsInFlight) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_DGRAM, 0, ends.data()), 0);
+  const base::Descriptor sender(ends[0]);
+  base::Descriptor receiver(ends[1]);
+  ASSERT_EQ(base::send_message(sender.get(), {}, std::array{connection.client.get()}), 0);
+  client.offer(connection.client, Offer::kMayBeShared);
+  server.offer(connection.server);
+  ASSERT_TRUE(attend_until(client, server, [&] { return client.has_answer(connection.client); }));
+  EXPECT_EQ(client.refusals[connection.client.get()], Reason::kShared);
+  receiver.reset();
+  client.offer(connection.client, Offer::kMayBeShared);
+  EXPECT_TRUE(attend_until(client, server, [&] { return client.seats.size() == 1; }));
+}
+
+TEST_F(Pairing, AProcessWithAnIoUringIsRefused) {
+  io_uring_params parameters{};
+  const base::Descriptor ring(static_cast<int>(syscall(SYS_io_uring_setup, 4, &parameters)));
+  if (!ring) GTEST_SKIP() << "this kernel has no io_uring";
+  EXPECT_FALSE(pair(client, server, connection));
+  ASSERT_TRUE(attend_until(client, server, [&] { return client.has_answer(connection.client); }));
+  EXPECT_EQ(client.refusals[connection.client.get()], Reason::kIoUring);
+}
+
+TEST_F(Pairing, AGuestOfAnotherVersionIsTurnedAwayUntouched) {
+  const ScriptedGuest newer(host, 2, wire::kVersion + 1);
+  EXPECT_TRUE(eventually([&] { return newer.session_is_closed(); }));
+  EXPECT_EQ(newer.mailbox->notices.load(), 0);
+  EXPECT_TRUE(pair(client, server, connection));
+}
+
+TEST_F(Pairing, ADescriptorThatIsSlowToCloseStallsNobody) {
+  ScriptedGuest third(host, 2);
+  Connection stuck = host.connect(2, 1);
+  const std::vector<char> bytes(size_t{1} << 20);
+  while (send(stuck.client.get(), bytes.data(), bytes.size(), MSG_DONTWAIT) > 0) {
+  }
+  const linger for_long{1, 600};
+  ASSERT_EQ(setsockopt(stuck.client.get(), SOL_SOCKET, SO_LINGER, &for_long, sizeof for_long), 0);
+  // Stopping the supervisor too keeps it from replacing the worker, whose close must be the last.
+  const auto status = host.agent.status();
+  for (const char* process : {"pid", "worker_pid"}) kill(status.at(process), SIGSTOP);
+  third.send(wire::Grow{}, std::array{stuck.client.get()});
+  stuck.client.reset();
+  for (const char* process : {"worker_pid", "pid"}) kill(status.at(process), SIGCONT);
+  EXPECT_TRUE(eventually([&] { return third.session_is_closed(); }));
+  EXPECT_TRUE(pair(client, server, connection));
+  EXPECT_EQ(host.agent.status().at("restarts"), 0);
+}
+
+TEST_F(Pairing, AFloodOfOffersSpendsOnlyItsOwnVmsShare) {
+  ScriptedGuest third(host, 2);
+  const Connection bait = host.connect(2, 1);
+  Offer offer = ScriptedGuest::offer_of(bait.client);
+  while (third.refusals.empty() && !third.session_is_closed()) {
+    offer.token = ++offer.descriptor;
+    third.send(offer);
+    third.attend();
+  }
+  ASSERT_FALSE(third.refusals.empty());
+  EXPECT_EQ(third.refusals.begin()->second, Reason::kBudget);
+  EXPECT_TRUE(pair(client, server, connection));
+  third.session.reset();
+  EXPECT_TRUE(offers_become(0));
+}
+
+}  // namespace
+}  // namespace nearwire::test

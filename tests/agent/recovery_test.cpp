@@ -1,0 +1,119 @@
+#include <linux/futex.h>
+#include <sys/syscall.h>
+
+#include <csignal>
+#include <future>
+
+#include "agent/sealing.hpp"
+#include "base/files.hpp"
+#include "two_guests.hpp"
+
+namespace nearwire::test {
+namespace {
+
+using wire::Mailbox;
+
+class Recovery : public TwoGuests {
+ protected:
+  void SetUp() override { ASSERT_TRUE(pair(client, server, connection)); }
+
+  void expect_recovered() {
+    EXPECT_TRUE(client_seat().sealed() && server_seat().sealed());
+    EXPECT_EQ(client_seat().channel->header.state.load(), channel::Header::kSealed);
+    EXPECT_TRUE(client.has_notice(Mailbox::kHungUp) && client.bell_rang());
+    client.call();
+    server.call();
+    EXPECT_TRUE(pair(client, server, connection));
+  }
+
+  std::filesystem::path folder = host.lab.agent_folder(lab::Host{0});
+};
+
+TEST_F(Recovery, FromAKill) {
+  leave_unread(5);
+  client.mailbox->totals[0].ring_bytes.store(10);
+  EXPECT_EQ(host.total("shm_bytes"), 10);
+  client.mailbox->totals[0].ring_bytes.store(15);
+  host.replace_worker(SIGKILL);
+  EXPECT_TRUE(resets_on_close(connection.client));
+  expect_recovered();
+  EXPECT_EQ(host.total("shm_bytes"), 15);
+}
+
+TEST_F(Recovery, FromAPause) {
+  host.replace_worker(SIGSTOP);
+  expect_recovered();
+}
+
+TEST_F(Recovery, FromAHang) {
+  // The worker blocks when it opens a FIFO in place of the file that it saves its records to.
+  const auto draft = folder / "state.json.new";
+  ASSERT_EQ(mkfifo(draft.c_str(), 0600), 0);
+  EXPECT_THROW(control::Client(folder, std::chrono::milliseconds(300)).call("undrain"), std::runtime_error);
+  std::filesystem::remove(draft);
+  EXPECT_EQ(host.agent.status().at("restarts"), 1);
+  expect_recovered();
+}
+
+TEST_F(Recovery, WakesASleeperWhoseWakerWasKilled) {
+  channel::Ring& ring = client_seat().incoming();
+  ring.sleeping.store(1);
+  auto sleeper = std::async(std::launch::async, [&] {
+    const timespec patience{20, 0};
+    return syscall(SYS_futex, &ring.sleeping, FUTEX_WAIT, 1, &patience) == 0 || errno == EAGAIN;
+  });
+  sleeper.wait_for(std::chrono::milliseconds(50));
+  ring.sleeping.store(0);
+  client_seat().channel->header.state.store(channel::Header::kSealed);
+  host.replace_worker(SIGKILL);
+  EXPECT_TRUE(sleeper.get());
+}
+
+TEST_F(Recovery, FromAnEmptiedFolder) {
+  const pid_t worker = host.agent.status().at("worker_pid");
+  for (const auto& entry : std::filesystem::directory_iterator(folder)) remove_all(entry);
+  kill(worker, SIGKILL);
+  ASSERT_TRUE(eventually([&] { return host.agent.status().at("worker_pid") != worker; }));
+  EXPECT_EQ(host.total("paired_connections"), 1);
+  expect_recovered();
+}
+
+TEST_F(Recovery, FromAStaleOrDamagedFolder) {
+  const std::string stale = base::read_file(folder / "state.json");
+  host.agent.depart("vm2");
+  for (const std::string& content : {stale, stale.substr(0, stale.size() / 2)}) {
+    base::replace_file(folder / "state.json", content);
+    host.replace_worker(SIGKILL);
+    EXPECT_EQ(host.agent.status().at("vms").at(2).at("state"), "departed");
+    expect_recovered();
+  }
+}
+
+TEST_F(Recovery, AVmThatIsRegisteredAgainIsSweptBeforeItDeparts) {
+  host.agent.remove("vm0");
+  client_seat().incoming().tail.store(0);  // as if an agent that has been forgotten had left it open
+  host.agent.add(host.spec(0));
+  host.agent.depart("vm0");
+  EXPECT_TRUE(client_seat().sealed());
+}
+
+TEST_F(Recovery, AChannelOfAnotherLayoutStopsADeparture) {
+  const agent::ChannelName name{channel::kLayoutVersion + 1, 1, {getpid(), getpid()}};
+  const base::Descriptor memfd(memfd_create(name.text().c_str(), MFD_CLOEXEC));
+  auto foreign = agent::map_file<channel::Channel>(memfd.get());
+  host.replace_worker(SIGKILL);
+  EXPECT_THROW(host.agent.depart("vm0"), std::runtime_error);
+  foreign.reset();
+  EXPECT_NO_THROW(host.agent.depart("vm0"));
+}
+
+TEST_F(Recovery, AdjustmentsSurvive) {
+  host.agent.call("drain");
+  host.agent.call("budget", {{"bytes", 1 << 20}});
+  host.replace_worker(SIGKILL);
+  EXPECT_EQ(host.agent.status().at("drained"), true);
+  EXPECT_EQ(host.agent.status().at("budget_bytes"), 1 << 20);
+}
+
+}  // namespace
+}  // namespace nearwire::test

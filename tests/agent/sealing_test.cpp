@@ -1,0 +1,138 @@
+#include <linux/futex.h>
+#include <sys/syscall.h>
+
+#include <future>
+
+#include "base/files.hpp"
+#include "two_guests.hpp"
+
+namespace nearwire::test {
+namespace {
+
+using channel::Header;
+using channel::Tenancy;
+using wire::Mailbox;
+
+class Sealing : public TwoGuests {
+ protected:
+  void SetUp() override { ASSERT_TRUE(pair(client, server, connection)); }
+
+  [[nodiscard]] uint32_t state() const { return client_seat().channel->header.state.load(); }
+};
+
+TEST_F(Sealing, DepartureIsCompleteWhenItReturns) {
+  host.agent.depart("vm1");
+  EXPECT_TRUE(client_seat().sealed() && server_seat().sealed());
+  EXPECT_EQ(state(), Header::kSealed);
+  EXPECT_TRUE(client.has_notice(Mailbox::kSeals) && client.bell_rang());
+  EXPECT_TRUE(server.has_notice(Mailbox::kHungUp) && server.bell_rang() && server.session_is_closed());
+  EXPECT_FALSE(client.has_notice(Mailbox::kHungUp));
+  EXPECT_THROW(server.call(), std::system_error);
+  const std::string maps = base::read_file("/proc/" + host.agent.status().at("worker_pid").dump() + "/maps");
+  EXPECT_EQ(maps.find(channel::kMemfdPrefix), std::string::npos);
+  EXPECT_EQ(maps.find(wire::kMailboxName), maps.rfind(wire::kMailboxName)) << "only the client's may be left";
+}
+
+TEST_F(Sealing, ASleeperIsWoken) {
+  channel::Ring& ring = client_seat().incoming();
+  ring.sleeping.store(1);
+  auto sleeper = std::async(std::launch::async, [&] {
+    const timespec patience{20, 0};
+    return syscall(SYS_futex, &ring.sleeping, FUTEX_WAIT, 1, &patience) == 0 || errno == EAGAIN;
+  });
+  sleeper.wait_for(std::chrono::milliseconds(50));
+  host.agent.depart("vm1");
+  EXPECT_TRUE(sleeper.get());
+}
+
+TEST_F(Sealing, OnlyAReaderWithUnreadBytesGetsLinger) {
+  leave_unread(5);
+  host.agent.depart("vm0");
+  EXPECT_TRUE(resets_on_close(connection.client));
+  EXPECT_EQ(client_seat().tenancy().state.load(),
+            Tenancy::kAttached | Tenancy::kLingerBegun | Tenancy::kLingerDone);
+  EXPECT_FALSE(resets_on_close(connection.server));
+}
+
+TEST_F(Sealing, APeerCannotAimLingerAtAnotherSocket) {
+  const Connection other = host.connect(0, 2);
+  leave_unread(5);
+  client_seat().tenancy().descriptor.store(other.client.get());
+  client_seat().tenancy().cookie = ScriptedGuest::offer_of(other.client).cookie;
+  host.agent.depart("vm1");
+  EXPECT_FALSE(resets_on_close(other.client));
+}
+
+TEST_F(Sealing, AGuestsOwnSealGetsItsPeerLinger) {
+  leave_unread(5);
+  client_seat().incoming().tail.fetch_or(channel::Tail::kSealed);
+  const wire::Attach& seat = server_seat().attach;
+  server.send(wire::Unread{.side = seat.side, .slot = seat.slot, .channel = seat.channel});
+  EXPECT_TRUE(eventually([&] { return resets_on_close(connection.client); }));
+}
+
+TEST_F(Sealing, TheEndOfASessionIsADeath) {
+  server.session.reset();
+  ASSERT_TRUE(eventually([&] { return client.bell_rang(); }));
+  EXPECT_EQ(state(), Header::kSealed | Header::died(server_seat().attach.side));
+  EXPECT_TRUE(client_seat().sealed());
+}
+
+TEST_F(Sealing, HooksCanBeRepeatedAndRolledBack) {
+  const auto incarnation = host.agent.status().at("vms").at(1).at("incarnation");
+  host.agent.arrive({.name = "vm1", .netns = {}, .addresses = {}, .tenant = {}});
+  EXPECT_EQ(host.agent.add(host.spec(1)), incarnation);
+  EXPECT_FALSE(client_seat().sealed());
+  for (int repeat = 0; repeat < 2; ++repeat) host.agent.depart("vm1");
+  for (int repeat = 0; repeat < 2; ++repeat) host.agent.arrive(host.spec(1));
+  server.call();
+  EXPECT_TRUE(pair(client, server, connection));
+  for (int repeat = 0; repeat < 2; ++repeat) host.agent.remove("vm1");
+  EXPECT_TRUE(client_seat().sealed());
+  EXPECT_THROW(host.agent.depart("vm1"), std::runtime_error);
+}
+
+TEST_F(Sealing, AnOfferOutlivesAChannelThatWasNeverEnabled) {
+  const Connection second = host.connect(0, 1);
+  client.offer(second.client, 0, 1);
+  server.offer(second.server);
+  ASSERT_TRUE(eventually([&] { return host.agent.status().at("channels") == 2; }));
+  host.agent.depart("vm1");
+  host.agent.arrive(host.spec(1));
+  server.call();
+  server.offer(second.server);
+  EXPECT_TRUE(attend_until(client, server, [&] { return client.seats.contains(second.client.get()); }));
+}
+
+TEST_F(Sealing, TheSwitchSealsAtOnceAndHoldsOffersUntilUndone) {
+  ScriptedGuest third(host, 2);
+  const Connection other = host.connect(0, 2);
+  ASSERT_TRUE(pair(client, third, other));
+  const nlohmann::json ports{ScriptedGuest::offer_of(connection.client).remote.port};
+  host.agent.call("tcp", {{"ports", ports}});
+  EXPECT_TRUE(client_seat().sealed());
+  EXPECT_FALSE(client.seats.at(other.client.get()).sealed());
+  client.offer(connection.client);
+  server.offer(connection.server);
+  ASSERT_TRUE(offers_become(2));
+  host.agent.call("tcp", {{"ports", ports}, {"on", false}});
+  EXPECT_TRUE(attend_until(client, server, [&] { return !client_seat().sealed(); }));
+}
+
+TEST_F(Sealing, BytesAreCountedOnceAcrossSessions) {
+  server.mailbox->totals[3].ring_bytes.store(100);
+  EXPECT_EQ(host.total("shm_bytes"), 100);
+  server.mailbox->totals[9].ring_bytes.store(20);
+  host.agent.depart("vm1");
+  host.agent.arrive(host.spec(1));
+  server.call();
+  server.mailbox->totals[0].tcp_bytes.store(7);
+  server.session.reset();
+  ASSERT_TRUE(eventually([&] { return host.total("tcp_bytes") == 7; }));
+  host.agent.remove("vm1");
+  EXPECT_EQ(host.total("shm_bytes"), 120);
+  EXPECT_EQ(host.agent.status().at("vm_totals").at("vm1").at("shm_bytes"), 120);
+}
+
+}  // namespace
+}  // namespace nearwire::test

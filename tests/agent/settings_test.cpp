@@ -1,0 +1,67 @@
+#include "agent/settings.hpp"
+
+#include <gtest/gtest.h>
+
+#include "agent/tether.hpp"
+
+namespace nearwire::agent {
+namespace {
+
+agent::Settings load(const std::string& toml, std::vector<std::string> overrides = {}) {
+  const base::Descriptor file = file_of(toml);
+  return load_settings({{}, "/proc/self/fd/" + std::to_string(file.get()), std::move(overrides)});
+}
+
+std::string complaint(const std::string& toml, std::vector<std::string> overrides = {}) try {
+  load(toml, std::move(overrides));
+  return "none";
+} catch (const std::runtime_error& error) {
+  return error.what();
+}
+
+TEST(Settings, TheShippedFileHoldsTheDefaults) {
+  EXPECT_EQ(nlohmann::json(load_settings({{}, SAMPLE_CONFIG, {}})), nlohmann::json(load("")));
+}
+
+TEST(Settings, OverridesComeAfterTheFile) {
+  const auto settings =
+      load("budget = '1GiB'\nname = 'a'\n[tcp]\nports = [1]", {"budget=64M", "tcp.ports=22,80"});
+  EXPECT_EQ(settings.budget, 64 << 20);
+  EXPECT_EQ(settings.name, "a");
+  EXPECT_EQ(settings.tcp_ports, (std::vector<uint16_t>{22, 80}));
+}
+
+TEST(Settings, AFileFromWindowsReadsTheSame) {
+  EXPECT_EQ(load("\xef\xbb\xbf"
+                 "budget = \"1.5 MiB\"\r\n")
+                .budget,
+            3 << 19);
+}
+
+TEST(Settings, SizesNeedToBeUnambiguous) {
+  EXPECT_EQ(parse_size("0"), 0);
+  EXPECT_EQ(parse_size("1048576"), 1 << 20);
+  EXPECT_EQ(parse_size("2mb"), 2000000);
+  for (const char* text :
+       {"", "MiB", "256", "-1GiB", "1,5GiB", "nan", "infGiB", "1e3MiB", "9999GiB", "1 MiB "}) {
+    EXPECT_THROW(parse_size(text), std::runtime_error) << text;
+  }
+}
+
+TEST(Settings, AComplaintNamesTheLineAndTheKey) {
+  const std::pair<const char*, const char*> cases[] = {
+      {"\nbugdet = '1GiB'", ":2: bugdet: no such setting"},
+      {"[tcp]\n\nports = [70000]", ":3: tcp.ports: '70000' is not a whole number from 1 to 65535"},
+      {"[tcp]\nports = 22", ":2: tcp.ports: expected a list"},
+      {"discovery.enabled = 'yes'", ":1: discovery.enabled: 'yes' is none of true, false"},
+      {"metrics.listen = 'localhost'", ":1: metrics.listen: "},
+      {"name = 'a'\nbudget = 1GiB", ":2: "},
+  };
+  for (const auto& [toml, expected] : cases) {
+    EXPECT_NE(complaint(toml).find(expected), std::string::npos) << complaint(toml);
+  }
+  EXPECT_EQ(complaint("", {"budget"}), "budget: expected KEY=VALUE");
+}
+
+}  // namespace
+}  // namespace nearwire::agent

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "scripted_guest.hpp"
+
+namespace nearwire::test {
+
+// A connection from a guest in vm0 to one in vm1, not yet offered.
+class TwoGuests : public testing::Test {
+ protected:
+  explicit TwoGuests(const std::string& budget = {}) : host(budget) {}
+
+  [[nodiscard]] const ScriptedGuest::Seat& client_seat() const {
+    return client.seats.at(connection.client.get());
+  }
+  [[nodiscard]] const ScriptedGuest::Seat& server_seat() const {
+    return server.seats.at(connection.server.get());
+  }
+  [[nodiscard]] bool offers_become(size_t count) const {
+    return eventually([&] { return host.agent.status().at("offers") == count; });
+  }
+
+  // As if the server had written so many bytes to the client.
+  void leave_unread(uint32_t bytes) const { client_seat().incoming().tail.fetch_add(bytes); }
+
+  static bool resets_on_close(const base::Descriptor& socket) {
+    linger value{};
+    socklen_t size = sizeof value;
+    return getsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &value, &size) == 0 && value.l_onoff != 0 &&
+           value.l_linger == 0;
+  }
+
+  OneHost host;
+  ScriptedGuest client{host, 0};
+  ScriptedGuest server{host, 1};
+  Connection connection = host.connect(0, 1);
+};
+
+}  // namespace nearwire::test
