@@ -3,18 +3,21 @@
 # sudo make demo    installs what the demo needs, builds and runs it
 # sudo make test    installs what the tests need, builds and runs them; ONLY=REGEX picks some by name
 # sudo make lint    installs the linters and runs them
+# sudo make deb     installs what packaging needs and leaves build/nearwire_*.deb
+# sudo make install and sudo make uninstall use PREFIX
 
 BUILD ?= build
+PREFIX ?= /usr/local
 CORES := $(shell nproc)
 # One compiler for each core, but no more than one for each 1.5 GiB of free memory.
 JOBS ?= $(shell awk '/^MemAvailable/ { n = int($$2 / 1572864); print (n < 1 ? 1 : n < $(CORES) ? n : $(CORES)) }' /proc/meminfo)
 
 PRODUCT_PACKAGES := packages.txt $(wildcard src/*/packages.txt)
-TEST_PACKAGES := $(PRODUCT_PACKAGES) $(wildcard tests/*/packages.txt)
+TEST_PACKAGES := $(PRODUCT_PACKAGES) $(wildcard tests/*/packages.txt packaging/packages.txt)
 CONFIGURE := cmake -S . -B $(BUILD) -G Ninja
 COMPILE := cmake --build $(BUILD) --parallel $(JOBS)
 
-.PHONY: all deps demo test-build test lint clean
+.PHONY: all deps demo test-build test lint deb install uninstall clean
 .NOTPARALLEL:
 
 all: $(BUILD)/build.ninja
@@ -40,6 +43,16 @@ test: test-build
 lint: test-build
 	scripts/install-packages .ci/packages.txt
 	JOBS=$(JOBS) .ci/lint $(BUILD)
+
+deb: deps all
+	scripts/install-packages packaging/packages.txt
+	cd $(BUILD) && cpack
+
+install: all
+	cmake --install $(BUILD) --prefix $(PREFIX) --strip
+
+uninstall:
+	packaging/uninstall $(BUILD)/install_manifest.txt
 
 clean:
 	rm -rf $(BUILD)
