@@ -9,7 +9,7 @@ namespace nearwire::lab {
 namespace {
 
 // An idle lab, by the fall in available memory, with half as much again to spare.
-constexpr int64_t kKibPerVm = 1536;
+constexpr int64_t kKibPerVm = 1024;
 constexpr int64_t kKibPerHost = 8192;
 
 // Room for a few programs in each VM, and for the peers that a service has.
@@ -47,7 +47,6 @@ void check_limits(const Plan& plan) {
                   std::ranges::count(base::read_file("/proc/self/mounts"), '\n') + namespaces + 1);
   shortfalls.need("kernel.pid_max", threads);
   shortfalls.need("kernel.threads-max", threads);
-  shortfalls.need("fs.inotify.max_user_instances", 2 * plan.hosts);
   if (!plan.fixes_neighbours()) {
     shortfalls.need("net.ipv4.neigh.default.gc_thresh3", kNeighboursPerVm * vms);
     // One CPU queues a copy of a broadcast for each VM.

@@ -115,7 +115,7 @@ void Links::add_vxlan(const std::string& link, const std::string& local, int udp
   add(tunnel);
 }
 
-void Links::add_vxlan_peer(const std::string& link, const std::string& address) const {
+void Links::add_vxlan_peer(const std::string& link, const Mac& mac, const std::string& address) const {
   // libnl's neighbour objects cannot hold both a MAC and an IP address for a bridge.
   const auto message = own(nlmsg_alloc_simple(RTM_NEWNEIGH, NLM_F_CREATE | NLM_F_APPEND), nlmsg_free);
   ndmsg header{};
@@ -124,7 +124,7 @@ void Links::add_vxlan_peer(const std::string& link, const std::string& address) 
   header.ndm_state = NUD_PERMANENT;
   header.ndm_flags = NTF_SELF;
   check(nlmsg_append(message.get(), &header, sizeof header, NLMSG_ALIGNTO), "describing a peer");
-  check(nla_put_addr(message.get(), NDA_LLADDR, address_of(Mac{}).get()), "describing a peer");
+  check(nla_put_addr(message.get(), NDA_LLADDR, address_of(mac).get()), "describing a peer");
   check(nla_put_addr(message.get(), NDA_DST, address_of(address).get()), "describing a peer");
   check(nl_send_auto(socket_.get(), message.get()), "adding machine {}", address);
   check(nl_wait_for_ack(socket_.get()), "adding machine {}", address);

@@ -124,10 +124,20 @@ void remove_guest(const Lab& lab, const std::string& part) {
 void add_tunnel(const Plan& plan, const Links& fabric) {
   const std::string& own = plan.machines[plan.machine];
   Links(kOwnNetns).add_vxlan(kTunnel, own, plan.vxlan_port, plan.mtu, fabric);
-  for (const std::string& machine : plan.machines) {
-    if (machine != own) fabric.add_vxlan_peer(kTunnel, machine);
-  }
   fabric.join_bridge(kTunnel, kCore);
+  // Nothing leaves its machine, so no frame need be flooded to find its way.
+  const auto reach = [&](const Mac& mac, int machine) {
+    if (machine == plan.machine) return;
+    fabric.add_vxlan_peer(kTunnel, mac, plan.machines[machine]);
+    fabric.direct(mac, kTunnel);
+  };
+  for (Host host{0}; host.number < plan.fleet_hosts(); ++host.number) reach(host.mac(), host.number / plan.hosts);
+  for (Vm vm{0}; vm.number < plan.fleet_hosts() * plan.vms; ++vm.number) {
+    reach(vm.mac(), vm.number / plan.vms / plan.hosts);
+  }
+  for (const std::string& machine : plan.machines) {
+    if (machine != own) fabric.add_vxlan_peer(kTunnel, Mac{}, machine);
+  }
   fabric.set_up(kTunnel, true);
 }
 
