@@ -152,6 +152,7 @@ void Detector::probe(const Endpoint& host, Doubt& doubt, Time now, Round& round)
   if (!doubt.verdict && doubt.strikes == kVerdictAt) {
     doubt.verdict = now;
     doubt.on_watch = false;
+    mute_.erase(host);
     set_reachable(host, false);
     round.judged.push_back(host);
   }

@@ -46,6 +46,7 @@ class Detector {
   Round tick(Time now);
 
   [[nodiscard]] const std::set<Endpoint>& reachable() const { return reachable_; }
+  [[nodiscard]] size_t mute_hosts() const { return mute_.size(); }
   // Equal on two hosts that can reach the same hosts.
   [[nodiscard]] uint64_t digest() const { return digest_; }
   // Those that this host probes as a matter of routine.

@@ -62,6 +62,8 @@ class Node {
   [[nodiscard]] Directory& directory() { return directory_; }
   [[nodiscard]] const Counters& counters() const { return counters_; }
   [[nodiscard]] size_t known_hosts() const { return peers_.size(); }
+  // Those whose kernels answer and whose agents do not.
+  [[nodiscard]] size_t mute_hosts() const { return detector_.mute_hosts(); }
   [[nodiscard]] size_t reachable_hosts() const { return detector_.reachable().size(); }
 
  private:

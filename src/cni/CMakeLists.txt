@@ -1,0 +1,6 @@
+add_executable(nearwire-cni main.cpp)
+target_link_libraries(nearwire-cni PRIVATE nearwire_control)
+# A runtime looks a plugin up by its type.
+set_target_properties(nearwire-cni PROPERTIES
+  OUTPUT_NAME nearwire RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib/cni)
+install(TARGETS nearwire-cni DESTINATION lib/cni)

@@ -1,0 +1,174 @@
+#include "doctor/doctor.hpp"
+
+#include <linux/capability.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <sys/utsname.h>
+
+#include <sstream>
+
+#include "agent/settings.hpp"
+#include "base/error.hpp"
+#include "base/files.hpp"
+#include "base/paths.hpp"
+#include "control/client.hpp"
+#include "doctor/probes.hpp"
+#include "fleet/identity.hpp"
+#include "lab/cgroup.hpp"
+
+namespace nearwire::doctor {
+namespace {
+
+constexpr std::pair kOldestKernel{5, 14};  // SO_NETNS_COOKIE, SO_BUF_LOCK
+constexpr uint64_t kEnoughDescriptors = 16384;
+constexpr uint64_t kEnoughMappings = 32768;
+
+struct Check {
+  const char* name;
+  Outcome failure;
+  bool needs_root;
+  std::function<std::string()> run;  // returns what it found, or throws
+  const char* fix;
+};
+
+uint64_t sysctl(std::string name) {
+  std::ranges::replace(name, '.', '/');
+  return std::stoull(base::read_file("/proc/sys/" + name));
+}
+
+std::string at_least(const char* what, uint64_t value, uint64_t wanted) {
+  if (value < wanted) base::fail("{} is {}, and a full host needs {}", what, value, wanted);
+  return fmt::format("{} is {}", what, value);
+}
+
+std::string check_privileges() {
+  if (geteuid() != 0)
+    base::fail("this is not root, which the agent and the lab need, and `nearwire run` does not");
+  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
+  std::array<__user_cap_data_struct, 2> held{};
+  base::check(syscall(SYS_capget, &header, held.data()), "cannot read this process's capabilities");
+  std::vector<const char*> missing;
+  for (const auto& [number, name] : {std::pair{CAP_NET_ADMIN, "CAP_NET_ADMIN"},
+                                     {CAP_NET_RAW, "CAP_NET_RAW"},
+                                     {CAP_SYS_ADMIN, "CAP_SYS_ADMIN"},
+                                     {CAP_SYS_PTRACE, "CAP_SYS_PTRACE"},
+                                     {CAP_SYS_NICE, "CAP_SYS_NICE"},
+                                     {CAP_FOWNER, "CAP_FOWNER"},
+                                     {CAP_DAC_OVERRIDE, "CAP_DAC_OVERRIDE"}}) {
+    if ((held[0].effective & 1U << number) == 0) missing.push_back(name);
+  }
+  if (!missing.empty()) base::fail("root lacks {}", fmt::join(missing, ", "));
+  return "root, with every capability that the agent uses";
+}
+
+std::string check_kernel() {
+  utsname system{};
+  uname(&system);
+  std::pair<int, int> version{};
+  char dot = 0;
+  std::istringstream(system.release) >> version.first >> dot >> version.second;
+  if (version < kOldestKernel)
+    base::fail("Linux {} is older than {}.{}", system.release, kOldestKernel.first, kOldestKernel.second);
+  return fmt::format("Linux {} on {}", system.release, system.machine);
+}
+
+std::string check_installation() {
+  for (const char* part : {"libnearwire.so", "nearwire-loader"}) base::installed_part(part);
+  return fmt::format("under {}", base::install_prefix().native());
+}
+
+std::string check_descriptors() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return at_least("the hard limit on open files", limit.rlim_max, kEnoughDescriptors);
+}
+
+std::string check_configuration(const std::string& file) {
+  const agent::Settings settings = agent::load_settings({"", file, {}});
+  const fleet::Identity identity({settings.fleet_listen, settings.fleet_peers, settings.fleet_key_file});
+  if (identity.alone) return "valid; with no fleet.listen, crashes on other hosts go unnoticed";
+  const bool v4 = identity.self.endpoint.address.is_v4();
+  const char* deaf = v4 ? "net.ipv4.icmp_echo_ignore_all" : "net.ipv6.icmp.echo_ignore_all";
+  if (sysctl(deaf) != 0)
+    base::fail("{} is set, so other hosts would take a restart of this agent for a crash", deaf);
+  return fmt::format("valid, in a fleet as {}", settings.fleet_listen);
+}
+
+std::string check_agents(const std::vector<std::filesystem::path>& folders) {
+  size_t vms = 0;
+  for (const auto& folder : folders) vms += control::Client::if_running(folder).status().at("vms").size();
+  return fmt::format("{} running, with {} VMs", folders.size(), vms);
+}
+
+std::string check_fleet(const std::vector<std::filesystem::path>& folders) {
+  int hosts = 0;
+  for (const auto& folder : folders) {
+    const nlohmann::json status = control::Client::if_running(folder).status();
+    const std::string name = status.at("host");
+    const nlohmann::json& fleet = status.at("fleet");
+    hosts = fleet.at("known_hosts");
+    if (const int silent = hosts - fleet.at("reachable_hosts").get<int>())
+      base::fail("{} cannot reach {} of {} hosts", name, silent, hosts);
+    if (const int mute = fleet.at("mute_hosts"))
+      base::fail("the agents of {} hosts do not answer {}", mute, name);
+  }
+  return fmt::format("{} of {} hosts answer", hosts, hosts);
+}
+
+std::vector<Check> checks(const std::string& config_file, const std::vector<std::filesystem::path>& folders) {
+  using enum Outcome;
+  return {
+      {"privileges", geteuid() == 0 ? kFailed : kWarning, false, check_privileges,
+       "Run it with sudo, on the host itself or in a privileged container."},
+      {"kernel", kFailed, false, check_kernel, "Boot a newer kernel."},
+      {"installation", kFailed, false, check_installation, "Install the package again, or run make install."},
+      {"namespaces", kFailed, true, probe_namespaces,
+       "Use a kernel with CONFIG_NET_NS, and raise user.max_net_namespaces."},
+      {"shared-memory", kFailed, false, probe_shared_memory,
+       "Use a kernel with CONFIG_MEMFD_CREATE, and let memfd_create through any seccomp filter."},
+      {"process-access", kFailed, true, probe_process_access,
+       "Set kernel.yama.ptrace_scope to 2 or less and reboot, and let pidfd_getfd through any seccomp "
+       "filter."},
+      {"socket-reset", kFailed, true, probe_socket_reset,
+       "Run modprobe tcp_diag, on a kernel with CONFIG_INET_TCP_DIAG and CONFIG_INET_DIAG_DESTROY."},
+      {"hand-back", kFailed, true, probe_hand_back,
+       "Run modprobe -a nf_tables nft_ct, on a kernel with CONFIG_NF_TABLES_IPV4, CONFIG_NF_TABLES_IPV6 and "
+       "CONFIG_NFT_CT."},
+      {"descriptors", kWarning, false, check_descriptors,
+       "Raise it with ulimit -Hn, or LimitNOFILE in the agent's unit."},
+      {"mappings", kWarning, false,
+       [] { return at_least("vm.max_map_count", sysctl("vm.max_map_count"), kEnoughMappings); },
+       "Run sysctl -w vm.max_map_count=65530."},
+      {"configuration", kFailed, true, [=] { return check_configuration(config_file); },
+       "Correct that, then run nearwire agent reload. See nearwire-agent.toml(5)."},
+      {"agent", kWarning, true, [=] { return check_agents(folders); },
+       "Run systemctl start nearwire. Until then all connections use TCP."},
+      {"fleet", kWarning, true, [=] { return check_fleet(folders); },
+       "Start every host's agent, give all the same key, and let ICMP echo and UDP to fleet.listen through."},
+      {"lab", kWarning, false, [] { return fmt::format("cgroup2 is at {}", lab::Cgroup::root().native()); },
+       "Mount cgroup2. Only the lab, the demo and the benchmarks need it."},
+  };
+}
+
+}  // namespace
+
+std::vector<Finding> examine(const std::string& config_file,
+                             const std::vector<std::filesystem::path>& state_folders) {
+  std::vector<Finding> findings;
+  for (const Check& check : checks(config_file, state_folders)) {
+    if (check.needs_root && geteuid() != 0) {
+      findings.push_back({check.name, Outcome::kSkipped, "needs root", ""});
+    } else if (check.name == std::string("fleet") && findings.back().outcome != Outcome::kOk) {
+      findings.push_back({check.name, Outcome::kSkipped, "needs the agent", ""});
+    } else {
+      try {
+        findings.push_back({check.name, Outcome::kOk, check.run(), ""});
+      } catch (const std::exception& error) {
+        findings.push_back({check.name, check.failure, error.what(), check.fix});
+      }
+    }
+  }
+  return findings;
+}
+
+}  // namespace nearwire::doctor
