@@ -83,8 +83,12 @@ class Watch::Worker {
       asio::post(loop_, [this, vm] { crashed_(vm.name, vm.incarnation); });
       return;
     }
-    if (const auto old = vms_.find(vm.name); old != vms_.end())
-      node_.directory().release(old->second.resident);
+    if (const auto old = vms_.find(vm.name); old != vms_.end()) {
+      Resident given_up = old->second.resident;
+      std::erase_if(given_up.keys,
+                    [&](const Key& key) { return std::ranges::count(resident.keys, key) != 0; });
+      node_.directory().end(given_up, Fate::kRemoved, steady_now());
+    }
     vms_[vm.name] = {resident};
     node_.welcome(resident, restored ? 0 : wall_microseconds(), steady_now());
     commit();
@@ -124,13 +128,19 @@ class Watch::Worker {
   nlohmann::json status() {
     const std::lock_guard lock(mutex_);
     const Node::Counters& counters = node_.counters();
-    return {
-        {"known_hosts", node_.known_hosts() + 1},    {"reachable_hosts", node_.reachable_hosts() + 1},
-        {"addresses", node_.directory().size()},     {"datagrams_received", counters.received},
-        {"datagrams_sent", counters.sent},           {"datagrams_rejected", counters.rejected},
-        {"datagrams_repeated", counters.repeated},   {"echoes_sent", counters.echoes},
-        {"alarms_raised", counters.alarms},          {"host_verdicts", counters.verdicts},
-        {"sockets_reset", sweeper_.sockets_reset()}, {"sockets_challenged", sweeper_.sockets_challenged()}};
+    return {{"known_hosts", node_.known_hosts() + 1},
+            {"reachable_hosts", node_.reachable_hosts() + 1},
+            {"mute_hosts", node_.mute_hosts()},
+            {"addresses", node_.directory().size()},
+            {"datagrams_received", counters.received},
+            {"datagrams_sent", counters.sent},
+            {"datagrams_rejected", counters.rejected},
+            {"datagrams_repeated", counters.repeated},
+            {"echoes_sent", counters.echoes},
+            {"alarms_raised", counters.alarms},
+            {"host_verdicts", counters.verdicts},
+            {"sockets_reset", sweeper_.sockets_reset()},
+            {"sockets_challenged", sweeper_.sockets_challenged()}};
   }
 
  private:
