@@ -1,4 +1,3 @@
-find_package(spdlog REQUIRED)
 find_package(tomlplusplus REQUIRED)
 pkg_check_modules(SYSTEMD REQUIRED IMPORTED_TARGET GLOBAL libsystemd)
 
@@ -7,5 +6,5 @@ add_library(nearwire_agent STATIC ${sources})
 target_compile_definitions(nearwire_agent PRIVATE NEARWIRE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(nearwire_agent
   PUBLIC nearwire_control nearwire_sockets nearwire_fleet
-  PRIVATE spdlog::spdlog tomlplusplus::tomlplusplus PkgConfig::SYSTEMD)
+  PRIVATE tomlplusplus::tomlplusplus PkgConfig::SYSTEMD)
 target_link_libraries(nearwire_parts INTERFACE nearwire_agent)

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "agent/log.hpp"
+#include "base/log.hpp"
 
 namespace nearwire::agent {
 

@@ -5,9 +5,9 @@
 #include <asio/post.hpp>
 #include <csignal>
 
-#include "agent/log.hpp"
 #include "agent/reports.hpp"
 #include "base/error.hpp"
+#include "base/log.hpp"
 
 namespace nearwire::agent {
 namespace {
@@ -153,6 +153,11 @@ json Host::obey(const json& request) {
     load_settings(briefing_.invocation);
     kill(getppid(), SIGHUP);
     return {{"worker_pid", getpid()}};
+  }
+  if (command == "leave") {
+    discovery_.reset();
+    for (const VmRecord& vm : registry_.records()) registry_.remove(vm.spec.name, false);
+    return json::object();
   }
   if (command == "drain" || command == "undrain") {
     adjustments_.policy.drained = command == "drain";

@@ -132,9 +132,7 @@ std::vector<Pair> Link::seal() {
     if (channel::seal(ring) != 0 && !dead[side]) set_linger(tenant(slot, side));
   });
   header().state.fetch_or(Header::kSealed);
-  each_ring([](channel::Ring& ring, uint32_t, int) {
-    if (channel::claim_sleepers(ring)) wake_sleepers(ring);
-  });
+  each_ring([](channel::Ring& ring, uint32_t, int) { wake_sleepers(ring); });
   for (const End& end : ends_) end.session->announce_seal();
   return std::exchange(waiting_, {});
 }

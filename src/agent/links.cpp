@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "agent/log.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "base/log.hpp"
 #include "base/netns.hpp"
 
 namespace nearwire::agent {

@@ -2,9 +2,9 @@
 
 #include <chrono>
 
-#include "agent/log.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "base/log.hpp"
 
 namespace nearwire::agent {
 namespace {

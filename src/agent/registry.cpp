@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "agent/log.hpp"
 #include "agent/sweep.hpp"
 #include "base/error.hpp"
+#include "base/log.hpp"
 
 namespace nearwire::agent {
 namespace {
@@ -222,6 +222,7 @@ void Registry::close(Member& member) {
 }
 
 void Registry::depart(const std::string& name, const std::string& destination) {
+  const auto start = Clock::now();
   Vm& leaving = vm(name);
   Member& member = members_.at(name);
   if (!member.swept) {
@@ -240,7 +241,8 @@ void Registry::depart(const std::string& name, const std::string& destination) {
   leaving.destination = destination;
   changed_();
   watch_.depart(name);
-  log::info("vm_departed", {{"name", name}, {"to", destination}});
+  const auto took = std::chrono::duration_cast<std::chrono::microseconds>(Clock::now() - start);
+  log::info("vm_departed", {{"name", name}, {"to", destination}, {"microseconds", took.count()}});
 }
 
 void Registry::remove(const std::string& name, bool crashed) {

@@ -11,6 +11,8 @@
 
 #include <fmt/format.h>
 
+#include "channel/host.hpp"
+
 namespace nearwire::agent {
 namespace {
 
@@ -69,6 +71,7 @@ void send_probe(const Tenant& sender) {
 }
 
 void wake_sleepers(channel::Ring& ring) {
+  channel::claim_sleepers(ring);
   syscall(SYS_futex, &ring.sleeping, FUTEX_WAKE, INT_MAX, nullptr, nullptr, 0);
 }
 

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "agent/log.hpp"
 #include "agent/requests.hpp"
+#include "base/log.hpp"
 #include "base/passing.hpp"
 
 namespace nearwire::agent {

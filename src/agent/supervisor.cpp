@@ -12,10 +12,10 @@
 #include <thread>
 
 #include "agent/agent.hpp"
-#include "agent/log.hpp"
 #include "agent/tether.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "base/log.hpp"
 #include "base/passing.hpp"
 #include "base/paths.hpp"
 

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <map>
 
-#include "agent/log.hpp"
 #include "agent/mailbox.hpp"
 #include "agent/sealing.hpp"
+#include "base/log.hpp"
 #include "channel/host.hpp"
 
 namespace nearwire::agent {
@@ -74,12 +74,8 @@ class Sweep {
       }
     }
     memory.header.state.fetch_or(Header::kSealed);
-    // Even where the word is clear: whoever cleared it may have been killed before it could wake anyone.
     for (uint32_t slot = 0; slot < slots; ++slot) {
-      for (channel::Ring& ring : memory.slots[slot].ring) {
-        channel::claim_sleepers(ring);
-        wake_sleepers(ring);
-      }
+      for (channel::Ring& ring : memory.slots[slot].ring) wake_sleepers(ring);
     }
   }
 

@@ -6,9 +6,9 @@
 
 #include "agent/agent.hpp"
 #include "agent/host.hpp"
-#include "agent/log.hpp"
 #include "agent/server.hpp"
 #include "base/error.hpp"
+#include "base/log.hpp"
 #include "base/passing.hpp"
 #include "control/metrics.hpp"
 

@@ -43,6 +43,8 @@ void add_operations(CLI::App& agent) {
                 [](const auto& client) { client.call("drain"); });
   add_operation(agent, "undrain", "Let connections use shared memory again",
                 [](const auto& client) { client.call("undrain"); });
+  add_operation(agent, "leave", "Remove every VM, with no connection dropped, before uninstalling",
+                [](const auto& client) { client.call("leave"); });
   add_operation(agent, "reload", "Take up a new configuration or a new version, with no connection dropped",
                 reload);
 

@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
-namespace nearwire::agent::log {
+namespace nearwire::log {
 
 // `level` is debug, info, warning or error.
 void start(const std::string& host, const std::string& level);
@@ -14,4 +14,4 @@ void info(const char* event, const nlohmann::json& fields = {});
 void warning(const char* event, const nlohmann::json& fields = {});
 void error(const char* event, const nlohmann::json& fields = {});
 
-}  // namespace nearwire::agent::log
+}  // namespace nearwire::log

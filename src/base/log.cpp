@@ -1,9 +1,9 @@
-#include "agent/log.hpp"
+#include "base/log.hpp"
 
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
-namespace nearwire::agent::log {
+namespace nearwire::log {
 namespace {
 
 std::string text_of(const nlohmann::json& value) {
@@ -41,4 +41,4 @@ void error(const char* event, const nlohmann::json& fields) {
   write(spdlog::level::err, event, fields);
 }
 
-}  // namespace nearwire::agent::log
+}  // namespace nearwire::log
