@@ -100,7 +100,7 @@ long inside(const Call& call, Handle&& handle) {
     const long result = handle();
     leave(thread);
     if (result == kPass) return front::block(call);
-    if (result != kRestart) return result;
+    if (result != kRestart || thread.depth > 0) return result;
   }
 }
 

@@ -123,6 +123,7 @@ Socket* follow_socket(int descriptor, bool inherited) {
 void follow_new_socket(long descriptor) {
   take_over_signals();
   const Inside inside;
+  front::audit_program();
   const Locked locked(process_lock);
   follow_socket(static_cast<int>(descriptor), false);
 }
@@ -316,6 +317,7 @@ void adopt(int descriptor) {
     return;
   }
   take_over_signals();
+  front::audit_program();
   int listening = 0;
   get_option(descriptor, SOL_SOCKET, SO_ACCEPTCONN, listening);
   const Locked locked(process_lock);

@@ -3,6 +3,7 @@
 // from whatever it is linked into, and up to 16 KiB of stack.
 #pragma once
 
+#include <csignal>
 #include <cstdint>
 
 #include "guest/thread.hpp"
@@ -27,6 +28,7 @@ bool concerns(const Call& call);
 
 // Makes the call, and returns its result or -errno. The program's signal handlers never run inside the guest:
 // a signal that arrives meanwhile is held, and delivered just before this returns or restarts the call.
+// If the front end holds signals itself, with `enter`, it gets kRestart instead and restarts the call.
 // rt_sigaction must come here too, as must execve and execveat.
 long dispatch(const Call& call);
 
@@ -63,6 +65,17 @@ Thread& this_thread();
 
 // Calls `interruptible`, with whatever must surround a wait (for libc, a cancellation point).
 long block(const Call& call);
+
+// Whether libc sets this signal's handler where the guest cannot see.
+bool libc_owns_signal(int signal);
+
+// Runs one of the program's signal handlers. It is the last thing that the guest's own handler does.
+using Handler = void (*)(int signal, siginfo_t* info, void* context);
+void run_handler(Handler handler, int signal, siginfo_t* info, void* context);
+
+// Calls keep_process_on_tcp if the program has system calls that the front end would not see. Called with no
+// lock held, before the guest follows a TCP socket.
+void audit_program();
 
 }  // namespace front
 

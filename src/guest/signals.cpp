@@ -34,10 +34,9 @@ bool reports_bad_memory(int signal) {
   return signal == SIGSEGV || signal == SIGBUS;
 }
 
-// glibc keeps two signals for cancellation and set*id, and their handlers do no I/O.
 bool is_ours_to_wrap(int signal) {
-  return signal >= 1 && signal <= kSignals && signal != SIGKILL && signal != SIGSTOP && signal != 32 &&
-         signal != 33;
+  return signal >= 1 && signal <= kSignals && signal != SIGKILL && signal != SIGSTOP &&
+         !front::libc_owns_signal(signal);
 }
 
 bool caused_by_instruction(int signal, const siginfo_t& info) {
@@ -105,7 +104,7 @@ void on_signal(int signal, siginfo_t* info, void* raw_context) {
     actions[signal].handler = nullptr;
     install(signal, actions[signal]);
   }
-  reinterpret_cast<void (*)(int, siginfo_t*, void*)>(handler)(signal, info, raw_context);
+  front::run_handler(reinterpret_cast<front::Handler>(handler), signal, info, raw_context);
 }
 
 // Handlers that are not yet wrapped could otherwise re-enter.

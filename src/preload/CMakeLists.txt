@@ -1,7 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp *.S)
 add_library(nearwire_preload SHARED ${sources})
 set_target_properties(nearwire_preload PROPERTIES OUTPUT_NAME nearwire LINKER_LANGUAGE C)
-target_link_libraries(nearwire_preload PRIVATE nearwire_guest)
+target_link_libraries(nearwire_preload PRIVATE nearwire_raw_hooks nearwire_guest)
 # libc is its only dependency, and everything is bound at load, since a first call may come from a signal handler.
 target_link_options(nearwire_preload PRIVATE -nodefaultlibs -Wl,-z,defs,-z,now,-z,nodelete,-z,start-stop-visibility=hidden
                     -Wl,--as-needed,--exclude-libs,ALL)

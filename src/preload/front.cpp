@@ -2,6 +2,7 @@
 #include <dlfcn.h>
 
 #include "preload/hook.hpp"
+#include "raw/audit.hpp"
 
 extern "C" {
 // glibc runs these handlers as a cancelled thread unwinds, with no help from the frames in between.
@@ -33,6 +34,19 @@ void* preload::Next::look_up() {
 
 guest::Thread& guest::front::this_thread() {
   return thread;
+}
+
+// glibc keeps two signals for cancellation and set*id, and their handlers do no I/O.
+bool guest::front::libc_owns_signal(int signal) {
+  return signal == __SIGRTMIN || signal == __SIGRTMIN + 1;
+}
+
+void guest::front::run_handler(Handler handler, int signal, siginfo_t* info, void* context) {
+  handler(signal, info, context);
+}
+
+void guest::front::audit_program() {
+  raw::audit_program();
 }
 
 long guest::front::block(const Call& call) {

@@ -1,0 +1,59 @@
+// Reads the headers of an x86-64 program or library, without libc and without mapping it.
+#pragma once
+
+#include <elf.h>
+
+#include <cstdint>
+#include <span>
+
+namespace nearwire::raw {
+
+struct FileRange {
+  uint64_t offset;
+  uint64_t size;
+};
+
+class ElfFile {
+ public:
+  // Borrows the descriptor.
+  explicit ElfFile(int descriptor);
+
+  [[nodiscard]] bool valid() const { return valid_; }
+  [[nodiscard]] int descriptor() const { return descriptor_; }
+  [[nodiscard]] const Elf64_Ehdr& header() const { return header_; }
+  [[nodiscard]] std::span<const Elf64_Phdr> segments() const { return {segments_, header_.e_phnum}; }
+  // The first segment of that type, or null.
+  [[nodiscard]] const Elf64_Phdr* segment(uint32_t type) const;
+
+  // Copies the path of its dynamic linker. False if it has none, or the path does not fit.
+  bool read_interpreter(std::span<char> path) const;
+  [[nodiscard]] bool is_go() const;
+  // The part of `mapped` that holds instructions. Some linkers put constants in the executable segment too.
+  [[nodiscard]] FileRange code_in(FileRange mapped) const;
+
+ private:
+  static constexpr int kMostSegments = 24;
+
+  bool read(void* into, uint64_t size, uint64_t offset) const;
+
+  int descriptor_;
+  bool valid_;
+  Elf64_Ehdr header_ = {};
+  Elf64_Phdr segments_[kMostSegments];
+};
+
+// A descriptor for reading a file, or a negative number.
+class OpenFile {
+ public:
+  explicit OpenFile(const char* path);
+  ~OpenFile();
+  OpenFile(const OpenFile&) = delete;
+  OpenFile& operator=(const OpenFile&) = delete;
+
+  [[nodiscard]] int descriptor() const { return descriptor_; }
+
+ private:
+  int descriptor_;
+};
+
+}  // namespace nearwire::raw

@@ -1,0 +1,1 @@
+// The library that a program under the loader gets in place of libnearwire.so. See disguise.hpp.

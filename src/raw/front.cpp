@@ -1,0 +1,132 @@
+#include "raw/front.hpp"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "guest/signals.hpp"
+#include "raw/disguise.hpp"
+#include "raw/route.hpp"
+#include "raw/signals.hpp"
+#include "raw/state.hpp"
+#include "raw/stubs.hpp"
+#include "raw/system.hpp"
+
+namespace nearwire::raw {
+
+// A bit for each system call that nearwire_enter passes to nearwire_handle.
+extern "C" uint32_t nearwire_wanted[SYSTEM_CALLS / 32];
+uint32_t nearwire_wanted[SYSTEM_CALLS / 32];
+
+namespace {
+
+// The dynamic linker maps each library's code with one such call, before any of it runs.
+bool maps_code(const guest::Call& call) {
+  return call.number == SYS_mmap && (call.arg[2] & PROT_EXEC) != 0 &&
+         (call.arg[3] & (MAP_TYPE | MAP_ANONYMOUS)) == MAP_PRIVATE;
+}
+
+[[gnu::noinline]] long map_code(const guest::Call& call) {
+  const auto [address, size, protection, flags, descriptor, offset] = call.arg;
+  const long mapping = guest::make(call);
+  if (mapping < 0) return mapping;
+  const ElfFile file(static_cast<int>(descriptor));
+  struct stat status;
+  if (!file.valid() || sys(SYS_fstat, descriptor, &status) != 0 || offset >= status.st_size) return mapping;
+  const FileRange range = {static_cast<uint64_t>(offset),
+                           static_cast<uint64_t>(std::min(size, status.st_size - offset))};
+  if ((protection & PROT_READ) == 0 ||
+      !redirect(file, range, reinterpret_cast<uint8_t*>(mapping), static_cast<int>(protection))) {
+    guest::keep_process_on_tcp(wire::Reason::kRawSystemCalls);
+  }
+  return mapping;
+}
+
+// The calls that sleep only in front::block.
+bool is_wait(long number) {
+  switch (number) {
+    case SYS_read:
+    case SYS_readv:
+    case SYS_recvfrom:
+    case SYS_recvmsg:
+    case SYS_recvmmsg:
+    case SYS_preadv2:
+    case SYS_write:
+    case SYS_writev:
+    case SYS_sendto:
+    case SYS_sendmsg:
+    case SYS_sendmmsg:
+    case SYS_pwritev2:
+    case SYS_accept:
+    case SYS_accept4:
+    case SYS_connect:
+    case SYS_poll:
+    case SYS_ppoll:
+    case SYS_select:
+    case SYS_pselect6:
+    case SYS_epoll_wait:
+    case SYS_epoll_pwait:
+    case SYS_epoll_pwait2:
+      return true;
+    default:
+      return false;
+  }
+}
+
+// A C thread's signals are held until the call's outcome is in the frame. signals.cpp says why.
+void dispatch(Frame& frame) {
+  if (frame.was_in_place == 0 || !is_wait(frame.call.number))
+    return frame.finish(guest::dispatch(frame.call));
+  guest::enter(*this_state().thread);
+  const long result = guest::dispatch(frame.call);
+  if (result == guest::kRestart) {
+    frame.resume -= Stub::kCall - Stub::kEnter;
+  } else {
+    frame.finish(result);
+  }
+  leave_guest(frame);
+}
+
+}  // namespace
+
+extern "C" void nearwire_handle(Frame& frame) {
+  const long number = frame.call.number;
+  if (creates_child(number)) return create_child(frame);
+  if (maps_code(frame.call) && !sandboxed()) return frame.finish(map_code(frame.call));
+  if (takes_path(number)) {
+    guest::Call call = frame.call;
+    if (long result = 0; answer_for_loader(call, result)) return frame.finish(result);
+    if (number == SYS_execve || number == SYS_execveat) return frame.finish(dispatch_exec(call));
+  }
+  if (guest::concerns(frame.call)) dispatch(frame);
+}
+
+void choose_system_calls() {
+  for (long number = 0; number < SYSTEM_CALLS; ++number) {
+    if (guest::intercepts(number) || creates_child(number) || takes_path(number) || number == SYS_mmap ||
+        number == SYS_exit) {
+      nearwire_wanted[number / 32] |= 1U << (number % 32);
+    }
+  }
+}
+
+bool wanted(long number) {
+  return number < SYSTEM_CALLS && (nearwire_wanted[number / 32] >> (number % 32) & 1) != 0;
+}
+
+}  // namespace nearwire::raw
+
+namespace nearwire::guest::front {
+
+Thread& this_thread() {
+  return *raw::this_state().thread;
+}
+
+// Each mapping of code is checked as it is redirected.
+void audit_program() {}
+
+long block(const Call& call) {
+  return interruptible(call);
+}
+
+}  // namespace nearwire::guest::front

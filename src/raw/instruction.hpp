@@ -1,0 +1,36 @@
+// Just enough x86-64 decoding to find `syscall` instructions and move their neighbours. It is loaded into
+// applications, so it cannot use Zydis, which needs libc; the tests compare it with Zydis.
+#pragma once
+
+#include <cstdint>
+
+namespace nearwire::raw {
+
+inline constexpr int kLongestInstruction = 15;
+
+struct Instruction {
+  // What it does to the general registers, as far as the search for a system call's number needs to know.
+  enum class Effect : uint8_t {
+    kUnknown,
+    kNone,      // writes no general register
+    kWrites,    // writes `destination` and no other
+    kConstant,  // destination = immediate
+    kCopy,      // destination = source
+  };
+  enum class Flow : uint8_t { kNext, kConditional, kJump, kSystemCall, kReturn };
+
+  uint8_t length = 0;    // 0 if the bytes are not an instruction
+  uint8_t relative = 0;  // offset of a 32-bit displacement from the instruction pointer, or 0
+  Effect effect = Effect::kUnknown;
+  Flow flow = Flow::kNext;
+  uint8_t destination = 0;
+  uint8_t source = 0;
+  bool odd = false;       // compilers hardly ever emit it, so several in a row suggest data
+  bool movable = false;   // does the same at any address, once `relative` is adjusted
+  int32_t immediate = 0;  // of kConstant, or the distance of a direct jump from the instruction's end
+};
+
+// Reads nothing at or past `end`.
+Instruction decode(const uint8_t* code, const uint8_t* end);
+
+}  // namespace nearwire::raw

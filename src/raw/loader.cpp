@@ -1,0 +1,139 @@
+// nearwire-loader is executed in place of a Go or static program (see route.hpp). It maps the program and any
+// dynamic linker, redirects their system calls to the guest, and jumps to the entry point with the stack that
+// the kernel would have built for the program itself.
+#include <asm/hwcap2.h>
+#include <linux/prctl.h>
+
+#include <algorithm>
+#include <climits>
+#include <string_view>
+
+#include "guest/signals.hpp"
+#include "raw/disguise.hpp"
+#include "raw/front.hpp"
+#include "raw/image.hpp"
+#include "raw/route.hpp"
+#include "raw/state.hpp"
+#include "raw/system.hpp"
+
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming,cert-dcl37-c,cert-dcl51-cpp)
+extern "C" [[gnu::visibility("hidden")]] uint8_t __ehdr_start[];
+extern "C" [[gnu::visibility("hidden")]] const Elf64_Dyn _DYNAMIC[];
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming,cert-dcl37-c,cert-dcl51-cpp)
+
+namespace nearwire::raw {
+namespace {
+
+constexpr int kCannotExecute = 126;
+
+// The loader has only relative relocations, and no dynamic linker to apply them.
+void relocate_loader() {
+  const Elf64_Rela* table = nullptr;
+  size_t size = 0;
+  for (const Elf64_Dyn* entry = _DYNAMIC; entry->d_tag != DT_NULL; ++entry) {
+    if (entry->d_tag == DT_RELA)
+      table = reinterpret_cast<const Elf64_Rela*>(__ehdr_start + entry->d_un.d_ptr);
+    if (entry->d_tag == DT_RELASZ) size = entry->d_un.d_val;
+  }
+  for (const Elf64_Rela& relocation : std::span(table, size / sizeof(Elf64_Rela))) {
+    *reinterpret_cast<uint8_t**>(__ehdr_start + relocation.r_offset) = __ehdr_start + relocation.r_addend;
+  }
+  asm volatile("" ::: "memory");
+}
+
+[[noreturn]] void fail(std::initializer_list<std::string_view> message) {
+  for (const std::string_view part : message) sys(SYS_write, 2, part.data(), part.size());
+  sys(SYS_exit_group, kCannotExecute);
+  __builtin_unreachable();
+}
+
+// The arguments, variables and auxiliary vector, which lie one after another on the stack.
+class FirstStack {
+ public:
+  explicit FirstStack(long* stack)
+      : arguments_(reinterpret_cast<char**>(stack + 1)),
+        environment_(arguments_ + *stack + 1),
+        end_(environment_) {
+    while (*end_ != nullptr) ++end_;
+  }
+
+  [[nodiscard]] char** arguments() const { return arguments_; }
+  [[nodiscard]] char** environment() const { return environment_; }
+
+  uint64_t& auxiliary(uint64_t type) {
+    auto* entry = reinterpret_cast<Elf64_auxv_t*>(end_ + 1);
+    while (entry->a_type != type && entry->a_type != AT_NULL) ++entry;
+    return entry->a_un.a_val;
+  }
+
+  // Removes the variable that names the program, and returns its value, or null.
+  const char* take_program() {
+    char** variable = std::find_if(environment_, end_,
+                                   [](std::string_view text) { return text.starts_with(kProgramVariable); });
+    if (variable == end_) return nullptr;
+    const char* program = *variable + kProgramVariable.size();
+    std::copy(variable + 1, reinterpret_cast<char**>(&auxiliary(AT_NULL) + 1), variable);
+    --end_;
+    return program;
+  }
+
+ private:
+  char** arguments_;
+  char** environment_;
+  char** end_;
+};
+
+bool load_interpreter(const ElfFile& program, Image& image) {
+  char path[PATH_MAX];
+  if (!program.read_interpreter(path)) return false;
+  const OpenFile file(path);
+  return load_image(ElfFile(file.descriptor()), image);
+}
+
+struct Loaded {
+  uintptr_t entry = 0;  // 0 if it failed
+  bool redirected = false;
+};
+
+Loaded load(const char* path, FirstStack& stack) {
+  const OpenFile file(path);
+  const ElfFile program(file.descriptor());
+  const bool dynamic = program.segment(PT_INTERP) != nullptr;
+  Image image;
+  Image interpreter;
+  if ((stack.auxiliary(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0) return {};
+  if (!start_threads(program.is_go()) || !load_image(program, image)) return {};
+  if (dynamic && !load_interpreter(program, interpreter)) return {};
+
+  start_disguise(file.descriptor(), reinterpret_cast<const char*>(stack.auxiliary(AT_EXECFN)));
+  stack.auxiliary(AT_EXECFN) = reinterpret_cast<uint64_t>(path);
+  stack.auxiliary(AT_PHDR) = image.headers;
+  stack.auxiliary(AT_PHNUM) = program.header().e_phnum;
+  stack.auxiliary(AT_ENTRY) = image.entry;
+  stack.auxiliary(AT_BASE) = interpreter.bias;
+  sys(SYS_prctl, PR_SET_NAME, path + (std::string_view(path).rfind('/') + 1));
+  return {dynamic ? interpreter.entry : image.entry, image.redirected && interpreter.redirected};
+}
+
+}  // namespace
+
+// Returns the address to jump to.
+extern "C" uintptr_t nearwire_load(long* first_stack) {
+  relocate_loader();
+  FirstStack stack(first_stack);
+  const char* path = stack.take_program();
+  if (path == nullptr) fail({"nearwire-loader is not run by hand: use nearwire run -- PROGRAM\n"});
+  choose_system_calls();
+  const Loaded loaded = load(path, stack);
+  if (loaded.entry == 0) {
+    // The program runs on plain TCP, if the kernel can run it.
+    sys(SYS_execve, path, stack.arguments(), stack.environment());
+    fail({"nearwire: cannot execute ", path, "\n"});
+  }
+  guest::take_over_signals();
+  guest::start(stack.environment());
+  if (!loaded.redirected) guest::keep_process_on_tcp(wire::Reason::kRawSystemCalls);
+  return loaded.entry;
+}
+
+}  // namespace nearwire::raw

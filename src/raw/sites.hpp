@@ -1,0 +1,60 @@
+// Finds the `syscall` instructions in a stretch of machine code, with no help from symbols or unwind tables,
+// which stripped musl and Go programs lack.
+//
+// The bytes 0F 05 also occur inside other instructions, and in tables among the code. An instruction is at
+// most 15 bytes long, so of 15 consecutive addresses one is a true boundary. Decoding from all 15 soon
+// converges on a single boundary, which is therefore a true one, and the listing from there on is exact.
+// Tables give themselves away by decoding to instructions that compilers do not emit.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+namespace nearwire::raw {
+
+using Code = std::span<const uint8_t>;
+
+inline constexpr int kSystemCallLength = 2;
+inline constexpr int kJumpLength = 5;
+
+struct Site {
+  static constexpr int32_t kAnyNumber = -1;
+
+  uint32_t offset;              // of the `syscall`, in the code
+  int32_t number = kAnyNumber;  // of the call, if every path to it sets the same
+  // The instructions that can move away with it, to make room for a jump: their bytes on each side. No
+  // direct branch lands among them. Both are 0 if there is not enough room, or this may not be code at all.
+  uint8_t before = 0;
+  uint8_t after = 0;
+
+  [[nodiscard]] bool redirectable() const { return before + after > 0; }
+};
+
+// The sites of one stretch of code, in order of address.
+class Sites {
+ public:
+  explicit Sites(Code code);
+  ~Sites();
+  Sites(const Sites&) = delete;
+  Sites& operator=(const Sites&) = delete;
+
+  // False if there were too many to list, or no memory for the list.
+  [[nodiscard]] bool complete() const { return complete_; }
+  [[nodiscard]] std::span<const Site> all() const;
+
+ private:
+  struct Workspace;
+
+  [[nodiscard]] size_t workspace_size() const;
+  void consider(uint32_t offset);
+  void find_long_jumps();
+
+  Code code_;
+  Workspace* work_;
+  size_t count_ = 0;
+  uint32_t free_from_ = 0;  // the end of the last site's room
+  bool complete_;
+};
+
+}  // namespace nearwire::raw

@@ -1,0 +1,41 @@
+// Redirects `syscall` instructions. Each, with enough of its neighbours to make room for a jump, moves to a
+// stub within 2 GiB:
+//
+//           cmp  key(%rip), %r11      see Stub::key
+//           jne  1f
+//           xor  %r11d, %r11d
+//           jmp  *%rcx
+//   1:      ...                       what came before the `syscall`
+//   enter:  lea  call(%rip), %rcx
+//           jmp  *nearwire_enter
+//   call:   syscall                   nearwire_enter comes back here, or just past it with a result
+//           ...                       what came after
+//           jmp  back
+#pragma once
+
+#include <cstdint>
+
+#include "raw/elf_file.hpp"
+
+namespace nearwire::raw {
+
+struct Stub {
+  static constexpr int kEnter = 32;
+  static constexpr int kCall = 45;
+
+  uint8_t code[72];
+  const uint8_t* site;  // the jump that leads here
+  const uint8_t* next;  // the program's own next instruction, or null if that moved here too
+  // A thread that comes from `site` with this in r11 goes on at rcx. So a thread that is interrupted at the
+  // `syscall`, where both registers are free, can be shown to be at `site`, and still resume.
+  uint64_t key;
+
+  // The stub that holds `address`, or null.
+  static const Stub* holding(const uint8_t* address);
+};
+
+// Redirects the system calls in a private, executable mapping of `range` of `file`. No thread may have run
+// that code yet. False if one that matters may be left.
+bool redirect(const ElfFile& file, FileRange range, uint8_t* mapping, int protection);
+
+}  // namespace nearwire::raw

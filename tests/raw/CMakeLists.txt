@@ -1,0 +1,32 @@
+find_package(GTest REQUIRED)
+find_library(ZYDIS Zydis REQUIRED)
+find_program(MUSL_GCC musl-gcc REQUIRED)
+
+add_executable(raw_decoder_test decoder_test.cpp)
+target_link_libraries(raw_decoder_test nearwire_raw_hooks nearwire_base ${ZYDIS} GTest::gtest_main)
+add_test(NAME raw.decoder COMMAND raw_decoder_test --gtest_random_seed=1)
+
+# raw_program(NAME SOURCE LINKING [DEFINITION]) builds raw_NAME with glibc.
+function(raw_program name source linking)
+  add_executable(raw_${name} ${source})
+  target_compile_options(raw_${name} PRIVATE -fexceptions)
+  target_compile_definitions(raw_${name} PRIVATE ${ARGN})
+  target_link_options(raw_${name} PRIVATE ${linking} -s)
+endfunction()
+
+raw_program(talker_glibc talker.c -static)
+raw_program(talker_pie talker.c -static-pie)
+raw_program(talker_dynamic talker.c -pie)
+raw_program(talker_inline talker.c -pie INLINE_READ)
+raw_program(talker_cramped talker.c -static CRAMPED_READ)
+raw_program(transparency_glibc transparency.c -static)
+raw_program(transparency_dynamic transparency.c -pie)
+
+foreach(name talker transparency)
+  set(program ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/raw_${name}_musl)
+  add_custom_command(OUTPUT ${program} DEPENDS ${name}.c
+    COMMAND ${CMAKE_COMMAND} -E make_directory ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
+    COMMAND ${MUSL_GCC} -O2 -static -s ${CMAKE_CURRENT_SOURCE_DIR}/${name}.c -o ${program})
+  add_custom_target(raw_${name}_musl_program ALL DEPENDS ${program})
+endforeach()
+

@@ -1,0 +1,225 @@
+// What a static program may count on from the kernel and its libc, and redirection could break. It prints the
+// name of each check as it passes. Built with -fexceptions, so that glibc runs clean-up handlers by
+// unwinding.
+#define _GNU_SOURCE
+#include <arpa/inet.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <poll.h>
+#include <pthread.h>
+#include <sched.h>
+#include <setjmp.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/auxv.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/time.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#define EXPECT(condition)                                                       \
+  do {                                                                          \
+    if (!(condition)) {                                                         \
+      fprintf(stderr, "line %d: %s (errno %d)\n", __LINE__, #condition, errno); \
+      _exit(1);                                                                 \
+    }                                                                           \
+  } while (0)
+
+static int ends[2];  // a pipe, and later a TCP connection
+static const char* own_path;
+
+static void connect_ends(void) {
+  struct sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof address;
+  const int listener = socket(AF_INET, SOCK_STREAM, 0);
+  EXPECT(bind(listener, (struct sockaddr*)&address, size) == 0 && listen(listener, 1) == 0);
+  EXPECT(getsockname(listener, (struct sockaddr*)&address, &size) == 0);
+  ends[1] = socket(AF_INET, SOCK_STREAM, 0);
+  EXPECT(connect(ends[1], (struct sockaddr*)&address, size) == 0);
+  ends[0] = accept(listener, NULL, NULL);
+  close(listener);
+}
+
+static void pass_a_byte(void) {
+  char byte = 0;
+  EXPECT(write(ends[1], "x", 1) == 1 && read(ends[0], &byte, 1) == 1 && byte == 'x');
+}
+
+static void handle(int signal, void (*handler)(int), int flags, long microseconds) {
+  const struct sigaction action = {.sa_handler = handler, .sa_flags = flags};
+  struct sigaction seen;
+  EXPECT(sigaction(signal, &action, NULL) == 0 && sigaction(signal, NULL, &seen) == 0);
+  EXPECT(seen.sa_handler == handler && (seen.sa_flags & SA_SIGINFO) == 0);
+  EXPECT(setitimer(ITIMER_REAL, &(struct itimerval){{0, microseconds}, {0, microseconds}}, NULL) == 0);
+}
+
+static void do_nothing(int signal) {
+  (void)signal;
+}
+
+// Under a rain of signals, so that the ways back from a handler are checked too.
+static void registers_and_red_zone_survive(void) {
+  handle(SIGALRM, do_nothing, SA_RESTART, 50);
+  for (long round = 0; round < 50000; ++round) {
+    register long fourth __asm__("r10") = round + 1;
+    register long fifth __asm__("r8") = round + 2;
+    register long sixth __asm__("r9") = round + 3;
+    char byte = 'r';
+    long number = round % 2 == 0 ? SYS_write : SYS_read;
+    long descriptor = ends[1 - round % 2];
+    long size = 1;
+    long vectors = round;
+    long red_zone = round;
+    __asm__ volatile(
+        "movq %3, %%xmm0; movq %3, %%xmm15; xchg %4, -128(%%rsp); mov $0, %%ecx; syscall;"
+        "xchg %4, -128(%%rsp); paddq %%xmm15, %%xmm0; movq %%xmm0, %3"
+        : "+a"(number), "+D"(descriptor), "+d"(size), "+r"(vectors), "+r"(red_zone), "+r"(fourth),
+          "+r"(fifth), "+r"(sixth)
+        : "S"(&byte)
+        : "rcx", "r11", "xmm0", "xmm15", "memory");
+    EXPECT(number == 1 && descriptor == ends[1 - round % 2] && size == 1 && byte == 'r');
+    EXPECT(vectors == 2 * round && red_zone == round);
+    EXPECT(fourth == round + 1 && fifth == round + 2 && sixth == round + 3);
+  }
+  handle(SIGALRM, SIG_IGN, 0, 0);
+}
+
+static void write_a_byte(int signal) {
+  (void)signal;
+  EXPECT(write(ends[1], "h", 1) == 1);
+  handle(SIGALRM, SIG_IGN, 0, 0);
+}
+
+static sigjmp_buf way_out;
+
+static void jump_out(int signal) {
+  siglongjmp(way_out, signal);
+}
+
+static void handlers_interrupt_restart_and_jump_out(void) {
+  char byte = 0;
+  handle(SIGALRM, do_nothing, 0, 5000);
+  EXPECT(read(ends[0], &byte, 1) == -1 && errno == EINTR);
+  handle(SIGALRM, write_a_byte, SA_RESTART, 5000);
+  EXPECT(read(ends[0], &byte, 1) == 1 && byte == 'h');
+  if (sigsetjmp(way_out, 1) == 0) {
+    handle(SIGALRM, jump_out, SA_RESTART, 5000);
+    EXPECT(read(ends[0], &byte, 1) == LONG_MIN);
+  }
+  handle(SIGALRM, SIG_IGN, 0, 0);
+  pass_a_byte();
+}
+
+static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+static int cleanups;
+
+static void clean_up(void* unused) {
+  (void)unused;
+  ++cleanups;
+  pthread_mutex_unlock(&mutex);
+}
+
+static void* wait_for_ever(void* way) {
+  static pthread_cond_t never = PTHREAD_COND_INITIALIZER;
+  char byte = 0;
+  pthread_mutex_lock(&mutex);
+  pthread_cleanup_push(clean_up, NULL);
+  if ((long)way == 0) EXPECT(read(ends[0], &byte, 1) == LONG_MIN);
+  if ((long)way == 1) poll(&(struct pollfd){.fd = ends[0], .events = POLLIN}, 1, -1);
+  if ((long)way == 2) pthread_cond_wait(&never, &mutex);
+  if ((long)way == 3) pause();
+  pthread_cleanup_pop(0);
+  return NULL;
+}
+
+static void blocked_threads_can_be_cancelled(void) {
+  cleanups = 0;
+  for (long way = 0; way < 4; ++way) {
+    pthread_t thread;
+    void* result = NULL;
+    EXPECT(pthread_create(&thread, NULL, wait_for_ever, (void*)way) == 0);
+    usleep(20000);
+    EXPECT(pthread_cancel(thread) == 0 && pthread_join(thread, &result) == 0);
+    EXPECT(result == PTHREAD_CANCELED && cleanups == way + 1);
+    pass_a_byte();
+  }
+}
+
+static void* pass_and_end(void* unused) {
+  pass_a_byte();
+  return unused;
+}
+
+static long mapped_pages(void) {
+  char text[32] = "";
+  const int file = open("/proc/self/statm", O_RDONLY);
+  EXPECT(read(file, text, sizeof text - 1) > 0 && close(file) == 0);
+  return atol(text);
+}
+
+static void ended_threads_leave_nothing_behind(void) {
+  long before = 0;
+  for (int round = 0; round < 2000; ++round) {
+    pthread_t thread;
+    EXPECT(pthread_create(&thread, NULL, pass_and_end, NULL) == 0 && pthread_join(thread, NULL) == 0);
+    if (round == 1000) before = mapped_pages();
+  }
+  EXPECT(mapped_pages() - before < 1000);
+}
+
+static int exit_with_seven(void* unused) {
+  (void)unused;
+  return close(-1) == -1 ? 7 : 1;
+}
+
+static void expect_seven(pid_t child) {
+  int status = 0;
+  EXPECT(child > 0 && waitpid(child, &status, 0) == child && WIFEXITED(status) && WEXITSTATUS(status) == 7);
+}
+
+static void children_start_where_they_should(void) {
+  static char stack[64 << 10] __attribute__((aligned(16)));
+  expect_seven(clone(exit_with_seven, stack + sizeof stack, SIGCHLD, NULL));
+  expect_seven(clone(exit_with_seven, stack + sizeof stack, CLONE_VM | CLONE_VFORK | SIGCHLD, NULL));
+  const pid_t child = vfork();
+  if (child == 0) {
+    memset(__builtin_alloca(8192), 0xff, 8192);
+    execl("/proc/self/exe", "again", "7", NULL);
+    _exit(1);
+  }
+  expect_seven(child);
+  pass_a_byte();
+}
+
+static void the_program_knows_itself(void) {
+  char path[PATH_MAX] = "";
+  EXPECT(readlink("/proc/self/exe", path, sizeof path) > 0 && strcmp(path, own_path) == 0);
+  EXPECT(realpath("/proc/self/exe", path) != NULL && strcmp(path, own_path) == 0);
+  EXPECT(strcmp((const char*)getauxval(AT_EXECFN), own_path) == 0 && getenv("NEARWIRE_PROGRAM") == NULL);
+  char* page = mmap(NULL, 8192, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  EXPECT(mprotect(page + 4096, 4096, PROT_NONE) == 0);
+  EXPECT(open(memcpy(page + 4090, "/proc/", 6), O_RDONLY) == -1 && errno == EFAULT);
+  EXPECT(syscall(SYS_execve, page + 4096, NULL, NULL) == -1 && errno == EFAULT);
+}
+
+#define RUN(check) (check(), printf("%s\n", #check), fflush(stdout))
+
+int main(int count, char** arguments) {
+  if (count > 1) return atoi(arguments[1]);
+  own_path = arguments[0];
+  RUN(the_program_knows_itself);
+  EXPECT(pipe(ends) == 0);
+  for (int pass = 0; pass < 2; ++pass) {
+    RUN(registers_and_red_zone_survive);
+    RUN(handlers_interrupt_restart_and_jump_out);
+    RUN(blocked_threads_can_be_cancelled);
+    RUN(ended_threads_leave_nothing_behind);
+    RUN(children_start_where_they_should);
+    connect_ends();
+  }
+  return 0;
+}
