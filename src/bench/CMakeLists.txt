@@ -3,7 +3,7 @@ pkg_check_modules(libbpf REQUIRED IMPORTED_TARGET libbpf)
 find_program(BPF_COMPILER clang REQUIRED)
 
 add_library(nearwire_bench STATIC
-  cpus.cpp interrupt.cpp mesh.cpp mesh_scenarios.cpp meter.cpp mover.cpp neighbours.cpp pair.cpp process.cpp
+  cpus.cpp go_scenarios.cpp interrupt.cpp mesh.cpp mesh_scenarios.cpp meter.cpp mover.cpp neighbours.cpp pair.cpp process.cpp
   rig.cpp run.cpp server_scenarios.cpp socket_scenarios.cpp sockmap.cpp table.cpp)
 target_link_libraries(nearwire_bench PUBLIC nearwire_lab larkspur_parts PkgConfig::libbpf)
 target_precompile_headers(nearwire_bench PRIVATE <nlohmann/json.hpp> <fmt/format.h>)
@@ -25,3 +25,6 @@ add_custom_target(sockmap ALL DEPENDS ${sockmap})
 install(FILES ${sockmap} DESTINATION lib/nearwire)
 # Never built: it gives editors and clang-tidy a C command for the file.
 add_library(sockmap_for_tools OBJECT EXCLUDE_FROM_ALL sockmap.bpf.c)
+
+configure_file(go/gopher.go ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/gopher.go COPYONLY)
+install(FILES go/gopher.go DESTINATION lib/nearwire)

@@ -71,7 +71,7 @@ Json run_case(const Case& tried, const Cpus& cpus, const std::vector<uint64_t>& 
 
 std::vector<Scenario> scenarios() {
   std::vector<Scenario> all;
-  for (const auto group : {mesh_scenarios, socket_scenarios, server_scenarios}) {
+  for (const auto group : {mesh_scenarios, socket_scenarios, server_scenarios, go_scenarios}) {
     std::ranges::copy(group(), std::back_inserter(all));
   }
   return all;

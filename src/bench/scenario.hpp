@@ -52,5 +52,6 @@ struct Scenario {
 std::vector<Scenario> mesh_scenarios();
 std::vector<Scenario> socket_scenarios();
 std::vector<Scenario> server_scenarios();
+std::vector<Scenario> go_scenarios();
 
 }  // namespace nearwire::bench
