@@ -1,0 +1,173 @@
+"""Crash detection with real agents. vm0 and vm1 are on host0, vm2 and vm3 on host1, and so on."""
+
+import json
+import os
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from harness import PYTHON, wait_until
+
+PARTNER = Path(__file__).with_name("partner.py")
+PORT = 7000
+PROMISE = 2.0
+
+
+def serve(lab, vm):
+    return lab.serve(vm, PORT, PYTHON, PARTNER, "serve", PORT)
+
+
+class Partner:
+    def __init__(self, lab, vm, server, way="read", plain=False, ipv6=False):
+        self.way, self.plain = way, plain
+        command = (PYTHON, PARTNER, way, lab.addr(server, ipv6), PORT)
+        self.process = lab.start(vm, *command, plain=plain, stdin=subprocess.PIPE)
+        self.process.wait_for_output("ready")
+
+    def report(self):
+        return json.loads(self.process.finish(timeout=20).splitlines()[-1])
+
+    def assert_intact(self):
+        assert self.report()["ending"] == "intact"
+
+    def assert_failed(self, since):
+        report = self.report()
+        print(f"{self.way}: {report['ending']} after {report['at'] - since:.3f} s")
+        assert report["ending"] in ["ECONNRESET", "EPIPE"] + ["ECONNABORTED"] * self.plain
+        assert self.way == "write" or report["received"] == "last words"
+        assert self.way == "idle" or report["at"] - since < PROMISE
+
+
+def act(lab, *words):
+    """Runs a lab command, and returns a time from just before it."""
+    before = time.time()
+    lab.cli("lab", *words)
+    return before
+
+
+def fleets(lab):
+    return [host["fleet"] for host in json.loads(lab.cli("status", "--json").stdout)["hosts"] if "fleet" in host]
+
+
+def every_way(lab, vm, server):
+    partners = [Partner(lab, vm, server, way) for way in ("read", "write", "poll", "epoll", "idle")]
+    return partners + [Partner(lab, vm, server, ipv6=True), Partner(lab, vm, server, plain=True)]
+
+
+def test_a_crashed_vm_fails_its_partners_on_rings_and_on_tcp(lab):
+    serve(lab, "vm0")
+    serve(lab, "vm1")
+    partners = every_way(lab, "vm1", "vm0") + every_way(lab, "vm2", "vm0")
+    assert lab.totals()["shm_connections"] >= 5
+    bystander = Partner(lab, "vm2", "vm1", "again")
+    crashed = act(lab, "crash", "vm0")
+    for partner in partners:
+        partner.assert_failed(crashed)
+    bystander.assert_intact()
+
+
+def test_a_crashed_host_fails_its_partners(make_lab):
+    lab = make_lab(8, 1)
+    serve(lab, "vm0")
+    partners = every_way(lab, "vm1", "vm0") + [Partner(lab, "vm7", "vm0")]
+    crashed = act(lab, "crash", "host0")
+    for partner in partners:
+        partner.assert_failed(crashed)
+
+
+def test_pauses_and_agent_restarts_cost_no_connection(lab):
+    serve(lab, "vm0")
+    partners = [Partner(lab, vm, "vm0", "again") for vm in ("vm1", "vm2")]
+    act(lab, "kill-agent", "host1")
+    for paused in ("vm0", "host0"):
+        act(lab, "pause", paused)
+    time.sleep(float(os.environ.get("NEARWIRE_PAUSE_SECONDS", 4)))
+    for paused in ("host0", "vm0"):
+        act(lab, "resume", paused)
+    time.sleep(PROMISE)
+    for partner in partners:
+        partner.assert_intact()
+    assert [fleet["host_verdicts"] for fleet in fleets(lab)] == [0, 0]
+
+
+@pytest.mark.parametrize("victim", ["vm0", "host0"])
+def test_an_agent_that_missed_a_crash_catches_up(lab, victim):
+    serve(lab, "vm0")
+    partner = Partner(lab, "vm2", "vm0")
+    act(lab, "pause", "host1")
+    act(lab, "crash", victim)
+    restarted = act(lab, "kill-agent", "host1")
+    act(lab, "resume", "host1")
+    partner.assert_failed(restarted)
+
+
+def test_a_partner_in_transit_gets_its_error_on_arrival(make_lab):
+    lab = make_lab(3, 1)
+    serve(lab, "vm0")
+    partner = Partner(lab, "vm1", "vm0")
+    act(lab, "pause", "vm1")
+    act(lab, "crash", "host0")
+    act(lab, "migrate", "vm1", "host2", "--blackout-ms", 3000)
+    partner.assert_failed(act(lab, "resume", "vm1"))
+
+
+def test_a_moved_vm_outlives_its_old_host_and_dies_with_its_new_one(make_lab):
+    lab = make_lab(3, 1)
+    serve(lab, "vm0")
+    survivor, partner = Partner(lab, "vm2", "vm0", "again"), Partner(lab, "vm2", "vm0")
+    lab.migrate("vm0", "host1")
+    act(lab, "crash", "host0")
+    time.sleep(PROMISE)
+    survivor.assert_intact()
+    partner.assert_failed(act(lab, "crash", "host1"))
+
+
+def test_a_late_verdict_spares_the_next_owner_of_the_address(lab):
+    serve(lab, "vm0")
+    old = Partner(lab, "vm2", "vm0")
+    act(lab, "pause", "host1")
+    act(lab, "crash", "vm0")
+    act(lab, "start", "vm0")
+    serve(lab, "vm0")
+    new = Partner(lab, "vm2", "vm0", "again")
+    old.assert_failed(act(lab, "resume", "host1"))
+    time.sleep(PROMISE)
+    new.assert_intact()
+
+
+def test_a_host_that_restarts_at_once_still_fails_its_partners(lab):
+    serve(lab, "vm0")
+    serve(lab, "vm1")
+    partners = [Partner(lab, "vm2", server) for server in ("vm0", "vm1")]
+    crashed = act(lab, "crash", "host0")
+    act(lab, "start", "host0")
+    act(lab, "start", "vm0")
+    for partner in partners:
+        partner.assert_failed(crashed)
+
+
+def test_a_reset_that_a_partition_ate_is_made_good_when_it_heals(lab):
+    serve(lab, "vm0")
+    partner = Partner(lab, "vm2", "vm0")
+    act(lab, "pause", "host1")
+    act(lab, "partition", "host0")
+    wait_until(lambda: not lab.run("vm0", "ss", "-Htn", plain=True).stdout, "host0 to reset its end")
+    act(lab, "heal", "host0")
+    partner.assert_failed(act(lab, "resume", "host1"))
+
+
+def test_a_busy_machine_brings_no_false_verdict(make_lab):
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cores[:2])
+    try:
+        lab = make_lab(6, 1)
+        serve(lab, "vm0")
+        survivor, partner = Partner(lab, "vm1", "vm0", "again"), Partner(lab, "vm1", "vm0")
+        lab.start("vm2", "sh", "-c", "for hog in $(seq 16); do while :; do :; done & done; wait", plain=True)
+        time.sleep(5)
+        assert [fleet["host_verdicts"] for fleet in fleets(lab)] == [0] * 6
+        survivor.assert_intact()
+        partner.assert_failed(act(lab, "crash", "host0"))
+    finally:
+        os.sched_setaffinity(0, cores)
