@@ -150,6 +150,9 @@ nlohmann::json Lab::describe() const {
                           {"state", state_of(now)},
                           {"incarnation", now.incarnation}});
   }
+  for (Vm vm{0}; vm.number < plan_.fleet_hosts() * plan_.vms; ++vm.number) {
+    all["fleet"].push_back({{"address", vm.ipv4()}, {"first_host", Host{vm.number / plan_.vms}.name()}});
+  }
   return all;
 }
 

@@ -30,8 +30,8 @@ def machines(make_lab, folder):
     inner = [Lab(), Lab()]
     try:
         for index, lab in enumerate(inner):
-            outer.run(f"vm{index}", NEARWIRE, "lab", "up", *shape, "--machines", addresses, "--machine", index,
-                      plain=True, env={"NEARWIRE_LAB": lab.name})
+            outer.run(f"vm{index}", "env", f"NEARWIRE_LAB={lab.name}", NEARWIRE, "lab", "up", *shape,
+                      "--machines", addresses, "--machine", index, plain=True)
         yield outer, *inner
     finally:
         for lab in inner:
