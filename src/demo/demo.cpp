@@ -23,6 +23,7 @@ constexpr size_t kConnections = 1000;
 constexpr size_t kConcurrency = 32;
 constexpr Seconds kStep{2};
 constexpr size_t kStepsOnNearwire = 3;
+constexpr lab::Vm kBusyService{3};  // the most popular of the middle tier
 constexpr lab::Host kHome{0};
 constexpr lab::Host kAway{1};
 
@@ -91,7 +92,7 @@ uint64_t show_larkspur(Rig& rig, uint64_t seed) {
     if (path == Path::kTcp) {
       steps.add("Plain TCP", mesh.measure(kStep));
     } else {
-      show_migration(rig, {kVms / 2}, steps, [&] { return mesh.measure(kStep); });
+      show_migration(rig, kBusyService, steps, [&] { return mesh.measure(kStep); });
     }
     mesh.finish();
     verified += mesh.verified_bytes();
