@@ -3,7 +3,7 @@
 // this one for as long as the others can go on), a writer spills, a reader goes to the kernel, a side is
 // killed. The agent's departure, which seals and then parts the memory, is tried at every step too.
 //
-//   channel_simulation DEVIATIONS
+//   channel_simulation N...
 #include <ucontext.h>
 
 #include <algorithm>
@@ -275,7 +275,7 @@ void nearwire::channel::step() {
 
 int main(int argc, char** argv) {
   using namespace nearwire::simulation;
-  if (argc != 2) return std::fputs("usage: channel_simulation DEVIATIONS\n", stderr), 2;
+  if (argc < 2) return std::fputs("usage: channel_simulation N...\n", stderr), 2;
   const Flow in_step{{3, 5, 2}, 100, 0};
   const Flow streaming{{4, 510, 3, 6}, 400, 1000};
   const Flow brief{{3, 510}, 1000, 1000};
@@ -284,6 +284,8 @@ int main(int argc, char** argv) {
                                         {"stream, blocking", {streaming, {}}, false, false},
                                         {"stream, event loop, tight pool", {streaming, {}}, true, true},
                                         {"both ways, tight pool", {brief, brief}, false, true}};
-  for (const Scenario& scenario : scenarios)
-    Run(scenario, static_cast<int>(std::strtol(argv[1], nullptr, 10))).explore();
+  for (const char* bound : std::span(argv + 1, argc - 1)) {
+    for (const Scenario& scenario : scenarios)
+      Run(scenario, static_cast<int>(std::strtol(bound, nullptr, 10))).explore();
+  }
 }

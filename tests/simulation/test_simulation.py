@@ -14,7 +14,7 @@ SIMULATION = ["-DNEARWIRE_SIMULATION", HERE / "explore.cpp"]
 
 # The file, the text as it is, and the text with the bug.
 BUGS = {
-    "no seal check": ("layout.hpp", "(word & (kArmed | kSealed)) == kArmed", "(word & kArmed) != 0"),
+    "no seal check": ("writer.hpp", "return tail.open() &&", "return (tail.word & Tail::kArmed) != 0 &&"),
     "no check of the TCP count": ("writer.hpp", "ring_->tcp_taken.load() == sent", "true"),
     "a store for the swap": (
         "writer.hpp",
@@ -67,5 +67,5 @@ def test_a_planted_bug_is_found(tmp_path, bug):
     header = shutil.copytree(SOURCE / "channel", tmp_path / "channel") / name
     assert right in header.read_text(), f"{name} has changed: plant this bug in its new text"
     header.write_text(header.read_text().replace(right, wrong))
-    verdict = build_and_run(tmp_path, tmp_path, SIMULATION, "3").stdout
+    verdict = build_and_run(tmp_path, tmp_path, SIMULATION, "2", "3").stdout
     assert "FAILED" in verdict and "proves too little" not in verdict

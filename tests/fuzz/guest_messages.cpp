@@ -1,0 +1,23 @@
+// What the agent accepts from a guest must be safe to use as an index, and must have its descriptors.
+#include "agent/requests.hpp"
+#include "channel/layout.hpp"
+#include "require.hpp"
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  using namespace nearwire;
+  for (size_t descriptors = 0; descriptors <= 3; ++descriptors) {
+    const agent::Request request = agent::parse_request(std::as_bytes(std::span(data, size)), descriptors);
+    if (std::holds_alternative<agent::Malformed>(request)) continue;
+    const bool carries_two =
+        std::holds_alternative<wire::Hello>(request) || std::holds_alternative<wire::HandBack>(request);
+    require(descriptors == (carries_two ? 2 : 0), "a message has the descriptors of its type");
+    if (const auto* mapped = std::get_if<wire::Mapped>(&request))
+      require(mapped->side < 2, "a side is 0 or 1");
+    if (const auto* offer = std::get_if<wire::Offer>(&request))
+      require(offer->descriptor >= 0, "a descriptor exists");
+    if (const auto* unread = std::get_if<wire::Unread>(&request)) {
+      require(unread->side < 2 && unread->slot < channel::kSlots, "a side and a slot exist");
+    }
+  }
+  return 0;
+}

@@ -1,0 +1,129 @@
+// One side reads and writes a ring while the other side writes whatever it likes into their channel, before
+// any access. No call may leave the channel's pool, hand out more than was asked for, or fail to return.
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include <cstring>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "channel/host.hpp"
+#include "channel/reader.hpp"
+#include "channel/writer.hpp"
+#include "require.hpp"
+
+namespace {
+
+using namespace nearwire::channel;
+
+constexpr uint32_t kBlocksInUse = 2;
+
+const auto channel = std::make_unique<Channel>();
+const auto ledger = std::make_unique<Ledger>();
+std::vector<uint32_t> scribbled_chunks;
+FuzzedDataProvider* input = nullptr;
+bool scribbling = false;
+
+// The pool's first chunks, or its last, where an overrun would show.
+uint32_t draw_chunk() {
+  const uint32_t chunk = input->ConsumeIntegralInRange<uint32_t>(0, kBlocksInUse * kChunksPerBlock - 1);
+  return input->ConsumeBool() ? kChunks - 1 - chunk : chunk;
+}
+
+void scribble() {
+  Ring& ring = channel->slots[0].ring[input->ConsumeBool() ? 1 : 0];
+  const auto small = [] { return input->ConsumeIntegral<uint16_t>(); };
+  switch (input->ConsumeIntegralInRange(0, 6)) {
+    case 0:
+      return ring.tail.store(input->ConsumeIntegral<uint64_t>());
+    case 1: {
+      const uint32_t written = Tail{ring.tail.load()}.written() + small();
+      return ring.tail.store(Tail::kArmed | (uint64_t{draw_chunk()} << Tail::kNewestShift) | written);
+    }
+    case 2: {
+      const RecordHeader header{input->ConsumeBool() ? small() : input->ConsumeIntegral<uint32_t>(),
+                                input->ConsumeBool() ? draw_chunk() : input->ConsumeIntegral<uint32_t>()};
+      std::memcpy(record_at(*channel, scribbled_chunks.emplace_back(draw_chunk())), &header, sizeof header);
+      return;
+    }
+    case 3:
+      return ring.consumed.store(input->ConsumeIntegral<uint32_t>());
+    case 4:
+      return ring.tcp_taken.store(small());
+    case 5:
+      return channel->header.block_limit.store(input->ConsumeIntegral<uint32_t>());
+    default:
+      return channel->free_chunks[draw_chunk() / kChunksPerBlock].store(input->ConsumeIntegral<uint64_t>());
+  }
+}
+
+void require_in_pool(const unsigned char* bytes, size_t size) {
+  const unsigned char* pool = record_at(*channel, 0);
+  require(bytes >= pool && bytes + size <= pool + sizeof channel->pool, "the bytes are in the pool");
+}
+
+void write(Writer& writer) {
+  const auto length = input->ConsumeIntegralInRange<uint32_t>(1, kMaxRecordBytes);
+  Writer::Draft draft = writer.reserve(length);
+  if (draft.bytes == nullptr) return;
+  require_in_pool(draft.bytes - sizeof(RecordHeader), length + sizeof(RecordHeader));
+  scribbled_chunks.push_back(draft.extent.first);
+  if (!writer.commit(draft, input->ConsumeIntegralInRange<uint32_t>(1, length), 0)) writer.discard(draft);
+}
+
+void read(Reader& reader) {
+  const size_t limit = input->ConsumeIntegralInRange<size_t>(0, size_t{4} * kBlockBytes);
+  const uint32_t unread = reader.unread();
+  const bool peek = input->ConsumeBool();
+  const uint32_t count = reader.read(limit, peek, [](const unsigned char* bytes, uint32_t size) {
+    require_in_pool(bytes, size);
+    return input->ConsumeBool() ? size / 2 : size;
+  });
+  require(count <= limit && count <= unread, "a read returns no more than was asked for or collected");
+  require(reader.unread() == unread - (peek ? 0 : count), "a read takes what it returns");
+}
+
+}  // namespace
+
+void nearwire::channel::step() {
+  if (input == nullptr || std::exchange(scribbling, true)) return;
+  if (input->ConsumeIntegralInRange(0, 3) == 3) scribble();
+  scribbling = false;
+}
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  std::memset(static_cast<void*>(channel.get()), 0, offsetof(Channel, slots) + sizeof(Slot));
+  std::memset(ledger.get(), 0, sizeof *ledger);
+  for (const uint32_t chunk : std::exchange(scribbled_chunks, {}))
+    std::memset(record_at(*channel, chunk), 0, sizeof(RecordHeader));
+  channel->header.block_limit.store(kBlocksInUse);
+  for (uint32_t block = 0; block < kBlocksInUse; ++block) grant_block(*channel, block);
+
+  Ring& ring = channel->slots[0].ring[0];
+  Reader reader(*channel, ring, *ledger);
+  Writer writer(*channel, ring);
+  reader.arm(0);
+  FuzzedDataProvider provider(data, size);
+  input = &provider;
+  for (bool believed = true; believed && provider.remaining_bytes() > 0;) {
+    switch (provider.ConsumeIntegralInRange(0, 4)) {
+      case 0:
+        write(writer);
+        break;
+      case 1:
+        believed = reader.collect();
+        require(reader.unread() <= sizeof channel->pool, "no more is unread than the pool holds");
+        break;
+      case 2:
+        read(reader);
+        break;
+      case 3:
+        if (reader.disarm()) reader.arm(0);
+        break;
+      default:
+        static_cast<void>(reader.claim_waiting_writer(0));
+    }
+  }
+  input = nullptr;
+  return 0;
+}
