@@ -1,0 +1,183 @@
+// A program that breaks the rules from inside a lab VM, to test the product's guards. It talks only to that
+// VM's agent and to the server that it is given.
+//
+//   rogue offer SERVER [LOCAL REMOTE COOKIE]   offers its own connection, or one so described; prints the
+//   outcome rogue scribble|flood|hoard SERVER          prints its counts as it goes, until it is killed
+#include <fmt/format.h>
+#include <linux/futex.h>
+#include <sys/syscall.h>
+
+#include <climits>
+#include <cstring>
+#include <deque>
+#include <random>
+#include <thread>
+
+#include "base/passing.hpp"
+#include "channel/host.hpp"
+#include "mock_guest.hpp"
+
+namespace {
+
+using namespace nearwire;
+using namespace nearwire::isolation;
+using namespace std::chrono_literals;
+using sockets::Endpoint;
+
+std::mt19937_64 draw(1);
+
+void say(const std::string& line) {
+  fmt::print("{}\n", line);
+  std::fflush(stdout);
+}
+
+wire::Endpoint on_the_wire(const std::string& text) {
+  const Endpoint endpoint = Endpoint::parse(text);
+  wire::Endpoint result{{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff}, endpoint.port, 0};
+  std::memcpy(&result.address[12], endpoint.address.raw(), 4);
+  return result;
+}
+
+void offer(const Endpoint& server, std::span<char*> claim) {
+  MockGuest guest;
+  const base::Descriptor connection = dial(server);
+  wire::Offer message = offer_of(connection.get());
+  if (claim.size() == 3) {
+    message.local = on_the_wire(claim[0]);
+    message.remote = on_the_wire(claim[1]);
+    if (const uint64_t cookie = std::stoull(claim[2])) message.cookie = cookie;
+  }
+  guest.send(message);
+  const auto answer = guest.await_answer(2s);
+  if (guest.channels.empty()) return say(answer ? "refused" : "unanswered");
+  const int memfd = guest.channels[0].descriptors[0].get();
+  const bool resized = ftruncate(memfd, 0) == 0 || ftruncate(memfd, 2 * sizeof(channel::Channel)) == 0;
+  say(resized ? "granted, and resized" : "granted");
+}
+
+void fill_at_random(std::span<std::byte> bytes) {
+  for (std::byte& byte : bytes) byte = static_cast<std::byte>(draw());
+}
+
+template <typename Part>
+void spoil(Part& part) {
+  const auto bytes = std::as_writable_bytes(std::span(&part, 1));
+  const size_t offset = draw() % bytes.size();
+  fill_at_random(bytes.subspan(offset, std::min<size_t>(1 + draw() % 8, bytes.size() - offset)));
+}
+
+// Mostly the words that are in use, and at times a record that is well formed, so that the peer goes on
+// reading.
+void scribble_once(Granted& granted, wire::Mailbox& mailbox) {
+  channel::Channel& memory = *granted.memory;
+  const uint32_t peer = 1 - granted.grant.side;
+  channel::Ring& ring = memory.slots[0].ring[peer];
+  switch (draw() % 8) {
+    case 0:
+      spoil(memory.header);
+      break;
+    case 1:
+      spoil(memory.doorbell);
+      break;
+    case 2:
+      spoil(memory.free_chunks[draw() % 4]);
+      break;
+    case 3:
+      spoil(memory.slots[0]);
+      break;
+    case 4:
+      spoil(memory.tenancy[0]);
+      break;
+    case 5:
+      spoil(reinterpret_cast<std::array<std::byte, offsetof(wire::Mailbox, sockets) + 256>&>(mailbox));
+      break;
+    default: {
+      const channel::RecordHeader header{static_cast<uint32_t>(1 + draw() % 2000),
+                                         static_cast<uint32_t>(draw() % 8)};
+      const uint64_t chunk = draw() % 8;
+      std::memcpy(memory.pool[chunk], &header, sizeof header);
+      const uint32_t written = channel::Tail{ring.tail.load()}.written() + header.length;
+      ring.tail.store(channel::Tail::kArmed | (chunk << channel::Tail::kNewestShift) | written);
+    }
+  }
+  channel::announce(memory.doorbell[peer], draw() % 2 == 0 ? 0 : draw() % channel::kSlots);
+  shutdown(granted.descriptors[2].get(), SHUT_RD);
+  syscall(SYS_futex, &ring.sleeping, FUTEX_WAKE, INT_MAX, nullptr, nullptr, 0);
+}
+
+[[noreturn]] void scribble(const Endpoint& server) {
+  for (int channels = 0;;) {
+    MockGuest guest;
+    const base::Descriptor connection = dial(server);
+    guest.send(offer_of(connection.get()));
+    if (guest.await_answer(200ms) != wire::Type::kAttach) continue;
+    Granted& granted = guest.channels.at(0);
+    granted.memory->tenancy[0][granted.grant.side].state.fetch_or(channel::Tenancy::kAttached);
+    std::this_thread::sleep_for(10ms);
+    for (int count = 0; count < 300; ++count) {
+      scribble_once(granted, *guest.mailbox);
+      if (count % 10 == 0) std::this_thread::sleep_for(100us);
+    }
+    say(fmt::format("scribbled on {}", ++channels));
+  }
+}
+
+// Sessions that never read their answers, callers that never speak, and messages that make no sense.
+[[noreturn]] void flood(const Endpoint& server) {
+  const base::Descriptor connection = dial(server);
+  std::deque<MockGuest> guests;
+  std::deque<base::Descriptor> silent;
+  for (uint64_t round = 1, sent = 0;; ++round) {
+    MockGuest& guest = guests.emplace_back();
+    wire::Offer message = offer_of(connection.get());
+    for (int count = 0; count < 300; ++count) {
+      message.descriptor = static_cast<int32_t>(draw() % 1'000'000);
+      message.flags = draw() % 4;
+      message.remote.port = static_cast<uint16_t>(draw());
+      if (draw() % 8 == 0) spoil(message.local);
+      sent += guest.send(message) ? 1 : 0;
+    }
+    silent.push_back(dial_agent());
+    std::array<std::byte, 100> noise{};
+    fill_at_random(noise);
+    const auto type = static_cast<uint32_t>(draw() % 12);
+    std::memcpy(noise.data(), &type, sizeof type);
+    base::send_message(dial_agent().get(), std::span(noise).first(draw() % noise.size()),
+                       std::vector<int>(draw() % 4, connection.get()));
+    if (guests.size() > 300) guests.pop_front();
+    if (silent.size() > 300) silent.pop_front();
+    if (round % 100 == 0) say(fmt::format("sent {}", sent));
+  }
+}
+
+// A lane for each connection gets it a channel for each. It grows them all, and leaves no chunk free.
+[[noreturn]] void hoard(const Endpoint& server) {
+  MockGuest guest;
+  std::vector<base::Descriptor> connections;
+  for (int refusals = 0;; std::this_thread::sleep_for(2ms)) {
+    if (connections.size() < 200) {
+      wire::Offer message = offer_of(connections.emplace_back(dial(server)).get());
+      message.lane = connections.size();
+      guest.send(message);
+      if (guest.await_answer(1s) == wire::Type::kRefuse)
+        say(fmt::format("refused {} with {} held", ++refusals, guest.channels.size()));
+    }
+    for (Granted& granted : guest.channels) {
+      for (auto& word : granted.memory->free_chunks) word.store(0);
+      guest.send(wire::Grow{.unused = 0, .channel = granted.grant.channel});
+    }
+  }
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  const std::span arguments(argv, argc);
+  if (argc < 3) return say("usage: rogue offer|scribble|flood|hoard SERVER"), 2;
+  const std::string mode = arguments[1];
+  const Endpoint server = Endpoint::parse(arguments[2]);
+  if (mode == "scribble") scribble(server);
+  if (mode == "flood") flood(server);
+  if (mode == "hoard") hoard(server);
+  offer(server, arguments.subspan(3));
+}
