@@ -113,7 +113,6 @@ void Havoc::cause(FaultKind kind, Dice dice) {
   attempt([&] {
     switch (kind) {
       case FaultKind::kMigration:
-      case FaultKind::kBrokenMigration:
       case FaultKind::kPause:
         return migrate(dice, kind == FaultKind::kPause);
       case FaultKind::kVmCrash:
@@ -131,6 +130,9 @@ void Havoc::cause(FaultKind kind, Dice dice) {
         return cut_off_host(dice, kind);
       case FaultKind::kLoss:
         return lose_packets(dice);
+      case FaultKind::kBrokenMigration:
+      case FaultKind::kVmStart:
+        return;  // they follow from others
     }
   });
 }
@@ -227,7 +229,10 @@ void Havoc::revive(VmState& state) {
   ++host.starts;
   guard.unlock();
   const bool started = attempt([&] {
+    const Time begin = now();
     lab::start(lab_, state.vm);
+    timeline_.add(
+        Fault{FaultKind::kVmStart, {begin, now()}, {address_of(state.vm)}, 0, 0, "on " + host.host.name()});
     workload_.start(state.vm);
   });
   update([&] {

@@ -32,7 +32,7 @@ struct Limits {
   static constexpr Time kHang = 5 * kSecond;
   // A shorter partition must not cost a connection.
   static constexpr Time kFatalPartition = kSecond;
-  // An address or host counts as reachable again this long after it is back.
+  // A host counts as reachable again this long after a partition.
   static constexpr Time kRecovery = 2 * kSecond;
 
   Time clock_error = 0;            // between the machines that made the record
@@ -73,6 +73,7 @@ class EndJudge {
   [[nodiscard]] bool separates(const Fault& fault) const;
   [[nodiscard]] Time awake_and_reachable(Interval during) const;
   [[nodiscard]] bool peer_died_by(Time moment) const;
+  [[nodiscard]] bool peer_was_down() const;
   [[nodiscard]] std::string explain_difference() const;
   void breach(Promise promise, Time moment, std::string what);
 

@@ -148,10 +148,21 @@ void EndJudge::check_crash_report() {
   }
 }
 
+// As the connect began, the peer's VM had died and not yet finished starting again.
+bool EndJudge::peer_was_down() const {
+  bool down = false;
+  for (const Fault* fault : evidence_.faults_around(end_, {0, end_.opened})) {
+    if (!fault->hits(end_.remote.address)) continue;
+    if (fault->is_crash() || fault->kind == FaultKind::kVmStop) down = true;
+    if (fault->kind == FaultKind::kVmStart) down = fault->during.end + limits_.clock_error >= end_.opened;
+  }
+  return down;
+}
+
 void EndJudge::check_reset() {
   const bool connecting = end_.established == 0;
   if (connecting && !is_reset(end_.error)) return;  // refused or unreachable: there was no connection
-  if (peer_died_by(end_.failed)) return;
+  if (peer_died_by(end_.failed) || (connecting && peer_was_down())) return;
   if (witness_.death != nullptr && witness_.death->during.begin <= end_.failed + limits_.clock_error) return;
   // If both ends failed, the first is the one to answer for it.
   const End* peer = witness_.peer != nullptr ? witness_.peer->end : nullptr;
@@ -160,8 +171,6 @@ void EndJudge::check_reset() {
   for (const Fault* fault :
        evidence_.faults_around(end_, {opened - Limits::kRecovery, end_.failed + limits_.clock_error})) {
     if (separates(*fault) && fault->during.length() >= Limits::kFatalPartition) return;
-    if (peer == nullptr && end_.received.bytes == 0 && fault->is_crash() && fault->hits(end_.remote.address))
-      return;
   }
   breach(Promise::kNoNeedlessReset, end_.failed,
          fmt::format("{} while both ends were healthy and reachable", strerrorname_np(end_.error)));

@@ -14,9 +14,9 @@ namespace {
 
 using nlohmann::json;
 
-constexpr std::array kNames{"migration",   "broken-migration", "pause",        "vm-crash",
-                            "host-crash",  "vm-stop",          "program-kill", "agent-kill",
-                            "agent-pause", "partition",        "loss"};
+constexpr std::array kNames{"migration",  "broken-migration", "pause",     "vm-crash",
+                            "host-crash", "vm-stop",          "vm-start",  "program-kill",
+                            "agent-kill", "agent-pause",      "partition", "loss"};
 
 Fault parse_fault(const json& line) {
   const std::string name = line.at("fault");

@@ -31,6 +31,7 @@ enum class FaultKind {
   kVmCrash,
   kHostCrash,
   kVmStop,
+  kVmStart,
   kProgramKill,
   kAgentKill,
   kAgentPause,

@@ -191,6 +191,17 @@ TEST_F(Checker, ExcusesAResetOnlyByALongPartition) {
   EXPECT_THAT(broken(), IsEmpty());
 }
 
+TEST_F(Checker, ExcusesAnAbortedConnectOnlyWhileThePeerIsDown) {
+  last_call = caller.opened;
+  caller.established = 0;
+  answerer = End();
+  fail_at(caller, last_call + kMillisecond, ECONNABORTED);
+  add_fault(FaultKind::kVmCrash, kAnswerer, last_call - 10 * kSecond);
+  EXPECT_THAT(broken(), IsEmpty());
+  add_fault(FaultKind::kVmStart, kAnswerer, last_call - 10 * kMillisecond);
+  EXPECT_THAT(broken(), ElementsAre(Promise::kNoNeedlessReset));
+}
+
 TEST_F(Checker, CatchesARunThatNeverLeftTcp) {
   converse(true);
   EXPECT_THAT(broken(0.05), IsEmpty());
