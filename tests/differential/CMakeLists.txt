@@ -9,7 +9,7 @@ target_link_options(differential_echo_static PRIVATE -static)
 
 file(GLOB cases CONFIGURE_DEPENDS cases/*.cpp)
 add_library(differential_cases OBJECT ${cases} harness/concurrency.cpp harness/main.cpp harness/streams.cpp)
-target_link_libraries(differential_cases PUBLIC differential_calls GTest::gtest uring seccomp)
+target_link_libraries(differential_cases PUBLIC differential_calls GTest::gtest seccomp)
 # Cases pass bad buffers and lengths on purpose.
 target_compile_options(differential_cases PRIVATE -Wno-stringop-overflow -Wno-nonnull -Wno-dangling-else)
 target_compile_definitions(differential_cases PRIVATE

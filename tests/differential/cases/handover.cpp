@@ -1,6 +1,7 @@
 // Sockets with unread bytes that reach code which cannot see rings, or whose process confines itself.
-#include <liburing.h>
+#include <linux/io_uring.h>
 #include <seccomp.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
@@ -128,29 +129,46 @@ CASE(Stdio, SocketBecomesStandardInput) {
   EXPECT_STREQ(fgets(scratch, sizeof scratch, stdin), "second line\n");
 }
 
+// Through libc's syscall. liburing makes its calls itself, which keeps a process on TCP from the start.
+class Uring {
+ public:
+  Uring() : ring_(must(syscall(SYS_io_uring_setup, 1, &layout_), "io_uring_setup")) {}
+
+  // Submits one operation, and waits for its result.
+  int perform(uint8_t operation, int socket, const char* bytes, uint32_t count) {
+    auto* queues = static_cast<char*>(map(IORING_OFF_SQ_RING));
+    auto& entry = *static_cast<io_uring_sqe*>(map(IORING_OFF_SQES));
+    entry = {};
+    entry.opcode = operation;
+    entry.fd = socket;
+    entry.addr = reinterpret_cast<uintptr_t>(bytes);
+    entry.len = count;
+    ++*reinterpret_cast<uint32_t*>(queues + layout_.sq_off.tail);
+    must(syscall(SYS_io_uring_enter, ring_, 1, 1, IORING_ENTER_GETEVENTS, nullptr, 0), "io_uring_enter");
+    const uint32_t head = (*reinterpret_cast<uint32_t*>(queues + layout_.cq_off.head))++;
+    return reinterpret_cast<io_uring_cqe*>(queues + layout_.cq_off.cqes)[head % layout_.cq_entries].res;
+  }
+
+ private:
+  [[nodiscard]] void* map(off_t part) const {
+    return mmap(nullptr, sizeof scratch, PROT_READ | PROT_WRITE, MAP_SHARED, ring_, part);
+  }
+
+  io_uring_params layout_{};
+  int ring_;
+};
+
 CASE(IoUring, ReadsUnreadBytesAndWritesInOrder) {
   put(a, "hello");
   put(b, "one, ");
-  io_uring ring{};
   step();
-  ASSERT_EQ(io_uring_queue_init(4, &ring, 0), 0);
-  const auto complete = [&] {
-    io_uring_cqe* completion = nullptr;
-    io_uring_submit(&ring);
-    io_uring_wait_cqe(&ring, &completion);
-    const int result = completion->res;
-    io_uring_cqe_seen(&ring, completion);
-    return result;
-  };
-  io_uring_prep_recv(io_uring_get_sqe(&ring), b, scratch, 100, 0);
-  EXPECT_GIVES(complete(), 5);
-  io_uring_prep_send(io_uring_get_sqe(&ring), b, "two, ", 5, 0);
-  EXPECT_GIVES(complete(), 5);
+  Uring ring;
+  EXPECT_GIVES(ring.perform(IORING_OP_RECV, b, scratch, 100), 5);
+  EXPECT_GIVES(ring.perform(IORING_OP_SEND, b, "two, ", 5), 5);
   put(b, "three");
   EXPECT_TAKES(a, "one, two, three");
   put(a, "later");
-  io_uring_prep_recv(io_uring_get_sqe(&ring), b, scratch, 100, 0);
-  EXPECT_GIVES(complete(), 5);
+  EXPECT_GIVES(ring.perform(IORING_OP_RECV, b, scratch, 100), 5);
   EXPECT_STREQ(scratch, "later");
 }
 

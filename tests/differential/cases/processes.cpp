@@ -89,7 +89,6 @@ CASE(Fork, OtherWaysToMakeAChild) {
 HEAVY_CASE(Fork, AgainAndAgainBesideAStream) {
   for (const int socket : {a, b}) fcntl(socket, F_SETFD, FD_CLOEXEC);
   std::atomic<bool> done = false;
-  const RingWatch watch;
   std::jthread writer([&] {
     for (uint64_t offset = 0; !done; offset += 3000) put_at_once(a, pattern(3000, offset));
     shutdown(a, SHUT_WR);
@@ -101,14 +100,15 @@ HEAVY_CASE(Fork, AgainAndAgainBesideAStream) {
       ASSERT_TRUE(same_bytes({bytes, static_cast<size_t>(count)}, pattern(count, offset)));
     }
   });
-  for (static int i = 0; i < 30; ++i) {  // static, to be safe from vfork
+  for (static int i = 0; i < 10; ++i) {  // static, to be safe from vfork
     const pid_t child = i % 2 == 0 ? fork() : vfork();
     if (child == 0) _exit(execl("/bin/true", "true", nullptr));
     EXPECT_EQ(exit_status(child), 0);
-    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+    const RingWatch watch;
+    if (!eventually([&] { return watch.carried(3000); })) ADD_FAILURE() << "no return to rings";
+    if (testing::Test::HasFailure()) break;
   }
   done = true;
-  EXPECT_TRUE(watch.carried(3000));
 }
 
 CASE(Fork, ChildsFlagsAndShutdownReachTheParent) {

@@ -11,7 +11,7 @@ namespace nearwire::differential {
 namespace {
 
 constexpr int kFailed = 255;  // any other exit status of a run is its number of steps
-constexpr unsigned kHangSeconds = 60;
+constexpr unsigned kHangSeconds = 30;
 
 constexpr std::array kStates = {
     std::pair{State::kKernel, "kernel"},   std::pair{State::kTcp, "tcp"},

@@ -194,8 +194,9 @@ class End {
   long events() {
     epoll_event found[2]{};
     const int count = epoll_wait(epoll_.get(), found, 2, 0);
+    if (count <= 0) return count;
     received_ = std::to_string(count) + " " + std::to_string(found[0].data.u32);
-    return count <= 0 ? count : static_cast<long>(found[0].events);
+    return found[0].events;
   }
 
   long listen_anywhere() {
