@@ -26,6 +26,7 @@ enum class Trigger {
   kNever,
   kFirstDescriptor,   // its first argument is followed
   kEitherDescriptor,  // its first or second
+  kDuplicate,         // its first, which may also be a socket on standard input
   kSplice,            // its first or third
   kAnyFile,           // the process has had something followed
   kAlways,
@@ -45,7 +46,6 @@ constexpr Trigger trigger_of(long number) {
     case SYS_listen:
     case SYS_shutdown:
     case SYS_close:
-    case SYS_dup:
     case SYS_setsockopt:
     case SYS_getsockopt:
     case SYS_ioctl:
@@ -54,6 +54,8 @@ constexpr Trigger trigger_of(long number) {
     case SYS_epoll_pwait:
     case SYS_epoll_pwait2:
       return Trigger::kFirstDescriptor;
+    case SYS_dup:
+      return Trigger::kDuplicate;
     case SYS_sendfile:
     case SYS_dup2:
     case SYS_dup3:
@@ -343,6 +345,9 @@ bool concerns(const Call& call) {
       return file_at(call.arg[0]) != nullptr;
     case Trigger::kEitherDescriptor:
       return file_at(call.arg[0]) != nullptr || file_at(call.arg[1]) != nullptr;
+    case Trigger::kDuplicate:
+      return file_at(call.arg[0]) != nullptr ||
+             (static_cast<int>(call.arg[0]) == 0 && process_barrier() == Reason::kNone);
     case Trigger::kSplice:
       return file_at(call.arg[0]) != nullptr || file_at(call.arg[2]) != nullptr;
     case Trigger::kAnyFile:

@@ -195,6 +195,36 @@ void unfollow_everywhere(const File& file) {
   }
 }
 
+long copy_descriptor(const Call& call) {
+  const int from = static_cast<int>(call.arg[0]);
+  const int onto = static_cast<int>(call.arg[1]);
+  const bool replaces = call.number == SYS_dup2 || call.number == SYS_dup3;
+  const Locked locked(process_lock);
+  if (is_a(Kind::kPrivate, from)) return -EBADF;
+  if (replaces && (from == onto || (call.number == SYS_dup3 && (call.arg[2] & ~O_CLOEXEC) != 0) ||
+                   (file_at(onto) != nullptr && sys(SYS_fcntl, from, F_GETFD) < 0))) {
+    return make(call);  // which changes nothing
+  }
+  if (replaces && is_a(Kind::kPrivate, onto)) give_up_descriptors(onto);
+  if (replaces && is_a(Kind::kPrivate, onto)) return -EBUSY;  // another thread is closing the file behind it
+  if (replaces) unfollow(onto, true);
+  const long result = make(call);
+  File* file = file_at(from);
+  if (result < 0) return result;
+  const int descriptor = static_cast<int>(result);
+  unfollow(descriptor, false);
+  if (file == nullptr) return result;
+  if (descriptor >= kMaxDescriptors || (file->kind == Kind::kSocket && descriptor < kFirstFollowed)) {
+    if (file->kind == Kind::kSocket) pin_to_kernel(static_cast<Socket&>(*file), Reason::kStdio);
+    return result;
+  }
+  ++file->descriptor_count;
+  if (file->kind == Kind::kSocket)
+    static_cast<Socket*>(file)->offering.epoch = 0;  // an offer gives the count
+  set_file_at(descriptor, file);
+  return result;
+}
+
 }  // namespace
 
 void release(File& file) {
@@ -262,32 +292,13 @@ long close_descriptor(const Call& call) {
 }
 
 long duplicate(const Call& call) {
-  const int from = static_cast<int>(call.arg[0]);
-  const int onto = static_cast<int>(call.arg[1]);
-  const bool replaces = call.number == SYS_dup2 || call.number == SYS_dup3;
-  const Locked locked(process_lock);
-  if (is_a(Kind::kPrivate, from)) return -EBADF;
-  if (replaces && (from == onto || (call.number == SYS_dup3 && (call.arg[2] & ~O_CLOEXEC) != 0) ||
-                   (file_at(onto) != nullptr && sys(SYS_fcntl, from, F_GETFD) < 0))) {
-    return make(call);  // which changes nothing
+  const long result = copy_descriptor(call);
+  // sshd and inetd's servers get their socket as standard input, and move it from there. The agent pairs the
+  // copy only once no other descriptor is left.
+  if (result >= kFirstFollowed && static_cast<int>(call.arg[0]) == STDIN_FILENO &&
+      file_at(result) == nullptr && process_barrier() == Reason::kNone) {
+    adopt(static_cast<int>(result));
   }
-  if (replaces && is_a(Kind::kPrivate, onto)) give_up_descriptors(onto);
-  if (replaces && is_a(Kind::kPrivate, onto)) return -EBUSY;  // another thread is closing the file behind it
-  if (replaces) unfollow(onto, true);
-  const long result = make(call);
-  File* file = file_at(from);
-  if (result < 0) return result;
-  const int descriptor = static_cast<int>(result);
-  unfollow(descriptor, false);
-  if (file == nullptr) return result;
-  if (descriptor >= kMaxDescriptors || (file->kind == Kind::kSocket && descriptor < kFirstFollowed)) {
-    if (file->kind == Kind::kSocket) pin_to_kernel(static_cast<Socket&>(*file), Reason::kStdio);
-    return result;
-  }
-  ++file->descriptor_count;
-  if (file->kind == Kind::kSocket)
-    static_cast<Socket*>(file)->offering.epoch = 0;  // an offer gives the count
-  set_file_at(descriptor, file);
   return result;
 }
 
