@@ -81,9 +81,7 @@ class Stream:
                 self._meet()
 
     def unread_in_ring(self):
-        writer, reader = self._idle_on_rings()
-        reader.stop()
-        assert self._bytes_on_ring(writer, UNREAD_BYTES) == UNREAD_BYTES
+        writer, reader = wait_until(self._fill_ring_of_stopped_reader, "a ring to take the unread bytes")
         kernel_queue = self.lab.run(reader.vm, "ss", "-Htn", "state", "established", plain=True).stdout
         assert kernel_queue.split()[0] == "0", "the kernel holds some of the bytes"
         self._part(*self._either_order())
@@ -135,6 +133,15 @@ class Stream:
 
         wait_until(lambda: all([on_ring(end) for end in self.ends]), "both directions to return to rings")
         return self.random.sample(self.ends, 2)
+
+    def _fill_ring_of_stopped_reader(self):
+        """Returns None if some bytes took TCP, as they may when the agent is slow to grant memory."""
+        writer, reader = self._idle_on_rings()
+        reader.stop()
+        if self._bytes_on_ring(writer, UNREAD_BYTES) == UNREAD_BYTES:
+            return writer, reader
+        reader.process.send_signal(signal.SIGCONT)
+        self._drain()
 
     def _bytes_on_ring(self, writer, size):
         before = self.lab.totals()["shm_bytes"]
