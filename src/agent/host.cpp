@@ -130,6 +130,7 @@ json Host::obey(const json& request) {
   const std::string command = request.at("command");
   const auto name = [&] { return request.at("name").get<std::string>(); };
   if (command == "status") return status();
+  if (command == "settings") return briefing_.settings;
   if (command == "connections") {
     const bool present = registry_.members().contains(name()) && !registry_.vm(name()).departed;
     return present ? report_connections(registry_.vm(name()), guests_) : json::array();
@@ -150,9 +151,9 @@ json Host::obey(const json& request) {
     return json::object();
   }
   if (command == "reload") {
-    load_settings(briefing_.invocation);
+    const Settings settings = load_settings(briefing_.invocation);
     kill(getppid(), SIGHUP);
-    return {{"worker_pid", getpid()}};
+    return {{"worker_pid", getpid()}, {"settings", settings}};
   }
   if (command == "leave") {
     discovery_.reset();

@@ -15,7 +15,7 @@ class Inspector : public std::enable_shared_from_this<Inspector> {
   using Verdict = std::function<void(wire::Reason)>;
 
   Inspector(asio::io_context& loop, ino_t netns, std::shared_ptr<Turns> turns)
-      : netns_(netns), turns_(std::move(turns)), timer_(loop) {}
+      : netns_(netns), turns_(std::move(turns)), timer_(loop), errands_(loop) {}
 
   // `verdict` is called later, in one of the VM's turns.
   void ask(const HolderQuery& query, Verdict verdict);

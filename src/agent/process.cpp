@@ -142,8 +142,8 @@ base::Descriptor Process::open(const Memfd& memfd) const {
 
 base::Descriptor Process::borrow(int descriptor) const {
   if (!socket_at(descriptor)) return {};
-  const base::Descriptor handle(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)));
-  return base::Descriptor(static_cast<int>(syscall(SYS_pidfd_getfd, handle.get(), descriptor, 0)));
+  if (!pidfd_) pidfd_.reset(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)));
+  return base::Descriptor(static_cast<int>(syscall(SYS_pidfd_getfd, pidfd_.get(), descriptor, 0)));
 }
 
 }  // namespace nearwire::agent

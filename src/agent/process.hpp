@@ -24,7 +24,7 @@ struct Located {
 };
 std::optional<Located> locate(pid_t pid);
 
-// Stays with one process even if its id is reused, except in `borrow`.
+// Stays with one process even if its id is reused.
 class Process {
  public:
   struct Socket {
@@ -57,6 +57,7 @@ class Process {
  private:
   pid_t pid_;
   base::Descriptor folder_;
+  mutable base::Descriptor pidfd_;  // opened by the first `borrow`
 };
 
 // A socket-level option, or -1.

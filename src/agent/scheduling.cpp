@@ -43,7 +43,9 @@ void Turns::take_turn() {
 void Errands::push(std::packaged_task<void()> job) {
   const std::lock_guard lock(queue_->mutex);
   queue_->jobs.push_back(std::move(job));
-  if (!std::exchange(queue_->running, true)) std::thread(run, queue_).detach();
+  if (std::exchange(queue_->running, true)) return;
+  // Later, as starting a thread would add to a departure's pause.
+  asio::post(loop_, [queue = queue_] { std::thread(run, queue).detach(); });
 }
 
 void Errands::run(const std::shared_ptr<Queue>& queue) {

@@ -52,6 +52,8 @@ class Turns : public std::enable_shared_from_this<Turns> {
 // (think of SO_LINGER). They run in order, on a thread that exists only while there are some.
 class Errands {
  public:
+  explicit Errands(asio::io_context& loop) : loop_(loop) {}
+
   template <typename Job>
   void add(Job job) {
     push(std::packaged_task<void()>(std::move(job)));
@@ -67,6 +69,7 @@ class Errands {
   void push(std::packaged_task<void()> job);
   static void run(const std::shared_ptr<Queue>& queue);
 
+  asio::io_context& loop_;
   std::shared_ptr<Queue> queue_ = std::make_shared<Queue>();
 };
 

@@ -15,7 +15,7 @@ namespace nearwire::agent {
 // The agent's conversation with one process, from Hello on.
 class Session : public std::enable_shared_from_this<Session> {
  public:
-  static constexpr int kDescriptors = 4;
+  static constexpr int kDescriptors = 5;
 
   // Told what the guest says, in its VM's turns. `end` must call `close`.
   class Handler {

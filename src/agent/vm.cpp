@@ -41,7 +41,8 @@ Vm::Vm(asio::io_context& loop, const Quotas& quotas, control::VmSpec description
       offers(std::make_shared<Share>(quotas.offers)),
       own_descriptors(descriptors, kOwnDescriptors),
       turns(std::make_shared<Turns>(loop)),
-      inspector(std::make_shared<Inspector>(loop, netns.inode, turns)) {}
+      inspector(std::make_shared<Inspector>(loop, netns.inode, turns)),
+      errands(loop) {}
 
 void Vm::discard(std::vector<base::Descriptor> foreign) {
   if (foreign.empty()) return;

@@ -33,9 +33,17 @@ CLI::App* add_operation(CLI::App& agent, const std::string& name, const std::str
 }
 
 void reload(const control::Client& agent) {
-  const json old_worker = agent.call("reload").at("worker_pid");
-  while (agent.status().at("worker_pid") == old_worker)
+  const json answer = agent.call("reload");
+  while (agent.status().at("worker_pid") == answer.at("worker_pid")) {
     std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
+  // A new version may have more settings, or fewer.
+  const json in_force = agent.call("settings");
+  for (const auto& [key, wanted] : answer.at("settings").items()) {
+    if (in_force.value(key, wanted) != wanted) {
+      base::fail("the agent could not start with the new configuration, and has kept the old: see its log");
+    }
+  }
 }
 
 void add_operations(CLI::App& agent) {

@@ -1,0 +1,149 @@
+"""Address translation, firewalls, tenants and namespaces that the lab did not make."""
+
+import json
+import subprocess
+import time
+
+import pytest
+from agent_helpers import ECHO_PEER, PORT, LoneAgent, wait_for_path
+from harness import NEARWIRE, PYTHON, wait_until
+
+SERVICE = {4: "10.96.0.1", 6: "fd96::1"}
+
+
+@pytest.fixture
+def agent(folder):
+    with LoneAgent(folder) as running:
+        yield running
+
+
+def route_to(agent, name, number):
+    """Makes a namespace at 10.0.NUMBER.2, for which the agent's own is the router. Returns its addresses."""
+    script = f"""set -e
+        sysctl -qw net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1 net.ipv6.conf.default.accept_dad=0
+        ip netns add {name}
+        ip link add name {name} up type veth peer eth0 netns {name}
+        ip address add 10.0.{number}.1/24 dev {name}
+        ip address add fd00:{number}::1/64 dev {name} nodad
+        ip -n {name} link set eth0 up
+        ip -n {name} address add 10.0.{number}.2/24 dev eth0
+        ip -n {name} address add fd00:{number}::2/64 dev eth0 nodad
+        ip -n {name} route add default via 10.0.{number}.1
+        ip -n {name} route add default via fd00:{number}::1"""
+    agent.run("sh", "-c", script)
+    return [f"10.0.{number}.2", f"fd00:{number}::2"]
+
+
+def register(agent, name, addresses, *more):
+    agent.cli("vm", "add", name, "--netns", f"/run/netns/{name}", "--address", *addresses, *more)
+
+
+def two_vms(agent):
+    for number, name in enumerate(["a", "b"], 1):
+        register(agent, name, route_to(agent, name, number))
+
+
+def start_echo(agent, address, port=PORT, client="a", server="b"):
+    def peer(vm, *args, **options):
+        return agent.start("ip", "netns", "exec", vm, NEARWIRE, "run", "--", PYTHON, ECHO_PEER, *args, **options)
+
+    peer(server, PORT).wait_for_output("listening")
+    return peer(client, port, address, stdin=subprocess.PIPE)
+
+
+@pytest.mark.parametrize("version, place, masquerade",
+                         [(4, "host", False), (4, "host", True), (6, "host", False), (4, "client", False)])
+def test_a_service_address_uses_rings(agent, version, place, masquerade):
+    two_vms(agent)
+    family, backend = ("ip", "10.0.2.2") if version == 4 else ("ip6", "[fd00:2::2]")
+    inside, hook = ([], "prerouting") if place == "host" else (["ip", "netns", "exec", "a"], "output")
+    agent.run(*inside, "nft", f"""table {family} nat {{
+        chain services {{
+            type nat hook {hook} priority -100
+            {family} daddr {SERVICE[version]} tcp dport 80 dnat to {backend}:{PORT}
+        }}
+        chain sources {{ type nat hook postrouting priority 100; {"masquerade random;" * masquerade} }}
+    }}""")
+    client = start_echo(agent, SERVICE[version], 80)
+    assert SERVICE[version] in wait_for_path(agent, "a", "shm")["remote"]
+    assert wait_for_path(agent, "b", "shm")["remote"].startswith("10.0.2.1:") == masquerade
+    client.finish()
+
+
+@pytest.mark.parametrize("probe_seconds, survives", [(60, True), (0, False)])
+def test_a_stateful_firewall_remembers_a_connection_on_rings(folder, probe_seconds, survives):
+    with LoneAgent(folder, "--set", f"probe_seconds={probe_seconds}") as agent:
+        two_vms(agent)
+        agent.run("nft", """table inet firewall { chain forward {
+            type filter hook forward priority 0
+            ct state established accept
+            tcp flags syn accept
+            meta l4proto tcp reject with tcp reset
+        }; }""")
+        agent.run("sysctl", "net.netfilter.nf_conntrack_tcp_loose=0",
+                  "net.netfilter.nf_conntrack_tcp_timeout_established=6")
+        client = start_echo(agent, "10.0.2.2")
+        wait_for_path(agent, "a", "shm")
+        time.sleep(13)
+        client.assert_running()
+        agent.cli("agent", "drain")
+        if survives:
+            wait_for_path(agent, "a", "tcp")
+            client.finish()
+        else:
+            wait_until(lambda: any("ConnectionResetError" in end.output() for end in agent.processes),
+                       "the firewall to reset whichever end sends first")
+
+
+def test_tenants_with_the_same_addresses_and_ports_keep_their_own_streams(agent):
+    clients = []
+    for tenant in ["red", "blue"]:
+        near, far = f"{tenant}1", f"{tenant}2"
+        agent.run("sh", "-c", f"""set -e
+            ip netns add {near}
+            ip netns add {far}
+            ip -n {near} link add eth0 up type veth peer eth0 netns {far}
+            ip -n {far} link set eth0 up
+            ip -n {near} address add 10.0.0.1/24 dev eth0
+            ip -n {far} address add 10.0.0.2/24 dev eth0
+            ip netns exec {near} sysctl 'net.ipv4.ip_local_port_range=40000 40000'""")
+        register(agent, near, ["10.0.0.1"], "--tenant", tenant)
+        register(agent, far, ["10.0.0.2"], "--tenant", tenant)
+        if tenant == "red":
+            agent.cli("agent", "tcp", "--vm", "red1", "--vm", "blue2")
+        clients.append(start_echo(agent, "10.0.0.2", client=near, server=far))
+    # Only red2 and blue1 may pair now, and their offers mirror each other exactly.
+    wait_until(lambda: agent.status()["offers"] == 4, "all four offers")
+    assert agent.status()["channels"] == 0
+    agent.cli("agent", "tcp", "--undo", "--vm", "red1", "--vm", "blue2")
+    for vm in ["red1", "blue1"]:
+        assert wait_for_path(agent, vm, "shm")["local"] == "10.0.0.1:40000"
+    for client in clients:
+        client.finish()
+
+
+def test_namespaces_are_discovered_and_followed(folder):
+    with LoneAgent(folder, "--set", "discovery.enabled=true") as agent:
+        def known():
+            return {vm["name"]: vm["addresses"] for vm in agent.status()["vms"]}
+
+        expected = {"a": route_to(agent, "a", 1), "b": route_to(agent, "b", 2)}
+        wait_until(lambda: known() == expected, "both namespaces and their addresses")
+        client = start_echo(agent, "10.0.2.2")
+        wait_for_path(agent, "a", "shm")
+        agent.cli("agent", "reload")
+        wait_for_path(agent, "a", "shm")
+
+        route_to(agent, "rival", 3)
+        agent.run("ip", "-n", "rival", "address", "add", "10.0.1.2/32", "dev", "eth0")
+        wait_for_path(agent, "a", "tcp", "address not registered")
+        agent.run("ip", "netns", "delete", "rival")
+        wait_until(lambda: known() == expected, "the rival to go")
+        wait_for_path(agent, "a", "shm")
+
+        agent.cli("vm", "add", "named", "--netns", "/run/netns/a", "--address", "10.0.1.2")
+        assert sorted(known()) == ["b", "named"]
+        wait_for_path(agent, "named", "shm")
+        client.finish()
+        events = [json.loads(line)["event"] for line in agent.process.output().splitlines()]
+        assert "vm_removed" in events

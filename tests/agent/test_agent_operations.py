@@ -1,0 +1,104 @@
+"""What an operator does to a running host. No connection may notice."""
+
+import json
+import os
+import random
+import signal
+import time
+
+import pytest
+from agent_helpers import PORT, connections, start_echo, wait_for_path
+from harness import wait_until
+
+
+def host0(lab):
+    return json.loads(lab.cli("status", "--json").stdout)["hosts"][0]
+
+
+@pytest.mark.parametrize("change, undo, reason", [
+    (["drain"], ["undrain"], "operator"),
+    (["tcp", "--vm", "vm1"], ["tcp", "--vm", "vm1", "--undo"], "operator"),
+    (["tcp", "--port", PORT], ["tcp", "--port", PORT, "--undo"], "operator"),
+    (["budget", "0"], ["budget", "default"], "budget"),
+])
+def test_traffic_goes_to_tcp_and_comes_back(lab, change, undo, reason):
+    client = start_echo(lab)
+    wait_for_path(lab, "vm0", "shm")
+    lab.cli("agent", *change)
+    assert lab.totals()["shm_memory_bytes"] == 0
+    wait_for_path(lab, "vm0", "tcp", reason)
+    lab.cli("agent", *undo)
+    wait_for_path(lab, "vm0", "shm")
+    client.finish()
+
+
+def test_totals_are_exact_through_migrations_reloads_and_kills(lab):
+    client = start_echo(lab)
+    for disturb in [lambda: lab.cli("agent", "reload"),
+                    lambda: os.kill(host0(lab)["worker_pid"], signal.SIGKILL),
+                    lambda: [lab.migrate(vm, "host1") for vm in ("vm0", "vm1")]]:
+        wait_for_path(lab, "vm0", "shm")
+        disturb()
+    wait_for_path(lab, "vm0", "shm")
+    sent = int(client.finish())
+    status = json.loads(lab.cli("status", "--json").stdout)
+    for totals, expected in [(status["vms"]["vm0"], sent), (status["vms"]["vm1"], sent),
+                             (status["totals"], 2 * sent)]:
+        assert totals["shm_bytes"] + totals["tcp_bytes"] == expected
+    assert status["totals"]["paired_connections"] >= 4
+
+
+def test_workers_killed_at_random_moments(lab):
+    seed = random.randrange(2**32)
+    print("seed", seed)
+    chance = random.Random(seed)
+    client = start_echo(lab)
+    wait_for_path(lab, "vm0", "shm")
+    supervisor = host0(lab)["pid"]
+    for _ in range(100):
+        time.sleep(chance.expovariate(1 / 0.02))  # About as long as a start, a sweep and a pairing take.
+        with open(f"/proc/{supervisor}/task/{supervisor}/children") as children:
+            for worker in children.read().split():
+                try:
+                    os.kill(int(worker), signal.SIGKILL)
+                except ProcessLookupError:
+                    pass
+    wait_for_path(lab, "vm0", "shm")
+    assert host0(lab)["restarts"] >= 20
+    lab.migrate("vm0", "host1")
+    lab.verify()
+    client.finish()
+
+
+def test_leaving_drops_no_connection(lab):
+    client = start_echo(lab)
+    wait_for_path(lab, "vm0", "shm")
+    lab.cli("agent", "leave")
+    assert host0(lab)["vms"] == []
+    os.kill(host0(lab)["pid"], signal.SIGTERM)
+
+    def received():
+        return lab.run("vm1", "ss", "-Htin", "state", "established", plain=True).stdout
+
+    before = received()
+    wait_until(lambda: received().partition("bytes_received")[2][:12] != before.partition("bytes_received")[2][:12],
+               "bytes on TCP")
+    client.finish()
+
+
+def test_ss_and_top_say_what_is_where(lab):
+    clients = [start_echo(lab), start_echo(lab, "vm2", "vm0")]
+    remote = wait_for_path(lab, "vm2", "tcp", "another host")
+    assert (remote["host"], remote["remote"]) == ("host1", f"{lab.addr('vm0')}:{PORT}")
+    assert wait_for_path(lab, "vm1", "shm")["shm_received"] > 0
+    assert len(connections(lab)) == 4
+    assert "another host" in lab.cli("ss", "vm2").stdout
+
+    rates = json.loads(lab.cli("top", "--json", "-n", 1, "-d", 1).stdout)
+    pairs = {(pair["from"], pair["to"]): pair for pair in rates["pairs"]}
+    assert pairs["vm0", "vm1"]["shm_bytes_per_second"] > 0
+    assert pairs["vm2", "vm0"]["shm_bytes_per_second"] == 0 < pairs["vm2", "vm0"]["tcp_bytes_per_second"]
+    assert rates["vms"][-1]["vm"] == "vm3"
+    assert "RING/S" in lab.cli("top", "-n", 1, "-d", 0.1).stdout
+    for client in clients:
+        client.finish()
