@@ -40,6 +40,9 @@ void before_child(Child child);
 void after_child_in_parent(Child child);  // also if it failed
 void after_fork_in_child();
 
+// A later kSpawn may give its child this descriptor, even if it closes on exec.
+void expect_in_spawn(int descriptor);
+
 // Around an exec that does not go through `dispatch`.
 void before_exec();
 void after_failed_exec();

@@ -1,5 +1,7 @@
 #include "guest/hand_back.hpp"
 
+#include <sys/wait.h>
+
 #include "guest/attachment.hpp"
 #include "guest/session.hpp"
 
@@ -55,6 +57,29 @@ bool requeue(int descriptor, Residue& residue) {
   return answer == Answer::kDone;
 }
 
+bool has_two_free_descriptors(int descriptor) {
+  const long first = sys(SYS_dup, descriptor);
+  const long second = sys(SYS_dup, descriptor);
+  sys(SYS_close, first);
+  sys(SYS_close, second);
+  return second >= 0;
+}
+
+// A child has a table of its own to make room in. It sends no signal, so the program's waits never see it.
+bool requeue_in_child(int descriptor, Residue& residue) {
+  const long child = sys(SYS_clone, 0, nullptr, nullptr, nullptr, 0);
+  if (child == 0) {
+    for (int other = 0; other <= 2; ++other) {
+      if (other != descriptor) sys(SYS_close, other);
+    }
+    sys(SYS_exit_group, requeue(descriptor, residue) ? 0 : 1);
+  }
+  int status = -1;
+  while (child > 0 && sys(SYS_wait4, child, &status, __WCLONE, nullptr) == -EINTR) {
+  }
+  return status == 0;
+}
+
 }  // namespace
 
 void hand_back(Socket& socket, int descriptor) {
@@ -63,8 +88,9 @@ void hand_back(Socket& socket, int descriptor) {
   if (residue == nullptr) return;
   {
     const Residue::Turn turn(residue);
+    const auto put_back = has_two_free_descriptors(descriptor) ? requeue : requeue_in_child;
     // A send that is already in the kernel could land in the socket's own receive queue.
-    if (residue->unread() > 0 && (socket.out.tcp.calls != 0 || !requeue(descriptor, *residue))) {
+    if (residue->unread() > 0 && (socket.out.tcp.calls != 0 || !put_back(descriptor, *residue))) {
       reset_connection(socket, descriptor);
     }
     residue->consume(residue->unread(), descriptor);

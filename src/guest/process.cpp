@@ -17,6 +17,9 @@ using wire::Reason;
 // Inherited sockets above this stay on TCP.
 constexpr int kMostInherited = 256;
 
+// A bit for each number that has ever been in a spawn's file actions, which may be kept and used again.
+Atomic<uint64_t> expected_in_spawn[kMaxDescriptors / 64];
+
 bool equal(const char* left, const char* right) {
   for (; *left == *right; ++left, ++right) {
     if (*left == 0) return true;
@@ -130,7 +133,8 @@ void before_child(Child child) {
   for (int descriptor = 0; child == Child::kSpawn && descriptor < descriptor_limit(); ++descriptor) {
     Socket* socket = socket_at(descriptor);
     if (socket == nullptr || (socket->slot.load() == nullptr && socket->residue.load() == nullptr)) continue;
-    if (!survives_exec(descriptor)) continue;
+    if (!survives_exec(descriptor) && (expected_in_spawn[descriptor / 64].load() >> descriptor % 64 & 1) == 0)
+      continue;
     detach(*socket);
     hand_back(*socket, descriptor);
     expect_new_holder(*socket);
@@ -165,6 +169,11 @@ void after_fork_in_child() {
   forget_parent();
   child_has_started(true);
   leave(thread);
+}
+
+void expect_in_spawn(int descriptor) {
+  if (descriptor < 0 || descriptor >= kMaxDescriptors) return;
+  expected_in_spawn[descriptor / 64].fetch_or(uint64_t{1} << descriptor % 64);
 }
 
 void before_exec() {

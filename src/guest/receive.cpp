@@ -171,8 +171,16 @@ class Reception {
     return true;
   }
 
+  // A read stops there. A peer leaves its slot before it sends urgent data.
+  [[nodiscard]] bool is_at_urgent_mark() const {
+    const bool peer_is_on_rings =
+        slot_ != nullptr && !channel::Tail{socket_.incoming(*slot_).tail.load()}.sealed();
+    return !peer_is_on_rings && queued_bytes(descriptor(), SIOCATMARK) != 0;
+  }
+
   // Returns the kernel's result, or kNothing if it had no bytes at hand and was not waited for.
   long call_kernel() {
+    if (transfer_.done > 0 && is_at_urgent_mark()) return kNothing;
     if (transfer_.done > 0 && !(wait_all_ && transfer_.takes_flags)) {
       // A short read tells an edge-triggered program that the queue is empty, so go on into the kernel's. Ask
       // for no more than is there, which leaves an error for the next call.

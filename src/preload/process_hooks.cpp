@@ -110,7 +110,7 @@ NEARWIRE_HOOK(int, posix_spawnp,
 
 NEARWIRE_HOOK(int, posix_spawn_file_actions_adddup2,
               (posix_spawn_file_actions_t * actions, int from, int onto)) {
-  guest::keep_on_tcp(from, nearwire::wire::Reason::kShared);
+  guest::expect_in_spawn(from);
   return NEARWIRE_NEXT(posix_spawn_file_actions_adddup2)(actions, from, onto);
 }
 

@@ -10,13 +10,13 @@ import pytest
 from harness import TEST_BIN
 from mover import SHARDS, in_shards, serve_migrations
 
+PATTERNS = os.environ.get("NEARWIRE_CASES", "*").split(":")
 STATES = ["kernel", "tcp", "rings", "sealed", "spilled", "migrating"]
 
 
-def run_cases(make_lab, program, state):
+def run_cases(make_lab, program, state, patterns=PATTERNS, left_out="KnownDifference.*"):
     labs = [make_lab(2, 1) for _ in range(SHARDS)]
-    patterns = os.environ.get("NEARWIRE_CASES", "*").split(":")
-    selection = ":".join(f"{pattern}/{state}_v?" for pattern in patterns)
+    selection = ":".join(f"{pattern}/{state}_v?" for pattern in patterns) + f"-{left_out}"
 
     def run_shard(shard):
         env = {"GTEST_TOTAL_SHARDS": str(SHARDS), "GTEST_SHARD_INDEX": str(shard)}
@@ -41,3 +41,9 @@ def run_cases(make_lab, program, state):
 @pytest.mark.parametrize("state", STATES)
 def test_libc_front_end(make_lab, state):
     run_cases(make_lab, "differential", state)
+
+
+@pytest.mark.parametrize("state", ["kernel", pytest.param("rings", marks=pytest.mark.xfail(strict=True))])
+def test_known_difference(make_lab, state):
+    """docs/compatibility.md lists it."""
+    run_cases(make_lab, "differential", state, ["KnownDifference.*"], left_out="")

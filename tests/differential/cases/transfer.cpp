@@ -200,7 +200,8 @@ CASE(BadBuffers, ProgramsOwnFaultHandlerIsNotCalled) {
   EXPECT_TAKES(b, "hello");
 }
 
-CASE(BadBuffers, InAThreadThatBlocksEverySignal) {
+// The guest learns of a bad buffer from SIGSEGV.
+CASE(KnownDifference, BadBufferInAThreadThatBlocksEverySignal) {
   put(a, "hello");
   sigset_t all;
   sigset_t seen;
