@@ -37,7 +37,8 @@ class Links {
   // The tunnel's UDP socket stays in this namespace, and the link appears in `inside`.
   void add_vxlan(const std::string& link, const std::string& local, int udp_port, int mtu,
                  const Links& inside) const;
-  // A VXLAN link sends frames for `mac` to that machine. Broadcasts go to each machine added with a zero `mac`.
+  // A VXLAN link sends frames for `mac` to that machine. Broadcasts go to each machine added with a zero
+  // `mac`.
   void add_vxlan_peer(const std::string& link, const Mac& mac, const std::string& address) const;
   void add_address(const std::string& link, const std::string& address_and_prefix) const;
   // A permanent entry needs no ARP, and does not count against the machine's limit on neighbours.

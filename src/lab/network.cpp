@@ -131,7 +131,8 @@ void add_tunnel(const Plan& plan, const Links& fabric) {
     fabric.add_vxlan_peer(kTunnel, mac, plan.machines[machine]);
     fabric.direct(mac, kTunnel);
   };
-  for (Host host{0}; host.number < plan.fleet_hosts(); ++host.number) reach(host.mac(), host.number / plan.hosts);
+  for (Host host{0}; host.number < plan.fleet_hosts(); ++host.number)
+    reach(host.mac(), host.number / plan.hosts);
   for (Vm vm{0}; vm.number < plan.fleet_hosts() * plan.vms; ++vm.number) {
     reach(vm.mac(), vm.number / plan.vms / plan.hosts);
   }

@@ -26,6 +26,12 @@ Value read_at(int file, off_t offset) {
   return value;
 }
 
+struct stat examine(int channel) {
+  struct stat file {};
+  base::check(fstat(channel, &file), "examining a channel");
+  return file;
+}
+
 using FreeMap = std::array<uint64_t, channel::kBlocks>;
 
 // A writer that is frozen half-way through has taken its chunks, and unread ones stay taken until this VM
@@ -48,9 +54,8 @@ void copy_range(int from, int to, off_t start, off_t end) {
 }  // namespace
 
 void require_sealed(int channel, std::string_view name) {
-  const auto version = read_at<uint32_t>(channel, offsetof(channel::Header, layout_version));
-  if (version > channel::kLayoutVersion)
-    base::fail("{} has layout {}, which this lab cannot copy", name, version);
+  // The other side can scribble over the header, so the agent also marks the file's mode.
+  if ((examine(channel).st_mode & S_ISVTX) != 0) return;
   if ((read_at<uint32_t>(channel, offsetof(channel::Header, state)) & channel::Header::kSealed) == 0) {
     base::fail("{} is not sealed, so a copy could lose bytes", name);
   }
@@ -61,14 +66,15 @@ base::Descriptor make_memfd(std::string_view name) {
       memfd_create(std::string(name).c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING), "making a memfd"));
 }
 
-uint64_t copy_channel(int channel, int copy) {
-  struct stat original {};
-  base::check(fstat(channel, &original), "examining a channel");
-  base::check(ftruncate(copy, original.st_size), "sizing a channel's copy");
+uint64_t copy_channel(int channel, std::string_view name, int copy) {
+  base::check(ftruncate(copy, examine(channel).st_size), "sizing a channel's copy");
+  base::check(fchmod(copy, ACCESSPERMS | S_ISVTX), "marking a channel's copy");
   base::check(fcntl(copy, F_ADD_SEALS, F_SEAL_GROW | F_SEAL_SHRINK | F_SEAL_SEAL),
               "sealing a channel's copy");
 
-  const auto free_chunks = read_at<FreeMap>(channel, offsetof(Channel, free_chunks));
+  // A channel's name gives its layout. In one that is not known here, no page is taken to be free.
+  const bool known = name.starts_with(fmt::format("{}:{}:", channel::kMemfdPrefix, channel::kLayoutVersion));
+  const auto free_chunks = known ? read_at<FreeMap>(channel, offsetof(Channel, free_chunks)) : FreeMap{};
   uint64_t copied = 0;
   for (off_t page = 0; (page = lseek(channel, page, SEEK_DATA)) >= 0;) {
     const off_t hole = base::check(lseek(channel, page, SEEK_HOLE), "examining a channel");

@@ -15,6 +15,6 @@ base::Descriptor make_memfd(std::string_view name);
 
 // Makes an empty memfd a copy of a sealed channel, with holes where no chunk is in use. The other side may
 // run meanwhile. Returns how many bytes were copied.
-uint64_t copy_channel(int channel, int copy);
+uint64_t copy_channel(int channel, std::string_view name, int copy);
 
 }  // namespace nearwire::lab

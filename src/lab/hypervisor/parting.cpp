@@ -175,7 +175,7 @@ class Parting {
   }
 
   static void fill(Channel& channel, base::Descriptor copy) {
-    channel.copied_bytes += copy_channel(channel.original.get(), copy.get());
+    channel.copied_bytes += copy_channel(channel.original.get(), channel.name, copy.get());
     if (!channel.copy) channel.copy = std::move(copy);
   }
 
