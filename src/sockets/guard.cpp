@@ -6,10 +6,8 @@
 #include <libnftnl/expr.h>
 #include <libnftnl/rule.h>
 #include <libnftnl/table.h>
-#include <linux/membarrier.h>
 #include <linux/netfilter.h>
 #include <linux/netfilter/nf_tables.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
@@ -164,8 +162,6 @@ Guard::Guard(std::span<const Flow> flows)
     transaction.rule(kInput, Rule().along(flow.reversed()).marked(NFT_CMP_NEQ).drop());
   }
   transaction.commit(netlink_);
-  // A packet that passed the hook earlier is handled inside one RCU read section, which this outwaits.
-  syscall(SYS_membarrier, MEMBARRIER_CMD_GLOBAL, 0, 0);
 }
 
 void Guard::lift() {

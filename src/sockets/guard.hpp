@@ -12,7 +12,8 @@ namespace nearwire::sockets {
 // It is an nftables table that belongs to a netlink socket, so the kernel removes it if this process dies.
 class Guard {
  public:
-  // The flows are of one family. On return, no packet of theirs is on its way to a socket any more.
+  // The flows are of one family. A packet that has just passed the hook may still reach its socket, but no
+  // answer to it gets out.
   explicit Guard(std::span<const Flow> flows);
 
   // Destruction does this too, but then waits some milliseconds for the kernel to free the table.

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <chrono>
 #include <thread>
+#include <tuple>
 #include <vector>
 
 #include "sockets/diag.hpp"
@@ -92,12 +93,13 @@ bool is_one_of(uint8_t state, std::initializer_list<State> states) {
   return std::ranges::find(states, static_cast<State>(state)) != states.end();
 }
 
-// Reads rather than peeks, as a peek cannot pass an urgent byte.
+// Appends. It reads rather than peeks, as a peek cannot pass an urgent byte.
 void take_received(int socket, Image& image) {
   const Kept in_line(socket, SOL_SOCKET, SO_OOBINLINE);
   set_option(socket, SOL_SOCKET, SO_OOBINLINE, 1);
-  image.received.resize(query(socket, SIOCINQ));
-  for (size_t done = 0; done < image.received.size();) {
+  size_t done = image.received.size();
+  image.received.resize(done + query(socket, SIOCINQ));
+  while (done < image.received.size()) {
     if (query(socket, SIOCATMARK) != 0) image.urgent = {done, polls(socket, POLLPRI)};
     const ssize_t size = recv(socket, &image.received[done], image.received.size() - done, MSG_DONTWAIT);
     if (base::check(size, "cannot read the receive queue") == 0) base::fail("the receive queue shrank");
@@ -105,22 +107,43 @@ void take_received(int socket, Image& image) {
   }
 }
 
-void take_outgoing(int socket, Image& image) {
+void copy_outgoing(int socket, Image& image) {
   // A FIN has a sequence number, so it counts in both figures until it is acknowledged or sent.
-  const uint32_t unsent = query(socket, SIOCOUTQNSD);
-  const uint32_t queued = query(socket, SIOCOUTQ);
+  const uint32_t unsent = image.closed ? 0 : query(socket, SIOCOUTQNSD);
+  const uint32_t queued = image.closed ? 0 : query(socket, SIOCOUTQ);
   const uint32_t fin = image.fin_queued ? 1 : 0;
   const size_t size = std::max(queued, fin) - fin;
   image.unsent = std::max(unsent, fin) - fin;
   image.fin_sent = image.fin_queued && unsent == 0;
   image.outgoing_start = end_of(socket, TCP_SEND_QUEUE) - fin - size;
+  image.outgoing.clear();
   if (size == 0) return;
   // The kernel also gives the part of the first packet that has been acknowledged.
   std::string packets(size + 8 * kLargestPacket, '\0');
   const size_t got = base::check(recv(socket, packets.data(), packets.size(), MSG_PEEK | MSG_DONTWAIT),
                                  "cannot read the send queue");
-  if (got < size) base::fail("the send queue shrank");
-  image.outgoing = packets.substr(got - size, size);
+  // With fewer, an acknowledgement has come meanwhile, and the caller looks again.
+  image.outgoing = packets.substr(got - std::min(got, size), size);
+}
+
+void look_at(int socket, Image& image) {
+  image.info = get_option<tcp_info>(socket, IPPROTO_TCP, TCP_INFO);
+  const uint8_t state = image.info.tcpi_state;
+  if (is_one_of(state, {State::kSynSent, State::kSynReceived})) base::fail("the socket is not connected yet");
+  image.closed = is_one_of(state, {State::kClosed});
+  image.error = image.closed ? get_option(socket, SOL_SOCKET, SO_ERROR) : 0;
+  // A reset that follows a FIN leaves EPIPE.
+  image.fin_received =
+      is_one_of(state, {State::kCloseWait, State::kLastAck, State::kClosing}) || image.error == EPIPE;
+  image.fin_queued = is_one_of(state, {State::kFinWait1, State::kFinWait2, State::kLastAck, State::kClosing});
+  image.reading_shut = !image.closed && !image.fin_received && polls(socket, POLLRDHUP);
+  take_received(socket, image);
+
+  const Repairing repairing(socket);
+  image.received_end = end_of(socket, TCP_RECV_QUEUE) - (image.fin_received ? 1 : 0);
+  image.largest_segment = get_tcp(socket, TCP_MAXSEG);
+  image.window = get_option<tcp_repair_window>(socket, IPPROTO_TCP, TCP_REPAIR_WINDOW);
+  copy_outgoing(socket, image);
 }
 
 class Builder {
@@ -203,7 +226,8 @@ class Builder {
       bytes.remove_prefix(image_.urgent->offset + 1);
     }
     write(bytes);
-    restore_windows();
+    // An old segment that got past the guard could have been taken for a part of these bytes.
+    if (restore_windows() != image_.received_end) base::fail("a packet got past the guard");
     if (image_.fin_received) receive_one({.flags = Segment::kFin | Segment::kAck});
   }
 
@@ -267,32 +291,20 @@ Flow stand_in(Flow flow) {
   return flow;
 }
 
+// A packet that got past the guard may change the socket meanwhile. Before the last look, that means another
+// look. After it, the packet is as good as lost, since the guard stops its acknowledgement.
 Image dismantle(int socket) {
   Image image;
   image.family = get_option(socket, SOL_SOCKET, SO_DOMAIN);
   image.flow = flow_of(socket);
-  image.info = get_option<tcp_info>(socket, IPPROTO_TCP, TCP_INFO);
-  const uint8_t state = image.info.tcpi_state;
-  if (is_one_of(state, {State::kSynSent, State::kSynReceived})) base::fail("the socket is not connected yet");
-  image.closed = is_one_of(state, {State::kClosed});
-  image.error = image.closed ? get_option(socket, SOL_SOCKET, SO_ERROR) : 0;
-  // A reset that follows a FIN leaves EPIPE.
-  image.fin_received =
-      is_one_of(state, {State::kCloseWait, State::kLastAck, State::kClosing}) || image.error == EPIPE;
-  image.fin_queued = is_one_of(state, {State::kFinWait1, State::kFinWait2, State::kLastAck, State::kClosing});
-  image.reading_shut = !image.closed && !image.fin_received && polls(socket, POLLRDHUP);
-  take_received(socket, image);
-
+  const auto progress = [](const tcp_info& info) {
+    return std::tuple(info.tcpi_state, info.tcpi_bytes_received, info.tcpi_bytes_acked);
+  };
+  do {
+    look_at(socket, image);
+  } while (progress(image.info) != progress(get_option<tcp_info>(socket, IPPROTO_TCP, TCP_INFO)));
   const Repairing repairing(socket);
-  const uint32_t next = end_of(socket, TCP_RECV_QUEUE);
-  const bool overtaken = get_option<tcp_info>(socket, IPPROTO_TCP, TCP_INFO).tcpi_bytes_received !=
-                         image.info.tcpi_bytes_received;
-  image.received_end = next - (image.fin_received ? 1 : 0);
-  image.largest_segment = get_tcp(socket, TCP_MAXSEG);
-  image.window = get_option<tcp_repair_window>(socket, IPPROTO_TCP, TCP_REPAIR_WINDOW);
-  if (!image.closed) take_outgoing(socket, image);
   base::check(disconnect(socket), "cannot disconnect the socket");
-  if (overtaken || end_of(socket, TCP_RECV_QUEUE) != next) base::fail("a packet got past the guard");
   return image;
 }
 

@@ -4,3 +4,6 @@ add_executable(sockets_test diag_test.cpp hand_back_test.cpp)
 target_link_libraries(sockets_test PRIVATE nearwire_sockets GTest::gtest_main)
 add_test(NAME sockets COMMAND sockets_test)
 set_tests_properties(sockets PROPERTIES TIMEOUT 120 PROCESSORS 2)
+
+add_executable(sockets_measure measure.cpp)
+target_link_libraries(sockets_measure PRIVATE nearwire_sockets GTest::gtest)
