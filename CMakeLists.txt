@@ -33,6 +33,7 @@ endfunction()
 add_library(nearwire_parts INTERFACE)
 
 add_parts(src)
+add_subdirectory(packaging)
 if(NEARWIRE_TESTS)
   enable_testing()
   set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/bin)

@@ -1,5 +1,4 @@
 find_package(nlohmann_json REQUIRED)
-find_package(spdlog REQUIRED)
 pkg_check_modules(SODIUM REQUIRED IMPORTED_TARGET GLOBAL libsodium)
 
 add_library(nearwire_fleet STATIC
@@ -7,4 +6,4 @@ add_library(nearwire_fleet STATIC
   transport.cpp watch.cpp)
 target_link_libraries(nearwire_fleet
   PUBLIC nearwire_sockets nlohmann_json::nlohmann_json
-  PRIVATE PkgConfig::SODIUM spdlog::spdlog)
+  PRIVATE PkgConfig::SODIUM)

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <set>
+#include <unordered_map>
 #include <utility>
 #include <vector>
 
@@ -67,6 +68,11 @@ class Directory {
     Time predecessor_died = kNever;
     uint64_t logged = 0;  // its place in the log, or 0
   };
+  struct KeyHash {
+    size_t operator()(const Key& key) const noexcept {
+      return std::hash<std::string_view>()({reinterpret_cast<const char*>(&key), sizeof key});
+    }
+  };
   struct Logged {
     Key key;
     bool for_its_host;  // and no other
@@ -78,7 +84,7 @@ class Directory {
   void defend(const Key& key, Time now);
 
   Host self_;
-  std::map<Key, Entry> entries_;
+  std::unordered_map<Key, Entry, KeyHash> entries_;
   std::map<Key, Resident> residents_;
   std::map<uint64_t, Logged> log_;
   uint64_t log_end_ = 0;

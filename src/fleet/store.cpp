@@ -1,10 +1,10 @@
 #include "fleet/store.hpp"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "base/log.hpp"
 
 namespace nearwire::fleet {
 namespace {
@@ -38,7 +38,7 @@ void Store::save(const std::vector<Record>& changed, const Directory& directory)
   }
 } catch (const std::exception& error) {
   file_.reset();
-  spdlog::warn("cannot store the fleet's records: {}", error.what());
+  log::warning("fleet_records_not_stored", {{"error", error.what()}});
 }
 
 }  // namespace nearwire::fleet

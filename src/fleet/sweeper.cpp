@@ -1,7 +1,6 @@
 #include "fleet/sweeper.hpp"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.hpp"
 #include "fleet/directory.hpp"
 #include "fleet/transport.hpp"
 
@@ -72,12 +71,12 @@ void Sweeper::run(const std::string& name, const Job& due) {
     const Swept swept = sweep(vm.netns.get(), peers, [&](const Address& peer) {
       return rule_({vm.tenant, peer});
     });
-    if (swept.reset != 0) spdlog::info("reset {} connections of {}, whose peers are gone", swept.reset, name);
+    if (swept.reset != 0) log::info("connections_reset", {{"vm", name}, {"count", swept.reset}});
     reset_ += swept.reset;
     challenged_ += swept.challenged;
     again = {.peers = swept.unsettled};
   } catch (const std::exception& error) {
-    spdlog::warn("cannot check the connections of {}: {}", name, error.what());
+    log::warning("connections_not_checked", {{"vm", name}, {"error", error.what()}});
   }
   if ((again.everything || !again.peers.empty()) && due.attempt + 1 < kDelays.size()) {
     Job& next = job(name, due.attempt + 1);

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sodium.h>
-#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include <asio/post.hpp>
@@ -10,6 +9,7 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "base/log.hpp"
 #include "fleet/anchors.hpp"
 #include "fleet/identity.hpp"
 #include "fleet/node.hpp"
@@ -156,7 +156,7 @@ class Watch::Worker {
       try {
         loop_.run();
       } catch (const std::exception& error) {
-        spdlog::error("crash detection: {}", error.what());
+        log::error("crash_detection_error", {{"error", error.what()}});
       }
     }
   }
@@ -176,9 +176,8 @@ class Watch::Worker {
   void perform(const Node::Effects& effects) {
     for (const Node::Datagram& datagram : effects.datagrams) transport_->send(datagram.to, datagram.bytes);
     for (const Endpoint& host : effects.echoes) transport_->echo(host, steady_now());
-    for (const Endpoint& host : effects.fell_silent)
-      spdlog::warn("host {} is silent: its VMs count as crashed", host.text());
-    for (const Endpoint& host : effects.returned) spdlog::info("host {} answers again", host.text());
+    for (const Endpoint& host : effects.fell_silent) log::warning("host_silent", {{"peer", host.text()}});
+    for (const Endpoint& host : effects.returned) log::info("host_returned", {{"peer", host.text()}});
     if (!effects.changes.suspect.empty()) sweeper_.suspect(effects.changes.suspect);
     if (effects.suspect_all) sweeper_.suspect_all();
     if (effects.changes.hosted) watch_anchors();
@@ -236,7 +235,7 @@ class Watch::Worker {
   void bury(const Anchor& anchor) {
     for (const Record& record : node_.directory().hosted()) {
       if (record.anchor != anchor) continue;
-      spdlog::warn("the VM at {} has crashed: process {} has ended", record.key.address.text(), anchor.pid);
+      log::warning("vm_process_ended", {{"address", record.key.address.text()}, {"pid", anchor.pid}});
       node_.directory().end({{record.key}, record.incarnation, anchor}, Fate::kDead, steady_now());
     }
     for (const auto& [name, vm] : vms_) {

@@ -2,12 +2,12 @@
 
 #include <fcntl.h>
 #include <netinet/in.h>
-#include <spdlog/spdlog.h>
 
 #include <sstream>
 #include <thread>
 
 #include "base/files.hpp"
+#include "base/log.hpp"
 #include "base/netns.hpp"
 #include "sockets/diag.hpp"
 #include "sockets/hand_back.hpp"
@@ -103,7 +103,7 @@ void HandBackService::serve(uint64_t vm, Request request) const {
     base::replace_file(note, fmt::format("{} {} {}\n", flow.local.text(), flow.remote.text(), cookie));
     hand_back(socket, bytes, [&] { finish(0); });
   } catch (const std::exception& error) {
-    spdlog::warn("hand-back failed, so a connection is reset: {}", error.what());
+    log::warning("hand_back_failed", {{"error", error.what()}});
     const auto* system = dynamic_cast<const std::system_error*>(&error);
     finish(system != nullptr ? system->code().value() : EINVAL);
   }
@@ -127,7 +127,7 @@ void HandBackService::reset_interrupted(int netns) const {
       if (const auto socket = diag.find(flow, cookie)) diag.destroy(*socket);
       Injector(flow.local.address.family()).challenge(flow);
     } catch (const std::exception& error) {
-      spdlog::warn("cannot reset the connection in {}: {}", note.path().native(), error.what());
+      log::warning("interrupted_hand_back_not_reset", {{"note", note.path()}, {"error", error.what()}});
     }
     std::filesystem::remove(note);
   }

@@ -1,0 +1,79 @@
+"""The chained CNI plugin, behind Debian's bridge and host-local plugins."""
+
+import json
+import os
+
+import pytest
+from harness import BUILD, skip_for_want_of
+from real_host import RealHost, run
+
+
+@pytest.fixture
+def host(folder):
+    with RealHost(folder) as made:
+        yield made
+
+
+def test_chained_namespaces_use_rings_and_del_fails_the_partner(host):
+    host.start_agent()
+    client, server = host.talk()
+    host.wait_for_ring_traffic()
+    host.plugin("CHECK", server, host.chained(required=True))
+    for _ in range(2):
+        host.plugin("DEL", server, host.chained())
+    assert client.wait(10) != 0
+    assert "ConnectionResetError" in client.output() or "BrokenPipeError" in client.output()
+    assert host.plugin("CHECK", server, host.chained(required=True), check=False)["code"] == 100
+
+
+def test_containers_use_rings(host):
+    def enter(netns, command):
+        bundle = host.folder / netns.name
+        (bundle / "root").mkdir(parents=True)
+        shared = [path for path in ("/usr", "/bin", "/lib", "/lib64", str(BUILD)) if os.path.exists(path)]
+        mounts = [{"destination": path, "source": path, "options": ["bind", "ro"]} for path in shared]
+        namespaces = [{"type": "pid"}, {"type": "mount"}, {"type": "ipc"}, {"type": "network", "path": str(netns)}]
+        configuration = {
+            "ociVersion": "1.0.2",
+            "root": {"path": "root"},
+            "process": {"args": command, "cwd": "/", "env": ["PATH=/usr/bin"], "user": {"uid": 65534, "gid": 65534}},
+            "mounts": [{"destination": "/proc", "type": "proc", "source": "proc"}, *mounts],
+            "linux": {"namespaces": namespaces},
+        }
+        (bundle / "config.json").write_text(json.dumps(configuration))
+        names.append(netns.name)
+        return [*runtime, "run", "--bundle", bundle, netns.name]
+
+    runtime = ["runc", "--root", host.folder / "runc"]
+    names = []
+    try:
+        if (trial := run(*enter(host.netns("trial"), ["true"]), check=False)).returncode != 0:
+            skip_for_want_of(f"a kernel that runs containers: {trial.stderr}")
+        host.start_agent()
+        client, _ = host.talk(enter)
+        host.wait_for_ring_traffic()
+        client.finish()
+    finally:
+        for name in names:
+            run(*runtime, "delete", "--force", name, check=False)
+
+
+def test_a_container_starts_without_an_agent_unless_one_is_required(host):
+    netns = host.netns("pod")
+    result = host.bridge(netns)
+    assert host.plugin("ADD", netns, host.chained(result)) == result
+    assert "no agent" in host.plugin("ADD", netns, host.chained(result, required=True), check=False)["msg"]
+    host.plugin("DEL", netns, host.chained(result, required=True))
+
+
+def test_bad_calls_get_the_specified_errors(host):
+    def code(command, configuration):
+        return host.plugin(command, host.host, configuration, check=False)["code"]
+
+    assert "1.0.0" in host.plugin("VERSION", host.host, host.chained())["supportedVersions"]
+    assert code("ADD", host.chained(cniVersion="0.1.0")) == 1
+    assert code("PAINT", host.chained()) == 4
+    assert code("ADD", host.chained()) == 7
+    assert code("ADD", host.chained({"ips": [{"interface": 3, "address": "10.0.0.1/8"}], "interfaces": []})) == 7
+    garbled = run(BUILD / "lib/cni/nearwire", input="{", env={"CNI_COMMAND": "ADD"}, check=False)
+    assert (garbled.returncode, json.loads(garbled.stdout)["code"]) == (1, 6)

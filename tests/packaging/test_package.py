@@ -1,0 +1,109 @@
+"""The Debian package and `make install`, each in a folder of the test's own."""
+
+import os
+import secrets
+import shutil
+import socket
+import tempfile
+import time
+from pathlib import Path
+
+import pytest
+from harness import BUILD
+from real_host import RealHost, run
+
+SOURCE = Path(__file__).resolve().parents[2]
+
+
+@pytest.fixture(scope="module")
+def package():
+    with tempfile.TemporaryDirectory(prefix="nearwire-package-") as folder:
+        run("cpack", "-B", folder, cwd=BUILD)
+        os.chmod(folder, 0o755)
+        [made] = Path(folder).glob("nearwire_*.deb")
+        yield made
+
+
+@pytest.fixture(scope="module")
+def unpacked(package):
+    run("dpkg-deb", "--extract", package, package.parent / "some where")
+    return package.parent / "some where/usr"
+
+
+def test_the_demo_runs_from_a_package_unpacked_anywhere(unpacked):
+    environment = os.environ | {"NEARWIRE_LAB": f"t{secrets.token_hex(4)}"}
+    assert "Verified" in run(unpacked / "bin/nearwire", "demo", cwd="/", env=environment).stdout
+
+
+def test_the_package_has_every_part_that_the_build_has(unpacked):
+    built = {path.name for path in (BUILD / "lib/nearwire").iterdir()}
+    assert {path.name for path in (unpacked / "lib/nearwire").iterdir()} == built
+
+
+def test_the_manual_pages_are_clean_and_cover_the_commands(unpacked):
+    pages = {
+        "nearwire": ["nearwire vm depart", "--blackout-ms"],
+        "nearwire-agent.toml": ["key_file"],
+        "nearwire-cni": ["stateDir"],
+    }
+    for page, expected in pages.items():
+        shown = run("man", "--warnings", "-M", unpacked / "share/man", page, env=os.environ | {"MANWIDTH": "150"})
+        assert not shown.stderr
+        assert all(words in shown.stdout for words in expected)
+
+
+@pytest.mark.parametrize(
+    "typed, expected",
+    [(["doc"], "doctor"), (["vm", "a"], "add arrive"), (["lab", "up", "--hos"], "--hosts"), (["run", "--", ""], "")],
+)
+def test_bash_completes_commands_and_options(unpacked, typed, expected):
+    script = '. "$1"; shift; COMP_WORDS=("$@"); COMP_CWORD=$(($# - 1)); _nearwire "$1" "${!#}"; echo ${COMPREPLY[*]}'
+    completion = unpacked / "share/bash-completion/completions/nearwire"
+    assert run("bash", "-c", script, "-", completion, unpacked / "bin/nearwire", *typed).stdout.strip() == expected
+
+
+def test_the_unit_is_valid_and_the_agent_feeds_its_watchdog(unpacked, folder):
+    unit = (unpacked / "lib/systemd/system/nearwire.service").read_text()
+    (folder / "nearwire.service").write_text(unit.replace("=nearwire ", f"={BUILD}/bin/nearwire "))
+    assert not run("systemd-analyze", "verify", "--man=no", folder / "nearwire.service").stderr
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager, RealHost(folder, unpacked) as host:
+        manager.bind(str(folder / "notify"))
+        manager.settimeout(10)
+        host.start_agent(env=os.environ | {"NOTIFY_SOCKET": str(folder / "notify")})
+        assert [manager.recv(100) for _ in range(3)] == [b"READY=1", b"WATCHDOG=1", b"WATCHDOG=1"]
+
+
+def test_upgrade_and_removal_by_dpkg_drop_no_connection(package, folder):
+    """The maintainer scripts leave the machine's agent alone here, so this does for its own what they would."""
+    root = folder / "root"
+    (root / "var/lib/dpkg").mkdir(parents=True)
+    dpkg = ["dpkg", f"--root={root}", f"--log={folder / 'log'}", "--force-script-chrootless", "--force-depends"]
+    run(*dpkg, "--install", package)
+    assert (root / "etc/nearwire/agent.toml").exists()
+    with RealHost(folder, root / "usr") as host:
+        agent = host.start_agent()
+        client, _ = host.talk()
+        host.wait_for_ring_traffic()
+        run(*dpkg, "--install", package)
+        host.ask("agent", "reload")
+        host.wait_for_ring_traffic()
+        host.ask("agent", "leave")
+        agent.terminate()
+        agent.finish()
+        run(*dpkg, "--purge", "nearwire")
+        time.sleep(1)
+        client.assert_running()
+        client.finish()
+    assert not [path for path in root.rglob("*nearwire*") if "var/lib" not in str(path)]
+
+
+def test_install_keeps_a_configuration_and_uninstall_removes_the_rest(folder):
+    environment = os.environ | {"DESTDIR": str(folder / "root")}
+    configuration = folder / "root/etc/nearwire/agent.toml"
+    run("cmake", "--install", BUILD, "--prefix", "/usr/local", "--strip", env=environment)
+    configuration.write_text("# mine\n")
+    run("cmake", "--install", BUILD, "--prefix", "/usr/local", "--strip", env=environment)
+    run(folder / "root/usr/local/bin/nearwire", "run", "--", "true")
+    run(SOURCE / "packaging/uninstall", shutil.move(BUILD / "install_manifest.txt", folder), env=environment)
+    assert [path for path in (folder / "root").rglob("*") if path.is_file()] == [configuration]
+    assert configuration.read_text() == "# mine\n"
