@@ -5,9 +5,11 @@
 namespace nearwire::fleet {
 namespace {
 
-constexpr Time kInFlight = 50ms;     // how long after a death the VM's last packets may arrive
-constexpr Time kClockGrain = 20ms;   // the kernel times a socket in ticks of up to 10 ms
-constexpr Time kConnecting = 500ms;  // a connection begun later than this after a death is left to the kernel
+constexpr Time kInFlight = 50ms;    // how long after a death the VM's last packets may arrive
+constexpr Time kClockGrain = 20ms;  // the kernel times a socket in ticks of up to 10 ms
+// So soon after a death, with no news of a next owner, every socket to the address is the dead VM's. That
+// includes any that its kernel has answered since, as a container's does until its link is removed.
+constexpr Time kFresh = 500ms;
 
 }  // namespace
 
@@ -129,7 +131,8 @@ Ruling Directory::ruling(const Key& key, Time now) const {
             .challenge_before = record.since + kClockGrain};
   }
   if (record.fate == Fate::kRemoved || now < record.since + kSettling) return {};
-  return {.reset_before = record.since + kInFlight, .reset_connecting = now < record.since + kConnecting};
+  if (now < record.since + kFresh) return {.reset_before = now + kFresh, .reset_connecting = true};
+  return {.reset_before = record.since + kInFlight};
 }
 
 void Directory::store(const Record& record, bool pass_on) {
