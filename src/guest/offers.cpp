@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "guest/attachment.hpp"
 #include "guest/options.hpp"
@@ -46,7 +47,8 @@ bool wants_slot(const Socket& socket) {
 }
 
 bool offer_is_due(const Socket& socket) {
-  return !is_offered(socket) && wants_slot(socket) && rough_now() >= socket.offering.not_before;
+  return !is_offered(socket) && wants_slot(socket) &&
+         rough_now() >= std::max(socket.offering.not_before, socket.offering.retry_at);
 }
 
 bool read_endpoint(long call, int descriptor, wire::Endpoint& endpoint) {
@@ -69,7 +71,15 @@ bool read_endpoint(long call, int descriptor, wire::Endpoint& endpoint) {
 void back_off(Socket& socket) {
   Socket::Offering& offering = socket.offering;
   offering.epoch = 0;
-  offering.not_before = rough_now() + (kFirstRetry << std::min(offering.refusals++, kMostDoublings));
+  offering.retry_at = rough_now() + (kFirstRetry << std::min(offering.refusals++, kMostDoublings));
+}
+
+// A connection that was refused during a slow login may then turn to bulk. Each doubling of its bytes ends
+// the wait, which costs a socket that is shared for good only a few more offers.
+void hurry_if_busy(Socket::Offering& offering, size_t bytes) {
+  const uint64_t before = offering.tcp_bytes / kBytesPerPoint;
+  offering.tcp_bytes += bytes;
+  if (std::bit_width(offering.tcp_bytes / kBytesPerPoint) > std::bit_width(before)) offering.retry_at = 0;
 }
 
 void offer(Socket& socket) {
@@ -111,6 +121,7 @@ void count_tcp_traffic(Socket& socket, size_t bytes, bool sent) {
   if (sent) totals().tcp_bytes.fetch_add(bytes);
   uint32_t& traffic = socket.offering.traffic;  // threads may lose each other's points, which does no harm
   if (traffic < kTrafficToOffer) traffic += 1 + bytes / kBytesPerPoint;
+  hurry_if_busy(socket.offering, bytes);
   const bool due = (traffic >= kTrafficToOffer || eager) && offer_is_due(socket);
   // A session begins with the first write, so that the agent can count the process's bytes.
   if (!due && !(sent && session_is_due())) return;
@@ -166,7 +177,7 @@ void accept_refusal(const wire::Refuse& message) {
 
 void offer_again_later(Socket& socket) {
   socket.offering.epoch = 0;
-  socket.offering.not_before = 0;
+  socket.offering.not_before = socket.offering.retry_at = 0;
   fill_record(socket);
 }
 

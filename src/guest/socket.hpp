@@ -71,7 +71,9 @@ struct alignas(64) Socket : File {
     uint32_t refusals;
     uint64_t token;
     uint64_t cookie;
-    int64_t not_before;
+    int64_t not_before;  // while it may be changing hands
+    int64_t retry_at;    // after a refusal
+    uint64_t tcp_bytes;
     uint32_t children;  // the process's count of them when it was last known to be the only holder
     bool inherited;
     bool awaited;          // NEARWIRE_EAGER has waited for its slot
