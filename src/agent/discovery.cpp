@@ -105,7 +105,7 @@ void Discovery::follow(const std::string& name, const Netns& netns) try {
   });
   if (!is_known) {
     registry_.admit({name, folder_ / name, base::in_netns(netns.descriptor.get(), list_addresses), tenant_},
-                    true);
+                    Registry::Entrance::kDiscovered);
   }
   register_addresses(name);
 } catch (const std::exception& error) {
@@ -126,7 +126,8 @@ void Discovery::register_addresses(const std::string& name) {
   try {
     control::VmSpec spec = vm->spec;
     spec.addresses = base::in_netns(vm->netns.descriptor.get(), list_addresses);
-    if (!vm->departed && spec.addresses != vm->spec.addresses) registry_.admit(spec, true);
+    if (!vm->departed && spec.addresses != vm->spec.addresses)
+      registry_.admit(spec, Registry::Entrance::kDiscovered);
   } catch (const std::exception& error) {
     log::warning("addresses_not_updated", {{"name", name}, {"error", error.what()}});
   }

@@ -136,11 +136,11 @@ json Host::obey(const json& request) {
     return present ? report_connections(registry_.vm(name()), guests_) : json::array();
   }
   if (command == "add" || command == "arrive") {
-    const bool is_rollback = command == "arrive" && request.value("netns", "").empty();
-    const uint64_t incarnation =
-        is_rollback ? registry_.admit(registry_.vm(name()).spec, registry_.vm(name()).discovered)
-                    : registry_.admit(request.get<control::VmSpec>());
-    return {{"incarnation", incarnation}};
+    if (command == "arrive" && request.value("netns", "").empty()) {
+      return {{"incarnation", registry_.roll_back_departure(name())}};
+    }
+    const auto entrance = command == "add" ? Registry::Entrance::kAdded : Registry::Entrance::kArrived;
+    return {{"incarnation", registry_.admit(request.get<control::VmSpec>(), entrance)}};
   }
   if (command == "depart") {
     registry_.depart(name(), request.value("to", ""));

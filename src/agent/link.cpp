@@ -132,6 +132,7 @@ std::vector<Pair> Link::seal() {
     if (channel::seal(ring) != 0 && !dead[side]) set_linger(tenant(slot, side));
   });
   header().state.fetch_or(Header::kSealed);
+  mark_sealed(memfd_->get());
   each_ring([](channel::Ring& ring, uint32_t, int) { wake_sleepers(ring); });
   for (const End& end : ends_) end.session->announce_seal();
   return std::exchange(waiting_, {});

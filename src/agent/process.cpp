@@ -57,6 +57,14 @@ std::optional<Located> locate(pid_t pid) {
   return std::nullopt;
 }
 
+std::vector<Located> live_processes() {
+  std::vector<Located> all;
+  for (const pid_t pid : all_processes()) {
+    if (const auto located = locate(pid)) all.push_back(*located);
+  }
+  return all;
+}
+
 Process::Process(pid_t pid) : pid_(pid), folder_(open_at(AT_FDCWD, fmt::format("/proc/{}", pid))) {}
 
 std::string Process::read(const std::string& file) const {

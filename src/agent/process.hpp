@@ -23,6 +23,7 @@ struct Located {
   ino_t netns;
 };
 std::optional<Located> locate(pid_t pid);
+std::vector<Located> live_processes();
 
 // Stays with one process even if its id is reused.
 class Process {

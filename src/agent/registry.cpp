@@ -67,6 +67,7 @@ std::vector<VmRecord> Registry::records() const {
 }
 
 void Registry::restore(const std::vector<VmRecord>& records) {
+  for (const Located& process : live_processes()) older_namespaces_.insert(process.netns);
   std::vector<Member*> present;
   for (const VmRecord& record : records) {
     try {
@@ -85,6 +86,7 @@ void Registry::restore(const std::vector<VmRecord>& records) {
         if (taken.by_root) throw;
         log::warning("vm_stays_on_tcp", {{"vm", record.spec.name}, {"error", taken.what()}});
       }
+      older_namespaces_.erase(member.vm->netns.inode);
       const auto [entry, is_new] = members_.emplace(record.spec.name, std::move(member));
       if (is_new && !record.departed) present.push_back(&entry->second);
     } catch (const std::exception& error) {
@@ -144,7 +146,12 @@ void Registry::make_way(const control::VmSpec& spec, const Netns& netns) {
   if (twin != members_.end()) remove(std::string(twin->first), false);
 }
 
-uint64_t Registry::admit(control::VmSpec spec, bool discovered) {
+uint64_t Registry::roll_back_departure(const std::string& name) {
+  return admit(vm(name).spec, vm(name).discovered ? Entrance::kDiscovered : Entrance::kArrived);
+}
+
+uint64_t Registry::admit(control::VmSpec spec, Entrance entrance) {
+  const bool discovered = entrance == Entrance::kDiscovered;
   Netns netns(spec.netns);
   check(spec, netns, discovered);
   make_way(spec, netns);
@@ -152,8 +159,10 @@ uint64_t Registry::admit(control::VmSpec spec, bool discovered) {
   auto entry = members_.find(name);
   if (entry == members_.end()) {
     if (spec.incarnation == 0) spec.incarnation = new_incarnation();
-    const bool never_used = !netns.had_sockets;
-    Member member{std::make_unique<Vm>(loop_, quotas_, spec, std::move(netns)), nullptr, never_used};
+    // A VM that arrives was sealed as it departed, unless it has been here all along and was forgotten.
+    const bool is_older = older_namespaces_.erase(netns.inode) > 0;
+    const bool is_clean = !netns.has_unix_sockets || (entrance == Entrance::kArrived && !is_older);
+    Member member{std::make_unique<Vm>(loop_, quotas_, spec, std::move(netns)), nullptr, is_clean};
     member.door = guests_.make_door(*member.vm);
     entry = members_.emplace(name, std::move(member)).first;
     open_after_sweep(entry->second);

@@ -16,6 +16,8 @@ class Registry {
  public:
   static constexpr size_t kMostVms = 1024;
 
+  enum class Entrance { kAdded, kArrived, kDiscovered };
+
   struct Member {
     std::unique_ptr<Vm> vm;
     std::shared_ptr<Door> door;  // null while departed
@@ -36,7 +38,8 @@ class Registry {
   [[nodiscard]] std::vector<VmRecord> records() const;
 
   // For a VM that starts, arrives, stays after all, or has new addresses. Returns its incarnation.
-  uint64_t admit(control::VmSpec spec, bool discovered = false);
+  uint64_t admit(control::VmSpec spec, Entrance entrance);
+  uint64_t roll_back_departure(const std::string& name);
   void depart(const std::string& name, const std::string& destination);
   void remove(const std::string& name, bool crashed);
   // Sends every connection back to TCP, before the agent stops.
@@ -60,6 +63,7 @@ class Registry {
   fleet::Watch& watch_;
   std::function<void()> changed_;
   std::map<std::string, Member> members_;
+  std::set<ino_t> older_namespaces_;  // those that had processes when this worker started
 };
 
 }  // namespace nearwire::agent

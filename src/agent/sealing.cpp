@@ -3,6 +3,7 @@
 #include <linux/futex.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -68,6 +69,10 @@ void send_probe(const Tenant& sender) {
   uint32_t lent = before | Tenancy::kLingerBegun;
   if (!sender.tenancy.state.compare_exchange(lent, before))
     sender.tenancy.state.fetch_or(Tenancy::kLingerDone);
+}
+
+void mark_sealed(int memfd) {
+  fchmod(memfd, ACCESSPERMS | S_ISVTX);
 }
 
 void wake_sleepers(channel::Ring& ring) {

@@ -35,6 +35,9 @@ void set_linger(const Tenant& reader);
 // Sends a window probe on the kernel's connection, so that firewalls on its way keep their state.
 void send_probe(const Tenant& sender);
 
+// Tells a hypervisor that the channel is sealed, in a place that a scribbling guest does not reach.
+void mark_sealed(int memfd);
+
 // Even if `sleeping` is clear: whoever cleared it may have been frozen or killed before it could wake anyone.
 void wake_sleepers(channel::Ring& ring);
 

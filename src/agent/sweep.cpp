@@ -27,8 +27,12 @@ class Sweep {
       if (!name) continue;
       if (name->layout_version != channel::kLayoutVersion) {
         all_sealed = false;
-      } else if (const auto memory = map_foreign_memfd<channel::Channel>(process.open(memfd).get())) {
+        continue;
+      }
+      const base::Descriptor file = process.open(memfd);
+      if (const auto memory = map_foreign_memfd<channel::Channel>(file.get())) {
         seal(vm, process, *name, *memory);
+        mark_sealed(file.get());
       }
     }
     for (const auto& memfd : memfds) {
@@ -100,10 +104,9 @@ std::vector<const Vm*> sweep(const std::vector<Vm*>& vms, Ledger& ledger) {
   std::map<ino_t, Vm*> by_netns;
   for (Vm* vm : vms) by_netns.emplace(vm->netns.inode, vm);
   Sweep pass(ledger);
-  for (const pid_t pid : all_processes()) {
-    const auto located = locate(pid);
-    const auto vm = located ? by_netns.find(located->netns) : by_netns.end();
-    if (vm != by_netns.end() && !pass.visit(*vm->second, Process(located->task)))
+  for (const Located& process : live_processes()) {
+    const auto vm = by_netns.find(process.netns);
+    if (vm != by_netns.end() && !pass.visit(*vm->second, Process(process.task)))
       unsealed.push_back(vm->second);
   }
   if (pass.channels_sealed() > 0) log::info("orphans_sealed", {{"channels", pass.channels_sealed()}});

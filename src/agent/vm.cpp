@@ -5,6 +5,8 @@
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 
+#include <fstream>
+
 #include "agent/process.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
@@ -25,7 +27,9 @@ Netns::Netns(const std::string& path) : descriptor(base::open_file(path, O_RDONL
   }
   inode = file.st_ino;
   const base::NetnsVisit visit(descriptor.get());
-  had_sockets = !base::read_file("/proc/thread-self/net/sockstat").starts_with("sockets: used 0\n");
+  std::ifstream table("/proc/thread-self/net/unix");
+  std::string line;
+  has_unix_sockets = std::getline(table, line) && std::getline(table, line);  // after the heading
   const base::Descriptor probe(
       base::check(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot use {}", path));
   cookie = socket_option<uint64_t>(probe.get(), SO_NETNS_COOKIE);

@@ -25,9 +25,9 @@ struct Netns {
   explicit Netns(const std::string& path);
 
   base::Descriptor descriptor;
-  ino_t inode = 0;      // as processes name it; reused once the namespace is gone
-  uint64_t cookie = 0;  // never reused
-  bool had_sockets = false;
+  ino_t inode = 0;                // as processes name it; reused once the namespace is gone
+  uint64_t cookie = 0;            // never reused
+  bool has_unix_sockets = false;  // as any process that has met an agent does
 };
 
 // What the agent holds for one registered VM.

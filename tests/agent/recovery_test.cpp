@@ -97,6 +97,15 @@ TEST_F(Recovery, AVmThatIsRegisteredAgainIsSweptBeforeItDeparts) {
   EXPECT_TRUE(client_seat().sealed());
 }
 
+TEST_F(Recovery, SoIsOneThatIsSaidToArriveButWasHereBeforeTheAgent) {
+  host.agent.remove("vm0");
+  host.replace_worker(SIGKILL);
+  client_seat().incoming().tail.store(0);
+  host.agent.arrive(host.spec(0));
+  host.agent.depart("vm0");
+  EXPECT_TRUE(client_seat().sealed());
+}
+
 TEST_F(Recovery, AChannelOfAnotherLayoutStopsADeparture) {
   const agent::ChannelName name{channel::kLayoutVersion + 1, 1, {getpid(), getpid()}};
   const base::Descriptor memfd(memfd_create(name.text().c_str(), MFD_CLOEXEC));

@@ -54,8 +54,9 @@ def test_bad_requests_get_errors(agent, folder):
     with socket.socket(socket.AF_UNIX) as control:
         control.connect(str(folder / "state/control.sock"))
         answers = control.makefile()
-        for request in [b"", b"\xff", b"[]", b"[" * 30000 + b"]" * 30000, b'{"version": 99, "command": "status"}',
-                        b'{"version": 1, "command": "new"}', b'{"version": 1, "command": "depart", "name": 1}']:
+        for request in [b"", b"\xff", b"[]", b"[" * 30000 + b"]" * 30000,
+                        b'{"version": 99, "command": "status"}', b'{"version": 1, "command": "new"}',
+                        b'{"version": 1, "command": "depart", "name": 1}']:
             control.sendall(request + b"\n")
             assert "error" in json.loads(answers.readline())
         control.sendall(b'{"version": 1, "command": "status", "from_a_later_version": true}\n')

@@ -45,7 +45,8 @@ def two_vms(agent):
 
 def start_echo(agent, address, port=PORT, client="a", server="b"):
     def peer(vm, *args, **options):
-        return agent.start("ip", "netns", "exec", vm, NEARWIRE, "run", "--", PYTHON, ECHO_PEER, *args, **options)
+        inside = ["ip", "netns", "exec", vm]
+        return agent.start(*inside, NEARWIRE, "run", "--", PYTHON, ECHO_PEER, *args, **options)
 
     peer(server, PORT).wait_for_output("listening")
     return peer(client, port, address, stdin=subprocess.PIPE)

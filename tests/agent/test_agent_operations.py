@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import signal
 import time
 
@@ -78,11 +79,11 @@ def test_leaving_drops_no_connection(lab):
     os.kill(host0(lab)["pid"], signal.SIGTERM)
 
     def received():
-        return lab.run("vm1", "ss", "-Htin", "state", "established", plain=True).stdout
+        sockets = lab.run("vm1", "ss", "-Htin", "state", "established", plain=True).stdout
+        return int(re.search(r"bytes_received:(\d+)", sockets)[1])
 
     before = received()
-    wait_until(lambda: received().partition("bytes_received")[2][:12] != before.partition("bytes_received")[2][:12],
-               "bytes on TCP")
+    wait_until(lambda: received() > before + 100_000, "bytes on TCP")
     client.finish()
 
 
