@@ -10,6 +10,8 @@
 // bytes are in place. So a write is wholly before a disarm or a seal, or it fails and is made again over TCP.
 #pragma once
 
+#include <algorithm>
+
 #include "channel/pool.hpp"
 
 namespace nearwire::channel {
@@ -37,9 +39,13 @@ class Writer {
   // Changes whenever the reader reads, from the ring or from TCP.
   [[nodiscard]] uint64_t reader_progress() const { return ring_->consumed.load() + ring_->tcp_taken.load(); }
 
+  // Lets the writer be less far ahead than kRingBytes, though always by one whole record.
+  void set_limit(uint32_t bytes) { limit_ = std::clamp(bytes, kMaxRecordBytes, kRingBytes); }
+  [[nodiscard]] bool is_within_limit(uint32_t length) const { return unread() <= limit_ - length; }
+
   // For 1 to kMaxRecordBytes bytes.
   Draft reserve(uint32_t length) {
-    if (unread() > kRingBytes - length) return {};
+    if (!is_within_limit(length)) return {};
     const Extent extent = take_chunks(*channel_, chunks_for(length));
     if (extent.chunks == 0) return {};
     return {extent, record_at(*channel_, extent.first) + sizeof(RecordHeader)};
@@ -89,6 +95,7 @@ class Writer {
   Ring* ring_ = nullptr;
   uint32_t written_ = 0;
   uint32_t newest_ = 0;
+  uint32_t limit_ = kRingBytes;
 };
 
 }  // namespace nearwire::channel

@@ -74,6 +74,7 @@ bool save_unread(Socket& socket, bool kernel_too) {
   Residue* residue = Residue::create(in_ring + in_kernel);
   if (residue == nullptr) return false;
   residue->grow(in_ring);
+  residue->sends_in_kernel.store(socket.out.tcp.calls);
   // Before the ring says that the bytes are read: from then on only the linger tells the writer of their
   // loss.
   residue->hold_linger(socket.descriptor, socket.programs_linger);
@@ -163,6 +164,14 @@ void load_options(Socket& socket) {
   socket.nonblocking = (sys(SYS_fcntl, socket.descriptor, F_GETFL) & O_NONBLOCK) != 0;
   socket.receive_timeout = timeout_option(socket.descriptor, SO_RCVTIMEO);
   socket.send_timeout = timeout_option(socket.descriptor, SO_SNDTIMEO);
+  // A program that sizes its send buffer is asking for back-pressure.
+  constexpr int kSendBufferLocked = 1;
+  int locks = 0;
+  uint32_t size = 0;
+  if (get_option(socket.descriptor, SOL_SOCKET, SO_BUF_LOCK, locks) && (locks & kSendBufferLocked) != 0 &&
+      get_option(socket.descriptor, SOL_SOCKET, SO_SNDBUF, size)) {
+    socket.out.ring.set_limit(size);
+  }
 }
 
 bool slot_is_spent(Socket& socket) {

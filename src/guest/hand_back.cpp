@@ -90,7 +90,7 @@ void hand_back(Socket& socket, int descriptor) {
     const Residue::Turn turn(residue);
     const auto put_back = has_two_free_descriptors(descriptor) ? requeue : requeue_in_child;
     // A send that is already in the kernel could land in the socket's own receive queue.
-    if (residue->unread() > 0 && (socket.out.tcp.calls != 0 || !put_back(descriptor, *residue))) {
+    if (residue->unread() > 0 && (residue->sends_in_kernel.load() != 0 || !put_back(descriptor, *residue))) {
       reset_connection(socket, descriptor);
     }
     residue->consume(residue->unread(), descriptor);

@@ -102,7 +102,8 @@ void review_options(Socket& socket) {
 
 long set_socket_option(Socket& socket, const Call& call) {
   if (is_option(call, SOL_SOCKET, SO_LINGER)) return set_linger(socket, call);
-  if (is_option(call, SOL_SOCKET, SO_RCVTIMEO) || is_option(call, SOL_SOCKET, SO_SNDTIMEO)) {
+  if (is_option(call, SOL_SOCKET, SO_RCVTIMEO) || is_option(call, SOL_SOCKET, SO_SNDTIMEO) ||
+      is_option(call, SOL_SOCKET, SO_SNDBUF) || is_option(call, SOL_SOCKET, SO_SNDBUFFORCE)) {
     return change_and_reload(socket, call);
   }
   if (changes_the_stream(call)) lock_and_pin(socket);

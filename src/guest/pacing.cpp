@@ -24,8 +24,7 @@ bool happens_within(int64_t duration, Happened&& happened) {
 // True if the agent has answered, perhaps with more blocks.
 bool grow_pool(const Socket& socket) {
   const channel::Header& header = socket.mapping->shared->header;
-  if (socket.out.ring.unread() > channel::kRingBytes - channel::kBlockBytes || header.starved.load() != 0)
-    return false;
+  if (!socket.out.ring.is_within_limit(channel::kMaxRecordBytes) || header.starved.load() != 0) return false;
   const uint32_t before = header.block_limit.load();
   ask_for_blocks(*socket.mapping);
   happens_within(kGrowWait,

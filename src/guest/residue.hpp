@@ -38,6 +38,9 @@ class Residue {
   void hold_linger(int descriptor, const linger& programs);
   [[nodiscard]] const linger& programs_linger() const { return programs_linger_; }
 
+  // Calls of any holder that may be asleep in the kernel's socket, which then cannot be rebuilt.
+  Atomic<uint32_t> sends_in_kernel;
+
  private:
   Atomic<uint32_t> turn_;  // the id of the process that has it, or 0
   linger programs_linger_;

@@ -65,12 +65,15 @@ class Transmission {
     }
     Residue* residue = socket_.residue.load();
     if (residue != nullptr || waited_) load_options(socket_);
-    // With a residue, no call may sleep in the kernel's socket: see Residue::Turn.
-    if ((residue != nullptr || waited_ || transfer_.done > 0) && (transfer_.takes_flags || !may_block())) {
+    // With a residue, or a slot that may leave one, no call may sleep in the kernel's socket: see
+    // Residue::Turn.
+    if ((slot_ != nullptr || residue != nullptr || waited_ || transfer_.done > 0) &&
+        (transfer_.takes_flags || !may_block())) {
       const Residue::Turn turn(residue);
       if (!write_kernel_at_once()) return Next::kReturn;
       return Next::kAwaitKernel;
     }
+    if (residue != nullptr) residue->sends_in_kernel.fetch_add(1);
     begin_kernel_call(0);
     return Next::kKernel;
   }
@@ -203,6 +206,7 @@ class Transmission {
     const OnExit counted([&] {
       const Locked locked(socket_.out.lock);
       end_kernel_call(result);
+      if (Residue* residue = socket_.residue.load()) residue->sends_in_kernel.fetch_sub(1);
     });
     result = front::block(call_);
     if (result < 0) settle(result == kRestart && waited_ ? interrupted(deadline_) : result);

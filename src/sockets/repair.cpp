@@ -326,6 +326,8 @@ void rebuild(int socket, const Image& image) {
   const int grown = std::max(receive_buffer, std::min(receive_room, kMostGrownBuffer));
   const bool locked = (locks.value() & kReceiveBufferLocked) != 0;
   set_option(socket, SOL_SOCKET, SO_RCVBUFFORCE, locked ? receive_buffer : grown);
+  // The kernel announces room only if a poll has found none. A sleeper that polled meanwhile has not asked.
+  polls(socket, POLLOUT);
 }
 
 void resume(int socket) {

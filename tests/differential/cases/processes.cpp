@@ -237,6 +237,24 @@ CASE(Exec, WithMegabytesUnread) {
   EXPECT_EQ(exit_status(child), 0);
 }
 
+CASE(Exec, WhileAnotherThreadIsBlockedWriting) {
+  put(a, "unread");
+  const size_t filled = fill(b);
+  const std::string bytes = pattern(1 << 20, filled);
+  const auto spawn_and_drain = [&] {
+    char* nothing = nullptr;
+    const pid_t child = fork();
+    if (child == 0) _exit(execle("/bin/true", "true", nullptr, &nothing));
+    EXPECT_EQ(exit_status(child), 0);
+    std::string received(filled + bytes.size(), 0);
+    EXPECT_EQ(recv(a, received.data(), received.size(), MSG_WAITALL), std::ssize(received));
+    EXPECT_TRUE(same_bytes(received, pattern(received.size())));
+  };
+  EXPECT_GIVES(meanwhile([&] { return write(b, bytes.data(), bytes.size()); }, spawn_and_drain),
+               bytes.size());
+  EXPECT_EQ(take(b, 100), "unread");
+}
+
 CASE(Spawn, VforkChildRearrangesOnlyItsOwnDescriptors) {
   put(a, "hello world");
   const Echo echo(ECHO_PROGRAM, 70, 5);

@@ -288,6 +288,14 @@ CASE(Writing, BufferSizesReadBackDoubled) {
   EXPECT_TAKES(b, "hello");
 }
 
+CASE(Writing, SmallBuffersPushBackSoon) {
+  set_option(a, SO_SNDBUF, 4096);
+  set_option(b, SO_RCVBUF, 32'768);
+  const size_t written = fill(a);
+  EXPECT_LT(written, 200'000U);
+  EXPECT_TAKES(b, pattern(written));
+}
+
 HEAVY_CASE(Writing, MoreAndCorkGoOutByThemselves) {
   put(a, "one ");
   EXPECT_GIVES(send(a, "two ", 4, MSG_MORE), 4);
