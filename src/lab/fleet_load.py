@@ -57,7 +57,8 @@ class Machine:
         return json.loads(subprocess.check_output([self.command, *words]))
 
     def meters(self) -> Figures:
-        return {"seconds": time.monotonic(), "cpu": busy_seconds(), "agent_cpu": sum(map(cpu_seconds, self.agents)),
+        return {"seconds": time.monotonic(), "cpu": busy_seconds(),
+                "agent_cpu": sum(map(cpu_seconds, self.agents)),
                 "lab_cpu": cpu_seconds(Path(self.lab["cgroup"]))}
 
     def agent_mib(self) -> float:
@@ -70,8 +71,8 @@ class Services:
 
     def __init__(self, machine: Machine, plain: bool, options: list[str]) -> None:
         self.processes = [
-            subprocess.Popen([machine.command, "lab", "exec", *["--plain"] * plain, vm["name"], "--", machine.larkspur,
-                              "--control", f"--index={vm['name'].removeprefix('vm')}", *options],
+            subprocess.Popen([machine.command, "lab", "exec", *["--plain"] * plain, vm["name"], "--",
+                              machine.larkspur, "--control", f"--index={vm['name'][2:]}", *options],
                              stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
             for vm in machine.lab["vms"]]
 
@@ -158,11 +159,14 @@ def summarise(given: argparse.Namespace) -> None:
         rows = [describe(turn) for turn in turns if turn["path"] == path]
         for name in rows[0]:
             values = [row[name] for row in rows]
-            print(f"{path:<9}{name:<32}{statistics.median(values):>10.2f} ({min(values):.2f} to {max(values):.2f})")
+            middle = statistics.median(values)
+            print(f"{path:<9}{name:<32}{middle:>10.2f} ({min(values):.2f} to {max(values):.2f})")
+    print("Nearwire to TCP, the median machine in each round:")
     for name in ("requests per CPU-second", "requests per cgroup-second", "requests per second"):
-        ratios = [statistics.median(describe(machine[2 * number + 1])[name] / describe(machine[2 * number])[name]
-                                    for machine in machines) for number in range(len(machines[0]) // 2)]
-        print(f"{name}, Nearwire to TCP, the median machine in each round:", *(f"{ratio:.2f}" for ratio in ratios))
+        values_by_turn = [[describe(turn)[name] for turn in machine] for machine in machines]
+        ratios = [statistics.median(each[turn + 1] / each[turn] for each in values_by_turn)
+                  for turn in range(0, len(machines[0]), 2)]
+        print(f"{name:<32}", *(f"{ratio:.2f}" for ratio in ratios))
     for name in ("requests", "wrong", "errors", "failed_calls"):
         print(f"{name} in all: {sum(turn[name] for turn in turns)}")
 
@@ -171,7 +175,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
     runner = commands.add_parser("run", help="run this machine's share, in the lab that is up")
-    runner.add_argument("--prefix", type=Path, default=Path("build"), help="the folder that holds bin/nearwire")
+    runner.add_argument("--prefix", type=Path, default=Path("build"), help="holds bin/nearwire")
     runner.add_argument("--start", type=float, required=True, help="Unix time, a little ahead; also the seed")
     runner.add_argument("--rounds", type=int, default=3)
     runner.add_argument("--seconds", type=float, default=5, help="of each measurement")

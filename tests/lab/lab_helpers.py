@@ -78,7 +78,7 @@ class Channel:
     """A memfd laid out as a channel. Its first block is in use, and its second is free but has been used."""
 
     def __init__(self, sealed=True):
-        self.descriptor = os.memfd_create("nearwire-channel-test")
+        self.descriptor = os.memfd_create(f"nearwire-channel:{LAYOUT['version']}:test")
         os.ftruncate(self.descriptor, LAYOUT["size"])
         self.inode = os.fstat(self.descriptor).st_ino
         self.unread = random.randbytes(LAYOUT["block"])
@@ -92,7 +92,8 @@ class Channel:
 
 def start_subject(lab, vm, habit, *channels):
     descriptors = [channel.descriptor for channel in channels]
-    subject = lab.start(vm, SUBJECT, habit, *descriptors, plain=True, pass_fds=descriptors, stdin=subprocess.PIPE)
+    subject = lab.start(vm, SUBJECT, habit, *descriptors, plain=True, pass_fds=descriptors,
+                        stdin=subprocess.PIPE)
     subject.wait_for_output("ready")
     return subject
 
@@ -101,7 +102,7 @@ def channel_files(process):
     """Paths in /proc of the channels that a process has mapped."""
     for thread in os.listdir(f"/proc/{process.pid}/task"):
         if lines := Path(f"/proc/{thread}/maps").read_text().splitlines():
-            ranges = [line.split()[0] for line in lines if "/memfd:nearwire-channel-test" in line]
+            ranges = [line.split()[0] for line in lines if "/memfd:nearwire-channel:" in line]
             return [Path(f"/proc/{thread}/map_files/{addresses}") for addresses in ranges]
     return []
 

@@ -27,6 +27,8 @@ namespace {
 
 using nearwire::channel::Channel;
 
+constexpr uid_t kNobody = 65534;
+
 std::vector<Channel*> channels;
 std::atomic<int> signals_seen;
 
@@ -109,9 +111,14 @@ const std::map<std::string, void (*)()> kHabits = {
      }},
     {"confined",
      [] {
-       constexpr uid_t kNobody = 65534;
        require(chroot("/dev") == 0 && setuid(kNobody) == 0, "dropping privilege");
        fill_descriptor_table();
+       wait_for_the_end();
+     }},
+    {"threadless",
+     [] {
+       const rlimit none{0, 0};
+       require(setuid(kNobody) == 0 && setrlimit(RLIMIT_NPROC, &none) == 0, "dropping privilege");
        wait_for_the_end();
      }},
     {"unmapped",
@@ -150,9 +157,9 @@ int main(int argc, char** argv) {
   require(argc >= 2, "usage");
   const std::string habit = argv[1];
   if (habit == "layout") {
-    std::printf(R"({"size": %zu, "state": %zu, "free_chunks": %zu, "pool": %zu, "block": %u})",
+    std::printf(R"({"size": %zu, "state": %zu, "free_chunks": %zu, "pool": %zu, "block": %u, "version": %u})",
                 sizeof(Channel), offsetof(Channel, header.state), offsetof(Channel, free_chunks),
-                offsetof(Channel, pool), nearwire::channel::kBlockBytes);
+                offsetof(Channel, pool), nearwire::channel::kBlockBytes, nearwire::channel::kLayoutVersion);
     return 0;
   }
   for (int next = 2; next < argc && habit != "unmapped"; ++next) {

@@ -28,7 +28,9 @@ def unbuilt():
 
 
 def test_exec_becomes_the_program(lab, folder):
-    script = "import os, sys; print(os.getpid(), os.getcwd(), os.environ['WORD'], sys.argv[1:], input()); sys.exit(7)"
+    script = """import os, sys
+print(os.getpid(), os.getcwd(), os.environ["WORD"], sys.argv[1:], input())
+sys.exit(7)"""
     for plain in (True, False):
         program = lab.start("vm1", PYTHON, "-c", script, "[a,b]", "--json", "", plain=plain, cwd=folder,
                             env={"WORD": "kept"}, stdin=subprocess.PIPE)
@@ -82,8 +84,8 @@ def test_a_vm_stops_in_order_and_starts_as_a_new_incarnation(lab):
     deaf.wait_for_output("ready")
     lab.cli("lab", "stop", "vm0")
     assert (polite.wait(30), deaf.wait(30)) == (-signal.SIGTERM, -signal.SIGKILL)
-    for command in (["exec", "vm0", "--", "true"], ["migrate", "vm0", "host1"], ["stop", "vm0"], ["crash", "vm0"]):
-        assert "vm0 has stopped" in refusal(lab, "lab", *command)
+    for command in ("exec vm0 -- true", "migrate vm0 host1", "stop vm0", "crash vm0"):
+        assert "vm0 has stopped" in refusal(lab, "lab", *command.split())
 
     lab.cli("lab", "start", "vm0", "--host", "host1")
     after = listing(lab)["vm0"]

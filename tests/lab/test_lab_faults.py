@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 from harness import PYTHON, wait_until
-from lab_helpers import (Channel, channel_inodes, in_background, is_frozen, listing, pings, refusal, serve_echo,
-                         start_subject)
+from lab_helpers import (Channel, channel_inodes, in_background, is_frozen, listing, pings, refusal,
+                         serve_echo, start_subject)
 
 LISTENER = """
 import socket, sys

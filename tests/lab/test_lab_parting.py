@@ -40,7 +40,8 @@ def test_the_copy_has_the_bytes_in_use_and_no_others(lab):
     os.pwrite(channel.descriptor, b"written after the move", LAYOUT["pool"])
     assert unread_bytes(copy) == channel.unread
     assert report["copied_bytes"] == copy.stat().st_blocks * 512 == PAGE + LAYOUT["block"]
-    flags = re.search(r"nearwire-channel-test.*?VmFlags:(.*?)\n", Path(f"/proc/{moved.pid}/smaps").read_text(), re.S)
+    mappings = Path(f"/proc/{moved.pid}/smaps").read_text()
+    flags = re.search(r"nearwire-channel:.*?VmFlags:(.*?)\n", mappings, re.S)
     assert "dc" in flags[1].split(), "MADV_DONTFORK was lost"
     lab.verify()
     moved.finish()
@@ -56,7 +57,8 @@ def test_processes_of_one_vm_share_one_copy(lab):
     assert set(map(unread_bytes, channel_files(subjects[0]))) == {channel.unread for channel in channels}
 
 
-@pytest.mark.parametrize("habit", ["idle", "count", "churn", "vfork", "seccomp", "confined", "leaderless", "poll"])
+@pytest.mark.parametrize("habit", ["idle", "count", "churn", "vfork", "seccomp", "confined", "threadless",
+                                   "leaderless", "poll"])
 def test_a_process_is_not_disturbed(lab, habit):
     channel = Channel()
     subject = start_subject(lab, "vm0", habit, channel)
@@ -70,12 +72,13 @@ def test_a_process_is_not_disturbed(lab, habit):
     subject.finish()
 
 
-def test_nothing_is_left_in_the_process(lab):
+@pytest.mark.parametrize("habit", ["idle", "threadless"])
+def test_nothing_is_left_in_the_process(lab, habit):
     def outline():
         maps = [line.split()[:2] for line in Path(f"/proc/{subject.pid}/maps").read_text().splitlines()]
         return maps, os.listdir(f"/proc/{subject.pid}/fd"), os.listdir(f"/proc/{subject.pid}/task")
 
-    subject = start_subject(lab, "vm0", "idle", Channel())
+    subject = start_subject(lab, "vm0", habit, Channel(), Channel())
     before = outline()
     bounce(lab, 2)
     assert outline() == before
@@ -138,6 +141,15 @@ def test_an_unsealed_channel_keeps_the_vm_where_it_is(lab):
     assert set(channel_inodes(subject)) == {channel.inode for channel in channels}
     assert not is_frozen(lab, "vm0")
     subject.finish()
+
+
+def test_a_scribbled_header_does_not_undo_the_agents_seal(lab):
+    channel = Channel()
+    os.fchmod(channel.descriptor, 0o1777)
+    subject = start_subject(lab, "vm0", "idle", channel)
+    os.pwrite(channel.descriptor, b"\xfe" * 64, 0)
+    bounce(lab, 2)
+    assert channel_inodes(subject) != [channel.inode]
 
 
 def test_verify_finds_a_page_shared_between_hosts(lab):

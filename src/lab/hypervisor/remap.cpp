@@ -1,6 +1,7 @@
 // The borrowed thread starts one more, which drops the process's descriptor table for an empty one of its
 // own, connects to the hypervisor, and maps each memfd that it is sent. So a full table is no obstacle, and
-// the program's descriptors are never touched.
+// the program's descriptors are never touched. Where no thread may be started, the borrowed one makes the
+// same calls itself, one ptrace round each, and needs two free descriptors.
 #include "lab/hypervisor/remap.hpp"
 
 #include <fcntl.h>
@@ -16,6 +17,7 @@
 #include "base/files.hpp"
 #include "base/netns.hpp"
 #include "base/passing.hpp"
+#include "lab/wait.hpp"
 
 extern "C" const std::byte nearwire_batch_code[], nearwire_batch_code_end[];
 
@@ -37,6 +39,8 @@ struct Operands {
   alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(int))> control;
   uint64_t byte;
 };
+
+constexpr Call kSocketCall{SYS_socket, {AF_UNIX, SOCK_SEQPACKET}};
 
 constexpr uint64_t kOperandsAt = 4096;
 constexpr uint64_t kStepsAt = kOperandsAt + sizeof(Operands);
@@ -142,37 +146,83 @@ Operands operands_for(const Scratch& scratch, const Listener& listener) {
   return operands;
 }
 
+Call connect_call(uint64_t socket, uint64_t operands, socklen_t address_size) {
+  return {SYS_connect, {socket, operands + offsetof(Operands, address), address_size}};
+}
+
+Call receive_call(uint64_t socket, uint64_t operands) {
+  return {SYS_recvmsg, {socket, operands + offsetof(Operands, message)}};
+}
+
+// The last one closes the memfd.
+std::array<Call, 3> mapping_calls(const Mapping& mapping, uint64_t memfd) {
+  const uint64_t size = mapping.end - mapping.start;
+  const auto protection = static_cast<uint64_t>(mapping.protection);
+  return {{{SYS_mmap, {mapping.start, size, protection, MAP_SHARED | MAP_FIXED, memfd, mapping.offset}},
+           {SYS_madvise, {mapping.start, size, MADV_DONTFORK}},
+           {SYS_close, {memfd}}}};
+}
+
 std::vector<Step> steps_for(const std::vector<Mapping>& mappings, uint64_t operands, socklen_t address_size) {
   constexpr uint64_t kSocket = 0;
   constexpr uint64_t kMemfd = 1;
   std::vector<Step> steps{{{SYS_close_range, {0, ~0U, CLOSE_RANGE_UNSHARE}}},
-                          {{SYS_socket, {AF_UNIX, SOCK_SEQPACKET}}},
-                          {{SYS_connect, {kSocket, operands + offsetof(Operands, address), address_size}}}};
+                          {kSocketCall},
+                          {connect_call(kSocket, operands, address_size)}};
   for (const Mapping& mapping : mappings) {
-    const uint64_t size = mapping.end - mapping.start;
-    const auto protection = static_cast<uint64_t>(mapping.protection);
-    steps.insert(
-        steps.end(),
-        {{{SYS_recvmsg, {kSocket, operands + offsetof(Operands, message)}}},
-         {{SYS_mmap, {mapping.start, size, protection, MAP_SHARED | MAP_FIXED, kMemfd, mapping.offset}}},
-         {{SYS_madvise, {mapping.start, size, MADV_DONTFORK}}},
-         {{SYS_close, {kMemfd}}}});
+    steps.push_back({receive_call(kSocket, operands)});
+    for (const Call& call : mapping_calls(mapping, kMemfd)) steps.push_back({call});
   }
   steps.push_back({{SYS_exit}, 0});
   return steps;
 }
 
+bool send_memfd(const base::Descriptor& peer, int memfd) {
+  const std::array<std::byte, 1> byte{};
+  return base::send_message(peer.get(), byte, std::span(&memfd, 1), MSG_DONTWAIT) >= 0;
+}
+
+void replace_one_by_one(Borrowed& thread, const Scratch& scratch, const Listener& listener,
+                        const std::vector<Mapping>& mappings, const Replacement& replacement) {
+  constexpr char kWhat[] = "replacing a mapping";
+  const uint64_t operands = scratch.at(kOperandsAt);
+  const uint64_t socket = thread.call(kWhat, kSocketCall);
+  const Call close_socket{SYS_close, {socket}};
+  try {
+    thread.call(kWhat, connect_call(socket, operands, listener.address_size));
+    base::Descriptor peer;
+    if (!wait_until(std::chrono::seconds(1),
+                    [&] { return bool{peer = listener.accept_from(thread.id())}; })) {
+      base::fail("thread {} did not connect", thread.id());
+    }
+    for (const Mapping& mapping : mappings) {
+      if (!send_memfd(peer, replacement(mapping))) base::fail_errno("sending a memfd");
+      thread.call(kWhat, receive_call(socket, operands));
+      Operands received{};
+      thread.read(operands, std::as_writable_bytes(std::span(&received, 1)));
+      if (received.message.msg_controllen == 0) {
+        base::fail("thread {} may neither start a thread nor open two more descriptors", thread.id());
+      }
+      unsigned memfd = 0;
+      std::memcpy(&memfd, &received.control[CMSG_LEN(0)], sizeof memfd);
+      for (const Call& call : mapping_calls(mapping, memfd)) thread.call(kWhat, call);
+    }
+  } catch (const std::runtime_error&) {
+    thread.call(kWhat, close_socket);
+    throw;
+  }
+  thread.call(kWhat, close_socket);
+}
+
 // Returns early if the helper ends, whose results then say why.
 void feed(Helper& helper, Listener listener, pid_t thread, const std::vector<Mapping>& mappings,
-          const std::function<int(const Mapping&)>& replacement) {
+          const Replacement& replacement) {
   base::Descriptor peer;
   while (!(peer = listener.accept_from(thread))) {
     if (!helper.tend()) return;
   }
   for (const Mapping& mapping : mappings) {
-    const std::array<int, 1> memfd{replacement(mapping)};
-    const std::array<std::byte, 1> byte{};
-    while (base::send_message(peer.get(), byte, memfd, MSG_DONTWAIT) < 0) {
+    while (!send_memfd(peer, replacement(mapping))) {
       if (errno != EAGAIN || !helper.tend()) return;
       pollfd room{peer.get(), POLLOUT, 0};
       poll(&room, 1, 1);
@@ -183,7 +233,7 @@ void feed(Helper& helper, Listener listener, pid_t thread, const std::vector<Map
 }  // namespace
 
 void replace_mappings(Borrowed& thread, const std::vector<Mapping>& mappings,
-                      const std::function<int(const Mapping&)>& replacement) {
+                      const Replacement& replacement) {
   Listener listener(thread.id());
   const uint64_t size = kStepsAt + steps_for(mappings, 0, 0).size() * sizeof(Step);
   const Scratch scratch(thread, size, PROT_READ | PROT_WRITE | PROT_EXEC);
@@ -192,8 +242,10 @@ void replace_mappings(Borrowed& thread, const std::vector<Mapping>& mappings,
   thread.write(scratch.at(0), {nearwire_batch_code, nearwire_batch_code_end});
   thread.write(scratch.at(kOperandsAt), std::as_bytes(std::span(&operands, 1)));
   thread.write(scratch.at(kStepsAt), std::as_bytes(std::span(steps)));
+  const pid_t started = thread.start_thread(scratch.at(0), scratch.at(kStepsAt));
+  if (started == 0) return replace_one_by_one(thread, scratch, listener, mappings, replacement);
   {
-    Helper helper(thread.tracer(), thread.start_thread(scratch.at(0), scratch.at(kStepsAt)));
+    Helper helper(thread.tracer(), started);
     feed(helper, std::move(listener), thread.id(), mappings, replacement);
   }
   thread.read(scratch.at(kStepsAt), std::as_writable_bytes(std::span(steps)));

@@ -183,8 +183,13 @@ uint64_t Borrowed::call(const char* what, const Call& call) {
 }
 
 pid_t Borrowed::start_thread(uint64_t code, uint64_t argument) {
-  call("starting a thread",
-       {SYS_clone, {CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM}});
+  try {
+    call("starting a thread",
+         {SYS_clone, {CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM}});
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::resource_unavailable_try_again) throw;
+    return 0;
+  }
   tracer_.await(started_);
   user_regs_struct registers{};
   trace(PTRACE_GETREGS, started_, 0L, &registers);

@@ -60,6 +60,7 @@ class Borrowed {
   // Throws std::system_error, beginning with `what`, if the call fails.
   uint64_t call(const char* what, const Call& call);
   // Starts a thread in the process, at `code` with `argument` in rbx, no stack and all signals blocked.
+  // Returns 0 if a limit on processes forbids it.
   pid_t start_thread(uint64_t code, uint64_t argument);
 
   void read(uint64_t address, std::span<std::byte> bytes) const;
