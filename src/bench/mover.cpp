@@ -67,10 +67,8 @@ void Mover::time_return(lab::Vm vm, lab::Host host) {
   const auto start = Clock::now();
   const control::Client agent(rig_.lab().agent_folder(host));
   const auto carried = [&] {
-    const nlohmann::json vms = agent.status().at("vms");
-    const auto own =
-        std::ranges::find_if(vms, [&](const auto& each) { return each.at("name") == vm.name(); });
-    return own == vms.end() ? Carried{} : Carried::from(own->at("totals"));
+    const nlohmann::json vms = agent.status().at("vm_totals");
+    return vms.contains(vm.name()) ? Carried::from(vms[vm.name()]) : Carried{};
   };
   Carried before;
   Carried after = carried();
