@@ -9,10 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 SHARDS = int(os.environ.get("NEARWIRE_SHARDS", min(16, 3 * len(os.sched_getaffinity(0)))))
 
 
-def in_shards(work):
+def in_shards(work, count=SHARDS):
     """Returns work(0), work(1), ..., run side by side."""
-    with ThreadPoolExecutor(SHARDS) as pool:
-        return list(pool.map(work, range(SHARDS)))
+    with ThreadPoolExecutor(count) as pool:
+        return list(pool.map(work, range(count)))
 
 
 def serve_migrations(lab, start, vm_for):

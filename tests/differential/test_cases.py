@@ -5,21 +5,24 @@ NEARWIRE_CASES narrows the run to a GoogleTest pattern, such as 'Epoll.*'.
 
 import os
 import re
+from pathlib import Path
 
 import pytest
 from harness import TEST_BIN
 from mover import SHARDS, in_shards, serve_migrations
 
 PATTERNS = os.environ.get("NEARWIRE_CASES", "*").split(":")
+KNOWN_SOURCE = Path(__file__).parent / "cases" / "known_differences.cpp"
+KNOWN_DIFFERENCES = re.findall(r"CASE\(KnownDifference, (\w+)\)", KNOWN_SOURCE.read_text())
 STATES = ["kernel", "tcp", "rings", "sealed", "spilled", "migrating"]
 
 
-def run_cases(make_lab, program, state, patterns=PATTERNS, left_out="KnownDifference.*"):
-    labs = [make_lab(2, 1) for _ in range(SHARDS)]
+def run_cases(make_lab, program, state, patterns=PATTERNS, left_out="KnownDifference.*", shards=SHARDS):
+    labs = [make_lab(2, 1) for _ in range(shards)]
     selection = ":".join(f"{pattern}/{state}_v?" for pattern in patterns) + f"-{left_out}"
 
     def run_shard(shard):
-        env = {"GTEST_TOTAL_SHARDS": str(SHARDS), "GTEST_SHARD_INDEX": str(shard)}
+        env = {"GTEST_TOTAL_SHARDS": str(shards), "GTEST_SHARD_INDEX": str(shard)}
         # Both ends are in one VM, so without this they are never paired.
         env |= {"NEARWIRE_EAGER": "1"} if state != "tcp" else {}
         command = [TEST_BIN / program, f"--gtest_filter={selection}", "--gtest_brief=1"]
@@ -29,11 +32,11 @@ def run_cases(make_lab, program, state, patterns=PATTERNS, left_out="KnownDiffer
 
         return serve_migrations(labs[shard], start, lambda _: "vm0")
 
-    shards = in_shards(run_shard)
-    failures = "".join(shard.output() for shard in shards if shard.returncode != 0)
-    if any(shard.returncode != 0 for shard in shards):
+    runs = in_shards(run_shard, shards)
+    failures = "".join(run.output() for run in runs if run.returncode != 0)
+    if any(run.returncode != 0 for run in runs):
         pytest.fail(failures, pytrace=False)
-    passed = sum(int(re.search(r"PASSED +\] (\d+)", shard.output())[1]) for shard in shards)
+    passed = sum(int(re.search(r"PASSED +\] (\d+)", run.output())[1]) for run in runs)
     print(f"{passed} cases passed")
     assert passed > 0
 
@@ -43,7 +46,7 @@ def test_libc_front_end(make_lab, state):
     run_cases(make_lab, "differential", state)
 
 
+@pytest.mark.parametrize("name", KNOWN_DIFFERENCES)
 @pytest.mark.parametrize("state", ["kernel", pytest.param("rings", marks=pytest.mark.xfail(strict=True))])
-def test_known_difference(make_lab, state):
-    """docs/compatibility.md lists it."""
-    run_cases(make_lab, "differential", state, ["KnownDifference.*"], left_out="")
+def test_known_difference(make_lab, state, name):
+    run_cases(make_lab, "differential", state, [f"KnownDifference.{name}"], left_out="", shards=1)

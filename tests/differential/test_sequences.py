@@ -18,7 +18,15 @@ COUNT = int(os.environ.get("NEARWIRE_SEQUENCES", "2000"))
 VMS = ["vm0", "vm1"]
 
 
+def acknowledge_at_once(lab):
+    """Delayed ACKs would make some answers depend on a timer."""
+    for vm, peer in (VMS, reversed(VMS)):
+        for address in (lab.addr(peer), lab.addr(peer, ipv6=True)):
+            lab.run(vm, "ip", "route", "add", address, "dev", "eth0", "quickack", "1", plain=True)
+
+
 def run_driver(lab, seed, count):
+    acknowledge_at_once(lab)
     ends = []
     for plain in (True, False):
         for vm in VMS:

@@ -1,6 +1,5 @@
 // Reading and writing: flags, counts, bad buffers and back-pressure.
 #include <linux/sockios.h>
-#include <sys/mman.h>
 #include <sys/uio.h>
 
 #include <climits>
@@ -10,16 +9,6 @@
 
 namespace nearwire::differential {
 namespace {
-
-constexpr size_t kPage = 4096;
-
-// A page that can be used, just before one that cannot. Returns where they meet.
-char* edge_of_memory() {
-  auto* pages = static_cast<char*>(
-      mmap(nullptr, 2 * kPage, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
-  must(mprotect(pages + kPage, kPage, PROT_NONE), "mprotect");
-  return pages + kPage;
-}
 
 CASE(Reading, OneReadTakesEverythingThatArrived) {
   put(a, "one ");
@@ -197,20 +186,6 @@ CASE(BadBuffers, ProgramsOwnFaultHandlerIsNotCalled) {
   on_signal(SIGSEGV, [](int) { _exit(255); });
   put(a, "hello");
   EXPECT_GIVES(read(b, edge_of_memory(), 5), -EFAULT);
-  EXPECT_TAKES(b, "hello");
-}
-
-// The guest learns of a bad buffer from SIGSEGV.
-CASE(KnownDifference, BadBufferInAThreadThatBlocksEverySignal) {
-  put(a, "hello");
-  sigset_t all;
-  sigset_t seen;
-  sigfillset(&all);
-  sigdelset(&all, SIGALRM);  // the harness's
-  pthread_sigmask(SIG_SETMASK, &all, nullptr);
-  EXPECT_GIVES(read(b, edge_of_memory(), 5), -EFAULT);
-  pthread_sigmask(SIG_SETMASK, nullptr, &seen);
-  EXPECT_EQ(sigismember(&seen, SIGSEGV), 1);
   EXPECT_TAKES(b, "hello");
 }
 

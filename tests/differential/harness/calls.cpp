@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -43,6 +44,14 @@ void set_nonblocking(int socket, bool nonblocking) {
 void close_with_reset(int socket) {
   set_option(socket, SO_LINGER, linger{1, 0});
   must(close(socket), "close");
+}
+
+char* edge_of_memory() {
+  constexpr size_t kPage = 4096;
+  auto* pages = static_cast<char*>(
+      mmap(nullptr, 2 * kPage, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  must(mprotect(pages + kPage, kPage, PROT_NONE), "mprotect");
+  return pages + kPage;
 }
 
 std::string pattern(size_t size, uint64_t offset) {

@@ -44,6 +44,9 @@ void set_nonblocking(int socket, bool nonblocking = true);
 // Closes with linger {1,0}.
 void close_with_reset(int socket);
 
+// The end of a page that can be used, and the start of one that cannot.
+char* edge_of_memory();
+
 // The bytes from `offset` on of an endless stream that repeats at no power of two.
 std::string pattern(size_t size, uint64_t offset = 0);
 

@@ -9,6 +9,7 @@
 
 #include <iostream>
 #include <sstream>
+#include <utility>
 
 #include "harness/calls.hpp"
 #include "sequences/generate.hpp"
@@ -65,6 +66,7 @@ class Driver {
     uint64_t sent = 0;
     uint64_t taken = 0;
     bool refused = false;  // the reader may answer data with a reset
+    bool had_urgent = false;
   };
 
   Answer ask(int path, const Step& step) {
@@ -104,32 +106,31 @@ class Driver {
         ++totals_.sends;
         totals_.sends_on_rings += compare(step).ring_bytes > 0 ? 1 : 0;
         return;
+      case Action::kUrgent:
+        // Both are known differences, with a case each in cases/known_differences.cpp.
+        if (out.refused || std::exchange(out.had_urgent, true)) return;
+        undisturbed_ = false;
+        break;
       case Action::kShutdown:
       case Action::kClose:
       case Action::kReset:
         in.refused = true;
         [[fallthrough]];
-      case Action::kUrgent:
       case Action::kLowWater:
         undisturbed_ = false;
-        [[fallthrough]];
+        break;
       default:
-        compare(step);
+        break;
     }
+    compare(step);
   }
 
   Answer compare(Step step) {
     step.offset = from_[step.end].sent;
-    Answer answers[2];
+    const Answer kernel = ask(0, step);
+    const Answer nearwire = ask(1, step);
     const Action action = step.action;
     const bool sends = action == Action::kSend || action == Action::kUrgent;
-    for (int path = 0; path < 2; ++path) {
-      answers[path] = ask(path, step);
-      if (sends || action == Action::kShutdown || action == Action::kClose) {
-        ask(path, {Action::kAcknowledge, static_cast<uint8_t>(1 - step.end)});
-      }
-    }
-    const auto& [kernel, nearwire] = answers;
     log_ << step << " -> " << Outcome{kernel.result} << (nearwire.ring_bytes > 0 ? " (ring)\n" : "\n");
     if (!nearwire.same_as(kernel)) {
       log_ << "  but Nearwire gave " << Outcome{nearwire.result}

@@ -101,8 +101,7 @@ class End {
       case Action::kAccept:
         return begin(accept(listener_.get(), nullptr, nullptr));
       default:
-        const int on = 1;
-        return setsockopt(own, IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
+        throw std::invalid_argument("a step of the driver's own");
     }
   }
 

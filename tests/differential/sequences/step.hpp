@@ -31,12 +31,11 @@ enum class Action : uint8_t {
   kListen,  // gives the port
   kConnect,
   kAccept,
-  kAcknowledge,  // sends any delayed ACK now, so that no later step depends on the timer
 };
 inline constexpr const char* kActionNames[] = {
-    "send",    "urgent", "recv",     "poll",    "unread", "at_mark",    "error", "low_water",
-    "watch",   "events", "shutdown", "close",   "reset",  "duplicate",  "fork",  "pass",
-    "migrate", "rejoin", "listen",   "connect", "accept", "acknowledge"};
+    "send",      "urgent", "recv",    "poll",     "unread", "at_mark", "error",
+    "low_water", "watch",  "events",  "shutdown", "close",  "reset",   "duplicate",
+    "fork",      "pass",   "migrate", "rejoin",   "listen", "connect", "accept"};
 
 inline constexpr const char* kSendWays[] = {"write", "send", "writev", "sendmsg", "sendfile", "splice"};
 inline constexpr const char* kRecvWays[] = {"read",   "recv",  "readv",   "recvmsg", "peek",

@@ -1,0 +1,40 @@
+// What the kernel does and Nearwire does not. Each must pass on the one and fail on the other, and is listed
+// in docs/compatibility.md.
+#include "harness/suite.hpp"
+
+namespace nearwire::differential {
+namespace {
+
+// The guest learns of a bad buffer from SIGSEGV.
+CASE(KnownDifference, BadBufferInAThreadThatBlocksEverySignal) {
+  put(a, "hello");
+  sigset_t all;
+  sigset_t seen;
+  sigfillset(&all);
+  sigdelset(&all, SIGALRM);  // the harness's
+  pthread_sigmask(SIG_SETMASK, &all, nullptr);
+  EXPECT_GIVES(read(b, edge_of_memory(), 5), -EFAULT);
+  pthread_sigmask(SIG_SETMASK, nullptr, &seen);
+  EXPECT_EQ(sigismember(&seen, SIGSEGV), 1);
+  EXPECT_TAKES(b, "hello");
+}
+
+// The reader's kernel takes the first urgent byte for the very next in the stream, and then discards it.
+CASE(KnownDifference, SecondUrgentByteMakesTheFirstOrdinary) {
+  put(a, "ab");
+  EXPECT_GIVES(send(a, "c", 1, MSG_OOB), 1);
+  EXPECT_GIVES(send(a, "!", 1, MSG_OOB), 1);
+  EXPECT_EQ(take(b, 100), "abc");
+}
+
+// A hand-back restores the receive queue, which that byte never entered.
+CASE(KnownDifference, UrgentByteThatProvokedAResetSurvivesAHandOver) {
+  put(a, "unread");
+  EXPECT_GIVES(shutdown(b, SHUT_RDWR), 0);
+  EXPECT_GIVES(send(a, "!", 1, MSG_OOB), 1);
+  EXPECT_NE(fdopen(b, "r"), nullptr);
+  EXPECT_GIVES(mask(b, kPri), kPri | kHup | kErr);
+}
+
+}  // namespace
+}  // namespace nearwire::differential
