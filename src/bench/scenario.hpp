@@ -18,7 +18,7 @@ struct Settings {
   int rounds = 3;
   std::optional<uint64_t> seed;
   std::optional<double> seconds;
-  double warmup = 2;
+  double warmup = 3;
   int mtu = RigShape{}.mtu;
 
   std::optional<int> hosts;
