@@ -20,5 +20,5 @@ set_target_properties(chaos-stream chaos-check PROPERTIES RUNTIME_OUTPUT_DIRECTO
 install(TARGETS chaos-stream chaos-check DESTINATION lib/nearwire)
 
 add_library(nearwire_chaos STATIC census.cpp havoc.cpp run.cpp workload.cpp)
-target_link_libraries(nearwire_chaos PUBLIC nearwire_chaos_record nearwire_lab)
+target_link_libraries(nearwire_chaos PUBLIC nearwire_chaos_record nearwire_lab nearwire_sockets)
 target_link_libraries(nearwire_parts INTERFACE nearwire_chaos)

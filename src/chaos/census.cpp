@@ -1,12 +1,16 @@
 #include "chaos/census.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <fstream>
 
+#include "base/files.hpp"
+#include "base/netns.hpp"
 #include "channel/layout.hpp"
 #include "control/client.hpp"
 #include "lab/agents.hpp"
+#include "sockets/diag.hpp"
 
 namespace nearwire::chaos {
 namespace {
@@ -46,6 +50,42 @@ Figures count_programs(const std::vector<pid_t>& processes) {
   int64_t mappings = 0;
   for (const pid_t process : processes) mappings += count_mappings(process, channel::kMemfdPrefix);
   return {{"programs.channel_mappings", mappings}};
+}
+
+void examine_stalls(const lab::Lab& lab, const std::vector<End>& ends, TimelineWriter& timeline) {
+  std::map<std::string, std::set<sockets::Flow>> flows_by_address;
+  for (const End& end : ends) {
+    if (end.role != Role::kCaller || end.established == 0 || now() - end.waiting_since() < 3 * kSecond)
+      continue;
+    const sockets::Flow flow{sockets::Endpoint::parse(to_string(end.local)),
+                             sockets::Endpoint::parse(to_string(end.remote))};
+    flows_by_address[to_string(end.local.address)].insert(flow);
+    flows_by_address[to_string(end.remote.address)].insert(flow.reversed());
+  }
+  for (const lab::Vm vm : lab.vms()) {
+    const auto flows = flows_by_address.find(vm.ipv4());
+    if (flows == flows_by_address.end()) continue;
+    std::vector<sockets::TcpSocket> all;
+    try {
+      all = base::in_netns(base::open_file(lab.netns(vm.name()), O_RDONLY).get(),
+                           [] { return sockets::Diag().list(true); });
+    } catch (const std::system_error&) {
+      continue;  // it has crashed
+    }
+    for (const sockets::TcpSocket& socket : all) {
+      if (!flows->second.contains(socket.flow)) continue;
+      // The kernel's timers may be an eighth late.
+      const Time timeout = Time{socket.info.tcpi_rto} * 1000 / 8 * 9;
+      const Time retry = now() - socket.info.tcpi_last_data_sent * kMillisecond + timeout;
+      timeline.add({{"socket",
+                     {{"local", socket.flow.local.text()},
+                      {"remote", socket.flow.remote.text()},
+                      {"at", now()},
+                      {"unread", socket.unread},
+                      {"unacked", socket.unacknowledged},
+                      {"retry", socket.info.tcpi_retransmits > 0 ? retry : 0}}}});
+    }
+  }
 }
 
 void AgentWatch::sample() {

@@ -18,6 +18,9 @@ Figures count_agents(const lab::Lab& lab);
 Figures count_programs(const std::vector<pid_t>& processes);
 int64_t count_descriptors(pid_t process);
 
+// Enters in the timeline what the kernel says of both ends of each of these callers that has waited long.
+void examine_stalls(const lab::Lab& lab, const std::vector<End>& ends, TimelineWriter& timeline);
+
 // What the agents were seen to do during a run.
 class AgentWatch {
  public:

@@ -119,6 +119,19 @@ std::vector<const Fault*> Evidence::faults_around(const End& end, Interval durin
   return found;
 }
 
+std::vector<SocketState> Evidence::socket_states(const End& end, Interval during) const {
+  std::vector<SocketState> found;
+  for (const auto& flow : {std::pair(end.local, end.remote), std::pair(end.remote, end.local)}) {
+    const auto states = timeline_.sockets.find(flow);
+    if (states == timeline_.sockets.end()) continue;
+    std::ranges::copy_if(states->second, std::back_inserter(found), [&](const SocketState& state) {
+      return state.at >= during.begin && state.at <= during.end;
+    });
+  }
+  std::ranges::sort(found, {}, &SocketState::at);
+  return found;
+}
+
 std::string Evidence::describe(const Witness& witness, Time moment) const {
   constexpr size_t kMostFaults = 12;
   const End& end = *witness.end;
@@ -130,6 +143,12 @@ std::string Evidence::describe(const Witness& witness, Time moment) const {
   text += witness.peer != nullptr
               ? describe_end(*witness.peer)
               : fmt::format("    no record of the other end, {}\n", to_string(end.remote));
+  const auto states = socket_states(end, {moment, witness.last_alive(timeline_.finish)});
+  for (const SocketState& state : std::span(states).last(std::min<size_t>(states.size(), 2))) {
+    text +=
+        fmt::format("    at {} one end's kernel had {} bytes unread and {} unacknowledged; next retry {}\n",
+                    clock_time(state.at), state.unread, state.unacked, clock_time(state.retry));
+  }
   const auto faults = faults_around(end, {moment - 4 * kSecond, moment + 2 * kSecond});
   for (const Fault* fault : std::span(faults).first(std::min(faults.size(), kMostFaults))) {
     const bool own = fault->hits(end.local.address);

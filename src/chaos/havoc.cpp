@@ -348,6 +348,7 @@ void Havoc::crash_host(Dice& dice) {
   });
   update([&] { host.held = host.closed = false; });
   std::vector<std::jthread> revivals;
+  revivals.reserve(victims.size());
   for (VmState* victim : victims) revivals.emplace_back([this, victim] { revive(*victim); });
 }
 

@@ -70,12 +70,12 @@ std::string EndJudge::explain_difference() const {
   const uint64_t first = end_.odd_offset - std::min(end_.odd_offset, kReach);
   std::vector<std::byte> nearby(2 * kReach);
   fill(witness_.key(), other(end_.role), first, nearby);
-  const auto found = std::ranges::search(nearby, odd);
-  if (found.empty() || odd.size() < sizeof(uint64_t)) {
+  const auto found = std::search(nearby.begin(), nearby.end(), odd.begin(), odd.end());
+  if (found == nearby.end() || odd.size() < sizeof(uint64_t)) {
     return fmt::format(": at offset {} came {:02x}", end_.odd_offset, fmt::join(odd, ""));
   }
   return fmt::format(": at offset {} came the bytes of offset {}", end_.odd_offset,
-                     first + (found.begin() - nearby.begin()));
+                     first + (found - nearby.begin()));
 }
 
 bool EndJudge::peer_died_by(Time moment) const {
@@ -190,6 +190,12 @@ void EndJudge::check_stall(Interval stall) {
         fault->kind == FaultKind::kPause || fault->kind == FaultKind::kLoss || separates(*fault);
     if (!disturbs || fault->during.begin > excused + patience) continue;
     excused = std::max(excused, 2 * fault->during.end - std::min(stall.begin, fault->during.end));
+  }
+  // If that retry too meets a blackout, the timeout doubles once more. Only the kernel's own word excuses
+  // that.
+  if (excused != stall.begin) {
+    for (const SocketState& state : evidence_.socket_states(end_, stall))
+      excused = std::max(excused, state.retry);
   }
   if (excused == stall.begin && !peer_gone)
     longest_quiet_stall = std::max(longest_quiet_stall, stall.length());

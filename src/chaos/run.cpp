@@ -16,7 +16,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Time kWarmUp = 2 * kSecond;
-constexpr Time kDrainPatience = 30 * kSecond;
+constexpr Time kDrainPatience = 90 * kSecond;  // only a wait for the record: the checker judges each stall
 // Idle memory is to be given back within 30 s.
 constexpr auto kSettlePatience = 40s;
 constexpr int64_t kMiB = 1 << 20;
@@ -69,9 +69,18 @@ void run_in(const lab::Lab& lab, const Settings& settings) {
   Workload workload(lab, settings, timeline);
   lab::for_each_at_once(lab.vms(), [&](lab::Vm vm) { workload.start(vm); });
   sleep_until(now() + kWarmUp);
-  cause_faults(lab, settings, workload, timeline);
-
-  workload.wind_up_streams(kDrainPatience);
+  {
+    const std::jthread examiner([&](const std::stop_token& stop) {
+      while (!lab::wait_until(2s, [&] { return stop.stop_requested(); })) {
+        std::vector<End> ends;
+        for (const lab::Vm vm : lab.vms())
+          std::ranges::copy(workload.open_ends(vm), std::back_inserter(ends));
+        examine_stalls(lab, ends, timeline);
+      }
+    });
+    cause_faults(lab, settings, workload, timeline);
+    workload.wind_up_streams(kDrainPatience);
+  }
   sleep_until(now() + static_cast<Time>(settings.linger_seconds * kSecond));
   workload.finish_larkspur();
   timeline.add({{"finish", now()}});

@@ -47,6 +47,10 @@ void take_line(Timeline& timeline, const json& line) {
     for (const auto& [name, value] : line["observed"].items()) {
       timeline.observed[name] = std::max(timeline.observed[name], value.get<int64_t>());
     }
+  } else if (line.contains("socket")) {
+    const json& socket = line["socket"];
+    timeline.sockets[{parse_endpoint(socket.at("local")), parse_endpoint(socket.at("remote"))}].push_back(
+        {socket.at("at"), socket.at("unread"), socket.at("unacked"), socket.at("retry")});
   } else if (line.contains("memory")) {
     timeline.memory.emplace_back(line["memory"].at("peak"), line["memory"].at("budget"));
   } else if (line.contains("trouble")) {

@@ -6,6 +6,7 @@
 //   {"larkspur": {"verified": N, "wrong": N, "failed": N}}
 //   {"memory": {"peak": N, "budget": N}}                          the fullest host's shared memory
 //   {"observed": {NAME: N, ...}}                                  reported, and not judged
+//   {"socket": {"local", "remote", "at", "unread", "unacked", "retry"}}   of a stalled connection
 //   {"trouble": TEXT, "at": T}                                    a command failed, or a program died
 //   unbidden
 //   {"finish": T}                                                 every connection should have ended by now
@@ -53,10 +54,19 @@ struct Fault {
   [[nodiscard]] bool is_crash() const { return kind == FaultKind::kVmCrash || kind == FaultKind::kHostCrash; }
 };
 
+// What the kernel said of one end of a connection whose caller was waiting long.
+struct SocketState {
+  Time at = 0;
+  uint32_t unread = 0;
+  uint32_t unacked = 0;
+  Time retry = 0;  // when it will next send bytes that were lost, if any were
+};
+
 using Figures = std::map<std::string, int64_t>;
 
 struct Timeline {
-  std::vector<Fault> faults;  // in order of their beginnings
+  std::vector<Fault> faults;                                                  // in order of their beginnings
+  std::map<std::pair<Endpoint, Endpoint>, std::vector<SocketState>> sockets;  // by local and remote
   Figures at_start;
   Figures at_end;
   Figures larkspur;

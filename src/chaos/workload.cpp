@@ -45,7 +45,7 @@ size_t Workload::slot(lab::Vm vm, int program) const {
 
 std::filesystem::path Workload::record_of(lab::Vm vm, int program) const {
   return settings_.folder /
-         fmt::format("{}-{}-{}{}", vm.name(), program, lives_[slot(vm, program)], kRecordExtension);
+         fmt::format("{}-{}-{}{}", vm.name(), program, lives_[slot(vm, program)].load(), kRecordExtension);
 }
 
 void Workload::launch(lab::Vm vm, bool plain, const std::vector<std::string>& command,
@@ -150,15 +150,20 @@ std::vector<pid_t> Workload::stream_processes() const {
   return processes;
 }
 
+std::vector<End> Workload::open_ends(lab::Vm vm) const {
+  std::vector<End> ends;
+  for (int program = 0; program < settings_.programs; ++program) {
+    const std::filesystem::path path = record_of(vm, program);
+    if (!exists(path)) continue;  // it is starting
+    std::ranges::copy_if(read_record(path).ends, std::back_inserter(ends),
+                         [](const End& end) { return end.closed == 0; });
+  }
+  return ends;
+}
+
 void Workload::wind_up_streams(Time patience) {
   for (const pid_t process : stream_processes()) kill(process, SIGTERM);
-  const auto all_closed = [&](lab::Vm vm) {
-    for (int program = 0; program < settings_.programs; ++program) {
-      const Record record = read_record(record_of(vm, program));
-      if (std::ranges::any_of(record.ends, [](const End& end) { return end.closed == 0; })) return false;
-    }
-    return true;
-  };
+  const auto all_closed = [&](lab::Vm vm) { return open_ends(vm).empty(); };
   const Time deadline = now() + patience;
   do {
     sleep_until(now() + kSecond);

@@ -1,6 +1,7 @@
 // The programs in a lab's VMs. Different threads may work on different VMs.
 #pragma once
 
+#include <atomic>
 #include <vector>
 
 #include "chaos/run.hpp"
@@ -22,6 +23,9 @@ class Workload {
   // The names of the VM's programs that are not running.
   [[nodiscard]] std::vector<std::string> missing(lab::Vm vm) const;
 
+  // The connections that the VM's stream programs have open.
+  [[nodiscard]] std::vector<End> open_ends(lab::Vm vm) const;
+
   // Stream programs finish their calls. Returns when every connection has ended, or after `patience`.
   void wind_up_streams(Time patience);
   [[nodiscard]] std::vector<pid_t> stream_processes() const;
@@ -40,7 +44,7 @@ class Workload {
   const lab::Lab& lab_;
   const Settings& settings_;
   TimelineWriter& timeline_;
-  std::vector<int> lives_;  // of each stream program
+  std::vector<std::atomic<int>> lives_;  // of each stream program
 };
 
 }  // namespace nearwire::chaos

@@ -160,6 +160,19 @@ TEST_F(Checker, ExcusesALongWaitByAPauseButNotByAMigration) {
   EXPECT_THAT(broken(), IsEmpty());
 }
 
+TEST_F(Checker, ExcusesAWaitLongAfterAPauseOnlyWhileTheKernelIsRetrying) {
+  converse(true);
+  caller.stalls[0] = {last_call, last_call + 30 * kSecond};
+  add_fault(FaultKind::kPause, kAnswerer, last_call, 8 * kSecond);
+  SocketState& state =
+      timeline.sockets[{kAnswerer, kCaller}].emplace_back(SocketState{.at = last_call + 20 * kSecond});
+  EXPECT_THAT(broken(), ElementsAre(Promise::kNoHang));
+  state.retry = last_call + 29 * kSecond;
+  EXPECT_THAT(broken(), IsEmpty());
+  timeline.faults.clear();
+  EXPECT_THAT(broken(), ElementsAre(Promise::kNoHang));
+}
+
 TEST_F(Checker, WantsAnErrorWithinTwoSecondsOfACrash) {
   converse(false);
   add_fault(FaultKind::kHostCrash, kAnswerer, last_call);
