@@ -6,9 +6,9 @@
 #include <asio/io_context.hpp>
 
 #include "agent/host.hpp"
-#include "agent/log.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "base/log.hpp"
 #include "require.hpp"
 
 namespace {
@@ -21,7 +21,7 @@ struct Fixture {
     base::check(unshare(CLONE_NEWNET), "cannot make a network namespace");
     vm_netns = base::open_file("/proc/thread-self/ns/net", O_RDONLY);
     base::check(unshare(CLONE_NEWNET), "cannot make a network namespace");
-    agent::log::start("fuzz", "error");
+    log::start("fuzz", "error");
     agent::Briefing briefing;
     briefing.invocation.state_folder = std::filesystem::current_path() / "state";
     std::filesystem::create_directories(briefing.invocation.state_folder);

@@ -20,7 +20,8 @@ CLIENT = """
 import socket, sys, time
 SO_COOKIE = 57
 s = socket.create_connection((sys.argv[1], 7100))
-print("%s:%d" % s.getsockname(), int.from_bytes(s.getsockopt(socket.SOL_SOCKET, SO_COOKIE, 8), "little"), flush=True)
+cookie = int.from_bytes(s.getsockopt(socket.SOL_SOCKET, SO_COOKIE, 8), "little")
+print("%s:%d" % s.getsockname(), cookie, flush=True)
 time.sleep(600)
 """
 
@@ -41,7 +42,7 @@ def host_status(lab):
 
 
 class TestClaims:
-    """vm0 has offered its end of a connection from vm1. The other end runs without Nearwire, so the offer waits."""
+    """vm0 has offered its end of a connection from vm1. That end is plain, so the offer waits."""
 
     @pytest.fixture(autouse=True)
     def waiting_offer(self, lab, folder):
@@ -61,15 +62,31 @@ class TestClaims:
     @pytest.mark.parametrize("vm, user", [("vm2", None), ("vm1", "nobody"), ("vm0", "nobody"), ("vm4", None)])
     def test_nobody_else_gets_the_other_end(self, lab, vm, user):
         for cookie in (self.cookie, "0"):  # the victim's, and that of a socket of its own
-            assert self.offer(lab, vm, self.client, self.server, cookie, user=user) in ("refused", "unanswered")
+            assert self.offer(lab, vm, self.client, self.server, cookie, user=user) in (
+                "refused",
+                "unanswered",
+            )
 
     def test_a_vm_that_has_taken_both_addresses_does_not_get_it(self, lab, folder):
         address, port = self.client.split(":")
         for taken in (address, lab.addr("vm0")):
             lab.run("vm2", "ip", "address", "add", f"{taken}/32", "dev", "lo", plain=True)
         lab.serve("vm2", 7100, "socat", "TCP-LISTEN:7100", "/dev/null,ignoreeof", plain=True)
-        lab.run("vm2", "ip", "route", "replace", "local", lab.addr("vm0"), "dev", "lo", "src", address,
-                "table", "local", plain=True)
+        lab.run(
+            "vm2",
+            "ip",
+            "route",
+            "replace",
+            "local",
+            lab.addr("vm0"),
+            "dev",
+            "lo",
+            "src",
+            address,
+            "table",
+            "local",
+            plain=True,
+        )
         lab.run("vm2", "sysctl", f"net.ipv4.ip_local_port_range={port} {port}", plain=True)
         assert self.offer(lab, "vm2") == "refused"
 
@@ -101,19 +118,23 @@ def test_another_user_can_open_neither_a_channel_nor_the_control_socket(lab, fol
     ],
 )
 def test_a_rogue_harms_only_its_own_connections(lab, folder, mode, style, proof):
-    """vm2 misbehaves towards vm0's server and their agent. Only then does vm1 begin to use the same server."""
+    """vm2 misbehaves towards vm0's server and their agent. Then vm1 begins to use the same server."""
     server = start_stream(lab, folder, "vm0", "--style", style, env=EAGER)
     rogue = lab.start("vm2", ROGUE, mode, f"{lab.addr('vm0')}:7100", plain=True)
     rogue.wait_for_output(proof, timeout=60)
-    client = start_stream(lab, folder, "vm1", "--peer", f"{lab.addr('vm0')}:7100", "--calls", 8, "--pace", 0.1)
+    client = start_stream(
+        lab, folder, "vm1", "--peer", f"{lab.addr('vm0')}:7100", "--calls", 8, "--pace", 0.1
+    )
     lab.wait_for_ring_traffic()
     lab.migrate("vm1", "host1")
     lab.migrate("vm1", "host0")
     time.sleep(3)
     assert host_status(lab)["totals"]["shm_memory_bytes"] <= BUDGET
     client.terminate()
-    wait_until(lambda: not lab.run("vm1", "ss", "-Htn", "state", "connected", "exclude", "time-wait").stdout,
-               "the client's connections to end")
+    wait_until(
+        lambda: not lab.run("vm1", "ss", "-Htn", "state", "connected", "exclude", "time-wait").stdout,
+        "the client's connections to end",
+    )
     for program in (server, client, rogue):
         program.assert_running()
     assert host_status(lab)["restarts"] == 0
@@ -122,12 +143,14 @@ def test_a_rogue_harms_only_its_own_connections(lab, folder, mode, style, proof)
     judged = subprocess.run([PARTS / "chaos-check", "--json", folder], capture_output=True, text=True)
     verdict = json.loads(judged.stdout)
     rogues = f"{lab.addr('vm2')}:"
-    assert [b for b in verdict["breaches"] if rogues not in b["details"] and b["promise"] != "rings-used"] == []
+    assert [
+        b for b in verdict["breaches"] if rogues not in b["details"] and b["promise"] != "rings-used"
+    ] == []
     assert verdict["figures"]["connections_completed"] >= 8
     assert verdict["figures"]["ring_share.all"] > 0.5
 
-    # What it has done holds up nobody's departure. It must be still for this: the lab refuses a channel that does
-    # not look sealed.
+    # What it has done holds up nobody's departure. It must be still for this: the lab refuses a channel
+    # that does not look sealed.
     rogue.send_signal(signal.SIGSTOP)
     lab.migrate("vm2", "host1")
     lab.verify()

@@ -21,9 +21,16 @@ BUGS = {
         "if (!ring_->tail.compare_exchange(word, (word & kKept) | position)) continue;",
         "ring_->tail.store((word & kKept) | position);",
     ),
-    "disarming over unseen records": ("reader.hpp", "if (Tail{word}.written() != collected_) return false;", ""),
-    "a chunk freed while it is read": ("reader.hpp", "if (taken < rest) break;", "if (taken < rest) {"
-                                       " give_back(*channel_, {at.chunk, chunks_for(entry.length)}); break; }"),
+    "disarming over unseen records": (
+        "reader.hpp",
+        "if (Tail{word}.written() != collected_) return false;",
+        "",
+    ),
+    "a chunk freed while it is read": (
+        "reader.hpp",
+        "if (taken < rest) break;",
+        "if (taken < rest) {" " give_back(*channel_, {at.chunk, chunks_for(entry.length)}); break; }",
+    ),
     "a chunk taken without a swap": (
         "pool.hpp",
         "if (!channel.free_chunks[block].compare_exchange(free, free & ~extent.bits())) continue;",
