@@ -215,6 +215,12 @@ void harvest(const MappingSet& from, EpollSet& awake) {
   });
 }
 
+void repeat_edge(Socket& socket) {
+  if (!has_buffered(socket)) return;
+  const Locked locked(socket.watches_lock);
+  spread(socket, News::kBytes, nullptr);
+}
+
 void watch_for_room(Socket& socket) {
   const Locked locked(socket.watches_lock);
   spread(socket, News::kRoom, nullptr);

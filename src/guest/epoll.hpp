@@ -97,6 +97,8 @@ long tell_kernel(Watch& watch, int operation);
 void notice_ring(Socket& socket, uint32_t arrived, const EpollSet* awake);
 void harvest(const MappingSet& from, EpollSet& awake);
 void watch_for_room(Socket& socket);
+// Reports the socket's unread bytes again, as if they had just arrived.
+void repeat_edge(Socket& socket);
 
 // With no lock held.
 long control_epoll(EpollSet& set, File& target, const Call& call);

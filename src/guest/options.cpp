@@ -10,6 +10,7 @@
 #include <iterator>
 
 #include "guest/attachment.hpp"
+#include "guest/epoll.hpp"
 #include "guest/files.hpp"
 #include "guest/offers.hpp"
 #include "guest/signals.hpp"
@@ -109,6 +110,7 @@ long set_socket_option(Socket& socket, const Call& call) {
   if (changes_the_stream(call)) lock_and_pin(socket);
   const long result = make(call);
   if (is_option(call, IPPROTO_TCP, TCP_INQ)) load_queue_reporting(socket);
+  if (result == 0 && is_option(call, SOL_SOCKET, SO_RCVLOWAT)) repeat_edge(socket);
   return result;
 }
 

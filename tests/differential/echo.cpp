@@ -10,7 +10,11 @@ int main(int argc, char** argv) {
   char bytes[1 << 16];
   for (size_t left = strtoul(argv[2], nullptr, 10); left > 0;) {
     const ssize_t count = read(socket, bytes, std::min(left, sizeof bytes));
-    if (count <= 0 || write(socket, bytes, count) != count) return 1;
+    if (count <= 0) return 1;
+    for (ssize_t done = 0, written = 0; done < count; done += written) {  // a freeze cuts a write short
+      written = write(socket, bytes + done, count - done);
+      if (written < 0) return 1;
+    }
     left -= count;
   }
   return 0;

@@ -80,6 +80,14 @@ CASE(Epoll, EdgeFiresOnEveryArrivalAndOnMod) {
   EXPECT_GIVES(events(epoll), 0);
 }
 
+CASE(Epoll, EdgeFiresAgainWhenTheLowWaterMarkIsSet) {
+  const int epoll = watching(b, kEdgeIn);
+  put(a, "hello");
+  EXPECT_GIVES(events(epoll), EPOLLIN);
+  set_option(b, SO_RCVLOWAT, 1);
+  EXPECT_GIVES(events(epoll), EPOLLIN);
+}
+
 CASE(Epoll, EdgeForDrainedBytesIsDropped) {
   const int epoll = watching(b, kEdgeIn);
   put(a, "hello");
