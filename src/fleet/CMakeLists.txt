@@ -7,3 +7,5 @@ add_library(nearwire_fleet STATIC
 target_link_libraries(nearwire_fleet
   PUBLIC nearwire_sockets nlohmann_json::nlohmann_json
   PRIVATE PkgConfig::SODIUM)
+# Otherwise Asio's allocator depends on the order of includes, and differs between files of one program.
+target_compile_definitions(nearwire_fleet PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)

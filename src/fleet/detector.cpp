@@ -16,10 +16,8 @@ constexpr int kSilentProbeTicks = 5;
 // s.
 constexpr int kCanvassAt = 3;
 constexpr int kAlarmAt = 5;  // and twice more, against loss
-constexpr int kRecheckFrom = 9;
-constexpr int kVerdictAt = 12;
+constexpr int kVerdictAt = Detector::kPatience / Detector::kTick;
 
-constexpr Time kVerdictFresh = 500ms;
 constexpr Time kMissedAlarms = 400ms;  // an agent held up so long may have lost some
 
 uint64_t hash_of_host(const Endpoint& host) {
@@ -66,18 +64,6 @@ void Detector::set_mute(const Endpoint& host, bool mute) {
   }
 }
 
-void Detector::recheck(const Endpoint& host, Time now) {
-  const auto given = verdict(host);
-  if (!given || now - *given < kVerdictFresh) return;
-  Doubt& old = doubts_.at(host);
-  old.verdict.reset();
-  old.strikes = kRecheckFrom;
-}
-
-void Detector::recheck_all(Time now) {
-  for (const auto& [host, unused] : doubts_) recheck(host, now);
-}
-
 Detector::Round Detector::tick(Time now) {
   const Time elapsed = now - last_tick_.value_or(now);
   last_tick_ = now;
@@ -116,15 +102,21 @@ bool Detector::would_watch(const Endpoint& host) const {
   return hosts.size() == reachable_.size() || place(host) <= place(hosts.back());
 }
 
-std::optional<Time> Detector::verdict(const Endpoint& host) const {
+std::optional<Time> Detector::silent_at(const Endpoint& host) const {
   const auto found = doubts_.find(host);
-  return found == doubts_.end() ? std::nullopt : found->second.verdict;
+  if (found == doubts_.end() || !found->second.silent) return std::nullopt;
+  return found->second.unanswered;
+}
+
+bool Detector::failing(const Endpoint& host) const {
+  const auto found = doubts_.find(host);
+  return found != doubts_.end() && found->second.strikes >= kCanvassAt;
 }
 
 std::vector<Endpoint> Detector::unheard_since(Time time) const {
   std::vector<Endpoint> hosts;
   for (const auto& [host, state] : doubts_) {
-    if (state.verdict && *state.asked < time) hosts.push_back(host);
+    if (state.silent && *state.asked < time) hosts.push_back(host);
   }
   return hosts;
 }
@@ -149,14 +141,16 @@ bool Detector::watch_reaches(std::initializer_list<int> thresholds, int step) co
 }
 
 void Detector::probe(const Endpoint& host, Doubt& doubt, Time now, Round& round) {
-  if (!doubt.verdict && doubt.strikes == kVerdictAt) {
-    doubt.verdict = now;
+  doubt.unanswered = doubt.probed;
+  if (!doubt.silent && doubt.strikes == kVerdictAt) {
+    doubt.silent = true;
     doubt.on_watch = false;
     mute_.erase(host);
     set_reachable(host, false);
     round.judged.push_back(host);
   }
-  if (doubt.verdict && ticks_ % kSilentProbeTicks != 0) return;
+  if (doubt.silent && now > hurried_ && ticks_ % kSilentProbeTicks != 0) return;
+  doubt.probed = now;
   round.echo.push_back(host);
   if (doubt.asked) {
     round.hail.push_back(host);

@@ -8,6 +8,7 @@
 // paused judges late and never wrongly.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <set>
@@ -20,6 +21,7 @@ namespace nearwire::fleet {
 class Detector {
  public:
   static constexpr Time kTick = 100ms;
+  static constexpr Time kPatience = 1200ms;  // from the first unanswered probe to the verdict
 
   struct Round {
     std::vector<Endpoint> echo;     // ask these hosts' kernels
@@ -39,9 +41,8 @@ class Detector {
   void accuse(const Endpoint& host);
   // A host whose agent does not answer watches nobody, so the host before it watches further.
   void set_mute(const Endpoint& host, bool mute);
-  // Withdraws an old verdict, and gives it again shortly unless the host answers.
-  void recheck(const Endpoint& host, Time now);
-  void recheck_all(Time now);
+  // Until then, silent hosts are probed in every round and not now and then.
+  void hurry(Time until) { hurried_ = std::max(hurried_, until); }
 
   Round tick(Time now);
 
@@ -53,7 +54,10 @@ class Detector {
   [[nodiscard]] std::vector<Endpoint> watched() const;
   // True also for a host that will be among them once it is reachable.
   [[nodiscard]] bool would_watch(const Endpoint& host) const;
-  [[nodiscard]] std::optional<Time> verdict(const Endpoint& host) const;
+  // For a silent host, the last moment at which it was found to be so.
+  [[nodiscard]] std::optional<Time> silent_at(const Endpoint& host) const;
+  // It is silent, or on the way there.
+  [[nodiscard]] bool failing(const Endpoint& host) const;
   // Those that have not answered since before `time`.
   [[nodiscard]] std::vector<Endpoint> unheard_since(Time time) const;
 
@@ -62,7 +66,9 @@ class Detector {
     int strikes = 0;              // unanswered rounds, here or at the host that raised the alarm
     std::optional<Time> asked{};  // only an answer from after this counts
     bool on_watch = false;        // it falls to this host to raise the alarm
-    std::optional<Time> verdict{};
+    bool silent = false;
+    Time probed = kNever;
+    Time unanswered = kNever;  // the last probe that has had a whole round for its answer
   };
 
   void doubt(const Endpoint& host, int strikes);
@@ -78,6 +84,7 @@ class Detector {
   uint64_t digest_;
   uint64_t ticks_ = 0;
   std::optional<Time> last_tick_;
+  Time hurried_ = kNever;
 };
 
 }  // namespace nearwire::fleet

@@ -34,14 +34,25 @@ void Node::learn(const Record& record, Time now) {
   if (record.fate != Fate::kRunning || record.host.endpoint == self_.endpoint ||
       record.host.boot == self_.boot)
     return;
-  peer(record.host.endpoint);
-  if (detector_.verdict(record.host.endpoint)) effects_.changes.suspect.insert(record.key);
-  detector_.recheck(record.host.endpoint, now);
+  Peer& host = peer(record.host.endpoint);
+  if (!host.silent) return;
+  // The host may be back, unnoticed so far.
+  host.silence_from = now + Detector::kTick;
+  detector_.hurry(host.silence_from + Detector::kTick);
+  effects_.changes.suspect.insert(record.key);
 }
 
-void Node::welcome(const Resident& vm, uint64_t version, Time now) {
+Time Node::welcome(const Resident& vm, uint64_t version, Time now) {
+  // One that has crossed a partition has only now been cut off from the other side. Any other has been for as
+  // long as this host, and the wait is only to see whether the partition has just healed.
+  const bool crossed = std::ranges::any_of(vm.keys, [&](const Key& key) {
+    const Record* known = directory_.find(key);
+    return version != 0 && known != nullptr && detector_.failing(known->host.endpoint);
+  });
+  const Time silence_from = now + (crossed ? Detector::kPatience : Detector::kTick);
+  detector_.hurry(silence_from + Detector::kTick);
   directory_.claim(vm, version, now);
-  detector_.recheck_all(now);
+  return silence_from;
 }
 
 void Node::receive(std::string_view datagram, Time arrived, Time now) {
@@ -106,15 +117,16 @@ Node::Effects Node::take_effects(Time now) {
   return std::exchange(effects_, {});
 }
 
-Ruling Node::ruling(const Key& key, Time now) const {
+Ruling Node::ruling(const Key& key, Time now, Time silence_from) const {
   Ruling ruling = directory_.ruling(key, now);
   if (ruling.challenge_before == kNever) return ruling;  // not the address of a running VM
   if (now - partitioned_ < kPartitionMemory)
     ruling.challenge_before = std::max(ruling.challenge_before, partitioned_);
-  if (const auto verdict = detector_.verdict(directory_.find(key)->host.endpoint)) {
-    return {.reset_before = *verdict + Detector::kTick, .reset_connecting = true};
-  }
-  return ruling;
+  const Endpoint& host = directory_.find(key)->host.endpoint;
+  const auto silent_at = detector_.silent_at(host);
+  if (!silent_at) return ruling;
+  if (*silent_at < std::max(silence_from, peers_.at(host).silence_from)) return {.pending = true};
+  return {.reset_before = *silent_at, .reset_connecting = true};
 }
 
 Node::Peer& Node::peer(const Endpoint& host) {
@@ -194,7 +206,7 @@ void Node::judge(const std::vector<Endpoint>& hosts, const std::vector<Endpoint>
     Peer& state = peers_.at(host);
     awaited_.erase(host);
     ++state.verdicts_given;
-    if (std::exchange(state.silent, true)) continue;
+    state.silent = true;
     ++counters_.verdicts;
     effects_.fell_silent.push_back(host);
     if (std::ranges::find(watched, host) != watched.end()) directory_.adopt(host);

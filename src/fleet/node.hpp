@@ -47,8 +47,9 @@ class Node {
 
   // Takes in a record that was stored or received.
   void learn(const Record& record, Time now);
-  // A VM has come here, perhaps from beyond a partition. See Directory::claim.
-  void welcome(const Resident& vm, uint64_t version, Time now);
+  // A VM has come here: see Directory::claim. Returns the moment from which a host's silence counts against
+  // its connections, which may have been working until now.
+  Time welcome(const Resident& vm, uint64_t version, Time now);
 
   // `arrived` is when the datagram reached this host, which may be long before `now`.
   void receive(std::string_view datagram, Time arrived, Time now);
@@ -58,7 +59,7 @@ class Node {
   // Call after any of the above, and after changing the directory.
   Effects take_effects(Time now);
 
-  [[nodiscard]] Ruling ruling(const Key& key, Time now) const;
+  [[nodiscard]] Ruling ruling(const Key& key, Time now, Time silence_from = kNever) const;
   [[nodiscard]] Directory& directory() { return directory_; }
   [[nodiscard]] const Counters& counters() const { return counters_; }
   [[nodiscard]] size_t known_hosts() const { return peers_.size(); }
@@ -73,6 +74,7 @@ class Node {
     bool silent = false;
     uint64_t received = 0;        // of its log
     uint64_t acknowledged = 0;    // of ours
+    Time silence_from = kNever;   // as for a VM, after news that it has one more
     uint32_t verdicts_given = 0;  // on it
     uint32_t verdicts_suffered = 0;
     bool answer_due = false;  // it must hear from us even if the log has nothing for it

@@ -21,14 +21,14 @@ struct Key {
   uint64_t tenant = 0;  // a hash of its name
   Address address;
 
-  auto operator<=>(const Key&) const = default;
+  auto operator<=>(const Key&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
 struct Host {
   Endpoint endpoint;  // where its agent listens
   uint64_t boot = 0;  // changes when the host restarts, and not when only its agent does
 
-  auto operator<=>(const Host&) const = default;
+  auto operator<=>(const Host&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
 // The process whose end is the VM's crash. It means something on the VM's own host alone, which can thus go
@@ -37,7 +37,7 @@ struct Anchor {
   int32_t pid = 0;       // 0 for none
   uint64_t started = 0;  // tells it from a later process with that number
 
-  auto operator<=>(const Anchor&) const = default;
+  auto operator<=>(const Anchor&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
 enum class Fate : uint8_t {
@@ -68,6 +68,7 @@ struct Ruling {
   Time reset_before = kNever;
   Time challenge_before = kNever;  // may have lost its peer: sockets::Injector::challenge finds out
   bool reset_connecting = false;   // for sockets that have heard nothing yet
+  bool pending = false;            // ask again in a tick
 };
 
 }  // namespace nearwire::fleet

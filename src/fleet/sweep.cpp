@@ -27,7 +27,9 @@ Swept sweep(int netns, const std::vector<Address>& peers,
     const Time heard =
         listed - Time(std::min(socket.info.tcpi_last_ack_recv, socket.info.tcpi_last_data_recv));
     const bool connecting = socket.state == sockets::State::kSynSent;
-    if (connecting ? ruling.reset_connecting : heard + lag < ruling.reset_before) {
+    if (ruling.pending) {
+      swept.pending.insert(peer);
+    } else if (connecting ? ruling.reset_connecting : heard + lag < ruling.reset_before) {
       swept.reset += diag.destroy(socket) ? 1 : 0;
     } else if (!connecting && heard < ruling.reset_before) {
       swept.unsettled.insert(peer);

@@ -13,8 +13,8 @@ constexpr Time kGrain = 25ms;  // jobs due within it are merged
 
 }  // namespace
 
-void Sweeper::add(const std::string& name, uint64_t tenant, base::Descriptor netns) {
-  vms_[name] = {tenant, std::move(netns)};
+void Sweeper::add(const std::string& name, uint64_t tenant, Time silence_from, base::Descriptor netns) {
+  vms_[name] = {tenant, silence_from, std::move(netns)};
   job(name, 0).everything = true;
   job(name, 1).everything = true;  // by then a restarted agent has the other hosts' records
   arm();
@@ -69,11 +69,12 @@ void Sweeper::run(const std::string& name, const Job& due) {
     const auto peers =
         due.everything ? std::vector<Address>() : std::vector(due.peers.begin(), due.peers.end());
     const Swept swept = sweep(vm.netns.get(), peers, [&](const Address& peer) {
-      return rule_({vm.tenant, peer});
+      return rule_({vm.tenant, peer}, vm.silence_from);
     });
     if (swept.reset != 0) log::info("connections_reset", {{"vm", name}, {"count", swept.reset}});
     reset_ += swept.reset;
     challenged_ += swept.challenged;
+    if (!swept.pending.empty()) job(name, 0).peers.insert(swept.pending.begin(), swept.pending.end());
     again = {.peers = swept.unsettled};
   } catch (const std::exception& error) {
     log::warning("connections_not_checked", {{"vm", name}, {"error", error.what()}});

@@ -13,12 +13,12 @@ namespace nearwire::fleet {
 // Schedules sweeps of the resident VMs, merging those that fall due together. Use it on its loop's thread.
 class Sweeper {
  public:
-  using Rule = std::function<Ruling(const Key&)>;
+  using Rule = std::function<Ruling(const Key& peer, Time silence_from)>;
 
   Sweeper(asio::io_context& loop, Rule rule) : timer_(loop), rule_(std::move(rule)) {}
 
   // Sweeps the VM soon, as it may have missed rulings on its way here or while no agent ran.
-  void add(const std::string& name, uint64_t tenant, base::Descriptor netns);
+  void add(const std::string& name, uint64_t tenant, Time silence_from, base::Descriptor netns);
   void remove(const std::string& name) { vms_.erase(name); }
 
   void suspect(const std::set<Key>& peers);
@@ -31,6 +31,7 @@ class Sweeper {
  private:
   struct Vm {
     uint64_t tenant;
+    Time silence_from;  // see Node::welcome
     base::Descriptor netns;
   };
   struct Job {

@@ -53,8 +53,10 @@ void send_to(int socket, const Endpoint& to, std::string_view bytes) {
 
 // How long ago the kernel took the packet in.
 Time age_of(const msghdr& header) {
+  const cmsghdr* control = CMSG_FIRSTHDR(&header);
+  if (control == nullptr) return 0ms;
   timespec stamp{};
-  std::memcpy(&stamp, CMSG_DATA(CMSG_FIRSTHDR(&header)), sizeof stamp);
+  std::memcpy(&stamp, CMSG_DATA(control), sizeof stamp);
   const auto arrived = std::chrono::seconds(stamp.tv_sec) + std::chrono::nanoseconds(stamp.tv_nsec);
   return std::max(0ms,
                   std::chrono::floor<Time>(std::chrono::system_clock::now().time_since_epoch() - arrived));

@@ -90,10 +90,10 @@ class Watch::Worker {
       node_.directory().end(given_up, Fate::kRemoved, steady_now());
     }
     vms_[vm.name] = {resident};
-    node_.welcome(resident, restored ? 0 : wall_microseconds(), steady_now());
+    const Time silence_from = node_.welcome(resident, restored ? 0 : wall_microseconds(), steady_now());
     commit();
-    asio::post(loop_, [this, name = vm.name, tenant, netns = std::move(netns)]() mutable {
-      sweeper_.add(name, tenant, std::move(netns));
+    asio::post(loop_, [this, name = vm.name, tenant, silence_from, netns = std::move(netns)]() mutable {
+      sweeper_.add(name, tenant, silence_from, std::move(netns));
       watch_anchors();
     });
   }
@@ -274,9 +274,9 @@ class Watch::Worker {
   asio::io_context loop_;
   asio::posix::stream_descriptor readable_{loop_};
   Anchors anchors_{loop_, [this](const Anchor& anchor) { anchor_ended(anchor); }};
-  Sweeper sweeper_{loop_, [this](const Key& key) {
+  Sweeper sweeper_{loop_, [this](const Key& key, Time silence_from) {
                      const std::lock_guard lock(mutex_);
-                     return node_.ruling(key, steady_now());
+                     return node_.ruling(key, steady_now(), silence_from);
                    }};
   std::jthread thread_;
 };

@@ -26,7 +26,7 @@ struct Address {
   [[nodiscard]] size_t raw_size() const { return is_v4() ? 4 : 16; }
   [[nodiscard]] std::string text() const;
 
-  auto operator<=>(const Address&) const = default;
+  auto operator<=>(const Address&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
 struct Endpoint {
@@ -42,7 +42,7 @@ struct Endpoint {
   [[nodiscard]] sockaddr_storage name(int family) const;
   [[nodiscard]] std::string text() const;
 
-  auto operator<=>(const Endpoint&) const = default;
+  auto operator<=>(const Endpoint&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
 // A TCP connection as one of its ends sees it.
@@ -52,7 +52,7 @@ struct Flow {
 
   [[nodiscard]] Flow reversed() const { return {remote, local}; }
 
-  auto operator<=>(const Flow&) const = default;
+  auto operator<=>(const Flow&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
 }  // namespace nearwire::sockets

@@ -125,6 +125,19 @@ TEST_P(Fleet, AVmThatHasMovedOutlivesItsOldHostAndDiesWithItsNewOne) {
   for (const auto& machine : fleet.machines) EXPECT_FALSE(machine.condemned.contains(Simulation::key(last)));
 }
 
+TEST_P(Fleet, AVmThatCrossesAPartitionJustBeforeItHealsKeepsItsConnections) {
+  split([&](size_t host) { return host == last; });
+  fleet.run(2s + Time(seed % 1000));
+  const Time silence_from = fleet.migrate(last, last, 0);
+  for (Time passed{}; passed < 3s; passed += 10ms) {
+    if (passed == 900ms) split([](size_t) { return false; });
+    ASSERT_LT(
+        fleet.machines[0].agent->ruling(Simulation::key(last + hosts), fleet.now, silence_from).reset_before,
+        Time{});
+    fleet.run(10ms);
+  }
+}
+
 TEST_P(Fleet, AHostThatRebootsAtOnceReportsTheVmsItHad) {
   const Time crashed = fleet.now;
   fleet.crash_host(last);

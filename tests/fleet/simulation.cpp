@@ -50,11 +50,13 @@ void Simulation::crash_vm(size_t vm, size_t host) {
   step(host, [&](Node& node) { node.directory().end(resident, Fate::kDead, now); });
 }
 
-void Simulation::migrate(size_t vm, size_t from, size_t to) {
+Time Simulation::migrate(size_t vm, size_t from, size_t to) {
   const Resident resident = machines[from].vms.extract(key(vm)).mapped();
   machines[to].vms[key(vm)] = resident;
   step(from, [&](Node& node) { node.directory().release(resident); });
-  step(to, [&](Node& node) { node.welcome(resident, now.count() * 1000, now); });
+  Time silence_from{};
+  step(to, [&](Node& node) { silence_from = node.welcome(resident, now.count() * 1000, now); });
+  return silence_from;
 }
 
 void Simulation::restart_agent(size_t host) {
@@ -128,12 +130,19 @@ void Simulation::step(size_t host, const std::function<void(Node&)>& action) {
   machine.full_sweeps += effects.suspect_all ? 1 : 0;
   for (Node::Datagram& datagram : effects.datagrams) transmit(host, std::move(datagram));
   for (const Endpoint& target : effects.echoes) echo(host, index_of(target));
-  if (effects.changes.suspect.empty()) return;
-  at(now + Directory::kSettling + 25ms, [this, &machine, suspect = std::move(effects.changes.suspect)] {
+  sweep_soon(machine, std::move(effects.changes.suspect));
+}
+
+void Simulation::sweep_soon(Machine& machine, std::set<Key> suspect) {
+  if (suspect.empty()) return;
+  at(now + Directory::kSettling + 25ms, [this, &machine, suspect = std::move(suspect)] {
+    std::set<Key> pending;
     for (const Key& peer : suspect) {
-      if (machine.agent && machine.agent->ruling(peer, now).reset_before > Time{})
-        machine.condemned.emplace(peer, now);
+      const Ruling ruling = machine.agent ? machine.agent->ruling(peer, now) : Ruling();
+      if (ruling.pending) pending.insert(peer);
+      if (ruling.reset_before > Time{}) machine.condemned.emplace(peer, now);
     }
+    sweep_soon(machine, std::move(pending));
   });
 }
 

@@ -33,7 +33,8 @@ class Simulation {
   void run(Time span);
   void start_vm(size_t vm, size_t host);
   void crash_vm(size_t vm, size_t host);
-  void migrate(size_t vm, size_t from, size_t to);
+  // Returns what Node::welcome does.
+  Time migrate(size_t vm, size_t from, size_t to);
   // With no stored records, which is the harder case.
   void restart_agent(size_t host);
   void crash_host(size_t host);
@@ -60,6 +61,7 @@ class Simulation {
   void step(size_t host, const std::function<void(Node&)>& action);
   void transmit(size_t from, Node::Datagram datagram);
   void echo(size_t from, size_t to);
+  void sweep_soon(Machine& machine, std::set<Key> suspect);
   void tick(size_t host);
 
   std::mt19937_64 random_;

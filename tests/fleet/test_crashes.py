@@ -47,7 +47,9 @@ def act(lab, *words):
 
 
 def fleets(lab):
-    return [host["fleet"] for host in json.loads(lab.cli("status", "--json").stdout)["hosts"] if "fleet" in host]
+    return [
+        host["fleet"] for host in json.loads(lab.cli("status", "--json").stdout)["hosts"] if "fleet" in host
+    ]
 
 
 def every_way(lab, vm, server):
@@ -155,6 +157,19 @@ def test_a_reset_that_a_partition_ate_is_made_good_when_it_heals(lab):
     wait_until(lambda: not lab.run("vm0", "ss", "-Htn", plain=True).stdout, "host0 to reset its end")
     act(lab, "heal", "host0")
     partner.assert_failed(act(lab, "resume", "host1"))
+
+
+def test_a_vm_that_leaves_just_after_a_heal_keeps_its_connections(lab):
+    serve(lab, "vm0")
+    partner = Partner(lab, "vm1", "vm0", "again")
+    for _ in range(3):
+        act(lab, "partition", "host0")
+        time.sleep(1.6)
+        act(lab, "heal", "host0")
+        lab.migrate("vm1", "host1")
+        time.sleep(0.7)
+        lab.migrate("vm1", "host0")
+    partner.assert_intact()
 
 
 def test_a_busy_machine_brings_no_false_verdict(make_lab):

@@ -29,7 +29,9 @@ while not select.select([0], [], [], 0.001)[0]:
 
 
 def run(*argv, check=True, **options):
-    done = subprocess.run([str(word) for word in argv], capture_output=True, text=True, timeout=300, **options)
+    done = subprocess.run(
+        [str(word) for word in argv], capture_output=True, text=True, timeout=300, **options
+    )
     assert not check or done.returncode == 0, f"{argv} failed:\n{done.stdout}\n{done.stderr}"
     return done
 
@@ -67,7 +69,9 @@ class RealHost:
         return self._processes[-1]
 
     def start_agent(self, **options):
-        agent = self.start("nsenter", f"--net={self.host}", self.nearwire, "agent", "--state-dir", self.state, **options)
+        agent = self.start(
+            "nsenter", f"--net={self.host}", self.nearwire, "agent", "--state-dir", self.state, **options
+        )
         wait_until(lambda: self.ask("status", check=False).returncode == 0, "the agent")
         return agent
 
@@ -80,7 +84,13 @@ class RealHost:
     def plugin(self, command, netns, configuration, check=True):
         """Calls one plugin as a runtime would, and returns its answer."""
         folder = self.prefix / "lib/cni" if configuration["type"] == "nearwire" else STANDARD_PLUGINS
-        names = {"COMMAND": command, "CONTAINERID": netns.name, "NETNS": netns, "IFNAME": "eth0", "PATH": folder}
+        names = {
+            "COMMAND": command,
+            "CONTAINERID": netns.name,
+            "NETNS": netns,
+            "IFNAME": "eth0",
+            "PATH": folder,
+        }
         done = run(
             *("nsenter", f"--net={self.host}", folder / configuration["type"]),
             input=json.dumps({"cniVersion": "1.0.0", "name": "shop"} | configuration),
@@ -90,7 +100,9 @@ class RealHost:
         return json.loads(done.stdout or "null")
 
     def chained(self, result=None, **options):
-        return {"type": "nearwire", "stateDir": str(self.state), **options} | ({"prevResult": result} if result else {})
+        return {"type": "nearwire", "stateDir": str(self.state), **options} | (
+            {"prevResult": result} if result else {}
+        )
 
     def bridge(self, netns):
         ranges = [[{"subnet": "10.77.0.0/24"}]]

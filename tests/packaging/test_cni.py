@@ -32,11 +32,21 @@ def test_containers_use_rings(host):
         (bundle / "root").mkdir(parents=True)
         shared = [path for path in ("/usr", "/bin", "/lib", "/lib64", str(BUILD)) if os.path.exists(path)]
         mounts = [{"destination": path, "source": path, "options": ["bind", "ro"]} for path in shared]
-        namespaces = [{"type": "pid"}, {"type": "mount"}, {"type": "ipc"}, {"type": "network", "path": str(netns)}]
+        namespaces = [
+            {"type": "pid"},
+            {"type": "mount"},
+            {"type": "ipc"},
+            {"type": "network", "path": str(netns)},
+        ]
         configuration = {
             "ociVersion": "1.0.2",
             "root": {"path": "root"},
-            "process": {"args": command, "cwd": "/", "env": ["PATH=/usr/bin"], "user": {"uid": 65534, "gid": 65534}},
+            "process": {
+                "args": command,
+                "cwd": "/",
+                "env": ["PATH=/usr/bin"],
+                "user": {"uid": 65534, "gid": 65534},
+            },
             "mounts": [{"destination": "/proc", "type": "proc", "source": "proc"}, *mounts],
             "linux": {"namespaces": namespaces},
         }
@@ -74,6 +84,8 @@ def test_bad_calls_get_the_specified_errors(host):
     assert code("ADD", host.chained(cniVersion="0.1.0")) == 1
     assert code("PAINT", host.chained()) == 4
     assert code("ADD", host.chained()) == 7
-    assert code("ADD", host.chained({"ips": [{"interface": 3, "address": "10.0.0.1/8"}], "interfaces": []})) == 7
+    assert (
+        code("ADD", host.chained({"ips": [{"interface": 3, "address": "10.0.0.1/8"}], "interfaces": []})) == 7
+    )
     garbled = run(BUILD / "lib/cni/nearwire", input="{", env={"CNI_COMMAND": "ADD"}, check=False)
     assert (garbled.returncode, json.loads(garbled.stdout)["code"]) == (1, 6)

@@ -47,19 +47,29 @@ def test_the_manual_pages_are_clean_and_cover_the_commands(unpacked):
         "nearwire-cni": ["stateDir"],
     }
     for page, expected in pages.items():
-        shown = run("man", "--warnings", "-M", unpacked / "share/man", page, env=os.environ | {"MANWIDTH": "150"})
+        shown = run(
+            "man", "--warnings", "-M", unpacked / "share/man", page, env=os.environ | {"MANWIDTH": "150"}
+        )
         assert not shown.stderr
         assert all(words in shown.stdout for words in expected)
 
 
 @pytest.mark.parametrize(
     "typed, expected",
-    [(["doc"], "doctor"), (["vm", "a"], "add arrive"), (["lab", "up", "--hos"], "--hosts"), (["run", "--", ""], "")],
+    [
+        (["doc"], "doctor"),
+        (["vm", "a"], "add arrive"),
+        (["lab", "up", "--hos"], "--hosts"),
+        (["run", "--", ""], ""),
+    ],
 )
 def test_bash_completes_commands_and_options(unpacked, typed, expected):
     script = '. "$1"; shift; COMP_WORDS=("$@"); COMP_CWORD=$(($# - 1)); _nearwire "$1" "${!#}"; echo ${COMPREPLY[*]}'
     completion = unpacked / "share/bash-completion/completions/nearwire"
-    assert run("bash", "-c", script, "-", completion, unpacked / "bin/nearwire", *typed).stdout.strip() == expected
+    assert (
+        run("bash", "-c", script, "-", completion, unpacked / "bin/nearwire", *typed).stdout.strip()
+        == expected
+    )
 
 
 def test_the_unit_is_valid_and_the_agent_feeds_its_watchdog(unpacked, folder):
@@ -77,7 +87,13 @@ def test_upgrade_and_removal_by_dpkg_drop_no_connection(package, folder):
     """The maintainer scripts leave the machine's agent alone here, so this does for its own what they would."""
     root = folder / "root"
     (root / "var/lib/dpkg").mkdir(parents=True)
-    dpkg = ["dpkg", f"--root={root}", f"--log={folder / 'log'}", "--force-script-chrootless", "--force-depends"]
+    dpkg = [
+        "dpkg",
+        f"--root={root}",
+        f"--log={folder / 'log'}",
+        "--force-script-chrootless",
+        "--force-depends",
+    ]
     run(*dpkg, "--install", package)
     assert (root / "etc/nearwire/agent.toml").exists()
     with RealHost(folder, root / "usr") as host:
