@@ -10,6 +10,12 @@ Address address(uint32_t number) {
   return Address::from(AF_INET, &raw);
 }
 
+std::chrono::nanoseconds processor_time() {
+  timespec used{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
+}
+
 }  // namespace
 
 Simulation::Simulation(size_t hosts, size_t vms_per_host, uint64_t seed) : random_(seed) {
@@ -122,10 +128,10 @@ bool Simulation::passes(size_t from, size_t to) {
 void Simulation::step(size_t host, const std::function<void(Node&)>& action) {
   Machine& machine = machines[host];
   if (!machine.agent || machine.paused) return;
-  const auto start = std::chrono::steady_clock::now();
+  const auto start = processor_time();
   action(*machine.agent);
   Node::Effects effects = machine.agent->take_effects(now);
-  machine.work += std::chrono::steady_clock::now() - start;
+  machine.work += processor_time() - start;
   machine.packets += effects.datagrams.size() + effects.echoes.size();
   machine.full_sweeps += effects.suspect_all ? 1 : 0;
   for (Node::Datagram& datagram : effects.datagrams) transmit(host, std::move(datagram));

@@ -117,7 +117,7 @@ class RealHost:
         return netns, result["ips"][0]["address"].split("/")[0]
 
     def talk(self, enter=lambda netns, command: ["nsenter", f"--net={netns}", *command]):
-        """Starts a checked conversation between two new namespaces. Returns the client and the server's namespace."""
+        """Starts a checked conversation between new namespaces. Returns the client and the server's netns."""
         (server, address), (client, _) = self.attach("server"), self.attach("client")
         python = [str(self.nearwire), "run", "--", PYTHON, "-c"]
         self.start(*enter(server, [*python, ECHO]))

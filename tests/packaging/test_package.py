@@ -64,7 +64,8 @@ def test_the_manual_pages_are_clean_and_cover_the_commands(unpacked):
     ],
 )
 def test_bash_completes_commands_and_options(unpacked, typed, expected):
-    script = '. "$1"; shift; COMP_WORDS=("$@"); COMP_CWORD=$(($# - 1)); _nearwire "$1" "${!#}"; echo ${COMPREPLY[*]}'
+    script = '. "$1"; shift; COMP_WORDS=("$@"); COMP_CWORD=$(($# - 1)); '
+    script += '_nearwire "$1" "${!#}"; echo ${COMPREPLY[*]}'
     completion = unpacked / "share/bash-completion/completions/nearwire"
     assert (
         run("bash", "-c", script, "-", completion, unpacked / "bin/nearwire", *typed).stdout.strip()
@@ -84,7 +85,7 @@ def test_the_unit_is_valid_and_the_agent_feeds_its_watchdog(unpacked, folder):
 
 
 def test_upgrade_and_removal_by_dpkg_drop_no_connection(package, folder):
-    """The maintainer scripts leave the machine's agent alone here, so this does for its own what they would."""
+    """The maintainer scripts leave the machine's agent alone here, so this does their work on its own."""
     root = folder / "root"
     (root / "var/lib/dpkg").mkdir(parents=True)
     dpkg = [

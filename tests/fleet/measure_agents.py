@@ -1,0 +1,71 @@
+"""Prints what crash detection costs real agents, and how fast it is: measure_agents.py HOSTS VMS_PER_HOST.
+
+Run it as root, with tests/support in PYTHONPATH.
+"""
+
+import json
+import random
+import statistics
+import sys
+import time
+from pathlib import Path
+
+from harness import Lab, wait_until
+from test_crashes import Partner, fleets, serve
+
+
+def detection_threads(lab):
+    hosts = json.loads(lab.cli("status", "--json").stdout)["hosts"]
+    tasks = [task for host in hosts for task in Path(f"/proc/{host['worker_pid']}/task").iterdir()]
+    return [task for task in tasks if (task / "comm").read_text() == "nearwire-fleet\n"]
+
+
+def print_cost(what, threads, action):
+    def used():
+        return [int((thread / "schedstat").read_text().split()[0]) for thread in threads]
+
+    before, start = used(), time.monotonic()
+    action()
+    seconds = time.monotonic() - start
+    shares = [(after - earlier) / 1e7 / seconds for earlier, after in zip(before, used())]
+    print(f"{what}, {seconds:.0f} s: {statistics.median(shares):.3f}% of a core, {max(shares):.3f}% at most")
+
+
+def migrate_about(lab):
+    for _ in range(100):
+        start = time.monotonic()
+        vm = random.choice(list(lab.host_of))
+        lab.migrate(vm, random.choice([host for host in lab.hosts if host != lab.host_of[vm]]))
+        time.sleep(max(0, start + 0.1 - time.monotonic()))
+
+
+def print_delays(lab, kind):
+    delays = []
+    for _ in range(8):
+        server = random.choice(list(lab.host_of))
+        victim = server if kind == "VM" else lab.host_of[server]
+        lab.host_of = {vm: host for vm, host in lab.host_of.items() if victim not in (vm, host)}
+        serve(lab, server)
+        partners = [Partner(lab, vm, server) for vm in random.sample(list(lab.host_of), 5)]
+        crashed = json.loads(lab.cli("lab", "crash", victim, "--json").stdout)["at_ns"] / 1e9
+        for report in map(Partner.report, partners):
+            assert report["ending"] == "ECONNRESET"
+            delays.append(report["at"] - crashed)
+    print(f"{kind} crash to error, {len(delays)} partners: {min(delays):.3f} to {max(delays):.3f} s")
+
+
+def main(hosts, vms):
+    with Lab(hosts, vms) as lab:
+        wait_until(
+            lambda: all(fleet["reachable_hosts"] == hosts for fleet in fleets(lab)), "the fleet to form"
+        )
+        time.sleep(3)
+        threads = detection_threads(lab)
+        print_cost("Idle", threads, lambda: time.sleep(20))
+        print_cost("100 migrations", threads, lambda: migrate_about(lab))
+        print("False verdicts:", sum(fleet["host_verdicts"] for fleet in fleets(lab)))
+        print_cost("8 VM crashes", threads, lambda: print_delays(lab, "VM"))
+        print_delays(lab, "Host")
+
+
+main(int(sys.argv[1]), int(sys.argv[2]))
