@@ -310,9 +310,12 @@ Havoc::HostState& Havoc::hold_host(Dice& dice, bool close) {
   return state;
 }
 
+// VMs that are down count too, as they start again where they last were.
 std::vector<uint32_t> Havoc::addresses_on(lab::Host host) const {
   std::vector<uint32_t> addresses;
-  for (const lab::Vm vm : lab_.vms_on(host)) addresses.push_back(address_of(vm));
+  for (const lab::Vm vm : lab_.vms()) {
+    if (lab_.host_of(vm) == host) addresses.push_back(address_of(vm));
+  }
   return addresses;
 }
 

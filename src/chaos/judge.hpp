@@ -73,6 +73,7 @@ class EndJudge {
   [[nodiscard]] bool separates(const Fault& fault) const;
   [[nodiscard]] Time awake_and_reachable(Interval during) const;
   [[nodiscard]] bool peer_died_by(Time moment) const;
+  [[nodiscard]] Time longest_separation(Interval during) const;
   [[nodiscard]] bool peer_was_down() const;
   [[nodiscard]] std::string explain_difference() const;
   void breach(Promise promise, Time moment, std::string what);

@@ -148,6 +148,20 @@ void EndJudge::check_crash_report() {
   }
 }
 
+// Partitions of the two ends' hosts that overlap count as one.
+Time EndJudge::longest_separation(Interval during) const {
+  Time longest = 0;
+  Interval apart;
+  for (const Fault* fault :
+       evidence_.faults_around(end_, {during.begin - Limits::kFatalPartition, during.end})) {
+    if (!separates(*fault)) continue;
+    if (fault->during.begin > apart.end) apart.begin = fault->during.begin;
+    apart.end = std::max(apart.end, fault->during.end);
+    if (apart.end >= during.begin) longest = std::max(longest, apart.length());
+  }
+  return longest;
+}
+
 // As the connect began, the peer's VM had died and not yet finished starting again.
 bool EndJudge::peer_was_down() const {
   bool down = false;
@@ -168,10 +182,9 @@ void EndJudge::check_reset() {
   const End* peer = witness_.peer != nullptr ? witness_.peer->end : nullptr;
   if (peer != nullptr && peer->failed != 0 && peer->failed < end_.failed) return;
   const Time opened = peer != nullptr ? std::min(end_.opened, peer->opened) : end_.opened;
-  for (const Fault* fault :
-       evidence_.faults_around(end_, {opened - Limits::kRecovery, end_.failed + limits_.clock_error})) {
-    if (separates(*fault) && fault->during.length() >= Limits::kFatalPartition) return;
-  }
+  if (longest_separation({opened - Limits::kRecovery, end_.failed + limits_.clock_error}) >=
+      Limits::kFatalPartition)
+    return;
   breach(Promise::kNoNeedlessReset, end_.failed,
          fmt::format("{} while both ends were healthy and reachable", strerrorname_np(end_.error)));
 }

@@ -200,7 +200,7 @@ TEST_F(Checker, ExcusesAResetOnlyByALongPartition) {
   add_fault(FaultKind::kPause, kAnswerer, last_call, 30 * kSecond);
   add_fault(FaultKind::kPartition, kAnswerer, last_call, 500 * kMillisecond);
   EXPECT_THAT(broken(), ElementsAre(Promise::kNoNeedlessReset));
-  add_fault(FaultKind::kPartition, kAnswerer, last_call, 3 * kSecond);
+  add_fault(FaultKind::kPartition, kCaller, last_call + 400 * kMillisecond, 700 * kMillisecond);
   EXPECT_THAT(broken(), IsEmpty());
 }
 
