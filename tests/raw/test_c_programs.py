@@ -1,0 +1,75 @@
+"""Static C programs, their children, and dynamic programs with system calls of their own."""
+
+import json
+import shutil
+import subprocess
+
+import pytest
+from harness import TEST_BIN
+
+PORT = 7300
+RAW_FOR_ALL = {"NEARWIRE_FRONT_END": "raw"}
+
+
+def talker(kind):
+    return TEST_BIN / f"raw_talker_{kind}"
+
+
+def ask(lab):
+    return ["ask", lab.addr("vm0"), PORT]
+
+
+@pytest.mark.parametrize("kind", ["glibc", "pie", "musl"])
+def test_static_programs_use_rings_without_root(lab, folder, kind):
+    program = shutil.copy(talker(kind), folder)
+    lab.serve("vm0", PORT, program, "serve", PORT, user="nobody")
+    with lab.on_rings(at_least=36_000_000):
+        assert lab.run("vm1", program, *ask(lab), user="nobody").stdout == "verified\n"
+
+
+@pytest.mark.parametrize("parent", ["glibc", "musl", "dynamic"])
+def test_children_get_the_right_front_end(lab, parent):
+    lab.serve("vm0", PORT, talker("dynamic"), "serve", PORT)
+    for way in ["fork", "vfork", "spawn"]:
+        for child in ["musl", "dynamic"]:
+            with lab.on_rings(at_least=36_000_000):
+                lab.run("vm1", talker(parent), way, talker(child), *ask(lab))
+
+
+@pytest.mark.parametrize("kind", ["inline", "cramped"])
+def test_calls_that_would_be_missed_keep_a_program_on_tcp(lab, kind):
+    lab.serve("vm0", PORT, talker("dynamic"), "serve", PORT)
+    client = lab.start("vm1", talker(kind), *ask(lab), stdin=subprocess.PIPE)
+    client.wait_for_output("verified", timeout=120)
+    [connection] = json.loads(lab.cli("ss", "--json", "vm1").stdout)
+    client.finish()
+    assert connection["path"] == "tcp" and "cannot be redirected" in connection["reason"]
+    assert lab.totals()["shm_bytes"] == 0
+
+
+def test_the_raw_front_end_puts_inline_calls_on_rings(lab):
+    lab.serve("vm0", PORT, talker("inline"), "serve", PORT, env=RAW_FOR_ALL)
+    with lab.on_rings(at_least=36_000_000):
+        lab.run("vm1", talker("inline"), *ask(lab), env=RAW_FOR_ALL)
+
+
+@pytest.mark.parametrize("kind", ["glibc", "musl", "dynamic"])
+def test_redirection_is_transparent(lab, kind):
+    program = (TEST_BIN / f"raw_transparency_{kind}").resolve()
+    expected = lab.run("vm0", program, plain=True).stdout
+    with lab.on_rings(share=0.5, at_least=20_000):
+        assert lab.run("vm0", program, env=RAW_FOR_ALL | {"NEARWIRE_EAGER": "1"}).stdout == expected
+
+
+def test_exec_fails_and_gains_privilege_as_without_nearwire(lab, folder):
+    forbidden = folder / "forbidden"
+    shutil.copyfile(talker("musl"), forbidden)
+    refused = lab.run("vm0", "env", forbidden, check=False)
+    assert refused.returncode == 126 and "Permission denied" in refused.stderr
+
+    privileged = folder / "privileged"
+    shutil.copy(talker("musl"), privileged)
+    shutil.chown(privileged, "daemon")
+    privileged.chmod(0o4755)
+    command = ["vm0", privileged, "fork", "id", "-un"]
+    assert lab.run(*command, user="nobody").stdout == lab.run(*command, user="nobody", plain=True).stdout

@@ -1,0 +1,143 @@
+"""Go programs in every form, and real Go servers, on rings.
+
+NEARWIRE_SOAK_SECONDS=600 makes the runs under migration last ten minutes, with a connection a goroutine.
+"""
+
+import os
+import random
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from go_tools import TOOLCHAINS, go
+from harness import TEST_BIN, wait_until
+from migrator import Migrator
+
+PORT = 7301
+SOAK = float(os.environ.get("NEARWIRE_SOAK_SECONDS", 0))
+
+# Whether each uses cgo, and its flags.
+FORMS = {
+    "static": (False, []),
+    "stripped": (False, ["-ldflags=-s -w -buildid="]),
+    "pie": (False, ["-buildmode=pie"]),
+    "cgo": (True, []),
+    "cgo-pie-stripped": (True, ["-buildmode=pie", "-ldflags=-s -w -linkmode=external"]),
+    "cgo-static": (True, ["-ldflags=-linkmode=external -extldflags=-static"]),
+}
+
+
+def build_service(folder, toolchain, form):
+    cgo, flags = FORMS[form]
+    go(toolchain, "build", *flags, "-o", folder / "service", Path(__file__).with_name("service.go"), cgo=cgo)
+    return folder / "service"
+
+
+def start_load(lab, service, goroutines, connections, **options):
+    """Returns the server and the client, once every goroutine has had a reply."""
+    address = f"{lab.addr('vm0')}:{PORT}"
+    server = lab.serve("vm0", PORT, service, "serve", address, **options)
+    load = ["load", address, goroutines, connections]
+    client = lab.start("vm1", service, *load, stdin=subprocess.PIPE, **options)
+    client.wait_for_output("started", timeout=120)
+    return server, client
+
+
+def carry(lab, count, *programs):
+    """Waits until `count` more bytes have been written."""
+
+    def written():
+        for program in programs:
+            program.assert_running()
+        totals = lab.totals()
+        return totals["shm_bytes"] + totals["tcp_bytes"]
+
+    goal = written() + count
+    wait_until(lambda: written() >= goal, f"{count} bytes", timeout=120)
+
+
+def keep_migrating(lab, check):
+    """Calls `check` over and over while vm0 and vm1 part and meet, for SOAK seconds or 20 moves."""
+    end = time.monotonic() + SOAK
+    while True:
+        with Migrator(lab, ["vm0", "vm1"], 20) as migrator:
+            while migrator.running():
+                check()
+        lab.verify()
+        if time.monotonic() >= end:
+            return
+
+
+@pytest.mark.parametrize("form", FORMS)
+@pytest.mark.parametrize("toolchain", TOOLCHAINS)
+def test_each_form_uses_rings_without_root(lab, folder, toolchain, form):
+    service = build_service(folder, toolchain, form)
+    plain, under_nearwire = (lab.run("vm0", service, "facts", "a b", "", plain=p).stdout for p in (True, False))
+    preload = lab.run("vm0", "printenv", "LD_PRELOAD").stdout.strip()
+    assert under_nearwire.replace(f' "LD_PRELOAD={preload}"', "") == plain
+
+    server, client = start_load(lab, service, 8, 8, user="nobody")
+    carry(lab, 10_000_000, server, client)
+    with lab.on_rings():
+        carry(lab, 50_000_000, server, client)
+    assert "verified" in client.finish()
+
+
+@pytest.mark.parametrize("form", ["static", "cgo"])
+@pytest.mark.parametrize("toolchain", TOOLCHAINS)
+def test_children_get_the_right_front_end(lab, folder, toolchain, form):
+    service = build_service(folder, toolchain, form)
+    lab.serve("vm0", PORT, TEST_BIN / "raw_talker_dynamic", "serve", PORT)
+    for child in ["musl", "dynamic"]:
+        with lab.on_rings(at_least=36_000_000):
+            lab.run("vm1", service, "spawn", TEST_BIN / f"raw_talker_{child}", "ask", lab.addr("vm0"), PORT)
+
+
+@pytest.mark.parametrize("toolchain, form", [("debian", "cgo"), ("newest", "static")])
+def test_ten_thousand_goroutines_under_migration(lab, folder, toolchain, form):
+    server, client = start_load(lab, build_service(folder, toolchain, form), 10_000, 10_000 if SOAK else 500)
+    keep_migrating(lab, lambda: carry(lab, 1, server, client))
+    carry(lab, 2_000_000_000 if SOAK else 100_000_000, server, client)
+    with lab.on_rings():
+        carry(lab, 200_000_000, server, client)
+    print(client.finish(), lab.totals())
+    server.assert_running()
+
+
+def test_caddy_proxies_under_migration(lab, folder):
+    service = build_service(folder, "debian", "static")
+    backend, proxy = f"{lab.addr('vm1')}:{PORT}", f"{lab.addr('vm0')}:{PORT}"
+    (folder / "Caddyfile").write_text(f"{{\n admin off\n}}\nhttp://{proxy} {{\n reverse_proxy {backend}\n}}\n")
+    home = {"XDG_CONFIG_HOME": str(folder), "XDG_DATA_HOME": str(folder)}
+    programs = [
+        lab.serve("vm1", PORT, service, "serve", backend),
+        lab.serve("vm0", PORT, "caddy", "run", "--config", folder / "Caddyfile", env=home),
+        client := lab.start("vm1", service, "load", proxy, 16, 16, stdin=subprocess.PIPE),
+    ]
+    keep_migrating(lab, lambda: carry(lab, 1, *programs))
+    with lab.on_rings():
+        carry(lab, 200_000_000, *programs)
+    print(client.finish(), lab.totals())
+
+
+def test_etcd_replicates_under_migration(lab, folder):
+    """Both members must take every write, so each crosses the connections between them."""
+    urls = {vm: f"http://{lab.addr(vm)}" for vm in ["vm0", "vm1"]}
+    cluster = ",".join(f"{vm}={url}:2380" for vm, url in urls.items())
+    for vm, url in urls.items():
+        options = [f"--name={vm}", f"--data-dir={folder / vm}", f"--initial-cluster={cluster}"]
+        options += [f"--{name}-urls={url}:2380" for name in ["listen-peer", "initial-advertise-peer"]]
+        options += [f"--{name}-urls={url}:2379" for name in ["listen-client", "advertise-client"]]
+        lab.start(vm, "etcd", *options, "--election-timeout=5000", "--auto-compaction-retention=10s")
+
+    def etcdctl(member, *args, **options):
+        timeouts = ["--dial-timeout=60s", "--command-timeout=60s"]
+        return lab.run("vm1", "etcdctl", f"--endpoints={urls[member]}:2379", *timeouts, *args, **options).stdout
+
+    def write_and_read_back():
+        value = random.randbytes(random.randrange(100_000, 500_000)).hex()
+        etcdctl("vm1", "put", "key", input=value)
+        assert etcdctl("vm0", "get", "key", "--print-value-only") == value + "\n"
+
+    keep_migrating(lab, write_and_read_back)
