@@ -21,7 +21,8 @@ namespace {
 
 using wire::Reason;
 
-// Options that are harmless at their usual value.
+// Options that are harmless at their usual value. SO_RCVLOWAT reads 0, and acts as 1, on a plain TCP socket
+// from an MPTCP listener, which Go uses by default.
 constexpr struct {
   int name;
   int usual;
@@ -34,7 +35,7 @@ bool needs_kernel(int descriptor) {
   return upper_layer[0] != 0 || (sys(SYS_fcntl, descriptor, F_GETFL) & O_ASYNC) != 0 ||
          std::any_of(std::begin(kReviewed), std::end(kReviewed), [&](const auto& option) {
            int value = 0;
-           return get_option(descriptor, SOL_SOCKET, option.name, value) && value != option.usual;
+           return get_option(descriptor, SOL_SOCKET, option.name, value) && value > option.usual;
          });
 }
 
