@@ -88,29 +88,36 @@ long copy_process(Frame& frame) {
   return 0;
 }
 
+// Signals stay as they are. If the parent blocked SIGCHLD here, the kernel would queue it even where it is
+// ignored, and cut short another thread's call.
+long start_vfork_child(const Frame& frame, State& child) {
+  uint8_t* const taken = child.in_use;
+  child.in_use = stack_bottom(child);  // the parent gives this State up, not the child's exit
+  child.thread = this_state().thread;
+  child.first_frame.was_in_place = 0;  // posix_spawn gives its child a stack of a few kilobytes
+  guest::before_child(guest::Child::kVfork);
+  const long result = nearwire_clone(&frame.call, &child, child.in_use + 1, &frame + 1).result;
+  __atomic_store_n(taken, 0, __ATOMIC_RELEASE);
+  guest::after_child_in_parent(guest::Child::kVfork);
+  return result;
+}
+
+// No handler may run in the thread while it still has its parent's GS.
+long start_thread(const Frame& frame, State& child) {
+  child.first_frame.was_in_place = spare_stacks ? 0 : 1;
+  const uint64_t signal_mask = child.signal_mask = set_signal_mask(~0UL);
+  const long result = nearwire_clone(&frame.call, &child, nullptr, nullptr).result;
+  if (result < 0) __atomic_store_n(child.in_use, 0, __ATOMIC_RELEASE);
+  set_signal_mask(signal_mask);
+  return result;
+}
+
 long share_memory(const Frame& frame, bool parent_waits) {
   State* child = take_state();
   if (child == nullptr) return -ENOMEM;
-  uint8_t* const taken = child->in_use;
-  // A handler must not run in a child that still has its parent's GS.
-  const uint64_t signal_mask = child->signal_mask = set_signal_mask(~0UL);
   child->first_frame = frame;
   child->first_frame.finish(0);
-  // posix_spawn gives its child a stack of a few kilobytes.
-  child->first_frame.was_in_place = spare_stacks || parent_waits ? 0 : 1;
-  long result = 0;
-  if (parent_waits) {
-    child->in_use = stack_bottom(*child);  // the parent gives this State up, not the child's exit
-    child->thread = this_state().thread;
-    guest::before_child(guest::Child::kVfork);
-    result = nearwire_clone(&frame.call, child, child->in_use + 1, &frame + 1).result;
-    guest::after_child_in_parent(guest::Child::kVfork);
-  } else {
-    result = nearwire_clone(&frame.call, child, nullptr, nullptr).result;
-  }
-  if (parent_waits || result < 0) __atomic_store_n(taken, 0, __ATOMIC_RELEASE);
-  set_signal_mask(signal_mask);
-  return result;
+  return parent_waits ? start_vfork_child(frame, *child) : start_thread(frame, *child);
 }
 
 }  // namespace
@@ -119,7 +126,7 @@ extern "C" void nearwire_start_child(State* state, Frame* frame, long stack) {
   become(state);
   *frame = state->first_frame;
   if (stack != 0) frame->rsp = stack;
-  set_signal_mask(state->signal_mask);
+  if (state->thread == &state->own_thread) set_signal_mask(state->signal_mask);
 }
 
 bool start_threads(bool use_spare_stacks) {
