@@ -31,7 +31,7 @@ bool maps_code(const guest::Call& call) {
   const long mapping = guest::make(call);
   if (mapping < 0) return mapping;
   const ElfFile file(static_cast<int>(descriptor));
-  struct stat status;
+  struct stat status = {};
   if (!file.valid() || sys(SYS_fstat, descriptor, &status) != 0 || offset >= status.st_size) return mapping;
   const FileRange range = {static_cast<uint64_t>(offset),
                            static_cast<uint64_t>(std::min(size, status.st_size - offset))};

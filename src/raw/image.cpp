@@ -58,7 +58,7 @@ bool map_segment(const ElfFile& file, const Elf64_Phdr& segment, uintptr_t bias)
 }  // namespace
 
 bool load_image(const ElfFile& file, Image& image) {
-  struct stat status;
+  struct stat status = {};
   if (!file.valid() || sys(SYS_fstat, file.descriptor(), &status) != 0 || !reserve(file, image)) return false;
   image.entry = image.bias + file.header().e_entry;
   for (const Elf64_Phdr& segment : file.segments()) {

@@ -61,7 +61,7 @@ bool is_executable(const char* path, struct stat& status) {
 // The loader cannot grant privileges, nor report an error to the caller of exec. So it gets only files that
 // the kernel would run, and run as they are.
 bool is_plain_executable(const char* path) {
-  struct stat status;
+  struct stat status = {};
   return is_executable(path, status) && (status.st_mode & (S_ISUID | S_ISGID)) == 0 &&
          sys(SYS_getxattr, path, "security.capability", 0, 0) < 0;
 }
@@ -99,7 +99,7 @@ FoundInPath::FoundInPath(const char* name, const char* folders) {
     const std::string_view folder = take_until(rest, ":");
     if (folder.size() + file.size() + 2 > sizeof(buffer_)) return;
     join(join(buffer_, folder, folder.empty() ? "" : "/") - 1, file, "");
-    if (struct stat status; is_executable(buffer_, status)) {
+    if (struct stat status = {}; is_executable(buffer_, status)) {
       path_ = buffer_;
       return;
     }

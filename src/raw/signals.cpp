@@ -57,8 +57,8 @@ void show_program(int signal, mcontext_t& context) {
   State& state = this_state();
   const greg_t address = context.gregs[REG_RIP];
   const bool in_loader = address >= word(__executable_start) && address < word(__etext);
-  // A signal that is due has been blocked until now, so it comes when nothing is left to do but return. If two
-  // come together, only the first finds the thread just back from a system call, with its address in rcx.
+  // A signal that is due has been blocked until now, so it comes when nothing is left to do but return. If
+  // two come together, only the first finds the thread just back from a system call, with its address in rcx.
   if (in_loader && address == context.gregs[REG_RCX] && (state.due >> (signal - 1) & 1) != 0) {
     state.due = 0;
     leave_loader(context, *state.leaving);

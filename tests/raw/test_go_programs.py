@@ -73,9 +73,10 @@ def keep_migrating(lab, check):
 @pytest.mark.parametrize("toolchain", TOOLCHAINS)
 def test_each_form_uses_rings_without_root(lab, folder, toolchain, form):
     service = build_service(folder, toolchain, form)
-    plain, under_nearwire = (lab.run("vm0", service, "facts", "a b", "", plain=p).stdout for p in (True, False))
+    facts = ["vm0", service, "facts", "a b", ""]
     preload = lab.run("vm0", "printenv", "LD_PRELOAD").stdout.strip()
-    assert under_nearwire.replace(f' "LD_PRELOAD={preload}"', "") == plain
+    added = f' "LD_PRELOAD={preload}"'
+    assert lab.run(*facts).stdout.replace(added, "") == lab.run(*facts, plain=True).stdout
 
     server, client = start_load(lab, service, 8, 8, user="nobody")
     carry(lab, 10_000_000, server, client)
@@ -108,7 +109,8 @@ def test_ten_thousand_goroutines_under_migration(lab, folder, toolchain, form):
 def test_caddy_proxies_under_migration(lab, folder):
     service = build_service(folder, "debian", "static")
     backend, proxy = f"{lab.addr('vm1')}:{PORT}", f"{lab.addr('vm0')}:{PORT}"
-    (folder / "Caddyfile").write_text(f"{{\n admin off\n}}\nhttp://{proxy} {{\n reverse_proxy {backend}\n}}\n")
+    config = f"{{\n admin off\n}}\nhttp://{proxy} {{\n reverse_proxy {backend}\n}}\n"
+    (folder / "Caddyfile").write_text(config)
     home = {"XDG_CONFIG_HOME": str(folder), "XDG_DATA_HOME": str(folder)}
     programs = [
         lab.serve("vm1", PORT, service, "serve", backend),
@@ -133,7 +135,8 @@ def test_etcd_replicates_under_migration(lab, folder):
 
     def etcdctl(member, *args, **options):
         timeouts = ["--dial-timeout=60s", "--command-timeout=60s"]
-        return lab.run("vm1", "etcdctl", f"--endpoints={urls[member]}:2379", *timeouts, *args, **options).stdout
+        endpoint = f"--endpoints={urls[member]}:2379"
+        return lab.run("vm1", "etcdctl", endpoint, *timeouts, *args, **options).stdout
 
     def write_and_read_back():
         value = random.randbytes(random.randrange(100_000, 500_000)).hex()
@@ -141,3 +144,4 @@ def test_etcd_replicates_under_migration(lab, folder):
         assert etcdctl("vm0", "get", "key", "--print-value-only") == value + "\n"
 
     keep_migrating(lab, write_and_read_back)
+    print(lab.totals())
