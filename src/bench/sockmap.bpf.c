@@ -43,11 +43,14 @@ int enrol(struct bpf_sock_ops* socket) {
   return 1;
 }
 
-// If the peer is not in the map, the message goes over TCP.
+// If the peer is not in the map, the message goes over TCP. If it is, the verdict stands for the next
+// gigabyte, which saves a look-up for each message.
 SEC("sk_msg")
 int redirect(struct sk_msg_md* message) {
   struct flow peer = {message->remote_ip4, message->local_ip4, bpf_ntohl(message->remote_port),
                       message->local_port};
-  bpf_msg_redirect_hash(message, &sockets, &peer, BPF_F_INGRESS);
+  if (bpf_msg_redirect_hash(message, &sockets, &peer, BPF_F_INGRESS) == SK_PASS) {
+    bpf_msg_apply_bytes(message, 1 << 30);
+  }
   return SK_PASS;
 }
