@@ -1,3 +1,3 @@
 add_library(nearwire_launch STATIC launch.cpp library.cpp)
-target_link_libraries(nearwire_launch PRIVATE nearwire_base)
+target_link_libraries(nearwire_launch PRIVATE nearwire_base nearwire_raw_hooks)
 target_link_libraries(nearwire_parts INTERFACE nearwire_launch)

@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "launch/library.hpp"
+#include "raw/route.hpp"
 
 namespace nearwire::launch {
 namespace {
@@ -30,6 +31,10 @@ void exec(const std::vector<std::string>& command) {
   arguments.reserve(command.size() + 1);
   for (const auto& word : command) arguments.push_back(const_cast<char*>(word.c_str()));
   arguments.push_back(nullptr);
+  const raw::FoundInPath program(arguments[0], std::getenv("PATH"));
+  raw::Route(program.path(), environ).try_loader([&](const char* loader, char* const* environment) {
+    return execve(loader, arguments.data(), environment);
+  });
   execvp(arguments[0], arguments.data());
   throw std::system_error(errno, std::generic_category(), "cannot run " + command[0]);
 }

@@ -6,12 +6,16 @@
 
 #include <cstdarg>
 #include <cstdio>
+#include <cstdlib>
+#include <optional>
 
 #include "preload/hook.hpp"
+#include "raw/route.hpp"
 
 namespace {
 
 namespace guest = nearwire::guest;
+namespace raw = nearwire::raw;
 using guest::Child;
 
 template <typename Start>
@@ -28,6 +32,20 @@ int executing(Execute&& execute) {
   const int result = execute();
   guest::after_failed_exec();
   return result;
+}
+
+enum class Lookup { kPath, kName };
+
+// Starts a Go or static program through the loader. `start` gets a path and an environment.
+template <typename Start>
+int routed(Lookup lookup, const char* program, char* const* environment, Start&& start) {
+  if (program != nullptr && !raw::sandboxed()) {
+    const char* path = program;
+    std::optional<raw::FoundInPath> found;
+    if (lookup == Lookup::kName) path = found.emplace(program, getenv("PATH")).path();
+    if (raw::Route(path, environment).try_loader(start)) return 0;
+  }
+  return start(program, environment);
 }
 
 // Gathers the arguments of execl and its like. `execute` gets them, and the list at what follows them.
@@ -98,14 +116,18 @@ NEARWIRE_HOOK(int, posix_spawn,
               (pid_t * child, const char* path, const posix_spawn_file_actions_t* actions,
                const posix_spawnattr_t* attributes, char* const* arguments, char* const* environment)) {
   const auto next = NEARWIRE_NEXT(posix_spawn);
-  return spawning([&] { return next(child, path, actions, attributes, arguments, environment); });
+  return routed(Lookup::kPath, path, environment, [&](const char* program, char* const* variables) {
+    return spawning([&] { return next(child, program, actions, attributes, arguments, variables); });
+  });
 }
 
 NEARWIRE_HOOK(int, posix_spawnp,
               (pid_t * child, const char* name, const posix_spawn_file_actions_t* actions,
                const posix_spawnattr_t* attributes, char* const* arguments, char* const* environment)) {
   const auto next = NEARWIRE_NEXT(posix_spawnp);
-  return spawning([&] { return next(child, name, actions, attributes, arguments, environment); });
+  return routed(Lookup::kName, name, environment, [&](const char* program, char* const* variables) {
+    return spawning([&] { return next(child, program, actions, attributes, arguments, variables); });
+  });
 }
 
 NEARWIRE_HOOK(int, posix_spawn_file_actions_adddup2,
@@ -127,12 +149,16 @@ NEARWIRE_HOOK(int, system, (const char* command)) {
 
 NEARWIRE_HOOK(int, execve, (const char* path, char* const* arguments, char* const* environment)) {
   const auto next = NEARWIRE_NEXT(execve);
-  return executing([&] { return next(path, arguments, environment); });
+  return routed(Lookup::kPath, path, environment, [&](const char* program, char* const* variables) {
+    return executing([&] { return next(program, arguments, variables); });
+  });
 }
 
 NEARWIRE_HOOK(int, execvpe, (const char* name, char* const* arguments, char* const* environment)) {
   const auto next = NEARWIRE_NEXT(execvpe);
-  return executing([&] { return next(name, arguments, environment); });
+  return routed(Lookup::kName, name, environment, [&](const char* program, char* const* variables) {
+    return executing([&] { return next(program, arguments, variables); });
+  });
 }
 
 NEARWIRE_HOOK(int, fexecve, (int program, char* const* arguments, char* const* environment)) {
@@ -142,8 +168,8 @@ NEARWIRE_HOOK(int, fexecve, (int program, char* const* arguments, char* const* e
 
 NEARWIRE_HOOK(int, execveat,
               (int folder, const char* path, char* const* arguments, char* const* environment, int flags)) {
-  NEARWIRE_FORWARD(plain, execveat, (folder, path, arguments, environment, flags), SYS_execveat, folder, path,
-                   arguments, environment, flags);
+  return nearwire::preload::with_errno(
+      raw::dispatch_exec(guest::call_of(SYS_execveat, folder, path, arguments, environment, flags)));
 }
 
 NEARWIRE_HOOK(int, execv, (const char* path, char* const* arguments)) {

@@ -4,6 +4,7 @@
 #include <linux/sched.h>
 
 #include "preload/hook.hpp"
+#include "raw/route.hpp"
 
 namespace {
 
@@ -45,6 +46,9 @@ NEARWIRE_HOOK(long, syscall, (long number, long a, long b, long c, long d, long 
     const long child = guest::make(call);
     child == 0 ? guest::after_fork_in_child() : guest::after_child_in_parent(guest::Child::kFork);
     return nearwire::preload::with_errno(child);
+  }
+  if (number == SYS_execve || number == SYS_execveat) {
+    return nearwire::preload::with_errno(nearwire::raw::dispatch_exec(call));
   }
   if (!guest::concerns(call)) return NEARWIRE_NEXT(syscall)(number, a, b, c, d, e, f);
   if (is_libuv_epoll_ring(call) && is_in_libuv(__builtin_return_address(0)))

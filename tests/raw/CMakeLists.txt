@@ -30,3 +30,7 @@ foreach(name talker transparency)
   add_custom_target(raw_${name}_musl_program ALL DEPENDS ${program})
 endforeach()
 
+include(../support/pytest.cmake)
+add_pytest(raw.c_programs test_c_programs.py)
+add_pytest(raw.go_programs test_go_programs.py PROCESSORS 4 TIMEOUT 1800)
+add_pytest(raw.go_library test_go_library.py PROCESSORS 4 TIMEOUT 1800)
