@@ -28,6 +28,7 @@ add_executable(differential_driver sequences/driver.cpp sequences/generate.cpp)
 target_link_libraries(differential_driver PRIVATE differential_calls rapidcheck)
 
 include(../support/pytest.cmake)
-add_pytest(differential.cases test_cases.py PROCESSORS 8 TIMEOUT 1500)
+add_pytest(differential.static test_cases.py SELECT raw_front_end PROCESSORS 8 TIMEOUT 1500)
+add_pytest(differential.cases test_cases.py SELECT "not raw_front_end" PROCESSORS 8 TIMEOUT 1500)
 add_pytest(differential.sequences test_sequences.py PROCESSORS 8 TIMEOUT 1500)
 add_pytest(differential.footprint test_footprint.py)

@@ -46,6 +46,11 @@ def test_libc_front_end(make_lab, state):
     run_cases(make_lab, "differential", state)
 
 
+@pytest.mark.parametrize("state", STATES)
+def test_raw_front_end(make_lab, state):
+    run_cases(make_lab, "differential_static", state)
+
+
 @pytest.mark.parametrize("name", KNOWN_DIFFERENCES)
 @pytest.mark.parametrize("state", ["kernel", pytest.param("rings", marks=pytest.mark.xfail(strict=True))])
 def test_known_difference(make_lab, state, name):
