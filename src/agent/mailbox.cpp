@@ -10,7 +10,7 @@
 namespace nearwire::agent {
 namespace {
 
-uint64_t take_uncounted(wire::Mailbox& mailbox, wire::Atomic<uint64_t> wire::Totals::*figure) {
+uint64_t take_uncounted(wire::Mailbox& mailbox, channel::PrivateAtomic<uint64_t> wire::Totals::*figure) {
   uint64_t total = 0;
   for (const wire::Totals& shard : mailbox.totals) total += (shard.*figure).load();
   if (total == (mailbox.counted.*figure).load()) return 0;

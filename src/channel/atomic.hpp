@@ -2,6 +2,8 @@
 // its name says otherwise: on x86-64 that costs extra for `store` alone, and the wake-up protocol needs it.
 #pragma once
 
+#include <utility>
+
 namespace nearwire::channel {
 
 #ifdef NEARWIRE_SIMULATION
@@ -56,6 +58,33 @@ class Atomic {
 
  private:
   T value_{};
+};
+
+// Points to a byte that is not 0 while the process has a single thread. A front end that knows may set it.
+inline constexpr char kNeverAlone = 0;
+[[gnu::visibility("hidden")]] inline const char* single_threaded = &kNeverAlone;
+
+// A word in private memory, which no signal handler touches. A locked instruction waits for every earlier
+// store to shared memory to cross between cores, so a process with one thread does without them.
+template <typename T>
+class PrivateAtomic : public Atomic<T> {
+ public:
+  T exchange(T value) {
+    if (*single_threaded == 0) return Atomic<T>::exchange(value);
+    const T old = this->load();
+    this->store_release(value);
+    return old;
+  }
+  bool compare_exchange(T& expected, T desired) {
+    if (*single_threaded == 0) return Atomic<T>::compare_exchange(expected, desired);
+    const T old = this->load();
+    if (old == expected) this->store_release(desired);
+    return std::exchange(expected, old) == old;
+  }
+  T fetch_add(T amount) {
+    return *single_threaded == 0 ? Atomic<T>::fetch_add(amount) : exchange(this->load() + amount);
+  }
+  T fetch_sub(T amount) { return fetch_add(-amount); }
 };
 
 }  // namespace nearwire::channel

@@ -8,6 +8,9 @@ namespace nearwire::channel {
 
 inline constexpr uint32_t kMaxRecordBytes = kBlockBytes - sizeof(RecordHeader);
 
+inline constexpr uint32_t kSmallRecordChunks = 4;
+inline constexpr uint32_t kSmallRecordBytes = kSmallRecordChunks * kChunkBytes;
+
 // Consecutive chunks of one block.
 struct Extent {
   uint32_t first = 0;
@@ -56,5 +59,38 @@ inline Extent take_chunks(Channel& channel, uint32_t chunks) {
 inline void give_back(Channel& channel, Extent extent) {
   channel.free_chunks[extent.first / kChunksPerBlock].fetch_or(extent.bits());
 }
+
+// One side's hold on the last small record that it read. Its next write of that size reuses the chunks, so an
+// exchange of small messages never touches the free map, whose cache line would cross between cores twice a
+// message. Private memory, which that side's threads share.
+class Spare {
+ public:
+  void keep_or_give_back(Channel& channel, Extent extent) {
+    uint32_t none = 0;
+    const bool worth_keeping =
+        extent.chunks <= kSmallRecordChunks && extent.first < kChunksPerBlock && packed_.load() == none;
+    if (!worth_keeping || !packed_.compare_exchange(none, extent.first << 8 | extent.chunks))
+      give_back(channel, extent);
+  }
+
+  // Empty unless it has just that many.
+  Extent take(Channel& channel, uint32_t chunks) {
+    const Extent extent = take();
+    if (extent.chunks == chunks || extent.chunks == 0) return extent;
+    give_back(channel, extent);
+    return {};
+  }
+
+  // Before a sleep, so that the agent can reclaim the block.
+  void release(Channel& channel) { take(channel, 0); }
+
+ private:
+  Extent take() {
+    const uint32_t packed = packed_.load() == 0 ? 0 : packed_.exchange(0);
+    return {packed >> 8, packed & 0xff};
+  }
+
+  PrivateAtomic<uint32_t> packed_;
+};
 
 }  // namespace nearwire::channel

@@ -15,6 +15,7 @@ struct Ledger {
     uint16_t length;  // never runs past the end of the block, whatever the other side does
     uint16_t next;
   };
+  Spare spare;
   Entry entries[kChunks];
 };
 
@@ -32,6 +33,10 @@ class Reader {
     if (missing > sizeof channel_->pool - unread()) return false;
     uint32_t chunk = tail.newest();
     uint32_t next = 0;
+    // For writing, since a reply is likely to reuse these lines. Both at once, before the header gives the
+    // length.
+    __builtin_prefetch(record_at(*channel_, chunk), 1);
+    __builtin_prefetch(record_at(*channel_, chunk) + 64, 1);
     for (uint32_t records = 0;; ++records) {
       const RecordHeader header = read_header(chunk);
       if (records == kChunks || header.length == 0 || header.length > missing ||
@@ -75,14 +80,16 @@ class Reader {
       done += taken;
       at.offset += taken;
       if (taken < rest) break;
-      if (!peek) give_back(*channel_, {at.chunk, chunks_for(entry.length)});
+      if (!peek) ledger_->spare.keep_or_give_back(*channel_, {at.chunk, chunks_for(entry.length)});
       at = {entry.next, 0};
     }
     if (peek || done == 0) return done;
     head_ = at;
     consumed_ += done;
-    // Pairs with Writer::await_room: this stores and then reads the tail, in `claim_waiting_writer`.
-    ring_->consumed.store(consumed_);
+    // Pairs with Writer::await_room: this stores and then reads the tail, in `claim_waiting_writer`. No
+    // writer waits on a backlog of one small record, so that case needs no fence.
+    unread() + done > kSmallRecordBytes ? ring_->consumed.store(consumed_)
+                                        : ring_->consumed.store_release(consumed_);
     return done;
   }
 

@@ -29,7 +29,7 @@ class Writer {
   };
 
   Writer() = default;
-  Writer(Channel& channel, Ring& ring) : channel_(&channel), ring_(&ring) {}
+  Writer(Channel& channel, Ring& ring, Spare& spare) : channel_(&channel), ring_(&ring), spare_(&spare) {}
 
   // `sent` is all that this end has given to TCP; no kernel write may be under way.
   [[nodiscard]] bool open(uint64_t sent) const { return open(Tail{ring_->tail.load()}, sent); }
@@ -41,12 +41,13 @@ class Writer {
 
   // Lets the writer be less far ahead than kRingBytes, though always by one whole record.
   void set_limit(uint32_t bytes) { limit_ = std::clamp(bytes, kMaxRecordBytes, kRingBytes); }
-  [[nodiscard]] bool is_within_limit(uint32_t length) const { return unread() <= limit_ - length; }
+  [[nodiscard]] uint32_t limit() const { return limit_; }
 
-  // For 1 to kMaxRecordBytes bytes.
-  Draft reserve(uint32_t length) {
-    if (!is_within_limit(length)) return {};
-    const Extent extent = take_chunks(*channel_, chunks_for(length));
+  // For 1 to kMaxRecordBytes bytes, if that leaves at most `window` unread.
+  Draft reserve(uint32_t length, uint32_t window = kRingBytes) {
+    if (unread() > std::min(window, limit_) - length) return {};
+    Extent extent = spare_->take(*channel_, chunks_for(length));
+    if (extent.chunks == 0) extent = take_chunks(*channel_, chunks_for(length));
     if (extent.chunks == 0) return {};
     return {extent, record_at(*channel_, extent.first) + sizeof(RecordHeader)};
   }
@@ -75,7 +76,8 @@ class Writer {
   // kernel write, with that write counted in full, and again after it.
   void publish_sent(uint64_t sent) { ring_->tcp_sent.store(sent + 1); }
 
-  // Asks to be told when there is room. The caller then checks `reader_progress` once more.
+  // Asks to be told when there is room. More than kSmallRecordBytes must be unread, unless the ring is
+  // closed. The caller then checks `reader_progress` once more.
   void await_room() { ring_->tail.fetch_or(Tail::kWriterWaits); }
 
  private:
@@ -93,6 +95,7 @@ class Writer {
 
   Channel* channel_ = nullptr;
   Ring* ring_ = nullptr;
+  Spare* spare_ = nullptr;
   uint32_t written_ = 0;
   uint32_t newest_ = 0;
   uint32_t limit_ = kRingBytes;

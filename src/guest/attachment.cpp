@@ -128,7 +128,7 @@ uint32_t leave_slot(Socket& socket, channel::Slot& slot, Cause cause) {
           wire::Unread{.side = socket.side, .slot = socket.slot_index, .channel = socket.mapping->id});
     }
   }
-  notify_peer_of_tcp(socket);
+  notify_peer(socket);
   wake_sleepers(socket.incoming(slot));
   vacate(socket, had_unread);
   socket.slot.store(nullptr);
@@ -188,8 +188,9 @@ void attach(Socket& socket, Mapping& mapping, uint32_t slot_index) {
     socket.side = static_cast<uint8_t>(mapping.side);
     socket.noticed = 0;
     socket.in.ring = {*mapping.shared, socket.incoming(slot), *mapping.ledger};
-    socket.out.ring = {*mapping.shared, socket.outgoing(slot)};
+    socket.out.ring = {*mapping.shared, socket.outgoing(slot), mapping.ledger->spare};
     socket.out.pacing = {};
+    socket.polled_for_room = false;
     socket.kernel_has_news.store(false);
     load_options(socket);
     get_option(socket.descriptor, SOL_SOCKET, SO_LINGER, socket.programs_linger);

@@ -19,7 +19,7 @@ struct File {
   // the file, and before that descriptor is closed.
   int descriptor;
   uint32_t descriptor_count;
-  Atomic<uint32_t> users;  // calls under way, plus one for all its descriptors
+  PrivateAtomic<uint32_t> users;  // calls under way, plus one for all its descriptors
   Lock watches_lock;
   Watch* watches;  // its registrations in epoll sets
 };

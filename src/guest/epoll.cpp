@@ -15,9 +15,6 @@ Slab<Watch, Tag::kFirstBell> watches;
 
 namespace {
 
-// Each lane costs a channel for each peer.
-constexpr uint32_t kLanes = 16;
-
 // The most recent ones are kept.
 Watch* orphans[1024];
 uint32_t orphans_made;
@@ -107,10 +104,14 @@ long apply(EpollSet& set, File& target, const Call& call, const epoll_event& wan
     fresh->descriptor = descriptor;
     fresh->events = wanted.events;
     fresh->data = wanted.data.u64;
+    fresh->muted = fresh->awaits_room = (wanted.events & (kWritable | EPOLLEXCLUSIVE)) == EPOLLOUT &&
+                                        target.kind == File::Kind::kSocket &&
+                                        static_cast<Socket&>(target).throttled.load();
     ++set.watch_count;
     if (const long result = tell_kernel(*fresh, operation); result != 0) return free_watch(*fresh), result;
     fresh->next_of_target = target.watches;
     target.watches = fresh;
+    if (fresh->muted) enqueue(*fresh), wake_a_sleeper(set);
     set.kernel_is_due.store_release(true);
   }
   if (old != nullptr) {
@@ -137,7 +138,7 @@ void catch_up(EpollSet& set, File& target, int descriptor) {
   {
     const Locked locked(set.lock);
     watch->edge = has_bytes && (watch->events & kReadable) != 0;
-    watch->awaits_room = throttled && (watch->events & kWritable) != 0;
+    watch->awaits_room |= throttled && (watch->events & kWritable) != 0;
     enqueue(*watch);
     wake_a_sleeper(set);
   }

@@ -32,10 +32,16 @@ uint32_t evaluate(Watch& watch, int64_t& look_again_at) {
   if (watch.awaits_room && is_throttled(socket)) {
     look_again_at = std::min(look_again_at, stall_at(socket));
   } else if (watch.awaits_room) {
-    watch.awaits_room = false;
     watch.edge = true;
-    if (std::exchange(watch.muted, false)) tell_kernel(watch, EPOLL_CTL_MOD);
-    watch.set->kernel_is_due.store_release(true);
+    // While the ring runs, a muted watch stays queued and speaks for the kernel. The program usually changes
+    // it soon.
+    channel::Slot* slot = socket.slot.load();
+    watch.awaits_room =
+        watch.muted && (watch.events & EPOLLET) == 0 && slot != nullptr && is_running(socket.outgoing(*slot));
+    if (!watch.awaits_room && std::exchange(watch.muted, false)) {
+      tell_kernel(watch, EPOLL_CTL_MOD);
+      watch.set->kernel_is_due.store_release(true);
+    }
   }
   const bool level = (watch.events & EPOLLET) == 0 && (watch.events & kReadable) != 0;
   return watch.edge || (level && has_buffered(socket)) ? current_events(socket, watch.events) : 0;
@@ -221,9 +227,8 @@ class Wait {
   void ask_for_bells() {
     uint32_t polled = 0;
     set_.polled.for_each([&](Mapping& mapping) {
-      Atomic<uint64_t>& wanted = mapping.doorbell().wanted;
-      if (wanted.load() == 0) {
-        wanted.store(1);
+      if (mapping.doorbell().wanted.load() == 0) {
+        mapping.ask_for_bell();
       } else if (++polled > kMostPolled && set_.has_bells && !set_.lacks_a_bell) {
         stop_polling(mapping);
       }
@@ -235,7 +240,7 @@ class Wait {
   // anew.
   void stop_polling(Mapping& mapping) {
     set_.polled.remove(index_of(mapping));
-    mapping.doorbell().wanted.store(1);
+    mapping.ask_for_bell();
     MappingSet one;
     one.add(index_of(mapping));
     harvest(one, set_);

@@ -12,6 +12,7 @@
 namespace nearwire::guest {
 
 using channel::Atomic;
+using channel::PrivateAtomic;
 
 class Lock {
  public:
@@ -42,7 +43,7 @@ class Lock {
       sys(SYS_futex, &state_, FUTEX_WAIT_PRIVATE, kContended, nullptr);
   }
 
-  Atomic<uint32_t> state_;
+  PrivateAtomic<uint32_t> state_;
 };
 
 class Locked {

@@ -33,6 +33,7 @@ bool map_shared(Mapping& mapping, int memory) {
   if (mapping.ledger == nullptr) return false;
   void* shared = map_memory(sizeof *mapping.shared, MAP_SHARED, memory, mapping.shared);
   if (shared == nullptr) return false;
+  mapping.ledger->spare = {};
   mapping.shared = static_cast<channel::Channel*>(shared);
   // A child, which may become another user, must not see the connections that its parent makes later. A core
   // dump would fault in the whole pool.
@@ -48,6 +49,8 @@ bool map_channel(uint64_t id, uint32_t side, const int (&descriptors)[3]) {
   if (mapping != nullptr) {
     mapping->id = id;
     mapping->side = side;
+    mapping->prompt_read_at.store(0);
+    mapping->next_long_probe.store(0);
     mapping->bell = private_copy(descriptors[1]);
     mapping->their_bell = private_copy(descriptors[2]);
     mapping->in_use = mapping->bell >= 0 && mapping->their_bell >= 0 && map_shared(*mapping, descriptors[0]);

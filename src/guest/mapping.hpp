@@ -22,10 +22,18 @@ struct Mapping {
   uint64_t id;     // the agent's
   int bell;        // the other side rings it
   int their_bell;  // used only under a lock of one of `sockets`
+  // When the other side last read soon after a write found no room. See pacing.hpp.
+  Atomic<int64_t> prompt_read_at;
+  Atomic<int64_t> next_long_probe;
   Atomic<Socket*> sockets[channel::kSlots];
 
   [[nodiscard]] channel::Doorbell& doorbell() const { return shared->doorbell[side]; }
   [[nodiscard]] channel::Doorbell& their_doorbell() const { return shared->doorbell[1 - side]; }
+  // Before a sleep. From now on the other side rings for news. Pairs with channel::announce.
+  void ask_for_bell() const {
+    ledger->spare.release(*shared);
+    doorbell().wanted.store(1);
+  }
   [[nodiscard]] bool sealed() const { return (shared->header.state.load() & channel::Header::kSealed) != 0; }
 };
 
@@ -74,8 +82,9 @@ inline void ring_bell(int bell) {
   sys(SYS_shutdown, bell, SHUT_RD);
 }
 
-inline void wake_sleepers(channel::Ring& ring) {
-  if (channel::claim_sleepers(ring)) sys(SYS_futex, &ring.sleeping, FUTEX_WAKE, INT32_MAX);
+// True if it made a system call.
+inline bool wake_sleepers(channel::Ring& ring) {
+  return channel::claim_sleepers(ring) && sys(SYS_futex, &ring.sleeping, FUTEX_WAKE, INT32_MAX) >= 0;
 }
 
 // The rest need process_lock.

@@ -1,6 +1,7 @@
 #include "guest/pacing.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "guest/session.hpp"
 
@@ -8,33 +9,61 @@ namespace nearwire::guest {
 namespace {
 
 constexpr int64_t kProbe = 200 * kMicrosecond;
-constexpr int64_t kGrowWait = kMillisecond;
+// On a busy host a reader may wait this long for a core. A channel gets one such probe an interval, so a peer
+// that never reads takes a hundredth of the writer's time at most.
+constexpr int64_t kLongProbe = 10 * kMillisecond;
+constexpr int64_t kLongProbeInterval = 100 * kLongProbe;
+constexpr int64_t kGrowWait = 10 * kMillisecond;
 // A writer sends this much over TCP between probes, and twice as much after each that fails.
 constexpr uint64_t kProbeInterval = 256 << 10;
 constexpr uint8_t kMostDoublings = 6;
 
+constexpr int64_t kTrusted = 10 * kSecond;
+constexpr uint64_t kLeastWindow = 96 << 10;
+constexpr uint64_t kBulkPerWindow = 8;  // a stream's window grows to this fraction of what it has sent
+
 template <typename Happened>
 bool happens_within(int64_t duration, Happened&& happened) {
-  for (const int64_t until = rough_now() + duration; !happened(); sys(SYS_sched_yield)) {
-    if (rough_now() >= until) return false;
+  for (const int64_t start = rough_now(); !happened();) {
+    const int64_t waited = rough_now() - start;
+    if (waited >= duration) return false;
+    waited < kProbe ? static_cast<void>(sys(SYS_sched_yield)) : nap(waited / 4);
   }
   return true;
 }
 
-// True if the agent has answered, perhaps with more blocks.
-bool grow_pool(const Socket& socket) {
-  const channel::Header& header = socket.mapping->shared->header;
-  if (!socket.out.ring.is_within_limit(channel::kMaxRecordBytes) || header.starved.load() != 0) return false;
-  const uint32_t before = header.block_limit.load();
-  ask_for_blocks(*socket.mapping);
-  happens_within(kGrowWait,
-                 [&] { return header.starved.load() == 0 || header.block_limit.load() != before; });
-  return header.block_limit.load() > before;
+// Only for a program that is seen to wait for room, as an early EAGAIN means nothing to any other.
+bool peer_reads_promptly(const Socket& socket) {
+  return (socket.watches != nullptr || socket.polled_for_room) &&
+         rough_now() - socket.mapping->prompt_read_at.load() < kTrusted;
 }
 
-Pace hold(Socket& socket) {
-  socket.out.ring.await_room();
-  return socket.out.ring.reader_progress() == socket.out.pacing.progress ? Pace::kHold : Pace::kRetry;
+// True if the pool has grown. Waits for the agent only if the reader cannot be counted on to make room.
+bool grow_pool(const Socket& socket, bool prompt) {
+  const channel::Header& header = socket.mapping->shared->header;
+  const uint32_t unread = socket.out.ring.unread();
+  const uint32_t window = window_of(socket);
+  if (unread > (prompt ? window / 2 : window - channel::kMaxRecordBytes) || header.starved.load() != 0)
+    return false;
+  const uint32_t before = header.block_limit.load();
+  if (!ask_for_blocks(*socket.mapping) || (prompt && unread > channel::kSmallRecordBytes)) return false;
+  // The agent is silent when the budget is spent, so the long wait is rationed too.
+  const bool patient = rough_now() >= socket.mapping->next_long_probe.load();
+  if (happens_within(patient ? kGrowWait : kProbe,
+                     [&] { return header.block_limit.load() > before || header.starved.load() == 0; })) {
+    return true;
+  }
+  if (patient) socket.mapping->next_long_probe.store(rough_now() + kLongProbeInterval);
+  return false;
+}
+
+bool probe(Socket& socket) {
+  const int64_t now = rough_now();
+  const bool patient = now >= socket.mapping->next_long_probe.load();
+  const auto has_read = [&] { return socket.out.ring.reader_progress() != socket.out.pacing.progress; };
+  if (happens_within(patient ? kLongProbe : kProbe, has_read)) return true;
+  if (patient) socket.mapping->next_long_probe.store(now + kLongProbeInterval);
+  return false;
 }
 
 Pace spill(Socket& socket) {
@@ -45,38 +74,81 @@ Pace spill(Socket& socket) {
   return Pace::kSpill;
 }
 
+// True unless the reader has read meanwhile.
+bool ask_for_room(Socket& socket) {
+  socket.out.ring.await_room();
+  return socket.out.ring.reader_progress() == socket.out.pacing.progress;
+}
+
+Pace hold(Socket& socket, bool may_block) {
+  if (!ask_for_room(socket)) return Pace::kRetry;
+  // Two ends that both block in a write would each wait for the other to read. At least one sees the other's
+  // bit.
+  if (!may_block || !channel::Tail{socket.incoming(*socket.slot.load()).tail.load()}.writer_waits())
+    return Pace::kHold;
+  socket.out.pacing.duplex = socket.polled_for_room || socket.watches != nullptr;
+  return Pace::kSpill;
+}
+
+// The reader's progress since the last look, if it is known to be active.
+Pace follow_reader(Socket& socket, bool moved, bool may_block) {
+  Pacing& pacing = socket.out.pacing;
+  const int64_t now = rough_now();
+  if (moved) {
+    socket.mapping->prompt_read_at.store_release(now);
+    pacing.progress_at = now;
+    pacing.failed_probes = 0;
+    return Pace::kRetry;
+  }
+  if (now < stall_at(socket)) return hold(socket, may_block);
+  socket.mapping->prompt_read_at.store_release(0);
+  pacing.wide = true;
+  return spill(socket);
+}
+
 }  // namespace
+
+uint32_t window_of(const Socket& socket) {
+  const Pacing& pacing = socket.out.pacing;
+  const uint32_t limit = socket.out.ring.limit();
+  if (socket.watches == nullptr || !socket.nonblocking || pacing.wide) return limit;
+  return std::min<uint64_t>(std::max(pacing.bulk / kBulkPerWindow, kLeastWindow), limit);
+}
 
 Pace pace(Socket& socket, bool ring_is_open, bool may_block) {
   Pacing& pacing = socket.out.pacing;
   const channel::Writer& ring = socket.out.ring;
   if (channel::Tail{socket.outgoing(*socket.slot.load()).tail.load()}.sealed()) return Pace::kSpill;
-  if (ring_is_open) {
-    if (grow_pool(socket)) return Pace::kRetry;
-    if (ring.unread() == 0 && pacing.progress == ring.reader_progress())
-      return Pace::kSpill;  // others have the chunks
-  } else if (!pacing.reader_is_active) {
+  const bool prompt = peer_reads_promptly(socket);
+  if (ring_is_open && grow_pool(socket, prompt)) return Pace::kRetry;
+  if (!ring_is_open && !pacing.reader_is_active) {
     if (pacing.next_probe == 0) pacing.next_probe = socket.out.tcp.bytes + kProbeInterval;
     if (socket.out.tcp.bytes < pacing.next_probe) return Pace::kSpill;
   }
-  const int64_t now = rough_now();
   const uint64_t progress = ring.reader_progress();
-  const bool moved = progress != pacing.progress;
-  pacing.progress = progress;
-  if (pacing.reader_is_active && now - pacing.progress_at < (moved ? 2 * kStall : kStall)) {
-    if (!moved) return hold(socket);
-    pacing.progress_at = now;
-    pacing.failed_probes = 0;
-    return Pace::kRetry;
-  }
-  if (pacing.reader_is_active && !moved) return spill(socket);
-  pacing.progress_at = now;
+  const bool moved = progress != std::exchange(pacing.progress, progress);
+  // Other connections have the chunks, and nobody will say when they are free.
+  if (ring_is_open && ring.unread() <= channel::kSmallRecordBytes) return moved ? Pace::kRetry : Pace::kSpill;
+  const int64_t now = rough_now();
+  if (pacing.reader_is_active && (!moved || now < stall_at(socket) + kStall))
+    return follow_reader(socket, moved, may_block);
   // A blocked writer cannot tell a held write from a slow one, so its first hold is its probe.
-  pacing.reader_is_active =
-      may_block || happens_within(kProbe, [&] { return ring.reader_progress() != progress; });
-  if (pacing.reader_is_active || (ring_is_open ? ring.unread() == 0 : ring.open(socket.out.tcp.bytes)))
-    return Pace::kRetry;
-  return spill(socket);
+  pacing.reader_is_active = may_block || prompt || probe(socket);
+  pacing.progress_at = rough_now();
+  if (pacing.reader_is_active) return Pace::kRetry;
+  if (ring_is_open)
+    return std::exchange(pacing.wide, true) && ring.unread() > 0 ? spill(socket) : Pace::kRetry;
+  return ring.open(socket.out.tcp.bytes) ? Pace::kRetry : spill(socket);
+}
+
+bool throttle_early(Socket& socket) {
+  Pacing& pacing = socket.out.pacing;
+  if (socket.out.ring.unread() < socket.out.ring.limit() / 2) return false;
+  const uint64_t progress = socket.out.ring.reader_progress();
+  if (progress != std::exchange(pacing.progress, progress)) pacing.progress_at = rough_now();
+  if (rough_now() >= stall_at(socket) || !ask_for_room(socket)) return false;
+  socket.throttled.store(true);
+  return true;
 }
 
 }  // namespace nearwire::guest

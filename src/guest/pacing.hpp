@@ -4,6 +4,9 @@
 // into TCP. But a writer that is merely faster than its reader would then never return to the ring. So a
 // writer that has seen its reader make progress at that very moment is paced instead: it blocks, or gets a
 // short write, as if the send buffer were full. A reader that stalls ends the pacing.
+//
+// An event loop whose peer has been reading promptly is paced from the start, and in a small window. Its
+// large messages then pass through a few chunks that stay in the cache, and the pool stays small.
 #pragma once
 
 #include "guest/socket.hpp"
@@ -18,8 +21,15 @@ enum class Pace {
   kSpill,
 };
 
-// With the sending lock, and a slot. Waits for a fraction of a millisecond at most.
+// How far a large write may get ahead of its reader. With the sending lock, and a slot.
+uint32_t window_of(const Socket& socket);
+
+// With the sending lock, and a slot. Waits for a fraction of a millisecond, and rarely for a few.
 Pace pace(Socket& socket, bool ring_is_open, bool may_block);
+
+// For a program that writes once each time that poll finds room, and blocks if it does not fit. After a
+// write, with the same lock. True if the socket is now throttled.
+bool throttle_early(Socket& socket);
 
 inline int64_t stall_at(const Socket& socket) {
   return socket.out.pacing.progress_at + kStall;

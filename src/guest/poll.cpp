@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <utility>
 
 #include "guest/epoll.hpp"
 #include "guest/readiness.hpp"
@@ -11,13 +12,21 @@ namespace nearwire::guest {
 namespace {
 
 constexpr int64_t kKernelInterval = 20 * kMicrosecond;
+// A long list leaves out of the kernel's poll the sockets whose rings tell all, except this often. That
+// delays only an error of which neither the peer nor the agent knows.
+constexpr size_t kLongList = 16;
+constexpr int64_t kFullPollInterval = 20 * kMillisecond;
 
 struct ManyEntries {
   pollfd entries[PollList::kMost + 1];
   PollList::Note notes[PollList::kMost];
 };
 
-Atomic<ManyEntries*> spare_entries;
+Atomic<ManyEntries*> spare_entries[16];  // by thread
+
+Atomic<ManyEntries*>& own_spare_entries() {
+  return spare_entries[thread_number() % std::size(spare_entries)];
+}
 
 // A bell is always readable, so poll cannot wait for one. It waits for an epoll set of bells instead.
 struct Sleeper {
@@ -37,15 +46,18 @@ Sleeper* take_sleeper() {
   return nullptr;
 }
 
+void open_sleeper(Sleeper& sleeper) {
+  const Locked locked(process_lock);
+  if (sleeper.is_open || live_mappings.empty()) return;
+  sleeper.epoll = make_private(sys(SYS_epoll_create1, EPOLL_CLOEXEC));
+  sleeper.is_open = sleeper.epoll >= 0 && watch_bell(sleeper.epoll, process_bell(), Tag::kProcessBell);
+  if (!sleeper.is_open) close_private(sleeper.epoll);
+}
+
 bool add_bell(Sleeper& sleeper, Mapping& mapping) {
   const Locked locked(process_lock);
-  if (!mapping.in_use) return false;
-  if (!sleeper.is_open) {
-    sleeper.epoll = make_private(sys(SYS_epoll_create1, EPOLL_CLOEXEC));
-    sleeper.is_open = sleeper.epoll >= 0 && watch_bell(sleeper.epoll, process_bell(), Tag::kProcessBell);
-    if (!sleeper.is_open) return close_private(sleeper.epoll), false;
-  }
-  return watch_bell(sleeper.epoll, mapping.bell, Tag::kFirstBell) && sleeper.bells.add(index_of(mapping));
+  return sleeper.is_open && mapping.in_use && watch_bell(sleeper.epoll, mapping.bell, Tag::kFirstBell) &&
+         sleeper.bells.add(index_of(mapping));
 }
 
 class Poll {
@@ -100,6 +112,10 @@ class Poll {
   }
 
   uint32_t socket_events(Socket& socket, pollfd& entry) {
+    if (list_.count > 1 && socket.slot.load() == nullptr && socket.watches == nullptr) {
+      socket.offering.lane = thread_number() % kLanes;
+    }
+    if ((entry.events & kWritable) != 0) socket.polled_for_room = true;
     if (channel::Slot* slot = socket.slot.load()) {
       has_rings_ = true;
       const auto wanted = static_cast<uint16_t>(entry.events);
@@ -117,22 +133,49 @@ class Poll {
   long ask_kernel(int64_t timeout, int bells) {
     pollfd& own = list_.entries[list_.count];
     own = {bells, POLLIN, 0};
+    const int64_t asked = timeout;
+    if (leave_out_running_sockets()) timeout = std::min(timeout, kFullPollInterval);
     timespec limit = to_timespec(timeout);
     const Call call = call_of(SYS_ppoll, list_.entries, list_.count + (bells >= 0 ? 1 : 0),
                               timeout == Deadline::kNever ? nullptr : &limit, signal_mask_, sizeof(uint64_t));
     const long result = timeout == 0 ? make(call) : front::block(call);
     if (result < 0 && result != -EINTR && result != kRestart) return result;
-    timed_out_ = result == 0;
+    timed_out_ = result == 0 && timeout == asked;
     if (own.revents == POLLIN && is_a(File::Kind::kPrivate, bells)) {
       epoll_event rung[64];
       sys(SYS_epoll_wait, bells, rung, 64, 0);
     }
     long ready = 0;
     for (size_t index = 0; index < list_.count; ++index) {
-      if (result < 0) list_.entries[index].revents = 0;
-      ready += amend(list_.entries[index], static_cast<uint16_t>(list_.notes[index].events)) ? 1 : 0;
+      pollfd& entry = list_.entries[index];
+      PollList::Note& note = list_.notes[index];
+      const auto wanted = static_cast<uint16_t>(note.events);
+      if (result < 0) entry.revents = 0;
+      if (std::exchange(note.left_out, false)) {
+        entry.fd = note.descriptor;
+        entry.revents =
+            static_cast<short>(wanted & kWritable);  // a running ring has an empty kernel queue beside it
+      }
+      ready += amend(entry, wanted) ? 1 : 0;
     }
     return ready == 0 && result < 0 ? -EINTR : ready;
+  }
+
+  // True if it has. Their peers ring for any news.
+  bool leave_out_running_sockets() {
+    if (list_.count <= kLongList || !has_rings_) return false;
+    int64_t& polled_at = front::this_thread().waits.kernel_polled_at;
+    if (rough_now() - polled_at >= kFullPollInterval) return polled_at = rough_now(), false;
+    for (size_t index = 0; index < list_.count; ++index) {
+      Socket* socket = socket_at(list_.entries[index].fd);
+      channel::Slot* slot = socket != nullptr ? socket->slot.load() : nullptr;
+      if (slot == nullptr ||
+          !rings_tell_all(*socket, *slot, static_cast<uint16_t>(list_.notes[index].events)))
+        continue;
+      list_.notes[index].left_out = true;
+      list_.entries[index].fd = -1;
+    }
+    return true;
   }
 
   bool amend(pollfd& entry, uint32_t wanted) {
@@ -165,17 +208,19 @@ class Poll {
       untell_files();
       if (sleeper != nullptr) sleeper->busy.store(false);
     });
+    // With no channel to wait for, the process's bell still says when one is sealed and can be let go.
+    if (sleeper != nullptr && !sleeper->is_open) open_sleeper(*sleeper);
     bool has_bells = true;
     needed.for_each([&](Mapping& mapping) {
       has_bells = has_bells && sleeper != nullptr &&
                   (sleeper->bells.has(index_of(mapping)) || add_bell(*sleeper, mapping));
-      mapping.doorbell().wanted.store(1);  // pairs with channel::announce
+      mapping.ask_for_bell();
     });
     int64_t timeout = survey() > 0 ? 0 : whole;
     if (look_again_at_ != Deadline::kNever)
       timeout = std::clamp<int64_t>(look_again_at_ - rough_now(), 0, timeout);
     if (!has_bells) timeout = std::min(timeout, kMillisecond);
-    const long result = ask_kernel(timeout, has_bells && !needed.empty() ? sleeper->epoll : -1);
+    const long result = ask_kernel(timeout, sleeper != nullptr && sleeper->is_open ? sleeper->epoll : -1);
     expired_ = whole == 0 || (timed_out_ && timeout == whole);
     return result;
   }
@@ -188,8 +233,8 @@ class Poll {
     if (look_again_at_ != Deadline::kNever)
       timeout = std::clamp<int64_t>(look_again_at_ - rough_now(), 0, timeout);
     const auto has_news = [&] { return survey() > 0 || !rings_tell_all_ || socket->slot.load() != slot; };
-    idle_ = slot == nullptr ||
-            (!sleep_on(socket->incoming(*slot), std::min(timeout, kIdle), has_news) && timeout > kIdle);
+    idle_ =
+        slot == nullptr || (!sleep_on(*socket, *slot, std::min(timeout, kIdle), has_news) && timeout > kIdle);
     return 0;
   }
 
@@ -246,7 +291,7 @@ PollList::PollList(size_t capacity) {
     entries = few_entries_;
     notes = few_notes_;
   } else if (capacity <= kMost) {
-    ManyEntries* many = spare_entries.exchange(nullptr);
+    ManyEntries* many = own_spare_entries().exchange(nullptr);
     if (many == nullptr) many = static_cast<ManyEntries*>(map_private(sizeof *many));
     if (many == nullptr) return;
     entries = many->entries;
@@ -256,7 +301,7 @@ PollList::PollList(size_t capacity) {
 
 void PollList::release() {
   if (entries == nullptr || entries == few_entries_) return;
-  ManyEntries* surplus = spare_entries.exchange(reinterpret_cast<ManyEntries*>(entries));
+  ManyEntries* surplus = own_spare_entries().exchange(reinterpret_cast<ManyEntries*>(entries));
   if (surplus != nullptr) sys(SYS_munmap, surplus, sizeof *surplus);
 }
 
@@ -267,7 +312,7 @@ bool PollList::has_followed_files() const {
 
 long PollList::wait(Deadline& deadline, const void* signal_mask, bool for_select) {
   for (size_t index = 0; index < count; ++index)
-    notes[index] = {nullptr, entries[index].events, entries[index].fd};
+    notes[index] = {nullptr, entries[index].events, false, entries[index].fd};
   front::this_thread().wait_mask = signal_mask;
   return Poll(*this, deadline, signal_mask, for_select).run();
 }

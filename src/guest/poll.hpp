@@ -26,6 +26,7 @@ class PollList {
   struct Note {
     File* told;  // that a thread is asleep on it
     short events;
+    bool left_out;  // of the kernel's poll
     int descriptor;
   };
 

@@ -164,7 +164,7 @@ class Reception {
       if (signal_is_held()) return failure_ = interrupted(deadline_), false;
       const int64_t remaining = deadline_.remaining();
       if (remaining == 0) return failure_ = -EAGAIN, false;
-      if (!sleep_on(ring, std::min(remaining, kIdle), has_news) && remaining > kIdle) idle_ = true;
+      if (!sleep_on(socket_, *slot_, std::min(remaining, kIdle), has_news) && remaining > kIdle) idle_ = true;
       if (idle_) break;
     }
     attend();

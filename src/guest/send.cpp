@@ -82,7 +82,10 @@ class Transmission {
     for (int retries = 0; retries < kMostRetries; ++retries) {
       const bool open = socket_.out.ring.open(socket_.out.tcp.bytes);
       const size_t before = transfer_.done;
-      if (open && !fill_ring()) return transfer_.left() == 0 || failure_ != 0 ? Next::kReturn : Next::kKernel;
+      if (open && !fill_ring()) {
+        if (transfer_.left() > 0 && failure_ == 0) return Next::kKernel;
+        return socket_.out.pacing.duplex && throttle_early(socket_) ? Next::kThrottle : Next::kReturn;
+      }
       if (transfer_.done != before) retries = 0;
       const Pace next = pace(socket_, open, may_block());
       if (next == Pace::kSpill) break;
@@ -98,11 +101,14 @@ class Transmission {
   // True if it stopped for lack of room.
   bool fill_ring() {
     channel::Writer& ring = socket_.out.ring;
+    if (socket_.out.pacing.wide && ring.unread() == 0) socket_.out.pacing.wide = false;
+    const uint32_t window =
+        transfer_.size > channel::kMaxRecordBytes ? window_of(socket_) : channel::kRingBytes;
     size_t written = 0;
     bool full = false;
     while (transfer_.left() > 0) {
       const auto wanted = static_cast<uint32_t>(std::min<size_t>(transfer_.left(), channel::kMaxRecordBytes));
-      channel::Writer::Draft draft = ring.reserve(wanted);
+      channel::Writer::Draft draft = ring.reserve(wanted, window);
       full = draft.bytes == nullptr;
       if (full) break;
       // If the source fails, the kernel is asked next, and gives the right error.
@@ -119,6 +125,8 @@ class Transmission {
     }
     if (written == 0) return full;
     totals().ring_bytes.fetch_add(written);
+    socket_.out.pacing.bulk =
+        transfer_.size > channel::kMaxRecordBytes ? socket_.out.pacing.bulk + written : 0;
     auto& sent = record_of(socket_).ring_sent;
     sent.store_release(sent.load() + written);
     if (socket_.throttled.load()) socket_.throttled.store(false);
@@ -152,7 +160,7 @@ class Transmission {
     if (slot_ == nullptr) return;
     socket_.throttled.store(false);
     open_outgoing(socket_);
-    notify_peer_of_tcp(socket_);
+    notify_peer(socket_);
   }
 
   // SIGPIPE is for a call that has sent nothing.
@@ -227,7 +235,7 @@ class Transmission {
     for (Spinner spinner; !is_over();) {
       if (spinner.again()) continue;
       if (signal_is_held()) return transfer_.kernel_only = true;
-      sleep_on(socket_.incoming(*slot_), std::max<int64_t>(stall_at(socket_) - rough_now(), 0), is_over);
+      sleep_on(socket_, *slot_, std::max<int64_t>(stall_at(socket_) - rough_now(), 0), is_over);
     }
     return true;
   }

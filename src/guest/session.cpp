@@ -241,13 +241,14 @@ void read_notices() {
   if ((notices & Mailbox::kMessages) != 0) read_messages();
 }
 
-void ask_for_blocks(const Mapping& mapping) {
-  if (!process_lock.try_lock()) return;  // out of order: the caller holds a socket's lock
-  if (mapping.shared->header.starved.exchange(1) == 0 &&
-      !send_to_agent(wire::Grow{.unused = 0, .channel = mapping.id}) && !agent_is_gone) {
-    mapping.shared->header.starved.store(0);
-  }
+bool ask_for_blocks(const Mapping& mapping) {
+  if (!process_lock.try_lock()) return false;  // out of order: the caller holds a socket's lock
+  Atomic<uint32_t>& starved = mapping.shared->header.starved;
+  const bool asked =
+      starved.exchange(1) != 0 || send_to_agent(wire::Grow{.unused = 0, .channel = mapping.id});
+  if (!asked && !agent_is_gone) starved.store(0);
   process_lock.unlock();
+  return asked;
 }
 
 wire::Reason process_barrier() {

@@ -11,7 +11,7 @@ namespace nearwire::guest {
 
 // These take process_lock.
 void read_notices();
-void ask_for_blocks(const Mapping& mapping);
+bool ask_for_blocks(const Mapping& mapping);  // true if the agent has been asked
 
 inline void attend() {
   if (mailbox != nullptr && mailbox->notices.load() != 0) read_notices();

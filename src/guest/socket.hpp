@@ -9,6 +9,10 @@
 
 namespace nearwire::guest {
 
+// Threads that wait apart get channels apart, so that a bell wakes one. Each lane costs a channel for each
+// peer.
+inline constexpr uint32_t kLanes = 16;
+
 // One direction's share of the kernel's connection.
 struct TcpCount {
   uint64_t bytes;  // taken or sent. Meaningful only if `known`
@@ -21,8 +25,11 @@ struct Pacing {
   uint64_t progress;    // Writer::reader_progress, as last seen
   int64_t progress_at;  // when it last changed
   uint64_t next_probe;  // the TCP count at which to see again whether the reader can catch up
+  uint64_t bulk;        // ring bytes since the last write that fitted in one record
   uint8_t failed_probes;
   bool reader_is_active;
+  bool duplex;  // both ends have been held at once, so readiness must promise room as TCP's does
+  bool wide;    // the reader missed a probe, so the whole ring is used until it is empty again
 };
 
 struct alignas(64) Socket : File {
@@ -80,6 +87,7 @@ struct alignas(64) Socket : File {
     wire::Reason barrier;  // if not kNone, why it stays on TCP for good
   } offering;
 
+  bool polled_for_room;
   bool listening;
   bool shut_for_reading;
   bool reports_queue;  // TCP_INQ
@@ -113,14 +121,11 @@ class BothLocked {
 // Tells the other end that its rings or its kernel socket have news. With either lock held, and a slot.
 inline void notify_peer(Socket& socket) {
   const Mapping& mapping = *socket.mapping;
-  wake_sleepers(socket.outgoing(*socket.slot.load()));
-  if (channel::announce(mapping.their_doorbell(), socket.slot_index)) ring_bell(mapping.their_bell);
-}
-
-// The same for news that comes through the kernel, which itself wakes whoever sleeps in poll or epoll.
-inline void notify_peer_of_tcp(Socket& socket) {
-  wake_sleepers(socket.outgoing(*socket.slot.load()));
-  channel::mark_ready(socket.mapping->their_doorbell(), socket.slot_index);
+  const bool had_sleepers = wake_sleepers(socket.outgoing(*socket.slot.load()));
+  const bool wants_bell = channel::announce(mapping.their_doorbell(), socket.slot_index);
+  if (wants_bell) ring_bell(mapping.their_bell);
+  WaitHistory& waits = front::this_thread().waits;
+  waits.peer_was_awake = !had_sleepers && !wants_bell;
 }
 
 // What the program is told of a kernel error. An agent's abort, for a crashed peer, shows as ECONNABORTED.

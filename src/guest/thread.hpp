@@ -12,8 +12,13 @@ struct Cleanup {
 
 // What a thread has learnt from its earlier waits. See Spinner.
 struct WaitHistory {
-  uint32_t misses;  // spins in a row that ended in sleep
-  uint32_t skips;   // waits left that go straight to sleep
+  int64_t credit;  // nanoseconds that spinning has saved, less those it has wasted
+  int64_t stolen;  // time that yields have lost to whole time slices, less a multiple of their other time
+  int64_t ban;     // how long yielding was last given up for
+  int64_t no_yield_until;
+  int64_t kernel_polled_at;  // when a poll last gave the kernel every descriptor
+  bool core_is_contended;    // the last yield let another thread run
+  bool peer_was_awake;       // at the last write
 };
 
 // What the guest keeps for each thread. Front ends only provide the space.

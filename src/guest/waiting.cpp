@@ -1,3 +1,13 @@
+// When a waiting thread spins, yields or sleeps. Each thread decides from its own recent waits.
+//
+// A sleep and its wake-up cost the host about kSleepCost. A spin that ends in news has saved that, and any
+// spin costs the time that it kept its core. The thread keeps the balance as credit, and spins only on
+// credit, so at light load it sleeps at once, but for a rare try.
+//
+// A spin yields, so on a busy core it costs one context switch and not the time that others then use. That is
+// what replaces wake-ups at peak load. But a yield to a thread that never yields loses a whole time slice,
+// where a sleeper would have preempted it. A thread whose yields go that way gives up yielding, for longer
+// each time.
 #include "guest/waiting.hpp"
 
 #include <algorithm>
@@ -5,34 +15,75 @@
 namespace nearwire::guest {
 namespace {
 
-constexpr int64_t kSpin = 50 * kMicrosecond;
-constexpr uint32_t kMostDoublings = 8;
+constexpr int64_t kSleepCost = 10 * kMicrosecond;
+constexpr int64_t kSwitchCost = 3 * kMicrosecond;
+// Long enough for a peer that has to be woken first.
+constexpr int64_t kLongSpin = 60 * kMicrosecond;
+// Needs no credit if the peer is known to be running. It lets two sleepers find their way back to spinning.
+constexpr int64_t kShortSpin = 3 * kMicrosecond;
+constexpr int64_t kAllowance = 200;
+constexpr int64_t kMostCredit = 500 * kMicrosecond;
+
+constexpr int64_t kEmptyYield = 1500;  // one that found nobody else to run is over sooner
+constexpr int64_t kBetweenYields = 2 * kMicrosecond;
+
+constexpr int64_t kStolenSlice = 1500 * kMicrosecond;
+constexpr int64_t kFairYieldWeight = 8;
+constexpr int64_t kMostStolen = 12 * kMillisecond;
+constexpr int64_t kShortestBan = 20 * kMillisecond;
+constexpr int64_t kLongestBan = 8 * kSecond;
+
+void judge_yield(WaitHistory& history, int64_t away, int64_t now) {
+  if (away < kStolenSlice) {
+    history.stolen = std::max<int64_t>(history.stolen - away * kFairYieldWeight, 0);
+    if (history.stolen == 0) history.ban = 0;
+    return;
+  }
+  history.stolen = std::min(history.stolen + std::min(away, 2 * kStolenSlice), kMostStolen);
+  if (history.stolen < kMostStolen) return;
+  history.ban = std::clamp(history.ban * 8, kShortestBan, kLongestBan);
+  history.no_yield_until = now + history.ban;
+}
 
 }  // namespace
 
-Spinner::~Spinner() {
-  if (state_ == State::kSpinning) front::this_thread().waits.misses = 0;
+void Spinner::begin(const WaitHistory& history, int64_t now) {
+  state_ = State::kSpinning;
+  may_yield_ = now >= history.no_yield_until;
+  const bool short_spin_may_pay = history.peer_was_awake || (history.core_is_contended && may_yield_);
+  on_credit_ = history.credit >= kLongSpin && may_yield_;
+  budget_ = on_credit_ ? kLongSpin : short_spin_may_pay ? kShortSpin : 0;
+  last_ = now;
+  yield_at_ = history.core_is_contended ? now : now + kBetweenYields;
 }
 
 bool Spinner::again() {
   if (state_ == State::kOver) return false;
   WaitHistory& history = front::this_thread().waits;
-  if (state_ == State::kUnused) {
-    if (history.skips > 0) {
-      --history.skips;
-      state_ = State::kOver;
-      return false;
-    }
-    state_ = State::kSpinning;
-    until_ = rough_now() + kSpin;
-  }
-  if (rough_now() < until_ && !signal_is_held()) {
-    __builtin_ia32_pause();
-    return true;
-  }
+  const int64_t now = rough_now();
+  if (state_ == State::kUnused) begin(history, now);
+  spent_ += now - last_;
+  last_ = now;
+  if (spent_ >= budget_ || signal_is_held()) return settle(false), false;
+  if (now < yield_at_ || !may_yield_) return __builtin_ia32_pause(), true;
+  sys(SYS_sched_yield);
+  last_ = rough_now();
+  const int64_t away = last_ - now;
+  history.core_is_contended = away > kEmptyYield;
+  spent_ += history.core_is_contended ? kSwitchCost : away;
+  yield_at_ = history.core_is_contended ? last_ : last_ + kBetweenYields;
+  if (history.core_is_contended) judge_yield(history, away, last_);
+  may_yield_ = last_ >= history.no_yield_until;
+  if (!may_yield_) budget_ = spent_;
+  return true;
+}
+
+void Spinner::settle(bool saved_a_sleep) {
   state_ = State::kOver;
-  history.skips = (1U << std::min(history.misses++, kMostDoublings)) - 1;
-  return false;
+  int64_t& credit = front::this_thread().waits.credit;
+  credit = std::clamp<int64_t>(
+      credit + kAllowance + (saved_a_sleep ? kSleepCost : 0) - (on_credit_ || saved_a_sleep ? spent_ : 0), 0,
+      kMostCredit);
 }
 
 }  // namespace nearwire::guest

@@ -48,11 +48,13 @@ inline int64_t read_timeout(const timespec* given) {
 // an error of which neither the peer nor the agent knows.
 inline constexpr int64_t kIdle = 500 * kMillisecond;
 
-// One wait's spin. A thread whose spins keep ending in sleep tries ever more rarely.
+// One wait's spin. The policy is at the top of waiting.cpp.
 class Spinner {
  public:
   Spinner() = default;
-  ~Spinner();
+  ~Spinner() {
+    if (state_ == State::kSpinning) settle(true);
+  }
   Spinner(const Spinner&) = delete;
   Spinner& operator=(const Spinner&) = delete;
 
@@ -62,14 +64,24 @@ class Spinner {
  private:
   enum class State { kUnused, kSpinning, kOver };
 
+  void begin(const WaitHistory& history, int64_t now);
+  void settle(bool saved_a_sleep);
+
   State state_ = State::kUnused;
-  int64_t until_ = 0;
+  bool may_yield_ = false;
+  bool on_credit_ = false;
+  int64_t budget_ = 0;
+  int64_t spent_ = 0;  // of the core's time, not counting what other threads used
+  int64_t last_ = 0;
+  int64_t yield_at_ = 0;
 };
 
 // Sleeps on the socket's futex for at most `timeout`, unless `is_over()` once the peer can see the sleeper.
 // False if the time ran out. The peer, the agent and this process all wake it for whatever they do.
 template <typename IsOver>
-bool sleep_on(channel::Ring& incoming, int64_t timeout, IsOver&& is_over) {
+bool sleep_on(const Socket& socket, channel::Slot& slot, int64_t timeout, IsOver&& is_over) {
+  socket.mapping->ledger->spare.release(*socket.mapping->shared);
+  channel::Ring& incoming = socket.incoming(slot);
   incoming.sleeping.store(1);
   if (is_over()) return true;
   const timespec limit = to_timespec(timeout);

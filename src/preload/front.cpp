@@ -22,6 +22,7 @@ namespace {
   // These also cover the forks that libc makes itself, in daemon and forkpty.
   pthread_atfork([] { guest::before_child(guest::Child::kFork); },
                  [] { guest::after_child_in_parent(guest::Child::kFork); }, guest::after_fork_in_child);
+  channel::single_threaded = &__libc_single_threaded;
   guest::start(environment);
 }
 

@@ -41,8 +41,8 @@ struct SocketRecord {
 
 // Bytes that the process has written, ever. Threads add to different shards.
 struct alignas(64) Totals {
-  Atomic<uint64_t> ring_bytes;
-  Atomic<uint64_t> tcp_bytes;
+  channel::PrivateAtomic<uint64_t> ring_bytes;
+  channel::PrivateAtomic<uint64_t> tcp_bytes;
 };
 
 struct Mailbox {

@@ -101,7 +101,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
 
   Ring& ring = channel->slots[0].ring[0];
   Reader reader(*channel, ring, *ledger);
-  Writer writer(*channel, ring);
+  Writer writer(*channel, ring, ledger->spare);
   reader.arm(0);
   FuzzedDataProvider provider(data, size);
   input = &provider;

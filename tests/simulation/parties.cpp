@@ -73,7 +73,7 @@ bool World::write_to_ring(int side, channel::Writer& writer, uint32_t size, uint
 
 void World::write(int side, const Flow& flow) {
   Direction& direction = directions_.at(side);
-  channel::Writer writer(channel_, ring(side));
+  channel::Writer writer(channel_, ring(side), ledgers_[1 - side].spare);
   const auto notify_of_tcp = [&] {
     wake_sleepers(side);
     step();
