@@ -130,7 +130,8 @@ Ruling Directory::ruling(const Key& key, Time now) const {
     return {.reset_before = std::min(found->second.predecessor_died + kInFlight, record.since - kClockGrain),
             .challenge_before = record.since + kClockGrain};
   }
-  if (record.fate == Fate::kRemoved || now < record.since + kSettling) return {};
+  if (record.fate == Fate::kRemoved) return {};
+  if (now < record.since + kSettling) return {.pending = true};
   if (now < record.since + kFresh) return {.reset_before = now + kFresh, .reset_connecting = true};
   return {.reset_before = record.since + kInFlight};
 }

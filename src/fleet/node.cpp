@@ -37,7 +37,7 @@ void Node::learn(const Record& record, Time now) {
   Peer& host = peer(record.host.endpoint);
   if (!host.silent) return;
   // The host may be back, unnoticed so far.
-  host.silence_from = now + Detector::kTick;
+  host.silence_from = now;
   detector_.hurry(host.silence_from + Detector::kTick);
   effects_.changes.suspect.insert(record.key);
 }
@@ -49,7 +49,7 @@ Time Node::welcome(const Resident& vm, uint64_t version, Time now) {
     const Record* known = directory_.find(key);
     return version != 0 && known != nullptr && detector_.failing(known->host.endpoint);
   });
-  const Time silence_from = now + (crossed ? Detector::kPatience : Detector::kTick);
+  const Time silence_from = now + (crossed ? Detector::kPatience : 0ms);
   detector_.hurry(silence_from + Detector::kTick);
   directory_.claim(vm, version, now);
   return silence_from;

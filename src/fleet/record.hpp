@@ -68,7 +68,7 @@ struct Ruling {
   Time reset_before = kNever;
   Time challenge_before = kNever;  // may have lost its peer: sockets::Injector::challenge finds out
   bool reset_connecting = false;   // for sockets that have heard nothing yet
-  bool pending = false;            // ask again in a tick
+  bool pending = false;            // ask again shortly
 };
 
 }  // namespace nearwire::fleet

@@ -1,14 +1,14 @@
 #include "fleet/sweeper.hpp"
 
 #include "base/log.hpp"
-#include "fleet/directory.hpp"
 #include "fleet/transport.hpp"
 
 namespace nearwire::fleet {
 namespace {
 
 // Before each attempt. A socket answers one challenge in 500 ms at most.
-constexpr std::array kDelays{Directory::kSettling, 550ms, 550ms, 3000ms};
+constexpr std::array kDelays{0ms, 550ms, 550ms, 3000ms};
+constexpr Time kPendingDelay = 50ms;
 constexpr Time kGrain = 25ms;  // jobs due within it are merged
 
 }  // namespace
@@ -34,8 +34,8 @@ void Sweeper::suspect_all() {
   arm();
 }
 
-Sweeper::Job& Sweeper::job(const std::string& vm, size_t attempt) {
-  const Time due = ((steady_now() + kDelays.at(attempt)) / kGrain + 1) * kGrain;
+Sweeper::Job& Sweeper::job(const std::string& vm, size_t attempt, Time delay) {
+  const Time due = ((steady_now() + kDelays.at(attempt) + delay) / kGrain + 1) * kGrain;
   Job& job = jobs_[{due, vm}];
   job.attempt = std::min(job.attempt, attempt);
   return job;
@@ -74,7 +74,8 @@ void Sweeper::run(const std::string& name, const Job& due) {
     if (swept.reset != 0) log::info("connections_reset", {{"vm", name}, {"count", swept.reset}});
     reset_ += swept.reset;
     challenged_ += swept.challenged;
-    if (!swept.pending.empty()) job(name, 0).peers.insert(swept.pending.begin(), swept.pending.end());
+    if (!swept.pending.empty())
+      job(name, 0, kPendingDelay).peers.insert(swept.pending.begin(), swept.pending.end());
     again = {.peers = swept.unsettled};
   } catch (const std::exception& error) {
     log::warning("connections_not_checked", {{"vm", name}, {"error", error.what()}});

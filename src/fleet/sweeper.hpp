@@ -17,7 +17,7 @@ class Sweeper {
 
   Sweeper(asio::io_context& loop, Rule rule) : timer_(loop), rule_(std::move(rule)) {}
 
-  // Sweeps the VM soon, as it may have missed rulings on its way here or while no agent ran.
+  // Sweeps the VM at once, as it may have missed rulings on its way here or while no agent ran.
   void add(const std::string& name, uint64_t tenant, Time silence_from, base::Descriptor netns);
   void remove(const std::string& name) { vms_.erase(name); }
 
@@ -40,7 +40,7 @@ class Sweeper {
     size_t attempt = SIZE_MAX;
   };
 
-  Job& job(const std::string& vm, size_t attempt);
+  Job& job(const std::string& vm, size_t attempt, Time delay = {});
   void run_due();
   void run(const std::string& name, const Job& job);
   void arm();

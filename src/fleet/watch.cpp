@@ -104,7 +104,6 @@ class Watch::Worker {
     if (found == vms_.end()) return;
     found->second.departed = true;
     node_.directory().release(found->second.resident);
-    asio::post(loop_, [this, name] { sweeper_.remove(name); });
   }
 
   void remove(const std::string& name, bool crashed) {
@@ -199,7 +198,10 @@ class Watch::Worker {
 
   // A host that is alone only has old records to forget.
   void tick() {
-    after(identity_.alone ? 1s : Detector::kTick, [this] { tick(); });
+    // Lateness does not add up, but probes always get half a tick for their answers.
+    const Time now = steady_now();
+    next_tick_ = std::max(next_tick_ + (identity_.alone ? 1s : Detector::kTick), now + Detector::kTick / 2);
+    after(next_tick_ - now, [this] { tick(); });
     const std::lock_guard lock(mutex_);
     if (transport_) {
       receive();
@@ -272,6 +274,7 @@ class Watch::Worker {
   std::map<std::string, Local> vms_;
 
   asio::io_context loop_;
+  Time next_tick_ = steady_now();
   asio::posix::stream_descriptor readable_{loop_};
   Anchors anchors_{loop_, [this](const Anchor& anchor) { anchor_ended(anchor); }};
   Sweeper sweeper_{loop_, [this](const Key& key, Time silence_from) {

@@ -45,7 +45,8 @@ class Watch {
   void add(const Vm& vm);
   // The VM was here before the agent restarted. Unlike `add`, this yields to news that it has moved since.
   void restore(const Vm& vm);
-  // This host still answers for the VM, until another announces its arrival.
+  // This host still answers for the VM until another announces its arrival, and resets its sockets until
+  // `remove`.
   void depart(const std::string& name);
   // Partners get errors if `crashed`, or if the VM's process has ended. Otherwise their connections stay.
   void remove(const std::string& name, bool crashed);

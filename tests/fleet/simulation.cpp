@@ -141,7 +141,7 @@ void Simulation::step(size_t host, const std::function<void(Node&)>& action) {
 
 void Simulation::sweep_soon(Machine& machine, std::set<Key> suspect) {
   if (suspect.empty()) return;
-  at(now + Directory::kSettling + 25ms, [this, &machine, suspect = std::move(suspect)] {
+  at(now + 50ms, [this, &machine, suspect = std::move(suspect)] {
     std::set<Key> pending;
     for (const Key& peer : suspect) {
       const Ruling ruling = machine.agent ? machine.agent->ruling(peer, now) : Ruling();
