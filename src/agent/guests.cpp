@@ -39,7 +39,8 @@ void Guests::greet(Vm& vm, Session::Greeting greeting) {
   Session::Handler& handler = *this;
   const auto session = std::make_shared<Session>(loop_, vm, handler, std::move(greeting));
   sessions_[&vm].insert(session);
-  session->start();
+  // It may have waited out a recovery, with a queue of offers that its guest has since made again.
+  session->has_ended() ? end(*session) : session->start();
 }
 
 void Guests::end(Session& session) {

@@ -31,7 +31,8 @@ Session::Session(asio::io_context& loop, Vm& vm, Handler& handler, Greeting gree
       letters_(vm.offers) {}
 
 void Session::close() {
-  mailbox_->notices.fetch_or(wire::Mailbox::kHungUp);
+  // A guest that has closed this session may be in a new one, with the same mailbox.
+  if (!has_ended()) mailbox_->notices.fetch_or(wire::Mailbox::kHungUp);
   shutdown(socket_.native_handle(), SHUT_RDWR);
   mailbox_.reset();
   mailbox_file_.reset();

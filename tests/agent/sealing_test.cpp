@@ -78,6 +78,15 @@ TEST_F(Sealing, TheEndOfASessionIsADeath) {
   EXPECT_TRUE(client_seat().sealed());
 }
 
+TEST_F(Sealing, TheEndOfAnOldSessionDoesNotHangUpOnTheNew) {
+  base::Descriptor old = std::move(server.session);
+  server.call();
+  old.reset();
+  ASSERT_TRUE(eventually([&] { return client.bell_rang(); }));
+  ASSERT_TRUE(pair(client, server, connection));
+  EXPECT_FALSE(server.has_notice(Mailbox::kHungUp));
+}
+
 TEST_F(Sealing, HooksCanBeRepeatedAndRolledBack) {
   const auto incarnation = host.agent.status().at("vms").at(1).at("incarnation");
   host.agent.arrive({.name = "vm1", .netns = {}, .addresses = {}, .tenant = {}});
