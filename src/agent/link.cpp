@@ -51,11 +51,12 @@ Link::Link(uint64_t id, const Ends& ends, int payer,
                       id,
                       {ends[0].session->process().pid(), ends[1].session->process().pid()}}))),
       memory_(map_channel(memfd_->get())),
-      control_(vm(payer).memory, control_bytes(1)),
+      control_(vm(payer).founding_memory, control_bytes(1)),
       descriptors_(vm(payer).descriptors, kDescriptors),
-      pool_(*memory_, memfd_->get(), {Claim(vm(0).memory), Claim(vm(1).memory)}) {
+      pool_(*memory_, memfd_->get(),
+            {Claim(vm(0).growth_memory), Claim(vm(1).growth_memory), Claim(vm(payer).founding_memory)}) {
   memory_->header.layout_version = channel::kLayoutVersion;
-  pool_.grant(Pool::kFirstBlocks, payer);
+  pool_.grant(Pool::kFirstBlocks, Pool::kFounder);
   for (const uint32_t side : {0U, 1U}) {
     ends_[side].session->send(wire::Grant{.side = side, .channel = id},
                               {memfd_, bells[side], bells[1 - side]});
@@ -154,7 +155,9 @@ void Link::probe(Clock::duration interval) {
 }
 
 uint32_t Link::tick_unused() {
-  unused_ticks_ = is_enabled() && reap() > 0 ? 0 : unused_ticks_ + 1;
+  uint32_t slot = 0;
+  while (slot < leases_.size() && (!leases_[slot].live || channel::slot_is_vacated(*memory_, slot))) ++slot;
+  unused_ticks_ = slot < leases_.size() ? 0 : unused_ticks_ + 1;
   return unused_ticks_;
 }
 

@@ -87,11 +87,12 @@ Link* Links::make_link(const Link::Ends& ends) try {
                                  [&](const Link* link) { return std::ranges::count(link->ends(), end) > 0; });
   };
   const auto rank = [&](int side) {
-    return std::pair(channels_of(ends[side]), ends[side].session->vm().memory->held.load());
+    return std::pair(channels_of(ends[side]), ends[side].session->vm().founding_memory->held.load());
   };
   const int payer = rank(1) < rank(0) ? 1 : 0;
   const Vm& vm = ends[payer].session->vm();
-  if (vm.memory->room() < Link::kFirstBytes || vm.descriptors->room() < Link::kDescriptors) return nullptr;
+  if (vm.founding_memory->room() < Link::kFirstBytes || vm.descriptors->room() < Link::kDescriptors)
+    return nullptr;
 
   const auto bells = base::in_netns(empty_netns_.get(), [] { return std::array{make_bell(), make_bell()}; });
   const uint64_t id = next_id_++;
@@ -136,9 +137,11 @@ void Links::grow(Session& session, const wire::Grow& message) {
   if (found == nullptr) return;
   Link& link = *found;
 
-  // A reader that never reads spends its writer's share. Two VMs get a third of the budget at most, which
-  // leaves the writer room for others.
-  const int64_t room = std::min(session.vm().memory->room(), (memory_->free() - 2 * bytes_between(link)) / 3);
+  // Busy channels would fill the budget, so an eighth is kept for new ones. And a reader that never reads
+  // spends its writer's share, so two VMs get a third of the rest, which leaves the writer room for others.
+  const int64_t free = memory_->free() - memory_->capacity / 8;
+  const int64_t held = session.vm().founding_memory->held + session.vm().growth_memory->held;
+  const int64_t room = std::min((free - held) / 2, (free - 2 * bytes_between(link)) / 3);
   const uint32_t blocks = link.pool().blocks();
   const auto more = std::min<int64_t>(
       {std::max(blocks, Pool::kFirstBlocks), channel::kBlocks - blocks, room / channel::kBlockBytes});
@@ -226,7 +229,8 @@ void Links::tick() {
 
 // Well before the firewall of the host or of either VM would forget a connection.
 void Links::probe() {
-  if (probe_interval_.count() == 0) return;
+  const auto now = Clock::now();
+  if (probe_interval_.count() == 0 || now < next_probe_) return;
   const auto interval_here = [&] {
     const Clock::duration timeout = Conntrack::idle_timeout().value_or(std::chrono::hours(72));
     return std::clamp<Clock::duration>(timeout / 3, kTick, probe_interval_);
@@ -244,6 +248,7 @@ void Links::probe() {
     shortest_probe_interval_ = std::min(shortest_probe_interval_, interval);
     link->probe(interval);
   }
+  next_probe_ = now + shortest_probe_interval_ / 2;
 }
 
 }  // namespace nearwire::agent

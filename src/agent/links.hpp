@@ -58,6 +58,7 @@ class Links {
   uint64_t ticks_ = 0;
   std::chrono::seconds probe_interval_;  // 0: never
   Clock::duration shortest_probe_interval_;
+  Clock::time_point next_probe_;
 };
 
 void refuse(Session& session, const wire::Offer& offer, wire::Reason reason);

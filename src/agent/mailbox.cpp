@@ -33,8 +33,8 @@ void count_bytes(wire::Mailbox& mailbox, Ledger& ledger, const std::string& vm) 
                    take_uncounted(mailbox, &wire::Totals::tcp_bytes));
 }
 
-std::vector<wire::SocketRecord> read_socket_records(const wire::Mailbox& mailbox, int memfd) {
-  std::vector<wire::SocketRecord> records(std::min(mailbox.socket_limit.load(), wire::Mailbox::kSockets));
+std::vector<wire::SocketRecord> read_socket_records(int memfd, uint32_t count) {
+  std::vector<wire::SocketRecord> records(std::min(count, wire::Mailbox::kSockets));
   if (pread(memfd, records.data(), records.size() * sizeof records[0], offsetof(wire::Mailbox, sockets)) <
       0) {
     return {};

@@ -14,7 +14,7 @@ void ring_bell(int bell);
 // Adds to the VM's account whatever the process has written that no agent has counted yet.
 void count_bytes(wire::Mailbox& mailbox, Ledger& ledger, const std::string& vm);
 
-// The socket records in use. Reading the file, unlike the mapping, makes no page exist.
-std::vector<wire::SocketRecord> read_socket_records(const wire::Mailbox& mailbox, int memfd);
+// Those in use among the first `count` records. Reading the file, unlike the mapping, makes no page exist.
+std::vector<wire::SocketRecord> read_socket_records(int memfd, uint32_t count);
 
 }  // namespace nearwire::agent

@@ -16,13 +16,16 @@ class Pool {
   static constexpr uint32_t kFirstBlocks = 2;
   static constexpr uint32_t kLongestHold = 16;
 
+  // Payers are indices of `claims`: the two sides, for growth, and this one.
+  static constexpr int kFounder = 2;
+
   // How eagerly to shrink.
   struct Thrift {
     uint32_t hold;   // keep what was used in this many ticks, up to kLongestHold
     uint32_t floor;  // blocks that stay granted when idle, though with no pages behind them
   };
 
-  Pool(channel::Channel& memory, int memfd, std::array<Claim, 2> claims)
+  Pool(channel::Channel& memory, int memfd, std::array<Claim, 3> claims)
       : memory_(memory), memfd_(memfd), claims_(std::move(claims)) {}
 
   // Grants `count` more blocks, or as many as the channel has room for.
@@ -44,7 +47,7 @@ class Pool {
 
   channel::Channel& memory_;
   int memfd_;
-  std::array<Claim, 2> claims_;
+  std::array<Claim, 3> claims_;
   std::array<std::optional<uint8_t>, channel::kBlocks> payers_;  // empty: not granted
   uint32_t blocks_ = 0;
   std::array<uint16_t, kLongestHold> used_{};  // Header::blocks_used at recent ticks, the newest first

@@ -240,8 +240,8 @@ void Registry::depart(const std::string& name, const std::string& destination) {
   }
   if (!member.swept) {
     base::fail(
-        "{} has channels of another version of Nearwire, which this agent cannot seal: run the agent "
-        "that made them once, or restart the VM's programs",
+        "{} has channels that this agent cannot seal, of another version of Nearwire or far too many: run "
+        "the agent that made them once, or restart the VM's programs",
         name);
   }
   close(member);

@@ -67,9 +67,13 @@ struct Account {
 
 std::unordered_map<uint64_t, Account> accounts_by_inode(const Vm& vm, const Guests& guests) {
   std::unordered_map<uint64_t, Account> accounts;
+  // Guests write the records, and could claim any number.
+  size_t records_left = 4 * control::kMostListedConnections;
   for (const auto& session : guests.sessions_in(vm)) {
+    const uint32_t records = std::min<size_t>(session->mailbox().socket_limit.load(), records_left);
+    records_left -= records;
     const auto of_process = static_cast<Reason>(session->mailbox().reason.load());
-    for (const wire::SocketRecord& record : session->socket_records()) {
+    for (const wire::SocketRecord& record : session->socket_records(records)) {
       const int descriptor = record.descriptor.load();
       const auto socket = session->process().socket_at(descriptor);
       if (!socket) continue;
@@ -124,6 +128,7 @@ json report_connections(Vm& vm, const Guests& guests) {
   const auto accounts = accounts_by_inode(vm, guests);
   json connections = json::array();
   for (const TcpTable::Socket& socket : vm.tcp.list()) {
+    if (connections.size() == control::kMostListedConnections) break;
     const auto found = accounts.find(socket.inode);
     const Account account = found != accounts.end() ? found->second : Account{0, -1, Reason::kNone, 0, 0};
     const bool on_rings = found != accounts.end() && account.reason == Reason::kNone;

@@ -58,8 +58,8 @@ class Session : public std::enable_shared_from_this<Session> {
   [[nodiscard]] Vm& vm() const { return vm_; }
   [[nodiscard]] const Process& process() const { return process_; }
   [[nodiscard]] wire::Mailbox& mailbox() const { return *mailbox_; }
-  [[nodiscard]] std::vector<wire::SocketRecord> socket_records() const {
-    return read_socket_records(*mailbox_, mailbox_file_.get());
+  [[nodiscard]] std::vector<wire::SocketRecord> socket_records(uint32_t count) const {
+    return read_socket_records(mailbox_file_.get(), count);
   }
 
   // Whether a recent inspection found no io_uring in the process. Young processes change the most, so the

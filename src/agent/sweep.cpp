@@ -14,15 +14,27 @@ namespace {
 using channel::Header;
 using channel::Tenancy;
 
+// Several times what a VM at all its limits needs. One that maps memfds without end must not stop a recovery.
+constexpr std::chrono::seconds kMostCpuForVm{3};
+
+std::chrono::nanoseconds cpu_time() {
+  timespec now{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
+  return std::chrono::seconds(now.tv_sec) + std::chrono::nanoseconds(now.tv_nsec);
+}
+
 class Sweep {
  public:
   explicit Sweep(Ledger& ledger) : ledger_(ledger) {}
 
-  // False if the process has a channel that this version cannot seal.
+  // False if the process may still have an open channel.
   bool visit(Vm& vm, const Process& process) {
+    charged_until_ = cpu_time();
+    if (!has_time_for(vm)) return false;
     bool all_sealed = true;
     const auto memfds = process.memfds();
     for (const auto& memfd : memfds) {
+      if (!has_time_for(vm)) return false;
       const auto name = ChannelName::parse(memfd.name);
       if (!name) continue;
       if (name->layout_version != channel::kLayoutVersion) {
@@ -36,16 +48,21 @@ class Sweep {
       }
     }
     for (const auto& memfd : memfds) {
-      if (memfd.name != wire::kMailboxName) continue;
+      if (memfd.name != wire::kMailboxName || !has_time_for(vm)) continue;
       const auto mailbox = map_foreign_memfd<wire::Mailbox>(process.open(memfd).get());
       if (mailbox && mailbox->wire_version == wire::kVersion) hang_up(vm, process, *mailbox);
     }
-    return all_sealed;
+    return has_time_for(vm) && all_sealed;
   }
 
   [[nodiscard]] size_t channels_sealed() const { return channels_sealed_; }
 
  private:
+  bool has_time_for(const Vm& vm) {
+    const auto now = cpu_time();
+    return (spent_[&vm] += now - std::exchange(charged_until_, now)) < kMostCpuForVm;
+  }
+
   // Whether the process that was given one side of a channel still has it.
   bool still_maps(pid_t pid, const ChannelName& name) {
     const auto [entry, is_new] = memfds_by_pid_.try_emplace(pid);
@@ -94,6 +111,8 @@ class Sweep {
   Ledger& ledger_;
   std::map<pid_t, std::vector<Process::Memfd>> memfds_by_pid_;
   size_t channels_sealed_ = 0;
+  std::map<const Vm*, std::chrono::nanoseconds> spent_;
+  std::chrono::nanoseconds charged_until_{};
 };
 
 }  // namespace

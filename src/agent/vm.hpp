@@ -50,7 +50,9 @@ struct Vm {
   TcpTable tcp;
   Conntrack conntrack;
 
-  std::shared_ptr<Share> memory;
+  // Apart, so that a VM whose channels have grown can still get a new one.
+  std::shared_ptr<Share> founding_memory;
+  std::shared_ptr<Share> growth_memory;
   std::shared_ptr<Share> descriptors;
   std::shared_ptr<Share> offers;
   Claim own_descriptors;

@@ -15,6 +15,9 @@ inline constexpr int kVersion = 1;
 
 inline constexpr char kSocketName[] = "control.sock";
 
+// Of one VM, in an answer to `connections`.
+inline constexpr size_t kMostListedConnections = 32768;
+
 struct VmSpec {
   std::string name;
   std::string netns;                   // path of its network namespace

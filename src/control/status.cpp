@@ -55,7 +55,12 @@ json combined_connections(const std::vector<std::filesystem::path>& state_folder
       const std::string name = vm.at("name");
       if (!only_vms.empty() && std::ranges::count(only_vms, name) == 0) continue;
       unseen.erase(name);
-      for (json& connection : Client::if_running(state_folders[i]).call("connections", {{"name", name}})) {
+      json connections = Client::if_running(state_folders[i]).call("connections", {{"name", name}});
+      if (connections.size() == kMostListedConnections) {
+        fmt::print(stderr, "nearwire: only the first {} connections of {} are shown\n", connections.size(),
+                   name);
+      }
+      for (json& connection : connections) {
         connection["host"] = host.at("host");
         all.push_back(std::move(connection));
       }

@@ -38,6 +38,23 @@ TEST_F(Budget, GrowthDoublesUntilTwoVmsHaveAThird) {
   EXPECT_EQ(grow(client, client.seats.at(other.client.get())), 4);
 }
 
+TEST_F(Budget, BusyChannelsLeaveRoomForNewOnes) {
+  ScriptedGuest third(host, 2);
+  const Connection second = host.connect(0, 2);
+  const Connection last = host.connect(1, 2);
+  ASSERT_TRUE(pair(client, third, second) && pair(server, third, last));
+  for (int round = 0; round < 100; ++round) {
+    for (ScriptedGuest* guest : {&client, &server, &third}) {
+      for (const auto& [token, seat] : guest->seats) {
+        seat.channel->header.blocks_used.store(channel::kBlocks);
+        guest->send(wire::Grow{.unused = 0, .channel = seat.attach.channel});
+      }
+    }
+  }
+  EXPECT_TRUE(pair(client, server, connection, 0, 1));
+  EXPECT_GT(granted(), kBudgetBytes / 3);
+}
+
 TEST_F(Budget, AThirdVmCannotGrowAChannel) {
   ScriptedGuest third(host, 2);
   third.send(wire::Grow{.unused = 0, .channel = client_seat().attach.channel});
