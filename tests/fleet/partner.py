@@ -1,7 +1,8 @@
 """One end of a connection whose other end may crash. It prints a JSON line at each step.
 
 partner.py serve PORT       echoes, on every connection, until told "hold": from then on it reads nothing
-partner.py WAY HOST PORT    exchanges traffic, then waits in the given way and reports how that ended
+partner.py WAY HOST PORT    exchanges traffic until a line comes on standard input, then waits in the
+                            given way and reports how that ended
 """
 
 import errno
@@ -59,7 +60,11 @@ def wait(connection, way, received):
 
 def main(way, host, port):
     connection = socket.create_connection((host, port))
-    exchange(connection, 100)
+    exchange(connection, 1)
+    say(connected=True)
+    while not select.select([0], [], [], 0)[0]:
+        exchange(connection, 1)
+    sys.stdin.readline()
     if way == "again":
         say(ready=True)
         sys.stdin.readline()

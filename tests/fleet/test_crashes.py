@@ -19,10 +19,16 @@ def serve(lab, vm):
 
 
 class Partner:
-    def __init__(self, lab, vm, server, way="read", plain=False, ipv6=False):
+    def __init__(self, lab, vm, server, way="read", plain=False, ipv6=False, on_rings=False):
         self.way, self.plain = way, plain
         command = (PYTHON, PARTNER, way, lab.addr(server, ipv6), PORT)
+        paired = lab.totals()["shm_connections"] if on_rings else 0
         self.process = lab.start(vm, *command, plain=plain, stdin=subprocess.PIPE)
+        self.process.wait_for_output("connected")
+        if on_rings:
+            wait_until(lambda: lab.totals()["shm_connections"] > paired, "the connection to be paired")
+            lab.wait_for_ring_traffic()
+        print(file=self.process.stdin, flush=True)
         self.process.wait_for_output("ready")
 
     def report(self):
@@ -52,16 +58,18 @@ def fleets(lab):
     ]
 
 
-def every_way(lab, vm, server):
-    partners = [Partner(lab, vm, server, way) for way in ("read", "write", "poll", "epoll", "idle")]
-    return partners + [Partner(lab, vm, server, ipv6=True), Partner(lab, vm, server, plain=True)]
+def every_way(lab, vm, server, on_rings=False):
+    ways = ("read", "write", "poll", "epoll", "idle")
+    partners = [Partner(lab, vm, server, way, on_rings=on_rings) for way in ways]
+    partners.append(Partner(lab, vm, server, ipv6=True, on_rings=on_rings))
+    return partners + [Partner(lab, vm, server, plain=True)]
 
 
 def test_a_crashed_vm_fails_its_partners_on_rings_and_on_tcp(lab):
     serve(lab, "vm0")
     serve(lab, "vm1")
-    partners = every_way(lab, "vm1", "vm0") + every_way(lab, "vm2", "vm0")
-    assert lab.totals()["shm_connections"] >= 5
+    partners = every_way(lab, "vm1", "vm0", on_rings=True) + every_way(lab, "vm2", "vm0")
+    assert lab.totals()["shm_connections"] == 6
     bystander = Partner(lab, "vm2", "vm1", "again")
     crashed = act(lab, "crash", "vm0")
     for partner in partners:
