@@ -34,8 +34,7 @@ bool happens_within(int64_t duration, Happened&& happened) {
 
 // Only for a program that is seen to wait for room, as an early EAGAIN means nothing to any other.
 bool peer_reads_promptly(const Socket& socket) {
-  return (socket.watches != nullptr || socket.polled_for_room) &&
-         rough_now() - socket.mapping->prompt_read_at.load() < kTrusted;
+  return waits_for_room(socket) && rough_now() - socket.mapping->prompt_read_at.load() < kTrusted;
 }
 
 // True if the pool has grown. Waits for the agent only if the reader cannot be counted on to make room.
@@ -74,20 +73,14 @@ Pace spill(Socket& socket) {
   return Pace::kSpill;
 }
 
-// True unless the reader has read meanwhile.
-bool ask_for_room(Socket& socket) {
-  socket.out.ring.await_room();
-  return socket.out.ring.reader_progress() == socket.out.pacing.progress;
-}
-
 Pace hold(Socket& socket, bool may_block) {
-  if (!ask_for_room(socket)) return Pace::kRetry;
+  socket.out.ring.await_room();
+  if (socket.out.ring.reader_progress() != socket.out.pacing.progress) return Pace::kRetry;
   // Two ends that both block in a write would each wait for the other to read. At least one sees the other's
   // bit.
-  if (!may_block || !channel::Tail{socket.incoming(*socket.slot.load()).tail.load()}.writer_waits())
-    return Pace::kHold;
-  socket.out.pacing.duplex = socket.polled_for_room || socket.watches != nullptr;
-  return Pace::kSpill;
+  const bool mutual =
+      may_block && channel::Tail{socket.incoming(*socket.slot.load()).tail.load()}.writer_waits();
+  return mutual ? Pace::kSpill : Pace::kHold;
 }
 
 // The reader's progress since the last look, if it is known to be active.
@@ -106,6 +99,30 @@ Pace follow_reader(Socket& socket, bool moved, bool may_block) {
   return spill(socket);
 }
 
+Pace await_reader(Socket& socket, bool ring_is_open, bool may_block) {
+  Pacing& pacing = socket.out.pacing;
+  const channel::Writer& ring = socket.out.ring;
+  if (channel::Tail{socket.outgoing(*socket.slot.load()).tail.load()}.sealed()) return Pace::kSpill;
+  if (!ring_is_open && !pacing.reader_is_active) {
+    if (pacing.next_probe == 0) pacing.next_probe = socket.out.tcp.bytes + kProbeInterval;
+    if (socket.out.tcp.bytes < pacing.next_probe) return Pace::kSpill;
+  }
+  const uint64_t progress = ring.reader_progress();
+  const bool moved = progress != std::exchange(pacing.progress, progress);
+  // Other connections have the chunks, and nobody will say when they are free.
+  if (ring_is_open && ring.unread() <= channel::kSmallRecordBytes) return moved ? Pace::kRetry : Pace::kSpill;
+  if (pacing.reader_is_active && (!moved || rough_now() < stall_at(socket) + kStall)) {
+    return follow_reader(socket, moved, may_block);
+  }
+  // A blocked writer cannot tell a held write from a slow one, so its first hold is its probe.
+  pacing.reader_is_active = may_block || peer_reads_promptly(socket) || probe(socket);
+  pacing.progress_at = rough_now();
+  if (pacing.reader_is_active) return Pace::kRetry;
+  if (ring_is_open)
+    return std::exchange(pacing.wide, true) && ring.unread() > 0 ? spill(socket) : Pace::kRetry;
+  return ring.open(socket.out.tcp.bytes) ? Pace::kRetry : spill(socket);
+}
+
 }  // namespace
 
 uint32_t window_of(const Socket& socket) {
@@ -115,40 +132,22 @@ uint32_t window_of(const Socket& socket) {
   return std::min<uint64_t>(std::max(pacing.bulk / kBulkPerWindow, kLeastWindow), limit);
 }
 
-Pace pace(Socket& socket, bool ring_is_open, bool may_block) {
-  Pacing& pacing = socket.out.pacing;
-  const channel::Writer& ring = socket.out.ring;
-  if (channel::Tail{socket.outgoing(*socket.slot.load()).tail.load()}.sealed()) return Pace::kSpill;
-  const bool prompt = peer_reads_promptly(socket);
-  if (ring_is_open && grow_pool(socket, prompt)) return Pace::kRetry;
-  if (!ring_is_open && !pacing.reader_is_active) {
-    if (pacing.next_probe == 0) pacing.next_probe = socket.out.tcp.bytes + kProbeInterval;
-    if (socket.out.tcp.bytes < pacing.next_probe) return Pace::kSpill;
-  }
-  const uint64_t progress = ring.reader_progress();
-  const bool moved = progress != std::exchange(pacing.progress, progress);
-  // Other connections have the chunks, and nobody will say when they are free.
-  if (ring_is_open && ring.unread() <= channel::kSmallRecordBytes) return moved ? Pace::kRetry : Pace::kSpill;
-  const int64_t now = rough_now();
-  if (pacing.reader_is_active && (!moved || now < stall_at(socket) + kStall))
-    return follow_reader(socket, moved, may_block);
-  // A blocked writer cannot tell a held write from a slow one, so its first hold is its probe.
-  pacing.reader_is_active = may_block || prompt || probe(socket);
-  pacing.progress_at = rough_now();
-  if (pacing.reader_is_active) return Pace::kRetry;
-  if (ring_is_open)
-    return std::exchange(pacing.wide, true) && ring.unread() > 0 ? spill(socket) : Pace::kRetry;
-  return ring.open(socket.out.tcp.bytes) ? Pace::kRetry : spill(socket);
+Pace pace(Socket& socket, bool ring_is_open, bool may_block, size_t write_size) {
+  const bool promised = may_block && waits_for_room(socket) && write_size <= channel::kRingBytes / 4;
+  if (ring_is_open && grow_pool(socket, !may_block && peer_reads_promptly(socket))) return Pace::kRetry;
+  return promised ? Pace::kSpill : await_reader(socket, ring_is_open, may_block);
 }
 
 bool throttle_early(Socket& socket) {
-  Pacing& pacing = socket.out.pacing;
-  if (socket.out.ring.unread() < socket.out.ring.limit() / 2) return false;
-  const uint64_t progress = socket.out.ring.reader_progress();
-  if (progress != std::exchange(pacing.progress, progress)) pacing.progress_at = rough_now();
-  if (rough_now() >= stall_at(socket) || !ask_for_room(socket)) return false;
-  socket.throttled.store(true);
-  return true;
+  const channel::Writer& ring = socket.out.ring;
+  for (int tries = 0; tries < 4; ++tries) {
+    const bool open = ring.open(socket.out.tcp.bytes);
+    if (open && ring.unread() < ring.limit() / 2) return false;
+    const Pace next = await_reader(socket, open, false);
+    if (next == Pace::kHold) socket.throttled.store(true);
+    if (next != Pace::kRetry) return next == Pace::kHold;
+  }
+  return false;
 }
 
 }  // namespace nearwire::guest

@@ -25,10 +25,15 @@ enum class Pace {
 uint32_t window_of(const Socket& socket);
 
 // With the sending lock, and a slot. Waits for a fraction of a millisecond, and rarely for a few.
-Pace pace(Socket& socket, bool ring_is_open, bool may_block);
+Pace pace(Socket& socket, bool ring_is_open, bool may_block, size_t write_size);
 
-// For a program that writes once each time that poll finds room, and blocks if it does not fit. After a
-// write, with the same lock. True if the socket is now throttled.
+inline bool waits_for_room(const Socket& socket) {
+  return socket.watches != nullptr || socket.polled_for_room;
+}
+
+// A program that polls and then makes a blocking write counts on that write not to block, and may stop
+// reading if it does. So it is paced by its next poll instead. After such a write, with the sending lock and
+// a slot. True if the socket is now throttled.
 bool throttle_early(Socket& socket);
 
 inline int64_t stall_at(const Socket& socket) {

@@ -42,6 +42,7 @@ class Transmission {
           break;
       }
     }
+    if (slot_ != nullptr && transfer_.done > 0 && may_block() && waits_for_room(socket_)) pace_next_poll();
     if (spent_) lock_and_detach(socket_, Cause::kChoice);
     if (by_tcp_ > 0) count_tcp_traffic(socket_, by_tcp_, true);
     return transfer_.done > 0 ? static_cast<long>(transfer_.done) : failure_;
@@ -60,7 +61,7 @@ class Transmission {
   Next look() {
     const Locked locked(socket_.out.lock);
     slot_ = socket_.slot.load();
-    if (slot_ != nullptr && socket_.out.tcp.known && socket_.out.tcp.calls == 0 && !transfer_.kernel_only) {
+    if (slot_ != nullptr && ring_may_open()) {
       if (const Next next = try_ring(); next != Next::kKernel) return next;
     }
     Residue* residue = socket_.residue.load();
@@ -78,16 +79,25 @@ class Transmission {
     return Next::kKernel;
   }
 
+  void pace_next_poll() {
+    {
+      const Locked locked(socket_.out.lock);
+      if (socket_.slot.load() == nullptr || !ring_may_open() || !throttle_early(socket_)) return;
+    }
+    watch_for_room(socket_);
+  }
+
+  [[nodiscard]] bool ring_may_open() const {
+    return socket_.out.tcp.known && socket_.out.tcp.calls == 0 && !transfer_.kernel_only;
+  }
+
   Next try_ring() {
     for (int retries = 0; retries < kMostRetries; ++retries) {
       const bool open = socket_.out.ring.open(socket_.out.tcp.bytes);
       const size_t before = transfer_.done;
-      if (open && !fill_ring()) {
-        if (transfer_.left() > 0 && failure_ == 0) return Next::kKernel;
-        return socket_.out.pacing.duplex && throttle_early(socket_) ? Next::kThrottle : Next::kReturn;
-      }
+      if (open && !fill_ring()) return transfer_.left() == 0 || failure_ != 0 ? Next::kReturn : Next::kKernel;
       if (transfer_.done != before) retries = 0;
-      const Pace next = pace(socket_, open, may_block());
+      const Pace next = pace(socket_, open, may_block(), transfer_.size);
       if (next == Pace::kSpill) break;
       if (next == Pace::kRetry) continue;
       if (may_block()) return Next::kHold;

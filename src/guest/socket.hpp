@@ -28,8 +28,7 @@ struct Pacing {
   uint64_t bulk;        // ring bytes since the last write that fitted in one record
   uint8_t failed_probes;
   bool reader_is_active;
-  bool duplex;  // both ends have been held at once, so readiness must promise room as TCP's does
-  bool wide;    // the reader missed a probe, so the whole ring is used until it is empty again
+  bool wide;  // the reader missed a probe, so the whole ring is used until it is empty again
 };
 
 struct alignas(64) Socket : File {
