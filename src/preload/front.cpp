@@ -19,10 +19,8 @@ namespace {
 
 [[gnu::constructor]] void start(int /*count*/, char** /*arguments*/, char** environment) {
   for (preload::Next* next = __start_nearwire_next; next != __stop_nearwire_next; ++next) next->get();
-  // These also cover the forks that libc makes itself, in daemon and forkpty.
-  pthread_atfork([] { guest::before_child(guest::Child::kFork); },
-                 [] { guest::after_child_in_parent(guest::Child::kFork); }, guest::after_fork_in_child);
   channel::single_threaded = &__libc_single_threaded;
+  preload::watch_forks();
   guest::start(environment);
 }
 

@@ -42,6 +42,9 @@ struct alignas(16) Next {
   void* look_up();
 };
 
+// Has libc tell the guest of every fork. Does nothing the second time.
+void watch_forks();
+
 // Converts to the result type of any hook.
 struct Result {
   long value;

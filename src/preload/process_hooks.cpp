@@ -8,6 +8,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <optional>
+#include <utility>
 
 #include "preload/hook.hpp"
 #include "raw/route.hpp"
@@ -81,6 +82,23 @@ extern "C" void nearwire_before_vfork() {
 extern "C" int nearwire_after_vfork(long result) {
   guest::after_child_in_parent(Child::kVfork);
   return nearwire::preload::with_errno(result);
+}
+
+// What pthread_atfork calls. The handlers that were registered first run nearest to the fork. Those must be
+// the guest's, which hold its lock, even if another library starts before this one.
+NEARWIRE_HOOK(int, __register_atfork,
+              (void (*before)(), void (*in_parent)(), void (*in_child)(), void* library)) {
+  nearwire::preload::watch_forks();
+  return NEARWIRE_NEXT(__register_atfork)(before, in_parent, in_child, library);
+}
+
+// This also covers the forks that libc makes itself, in daemon and forkpty.
+void nearwire::preload::watch_forks() {
+  static bool watching = false;  // first set while the process starts, by its only thread
+  if (std::exchange(watching, true)) return;
+  hook___register_atfork([] { guest::before_child(Child::kFork); },
+                         [] { guest::after_child_in_parent(Child::kFork); }, guest::after_fork_in_child,
+                         nullptr);
 }
 
 NEARWIRE_HOOK(pid_t, _Fork, ()) {

@@ -1,4 +1,5 @@
 // Sockets with unread bytes that reach code which cannot see rings, or whose process confines itself.
+#include <aio.h>
 #include <linux/io_uring.h>
 #include <seccomp.h>
 #include <sys/mman.h>
@@ -58,16 +59,20 @@ CASE(Passing, SocketLivesOnInTheMessage) {
   warm_up(a, received);
 }
 
-CASE(Passing, ToItselfMakesADuplicate) {
+HEAVY_CASE(Passing, ToItselfAfterALongTimeMakesADuplicate) {
   put(a, "hello world");
   const Pair path = unix_pair();
   send_descriptor(path.a, b);
-  for (int i = 0; i < 300; ++i) {
-    must(write(b, "x", 1), "write");
-    must(read(a, scratch, 1), "read");
+  EXPECT_TAKES(b, "hello world");
+  for (int i = 0; i < 1000; ++i) {
+    put(a, "x");
+    put(b, take(b, 1, 0));
+    EXPECT_TAKES(a, "x");
+    usleep(500);
   }
+  put(a, "hello world");
   const int received = receive_descriptor(path.b);
-  EXPECT_TAKES(received, "hello");
+  EXPECT_EQ(take(received, 5), "hello");
   EXPECT_TAKES(b, " world");
   put(a, "more");
   EXPECT_TAKES(received, "more");
@@ -170,6 +175,18 @@ CASE(IoUring, ReadsUnreadBytesAndWritesInOrder) {
   put(a, "later");
   EXPECT_GIVES(ring.perform(IORING_OP_RECV, b, scratch, 100), 5);
   EXPECT_STREQ(scratch, "later");
+}
+
+CASE(AsynchronousIo, ReadsUnreadBytes) {
+  put(a, "hello");
+  aiocb request{};
+  request.aio_fildes = b;
+  request.aio_buf = scratch;
+  request.aio_nbytes = 100;
+  EXPECT_GIVES(aio_read(&request), 0);
+  EXPECT_TRUE(eventually([&] { return aio_error(&request) != EINPROGRESS; }));
+  EXPECT_GIVES(aio_return(&request), 5);
+  EXPECT_STREQ(scratch, "hello");
 }
 
 CASE(Confinement, AnotherUserAndAnEmptyRoot) {

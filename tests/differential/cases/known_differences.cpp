@@ -1,5 +1,7 @@
 // What the kernel does and Nearwire does not. Each must pass on the one and fail on the other, and is listed
 // in docs/compatibility.md.
+#include <sys/epoll.h>
+
 #include "harness/suite.hpp"
 
 namespace nearwire::differential {
@@ -17,6 +19,15 @@ CASE(KnownDifference, BadBufferInAThreadThatBlocksEverySignal) {
   pthread_sigmask(SIG_SETMASK, nullptr, &seen);
   EXPECT_EQ(sigismember(&seen, SIGSEGV), 1);
   EXPECT_TAKES(b, "hello");
+}
+
+// The kernel holds a tag in place of the program's data, and only the process that made the tag can read it.
+CASE(KnownDifference, ChildRegistersInASetThatItsParentWaitsOn) {
+  const int epoll = epoll_create1(0);
+  put(a, "hello");
+  epoll_event event{EPOLLIN, {}};
+  EXPECT_EQ(exit_status(in_child([&] { EXPECT_GIVES(epoll_ctl(epoll, EPOLL_CTL_ADD, b, &event), 0); })), 0);
+  EXPECT_GIVES(epoll_wait(epoll, &event, 1, 0), 1);
 }
 
 // The reader's kernel takes the first urgent byte for the very next in the stream, and then discards it.

@@ -75,6 +75,25 @@ CASE(Fork, ChildKeepsTheSocketAndMovesItToRings) {
   EXPECT_EQ(exit_status(child), 0);
 }
 
+// Registered before any library starts, as by one that starts before Nearwire.
+int socket_of_library = -1;
+[[gnu::section(".preinit_array"), gnu::used]] void (*const kStartLibrary)() = [] {
+  const auto before = [] {
+    if (socket_of_library >= 0) close(dup(socket_of_library));
+  };
+  const auto after = [] {
+    if (socket_of_library >= 0) close(socket_of_library);
+  };
+  pthread_atfork(before, before, after);
+};
+
+CASE(Fork, HandlersOfOtherLibrariesMayUseSockets) {
+  put(a, "unread");
+  socket_of_library = b;
+  EXPECT_EQ(exit_status(in_child([&] { EXPECT_GIVES(read(b, scratch, 1), -EBADF); })), 0);
+  EXPECT_TAKES(b, "unread");
+}
+
 CASE(Fork, OtherWaysToMakeAChild) {
   for (const auto make : {+[] { return _Fork(); }, +[] { return static_cast<pid_t>(syscall(SYS_fork)); },
                           +[] { return static_cast<pid_t>(syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0)); }}) {
