@@ -79,12 +79,12 @@ def test_postgresql_with_pgbench(lab, folder):
     server.wait_for_output("ready to accept connections")
     env = {"PGHOST": lab.addr(SERVER), "PGPORT": str(PORT), "PGUSER": "postgres"}
     pgbench = programs / "pgbench"
-    lab.run(CLIENT, pgbench, "--initialize", env=env)
+    lab.run(CLIENT, pgbench, "--initialize", "--scale=10", env=env)
     reader = lab.start(CLIENT, pgbench, "--select-only", "--no-vacuum", "-c", 1, "-t", FOREVER, env=env)
-    total = itertools.count(800, 800)
+    total = itertools.count(4000, 4000)
 
     def step():
-        lab.run(CLIENT, pgbench, "--no-vacuum", "-c", 4, "-j", 2, "-t", 200, env=env)
+        lab.run(CLIENT, pgbench, "--no-vacuum", "-c", 4, "-j", 2, "-t", 1000, env=env)
         assert lab.run(CLIENT, programs / "psql", "-XAtc", AUDIT, env=env).stdout == f"{next(total)}|t\n"
         reader.assert_running()
 
