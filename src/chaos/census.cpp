@@ -83,7 +83,7 @@ void examine_stalls(const lab::Lab& lab, const std::vector<End>& ends, TimelineW
                       {"at", now()},
                       {"unread", socket.unread},
                       {"unacked", socket.unacknowledged},
-                      {"retry", socket.info.tcpi_retransmits > 0 ? retry : 0}}}});
+                      {"retry", socket.info.tcpi_unacked > 0 ? retry : 0}}}});
     }
   }
 }

@@ -196,17 +196,18 @@ void EndJudge::check_stall(Interval stall) {
   const bool peer_gone =
       peer_died_by(stall.end) || (peer != nullptr && peer->failed != 0 && peer->failed < stall.end);
   const Time patience = Limits::kHang + (peer_gone ? kTwoKeepalives : 0);
+  const auto disturbs = [&](const Fault* fault) {
+    return fault->kind == FaultKind::kPause || fault->kind == FaultKind::kLoss || separates(*fault);
+  };
   Time excused = stall.begin;
   // A disturbance shortly before may have left TCP's timeout long.
   for (const Fault* fault : evidence_.faults_around(end_, {stall.begin - Limits::kRecovery, stall.end})) {
-    const bool disturbs =
-        fault->kind == FaultKind::kPause || fault->kind == FaultKind::kLoss || separates(*fault);
-    if (!disturbs || fault->during.begin > excused + patience) continue;
+    if (!disturbs(fault) || fault->during.begin > excused + patience) continue;
     excused = std::max(excused, 2 * fault->during.end - std::min(stall.begin, fault->during.end));
   }
-  // If that retry too meets a blackout, the timeout doubles once more. Only the kernel's own word excuses
-  // that.
-  if (excused != stall.begin) {
+  // The timeout doubles again if a retry meets a blackout, and a pause that was taken for a round trip
+  // lengthens it for long afterwards. Only the kernel's own word excuses that.
+  if (std::ranges::any_of(evidence_.faults_around(end_, {end_.opened, stall.end}), disturbs)) {
     for (const SocketState& state : evidence_.socket_states(end_, stall))
       excused = std::max(excused, state.retry);
   }

@@ -59,7 +59,7 @@ struct SocketState {
   Time at = 0;
   uint32_t unread = 0;
   uint32_t unacked = 0;
-  Time retry = 0;  // when it will next send bytes that were lost, if any were
+  Time retry = 0;  // when it will send again the packets that are in flight, if any are
 };
 
 using Figures = std::map<std::string, int64_t>;
