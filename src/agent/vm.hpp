@@ -4,15 +4,17 @@
 #include <set>
 #include <vector>
 
-#include "agent/conntrack.hpp"
 #include "agent/inspector.hpp"
 #include "agent/quota.hpp"
 #include "agent/scheduling.hpp"
 #include "agent/tcp_table.hpp"
 #include "base/descriptor.hpp"
 #include "control/protocol.hpp"
+#include "sockets/conntrack.hpp"
 
 namespace nearwire::agent {
+
+using sockets::Conntrack;
 
 struct Quotas {
   std::shared_ptr<Quota> memory;  // bytes

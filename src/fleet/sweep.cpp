@@ -4,25 +4,44 @@
 
 #include "base/netns.hpp"
 #include "fleet/transport.hpp"
+#include "sockets/conntrack.hpp"
 #include "sockets/diag.hpp"
 #include "sockets/segment.hpp"
 
 namespace nearwire::fleet {
+namespace {
 
 using sockets::Diag;
+using sockets::Flow;
 
-Swept sweep(int netns, const std::vector<Address>& peers,
+Flow through(const Redirections& firewall, const Flow& flow) {
+  const auto found = firewall.find(flow);
+  return found == firewall.end() ? flow : found->second;
+}
+
+void add_service_addresses(std::set<Address>& peers, const Redirections& firewall) {
+  for (const auto& [asked, given] : firewall) {
+    if (peers.contains(given.remote.address)) peers.insert(asked.remote.address);
+  }
+}
+
+}  // namespace
+
+Swept sweep(int netns, std::set<Address> peers, const Redirections& by_host,
             const std::function<Ruling(const Address&)>& ruling_for) {
   const base::NetnsVisit visit(netns);
   Diag diag;
-  const bool few = peers.size() <= Diag::kMostPeers;
+  const Redirections by_vm = sockets::Conntrack::redirections();
+  add_service_addresses(peers, by_host);
+  add_service_addresses(peers, by_vm);
+  if (peers.size() > Diag::kMostPeers) peers.clear();
   const Time listed = steady_now();
-  const auto found = diag.list(true, few ? std::span(peers) : std::span<const Address>());
+  const auto found = diag.list(true, std::vector(peers.begin(), peers.end()));
   // The kernel measured each silence at some moment in between. Err towards sparing.
   const Time lag = steady_now() - listed;
   Swept swept;
   for (const sockets::TcpSocket& socket : found) {
-    const Address& peer = socket.flow.remote.address;
+    const Address peer = through(by_host, through(by_vm, socket.flow)).remote.address;
     const Ruling ruling = ruling_for(peer);
     const Time heard =
         listed - Time(std::min(socket.info.tcpi_last_ack_recv, socket.info.tcpi_last_data_recv));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 
 #include "fleet/record.hpp"
@@ -14,9 +15,13 @@ struct Swept {
   std::set<Address> pending;    // peers with no ruling yet
 };
 
+// See sockets::Conntrack::redirections.
+using Redirections = std::map<sockets::Flow, sockets::Flow>;
+
 // Applies rulings to the TCP sockets in a network namespace: those connected to `peers`, or all if it is
 // empty.
-Swept sweep(int netns, const std::vector<Address>& peers,
+// The peer of a socket that is connected to a service address is the backend that a firewall chose for it.
+Swept sweep(int netns, std::set<Address> peers, const Redirections& by_host,
             const std::function<Ruling(const Address&)>& ruling_for);
 
 }  // namespace nearwire::fleet

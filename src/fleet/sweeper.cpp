@@ -2,6 +2,7 @@
 
 #include "base/log.hpp"
 #include "fleet/transport.hpp"
+#include "sockets/conntrack.hpp"
 
 namespace nearwire::fleet {
 namespace {
@@ -15,12 +16,14 @@ constexpr Time kGrain = 25ms;  // jobs due within it are merged
 
 void Sweeper::add(const std::string& name, uint64_t tenant, Time silence_from, base::Descriptor netns) {
   vms_[name] = {tenant, silence_from, std::move(netns)};
+  suspected_ = steady_now();
   job(name, 0).everything = true;
   job(name, 1).everything = true;  // by then a restarted agent has the other hosts' records
   arm();
 }
 
 void Sweeper::suspect(const std::set<Key>& peers) {
+  suspected_ = steady_now();
   for (const auto& [name, vm] : vms_) {
     for (const Key& peer : peers) {
       if (peer.tenant == vm.tenant) job(name, 0).peers.insert(peer.address);
@@ -30,6 +33,7 @@ void Sweeper::suspect(const std::set<Key>& peers) {
 }
 
 void Sweeper::suspect_all() {
+  suspected_ = steady_now();
   for (const auto& [name, vm] : vms_) job(name, 0).everything = true;
   arm();
 }
@@ -66,11 +70,10 @@ void Sweeper::run(const std::string& name, const Job& due) {
   const Vm& vm = vms_.at(name);
   Job again = due;
   try {
-    const auto peers =
-        due.everything ? std::vector<Address>() : std::vector(due.peers.begin(), due.peers.end());
-    const Swept swept = sweep(vm.netns.get(), peers, [&](const Address& peer) {
-      return rule_({vm.tenant, peer}, vm.silence_from);
-    });
+    const Swept swept = sweep(vm.netns.get(), due.everything ? std::set<Address>() : due.peers,
+                              host_redirections(), [&](const Address& peer) {
+                                return rule_({vm.tenant, peer}, vm.silence_from);
+                              });
     if (swept.reset != 0) log::info("connections_reset", {{"vm", name}, {"count", swept.reset}});
     reset_ += swept.reset;
     challenged_ += swept.challenged;
@@ -85,6 +88,15 @@ void Sweeper::run(const std::string& name, const Job& due) {
     next.everything |= again.everything;
     next.peers.merge(again.peers);
   }
+}
+
+// Read once for all the VMs that an event concerns.
+const Redirections& Sweeper::host_redirections() {
+  if (redirections_read_ <= suspected_) {
+    redirections_read_ = steady_now();
+    redirections_ = sockets::Conntrack::redirections();
+  }
+  return redirections_;
 }
 
 void Sweeper::arm() {

@@ -44,11 +44,15 @@ class Sweeper {
   void run_due();
   void run(const std::string& name, const Job& job);
   void arm();
+  const Redirections& host_redirections();
 
   asio::steady_timer timer_;
   Rule rule_;
   std::map<std::string, Vm> vms_;
   std::map<std::pair<Time, std::string>, Job> jobs_;  // by when they are due, and the VM
+  Redirections redirections_;
+  Time redirections_read_ = kNever;
+  Time suspected_ = kNever;
   std::atomic<uint64_t> reset_ = 0;
   std::atomic<uint64_t> challenged_ = 0;
 };

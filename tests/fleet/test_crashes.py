@@ -21,7 +21,7 @@ def serve(lab, vm):
 class Partner:
     def __init__(self, lab, vm, server, way="read", plain=False, ipv6=False, on_rings=False):
         self.way, self.plain = way, plain
-        command = (PYTHON, PARTNER, way, lab.addr(server, ipv6), PORT)
+        command = (PYTHON, PARTNER, way, lab.addr(server, ipv6) if server.startswith("vm") else server, PORT)
         paired = lab.totals()["shm_connections"] if on_rings else 0
         self.process = lab.start(vm, *command, plain=plain, stdin=subprocess.PIPE)
         self.process.wait_for_output("connected")
@@ -74,6 +74,18 @@ def test_a_crashed_vm_fails_its_partners_on_rings_and_on_tcp(lab):
     crashed = act(lab, "crash", "vm0")
     for partner in partners:
         partner.assert_failed(crashed)
+    bystander.assert_intact()
+
+
+def test_a_partner_behind_a_service_address_gets_its_error(lab):
+    serve(lab, "vm0")
+    serve(lab, "vm1")
+    rules = f"""table ip services {{ chain output {{ type nat hook output priority -100;
+        ip daddr 10.96.0.1 dnat to {lab.addr("vm0")}; ip daddr 10.96.0.2 dnat to {lab.addr("vm1")}; }}; }}"""
+    lab.run("vm2", "ip", "route", "add", "10.96.0.0/24", "dev", "eth0", plain=True)
+    lab.run("vm2", "nft", rules, plain=True)
+    partner, bystander = Partner(lab, "vm2", "10.96.0.1"), Partner(lab, "vm2", "10.96.0.2", "again")
+    partner.assert_failed(act(lab, "crash", "vm0"))
     bystander.assert_intact()
 
 

@@ -107,7 +107,9 @@ class RealHost:
     def bridge(self, netns):
         ranges = [[{"subnet": "10.77.0.0/24"}]]
         ipam = {"type": "host-local", "ranges": ranges, "dataDir": str(self.folder / "ipam")}
-        return self.plugin("ADD", netns, {"type": "bridge", "bridge": "shop0", "ipam": ipam})
+        return self.plugin(
+            "ADD", netns, {"type": "bridge", "bridge": "shop0", "isGateway": True, "ipam": ipam}
+        )
 
     def attach(self, name):
         """Makes a namespace, and runs the chain on it. Returns the namespace and its address."""

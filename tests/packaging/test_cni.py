@@ -2,10 +2,11 @@
 
 import json
 import os
+import subprocess
 
 import pytest
-from harness import BUILD, skip_for_want_of
-from real_host import RealHost, run
+from harness import BUILD, PYTHON, skip_for_want_of, wait_until
+from real_host import ASK, ECHO, RealHost, run
 
 
 @pytest.fixture
@@ -24,6 +25,22 @@ def test_chained_namespaces_use_rings_and_del_fails_the_partner(host):
     assert client.wait(10) != 0
     assert "ConnectionResetError" in client.output() or "BrokenPipeError" in client.output()
     assert host.plugin("CHECK", server, host.chained(required=True), check=False)["code"] == 100
+
+
+def test_del_fails_a_partner_that_the_host_redirected(host):
+    host.start_agent()
+    (server, address), (client, _) = host.attach("server"), host.attach("client")
+    rules = f"""table ip services {{
+        chain before {{ type nat hook prerouting priority -100; ip daddr 10.96.0.1 dnat to {address}; }}
+        chain after {{ type nat hook postrouting priority 100; ct status dnat masquerade; }}; }}"""
+    run("nsenter", f"--net={host.host}", "nft", rules)
+    run("ip", "-n", client.name, "route", "add", "10.96.0.1", "via", "10.77.0.1")
+    host.start("nsenter", f"--net={server}", PYTHON, "-c", ECHO)
+    asker = host.start("nsenter", f"--net={client}", PYTHON, "-c", ASK, "10.96.0.1", stdin=subprocess.PIPE)
+    wait_until(lambda: "ESTAB" in run("ss", "-N", server.name, "-t").stdout, "the connection")
+    run("ip", "-n", server.name, "link", "set", "eth0", "down")
+    host.plugin("DEL", server, host.chained())
+    assert asker.wait(10) != 0 and "ConnectionAbortedError" in asker.output()
 
 
 def test_containers_use_rings(host):

@@ -1,17 +1,17 @@
-#include "agent/conntrack.hpp"
+#include "sockets/conntrack.hpp"
 
 #include <arpa/inet.h>
+#include <linux/netfilter/nf_conntrack_common.h>
 #include <linux/netfilter/nfnetlink.h>
 #include <linux/netfilter/nfnetlink_conntrack.h>
 
 #include <array>
 #include <fstream>
 
-namespace nearwire::agent {
+namespace nearwire::sockets {
 namespace {
 
-using sockets::Address;
-using sockets::Flow;
+struct alignas(nlmsghdr) Buffer : std::array<char, 256> {};
 
 // Netlink attributes by type.
 class Attributes {
@@ -63,11 +63,24 @@ Flow get_tuple(const nlattr* nest, int family) {
   const Attributes addresses(tuple[CTA_TUPLE_IP]);
   const Attributes ports(tuple[CTA_TUPLE_PROTO]);
   const auto endpoint = [&](uint16_t address, uint16_t port) {
-    return sockets::Endpoint{Address::from(family, mnl_attr_get_payload(addresses[address])),
-                             ntohs(mnl_attr_get_u16(ports[port]))};
+    return Endpoint{Address::from(family, mnl_attr_get_payload(addresses[address])),
+                    ntohs(mnl_attr_get_u16(ports[port]))};
   };
   return {endpoint(source_type(family), CTA_PROTO_SRC_PORT),
           endpoint(destination_type(family), CTA_PROTO_DST_PORT)};
+}
+
+// Returns the header of a request for entries, which is in `buffer`.
+nlmsghdr* begin_request(Buffer& buffer, uint16_t flags, int family) {
+  nlmsghdr* request = mnl_nlmsg_put_header(buffer.data());
+  request->nlmsg_type = NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_GET;
+  request->nlmsg_flags = NLM_F_REQUEST | flags;
+  static_cast<nfgenmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(nfgenmsg)))->nfgen_family = family;
+  return request;
+}
+
+bool is_tcp(const nlattr* tuple) {
+  return mnl_attr_get_u8(Attributes(Attributes(tuple)[CTA_TUPLE_PROTO])[CTA_PROTO_NUM]) == IPPROTO_TCP;
 }
 
 }  // namespace
@@ -76,11 +89,8 @@ Conntrack::Conntrack() : netlink_(NETLINK_NETFILTER) {}
 
 std::optional<Conntrack::Entry> Conntrack::find(const Flow& flow) {
   const int family = flow.local.address.family();
-  alignas(nlmsghdr) std::array<char, 256> buffer{};
-  nlmsghdr* request = mnl_nlmsg_put_header(buffer.data());
-  request->nlmsg_type = NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_GET;
-  request->nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK;
-  static_cast<nfgenmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(nfgenmsg)))->nfgen_family = family;
+  Buffer buffer{};
+  nlmsghdr* request = begin_request(buffer, NLM_F_ACK, family);
   put_tuple(request, flow);  // The kernel matches it against both directions.
   std::optional<Entry> entry;
   netlink_.ask(request, request->nlmsg_len, [&](const nlmsghdr& answer) {
@@ -92,10 +102,29 @@ std::optional<Conntrack::Entry> Conntrack::find(const Flow& flow) {
   return entry;
 }
 
+std::map<Flow, Flow> Conntrack::redirections() {
+  int64_t entries = 0;
+  std::ifstream("/proc/sys/net/netfilter/nf_conntrack_count") >> entries;
+  if (entries == 0) return {};
+  Buffer buffer{};
+  nlmsghdr* request = begin_request(buffer, NLM_F_DUMP, AF_UNSPEC);
+  mnl_attr_put_u32(request, CTA_STATUS, htonl(IPS_DST_NAT));
+  std::map<Flow, Flow> found;
+  Netlink(NETLINK_NETFILTER).ask(request, request->nlmsg_len, [&](const nlmsghdr& answer) {
+    const int family = static_cast<const nfgenmsg*>(mnl_nlmsg_get_payload(&answer))->nfgen_family;
+    const Attributes attributes(answer, sizeof(nfgenmsg));
+    if (!is_tcp(attributes[CTA_TUPLE_ORIG])) return;
+    const Flow asked = get_tuple(attributes[CTA_TUPLE_ORIG], family);
+    const Flow given = get_tuple(attributes[CTA_TUPLE_REPLY], family).reversed();
+    if (asked.remote.address != given.remote.address) found.emplace(asked, given);
+  });
+  return found;
+}
+
 std::optional<std::chrono::seconds> Conntrack::idle_timeout() {
   std::ifstream file("/proc/sys/net/netfilter/nf_conntrack_tcp_timeout_established");
   if (int64_t seconds = 0; file >> seconds) return std::chrono::seconds(seconds);
   return std::nullopt;
 }
 
-}  // namespace nearwire::agent
+}  // namespace nearwire::sockets
