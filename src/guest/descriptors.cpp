@@ -74,6 +74,12 @@ int make_private(long descriptor) {
   return placed;
 }
 
+void make_room_for_private(int open) {
+  if (highest_private >= 0 || *channel::single_threaded == 0) return;
+  int copy = private_copy(open);
+  close_private(copy);
+}
+
 void close_private(int& descriptor) {
   const int closing = descriptor;
   if (closing < 0) return;

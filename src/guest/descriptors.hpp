@@ -55,6 +55,9 @@ void raise_descriptor_limit(int descriptor);
 int private_copy(int descriptor);
 // The same, and closes the original. Passes a negative argument on as -1.
 int make_private(long descriptor);
+// Has the kernel's table reach that far now, if the process has one thread. With more, growing the table
+// waits for an RCU grace period, which can take tens of milliseconds. `open` is any open descriptor.
+void make_room_for_private(int open);
 // Does nothing with -1, and leaves -1.
 void close_private(int& descriptor);
 // Whether any of the guest's own lies under the soft limit.

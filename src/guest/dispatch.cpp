@@ -10,6 +10,7 @@
 #include "guest/buffers.hpp"
 #include "guest/epoll.hpp"
 #include "guest/files.hpp"
+#include "guest/listening.hpp"
 #include "guest/options.hpp"
 #include "guest/poll.hpp"
 #include "guest/session.hpp"
@@ -202,12 +203,10 @@ long file_control(const Call& call) {
   return is_a(Kind::kPrivate, call.arg[0]) ? -EBADF : make(call);
 }
 
-long listen_on(Socket& socket, const Call& call) {
-  const long result = make(call);
-  const Locked locked(process_lock);
-  socket.listening |= result == 0;
-  fill_record(socket);
-  return result;
+long accept_connection(const Call& call) {
+  const bool waits = !live_mappings.empty() && is_a(Kind::kSocket, call.arg[0]);
+  const long result = waits ? on_socket(call, await_connection) : 0;
+  return result != 0 ? result : accept_socket(call);
 }
 
 long submit_io(const Call& call) {
@@ -322,7 +321,7 @@ long dispatch_on_files(const Call& call) {
       return open_socket(call);
     case SYS_accept:
     case SYS_accept4:
-      return accept_socket(call);
+      return accept_connection(call);
     case SYS_epoll_create:
     case SYS_epoll_create1:
       return open_epoll_set(call);

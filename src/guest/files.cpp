@@ -98,6 +98,7 @@ void follow(File& file, Kind kind, int descriptor) {
   file.descriptor = descriptor;
   file.descriptor_count = 1;
   file.users.store(1);
+  make_room_for_private(descriptor);
   set_file_at(descriptor, &file);
 }
 

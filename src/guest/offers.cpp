@@ -51,6 +51,14 @@ bool offer_is_due(const Socket& socket) {
          rough_now() >= std::max(socket.offering.not_before, socket.offering.retry_at);
 }
 
+// A second request shows that the connection is kept. In a process that has channels, a slot costs little.
+void count_turn(Socket::Offering& offering, bool sent) {
+  constexpr uint8_t kSecondRequest = 3;
+  if (offering.traffic >= kTrafficToOffer || (offering.turns > 0 && offering.sent_last == sent)) return;
+  offering.sent_last = sent;
+  if (++offering.turns >= kSecondRequest && !live_mappings.empty()) offering.traffic = kTrafficToOffer;
+}
+
 bool read_endpoint(long call, int descriptor, wire::Endpoint& endpoint) {
   union {
     sockaddr_in v4;
@@ -122,6 +130,7 @@ void count_tcp_traffic(Socket& socket, size_t bytes, bool sent) {
   uint32_t& traffic = socket.offering.traffic;  // threads may lose each other's points, which does no harm
   if (traffic < kTrafficToOffer) traffic += 1 + bytes / kBytesPerPoint;
   hurry_if_busy(socket.offering, bytes);
+  count_turn(socket.offering, sent);
   const bool due = (traffic >= kTrafficToOffer || eager) && offer_is_due(socket);
   // A session begins with the first write, so that the agent can count the process's bytes.
   if (!due && !(sent && session_is_due())) return;

@@ -81,6 +81,8 @@ struct alignas(64) Socket : File {
     int64_t retry_at;    // after a refusal
     uint64_t tcp_bytes;
     uint32_t children;  // the process's count of them when it was last known to be the only holder
+    uint8_t turns;      // runs of calls in one direction, up to what matters
+    bool sent_last;
     bool inherited;
     bool awaited;          // NEARWIRE_EAGER has waited for its slot
     wire::Reason barrier;  // if not kNone, why it stays on TCP for good

@@ -213,6 +213,15 @@ CASE(Listening, ShutdownWakesAccept) {
   EXPECT_GIVES(connect_to(new_socket(), listener), 0);
 }
 
+HEAVY_CASE(Listening, AcceptOutlastsSeconds) {
+  const int listener = new_listener();
+  const auto connect_late = [&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1200));
+    connect_to(new_socket(), listener);
+  };
+  EXPECT_GT(meanwhile([&] { return accept(listener, nullptr, nullptr); }, connect_late), 0);
+}
+
 CASE(Listening, RepeatedNonblockingConnect) {
   const int listener = new_listener();
   set_nonblocking(listener);
