@@ -190,13 +190,20 @@ void Havoc::migrate(Dice& dice, bool long_pause) {
   std::string failure;
   try {
     const lab::MigrationReport report = lab::migrate(lab_, state.vm, to.host, options);
-    fault.note += fmt::format(", paused {:.0f} ms, {} channels", report.pause_ms, report.channels);
+    fault.note += fmt::format(", paused {:.0f} ms ({:.0f} for agents), {} channels", report.pause_ms,
+                              report.nearwire_ms, report.channels);
+    // The lab itself can be slow, as links change under one lock for the whole machine. Waiting for an agent
+    // is no excuse.
+    if (report.pause_ms - report.nearwire_ms >= kShortestPauseMs) fault.kind = FaultKind::kPause;
   } catch (const std::exception& error) {
     failure = error.what();
     if (!long_pause) fault.kind = FaultKind::kBrokenMigration;
     fault.note += ": " + failure;
   }
   fault.during.end = now();
+  // The VM was running while the agents waited to be told.
+  if (fault.kind == FaultKind::kPause && failure.empty())
+    fault.during.end -= options.delay_events_ms * kMillisecond;
   timeline_.add(fault);
   update([&] {
     if (!failure.empty() && !state.dead && from.crashes + to.crashes == crashes) timeline_.trouble(failure);

@@ -1,3 +1,4 @@
+include(../support/pytest.cmake)
 find_package(GTest REQUIRED)
 
 add_executable(chaos_checker_test checker_test.cpp)
@@ -19,3 +20,7 @@ add_custom_command(
   DEPENDS chaos_go_bridge go/main.go go/bridge.h
   VERBATIM)
 add_custom_target(chaos_stream_go ALL DEPENDS ${go_stream})
+
+add_pytest(chaos test_chaos.py)
+# Other labs would hold up its link changes for seconds.
+set_tests_properties(chaos PROPERTIES RUN_SERIAL ON)
