@@ -37,7 +37,7 @@ class Driver {
     for (int i = 0; i < 4; ++i) ends_[i / 2][i % 2] = std::stoi(arguments[2 + i]);
     inet_pton(AF_INET6, (std::string("::ffff:") + arguments[0]).c_str(), &addresses_[0]);
     inet_pton(AF_INET6, arguments[1], &addresses_[1]);
-    for (int path = 0; path < 2; ++path) ports_[path] = ask(path, {Action::kListen, 1}).result;
+    for (int path = 0; path < 2; ++path) ports_[path] = ask(path, {Action::kPort, 1}).result;
   }
 
   void check(bool ipv6, const std::vector<Step>& steps) {
@@ -111,6 +111,7 @@ class Driver {
         if (out.refused || std::exchange(out.had_urgent, true)) return;
         undisturbed_ = false;
         break;
+      case Action::kDie:
       case Action::kShutdown:
       case Action::kClose:
       case Action::kReset:
@@ -123,6 +124,7 @@ class Driver {
         break;
     }
     compare(step);
+    if (step.action == Action::kDie) await_news_of_death(1 - step.end);
   }
 
   Answer compare(Step step) {
@@ -145,6 +147,14 @@ class Driver {
       from_[1 - step.end].taken += count;
     }
     return nearwire;
+  }
+
+  // The kernel closes a dead process's sockets at once. Of ring bytes that died unread, its agent has to
+  // tell.
+  void await_news_of_death(uint8_t survivor) {
+    const Step poll{Action::kPoll, survivor};
+    eventually([&] { return ask(0, poll).same_as(ask(1, poll)); }, std::chrono::seconds(2));
+    compare(poll);
   }
 
   void drain(uint8_t end) {

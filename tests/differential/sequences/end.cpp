@@ -48,6 +48,8 @@ int new_socket(int family) {
 
 class End {
  public:
+  End() { must(listen(listener_.get(), 1), "listen"); }
+
   Answer perform(const Step& step) {
     received_.clear();
     sigpipes = 0;
@@ -94,8 +96,10 @@ class End {
         return receive_in_child(step.size);
       case Action::kPass:
         return pass();
-      case Action::kListen:
-        return listen_anywhere();
+      case Action::kDie:
+        return raise(SIGKILL);
+      case Action::kPort:
+        return port();
       case Action::kConnect:
         return connect_to(step.address);
       case Action::kAccept:
@@ -198,11 +202,9 @@ class End {
     return found[0].events;
   }
 
-  long listen_anywhere() {
-    listener_.reset(new_socket(AF_INET6));
+  long port() {
     sockaddr_in6 address{};
     socklen_t size = sizeof address;
-    must(listen(listener_.get(), 1), "listen");
     must(getsockname(listener_.get(), reinterpret_cast<sockaddr*>(&address), &size), "getsockname");
     return ntohs(address.sin6_port);
   }
@@ -229,11 +231,15 @@ class End {
     eventually([own = socket_.get()] { return ioctl_value(own, SIOCOUTQNSD) == 0 || mask(own, 0) != 0; });
   }
 
-  Descriptor listener_;
+  Descriptor listener_{new_socket(AF_INET6)};
   Descriptor socket_;
   Descriptor epoll_;
   std::string received_;
 };
+
+void answer(const Answer& with) {
+  must(write(STDIN_FILENO, &with, sizeof with), "answering");
+}
 
 }  // namespace
 }  // namespace nearwire::differential
@@ -241,9 +247,14 @@ class End {
 int main() {
   using namespace nearwire::differential;
   (void)signal(SIGPIPE, [](int) { sigpipes = sigpipes + 1; });
-  End end;
-  for (Step step; read(STDIN_FILENO, &step, sizeof step) == sizeof step;) {
-    const Answer answer = end.perform(step);
-    must(write(STDIN_FILENO, &answer, sizeof answer), "answering");
+  End end;  // the listener outlives each process that serves
+  for (int status = SIGKILL; status == SIGKILL;) {
+    const pid_t server = must(fork(), "fork");
+    if (server == 0) {
+      for (Step step; read(STDIN_FILENO, &step, sizeof step) == sizeof step;) answer(end.perform(step));
+      return 0;
+    }
+    waitpid(server, &status, 0);
+    if (status == SIGKILL) answer({});
   }
 }

@@ -43,6 +43,7 @@ rc::Gen<std::vector<Step>> sequences() {
       {1, steps_of(Action::kReset)},
       {3, steps_of(Action::kFork, 1, sizes())},
       {2, steps_of(Action::kPass)},
+      {2, steps_of(Action::kDie)},
       {4, steps_of(Action::kMigrate)},
       {5, steps_of(Action::kRejoin)},
   }));

@@ -24,18 +24,19 @@ enum class Action : uint8_t {
   kDuplicate,  // goes on with a dup, and closes the original
   kFork,       // a child receives at most `size` bytes
   kPass,       // goes on with a copy that came through SCM_RIGHTS
+  kDie,        // by SIGKILL; a new process answers the later steps
   // The driver's own.
   kMigrate,
   kRejoin,  // brings the VMs together, drains both directions, and exchanges bytes until rings carry them
   // Setting the scene.
-  kListen,  // gives the port
+  kPort,  // of the end's listener
   kConnect,
   kAccept,
 };
 inline constexpr const char* kActionNames[] = {
-    "send",      "urgent", "recv",    "poll",     "unread", "at_mark", "error",
-    "low_water", "watch",  "events",  "shutdown", "close",  "reset",   "duplicate",
-    "fork",      "pass",   "migrate", "rejoin",   "listen", "connect", "accept"};
+    "send",  "urgent",  "recv",     "poll",  "unread",  "at_mark",   "error", "low_water",
+    "watch", "events",  "shutdown", "close", "reset",   "duplicate", "fork",  "pass",
+    "die",   "migrate", "rejoin",   "port",  "connect", "accept"};
 
 inline constexpr const char* kSendWays[] = {"write", "send", "writev", "sendmsg", "sendfile", "splice"};
 inline constexpr const char* kRecvWays[] = {"read",   "recv",  "readv",   "recvmsg", "peek",
