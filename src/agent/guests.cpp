@@ -10,9 +10,9 @@ Guests::Guests(asio::io_context& loop, const Quotas& quotas, Ledger& ledger,
                const std::filesystem::path& state_folder, std::chrono::seconds probe_interval)
     : loop_(loop),
       ledger_(ledger),
-      links_(loop, quotas.memory, ledger, probe_interval,
+      links_(loop, quotas.memory, ledger, host_conntrack_, probe_interval,
              [this](Session& session, const wire::Offer& message) { pairing_.restore(session, message); }),
-      pairing_(links_, policy_),
+      pairing_(links_, policy_, host_conntrack_),
       hand_backs_(state_folder) {}
 
 std::shared_ptr<Door> Guests::make_door(Vm& vm) {
@@ -39,8 +39,7 @@ void Guests::greet(Vm& vm, Session::Greeting greeting) {
   Session::Handler& handler = *this;
   const auto session = std::make_shared<Session>(loop_, vm, handler, std::move(greeting));
   sessions_[&vm].insert(session);
-  // It may have waited out a recovery, with a queue of offers that its guest has since made again.
-  session->has_ended() ? end(*session) : session->start();
+  session->start();
 }
 
 void Guests::end(Session& session) {

@@ -6,6 +6,7 @@
 
 #include "agent/door.hpp"
 #include "agent/pairing.hpp"
+#include "base/netns.hpp"
 #include "sockets/hand_back_service.hpp"
 
 namespace nearwire::agent {
@@ -47,6 +48,8 @@ class Guests : Session::Handler {
   Ledger& ledger_;
   Policy policy_;
   std::map<const Vm*, Sessions> sessions_;
+  base::Descriptor host_netns_ = base::current_netns();
+  Conntrack host_conntrack_{host_netns_.get()};
   Links links_;
   Pairing pairing_;
   sockets::HandBackService hand_backs_;

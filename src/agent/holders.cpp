@@ -38,11 +38,12 @@ bool has_queued_descriptors(const Process& process, int descriptor) {
          !is_session(process.borrow(descriptor));
 }
 
-// Registered rings may have no descriptor, and rings in the program's own memory have no mapping.
-bool has_io_uring(const Process& process) {
+// Nearly every ring is mapped. One that lies in the program's own memory shows only among its descriptors,
+// which cost far more to read.
+bool has_io_uring(const Process& process, bool among_descriptors) {
   constexpr std::string_view kRing = "anon_inode:[io_uring]";
   bool found = process.read("maps").find(kRing) != std::string::npos;
-  process.each_descriptor([&](int, std::string_view link) { found |= link == kRing; });
+  if (among_descriptors) process.each_descriptor([&](int, std::string_view link) { found |= link == kRing; });
   return found;
 }
 
@@ -117,7 +118,7 @@ std::vector<Reason> inspect_holders(ino_t netns, const std::vector<HolderQuery>&
   for (size_t i = 0; i < queries.size(); ++i) {
     const HolderQuery& query = queries[i];
     const auto [known, is_new] = uses_io_uring.try_emplace(query.pid);
-    if (is_new) known->second = has_io_uring(Process(query.pid));
+    if (is_new) known->second = has_io_uring(Process(query.pid), query.is_first);
     if (known->second) {
       verdicts[i] = Reason::kIoUring;
     } else if (query.may_be_shared) {

@@ -15,6 +15,7 @@ struct HolderQuery {
   int descriptor;
   uint32_t descriptor_count;  // how many the process says it has for that socket
   bool may_be_shared;         // otherwise only the process itself is looked at
+  bool is_first;              // the process has passed no inspection yet
 };
 
 // For each query: kNone, kIoUring if the process has a ring, or kShared if another holder exists or cannot be

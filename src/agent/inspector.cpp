@@ -22,15 +22,16 @@ void Inspector::start_batch() {
   under_way_ = std::exchange(waiting_, {});
   errands_.add([weak = weak_from_this(), loop = timer_.get_executor(), netns = netns_,
                 queries = std::exchange(queries_, {})] {
-    const auto start = Clock::now();
-    asio::post(loop, [weak, start, reasons = inspect_holders(netns, queries)] {
-      if (const auto inspector = weak.lock()) inspector->finish_batch(reasons, start);
+    const auto start = cpu_time();
+    auto reasons = inspect_holders(netns, queries);
+    asio::post(loop, [weak, work = cpu_time() - start, reasons = std::move(reasons)] {
+      if (const auto inspector = weak.lock()) inspector->finish_batch(reasons, work);
     });
   });
 }
 
-void Inspector::finish_batch(const std::vector<wire::Reason>& reasons, Clock::time_point start) {
-  allowance_.spend_since(start);
+void Inspector::finish_batch(const std::vector<wire::Reason>& reasons, Clock::duration work) {
+  allowance_.spend(work);
   auto verdicts = std::exchange(under_way_, {});
   for (size_t i = 0; i < verdicts.size(); ++i) {
     turns_->add([verdict = std::move(verdicts[i]), reason = reasons[i]] { verdict(reason); });

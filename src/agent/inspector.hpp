@@ -23,7 +23,7 @@ class Inspector : public std::enable_shared_from_this<Inspector> {
  private:
   void schedule();
   void start_batch();
-  void finish_batch(const std::vector<wire::Reason>& reasons, Clock::time_point start);
+  void finish_batch(const std::vector<wire::Reason>& reasons, Clock::duration work);
 
   ino_t netns_;
   std::shared_ptr<Turns> turns_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/error.hpp"
-#include "base/files.hpp"
 #include "base/log.hpp"
 #include "base/netns.hpp"
 
@@ -19,10 +18,9 @@ constexpr uint32_t kTicksUnused = 15;
 constexpr uint64_t kTicksBetweenAudits = 8;
 
 base::Descriptor make_empty_netns() {
-  const auto current = [] { return base::open_file("/proc/thread-self/ns/net", O_RDONLY); };
-  return base::in_netns(current().get(), [&] {
+  return base::in_netns(base::current_netns().get(), [] {
     base::check(unshare(CLONE_NEWNET), "cannot make a network namespace");
-    return current();
+    return base::current_netns();
   });
 }
 
@@ -39,10 +37,11 @@ void refuse(Session& session, const wire::Offer& offer, Reason reason) {
   session.send(wire::Refuse{.reason = static_cast<uint32_t>(reason), .token = offer.token});
 }
 
-Links::Links(asio::io_context& loop, std::shared_ptr<Quota> memory, Ledger& ledger,
+Links::Links(asio::io_context& loop, std::shared_ptr<Quota> memory, Ledger& ledger, Conntrack& host_conntrack,
              std::chrono::seconds probe_interval, Unplaced unplaced)
     : memory_(std::move(memory)),
       ledger_(ledger),
+      host_conntrack_(host_conntrack),
       unplaced_(std::move(unplaced)),
       empty_netns_(make_empty_netns()),
       // A guest may still hold channels of an earlier agent, or of another host's.
@@ -154,6 +153,8 @@ void Links::grow(Session& session, const wire::Grow& message) {
 
 void Links::drop(Link& link, Reason refusal) {
   const std::vector<Pair> waiting = link.seal();
+  // A guest that makes no call keeps its mapping. A departure has no time for this.
+  if (!link.vm(0).departed && !link.vm(1).departed) link.pool().release();
   const Link::Ends ends = link.ends();
   for (const Link::End& end : ends) {
     auto& links = by_session_[end.session];
@@ -231,20 +232,18 @@ void Links::tick() {
 void Links::probe() {
   const auto now = Clock::now();
   if (probe_interval_.count() == 0 || now < next_probe_) return;
-  const auto interval_here = [&] {
-    const Clock::duration timeout = Conntrack::idle_timeout().value_or(std::chrono::hours(72));
-    return std::clamp<Clock::duration>(timeout / 3, kTick, probe_interval_);
-  };
-  const Clock::duration on_host = interval_here();
-  std::map<const Vm*, Clock::duration> intervals;
-  const auto interval_in = [&](const Vm& vm) {
-    const auto [entry, is_new] = intervals.try_emplace(&vm);
-    if (is_new) entry->second = base::in_netns(vm.netns.descriptor.get(), interval_here);
+  std::map<const Conntrack*, Clock::duration> intervals;
+  const auto interval_for = [&](Conntrack& firewall) {
+    const auto [entry, is_new] = intervals.try_emplace(&firewall, probe_interval_);
+    if (const auto timeout = is_new ? firewall.idle_timeout() : std::nullopt) {
+      entry->second = std::clamp<Clock::duration>(Clock::duration(*timeout) / 3, kTick, probe_interval_);
+    }
     return entry->second;
   };
   shortest_probe_interval_ = kSlowTick;
   for (const auto& [id, link] : links_) {
-    const auto interval = std::min({on_host, interval_in(link->vm(0)), interval_in(link->vm(1))});
+    const auto interval = std::min({interval_for(host_conntrack_), interval_for(link->vm(0).conntrack),
+                                    interval_for(link->vm(1).conntrack)});
     shortest_probe_interval_ = std::min(shortest_probe_interval_, interval);
     link->probe(interval);
   }

@@ -15,7 +15,7 @@ class Links {
   // An offer whose channel was sealed before it got its slot.
   using Unplaced = std::function<void(Session&, const wire::Offer&)>;
 
-  Links(asio::io_context& loop, std::shared_ptr<Quota> memory, Ledger& ledger,
+  Links(asio::io_context& loop, std::shared_ptr<Quota> memory, Ledger& ledger, Conntrack& host_conntrack,
         std::chrono::seconds probe_interval, Unplaced unplaced);
 
   // Finds or makes a channel for a verified connection. If there is no room, refuses both offers.
@@ -49,6 +49,7 @@ class Links {
 
   std::shared_ptr<Quota> memory_;
   Ledger& ledger_;
+  Conntrack& host_conntrack_;
   Unplaced unplaced_;
   base::Descriptor empty_netns_;  // where bells are made, so that they lead nowhere
   std::map<uint64_t, std::unique_ptr<Link>> links_;

@@ -125,7 +125,8 @@ bool Pairing::inspect(Offer offer) {
   entry.inspection = Inspection::kUnderWay;
   const int descriptor = entry.message.descriptor;
   entry.session->vm().inspector->ask(
-      {entry.session->process().pid(), descriptor, entry.message.descriptor_count, may_be_shared},
+      {entry.session->process().pid(), descriptor, entry.message.descriptor_count, may_be_shared,
+       !entry.session->was_ever_inspected()},
       [this, session = entry.session, descriptor, serial = entry.serial](Reason verdict) {
         const auto still = find(session, descriptor);
         if (!still || (*still)->second.serial != serial) return;

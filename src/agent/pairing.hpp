@@ -12,7 +12,8 @@ namespace nearwire::agent {
 // The offers that wait for their other end, and the decision that two of them are one connection.
 class Pairing {
  public:
-  Pairing(Links& links, const Policy& policy) : links_(links), policy_(policy) {}
+  Pairing(Links& links, const Policy& policy, Conntrack& host_conntrack)
+      : links_(links), policy_(policy), host_conntrack_(host_conntrack) {}
 
   // Replaces the session's earlier offer of that descriptor.
   void offer(Session& session, const wire::Offer& message);
@@ -60,7 +61,7 @@ class Pairing {
 
   Links& links_;
   const Policy& policy_;
-  Conntrack host_conntrack_;
+  Conntrack& host_conntrack_;
   Offers offers_;
   std::map<std::pair<const Session*, int>, Offer> by_descriptor_;
   uint64_t serials_ = 0;

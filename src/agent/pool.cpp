@@ -57,12 +57,16 @@ void Pool::publish_limit() {
   memory_.header.block_limit.store(limit);
 }
 
+void Pool::release() {
+  for (uint32_t block = 0; block < kBlocks; ++block) reclaim(block);
+  punch(0);
+}
+
 // The blocks stay granted, so that a quiet connection's next write needs no word with the agent.
 void Pool::release_idle_pages() {
   const auto before = payers_;
-  for (uint32_t block = 0; block < kBlocks; ++block) reclaim(block);
+  release();
   touched_ = blocks_ > 0;
-  punch(0);
   for (uint32_t block = 0; block < kBlocks; ++block) {
     if (const auto payer = before[block]; payer && !payers_[block]) grant_block(block, *payer);
   }

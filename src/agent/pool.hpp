@@ -37,6 +37,8 @@ class Pool {
   [[nodiscard]] int64_t bytes() const { return int64_t{blocks_} * channel::kBlockBytes; }
   // Frees the pages of every block that is not granted, which only a misbehaving guest can have touched.
   void punch_strays() { punch(0); }
+  // Takes back and punches out every block that is free.
+  void release();
 
  private:
   void grant_block(uint32_t block, int payer);

@@ -244,10 +244,10 @@ void Registry::depart(const std::string& name, const std::string& destination) {
         "the agent that made them once, or restart the VM's programs",
         name);
   }
-  close(member);
-  // Recorded only now. An agent killed before this finds the VM present, and seals what is left.
   leaving.departed = true;
   leaving.destination = destination;
+  close(member);
+  // Recorded only now. An agent killed before this finds the VM present, and seals what is left.
   changed_();
   watch_.depart(name);
   const auto took = std::chrono::duration_cast<std::chrono::microseconds>(Clock::now() - start);

@@ -10,6 +10,12 @@ constexpr std::chrono::microseconds kTurn{200};
 
 }  // namespace
 
+Clock::duration cpu_time() {
+  timespec now{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
+  return std::chrono::seconds(now.tv_sec) + std::chrono::nanoseconds(now.tv_nsec);
+}
+
 void Turns::add(std::function<void()> task) {
   tasks_.push_back(std::move(task));
   if (!scheduled_) schedule();
@@ -35,7 +41,7 @@ void Turns::take_turn() {
     tasks_.pop_front();
     task();
   }
-  allowance_.spend_since(start);
+  allowance_.spend(Clock::now() - start);
   scheduled_ = false;
   if (!tasks_.empty()) schedule();
 }

@@ -14,15 +14,16 @@ namespace nearwire::agent {
 
 using Clock = std::chrono::steady_clock;
 
+// The CPU time of the calling thread.
+Clock::duration cpu_time();
+
 // Lets some work take `burst` of time at once, and 1/`divisor` of all time in the long run.
 class Allowance {
  public:
   Allowance(Clock::duration burst, int divisor) : burst_(burst), divisor_(divisor) {}
 
-  // Records work from `start` until now.
-  void spend_since(Clock::time_point start) {
-    repaid_ = std::max(repaid_, start) + (Clock::now() - start) * divisor_;
-  }
+  // Records work that has just ended.
+  void spend(Clock::duration work) { repaid_ = std::max(repaid_, Clock::now() - work) + work * divisor_; }
   [[nodiscard]] Clock::time_point next_start() const { return repaid_ - burst_ * divisor_; }
 
  private:

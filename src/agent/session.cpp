@@ -16,6 +16,7 @@ using std::chrono_literals::operator""s;
 
 // Unread answers, beyond which a guest whose VM has spent its quota is hung up on.
 constexpr size_t kToleratedLetters = 64;
+constexpr uint32_t kRequestsBetweenChecks = 16;
 
 }  // namespace
 
@@ -69,6 +70,8 @@ void Session::take_turn() {
 }
 
 void Session::handle_request() {
+  // A guest that has closed the session may have left a queue of offers, and made them again in a new one.
+  if (requests_++ % kRequestsBetweenChecks == 0 && has_ended()) return handler_.end(*this);
   std::vector<base::Descriptor> strays;
   const Request request = receive_request(socket_.native_handle(), strays);
   vm_.discard(std::move(strays));

@@ -17,12 +17,6 @@ using channel::Tenancy;
 // Several times what a VM at all its limits needs. One that maps memfds without end must not stop a recovery.
 constexpr std::chrono::seconds kMostCpuForVm{3};
 
-std::chrono::nanoseconds cpu_time() {
-  timespec now{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
-  return std::chrono::seconds(now.tv_sec) + std::chrono::nanoseconds(now.tv_nsec);
-}
-
 class Sweep {
  public:
   explicit Sweep(Ledger& ledger) : ledger_(ledger) {}

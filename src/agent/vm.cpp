@@ -16,7 +16,7 @@ namespace nearwire::agent {
 namespace {
 
 // The namespace, the listener and netlink sockets, here and in the fleet's watch.
-constexpr int kOwnDescriptors = 8;
+constexpr int kOwnDescriptors = 10;
 
 }  // namespace
 
@@ -39,7 +39,7 @@ Vm::Vm(asio::io_context& loop, const Quotas& quotas, control::VmSpec description
     : spec(std::move(description)),
       netns(std::move(opened)),
       tcp(base::in_netns(netns.descriptor.get(), [] { return TcpTable(); })),
-      conntrack(base::in_netns(netns.descriptor.get(), [] { return Conntrack(); })),
+      conntrack(netns.descriptor.get()),
       founding_memory(std::make_shared<Share>(quotas.memory)),
       growth_memory(std::make_shared<Share>(quotas.memory)),
       descriptors(std::make_shared<Share>(quotas.descriptors)),

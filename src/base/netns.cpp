@@ -10,7 +10,11 @@
 
 namespace nearwire::base {
 
-NetnsVisit::NetnsVisit(int netns) : home_(open_file("/proc/thread-self/ns/net", O_RDONLY)) {
+Descriptor current_netns() {
+  return open_file("/proc/thread-self/ns/net", O_RDONLY);
+}
+
+NetnsVisit::NetnsVisit(int netns) : home_(current_netns()) {
   check(setns(netns, CLONE_NEWNET), "cannot enter the network namespace");
 }
 

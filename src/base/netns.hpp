@@ -6,6 +6,9 @@
 
 namespace nearwire::base {
 
+// The calling thread's network namespace.
+Descriptor current_netns();
+
 // Keeps the calling thread in a network namespace while it lives. Sockets made meanwhile stay there for good.
 class NetnsVisit {
  public:

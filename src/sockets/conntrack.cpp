@@ -1,12 +1,16 @@
 #include "sockets/conntrack.hpp"
 
 #include <arpa/inet.h>
+#include <fcntl.h>
 #include <linux/netfilter/nf_conntrack_common.h>
 #include <linux/netfilter/nfnetlink.h>
 #include <linux/netfilter/nfnetlink_conntrack.h>
 
 #include <array>
+#include <cstdlib>
 #include <fstream>
+
+#include "base/netns.hpp"
 
 namespace nearwire::sockets {
 namespace {
@@ -85,9 +89,20 @@ bool is_tcp(const nlattr* tuple) {
 
 }  // namespace
 
-Conntrack::Conntrack() : netlink_(NETLINK_NETFILTER) {}
+Conntrack::Conntrack(int netns)
+    : netns_(netns), netlink_(base::in_netns(netns, [] { return Netlink(NETLINK_NETFILTER); })) {}
+
+// The files appear only when the kernel's module is loaded.
+std::optional<int64_t> Conntrack::read(Setting& setting) const {
+  if (!setting.file)
+    setting.file.reset(base::in_netns(netns_, [&] { return open(setting.path, O_RDONLY | O_CLOEXEC); }));
+  std::array<char, 24> text{};
+  if (pread(setting.file.get(), text.data(), text.size() - 1, 0) <= 0) return std::nullopt;
+  return std::strtoll(text.data(), nullptr, 10);
+}
 
 std::optional<Conntrack::Entry> Conntrack::find(const Flow& flow) {
+  if (read(entries_) == 0) return std::nullopt;
   const int family = flow.local.address.family();
   Buffer buffer{};
   nlmsghdr* request = begin_request(buffer, NLM_F_ACK, family);
@@ -122,9 +137,8 @@ std::map<Flow, Flow> Conntrack::redirections() {
 }
 
 std::optional<std::chrono::seconds> Conntrack::idle_timeout() {
-  std::ifstream file("/proc/sys/net/netfilter/nf_conntrack_tcp_timeout_established");
-  if (int64_t seconds = 0; file >> seconds) return std::chrono::seconds(seconds);
-  return std::nullopt;
+  const auto seconds = read(entries_) > 0 ? read(timeout_) : std::nullopt;
+  return seconds ? std::optional(std::chrono::seconds(*seconds)) : std::nullopt;
 }
 
 }  // namespace nearwire::sockets

@@ -5,12 +5,12 @@
 #include <map>
 #include <optional>
 
+#include "base/descriptor.hpp"
 #include "sockets/flow.hpp"
 #include "sockets/netlink.hpp"
 
 namespace nearwire::sockets {
 
-// Construct it while the thread is in the namespace of interest.
 class Conntrack {
  public:
   struct Entry {
@@ -18,7 +18,8 @@ class Conntrack {
     bool outbound;  // `local` opened the connection
   };
 
-  Conntrack();
+  // `netns` must outlive it.
+  explicit Conntrack(int netns);
 
   std::optional<Entry> find(const Flow& flow);
 
@@ -27,11 +28,22 @@ class Conntrack {
   // it.
   static std::map<Flow, Flow> redirections();
 
-  // How long the calling thread's namespace remembers a silent connection, if it tracks any.
-  static std::optional<std::chrono::seconds> idle_timeout();
+  // How long it remembers a silent connection, if it tracks any.
+  std::optional<std::chrono::seconds> idle_timeout();
 
  private:
+  // Kept open, because looking a name up in /proc/sys/net takes longer with every namespace on the machine.
+  struct Setting {
+    const char* path;
+    base::Descriptor file;
+  };
+
+  std::optional<int64_t> read(Setting& setting) const;
+
+  int netns_;
   Netlink netlink_;
+  Setting entries_{"/proc/sys/net/netfilter/nf_conntrack_count", {}};
+  Setting timeout_{"/proc/sys/net/netfilter/nf_conntrack_tcp_timeout_established", {}};
 };
 
 }  // namespace nearwire::sockets

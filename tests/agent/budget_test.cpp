@@ -88,6 +88,16 @@ TEST_F(Budget, IdleMemoryIsGivenBackButNotBlocksInUse) {
   EXPECT_FALSE(client_seat().sealed());
 }
 
+TEST_F(Budget, ASurvivorKeepsOnlyItsUnreadBytes) {
+  channel::Channel& memory = *client_seat().channel;
+  std::memset(memory.pool, 'x', 2 * kBlockBytes);
+  memory.free_chunks[1].store(~uint64_t{1});
+  server.session.reset();
+  ASSERT_TRUE(eventually([&] { return granted() == 0; }));
+  EXPECT_EQ(memory.pool[0][0], 0);
+  EXPECT_EQ(memory.pool[channel::kChunksPerBlock][0], 'x');
+}
+
 TEST_F(Budget, AChannelWithNoConnectionIsDropped) {
   client_seat().tenancy().state.fetch_or(channel::Tenancy::kLeft);
   server_seat().tenancy().state.fetch_or(channel::Tenancy::kLeft);
