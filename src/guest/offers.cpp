@@ -104,7 +104,7 @@ void offer(Socket& socket) {
   message.descriptor = socket.descriptor;
   message.descriptor_count = socket.descriptor_count;
   message.lane = socket.offering.lane;
-  if (!send_to_agent(message)) return back_off(socket);
+  if (!session_has_room_for_offer() || !send_to_agent(message)) return back_off(socket);
   socket.offering.token = message.token;
   socket.offering.cookie = message.cookie;
   socket.offering.epoch = epoch.load() + 1;

@@ -1,6 +1,7 @@
 #include "guest/session.hpp"
 
 #include <fcntl.h>
+#include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <sys/un.h>
 
@@ -190,6 +191,12 @@ bool send_to_agent(const void* message, size_t size) {
   const long result = sys(SYS_sendto, agent, message, size, MSG_DONTWAIT | MSG_NOSIGNAL, nullptr, 0);
   if (result < 0 && result != -EAGAIN) agent_is_gone = true;
   return result > 0;
+}
+
+bool session_has_room_for_offer() {
+  uint32_t capacity = 0;
+  return get_option(agent, SOL_SOCKET, SO_SNDBUF, capacity) &&
+         queued_bytes(agent, TIOCOUTQ) < capacity / 4 * 3;
 }
 
 void end_session() {

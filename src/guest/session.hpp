@@ -45,6 +45,8 @@ int make_process_bell();
 // True if there is one. Tries at growing intervals.
 bool begin_session();
 bool send_to_agent(const void* message, size_t size);
+// Offers leave a part of the socket's buffer free: a Mapped that does not fit ends the session.
+bool session_has_room_for_offer();
 
 template <typename Message>
 bool send_to_agent(const Message& message) {
