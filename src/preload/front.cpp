@@ -26,6 +26,14 @@ namespace {
 
 }  // namespace
 
+// Returns the dlsym that the hook in dlsym.S hides.
+extern "C" void* nearwire_before_dlsym() {
+  static void* hidden = nullptr;
+  if (hidden == nullptr) hidden = dlvsym(RTLD_NEXT, "dlsym", "GLIBC_2.34");
+  raw::audit_new_code();
+  return hidden;
+}
+
 void* preload::Next::look_up() {
   address = dlsym(RTLD_NEXT, name);
   return address;

@@ -8,6 +8,7 @@
 
 #include "guest/guest.hpp"
 #include "raw/elf_file.hpp"
+#include "raw/route.hpp"
 #include "raw/sites.hpp"
 #include "raw/system.hpp"
 
@@ -94,6 +95,10 @@ void audit_program() {
   if (position > 0) audited.under_way = false;
   --auditors;
   if (audited.raw_calls) guest::keep_process_on_tcp(wire::Reason::kRawSystemCalls);
+}
+
+void audit_new_code() {
+  if (auditors_process != 0 && !sandboxed()) audit_program();
 }
 
 }  // namespace nearwire::raw

@@ -8,4 +8,7 @@ namespace nearwire::raw {
 // been loaded since the last call, so a program without TCP sockets pays nothing. It needs libc.
 void audit_program();
 
+// The same, but only in a process that has had a TCP socket. Call it before newly loaded code can be reached.
+void audit_new_code();
+
 }  // namespace nearwire::raw

@@ -102,6 +102,10 @@ bool follows_link(const guest::Call& call) {
   }
 }
 
+bool reads_link(const guest::Call& call) {
+  return call.number == SYS_readlink || call.number == SYS_readlinkat;
+}
+
 // The real call checks the arguments. What it wrote beyond the answer's length is cleared, for callers that
 // count on a buffer that they had zeroed.
 long read_link(const guest::Call& call, const long* arguments) {
@@ -127,24 +131,21 @@ bool takes_path(long number) {
   return path_argument(number) >= 0;
 }
 
-bool answer_for_loader(guest::Call& call, long& result) {
-  long* arguments = call.arg + path_argument(call.number);
-  const auto* path = reinterpret_cast<const char*>(arguments[0]);
+bool correct_path(guest::Call& call) {
+  long& argument = call.arg[path_argument(call.number)];
+  const auto* path = guest::pointer<const char>(argument);
   if (path == nullptr || !readable(path)) return false;
-  const bool opens = call.number == SYS_open || call.number == SYS_openat;
-  if (opens && equals(path, library_path.text())) {
-    arguments[0] = reinterpret_cast<long>(empty_library_path.text());
-  } else if (!names_program(path) || !follows_link(call)) {
-    return false;
-  } else if (call.number == SYS_readlink || call.number == SYS_readlinkat) {
-    result = read_link(call, arguments);
+  if ((call.number == SYS_open || call.number == SYS_openat) && equals(path, library_path.text())) {
+    argument = guest::word(empty_library_path.text());
     return true;
-  } else {
-    arguments[0] = reinterpret_cast<long>(program_path.text());
   }
-  if (call.number == SYS_execve || call.number == SYS_execveat) return false;
-  result = guest::make(call);
+  if (!names_program(path) || !follows_link(call)) return false;
+  if (!reads_link(call)) argument = guest::word(program_path.text());
   return true;
+}
+
+long make_corrected(const guest::Call& call) {
+  return reads_link(call) ? read_link(call, call.arg + path_argument(call.number)) : guest::make(call);
 }
 
 }  // namespace nearwire::raw

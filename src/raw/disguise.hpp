@@ -12,8 +12,8 @@ void start_disguise(int program, const char* loader);
 
 bool takes_path(long number);
 
-// Answers a call that names one of those paths. Returns false for any other, and for an exec, whose path it
-// only corrects.
-bool answer_for_loader(guest::Call& call, long& result);
+// If the call names one of those paths, points it at the right file and returns true.
+bool correct_path(guest::Call& call);
+long make_corrected(const guest::Call& call);
 
 }  // namespace nearwire::raw

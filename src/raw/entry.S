@@ -3,12 +3,16 @@
 
 #include "raw/layout.h"
 
-.macro function name
+.macro symbol name
   .globl \name
   .hidden \name
+\name:
+.endm
+
+.macro function name
   .type \name, @function
   .p2align 4
-\name:
+  symbol \name
 .endm
 
 .macro for_registers move
@@ -49,7 +53,7 @@ function _start
   jmp *%rax
 
 // A stub jumps here in place of a `syscall`, with the address of its own `syscall` in rcx. Only rcx and r11
-// are free, and there may be no stack at all.
+// are free, and there may be no stack at all. signals.cpp tells from the symbols how far a thread has got.
 function nearwire_enter
   cmp $__NR_exit, %eax
   je .Lexit
@@ -67,6 +71,7 @@ function nearwire_enter
 .Lwanted:
   // One instruction takes the spare stack, so a signal handler that comes later finds it taken.
   mov %rsp, %r11
+symbol nearwire_stack_in_r11
   btsl $0, %gs:STATE_IN_PLACE
   jc .Lin_place
   mov %gs:STATE_SELF, %rsp
@@ -84,17 +89,23 @@ function nearwire_enter
   .irp n, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
   movaps %xmm\n, FRAME_XMM + 16 * \n(%rsp)
   .endr
+  subq $STUB_ENTER_TO_CALL, FRAME_RESUME(%rsp)
+  mov %rsp, %gs:STATE_FRAME
+symbol nearwire_saved
   mov %rsp, %rdi
   call nearwire_handle
-.Lresume:
+symbol nearwire_resume
+  movq $0, %gs:STATE_FRAME
   .irp n, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
   movaps FRAME_XMM + 16 * \n(%rsp), %xmm\n
   .endr
   for_registers load
   load r11, FRAME_WAS_IN_PLACE
   load rsp, FRAME_RSP
+symbol nearwire_restored
   mov %r11, %gs:STATE_IN_PLACE
   jmp *%rcx
+symbol nearwire_left
 
 // Cloned nearwire_clone(const Call* call, State* child, void* backup, const void* backup_until)
 //
@@ -146,7 +157,7 @@ function nearwire_clone
   mov %rbx, %rdi
   mov %rsp, %rsi
   call nearwire_start_child
-  jmp .Lresume
+  jmp nearwire_resume
 
 // void nearwire_jump_to_handler(int signal, siginfo_t* info, ucontext_t* context, Handler handler)
 //

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "guest/signals.hpp"
 #include "raw/disguise.hpp"
@@ -74,31 +75,40 @@ bool is_wait(long number) {
 }
 
 // A C thread's signals are held until the call's outcome is in the frame. signals.cpp says why.
-void dispatch(Frame& frame) {
-  if (frame.was_in_place == 0 || !is_wait(frame.call.number))
-    return frame.finish(guest::dispatch(frame.call));
+void wait_in_guest(Frame& frame) {
   guest::enter(*this_state().thread);
-  const long result = guest::dispatch(frame.call);
-  if (result == guest::kRestart) {
-    frame.resume -= Stub::kCall - Stub::kEnter;
-  } else {
-    frame.finish(result);
-  }
-  leave_guest(frame);
+  if (const long result = guest::dispatch(frame.call); result != guest::kRestart) frame.finish(result);
+  leave_guest();
+}
+
+// For a call that must not be started again once it has begun.
+template <typename Action>
+void commit(Frame& frame, Action action) {
+  this_state().frame = nullptr;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  action();
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  this_state().frame = &frame;
+}
+
+void take_path(Frame& frame) {
+  guest::Call call = frame.call;
+  const bool executes = call.number == SYS_execve || call.number == SYS_execveat;
+  const bool corrected = correct_path(call);
+  if (!executes && !corrected) return frame.pass();
+  commit(frame, [&] { frame.finish(executes ? dispatch_exec(call) : make_corrected(call)); });
 }
 
 }  // namespace
 
 extern "C" void nearwire_handle(Frame& frame) {
-  const long number = frame.call.number;
-  if (creates_child(number)) return create_child(frame);
-  if (maps_code(frame.call) && !sandboxed()) return frame.finish(map_code(frame.call));
-  if (takes_path(number)) {
-    guest::Call call = frame.call;
-    if (long result = 0; answer_for_loader(call, result)) return frame.finish(result);
-    if (number == SYS_execve || number == SYS_execveat) return frame.finish(dispatch_exec(call));
-  }
-  if (guest::concerns(frame.call)) dispatch(frame);
+  const guest::Call& call = frame.call;
+  if (creates_child(call.number)) return commit(frame, [&] { create_child(frame); });
+  if (maps_code(call) && !sandboxed()) return commit(frame, [&] { frame.finish(map_code(call)); });
+  if (takes_path(call.number)) return take_path(frame);
+  if (!guest::concerns(call)) return frame.pass();
+  if (frame.was_in_place != 0 && is_wait(call.number)) return wait_in_guest(frame);
+  commit(frame, [&] { frame.finish(guest::dispatch(call)); });
 }
 
 void choose_system_calls() {

@@ -8,6 +8,12 @@ namespace nearwire::raw {
 
 inline constexpr int kLongestInstruction = 15;
 
+// Registers, as instructions number them.
+inline constexpr uint8_t kRax = 0;
+inline constexpr uint8_t kRcx = 1;
+inline constexpr uint8_t kRsp = 4;
+inline constexpr uint8_t kR11 = 11;
+
 struct Instruction {
   // What it does to the general registers, as far as the search for a system call's number needs to know.
   enum class Effect : uint8_t {

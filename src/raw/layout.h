@@ -5,6 +5,7 @@
 #define STATE_SELF 0
 #define STATE_IN_PLACE 8
 #define STATE_IN_USE 16
+#define STATE_FRAME 24
 
 #define FRAME_RAX 0
 #define FRAME_RDI 8
@@ -25,6 +26,7 @@
 #define FRAME_XMM 128
 #define FRAME_SIZE 384
 
+#define STUB_ENTER_TO_CALL 13
 #define RED_ZONE 128
 #define SYSTEM_CALLS 512
 // NOLINTEND(modernize-macro-to-enum,cppcoreguidelines-macro-usage)

@@ -9,10 +9,6 @@ using Effect = Instruction::Effect;
 using Flow = Instruction::Flow;
 
 constexpr int32_t kHighestNumber = 1023;
-constexpr uint8_t kRax = 0;
-constexpr uint8_t kRcx = 1;
-constexpr uint8_t kRsp = 4;
-constexpr uint8_t kR11 = 11;
 
 // Of the 32 instructions before a site, this many are odd in code, and in data. Random bytes give 14.
 constexpr int kSample = 32;

@@ -1,11 +1,9 @@
 #pragma once
 
-#include "raw/state.hpp"
-
 namespace nearwire::raw {
 
-// guest::leave, for a call whose outcome is already in `frame`. If a signal was held, this may not return:
+// guest::leave, for a call whose outcome is already in its Frame. If a signal was held, this may not return:
 // its handler then returns straight to the program.
-void leave_guest(Frame& frame);
+void leave_guest();
 
 }  // namespace nearwire::raw

@@ -14,14 +14,15 @@ struct alignas(16) Frame {
   guest::Call call;  // `number` becomes the result
   long rbx, rbp, r12, r13, r14, r15;
   long rsp;
-  // The stub's own `syscall`. Left as it is, the call is made there, as if it had not been redirected.
-  const uint8_t* resume;
+  const uint8_t* resume;  // in the stub. Left as it is, the call starts again
   long was_in_place;
   uint8_t xmm[256];
 
+  // The call is made in the stub, as if it had not been redirected.
+  void pass() { resume += STUB_ENTER_TO_CALL; }
   void finish(long result) {
     call.number = result;
-    resume += 2;
+    resume += STUB_ENTER_TO_CALL + 2;
   }
 };
 
@@ -32,10 +33,10 @@ struct alignas(64) State {
   State* self;
   long in_place;    // calls stay on the current stack: this is a C thread, or the spare stack is taken
   uint8_t* in_use;  // the thread clears this byte as it exits
+  // Set while the thread could as well go on from this Frame: before the call has any effect, and after.
+  Frame* volatile frame;
+  volatile uint64_t due;  // the held signals that are being delivered, a bit each
   guest::Thread* thread;
-  // While held signals are being delivered: the call that held them, and a bit for each.
-  Frame* leaving;
-  volatile uint64_t due;
   // For a child that has not started yet.
   uint64_t signal_mask;
   Frame first_frame;
@@ -43,7 +44,7 @@ struct alignas(64) State {
 };
 
 static_assert(offsetof(State, self) == STATE_SELF && offsetof(State, in_place) == STATE_IN_PLACE &&
-              offsetof(State, in_use) == STATE_IN_USE);
+              offsetof(State, in_use) == STATE_IN_USE && offsetof(State, frame) == STATE_FRAME);
 static_assert(offsetof(Frame, rbx) == FRAME_RBX && offsetof(Frame, rsp) == FRAME_RSP &&
               offsetof(Frame, was_in_place) == FRAME_WAS_IN_PLACE && sizeof(Frame) == FRAME_SIZE);
 

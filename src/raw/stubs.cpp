@@ -81,10 +81,11 @@ Arena* allocate_near(Code code, size_t size) {
 }
 
 bool write_stub(Stub& stub, const Arena& arena, const uint8_t* call, const Site& site) {
-  constexpr int kAfterJne = 9;
+  constexpr int kAfterJne = Stub::kJne + 2;
   const uint8_t* after = call + kSystemCallLength;
   stub.site = call - site.before;
-  stub.next = site.after == 0 ? after : nullptr;
+  stub.before = site.before;
+  stub.after = site.after;
   stub.key = ~reinterpret_cast<uint64_t>(&stub);
   Writer head(stub.code);
   head.relative({0x4c, 0x3b, 0x1d}, &stub.key);

@@ -16,16 +16,19 @@
 #include <cstdint>
 
 #include "raw/elf_file.hpp"
+#include "raw/layout.h"
 
 namespace nearwire::raw {
 
 struct Stub {
+  static constexpr int kJne = 7;
   static constexpr int kEnter = 32;
-  static constexpr int kCall = 45;
+  static constexpr int kCall = kEnter + STUB_ENTER_TO_CALL;
 
   uint8_t code[72];
   const uint8_t* site;  // the jump that leads here
-  const uint8_t* next;  // the program's own next instruction, or null if that moved here too
+  uint8_t before;       // as in Site
+  uint8_t after;
   // A thread that comes from `site` with this in r11 goes on at rcx. So a thread that is interrupted at the
   // `syscall`, where both registers are free, can be shown to be at `site`, and still resume.
   uint64_t key;

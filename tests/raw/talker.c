@@ -5,8 +5,10 @@
 //   talker fork|vfork|spawn COMMAND...
 //
 // With -DINLINE_READ it reads with its own `syscall`, and with -DCRAMPED_READ with one that cannot be moved.
+// With -DPLUGIN=PATH it loads that build of itself half-way through asking, and reads with it from then on.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
+#include <dlfcn.h>
 #include <netinet/tcp.h>
 #include <pthread.h>
 #include <spawn.h>
@@ -25,7 +27,7 @@ static long check(long result, const char* what) {
   exit(1);
 }
 
-static long receive(int socket, void* buffer, size_t size) {
+long receive(int socket, void* buffer, size_t size) {
 #if defined(INLINE_READ) || defined(CRAMPED_READ)
 #ifdef CRAMPED_READ
 #define CALL "jmp 1f; 1: syscall; jmp 2f; 2:"
@@ -65,11 +67,15 @@ static int ask(struct sockaddr_in address) {
   check(connect(server, (struct sockaddr*)&address, sizeof address), "connect");
   char request[kMessage];
   char reply[kMessage];
+  long (*reader)(int, void*, size_t) = receive;
   for (int round = 0; round < kRounds; ++round) {
+#ifdef PLUGIN
+    if (round == kRounds / 2) reader = dlsym(dlopen(PLUGIN, RTLD_NOW), "receive");
+#endif
     for (int at = 0; at < kMessage; ++at) request[at] = (char)(round * 31 + at * (round | 1));
     check(write(server, request, kMessage), "write");
     for (long got = 0; got < kMessage;)
-      got += check(receive(server, reply + got, kMessage - got) - 1, "read") + 1;
+      got += check(reader(server, reply + got, kMessage - got) - 1, "read") + 1;
     if (memcmp(request, reply, kMessage) != 0) return 1;
   }
   puts("verified");

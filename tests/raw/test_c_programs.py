@@ -47,6 +47,13 @@ def test_calls_that_would_be_missed_keep_a_program_on_tcp(lab, kind):
     assert lab.totals()["shm_bytes"] == 0
 
 
+def test_a_library_loaded_later_takes_a_connection_off_its_ring(lab):
+    lab.serve("vm0", PORT, talker("dynamic"), "serve", PORT)
+    with lab.on_rings(share=0.4):
+        assert lab.run("vm1", talker("late"), *ask(lab)).stdout == "verified\n"
+    assert lab.totals()["tcp_bytes"] > 19_000_000
+
+
 def test_the_raw_front_end_puts_inline_calls_on_rings(lab):
     lab.serve("vm0", PORT, talker("inline"), "serve", PORT, env=RAW_FOR_ALL)
     with lab.on_rings(at_least=36_000_000):

@@ -149,6 +149,28 @@ static void blocked_threads_can_be_cancelled(void) {
   }
 }
 
+static volatile int busy;
+
+static void* keep_polling(void* unused) {
+  pthread_mutex_lock(&mutex);
+  pthread_cleanup_push(clean_up, NULL);
+  for (busy = 1;;) poll(&(struct pollfd){.fd = ends[0], .events = POLLIN}, 1, 0);
+  pthread_cleanup_pop(0);
+  return unused;
+}
+
+// The request finds the thread at a different instruction each time.
+static void running_threads_can_be_cancelled(void) {
+  cleanups = 0;
+  for (int round = 0; round < 3000; ++round) {
+    pthread_t thread;
+    busy = 0;
+    EXPECT(pthread_create(&thread, NULL, keep_polling, NULL) == 0);
+    while (!busy) usleep(1);
+    EXPECT(pthread_cancel(thread) == 0 && pthread_join(thread, NULL) == 0 && cleanups == round + 1);
+  }
+}
+
 static void* pass_and_end(void* unused) {
   pass_a_byte();
   return unused;
@@ -217,6 +239,7 @@ int main(int count, char** arguments) {
     RUN(registers_and_red_zone_survive);
     RUN(handlers_interrupt_restart_and_jump_out);
     RUN(blocked_threads_can_be_cancelled);
+    RUN(running_threads_can_be_cancelled);
     RUN(ended_threads_leave_nothing_behind);
     RUN(children_start_where_they_should);
     connect_ends();
