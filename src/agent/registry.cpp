@@ -244,6 +244,8 @@ void Registry::depart(const std::string& name, const std::string& destination) {
         "the agent that made them once, or restart the VM's programs",
         name);
   }
+  // Each guest that the seal wakes would otherwise take the CPU, and lengthen the pause.
+  hurry(loop_);
   leaving.departed = true;
   leaving.destination = destination;
   close(member);

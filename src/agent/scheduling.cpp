@@ -1,5 +1,7 @@
 #include "agent/scheduling.hpp"
 
+#include <sched.h>
+
 #include <asio/post.hpp>
 #include <thread>
 
@@ -14,6 +16,15 @@ Clock::duration cpu_time() {
   timespec now{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
   return std::chrono::seconds(now.tv_sec) + std::chrono::nanoseconds(now.tv_nsec);
+}
+
+void hurry(asio::io_context& loop) {
+  const sched_param lowest{1};
+  if (sched_getscheduler(0) != SCHED_OTHER || sched_setscheduler(0, SCHED_FIFO, &lowest) != 0) return;
+  asio::post(loop, [] {
+    const sched_param none{};
+    sched_setscheduler(0, SCHED_OTHER, &none);
+  });
 }
 
 void Turns::add(std::function<void()> task) {

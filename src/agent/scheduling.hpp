@@ -17,6 +17,9 @@ using Clock = std::chrono::steady_clock;
 // The CPU time of the calling thread.
 Clock::duration cpu_time();
 
+// Lets the agent's thread finish its present handler ahead of all ordinary threads, where the kernel allows.
+void hurry(asio::io_context& loop);
+
 // Lets some work take `burst` of time at once, and 1/`divisor` of all time in the long run.
 class Allowance {
  public:
