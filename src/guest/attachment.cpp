@@ -65,6 +65,22 @@ bool peer_died_on_unread_bytes(const Socket& socket, Cause cause) {
   return cause == Cause::kKernelEnd && (header & Header::kSealed) == 0 && (peer & Tenancy::kShut) == 0;
 }
 
+// If a dead peer had shut down and its FIN is here, its stream is whole. A reset then only breaks the pipe,
+// and does nothing once this end has shut down too. False if that is not the case.
+bool break_after_fin(Socket& socket) {
+  tcp_info info{};
+  get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info);
+  const uint8_t state = info.tcpi_state;
+  if ((peer_state(socket) & Tenancy::kShut) == 0 || state == kEstablished || state == kFinWait1 ||
+      state == kFinWait2)
+    return false;
+  if (state == kCloseWait) {
+    sys(SYS_shutdown, socket.descriptor, SHUT_RDWR);
+    socket.error.store(EPIPE);
+  }
+  return true;
+}
+
 // Empties the ring into a new residue, followed by the kernel's queue if asked. False if bytes were lost.
 bool save_unread(Socket& socket, bool kernel_too) {
   const size_t in_ring = socket.in.ring.unread();
@@ -115,7 +131,7 @@ uint32_t leave_slot(Socket& socket, channel::Slot& slot, Cause cause) {
   channel::seal(socket.outgoing(slot));
   bool intact = cause != Cause::kNonsense && socket.in.ring.collect();
   const bool had_unread = socket.in.ring.unread() > 0 || !intact;
-  const bool peer_lost_bytes = peer_died_on_unread_bytes(socket, cause);
+  const bool peer_lost_bytes = peer_died_on_unread_bytes(socket, cause) && !break_after_fin(socket);
   if (cause == Cause::kClose) {
     if (had_unread) set_option(socket.descriptor, SOL_SOCKET, SO_LINGER, kResetOnClose);
     socket.in.ring.read(SIZE_MAX, false, [](const unsigned char*, uint32_t count) { return count; });

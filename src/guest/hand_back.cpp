@@ -1,5 +1,6 @@
 #include "guest/hand_back.hpp"
 
+#include <netinet/in.h>
 #include <sys/wait.h>
 
 #include "guest/attachment.hpp"
@@ -86,6 +87,9 @@ void hand_back(Socket& socket, int descriptor) {
   const BothLocked locked(socket);
   Residue* residue = socket.residue.load();
   if (residue == nullptr) return;
+  // After `reset_connection` there is nothing to rebuild. Other code gets the error; the guest, the bytes
+  // first.
+  if (sockaddr_in peer{}; !get_option(descriptor, SOL_SOCKET, SO_PEERNAME, peer)) return;
   {
     const Residue::Turn turn(residue);
     const auto put_back = has_two_free_descriptors(descriptor) ? requeue : requeue_in_child;

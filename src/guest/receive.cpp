@@ -233,8 +233,8 @@ class Reception {
     if (transfer_.done > 0) {
       if (ended && result < 0) socket_.error.store(static_cast<int>(-result));
     } else {
-      failure_ =
-          ended && socket_.error.load() != 0 ? as_reported(socket_, -socket_.error.exchange(0)) : result;
+      const int error = ended ? socket_.error.load() : 0;  // EPIPE follows a FIN, and is left for a write
+      failure_ = error != 0 && error != EPIPE ? as_reported(socket_, -socket_.error.exchange(0)) : result;
     }
     return false;
   }

@@ -274,7 +274,9 @@ class Transmission {
 long send(Socket& socket, Transfer& transfer) {
   if (eager) offer_eagerly(socket, true);
   if (socket.error.load() != 0) {
-    if (const int error = socket.error.exchange(0); error != 0) return as_reported(socket, -error);
+    // The kernel gives EPIPE itself, with its signal.
+    if (const int error = socket.error.exchange(0); error != 0 && error != EPIPE)
+      return as_reported(socket, -error);
   }
   if (transfer.size == 0) transfer.kernel_only = true;
   return Transmission(socket, transfer).run();

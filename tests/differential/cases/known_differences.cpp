@@ -47,5 +47,18 @@ CASE(KnownDifference, UrgentByteThatProvokedAResetSurvivesAHandOver) {
   EXPECT_GIVES(mask(b, kPri), kPri | kHup | kErr);
 }
 
+// The guest resets the connection itself, which leaves nothing to hand the bytes back to.
+CASE(KnownDifference, LastBytesOfAPeerThatDiedOnUnreadOnesSurviveAHandOver) {
+  pid_t child = 0;
+  const int survivor = connection_to_child_that(
+      [](int own) {
+        put(own, "last words\n");
+        (void)raise(SIGKILL);
+      },
+      &child);
+  EXPECT_TRUE(eventually([&] { return mask(survivor, 0) == (kHup | kErr); }));
+  EXPECT_STREQ(fgets(scratch, sizeof scratch, fdopen(survivor, "r")), "last words\n");
+}
+
 }  // namespace
 }  // namespace nearwire::differential

@@ -148,27 +148,21 @@ CASE(Fork, WhileAnotherThreadWaitsOnTheSocket) {
   warm_up(a, b);
 }
 
-// A child that owns one end of a connection on rings, and does `last` once "unread" has been written to it.
-// Returns the other end.
-int connection_to_child_that(const std::function<void(int)>& last, pid_t* child) {
-  const int listener = new_listener();
-  const Pair signal = unix_pair();
-  *child = in_child([&] {
-    const int own = new_socket();
-    must(connect_to(own, listener), "connect");
-    while (read(own, scratch, 1) == 1 && scratch[0] != '.') must(write(own, scratch, 1), "write");
-    must(write(signal.b, "x", 1), "write");
-    must(read(signal.b, scratch, 1), "read");
-    last(own);
-  });
-  const int accepted = accept(listener, nullptr, nullptr);
-  warm_up_with_echo(accepted);
-  must(write(accepted, ".", 1), "write");
-  must(read(signal.a, scratch, 1), "read");
-  EXPECT_SENDS(write(accepted, "unread", 6), 6);
-  step();
-  must(write(signal.a, "x", 1), "write");
-  return accepted;
+CASE(Death, OnUnreadBytesAfterAShutdownBreaksThePipe) {
+  pid_t child = 0;
+  const int survivor = connection_to_child_that(
+      [](int own) {
+        put(own, "whole");
+        shutdown(own, SHUT_WR);
+        (void)raise(SIGKILL);
+      },
+      &child);
+  EXPECT_EQ(exit_status(child), -SIGKILL);
+  EXPECT_TRUE(eventually([&] { return mask(survivor, 0) == (kHup | kErr); }));
+  EXPECT_EQ(take(survivor, 100, MSG_WAITALL), "whole");
+  EXPECT_EQ(read(survivor, scratch, 1), 0);
+  EXPECT_EQ(outcome_of(write(survivor, "x", 1)), Outcome{-EPIPE});
+  EXPECT_EQ(sigpipes(), 1);
 }
 
 CASE(Death, OnUnreadBytesResets) {

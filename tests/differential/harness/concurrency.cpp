@@ -72,6 +72,27 @@ pid_t in_child(const std::function<void()>& body) {
   _exit(testing::Test::HasFailure() ? 1 : 0);
 }
 
+int connection_to_child_that(const std::function<void(int)>& last, pid_t* child) {
+  const int listener = new_listener();
+  const Pair signal = unix_pair();
+  *child = in_child([&] {
+    const int own = new_socket();
+    must(connect_to(own, listener), "connect");
+    while (read(own, scratch, 1) == 1 && scratch[0] != '.') must(write(own, scratch, 1), "write");
+    must(write(signal.b, "x", 1), "write");
+    must(read(signal.b, scratch, 1), "read");
+    last(own);
+  });
+  const int accepted = accept(listener, nullptr, nullptr);
+  warm_up_with_echo(accepted);
+  must(write(accepted, ".", 1), "write");
+  must(read(signal.a, scratch, 1), "read");
+  EXPECT_SENDS(write(accepted, "unread", 6), 6);
+  step();
+  must(write(signal.a, "x", 1), "write");
+  return accepted;
+}
+
 int exit_status(pid_t child) {
   int status = 0;
   must(TEMP_FAILURE_RETRY(waitpid(child, &status, 0)), "waitpid");

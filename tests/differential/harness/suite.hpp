@@ -108,6 +108,9 @@ int sigpipes();
 // Runs `body` in a child process, whose checks count towards `exit_status`.
 pid_t in_child(const std::function<void()>& body);
 int exit_status(pid_t child);
+// A child that owns one end of a connection on rings, and does `last` once "unread" has been written to it.
+// Returns the other end.
+int connection_to_child_that(const std::function<void(int)>& last, pid_t* child);
 
 // A socket of the run's family, and a listener on loopback.
 int new_socket(int flags = 0);

@@ -67,6 +67,7 @@ class Driver {
     uint64_t taken = 0;
     bool refused = false;  // the reader may answer data with a reset
     bool had_urgent = false;
+    bool writer_died = false;
   };
 
   Answer ask(int path, const Step& step) {
@@ -111,7 +112,12 @@ class Driver {
         if (out.refused || std::exchange(out.had_urgent, true)) return;
         undisturbed_ = false;
         break;
+      case Action::kPass:
+        if (in.writer_died) return;  // likewise
+        break;
       case Action::kDie:
+        out.writer_died = true;
+        [[fallthrough]];
       case Action::kShutdown:
       case Action::kClose:
       case Action::kReset:
