@@ -34,6 +34,7 @@ void compare(const unsigned char* bytes, size_t size, int side, size_t& offset) 
 
 World::World(channel::Channel& channel, std::array<channel::Ledger, 2>& ledgers, bool event_loops, bool tight)
     : channel_(channel), ledgers_(ledgers), event_loops_(event_loops) {
+  for (channel::Ledger& ledger : ledgers) ledger.spare = {};
   channel.header.block_limit.store(1);
   channel::grant_block(channel, 0);
   if (tight) channel.free_chunks[0].fetch_and(~kWithheld);
@@ -136,6 +137,7 @@ void World::read(int side, const Flow& flow) {
       if (count == 0) fail("unread bytes could not be read");
       static_cast<void>(reader.claim_waiting_writer(taken));
     } else if (reader.tcp_is_quiet(taken) && !(event_loops_ && direction.fin) && !deviate()) {
+      ledgers_.at(side).spare.release(channel_);
       event_loops_ ? sleep_in_event_loop(side, taken) : sleep_on_futex(side, reader, taken);
     } else if (reader.disarm()) {
       step();
