@@ -1,7 +1,10 @@
 #include "fleet/sweep.hpp"
 
+#include <fcntl.h>
+
 #include <algorithm>
 
+#include "base/error.hpp"
 #include "base/netns.hpp"
 #include "fleet/transport.hpp"
 #include "sockets/conntrack.hpp"
@@ -27,16 +30,26 @@ void add_service_addresses(std::set<Address>& peers, const Redirections& firewal
 
 }  // namespace
 
-Swept sweep(int netns, std::set<Address> peers, const Redirections& by_host,
-            const std::function<Ruling(const Address&)>& ruling_for) {
+struct Territory {
+  base::Descriptor netns;
+  Diag diag{};
+  sockets::Conntrack conntrack{};
+};
+
+std::shared_ptr<Territory> open_territory(int netns) {
+  base::Descriptor copy(base::check(fcntl(netns, F_DUPFD_CLOEXEC, 0), "cannot hold a VM's namespace"));
   const base::NetnsVisit visit(netns);
-  Diag diag;
-  const Redirections by_vm = sockets::Conntrack::redirections();
+  return std::make_shared<Territory>(Territory{std::move(copy)});
+}
+
+Swept sweep(Territory& vm, std::set<Address> peers, const Redirections& by_host,
+            const std::function<Ruling(const Address&)>& ruling_for) {
+  const Redirections by_vm = vm.conntrack.redirections();
   add_service_addresses(peers, by_host);
   add_service_addresses(peers, by_vm);
   if (peers.size() > Diag::kMostPeers) peers.clear();
   const Time listed = steady_now();
-  const auto found = diag.list(true, std::vector(peers.begin(), peers.end()));
+  const auto found = vm.diag.list(true, std::vector(peers.begin(), peers.end()));
   // The kernel measured each silence at some moment in between. Err towards sparing.
   const Time lag = steady_now() - listed;
   Swept swept;
@@ -49,10 +62,11 @@ Swept sweep(int netns, std::set<Address> peers, const Redirections& by_host,
     if (ruling.pending) {
       swept.pending.insert(peer);
     } else if (connecting ? ruling.reset_connecting : heard + lag < ruling.reset_before) {
-      swept.reset += diag.destroy(socket) ? 1 : 0;
+      swept.reset += vm.diag.destroy(socket) ? 1 : 0;
     } else if (!connecting && heard < ruling.reset_before) {
       swept.unsettled.insert(peer);
     } else if (!connecting && heard < ruling.challenge_before) {
+      const base::NetnsVisit visit(vm.netns.get());
       sockets::Injector(peer.family()).challenge(socket.flow.reversed());
       ++swept.challenged;
       swept.unsettled.insert(peer);

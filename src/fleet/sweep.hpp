@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <set>
 
 #include "fleet/record.hpp"
@@ -18,10 +19,15 @@ struct Swept {
 // See sockets::Conntrack::redirections.
 using Redirections = std::map<sockets::Flow, sockets::Flow>;
 
+// A VM's network namespace, and the means to look into it. Opaque, as the kernel's TCP header clashes with
+// Asio.
+struct Territory;
+std::shared_ptr<Territory> open_territory(int netns);
+
 // Applies rulings to the TCP sockets in a network namespace: those connected to `peers`, or all if it is
 // empty.
 // The peer of a socket that is connected to a service address is the backend that a firewall chose for it.
-Swept sweep(int netns, std::set<Address> peers, const Redirections& by_host,
+Swept sweep(Territory& vm, std::set<Address> peers, const Redirections& by_host,
             const std::function<Ruling(const Address&)>& ruling_for);
 
 }  // namespace nearwire::fleet

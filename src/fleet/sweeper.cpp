@@ -2,7 +2,6 @@
 
 #include "base/log.hpp"
 #include "fleet/transport.hpp"
-#include "sockets/conntrack.hpp"
 
 namespace nearwire::fleet {
 namespace {
@@ -14,8 +13,9 @@ constexpr Time kGrain = 25ms;  // jobs due within it are merged
 
 }  // namespace
 
-void Sweeper::add(const std::string& name, uint64_t tenant, Time silence_from, base::Descriptor netns) {
-  vms_[name] = {tenant, silence_from, std::move(netns)};
+void Sweeper::add(const std::string& name, uint64_t tenant, Time silence_from,
+                  std::shared_ptr<Territory> territory) {
+  vms_.insert_or_assign(name, Vm{tenant, silence_from, std::move(territory)});
   suspected_ = steady_now();
   job(name, 0).everything = true;
   job(name, 1).everything = true;  // by then a restarted agent has the other hosts' records
@@ -67,10 +67,10 @@ void Sweeper::run_due() {
 }
 
 void Sweeper::run(const std::string& name, const Job& due) {
-  const Vm& vm = vms_.at(name);
+  Vm& vm = vms_.at(name);
   Job again = due;
   try {
-    const Swept swept = sweep(vm.netns.get(), due.everything ? std::set<Address>() : due.peers,
+    const Swept swept = sweep(*vm.territory, due.everything ? std::set<Address>() : due.peers,
                               host_redirections(), [&](const Address& peer) {
                                 return rule_({vm.tenant, peer}, vm.silence_from);
                               });
@@ -94,7 +94,7 @@ void Sweeper::run(const std::string& name, const Job& due) {
 const Redirections& Sweeper::host_redirections() {
   if (redirections_read_ <= suspected_) {
     redirections_read_ = steady_now();
-    redirections_ = sockets::Conntrack::redirections();
+    redirections_ = host_conntrack_.redirections();
   }
   return redirections_;
 }

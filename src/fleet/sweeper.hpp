@@ -5,8 +5,8 @@
 #include <atomic>
 #include <map>
 
-#include "base/descriptor.hpp"
 #include "fleet/sweep.hpp"
+#include "sockets/conntrack.hpp"
 
 namespace nearwire::fleet {
 
@@ -18,7 +18,7 @@ class Sweeper {
   Sweeper(asio::io_context& loop, Rule rule) : timer_(loop), rule_(std::move(rule)) {}
 
   // Sweeps the VM at once, as it may have missed rulings on its way here or while no agent ran.
-  void add(const std::string& name, uint64_t tenant, Time silence_from, base::Descriptor netns);
+  void add(const std::string& name, uint64_t tenant, Time silence_from, std::shared_ptr<Territory> territory);
   void remove(const std::string& name) { vms_.erase(name); }
 
   void suspect(const std::set<Key>& peers);
@@ -32,7 +32,7 @@ class Sweeper {
   struct Vm {
     uint64_t tenant;
     Time silence_from;  // see Node::welcome
-    base::Descriptor netns;
+    std::shared_ptr<Territory> territory;
   };
   struct Job {
     bool everything = false;
@@ -50,6 +50,7 @@ class Sweeper {
   Rule rule_;
   std::map<std::string, Vm> vms_;
   std::map<std::pair<Time, std::string>, Job> jobs_;  // by when they are due, and the VM
+  sockets::Conntrack host_conntrack_;
   Redirections redirections_;
   Time redirections_read_ = kNever;
   Time suspected_ = kNever;

@@ -72,8 +72,7 @@ class Watch::Worker {
   ~Worker() { loop_.stop(); }
 
   void add(const Vm& vm, bool restored) {
-    base::Descriptor netns(
-        base::check(fcntl(vm.netns, F_DUPFD_CLOEXEC, 0), "cannot hold the namespace of {}", vm.name));
+    auto territory = open_territory(vm.netns);
     const uint64_t tenant = hash_of(vm.tenant);
     Resident resident{{}, vm.incarnation, anchor_of(vm.pid)};
     for (const Address& address : vm.addresses) resident.keys.push_back({tenant, address});
@@ -92,10 +91,11 @@ class Watch::Worker {
     vms_[vm.name] = {resident};
     const Time silence_from = node_.welcome(resident, restored ? 0 : wall_microseconds(), steady_now());
     commit();
-    asio::post(loop_, [this, name = vm.name, tenant, silence_from, netns = std::move(netns)]() mutable {
-      sweeper_.add(name, tenant, silence_from, std::move(netns));
-      watch_anchors();
-    });
+    asio::post(loop_,
+               [this, name = vm.name, tenant, silence_from, territory = std::move(territory)]() mutable {
+                 sweeper_.add(name, tenant, silence_from, std::move(territory));
+                 watch_anchors();
+               });
   }
 
   void depart(const std::string& name) {

@@ -74,10 +74,10 @@ Flow get_tuple(const nlattr* nest, int family) {
           endpoint(destination_type(family), CTA_PROTO_DST_PORT)};
 }
 
-// Returns the header of a request for entries, which is in `buffer`.
-nlmsghdr* begin_request(Buffer& buffer, uint16_t flags, int family) {
+// Returns the header of a request, which is in `buffer`.
+nlmsghdr* begin_request(Buffer& buffer, uint16_t flags, int family, int type = IPCTNL_MSG_CT_GET) {
   nlmsghdr* request = mnl_nlmsg_put_header(buffer.data());
-  request->nlmsg_type = NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_GET;
+  request->nlmsg_type = NFNL_SUBSYS_CTNETLINK << 8 | type;
   request->nlmsg_flags = NLM_F_REQUEST | flags;
   static_cast<nfgenmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(nfgenmsg)))->nfgen_family = family;
   return request;
@@ -118,14 +118,17 @@ std::optional<Conntrack::Entry> Conntrack::find(const Flow& flow) {
 }
 
 std::map<Flow, Flow> Conntrack::redirections() {
-  int64_t entries = 0;
-  std::ifstream("/proc/sys/net/netfilter/nf_conntrack_count") >> entries;
-  if (entries == 0) return {};
   Buffer buffer{};
-  nlmsghdr* request = begin_request(buffer, NLM_F_DUMP, AF_UNSPEC);
+  nlmsghdr* request = begin_request(buffer, NLM_F_ACK, AF_UNSPEC, IPCTNL_MSG_CT_GET_STATS);
+  uint32_t entries = 0;
+  netlink_.ask(request, request->nlmsg_len, [&](const nlmsghdr& answer) {
+    entries = mnl_attr_get_u32(Attributes(answer, sizeof(nfgenmsg))[CTA_STATS_GLOBAL_ENTRIES]);
+  });
+  if (entries == 0) return {};
+  request = begin_request(buffer, NLM_F_DUMP, AF_UNSPEC);
   mnl_attr_put_u32(request, CTA_STATUS, htonl(IPS_DST_NAT));
   std::map<Flow, Flow> found;
-  Netlink(NETLINK_NETFILTER).ask(request, request->nlmsg_len, [&](const nlmsghdr& answer) {
+  netlink_.ask(request, request->nlmsg_len, [&](const nlmsghdr& answer) {
     const int family = static_cast<const nfgenmsg*>(mnl_nlmsg_get_payload(&answer))->nfgen_family;
     const Attributes attributes(answer, sizeof(nfgenmsg));
     if (!is_tcp(attributes[CTA_TUPLE_ORIG])) return;

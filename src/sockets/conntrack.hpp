@@ -23,10 +23,9 @@ class Conntrack {
 
   std::optional<Entry> find(const Flow& flow);
 
-  // The TCP connections in the calling thread's namespace that are sent to another address than they asked
-  // for, each with what it becomes. It walks the kernel's whole table, unless the namespace has no entry in
-  // it.
-  static std::map<Flow, Flow> redirections();
+  // The TCP connections that are sent to another address than they asked for, each with what it becomes. It
+  // walks the kernel's whole table, unless the namespace has no entry in it.
+  std::map<Flow, Flow> redirections();
 
   // How long it remembers a silent connection, if it tracks any.
   std::optional<std::chrono::seconds> idle_timeout();
