@@ -7,7 +7,8 @@
 // A spin yields, so on a busy core it costs one context switch and not the time that others then use. That is
 // what replaces wake-ups at peak load. But a yield to a thread that never yields loses a whole time slice,
 // where a sleeper would have preempted it. A thread whose yields go that way gives up yielding, for longer
-// each time.
+// each time. Yields are long on a host that is simply full, too, but there the thread has much work of its
+// own between them, and that counts against the evidence.
 #include "guest/waiting.hpp"
 
 #include <algorithm>
@@ -29,6 +30,7 @@ constexpr int64_t kBetweenYields = 2 * kMicrosecond;
 
 constexpr int64_t kStolenSlice = 1500 * kMicrosecond;
 constexpr int64_t kFairYieldWeight = 8;
+constexpr int64_t kOwnWorkWeight = 10;
 constexpr int64_t kMostStolen = 12 * kMillisecond;
 constexpr int64_t kShortestBan = 20 * kMillisecond;
 constexpr int64_t kLongestBan = 8 * kSecond;
@@ -43,11 +45,14 @@ void judge_yield(WaitHistory& history, int64_t away, int64_t now) {
   if (history.stolen < kMostStolen) return;
   history.ban = std::clamp(history.ban * 8, kShortestBan, kLongestBan);
   history.no_yield_until = now + history.ban;
+  history.stolen -= 2 * kStolenSlice;  // so that one unlucky yield does not renew the ban
 }
 
 }  // namespace
 
-void Spinner::begin(const WaitHistory& history, int64_t now) {
+void Spinner::begin(WaitHistory& history, int64_t now) {
+  const int64_t worked = std::min(now - history.working_since, kStolenSlice);
+  history.stolen = std::max<int64_t>(history.stolen - worked * kOwnWorkWeight, 0);
   state_ = State::kSpinning;
   may_yield_ = now >= history.no_yield_until;
   const bool short_spin_may_pay = history.peer_was_awake || (history.core_is_contended && may_yield_);
@@ -76,6 +81,11 @@ bool Spinner::again() {
   may_yield_ = last_ >= history.no_yield_until;
   if (!may_yield_) budget_ = spent_;
   return true;
+}
+
+void Spinner::end() {
+  front::this_thread().waits.working_since = state_ == State::kSpinning ? last_ : rough_now();
+  if (state_ == State::kSpinning) settle(true);
 }
 
 void Spinner::settle(bool saved_a_sleep) {

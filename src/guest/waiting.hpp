@@ -53,7 +53,7 @@ class Spinner {
  public:
   Spinner() = default;
   ~Spinner() {
-    if (state_ == State::kSpinning) settle(true);
+    if (state_ != State::kUnused) end();
   }
   Spinner(const Spinner&) = delete;
   Spinner& operator=(const Spinner&) = delete;
@@ -64,7 +64,8 @@ class Spinner {
  private:
   enum class State { kUnused, kSpinning, kOver };
 
-  void begin(const WaitHistory& history, int64_t now);
+  void begin(WaitHistory& history, int64_t now);
+  void end();
   void settle(bool saved_a_sleep);
 
   State state_ = State::kUnused;
