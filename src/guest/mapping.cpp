@@ -7,7 +7,7 @@
 
 namespace nearwire::guest {
 
-Mapping mappings[kMaxMappings];
+constinit Mapping mappings[kMaxMappings]{};
 MappingSet live_mappings;
 
 namespace {

@@ -37,7 +37,7 @@ struct Sleeper {
 };
 
 // Threads past this many sleep a millisecond at a time.
-Sleeper sleepers[64];
+constinit Sleeper sleepers[64]{};
 
 Sleeper* take_sleeper() {
   for (Sleeper& sleeper : sleepers) {

@@ -1,5 +1,6 @@
 """What the library adds to a program that has no use for it."""
 
+import os
 import subprocess
 
 from harness import BUILD, PYTHON
@@ -46,3 +47,12 @@ def test_program_without_tcp_gains_no_thread_descriptor_or_shared_memory(lab):
     command = ["vm0", PYTHON, "-c", NO_TCP]
     assert lab.run(*command).stdout == lab.run(*command, plain=True).stdout
     assert LIBRARY.name in lab.run("vm0", "cat", "/proc/self/maps").stdout
+
+
+def page_faults(environment):
+    child = os.posix_spawn("/bin/true", ["true"], environment)
+    return os.wait4(child, 0)[2].ru_minflt
+
+
+def test_loading_touches_few_pages():
+    assert page_faults({"LD_PRELOAD": str(LIBRARY)}) - page_faults({}) < 40
