@@ -94,6 +94,7 @@ bool save_unread(Socket& socket, bool kernel_too) {
   // Before the ring says that the bytes are read: from then on only the linger tells the writer of their
   // loss.
   residue->hold_linger(socket.descriptor, socket.programs_linger);
+  socket.residue.store(residue);  // likewise, or a thread in epoll_wait could find the bytes in neither place
   unsigned char* next = residue->front();
   const size_t saved = socket.in.ring.read(in_ring, false, [&](const unsigned char* bytes, uint32_t count) {
     __builtin_memcpy(next, bytes, count);
@@ -101,13 +102,13 @@ bool save_unread(Socket& socket, bool kernel_too) {
     return count;
   });
   if (saved != in_ring) {
+    socket.residue.store(nullptr);
     residue->unmap();
     return false;
   }
   const long more =
       in_kernel > 0 ? sys(SYS_recvfrom, socket.descriptor, next, in_kernel, MSG_DONTWAIT, 0, 0) : 0;
   if (more > 0) residue->grow(more);
-  socket.residue.store(residue);
   return true;
 }
 

@@ -79,7 +79,7 @@ class Wait {
 
  private:
   long wait() {
-    for (Spinner spinner;;) {
+    for (Spinner spinner(&deadline_);;) {
       attend();
       const bool ask_kernel = deadline_.is_immediate() || kernel_is_due();
       // Half the array is kept for the kernel, so that neither source starves the other.

@@ -67,7 +67,7 @@ class Poll {
 
   long run() {
     int64_t asked_at = 0;
-    for (Spinner spinner;;) {
+    for (Spinner spinner(&deadline_);;) {
       attend();
       const long from_rings = survey();
       if (from_rings > 0 && rings_tell_all_) return from_rings;

@@ -15,7 +15,7 @@ uint32_t events_with_residue(Socket& socket, uint32_t wanted) {
 
 }  // namespace
 
-// The slot first: a socket gains its residue before it loses its slot.
+// The slot first: a socket gains its residue before its ring is emptied.
 bool has_buffered(Socket& socket) {
   channel::Slot* slot = socket.slot.load();
   if (slot != nullptr && has_unread(socket.incoming(*slot))) return true;
@@ -36,7 +36,11 @@ uint32_t amend_events(Socket& socket, uint32_t from_kernel, uint32_t wanted) {
 
 uint32_t current_events(Socket& socket, uint32_t wanted) {
   channel::Slot* slot = socket.slot.load();
-  if (slot != nullptr && rings_tell_all(socket, *slot, wanted)) return ring_events(socket, *slot) & wanted;
+  if (slot != nullptr) {
+    // In this order, since another thread may seal the ring and then move its bytes to a residue.
+    const uint32_t events = ring_events(socket, *slot);
+    if (rings_tell_all(socket, *slot, wanted) && socket.slot.load() == slot) return events & wanted;
+  }
   return amend_events(socket, poll_now(socket.descriptor, wanted), wanted);
 }
 

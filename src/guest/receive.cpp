@@ -159,7 +159,7 @@ class Reception {
     };
     if (!waited_) deadline_ = Deadline(socket_.receive_timeout);
     waited_ = true;
-    for (Spinner spinner; !has_news();) {
+    for (Spinner spinner(&deadline_); !has_news();) {
       if (spinner.again()) continue;
       if (signal_is_held()) return failure_ = interrupted(deadline_), false;
       const int64_t remaining = deadline_.remaining();

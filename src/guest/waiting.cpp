@@ -71,6 +71,7 @@ bool Spinner::again() {
   last_ = now;
   if (spent_ >= budget_ || signal_is_held()) return settle(false), false;
   if (now < yield_at_ || !may_yield_) return __builtin_ia32_pause(), true;
+  if (deadline_ != nullptr && deadline_->remaining() == 0) return settle(false), false;
   sys(SYS_sched_yield);
   last_ = rough_now();
   const int64_t away = last_ - now;

@@ -51,7 +51,8 @@ inline constexpr int64_t kIdle = 500 * kMillisecond;
 // One wait's spin. The policy is at the top of waiting.cpp.
 class Spinner {
  public:
-  Spinner() = default;
+  // The spin ends with the deadline, if there is one.
+  explicit Spinner(Deadline* deadline = nullptr) : deadline_(deadline) {}
   ~Spinner() {
     if (state_ != State::kUnused) end();
   }
@@ -68,6 +69,7 @@ class Spinner {
   void end();
   void settle(bool saved_a_sleep);
 
+  Deadline* deadline_;
   State state_ = State::kUnused;
   bool may_yield_ = false;
   bool on_credit_ = false;
