@@ -33,7 +33,7 @@ void add_service_addresses(std::set<Address>& peers, const Redirections& firewal
 struct Territory {
   base::Descriptor netns;
   Diag diag{};
-  sockets::Conntrack conntrack{};
+  sockets::Conntrack conntrack{netns.get()};
 };
 
 std::shared_ptr<Territory> open_territory(int netns) {

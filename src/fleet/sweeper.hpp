@@ -1,10 +1,13 @@
 #pragma once
 
+#include <fcntl.h>
+
 #include <asio/io_context.hpp>
 #include <asio/steady_timer.hpp>
 #include <atomic>
 #include <map>
 
+#include "base/files.hpp"
 #include "fleet/sweep.hpp"
 #include "sockets/conntrack.hpp"
 
@@ -50,7 +53,8 @@ class Sweeper {
   Rule rule_;
   std::map<std::string, Vm> vms_;
   std::map<std::pair<Time, std::string>, Job> jobs_;  // by when they are due, and the VM
-  sockets::Conntrack host_conntrack_;
+  base::Descriptor host_netns_ = base::open_file("/proc/thread-self/ns/net", O_RDONLY);
+  sockets::Conntrack host_conntrack_{host_netns_.get()};
   Redirections redirections_;
   Time redirections_read_ = kNever;
   Time suspected_ = kNever;
