@@ -73,7 +73,11 @@ class Reception {
     if (socket_.residue.load() != nullptr && read_residue()) return Next::kReturn;
     if (slot_ == nullptr) return begin_kernel_call();
     if (!socket_.in.ring.collect()) return Next::kNonsense;
-    if (socket_.in.ring.unread() > 0 && read_ring()) return Next::kReturn;
+    if (socket_.in.ring.unread() > 0 && read_ring()) {
+      // A program that reads just what it expects would otherwise keep stale news for ever.
+      if (socket_.kernel_has_news.load()) refresh_kernel_news();
+      return Next::kReturn;
+    }
     if (failure_ == -EPROTO) return failure_ = 0, Next::kNonsense;
     if (!tcp_is_quiet() || idle_) return socket_.in.ring.disarm() ? begin_kernel_call() : Next::kLookAgain;
     if (transfer_.done > 0 && !(wait_all_ && may_block())) return Next::kReturn;
@@ -95,6 +99,12 @@ class Reception {
   bool kernel_is_due() {
     if (socket_.in.empty_reads++ == 0 || rough_now() - socket_.kernel_read_at < kKernelInterval) return false;
     socket_.kernel_read_at = rough_now();
+    return refresh_kernel_news();
+  }
+
+  // Cleared first, so that news which another thread notes meanwhile is not lost.
+  bool refresh_kernel_news() {
+    socket_.kernel_has_news.store(false);
     if (poll_now(descriptor(), POLLIN) == 0) return false;
     socket_.kernel_has_news.store(true);
     return true;
@@ -187,12 +197,15 @@ class Reception {
       const Transfer::KernelStep step =
           transfer_.kernel_step(descriptor(), queued_bytes(descriptor(), FIONREAD), MSG_DONTWAIT);
       span_ = step.span;
-      return step.span == 0 ? kNothing : make(step.call);
+      if (step.span > 0) return make(step.call);
+      // A level-triggered program may never read until EAGAIN, which is what else would clear it.
+      if (slot_ != nullptr && socket_.kernel_has_news.load()) refresh_kernel_news();
+      return kNothing;
     }
     int more_flags = 0;
     if (slot_ != nullptr && may_block() && !idle_ && socket_.kernel_has_news.load()) {
       // The news may be stale, and then the place to wait is the ring.
-      if (poll_now(descriptor(), POLLIN) == 0) return socket_.kernel_has_news.store(false), kLookAgain;
+      if (!refresh_kernel_news()) return kLookAgain;
     } else if (waited_ && !deadline_.is_never() && !(peek_ && wait_all_)) {
       if (!sleep_in_kernel(descriptor(), POLLIN, deadline_.remaining())) return -EAGAIN;
       if (signal_is_held()) return -EINTR;
