@@ -1,5 +1,6 @@
 // Sockets with unread bytes through fork, exec and a process's death.
 #include <spawn.h>
+#include <sys/epoll.h>
 #include <sys/syscall.h>
 
 #include <array>
@@ -105,29 +106,63 @@ CASE(Fork, OtherWaysToMakeAChild) {
   }
 }
 
-HEAVY_CASE(Fork, AgainAndAgainBesideAStream) {
-  for (const int socket : {a, b}) fcntl(socket, F_SETFD, FD_CLOEXEC);
-  std::atomic<bool> done = false;
-  std::jthread writer([&] {
-    for (uint64_t offset = 0; !done; offset += 3000) put_at_once(a, pattern(3000, offset));
-    shutdown(a, SHUT_WR);
-  });
-  std::jthread reader([&] {
+// Writes the pattern and checks what arrives, in two threads, for as long as it exists.
+class Stream {
+ public:
+  Stream(int from, int to, bool by_epoll)
+      : reader_([=] { check(to, by_epoll); }), writer_([from](const std::stop_token& stop) {
+          for (uint64_t offset = 0; !stop.stop_requested(); offset += 3000)
+            put_at_once(from, pattern(3000, offset));
+          shutdown(from, SHUT_WR);
+        }) {}
+
+ private:
+  static void check(int socket, bool by_epoll) {
+    const int epoll = epoll_create1(EPOLL_CLOEXEC);
+    epoll_event event{EPOLLIN | EPOLLET, {}};
+    if (by_epoll) must(epoll_ctl(epoll, EPOLL_CTL_ADD, socket, &event), "epoll_ctl");
     char bytes[5000];
     uint64_t offset = 0;
-    for (ssize_t count = 0; (count = must(read(b, bytes, sizeof bytes), "read")) > 0; offset += count) {
-      ASSERT_TRUE(same_bytes({bytes, static_cast<size_t>(count)}, pattern(count, offset)));
+    for (Outcome got{};
+         (got = outcome_of(recv(socket, bytes, sizeof bytes, by_epoll ? MSG_DONTWAIT : 0))).value != 0;) {
+      if (by_epoll && got.value == -EAGAIN) {
+        epoll_wait(epoll, &event, 1, -1);
+        ASSERT_EQ(event.events & EPOLLERR, 0U);
+        continue;
+      }
+      ASSERT_GT(got.value, 0) << got;
+      ASSERT_TRUE(same_bytes({bytes, static_cast<size_t>(got.value)}, pattern(got.value, offset)));
+      offset += got.value;
     }
-  });
-  for (static int i = 0; i < 10; ++i) {  // static, to be safe from vfork
-    const pid_t child = i % 2 == 0 ? fork() : vfork();
-    if (child == 0) _exit(execl("/bin/true", "true", nullptr));
-    EXPECT_EQ(exit_status(child), 0);
-    const RingWatch watch;
-    if (!eventually([&] { return watch.carried(3000); })) ADD_FAILURE() << "no return to rings";
-    if (testing::Test::HasFailure()) break;
   }
-  done = true;
+
+  std::jthread reader_;
+  std::jthread writer_;
+};
+
+void run_true(bool by_vfork) {
+  const pid_t child = by_vfork ? vfork() : fork();
+  if (child == 0) _exit(execl("/bin/true", "true", nullptr));
+  EXPECT_EQ(exit_status(child), 0);
+}
+
+void run_children_beside_streams(int a, int b) {
+  const Stream there(a, b, false);
+  const Stream back(b, a, true);
+  for (int i = 0; i < 10 && !testing::Test::HasFailure(); ++i) {
+    run_true(i % 2 == 1);
+    const RingWatch watch;
+    EXPECT_TRUE(eventually([&] { return watch.carried(3000); })) << "no return to rings";
+  }
+}
+
+HEAVY_CASE(Fork, AgainAndAgainBesideStreams) {
+  for (const int socket : {a, b}) fcntl(socket, F_SETFD, FD_CLOEXEC);
+  run_children_beside_streams(a, b);
+}
+
+HEAVY_CASE(Exec, AgainAndAgainWithTheStreamsInherited) {
+  run_children_beside_streams(a, b);
 }
 
 CASE(Fork, ChildsFlagsAndShutdownReachTheParent) {
