@@ -1,0 +1,78 @@
+# How to wait
+
+## The problem
+
+With bare rings, waking a sleeper gave 3x TCP, polling gave 13x, and the same polling was 20x slower than TCP beside
+CPU hogs. The first version paused for up to 50 µs and backed off after misses. It reached 3.3x TCP at Larkspur's peak,
+under half of what a yielding bare ring did in the same run.
+
+The machines, the noise and the code for each option are in
+[alternatives/guest-switches](alternatives/guest-switches/README.md).
+
+## Options
+
+Larkspur at peak, requests per CPU-second:
+
+| Way to wait | A | B | C | D |
+|---|---|---|---|---|
+| Pause for 50 µs, then sleep | 4,316 | 4,357 | 2,880 | 3,426 |
+| Always sleep | 6,207 | 6,907 | 3,757 | 3,996 |
+| Credit, and at most 16 spinners on the host | 7,906 | 7,488 | 4,002 | 4,774 |
+| Credit, with wake-ups held up to 100 µs | 9,944 | 8,064 | 5,146 | 5,064 |
+| Credit (two runs) | 10,020, 9,981 | 7,786, 8,181 | 5,736, 7,659 | 5,152, 5,155 |
+| Credit, never giving up yielding | 9,503 | 10,540 | 7,709 | 7,699 |
+| Yield for 50 µs, then sleep | 11,020 | 10,180 | 5,056 | 6,319 |
+
+At 2,000 requests a second, about a sixth of TCP's peak, cores used:
+
+| Way to wait | A | B | C | D |
+|---|---|---|---|---|
+| Plain TCP | 1.75 | 1.87 | 2.88 | 2.37 |
+| Yield for 50 µs | 1.65 | 1.71 | 1.64 | 1.96 |
+| Credit, at most 1 spinner | 1.13 | 1.09 | 1.21 | 1.84 |
+| Credit, wake-ups held | 1.13 | 1.05 | 1.73 | 1.68 |
+| Credit | 1.07 | 1.07 | 1.83 | 1.62 |
+| Always sleep | 0.87 | 1.11 | 1.41 | 1.52 |
+
+Beside a hog on each core, never giving up yielding had a median of 16.3 to 17.7 ms on the four machines. With the ban it
+was 0.27 to 0.49 ms; TCP's was 1.3 ms on A.
+
+## What we chose
+
+Credit, described at the top of `src/guest/waiting.cpp`. No fixed way is within reach of the best in all three tables;
+credit is near the yielders at peak and near the sleeper at light load.
+
+- **A host-wide budget lost.** At peak the right number of yielding threads is all of them, since a yield on a busy core
+  is the cheapest way there is to hand it over. At light load credit already stops them. It would also need a word that
+  every VM can write.
+- **Holding wake-ups back gained nothing,** and added 10 to 25% to the light-load p99. A channel already rings once a
+  sleep, however many connections have news, and a fan-out goes to different processes, so nothing is left to merge.
+  Bounding the delay for a program that never returns to its loop would have needed a timer as well.
+
+## Telling a hog from a busy peer
+
+This took four tries, and every wrong one cost more than the choice between pausing and sleeping.
+
+| Evidence for a ban | What happened |
+|---|---|
+| 2, then 4, of the last 8 yields over 1.5 ms | Fired at peak: 3,664 to 5,546 where no ban gave 5,036 to 10,520. A ban feeds itself, since woken sleepers preempt the yielders and lengthen their yields |
+| 8 of 8 | Never fired beside hogs, and a ping-pong took 4 ms. The scheduler sometimes hands the core straight back |
+| Time lost to long yields, less 8 times that in short ones | Right beside hogs and at an all-local peak. But with 15% of calls on TCP, rounds are long anyway: 2,341 to 2,964, against 2,720 to 4,358 with no ban |
+| The same, less 10 times the thread's own work | Kept. 2,500 to 4,123 in five of six runs at 15% TCP (1,931 in the other), and a median of 0.32 to 0.46 ms beside hogs |
+
+**Wrong guesses.** That a higher threshold (2.5 ms) would separate the two: 2,213 to 2,791, no better. That busy event
+loops should yield of their own accord every 250 µs, so that nothing under Nearwire looks like a hog: 2,020 to 3,029.
+
+## What is left
+
+At light load a quarter of the CPU is in waking a halted virtual core, inside the waker's system call. Always sleeping
+only just reaches half of TCP's CPU, so no policy of this kind can do much better. The next step would be to wake the
+reader on the writer's own core, which needs the scheduler's help.
+
+## What a sleeper sleeps on
+
+A blocking read sleeps on a futex in its slot, so a hundred threads on one channel do not wake each other. An event loop
+needs a descriptor. An eventfd is the usual choice, but both VMs would hold one open file, and the peer could clear
+O_NONBLOCK and fill the counter, blocking our write for ever. A pipe or a socket pair has to be drained. So a bell is an
+unconnected Unix socket that is shut down for reading: it is always readable, each further `shutdown` gives
+edge-triggered watchers a new edge, and nothing can make that call block.
