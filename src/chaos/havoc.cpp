@@ -206,7 +206,9 @@ void Havoc::migrate(Dice& dice, bool long_pause) {
     fault.during.end -= options.delay_events_ms * kMillisecond;
   timeline_.add(fault);
   update([&] {
-    if (!failure.empty() && !state.dead && from.crashes + to.crashes == crashes) timeline_.trouble(failure);
+    const bool crashed = state.dead || lab_.record(state.vm).state == lab::State::kCrashed ||
+                         from.crashes + to.crashes != crashes;
+    if (!failure.empty() && !crashed) timeline_.trouble(failure);
     state.host = lab_.host_of(state.vm);
     state.use = VmState::Use::kFree;
     visit(-1);

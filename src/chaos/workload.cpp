@@ -1,6 +1,8 @@
 #include "chaos/workload.hpp"
 
 #include <fcntl.h>
+#include <poll.h>
+#include <sys/syscall.h>
 
 #include <csignal>
 #include <fstream>
@@ -122,9 +124,12 @@ pid_t Workload::find(lab::Vm vm, const std::string& word) const {
 void Workload::kill_stream(lab::Vm vm, int program) {
   const pid_t process = find(vm, record_of(vm, program));
   if (process == 0) return;
+  // A process leaves its cgroup's list before it has closed its sockets.
+  const base::Descriptor handle(
+      base::check(static_cast<int>(syscall(SYS_pidfd_open, process, 0)), "cannot watch a program"));
   kill(process, SIGKILL);
-  const lab::Cgroup cgroup(lab_.cgroup(vm.name()));
-  if (!lab::wait_until(10s, [&] { return std::ranges::count(cgroup.processes(), process) == 0; })) {
+  pollfd ended{handle.get(), POLLIN, 0};
+  if (TEMP_FAILURE_RETRY(poll(&ended, 1, 30'000)) != 1) {
     base::fail("stream program {} of {} outlived SIGKILL", program, vm.name());
   }
 }

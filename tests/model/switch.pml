@@ -1,7 +1,7 @@
 /* The switch, seal and wake-up protocol (src/channel/writer.hpp), for one direction of one connection. Each
  * statement outside `atomic` is one access to shared memory or one system call.
  *
- * The writer sends BYTES numbered bytes, each on the ring or on TCP, and closes. It may be killed at any point.
+ * The writer sends up to BYTES numbered bytes, each on the ring or on TCP, and closes. It may be killed at any point.
  * The reader waits on the futex or, with -DDOORBELL, on its bell and socket as an event loop does. At any point
  * the agent may seal and wake, after which the memory may be parted. Any process may be delayed without limit,
  * which covers a freeze. No wait has a timeout, so a lost wake-up is an invalid end state.
@@ -41,6 +41,7 @@ bool asleep;  /* on the futex */
 bool bell;
 
 byte counted;  /* writes that have taken effect */
+byte expected;  /* bytes that the reader has had */
 bool killed;
 
 #ifdef BUG_NO_SEAL_CHECK
@@ -111,8 +112,13 @@ active proctype writer() {
 #endif
           atomic { tcp!counted; counted++ }
        fi
-    :: else -> break
+    :: true -> break
     od;
+    /* It may wait for the reader first, so that its close cannot make up for a lost wake-up. */
+    if
+    :: skip; expected == counted
+    :: skip
+    fi;
     W.sealed = true;
     notify_of_tcp()
   } unless { killed };
@@ -120,7 +126,7 @@ active proctype writer() {
 }
 
 active proctype reader() {
-  byte written, run_number, consumed, taken, expected, value;
+  byte written, run_number, consumed, taken, value;
   bool armed, sealed;
 arm:
   load_tail(R);
