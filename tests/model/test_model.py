@@ -11,7 +11,7 @@ LONG = bool(os.environ.get("NEARWIRE_LONG"))
 SIZES = {"switch": f"BYTES={5 if LONG else 3}", "pairing": f"DISTURBANCES={5 if LONG else 3}"}
 
 
-def search(folder, model, *defines):
+def search(folder, model, *defines, deadlocks=True):
     """Returns the verifier's output."""
     options = [f"-D{define}" for define in (SIZES[model], *defines)]
     for command in (
@@ -19,7 +19,8 @@ def search(folder, model, *defines):
         ["cc", "-O1", "-w", "-DSAFETY", "-DCOLLAPSE", "-DMEMLIM=16384", "-o", "pan", "pan.c"],
     ):
         subprocess.run(command, cwd=folder, check=True)
-    return subprocess.run(["./pan", "-m100000"], cwd=folder, capture_output=True, text=True).stdout
+    verifier = ["./pan", "-m100000", *([] if deadlocks else ["-E"])]
+    return subprocess.run(verifier, cwd=folder, capture_output=True, text=True).stdout
 
 
 @pytest.mark.parametrize("model", [["switch"], ["switch", "DOORBELL"], ["pairing"]], ids="-".join)
@@ -48,4 +49,5 @@ def test_no_state_breaks_a_promise(tmp_path, model):
     ],
 )
 def test_a_planted_bug_is_found(tmp_path, model, bug, symptom):
-    assert f"pan:1: {symptom}" in search(tmp_path, *model, f"BUG_{bug}")
+    output = search(tmp_path, *model, f"BUG_{bug}", deadlocks=symptom == "invalid end state")
+    assert f"pan:1: {symptom}" in output
