@@ -60,6 +60,19 @@ Links fabric_of(const Site& site) {
   return Links(site.netns(Site::kFabric));
 }
 
+// Sets them in this thread's namespace, through a procfs that lives no longer than the call. In the
+// machine's, every namespace that ever looked leaves entries of the same names in one hash chain, which each
+// look walks.
+void set_sysctls(Sysctls sysctls) {
+  const base::Descriptor context(base::check(fsopen("proc", FSOPEN_CLOEXEC), "opening procfs"));
+  base::check(fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0), "making a procfs");
+  const base::Descriptor proc(base::check(fsmount(context.get(), FSMOUNT_CLOEXEC, 0), "mounting a procfs"));
+  for (const auto& [name, value] : sysctls) {
+    const std::filesystem::path file = fmt::format("/proc/self/fd/{}/sys/net/{}", proc.get(), name);
+    if (exists(file)) base::write_file(file, value);  // those for bridges come with an optional module
+  }
+}
+
 void drop_netns(const std::filesystem::path& path) {
   umount2(path.c_str(), MNT_DETACH);  // fails if it was never mounted, and otherwise so does the removal
   std::filesystem::remove(path);
@@ -71,10 +84,7 @@ Links make_netns(const std::filesystem::path& path, Sysctls sysctls, const std::
   base::in_netns(base::open_file(parent, O_RDONLY).get(), [&] {
     base::check(unshare(CLONE_NEWNET), "making a network namespace for {}", path.filename().string());
     base::check(mount(kOwnNetns, path.c_str(), nullptr, MS_BIND, nullptr), "mounting {}", path.string());
-    for (const auto& [name, value] : sysctls) {
-      const std::filesystem::path file = std::filesystem::path("/proc/sys/net") / name;
-      if (exists(file)) base::write_file(file, value);  // those for bridges come with an optional module
-    }
+    set_sysctls(sysctls);
   });
   Links links(path);
   links.set_up("lo", true);
