@@ -111,7 +111,7 @@ class Stream {
  public:
   Stream(int from, int to, bool by_epoll)
       : reader_([=] { check(to, by_epoll); }), writer_([from](const std::stop_token& stop) {
-          for (uint64_t offset = 0; !stop.stop_requested(); offset += 3000)
+          for (uint64_t offset = 0; !stop.stop_requested() && !testing::Test::HasFailure(); offset += 3000)
             put_at_once(from, pattern(3000, offset));
           shutdown(from, SHUT_WR);
         }) {}
