@@ -89,11 +89,10 @@ void Door::hear(Callers::iterator caller) {
   }
   base::Descriptor socket(caller->socket.release());
   callers_.erase(caller);
-  if (std::holds_alternative<wire::Hello>(request)) {
-    greet(socket, descriptors);
-  } else if (std::holds_alternative<wire::HandBack>(request)) {
-    handlers_.hand_back(std::move(socket), std::move(descriptors[0]), std::move(descriptors[1]));
+  if (std::holds_alternative<wire::HandBack>(request)) {
+    return handlers_.hand_back(std::move(socket), std::move(descriptors[0]), std::move(descriptors[1]));
   }
+  if (std::holds_alternative<wire::Hello>(request)) greet(socket, descriptors);
   descriptors.push_back(std::move(socket));
   std::erase_if(descriptors, [](const base::Descriptor& descriptor) { return !descriptor; });
   vm_.discard(std::move(descriptors));

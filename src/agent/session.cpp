@@ -94,8 +94,8 @@ void Session::handle_request() {
   take_turn();
 }
 
-void Session::enqueue(std::span<const std::byte> message, Enclosures enclosures) {
-  Letter& letter = outbox_.emplace_back(Letter{{}, message.size(), std::move(enclosures)});
+void Session::enqueue(std::span<const std::byte> message, const Enclosures& enclosures) {
+  Letter& letter = outbox_.emplace_back(Letter{{}, message.size(), enclosures});
   std::ranges::copy(message, letter.bytes.begin());
   letters_.add(1);
   if (outbox_.size() == 1) flush();

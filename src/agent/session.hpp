@@ -50,8 +50,8 @@ class Session : public std::enable_shared_from_this<Session> {
   [[nodiscard]] bool has_ended();
 
   template <typename Message>
-  void send(const Message& message, Enclosures enclosures = {}) {
-    enqueue(std::as_bytes(std::span(&message, 1)), std::move(enclosures));
+  void send(const Message& message, const Enclosures& enclosures = {}) {
+    enqueue(std::as_bytes(std::span(&message, 1)), enclosures);
   }
   void announce_seal();
 
@@ -78,7 +78,7 @@ class Session : public std::enable_shared_from_this<Session> {
   void await_request();
   void take_turn();
   void handle_request();
-  void enqueue(std::span<const std::byte> message, Enclosures enclosures);
+  void enqueue(std::span<const std::byte> message, const Enclosures& enclosures);
   void flush();
 
   Vm& vm_;
