@@ -18,6 +18,7 @@ function(add_pytest name file)
   set_tests_properties(${name} PROPERTIES
     PROCESSORS ${arg_PROCESSORS}
     TIMEOUT ${limit}
+    COST ${limit}  # The longest start first.
     SKIP_RETURN_CODE 77
     ENVIRONMENT "NEARWIRE_BUILD=${CMAKE_BINARY_DIR};${arg_ENVIRONMENT}")
 endfunction()
