@@ -31,8 +31,8 @@ void mark_ended(const Lab& lab, Vm vm, State state) {
 void destroy(const Lab& lab, Vm vm) {
   const Cgroup cgroup(lab.cgroup(vm.name()));
   cgroup.begin_freeze();
+  Cgroup(lab.anchor_cgroup(vm)).destroy();  // it has no socket, and links may wait long for the kernel's lock
   network::remove_vm(lab, vm);
-  Cgroup(lab.anchor_cgroup(vm)).destroy();
   cgroup.kill();
   cgroup.thaw();
 }
@@ -149,11 +149,11 @@ Crash crash(const Lab& lab, Host host) {
     const Lock lock = lab.lock(host);
     lab.running(host);
     done.vms = vms_that_die_with(lab, host);
-    done.at = std::chrono::system_clock::now();
     lab.save(host, {.state = State::kCrashed});
     Cgroup(lab.cgroup(host.name())).begin_freeze();
     for (const Vm vm : done.vms) Cgroup(lab.cgroup(vm.name())).begin_freeze();
     network::set_uplink(lab, host, false);
+    done.at = std::chrono::system_clock::now();
   }
   Cgroup(lab.cgroup(host.name())).kill();
   for (const Vm vm : done.vms) {

@@ -20,7 +20,7 @@ void stop(const Lab& lab, Vm vm);
 void stop(const Lab& lab, Host host);
 
 struct Crash {
-  std::chrono::system_clock::time_point at;  // just before the victims fell silent
+  std::chrono::system_clock::time_point at;  // when a VM was frozen for good, or a host cut off
   std::vector<Vm> vms;
 };
 
