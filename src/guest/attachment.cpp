@@ -158,7 +158,7 @@ uint32_t leave_slot(Socket& socket, channel::Slot& slot, Cause cause) {
 
 void open_incoming(Socket& socket) {
   TcpCount& tcp = socket.in.tcp;
-  if (tcp.calls != 0) return;
+  if (tcp.calls != 0 || socket.out.sleeping_calls.load() != 0) return;
   // FIONREAD stops at an urgent mark, so the count would be too high.
   if (!tcp.known && socket.blind_pollers.load() == 0 &&
       (poll_now(socket.descriptor, POLLPRI) & POLLPRI) == 0) {

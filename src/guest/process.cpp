@@ -93,6 +93,7 @@ void forget_parent() {
     socket.in.lock.forget_holder();
     socket.out.lock.forget_holder();
     reset(socket.blind_pollers, 0U);
+    reset(socket.out.sleeping_calls, 0U);
     if (socket.in.tcp.calls + socket.out.tcp.calls == 0) continue;
     socket.in.tcp = socket.out.tcp = {};
     socket.out.tcp_under_way = 0;

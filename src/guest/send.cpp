@@ -74,6 +74,7 @@ class Transmission {
       if (!write_kernel_at_once()) return Next::kReturn;
       return Next::kAwaitKernel;
     }
+    socket_.out.sleeping_calls.fetch_add(1);
     if (residue != nullptr) residue->sends_in_kernel.fetch_add(1);
     begin_kernel_call(0);
     return Next::kKernel;
@@ -224,6 +225,7 @@ class Transmission {
     const OnExit counted([&] {
       const Locked locked(socket_.out.lock);
       end_kernel_call(result);
+      socket_.out.sleeping_calls.fetch_sub(1);
       if (Residue* residue = socket_.residue.load()) residue->sends_in_kernel.fetch_sub(1);
     });
     result = front::block(call_);

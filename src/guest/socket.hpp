@@ -58,6 +58,9 @@ struct alignas(64) Socket : File {
     channel::Writer ring;
     TcpCount tcp;
     uint64_t tcp_under_way;  // bytes that those calls may yet send
+    // Those calls that may sleep in the kernel. No hand-back can be made then, so the other ring stays
+    // unarmed.
+    Atomic<uint32_t> sleeping_calls;
     Pacing pacing;
   } out;
 
