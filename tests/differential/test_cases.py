@@ -18,7 +18,7 @@ STATES = ["kernel", "tcp", "rings", "sealed", "spilled", "migrating"]
 
 
 def run_cases(make_lab, program, state, patterns=PATTERNS, left_out="KnownDifference.*", shards=SHARDS):
-    labs = [make_lab(2, 1) for _ in range(shards)]
+    lab = make_lab(2, shards)
     selection = ":".join(f"{pattern}/{state}_v?" for pattern in patterns) + f"-{left_out}"
 
     def run_shard(shard):
@@ -28,9 +28,9 @@ def run_cases(make_lab, program, state, patterns=PATTERNS, left_out="KnownDiffer
         command = [TEST_BIN / program, f"--gtest_filter={selection}", "--gtest_brief=1"]
 
         def start(stdin):
-            return labs[shard].start("vm0", *command, plain=state == "kernel", env=env, stdin=stdin)
+            return lab.start(f"vm{shard}", *command, plain=state == "kernel", env=env, stdin=stdin)
 
-        return serve_migrations(labs[shard], start, lambda _: "vm0")
+        return serve_migrations(lab, start, lambda _: f"vm{shard}")
 
     runs = in_shards(run_shard, shards)
     failures = "".join(run.output() for run in runs if run.returncode != 0)

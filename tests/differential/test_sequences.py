@@ -15,37 +15,37 @@ from harness import TEST_BIN, Process
 from mover import SHARDS, in_shards, serve_migrations
 
 COUNT = int(os.environ.get("NEARWIRE_SEQUENCES", "2000"))
-VMS = ["vm0", "vm1"]
 
 
-def acknowledge_at_once(lab):
+def acknowledge_at_once(lab, vms):
     """Delayed ACKs would make some answers depend on a timer."""
-    for vm, peer in (VMS, reversed(VMS)):
+    for vm, peer in (vms, reversed(vms)):
         for address in (lab.addr(peer), lab.addr(peer, ipv6=True)):
             lab.run(vm, "ip", "route", "add", address, "dev", "eth0", "quickack", "1", plain=True)
 
 
-def run_driver(lab, seed, count):
-    acknowledge_at_once(lab)
+def run_driver(lab, shard, seed, count):
+    vms = [f"vm{2 * shard}", f"vm{2 * shard + 1}"]
+    acknowledge_at_once(lab, vms)
     ends = []
     for plain in (True, False):
-        for vm in VMS:
+        for vm in vms:
             ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
             with theirs:
                 lab.start(vm, TEST_BIN / "differential_end", plain=plain, stdin=theirs)
             ends.append(ours)
     numbers = [end.fileno() for end in ends]
-    addresses = [lab.addr("vm1"), lab.addr("vm1", ipv6=True)]
+    addresses = [lab.addr(vms[1]), lab.addr(vms[1], ipv6=True)]
     command = [TEST_BIN / "differential_driver", *addresses, *map(str, numbers)]
     env = os.environ | {"RC_PARAMS": f"seed={seed} max_success={count} max_size=80"}
     start = functools.partial(Process, command, env=env, pass_fds=numbers)
-    return serve_migrations(lab, start, VMS.__getitem__)
+    return serve_migrations(lab, start, vms.__getitem__)
 
 
 def test_sequences_give_the_kernels_answers(make_lab):
     seed = int(os.environ.get("NEARWIRE_SEED", random.randrange(2**32)))
-    labs = [make_lab(2, 2) for _ in range(SHARDS)]
-    drivers = in_shards(lambda shard: run_driver(labs[shard], seed + shard, -(-COUNT // SHARDS)))
+    lab = make_lab(2, 2 * SHARDS)
+    drivers = in_shards(lambda shard: run_driver(lab, shard, seed + shard, -(-COUNT // SHARDS)))
     if failed := [driver.output() for driver in drivers if driver.returncode != 0]:
         pytest.fail(f"NEARWIRE_SEED={seed} NEARWIRE_SHARDS={SHARDS}\n" + "\n".join(failed), pytrace=False)
     totals = collections.Counter()

@@ -18,7 +18,8 @@ namespace nearwire::differential {
 namespace {
 
 constexpr int kAnswerLimitMs = 30'000;
-constexpr int kMostExchanges = 5000;
+using Clock = std::chrono::steady_clock;
+constexpr std::chrono::seconds kRingsLimit{10};
 
 // One packet, so that a peer that resets on arriving data cannot cut the write short.
 constexpr uint32_t kOnePacket = 1000;
@@ -41,6 +42,7 @@ class Driver {
   }
 
   void check(bool ipv6, const std::vector<Step>& steps) {
+    log_.str("");
     connect(ipv6);
     rejoin();
     log_.str("");
@@ -79,6 +81,12 @@ class Driver {
       _exit(1);
     }
     return answer;
+  }
+
+  // The first is printed at once, since one that depends on timing is lost in shrinking.
+  void fail() {
+    if (!std::exchange(has_failed_, true)) std::cout << "First difference:\n" << log_.str() << std::endl;
+    RC_FAIL(log_.str());
   }
 
   void connect(bool ipv6) {
@@ -144,7 +152,7 @@ class Driver {
       log_ << "  but Nearwire gave " << Outcome{nearwire.result}
            << (nearwire.digest != kernel.digest ? ", other bytes" : "") << ", SIGPIPEs " << nearwire.sigpipes
            << " for " << kernel.sigpipes;
-      RC_FAIL(log_.str());
+      fail();
     }
     const long count = std::max(kernel.result, 0L);
     if (sends) from_[step.end].sent += count;
@@ -185,7 +193,7 @@ class Driver {
     drain(0);
     drain(1);
     const std::string before = log_.str();
-    for (int exchanges = 0; exchanges < kMostExchanges; ++exchanges) {
+    for (const auto limit = Clock::now() + kRingsLimit; Clock::now() < limit;) {
       int on_rings = 0;
       for (uint8_t end = 0; end < 2; ++end) {
         on_rings += static_cast<int>(compare({Action::kSend, end, 0, 1}).ring_bytes);
@@ -195,12 +203,14 @@ class Driver {
       log_ << "(exchanges of one byte)\n";
       if (on_rings == 2) return;
     }
-    RC_FAIL(log_.str() + "the connection did not move to rings");
+    log_ << "the connection did not move to rings";
+    fail();
   }
 
   int ends_[2][2]{};  // plain, then under Nearwire; each a client and a server
   long ports_[2]{};
   in6_addr addresses_[2]{};
+  bool has_failed_ = false;
   bool apart_ = false;
   bool undisturbed_ = true;  // no step so far may keep the connection on TCP for good
   Direction from_[2];
