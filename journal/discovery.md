@@ -68,3 +68,14 @@ mount table, and rtnetlink inside each namespace for its addresses.
 
 This is off by default. A discovered namespace chooses its own addresses, and nothing says which network it is
 on, so it is only as trustworthy as whoever is root in it. An address that two namespaces claim belongs to neither.
+
+## Who else holds the socket
+
+After a fork, a socket may use rings only if one process is left holding it. The kernel does not publish a file's
+count of references, so the agent walks `/proc`, twice, until no process has been born that could be one more holder.
+
+At first each round listed the whole machine again, and any process that had just ended anywhere called for another
+round. A forked PostgreSQL backend took over 100 ms to pair. Now the machine is listed once, and later rounds look
+only at the ids given out since. With about 2,000 processes on busy cores, the median of 100 searches fell from 54
+and 64 ms to 29 and 23 ms. Remembering other namespaces' processes between searches would save most of the rest, and
+was not done: a process can enter a VM at any time, and a missed holder loses bytes.

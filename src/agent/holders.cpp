@@ -1,12 +1,14 @@
 // /proc is no snapshot. A descriptor can hide from one walk by moving to a process that was already visited
-// or not yet listed, or by sitting in a Unix socket's queue. So a walk goes on until a fresh listing shows no
-// new process, a queued descriptor counts as a holder of everything, and two walks must agree.
+// or not yet listed, or by sitting in a Unix socket's queue. So a walk goes on until no process has been
+// born that might be one more, a queued descriptor counts as a holder of everything, and two walks must
+// agree.
 #include "agent/holders.hpp"
 
 #include <fmt/format.h>
 #include <sys/un.h>
 
 #include <cstring>
+#include <limits>
 #include <map>
 #include <set>
 #include <unordered_set>
@@ -19,7 +21,7 @@ namespace {
 
 using wire::Reason;
 
-constexpr int kMostListings = 16;
+constexpr int kMostRounds = 64;
 constexpr int kWalks = 2;
 
 bool is_session(const base::Descriptor& socket) {
@@ -47,14 +49,50 @@ bool has_io_uring(const Process& process, bool among_descriptors) {
   return found;
 }
 
+// The processes of one network namespace. The whole machine is listed once, and after that only the ids that
+// have been given out since.
+class Residents {
+ public:
+  explicit Residents(ino_t netns) : netns_(netns) {}
+
+  [[nodiscard]] const std::set<pid_t>& tasks() const { return tasks_; }
+
+  // True if it met a task that may since have had a child in the namespace.
+  bool update() {
+    const pid_t before = std::exchange(newest_, newest_task());
+    bool met = false;
+    if (newest_ < before) {
+      for (const pid_t pid : all_processes()) met |= consider(pid);
+    } else {
+      for (pid_t task = before + 1; task <= newest_; ++task) met |= consider(task);
+    }
+    return met;
+  }
+
+ private:
+  bool consider(pid_t task) {
+    const auto located = locate(task);
+    if (!located) return true;
+    if (located->netns != netns_) return false;
+    if (const auto process = locate(Process(located->task).thread_group())) tasks_.insert(process->task);
+    return true;
+  }
+
+  ino_t netns_;
+  pid_t newest_ = std::numeric_limits<pid_t>::max();
+  std::set<pid_t> tasks_;
+};
+
 // Counts the descriptors of some sockets, named as in /proc/PID/fd.
 class Walk {
  public:
-  Walk(ino_t netns, const std::set<std::string>& sockets, const std::set<pid_t>& offerers) {
+  Walk(Residents& residents, const std::set<std::string>& sockets, const std::set<pid_t>& offerers) {
     for (const auto& socket : sockets) holders_[socket];
     for (const pid_t pid : offerers) visit_with_descendants(pid);
-    for (int listing = 0; !conclusive_ && listing < kMostListings; ++listing)
-      conclusive_ = !visit_unseen(netns);
+    for (int round = 0; !conclusive_ && round < kMostRounds; ++round) {
+      for (const pid_t task : residents.tasks()) visit_with_descendants(task);
+      conclusive_ = !residents.update();
+    }
     for (const pid_t pid : offerers) {
       for (pid_t above = Process(pid).parent(); above > 1; above = Process(above).parent()) {
         if (visited_.insert(above).second) count(Process(above), false);
@@ -68,19 +106,6 @@ class Walk {
   }
 
  private:
-  // True if it met a process that may since have had a child in the namespace.
-  bool visit_unseen(ino_t netns) {
-    bool again = false;
-    for (const pid_t pid : all_processes()) {
-      if (!listed_.insert(pid).second) continue;
-      const auto located = locate(pid);
-      if (located && located->netns != netns) continue;
-      again = true;
-      if (located) visit_with_descendants(located->task);
-    }
-    return again;
-  }
-
   void visit_with_descendants(pid_t first) {
     for (std::vector<pid_t> pending{first}; !pending.empty();) {
       const pid_t pid = pending.back();
@@ -103,7 +128,6 @@ class Walk {
   }
 
   std::map<std::string, std::map<pid_t, uint32_t>, std::less<>> holders_;
-  std::unordered_set<pid_t> listed_;
   std::unordered_set<pid_t> visited_;
   bool conclusive_ = false;
   bool in_flight_ = false;
@@ -126,6 +150,7 @@ std::vector<Reason> inspect_holders(ino_t netns, const std::vector<HolderQuery>&
       doubtful[i] = fmt::format("socket:[{}]", socket ? socket->inode : 0);
     }
   }
+  Residents residents(netns);
   for (int round = 0; round < kWalks && !doubtful.empty(); ++round) {
     std::set<std::string> sockets;
     std::set<pid_t> offerers;
@@ -133,7 +158,7 @@ std::vector<Reason> inspect_holders(ino_t netns, const std::vector<HolderQuery>&
       sockets.insert(socket);
       offerers.insert(queries[i].pid);
     }
-    const Walk walk(netns, sockets, offerers);
+    const Walk walk(residents, sockets, offerers);
     for (const auto& [i, socket] : doubtful) {
       if (!walk.held_alone(socket, queries[i])) verdicts[i] = Reason::kShared;
     }

@@ -11,6 +11,8 @@
 #include <charconv>
 #include <sstream>
 
+#include "base/files.hpp"
+
 namespace nearwire::agent {
 namespace {
 
@@ -47,6 +49,11 @@ std::optional<Located> locate_task(pid_t task) {
 
 std::vector<pid_t> all_processes() {
   return numbers_in(open_at(AT_FDCWD, "/proc"));
+}
+
+pid_t newest_task() {
+  const std::string load = base::read_file("/proc/loadavg");
+  return std::stoi(load.substr(load.rfind(' ')));
 }
 
 std::optional<Located> locate(pid_t pid) {
@@ -104,13 +111,11 @@ void Process::each_descriptor(const std::function<void(int, std::string_view)>& 
   }
 }
 
-pid_t Process::parent() const {
-  const std::string stat = read("stat");
-  std::istringstream fields(stat.substr(stat.rfind(')') + 1));
-  char state = 0;
-  pid_t parent = 0;
-  fields >> state >> parent;
-  return parent;
+pid_t Process::status_field(const char* name) const {
+  const std::string status = read("status");
+  const std::string label = fmt::format("\n{}:", name);
+  const size_t field = status.find(label);
+  return field == std::string::npos ? 0 : std::stoi(status.substr(field + label.size()));
 }
 
 std::vector<pid_t> Process::children() const {

@@ -16,6 +16,8 @@
 namespace nearwire::agent {
 
 std::vector<pid_t> all_processes();
+// The id of the newest process or thread. Ids rise until they wrap around.
+pid_t newest_task();
 
 // A process that is not a zombie. `task` is its id, or that of a live thread if its first thread has ended.
 struct Located {
@@ -45,7 +47,9 @@ class Process {
   [[nodiscard]] std::optional<Socket> socket_at(int descriptor) const;
   // `visit` gets each descriptor and its link's text, such as "socket:[17]".
   void each_descriptor(const std::function<void(int, std::string_view)>& visit) const;
-  [[nodiscard]] pid_t parent() const;
+  // These are 0 if it has ended.
+  [[nodiscard]] pid_t parent() const { return status_field("PPid"); }
+  [[nodiscard]] pid_t thread_group() const { return status_field("Tgid"); }
   [[nodiscard]] std::vector<pid_t> children() const;
 
   // The memfds whose start it maps shared, and whose names begin with "nearwire-".
@@ -56,6 +60,8 @@ class Process {
   [[nodiscard]] base::Descriptor borrow(int descriptor) const;
 
  private:
+  [[nodiscard]] pid_t status_field(const char* name) const;
+
   pid_t pid_;
   base::Descriptor folder_;
   mutable base::Descriptor pidfd_;  // opened by the first `borrow`

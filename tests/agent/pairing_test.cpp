@@ -137,6 +137,30 @@ TEST_F(Pairing, ASocketIsSharedUntilTheChildHasGone) {
   EXPECT_TRUE(pair(client, server, connection, Offer::kMayBeShared));
 }
 
+TEST_F(Pairing, ASocketIsSharedWhileItHopsFromOrphanToOrphan) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe2(ends.data(), O_NONBLOCK), 0);
+  const base::Descriptor watched(ends[0]);
+  base::Descriptor keep_going(ends[1]);
+  const pid_t child = fork();
+  if (child == 0) {
+    keep_going.reset();
+    for (char byte = 0; read(watched.get(), &byte, 1) != 0;) {
+      usleep(1000);
+      if (fork() > 0) break;
+    }
+    _exit(0);
+  }
+  waitpid(child, nullptr, 0);
+  server.offer(connection.server);
+  for (int round = 0; round < 50; ++round) {
+    client.refusals.clear();
+    client.offer(connection.client, Offer::kMayBeShared);
+    ASSERT_TRUE(attend_until(client, server, [&] { return client.has_answer(connection.client); }));
+    ASSERT_EQ(client.refusals[connection.client.get()], Reason::kShared);
+  }
+}
+
 TEST_F(Pairing, ASocketIsSharedWhileItIsInFlight) {
   std::array<int, 2> ends{};
   ASSERT_EQ(socketpair(AF_UNIX, SOCK_DGRAM, 0, ends.data()), 0);
