@@ -56,7 +56,8 @@ void Workload::launch(lab::Vm vm, bool plain, const std::vector<std::string>& co
   if (plain) words.insert(words.begin() + 3, "--plain");
   words.insert(words.end(), command.begin(), command.end());
   const auto path = settings_.folder / "logs" / fmt::format("{}.{}", vm.name(), log);
-  lab::start_daemon(words, lab_.cgroup(vm.name()),
+  // Born in a VM that is being frozen, the child would hold every lock that this process's threads hold.
+  lab::start_daemon(words, lab_.cgroup(lab::Site::kHypervisor),
                     base::open_file(path, O_WRONLY | O_CREAT | O_APPEND).get());
 }
 
@@ -68,6 +69,8 @@ void Workload::start(lab::Vm vm) {
             std::to_string(settings_.larkspur_connections), "--rate", std::to_string(settings_.larkspur_rate),
             "--reconnect"},
            "larkspur");
+    if (!lab::wait_until(30s, [&] { return find(vm, topology()) != 0; }))
+      base::fail("Larkspur did not start in {}", vm.name());
   }
   for (int program = 0; program < settings_.programs; ++program) start_stream(vm, program);
 }
