@@ -13,28 +13,56 @@ namespace {
 constexpr size_t kMostSites = 16384;  // glibc has about 550
 constexpr size_t kLongestCode = 1UL << 30;
 
-__m128i equal(__m128i bytes, uint8_t value) {
-  return _mm_cmpeq_epi8(bytes, _mm_set1_epi8(static_cast<char>(value)));
+// Nearly all long jumps stay within their function, and lead less far than this.
+constexpr uint32_t kNear = (64 << 10) + 256;
+constexpr uint32_t kLongJump = 6;  // bytes, from the one before `jmp` or the first of `jcc`
+
+// For each of 16 addresses, the byte at some distance.
+__m128i load(const uint8_t* addresses, int distance) {
+  return _mm_loadu_si128(reinterpret_cast<const __m128i*>(addresses + distance));
 }
 
-// Calls `visit` with the offset of each pair of adjacent bytes that `match` picks out.
+__m128i repeat(uint8_t value) {
+  return _mm_set1_epi8(static_cast<char>(value));
+}
+
+__m128i equal(__m128i bytes, uint8_t value) {
+  return _mm_cmpeq_epi8(bytes, repeat(value));
+}
+
+constexpr auto kSystemCalls = [](const uint8_t* at) {
+  return equal(load(at, 0), 0x0f) & equal(load(at, 1), 0x05);
+};
+
+constexpr auto kLongJumps = [](const uint8_t* at) {
+  return equal(load(at, 1), 0xe9) | (equal(load(at, 0), 0x0f) & equal(load(at, 1) & repeat(0xf0), 0x80));
+};
+
+// Those whose displacement does not end in 0000 or FFFF.
+constexpr auto kFarJumps = [](const uint8_t* at) {
+  const __m128i sign = _mm_cmplt_epi8(load(at, 5), _mm_setzero_si128());
+  return _mm_andnot_si128(_mm_cmpeq_epi8(load(at, 4), sign) & _mm_cmpeq_epi8(load(at, 5), sign),
+                          kLongJumps(at));
+};
+
+// Calls `visit` with each offset that `match` picks out, from `begin` to at least `end`.
 template <typename Match, typename Visit>
-void for_each_pair(Code code, Match match, Visit visit) {
+void for_each_match(Code code, size_t begin, size_t end, Match match, Visit visit) {
   constexpr size_t kStep = 64;
-  const auto scan = [&](const uint8_t* bytes, size_t base) {
+  uint8_t last[kStep + kLongJump];
+  for (size_t base = begin; base < std::min(end, code.size()); base += kStep) {
+    const uint8_t* bytes = &code[base];
+    if (base + sizeof(last) > code.size()) {
+      std::fill(std::copy(bytes, code.data() + code.size(), last), std::end(last), 0);
+      bytes = last;
+    }
     uint64_t found = 0;
+#pragma GCC unroll 4
     for (size_t part = 0; part < kStep; part += sizeof(__m128i)) {
-      const __m128i first = _mm_loadu_si128(reinterpret_cast<const __m128i*>(bytes + part));
-      const __m128i second = _mm_loadu_si128(reinterpret_cast<const __m128i*>(bytes + part + 1));
-      found |= static_cast<uint64_t>(_mm_movemask_epi8(match(first, second))) << part;
+      found |= static_cast<uint64_t>(_mm_movemask_epi8(match(bytes + part))) << part;
     }
     for (; found != 0; found &= found - 1) visit(static_cast<uint32_t>(base + __builtin_ctzl(found)));
-  };
-  size_t base = 0;
-  for (; base + kStep < code.size(); base += kStep) scan(&code[base], base);
-  uint8_t last[kStep + 1] = {};
-  std::copy(code.begin() + static_cast<long>(base), code.end(), last);
-  scan(last, base);
+  }
 }
 
 }  // namespace
@@ -52,9 +80,7 @@ Sites::Sites(Code code)
       work_(static_cast<Workspace*>(guest::map_private(workspace_size()))),
       complete_(work_ != nullptr && code.size() <= kLongestCode) {
   if (!complete_) return;
-  for_each_pair(
-      code_, [](__m128i first, __m128i second) { return equal(first, 0x0f) & equal(second, 0x05); },
-      [this](uint32_t offset) { consider(offset); });
+  for_each_match(code_, 0, code_.size(), kSystemCalls, [this](uint32_t offset) { consider(offset); });
 }
 
 Sites::~Sites() {
@@ -76,28 +102,26 @@ void Sites::consider(uint32_t offset) {
     complete_ = false;
     return;
   }
-  if (count_ == 0) find_long_jumps();
+  find_long_jumps(offset);
   Site& site = work_->sites[count_++];
   site = {.offset = offset};
   if (verdict == Listing::Verdict::kSystemCall) work_->listing.plan(site, free_from_, work_->landings());
   free_from_ = offset + kSystemCallLength + site.after;
 }
 
-// Takes any bytes that look like `jmp rel32` or `jcc rel32` for one. A mistake only costs a site some room.
-void Sites::find_long_jumps() {
-  const auto is_jump = [](__m128i first, __m128i second) {
-    const __m128i high_nibble = second & _mm_set1_epi8(static_cast<char>(0xf0));
-    return equal(second, 0xe9) | (equal(first, 0x0f) & equal(high_nibble, 0x80));
+// Marks what can land near `site`. Any bytes that look like `jmp rel32` or `jcc rel32` are taken for one,
+// since a mistake only costs a site some room.
+void Sites::find_long_jumps(uint32_t site) {
+  const auto mark = [code = code_, landings = work_->landings()](uint32_t offset) {
+    uint32_t target = 0;
+    if (offset + kLongJump > code.size()) return;
+    __builtin_memcpy(&target, &code[offset + kLongJump - sizeof(target)], sizeof(target));
+    target += offset + kLongJump;
+    if (target < code.size()) landings[target / 8] |= 1U << (target % 8);
   };
-  constexpr uint32_t kDisplacement = sizeof(uint32_t);
-  if (code_.size() <= kDisplacement) return;
-  for_each_pair(code_.first(code_.size() - kDisplacement), is_jump,
-                [code = code_, landings = work_->landings()](uint32_t offset) {
-                  uint32_t target = 0;
-                  __builtin_memcpy(&target, &code[offset + 2], kDisplacement);
-                  target += offset + 2 + kDisplacement;
-                  if (target < code.size()) landings[target / 8] |= 1U << (target % 8);
-                });
+  if (count_ == 0) for_each_match(code_, 0, code_.size(), kFarJumps, mark);
+  for_each_match(code_, std::max(searched_, site - std::min(site, kNear)), site + kNear, kLongJumps, mark);
+  searched_ = site + kNear;
 }
 
 }  // namespace nearwire::raw

@@ -48,12 +48,13 @@ class Sites {
 
   [[nodiscard]] size_t workspace_size() const;
   void consider(uint32_t offset);
-  void find_long_jumps();
+  void find_long_jumps(uint32_t site);
 
   Code code_;
   Workspace* work_;
   size_t count_ = 0;
   uint32_t free_from_ = 0;  // the end of the last site's room
+  uint32_t searched_ = 0;   // for long jumps that stay near, up to here
   bool complete_;
 };
 

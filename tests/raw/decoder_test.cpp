@@ -142,12 +142,13 @@ TEST(Sites, FollowTheNumberThroughARegister) {
 
 TEST(Sites, LeaveBranchTargetsInPlace) {
   const Bytes call = {0xb8, 39, 0, 0, 0, 0x0f, 0x05, 0x48, 0x89, 0xc7};
-  const Bytes short_jump = {0xeb, 0xf9};
-  const Bytes long_jump = {0xe9, 0xca, 0xfe, 0xff, 0xff};
-  for (const Bytes& jump : {short_jump, long_jump}) {  // each leads straight to the `syscall`
+  for (const int32_t gap : {0, 300, 65'500, 65'530, 200'000}) {  // to a jump straight to the `syscall`
     Bytes code = call;
-    if (jump == long_jump) code.resize(code.size() + 300, 0x90);
-    code.insert(code.end(), jump.begin(), jump.end());
+    code.resize(code.size() + gap, 0x90);
+    code.push_back(gap == 0 ? 0xeb : 0xe9);
+    const int width = gap == 0 ? 1 : 4;
+    const int32_t distance = 5 - static_cast<int32_t>(code.size()) - width;
+    for (int byte = 0; byte < width; ++byte) code.push_back(distance >> (8 * byte));
     const auto sites = sites_in(code);
     ASSERT_EQ(sites.size(), 1U);
     EXPECT_EQ(sites[0].number, Site::kAnyNumber);
