@@ -1,8 +1,7 @@
 # The raw front end
 
 [where-to-intercept.md](where-to-intercept.md) says why Go and static programs have their `syscall`
-instructions redirected. This file is about how. The machine was shared and busy, so each time is the best of
-many runs.
+instructions redirected. This file is about how. The machine was shared and busy, so the times are rough.
 
 ## Getting into the process
 
@@ -82,5 +81,7 @@ the assertion that rings carried the bytes showed it.
 
 Decoding around each site twice, once to find it and once to plan it, took 4.6 ms for libc; planning in the
 same pass takes 2.8. Making the whole segment writable and back cost a fifth of the loader's time on Caddy, so
-only the span between the first and last site changes now. What is left is the two scans, which are bound by
-page faults and memory. No cache of results is kept: it would need a place that every user can trust.
+only the span between the first and last site changes now. The scan for long jumps came next: a 49 MB Go program
+has 206,000 things that look like one, and only 13,000 lead further than 64 KiB. Looking for the rest only near
+a site took the whole search from 9.9 to 7.3 ms. That was less than hoped, because the scans are bound by
+memory; prefetching a page ahead made no difference beyond the noise. No cache of results is kept: it would need a place that every user can trust.

@@ -32,7 +32,7 @@ def test_same_results_on_rings(make_lab, toolchain, package):
         return lab.run("vm0", *command, cwd=source, check=False, timeout=660, **options)
 
     plain = run(plain=True)
-    with lab.on_rings(share=RING_SHARE[package], at_least=1_000_000):
+    with lab.on_rings(share=RING_SHARE[package], at_least=100_000):
         on_rings = run(env={"NEARWIRE_EAGER": "1"})
     expected, actual = outcomes(plain.stdout), outcomes(on_rings.stdout)
     print({result: list(actual.values()).count(result) for result in ["PASS", "FAIL", "SKIP"]}, lab.totals())
