@@ -16,6 +16,7 @@ constexpr int kSilentProbeTicks = 5;
 // s.
 constexpr int kCanvassAt = 3;
 constexpr int kAlarmAt = 5;  // and twice more, against loss
+constexpr int kNearlyAt = 9;
 constexpr int kVerdictAt = Detector::kPatience / Detector::kTick;
 
 constexpr Time kMissedAlarms = 400ms;  // an agent held up so long may have lost some
@@ -31,6 +32,10 @@ Detector::Detector(const Endpoint& self) : self_(self), digest_(hash_of_host(sel
 
 void Detector::admit(const Endpoint& host) {
   doubt(host, kAlarmAt);
+}
+
+void Detector::resume(const Endpoint& host) {
+  if (doubts_.contains(host)) doubt(host, kNearlyAt + 1);
 }
 
 void Detector::forget(const Endpoint& host) {
@@ -111,6 +116,14 @@ std::optional<Time> Detector::silent_at(const Endpoint& host) const {
 bool Detector::failing(const Endpoint& host) const {
   const auto found = doubts_.find(host);
   return found != doubts_.end() && found->second.strikes >= kCanvassAt;
+}
+
+std::vector<Endpoint> Detector::nearly_silent() const {
+  std::vector<Endpoint> hosts;
+  for (const auto& [host, state] : doubts_) {
+    if (state.strikes >= kNearlyAt) hosts.push_back(host);
+  }
+  return hosts;
 }
 
 std::vector<Endpoint> Detector::unheard_since(Time time) const {

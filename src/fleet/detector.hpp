@@ -34,6 +34,8 @@ class Detector {
 
   // Starts probing a host that is new to this agent.
   void admit(const Endpoint& host);
+  // `host` was among an earlier agent's `nearly_silent`, so the count goes on where that one stopped.
+  void resume(const Endpoint& host);
   void forget(const Endpoint& host);
   // `host` was alive at `time`. True if that makes it reachable again, or for the first time.
   bool heard(const Endpoint& host, Time time);
@@ -58,6 +60,8 @@ class Detector {
   [[nodiscard]] std::optional<Time> silent_at(const Endpoint& host) const;
   // It is silent, or on the way there.
   [[nodiscard]] bool failing(const Endpoint& host) const;
+  // Those that are silent, or a few rounds from it.
+  [[nodiscard]] std::vector<Endpoint> nearly_silent() const;
   // Those that have not answered since before `time`.
   [[nodiscard]] std::vector<Endpoint> unheard_since(Time time) const;
 

@@ -61,6 +61,7 @@ class Node {
 
   [[nodiscard]] Ruling ruling(const Key& key, Time now, Time silence_from = kNever) const;
   [[nodiscard]] Directory& directory() { return directory_; }
+  [[nodiscard]] Detector& detector() { return detector_; }
   [[nodiscard]] const Counters& counters() const { return counters_; }
   [[nodiscard]] size_t known_hosts() const { return peers_.size(); }
   // Those whose kernels answer and whose agents do not.

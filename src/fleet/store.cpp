@@ -14,13 +14,32 @@ constexpr Time kOrigin{};        // of the steady clock, which lasts as long as 
 
 }  // namespace
 
-Store::Store(std::filesystem::path path, uint64_t boot)
-    : path_(std::move(path)), header_(fmt::format("nearwire-fleet {} {:016x}\n", kVersion, boot)) {}
+Store::Store(const std::filesystem::path& folder, uint64_t boot)
+    : path_(folder / "fleet.records"),
+      suspects_path_(folder / "fleet.suspects"),
+      header_(fmt::format("nearwire-fleet {} {:016x}\n", kVersion, boot)) {}
+
+std::string Store::read(const std::filesystem::path& path) const {
+  const std::string bytes = std::filesystem::exists(path) ? base::read_file(path) : "";
+  return bytes.starts_with(header_) ? bytes.substr(header_.size()) : "";
+}
 
 std::vector<Record> Store::load() const {
-  const std::string bytes = std::filesystem::exists(path_) ? base::read_file(path_) : "";
-  if (!bytes.starts_with(header_)) return {};
-  return decode_records(std::string_view(bytes).substr(header_.size()), kOrigin);
+  return decode_records(read(path_), kOrigin);
+}
+
+std::vector<Endpoint> Store::load_suspects() const {
+  return decode(read(suspects_path_), kOrigin).value_or(Message()).hosts;
+}
+
+void Store::save_suspects(const std::vector<Endpoint>& hosts) try {
+  if (std::exchange(suspects_, hosts) == hosts) return;
+  Message alarm;
+  alarm.kind = Kind::kAlarm;
+  alarm.hosts = hosts;
+  base::replace_file(suspects_path_, header_ + encode(alarm, kOrigin));
+} catch (const std::exception& error) {
+  log::warning("fleet_suspects_not_stored", {{"error", error.what()}});
 }
 
 void Store::save(const std::vector<Record>& changed, const Directory& directory) try {

@@ -11,14 +11,23 @@ namespace nearwire::fleet {
 // cannot say which VMs it had. Losing the file, or its end, costs nothing while other hosts are up.
 class Store {
  public:
-  Store(std::filesystem::path path, uint64_t boot);
+  Store(const std::filesystem::path& folder, uint64_t boot);
 
   [[nodiscard]] std::vector<Record> load() const;
   // Appends, or writes the whole directory anew if the file has grown long. Logs a failure and carries on.
   void save(const std::vector<Record>& changed, const Directory& directory);
 
+  // The hosts that are nearly silent, so that a restart does not put their verdicts off.
+  [[nodiscard]] std::vector<Endpoint> load_suspects() const;
+  void save_suspects(const std::vector<Endpoint>& hosts);
+
  private:
+  // What follows the header, or nothing if the file is not of this boot and version.
+  [[nodiscard]] std::string read(const std::filesystem::path& path) const;
+
   std::filesystem::path path_;
+  std::filesystem::path suspects_path_;
+  std::optional<std::vector<Endpoint>> suspects_;  // as last saved
   std::string header_;
   base::Descriptor file_;
   size_t appended_ = 0;

@@ -49,12 +49,13 @@ class Watch::Worker {
       : identity_(settings),
         crashed_(std::move(crashed)),
         node_(identity_.self, identity_.secret, identity_.seeds, random_number()),
-        store_(state_folder / "fleet.records", identity_.self.boot) {
+        store_(state_folder, identity_.self.boot) {
     if (!identity_.alone) transport_.emplace(identity_.self.endpoint, identity_.secret);
     const Time now = steady_now();
     for (const Record& record : store_.load()) {
       if (!identity_.alone || record.host.boot == identity_.self.boot) node_.learn(record, now);
     }
+    for (const Endpoint& host : store_.load_suspects()) node_.detector().resume(host);
     for (const Record& record : node_.directory().hosted()) {
       if (has_ended(record.anchor)) bury(record.anchor);
     }
@@ -209,6 +210,7 @@ class Watch::Worker {
           [this](const Endpoint& host, Time asked) { node_.echoed(host, asked, steady_now()); });
     }
     node_.tick(steady_now());
+    store_.save_suspects(node_.detector().nearly_silent());
     commit();
   }
 

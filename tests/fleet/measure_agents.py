@@ -10,8 +10,21 @@ import sys
 import time
 from pathlib import Path
 
-from harness import Lab, wait_until
+from harness import PYTHON, Lab, wait_until
 from test_crashes import Partner, fleets, serve
+
+# Prints when a VM's kernel last answered. The lab may wait for a kernel lock before it can cut a link.
+LISTEN = """
+import socket, sys, time
+while True:
+    try:
+        socket.create_connection((sys.argv[1], 1), timeout=0.9)
+    except ConnectionRefusedError:
+        print(time.time(), flush=True)
+        time.sleep(0.01)
+    except OSError:
+        break
+"""
 
 
 def detection_threads(lab):
@@ -40,18 +53,23 @@ def migrate_about(lab):
 
 
 def print_delays(lab, kind):
-    delays = []
+    delays, waits = [], []
     for _ in range(8):
         server = random.choice(list(lab.host_of))
         victim = server if kind == "VM" else lab.host_of[server]
         lab.host_of = {vm: host for vm, host in lab.host_of.items() if victim not in (vm, host)}
         serve(lab, server)
         partners = [Partner(lab, vm, server) for vm in random.sample(list(lab.host_of), 5)]
-        crashed = json.loads(lab.cli("lab", "crash", victim, "--json").stdout)["at_ns"] / 1e9
+        listener = lab.start(next(iter(lab.host_of)), PYTHON, "-c", LISTEN, lab.addr(server), plain=True)
+        listener.wait_for_output(".")
+        ordered = json.loads(lab.cli("lab", "crash", victim, "--json").stdout)["at_ns"] / 1e9
+        crashed = float(listener.finish().split()[-1])
+        waits.append(crashed - ordered)
         for report in map(Partner.report, partners):
             assert report["ending"] == "ECONNRESET"
             delays.append(report["at"] - crashed)
     print(f"{kind} crash to error, {len(delays)} partners: {min(delays):.3f} to {max(delays):.3f} s")
+    print(f"Before that, the lab took up to {max(waits):.3f} s to cut the link")
 
 
 def main(hosts, vms):

@@ -124,6 +124,16 @@ def test_an_agent_that_missed_a_crash_catches_up(lab, victim):
     partner.assert_failed(restarted)
 
 
+@pytest.mark.parametrize("delay", [0.8, 1.1])
+def test_an_agent_killed_just_before_its_verdict_keeps_the_promise(lab, delay):
+    serve(lab, "vm0")
+    partner = Partner(lab, "vm2", "vm0")
+    cut = act(lab, "partition", "host0")
+    time.sleep(delay)
+    act(lab, "kill-agent", "host1")
+    partner.assert_failed(cut)
+
+
 def test_a_partner_in_transit_gets_its_error_on_arrival(make_lab):
     lab = make_lab(3, 1)
     serve(lab, "vm0")
