@@ -1,5 +1,7 @@
 #include "guest/readiness.hpp"
 
+#include <sys/ioctl.h>
+
 #include "guest/transfer.hpp"
 
 namespace nearwire::guest {
@@ -24,6 +26,12 @@ bool has_buffered(Socket& socket) {
 
 uint32_t amend_events(Socket& socket, uint32_t from_kernel, uint32_t wanted) {
   uint32_t events = from_kernel;
+  // A closing peer wakes this end before its reset arrives, so the kernel may be half-way through that. The
+  // ioctl waits for the socket's lock.
+  if ((events & POLLERR) != 0) {
+    queued_bytes(socket.descriptor, FIONREAD);
+    events |= poll_now(socket.descriptor, wanted);
+  }
   if (channel::Slot* slot = socket.slot.load()) {
     if ((events & ~kWritable) != 0) socket.kernel_has_news.store(true);
     if (has_unread(socket.incoming(*slot))) events |= kReadable;
