@@ -16,6 +16,7 @@ struct Extent {
   uint32_t first = 0;
   uint32_t chunks = 0;
 
+  // NOLINTNEXTLINE(clang-analyzer-core.UndefinedBinaryOperatorResult): a record takes 1 to 64 chunks
   [[nodiscard]] uint64_t bits() const { return (~uint64_t{0} >> (64 - chunks)) << (first % kChunksPerBlock); }
 };
 

@@ -89,7 +89,7 @@ void read_messages() {
   while (agent >= 0) {
     Incoming message{};
     iovec body{&message, sizeof message};
-    alignas(cmsghdr) char control[CMSG_LEN(3 * sizeof(int))];
+    alignas(cmsghdr) char control[CMSG_LEN(3 * sizeof(int))]{};
     msghdr header{nullptr, 0, &body, 1, control, sizeof control, 0};
     if (sys(SYS_recvmsg, agent, &header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) <= 0) return;
     if (message.type == wire::Type::kGrant) accept_grant(message.grant, header);

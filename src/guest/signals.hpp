@@ -74,6 +74,7 @@ class OnExit : Cleanup {
     front::this_thread().cleanups = this;
   }
   ~OnExit() {
+    // NOLINTNEXTLINE(clang-analyzer-core.uninitialized.Assign): it misses a base class's braced initializer
     front::this_thread().cleanups = outer;
     action_();
   }

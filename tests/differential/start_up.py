@@ -17,7 +17,8 @@ def microseconds(command, environment):
 def main(library, *command):
     pairs = [(microseconds(command, {}), microseconds(command, {"LD_PRELOAD": library})) for _ in range(RUNS)]
     plain, preloaded = map(statistics.median, zip(*pairs))
-    print(f"median of {RUNS}: {plain:.0f} us plain, {preloaded:.0f} us preloaded, {preloaded - plain:+.0f} us")
+    print(f"median of {RUNS}: {plain:.0f} us plain, {preloaded:.0f} us preloaded,",
+          f"{preloaded - plain:+.0f} us")
 
 
 if __name__ == "__main__":

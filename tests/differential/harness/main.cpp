@@ -75,7 +75,7 @@ class CaseTest : public testing::Test {
 
 }  // namespace
 
-bool register_case(const char* suite, const char* name, Body body, Sweep sweep) {
+bool register_case([[maybe_unused]] const char* suite, const char* name, Body body, Sweep sweep) {
   for (const auto& [state, state_name] : kStates) {
     if (state == State::kMigrating && sweep != Sweep::kEveryStep) continue;
     if (sweep == Sweep::kKernelAndRings && state != State::kKernel && state != State::kRings) continue;

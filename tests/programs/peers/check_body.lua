@@ -1,4 +1,5 @@
 -- A wrk script that ends wrk at the first reply that differs from the file named after "--".
+-- luacheck: globals init response
 local expected
 
 function init(args)
