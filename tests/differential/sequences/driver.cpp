@@ -138,7 +138,9 @@ class Driver {
         break;
     }
     compare(step);
-    if (step.action == Action::kDie) await_news_of_death(1 - step.end);
+    if (step.action == Action::kDie || step.action == Action::kClose || step.action == Action::kReset) {
+      await_news_of_end(1 - step.end);
+    }
   }
 
   Answer compare(Step step) {
@@ -163,9 +165,9 @@ class Driver {
     return nearwire;
   }
 
-  // The kernel closes a dead process's sockets at once. Of ring bytes that died unread, its agent has to
-  // tell.
-  void await_news_of_death(uint8_t survivor) {
+  // A closed end cannot wait for its last packet to arrive. And of ring bytes that died unread, an agent has
+  // to tell.
+  void await_news_of_end(uint8_t survivor) {
     const Step poll{Action::kPoll, survivor};
     eventually([&] { return ask(0, poll).same_as(ask(1, poll)); }, std::chrono::seconds(2));
     compare(poll);

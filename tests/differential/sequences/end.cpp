@@ -55,7 +55,9 @@ class End {
     sigpipes = 0;
     const uint64_t before = ring_bytes_written();
     const long result = outcome_of(call(step)).value;
-    if (result > 0 && step.action == Action::kSend) await_transmission();
+    const Action action = step.action;
+    if (result >= 0 && (action == Action::kSend || action == Action::kUrgent || action == Action::kShutdown))
+      await_acknowledgement();
     return {result, std::hash<std::string>{}(received_), sigpipes, ring_bytes_written() - before};
   }
 
@@ -226,9 +228,9 @@ class End {
     return 0;
   }
 
-  // What a write left in the send queue goes out as acknowledgements come. The next step must not race them.
-  void await_transmission() {
-    eventually([own = socket_.get()] { return ioctl_value(own, SIOCOUTQNSD) == 0 || mask(own, 0) != 0; });
+  // As a rule a packet arrives before the call returns, but one can be late or lost. No step may race it.
+  void await_acknowledgement() {
+    eventually([own = socket_.get()] { return ioctl_value(own, SIOCOUTQ) == 0 || mask(own, 0) != 0; });
   }
 
   Descriptor listener_{new_socket(AF_INET6)};
