@@ -52,6 +52,15 @@ Figures count_programs(const std::vector<pid_t>& processes) {
   return {{"programs.channel_mappings", mappings}};
 }
 
+void keep_evidence_of_leak(pid_t process, const std::filesystem::path& folder) {
+  if (count_mappings(process, channel::kMemfdPrefix) == 0) return;
+  const std::filesystem::path proc = fmt::format("/proc/{}", process);
+  std::ofstream file(folder / fmt::format("{}.leak", process));
+  file << std::ifstream(proc / "cmdline").rdbuf() << '\n' << std::ifstream(proc / "maps").rdbuf();
+  for (const auto& thread : std::filesystem::directory_iterator(proc / "task"))
+    file << std::ifstream(thread.path() / "syscall").rdbuf();
+}
+
 void examine_stalls(const lab::Lab& lab, const std::vector<End>& ends, TimelineWriter& timeline) {
   std::map<std::string, std::set<sockets::Flow>> flows_by_address;
   for (const End& end : ends) {

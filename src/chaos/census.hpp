@@ -17,6 +17,9 @@ Figures count_agents(const lab::Lab& lab);
 // "programs.channel_mappings", summed over the processes.
 Figures count_programs(const std::vector<pid_t>& processes);
 int64_t count_descriptors(pid_t process);
+// If the process maps a channel, writes its command, mappings and threads' system calls to a file in
+// `folder`.
+void keep_evidence_of_leak(pid_t process, const std::filesystem::path& folder);
 
 // Enters in the timeline what the kernel says of both ends of each of these callers that has waited long.
 void examine_stalls(const lab::Lab& lab, const std::vector<End>& ends, TimelineWriter& timeline);

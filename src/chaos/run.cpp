@@ -89,7 +89,10 @@ void run_in(const lab::Lab& lab, const Settings& settings) {
   const std::vector<pid_t> idle = workload.stream_processes();
   Figures end = settle(start, [&] { return count_programs(idle); });
   int64_t descriptors = 0;
-  for (const pid_t process : idle) descriptors = std::max(descriptors, count_descriptors(process));
+  for (const pid_t process : idle) {
+    descriptors = std::max(descriptors, count_descriptors(process));
+    keep_evidence_of_leak(process, settings.folder / "logs");
+  }
   timeline.add({{"observed", {{"most_descriptors_in_an_idle_program", descriptors}}}});
   lab::for_each_at_once(lab.vms(), [&](lab::Vm vm) { lab::Cgroup(lab.cgroup(vm.name())).kill(); });
   end.merge(settle(start, [&] { return count_agents(lab); }));

@@ -110,6 +110,7 @@ void scribble_once(Granted& granted, wire::Mailbox& mailbox) {
     MockGuest guest;
     const base::Descriptor connection = dial(server);
     guest.send(offer_of(connection.get()));
+    send(connection.get(), "x", 1, MSG_NOSIGNAL);  // a guest reads its Grant only in a call
     if (guest.await_answer(200ms) != wire::Type::kAttach) continue;
     Granted& granted = guest.channels.at(0);
     granted.memory->tenancy[0][granted.grant.side].state.fetch_or(channel::Tenancy::kAttached);

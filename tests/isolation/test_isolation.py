@@ -121,7 +121,7 @@ def test_a_rogue_harms_only_its_own_connections(lab, folder, mode, style, proof)
     """vm2 misbehaves towards vm0's server and their agent. Then vm1 begins to use the same server."""
     server = start_stream(lab, folder, "vm0", "--style", style, env=EAGER)
     rogue = lab.start("vm2", ROGUE, mode, f"{lab.addr('vm0')}:7100", plain=True)
-    rogue.wait_for_output(proof, timeout=180)
+    rogue.wait_for_output(proof, timeout=60)
     client = start_stream(
         lab, folder, "vm1", "--peer", f"{lab.addr('vm0')}:7100", "--calls", 8, "--pace", 0.1
     )
