@@ -31,6 +31,3 @@ The same wrapper turns a fault in the copy routine into a result.
 A thread that has blocked SIGSEGV dies on a bad buffer, where the kernel would give EFAULT. Keeping SIGSEGV unblocked would
 change the masks that correct programs see, and probing each buffer costs a system call. It is listed in
 `docs/compatibility.md`, and a test records the difference.
-
-**A wrong guess.** We expected the wrappers to be the fragile part with real programs. The JVM, Node, PostgreSQL and Go all ran
-under them unchanged; it was pacing that real programs broke.

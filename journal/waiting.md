@@ -45,7 +45,7 @@ credit is near the yielders at peak and near the sleeper at light load.
 - **A host-wide budget lost.** At peak the right number of yielding threads is all of them, since a yield on a busy core
   is the cheapest way there is to hand it over. At light load credit already stops them. It would also need a word that
   every VM can write.
-- **Holding wake-ups back gained nothing,** and added 10 to 25% to the light-load p99. A channel already rings once a
+- **Holding wake-ups back gained nothing,** and added 16 to 27% to the light-load p99. A channel already rings once a
   sleep, however many connections have news, and a fan-out goes to different processes, so nothing is left to merge.
   Bounding the delay for a program that never returns to its loop would have needed a timer as well.
 
@@ -58,7 +58,7 @@ This took four tries, and every wrong one cost more than the choice between paus
 | 2, then 4, of the last 8 yields over 1.5 ms | Fired at peak: 3,664 to 5,546 where no ban gave 5,036 to 10,520. A ban feeds itself, since woken sleepers preempt the yielders and lengthen their yields |
 | 8 of 8 | Never fired beside hogs, and a ping-pong took 4 ms. The scheduler sometimes hands the core straight back |
 | Time lost to long yields, less 8 times that in short ones | Right beside hogs and at an all-local peak. But with 15% of calls on TCP, rounds are long anyway: 2,341 to 2,964, against 2,720 to 4,358 with no ban |
-| The same, less 10 times the thread's own work | Kept. 2,500 to 4,123 in five of six runs at 15% TCP (1,931 in the other), and a median of 0.32 to 0.46 ms beside hogs |
+| The same, less 10 times the thread's own work | Kept. 2,500 to 4,123 in five of six runs at 15% TCP (1,931 in the other), when each ban forgot 6 ms of evidence. We forget 3 ms, which had the better p99 beside hogs: 7 to 11 ms against 11 to 16, and TCP's 16 |
 
 **Wrong guesses.** That a higher threshold (2.5 ms) would separate the two: 2,213 to 2,791, no better. That busy event
 loops should yield of their own accord every 250 µs, so that nothing under Nearwire looks like a hog: 2,020 to 3,029.
