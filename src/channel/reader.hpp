@@ -29,7 +29,8 @@ class Reader {
   [[nodiscard]] bool collect() {
     const Tail tail{ring_->tail.load()};
     uint32_t missing = tail.written() - collected_;
-    if (missing == 0) return true;
+    // Readiness is judged by the shared count, and a forged one would keep the socket readable for ever.
+    if (missing == 0) return ring_->consumed.load() == consumed_;
     if (missing > sizeof channel_->pool - unread()) return false;
     uint32_t chunk = tail.newest();
     uint32_t next = 0;

@@ -117,10 +117,10 @@ void vacate(Socket& socket, bool keep_linger) {
   Tenancy& tenancy = own_tenancy(socket);
   const uint32_t state = tenancy.state.fetch_or(Tenancy::kLeft);
   if ((state & Tenancy::kLingerBegun) == 0) return;
-  // Bounded: the agent may have died, and the other side can write this word.
-  for (int naps = 0; naps < 200 && (tenancy.state.load() & (Tenancy::kLingerBegun | Tenancy::kLingerDone)) ==
-                                       Tenancy::kLingerBegun;
-       ++naps) {
+  // Bounded, for the whole channel: the agent may have died, and the other side can write this word.
+  constexpr uint32_t kMostNaps = 200;
+  for (uint32_t& naps = socket.mapping->linger_naps;
+       naps < kMostNaps && (tenancy.state.load() & Tenancy::kLingerDone) == 0; ++naps) {
     nap(50 * kMicrosecond);
   }
   if (!keep_linger) set_option(socket.descriptor, SOL_SOCKET, SO_LINGER, socket.programs_linger);
