@@ -12,6 +12,7 @@
 #include "guest/files.hpp"
 #include "guest/listening.hpp"
 #include "guest/options.hpp"
+#include "guest/passing.hpp"
 #include "guest/poll.hpp"
 #include "guest/session.hpp"
 #include "guest/splice.hpp"
@@ -155,8 +156,9 @@ long send_rights(const Call& call) {
   const long count =
       call.number == SYS_sendmsg ? 1 : std::min<long>(static_cast<uint32_t>(call.arg[2]), UIO_MAXIOV);
   for (long index = 0; index < count; ++index) {
-    for_each_passed(message_of(call, index), copy, [](int descriptor) {
+    for_each_passed(message_of(call, index), copy, [&](int descriptor) {
       if (file_at(descriptor) != nullptr) prepare_to_pass(descriptor);
+      bar_if_passed_beyond_vm(descriptor, static_cast<int>(call.arg[0]));
     });
   }
   return kPass;
@@ -165,9 +167,10 @@ long send_rights(const Call& call) {
 long receive_rights(const Call& call) {
   const long result = front::block(call);
   for (long index = 0; result >= 0 && index < (call.number == SYS_recvmsg ? 1 : result); ++index) {
-    for_each_passed(message_of(call, index), copy, [](int descriptor) {
+    for_each_passed(message_of(call, index), copy, [&](int descriptor) {
       const Inside held;
       adopt(descriptor);
+      bar_if_passed_beyond_vm(descriptor, static_cast<int>(call.arg[0]));
     });
   }
   return result;
