@@ -1,0 +1,64 @@
+# Crash detection
+
+## The problem
+
+Every partner of a crashed VM must get an error within 2 s, on any of 1,000 hosts. A paused VM and a host whose
+agent is down must cost no connection. So three questions: is a host dead, who has to find out, and which sockets
+are the dead VM's when the news comes late.
+
+## Is the host dead, or only its agent?
+
+| Option | What became of it |
+|---|---|
+| Heartbeats between agents | Not built. They cannot tell the two apart, and a starved agent looks dead. |
+| A TCP connection to the agent's port | Not built. A paused agent's backlog fills, and then SYNs go unanswered. |
+| ICMP echo, answered by the kernel | Chosen. It wakes nothing on the target. A tag in the payload ties the reply to the probe. |
+
+The observer counts rounds that it has really sent, not time, so being starved makes it late and never wrong. With
+six agents and 16 CPU hogs on two cores there was no false verdict, and a real one reached the partner in 1.32 s.
+
+## Who probes whom?
+
+All-to-all at five probes a second would be 20,000 packets a second for each of 1,000 hosts. That was not built. A
+ring with four watchers costs 92 packets a second at any size, measured in the simulation at 64 and 1,000 hosts. A
+ring alone misses most of a partition, as most hosts' watchers are on their own side. So a watcher that loses a
+neighbour asks the whole fleet once, and its alarm makes the others probe for themselves. With every other one of
+1,000 hosts cut off, the last verdict watched came after 1.33 s.
+
+The simulation broke the first version: with eight neighbouring agents down, the next host's crash was never
+noticed. A host was meant to watch past neighbours with no agent, but only found that out when it had news to send
+them. It now calls the roll of its watched agents every 2 s, which raised idle traffic from 84 packets a second.
+
+## Which sockets are the dead VM's?
+
+The design held an address back until every live host had acknowledged its owner's death. That makes a VM's start
+wait for the slowest agent, and still leaves the paused agent and the partner in transit. It was not built.
+
+Instead, `tcp_info` says when a socket last heard from its peer. One that has heard since the death is the next
+owner's. So a verdict is a time, and can be applied 30 s later. Times travel as ages, counted from the kernel's
+receive stamp, so neither clocks nor a paused reader matter. Where no death is known (an address taken over, a
+healed partition), the agent sends its own socket a stray SYN. The socket acknowledges, and the other kernel resets
+it if it has no such connection.
+
+The design also announced a move before the freeze. Here the old host simply answers for the VM until the new one
+announces it, and then repeats that announcement. A departure waits for no other host.
+
+## Wrong guesses
+
+- **"A dead VM is silent."** A container's kernel goes on answering between the CNI's DEL and the removal of its
+  link, so its partner looked connected to a successor and was spared. For 500 ms after a death, with no successor
+  announced, every socket is now reset.
+- **"A host's verdict holds for any VM on it."** The chaos run moved a VM off a host 23 ms after its partition had
+  healed. The new host had not noticed the healing, and reset a connection that had never been cut. The first
+  scheme withdrew a verdict on arrival and gave it again, but skipped recent ones. Now an arriving VM is judged
+  only by probes sent after it came, and by 1.2 s of them if it came from the far side (848d6f9).
+- **"A verdict at 1.4 s leaves enough margin."** Twice it did not. A partner that migrated twice just after the
+  verdict got its error at 2.11 s, because sweeps waited 100 ms and stopped at departure (29de358). An agent killed
+  just before its verdict started counting again, which gave 2.30 and 2.59 s. Its successor now reads whom it had
+  nearly judged, and needs two rounds; the test for that measures 1.39 and 1.57 s.
+- **"A sweep costs what its dump costs."** With 40 VMs a host, one crash a second took 5.9% of a core. Each sweep
+  opened a netlink socket and a file under `/proc/sys/net`, whose lookup slows with every namespace on the machine.
+  With the sockets kept open, and the count asked over netlink, it is 0.39%.
+- **"The lab's time stamp is the crash."** One run on a crowded machine showed 2.20 s for a host crash. The lab
+  stamps a crash before it cuts the link, and a later run saw it take 0.64 s to do so. Timed from the victim's last
+  answer, 80 partners lay between 1.14 and 1.30 s. The 2.20 s itself was not traced.
