@@ -57,3 +57,18 @@ The guest has its own copy routine, because a fault in it must become EFAULT.
 `rep movsb` for large copies is worth a quarter or more, probably because it does not fetch the lines that it is about to
 overwrite from the other core. The threshold is lost in the noise. AVX was not tried: the raw front end would have to save
 its registers on every call.
+
+iperf3 then ran at 5.2 GB/s where a plain checked stream ran at 11.7. **Wrong guess:** that the reader was chasing the
+writer's cache lines, and that streaming stores or prefetching would help. Between cores that share no cache,
+`alternatives/copying/copying.cpp` gave:
+
+| Copy into the ring | GB/s |
+|---|---|
+| `rep movsb`, target 8 or 48 bytes further into its page than the source | 3.4 to 6.9 |
+| `rep movsb`, any other offset that we tried | 5.7 to 12.4 |
+| Streaming stores | 7.0 to 11.2 |
+| SSE with prefetching on both sides | 3.4 to 5.5 |
+
+A record's bytes start 8 bytes into a chunk, and iperf3's buffer is page-aligned, as the page cache is for sendfile. So every
+record hit the slow case. Aligning the target first did not help. A long write now gets out of step by making one short
+record: 8.1 and 27 GB/s in two runs (the cores' placement decides), and 7.0 against 4.7 with sendfile.

@@ -57,6 +57,7 @@ class Buffers final : public Transfer {
 
   long move(unsigned char* ring_bytes, size_t count) override {
     if (receiving_ && (flags & MSG_TRUNC) != 0) return static_cast<long>(count);
+    if (!receiving_) count = in_fast_phase(ring_bytes, word(seek(done).iov_base), count);
     for (size_t moved = 0; moved < count;) {
       const iovec rest = seek(done + moved);
       const size_t piece = std::min(rest.iov_len, count - moved);

@@ -26,7 +26,8 @@ class FileSource final : public Transfer {
   }
 
   long move(unsigned char* ring_bytes, size_t count) override {
-    return sys(SYS_pread64, call_.arg[1], ring_bytes, count, start_ + done);
+    return sys(SYS_pread64, call_.arg[1], ring_bytes, in_fast_phase(ring_bytes, start_ + done, count),
+               start_ + done);
   }
 
   KernelStep kernel_step(int through, size_t /*limit*/, int /*more_flags*/) override {

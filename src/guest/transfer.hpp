@@ -34,6 +34,16 @@ class Transfer {
   bool consumes = false;     // `move` takes the bytes out of their source for good
 
  protected:
+  // How much of `count` to copy to the ring from `source`, an address or a file offset. On AMD processors
+  // `rep movsb` runs at under half speed if its target is 1 to 63 bytes further into a page than its source,
+  // as a record's bytes are for a page-aligned buffer. A write of several records gets out of step with a
+  // short one.
+  [[nodiscard]] size_t in_fast_phase(const unsigned char* ring_bytes, uintptr_t source, size_t count) const {
+    constexpr size_t kShortRecord = 256;
+    const uintptr_t ahead = (reinterpret_cast<uintptr_t>(ring_bytes) - source) % 4096;
+    return size > channel::kMaxRecordBytes && count > 4096 && ahead > 0 && ahead < 64 ? kShortRecord : count;
+  }
+
   Transfer() = default;
   Transfer(const Transfer&) = default;
   Transfer& operator=(const Transfer&) = default;
