@@ -1,11 +1,13 @@
 #include "bench/rig.hpp"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 
 #include <iostream>
 
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "base/netns.hpp"
 #include "base/paths.hpp"
 #include "lab/build.hpp"
 #include "lab/cgroup.hpp"
@@ -24,6 +26,13 @@ lab::Lab bring_up(const RigShape& shape) {
   plan.mtu = shape.mtu;
   base::check(setenv("NEARWIRE_LAB", fmt::format("bench{}", getpid()).c_str(), 1), "setenv");
   return lab::up(plan);
+}
+
+// A VM inherits the machine's choice. If that is BBR, its pacing timers make TCP look worse than it need be.
+// Reno does not pace, is always allowed, and loses nothing to the others on links that drop nothing.
+void use_reno(const lab::Lab& lab, lab::Vm vm) {
+  const base::NetnsVisit visit(base::open_file(lab.netns(vm.name()), O_RDONLY).get());
+  base::write_file("/proc/sys/net/ipv4/tcp_congestion_control", "reno");
 }
 
 }  // namespace
@@ -47,7 +56,10 @@ Rig::~Rig() {
 }
 
 void Rig::use(Path path) {
-  for (const lab::Vm vm : lab_.vms()) lab::Cgroup(lab_.cgroup(vm.name())).kill();
+  for (const lab::Vm vm : lab_.vms()) {
+    lab::Cgroup(lab_.cgroup(vm.name())).kill();
+    use_reno(lab_, vm);
+  }
   path_ = path;
   sockmap_.reset();
   bare_memory_.reset();
