@@ -1,0 +1,70 @@
+# Comparing with the kernel
+
+## The problem
+
+Earlier systems of this kind were dropped for compatibility. A list of expected behaviours only holds what its
+author thought of, and a test of a connection that quietly stayed on TCP proves nothing.
+
+## How the comparison works
+
+**Cases.** One body runs on the kernel, then under Nearwire in five states. It was written and made to pass on
+the kernel before the guest first ran. A run's first write brings its state about: it goes on the ring, is cut in
+two by a migration, or follows enough filler to spill. The run reads its own mailbox to check that the ring
+carried it. Every check is also a step, and the migrating state runs the body once for each step with a real
+migration just before it. Each run is a process of its own, so a case may chroot, install a filter or die.
+
+Both ends are in one process, so that a body reads like ordinary socket code. The price is that they migrate
+together, and still share one copy of their channel afterwards.
+
+**Sequences** cover what that leaves out. A driver makes each random step on two connections between the same
+two VMs, one plain and one under Nearwire, and compares result, errno, bytes and SIGPIPEs. There is no model of
+TCP to get wrong. Each end is its own process, either VM may move, and either process may be killed. RapidCheck
+shrank every repeatable failure to eight steps or fewer.
+
+**CPython's suites** are the check that nobody here wrote.
+
+## The kernel is not a function
+
+Most of the work on the driver went into giving each step one right answer.
+
+| What varied on plain TCP | What failed | What works |
+|---|---|---|
+| How much a large write takes | | Buffers forced to 16 MiB, at most 2 MiB unread, and one packet to a peer that may reset |
+| The delayed ACK of a FIN raises an epoll edge | `TCP_QUICKACK` after each step: it sends nothing while the FIN is unread | A route with `quickack 1` |
+| A packet has not always arrived when its write returns | Waiting for `SIOCOUTQNSD`: 3 sequences in 50,000 differed and never again. In a later one that was caught, plain TCP was the late side | Waiting for the ACK |
+| A freeze cuts short `MSG_WAITALL`, `recvmmsg` and a blocking write that have part of their bytes | Several cases failed on the kernel once migrations were added, and a helper program exited on a short write. That looked like a hang in hand-back | No step inside such a call |
+
+After a close, a reset or a death the driver gives the two paths up to 2 s to agree. That such news comes at once
+is left to the cases.
+
+## What each found
+
+The guest's first version passed all but 6 of about 185 cases on rings.
+
+| Found by | Fault | Fix |
+|---|---|---|
+| Case | A read ran past an urgent mark that followed ring bytes | Ask `SIOCATMARK` before going on into the kernel's queue |
+| Case | With no free descriptor, a hand-back reset the connection | A short-lived child makes room in its own table |
+| Case | A socket named in `posix_spawn`'s file actions never returned to rings | Remember the number, and hand back at the spawn |
+| Case | liburing makes its own system calls, so the stream came out in the wrong order | The search for `syscall` instructions keeps such a program on TCP |
+| Case, about 1 run in 80 | After a hand-back, a writer asleep in `poll` never woke, with an empty send queue | The kernel announces room only after a poll has found none, so the agent polls last |
+| Case, a few runs in 1,000 | `poll` showed half of a reset's mask | The peer's wake-up came just before its reset. Take the socket's lock and ask again |
+| Case under load | A child's exec reset a healthy connection, because a thread was asleep in `send` | With a slot, sends wait in `poll`. A ring stays unarmed while an older send sleeps |
+| CPython | `sendfile` to a peer that closes raised no error: the ring took the whole file despite a small `SO_SNDBUF` | A send buffer that the program sized caps the ring |
+| Sequence | Setting `SO_RCVLOWAT` to 1 repeats an edge | So does the guest |
+| Sequence | A peer that shut down and then died on unread bytes gave `ECONNRESET`, not EOF and `EPIPE` | Keep the kernel's socket once its FIN is here |
+| Sequence | After a peer's death, setting an option dropped its last bytes | Keep them when there is nothing to hand back to |
+| Reading the code | Another library's fork handler ran under the guest's lock, and deadlocked on `close` | Intercept `__register_atfork`, so that the guest's handlers are always first |
+| Timing start-up | A constructor zeroed 900 KiB in every process: 389 page faults against 149, and 1.1 ms on a loaded machine | `constinit`: 159 faults, and 0.25 ms under the same load |
+
+Generated sequences found what no one would write by hand, and none of the races. Those needed a case repeated
+hundreds of times on a busy machine.
+
+## Differences that were left
+
+Five have cases that must pass on the kernel and fail on rings, so the list in the docs cannot go stale.
+
+The one that took most thought is a bad buffer in a thread that blocks `SIGSEGV`. The guest learns of bad memory
+from that signal. Unblocking it around each call would add two system calls to every call in such threads, which
+are common. Keeping it unblocked and pretending otherwise goes wrong when a handler returns or jumps, and would
+then break correct programs for the sake of ones that pass wild pointers. Neither was built.
