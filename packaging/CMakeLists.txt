@@ -48,7 +48,7 @@ when a VM migrates. A VM is a network namespace.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS init-system-helpers)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "init-system-helpers (>= 1.61)")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS redis-server)  # for `nearwire demo`
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "bash-completion, containernetworking-plugins")
 file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA debian/*)

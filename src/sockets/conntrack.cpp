@@ -1,7 +1,6 @@
 #include "sockets/conntrack.hpp"
 
 #include <arpa/inet.h>
-#include <fcntl.h>
 #include <linux/netfilter/nf_conntrack_common.h>
 #include <linux/netfilter/nfnetlink.h>
 #include <linux/netfilter/nfnetlink_conntrack.h>
@@ -92,17 +91,17 @@ bool is_tcp(const nlattr* tuple) {
 Conntrack::Conntrack(int netns)
     : netns_(netns), netlink_(base::in_netns(netns, [] { return Netlink(NETLINK_NETFILTER); })) {}
 
-// The files appear only when the kernel's module is loaded.
-std::optional<int64_t> Conntrack::read(Setting& setting) const {
-  if (!setting.file)
-    setting.file.reset(base::in_netns(netns_, [&] { return open(setting.path, O_RDONLY | O_CLOEXEC); }));
-  std::array<char, 24> text{};
-  if (pread(setting.file.get(), text.data(), text.size() - 1, 0) <= 0) return std::nullopt;
-  return std::strtoll(text.data(), nullptr, 10);
+bool Conntrack::is_empty() {
+  Buffer buffer{};
+  nlmsghdr* request = begin_request(buffer, NLM_F_ACK, AF_UNSPEC, IPCTNL_MSG_CT_GET_STATS);
+  uint32_t entries = 0;
+  netlink_.ask(request, request->nlmsg_len, [&](const nlmsghdr& answer) {
+    entries = mnl_attr_get_u32(Attributes(answer, sizeof(nfgenmsg))[CTA_STATS_GLOBAL_ENTRIES]);
+  });
+  return entries == 0;
 }
 
 std::optional<Conntrack::Entry> Conntrack::find(const Flow& flow) {
-  if (read(entries_) == 0) return std::nullopt;
   const int family = flow.local.address.family();
   Buffer buffer{};
   nlmsghdr* request = begin_request(buffer, NLM_F_ACK, family);
@@ -118,14 +117,9 @@ std::optional<Conntrack::Entry> Conntrack::find(const Flow& flow) {
 }
 
 std::map<Flow, Flow> Conntrack::redirections() {
+  if (is_empty()) return {};
   Buffer buffer{};
-  nlmsghdr* request = begin_request(buffer, NLM_F_ACK, AF_UNSPEC, IPCTNL_MSG_CT_GET_STATS);
-  uint32_t entries = 0;
-  netlink_.ask(request, request->nlmsg_len, [&](const nlmsghdr& answer) {
-    entries = mnl_attr_get_u32(Attributes(answer, sizeof(nfgenmsg))[CTA_STATS_GLOBAL_ENTRIES]);
-  });
-  if (entries == 0) return {};
-  request = begin_request(buffer, NLM_F_DUMP, AF_UNSPEC);
+  nlmsghdr* request = begin_request(buffer, NLM_F_DUMP, AF_UNSPEC);
   mnl_attr_put_u32(request, CTA_STATUS, htonl(IPS_DST_NAT));
   std::map<Flow, Flow> found;
   netlink_.ask(request, request->nlmsg_len, [&](const nlmsghdr& answer) {
@@ -140,8 +134,12 @@ std::map<Flow, Flow> Conntrack::redirections() {
 }
 
 std::optional<std::chrono::seconds> Conntrack::idle_timeout() {
-  const auto seconds = read(entries_) > 0 ? read(timeout_) : std::nullopt;
-  return seconds ? std::optional(std::chrono::seconds(*seconds)) : std::nullopt;
+  // Looking a name up in /proc/sys/net takes longer with every namespace on the machine that has done so.
+  if (is_empty()) return std::nullopt;
+  const base::NetnsVisit visit(netns_);
+  std::ifstream file("/proc/sys/net/netfilter/nf_conntrack_tcp_timeout_established");
+  if (int64_t seconds = 0; file >> seconds) return std::chrono::seconds(seconds);
+  return std::nullopt;
 }
 
 }  // namespace nearwire::sockets

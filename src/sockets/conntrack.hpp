@@ -5,7 +5,6 @@
 #include <map>
 #include <optional>
 
-#include "base/descriptor.hpp"
 #include "sockets/flow.hpp"
 #include "sockets/netlink.hpp"
 
@@ -31,18 +30,10 @@ class Conntrack {
   std::optional<std::chrono::seconds> idle_timeout();
 
  private:
-  // Kept open, because looking a name up in /proc/sys/net takes longer with every namespace on the machine.
-  struct Setting {
-    const char* path;
-    base::Descriptor file;
-  };
-
-  std::optional<int64_t> read(Setting& setting) const;
+  bool is_empty();
 
   int netns_;
   Netlink netlink_;
-  Setting entries_{"/proc/sys/net/netfilter/nf_conntrack_count", {}};
-  Setting timeout_{"/proc/sys/net/netfilter/nf_conntrack_tcp_timeout_established", {}};
 };
 
 }  // namespace nearwire::sockets

@@ -105,7 +105,7 @@ class RealHost:
         )
 
     def bridge(self, netns):
-        ranges = [[{"subnet": "10.77.0.0/24"}]]
+        ranges = [[{"subnet": "10.22.0.0/24"}]]
         ipam = {"type": "host-local", "ranges": ranges, "dataDir": str(self.folder / "ipam")}
         return self.plugin(
             "ADD", netns, {"type": "bridge", "bridge": "shop0", "isGateway": True, "ipam": ipam}

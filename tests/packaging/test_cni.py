@@ -34,7 +34,7 @@ def test_del_fails_a_partner_that_the_host_redirected(host):
         chain before {{ type nat hook prerouting priority -100; ip daddr 10.96.0.1 dnat to {address}; }}
         chain after {{ type nat hook postrouting priority 100; ct status dnat masquerade; }}; }}"""
     run("nsenter", f"--net={host.host}", "nft", rules)
-    run("ip", "-n", client.name, "route", "add", "10.96.0.1", "via", "10.77.0.1")
+    run("ip", "-n", client.name, "route", "add", "10.96.0.1", "via", "10.22.0.1")
     host.start("nsenter", f"--net={server}", PYTHON, "-c", ECHO)
     asker = host.start("nsenter", f"--net={client}", PYTHON, "-c", ASK, "10.96.0.1", stdin=subprocess.PIPE)
     wait_until(lambda: "ESTAB" in run("ss", "-N", server.name, "-t").stdout, "the connection")
