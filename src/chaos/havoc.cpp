@@ -1,12 +1,10 @@
+// The schedule, and the faults of single VMs.
 #include "chaos/havoc.hpp"
 
 #include <cmath>
 #include <future>
 #include <list>
 
-#include "base/error.hpp"
-#include "lab/faults.hpp"
-#include "lab/lifecycle.hpp"
 #include "lab/migration.hpp"
 #include "lab/wait.hpp"
 
@@ -17,21 +15,6 @@ using namespace std::chrono_literals;
 
 constexpr int64_t kShortestPauseMs = 600;
 constexpr int64_t kLongestPauseMs = 30'000;
-constexpr auto kPatience = 120s;  // for a VM or host to become free
-
-uint32_t address_of(lab::Vm vm) {
-  return parse_address(vm.ipv4());
-}
-
-Time time_of(const lab::Crash& crash) {
-  return std::chrono::nanoseconds(crash.at.time_since_epoch()).count();
-}
-
-// Usually past the 2 s in which partners must hear, so that a reset from the next life cannot stand in for
-// it.
-void stay_down(Dice& dice) {
-  sleep_until(now() + (dice.chance(30) ? 0 : dice.between(2200, 3500) * kMillisecond));
-}
 
 // The last pause ends early enough for TCP's doubled timeouts to run out before the faults do.
 lab::MigrationOptions draw_migration(Dice& dice, bool long_pause, Time time_left) {
@@ -55,33 +38,18 @@ Havoc::Havoc(const lab::Lab& lab, const Settings& settings, Workload& workload, 
   for (const lab::Host host : lab.hosts()) hosts_.push_back({host});
 }
 
-template <typename Action>
-bool Havoc::attempt(const Action& action) try {
-  action();
-  return true;
-} catch (const std::exception& error) {
-  timeline_.trouble(error.what());
-  return false;
+uint32_t Havoc::address_of(lab::Vm vm) {
+  return parse_address(vm.ipv4());
 }
 
-template <typename Change>
-void Havoc::update(const Change& change) {
-  const Guard guard(mutex_);
-  change();
-  changed_.notify_all();
+Time Havoc::time_of(const lab::Crash& crash) {
+  return std::chrono::nanoseconds(crash.at.time_since_epoch()).count();
 }
 
-template <typename State, typename Suits>
-State& Havoc::pick(Guard& guard, std::vector<State>& states, Dice& dice, const Suits& suits) {
-  std::vector<State*> suited;
-  const bool found = changed_.wait_for(guard, kPatience, [&] {
-    for (State& state : states) {
-      if (suits(state)) suited.push_back(&state);
-    }
-    return !suited.empty();
-  });
-  if (!found) base::fail("nothing became free to take a fault");
-  return *dice.one_of(suited);
+// Usually past the 2 s in which partners must hear, so that a reset from the next life cannot stand in for
+// it.
+void Havoc::stay_down(Dice& dice) {
+  sleep_until(now() + (dice.chance(30) ? 0 : dice.between(2200, 3500) * kMillisecond));
 }
 
 void Havoc::wreak(const std::atomic<bool>& interrupted) {
@@ -304,112 +272,6 @@ void Havoc::kill_program(Dice& dice) {
     state.use = VmState::Use::kFree;
     --state_of(state.host).starts;
   });
-}
-
-// With `close`, it also waits for migrations to end, so that the host's VMs stay the same.
-Havoc::HostState& Havoc::hold_host(Dice& dice, bool close) {
-  Guard guard(mutex_);
-  HostState& state = pick(guard, hosts_, dice, [&](const HostState& host) {
-    return !host.held && (!close || host.long_visitors == 0);
-  });
-  state.held = true;
-  state.closed = close;
-  state.arrivals.clear();
-  changed_.wait(guard, [&] { return !close || state.visitors + state.starts == 0; });
-  return state;
-}
-
-// VMs that are down count too, as they start again where they last were.
-std::vector<uint32_t> Havoc::addresses_on(lab::Host host) const {
-  std::vector<uint32_t> addresses;
-  for (const lab::Vm vm : lab_.vms()) {
-    if (lab_.host_of(vm) == host) addresses.push_back(address_of(vm));
-  }
-  return addresses;
-}
-
-// It does not wait for migrations to or from the host.
-void Havoc::crash_host(Dice& dice) {
-  HostState& host = hold_host(dice, false);
-  Guard guard(mutex_);
-  host.closed = true;
-  changed_.wait(guard, [&] { return host.starts == 0; });
-  ++host.crashes;
-  ++host.agent_deaths;
-  guard.unlock();
-
-  std::vector<VmState*> victims;
-  attempt([&] {
-    std::unique_lock no_vm_crash(host_crash_);
-    Fault fault{FaultKind::kHostCrash, {now()}, {}};
-    const lab::Crash crash = lab::crash(lab_, host.host);
-    fault.during.end = now();
-    fault.at = time_of(crash);
-    fault.note = host.host.name();
-    update([&] {
-      for (const lab::Vm vm : crash.vms) {
-        fault.addresses.push_back(address_of(vm));
-        VmState& state = vms_.at(vm.number - vms_.front().vm.number);
-        if (!std::exchange(state.dead, true)) victims.push_back(&state);
-      }
-    });
-    no_vm_crash.unlock();
-    timeline_.add(fault);
-    stay_down(dice);
-    lab::start(lab_, host.host);
-  });
-  update([&] { host.held = host.closed = false; });
-  std::vector<std::jthread> revivals;
-  revivals.reserve(victims.size());
-  for (VmState* victim : victims) revivals.emplace_back([this, victim] { revive(*victim); });
-}
-
-void Havoc::kill_agent(Dice& dice) {
-  HostState& host = hold_host(dice, false);
-  update([&] { ++host.agent_deaths; });
-  Fault fault{FaultKind::kAgentKill, {now()}, addresses_on(host.host)};
-  attempt([&] { lab::kill_agent(lab_, host.host); });
-  fault.during.end = now();
-  fault.note = host.host.name();
-  timeline_.add(fault);
-  update([&] { host.held = false; });
-}
-
-// A partition, or a frozen agent: either too short to be taken for a crash, or long enough.
-void Havoc::cut_off_host(Dice& dice, FaultKind kind) {
-  HostState& host = hold_host(dice, true);
-  const auto set = [&](bool cut) {
-    if (kind == FaultKind::kPartition) return lab::set_partitioned(lab_, host.host, cut);
-    lab::set_paused(lab_, host.host, cut);
-  };
-  Fault fault{kind, {now()}, addresses_on(host.host)};
-  fault.note = host.host.name();
-  attempt([&] {
-    set(true);
-    sleep_until(now() + (dice.chance(50) ? dice.between(100, 700) : dice.between(2000, 5000)) * kMillisecond);
-    set(false);
-  });
-  fault.during.end = now();
-  timeline_.add(fault);
-  update([&] { host.held = host.closed = false; });
-}
-
-void Havoc::lose_packets(Dice& dice) {
-  HostState& host = hold_host(dice, false);
-  const int64_t percent = dice.between(1, 10);
-  Fault fault{FaultKind::kLoss, {now()}, addresses_on(host.host)};
-  fault.note = fmt::format("{}% at {}", percent, host.host.name());
-  attempt([&] {
-    lab::set_loss(lab_, host.host, static_cast<double>(percent));
-    sleep_until(now() + dice.between(1000, 4000) * kMillisecond);
-    lab::set_loss(lab_, host.host, 0);
-  });
-  fault.during.end = now();
-  update([&] {
-    fault.addresses.insert(fault.addresses.end(), host.arrivals.begin(), host.arrivals.end());
-    host.held = false;
-  });
-  timeline_.add(fault);
 }
 
 }  // namespace nearwire::chaos

@@ -9,8 +9,10 @@
 #include <shared_mutex>
 #include <vector>
 
+#include "base/error.hpp"
 #include "chaos/dice.hpp"
 #include "chaos/workload.hpp"
+#include "lab/lifecycle.hpp"
 
 namespace nearwire::chaos {
 
@@ -48,6 +50,12 @@ class Havoc {
   };
 
   using Guard = std::unique_lock<std::mutex>;
+
+  static constexpr std::chrono::seconds kPatience{120};  // for a VM or host to become free
+
+  static uint32_t address_of(lab::Vm vm);
+  static Time time_of(const lab::Crash& crash);
+  static void stay_down(Dice& dice);
 
   void cause(FaultKind kind, Dice dice);
   void migrate(Dice& dice, bool long_pause);
@@ -87,5 +95,34 @@ class Havoc {
   std::vector<VmState> vms_;
   std::vector<HostState> hosts_;
 };
+
+template <typename Action>
+bool Havoc::attempt(const Action& action) try {
+  action();
+  return true;
+} catch (const std::exception& error) {
+  timeline_.trouble(error.what());
+  return false;
+}
+
+template <typename Change>
+void Havoc::update(const Change& change) {
+  const Guard guard(mutex_);
+  change();
+  changed_.notify_all();
+}
+
+template <typename State, typename Suits>
+State& Havoc::pick(Guard& guard, std::vector<State>& states, Dice& dice, const Suits& suits) {
+  std::vector<State*> suited;
+  const bool found = changed_.wait_for(guard, kPatience, [&] {
+    for (State& state : states) {
+      if (suits(state)) suited.push_back(&state);
+    }
+    return !suited.empty();
+  });
+  if (!found) base::fail("nothing became free to take a fault");
+  return *dice.one_of(suited);
+}
 
 }  // namespace nearwire::chaos
