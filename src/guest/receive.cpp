@@ -35,6 +35,16 @@ class Reception {
         wait_all_((transfer.flags & MSG_WAITALL) != 0) {}
 
   long run() {
+    const long result = gather();
+    // The agent may have set a reset for those bytes, and the process may exit without another call.
+    if (emptied_sealed_ring_ && !peer_shut_down()) lock_and_detach(socket_, Cause::kChoice);
+    return result;
+  }
+
+ private:
+  enum class Next { kReturn, kWait, kKernel, kNonsense, kLookAgain };
+
+  long gather() {
     for (;;) {
       switch (look()) {
         case Next::kReturn:
@@ -53,9 +63,6 @@ class Reception {
       }
     }
   }
-
- private:
-  enum class Next { kReturn, kWait, kKernel, kNonsense, kLookAgain };
 
   [[nodiscard]] long outcome() const {
     return transfer_.done > 0 ? static_cast<long>(transfer_.done) : failure_;
@@ -144,6 +151,8 @@ class Reception {
     if (!peek_) {
       count_ring_bytes(taken);
       if (ring.claim_waiting_writer(socket_.in.tcp.bytes)) notify_peer(socket_);
+      emptied_sealed_ring_ =
+          ring.unread() == 0 && channel::Tail{socket_.incoming(*slot_).tail.load()}.sealed();
     }
     if (taken < expected && !stopped_) failure_ = -EPROTO;
     return stopped_ || transfer_.left() == 0;
@@ -292,6 +301,7 @@ class Reception {
   bool stopped_ = false;  // the destination took less than it was offered
   bool waited_ = false;
   bool idle_ = false;
+  bool emptied_sealed_ring_ = false;
   channel::Slot* slot_ = nullptr;
   uint32_t seen_ = 0;
   uint64_t taken_ = 0;

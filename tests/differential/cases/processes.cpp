@@ -223,6 +223,23 @@ CASE(Death, AfterReadingDeliversTheLastBytesAndAFin) {
   EXPECT_GIVES(read(survivor, scratch, 1), 0);
 }
 
+// The fork makes the writer leave the rings while its bytes are unread.
+HEAVY_CASE(Death, AfterReadingFromAWriterThatForkedIsAFin) {
+  const Pair gate = unix_pair();
+  pid_t child = 0;
+  const int survivor = connection_to_child_that(
+      [&](int own) {
+        must(read(gate.b, scratch, 1), "read");
+        EXPECT_TAKES(own, "unread");
+      },
+      &child);
+  EXPECT_EQ(exit_status(in_child([] {})), 0);
+  usleep(100'000);  // for the agent to hear of it
+  must(write(gate.a, "x", 1), "write");
+  EXPECT_EQ(exit_status(child), 0);
+  EXPECT_GIVES(read(survivor, scratch, 1), 0);
+}
+
 CASE(Exec, WithoutAForkKeepsUnreadBytes) {
   pid_t child = 0;
   const int survivor = connection_to_child_that(
