@@ -83,17 +83,27 @@ Pace hold(Socket& socket, bool may_block) {
   return mutual ? Pace::kSpill : Pace::kHold;
 }
 
+// A trickle counts as a stall, or it would hold up for minutes a write that TCP takes at once.
+bool keeps_up(const Pacing& pacing) {
+  return pacing.progress - pacing.credited >= channel::kMaxRecordBytes;
+}
+
+void credit_reader(Pacing& pacing, int64_t now) {
+  pacing.credited = pacing.progress;
+  pacing.progress_at = now;
+}
+
 // The reader's progress since the last look, if it is known to be active.
 Pace follow_reader(Socket& socket, bool moved, bool may_block) {
   Pacing& pacing = socket.out.pacing;
   const int64_t now = rough_now();
-  if (moved) {
+  if (keeps_up(pacing)) {
     socket.mapping->prompt_read_at.store_release(now);
-    pacing.progress_at = now;
+    credit_reader(pacing, now);
     pacing.failed_probes = 0;
     return Pace::kRetry;
   }
-  if (now < stall_at(socket)) return hold(socket, may_block);
+  if (now < stall_at(socket)) return moved ? Pace::kRetry : hold(socket, may_block);
   socket.mapping->prompt_read_at.store_release(0);
   pacing.wide = true;
   return spill(socket);
@@ -111,12 +121,12 @@ Pace await_reader(Socket& socket, bool ring_is_open, bool may_block) {
   const bool moved = progress != std::exchange(pacing.progress, progress);
   // Other connections have the chunks, and nobody will say when they are free.
   if (ring_is_open && ring.unread() <= channel::kSmallRecordBytes) return moved ? Pace::kRetry : Pace::kSpill;
-  if (pacing.reader_is_active && (!moved || rough_now() < stall_at(socket) + kStall)) {
+  if (pacing.reader_is_active && (!keeps_up(pacing) || rough_now() < stall_at(socket) + kStall)) {
     return follow_reader(socket, moved, may_block);
   }
   // A blocked writer cannot tell a held write from a slow one, so its first hold is its probe.
   pacing.reader_is_active = may_block || peer_reads_promptly(socket) || probe(socket);
-  pacing.progress_at = rough_now();
+  credit_reader(pacing, rough_now());
   if (pacing.reader_is_active) return Pace::kRetry;
   if (ring_is_open)
     return std::exchange(pacing.wide, true) && ring.unread() > 0 ? spill(socket) : Pace::kRetry;

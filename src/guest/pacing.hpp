@@ -3,7 +3,7 @@
 // TCP takes megabytes before the peer reads, and programs rely on that, so the answer by default is to spill
 // into TCP. But a writer that is merely faster than its reader would then never return to the ring. So a
 // writer that has seen its reader make progress at that very moment is paced instead: it blocks, or gets a
-// short write, as if the send buffer were full. A reader that stalls ends the pacing.
+// short write, as if the send buffer were full. A reader that stalls, or only trickles, ends the pacing.
 //
 // An event loop whose peer has been reading promptly is paced from the start, and in a small window. Its
 // large messages then pass through a few chunks that stay in the cache, and the pool stays small.

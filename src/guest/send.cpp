@@ -244,6 +244,8 @@ class Transmission {
   bool wait_for_room() {
     const auto is_over = [&] { return socket_.slot.load() != slot_ || hold_is_over(socket_); };
     // A send timeout or a signal cannot end a write that TCP would have taken at once. So they end the hold.
+    if (socket_.send_timeout != Deadline::kNever) begin_waiting();
+    if (deadline_.remaining() == 0) return transfer_.kernel_only = true;
     for (Spinner spinner; !is_over();) {
       if (spinner.again()) continue;
       if (signal_is_held()) return transfer_.kernel_only = true;

@@ -23,7 +23,8 @@ struct TcpCount {
 // What a writer has seen of its reader while there was no room. See pacing.hpp.
 struct Pacing {
   uint64_t progress;    // Writer::reader_progress, as last seen
-  int64_t progress_at;  // when it last changed
+  uint64_t credited;    // its value at `progress_at`
+  int64_t progress_at;  // when the reader last read a whole record's worth, or was given the chance to
   uint64_t next_probe;  // the TCP count at which to see again whether the reader can catch up
   uint64_t bulk;        // ring bytes since the last write that fitted in one record
   uint8_t failed_probes;

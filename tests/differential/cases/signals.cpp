@@ -69,6 +69,16 @@ CASE(Timeouts, SendExpiresWithWhatItWrote) {
   EXPECT_TRUE(eventually([&] { return outcome_of(write(a, bytes.data(), 1 << 16)) == Outcome{-EAGAIN}; }));
 }
 
+HEAVY_CASE(Timeouts, SendExpiresThoughTheReaderKeepsReading) {
+  set_option(a, SO_SNDTIMEO, timeval{0, 50'000});
+  const std::string bytes = pattern(32 << 20);
+  const std::jthread reader([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); usleep(2000)) take(b, 64 << 10);
+  });
+  const ssize_t written = write(a, bytes.data(), bytes.size());
+  EXPECT_TRUE(written > 0 && written < std::ssize(bytes)) << written;
+}
+
 CASE(Timeouts, ReadinessWaitsNeverEndEarly) {
   for (const Wait& wait : readiness_waits(b)) {
     step();

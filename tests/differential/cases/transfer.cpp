@@ -308,6 +308,15 @@ CASE(Writing, AddressIsIgnoredWhenConnected) {
   EXPECT_TAKES(b, "hello");
 }
 
+// At this reader's pace, waiting for room in the ring would take ten minutes.
+HEAVY_CASE(Writing, SlowReaderDoesNotHoldUpWhatFitsInTheKernel) {
+  const std::string bytes = pattern(1500 << 10);
+  const std::jthread reader([&](const std::stop_token& stop) {
+    for (char byte = 0; !stop.stop_requested(); usleep(1000)) recv(b, &byte, 1, MSG_DONTWAIT);
+  });
+  EXPECT_GIVES(write(a, bytes.data(), bytes.size()), bytes.size());
+}
+
 HEAVY_CASE(Writing, ThreadsOnBothEndsLoseNothing) {
   constexpr int kThreads = 3;
   constexpr long kWrites = 20'000;
