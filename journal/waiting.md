@@ -63,6 +63,16 @@ This took four tries, and every wrong one cost more than the choice between paus
 **Wrong guesses.** That a higher threshold (2.5 ms) would separate the two: 2,213 to 2,791, no better. That busy event
 loops should yield of their own accord every 250 µs, so that nothing under Nearwire looks like a hog: 2,020 to 3,029.
 
+## Counting only CPU was too mean
+
+Credit at first counted a hit as 10 µs saved, less the spin. PostgreSQL answers in about 40 µs, so every hit was a loss, both
+ends slept, and pgbench fell to TCP's rate in one set of runs, where the first version's plain spin had given 2 to 3x. A hit now
+earns at least a ninth of what a miss costs. On busy cores that took pgbench from 104,000-118,000 to 158,000-161,000 requests a
+second, with 21,800 per CPU-second against 18,700-20,700. Light load used 0 to 4% more CPU.
+
+We also guessed that two threads which only yield to each other stay on one core, and that a forced sleep every 10 ms would let
+the scheduler part them. They do stay (Redis used 1.2 cores), but the sleep changed nothing, and we dropped it.
+
 ## What is left
 
 At light load a quarter of the CPU is in waking a halted virtual core, inside the waker's system call. Always sleeping

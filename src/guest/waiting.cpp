@@ -22,6 +22,8 @@ constexpr int64_t kSwitchCost = 3 * kMicrosecond;
 constexpr int64_t kLongSpin = 60 * kMicrosecond;
 // Needs no credit if the peer is known to be running. It lets two sleepers find their way back to spinning.
 constexpr int64_t kShortSpin = 3 * kMicrosecond;
+// A spin that outlasts kSleepCost has still saved a wake-up's delay. That pays if nine in ten succeed.
+constexpr int64_t kLeastGain = kLongSpin / 9;
 constexpr int64_t kAllowance = 200;
 constexpr int64_t kMostCredit = 500 * kMicrosecond;
 
@@ -91,10 +93,9 @@ void Spinner::end() {
 
 void Spinner::settle(bool saved_a_sleep) {
   state_ = State::kOver;
+  const int64_t gain = saved_a_sleep ? std::max(kSleepCost - spent_, kLeastGain) : on_credit_ ? -spent_ : 0;
   int64_t& credit = front::this_thread().waits.credit;
-  credit = std::clamp<int64_t>(
-      credit + kAllowance + (saved_a_sleep ? kSleepCost : 0) - (on_credit_ || saved_a_sleep ? spent_ : 0), 0,
-      kMostCredit);
+  credit = std::clamp<int64_t>(credit + kAllowance + gain, 0, kMostCredit);
 }
 
 }  // namespace nearwire::guest
