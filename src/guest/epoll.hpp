@@ -54,6 +54,7 @@ struct alignas(64) EpollSet : File {
   MappingSet mappings;  // of its sockets, and of those in the sets nested in it
   // A set that is only ever looked into, as a nested one is, gets no bells: they would make it look readable.
   bool has_bells;
+  bool is_parents;    // inherited by fork, and perhaps still in use there
   bool lacks_a_bell;  // the kernel refused one, so sleeps must be short
 
   MappingSet polled;  // those of `mappings` that every wait looks at. The rest will ring

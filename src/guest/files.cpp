@@ -262,7 +262,7 @@ long open_epoll_set(const Call& call) {
   const Inside inside;
   const Locked locked(process_lock);
   if (EpollSet* set = process_barrier() == Reason::kNone ? epoll_sets.take() : nullptr) {
-    set->has_bells = set->lacks_a_bell = false;
+    set->has_bells = set->lacks_a_bell = set->is_parents = false;
     follow(*set, Kind::kEpoll, static_cast<int>(descriptor));
   }
   return descriptor;
@@ -325,6 +325,8 @@ long close_descriptors(const Call& call) {
 
 void adopt(int descriptor) {
   if (!is_tcp(descriptor)) {
+    // With nowhere to put an event, this takes none.
+    if (sys(SYS_epoll_wait, descriptor, nullptr, 1, 0) != -EINVAL) note_foreign_epoll_set();
     not_followed(descriptor);
     return;
   }

@@ -33,6 +33,7 @@ constexpr int kTokenIndexBits = 16;
 static_assert(wire::Mailbox::kSockets == 1U << kTokenIndexBits);
 
 Atomic<uint32_t> epoch;  // offers carry this plus 1
+Atomic<bool> has_foreign_epoll_set;
 uint32_t children;
 uint32_t children_starting;
 uint64_t offers_made;
@@ -42,6 +43,7 @@ bool is_offered(const Socket& socket) {
 }
 
 bool wants_slot(const Socket& socket) {
+  if (socket.offering.inherited && has_foreign_epoll_set.load()) return false;
   return socket.offering.barrier == Reason::kNone && process_barrier() == Reason::kNone &&
          socket.slot.load() == nullptr && socket.residue.load() == nullptr && socket.descriptor >= 0;
 }
@@ -152,6 +154,10 @@ void offer_eagerly(Socket& socket, bool wait) {
     if (poll_now(socket.descriptor, POLLIN) != 0 && socket.slot.load() != nullptr) return;
     nap(20 * kMicrosecond);
   }
+}
+
+void note_foreign_epoll_set() {
+  has_foreign_epoll_set.store(true);
 }
 
 void accept_slot(const wire::Attach& message) {

@@ -16,6 +16,9 @@ void count_tcp_traffic(Socket& socket, size_t bytes, bool sent);
 // For NEARWIRE_EAGER: offers at once, and with `wait` gives the agent and the peer a moment, once.
 void offer_eagerly(Socket& socket, bool wait);
 
+// A set that came from another program may hold the sockets that came with it, so those stay on TCP.
+void note_foreign_epoll_set();
+
 // The rest need process_lock.
 
 void accept_slot(const wire::Attach& message);

@@ -58,6 +58,16 @@ void hand_back_survivors(Socket& socket) {
   }
 }
 
+// The next program may go on waiting on a set, and must get its own data back.
+void give_own_epoll_sets_to_kernel() {
+  for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) {
+    if (is_a(File::Kind::kEpoll, descriptor) && !static_cast<EpollSet*>(file_at(descriptor))->is_parents &&
+        survives_exec(descriptor)) {
+      prepare_to_pass(descriptor);
+    }
+  }
+}
+
 // The child must not inherit a list half changed. Nested sets lock in an order of their own, hence the retry.
 void lock_epoll_sets() {
   for (EpollSet* next = epoll_sets.begin(); next != epoll_sets.end();) {
@@ -101,6 +111,7 @@ void forget_parent() {
   for (EpollSet& set : epoll_sets) {
     forget_other_threads(set);
     set.lock.forget_holder();
+    set.is_parents = true;
     set.sleepers.store(0);
     set.mappings = {};
     set.polled = {};
@@ -180,6 +191,7 @@ void expect_in_spawn(int descriptor) {
 void before_exec() {
   if (!is_active()) return;
   const Inside inside;
+  if (!in_vfork_child(front::this_thread())) give_own_epoll_sets_to_kernel();
   const Locked locked(process_lock);
   if (!in_vfork_child(front::this_thread())) {
     child_is_starting();

@@ -1,4 +1,4 @@
-"""A socket that a server passes to an unrelated process, and keeps open itself."""
+"""Sockets that reach a program in which the guest did not see them made."""
 
 import pytest
 from harness import PYTHON
@@ -48,4 +48,31 @@ def test_both_holders_see_every_byte(lab, folder, borrowers_vm):
     lab.start(borrowers_vm, PYTHON, "-c", TURNS, "borrower", door, plain=True).wait_for_output("ready")
     lab.serve("vm0", PORT, PYTHON, "-c", TURNS, "keeper", door, PORT)
     lab.run("vm1", PYTHON, "-c", CLIENT, lab.addr("vm0"), PORT)
+    assert lab.totals()["shm_bytes"] > 0
+
+
+# Echoes from an epoll loop, and part-way executes itself with the same set.
+RELOADING = """
+import os, select, socket, sys
+if len(sys.argv) == 3:
+    connection, _ = socket.create_server(("", int(sys.argv[2]))).accept()
+    loop = select.epoll()
+    loop.register(connection, select.EPOLLIN)
+else:
+    connection, loop = socket.socket(fileno=int(sys.argv[3])), select.epoll.fromfd(int(sys.argv[4]))
+for _ in range(1250):
+    assert loop.poll(20) == [(connection.fileno(), select.EPOLLIN)]
+    connection.sendall(connection.recv(100))
+if len(sys.argv) == 3:
+    kept = [connection.fileno(), loop.fileno()]
+    for descriptor in kept:
+        os.set_inheritable(descriptor, True)
+    os.execv(sys.executable, [sys.executable, "-c", sys.argv[1], *sys.argv[1:], *map(str, kept)])
+"""
+
+
+def test_an_epoll_set_survives_exec(lab):
+    server = lab.serve("vm0", PORT, PYTHON, "-c", RELOADING, RELOADING, PORT)
+    lab.run("vm1", PYTHON, "-c", CLIENT, lab.addr("vm0"), PORT)
+    server.finish()
     assert lab.totals()["shm_bytes"] > 0
