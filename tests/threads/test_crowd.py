@@ -15,7 +15,8 @@ pytestmark = pytest.mark.parametrize("style", ["oneshot", "edge", "poll"])
 @contextmanager
 def crowd(lab, style, *options):
     server = lab.serve("vm0", PORT, TEST_BIN / "crowd", "serve", style, PORT, *options)
-    client = lab.start("vm1", TEST_BIN / "crowd", "ask", lab.addr("vm0"), PORT, *options, stdin=subprocess.PIPE)
+    ask = (TEST_BIN / "crowd", "ask", lab.addr("vm0"), PORT, *options)
+    client = lab.start("vm1", *ask, stdin=subprocess.PIPE)
 
     def both_run():
         client.assert_running()
