@@ -26,7 +26,8 @@ struct Settings {
   std::filesystem::path go_stream;  // if given, it is one stream program in five
   int larkspur_connections = 1000;  // of each host; 0 leaves Larkspur out
   double larkspur_rate = 200;       // requests a second on each host
-  double linger_seconds = 0;        // for which programs go on answering other machines
+  double larkspur_local_share = 0.85;
+  double linger_seconds = 0;  // for which programs go on answering other machines
 
   std::map<FaultKind, double> per_minute{{FaultKind::kMigration, 600}, {FaultKind::kPause, 4},
                                          {FaultKind::kVmCrash, 30},    {FaultKind::kHostCrash, 1.2},

@@ -67,7 +67,7 @@ void Workload::start(lab::Vm vm) {
            {base::installed_part("larkspur"), "--topology", topology(), "--index", std::to_string(vm.number),
             "--seed", std::to_string(settings_.seed), "--connections",
             std::to_string(settings_.larkspur_connections), "--rate", std::to_string(settings_.larkspur_rate),
-            "--reconnect"},
+            "--local-share", std::to_string(settings_.larkspur_local_share), "--reconnect"},
            "larkspur");
     if (!lab::wait_until(30s, [&] { return find(vm, topology()) != 0; }))
       base::fail("Larkspur did not start in {}", vm.name());

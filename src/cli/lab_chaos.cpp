@@ -50,6 +50,10 @@ void define_workload(CLI::App& command, chaos::Settings& settings) {
       ->check(CLI::Range(1.0, 1e7));
   command.add_option("--go-stream", settings.go_stream, "The stream program in Go, which the tests build")
       ->check(CLI::ExistingFile);
+  command
+      .add_option("--larkspur-local-share", settings.larkspur_local_share,
+                  "Of its calls, that stay on their host")
+      ->check(CLI::Range(0.0, 1.0));
   command.add_flag("--plain", settings.plain, "Run every program without Nearwire, as a control");
 }
 

@@ -1,0 +1,67 @@
+# The chaos record and its checker
+
+## The problem
+
+A soak kills hundreds of programs with SIGKILL, and the promises are about exactly those moments: whether the
+survivor saw an EOF, and whether it had read all that the dead end wrote. The record must therefore be exact up to
+a kill, small enough for hundreds of gigabytes of traffic, and judged by a program that does not take the
+product's word for anything.
+
+## The record
+
+| Option | What became of it |
+|---|---|
+| A log line for every call | Not built. At tens of thousands of calls a second it is gigabytes a soak, and it adds a system call to every ring access, which hides the races being looked for. |
+| A log line at each checkpoint | Not built. After a kill the count of bytes written is only a lower bound, so an EOF after a few lost bytes would pass. |
+| One fixed entry for each end, in a mapped file, updated after every call | Chosen. It makes no system call, and the count and the CRC-32 of what was read change in one store. |
+
+Every byte follows from the connection's key. The reader only digests what it gets; the checker makes the stream
+again and compares. The reader also keeps the first 32 bytes that differ, for diagnosis alone, and the checker
+says which offset they belong to.
+
+The share of bytes on rings is what an end read less what `TCP_INFO` says that its kernel received. The product's
+own counters are not used, and would not survive a host's crash.
+
+## The control
+
+The rules were first run against plain TCP in a lab with no agents: 400 migrations, 3 pauses, 8 kills, 2
+partitions and 10 GB broke none of them but "rings were used". With crashes added, the same lab gave 111 breaches
+of the 2 s promise, so that rule bites. That run shared the machine with labs whose link changes took seconds,
+so its times mean little.
+
+Plain TCP sends a reset once. If the partner's VM is in a blackout just then, a partner that only reads waits for
+ever, with or without Nearwire. The stream programs therefore set a keepalive, whose first probe comes at 4 s so
+that it cannot stand in for the 2 s promise.
+
+## Where the checker was wrong
+
+These reports were of breaches that were none, or could not be told from none. The first three corrections have a test that plants
+the real breach beside them. No limit was changed.
+
+| Report | Cause | Correction |
+|---|---|---|
+| 7 resets between healthy ends | The ones read were connects to a VM that had crashed over 2 s before and was still down. The timeline had no starts in it. | Starts are recorded. An aborted connect is excused exactly while the peer is down. |
+| 2 resets between reachable ends | Two partitions overlapped, and the VM was down during the first, so it was not on that one's list. | VMs that are down are listed, and overlapping partitions count as one. |
+| A wait of 53 s after a pause of 16 s | Not established. TCP's retry at about 26 s may have met an ordinary blackout, which doubles the timeout again; the record could not tell that from a lost wake-up. | The run asks the kernel about every connection that has waited 3 s. The longer wait is excused only while the kernel says that it is retransmitting. |
+| A wait of 12.9 s that began after a pause had ended | The kernel had 672 bytes unacknowledged and had made no retry yet. The likely cause is a 14.6 s pause taken for a round trip. | The kernel's first timeout counts too, on a connection that has met a pause, partition or loss. |
+| Errors 8 s after a crash | The partner was frozen all that time, in a migration that had asked for 20 ms. Other labs held the kernel's lock on links. | A migration is a pause if it measurably was one, not counting time spent waiting for agents. |
+
+## What it found in the product
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| 3 resets between two VMs that a partition had never parted | One moved, 23 ms after the healing, to a host that still held its verdict on their old host. | An arriving VM's peers are judged only by silence since its arrival. |
+| No error 2.27 s after a host's crash | The partner had left its host, and the next agent heard of it 936 ms late, so nobody reset its sockets. | The old agent goes on with a departed VM until it is removed. |
+| Errors 2.30 s and 2.59 s after a host's crash, in 2 of 13 | The partner's agent was killed while it counted unanswered probes, and its successor began the count again. | The count is stored. |
+| Idle programs held up to 6 sealed channels and 1 MiB | A thread asleep in `accept`, or in `poll` on a listener alone, never heard of the seal. | Both now do. |
+| At 64 hosts of 40 VMs the agents used 1,077 CPU-seconds in 3 minutes, and their supervisors killed them as hung | Each second they opened a file in `/proc/sys/net` in every VM. That lookup walks an entry for every namespace on the machine, under spinlocks. | The lookup is off the periodic path. |
+| One more descriptor for each VM at the end | The first fix for the last row kept that file open. | It is closed again. |
+
+No run showed a wrong byte or a false EOF.
+
+## The first soak was lost
+
+It shared the machine with up to 45 other labs, which held VMs frozen for 10 to 20 s, and after 14 minutes it
+deadlocked by the run's own fault. Programs were cloned straight into their VM's cgroup. Two were born into a frozen
+one, before their `exec`, with copies of the lab's locks. They now start outside and join it. The 301 GB read up to
+then were exact, and that run gave the third row above.
