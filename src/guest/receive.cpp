@@ -211,6 +211,10 @@ class Reception {
       if (slot_ != nullptr && socket_.kernel_has_news.load()) refresh_kernel_news();
       return kNothing;
     }
+    // Likewise for MSG_WAITALL: an error that is already there stays where every holder and call finds it.
+    if (transfer_.done > 0 && (poll_now(descriptor(), 0) & POLLHUP) != 0 &&
+        queued_bytes(descriptor(), FIONREAD) == 0)
+      return kNothing;
     int more_flags = 0;
     if (slot_ != nullptr && may_block() && !idle_ && socket_.kernel_has_news.load()) {
       // The news may be stale, and then the place to wait is the ring.

@@ -43,6 +43,14 @@ CASE(Closing, ReceivedDataSurvivesAReset) {
   EXPECT_GIVES(recv(b, scratch, 1, 0), 0);
 }
 
+CASE(Closing, WaitallLeavesTheResetForAnyHolder) {
+  put(a, "survives");
+  close_with_reset(a);
+  EXPECT_EQ(take(b, 100, MSG_WAITALL), "survives");
+  EXPECT_EQ(exit_status(in_child([&] { EXPECT_GIVES(recv(b, scratch, 0, 0), -ECONNRESET); })), 0);
+  EXPECT_GIVES(recv(b, scratch, 1, 0), 0);
+}
+
 CASE(Closing, SendTakesTheResetWithoutSigpipe) {
   put(a, "survives");
   close_with_reset(a);
