@@ -19,7 +19,7 @@ from typing import Any
 Figures = dict[str, float]
 
 # The parts of one turn, in seconds. The measurement comes between the second and the third.
-CONNECT, WARM_UP, DRAIN, EXIT = 6, 3, 2, 1
+CONNECT, WARM_UP, DRAIN, EXIT = 5, 10, 2, 1
 FIRST_PORT = 7400
 COUNTS = ("requests", "calls", "local_calls", "bytes", "wrong", "errors", "failed_calls")
 
