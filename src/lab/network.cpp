@@ -131,6 +131,28 @@ void remove_guest(const Lab& lab, const std::string& part) {
   drop_netns(lab.netns(part));
 }
 
+void run_nftables(const Lab& lab, const std::string& rules) {
+  base::in_netns(base::open_file(lab.netns(Site::kFabric), O_RDONLY).get(), [&] {
+    const std::unique_ptr<nft_ctx, decltype(&nft_ctx_free)> nft(nft_ctx_new(NFT_CTX_DEFAULT), nft_ctx_free);
+    nft_ctx_buffer_error(nft.get());
+    if (nft_run_cmd_from_buffer(nft.get(), rules.c_str()) != 0) {
+      base::fail("setting the fabric's rules: {}", nft_ctx_get_error_buffer(nft.get()));
+    }
+  });
+}
+
+// A broadcast costs a copy for every VM, and thousands of VMs that resolve their peers would swamp the
+// machine. So each ARP request goes to its target alone, whose MAC address ends in the IPv4 address asked
+// for.
+constexpr char kUnicastArp[] = R"(
+  table bridge neighbours {
+    chain requests {
+      type filter hook prerouting priority -1;
+      ether type arp ether daddr ff:ff:ff:ff:ff:ff @ll,0,16 set 0x0200 @ll,16,32 set @nh,192,32
+    }
+  }
+)";
+
 void add_tunnel(const Plan& plan, const Links& fabric) {
   const std::string& own = plan.machines[plan.machine];
   Links(kOwnNetns).add_vxlan(kTunnel, own, plan.vxlan_port, plan.mtu, fabric);
@@ -166,6 +188,7 @@ void add_fabric(const Lab& lab) {
     fabric.join_bridge(uplink_of(host), bridge_of(host));
     fabric.set_up(uplink_of(host), true);
   }
+  if (!plan.fixes_neighbours()) run_nftables(lab, kUnicastArp);
   if (!plan.machines.empty()) add_tunnel(plan, fabric);
 }
 
@@ -207,13 +230,7 @@ void set_loss(const Lab& lab, Host host, double percent) {
         "}}\n",
         host.name(), uplink_of(host), downlink_to(host), kScale, dropped - 1);
   }
-  base::in_netns(base::open_file(lab.netns(Site::kFabric), O_RDONLY).get(), [&] {
-    const std::unique_ptr<nft_ctx, decltype(&nft_ctx_free)> nft(nft_ctx_new(NFT_CTX_DEFAULT), nft_ctx_free);
-    nft_ctx_buffer_error(nft.get());
-    if (nft_run_cmd_from_buffer(nft.get(), rules.c_str()) != 0) {
-      base::fail("setting loss on {}: {}", host.name(), nft_ctx_get_error_buffer(nft.get()));
-    }
-  });
+  run_nftables(lab, rules);
 }
 
 void remove_host(const Lab& lab, Host host) {
