@@ -18,11 +18,12 @@ namespace {
 // Reads at an offset of its own, so the file is consumed only as far as the socket took it.
 class FileSource final : public Transfer {
  public:
-  FileSource(const Call& call, bool may_use_ring)
-      : call_(call), start_(may_use_ring ? find_start(call) : -1) {
+  FileSource(const Socket& socket, const Call& call)
+      : socket_(socket), call_(call), start_(find_start(socket, call)) {
     descriptor = static_cast<int>(call.arg[0]);
     size = std::min<size_t>(call.arg[3], kMostBytes);
     kernel_only = start_ < 0 || call.arg[3] < 0;
+    takes_flags = !kernel_only;
   }
 
   long move(unsigned char* ring_bytes, size_t count) override {
@@ -30,11 +31,17 @@ class FileSource final : public Transfer {
                start_ + done);
   }
 
-  KernelStep kernel_step(int through, size_t /*limit*/, int /*more_flags*/) override {
+  KernelStep kernel_step(int through, size_t /*limit*/, int more_flags) override {
     call_.arg[0] = through;
     if (start_ < 0) return {call_, size};
     position_ = start_ + static_cast<off_t>(done);
-    return {call_of(SYS_sendfile, through, call_.arg[1], &position_, call_.arg[3] - done), left()};
+    // sendfile cannot be told not to sleep, so a blocking socket gets a copy. If the file fails, sendfile
+    // gives the error.
+    const long staged = (more_flags & MSG_DONTWAIT) != 0 && !socket_.nonblocking ? stage() : -1;
+    if (staged > 0)
+      return {call_of(SYS_sendto, through, staging_, staged, more_flags, 0, 0), static_cast<size_t>(staged)};
+    const size_t count = staged == 0 ? 0 : call_.arg[3] - done;
+    return {call_of(SYS_sendfile, through, call_.arg[1], &position_, count), left()};
   }
 
   bool advance() {
@@ -44,16 +51,31 @@ class FileSource final : public Transfer {
     return sys(SYS_lseek, call_.arg[1], end, SEEK_SET) >= 0;
   }
 
+  void unmap_staging() {
+    if (staging_ != nullptr) sys(SYS_munmap, staging_, kStagingBytes);
+  }
+
  private:
-  static off_t find_start(const Call& call) {
+  static constexpr size_t kStagingBytes = 64 << 10;
+
+  long stage() {
+    if (staging_ == nullptr) staging_ = map_private(kStagingBytes);
+    return sys(SYS_pread64, call_.arg[1], staging_, std::min(left(), kStagingBytes), position_);
+  }
+
+  // Negative if the call is the kernel's alone.
+  static off_t find_start(const Socket& socket, const Call& call) {
+    if (socket.slot.load() == nullptr && socket.residue.load() == nullptr && !eager) return -1;
     if (call.arg[2] == 0) return sys(SYS_lseek, call.arg[1], 0, SEEK_CUR);
     off_t start = -1;
     return copy(&start, pointer<void>(call.arg[2]), sizeof start) ? start : -1;
   }
 
+  const Socket& socket_;
   Call call_;
   off_t start_;
   off_t position_ = 0;
+  void* staging_ = nullptr;
 };
 
 class Pipe final : public Transfer {
@@ -114,7 +136,8 @@ class Pipe final : public Transfer {
 }  // namespace
 
 long send_file(Socket& socket, const Call& call) {
-  FileSource source(call, socket.slot.load() != nullptr || eager);
+  FileSource source(socket, call);
+  const OnExit unmapped([&] { source.unmap_staging(); });
   const long result = send(socket, source);
   return source.advance() ? result : -EFAULT;
 }

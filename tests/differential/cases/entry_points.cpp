@@ -172,6 +172,22 @@ CASE(Sendfile, ConsumesNoMoreThanTheSocketTook) {
   EXPECT_TAKES(b, pattern(sent));
 }
 
+HEAVY_CASE(Sendfile, AsleepInOneThreadWhileAnotherRunsACommand) {
+  constexpr size_t kSize = 16 << 20;
+  const int file = file_with(pattern(kSize));
+  put(a, "unread");
+  const auto send_everything = [&] {
+    for (off_t offset = 0; offset < off_t{kSize};) must(sendfile(b, file, &offset, 2 * kSize), "sendfile");
+    return 0;
+  };
+  meanwhile(send_everything, [&] {
+    usleep(200'000);  // until it sleeps for TCP's window, and not for the ring
+    EXPECT_EQ(system("true"), 0);
+    EXPECT_TAKES(a, pattern(kSize));
+  });
+  EXPECT_TAKES(b, "unread");
+}
+
 CASE(Sendfile, FromASocketToAPipe) {
   put(a, "hello");
   const Pipe pipe;
