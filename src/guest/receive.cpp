@@ -197,6 +197,13 @@ class Reception {
     return !peer_is_on_rings && queued_bytes(descriptor(), SIOCATMARK) != 0;
   }
 
+  // MSG_WAITALL in the kernel would keep the ring closed, and end with the reader behind its writer again.
+  long take_queued(size_t queued) {
+    span_ = 0;
+    const long result = make(transfer_.kernel_step(descriptor(), queued, MSG_DONTWAIT).call);
+    return result == -EAGAIN ? kLookAgain : result;
+  }
+
   // Returns the kernel's result, or kNothing if it had no bytes at hand and was not waited for.
   long call_kernel() {
     if (transfer_.done > 0 && is_at_urgent_mark()) return kNothing;
@@ -215,6 +222,9 @@ class Reception {
     if (transfer_.done > 0 && (poll_now(descriptor(), 0) & POLLHUP) != 0 &&
         queued_bytes(descriptor(), FIONREAD) == 0)
       return kNothing;
+    if (wait_all_ && !peek_ && slot_ != nullptr && transfer_.takes_flags) {
+      if (const size_t queued = queued_bytes(descriptor(), FIONREAD); queued > 0) return take_queued(queued);
+    }
     int more_flags = 0;
     if (slot_ != nullptr && may_block() && !idle_ && socket_.kernel_has_news.load()) {
       // The news may be stale, and then the place to wait is the ring.
