@@ -106,6 +106,7 @@ void print_list(const nlohmann::json& all) {
 void become(std::vector<std::string>& command, bool plain) {
   try {
     if (!plain) launch::exec(command);
+    launch::remove_from_preload();
     execvp(command[0].c_str(), lab::as_arguments(command).data());
     base::fail_errno("cannot run {}", command[0]);
   } catch (const std::system_error& error) {

@@ -1,9 +1,11 @@
 #include "launch/launch.hpp"
 
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <cstdlib>
+#include <regex>
 #include <stdexcept>
 #include <system_error>
 
@@ -23,6 +25,14 @@ void add_to_preload(const std::string& library) {
 }
 
 }  // namespace
+
+void remove_from_preload() {
+  const char* inherited = std::getenv("LD_PRELOAD");
+  if (inherited == nullptr) return;
+  const std::regex ours(fmt::format("(^|[ :])([^ :]*/)?{}(?=[ :]|$)", raw::kLibraryName));
+  const std::string rest = std::regex_replace(inherited, ours, "");
+  rest.empty() ? unsetenv("LD_PRELOAD") : setenv("LD_PRELOAD", rest.c_str(), 1);
+}
 
 void exec(const std::vector<std::string>& command) {
   if (command.empty()) throw std::invalid_argument("no command to run");

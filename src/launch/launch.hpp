@@ -10,4 +10,7 @@ namespace nearwire::launch {
 // Throws std::system_error if the command cannot be run, and std::runtime_error if Nearwire cannot be loaded.
 [[noreturn]] void exec(const std::vector<std::string>& command);
 
+// Takes Nearwire out of this process's environment, so that the programs it starts run without it.
+void remove_from_preload();
+
 }  // namespace nearwire::launch

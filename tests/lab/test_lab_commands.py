@@ -39,6 +39,9 @@ sys.exit(7)"""
         assert program.output() == f"{program.pid} {folder} kept ['[a,b]', '--json', ''] typed\n"
     assert "libnearwire" in lab.run("vm0", "cat", "/proc/self/maps", user="nobody").stdout
     assert "libnearwire" not in lab.run("vm0", "cat", "/proc/self/maps", plain=True).stdout
+    nested = [NEARWIRE, "lab", "exec", "--plain", "vm1", "--", "cat", "/proc/self/maps"]
+    maps = lab.run("vm0", *nested, env={"LD_PRELOAD": "libanl.so.1"}).stdout
+    assert "libnearwire" not in maps and "libanl" in maps
     assert lab.run("vm0", "no-such-program", plain=True, check=False).returncode == 127
 
 
