@@ -60,6 +60,10 @@ This took four tries, and every wrong one cost more than the choice between paus
 | Time lost to long yields, less 8 times that in short ones | Right beside hogs and at an all-local peak. But with 15% of calls on TCP, rounds are long anyway: 2,341 to 2,964, against 2,720 to 4,358 with no ban |
 | The same, less 10 times the thread's own work | Kept. 2,500 to 4,123 in five of six runs at 15% TCP (1,931 in the other), when each ban forgot 6 ms of evidence. We forget 3 ms, which had the better p99 beside hogs: 7 to 11 ms against 11 to 16, and TCP's 16 |
 
+We then tidied the winner before landing it, and did not measure it beside hogs again. The tidy version set *all* of a thread's
+work against the evidence, even during a ban, so bans never lengthened: a median of 5 to 6 ms against TCP's 1.6 to 2.4. Only the
+work just before a yield counts now, as in the experiment.
+
 **Wrong guesses.** That a higher threshold (2.5 ms) would separate the two: 2,213 to 2,791, no better. That busy event
 loops should yield of their own accord every 250 µs, so that nothing under Nearwire looks like a hog: 2,020 to 3,029.
 

@@ -12,6 +12,7 @@
 #include "guest/waiting.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace nearwire::guest {
 namespace {
@@ -37,7 +38,8 @@ constexpr int64_t kMostStolen = 12 * kMillisecond;
 constexpr int64_t kShortestBan = 20 * kMillisecond;
 constexpr int64_t kLongestBan = 8 * kSecond;
 
-void judge_yield(WaitHistory& history, int64_t away, int64_t now) {
+void judge_yield(WaitHistory& history, int64_t worked, int64_t away, int64_t now) {
+  history.stolen = std::max<int64_t>(history.stolen - worked * kOwnWorkWeight, 0);
   if (away < kStolenSlice) {
     history.stolen = std::max<int64_t>(history.stolen - away * kFairYieldWeight, 0);
     if (history.stolen == 0) history.ban = 0;
@@ -52,9 +54,8 @@ void judge_yield(WaitHistory& history, int64_t away, int64_t now) {
 
 }  // namespace
 
-void Spinner::begin(WaitHistory& history, int64_t now) {
-  const int64_t worked = std::min(now - history.working_since, kStolenSlice);
-  history.stolen = std::max<int64_t>(history.stolen - worked * kOwnWorkWeight, 0);
+void Spinner::begin(const WaitHistory& history, int64_t now) {
+  worked_ = std::min(now - history.working_since, kStolenSlice);
   state_ = State::kSpinning;
   may_yield_ = now >= history.no_yield_until;
   const bool short_spin_may_pay = history.peer_was_awake || (history.core_is_contended && may_yield_);
@@ -80,7 +81,7 @@ bool Spinner::again() {
   history.core_is_contended = away > kEmptyYield;
   spent_ += history.core_is_contended ? kSwitchCost : away;
   yield_at_ = history.core_is_contended ? last_ : last_ + kBetweenYields;
-  if (history.core_is_contended) judge_yield(history, away, last_);
+  if (history.core_is_contended) judge_yield(history, std::exchange(worked_, 0), away, last_);
   may_yield_ = last_ >= history.no_yield_until;
   if (!may_yield_) budget_ = spent_;
   return true;

@@ -65,7 +65,7 @@ class Spinner {
  private:
   enum class State { kUnused, kSpinning, kOver };
 
-  void begin(WaitHistory& history, int64_t now);
+  void begin(const WaitHistory& history, int64_t now);
   void end();
   void settle(bool saved_a_sleep);
 
@@ -73,6 +73,7 @@ class Spinner {
   State state_ = State::kUnused;
   bool may_yield_ = false;
   bool on_credit_ = false;
+  int64_t worked_ = 0;  // between the last wait and this one
   int64_t budget_ = 0;
   int64_t spent_ = 0;  // of the core's time, not counting what other threads used
   int64_t last_ = 0;
