@@ -52,10 +52,11 @@ the real breach beside them. No limit was changed.
 |---|---|---|
 | 3 resets between two VMs that a partition had never parted | One moved, 23 ms after the healing, to a host that still held its verdict on their old host. | An arriving VM's peers are judged only by silence since its arrival. |
 | No error 2.27 s after a host's crash | The partner had left its host, and the next agent heard of it 936 ms late, so nobody reset its sockets. | The old agent goes on with a departed VM until it is removed. |
-| Errors 2.30 s and 2.59 s after a host's crash, in 2 of 13 | The partner's agent was killed while it counted unanswered probes, and its successor began the count again. | The count is stored. |
-| Idle programs held up to 6 sealed channels and 1 MiB | A thread asleep in `accept`, or in `poll` on a listener alone, never heard of the seal. | Both now do. |
-| At 64 hosts of 40 VMs the agents used 1,077 CPU-seconds in 3 minutes, and their supervisors killed them as hung | Each second they opened a file in `/proc/sys/net` in every VM. That lookup walks an entry for every namespace on the machine, under spinlocks. | The lookup is off the periodic path. |
+| Errors 2.30 s and 2.59 s after a host's crash, in 2 of 13 | The partner's agent was killed while it counted unanswered probes, and its successor began the count again. | The count is stored. A kill 0.5 s after the crash still gave 2.19 s in the second soak. |
+| Idle programs held up to 6 sealed channels and 1 MiB | A thread asleep in `accept`, or in `poll` on a listener alone, never heard of the seal. | Both now do, unless `accept` began before the process had a channel: the second soak still found that case. |
+| At 64 hosts of 40 VMs the agents used 1,077 CPU-seconds in 3 minutes, and their supervisors killed them as hung | Each second they opened a file in `/proc/sys/net` in every VM. That lookup walks an entry for every namespace on the machine, under spinlocks. | The lookup is made only where the firewall tracks connections. The rerun restarted no agent. |
 | One more descriptor for each VM at the end | The first fix for the last row kept that file open. | It is closed again. |
+| Errors up to 2.44 s after a host's crash | A VM was on its way to that host. Its old host found the destination silent after 1.24 s, but reset nothing until the VM's process ended. | Open. |
 
 No run showed a wrong byte or a false EOF.
 
