@@ -56,3 +56,8 @@ A session of any user but root stays on TCP, because sshd's privileged monitor k
   used TCP, as it may. The set-up now repeats until all the bytes are in the ring.
 
 The first full run made 1,000 migrations in 158 s, 80 rounds of each of six scenarios, and checked 85 GB.
+
+At its end the test requires `nearwire status` to account for every byte sent. One run came out 46,132 bytes short
+of 160 GB, the size of one frozen write. That write had spanned a migration and was the process's last, so nothing
+began a session with the new agent to count it. Running that scenario alone failed 3 times in 12. The guest now
+begins a session as soon as it learns of a migration while it has uncounted bytes; then 23 runs of 23 passed.

@@ -238,6 +238,9 @@ void read_notices() {
   if ((notices & Mailbox::kHungUp) != 0) {
     end_session();
     retry_at.store(0);
+    // A write that spanned the migration may be the last, and no later one would begin a session to count it.
+    const wire::Totals owed = uncounted();
+    if (owed.ring_bytes.load() + owed.tcp_bytes.load() > 0) begin_session();
     return;
   }
   if ((notices & Mailbox::kSeals) != 0) {
