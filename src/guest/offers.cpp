@@ -128,7 +128,7 @@ bool ring_is_open(Socket& socket) {
 }  // namespace
 
 void count_tcp_traffic(Socket& socket, size_t bytes, bool sent) {
-  if (sent) totals().tcp_bytes.fetch_add(bytes);
+  if (sent) add_tcp_bytes(bytes);
   uint32_t& traffic = socket.offering.traffic;  // threads may lose each other's points, which does no harm
   if (traffic < kTrafficToOffer) traffic += 1 + bytes / kBytesPerPoint;
   hurry_if_busy(socket.offering, bytes);

@@ -29,6 +29,13 @@ Atomic<int64_t> retry_at;
 int64_t retry_delay = kFirstRetry;
 wire::Reason barrier;
 Atomic<uint32_t> threads;
+// Sharing the mailbox replaces its pages, and would lose what other threads add to them meanwhile.
+Atomic<bool> mailbox_is_shared;
+PrivateAtomic<uint64_t> early_tcp_bytes;
+
+void move_early_bytes() {
+  totals().tcp_bytes.fetch_add(early_tcp_bytes.exchange(0));
+}
 
 // Returns the bytes written that no agent has counted.
 wire::Totals uncounted() {
@@ -61,6 +68,8 @@ bool share_mailbox() {
   mailbox->reason.store(static_cast<uint32_t>(barrier));
   totals().ring_bytes.fetch_add(carried.ring_bytes.load());
   totals().tcp_bytes.fetch_add(carried.tcp_bytes.load());
+  mailbox_is_shared.store(true);
+  move_early_bytes();
   for (const Socket& socket : sockets) fill_record(socket);
   return true;
 }
@@ -104,6 +113,15 @@ uint32_t thread_number() {
   Thread& thread = front::this_thread();
   if (thread.number == 0) thread.number = threads.fetch_add(1) + 1;
   return thread.number;
+}
+
+void add_tcp_bytes(size_t bytes) {
+  if (mailbox_is_shared.load()) {
+    totals().tcp_bytes.fetch_add(bytes);
+    return;
+  }
+  early_tcp_bytes.fetch_add(bytes);
+  if (mailbox_is_shared.load()) move_early_bytes();
 }
 
 bool map_mailbox() {
@@ -225,6 +243,8 @@ void forget_session() {
   close_private(mailbox_file);
   close_private(bell);
   if (mailbox != nullptr) map_private(sizeof(Mailbox), mailbox);
+  mailbox_is_shared.store(false);
+  early_tcp_bytes.store(0);
   agent_is_gone = false;
   retry_at.store(0);
   retry_delay = kFirstRetry;

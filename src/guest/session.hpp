@@ -23,6 +23,8 @@ inline wire::Totals& totals() {
   return mailbox->totals[thread_number() % wire::Mailbox::kShards];
 }
 
+void add_tcp_bytes(size_t bytes);
+
 inline wire::SocketRecord& record_of(const Socket& socket) {
   return mailbox->sockets[sockets.index_of(socket)];
 }

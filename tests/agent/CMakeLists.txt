@@ -14,6 +14,8 @@ endforeach()
 add_executable(agent_measure scripted_guest.cpp measure.cpp)
 target_link_libraries(agent_measure PRIVATE nearwire_agent nearwire_lab)
 
+add_executable(agent_first_writes first_writes.cpp)
+
 include(../support/pytest.cmake)
 add_pytest(agent_operations test_agent_operations.py)
 add_pytest(agent_networks test_agent_networks.py)

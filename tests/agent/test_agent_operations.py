@@ -9,7 +9,7 @@ import time
 
 import pytest
 from agent_helpers import PORT, connections, start_echo, wait_for_path
-from harness import wait_until
+from harness import TEST_BIN, wait_until
 
 
 def host0(lab):
@@ -103,3 +103,9 @@ def test_ss_and_top_say_what_is_where(lab):
     assert "RING/S" in lab.cli("top", "-n", 1, "-d", 0.1).stdout
     for client in clients:
         client.finish()
+
+
+def test_totals_are_exact_when_threads_start_writing_together(lab):
+    before = lab.totals()["tcp_bytes"]
+    written = sum(int(lab.run("vm0", TEST_BIN / "agent_first_writes").stdout) for _ in range(50))
+    assert lab.totals()["tcp_bytes"] - before == written > 0
