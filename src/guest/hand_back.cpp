@@ -14,6 +14,7 @@ constexpr int kConnectTries = 1000;
 constexpr int64_t kConnectInterval = 5 * kMillisecond;
 
 long file_holding(const unsigned char* bytes, size_t count) {
+  if (!file_may_hold(count)) return -EFBIG;
   const long file = sys(SYS_memfd_create, "nearwire-hand-back", MFD_CLOEXEC);
   while (file >= 0 && count > 0) {
     const long written = sys(SYS_write, file, bytes, count);

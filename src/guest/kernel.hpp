@@ -3,6 +3,7 @@
 
 #include <poll.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
@@ -68,6 +69,12 @@ inline void* map_memory(size_t bytes, int flags, int descriptor = -1, void* at =
 
 inline void* map_private(size_t bytes, void* at = nullptr) {
   return map_memory(bytes, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, at);
+}
+
+// Growing a file past the process's limit would raise SIGXFSZ.
+inline bool file_may_hold(size_t bytes) {
+  rlimit limit{};
+  return sys(SYS_prlimit64, 0, RLIMIT_FSIZE, nullptr, &limit) == 0 && bytes <= limit.rlim_cur;
 }
 
 template <typename T>

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/ioctl.h>
-#include <sys/resource.h>
 #include <sys/un.h>
 
 #include <algorithm>
@@ -51,10 +50,7 @@ wire::Totals uncounted() {
 
 bool share_mailbox() {
   if (mailbox_file >= 0) return true;
-  rlimit file_size{};  // growing a file past it would raise SIGXFSZ
-  if (sys(SYS_prlimit64, 0, RLIMIT_FSIZE, nullptr, &file_size) != 0 || file_size.rlim_cur < sizeof(Mailbox)) {
-    return false;
-  }
+  if (!file_may_hold(sizeof(Mailbox))) return false;
   mailbox_file = make_private(sys(SYS_memfd_create, wire::kMailboxName, MFD_CLOEXEC | MFD_ALLOW_SEALING));
   const wire::Totals carried = uncounted();
   if (mailbox_file < 0 || sys(SYS_ftruncate, mailbox_file, sizeof(Mailbox)) != 0 ||

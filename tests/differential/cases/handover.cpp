@@ -106,6 +106,19 @@ CASE(Passing, WithNoDescriptorToSpare) {
   EXPECT_TAKES(receive_descriptor(path.b), "unread");
 }
 
+// The hand-back fails, so the bytes may give way to an error. Neither a signal nor a clean end may come.
+CASE(Stdio, UnderAFileSizeLimitGivesTheBytesOrAnError) {
+  put(a, "line\n");
+  rlimit usual{};
+  must(getrlimit(RLIMIT_FSIZE, &usual), "getrlimit");
+  const rlimit none{0, usual.rlim_max};
+  must(setrlimit(RLIMIT_FSIZE, &none), "setrlimit");
+  FILE* stream = fdopen(b, "r");
+  must(setrlimit(RLIMIT_FSIZE, &usual), "setrlimit");
+  const char* line = fgets(scratch, sizeof scratch, stream);
+  EXPECT_TRUE(line != nullptr ? std::string_view(line) == "line\n" : errno == ECONNRESET);
+}
+
 CASE(Stdio, ReadsAndWrites) {
   put(a, "first line\nsecond");
   FILE* stream = fdopen(b, "r+");
