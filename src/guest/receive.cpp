@@ -68,8 +68,9 @@ class Reception {
     return transfer_.done > 0 ? static_cast<long>(transfer_.done) : failure_;
   }
   [[nodiscard]] int descriptor() const { return descriptor_for(socket_, transfer_.descriptor); }
+  // A call that has waited goes on waiting, though another thread sets O_NONBLOCK.
   [[nodiscard]] bool may_block() const {
-    return !socket_.nonblocking && (transfer_.flags & MSG_DONTWAIT) == 0;
+    return waited_ || (!socket_.nonblocking && (transfer_.flags & MSG_DONTWAIT) == 0);
   }
 
   // Takes what the guest has buffered, and decides on the rest. kKernel leaves a kernel call counted.
@@ -229,7 +230,7 @@ class Reception {
     if (slot_ != nullptr && may_block() && !idle_ && socket_.kernel_has_news.load()) {
       // The news may be stale, and then the place to wait is the ring.
       if (!refresh_kernel_news()) return kLookAgain;
-    } else if (waited_ && !deadline_.is_never() && !(peek_ && wait_all_)) {
+    } else if (waited_ && (!deadline_.is_never() || socket_.nonblocking) && !(peek_ && wait_all_)) {
       if (!sleep_in_kernel(descriptor(), POLLIN, deadline_.remaining())) return -EAGAIN;
       if (signal_is_held()) return -EINTR;
       more_flags = MSG_DONTWAIT;

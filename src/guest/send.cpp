@@ -52,8 +52,9 @@ class Transmission {
   enum class Next { kReturn, kThrottle, kHold, kKernel, kAwaitKernel };
 
   [[nodiscard]] int descriptor() const { return descriptor_for(socket_, transfer_.descriptor); }
+  // A call that has waited goes on waiting, though another thread sets O_NONBLOCK.
   [[nodiscard]] bool may_block() const {
-    return !socket_.nonblocking && (transfer_.flags & MSG_DONTWAIT) == 0;
+    return waited_ || held_ || (!socket_.nonblocking && (transfer_.flags & MSG_DONTWAIT) == 0);
   }
 
   // Does all that can be done without sleeping under one lock, so that threads' writes do not interleave
@@ -242,6 +243,7 @@ class Transmission {
   }
 
   bool wait_for_room() {
+    held_ = true;
     const auto is_over = [&] { return socket_.slot.load() != slot_ || hold_is_over(socket_); };
     // A send timeout or a signal cannot end a write that TCP would have taken at once. So they end the hold.
     if (socket_.send_timeout != Deadline::kNever) begin_waiting();
@@ -269,6 +271,7 @@ class Transmission {
   size_t by_tcp_ = 0;
   long failure_ = 0;
   bool waited_ = false;
+  bool held_ = false;
   bool spent_ = false;
   Deadline deadline_{Deadline::kNever};
 };

@@ -308,6 +308,25 @@ CASE(Writing, AddressIsIgnoredWhenConnected) {
   EXPECT_TAKES(b, "hello");
 }
 
+HEAVY_CASE(Reading, SleepingCallsOutlastAChangeToNonBlocking) {
+  const std::string bytes = pattern(32 << 20);
+  const auto change_and_then = [](int socket, const std::function<void()>& action) {
+    return [=] {
+      set_nonblocking(socket);
+      usleep(700'000);  // long enough for a reader to move its sleep from the ring to the kernel
+      action();
+    };
+  };
+  EXPECT_EQ(meanwhile([&] { return read(a, scratch, 10); }, change_and_then(a, [&] { put_at_once(b, "x"); })),
+            1);
+  set_nonblocking(a, false);
+  const auto write_and_end = [&] {
+    put_at_once(a, bytes);
+    return shutdown(a, SHUT_WR);
+  };
+  meanwhile(write_and_end, change_and_then(a, [&] { EXPECT_TAKES(b, bytes); }));
+}
+
 // No read ends where a write does, so the reader is never level with the writer between its calls.
 HEAVY_CASE(Reading, WaitAllFindsItsWayBackToTheRing) {
   constexpr size_t kTotal = 64 << 20;
