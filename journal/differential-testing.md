@@ -54,6 +54,7 @@ The guest's first version passed all but 6 of about 185 cases on rings.
 | Sequence | Setting `SO_RCVLOWAT` to 1 repeats an edge | So does the guest |
 | Sequence | A peer that shut down and then died on unread bytes gave `ECONNRESET`, not EOF and `EPIPE` | Keep the kernel's socket once its FIN is here |
 | Sequence | After a peer's death, setting an option dropped its last bytes | Keep them when there is nothing to hand back to |
+| Sequence | A short `MSG_WAITALL` took a pending reset from the kernel, and an empty `recv` then missed it | Leave the error there |
 | Reading the code | Another library's fork handler ran under the guest's lock, and deadlocked on `close` | Intercept `__register_atfork`, so that the guest's handlers are always first |
 | Timing start-up | A constructor zeroed 900 KiB in every process: 389 page faults against 149, and 1.1 ms on a loaded machine | `constinit`: 159 faults, and 0.25 ms under the same load |
 
@@ -62,7 +63,14 @@ hundreds of times on a busy machine.
 
 ## Differences that were left
 
-Five have cases that must pass on the kernel and fail on rings, so the list in the docs cannot go stale.
+Six have cases that must pass on the kernel and fail on rings, so the list in the docs cannot go stale.
+
+A series meant to be 100,000 sequences ran 93,217 at commit 4fcdcac, with a load average near 100 on 32 cores; a
+shard stops at its first difference. Eight differed. Five could not be repeated, and all five had a process die
+before its agent had caught up. In three of those the writer had left its slot and told the agent of the unread
+bytes, the reader died before the agent set its linger, and the writer saw a close where TCP gives a reset. A
+writer that waited for the agent would close that gap, at a round trip for each such socket in every fork. That
+was not built. The driver now lets the agents catch up before and after a death.
 
 The one that took most thought is a bad buffer in a thread that blocks `SIGSEGV`. The guest learns of bad memory
 from that signal. Unblocking it around each call would add two system calls to every call in such threads, which

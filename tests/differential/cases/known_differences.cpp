@@ -30,6 +30,17 @@ CASE(KnownDifference, ChildRegistersInASetThatItsParentWaitsOn) {
   EXPECT_GIVES(epoll_wait(epoll, &event, 1, 0), 1);
 }
 
+// The option needs a hand-back, and rebuilding the kernel's socket wakes whatever watches it.
+CASE(KnownDifference, LowWaterMarkAboveTheUnreadBytesRaisesNoEdge) {
+  const int epoll = epoll_create1(0);
+  epoll_event event{EPOLLIN | EPOLLOUT | EPOLLET, {}};
+  must(epoll_ctl(epoll, EPOLL_CTL_ADD, b, &event), "epoll_ctl");
+  put(a, "hello");
+  EXPECT_GIVES(epoll_wait(epoll, &event, 1, 0), 1);
+  set_option(b, SO_RCVLOWAT, 10);
+  EXPECT_GIVES(epoll_wait(epoll, &event, 1, 0), 0);
+}
+
 // The reader's kernel takes the first urgent byte for the very next in the stream, and then discards it.
 CASE(KnownDifference, SecondUrgentByteMakesTheFirstOrdinary) {
   put(a, "ab");

@@ -24,6 +24,14 @@ constexpr std::chrono::seconds kRingsLimit{10};
 // One packet, so that a peer that resets on arriving data cannot cut the write short.
 constexpr uint32_t kOnePacket = 1000;
 
+// A death within the time that an agent takes to act is a known difference.
+constexpr uint8_t kLetAgentsCatchUp = 2;
+
+void ask_runner(uint8_t request) {
+  must(write(STDIN_FILENO, &request, 1), "asking the runner");
+  if (read(STDIN_FILENO, &request, 1) != 1) _exit(1);
+}
+
 struct Totals {
   uint64_t sequences = 0;
   uint64_t steps = 0;
@@ -69,6 +77,7 @@ class Driver {
     uint64_t taken = 0;
     bool refused = false;  // the reader may answer data with a reset
     bool had_urgent = false;
+    bool extra_edge_due = false;  // at the reader
     bool writer_died = false;
   };
 
@@ -121,10 +130,11 @@ class Driver {
         undisturbed_ = false;
         break;
       case Action::kPass:
-        if (in.writer_died) return;  // likewise
+        if (in.writer_died || (in.had_urgent && (in.refused || out.refused))) return;  // likewise
         break;
       case Action::kDie:
-        out.writer_died = true;
+        out.writer_died = out.extra_edge_due = true;
+        ask_runner(kLetAgentsCatchUp);
         [[fallthrough]];
       case Action::kShutdown:
       case Action::kClose:
@@ -138,6 +148,7 @@ class Driver {
         break;
     }
     compare(step);
+    if (step.action == Action::kDie) ask_runner(kLetAgentsCatchUp);
     if (step.action == Action::kDie || step.action == Action::kClose || step.action == Action::kReset) {
       await_news_of_end(1 - step.end);
     }
@@ -150,7 +161,12 @@ class Driver {
     const Action action = step.action;
     const bool sends = action == Action::kSend || action == Action::kUrgent;
     log_ << step << " -> " << Outcome{kernel.result} << (nearwire.ring_bytes > 0 ? " (ring)\n" : "\n");
-    if (!nearwire.same_as(kernel)) {
+    // Another known difference: one extra edge, with a true mask, after a hand-back or the peer's death.
+    bool& extra_edge_due = from_[1 - step.end].extra_edge_due;
+    const bool extra_edge = action == Action::kEvents && std::exchange(extra_edge_due, false) &&
+                            kernel.result == 0 && nearwire.result == ask(0, {Action::kPoll, step.end}).result;
+    extra_edge_due |= action == Action::kLowWater && step.size > 1;
+    if (!nearwire.same_as(kernel) && !extra_edge) {
       log_ << "  but Nearwire gave " << Outcome{nearwire.result}
            << (nearwire.digest != kernel.digest ? ", other bytes" : "") << ", SIGPIPEs " << nearwire.sigpipes
            << " for " << kernel.sigpipes;
@@ -183,8 +199,7 @@ class Driver {
 
   void migrate(uint8_t end) {
     log_ << Step{Action::kMigrate, end} << '\n';
-    must(write(STDIN_FILENO, &end, 1), "asking for a migration");
-    if (read(STDIN_FILENO, &end, 1) != 1) _exit(1);
+    ask_runner(end);
     apart_ = !apart_;
     ++totals_.migrations;
   }
