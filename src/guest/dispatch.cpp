@@ -207,7 +207,7 @@ long file_control(const Call& call) {
 }
 
 long accept_connection(const Call& call) {
-  const bool waits = !live_mappings.empty() && is_a(Kind::kSocket, call.arg[0]);
+  const bool waits = may_have_channels() && is_a(Kind::kSocket, call.arg[0]);
   const long result = waits ? on_socket(call, await_connection) : 0;
   return result != 0 ? result : accept_socket(call);
 }

@@ -30,8 +30,8 @@ long listen_on(Socket& socket, const Call& call) {
 
 long await_connection(Socket& listener, const Call& call) {
   const int descriptor = static_cast<int>(call.arg[0]);
-  if (!listener.listening || live_mappings.empty() || !waits_for_ever(descriptor)) return 0;
-  for (bool ready = false; !ready && !live_mappings.empty(); attend()) {
+  if (!listener.listening || !may_have_channels() || !waits_for_ever(descriptor)) return 0;
+  for (bool ready = false; !ready && may_have_channels(); attend()) {
     ready = sleep_in_kernel(descriptor, POLLIN, kNoticeInterval);
     if (signal_is_held()) return interrupted(Deadline(Deadline::kNever));
     if (file_at(descriptor) != &listener) return -EBADF;  // closed by another thread, and perhaps reused
