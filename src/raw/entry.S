@@ -165,6 +165,7 @@ function nearwire_clone
 function nearwire_jump_to_handler
   lea -8(%rdx), %rsp
   xor %eax, %eax
+  xor %r11d, %r11d  // it may hold a Stub::key, which would send the handler's own call astray
   jmp *%rcx
 
   .section .note.GNU-stack, "", @progbits
