@@ -23,6 +23,7 @@ constexpr uint32_t kTrafficToOffer = 6;
 constexpr size_t kBytesPerPoint = 32768;
 
 constexpr int64_t kFirstRetry = 2 * kMillisecond;
+constexpr uint32_t kRefusalsPerDoubling = 4;
 constexpr uint32_t kMostDoublings = 10;
 constexpr int64_t kEagerWait = 30 * kMillisecond;
 
@@ -81,7 +82,9 @@ bool read_endpoint(long call, int descriptor, wire::Endpoint& endpoint) {
 void back_off(Socket& socket) {
   Socket::Offering& offering = socket.offering;
   offering.epoch = 0;
-  offering.retry_at = rough_now() + (kFirstRetry << std::min(offering.refusals++, kMostDoublings));
+  // Doubling slowly, so that a socket is back soon after a short-lived child has gone.
+  const uint32_t doublings = std::min(offering.refusals++ / kRefusalsPerDoubling, kMostDoublings);
+  offering.retry_at = rough_now() + (kFirstRetry << doublings);
 }
 
 // A connection that was refused during a slow login may then turn to bulk. Each doubling of its bytes ends
@@ -175,6 +178,7 @@ void accept_slot(const wire::Attach& message) {
     socket->offering.children = children;
     socket->offering.inherited = false;
     socket->offering.refusals = 0;
+    socket->offering.tcp_bytes = 0;
     attach(*socket, *mapping, message.slot);
     fill_record(*socket);
     return;
