@@ -77,6 +77,12 @@ bool Cgroup::wait_until_empty(std::chrono::milliseconds patience) const {
   return wait_until(patience, [&] { return field("cgroup.events", "populated") == 0; });
 }
 
+void Cgroup::begin_kill() const try {
+  base::write_file(path_ / "cgroup.kill", "1");
+} catch (const std::runtime_error&) {
+  if (exists(path_ / "cgroup.kill")) throw;
+}
+
 void Cgroup::kill() const {
   const bool empty = wait_until(60s, [&] {
     base::write_file(path_ / "cgroup.kill", "1");  // again, for a process that joins meanwhile

@@ -28,6 +28,8 @@ class Cgroup {
 
   void signal(int number) const;
   [[nodiscard]] bool wait_until_empty(std::chrono::milliseconds patience) const;
+  // Sends SIGKILL and does not wait. Does nothing if it is not there.
+  void begin_kill() const;
   // Returns when every process in it and below it has ended.
   void kill() const;
   // Kills, then removes it and all below it. Does nothing if it is not there.

@@ -154,6 +154,9 @@ Crash crash(const Lab& lab, Host host) {
     for (const Vm vm : done.vms) Cgroup(lab.cgroup(vm.name())).begin_freeze();
     network::set_uplink(lab, host, false);
     done.at = std::chrono::system_clock::now();
+    // For a VM that is migrating, this is all that its other host sees. Taking the VMs apart can take
+    // seconds.
+    for (const Vm vm : done.vms) Cgroup(lab.anchor_cgroup(vm)).begin_kill();
   }
   Cgroup(lab.cgroup(host.name())).kill();
   for (const Vm vm : done.vms) {

@@ -1,5 +1,6 @@
 """Crash detection with real agents. vm0 and vm1 are on host0, vm2 and vm3 on host1, and so on."""
 
+import fcntl
 import json
 import os
 import subprocess
@@ -7,7 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import PYTHON, wait_until
+from harness import NEARWIRE, PYTHON, Process, wait_until
 
 PARTNER = Path(__file__).with_name("partner.py")
 PORT = 7000
@@ -153,6 +154,28 @@ def test_a_moved_vm_outlives_its_old_host_and_dies_with_its_new_one(make_lab):
     time.sleep(PROMISE)
     survivor.assert_intact()
     partner.assert_failed(act(lab, "crash", "host1"))
+
+
+def test_a_vm_that_dies_on_arrival_is_reported_by_its_old_host(lab):
+    def in_background(*words):
+        return Process([str(NEARWIRE), "lab", *words], env=lab.env)
+
+    def host_of_vm0():
+        return json.loads(lab.cli("lab", "list", "--json").stdout)["vms"][0]["host"]
+
+    serve(lab, "vm0")
+    partner = Partner(lab, "vm1", "vm0")
+    move = in_background("migrate", "vm0", "host1", "--delay-events-ms", "10000")
+    wait_until(lambda: host_of_vm0() == "host1", "the commit")
+    # With another victim's lock held, the lab is as slow to take the host apart as it is with 40 VMs.
+    with open(f"/run/nearwire/labs/{lab.name}/records/vm3.lock") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        crashed = time.time()
+        crash = in_background("crash", "host1")
+        time.sleep(PROMISE)
+    crash.finish()
+    move.wait(30)
+    partner.assert_failed(crashed)
 
 
 def test_a_late_verdict_spares_the_next_owner_of_the_address(lab):
