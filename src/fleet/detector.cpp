@@ -20,6 +20,7 @@ constexpr int kNearlyAt = 9;
 constexpr int kVerdictAt = Detector::kPatience / Detector::kTick;
 
 constexpr Time kMissedAlarms = 400ms;  // an agent held up so long may have lost some
+constexpr Time kStaleDoubt = 2s;       // a few probes missed so long ago say nothing of the host now
 
 uint64_t hash_of_host(const Endpoint& host) {
   const auto& bytes = host.address.bytes;
@@ -34,8 +35,11 @@ void Detector::admit(const Endpoint& host) {
   doubt(host, kAlarmAt);
 }
 
-void Detector::resume(const Endpoint& host) {
-  if (doubts_.contains(host)) doubt(host, kNearlyAt + 1);
+void Detector::resume(const Suspect& suspect, Time now) {
+  if (!doubts_.contains(suspect.host)) return;
+  if (suspect.nearly_silent) return doubt(suspect.host, kNearlyAt + 1);
+  const Time missing = now - suspect.asked;
+  if (missing < kStaleDoubt) doubt(suspect.host, std::min(static_cast<int>(missing / kTick), kNearlyAt));
 }
 
 void Detector::forget(const Endpoint& host) {
@@ -118,10 +122,12 @@ bool Detector::failing(const Endpoint& host) const {
   return found != doubts_.end() && found->second.strikes >= kCanvassAt;
 }
 
-std::vector<Endpoint> Detector::nearly_silent() const {
-  std::vector<Endpoint> hosts;
+std::vector<Detector::Suspect> Detector::suspects() const {
+  std::vector<Suspect> hosts;
   for (const auto& [host, state] : doubts_) {
-    if (state.strikes >= kNearlyAt) hosts.push_back(host);
+    const bool nearly = state.strikes >= kNearlyAt;
+    if (state.asked && (nearly || state.unanswered > *state.asked))
+      hosts.push_back({host, *state.asked, nearly});
   }
   return hosts;
 }

@@ -30,12 +30,22 @@ class Detector {
     std::vector<Endpoint> judged;   // newly silent
   };
 
+  // What an agent leaves to its successor about a host that has stopped answering.
+  struct Suspect {
+    Endpoint host;
+    Time asked{};  // the first probe that went unanswered
+    bool nearly_silent = false;
+
+    bool operator==(const Suspect&) const = default;
+  };
+
   explicit Detector(const Endpoint& self);
 
   // Starts probing a host that is new to this agent.
   void admit(const Endpoint& host);
-  // `host` was among an earlier agent's `nearly_silent`, so the count goes on where that one stopped.
-  void resume(const Endpoint& host);
+  // Goes on with an earlier agent's count. The time of a short restart counts as unanswered rounds, but the
+  // last rounds before a verdict are always this agent's own.
+  void resume(const Suspect& suspect, Time now);
   void forget(const Endpoint& host);
   // `host` was alive at `time`. True if that makes it reachable again, or for the first time.
   bool heard(const Endpoint& host, Time time);
@@ -60,8 +70,8 @@ class Detector {
   [[nodiscard]] std::optional<Time> silent_at(const Endpoint& host) const;
   // It is silent, or on the way there.
   [[nodiscard]] bool failing(const Endpoint& host) const;
-  // Those that are silent, or a few rounds from it.
-  [[nodiscard]] std::vector<Endpoint> nearly_silent() const;
+  // Those that have missed two of this agent's probes, or are a few rounds from a verdict.
+  [[nodiscard]] std::vector<Suspect> suspects() const;
   // Those that have not answered since before `time`.
   [[nodiscard]] std::vector<Endpoint> unheard_since(Time time) const;
 

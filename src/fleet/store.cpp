@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <sstream>
+
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "base/log.hpp"
@@ -16,7 +18,7 @@ constexpr Time kOrigin{};        // of the steady clock, which lasts as long as 
 
 Store::Store(const std::filesystem::path& folder, uint64_t boot)
     : path_(folder / "fleet.records"),
-      suspects_path_(folder / "fleet.suspects"),
+      suspects_path_(folder / "fleet.doubts"),
       header_(fmt::format("nearwire-fleet {} {:016x}\n", kVersion, boot)) {}
 
 std::string Store::read(const std::filesystem::path& path) const {
@@ -28,16 +30,26 @@ std::vector<Record> Store::load() const {
   return decode_records(read(path_), kOrigin);
 }
 
-std::vector<Endpoint> Store::load_suspects() const {
-  return decode(read(suspects_path_), kOrigin).value_or(Message()).hosts;
+std::vector<Detector::Suspect> Store::load_suspects() const try {
+  std::istringstream lines(read(suspects_path_));
+  std::vector<Detector::Suspect> suspects;
+  std::string host;
+  Time::rep asked = 0;
+  for (bool nearly = false; lines >> host >> asked >> nearly;) {
+    suspects.push_back({Endpoint::parse(host), Time(asked), nearly});
+  }
+  return suspects;
+} catch (const std::exception& error) {
+  log::warning("fleet_suspects_not_read", {{"error", error.what()}});
+  return {};
 }
 
-void Store::save_suspects(const std::vector<Endpoint>& hosts) try {
+void Store::save_suspects(const std::vector<Detector::Suspect>& hosts) try {
   if (std::exchange(suspects_, hosts) == hosts) return;
-  Message alarm;
-  alarm.kind = Kind::kAlarm;
-  alarm.hosts = hosts;
-  base::replace_file(suspects_path_, header_ + encode(alarm, kOrigin));
+  std::string lines = header_;
+  for (const auto& [host, asked, nearly] : hosts)
+    lines += fmt::format("{} {} {:d}\n", host.text(), asked.count(), nearly);
+  base::replace_file(suspects_path_, lines);
 } catch (const std::exception& error) {
   log::warning("fleet_suspects_not_stored", {{"error", error.what()}});
 }

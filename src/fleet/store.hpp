@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "base/descriptor.hpp"
+#include "fleet/detector.hpp"
 #include "fleet/directory.hpp"
 
 namespace nearwire::fleet {
@@ -17,9 +18,9 @@ class Store {
   // Appends, or writes the whole directory anew if the file has grown long. Logs a failure and carries on.
   void save(const std::vector<Record>& changed, const Directory& directory);
 
-  // The hosts that are nearly silent, so that a restart does not put their verdicts off.
-  [[nodiscard]] std::vector<Endpoint> load_suspects() const;
-  void save_suspects(const std::vector<Endpoint>& hosts);
+  // The hosts that have stopped answering, so that a restart does not put their verdicts off.
+  [[nodiscard]] std::vector<Detector::Suspect> load_suspects() const;
+  void save_suspects(const std::vector<Detector::Suspect>& hosts);
 
  private:
   // What follows the header, or nothing if the file is not of this boot and version.
@@ -27,7 +28,7 @@ class Store {
 
   std::filesystem::path path_;
   std::filesystem::path suspects_path_;
-  std::optional<std::vector<Endpoint>> suspects_;  // as last saved
+  std::optional<std::vector<Detector::Suspect>> suspects_;  // as last saved
   std::string header_;
   base::Descriptor file_;
   size_t appended_ = 0;

@@ -55,7 +55,7 @@ class Watch::Worker {
     for (const Record& record : store_.load()) {
       if (!identity_.alone || record.host.boot == identity_.self.boot) node_.learn(record, now);
     }
-    for (const Endpoint& host : store_.load_suspects()) node_.detector().resume(host);
+    for (const Detector::Suspect& suspect : store_.load_suspects()) node_.detector().resume(suspect, now);
     for (const Record& record : node_.directory().hosted()) {
       if (has_ended(record.anchor)) bury(record.anchor);
     }
@@ -210,7 +210,7 @@ class Watch::Worker {
           [this](const Endpoint& host, Time asked) { node_.echoed(host, asked, steady_now()); });
     }
     node_.tick(steady_now());
-    store_.save_suspects(node_.detector().nearly_silent());
+    store_.save_suspects(node_.detector().suspects());
     commit();
   }
 

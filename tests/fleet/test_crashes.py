@@ -125,7 +125,7 @@ def test_an_agent_that_missed_a_crash_catches_up(lab, victim):
     partner.assert_failed(restarted)
 
 
-@pytest.mark.parametrize("delay", [0.8, 1.1])
+@pytest.mark.parametrize("delay", [0.5, 0.8, 1.1])
 def test_an_agent_killed_just_before_its_verdict_keeps_the_promise(lab, delay):
     serve(lab, "vm0")
     partner = Partner(lab, "vm2", "vm0")

@@ -1,0 +1,66 @@
+// An agent is killed while it counts a host's unanswered probes, and its successor reads what it stored.
+#include <gtest/gtest.h>
+
+#include "fleet/store.hpp"
+
+namespace nearwire::fleet {
+namespace {
+
+constexpr Time kCut = 1000s;  // when the other host stops answering
+
+class Restart : public testing::Test {
+ protected:
+  void SetUp() override {
+    folder_ = testing::TempDir() + "nearwire-restart-XXXXXX";
+    ASSERT_NE(mkdtemp(folder_.data()), nullptr);
+  }
+  void TearDown() override { std::filesystem::remove_all(folder_); }
+
+  // All times are from kCut. Returns that of the verdict, if there is one.
+  std::optional<Time> verdict(Time killed, Time restarted, const std::function<bool(Time)>& answers) {
+    if (const auto early = run_agent(-1s, killed, answers)) return early;
+    return run_agent(restarted, restarted + 3s, answers);
+  }
+
+ private:
+  std::optional<Time> run_agent(Time from, Time until, const std::function<bool(Time)>& answers) {
+    const Endpoint other = Endpoint::parse("[2001:db8::2]:7946");
+    Store store(folder_, 1);
+    Detector detector(Endpoint::parse("[2001:db8::1]:7946"));
+    detector.admit(other);
+    for (const Detector::Suspect& suspect : store.load_suspects()) detector.resume(suspect, kCut + from);
+    for (Time time = from; time < until; time += Detector::kTick) {
+      const Detector::Round round = detector.tick(kCut + time);
+      store.save_suspects(detector.suspects());
+      if (!round.judged.empty()) return time;
+      if (!round.echo.empty() && answers(time)) detector.heard(other, kCut + time);
+    }
+    return std::nullopt;
+  }
+
+  std::string folder_;
+};
+
+TEST_F(Restart, DoesNotPutTheVerdictOff) {
+  for (Time killed = 400ms; killed <= 800ms; killed += 100ms) {
+    const auto at = verdict(killed, killed + 400ms, [](Time time) { return time < 0ms; });
+    EXPECT_GE(at.value_or(0ms), Detector::kPatience) << killed.count();
+    EXPECT_LE(at.value_or(1h), std::max<Time>(1300ms, killed + 700ms)) << killed.count();
+  }
+}
+
+TEST_F(Restart, AShortCutIsStillNoVerdict) {
+  for (Time killed = 400ms; killed <= 1200ms; killed += 100ms) {
+    for (Time down = 0ms; down <= 3s; down += 100ms) {
+      EXPECT_FALSE(verdict(killed, killed + down, [](Time time) { return time < 0ms || time >= 1s; }))
+          << killed.count() << ' ' << down.count();
+    }
+  }
+}
+
+TEST_F(Restart, AnOldDoubtDoesNotAddToANewCut) {
+  EXPECT_FALSE(verdict(500ms, 10s, [](Time time) { return time < 0ms || time >= 10500ms; }));
+}
+
+}  // namespace
+}  // namespace nearwire::fleet
