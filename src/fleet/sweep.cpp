@@ -53,6 +53,7 @@ Swept sweep(Territory& vm, std::set<Address> peers, const Redirections& by_host,
   // The kernel measured each silence at some moment in between. Err towards sparing.
   const Time lag = steady_now() - listed;
   Swept swept;
+  std::map<int, std::vector<Flow>> doubtful;  // by family
   for (const sockets::TcpSocket& socket : found) {
     const Address peer = through(by_host, through(by_vm, socket.flow)).remote.address;
     const Ruling ruling = ruling_for(peer);
@@ -66,11 +67,16 @@ Swept sweep(Territory& vm, std::set<Address> peers, const Redirections& by_host,
     } else if (!connecting && heard < ruling.reset_before) {
       swept.unsettled.insert(peer);
     } else if (!connecting && heard < ruling.challenge_before) {
-      const base::NetnsVisit visit(vm.netns.get());
-      sockets::Injector(peer.family()).challenge(socket.flow.reversed());
+      doubtful[socket.flow.remote.address.family()].push_back(socket.flow);
       ++swept.challenged;
       swept.unsettled.insert(peer);
     }
+  }
+  // After a partition that is every idle socket, so they share a raw socket and wait for the resets.
+  for (const auto& [family, flows] : doubtful) {
+    const base::NetnsVisit visit(vm.netns.get());
+    const sockets::Injector injector(family);
+    for (const Flow& flow : flows) injector.challenge(flow.reversed());
   }
   return swept;
 }
