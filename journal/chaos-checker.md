@@ -56,7 +56,7 @@ the real breach beside them. No limit was changed.
 | Idle programs held up to 6 sealed channels and 1 MiB | A thread asleep in `accept`, or in `poll` on a listener alone, never heard of the seal. | Both now do, unless `accept` began before the process had a channel: the second soak still found that case. |
 | At 64 hosts of 40 VMs the agents used 1,077 CPU-seconds in 3 minutes, and their supervisors killed them as hung | Each second they opened a file in `/proc/sys/net` in every VM. That lookup walks an entry for every namespace on the machine, under spinlocks. | The lookup is made only where the firewall tracks connections. The rerun restarted no agent. |
 | One more descriptor for each VM at the end | The first fix for the last row kept that file open. | It is closed again. |
-| Errors up to 2.44 s after a host's crash | A VM was on its way to that host. Its old host found the destination silent after 1.24 s, but reset nothing until the VM's process ended. | Open. |
+| Errors up to 2.44 s after a host's crash | A VM was on its way to that host. Its old host found the destination silent after 1.24 s, but reset nothing until the VM's process ended. | The lab now ends that process at the crash: see [crash detection](crash-detection.md). |
 
 No run showed a wrong byte or a false EOF.
 

@@ -62,3 +62,30 @@ announces it, and then repeats that announcement. A departure waits for no other
 - **"The lab's time stamp is the crash."** One run on a crowded machine showed 2.20 s for a host crash. The lab
   stamps a crash before it cuts the link, and a later run saw it take 0.64 s to do so. Timed from the victim's last
   answer, 80 partners lay between 1.14 and 1.30 s. The 2.20 s itself was not traced.
+
+## Two late errors in the second soak
+
+**2.44 s: the lab's fault.** A host crashed just after a VM's link had moved to it, and before its agent was told. The
+lab counted the VM dead from that moment, but ended its anchor process only while taking the host's VMs apart, and the
+old host reported it 2.26 s after the crash. The lab now ends the anchors as it cuts the link. With the rest of the
+teardown held up for 2 s, the partner's error comes after 0.67 s. The other option, to take a departed VM for dead
+when its destination falls silent, was not built: the old host cannot tell a committed move from one that will be
+rolled back, so it would reset a live VM's connections.
+
+**2.19 s: two causes.** The partners' agent was killed 0.5 s after the crash, and was back at 0.93 s. Its verdict came
+at 1.55 s, where the other hosts' came at 1.23 and 1.25 s. Storing the count sooner would have gained nothing, as a new
+agent starts at five rounds anyway: what was lost was the time of the restart. An agent now stores when a host first
+missed a probe, and its successor counts from then if that was under 2 s ago, with three rounds of its own at least.
+
+The larger cause was that this agent took 1 s to reset its VMs' sockets, and the others 0.1 s. Its host had been
+partitioned 2 s before, so it was probably challenging every idle socket as well; the logs do not say. Each challenge
+entered the namespace and opened a raw socket. For 300 sockets on loopback that took 8.9 and 9.1 ms, against 2.3 and
+3.9 ms with one raw socket for all, which a sweep now uses. One VM's challenges still come before the next VM's resets.
+The soak has not been run again.
+
+## A live VM declared dead
+
+In [a scale run](scale.md), a restarted agent dropped VMs that a second agent with its address and key had declared
+dead. That was left alone. Only an agent at the record's own address or of its boot can declare a death, and one of
+another boot at that address means that the first is gone, unless two hosts share an address, or one takes over
+another's before that one has rejoined. This is from reading the code, and both are now stated as limits.
