@@ -48,14 +48,15 @@ def test_redis_with_replication_and_bgsave(make_lab, folder):
     replica = Redis(lab, "vm2", folder, "--replicaof", lab.addr(SERVER), PORT)
     wait_until(lambda: replica.info()["master_link_status"] == "up", "the first synchronisation")
 
-    def step():
+    def step(requests=10000):
         assert primary.ask("bgsave") == "Background saving started"
-        lab.run(CLIENT, "redis-benchmark", *primary.where, "-q", "-c", 4, "-n", 10000, "-r", 5000,
+        lab.run(CLIENT, "redis-benchmark", *primary.where, "-q", "-c", 4, "-n", requests, "-r", 5000,
                 "set", "new:__rand_int__", "__rand_int__" + "x" * 1000)
         wait_until(lambda: primary.info()["rdb_bgsave_in_progress"] == "0", "the save")
         assert primary.info()["rdb_last_bgsave_status"] == "ok"
 
-    endure(lab, step, vms=(CLIENT, SERVER, replica.vm))
+    # The replica's link is on TCP while the saving child holds it, a third of each short step.
+    endure(lab, step, vms=(CLIENT, SERVER, replica.vm), measured_step=lambda: step(100000))
     offset = int(primary.info()["master_repl_offset"])
     wait_until(lambda: int(replica.info()["slave_repl_offset"]) >= offset, "the replica to catch up")
     assert replica.ask("debug", "digest") == primary.ask("debug", "digest") != "0" * 40
