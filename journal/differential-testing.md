@@ -68,9 +68,9 @@ Six have cases that must pass on the kernel and fail on rings, so the list in th
 A series meant to be 100,000 sequences ran 93,217 at commit 4fcdcac, with a load average near 100 on 32 cores; a
 shard stops at its first difference. Eight differed. Five could not be repeated, and all five had a process die
 before its agent had caught up. In three of those the writer had left its slot and told the agent of the unread
-bytes, the reader died before the agent set its linger, and the writer saw a close where TCP gives a reset. A
-writer that waited for the agent would close that gap, at a round trip for each such socket in every fork. That
-was not built. The driver now lets the agents catch up before and after a death.
+bytes, the reader died before the agent set its linger, and the writer saw a close where TCP gives a reset. The
+writer now waits for the agent, within a ration, at a round trip for each such socket in every fork. The driver lets
+the agents catch up before and after a death.
 
 The one that took most thought is a bad buffer in a thread that blocks `SIGSEGV`. The guest learns of bad memory
 from that signal. Unblocking it around each call would add two system calls to every call in such threads, which

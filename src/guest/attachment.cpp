@@ -112,17 +112,36 @@ bool save_unread(Socket& socket, bool kernel_too) {
   return true;
 }
 
+// Rationed for the whole channel: the agent may have died, and the other side can write what is waited for.
+template <typename Done>
+void wait_for_agent(Mapping& mapping, Done&& done) {
+  constexpr uint32_t kNapsPerSecond = 200;
+  if (const int64_t now = rough_now(); now - mapping.naps_since > kSecond) {
+    mapping.naps_since = now;
+    mapping.naps = 0;
+  }
+  for (; mapping.naps < kNapsPerSecond && !done(); ++mapping.naps) nap(50 * kMicrosecond);
+}
+
+// Once this end has left, only the reader's linger can tell it of bytes that die unread. So it stays until
+// that is set, or the reader has taken the bytes over, or has died.
+void await_readers_linger(Socket& socket) {
+  const auto is_settled = [&] {
+    return socket.out.ring.unread() == 0 || socket.mapping->sealed() ||
+           (peer_state(socket) & (Tenancy::kLingerDone | Tenancy::kLeft)) != 0;
+  };
+  if (!is_settled() && send_to_agent(wire::Unread{
+                           .side = socket.side, .slot = socket.slot_index, .channel = socket.mapping->id})) {
+    wait_for_agent(*socket.mapping, is_settled);
+  }
+}
+
 // Gives up the slot, and undoes the agent's linger unless `keep_linger`.
 void vacate(Socket& socket, bool keep_linger) {
   Tenancy& tenancy = own_tenancy(socket);
   const uint32_t state = tenancy.state.fetch_or(Tenancy::kLeft);
   if ((state & Tenancy::kLingerBegun) == 0) return;
-  // Bounded, for the whole channel: the agent may have died, and the other side can write this word.
-  constexpr uint32_t kMostNaps = 200;
-  for (uint32_t& naps = socket.mapping->linger_naps;
-       naps < kMostNaps && (tenancy.state.load() & Tenancy::kLingerDone) == 0; ++naps) {
-    nap(50 * kMicrosecond);
-  }
+  wait_for_agent(*socket.mapping, [&] { return (tenancy.state.load() & Tenancy::kLingerDone) != 0; });
   if (!keep_linger) set_option(socket.descriptor, SOL_SOCKET, SO_LINGER, socket.programs_linger);
 }
 
@@ -130,6 +149,7 @@ void vacate(Socket& socket, bool keep_linger) {
 uint32_t leave_slot(Socket& socket, channel::Slot& slot, Cause cause) {
   channel::seal(socket.incoming(slot));
   channel::seal(socket.outgoing(slot));
+  if (cause == Cause::kChoice) await_readers_linger(socket);
   bool intact = cause != Cause::kNonsense && socket.in.ring.collect();
   const bool had_unread = socket.in.ring.unread() > 0 || !intact;
   const bool peer_lost_bytes = peer_died_on_unread_bytes(socket, cause) && !break_after_fin(socket);
@@ -138,12 +158,7 @@ uint32_t leave_slot(Socket& socket, channel::Slot& slot, Cause cause) {
     socket.in.ring.read(SIZE_MAX, false, [](const unsigned char*, uint32_t count) { return count; });
   } else {
     intact = intact && save_unread(socket, peer_lost_bytes);
-    if (!intact || peer_lost_bytes) {
-      reset_connection(socket, socket.descriptor);
-    } else if (socket.out.ring.unread() > 0 && !socket.mapping->sealed()) {
-      send_to_agent(
-          wire::Unread{.side = socket.side, .slot = socket.slot_index, .channel = socket.mapping->id});
-    }
+    if (!intact || peer_lost_bytes) reset_connection(socket, socket.descriptor);
   }
   notify_peer(socket);
   wake_sleepers(socket.incoming(slot));

@@ -49,7 +49,7 @@ bool map_channel(uint64_t id, uint32_t side, const int (&descriptors)[3]) {
   if (mapping != nullptr) {
     mapping->id = id;
     mapping->side = side;
-    mapping->linger_naps = 0;
+    mapping->naps_since = 0;
     mapping->prompt_read_at.store(0);
     mapping->next_long_probe.store(0);
     mapping->bell = private_copy(descriptors[1]);

@@ -25,7 +25,8 @@ struct Mapping {
   // When the other side last read soon after a write found no room. See pacing.hpp.
   Atomic<int64_t> prompt_read_at;
   Atomic<int64_t> next_long_probe;
-  uint32_t linger_naps;  // spent waiting for the agent to finish with a socket's linger
+  uint32_t naps;  // spent waiting for the agent to see to a linger, since `naps_since`
+  int64_t naps_since;
   Atomic<Socket*> sockets[channel::kSlots];
 
   [[nodiscard]] channel::Doorbell& doorbell() const { return shared->doorbell[side]; }
