@@ -11,11 +11,11 @@ The target says only "a median of 1.5 KB and a tail past 500 KB". Two readings f
 
 | Reading | Mean call, both ways | Nearwire to TCP | Nearwire to sockmap |
 |---|---|---|---|
-| 1% of requests pass 200 KB and 1% of replies pass 560 KB | 30 KB | see below | see below |
+| 1% of requests pass 200 KB and 1% of replies pass 560 KB | 30 KB | 3.3 to 3.7 | 1.6 to 1.8 |
 | 0.1% do (`--tail-share 0.001`) | 8 KB | 8.6 to 9.0 | 4.0 to 4.4 |
 
 The first is what Google reports of its own RPCs, so it became the default before anything had been measured. It is the
-harder one: most bytes are in large messages, where a ring still copies twice, as TCP does. Its ratios are about half those
+harder one: most bytes are in large messages, where a ring still copies twice, as TCP does. Its ratios are under half those
 of the lighter tail, and are the ones in [the performance page](../docs/performance.md).
 
 ## Other choices
@@ -26,7 +26,7 @@ of the lighter tail, and are the ones in [the performance page](../docs/performa
 | Up to six downstream services each | An all-to-all mesh would have 780 pairs of processes on a host; this has 144 |
 | One call at a time on a connection | Multiplexing would batch system calls, and leave no reason for 12,000 connections |
 | No work but the check | The figure is the transport's. A service that computes gains less |
-| One `memcmp` against a pattern with a prime period of 32,749 B | It stays in cache, and no page or chunk size divides it. It was 2.5 to 3% of Nearwire's profile |
+| One `memcmp` against a pattern with a prime period of 32,749 B | It stays in cache, and no page or chunk size divides it. It was 3 to 4% of Nearwire's profile |
 | 128 requests in flight at peak | On a busy machine, TCP made 6,952 a second at 16, 8,480 at 128 and 8,193 at 512; the bare ring 26,300, 59,400 and 61,600 |
 
 ## What a CPU-second counts
@@ -67,3 +67,10 @@ Before the guest existed, the bare ring showed how not to wait. One 2 s run each
 | Spin for 10 µs without yielding | 989 | 1.61 | 11.1 |
 
 With five processes to a core, a spin that keeps its core is no better than TCP. [waiting.md](waiting.md) goes on from here.
+
+## How much the machine matters
+
+Three rounds of commit `38b90f7`, still under BBR, gave 3.8, 4.2 and 3.4 times TCP at peak. The final three gave 3.3, 5.9
+and 3.7, and the 5.9 is TCP's worst round and not Nearwire's best. Other tenants of the physical host move a single round
+by more than most design changes did. That first run also caught two regressions against `baseline` that Larkspur did not
+show: pgbench had fallen from 1.9 to 2.9 times TCP to 1.04, and Redis from about 10 to between 2.5 and 4.6.
