@@ -13,10 +13,12 @@ PATHS = {"tcp": "Plain TCP", "sockmap": "eBPF sockmap", "nearwire": "Nearwire", 
 
 
 def draw(axes: Any, rows: list[dict[str, Any]], figure: str) -> None:
-    """One line a path: the median round, with a bar from the best to the worst."""
+    """One line a path, up to the load that every round kept up with: the median, and a bar for the range."""
     for path, label in PATHS.items():
         points = [row["paths"][path] for row in rows if path in row["paths"]]
-        points.sort(key=lambda rounds: float(rounds[0]["requests_per_second"]))
+        if not points:
+            continue
+        points = [rounds for rounds in points if len(rounds) == len(points[0])]
         loads = [statistics.median(one["requests_per_second"] for one in rounds) for rounds in points]
         times = [[one[figure] / 1000 for one in rounds] for rounds in points]
         (line,) = axes.plot(loads, [statistics.median(each) for each in times], marker=".", label=label)
