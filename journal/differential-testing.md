@@ -76,3 +76,7 @@ The one that took most thought is a bad buffer in a thread that blocks `SIGSEGV`
 from that signal. Unblocking it around each call would add two system calls to every call in such threads, which
 are common. Keeping it unblocked and pretending otherwise goes wrong when a handler returns or jumps, and would
 then break correct programs for the sake of ones that pass wild pointers. Neither was built.
+
+A second series of 100,000, in seven labs, had four differences; each ends its shard, so somewhat fewer were run. All came after a
+death on unread bytes, where the guest holds the error itself. A fork copied that error, so both holders reported it, and a
+`sendfile` of no bytes took it. The error now moves to shared memory at a fork.

@@ -111,7 +111,7 @@ Socket* follow_socket(int descriptor, bool inherited) {
   socket->in.tcp = socket->out.tcp = {};
   socket->out.tcp_under_way = 0;
   socket->throttled.store_release(false);
-  socket->error.store_release(0);
+  socket->error.store(0);
   socket->nonblocking = socket->listening = socket->shut_for_reading = socket->reports_queue =
       socket->has_failed = false;
   begin_offering(*socket, inherited);

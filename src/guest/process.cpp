@@ -141,7 +141,10 @@ void before_child(Child child) {
   process_lock.lock();
   child_is_starting();
   if (child != Child::kSpawn) detach_all();
-  if (child == Child::kFork) return lock_epoll_sets();
+  if (child == Child::kFork) {
+    for (Socket& socket : sockets) socket.error.share_with_child();
+    return lock_epoll_sets();
+  }
   for (int descriptor = 0; child == Child::kSpawn && descriptor < descriptor_limit(); ++descriptor) {
     Socket* socket = socket_at(descriptor);
     if (socket == nullptr || (socket->slot.load() == nullptr && socket->residue.load() == nullptr)) continue;

@@ -4,6 +4,7 @@
 #include "channel/writer.hpp"
 #include "guest/descriptors.hpp"
 #include "guest/mapping.hpp"
+#include "guest/pending_error.hpp"
 #include "guest/residue.hpp"
 #include "guest/slab.hpp"
 
@@ -44,7 +45,7 @@ struct alignas(64) Socket : File {
   // The kernel has reported something on the socket, and no kernel read has found it empty since.
   Atomic<bool> kernel_has_news;
   Atomic<bool> throttled;  // a write was cut short for lack of ring room, and the socket is not writable yet
-  Atomic<int> error;       // taken from the kernel too early, or not known to it: the next call reports it
+  PendingError error;
   Atomic<Residue*> residue;  // dropped under both locks
 
   struct Receiving {

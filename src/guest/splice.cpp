@@ -136,6 +136,7 @@ class Pipe final : public Transfer {
 }  // namespace
 
 long send_file(Socket& socket, const Call& call) {
+  if (call.arg[3] == 0) return kPass;  // which leaves a pending error alone
   FileSource source(socket, call);
   const OnExit unmapped([&] { source.unmap_staging(); });
   const long result = send(socket, source);

@@ -200,6 +200,28 @@ CASE(Death, OnUnreadBytesAfterAShutdownBreaksThePipe) {
   EXPECT_EQ(sigpipes(), 1);
 }
 
+CASE(Death, LeavesOneErrorForAllHolders) {
+  pid_t child = 0;
+  const int survivor = connection_to_child_that(
+      [](int own) {
+        shutdown(own, SHUT_WR);
+        (void)raise(SIGKILL);
+      },
+      &child);
+  exit_status(child);
+  EXPECT_TRUE(eventually([&] { return mask(survivor, 0) == (kHup | kErr); }));
+  const auto take_error = [&] {
+    int error = -1;
+    socklen_t size = sizeof error;
+    getsockopt(survivor, SOL_SOCKET, SO_ERROR, &error, &size);
+    return error;
+  };
+  const pid_t other_holder = fork();
+  if (other_holder == 0) _exit(take_error());
+  EXPECT_EQ(exit_status(other_holder), EPIPE);
+  EXPECT_EQ(take_error(), 0);
+}
+
 CASE(Death, OnUnreadBytesResets) {
   for (const auto last : {+[](int) { (void)raise(SIGKILL); }, +[](int) { _exit(0); }}) {
     pid_t child = 0;
