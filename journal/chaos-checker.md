@@ -66,3 +66,10 @@ It shared the machine with up to 45 other labs, which held VMs frozen for 10 to 
 deadlocked by the run's own fault. Programs were cloned straight into their VM's cgroup. Two were born into a frozen
 one, before their `exec`, with copies of the lab's locks. They now start outside and join it. The 301 GB read up to
 then were exact, and that run gave the third row above.
+
+## The ring share of a small run
+
+The short run in CI failed `rings-used` in two of six tries, once for Go (4.4%) and once for blocking calls (3.6%), with the same
+seed. A style has two programs there, one or two bulk connections make most of their bytes, and whether those cross hosts depends
+on timing. The rule was measuring the migrations' luck. With each connection weighing 1 MiB at most, four of the same records gave
+Go 37 to 44% (7 to 15% by bytes) and no style under 23%. The limit is still 5%, and the run as a whole is still judged by bytes.

@@ -55,6 +55,8 @@ void count(const Evidence& evidence, Verdict& verdict) {
 // What an end read beyond what its kernel had received came through rings, whatever the product's counters
 // say.
 void judge_ring_use(const Evidence& evidence, const Limits& limits, Verdict& verdict) {
+  // Within a style or a third, one bulk connection would otherwise decide, by whether it had to cross hosts.
+  constexpr double kMostWeight = 1 << 20;
   struct Bytes {
     double all = 0;
     double ring = 0;
@@ -71,10 +73,14 @@ void judge_ring_use(const Evidence& evidence, const Limits& limits, Verdict& ver
     if (end.closed == 0 || end.failed != 0 || witness.peer == nullptr) continue;
     if (witness.record->program.plain != 0 || witness.peer->record->program.plain != 0) continue;
     const std::string third = fmt::format("third_{}", 1 + 3 * (end.closed - start) / (last - start + 1));
+    const auto received = static_cast<double>(end.received.bytes);
+    if (received == 0) continue;
+    const double share_on_rings = std::max(0.0, 1 - static_cast<double>(end.kernel_received) / received);
     for (const std::string& name :
          {std::string("all"), std::string(witness.record->program.style.data()), third}) {
-      groups[name].all += end.received.bytes;
-      groups[name].ring += std::max(0.0, end.received.bytes - static_cast<double>(end.kernel_received));
+      const double weight = name == "all" ? received : std::min(received, kMostWeight);
+      groups[name].all += weight;
+      groups[name].ring += weight * share_on_rings;
     }
   }
   for (const auto& [name, bytes] : groups) {
