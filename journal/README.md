@@ -1,3 +1,19 @@
 # Journal
 
-One file for each key decision: the problem, the options with their numbers, and what failed.
+One file for each key decision: the problem, the options with their numbers, and what failed. Figures here are from
+the day of the decision. Current ones are in [docs/performance.md](../docs/performance.md).
+
+**The baseline** is commit `bfc806d5862ff4bab98e872423d7320cdf841bfd`, tagged `baseline`: the first that carried real
+programs through live migrations. Later versions are timed against it.
+
+| Area | Decisions |
+|---|---|
+| Getting in | [Where to intercept](where-to-intercept.md), [the raw front end](raw-front-end.md), [signals](signals.md) |
+| Changing path | [The switch protocol](switch-protocol.md), [discovery](discovery.md), [hand-back](hand-back.md), [firewalls](firewalls.md) |
+| Speed | [Waiting](waiting.md), [readiness](readiness.md), [moving up, spilling and copying](moving-up-and-spilling.md) |
+| Memory | [Pooled chunks](memory.md), [a ring for each connection](memory-per-connection.md), [the budget](memory-budget.md) |
+| Failure | [The agent's death](agent-recovery.md), [crash detection](crash-detection.md) |
+| The lab | [Parting memory](parting-memory.md), [scale](scale.md), [the workload](workload.md) |
+| Checking | [Comparing with the kernel](differential-testing.md), [real programs](real-programs.md), [the protocol](checking-the-protocol.md), [the chaos checker](chaos-checker.md) |
+
+The code of the designs that lost is in [alternatives/](alternatives).

@@ -20,5 +20,5 @@ sudo K_m=1 build/bin/nearwire bench --paths nearwire
 | `K_t=N` | offer a connection after N calls | moving up and spilling |
 
 The figures come from four 8-core KVM guests on AMD EPYC (Zen 5), Linux 7.3, called A to D, one run of 2 or 3 s each.
-Their hosts had other tenants: the same build gave 5,736 and 7,659 requests per CPU-second minutes apart on C. So
+Plain TCP used BBR there. Their hosts had other tenants: the same build gave 5,736 and 7,659 requests per CPU-second minutes apart on C. So
 compare within a column, and believe a difference only if it shows in most columns. D and C were the noisiest.
