@@ -73,3 +73,56 @@ The short run in CI failed `rings-used` in two of six tries, once for Go (4.4%) 
 seed. A style has two programs there, one or two bulk connections make most of their bytes, and whether those cross hosts depends
 on timing. The rule was measuring the migrations' luck. With each connection weighing 1 MiB at most, four of the same records gave
 Go 37 to 44% (7 to 15% by bytes) and no style under 23%. The limit is still 5%, and the run as a whole is still judged by bytes.
+
+## The second soak
+
+This and the run of 64 hosts predate the fixes for the leaks and the late errors that they found.
+
+```
+sudo nearwire lab chaos --seed 1 --seconds 1020 --hosts 4 --vms 40 --programs 1 --calls 2 \
+    --larkspur-connections 12000 --larkspur-rate 300 --budget-mib 16 --go-stream build/tests/bin/chaos-stream-go
+```
+
+Commit 15937f7, on 24 cores of an AMD EPYC virtual machine with Linux 7.3. Other work kept the load average near
+60, and other labs at times held up link changes for 6 s. **No byte was wrong or lost, but three rules were broken.**
+
+| Faults in 17 minutes | |
+|---|---|
+| Migrations | 10,161, of which 448 paused the VM for 0.6 s or more (13 for 30 s); 107 more were cut short by a crash |
+| Crashes | 503 of VMs, 21 of hosts |
+| Agents | 102 killed, 34 frozen |
+| Others | 204 programs killed, 51 VMs stopped, 51 partitions, 51 spells of loss |
+
+| Rule | Result |
+|---|---|
+| `exact-bytes` | Held: 396 GB on 27,421 connections, and no wrong message in Larkspur |
+| `honest-eof` | Held |
+| `no-needless-reset` | Held |
+| `crash-reported` | **Missed** for 8 of 2,850 partners, in 2 of the host crashes. The median was 0.18 s and the worst 2.44 s |
+| `no-hang` | **Missed** 3 times, by waits of 5.4 to 6.2 s. In each the lab held an end frozen in a slow migration, which a host's crash then cut short |
+| `nothing-leaked` | **Missed.** The agents' mappings and shared memory were back at 0, but they held 1,540 descriptors for 1,376 at the start. 8 idle programs, all blocked in `accept`, still mapped 15 sealed channels |
+| `rings-used` | Held: 60% of the bytes between programs under Nearwire, and 58 to 62% for each style |
+| `within-budget` | Held: 85% of the budget at most |
+| `nothing-else-failed` | Held |
+
+In one of the two late crashes, the partners' agent was killed 0.5 s after the host fell silent (2.19 s). In the other,
+the dead VMs included one that was on its way to that host, and its partners heard only when the lab ended its
+process, 2.3 s after the crash. The extra descriptors were one open file for each VM, which the agent no longer keeps.
+
+### 64 hosts of 40 VMs
+
+```
+sudo nearwire lab chaos --seed 5 --seconds 30 --hosts 64 --vms 40 --programs 1 --calls 1 --pace 30 \
+    --larkspur-connections 400 --larkspur-rate 3 --budget-mib 32
+```
+
+On the same machine, with the load made light enough for it: 299 migrations, 15 VM crashes, a host crash and 3 agent
+kills. 30 GB on 4,331 connections were exact, 62% of them on rings. The worst of 60 partners had its error after 1.33 s.
+The agents' descriptors, mappings and shared memory were back at their starting values. Every rule held but
+`nothing-leaked`: idle programs still mapped 215 sealed channels.
+
+## The third soak
+
+Six runs on six machines of 8 cores; [the figures](../docs/reliability.md#the-soak) are in the docs. A trial of 15 s at the
+full load kept every rule with 8% of the CPU idle, so the load was left as it was. That was too short to show that agents
+can fall behind with arrivals, which spoiled four of the six runs and is not fixed. No run was repeated.
