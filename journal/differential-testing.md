@@ -79,4 +79,4 @@ then break correct programs for the sake of ones that pass wild pointers. Neithe
 
 A second series of 100,000, in seven labs, had four differences; each ends its shard, so somewhat fewer were run. All came after a
 death on unread bytes, where the guest holds the error itself. A fork copied that error, so both holders reported it, and a
-`sendfile` of no bytes took it. The error now moves to shared memory at a fork.
+`sendfile` of no bytes took it. The error now moves to shared memory at a fork. A third series, of 100,128, had none.
