@@ -1,12 +1,8 @@
 // The instructions that the guest's signal handler knows by their address (signals.cpp).
+#include "guest/symbol.inc"
+
         .intel_syntax noprefix
         .text
-
-.macro  symbol name
-        .globl \name
-        .hidden \name
-\name:
-.endm
 
 // bool nearwire_copy(void* to, const void* from, size_t count)
 // A fault between here and nearwire_copy_failed resumes there. No stack is used.

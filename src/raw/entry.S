@@ -1,13 +1,8 @@
 // The ways into and out of the raw front end.
 #include <asm/unistd.h>
 
+#include "guest/symbol.inc"
 #include "raw/layout.h"
-
-.macro symbol name
-  .globl \name
-  .hidden \name
-\name:
-.endm
 
 .macro function name
   .type \name, @function
