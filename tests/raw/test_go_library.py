@@ -1,22 +1,32 @@
 """Go's own tests of net and net/http, with and without Nearwire. The lab has no way out to any network."""
 
+import contextlib
 import re
 from pathlib import Path
 
 import pytest
 from go_tools import TOOLCHAINS, WORK, go
 
+# A ring needs two ends that run under Nearwire and use their sockets. These tests write up to 2 GB that has
+# no such reader, so their results are compared and their bytes are not counted.
+NO_READER_FOR_A_RING = {
+    "TestSplice",  # gives its sockets to children whose environment it has cleared
+    # These fill a connection whose other end never reads.
+    "TestEndlessWrite",
+    "TestWritevError",
+    "TestWriteTimeoutFluctuation",
+    "TestWriteTimeoutMustNotReturn",
+}
+# This one looks in strace's output for a sendfile of 1 KiB on a new connection. By default that goes to the
+# kernel. NEARWIRE_EAGER would put it on a ring, where there is no such call to see.
+WATCHES_THE_KERNEL = {"TestLinuxSendfile"}
 
-# Most of net's bytes can only use TCP: its splice tests talk to children whose environment they clear, and
-# others write until the buffers are full.
-RING_SHARE = {"net": 0, "net/http": 0.5}
+RING_SHARE = {"net": 0.9, "net/http": 0.5}
 
 
-def outcomes(output):
-    found = {name: result for result, name in re.findall(r"^--- (PASS|FAIL|SKIP): (\S+)", output, re.M)}
-    # It runs strace, to see the kernel's sendfile being called.
-    found.pop("TestLinuxSendfile", None)
-    return found
+def outcomes(run):
+    found = re.findall(r"^--- (PASS|FAIL|SKIP): (\S+)", run.stdout, re.M)
+    return {name: result for result, name in found}
 
 
 @pytest.mark.parametrize("package", ["net", "net/http"])
@@ -27,16 +37,27 @@ def test_same_results_on_rings(make_lab, toolchain, package):
     source = Path(go(toolchain, "env", "GOROOT"), "src", package)
     lab = make_lab(1, 1)
 
-    def run(**options):
-        command = [program, "-test.short", "-test.v", "-test.timeout=10m"]
-        return lab.run("vm0", *command, cwd=source, check=False, timeout=660, **options)
+    def run(*arguments, **options):
+        return lab.run("vm0", program, *arguments, cwd=source, check=False, timeout=660, **options)
 
-    plain = run(plain=True)
-    with lab.on_rings(share=RING_SHARE[package], at_least=100_000):
-        on_rings = run(env={"NEARWIRE_EAGER": "1"})
-    expected, actual = outcomes(plain.stdout), outcomes(on_rings.stdout)
-    print({result: list(actual.values()).count(result) for result in ["PASS", "FAIL", "SKIP"]}, lab.totals())
-    (WORK / f"{program.stem}.log").write_text(on_rings.stdout + on_rings.stderr)
-    assert list(expected.values()).count("PASS") > 150
-    assert actual == expected, f"see {WORK / program.stem}.log"
+    def compare(names, env, measure=contextlib.nullcontext()):
+        arguments = ["-test.short", "-test.v", "-test.timeout=10m", f"-test.run=^({'|'.join(names)})$"]
+        plain = run(*arguments, plain=True)
+        with measure:
+            ours = run(*arguments, env=env)
+        log = WORK / f"{program.stem}.log"
+        log.write_text(ours.stdout + ours.stderr)
+        assert set(outcomes(plain)) == names, plain.stdout[-2000:] + plain.stderr[-2000:]
+        assert outcomes(ours) == outcomes(plain), f"see {log}"
+        assert ours.returncode == plain.returncode, f"see {log}"
+        return list(outcomes(ours).values())
+
+    names = set(re.findall(r"^(?:Test|Example|Fuzz)\w*$", run("-test.list=.", plain=True).stdout, re.M))
+    eager = {"NEARWIRE_EAGER": "1"}
+    counted = names - NO_READER_FOR_A_RING - WATCHES_THE_KERNEL
+    results = compare(counted, eager, lab.on_rings(share=RING_SHARE[package], at_least=1_000_000))
+    results += compare(names & NO_READER_FOR_A_RING, eager)
+    results += compare(names & WATCHES_THE_KERNEL, {})
+    print({result: results.count(result) for result in ["PASS", "FAIL", "SKIP"]}, lab.totals())
+    assert results.count("PASS") > 150
     assert lab.totals()["paired_connections"] > 50
