@@ -10,6 +10,10 @@ class Listing {
  public:
   enum class Verdict { kNotSystemCall, kSystemCall, kDoubtful };
 
+  // The addresses that are looked at: so many, from so far before the site.
+  static constexpr uint32_t kLookAround = 128;
+  static constexpr uint32_t kLookBack = 96;
+
   // Decodes around `offset`, and says what is there.
   Verdict read(Code code, uint32_t offset);
 
@@ -18,9 +22,6 @@ class Listing {
   void plan(Site& site, uint32_t free_from, const uint8_t* landings);
 
  private:
-  // The addresses that are looked at: so many, from so far before the site.
-  static constexpr uint32_t kLookAround = 128;
-  static constexpr uint32_t kLookBack = 96;
   // Far enough to see every short branch that can land in the looked-at addresses.
   static constexpr uint32_t kReach = kLookBack + 128 + kLongestInstruction;
 

@@ -45,13 +45,27 @@ constexpr auto kFarJumps = [](const uint8_t* at) {
                           kLongJumps(at));
 };
 
+// Both at once, since a large program's code does not fit in the cache.
+constexpr auto kSystemCallsAndFarJumps = [](const uint8_t* at) { return kSystemCalls(at) | kFarJumps(at); };
+
+// Any bytes that look like `jmp rel32` or `jcc rel32` are taken for one, since a mistake only costs a site
+// some room. Returns the code's size or more if it leads outside.
+size_t target_of_long_jump(Code code, uint32_t offset) {
+  uint32_t distance = 0;
+  if (offset + kLongJump > code.size()) return code.size();
+  __builtin_memcpy(&distance, &code[offset + kLongJump - sizeof(distance)], sizeof(distance));
+  return offset + kLongJump + distance;
+}
+
 // Calls `visit` with each offset that `match` picks out, from `begin` to at least `end`.
 template <typename Match, typename Visit>
 void for_each_match(Code code, size_t begin, size_t end, Match match, Visit visit) {
   constexpr size_t kStep = 64;
+  constexpr size_t kAhead = 2048;  // the processor's own prefetching stops at each page
   uint8_t last[kStep + kLongJump];
   for (size_t base = begin; base < std::min(end, code.size()); base += kStep) {
     const uint8_t* bytes = &code[base];
+    __builtin_prefetch(bytes + kAhead);
     if (base + sizeof(last) > code.size()) {
       std::fill(std::copy(bytes, code.data() + code.size(), last), std::end(last), 0);
       bytes = last;
@@ -70,9 +84,6 @@ void for_each_match(Code code, size_t begin, size_t end, Match match, Visit visi
 struct Sites::Workspace {
   Listing listing;
   Site sites[kMostSites];
-
-  // A bit for each byte of the code, set if a long jump may land there.
-  uint8_t* landings() { return reinterpret_cast<uint8_t*>(this + 1); }
 };
 
 Sites::Sites(Code code)
@@ -80,7 +91,7 @@ Sites::Sites(Code code)
       work_(static_cast<Workspace*>(guest::map_private(workspace_size()))),
       complete_(work_ != nullptr && code.size() <= kLongestCode) {
   if (!complete_) return;
-  for_each_match(code_, 0, code_.size(), kSystemCalls, [this](uint32_t offset) { consider(offset); });
+  for (const uint32_t offset : survey()) consider(offset);
 }
 
 Sites::~Sites() {
@@ -88,7 +99,42 @@ Sites::~Sites() {
 }
 
 size_t Sites::workspace_size() const {
-  return sizeof(Workspace) + code_.size() / 8 + 1;
+  return sizeof(Workspace) + most_matches() * sizeof(uint32_t) + code_.size() / 8 + 1;
+}
+
+uint32_t* Sites::matches() const {
+  return reinterpret_cast<uint32_t*>(work_ + 1);
+}
+
+uint8_t* Sites::landings() const {
+  return reinterpret_cast<uint8_t*>(matches() + most_matches());
+}
+
+void Sites::mark_landing(size_t offset) {
+  if (offset < code_.size()) landings()[offset / 8] |= 1U << (offset % 8);
+}
+
+// The one pass over all the code. Returns the offsets of the bytes 0F 05, and marks the far jumps' landings
+// near those. To mark them all would fault in every page of the marks.
+std::span<const uint32_t> Sites::survey() {
+  uint32_t* const first = matches();
+  uint32_t* const last = first + most_matches();
+  uint32_t* calls = first;  // these grow towards each other
+  uint32_t* targets = last;
+  for_each_match(code_, 0, code_.size(), kSystemCallsAndFarJumps, [&](uint32_t offset) {
+    if (calls == targets) {
+      complete_ = false;
+    } else if (offset + 1 < code_.size() && code_[offset + 1] == 0x05) {
+      *calls++ = offset;
+    } else if (const size_t target = target_of_long_jump(code_, offset); target < code_.size()) {
+      *--targets = target;
+    }
+  });
+  for (const uint32_t target : std::span(targets, last)) {
+    const uint32_t* call = std::lower_bound(first, calls, target - std::min(target, Listing::kLookAround));
+    if (call != calls && *call <= target + Listing::kLookAround) mark_landing(target);
+  }
+  return {first, calls};
 }
 
 std::span<const Site> Sites::all() const {
@@ -105,22 +151,14 @@ void Sites::consider(uint32_t offset) {
   find_long_jumps(offset);
   Site& site = work_->sites[count_++];
   site = {.offset = offset};
-  if (verdict == Listing::Verdict::kSystemCall) work_->listing.plan(site, free_from_, work_->landings());
+  if (verdict == Listing::Verdict::kSystemCall) work_->listing.plan(site, free_from_, landings());
   free_from_ = offset + kSystemCallLength + site.after;
 }
 
-// Marks what can land near `site`. Any bytes that look like `jmp rel32` or `jcc rel32` are taken for one,
-// since a mistake only costs a site some room.
+// Marks the landings of the long jumps around `site`, which `survey` has left out.
 void Sites::find_long_jumps(uint32_t site) {
-  const auto mark = [code = code_, landings = work_->landings()](uint32_t offset) {
-    uint32_t target = 0;
-    if (offset + kLongJump > code.size()) return;
-    __builtin_memcpy(&target, &code[offset + kLongJump - sizeof(target)], sizeof(target));
-    target += offset + kLongJump;
-    if (target < code.size()) landings[target / 8] |= 1U << (target % 8);
-  };
-  if (count_ == 0) for_each_match(code_, 0, code_.size(), kFarJumps, mark);
-  for_each_match(code_, std::max(searched_, site - std::min(site, kNear)), site + kNear, kLongJumps, mark);
+  for_each_match(code_, std::max(searched_, site - std::min(site, kNear)), site + kNear, kLongJumps,
+                 [this](uint32_t offset) { mark_landing(target_of_long_jump(code_, offset)); });
   searched_ = site + kNear;
 }
 

@@ -47,6 +47,13 @@ class Sites {
   struct Workspace;
 
   [[nodiscard]] size_t workspace_size() const;
+  // Real code has one in a thousand bytes, and a table of jumps one in 16.
+  [[nodiscard]] size_t most_matches() const { return code_.size() / 8 + 16; }
+  [[nodiscard]] uint32_t* matches() const;
+  // A bit for each byte of the code near a site, set if a long jump may land there.
+  [[nodiscard]] uint8_t* landings() const;
+  void mark_landing(size_t offset);
+  std::span<const uint32_t> survey();
   void consider(uint32_t offset);
   void find_long_jumps(uint32_t site);
 
