@@ -106,6 +106,11 @@ void AgentWatch::sample() {
       continue;
     }
     peak_memory_ = std::max(peak_memory_, status.at("totals").at("shm_memory_bytes").get<int64_t>());
+    timeline_.add({{"granted",
+                    {{"host", host.number},
+                     {"at", now()},
+                     {"bytes", status.at("granted_bytes")},
+                     {"budget", status.at("budget_bytes")}}}});
     workers_[host.number].insert(status.at("worker_pid").get<pid_t>());
   }
 }

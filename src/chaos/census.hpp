@@ -27,7 +27,7 @@ void examine_stalls(const lab::Lab& lab, const std::vector<End>& ends, TimelineW
 // What the agents were seen to do during a run.
 class AgentWatch {
  public:
-  explicit AgentWatch(const lab::Lab& lab) : lab_(lab) {}
+  AgentWatch(const lab::Lab& lab, TimelineWriter& timeline) : lab_(lab), timeline_(timeline) {}
 
   // Passes over an agent that does not answer.
   void sample();
@@ -37,6 +37,7 @@ class AgentWatch {
 
  private:
   const lab::Lab& lab_;
+  TimelineWriter& timeline_;
   int64_t peak_memory_ = 0;
   std::map<int, std::set<pid_t>> workers_;
 };

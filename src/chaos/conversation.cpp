@@ -84,6 +84,7 @@ void Conversation::end_read(long result, std::span<const std::byte> buffer) {
   const Received before = end_->received;
   const Received after{before.bytes + static_cast<uint32_t>(result), extend_digest(before.digest, bytes)};
   std::atomic_ref(end_->received).store(after, std::memory_order_relaxed);
+  note_slices(before.bytes, after.bytes);
   rest_after_reading(before.bytes, after.bytes);
 }
 
@@ -117,6 +118,17 @@ void Conversation::rest_after_reading(uint64_t before, uint64_t after) {
   } else if (script_->longest_delay != 0 && crossed(message / 4 + 1)) {
     end_->awake = now() + dice_.between(0, script_->longest_delay);
   }
+}
+
+void Conversation::note_slices(uint64_t before, uint64_t after) {
+  if (!script_) return;
+  if (end_->slice_bytes == 0) {
+    end_->slice_bytes = script_->rounds * incoming_message_bytes() / End::kSlices + 1;
+    before = 0;
+  }
+  const uint64_t whole = std::min(after / end_->slice_bytes, End::kSlices);
+  for (uint64_t slice = before / end_->slice_bytes; slice < whole; ++slice)
+    end_->slice_read[slice] = end_->progress;
 }
 
 void Conversation::note_progress() {

@@ -43,6 +43,7 @@ class Conversation {
   void learn_key(std::span<const std::byte> bytes);
   void keep_first_difference(std::span<const std::byte> bytes);
   void rest_after_reading(uint64_t before, uint64_t after);
+  void note_slices(uint64_t before, uint64_t after);
   void note_progress();
   void note_failure(long result);
 

@@ -173,6 +173,7 @@ void Havoc::migrate(Dice& dice, bool long_pause) {
   if (fault.kind == FaultKind::kPause && failure.empty())
     fault.during.end -= options.delay_events_ms * kMillisecond;
   timeline_.add(fault);
+  timeline_.place(address_of(state.vm), lab_.host_of(state.vm).number);
   update([&] {
     const bool crashed = state.dead || lab_.record(state.vm).state == lab::State::kCrashed ||
                          from.crashes + to.crashes != crashes;

@@ -52,46 +52,6 @@ void count(const Evidence& evidence, Verdict& verdict) {
   }
 }
 
-// What an end read beyond what its kernel had received came through rings, whatever the product's counters
-// say.
-void judge_ring_use(const Evidence& evidence, const Limits& limits, Verdict& verdict) {
-  // Within a style or a third, one bulk connection would otherwise decide, by whether it had to cross hosts.
-  constexpr double kMostWeight = 1 << 20;
-  struct Bytes {
-    double all = 0;
-    double ring = 0;
-  };
-  Time start = evidence.timeline().finish;
-  Time last = 0;
-  for (const Witness& witness : evidence.witnesses()) {
-    start = std::min(start, witness.end->opened);
-    last = std::max(last, witness.end->closed);
-  }
-  std::map<std::string, Bytes> groups{{"all", {}}};
-  for (const Witness& witness : evidence.witnesses()) {
-    const End& end = *witness.end;
-    if (end.closed == 0 || end.failed != 0 || witness.peer == nullptr) continue;
-    if (witness.record->program.plain != 0 || witness.peer->record->program.plain != 0) continue;
-    const std::string third = fmt::format("third_{}", 1 + 3 * (end.closed - start) / (last - start + 1));
-    const auto received = static_cast<double>(end.received.bytes);
-    if (received == 0) continue;
-    const double share_on_rings = std::max(0.0, 1 - static_cast<double>(end.kernel_received) / received);
-    for (const std::string& name :
-         {std::string("all"), std::string(witness.record->program.style.data()), third}) {
-      const double weight = name == "all" ? received : std::min(received, kMostWeight);
-      groups[name].all += weight;
-      groups[name].ring += weight * share_on_rings;
-    }
-  }
-  for (const auto& [name, bytes] : groups) {
-    const double share = bytes.all == 0 ? 0 : bytes.ring / bytes.all;
-    verdict.figures["ring_share." + name] = share;
-    if (share >= limits.least_ring_share) continue;
-    verdict.breaches.push_back(
-        {Promise::kRingsUsed, fmt::format("{}: rings carried {:.1f}% of bytes", name, 100 * share), ""});
-  }
-}
-
 void judge_the_rest(const Timeline& timeline, Verdict& verdict) {
   for (const auto& [name, before] : timeline.at_start) {
     const auto after = timeline.at_end.find(name);
@@ -121,6 +81,15 @@ void judge_the_rest(const Timeline& timeline, Verdict& verdict) {
     } else if (name == "verified" && value == 0) {
       verdict.breaches.push_back({Promise::kNothingElseFailed, "Larkspur completed no request", ""});
     }
+  }
+  for (const Unanswered& left : timeline.unanswered) {
+    const std::string age =
+        left.oldest_ms > 0 ? fmt::format("; the oldest is {} s old", left.oldest_ms / 1000) : "";
+    verdict.breaches.push_back(
+        {Promise::kNoHang,
+         fmt::format("{} requests in Larkspur at {} had neither an answer nor an error", left.requests,
+                     left.address),
+         fmt::format("    it waits for {}{}\n", fmt::join(left.waiting_for, ", "), age)});
   }
   for (const std::string& trouble : timeline.troubles)
     verdict.breaches.push_back({Promise::kNothingElseFailed, trouble, ""});

@@ -35,8 +35,13 @@ struct Limits {
   // A host counts as reachable again this long after a partition.
   static constexpr Time kRecovery = 2 * kSecond;
 
-  Time clock_error = 0;            // between the machines that made the record
-  double least_ring_share = 0.05;  // of bytes, for each style of program and each third of the run
+  // Of the bulk bytes that nothing in the record keeps off rings.
+  static constexpr double kLeastBulkShare = 0.5;
+
+  Time clock_error = 0;  // between the machines that made the record
+  // Of the run's bytes, and of the co-resident bytes of each style of program and each third of the run. With
+  // 0, the use of rings is not judged.
+  double least_ring_share = 0.05;
 };
 
 struct Breach {
@@ -51,6 +56,9 @@ struct Verdict {
 };
 
 Verdict judge(const Evidence& evidence, const Limits& limits);
+
+// The rules of `rings-used`, which `judge` applies too.
+void judge_ring_use(const Evidence& evidence, const Limits& limits, Verdict& verdict);
 
 // The rules for one end, which `judge` applies to all.
 class EndJudge {

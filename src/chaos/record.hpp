@@ -40,7 +40,7 @@ struct Interval {
 };
 
 struct Program {
-  static constexpr uint64_t kFormat = 0x3130'7364'6e65'776e;  // "nwends01"
+  static constexpr uint64_t kFormat = 0x3230'7364'6e65'776e;  // "nwends02"
 
   uint64_t format = kFormat;
   Endpoint listener;
@@ -56,6 +56,7 @@ struct alignas(8) Received {
 
 struct End {
   static constexpr Time kShortestStall = kSecond;
+  static constexpr size_t kSlices = 64;
 
   Time opened = 0;       // before connect, or after accept
   Time established = 0;  // never, if the connect failed
@@ -78,6 +79,10 @@ struct End {
   Time failed = 0;
   Time closed = 0;
   std::array<Interval, 6> stalls{};  // a caller's longest waits between two calls that moved bytes
+
+  // What the script has it read is cut into slices of one size. These say when it had read each whole one.
+  uint64_t slice_bytes = 0;
+  std::array<Time, kSlices> slice_read{};
 
   // For diagnosis alone: where the bytes first differed from the script, and what came there.
   uint64_t odd_offset = 0;

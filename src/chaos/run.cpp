@@ -39,7 +39,7 @@ Figures settle(const Figures& start, const Count& count) {
 void cause_faults(const lab::Lab& lab, const Settings& settings, Workload& workload,
                   TimelineWriter& timeline) {
   Havoc havoc(lab, settings, workload, timeline);
-  AgentWatch watch(lab);
+  AgentWatch watch(lab, timeline);
   std::future<void> faults = std::async(std::launch::async, [&] { havoc.wreak(interrupted); });
   do {
     watch.sample();
@@ -79,7 +79,9 @@ void run_in(const lab::Lab& lab, const Settings& settings) {
       }
     });
     cause_faults(lab, settings, workload, timeline);
+    auto shop = std::async(std::launch::async, [&] { workload.wind_up_larkspur(kDrainPatience); });
     workload.wind_up_streams(kDrainPatience);
+    shop.get();
   }
   sleep_until(now() + static_cast<Time>(settings.linger_seconds * kSecond));
   workload.finish_larkspur();

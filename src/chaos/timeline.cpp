@@ -41,6 +41,17 @@ void take_line(Timeline& timeline, const json& line) {
     timeline.faults.push_back(parse_fault(line));
   } else if (line.contains("census")) {
     accumulate(line["census"] == "start" ? timeline.at_start : timeline.at_end, line.at("figures"));
+  } else if (line.contains("placed")) {
+    const json& place = line["placed"];
+    timeline.places[parse_address(place.at("address"))][place.at("at")] = place.at("host");
+  } else if (line.contains("granted")) {
+    const json& sample = line["granted"];
+    timeline.granted[sample.at("host")][sample.at("at")] =
+        sample.at("bytes").get<double>() / std::max(sample.at("budget").get<double>(), 1.0);
+  } else if (line.contains("unanswered")) {
+    const json& left = line["unanswered"];
+    timeline.unanswered.push_back(
+        {left.at("address"), left.at("requests"), left.at("oldest_ms"), left.at("waiting_for")});
   } else if (line.contains("larkspur")) {
     accumulate(timeline.larkspur, line["larkspur"]);
   } else if (line.contains("observed")) {
@@ -101,6 +112,10 @@ void TimelineWriter::add(const Fault& fault) {
 void TimelineWriter::add(const json& line) {
   const std::string text = line.dump(-1, ' ', false, json::error_handler_t::replace) + '\n';
   base::check(write(file_.get(), text.data(), text.size()), "cannot write the timeline");
+}
+
+void TimelineWriter::place(uint32_t address, int host) {
+  add(json{{"placed", {{"address", to_string(address)}, {"host", host}, {"at", now()}}}});
 }
 
 void TimelineWriter::trouble(const std::string& what) {

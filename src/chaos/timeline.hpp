@@ -3,12 +3,15 @@
 //
 //   {"fault": KIND, "begin": T, "end": T, "addresses": [...]}     with "at", "port" and "note" as below
 //   {"census": "start" | "end", "figures": {NAME: N, ...}}        each must end no higher than it started
+//   {"placed": {"address", "host", "at"}}                         a VM runs there, until it moves again
+//   {"granted": {"host", "at", "bytes", "budget"}}                a sample of a host's shared memory
 //   {"larkspur": {"verified": N, "wrong": N, "failed": N}}
+//   {"unanswered": {"address", "requests", "oldest_ms", "waiting_for": [...]}}   by Larkspur, after the
+//   faults
 //   {"memory": {"peak": N, "budget": N}}                          the fullest host's shared memory
 //   {"observed": {NAME: N, ...}}                                  reported, and not judged
 //   {"socket": {"local", "remote", "at", "unread", "unacked", "retry"}}   of a stalled connection
 //   {"trouble": TEXT, "at": T}                                    a command failed, or a program died
-//   unbidden
 //   {"finish": T}                                                 every connection should have ended by now
 #pragma once
 
@@ -52,6 +55,9 @@ struct Fault {
 
   [[nodiscard]] bool hits(uint32_t address) const;
   [[nodiscard]] bool is_crash() const { return kind == FaultKind::kVmCrash || kind == FaultKind::kHostCrash; }
+  [[nodiscard]] bool is_move() const {
+    return kind == FaultKind::kMigration || kind == FaultKind::kBrokenMigration || kind == FaultKind::kPause;
+  }
 };
 
 // What the kernel said of one end of a connection whose caller was waiting long.
@@ -62,11 +68,22 @@ struct SocketState {
   Time retry = 0;  // when it will send again the packets that are in flight, if any are
 };
 
+// What one Larkspur process still had in hand, long after the faults and its load had ended.
+struct Unanswered {
+  std::string address;
+  int64_t requests = 0;
+  int64_t oldest_ms = 0;                 // known only in a gateway
+  std::vector<std::string> waiting_for;  // addresses
+};
+
 using Figures = std::map<std::string, int64_t>;
 
 struct Timeline {
   std::vector<Fault> faults;                                                  // in order of their beginnings
   std::map<std::pair<Endpoint, Endpoint>, std::vector<SocketState>> sockets;  // by local and remote
+  std::map<uint32_t, std::map<Time, int>> places;  // for each address, its host from each moment
+  std::map<int, std::map<Time, double>> granted;   // for each host, the share of its budget at each moment
+  std::vector<Unanswered> unanswered;
   Figures at_start;
   Figures at_end;
   Figures larkspur;
@@ -86,6 +103,7 @@ class TimelineWriter {
 
   void add(const Fault& fault);
   void add(const nlohmann::json& line);
+  void place(uint32_t address, int host);
   void trouble(const std::string& what);
 
  private:

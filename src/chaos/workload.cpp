@@ -62,6 +62,7 @@ void Workload::launch(lab::Vm vm, bool plain, const std::vector<std::string>& co
 }
 
 void Workload::start(lab::Vm vm) {
+  timeline_.place(parse_address(vm.ipv4()), lab_.host_of(vm).number);
   if (settings_.larkspur_connections > 0) {
     launch(vm, settings_.plain,
            {base::installed_part("larkspur"), "--topology", topology(), "--index", std::to_string(vm.number),
@@ -176,35 +177,6 @@ void Workload::wind_up_streams(Time patience) {
   do {
     sleep_until(now() + kSecond);
   } while (now() < deadline && !std::ranges::all_of(lab_.vms(), all_closed));
-}
-
-// A wrong message is logged at once. The other counts come at SIGTERM, so those of a life that crashed are
-// lost.
-void Workload::finish_larkspur() {
-  if (settings_.larkspur_connections == 0) return;
-  for (const lab::Vm vm : lab_.vms()) {
-    if (const pid_t process = find(vm, topology())) kill(process, SIGTERM);
-  }
-  Figures counts{{"verified", 0}, {"wrong", 0}, {"failed", 0}};
-  for (const lab::Vm vm : lab_.vms()) {
-    if (!lab::wait_until(10s, [&] { return find(vm, topology()) == 0; })) {
-      timeline_.trouble(fmt::format("Larkspur in {} did not end at SIGTERM", vm.name()));
-    }
-    std::ifstream log(settings_.folder / "logs" / (vm.name() + ".larkspur"));
-    int64_t oldest_ms = 0;
-    for (std::string line; std::getline(log, line);) {
-      const auto report = nlohmann::json::parse(line, nullptr, false);
-      if (!report.is_object()) {
-        counts["wrong"] += line.find(": wrong ") != std::string::npos ? 1 : 0;
-      } else if (report.contains("requests")) {
-        counts["verified"] += report["requests"].get<int64_t>();
-        counts["failed"] += report["failed_requests"].get<int64_t>();
-        oldest_ms = report["oldest_ms"];
-      }
-    }
-    if (oldest_ms > 0) timeline_.add({{"observed", {{"larkspur.oldest_request_at_end_ms", oldest_ms}}}});
-  }
-  timeline_.add({{"larkspur", counts}});
 }
 
 }  // namespace nearwire::chaos

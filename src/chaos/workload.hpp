@@ -29,6 +29,8 @@ class Workload {
   // Stream programs finish their calls. Returns when every connection has ended, or after `patience`.
   void wind_up_streams(Time patience);
   [[nodiscard]] std::vector<pid_t> stream_processes() const;
+  // Larkspur makes no more requests. Those that are still unanswered after `patience` go in the timeline.
+  void wind_up_larkspur(Time patience);
   // Ends Larkspur, and enters its counts in the timeline.
   void finish_larkspur();
 
@@ -39,6 +41,7 @@ class Workload {
   [[nodiscard]] pid_t find(lab::Vm vm, const std::string& word) const;
   [[nodiscard]] std::filesystem::path record_of(lab::Vm vm, int program) const;
   [[nodiscard]] std::filesystem::path topology() const { return settings_.folder / "larkspur.topology"; }
+  [[nodiscard]] std::filesystem::path larkspur_log(lab::Vm vm) const;
   [[nodiscard]] size_t slot(lab::Vm vm, int program) const;
 
   const lab::Lab& lab_;

@@ -25,6 +25,7 @@ constexpr const char* kFooter =
     R"(Run one process for each line of the topology, all with the same options but --index.
 Each prints {"ready":true} once its connections are made, and a JSON report when it ends:
 after --seconds, on SIGTERM or SIGINT, or at the end of --control's input. Reports add up.
+SIGURG stops the load for good, and prints how many requests are unanswered and whom they wait for.
 
 --control reads these lines from a pipe on standard input:
   rate N | concurrency N   change the load; 0 stops it
@@ -76,7 +77,7 @@ void define_options(CLI::App& app, Options& options) {
 base::Descriptor catch_signals() {
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int signal : {SIGINT, SIGTERM}) sigaddset(&signals, signal);
+  for (const int signal : {SIGINT, SIGTERM, SIGURG}) sigaddset(&signals, signal);
   check(sigprocmask(SIG_BLOCK, &signals, nullptr), "sigprocmask");
   return base::Descriptor(check(signalfd(-1, &signals, SFD_CLOEXEC), "signalfd"));
 }
@@ -105,7 +106,7 @@ class Driver {
       }
       if (phase_ == Phase::kDraining && !service_.busy() && !service_.has_callers()) break;
       const bool input = transport_.wait(std::min(service_.advance(), phase_ends_), service_);
-      if (input && (readable(signals_.get()) || !read_commands())) break;
+      if (input && !(readable(signals_.get()) ? obey_signal() : read_commands())) break;
     }
     print_report();
     if (wrong_) return 2;
@@ -118,7 +119,7 @@ class Driver {
   void next_phase() {
     if (phase_ == Phase::kConnecting) {
       std::cout << R"({"ready":true})" << std::endl;
-      service_.set_load(options_.load);
+      if (!stopped_) service_.set_load(options_.load);
       phase_ = Phase::kWarming;
       phase_ends_ = now() + nanoseconds(options_.warmup);
     } else if (phase_ == Phase::kWarming) {
@@ -146,6 +147,20 @@ class Driver {
     wrong_ |= report.wrong > 0;
     lost_ |= report.failed_calls + report.failed_requests > 0;
     std::cout << nlohmann::json(report) << std::endl;
+  }
+
+  // False if it is to end. Unlike SIGUSR1, SIGURG does not kill a process that is still starting.
+  bool obey_signal() {
+    signalfd_siginfo signal{};
+    check(read(signals_.get(), &signal, sizeof signal), "read a signal");
+    if (signal.ssi_signo != SIGURG) return false;
+    stopped_ = true;
+    service_.set_load({});
+    std::cout << nlohmann::json{{"unanswered", service_.jobs_in_flight()},
+                                {"oldest_ms", service_.oldest_ms()},
+                                {"waiting_for", service_.awaited_vms()}}
+              << std::endl;
+    return true;
   }
 
   // False at the end of the input.
@@ -183,6 +198,7 @@ class Driver {
   int64_t phase_ends_ = kNever;
   Report carried_;  // faults during the warm-up
   std::string input_;
+  bool stopped_ = false;
   bool wrong_ = false;
   bool lost_ = false;
 };

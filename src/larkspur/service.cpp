@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <cerrno>
 #include <system_error>
 #include <utility>
 
@@ -48,13 +49,28 @@ int64_t Service::advance() {
 Report Service::take_report() {
   report_.connections = connections_;
   report_.in_flight = jobs_in_flight();
-  const int64_t time = now();
-  for (const Job& job : jobs_) {
-    if (job.calls_left > 0 && plan_.tier == Tier::kGateway) {
-      report_.oldest_ms = std::max<uint64_t>(report_.oldest_ms, (time - job.due) / kMillisecond);
-    }
-  }
+  report_.oldest_ms = oldest_ms();
   return std::exchange(report_, {});
+}
+
+uint64_t Service::oldest_ms() const {
+  const int64_t time = now();
+  int64_t oldest = time;
+  for (const Job& job : jobs_) {
+    if (job.calls_left > 0 && plan_.tier == Tier::kGateway) oldest = std::min(oldest, job.due);
+  }
+  return (time - oldest) / kMillisecond;
+}
+
+std::set<size_t> Service::awaited_vms() const {
+  std::set<size_t> vms;
+  for (const Connection& connection : streams_) {
+    if (connection.pool != nullptr && connection.job) vms.insert(connection.pool->vm);
+  }
+  for (const Pool& pool : pools_) {
+    if (!pool.waiting.empty()) vms.insert(pool.vm);
+  }
+  return vms;
 }
 
 Service::Connection& Service::fresh_connection(Stream stream) {
@@ -257,12 +273,14 @@ void Service::on_closed(Stream stream, int error) {
   Pool& pool = *connection.pool;
   pool.retry_at = now() + kRetryPause;
   if (!connection.open || reconnect_) pool.unconnected.push_back(connection.place);
-  if (!connection.open) {
+  if (connection.open) {
+    --pool.open;
+    --connections_;
+  } else {
     --pool.connecting;
-    return;
+    // A VM that refuses has not started its service yet. One that is silent may be gone for good.
+    if (!reconnect_ || error == ECONNREFUSED) return;
   }
-  --pool.open;
-  --connections_;
   pool.lost_one = true;
   pool.idle[connection.place].reset();
   if (connection.job) fail_call(*connection.job);

@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "larkspur/clock.hpp"
@@ -34,6 +35,9 @@ class Service final : public Events {
   bool connected() const { return connections_ == planned_connections_; }
   bool busy() const { return jobs_in_flight() > 0; }
   bool has_callers() const { return callers_ > 0; }
+  size_t jobs_in_flight() const { return jobs_.size() - free_jobs_.size(); }
+  uint64_t oldest_ms() const;  // of a gateway's requests
+  std::set<size_t> awaited_vms() const;
 
   void on_accepted(Stream stream) override;
   void on_connected(Stream stream) override;
@@ -95,7 +99,6 @@ class Service final : public Events {
   void flush(Stream stream);
   void on_request(Stream stream);
   void on_reply(Stream stream);
-  size_t jobs_in_flight() const { return jobs_.size() - free_jobs_.size(); }
 
   Transport& transport_;
   const Plan plan_;

@@ -223,6 +223,25 @@ TEST_F(Checker, CatchesARunThatNeverLeftTcp) {
   EXPECT_THAT(broken(0.05), Contains(Promise::kRingsUsed));
 }
 
+TEST_F(Checker, CatchesALarkspurRequestThatNeverEnds) {
+  converse(true);
+  timeline.larkspur = {{"verified", 10}, {"wrong", 0}};
+  EXPECT_THAT(broken(), IsEmpty());
+  timeline.unanswered = {{"10.0.0.1", 1, 219'000, {"10.0.0.2"}}};
+  add_fault(FaultKind::kPause, kAnswerer, last_call, 30 * kSecond);
+  EXPECT_THAT(broken(), ElementsAre(Promise::kNoHang));
+}
+
+TEST_F(Checker, RecordsWhenEachSliceWasRead) {
+  converse(true);
+  const size_t whole = answerer.received.bytes / answerer.slice_bytes;
+  ASSERT_GE(whole, End::kSlices - 8);
+  ASSERT_LT(whole, End::kSlices);
+  EXPECT_GE(answerer.slice_read[0], answerer.established);
+  EXPECT_TRUE(std::ranges::is_sorted(std::span(answerer.slice_read).first(whole)));
+  EXPECT_EQ(answerer.slice_read.at(whole), 0);
+}
+
 TEST_F(Checker, CatchesALeakAnOverspentBudgetAndAWrongReply) {
   converse(true);
   timeline.at_start = {{"descriptors", 40}};

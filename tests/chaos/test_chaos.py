@@ -37,6 +37,7 @@ def test_every_promise_holds(folder):
     figures = verdict["figures"]
     assert figures["faults.migration"] + figures["faults.pause"] >= 70 and figures["faults.vm-crash"] >= 8
     assert figures["crash_partners"] > 0 and figures["connections_completed"] > 50
+    assert figures["bulk_bytes_due_on_rings"] > 0
 
 
 def test_a_record_is_never_overwritten(folder):

@@ -142,6 +142,27 @@ def test_a_killed_service_makes_errors_not_wrong_replies_and_is_found_again(shop
     assert counts["reconnects"] >= 20
 
 
+def test_sigurg_stops_the_load_and_names_the_vm_that_does_not_answer(shop):
+    processes = [shop.start(vm, "--concurrency", 8) for vm in range(4)]
+
+    def backlog(vm):
+        def answers():
+            return [json.loads(line) for line in processes[vm].output().splitlines() if "unanswered" in line]
+
+        before = len(answers())
+        processes[vm].send_signal(signal.SIGURG)
+        return wait_until(lambda: answers()[before:], "an answer to SIGURG")[0]
+
+    for process in processes:
+        process.wait_for_output("ready")
+    processes[STORE].send_signal(signal.SIGSTOP)
+    wait_until(lambda: backlog(MIDDLE)["waiting_for"] == [STORE], "a call to the stopped store")
+    stuck = backlog(GATEWAY)
+    assert stuck["unanswered"] == 8 and stuck["waiting_for"] == [FRONT]
+    processes[STORE].send_signal(signal.SIGCONT)
+    wait_until(lambda: backlog(GATEWAY)["unanswered"] == 0, "the last answers")
+
+
 @pytest.mark.parametrize(
     "topology, message",
     [
