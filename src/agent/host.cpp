@@ -174,12 +174,13 @@ json Host::obey(const json& request) {
   return json::object();
 }
 
-std::string Host::answer(const std::string& line) try {
+std::string Host::answer(const std::string& line, bool awaited) try {
   constexpr int kDeepest = 8;  // copying and printing JSON recurse
   const json request = json::parse(line, [](int depth, json::parse_event_t, json&) {
     if (depth > kDeepest) base::fail("bad request: nested too deeply");
     return true;
   });
+  if (!awaited && (request.at("command") == "status" || request.at("command") == "connections")) return {};
   return text_of({{"result", obey(request)}});
 } catch (const json::exception& error) {
   return text_of({{"error", fmt::format("bad request: {}", error.what())}});

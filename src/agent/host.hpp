@@ -15,8 +15,8 @@ class Host {
   Host(asio::io_context& loop, Briefing briefing, int ledger_file,
        std::function<void(const std::string&)> saved);
 
-  // One line of the control protocol.
-  std::string answer(const std::string& line);
+  // One line of the control protocol. A change is made even if its answer is not `awaited`; a report is not.
+  std::string answer(const std::string& line, bool awaited);
   nlohmann::json status();
 
   void save();

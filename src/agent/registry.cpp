@@ -74,7 +74,7 @@ void Registry::restore(const std::vector<VmRecord>& records) {
       Netns netns(record.spec.netns);
       if (netns.cookie != record.netns_cookie) base::fail("{} is another namespace now", record.spec.netns);
       check(record.spec, netns, record.discovered || record.departed);
-      Member member{std::make_unique<Vm>(loop_, quotas_, record.spec, std::move(netns)), nullptr,
+      Member member{std::make_unique<Vm>(rota_, quotas_, record.spec, std::move(netns)), nullptr,
                     record.departed};
       member.vm->discovered = record.discovered;
       member.vm->departed = record.departed;
@@ -162,7 +162,7 @@ uint64_t Registry::admit(control::VmSpec spec, Entrance entrance) {
     // A VM that arrives was sealed as it departed, unless it has been here all along and was forgotten.
     const bool is_older = older_namespaces_.erase(netns.inode) > 0;
     const bool is_clean = !netns.has_unix_sockets || (entrance == Entrance::kArrived && !is_older);
-    Member member{std::make_unique<Vm>(loop_, quotas_, spec, std::move(netns)), nullptr, is_clean};
+    Member member{std::make_unique<Vm>(rota_, quotas_, spec, std::move(netns)), nullptr, is_clean};
     member.door = guests_.make_door(*member.vm);
     entry = members_.emplace(name, std::move(member)).first;
     open_after_sweep(entry->second);
@@ -173,6 +173,8 @@ uint64_t Registry::admit(control::VmSpec spec, Entrance entrance) {
     if (!member.door) {
       member.door = guests_.make_door(*member.vm);
       open_after_sweep(member);
+    } else if (member.announced && member.vm->spec == spec && member.vm->discovered == discovered) {
+      return spec.incarnation;  // a caller that is kept waiting repeats itself, which must not add to the wait
     }
   }
   Vm& admitted = *entry->second.vm;
@@ -183,6 +185,7 @@ uint64_t Registry::admit(control::VmSpec spec, Entrance entrance) {
   settle_addresses();
   changed_();
   watch_.add(watched(admitted));
+  entry->second.announced = true;
   log::info("vm_admitted", admitted.spec);
   return admitted.spec.incarnation;
 }
@@ -234,6 +237,7 @@ void Registry::depart(const std::string& name, const std::string& destination) {
   const auto start = Clock::now();
   Vm& leaving = vm(name);
   Member& member = members_.at(name);
+  if (leaving.departed && leaving.destination == destination) return;
   if (!member.swept) {
     guests_.dismiss(leaving);
     sweep_members({&member});
@@ -245,7 +249,7 @@ void Registry::depart(const std::string& name, const std::string& destination) {
         name);
   }
   // Each guest that the seal wakes would otherwise take the CPU, and lengthen the pause.
-  hurry(loop_);
+  hurry(rota_.loop());
   leaving.departed = true;
   leaving.destination = destination;
   close(member);

@@ -22,12 +22,13 @@ class Registry {
     std::unique_ptr<Vm> vm;
     std::shared_ptr<Door> door;  // null while departed
     bool swept = false;          // it is known to have no channel that an earlier agent left unsealed
+    bool announced = false;      // this worker has told the fleet that the VM is here
   };
 
   // `changed` is called when `records` would answer differently.
   Registry(asio::io_context& loop, Quotas quotas, Guests& guests, Ledger& ledger, fleet::Watch& watch,
            std::function<void()> changed)
-      : loop_(loop),
+      : rota_(loop),
         quotas_(std::move(quotas)),
         guests_(guests),
         ledger_(ledger),
@@ -56,7 +57,7 @@ class Registry {
   void sweep_members(const std::vector<Member*>& members);
   void close(Member& member);
 
-  asio::io_context& loop_;
+  Rota rota_;
   Quotas quotas_;
   Guests& guests_;
   Ledger& ledger_;

@@ -1,14 +1,19 @@
 #include "agent/scheduling.hpp"
 
 #include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <asio/post.hpp>
+#include <fstream>
 #include <thread>
 
 namespace nearwire::agent {
 namespace {
 
 constexpr std::chrono::microseconds kTurn{200};
+constexpr int kThreadNiceness = -15;  // crash detection has a thread that goes further
+constexpr int kSessionNiceness = -20;
 
 }  // namespace
 
@@ -16,6 +21,13 @@ Clock::duration cpu_time() {
   timespec now{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
   return std::chrono::seconds(now.tv_sec) + std::chrono::nanoseconds(now.tv_nsec);
+}
+
+// Where the kernel groups threads by session, their own niceness only divides their session's share. So the
+// process takes a session of its own, and sets that one's too. A kernel without such groups has no such file.
+void take_precedence() {
+  setpriority(PRIO_PROCESS, 0, kThreadNiceness);
+  if (setsid() >= 0) std::ofstream("/proc/self/autogroup") << kSessionNiceness;
 }
 
 void hurry(asio::io_context& loop) {
@@ -27,6 +39,19 @@ void hurry(asio::io_context& loop) {
   });
 }
 
+void Rota::join(std::function<void()> turn) {
+  waiting_.push_back(std::move(turn));
+  if (waiting_.size() == 1) serve_next();
+}
+
+void Rota::serve_next() {
+  asio::post(loop_, [this] {
+    waiting_.front()();
+    waiting_.pop_front();
+    if (!waiting_.empty()) serve_next();
+  });
+}
+
 void Turns::add(std::function<void()> task) {
   tasks_.push_back(std::move(task));
   if (!scheduled_) schedule();
@@ -34,15 +59,15 @@ void Turns::add(std::function<void()> task) {
 
 void Turns::schedule() {
   scheduled_ = true;
-  auto resume = [weak = weak_from_this()](auto&&...) {
-    if (const auto turns = weak.lock()) turns->take_turn();
-  };
   if (allowance_.next_start() <= Clock::now()) {
-    asio::post(timer_.get_executor(), resume);
-  } else {
-    timer_.expires_at(allowance_.next_start());
-    timer_.async_wait(resume);
+    return rota_.join([weak = weak_from_this()] {
+      if (const auto turns = weak.lock()) turns->take_turn();
+    });
   }
+  timer_.expires_at(allowance_.next_start());
+  timer_.async_wait([weak = weak_from_this()](std::error_code) {
+    if (const auto turns = weak.lock()) turns->schedule();
+  });
 }
 
 void Turns::take_turn() {

@@ -17,6 +17,9 @@ using Clock = std::chrono::steady_clock;
 // The CPU time of the calling thread.
 Clock::duration cpu_time();
 
+// Puts the calling process, and the threads that it starts later, ahead of the VMs' programs.
+void take_precedence();
+
 // Lets the agent's thread finish its present handler ahead of all ordinary threads, where the kernel allows.
 void hurry(asio::io_context& loop);
 
@@ -35,10 +38,26 @@ class Allowance {
   Clock::time_point repaid_;
 };
 
+// The VMs that wait for the agent's thread. Only one has a turn in each pass of the loop, so a command waits
+// for one VM's turn, not for everyone's.
+class Rota {
+ public:
+  explicit Rota(asio::io_context& loop) : loop_(loop) {}
+
+  void join(std::function<void()> turn);
+  [[nodiscard]] asio::io_context& loop() const { return loop_; }
+
+ private:
+  void serve_next();
+
+  asio::io_context& loop_;
+  std::deque<std::function<void()>> waiting_;  // the first is posted or running
+};
+
 // One VM's queue of short tasks on the agent's thread. VMs take turns, however many tasks each has.
 class Turns : public std::enable_shared_from_this<Turns> {
  public:
-  explicit Turns(asio::io_context& loop) : timer_(loop) {}
+  explicit Turns(Rota& rota) : rota_(rota), timer_(rota.loop()) {}
 
   void add(std::function<void()> task);
 
@@ -46,6 +65,7 @@ class Turns : public std::enable_shared_from_this<Turns> {
   void schedule();
   void take_turn();
 
+  Rota& rota_;
   std::deque<std::function<void()>> tasks_;
   bool scheduled_ = false;
   Allowance allowance_{std::chrono::seconds(1), 2};

@@ -1,5 +1,7 @@
 #include "agent/server.hpp"
 
+#include <poll.h>
+
 #include <asio/read_until.hpp>
 #include <asio/steady_timer.hpp>
 #include <asio/write.hpp>
@@ -47,7 +49,8 @@ class Server::Client : public std::enable_shared_from_this<Client> {
 
  private:
   void answer(size_t request_size) {
-    output_ = server_->protocol.answer(input_.substr(0, request_size));
+    pollfd gone{socket_.native_handle(), 0, 0};
+    output_ = server_->protocol.answer(input_.substr(0, request_size), poll(&gone, 1, 0) == 0);
     input_.erase(0, request_size);
     asio::async_write(socket_, asio::buffer(output_),
                       [self = shared_from_this()](std::error_code error, size_t) {
@@ -64,6 +67,7 @@ class Server::Client : public std::enable_shared_from_this<Client> {
 
 Server::Server(asio::io_context& loop, const Stream::endpoint& address, Protocol protocol)
     : state_(std::make_shared<State>(State{{loop, address}, asio::steady_timer(loop), std::move(protocol)})) {
+  state_->acceptor.non_blocking(true);
   accept(state_);
 }
 
@@ -79,7 +83,12 @@ void Server::accept(const std::shared_ptr<State>& state) {
       state->pause.expires_after(kPauseAfterError);
       return state->pause.async_wait([state](std::error_code) { accept(state); });
     }
-    if (state->clients < kMostClients) std::make_shared<Client>(state, std::move(socket))->read();
+    // All who wait: taking one in each pass of the loop would let a queue grow whenever passes are slow.
+    for (size_t taken = 0; !error; ++taken) {
+      if (state->clients < kMostClients) std::make_shared<Client>(state, std::move(socket))->read();
+      if (taken == kMostClients) break;
+      socket = state->acceptor.accept(error);
+    }
     accept(state);
   });
 }

@@ -17,7 +17,8 @@ class Server {
   struct Protocol {
     std::string delimiter;
     bool many_requests;  // on one connection
-    std::function<std::string(const std::string& request)> answer;
+    // The answer is not `awaited` if the client has closed its socket.
+    std::function<std::string(const std::string& request, bool awaited)> answer;
   };
 
   // Throws if the address is taken.

@@ -28,7 +28,7 @@ using namespace std::chrono_literals;
 constexpr int kMostMissedBeats = 6;
 constexpr int kMostMissedAtStart = 60;
 constexpr auto kPauseAfterFailedStart = 200ms;
-// A departure and a writer's request for memory should not queue behind busy guests.
+// A dead worker's replacement should not queue behind busy guests.
 constexpr int kNiceness = -10;
 
 base::Descriptor lock_folder(const std::filesystem::path& path) {

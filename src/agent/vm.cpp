@@ -35,7 +35,7 @@ Netns::Netns(const std::string& path) : descriptor(base::open_file(path, O_RDONL
   cookie = socket_option<uint64_t>(probe.get(), SO_NETNS_COOKIE);
 }
 
-Vm::Vm(asio::io_context& loop, const Quotas& quotas, control::VmSpec description, Netns opened)
+Vm::Vm(Rota& rota, const Quotas& quotas, control::VmSpec description, Netns opened)
     : spec(std::move(description)),
       netns(std::move(opened)),
       tcp(base::in_netns(netns.descriptor.get(), [] { return TcpTable(); })),
@@ -45,9 +45,9 @@ Vm::Vm(asio::io_context& loop, const Quotas& quotas, control::VmSpec description
       descriptors(std::make_shared<Share>(quotas.descriptors)),
       offers(std::make_shared<Share>(quotas.offers)),
       own_descriptors(descriptors, kOwnDescriptors),
-      turns(std::make_shared<Turns>(loop)),
-      inspector(std::make_shared<Inspector>(loop, netns.inode, turns)),
-      errands(loop) {}
+      turns(std::make_shared<Turns>(rota)),
+      inspector(std::make_shared<Inspector>(rota.loop(), netns.inode, turns)),
+      errands(rota.loop()) {}
 
 void Vm::discard(std::vector<base::Descriptor> foreign) {
   if (foreign.empty()) return;

@@ -34,7 +34,7 @@ struct Netns {
 
 // What the agent holds for one registered VM.
 struct Vm {
-  Vm(asio::io_context& loop, const Quotas& quotas, control::VmSpec description, Netns opened);
+  Vm(Rota& rota, const Quotas& quotas, control::VmSpec description, Netns opened);
 
   [[nodiscard]] bool owns(const sockets::Address& address) const { return addresses.contains(address); }
 

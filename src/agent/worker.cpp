@@ -68,14 +68,14 @@ class Worker {
     const mode_t mask = umask(0077);
     control_.emplace(
         loop_, asio::generic::stream_protocol::endpoint(address.get(), address.size()),
-        Server::Protocol{"\n", true, [this](const std::string& line) { return host_.answer(line); }});
+        Server::Protocol{"\n", true, std::bind_front(&Host::answer, &host_)});
     umask(mask);
   }
 
   void serve_metrics(const std::string& listen) try {
     const auto endpoint = sockets::Endpoint::parse(listen);
     const sockaddr_storage address = endpoint.name(endpoint.address.family());
-    const auto answer = [this](const std::string& head) {
+    const auto answer = [this](const std::string& head, bool /*awaited*/) {
       if (!head.starts_with("GET /metrics ") && !head.starts_with("GET /metrics?")) {
         return http_response("404 Not Found", "Try GET /metrics.\n");
       }
@@ -120,6 +120,7 @@ void work() {
     base::fail("--worker is for the agent's own use");
   }
   const auto briefing = nlohmann::json::parse(text_in(files[0])).get<Briefing>();
+  take_precedence();
   log::start(briefing.settings.name, briefing.settings.log_level);
   std::optional<Worker> worker;
   try {

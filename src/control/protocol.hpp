@@ -25,6 +25,8 @@ struct VmSpec {
   std::string tenant;                  // only VMs of one tenant are paired
   uint64_t incarnation = 0;  // kept through migrations, higher after a restart; 0: the agent chooses
   int pid = 0;               // a process whose end means that the VM has crashed, or 0
+
+  bool operator==(const VmSpec&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VmSpec, name, netns, addresses, tenant, incarnation, pid)
 
