@@ -49,6 +49,14 @@ bool has_io_uring(const Process& process, bool among_descriptors) {
   return found;
 }
 
+// They hold no descriptors, and are most of an idle machine's processes. None show in a PID namespace.
+std::set<pid_t> kernel_threads() {
+  const Process maker(2);
+  if (maker.read("status").find("\nKthread:\t1") == std::string::npos) return {};
+  const std::vector<pid_t> threads = maker.children();
+  return {threads.begin(), threads.end()};
+}
+
 // The processes of one network namespace. The whole machine is listed once, and after that only the ids that
 // have been given out since.
 class Residents {
@@ -62,7 +70,8 @@ class Residents {
     const pid_t before = std::exchange(newest_, newest_task());
     bool met = false;
     if (newest_ < before) {
-      for (const pid_t pid : all_processes()) met |= consider(pid);
+      const std::set<pid_t> skipped = kernel_threads();
+      for (const pid_t pid : all_processes()) met |= !skipped.contains(pid) && consider(pid);
     } else {
       for (pid_t task = before + 1; task <= newest_; ++task) met |= consider(task);
     }
