@@ -78,13 +78,19 @@ class Buffers final : public Transfer {
     }
     const int all_flags = flags | more_flags;
     const iovec rest = left() > 0 ? seek(done) : iovec{};
-    if (limit < left() || rest.iov_len >= left() || done != segment_start_) {
+    if (rest.iov_len >= std::min(left(), limit) || done != segment_start_) {
       const size_t span = std::min({rest.iov_len, left(), limit});
       return {call_of(receiving_ ? SYS_recvfrom : SYS_sendto, through, rest.iov_base, span, all_flags, 0, 0),
               span};
     }
-    rest_ = {nullptr, 0, const_cast<iovec*>(segments_ + segment_), segment_count_ - segment_, nullptr, 0, 0};
-    return {call_of(receiving_ ? SYS_recvmsg : SYS_sendmsg, through, &rest_, all_flags), left()};
+    size_t end = segment_count_;
+    size_t span = left();
+    if (limit < left()) {
+      for (end = segment_, span = 0; segments_[end].iov_len <= limit - span; ++end)
+        span += segments_[end].iov_len;
+    }
+    rest_ = {nullptr, 0, const_cast<iovec*>(segments_ + segment_), end - segment_, nullptr, 0, 0};
+    return {call_of(receiving_ ? SYS_recvmsg : SYS_sendmsg, through, &rest_, all_flags), span};
   }
 
   // Fills in what the kernel would have, beside the bytes.

@@ -130,6 +130,11 @@ bool ring_is_open(Socket& socket) {
 
 }  // namespace
 
+bool is_worth_steps(const Socket& socket, size_t bytes) {
+  constexpr uint64_t kMostBytesInSteps = 64 << 20;
+  return bytes >= 2 * kStepBytes && socket.offering.tcp_bytes < kMostBytesInSteps && wants_slot(socket);
+}
+
 void count_tcp_traffic(Socket& socket, size_t bytes, bool sent) {
   if (sent) add_tcp_bytes(bytes);
   uint32_t& traffic = socket.offering.traffic;  // threads may lose each other's points, which does no harm

@@ -9,6 +9,12 @@ namespace nearwire::guest {
 // NEARWIRE_EAGER.
 [[gnu::visibility("hidden")]] extern bool eager;
 
+// Pairing takes three calls from each end, so a long write on TCP goes in steps of this size, and can move up
+// between them. The last step is never short, or Nagle's algorithm might hold it back.
+inline constexpr size_t kStepBytes = 128 << 10;
+// False once so much has gone by TCP that the peer must be elsewhere. Needs no lock.
+bool is_worth_steps(const Socket& socket, size_t bytes);
+
 // With no lock held.
 
 // After `bytes` have gone through the kernel's socket.

@@ -2,6 +2,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "guest/attachment.hpp"
 #include "guest/epoll.hpp"
@@ -36,25 +37,63 @@ class Transmission {
           break;
         case Next::kKernel:
           more = write_kernel();
+          if (more) look_for_slot();
           break;
         case Next::kAwaitKernel:
           more = wait_for_kernel();
+          if (more) look_for_slot();
+          break;
+        case Next::kLookAgain:
           break;
       }
     }
     if (slot_ != nullptr && transfer_.done > 0 && may_block() && waits_for_room(socket_)) pace_next_poll();
-    if (spent_) lock_and_detach(socket_, Cause::kChoice);
-    if (by_tcp_ > 0) count_tcp_traffic(socket_, by_tcp_, true);
+    account();
     return transfer_.done > 0 ? static_cast<long>(transfer_.done) : failure_;
   }
 
  private:
-  enum class Next { kReturn, kThrottle, kHold, kKernel, kAwaitKernel };
+  enum class Next { kReturn, kThrottle, kHold, kKernel, kAwaitKernel, kLookAgain };
 
   [[nodiscard]] int descriptor() const { return descriptor_for(socket_, transfer_.descriptor); }
   // A call that has waited goes on waiting, though another thread sets O_NONBLOCK.
   [[nodiscard]] bool may_block() const {
     return waited_ || held_ || (!socket_.nonblocking && (transfer_.flags & MSG_DONTWAIT) == 0);
+  }
+
+  void account() {
+    if (std::exchange(spent_, false)) lock_and_detach(socket_, Cause::kChoice);
+    if (by_tcp_ > 0) count_tcp_traffic(socket_, std::exchange(by_tcp_, 0), true);
+  }
+
+  // In the middle of a write that is on TCP.
+  void look_for_slot() {
+    account();
+    attend();
+  }
+
+  // Whether to make the next kernel call as one step of a long write. Each step would get the whole of a send
+  // timeout.
+  bool goes_in_steps() {
+    if (slot_ != nullptr || waited_ || !transfer_.takes_flags || transfer_.kernel_only) return false;
+    if (stepped_) return !signal_is_held();
+    if (!is_worth_steps(socket_, transfer_.left())) return false;
+    load_options(socket_);
+    stepped_ = socket_.send_timeout == Deadline::kNever;
+    held_ |= stepped_ && may_block();
+    return stepped_;
+  }
+
+  // Whether a write goes on after a step with this result. One that began as a blocking write stays so,
+  // whatever another thread sets. A signal between two steps ends it only if it has to wait.
+  bool outlasts_step(long result) {
+    if (result == kRestart) return transfer_.done > 0;
+    if (transfer_.left() == 0 || (result <= 0 && result != -EAGAIN)) return false;
+    if (result == static_cast<long>(span_)) return true;
+    if (!held_) return false;
+    const Locked locked(socket_.out.lock);
+    load_options(socket_);
+    return waited_ = socket_.nonblocking || socket_.send_timeout != Deadline::kNever;
   }
 
   // Does all that can be done without sleeping under one lock, so that threads' writes do not interleave
@@ -69,15 +108,15 @@ class Transmission {
     if (residue != nullptr || waited_) load_options(socket_);
     // With a residue, or a slot that may leave one, no call may sleep in the kernel's socket: see
     // Residue::Turn.
-    if ((slot_ != nullptr || residue != nullptr || waited_ || transfer_.done > 0) &&
+    const bool step = residue == nullptr && goes_in_steps();
+    if ((slot_ != nullptr || residue != nullptr || waited_ || transfer_.done > 0) && !step &&
         (transfer_.takes_flags || !may_block())) {
       const Residue::Turn turn(residue);
-      if (!write_kernel_at_once()) return Next::kReturn;
-      return Next::kAwaitKernel;
+      return write_kernel_at_once();
     }
     socket_.out.sleeping_calls.fetch_add(1);
     if (residue != nullptr) residue->sends_in_kernel.fetch_add(1);
-    begin_kernel_call(0);
+    begin_kernel_call(0, step && is_worth_steps(socket_, transfer_.left()) ? kStepBytes : SIZE_MAX);
     return Next::kKernel;
   }
 
@@ -137,8 +176,9 @@ class Transmission {
     }
     if (written == 0) return full;
     totals().ring_bytes.fetch_add(written);
-    socket_.out.pacing.bulk =
-        transfer_.size > channel::kMaxRecordBytes ? socket_.out.pacing.bulk + written : 0;
+    Pacing& pacing = socket_.out.pacing;
+    const bool is_a_rest = std::exchange(pacing.cut_short, full);
+    pacing.bulk = transfer_.size > channel::kMaxRecordBytes || is_a_rest ? pacing.bulk + written : 0;
     auto& sent = record_of(socket_).ring_sent;
     sent.store_release(sent.load() + written);
     if (socket_.throttled.load()) socket_.throttled.store(false);
@@ -176,9 +216,9 @@ class Transmission {
   }
 
   // SIGPIPE is for a call that has sent nothing.
-  void begin_kernel_call(int more_flags) {
+  void begin_kernel_call(int more_flags, size_t limit = SIZE_MAX) {
     const Transfer::KernelStep step =
-        transfer_.kernel_step(descriptor(), SIZE_MAX, more_flags | (transfer_.done > 0 ? MSG_NOSIGNAL : 0));
+        transfer_.kernel_step(descriptor(), limit, more_flags | (transfer_.done > 0 ? MSG_NOSIGNAL : 0));
     call_ = step.call;
     announce_tcp(step.span);
   }
@@ -207,21 +247,23 @@ class Transmission {
     }
   }
 
-  // True if the call should wait for the kernel to have room.
-  bool write_kernel_at_once() {
+  // A long write tries its ring again after each step.
+  Next write_kernel_at_once() {
+    const bool step =
+        slot_ != nullptr && transfer_.left() >= 2 * kStepBytes && ring_may_open() && transfer_.takes_flags;
     long result = 0;
     do {
-      begin_kernel_call(MSG_DONTWAIT);
+      begin_kernel_call(MSG_DONTWAIT, step ? kStepBytes : SIZE_MAX);
       result = make(call_);
       end_kernel_call(result);
+      if (step && result == static_cast<long>(span_)) return Next::kLookAgain;
     } while (result == static_cast<long>(span_) && transfer_.left() > 0);
     if (result < 0) settle(result);
-    return may_block() && transfer_.left() > 0 && (result > 0 || result == -EAGAIN);
+    const bool waits = may_block() && transfer_.left() > 0 && (result > 0 || result == -EAGAIN);
+    return waits ? Next::kAwaitKernel : Next::kReturn;
   }
 
-  // These three return false if the call is over.
-
-  bool write_kernel() {
+  long sleep_in_kernel_call() {
     long result = kUnknown;
     const OnExit counted([&] {
       const Locked locked(socket_.out.lock);
@@ -229,7 +271,14 @@ class Transmission {
       socket_.out.sleeping_calls.fetch_sub(1);
       if (Residue* residue = socket_.residue.load()) residue->sends_in_kernel.fetch_sub(1);
     });
-    result = front::block(call_);
+    return result = front::block(call_);
+  }
+
+  // These three return false if the call is over.
+
+  bool write_kernel() {
+    const long result = sleep_in_kernel_call();
+    if (stepped_ && !waited_ && outlasts_step(result)) return true;
     if (result < 0) settle(result == kRestart && waited_ ? interrupted(deadline_) : result);
     return false;
   }
@@ -273,6 +322,7 @@ class Transmission {
   bool waited_ = false;
   bool held_ = false;
   bool spent_ = false;
+  bool stepped_ = false;
   Deadline deadline_{Deadline::kNever};
 };
 

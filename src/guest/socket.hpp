@@ -29,6 +29,7 @@ struct Pacing {
   uint64_t next_probe;  // the TCP count at which to see again whether the reader can catch up
   uint64_t bulk;        // ring bytes since the last write that fitted in one record
   uint8_t failed_probes;
+  bool cut_short;  // the last write ran out of room, so a small one may be only its rest
   bool reader_is_active;
   bool wide;  // the reader missed a probe, so the whole ring is used until it is empty again
 };

@@ -31,7 +31,7 @@ class FileSource final : public Transfer {
                start_ + done);
   }
 
-  KernelStep kernel_step(int through, size_t /*limit*/, int more_flags) override {
+  KernelStep kernel_step(int through, size_t limit, int more_flags) override {
     call_.arg[0] = through;
     if (start_ < 0) return {call_, size};
     position_ = start_ + static_cast<off_t>(done);
@@ -40,8 +40,8 @@ class FileSource final : public Transfer {
     const long staged = (more_flags & MSG_DONTWAIT) != 0 && !socket_.nonblocking ? stage() : -1;
     if (staged > 0)
       return {call_of(SYS_sendto, through, staging_, staged, more_flags, 0, 0), static_cast<size_t>(staged)};
-    const size_t count = staged == 0 ? 0 : call_.arg[3] - done;
-    return {call_of(SYS_sendfile, through, call_.arg[1], &position_, count), left()};
+    const size_t count = staged == 0 ? 0 : std::min<size_t>(call_.arg[3] - done, limit);
+    return {call_of(SYS_sendfile, through, call_.arg[1], &position_, count), std::min(left(), limit)};
   }
 
   bool advance() {
@@ -65,7 +65,10 @@ class FileSource final : public Transfer {
 
   // Negative if the call is the kernel's alone.
   static off_t find_start(const Socket& socket, const Call& call) {
-    if (socket.slot.load() == nullptr && socket.residue.load() == nullptr && !eager) return -1;
+    if (socket.slot.load() == nullptr && socket.residue.load() == nullptr && !eager &&
+        !is_worth_steps(socket, call.arg[3])) {
+      return -1;
+    }
     if (call.arg[2] == 0) return sys(SYS_lseek, call.arg[1], 0, SEEK_CUR);
     off_t start = -1;
     return copy(&start, pointer<void>(call.arg[2]), sizeof start) ? start : -1;
