@@ -72,7 +72,31 @@ then were exact, and that run gave the third row above.
 The short run in CI failed `rings-used` in two of six tries, once for Go (4.4%) and once for blocking calls (3.6%), with the same
 seed. A style has two programs there, one or two bulk connections make most of their bytes, and whether those cross hosts depends
 on timing. The rule was measuring the migrations' luck. With each connection weighing 1 MiB at most, four of the same records gave
-Go 37 to 44% (7 to 15% by bytes) and no style under 23%. The limit is still 5%, and the run as a whole is still judged by bytes.
+Go 37 to 44% (7 to 15% by bytes) and no style under 23%. That cap was weaker than the rule before it: a style
+whose bulk streams all stayed on TCP would pass on its small connections. It was replaced.
+
+| Option | What became of it |
+|---|---|
+| Cap each connection's weight | Dropped, as above |
+| Judge only connections whose VMs never moved | Not built. In the short run a VM moves every 3 s, and a bulk connection lasts longer |
+| Ask `TCP_INFO` after every read | Not built. It adds a system call to every ring access |
+| Record when each 64th of a stream was read, and where each VM ran | Chosen. It costs a store, and only the total on rings is needed from the kernel |
+
+The 5% now counts by bytes again, leaving out only those read while the VMs were apart. Bulk bytes have a rule of their own, at
+half. The total on rings includes bytes outside the slices that were due, so that rule errs towards passing.
+
+| Short runs, 3 hosts of 4 VMs | All bytes on rings | Of co-resident bytes | Of the bulk bytes due | Verdict |
+|---|---|---|---|---|
+| Seven seeds, budgets of 1 to 64 MiB | 37 to 68% | 74 to 97% | 97 to 100%; the worst single end 66% | Held |
+| Three seeds, with a guest changed never to leave TCP after its first MiB there | 10 to 27% | 30 to 44% | 3 to 20% | Broken 8 to 14 times each |
+
+## Requests that never end
+
+Three soaks ended with a Larkspur request 30 to 219 s old, which was only reported. An age alone cannot be judged: a request crosses
+13 connections, and some VM is nearly always in a pause. So the load now stops after the faults, and every Larkspur process must be
+seen with nothing in hand within the 90 s that the streams get. With one store stopped by SIGSTOP, the breaches named the chain from
+the gateway down to it. Reading Larkspur for this showed a wait of its own making: a restarted service queued calls for ever for a VM
+that it had never reached. A connect that times out now fails them.
 
 ## The second soak
 
