@@ -174,7 +174,8 @@ uint64_t Registry::admit(control::VmSpec spec, Entrance entrance) {
       member.door = guests_.make_door(*member.vm);
       open_after_sweep(member);
     } else if (member.announced && member.vm->spec == spec && member.vm->discovered == discovered) {
-      return spec.incarnation;  // a caller that is kept waiting repeats itself, which must not add to the wait
+      return spec
+          .incarnation;  // a caller that is kept waiting repeats itself, which must not add to the wait
     }
   }
   Vm& admitted = *entry->second.vm;

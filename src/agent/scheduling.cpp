@@ -1,19 +1,14 @@
 #include "agent/scheduling.hpp"
 
 #include <sched.h>
-#include <sys/resource.h>
-#include <unistd.h>
 
 #include <asio/post.hpp>
-#include <fstream>
 #include <thread>
 
 namespace nearwire::agent {
 namespace {
 
 constexpr std::chrono::microseconds kTurn{200};
-constexpr int kThreadNiceness = -15;  // crash detection has a thread that goes further
-constexpr int kSessionNiceness = -20;
 
 }  // namespace
 
@@ -21,13 +16,6 @@ Clock::duration cpu_time() {
   timespec now{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
   return std::chrono::seconds(now.tv_sec) + std::chrono::nanoseconds(now.tv_nsec);
-}
-
-// Where the kernel groups threads by session, their own niceness only divides their session's share. So the
-// process takes a session of its own, and sets that one's too. A kernel without such groups has no such file.
-void take_precedence() {
-  setpriority(PRIO_PROCESS, 0, kThreadNiceness);
-  if (setsid() >= 0) std::ofstream("/proc/self/autogroup") << kSessionNiceness;
 }
 
 void hurry(asio::io_context& loop) {

@@ -17,9 +17,6 @@ using Clock = std::chrono::steady_clock;
 // The CPU time of the calling thread.
 Clock::duration cpu_time();
 
-// Puts the calling process, and the threads that it starts later, ahead of the VMs' programs.
-void take_precedence();
-
 // Lets the agent's thread finish its present handler ahead of all ordinary threads, where the kernel allows.
 void hurry(asio::io_context& loop);
 

@@ -10,12 +10,14 @@
 #include "base/error.hpp"
 #include "base/log.hpp"
 #include "base/passing.hpp"
+#include "base/precedence.hpp"
 #include "control/metrics.hpp"
 
 namespace nearwire::agent {
 namespace {
 
 constexpr int kTether = STDIN_FILENO;
+constexpr int kNiceness = -15;  // ahead of the VMs, and behind the thread that detects crashes
 // Bounds what is lost from the totals if a process ends just while no worker is there.
 constexpr int kBeatsBetweenCounts = 4;
 constexpr int kBeatsBetweenTrims = 120;
@@ -66,9 +68,8 @@ class Worker {
     unlink(socket_path_.c_str());
     const base::UnixAddress address(socket_path_.native());
     const mode_t mask = umask(0077);
-    control_.emplace(
-        loop_, asio::generic::stream_protocol::endpoint(address.get(), address.size()),
-        Server::Protocol{"\n", true, std::bind_front(&Host::answer, &host_)});
+    control_.emplace(loop_, asio::generic::stream_protocol::endpoint(address.get(), address.size()),
+                     Server::Protocol{"\n", true, std::bind_front(&Host::answer, &host_)});
     umask(mask);
   }
 
@@ -120,7 +121,7 @@ void work() {
     base::fail("--worker is for the agent's own use");
   }
   const auto briefing = nlohmann::json::parse(text_in(files[0])).get<Briefing>();
-  take_precedence();
+  base::take_precedence(kNiceness);
   log::start(briefing.settings.name, briefing.settings.log_level);
   std::optional<Worker> worker;
   try {

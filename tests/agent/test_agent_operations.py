@@ -8,8 +8,22 @@ import signal
 import time
 
 import pytest
-from agent_helpers import PORT, connections, start_echo, wait_for_path
-from harness import TEST_BIN, wait_until
+from agent_helpers import ECHO_PEER, PORT, connections, start_echo, wait_for_path
+from harness import PYTHON, TEST_BIN, wait_until
+
+TALK_THEN_SLEEP = """
+import select, signal, socket, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+connection = socket.create_connection(sys.argv[1:])
+for _ in range(100):
+    connection.send(b"x")
+    connection.recv(1)
+print("asleep", flush=True)
+signal.sigwait([signal.SIGUSR1])
+select.select([connection], [], [], 0)
+print("awake", flush=True)
+signal.pause()
+"""
 
 
 def host0(lab):
@@ -47,6 +61,23 @@ def test_totals_are_exact_through_migrations_reloads_and_kills(lab):
                              (status["totals"], 2 * sent)]:
         assert totals["shm_bytes"] + totals["tcp_bytes"] == expected
     assert status["totals"]["paired_connections"] >= 4
+
+
+def test_a_channel_that_is_sealed_before_its_grant_is_read_is_not_kept(lab):
+    lab.cli("agent", "drain")
+    lab.start("vm1", PYTHON, ECHO_PEER, PORT).wait_for_output("listening")
+    client = lab.start("vm0", PYTHON, "-c", TALK_THEN_SLEEP, lab.addr("vm1"), PORT)
+    client.wait_for_output("asleep")
+    wait_until(lambda: host0(lab)["offers"] == 2, "both offers")
+    os.kill(client.pid, signal.SIGSTOP)
+    lab.cli("agent", "undrain")
+    wait_until(lambda: host0(lab)["channels"] == 1, "the grants")
+    lab.cli("agent", "drain")
+    os.kill(client.pid, signal.SIGUSR1)
+    os.kill(client.pid, signal.SIGCONT)
+    client.wait_for_output("awake")
+    with open(f"/proc/{client.pid}/maps") as maps:
+        assert "nearwire-channel" not in maps.read()
 
 
 def test_workers_killed_at_random_moments(lab):

@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "base/precedence.hpp"
 #include "lab/hypervisor/move.hpp"
 
 namespace nearwire::lab {
@@ -18,6 +19,8 @@ using namespace std::chrono_literals;
 
 // How long the answer waits for an agent that is paused or slow to restart. The VM runs meanwhile.
 constexpr auto kAgentPatience = 10s;
+// A migration holds a VM frozen and two hosts' locks, so it must not wait behind the VMs' programs.
+constexpr int kNiceness = -10;
 
 void stop_answering() {
   const base::Descriptor nowhere = base::open_file("/dev/null", O_WRONLY);
@@ -68,6 +71,7 @@ void run(const Lab& lab, Vm vm, Host to, const MigrationOptions& options) {
 int main(int argc, char** argv) {
   using namespace nearwire::lab;
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
+  nearwire::base::take_precedence(kNiceness);
   try {
     if (argc != 5) nearwire::base::fail("this program is started by `nearwire lab migrate`\n");
     const Lab lab(argv[1]);

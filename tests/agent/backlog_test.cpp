@@ -1,0 +1,89 @@
+// What keeps commands from queueing behind other work, and a queue from feeding itself.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "agent/scheduling.hpp"
+#include "agent/server.hpp"
+#include "base/files.hpp"
+#include "scripted_guest.hpp"
+
+namespace nearwire::test {
+namespace {
+
+constexpr int kVms = 40;
+constexpr int kCallers = 30;
+
+// A loop whose VMs always have work, and a server on it.
+class Backlog : public testing::Test {
+ protected:
+  void keep_busy(agent::Turns& vm) {
+    vm.add([this, &vm] {
+      ++turns;
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));  // longer than a turn
+      keep_busy(vm);
+    });
+  }
+
+  [[nodiscard]] base::Descriptor ask() const {
+    base::Descriptor caller(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    EXPECT_EQ(connect(caller.get(), address.get(), address.size()), 0);
+    EXPECT_EQ(write(caller.get(), "\n", 1), 1);
+    return caller;
+  }
+
+  asio::io_context loop{1};
+  agent::Rota rota{loop};
+  int turns = 0;
+  std::vector<bool> awaited;
+  base::UnixAddress address{std::string(1, '\0') + "backlog" + std::to_string(getpid())};
+  agent::Server server{
+      loop, {address.get(), address.size()}, {"\n", false, [this](const std::string& line, bool is_awaited) {
+                                                awaited.push_back(is_awaited);
+                                                return line;
+                                              }}};
+};
+
+TEST_F(Backlog, CommandsWaitForAFewTurnsHoweverManyVmsAndCallersThereAre) {
+  std::vector<std::shared_ptr<agent::Turns>> vms(kVms);
+  for (auto& vm : vms) keep_busy(*(vm = std::make_shared<agent::Turns>(rota)));
+  std::vector<base::Descriptor> callers(kCallers);
+  for (auto& caller : callers) caller = ask();
+  while (awaited.size() < kCallers) loop.run_one();
+  EXPECT_LE(turns, 4);
+}
+
+TEST_F(Backlog, ACallerThatHasGoneIsToldFromOneThatHasOnlyStoppedWriting) {
+  ask().reset();
+  const base::Descriptor patient = ask();
+  shutdown(patient.get(), SHUT_WR);
+  while (awaited.size() < 2) loop.run_one();
+  EXPECT_EQ(awaited, (std::vector{false, true}));
+}
+
+TEST_F(Backlog, ARepeatedArrivalOrDepartureChangesNothing) {
+  const OneHost host;
+  const auto saved = [&] { return base::read_file(host.lab.agent_folder(lab::Host{0}) / "state.json"); };
+  for (const auto& command : std::initializer_list<std::function<void()>>{
+           [&] { host.agent.depart("vm1", "elsewhere"); }, [&] { host.agent.arrive(host.spec(1)); }}) {
+    const std::string before = saved();
+    command();
+    const std::string after = saved();
+    EXPECT_NE(after, before);
+    command();
+    EXPECT_EQ(saved(), after);
+  }
+}
+
+TEST_F(Backlog, TheWorkerHasPrecedenceAmongSessionsToo) {
+  if (!std::filesystem::exists("/proc/self/autogroup"))
+    GTEST_SKIP() << "this kernel does not group by session";
+  const OneHost host;
+  const pid_t worker = host.agent.status().at("worker_pid");
+  EXPECT_EQ(getsid(worker), worker);
+  EXPECT_TRUE(base::read_file(fmt::format("/proc/{}/autogroup", worker)).ends_with("nice -15\n"));
+}
+
+}  // namespace
+}  // namespace nearwire::test
