@@ -89,8 +89,9 @@ void Door::hear(Callers::iterator caller) {
   }
   base::Descriptor socket(caller->socket.release());
   callers_.erase(caller);
-  if (std::holds_alternative<wire::HandBack>(request)) {
-    return handlers_.hand_back(std::move(socket), std::move(descriptors[0]), std::move(descriptors[1]));
+  if (const auto* hand_back = std::get_if<wire::HandBack>(&request)) {
+    return handlers_.hand_back(std::move(socket), std::move(descriptors[0]), std::move(descriptors[1]),
+                               hand_back->error);
   }
   if (std::holds_alternative<wire::Hello>(request)) greet(socket, descriptors);
   descriptors.push_back(std::move(socket));

@@ -14,7 +14,8 @@ class Door : public std::enable_shared_from_this<Door> {
  public:
   struct Handlers {
     std::function<void(Session::Greeting)> greet;
-    std::function<void(base::Descriptor caller, base::Descriptor socket, base::Descriptor bytes)> hand_back;
+    std::function<void(base::Descriptor caller, base::Descriptor socket, base::Descriptor bytes, int error)>
+        hand_back;
   };
 
   // Thrown if the address is in use.

@@ -18,10 +18,11 @@ Guests::Guests(asio::io_context& loop, const Quotas& quotas, Ledger& ledger,
 std::shared_ptr<Door> Guests::make_door(Vm& vm) {
   return std::make_shared<Door>(
       loop_, vm,
-      Door::Handlers{[this, &vm](Session::Greeting greeting) { greet(vm, std::move(greeting)); },
-                     [this](base::Descriptor caller, base::Descriptor socket, base::Descriptor bytes) {
-                       hand_backs_.submit(std::move(caller), std::move(socket), std::move(bytes));
-                     }});
+      Door::Handlers{
+          [this, &vm](Session::Greeting greeting) { greet(vm, std::move(greeting)); },
+          [this](base::Descriptor caller, base::Descriptor socket, base::Descriptor bytes, int error) {
+            hand_backs_.submit(std::move(caller), std::move(socket), std::move(bytes), error);
+          }});
 }
 
 void Guests::greet(Vm& vm, Session::Greeting greeting) {

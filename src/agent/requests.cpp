@@ -33,14 +33,16 @@ bool is_valid(const wire::Unread& unread) {
 }
 
 bool is_valid(const wire::HandBack& hand_back) {
-  return hand_back.wire_version == wire::kVersion;
+  return hand_back.wire_version >= 1 && hand_back.wire_version <= wire::kVersion;
 }
 
 template <typename Message>
-Request parse_as(std::span<const std::byte> bytes, bool descriptors_match) {
+Request parse_as(std::span<const std::byte> bytes, bool descriptors_match,
+                 size_t short_form = sizeof(Message)) {
   Message message{};
-  if (bytes.size() != sizeof message || !descriptors_match) return Malformed{};
-  std::memcpy(&message, bytes.data(), sizeof message);
+  if ((bytes.size() != sizeof message && bytes.size() != short_form) || !descriptors_match)
+    return Malformed{};
+  std::memcpy(&message, bytes.data(), bytes.size());
   return is_valid(message) ? Request(message) : Malformed{};
 }
 
@@ -62,7 +64,7 @@ Request parse_request(std::span<const std::byte> bytes, size_t descriptors) {
     case wire::Type::kUnread:
       return parse_as<wire::Unread>(bytes, descriptors == 0);
     case wire::Type::kHandBack:
-      return parse_as<wire::HandBack>(bytes, descriptors == 2);
+      return parse_as<wire::HandBack>(bytes, descriptors == 2, offsetof(wire::HandBack, error));
     default:
       return Malformed{};
   }

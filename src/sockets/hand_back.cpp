@@ -55,7 +55,7 @@ void rebase(int socket, const Positions& wanted) {
 
 }  // namespace
 
-void hand_back(int socket, std::string_view bytes, const std::function<void()>& done) {
+void hand_back(int socket, std::string_view bytes, int error, const std::function<void()>& done) {
   const base::Descriptor netns(base::check(ioctl(socket, SIOCGSKNS), "cannot find the socket's namespace"));
   const base::NetnsVisit visit(netns.get());
   const Flow flow = flow_of(socket);
@@ -67,7 +67,7 @@ void hand_back(int socket, std::string_view bytes, const std::function<void()>& 
     // Read first: the kernel counts a packet that the guard drops as sent.
     const Positions before = positions_of(socket);
     guard.emplace(std::array{flow, stand_in(flow)});
-    Image image = dismantle(socket);
+    Image image = dismantle(socket, error);
     image.received.insert(0, bytes);
     if (image.urgent) image.urgent->offset += bytes.size();
     rebuild(socket, image);

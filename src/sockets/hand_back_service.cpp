@@ -57,7 +57,8 @@ HandBackService::~HandBackService() {
   idle_.wait(lock, [this] { return queues_.empty(); });
 }
 
-void HandBackService::submit(base::Descriptor connection, base::Descriptor socket, base::Descriptor memfd) {
+void HandBackService::submit(base::Descriptor connection, base::Descriptor socket, base::Descriptor memfd,
+                             int error) {
   const uint64_t vm = namespace_of(connection.get());
   const std::lock_guard lock(mutex_);
   Queue& queue = queues_[vm];
@@ -66,7 +67,7 @@ void HandBackService::submit(base::Descriptor connection, base::Descriptor socke
     std::thread(&HandBackService::work, this, vm).detach();
     ++queue.threads;
   }
-  queue.waiting.push_back({std::move(connection), std::move(socket), std::move(memfd)});
+  queue.waiting.push_back({std::move(connection), std::move(socket), std::move(memfd), error});
 }
 
 void HandBackService::work(uint64_t vm) {
@@ -101,7 +102,7 @@ void HandBackService::serve(uint64_t vm, Request request) const {
     const auto cookie = get_option<uint64_t>(socket, SOL_SOCKET, SO_COOKIE);
     note = notes_ / (note_prefix(vm) + std::to_string(cookie));
     base::replace_file(note, fmt::format("{} {} {}\n", flow.local.text(), flow.remote.text(), cookie));
-    hand_back(socket, bytes, [&] { finish(0); });
+    hand_back(socket, bytes, request.error, [&] { finish(0); });
   } catch (const std::exception& error) {
     log::warning("hand_back_failed", {{"error", error.what()}});
     const auto* system = dynamic_cast<const std::system_error*>(&error);

@@ -24,7 +24,7 @@ class HandBackService {
   ~HandBackService();
 
   // Returns at once. Answers on `connection` when the work is done or refused.
-  void submit(base::Descriptor connection, base::Descriptor socket, base::Descriptor memfd);
+  void submit(base::Descriptor connection, base::Descriptor socket, base::Descriptor memfd, int error = 0);
 
   // Resets the connections in a VM that an earlier agent died in the middle of. Their own ends have been
   // reset by the guest, but a socket that was taken apart cannot tell its peer.
@@ -35,6 +35,7 @@ class HandBackService {
     base::Descriptor connection;
     base::Descriptor socket;
     base::Descriptor memfd;
+    int error;
   };
   struct Queue {
     std::deque<Request> waiting;

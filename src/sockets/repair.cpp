@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cstring>
 #include <thread>
 #include <tuple>
 #include <vector>
@@ -107,6 +108,29 @@ void take_received(int socket, Image& image) {
   }
 }
 
+// For a closed socket with no bytes and no error left. TCP_INQ counts a FIN as a byte.
+bool has_had_fin(int socket) {
+  const Kept reporting(socket, IPPROTO_TCP, TCP_INQ);
+  set_tcp(socket, TCP_INQ, 1);
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))] = {};
+  msghdr message{nullptr, 0, nullptr, 0, control, sizeof control, 0};
+  if (recvmsg(socket, &message, MSG_DONTWAIT) != 0 || CMSG_FIRSTHDR(&message) == nullptr) return false;
+  int queued = 0;
+  std::memcpy(&queued, CMSG_DATA(CMSG_FIRSTHDR(&message)), sizeof queued);
+  return queued != 0;
+}
+
+// With the receive queue emptied.
+void look_at_closed(int socket, Image& image) {
+  const int pending = get_option(socket, SOL_SOCKET, SO_ERROR);
+  if (image.error == 0) image.error = pending;
+  image.fin_queued = image.reading_shut = false;
+  // A reset that follows a FIN leaves EPIPE.
+  image.fin_received = image.error == EPIPE || has_had_fin(socket);
+  if (polls(socket, POLLPRI))
+    image.urgent = {image.received.size() + (query(socket, SIOCATMARK) != 0 ? 0 : 1), true};
+}
+
 void copy_outgoing(int socket, Image& image) {
   // A FIN has a sequence number, so it counts in both figures until it is acknowledged or sent.
   const uint32_t unsent = image.closed ? 0 : query(socket, SIOCOUTQNSD);
@@ -130,14 +154,12 @@ void look_at(int socket, Image& image) {
   image.info = get_option<tcp_info>(socket, IPPROTO_TCP, TCP_INFO);
   const uint8_t state = image.info.tcpi_state;
   if (is_one_of(state, {State::kSynSent, State::kSynReceived})) base::fail("the socket is not connected yet");
-  image.closed = is_one_of(state, {State::kClosed});
-  image.error = image.closed ? get_option(socket, SOL_SOCKET, SO_ERROR) : 0;
-  // A reset that follows a FIN leaves EPIPE.
-  image.fin_received =
-      is_one_of(state, {State::kCloseWait, State::kLastAck, State::kClosing}) || image.error == EPIPE;
+  image.closed = is_one_of(state, {State::kClosed}) || image.error != 0;
+  image.fin_received = is_one_of(state, {State::kCloseWait, State::kLastAck, State::kClosing});
   image.fin_queued = is_one_of(state, {State::kFinWait1, State::kFinWait2, State::kLastAck, State::kClosing});
-  image.reading_shut = !image.closed && !image.fin_received && polls(socket, POLLRDHUP);
+  image.reading_shut = !image.fin_received && polls(socket, POLLRDHUP);
   take_received(socket, image);
+  if (image.closed) look_at_closed(socket, image);
 
   const Repairing repairing(socket);
   image.received_end = end_of(socket, TCP_RECV_QUEUE) - (image.fin_received ? 1 : 0);
@@ -165,7 +187,7 @@ class Builder {
     write(outgoing.substr(outgoing.size() - image_.unsent));
     if (image_.fin_queued && !image_.fin_sent) shut(SHUT_WR);
     if (image_.reading_shut) shut(SHUT_RD);
-    if (is_one_of(image_.info.tcpi_state, {State::kFinWait2})) {
+    if (!image_.closed && is_one_of(image_.info.tcpi_state, {State::kFinWait2})) {
       inject({.flags = Segment::kAck,
               .sequence = image_.received_end,
               .acknowledged = image_.outgoing_start + 1},
@@ -212,7 +234,7 @@ class Builder {
     tcp_repair_window window = image_.window;
     window.snd_wl1 = next - 1;
     window.rcv_wup = next;
-    window.rcv_wnd = std::max(promised, image_.closed || image_.fin_received || image_.urgent ? 1 : 0);
+    window.rcv_wnd = std::max(promised, image_.closed || image_.fin_received || image_.urgent ? 2 : 0);
     set_option(socket_, IPPROTO_TCP, TCP_REPAIR_WINDOW, window);
     return next;
   }
@@ -220,7 +242,7 @@ class Builder {
   void restore_received() {
     std::string_view bytes = image_.received;
     set_tcp(socket_, TCP_REPAIR_QUEUE, TCP_RECV_QUEUE);
-    if (image_.urgent) {
+    if (image_.urgent && !urgent_was_refused()) {
       write(bytes.substr(0, image_.urgent->offset));
       restore_urgent(bytes[image_.urgent->offset], image_.urgent->unread);
       bytes.remove_prefix(image_.urgent->offset + 1);
@@ -243,9 +265,22 @@ class Builder {
     inject(segment, [&] { return end_of(socket_, TCP_RECV_QUEUE) != segment.sequence; });
   }
 
+  [[nodiscard]] bool urgent_was_refused() const {
+    return image_.urgent && image_.urgent->offset >= image_.received.size();
+  }
+
   void close_again() {
-    inject({.flags = Segment::kReset, .sequence = image_.received_end + (image_.fin_received ? 1 : 0)},
-           [&] { return polls(socket_, POLLERR); });
+    Segment last{.flags = Segment::kReset, .sequence = image_.received_end + (image_.fin_received ? 1 : 0)};
+    if (urgent_was_refused()) {
+      // Data for a socket that is shut both ways resets it.
+      shut(SHUT_RDWR);
+      last.flags = Segment::kUrgent | Segment::kAck;
+      last.sequence += image_.urgent->offset - image_.received.size();
+      last.acknowledged = image_.outgoing_start;
+    } else if (image_.fin_received && image_.error != 0 && image_.error != EPIPE) {
+      shut(SHUT_WR);  // only a socket that could still write gets EPIPE
+    }
+    inject(last, [&] { return polls(socket_, POLLERR); });
     if (image_.error == 0) get_option(socket_, SOL_SOCKET, SO_ERROR);
   }
 
@@ -282,8 +317,16 @@ Flow flow_of(int socket) {
   base::check(getsockname(socket, reinterpret_cast<sockaddr*>(&local), &size),
               "cannot read a socket's address");
   sockaddr_storage remote{};
-  base::check(getsockopt(socket, SOL_SOCKET, SO_PEERNAME, &remote, &size), "cannot read a socket's peer");
-  return {Endpoint::from(local), Endpoint::from(remote)};
+  if (getsockopt(socket, SOL_SOCKET, SO_PEERNAME, &remote, &size) == 0)
+    return {Endpoint::from(local), Endpoint::from(remote)};
+  Endpoint own = Endpoint::from(local);
+  // Only a socket that has been connected is shut for reading.
+  if (errno != ENOTCONN || own.port == 0 || !polls(socket, POLLRDHUP))
+    base::fail("the socket has never had a peer");
+  // A disconnect also drops the address, unless the program bound it.
+  if (own.address == Address::parse("0.0.0.0") || own.address == Address::parse("::"))
+    own.address = Address::parse(own.address.is_v4() ? "127.0.0.1" : "::1");
+  return {own, {own.address, kDiscardPort}};
 }
 
 Flow stand_in(Flow flow) {
@@ -293,8 +336,9 @@ Flow stand_in(Flow flow) {
 
 // A packet that got past the guard may change the socket meanwhile. Before the last look, that means another
 // look. After it, the packet is as good as lost, since the guard stops its acknowledgement.
-Image dismantle(int socket) {
+Image dismantle(int socket, int error) {
   Image image;
+  image.error = error;
   image.family = get_option(socket, SOL_SOCKET, SO_DOMAIN);
   image.flow = flow_of(socket);
   const auto progress = [](const tcp_info& info) {

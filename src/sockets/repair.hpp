@@ -16,7 +16,7 @@ namespace nearwire::sockets {
 // All that a disconnect destroys and the program or its peer could miss.
 struct Image {
   struct Urgent {
-    size_t offset;  // in `received`
+    size_t offset;  // in `received`, or past its end if the byte provoked a reset and was never queued
     bool unread;    // by MSG_OOB
   };
 
@@ -42,14 +42,15 @@ struct Image {
   int error = 0;        // pending
 };
 
-// The socket's flow, even if it has closed since.
+// The socket's flow, even if it has closed since. One that has been disconnected gets a made-up peer.
 Flow flow_of(int socket);
 
 // A closed socket's own flow may be in use again, or in TIME_WAIT, so it is rebuilt on this one.
 Flow stand_in(Flow flow);
 
-// Leaves the socket disconnected, with nothing sent to the peer.
-Image dismantle(int socket);
+// Leaves the socket disconnected, with nothing sent to the peer. An `error` makes the image that of a closed
+// socket.
+Image dismantle(int socket, int error = 0);
 
 void rebuild(int socket, const Image& image);
 

@@ -132,6 +132,9 @@ struct Unread {
 struct HandBack {
   Type type = Type::kHandBack;
   uint32_t wire_version;
+  // If not 0, the connection is over, and the socket is to report this errno. A 0 is left off the message,
+  // which guests and agents of every release then understand.
+  int32_t error = 0;
 };
 
 // `error` is 0 or an errno. On an error, or with no answer, the guest resets the connection.
