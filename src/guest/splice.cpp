@@ -91,35 +91,32 @@ class Pipe final : public Transfer {
   }
 
   // False if the kernel will refuse the call.
-  [[nodiscard]] bool is_usable() const {
+  [[nodiscard]] bool inspect() {
     constexpr unsigned kKnown = SPLICE_F_MOVE | SPLICE_F_NONBLOCK | SPLICE_F_MORE | SPLICE_F_GIFT;
-    const long unusable_mode = receiving_ ? O_RDONLY : O_WRONLY;
-    return size > 0 && (splice_flags_ & ~kKnown) == 0 && sys(SYS_fcntl, pipe_, F_GETPIPE_SZ) > 0 &&
-           (sys(SYS_fcntl, pipe_, F_GETFL) & O_ACCMODE) != unusable_mode;
+    if (size == 0 || (splice_flags_ & ~kKnown) != 0) return false;
+    const long capacity = sys(SYS_fcntl, pipe_, F_GETPIPE_SZ);
+    if (capacity <= 0) return false;
+    mode_ = sys(SYS_fcntl, pipe_, F_GETFL);
+    capacity_ = capacity;
+    return (mode_ & O_ACCMODE) != (receiving_ ? O_RDONLY : O_WRONLY);
   }
 
   // Returns 0 once the pipe is ready, or the call's result.
-  [[nodiscard]] long await() const {
+  [[nodiscard]] long await() {
     const short events = receiving_ ? POLLOUT : POLLIN;
+    if (!receiving_ && limit_to_content()) return 0;
     while (poll_now(pipe_, events) == 0) {
-      if ((splice_flags_ & SPLICE_F_NONBLOCK) != 0 || (sys(SYS_fcntl, pipe_, F_GETFL) & O_NONBLOCK) != 0)
-        return -EAGAIN;
+      if ((splice_flags_ & SPLICE_F_NONBLOCK) != 0 || (mode_ & O_NONBLOCK) != 0) return -EAGAIN;
       sleep_in_kernel(pipe_, events, Deadline::kNever);
       if (signal_is_held()) return interrupted(Deadline(Deadline::kNever));
     }
+    if (!receiving_) limit_to_content();
     return 0;
   }
 
+  // It must not wait, and the kernel refuses RWF_NOWAIT on a pipe that has been spliced.
   long move(unsigned char* ring_bytes, size_t count) override {
-    const iovec bytes{ring_bytes, count};
-    const long result = sys(receiving_ ? SYS_pwritev2 : SYS_preadv2, pipe_, &bytes, 1, -1, 0, RWF_NOWAIT);
-    if (result != -EOPNOTSUPP) return result;
-    // The kernel refuses RWF_NOWAIT on a pipe that has been spliced. A ready pipe takes one page without
-    // waiting.
-    if (poll_now(pipe_, receiving_ ? POLLOUT : POLLIN) == 0) return -EAGAIN;
-    if (!receiving_) return sys(SYS_read, pipe_, ring_bytes, count);
-    const size_t room = queued_bytes(pipe_, FIONREAD) == 0 ? sys(SYS_fcntl, pipe_, F_GETPIPE_SZ) : PIPE_BUF;
-    return sys(SYS_write, pipe_, ring_bytes, std::min(count, room));
+    return receiving_ ? fill(ring_bytes, count) : drain(ring_bytes, count);
   }
 
   KernelStep kernel_step(int through, size_t limit, int /*more_flags*/) override {
@@ -131,7 +128,46 @@ class Pipe final : public Transfer {
   }
 
  private:
+  static constexpr size_t kPage = PIPE_BUF;
+
+  // False if the pipe is empty.
+  bool limit_to_content() {
+    const size_t queued = queued_bytes(pipe_, FIONREAD);
+    if (queued > 0) size = std::min(size, queued);
+    return queued > 0;
+  }
+
+  long drain(unsigned char* ring_bytes, size_t count) const {
+    const iovec bytes{ring_bytes, count};
+    // vmsplice writes to any descriptor that is open for writing.
+    if ((mode_ & O_ACCMODE) == O_RDONLY) return sys(SYS_vmsplice, pipe_, &bytes, 1, SPLICE_F_NONBLOCK);
+    return poll_now(pipe_, POLLIN) == 0 ? -EAGAIN : sys(SYS_read, pipe_, ring_bytes, count);
+  }
+
+  // An empty pipe takes all its pages without waiting, and a ready one takes one.
+  long fill(const unsigned char* ring_bytes, size_t count) {
+    if ((mode_ & O_NONBLOCK) != 0) return sys(SYS_write, pipe_, ring_bytes, count);
+    size_t moved = 0;
+    while (moved < count) {
+      if (free_pages_ == 0) free_pages_ = count_free_pages();
+      const size_t piece = std::min(count - moved, free_pages_ * kPage);
+      const long result = piece > 0 ? sys(SYS_write, pipe_, ring_bytes + moved, piece) : -EAGAIN;
+      if (result <= 0) return moved > 0 ? static_cast<long>(moved) : result;
+      free_pages_ -= (piece + kPage - 1) / kPage;
+      moved += result;
+    }
+    return static_cast<long>(moved);
+  }
+
+  [[nodiscard]] size_t count_free_pages() const {
+    if (queued_bytes(pipe_, FIONREAD) == 0) return capacity_ / kPage;
+    return poll_now(pipe_, POLLOUT) != 0 ? 1 : 0;
+  }
+
   int pipe_;
+  long mode_ = 0;
+  size_t capacity_ = 0;
+  size_t free_pages_ = 0;
   unsigned splice_flags_;
   bool receiving_;
 };
@@ -149,10 +185,8 @@ long send_file(Socket& socket, const Call& call) {
 long splice_into_socket(Socket& socket, const Call& call) {
   const int source = static_cast<int>(call.arg[0]);
   Pipe pipe(static_cast<int>(call.arg[2]), source, call.arg[4], call.arg[5], false);
-  if (call.arg[1] != 0 || call.arg[3] != 0 || !pipe.is_usable()) return kPass;
+  if (call.arg[1] != 0 || call.arg[3] != 0 || !pipe.inspect()) return kPass;
   if (const long result = pipe.await(); result != 0) return result;
-  if (const size_t queued = queued_bytes(source, FIONREAD); queued > 0)
-    pipe.size = std::min(pipe.size, queued);
   return send(socket, pipe);
 }
 
@@ -161,7 +195,7 @@ long splice_from_socket(Socket& socket, const Call& call) {
   Pipe pipe(static_cast<int>(call.arg[spliced ? 0 : 1]), static_cast<int>(call.arg[spliced ? 2 : 0]),
             call.arg[spliced ? 4 : 3], spliced ? call.arg[5] : 0, true);
   const bool has_offset = spliced ? call.arg[1] != 0 || call.arg[3] != 0 : call.arg[2] != 0;
-  if (has_offset || !pipe.is_usable()) return kPass;
+  if (has_offset || !pipe.inspect()) return kPass;
   if (const long result = pipe.await(); result != 0) return result;
   return receive(socket, pipe);
 }
