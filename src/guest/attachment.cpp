@@ -7,6 +7,7 @@
 #include <sys/time.h>
 
 #include "guest/epoll.hpp"
+#include "guest/epoll_bells.hpp"
 #include "guest/offers.hpp"
 #include "guest/poll.hpp"
 #include "guest/session.hpp"

@@ -9,6 +9,7 @@
 
 #include "guest/buffers.hpp"
 #include "guest/epoll.hpp"
+#include "guest/epoll_sharing.hpp"
 #include "guest/files.hpp"
 #include "guest/listening.hpp"
 #include "guest/options.hpp"
@@ -180,23 +181,23 @@ long epoll_control(const Call& call) {
   const File* target = file_at(call.arg[2]);
   const Kind kind = target != nullptr ? target->kind : Kind::kFree;
   if (kind == Kind::kPrivate) return -EBADF;
-  if (kind == Kind::kFree || (kind == Kind::kSocket && static_cast<const Socket*>(target)->listening &&
-                              target->watches == nullptr)) {
-    if (auto* set =
-            static_cast<EpollSet*>(is_a(Kind::kEpoll, call.arg[0]) ? file_at(call.arg[0]) : nullptr)) {
-      set->kernel_is_due.store_release(true);
-    }
-    return make(call);
-  }
-  const long result = with<EpollSet>(Kind::kEpoll, call.arg[0], [&](EpollSet& set) {
-    return with<File>(kind, call.arg[2], [&](File& file) { return control_epoll(set, file, call); });
+  const bool needs_watch =
+      kind != Kind::kFree &&
+      !(kind == Kind::kSocket && static_cast<const Socket*>(target)->listening && target->watches == nullptr);
+  bool is_watched = false;
+  long result = with<EpollSet>(Kind::kEpoll, call.arg[0], [&](EpollSet& set) {
+    const long watched = needs_watch ? with<File>(kind, call.arg[2],
+                                                  [&](File& file) { return control_epoll(set, file, call); })
+                                     : kPass;
+    is_watched = watched != kPass;
+    return is_watched ? watched : control_unwatched(set, call);
   });
-  if (result != kPass) return result;
-  // The guest does not follow this set, so whoever waits on it sees the kernel alone.
-  const long unseen = make(call);
-  if (unseen == 0 && kind == Kind::kSocket) keep_on_tcp(static_cast<int>(call.arg[2]), Reason::kShared);
-  if (unseen == 0 && kind == Kind::kEpoll) prepare_to_pass(static_cast<int>(call.arg[2]));
-  return unseen;
+  if (result == kPass) result = make(call);
+  if (result != 0 || is_watched || !needs_watch) return result;
+  // Whoever waits on this set sees the kernel alone.
+  if (kind == Kind::kSocket) keep_on_tcp(static_cast<int>(call.arg[2]), Reason::kShared);
+  if (kind == Kind::kEpoll) prepare_to_pass(static_cast<int>(call.arg[2]));
+  return 0;
 }
 
 long file_control(const Call& call) {
@@ -251,6 +252,7 @@ long dispatch_in_vfork_child(const Call& call) {
   if (call.number == SYS_dup || call.number == SYS_dup2 || call.number == SYS_dup3 ||
       call.number == SYS_fcntl) {
     raise_descriptor_limit(static_cast<int>(result));
+    if (is_a(Kind::kEpoll, call.arg[0])) expect_unseen_changes(static_cast<EpollSet&>(*file_at(call.arg[0])));
   }
   return result;
 }

@@ -1,8 +1,11 @@
 // Watches, and how news reaches them. Waiting is in epoll_wait.cpp.
 #include "guest/epoll.hpp"
 
-#include <iterator>
+#include <utility>
 
+#include "guest/epoll_bells.hpp"
+#include "guest/epoll_origin.hpp"
+#include "guest/epoll_sharing.hpp"
 #include "guest/offers.hpp"
 #include "guest/readiness.hpp"
 #include "guest/session.hpp"
@@ -11,36 +14,20 @@
 namespace nearwire::guest {
 
 Slab<EpollSet, kMaxEpollSets> epoll_sets;
-Slab<Watch, Tag::kFirstBell> watches;
+Slab<Watch, kMaxWatches> watches;
 
 namespace {
 
-// The most recent ones are kept.
-Watch* orphans[1024];
-uint32_t orphans_made;
-
-// With the set's lock.
-void free_watch(Watch& watch) {
-  dequeue(watch);
-  --watch.set->watch_count;
-  watch.set = nullptr;
-  watch.target = nullptr;
-  watch.generation = (watch.generation + 1) % Tag::kGenerations;
-  watches.give_back(watch);
-}
-
 // With both locks.
-void unlink(Watch& watch) {
+void free_watch(Watch& watch) {
   Watch** link = &watch.target->watches;
   while (*link != &watch) link = &(*link)->next_of_target;
   *link = watch.next_of_target;
-}
-
-void free_orphan(Watch* watch) {
-  if (watch == nullptr || watch->set == nullptr || watch->target != nullptr) return;
-  EpollSet& set = *watch->set;
-  const Locked locked(set.lock);
-  if (watch->set == &set && watch->target == nullptr) free_watch(*watch);
+  unindex_watch(watch);
+  dequeue(watch);
+  --watch.set->watch_count;
+  watch.set = nullptr;
+  watches.give_back(watch);
 }
 
 Watch* find_watch(const File& target, const EpollSet& set, int descriptor) {
@@ -69,19 +56,12 @@ void spread(File& file, News news, const EpollSet* awake) {
   }
 }
 
-void listen(EpollSet& set, Mapping& mapping) {
-  if (!set.mappings.add(index_of(mapping))) return;
-  set.polled.add(index_of(mapping));
-  {
-    const Locked locked(set.lock);
-    if (set.has_bells) {
-      set.lacks_a_bell |= !watch_bell(set.descriptor, mapping.bell, Tag::kFirstBell + index_of(mapping)) ||
-                          !watch_bell(set.descriptor, process_bell(), Tag::kProcessBell);
-    } else {
-      wake_a_sleeper(set);
-    }
-  }
-  listen_to_mapping(set, mapping);
+long control_kernel(Watch& watch, int operation) {
+  const uint32_t left_out = watch.fired ? kEventBits : watch.muted ? kWritable : 0;
+  epoll_event event{watch.events & ~left_out, {.u64 = watch.data}};
+  const long result = sys(SYS_epoll_ctl, watch.set->descriptor, operation, watch.descriptor, &event);
+  if (result == 0) watch.kernel_events = (event.events & kEventBits) | kAlwaysReported;
+  return result;
 }
 
 // With the target's watches_lock.
@@ -90,35 +70,43 @@ long apply(EpollSet& set, File& target, const Call& call, const epoll_event& wan
   const int descriptor = static_cast<int>(call.arg[2]);
   Watch* old = find_watch(target, set, descriptor);
   const Locked locked(set.lock);
-  Watch* fresh = nullptr;
+  count_change(set);
   if (operation == EPOLL_CTL_DEL) {
-    if (const long result = make(call); result != 0) return result;
-  } else {
-    fresh = watches.take();
-    if (fresh == nullptr) return -ENOSPC;
-    const uint16_t generation = fresh->generation;
-    *fresh = {};
-    fresh->generation = generation;
-    fresh->target = &target;
-    fresh->set = &set;
-    fresh->descriptor = descriptor;
-    fresh->events = wanted.events;
-    fresh->data = wanted.data.u64;
-    fresh->muted = fresh->awaits_room = (wanted.events & (kWritable | EPOLLEXCLUSIVE)) == EPOLLOUT &&
-                                        target.kind == File::Kind::kSocket &&
-                                        static_cast<Socket&>(target).throttled.load();
-    ++set.watch_count;
-    if (const long result = tell_kernel(*fresh, operation); result != 0) return free_watch(*fresh), result;
-    fresh->next_of_target = target.watches;
-    target.watches = fresh;
-    if (fresh->muted) enqueue(*fresh), wake_a_sleeper(set);
-    set.kernel_is_due.store_release(true);
+    const long result = make(call);
+    if (result == 0 && old != nullptr) free_watch(*old);
+    return result;
   }
-  if (old != nullptr) {
-    unlink(*old);
-    free_watch(*old);
+  const bool keeps_data = old != nullptr && old->data == wanted.data.u64;
+  Watch* fresh = keeps_data || may_index(set, wanted.data.u64) ? watches.take() : nullptr;
+  if (fresh == nullptr) return kPass;
+  *fresh = {};
+  fresh->target = &target;
+  fresh->set = &set;
+  fresh->descriptor = descriptor;
+  fresh->events = wanted.events;
+  fresh->data = wanted.data.u64;
+  fresh->muted = fresh->awaits_room = (wanted.events & (kWritable | EPOLLEXCLUSIVE)) == EPOLLOUT &&
+                                      target.kind == File::Kind::kSocket &&
+                                      static_cast<Socket&>(target).throttled.load();
+  if (const long result = control_kernel(*fresh, operation); result != 0) {
+    fresh->set = nullptr;
+    watches.give_back(*fresh);
+    return result;
   }
+  if (old != nullptr) free_watch(*old);
+  ++set.watch_count;
+  index_watch(*fresh);
+  fresh->next_of_target = target.watches;
+  target.watches = fresh;
+  if (fresh->muted) enqueue(*fresh), wake_a_sleeper(set);
+  set.kernel_is_due.store_release(true);
   return 0;
+}
+
+void expect_one_shots(EpollSet& set) {
+  const Locked locked(process_lock);
+  set.has_one_shots = true;
+  if (!set.mappings.empty()) move_bells_apart_if_due(set);
 }
 
 // Queues a new or changed watch for what its target already has.
@@ -128,9 +116,10 @@ void catch_up(EpollSet& set, File& target, int descriptor) {
       socket != nullptr ? has_buffered(*socket) : static_cast<EpollSet&>(target).ready_count > 0;
   const bool throttled = socket != nullptr && socket->throttled.load();
   if (!has_bytes && !throttled) return;
-  if (process_bell() < 0) {
+  if (process_bell() < 0 || (set.mappings.empty() && set.bell_set.load() < 0)) {
     const Locked locked(process_lock);
     make_process_bell();
+    move_bells_apart_if_due(set);
   }
   const Locked watched(target.watches_lock);
   Watch* watch = find_watch(target, set, descriptor);
@@ -146,21 +135,7 @@ void catch_up(EpollSet& set, File& target, int descriptor) {
   spread(set, News::kBytes, nullptr);
 }
 
-template <typename Visit>
-void for_each_watch_in(EpollSet& set, Visit&& visit) {
-  for (Watch& watch : watches) {
-    if (set.watch_count == 0) return;
-    if (watch.set == &set) visit(watch);
-  }
-}
-
 }  // namespace
-
-bool watch_bell(int epoll, int bell, uint32_t tag_index) {
-  epoll_event event{EPOLLIN | EPOLLET, {.u64 = Tag::of(tag_index).value}};
-  return sys(SYS_epoll_ctl, epoll, EPOLL_CTL_MOD, bell, &event) == 0 ||
-         sys(SYS_epoll_ctl, epoll, EPOLL_CTL_ADD, bell, &event) == 0;
-}
 
 void enqueue(Watch& watch) {
   EpollSet& set = *watch.set;
@@ -183,14 +158,16 @@ void dequeue(Watch& watch) {
   --set.ready_count;
 }
 
-void wake_a_sleeper(EpollSet& set) {
-  if (set.sleepers.load() > 0) watch_bell(set.descriptor, process_bell(), Tag::kProcessBell);
+bool tell_kernel(Watch& watch) {
+  // A registration outlives its descriptor, whose number may name another file by now.
+  const bool is_named =
+      file_at(watch.descriptor) == watch.target || watch.descriptor == watch.target->descriptor;
+  return is_named && control_kernel(watch, EPOLL_CTL_MOD) == 0;
 }
 
-long tell_kernel(Watch& watch, int operation) {
-  epoll_event event{watch.events & ~(watch.muted ? kWritable : 0),
-                    {.u64 = Tag::of(watches.index_of(watch), watch.generation).value}};
-  return sys(SYS_epoll_ctl, watch.set->descriptor, operation, watch.descriptor, &event);
+void align_kernel(Watch& watch) {
+  const bool is_armed_in_vain = watch.fired && (watch.kernel_events & ~kAlwaysReported) != 0;
+  if (std::exchange(watch.muted, false) || is_armed_in_vain) tell_kernel(watch);
 }
 
 void notice_ring(Socket& socket, uint32_t arrived, const EpollSet* awake) {
@@ -232,6 +209,9 @@ long control_epoll(EpollSet& set, File& target, const Call& call) {
   const bool removing = static_cast<int>(call.arg[1]) == EPOLL_CTL_DEL;
   epoll_event wanted{};
   if (!removing && !copy(&wanted, pointer<void>(call.arg[3]), sizeof wanted)) return make(call);
+  if ((wanted.events & EPOLLONESHOT) != 0 && !set.has_one_shots) expect_one_shots(set);
+  if (set.sharing != nullptr && target.kind == File::Kind::kSocket)
+    prepare_shared_change(set, static_cast<Socket&>(target));
   {
     const Locked locked(target.watches_lock);
     if (file_at(descriptor) != &target) return -EBADF;
@@ -252,78 +232,38 @@ long control_epoll(EpollSet& set, File& target, const Call& call) {
   return 0;
 }
 
-void listen_to_mapping(File& file, Mapping& mapping) {
-  const Locked locked(file.watches_lock);
-  for (Watch* watch = file.watches; watch != nullptr; watch = watch->next_of_target)
-    listen(*watch->set, mapping);
-}
-
-void install_bells(EpollSet& set) {
-  if (set.has_bells) return;
-  set.mappings.for_each([&](Mapping& mapping) {
-    set.lacks_a_bell |= !watch_bell(set.descriptor, mapping.bell, Tag::kFirstBell + index_of(mapping));
-  });
-  if (!set.mappings.empty())
-    set.lacks_a_bell |= !watch_bell(set.descriptor, process_bell(), Tag::kProcessBell);
-  set.has_bells = true;
-}
-
-void remove_from_epoll_sets(Mapping& mapping) {
-  for (EpollSet& set : epoll_sets) {
-    if (!set.mappings.has(index_of(mapping))) continue;
-    set.mappings.remove(index_of(mapping));
-    set.polled.remove(index_of(mapping));
-    // Closing the bell would not do it, since the other side has it open too.
-    if (set.has_bells) sys(SYS_epoll_ctl, set.descriptor, EPOLL_CTL_DEL, mapping.bell, nullptr);
-  }
+long control_unwatched(EpollSet& set, const Call& call) {
+  const Locked locked(set.lock);
+  count_change(set);
+  epoll_event wanted{};
+  if (static_cast<int>(call.arg[1]) != EPOLL_CTL_DEL &&
+      copy(&wanted, pointer<void>(call.arg[3]), sizeof wanted))
+    note_unwatched(set, wanted.data.u64);
+  set.kernel_is_due.store_release(true);
+  return make(call);
 }
 
 void drop_watches(File& file, bool may_live_on) {
   const Locked watched(file.watches_lock);
   while (Watch* watch = file.watches) {
-    Watch*& kept = orphans[orphans_made % std::size(orphans)];
-    if (may_live_on) free_orphan(kept);
-    const Locked locked(watch->set->lock);
-    unlink(*watch);
-    if (may_live_on) {
-      dequeue(*watch);
-      watch->target = nullptr;
-      kept = watch;
-      ++orphans_made;
-    } else {
-      free_watch(*watch);
-    }
+    EpollSet& set = *watch->set;
+    const Locked locked(set.lock);
+    const uint64_t data = watch->data;
+    if (may_live_on) align_kernel(*watch);
+    free_watch(*watch);
+    if (may_live_on) note_unwatched(set, data);
   }
 }
 
 void empty_epoll_set(EpollSet& set) {
   for_each_watch_in(set, [&](Watch& watch) {
     File* target = watch.target;
-    if (target == nullptr) return free_orphan(&watch);
     const Locked watched(target->watches_lock);
     const Locked locked(set.lock);
-    if (watch.set != &set || watch.target != target) return;
-    unlink(watch);
-    free_watch(watch);
+    if (watch.set == &set && watch.target == target) free_watch(watch);
   });
   set.mappings = {};
   set.polled = {};
-}
-
-void untag_epoll_set(EpollSet& set, void (*each)(File&)) {
-  for_each_watch_in(set, [&](Watch& watch) {
-    if (watch.target == nullptr) return;
-    each(*watch.target);
-    epoll_event event{watch.fired ? EPOLLONESHOT : watch.events, {.u64 = watch.data}};
-    if ((watch.events & EPOLLEXCLUSIVE) != 0)
-      sys(SYS_epoll_ctl, set.descriptor, EPOLL_CTL_DEL, watch.descriptor, nullptr);
-    sys(SYS_epoll_ctl, set.descriptor, (watch.events & EPOLLEXCLUSIVE) != 0 ? EPOLL_CTL_ADD : EPOLL_CTL_MOD,
-        watch.descriptor, &event);
-  });
-  set.mappings.for_each(
-      [&](Mapping& mapping) { sys(SYS_epoll_ctl, set.descriptor, EPOLL_CTL_DEL, mapping.bell, nullptr); });
-  sys(SYS_epoll_ctl, set.descriptor, EPOLL_CTL_DEL, process_bell(), nullptr);
-  empty_epoll_set(set);
 }
 
 }  // namespace nearwire::guest

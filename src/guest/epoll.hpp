@@ -1,13 +1,13 @@
 // epoll over rings.
 //
-// Every registration stays in the kernel's set, which goes on reporting whatever happens to the kernel's
-// socket. For a TCP socket or a nested set, the guest keeps a Watch beside it, and the kernel holds a tag in
-// place of the program's data, so that the two sources can be merged into one event.
+// Every registration stays in the kernel's set as the program made it, so any process may use that set, and
+// it goes on reporting whatever happens to the kernel's socket. For a TCP socket or a nested set, the guest
+// keeps a Watch beside it, and merges the two sources into one event (epoll_origin.hpp).
 //
 // A writer marks its slot in the channel's doorbell. A waiting thread harvests the doorbells of its set's
 // channels, which queues the marked sockets' watches, and then reports from the queue. So the cost follows
 // the channels and the ready connections, not the open ones. To sleep, the thread asks those channels to ring
-// its bells, which are in the kernel's set too.
+// its bells (epoll_bells.hpp).
 #pragma once
 
 #include <sys/epoll.h>
@@ -17,20 +17,28 @@
 namespace nearwire::guest {
 
 struct EpollSet;
+struct SetSharing;
+struct WatchIndex;
+
+inline constexpr uint32_t kEventBits = 0xffff;  // the rest are modes, such as EPOLLET
+inline constexpr uint64_t kGoldenRatio = 0x9e37'79b9'7f4a'7c15;
 
 // Linked and unlinked under both its target's watches_lock and its set's lock. The rest is under the latter.
 struct Watch {
   EpollSet* set;  // null while free
-  File* target;   // null for an orphan: see `drop_watches`
+  File* target;
   Watch* next_of_target;
   Watch* next_ready;
   Watch* previous_ready;
+  Watch* next_in_bucket;
   uint64_t data;
   uint32_t events;
+  uint32_t kernel_events;  // those that the kernel may still report
   int descriptor;
   uint32_t reported_in;  // the wait that last reported it, and where in that wait's array
   uint32_t reported_at;
-  uint16_t generation;  // changes with each MOD and reuse, so that events from before are dropped
+  uint32_t heard_in;  // the last batch of the kernel's events that had one of its own
+  bool ambiguous;     // another registration may have the same data
   bool queued;
   bool edge;         // something has happened since it was last reported
   bool fired;        // EPOLLONESHOT
@@ -49,48 +57,45 @@ struct alignas(64) EpollSet : File {
   Atomic<bool> has_news;       // something was queued since the queue was last walked
   Atomic<bool> kernel_is_due;  // the kernel probably has events
   int64_t kernel_asked_at;
+  Atomic<int> bell_set;              // the guest's own, or -1 while the bells are in the program's
+  Atomic<uint32_t> sleepers_inside;  // threads asleep in epoll_wait on the program's set
+  Atomic<bool> is_polled;            // it has been given to poll or select
+  bool has_one_shots;                // or has had
+  uint32_t batches;
+  WatchIndex* index;
+  SetSharing* sharing;   // null until another process may hold it
+  uint64_t own_changes;  // those of `sharing` that the watches know of
+  uint32_t joined_as;    // this process's id, once it is among the waiters of `sharing`
 
   // These change under process_lock.
   MappingSet mappings;  // of its sockets, and of those in the sets nested in it
   // A set that is only ever looked into, as a nested one is, gets no bells: they would make it look readable.
   bool has_bells;
-  bool is_parents;    // inherited by fork, and perhaps still in use there
   bool lacks_a_bell;  // the kernel refused one, so sleeps must be short
 
   MappingSet polled;  // those of `mappings` that every wait looks at. The rest will ring
 };
 
-// What the kernel holds for a watch or a bell: kTagMark, then a generation and an index.
-struct Tag {
-  static constexpr uint64_t kMark = 0xa74e'5752;  // the top half of no pointer
-  static constexpr uint32_t kIndexBits = 20;
-  static constexpr uint32_t kGenerations = 1U << (32 - kIndexBits);
-  static constexpr uint32_t kProcessBell = (1U << kIndexBits) - 1;
-  static constexpr uint32_t kFirstBell = kProcessBell - kMaxMappings;  // watches come below
-
-  uint64_t value;
-
-  static Tag of(uint32_t index, uint32_t generation = 0) {
-    return {kMark << 32 | generation << kIndexBits | index};
-  }
-  [[nodiscard]] bool is_ours() const { return value >> 32 == kMark; }
-  [[nodiscard]] uint32_t index() const { return value & kProcessBell; }
-  [[nodiscard]] uint32_t generation() const { return static_cast<uint32_t>(value) >> kIndexBits; }
-};
-
+inline constexpr uint32_t kMaxWatches = 1 << 20;
 inline constexpr uint32_t kMaxEpollSets = 16384;
 [[gnu::visibility("hidden")]] extern Slab<EpollSet, kMaxEpollSets> epoll_sets;
-[[gnu::visibility("hidden")]] extern Slab<Watch, Tag::kFirstBell> watches;
+[[gnu::visibility("hidden")]] extern Slab<Watch, kMaxWatches> watches;
 
-// Adds a bell to a kernel epoll set, or makes it fire there again.
-bool watch_bell(int epoll, int bell, uint32_t tag_index);
+template <typename Visit>
+void for_each_watch_in(EpollSet& set, Visit&& visit) {
+  for (Watch& watch : watches) {
+    if (set.watch_count == 0) return;
+    if (watch.set == &set) visit(watch);
+  }
+}
 
 // With the set's lock.
 void enqueue(Watch& watch);
 void dequeue(Watch& watch);
-void wake_a_sleeper(EpollSet& set);
-// Tells the kernel the watch's events, less EPOLLOUT while it is muted.
-long tell_kernel(Watch& watch, int operation);
+// Tells the kernel the watch's events: none once it has fired, and less EPOLLOUT while it is muted.
+bool tell_kernel(Watch& watch);
+// Makes the kernel's registration right for whoever does not have the watch.
+void align_kernel(Watch& watch);
 
 // With no lock held, or process_lock alone.
 
@@ -102,20 +107,18 @@ void watch_for_room(Socket& socket);
 void repeat_edge(Socket& socket);
 
 // With no lock held.
+// kPass if the target can get no watch.
 long control_epoll(EpollSet& set, File& target, const Call& call);
+// The same for a target that the guest does not follow.
+long control_unwatched(EpollSet& set, const Call& call);
 long wait_on_epoll(EpollSet& set, const Call& call);
 // Whether a wait would report something that the kernel does not know of. Lowers `look_again_at` if time
 // alone can change that.
 bool has_ring_events(EpollSet& set, int64_t& look_again_at);
 
 // With process_lock alone.
-void listen_to_mapping(File& file, Mapping& mapping);
-void install_bells(EpollSet& set);
-void remove_from_epoll_sets(Mapping& mapping);
 // The file is closing. If another process may hold it, the kernel's registrations can outlive it.
 void drop_watches(File& file, bool may_live_on);
 void empty_epoll_set(EpollSet& set);
-// Gives the kernel the program's own data back, and empties the set. Calls `each` with every target first.
-void untag_epoll_set(EpollSet& set, void (*each)(File&));
 
 }  // namespace nearwire::guest

@@ -1,9 +1,13 @@
 // epoll_wait and its variants. The design is at the top of epoll.hpp.
 #include <algorithm>
 #include <climits>
+#include <iterator>
 #include <utility>
 
 #include "guest/epoll.hpp"
+#include "guest/epoll_bells.hpp"
+#include "guest/epoll_origin.hpp"
+#include "guest/epoll_sharing.hpp"
 #include "guest/readiness.hpp"
 #include "guest/session.hpp"
 #include "guest/waiting.hpp"
@@ -15,6 +19,25 @@ namespace {
 constexpr int64_t kKernelInterval = 20 * kMicrosecond;
 // A set with more channels than this stops looking at those that have been silent since its last sleep.
 constexpr uint32_t kMostPolled = 32;
+constexpr uint32_t kBellsAtOnce = 64;
+
+// The kernel writes bells and duplicates into the program's array, past the count that is then returned. This
+// puts back what was there, for the first few entries.
+class Leftovers {
+ public:
+  Leftovers(epoll_event* first, uint32_t room)
+      : first_(first), count_(std::min<uint32_t>(room, std::size(saved_))) {
+    if (!copy(saved_, first, count_ * sizeof *first)) count_ = 0;
+  }
+  void restore(epoll_event* from, const epoll_event* to) const {
+    for (; from < to && from < first_ + count_; ++from) *from = saved_[from - first_];
+  }
+
+ private:
+  epoll_event* first_;
+  uint32_t count_;
+  epoll_event saved_[16];
+};
 
 bool has_reportable(EpollSet& set, int64_t& look_again_at);
 
@@ -29,6 +52,9 @@ uint32_t evaluate(Watch& watch, int64_t& look_again_at) {
     return reportable && (watch.edge || (watch.events & EPOLLET) == 0) ? watch.events & kReadable : 0;
   }
   auto& socket = static_cast<Socket&>(*watch.target);
+  // The kernel speaks for a socket on TCP, and knows the registration as it is now.
+  if (socket.slot.load() == nullptr && others_may_have_changed(*watch.set) && !has_buffered(socket))
+    watch.edge = false;
   if (watch.awaits_room && is_throttled(socket)) {
     look_again_at = std::min(look_again_at, stall_at(socket));
   } else if (watch.awaits_room) {
@@ -39,7 +65,7 @@ uint32_t evaluate(Watch& watch, int64_t& look_again_at) {
     watch.awaits_room =
         watch.muted && (watch.events & EPOLLET) == 0 && slot != nullptr && is_running(socket.outgoing(*slot));
     if (!watch.awaits_room && std::exchange(watch.muted, false)) {
-      tell_kernel(watch, EPOLL_CTL_MOD);
+      tell_kernel(watch);
       watch.set->kernel_is_due.store_release(true);
     }
   }
@@ -60,6 +86,11 @@ bool has_reportable(EpollSet& set, int64_t& look_again_at) {
     retire_if_idle(*watch);
   }
   return false;
+}
+
+bool is_seen_elsewhere(const Watch& watch) {
+  return watch.set->sharing != nullptr && (watch.target->kind != File::Kind::kSocket ||
+                                           static_cast<Socket*>(watch.target)->slot.load() == nullptr);
 }
 
 class Wait {
@@ -136,14 +167,17 @@ class Wait {
     watch.reported_at = count_++;
     watch.edge = false;
     watch.fired = (watch.events & EPOLLONESHOT) != 0;
+    // A later event of the kernel's could not be told from another registration's, or go to another process.
+    if (watch.fired && (watch.ambiguous || is_seen_elsewhere(watch))) align_kernel(watch);
     return true;
   }
 
-  [[nodiscard]] Call kernel_call(int64_t timeout, timespec& exact) const {
+  [[nodiscard]] Call kernel_call(int epoll, epoll_event* into, uint32_t room, int64_t timeout,
+                                 timespec& exact) const {
     Call call = call_;
-    if (file_at(call.arg[0]) != &set_) call.arg[0] = set_.descriptor;
-    call.arg[1] = word(events_ + count_);
-    call.arg[2] = capacity_ - count_;
+    call.arg[0] = epoll;
+    call.arg[1] = word(into);
+    call.arg[2] = room;
     exact = to_timespec(timeout);
     if (call.number == SYS_epoll_pwait2) {
       call.arg[3] = timeout == Deadline::kNever ? 0 : word(&exact);
@@ -155,50 +189,109 @@ class Wait {
     return call;
   }
 
+  long ask(int epoll, epoll_event* into, uint32_t room, int64_t timeout) {
+    timespec exact{};
+    const Call call = kernel_call(epoll, into, room, timeout, exact);
+    const long result = timeout == 0 ? make(call) : front::block(call);
+    set_.kernel_asked_at = rough_now();
+    return result == kRestart ? -EINTR : result;
+  }
+
+  long ask_programs_set(int64_t timeout) {
+    const int epoll = file_at(call_.arg[0]) == &set_ ? static_cast<int>(call_.arg[0]) : set_.descriptor;
+    return ask(epoll, events_ + count_, capacity_ - count_, timeout);
+  }
+
   // Returns how many entries the kernel gave, or an error.
   long collect_from_kernel(int64_t timeout) {
+    if (set_.sharing != nullptr && set_.joined_as == 0) {
+      const Locked locked(set_.lock);
+      join_waiters(set_);
+    }
     long received = 0;
     // Bells take up entries, so a full array may have more behind it.
     for (uint32_t rounds = 0; rounds <= kMaxMappings && count_ < capacity_; ++rounds, timeout = 0) {
-      timespec exact{};
-      const Call call = kernel_call(timeout, exact);
+      const int apart = set_.bell_set.load();
+      bool was_full = false;
       set_.kernel_is_due.store_release(false);
-      const long result = timeout == 0 ? make(call) : front::block(call);
-      set_.kernel_asked_at = rough_now();
-      if (result < 0) return result == kRestart ? -EINTR : result;
+      const long result =
+          apart >= 0 ? collect_apart(apart, timeout, was_full) : collect_together(timeout, was_full);
+      if (result < 0) return result;
       received += result;
-      if (result > 0) translate(static_cast<uint32_t>(result));
-      if (result < call.arg[2]) break;
+      if (!was_full) break;
     }
     return received;
   }
 
-  // Turns the entries after `count_` into the program's events, in place.
-  void translate(uint32_t received) {
+  long collect_together(int64_t timeout, bool& was_full) {
+    const Leftovers leftovers(events_ + count_, capacity_ - count_);
+    long result = 0;
+    if (timeout == 0) {
+      result = ask_programs_set(0);
+    } else {
+      set_.sleepers_inside.fetch_add(1);
+      const OnExit awake([this] { set_.sleepers_inside.fetch_sub(1); });
+      if (set_.bell_set.load() >= 0) return 1;  // as if woken
+      result = ask_programs_set(timeout);
+    }
+    if (result <= 0) return result;
+    was_full = result == capacity_ - count_;
     const Locked locked(set_.lock);
+    translate(static_cast<uint32_t>(result), leftovers);
+    return result;
+  }
+
+  long collect_apart(int bell_set, int64_t timeout, bool& was_full) {
+    epoll_event rung[kBellsAtOnce];
+    const long result = ask(bell_set, rung, kBellsAtOnce, timeout);
+    if (result < 0) return set_.bell_set.load() != bell_set && result != -EINTR ? 1 : result;
+    bool has_events = false;
+    for (long index = 0; index < result; ++index) {
+      const Tag tag{rung[index].data.u64};
+      has_events |= tag.index() == Tag::kProgramsSet;
+      hear_bell(tag);
+    }
+    was_full = result == kBellsAtOnce && !has_events;
+    if (!has_events) return result;
+    const Leftovers leftovers(events_ + count_, capacity_ - count_);
+    const Locked locked(set_.lock);
+    const long events = ask_programs_set(0);
+    if (events > 0) translate(static_cast<uint32_t>(events), leftovers);
+    return events < 0 ? events : result;
+  }
+
+  void hear_bell(Tag tag) {
+    if (tag.index() < kMaxMappings && set_.mappings.has(tag.index())) set_.polled.add(tag.index());
+  }
+
+  // With the set's lock. Turns the entries after `count_` into the program's events, in place.
+  void translate(uint32_t received, const Leftovers& leftovers) {
     begin_reporting();
-    const epoll_event* next = events_ + count_;
-    for (const epoll_event* end = next + received; next != end; ++next) {
+    const uint32_t batch = ++set_.batches;
+    const epoll_event* const end = events_ + count_ + received;
+    for (const epoll_event* next = events_ + count_; next != end; ++next) {
       const epoll_event event = *next;
-      const Tag tag{event.data.u64};
-      if (tag.is_ours() && tag.index() >= Tag::kFirstBell) {
-        const uint32_t mapping = tag.index() - Tag::kFirstBell;
-        if (mapping < kMaxMappings && set_.mappings.has(mapping)) set_.polled.add(mapping);
+      if (const Tag tag{event.data.u64}; tag.is_ours()) {
+        hear_bell(tag);
         continue;
       }
       set_.kernel_is_due.store_release(true);
-      if (!tag.is_ours()) {
-        events_[count_++] = event;
-      } else if (Watch* watch = watches.at(tag.index());
-                 watch != nullptr && watch->set == &set_ && watch->generation == tag.generation()) {
+      if (Watch* watch = origin_of(set_, event, batch)) {
         merge(*watch, event.events);
+      } else {
+        events_[count_++] = event;
       }
     }
+    leftovers.restore(events_ + count_, end);
   }
 
   void merge(Watch& watch, uint32_t from_kernel) {
+    if ((watch.events & EPOLLONESHOT) != 0) {
+      watch.kernel_events = 0;
+      count_change(set_);
+    }
     uint32_t events = from_kernel;
-    if (watch.target != nullptr && watch.target->kind == File::Kind::kSocket) {
+    if (watch.target->kind == File::Kind::kSocket) {
       auto& socket = static_cast<Socket&>(*watch.target);
       events = amend_events(socket, from_kernel, watch.events);
       if ((from_kernel & ~events & kWritable) != 0 && !watch.fired && !mute(watch)) {
@@ -219,7 +312,7 @@ class Wait {
     enqueue(watch);
     if ((watch.events & (EPOLLET | EPOLLONESHOT)) == EPOLLET) return true;
     watch.muted = true;
-    watch.muted = tell_kernel(watch, EPOLL_CTL_MOD) == 0;
+    watch.muted = tell_kernel(watch);
     return watch.muted;
   }
 
@@ -301,6 +394,7 @@ long wait_on_epoll(EpollSet& set, const Call& call) {
 }
 
 bool has_ring_events(EpollSet& set, int64_t& look_again_at) {
+  if (!set.is_polled.load()) set.is_polled.store(true);
   harvest(set.mappings, set);
   const Locked locked(set.lock);
   return has_reportable(set, look_again_at);

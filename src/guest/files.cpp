@@ -9,6 +9,9 @@
 
 #include "guest/attachment.hpp"
 #include "guest/epoll.hpp"
+#include "guest/epoll_bells.hpp"
+#include "guest/epoll_origin.hpp"
+#include "guest/epoll_sharing.hpp"
 #include "guest/hand_back.hpp"
 #include "guest/offers.hpp"
 #include "guest/session.hpp"
@@ -57,6 +60,13 @@ void finish(File& file) {
   set_descriptor(file, -1);
 }
 
+void free_epoll_set(EpollSet& set) {
+  empty_epoll_set(set);
+  close_bell_set(set);
+  stop_sharing(set);
+  drop_index(set);
+}
+
 // With process_lock, which the last user needs.
 void release_locked(File& file) {
   if (int kept = file.descriptor; kept >= 0) {
@@ -64,7 +74,7 @@ void release_locked(File& file) {
     close_private(kept);
   }
   const Kind kind = file.kind;
-  if (kind == Kind::kEpoll) empty_epoll_set(static_cast<EpollSet&>(file));
+  if (kind == Kind::kEpoll) free_epoll_set(static_cast<EpollSet&>(file));
   file.kind = Kind::kFree;
   if (kind == Kind::kEpoll) epoll_sets.give_back(static_cast<EpollSet&>(file));
   if (kind == Kind::kSocket) sockets.give_back(static_cast<Socket&>(file));
@@ -186,14 +196,24 @@ void disconnect(Socket& socket) {
   socket.error.store(0);
 }
 
-void pin_file(File& file) {
-  if (file.kind == Kind::kSocket) pin_to_kernel(static_cast<Socket&>(file), Reason::kShared);
-}
-
 void unfollow_everywhere(const File& file) {
   for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) {
     if (file_at(descriptor) == &file) unfollow(descriptor, true);
   }
+}
+
+// The guest forgets the set, and all that it watches stays on TCP.
+void give_to_kernel(EpollSet& set) {
+  share_epoll_set(set);
+  expect_unseen_changes(set);
+  for_each_watch_in(set, [](Watch& watch) {
+    File& target = *watch.target;
+    if (target.kind == Kind::kSocket) pin_to_kernel(static_cast<Socket&>(target), Reason::kShared);
+    if (target.kind == Kind::kEpoll) give_to_kernel(static_cast<EpollSet&>(target));
+  });
+  take_bells_out_of_programs_set(set);
+  empty_epoll_set(set);
+  unfollow_everywhere(set);
 }
 
 long copy_descriptor(const Call& call) {
@@ -262,7 +282,9 @@ long open_epoll_set(const Call& call) {
   const Inside inside;
   const Locked locked(process_lock);
   if (EpollSet* set = process_barrier() == Reason::kNone ? epoll_sets.take() : nullptr) {
-    set->has_bells = set->lacks_a_bell = set->is_parents = false;
+    set->has_bells = set->lacks_a_bell = set->has_one_shots = false;
+    set->is_polled.store(false);
+    set->bell_set.store(-1);
     follow(*set, Kind::kEpoll, static_cast<int>(descriptor));
   }
   return descriptor;
@@ -350,8 +372,7 @@ void prepare_to_pass(int descriptor) {
     hand_back(socket, descriptor);
     expect_new_holder(socket);
   } else if (file != nullptr && file->kind == Kind::kEpoll) {
-    untag_epoll_set(static_cast<EpollSet&>(*file), pin_file);
-    unfollow_everywhere(*file);
+    give_to_kernel(static_cast<EpollSet&>(*file));
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include "guest/attachment.hpp"
 #include "guest/descriptors.hpp"
-#include "guest/epoll.hpp"
+#include "guest/epoll_bells.hpp"
 #include "guest/poll.hpp"
 
 namespace nearwire::guest {

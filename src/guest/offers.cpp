@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "guest/attachment.hpp"
+#include "guest/epoll_sharing.hpp"
 #include "guest/options.hpp"
 #include "guest/session.hpp"
 
@@ -97,6 +98,10 @@ void hurry_if_busy(Socket::Offering& offering, size_t bytes) {
 
 void offer(Socket& socket) {
   if (!begin_session() || !offer_is_due(socket)) return;
+  if (is_awaited_elsewhere(socket)) {
+    back_off(socket);
+    return record_of(socket).reason.store(static_cast<uint32_t>(Reason::kShared));
+  }
   wire::Offer message{};
   if (!read_endpoint(SYS_getpeername, socket.descriptor, message.remote) ||
       !read_endpoint(SYS_getsockname, socket.descriptor, message.local) ||
@@ -179,13 +184,15 @@ void accept_slot(const wire::Attach& message) {
     socket = nullptr;
   }
   if (socket != nullptr && wants_slot(*socket)) review_options(*socket);
-  if (socket != nullptr && wants_slot(*socket) && children_starting == 0) {
+  if (socket != nullptr && wants_slot(*socket) && children_starting == 0 && !is_awaited_elsewhere(*socket)) {
+    const bool was_shared = may_be_shared(*socket);
     socket->offering.children = children;
     socket->offering.inherited = false;
     socket->offering.refusals = 0;
     socket->offering.tcp_bytes = 0;
     attach(*socket, *mapping, message.slot);
     fill_record(*socket);
+    if (was_shared) doubt_registrations(*socket);
     return;
   }
   for (channel::Ring& ring : mapping->shared->slots[message.slot].ring) channel::seal(ring);

@@ -2,26 +2,16 @@
 
 #include <sys/stat.h>
 
-#include <algorithm>
-#include <charconv>
-#include <string_view>
-
 #include "guest/offers.hpp"
+#include "guest/proc.hpp"
 
 namespace nearwire::guest {
 namespace {
 
 // Each namespace has its own files under /proc/PID/net, and unlike /proc/PID/ns they are open to every user.
 ino_t namespace_mark(long process) {
-  constexpr std::string_view kBefore = "/proc/";
-  constexpr std::string_view kAfter = "/net/unix";
-  constexpr size_t kDigits = 10;
-  char path[kBefore.size() + kDigits + kAfter.size() + 1] = {};
-  char* digits = std::copy(kBefore.begin(), kBefore.end(), path);
-  std::copy(kAfter.begin(), kAfter.end(),
-            std::to_chars(digits, digits + kDigits, static_cast<uint32_t>(process)).ptr);
   struct stat file {};
-  return sys(SYS_stat, path, &file) == 0 ? file.st_ino : 0;
+  return sys(SYS_stat, NumberedPath("/proc/", process, "/net/unix").text(), &file) == 0 ? file.st_ino : 0;
 }
 
 bool leads_within_vm(int carrier) {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "guest/epoll.hpp"
+#include "guest/epoll_bells.hpp"
 #include "guest/readiness.hpp"
 #include "guest/session.hpp"
 
@@ -56,7 +57,7 @@ void open_sleeper(Sleeper& sleeper) {
 
 bool add_bell(Sleeper& sleeper, Mapping& mapping) {
   const Locked locked(process_lock);
-  return sleeper.is_open && mapping.in_use && watch_bell(sleeper.epoll, mapping.bell, Tag::kFirstBell) &&
+  return sleeper.is_open && mapping.in_use && watch_bell(sleeper.epoll, mapping.bell, index_of(mapping)) &&
          sleeper.bells.add(index_of(mapping));
 }
 

@@ -3,6 +3,8 @@
 
 #include "guest/attachment.hpp"
 #include "guest/epoll.hpp"
+#include "guest/epoll_bells.hpp"
+#include "guest/epoll_sharing.hpp"
 #include "guest/files.hpp"
 #include "guest/hand_back.hpp"
 #include "guest/offers.hpp"
@@ -58,13 +60,23 @@ void hand_back_survivors(Socket& socket) {
   }
 }
 
-// The next program may go on waiting on a set, and must get its own data back.
-void give_own_epoll_sets_to_kernel() {
+bool reaches_spawned_child(int descriptor) {
+  return survives_exec(descriptor) || (expected_in_spawn[descriptor / 64].load() >> descriptor % 64 & 1) != 0;
+}
+
+// The next program may go on using them. A vfork has shared them already.
+void leave_epoll_sets_to_next_program() {
   for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) {
-    if (is_a(File::Kind::kEpoll, descriptor) && !static_cast<EpollSet*>(file_at(descriptor))->is_parents &&
-        survives_exec(descriptor)) {
-      prepare_to_pass(descriptor);
-    }
+    if (!is_a(File::Kind::kEpoll, descriptor) || !reaches_spawned_child(descriptor)) continue;
+    auto& set = static_cast<EpollSet&>(*file_at(descriptor));
+    if (!in_vfork_child(front::this_thread())) share_epoll_set(set);
+    expect_unseen_changes(set);
+  }
+}
+
+void share_every_epoll_set() {
+  for (EpollSet& set : epoll_sets) {
+    if (set.kind == File::Kind::kEpoll && set.descriptor >= 0) share_epoll_set(set);
   }
 }
 
@@ -111,7 +123,9 @@ void forget_parent() {
   for (EpollSet& set : epoll_sets) {
     forget_other_threads(set);
     set.lock.forget_holder();
-    set.is_parents = true;
+    close_bell_set(set);
+    set.joined_as = 0;
+    set.sleepers_inside.store(0);
     set.sleepers.store(0);
     set.mappings = {};
     set.polled = {};
@@ -140,7 +154,12 @@ void before_child(Child child) {
   enter(thread);
   process_lock.lock();
   child_is_starting();
-  if (child != Child::kSpawn) detach_all();
+  if (child == Child::kSpawn) {
+    leave_epoll_sets_to_next_program();
+  } else {
+    share_every_epoll_set();
+    detach_all();
+  }
   if (child == Child::kFork) {
     for (Socket& socket : sockets) socket.error.share_with_child();
     return lock_epoll_sets();
@@ -148,8 +167,7 @@ void before_child(Child child) {
   for (int descriptor = 0; child == Child::kSpawn && descriptor < descriptor_limit(); ++descriptor) {
     Socket* socket = socket_at(descriptor);
     if (socket == nullptr || (socket->slot.load() == nullptr && socket->residue.load() == nullptr)) continue;
-    if (!survives_exec(descriptor) && (expected_in_spawn[descriptor / 64].load() >> descriptor % 64 & 1) == 0)
-      continue;
+    if (!reaches_spawned_child(descriptor)) continue;
     detach(*socket);
     hand_back(*socket, descriptor);
     expect_new_holder(*socket);
@@ -194,8 +212,8 @@ void expect_in_spawn(int descriptor) {
 void before_exec() {
   if (!is_active()) return;
   const Inside inside;
-  if (!in_vfork_child(front::this_thread())) give_own_epoll_sets_to_kernel();
   const Locked locked(process_lock);
+  leave_epoll_sets_to_next_program();
   if (!in_vfork_child(front::this_thread())) {
     child_is_starting();
     detach_all();

@@ -1,18 +1,8 @@
 #include "guest/residue.hpp"
 
+#include "guest/proc.hpp"
+
 namespace nearwire::guest {
-namespace {
-
-// A zombie counts as dead: its parent may be the caller.
-bool is_alive(uint32_t process) {
-  const long handle = sys(SYS_pidfd_open, process, 0);
-  if (handle < 0) return handle != -ESRCH;
-  const bool alive = poll_now(static_cast<int>(handle), POLLIN) == 0;
-  sys(SYS_close, handle);
-  return alive;
-}
-
-}  // namespace
 
 Residue* Residue::create(size_t capacity) {
   auto* residue = static_cast<Residue*>(map_memory(sizeof(Residue) + capacity, MAP_SHARED | MAP_ANONYMOUS));

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "guest/epoll_bells.hpp"
+#include "guest/epoll_sharing.hpp"
 #include "guest/offers.hpp"
 #include "guest/poll.hpp"
 
@@ -226,6 +228,7 @@ void end_session() {
 void give_up_descriptors(int needed) {
   end_session();
   close_sleepers();
+  for (EpollSet& set : epoll_sets) close_bell_set(set);
   close_private(mailbox_file);
   // The bell has just been used to wake epoll sets for the residues, and closing it would take that back.
   const bool any_residue = std::any_of(sockets.begin(), sockets.end(),
@@ -268,6 +271,7 @@ void read_notices() {
     });
   }
   if ((notices & Mailbox::kMessages) != 0) read_messages();
+  check_registrations();
 }
 
 bool ask_for_blocks(const Mapping& mapping) {

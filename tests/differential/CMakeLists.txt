@@ -4,6 +4,7 @@ add_library(differential_calls STATIC harness/calls.cpp harness/ring_counts.cpp)
 target_include_directories(differential_calls PUBLIC .)
 
 add_executable(differential_echo echo.cpp)
+add_executable(differential_epoll_user epoll_user.cpp)
 add_executable(differential_echo_static echo.cpp)
 target_link_options(differential_echo_static PRIVATE -static)
 
@@ -13,8 +14,9 @@ target_link_libraries(differential_cases PUBLIC differential_calls GTest::gtest 
 # Cases pass bad buffers and lengths on purpose.
 target_compile_options(differential_cases PRIVATE -Wno-stringop-overflow -Wno-nonnull -Wno-dangling-else)
 target_compile_definitions(differential_cases PRIVATE
-  ECHO_PROGRAM="$<TARGET_FILE:differential_echo>" STATIC_ECHO_PROGRAM="$<TARGET_FILE:differential_echo_static>")
-add_dependencies(differential_cases differential_echo differential_echo_static)
+  ECHO_PROGRAM="$<TARGET_FILE:differential_echo>" STATIC_ECHO_PROGRAM="$<TARGET_FILE:differential_echo_static>"
+  EPOLL_USER_PROGRAM="$<TARGET_FILE:differential_epoll_user>")
+add_dependencies(differential_cases differential_epoll_user differential_echo differential_echo_static)
 
 # The same cases for each front end.
 add_executable(differential)

@@ -21,15 +21,6 @@ CASE(KnownDifference, BadBufferInAThreadThatBlocksEverySignal) {
   EXPECT_TAKES(b, "hello");
 }
 
-// The kernel holds a tag in place of the program's data, and only the process that made the tag can read it.
-CASE(KnownDifference, ChildRegistersInASetThatItsParentWaitsOn) {
-  const int epoll = epoll_create1(0);
-  put(a, "hello");
-  epoll_event event{EPOLLIN, {}};
-  EXPECT_EQ(exit_status(in_child([&] { EXPECT_GIVES(epoll_ctl(epoll, EPOLL_CTL_ADD, b, &event), 0); })), 0);
-  EXPECT_GIVES(epoll_wait(epoll, &event, 1, 0), 1);
-}
-
 // The option needs a hand-back, and rebuilding the kernel's socket wakes whatever watches it.
 CASE(KnownDifference, LowWaterMarkAboveTheUnreadBytesRaisesNoEdge) {
   const int epoll = epoll_create1(0);

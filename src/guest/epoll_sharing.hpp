@@ -1,0 +1,49 @@
+// Epoll sets that another process may hold too.
+//
+// While two processes hold a socket it is on TCP, and the kernel's set speaks for it to both. What is left is
+// that one holder's watches know nothing of the other's epoll_ctl, and that one's rings wake no other.
+#pragma once
+
+#include "guest/epoll.hpp"
+
+namespace nearwire::guest {
+
+// In memory that the holders share over fork.
+struct SetSharing {
+  Atomic<uint64_t> changes;     // by any holder
+  Atomic<uint32_t> waiters[4];  // the ids of processes that have waited on the set since it was shared
+};
+
+// With the set's lock.
+
+inline bool others_may_have_changed(const EpollSet& set) {
+  return set.sharing != nullptr && set.sharing->changes.load() != set.own_changes;
+}
+
+inline void count_change(EpollSet& set) {
+  if (set.sharing == nullptr) return;
+  set.sharing->changes.fetch_add(1);
+  ++set.own_changes;
+}
+
+void join_waiters(EpollSet& set);
+
+// With no lock held. Before the program changes the socket's registration in a shared set.
+void prepare_shared_change(EpollSet& set, Socket& socket);
+
+// The set reaches code that counts no changes. It needs no lock, so it works in the child of a vfork.
+void expect_unseen_changes(EpollSet& set);
+
+// The rest need process_lock.
+
+// Leaves the kernel's set as the program believes it to be.
+void share_epoll_set(EpollSet& set);
+void stop_sharing(EpollSet& set);
+// Whether another process waits on one of the socket's sets, and would not hear of ring bytes.
+bool is_awaited_elsewhere(File& file);
+// The socket had another holder, and has just taken a slot.
+void doubt_registrations(Socket& socket);
+// Keeps on TCP each doubted socket whose watches differ from the kernel's registrations.
+void check_registrations();
+
+}  // namespace nearwire::guest

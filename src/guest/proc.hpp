@@ -1,0 +1,35 @@
+// Looking at processes from outside.
+#pragma once
+
+#include <algorithm>
+#include <charconv>
+#include <string_view>
+
+#include "guest/kernel.hpp"
+
+namespace nearwire::guest {
+
+// A zombie counts as dead: its parent may be the caller.
+inline bool is_alive(uint32_t process) {
+  const long handle = sys(SYS_pidfd_open, process, 0);
+  if (handle < 0) return handle != -ESRCH;
+  const bool alive = poll_now(static_cast<int>(handle), POLLIN) == 0;
+  sys(SYS_close, handle);
+  return alive;
+}
+
+// A short path under /proc, with a number in it.
+class NumberedPath {
+ public:
+  NumberedPath(std::string_view before, uint32_t number, std::string_view after) {
+    constexpr size_t kDigits = 10;
+    char* digits = std::copy(before.begin(), before.end(), text_);
+    std::copy(after.begin(), after.end(), std::to_chars(digits, digits + kDigits, number).ptr);
+  }
+  [[nodiscard]] const char* text() const { return text_; }
+
+ private:
+  char text_[64] = {};
+};
+
+}  // namespace nearwire::guest

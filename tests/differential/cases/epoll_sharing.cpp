@@ -1,0 +1,191 @@
+// Epoll sets that several processes hold, and registrations that have the same data.
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include <map>
+
+#include "harness/suite.hpp"
+
+namespace nearwire::differential {
+namespace {
+
+using Found = std::multimap<uint64_t, uint32_t>;  // events by data
+
+int control(int epoll, int operation, int member, uint32_t events, uint64_t data) {
+  epoll_event event{events, {.u64 = data}};
+  return epoll_ctl(epoll, operation, member, &event);
+}
+
+int set_with(int member, uint32_t events, uint64_t data) {
+  const int epoll = must(epoll_create1(0), "epoll_create1");
+  must(control(epoll, EPOLL_CTL_ADD, member, events, data), "epoll_ctl");
+  return epoll;
+}
+
+Found wait_for(int epoll, int timeout_ms = 0) {
+  step();
+  epoll_event events[32];
+  const int count =
+      must(TEMP_FAILURE_RETRY(epoll_wait(epoll, events, std::size(events), timeout_ms)), "epoll_wait");
+  Found found;
+  for (int index = 0; index < count; ++index) found.emplace(+events[index].data.u64, +events[index].events);
+  return found;
+}
+
+Found readable(uint64_t data) {
+  return {{data, EPOLLIN}};
+}
+
+// Traffic for long enough that the connection would be back on rings, if it were allowed to be.
+void keep_busy(int a, int b) {
+  for (int i = 0; i < 200; ++i) {
+    put_at_once(a, "x");
+    must(TEMP_FAILURE_RETRY(read(b, scratch, 1)), "read");
+    put_at_once(b, "x");
+    must(TEMP_FAILURE_RETRY(read(a, scratch, 1)), "read");
+    usleep(500);
+  }
+}
+
+// In a program without Nearwire. See epoll_user.cpp.
+int run_epoll_user(int epoll, const std::string& arguments) {
+  step();
+  return system(("env -i '" EPOLL_USER_PROGRAM "' " + std::to_string(epoll) + " " + arguments).c_str());
+}
+
+CASE(SharedEpoll, ChildRegistersInASetThatItsParentWaitsOn) {
+  const int epoll = epoll_create1(0);
+  put(a, "hello");
+  EXPECT_EQ(exit_status(in_child([&] { EXPECT_GIVES(control(epoll, EPOLL_CTL_ADD, b, EPOLLIN, 7), 0); })), 0);
+  EXPECT_EQ(wait_for(epoll), readable(7));
+  EXPECT_TAKES(b, "hello");
+  EXPECT_EQ(wait_for(epoll), Found{});
+}
+
+HEAVY_CASE(SharedEpoll, ChildsChangesOutliveIt) {
+  const Pair changed = new_pair();
+  const Pair removed = new_pair();
+  const Pair untouched = new_pair();
+  const int epoll = set_with(changed.b, EPOLLIN, 1);
+  control(epoll, EPOLL_CTL_ADD, removed.b, EPOLLIN, 2);
+  control(epoll, EPOLL_CTL_ADD, untouched.b, EPOLLIN, 3);
+  EXPECT_EQ(exit_status(in_child([&] {
+              EXPECT_GIVES(control(epoll, EPOLL_CTL_MOD, changed.b, EPOLLIN, 4), 0);
+              EXPECT_GIVES(control(epoll, EPOLL_CTL_DEL, removed.b, 0, 0), 0);
+              EXPECT_GIVES(control(epoll, EPOLL_CTL_ADD, dup(b), EPOLLIN, 5), 0);
+            })),
+            0);
+  warm_up(untouched.a, untouched.b);
+  for (const Pair pair : {changed, removed, Pair{a, b}}) keep_busy(pair.a, pair.b);
+  for (const int writer : {changed.a, removed.a, untouched.a, a}) put_at_once(writer, "x");
+  EXPECT_EQ(wait_for(epoll), (Found{{3, EPOLLIN}, {4, EPOLLIN}, {5, EPOLLIN}}));
+}
+
+CASE(SharedEpoll, ChildArmsAOneShotAgain) {
+  const int epoll = set_with(b, EPOLLIN | EPOLLONESHOT, 7);
+  put(a, "hello");
+  EXPECT_EQ(wait_for(epoll), readable(7));
+  EXPECT_EQ(run_epoll_user(epoll, "none"), 0);
+  EXPECT_EQ(exit_status(in_child([&] { control(epoll, EPOLL_CTL_MOD, b, EPOLLIN | EPOLLONESHOT, 7); })), 0);
+  EXPECT_EQ(wait_for(epoll), readable(7));
+  EXPECT_EQ(wait_for(epoll), Found{});
+}
+
+CASE(SharedEpoll, AnotherProgramGetsTheDataAndNothingElse) {
+  const int epoll = set_with(b, EPOLLIN, 7);
+  EXPECT_EQ(meanwhile([&] { return wait_for(epoll, -1).size(); }, [&] { put(a, "hello"); }), 1);
+  EXPECT_EQ(run_epoll_user(epoll, "only 7"), 0);
+  EXPECT_TAKES(b, "hello");
+  EXPECT_EQ(run_epoll_user(epoll, "none"), 0);
+  warm_up(a, b);
+  EXPECT_SENDS(write(a, "x", 1), 1);
+  EXPECT_EQ(wait_for(epoll), readable(7));
+}
+
+CASE(SharedEpoll, ChildTakesItsParentsSetThroughExec) {
+  const int epoll = set_with(b, EPOLLIN, 7);
+  put(a, "hello");
+  const std::string number = std::to_string(epoll);
+  EXPECT_EQ(
+      exit_status(in_child([&] { execl(EPOLL_USER_PROGRAM, "user", number.c_str(), "only", "7", nullptr); })),
+      0);
+  EXPECT_EQ(wait_for(epoll), readable(7));
+}
+
+HEAVY_CASE(SharedEpoll, AnotherProgramsRegistrationOutlivesIt) {
+  const int epoll = epoll_create1(0);
+  EXPECT_EQ(run_epoll_user(epoll, "add " + std::to_string(b)), 0);
+  keep_busy(a, b);
+  put_at_once(a, "x");
+  EXPECT_EQ(wait_for(epoll), readable(b));
+}
+
+HEAVY_CASE(SharedEpoll, ChildHearsOfASocketThatOnlyItsParentHolds) {
+  const int epoll = epoll_create1(0);
+  const Pair signal = unix_pair();
+  const pid_t child = in_child([&] {
+    EXPECT_EQ(wait_for(epoll), Found{});
+    put(signal.b, "x");
+    EXPECT_TAKES(signal.b, "x");
+    EXPECT_EQ(wait_for(epoll), readable(7));
+  });
+  EXPECT_TAKES(signal.a, "x");
+  const Pair late = new_pair();
+  EXPECT_GIVES(control(epoll, EPOLL_CTL_ADD, late.b, EPOLLIN, 7), 0);
+  keep_busy(late.a, late.b);
+  put(late.a, "x");
+  put(signal.a, "x");
+  EXPECT_EQ(exit_status(child), 0);
+  EXPECT_TAKES(late.b, "x");
+  warm_up(late.a, late.b);
+}
+
+CASE(SharedEpoll, SleeperOutlastsAFork) {
+  const int epoll = set_with(b, EPOLLIN, 7);
+  const auto fork_and_write = [&] {
+    EXPECT_EQ(exit_status(in_child([] {})), 0);
+    const Pair late = new_pair();
+    control(epoll, EPOLL_CTL_ADD, late.b, EPOLLIN, 8);
+    EXPECT_SENDS(write(late.a, "x", 1), 1);
+  };
+  EXPECT_EQ(meanwhile([&] { return wait_for(epoll, -1) == readable(8); }, fork_and_write), 1);
+}
+
+CASE(SameData, SocketAndCounterAreReportedApart) {
+  const int counter = eventfd(0, 0);
+  const int epoll = set_with(counter, EPOLLIN, 7);
+  control(epoll, EPOLL_CTL_ADD, b, EPOLLIN | EPOLLONESHOT, 7);
+  eventfd_write(counter, 1);
+  EXPECT_EQ(wait_for(epoll), readable(7));
+  put(a, "hello");
+  EXPECT_EQ(wait_for(epoll).size(), 2U);
+  EXPECT_EQ(wait_for(epoll), readable(7));
+}
+
+CASE(SameData, EachOneShotFiresOnce) {
+  const int epoll = set_with(a, EPOLLOUT | EPOLLONESHOT, 7);
+  control(epoll, EPOLL_CTL_ADD, b, EPOLLIN | EPOLLONESHOT, 7);
+  EXPECT_EQ(wait_for(epoll), (Found{{7, EPOLLOUT}}));
+  put(a, "hello");
+  EXPECT_EQ(wait_for(epoll), readable(7));
+  EXPECT_GIVES(shutdown(a, SHUT_WR), 0);
+  EXPECT_EQ(wait_for(epoll), Found{});
+}
+
+CASE(SameData, ManyRegistrations) {
+  const int epoll = epoll_create1(0);
+  put(a, "hello");
+  for (int i = 0; i < 20; ++i) control(epoll, EPOLL_CTL_ADD, dup(b), EPOLLIN, 0);
+  EXPECT_EQ(wait_for(epoll).count(0), 20U);
+}
+
+CASE(SameData, ArrayPastTheCountIsLeftAlone) {
+  const int epoll = set_with(b, EPOLLIN | EPOLLOUT, 7);
+  put(a, "hello");
+  epoll_event events[4] = {};
+  EXPECT_GIVES(epoll_wait(epoll, events, 4, 0), 1);
+  for (int index = 1; index < 4; ++index) EXPECT_EQ(events[index].data.u64 | events[index].events, 0U);
+}
+
+}  // namespace
+}  // namespace nearwire::differential
