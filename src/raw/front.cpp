@@ -29,7 +29,7 @@ bool maps_code(const guest::Call& call) {
 
 [[gnu::noinline]] long map_code(const guest::Call& call) {
   const auto [address, size, protection, flags, descriptor, offset] = call.arg;
-  const long mapping = guest::make(call);
+  const long mapping = sys(SYS_mmap, address, size, protection, flags | kKeepWhole, descriptor, offset);
   if (mapping < 0) return mapping;
   const ElfFile file(static_cast<int>(descriptor));
   struct stat status = {};

@@ -43,8 +43,9 @@ bool map_segment(const ElfFile& file, const Elf64_Phdr& segment, uintptr_t bias)
   const uintptr_t file_end = bias + segment.p_vaddr + segment.p_filesz;
   const uintptr_t zeros = segment.p_filesz > 0 ? page_up(file_end) : start;
   const uintptr_t end = page_up(bias + segment.p_vaddr + segment.p_memsz);
-  if (zeros > start && sys(SYS_mmap, start, zeros - start, protection, MAP_PRIVATE | MAP_FIXED,
-                           file.descriptor(), page_down(segment.p_offset)) < 0) {
+  const int flags = MAP_PRIVATE | MAP_FIXED | ((protection & PROT_EXEC) != 0 ? kKeepWhole : 0);
+  if (zeros > start && sys(SYS_mmap, start, zeros - start, protection, flags, file.descriptor(),
+                           page_down(segment.p_offset)) < 0) {
     return false;
   }
   if (segment.p_memsz > segment.p_filesz && zeros > file_end) {

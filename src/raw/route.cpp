@@ -66,6 +66,11 @@ bool is_plain_executable(const char* path) {
          sys(SYS_getxattr, path, "security.capability", 0, 0) < 0;
 }
 
+// The loader opens the file after exec, when these name something else.
+bool changes_with_exec(std::string_view path) {
+  return path.starts_with("/proc/") || (path.starts_with("/dev/") && !path.starts_with("/dev/shm/"));
+}
+
 bool wants_loader(const char* path, bool all_programs) {
   const OpenFile file(path);
   const ElfFile program(file.descriptor());
@@ -110,9 +115,7 @@ Route::Route(const char* path, char* const* environment) : path_(path), environm
   if (!is_plain_executable(path)) return;
   const Settings settings = read_settings(environment);
   if (settings.folder.empty() || settings.no_programs || settings.variables > kMostVariables) return;
-  // The loader opens the file after exec, when these name something else.
-  if (std::string_view(path).starts_with("/proc/") || std::string_view(path).starts_with("/dev/")) return;
-  if (!wants_loader(path, settings.all_programs)) return;
+  if (changes_with_exec(path) || !wants_loader(path, settings.all_programs)) return;
   variables_ = settings.variables;
   folder_ = settings.folder;
 }

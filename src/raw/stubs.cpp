@@ -68,16 +68,19 @@ Arena* allocate_at(uintptr_t address, size_t size) {
   return result < 0 ? nullptr : guest::pointer<Arena>(result);
 }
 
-// Below the code if possible: the program's break grows into the space above.
-Arena* allocate_near(Code code, size_t size) {
+// Profilers take the first code in /proc/PID/maps for the program, so one at a fixed address gets its stubs
+// above it. Other code gets them below if possible, since the stack grows into the space above.
+Arena* allocate_near(const ElfFile& file, Code code, size_t size) {
   constexpr uintptr_t kReach = 512UL << 20;
   constexpr uintptr_t kLowest = 64UL << 10;
   const uintptr_t start = page_down(reinterpret_cast<uintptr_t>(code.data()));
+  const uintptr_t above = page_up(start + code.size()) + kReach;
+  if (Arena* arena = file.header().e_type == ET_EXEC ? allocate_at(above, size) : nullptr) return arena;
   for (uintptr_t gap = size; gap < kReach; gap += std::max(gap / 4 & ~(kPage - 1), kPage)) {
     if (start < gap + kLowest) break;
     if (Arena* arena = allocate_at(start - gap, size)) return arena;
   }
-  return allocate_at(page_up(start + code.size()) + kReach, size);
+  return allocate_at(above, size);
 }
 
 bool write_stub(Stub& stub, const Arena& arena, const uint8_t* call, const Site& site) {
@@ -145,7 +148,7 @@ bool redirect(const ElfFile& file, FileRange range, uint8_t* mapping, int protec
   if (count == 0) return sites.complete();
 
   const size_t size = page_up(sizeof(Arena) + count * sizeof(Stub));
-  Arena* arena = allocate_near(code, size);
+  Arena* arena = allocate_near(file, code, size);
   if (arena == nullptr) return false;
   *arena = {.enter = nearwire_enter, .older = nullptr, .count = count};
   publish(*arena);

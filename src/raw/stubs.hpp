@@ -13,6 +13,8 @@
 //           jmp  back
 #pragma once
 
+#include <sys/mman.h>
+
 #include <cstdint>
 
 #include "raw/elf_file.hpp"
@@ -36,6 +38,9 @@ struct Stub {
   // The stub that holds `address`, or null.
   static const Stub* holding(const uint8_t* address);
 };
+
+// Without this flag, the part of a mapping that `redirect` writes stays a mapping of its own.
+inline constexpr int kKeepWhole = MAP_NORESERVE;
 
 // Redirects the system calls in a private, executable mapping of `range` of `file`. No thread may have run
 // that code yet. False if one that matters may be left.

@@ -19,6 +19,7 @@ import (
 	"runtime"
 	"runtime/pprof"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -117,12 +118,31 @@ func load(address string, goroutines, connections int) {
 	fmt.Println("verified", answered.Load())
 }
 
+// What a profiler finds: the size of each mapping of the program's code, and whether any code lies before it.
+// A position-independent program may be anywhere.
+func codeMappings(program string) (sizes []uint64, preceded bool) {
+	var others bool
+	for _, line := range strings.Split(string(must(os.ReadFile("/proc/self/maps"))), "\n") {
+		var start, end uint64
+		if _, err := fmt.Sscanf(line, "%x-%x r-xp", &start, &end); err != nil {
+			continue
+		}
+		if !strings.HasSuffix(line, program) {
+			others = true
+			continue
+		}
+		sizes, preceded = append(sizes, end-start), others && start < 1<<32
+	}
+	return sizes, preceded
+}
+
 func facts() {
 	fmt.Printf("%q\n%q\n", os.Args, os.Environ())
 	fmt.Println(must(os.Executable()))
 	fmt.Println(os.SameFile(must(os.Stat("/proc/self/exe")), must(os.Stat(os.Args[0]))))
 	fmt.Printf("%q\n%q\n", must(os.ReadFile("/proc/self/comm")), must(os.ReadFile("/proc/self/cmdline")))
 	fmt.Println(len(must(os.ReadDir("/proc/self/fd"))))
+	fmt.Println(codeMappings(must(os.Executable())))
 	fmt.Printf("%s", must(exec.Command("/proc/self/exe", "spawn", "echo", "again").Output()))
 }
 

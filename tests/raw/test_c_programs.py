@@ -3,6 +3,7 @@
 import json
 import shutil
 import subprocess
+import tempfile
 
 import pytest
 from harness import TEST_BIN
@@ -25,6 +26,12 @@ def test_static_programs_use_rings_without_root(lab, folder, kind):
     lab.serve("vm0", PORT, program, "serve", PORT, user="nobody")
     with lab.on_rings(at_least=36_000_000):
         assert lab.run("vm1", program, *ask(lab), user="nobody").stdout == "verified\n"
+
+
+def test_a_program_in_dev_shm_uses_rings(lab):
+    lab.serve("vm0", PORT, talker("dynamic"), "serve", PORT)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder, lab.on_rings(at_least=36_000_000):
+        lab.run("vm1", shutil.copy(talker("musl"), folder), *ask(lab))
 
 
 @pytest.mark.parametrize("parent", ["glibc", "musl", "dynamic"])
