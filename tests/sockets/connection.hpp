@@ -8,7 +8,7 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
-#include "sockets/repair.hpp"
+#include "sockets/flow.hpp"
 
 namespace nearwire::sockets {
 

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "connection.hpp"
+#include "sockets/repair.hpp"
 
 namespace nearwire::sockets {
 namespace {

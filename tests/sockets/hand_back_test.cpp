@@ -14,6 +14,7 @@
 #include "connection.hpp"
 #include "sockets/hand_back_service.hpp"
 #include "sockets/options.hpp"
+#include "sockets/repair.hpp"
 #include "wire/positions.hpp"
 
 namespace nearwire::sockets {

@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "connection.hpp"
 #include "sockets/hand_back_service.hpp"
+#include "sockets/repair.hpp"
 #include "wire/messages.hpp"
 
 namespace nearwire::sockets {
