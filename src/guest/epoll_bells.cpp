@@ -29,7 +29,7 @@ void add_process_bell(EpollSet& set) {
 
 void add_bells(EpollSet& set) {
   set.mappings.for_each([&](Mapping& mapping) { add_bell(set, mapping); });
-  if (!set.mappings.empty()) add_process_bell(set);
+  if (!live_mappings.empty()) add_process_bell(set);
 }
 
 // A level-triggered bell wakes them all. Pairs with the check that a thread makes before it sleeps there.
@@ -74,8 +74,18 @@ void listen(EpollSet& set, Mapping& mapping) {
   listen_to_mapping(set, mapping);
 }
 
+void listen_for_notices() {
+  for (EpollSet& set : epoll_sets) {
+    if (set.kind != File::Kind::kEpoll || !set.has_bells) continue;
+    move_bells_apart_if_due(set);
+    const Locked locked(set.lock);
+    add_process_bell(set);
+  }
+}
+
 void install_bells(EpollSet& set) {
   if (set.has_bells) return;
+  if (!live_mappings.empty()) move_bells_apart_if_due(set);
   add_bells(set);
   set.has_bells = true;
 }

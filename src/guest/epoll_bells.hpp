@@ -33,6 +33,8 @@ void wake_a_sleeper(EpollSet& set);
 // With process_lock, and not the set's.
 void listen_to_mapping(File& file, Mapping& mapping);
 void listen(EpollSet& set, Mapping& mapping);
+// Once the process has a channel, any sleeper must hear of its seal, even if no socket ever uses it.
+void listen_for_notices();
 void install_bells(EpollSet& set);
 void move_bells_apart_if_due(EpollSet& set);
 void take_bells_out_of_programs_set(EpollSet& set);

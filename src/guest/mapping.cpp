@@ -56,6 +56,7 @@ bool map_channel(uint64_t id, uint32_t side, const int (&descriptors)[3]) {
     mapping->their_bell = private_copy(descriptors[2]);
     mapping->in_use = mapping->bell >= 0 && mapping->their_bell >= 0 && map_shared(*mapping, descriptors[0]);
     if (mapping->in_use) {
+      if (live_mappings.empty()) listen_for_notices();
       live_mappings.add(index_of(*mapping));
     } else {
       clear(*mapping);

@@ -90,9 +90,6 @@ void accept_grant(const wire::Grant& grant, const msghdr& header) {
   const bool accepted = map_channel(grant.channel, side, descriptors);
   if (!send_to_agent(wire::Mapped{.side = side, .accepted = accepted, .channel = grant.channel}))
     end_session();
-  // The news of a seal that came while the Grant lay unread has been used up.
-  if (Mapping* mapping = find_mapping(grant.channel, side); mapping != nullptr && mapping->sealed())
-    unmap_channel(*mapping);
 }
 
 void read_messages() {

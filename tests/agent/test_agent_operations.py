@@ -6,22 +6,32 @@ import random
 import re
 import signal
 import time
+from pathlib import Path
 
 import pytest
 from agent_helpers import ECHO_PEER, PORT, connections, start_echo, wait_for_path
 from harness import PYTHON, TEST_BIN, wait_until
 
 TALK_THEN_SLEEP = """
-import select, signal, socket, sys
+import select, signal, socket, sys, threading, time
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
-connection = socket.create_connection(sys.argv[1:])
+address, port, when = sys.argv[1:]
+listener = socket.create_server(("", 0))
+loop = select.epoll()
+loop.register(listener, select.EPOLLIN)
+if when == "before":
+    threading.Thread(target=loop.poll).start()
+connection = socket.create_connection((address, port))
 for _ in range(100):
     connection.send(b"x")
     connection.recv(1)
-print("asleep", flush=True)
+print("offered", flush=True)
 signal.sigwait([signal.SIGUSR1])
-select.select([connection], [], [], 0)
-print("awake", flush=True)
+connection.send(b"x")
+if when == "after":
+    threading.Thread(target=loop.poll).start()
+time.sleep(0.1)
+print("asleep", flush=True)
 signal.pause()
 """
 
@@ -63,21 +73,21 @@ def test_totals_are_exact_through_migrations_reloads_and_kills(lab):
     assert status["totals"]["paired_connections"] >= 4
 
 
-def test_a_channel_that_is_sealed_before_its_grant_is_read_is_not_kept(lab):
+@pytest.mark.parametrize("sleeps", ["before", "after"])
+def test_an_idle_epoll_loop_lets_go_of_a_channel_that_none_of_its_sockets_used(lab, sleeps):
     lab.cli("agent", "drain")
     lab.start("vm1", PYTHON, ECHO_PEER, PORT).wait_for_output("listening")
-    client = lab.start("vm0", PYTHON, "-c", TALK_THEN_SLEEP, lab.addr("vm1"), PORT)
-    client.wait_for_output("asleep")
+    client = lab.start("vm0", PYTHON, "-c", TALK_THEN_SLEEP, lab.addr("vm1"), PORT, sleeps)
+    client.wait_for_output("offered")
     wait_until(lambda: host0(lab)["offers"] == 2, "both offers")
-    os.kill(client.pid, signal.SIGSTOP)
     lab.cli("agent", "undrain")
     wait_until(lambda: host0(lab)["channels"] == 1, "the grants")
-    lab.cli("agent", "drain")
     os.kill(client.pid, signal.SIGUSR1)
-    os.kill(client.pid, signal.SIGCONT)
-    client.wait_for_output("awake")
-    with open(f"/proc/{client.pid}/maps") as maps:
-        assert "nearwire-channel" not in maps.read()
+    client.wait_for_output("asleep")
+    maps = Path(f"/proc/{client.pid}/maps")
+    assert "nearwire-channel" in maps.read_text()
+    lab.cli("agent", "drain")
+    wait_until(lambda: "nearwire-channel" not in maps.read_text(), "the channel to be unmapped")
 
 
 def test_workers_killed_at_random_moments(lab):
