@@ -1,8 +1,10 @@
 """Go programs in every form, and real Go servers, on rings.
 
 NEARWIRE_SOAK_SECONDS=600 makes the runs under migration last ten minutes, with a connection a goroutine.
+It adds a run of each at a rate that leaves the VMs together, where 90% of all the bytes must use rings.
 """
 
+import contextlib
 import os
 import random
 import subprocess
@@ -16,6 +18,8 @@ from migrator import Migrator
 
 PORT = 7301
 SOAK = float(os.environ.get("NEARWIRE_SOAK_SECONDS", 0))
+# Migrations a minute. None: the VMs part again as soon as a byte has used a ring. 10 is a fleet's rate.
+RATES = [None, 10] if SOAK else [None]
 
 # Whether each uses cgo, and its flags.
 FORMS = {
@@ -57,16 +61,17 @@ def carry(lab, count, *programs):
     wait_until(lambda: written() >= goal, f"{count} bytes", timeout=120)
 
 
-def keep_migrating(lab, check):
+def keep_migrating(lab, check, rate=None):
     """Calls `check` over and over while vm0 and vm1 part and meet, for SOAK seconds or 20 moves."""
     end = time.monotonic() + SOAK
-    while True:
-        with Migrator(lab, ["vm0", "vm1"], 20) as migrator:
-            while migrator.running():
-                check()
-        lab.verify()
-        if time.monotonic() >= end:
-            return
+    with lab.on_rings(since_start=True) if rate else contextlib.nullcontext():
+        while True:
+            with Migrator(lab, ["vm0", "vm1"], 20, per_minute=rate) as migrator:
+                while migrator.running():
+                    check()
+            lab.verify()
+            if time.monotonic() >= end:
+                return
 
 
 @pytest.mark.parametrize("form", FORMS)
@@ -95,10 +100,11 @@ def test_children_get_the_right_front_end(lab, folder, toolchain, form):
             lab.run("vm1", service, "spawn", TEST_BIN / f"raw_talker_{child}", "ask", lab.addr("vm0"), PORT)
 
 
+@pytest.mark.parametrize("rate", RATES)
 @pytest.mark.parametrize("toolchain, form", [("debian", "cgo"), ("newest", "static")])
-def test_ten_thousand_goroutines_under_migration(lab, folder, toolchain, form):
+def test_ten_thousand_goroutines_under_migration(lab, folder, toolchain, form, rate):
     server, client = start_load(lab, build_service(folder, toolchain, form), 10_000, 10_000 if SOAK else 500)
-    keep_migrating(lab, lambda: carry(lab, 1, server, client))
+    keep_migrating(lab, lambda: carry(lab, 1, server, client), rate)
     carry(lab, 2_000_000_000 if SOAK else 100_000_000, server, client)
     with lab.on_rings():
         carry(lab, 200_000_000, server, client)
@@ -106,7 +112,8 @@ def test_ten_thousand_goroutines_under_migration(lab, folder, toolchain, form):
     server.assert_running()
 
 
-def test_caddy_proxies_under_migration(lab, folder):
+@pytest.mark.parametrize("rate", RATES)
+def test_caddy_proxies_under_migration(lab, folder, rate):
     service = build_service(folder, "debian", "static")
     backend, proxy = f"{lab.addr('vm1')}:{PORT}", f"{lab.addr('vm0')}:{PORT}"
     config = f"{{\n admin off\n}}\nhttp://{proxy} {{\n reverse_proxy {backend}\n}}\n"
@@ -117,7 +124,7 @@ def test_caddy_proxies_under_migration(lab, folder):
         lab.serve("vm0", PORT, "caddy", "run", "--config", folder / "Caddyfile", env=home),
         client := lab.start("vm1", service, "load", proxy, 16, 16, stdin=subprocess.PIPE),
     ]
-    keep_migrating(lab, lambda: carry(lab, 1, *programs))
+    keep_migrating(lab, lambda: carry(lab, 1, *programs), rate)
     with lab.on_rings():
         carry(lab, 200_000_000, *programs)
     print(client.finish(), lab.totals())

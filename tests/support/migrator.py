@@ -1,6 +1,7 @@
 """Keeps VMs that talk to each other moving apart and together again."""
 
 import random
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 
@@ -13,11 +14,13 @@ class Migrator:
 
     The VMs start and end on one host. In each round one leaves, and then it returns or the others follow.
     With `rings`, a round begins only when bytes flow on rings, so that each departure cuts a ring in use;
-    the traffic must then last as long as `running()`.
+    the traffic must then last as long as `running()`. With `per_minute`, the VMs stay together between
+    rounds for as long as gives that rate of migrations.
     """
 
-    def __init__(self, lab, vms, count, rings=True, seed=None):
+    def __init__(self, lab, vms, count, rings=True, seed=None, per_minute=None):
         self.done = 0
+        self._interval = 60 / per_minute if per_minute else 0
         self._lab, self._vms, self._count, self._rings = lab, vms, count, rings
         self._seed = random.randrange(2**32) if seed is None else seed
         self._random = random.Random(self._seed)
@@ -41,10 +44,12 @@ class Migrator:
 
     def run(self):
         """Makes the migrations in the foreground."""
+        start = time.monotonic()
         while self.done < self._count and not self._abandoned:
             if self._rings:
                 self._lab.wait_for_ring_traffic()
             self._round()
+            time.sleep(max(start + self.done * self._interval - time.monotonic(), 0))
         if self._rings and not self._abandoned:
             self._lab.wait_for_ring_traffic()
 
