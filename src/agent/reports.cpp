@@ -39,6 +39,8 @@ const char* text_of(Reason reason) {
       return "operator's switch";
     case Reason::kUnverified:
       return "address not registered to the VM, or offer not confirmed";
+    case Reason::kSpliced:
+      return "spliced in bulk";
   }
   return "unknown";
 }

@@ -1,6 +1,7 @@
 // The scenarios that time socket calls, with the asker at both ends or with iperf3.
 #include <fmt/format.h>
 
+#include "base/files.hpp"
 #include "bench/neighbours.hpp"
 #include "bench/pair.hpp"
 #include "bench/scenario.hpp"
@@ -60,12 +61,33 @@ Cases ping_pong(const Settings& settings) {
   return cases;
 }
 
-Case iperf_case(std::string name, const Words& options, Seconds window) {
+constexpr lab::Vm kProxyVm{2};
+constexpr const char* kProxyConfig = R"(listen stream
+  mode tcp
+  option splice-request
+  timeout connect 60s
+  timeout client 60s
+  timeout server 60s
+  bind :{0}
+  server only {1}:{0}
+)";
+
+std::unique_ptr<Process> serve_proxy(const Rig& rig, const Words& options) {
+  const std::string config = rig.folder() / "haproxy.cfg";
+  base::replace_file(config, fmt::format(kProxyConfig, kServerPort, kServerVm.ipv4()));
+  return rig.serve(kProxyVm, kServerPort, Words{"/usr/sbin/haproxy", "-db", "-f", config} + options);
+}
+
+// With `proxy_options`, through HAProxy in a third VM.
+Case iperf_case(std::string name, const Words& options, Seconds window,
+                const std::optional<Words>& proxy_options = {}) {
   const auto trial = [=](Rig& rig, uint64_t) {
     const Words iperf{"iperf3", "--port", std::to_string(kServerPort), "--json"};
     const auto server = rig.serve(kServerVm, kServerPort, iperf + Words{"--server", "--one-off", "-4"});
+    const auto proxy = proxy_options ? serve_proxy(rig, *proxy_options) : nullptr;
     Meter meter(rig);
-    const Words client{"--client", kServerVm.ipv4(), "--time", fmt::format("{}", std::ceil(window.count()))};
+    const Words client{"--client", (proxy ? kProxyVm : kServerVm).ipv4(), "--time",
+                       fmt::format("{}", std::ceil(window.count()))};
     const std::string output = rig.start(kClientVm, iperf + client + options)->finish(window + kStartAndEnd);
     meter.stop();
     const nlohmann::json received = nlohmann::json::parse(output).at("end").at("sum_received");
@@ -73,6 +95,7 @@ Case iperf_case(std::string name, const Words& options, Seconds window) {
     figures.update(meter.figures({}));
     return Rows{{"", figures}};
   };
+  if (proxy_options) return {std::move(name), {.vms = 3}, {Path::kTcp, Path::kNearwire}, trial};
   return {std::move(name), {}, {Path::kTcp, Path::kNearwire, Path::kSockmap}, trial};
 }
 
@@ -84,6 +107,8 @@ Cases stream(const Settings& settings) {
               with(echo_case("checked stream", one_way, window), {Path::kSockmap, Path::kBare})};
   one_way.io = "sendfile";
   cases.push_back(with(echo_case("checked stream with sendfile", one_way, window), {Path::kSockmap}));
+  cases.push_back(iperf_case("through HAProxy, splicing", {}, window, Words{}));
+  cases.push_back(iperf_case("through HAProxy, copying", {}, window, Words{"-dS"}));
   return cases;
 }
 
@@ -124,7 +149,7 @@ Cases sweep(const Settings& settings) {
 std::vector<Scenario> socket_scenarios() {
   return {
       {"pingpong", "64 B each way by blocking calls, poll and epoll, and with CPU scarce", ping_pong},
-      {"stream", "One bulk stream, by write and by sendfile", stream},
+      {"stream", "One bulk stream, by write and by sendfile, and through a proxy", stream},
       {"sweep", "Each socket interface, by size, threads and connections", sweep},
   };
 }

@@ -253,6 +253,8 @@ void bar_from_rings(Socket& socket, Reason reason) {
 Reason reason_for_tcp(const Socket& socket) {
   if (socket.slot.load() != nullptr) return Reason::kNone;
   if (socket.offering.barrier != Reason::kNone) return socket.offering.barrier;
+  if (socket.offering.splicing.until != 0 && rough_now() < socket.offering.splicing.until)
+    return Reason::kSpliced;
   return is_offered(socket) ? Reason::kOffered : Reason::kLittleTraffic;
 }
 

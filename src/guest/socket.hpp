@@ -92,6 +92,11 @@ struct alignas(64) Socket : File {
     bool inherited;
     bool awaited;          // NEARWIRE_EAGER has waited for its slot
     wire::Reason barrier;  // if not kNone, why it stays on TCP for good
+    struct {
+      uint64_t bytes;  // spliced from it in large pieces, less an allowance for each time that it has sent
+      uint64_t sent;   // a count that changes when it sends, as last seen
+      int64_t until;   // it keeps off rings
+    } splicing;
   } offering;
 
   bool polled_for_room;

@@ -7,8 +7,11 @@
 
 #include <algorithm>
 #include <climits>
+#include <utility>
 
+#include "guest/attachment.hpp"
 #include "guest/offers.hpp"
+#include "guest/session.hpp"
 #include "guest/transfer.hpp"
 #include "guest/waiting.hpp"
 
@@ -172,6 +175,26 @@ class Pipe final : public Transfer {
   bool receiving_;
 };
 
+// TCP hands a pipe the pages that it has. A ring's bytes must be copied to fresh ones, which costs more than
+// TCP does. So a stream that is spliced in bulk keeps off rings for as long as that lasts. Exchanges of
+// smaller messages stay, as they gain more by waking nobody.
+void leave_bulk_to_kernel(Socket& socket, long moved) {
+  constexpr long kLargeSplice = 16 << 10;
+  constexpr uint64_t kBulk = 2 << 20;
+  constexpr uint64_t kLargestReply = 256 << 10;
+  constexpr int64_t kStayAway = 200 * kMillisecond;
+  if (moved < kLargeSplice) return;
+  auto& run = socket.offering.splicing;  // threads may lose each other's counts, which does no harm
+  const uint64_t sent = record_of(socket).ring_sent.load() + socket.out.tcp.bytes;
+  if (std::exchange(run.sent, sent) != sent) run.bytes -= std::min(run.bytes, kLargestReply);
+  run.bytes = std::min(run.bytes + moved, kBulk);
+  if (run.bytes < kBulk || (socket.slot.load() == nullptr && rough_now() < run.until - kStayAway / 2)) return;
+  const Locked locked(process_lock);
+  detach(socket);
+  socket.offering.not_before = run.until = rough_now() + kStayAway;
+  fill_record(socket);
+}
+
 }  // namespace
 
 long send_file(Socket& socket, const Call& call) {
@@ -197,7 +220,9 @@ long splice_from_socket(Socket& socket, const Call& call) {
   const bool has_offset = spliced ? call.arg[1] != 0 || call.arg[3] != 0 : call.arg[2] != 0;
   if (has_offset || !pipe.inspect()) return kPass;
   if (const long result = pipe.await(); result != 0) return result;
-  return receive(socket, pipe);
+  const long result = receive(socket, pipe);
+  leave_bulk_to_kernel(socket, result);
+  return result;
 }
 
 }  // namespace nearwire::guest

@@ -29,6 +29,7 @@ enum class Reason : uint32_t {
   kBudget,          // no memory or channel to spare
   kPolicy,          // an operator's switch
   kUnverified,      // the agent could not confirm the offer
+  kSpliced,         // the program splices bulk from it, which TCP does without a copy
 };
 
 // One TCP socket of the process.

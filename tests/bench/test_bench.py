@@ -71,6 +71,12 @@ def test_pair_scenario_runs_on_rings(scenario):
         assert row["nearwire"]["ring_percent"] > 50
 
 
+def test_a_splicing_proxy_has_one_leg_on_rings_and_a_copying_one_both():
+    splicing, copying = rows("stream", "--only", "HAProxy", *BRIEF, "--paths", "nearwire")
+    assert 40 < splicing["nearwire"]["ring_percent"] < 60
+    assert copying["nearwire"]["ring_percent"] > 90
+
+
 def test_the_asker_notices_a_wrong_answer():
     with socket.create_server(("127.0.0.1", 0)) as listener:
         argv = [BUILD / "lib/nearwire/asker", "--address=127.0.0.1", f"--port={listener.getsockname()[1]}"]

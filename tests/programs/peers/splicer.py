@@ -1,0 +1,41 @@
+"""splicer.py splice|write ADDRESS PORT: each line of input makes the writer send bulk or small messages.
+
+The other end takes all by splice, checks it, and acknowledges each message.
+"""
+
+import os
+import random
+import socket
+import struct
+import sys
+
+role, address, port = sys.argv[1:]
+content = random.Random(1)
+
+if role == "write":
+    connection = socket.create_connection((address, int(port)))
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    for line in sys.stdin:
+        count, size = map(int, line.split())
+        for _ in range(count):
+            connection.sendall(struct.pack("I", size) + content.randbytes(size))
+            assert connection.recv(1) == b"+"
+        print("done", flush=True)
+    sys.exit()
+
+connection, _ = socket.create_server((address, int(port))).accept()
+pipe_out, pipe_in = os.pipe()
+
+
+def take(size):
+    taken = bytearray()
+    while len(taken) < size and (moved := os.splice(connection.fileno(), pipe_in, size - len(taken))):
+        taken += os.read(pipe_out, moved)
+    return taken
+
+
+while head := take(4):
+    (size,) = struct.unpack("I", head)
+    message = take(size)
+    connection.sendall(b"+")
+    assert message == content.randbytes(size)

@@ -1,0 +1,41 @@
+"""Which path bulk takes."""
+
+import random
+import time
+from subprocess import PIPE
+
+import pytest
+from harness import PYTHON
+from ordeal import CLIENT, PEERS, PORT, SERVER
+
+
+@pytest.mark.parametrize("call", ["write", "writev", "sendfile"])
+def test_a_long_write_moves_up_before_it_returns(lab, folder, call):
+    (folder / "original").write_bytes(random.randbytes(200_000_000))
+    peer, where = (PYTHON, PEERS / "long_write.py"), (lab.addr(SERVER), PORT, folder / "original")
+    receiver = lab.serve(SERVER, PORT, *peer, "receive", *where)
+    with lab.on_rings(share=0.5):
+        lab.run(CLIENT, *peer, call, *where)
+        receiver.finish()
+
+
+def test_spliced_bulk_takes_tcp_and_messages_return_to_rings(lab):
+    peer, where = (PYTHON, PEERS / "splicer.py"), (lab.addr(SERVER), PORT)
+    splicer = lab.serve(SERVER, PORT, *peer, "splice", *where)
+    writer = lab.start(CLIENT, *peer, "write", *where, stdin=PIPE, stdout=PIPE)
+
+    def send(count, size):
+        print(count, size, file=writer.stdin, flush=True)
+        assert writer.stdout.readline(), splicer.output()
+
+    for _ in range(2):
+        send(2000, 100)
+        with lab.on_rings():
+            send(300, 100_000)
+        before = lab.totals()["tcp_bytes"]
+        send(1, 50_000_000)
+        assert lab.totals()["tcp_bytes"] - before > 40_000_000
+        assert "spliced in bulk" in lab.cli("ss").stdout
+        time.sleep(0.5)
+    writer.stdin.close()
+    splicer.finish()
