@@ -193,9 +193,13 @@ void open_outgoing(Socket& socket) {
   if (tcp.known) socket.out.ring.publish_sent(tcp.bytes + socket.out.tcp_under_way);
 }
 
-void load_options(Socket& socket) {
+void load_read_options(Socket& socket) {
   socket.nonblocking = (sys(SYS_fcntl, socket.descriptor, F_GETFL) & O_NONBLOCK) != 0;
   socket.receive_timeout = timeout_option(socket.descriptor, SO_RCVTIMEO);
+}
+
+void load_options(Socket& socket) {
+  load_read_options(socket);
   socket.send_timeout = timeout_option(socket.descriptor, SO_SNDTIMEO);
   // A program that sizes its send buffer is asking for back-pressure.
   constexpr int kSendBufferLocked = 1;

@@ -11,6 +11,7 @@ void open_outgoing(Socket& socket);  // lets the reader know how much is on TCP
 
 // Reads the options that rings honour from the kernel.
 void load_options(Socket& socket);
+void load_read_options(Socket& socket);  // those of them that bear on a read or an accept
 
 // True if the slot is of no more use. With either lock, and a slot.
 bool slot_is_spent(Socket& socket);

@@ -10,6 +10,7 @@
 #include "guest/buffers.hpp"
 #include "guest/epoll.hpp"
 #include "guest/epoll_sharing.hpp"
+#include "guest/fault_signals.hpp"
 #include "guest/files.hpp"
 #include "guest/listening.hpp"
 #include "guest/options.hpp"
@@ -102,7 +103,11 @@ long inside(const Call& call, Handle&& handle) {
     enter(thread);
     thread.wait_mask = nullptr;
     attend();
-    const long result = handle();
+    long result = 0;
+    {
+      const CatchingFaults catching(thread);
+      result = handle();
+    }
     leave(thread);
     if (result == kPass) return front::block(call);
     if (result != kRestart || thread.depth > 0) return result;
@@ -208,17 +213,17 @@ long file_control(const Call& call) {
 }
 
 long accept_connection(const Call& call) {
-  const bool waits = may_have_channels() && is_a(Kind::kSocket, call.arg[0]);
-  const long result = waits ? on_socket(call, await_connection) : 0;
-  return result != 0 ? result : accept_socket(call);
+  return may_sleep_past_notices(socket_at(call.arg[0])) ? on_socket(call, accept_attentively)
+                                                        : accept_socket(call);
 }
 
 long submit_io(const Call& call) {
   for (long index = 0; index < call.arg[1]; ++index) {
     const iocb* request = nullptr;
     uint32_t descriptor = 0;
-    if (!copy(static_cast<void*>(&request), pointer<iocb*>(call.arg[2]) + index, sizeof(void*)) ||
-        !copy(&descriptor, &request->aio_fildes, sizeof descriptor)) {
+    if (!copy_from_outside(static_cast<void*>(&request), pointer<iocb*>(call.arg[2]) + index,
+                           sizeof(void*)) ||
+        !copy_from_outside(&descriptor, &request->aio_fildes, sizeof descriptor)) {
       break;
     }
     keep_on_tcp(static_cast<int>(descriptor), Reason::kRawSystemCalls);

@@ -12,6 +12,7 @@
 #include "guest/epoll_bells.hpp"
 #include "guest/epoll_origin.hpp"
 #include "guest/epoll_sharing.hpp"
+#include "guest/fault_signals.hpp"
 #include "guest/hand_back.hpp"
 #include "guest/offers.hpp"
 #include "guest/session.hpp"
@@ -80,10 +81,13 @@ void release_locked(File& file) {
   if (kind == Kind::kSocket) sockets.give_back(static_cast<Socket&>(file));
 }
 
-// A thread asleep in the kernel keeps its file open. One that waits for a ring needs a descriptor to do that.
+// A thread asleep in the kernel keeps its file open. One that waits for a ring, or in accept_attentively,
+// needs a descriptor to do that.
 bool is_awaited(File& file) {
   if (file.users.load() == 1) return false;
-  return file.kind == Kind::kEpoll || static_cast<Socket&>(file).slot.load() != nullptr;
+  if (file.kind == Kind::kEpoll) return true;
+  const auto& socket = static_cast<Socket&>(file);
+  return socket.listening || socket.slot.load() != nullptr;
 }
 
 // With process_lock. Before the descriptor is closed, or, if `is_open` is false, on finding that it was.
@@ -293,7 +297,7 @@ long open_epoll_set(const Call& call) {
 long connect_socket(const Call& call) {
   sa_family_t family = AF_INET;
   if (static_cast<int>(call.arg[2]) >= static_cast<int>(sizeof family) &&
-      copy(&family, pointer<void>(call.arg[1]), sizeof family) && family == AF_UNSPEC) {
+      copy_from_outside(&family, pointer<void>(call.arg[1]), sizeof family) && family == AF_UNSPEC) {
     const Inside inside;
     const Locked locked(process_lock);
     if (Socket* socket = socket_at(call.arg[0])) disconnect(*socket);

@@ -47,6 +47,12 @@ void expect_in_spawn(int descriptor);
 void before_exec();
 void after_failed_exec();
 
+// Before rt_sigprocmask, with its first two arguments.
+void before_mask_change(int how, const void* signals);
+// Before a new thread is made with no such call. The functions for children and exec above see to it
+// themselves.
+void before_mask_is_inherited();
+
 // The socket is about to reach code that cannot see rings. Its unread bytes go back to the kernel.
 void keep_on_tcp(int descriptor, wire::Reason reason);
 // The same, and the guest forgets the descriptor, because that code may also close it.

@@ -1,8 +1,8 @@
 #include "guest/listening.hpp"
 
-#include <fcntl.h>
-#include <sys/time.h>
-
+#include "guest/attachment.hpp"
+#include "guest/files.hpp"
+#include "guest/offers.hpp"
 #include "guest/session.hpp"
 #include "guest/waiting.hpp"
 
@@ -11,32 +11,38 @@ namespace {
 
 constexpr int64_t kNoticeInterval = kSecond;
 
-bool waits_for_ever(int listener) {
-  timeval timeout{};
-  return (sys(SYS_fcntl, listener, F_GETFL) & O_NONBLOCK) == 0 &&
-         get_option(listener, SOL_SOCKET, SO_RCVTIMEO, timeout) && timeout.tv_sec == 0 &&
-         timeout.tv_usec == 0;
+bool waits_for_ever(Socket& listener) {
+  if (may_be_shared(listener)) {
+    const BothLocked locked(listener);
+    load_read_options(listener);
+  }
+  return !listener.nonblocking && listener.receive_timeout == Deadline::kNever;
 }
 
 }  // namespace
 
 long listen_on(Socket& socket, const Call& call) {
   const long result = make(call);
-  const Locked locked(process_lock);
+  const Locked process(process_lock);
+  const BothLocked locked(socket);
+  if (result == 0) load_read_options(socket);
   socket.listening |= result == 0;
   fill_record(socket);
   return result;
 }
 
-long await_connection(Socket& listener, const Call& call) {
-  const int descriptor = static_cast<int>(call.arg[0]);
-  if (!listener.listening || !may_have_channels() || !waits_for_ever(descriptor)) return 0;
-  for (bool ready = false; !ready && may_have_channels(); attend()) {
-    ready = sleep_in_kernel(descriptor, POLLIN, kNoticeInterval);
+long accept_attentively(Socket& listener, const Call& call) {
+  const int given = static_cast<int>(call.arg[0]);
+  for (bool ready = !waits_for_ever(listener); !ready && may_have_channels(); attend()) {
+    ready = sleep_in_kernel(descriptor_for(listener, given), POLLIN, kNoticeInterval);
     if (signal_is_held()) return interrupted(Deadline(Deadline::kNever));
-    if (file_at(descriptor) != &listener) return -EBADF;  // closed by another thread, and perhaps reused
   }
-  return 0;
+  // As in the kernel, the call outlives another thread's close.
+  for (Call own = call;;) {
+    own.arg[0] = descriptor_for(listener, given);
+    const long result = accept_socket(own);
+    if (result != -EBADF || own.arg[0] == descriptor_for(listener, given)) return result;
+  }
 }
 
 }  // namespace nearwire::guest

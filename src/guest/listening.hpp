@@ -10,13 +10,17 @@ inline bool may_have_channels() {
   return !live_mappings.empty() || *channel::single_threaded == 0;
 }
 
+// A stale `nonblocking` costs only notices, so an event loop's accept needs no other system call.
+inline bool may_sleep_past_notices(const Socket* listener) {
+  return listener != nullptr && listener->listening && !listener->nonblocking && may_have_channels();
+}
+
 // Inside the guest, with no lock held.
 
 long listen_on(Socket& socket, const Call& call);
 
-// Before an accept. A thread asleep there reads no notices, so its process would keep sealed channels mapped
-// for good. While there may be channels, this waits for the connection instead. Returns 0, or the call's
-// result.
-long await_connection(Socket& listener, const Call& call);
+// A thread asleep in accept reads no notices, so its process would keep sealed channels mapped for good.
+// While there may be channels, this waits for the connection first.
+long accept_attentively(Socket& listener, const Call& call);
 
 }  // namespace nearwire::guest

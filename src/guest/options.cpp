@@ -66,7 +66,7 @@ void load_queue_reporting(Socket& socket) {
 long change_and_reload(Socket& socket, const Call& call) {
   const BothLocked locked(socket);
   const long result = make(call);
-  if (socket.slot.load() != nullptr) load_options(socket);
+  if (socket.slot.load() != nullptr || socket.listening) load_options(socket);
   return result;
 }
 

@@ -147,6 +147,7 @@ void start(char** environment) {
 void before_child(Child child) {
   Thread& thread = front::this_thread();
   if (in_vfork_child(thread)) return;
+  before_mask_is_inherited();
   thread.starting_child = is_active();
   if (child == Child::kVfork && process_barrier() != Reason::kSeccomp)
     thread.vfork_parent = static_cast<int>(sys(SYS_getpid));
@@ -210,6 +211,7 @@ void expect_in_spawn(int descriptor) {
 }
 
 void before_exec() {
+  before_mask_is_inherited();
   if (!is_active()) return;
   const Inside inside;
   const Locked locked(process_lock);
@@ -259,6 +261,7 @@ void keep_process_on_tcp(Reason reason) {
     if (is_a(File::Kind::kEpoll, descriptor)) prepare_to_pass(descriptor);
   }
   if (reason != Reason::kSeccomp) return;
+  before_mask_is_inherited();
   // A filter may kill the process for any system call that the program would not have made itself.
   for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) forget_descriptor(descriptor);
   const Locked locked(process_lock);

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "guest/fault_signals.hpp"
 #include "guest/lock.hpp"
 
 extern "C" {
@@ -21,10 +22,6 @@ constexpr size_t kMaskBytes = sizeof(uint64_t);
 Lock lock;
 Atomic<bool> taken_over;
 SignalAction actions[kSignals + 1];  // as the program set them, for the signals whose handler is on_signal
-
-uint64_t bit(int signal) {
-  return uint64_t{1} << (signal - 1);
-}
 
 bool is_handler(const void* handler) {
   return word(handler) != word(SIG_DFL) && word(handler) != word(SIG_IGN);
@@ -45,18 +42,27 @@ bool caused_by_instruction(int signal, const siginfo_t& info) {
 }
 
 void queue_again(int signal, siginfo_t* info) {
-  const uint64_t mask = bit(signal);
+  const uint64_t mask = signal_bit(signal);
   sys(SYS_rt_sigprocmask, SIG_BLOCK, &mask, nullptr, kMaskBytes);
   sys(SYS_rt_tgsigqueueinfo, sys(SYS_getpid), sys(SYS_gettid), signal, info);
+}
+
+// For a signal that came only because the guest had unblocked it. Any thread may take one that was sent to
+// the process, and only the first thread may vouch for its sender.
+void leave_pending(Thread& thread, int signal, siginfo_t* info, ucontext_t& context) {
+  restore_fault_signals(thread, context);
+  if (info->si_code == SI_TKILL) return queue_again(signal, info);
+  const long process = sys(SYS_getpid);
+  if (sys(SYS_rt_sigqueueinfo, process, signal, info) != 0) sys(SYS_kill, process, signal);
 }
 
 void hold(Thread& thread, int signal, siginfo_t* info, ucontext_t& context) {
   queue_again(signal, info);
   auto& blocked = context.uc_sigmask.__val[0];
   // One instruction each, because another signal may interrupt this handler.
-  __atomic_fetch_or(&thread.to_unblock, bit(signal) & ~blocked, __ATOMIC_RELAXED);
-  __atomic_fetch_or(&thread.held, bit(signal), __ATOMIC_RELAXED);
-  blocked |= bit(signal);
+  __atomic_fetch_or(&thread.to_unblock, signal_bit(signal) & ~blocked, __ATOMIC_RELAXED);
+  __atomic_fetch_or(&thread.held, signal_bit(signal), __ATOMIC_RELAXED);
+  blocked |= signal_bit(signal);
   if ((actions[signal].flags & SA_RESTART) == 0) thread.must_not_restart = true;
   greg_t& next = context.uc_mcontext.gregs[REG_RIP];
   if (next >= word(nearwire_interruptible_begin) && next < word(nearwire_interruptible_end)) {
@@ -93,17 +99,20 @@ void on_signal(int signal, siginfo_t* info, void* raw_context) {
     next = word(nearwire_copy_failed);
     return;
   }
+  Thread& thread = front::this_thread();
+  if (is_opened_by_guest(thread, signal, context))
+    return faulted ? act_by_default(signal, info, true) : leave_pending(thread, signal, info, context);
   void* handler = __atomic_load_n(&actions[signal].handler, __ATOMIC_RELAXED);
   if (!is_handler(handler)) {
     if (faulted || handler == nullptr) act_by_default(signal, info, faulted);
     return;
   }
-  Thread& thread = front::this_thread();
   if (thread.depth > 0 && !faulted) return hold(thread, signal, info, context);
   if ((actions[signal].flags & SA_RESETHAND) != 0) {
     actions[signal].handler = nullptr;
     install(signal, actions[signal]);
   }
+  restore_fault_signals(thread, context);
   front::run_handler(reinterpret_cast<front::Handler>(handler), signal, info, raw_context);
 }
 
@@ -111,7 +120,7 @@ void on_signal(int signal, siginfo_t* info, void* raw_context) {
 class LockedWithoutSignals {
  public:
   LockedWithoutSignals() {
-    const uint64_t all = ~(bit(SIGSEGV) | bit(SIGBUS) | bit(SIGSYS));
+    const uint64_t all = ~(signal_bit(SIGSEGV) | signal_bit(SIGBUS) | signal_bit(SIGSYS));
     if (blocks_) sys(SYS_rt_sigprocmask, SIG_BLOCK, &all, &previous_, kMaskBytes);
     enter(front::this_thread());
     lock.lock();
@@ -203,6 +212,7 @@ void abandon_call() {
     thread.cleanups = cleanup->outer;
     cleanup->run(*cleanup);
   }
+  restore_fault_signals(thread);
   thread.depth = 0;
   deliver_held_signals(thread);
 }

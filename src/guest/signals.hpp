@@ -30,7 +30,11 @@ struct SignalAction {
   uint64_t mask;
 };
 
-// To or from the program's memory. False if that is bad.
+constexpr uint64_t signal_bit(int signal) {
+  return uint64_t{1} << (signal - 1);
+}
+
+// To or from the program's memory. False if that is bad. See fault_signals.hpp.
 inline bool copy(void* to, const void* from, size_t count) {
   return nearwire_copy(to, from, count);
 }

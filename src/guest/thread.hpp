@@ -22,6 +22,20 @@ struct WaitHistory {
   bool peer_was_awake;       // at the last write
 };
 
+// Whether SIGSEGV and SIGBUS can reach the thread. See fault_signals.hpp.
+struct FaultSignals {
+  enum State : uint8_t {
+    kUnknown,
+    kOpenForOneCall,
+    kOpen,      // by the program's own mask
+    kKeptOpen,  // against it
+  };
+  volatile State state;
+  volatile bool handler_began;  // and may still be running
+  uint64_t programs_mask;       // when they were last opened
+  uint64_t interrupted_mask;    // what that handler returns to
+};
+
 // What the guest keeps for each thread. Front ends only provide the space.
 struct Thread {
   volatile uint32_t depth;         // above 0 inside the guest, where signals are held
@@ -31,6 +45,7 @@ struct Thread {
   volatile uint64_t held;          // signals held, a bit each
   volatile uint64_t to_unblock;    // those of them that the program had not blocked itself
   const void* wait_mask;           // the signal mask that the current call asked for, if any
+  FaultSignals faults;
   Cleanup* cleanups;
   uint32_t number;  // from 1, in order of first use
   WaitHistory waits;

@@ -1,4 +1,4 @@
-// Setting signal handlers.
+// Setting signal handlers and masks.
 #include <csignal>
 
 #include "guest/signals.hpp"
@@ -68,6 +68,27 @@ NEARWIRE_HOOK(sighandler_t, sigset, (int signal, sighandler_t handler)) {
 NEARWIRE_HOOK(int, siginterrupt, (int signal, int interrupts)) {
   const auto next = NEARWIRE_NEXT(siginterrupt);
   return through_libc(signal, [&] { return next(signal, interrupts); });
+}
+
+NEARWIRE_HOOK(int, sigprocmask, (int how, const sigset_t* signals, sigset_t* previous)) {
+  nearwire::guest::before_mask_change(how, signals);
+  return NEARWIRE_NEXT(sigprocmask)(how, signals, previous);
+}
+
+NEARWIRE_HOOK(int, pthread_sigmask, (int how, const sigset_t* signals, sigset_t* previous)) {
+  nearwire::guest::before_mask_change(how, signals);
+  return NEARWIRE_NEXT(pthread_sigmask)(how, signals, previous);
+}
+
+NEARWIRE_HOOK(int, pthread_create,
+              (pthread_t * thread, const pthread_attr_t* attributes, void* (*start)(void*), void* argument)) {
+  nearwire::guest::before_mask_is_inherited();
+  return NEARWIRE_NEXT(pthread_create)(thread, attributes, start, argument);
+}
+
+NEARWIRE_HOOK(int, thrd_create, (pthread_t * thread, int (*start)(void*), void* argument)) {
+  nearwire::guest::before_mask_is_inherited();
+  return NEARWIRE_NEXT(thrd_create)(thread, start, argument);
 }
 
 NEARWIRE_ALIAS(__sigaction, sigaction);

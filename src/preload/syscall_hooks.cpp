@@ -50,6 +50,7 @@ NEARWIRE_HOOK(long, syscall, (long number, long a, long b, long c, long d, long 
   if (number == SYS_execve || number == SYS_execveat) {
     return nearwire::preload::with_errno(nearwire::raw::dispatch_exec(call));
   }
+  if (number == SYS_rt_sigprocmask) guest::before_mask_change(static_cast<int>(a), guest::pointer<void>(b));
   if (!guest::concerns(call)) return NEARWIRE_NEXT(syscall)(number, a, b, c, d, e, f);
   if (is_libuv_epoll_ring(call) && is_in_libuv(__builtin_return_address(0)))
     return nearwire::preload::with_errno(-ENOSYS);

@@ -106,6 +106,11 @@ extern "C" void nearwire_handle(Frame& frame) {
   if (creates_child(call.number)) return commit(frame, [&] { create_child(frame); });
   if (maps_code(call) && !sandboxed()) return commit(frame, [&] { frame.finish(map_code(call)); });
   if (takes_path(call.number)) return take_path(frame);
+  if (call.number == SYS_rt_sigprocmask) {
+    commit(frame, [&] {
+      guest::before_mask_change(static_cast<int>(call.arg[0]), guest::pointer<void>(call.arg[1]));
+    });
+  }
   if (!guest::concerns(call)) return frame.pass();
   if (frame.was_in_place != 0 && is_wait(call.number)) return wait_in_guest(frame);
   commit(frame, [&] { frame.finish(guest::dispatch(call)); });
@@ -114,7 +119,7 @@ extern "C" void nearwire_handle(Frame& frame) {
 void choose_system_calls() {
   for (long number = 0; number < SYSTEM_CALLS; ++number) {
     if (guest::intercepts(number) || creates_child(number) || takes_path(number) || number == SYS_mmap ||
-        number == SYS_exit) {
+        number == SYS_exit || number == SYS_rt_sigprocmask) {
       nearwire_wanted[number / 32] |= 1U << (number % 32);
     }
   }

@@ -221,6 +221,37 @@ CASE(Listening, ShutdownWakesAccept) {
   EXPECT_GIVES(connect_to(new_socket(), listener), 0);
 }
 
+CASE(Listening, AcceptOutlivesAnotherThreadsClose) {
+  const int listener = new_listener();
+  const int client = new_socket();
+  sockaddr_storage address{};
+  socklen_t size = sizeof address;
+  must(getsockname(listener, reinterpret_cast<sockaddr*>(&address), &size), "getsockname");
+  const auto connect_again = [&](int socket) {
+    return connect(socket, reinterpret_cast<sockaddr*>(&address), size);
+  };
+  const auto close_and_connect = [&] {
+    EXPECT_EQ(close(listener), 0);
+    EXPECT_EQ(connect_again(client), 0);
+  };
+  const int accepted =
+      must(meanwhile([&] { return accept(listener, nullptr, nullptr); }, close_and_connect), "accept");
+  warm_up(client, accepted);
+  EXPECT_GIVES(connect_again(new_socket()), -ECONNREFUSED);
+}
+
+CASE(Listening, AcceptHeedsEachChangeOfBlocking) {
+  const int listener = new_listener();
+  EXPECT_EQ(exit_status(in_child([&] { set_nonblocking(listener); })), 0);
+  EXPECT_GIVES(accept(listener, nullptr, nullptr), -EAGAIN);
+  const int own = new_listener();
+  set_option(own, SO_RCVTIMEO, timeval{0, 1000});
+  EXPECT_GIVES(accept(own, nullptr, nullptr), -EAGAIN);
+  set_option(own, SO_RCVTIMEO, timeval{});
+  set_nonblocking(own);
+  EXPECT_GIVES(accept(own, nullptr, nullptr), -EAGAIN);
+}
+
 HEAVY_CASE(Listening, AcceptOutlastsSeconds) {
   const int listener = new_listener();
   const auto connect_late = [&] {

@@ -7,20 +7,6 @@
 namespace nearwire::differential {
 namespace {
 
-// The guest learns of a bad buffer from SIGSEGV.
-CASE(KnownDifference, BadBufferInAThreadThatBlocksEverySignal) {
-  put(a, "hello");
-  sigset_t all;
-  sigset_t seen;
-  sigfillset(&all);
-  sigdelset(&all, SIGALRM);  // the harness's
-  pthread_sigmask(SIG_SETMASK, &all, nullptr);
-  EXPECT_GIVES(read(b, edge_of_memory(), 5), -EFAULT);
-  pthread_sigmask(SIG_SETMASK, nullptr, &seen);
-  EXPECT_EQ(sigismember(&seen, SIGSEGV), 1);
-  EXPECT_TAKES(b, "hello");
-}
-
 // The option needs a hand-back, and rebuilding the kernel's socket wakes whatever watches it.
 CASE(KnownDifference, LowWaterMarkAboveTheUnreadBytesRaisesNoEdge) {
   const int epoll = epoll_create1(0);
