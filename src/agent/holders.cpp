@@ -8,12 +8,12 @@
 #include <sys/un.h>
 
 #include <cstring>
-#include <limits>
 #include <map>
 #include <set>
 #include <unordered_set>
 
 #include "agent/process.hpp"
+#include "agent/residents.hpp"
 #include "wire/messages.hpp"
 
 namespace nearwire::agent {
@@ -48,49 +48,6 @@ bool has_io_uring(const Process& process, bool among_descriptors) {
   if (among_descriptors) process.each_descriptor([&](int, std::string_view link) { found |= link == kRing; });
   return found;
 }
-
-// They hold no descriptors, and are most of an idle machine's processes. None show in a PID namespace.
-std::set<pid_t> kernel_threads() {
-  const Process maker(2);
-  if (maker.read("status").find("\nKthread:\t1") == std::string::npos) return {};
-  const std::vector<pid_t> threads = maker.children();
-  return {threads.begin(), threads.end()};
-}
-
-// The processes of one network namespace. The whole machine is listed once, and after that only the ids that
-// have been given out since.
-class Residents {
- public:
-  explicit Residents(ino_t netns) : netns_(netns) {}
-
-  [[nodiscard]] const std::set<pid_t>& tasks() const { return tasks_; }
-
-  // True if it met a task that may since have had a child in the namespace.
-  bool update() {
-    const pid_t before = std::exchange(newest_, newest_task());
-    bool met = false;
-    if (newest_ < before) {
-      const std::set<pid_t> skipped = kernel_threads();
-      for (const pid_t pid : all_processes()) met |= !skipped.contains(pid) && consider(pid);
-    } else {
-      for (pid_t task = before + 1; task <= newest_; ++task) met |= consider(task);
-    }
-    return met;
-  }
-
- private:
-  bool consider(pid_t task) {
-    const auto located = locate(task);
-    if (!located) return true;
-    if (located->netns != netns_) return false;
-    if (const auto process = locate(Process(located->task).thread_group())) tasks_.insert(process->task);
-    return true;
-  }
-
-  ino_t netns_;
-  pid_t newest_ = std::numeric_limits<pid_t>::max();
-  std::set<pid_t> tasks_;
-};
 
 // Counts the descriptors of some sockets, named as in /proc/PID/fd.
 class Walk {

@@ -20,16 +20,15 @@ base::Descriptor open_at(int folder, const std::string& name, int flags = O_RDON
   return base::Descriptor(openat(folder, name.c_str(), flags | O_CLOEXEC));
 }
 
-// The entries of a folder whose names are numbers.
-std::vector<int> numbers_in(const base::Descriptor& folder) {
-  std::vector<int> numbers;
+std::vector<Numbered> numbers_in(const base::Descriptor& folder) {
+  std::vector<Numbered> numbers;
   alignas(dirent64) std::array<char, 16384> buffer;
   for (ssize_t size = 0; (size = getdents64(folder.get(), buffer.data(), buffer.size())) > 0;) {
     for (ssize_t offset = 0; offset < size;) {
       const auto* entry = reinterpret_cast<const dirent64*>(buffer.data() + offset);
       const std::string_view name = entry->d_name;
       if (int number = 0; std::from_chars(name.begin(), name.end(), number).ec == std::errc{}) {
-        numbers.push_back(number);
+        numbers.push_back({number, entry->d_ino});
       }
       offset += entry->d_reclen;
     }
@@ -47,7 +46,7 @@ std::optional<Located> locate_task(pid_t task) {
 
 }  // namespace
 
-std::vector<pid_t> all_processes() {
+std::vector<Numbered> all_processes() {
   return numbers_in(open_at(AT_FDCWD, "/proc"));
 }
 
@@ -58,7 +57,7 @@ pid_t newest_task() {
 
 std::optional<Located> locate(pid_t pid) {
   if (const auto located = locate_task(pid)) return located;
-  for (const pid_t task : numbers_in(open_at(AT_FDCWD, fmt::format("/proc/{}/task", pid)))) {
+  for (const auto& [task, inode] : numbers_in(open_at(AT_FDCWD, fmt::format("/proc/{}/task", pid)))) {
     if (const auto located = locate_task(task)) return located;
   }
   return std::nullopt;
@@ -66,7 +65,7 @@ std::optional<Located> locate(pid_t pid) {
 
 std::vector<Located> live_processes() {
   std::vector<Located> all;
-  for (const pid_t pid : all_processes()) {
+  for (const auto& [pid, inode] : all_processes()) {
     if (const auto located = locate(pid)) all.push_back(*located);
   }
   return all;
@@ -104,7 +103,7 @@ std::optional<Process::Socket> Process::socket_at(int descriptor) const {
 void Process::each_descriptor(const std::function<void(int, std::string_view)>& visit) const {
   const base::Descriptor table = open_at(folder_.get(), "fd");
   std::array<char, 64> link;
-  for (const int descriptor : numbers_in(table)) {
+  for (const auto& [descriptor, inode] : numbers_in(table)) {
     const ssize_t size =
         readlinkat(table.get(), std::to_string(descriptor).c_str(), link.data(), link.size());
     if (size > 0) visit(descriptor, {link.data(), static_cast<size_t>(size)});
@@ -120,7 +119,7 @@ pid_t Process::status_field(const char* name) const {
 
 std::vector<pid_t> Process::children() const {
   std::vector<pid_t> children;
-  for (const pid_t task : numbers_in(open_at(folder_.get(), "task"))) {
+  for (const auto& [task, inode] : numbers_in(open_at(folder_.get(), "task"))) {
     std::istringstream list(read(fmt::format("task/{}/children", task)));
     for (pid_t child = 0; list >> child;) children.push_back(child);
   }

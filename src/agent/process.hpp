@@ -15,7 +15,12 @@
 
 namespace nearwire::agent {
 
-std::vector<pid_t> all_processes();
+// An entry of a folder in /proc whose name is a number.
+struct Numbered {
+  int number;
+  ino_t inode;
+};
+std::vector<Numbered> all_processes();
 // The id of the newest process or thread. Ids rise until they wrap around.
 pid_t newest_task();
 

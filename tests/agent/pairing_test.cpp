@@ -4,6 +4,8 @@
 
 #include <csignal>
 
+#include "agent/residents.hpp"
+#include "agent/vm.hpp"
 #include "two_guests.hpp"
 
 namespace nearwire::test {
@@ -159,6 +161,29 @@ TEST_F(Pairing, ASocketIsSharedWhileItHopsFromOrphanToOrphan) {
     ASSERT_TRUE(attend_until(client, server, [&] { return client.has_answer(connection.client); }));
     ASSERT_EQ(client.refusals[connection.client.get()], Reason::kShared);
   }
+}
+
+TEST_F(Pairing, TheSearchForResidentsSkipsThoseSettledInOtherVmsAndFindsNewcomers) {
+  constexpr size_t kStrangers = 300;
+  const auto inode_of = [&](int vm) { return agent::Netns(host.spec(vm).netns).inode; };
+  std::vector<pid_t> children;
+  const auto start_in = [&](int vm) {
+    const base::NetnsVisit visit(host.netns(vm).get());
+    if (children.emplace_back(fork()) == 0) _exit(pause());
+  };
+  const auto search = [&](int vm) {
+    agent::Residents residents(inode_of(vm));
+    residents.update();
+    return residents;
+  };
+  while (children.size() < kStrangers) start_in(2);
+  const size_t at_first = search(1).tasks_asked();
+  EXPECT_TRUE(eventually([&] { return search(1).tasks_asked() + kStrangers / 2 < at_first; }));
+  start_in(1);
+  EXPECT_EQ(search(1).tasks(), std::set{children.back()});
+  EXPECT_EQ(search(2).tasks().size(), kStrangers);
+  for (const pid_t child : children) kill(child, SIGKILL);
+  for (const pid_t child : children) waitpid(child, nullptr, 0);
 }
 
 TEST_F(Pairing, ASocketIsSharedWhileItIsInFlight) {
