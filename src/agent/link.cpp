@@ -63,14 +63,19 @@ Link::Link(uint64_t id, const Ends& ends, int payer,
   }
 }
 
-size_t Link::reap() {
+// Guests write those cache lines, so reading them all for each connection would cost more than its pairing.
+bool Link::make_room() {
+  constexpr size_t kSlotsReadForEach = 16;
   size_t used = waiting_.size();
+  if (++unreaped_ * kSlotsReadForEach < leases_.size() && used + leases_.size() < channel::kSlots)
+    return true;
+  unreaped_ = 0;
   for (uint32_t slot = 0; slot < leases_.size(); ++slot) {
     bool& live = leases_[slot].live;
     live = live && !channel::slot_is_vacated(*memory_, slot);
     used += live ? 1 : 0;
   }
-  return used;
+  return used < channel::kSlots;
 }
 
 void Link::admit(const Pair& pair) {

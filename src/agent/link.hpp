@@ -40,9 +40,9 @@ class Link {
   Pool& pool() { return pool_; }
   channel::Header& header() { return memory_->header; }
 
-  // Frees the slots that both ends have left, and returns how many are in use or promised.
-  size_t reap();
-  // Gives the pair a slot, at once or when both sides have mapped the channel. `reap` must have found room.
+  // Whether one more connection fits. Now and then it frees the slots that both ends have left.
+  bool make_room();
+  // Gives the pair a slot, at once or when both sides have mapped the channel. `make_room` must agree.
   void admit(const Pair& pair);
   void note_mapped(int side);
   // A guest has sealed a slot in which `side` has bytes unread.
@@ -83,6 +83,7 @@ class Link {
   std::array<bool, 2> mapped_{};
   std::vector<Pair> waiting_;
   std::vector<Lease> leases_;  // by slot. The lowest free slot is always the next given out
+  size_t unreaped_ = 0;        // connections admitted since slots were last freed
   uint32_t unused_ticks_ = 0;
   Clock::time_point probed_ = Clock::now();
 };

@@ -31,6 +31,10 @@ std::shared_ptr<const base::Descriptor> make_bell() {
   return bell;
 }
 
+std::pair<const Vm*, const Vm*> vms_of(const Link& link) {
+  return std::minmax({&link.vm(0), &link.vm(1)});
+}
+
 }  // namespace
 
 void refuse(Session& session, const wire::Offer& offer, Reason reason) {
@@ -72,9 +76,8 @@ Link* Links::link_with_room(const Link::Ends& ends) {
   const auto& one = links_of(ends[0].session);
   const auto& other = links_of(ends[1].session);
   const auto& links = one.size() < other.size() ? one : other;
-  const auto found = std::find_if(links.rbegin(), links.rend(), [&](Link* link) {
-    return link->ends() == ends && link->reap() < channel::kSlots;
-  });
+  const auto found = std::find_if(links.rbegin(), links.rend(),
+                                  [&](Link* link) { return link->ends() == ends && link->make_room(); });
   return found == links.rend() ? nullptr : *found;
 }
 
@@ -99,6 +102,7 @@ Link* Links::make_link(const Link::Ends& ends) try {
       links_.emplace(id, std::make_unique<Link>(id, ends, payer, bells, ledger_)).first->second.get();
   by_session_[ends[0].session].push_back(link);
   if (ends[1].session != ends[0].session) by_session_[ends[1].session].push_back(link);
+  by_vms_[vms_of(*link)].insert(link);
   tick_within(kTick);
   return link;
 } catch (const std::system_error& error) {
@@ -124,9 +128,8 @@ void Links::unread(Session& session, const wire::Unread& message) {
 }
 
 int64_t Links::bytes_between(const Link& link) const {
-  const auto vms = [](const Link& of) { return std::minmax({&of.vm(0), &of.vm(1)}); };
   int64_t bytes = 0;
-  for (const auto& [id, other] : links_) bytes += vms(*other) == vms(link) ? other->charged_bytes() : 0;
+  for (const Link* other : by_vms_.at(vms_of(link))) bytes += other->charged_bytes();
   return bytes;
 }
 
@@ -161,6 +164,9 @@ void Links::drop(Link& link, Reason refusal) {
     std::erase(links, &link);
     if (links.empty()) by_session_.erase(end.session);
   }
+  const auto between = by_vms_.find(vms_of(link));
+  between->second.erase(&link);
+  if (between->second.empty()) by_vms_.erase(between);
   links_.erase(link.id());
   for (const Pair& pair : waiting) {
     for (const int side : {0, 1}) {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "agent/link.hpp"
@@ -54,6 +55,7 @@ class Links {
   base::Descriptor empty_netns_;  // where bells are made, so that they lead nowhere
   std::map<uint64_t, std::unique_ptr<Link>> links_;
   std::map<const Session*, std::vector<Link*>> by_session_;  // oldest first
+  std::map<std::pair<const Vm*, const Vm*>, std::set<const Link*>> by_vms_;
   uint64_t next_id_;
   asio::steady_timer timer_;
   uint64_t ticks_ = 0;

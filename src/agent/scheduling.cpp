@@ -1,9 +1,9 @@
 #include "agent/scheduling.hpp"
 
-#include <sched.h>
-
 #include <asio/post.hpp>
 #include <thread>
+
+#include "base/precedence.hpp"
 
 namespace nearwire::agent {
 namespace {
@@ -19,12 +19,7 @@ Clock::duration cpu_time() {
 }
 
 void hurry(asio::io_context& loop) {
-  const sched_param lowest{1};
-  if (sched_getscheduler(0) != SCHED_OTHER || sched_setscheduler(0, SCHED_FIFO, &lowest) != 0) return;
-  asio::post(loop, [] {
-    const sched_param none{};
-    sched_setscheduler(0, SCHED_OTHER, &none);
-  });
+  asio::post(loop, [haste = std::make_shared<base::Haste>()] {});
 }
 
 void Rota::join(std::function<void()> turn) {

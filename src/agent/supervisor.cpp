@@ -25,8 +25,8 @@ namespace {
 using namespace std::chrono_literals;
 
 // Counted in waits that timed out, not by the clock, so that a pause of the whole host kills nobody.
-constexpr int kMostMissedBeats = 6;
-constexpr int kMostMissedAtStart = 60;
+constexpr int kMostMissedBeats = 4;
+constexpr int kMostMissedAtStart = 30;
 constexpr auto kPauseAfterFailedStart = 200ms;
 // A dead worker's replacement should not queue behind busy guests.
 constexpr int kNiceness = -10;

@@ -10,7 +10,7 @@
 
 namespace nearwire::agent {
 
-inline constexpr std::chrono::milliseconds kHeartbeat{250};
+inline constexpr std::chrono::milliseconds kHeartbeat{500};
 
 // After an upgrade the worker is newer than its supervisor, so fields are only ever added.
 struct Briefing {

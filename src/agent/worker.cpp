@@ -19,8 +19,8 @@ namespace {
 constexpr int kTether = STDIN_FILENO;
 constexpr int kNiceness = -15;  // ahead of the VMs, and behind the thread that detects crashes
 // Bounds what is lost from the totals if a process ends just while no worker is there.
-constexpr int kBeatsBetweenCounts = 4;
-constexpr int kBeatsBetweenTrims = 120;
+constexpr int kBeatsBetweenCounts = 2;
+constexpr int kBeatsBetweenTrims = 60;
 
 void send_beat(std::span<const int> records = {}) {
   const std::byte beat{};

@@ -1,5 +1,6 @@
 #include "base/precedence.hpp"
 
+#include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -12,6 +13,17 @@ namespace nearwire::base {
 void take_precedence(int niceness) {
   setpriority(PRIO_PROCESS, 0, niceness);
   if (setsid() >= 0) std::ofstream("/proc/self/autogroup") << niceness;
+}
+
+Haste::Haste() {
+  const sched_param lowest{1};
+  raised_ = (sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) == SCHED_OTHER &&
+            sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &lowest) == 0;
+}
+
+Haste::~Haste() {
+  const sched_param none{};
+  if (raised_) sched_setscheduler(0, SCHED_OTHER, &none);
 }
 
 }  // namespace nearwire::base

@@ -6,4 +6,17 @@ namespace nearwire::base {
 // of other sessions too. It leaves its own session for that, so it must not lead a process group.
 void take_precedence(int niceness);
 
+// While it lives, the thread that made it runs ahead of all ordinary threads, where the kernel allows.
+// Threads and processes that it starts do not.
+class Haste {
+ public:
+  Haste();
+  Haste(const Haste&) = delete;
+  Haste& operator=(const Haste&) = delete;
+  ~Haste();
+
+ private:
+  bool raised_;
+};
+
 }  // namespace nearwire::base
