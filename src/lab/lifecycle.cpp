@@ -161,6 +161,9 @@ Crash crash(const Lab& lab, Host host) {
   Cgroup(lab.cgroup(host.name())).kill();
   for (const Vm vm : done.vms) {
     const Lock lock = lab.lock(vm);
+    // One whose link has moved on is not behind the uplink, and its kernel would go on answering.
+    if (const VmRecord record = lab.record(vm); record.state == State::kRunning && record.host != host.number)
+      network::cut(lab, vm);
     mark_ended(lab, vm, State::kCrashed);
   }
   for_each_at_once(done.vms, [&](Vm vm) {
