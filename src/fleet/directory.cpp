@@ -5,11 +5,11 @@
 namespace nearwire::fleet {
 namespace {
 
-constexpr Time kInFlight = 50ms;    // how long after a death the VM's last packets may arrive
 constexpr Time kClockGrain = 20ms;  // the kernel times a socket in ticks of up to 10 ms
 // So soon after a death, with no news of a next owner, every socket to the address is the dead VM's. That
 // includes any that its kernel has answered since, as a container's does until its link is removed.
 constexpr Time kFresh = 500ms;
+constexpr uint64_t kOverruling = 2;  // steps of a version: above an end that is on its way
 
 }  // namespace
 
@@ -44,7 +44,7 @@ void Directory::end(const Resident& vm, Fate fate, Time now) {
     ++ended.version;
     ended.fate = fate;
     ended.since = now;
-    store(ended, true);
+    store(ended, true, now);
   }
 }
 
@@ -53,14 +53,26 @@ void Directory::merge(const Record& record, Time now) {
   if (known != nullptr && !record.supersedes(*known)) return;
   // A VM's old host passes on its arrival too, in case the new host dies before everyone has heard.
   const bool left = known != nullptr && known->host.boot == self_.boot && known->fate == Fate::kRunning;
-  const bool before_reboot = record.host.endpoint == self_.endpoint && record.host.boot != self_.boot;
+  const bool other_boot = of_another_boot(record);
+  // A VM that this host took for its own from before a reboot has been announced again.
+  if (other_boot && record.fate == Fate::kRunning && known != nullptr && known->fate == Fate::kDead &&
+      known->host == self_ && known->incarnation == record.incarnation &&
+      record.version == known->version + kOverruling) {
+    changes_.twin |= twins_.insert(record.host.boot).second;
+  }
   Record kept = record;
-  if (before_reboot && record.fate == Fate::kRunning) {
+  if (other_boot && record.fate == Fate::kRunning && !twins_.contains(record.host.boot)) {
     ++kept.version;
     kept.fate = Fate::kDead;
     kept.since = now;
+    kept.host = self_;  // which tells everyone that the death is only presumed
+    const auto resident = residents_.find(record.key);
+    if (resident != residents_.end() && resident->second.incarnation == record.incarnation) {
+      store(kept, false, now);
+      return announce(record.key, resident->second, 0, now);
+    }
   }
-  store(kept, left || before_reboot || record.host.boot == self_.boot);
+  store(kept, left || other_boot || record.host.boot == self_.boot, now);
   defend(record.key, now);
 }
 
@@ -127,24 +139,43 @@ Ruling Directory::ruling(const Key& key, Time now) const {
   // Two hosts use one address, and the record is about the other's VM.
   if (resident != residents_.end() && resident->second.incarnation != record.incarnation) return {};
   if (record.fate == Fate::kRunning) {
-    return {.reset_before = std::min(found->second.predecessor_died + kInFlight, record.since - kClockGrain),
+    return {.reset_before = std::min(found->second.predecessor_died + kFresh, record.since - kClockGrain),
             .challenge_before = record.since + kClockGrain};
   }
   if (record.fate == Fate::kRemoved) return {};
-  if (now < record.since + kSettling) return {.pending = true};
-  if (now < record.since + kFresh) return {.reset_before = now + kFresh, .reset_connecting = true};
-  return {.reset_before = record.since + kInFlight};
+  const bool presumed = found->second.presumed;
+  if (now < found->second.learned + kSettling) return {.pending = true, .presumed = presumed};
+  if (now < record.since + kFresh)
+    return {.reset_before = presumed ? record.since : now + kFresh,
+            .reset_connecting = true,
+            .presumed = presumed};
+  return {.reset_before = record.since + kFresh};
 }
 
-void Directory::store(const Record& record, bool pass_on) {
+bool Directory::is_dead(const Resident& vm) const {
+  return std::ranges::any_of(vm.keys, [&](const Key& key) {
+    const Record* known = find(key);
+    return known != nullptr && known->incarnation == vm.incarnation && known->fate == Fate::kDead &&
+           !of_another_boot(*known);
+  });
+}
+
+bool Directory::of_another_boot(const Record& record) const {
+  return record.host.endpoint == self_.endpoint && record.host.boot != self_.boot;
+}
+
+void Directory::store(const Record& record, bool pass_on, Time now) {
   const auto [place, fresh] = entries_.try_emplace(record.key);
   Entry& entry = place->second;
   const bool reused = !fresh && entry.record.incarnation != record.incarnation;
   if (reused) entry.predecessor_died = entry.record.fate == Fate::kDead ? entry.record.since : kNever;
+  entry.presumed = !fresh && !reused && record.fate == Fate::kDead &&
+                   record.host.endpoint == entry.record.host.endpoint && record.host != entry.record.host;
   if (reused || record.fate == Fate::kDead) changes_.suspect.insert(record.key);
   changes_.hosted |= record.host.boot == self_.boot || entry.record.host.boot == self_.boot;
   changes_.records.push_back(record);
   entry.record = record;
+  entry.learned = now;
   log_.erase(std::exchange(entry.logged, 0));
   if (pass_on) log(entry, false);
 }
@@ -158,14 +189,14 @@ void Directory::log(Entry& entry, bool for_its_host) {
 void Directory::announce(const Key& key, const Resident& vm, uint64_t version, Time now) {
   Record record{key, version, vm.incarnation, Fate::kRunning, now, self_, vm.anchor};
   if (const Record* known = find(key)) {
-    record.version = std::max(version, known->version + 2);  // above an end that is on its way
+    record.version = std::max(version, known->version + kOverruling);
     if (known->incarnation == vm.incarnation) record.since = known->since;
   }
-  store(record, true);
+  store(record, true, now);
 }
 
 // Announces a resident again if the record for its address is out of date, as a slow clock or a lost state
-// folder can leave it. No two hosts ever answer each other in this way.
+// folder can leave it, or a second agent with this one's address. No two hosts keep answering each other so.
 void Directory::defend(const Key& key, Time now) {
   const auto resident = residents_.find(key);
   if (resident == residents_.end()) return;
@@ -174,7 +205,8 @@ void Directory::defend(const Key& key, Time now) {
   const bool readdressed =
       known.fate == Fate::kRunning && known.host.boot == self_.boot && known.host != self_;
   if (known.incarnation < vm.incarnation ||
-      (known.incarnation == vm.incarnation && (known.fate == Fate::kRemoved || readdressed))) {
+      (known.incarnation == vm.incarnation && (known.fate == Fate::kRemoved || readdressed ||
+                                               (known.fate == Fate::kDead && of_another_boot(known))))) {
     announce(key, vm, 0, now);
   }
 }

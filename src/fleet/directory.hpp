@@ -21,14 +21,15 @@ struct Resident {
 
 class Directory {
  public:
-  // A death is applied only after this long, in which packets under way arrive, and so does the news of an
-  // address's next owner.
+  // A death is applied only this long after the news, in which packets under way arrive, and so does the news
+  // of an address's next owner.
   static constexpr Time kSettling = 100ms;
 
   struct Changes {
     std::vector<Record> records;  // to store
     std::set<Key> suspect;        // sockets to these may have lost their peers
     bool hosted = false;          // hosted() may differ
+    bool twin = false;            // another running agent has this one's address
   };
 
   explicit Directory(const Host& self) : self_(self) {}
@@ -57,6 +58,8 @@ class Directory {
   // The running VMs that this host answers for.
   [[nodiscard]] std::vector<Record> hosted() const;
   [[nodiscard]] size_t size() const { return entries_.size(); }
+  // By the word of a host that has had the VM, and not by a guess of another at this one's address.
+  [[nodiscard]] bool is_dead(const Resident& vm) const;
   // Takes no account of silent hosts.
   [[nodiscard]] Ruling ruling(const Key& key, Time now) const;
 
@@ -65,8 +68,10 @@ class Directory {
  private:
   struct Entry {
     Record record;
+    Time learned{};
     Time predecessor_died = kNever;
-    uint64_t logged = 0;  // its place in the log, or 0
+    uint64_t logged = 0;    // its place in the log, or 0
+    bool presumed = false;  // dead by the word of another boot at its host's address
   };
   struct KeyHash {
     size_t operator()(const Key& key) const noexcept {
@@ -78,7 +83,8 @@ class Directory {
     bool for_its_host;  // and no other
   };
 
-  void store(const Record& record, bool pass_on);
+  [[nodiscard]] bool of_another_boot(const Record& record) const;
+  void store(const Record& record, bool pass_on, Time now);
   void log(Entry& entry, bool for_its_host);
   void announce(const Key& key, const Resident& vm, uint64_t version, Time now);
   void defend(const Key& key, Time now);
@@ -87,6 +93,7 @@ class Directory {
   std::unordered_map<Key, Entry, KeyHash> entries_;
   std::map<Key, Resident> residents_;
   std::map<uint64_t, Logged> log_;
+  std::set<uint64_t> twins_;  // boots that have shown themselves alive at this host's address
   uint64_t log_end_ = 0;
   Changes changes_;
 };

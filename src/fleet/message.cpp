@@ -12,7 +12,9 @@ namespace {
 
 static_assert(std::endian::native == std::endian::little);
 
-constexpr Time kGreatestAge = 100 * 365 * 24h;
+uint8_t version_of(Kind kind) {
+  return kind <= Kind::kAlarm ? 1 : kVersion;
+}
 
 const unsigned char* raw(std::string_view bytes) {
   return reinterpret_cast<const unsigned char*>(bytes.data());
@@ -23,6 +25,7 @@ struct Writer {
   void operator()(const Values&... values) {
     (bytes.append(reinterpret_cast<const char*>(&values), sizeof values), ...);
   }
+  void age(Time span) { (*this)(span); }
   void moment(Time time) { (*this)(now - time); }
 
   Time now;
@@ -34,11 +37,14 @@ struct Reader {
   void operator()(Values&... values) {
     (take(&values, sizeof values), ...);
   }
+  void age(Time& span) {
+    (*this)(span);
+    valid = valid && span >= -kGreatestAge && span <= kGreatestAge;
+  }
   void moment(Time& time) {
-    Time age{};
-    (*this)(age);
-    valid = valid && age >= -kGreatestAge && age <= kGreatestAge;
-    if (valid) time = now - age;
+    Time span{};
+    age(span);
+    if (valid) time = now - span;
   }
   void take(void* value, size_t size) {
     valid = valid && size <= bytes.size();
@@ -62,6 +68,12 @@ void record_fields(auto& stream, auto& record) {
   stream.moment(record.since);
   endpoint_fields(stream, record.host.endpoint);
   stream(record.host.boot, record.anchor.pid, record.anchor.started);
+}
+
+void testimony_fields(auto& stream, auto& testimony) {
+  endpoint_fields(stream, testimony.host);
+  stream.age(testimony.heard_ago);
+  stream.age(testimony.silent_for);
 }
 
 void header_fields(auto& stream, auto& message) {
@@ -119,9 +131,10 @@ uint64_t hash_of(std::string_view bytes) {
 
 std::string encode(const Message& message, Time now) {
   Writer writer{now};
-  writer(kVersion);
+  writer(version_of(message.kind));
   header_fields(writer, message);
   for (const Endpoint& host : message.hosts) endpoint_fields(writer, host);
+  for (const Testimony& testimony : message.testimonies) testimony_fields(writer, testimony);
   return writer.bytes += encode_records(message.records, now);
 }
 
@@ -131,10 +144,17 @@ std::optional<Message> decode(std::string_view bytes, Time now) {
   Message message;
   reader(version);
   header_fields(reader, message);
-  if (version != kVersion || message.kind > Kind::kAlarm) return std::nullopt;
+  if (message.kind > Kind::kTestimony || version != version_of(message.kind)) return std::nullopt;
   if (message.kind == Kind::kUpdate) message.records = read_records(reader);
-  while (reader.valid && !reader.bytes.empty()) endpoint_fields(reader, message.hosts.emplace_back());
-  if (!reader.valid) return std::nullopt;
+  while (reader.valid && !reader.bytes.empty()) {
+    if (message.kind == Kind::kTestimony) {
+      testimony_fields(reader, message.testimonies.emplace_back());
+    } else {
+      endpoint_fields(reader, message.hosts.emplace_back());
+    }
+  }
+  if (!reader.valid || (message.kind == Kind::kInquiry && message.hosts.size() > kHostsPerInquiry))
+    return std::nullopt;
   return message;
 }
 

@@ -12,12 +12,14 @@
 
 namespace nearwire::fleet {
 
-// Raise on any change to what is sent or stored. Agents ignore datagrams of another version.
-inline constexpr uint8_t kVersion = 1;
+// Raise on any change to what is sent. A datagram carries the version in which its kind last changed, and an
+// agent ignores those of a later one. So agents of different releases still share the kinds that both know.
+inline constexpr uint8_t kVersion = 2;
 
 // So that a datagram fits IPv6's smallest MTU.
 inline constexpr size_t kRecordsPerMessage = 12;
 inline constexpr size_t kHostsPerMessage = 56;
+inline constexpr size_t kHostsPerInquiry = 32;  // as the answer is longer
 inline constexpr size_t kLargestDatagram = 1232;
 
 enum class Kind : uint8_t {
@@ -27,6 +29,9 @@ enum class Kind : uint8_t {
   kUpdate,  // `records`: the sender's log between `after` and `through`
   kRoster,  // `hosts` that the sender can reach
   kAlarm,   // `hosts` that have stopped answering the sender
+  // Since version 2.
+  kInquiry,    // about `hosts`. `after` is the sender's clock
+  kTestimony,  // `testimonies` in answer, with the inquiry's `after`
 };
 
 struct Message {
@@ -49,6 +54,7 @@ struct Message {
   uint64_t through = 0;
   std::vector<Record> records{};
   std::vector<Endpoint> hosts{};
+  std::vector<Testimony> testimonies{};
 };
 
 // The fleet's key.

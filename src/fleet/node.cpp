@@ -7,10 +7,18 @@ namespace {
 
 constexpr int kEagerRetries = 20;  // one a tick. After them the peer's agent counts as down
 constexpr int kLazyRetryTicks = 10;
-constexpr int kSyncTicks = 10;
-constexpr int kRollCallTicks = 20;
-constexpr int kForgetTicks = 600;
+constexpr Time kSync = 1s;
+constexpr Time kRollCall = 2s;
+constexpr Time kForgetting = 1min;
+// Of a peer that is presumed lost. Short enough for a crash just after its host's last answer to a probe.
+constexpr Time kSocketPatience = Detector::kPatience - Detector::kHeartbeat - Detector::kTick;
 constexpr Time kPartitionMemory = 10min;  // far longer than a VM stays in transit
+
+bool due(Time& next, Time period, Time now) {
+  if (now < next) return false;
+  next = now + period - Detector::kTick / 2;
+  return true;
+}
 
 }  // namespace
 
@@ -77,7 +85,7 @@ void Node::receive(std::string_view datagram, Time arrived, Time now) {
   heard(message->from, arrived, now);
   if (verdict == Link::Verdict::kNewSession) begin_session(message->from, sender);
   read_header(*message, sender, now);
-  act_on(*message, sender, now);
+  act_on(*message, sender, arrived, now);
   if (verdict == Link::Verdict::kNewSession && sender.seed) send(Kind::kSync, message->from, now);
   catch_up(message->from, now);
 }
@@ -86,7 +94,7 @@ void Node::echoed(const Endpoint& host, Time asked, Time now) {
   if (peers_.contains(host)) heard(host, asked, now);
 }
 
-void Node::tick(Time now) {
+Time Node::tick(Time now) {
   const std::vector<Endpoint> watched = detector_.watched();
   Detector::Round round = detector_.tick(now);
   counters_.echoes += round.echo.size();
@@ -99,12 +107,15 @@ void Node::tick(Time now) {
         send_hosts(Kind::kAlarm, host, round.accused, now);
     }
   }
+  for (const auto& [witness, hosts] : round.inquiries) send_hosts(Kind::kInquiry, witness, hosts, now);
+  if (!round.fading.empty()) suspect_vms_of(round.fading);
   if (!round.judged.empty()) judge(round.judged, watched, now);
-  ++ticks_;
+  const bool calm = awaited_.empty() && detector_.calm();
   retransmit(now);
-  if (ticks_ % kSyncTicks == 0) sync_with_next(now);
-  if (ticks_ % kRollCallTicks == 0) call_roll(now);
-  if (ticks_ % kForgetTicks == 0) forget_old(now);
+  if (due(next_sync_, kSync, now)) sync_with_next(now);
+  if (due(next_roll_call_, kRollCall, now)) call_roll(now);
+  if (due(next_forgetting_, kForgetting, now)) forget_old(now);
+  return calm ? Detector::kHeartbeat : Detector::kTick;
 }
 
 Node::Effects Node::take_effects(Time now) {
@@ -120,13 +131,22 @@ Node::Effects Node::take_effects(Time now) {
 Ruling Node::ruling(const Key& key, Time now, Time silence_from) const {
   Ruling ruling = directory_.ruling(key, now);
   if (ruling.challenge_before == kNever) return ruling;  // not the address of a running VM
-  if (now - partitioned_ < kPartitionMemory)
-    ruling.challenge_before = std::max(ruling.challenge_before, partitioned_);
+  if (now - partitioned_ < kPartitionMemory) ruling.parted_before = partitioned_;
   const Endpoint& host = directory_.find(key)->host.endpoint;
+  if (!detector_.fading(host)) return ruling;
   const auto silent_at = detector_.silent_at(host);
-  if (!silent_at) return ruling;
-  if (*silent_at < std::max(silence_from, peers_.at(host).silence_from)) return {.pending = true};
-  return {.reset_before = *silent_at, .reset_connecting = true};
+  if (!silent_at || *silent_at < std::max(silence_from, peers_.at(host).silence_from))
+    return {.pending = true, .presumed = true};
+  return {.reset_before = std::min(*silent_at, now - kSocketPatience),
+          .reset_connecting = true,
+          .presumed = true};
+}
+
+bool Node::lost_sight_of(const Resident& departed) const {
+  return detector_.reachable().empty() || std::ranges::any_of(departed.keys, [&](const Key& key) {
+           const Record* known = directory_.find(key);
+           return known != nullptr && known->host.boot != self_.boot;
+         });
 }
 
 Node::Peer& Node::peer(const Endpoint& host) {
@@ -172,7 +192,7 @@ void Node::read_header(const Message& message, Peer& peer, Time now) {
   }
 }
 
-void Node::act_on(const Message& message, Peer& peer, Time now) {
+void Node::act_on(const Message& message, Peer& peer, Time arrived, Time now) {
   switch (message.kind) {
     case Kind::kAnswer:
       return;
@@ -182,7 +202,19 @@ void Node::act_on(const Message& message, Peer& peer, Time now) {
       }
       return;
     case Kind::kAlarm:
-      for (const Endpoint& host : message.hosts) detector_.accuse(host);
+      for (const Endpoint& host : message.hosts) detector_.accuse(host, arrived);
+      return;
+    case Kind::kInquiry: {
+      Message answer;
+      answer.after = message.after;
+      for (const Endpoint& host : message.hosts) answer.testimonies.push_back(detector_.testify(host, now));
+      return send(Kind::kTestimony, message.from, now, std::move(answer));
+    }
+    case Kind::kTestimony:
+      // An answer that was meant for an earlier boot would bring that one's clock.
+      if (message.your_session != session_ || message.after > static_cast<uint64_t>(now.count())) return;
+      for (const Testimony& testimony : message.testimonies)
+        detector_.weigh(testimony, Time(message.after), arrived);
       return;
     case Kind::kSync:
       if (message.digest != detector_.digest()) {
@@ -211,6 +243,10 @@ void Node::judge(const std::vector<Endpoint>& hosts, const std::vector<Endpoint>
     effects_.fell_silent.push_back(host);
     if (std::ranges::find(watched, host) != watched.end()) directory_.adopt(host);
   }
+  suspect_vms_of(hosts);
+}
+
+void Node::suspect_vms_of(const std::vector<Endpoint>& hosts) {
   const auto lost = [&](const Record& record) {
     return record.fate == Fate::kRunning && std::ranges::binary_search(hosts, record.host.endpoint);
   };
@@ -277,9 +313,11 @@ void Node::forget_old(Time now) {
 }
 
 void Node::send_hosts(Kind kind, const Endpoint& to, const std::vector<Endpoint>& hosts, Time now) {
-  for (size_t start = 0; start < hosts.size(); start += kHostsPerMessage) {
+  const size_t most = kind == Kind::kInquiry ? kHostsPerInquiry : kHostsPerMessage;
+  for (size_t start = 0; start < hosts.size(); start += most) {
     Message message;
-    message.hosts.assign(&hosts[start], &hosts[start] + std::min(kHostsPerMessage, hosts.size() - start));
+    if (kind == Kind::kInquiry) message.after = now.count();
+    message.hosts.assign(&hosts[start], &hosts[start] + std::min(most, hosts.size() - start));
     send(kind, to, now, std::move(message));
   }
 }

@@ -54,12 +54,14 @@ class Node {
   // `arrived` is when the datagram reached this host, which may be long before `now`.
   void receive(std::string_view datagram, Time arrived, Time now);
   void echoed(const Endpoint& host, Time asked, Time now);
-  // Call every Detector::kTick, after reporting all that has arrived.
-  void tick(Time now);
+  // Call after reporting all that has arrived. Returns the time until the next call.
+  Time tick(Time now);
   // Call after any of the above, and after changing the directory.
   Effects take_effects(Time now);
 
   [[nodiscard]] Ruling ruling(const Key& key, Time now, Time silence_from = kNever) const;
+  // True if the silence of other hosts, as seen from here, says nothing of what a VM that has left can reach.
+  [[nodiscard]] bool lost_sight_of(const Resident& departed) const;
   [[nodiscard]] Directory& directory() { return directory_; }
   [[nodiscard]] Detector& detector() { return detector_; }
   [[nodiscard]] const Counters& counters() const { return counters_; }
@@ -86,8 +88,9 @@ class Node {
   void heard(const Endpoint& host, Time time, Time now);
   void begin_session(const Endpoint& host, Peer& peer);
   void read_header(const Message& message, Peer& peer, Time now);
-  void act_on(const Message& message, Peer& peer, Time now);
+  void act_on(const Message& message, Peer& peer, Time arrived, Time now);
   void judge(const std::vector<Endpoint>& hosts, const std::vector<Endpoint>& watched, Time now);
+  void suspect_vms_of(const std::vector<Endpoint>& hosts);
   void catch_up(const Endpoint& host, Time now);
   void send_lacking(const Endpoint& host, Time now);
   void retransmit(Time now);
@@ -106,7 +109,9 @@ class Node {
   std::map<Endpoint, Peer> peers_;
   std::set<Endpoint> awaited_;  // peers that have been sent something and not answered
   uint64_t announced_ = 0;      // the end of the log when peers were last caught up
-  uint64_t ticks_ = 0;
+  Time next_sync_ = kNever;
+  Time next_roll_call_ = kNever;
+  Time next_forgetting_ = kNever;
   Endpoint synced_;            // the last in the rotation
   Time partitioned_ = kNever;  // the last sign of a partition, which can leave a connection with one end
   Effects effects_;

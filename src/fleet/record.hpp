@@ -62,13 +62,26 @@ struct Record {
   }
 };
 
+inline constexpr Time kGreatestAge = 100 * 365 * 24h;
+
+// What a witness knows at first hand of another host.
+struct Testimony {
+  Endpoint host;
+  Time heard_ago = kGreatestAge;
+  Time silent_for{};  // 0 unless the witness's probes are going unanswered
+};
+
 // What becomes of a socket whose peer has some address, by when the socket last heard from it. One that has
 // heard since a death belongs to the address's next owner, so a ruling can be applied any time later.
 struct Ruling {
   Time reset_before = kNever;
   Time challenge_before = kNever;  // may have lost its peer: sockets::Injector::challenge finds out
+  Time parted_before = kNever;     // the same, if a verdict in a partition has reset the peer's ends
   bool reset_connecting = false;   // for sockets that have heard nothing yet
   bool pending = false;            // ask again shortly
+  // Nobody has seen the peer die. Its sockets are asked for a sign of life, and it keeps all its connections
+  // to a VM if any of them has heard from it since `reset_before`.
+  bool presumed = false;
 };
 
 }  // namespace nearwire::fleet

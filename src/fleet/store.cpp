@@ -11,6 +11,7 @@
 namespace nearwire::fleet {
 namespace {
 
+constexpr int kFormat = 1;
 constexpr size_t kSlack = 1024;  // records
 constexpr Time kOrigin{};        // of the steady clock, which lasts as long as the boot
 
@@ -19,7 +20,7 @@ constexpr Time kOrigin{};        // of the steady clock, which lasts as long as 
 Store::Store(const std::filesystem::path& folder, uint64_t boot)
     : path_(folder / "fleet.records"),
       suspects_path_(folder / "fleet.doubts"),
-      header_(fmt::format("nearwire-fleet {} {:016x}\n", kVersion, boot)) {}
+      header_(fmt::format("nearwire-fleet {} {:016x}\n", kFormat, boot)) {}
 
 std::string Store::read(const std::filesystem::path& path) const {
   const std::string bytes = std::filesystem::exists(path) ? base::read_file(path) : "";

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <system_error>
 
 #include "base/error.hpp"
 #include "base/netns.hpp"
@@ -17,6 +18,15 @@ namespace {
 using sockets::Diag;
 using sockets::Flow;
 
+constexpr Time kLately = 400ms;
+// A socket answers once in 500 ms at most, so against loss it takes several.
+constexpr size_t kMostAsked = 4;
+
+struct Connection {
+  const sockets::TcpSocket* socket;
+  Time heard;  // kNever while it is connecting
+};
+
 Flow through(const Redirections& firewall, const Flow& flow) {
   const auto found = firewall.find(flow);
   return found == firewall.end() ? flow : found->second;
@@ -28,12 +38,78 @@ void add_service_addresses(std::set<Address>& peers, const Redirections& firewal
   }
 }
 
+// A verdict resets all of a VM's connections to a peer, or none. So after a partition the one that has been
+// silent longest is asked, and the others are challenged only if it gets no answer.
+struct Sample {
+  Time partition = kNever;
+  uint64_t cookie = 0;
+  bool answered = false;
+};
+
+// False if the sample has only now been chosen. Otherwise `ruling` takes in what came of it.
+bool consult(Sample& sample, const std::vector<Connection>& connections, Ruling& ruling,
+             std::vector<Flow>& questions) {
+  const Connection& longest = *std::ranges::min_element(connections, {}, [](const Connection& each) {
+    return each.heard == kNever ? Time::max() : each.heard;
+  });
+  if (longest.heard == kNever || longest.heard >= ruling.parted_before) return true;
+  if (sample.partition != ruling.parted_before) {
+    sample = {ruling.parted_before, longest.socket->cookie};
+    questions.push_back(longest.socket->flow);
+    return false;
+  }
+  sample.answered |= std::ranges::any_of(connections, [&](const Connection& each) {
+    return each.socket->cookie == sample.cookie && each.heard >= sample.partition;
+  });
+  if (!sample.answered) ruling.challenge_before = std::max(ruling.challenge_before, sample.partition);
+  return true;
+}
+
+// A challenge that is sent to the peer draws an acknowledgement from it, if it still has that connection.
+void choose_questions(std::vector<Connection> connections, std::vector<Flow>& questions) {
+  std::erase_if(connections, [](const Connection& each) { return each.heard == kNever; });
+  std::ranges::sort(connections, {}, &Connection::heard);
+  connections.resize(std::min(connections.size(), kMostAsked));
+  for (const Connection& each : connections) questions.push_back(each.socket->flow);
+}
+
+// False if some connection has to be looked at again.
+bool apply(const Ruling& ruling, const std::vector<Connection>& connections, Time lag, Diag& diag,
+           Swept& swept) {
+  bool settled = true;
+  for (const auto& [socket, heard] : connections) {
+    if (heard == kNever ? ruling.reset_connecting : heard + lag < ruling.reset_before) {
+      swept.reset += diag.destroy(*socket) ? 1 : 0;
+    } else if (heard != kNever && heard < std::max(ruling.reset_before, ruling.challenge_before)) {
+      settled = false;
+      if (heard >= ruling.reset_before) swept.doubtful.insert(socket->flow);
+    }
+  }
+  return settled;
+}
+
+// One that cannot be sent is as good as lost: the VM may be between two links.
+void send_challenges(int netns, std::span<const Flow> flows) {
+  if (flows.empty()) return;
+  const base::NetnsVisit visit(netns);
+  std::map<int, sockets::Injector> by_family;
+  for (const Flow& flow : flows) {
+    const int family = flow.remote.address.family();
+    const sockets::Injector& injector = by_family.try_emplace(family, family).first->second;
+    try {
+      injector.challenge(flow);
+    } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
+    }
+  }
+}
+
 }  // namespace
 
 struct Territory {
   base::Descriptor netns;
   Diag diag{};
   sockets::Conntrack conntrack{netns.get()};
+  std::map<Address, Sample> samples{};  // by peer
 };
 
 std::shared_ptr<Territory> open_territory(int netns) {
@@ -52,33 +128,37 @@ Swept sweep(Territory& vm, std::set<Address> peers, const Redirections& by_host,
   const auto found = vm.diag.list(true, std::vector(peers.begin(), peers.end()));
   // The kernel measured each silence at some moment in between. Err towards sparing.
   const Time lag = steady_now() - listed;
-  Swept swept;
-  std::map<int, std::vector<Flow>> doubtful;  // by family
+  std::map<Address, std::vector<Connection>> by_peer;
   for (const sockets::TcpSocket& socket : found) {
-    const Address peer = through(by_host, through(by_vm, socket.flow)).remote.address;
-    const Ruling ruling = ruling_for(peer);
-    const Time heard =
-        listed - Time(std::min(socket.info.tcpi_last_ack_recv, socket.info.tcpi_last_data_recv));
-    const bool connecting = socket.state == sockets::State::kSynSent;
-    if (ruling.pending) {
+    const Time silence(std::min(socket.info.tcpi_last_ack_recv, socket.info.tcpi_last_data_recv));
+    by_peer[through(by_host, through(by_vm, socket.flow)).remote.address].push_back(
+        {&socket, socket.state == sockets::State::kSynSent ? kNever : listed - silence});
+  }
+  Swept swept;
+  std::vector<Flow> questions;
+  for (auto& [peer, connections] : by_peer) {
+    Ruling ruling = ruling_for(peer);
+    const Time latest = std::ranges::max(connections, {}, &Connection::heard).heard;
+    if (ruling.presumed && (ruling.pending || latest + lag >= ruling.reset_before)) {
+      const bool lately = latest > listed - kLately;
+      (lately && !ruling.pending ? swept.spared : swept.asked).insert(peer);
+      if (!lately) choose_questions(std::move(connections), questions);
+    } else if (ruling.pending) {
       swept.pending.insert(peer);
-    } else if (connecting ? ruling.reset_connecting : heard + lag < ruling.reset_before) {
-      swept.reset += vm.diag.destroy(socket) ? 1 : 0;
-    } else if (!connecting && heard < ruling.reset_before) {
-      swept.unsettled.insert(peer);
-    } else if (!connecting && heard < ruling.challenge_before) {
-      doubtful[socket.flow.remote.address.family()].push_back(socket.flow);
-      ++swept.challenged;
-      swept.unsettled.insert(peer);
+    } else {
+      if (ruling.parted_before != kNever && !consult(vm.samples[peer], connections, ruling, questions))
+        swept.asked.insert(peer);
+      if (!apply(ruling, connections, lag, vm.diag, swept)) swept.unsettled.insert(peer);
     }
   }
-  // After a partition that is every idle socket, so they share a raw socket and wait for the resets.
-  for (const auto& [family, flows] : doubtful) {
-    const base::NetnsVisit visit(vm.netns.get());
-    const sockets::Injector injector(family);
-    for (const Flow& flow : flows) injector.challenge(flow.reversed());
-  }
+  send_challenges(vm.netns.get(), questions);
   return swept;
+}
+
+void challenge(Territory& vm, std::span<const Flow> flows) {
+  std::vector<Flow> inward;
+  std::ranges::transform(flows, std::back_inserter(inward), &Flow::reversed);
+  send_challenges(vm.netns.get(), inward);
 }
 
 }  // namespace nearwire::fleet

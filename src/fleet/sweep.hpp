@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <span>
 
 #include "fleet/record.hpp"
 
@@ -11,9 +12,11 @@ namespace nearwire::fleet {
 
 struct Swept {
   size_t reset = 0;
-  size_t challenged = 0;
+  std::set<sockets::Flow> doubtful;  // to be challenged
   std::set<Address> unsettled;  // peers to look at again: a challenge may get lost, or a case was too close
   std::set<Address> pending;    // peers with no ruling yet
+  std::set<Address> asked;      // peers that have been asked for a sign of life
+  std::set<Address> spared;     // peers presumed lost, that have lately given one
 };
 
 // See sockets::Conntrack::redirections.
@@ -29,5 +32,8 @@ std::shared_ptr<Territory> open_territory(int netns);
 // The peer of a socket that is connected to a service address is the backend that a firewall chose for it.
 Swept sweep(Territory& vm, std::set<Address> peers, const Redirections& by_host,
             const std::function<Ruling(const Address&)>& ruling_for);
+
+// See sockets::Injector::challenge. `flows` are those of the VM's own sockets.
+void challenge(Territory& vm, std::span<const sockets::Flow> flows);
 
 }  // namespace nearwire::fleet

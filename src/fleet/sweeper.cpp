@@ -1,24 +1,27 @@
 #include "fleet/sweeper.hpp"
 
 #include "base/log.hpp"
-#include "fleet/transport.hpp"
 
 namespace nearwire::fleet {
 namespace {
 
 // Before each attempt. A socket answers one challenge in 500 ms at most.
-constexpr std::array kDelays{0ms, 550ms, 550ms, 3000ms};
+constexpr std::array kDelays{0ms, 550ms, 550ms, 550ms, 550ms, 2000ms};
+constexpr Time kCatchingUp = 5s;
 constexpr Time kPendingDelay = 50ms;
+constexpr Time kAnswerDelay = 100ms;
+constexpr Time kSparedDelay = 400ms;
+constexpr size_t kChallengesATurn = 128;
 constexpr Time kGrain = 25ms;  // jobs due within it are merged
 
 }  // namespace
 
-void Sweeper::add(const std::string& name, uint64_t tenant, Time silence_from,
-                  std::shared_ptr<Territory> territory) {
-  vms_.insert_or_assign(name, Vm{tenant, silence_from, std::move(territory)});
+void Sweeper::add(const std::string& name, uint64_t tenant, std::shared_ptr<Territory> territory) {
+  vms_.insert_or_assign(name, Vm{tenant, std::move(territory)});
   suspected_ = steady_now();
   job(name, 0).everything = true;
-  job(name, 1).everything = true;  // by then a restarted agent has the other hosts' records
+  // By then a restarted agent has the other hosts' records.
+  if (suspected_ < started_ + kCatchingUp) job(name, 1).everything = true;
   arm();
 }
 
@@ -45,11 +48,16 @@ Sweeper::Job& Sweeper::job(const std::string& vm, size_t attempt, Time delay) {
   return job;
 }
 
-// One VM a turn of the loop, so that ticks and datagrams come in between. A backlog merges.
+// One VM a turn of the loop, so that ticks and datagrams come in between. A backlog merges. News of
+// particular peers goes before routine and second looks.
 void Sweeper::run_due() {
   const Time now = steady_now();
   if (!jobs_.empty() && jobs_.begin()->first.first <= now) {
-    const std::string name = jobs_.begin()->first.second;
+    const auto later = jobs_.lower_bound({now + 1ms, ""});
+    const auto urgent = std::find_if(jobs_.begin(), later, [](const auto& entry) {
+      return entry.second.attempt == 0 && !entry.second.peers.empty();
+    });
+    const std::string name = (urgent != later ? urgent : jobs_.begin())->first.second;
     Job merged;
     for (auto next = jobs_.begin(); next != jobs_.end() && next->first.first <= now;) {
       if (next->first.second != name) {
@@ -62,6 +70,8 @@ void Sweeper::run_due() {
       next = jobs_.erase(next);
     }
     if (vms_.contains(name)) run(name, merged);
+  } else {
+    send_challenges();
   }
   arm();
 }
@@ -70,15 +80,16 @@ void Sweeper::run(const std::string& name, const Job& due) {
   Vm& vm = vms_.at(name);
   Job again = due;
   try {
-    const Swept swept = sweep(*vm.territory, due.everything ? std::set<Address>() : due.peers,
-                              host_redirections(), [&](const Address& peer) {
-                                return rule_({vm.tenant, peer}, vm.silence_from);
-                              });
+    Swept swept = sweep(*vm.territory, due.everything ? std::set<Address>() : due.peers, host_redirections(),
+                        [&](const Address& peer) {
+                          return rule_(name, {vm.tenant, peer});
+                        });
     if (swept.reset != 0) log::info("connections_reset", {{"vm", name}, {"count", swept.reset}});
     reset_ += swept.reset;
-    challenged_ += swept.challenged;
-    if (!swept.pending.empty())
-      job(name, 0, kPendingDelay).peers.insert(swept.pending.begin(), swept.pending.end());
+    vm.doubtful.merge(swept.doubtful);
+    if (!swept.pending.empty()) job(name, 0, kPendingDelay).peers.merge(swept.pending);
+    if (!swept.asked.empty()) job(name, 0, kAnswerDelay).peers.merge(swept.asked);
+    if (!swept.spared.empty()) job(name, 0, kSparedDelay).peers.merge(swept.spared);
     again = {.peers = swept.unsettled};
   } catch (const std::exception& error) {
     log::warning("connections_not_checked", {{"vm", name}, {"error", error.what()}});
@@ -87,6 +98,24 @@ void Sweeper::run(const std::string& name, const Job& due) {
     Job& next = job(name, due.attempt + 1);
     next.everything |= again.everything;
     next.peers.merge(again.peers);
+  }
+}
+
+// The VM with the fewest goes first, as a handful are for an address that has changed hands.
+void Sweeper::send_challenges() {
+  const auto next = std::ranges::min_element(vms_, {}, [](const auto& entry) {
+    return entry.second.doubtful.empty() ? SIZE_MAX : entry.second.doubtful.size();
+  });
+  if (next == vms_.end()) return;
+  auto& [name, vm] = *next;
+  std::vector<sockets::Flow> flows;
+  while (!vm.doubtful.empty() && flows.size() < kChallengesATurn)
+    flows.push_back(vm.doubtful.extract(vm.doubtful.begin()).value());
+  try {
+    challenge(*vm.territory, flows);
+    challenged_ += flows.size();
+  } catch (const std::exception& error) {
+    log::warning("connections_not_checked", {{"vm", name}, {"error", error.what()}});
   }
 }
 
@@ -100,8 +129,10 @@ const Redirections& Sweeper::host_redirections() {
 }
 
 void Sweeper::arm() {
-  if (jobs_.empty()) return;
-  timer_.expires_at(std::chrono::steady_clock::time_point(jobs_.begin()->first.first));
+  const bool busy =
+      std::ranges::any_of(vms_, [](const auto& entry) { return !entry.second.doubtful.empty(); });
+  if (!busy && jobs_.empty()) return;
+  timer_.expires_at(std::chrono::steady_clock::time_point(busy ? steady_now() : jobs_.begin()->first.first));
   timer_.async_wait([this](std::error_code cancelled) {
     if (!cancelled) run_due();
   });

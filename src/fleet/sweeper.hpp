@@ -9,19 +9,21 @@
 
 #include "base/files.hpp"
 #include "fleet/sweep.hpp"
+#include "fleet/transport.hpp"
 #include "sockets/conntrack.hpp"
 
 namespace nearwire::fleet {
 
-// Schedules sweeps of the resident VMs, merging those that fall due together. Use it on its loop's thread.
+// Schedules sweeps of the resident VMs, merging those that fall due together. Challenges can be
+// many, and are sent only while no sweep is due. Use it on its loop's thread.
 class Sweeper {
  public:
-  using Rule = std::function<Ruling(const Key& peer, Time silence_from)>;
+  using Rule = std::function<Ruling(const std::string& vm, const Key& peer)>;
 
   Sweeper(asio::io_context& loop, Rule rule) : timer_(loop), rule_(std::move(rule)) {}
 
   // Sweeps the VM at once, as it may have missed rulings on its way here or while no agent ran.
-  void add(const std::string& name, uint64_t tenant, Time silence_from, std::shared_ptr<Territory> territory);
+  void add(const std::string& name, uint64_t tenant, std::shared_ptr<Territory> territory);
   void remove(const std::string& name) { vms_.erase(name); }
 
   void suspect(const std::set<Key>& peers);
@@ -34,8 +36,8 @@ class Sweeper {
  private:
   struct Vm {
     uint64_t tenant;
-    Time silence_from;  // see Node::welcome
     std::shared_ptr<Territory> territory;
+    std::set<sockets::Flow> doubtful{};  // yet to be challenged
   };
   struct Job {
     bool everything = false;
@@ -46,6 +48,7 @@ class Sweeper {
   Job& job(const std::string& vm, size_t attempt, Time delay = {});
   void run_due();
   void run(const std::string& name, const Job& job);
+  void send_challenges();
   void arm();
   const Redirections& host_redirections();
 
@@ -57,6 +60,7 @@ class Sweeper {
   sockets::Conntrack host_conntrack_{host_netns_.get()};
   Redirections redirections_;
   Time redirections_read_ = kNever;
+  Time started_ = steady_now();
   Time suspected_ = kNever;
   std::atomic<uint64_t> reset_ = 0;
   std::atomic<uint64_t> challenged_ = 0;

@@ -27,6 +27,7 @@ constexpr int kNiceness = -20;
 constexpr Time kDepartureGrace = 500ms;
 // How long a host answers for a VM that has left it, if no other announces the arrival.
 constexpr Time kUnclaimed = 60s;
+constexpr Time kLoneRest = 1min;
 
 uint64_t random_number() {
   uint64_t number = 0;
@@ -79,7 +80,7 @@ class Watch::Worker {
     for (const Address& address : vm.addresses) resident.keys.push_back({tenant, address});
 
     const std::lock_guard lock(mutex_);
-    if (restored && known_dead(resident)) {
+    if (restored && node_.directory().is_dead(resident)) {
       asio::post(loop_, [this, vm] { crashed_(vm.name, vm.incarnation); });
       return;
     }
@@ -89,14 +90,12 @@ class Watch::Worker {
                     [&](const Key& key) { return std::ranges::count(resident.keys, key) != 0; });
       node_.directory().end(given_up, Fate::kRemoved, steady_now());
     }
-    vms_[vm.name] = {resident};
-    const Time silence_from = node_.welcome(resident, restored ? 0 : wall_microseconds(), steady_now());
+    vms_[vm.name] = {resident, node_.welcome(resident, restored ? 0 : wall_microseconds(), steady_now())};
     commit();
-    asio::post(loop_,
-               [this, name = vm.name, tenant, silence_from, territory = std::move(territory)]() mutable {
-                 sweeper_.add(name, tenant, silence_from, std::move(territory));
-                 watch_anchors();
-               });
+    asio::post(loop_, [this, name = vm.name, tenant, territory = std::move(territory)]() mutable {
+      sweeper_.add(name, tenant, std::move(territory));
+      watch_anchors();
+    });
   }
 
   void depart(const std::string& name) {
@@ -146,6 +145,7 @@ class Watch::Worker {
  private:
   struct Local {
     Resident resident;
+    Time silence_from;  // see Node::welcome
     bool departed = false;
   };
 
@@ -179,6 +179,8 @@ class Watch::Worker {
     for (const Endpoint& host : effects.fell_silent) log::warning("host_silent", {{"peer", host.text()}});
     for (const Endpoint& host : effects.returned) log::info("host_returned", {{"peer", host.text()}});
     if (!effects.changes.suspect.empty()) sweeper_.suspect(effects.changes.suspect);
+    if (effects.changes.twin)
+      log::error("fleet_address_in_use", {{"listen", identity_.self.endpoint.text()}});
     if (effects.suspect_all) sweeper_.suspect_all();
     if (effects.changes.hosted) watch_anchors();
   }
@@ -191,25 +193,38 @@ class Watch::Worker {
   void await_datagrams() {
     readable_.async_wait(asio::posix::stream_descriptor::wait_read, [this](std::error_code) {
       const std::lock_guard lock(mutex_);
+      const bool was_alone = node_.known_hosts() == 0;
       receive();
       await_datagrams();
+      if (was_alone && node_.known_hosts() != 0) {
+        next_tick_ = steady_now();
+        await_tick();
+      }
       commit();
+    });
+  }
+
+  void await_tick() {
+    tick_timer_.expires_at(std::chrono::steady_clock::time_point(next_tick_));
+    tick_timer_.async_wait([this](std::error_code cancelled) {
+      if (!cancelled) tick();
     });
   }
 
   // A host that is alone only has old records to forget.
   void tick() {
-    // Lateness does not add up, but probes always get half a tick for their answers.
-    const Time now = steady_now();
-    next_tick_ = std::max(next_tick_ + (identity_.alone ? 1s : Detector::kTick), now + Detector::kTick / 2);
-    after(next_tick_ - now, [this] { tick(); });
     const std::lock_guard lock(mutex_);
     if (transport_) {
       receive();
       transport_->receive_echoes(
           [this](const Endpoint& host, Time asked) { node_.echoed(host, asked, steady_now()); });
     }
-    node_.tick(steady_now());
+    const Time now = steady_now();
+    const Time rest = node_.tick(now);
+    // Lateness does not add up, but probes always get half a tick for their answers.
+    next_tick_ =
+        std::max(next_tick_ + (node_.known_hosts() == 0 ? kLoneRest : rest), now + Detector::kTick / 2);
+    await_tick();
     store_.save_suspects(node_.detector().suspects());
     commit();
   }
@@ -259,11 +274,13 @@ class Watch::Worker {
     commit();
   }
 
-  bool known_dead(const Resident& vm) {
-    return std::ranges::any_of(vm.keys, [&](const Key& key) {
-      const Record* record = node_.directory().find(key);
-      return record != nullptr && record->incarnation == vm.incarnation && record->fate == Fate::kDead;
-    });
+  Ruling rule(const std::string& name, const Key& peer) {
+    const std::lock_guard lock(mutex_);
+    const auto found = vms_.find(name);
+    if (found == vms_.end()) return {};
+    const Local& vm = found->second;
+    const bool elsewhere = vm.departed && node_.lost_sight_of(vm.resident);
+    return node_.ruling(peer, steady_now(), elsewhere ? Time::max() : vm.silence_from);
   }
 
   const Identity identity_;
@@ -277,12 +294,10 @@ class Watch::Worker {
 
   asio::io_context loop_;
   Time next_tick_ = steady_now();
+  asio::steady_timer tick_timer_{loop_};
   asio::posix::stream_descriptor readable_{loop_};
   Anchors anchors_{loop_, [this](const Anchor& anchor) { anchor_ended(anchor); }};
-  Sweeper sweeper_{loop_, [this](const Key& key, Time silence_from) {
-                     const std::lock_guard lock(mutex_);
-                     return node_.ruling(key, steady_now(), silence_from);
-                   }};
+  Sweeper sweeper_{loop_, [this](const std::string& vm, const Key& peer) { return rule(vm, peer); }};
   std::jthread thread_;
 };
 

@@ -82,6 +82,28 @@ TEST_P(Fleet, AShortCutCondemnsNobody) {
   EXPECT_EQ(fleet.condemnations(), 0);
 }
 
+TEST_P(Fleet, NorDoesOneInWhichAgentsRestartOrResume) {
+  fleet.machines[0].paused = true;
+  fleet.run(1s + Time(seed % 200));
+  split([&](size_t host) { return host == last; });
+  fleet.restart_agent(last);
+  fleet.resume_agent(0);
+  fleet.run(990ms);
+  split([](size_t) { return false; });
+  fleet.run(5s);
+  EXPECT_EQ(fleet.condemnations(), 0);
+}
+
+TEST_P(Fleet, AgentsOfTheFirstVersionStillShareCrashes) {
+  for (size_t host = 0; host < hosts; host += 2) fleet.machines[host].version = 1;
+  const Time crashed = fleet.now;
+  fleet.crash_vm(hosts, 0);
+  fleet.crash_host(last);
+  fleet.run(5s);
+  EXPECT_LE(fleet.slowest(hosts, crashed), 200ms);
+  EXPECT_LE(fleet.slowest(last, crashed), kPromise);
+}
+
 TEST_P(Fleet, EachSideOfAPartitionCondemnsAllOfTheOtherAndHealsAfterwards) {
   const Time cut = fleet.now;
   split([&](size_t host) { return host >= hosts / 2; });
@@ -157,6 +179,7 @@ TEST_P(Fleet, ALateVerdictSparesTheNextOwnerOfTheAddress) {
   fleet.start_vm(last, last);
   fleet.run(20s);
   fleet.resume_agent(0);
+  fleet.run(Directory::kSettling);
   for (int look = 0; look < 2; ++look) {
     const Ruling ruling = fleet.machines[0].agent->ruling(Simulation::key(last), fleet.now);
     EXPECT_GT(ruling.reset_before, crashed);
@@ -164,6 +187,17 @@ TEST_P(Fleet, ALateVerdictSparesTheNextOwnerOfTheAddress) {
     EXPECT_FALSE(ruling.reset_connecting);
     fleet.run(2s);
   }
+}
+
+// A container's kernel answers until its link is removed.
+TEST_P(Fleet, ALateVerdictCoversWhatTheDeadVmSaidLast) {
+  const Time crashed = fleet.now;
+  fleet.crash_vm(last, last);
+  fleet.run(50ms);
+  fleet.machines[0].paused = true;
+  fleet.run(3s);
+  fleet.resume_agent(0);
+  EXPECT_GT(fleet.machines[0].agent->ruling(Simulation::key(last), fleet.now).reset_before, crashed + 300ms);
 }
 
 TEST_P(Fleet, ReplayedAndAlteredDatagramsChangeNothing) {
@@ -203,6 +237,46 @@ TEST(LargeFleet, ACrashIsNoticedThoughItsWatchersAgentsAreDown) {
   fleet.crash_host(18);
   fleet.run(5s);
   EXPECT_LE(fleet.slowest(18, crashed), kPromise);
+}
+
+TEST(LargeFleet, AHostThatOthersCanHearIsNotSilent) {
+  Simulation fleet(30, 1, std::random_device()());
+  fleet.cut = [](size_t from, size_t to) { return std::minmax(from, to) == std::minmax<size_t>(7, 8); };
+  fleet.run(10s);
+  EXPECT_EQ(fleet.condemnations(), 0);
+  const Time crashed = fleet.now;
+  fleet.crash_host(8);
+  fleet.run(5s);
+  EXPECT_LE(fleet.slowest(8, crashed), kPromise);
+}
+
+// Host 7 watches host 8, and host 20 does not. Its gap begins with the alarm.
+TEST(LargeFleet, ShortGapsOnTwoLinksDoNotAddUp) {
+  for (Time second = 300ms; second <= 900ms; second += 100ms) {
+    Simulation fleet(30, 1, std::random_device()());
+    const Time start = fleet.now;
+    fleet.cut = [&](size_t from, size_t to) {
+      if (from != 8 && to != 8) return false;
+      const size_t other = from + to - 8;
+      const Time passed = fleet.now - start - (other == 20 ? second : 0ms);
+      return (other == 7 || other == 20) && passed >= 0ms && passed < 950ms;
+    };
+    fleet.run(5s);
+    EXPECT_EQ(fleet.condemnations(), 0) << second.count();
+  }
+}
+
+TEST(LargeFleet, AShortCutJustAfterAnotherHostsCrashIsNoVerdict) {
+  for (Time later = 200ms; later <= 800ms; later += 100ms) {
+    Simulation fleet(30, 1, std::random_device()());
+    fleet.crash_host(8);
+    fleet.run(later);
+    fleet.machines[20].side = 1;
+    fleet.run(950ms);
+    fleet.machines[20].side = 0;
+    fleet.run(5s);
+    EXPECT_EQ(fleet.condemnations(), 29) << later.count();
+  }
 }
 
 TEST(LargeFleet, AnAgentWithNoStateLearnsOfAHostThatDiedMeanwhile) {

@@ -44,7 +44,7 @@ class Restart : public testing::Test {
 TEST_F(Restart, DoesNotPutTheVerdictOff) {
   for (Time killed = 400ms; killed <= 800ms; killed += 100ms) {
     const auto at = verdict(killed, killed + 400ms, [](Time time) { return time < 0ms; });
-    EXPECT_GE(at.value_or(0ms), Detector::kPatience) << killed.count();
+    EXPECT_GE(at.value_or(0ms), 1200ms) << killed.count();
     EXPECT_LE(at.value_or(1h), std::max<Time>(1300ms, killed + 700ms)) << killed.count();
   }
 }
@@ -52,6 +52,15 @@ TEST_F(Restart, DoesNotPutTheVerdictOff) {
 TEST_F(Restart, AShortCutIsStillNoVerdict) {
   for (Time killed = 400ms; killed <= 1200ms; killed += 100ms) {
     for (Time down = 0ms; down <= 3s; down += 100ms) {
+      EXPECT_FALSE(verdict(killed, killed + down, [](Time time) { return time < 0ms || time >= 1s; }))
+          << killed.count() << ' ' << down.count();
+    }
+  }
+}
+
+TEST_F(Restart, NorIsOneThatTheLastAgentHadHardlyNoticed) {
+  for (Time killed = -500ms; killed < 400ms; killed += 100ms) {
+    for (Time down = 0ms; down <= 500ms; down += 100ms) {
       EXPECT_FALSE(verdict(killed, killed + down, [](Time time) { return time < 0ms || time >= 1s; }))
           << killed.count() << ' ' << down.count();
     }

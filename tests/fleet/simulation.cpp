@@ -25,7 +25,7 @@ Simulation::Simulation(size_t hosts, size_t vms_per_host, uint64_t seed) : rando
   for (size_t host = 0; host < hosts; ++host) {
     restart_agent(host);
     for (size_t vm = 0; vm < vms_per_host; ++vm) start_vm(vm * hosts + host, host);
-    at(now + Time(random_() % Detector::kTick.count()), [this, host] { tick(host); });
+    at(now + Time(random_() % Detector::kHeartbeat.count()), [this, host] { tick(host); });
     run(10ms);
   }
   run(3s);
@@ -121,7 +121,7 @@ size_t Simulation::condemnations() const {
 }
 
 bool Simulation::passes(size_t from, size_t to) {
-  return machines[to].powered && machines[from].side == machines[to].side &&
+  return machines[to].powered && machines[from].side == machines[to].side && !(cut && cut(from, to)) &&
          !std::bernoulli_distribution(loss)(random_);
 }
 
@@ -154,6 +154,7 @@ void Simulation::sweep_soon(Machine& machine, std::set<Key> suspect) {
 
 void Simulation::transmit(size_t from, Node::Datagram datagram) {
   if (tap) tap(datagram);
+  if (datagram.bytes[0] > std::min(machines[from].version, machines[index_of(datagram.to)].version)) return;
   const size_t to = index_of(datagram.to);
   if (passes(from, to))
     at(now + Time(1 + (from + to) % 3), [this, datagram = std::move(datagram)] { deliver(datagram); });
@@ -169,8 +170,9 @@ void Simulation::echo(size_t from, size_t to) {
 }
 
 void Simulation::tick(size_t host) {
-  at(now + Detector::kTick, [this, host] { tick(host); });
-  step(host, [&](Node& node) { node.tick(now); });
+  Time rest = Detector::kTick;
+  step(host, [&](Node& node) { rest = node.tick(now); });
+  at(now + rest, [this, host] { tick(host); });
 }
 
 }  // namespace nearwire::fleet

@@ -15,8 +15,9 @@ class Simulation {
     Host host;
     std::optional<Node> agent{};
     bool powered = true;
-    bool paused = false;  // its agent
-    int side = 0;         // of a partition
+    bool paused = false;     // its agent
+    int side = 0;            // of a partition
+    int version = kVersion;  // later datagrams neither reach nor leave it
     std::map<Key, Resident> vms{};
     std::deque<std::function<void()>> backlog{};  // what a paused agent has yet to read
     std::map<Key, Time> condemned{};              // when a sweep first reset the sockets to an address
@@ -49,6 +50,7 @@ class Simulation {
 
   Time now = 1000s;
   double loss = 0;  // of each packet
+  std::function<bool(size_t from, size_t to)> cut;
   bool icmp_filtered = false;
   std::function<void(const Node::Datagram&)> tap;
   std::deque<Machine> machines;

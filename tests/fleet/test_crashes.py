@@ -53,6 +53,22 @@ def act(lab, *words):
     return before
 
 
+def in_background(lab, *words):
+    return Process([str(NEARWIRE), "lab", *words], env=lab.env)
+
+
+def begin_move(lab, vm, host, delay_ms):
+    """Returns once the VM's link is at `host`. The agents hear of that `delay_ms` later."""
+    move = in_background(lab, "migrate", vm, host, "--delay-events-ms", str(delay_ms))
+
+    def moved():
+        listed = json.loads(lab.cli("lab", "list", "--json").stdout)["vms"]
+        return any(each["name"] == vm and each["host"] == host for each in listed)
+
+    wait_until(moved, "the commit")
+    return move
+
+
 def fleets(lab):
     return [
         host["fleet"] for host in json.loads(lab.cli("status", "--json").stdout)["hosts"] if "fleet" in host
@@ -157,25 +173,44 @@ def test_a_moved_vm_outlives_its_old_host_and_dies_with_its_new_one(make_lab):
 
 
 def test_a_vm_that_dies_on_arrival_is_reported_by_its_old_host(lab):
-    def in_background(*words):
-        return Process([str(NEARWIRE), "lab", *words], env=lab.env)
-
-    def host_of_vm0():
-        return json.loads(lab.cli("lab", "list", "--json").stdout)["vms"][0]["host"]
-
     serve(lab, "vm0")
     partner = Partner(lab, "vm1", "vm0")
-    move = in_background("migrate", "vm0", "host1", "--delay-events-ms", "10000")
-    wait_until(lambda: host_of_vm0() == "host1", "the commit")
+    move = begin_move(lab, "vm0", "host1", 10000)
     # With another victim's lock held, the lab is as slow to take the host apart as it is with 40 VMs.
     with open(f"/run/nearwire/labs/{lab.name}/records/vm3.lock") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         crashed = time.time()
-        crash = in_background("crash", "host1")
+        crash = in_background(lab, "crash", "host1")
         time.sleep(PROMISE)
     crash.finish()
     move.wait(30)
     partner.assert_failed(crashed)
+
+
+def test_a_vm_whose_arrival_is_not_yet_known_outlives_a_cut_of_its_old_host(make_lab):
+    lab = make_lab(3, 1)
+    for vm in ("vm0", "vm2"):
+        serve(lab, vm)
+    partners = [Partner(lab, vm, "vm0", "again") for vm in ("vm1", "vm2")]
+    partners.append(Partner(lab, "vm0", "vm2", "again", ipv6=True))
+    move = begin_move(lab, "vm0", "host1", 5000)
+    act(lab, "partition", "host0")
+    time.sleep(1.5 * PROMISE)
+    assert [fleet["host_verdicts"] for fleet in fleets(lab)] == [2, 1, 1]
+    move.finish()
+    for partner in partners:
+        partner.assert_intact()
+
+
+def test_a_vm_whose_arrival_is_not_yet_known_dies_with_its_old_host(make_lab):
+    lab = make_lab(3, 1)
+    serve(lab, "vm0")
+    partners = [Partner(lab, vm, "vm0") for vm in ("vm1", "vm2")]
+    move = begin_move(lab, "vm0", "host1", 10000)
+    crashed = act(lab, "crash", "host0")
+    move.wait(30)
+    for partner in partners:
+        partner.assert_failed(crashed)
 
 
 def test_a_late_verdict_spares_the_next_owner_of_the_address(lab):

@@ -1,0 +1,65 @@
+// Sweeps of real sockets, in namespaces of the test's own.
+#include "fleet/sweeper.hpp"
+
+#include <deque>
+
+#include "../sockets/connection.hpp"
+#include "base/netns.hpp"
+#include "fleet/transport.hpp"
+
+namespace nearwire::fleet {
+namespace {
+
+class Sweeps : public testing::Test {
+ protected:
+  void add(const std::string& name, size_t count, const sockets::Family& family = sockets::kFamilies[0]) {
+    sockets::enter_fresh_namespace();
+    for (size_t made = 0; made < count; ++made) connections_.emplace_back(family);
+    sweeper.add(name, 0, open_territory(base::current_netns().get()));
+  }
+
+  asio::io_context loop;
+  std::map<std::string, std::function<Ruling()>> rulings;
+  Sweeper sweeper{loop, [this](const std::string& vm, const Key&) { return rulings.at(vm)(); }};
+
+ private:
+  std::deque<sockets::Connection> connections_;
+};
+
+TEST_F(Sweeps, NoResetWaitsForAnotherVmsChallenges) {
+  rulings["idle"] = [] { return Ruling{.challenge_before = Time::max()}; };
+  rulings["partner"] = [] { return Ruling{.reset_before = Time::max()}; };
+  add("idle", 200);
+  add("partner", 1);
+  std::this_thread::sleep_for(50ms);  // so that both are due
+  while (sweeper.sockets_reset() == 0) ASSERT_EQ(loop.run_one(), 1);
+  EXPECT_EQ(sweeper.sockets_challenged(), 0);
+  while (sweeper.sockets_challenged() < 400) ASSERT_EQ(loop.run_one(), 1);
+}
+
+TEST_F(Sweeps, APartitionThatResetNothingCostsNoChallenge) {
+  add("idle", 200);
+  std::this_thread::sleep_for(50ms);
+  rulings["idle"] = [healed = steady_now()] { return Ruling{.parted_before = healed}; };
+  loop.run();
+  EXPECT_EQ(sweeper.sockets_challenged(), 0);
+}
+
+TEST_F(Sweeps, APeerThatIsPresumedLostKeepsItsConnectionsByAnswering) {
+  Time doubted{};
+  bool judged = false;
+  for (const sockets::Family& family : sockets::kFamilies) {
+    const std::string name = std::to_string(rulings.size());
+    add(name, 10, family);
+    rulings[name] = [&] { return Ruling{.reset_before = doubted, .pending = !judged, .presumed = true}; };
+  }
+  std::this_thread::sleep_for(500ms);
+  doubted = steady_now() - 100ms;
+  for (int turn = 0; turn < 6; ++turn) loop.run_one();
+  judged = true;
+  loop.run_for(300ms);
+  EXPECT_EQ(sweeper.sockets_reset(), 0);
+}
+
+}  // namespace
+}  // namespace nearwire::fleet
