@@ -2,6 +2,9 @@
 
 #include <netinet/in.h>
 #include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
 
 #include "guest/attachment.hpp"
 #include "guest/session.hpp"
@@ -9,54 +12,68 @@
 namespace nearwire::guest {
 namespace {
 
-// Long enough for an agent to be restarted, or for a migration that began just now to end.
-constexpr int kConnectTries = 1000;
-constexpr int64_t kConnectInterval = 5 * kMillisecond;
+constexpr int64_t kRetryInterval = 5 * kMillisecond;
+// An agent that is there is waited for without end. One that is not gets two minutes of the VM's own time,
+// far more than a restart takes: past that the host has none, and no call may block for ever.
+constexpr int kTriesWithoutAgent = 120 * kSecond / kRetryInterval;
+constexpr int kMostDeclined = 20;
+// The memfd's offset, until an agent is about to touch the socket.
+constexpr long kUntouched = long{1} << 40;
 
-long file_holding(const unsigned char* bytes, size_t count) {
-  if (!file_may_hold(count)) return -EFBIG;
-  const long file = sys(SYS_memfd_create, "nearwire-hand-back", MFD_CLOEXEC);
-  while (file >= 0 && count > 0) {
-    const long written = sys(SYS_write, file, bytes, count);
-    if (written <= 0) {
-      sys(SYS_close, file);
-      return -EIO;
-    }
-    bytes += written;
-    count -= written;
-  }
-  return file;
-}
+int tries_without_agent;  // in a row, so that a host without one is waited for once
 
-enum class Answer { kDone, kFailed, kNotTried };
+enum class Answer { kDone, kFailed, kNoAgent, kDeclined };
 
-Answer ask_agent(int descriptor, int file) {
+Answer ask_once(int descriptor, int file, int32_t error) {
   const long agent = connect_to_agent(0);
-  if (agent < 0) return agent == -EMFILE ? Answer::kFailed : Answer::kNotTried;
-  const wire::HandBack request{.wire_version = wire::kVersion};
+  if (agent < 0) return agent == -EMFILE ? Answer::kFailed : Answer::kNoAgent;
+  const wire::HandBack request{.wire_version = error != 0 ? wire::kVersion : 1, .error = error};
+  const size_t size = error != 0 ? sizeof request : offsetof(wire::HandBack, error);
   wire::HandedBack reply{.error = EIO};
   long received = -ECONNRESET;
-  if (send_with_descriptors(agent, &request, sizeof request, descriptor, file)) {
+  sys(SYS_lseek, file, kUntouched, SEEK_SET);
+  if (send_with_descriptors(agent, &request, size, descriptor, file)) {
     do {
       received = sys(SYS_recvfrom, agent, &reply, sizeof reply, 0, nullptr, nullptr);
     } while (received == -EINTR);
   }
   sys(SYS_close, agent);
+  if (received == sizeof reply && reply.error == 0) return Answer::kDone;
+  if (sys(SYS_lseek, file, 0, SEEK_CUR) != kUntouched) return Answer::kFailed;
   // A Unix socket reports a reset only if the other end closed it with the request unread.
-  if (received == -ECONNRESET) return Answer::kNotTried;
-  return received == sizeof reply && reply.error == 0 ? Answer::kDone : Answer::kFailed;
+  return received == -ECONNRESET || reply.error == EAGAIN ? Answer::kNoAgent : Answer::kDeclined;
+}
+
+bool ask_agent(int descriptor, int file, int32_t error) {
+  for (int declined = 0;; nap(kRetryInterval)) {
+    const Answer answer = ask_once(descriptor, file, error);
+    tries_without_agent =
+        answer == Answer::kNoAgent ? std::min(tries_without_agent + 1, kTriesWithoutAgent) : 0;
+    declined += answer == Answer::kDeclined ? 1 : 0;
+    if (answer == Answer::kDone) return true;
+    if (answer == Answer::kFailed || declined == kMostDeclined || tries_without_agent == kTriesWithoutAgent)
+      return false;
+  }
+}
+
+// RLIMIT_FSIZE limits growing a file and writing to it, but not shrinking it or storing to its mapping.
+bool fill_file(int descriptor, int file, const unsigned char* bytes, size_t count) {
+  if (!file_may_hold(count) && !ask_agent(descriptor, file, wire::HandBack::kGrowFile)) return false;
+  if (count == 0) return true;
+  void* content = sys(SYS_ftruncate, file, count) == 0 ? map_memory(count, MAP_SHARED, file) : nullptr;
+  if (content == nullptr) return false;
+  __builtin_memcpy(content, bytes, count);
+  sys(SYS_munmap, content, count);
+  return true;
 }
 
 bool requeue(int descriptor, Residue& residue) {
-  const long file = file_holding(residue.front(), residue.unread());
+  const auto file = static_cast<int>(sys(SYS_memfd_create, "nearwire-hand-back", MFD_CLOEXEC));
   if (file < 0) return false;
-  Answer answer = ask_agent(descriptor, static_cast<int>(file));
-  for (int tries = 1; answer == Answer::kNotTried && tries < kConnectTries; ++tries) {
-    nap(kConnectInterval);
-    answer = ask_agent(descriptor, static_cast<int>(file));
-  }
+  const bool done =
+      fill_file(descriptor, file, residue.front(), residue.unread()) && ask_agent(descriptor, file, 0);
   sys(SYS_close, file);
-  return answer == Answer::kDone;
+  return done;
 }
 
 bool has_two_free_descriptors(int descriptor) {
@@ -94,8 +111,7 @@ void hand_back(Socket& socket, int descriptor) {
   {
     const Residue::Turn turn(residue);
     const auto put_back = has_two_free_descriptors(descriptor) ? requeue : requeue_in_child;
-    // A send that is already in the kernel could land in the socket's own receive queue.
-    if (residue->unread() > 0 && (residue->sends_in_kernel.load() != 0 || !put_back(descriptor, *residue))) {
+    if (residue->unread() > 0 && !put_back(descriptor, *residue)) {
       reset_connection(socket, descriptor);
     }
     residue->consume(residue->unread(), descriptor);

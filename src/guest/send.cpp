@@ -109,13 +109,13 @@ class Transmission {
     // With a residue, or a slot that may leave one, no call may sleep in the kernel's socket: see
     // Residue::Turn.
     const bool step = residue == nullptr && goes_in_steps();
-    if ((slot_ != nullptr || residue != nullptr || waited_ || transfer_.done > 0) && !step &&
-        (transfer_.takes_flags || !may_block())) {
+    const bool must_not_sleep = slot_ != nullptr || (residue != nullptr && residue->unread() > 0);
+    const bool need_not_sleep = (waited_ || transfer_.done > 0) && (transfer_.takes_flags || !may_block());
+    if (must_not_sleep || (need_not_sleep && !step)) {
       const Residue::Turn turn(residue);
       return write_kernel_at_once();
     }
     socket_.out.sleeping_calls.fetch_add(1);
-    if (residue != nullptr) residue->sends_in_kernel.fetch_add(1);
     begin_kernel_call(0, step && is_worth_steps(socket_, transfer_.left()) ? kStepBytes : SIZE_MAX);
     return Next::kKernel;
   }
@@ -247,6 +247,16 @@ class Transmission {
     }
   }
 
+  // splice cannot be told not to sleep on a blocking socket, so it gets the shortest timeout: one tick.
+  long make_briefly() {
+    timeval programs{};
+    get_option(descriptor(), SOL_SOCKET, SO_SNDTIMEO, programs);
+    set_option(descriptor(), SOL_SOCKET, SO_SNDTIMEO, timeval{0, 1});
+    const long result = make(call_);
+    set_option(descriptor(), SOL_SOCKET, SO_SNDTIMEO, programs);
+    return result == -EINTR ? -EAGAIN : result;
+  }
+
   // A long write tries its ring again after each step.
   Next write_kernel_at_once() {
     const bool step =
@@ -254,12 +264,15 @@ class Transmission {
     long result = 0;
     do {
       begin_kernel_call(MSG_DONTWAIT, step ? kStepBytes : SIZE_MAX);
-      result = make(call_);
+      result = transfer_.takes_flags || socket_.nonblocking ? make(call_) : make_briefly();
       end_kernel_call(result);
       if (step && result == static_cast<long>(span_)) return Next::kLookAgain;
     } while (result == static_cast<long>(span_) && transfer_.left() > 0);
     if (result < 0) settle(result);
-    const bool waits = may_block() && transfer_.left() > 0 && (result > 0 || result == -EAGAIN);
+    const bool source_ran_dry =
+        transfer_.consumes && transfer_.done > 0 && result == -EAGAIN && poll_now(descriptor(), POLLOUT) != 0;
+    const bool waits =
+        may_block() && transfer_.left() > 0 && (result > 0 || result == -EAGAIN) && !source_ran_dry;
     return waits ? Next::kAwaitKernel : Next::kReturn;
   }
 
@@ -269,7 +282,6 @@ class Transmission {
       const Locked locked(socket_.out.lock);
       end_kernel_call(result);
       socket_.out.sleeping_calls.fetch_sub(1);
-      if (Residue* residue = socket_.residue.load()) residue->sends_in_kernel.fetch_sub(1);
     });
     return result = front::block(call_);
   }

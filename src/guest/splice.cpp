@@ -36,7 +36,8 @@ class FileSource final : public Transfer {
 
   KernelStep kernel_step(int through, size_t limit, int more_flags) override {
     call_.arg[0] = through;
-    if (start_ < 0) return {call_, size};
+    if (start_ < 0)
+      return {call_of(SYS_sendfile, through, call_.arg[1], call_.arg[2], call_.arg[3] - done), left()};
     position_ = start_ + static_cast<off_t>(done);
     // sendfile cannot be told not to sleep, so a blocking socket gets a copy. If the file fails, sendfile
     // gives the error.
@@ -122,9 +123,10 @@ class Pipe final : public Transfer {
     return receiving_ ? fill(ring_bytes, count) : drain(ring_bytes, count);
   }
 
-  KernelStep kernel_step(int through, size_t limit, int /*more_flags*/) override {
+  KernelStep kernel_step(int through, size_t limit, int more_flags) override {
     const size_t span = std::min(left(), limit);
-    const unsigned wait = done > 0 ? SPLICE_F_NONBLOCK : 0;
+    const unsigned wait =
+        done > 0 || (!receiving_ && (more_flags & MSG_DONTWAIT) != 0) ? SPLICE_F_NONBLOCK : 0;
     return {call_of(SYS_splice, receiving_ ? through : pipe_, 0, receiving_ ? pipe_ : through, 0, span,
                     splice_flags_ | wait),
             span};

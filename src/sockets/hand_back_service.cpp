@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <netinet/in.h>
+#include <sys/stat.h>
 
 #include <sstream>
 #include <thread>
@@ -32,10 +33,15 @@ void answer(const base::Descriptor& connection, int error) {
   send(connection.get(), &message, sizeof message, MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
+// Only memory has seals. Using any other kind of file could block for ever.
+void require_memfd(int file) {
+  base::check(fcntl(file, F_GET_SEALS), "the bytes are not in a memfd");
+}
+
 std::string content_of(int memfd) {
-  // Only memory has seals. Reading any other kind of file could block for ever.
-  base::check(fcntl(memfd, F_GET_SEALS), "the bytes are not in a memfd");
-  const size_t size = base::check(lseek(memfd, 0, SEEK_END), "cannot measure the bytes");
+  struct stat file {};
+  base::check(fstat(memfd, &file), "cannot measure the bytes");
+  const size_t size = file.st_size;
   if (size > HandBackService::kLargestRequest) {
     errno = EMSGSIZE;
     base::fail_errno("{} bytes are more than the limit of {}", size, HandBackService::kLargestRequest);
@@ -97,11 +103,18 @@ void HandBackService::serve(uint64_t vm, Request request) const {
         get_option(socket, SOL_SOCKET, SO_TYPE) != SOCK_STREAM || namespace_of(socket) != vm) {
       base::fail("the descriptor is not a TCP socket of the calling VM");
     }
-    const std::string bytes = content_of(request.memfd.get());
+    const int memfd = request.memfd.get();
+    require_memfd(memfd);
+    if (request.error == wire::HandBack::kGrowFile) {
+      base::check(ftruncate(memfd, kLargestRequest), "cannot make room for the bytes");
+      return finish(0);
+    }
+    const std::string bytes = content_of(memfd);
     const Flow flow = flow_of(socket);
     const auto cookie = get_option<uint64_t>(socket, SOL_SOCKET, SO_COOKIE);
     note = notes_ / (note_prefix(vm) + std::to_string(cookie));
     base::replace_file(note, fmt::format("{} {} {}\n", flow.local.text(), flow.remote.text(), cookie));
+    lseek(memfd, 0, SEEK_END);  // tells the guest, should this process die, that the socket may be in pieces
     hand_back(socket, bytes, request.error, [&] { finish(0); });
   } catch (const std::exception& error) {
     log::warning("hand_back_failed", {{"error", error.what()}});

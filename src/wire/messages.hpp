@@ -129,7 +129,13 @@ struct Unread {
 // The only message on a connection of its own, with no Hello. Carries two descriptors: a TCP socket, and a
 // memfd whose whole content goes to the front of that socket's receive queue. The agent keeps the stream's
 // positions the same (positions.hpp), closes both descriptors and then answers with HandedBack.
+//
+// The agent moves the memfd's offset before it touches the socket. While that has not moved, the guest may
+// ask again, whatever became of the first request.
 struct HandBack {
+  // As `error`: only make the memfd large, which the guest's RLIMIT_FSIZE forbids it to do.
+  static constexpr int32_t kGrowFile = -1;
+
   Type type = Type::kHandBack;
   uint32_t wire_version;
   // If not 0, the connection is over, and the socket is to report this errno. A 0 is left off the message,
@@ -137,7 +143,8 @@ struct HandBack {
   int32_t error = 0;
 };
 
-// `error` is 0 or an errno. On an error, or with no answer, the guest resets the connection.
+// `error` is 0 or an errno. On an error, or with no answer, once the socket has been touched, the guest
+// resets the connection.
 struct HandedBack {
   Type type = Type::kHandedBack;
   int32_t error;

@@ -20,7 +20,7 @@ add_executable(grpc_echo peers/grpc_echo.cpp echo.pb.cc echo.grpc.pb.cc)
 target_include_directories(grpc_echo SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(grpc_echo PRIVATE PkgConfig::grpc)
 
-foreach(group IN ITEMS bulk passing peers runtimes stores transfers web)
+foreach(group IN ITEMS bulk hand_back passing peers runtimes stores transfers web)
   add_pytest(programs.${group} test_${group}.py PROCESSORS 4 TIMEOUT 1200)
 endforeach()
 add_pytest(programs.recent_node test_recent_node.py PROCESSORS 4 TIMEOUT 1200)

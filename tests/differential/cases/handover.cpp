@@ -106,17 +106,17 @@ CASE(Passing, WithNoDescriptorToSpare) {
   EXPECT_TAKES(receive_descriptor(path.b), "unread");
 }
 
-// The hand-back fails, so the bytes may give way to an error. Neither a signal nor a clean end may come.
-CASE(Stdio, UnderAFileSizeLimitGivesTheBytesOrAnError) {
+CASE(Stdio, UnderAFileSizeLimit) {
   put(a, "line\n");
-  rlimit usual{};
-  must(getrlimit(RLIMIT_FSIZE, &usual), "getrlimit");
-  const rlimit none{0, usual.rlim_max};
-  must(setrlimit(RLIMIT_FSIZE, &none), "setrlimit");
-  FILE* stream = fdopen(b, "r");
-  must(setrlimit(RLIMIT_FSIZE, &usual), "setrlimit");
-  const char* line = fgets(scratch, sizeof scratch, stream);
-  EXPECT_TRUE(line != nullptr ? std::string_view(line) == "line\n" : errno == ECONNRESET);
+  EXPECT_EQ(exit_status(in_child([&] {
+              const rlimit none{0, 0};
+              must(setrlimit(RLIMIT_FSIZE, &none), "setrlimit");
+              const char* line = fgets(scratch, sizeof scratch, fdopen(b, "r"));
+              _exit(line != nullptr && std::string_view(line) == "line\n" ? 0 : 1);
+            })),
+            0);
+  put(a, "more");
+  EXPECT_TAKES(b, "more");
 }
 
 CASE(Stdio, ReadsAndWrites) {
