@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "base/precedence.hpp"
 #include "lab/agents.hpp"
 #include "lab/cgroup.hpp"
 #include "lab/daemon.hpp"
@@ -18,6 +19,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// Links change under one lock for the whole machine, and a migration needs it while its VM is frozen. So
+// those who hold it here make haste, and few of them queue for it.
+constexpr size_t kMostDestroyedAtOnce = 2;
+
 // The caller holds the VM's lock.
 void mark_ended(const Lab& lab, Vm vm, State state) {
   VmRecord record = lab.record(vm);
@@ -29,6 +34,7 @@ void mark_ended(const Lab& lab, Vm vm, State state) {
 
 // The caller holds the VM's lock. Frozen first, its processes do not see one another die.
 void destroy(const Lab& lab, Vm vm) {
+  const base::Haste haste;
   const Cgroup cgroup(lab.cgroup(vm.name()));
   cgroup.begin_freeze();
   Cgroup(lab.anchor_cgroup(vm)).destroy();  // it has no socket, and links may wait long for the kernel's lock
@@ -66,7 +72,10 @@ void start(const Lab& lab, Vm vm, std::optional<Host> where) {
     destroy(lab, vm);  // whatever an interrupted command left
   }
   try {
-    network::add_vm(lab, vm, host);
+    {
+      const base::Haste haste;
+      network::add_vm(lab, vm, host);
+    }
     start_anchor(lab, vm);
     // The link stays cut until the agent has answered, so that no peer takes this VM for the last one.
     record.incarnation = Agent(lab, host).add(vm);
@@ -133,8 +142,11 @@ void stop(const Lab& lab, Host host) {
 }
 
 Crash crash(const Lab& lab, Vm vm) {
+  const base::Haste haste;
   const Lock lock = lab.lock(vm);
   lab.running(vm);
+  Cgroup(lab.cgroup(vm.name())).begin_freeze();
+  network::cut(lab, vm);  // until then it is only paused, as its kernel answers
   Crash done{std::chrono::system_clock::now(), {vm}};
   mark_ended(lab, vm, State::kCrashed);
   destroy(lab, vm);
@@ -142,6 +154,7 @@ Crash crash(const Lab& lab, Vm vm) {
 }
 
 Crash crash(const Lab& lab, Host host) {
+  const base::Haste haste;
   const Lock turn = lab.take_turn(host.name());
   Crash done;
   {
@@ -166,10 +179,13 @@ Crash crash(const Lab& lab, Host host) {
       network::cut(lab, vm);
     mark_ended(lab, vm, State::kCrashed);
   }
-  for_each_at_once(done.vms, [&](Vm vm) {
-    const Lock lock = lab.lock(vm);
-    if (lab.record(vm).state == State::kCrashed) destroy(lab, vm);
-  });
+  for_each_at_once(
+      done.vms,
+      [&](Vm vm) {
+        const Lock lock = lab.lock(vm);
+        if (lab.record(vm).state == State::kCrashed) destroy(lab, vm);
+      },
+      kMostDestroyedAtOnce);
   network::remove_host(lab, host);
   remove_all(lab.agent_folder(host));
   return done;

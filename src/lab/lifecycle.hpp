@@ -20,7 +20,7 @@ void stop(const Lab& lab, Vm vm);
 void stop(const Lab& lab, Host host);
 
 struct Crash {
-  std::chrono::system_clock::time_point at;  // when a VM was frozen for good, or a host cut off
+  std::chrono::system_clock::time_point at;  // when its link was cut
   std::vector<Vm> vms;
 };
 
