@@ -106,8 +106,7 @@ void EndJudge::check_eof() {
 }
 
 bool EndJudge::separates(const Fault& fault) const {
-  return fault.kind == FaultKind::kPartition &&
-         fault.hits(end_.local.address) != fault.hits(end_.remote.address);
+  return fault.parts(end_.local.address, end_.remote.address);
 }
 
 // An ordinary migration's blackout is not taken off, nor is an agent's restart.

@@ -26,6 +26,8 @@ Fault parse_fault(const json& line) {
   fault.kind = static_cast<FaultKind>(found - kNames.begin());
   fault.during = {line.at("begin"), line.at("end")};
   for (const json& address : line.at("addresses")) fault.addresses.push_back(parse_address(address));
+  for (const json& address : line.value("others", json::array()))
+    fault.others.push_back(parse_address(address));
   fault.at = line.value("at", fault.during.begin);
   fault.port = line.value("port", 0U);
   fault.note = line.value("note", "");
@@ -79,6 +81,11 @@ const char* name_of(FaultKind kind) {
 
 bool Fault::hits(uint32_t address) const {
   return std::ranges::find(addresses, address) != addresses.end();
+}
+
+bool Fault::parts(uint32_t one, uint32_t other) const {
+  if (kind != FaultKind::kPartition || hits(one) == hits(other)) return false;
+  return others.empty() || std::ranges::count(others, hits(one) ? other : one) != 0;
 }
 
 void Timeline::read(const std::filesystem::path& path) {

@@ -1,7 +1,7 @@
 // What was done to the lab, and what was measured from outside the programs. A timeline is a file with one
 // JSON object a line, so that other tools can add the faults that they cause. Times are Unix nanoseconds.
 //
-//   {"fault": KIND, "begin": T, "end": T, "addresses": [...]}     with "at", "port" and "note" as below
+//   {"fault": KIND, "begin": T, "end": T, "addresses": [...]}     with "at", "port", "note", "others"
 //   {"census": "start" | "end", "figures": {NAME: N, ...}}        each must end no higher than it started
 //   {"placed": {"address", "host", "at"}}                         a VM runs there, until it moves again
 //   {"granted": {"host", "at", "bytes", "budget"}}                a sample of a host's shared memory
@@ -39,7 +39,7 @@ enum class FaultKind {
   kProgramKill,
   kAgentKill,
   kAgentPause,
-  kPartition,  // `addresses` are cut off from all others
+  kPartition,  // `addresses` are cut off from all others, or from `others` if there are any
   kLoss,
 };
 
@@ -52,8 +52,10 @@ struct Fault {
   Time at = 0;                      // of a crash, if known more exactly than `during.begin`
   uint32_t port = 0;                // of a killed program's listener
   std::string note{};
+  std::vector<uint32_t> others{};
 
   [[nodiscard]] bool hits(uint32_t address) const;
+  [[nodiscard]] bool parts(uint32_t one, uint32_t other) const;
   [[nodiscard]] bool is_crash() const { return kind == FaultKind::kVmCrash || kind == FaultKind::kHostCrash; }
   [[nodiscard]] bool is_move() const {
     return kind == FaultKind::kMigration || kind == FaultKind::kBrokenMigration || kind == FaultKind::kPause;

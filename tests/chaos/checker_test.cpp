@@ -204,6 +204,17 @@ TEST_F(Checker, ExcusesAResetOnlyByALongPartition) {
   EXPECT_THAT(broken(), IsEmpty());
 }
 
+TEST_F(Checker, ExcusesAResetOnlyByAGapOnItsOwnLink) {
+  converse(false);
+  fail_at(caller, last_call + kSecond);
+  fail_at(answerer, last_call + 2 * kSecond);
+  add_fault(FaultKind::kPartition, kAnswerer, last_call, 2 * kSecond);
+  timeline.faults.back().others = {kCaller.address + 100};
+  EXPECT_THAT(broken(), ElementsAre(Promise::kNoNeedlessReset));
+  timeline.faults.back().others.push_back(kCaller.address);
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
 TEST_F(Checker, ExcusesAnAbortedConnectOnlyWhileThePeerIsDown) {
   last_call = caller.opened;
   caller.established = 0;
