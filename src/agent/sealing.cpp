@@ -20,16 +20,21 @@ namespace {
 using channel::Tenancy;
 
 // Lends `use` the tenant's socket, unless it has left. A guest that leaves meanwhile waits for kLingerDone,
-// so the loan never outlasts the program's own close.
+// so the loan never outlasts the program's own close. False if it was not to be had, as in a dying process.
 template <typename Use>
-void with_socket(const Tenant& tenant, Use use) {
-  if ((tenant.tenancy.state.fetch_or(Tenancy::kLingerBegun) & Tenancy::kLeft) != 0) return;
-  base::Descriptor socket = tenant.process.borrow(tenant.tenancy.descriptor.load());
-  if (socket && socket_option<uint64_t>(socket.get(), SO_COOKIE) == tenant.cookie) {
-    use(socket.get());
-  } else {
+bool with_socket(const Tenant& tenant, Use use) {
+  if ((tenant.tenancy.state.fetch_or(Tenancy::kLingerBegun) & Tenancy::kLeft) != 0) return true;
+  // The guest may move the socket to another descriptor meanwhile.
+  constexpr int kTries = 3;
+  for (int tries = 0; tries < kTries; ++tries) {
+    const int descriptor = tenant.tenancy.descriptor.load();
+    base::Descriptor socket = tenant.process.borrow(descriptor);
+    if (socket && socket_option<uint64_t>(socket.get(), SO_COOKIE) == tenant.cookie)
+      return use(socket.get()), true;
     tenant.vm.discard(std::move(socket));
+    if (tenant.tenancy.descriptor.load() == descriptor) break;
   }
+  return false;
 }
 
 }  // namespace
@@ -49,11 +54,13 @@ std::optional<ChannelName> ChannelName::parse(const std::string& text) {
 }
 
 void set_linger(const Tenant& reader) {
-  with_socket(reader, [](int socket) {
+  const bool done = with_socket(reader, [](int socket) {
     const linger abortive{1, 0};
+    const int in_line = 1;
+    setsockopt(socket, SOL_SOCKET, SO_OOBINLINE, &in_line, sizeof in_line);
     setsockopt(socket, SOL_SOCKET, SO_LINGER, &abortive, sizeof abortive);
   });
-  reader.tenancy.state.fetch_or(Tenancy::kLingerDone);
+  reader.tenancy.state.fetch_or(Tenancy::kLingerDone | (done ? 0 : Tenancy::kLingerFailed));
 }
 
 void send_probe(const Tenant& sender) {

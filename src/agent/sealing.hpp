@@ -29,7 +29,8 @@ struct Tenant {
   uint64_t cookie;
 };
 
-// Makes the socket send a reset if its process dies, as it would with unread bytes in the kernel.
+// Makes the socket send a reset if its process dies, and keep a first urgent byte, as it would with unread
+// bytes in the kernel.
 void set_linger(const Tenant& reader);
 
 // Sends a window probe on the kernel's connection, so that firewalls on its way keep their state.

@@ -14,7 +14,7 @@
 namespace nearwire::channel {
 
 // Raise on any change to this file's structures or their meaning.
-inline constexpr uint32_t kLayoutVersion = 1;
+inline constexpr uint32_t kLayoutVersion = 2;
 
 // A channel's memfd has a name that starts with this. The agent chooses the rest.
 inline constexpr char kMemfdPrefix[] = "nearwire-channel";
@@ -74,12 +74,14 @@ struct Tenancy {
   static constexpr uint32_t kAttached = 1;  // guest: this end uses the slot
   static constexpr uint32_t kLeft = 2;      // guest: it never touches the slot again, or declined it
   // A process that dies on unread ring bytes must send a reset, and after a migration only its own kernel
-  // can. So when the agent seals a ring with unread bytes, it sets linger {1,0} on the reader's socket. It
-  // first sets kLingerBegun, and gives up if kLeft was already there. It sets kLingerDone in either case.
-  // A guest that finds kLingerBegun as it leaves waits for kLingerDone, and puts the program's value back.
+  // can. So when the agent seals a ring with unread bytes, it sets linger {1,0} on the reader's socket, and
+  // SO_OOBINLINE (guest/held_options.hpp). It first sets kLingerBegun, and gives up if kLeft was already
+  // there. It sets kLingerDone in either case. A guest that finds kLingerBegun as it leaves waits for
+  // kLingerDone, and puts the program's values back.
   static constexpr uint32_t kLingerBegun = 4;
   static constexpr uint32_t kLingerDone = 8;
-  static constexpr uint32_t kShut = 16;  // guest: its FIN comes from shutdown, not from its death
+  static constexpr uint32_t kShut = 16;          // guest: its FIN comes from shutdown, not from its death
+  static constexpr uint32_t kLingerFailed = 32;  // agent, with kLingerDone: the socket was not to be had
 
   Atomic<uint32_t> state;
   Atomic<int32_t> descriptor;  // of the socket in its process. Set by the agent, kept current by the guest

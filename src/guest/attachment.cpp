@@ -6,10 +6,15 @@
 #include <sys/ioctl.h>
 #include <sys/time.h>
 
+#include <optional>
+
+#include "guest/echoes.hpp"
 #include "guest/epoll.hpp"
 #include "guest/epoll_bells.hpp"
+#include "guest/lost_bytes.hpp"
 #include "guest/offers.hpp"
 #include "guest/poll.hpp"
+#include "guest/readiness.hpp"
 #include "guest/session.hpp"
 #include "guest/waiting.hpp"
 #include "wire/positions.hpp"
@@ -17,18 +22,7 @@
 namespace nearwire::guest {
 namespace {
 
-using channel::Header;
 using channel::Tenancy;
-
-enum : uint8_t { kEstablished = 1, kFinWait1 = 4, kFinWait2 = 5, kCloseWait = 8 };
-
-Tenancy& own_tenancy(const Socket& socket) {
-  return socket.mapping->shared->tenancy[socket.slot_index][socket.side];
-}
-
-uint32_t peer_state(const Socket& socket) {
-  return socket.mapping->shared->tenancy[socket.slot_index][1 - socket.side].state.load();
-}
 
 // Reads a queue's length while `counter` stands still, and passes both to `position`.
 template <typename Position>
@@ -41,7 +35,9 @@ void learn_count(int descriptor, TcpCount& count, unsigned long queue, __u64 tcp
     return;
   for (int tries = 0; tries < 4; ++tries, before = after) {
     const uint32_t queued = queued_bytes(descriptor, queue);
-    if (!get_option(descriptor, IPPROTO_TCP, TCP_INFO, after) || after.tcpi_state != kEstablished) return;
+    if (!get_option(descriptor, IPPROTO_TCP, TCP_INFO, after) ||
+        static_cast<TcpState>(after.tcpi_state) != TcpState::kEstablished)
+      return;
     if (before.*counter != after.*counter) continue;
     count.bytes = position(after, queued, inode);
     count.known = true;
@@ -56,32 +52,6 @@ int64_t timeout_option(int descriptor, int name) {
   return timeout == 0 ? Deadline::kNever : timeout;
 }
 
-// The peer's kernel sent FIN, not a reset, because the bytes that died with it were not in its queue.
-bool peer_died_on_unread_bytes(const Socket& socket, Cause cause) {
-  const uint32_t header = socket.mapping->shared->header.state.load();
-  const uint32_t peer = peer_state(socket);
-  if (socket.out.ring.unread() == 0 || (peer & Tenancy::kLeft) != 0) return false;
-  if ((header & Header::died(1 - socket.side)) != 0) return true;
-  // After any other seal the memory may have been parted, and then says nothing of what the peer did next.
-  return cause == Cause::kKernelEnd && (header & Header::kSealed) == 0 && (peer & Tenancy::kShut) == 0;
-}
-
-// If a dead peer had shut down and its FIN is here, its stream is whole. A reset then only breaks the pipe,
-// and does nothing once this end has shut down too. False if that is not the case.
-bool break_after_fin(Socket& socket) {
-  tcp_info info{};
-  get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info);
-  const uint8_t state = info.tcpi_state;
-  if ((peer_state(socket) & Tenancy::kShut) == 0 || state == kEstablished || state == kFinWait1 ||
-      state == kFinWait2)
-    return false;
-  if (state == kCloseWait) {
-    sys(SYS_shutdown, socket.descriptor, SHUT_RDWR);
-    socket.error.store(EPIPE);
-  }
-  return true;
-}
-
 // Empties the ring into a new residue, followed by the kernel's queue if asked. False if bytes were lost.
 bool save_unread(Socket& socket, bool kernel_too) {
   const size_t in_ring = socket.in.ring.unread();
@@ -91,10 +61,9 @@ bool save_unread(Socket& socket, bool kernel_too) {
   Residue* residue = Residue::create(in_ring + in_kernel);
   if (residue == nullptr) return false;
   residue->grow(in_ring);
-  residue->sends_in_kernel.store(socket.out.tcp.calls);
   // Before the ring says that the bytes are read: from then on only the linger tells the writer of their
   // loss.
-  residue->hold_linger(socket.descriptor, socket.programs_linger);
+  residue->hold_options(socket.descriptor, socket.programs_options);
   socket.residue.store(residue);  // likewise, or a thread in epoll_wait could find the bytes in neither place
   unsigned char* next = residue->front();
   const size_t saved = socket.in.ring.read(in_ring, false, [&](const unsigned char* bytes, uint32_t count) {
@@ -124,38 +93,30 @@ void wait_for_agent(Mapping& mapping, Done&& done) {
   for (; mapping.naps < kNapsPerSecond && !done(); ++mapping.naps) nap(50 * kMicrosecond);
 }
 
-// Once this end has left, only the reader's linger can tell it of bytes that die unread. So it stays until
-// that is set, or the reader has taken the bytes over, or has died.
-void await_readers_linger(Socket& socket) {
-  const auto is_settled = [&] {
-    return socket.out.ring.unread() == 0 || socket.mapping->sealed() ||
-           (peer_state(socket) & (Tenancy::kLingerDone | Tenancy::kLeft)) != 0;
-  };
-  if (!is_settled() && send_to_agent(wire::Unread{
-                           .side = socket.side, .slot = socket.slot_index, .channel = socket.mapping->id})) {
-    wait_for_agent(*socket.mapping, is_settled);
-  }
-}
-
-// Gives up the slot, and undoes the agent's linger unless `keep_linger`.
-void vacate(Socket& socket, bool keep_linger) {
+// Gives up the slot, and undoes the agent's options unless `keep_options`.
+void vacate(Socket& socket, bool keep_options) {
   Tenancy& tenancy = own_tenancy(socket);
   const uint32_t state = tenancy.state.fetch_or(Tenancy::kLeft);
   if ((state & Tenancy::kLingerBegun) == 0) return;
   wait_for_agent(*socket.mapping, [&] { return (tenancy.state.load() & Tenancy::kLingerDone) != 0; });
-  if (!keep_linger) set_option(socket.descriptor, SOL_SOCKET, SO_LINGER, socket.programs_linger);
+  if (!keep_options) socket.programs_options.apply(socket.descriptor);
 }
 
-// Returns the incoming ring's final byte count.
-uint32_t leave_slot(Socket& socket, channel::Slot& slot, Cause cause) {
+struct Departure {
+  uint32_t arrived;  // the incoming ring's final byte count
+  bool was_reset;
+};
+
+Departure leave_slot(Socket& socket, channel::Slot& slot, Cause cause) {
   channel::seal(socket.incoming(slot));
   channel::seal(socket.outgoing(slot));
-  if (cause == Cause::kChoice) await_readers_linger(socket);
+  if (cause == Cause::kChoice) have_sent_bytes_guarded(socket);
   bool intact = cause != Cause::kNonsense && socket.in.ring.collect();
   const bool had_unread = socket.in.ring.unread() > 0 || !intact;
-  const bool peer_lost_bytes = peer_died_on_unread_bytes(socket, cause) && !break_after_fin(socket);
+  const Fate fate = cause == Cause::kClose ? Fate::kSafe : fate_of_sent(socket, cause == Cause::kKernelEnd);
+  const bool peer_lost_bytes = fate == Fate::kLost && !break_after_fin(socket);
   if (cause == Cause::kClose) {
-    if (had_unread) set_option(socket.descriptor, SOL_SOCKET, SO_LINGER, kResetOnClose);
+    if (had_unread) set_option(socket.descriptor, SOL_SOCKET, SO_LINGER, kWhileUnread.on_close);
     socket.in.ring.read(SIZE_MAX, false, [](const unsigned char*, uint32_t count) { return count; });
   } else {
     intact = intact && save_unread(socket, peer_lost_bytes);
@@ -164,21 +125,39 @@ uint32_t leave_slot(Socket& socket, channel::Slot& slot, Cause cause) {
   notify_peer(socket);
   wake_sleepers(socket.incoming(slot));
   vacate(socket, had_unread);
+  if (fate == Fate::kUnknown && intact) {
+    socket.sees_old_slot = socket.mapping->has_had_unguarded = true;
+    socket.unguarded.store(true);
+  }
   socket.slot.store(nullptr);
   socket.mapping->sockets[socket.slot_index].store(nullptr);
   socket.in.tcp.known = socket.out.tcp.known = false;
-  return socket.in.ring.collected();
+  return {socket.in.ring.collected(), intact && peer_lost_bytes};
+}
+
+// Whether epoll sets have had an error to report.
+bool has_shown_error(Socket& socket, channel::Slot& slot) {
+  return socket.watches != nullptr && has_unread(socket.outgoing(slot)) &&
+         (socket.loss_was_shown.load() || (poll_now(socket.descriptor, 0) & POLLERR) != 0);
 }
 
 }  // namespace
 
+TcpState tcp_state(int descriptor) {
+  uint8_t state = 0;  // the first field of tcp_info
+  get_option(descriptor, IPPROTO_TCP, TCP_INFO, state);
+  return static_cast<TcpState>(state);
+}
+
 void open_incoming(Socket& socket) {
   TcpCount& tcp = socket.in.tcp;
   if (tcp.calls != 0 || socket.out.sleeping_calls.load() != 0) return;
-  // FIONREAD stops at an urgent mark, so the count would be too high.
   if (!tcp.known && socket.blind_pollers.load() == 0 &&
-      (poll_now(socket.descriptor, POLLPRI) & POLLPRI) == 0) {
+      !channel::Tail{socket.incoming(*socket.slot.load()).tail.load()}.sealed()) {
+    // Otherwise FIONREAD stops at an urgent mark, and the count would be too high.
+    set_option(socket.descriptor, SOL_SOCKET, SO_OOBINLINE, 1);
     learn_count(socket.descriptor, tcp, FIONREAD, &tcp_info::tcpi_bytes_received, wire::bytes_taken);
+    set_option(socket.descriptor, SOL_SOCKET, SO_OOBINLINE, socket.programs_options.urgent_in_line);
   }
   if (!tcp.known) return;
   socket.in.ring.arm(tcp.bytes);
@@ -220,6 +199,7 @@ void attach(Socket& socket, Mapping& mapping, uint32_t slot_index) {
   {
     const Locked watched(socket.watches_lock);
     const BothLocked locked(socket);
+    socket.end_doubt();  // the peer has left the old slot, to take this one
     socket.mapping = &mapping;
     socket.slot_index = static_cast<uint16_t>(slot_index);
     socket.side = static_cast<uint8_t>(mapping.side);
@@ -230,7 +210,7 @@ void attach(Socket& socket, Mapping& mapping, uint32_t slot_index) {
     socket.polled_for_room = false;
     socket.kernel_has_news.store(false);
     load_options(socket);
-    get_option(socket.descriptor, SOL_SOCKET, SO_LINGER, socket.programs_linger);
+    socket.programs_options.load(socket.descriptor);
     own_tenancy(socket).descriptor.store(socket.descriptor);
     own_tenancy(socket).state.fetch_or(Tenancy::kAttached);
     mapping.sockets[slot_index].store(&socket);
@@ -245,13 +225,16 @@ void attach(Socket& socket, Mapping& mapping, uint32_t slot_index) {
 void detach(Socket& socket, Cause cause) {
   channel::Slot* slot = socket.slot.load();
   if (slot == nullptr) return;
-  uint32_t arrived = 0;
+  std::optional<Hush> hush;
+  if (cause != Cause::kClose && has_shown_error(socket, *slot)) hush.emplace(socket);
+  Departure departure{};
   {
     const BothLocked locked(socket);
-    arrived = leave_slot(socket, *slot, cause);
+    departure = leave_slot(socket, *slot, cause);
   }
   if (cause == Cause::kClose) return;
-  notice_ring(socket, arrived, nullptr);
+  if (hush && departure.was_reset) hush->after_reset();
+  notice_ring(socket, departure.arrived, nullptr);
   wake_pollers();
   if (cause != Cause::kChoice) socket.offering.barrier = wire::Reason::kClosing;
   offer_again_later(socket);
@@ -274,16 +257,18 @@ void detach_all() {
 
 void reset_connection(Socket& socket, int descriptor) {
   socket.offering.barrier = wire::Reason::kClosing;
-  tcp_info info{};
-  get_option(descriptor, IPPROTO_TCP, TCP_INFO, info);
-  const uint8_t state = info.tcpi_state;
+  const TcpState state = tcp_state(descriptor);
   const sockaddr nowhere{AF_UNSPEC, {}};
   const bool disconnected = sys(SYS_connect, descriptor, &nowhere, sizeof nowhere) == 0;
   sys(SYS_shutdown, descriptor, SHUT_RDWR);  // fails, but sets the flags that a reset sets
-  if (disconnected &&
-      (state == kEstablished || state == kFinWait1 || state == kFinWait2 || state == kCloseWait)) {
+  if (disconnected && (state == TcpState::kEstablished || state == TcpState::kFinWait1 ||
+                       state == TcpState::kFinWait2 || state == TcpState::kCloseWait)) {
     return;  // the kernel has recorded ECONNRESET itself
   }
+  hold_reset(socket, descriptor);
+}
+
+void hold_reset(Socket& socket, int descriptor) {
   int stale = 0;
   get_option(descriptor, SOL_SOCKET, SO_ERROR, stale);
   if (!socket.has_failed) socket.error.store(ECONNRESET);

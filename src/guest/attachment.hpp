@@ -5,6 +5,21 @@
 
 namespace nearwire::guest {
 
+enum class TcpState : uint8_t { kEstablished = 1, kFinWait1 = 4, kFinWait2 = 5, kClosed = 7, kCloseWait = 8 };
+TcpState tcp_state(int descriptor);
+
+inline bool peers_stream_has_ended(TcpState state) {
+  return state > TcpState::kFinWait2;
+}
+
+// Of the slot that the socket has, or last had.
+inline channel::Tenancy& own_tenancy(const Socket& socket) {
+  return socket.mapping->shared->tenancy[socket.slot_index][socket.side];
+}
+inline uint32_t peer_state(const Socket& socket) {
+  return socket.mapping->shared->tenancy[socket.slot_index][1 - socket.side].state.load();
+}
+
 // With the lock of that direction, and a slot. Each does nothing while a kernel call is under way.
 void open_incoming(Socket& socket);  // arms the ring
 void open_outgoing(Socket& socket);  // lets the reader know how much is on TCP
@@ -36,5 +51,7 @@ void detach_all();
 
 // Drops the connection with a reset. The socket then reports ECONNRESET, as if the peer had sent one.
 void reset_connection(Socket& socket, int descriptor);
+// Has the guest report ECONNRESET in place of any error of the kernel's, unless the program has had one.
+void hold_reset(Socket& socket, int descriptor);
 
 }  // namespace nearwire::guest

@@ -7,7 +7,9 @@
 
 #include <algorithm>
 
+#include "guest/files.hpp"
 #include "guest/offers.hpp"
+#include "guest/options.hpp"
 #include "guest/signals.hpp"
 #include "guest/transfer.hpp"
 #include "guest/waiting.hpp"
@@ -192,6 +194,8 @@ void bar_if_urgent(Socket& socket, int flags) {
   if ((flags & MSG_OOB) == 0) return;
   const Locked locked(process_lock);
   bar_from_rings(socket, wire::Reason::kSocketOption);
+  // The reader's socket must have its HeldOptions first.
+  if (socket.unguarded.load()) pin_to_kernel(socket, wire::Reason::kSocketOption);
 }
 
 long send_buffers(Socket& socket, const Call& call, Buffers& buffers) {
@@ -205,7 +209,10 @@ long send_buffers(Socket& socket, const Call& call, Buffers& buffers) {
 
 long receive_into_buffers(Socket& socket, const Call& call) {
   Buffers buffers(call, true);
-  if (!buffers.parse() || (buffers.flags & (MSG_OOB | MSG_ERRQUEUE)) != 0) return front::block(call);
+  if (!buffers.parse() || (buffers.flags & (MSG_OOB | MSG_ERRQUEUE)) != 0) {
+    if ((buffers.flags & MSG_OOB) != 0) pin_if_urgent(socket);
+    return front::block(call);
+  }
   const long result = receive(socket, buffers);
   return result < 0 || buffers.describe(socket) ? result : -EFAULT;
 }

@@ -32,6 +32,7 @@ struct Watch {
   Watch* previous_ready;
   Watch* next_in_bucket;
   uint64_t data;
+  uint64_t echo;  // if not 0, what the kernel's next event may be known by. See echoes.hpp
   uint32_t events;
   uint32_t kernel_events;  // those that the kernel may still report
   int descriptor;
@@ -39,6 +40,7 @@ struct Watch {
   uint32_t reported_at;
   uint32_t heard_in;  // the last batch of the kernel's events that had one of its own
   bool ambiguous;     // another registration may have the same data
+  bool was_quiet;     // as a Hush began
   bool queued;
   bool edge;         // something has happened since it was last reported
   bool fired;        // EPOLLONESHOT

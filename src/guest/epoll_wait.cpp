@@ -4,6 +4,7 @@
 #include <iterator>
 #include <utility>
 
+#include "guest/echoes.hpp"
 #include "guest/epoll.hpp"
 #include "guest/epoll_bells.hpp"
 #include "guest/epoll_origin.hpp"
@@ -286,6 +287,7 @@ class Wait {
   }
 
   void merge(Watch& watch, uint32_t from_kernel) {
+    if (watch.echo != 0 && is_echo(watch)) return;
     if ((watch.events & EPOLLONESHOT) != 0) {
       watch.kernel_events = 0;
       count_change(set_);

@@ -55,6 +55,7 @@ void finish(File& file) {
   const bool is_socket = file.kind == Kind::kSocket;
   if (is_socket) {
     detach(static_cast<Socket&>(file), Cause::kClose);
+    static_cast<Socket&>(file).end_doubt();
     if (static_cast<Socket&>(file).residue.load() != nullptr) drop_residue(static_cast<Socket&>(file));
   }
   drop_watches(file, is_socket && may_be_shared(static_cast<Socket&>(file)));
@@ -193,6 +194,7 @@ void disconnect(Socket& socket) {
     residue->consume(residue->unread(), socket.descriptor);
   }
   drop_residue(socket);
+  socket.end_doubt();
   const Reason barrier = socket.offering.barrier;
   begin_offering(socket, may_be_shared(socket));
   if (barrier != Reason::kClosing) socket.offering.barrier = barrier;

@@ -1,12 +1,13 @@
 #include "guest/hand_back.hpp"
 
-#include <netinet/in.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 
 #include "guest/attachment.hpp"
+#include "guest/echoes.hpp"
+#include "guest/lost_bytes.hpp"
 #include "guest/session.hpp"
 
 namespace nearwire::guest {
@@ -67,11 +68,17 @@ bool fill_file(int descriptor, int file, const unsigned char* bytes, size_t coun
   return true;
 }
 
-bool requeue(int descriptor, Residue& residue) {
+struct Request {
+  const unsigned char* bytes;
+  size_t count;
+  int32_t error;
+};
+
+bool submit(int descriptor, const Request& request) {
   const auto file = static_cast<int>(sys(SYS_memfd_create, "nearwire-hand-back", MFD_CLOEXEC));
   if (file < 0) return false;
   const bool done =
-      fill_file(descriptor, file, residue.front(), residue.unread()) && ask_agent(descriptor, file, 0);
+      fill_file(descriptor, file, request.bytes, request.count) && ask_agent(descriptor, file, request.error);
   sys(SYS_close, file);
   return done;
 }
@@ -85,13 +92,13 @@ bool has_two_free_descriptors(int descriptor) {
 }
 
 // A child has a table of its own to make room in. It sends no signal, so the program's waits never see it.
-bool requeue_in_child(int descriptor, Residue& residue) {
+bool submit_in_child(int descriptor, const Request& request) {
   const long child = sys(SYS_clone, 0, nullptr, nullptr, nullptr, 0);
   if (child == 0) {
     for (int other = 0; other <= 2; ++other) {
       if (other != descriptor) sys(SYS_close, other);
     }
-    sys(SYS_exit_group, requeue(descriptor, residue) ? 0 : 1);
+    sys(SYS_exit_group, submit(descriptor, request) ? 0 : 1);
   }
   int status = -1;
   while (child > 0 && sys(SYS_wait4, child, &status, __WCLONE, nullptr) == -EINTR) {
@@ -99,25 +106,62 @@ bool requeue_in_child(int descriptor, Residue& residue) {
   return status == 0;
 }
 
-}  // namespace
+bool have_done(int descriptor, const Request& request) {
+  return has_two_free_descriptors(descriptor) ? submit(descriptor, request)
+                                              : submit_in_child(descriptor, request);
+}
 
-void hand_back(Socket& socket, int descriptor) {
+// The next holder would take a FIN at its word. An agent that answers has seen to the bytes at stake.
+void end_doubt(Socket& socket, int descriptor) {
+  const auto still_stands = [&] {
+    if (!in_vfork_child(front::this_thread())) review_unguarded(socket);
+    return socket.unguarded.load();
+  };
+  if (!still_stands()) return;
+  const bool answered = have_done(descriptor, {nullptr, 0, wire::HandBack::kGrowFile});
+  if (still_stands() && (!answered || peers_stream_has_ended(tcp_state(descriptor))))
+    hold_reset(socket, descriptor);
+  socket.end_doubt();
+}
+
+// A process that has never met an agent does not wait for one.
+int error_to_hand_back(const Socket& socket) {
+  return socket.offering.cookie != 0 ? socket.error.load() : 0;
+}
+
+// True if the kernel's socket was rebuilt.
+bool requeue(Socket& socket, int descriptor) {
   const BothLocked locked(socket);
   Residue* residue = socket.residue.load();
-  if (residue == nullptr) return;
-  // After `reset_connection` there is nothing to rebuild. Other code gets the error; the guest, the bytes
-  // first.
-  if (sockaddr_in peer{}; !get_option(descriptor, SOL_SOCKET, SO_PEERNAME, peer)) return;
+  bool rebuilt = false;
   {
     const Residue::Turn turn(residue);
-    const auto put_back = has_two_free_descriptors(descriptor) ? requeue : requeue_in_child;
-    if (residue->unread() > 0 && !put_back(descriptor, *residue)) {
-      reset_connection(socket, descriptor);
+    const Request request{residue != nullptr ? residue->front() : nullptr,
+                          residue != nullptr ? residue->unread() : 0, error_to_hand_back(socket)};
+    if (request.count > 0 || request.error != 0) {
+      rebuilt = have_done(descriptor, request);
+      if (!rebuilt) reset_connection(socket, descriptor);
+      if (rebuilt && request.error != 0) socket.error.exchange(0);
     }
+    if (residue == nullptr) return rebuilt;
     residue->consume(residue->unread(), descriptor);
   }
   socket.residue.store(nullptr);
   residue->unmap();
+  return rebuilt;
+}
+
+}  // namespace
+
+bool knows_more_than_kernel(const Socket& socket) {
+  return socket.residue.load() != nullptr || socket.unguarded.load() || error_to_hand_back(socket) != 0;
+}
+
+void hand_back(Socket& socket, int descriptor) {
+  if (!knows_more_than_kernel(socket)) return;
+  end_doubt(socket, descriptor);
+  const Hush hush(socket);
+  if (requeue(socket, descriptor)) hush.after_rebuild();
 }
 
 }  // namespace nearwire::guest

@@ -3,6 +3,7 @@
 #include "guest/attachment.hpp"
 #include "guest/descriptors.hpp"
 #include "guest/epoll_bells.hpp"
+#include "guest/lost_bytes.hpp"
 #include "guest/poll.hpp"
 
 namespace nearwire::guest {
@@ -50,6 +51,7 @@ bool map_channel(uint64_t id, uint32_t side, const int (&descriptors)[3]) {
     mapping->id = id;
     mapping->side = side;
     mapping->naps_since = 0;
+    mapping->has_had_unguarded = false;
     mapping->prompt_read_at.store(0);
     mapping->next_long_probe.store(0);
     mapping->bell = private_copy(descriptors[1]);
@@ -76,6 +78,7 @@ Mapping* find_mapping(uint64_t id, uint32_t side) {
 
 void unmap_channel(Mapping& mapping) {
   detach_all(mapping);
+  review_unguarded(mapping);
   remove_from_epoll_sets(mapping);
   remove_from_sleepers(mapping);
   clear(mapping);

@@ -27,6 +27,7 @@ struct Mapping {
   Atomic<int64_t> next_long_probe;
   uint32_t naps;  // spent waiting for the agent to see to a linger, since `naps_since`
   int64_t naps_since;
+  bool has_had_unguarded;  // sockets: see lost_bytes.hpp
   Atomic<Socket*> sockets[channel::kSlots];
 
   [[nodiscard]] channel::Doorbell& doorbell() const { return shared->doorbell[side]; }

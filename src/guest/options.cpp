@@ -10,9 +10,11 @@
 #include <iterator>
 
 #include "guest/attachment.hpp"
+#include "guest/echoes.hpp"
 #include "guest/epoll.hpp"
 #include "guest/files.hpp"
 #include "guest/offers.hpp"
+#include "guest/readiness.hpp"
 #include "guest/signals.hpp"
 #include "guest/transfer.hpp"
 
@@ -70,14 +72,31 @@ long change_and_reload(Socket& socket, const Call& call) {
   return result;
 }
 
-long set_linger(Socket& socket, const Call& call) {
+bool is_held_option(const Call& call) {
+  return is_option(call, SOL_SOCKET, SO_LINGER) || is_option(call, SOL_SOCKET, SO_OOBINLINE);
+}
+
+bool agent_holds_options(const Socket& socket) {
+  channel::Slot* slot = socket.slot.load();
+  return slot != nullptr && has_unread(socket.incoming(*slot)) &&
+         (own_tenancy(socket).state.load() & channel::Tenancy::kLingerDone) != 0;
+}
+
+long set_held_option(Socket& socket, const Call& call) {
   const BothLocked locked(socket);
   Residue* residue = socket.residue.load();
   const Residue::Turn turn(residue);
   const long result = make(call);
   if (result != 0) return result;
-  get_option(socket.descriptor, SOL_SOCKET, SO_LINGER, socket.programs_linger);
-  if (residue != nullptr) residue->hold_linger(socket.descriptor, socket.programs_linger);
+  HeldOptions& programs = socket.programs_options;
+  if (residue != nullptr) programs = residue->programs_options();
+  if (is_option(call, SOL_SOCKET, SO_LINGER)) {
+    get_option(socket.descriptor, SOL_SOCKET, SO_LINGER, programs.on_close);
+  } else {
+    get_option(socket.descriptor, SOL_SOCKET, SO_OOBINLINE, programs.urgent_in_line);
+  }
+  if (residue != nullptr) residue->hold_options(socket.descriptor, programs);
+  if (agent_holds_options(socket)) kWhileUnread.apply(socket.descriptor);
   return 0;
 }
 
@@ -87,15 +106,25 @@ void overwrite_value(const Call& call, const T& value) {
   copy(pointer<void>(call.arg[3]), &value, std::min<size_t>(*pointer<socklen_t>(call.arg[4]), sizeof value));
 }
 
-void show_programs_linger(Socket& socket, const Call& call) {
+void show_held_option(Socket& socket, const Call& call) {
   const Locked locked(socket.in.lock);
   Residue* residue = socket.residue.load();
   const Residue::Turn turn(residue);
-  if (residue != nullptr && residue->unread() > 0) overwrite_value(call, residue->programs_linger());
-  if (socket.slot.load() != nullptr) overwrite_value(call, socket.programs_linger);
+  const bool in_residue = residue != nullptr && residue->unread() > 0;
+  if (!in_residue && socket.slot.load() == nullptr) return;
+  const HeldOptions& programs = in_residue ? residue->programs_options() : socket.programs_options;
+  is_option(call, SOL_SOCKET, SO_LINGER) ? overwrite_value(call, programs.on_close)
+                                         : overwrite_value(call, programs.urgent_in_line);
 }
 
 }  // namespace
+
+bool pin_if_urgent(Socket& socket) {
+  if (socket.slot.load() == nullptr && socket.residue.load() == nullptr) return false;
+  if ((poll_now(socket.descriptor, POLLPRI) & POLLPRI) == 0) return false;
+  lock_and_pin(socket);
+  return true;
+}
 
 void review_options(Socket& socket) {
   load_queue_reporting(socket);
@@ -103,13 +132,13 @@ void review_options(Socket& socket) {
 }
 
 long set_socket_option(Socket& socket, const Call& call) {
-  if (is_option(call, SOL_SOCKET, SO_LINGER)) return set_linger(socket, call);
+  if (is_held_option(call)) return set_held_option(socket, call);
   if (is_option(call, SOL_SOCKET, SO_RCVTIMEO) || is_option(call, SOL_SOCKET, SO_SNDTIMEO) ||
       is_option(call, SOL_SOCKET, SO_SNDBUF) || is_option(call, SOL_SOCKET, SO_SNDBUFFORCE)) {
     return change_and_reload(socket, call);
   }
   if (changes_the_stream(call)) lock_and_pin(socket);
-  const long result = make(call);
+  const long result = is_option(call, SOL_SOCKET, SO_RCVLOWAT) ? make_amid_echoes(socket, call) : make(call);
   if (is_option(call, IPPROTO_TCP, TCP_INQ)) load_queue_reporting(socket);
   if (result == 0 && is_option(call, SOL_SOCKET, SO_RCVLOWAT)) repeat_edge(socket);
   return result;
@@ -117,8 +146,12 @@ long set_socket_option(Socket& socket, const Call& call) {
 
 long get_socket_option(Socket& socket, const Call& call) {
   if (is_option(call, IPPROTO_TCP, TCP_ZEROCOPY_RECEIVE)) lock_and_pin(socket);
+  if (is_option(call, SOL_SOCKET, SO_SNDTIMEO)) {
+    const Locked locked(socket.out.lock);  // a splice sets it for a moment
+    return make(call);
+  }
   const long result = make(call);
-  if (result == 0 && is_option(call, SOL_SOCKET, SO_LINGER)) show_programs_linger(socket, call);
+  if (result == 0 && is_held_option(call)) show_held_option(socket, call);
   if (result == 0 && is_option(call, SOL_SOCKET, SO_ERROR) &&
       *pointer<socklen_t>(call.arg[4]) == sizeof(int)) {
     int error = socket.error.exchange(0);
@@ -139,6 +172,7 @@ long control_socket(Socket& socket, const Call& call) {
   const long result = make(call);
   if (result != 0 || buffered == 0) return result;
   copy(&value, pointer<void>(call.arg[2]), sizeof value);
+  if (request == FIONREAD && value > 0 && pin_if_urgent(socket)) return make(call);
   value = request == FIONREAD ? value + static_cast<int>(buffered) : 0;
   copy(pointer<void>(call.arg[2]), &value, sizeof value);
   return 0;
@@ -154,11 +188,12 @@ long shut_down(Socket& socket, const Call& call) {
   const int how = static_cast<int>(call.arg[1]);
   if (socket.listening || how < SHUT_RD || how > SHUT_RDWR) return kPass;
   const Locked process(process_lock);
+  forget_echoes(socket);
   const BothLocked locked(socket);
   const Residue::Turn turn(socket.residue.load());
   channel::Slot* slot = socket.slot.load();
   if (slot != nullptr && how != SHUT_RD) {
-    socket.mapping->shared->tenancy[socket.slot_index][socket.side].state.fetch_or(channel::Tenancy::kShut);
+    own_tenancy(socket).state.fetch_or(channel::Tenancy::kShut);
     channel::seal(socket.outgoing(*slot));
   }
   if (slot != nullptr && how != SHUT_WR) channel::seal(socket.incoming(*slot));

@@ -6,6 +6,9 @@
 namespace nearwire::guest {
 
 // With no lock held.
+// Before a call whose answer HeldOptions would change. True if the kernel now has all the socket's bytes.
+bool pin_if_urgent(Socket& socket);
+
 long set_socket_option(Socket& socket, const Call& call);
 long get_socket_option(Socket& socket, const Call& call);
 long control_socket(Socket& socket, const Call& call);    // ioctl

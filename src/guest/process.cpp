@@ -7,6 +7,7 @@
 #include "guest/epoll_sharing.hpp"
 #include "guest/files.hpp"
 #include "guest/hand_back.hpp"
+#include "guest/lost_bytes.hpp"
 #include "guest/offers.hpp"
 #include "guest/poll.hpp"
 #include "guest/session.hpp"
@@ -115,6 +116,7 @@ void forget_parent() {
     socket.in.lock.forget_holder();
     socket.out.lock.forget_holder();
     reset(socket.blind_pollers, 0U);
+    if (socket.sees_old_slot) socket.sees_old_slot = false;
     reset(socket.out.sleeping_calls, 0U);
     if (socket.in.tcp.calls + socket.out.tcp.calls == 0) continue;
     socket.in.tcp = socket.out.tcp = {};
@@ -162,12 +164,15 @@ void before_child(Child child) {
     detach_all();
   }
   if (child == Child::kFork) {
-    for (Socket& socket : sockets) socket.error.share_with_child();
+    for (Socket& socket : sockets) {
+      review_unguarded(socket);
+      socket.error.share_with_child();
+    }
     return lock_epoll_sets();
   }
   for (int descriptor = 0; child == Child::kSpawn && descriptor < descriptor_limit(); ++descriptor) {
     Socket* socket = socket_at(descriptor);
-    if (socket == nullptr || (socket->slot.load() == nullptr && socket->residue.load() == nullptr)) continue;
+    if (socket == nullptr || (socket->slot.load() == nullptr && !knows_more_than_kernel(*socket))) continue;
     if (!reaches_spawned_child(descriptor)) continue;
     detach(*socket);
     hand_back(*socket, descriptor);
@@ -221,7 +226,7 @@ void before_exec() {
     detach_all();
   }
   for (Socket& socket : sockets) {
-    if (socket.residue.load() != nullptr) hand_back_survivors(socket);
+    if (knows_more_than_kernel(socket)) hand_back_survivors(socket);
   }
 }
 

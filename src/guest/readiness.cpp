@@ -2,6 +2,7 @@
 
 #include <sys/ioctl.h>
 
+#include "guest/lost_bytes.hpp"
 #include "guest/transfer.hpp"
 
 namespace nearwire::guest {
@@ -32,12 +33,15 @@ uint32_t amend_events(Socket& socket, uint32_t from_kernel, uint32_t wanted) {
     queued_bytes(socket.descriptor, FIONREAD);
     events |= poll_now(socket.descriptor, wanted);
   }
+  const bool may_have_lost = socket.slot.load() != nullptr || socket.unguarded.load();
+  const uint32_t of_loss = may_have_lost && (events & ~kWritable) != 0 ? events_of_loss(socket, events) : 0;
+  events |= of_loss;
   if (channel::Slot* slot = socket.slot.load()) {
     if ((events & ~kWritable) != 0) socket.kernel_has_news.store(true);
     if (has_unread(socket.incoming(*slot))) events |= kReadable;
     if ((events & kAlwaysReported) == 0 && is_throttled(socket)) events &= ~kWritable;
   }
-  if (socket.residue.load() != nullptr) events = events_with_residue(socket, wanted);
+  if (socket.residue.load() != nullptr) events = events_with_residue(socket, wanted) | of_loss;
   if (socket.error.load() != 0) events |= POLLERR;
   return events & (wanted | kAlwaysReported);
 }

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "guest/attachment.hpp"
+#include "guest/lost_bytes.hpp"
 #include "guest/offers.hpp"
 #include "guest/session.hpp"
 #include "guest/transfer.hpp"
@@ -262,6 +263,10 @@ class Reception {
     }
     if (result == 0 && slot_ != nullptr && socket_.slot.load() == nullptr)
       return true;  // likewise, by another thread
+    if (ended && socket_.unguarded.load()) {
+      const Locked locked(process_lock);
+      review_unguarded(socket_);
+    }
     if (result > 0) {
       transfer_.done += result;
       count_tcp_traffic(socket_, result, false);
@@ -285,9 +290,7 @@ class Reception {
   [[nodiscard]] bool peer_shut_down() const {
     const Locked locked(socket_.in.lock);
     if (socket_.slot.load() == nullptr || slot_is_spent(socket_)) return false;
-    const auto& tenancy = socket_.mapping->shared->tenancy[socket_.slot_index];
-    return (tenancy[1 - socket_.side].state.load() & channel::Tenancy::kShut) != 0 ||
-           socket_.shut_for_reading;
+    return (peer_state(socket_) & channel::Tenancy::kShut) != 0 || socket_.shut_for_reading;
   }
 
   // Returns whether the slot is spent.

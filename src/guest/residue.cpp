@@ -26,12 +26,12 @@ Residue::Turn::~Turn() {
 
 void Residue::consume(size_t count, int descriptor) {
   read_ += count;
-  if (count > 0 && unread() == 0) set_option(descriptor, SOL_SOCKET, SO_LINGER, programs_linger_);
+  if (count > 0 && unread() == 0) programs_options_.apply(descriptor);
 }
 
-void Residue::hold_linger(int descriptor, const linger& programs) {
-  programs_linger_ = programs;
-  if (unread() > 0) set_option(descriptor, SOL_SOCKET, SO_LINGER, kResetOnClose);
+void Residue::hold_options(int descriptor, const HeldOptions& programs) {
+  programs_options_ = programs;
+  if (unread() > 0) kWhileUnread.apply(descriptor);
 }
 
 }  // namespace nearwire::guest

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "guest/held_options.hpp"
 #include "guest/lock.hpp"
 
 namespace nearwire::guest {
@@ -7,7 +8,7 @@ namespace nearwire::guest {
 // The bytes that were unread when a socket left its slot. They come before the kernel's queue. The memory is
 // this VM's alone, and is shared over fork, so that every holder of the socket reads from one position.
 //
-// While any is unread the socket has linger {1,0}, so that closing or dying on them sends a reset.
+// While any is unread the socket has the options kWhileUnread.
 class Residue {
  public:
   // Null if there is no memory.
@@ -32,23 +33,18 @@ class Residue {
   [[nodiscard]] size_t unread() const { return size_ - read_; }
   void grow(size_t count) { size_ += count; }
 
-  // Puts the program's linger back with the last byte.
+  // Puts the program's options back with the last byte.
   void consume(size_t count, int descriptor);
 
-  void hold_linger(int descriptor, const linger& programs);
-  [[nodiscard]] const linger& programs_linger() const { return programs_linger_; }
-
-  // Calls of any holder that may be asleep in the kernel's socket, which then cannot be rebuilt.
-  Atomic<uint32_t> sends_in_kernel;
+  void hold_options(int descriptor, const HeldOptions& programs);
+  [[nodiscard]] const HeldOptions& programs_options() const { return programs_options_; }
 
  private:
   Atomic<uint32_t> turn_;  // the id of the process that has it, or 0
-  linger programs_linger_;
+  HeldOptions programs_options_;
   size_t capacity_;
   size_t size_;
   size_t read_;
 };
-
-inline constexpr linger kResetOnClose{1, 0};
 
 }  // namespace nearwire::guest

@@ -8,6 +8,7 @@
 
 #include "guest/epoll_bells.hpp"
 #include "guest/epoll_sharing.hpp"
+#include "guest/lost_bytes.hpp"
 #include "guest/offers.hpp"
 #include "guest/poll.hpp"
 
@@ -215,6 +216,10 @@ bool session_has_room_for_offer() {
          queued_bytes(agent, TIOCOUTQ) < capacity / 4 * 3;
 }
 
+bool agent_has_caught_up() {
+  return agent >= 0 && !agent_is_gone && queued_bytes(agent, TIOCOUTQ) == 0;
+}
+
 void end_session() {
   live_mappings.for_each(unmap_channel);
   close_private(agent);
@@ -252,6 +257,8 @@ void forget_session() {
 void read_notices() {
   const Locked locked(process_lock);
   const uint32_t notices = mailbox->notices.exchange(0);
+  if ((notices & Mailbox::kFins) != 0) review_fins();
+  if (notices == Mailbox::kFins) return;
   // Only an agent that speaks this version leaves notices, so it is worth coming back to soon.
   retry_delay = kFirstRetry;
   if ((notices & Mailbox::kHungUp) != 0) {

@@ -55,6 +55,9 @@ bool send_to_agent(const Message& message) {
   return send_to_agent(&message, sizeof message);
 }
 
+// Whether it is there, and has taken every message.
+bool agent_has_caught_up();
+
 // Leaves every slot and channel, and closes the session.
 void end_session();
 // Also closes the rest of the guest's descriptors, where it can do without them; never keeps `needed`.

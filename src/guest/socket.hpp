@@ -40,7 +40,7 @@ struct alignas(64) Socket : File {
   Mapping* mapping;
   uint16_t slot_index;
   uint8_t side;
-  bool nonblocking;  // this, the timeouts and the linger are kept only while it has a slot
+  bool nonblocking;  // this, the timeouts and the held options are kept only while it has a slot
   uint32_t noticed;  // the incoming ring's byte count when epoll sets last heard of it. Under watches_lock
 
   // The kernel has reported something on the socket, and no kernel read has found it empty since.
@@ -70,7 +70,12 @@ struct alignas(64) Socket : File {
   int64_t kernel_read_at;  // when a non-blocking read last asked the kernel
   int64_t receive_timeout;
   int64_t send_timeout;
-  linger programs_linger;
+  HeldOptions programs_options;
+  // See lost_bytes.hpp.
+  Atomic<bool> unguarded;
+  bool sees_old_slot;  // through `mapping`. Changes under process_lock
+  Atomic<bool> has_unannounced_fin;
+  Atomic<bool> loss_was_shown;  // by poll or epoll, before the kernel's socket was reset
   // Threads asleep in poll that watch the kernel's socket alone, so the ring must not be armed. They hold no
   // reference, so this outlives the socket.
   Atomic<uint32_t> blind_pollers;
@@ -104,6 +109,13 @@ struct alignas(64) Socket : File {
   bool shut_for_reading;
   bool reports_queue;  // TCP_INQ
   bool has_failed;     // the program has been given a fatal error
+
+  void end_doubt() {
+    unguarded.store_release(false);
+    sees_old_slot = false;
+    has_unannounced_fin.store_release(false);
+    loss_was_shown.store_release(false);
+  }
 
   [[nodiscard]] channel::Ring& incoming(channel::Slot& from) const { return from.ring[side]; }
   [[nodiscard]] channel::Ring& outgoing(channel::Slot& from) const { return from.ring[1 - side]; }

@@ -123,10 +123,11 @@ bool has_had_fin(int socket) {
 // With the receive queue emptied.
 void look_at_closed(int socket, Image& image) {
   const int pending = get_option(socket, SOL_SOCKET, SO_ERROR);
-  if (image.error == 0) image.error = pending;
+  const bool is_given = image.error != 0;
+  if (!is_given) image.error = pending;
   image.fin_queued = image.reading_shut = false;
-  // A reset that follows a FIN leaves EPIPE.
-  image.fin_received = image.error == EPIPE || has_had_fin(socket);
+  // A reset that follows a FIN leaves EPIPE. A FIN would hide a given ECONNRESET from reads.
+  image.fin_received = image.error == EPIPE || (!is_given && has_had_fin(socket));
   if (polls(socket, POLLPRI))
     image.urgent = {image.received.size() + (query(socket, SIOCATMARK) != 0 ? 0 : 1), true};
 }

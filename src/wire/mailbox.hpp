@@ -50,6 +50,7 @@ struct Mailbox {
   static constexpr uint32_t kMessages = 1;  // the session's socket has something to read
   static constexpr uint32_t kSeals = 2;     // one of the process's channels is sealed
   static constexpr uint32_t kHungUp = 4;    // the session is over: connect again, and offer again
+  static constexpr uint32_t kFins = 8;      // the guest's note to itself, which no agent sets or reads
   static constexpr uint32_t kShards = 16;
   static constexpr uint32_t kSockets = 65536;
 

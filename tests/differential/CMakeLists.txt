@@ -34,3 +34,4 @@ add_pytest(differential.static test_cases.py SELECT raw_front_end PROCESSORS 8 T
 add_pytest(differential.cases test_cases.py SELECT "not raw_front_end" PROCESSORS 8 TIMEOUT 1500)
 add_pytest(differential.sequences test_sequences.py PROCESSORS 8 TIMEOUT 1500)
 add_pytest(differential.footprint test_footprint.py)
+add_pytest(differential.absent_agent test_absent_agent.py)

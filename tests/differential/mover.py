@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 # A shard mostly waits for migrations, so several fit on a core.
 SHARDS = int(os.environ.get("NEARWIRE_SHARDS", min(16, 3 * len(os.sched_getaffinity(0)))))
-LET_AGENTS_CATCH_UP = b"\x02"
 
 
 def in_shards(work, count=SHARDS):
@@ -23,12 +22,9 @@ def serve_migrations(lab, start, vm_for):
         with theirs:
             process = start(stdin=theirs)
         while request := ours.recv(1):
-            if request == LET_AGENTS_CATCH_UP:
-                lab.totals()
-            else:
-                vm = vm_for(request[0])
-                (other,) = set(lab.hosts) - {lab.host_of[vm]}
-                lab.migrate(vm, other, *["--freeze-first"] * (random.random() < 0.25))
+            vm = vm_for(request[0])
+            (other,) = set(lab.hosts) - {lab.host_of[vm]}
+            lab.migrate(vm, other, *["--freeze-first"] * (random.random() < 0.25))
             ours.send(b"k", socket.MSG_NOSIGNAL)
     process.wait()
     return process

@@ -5,24 +5,21 @@ NEARWIRE_CASES narrows the run to a GoogleTest pattern, such as 'Epoll.*'.
 
 import os
 import re
-from pathlib import Path
 
 import pytest
 from harness import TEST_BIN
 from mover import SHARDS, in_shards, serve_migrations
 
 PATTERNS = os.environ.get("NEARWIRE_CASES", "*").split(":")
-KNOWN_SOURCE = Path(__file__).parent / "cases" / "known_differences.cpp"
-KNOWN_DIFFERENCES = re.findall(r"CASE\(KnownDifference, (\w+)\)", KNOWN_SOURCE.read_text())
 STATES = ["kernel", "tcp", "rings", "sealed", "spilled", "migrating"]
 
 
-def run_cases(make_lab, program, state, patterns=PATTERNS, left_out="KnownDifference.*", shards=SHARDS):
-    lab = make_lab(2, shards)
-    selection = ":".join(f"{pattern}/{state}_v?" for pattern in patterns) + f"-{left_out}"
+def run_cases(make_lab, program, state):
+    lab = make_lab(2, SHARDS)
+    selection = ":".join(f"{pattern}/{state}_v?" for pattern in PATTERNS)
 
     def run_shard(shard):
-        env = {"GTEST_TOTAL_SHARDS": str(shards), "GTEST_SHARD_INDEX": str(shard)}
+        env = {"GTEST_TOTAL_SHARDS": str(SHARDS), "GTEST_SHARD_INDEX": str(shard)}
         # Both ends are in one VM, so without this they are never paired.
         env |= {"NEARWIRE_EAGER": "1"} if state != "tcp" else {}
         command = [TEST_BIN / program, f"--gtest_filter={selection}", "--gtest_brief=1"]
@@ -32,7 +29,7 @@ def run_cases(make_lab, program, state, patterns=PATTERNS, left_out="KnownDiffer
 
         return serve_migrations(lab, start, lambda _: f"vm{shard}")
 
-    runs = in_shards(run_shard, shards)
+    runs = in_shards(run_shard)
     failures = "".join(run.output() for run in runs if run.returncode != 0)
     if any(run.returncode != 0 for run in runs):
         pytest.fail(failures, pytrace=False)
@@ -49,9 +46,3 @@ def test_libc_front_end(make_lab, state):
 @pytest.mark.parametrize("state", STATES)
 def test_raw_front_end(make_lab, state):
     run_cases(make_lab, "differential_static", state)
-
-
-@pytest.mark.parametrize("name", KNOWN_DIFFERENCES)
-@pytest.mark.parametrize("state", ["kernel", pytest.param("rings", marks=pytest.mark.xfail(strict=True))])
-def test_known_difference(make_lab, state, name):
-    run_cases(make_lab, "differential", state, [f"KnownDifference.{name}"], left_out="", shards=1)

@@ -227,6 +227,40 @@ TEST_P(HandBack, KeepsAResetThatFollowedAFin) {
   EXPECT_EQ(get_option(ours, SOL_SOCKET, SO_ERROR), EPIPE);
 }
 
+TEST_P(HandBack, WorksAfterADisconnect) {
+  const sockaddr nowhere{AF_UNSPEC, {}};
+  ASSERT_EQ(connect(ours, &nowhere, sizeof nowhere), 0);
+  shutdown(ours, SHUT_RDWR);
+  hand_back(ours, "b");
+  hand_back(ours, "a");
+  EXPECT_EQ(take(ours, 2), "ab");
+  EXPECT_EQ(ending(ours), -ECONNRESET);
+  EXPECT_EQ(ending(ours), 0);
+}
+
+TEST_P(HandBack, LeavesTheErrorThatItIsGiven) {
+  put(peer, "b");
+  close(std::exchange(peer, -1));
+  ASSERT_TRUE(await(ours, POLLRDHUP));
+  hand_back(ours, "a", EPIPE);
+  EXPECT_EQ(take(ours, 2), "ab");
+  EXPECT_EQ(get_option(ours, SOL_SOCKET, SO_ERROR), EPIPE);
+  hand_back(ours, "", ECONNRESET);
+  EXPECT_EQ(get_option(ours, SOL_SOCKET, SO_ERROR), ECONNRESET);
+}
+
+TEST_P(HandBack, KeepsTheUrgentByteOfAClosedSocket) {
+  put(peer, "b!", MSG_OOB);
+  shutdown(ours, SHUT_WR);
+  close(std::exchange(peer, -1));
+  ASSERT_TRUE(await(ours, 0));
+  hand_back(ours, "a");
+  char urgent = 0;
+  EXPECT_EQ(recv(ours, &urgent, 1, MSG_OOB), 1);
+  EXPECT_EQ(urgent, '!');
+  EXPECT_EQ(take(ours, 2), "ab");
+}
+
 TEST_P(HandBack, KeepsUrgentData) {
   put(peer, "b!", MSG_OOB);
   put(peer, "c");

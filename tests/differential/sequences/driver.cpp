@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <iostream>
+#include <set>
 #include <sstream>
 #include <utility>
 
@@ -23,9 +24,6 @@ constexpr std::chrono::seconds kRingsLimit{10};
 
 // One packet, so that a peer that resets on arriving data cannot cut the write short.
 constexpr uint32_t kOnePacket = 1000;
-
-// A death within the time that an agent takes to act is a known difference.
-constexpr uint8_t kLetAgentsCatchUp = 2;
 
 void ask_runner(uint8_t request) {
   must(write(STDIN_FILENO, &request, 1), "asking the runner");
@@ -76,9 +74,7 @@ class Driver {
     uint64_t sent = 0;
     uint64_t taken = 0;
     bool refused = false;  // the reader may answer data with a reset
-    bool had_urgent = false;
-    bool extra_edge_due = false;  // at the reader
-    bool writer_died = false;
+    bool reader_is_gone = false;
   };
 
   Answer ask(int path, const Step& step) {
@@ -112,7 +108,6 @@ class Driver {
 
   void perform(Step step) {
     Direction& out = from_[step.end];
-    Direction& in = from_[1 - step.end];
     switch (step.action) {
       case Action::kMigrate:
         return migrate(step.end);
@@ -121,37 +116,31 @@ class Driver {
       case Action::kSend:
         step.size =
             std::min<uint64_t>(step.size, out.refused ? kOnePacket : kMostUnread - (out.sent - out.taken));
-        ++totals_.sends;
-        totals_.sends_on_rings += compare(step).ring_bytes > 0 ? 1 : 0;
-        return;
-      case Action::kUrgent:
-        // Both are known differences, with a case each in cases/known_differences.cpp.
-        if (out.refused || std::exchange(out.had_urgent, true)) return;
-        undisturbed_ = false;
-        break;
-      case Action::kPass:
-        if (in.writer_died || (in.had_urgent && (in.refused || out.refused))) return;  // likewise
         break;
       case Action::kDie:
-        out.writer_died = out.extra_edge_due = true;
-        ask_runner(kLetAgentsCatchUp);
-        [[fallthrough]];
       case Action::kShutdown:
       case Action::kClose:
       case Action::kReset:
-        in.refused = true;
+        from_[1 - step.end].refused = true;
         [[fallthrough]];
+      case Action::kUrgent:
       case Action::kLowWater:
         undisturbed_ = false;
         break;
       default:
         break;
     }
-    compare(step);
-    if (step.action == Action::kDie) ask_runner(kLetAgentsCatchUp);
-    if (step.action == Action::kDie || step.action == Action::kClose || step.action == Action::kReset) {
-      await_news_of_end(1 - step.end);
-    }
+    const bool ends =
+        step.action == Action::kDie || step.action == Action::kClose || step.action == Action::kReset;
+    const bool sends = step.action == Action::kSend;
+    const auto watcher = static_cast<uint8_t>(ends ? 1 - step.end : step.end);
+    const bool makes_news = ends || (sends && out.reader_is_gone);
+    const long before = makes_news ? compare({Action::kPoll, watcher}).result : 0;
+    const Answer answer = compare(step);
+    if (makes_news) await_news(watcher, before);
+    from_[1 - step.end].reader_is_gone |= ends;
+    totals_.sends += sends ? 1 : 0;
+    totals_.sends_on_rings += sends && answer.ring_bytes > 0 ? 1 : 0;
   }
 
   Answer compare(Step step) {
@@ -161,12 +150,7 @@ class Driver {
     const Action action = step.action;
     const bool sends = action == Action::kSend || action == Action::kUrgent;
     log_ << step << " -> " << Outcome{kernel.result} << (nearwire.ring_bytes > 0 ? " (ring)\n" : "\n");
-    // Another known difference: one extra edge, with a true mask, after a hand-back or the peer's death.
-    bool& extra_edge_due = from_[1 - step.end].extra_edge_due;
-    const bool extra_edge = action == Action::kEvents && std::exchange(extra_edge_due, false) &&
-                            kernel.result == 0 && nearwire.result == ask(0, {Action::kPoll, step.end}).result;
-    extra_edge_due |= action == Action::kLowWater && step.size > 1;
-    if (!nearwire.same_as(kernel) && !extra_edge) {
+    if (!nearwire.same_as(kernel)) {
       log_ << "  but Nearwire gave " << Outcome{nearwire.result}
            << (nearwire.digest != kernel.digest ? ", other bytes" : "") << ", SIGPIPEs " << nearwire.sigpipes
            << " for " << kernel.sigpipes;
@@ -181,12 +165,24 @@ class Driver {
     return nearwire;
   }
 
-  // A closed end cannot wait for its last packet to arrive. And of ring bytes that died unread, an agent has
-  // to tell.
-  void await_news_of_end(uint8_t survivor) {
-    const Step poll{Action::kPoll, survivor};
-    eventually([&] { return ask(0, poll).same_as(ask(1, poll)); }, std::chrono::seconds(2));
-    compare(poll);
+  // News from an end that is gone takes time to arrive, and that end cannot wait for it. So both paths are
+  // polled until they agree. Meanwhile each may show what it showed before, or the news whole.
+  void await_news(uint8_t end, long before) {
+    const Step poll{Action::kPoll, end};
+    std::set<long> shown;
+    eventually(
+        [&] {
+          const long kernel = ask(0, poll).result;
+          const long nearwire = ask(1, poll).result;
+          shown.insert({kernel, nearwire});
+          return kernel == nearwire;
+        },
+        std::chrono::seconds(2));
+    shown.erase(before);
+    shown.erase(compare(poll).result);
+    if (shown.empty()) return;
+    log_ << "  but on the way one path gave " << Outcome{*shown.begin()};
+    fail();
   }
 
   void drain(uint8_t end) {

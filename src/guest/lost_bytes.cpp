@@ -1,0 +1,137 @@
+#include "guest/lost_bytes.hpp"
+
+#include "guest/attachment.hpp"
+#include "guest/readiness.hpp"
+#include "guest/session.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+using channel::Header;
+using channel::Tenancy;
+
+// How long the process waits for an agent that is down or behind, in all, in each period.
+constexpr int64_t kPatience = kSecond;
+constexpr int64_t kPatiencePeriod = 10 * kSecond;
+int64_t period_began;
+int64_t waited;
+
+bool may_wait_for_agent() {
+  const int64_t now = rough_now();
+  if (now - period_began > kPatiencePeriod) {
+    period_began = now;
+    waited = 0;
+  }
+  if (waited >= kPatience) return false;
+  nap(50 * kMicrosecond);
+  waited += rough_now() - now;
+  return true;
+}
+
+bool can_see_slot(const Socket& socket) {
+  return socket.slot.load() != nullptr || socket.sees_old_slot;
+}
+
+// The agent gives a slot out again only after both ends have left it.
+bool has_bytes_at_stake(const Socket& socket) {
+  const Tenancy& own = own_tenancy(socket);
+  const bool reused = socket.sees_old_slot &&
+                      (own.cookie != socket.offering.cookie || (own.state.load() & Tenancy::kLeft) == 0);
+  return !reused && has_unread(socket.outgoing(socket.mapping->shared->slots[socket.slot_index])) &&
+         (peer_state(socket) & Tenancy::kLeft) == 0;
+}
+
+}  // namespace
+
+Fate fate_of_sent(const Socket& socket, bool ended) {
+  if (socket.has_failed || (can_see_slot(socket) && !has_bytes_at_stake(socket))) return Fate::kSafe;
+  // Before the shared words, which a living peer sets before its FIN.
+  ended = ended || peers_stream_has_ended(tcp_state(socket.descriptor));
+  if (!can_see_slot(socket)) return ended ? Fate::kLost : Fate::kUnknown;
+  const uint32_t header = socket.mapping->shared->header.state.load();
+  const uint32_t peer = peer_state(socket);
+  if (!has_bytes_at_stake(socket)) return Fate::kSafe;
+  if ((header & Header::died(1 - socket.side)) != 0) return Fate::kLost;
+  if ((peer & Tenancy::kShut) != 0) return Fate::kSafe;  // its FIN is true, whatever follows
+  const bool agent_failed = (peer & Tenancy::kLingerFailed) != 0;
+  // After a seal the memory may have been parted, and then says nothing of what the peer did next.
+  if ((header & Header::kSealed) != 0 && !agent_failed) return Fate::kSafe;
+  if (ended) return Fate::kLost;
+  return (peer & Tenancy::kLingerDone) != 0 && !agent_failed ? Fate::kSafe : Fate::kUnknown;
+}
+
+uint32_t events_of_loss(Socket& socket, uint32_t events) {
+  if ((events & POLLERR) != 0) return 0;
+  channel::Slot* slot = socket.slot.load();
+  if (slot != nullptr) {
+    const bool is_no_data = (events & (POLLRDHUP | POLLHUP)) != 0 || is_running(socket.incoming(*slot));
+    if (!is_no_data || (peer_state(socket) & (Tenancy::kShut | Tenancy::kLeft)) != 0) return 0;
+  }
+  if (!peers_stream_has_ended(tcp_state(socket.descriptor))) return 0;
+  if (slot != nullptr && (peer_state(socket) & (Tenancy::kShut | Tenancy::kLeft)) != 0) return 0;
+  const bool lost = fate_of_sent(socket, true) == Fate::kLost;
+  if (lost) socket.loss_was_shown.store(true);
+  socket.has_unannounced_fin.store(true);
+  mailbox->notices.fetch_or(wire::Mailbox::kFins);
+  return lost ? kReadable | kWritable | POLLRDHUP | kAlwaysReported : 0;
+}
+
+// The other side can write what is waited for, so the wait also ends once the agent has had the message. It
+// takes one at a time, so it is done with the first when it has taken a second.
+void have_sent_bytes_guarded(Socket& socket) {
+  const wire::Unread message{.side = socket.side, .slot = socket.slot_index, .channel = socket.mapping->id};
+  const auto is_settled = [&] {
+    return !has_bytes_at_stake(socket) || socket.mapping->sealed() ||
+           (peer_state(socket) & Tenancy::kLingerDone) != 0;
+  };
+  if (is_settled()) return;
+  for (int sent = send_to_agent(message) ? 1 : 0; !is_settled() && may_wait_for_agent();) {
+    if (is_settled() || !agent_has_caught_up()) continue;
+    if (sent == 2) return;
+    sent += send_to_agent(message) ? 1 : 0;
+  }
+}
+
+bool break_after_fin(Socket& socket) {
+  const TcpState state = tcp_state(socket.descriptor);
+  if (!can_see_slot(socket) || (peer_state(socket) & Tenancy::kShut) == 0 || !peers_stream_has_ended(state))
+    return false;
+  if (state == TcpState::kCloseWait) {
+    sys(SYS_shutdown, socket.descriptor, SHUT_RDWR);
+    socket.error.store(EPIPE);
+  }
+  return true;
+}
+
+// The kernel's queue stays, since other holders may be reading it.
+void review_unguarded(Socket& socket) {
+  if (!socket.unguarded.load() || socket.descriptor < 0) return;
+  const Fate fate = fate_of_sent(socket);
+  if (fate == Fate::kUnknown) return;
+  const BothLocked locked(socket);
+  if (fate == Fate::kLost && !break_after_fin(socket)) {
+    socket.offering.barrier = wire::Reason::kClosing;
+    sys(SYS_shutdown, socket.descriptor, SHUT_RDWR);
+    hold_reset(socket, socket.descriptor);
+  }
+  socket.end_doubt();
+}
+
+void review_unguarded(Mapping& mapping) {
+  if (!mapping.has_had_unguarded) return;
+  for (Socket& socket : sockets) {
+    if (!socket.sees_old_slot || socket.mapping != &mapping) continue;
+    review_unguarded(socket);
+    socket.sees_old_slot = false;
+  }
+}
+
+void review_fins() {
+  for (Socket& socket : sockets) {
+    if (!socket.has_unannounced_fin.load() || !socket.has_unannounced_fin.exchange(false)) continue;
+    detach(socket, Cause::kKernelEnd);
+    review_unguarded(socket);
+  }
+}
+
+}  // namespace nearwire::guest

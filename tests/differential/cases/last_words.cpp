@@ -1,0 +1,66 @@
+// What is left of a connection whose peer died on unread bytes.
+#include <sys/epoll.h>
+
+#include "harness/suite.hpp"
+
+namespace nearwire::differential {
+namespace {
+
+void die(int /*own*/) {
+  (void)raise(SIGKILL);
+}
+
+CASE(Death, LastBytesOfAPeerThatDiedOnUnreadOnesSurviveAHandOver) {
+  pid_t child = 0;
+  const int survivor = connection_to_child_that(
+      [](int own) {
+        put(own, "last words\n");
+        die(own);
+      },
+      &child);
+  EXPECT_TRUE(eventually([&] { return mask(survivor, 0) == (kHup | kErr); }));
+  FILE* stream = fdopen(survivor, "r");
+  EXPECT_STREQ(fgets(scratch, sizeof scratch, stream), "last words\n");
+  EXPECT_EQ(outcome_of(fgetc(stream)), Outcome{-ECONNRESET});
+}
+
+CASE(Death, ItsErrorSurvivesAHandOver) {
+  for (const int error : {EPIPE, ECONNRESET}) {
+    pid_t child = 0;
+    const int survivor = connection_to_child_that(
+        [&](int own) {
+          if (error == EPIPE) shutdown(own, SHUT_WR);
+          if (error == ECONNRESET) EXPECT_EQ(mask(own, kRdHup, -1), kRdHup);
+          die(own);
+        },
+        &child);
+    if (error == ECONNRESET) shutdown(survivor, SHUT_WR);
+    exit_status(child);
+    EXPECT_TRUE(eventually([&] { return mask(survivor, 0) == (kHup | kErr); }));
+    EXPECT_NE(fdopen(survivor, "r"), nullptr);
+    EXPECT_GIVES(option(survivor, SO_ERROR), error);
+  }
+}
+
+CASE(Death, OnUnreadBytesIsOneEdgeAndNeverAPlainHangUp) {
+  const int epoll = epoll_create1(0);
+  const Pair gate = unix_pair();
+  pid_t child = 0;
+  const int survivor = connection_to_child_that(
+      [&](int own) {
+        must(read(gate.b, scratch, 1), "read");
+        die(own);
+      },
+      &child);
+  epoll_event event{EPOLLIN | EPOLLRDHUP | EPOLLET, {}};
+  must(epoll_ctl(epoll, EPOLL_CTL_ADD, survivor, &event), "epoll_ctl");
+  must(write(gate.a, "x", 1), "write");
+  exit_status(child);  // a wait that races a reset can get two edges from the kernel itself
+  EXPECT_EQ(epoll_wait(epoll, &event, 1, 1000), 1);
+  EXPECT_EQ(static_cast<int>(event.events), kIn | kRdHup | kHup | kErr);
+  EXPECT_GIVES(write(survivor, "x", 1), -ECONNRESET);
+  EXPECT_GIVES(epoll_wait(epoll, &event, 1, 0), 0);
+}
+
+}  // namespace
+}  // namespace nearwire::differential

@@ -1,0 +1,82 @@
+"""A writer forks on unread ring bytes while its host's agent is paused, so nothing guards them."""
+
+import json
+import os
+import signal
+from subprocess import PIPE
+
+import pytest
+from harness import PYTHON
+
+PORT = 7000
+
+# Echoes until it sees a dot. Then, when told to, reads the rest and exits.
+READER = """
+import os, socket, sys
+connection, _ = socket.create_server(("", int(sys.argv[1]))).accept()
+while (byte := connection.recv(1)) != b".":
+    connection.send(byte)
+print("holding", flush=True)
+if input() == "read":
+    assert connection.recv(100) == b"unread"
+else:
+    os.kill(os.getpid(), 9)
+"""
+
+# Forks when told to. The holder that is named then reports how the connection ends.
+WRITER = """
+import os, select, socket, sys
+connection = socket.create_connection(sys.argv[1:3])
+while not select.select([sys.stdin], [], [], 0.001)[0]:
+    connection.send(b"x")
+    connection.recv(1)
+input()
+connection.send(b".unread")
+input()
+child = os.fork()
+if (child == 0) != (sys.argv[3] == "child"):
+    connection.close()
+    os._exit(os.wait()[1] if child else 0)
+print("forked", flush=True)
+if sys.argv[3] == "poller":
+    poller = select.poll()
+    poller.register(connection, select.POLLIN)
+    print("error" if poller.poll()[0][1] & select.POLLERR else "no error")
+try:
+    print("end", connection.recv(1))
+except OSError as error:
+    print("end", type(error).__name__)
+"""
+
+
+@pytest.mark.parametrize(
+    "holder, reader_does, outcome",
+    [
+        ("parent", "die", "end ConnectionResetError"),
+        ("child", "die", "end ConnectionResetError"),
+        ("poller", "die", "error\nend ConnectionResetError"),
+        ("poller", "read", "no error\nend b''"),
+    ],
+    ids=["parent", "child", "poller", "nothing-lost"],
+)
+def test_the_end_is_clean_only_if_no_byte_was_lost(make_lab, holder, reader_does, outcome):
+    lab = make_lab(1, 2)
+    reader = lab.serve("vm0", PORT, PYTHON, "-c", READER, PORT, stdin=PIPE)
+    writer = lab.start("vm1", PYTHON, "-c", WRITER, lab.addr("vm0"), PORT, holder, stdin=PIPE)
+    lab.wait_for_ring_traffic()
+    print(file=writer.stdin, flush=True)
+    reader.wait_for_output("holding")
+    listing = lab.run("vm0", "ss", "-Htn", "state", "established", plain=True).stdout
+    assert listing.split()[0] == "0", "the unread bytes are not in a ring"
+    agent = json.loads(lab.cli("status", "--json").stdout)["hosts"][0]
+    paused = [agent["pid"], agent["worker_pid"]]
+    try:
+        for process in paused:
+            os.kill(process, signal.SIGSTOP)
+        print(file=writer.stdin, flush=True)
+        writer.wait_for_output("forked")
+        print(reader_does, file=reader.stdin, flush=True)
+        assert writer.finish().strip().endswith("forked\n" + outcome)
+    finally:
+        for process in reversed(paused):
+            os.kill(process, signal.SIGCONT)
