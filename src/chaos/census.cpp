@@ -85,7 +85,9 @@ void examine_stalls(const lab::Lab& lab, const std::vector<End>& ends, TimelineW
       if (!flows->second.contains(socket.flow)) continue;
       // The kernel's timers may be an eighth late.
       const Time timeout = Time{socket.info.tcpi_rto} * 1000 / 8 * 9;
-      const Time retry = now() - socket.info.tcpi_last_data_sent * kMillisecond + timeout;
+      // Pacing sets the timer later than the timeout alone would.
+      const Time by_timer = socket.resend_in_ms > 0 ? now() + socket.resend_in_ms * kMillisecond : 0;
+      const Time retry = std::max(by_timer, now() - socket.info.tcpi_last_data_sent * kMillisecond + timeout);
       timeline.add({{"socket",
                      {{"local", socket.flow.local.text()},
                       {"remote", socket.flow.remote.text()},

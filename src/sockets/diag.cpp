@@ -12,6 +12,8 @@
 namespace nearwire::sockets {
 namespace {
 
+constexpr uint8_t kRetransmissionTimer = 1;  // as sock_diag(7) numbers the timers
+
 template <typename Body>
 struct Request {
   Request(uint16_t type, uint16_t flags)
@@ -61,6 +63,7 @@ TcpSocket decode(const nlmsghdr& message) {
   socket.uid = record.idiag_uid;
   socket.unread = record.idiag_rqueue;
   socket.unacknowledged = record.idiag_wqueue;
+  socket.resend_in_ms = record.idiag_timer == kRetransmissionTimer ? record.idiag_expires : 0;
   mnl_attr_parse(&message, sizeof record, copy_info, &socket.info);
   return socket;
 }

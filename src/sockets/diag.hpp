@@ -37,6 +37,7 @@ struct TcpSocket {
   uint32_t uid;
   uint32_t unread;          // bytes in the receive queue
   uint32_t unacknowledged;  // bytes in the send queue
+  uint32_t resend_in_ms;    // by its retransmission timer; 0 if that is not running
   tcp_info info;            // all zero unless asked for
 };
 
