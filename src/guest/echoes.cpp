@@ -47,7 +47,8 @@ Hush::Hush(Socket& socket) : socket_(socket) {
   if (socket.watches == nullptr || in_vfork_child(front::this_thread())) return;
   before_ = standing_of(socket);
   for_each_edge_watch(socket, [&](Watch& watch) {
-    watch.was_quiet = watch.echo == before_ || poll_now(watch.set->descriptor, POLLIN) == 0;
+    watch.was_quiet = watch.echo == before_ || poll_now(socket.descriptor, watch.events & kEventBits) == 0 ||
+                      poll_now(watch.set->descriptor, POLLIN) == 0;
   });
 }
 

@@ -47,7 +47,8 @@ Fate fate_of_sent(const Socket& socket, bool ended) {
   if (socket.has_failed || (can_see_slot(socket) && !has_bytes_at_stake(socket))) return Fate::kSafe;
   // Before the shared words, which a living peer sets before its FIN.
   ended = ended || peers_stream_has_ended(tcp_state(socket.descriptor));
-  if (!can_see_slot(socket)) return ended ? Fate::kLost : Fate::kUnknown;
+  if (!can_see_slot(socket))
+    return !socket.unguarded.load() ? Fate::kSafe : ended ? Fate::kLost : Fate::kUnknown;
   const uint32_t header = socket.mapping->shared->header.state.load();
   const uint32_t peer = peer_state(socket);
   if (!has_bytes_at_stake(socket)) return Fate::kSafe;
@@ -74,6 +75,17 @@ uint32_t events_of_loss(Socket& socket, uint32_t events) {
   socket.has_unannounced_fin.store(true);
   mailbox->notices.fetch_or(wire::Mailbox::kFins);
   return lost ? kReadable | kWritable | POLLRDHUP | kAlwaysReported : 0;
+}
+
+void look_for_death(Socket& socket) {
+  constexpr int64_t kInterval = 200 * kMicrosecond;  // for the thread, over all its sockets
+  int64_t& looked_at = front::this_thread().looked_for_death_at;
+  const int64_t now = rough_now();
+  if (now - looked_at < kInterval) return;
+  looked_at = now;
+  if (const uint32_t events = poll_now(socket.descriptor, POLLRDHUP); events != 0)
+    events_of_loss(socket, events);
+  attend();
 }
 
 // The other side can write what is waited for, so the wait also ends once the agent has had the message. It

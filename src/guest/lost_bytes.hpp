@@ -25,6 +25,10 @@ Fate fate_of_sent(const Socket& socket, bool ended = false);
 // announce, the next call deals with that first. Returns the events that this will add.
 uint32_t events_of_loss(Socket& socket, uint32_t events);
 
+// With no lock held, before a write behind unread bytes. A program that only writes would otherwise depend on
+// the agent for the news.
+void look_for_death(Socket& socket);
+
 // The rest need process_lock.
 
 // With both of the socket's locks too, and its rings sealed.

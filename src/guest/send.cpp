@@ -6,8 +6,10 @@
 
 #include "guest/attachment.hpp"
 #include "guest/epoll.hpp"
+#include "guest/lost_bytes.hpp"
 #include "guest/offers.hpp"
 #include "guest/pacing.hpp"
+#include "guest/readiness.hpp"
 #include "guest/session.hpp"
 #include "guest/transfer.hpp"
 #include "guest/waiting.hpp"
@@ -342,6 +344,8 @@ class Transmission {
 
 long send(Socket& socket, Transfer& transfer) {
   if (eager) offer_eagerly(socket, true);
+  if (channel::Slot* slot = socket.slot.load(); slot != nullptr && has_unread(socket.outgoing(*slot)))
+    look_for_death(socket);
   if (socket.error.load() != 0) {
     // The kernel gives EPIPE itself, with its signal.
     if (const int error = socket.error.exchange(0); error != 0 && error != EPIPE)

@@ -48,6 +48,7 @@ struct Thread {
   FaultSignals faults;
   Cleanup* cleanups;
   uint32_t number;  // from 1, in order of first use
+  int64_t looked_for_death_at;
   WaitHistory waits;
 };
 

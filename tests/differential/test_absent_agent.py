@@ -1,5 +1,6 @@
-"""A writer forks on unread ring bytes while its host's agent is paused, so nothing guards them."""
+"""A reader dies on unread ring bytes while its host's agent is paused."""
 
+import contextlib
 import json
 import os
 import signal
@@ -23,8 +24,7 @@ else:
     os.kill(os.getpid(), 9)
 """
 
-# Forks when told to. The holder that is named then reports how the connection ends.
-WRITER = """
+SEND_UNREAD = """
 import os, select, socket, sys
 connection = socket.create_connection(sys.argv[1:3])
 while not select.select([sys.stdin], [], [], 0.001)[0]:
@@ -33,6 +33,10 @@ while not select.select([sys.stdin], [], [], 0.001)[0]:
 input()
 connection.send(b".unread")
 input()
+"""
+
+# The holder that is named reports how the connection ends.
+FORKER = SEND_UNREAD + """
 child = os.fork()
 if (child == 0) != (sys.argv[3] == "child"):
     connection.close()
@@ -48,6 +52,41 @@ except OSError as error:
     print("end", type(error).__name__)
 """
 
+WRITER = SEND_UNREAD + """
+try:
+    connection.send(b"more")
+except OSError as error:
+    print(type(error).__name__)
+"""
+
+
+@contextlib.contextmanager
+def unread_bytes_and_no_agent(lab, program, *arguments):
+    reader = lab.serve("vm0", PORT, PYTHON, "-c", READER, PORT, stdin=PIPE)
+    writer = lab.start("vm1", PYTHON, "-c", program, lab.addr("vm0"), PORT, *arguments, stdin=PIPE)
+    lab.wait_for_ring_traffic()
+    print(file=writer.stdin, flush=True)
+    reader.wait_for_output("holding")
+    listing = lab.run("vm0", "ss", "-Htn", "state", "established", plain=True).stdout
+    assert listing.split()[0] == "0", "the unread bytes are not in a ring"
+    agent = json.loads(lab.cli("status", "--json").stdout)["hosts"][0]
+    paused = [agent["pid"], agent["worker_pid"]]
+    try:
+        for process in paused:
+            os.kill(process, signal.SIGSTOP)
+        yield reader, writer
+    finally:
+        for process in reversed(paused):
+            os.kill(process, signal.SIGCONT)
+
+
+def test_a_write_after_the_death_fails(make_lab):
+    with unread_bytes_and_no_agent(make_lab(1, 2), WRITER) as (reader, writer):
+        print("die", file=reader.stdin, flush=True)
+        reader.wait()
+        print(file=writer.stdin, flush=True)
+        assert writer.finish().strip() == "ConnectionResetError"
+
 
 @pytest.mark.parametrize(
     "holder, reader_does, outcome",
@@ -59,24 +98,9 @@ except OSError as error:
     ],
     ids=["parent", "child", "poller", "nothing-lost"],
 )
-def test_the_end_is_clean_only_if_no_byte_was_lost(make_lab, holder, reader_does, outcome):
-    lab = make_lab(1, 2)
-    reader = lab.serve("vm0", PORT, PYTHON, "-c", READER, PORT, stdin=PIPE)
-    writer = lab.start("vm1", PYTHON, "-c", WRITER, lab.addr("vm0"), PORT, holder, stdin=PIPE)
-    lab.wait_for_ring_traffic()
-    print(file=writer.stdin, flush=True)
-    reader.wait_for_output("holding")
-    listing = lab.run("vm0", "ss", "-Htn", "state", "established", plain=True).stdout
-    assert listing.split()[0] == "0", "the unread bytes are not in a ring"
-    agent = json.loads(lab.cli("status", "--json").stdout)["hosts"][0]
-    paused = [agent["pid"], agent["worker_pid"]]
-    try:
-        for process in paused:
-            os.kill(process, signal.SIGSTOP)
+def test_after_a_fork_the_end_is_clean_only_if_no_byte_was_lost(make_lab, holder, reader_does, outcome):
+    with unread_bytes_and_no_agent(make_lab(1, 2), FORKER, holder) as (reader, writer):
         print(file=writer.stdin, flush=True)
         writer.wait_for_output("forked")
         print(reader_does, file=reader.stdin, flush=True)
-        assert writer.finish().strip().endswith("forked\n" + outcome)
-    finally:
-        for process in reversed(paused):
-            os.kill(process, signal.SIGCONT)
+        assert writer.finish().strip() == "forked\n" + outcome

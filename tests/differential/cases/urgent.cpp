@@ -64,6 +64,18 @@ CASE(LowWater, LowWaterMarkAboveTheUnreadBytesRaisesNoEdge) {
   EXPECT_GIVES(epoll_wait(epoll, &event, 1, 1000), 1);
 }
 
+CASE(LowWater, RaisesNoEdgeInASetWithOtherEvents) {
+  const int epoll = epoll_create1(0);
+  epoll_event events[2] = {{EPOLLIN | EPOLLET, {.fd = b}}, {EPOLLOUT, {.fd = a}}};
+  for (epoll_event& event : events) must(epoll_ctl(epoll, EPOLL_CTL_ADD, event.data.fd, &event), "epoll_ctl");
+  put(a, "hello");
+  EXPECT_GIVES(epoll_wait(epoll, events, 2, 0), 2);
+  set_option(b, SO_RCVLOWAT, 10);
+  EXPECT_GIVES(epoll_wait(epoll, events, 2, 0), 1);
+  set_option(b, SO_RCVLOWAT, 5);
+  EXPECT_GIVES(epoll_wait(epoll, events, 2, 0), 2);
+}
+
 CASE(LowWater, AnEdgeThatIsDueAroundTheChangeIsKept) {
   const int epoll = epoll_create1(0);
   epoll_event event{EPOLLIN | EPOLLET, {}};
