@@ -22,6 +22,16 @@ foreach(page nearwire.8 nearwire-cni.8 nearwire-agent.toml.5)
 endforeach()
 add_custom_target(manual_pages ALL DEPENDS ${pages})
 
+set(changelog ${CMAKE_CURRENT_BINARY_DIR}/changelog.gz)
+add_custom_command(OUTPUT ${changelog} COMMAND gzip -9nc ${CMAKE_CURRENT_SOURCE_DIR}/changelog > ${changelog}
+                   DEPENDS changelog)
+add_custom_target(debian_changelog ALL DEPENDS ${changelog})
+install(FILES copyright ${changelog} ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/nearwire)
+foreach(library libasio-dev libcli11-dev nlohmann-json3-dev)
+  install(FILES /usr/share/doc/${library}/copyright DESTINATION share/doc/nearwire RENAME copyright.${library} OPTIONAL)
+endforeach()
+install(FILES lintian-overrides DESTINATION share/lintian/overrides RENAME nearwire)
+
 install(FILES nearwire.service DESTINATION lib/systemd/system)
 install(FILES completion.bash DESTINATION share/bash-completion/completions RENAME nearwire)
 install(FILES completion.zsh DESTINATION share/zsh/vendor-completions RENAME _nearwire)

@@ -1,4 +1,5 @@
 include(../support/pytest.cmake)
 add_pytest(packaging test_package.py PROCESSORS 2 TIMEOUT 600)
+add_pytest(systemd test_systemd.py)
 add_pytest(cni test_cni.py)
 add_pytest(doctor test_doctor.py)

@@ -1,27 +1,19 @@
 """The Debian package and `make install`, each in a folder of the test's own."""
 
 import os
+import pty
 import secrets
 import shutil
 import socket
-import tempfile
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
-from harness import BUILD
+from harness import BUILD, wait_until
 from real_host import RealHost, run
 
 SOURCE = Path(__file__).resolve().parents[2]
-
-
-@pytest.fixture(scope="module")
-def package():
-    with tempfile.TemporaryDirectory(prefix="nearwire-package-") as folder:
-        run("cpack", "-B", folder, cwd=BUILD)
-        os.chmod(folder, 0o755)
-        [made] = Path(folder).glob("nearwire_*.deb")
-        yield made
 
 
 @pytest.fixture(scope="module")
@@ -38,6 +30,10 @@ def test_the_demo_runs_from_a_package_unpacked_anywhere(unpacked):
 def test_the_package_has_every_part_that_the_build_has(unpacked):
     built = {path.name for path in (BUILD / "lib/nearwire").iterdir()}
     assert {path.name for path in (unpacked / "lib/nearwire").iterdir()} == built
+
+
+def test_lintian_has_no_error_or_warning(package):
+    run("lintian", "--fail-on", "error,warning", package)
 
 
 def test_the_manual_pages_are_clean_and_cover_the_commands(unpacked):
@@ -71,6 +67,39 @@ def test_bash_completes_commands_and_options(unpacked, typed, expected):
         run("bash", "-c", script, "-", completion, unpacked / "bin/nearwire", *typed).stdout.strip()
         == expected
     )
+
+
+@pytest.mark.parametrize(
+    "typed, expected",
+    [
+        ("doc", "doctor"),
+        ("vm dep", "vm depart"),
+        ("lab up --hos", "lab up --hosts"),
+        ("agent --config my", "agent --config my.toml"),
+    ],
+)
+def test_zsh_completes_commands_options_and_files(unpacked, tmp_path, typed, expected):
+    """Types at a real zsh, and has it write down the line that Tab made."""
+    (tmp_path / "my.toml").touch()
+    (tmp_path / ".zshrc").write_text(
+        'fpath+=("$PREFIX/share/zsh/vendor-completions"); path+=("$PREFIX/bin")\n'
+        "autoload compinit; compinit -u -D\n"
+        "keep() { print -r -- $BUFFER >line.new; mv line.new line }; zle -N keep; bindkey '^M' keep\n"
+        "bindkey '^J' keep\n"
+    )
+    keyboard, terminal = pty.openpty()
+    environment = os.environ | {"ZDOTDIR": str(tmp_path), "PREFIX": str(unpacked), "TERM": "vt100"}
+    streams = {"stdin": terminal, "stdout": terminal, "stderr": terminal}
+    command = ["setsid", "--ctty", "zsh", "-di"]
+    with subprocess.Popen(command, cwd=tmp_path, env=environment, **streams) as zsh:
+        try:
+            os.write(keyboard, f"nearwire {typed}\t\n".encode())
+            wait_until((tmp_path / "line").exists, "zsh to complete the line")
+        finally:
+            zsh.kill()
+            os.close(keyboard)
+            os.close(terminal)
+    assert (tmp_path / "line").read_text().strip() == f"nearwire {expected}"
 
 
 def test_the_unit_is_valid_and_the_agent_feeds_its_watchdog(unpacked, folder):

@@ -1,0 +1,127 @@
+"""The package under a live systemd, which is PID 1 of a container with a minimal Debian in it."""
+
+import json
+import os
+import secrets
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import PYTHON, Process, wait_until
+from real_host import ASK, ECHO, run
+
+INSTALL = "apt-get install --yes --reinstall --no-install-recommends /nearwire.deb"
+NETWORK = """
+ip netns add web && ip netns add db && ip link add eth0 netns web type veth peer eth0 netns db
+for vm in web:10.0.0.1 db:10.0.0.2; do
+  ip -n ${vm%:*} address add ${vm#*:}/24 dev eth0 && ip -n ${vm%:*} link set eth0 up
+  nearwire vm add ${vm%:*} --netns /run/netns/${vm%:*} --address ${vm#*:}
+done
+"""
+
+
+def hierarchies():
+    """The cgroup mounts in which systemd keeps track of processes."""
+    mounts = [line.split() for line in Path("/proc/self/mounts").read_text().splitlines()]
+    return [Path(mount[1]) for mount in mounts if mount[2] == "cgroup2" or "name=systemd" in mount[3]]
+
+
+class Machine:
+    def __init__(self, root):
+        name = f"nearwire-systemd-{secrets.token_hex(4)}"
+        self._cgroups = [mount / name for mount in hierarchies()]
+        for cgroup in self._cgroups:
+            cgroup.mkdir()
+        options = [f"--directory={root}", "--private-network", "--register=no", "--keep-unit"]
+        options += ["--link-journal=no", f"--machine={name}"]
+        self.container = Process(["systemd-nspawn", *options, "--boot"], preexec_fn=self._join_cgroups)
+
+    def _join_cgroups(self):
+        for cgroup in self._cgroups:
+            (cgroup / "cgroup.procs").write_text("0")
+
+    def boot(self):
+        self.container.wait_for_output("Multi-User System", timeout=120)
+        pid = self.container.pid
+        [self._init] = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+
+    def power_off(self):
+        self.container.send_signal(signal.SIGTERM)
+        try:
+            self.container.wait(120)
+        finally:
+            self.container.kill_group()
+            for cgroup in self._cgroups:
+                for folder, _, _ in os.walk(cgroup, topdown=False):
+                    os.rmdir(folder)
+
+    def inside(self, *command):
+        clean = ["env", "-i", "PATH=/usr/sbin:/usr/bin"]
+        return ["nsenter", f"--target={self._init}", "--all", *clean, *command]
+
+    def shell(self, script, check=True):
+        return run(*self.inside("sh", "-ec", script), check=check)
+
+    def unit(self, name):
+        return self.shell(f"systemctl show --value --property={name} nearwire").stdout.strip()
+
+    def start_in(self, vm, *arguments, **options):
+        command = ["ip", "netns", "exec", vm, "nearwire", "run", "--", PYTHON, "-c", *arguments]
+        return Process(self.inside(*command), **options)
+
+    def wait_for_ring_traffic(self):
+        def on_rings():
+            return json.loads(self.shell("nearwire status --json").stdout)["totals"]["shm_bytes"]
+
+        wait_until(lambda: self.unit("ActiveState") == "active", "the unit")
+        before = on_rings()
+        wait_until(lambda: on_rings() > before + 1_000_000, "bytes on rings")
+
+
+@pytest.fixture
+def machine(package, folder):
+    root = folder / "root"
+    extras = "systemd-sysv,dbus,iproute2,python3-minimal"
+    run("debootstrap", "--variant=minbase", f"--include={extras}", "bookworm", root)
+    shutil.copy(package, root / "nearwire.deb")
+    run("chroot", root, *INSTALL.split(), "--download-only")  # the container has no network
+    made = Machine(root)
+    try:
+        made.boot()
+        yield made
+    finally:
+        made.power_off()
+
+
+def test_the_unit_survives_kills_hangs_upgrades_and_removal_without_dropping_a_connection(machine):
+    machine.shell(INSTALL)
+    machine.shell("nearwire doctor")
+    assert (machine.unit("ActiveState"), machine.unit("UnitFileState")) == ("active", "enabled")
+    machine.shell(NETWORK)
+    machine.start_in("db", ECHO)
+    client = machine.start_in("web", ASK, "10.0.0.2", stdin=subprocess.PIPE)
+    machine.wait_for_ring_traffic()
+
+    for restarts, name in enumerate(["KILL", "STOP"], 1):
+        machine.shell(f"kill -{name} {machine.unit('MainPID')}")
+        wait_until(lambda: machine.unit("NRestarts") == str(restarts), f"a restart after SIG{name}")
+        machine.wait_for_ring_traffic()
+    assert "Watchdog timeout" in machine.shell("journalctl --unit nearwire").stdout
+
+    machine.shell("systemctl restart nearwire")
+    supervisor = machine.unit("MainPID")
+    machine.shell("echo 'budget = 7' >/etc/nearwire/agent.toml")
+    assert machine.shell("systemctl reload nearwire", check=False).returncode != 0
+    machine.shell("echo 'budget = \"64MiB\"' >/etc/nearwire/agent.toml")
+    machine.shell(INSTALL)
+    assert "64.0 MiB" in machine.shell("nearwire status").stdout
+    assert machine.unit("MainPID") == supervisor
+    machine.wait_for_ring_traffic()
+
+    machine.shell("apt-get purge --yes nearwire")
+    assert machine.unit("LoadState") == "not-found"
+    assert machine.shell(f"kill -0 {supervisor}", check=False).returncode != 0
+    client.assert_running()
+    client.finish()
