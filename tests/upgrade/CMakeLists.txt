@@ -1,0 +1,10 @@
+find_package(GTest REQUIRED)
+
+add_executable(upgrade_fleet_test fleet_files_test.cpp)
+target_compile_definitions(upgrade_fleet_test PRIVATE RELEASED_STATE="${CMAKE_CURRENT_SOURCE_DIR}/state-0.1.0")
+target_link_libraries(upgrade_fleet_test PRIVATE nearwire_fleet GTest::gtest_main)
+add_test(NAME upgrade_fleet_files COMMAND upgrade_fleet_test)
+set_tests_properties(upgrade_fleet_files PROPERTIES TIMEOUT 60)
+
+include(../support/pytest.cmake)
+add_pytest(upgrade_state test_released_state.py PROCESSORS 1 ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/agent)
