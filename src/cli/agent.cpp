@@ -46,6 +46,17 @@ void reload(const control::Client& agent) {
   }
 }
 
+// Not an error, since a switch may be set before its VM arrives. But a misspelt name must not pass for done.
+void warn_of_absent(const control::Client& agent, const std::vector<std::string>& names) {
+  const json status = agent.status();
+  for (const std::string& name : names) {
+    if (std::ranges::any_of(status.at("vms"), [&](const json& vm) { return vm.at("name") == name; }))
+      continue;
+    fmt::print(stderr, "nearwire: {} has no VM named {} now; the switch holds for one that comes\n",
+               status.at("host").get<std::string>(), name);
+  }
+}
+
 void add_operations(CLI::App& agent) {
   add_operation(agent, "drain", "Send every connection to TCP, and keep it there",
                 [](const auto& client) { client.call("drain"); });
@@ -75,6 +86,7 @@ void add_operations(CLI::App& agent) {
       agent, "tcp", "Send a VM's or a port's connections to TCP at once", [which](const auto& client) {
         if (which->vms.empty() && which->ports.empty()) base::fail("give --vm or --port");
         client.call("tcp", {{"vms", which->vms}, {"ports", which->ports}, {"on", !which->off}});
+        if (!which->off) warn_of_absent(client, which->vms);
       });
   tcp->add_option("--vm", which->vms, "A VM's name");
   tcp->add_option("--port", which->ports, "A port, of either end")->check(CLI::Range(1, 65535));

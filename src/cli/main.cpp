@@ -5,10 +5,19 @@
 
 namespace {
 
+// CLI11 would say only that a subcommand is required.
+std::string explain(const CLI::App* app, const CLI::Error& error) {
+  const std::vector<std::string> strays = app->remaining(true);
+  const bool misspelt = !strays.empty() && error.get_name() == "RequiredError";
+  return misspelt ? CLI::FailureMessage::simple(app, CLI::ExtrasError({strays.front()}))
+                  : CLI::FailureMessage::simple(app, error);
+}
+
 int run(int argc, char** argv) {
   CLI::App app{"Carries TCP connections between VMs on one host through shared memory.", "nearwire"};
   app.set_version_flag("--version", NEARWIRE_VERSION);
   app.require_subcommand(1);
+  app.failure_message(explain);
   for (const auto define : nearwire::cli::Command::all()) define(app);
   CLI11_PARSE(app, argc, argv);
   return 0;

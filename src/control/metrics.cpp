@@ -34,6 +34,26 @@ constexpr std::array kOfHost{
     Metric{"restarts", "worker_restarts_total", "Times that the supervisor has replaced the worker."},
 };
 
+// An agent of another version may have more.
+const char* help_of_fleet_figure(const std::string& key) {
+  static const std::map<std::string, const char*> helps{
+      {"known_hosts", "Hosts in the fleet, this one included."},
+      {"reachable_hosts", "Hosts that answer, this one included."},
+      {"mute_hosts", "Hosts whose kernel answers and whose agent does not."},
+      {"addresses", "Addresses of VMs on record, over the whole fleet."},
+      {"datagrams_sent", "Datagrams sent to other agents since the worker started."},
+      {"datagrams_received", "Datagrams received from other agents since the worker started."},
+      {"datagrams_rejected", "Datagrams with a wrong key, version or addressee since the worker started."},
+      {"datagrams_repeated", "Datagrams that were replayed or overtaken since the worker started."},
+      {"echoes_sent", "ICMP probes of other hosts since the worker started."},
+      {"alarms_raised", "Alarms about a silent host since the worker started."},
+      {"host_verdicts", "Times that a host was taken for crashed since the worker started."},
+      {"sockets_reset", "Sockets reset for a crashed peer since the worker started."},
+      {"sockets_challenged", "Sockets whose peer was asked for a sign of life since the worker started."}};
+  const auto found = helps.find(key);
+  return found != helps.end() ? found->second : "A figure of crash detection.";
+}
+
 std::string label(const char* name, const std::string& value) {
   std::string text = fmt::format("{}=\"", name);
   for (const char letter : value) {
@@ -77,7 +97,7 @@ std::string prometheus_text(const std::vector<json>& hosts) {
     families.add("vms", "Registered VMs.", of_host, host.at("vms").size());
     for (const Metric& metric : kOfHost) families.add(metric.name, metric.help, of_host, host.at(metric.key));
     for (const auto& [key, value] : host.at("fleet").items()) {
-      families.add("fleet_" + key, "A figure of crash detection.", of_host, value);
+      families.add("fleet_" + key, help_of_fleet_figure(key), of_host, value);
     }
     for (const Metric& metric : kTotals) {
       families.add(metric.name, metric.help, of_host, host.at("totals").at(metric.key));

@@ -36,6 +36,8 @@ def test_mistakes_are_named_and_change_nothing(agent):
         ([*ADD, "/run/netns/b", "b"], "--address"),
         (["vm", "depart", "b"], "no VM named b"),
         (["vm", "arrive", "b"], "no VM named b"),
+        (["statsu"], "statsu"),
+        (["vm", "departt", "a"], "departt"),
         (["ss", "b"], "no VM named b"),
         (["agent", "budget", "lots"], "not a size"),
         (["agent", "tcp"], "--vm or --port"),
@@ -47,6 +49,12 @@ def test_mistakes_are_named_and_change_nothing(agent):
         done = agent.cli(*args, check=False)
         assert done.returncode != 0 and complaint in done.stderr, (args, done.stderr)
     assert agent.status()["vms"] == before
+
+
+def test_a_switch_for_a_vm_that_is_not_here_holds_with_a_warning(agent):
+    warning = agent.cli("agent", "tcp", "--vm", "a", "bb").stderr
+    assert "no VM named bb" in warning and "no VM named a" not in warning
+    assert agent.status()["tcp_vms"] == ["a", "bb"]
 
 
 def test_bad_requests_get_errors(agent, folder):
