@@ -1,8 +1,4 @@
-#include <linux/futex.h>
-#include <sys/syscall.h>
-
 #include <csignal>
-#include <future>
 
 #include "agent/sealing.hpp"
 #include "base/files.hpp"
@@ -57,12 +53,7 @@ TEST_F(Recovery, FromAHang) {
 
 TEST_F(Recovery, WakesASleeperWhoseWakerWasKilled) {
   channel::Ring& ring = client_seat().incoming();
-  ring.sleeping.store(1);
-  auto sleeper = std::async(std::launch::async, [&] {
-    const timespec patience{20, 0};
-    return syscall(SYS_futex, &ring.sleeping, FUTEX_WAIT, 1, &patience) == 0 || errno == EAGAIN;
-  });
-  sleeper.wait_for(std::chrono::milliseconds(50));
+  auto sleeper = sleep_on(ring);
   ring.sleeping.store(0);
   client_seat().channel->header.state.store(channel::Header::kSealed);
   host.replace_worker(SIGKILL);

@@ -11,6 +11,7 @@
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "lab/build.hpp"
+#include "lab/wait.hpp"
 #include "sockets/flow.hpp"
 
 namespace nearwire::test {
@@ -49,12 +50,7 @@ wire::Endpoint on_the_wire(const sockets::Endpoint& endpoint) {
 }  // namespace
 
 bool eventually(const std::function<bool()>& condition, std::chrono::seconds patience) {
-  const auto deadline = std::chrono::steady_clock::now() + patience;
-  while (!condition()) {
-    if (std::chrono::steady_clock::now() > deadline) return false;
-    std::this_thread::sleep_for(std::chrono::microseconds(500));
-  }
-  return true;
+  return lab::wait_until(patience, condition);
 }
 
 OneHost::OneHost(const std::string& budget)

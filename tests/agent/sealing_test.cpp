@@ -1,8 +1,3 @@
-#include <linux/futex.h>
-#include <sys/syscall.h>
-
-#include <future>
-
 #include "base/files.hpp"
 #include "two_guests.hpp"
 
@@ -35,12 +30,7 @@ TEST_F(Sealing, DepartureIsCompleteWhenItReturns) {
 
 TEST_F(Sealing, ASleeperIsWoken) {
   channel::Ring& ring = client_seat().incoming();
-  ring.sleeping.store(1);
-  auto sleeper = std::async(std::launch::async, [&] {
-    const timespec patience{20, 0};
-    return syscall(SYS_futex, &ring.sleeping, FUTEX_WAIT, 1, &patience) == 0 || errno == EAGAIN;
-  });
-  sleeper.wait_for(std::chrono::milliseconds(50));
+  auto sleeper = sleep_on(ring);
   host.agent.depart("vm1");
   EXPECT_TRUE(sleeper.get());
 }

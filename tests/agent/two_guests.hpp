@@ -1,6 +1,10 @@
 #pragma once
 
 #include <gtest/gtest.h>
+#include <linux/futex.h>
+#include <sys/syscall.h>
+
+#include <future>
 
 #include "scripted_guest.hpp"
 
@@ -23,6 +27,17 @@ class TwoGuests : public testing::Test {
 
   // As if the server had written so many bytes to the client.
   void leave_unread(uint32_t bytes) const { client_seat().incoming().tail.fetch_add(bytes); }
+
+  // A reader asleep on the ring. The result says whether it was woken.
+  static std::future<bool> sleep_on(channel::Ring& ring) {
+    ring.sleeping.store(1);
+    auto sleeper = std::async(std::launch::async, [&ring] {
+      const timespec patience{20, 0};
+      return syscall(SYS_futex, &ring.sleeping, FUTEX_WAIT, 1, &patience) == 0 || errno == EAGAIN;
+    });
+    sleeper.wait_for(std::chrono::milliseconds(50));
+    return sleeper;
+  }
 
   static bool resets_on_close(const base::Descriptor& socket) {
     linger value{};
