@@ -13,21 +13,26 @@
 namespace nearwire::lab {
 namespace {
 
+[[noreturn]] void leave(int status) {
+  for (;;) syscall(SYS_exit_group, status);
+}
+
 // Runs in the copy of a process that may have had threads, so it makes only calls that are safe in a handler.
+// A sanitizer does not know of the copy, so it also avoids the functions in which one would take a lock.
 [[noreturn]] void detach_and_exec(char* const* words, int output) {
-  if (setsid() < 0 || chdir("/") < 0) _exit(1);
-  if (const pid_t child = _Fork(); child != 0) _exit(child < 0 ? 1 : 0);
+  if (setsid() < 0 || chdir("/") < 0) leave(1);
+  if (const pid_t child = _Fork(); child != 0) leave(child < 0 ? 1 : 0);
   sigset_t none;
   sigemptyset(&none);
   pthread_sigmask(SIG_SETMASK, &none, nullptr);
   for (const int number : {SIGCHLD, SIGTERM}) static_cast<void>(std::signal(number, SIG_DFL));
   const int spare = fcntl(output, F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
-  dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);  // NOLINT(android-cloexec-open)
-  dup2(spare, STDOUT_FILENO);
-  dup2(spare, STDERR_FILENO);
+  syscall(SYS_dup2, syscall(SYS_open, "/dev/null", O_RDONLY), STDIN_FILENO);
+  syscall(SYS_dup2, spare, STDOUT_FILENO);
+  syscall(SYS_dup2, spare, STDERR_FILENO);
   closefrom(STDERR_FILENO + 1);
   execv(words[0], words);
-  _exit(1);
+  leave(1);
 }
 
 }  // namespace
