@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Runs Larkspur at peak across joined labs, on plain TCP and on Nearwire in turn.
 
-Give every machine the same `run` command, and then give `sum` what they all printed. The machines keep in
-step by their clocks alone.
+Give every machine the same `run` command, and then give `sum` what they all printed. For each of `--sizes`,
+all the machines form fleets of that size side by side, so each machine is compared with itself.
 """
 
 import argparse
@@ -16,18 +16,16 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
-Figures = dict[str, float]
+from fleet_lab import Lab, add_options, joined_lab, wait_until
 
-# The parts of one turn, in seconds. The measurement comes between the second and the third.
-CONNECT, WARM_UP, DRAIN, EXIT = 5, 10, 2, 1
+Figures = dict[str, float]
+Turn = dict[str, Any]
+
+# In seconds. A turn's measurement comes after its warm-up.
+LAB_UP, CONNECT, WARM_UP, DRAIN, EXIT = 12, 4, 8, 1, 1
+VMS = 40
 FIRST_PORT = 7400
 COUNTS = ("requests", "calls", "local_calls", "bytes", "wrong", "errors", "failed_calls")
-
-
-def wait_until(moment: float) -> None:
-    if (left := moment - time.time()) < -1:
-        raise SystemExit(f"this machine is {-left:.1f} s behind the others")
-    time.sleep(max(0, left))
 
 
 def cpu_seconds(cgroup: Path) -> float:
@@ -47,18 +45,16 @@ def private_mib(process: str) -> float:
 
 
 class Machine:
-    def __init__(self, prefix: Path) -> None:
-        self.command = prefix / "bin/nearwire"
+    def __init__(self, lab: Lab, prefix: Path) -> None:
+        self.command = lab.command
+        self.ask = lab.ask
+        self.lab = lab.listed
         self.larkspur = prefix / "lib/nearwire/larkspur"
-        self.lab = self.ask("lab", "list", "--json")
         self.agents = [Path(self.lab["cgroup"], host["name"]) for host in self.lab["hosts"]]
-
-    def ask(self, *words: str) -> Any:
-        return json.loads(subprocess.check_output([self.command, *words]))
 
     def meters(self) -> Figures:
         return {"seconds": time.monotonic(), "cpu": busy_seconds(),
-                "agent_cpu": sum(map(cpu_seconds, self.agents)),
+                "agent_cpu": sum(map(cpu_seconds, self.agents)) / len(self.agents),
                 "lab_cpu": cpu_seconds(Path(self.lab["cgroup"]))}
 
     def agent_mib(self) -> float:
@@ -95,95 +91,126 @@ class Services:
             process.communicate()
 
 
-def measure(machine: Machine, services: Services, start: float, given: argparse.Namespace) -> Figures:
-    services.hear()  # that they are ready
-    wait_until(start + CONNECT)
-    services.tell(f"concurrency {given.concurrency}")
-    wait_until(start + CONNECT + WARM_UP)
+def measure(machine: Machine, services: Services, start: float, seconds: float) -> Figures:
+    # The agents' work on these questions is left out of their meters.
+    wait_until(start - 0.5)
     carried = machine.ask("status", "--json")["totals"]
+    wait_until(start)
     before = machine.meters()
     services.tell("report")
-    wait_until(start + CONNECT + WARM_UP + given.seconds)
+    wait_until(start + seconds)
     figures = {name: value - before[name] for name, value in machine.meters().items()}
     services.tell("report")
     warm_up = services.hear()
     figures |= services.hear()
     for name in ("wrong", "errors", "failed_calls"):
         figures[name] += warm_up[name]
-    totals = machine.ask("status", "--json")["totals"]
+    status = machine.ask("status", "--json")
+    totals, hosts = status["totals"], status["hosts"]
     figures |= {name: totals[name] - carried[name] for name in ("shm_bytes", "tcp_bytes")}
-    figures |= {"shm_mib": totals["shm_memory_bytes"] / 2**20, "agent_mib": machine.agent_mib()}
-    services.tell("concurrency 0")
-    wait_until(start + CONNECT + WARM_UP + given.seconds + DRAIN)
-    return figures
+    return figures | {"shm_mib": totals["shm_memory_bytes"] / 2**20 / len(hosts),
+                      "agent_mib": machine.agent_mib(),
+                      "fleet_hosts": min(host["fleet"]["reachable_hosts"] for host in hosts),
+                      "verdicts": sum(host["fleet"]["host_verdicts"] for host in hosts)}
+
+
+def run_fleet(machine: Machine, size: int, start: float, given: argparse.Namespace) -> float:
+    """Returns when its last turn ends, by the timetable."""
+    turns = [(number, path, WARM_UP, given.seconds)
+             for number in range(given.rounds) for path in ("tcp", "nearwire")]
+    if given.steady:
+        turns.append((given.rounds, "steady", given.steady, 2 * given.seconds))
+    for port, (number, path, warm_up, seconds) in enumerate(turns, FIRST_PORT):
+        with tempfile.NamedTemporaryFile("w") as topology:
+            for vm in machine.lab["fleet"]:
+                print(vm["address"], vm["first_host"], port, file=topology, flush=True)
+            wait_until(start)
+            services = Services(machine, path == "tcp", [
+                f"--topology={topology.name}", f"--seed={given.start + number}",
+                f"--connections={given.connections}", f"--local-share={given.local_share}"])
+            try:
+                services.hear()  # that they are ready
+                wait_until(start + CONNECT)
+                services.tell(f"concurrency {given.concurrency}")
+                figures = measure(machine, services, start + CONNECT + warm_up, seconds)
+                services.tell("concurrency 0")
+                start += CONNECT + warm_up + seconds + DRAIN + EXIT
+                wait_until(start - EXIT)
+            finally:
+                services.end()
+        print(json.dumps({"size": size, "round": number, "path": path, **figures}), flush=True)
+    return start
 
 
 def run(given: argparse.Namespace) -> None:
-    machine = Machine(given.prefix)
-    for turn in range(2 * given.rounds):
-        start = given.start + turn * (CONNECT + WARM_UP + given.seconds + DRAIN + EXIT)
-        plain = turn % 2 == 0
-        with tempfile.NamedTemporaryFile("w") as topology:
-            for vm in machine.lab["fleet"]:
-                print(vm["address"], vm["first_host"], FIRST_PORT + turn, file=topology, flush=True)
-            wait_until(start)
-            services = Services(machine, plain, [
-                f"--topology={topology.name}", f"--seed={int(given.start) + turn // 2}",
-                f"--connections={given.connections}", f"--local-share={given.local_share}"])
-            try:
-                figures = measure(machine, services, start, given)
-            finally:
-                services.end()
-        print(json.dumps({"round": turn // 2, "path": "tcp" if plain else "nearwire", **figures}), flush=True)
+    if any(len(given.machines) % size != 0 for size in given.sizes):
+        raise SystemExit(f"--sizes: each must divide the number of machines, {len(given.machines)}")
+    start = given.start
+    for turn, size in enumerate(given.sizes):
+        with joined_lab(given, size, given.hosts, VMS, turn) as lab:
+            lab.set_tcp("congestion_control", "reno")  # as `nearwire bench` does: pacing would slow TCP
+            start = run_fleet(Machine(lab, given.prefix), size, start + LAB_UP * given.hosts**0.5, given)
 
 
-def describe(turn: Figures) -> Figures:
+def describe(turn: Turn) -> Figures:
     return {"requests per CPU-second": turn["requests"] / turn["cpu"],
-            "requests per cgroup-second": turn["requests"] / turn["lab_cpu"],
-            "requests per second": turn["requests"] / turn["seconds"],
             "GB/s": turn["bytes"] / turn["seconds"] / 1e9,
             "busy cores": turn["cpu"] / turn["seconds"],
+            "of them outside the lab": (turn["cpu"] - turn["lab_cpu"]) / turn["seconds"],
             "connections": turn["connections"],
             "% of calls that leave the host": 100 - 100 * turn["local_calls"] / turn["calls"],
             "% of bytes on rings": 100 * turn["shm_bytes"] / max(1, turn["shm_bytes"] + turn["tcp_bytes"]),
-            "shared MiB": turn["shm_mib"],
-            "agents' % of a core": 100 * turn["agent_cpu"] / turn["seconds"],
-            "agent's MiB": turn["agent_mib"]}
+            "shared MiB a host": turn["shm_mib"],
+            "an agent's % of a core": 100 * turn["agent_cpu"] / turn["seconds"],
+            "an agent's MiB": turn["agent_mib"],
+            "hosts that each agent reaches": turn["fleet_hosts"]}
+
+
+def spread(values: list[float]) -> str:
+    return f"{statistics.median(values):.2f} ({min(values):.2f} to {max(values):.2f})"
+
+
+def gains(machine: list[Turn], size: int) -> list[float]:
+    """Nearwire's requests per CPU-second to TCP's, in each round."""
+    tcp, nearwire = ([turn["requests"] / turn["cpu"] for turn in machine
+                      if (turn["size"], turn["path"]) == (size, path)] for path in ("tcp", "nearwire"))
+    return [ours / theirs for ours, theirs in zip(nearwire, tcp, strict=True)]
 
 
 def summarise(given: argparse.Namespace) -> None:
     machines = [[json.loads(line) for line in path.read_text().splitlines()] for path in given.files]
-    turns = [turn for machine in machines for turn in machine]
-    print(f"{len(machines)} machines: median (lowest to highest) of every machine's every round")
-    for path in ("tcp", "nearwire"):
-        rows = [describe(turn) for turn in turns if turn["path"] == path]
-        for name in rows[0]:
-            values = [row[name] for row in rows]
-            middle = statistics.median(values)
-            print(f"{path:<9}{name:<32}{middle:>10.2f} ({min(values):.2f} to {max(values):.2f})")
-    print("Nearwire to TCP, the median machine in each round:")
-    for name in ("requests per CPU-second", "requests per cgroup-second", "requests per second"):
-        values_by_turn = [[describe(turn)[name] for turn in machine] for machine in machines]
-        ratios = [statistics.median(each[turn + 1] / each[turn] for each in values_by_turn)
-                  for turn in range(0, len(machines[0]), 2)]
-        print(f"{name:<32}", *(f"{ratio:.2f}" for ratio in ratios))
-    for name in ("requests", "wrong", "errors", "failed_calls"):
-        print(f"{name} in all: {sum(turn[name] for turn in turns)}")
+    sizes = sorted({turn["size"] for turn in machines[0]})
+    for size in sizes:
+        print(f"{len(machines)} machines in fleets of {size}: median (lowest to highest)")
+        turns = [turn for machine in machines for turn in machine if turn["size"] == size]
+        for path in dict.fromkeys(turn["path"] for turn in turns):
+            rows = [describe(turn) for turn in turns if turn["path"] == path]
+            for name in rows[0]:
+                print(f"  {path:<9}{name:<32}{spread([row[name] for row in rows])}")
+        for name, group in (("all", machines), ("the first four", machines[:4])):
+            rounds = zip(*(gains(machine, size) for machine in group))
+            print(f"  gain in each round, {name}:", *(f"{statistics.median(each):.2f}" for each in rounds))
+        changes = [statistics.median(gains(machine, size)) / statistics.median(gains(machine, sizes[0]))
+                   for machine in machines]
+        print(f"  each machine's gain to its own in a fleet of {sizes[0]}: {spread(changes)}")
+        print("  in all:", *(f"{name} {sum(turn[name] for turn in turns)}"
+                             for name in ("requests", "wrong", "errors", "failed_calls", "verdicts")))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
-    runner = commands.add_parser("run", help="run this machine's share, in the lab that is up")
-    runner.add_argument("--prefix", type=Path, default=Path("build"), help="holds bin/nearwire")
-    runner.add_argument("--start", type=float, required=True, help="Unix time, a little ahead; also the seed")
+    runner = commands.add_parser("run", help="run this machine's share")
+    add_options(runner)
+    runner.add_argument("--sizes", type=int, nargs="+", required=True, help="machines in a fleet")
+    runner.add_argument("--hosts", type=int, default=1, help=f"on each machine, of {VMS} VMs")
     runner.add_argument("--rounds", type=int, default=3)
     runner.add_argument("--seconds", type=float, default=5, help="of each measurement")
+    runner.add_argument("--steady", type=float, default=30, help="warm-up of one more turn, or 0")
     runner.add_argument("--connections", type=int, default=12000, help="of each host")
-    runner.add_argument("--concurrency", type=int, default=128, help="requests in flight on each host")
-    runner.add_argument("--local-share", type=float, default=0.85)
+    runner.add_argument("--concurrency", type=int, default=256, help="requests in flight on each host")
     runner.set_defaults(action=run)
-    summer = commands.add_parser("sum", help="summarise what each machine printed")
+    summer = commands.add_parser("sum", help="summarise what each machine printed, in the machines' order")
     summer.add_argument("files", type=Path, nargs="+")
     summer.set_defaults(action=summarise)
     given = parser.parse_args()

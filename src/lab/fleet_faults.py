@@ -1,0 +1,161 @@
+#!/usr/bin/python3
+"""Runs `nearwire lab chaos` across joined labs, while whole machines are cut off, paused or destroyed.
+
+Give every machine the same `run` command, and cause the machines' faults by other means. Each machine pings
+the others, outside the lab, to record what really happened to them and to the links. Gather the folders, give
+them to `timeline`, and give its output and the folders to chaos-check.
+"""
+
+import argparse
+import json
+import os
+import select
+import socket
+import struct
+import subprocess
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from fleet_lab import add_options, joined_lab, wait_until
+
+Line = dict[str, Any]
+
+HOSTS, VMS = 2, 20  # of a machine, so that VMs can migrate
+LAB_UP, LINGER = 20, 20  # seconds
+MILLISECOND = 10**6
+PING_INTERVAL = 50 * MILLISECOND
+LEAST_GAP = 500 * MILLISECOND
+LEAST_STALL = 250 * MILLISECOND
+ECHO_REQUEST, ECHO_REPLY, IP_HEADER = 8, 0, 20
+SO_TIMESTAMPNS = 35
+# A minute, on each machine.
+FAULT_RATES = {"migration": 10, "vm-crash": 2, "vm-stop": 1, "program-kill": 2, "agent-kill": 1,
+               "host-crash": 0, "agent-pause": 0, "partition": 0, "loss": 0, "pause": 0}
+
+
+def echo_request(sent: int) -> bytes:
+    body = struct.pack("!HHQ", 0, 0, sent)
+    checksum = -sum(struct.unpack("!6H", body), ECHO_REQUEST << 8) % 0xFFFF
+    return struct.pack("!BBH", ECHO_REQUEST, 0, checksum) + body
+
+
+class Links(threading.Thread):
+    """Notes each time in which another machine's kernel did not answer, although this one went on asking."""
+
+    def __init__(self, machines: list[str], own: int) -> None:
+        super().__init__(daemon=True)
+        self.peers = {address: number for number, address in enumerate(machines) if number != own}
+        self.socket = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_ICMP)
+        self.socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+        self.socket.setblocking(False)
+        self.heard: dict[int, int] = {}
+        self.last_answered: dict[int, int] = {}  # when that ping was sent
+        self.gaps: list[tuple[int, int, int]] = []
+        self.stalls: list[tuple[int, int]] = []  # of this machine's own programs
+
+    def run(self) -> None:
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+        last = time.time_ns()
+        while True:
+            if (now := time.time_ns()) - last > LEAST_STALL:
+                self.stalls.append((last, now))
+                self.heard = dict.fromkeys(self.heard, now)
+            last = now
+            for address in self.peers:
+                if select.select([], [self.socket], [], 0)[1]:
+                    self.socket.sendto(echo_request(now), (address, 0))
+            time.sleep(PING_INTERVAL / 1e9)
+            while select.select([self.socket], [], [], 0)[0]:
+                self.receive()
+
+    def receive(self) -> None:
+        packet, control, _, (address, _) = self.socket.recvmsg(2048, 64)
+        if address not in self.peers or packet[IP_HEADER] != ECHO_REPLY or len(packet) != IP_HEADER + 16:
+            return
+        seconds, nanoseconds = struct.unpack("qq", control[0][2])
+        arrived, peer = seconds * 10**9 + nanoseconds, self.peers[address]
+        if arrived - self.heard.setdefault(peer, arrived) >= LEAST_GAP:
+            self.gaps.append((peer, self.heard[peer], arrived))
+        self.heard[peer] = max(arrived, self.heard[peer])
+        self.last_answered[peer] = struct.unpack_from("!Q", packet, IP_HEADER + 8)[0]
+
+
+def run(given: argparse.Namespace) -> None:
+    given.folder.mkdir(parents=True)
+    rates = dict.fromkeys(FAULT_RATES, 0) if given.machine in given.doomed else FAULT_RATES
+    with joined_lab(given, len(given.machines), HOSTS, VMS) as lab:
+        links = Links(given.machines, given.machine)
+        links.start()
+        wait_until(given.start + LAB_UP)
+        chaos = subprocess.Popen([
+            lab.command, "lab", "chaos", "--existing-lab", "--no-check", f"--linger={LINGER}",
+            f"--seed={given.start}", f"--seconds={given.seconds}", f"--record={given.folder / 'record'}",
+            "--programs=1", "--calls=2", f"--pace={given.pace}", f"--larkspur-connections={12000 // HOSTS}",
+            f"--larkspur-rate={given.rate / HOSTS}", f"--larkspur-local-share={given.local_share}",
+            *(f"--{fault}-rate={rate}" for fault, rate in rates.items())])
+        # The lab has no ARP to fail, so a connect to a destroyed machine would take two minutes to.
+        for moment in (0, given.seconds + 10):
+            time.sleep(max(0, given.start + LAB_UP + moment - time.time()))
+            lab.set_tcp("syn_retries", "2")
+        chaos.wait()
+        fleet = [vm["address"] for vm in lab.listed["fleet"]]
+        (given.folder / "links.json").write_text(json.dumps({
+            "machine": given.machine, "gaps": links.gaps, "stalls": links.stalls,
+            "last_answered": links.last_answered,
+            "addresses": [fleet[first:][:HOSTS * VMS] for first in range(0, len(fleet), HOSTS * VMS)]}))
+    raise SystemExit(chaos.returncode)
+
+
+def faults_of(records: list[Line], given: argparse.Namespace) -> Iterator[Line]:
+    addresses = records[0]["addresses"]
+
+    def fault(kind: str, machine: int, begin: int, end: int, **more: Any) -> Line:
+        return {"fault": kind, "begin": begin, "end": end, "addresses": addresses[machine],
+                "note": f"machine {machine}", **more}
+
+    for record in records:
+        own = record["machine"]
+        for peer, begin, end in record["gaps"]:
+            # The link was last known to work at `begin`, and may have done so until the next ping.
+            yield fault("partition", own, begin + PING_INTERVAL, end, others=addresses[peer],
+                        note=f"from machine {own} to {peer}")
+        if own in given.paused:
+            _, begin, end = max((end - begin, begin, end) for begin, end in record["stalls"])
+            yield from (fault(kind, own, begin, end) for kind in ("pause", "agent-pause"))
+    for machine in given.destroyed:
+        alive = max(record["last_answered"][str(machine)] for record in records)
+        yield fault("host-crash", machine, alive, alive + PING_INTERVAL)
+
+
+def timeline(given: argparse.Namespace) -> None:
+    records = [json.loads((folder / "links.json").read_text()) for folder in given.folders]
+    for line in faults_of(records, given):
+        print(json.dumps(line))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    runner = commands.add_parser("run", help=f"run this machine's share, from {LAB_UP} s after --start")
+    add_options(runner)
+    runner.add_argument("--folder", type=Path, required=True, help="a new one, for the record")
+    runner.add_argument("--seconds", type=float, default=60, help="for which faults go on")
+    runner.add_argument("--rate", type=float, default=5400, help="Larkspur's requests a second, a machine")
+    runner.add_argument("--pace", type=float, default=5, help="of the stream programs")
+    runner.add_argument("--doomed", type=int, nargs="*", default=[],
+                        help="machines to be destroyed. They cause no faults, as their records will be lost")
+    runner.set_defaults(action=run)
+    merger = commands.add_parser("timeline", help="print the machines' faults, for a .timeline file")
+    merger.add_argument("folders", type=Path, nargs="+")
+    merger.add_argument("--paused", type=int, nargs="*", default=[], help="machines that were frozen once")
+    merger.add_argument("--destroyed", type=int, nargs="*", default=[])
+    merger.set_defaults(action=timeline)
+    given = parser.parse_args()
+    given.action(given)
+
+
+if __name__ == "__main__":
+    main()
