@@ -86,6 +86,54 @@ The soak has not been run again.
 ## A live VM declared dead
 
 In [a scale run](scale.md), a restarted agent dropped VMs that a second agent with its address and key had declared
-dead. That was left alone. Only an agent at the record's own address or of its boot can declare a death, and one of
-another boot at that address means that the first is gone, unless two hosts share an address, or one takes over
-another's before that one has rejoined. This is from reading the code, and both are now stated as limits.
+dead. At first that was only stated as a limit.
+
+The record could not say who had declared the death. Now the agent that takes a VM for its own from before a reboot
+puts its own boot in the record. The VM's real host sees that, and announces the VM again; the other takes exactly that
+step of the version as proof of a twin, and stops. Other hosts ask the VM before they believe such a death. Sparing
+every VM whose process is alive was the other option. It would do nothing for VMs with no `--pid`, and would undo a
+`vm remove --crashed`. The test for this turned up a second case: an agent that starts in a new network namespace has
+a new boot, and declared its own residents dead.
+
+## False verdicts
+
+On 29 machines, 32 healthy connections were reset, and only 12 had a gap on their own link. The verdict was meant to
+take 1.2 s, but it counted rounds, and lent them: six to a host named in an alarm, five to any host after a restart or
+a pause, three to all in a canvass. So 0.6 s of one agent's own lost probes could be enough. Four tests show that in the
+simulation, and fail on 0.1.0: a cut between two hosts alone, short gaps on two links in a row, a short cut just after
+another host's crash, and a restart or resumption in a cut of 0.99 s. Whether these were the causes on the 29 machines
+cannot be shown any more.
+
+| Option | What became of it |
+|---|---|
+| Lend nothing | Not built. An alarm comes at 0.8 s, and its receivers would judge at 2 s or later |
+| Patience of 1.7 s | Not built. A partner may be in a blackout of 300 ms just then. With 1.4 s, the worst of 647 partners in a 150 s run with 10 host crashes, 25 partitions, 20 frozen and 30 killed agents took 1.67 s |
+| Probe every 50 ms near the deadline | Not built. The losses came in bursts, so only the time of the last probe matters |
+| Ask witnesses | Chosen. The count is a time, which a witness can move either way. An assumed start yields to any known answer |
+| Ask the peer VM on the connection itself | Chosen too. It is the only evidence that does not depend on where the records place the VM |
+
+A witness gives only what its own probes showed. Second-hand times would gain a transit time at each exchange. The
+asker counts an answer from when it asked, so a testimony that sat in a queue cannot put a verdict off.
+
+To ask a peer, an acknowledgement with a wrong sequence number would also do, as a keepalive does. It was not used: the
+agent does not know the window, and a guess that fell into it could acknowledge data. A SYN cannot.
+
+The soak had a VM whose connections were reset by both its old and its new agent, 16 s after it had moved, because
+nobody had announced it. Now it answers for itself, and an old host that reaches nobody does not judge for a VM that
+has left. The price showed in the lab: a VM that died with its old host in mid-move went on answering until its link
+was removed, so the lab now cuts that link at once.
+
+My first version lent 0.6 s to a resumed agent after all: a doubt with no start yet fell back on the last answer from
+before the pause, and set off a canvass. The new test failed in most of its runs, on two hosts only.
+
+## Late errors after a partition or a freeze
+
+A profile of the soak put 45% of the detection thread's 0.14 of a core into challenges, and 25% into listing sockets.
+For ten minutes after any partition, each arriving VM had all its idle sockets challenged, which on rings is every
+socket, and resets waited behind that. Now challenges wait for sweeps. And since a verdict resets all of a VM's
+connections to a peer or none, the one that has been silent longest stands for the rest.
+
+The 4 s that a thawed agent once took had another cause. A dead container's kernel had acknowledged up to 300 ms after
+its process ended. The rule for that lasted 500 ms from the death, and the frozen agent missed it, so the socket passed
+for the next owner's until the fourth challenge, 3 s after the third. The rule now covers whatever was heard in those
+500 ms, whenever it is applied.
