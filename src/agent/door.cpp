@@ -93,6 +93,10 @@ void Door::hear(Callers::iterator caller) {
     return handlers_.hand_back(std::move(socket), std::move(descriptors[0]), std::move(descriptors[1]),
                                hand_back->error);
   }
+  if (const auto* taken = std::get_if<wire::Taken>(&request)) {
+    const wire::HandedBack answer{.error = handlers_.taken(descriptors[0].get(), *taken) ? 0 : ESRCH};
+    send(socket.get(), &answer, sizeof answer, MSG_DONTWAIT | MSG_NOSIGNAL);
+  }
   if (std::holds_alternative<wire::Hello>(request)) greet(socket, descriptors);
   descriptors.push_back(std::move(socket));
   std::erase_if(descriptors, [](const base::Descriptor& descriptor) { return !descriptor; });

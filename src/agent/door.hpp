@@ -16,6 +16,8 @@ class Door : public std::enable_shared_from_this<Door> {
     std::function<void(Session::Greeting)> greet;
     std::function<void(base::Descriptor caller, base::Descriptor socket, base::Descriptor bytes, int error)>
         hand_back;
+    // False if no session has the socket.
+    std::function<bool(int socket, const wire::Taken&)> taken;
   };
 
   // Thrown if the address is in use.

@@ -1,5 +1,7 @@
 #include "agent/guests.hpp"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 
 #include "base/log.hpp"
@@ -22,6 +24,9 @@ std::shared_ptr<Door> Guests::make_door(Vm& vm) {
           [this, &vm](Session::Greeting greeting) { greet(vm, std::move(greeting)); },
           [this](base::Descriptor caller, base::Descriptor socket, base::Descriptor bytes, int error) {
             hand_backs_.submit(std::move(caller), std::move(socket), std::move(bytes), error);
+          },
+          [this, &vm](int socket, const wire::Taken& message) {
+            return announce_taking(vm, socket, message);
           }});
 }
 
@@ -41,6 +46,26 @@ void Guests::greet(Vm& vm, Session::Greeting greeting) {
   const auto session = std::make_shared<Session>(loop_, vm, handler, std::move(greeting));
   sessions_[&vm].insert(session);
   session->start();
+}
+
+bool Guests::announce_taking(Vm& vm, int socket, const wire::Taken& message) {
+  struct stat taken {};
+  // Only a socket has a cookie. Asking any other kind of file for its inode could block for ever.
+  const auto cookie = socket_option<uint64_t>(socket, SO_COOKIE);
+  if (cookie == UINT64_MAX || fstat(socket, &taken) != 0) return false;
+  if (vm.taken_sockets.size() == kMostTakenSockets) vm.taken_sockets.erase(vm.taken_sockets.begin());
+  vm.taken_sockets.insert(cookie);
+  bool found = false;
+  for (const auto& session : sessions_in(vm)) {
+    const auto held = session->process().socket_at(message.descriptor);
+    if (!held || held->inode != taken.st_ino) continue;
+    found = true;
+    pairing_.withdraw(*session, message.descriptor);
+    session->send(message);
+    links_.seal_all_of(*session);
+    session->announce_seal();
+  }
+  return found;
 }
 
 void Guests::end(Session& session) {

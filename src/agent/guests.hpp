@@ -15,6 +15,7 @@ namespace nearwire::agent {
 class Guests : Session::Handler {
  public:
   static constexpr size_t kMostSessionsInVm = 2048;
+  static constexpr size_t kMostTakenSockets = 4096;  // remembered in each VM
   using Sessions = std::set<std::shared_ptr<Session>>;
 
   Guests(asio::io_context& loop, const Quotas& quotas, Ledger& ledger,
@@ -38,6 +39,7 @@ class Guests : Session::Handler {
 
  private:
   void greet(Vm& vm, Session::Greeting greeting);
+  bool announce_taking(Vm& vm, int socket, const wire::Taken& message);
   void offer(Session& session, const wire::Offer& message) override { pairing_.offer(session, message); }
   void mapped(Session& session, const wire::Mapped& message) override { links_.mapped(session, message); }
   void grow(Session& session, const wire::Grow& message) override { links_.grow(session, message); }

@@ -59,8 +59,12 @@ std::optional<Pairing::Offer> Pairing::keep(Session& session, const wire::Offer&
   return offer;
 }
 
+void Pairing::withdraw(const Session& session, int descriptor) {
+  if (const auto earlier = find(&session, descriptor)) erase(*earlier);
+}
+
 void Pairing::offer(Session& session, const wire::Offer& message) {
-  if (const auto earlier = find(&session, message.descriptor)) erase(*earlier);
+  withdraw(session, message.descriptor);
   if (const auto offer = keep(session, message)) try_to_pair(*offer);
 }
 
@@ -119,7 +123,8 @@ void Pairing::try_to_pair_later(Offer offer) {
 // True if the offer needs no inspection, or no more. Otherwise pairing goes on when there is a verdict.
 bool Pairing::inspect(Offer offer) {
   Entry& entry = offer->second;
-  const bool may_be_shared = (entry.message.flags & wire::Offer::kMayBeShared) != 0;
+  const bool may_be_shared = (entry.message.flags & wire::Offer::kMayBeShared) != 0 ||
+                             entry.session->vm().taken_sockets.contains(entry.message.cookie);
   if (entry.inspection != Inspection::kNotDone) return entry.inspection == Inspection::kPassed;
   if (!may_be_shared && entry.session->passed_inspection()) return true;
   entry.inspection = Inspection::kUnderWay;

@@ -19,6 +19,7 @@ class Pairing {
   void offer(Session& session, const wire::Offer& message);
   // Takes back an offer that was paired in vain, unless a newer one has come.
   void restore(Session& session, const wire::Offer& message);
+  void withdraw(const Session& session, int descriptor);
   void forget(const Session& session);
   // Looks at every offer again, after a change of policy.
   void retry_all();

@@ -36,6 +36,10 @@ bool is_valid(const wire::HandBack& hand_back) {
   return hand_back.wire_version >= 1 && hand_back.wire_version <= wire::kVersion;
 }
 
+bool is_valid(const wire::Taken& taken) {
+  return taken.descriptor >= 0;
+}
+
 template <typename Message>
 Request parse_as(std::span<const std::byte> bytes, bool descriptors_match,
                  size_t short_form = sizeof(Message)) {
@@ -65,6 +69,8 @@ Request parse_request(std::span<const std::byte> bytes, size_t descriptors) {
       return parse_as<wire::Unread>(bytes, descriptors == 0);
     case wire::Type::kHandBack:
       return parse_as<wire::HandBack>(bytes, descriptors == 2, offsetof(wire::HandBack, error));
+    case wire::Type::kTaken:
+      return parse_as<wire::Taken>(bytes, descriptors == 1);
     default:
       return Malformed{};
   }

@@ -16,8 +16,11 @@
 #include "guest/options.hpp"
 #include "guest/passing.hpp"
 #include "guest/poll.hpp"
+#include "guest/proc.hpp"
 #include "guest/session.hpp"
 #include "guest/splice.hpp"
+#include "guest/taking.hpp"
+#include "guest/witness.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -33,6 +36,7 @@ enum class Trigger {
   kDuplicate,         // its first, which may also be a socket on standard input
   kSplice,            // its first or third
   kAnyFile,           // the process has had something followed
+  kUnknownRing,       // the process is not yet known to have an io_uring
   kAlways,
 };
 
@@ -89,7 +93,11 @@ constexpr Trigger trigger_of(long number) {
     case SYS_prctl:
     case SYS_seccomp:
     case SYS_io_uring_setup:
+    case SYS_pidfd_getfd:
       return Trigger::kAlways;
+    case SYS_io_uring_enter:
+    case SYS_io_uring_register:
+      return Trigger::kUnknownRing;
     default:
       return Trigger::kNever;
   }
@@ -163,7 +171,7 @@ long send_rights(const Call& call) {
       call.number == SYS_sendmsg ? 1 : std::min<long>(static_cast<uint32_t>(call.arg[2]), UIO_MAXIOV);
   for (long index = 0; index < count; ++index) {
     for_each_passed(message_of(call, index), copy, [&](int descriptor) {
-      if (file_at(descriptor) != nullptr) prepare_to_pass(descriptor);
+      prepare_to_pass(descriptor);
       bar_if_passed_beyond_vm(descriptor, static_cast<int>(call.arg[0]));
     });
   }
@@ -253,6 +261,7 @@ long execute(const Call& call) {
 long dispatch_in_vfork_child(const Call& call) {
   if (call.number == SYS_close && is_a(Kind::kPrivate, call.arg[0])) return -EBADF;
   if (call.number == SYS_close_range) return inside(call, [&] { return close_descriptors(call); });
+  if (call.number == SYS_sendmsg || call.number == SYS_sendmmsg) lock_and_report_spread();
   const long result = make(call);
   if (call.number == SYS_dup || call.number == SYS_dup2 || call.number == SYS_dup3 ||
       call.number == SYS_fcntl) {
@@ -337,6 +346,8 @@ long dispatch_on_files(const Call& call) {
       return open_epoll_set(call);
     case SYS_io_submit:
       return submit_io(call);
+    case SYS_pidfd_getfd:
+      return take_descriptor(call);
     default:
       return make(call);
   }
@@ -361,6 +372,8 @@ bool concerns(const Call& call) {
       return file_at(call.arg[0]) != nullptr || file_at(call.arg[2]) != nullptr;
     case Trigger::kAnyFile:
       return signals_taken_over() && process_barrier() != Reason::kSeccomp;
+    case Trigger::kUnknownRing:
+      return process_barrier() != Reason::kIoUring && process_barrier() != Reason::kSeccomp;
     case Trigger::kAlways:
       return call.number == SYS_rt_sigaction || process_barrier() != Reason::kSeccomp;
     default:
@@ -385,6 +398,11 @@ long dispatch(const Call& call) {
       if (ring >= 0) keep_process_on_tcp(Reason::kIoUring);
       return ring;
     }
+    case SYS_io_uring_enter:
+    case SYS_io_uring_register:
+      // Libraries probe for io_uring with any descriptor.
+      if (is_anonymous(static_cast<int>(call.arg[0]))) keep_process_on_tcp(Reason::kIoUring);
+      return front::block(call);
     default:
       return in_vfork_child(front::this_thread()) ? dispatch_in_vfork_child(call) : dispatch_on_files(call);
   }

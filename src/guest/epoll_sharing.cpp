@@ -200,12 +200,15 @@ bool is_awaited_elsewhere(File& file) {
   return false;
 }
 
-void doubt_registrations(Socket& socket) {
-  const bool any = std::any_of(epoll_sets.begin(), epoll_sets.end(), [](EpollSet& set) {
+bool an_epoll_set_has_changed_elsewhere() {
+  return std::any_of(epoll_sets.begin(), epoll_sets.end(), [](EpollSet& set) {
     const Locked locked(set.lock);
     return others_may_have_changed(set);
   });
-  if (any) doubts.add(socket);
+}
+
+void doubt_registrations(Socket& socket) {
+  if (an_epoll_set_has_changed_elsewhere()) doubts.add(socket);
 }
 
 void check_registrations() {

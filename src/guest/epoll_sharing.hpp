@@ -41,6 +41,7 @@ void share_epoll_set(EpollSet& set);
 void stop_sharing(EpollSet& set);
 // Whether another process waits on one of the socket's sets, and would not hear of ring bytes.
 bool is_awaited_elsewhere(File& file);
+bool an_epoll_set_has_changed_elsewhere();
 // The socket had another holder, and has just taken a slot.
 void doubt_registrations(Socket& socket);
 // Keeps on TCP each doubted socket whose watches differ from the kernel's registrations.

@@ -15,8 +15,10 @@
 #include "guest/fault_signals.hpp"
 #include "guest/hand_back.hpp"
 #include "guest/offers.hpp"
+#include "guest/proc.hpp"
 #include "guest/session.hpp"
 #include "guest/signals.hpp"
+#include "guest/witness.hpp"
 
 namespace nearwire::guest {
 
@@ -58,6 +60,8 @@ void finish(File& file) {
     static_cast<Socket&>(file).end_doubt();
     if (static_cast<Socket&>(file).residue.load() != nullptr) drop_residue(static_cast<Socket&>(file));
   }
+  if (is_socket && !static_cast<Socket&>(file).listening && may_be_shared(static_cast<Socket&>(file)))
+    report_closing();
   drop_watches(file, is_socket && may_be_shared(static_cast<Socket&>(file)));
   set_descriptor(file, -1);
 }
@@ -82,15 +86,6 @@ void release_locked(File& file) {
   if (kind == Kind::kSocket) sockets.give_back(static_cast<Socket&>(file));
 }
 
-// A thread asleep in the kernel keeps its file open. One that waits for a ring, or in accept_attentively,
-// needs a descriptor to do that.
-bool is_awaited(File& file) {
-  if (file.users.load() == 1) return false;
-  if (file.kind == Kind::kEpoll) return true;
-  const auto& socket = static_cast<Socket&>(file);
-  return socket.listening || socket.slot.load() != nullptr;
-}
-
 // With process_lock. Before the descriptor is closed, or, if `is_open` is false, on finding that it was.
 void unfollow(int descriptor, bool is_open) {
   File* file = file_at(descriptor);
@@ -102,7 +97,9 @@ void unfollow(int descriptor, bool is_open) {
     while (file_at(other) != file) ++other;
     return set_descriptor(*file, other);
   }
-  const int kept = is_open && is_awaited(*file) ? private_copy(descriptor) : -1;
+  // The kernel keeps a file open for a call under way. The guest's may take several steps, and need a
+  // descriptor.
+  const int kept = is_open && file->users.load() > 1 ? private_copy(descriptor) : -1;
   if (kept >= 0 || !is_open) set_descriptor(*file, kept);
   if (kept < 0) finish(*file);
   if (file->users.fetch_sub(1) == 1) release_locked(*file);
@@ -151,15 +148,6 @@ long not_followed(long descriptor) {
   const Locked locked(process_lock);
   unfollow(static_cast<int>(descriptor), false);
   return descriptor;
-}
-
-bool is_tcp(int descriptor) {
-  int protocol = 0;
-  int type = 0;
-  int domain = 0;
-  return get_option(descriptor, SOL_SOCKET, SO_PROTOCOL, protocol) && protocol == IPPROTO_TCP &&
-         get_option(descriptor, SOL_SOCKET, SO_TYPE, type) && type == SOCK_STREAM &&
-         get_option(descriptor, SOL_SOCKET, SO_DOMAIN, domain) && (domain == AF_INET || domain == AF_INET6);
 }
 
 // If the guest's own descriptors are what the program lacks, it gets them.
@@ -253,6 +241,15 @@ long copy_descriptor(const Call& call) {
 }
 
 }  // namespace
+
+bool is_tcp(int descriptor) {
+  int protocol = 0;
+  int type = 0;
+  int domain = 0;
+  return get_option(descriptor, SOL_SOCKET, SO_PROTOCOL, protocol) && protocol == IPPROTO_TCP &&
+         get_option(descriptor, SOL_SOCKET, SO_TYPE, type) && type == SOCK_STREAM &&
+         get_option(descriptor, SOL_SOCKET, SO_DOMAIN, domain) && (domain == AF_INET || domain == AF_INET6);
+}
 
 void release(File& file) {
   if (file.users.fetch_sub(1) != 1) return;
@@ -355,6 +352,7 @@ void adopt(int descriptor) {
   if (!is_tcp(descriptor)) {
     // With nowhere to put an event, this takes none.
     if (sys(SYS_epoll_wait, descriptor, nullptr, 1, 0) != -EINVAL) note_foreign_epoll_set();
+    if (is_io_uring(descriptor)) keep_process_on_tcp(Reason::kIoUring);
     not_followed(descriptor);
     return;
   }
@@ -371,12 +369,10 @@ void adopt(int descriptor) {
 
 void prepare_to_pass(int descriptor) {
   const Locked locked(process_lock);
+  report_spread();
   File* file = file_at(descriptor);
   if (file != nullptr && file->kind == Kind::kSocket) {
-    auto& socket = static_cast<Socket&>(*file);
-    detach(socket);
-    hand_back(socket, descriptor);
-    expect_new_holder(socket);
+    share_socket(static_cast<Socket&>(*file), descriptor);
   } else if (file != nullptr && file->kind == Kind::kEpoll) {
     give_to_kernel(static_cast<EpollSet&>(*file));
   }
@@ -389,7 +385,14 @@ void forget_descriptor(int descriptor) {
   unfollow(descriptor, true);
 }
 
+void share_socket(Socket& socket, int descriptor) {
+  detach(socket);
+  hand_back(socket, descriptor);
+  expect_new_holder(socket);
+}
+
 void pin_to_kernel(Socket& socket, Reason reason) {
+  report_spread();
   bar_from_rings(socket, reason);
   hand_back(socket, socket.descriptor);
 }

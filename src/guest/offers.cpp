@@ -9,6 +9,7 @@
 #include "guest/epoll_sharing.hpp"
 #include "guest/options.hpp"
 #include "guest/session.hpp"
+#include "guest/witness.hpp"
 
 namespace nearwire::guest {
 
@@ -26,6 +27,7 @@ constexpr size_t kBytesPerPoint = 32768;
 constexpr int64_t kFirstRetry = 2 * kMillisecond;
 constexpr uint32_t kRefusalsPerDoubling = 4;
 constexpr uint32_t kMostDoublings = 10;
+constexpr int64_t kBetweenHearings = 100 * kMicrosecond;
 constexpr int64_t kEagerWait = 30 * kMillisecond;
 
 // For a descriptor to get from the guest's last sight of it to where the agent's search for holders finds it.
@@ -38,6 +40,8 @@ Atomic<uint32_t> epoch;  // offers carry this plus 1
 Atomic<bool> has_foreign_epoll_set;
 uint32_t children;
 uint32_t children_starting;
+uint32_t children_before_witness;
+Atomic<int64_t> next_hearing;
 uint64_t offers_made;
 
 bool is_offered(const Socket& socket) {
@@ -96,9 +100,32 @@ void hurry_if_busy(Socket::Offering& offering, size_t bytes) {
   if (std::bit_width(offering.tcp_bytes / kBytesPerPoint) > std::bit_width(before)) offering.retry_at = 0;
 }
 
+// If the last child is gone, a socket that no other could have got is this process's alone again.
+void consult_witness() {
+  if (!has_witness() || children_starting != 0 || hear_witness() != Testimony::kGone) return;
+  // A child counts twice. Changed registrations are looked into only for a socket that may be shared.
+  if (children != children_before_witness + 2 || an_epoll_set_has_changed_elsewhere()) return;
+  for (Socket& socket : sockets) {
+    Socket::Offering& offering = socket.offering;
+    if (offering.inherited || offering.children < children_before_witness || offering.children == children)
+      continue;
+    offering.children = children;
+    offering.retry_at = offering.refusals = offering.epoch = 0;
+  }
+}
+
+void consult_witness_now_and_then() {
+  const int64_t now = rough_now();
+  if (now < next_hearing.load()) return;
+  next_hearing.store(now + kBetweenHearings);
+  const Locked locked(process_lock);
+  consult_witness();
+}
+
 void offer(Socket& socket) {
   if (!begin_session() || !offer_is_due(socket)) return;
-  if (is_awaited_elsewhere(socket)) {
+  const bool child_has_it = child_holds_everything() && socket.offering.children <= children_before_witness;
+  if (child_has_it || is_awaited_elsewhere(socket)) {
     back_off(socket);
     return record_of(socket).reason.store(static_cast<uint32_t>(Reason::kShared));
   }
@@ -145,6 +172,7 @@ void count_tcp_traffic(Socket& socket, size_t bytes, bool sent) {
   uint32_t& traffic = socket.offering.traffic;  // threads may lose each other's points, which does no harm
   if (traffic < kTrafficToOffer) traffic += 1 + bytes / kBytesPerPoint;
   hurry_if_busy(socket.offering, bytes);
+  if (has_witness() && may_be_shared(socket)) consult_witness_now_and_then();
   count_turn(socket.offering, sent);
   const bool due = (traffic >= kTrafficToOffer || eager) && offer_is_due(socket);
   // A session begins with the first write, so that the agent can count the process's bytes.
@@ -216,7 +244,10 @@ void void_offers() {
   epoch.fetch_add(1);
 }
 
-void child_is_starting() {
+void child_is_starting(Child child) {
+  consult_witness();
+  appoint_witness(child);
+  children_before_witness = children;
   ++children;
   ++children_starting;
   void_offers();
@@ -226,6 +257,8 @@ void child_has_started(bool in_child) {
   children_starting = in_child ? 0 : children_starting - 1;
   ++children;  // for the sockets made meanwhile
   void_offers();
+  part_from_witness(in_child);
+  consult_witness();
 }
 
 void begin_offering(Socket& socket, bool inherited) {

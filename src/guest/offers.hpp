@@ -33,7 +33,7 @@ void offer_again_later(Socket& socket);
 // Offers made so far will be declined, and made again.
 void void_offers();
 // Every socket that exists now may get another holder. No slot is taken until `child_has_started`.
-void child_is_starting();
+void child_is_starting(Child child);
 void child_has_started(bool in_child);
 void begin_offering(Socket& socket, bool inherited);
 // The socket, which has no slot, is about to be passed on.

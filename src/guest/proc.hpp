@@ -1,5 +1,8 @@
-// Looking at processes from outside.
+// What /proc and pidfds tell of processes and descriptors.
 #pragma once
+
+#include <linux/magic.h>
+#include <sys/statfs.h>
 
 #include <algorithm>
 #include <charconv>
@@ -31,5 +34,20 @@ class NumberedPath {
  private:
   char text_[64] = {};
 };
+
+// Such as an io_uring, an epoll set or an eventfd.
+inline bool is_anonymous(int descriptor) {
+  struct statfs system {};
+  return sys(SYS_fstatfs, descriptor, &system) == 0 && system.f_type == ANON_INODE_FS_MAGIC;
+}
+
+inline bool is_io_uring(int descriptor) {
+  constexpr std::string_view kName = "anon_inode:[io_uring]";
+  char name[kName.size() + 1];
+  return is_anonymous(descriptor) &&
+         sys(SYS_readlink, NumberedPath("/proc/thread-self/fd/", descriptor, "").text(), name, sizeof name) ==
+             kName.size() &&
+         std::equal(kName.begin(), kName.end(), name, [](char a, char b) { return a == b; });
+}
 
 }  // namespace nearwire::guest

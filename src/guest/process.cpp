@@ -11,6 +11,7 @@
 #include "guest/offers.hpp"
 #include "guest/poll.hpp"
 #include "guest/session.hpp"
+#include "guest/witness.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -59,6 +60,13 @@ void hand_back_survivors(Socket& socket) {
       return hand_back(socket, descriptor);
     }
   }
+}
+
+bool a_socket_survives_exec() {
+  for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) {
+    if (survives_exec(descriptor) && is_tcp(descriptor)) return true;
+  }
+  return false;
 }
 
 bool reaches_spawned_child(int descriptor) {
@@ -148,7 +156,7 @@ void start(char** environment) {
 
 void before_child(Child child) {
   Thread& thread = front::this_thread();
-  if (in_vfork_child(thread)) return;
+  if (in_vfork_child(thread)) return lock_and_report_spread();
   before_mask_is_inherited();
   thread.starting_child = is_active();
   if (child == Child::kVfork && process_barrier() != Reason::kSeccomp)
@@ -156,7 +164,8 @@ void before_child(Child child) {
   if (!thread.starting_child) return;
   enter(thread);
   process_lock.lock();
-  child_is_starting();
+  report_spread();
+  child_is_starting(child);
   if (child == Child::kSpawn) {
     leave_epoll_sets_to_next_program();
   } else {
@@ -174,9 +183,7 @@ void before_child(Child child) {
     Socket* socket = socket_at(descriptor);
     if (socket == nullptr || (socket->slot.load() == nullptr && !knows_more_than_kernel(*socket))) continue;
     if (!reaches_spawned_child(descriptor)) continue;
-    detach(*socket);
-    hand_back(*socket, descriptor);
-    expect_new_holder(*socket);
+    share_socket(*socket, descriptor);
   }
   process_lock.unlock();
   leave(thread);
@@ -221,8 +228,9 @@ void before_exec() {
   const Inside inside;
   const Locked locked(process_lock);
   leave_epoll_sets_to_next_program();
+  if (is_witness() && a_socket_survives_exec()) report_spread();
   if (!in_vfork_child(front::this_thread())) {
-    child_is_starting();
+    child_is_starting(Child::kSpawn);
     detach_all();
   }
   for (Socket& socket : sockets) {

@@ -11,6 +11,8 @@
 #include "guest/lost_bytes.hpp"
 #include "guest/offers.hpp"
 #include "guest/poll.hpp"
+#include "guest/taking.hpp"
+#include "guest/witness.hpp"
 
 namespace nearwire::guest {
 
@@ -78,6 +80,7 @@ union Incoming {
   wire::Grant grant;
   wire::Attach attach;
   wire::Refuse refuse;
+  wire::Taken taken;
 };
 
 void accept_grant(const wire::Grant& grant, const msghdr& header) {
@@ -103,6 +106,7 @@ void read_messages() {
     if (message.type == wire::Type::kGrant) accept_grant(message.grant, header);
     if (message.type == wire::Type::kAttach) accept_slot(message.attach);
     if (message.type == wire::Type::kRefuse) accept_refusal(message.refuse);
+    if (message.type == wire::Type::kTaken) accept_taking(message.taken);
   }
 }
 
@@ -170,9 +174,10 @@ bool send_with_descriptors(long socket, const void* message, size_t size, int fi
   const int descriptors[] = {first, second};
   iovec body{const_cast<void*>(message), size};
   alignas(cmsghdr) char control[CMSG_SPACE(sizeof descriptors)] = {};
-  const msghdr header{nullptr, 0, &body, 1, control, sizeof control, 0};
+  const size_t bytes = second < 0 ? sizeof first : sizeof descriptors;
+  const msghdr header{nullptr, 0, &body, 1, control, CMSG_SPACE(bytes), 0};
   cmsghdr& rights = *CMSG_FIRSTHDR(&header);
-  rights.cmsg_len = CMSG_LEN(sizeof descriptors);
+  rights.cmsg_len = CMSG_LEN(bytes);
   rights.cmsg_level = SOL_SOCKET;
   rights.cmsg_type = SCM_RIGHTS;
   __builtin_memcpy(CMSG_DATA(&rights), descriptors, sizeof descriptors);
@@ -230,6 +235,7 @@ void end_session() {
 void give_up_descriptors(int needed) {
   end_session();
   close_sleepers();
+  dismiss_witnesses();
   for (EpollSet& set : epoll_sets) close_bell_set(set);
   close_private(mailbox_file);
   // The bell has just been used to wake epoll sets for the residues, and closing it would take that back.
@@ -293,6 +299,7 @@ wire::Reason process_barrier() {
 }
 
 void set_process_barrier(wire::Reason reason) {
+  report_spread();
   if (barrier != wire::Reason::kSeccomp) barrier = reason;
   if (mailbox != nullptr) mailbox->reason.store(static_cast<uint32_t>(barrier));
 }

@@ -37,7 +37,7 @@ int process_bell();
 
 // Returns a new socket connected to the agent, or -errno.
 long connect_to_agent(int flags);
-bool send_with_descriptors(long socket, const void* message, size_t size, int first, int second);
+bool send_with_descriptors(long socket, const void* message, size_t size, int first, int second = -1);
 
 // The rest need process_lock.
 

@@ -87,6 +87,10 @@ NEARWIRE_HOOK(int, close_range, (unsigned first, unsigned last, int flags)) {
   NEARWIRE_FORWARD(plain, close_range, (first, last, flags), SYS_close_range, first, last, flags);
 }
 
+NEARWIRE_HOOK(int, pidfd_getfd, (int process, int fd, unsigned flags)) {
+  NEARWIRE_FORWARD(plain, pidfd_getfd, (process, fd, flags), SYS_pidfd_getfd, process, fd, flags);
+}
+
 NEARWIRE_HOOK(void, closefrom, (int first)) {
   if (hook_close_range(first < 0 ? 0 : first, UINT_MAX, 0) != 0) NEARWIRE_NEXT(closefrom)(first);
 }

@@ -1,5 +1,5 @@
 // What a guest and its host's agent say to each other. The guest never waits for an answer, except to
-// HandBack.
+// HandBack and Taken.
 //
 // A process connects (SOCK_SEQPACKET) to the abstract address kAgentAddress in its own network namespace, and
 // sends Hello. That begins a session, which ends when either closes the socket. A guest closes it only by
@@ -42,7 +42,8 @@ enum class Type : uint32_t {
   kAttach,
   kRefuse,
   kHandedBack,
-  kUnread
+  kUnread,
+  kTaken
 };
 
 // Carries two descriptors: the mailbox (a memfd sealed against shrinking) and the process's bell. If a
@@ -141,6 +142,14 @@ struct HandBack {
   // If not 0, the connection is over, and the socket is to report this errno. A 0 is left off the message,
   // which guests and agents of every release then understand.
   int32_t error = 0;
+};
+
+// From a process that has taken a socket with pidfd_getfd: the only message on a connection of its own.
+// Carries that socket. The agent seals the channels of each process that has it as `descriptor`, sends this
+// message on to them, and answers with HandedBack: ESRCH if there is none. They hand back its unread bytes.
+struct Taken {
+  Type type = Type::kTaken;
+  int32_t descriptor;
 };
 
 // `error` is 0 or an errno. On an error, or with no answer, once the socket has been touched, the guest

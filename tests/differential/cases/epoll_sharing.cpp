@@ -36,17 +36,6 @@ Found readable(uint64_t data) {
   return {{data, EPOLLIN}};
 }
 
-// Traffic for long enough that the connection would be back on rings, if it were allowed to be.
-void keep_busy(int a, int b) {
-  for (int i = 0; i < 200; ++i) {
-    put_at_once(a, "x");
-    must(TEMP_FAILURE_RETRY(read(b, scratch, 1)), "read");
-    put_at_once(b, "x");
-    must(TEMP_FAILURE_RETRY(read(a, scratch, 1)), "read");
-    usleep(500);
-  }
-}
-
 // In a program without Nearwire. See epoll_user.cpp.
 int run_epoll_user(int epoll, const std::string& arguments) {
   step();

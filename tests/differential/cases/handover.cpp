@@ -1,8 +1,6 @@
 // Sockets with unread bytes that reach code which cannot see rings, or whose process confines itself.
 #include <aio.h>
-#include <linux/io_uring.h>
 #include <seccomp.h>
-#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
@@ -106,6 +104,54 @@ CASE(Passing, WithNoDescriptorToSpare) {
   EXPECT_TAKES(receive_descriptor(path.b), "unread");
 }
 
+// `call` sleeps in a full socket while another thread gives that socket, with unread bytes, to stdio.
+void expect_hand_over_beside(int a, int b, const std::function<long(const std::string&)>& call) {
+  put(a, "line\n");
+  const size_t filled = fill(b);
+  const std::string bytes = pattern(60'000, filled);
+  const auto hand_over_and_drain = [&] {
+    EXPECT_STREQ(fgets(scratch, sizeof scratch, fdopen(b, "r")), "line\n");
+    std::string received(filled + bytes.size(), 0);
+    EXPECT_EQ(recv(a, received.data(), received.size(), MSG_WAITALL), std::ssize(received));
+    EXPECT_TRUE(same_bytes(received, pattern(received.size())));
+  };
+  EXPECT_GIVES(meanwhile([&] { return call(bytes); }, hand_over_and_drain), bytes.size());
+  timeval timeout{1, 1};
+  socklen_t size = sizeof timeout;
+  getsockopt(b, SOL_SOCKET, SO_SNDTIMEO, &timeout, &size);
+  EXPECT_EQ(timeout.tv_sec + timeout.tv_usec, 0);
+}
+
+HEAVY_CASE(Stdio, WhileAnotherThreadSleepsInSplice) {
+  set_option(b, SO_SNDBUF, 16384);
+  expect_hand_over_beside(a, b, [&](const std::string& bytes) {
+    int ends[2];
+    must(pipe(ends), "pipe");
+    must(write(ends[1], bytes.data(), bytes.size()), "write");
+    return splice(ends[0], nullptr, b, nullptr, bytes.size(), 0);
+  });
+}
+
+HEAVY_CASE(Stdio, WhileASendFromBeforeTheMoveSleeps) {
+  const int listener = new_listener();
+  const int sender = new_socket();
+  must(connect_to(sender, listener), "connect");
+  const std::string bytes = pattern(16 << 20);
+  const auto talk_and_hand_over = [&] {
+    const int other = must(accept(listener, nullptr, nullptr), "accept");
+    for (int i = 0; i < 100; ++i) {
+      put(other, "x");
+      EXPECT_TAKES(sender, "x");
+      usleep(500);
+    }
+    put(other, "line\n");
+    EXPECT_STREQ(fgets(scratch, sizeof scratch, fdopen(sender, "r")), "line\n");
+    EXPECT_TAKES(other, bytes);
+  };
+  EXPECT_GIVES(meanwhile([&] { return write(sender, bytes.data(), bytes.size()); }, talk_and_hand_over),
+               bytes.size());
+}
+
 CASE(Stdio, UnderAFileSizeLimit) {
   put(a, "line\n");
   EXPECT_EQ(exit_status(in_child([&] {
@@ -145,49 +191,6 @@ CASE(Stdio, SocketBecomesStandardInput) {
   EXPECT_STREQ(fgets(scratch, sizeof scratch, stdin), "first line\n");
   put(a, "second line\n");
   EXPECT_STREQ(fgets(scratch, sizeof scratch, stdin), "second line\n");
-}
-
-// Through libc's syscall. liburing makes its calls itself, which keeps a process on TCP from the start.
-class Uring {
- public:
-  Uring() : ring_(must(syscall(SYS_io_uring_setup, 1, &layout_), "io_uring_setup")) {}
-
-  // Submits one operation, and waits for its result.
-  int perform(uint8_t operation, int socket, const char* bytes, uint32_t count) {
-    auto* queues = static_cast<char*>(map(IORING_OFF_SQ_RING));
-    auto& entry = *static_cast<io_uring_sqe*>(map(IORING_OFF_SQES));
-    entry = {};
-    entry.opcode = operation;
-    entry.fd = socket;
-    entry.addr = reinterpret_cast<uintptr_t>(bytes);
-    entry.len = count;
-    ++*reinterpret_cast<uint32_t*>(queues + layout_.sq_off.tail);
-    must(syscall(SYS_io_uring_enter, ring_, 1, 1, IORING_ENTER_GETEVENTS, nullptr, 0), "io_uring_enter");
-    const uint32_t head = (*reinterpret_cast<uint32_t*>(queues + layout_.cq_off.head))++;
-    return reinterpret_cast<io_uring_cqe*>(queues + layout_.cq_off.cqes)[head % layout_.cq_entries].res;
-  }
-
- private:
-  [[nodiscard]] void* map(off_t part) const {
-    return mmap(nullptr, sizeof scratch, PROT_READ | PROT_WRITE, MAP_SHARED, ring_, part);
-  }
-
-  io_uring_params layout_{};
-  int ring_;
-};
-
-CASE(IoUring, ReadsUnreadBytesAndWritesInOrder) {
-  put(a, "hello");
-  put(b, "one, ");
-  step();
-  Uring ring;
-  EXPECT_GIVES(ring.perform(IORING_OP_RECV, b, scratch, 100), 5);
-  EXPECT_GIVES(ring.perform(IORING_OP_SEND, b, "two, ", 5), 5);
-  put(b, "three");
-  EXPECT_TAKES(a, "one, two, three");
-  put(a, "later");
-  EXPECT_GIVES(ring.perform(IORING_OP_RECV, b, scratch, 100), 5);
-  EXPECT_STREQ(scratch, "later");
 }
 
 CASE(AsynchronousIo, ReadsUnreadBytes) {

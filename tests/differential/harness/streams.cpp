@@ -154,6 +154,16 @@ void warm_up_with_echo(int socket) {
   repeat_until_on_rings([&] { return send_one_byte(socket, socket); });
 }
 
+void keep_busy(int a, int b) {
+  for (int i = 0; i < 200; ++i) {
+    put_at_once(a, "x");
+    must(TEMP_FAILURE_RETRY(read(b, scratch, 1)), "read");
+    put_at_once(b, "x");
+    must(TEMP_FAILURE_RETRY(read(a, scratch, 1)), "read");
+    usleep(500);
+  }
+}
+
 int new_socket(int flags) {
   const int made = must(socket(run.family, SOCK_STREAM | flags, 0), "socket");
   set_option(made, TCP_NODELAY, 1, IPPROTO_TCP);

@@ -92,6 +92,9 @@ void warm_up(int one, int other);
 // The same with a peer in another process, which sends each byte back.
 void warm_up_with_echo(int socket);
 
+// Traffic for long enough that the connection would be back on rings, if it were allowed to be.
+void keep_busy(int a, int b);
+
 // Makes `call`, and once that sleeps runs `action` in another thread.
 long meanwhile(const std::function<long()>& call, const std::function<void()>& action);
 // Makes `call`, and once that sleeps sends its thread SIGUSR1, with a handler that has `flags`. After the

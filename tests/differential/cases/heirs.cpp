@@ -1,0 +1,54 @@
+// A child that has ended may have left its sockets to others, who must go on seeing every byte.
+#include "harness/suite.hpp"
+
+namespace nearwire::differential {
+namespace {
+
+// `leave_to_heir` gets a shell command which, once it has read a line, echoes five bytes of `heirs_b`.
+void expect_heir_sees_bytes(int a, int b, int heirs_b,
+                            const std::function<void(const char*)>& leave_to_heir) {
+  const Pair gate = unix_pair();
+  must(dup2(gate.b, STDIN_FILENO), "dup2");
+  leave_to_heir(("read line; exec '" ECHO_PROGRAM "' " + std::to_string(heirs_b) + " 5").c_str());
+  keep_busy(a, b);
+  put_at_once(a, "hello");
+  put_at_once(gate.a, "\n");
+  ASSERT_EQ(mask(a, kIn, 10'000), kIn);
+  EXPECT_TAKES(a, "hello");
+  warm_up(a, b);
+}
+
+[[noreturn]] void run_shell(const char* command) {
+  char* nothing = nullptr;
+  _exit(execle("/bin/sh", "sh", "-c", command, nullptr, &nothing));
+}
+
+HEAVY_CASE(Heir, IsAProgramThatTheChildBecame) {
+  expect_heir_sees_bytes(a, b, b, [](const char* command) { in_child([&] { run_shell(command); }); });
+}
+
+HEAVY_CASE(Heir, IsAGrandchild) {
+  expect_heir_sees_bytes(a, b, b, [](const char* command) {
+    EXPECT_EQ(exit_status(in_child([&] { in_child([&] { run_shell(command); }); })), 0);
+  });
+}
+
+HEAVY_CASE(Heir, GotADuplicateThroughVfork) {
+  for (const int socket : {a, b}) fcntl(socket, F_SETFD, FD_CLOEXEC);
+  expect_heir_sees_bytes(a, b, 70, [b](const char* command) {
+    if (vfork() != 0) return;
+    dup2(b, 70);
+    run_shell(command);
+  });
+}
+
+HEAVY_CASE(Heir, IsAnEarlierChild) {
+  expect_heir_sees_bytes(a, b, b, [&](const char* command) {
+    in_child([&] { run_shell(command); });
+    new_pair();
+    EXPECT_EQ(exit_status(in_child([] {})), 0);
+  });
+}
+
+}  // namespace
+}  // namespace nearwire::differential
