@@ -1,5 +1,6 @@
 #include "agent/host.hpp"
 
+#include <fcntl.h>
 #include <sys/resource.h>
 
 #include <asio/post.hpp>
@@ -24,6 +25,9 @@ int64_t descriptors_for_vms() {
   base::check(getrlimit(RLIMIT_NOFILE, &limit), "cannot read the limit on descriptors");
   limit.rlim_cur = std::min(limit.rlim_max, kEnough);
   base::check(setrlimit(RLIMIT_NOFILE, &limit), "cannot raise the limit on descriptors");
+  // Once there are threads, each doubling of the table waits for a grace period of the kernel's.
+  constexpr rlim_t kUsual = 4096;
+  const base::Descriptor high(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kUsual) - 1));
   return static_cast<int64_t>(limit.rlim_cur / 4 * 3);
 }
 

@@ -148,8 +148,10 @@ void Link::probe(Clock::duration interval) {
   // Channels that were made together should not come due together.
   constexpr int kPhases = 32;
   const auto now = Clock::now();
-  if (now - probed_ < interval - interval * static_cast<int>(id_ % kPhases) / (2 * kPhases)) return;
+  const int phase = was_probed_ ? 0 : static_cast<int>(id_ % kPhases);
+  if (now - probed_ < interval - interval * phase / kPhases) return;
   probed_ = now;
+  was_probed_ = true;
   for (uint32_t slot = 0; slot < leases_.size(); ++slot) {
     if (!leases_[slot].live) continue;
     uint32_t written = 0;

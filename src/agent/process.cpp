@@ -153,8 +153,10 @@ base::Descriptor Process::open(const Memfd& memfd) const {
 }
 
 base::Descriptor Process::borrow(int descriptor) const {
-  if (!socket_at(descriptor)) return {};
-  if (!pidfd_) pidfd_.reset(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)));
+  if (!pidfd_) {
+    pidfd_.reset(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)));
+    if (!socket_at(descriptor)) pidfd_.reset();  // the id may have gone to another process
+  }
   return base::Descriptor(static_cast<int>(syscall(SYS_pidfd_getfd, pidfd_.get(), descriptor, 0)));
 }
 

@@ -61,7 +61,8 @@ class Process {
   [[nodiscard]] std::vector<Memfd> memfds() const;
   [[nodiscard]] base::Descriptor open(const Memfd& memfd) const;
 
-  // A duplicate of one of its sockets. The number may have been reused, so the caller checks what it got.
+  // A duplicate of one of its sockets. The number may have been reused, even for another kind of file, so the
+  // caller checks what it got.
   [[nodiscard]] base::Descriptor borrow(int descriptor) const;
 
  private:

@@ -19,6 +19,9 @@ namespace {
 
 using channel::Tenancy;
 
+constexpr auto kNoSocket =
+    static_cast<uint64_t>(-1);  // the cookie of any other file, which a guest could claim
+
 // Lends `use` the tenant's socket, unless it has left. A guest that leaves meanwhile waits for kLingerDone,
 // so the loan never outlasts the program's own close. False if it was not to be had, as in a dying process.
 template <typename Use>
@@ -29,7 +32,8 @@ bool with_socket(const Tenant& tenant, Use use) {
   for (int tries = 0; tries < kTries; ++tries) {
     const int descriptor = tenant.tenancy.descriptor.load();
     base::Descriptor socket = tenant.process.borrow(descriptor);
-    if (socket && socket_option<uint64_t>(socket.get(), SO_COOKIE) == tenant.cookie)
+    if (socket && tenant.cookie != kNoSocket &&
+        socket_option<uint64_t>(socket.get(), SO_COOKIE) == tenant.cookie)
       return use(socket.get()), true;
     tenant.vm.discard(std::move(socket));
     if (tenant.tenancy.descriptor.load() == descriptor) break;
