@@ -21,7 +21,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--key-file", type=Path, required=True, help="the same on every machine")
     parser.add_argument("--start", type=int, required=True, help="Unix time, a little ahead; also the seed")
     parser.add_argument("--mtu", type=int, default=1450, help="50 below the network's")
-    parser.add_argument("--local-share", type=float, default=0.998, help="of calls, that stay on their host")
+    parser.add_argument("--local-share", type=float, default=0.999, help="of calls, that stay on their host")
 
 
 def wait_until(moment: float) -> None:

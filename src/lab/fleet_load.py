@@ -208,7 +208,7 @@ def main() -> None:
     runner.add_argument("--seconds", type=float, default=5, help="of each measurement")
     runner.add_argument("--steady", type=float, default=30, help="warm-up of one more turn, or 0")
     runner.add_argument("--connections", type=int, default=12000, help="of each host")
-    runner.add_argument("--concurrency", type=int, default=256, help="requests in flight on each host")
+    runner.add_argument("--concurrency", type=int, default=1024, help="requests in flight on each host")
     runner.set_defaults(action=run)
     summer = commands.add_parser("sum", help="summarise what each machine printed, in the machines' order")
     summer.add_argument("files", type=Path, nargs="+")
