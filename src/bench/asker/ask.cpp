@@ -16,8 +16,8 @@ namespace {
 
 using larkspur::now;
 
-// Enough for a connection to have shown traffic before the clock starts, however many there are.
-constexpr uint64_t kExchangesBeforeTiming = 5;
+// Enough for a connection to have shown traffic and been paired before the clock starts, however many there are.
+constexpr uint64_t kExchangesBeforeTiming = 20;
 
 // One thread's connections, in a closed loop. Each request goes to an idle connection chosen evenly.
 class Asker {
@@ -40,11 +40,11 @@ class Asker {
     while (in_flight() > 0) receive();
   }
 
-  // Stops early where there are so many connections that this is slow.
-  void touch_all(int64_t until) {
-    for (size_t i = 0; i < kExchangesBeforeTiming * connections_.size() && now() < until; ++i) {
-      std::swap(idle_[i % idle_.size()], idle_.back());
-      make_one(next_for(idle_.back()));
+  // On all at once, since one poll of a long list takes milliseconds.
+  void touch_all() {
+    for (uint64_t round = 0; round < kExchangesBeforeTiming; ++round) {
+      while (!idle_.empty()) start(idle_.size() - 1, next_for(idle_.back()), now());
+      while (in_flight() > 0) receive();
     }
   }
 
@@ -168,7 +168,7 @@ void ask(const AskerOptions& options) {
               << std::endl;
   });
   in_threads(options.threads, [&](size_t thread) {
-    askers[thread]->touch_all(now() + 3 * larkspur::kSecond);
+    askers[thread]->touch_all();
     for (size_t window = 0; window <= options.windows; ++window) {
       reports[thread] = askers[thread]->run(window == 0 ? options.warmup : options.seconds);
       window_ends.arrive_and_wait();
