@@ -38,16 +38,12 @@ inline bool claim_sleepers(Ring& ring) {
   return ring.sleeping.load() != 0 && ring.sleeping.exchange(0) != 0;
 }
 
-inline void mark_ready(Doorbell& doorbell, uint32_t slot) {
-  Atomic<uint64_t>& word = doorbell.ready[slot / 64];
-  const uint64_t bit = uint64_t{1} << (slot % 64);
-  if ((word.load() & bit) == 0) word.fetch_or(bit);
-}
-
 // Tells the side that reads `slot` to look at it. True if the caller must now ring that side's bell. The
 // sleeper sets `wanted` and then reads `ready`; this sets `ready` and then reads `wanted`.
 inline bool announce(Doorbell& doorbell, uint32_t slot) {
-  mark_ready(doorbell, slot);
+  Atomic<uint64_t>& word = doorbell.ready[slot / 64];
+  const uint64_t bit = uint64_t{1} << (slot % 64);
+  if ((word.load() & bit) == 0) word.fetch_or(bit);
   return doorbell.wanted.load() != 0 && doorbell.wanted.exchange(0) != 0;
 }
 

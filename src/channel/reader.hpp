@@ -19,6 +19,13 @@ struct Ledger {
   Entry entries[kChunks];
 };
 
+// For writing, since a reply is likely to reuse these lines. Both at once, before the header gives the
+// length.
+inline void prefetch_record(Channel& channel, uint32_t chunk) {
+  __builtin_prefetch(record_at(channel, chunk), 1);
+  __builtin_prefetch(record_at(channel, chunk) + 64, 1);
+}
+
 // One thread at a time.
 class Reader {
  public:
@@ -34,10 +41,7 @@ class Reader {
     if (missing > sizeof channel_->pool - unread()) return false;
     uint32_t chunk = tail.newest();
     uint32_t next = 0;
-    // For writing, since a reply is likely to reuse these lines. Both at once, before the header gives the
-    // length.
-    __builtin_prefetch(record_at(*channel_, chunk), 1);
-    __builtin_prefetch(record_at(*channel_, chunk) + 64, 1);
+    prefetch_record(*channel_, chunk);
     for (uint32_t records = 0;; ++records) {
       const RecordHeader header = read_header(chunk);
       if (records == kChunks || header.length == 0 || header.length > missing ||

@@ -177,22 +177,6 @@ void notice_ring(Socket& socket, uint32_t arrived, const EpollSet* awake) {
   if (socket.throttled.load()) spread(socket, News::kRoom, awake);
 }
 
-void harvest(const MappingSet& from, EpollSet& awake) {
-  from.for_each([&](Mapping& mapping) {
-    for (uint32_t word = 0; word < channel::kReadyWords; ++word) {
-      Atomic<uint64_t>& ready = mapping.doorbell().ready[word];
-      for (uint64_t bits = ready.load() != 0 ? ready.exchange(0) : 0; bits != 0; bits &= bits - 1) {
-        const uint32_t slot = word * 64 + __builtin_ctzll(bits);
-        Socket* socket = mapping.sockets[slot].load();
-        if (socket == nullptr) continue;
-        const channel::Ring& ring = mapping.shared->slots[slot].ring[mapping.side];
-        if (!is_running(ring)) awake.kernel_is_due.store_release(true);
-        notice_ring(*socket, channel::Tail{ring.tail.load()}.written(), &awake);
-      }
-    }
-  });
-}
-
 void repeat_edge(Socket& socket) {
   if (!has_buffered(socket)) return;
   const Locked locked(socket.watches_lock);

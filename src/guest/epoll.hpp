@@ -59,6 +59,7 @@ struct alignas(64) EpollSet : File {
   Atomic<bool> has_news;       // something was queued since the queue was last walked
   Atomic<bool> kernel_is_due;  // the kernel probably has events
   int64_t kernel_asked_at;
+  Atomic<uint32_t> last_heard;       // the slot whose mark was last taken. See harvest.cpp
   Atomic<int> bell_set;              // the guest's own, or -1 while the bells are in the program's
   Atomic<uint32_t> sleepers_inside;  // threads asleep in epoll_wait on the program's set
   Atomic<bool> is_polled;            // it has been given to poll or select

@@ -1,6 +1,7 @@
 #include "guest/epoll_origin.hpp"
 
 #include "guest/epoll_sharing.hpp"
+#include "guest/prefetch.hpp"
 
 namespace nearwire::guest {
 
@@ -98,6 +99,19 @@ void note_unwatched(EpollSet& set, uint64_t data) {
   const uint32_t bit = hash(data, WatchIndex::kUnwatchedBits);
   set.index->unwatched[bit / 64] |= uint64_t{1} << bit % 64;
   mark_ambiguous(set, data);
+}
+
+void prefetch_origins(EpollSet& set, std::span<const epoll_event> events) {
+  if (set.watch_count == 0) return;
+  for (const epoll_event& event : events) __builtin_prefetch(&bucket(set, event.data.u64));
+  for (const epoll_event& event : events) {
+    if (const Watch* watch = bucket(set, event.data.u64)) prefetch_whole(*watch);
+  }
+  for (const epoll_event& event : events) {
+    const Watch* watch = bucket(set, event.data.u64);
+    if (watch != nullptr && watch->target->kind == File::Kind::kSocket)
+      prefetch_socket(static_cast<const Socket&>(*watch->target));
+  }
 }
 
 Watch* origin_of(EpollSet& set, const epoll_event& event, uint32_t batch) {

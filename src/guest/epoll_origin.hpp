@@ -2,6 +2,8 @@
 // unique, so where another registration may have the same data the kernel's socket is asked as well.
 #pragma once
 
+#include <span>
+
 #include "guest/epoll.hpp"
 
 namespace nearwire::guest {
@@ -14,6 +16,8 @@ void index_watch(Watch& watch);
 void unindex_watch(Watch& watch);
 // The kernel's set has, or may have, a registration with this data and no watch.
 void note_unwatched(EpollSet& set, uint64_t data);
+// Before `origin_of` is asked about each.
+void prefetch_origins(EpollSet& set, std::span<const epoll_event> events);
 // Null if the event should reach the program as it is. One `batch` has no two events of one watch.
 Watch* origin_of(EpollSet& set, const epoll_event& event, uint32_t batch);
 

@@ -270,6 +270,7 @@ class Wait {
     begin_reporting();
     const uint32_t batch = ++set_.batches;
     const epoll_event* const end = events_ + count_ + received;
+    prefetch_origins(set_, {events_ + count_, received});
     for (const epoll_event* next = events_ + count_; next != end; ++next) {
       const epoll_event event = *next;
       if (const Tag tag{event.data.u64}; tag.is_ours()) {
