@@ -56,12 +56,34 @@ void spread(File& file, News news, const EpollSet* awake) {
   }
 }
 
+uint32_t events_for_kernel(const Watch& watch) {
+  return watch.events & ~(watch.fired ? kEventBits : watch.muted ? kWritable : 0);
+}
+
 long control_kernel(Watch& watch, int operation) {
-  const uint32_t left_out = watch.fired ? kEventBits : watch.muted ? kWritable : 0;
-  epoll_event event{watch.events & ~left_out, {.u64 = watch.data}};
+  epoll_event event{events_for_kernel(watch), {.u64 = watch.data}};
   const long result = sys(SYS_epoll_ctl, watch.set->descriptor, operation, watch.descriptor, &event);
   if (result == 0) watch.kernel_events = (event.events & kEventBits) | kAlwaysReported;
   return result;
+}
+
+// Level-triggered, in a set that no other process or set looks into.
+bool is_plain_level(const Watch& watch) {
+  return (watch.events & ~kEventBits) == 0 && watch.set->sharing == nullptr && watch.set->watches == nullptr;
+}
+
+// Whether the guest is to say when the socket is writable. An event loop that asks for that before each
+// write, or after each short one, then changes nothing in the kernel's set.
+bool starts_muted(const Watch& watch) {
+  if ((watch.events & (kWritable | EPOLLEXCLUSIVE)) != EPOLLOUT || watch.target->kind != File::Kind::kSocket)
+    return false;
+  const auto& socket = static_cast<const Socket&>(*watch.target);
+  return socket.throttled.load() || (is_plain_level(watch) && writes_to_ring(socket));
+}
+
+bool kernel_has_it_so(const Watch& old, const Watch& fresh) {
+  return is_plain_level(old) && is_plain_level(fresh) && old.data == fresh.data &&
+         old.kernel_events == (events_for_kernel(fresh) | kAlwaysReported);
 }
 
 // With the target's watches_lock.
@@ -85,10 +107,12 @@ long apply(EpollSet& set, File& target, const Call& call, const epoll_event& wan
   fresh->descriptor = descriptor;
   fresh->events = wanted.events;
   fresh->data = wanted.data.u64;
-  fresh->muted = fresh->awaits_room = (wanted.events & (kWritable | EPOLLEXCLUSIVE)) == EPOLLOUT &&
-                                      target.kind == File::Kind::kSocket &&
-                                      static_cast<Socket&>(target).throttled.load();
-  if (const long result = control_kernel(*fresh, operation); result != 0) {
+  fresh->muted = fresh->awaits_room = starts_muted(*fresh);
+  if (operation == EPOLL_CTL_MOD && old != nullptr && kernel_has_it_so(*old, *fresh)) {
+    fresh->kernel_events = old->kernel_events;
+  } else if (const long result = control_kernel(*fresh, operation); result == 0) {
+    set.kernel_is_due.store_release(true);
+  } else {
     fresh->set = nullptr;
     watches.give_back(*fresh);
     return result;
@@ -99,7 +123,6 @@ long apply(EpollSet& set, File& target, const Call& call, const epoll_event& wan
   fresh->next_of_target = target.watches;
   target.watches = fresh;
   if (fresh->muted) enqueue(*fresh), wake_a_sleeper(set);
-  set.kernel_is_due.store_release(true);
   return 0;
 }
 
@@ -203,7 +226,9 @@ long control_epoll(EpollSet& set, File& target, const Call& call) {
   }
   if (target.kind == File::Kind::kEpoll) {
     const Locked locked(process_lock);
-    static_cast<EpollSet&>(target).mappings.for_each([&](Mapping& mapping) { listen(set, mapping); });
+    auto& inner = static_cast<EpollSet&>(target);
+    if (inner.has_bells) move_bells_apart_if_due(inner);
+    inner.mappings.for_each([&](Mapping& mapping) { listen(set, mapping); });
   } else {
     auto& socket = static_cast<Socket&>(target);
     socket.offering.lane = epoll_sets.index_of(set) % kLanes;

@@ -85,14 +85,15 @@ void listen_for_notices() {
 
 void install_bells(EpollSet& set) {
   if (set.has_bells) return;
+  set.has_bells = true;
   if (!live_mappings.empty()) move_bells_apart_if_due(set);
   add_bells(set);
-  set.has_bells = true;
 }
 
 void move_bells_apart_if_due(EpollSet& set) {
-  if (set.bell_set.load() >= 0 || (set.sharing == nullptr && !set.has_one_shots) || process_bell() < 0)
-    return;
+  const bool is_looked_into = set.watches != nullptr || set.is_polled.load();
+  const bool is_due = set.sharing != nullptr || set.has_one_shots || (set.has_bells && is_looked_into);
+  if (set.bell_set.load() >= 0 || !is_due || process_bell() < 0) return;
   int apart = make_private(sys(SYS_epoll_create1, EPOLL_CLOEXEC));
   if (apart < 0 || !watch_for(EPOLLIN, apart, set.descriptor, Tag::kProgramsSet)) return close_private(apart);
   {

@@ -1,7 +1,8 @@
 // Where an epoll set's bells are. At first they are in the program's own set, so that one system call waits
 // for everything. They move apart, to a set of the guest's that also holds the program's,
 //
-// - when another process may hold the program's set, and would take them for events; and
+// - when another process may hold the program's set, and would take them for events;
+// - when it is polled, or nested in another set, and would look readable for them; and
 // - when it has a one-shot watch. A thread then takes the kernel's events under the set's lock, so that no
 //   ring fires a one-shot that the kernel has just fired.
 #pragma once

@@ -62,9 +62,7 @@ uint32_t evaluate(Watch& watch, int64_t& look_again_at) {
     watch.edge = true;
     // While the ring runs, a muted watch stays queued and speaks for the kernel. The program usually changes
     // it soon.
-    channel::Slot* slot = socket.slot.load();
-    watch.awaits_room =
-        watch.muted && (watch.events & EPOLLET) == 0 && slot != nullptr && is_running(socket.outgoing(*slot));
+    watch.awaits_room = watch.muted && (watch.events & EPOLLET) == 0 && writes_to_ring(socket);
     if (!watch.awaits_room && std::exchange(watch.muted, false)) {
       tell_kernel(watch);
       watch.set->kernel_is_due.store_release(true);
@@ -397,7 +395,11 @@ long wait_on_epoll(EpollSet& set, const Call& call) {
 }
 
 bool has_ring_events(EpollSet& set, int64_t& look_again_at) {
-  if (!set.is_polled.load()) set.is_polled.store(true);
+  if (!set.is_polled.load()) {
+    const Locked locked(process_lock);
+    set.is_polled.store(true);
+    if (set.has_bells) move_bells_apart_if_due(set);
+  }
   harvest(set.mappings, set);
   const Locked locked(set.lock);
   return has_reportable(set, look_again_at);

@@ -20,6 +20,11 @@ inline bool is_running(const channel::Ring& ring) {
   return channel::Tail{ring.tail.load()}.open() && ring.tcp_sent.load() == ring.tcp_taken.load() + 1;
 }
 
+inline bool writes_to_ring(const Socket& socket) {
+  channel::Slot* slot = socket.slot.load();
+  return slot != nullptr && is_running(socket.outgoing(*slot));
+}
+
 // Whether the rings alone tell which of `wanted` hold.
 inline bool rings_tell_all(const Socket& socket, channel::Slot& slot, uint32_t wanted) {
   const channel::Ring& outgoing = socket.outgoing(slot);

@@ -48,6 +48,53 @@ CASE(Epoll, LevelReportsUntilDrained) {
   EXPECT_GIVES(events(epoll), 0);
 }
 
+// As libevent's buffered sockets do for every message.
+CASE(Epoll, InterestInRoomComesAndGoes) {
+  const int epoll = watching(b, EPOLLIN);
+  for (int round = 0; round < 3; ++round) {
+    EXPECT_GIVES(control(epoll, EPOLL_CTL_MOD, b, EPOLLIN | EPOLLOUT), 0);
+    EXPECT_GIVES(events(epoll), EPOLLOUT);
+    put(a, "ask");
+    EXPECT_GIVES(events(epoll), EPOLLIN | EPOLLOUT);
+    EXPECT_TAKES(b, "ask");
+    put(b, "answer");
+    EXPECT_GIVES(control(epoll, EPOLL_CTL_MOD, b, EPOLLIN), 0);
+    EXPECT_GIVES(events(epoll), 0);
+    EXPECT_TAKES(a, "answer");
+  }
+}
+
+CASE(Epoll, InterestInRoomReachesWhoeverWaits) {
+  const int epoll = watching(b, EPOLLIN);
+  const auto want_room = [&] { EXPECT_GIVES(control(epoll, EPOLL_CTL_MOD, b, EPOLLIN | EPOLLOUT), 0); };
+  EXPECT_GIVES(meanwhile([&] { return events(epoll, -1); }, want_room), EPOLLOUT);
+  EXPECT_GIVES(mask(epoll, POLLIN), POLLIN);
+  const int outer = watching(epoll, EPOLLIN);
+  EXPECT_GIVES(events(outer), EPOLLIN);
+  EXPECT_GIVES(control(epoll, EPOLL_CTL_MOD, b, EPOLLIN), 0);
+  EXPECT_GIVES(events(outer), 0);
+  EXPECT_GIVES(meanwhile([&] { return events(outer, -1); }, want_room), EPOLLIN);
+}
+
+CASE(Epoll, SetThatWasSleptOnPollsReadableOnlyForEvents) {
+  const int epoll = watching(b, EPOLLIN);
+  EXPECT_GIVES(events(epoll, 1), 0);
+  put(a, "hello");
+  EXPECT_TAKES(b, "hello");
+  EXPECT_GIVES(mask(epoll, POLLIN), 0);
+  EXPECT_GIVES(meanwhile([&] { return events(epoll, -1); }, [&] { put(a, "x"); }), EPOLLIN);
+  EXPECT_GIVES(mask(epoll, POLLIN), POLLIN);
+  EXPECT_TAKES(b, "x");
+  EXPECT_GIVES(mask(epoll, POLLIN), 0);
+}
+
+CASE(Epoll, InterestInRoomIsInherited) {
+  const int epoll = watching(b, EPOLLIN);
+  EXPECT_GIVES(control(epoll, EPOLL_CTL_MOD, b, EPOLLIN | EPOLLOUT), 0);
+  EXPECT_EQ(exit_status(in_child([&] { EXPECT_GIVES(events(epoll), EPOLLOUT); })), 0);
+  EXPECT_GIVES(events(epoll), EPOLLOUT);
+}
+
 CASE(Epoll, AddReportsWhatIsAlreadyThere) {
   put(a, "hello");
   EXPECT_GIVES(events(watching(b, EPOLLIN | EPOLLOUT)), EPOLLIN | EPOLLOUT);
