@@ -13,6 +13,7 @@
 #include "raw/front.hpp"
 #include "raw/image.hpp"
 #include "raw/route.hpp"
+#include "raw/script.hpp"
 #include "raw/state.hpp"
 #include "raw/system.hpp"
 
@@ -66,18 +67,23 @@ class FirstStack {
     return entry->a_un.a_val;
   }
 
-  // Removes the variable that names the program, and returns its value, or null.
-  const char* take_program() {
-    char** variable = std::find_if(environment_, end_,
-                                   [](std::string_view text) { return text.starts_with(kProgramVariable); });
-    if (variable == end_) return nullptr;
-    const char* program = *variable + kProgramVariable.size();
-    std::copy(variable + 1, reinterpret_cast<char**>(&auxiliary(AT_NULL) + 1), variable);
+  // These give a variable's value, or null. `name` ends in an equals sign.
+  [[nodiscard]] const char* value_of(std::string_view name) const {
+    return find(name) != end_ ? *find(name) + name.size() : nullptr;
+  }
+  const char* take(std::string_view name) {
+    const char* value = value_of(name);
+    if (value == nullptr) return nullptr;
+    std::copy(find(name) + 1, reinterpret_cast<char**>(&auxiliary(AT_NULL) + 1), find(name));
     --end_;
-    return program;
+    return value;
   }
 
  private:
+  [[nodiscard]] char** find(std::string_view name) const {
+    return std::find_if(environment_, end_, [name](std::string_view text) { return text.starts_with(name); });
+  }
+
   char** arguments_;
   char** environment_;
   char** end_;
@@ -95,7 +101,8 @@ struct Loaded {
   bool redirected = false;
 };
 
-Loaded load(const char* path, FirstStack& stack) {
+// `executed` is the file that the caller of exec named: the program, or its script.
+Loaded load(const char* path, const char* executed, FirstStack& stack) {
   const OpenFile file(path);
   const ElfFile program(file.descriptor());
   const bool dynamic = program.segment(PT_INTERP) != nullptr;
@@ -106,13 +113,40 @@ Loaded load(const char* path, FirstStack& stack) {
   if (dynamic && !load_interpreter(program, interpreter)) return {};
 
   start_disguise(file.descriptor(), reinterpret_cast<const char*>(stack.auxiliary(AT_EXECFN)));
-  stack.auxiliary(AT_EXECFN) = reinterpret_cast<uint64_t>(path);
+  stack.auxiliary(AT_EXECFN) = reinterpret_cast<uint64_t>(executed);
   stack.auxiliary(AT_PHDR) = image.headers;
   stack.auxiliary(AT_PHNUM) = program.header().e_phnum;
   stack.auxiliary(AT_ENTRY) = image.entry;
   stack.auxiliary(AT_BASE) = interpreter.bias;
-  sys(SYS_prctl, PR_SET_NAME, path + (std::string_view(path).rfind('/') + 1));
+  sys(SYS_prctl, PR_SET_NAME, executed + (std::string_view(executed).rfind('/') + 1));
   return {dynamic ? interpreter.entry : image.entry, image.redirected && interpreter.redirected};
+}
+
+// The program runs on plain TCP, if the kernel can run it.
+[[noreturn]] void execute_plainly(const char* path, const FirstStack& stack) {
+  sys(SYS_execve, path, stack.arguments(), stack.environment());
+  fail({"nearwire: cannot execute ", path, "\n"});
+}
+
+// Starts again with the arguments that the kernel gives an interpreter, since only an exec can change what
+// /proc/PID/cmdline shows. The script's variable stays, for its name.
+[[noreturn]] void execute_script(const char* path, FirstStack& stack) {
+  if (const Script script(path); script.interpreter() != nullptr) {
+    const std::span rest(stack.arguments() + 1, stack.environment());
+    const size_t size = (rest.size() + 3) * sizeof(char*);
+    auto** const arguments = static_cast<const char**>(guest::map_private(size));
+    Route(script.interpreter(), stack.environment())
+        .try_loader([&](const char* loader, char* const* variables) {
+          if (arguments == nullptr) return -1L;
+          const char** next = arguments;
+          *next++ = script.interpreter();
+          if (script.argument() != nullptr) *next++ = script.argument();
+          *next++ = path;
+          std::ranges::copy(rest, next);
+          return sys(SYS_execve, loader, arguments, variables);
+        });
+  }
+  execute_plainly(stack.take(kScriptVariable), stack);
 }
 
 }  // namespace
@@ -121,15 +155,14 @@ Loaded load(const char* path, FirstStack& stack) {
 extern "C" uintptr_t nearwire_load(long* first_stack) {
   relocate_loader();
   FirstStack stack(first_stack);
-  const char* path = stack.take_program();
+  const char* path = stack.take(kProgramVariable);
+  const char* script = stack.value_of(kScriptVariable);
+  if (path == nullptr && script != nullptr) execute_script(script, stack);
   if (path == nullptr) fail({"nearwire-loader is not run by hand: use nearwire run -- PROGRAM\n"});
+  stack.take(kScriptVariable);
   choose_system_calls();
-  const Loaded loaded = load(path, stack);
-  if (loaded.entry == 0) {
-    // The program runs on plain TCP, if the kernel can run it.
-    sys(SYS_execve, path, stack.arguments(), stack.environment());
-    fail({"nearwire: cannot execute ", path, "\n"});
-  }
+  const Loaded loaded = load(path, script != nullptr ? script : path, stack);
+  if (loaded.entry == 0) execute_plainly(path, stack);
   guest::take_over_signals();
   guest::start(stack.environment());
   if (!loaded.redirected) guest::keep_process_on_tcp(wire::Reason::kRawSystemCalls);

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "raw/elf_file.hpp"
+#include "raw/script.hpp"
 #include "raw/system.hpp"
 
 namespace nearwire::raw {
@@ -71,17 +72,33 @@ bool changes_with_exec(std::string_view path) {
   return path.starts_with("/proc/") || (path.starts_with("/dev/") && !path.starts_with("/dev/shm/"));
 }
 
-bool wants_loader(const char* path, bool all_programs) {
-  const OpenFile file(path);
-  const ElfFile program(file.descriptor());
-  // A file without sections has been packed, and unpacks code that the loader would never see.
-  if (!program.valid() || program.header().e_shnum == 0) return false;
+bool wants_loader(const char* path, const ElfFile& program, bool all_programs) {
+  if (!program.valid()) return false;
   const Elf64_Phdr* stack = program.segment(PT_GNU_STACK);
   if (stack != nullptr && (stack->p_flags & PF_X) != 0) return false;
-  if (program.segment(PT_INTERP) == nullptr) return !std::string_view(path).ends_with(kLoaderName);
-  char interpreter[256];
-  return (all_programs || program.is_go()) && program.read_interpreter(interpreter) &&
-         is_plain_executable(interpreter);
+  // A static file without sections has been packed, and unpacks code that the loader would never see.
+  if (program.segment(PT_INTERP) == nullptr)
+    return program.header().e_shnum != 0 && !std::string_view(path).ends_with(kLoaderName);
+  char linker[256];
+  if (!program.read_interpreter(linker)) return false;
+  // musl's linker cannot load libnearwire.so, and would refuse to start the program.
+  const bool is_musl = std::string_view(linker).ends_with("/ld-musl-x86_64.so.1");
+  return (all_programs || is_musl || program.is_go()) && is_plain_executable(linker);
+}
+
+bool interpreter_wants_loader(const char* script, bool all_programs) {
+  const Script header(script);
+  const char* path = header.interpreter();
+  return path != nullptr && !changes_with_exec(path) && is_plain_executable(path) &&
+         wants_loader(path, ElfFile(OpenFile(path).descriptor()), all_programs);
+}
+
+// The variable that names the file to the loader, or nothing if it does not need the loader.
+std::string_view variable_for(const char* path, bool all_programs) {
+  const OpenFile file(path);
+  if (const ElfFile program(file.descriptor()); program.valid())
+    return wants_loader(path, program, all_programs) ? kProgramVariable : "";
+  return interpreter_wants_loader(path, all_programs) ? kScriptVariable : "";
 }
 
 char* join(char* into, std::string_view first, std::string_view second) {
@@ -115,13 +132,15 @@ Route::Route(const char* path, char* const* environment) : path_(path), environm
   if (!is_plain_executable(path)) return;
   const Settings settings = read_settings(environment);
   if (settings.folder.empty() || settings.no_programs || settings.variables > kMostVariables) return;
-  if (changes_with_exec(path) || !wants_loader(path, settings.all_programs)) return;
+  if (changes_with_exec(path)) return;
+  added_variable_ = variable_for(path, settings.all_programs);
+  if (added_variable_.empty()) return;
   variables_ = settings.variables;
   folder_ = settings.folder;
 }
 
 size_t Route::detour_size() const {
-  return (variables_ + 2) * sizeof(char*) + kProgramVariable.size() + std::string_view(path_).size() + 1 +
+  return (variables_ + 2) * sizeof(char*) + added_variable_.size() + std::string_view(path_).size() + 1 +
          folder_.size() + kLoaderName.size() + 1;
 }
 
@@ -130,7 +149,7 @@ Route::Detour Route::write_detour(void* space) const {
   char** added = std::copy_n(environment_, variables_, environment);
   added[0] = reinterpret_cast<char*>(added + 2);
   added[1] = nullptr;
-  char* loader = join(added[0], kProgramVariable, path_);
+  char* loader = join(added[0], added_variable_, path_);
   join(loader, folder_, kLoaderName);
   return {loader, environment};
 }

@@ -1,8 +1,9 @@
 // Chooses the front end for a program that is about to be executed.
 //
 // A program is under Nearwire while LD_PRELOAD names libnearwire.so, which is all that an ordinary dynamic
-// program needs. A Go or static program is started through the loader beside that library instead, with the
-// same arguments and one more variable, which names the program. The loader removes the variable again.
+// program needs. A Go, static or musl program is started through the loader beside that library instead, with
+// the same arguments and one more variable, which names the program. The loader removes the variable again. A
+// script that such a program interprets is named by another variable.
 //
 // Nothing here uses libc or allocates, so it is safe after vfork.
 #pragma once
@@ -17,6 +18,7 @@ namespace nearwire::raw {
 inline constexpr std::string_view kLibraryName = "libnearwire.so";
 inline constexpr std::string_view kLoaderName = "nearwire-loader";
 inline constexpr std::string_view kProgramVariable = "NEARWIRE_PROGRAM=";
+inline constexpr std::string_view kScriptVariable = "NEARWIRE_SCRIPT=";
 
 class Route {
  public:
@@ -42,6 +44,7 @@ class Route {
 
   const char* path_;
   char* const* environment_;
+  std::string_view added_variable_;
   size_t variables_ = 0;
   std::string_view folder_;  // of the loader, with its last slash; empty if the program does not need it
 };

@@ -26,12 +26,18 @@ raw_program(talker_late talker.c -pie PLUGIN="$<TARGET_FILE:raw_talker_plugin>")
 raw_program(transparency_glibc transparency.c -static)
 raw_program(transparency_dynamic transparency.c -pie)
 
-foreach(name talker transparency)
-  set(program ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/raw_${name}_musl)
-  add_custom_command(OUTPUT ${program} DEPENDS ${name}.c
+# The same with musl.
+function(musl_program name source linking)
+  set(program ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/raw_${name})
+  add_custom_command(OUTPUT ${program} DEPENDS ${source}
     COMMAND ${CMAKE_COMMAND} -E make_directory ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
-    COMMAND ${MUSL_GCC} -O2 -static -s ${CMAKE_CURRENT_SOURCE_DIR}/${name}.c -o ${program})
-  add_custom_target(raw_${name}_musl_program ALL DEPENDS ${program})
+    COMMAND ${MUSL_GCC} -O2 ${linking} -s ${CMAKE_CURRENT_SOURCE_DIR}/${source} -o ${program})
+  add_custom_target(raw_${name}_program ALL DEPENDS ${program})
+endfunction()
+
+foreach(name talker transparency)
+  musl_program(${name}_musl ${name}.c -static)
+  musl_program(${name}_musl_dynamic ${name}.c -pie)
 endforeach()
 
 include(../support/pytest.cmake)

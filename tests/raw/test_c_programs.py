@@ -9,6 +9,7 @@ import pytest
 from harness import TEST_BIN
 
 PORT = 7300
+BUSYBOX = "/bin/busybox"  # static
 RAW_FOR_ALL = {"NEARWIRE_FRONT_END": "raw"}
 
 
@@ -20,8 +21,8 @@ def ask(lab):
     return ["ask", lab.addr("vm0"), PORT]
 
 
-@pytest.mark.parametrize("kind", ["glibc", "pie", "musl"])
-def test_static_programs_use_rings_without_root(lab, folder, kind):
+@pytest.mark.parametrize("kind", ["glibc", "pie", "musl", "musl_dynamic"])
+def test_static_and_musl_programs_use_rings_without_root(lab, folder, kind):
     program = shutil.copy(talker(kind), folder)
     lab.serve("vm0", PORT, program, "serve", PORT, user="nobody")
     with lab.on_rings(at_least=36_000_000):
@@ -32,6 +33,27 @@ def test_a_program_in_dev_shm_uses_rings(lab):
     lab.serve("vm0", PORT, talker("dynamic"), "serve", PORT)
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder, lab.on_rings(at_least=36_000_000):
         lab.run("vm1", shutil.copy(talker("musl"), folder), *ask(lab))
+
+
+def test_a_scripts_static_interpreter_keeps_its_children_on_rings(lab, folder):
+    """The shape of a container's entry point."""
+    script = folder / "start"
+    script.write_text(f"#!{BUSYBOX} sh\nexec {talker('musl_dynamic')} \"$@\"\n")
+    script.chmod(0o755)
+    lab.serve("vm0", PORT, talker("dynamic"), "serve", PORT)
+    for parent in [[], [talker("dynamic"), "spawn"], [talker("musl"), "vfork"]]:
+        with lab.on_rings(at_least=36_000_000):
+            lab.run("vm1", *parent, script, *ask(lab))
+
+
+@pytest.mark.parametrize("line", ["{0} sh", " \t{0}\t sh \t", "{0}", "{0} sh -e", "", "{0} " + "s" * 300])
+def test_a_script_starts_as_without_nearwire(lab, folder, line):
+    script = folder / "script"
+    facts = "cat /proc/$$/cmdline /proc/$$/comm; echo $0 $# $NEARWIRE_SCRIPT $NEARWIRE_PROGRAM"
+    script.write_text(f"#!{line.format(BUSYBOX)}\n{facts}\n")
+    script.chmod(0o755)
+    ours, plain = (lab.run("vm0", script, "a b", "", check=False, plain=plain) for plain in [False, True])
+    assert (ours.returncode, ours.stdout, ours.stderr) == (plain.returncode, plain.stdout, plain.stderr)
 
 
 @pytest.mark.parametrize("parent", ["glibc", "musl", "dynamic"])
@@ -67,7 +89,7 @@ def test_the_raw_front_end_puts_inline_calls_on_rings(lab):
         lab.run("vm1", talker("inline"), *ask(lab), env=RAW_FOR_ALL)
 
 
-@pytest.mark.parametrize("kind", ["glibc", "musl", "dynamic"])
+@pytest.mark.parametrize("kind", ["glibc", "musl", "musl_dynamic", "dynamic"])
 def test_redirection_is_transparent(lab, kind):
     program = (TEST_BIN / f"raw_transparency_{kind}").resolve()
     expected = lab.run("vm0", program, plain=True).stdout
