@@ -54,6 +54,16 @@ void judge_yield(WaitHistory& history, int64_t worked, int64_t away, int64_t now
 
 }  // namespace
 
+void give_way() {
+  WaitHistory& history = front::this_thread().waits;
+  const int64_t now = rough_now();
+  if (now < history.no_yield_until) return;
+  sys(SYS_sched_yield);
+  const int64_t back = rough_now();
+  const int64_t worked = std::min(now - std::exchange(history.working_since, back), kStolenSlice);
+  if (back - now > kEmptyYield) judge_yield(history, worked, back - now, back);
+}
+
 void Spinner::begin(const WaitHistory& history, int64_t now) {
   worked_ = std::min(now - history.working_since, kStolenSlice);
   state_ = State::kSpinning;

@@ -80,6 +80,9 @@ class Spinner {
   int64_t yield_at_ = 0;
 };
 
+// Lets other threads have the core, outside a wait, unless yields have been going badly.
+void give_way();
+
 // Sleeps on the socket's futex for at most `timeout`, unless `is_over()` once the peer can see the sleeper.
 // False if the time ran out. The peer, the agent and this process all wake it for whatever they do.
 template <typename IsOver>

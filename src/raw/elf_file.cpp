@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <charconv>
 #include <string_view>
 
 #include "raw/system.hpp"
@@ -22,6 +23,11 @@ bool ElfFile::read(void* into, uint64_t size, uint64_t offset) const {
   return sys(SYS_pread64, descriptor_, into, size, offset) == static_cast<long>(size);
 }
 
+bool ElfFile::read_section(size_t index, Elf64_Shdr& section) const {
+  return index < header_.e_shnum &&
+         read(&section, sizeof(section), header_.e_shoff + index * sizeof(section));
+}
+
 const Elf64_Phdr* ElfFile::segment(uint32_t type) const {
   const auto found = std::ranges::find(segments(), type, &Elf64_Phdr::p_type);
   return found == segments().end() ? nullptr : &*found;
@@ -35,16 +41,33 @@ bool ElfFile::read_interpreter(std::span<char> path) const {
 
 // Stripping leaves the names of the sections that are loaded.
 bool ElfFile::is_go() const {
-  Elf64_Shdr table;
-  if (header_.e_shnum == 0 ||
-      !read(&table, sizeof(table), header_.e_shoff + header_.e_shstrndx * sizeof(table))) {
-    return false;
-  }
+  Elf64_Shdr table = {};
+  if (!read_section(header_.e_shstrndx, table)) return false;
   char buffer[1024];
   const std::string_view names(buffer, std::min(table.sh_size, sizeof(buffer)));
   return read(buffer, names.size(), table.sh_offset) &&
          (names.find(".go.buildinfo") != std::string_view::npos ||
           names.find(".gopclntab") != std::string_view::npos);
+}
+
+// The section of build information has a header of 32 bytes, and then the version after a byte of length.
+int ElfFile::go_release() const {
+  constexpr std::string_view kMagic = "\xff Go buildinf:";
+  constexpr std::string_view kPrefix = "go1.";
+  constexpr size_t kVersionAt = 33;
+  Elf64_Shdr section = {};
+  for (size_t index = 0; read_section(index, section); ++index) {
+    char start[64];
+    if ((section.sh_flags & SHF_WRITE) == 0 || !read(start, sizeof(start), section.sh_offset) ||
+        !std::string_view(start, sizeof(start)).starts_with(kMagic))
+      continue;
+    const std::string_view version(start + kVersionAt, std::end(start));
+    int release = 0;
+    if (const size_t at = version.find(kPrefix); at != std::string_view::npos)
+      std::from_chars(version.data() + at + kPrefix.size(), std::end(start), release);
+    return release;
+  }
+  return 0;
 }
 
 FileRange ElfFile::code_in(FileRange mapped) const {

@@ -28,6 +28,8 @@ class ElfFile {
   // Copies the path of its dynamic linker. False if it has none, or the path does not fit.
   bool read_interpreter(std::span<char> path) const;
   [[nodiscard]] bool is_go() const;
+  // The N of Go 1.N, or 0 if it is before 1.18 or the file does not say.
+  [[nodiscard]] int go_release() const;
   // The part of `mapped` that holds instructions. Some linkers put constants in the executable segment too.
   [[nodiscard]] FileRange code_in(FileRange mapped) const;
 
@@ -35,6 +37,7 @@ class ElfFile {
   static constexpr int kMostSegments = 24;
 
   bool read(void* into, uint64_t size, uint64_t offset) const;
+  bool read_section(size_t index, Elf64_Shdr& section) const;
 
   int descriptor_;
   bool valid_;

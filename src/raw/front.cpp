@@ -7,6 +7,7 @@
 
 #include "guest/signals.hpp"
 #include "raw/disguise.hpp"
+#include "raw/netpoller.hpp"
 #include "raw/route.hpp"
 #include "raw/signals.hpp"
 #include "raw/state.hpp"
@@ -113,7 +114,7 @@ extern "C" void nearwire_handle(Frame& frame) {
   }
   if (!guest::concerns(call)) return frame.pass();
   if (frame.was_in_place != 0 && is_wait(call.number)) return wait_in_guest(frame);
-  commit(frame, [&] { frame.finish(guest::dispatch(call)); });
+  commit(frame, [&] { frame.finish(dispatch_and_give_way(call)); });
 }
 
 void choose_system_calls() {

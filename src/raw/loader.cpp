@@ -12,6 +12,7 @@
 #include "raw/disguise.hpp"
 #include "raw/front.hpp"
 #include "raw/image.hpp"
+#include "raw/netpoller.hpp"
 #include "raw/route.hpp"
 #include "raw/script.hpp"
 #include "raw/state.hpp"
@@ -109,7 +110,9 @@ Loaded load(const char* path, const char* executed, FirstStack& stack) {
   Image image;
   Image interpreter;
   if ((stack.auxiliary(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0) return {};
-  if (!start_threads(program.is_go()) || !load_image(program, image)) return {};
+  const bool is_go = program.is_go();
+  if (is_go) follow_netpoller(program.go_release());
+  if (!start_threads(is_go) || !load_image(program, image)) return {};
   if (dynamic && !load_interpreter(program, interpreter)) return {};
 
   start_disguise(file.descriptor(), reinterpret_cast<const char*>(stack.auxiliary(AT_EXECFN)));

@@ -6,6 +6,7 @@
 
 #include "guest/guest.hpp"
 #include "raw/layout.h"
+#include "raw/netpoller.hpp"
 
 namespace nearwire::raw {
 
@@ -37,6 +38,7 @@ struct alignas(64) State {
   Frame* volatile frame;
   volatile uint64_t due;  // the held signals that are being delivered, a bit each
   guest::Thread* thread;
+  NetpollerState netpoller;
   // For a child that has not started yet.
   uint64_t signal_mask;
   Frame first_frame;

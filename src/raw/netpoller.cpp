@@ -1,0 +1,65 @@
+#include "raw/netpoller.hpp"
+
+#include <algorithm>
+
+#include "guest/waiting.hpp"
+#include "raw/state.hpp"
+
+namespace nearwire::raw {
+namespace {
+
+// The best sign that a thread has no work is a poll that finds none. But from this release on, other threads
+// skip their polls while one is under way, so a yield there would send them all to sleep.
+constexpr int kFirstToPollAlone = 25;
+
+enum class Sign { kNone, kEmptyPoll, kEmptyRead };
+Sign sign;
+
+// With less work than this between reads, a thread runs dry so often that any lull is worth a yield.
+constexpr int64_t kLightWork = 8 * guest::kMicrosecond;
+
+bool is_empty_poll(const guest::Call& call, long result) {
+  return result == 0 && call.number == SYS_epoll_pwait && static_cast<int>(call.arg[3]) == 0 &&
+         !guest::live_mappings.empty();
+}
+
+bool rings_have_news() {
+  bool news = false;
+  guest::live_mappings.for_each([&](const guest::Mapping& mapping) {
+    news = news ||
+           std::ranges::any_of(mapping.doorbell().ready, [](const auto& bits) { return bits.load() != 0; });
+  });
+  return news;
+}
+
+// A goroutine parks after an empty read, so those count off the connections that the thread's last poll
+// found.
+void follow_reads(const guest::Call& call, long result) {
+  NetpollerState& thread = this_state().netpoller;
+  if (call.number == SYS_epoll_pwait) thread.unserved = std::max(result, 1L);
+  if (call.number != SYS_read || result != -EAGAIN) return;
+  const guest::Socket* socket = guest::socket_at(call.arg[0]);
+  if (socket == nullptr || socket->slot.load() == nullptr) return;
+  const bool may_be_last = thread.unserved == 1 || guest::rough_now() - thread.empty_read_at < kLightWork;
+  if (thread.unserved > 1) --thread.unserved;
+  if (may_be_last && !rings_have_news()) {
+    if (thread.unserved == 1) thread.unserved = 0;
+    guest::give_way();
+  }
+  thread.empty_read_at = guest::rough_now();
+}
+
+}  // namespace
+
+void follow_netpoller(int release) {
+  sign = release < kFirstToPollAlone ? Sign::kEmptyPoll : Sign::kEmptyRead;
+}
+
+long dispatch_and_give_way(const guest::Call& call) {
+  const long result = guest::dispatch(call);
+  if (sign == Sign::kEmptyPoll && is_empty_poll(call, result)) guest::give_way();
+  if (sign == Sign::kEmptyRead) follow_reads(call, result);
+  return result;
+}
+
+}  // namespace nearwire::raw
