@@ -322,8 +322,8 @@ Flow flow_of(int socket) {
     return {Endpoint::from(local), Endpoint::from(remote)};
   Endpoint own = Endpoint::from(local);
   // Only a socket that has been connected is shut for reading.
-  if (errno != ENOTCONN || own.port == 0 || !polls(socket, POLLRDHUP))
-    base::fail("the socket has never had a peer");
+  if (own.port == 0 || !polls(socket, POLLRDHUP))
+    throw std::system_error(ENOTCONN, std::generic_category(), "the socket has never had a peer");
   // A disconnect also drops the address, unless the program bound it.
   if (own.address == Address::parse("0.0.0.0") || own.address == Address::parse("::"))
     own.address = Address::parse(own.address.is_v4() ? "127.0.0.1" : "::1");
