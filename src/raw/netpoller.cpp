@@ -1,7 +1,9 @@
 #include "raw/netpoller.hpp"
 
 #include <algorithm>
+#include <bit>
 
+#include "guest/readiness.hpp"
 #include "guest/waiting.hpp"
 #include "raw/state.hpp"
 
@@ -23,12 +25,20 @@ bool is_empty_poll(const guest::Call& call, long result) {
          !guest::live_mappings.empty();
 }
 
+bool has_news(const guest::Mapping& mapping) {
+  for (uint32_t word = 0; word < channel::kReadyWords; ++word) {
+    const uint64_t marks = mapping.doorbell().ready[word].load();
+    if (marks == 0) continue;
+    // A lone mark may be one that a harvest has left in place.
+    const channel::Slot& slot = mapping.shared->slots[word * 64 + std::countr_zero(marks)];
+    if (!std::has_single_bit(marks) || guest::has_unread(slot.ring[mapping.side])) return true;
+  }
+  return false;
+}
+
 bool rings_have_news() {
   bool news = false;
-  guest::live_mappings.for_each([&](const guest::Mapping& mapping) {
-    news = news ||
-           std::ranges::any_of(mapping.doorbell().ready, [](const auto& bits) { return bits.load() != 0; });
-  });
+  guest::live_mappings.for_each([&](const guest::Mapping& mapping) { news = news || has_news(mapping); });
   return news;
 }
 
