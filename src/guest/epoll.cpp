@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "guest/epoll_bells.hpp"
+#include "guest/epoll_lag.hpp"
 #include "guest/epoll_origin.hpp"
 #include "guest/epoll_sharing.hpp"
 #include "guest/offers.hpp"
@@ -23,7 +24,7 @@ void free_watch(Watch& watch) {
   Watch** link = &watch.target->watches;
   while (*link != &watch) link = &(*link)->next_of_target;
   *link = watch.next_of_target;
-  unindex_watch(watch);
+  if (watch.lags || !watch.removed) unindex_watch(watch);
   dequeue(watch);
   --watch.set->watch_count;
   watch.set = nullptr;
@@ -92,6 +93,11 @@ long apply(EpollSet& set, File& target, const Call& call, const epoll_event& wan
   const int descriptor = static_cast<int>(call.arg[2]);
   Watch* old = find_watch(target, set, descriptor);
   const Locked locked(set.lock);
+  if (old != nullptr && change_with_lag(*old, operation, wanted)) return 0;
+  if (old != nullptr && old->removed) {
+    end_lag(*old);
+    free_watch(*std::exchange(old, nullptr));
+  }
   count_change(set);
   if (operation == EPOLL_CTL_DEL) {
     const long result = make(call);
@@ -216,6 +222,8 @@ long control_epoll(EpollSet& set, File& target, const Call& call) {
   const bool removing = static_cast<int>(call.arg[1]) == EPOLL_CTL_DEL;
   epoll_event wanted{};
   if (!removing && !copy(&wanted, pointer<void>(call.arg[3]), sizeof wanted)) return make(call);
+  note_caller(set);
+  if (target.kind == File::Kind::kEpoll) lock_and_forbid_lag(static_cast<EpollSet&>(target));
   if ((wanted.events & EPOLLONESHOT) != 0 && !set.has_one_shots) expect_one_shots(set);
   if (set.sharing != nullptr && target.kind == File::Kind::kSocket)
     prepare_shared_change(set, static_cast<Socket&>(target));

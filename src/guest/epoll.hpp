@@ -1,8 +1,9 @@
 // epoll over rings.
 //
-// Every registration stays in the kernel's set as the program made it, so any process may use that set, and
-// it goes on reporting whatever happens to the kernel's socket. For a TCP socket or a nested set, the guest
-// keeps a Watch beside it, and merges the two sources into one event (epoll_origin.hpp).
+// Every registration stays in the kernel's set as the program made it (but see epoll_lag.hpp), so any process
+// may use that set, and it goes on reporting whatever happens to the kernel's socket. For a TCP socket or a
+// nested set, the guest keeps a Watch beside it, and merges the two sources into one event
+// (epoll_origin.hpp).
 //
 // A writer marks its slot in the channel's doorbell. A waiting thread harvests the doorbells of its set's
 // channels, which queues the marked sockets' watches, and then reports from the queue. So the cost follows
@@ -46,15 +47,20 @@ struct Watch {
   bool fired;        // EPOLLONESHOT
   bool awaits_room;  // the socket is throttled
   bool muted;        // and the kernel has been told not to report it writable
+  bool lags;         // the kernel has an older registration
+  bool removed;      // by the program. Once that no longer lags, the watch is out of the index
 };
 
 struct alignas(64) EpollSet : File {
+  static constexpr uint32_t kNoOwner = UINT32_MAX;
+
   Lock lock;
   Watch* first_ready;
   Watch* last_ready;
   uint32_t ready_count;
   uint32_t watch_count;
   uint32_t waits;
+  Atomic<uint32_t> owner;      // the number of the only thread that has used it, or 0 before any has
   Atomic<uint32_t> sleepers;   // threads asleep on it, in epoll_wait or in poll
   Atomic<bool> has_news;       // something was queued since the queue was last walked
   Atomic<bool> kernel_is_due;  // the kernel probably has events

@@ -1,5 +1,6 @@
 #include "guest/epoll_origin.hpp"
 
+#include "guest/epoll_lag.hpp"
 #include "guest/epoll_sharing.hpp"
 #include "guest/prefetch.hpp"
 
@@ -36,6 +37,8 @@ void for_each_alike(EpollSet& set, uint64_t data, Visit&& visit) {
 bool mark_ambiguous(EpollSet& set, uint64_t data) {
   bool found = false;
   for_each_alike(set, data, [&](Watch& watch) {
+    end_lag(watch);
+    if (watch.removed) return;
     found = watch.ambiguous = true;
     if (watch.fired) align_kernel(watch);
   });

@@ -9,6 +9,7 @@
 
 #include "guest/attachment.hpp"
 #include "guest/epoll_bells.hpp"
+#include "guest/epoll_lag.hpp"
 #include "guest/files.hpp"
 #include "guest/hand_back.hpp"
 #include "guest/offers.hpp"
@@ -106,7 +107,7 @@ class Doubts {
   bool weigh(EpollSet& set) {
     for_each_watch_in(set, [&](const Watch& watch) {
       Entry* entry = entry_of(watch.target);
-      if (entry == nullptr) return;
+      if (entry == nullptr || watch.removed) return;
       entry->balance -=
           weight(set, watch.descriptor, watch.kernel_events | (watch.events & ~kEventBits), watch.data);
     });
@@ -173,6 +174,7 @@ void share_epoll_set(EpollSet& set) {
       set.sharing = static_cast<SetSharing*>(map_memory(sizeof(SetSharing), MAP_SHARED | MAP_ANONYMOUS));
       if (set.sharing == nullptr) (set.sharing = &unshared_stand_in)->changes.fetch_add(1);
     }
+    forbid_lag(set);
     // A muted watch is always queued.
     for (Watch* watch = set.first_ready; watch != nullptr; watch = watch->next_ready) align_kernel(*watch);
     if (set.has_one_shots) for_each_watch_in(set, align_kernel);

@@ -7,6 +7,7 @@
 #include "guest/echoes.hpp"
 #include "guest/epoll.hpp"
 #include "guest/epoll_bells.hpp"
+#include "guest/epoll_lag.hpp"
 #include "guest/epoll_origin.hpp"
 #include "guest/epoll_sharing.hpp"
 #include "guest/readiness.hpp"
@@ -286,6 +287,11 @@ class Wait {
   }
 
   void merge(Watch& watch, uint32_t from_kernel) {
+    if (watch.lags) {
+      end_lag(watch);
+      if (watch.removed) return;
+      from_kernel = poll_now(watch.descriptor, watch.events);
+    }
     if (watch.echo != 0 && is_echo(watch)) return;
     if ((watch.events & EPOLLONESHOT) != 0) {
       watch.kernel_events = 0;
@@ -391,12 +397,14 @@ long wait_on_epoll(EpollSet& set, const Call& call) {
   if (call.number == SYS_epoll_pwait2) timeout = read_timeout(pointer<timespec>(call.arg[3]));
   if (timeout < 0) return timeout;
   front::this_thread().wait_mask = call.number == SYS_epoll_wait ? nullptr : pointer<void>(call.arg[4]);
+  note_caller(set);
   return Wait(set, call, timeout).run();
 }
 
 bool has_ring_events(EpollSet& set, int64_t& look_again_at) {
   if (!set.is_polled.load()) {
     const Locked locked(process_lock);
+    lock_and_forbid_lag(set);
     set.is_polled.store(true);
     if (set.has_bells) move_bells_apart_if_due(set);
   }

@@ -10,6 +10,7 @@
 #include "guest/attachment.hpp"
 #include "guest/epoll.hpp"
 #include "guest/epoll_bells.hpp"
+#include "guest/epoll_lag.hpp"
 #include "guest/epoll_origin.hpp"
 #include "guest/epoll_sharing.hpp"
 #include "guest/fault_signals.hpp"
@@ -90,6 +91,7 @@ void release_locked(File& file) {
 void unfollow(int descriptor, bool is_open) {
   File* file = file_at(descriptor);
   if (file == nullptr || file->kind == Kind::kPrivate) return;
+  if (is_open && file->watches != nullptr) end_lag(*file);
   set_file_at(descriptor, nullptr);
   if (--file->descriptor_count > 0) {
     if (file->descriptor != descriptor) return;
@@ -287,6 +289,7 @@ long open_epoll_set(const Call& call) {
   if (EpollSet* set = process_barrier() == Reason::kNone ? epoll_sets.take() : nullptr) {
     set->has_bells = set->lacks_a_bell = set->has_one_shots = false;
     set->is_polled.store(false);
+    set->owner.store(0);
     set->bell_set.store(-1);
     follow(*set, Kind::kEpoll, static_cast<int>(descriptor));
   }
