@@ -48,3 +48,26 @@ The bitmap's cache line crosses between the two cores twice a message, and a 64 
 ring's 0.9. Each side now keeps the last small record that it read and reuses it for its reply (`Spare`): 1.5 to 1.9 µs.
 Dropping locked instructions in single-threaded processes, each of which waits for earlier stores to reach the other core,
 took the round trip between cores that share a cache from 0.53 to 0.36 µs.
+
+## A window that depends on the load
+
+Longer runs showed that 96 KiB was not enough either: after 20 s on a fast machine the pools held 100 MiB, as rarer bursts
+came. And at light load the window was the main cause of the p99, since each pause in a large message is two wake-ups.
+The figures are from [alternatives/live-switches](alternatives/live-switches/README.md).
+
+So a connection's own window is smaller, and it may go further in the pool's first blocks. Those are shared by the channel, so
+they add a fixed amount however many large messages meet there.
+
+| Own window, common blocks | MiB after 20 s (Near) | Peak (Far) | Light load (Far): CPU, p99 |
+|---|---|---|---|
+| 96 KiB, none | 100 | 1 | 1, 1.63 ms |
+| 96 KiB, 12 | | 0.96 to 0.99 | 0.89, 0.96 ms |
+| 96 KiB, 24 | | 0.86 | 0.94, 1.11 ms |
+| 64 KiB, none | 77 | 0.99 (Near: 0.97) | |
+| 64 KiB, 8 | 98 | | |
+| 64 KiB, 12, but 96 KiB in all on a busy core | 93 | 1.05 | |
+| **64 KiB, 8, but 96 KiB in all on a busy core** | 90 | | |
+
+**Wrong guess:** that a wider window would help at peak too, by saving switches. It lost, presumably because the chunks no longer
+stayed in the cache. Hence the limit on a busy core. Beside CPU hogs, where every wake-up may wait for a time slice, 12 common
+blocks took the p99 from 11 and 18 ms to 7.4 and 9.2, against TCP's 9.9.

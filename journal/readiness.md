@@ -44,6 +44,16 @@ Larkspur, requests per CPU-second ([machines and code](alternatives/guest-switch
 0.2 µs, and a turn at peak handles a batch. We kept the interval for the ping-pong, whose whole round trip is 0.4 to 2 µs.
 When the kernel is asked, half of the program's array is kept for it, so neither source starves.
 
+On a core that others keep busy, every turn is more than 20 µs after the last, so the kernel was asked seven times a request. The
+interval is 200 µs there. Taking turns inside one run ([code](alternatives/live-switches/README.md)) showed a gain of 1 to 3%.
+
+## Changes that change nothing
+
+Each short write made an event loop add EPOLLOUT and then drop it: 3.6 `epoll_ctl` calls a request, each followed by a look at the
+kernel. While a ring runs the guest can speak for the socket's room, so the kernel's registration of a level-triggered watch stays
+as it is. Larkspur's peak gained 3 to 5%, and a round trip that asks for room before each write, as libevent's buffered sockets
+do, went from 4.2 to 2.2 µs.
+
 ## Long poll lists
 
 With 1,000 connections, poll and select were only 1.3x TCP: each sleep put 1,000 sockets on wait queues. Sockets whose

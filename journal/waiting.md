@@ -77,6 +77,33 @@ second, with 21,800 per CPU-second against 18,700-20,700. Light load used 0 to 4
 We also guessed that two threads which only yield to each other stay on one core, and that a forced sleep every 10 ms would let
 the scheduler part them. They do stay (Redis used 1.2 cores), but the sleep changed nothing, and we dropped it.
 
+## The short spin, and how long to go on yielding
+
+At half of TCP's peak, always sleeping used 12 to 14% less CPU than credit, with a better p99. We blamed the reward for slow hits,
+above. Taking it away gave 3 to 5%. Nearly all the rest was the 3 µs spin that needs no credit, which is made whenever the
+last write found its peer awake. At light load that peer has usually just been woken by someone else, and is far from answering.
+But without that spin a host may never find its way into yielding. Requests per CPU-second over the design before
+([machines and code](alternatives/live-switches/README.md)):
+
+| Design | Half load: Near, Far | Peak: Near, Far |
+|---|---|---|
+| Always sleep | 1.13, 1.06 | 0.67, 0.79 |
+| No short spin for an awake peer | 1.12, 1.09 | 1.02, 0.78 |
+| It yields only after a long yield in the last millisecond | 1.04, 1.05 | 0.97, 0.87 |
+| **After misses, leave out 1, 3, 7 and then 15** | 1.10, 1.08 | 0.97, 0.97 |
+
+We kept the last, and leave none out while the core is busy.
+
+At peak some cores were idle while others had a queue, as threads had run out of spin and slept. **A yield that lets others work
+for 15 µs now lengthens the spin by 10 µs,** up to 240. That gave 1.05 to 1.18 on Far, and nothing on Near. Earning credit for such yields
+as well cost 10% at light load.
+
+| Also tried | Result |
+|---|---|
+| A time slice of 0.1 to 1 ms, by `sched_setattr` | No gain at peak. Beside hogs it hid them from the ban: a median of 2.1 to 5.6 ms against 0.9. It would also change the program's own scheduling |
+| A long spin of 25 to 40 µs | Up to 9% less CPU at half of Nearwire's peak, and up to 4% fewer requests at peak. Too short for a peer that must be woken |
+| A busy loop yields every 300 µs | 0.86 on Far, 1.02 on Near |
+
 ## What is left
 
 At light load a quarter of the CPU is in waking a halted virtual core, inside the waker's system call. Always sleeping
