@@ -2,8 +2,8 @@
 
 ## The problem
 
-At Larkspur's peak the guest's own code took 22% of the time besides copying, or about 1.5 µs a message for a few hundred
-instructions. `perf annotate` put nearly all of it on a dozen loads and locked instructions, each of which waited for the
+At Larkspur's peak the guest's `send`, `receive` and `harvest` took 18 to 23% of the time, copying apart: over 1 µs a
+message on the slower machine. `perf annotate` put nearly all of it on a dozen loads and locked instructions, each of which waited for the
 one before: the doorbell, the slot, the socket's private state, its watch, the record, the free map and the socket's counters.
 Half of those lines were last written on another core, and a service has 600 sockets, so the others are cold too.
 
@@ -24,7 +24,7 @@ Larkspur at peak, requests per CPU-second over no prefetching:
 | Both, and 8 or 24 lines of each record in place of 2 | no better | no better |
 | No local traffic: **the kernel's events are looked up in steps too** | 1.03 | |
 
-The gain is large only where cores are far apart, which is where the goal was missed.
+The gain is large only on Far, whose cores presumably share less cache. That is where the goal was missed.
 
 A 64 B round trip through epoll, in ns, on three pairs of Far's cores:
 

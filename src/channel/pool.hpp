@@ -38,12 +38,12 @@ inline uint64_t run_starts(uint64_t free, uint32_t chunks) {
   return free;
 }
 
-// Returns an empty extent if there is no room. Gives up on a word that keeps changing, so that the other side
-// cannot keep it here.
-inline Extent take_chunks(Channel& channel, uint32_t chunks) {
+// Returns an empty extent if the first `blocks` have no room. Gives up on a word that keeps changing, so that
+// the other side cannot keep it here.
+inline Extent take_chunks(Channel& channel, uint32_t chunks, uint32_t blocks = kBlocks) {
   constexpr int kTries = 8;
   const uint32_t limit = channel.header.block_limit.load();
-  for (uint32_t block = 0; block < limit && block < kBlocks; ++block) {
+  for (uint32_t block = 0; block < limit && block < blocks; ++block) {
     uint64_t free = channel.free_chunks[block].load();
     for (int tries = 0; tries < kTries; ++tries) {
       const uint64_t starts = run_starts(free, chunks);

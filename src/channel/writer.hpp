@@ -43,11 +43,11 @@ class Writer {
   void set_limit(uint32_t bytes) { limit_ = std::clamp(bytes, kMaxRecordBytes, kRingBytes); }
   [[nodiscard]] uint32_t limit() const { return limit_; }
 
-  // For 1 to kMaxRecordBytes bytes, if that leaves at most `window` unread.
-  Draft reserve(uint32_t length, uint32_t window = kRingBytes) {
+  // For 1 to kMaxRecordBytes bytes, if that leaves at most `window` unread, from the first `blocks`.
+  Draft reserve(uint32_t length, uint32_t window = kRingBytes, uint32_t blocks = kBlocks) {
     if (unread() > std::min(window, limit_) - length) return {};
     Extent extent = spare_->take(*channel_, chunks_for(length));
-    if (extent.chunks == 0) extent = take_chunks(*channel_, chunks_for(length));
+    if (extent.chunks == 0) extent = take_chunks(*channel_, chunks_for(length), blocks);
     if (extent.chunks == 0) return {};
     return {extent, record_at(*channel_, extent.first) + sizeof(RecordHeader)};
   }

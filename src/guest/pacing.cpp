@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "guest/session.hpp"
+#include "guest/waiting.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -13,13 +14,15 @@ constexpr int64_t kProbe = 200 * kMicrosecond;
 // that never reads takes a hundredth of the writer's time at most.
 constexpr int64_t kLongProbe = 10 * kMillisecond;
 constexpr int64_t kLongProbeInterval = 100 * kLongProbe;
-constexpr int64_t kGrowWait = 10 * kMillisecond;
 // A writer sends this much over TCP between probes, and twice as much after each that fails.
 constexpr uint64_t kProbeInterval = 256 << 10;
 constexpr uint8_t kMostDoublings = 6;
 
 constexpr int64_t kTrusted = 10 * kSecond;
-constexpr uint64_t kLeastWindow = 96 << 10;
+constexpr uint64_t kLeastWindow = 64 << 10;
+constexpr uint32_t kCommonBlocks = 8;
+// Where cores are full, a pause costs no wake-up, and what counts is that the chunks stay in the cache.
+constexpr uint32_t kBusyWindow = 96 << 10;
 constexpr uint64_t kBulkPerWindow = 8;  // a stream's window grows to this fraction of what it has sent
 
 template <typename Happened>
@@ -30,6 +33,22 @@ bool happens_within(int64_t duration, Happened&& happened) {
     waited < kProbe ? static_cast<void>(sys(SYS_sched_yield)) : nap(waited / 4);
   }
   return true;
+}
+
+template <typename Happened>
+bool happens_soon(Mapping& mapping, Happened&& happened) {
+  const int64_t now = rough_now();
+  const bool patient = now >= mapping.next_long_probe.load();
+  if (happens_within(patient ? kLongProbe : kProbe, happened)) return true;
+  if (patient) mapping.next_long_probe.store(now + kLongProbeInterval);
+  return false;
+}
+
+uint32_t window_of(const Socket& socket) {
+  const Pacing& pacing = socket.out.pacing;
+  const uint32_t limit = socket.out.ring.limit();
+  if (socket.watches == nullptr || !socket.nonblocking || pacing.wide) return limit;
+  return std::min<uint64_t>(std::max(pacing.bulk / kBulkPerWindow, kLeastWindow), limit);
 }
 
 // Only for a program that is seen to wait for room, as an early EAGAIN means nothing to any other.
@@ -47,22 +66,13 @@ bool grow_pool(const Socket& socket, bool prompt) {
   const uint32_t before = header.block_limit.load();
   if (!ask_for_blocks(*socket.mapping) || (prompt && unread > channel::kSmallRecordBytes)) return false;
   // The agent is silent when the budget is spent, so the long wait is rationed too.
-  const bool patient = rough_now() >= socket.mapping->next_long_probe.load();
-  if (happens_within(patient ? kGrowWait : kProbe,
-                     [&] { return header.block_limit.load() > before || header.starved.load() == 0; })) {
-    return true;
-  }
-  if (patient) socket.mapping->next_long_probe.store(rough_now() + kLongProbeInterval);
-  return false;
+  return happens_soon(*socket.mapping,
+                      [&] { return header.block_limit.load() > before || header.starved.load() == 0; });
 }
 
 bool probe(Socket& socket) {
-  const int64_t now = rough_now();
-  const bool patient = now >= socket.mapping->next_long_probe.load();
-  const auto has_read = [&] { return socket.out.ring.reader_progress() != socket.out.pacing.progress; };
-  if (happens_within(patient ? kLongProbe : kProbe, has_read)) return true;
-  if (patient) socket.mapping->next_long_probe.store(now + kLongProbeInterval);
-  return false;
+  return happens_soon(*socket.mapping,
+                      [&] { return socket.out.ring.reader_progress() != socket.out.pacing.progress; });
 }
 
 Pace spill(Socket& socket) {
@@ -135,11 +145,17 @@ Pace await_reader(Socket& socket, bool ring_is_open, bool may_block) {
 
 }  // namespace
 
-uint32_t window_of(const Socket& socket) {
-  const Pacing& pacing = socket.out.pacing;
-  const uint32_t limit = socket.out.ring.limit();
-  if (socket.watches == nullptr || !socket.nonblocking || pacing.wide) return limit;
-  return std::min<uint64_t>(std::max(pacing.bulk / kBulkPerWindow, kLeastWindow), limit);
+channel::Writer::Draft reserve_in_window(Socket& socket, uint32_t length) {
+  channel::Writer& ring = socket.out.ring;
+  const uint32_t window = window_of(socket);
+  if (ring.unread() <= window - length) return ring.reserve(length, window);
+  const uint32_t most = core_is_busy(rough_now()) ? kBusyWindow : kCommonBlocks * channel::kBlockBytes;
+  if (most <= window) return {};
+  const channel::Writer::Draft draft = ring.reserve(length, most, kCommonBlocks);
+  const channel::Header& header = socket.mapping->shared->header;
+  if (draft.bytes == nullptr && header.block_limit.load() < kCommonBlocks && header.starved.load() == 0)
+    ask_for_blocks(*socket.mapping);
+  return draft;
 }
 
 Pace pace(Socket& socket, bool ring_is_open, bool may_block, size_t write_size) {

@@ -6,7 +6,9 @@
 // short write, as if the send buffer were full. A reader that stalls, or only trickles, ends the pacing.
 //
 // An event loop whose peer has been reading promptly is paced from the start, and in a small window. Its
-// large messages then pass through a few chunks that stay in the cache, and the pool stays small.
+// large messages then pass through a few chunks that stay in the cache, and the pool stays small. Every pause
+// costs two wake-ups, though, so a write may go past its window in the pool's first few blocks, which the
+// channel's connections share.
 #pragma once
 
 #include "guest/socket.hpp"
@@ -21,8 +23,9 @@ enum class Pace {
   kSpill,
 };
 
-// How far a large write may get ahead of its reader. With the sending lock, and a slot.
-uint32_t window_of(const Socket& socket);
+// For one record of a large write, which may get only so far ahead of its reader. With the sending lock, and
+// a slot.
+channel::Writer::Draft reserve_in_window(Socket& socket, uint32_t length);
 
 // With the sending lock, and a slot. Waits for a fraction of a millisecond, and rarely for a few.
 Pace pace(Socket& socket, bool ring_is_open, bool may_block, size_t write_size);

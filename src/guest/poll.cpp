@@ -12,7 +12,6 @@
 namespace nearwire::guest {
 namespace {
 
-constexpr int64_t kKernelInterval = 20 * kMicrosecond;
 // A long list leaves out of the kernel's poll the sockets whose rings tell all, except this often. That
 // delays only an error of which neither the peer nor the agent knows.
 constexpr size_t kLongList = 16;
@@ -77,7 +76,7 @@ class Poll {
         result = ask_kernel(0, -1);
       } else if (!has_rings_ || !spinner.again()) {
         result = sleep();
-      } else if (!rings_tell_all_ && rough_now() - asked_at >= kKernelInterval) {
+      } else if (!rings_tell_all_ && is_time_to_ask_kernel(asked_at)) {
         result = ask_kernel(0, -1);
         asked_at = rough_now();
       }

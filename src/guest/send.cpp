@@ -9,6 +9,7 @@
 #include "guest/lost_bytes.hpp"
 #include "guest/offers.hpp"
 #include "guest/pacing.hpp"
+#include "guest/prefetch.hpp"
 #include "guest/readiness.hpp"
 #include "guest/session.hpp"
 #include "guest/transfer.hpp"
@@ -155,13 +156,12 @@ class Transmission {
   bool fill_ring() {
     channel::Writer& ring = socket_.out.ring;
     if (socket_.out.pacing.wide && ring.unread() == 0) socket_.out.pacing.wide = false;
-    const uint32_t window =
-        transfer_.size > channel::kMaxRecordBytes ? window_of(socket_) : channel::kRingBytes;
+    const bool is_large = transfer_.size > channel::kMaxRecordBytes;
     size_t written = 0;
     bool full = false;
     while (transfer_.left() > 0) {
       const auto wanted = static_cast<uint32_t>(std::min<size_t>(transfer_.left(), channel::kMaxRecordBytes));
-      channel::Writer::Draft draft = ring.reserve(wanted, window);
+      channel::Writer::Draft draft = is_large ? reserve_in_window(socket_, wanted) : ring.reserve(wanted);
       full = draft.bytes == nullptr;
       if (full) break;
       // If the source fails, the kernel is asked next, and gives the right error.
@@ -180,7 +180,7 @@ class Transmission {
     totals().ring_bytes.fetch_add(written);
     Pacing& pacing = socket_.out.pacing;
     const bool is_a_rest = std::exchange(pacing.cut_short, full);
-    pacing.bulk = transfer_.size > channel::kMaxRecordBytes || is_a_rest ? pacing.bulk + written : 0;
+    pacing.bulk = is_large || is_a_rest ? pacing.bulk + written : 0;
     auto& sent = record_of(socket_).ring_sent;
     sent.store_release(sent.load() + written);
     if (socket_.throttled.load()) socket_.throttled.store(false);
@@ -343,6 +343,7 @@ class Transmission {
 }  // namespace
 
 long send(Socket& socket, Transfer& transfer) {
+  prefetch_for_write(socket);
   if (eager) offer_eagerly(socket, true);
   if (channel::Slot* slot = socket.slot.load(); slot != nullptr && has_unread(socket.outgoing(*slot)))
     look_for_death(socket);

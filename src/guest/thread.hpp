@@ -16,10 +16,13 @@ struct WaitHistory {
   int64_t stolen;  // time that yields have lost to whole time slices, less a multiple of their other time
   int64_t ban;     // how long yielding was last given up for
   int64_t no_yield_until;
+  int64_t busy_until;        // a yield has shown that other threads have much to do on its core
   int64_t working_since;     // when its last wait ended
   int64_t kernel_polled_at;  // when a poll last gave the kernel every descriptor
   bool core_is_contended;    // the last yield let another thread run
   bool peer_was_awake;       // at the last write
+  uint8_t short_misses;      // short spins in a row that came to nothing
+  uint8_t short_skips;       // how many to leave out for that
 };
 
 // Whether SIGSEGV and SIGBUS can reach the thread. See fault_signals.hpp.

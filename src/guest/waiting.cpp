@@ -5,10 +5,11 @@
 // credit, so at light load it sleeps at once, but for a rare try.
 //
 // A spin yields, so on a busy core it costs one context switch and not the time that others then use. That is
-// what replaces wake-ups at peak load. But a yield to a thread that never yields loses a whole time slice,
-// where a sleeper would have preempted it. A thread whose yields go that way gives up yielding, for longer
-// each time. Yields are long on a host that is simply full, too, but there the thread has much work of its
-// own between them, and that counts against the evidence.
+// what replaces wake-ups at peak load, and a spin goes on for longer while its yields let others work. But a
+// yield to a thread that never yields loses a whole time slice, where a sleeper would have preempted it. A
+// thread whose yields go that way gives up yielding, for longer each time. Yields are long on a host that is
+// simply full, too, but there the thread has much work of its own between them, and that counts against the
+// evidence.
 #include "guest/waiting.hpp"
 
 #include <algorithm>
@@ -23,6 +24,7 @@ constexpr int64_t kSwitchCost = 3 * kMicrosecond;
 constexpr int64_t kLongSpin = 60 * kMicrosecond;
 // Needs no credit if the peer is known to be running. It lets two sleepers find their way back to spinning.
 constexpr int64_t kShortSpin = 3 * kMicrosecond;
+constexpr uint8_t kMostShortMisses = 4;  // after which one short spin in 16 is made
 // A spin that outlasts kSleepCost has still saved a wake-up's delay. That pays if nine in ten succeed.
 constexpr int64_t kLeastGain = kLongSpin / 9;
 constexpr int64_t kAllowance = 200;
@@ -30,6 +32,9 @@ constexpr int64_t kMostCredit = 500 * kMicrosecond;
 
 constexpr int64_t kEmptyYield = 1500;  // one that found nobody else to run is over sooner
 constexpr int64_t kBetweenYields = 2 * kMicrosecond;
+constexpr int64_t kUsefulYield = 15 * kMicrosecond;  // one that met only other spinners is over sooner
+constexpr int64_t kLongestSpin = 4 * kLongSpin;
+constexpr int64_t kStaysBusy = kMillisecond;
 
 constexpr int64_t kStolenSlice = 1500 * kMicrosecond;
 constexpr int64_t kFairYieldWeight = 8;
@@ -52,6 +57,18 @@ void judge_yield(WaitHistory& history, int64_t worked, int64_t away, int64_t now
   history.stolen -= 2 * kStolenSlice;  // so that one unlucky yield does not renew the ban
 }
 
+bool short_spin_is_due(WaitHistory& history, bool may_yield, int64_t now) {
+  if (!history.peer_was_awake && !(history.core_is_contended && may_yield)) return false;
+  if (history.short_skips == 0 || core_is_busy(now)) return true;
+  --history.short_skips;
+  return false;
+}
+
+void judge_short_spin(WaitHistory& history, bool saved_a_sleep) {
+  history.short_skips = saved_a_sleep ? 0 : (1 << history.short_misses) - 1;
+  history.short_misses = saved_a_sleep ? 0 : std::min<uint8_t>(history.short_misses + 1, kMostShortMisses);
+}
+
 }  // namespace
 
 void give_way() {
@@ -64,13 +81,12 @@ void give_way() {
   if (back - now > kEmptyYield) judge_yield(history, worked, back - now, back);
 }
 
-void Spinner::begin(const WaitHistory& history, int64_t now) {
+void Spinner::begin(WaitHistory& history, int64_t now) {
   worked_ = std::min(now - history.working_since, kStolenSlice);
   state_ = State::kSpinning;
   may_yield_ = now >= history.no_yield_until;
-  const bool short_spin_may_pay = history.peer_was_awake || (history.core_is_contended && may_yield_);
   on_credit_ = history.credit >= kLongSpin && may_yield_;
-  budget_ = on_credit_ ? kLongSpin : short_spin_may_pay ? kShortSpin : 0;
+  budget_ = on_credit_ ? kLongSpin : short_spin_is_due(history, may_yield_, now) ? kShortSpin : 0;
   last_ = now;
   yield_at_ = history.core_is_contended ? now : now + kBetweenYields;
 }
@@ -90,6 +106,10 @@ bool Spinner::again() {
   const int64_t away = last_ - now;
   history.core_is_contended = away > kEmptyYield;
   spent_ += history.core_is_contended ? kSwitchCost : away;
+  if (away > kUsefulYield) {
+    history.busy_until = last_ + kStaysBusy;
+    budget_ = std::min(budget_ + kSleepCost, kLongestSpin);
+  }
   yield_at_ = history.core_is_contended ? last_ : last_ + kBetweenYields;
   if (history.core_is_contended) judge_yield(history, std::exchange(worked_, 0), away, last_);
   may_yield_ = last_ >= history.no_yield_until;
@@ -105,8 +125,9 @@ void Spinner::end() {
 void Spinner::settle(bool saved_a_sleep) {
   state_ = State::kOver;
   const int64_t gain = saved_a_sleep ? std::max(kSleepCost - spent_, kLeastGain) : on_credit_ ? -spent_ : 0;
-  int64_t& credit = front::this_thread().waits.credit;
-  credit = std::clamp<int64_t>(credit + kAllowance + gain, 0, kMostCredit);
+  WaitHistory& history = front::this_thread().waits;
+  history.credit = std::clamp<int64_t>(history.credit + kAllowance + gain, 0, kMostCredit);
+  if (!on_credit_ && budget_ > 0) judge_short_spin(history, saved_a_sleep);
 }
 
 }  // namespace nearwire::guest

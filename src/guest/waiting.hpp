@@ -48,6 +48,17 @@ inline int64_t read_timeout(const timespec* given) {
 // an error of which neither the peer nor the agent knows.
 inline constexpr int64_t kIdle = 500 * kMillisecond;
 
+inline bool core_is_busy(int64_t now) {
+  return now < front::this_thread().waits.busy_until;
+}
+
+// While rings keep a loop busy or spinning, the kernel's events wait no longer than this. On a busy core the
+// thread is away for much longer than the short interval anyway, and would ask on every turn.
+inline bool is_time_to_ask_kernel(int64_t asked_at) {
+  const int64_t now = rough_now();
+  return now - asked_at >= (core_is_busy(now) ? 200 : 20) * kMicrosecond;
+}
+
 // One wait's spin. The policy is at the top of waiting.cpp.
 class Spinner {
  public:
@@ -65,7 +76,7 @@ class Spinner {
  private:
   enum class State { kUnused, kSpinning, kOver };
 
-  void begin(const WaitHistory& history, int64_t now);
+  void begin(WaitHistory& history, int64_t now);
   void end();
   void settle(bool saved_a_sleep);
 
