@@ -1,12 +1,11 @@
 #include "guest/echoes.hpp"
 
-#include <linux/sockios.h>
 #include <netinet/in.h>
-#include <sys/ioctl.h>
 
 #include <utility>
 
 #include "guest/attachment.hpp"
+#include "guest/readiness.hpp"
 #include "wire/positions.hpp"
 
 namespace nearwire::guest {
@@ -14,7 +13,7 @@ namespace {
 
 constexpr uint64_t kClosed = 2;
 
-// A number that changes with whatever can raise an edge, and that a hand-back keeps. Never 0.
+// A number that changes with whatever the peer does to raise an edge, and that a hand-back keeps. Never 0.
 uint64_t standing_of(const Socket& socket) {
   tcp_info info{};
   struct stat inode {};
@@ -22,12 +21,14 @@ uint64_t standing_of(const Socket& socket) {
   if (static_cast<TcpState>(info.tcpi_state) == TcpState::kClosed) return kClosed;
   sys(SYS_fstat, socket.descriptor, &inode);
   uint64_t standing = info.tcpi_state;
-  for (const uint64_t part : {wire::bytes_taken(info, 0, inode),
-                              wire::bytes_sent(info, queued_bytes(socket.descriptor, SIOCOUTQ), inode),
-                              uint64_t{poll_now(socket.descriptor, POLLOUT)}}) {
+  for (const uint64_t part :
+       {wire::bytes_taken(info, 0, inode), uint64_t{poll_now(socket.descriptor, POLLOUT)}})
     standing = (standing + part) * kGoldenRatio;
-  }
   return standing | 1;
+}
+
+bool may_hide_room(const Watch& watch) {
+  return watch.echo != 0 && (watch.events & kWritable) != 0;
 }
 
 template <typename Visit>
@@ -62,6 +63,7 @@ void Hush::expect_echoes(uint64_t standing) const {
     // A watch that does not read may have slept through the FIN that stood for the reset.
     const bool has_heard = standing == before_ || (watch.events & (EPOLLIN | EPOLLRDHUP)) != 0;
     watch.echo = std::exchange(watch.was_quiet, false) && has_heard ? standing : 0;
+    if (may_hide_room(watch)) socket_.echo_may_hide_room.store(true);
   });
 }
 
@@ -83,6 +85,15 @@ long make_amid_echoes(Socket& socket, const Call& call) {
   if (!listens || sys(SYS_epoll_wait, ear, &event, 1, 0) != 0) forget_echoes(socket);
   close_private(ear);
   return result;
+}
+
+void review_echoes(Socket& socket, bool was_cut_short) {
+  const bool is_full = was_cut_short || poll_now(socket.descriptor, POLLOUT) != POLLOUT;
+  socket.echo_may_hide_room.store(false);
+  for_each_edge_watch(socket, [&](Watch& watch) {
+    if (may_hide_room(watch) && is_full && watch.echo != kClosed) watch.echo = 0;
+    if (may_hide_room(watch)) socket.echo_may_hide_room.store(true);
+  });
 }
 
 void forget_echoes(Socket& socket) {

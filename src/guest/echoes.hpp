@@ -30,5 +30,7 @@ bool is_echo(Watch& watch);
 long make_amid_echoes(Socket& socket, const Call& call);
 // Before one that is sure to.
 void forget_echoes(Socket& socket);
+// After a write to the kernel's socket. Once that has been full, its next edge may be news of room.
+void review_echoes(Socket& socket, bool was_cut_short);
 
 }  // namespace nearwire::guest

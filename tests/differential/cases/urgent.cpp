@@ -64,6 +64,26 @@ CASE(LowWater, LowWaterMarkAboveTheUnreadBytesRaisesNoEdge) {
   EXPECT_GIVES(epoll_wait(epoll, &event, 1, 1000), 1);
 }
 
+HEAVY_CASE(LowWater, ALaterWriteRaisesAnEdgeOnlyIfItFillsTheSocket) {
+  const int epoll = epoll_create1(0);
+  epoll_event event{EPOLLIN | EPOLLOUT | EPOLLET, {}};
+  for (const bool fills : {false, true}) {
+    const int own = fills ? a : b;
+    const int peer = fills ? b : a;
+    if (!fills) put(a, "hello");
+    if (!fills) put(b, "hello");
+    must(epoll_ctl(epoll, EPOLL_CTL_ADD, own, &event), "epoll_ctl");
+    epoll_event found{};
+    EXPECT_GIVES(epoll_wait(epoll, &found, 1, 0), 1);
+    set_option(own, SO_RCVLOWAT, 10);
+    if (!fills) put(own, "x");
+    const size_t written = fills ? fill(own) : 0;
+    if (fills) EXPECT_EQ(take(peer, 5 + written, MSG_WAITALL).size(), 5 + written);
+    EXPECT_GIVES(epoll_wait(epoll, &found, 1, 0), fills ? 1 : 0);
+    must(epoll_ctl(epoll, EPOLL_CTL_DEL, own, nullptr), "epoll_ctl");
+  }
+}
+
 CASE(LowWater, RaisesNoEdgeInASetWithOtherEvents) {
   const int epoll = epoll_create1(0);
   epoll_event events[2] = {{EPOLLIN | EPOLLET, {.fd = b}}, {EPOLLOUT, {.fd = a}}};
