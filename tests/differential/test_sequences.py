@@ -1,6 +1,6 @@
 """Compares Nearwire with the kernel on generated call sequences, between two VMs that migrate.
 
-NEARWIRE_SEQUENCES sets how many, and NEARWIRE_SEED repeats a run.
+NEARWIRE_SEQUENCES sets how many of each mix, and NEARWIRE_SEED repeats a run.
 """
 
 import collections
@@ -24,7 +24,7 @@ def acknowledge_at_once(lab, vms):
             lab.run(vm, "ip", "route", "add", address, "dev", "eth0", "quickack", "1", plain=True)
 
 
-def run_driver(lab, shard, seed, count):
+def run_driver(lab, shard, seed, count, mix):
     vms = [f"vm{2 * shard}", f"vm{2 * shard + 1}"]
     acknowledge_at_once(lab, vms)
     ends = []
@@ -36,16 +36,17 @@ def run_driver(lab, shard, seed, count):
             ends.append(ours)
     numbers = [end.fileno() for end in ends]
     addresses = [lab.addr(vms[1]), lab.addr(vms[1], ipv6=True)]
-    command = [TEST_BIN / "differential_driver", *addresses, *map(str, numbers)]
+    command = [TEST_BIN / "differential_driver", *addresses, *map(str, numbers), mix]
     env = os.environ | {"RC_PARAMS": f"seed={seed} max_success={count} max_size=80"}
     start = functools.partial(Process, command, env=env, pass_fds=numbers)
     return serve_migrations(lab, start, vms.__getitem__)
 
 
-def test_sequences_give_the_kernels_answers(make_lab):
+@pytest.mark.parametrize("mix, least_on_rings", [("traffic", 1 / 3), ("endings", 1 / 10)])
+def test_sequences_give_the_kernels_answers(make_lab, mix, least_on_rings):
     seed = int(os.environ.get("NEARWIRE_SEED", random.randrange(2**32)))
     lab = make_lab(2, 2 * SHARDS)
-    drivers = in_shards(lambda shard: run_driver(lab, shard, seed + shard, -(-COUNT // SHARDS)))
+    drivers = in_shards(lambda shard: run_driver(lab, shard, seed + shard, -(-COUNT // SHARDS), mix))
     if failed := [driver.output() for driver in drivers if driver.returncode != 0]:
         pytest.fail(f"NEARWIRE_SEED={seed} NEARWIRE_SHARDS={SHARDS}\n" + "\n".join(failed), pytrace=False)
     totals = collections.Counter()
@@ -53,4 +54,4 @@ def test_sequences_give_the_kernels_answers(make_lab):
         totals.update(json.loads(driver.output().splitlines()[-1]))
     print(f"seed {seed}: {dict(totals)}")
     assert totals["sequences"] >= COUNT and totals["migrations"] > 0
-    assert totals["sends_on_rings"] > totals["sends"] / 3
+    assert totals["sends_on_rings"] > totals["sends"] * least_on_rings

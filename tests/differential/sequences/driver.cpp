@@ -1,4 +1,4 @@
-// driver IPV4 IPV6 END END END END
+// driver IPV4 IPV6 END END END END traffic|endings
 //
 // Makes each generated step on two connections between the same two VMs, one on plain TCP and one under
 // Nearwire, and compares the answers. The addresses are the server's. The ENDs are descriptors that lead to
@@ -236,11 +236,12 @@ class Driver {
 
 int main(int argc, char** argv) {
   using namespace nearwire::differential;
-  if (argc != 7) return 2;
+  if (argc != 8) return 2;
+  const Mix mix = argv[7] == std::string("endings") ? Mix::kEndings : Mix::kTraffic;
   Driver driver(argv + 1);
   const bool same = rc::check("Nearwire answers as the kernel does", [&] {
     const bool ipv6 = *rc::gen::arbitrary<bool>();
-    driver.check(ipv6, *sequences());
+    driver.check(ipv6, *sequences(mix));
   });
   driver.report();
   return same ? 0 : 1;

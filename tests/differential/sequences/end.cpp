@@ -79,6 +79,16 @@ class End {
         return sockatmark(own);
       case Action::kError:
         return option(own, SO_ERROR);
+      case Action::kInLine: {
+        const int before = option(own, SO_OOBINLINE);
+        const int wanted = step.variant;
+        return setsockopt(own, SOL_SOCKET, SO_OOBINLINE, &wanted, sizeof wanted) + std::max(before, 0);
+      }
+      case Action::kPeer: {
+        sockaddr_in6 address{};
+        socklen_t size = sizeof address;
+        return getpeername(own, reinterpret_cast<sockaddr*>(&address), &size);
+      }
       case Action::kLowWater:
         return setsockopt(own, SOL_SOCKET, SO_RCVLOWAT, &step.size, sizeof step.size);
       case Action::kWatch:

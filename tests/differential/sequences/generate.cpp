@@ -24,26 +24,29 @@ rc::Gen<Step> steps_of(Action action, size_t variants = 1, rc::Gen<uint32_t> siz
 
 }  // namespace
 
-rc::Gen<std::vector<Step>> sequences() {
+rc::Gen<std::vector<Step>> sequences(Mix mix) {
   // Steps that end a connection's time on rings are rare, so that most of a sequence is spent there.
+  const size_t rare = mix == Mix::kEndings ? 12 : 1;
   return rc::gen::container<std::vector<Step>>(rc::gen::weightedOneOf<Step>({
       {90, steps_of(Action::kSend, std::size(kSendWays), sizes())},
       {80, steps_of(Action::kRecv, std::size(kRecvWays), sizes())},
       {25, steps_of(Action::kPoll)},
       {15, steps_of(Action::kUnread)},
-      {15, steps_of(Action::kWatch, std::size(kWatchModes))},
-      {40, steps_of(Action::kEvents)},
-      {4, steps_of(Action::kError)},
-      {3, steps_of(Action::kAtMark)},
+      {12 + 3 * rare, steps_of(Action::kWatch, std::size(kWatchModes))},
+      {35 + 5 * rare, steps_of(Action::kEvents)},
+      {4 * rare, steps_of(Action::kError)},
+      {3 * rare, steps_of(Action::kAtMark)},
+      {rare, steps_of(Action::kInLine, 2)},
+      {rare, steps_of(Action::kPeer)},
       {3, steps_of(Action::kDuplicate)},
-      {2, steps_of(Action::kUrgent, 1, below<uint32_t>(20, 1))},
-      {2, steps_of(Action::kLowWater, 1, below<uint32_t>(40))},
-      {4, steps_of(Action::kShutdown, 3)},
+      {2 * rare, steps_of(Action::kUrgent, 1, below<uint32_t>(20, 1))},
+      {2 * rare, steps_of(Action::kLowWater, 1, below<uint32_t>(40))},
+      {4 * rare, steps_of(Action::kShutdown, 3)},
       {2, steps_of(Action::kClose)},
       {1, steps_of(Action::kReset)},
-      {3, steps_of(Action::kFork, 1, sizes())},
-      {2, steps_of(Action::kPass)},
-      {2, steps_of(Action::kDie)},
+      {3 * rare, steps_of(Action::kFork, 1, sizes())},
+      {2 * rare, steps_of(Action::kPass)},
+      {2 * rare, steps_of(Action::kDie)},
       {4, steps_of(Action::kMigrate)},
       {5, steps_of(Action::kRejoin)},
   }));
@@ -55,6 +58,7 @@ std::ostream& operator<<(std::ostream& out, const Step& step) {
   if (step.action == Action::kRecv) out << " by " << kRecvWays[step.variant];
   if (step.action == Action::kWatch) out << ' ' << kWatchModes[step.variant];
   if (step.action == Action::kShutdown) out << ' ' << std::array{"RD", "WR", "RDWR"}[step.variant];
+  if (step.action == Action::kInLine) out << ' ' << int{step.variant};
   if (step.size != 0) out << ' ' << step.size;
   return out;
 }

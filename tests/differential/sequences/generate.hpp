@@ -9,8 +9,13 @@
 
 namespace nearwire::differential {
 
+enum class Mix {
+  kTraffic,
+  kEndings,  // far more of the steps that end a connection's time on rings, so that they meet one another
+};
+
 // Random steps for both ends. They shrink towards fewer steps, fewer bytes and the plainest call.
-rc::Gen<std::vector<Step>> sequences();
+rc::Gen<std::vector<Step>> sequences(Mix mix);
 
 std::ostream& operator<<(std::ostream& out, const Step& step);
 

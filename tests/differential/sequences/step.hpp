@@ -15,6 +15,8 @@ enum class Action : uint8_t {
   kUnread,  // FIONREAD
   kAtMark,
   kError,     // SO_ERROR
+  kInLine,    // SO_OOBINLINE of `variant`
+  kPeer,      // getpeername
   kLowWater,  // SO_RCVLOWAT of `size`
   kWatch,     // puts the socket in the end's epoll set, in kWatchModes[variant]
   kEvents,    // epoll_wait
@@ -34,9 +36,9 @@ enum class Action : uint8_t {
   kAccept,
 };
 inline constexpr const char* kActionNames[] = {
-    "send",  "urgent",  "recv",     "poll",  "unread",  "at_mark",   "error", "low_water",
-    "watch", "events",  "shutdown", "close", "reset",   "duplicate", "fork",  "pass",
-    "die",   "migrate", "rejoin",   "port",  "connect", "accept"};
+    "send", "urgent",    "recv",  "poll",    "unread",   "at_mark", "error",   "in_line",
+    "peer", "low_water", "watch", "events",  "shutdown", "close",   "reset",   "duplicate",
+    "fork", "pass",      "die",   "migrate", "rejoin",   "port",    "connect", "accept"};
 
 inline constexpr const char* kSendWays[] = {"write", "send", "writev", "sendmsg", "sendfile", "splice"};
 inline constexpr const char* kRecvWays[] = {"read",   "recv",  "readv",   "recvmsg", "peek",
