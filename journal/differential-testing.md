@@ -34,8 +34,9 @@ Most of the work on the driver went into giving each step one right answer.
 | A packet has not always arrived when its write returns | Waiting for `SIOCOUTQNSD`: 3 sequences in 50,000 differed and never again. In a later one that was caught, plain TCP was the late side | Waiting for the ACK |
 | A freeze cuts short `MSG_WAITALL`, `recvmmsg` and a blocking write that have part of their bytes | Several cases failed on the kernel once migrations were added, and a helper program exited on a short write. That looked like a hang in hand-back | No step inside such a call |
 
-After a close, a reset or a death the driver gives the two paths up to 2 s to agree. That such news comes at once
-is left to the cases.
+An end that is gone cannot wait for its last packet. So after a close, a reset or a death, and after a write to such an end,
+the driver polls both paths alike for up to 2 s, until they agree. Every answer on the way must be the mask from before or the
+final one. That such news comes at once is left to the cases.
 
 ## What each found
 
@@ -61,15 +62,15 @@ The guest's first version passed all but 6 of about 185 cases on rings.
 Generated sequences found what no one would write by hand, and none of the races. Those needed a case repeated
 hundreds of times on a busy machine.
 
-## Differences that were left
+## Differences that release 0.1.0 left
 
-Six have cases that must pass on the kernel and fail on rings, so the list in the docs cannot go stale.
+Six had cases that had to pass on the kernel and fail on rings, so that the list in the docs could not go stale.
 
 A series meant to be 100,000 sequences ran 93,217 at commit 4fcdcac, with a load average near 100 on 32 cores; a
 shard stops at its first difference. Eight differed. Five could not be repeated, and all five had a process die
 before its agent had caught up. In three of those the writer had left its slot and told the agent of the unread
 bytes, the reader died before the agent set its linger, and the writer saw a close where TCP gives a reset. The
-writer now waits for the agent, within a ration, at a round trip for each such socket in every fork. The driver lets
+writer now waits for the agent, within a ration, at a round trip for each such socket in every fork. The driver let
 the agents catch up before and after a death.
 
 The one that took most thought is a bad buffer in a thread that blocks `SIGSEGV`. The guest learns of bad memory
@@ -80,3 +81,13 @@ then break correct programs for the sake of ones that pass wild pointers. Neithe
 A second series of 100,000, in seven labs, had four differences; each ends its shard, so somewhat fewer were run. All came after a
 death on unread bytes, where the guest holds the error itself. A fork copied that error, so both holders reported it, and a
 `sendfile` of no bytes took it. The error now moves to shared memory at a fork. A third series, of 100,128, had none.
+
+## Removing the exceptions
+
+That third series proved less than it seemed to. The driver skipped a second urgent byte, urgent data to a peer that might reset,
+and passing a socket after a death or beside urgent data. It forgave one extra edge after a low-water mark or a death, and it
+waited for the agents before and after each death. All of that is gone, and the six cases are in the ordinary suite. The fixes are
+in [lost-bytes.md](lost-bytes.md) and [signals.md](signals.md).
+
+The steps concerned are rare, so that most of a sequence is spent on rings, and they seldom met. A second mix makes them twelve
+times as likely. It found an extra edge that 27,000 sequences of the first mix had not.

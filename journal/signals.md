@@ -26,8 +26,23 @@ work the same way.
 
 The same wrapper turns a fault in the copy routine into a result.
 
-## What it does not cover
+## Threads that block SIGSEGV
 
-A thread that has blocked SIGSEGV dies on a bad buffer, where the kernel would give EFAULT. Keeping SIGSEGV unblocked would
-change the masks that correct programs see, and probing each buffer costs a system call. It is listed in
-`docs/compatibility.md`, and a test records the difference.
+The kernel kills a thread that faults with the signal blocked, so release 0.1.0 died there on a bad buffer. Many servers' worker
+threads block every signal, so the cure had to cost them nothing.
+
+| Option | Verdict |
+|---|---|
+| Probe each buffer with a system call, and remember the good pages | Not built. `free` unmaps memory where the guest cannot see |
+| Unblock around each call | Exact. A 64 B write and read take 946 to 1,108 ns |
+| Keep it unblocked, and keep a pretended mask for good | Not built. `siglongjmp` and `setcontext` change the mask unseen, and a stale pretence would kill a program that handles its own faults |
+| **Keep it unblocked until something could tell** | 86 to 142 ns, against 87 to 119 ns with nothing blocked |
+
+The figures are from three runs with both ends in one thread, each the best of 15 rounds of 50,000, on a busy machine.
+
+The guest gives the mask back before `sigprocmask`, a new thread, a child, an exec or a handler, and unblocks again at its next
+call. The unseen jumps are caught by witnesses: it keeps the signals open only in a thread that also blocks SIGILL and SIGFPE, and
+believes its pretence only while those two are still blocked. A thread that blocks SIGSEGV alone, or is in a handler that does,
+gets the exact and slow way.
+
+What is left is a jump *to* a mask that blocks SIGSEGV. The guest does not see it, and a bad buffer then still kills.

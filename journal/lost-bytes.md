@@ -1,0 +1,69 @@
+# A reader that dies on unread ring bytes
+
+## The problem
+
+A process that dies with bytes in its kernel's receive queue sends a reset. With the bytes in a ring it sends a FIN,
+and the writer must not take that for a clean end. Release 0.1.0 left four holes, each known from a case or from
+generated sequences:
+
+1. `poll` showed a plain hang-up, and writes succeeded, until the agent noticed the death.
+2. A writer that left its slot, as at `fork`, waited 20 ms for the agent to set the reader's linger, and then trusted it.
+3. The agent said "done" even if it could not reach the reader's socket, because the reader was just then dying. This one
+   came from reading the code.
+4. The guest resets the connection by disconnecting it. The dead peer's last bytes could then not be handed back, and an
+   error that the guest held was lost with the socket's next holder.
+
+A fifth has the same root, bytes that the reader's kernel cannot see. With them missing, an urgent byte is at the head of
+the kernel's queue. The kernel takes it for one that the reader has reached, and drops it when a second one arrives.
+
+## Options
+
+Only the last was built. The others were weighed by argument.
+
+| Option | Verdict |
+|---|---|
+| Linger {1,0} for as long as a socket has a slot | Every exit without `close` becomes a reset, and loses what was unsent |
+| The leaving writer takes its last byte back and sends it over TCP | Needs no agent, and fixes the urgent byte too. But the two ends must agree on who has that byte, which puts a fence in every small read. The byte also raises an edge, and is missing from `FIONREAD` while in flight |
+| A robust futex in the channel, which the kernel marks at a death | The only news of a death that needs no system call. But the list is per thread and is glibc's, and its links would lie in memory that the peer can write |
+| Wait for the agent without limit, or reset after a limit | A paused agent would stall every `fork`, or cost healthy connections |
+| Let a child map the slot's page | It could then corrupt its parent's later connections |
+| **Wait a while, then remember the doubt** | Exact in the process that wrote. Errs towards a reset in a child |
+
+## What is done
+
+`src/guest/lost_bytes.cpp` has the one function that judges the bytes: safe, lost or unknown.
+
+- `poll` and `epoll` judge a FIN as soon as the kernel shows it. They hold locks that a reset may not be made under, so
+  they report the reset's mask, and leave a note that the next call acts on first.
+- A thread that writes behind unread bytes asks the kernel at most every 200 µs.
+- The leaving writer waits until the agent has taken its message, for at most a second in ten. It tells that from its own
+  session socket's queue, which the peer cannot forge. The 20 ms had been a ration against a peer that clears the flag.
+- If the bytes are still unguarded, the socket goes on looking at the slot that it left. A child cannot, and takes a FIN
+  for a loss. Before the socket goes to other code, the guest waits for an agent as a hand-back does.
+- The agent sets `SO_OOBINLINE` with the linger, which stops the kernel from dropping the urgent byte. `MSG_OOB` and
+  `FIONREAD` would then answer wrongly, so with urgent data pending they first have the bytes handed back.
+- A hand-back rebuilds a disconnected socket towards a made-up peer, and can leave an error behind the bytes.
+
+## Echoes
+
+A rebuild or a reset wakes the socket's epoll watches, so an edge-triggered program got one event too many. Taking that
+event out of the kernel's set would take other descriptors' edges with it. So the watch remembers the socket's state, and
+drops the next event if the state is the same. That is safe only if no true edge was waiting, and the kernel tells only
+whether the whole set has any. In a busy set, a watch for `EPOLLOUT` therefore still gets the extra event.
+
+## What went wrong
+
+- The first version took a closed socket for proof of a FIN. Within 3,000 sequences, four steps showed otherwise: a socket
+  that is shut both ways is reset by arriving data, with its peer alive, and `poll` went on showing an error that the
+  program had already taken.
+- The state first included the bytes sent, so that news of room could not be dropped. One write between the hand-back and the
+  wait then brought the echo back: twice in about 49,000 sequences of the endings mix. Now only a write that fills the socket does.
+- A case expected one edge from a reset while it spun on `epoll_wait`, and failed on plain TCP. The kernel wakes watchers
+  twice for a reset.
+- A socket remembers a FIN after it has closed, and then answers reads with 0 ahead of a pending `ECONNRESET`. A rebuild must
+  restore that mark for `MSG_OOB` to work, and must not when it is given the error. `TCP_INQ` shows the mark.
+
+## Left as it is
+
+The disconnect clears the socket's own address unless the program bound it, so `getsockname` then gives the wildcard.
+Shutting the socket down would keep the address, but only the guest would then know of the error.
