@@ -108,7 +108,17 @@ as well cost 10% at light load.
 
 At light load a quarter of the CPU is in waking a halted virtual core, inside the waker's system call. Always sleeping
 only just reaches half of TCP's CPU, so no policy of this kind can do much better. The next step would be to wake the
-reader on the writer's own core, which needs the scheduler's help.
+reader on the writer's own core, which needs the scheduler's help: it always prefers an idle core. Giving the host fewer cores
+shows what that is worth. At 3,200 requests a second on Near:
+
+| Cores given | TCP: cores used, p99 | Nearwire |
+|---|---|---|
+| 8 | 2.10, 0.86 ms | 1.18, 0.53 ms |
+| 4 | 1.64, 1.16 ms | 0.94, 0.57 ms |
+| 2 | 1.39, 3.36 ms | 0.90, 1.25 ms |
+
+A guest could pin itself to a common core while it sleeps. We did not build that: it would overrule the operator's affinity, and
+one service that computes would hold up every other that wakes there.
 
 ## What a sleeper sleeps on
 

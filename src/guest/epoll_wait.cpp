@@ -17,8 +17,6 @@
 namespace nearwire::guest {
 namespace {
 
-// While rings keep a loop busy or spinning, the kernel's events wait no longer than this.
-constexpr int64_t kKernelInterval = 20 * kMicrosecond;
 // A set with more channels than this stops looking at those that have been silent since its last sleep.
 constexpr uint32_t kMostPolled = 32;
 constexpr uint32_t kBellsAtOnce = 64;
@@ -132,7 +130,7 @@ class Wait {
   }
 
   [[nodiscard]] bool kernel_is_due() const {
-    return set_.kernel_is_due.load() || rough_now() - set_.kernel_asked_at >= kKernelInterval;
+    return set_.kernel_is_due.load() || is_time_to_ask_kernel(set_.kernel_asked_at);
   }
 
   // False if the program's array is bad.
