@@ -45,6 +45,7 @@ the real breach beside them. No limit was changed.
 | A wait of 53 s after a pause of 16 s | Not established. TCP's retry at about 26 s may have met an ordinary blackout, which doubles the timeout again; the record could not tell that from a lost wake-up. | The run asks the kernel about every connection that has waited 3 s. The longer wait is excused only while the kernel says that it is retransmitting. |
 | A wait of 12.9 s that began after a pause had ended | The kernel had 672 bytes unacknowledged and had made no retry yet. The likely cause is a 14.6 s pause taken for a round trip. | The kernel's first timeout counts too, on a connection that has met a pause, partition or loss. |
 | Errors 8 s after a crash | The partner was frozen all that time, in a migration that had asked for 20 ms. Other labs held the kernel's lock on links. | A migration is a pause if it measurably was one, not counting time spent waiting for agents. |
+| A wait of 6.2 s on plain TCP, after 10% loss | The kernel had packets in flight, and had not sent them again 5 s after its timeout. The likely cause is BBR's pacing: a socket paced to 400 B/s showed the same, with a timeout of 204 ms and a timer of 24 s. | The next retry is also read from the kernel's timer. |
 
 ## What it found in the product
 
@@ -149,4 +150,4 @@ The agents' descriptors, mappings and shared memory were back at their starting 
 
 Six runs on six machines of 8 cores; [the figures](../docs/reliability.md#the-soak) are in the docs. A trial of 15 s at the
 full load kept every rule with 8% of the CPU idle, so the load was left as it was. That was too short to show that agents
-can fall behind with arrivals, which spoiled four of the six runs and is not fixed. No run was repeated.
+can fall behind with arrivals, which spoiled four of the six runs. No run was repeated. [The cause](agent-under-load.md) was found later.

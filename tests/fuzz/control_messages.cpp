@@ -55,7 +55,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   static Fixture& fixture = *new Fixture;
   std::string line(reinterpret_cast<const char*>(data), size);
   if (!confine(line, fixture)) return 0;
-  const std::string answer = fixture.host->answer(line);
+  const std::string answer = fixture.host->answer(line, true);
   require(answer.find('\n') == answer.size() - 1, "an answer is one line");
   const json parsed = json::parse(answer);
   require(parsed.contains("result") != parsed.contains("error"), "an answer is a result or an error");

@@ -1,0 +1,106 @@
+# Why agents fell behind, and what they cost
+
+## The problem
+
+Four of six soaks stalled on 8-core machines with under 16% of the CPU idle. An agent answered late, the lab asked again,
+and the agent worked through the repeats too: 14,000 admissions for 4,026 departures. Errors came late, and VMs stayed
+registered on hosts that they had left. What started it was unknown.
+
+All figures here are from KVM guests with 8 AMD EPYC cores and Linux 7.3, which differ in speed by up to a factor of 2. A run
+is the soak's command with seed 16 and 60 s, unless it says otherwise. A hog is a busy loop in a session of its own.
+
+## The guesses, and the measurement
+
+The suspects were all costly work for each arrival: walks of `/proc`, entering namespaces, the kernel's lock on links, conntrack,
+and the state file on ext4. So each agent's threads were sampled 50 times a second, with their kernel stacks and `schedstat`.
+Without hogs no stall came in 60 s. With four, one of two machines stalled.
+
+| The main thread, on the machine that stalled | Share of samples |
+|---|---|
+| Running or ready to run | 85% |
+| Idle | 13% |
+| Waiting for the disk, the only suspect that showed | 0.3% |
+
+One agent had run for 2.2 s and waited 21.5 s for a core, in about 28 s. **The work was small, and the agent was not being run.**
+Three things multiplied.
+
+1. **Its niceness of -10 meant nothing.** With `sched_autogroup_enabled`, the kernel shares the CPU between sessions, and niceness
+   only divides a session's share. The agent weighed as much as each of 320 programs. By the scheduler's weights, its
+   own crash detection thread, at -20, then took nine tenths of that share whenever it ran.
+2. **One command was accepted for each pass of the loop**, and a pass gave a turn to every VM with work. A host gets about 8 commands
+   a second, so a pass of over 125 ms makes the queue grow.
+3. **A repeated arrival was a whole new one.** It saved the records, announced the VM again, and had all its sockets swept, on the thread
+   that was already starving the main one.
+
+## Options
+
+| Option | What became of it |
+|---|---|
+| The worker takes a session of its own, and sets that session's niceness | Chosen. It works however the agent was started |
+| `SCHED_FIFO` throughout | Not built. A VM that floods the agent would take half a core from everything else at that priority. A departure still uses it |
+| A second thread for commands | Not built. One thread is what puts departures in one order with pairing |
+| One VM's turn in each pass, and accept every caller that waits | Chosen. It costs an `epoll_wait` a turn. In the test, 30 callers beside 40 busy VMs wait for at most 4 turns |
+| Drop each command whose caller has gone | Only for reports. Under overload every caller would give up and nothing would be done, and a script that does not wait for its answer would lose a `remove` |
+| A repeat does no work | Chosen. Only this worker's own announcement counts, as its predecessor may have died before making one |
+
+They were made together, in commit 5f3ca9c, so the table does not say how much each gave.
+
+| Four hogs, the machine that stalled | Before | After |
+|---|---|---|
+| The main thread's wait for a core, for each second that it ran | 9.8 s | 0.5 s |
+| A pause's wait for agents: median, 99th percentile, worst | 37 ms, 951 ms, 7.3 s | 6 ms, 51 ms, 114 ms |
+| Migrations that finished, of 600 | 422 | 598 |
+| Admissions, for departures | 1,843 for 543 | 870 for 604 |
+| Worst crash to error | 4.45 s | 1.41 s |
+| Breaches | 4 late errors, 20 long waits, and failed steps | None |
+
+## Then the lab was the slow part
+
+With eight hogs (seed 6, 120 s) the agents kept up, and errors still came late.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A median pause of 302 ms beyond the blackout, of which 10 ms for agents | The hypervisor was starved as the agent had been | It takes precedence too: 66 ms |
+| A connection made 0.5 s after its peer's crash, with an error 4.5 s later | The lab ended the VM's process, and then waited 1.5 s to remove its link. The kernel went on answering | The link is cut first, and the crash dates from the cut |
+| A tenth of the pauses over 2.2 s, and a partner frozen for 5 s beside a host's crash | Taking a host apart queued 16 starved threads for the kernel's lock on links | Two threads, under `SCHED_FIFO`: a tenth over 0.75 s. The worst is still 5.9 s |
+
+The same run then kept every rule, with a worst error after 1.66 s.
+
+## A leak, and a wrong fix for it
+
+Three of the first four short runs ended with an idle program that mapped one sealed channel. The two that were examined were Go programs asleep in
+`epoll_pwait`. The first guess was a grant read after its channel's seal. That "fix" is in 5f3ca9c, but its test passed without it: the
+guest already refused such a grant. The cause was that an epoll set got the process's bell only with its first socket on rings, so a
+process whose only channel never carried a connection was not woken for the seal. The second test failed before its fix.
+
+## The agent's CPU time
+
+Each wake-up costs about 0.2 to 0.3 ms on a host whose VMs fill the caches, whatever it is for. So the number of wake-ups matters more than the code.
+
+| Found at Larkspur's peak | Change |
+|---|---|
+| 12% of the samples summed two VMs' memory, by walking every channel at each request for more | Channels are listed by pair of VMs |
+| Four heartbeats a second woke two processes | Two. A hung worker is replaced after 2.2 s, not 1.7 s |
+| A window of 20 s missed the firewall probes, which begin after 30 s. Spreading them out had shortened every interval, by a quarter on average | Only the first is early, and none looks its descriptor up in `/proc` |
+| 15% punched holes in pools that shrink and grow again | Left: holding blocks longer would cost memory |
+
+| `nearwire bench peak`, supervisor and worker together, by `schedstat`, one run each | Share of a core |
+|---|---|
+| Before, from 12 to 32 s, with `perf` attached | 0.9% |
+| After, the same seconds, without `perf` | 0.47% |
+| After, from 30 to 150 s, which includes the probes | 0.80% |
+| The same with two hosts in one fleet | 0.83 and 0.86% |
+
+The 1.5 to 1.9% measured earlier was not reproduced on this machine, so these rows do not show how much of that is gone.
+
+Under 60 migrations a minute between two such hosts, an agent takes 5 to 8% of one core. That is 400 to 650 offers a second at about 60 µs
+each, and a wake-up for most. The profile is flat: two conntrack lookups an offer, and a `statx` and a `sock_diag` for each end of a pair.
+Remembering that conntrack is empty would save about a tenth, but a stale answer could pair the wrong ends. It was left, and so the cost was not cut.
+
+## The search for holders
+
+Finding a VM's processes asked every process on the machine for its namespace: 28 ms with 2,000 of them in another namespace. One that has been
+in another VM for over a second is no longer asked, which gives 11 ms. What is left is listing `/proc`, which still grows with the machine.
+
+Asking only the ids given out since the last search was written, and dropped unmeasured. An id is given out before its process shows in
+`/proc`, so a search in between would miss that process in every later search too.
