@@ -59,10 +59,9 @@ void finish(File& file) {
   if (is_socket) {
     detach(static_cast<Socket&>(file), Cause::kClose);
     static_cast<Socket&>(file).end_doubt();
+    tell_relatives_of_close(static_cast<Socket&>(file));
     if (static_cast<Socket&>(file).residue.load() != nullptr) drop_residue(static_cast<Socket&>(file));
   }
-  if (is_socket && !static_cast<Socket&>(file).listening && may_be_shared(static_cast<Socket&>(file)))
-    report_closing();
   drop_watches(file, is_socket && may_be_shared(static_cast<Socket&>(file)));
   set_descriptor(file, -1);
 }

@@ -40,6 +40,7 @@ Atomic<uint32_t> epoch;  // offers carry this plus 1
 Atomic<bool> has_foreign_epoll_set;
 uint32_t children;
 uint32_t children_starting;
+uint32_t children_at_birth;
 uint32_t children_before_witness;
 Atomic<int64_t> next_hearing;
 uint64_t offers_made;
@@ -100,10 +101,22 @@ void hurry_if_busy(Socket::Offering& offering, size_t bytes) {
   if (std::bit_width(offering.tcp_bytes / kBytesPerPoint) > std::bit_width(before)) offering.retry_at = 0;
 }
 
+// Whether just one child has been made since the socket was this process's alone. A child counts twice.
+bool is_shared_by_one_fork(const Socket& socket) {
+  return !socket.offering.inherited && socket.offering.children + 2 == children && children_starting == 0;
+}
+
+// Changed registrations are looked into only for a socket that may be shared.
+void consult_parent(Socket& socket) {
+  if (is_shared_by_one_fork(socket) && children == children_at_birth &&
+      parent_has_released(children, sockets.index_of(socket)) && !an_epoll_set_has_changed_elsewhere()) {
+    socket.offering.children = children;
+  }
+}
+
 // If the last child is gone, a socket that no other could have got is this process's alone again.
 void consult_witness() {
   if (!has_witness() || children_starting != 0 || hear_witness() != Testimony::kGone) return;
-  // A child counts twice. Changed registrations are looked into only for a socket that may be shared.
   if (children != children_before_witness + 2 || an_epoll_set_has_changed_elsewhere()) return;
   for (Socket& socket : sockets) {
     Socket::Offering& offering = socket.offering;
@@ -124,6 +137,7 @@ void consult_witness_now_and_then() {
 
 void offer(Socket& socket) {
   if (!begin_session() || !offer_is_due(socket)) return;
+  consult_parent(socket);
   const bool child_has_it = child_holds_everything() && socket.offering.children <= children_before_witness;
   if (child_has_it || is_awaited_elsewhere(socket)) {
     back_off(socket);
@@ -246,7 +260,9 @@ void void_offers() {
 
 void child_is_starting(Child child) {
   consult_witness();
-  appoint_witness(child);
+  if (child == Child::kFork) share_releases();
+  // A server that only accepts and forks has made no offer, and pays nothing.
+  if (offers_made > 0) appoint_witness(child);
   children_before_witness = children;
   ++children;
   ++children_starting;
@@ -257,6 +273,7 @@ void child_has_started(bool in_child) {
   children_starting = in_child ? 0 : children_starting - 1;
   ++children;  // for the sockets made meanwhile
   void_offers();
+  if (in_child) children_at_birth = children;
   part_from_witness(in_child);
   consult_witness();
 }
@@ -271,6 +288,15 @@ void expect_new_holder(Socket& socket) {
   socket.offering.inherited = true;
   socket.offering.epoch = 0;
   socket.offering.not_before = rough_now() + kHandOver;
+}
+
+void tell_relatives_of_close(const Socket& socket) {
+  if (socket.listening || !may_be_shared(socket)) return;
+  report_closing();
+  if (is_shared_by_one_fork(socket) && children != children_at_birth &&
+      socket.offering.barrier == Reason::kNone && process_barrier() == Reason::kNone) {
+    release_to_child(children, sockets.index_of(socket));
+  }
 }
 
 bool may_be_shared(const Socket& socket) {

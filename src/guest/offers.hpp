@@ -38,6 +38,8 @@ void child_has_started(bool in_child);
 void begin_offering(Socket& socket, bool inherited);
 // The socket, which has no slot, is about to be passed on.
 void expect_new_holder(Socket& socket);
+// Before the process's last descriptor of it is closed.
+void tell_relatives_of_close(const Socket& socket);
 bool may_be_shared(const Socket& socket);
 // The socket leaves its slot, and takes no other.
 void bar_from_rings(Socket& socket, wire::Reason reason);

@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "guest/descriptors.hpp"
-#include "guest/mapping.hpp"
 #include "guest/signals.hpp"
 
 namespace nearwire::guest {
@@ -11,6 +10,18 @@ namespace {
 
 enum Word : char { kClosed = 'c', kSpread = 's' };
 
+// The latest few. One that is overwritten costs its child a search.
+struct Releases {
+  static constexpr uint32_t kCount = 509;
+
+  static uint64_t note(uint32_t child, uint32_t socket) { return uint64_t{child} << 32 | socket; }
+  Atomic<uint64_t>& place_of(uint64_t note) { return notes[note % kCount]; }
+
+  Atomic<uint64_t> notes[kCount];
+};
+
+Releases* own_releases;
+Releases* parents_releases;
 int from_child = -1;
 int for_child = -1;  // during a fork
 int to_parent = -1;
@@ -41,10 +52,23 @@ void lock_and_report_spread() {
   report_spread();
 }
 
+void share_releases() {
+  if (own_releases == nullptr)
+    own_releases = static_cast<Releases*>(map_memory(sizeof(Releases), MAP_SHARED | MAP_ANONYMOUS));
+}
+
+void release_to_child(uint32_t child, uint32_t socket) {
+  const uint64_t note = Releases::note(child, socket);
+  if (own_releases != nullptr) own_releases->place_of(note).store(note);
+}
+
+bool parent_has_released(uint32_t child, uint32_t socket) {
+  const uint64_t note = Releases::note(child, socket);
+  return parents_releases != nullptr && parents_releases->place_of(note).load() == note;
+}
+
 void appoint_witness(Child child) {
   stop_listening();
-  // A server that forks for each connection has no channel, and pays nothing.
-  if (live_mappings.empty()) return;
   vfork_is_clean = child == Child::kVfork;
   int ends[2];
   if (child == Child::kFork && sys(SYS_socketpair, AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) == 0) {
@@ -58,6 +82,8 @@ void appoint_witness(Child child) {
 void part_from_witness(bool in_child) {
   if (!in_child) return close_private(for_child);
   stop_listening();
+  if (parents_releases != nullptr) sys(SYS_munmap, parents_releases, sizeof(Releases));
+  parents_releases = std::exchange(own_releases, nullptr);
   to_parent = for_child;
   told_of_closing = false;
   for_child = -1;

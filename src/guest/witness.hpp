@@ -1,8 +1,10 @@
-// Tells a process that its last child holds its sockets no longer, so that they go back to rings without the
-// agent's search for holders, which takes milliseconds.
+// Parent and child tell each other when they hold a socket no longer, so that it can move to rings without
+// the agent's search for holders, which takes milliseconds.
 //
 // The child of a fork inherits one end of a socket pair, which closes when it exits or executes a program. It
 // writes to that first if its sockets may live on. The child of a vfork says the same in shared memory.
+//
+// A parent that closes a socket which only its last child has got says so in a page that its children share.
 #pragma once
 
 #include "guest/guest.hpp"
@@ -20,6 +22,12 @@ bool has_witness();
 void lock_and_report_spread();
 
 // The rest need process_lock.
+
+// Before each fork.
+void share_releases();
+// `child` is the parent's count of children just after that one, and `socket` an index.
+void release_to_child(uint32_t child, uint32_t socket);
+bool parent_has_released(uint32_t child, uint32_t socket);
 
 // Replaces the witness of an earlier child.
 void appoint_witness(Child child);

@@ -50,5 +50,39 @@ HEAVY_CASE(Heir, IsAnEarlierChild) {
   });
 }
 
+// The parent gives the connection to a child and closes it, having made another holder before or after.
+void expect_sibling_sees_bytes(int a, int b, bool sibling_is_older) {
+  const Pair gate = unix_pair();
+  const auto start_sibling = [&] {
+    return in_child([&] {
+      EXPECT_TAKES(gate.b, "x");
+      EXPECT_EQ(take(b, 100), "hello");
+    });
+  };
+  const Pair closed = unix_pair();
+  pid_t sibling = sibling_is_older ? start_sibling() : 0;
+  const pid_t child = in_child([&] {
+    EXPECT_TAKES(closed.b, "x");
+    keep_busy(a, b);
+    put_at_once(a, "hello");
+    put_at_once(gate.a, "x");
+    EXPECT_TAKES(closed.b, "x");
+  });
+  if (!sibling_is_older) sibling = start_sibling();
+  EXPECT_GIVES(close(a) + close(b), 0);
+  put_at_once(closed.a, "x");
+  EXPECT_EQ(exit_status(sibling), 0);
+  put_at_once(closed.a, "x");
+  EXPECT_EQ(exit_status(child), 0);
+}
+
+HEAVY_CASE(Heir, HasAnOlderSibling) {
+  expect_sibling_sees_bytes(a, b, true);
+}
+
+HEAVY_CASE(Heir, HasAYoungerSibling) {
+  expect_sibling_sees_bytes(a, b, false);
+}
+
 }  // namespace
 }  // namespace nearwire::differential
