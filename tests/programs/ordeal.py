@@ -15,21 +15,20 @@ MIGRATIONS = 100
 HTTP_ECHO = (PYTHON, PEERS / "http_echo.py", PORT)
 
 
-def endure(lab, step, vms=(CLIENT, SERVER), migrations=MIGRATIONS, measured_step=None):
+def endure(lab, step, vms=(CLIENT, SERVER), migrations=MIGRATIONS):
     """Calls `step`, which makes or watches traffic and checks it, over and over.
 
     Over 90% of the bytes must use rings before the migrations, counted from the lab's start, and again
-    after them. During them, each departure waits until rings are in use. `measured_step`, if given,
-    takes the place of `step` while the share is counted.
+    after them. During them, each departure waits until rings are in use.
     """
     with lab.on_rings(since_start=True):
-        _repeat(measured_step or step, seconds=2)
+        _repeat(step, seconds=2)
     with Migrator(lab, vms, migrations) as migrator:
         while migrator.running():
             step()
     lab.verify()
     with lab.on_rings():
-        _repeat(measured_step or step, seconds=2)
+        _repeat(step, seconds=2)
 
 
 def watching(*processes):

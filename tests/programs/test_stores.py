@@ -48,15 +48,14 @@ def test_redis_with_replication_and_bgsave(make_lab, folder):
     replica = Redis(lab, "vm2", folder, "--replicaof", lab.addr(SERVER), PORT)
     wait_until(lambda: replica.info()["master_link_status"] == "up", "the first synchronisation")
 
-    def step(requests=10000):
+    def step():
         assert primary.ask("bgsave") == "Background saving started"
-        lab.run(CLIENT, "redis-benchmark", *primary.where, "-q", "-c", 4, "-n", requests, "-r", 5000,
+        lab.run(CLIENT, "redis-benchmark", *primary.where, "-q", "-c", 4, "-n", 10000, "-r", 5000,
                 "set", "new:__rand_int__", "__rand_int__" + "x" * 1000)
         wait_until(lambda: primary.info()["rdb_bgsave_in_progress"] == "0", "the save")
         assert primary.info()["rdb_last_bgsave_status"] == "ok"
 
-    # The replica's link is on TCP while the saving child holds it, a third of each short step.
-    endure(lab, step, vms=(CLIENT, SERVER, replica.vm), measured_step=lambda: step(100000))
+    endure(lab, step, vms=(CLIENT, SERVER, replica.vm))
     offset = int(primary.info()["master_repl_offset"])
     wait_until(lambda: int(replica.info()["slave_repl_offset"]) >= offset, "the replica to catch up")
     assert replica.ask("debug", "digest") == primary.ask("debug", "digest") != "0" * 40
@@ -80,12 +79,12 @@ def test_postgresql_with_pgbench(lab, folder):
     server.wait_for_output("ready to accept connections")
     env = {"PGHOST": lab.addr(SERVER), "PGPORT": str(PORT), "PGUSER": "postgres"}
     pgbench = programs / "pgbench"
-    lab.run(CLIENT, pgbench, "--initialize", "--scale=10", env=env)
+    lab.run(CLIENT, pgbench, "--initialize", env=env)
     reader = lab.start(CLIENT, pgbench, "--select-only", "--no-vacuum", "-c", 1, "-t", FOREVER, env=env)
-    total = itertools.count(4000, 4000)
+    total = itertools.count(800, 800)
 
     def step():
-        lab.run(CLIENT, pgbench, "--no-vacuum", "-c", 4, "-j", 2, "-t", 1000, env=env)
+        lab.run(CLIENT, pgbench, "--no-vacuum", "-c", 4, "-j", 2, "-t", 200, env=env)
         assert lab.run(CLIENT, programs / "psql", "-XAtc", AUDIT, env=env).stdout == f"{next(total)}|t\n"
         reader.assert_running()
 

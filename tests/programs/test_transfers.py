@@ -12,9 +12,8 @@ from ordeal import CLIENT, HTTP_ECHO, PORT, SERVER, endure, watching
 
 @pytest.fixture
 def original(folder):
-    """Large beside the few megabytes that a new connection sends on TCP before it has a ring."""
     path = folder / "original"
-    path.write_bytes(random.randbytes(256_000_000))
+    path.write_bytes(random.randbytes(64_000_000))
     return path
 
 

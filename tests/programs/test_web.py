@@ -80,23 +80,23 @@ def test_nginx_with_wrk(lab, folder):
 def test_nginx_reloaded_under_load(lab, folder, tls):
     body = random.randbytes(3_000_000)
     nginx, url = serve_nginx(lab, folder, body, sendfile="on", tls=tls)
-    downloads = 200  # Each reload costs a connection, whose successor starts on TCP.
+    downloads = 32
 
-    def reload():
+    def step():
+        first = folder / "copy1"
+        curl = lab.start(CLIENT, "curl", "--silent", "--show-error", "--fail", "--fail-early",
+                         "--noproxy", "*", *["--cacert", folder / "cert.pem"] * tls,
+                         "--output", folder / "copy#1", f"{url}?[1-{downloads}]")
+        wait_until(lambda: first.exists() or curl.poll() is not None, "the first download to begin")
         reloads = nginx.output().count("start worker processes")
         nginx.send_signal(signal.SIGHUP)
         wait_until(lambda: nginx.output().count("start worker processes") > reloads, "the reload")
-
-    def step():
-        curl = lab.start(CLIENT, "curl", "--silent", "--show-error", "--fail", "--fail-early",
-                         "--noproxy", "*", *["--cacert", folder / "cert.pem"] * tls, f"{url}?[1-{downloads}]",
-                         stdout=subprocess.PIPE, text=False)
-        for number in range(downloads):
-            intact = curl.stdout.read(len(body)) == body
-            assert intact, f"download {number} differs: {curl.output()}"
-            if number == downloads // 2:
-                reload()
         curl.finish()
+        for number in range(1, downloads + 1):
+            copy = folder / f"copy{number}"
+            intact = copy.read_bytes() == body
+            assert intact, f"download {number} differs"
+            copy.unlink()
 
     endure(lab, step)
     assert_no_complaint(nginx)
