@@ -20,6 +20,26 @@ Sign sign;
 // With less work than this between reads, a thread runs dry so often that any lull is worth a yield.
 constexpr int64_t kLightWork = 8 * guest::kMicrosecond;
 
+// Go's threads take turns at the same work, so they keep one record of how their yields have gone. Each alone
+// would need many time slices to learn of a CPU hog.
+struct {
+  guest::Atomic<int64_t> stolen, ban, no_yield_until;
+} yields;
+
+template <typename Action>
+void with_shared_record(Action action) {
+  guest::WaitHistory& own = this_state().thread->waits;
+  const int64_t stolen = own.stolen = yields.stolen.load();
+  const int64_t until = own.no_yield_until = yields.no_yield_until.load();
+  own.ban = yields.ban.load();
+  own.working_since = guest::rough_now();  // it may have been parked since its last wait
+  action();
+  if ((own.stolen == stolen && own.no_yield_until == until) || yields.no_yield_until.load() != until) return;
+  yields.stolen.store_release(own.stolen);
+  yields.ban.store_release(own.ban);
+  yields.no_yield_until.store_release(own.no_yield_until);
+}
+
 bool is_empty_poll(const guest::Call& call, long result) {
   return result == 0 && call.number == SYS_epoll_pwait && static_cast<int>(call.arg[3]) == 0 &&
          !guest::live_mappings.empty();
@@ -54,7 +74,7 @@ void follow_reads(const guest::Call& call, long result) {
   if (thread.unserved > 1) --thread.unserved;
   if (may_be_last && !rings_have_news()) {
     if (thread.unserved == 1) thread.unserved = 0;
-    guest::give_way();
+    with_shared_record(guest::give_way);
   }
   thread.empty_read_at = guest::rough_now();
 }
@@ -66,8 +86,10 @@ void follow_netpoller(int release) {
 }
 
 long dispatch_and_give_way(const guest::Call& call) {
-  const long result = guest::dispatch(call);
-  if (sign == Sign::kEmptyPoll && is_empty_poll(call, result)) guest::give_way();
+  long result = 0;
+  const auto dispatch = [&] { result = guest::dispatch(call); };
+  sign != Sign::kNone&& call.number == SYS_epoll_pwait ? with_shared_record(dispatch) : dispatch();
+  if (sign == Sign::kEmptyPoll && is_empty_poll(call, result)) with_shared_record(guest::give_way);
   if (sign == Sign::kEmptyRead) follow_reads(call, result);
   return result;
 }
