@@ -38,6 +38,14 @@ inline uint64_t run_starts(uint64_t free, uint32_t chunks) {
   return free;
 }
 
+// Where a record of so many chunks may start. One of over a page does not start a page if it has the choice:
+// its bytes would be 8 further in than a page-aligned buffer's, which halves the speed of `rep movsb` on AMD.
+inline uint64_t good_starts(uint32_t chunks) {
+  constexpr uint32_t kChunksPerPage = 4096 / kChunkBytes;
+  constexpr uint64_t kPageStarts = ~uint64_t{0} / ((1U << kChunksPerPage) - 1);
+  return chunks > kChunksPerPage && chunks < kChunksPerBlock ? ~kPageStarts : ~uint64_t{0};
+}
+
 // Returns an empty extent if the first `blocks` have no room. Gives up on a word that keeps changing, so that
 // the other side cannot keep it here.
 inline Extent take_chunks(Channel& channel, uint32_t chunks, uint32_t blocks = kBlocks) {
@@ -46,7 +54,7 @@ inline Extent take_chunks(Channel& channel, uint32_t chunks, uint32_t blocks = k
   for (uint32_t block = 0; block < limit && block < blocks; ++block) {
     uint64_t free = channel.free_chunks[block].load();
     for (int tries = 0; tries < kTries; ++tries) {
-      const uint64_t starts = run_starts(free, chunks);
+      const uint64_t starts = run_starts(free, chunks) & good_starts(chunks);
       if (starts == 0) break;
       const Extent extent{block * kChunksPerBlock + __builtin_ctzll(starts), chunks};
       if (!channel.free_chunks[block].compare_exchange(free, free & ~extent.bits())) continue;
