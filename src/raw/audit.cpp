@@ -1,6 +1,7 @@
 #include "raw/audit.hpp"
 
 #include <link.h>
+#include <sys/single_threaded.h>
 
 #include <algorithm>
 #include <atomic>
@@ -83,7 +84,9 @@ int visit(dl_phdr_info* object, size_t /*size*/, void* context) {
 }  // namespace
 
 void audit_program() {
-  const long process = sys(SYS_getpid);
+  // A lone thread cannot fork during its own audit, so any id will do for it.
+  const bool is_alone = __libc_single_threaded != 0 && auditors == 0 && auditors_process != 0;
+  const long process = is_alone ? auditors_process.load() : sys(SYS_getpid);
   if (auditors > 0 && auditors_process != process) {
     if (audited.under_way || audited.raw_calls) guest::keep_process_on_tcp(wire::Reason::kRawSystemCalls);
     return;
