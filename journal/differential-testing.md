@@ -90,4 +90,6 @@ waited for the agents before and after each death. All of that is gone, and the 
 in [lost-bytes.md](lost-bytes.md) and [signals.md](signals.md).
 
 The steps concerned are rare, so that most of a sequence is spent on rings, and they seldom met. A second mix makes them twelve
-times as likely. It found an extra edge that 27,000 sequences of the first mix had not.
+times as likely. It found two faults that 27,000 sequences of the first mix had not. One was an extra edge. The other was a
+`MSG_WAITALL` that ran past an urgent mark: the guest took an unsealed ring for proof that its peer had sent no urgent data, but an
+offer made before that data can be paired after it.

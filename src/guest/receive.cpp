@@ -192,12 +192,8 @@ class Reception {
     return true;
   }
 
-  // A read stops there. A peer leaves its slot before it sends urgent data.
-  [[nodiscard]] bool is_at_urgent_mark() const {
-    const bool peer_is_on_rings =
-        slot_ != nullptr && !channel::Tail{socket_.incoming(*slot_).tail.load()}.sealed();
-    return !peer_is_on_rings && queued_bytes(descriptor(), SIOCATMARK) != 0;
-  }
+  // A read stops there. The urgent data may be older than the slot.
+  [[nodiscard]] bool is_at_urgent_mark() const { return queued_bytes(descriptor(), SIOCATMARK) != 0; }
 
   // MSG_WAITALL in the kernel would keep the ring closed, and end with the reader behind its writer again.
   long take_queued(size_t queued) {

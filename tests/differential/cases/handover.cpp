@@ -30,6 +30,24 @@ int receive_descriptor(int unix_socket) {
   return descriptor;
 }
 
+// The new holder knows nothing of the urgent data, and takes the connection back to rings.
+HEAVY_CASE(Passing, LeavesAnUrgentMarkThatStopsAReadOnRings) {
+  EXPECT_GIVES(send(a, "abc", 3, MSG_OOB), 3);
+  EXPECT_GIVES(write(a, "de", 2), 2);
+  const Pair path = unix_pair();
+  send_descriptor(path.a, a);
+  close(a);
+  const int copy = receive_descriptor(path.b);
+  EXPECT_TRUE(eventually([&] {
+    const RingWatch watch;
+    put_at_once(b, "x");
+    must(read(copy, scratch, 1), "read");
+    return static_cast<bool>(watch.carried(1));
+  }));
+  EXPECT_EQ(take(b, 100, MSG_WAITALL | MSG_DONTWAIT), "ab");
+  EXPECT_EQ(take(b, 100), "de");
+}
+
 CASE(Passing, ToAnotherProcessAndBackToRings) {
   put(a, "hello world");
   const Pair path = unix_pair();
