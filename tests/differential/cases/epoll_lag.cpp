@@ -80,9 +80,16 @@ CASE(EpollLag, AnotherFileMayTakeARemovedSocketsData) {
   epoll_event same{EPOLLIN, {.u64 = uint64_t{0xfeed} << 32 | b}};
   const int counter = must(eventfd(0, 0), "eventfd");
   EXPECT_GIVES(epoll_ctl(epoll, EPOLL_CTL_ADD, counter, &same), 0);
-  EXPECT_GIVES(close(a), 0);
-  EXPECT_GIVES(events(epoll), 0);
   must(eventfd_write(counter, 1), "eventfd_write");
+  EXPECT_GIVES(events(epoll), EPOLLIN);
+  EXPECT_GIVES(close(a), 0);
+  EXPECT_GIVES(events(epoll), EPOLLIN);
+}
+
+CASE(EpollLag, AChildMayAddARemovedSocketAgain) {
+  const int epoll = having_removed(b);
+  EXPECT_GIVES(exit_status(in_child([&] { EXPECT_EQ(control(epoll, EPOLL_CTL_ADD, b, EPOLLIN), 0); })), 0);
+  EXPECT_GIVES(close(a), 0);
   EXPECT_GIVES(events(epoll), EPOLLIN);
 }
 
