@@ -23,8 +23,9 @@ endforeach()
 add_custom_target(manual_pages ALL DEPENDS ${pages})
 
 set(changelog ${CMAKE_CURRENT_BINARY_DIR}/changelog.gz)
-add_custom_command(OUTPUT ${changelog} COMMAND gzip -9nc ${CMAKE_CURRENT_SOURCE_DIR}/changelog > ${changelog}
-                   DEPENDS changelog)
+string(TIMESTAMP BUILD_DATE "%a, %d %b %Y 00:00:00 +0000" UTC)
+configure_file(changelog.in changelog @ONLY)
+add_custom_command(OUTPUT ${changelog} COMMAND gzip -9nfk changelog DEPENDS ${CMAKE_CURRENT_BINARY_DIR}/changelog)
 add_custom_target(debian_changelog ALL DEPENDS ${changelog})
 install(FILES copyright ${changelog} ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/nearwire)
 foreach(library libasio-dev libcli11-dev nlohmann-json3-dev)
