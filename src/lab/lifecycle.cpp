@@ -172,6 +172,11 @@ Crash crash(const Lab& lab, Host host) {
     for (const Vm vm : done.vms) Cgroup(lab.anchor_cgroup(vm)).begin_kill();
   }
   Cgroup(lab.cgroup(host.name())).kill();
+  // Parting holds a VM's lock while it waits for the VM's threads, which are now frozen.
+  for (const Vm vm : done.vms) {
+    const VmRecord record = lab.record(vm);
+    if (record.moving() && record.host == host.number) Cgroup(lab.cgroup(vm.name())).begin_kill();
+  }
   for (const Vm vm : done.vms) {
     const Lock lock = lab.lock(vm);
     // One whose link has moved on is not behind the uplink, and its kernel would go on answering.

@@ -1,5 +1,6 @@
 """The faults that the lab makes are real, and a migration survives those that hit it."""
 
+import fcntl
 import json
 import os
 import signal
@@ -150,6 +151,17 @@ def test_a_crash_does_not_wait_for_a_migration(lab, victim):
     lab.cli("lab", "crash", victim)
     assert server.wait(30) == -signal.SIGKILL
     assert move.wait(30) == 1 and "vm0 has crashed" in move.output()
+
+
+def test_a_hosts_crash_kills_a_vm_whose_memory_is_being_parted(lab):
+    """Parting holds the VM's lock and waits for the VM's threads, which the crash has frozen."""
+    server = serve_echo(lab, "vm0")
+    move = start_blackout(lab, 600_000)
+    with open(f"/run/nearwire/labs/{lab.name}/records/vm0.lock") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        crash = in_background(lab, "lab", "crash", "host0")
+        assert server.wait(10) == -signal.SIGKILL
+    assert crash.wait(30) == 0 and move.wait(30) == 1
 
 
 def test_a_vm_stays_if_its_target_crashes(lab):
