@@ -97,6 +97,14 @@ bool load_interpreter(const ElfFile& program, Image& image) {
   return load_image(ElfFile(file.descriptor()), image);
 }
 
+// The kernel made the stack to suit the loader.
+bool suit_stack_to(const ElfFile& program, const void* top) {
+  const Elf64_Phdr* wanted = program.segment(PT_GNU_STACK);
+  return wanted == nullptr || (wanted->p_flags & PF_X) == 0 ||
+         sys(SYS_mprotect, page_down(reinterpret_cast<uintptr_t>(top)), kPage,
+             PROT_READ | PROT_WRITE | PROT_EXEC | PROT_GROWSDOWN) == 0;
+}
+
 struct Loaded {
   uintptr_t entry = 0;  // 0 if it failed
   bool redirected = false;
@@ -114,6 +122,7 @@ Loaded load(const char* path, const char* executed, FirstStack& stack) {
   if (is_go) follow_netpoller(program.go_release());
   if (!start_threads(is_go) || !load_image(program, image)) return {};
   if (dynamic && !load_interpreter(program, interpreter)) return {};
+  if (!suit_stack_to(program, stack.arguments())) return {};
 
   start_disguise(file.descriptor(), reinterpret_cast<const char*>(stack.auxiliary(AT_EXECFN)));
   stack.auxiliary(AT_EXECFN) = reinterpret_cast<uint64_t>(executed);

@@ -74,8 +74,6 @@ bool changes_with_exec(std::string_view path) {
 
 bool wants_loader(const char* path, const ElfFile& program, bool all_programs) {
   if (!program.valid()) return false;
-  const Elf64_Phdr* stack = program.segment(PT_GNU_STACK);
-  if (stack != nullptr && (stack->p_flags & PF_X) != 0) return false;
   // A static file without sections has been packed, and unpacks code that the loader would never see.
   if (program.segment(PT_INTERP) == nullptr)
     return program.header().e_shnum != 0 && !std::string_view(path).ends_with(kLoaderName);

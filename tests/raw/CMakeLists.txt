@@ -16,6 +16,7 @@ endfunction()
 
 raw_program(talker_glibc talker.c -static)
 raw_program(talker_pie talker.c -static-pie)
+raw_program(talker_execstack talker.c "-static;-zexecstack")
 raw_program(talker_dynamic talker.c -pie)
 raw_program(talker_inline talker.c -pie INLINE_READ)
 raw_program(talker_cramped talker.c -static CRAMPED_READ)

@@ -4,6 +4,7 @@ import json
 import shutil
 import subprocess
 import tempfile
+from pathlib import Path
 
 import pytest
 from harness import TEST_BIN
@@ -27,6 +28,14 @@ def test_static_and_musl_programs_use_rings_without_root(lab, folder, kind):
     lab.serve("vm0", PORT, program, "serve", PORT, user="nobody")
     with lab.on_rings(at_least=36_000_000):
         assert lab.run("vm1", program, *ask(lab), user="nobody").stdout == "verified\n"
+
+
+def test_a_program_gets_the_executable_stack_that_it_asks_for(lab):
+    server = lab.serve("vm0", PORT, talker("execstack"), "serve", PORT)
+    with lab.on_rings(at_least=36_000_000):
+        lab.run("vm1", talker("execstack"), *ask(lab))
+    mappings = [line.split() for line in Path(f"/proc/{server.pid}/maps").read_text().splitlines()]
+    assert [mapping[1] for mapping in mappings if mapping[-1] == "[stack]"] == ["rwxp"]
 
 
 def test_a_program_in_dev_shm_uses_rings(lab):
