@@ -91,6 +91,14 @@ half. The total on rings includes bytes outside the slices that were due, so tha
 | Seven seeds, budgets of 1 to 64 MiB | 37 to 68% | 74 to 97% | 97 to 100%; the worst single end 66% | Held |
 | Three seeds, with a guest changed never to leave TCP after its first MiB there | 10 to 27% | 30 to 44% | 3 to 20% | Broken 8 to 14 times each |
 
+The 5% by bytes alone would have failed one of those three runs.
+
+The bulk rule's first runs at 64 hosts, with rests of seconds between bursts, broke it for single ends (13 of 6,428 connections in
+one). The first guess, a pool that shrinks during the rest, was wrong. In two small runs with such rests, all seven ends that had
+under 80% of 0.5 MiB or more on rings were blocking readers. After 0.5 s such a reader disarms its ring and sleeps in the kernel, so
+the next burst starts on TCP. That was left as it is, since the writer would have to wait for the reader to wake. The rule excuses
+512 KiB after each such wait, for that style alone. The three runs with the changed guest still break it.
+
 ## Requests that never end
 
 Three soaks ended with a Larkspur request 30 to 219 s old, which was only reported. An age alone cannot be judged: a request crosses
