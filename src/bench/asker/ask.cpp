@@ -16,7 +16,8 @@ namespace {
 
 using larkspur::now;
 
-// Enough for a connection to have shown traffic and been paired before the clock starts, however many there are.
+// Enough for a connection to have shown traffic and been paired before the clock starts, however many there
+// are.
 constexpr uint64_t kExchangesBeforeTiming = 20;
 
 // One thread's connections, in a closed loop. Each request goes to an idle connection chosen evenly.

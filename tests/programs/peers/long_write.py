@@ -1,4 +1,4 @@
-"""long_write.py receive|write|writev|sendfile ADDRESS PORT FILE: moves the file in a connection's first call."""
+"""long_write.py receive|write|writev|sendfile ADDRESS PORT FILE: sends the file in one call."""
 
 import hashlib
 import os
