@@ -74,6 +74,8 @@ struct alignas(64) EpollSet : File {
   WatchIndex* index;
   SetSharing* sharing;   // null until another process may hold it
   uint64_t own_changes;  // those of `sharing` that the watches know of
+  bool is_parents;       // it came by fork
+  int64_t spawned_at;    // when a child whose id is unknown was last given it
   uint32_t joined_as;    // this process's id, once it is among the waiters of `sharing`
 
   // These change under process_lock.

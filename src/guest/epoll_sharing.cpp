@@ -22,15 +22,51 @@ namespace {
 // For a set that could get no memory of its own. It always looks changed.
 SetSharing unshared_stand_in;
 
+// Among the waiters, with a process's id: some child of that process.
+constexpr uint32_t kChildOf = 1U << 31;
+// For that child to come into being.
+constexpr int64_t kSpawnTime = 20 * kMillisecond;
+
+uint32_t own_id() {
+  return static_cast<uint32_t>(sys(SYS_getpid));
+}
+
+bool may_still_wait(const EpollSet& set, uint32_t waiter) {
+  if (waiter != (own_id() | kChildOf)) return is_alive(waiter & ~kChildOf);
+  return rough_now() < set.spawned_at + kSpawnTime || has_children();
+}
+
+// If the list is full of the living, every holder already sees another in it.
+void add_waiter(EpollSet& set, uint32_t added) {
+  for (const Atomic<uint32_t>& entry : set.sharing->waiters) {
+    if (entry.load() == added) return;
+  }
+  for (Atomic<uint32_t>& entry : set.sharing->waiters) {
+    uint32_t waiter = entry.load();
+    if ((waiter == 0 || !may_still_wait(set, waiter)) && entry.compare_exchange(waiter, added)) return;
+  }
+}
+
 bool has_other_waiter(const EpollSet& set) {
   if (set.sharing == nullptr) return false;
   for (Atomic<uint32_t>& entry : set.sharing->waiters) {
     uint32_t waiter = entry.load();
     if (waiter == 0 || waiter == set.joined_as) continue;
-    if (is_alive(waiter)) return true;
+    if (may_still_wait(set, waiter)) return true;
     entry.compare_exchange(waiter, 0);
   }
   return false;
+}
+
+void give_bytes_to_kernel(File& file) {
+  if (file.kind == File::Kind::kEpoll) {
+    return for_each_watch_in(static_cast<EpollSet&>(file), [](Watch& watch) {
+      if (!watch.removed) give_bytes_to_kernel(*watch.target);
+    });
+  }
+  if (file.descriptor < 0) return;
+  detach(static_cast<Socket&>(file));
+  hand_back(static_cast<Socket&>(file), file.descriptor);
 }
 
 // Each registration that the kernel lists is added to its socket's balance, and each watch is taken away.
@@ -143,14 +179,9 @@ constinit Doubts doubts;
 
 }  // namespace
 
-// If the list is full of the living, every holder already sees another in it.
 void join_waiters(EpollSet& set) {
-  set.joined_as = static_cast<uint32_t>(sys(SYS_getpid));
-  for (Atomic<uint32_t>& entry : set.sharing->waiters) {
-    uint32_t waiter = entry.load();
-    if (waiter == set.joined_as) return;
-    if ((waiter == 0 || !is_alive(waiter)) && entry.compare_exchange(waiter, set.joined_as)) return;
-  }
+  set.joined_as = own_id();
+  add_waiter(set, set.joined_as);
 }
 
 // Another holder has no watch for the change, so the kernel must have the bytes.
@@ -158,9 +189,7 @@ void prepare_shared_change(EpollSet& set, Socket& socket) {
   const bool has_shared_residue = socket.residue.load() != nullptr && may_be_shared(socket);
   if (!has_shared_residue && !has_other_waiter(set)) return;
   const Locked locked(process_lock);
-  if (socket.descriptor < 0) return;
-  detach(socket);
-  hand_back(socket, socket.descriptor);
+  give_bytes_to_kernel(socket);
 }
 
 void expect_unseen_changes(EpollSet& set) {
@@ -186,8 +215,50 @@ void share_epoll_set(EpollSet& set) {
   }
 }
 
+void lend_to_program(EpollSet& set, bool by_spawn) {
+  if (in_vfork_child(front::this_thread())) {
+    if (set.sharing != nullptr) add_waiter(set, own_id());
+    return expect_unseen_changes(set);
+  }
+  share_epoll_set(set);
+  expect_unseen_changes(set);
+  {
+    const Locked locked(set.lock);
+    if (by_spawn) set.spawned_at = rough_now();
+    by_spawn ? add_waiter(set, own_id() | kChildOf) : join_waiters(set);
+  }
+  give_bytes_to_kernel(set);
+}
+
+void serve_other_waiters() {
+  for (EpollSet& set : epoll_sets) {
+    if (has_other_waiter(set)) give_bytes_to_kernel(set);
+  }
+}
+
+void before_child_closes(Socket& socket) {
+  if (socket.watches == nullptr || !may_be_shared(socket)) return;
+  bool may_be_lent = false;
+  {
+    const Locked watched(socket.watches_lock);
+    for (const Watch* watch = socket.watches; watch != nullptr; watch = watch->next_of_target) {
+      EpollSet& set = *watch->set;
+      const Locked locked(set.lock);
+      if (!set.is_parents || set.sharing == nullptr || sys(SYS_fcntl, set.descriptor, F_GETFD) != 0) continue;
+      may_be_lent = true;
+      if (set.joined_as == 0) join_waiters(set);
+    }
+  }
+  if (may_be_lent) give_bytes_to_kernel(socket);
+}
+
 void stop_sharing(EpollSet& set) {
   const Locked locked(set.lock);
+  for (size_t index = 0; set.joined_as != 0 && index < std::size(set.sharing->waiters); ++index) {
+    uint32_t own = set.joined_as;
+    set.sharing->waiters[index].compare_exchange(own, 0);
+  }
+  set.is_parents = false;
   if (set.sharing != nullptr && set.sharing != &unshared_stand_in)
     sys(SYS_munmap, set.sharing, sizeof(SetSharing));
   set.sharing = nullptr;

@@ -11,7 +11,7 @@ namespace nearwire::guest {
 // In memory that the holders share over fork.
 struct SetSharing {
   Atomic<uint64_t> changes;     // by any holder
-  Atomic<uint32_t> waiters[4];  // the ids of processes that have waited on the set since it was shared
+  Atomic<uint32_t> waiters[4];  // the ids of processes that may wait on the set
 };
 
 // With the set's lock.
@@ -38,6 +38,13 @@ void expect_unseen_changes(EpollSet& set);
 
 // Leaves the kernel's set as the program believes it to be.
 void share_epoll_set(EpollSet& set);
+// The set is about to reach a program that may wait on it unseen: this process's next, or with `by_spawn` a
+// child's. It works in the child of a vfork, whose parent then calls `serve_other_waiters`.
+void lend_to_program(EpollSet& set, bool by_spawn);
+// Takes the sockets of every set that another process may wait on off their rings.
+void serve_other_waiters();
+// A child often closes the sockets of a set that it goes on to take through exec.
+void before_child_closes(Socket& socket);
 void stop_sharing(EpollSet& set);
 // Whether another process waits on one of the socket's sets, and would not hear of ring bytes.
 bool is_awaited_elsewhere(File& file);

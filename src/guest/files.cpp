@@ -57,6 +57,7 @@ void drop_residue(Socket& socket) {
 void finish(File& file) {
   const bool is_socket = file.kind == Kind::kSocket;
   if (is_socket) {
+    before_child_closes(static_cast<Socket&>(file));
     detach(static_cast<Socket&>(file), Cause::kClose);
     static_cast<Socket&>(file).end_doubt();
     tell_relatives_of_close(static_cast<Socket&>(file));

@@ -3,6 +3,7 @@
 
 #include <linux/magic.h>
 #include <sys/statfs.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <charconv>
@@ -19,6 +20,12 @@ inline bool is_alive(uint32_t process) {
   const bool alive = poll_now(static_cast<int>(handle), POLLIN) == 0;
   sys(SYS_close, handle);
   return alive;
+}
+
+// Living or not yet reaped.
+inline bool has_children() {
+  siginfo_t ended{};
+  return sys(SYS_waitid, P_ALL, 0, &ended, WEXITED | WNOHANG | WNOWAIT, nullptr) != -ECHILD;
 }
 
 // A short path under /proc, with a number in it.

@@ -73,13 +73,11 @@ bool reaches_spawned_child(int descriptor) {
   return survives_exec(descriptor) || (expected_in_spawn[descriptor / 64].load() >> descriptor % 64 & 1) != 0;
 }
 
-// The next program may go on using them. A vfork has shared them already.
-void leave_epoll_sets_to_next_program() {
+// The next program may go on using them.
+void leave_epoll_sets_to_next_program(bool by_spawn) {
   for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) {
-    if (!is_a(File::Kind::kEpoll, descriptor) || !reaches_spawned_child(descriptor)) continue;
-    auto& set = static_cast<EpollSet&>(*file_at(descriptor));
-    if (!in_vfork_child(front::this_thread())) share_epoll_set(set);
-    expect_unseen_changes(set);
+    if (is_a(File::Kind::kEpoll, descriptor) && reaches_spawned_child(descriptor))
+      lend_to_program(static_cast<EpollSet&>(*file_at(descriptor)), by_spawn);
   }
 }
 
@@ -135,6 +133,7 @@ void forget_parent() {
     set.lock.forget_holder();
     close_bell_set(set);
     set.joined_as = 0;
+    set.is_parents = true;
     set.sleepers_inside.store(0);
     set.sleepers.store(0);
     set.mappings = {};
@@ -167,7 +166,7 @@ void before_child(Child child) {
   report_spread();
   child_is_starting(child);
   if (child == Child::kSpawn) {
-    leave_epoll_sets_to_next_program();
+    leave_epoll_sets_to_next_program(true);
   } else {
     share_every_epoll_set();
     detach_all();
@@ -201,6 +200,7 @@ void after_child_in_parent(Child child) {
     enter(thread);
     process_lock.lock();
   }
+  if (child == Child::kVfork) serve_other_waiters();
   child_has_started(false);
   process_lock.unlock();
   leave(thread);
@@ -227,7 +227,7 @@ void before_exec() {
   if (!is_active()) return;
   const Inside inside;
   const Locked locked(process_lock);
-  leave_epoll_sets_to_next_program();
+  leave_epoll_sets_to_next_program(false);
   if (is_witness() && a_socket_survives_exec()) report_spread();
   if (!in_vfork_child(front::this_thread())) {
     child_is_starting(Child::kSpawn);

@@ -70,7 +70,7 @@ bool parent_has_released(uint32_t child, uint32_t socket) {
 void appoint_witness(Child child) {
   stop_listening();
   vfork_is_clean = child == Child::kVfork;
-  int ends[2];
+  int ends[2] = {-1, -1};
   if (child == Child::kFork && sys(SYS_socketpair, AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) == 0) {
     from_child = make_private(ends[0]);
     for_child = make_private(ends[1]);

@@ -1,4 +1,5 @@
 // Epoll sets that several processes hold, and registrations that have the same data.
+#include <spawn.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
@@ -99,6 +100,52 @@ CASE(SharedEpoll, ChildTakesItsParentsSetThroughExec) {
       exit_status(in_child([&] { execl(EPOLL_USER_PROGRAM, "user", number.c_str(), "only", "7", nullptr); })),
       0);
   EXPECT_EQ(wait_for(epoll), readable(7));
+}
+
+// `start` runs a program that gets the set and neither socket. It must hear of old bytes, and then of new.
+void expect_program_hears(int a, int b, const std::function<pid_t(char* const*)>& start) {
+  for (const int socket : {a, b}) fcntl(socket, F_SETFD, FD_CLOEXEC);
+  const std::string epoll = std::to_string(set_with(b, EPOLLIN, 7));
+  const char* arguments[] = {EPOLL_USER_PROGRAM, epoll.c_str(), "await", "7", nullptr};
+  const Pair gate = unix_pair();
+  must(dup2(gate.b, STDIN_FILENO), "dup2");
+  put(a, "old");
+  put(gate.a, "x");
+  EXPECT_EQ(exit_status(start(const_cast<char* const*>(arguments))), 0);
+  EXPECT_TAKES(b, "old");
+  warm_up(a, b);
+  const pid_t child = start(const_cast<char* const*>(arguments));
+  keep_busy(a, b);
+  put(a, "new");
+  put(gate.a, "x");
+  EXPECT_EQ(exit_status(child), 0);
+  EXPECT_TAKES(b, "new");
+  warm_up(a, b);
+}
+
+HEAVY_CASE(SharedEpoll, ForkedProgramHearsOfSocketsThatItLacks) {
+  expect_program_hears(a, b, [&](char* const* arguments) {
+    return in_child([&] {
+      close(b);
+      execv(arguments[0], arguments);
+    });
+  });
+}
+
+HEAVY_CASE(SharedEpoll, VforkedProgramHearsOfSocketsThatItLacks) {
+  expect_program_hears(a, b, [](char* const* arguments) {
+    const pid_t child = vfork();
+    if (child == 0) _exit(execv(arguments[0], arguments));
+    return child;
+  });
+}
+
+HEAVY_CASE(SharedEpoll, SpawnedProgramHearsOfSocketsThatItLacks) {
+  expect_program_hears(a, b, [](char* const* arguments) {
+    pid_t child = 0;
+    EXPECT_EQ(posix_spawn(&child, arguments[0], nullptr, nullptr, arguments, environ), 0);
+    return child;
+  });
 }
 
 HEAVY_CASE(SharedEpoll, AnotherProgramsRegistrationOutlivesIt) {
