@@ -72,10 +72,8 @@ void start(const Lab& lab, Vm vm, std::optional<Host> where) {
     destroy(lab, vm);  // whatever an interrupted command left
   }
   try {
-    {
-      const base::Haste haste;
-      network::add_vm(lab, vm, host);
-    }
+    // Never in haste: a write to a network sysctl spins for the kernel's lock, and would starve its holder.
+    network::add_vm(lab, vm, host);
     start_anchor(lab, vm);
     // The link stays cut until the agent has answered, so that no peer takes this VM for the last one.
     record.incarnation = Agent(lab, host).add(vm);
