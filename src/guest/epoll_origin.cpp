@@ -1,5 +1,7 @@
 #include "guest/epoll_origin.hpp"
 
+#include <algorithm>
+
 #include "guest/epoll_lag.hpp"
 #include "guest/epoll_sharing.hpp"
 #include "guest/prefetch.hpp"
@@ -59,7 +61,7 @@ bool matters(const Watch& watch) {
          watch.reported_in == watch.set->waits;
 }
 
-Watch* likeliest(EpollSet& set, const epoll_event& event, uint32_t batch) {
+Watch* likeliest(EpollSet& set, const epoll_event& event, std::span<const epoll_event> rest, uint32_t batch) {
   bool any_matters = false;
   for_each_alike(set, event.data.u64, [&](const Watch& watch) { any_matters |= matters(watch); });
   if (!any_matters) return nullptr;
@@ -69,7 +71,13 @@ Watch* likeliest(EpollSet& set, const epoll_event& event, uint32_t batch) {
     if (exact != nullptr || watch.heard_in == batch || (event.events & ~watch.kernel_events) != 0) return;
     const uint32_t now = poll_now(watch.target->descriptor, watch.kernel_events);
     if (now == event.events) exact = &watch;
-    if ((event.events & ~now) == 0) possible = &watch;
+    // More may have happened since. Passing the event on as it is would then report the watch twice.
+    const bool would_repeat = watch.reported_in == set.waits || (watch.events & EPOLLONESHOT) != 0;
+    const auto is_its_own = [&](const epoll_event& later) {
+      return later.data.u64 == watch.data && later.events == now;
+    };
+    if (would_repeat && (event.events & ~now) == 0 && std::ranges::none_of(rest, is_its_own))
+      possible = &watch;
   });
   return exact != nullptr ? exact : possible;
 }
@@ -117,14 +125,14 @@ void prefetch_origins(EpollSet& set, std::span<const epoll_event> events) {
   }
 }
 
-Watch* origin_of(EpollSet& set, const epoll_event& event, uint32_t batch) {
+Watch* origin_of(EpollSet& set, const epoll_event& event, std::span<const epoll_event> rest, uint32_t batch) {
   if (set.watch_count == 0) return nullptr;
   Watch* watch = bucket(set, event.data.u64);
   while (watch != nullptr && watch->data != event.data.u64) watch = watch->next_in_bucket;
   if (watch == nullptr) return nullptr;
   // A one-shot that its ring has fired may have been drained since, and must still not fire again.
   if (watch->ambiguous || (others_may_have_changed(set) && !watch->fired)) {
-    watch = likeliest(set, event, batch);
+    watch = likeliest(set, event, rest, batch);
   } else if ((event.events & ~watch->kernel_events) != 0) {
     return nullptr;  // from before a change, or after another process's
   }

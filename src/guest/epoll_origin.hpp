@@ -18,8 +18,9 @@ void unindex_watch(Watch& watch);
 void note_unwatched(EpollSet& set, uint64_t data);
 // Before `origin_of` is asked about each.
 void prefetch_origins(EpollSet& set, std::span<const epoll_event> events);
-// Null if the event should reach the program as it is. One `batch` has no two events of one watch.
-Watch* origin_of(EpollSet& set, const epoll_event& event, uint32_t batch);
+// Null if the event should reach the program as it is. One `batch` has no two events of one watch, and `rest`
+// is what follows in it.
+Watch* origin_of(EpollSet& set, const epoll_event& event, std::span<const epoll_event> rest, uint32_t batch);
 
 void drop_index(EpollSet& set);
 

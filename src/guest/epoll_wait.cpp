@@ -275,7 +275,7 @@ class Wait {
         continue;
       }
       set_.kernel_is_due.store_release(true);
-      if (Watch* watch = origin_of(set_, event, batch)) {
+      if (Watch* watch = origin_of(set_, event, {next + 1, end}, batch)) {
         merge(*watch, event.events);
       } else {
         events_[count_++] = event;

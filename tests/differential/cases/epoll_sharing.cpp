@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 
 #include <map>
+#include <set>
 
 #include "harness/suite.hpp"
 
@@ -196,6 +197,17 @@ CASE(SameData, SocketAndCounterAreReportedApart) {
   put(a, "hello");
   EXPECT_EQ(wait_for(epoll).size(), 2U);
   EXPECT_EQ(wait_for(epoll), readable(7));
+}
+
+CASE(SameData, CounterDoesNotTakeOnTheSocketsMask) {
+  const int epoll = set_with(eventfd(1, 0), EPOLLIN, 7);
+  control(epoll, EPOLL_CTL_ADD, b, EPOLLIN | EPOLLRDHUP, 7);
+  put(a, "hello");
+  EXPECT_GIVES(shutdown(a, SHUT_WR), 0);
+  EXPECT_EQ(exit_status(in_child([] {})), 0);
+  std::multiset<uint32_t> masks;
+  for (const auto& [data, events] : wait_for(epoll)) masks.insert(events);
+  EXPECT_EQ(masks, (std::multiset<uint32_t>{EPOLLIN, EPOLLIN | EPOLLRDHUP}));
 }
 
 CASE(SameData, EachOneShotFiresOnce) {
