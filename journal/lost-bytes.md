@@ -18,7 +18,7 @@ the kernel's queue. The kernel takes it for one that the reader has reached, and
 
 ## Options
 
-Only the last was built. The others were weighed by argument.
+Only the last two were built. The others were weighed by argument.
 
 | Option | Verdict |
 |---|---|
@@ -26,8 +26,8 @@ Only the last was built. The others were weighed by argument.
 | The leaving writer takes its last byte back and sends it over TCP | Needs no agent, and fixes the urgent byte too. But the two ends must agree on who has that byte, which puts a fence in every small read. The byte also raises an edge, and is missing from `FIONREAD` while in flight |
 | A robust futex in the channel, which the kernel marks at a death | The only news of a death that needs no system call. But the list is per thread and is glibc's, and its links would lie in memory that the peer can write |
 | Wait for the agent without limit, or reset after a limit | A paused agent would stall every `fork`, or cost healthy connections |
-| Let a child map the slot's page | It could then corrupt its parent's later connections |
-| **Wait a while, then remember the doubt** | Exact in the process that wrote. Errs towards a reset in a child |
+| Wait a while, then remember the doubt; a child takes any FIN for a loss (1394aba) | Exact in the process that wrote. But a child got a reset on a healthy connection, even with the agent long back |
+| **The same, and the child inherits the channel** | Exact in both. The channel must be retired first, or the child could read its parent's later connections |
 
 ## What is done
 
@@ -38,8 +38,8 @@ Only the last was built. The others were weighed by argument.
 - A thread that writes behind unread bytes asks the kernel at most every 200 µs.
 - The leaving writer waits until the agent has taken its message, for at most a second in ten. It tells that from its own
   session socket's queue, which the peer cannot forge. The 20 ms had been a ration against a peer that clears the flag.
-- If the bytes are still unguarded, the socket goes on looking at the slot that it left. A child cannot, and takes a FIN
-  for a loss. Before the socket goes to other code, the guest waits for an agent as a hand-back does.
+- If the bytes are still unguarded, the socket goes on looking at the slot that it left. At a `fork` the parent tells the agent
+  to end that channel, and the child keeps it mapped until its doubts are over. Before the socket goes to other code, the guest waits for an agent as a hand-back does.
 - The agent sets `SO_OOBINLINE` with the linger, which stops the kernel from dropping the urgent byte. `MSG_OOB` and
   `FIONREAD` would then answer wrongly, so with urgent data pending they first have the bytes handed back.
 - A hand-back rebuilds a disconnected socket towards a made-up peer, and can leave an error behind the bytes.

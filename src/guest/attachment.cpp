@@ -113,8 +113,10 @@ Departure leave_slot(Socket& socket, channel::Slot& slot, Cause cause) {
   if (cause == Cause::kChoice) have_sent_bytes_guarded(socket);
   bool intact = cause != Cause::kNonsense && socket.in.ring.collect();
   const bool had_unread = socket.in.ring.unread() > 0 || !intact;
-  const Fate fate = cause == Cause::kClose ? Fate::kSafe : fate_of_sent(socket, cause == Cause::kKernelEnd);
-  const bool peer_lost_bytes = fate == Fate::kLost && !break_after_fin(socket);
+  const Fate fate = cause == Cause::kClose
+                        ? Fate::kSafe
+                        : fate_of_sent(socket, socket.descriptor, cause == Cause::kKernelEnd);
+  const bool peer_lost_bytes = fate == Fate::kLost && !break_after_fin(socket, socket.descriptor);
   if (cause == Cause::kClose) {
     if (had_unread) set_option(socket.descriptor, SOL_SOCKET, SO_LINGER, kWhileUnread.on_close);
     socket.in.ring.read(SIZE_MAX, false, [](const unsigned char*, uint32_t count) { return count; });
@@ -125,10 +127,7 @@ Departure leave_slot(Socket& socket, channel::Slot& slot, Cause cause) {
   notify_peer(socket);
   wake_sleepers(socket.incoming(slot));
   vacate(socket, had_unread);
-  if (fate == Fate::kUnknown && intact) {
-    socket.sees_old_slot = socket.mapping->has_had_unguarded = true;
-    socket.unguarded.store(true);
-  }
+  if (fate == Fate::kUnknown && intact) begin_doubt(socket);
   socket.slot.store(nullptr);
   socket.mapping->sockets[socket.slot_index].store(nullptr);
   socket.in.tcp.known = socket.out.tcp.known = false;
@@ -199,7 +198,7 @@ void attach(Socket& socket, Mapping& mapping, uint32_t slot_index) {
   {
     const Locked watched(socket.watches_lock);
     const BothLocked locked(socket);
-    socket.end_doubt();  // the peer has left the old slot, to take this one
+    end_doubt(socket);  // the peer has left the old slot, to take this one
     socket.mapping = &mapping;
     socket.slot_index = static_cast<uint16_t>(slot_index);
     socket.side = static_cast<uint8_t>(mapping.side);

@@ -15,6 +15,7 @@
 #include "guest/epoll_sharing.hpp"
 #include "guest/fault_signals.hpp"
 #include "guest/hand_back.hpp"
+#include "guest/lost_bytes.hpp"
 #include "guest/offers.hpp"
 #include "guest/proc.hpp"
 #include "guest/session.hpp"
@@ -59,7 +60,7 @@ void finish(File& file) {
   if (is_socket) {
     before_child_closes(static_cast<Socket&>(file));
     detach(static_cast<Socket&>(file), Cause::kClose);
-    static_cast<Socket&>(file).end_doubt();
+    end_doubt(static_cast<Socket&>(file));
     tell_relatives_of_close(static_cast<Socket&>(file));
     if (static_cast<Socket&>(file).residue.load() != nullptr) drop_residue(static_cast<Socket&>(file));
   }
@@ -184,7 +185,7 @@ void disconnect(Socket& socket) {
     residue->consume(residue->unread(), socket.descriptor);
   }
   drop_residue(socket);
-  socket.end_doubt();
+  end_doubt(socket);
   const Reason barrier = socket.offering.barrier;
   begin_offering(socket, may_be_shared(socket));
   if (barrier != Reason::kClosing) socket.offering.barrier = barrier;

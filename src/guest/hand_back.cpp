@@ -112,16 +112,13 @@ bool have_done(int descriptor, const Request& request) {
 }
 
 // The next holder would take a FIN at its word. An agent that answers has seen to the bytes at stake.
-void end_doubt(Socket& socket, int descriptor) {
-  const auto still_stands = [&] {
-    if (!in_vfork_child(front::this_thread())) review_unguarded(socket);
-    return socket.unguarded.load();
-  };
-  if (!still_stands()) return;
+void await_guard(Socket& socket, int descriptor) {
+  review_unguarded(socket, descriptor);
+  if (!socket.unguarded.load()) return;
   const bool answered = have_done(descriptor, {nullptr, 0, wire::HandBack::kGrowFile});
-  if (still_stands() && (!answered || peers_stream_has_ended(tcp_state(descriptor))))
-    hold_reset(socket, descriptor);
-  socket.end_doubt();
+  review_unguarded(socket, descriptor);
+  if (socket.unguarded.load() && !answered) hold_reset(socket, descriptor);
+  end_doubt(socket);
 }
 
 // A process that has never met an agent does not wait for one.
@@ -159,7 +156,7 @@ bool knows_more_than_kernel(const Socket& socket) {
 
 void hand_back(Socket& socket, int descriptor) {
   if (!knows_more_than_kernel(socket)) return;
-  end_doubt(socket, descriptor);
+  await_guard(socket, descriptor);
   const Hush hush(socket);
   if (requeue(socket, descriptor)) hush.after_rebuild();
 }

@@ -1,5 +1,7 @@
 #include "guest/lost_bytes.hpp"
 
+#include <utility>
+
 #include "guest/attachment.hpp"
 #include "guest/readiness.hpp"
 #include "guest/session.hpp"
@@ -41,12 +43,20 @@ bool has_bytes_at_stake(const Socket& socket) {
          (peer_state(socket) & Tenancy::kLeft) == 0;
 }
 
+template <typename Visit>
+void for_each_onlooker(const Mapping& mapping, Visit&& visit) {
+  for (Socket& socket : sockets) {
+    if (mapping.onlookers == 0) return;
+    if (socket.sees_old_slot && socket.mapping == &mapping) visit(socket);
+  }
+}
+
 }  // namespace
 
-Fate fate_of_sent(const Socket& socket, bool ended) {
+Fate fate_of_sent(const Socket& socket, int descriptor, bool ended) {
   if (socket.has_failed || (can_see_slot(socket) && !has_bytes_at_stake(socket))) return Fate::kSafe;
   // Before the shared words, which a living peer sets before its FIN.
-  ended = ended || peers_stream_has_ended(tcp_state(socket.descriptor));
+  ended = ended || peers_stream_has_ended(tcp_state(descriptor));
   if (!can_see_slot(socket))
     return !socket.unguarded.load() ? Fate::kSafe : ended ? Fate::kLost : Fate::kUnknown;
   const uint32_t header = socket.mapping->shared->header.state.load();
@@ -70,7 +80,7 @@ uint32_t events_of_loss(Socket& socket, uint32_t events) {
   }
   if (!peers_stream_has_ended(tcp_state(socket.descriptor))) return 0;
   if (slot != nullptr && (peer_state(socket) & (Tenancy::kShut | Tenancy::kLeft)) != 0) return 0;
-  const bool lost = fate_of_sent(socket, true) == Fate::kLost;
+  const bool lost = fate_of_sent(socket, socket.descriptor, true) == Fate::kLost;
   if (lost) socket.loss_was_shown.store(true);
   socket.has_unannounced_fin.store(true);
   mailbox->notices.fetch_or(wire::Mailbox::kFins);
@@ -104,45 +114,60 @@ void have_sent_bytes_guarded(Socket& socket) {
   }
 }
 
-bool break_after_fin(Socket& socket) {
-  const TcpState state = tcp_state(socket.descriptor);
+bool break_after_fin(Socket& socket, int descriptor) {
+  const TcpState state = tcp_state(descriptor);
   if (!can_see_slot(socket) || (peer_state(socket) & Tenancy::kShut) == 0 || !peers_stream_has_ended(state))
     return false;
   if (state == TcpState::kCloseWait) {
-    sys(SYS_shutdown, socket.descriptor, SHUT_RDWR);
+    sys(SYS_shutdown, descriptor, SHUT_RDWR);
     socket.error.store(EPIPE);
   }
   return true;
 }
 
+void begin_doubt(Socket& socket) {
+  ++socket.mapping->onlookers;
+  socket.sees_old_slot = true;
+  socket.unguarded.store(true);
+}
+
+void end_doubt(Socket& socket) {
+  socket.unguarded.store_release(false);
+  socket.has_unannounced_fin.store_release(false);
+  socket.loss_was_shown.store_release(false);
+  if (std::exchange(socket.sees_old_slot, false)) remove_onlooker(*socket.mapping);
+}
+
 // The kernel's queue stays, since other holders may be reading it.
-void review_unguarded(Socket& socket) {
-  if (!socket.unguarded.load() || socket.descriptor < 0) return;
-  const Fate fate = fate_of_sent(socket);
+void review_unguarded(Socket& socket, int descriptor) {
+  if (!socket.unguarded.load() || descriptor < 0) return;
+  const Fate fate = fate_of_sent(socket, descriptor);
   if (fate == Fate::kUnknown) return;
   const BothLocked locked(socket);
-  if (fate == Fate::kLost && !break_after_fin(socket)) {
+  if (fate == Fate::kLost && !break_after_fin(socket, descriptor)) {
     socket.offering.barrier = wire::Reason::kClosing;
-    sys(SYS_shutdown, socket.descriptor, SHUT_RDWR);
-    hold_reset(socket, socket.descriptor);
+    sys(SYS_shutdown, descriptor, SHUT_RDWR);
+    hold_reset(socket, descriptor);
   }
-  socket.end_doubt();
+  end_doubt(socket);
 }
 
 void review_unguarded(Mapping& mapping) {
-  if (!mapping.has_had_unguarded) return;
-  for (Socket& socket : sockets) {
-    if (!socket.sees_old_slot || socket.mapping != &mapping) continue;
-    review_unguarded(socket);
+  for_each_onlooker(mapping, [](Socket& socket) { review_unguarded(socket, socket.descriptor); });
+}
+
+void lose_sight_of(Mapping& mapping) {
+  for_each_onlooker(mapping, [&](Socket& socket) {
     socket.sees_old_slot = false;
-  }
+    --mapping.onlookers;
+  });
 }
 
 void review_fins() {
   for (Socket& socket : sockets) {
     if (!socket.has_unannounced_fin.load() || !socket.has_unannounced_fin.exchange(false)) continue;
     detach(socket, Cause::kKernelEnd);
-    review_unguarded(socket);
+    review_unguarded(socket, socket.descriptor);
   }
 }
 

@@ -3,7 +3,8 @@
 //
 // While it has its slot, it sees the unread bytes itself. Before it leaves, it has the agent guard them, with
 // a linger on the reader's socket (channel::Tenancy). If the agent does not, the socket is `unguarded`: it
-// goes on looking at the slot that it left, and a holder that cannot see that slot takes any FIN for a loss.
+// goes on looking at the slot that it left, and so do its copies in children. If it loses sight of that slot
+// first, it takes any FIN for a loss.
 #pragma once
 
 #include "guest/socket.hpp"
@@ -20,7 +21,7 @@ enum class Fate {
 // These need no lock. For a socket that has a slot or is unguarded.
 
 // `ended` if the kernel has reported FIN or an error; otherwise this asks it.
-Fate fate_of_sent(const Socket& socket, bool ended = false);
+Fate fate_of_sent(const Socket& socket, int descriptor, bool ended = false);
 // For `events` that the kernel has just reported. If they come from a FIN that the peer's guest did not
 // announce, the next call deals with that first. Returns the events that this will add.
 uint32_t events_of_loss(Socket& socket, uint32_t events);
@@ -35,12 +36,16 @@ void look_for_death(Socket& socket);
 void have_sent_bytes_guarded(Socket& socket);
 // Likewise, when they are lost. If a dead peer had shut down and its FIN is here, its stream is whole. A
 // reset then only breaks the pipe, and does nothing once this end has shut down too. False if that is not so.
-bool break_after_fin(Socket& socket);
+bool break_after_fin(Socket& socket, int descriptor);
 
+// Makes the socket unguarded, as it leaves its slot.
+void begin_doubt(Socket& socket);
+void end_doubt(Socket& socket);
 // Ends the doubt about an unguarded socket, if it can be ended by now.
-void review_unguarded(Socket& socket);
-// The channel is about to be unmapped.
+void review_unguarded(Socket& socket, int descriptor);
+// These two before the channel is unmapped.
 void review_unguarded(Mapping& mapping);
+void lose_sight_of(Mapping& mapping);
 // Deals with what `events_of_loss` has found.
 void review_fins();
 

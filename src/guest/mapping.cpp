@@ -5,6 +5,7 @@
 #include "guest/epoll_bells.hpp"
 #include "guest/lost_bytes.hpp"
 #include "guest/poll.hpp"
+#include "guest/session.hpp"
 
 namespace nearwire::guest {
 
@@ -20,11 +21,15 @@ Mapping* unused_mapping() {
   return nullptr;
 }
 
-void clear(Mapping& mapping) {
+void end_life(Mapping& mapping) {
   live_mappings.remove(index_of(mapping));
-  if (mapping.shared != nullptr) map_private(sizeof *mapping.shared, mapping.shared);
   close_private(mapping.bell);
   close_private(mapping.their_bell);
+}
+
+void clear(Mapping& mapping) {
+  end_life(mapping);
+  if (mapping.shared != nullptr) map_private(sizeof *mapping.shared, mapping.shared);
   mapping.in_use = false;
 }
 
@@ -51,7 +56,8 @@ bool map_channel(uint64_t id, uint32_t side, const int (&descriptors)[3]) {
     mapping->id = id;
     mapping->side = side;
     mapping->naps_since = 0;
-    mapping->has_had_unguarded = false;
+    mapping->onlookers = 0;
+    mapping->is_retired = false;
     mapping->prompt_read_at.store(0);
     mapping->next_long_probe.store(0);
     mapping->bell = private_copy(descriptors[1]);
@@ -71,7 +77,7 @@ bool map_channel(uint64_t id, uint32_t side, const int (&descriptors)[3]) {
 Mapping* find_mapping(uint64_t id, uint32_t side) {
   Mapping* found = nullptr;
   live_mappings.for_each([&](Mapping& mapping) {
-    if (mapping.id == id && mapping.side == side) found = &mapping;
+    if (mapping.id == id && mapping.side == side && !mapping.is_retired) found = &mapping;
   });
   return found;
 }
@@ -79,13 +85,34 @@ Mapping* find_mapping(uint64_t id, uint32_t side) {
 void unmap_channel(Mapping& mapping) {
   detach_all(mapping);
   review_unguarded(mapping);
+  lose_sight_of(mapping);
   remove_from_epoll_sets(mapping);
   remove_from_sleepers(mapping);
   clear(mapping);
 }
 
+void retire_mappings_with_onlookers() {
+  live_mappings.for_each([](Mapping& mapping) {
+    if (mapping.onlookers == 0 || mapping.is_retired) return;
+    // A dead agent's successor seals every channel.
+    mapping.is_retired =
+        send_to_agent(wire::Mapped{
+            .side = static_cast<uint16_t>(mapping.side), .accepted = 0, .channel = mapping.id}) ||
+        !has_agent();
+    if (mapping.is_retired) sys(SYS_madvise, mapping.shared, sizeof *mapping.shared, MADV_DOFORK);
+  });
+}
+
 void forget_mappings() {
-  live_mappings.for_each(clear);
+  live_mappings.for_each([](Mapping& mapping) {
+    if (mapping.is_retired && mapping.onlookers > 0) return end_life(mapping);
+    lose_sight_of(mapping);
+    clear(mapping);
+  });
+}
+
+void remove_onlooker(Mapping& mapping) {
+  if (--mapping.onlookers == 0 && !live_mappings.has(index_of(mapping))) clear(mapping);
 }
 
 }  // namespace nearwire::guest

@@ -27,7 +27,8 @@ struct Mapping {
   Atomic<int64_t> next_long_probe;
   uint32_t naps;  // spent waiting for the agent to see to a linger, since `naps_since`
   int64_t naps_since;
-  bool has_had_unguarded;  // sockets: see lost_bytes.hpp
+  uint32_t onlookers;  // unguarded sockets that see their old slots. See lost_bytes.hpp
+  bool is_retired;     // it takes no more connections, so children may inherit it
   Atomic<Socket*> sockets[channel::kSlots];
 
   [[nodiscard]] channel::Doorbell& doorbell() const { return shared->doorbell[side]; }
@@ -77,7 +78,7 @@ class MappingSet {
   Atomic<uint64_t> words_[kMaxMappings / 64];
 };
 
-// Those in use.
+// Those that may carry connections.
 extern MappingSet live_mappings;
 
 // See wire/messages.hpp for what a bell is.
@@ -97,7 +98,11 @@ bool map_channel(uint64_t id, uint32_t side, const int (&descriptors)[3]);
 Mapping* find_mapping(uint64_t id, uint32_t side);
 // Its sockets leave their slots first.
 void unmap_channel(Mapping& mapping);
-// In the child of a fork, which inherits the descriptors and not the memory.
+// Before a fork. Has the agent end each channel that has onlookers, and lets the child inherit its memory.
+void retire_mappings_with_onlookers();
+// In the child of a fork, which inherits the descriptors. A retired channel stays mapped, but not live, for
+// as long as it has onlookers.
 void forget_mappings();
+void remove_onlooker(Mapping& mapping);
 
 }  // namespace nearwire::guest

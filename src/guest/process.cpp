@@ -122,7 +122,6 @@ void forget_parent() {
     socket.in.lock.forget_holder();
     socket.out.lock.forget_holder();
     reset(socket.blind_pollers, 0U);
-    if (socket.sees_old_slot) socket.sees_old_slot = false;
     reset(socket.out.sleeping_calls, 0U);
     if (socket.in.tcp.calls + socket.out.tcp.calls == 0) continue;
     socket.in.tcp = socket.out.tcp = {};
@@ -173,9 +172,10 @@ void before_child(Child child) {
   }
   if (child == Child::kFork) {
     for (Socket& socket : sockets) {
-      review_unguarded(socket);
+      review_unguarded(socket, socket.descriptor);
       socket.error.share_with_child();
     }
+    retire_mappings_with_onlookers();
     return lock_epoll_sets();
   }
   for (int descriptor = 0; child == Child::kSpawn && descriptor < descriptor_limit(); ++descriptor) {

@@ -261,7 +261,7 @@ class Reception {
       return true;  // likewise, by another thread
     if (ended && socket_.unguarded.load()) {
       const Locked locked(process_lock);
-      review_unguarded(socket_);
+      review_unguarded(socket_, socket_.descriptor);
     }
     if (result > 0) {
       transfer_.done += result;

@@ -221,8 +221,12 @@ bool session_has_room_for_offer() {
          queued_bytes(agent, TIOCOUTQ) < capacity / 4 * 3;
 }
 
+bool has_agent() {
+  return agent >= 0 && !agent_is_gone;
+}
+
 bool agent_has_caught_up() {
-  return agent >= 0 && !agent_is_gone && queued_bytes(agent, TIOCOUTQ) == 0;
+  return has_agent() && queued_bytes(agent, TIOCOUTQ) == 0;
 }
 
 void end_session() {

@@ -55,6 +55,7 @@ bool send_to_agent(const Message& message) {
   return send_to_agent(&message, sizeof message);
 }
 
+bool has_agent();
 // Whether it is there, and has taken every message.
 bool agent_has_caught_up();
 

@@ -111,13 +111,6 @@ struct alignas(64) Socket : File {
   bool reports_queue;  // TCP_INQ
   bool has_failed;     // the program has been given a fatal error
 
-  void end_doubt() {
-    unguarded.store_release(false);
-    sees_old_slot = false;
-    has_unannounced_fin.store_release(false);
-    loss_was_shown.store_release(false);
-  }
-
   [[nodiscard]] channel::Ring& incoming(channel::Slot& from) const { return from.ring[side]; }
   [[nodiscard]] channel::Ring& outgoing(channel::Slot& from) const { return from.ring[1 - side]; }
 };

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import signal
+import time
 from subprocess import PIPE
 
 import pytest
@@ -52,6 +53,12 @@ except OSError as error:
     print("end", type(error).__name__)
 """
 
+SPAWNER = SEND_UNREAD + """
+import subprocess
+print("spawning", flush=True)
+print(subprocess.run(["cat"], stdin=connection, capture_output=True).stderr.decode() or "clean")
+"""
+
 WRITER = SEND_UNREAD + """
 try:
     connection.send(b"more")
@@ -95,8 +102,9 @@ def test_a_write_after_the_death_fails(make_lab):
         ("child", "die", "end ConnectionResetError"),
         ("poller", "die", "error\nend ConnectionResetError"),
         ("poller", "read", "no error\nend b''"),
+        ("child", "read", "end b''"),
     ],
-    ids=["parent", "child", "poller", "nothing-lost"],
+    ids=["parent", "child", "poller", "nothing-lost", "nothing-lost-in-child"],
 )
 def test_after_a_fork_the_end_is_clean_only_if_no_byte_was_lost(make_lab, holder, reader_does, outcome):
     with unread_bytes_and_no_agent(make_lab(1, 2), FORKER, holder) as (reader, writer):
@@ -104,3 +112,25 @@ def test_after_a_fork_the_end_is_clean_only_if_no_byte_was_lost(make_lab, holder
         writer.wait_for_output("forked")
         print(reader_does, file=reader.stdin, flush=True)
         assert writer.finish().strip() == "forked\n" + outcome
+
+
+@pytest.mark.parametrize("reader_does, outcome", [("die", "reset by peer"), ("read", "clean")])
+def test_another_program_gets_the_true_end_once_the_agent_is_back(make_lab, reader_does, outcome):
+    with unread_bytes_and_no_agent(make_lab(1, 2), SPAWNER) as (reader, writer):
+        print(file=writer.stdin, flush=True)
+        writer.wait_for_output("spawning")
+        time.sleep(2)  # longer than the writer waits for its bytes to be guarded
+        print(reader_does, file=reader.stdin, flush=True)
+        reader.wait()
+    assert writer.finish().strip().endswith(outcome)
+
+
+@pytest.mark.parametrize("reader_does, outcome", [("die", "ConnectionResetError"), ("read", "b''")])
+def test_a_child_takes_its_doubt_through_a_migration(make_lab, reader_does, outcome):
+    lab = make_lab(2, 2)
+    with unread_bytes_and_no_agent(lab, FORKER, "child") as (reader, writer):
+        print(file=writer.stdin, flush=True)
+        writer.wait_for_output("forked")
+    lab.migrate("vm1", "host1")
+    print(reader_does, file=reader.stdin, flush=True)
+    assert writer.finish().strip() == "forked\nend " + outcome
