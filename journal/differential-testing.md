@@ -34,9 +34,14 @@ Most of the work on the driver went into giving each step one right answer.
 | A packet has not always arrived when its write returns | Waiting for `SIOCOUTQNSD`: 3 sequences in 50,000 differed and never again. In a later one that was caught, plain TCP was the late side | Waiting for the ACK |
 | A freeze cuts short `MSG_WAITALL`, `recvmmsg` and a blocking write that have part of their bytes | Several cases failed on the kernel once migrations were added, and a helper program exited on a short write. That looked like a hang in hand-back | No step inside such a call |
 
-An end that is gone cannot wait for its last packet. So after a close, a reset or a death, and after a write to such an end,
+An end that is gone cannot wait for its last packet. So after a close, a reset or a death
 the driver polls both paths alike for up to 2 s, until they agree. Every answer on the way must be the mask from before or the
 final one. That such news comes at once is left to the cases.
+
+It waits in the same way in one more place: after a write to a reader that had shut down and then died. That death sends no
+packet, and only the reset that a write provokes tells of it. On TCP the end itself waits for its packet's answer, so the kernel's
+path does not need this wait. A write on a ring has no packet, and its answer comes through the agent. No run showed the need; it
+follows from the code.
 
 ## What each found
 

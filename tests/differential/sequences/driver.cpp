@@ -74,7 +74,8 @@ class Driver {
     uint64_t sent = 0;
     uint64_t taken = 0;
     bool refused = false;  // the reader may answer data with a reset
-    bool reader_is_gone = false;
+    bool writer_shut_down = false;
+    bool reader_died_silently = false;  // its FIN had gone before
   };
 
   Answer ask(int path, const Step& step) {
@@ -134,11 +135,14 @@ class Driver {
         step.action == Action::kDie || step.action == Action::kClose || step.action == Action::kReset;
     const bool sends = step.action == Action::kSend;
     const auto watcher = static_cast<uint8_t>(ends ? 1 - step.end : step.end);
-    const bool makes_news = ends || (sends && out.reader_is_gone);
+    // Only the reset that a write provokes tells of a silent death. An end waits for its packet's answer, and
+    // a write on a ring has no packet to wait for.
+    const bool makes_news = ends || (sends && out.reader_died_silently);
     const long before = makes_news ? compare({Action::kPoll, watcher}).result : 0;
     const Answer answer = compare(step);
     if (makes_news) await_news(watcher, before);
-    from_[1 - step.end].reader_is_gone |= ends;
+    out.writer_shut_down |= step.action == Action::kShutdown && step.variant != SHUT_RD;
+    from_[1 - step.end].reader_died_silently |= step.action == Action::kDie && out.writer_shut_down;
     totals_.sends += sends ? 1 : 0;
     totals_.sends_on_rings += sends && answer.ring_bytes > 0 ? 1 : 0;
   }
