@@ -8,7 +8,7 @@ import socket
 
 import pytest
 from agent_helpers import LoneAgent
-from harness import NEARWIRE, PYTHON, wait_until
+from harness import BUILD, PYTHON, wait_until
 from prometheus_client.parser import text_string_to_metric_families
 
 ADD = ["vm", "add", "--netns"]
@@ -86,7 +86,7 @@ def test_metrics_parse_and_names_stay_text(agent):
 
 def test_reload_takes_a_new_program_and_only_a_good_configuration(folder):
     program, config = folder / "nearwire", folder / "agent.toml"
-    shutil.copy(NEARWIRE, program)
+    shutil.copy(BUILD / "lib/nearwire/nearwire", program)
     config.write_text('budget = "1MiB"')
     with LoneAgent(folder, "--config", config, program=program) as agent:
         config.write_text('budget = "much"')
@@ -97,7 +97,7 @@ def test_reload_takes_a_new_program_and_only_a_good_configuration(folder):
 
         config.write_text('budget = "2MiB"')
         program.unlink()
-        shutil.copy(NEARWIRE, program)
+        shutil.copy(BUILD / "lib/nearwire/nearwire", program)
         agent.cli("agent", "reload")
         assert agent.status()["budget_bytes"] == 2 << 20
         assert os.path.samefile(f"/proc/{agent.status()['worker_pid']}/exe", program)
