@@ -34,6 +34,13 @@ class Writer {
   // `sent` is all that this end has given to TCP; no kernel write may be under way.
   [[nodiscard]] bool open(uint64_t sent) const { return open(Tail{ring_->tail.load()}, sent); }
 
+  // The reader has taken all of that, and then turned to the kernel.
+  [[nodiscard]] bool reader_waits_on_tcp(uint64_t sent) const {
+    const Tail tail{ring_->tail.load()};
+    return !tail.open() && !tail.sealed() && (tail.word & Tail::kRunMask) != 0 &&
+           ring_->tcp_taken.load() == sent;
+  }
+
   [[nodiscard]] uint32_t unread() const { return written_ - ring_->consumed.load(); }
 
   // Changes whenever the reader reads, from the ring or from TCP.

@@ -164,6 +164,10 @@ Pace pace(Socket& socket, bool ring_is_open, bool may_block, size_t write_size) 
   return promised ? Pace::kSpill : await_reader(socket, ring_is_open, may_block);
 }
 
+void await_open_ring(Socket& socket) {
+  happens_soon(*socket.mapping, [&] { return socket.out.ring.open(socket.out.tcp.bytes); });
+}
+
 bool throttle_early(Socket& socket) {
   const channel::Writer& ring = socket.out.ring;
   for (int tries = 0; tries < 4; ++tries) {

@@ -30,6 +30,9 @@ channel::Writer::Draft reserve_in_window(Socket& socket, uint32_t length);
 // With the sending lock, and a slot. Waits for a fraction of a millisecond, and rarely for a few.
 Pace pace(Socket& socket, bool ring_is_open, bool may_block, size_t write_size);
 
+// Likewise.
+void await_open_ring(Socket& socket);
+
 inline bool waits_for_room(const Socket& socket) {
   return socket.watches != nullptr || socket.polled_for_room;
 }

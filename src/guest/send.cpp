@@ -21,6 +21,7 @@ namespace {
 
 // A peer that keeps changing the ring's words cannot keep a write from reaching TCP.
 constexpr int kMostRetries = 16;
+constexpr size_t kRousingBytes = 1024;  // one segment
 
 class Transmission {
  public:
@@ -107,6 +108,7 @@ class Transmission {
     const Locked locked(socket_.out.lock);
     slot_ = socket_.slot.load();
     if (slot_ != nullptr && ring_may_open()) {
+      if (should_rouse_reader()) return rouse_reader();
       if (const Next next = try_ring(); next != Next::kKernel) return next;
     }
     Residue* residue = socket_.residue.load();
@@ -118,11 +120,26 @@ class Transmission {
     const bool need_not_sleep = (waited_ || transfer_.done > 0) && (transfer_.takes_flags || !may_block());
     if (must_not_sleep || (need_not_sleep && !step)) {
       const Residue::Turn turn(residue);
-      return write_kernel_at_once();
+      const bool is_long =
+          slot_ != nullptr && transfer_.left() >= 2 * kStepBytes && ring_may_open() && transfer_.takes_flags;
+      return write_kernel_at_once(is_long ? kStepBytes : SIZE_MAX);
     }
     socket_.out.sleeping_calls.fetch_add(1);
     begin_kernel_call(0, step && is_worth_steps(socket_, transfer_.left()) ? kStepBytes : SIZE_MAX);
     return Next::kKernel;
+  }
+
+  // A reader that has been idle sleeps in the kernel, and would take a whole burst from there before it
+  // caught up. So a few bytes wake it, and it arms the ring for the rest.
+  [[nodiscard]] bool should_rouse_reader() const {
+    return transfer_.done == 0 && transfer_.size > channel::kMaxRecordBytes && transfer_.takes_flags &&
+           socket_.residue.load() == nullptr && socket_.out.ring.reader_waits_on_tcp(socket_.out.tcp.bytes);
+  }
+
+  Next rouse_reader() {
+    const Next next = write_kernel_at_once(kRousingBytes);
+    if (next == Next::kLookAgain) await_open_ring(socket_);
+    return next;
   }
 
   void pace_next_poll() {
@@ -262,15 +279,13 @@ class Transmission {
   }
 
   // A long write tries its ring again after each step.
-  Next write_kernel_at_once() {
-    const bool step =
-        slot_ != nullptr && transfer_.left() >= 2 * kStepBytes && ring_may_open() && transfer_.takes_flags;
+  Next write_kernel_at_once(size_t step) {
     long result = 0;
     do {
-      begin_kernel_call(MSG_DONTWAIT, step ? kStepBytes : SIZE_MAX);
+      begin_kernel_call(MSG_DONTWAIT, step);
       result = transfer_.takes_flags || socket_.nonblocking ? make(call_) : make_briefly();
       end_kernel_call(result);
-      if (step && result == static_cast<long>(span_)) return Next::kLookAgain;
+      if (step != SIZE_MAX && result == static_cast<long>(span_)) return Next::kLookAgain;
     } while (result == static_cast<long>(span_) && transfer_.left() > 0);
     if (result < 0) settle(result);
     const bool source_ran_dry =

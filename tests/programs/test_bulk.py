@@ -9,6 +9,11 @@ from harness import PYTHON
 from ordeal import CLIENT, PEERS, PORT, SERVER
 
 
+def send(writer, reader, count, size):
+    print(count, size, file=writer.stdin, flush=True)
+    assert writer.stdout.readline(), reader.output()
+
+
 @pytest.mark.parametrize("call", ["write", "writev", "sendfile"])
 def test_a_long_write_moves_up_before_it_returns(lab, folder, call):
     (folder / "original").write_bytes(random.randbytes(200_000_000))
@@ -23,19 +28,28 @@ def test_spliced_bulk_takes_tcp_and_messages_return_to_rings(lab):
     peer, where = (PYTHON, PEERS / "splicer.py"), (lab.addr(SERVER), PORT)
     splicer = lab.serve(SERVER, PORT, *peer, "splice", *where)
     writer = lab.start(CLIENT, *peer, "write", *where, stdin=PIPE, stdout=PIPE)
-
-    def send(count, size):
-        print(count, size, file=writer.stdin, flush=True)
-        assert writer.stdout.readline(), splicer.output()
-
     for _ in range(2):
-        send(2000, 100)
+        send(writer, splicer, 2000, 100)
         with lab.on_rings():
-            send(300, 100_000)
+            send(writer, splicer, 300, 100_000)
         before = lab.totals()["tcp_bytes"]
-        send(1, 50_000_000)
+        send(writer, splicer, 1, 50_000_000)
         assert lab.totals()["tcp_bytes"] - before > 40_000_000
         assert "spliced in bulk" in lab.cli("ss").stdout
         time.sleep(0.5)
     writer.stdin.close()
     splicer.finish()
+
+
+def test_a_burst_after_a_rest_takes_the_ring(lab):
+    """A blocking reader that has waited half a second sleeps in the kernel."""
+    peer, where = (PYTHON, PEERS / "splicer.py"), (lab.addr(SERVER), PORT)
+    reader = lab.serve(SERVER, PORT, *peer, "read", *where)
+    writer = lab.start(CLIENT, *peer, "write", *where, stdin=PIPE, stdout=PIPE)
+    send(writer, reader, 2000, 100)
+    with lab.on_rings(share=0.5):
+        for _ in range(8):
+            time.sleep(0.7)
+            send(writer, reader, 1, 60_000)
+    writer.stdin.close()
+    reader.finish()

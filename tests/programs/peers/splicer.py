@@ -1,6 +1,6 @@
-"""splicer.py splice|write ADDRESS PORT: each line of input makes the writer send bulk or small messages.
+"""splicer.py splice|read|write ADDRESS PORT: each line of input has the writer send bulk or small messages.
 
-The other end takes all by splice, checks it, and acknowledges each message.
+The other end takes all by splice or by read, checks it, and acknowledges each message.
 """
 
 import os
@@ -27,10 +27,16 @@ connection, _ = socket.create_server((address, int(port))).accept()
 pipe_out, pipe_in = os.pipe()
 
 
+def take_some(most):
+    if role == "read":
+        return connection.recv(most)
+    return os.read(pipe_out, os.splice(connection.fileno(), pipe_in, most))
+
+
 def take(size):
     taken = bytearray()
-    while len(taken) < size and (moved := os.splice(connection.fileno(), pipe_in, size - len(taken))):
-        taken += os.read(pipe_out, moved)
+    while len(taken) < size and (more := take_some(size - len(taken))):
+        taken += more
     return taken
 
 
