@@ -207,7 +207,8 @@ class Wait {
       join_waiters(set_);
     }
     long received = 0;
-    // Bells take up entries, so a full array may have more behind it.
+    // Bells take up entries, so a full array may have more behind it. But the kernel would give a
+    // level-triggered event again, and only one that has a watch is known for a repeat.
     for (uint32_t rounds = 0; rounds <= kMaxMappings && count_ < capacity_; ++rounds, timeout = 0) {
       const int apart = set_.bell_set.load();
       bool was_full = false;
@@ -216,7 +217,7 @@ class Wait {
           apart >= 0 ? collect_apart(apart, timeout, was_full) : collect_together(timeout, was_full);
       if (result < 0) return result;
       received += result;
-      if (!was_full) break;
+      if (!was_full || has_unwatched_) break;
     }
     return received;
   }
@@ -279,6 +280,7 @@ class Wait {
         merge(*watch, event.events);
       } else {
         events_[count_++] = event;
+        has_unwatched_ = true;
       }
     }
     leftovers.restore(events_ + count_, end);
@@ -381,6 +383,7 @@ class Wait {
   uint32_t count_ = 0;
   uint32_t number_ = 0;
   bool expired_ = false;
+  bool has_unwatched_ = false;
   int64_t look_again_at_ = Deadline::kNever;
   Deadline deadline_;
 };

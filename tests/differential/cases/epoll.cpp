@@ -71,6 +71,18 @@ CASE(Epoll, InterestInRoomIsInherited) {
   EXPECT_GIVES(events(epoll), EPOLLOUT);
 }
 
+CASE(Epoll, ReportsAnotherKindOfFileOnce) {
+  const int epoll = watching(b, EPOLLIN);
+  const int counter = must(eventfd(0, 0), "eventfd");
+  must(control(epoll, EPOLL_CTL_ADD, counter, EPOLLIN), "epoll_ctl");
+  EXPECT_GIVES(events(epoll, 1), 0);
+  put(a, "x");
+  EXPECT_TAKES(b, "x");
+  must(eventfd_write(counter, 1), "eventfd_write");
+  epoll_event found[2]{};
+  EXPECT_GIVES(wait_for(epoll, found, std::size(found), 0), 1);
+}
+
 CASE(Epoll, AddReportsWhatIsAlreadyThere) {
   put(a, "hello");
   EXPECT_GIVES(events(watching(b, EPOLLIN | EPOLLOUT)), EPOLLIN | EPOLLOUT);
