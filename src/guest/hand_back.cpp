@@ -1,5 +1,6 @@
 #include "guest/hand_back.hpp"
 
+#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -9,6 +10,8 @@
 #include "guest/echoes.hpp"
 #include "guest/lost_bytes.hpp"
 #include "guest/session.hpp"
+#include "guest/signals.hpp"
+#include "wire/positions.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -22,6 +25,10 @@ constexpr int kMostDeclined = 20;
 constexpr long kUntouched = long{1} << 40;
 
 int tries_without_agent;  // in a row, so that a host without one is waited for once
+
+// While the child of a vfork waits for the agent, under process_lock.
+Atomic<Thread*> waiting_child;
+Socket* locked_socket;
 
 enum class Answer { kDone, kFailed, kNoAgent, kDeclined };
 
@@ -95,6 +102,7 @@ bool has_two_free_descriptors(int descriptor) {
 bool submit_in_child(int descriptor, const Request& request) {
   const long child = sys(SYS_clone, 0, nullptr, nullptr, nullptr, 0);
   if (child == 0) {
+    sys(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
     for (int other = 0; other <= 2; ++other) {
       if (other != descriptor) sys(SYS_close, other);
     }
@@ -111,11 +119,27 @@ bool have_done(int descriptor, const Request& request) {
                                               : submit_in_child(descriptor, request);
 }
 
+// With process_lock, and both locks of `locked` unless it is null.
+bool have_done_under_locks(int descriptor, const Request& request, Socket* locked) {
+  Thread& thread = front::this_thread();
+  locked_socket = locked;
+  if (in_vfork_child(thread)) waiting_child.store(&thread);
+  const bool done = have_done(descriptor, request);
+  waiting_child.store(nullptr);
+  return done;
+}
+
+long stamp_of(int descriptor) {
+  struct stat inode {};
+  sys(SYS_fstat, descriptor, &inode);
+  return wire::hand_back_stamp(inode);
+}
+
 // The next holder would take a FIN at its word. An agent that answers has seen to the bytes at stake.
 void await_guard(Socket& socket, int descriptor) {
   review_unguarded(socket, descriptor);
   if (!socket.unguarded.load()) return;
-  const bool answered = have_done(descriptor, {nullptr, 0, wire::HandBack::kGrowFile});
+  const bool answered = have_done_under_locks(descriptor, {nullptr, 0, wire::HandBack::kGrowFile}, nullptr);
   review_unguarded(socket, descriptor);
   if (socket.unguarded.load() && !answered) hold_reset(socket, descriptor);
   end_doubt(socket);
@@ -136,12 +160,14 @@ bool requeue(Socket& socket, int descriptor) {
     const Request request{residue != nullptr ? residue->front() : nullptr,
                           residue != nullptr ? residue->unread() : 0, error_to_hand_back(socket)};
     if (request.count > 0 || request.error != 0) {
-      rebuilt = have_done(descriptor, request);
+      if (residue != nullptr) residue->stamp_before_hand_back = stamp_of(descriptor);
+      rebuilt = have_done_under_locks(descriptor, request, &socket);
       if (!rebuilt) reset_connection(socket, descriptor);
       if (rebuilt && request.error != 0) socket.error.exchange(0);
     }
     if (residue == nullptr) return rebuilt;
     residue->consume(residue->unread(), descriptor);
+    residue->stamp_before_hand_back.reset();
   }
   socket.residue.store(nullptr);
   residue->unmap();
@@ -152,6 +178,36 @@ bool requeue(Socket& socket, int descriptor) {
 
 bool knows_more_than_kernel(const Socket& socket) {
   return socket.residue.load() != nullptr || socket.unguarded.load() || error_to_hand_back(socket) != 0;
+}
+
+void settle_hand_back(Residue& residue) {
+  Socket& socket = *std::find_if(sockets.begin(), sockets.end(),
+                                 [&](const Socket& each) { return each.residue.load() == &residue; });
+  const long before = *residue.stamp_before_hand_back;
+  long stamp = stamp_of(socket.descriptor);
+  if (stamp == wire::stamp_after(before, 1)) {
+    have_done(socket.descriptor,
+              {nullptr, 0, wire::HandBack::kGrowFile});  // answered once that request is over
+    stamp = stamp_of(socket.descriptor);
+  }
+  if (stamp != before) {
+    if (stamp != wire::stamp_after(before, 2)) reset_connection(socket, socket.descriptor);
+    residue.consume(residue.unread(), socket.descriptor);
+    residue.programs_options().apply(socket.descriptor);
+  }
+  residue.stamp_before_hand_back.reset();
+}
+
+void release_killed_childs_locks() {
+  Thread& thread = front::this_thread();
+  if (waiting_child.load() != &thread) return;
+  waiting_child.store(nullptr);
+  if (locked_socket != nullptr) {
+    locked_socket->out.lock.unlock();
+    locked_socket->in.lock.unlock();
+  }
+  process_lock.unlock();
+  leave(thread);
 }
 
 void hand_back(Socket& socket, int descriptor) {

@@ -192,6 +192,7 @@ void after_child_in_parent(Child child) {
   Thread& thread = front::this_thread();
   if (in_vfork_child(thread)) return;
   thread.vfork_parent = 0;
+  release_killed_childs_locks();
   if (!thread.starting_child) return;
   thread.starting_child = false;
   if (child == Child::kFork) {

@@ -1,5 +1,6 @@
 #include "guest/residue.hpp"
 
+#include "guest/hand_back.hpp"
 #include "guest/proc.hpp"
 
 namespace nearwire::guest {
@@ -18,6 +19,7 @@ Residue::Turn::Turn(Residue* residue) : residue_(residue) {
     nap(20 * kMicrosecond);
     if (tries % 100 != 0 || is_alive(holder)) holder = 0;
   }
+  if (residue_->stamp_before_hand_back) settle_hand_back(*residue_);
 }
 
 Residue::Turn::~Turn() {

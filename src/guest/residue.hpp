@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "guest/held_options.hpp"
 #include "guest/lock.hpp"
 
@@ -38,6 +40,9 @@ class Residue {
 
   void hold_options(int descriptor, const HeldOptions& programs);
   [[nodiscard]] const HeldOptions& programs_options() const { return programs_options_; }
+
+  // The socket's wire::hand_back_stamp, while the process that has the turn waits for a hand-back.
+  std::optional<long> stamp_before_hand_back;
 
  private:
   Atomic<uint32_t> turn_;  // the id of the process that has it, or 0

@@ -42,7 +42,7 @@ void record_differences(int socket, const Positions& differences) {
   struct stat inode {};
   base::check(fstat(socket, &inode), "cannot read the socket's inode");
   const std::array<timespec, 2> times{
-      timespec{static_cast<time_t>(differences.taken), 0},
+      timespec{static_cast<time_t>(differences.taken), wire::hand_back_stamp(inode)},
       timespec{static_cast<time_t>(differences.sent), wire::rebased_tag(inode)}};
   base::check(futimens(socket, times.data()), "cannot record the socket's positions");
 }

@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <netinet/in.h>
+#include <poll.h>
 #include <sys/stat.h>
 
+#include <optional>
 #include <sstream>
 #include <thread>
 
@@ -16,6 +18,7 @@
 #include "sockets/repair.hpp"
 #include "sockets/segment.hpp"
 #include "wire/messages.hpp"
+#include "wire/positions.hpp"
 
 namespace nearwire::sockets {
 namespace {
@@ -51,7 +54,43 @@ std::string content_of(int memfd) {
   return bytes;
 }
 
+bool has_hung_up(const base::Descriptor& connection) {
+  pollfd entry{connection.get(), 0, 0};
+  return poll(&entry, 1, 0) > 0;
+}
+
+struct stat inode_of(int socket) {
+  struct stat inode {};
+  base::check(fstat(socket, &inode), "cannot examine the socket");
+  return inode;
+}
+
+void set_stamp(int socket, long stamp) {
+  const timespec times[] = {{inode_of(socket).st_atim.tv_sec, stamp}, {0, UTIME_OMIT}};
+  base::check(futimens(socket, times), "cannot stamp the socket");
+}
+
 }  // namespace
+
+// One request for a socket at a time, so that any answer means that those before it are over.
+class HandBackService::Exclusive {
+ public:
+  Exclusive(HandBackService& service, uint64_t cookie) : service_(service), cookie_(cookie) {
+    std::unique_lock lock(service_.mutex_);
+    service_.socket_is_free_.wait(lock, [this] { return service_.busy_sockets_.insert(cookie_).second; });
+  }
+  ~Exclusive() {
+    const std::lock_guard lock(service_.mutex_);
+    service_.busy_sockets_.erase(cookie_);
+    service_.socket_is_free_.notify_all();
+  }
+  Exclusive(const Exclusive&) = delete;
+  Exclusive& operator=(const Exclusive&) = delete;
+
+ private:
+  HandBackService& service_;
+  uint64_t cookie_;
+};
 
 HandBackService::HandBackService(const std::filesystem::path& state_folder)
     : notes_(state_folder / "hand-backs") {
@@ -90,10 +129,12 @@ void HandBackService::work(uint64_t vm) {
   idle_.notify_all();
 }
 
-void HandBackService::serve(uint64_t vm, Request request) const {
+void HandBackService::serve(uint64_t vm, Request request) {
+  std::optional<Exclusive> exclusive;
   std::filesystem::path note;
   const auto finish = [&](int error) {
     unlink(note.c_str());
+    exclusive.reset();
     request.socket.reset();  // or it would outlive the guest's own close
     answer(request.connection, error);
   };
@@ -105,17 +146,25 @@ void HandBackService::serve(uint64_t vm, Request request) const {
     }
     const int memfd = request.memfd.get();
     require_memfd(memfd);
+    const auto cookie = get_option<uint64_t>(socket, SOL_SOCKET, SO_COOKIE);
+    exclusive.emplace(*this, cookie);
+    if (has_hung_up(request.connection)) return;
     if (request.error == wire::HandBack::kGrowFile) {
       base::check(ftruncate(memfd, kLargestRequest), "cannot make room for the bytes");
       return finish(0);
     }
     const std::string bytes = content_of(memfd);
     const Flow flow = flow_of(socket);
-    const auto cookie = get_option<uint64_t>(socket, SOL_SOCKET, SO_COOKIE);
     note = notes_ / (note_prefix(vm) + std::to_string(cookie));
     base::replace_file(note, fmt::format("{} {} {}\n", flow.local.text(), flow.remote.text(), cookie));
+    const long stamp = wire::hand_back_stamp(inode_of(socket));
+    set_stamp(socket, wire::stamp_after(stamp, 1));
+    if (has_hung_up(request.connection)) return set_stamp(socket, stamp), finish(ECANCELED);
     lseek(memfd, 0, SEEK_END);  // tells the guest, should this process die, that the socket may be in pieces
-    hand_back(socket, bytes, request.error, [&] { finish(0); });
+    hand_back(socket, bytes, request.error, [&] {
+      set_stamp(socket, wire::stamp_after(stamp, 2));
+      finish(0);
+    });
   } catch (const std::exception& error) {
     log::warning("hand_back_failed", {{"error", error.what()}});
     const auto* system = dynamic_cast<const std::system_error*>(&error);

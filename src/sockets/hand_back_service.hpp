@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "base/descriptor.hpp"
 
@@ -42,12 +43,16 @@ class HandBackService {
     size_t threads = 0;
   };
 
+  class Exclusive;
+
   void work(uint64_t vm);
-  void serve(uint64_t vm, Request request) const;
+  void serve(uint64_t vm, Request request);
 
   std::filesystem::path notes_;
   std::mutex mutex_;
   std::condition_variable idle_;
+  std::condition_variable socket_is_free_;
+  std::set<uint64_t> busy_sockets_;   // by cookie
   std::map<uint64_t, Queue> queues_;  // by the namespace's cookie
 };
 

@@ -18,6 +18,16 @@ inline long rebased_tag(const struct stat& inode) {
   return static_cast<long>(1 + inode.st_ino % 999'999'999);
 }
 
+// In st_atim.tv_nsec, for the other holders of a socket if a guest dies while it waits for a hand-back. The
+// agent takes it one step on, then checks that the guest is still there, and takes the second step when it is
+// done.
+inline long hand_back_stamp(const struct stat& inode) {
+  return inode.st_atim.tv_nsec;
+}
+inline long stamp_after(long stamp, int steps) {
+  return (stamp + steps) % 1'000'000'000;
+}
+
 // `queued` is SIOCOUTQ, read while `info.tcpi_bytes_acked` stood still, on an established socket.
 inline uint64_t bytes_sent(const tcp_info& info, uint32_t queued, const struct stat& inode) {
   const uint64_t sequence = info.tcpi_bytes_acked + queued;

@@ -4,10 +4,11 @@ import json
 import os
 import signal
 import time
+from pathlib import Path
 from subprocess import PIPE
 
 import pytest
-from harness import PYTHON
+from harness import PYTHON, wait_until
 
 PORT = 7000
 
@@ -61,3 +62,70 @@ def test_a_hand_back_outlasts_the_agents_absence(make_lab, fate):
         os.kill(agent["pid"], signal.SIGCONT)
     assert server.finish().endswith("unread")
     client.finish()
+
+
+# Leaves "hello" unread, and kills a child that is giving the socket to another program after `delay`.
+KILLER = """
+import os, select, socket, subprocess, sys, time
+connection = socket.create_connection(sys.argv[1:3])
+for delay in map(float, sys.argv[4:]):
+    for _ in range(100):
+        connection.send(b"x")
+        connection.recv(1)
+        time.sleep(0.0005)
+    connection.send(b".")
+    select.select([connection], [], [])
+    print("unread", flush=True)
+    if delay > 0.1:
+        input()
+    if sys.argv[3] == "vfork":
+        assert subprocess.run(["/bin/sleep", "100"], stdin=connection).returncode == -9
+    else:
+        if (child := os.fork()) == 0:
+            os.dup2(connection.fileno(), 0)
+            os.execv("/bin/sleep", ["sleep", "100"])
+        time.sleep(delay)
+        os.kill(child, 9)
+        os.wait()
+    assert connection.recv(2) == b"he"
+    print("killed", flush=True)
+    if delay > 0.1:
+        input()
+    connection.send(b"!")
+    assert connection.recv(9, socket.MSG_WAITALL) == b"llo world"
+"""
+
+GREETER = """
+import socket, sys
+connection, _ = socket.create_server(("", int(sys.argv[1]))).accept()
+while byte := connection.recv(1):
+    connection.send({b".": b"hello", b"!": b" world"}.get(byte, byte))
+"""
+
+
+@pytest.mark.parametrize("way", ["fork", "vfork"])
+def test_a_child_is_killed_while_it_waits_for_a_paused_agent(make_lab, way):
+    lab = make_lab(1, 2)
+    lab.serve("vm0", PORT, PYTHON, "-c", GREETER, PORT)
+    client = lab.start("vm1", PYTHON, "-c", KILLER, lab.addr("vm0"), PORT, way, 0.3, stdin=PIPE)
+    client.wait_for_output("unread")
+    lab.cli("lab", "pause", "host0")
+    print(file=client.stdin, flush=True)
+    if way == "vfork":
+        children = Path(f"/proc/{client.pid}/task/{client.pid}/children")
+        wait_until(children.read_text, "the child")
+        time.sleep(0.3)
+        os.kill(int(children.read_text()), signal.SIGKILL)
+    client.wait_for_output("killed")
+    lab.cli("lab", "resume", "host0")
+    time.sleep(0.5)
+    print(file=client.stdin, flush=True)
+    client.finish()
+    assert lab.totals()["shm_bytes"] > 0
+
+
+def test_children_are_killed_at_every_moment_of_a_hand_back(make_lab):
+    lab = make_lab(1, 2)
+    lab.serve("vm0", PORT, PYTHON, "-c", GREETER, PORT)
+    lab.run("vm1", PYTHON, "-c", KILLER, lab.addr("vm0"), PORT, "fork", *(step / 5000 for step in range(50)))
+    assert lab.totals()["shm_bytes"] > 0
