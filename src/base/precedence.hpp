@@ -8,6 +8,7 @@ void take_precedence(int niceness);
 
 // While it lives, the thread that made it runs ahead of all ordinary threads, where the kernel allows.
 // Threads and processes that it starts do not.
+// Nothing under it may spin for a lock, as a write to /proc/sys/net does: the holder would never run.
 class Haste {
  public:
   Haste();

@@ -168,9 +168,12 @@ void Directory::store(const Record& record, bool pass_on, Time now) {
   const auto [place, fresh] = entries_.try_emplace(record.key);
   Entry& entry = place->second;
   const bool reused = !fresh && entry.record.incarnation != record.incarnation;
+  const bool rebooted =
+      record.host.endpoint == entry.record.host.endpoint && record.host != entry.record.host;
   if (reused) entry.predecessor_died = entry.record.fate == Fate::kDead ? entry.record.since : kNever;
-  entry.presumed = !fresh && !reused && record.fate == Fate::kDead &&
-                   record.host.endpoint == entry.record.host.endpoint && record.host != entry.record.host;
+  // An agent that was held up may have missed the news of that death.
+  if (reused && rebooted && entry.record.fate == Fate::kRunning) entry.predecessor_died = record.since;
+  entry.presumed = !fresh && !reused && record.fate == Fate::kDead && rebooted;
   if (reused || record.fate == Fate::kDead) changes_.suspect.insert(record.key);
   changes_.hosted |= record.host.boot == self_.boot || entry.record.host.boot == self_.boot;
   changes_.records.push_back(record);
