@@ -66,6 +66,37 @@ With eight hogs (seed 6, 120 s) the agents kept up, and errors still came late.
 
 The same run then kept every rule, with a worst error after 1.66 s.
 
+Making a VM's namespace was put under `SCHED_FIFO` too, which was a mistake. A write to `/proc/sys/net` retries until it gets the lock on
+links, so it kept the holder off its core for good, and labs hung on two machines. That step is back at ordinary priority.
+
+## The full soaks
+
+Each is the soak's command with `--seconds 1020`: about 10,200 migrations, 500 VM crashes, 102 agent kills and 21 host crashes.
+Every one that was started is here. None that finished had a wrong byte, a false EOF, a needless reset or a leak.
+
+| Commit | Seed | Hogs | CPU idle | Worst crash to error | Verdict |
+|---|---|---|---|---|---|
+| About 978c38e | 3 | 0 | 21% | 1.47 s | One wait of 6.2 s on plain TCP: [the checker's mistake](chaos-checker.md#where-the-checker-was-wrong), it seems |
+| About 978c38e | 4 | 2 | 7% | 1.63 s | Every rule held |
+| cbf734b | 2 | 0 | 18% | 1.57 s | Every rule held |
+| cbf734b | 6 | 4 | 2% | | The lab deadlocked after 14 minutes |
+| fc55321 | 5 | 0 | | | The same, after 4 minutes |
+| fc55321 | 1 | 0 | 18% | 2.35 s | 5 late errors, beside a frozen agent |
+| 98aa0d1 | 6 | 4 | 3% | 1.77 s | Every rule held |
+
+**The deadlock.** A host's crash froze a VM whose memory was being parted. The hypervisor waited for a frozen thread while it held the VM's
+lock, and the crash waited for that lock. Such a VM is now killed first. This may be why one of the earlier six soaks never finished.
+
+**The frozen agent.** It was frozen 1 s after another host's crash, and thawed when that host was back and its VMs were starting. It heard of
+their new incarnations and never of the deaths, so it could only challenge its sockets, which needs the new VM's link to be up. A new
+incarnation in another boot of the same host now counts as its predecessor's death.
+
+**Larkspur's old requests**, of 30 to 219 s at the end of earlier soaks, were not traced one by one. Once Larkspur failed the calls that waited
+for a pool that had never connected, and the checker gave the rest 90 s after the faults, none of these soaks left a request unanswered.
+
+At 64 hosts of 40 VMs on one of these machines (seed 5, 60 s, the light load of [the earlier run](chaos-checker.md#64-hosts-of-40-vms)), no
+supervisor found its agent hung, and the worst error came after 1.50 s. Only `rings-used` was broken, by 9 connections under half on rings.
+
 ## A leak, and a wrong fix for it
 
 Three of the first four short runs ended with an idle program that mapped one sealed channel. The two that were examined were Go programs asleep in
@@ -92,6 +123,9 @@ Each wake-up costs about 0.2 to 0.3 ms on a host whose VMs fill the caches, what
 | The same with two hosts in one fleet | 0.83 and 0.86% |
 
 The 1.5 to 1.9% measured earlier was not reproduced on this machine, so these rows do not show how much of that is gone.
+
+A fleet of 56 machines, with 1,024 requests in flight on each and not 128, gave a median of 1.1%, which misses the goal of 1%. There, 27% of the
+samples punched holes and 20% sent probes. Probes are still sent where conntrack is empty, since it does not show every firewall.
 
 Under 60 migrations a minute between two such hosts, an agent takes 5 to 8% of one core. That is 400 to 650 offers a second at about 60 µs
 each, and a wake-up for most. The profile is flat: two conntrack lookups an offer, and a `statx` and a `sock_diag` for each end of a pair.
