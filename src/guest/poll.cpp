@@ -16,6 +16,8 @@ namespace {
 // delays only an error of which neither the peer nor the agent knows.
 constexpr size_t kLongList = 16;
 constexpr int64_t kFullPollInterval = 20 * kMillisecond;
+// The kernel takes about a microsecond for each socket, so a very long list waits longer.
+constexpr int64_t kIntervalPerEntry = 20 * kMicrosecond;
 
 struct ManyEntries {
   pollfd entries[PollList::kMost + 1];
@@ -134,7 +136,7 @@ class Poll {
     pollfd& own = list_.entries[list_.count];
     own = {bells, POLLIN, 0};
     const int64_t asked = timeout;
-    if (leave_out_running_sockets()) timeout = std::min(timeout, kFullPollInterval);
+    if (leave_out_running_sockets()) timeout = std::min(timeout, full_poll_interval());
     timespec limit = to_timespec(timeout);
     const Call call = call_of(SYS_ppoll, list_.entries, list_.count + (bells >= 0 ? 1 : 0),
                               timeout == Deadline::kNever ? nullptr : &limit, signal_mask_, sizeof(uint64_t));
@@ -161,11 +163,15 @@ class Poll {
     return ready == 0 && result < 0 ? -EINTR : ready;
   }
 
+  [[nodiscard]] int64_t full_poll_interval() const {
+    return std::clamp(static_cast<int64_t>(list_.count) * kIntervalPerEntry, kFullPollInterval, kIdle);
+  }
+
   // True if it has. Their peers ring for any news.
   bool leave_out_running_sockets() {
     if (list_.count <= kLongList || !has_rings_) return false;
     int64_t& polled_at = front::this_thread().waits.kernel_polled_at;
-    if (rough_now() - polled_at >= kFullPollInterval) return polled_at = rough_now(), false;
+    if (rough_now() - polled_at >= full_poll_interval()) return polled_at = rough_now(), false;
     for (size_t index = 0; index < list_.count; ++index) {
       Socket* socket = socket_at(list_.entries[index].fd);
       channel::Slot* slot = socket != nullptr ? socket->slot.load() : nullptr;
