@@ -30,9 +30,11 @@ lab::Lab bring_up(const RigShape& shape) {
 
 // A VM inherits the machine's choice. If that is BBR, its pacing timers make TCP look worse than it need be.
 // Reno does not pace, is always allowed, and loses nothing to the others on links that drop nothing.
-void use_reno(const lab::Lab& lab, lab::Vm vm) {
+void tune_tcp(const lab::Lab& lab, lab::Vm vm) {
   const base::NetnsVisit visit(base::open_file(lab.netns(vm.name()), O_RDONLY).get());
   base::write_file("/proc/sys/net/ipv4/tcp_congestion_control", "reno");
+  // Earlier rounds of 10,000 connections would otherwise use up the ports.
+  base::write_file("/proc/sys/net/ipv4/tcp_tw_reuse", "1");
 }
 
 }  // namespace
@@ -58,7 +60,7 @@ Rig::~Rig() {
 void Rig::use(Path path) {
   for (const lab::Vm vm : lab_.vms()) {
     lab::Cgroup(lab_.cgroup(vm.name())).kill();
-    use_reno(lab_, vm);
+    tune_tcp(lab_, vm);
   }
   path_ = path;
   sockmap_.reset();
