@@ -271,8 +271,12 @@ class Reception {
     if (transfer_.done > 0) {
       if (ended && result < 0) socket_.error.store(static_cast<int>(-result));
     } else {
-      const int error = ended ? socket_.error.load() : 0;  // EPIPE follows a FIN, and is left for a write
-      failure_ = error != 0 && error != EPIPE ? as_reported(socket_, -socket_.error.exchange(0)) : result;
+      // EPIPE follows a FIN, and is left for a write. A receive of no bytes takes an error from an empty
+      // socket.
+      const int error = socket_.error.load();
+      const bool takes_error = error != 0 && error != EPIPE &&
+                               (ended || (result == 0 && queued_bytes(descriptor(), FIONREAD) == 0));
+      failure_ = takes_error ? as_reported(socket_, -socket_.error.exchange(0)) : result;
     }
     return false;
   }

@@ -42,6 +42,21 @@ CASE(Death, ItsErrorSurvivesAHandOver) {
   }
 }
 
+CASE(Death, ItsErrorGoesToAReceiveOfNoBytes) {
+  pid_t child = 0;
+  const int survivor = connection_to_child_that(
+      [&](int own) {
+        EXPECT_EQ(mask(own, kRdHup, -1), kRdHup);
+        die(own);
+      },
+      &child);
+  shutdown(survivor, SHUT_WR);
+  exit_status(child);
+  EXPECT_TRUE(eventually([&] { return mask(survivor, 0) == (kHup | kErr); }));
+  EXPECT_GIVES(recv(survivor, scratch, 0, MSG_DONTWAIT), -ECONNRESET);
+  EXPECT_GIVES(recv(survivor, scratch, 0, MSG_DONTWAIT), 0);
+}
+
 CASE(Death, OnUnreadBytesIsOneEdgeAndNeverAPlainHangUp) {
   const int epoll = epoll_create1(0);
   const Pair gate = unix_pair();
