@@ -35,7 +35,8 @@ enum class Answer { kDone, kFailed, kNoAgent, kDeclined };
 Answer ask_once(int descriptor, int file, int32_t error) {
   const long agent = connect_to_agent(0);
   if (agent < 0) return agent == -EMFILE ? Answer::kFailed : Answer::kNoAgent;
-  const wire::HandBack request{.wire_version = error != 0 ? wire::kVersion : 1, .error = error};
+  const wire::HandBack request{.wire_version = error != 0 ? wire::kVersion : wire::kOldestVersion,
+                               .error = error};
   const size_t size = error != 0 ? sizeof request : offsetof(wire::HandBack, error);
   wire::HandedBack reply{.error = EIO};
   long received = -ECONNRESET;

@@ -27,7 +27,13 @@
 namespace nearwire::wire {
 
 // Raise on any change to the structures in this folder or their meaning.
-inline constexpr uint32_t kVersion = 1;
+inline constexpr uint32_t kVersion = 2;
+// Versions since this one have only added messages and fields, so an agent serves guests of them all.
+inline constexpr uint32_t kOldestVersion = 1;
+
+inline bool is_served(uint32_t version) {
+  return version >= kOldestVersion && version <= kVersion;
+}
 
 // The abstract address, without its leading zero byte and with no trailing one.
 inline constexpr char kAgentAddress[] = "nearwire-agent";
@@ -47,7 +53,8 @@ enum class Type : uint32_t {
 };
 
 // Carries two descriptors: the mailbox (a memfd sealed against shrinking) and the process's bell. If a
-// version differs, the agent closes the socket without touching the mailbox, and the process stays on TCP.
+// version is not served, the agent closes the socket without touching the mailbox, and the process stays on
+// TCP.
 struct Hello {
   Type type = Type::kHello;
   uint32_t wire_version;
