@@ -8,6 +8,7 @@
 #include "guest/attachment.hpp"
 #include "guest/epoll_sharing.hpp"
 #include "guest/options.hpp"
+#include "guest/reunion.hpp"
 #include "guest/session.hpp"
 #include "guest/witness.hpp"
 
@@ -159,7 +160,15 @@ void offer(Socket& socket) {
   socket.offering.token = message.token;
   socket.offering.cookie = message.cookie;
   socket.offering.epoch = epoch.load() + 1;
+  note_offered(socket, message.remote);
   fill_record(socket);
+}
+
+// False if no more should be made for now.
+bool offer_unasked(Socket& socket) {
+  if (!session_has_room_for_offer()) return false;
+  if (socket.kind == File::Kind::kSocket && socket.offering.traffic >= kTrafficToOffer) offer(socket);
+  return true;
 }
 
 Socket* offered_socket(uint64_t token) {
@@ -235,7 +244,7 @@ void accept_slot(const wire::Attach& message) {
     attach(*socket, *mapping, message.slot);
     fill_record(*socket);
     if (was_shared) doubt_registrations(*socket);
-    return;
+    return prompt_others(*socket, offer_unasked);
   }
   for (channel::Ring& ring : mapping->shared->slots[message.slot].ring) channel::seal(ring);
   mapping->shared->tenancy[message.slot][message.side].state.fetch_or(channel::Tenancy::kLeft);
@@ -251,6 +260,7 @@ void accept_refusal(const wire::Refuse& message) {
 void offer_again_later(Socket& socket) {
   socket.offering.epoch = 0;
   socket.offering.not_before = socket.offering.retry_at = 0;
+  note_detached(socket);
   fill_record(socket);
 }
 
