@@ -29,5 +29,8 @@ The sweep's `poll` cell gave 0.5 to 0.9 times TCP, and timed its own warm-up: on
 the client, which touched one connection at a time, reached about a hundred. It now touches all at once, and the cell gives 8 to
 19. Before that change, with every connection still on TCP, a new run gave 0.97 to 1.27.
 
+The guest also gave the kernel the whole list every 20 ms, which then took most of the time. The interval now grows with the
+list: 1,570 to 2,580 requests a second, against 400 to 1,240.
+
 We considered offering a socket because it has long been in a long `poll` list. It would have cured the cell, and little else: an
 idle peer that does not poll would never offer its end.

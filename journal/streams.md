@@ -22,6 +22,9 @@ that way, the figures repeat. All are GB/s, medians, on KVM guests of AMD EPYC (
 | The writer prefetches its block for writing | 19 | 13.0 |
 | The reader flushes what it has read | 13 | 9.1 |
 
+On a quiet machine, two runs gave 18 and 20 far for `rep movsb`, and 25 and 20 for streaming stores, which had half its speed near.
+Choosing between them would need a writer to know where its reader is, and we did not build that.
+
 **Wrong guess:** that the writer pays to invalidate lines that the reader still holds, so that the choice of chunks matters. An
 earlier form of that program gave 14, 10, 13 and 13 far, with rings of 96 KiB, 256 KiB, 1 MiB and 8 MiB; on a second machine
 12, 17, 17 and 15. There streaming stores reached 18 with the larger rings, and 12 near, where `rep movsb` has 40.
@@ -30,7 +33,7 @@ The slow side is the reader. In a profile of iperf3 on two pinned cores, its cop
 the writer spun for room.
 
 Nearwire itself carries 13 to 15 far and 34 to 43 near in blocking writes of 128 KiB or 1 MiB. That is the bare ring's speed.
-Plain TCP has 2.7 to 4.5, so the goal is met near and cannot be met far. We did not try to keep the two ends near each other:
+Plain TCP has 2.7 to 4.5, so the goal is met near and missed far. We did not try to keep the two ends near each other:
 it would mean changing a program's affinity, by a topology that the guest cannot see.
 
 ## Fewer commits
