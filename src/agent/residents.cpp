@@ -2,9 +2,9 @@
 
 #include <unistd.h>
 
-#include <atomic>
 #include <chrono>
 #include <memory>
+#include <mutex>
 #include <unordered_map>
 #include <utility>
 
@@ -26,8 +26,19 @@ struct Sighting {
 };
 using Sightings = std::unordered_map<pid_t, Sighting>;
 
-// From the last search, of any VM's thread.
-std::atomic<std::shared_ptr<const Sightings>> last_sightings;
+// From the last search, of any VM's thread. GCC 12's atomic shared_ptr does not order a load before a store.
+std::mutex sightings_mutex;
+std::shared_ptr<const Sightings> last_sightings;
+
+std::shared_ptr<const Sightings> recall_sightings() {
+  const std::lock_guard lock(sightings_mutex);
+  return last_sightings;
+}
+
+void keep_sightings(std::shared_ptr<const Sightings> sightings) {
+  const std::lock_guard lock(sightings_mutex);
+  last_sightings.swap(sightings);
+}
 
 // They hold no descriptors, and are most of an idle machine's processes. None show in a PID namespace.
 std::set<pid_t> kernel_threads() {
@@ -58,7 +69,7 @@ bool Residents::search_machine() {
   // The host's own processes come and go between namespaces, so they never settle.
   const std::set hosts_own{netns_of(1), netns_of(getppid())};
   const std::set<pid_t> skipped = kernel_threads();
-  const auto earlier = last_sightings.load();
+  const auto earlier = recall_sightings();
   const auto now = Clock::now();
   Sightings sightings;
   bool met = false;
@@ -74,7 +85,7 @@ bool Residents::search_machine() {
     }
     sightings.emplace(pid, seen);
   }
-  last_sightings.store(std::make_shared<const Sightings>(std::move(sightings)));
+  keep_sightings(std::make_shared<const Sightings>(std::move(sightings)));
   return met;
 }
 
