@@ -1,9 +1,10 @@
-# make              builds build/bin/nearwire
-# sudo make deps    installs the Debian packages that the build needs
-# sudo make demo    installs what the demo needs, builds and runs it
-# sudo make test    installs what the tests need, builds and runs them; ONLY=REGEX picks some by name
-# sudo make lint    installs the linters and runs them
-# sudo make deb     installs what packaging needs and leaves build/nearwire_*.deb
+# make                builds build/bin/nearwire
+# sudo make deps      installs the Debian packages that the build needs
+# sudo make demo      installs what the demo needs, builds and runs it
+# sudo make test      installs what the tests need, builds and runs them; ONLY=REGEX picks some by name
+# sudo make lint      installs the linters and runs them
+# sudo make sanitize  runs some of the tests on builds with ASan, UBSan and TSan
+# sudo make deb       installs what packaging needs and leaves build/nearwire_*.deb
 # sudo make install and sudo make uninstall use PREFIX
 
 BUILD ?= build
@@ -17,7 +18,7 @@ TEST_PACKAGES := $(PRODUCT_PACKAGES) $(wildcard tests/*/packages.txt packaging/p
 CONFIGURE := cmake -S . -B $(BUILD) -G Ninja
 COMPILE := cmake --build $(BUILD) --parallel $(JOBS)
 
-.PHONY: all deps demo test-build test lint deb install uninstall clean
+.PHONY: all deps demo test-build test lint sanitize deb install uninstall clean
 .NOTPARALLEL:
 
 all: $(BUILD)/build.ninja
@@ -43,6 +44,9 @@ test: test-build
 lint: test-build
 	scripts/install-packages .ci/packages.txt
 	JOBS=$(JOBS) .ci/lint $(BUILD)
+
+sanitize: test-build
+	JOBS=$(JOBS) .ci/sanitize $(BUILD)
 
 deb: deps all
 	scripts/install-packages packaging/packages.txt
