@@ -32,9 +32,11 @@ constexpr int64_t kMostCredit = 500 * kMicrosecond;
 
 constexpr int64_t kEmptyYield = 1500;  // one that found nobody else to run is over sooner
 constexpr int64_t kBetweenYields = 2 * kMicrosecond;
-constexpr int64_t kUsefulYield = 15 * kMicrosecond;  // one that met only other spinners is over sooner
-constexpr int64_t kLongestSpin = 4 * kLongSpin;
+constexpr int64_t kUsefulYield = 8 * kMicrosecond;  // one that met only other spinners is over sooner
+constexpr int64_t kLongestSpin = 16 * kLongSpin;
 constexpr int64_t kStaysBusy = kMillisecond;
+// The scheduler looks for an idle core when it wakes a thread, and is slow to move one that only yields.
+constexpr int64_t kBetweenSleeps = 8 * kMillisecond;
 
 constexpr int64_t kStolenSlice = 1500 * kMicrosecond;
 constexpr int64_t kFairYieldWeight = 8;
@@ -85,8 +87,10 @@ void Spinner::begin(WaitHistory& history, int64_t now) {
   worked_ = std::min(now - history.working_since, kStolenSlice);
   state_ = State::kSpinning;
   may_yield_ = now >= history.no_yield_until;
-  on_credit_ = history.credit >= kLongSpin && may_yield_;
-  budget_ = on_credit_ ? kLongSpin : short_spin_is_due(history, may_yield_, now) ? kShortSpin : 0;
+  if (!core_is_busy(now) || now - history.slept_at < kBetweenSleeps) {
+    on_credit_ = history.credit >= kLongSpin && may_yield_;
+    budget_ = on_credit_ ? kLongSpin : short_spin_is_due(history, may_yield_, now) ? kShortSpin : 0;
+  }
   last_ = now;
   yield_at_ = history.core_is_contended ? now : now + kBetweenYields;
 }
@@ -127,6 +131,7 @@ void Spinner::settle(bool saved_a_sleep) {
   const int64_t gain = saved_a_sleep ? std::max(kSleepCost - spent_, kLeastGain) : on_credit_ ? -spent_ : 0;
   WaitHistory& history = front::this_thread().waits;
   history.credit = std::clamp<int64_t>(history.credit + kAllowance + gain, 0, kMostCredit);
+  if (!saved_a_sleep) history.slept_at = last_;
   if (!on_credit_ && budget_ > 0) judge_short_spin(history, saved_a_sleep);
 }
 
