@@ -265,6 +265,7 @@ void forget_session() {
 }
 
 void read_notices() {
+  if (in_vfork_child(front::this_thread())) return;  // it would open and close descriptors in the wrong table
   const Locked locked(process_lock);
   const uint32_t notices = mailbox->notices.exchange(0);
   if ((notices & Mailbox::kFins) != 0) review_fins();

@@ -1,5 +1,8 @@
 // A child that has ended may have left its sockets to others, who must go on seeing every byte.
-#include "harness/suite.hpp"
+#include <algorithm>
+#include <filesystem>
+
+#include "harness/run.hpp"
 
 namespace nearwire::differential {
 namespace {
@@ -82,6 +85,24 @@ HEAVY_CASE(Heir, HasAnOlderSibling) {
 
 HEAVY_CASE(Heir, HasAYoungerSibling) {
   expect_sibling_sees_bytes(a, b, false);
+}
+
+// The child has its parent's memory and descriptors of its own, so it must leave the agent's notices alone.
+HUGE_CASE(Spawn, VforkChildThatClosesARangeLeavesNoDescriptorBehind) {
+  // Bells and the session are sockets. The one epoll set that poll sleeps on may come at any time.
+  const auto open_sockets = [] {
+    return std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/fd"),
+                                 [](const auto& entry) { return entry.is_socket(); });
+  };
+  const auto before = open_sockets();
+  for (int round = 0; round < 3; ++round) {
+    migrate();
+    const pid_t child = vfork();
+    if (child == 0) _exit(close_range(100, 100, 0));
+    EXPECT_EQ(exit_status(child), 0);
+    warm_up(a, b);
+  }
+  EXPECT_LE(open_sockets(), before);
 }
 
 }  // namespace
