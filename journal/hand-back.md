@@ -56,6 +56,42 @@ Closing the netlink socket takes another 35 to 55 ms, which is why the guest get
 - **A writer asleep in `poll` was never woken.** If it polled in the middle of the rebuild, the kernel's "wake me
   when there is room" flag stayed clear. The differential suite found it. The rebuild now ends with a poll.
 
+## Resets of healthy connections
+
+Release 0.1.0 reset the connection in four cases where nothing was wrong with it.
+
+| Case | Options | Kept |
+|---|---|---|
+| No agent within 5 s | Wait without end, or longer | Two minutes, counted in tries so that a paused VM spends none. A VM can move to a host that has no agent, and there an endless wait would hang `exec`. An agent that is there but stopped is waited for without end |
+| The agent dies with the request read and not begun | Compare the socket's counters before and after, or have the agent leave a mark | A mark: the agent moves the memfd's offset, which the guest shares, before it touches the socket. Counters cannot tell an untouched socket that has taken no byte from one that is rebuilt and not yet rebased, and asking again would then repeat bytes. 0.1.0's agent moves the offset too, as it measures the file |
+| More unread bytes than `RLIMIT_FSIZE` | Send the bytes over the connection, or have the agent grow the memfd | The agent grows it. The limit does not apply to shrinking a file or storing to its mapping, and no thread of the agent has to wait for a guest's data |
+| Another thread asleep in `splice` | Copy through a second pipe, guess how much the socket will take, or set `SO_SNDTIMEO` to one tick around the call | The timeout, under the socket's lock; the waiting is done in `poll`. Setting `O_NONBLOCK` instead would reach other threads' reads |
+
+The list of differences also named a send that began before the move to rings. That was wrong: such a send keeps the
+incoming ring unarmed, and its new case passed on the old code. On the new code the case hung, even on TCP. Long writes had
+just been cut into steps, and a step had no descriptor once another thread had closed it or given it to stdio. Any call under
+way now keeps a copy of the descriptor.
+
+An agent that dies in the middle of the rebuild still costs the connection.
+
+## A holder that is killed meanwhile
+
+A child that was killed while it waited left its request with the agent, and its parent went on reading the shared residue: "hello"
+came twice. An independent check found it, in 0.1.0 too. Resetting the connection would have been safe, and would have cost a healthy
+one for every timeout that kills a subprocess. Instead the agent stamps the socket's inode, checks that its caller is still there, and
+stamps it again when it is done. Whoever takes the dead process's turn reads the stamp: unchanged, and the request will be dropped; one
+step on, and it asks the agent for any answer, which comes after that request is over. So a paused agent that has not begun delays nobody.
+`tests/programs/test_hand_back.py` kills 50 children at moments 0.2 ms apart. A killed vfork child also held its parent's locks, which
+the parent now frees.
+
+## `pidfd_getfd`
+
+The holder makes no call, so nothing of the guest's runs there. A signal to it would interrupt its calls, and kill a holder
+that lacks the library. For the agent to take the bytes out of the ring itself, it would have to fence off a reader that may be
+running. So the taker tells the agent, which seals the holder's channels and asks it to hand back. The socket has linger {1,0}
+for as long as bytes are unread, and the taker waits for that to end. If it has not within a second, the call fails with
+`EBUSY`: an error in place of a stream with a gap. The agent remembers the socket's cookie, for a holder that has no session yet.
+
 ## Left as it is
 
 Repair mode belongs to the socket, not to the caller. A program that races the agent can use its own socket's

@@ -24,7 +24,10 @@ socket can then be ready twice, and the two must become one event.
 - *Leave the program's data in the kernel, and match by its value.* Nothing changes until rings are used, but two
   registrations may have the same data, and for EPOLLONESHOT we must know exactly which one fired.
 - *Swap in a tag when the socket gets a slot.* That MOD raises a false edge, and whether a one-shot has fired is unknown.
-- **A tag from the first ADD.** Exact, at the price of having to give the data back before a set leaves the guest's sight.
+- *A tag from the first ADD.* Exact, at the price of having to give the data back before a set leaves the guest's sight.
+
+Release 0.1.0 took the last. It failed for sets that two processes hold, so the first replaced it:
+see [shared epoll sets](shared-epoll-sets.md).
 
 A nested set gets no bells, since they would make it look readable. Its outer set takes on its channels instead.
 

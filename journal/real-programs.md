@@ -22,9 +22,10 @@ figures are from a 32-core machine that other work kept at a load average of 50 
 
 ## A connection's start
 
-A connection that a forking server accepted sends 3 to 10 MB on TCP before its first ring byte, since the agent
-first checks who else holds the socket, and the reader must then catch up. A 3 MB `pgbench -i` or a 64 MB copy
-measures mostly that. The tests now load 10 times as many rows and copy 256 MB, and still count from the first byte.
+In release 0.1.0 a connection that a forking server accepted sent 3 to 10 MB on TCP before its first ring byte, since the
+agent first checked who else held the socket, and the reader had then to catch up. A 3 MB `pgbench -i` or a 64 MB copy
+measured mostly that, and the tests were enlarged to pass. They are back at their first sizes: see
+[returning after a fork](after-a-fork.md).
 
 Wrong guess: that scp's 11% on TCP came from the back-off after refusals during the login. Ending the back-off
 whenever a connection's bytes double did not move the figure (11% to 16% in three runs afterwards). The rule stays,
@@ -41,7 +42,16 @@ resumes it with `restart_syscall`, and the seccomp filter of a login in progress
 hypervisor's pause is invisible to a process, so this is the lab's doing. The test logs in while the VMs stand
 still, and copies over that login while they move.
 
-A session of any user but root stays on TCP, because sshd's privileged monitor keeps the socket open.
+## Sessions of other users
+
+A session of any user but root stays on TCP, because sshd's privileged monitor keeps the socket open, and rings run only
+while one process holds a socket. We thought about three ways round, and built none.
+
+| Idea | Why not |
+|---|---|
+| Let rings run while the other holder has not used the socket | It breaks that invariant. At its first call the monitor would need the session's ring sealed and its unread bytes handed back, by a process of another user that may be stopped. And the session's death would no longer be the socket's last close, on which the reset for unread bytes rests |
+| Swap the monitor's descriptor for a stand-in, and fetch the socket back when it is used | The connection would close with the session and not with the monitor, and after that there is nothing to fetch |
+| Recognise sshd, and close the descriptor for it | A guess about one program's insides, which any release could make wrong |
 
 ## Making the awkward moments certain
 
