@@ -19,7 +19,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from fleet_lab import add_options, joined_lab, wait_until
+from fleet_lab import TARGET_RATE, add_options, joined_lab, wait_until
 
 Line = dict[str, Any]
 
@@ -143,7 +143,7 @@ def main() -> None:
     add_options(runner)
     runner.add_argument("--folder", type=Path, required=True, help="a new one, for the record")
     runner.add_argument("--seconds", type=float, default=60, help="for which faults go on")
-    runner.add_argument("--rate", type=float, default=5400, help="Larkspur's requests a second, a machine")
+    runner.add_argument("--rate", type=float, default=TARGET_RATE, help="requests a second, a machine")
     runner.add_argument("--pace", type=float, default=5, help="of the stream programs")
     runner.add_argument("--doomed", type=int, nargs="*", default=[],
                         help="machines to be destroyed. They cause no faults, as their records will be lost")

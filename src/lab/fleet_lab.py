@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 VXLAN_PORT = 4789
+TARGET_RATE = 5600  # Larkspur's requests a second that make 2 GB/s
 
 
 def add_options(parser: argparse.ArgumentParser) -> None:

@@ -16,7 +16,7 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
-from fleet_lab import Lab, add_options, joined_lab, wait_until
+from fleet_lab import TARGET_RATE, Lab, add_options, joined_lab, wait_until
 
 Figures = dict[str, float]
 Turn = dict[str, Any]
@@ -116,11 +116,13 @@ def measure(machine: Machine, services: Services, start: float, seconds: float) 
 
 def run_fleet(machine: Machine, size: int, start: float, given: argparse.Namespace) -> float:
     """Returns when its last turn ends, by the timetable."""
-    turns = [(number, path, WARM_UP, given.seconds)
+    peak = f"concurrency {given.concurrency}"
+    turns = [(number, path, peak, WARM_UP, given.seconds)
              for number in range(given.rounds) for path in ("tcp", "nearwire")]
     if given.steady:
-        turns.append((given.rounds, "steady", given.steady, 2 * given.seconds))
-    for port, (number, path, warm_up, seconds) in enumerate(turns, FIRST_PORT):
+        turns += [(given.rounds, path, load, given.steady, 2 * given.seconds)
+                  for path, load in (("steady", peak), ("target", f"rate {TARGET_RATE}"))]
+    for port, (number, path, load, warm_up, seconds) in enumerate(turns, FIRST_PORT):
         with tempfile.NamedTemporaryFile("w") as topology:
             for vm in machine.lab["fleet"]:
                 print(vm["address"], vm["first_host"], port, file=topology, flush=True)
@@ -131,7 +133,7 @@ def run_fleet(machine: Machine, size: int, start: float, given: argparse.Namespa
             try:
                 services.hear()  # that they are ready
                 wait_until(start + CONNECT)
-                services.tell(f"concurrency {given.concurrency}")
+                services.tell(load)
                 figures = measure(machine, services, start + CONNECT + warm_up, seconds)
                 services.tell("concurrency 0")
                 start += CONNECT + warm_up + seconds + DRAIN + EXIT
@@ -206,7 +208,8 @@ def main() -> None:
     runner.add_argument("--hosts", type=int, default=1, help=f"on each machine, of {VMS} VMs")
     runner.add_argument("--rounds", type=int, default=3)
     runner.add_argument("--seconds", type=float, default=5, help="of each measurement")
-    runner.add_argument("--steady", type=float, default=30, help="warm-up of one more turn, or 0")
+    runner.add_argument("--steady", type=float, default=30,
+                        help="warm-up of two more turns, at peak and at 2 GB/s, for the agent's CPU; or 0")
     runner.add_argument("--connections", type=int, default=12000, help="of each host")
     runner.add_argument("--concurrency", type=int, default=1024, help="requests in flight on each host")
     runner.set_defaults(action=run)
