@@ -5,7 +5,6 @@
 namespace nearwire::fleet {
 namespace {
 
-constexpr Time kClockGrain = 20ms;  // the kernel times a socket in ticks of up to 10 ms
 // So soon after a death, with no news of a next owner, every socket to the address is the dead VM's. That
 // includes any that its kernel has answered since, as a container's does until its link is removed.
 constexpr Time kFresh = 500ms;
@@ -138,6 +137,9 @@ Ruling Directory::ruling(const Key& key, Time now) const {
   const auto resident = residents_.find(key);
   // Two hosts use one address, and the record is about the other's VM.
   if (resident != residents_.end() && resident->second.incarnation != record.incarnation) return {};
+  if (const Reboot& reboot = found->second.reboot; now < reboot.learned + kFresh) {
+    return {.reset_before = reboot.by, .pending = now < reboot.learned + kSettling, .presumed = true};
+  }
   if (record.fate == Fate::kRunning) {
     return {.reset_before = std::min(found->second.predecessor_died + kFresh, record.since - kClockGrain),
             .challenge_before = record.since + kClockGrain};
@@ -174,13 +176,29 @@ void Directory::store(const Record& record, bool pass_on, Time now) {
   // An agent that was held up may have missed the news of that death.
   if (reused && rebooted && entry.record.fate == Fate::kRunning) entry.predecessor_died = record.since;
   entry.presumed = !fresh && !reused && record.fate == Fate::kDead && rebooted;
+  if (rebooted && entry.record.fate == Fate::kRunning && (reused || entry.presumed))
+    presume_ended(entry.record.host, record.since, now);
   if (reused || record.fate == Fate::kDead) changes_.suspect.insert(record.key);
   changes_.hosted |= record.host.boot == self_.boot || entry.record.host.boot == self_.boot;
   changes_.records.push_back(record);
   entry.record = record;
   entry.learned = now;
+  // Its own record must not begin the wait again, nor does the doubt concern a VM that has been announced
+  // since.
+  if (entry.presumed && now < entry.reboot.learned + kFresh) entry.learned = entry.reboot.learned;
+  entry.reboot = {};
   log_.erase(std::exchange(entry.logged, 0));
   if (pass_on) log(entry, false);
+}
+
+// A rebooted host reports its VMs a few at a time. The first report stands for the rest until they come.
+void Directory::presume_ended(const Host& host, Time by, Time now) {
+  if (host.boot == self_.boot || std::exchange(last_ended_, host) == host) return;
+  for (auto& [key, entry] : entries_) {
+    if (entry.record.host != host || entry.record.fate != Fate::kRunning) continue;
+    entry.reboot = {by, now};
+    changes_.suspect.insert(key);
+  }
 }
 
 void Directory::log(Entry& entry, bool for_its_host) {

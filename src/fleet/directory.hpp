@@ -66,9 +66,14 @@ class Directory {
   Changes take_changes() { return std::exchange(changes_, {}); }
 
  private:
+  struct Reboot {
+    Time by = kNever;
+    Time learned = kNever;
+  };
   struct Entry {
     Record record;
     Time learned{};
+    Reboot reboot{};  // of its host, as shown by the record of another VM
     Time predecessor_died = kNever;
     uint64_t logged = 0;    // its place in the log, or 0
     bool presumed = false;  // dead by the word of another boot at its host's address
@@ -85,6 +90,7 @@ class Directory {
 
   [[nodiscard]] bool of_another_boot(const Record& record) const;
   void store(const Record& record, bool pass_on, Time now);
+  void presume_ended(const Host& host, Time by, Time now);
   void log(Entry& entry, bool for_its_host);
   void announce(const Key& key, const Resident& vm, uint64_t version, Time now);
   void defend(const Key& key, Time now);
@@ -94,6 +100,7 @@ class Directory {
   std::map<Key, Resident> residents_;
   std::map<uint64_t, Logged> log_;
   std::set<uint64_t> twins_;  // boots that have shown themselves alive at this host's address
+  Host last_ended_;
   uint64_t log_end_ = 0;
   Changes changes_;
 };

@@ -59,7 +59,7 @@ bool consult(Sample& sample, const std::vector<Connection>& connections, Ruling&
     return false;
   }
   sample.answered |= std::ranges::any_of(connections, [&](const Connection& each) {
-    return each.socket->cookie == sample.cookie && each.heard >= sample.partition;
+    return each.socket->cookie == sample.cookie && each.heard + kClockGrain >= sample.partition;
   });
   if (!sample.answered) ruling.challenge_before = std::max(ruling.challenge_before, sample.partition);
   return true;

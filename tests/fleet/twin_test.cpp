@@ -55,6 +55,21 @@ TEST_F(Twins, OtherHostsAskTheVmBeforeTheyBelieveIt) {
   EXPECT_TRUE(other.ruling(key, now + Directory::kSettling).presumed);
 }
 
+TEST_F(Twins, TheFirstReportOfARebootStandsForAllItsVms) {
+  const Key second = Simulation::key(2);
+  owner.claim({{second}, 8, {}}, 1000, now);
+  Directory other({Endpoint::parse("192.0.2.2:7946"), 3});
+  other.merge(record_at(owner), now);
+  other.merge(*owner.find(second), now);
+  twin.merge(record_at(owner), now + 1s);
+  other.merge(record_at(twin), now + 1s);
+  EXPECT_TRUE(other.take_changes().suspect.contains(second));
+  const Ruling ruling = other.ruling(second, now + 1s + Directory::kSettling);
+  EXPECT_TRUE(ruling.presumed && !ruling.pending);
+  EXPECT_GT(ruling.reset_before, now);
+  EXPECT_LT(other.ruling(second, now + 3s).reset_before, Time{}) << "no report of its own has come";
+}
+
 // As when an agent's container starts again, with a new network namespace.
 TEST_F(Twins, AnAgentKeepsTheVmsThatItHasFromAnotherBoot) {
   twin.claim(vm, 0, now);
