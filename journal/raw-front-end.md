@@ -83,5 +83,38 @@ Decoding around each site twice, once to find it and once to plan it, took 4.6 m
 same pass takes 2.8. Making the whole segment writable and back cost a fifth of the loader's time on Caddy, so
 only the span between the first and last site changes now. The scan for long jumps came next: a 49 MB Go program
 has 206,000 things that look like one, and only 13,000 lead further than 64 KiB. Looking for the rest only near
-a site took the whole search from 9.9 to 7.3 ms. That was less than hoped, because the scans are bound by
-memory; prefetching a page ahead made no difference beyond the noise. No cache of results is kept: it would need a place that every user can trust.
+a site took the whole search from 9.9 to 7.3 ms. No cache of results is kept: it would need a place that every
+user can trust.
+
+That left a 57 MB program 22 ms slower to start on a slow machine, against a goal of 20.
+
+| Change | Before | After |
+|---|---|---|
+| One pass for calls and far jumps, marking only the landings near a call. Caddy's search, best of 31 | 7.2 ms | 2.9 ms |
+| Prefetching 2 KiB ahead, which had made no difference with two passes | 2.9 ms | 2.4 ms |
+| Mapping the pages with one call first. Not kept | 2.4 ms | 2.8 ms |
+| A small `bin/nearwire` that needs only libc. Added to `true`, median of 100 | 5.9 ms | 0.7 ms |
+
+The single pass costs a library that has no calls about 15% more. We tried to do without the second program, and
+after the search alone Caddy still started 19 ms later. No one library was to blame for the command's time: the C++
+ones took 3 ms, libnftables 1.2, and the rest under 1 each.
+
+## What running other programs found
+
+Go's tests of `os`, `os/exec`, `os/signal`, `syscall`, `internal/poll`, `crypto/tls`, `net/rpc` and
+`net/http/httputil`, and of `net` under the race detector, gave the same results with both Go releases. Those of
+`runtime/pprof` did not: the stubs lay before the program in `/proc/self/maps`, and its code was split in three.
+The stubs now go above it. The pieces had not merged again because a writable private mapping is marked as
+accounted, which `MAP_NORESERVE` prevents.
+
+A program linked dynamically with musl did not start at all, since musl's linker treats a preloaded library that it
+cannot link as fatal. The loader already gives a linker an empty library instead, so such programs now go there.
+
+## Go's own net tests
+
+The test first asked for half of the `net` suite's bytes on rings, and was then cut down to 100 kB. Running each of
+Go's tests alone showed that the first demand could not be met. `TestSplice` writes 2,150 MB of the 2,155, between
+the test and children whose environment it has cleared, and four others write 5 to 9 MB that nobody reads. Without
+those five, all but 33 bytes use rings. So they are compared and not counted, and the rest must have 90%.
+`TestLinuxSendfile` wants to see the kernel's `sendfile` in `strace`. It failed only because `NEARWIRE_EAGER` put its
+one small reply on a ring, so it runs with the default settings.
