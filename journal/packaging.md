@@ -43,6 +43,7 @@ and at 20 s the others, with the library replaced for programs started from then
 | 40 migrations | 195, all completed; no Larkspur request failed | 2.6 GB | 0 | no crash |
 | 159 migrations, 20 VM crashes, a host crash, 2 partitions | 393 | 3.5 GB | 0 | 1.45 s |
 | The same, to commit 520316f | 385 | 4.1 GB | 0 | 1.46 s |
+| The same, to commit 7a62ec7, where the old supervisor starts the worker through the new launcher | 391 | 3.9 GB | 0 | 1.22 s |
 
 The shared layout had gone to version 2, so programs with the old library left rings for good at their agent's reload. The checker
 reported that, and the reloads as restarts, and nothing else.
