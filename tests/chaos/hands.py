@@ -1,0 +1,323 @@
+"""Programs whose sockets keep changing hands. soak_hands.py runs them and judges their records.
+
+    hands.py RECORD SEED COUNT [ADDRESS]     COUNT processes that call ADDRESS, or else that answer
+
+The caller sends a key, from which both ends know every byte and how the conversation ends. Each end appends
+a line of JSON to RECORD as it begins, and one as it ends.
+"""
+
+import errno
+import hashlib
+import json
+import os
+import random
+import select
+import signal
+import socket
+import struct
+import subprocess
+import sys
+import time
+import traceback
+
+PORT = 7400
+ENDINGS = ["shutdown", "close", "killed", "killed on unread bytes", "closed on unread bytes"]
+TCP_BYTES_RECEIVED = struct.Struct("128xQ")  # in tcp_info
+dice = random.Random()
+
+
+def scaled(source, most):
+    return int(most ** source.random())
+
+
+def rest():
+    time.sleep(dice.choice([0] * 12 + [0.001] * 6 + [0.02] * 3 + [0.1]) if dice.random() < 0.99 else 1.5)
+
+
+def gather(read, count):
+    """Returns the bytes, and how the stream ended if it did."""
+    got = bytearray()
+    try:
+        while len(got) < count:
+            if not (more := read(count - len(got))):
+                return bytes(got), "EOF"
+            got += more
+    except (ConnectionError, TimeoutError) as error:
+        return bytes(got), errno.errorcode[error.errno]
+    return bytes(got), ""
+
+
+def by_recv(link, count):
+    return gather(lambda left: link.recv(min(left, scaled(dice, 1 << 24) + 999)), count)
+
+
+def by_waitall(link, count):
+    return gather(lambda left: link.recv(left, socket.MSG_WAITALL), count)
+
+
+def by_epoll(link, count):
+    def read(left):
+        while True:
+            try:
+                return link.recv(left, socket.MSG_DONTWAIT)
+            except BlockingIOError:
+                poller.poll()
+
+    with select.epoll() as poller:
+        poller.register(link, select.EPOLLIN | dice.choice([0, select.EPOLLET]))
+        if dice.random() < 0.3:
+            have_a_child()
+        return gather(read, count)
+
+
+def by_splice(link, count):
+    source, sink = os.pipe()
+    with open(source, "rb") as pipe, open(sink, "wb"):
+        return gather(lambda left: pipe.read(os.splice(link.fileno(), sink, left)), count)
+
+
+def in_child(work):
+    source, sink = os.pipe()
+    if (child := os.fork()) == 0:
+        with open(sink, "wb") as pipe:
+            got, end = work()
+            pipe.write(end.encode() + b"\n" + got)
+        os._exit(0)
+    os.close(sink)
+    with open(source, "rb") as pipe:
+        end, got = pipe.read().split(b"\n", 1)
+    report(os.waitpid(child, 0)[1])
+    return got, end.decode()
+
+
+def by_fork(link, count):
+    return in_child(lambda: dice.choice([by_recv, by_epoll])(link, count))
+
+
+def by_exec(link, count):
+    environment = dice.choice([os.environ, {}])
+    done = subprocess.run(["/usr/bin/head", f"-c{count}"], stdin=link, capture_output=True, env=environment)
+    for number in (errno.ECONNRESET, errno.ECONNABORTED):
+        if os.strerror(number).encode() in done.stderr:
+            return done.stdout, errno.errorcode[number]
+    return done.stdout, done.stderr.decode() or ("EOF" if len(done.stdout) < count else "")
+
+
+def by_passing(link, count):
+    one, other = socket.socketpair()
+    with one, other:
+        socket.send_fds(one, [b"x"], [link.fileno()])
+        with socket.socket(fileno=socket.recv_fds(other, 1, 1)[1][0]) as copy:
+            return by_recv(copy, count)
+
+
+def have_a_child():
+    if dice.random() < 0.5:
+        subprocess.run(["/bin/true"])
+    else:
+        in_child(lambda: (rest(), (b"", ""))[1])
+
+
+def kill_a_child(link):
+    """It is killed at about the time that it takes the socket through exec, and reads nothing."""
+    if (child := os.fork()) == 0:
+        os.dup2(link.fileno(), 0)
+        os.execv("/bin/sleep", ["sleep", "1000"])
+    time.sleep(scaled(dice, 50) / 5000)
+    os.kill(child, signal.SIGKILL)
+    os.waitpid(child, 0)
+
+
+def write_file(link, data):
+    with open(os.memfd_create("hands"), "w+b") as file:
+        file.write(data)
+        file.flush()
+        done = 0
+        while done < len(data):
+            done += os.sendfile(link.fileno(), file.fileno(), done, len(data) - done)
+
+
+def write_pipe(link, data):
+    source, sink = os.pipe()
+    with open(source, "rb"), open(sink, "wb"):
+        for start in range(0, len(data), 60000):
+            left = os.write(sink, data[start:start + 60000])
+            while left:
+                left -= os.splice(source, link.fileno(), left)
+
+
+def write_epoll(link, data):
+    rest_of_it = memoryview(data)
+    with select.epoll() as poller:
+        poller.register(link, select.EPOLLIN)
+        while rest_of_it:
+            poller.modify(link, select.EPOLLOUT)
+            poller.poll()
+            try:
+                rest_of_it = rest_of_it[link.send(rest_of_it, socket.MSG_DONTWAIT):]
+            except BlockingIOError:
+                pass
+            poller.modify(link, select.EPOLLIN)
+
+
+READERS = [by_recv] * 12 + [by_waitall, by_epoll, by_splice] * 4 + [by_fork, by_fork, by_exec, by_passing]
+WRITERS = [socket.socket.sendall] * 3 + [write_file, write_pipe, write_epoll]
+
+
+class Over(Exception):
+    """The conversation went otherwise than its key says."""
+
+
+class End:
+    def __init__(self, link, record, calls):
+        self.link, self.record, self.calls = link, record, calls
+        self.facts = {"calls": calls, "opened": time.time(), "read": 0, "key": None, "steps": []}
+
+    def note(self, **facts):
+        os.write(self.record, json.dumps(self.facts | facts | {"at": time.time()}).encode() + b"\n")
+
+    def begin(self, step, count):
+        if dice.random() < 0.05:
+            self.facts["steps"].append("have_a_child")
+            have_a_child()
+        rest()
+        if dice.random() < 0.02:
+            self.facts["steps"].append("kill_a_child")
+            kill_a_child(self.link)
+        self.facts["steps"] = self.facts["steps"][-7:] + [f"{step.__name__} {count}"]
+        self.facts["asked"] = time.time()
+
+    def send(self, data):
+        writer = dice.choice(WRITERS)
+        self.begin(writer, len(data))
+        writer(self.link, data)
+
+    def expect(self, data, end="", reader=None):
+        reader = reader or dice.choice(READERS)
+        self.begin(reader, len(data))
+        got, ended = reader(self.link, len(data) + (end != ""))
+        self.facts["read"] += len(got)
+        if not data.startswith(got):
+            raise Over("wrong bytes")
+        if ended != end or (len(got) < len(data) and end == "EOF"):
+            raise Over(ended or "too many bytes")
+
+    def converse(self, key):
+        self.facts["key"] = key.hex()
+        script = random.Random(key)
+
+        def draw(most):
+            return hashlib.shake_128(script.randbytes(8)).digest(scaled(script, most))
+
+        self.facts["ending"] = ending = script.choice(ENDINGS)
+        self.note(outcome=None)
+        for _ in range(scaled(script, 30)):
+            for _ in range(script.choice([0, 12])):  # chatter, which moves the connection to rings
+                self.link.sendall(b".")
+                if (heard := by_recv(self.link, 1)) != (b".", ""):
+                    raise Over(heard[1] or "wrong bytes")
+            # Both write before either reads. Only one writes more than any buffer holds.
+            messages = script.sample([draw(16 << 10), draw(6 << 20)], 2)
+            self.send(messages[self.calls])
+            self.expect(messages[not self.calls])
+        leaves = script.random() < 0.5
+        # The last message waits in a ring, at times for longer than its writer waits for an agent.
+        last, delay = draw(16 << 10), script.choice([0, 0, 0, 0.01, 0.1, 1.5])
+        if leaves != self.calls:
+            self.link.sendall(last)
+        elif self.link.recv(1, socket.MSG_PEEK):
+            time.sleep(delay)
+        else:
+            raise Over("EOF")
+        if "unread" in ending:
+            self.end_on_unread_bytes(leaves == self.calls, ending)
+        else:
+            self.end_cleanly(leaves == self.calls, last, draw(1 << 20), ending)
+
+    def end_cleanly(self, leaves, last, data, ending):
+        if not leaves:
+            return self.expect(data, "EOF", dice.choice(READERS + [by_fork, by_exec] * 4))
+        self.expect(last)
+        self.send(data)
+        if ending == "shutdown":
+            self.link.shutdown(socket.SHUT_WR)
+            self.expect(b"", "EOF")
+        self.leave(ending)
+
+    def end_on_unread_bytes(self, leaves, ending):
+        if not leaves:
+            return self.expect(b"", "ECONNRESET", dice.choice(READERS + [by_fork, by_exec] * 4))
+        self.begin(self.leave, 0)
+        self.leave(ending)
+
+    def leave(self, ending):
+        if "killed" in ending:
+            self.finish("as planned")
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    def finish(self, outcome):
+        info = self.link.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_BYTES_RECEIVED.size)
+        self.note(outcome=outcome, read_from_kernel=TCP_BYTES_RECEIVED.unpack(info)[0])
+
+    def run(self):
+        # As in the stream programs: a reset that is lost in a blackout is sent again only for a keepalive.
+        self.link.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        for name, value in {"KEEPIDLE": 4, "KEEPINTVL": 2, "KEEPCNT": 100, "NODELAY": 1}.items():
+            self.link.setsockopt(socket.IPPROTO_TCP, getattr(socket, f"TCP_{name}"), value)
+        try:
+            if self.calls:
+                self.link.sendall(key := dice.randbytes(8))
+            elif len(key := by_recv(self.link, 8)[0]) < 8:
+                return
+            self.converse(key)
+            self.finish("as planned")
+        except Over as over:
+            self.finish(str(over))
+        except OSError as error:
+            self.facts["where"] = traceback.format_exc()
+            self.finish(errno.errorcode[error.errno])
+
+
+def report(status):
+    if status not in (0, signal.SIGKILL):
+        print(f"a process ended with status {status:#x}", flush=True)
+
+
+def work(record, listener, address):
+    while not address or not os.path.exists(sys.argv[1] + ".stop"):
+        try:
+            link = socket.create_connection((address, PORT)) if address else listener.accept()[0]
+        except OSError:
+            time.sleep(0.1)
+            continue
+        # At times a child takes the whole connection, as in a forking server.
+        heir = os.fork() if dice.random() < 0.25 else None
+        with link:
+            if not heir:
+                End(link, record, bool(address)).run()
+        if heir == 0:
+            os._exit(0)
+        if heir:
+            report(os.waitpid(heir, 0)[1])
+            dice.seed(dice.random())
+
+
+def main():
+    record = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+    dice.seed(sys.argv[2])
+    address = sys.argv[4] if len(sys.argv) > 4 else None
+    listener = None if address else socket.create_server(("", PORT))
+    workers = 0
+    while not address or not os.path.exists(sys.argv[1] + ".stop"):
+        seed = dice.random()
+        if os.fork() == 0:
+            dice.seed(seed)
+            work(record, listener, address)
+            os._exit(0)
+        if (workers := workers + 1) >= int(sys.argv[3]):
+            report(os.wait()[1])
+    time.sleep(1e6)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,155 @@
+"""Runs hands.py between two VMs under faults, and judges the record. It shares nothing with `lab chaos`.
+
+    sudo PYTHONPATH=tests/support /usr/bin/python3 tests/chaos/soak_hands.py FOLDER --seed N --seconds 120
+"""
+
+import argparse
+import collections
+import json
+import random
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from harness import PYTHON, Lab
+
+HANDS = Path(__file__).with_name("hands.py")
+CALLERS, ANSWERERS = "vm0", "vm1"
+RESETS = {"ECONNRESET", "EPIPE", "ECONNABORTED"}
+FAULTS = ["kill-agent"] * 4 + ["pause"] * 3 + ["drain", "reload", "budget", "crash"]
+PROMISE = 2
+LAST_WAIT = 60
+
+
+class Soak:
+    def __init__(self, lab, options):
+        self.lab, self.options = lab, options
+        self.record = options.folder / "ends"
+        self.faults = []
+        self.programs = []
+        self.moving = threading.Lock()
+        self.until = time.time() + options.seconds
+
+    def start(self, vm):
+        peer = [self.lab.addr(ANSWERERS)] if vm == CALLERS else []
+        seed = f"{self.options.seed}.{len(self.programs)}"
+        command = [PYTHON, HANDS, self.record, seed, self.options.pairs, *peer]
+        self.programs.append(self.lab.start(vm, *command, plain=self.options.plain))
+
+    def note(self, fault, began):
+        self.faults.append({"fault": fault, "began": began, "ended": time.time()})
+
+    def keep_migrating(self):
+        dice = random.Random(-self.options.seed)
+        while time.time() < self.until:
+            time.sleep(dice.uniform(0, 3))
+            for vm in dice.choices([CALLERS, ANSWERERS], k=2):  # apart, and together again
+                flags = ["--blackout-ms", dice.choice([0, 0, 50])] + dice.choice([[], [], ["--freeze-first"]])
+                with self.moving:
+                    began = time.time()
+                    (other,) = set(self.lab.hosts) - {self.lab.host_of[vm]}
+                    self.lab.migrate(vm, other, *flags)
+                    self.note("migration", began)
+
+    def keep_failing(self):
+        dice = random.Random(self.options.seed)
+        while time.time() < self.until:
+            time.sleep(dice.uniform(0, 3))
+            began, fault = time.time(), dice.choice(self.options.faults)
+            self.cause(fault, self.lab.host_of[dice.choice([CALLERS, ANSWERERS])], dice)
+            if fault != "crash":
+                self.note(fault, began)
+
+    def cause(self, fault, host, dice):
+        def agent(*words):
+            self.lab.cli("agent", *words, "--state-dir", f"/run/nearwire/labs/{self.lab.name}/hosts/{host}")
+
+        if fault == "kill-agent":
+            self.lab.cli("lab", fault, host)
+        elif fault == "pause":
+            self.lab.cli("lab", "pause", host)
+            time.sleep(dice.uniform(0.1, 4))
+            self.lab.cli("lab", "resume", host)
+        elif fault == "reload":
+            agent("reload")
+        elif fault == "crash":
+            with self.moving:
+                began, vm = time.time(), dice.choice([CALLERS, ANSWERERS])
+                self.lab.cli("lab", "crash", vm)
+                self.note(f"crash {vm}", began)
+                time.sleep(PROMISE + 1)
+                self.lab.cli("lab", "start", vm)
+                self.start(vm)
+        else:
+            agent(*(["drain"] if fault == "drain" else ["budget", "1MiB"]))
+            time.sleep(dice.uniform(0, 1))
+            agent(*(["undrain"] if fault == "drain" else ["budget", "default"]))
+
+    def ends(self):
+        lines = map(json.loads, self.record.read_text().splitlines())
+        return {(line["key"], line["calls"], line["opened"]): line for line in lines}.values()
+
+    def crash_of(self, vm, end):
+        crashes = (each for each in self.faults if each["fault"] == f"crash {vm}")
+        return next((each for each in crashes if each["ended"] >= end["opened"]), None)
+
+    def breach_of(self, end):
+        own, peer = (CALLERS, ANSWERERS) if end["calls"] else (ANSWERERS, CALLERS)
+        if end["outcome"] is None:
+            return None if self.crash_of(own, end) else "it never finished"
+        if end["outcome"] == "as planned":
+            return None
+        crash = self.crash_of(peer, end)
+        if end["outcome"] not in RESETS or not crash or crash["began"] > end["at"]:
+            return f"it got {end['outcome']}"
+        delay = end["at"] - max(crash["ended"], end.get("asked", 0))
+        return f"its error took {delay:.1f} s" if delay > PROMISE else None
+
+    def run(self):
+        self.start(ANSWERERS)
+        self.start(CALLERS)
+        with ThreadPoolExecutor() as pool:
+            for task in [pool.submit(self.keep_migrating), pool.submit(self.keep_failing)]:
+                task.result()
+        self.record.with_suffix(".stop").touch()
+        for _ in range(LAST_WAIT):
+            time.sleep(1)
+            if "it never finished" not in map(self.breach_of, self.ends()):
+                break
+        (self.options.folder / "faults").write_text("".join(json.dumps(each) + "\n" for each in self.faults))
+        return self.judge()
+
+    def judge(self):
+        ends = self.ends()
+        breaches = [f"{breach}: {json.dumps(end)}" for end in ends if (breach := self.breach_of(end))]
+        breaches += [output for program in self.programs if (output := program.output())]
+        whole = [end for end in ends if end["outcome"] == "as planned"]
+        on_rings = sum(max(end["read"] - end["read_from_kernel"], 0) for end in whole)
+        share = on_rings / sum(end["read"] for end in whole)
+        if share < 0.05 and not self.options.plain:
+            breaches.append("rings were hardly used")
+        print(*breaches, sep="\n")
+        print(dict(collections.Counter(each["fault"].split()[0] for each in self.faults)))
+        print(f"{len(ends)} ends read {sum(end['read'] for end in ends)} bytes, {share:.0%} of them on rings")
+        print(f"{len(breaches)} breaches")
+        return 1 if breaches else 0
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("--seed", type=int, required=True)
+    parser.add_argument("--seconds", type=float, default=60)
+    parser.add_argument("--pairs", type=int, default=8)
+    parser.add_argument("--faults", nargs="+", choices=sorted(set(FAULTS)), default=FAULTS)
+    parser.add_argument("--plain", action="store_true", help="without Nearwire, as a control")
+    options = parser.parse_args()
+    options.folder.mkdir()
+    with Lab(2, 2) as lab:
+        return Soak(lab, options).run()
+
+
+if __name__ == "__main__":
+    sys.exit(main())
