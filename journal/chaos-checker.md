@@ -156,6 +156,61 @@ The agents' descriptors, mappings and shared memory were back at their starting 
 
 ## The third soak
 
-Six runs on six machines of 8 cores; [the figures](../docs/reliability.md#the-soak) are in the docs. A trial of 15 s at the
+Six runs on six machines of 8 cores. A trial of 15 s at the
 full load kept every rule with 8% of the CPU idle, so the load was left as it was. That was too short to show that agents
 can fall behind with arrivals, which spoiled four of the six runs. No run was repeated. [The cause](agent-under-load.md) was found later.
+
+```
+sudo nearwire lab chaos --seed N --seconds 420 --hosts 4 --vms 40 --programs 1 --calls 2 \
+    --larkspur-connections 12000 --larkspur-rate 300 --budget-mib 16 --go-stream build/tests/bin/chaos-stream-go
+```
+
+Commit 75445d6, seeds 1 to 6, once each. Each run had its own lab on its own machine: a KVM guest with 8 AMD EPYC
+cores, 32 GiB and Linux 7.3. **Two runs kept every rule, three broke some, and one never finished. In the five that
+could be judged, no byte was wrong or lost.**
+
+| Seed | CPU idle | Late crash errors | Worst crash to error | Long waits | Needless resets | Failed steps of the lab |
+|---|---|---|---|---|---|---|
+| 1 | 30% | 0 | 1.51 s | 0 | 0 | 0 |
+| 2 | 16% | 8 | 4.75 s | 0 | 0 | 8 |
+| 3 | 10% | 1 | 3.47 s | 2 | 0 | 166 |
+| 4 | 12% | no verdict | | | | 670 |
+| 5 | 33% | 0 | 1.68 s | 0 | 0 | 0 |
+| 6 | 8% | 9 | 8.25 s | 58 | 4 | 506 |
+
+Seed 4 was given up over 5 minutes after its faults should have ended. The checker refuses an unfinished record, so its
+bytes were not checked, and the sums below leave it out.
+
+| Faults in five runs of 7 minutes | |
+|---|---|
+| Migrations | 19,841, of which 673 paused the VM for 0.6 s or more; 1,299 more failed or were cut short by a crash |
+| Crashes | 1,042 of VMs, 45 of hosts |
+| Agents | 210 killed, 70 frozen |
+| Others | 420 programs killed, 105 VMs stopped, 105 partitions, 105 spells of loss |
+
+| Rule | Result |
+|---|---|
+| `exact-bytes` | Held: 843 GB on 61,395 connections, and no wrong message in Larkspur |
+| `honest-eof` | Held |
+| `no-needless-reset` | **Missed** 4 times, during a partition of a host that neither end was on |
+| `crash-reported` | **Missed** 18 times, among 6,314 partners. The runs' medians were 0.16 to 0.30 s, and the worst 8.25 s |
+| `no-hang` | **Missed** 60 times, by waits of up to 14.9 s |
+| `nothing-leaked` | Held: no mapping or shared memory was left, in agents or idle programs, and no extra descriptor |
+| `rings-used` | Held: 43 to 64% of the bytes between programs under Nearwire, and 39% or more for each style |
+| `within-budget` | Held: 85% of the budget at most |
+| `nothing-else-failed` | **Missed** 680 times, nearly all by migrations that an agent did not answer in time |
+
+The runs with misses had the least idle CPU. In them an agent falls behind with arrivals, the lab
+repeats each unanswered one, and the agent works through the repeats too. Seed 6 logged 14,000 admissions for 4,026
+departures, where seed 1 logged 5,032 for 4,221. In seed 4 an agent was still admitting VMs 110 s after the last
+recorded fault. What first puts an agent behind was not established.
+
+- 58 of the 60 waits and 12 of the 18 late errors had an end in a migration that failed or was cut short. Four late errors
+  were beside a frozen agent, and took over 2 s even without the time for which it was frozen.
+- One VM, with two of the needless resets, was traced. It had left a host 16 s before that host was cut off, but its
+  migration was stuck. Both its old and its new agent then reset connections of it.
+- In seeds 2, 3 and 6, Larkspur ended with a request that was 30, 219 and 146 s old. No rule judges that, and it was not traced.
+
+Commit bfa2c36 adds one fix to the guest. It ran for 45 s on the five free machines, with seeds 11, 12, 13, 15 and 16:
+2,059 migrations, 115 VM crashes, 5 host crashes and 123 GB, all exact. Four runs kept every rule. Seed 16, on the machine
+of seed 6, stalled in the same way, with 114 failed steps, 22 long waits and one error after 5.43 s.
