@@ -4,7 +4,7 @@ set(manual ${CMAKE_CURRENT_BINARY_DIR}/nearwire.8)
 add_custom_command(OUTPUT ${manual}
   COMMAND nearwire describe manual > ${manual}.commands
   COMMAND ${CMAKE_COMMAND} -E cat nearwire.8.head ${manual}.commands nearwire.8.tail > ${manual}
-  DEPENDS nearwire nearwire_whole nearwire.8.head nearwire.8.tail
+  DEPENDS nearwire nearwire.8.head nearwire.8.tail
   WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
 
 set(configuration ${PROJECT_SOURCE_DIR}/src/agent/agent.toml)
