@@ -82,7 +82,8 @@ one for every timeout that kills a subprocess. Instead the agent stamps the sock
 stamps it again when it is done. Whoever takes the dead process's turn reads the stamp: unchanged, and the request will be dropped; one
 step on, and it asks the agent for any answer, which comes after that request is over. So a paused agent that has not begun delays nobody.
 `tests/programs/test_hand_back.py` kills 50 children at moments 0.2 ms apart. A killed vfork child also held its parent's locks, which
-the parent now frees.
+the parent now frees. The first fix still repeated bytes when the next holder was itself the child of a vfork: it read the stamp
+through the parent's descriptor, which it had closed.
 
 ## `pidfd_getfd`
 

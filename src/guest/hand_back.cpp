@@ -157,7 +157,7 @@ bool requeue(Socket& socket, int descriptor) {
   Residue* residue = socket.residue.load();
   bool rebuilt = false;
   {
-    const Residue::Turn turn(residue);
+    const Residue::Turn turn(residue, descriptor);
     const Request request{residue != nullptr ? residue->front() : nullptr,
                           residue != nullptr ? residue->unread() : 0, error_to_hand_back(socket)};
     if (request.count > 0 || request.error != 0) {
@@ -181,20 +181,21 @@ bool knows_more_than_kernel(const Socket& socket) {
   return socket.residue.load() != nullptr || socket.unguarded.load() || error_to_hand_back(socket) != 0;
 }
 
-void settle_hand_back(Residue& residue) {
+void settle_hand_back(Residue& residue, int given) {
   Socket& socket = *std::find_if(sockets.begin(), sockets.end(),
                                  [&](const Socket& each) { return each.residue.load() == &residue; });
+  const int descriptor = given >= 0 ? given : socket.descriptor;
   const long before = *residue.stamp_before_hand_back;
-  long stamp = stamp_of(socket.descriptor);
+  long stamp = stamp_of(descriptor);
   if (stamp == wire::stamp_after(before, 1)) {
-    have_done(socket.descriptor,
-              {nullptr, 0, wire::HandBack::kGrowFile});  // answered once that request is over
-    stamp = stamp_of(socket.descriptor);
+    const Request any{nullptr, 0, wire::HandBack::kGrowFile};  // answered once that one is over
+    given >= 0 ? have_done_under_locks(descriptor, any, &socket) : have_done(descriptor, any);
+    stamp = stamp_of(descriptor);
   }
   if (stamp != before) {
-    if (stamp != wire::stamp_after(before, 2)) reset_connection(socket, socket.descriptor);
-    residue.consume(residue.unread(), socket.descriptor);
-    residue.programs_options().apply(socket.descriptor);
+    if (stamp != wire::stamp_after(before, 2)) reset_connection(socket, descriptor);
+    residue.consume(residue.unread(), descriptor);
+    residue.programs_options().apply(descriptor);
   }
   residue.stamp_before_hand_back.reset();
 }

@@ -13,7 +13,8 @@ bool knows_more_than_kernel(const Socket& socket);
 void hand_back(Socket& socket, int descriptor);
 
 // With the residue's turn, taken from a process that died while it waited for a hand-back.
-void settle_hand_back(Residue& residue);
+// `given` is Turn's descriptor.
+void settle_hand_back(Residue& residue, int given);
 // After a vfork. Gives up the locks of a child that was killed while it waited for one.
 void release_killed_childs_locks();
 

@@ -11,7 +11,7 @@ Residue* Residue::create(size_t capacity) {
   return residue;
 }
 
-Residue::Turn::Turn(Residue* residue) : residue_(residue) {
+Residue::Turn::Turn(Residue* residue, int descriptor) : residue_(residue) {
   if (residue_ == nullptr) return;
   const auto self = static_cast<uint32_t>(sys(SYS_getpid));
   uint32_t holder = 0;
@@ -19,7 +19,7 @@ Residue::Turn::Turn(Residue* residue) : residue_(residue) {
     nap(20 * kMicrosecond);
     if (tries % 100 != 0 || is_alive(holder)) holder = 0;
   }
-  if (residue_->stamp_before_hand_back) settle_hand_back(*residue_);
+  if (residue_->stamp_before_hand_back) settle_hand_back(*residue_, descriptor);
 }
 
 Residue::Turn::~Turn() {

@@ -21,7 +21,8 @@ class Residue {
   // rebuilding (hand_back.hpp). Survives the death of the process that has it.
   class Turn {
    public:
-    explicit Turn(Residue* residue);  // does nothing with null
+    // Does nothing with null. A hand-back, which may be in the child of a vfork, gives its own descriptor.
+    explicit Turn(Residue* residue, int descriptor = -1);
     ~Turn();
     Turn(const Turn&) = delete;
     Turn& operator=(const Turn&) = delete;

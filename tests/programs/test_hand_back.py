@@ -87,7 +87,10 @@ for delay in map(float, sys.argv[4:]):
         time.sleep(delay)
         os.kill(child, 9)
         os.wait()
-    assert connection.recv(2) == b"he"
+    if sys.argv[3] == "fork-then-vfork":
+        assert subprocess.check_output(["head", "-c", "2"], stdin=connection) == b"he"
+    else:
+        assert connection.recv(2) == b"he"
     print("killed", flush=True)
     if delay > 0.1:
         input()
@@ -124,8 +127,9 @@ def test_a_child_is_killed_while_it_waits_for_a_paused_agent(make_lab, way):
     assert lab.totals()["shm_bytes"] > 0
 
 
-def test_children_are_killed_at_every_moment_of_a_hand_back(make_lab):
+@pytest.mark.parametrize("way", ["fork", "fork-then-vfork"])
+def test_children_are_killed_at_every_moment_of_a_hand_back(make_lab, way):
     lab = make_lab(1, 2)
     lab.serve("vm0", PORT, PYTHON, "-c", GREETER, PORT)
-    lab.run("vm1", PYTHON, "-c", KILLER, lab.addr("vm0"), PORT, "fork", *(step / 5000 for step in range(50)))
+    lab.run("vm1", PYTHON, "-c", KILLER, lab.addr("vm0"), PORT, way, *(step / 5000 for step in range(50)))
     assert lab.totals()["shm_bytes"] > 0
