@@ -25,6 +25,11 @@ An idle connection keeps its slot, 96 B. Only pool pages and empty channels are 
 connection, and nothing to pay again when it wakes. A blocking reader that has had nothing for 500 ms goes to sleep in the
 kernel, and its next message comes over TCP.
 
+That cost more than we thought. The run on 58 machines showed bursts of 72 KB to 1 MB, a second apart, mostly on TCP: the reader
+never caught up before the burst was over. Sleeping on a bell as well would keep the ring armed, but every idle thread would then
+wake for its channel's other connections. So a write of over 32 KiB that finds its reader in the kernel sends 1 KiB, and waits a
+moment for the ring. Once paired, such bursts went from 13–100% on TCP to 0–1%. A burst of smaller writes still starts on TCP.
+
 ## Spilling
 
 TCP takes about 4 MB before the peer reads, so a full ring must be able to spill. But a writer that is only faster than its

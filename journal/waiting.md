@@ -94,9 +94,29 @@ But without that spin a host may never find its way into yielding. Requests per 
 
 We kept the last, and leave none out while the core is busy.
 
-At peak some cores were idle while others had a queue, as threads had run out of spin and slept. **A yield that lets others work
-for 15 µs now lengthens the spin by 10 µs,** up to 240. That gave 1.05 to 1.18 on Far, and nothing on Near. Earning credit for such yields
+At peak some cores were idle while others had a queue, and we blamed threads that had run out of spin and slept. **A yield that lets others work
+for 15 µs now lengthens the spin by 10 µs,** up to a limit. That gave 1.05 to 1.18 on Far, and nothing on Near. Earning credit for such yields
 as well cost 10% at light load.
+
+**Wrong guess:** that this would fill the idle cores. On an otherwise idle 32-core guest, one core in eight was now idle, and the host
+served fewer requests a second than 0.1.0. The scheduler places a thread when it wakes it, and is slow to move one that only
+yields. So a thread on a busy core now skips a spin, and sleeps, every 16 ms. Means of six separate runs each (three for 0.1.0), in
+two series on two such guests:
+
+| Limit, and time between sleeps | Requests per CPU-second | Cores used | Second series | |
+|---|---|---|---|---|
+| 0.1.0 | 5,647 | 7.95 | 5,087 | 7.93 |
+| No lengthening, never | 5,223 | 7.18 | | |
+| 240 µs, never | 5,789 | 6.85 | | |
+| 240 µs, 1 ms | 5,403 | 7.92 | | |
+| 240 µs, 5 ms | 5,962 | 7.92 | | |
+| 960 µs after yields of 8 µs, never | 6,364 | 7.17 | | |
+| The same, 8 ms | | | 5,293 | 7.90 |
+| The same, 30 ms | | | 5,529 | 7.80 |
+| **960 µs after yields of 15 µs, 8 ms** | | | 5,558 | 7.83 |
+| 3,840 µs, three times as fast, 8 ms | | | 4,942 | 7.93 |
+
+Single runs differ by 15% or more, so only the cores are certain. 16 ms lies between the two that we tried.
 
 | Also tried | Result |
 |---|---|

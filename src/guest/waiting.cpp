@@ -32,11 +32,11 @@ constexpr int64_t kMostCredit = 500 * kMicrosecond;
 
 constexpr int64_t kEmptyYield = 1500;  // one that found nobody else to run is over sooner
 constexpr int64_t kBetweenYields = 2 * kMicrosecond;
-constexpr int64_t kUsefulYield = 8 * kMicrosecond;  // one that met only other spinners is over sooner
+constexpr int64_t kUsefulYield = 15 * kMicrosecond;  // one that met only other spinners is over sooner
 constexpr int64_t kLongestSpin = 16 * kLongSpin;
 constexpr int64_t kStaysBusy = kMillisecond;
 // The scheduler looks for an idle core when it wakes a thread, and is slow to move one that only yields.
-constexpr int64_t kBetweenSleeps = 8 * kMillisecond;
+constexpr int64_t kBetweenSleeps = 16 * kMillisecond;
 
 constexpr int64_t kStolenSlice = 1500 * kMicrosecond;
 constexpr int64_t kFairYieldWeight = 8;
