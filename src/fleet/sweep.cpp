@@ -130,6 +130,7 @@ Swept sweep(Territory& vm, std::set<Address> peers, const Redirections& by_host,
   const Time lag = steady_now() - listed;
   std::map<Address, std::vector<Connection>> by_peer;
   for (const sockets::TcpSocket& socket : found) {
+    if (socket.info.tcpi_state == 0) continue;  // the stub of one that was closed, and awaits its peer's FIN
     const Time silence(std::min(socket.info.tcpi_last_ack_recv, socket.info.tcpi_last_data_recv));
     by_peer[through(by_host, through(by_vm, socket.flow)).remote.address].push_back(
         {&socket, socket.state == sockets::State::kSynSent ? kNever : listed - silence});

@@ -45,6 +45,17 @@ TEST_F(Sweeps, APartitionThatResetNothingCostsNoChallenge) {
   EXPECT_EQ(sweeper.sockets_challenged(), 0);
 }
 
+// The kernel keeps a stub of it, with no times.
+TEST_F(Sweeps, AClosedConnectionIsNoSignOfLife) {
+  add("partner", 1);
+  sockets::Connection half_closed(sockets::kFamilies[0]);
+  close(std::exchange(half_closed.client, -1));
+  std::this_thread::sleep_for(300ms);
+  rulings["partner"] = [] { return Ruling{.reset_before = steady_now() - 100ms, .presumed = true}; };
+  loop.run_one();
+  EXPECT_GT(sweeper.sockets_reset(), 0);
+}
+
 TEST_F(Sweeps, APeerThatIsPresumedLostKeepsItsConnectionsByAnswering) {
   Time doubted{};
   bool judged = false;
