@@ -136,13 +136,15 @@ long stamp_of(int descriptor) {
   return wire::hand_back_stamp(inode);
 }
 
-// The next holder would take a FIN at its word. An agent that answers has seen to the bytes at stake.
+// The next holder would take a FIN at its word. So once there is an agent, the doubt ends in proof or in a
+// reset.
 void await_guard(Socket& socket, int descriptor) {
   review_unguarded(socket, descriptor);
   if (!socket.unguarded.load()) return;
-  const bool answered = have_done_under_locks(descriptor, {nullptr, 0, wire::HandBack::kGrowFile}, nullptr);
+  if (have_done_under_locks(descriptor, {nullptr, 0, wire::HandBack::kGrowFile}, nullptr))
+    await_fate(socket, descriptor);
   review_unguarded(socket, descriptor);
-  if (socket.unguarded.load() && !answered) hold_reset(socket, descriptor);
+  if (socket.unguarded.load()) hold_reset(socket, descriptor);
   end_doubt(socket);
 }
 

@@ -12,22 +12,33 @@ namespace {
 using channel::Header;
 using channel::Tenancy;
 
-// How long the process waits for an agent that is down or behind, in all, in each period.
-constexpr int64_t kPatience = kSecond;
-constexpr int64_t kPatiencePeriod = 10 * kSecond;
-int64_t period_began;
-int64_t waited;
-
-bool may_wait_for_agent() {
-  const int64_t now = rough_now();
-  if (now - period_began > kPatiencePeriod) {
-    period_began = now;
-    waited = 0;
+// Lets the process wait a second in every ten, in all.
+class Patience {
+ public:
+  // False if it is used up.
+  bool wait_a_moment() {
+    const int64_t now = rough_now();
+    if (now - period_began_ > 10 * kSecond) {
+      period_began_ = now;
+      waited_ = 0;
+    }
+    if (waited_ >= kSecond) return false;
+    nap(50 * kMicrosecond);
+    waited_ += rough_now() - now;
+    return true;
   }
-  if (waited >= kPatience) return false;
-  nap(50 * kMicrosecond);
-  waited += rough_now() - now;
-  return true;
+
+ private:
+  int64_t period_began_ = 0;
+  int64_t waited_ = 0;
+};
+
+constinit Patience with_agent;
+constinit Patience with_doubt;
+
+bool report_unread(const Socket& socket) {
+  return send_to_agent(
+      wire::Unread{.side = socket.side, .slot = socket.slot_index, .channel = socket.mapping->id});
 }
 
 bool can_see_slot(const Socket& socket) {
@@ -101,16 +112,15 @@ void look_for_death(Socket& socket) {
 // The other side can write what is waited for, so the wait also ends once the agent has had the message. It
 // takes one at a time, so it is done with the first when it has taken a second.
 void have_sent_bytes_guarded(Socket& socket) {
-  const wire::Unread message{.side = socket.side, .slot = socket.slot_index, .channel = socket.mapping->id};
   const auto is_settled = [&] {
     return !has_bytes_at_stake(socket) || socket.mapping->sealed() ||
            (peer_state(socket) & Tenancy::kLingerDone) != 0;
   };
   if (is_settled()) return;
-  for (int sent = send_to_agent(message) ? 1 : 0; !is_settled() && may_wait_for_agent();) {
+  for (int sent = report_unread(socket) ? 1 : 0; !is_settled() && with_agent.wait_a_moment();) {
     if (is_settled() || !agent_has_caught_up()) continue;
     if (sent == 2) return;
-    sent += send_to_agent(message) ? 1 : 0;
+    sent += report_unread(socket) ? 1 : 0;
   }
 }
 
@@ -150,6 +160,15 @@ void review_unguarded(Socket& socket, int descriptor) {
     hold_reset(socket, descriptor);
   }
   end_doubt(socket);
+}
+
+void await_fate(Socket& socket, int descriptor) {
+  // The first report may not have fitted in the session's queue. The child of a vfork cannot use the session.
+  if (socket.sees_old_slot && live_mappings.has(index_of(*socket.mapping)) &&
+      !in_vfork_child(front::this_thread()))
+    report_unread(socket);
+  while (fate_of_sent(socket, descriptor) == Fate::kUnknown && with_doubt.wait_a_moment()) {
+  }
 }
 
 void review_unguarded(Mapping& mapping) {

@@ -43,6 +43,9 @@ void begin_doubt(Socket& socket);
 void end_doubt(Socket& socket);
 // Ends the doubt about an unguarded socket, if it can be ended by now.
 void review_unguarded(Socket& socket, int descriptor);
+// Gives the doubt a second to end, now that there is an agent. That agent may yet have to guard the bytes, or
+// have found their reader dying, with its FIN still to come.
+void await_fate(Socket& socket, int descriptor);
 // These two before the channel is unmapped.
 void review_unguarded(Mapping& mapping);
 void lose_sight_of(Mapping& mapping);

@@ -42,6 +42,20 @@ CASE(Death, ItsErrorSurvivesAHandOver) {
   }
 }
 
+// The agent then finds no socket to guard, and the FIN is still to come.
+HUGE_CASE(Death, JustAsTheWriterHandsOverIsStillAReset) {
+  for (int round = 0; round < 40; ++round) {
+    pid_t child = 0;
+    const int survivor = connection_to_child_that(die, &child);
+    usleep(round * 10);
+    FILE* stream = fdopen(survivor, "r");
+    errno = 0;
+    EXPECT_EQ(outcome_of(fgetc(stream)), Outcome{-ECONNRESET}) << "in round " << round;
+    exit_status(child);
+    (void)fclose(stream);
+  }
+}
+
 CASE(Death, ItsErrorGoesToAReceiveOfNoBytes) {
   pid_t child = 0;
   const int survivor = connection_to_child_that(
