@@ -97,4 +97,5 @@ in [lost-bytes.md](lost-bytes.md) and [signals.md](signals.md).
 The steps concerned are rare, so that most of a sequence is spent on rings, and they seldom met. A second mix makes them twelve
 times as likely. It found two faults that 27,000 sequences of the first mix had not. One was an extra edge. The other was a
 `MSG_WAITALL` that ran past an urgent mark: the guest took an unsealed ring for proof that its peer had sent no urgent data, but an
-offer made before that data can be paired after it.
+offer made before that data can be paired after it. A later series of the first mix found a third, twice in 25,000: a receive of no
+bytes missed an error that the guest held.

@@ -58,6 +58,13 @@ whether the whole set has any. In a busy set, a watch for `EPOLLOUT` therefore s
   program had already taken.
 - The state first included the bytes sent, so that news of room could not be dropped. One write between the hand-back and the
   wait then brought the echo back: twice in about 49,000 sequences of the endings mix. Now only a write that fills the socket does.
+- A hand-over first took any answer from the agent as proof of safety. But an agent that finds the reader dying guards nothing, and
+  the FIN is then still to come. A race that kills the reader within a millisecond of the hand-over gave a clean end in 244 of 573
+  tries. No generated sequence can show that, since a step begins only when the last is over. The hand-over now waits up to a
+  second for proof, and resets without it.
+- The same race then still failed about once in 70 tries. After a fork both holders found the loss, and the parent cleared the
+  kernel's error, which the child had just handed back. With both fixes, 4,562 tries had no wrong answer, beside agent kills,
+  pauses, drains and migrations.
 - A case expected one edge from a reset while it spun on `epoll_wait`, and failed on plain TCP. The kernel wakes watchers
   twice for a reset.
 - A socket remembers a FIN after it has closed, and then answers reads with 0 ahead of a pending `ECONNRESET`. A rebuild must

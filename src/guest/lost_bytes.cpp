@@ -148,7 +148,7 @@ void end_doubt(Socket& socket) {
   if (std::exchange(socket.sees_old_slot, false)) remove_onlooker(*socket.mapping);
 }
 
-// The kernel's queue stays, since other holders may be reading it.
+// The kernel's queue and error stay: another holder may be reading the one, and have handed back the other.
 void review_unguarded(Socket& socket, int descriptor) {
   if (!socket.unguarded.load() || descriptor < 0) return;
   const Fate fate = fate_of_sent(socket, descriptor);
@@ -157,7 +157,7 @@ void review_unguarded(Socket& socket, int descriptor) {
   if (fate == Fate::kLost && !break_after_fin(socket, descriptor)) {
     socket.offering.barrier = wire::Reason::kClosing;
     sys(SYS_shutdown, descriptor, SHUT_RDWR);
-    hold_reset(socket, descriptor);
+    socket.error.store(ECONNRESET);
   }
   end_doubt(socket);
 }

@@ -56,6 +56,27 @@ HUGE_CASE(Death, JustAsTheWriterHandsOverIsStillAReset) {
   }
 }
 
+HUGE_CASE(Death, JustAsTheWriterForksIsAResetForTheChildThatReads) {
+  for (int round = 0; round < 60; ++round) {
+    pid_t child = 0;
+    const int survivor = connection_to_child_that(die, &child);
+    usleep(round * 5);
+    const Pair gate = unix_pair();
+    const pid_t reader = in_child([&] {
+      FILE* stream = fdopen(survivor, "r");
+      must(write(gate.b, "x", 1), "write");
+      must(read(gate.b, scratch, 1), "read");
+      EXPECT_EQ(outcome_of(fgetc(stream)), Outcome{-ECONNRESET}) << "in round " << round;
+    });
+    must(read(gate.a, scratch, 1), "read");
+    exit_status(child);
+    mask(survivor, 0, 1);
+    must(write(gate.a, "x", 1), "write");
+    EXPECT_EQ(exit_status(reader), 0);
+    for (const int descriptor : {survivor, gate.a, gate.b}) close(descriptor);
+  }
+}
+
 CASE(Death, ItsErrorGoesToAReceiveOfNoBytes) {
   pid_t child = 0;
   const int survivor = connection_to_child_that(
