@@ -7,6 +7,7 @@ namespace {
 
 constexpr int kEagerRetries = 20;  // one a tick. After them the peer's agent counts as down
 constexpr int kLazyRetryTicks = 10;
+constexpr Time kCatchingUp = 500ms;
 constexpr Time kSync = 1s;
 constexpr Time kRollCall = 2s;
 constexpr Time kForgetting = 1min;
@@ -53,10 +54,12 @@ void Node::learn(const Record& record, Time now) {
 Time Node::welcome(const Resident& vm, uint64_t version, Time now) {
   // One that has crossed a partition has only now been cut off from the other side. Any other has been for as
   // long as this host, and the wait is only to see whether the partition has just healed.
-  const bool crossed = std::ranges::any_of(vm.keys, [&](const Key& key) {
-    const Record* known = directory_.find(key);
-    return version != 0 && known != nullptr && detector_.failing(known->host.endpoint);
-  });
+  // Just after a healing the records are out of date, and the VM has far more likely come from a host that is
+  // back.
+  const bool crossed = now - returned_ >= kCatchingUp && std::ranges::any_of(vm.keys, [&](const Key& key) {
+                         const Record* known = directory_.find(key);
+                         return version != 0 && known != nullptr && detector_.failing(known->host.endpoint);
+                       });
   const Time silence_from = now + (crossed ? Detector::kPatience : 0ms);
   detector_.hurry(silence_from + Detector::kTick);
   directory_.claim(vm, version, now);
@@ -164,7 +167,7 @@ void Node::heard(const Endpoint& host, Time time, Time now) {
   state.silent = false;
   state.answer_due = true;
   state.unanswered = 0;
-  partitioned_ = now;
+  partitioned_ = returned_ = now;
   effects_.returned.push_back(host);
   catch_up(host, now);
 }

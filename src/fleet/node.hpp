@@ -114,6 +114,7 @@ class Node {
   Time next_forgetting_ = kNever;
   Endpoint synced_;            // the last in the rotation
   Time partitioned_ = kNever;  // the last sign of a partition, which can leave a connection with one end
+  Time returned_ = kNever;     // the last time that a silent host did
   Effects effects_;
   Counters counters_;
 };

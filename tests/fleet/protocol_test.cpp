@@ -279,6 +279,20 @@ TEST(LargeFleet, AShortCutJustAfterAnotherHostsCrashIsNoVerdict) {
   }
 }
 
+// Host 2 still places VM 1 on host 1, as it was cut off when that VM moved to host 0.
+TEST(SmallFleet, AVmThatArrivesJustAfterAHealIsNotTakenToHaveCrossed) {
+  Simulation fleet(3, 1, std::random_device()());
+  fleet.machines[2].side = 1;
+  fleet.run(3s);
+  fleet.migrate(1, 1, 0);
+  fleet.crash_host(1);
+  fleet.run(1s);
+  fleet.machines[2].side = 0;
+  while (fleet.machines[2].agent->reachable_hosts() == 0) fleet.run(1ms);
+  fleet.machines[2].side = 1;  // so that no record gets through in time
+  EXPECT_EQ(fleet.migrate(1, 0, 2), fleet.now);
+}
+
 TEST(LargeFleet, AnAgentWithNoStateLearnsOfAHostThatDiedMeanwhile) {
   Simulation fleet(30, 1, std::random_device()());
   fleet.machines[5].agent.reset();
