@@ -65,6 +65,9 @@ whether the whole set has any. In a busy set, a watch for `EPOLLOUT` therefore s
 - The same race then still failed about once in 70 tries. After a fork both holders found the loss, and the parent cleared the
   kernel's error, which the child had just handed back. With both fixes, 4,562 tries had no wrong answer, beside agent kills,
   pauses, drains and migrations.
+- Bytes that repair mode puts in a receive queue wake nobody. An epoll set that looked between the reconnection and the refill
+  never heard of them, which failed a case about one run in seven on a busy machine. The rebuild now ends by setting
+  `SO_RCVLOWAT` to its own value.
 - A case expected one edge from a reset while it spun on `epoll_wait`, and failed on plain TCP. The kernel wakes watchers
   twice for a reset.
 - A socket remembers a FIN after it has closed, and then answers reads with 0 ahead of a pending `ECONNRESET`. A rebuild must

@@ -373,6 +373,8 @@ void rebuild(int socket, const Image& image) {
   set_option(socket, SOL_SOCKET, SO_RCVBUFFORCE, locked ? receive_buffer : grown);
   // The kernel announces room only if a poll has found none. A sleeper that polled meanwhile has not asked.
   polls(socket, POLLOUT);
+  // Refilling the receive queue wakes nobody. Setting this option does, if there is enough to read.
+  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, get_option(socket, SOL_SOCKET, SO_RCVLOWAT));
 }
 
 void resume(int socket) {

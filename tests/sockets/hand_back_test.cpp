@@ -2,6 +2,7 @@
 
 #include <linux/sockios.h>
 #include <poll.h>
+#include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -225,6 +226,23 @@ TEST_P(HandBack, KeepsAResetThatFollowedAFin) {
   EXPECT_EQ(take(ours, 1), "a");
   EXPECT_EQ(ending(ours), 0);
   EXPECT_EQ(get_option(ours, SOL_SOCKET, SO_ERROR), EPIPE);
+}
+
+// A look between the reconnection and the refill takes the socket off the set's ready list.
+TEST_P(HandBack, IsHeardByAnEpollSetThatLooksMeanwhile) {
+  const base::Descriptor epoll(epoll_create1(0));
+  epoll_event event{EPOLLIN, {}};
+  ASSERT_EQ(epoll_ctl(epoll.get(), EPOLL_CTL_ADD, ours, &event), 0);
+  for (int round = 0; round < 3; ++round) {
+    {
+      const std::jthread looker([&](const std::stop_token& stop) {
+        while (!stop.stop_requested()) epoll_wait(epoll.get(), &event, 1, 0);
+      });
+      hand_back(ours, "a");
+    }
+    EXPECT_EQ(epoll_wait(epoll.get(), &event, 1, 0), 1);
+    EXPECT_EQ(take(ours, 1), "a");
+  }
 }
 
 TEST_P(HandBack, WorksAfterADisconnect) {
