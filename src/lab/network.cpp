@@ -1,8 +1,10 @@
 #include "lab/network.hpp"
 
 #include <fcntl.h>
+#include <linux/nsfs.h>
 #include <nftables/libnftables.h>
 #include <sched.h>
+#include <sys/ioctl.h>
 #include <sys/mount.h>
 
 #include <cmath>
@@ -12,6 +14,7 @@
 #include "base/netns.hpp"
 #include "lab/links.hpp"
 #include "lab/wait.hpp"
+#include "sockets/diag.hpp"
 
 namespace nearwire::lab::network {
 namespace {
@@ -129,6 +132,15 @@ void plug_in(const Lab& lab, Part part, Host host, bool up) {
 void remove_guest(const Lab& lab, const std::string& part) {
   remove_link(lab.netns(Site::kFabric), part);
   drop_netns(lab.netns(part));
+}
+
+// Closed with no link, they would be orphans for minutes. The kernel limits orphans for the whole machine,
+// and past that limit it resets any VM's connection that is closed with bytes unsent.
+void abort_connections(const std::filesystem::path& netns) {
+  const base::Descriptor file(open(netns.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file || ioctl(file.get(), NS_GET_NSTYPE) != CLONE_NEWNET) return;  // it is gone, or was never made
+  sockets::Diag diag = base::in_netns(file.get(), [] { return sockets::Diag(); });
+  for (const sockets::TcpSocket& socket : diag.list(false)) diag.destroy(socket);
 }
 
 void run_nftables(const Lab& lab, const std::string& rules) {
@@ -258,7 +270,9 @@ void connect(const Lab& lab, Vm vm, Host host, bool up) {
 }
 
 void remove_vm(const Lab& lab, Vm vm) {
-  remove_guest(lab, vm.name());
+  remove_link(lab.netns(Site::kFabric), vm.name());
+  abort_connections(lab.netns(vm.name()));
+  drop_netns(lab.netns(vm.name()));
 }
 
 }  // namespace nearwire::lab::network

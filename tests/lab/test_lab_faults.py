@@ -164,6 +164,17 @@ def test_a_hosts_crash_kills_a_vm_whose_memory_is_being_parted(lab):
     assert crash.wait(30) == 0 and move.wait(30) == 1
 
 
+def test_a_crash_leaves_no_orphaned_socket(lab):
+    serve_echo(lab, "vm0")
+    partner = lab.start("vm1", PYTHON, "-c", LISTENER, lab.addr("vm0"), plain=True, stdin=subprocess.PIPE)
+    partner.wait_for_output("connected")
+    with open(f"/run/nearwire/labs/{lab.name}/netns/vm0") as netns:
+        command = ["nsenter", f"--net=/proc/{os.getpid()}/fd/{netns.fileno()}", "ss", "-Htn"]
+        assert subprocess.check_output(command)
+        lab.cli("lab", "crash", "vm0")
+        assert not subprocess.check_output(command)
+
+
 def test_a_vm_stays_if_its_target_crashes(lab):
     serve_echo(lab, "vm0")
     move = start_blackout(lab, 5000)
