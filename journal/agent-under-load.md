@@ -72,7 +72,7 @@ links, so it kept the holder off its core for good, and labs hung on two machine
 ## The full soaks
 
 Each is the soak's command with `--seconds 1020`: about 10,200 migrations, 500 VM crashes, 102 agent kills and 21 host crashes.
-Every one that was started is here. None that finished had a wrong byte, a false EOF, a needless reset or a leak.
+These are all that were started up to 6727829. None that finished had a wrong byte, a false EOF or a leak.
 
 | Commit | Seed | Hogs | CPU idle | Worst crash to error | Verdict |
 |---|---|---|---|---|---|
@@ -83,6 +83,9 @@ Every one that was started is here. None that finished had a wrong byte, a false
 | fc55321 | 5 | 0 | | | The same, after 4 minutes |
 | fc55321 | 1 | 0 | 18% | 2.35 s | 5 late errors, beside a frozen agent |
 | 98aa0d1 | 6 | 4 | 3% | 1.77 s | Every rule held |
+| 6727829 | 1 | 0 | 21% | 1.79 s | Every rule held |
+| 6727829 | 5 | 0 | 18% | 1.66 s | Every rule held |
+| 6727829 | 3 | 0 | 15% | 1.72 s | One needless reset |
 
 **The deadlock.** A host's crash froze a VM whose memory was being parted. The hypervisor waited for a frozen thread while it held the VM's
 lock, and the crash waited for that lock. Such a VM is now killed first. This may be why one of the earlier six soaks never finished.
@@ -90,6 +93,11 @@ lock, and the crash waited for that lock. Such a VM is now killed first. This ma
 **The frozen agent.** It was frozen 1 s after another host's crash, and thawed when that host was back and its VMs were starting. It heard of
 their new incarnations and never of the deaths, so it could only challenge its sockets, which needs the new VM's link to be up. A new
 incarnation in another boot of the same host now counts as its predecessor's death.
+
+**The needless reset** was on a TCP connection between two hosts, at the moment when one end closed with 1,038 bytes still to go. No agent reset
+anything then, and two hosts had just crashed. Both machines that were asked had logged "too many orphaned sockets", past which the kernel resets
+a closing connection. That is the likely cause, and not proven: the log kept only the last minute. A crashed VM's sockets had stayed orphans,
+and the limit of 131,072 is the whole machine's. The lab now ends them first, and a run had no orphan after 39 VM crashes and 2 host crashes.
 
 **Larkspur's old requests**, of 30 to 219 s at the end of earlier soaks, were not traced one by one. Once Larkspur failed the calls that waited
 for a pool that had never connected, and the checker gave the rest 90 s after the faults, none of these soaks left a request unanswered.
