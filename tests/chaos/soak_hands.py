@@ -89,19 +89,22 @@ class Soak:
 
     def ends(self):
         lines = map(json.loads, self.record.read_text().splitlines())
-        return {(line["key"], line["calls"], line["opened"]): line for line in lines}.values()
+        ends = {(line["key"], line["calls"], line["opened"]): line for line in lines}.values()
+        # A connection can be accepted after its caller has crashed.
+        called = {end["key"]: end["opened"] for end in ends if end["calls"] and end["key"]}
+        return [end | {"called": called.get(end["key"], end["opened"])} for end in ends]
 
-    def crash_of(self, vm, end):
+    def crash_of(self, vm, since):
         crashes = (each for each in self.faults if each["fault"] == f"crash {vm}")
-        return next((each for each in crashes if each["ended"] >= end["opened"]), None)
+        return next((each for each in crashes if each["ended"] >= since), None)
 
     def breach_of(self, end):
         own, peer = (CALLERS, ANSWERERS) if end["calls"] else (ANSWERERS, CALLERS)
         if end["outcome"] is None:
-            return None if self.crash_of(own, end) else "it never finished"
+            return None if self.crash_of(own, end["opened"]) else "it never finished"
         if end["outcome"] == "as planned":
             return None
-        crash = self.crash_of(peer, end)
+        crash = self.crash_of(peer, end["called"])
         if end["outcome"] not in RESETS or not crash or crash["began"] > end["at"]:
             return f"it got {end['outcome']}"
         delay = end["at"] - max(crash["ended"], end.get("asked", 0))
