@@ -147,10 +147,9 @@ Ruling Directory::ruling(const Key& key, Time now) const {
   if (record.fate == Fate::kRemoved) return {};
   const bool presumed = found->second.presumed;
   if (now < found->second.learned + kSettling) return {.pending = true, .presumed = presumed};
-  if (now < record.since + kFresh)
-    return {.reset_before = presumed ? record.since : now + kFresh,
-            .reset_connecting = true,
-            .presumed = presumed};
+  const bool fresh = now < record.since + kFresh;
+  if (presumed) return {.reset_before = record.since, .reset_connecting = fresh, .presumed = true};
+  if (fresh) return {.reset_before = now + kFresh, .reset_connecting = true};
   return {.reset_before = record.since + kFresh};
 }
 

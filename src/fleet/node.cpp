@@ -133,6 +133,7 @@ Node::Effects Node::take_effects(Time now) {
 
 Ruling Node::ruling(const Key& key, Time now, Time silence_from) const {
   Ruling ruling = directory_.ruling(key, now);
+  if (ruling.presumed) ruling.reset_before = std::min(ruling.reset_before, now - kSocketPatience);
   if (ruling.challenge_before == kNever) return ruling;  // not the address of a running VM
   if (now - partitioned_ < kPartitionMemory) ruling.parted_before = partitioned_;
   const Endpoint& host = directory_.find(key)->host.endpoint;

@@ -52,7 +52,10 @@ TEST_F(Twins, OtherHostsAskTheVmBeforeTheyBelieveIt) {
   other.merge(record_at(owner), now);
   twin.merge(record_at(owner), now);
   other.merge(record_at(twin), now);
-  EXPECT_TRUE(other.ruling(key, now + Directory::kSettling).presumed);
+  for (const Time later : {Directory::kSettling, Time(5s)}) {
+    EXPECT_TRUE(other.ruling(key, now + later).presumed);
+    EXPECT_LE(other.ruling(key, now + later).reset_before, now);
+  }
 }
 
 TEST_F(Twins, TheFirstReportOfARebootStandsForAllItsVms) {
