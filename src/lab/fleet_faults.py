@@ -7,12 +7,14 @@ them to `timeline`, and give its output and the folders to chaos-check.
 """
 
 import argparse
+import itertools
 import json
 import os
 import select
 import socket
 import struct
 import subprocess
+import sys
 import threading
 import time
 from collections.abc import Iterator
@@ -29,17 +31,18 @@ MILLISECOND = 10**6
 PING_INTERVAL = 50 * MILLISECOND
 LEAST_GAP = 500 * MILLISECOND
 LEAST_STALL = 250 * MILLISECOND
-ECHO_REQUEST, ECHO_REPLY, IP_HEADER = 8, 0, 20
+ECHO_REQUEST, ECHO_REPLY, CLOCK_REQUEST, CLOCK_REPLY, IP_HEADER = 8, 0, 13, 14, 20
+DAY_MS = 86_400_000
+PINGS_BETWEEN_CLOCK_READINGS = 20
 SO_TIMESTAMPNS = 35
 # A minute, on each machine.
 FAULT_RATES = {"migration": 10, "vm-crash": 2, "vm-stop": 1, "program-kill": 2, "agent-kill": 1,
                "host-crash": 0, "agent-pause": 0, "partition": 0, "loss": 0, "pause": 0}
 
 
-def echo_request(sent: int) -> bytes:
-    body = struct.pack("!HHQ", 0, 0, sent)
-    checksum = -sum(struct.unpack("!6H", body), ECHO_REQUEST << 8) % 0xFFFF
-    return struct.pack("!BBH", ECHO_REQUEST, 0, checksum) + body
+def icmp(kind: int, payload: bytes) -> bytes:
+    checksum = -sum(struct.unpack(f"!{len(payload) // 2}H", payload), kind << 8) % 0xFFFF
+    return struct.pack("!BBHI", kind, 0, checksum, 0) + payload
 
 
 class Links(threading.Thread):
@@ -55,32 +58,46 @@ class Links(threading.Thread):
         self.last_answered: dict[int, int] = {}  # when that ping was sent
         self.gaps: list[tuple[int, int, int]] = []
         self.stalls: list[tuple[int, int]] = []  # of this machine's own programs
+        self.clocks: dict[int, tuple[int, int]] = {}  # in ms: the best round trip, and the clock's error
 
     def run(self) -> None:
         os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
         last = time.time_ns()
-        while True:
+        for count in itertools.count():
             if (now := time.time_ns()) - last > LEAST_STALL:
                 self.stalls.append((last, now))
                 self.heard = dict.fromkeys(self.heard, now)
             last = now
             for address in self.peers:
-                if select.select([], [self.socket], [], 0)[1]:
-                    self.socket.sendto(echo_request(now), (address, 0))
+                self.send(address, icmp(ECHO_REQUEST, struct.pack("!Q", now)))
+                if count % PINGS_BETWEEN_CLOCK_READINGS == 0:
+                    asked = time.time_ns() // MILLISECOND % DAY_MS
+                    self.send(address, icmp(CLOCK_REQUEST, struct.pack("!3I", asked, 0, 0)))
             time.sleep(PING_INTERVAL / 1e9)
             while select.select([self.socket], [], [], 0)[0]:
                 self.receive()
 
+    def send(self, address: str, packet: bytes) -> None:
+        if select.select([], [self.socket], [], 0)[1]:
+            self.socket.sendto(packet, (address, 0))
+
     def receive(self) -> None:
         packet, control, _, (address, _) = self.socket.recvmsg(2048, 64)
-        if address not in self.peers or packet[IP_HEADER] != ECHO_REPLY or len(packet) != IP_HEADER + 16:
-            return
         seconds, nanoseconds = struct.unpack("qq", control[0][2])
-        arrived, peer = seconds * 10**9 + nanoseconds, self.peers[address]
+        arrived, payload = seconds * 10**9 + nanoseconds, packet[IP_HEADER + 8:]
+        if address in self.peers and (packet[IP_HEADER], len(payload)) == (ECHO_REPLY, 8):
+            self.note_answer(self.peers[address], int.from_bytes(payload), arrived)
+        elif address in self.peers and (packet[IP_HEADER], len(payload)) == (CLOCK_REPLY, 12):
+            asked, theirs, _ = struct.unpack("!3I", payload)
+            trip = (arrived // MILLISECOND - asked) % DAY_MS
+            reading = (trip, abs((theirs - asked - trip // 2 + DAY_MS // 2) % DAY_MS - DAY_MS // 2))
+            self.clocks[self.peers[address]] = min(reading, self.clocks.get(self.peers[address], reading))
+
+    def note_answer(self, peer: int, sent: int, arrived: int) -> None:
         if arrived - self.heard.setdefault(peer, arrived) >= LEAST_GAP:
             self.gaps.append((peer, self.heard[peer], arrived))
         self.heard[peer] = max(arrived, self.heard[peer])
-        self.last_answered[peer] = struct.unpack_from("!Q", packet, IP_HEADER + 8)[0]
+        self.last_answered[peer] = sent
 
 
 def run(given: argparse.Namespace) -> None:
@@ -105,6 +122,7 @@ def run(given: argparse.Namespace) -> None:
         (given.folder / "links.json").write_text(json.dumps({
             "machine": given.machine, "gaps": links.gaps, "stalls": links.stalls,
             "last_answered": links.last_answered,
+            "clock_error_ms": max(error + trip // 2 + 1 for trip, error in links.clocks.values()),
             "addresses": [fleet[first:][:HOSTS * VMS] for first in range(0, len(fleet), HOSTS * VMS)]}))
     raise SystemExit(chaos.returncode)
 
@@ -134,6 +152,8 @@ def timeline(given: argparse.Namespace) -> None:
     records = [json.loads((folder / "links.json").read_text()) for folder in given.folders]
     for line in faults_of(records, given):
         print(json.dumps(line))
+    error = max(record["clock_error_ms"] for record in records)
+    print(f"Give chaos-check --clock-error-ms {error}", file=sys.stderr)
 
 
 def main() -> None:
