@@ -99,3 +99,9 @@ times as likely. It found two faults that 27,000 sequences of the first mix had 
 `MSG_WAITALL` that ran past an urgent mark: the guest took an unsealed ring for proof that its peer had sent no urgent data, but an
 offer made before that data can be paired after it. A later series of the first mix found a third, twice in 25,000: a receive of no
 bytes missed an error that the guest held.
+
+With those fixed, two series of 100,128 with fresh seeds had no difference, at 6b7f14c and at 74da747. The second had 45,667
+migrations, and 44% of its sends were on rings. Nor had 30,000 of the second mix at 74da747.
+
+The worst faults of this work were races that no sequence can show: two false ends of stream, and a lost wake-up. They are in
+[lost-bytes.md](lost-bytes.md).
