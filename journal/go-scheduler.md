@@ -61,6 +61,10 @@ The two changes were not measured apart.
 
 ## What is left
 
+After the spin on busy cores was lengthened for other programs, we tried giving Go no long spin there. `net/http` with
+1.19 went from 1.37x to 1.43x, which is about the difference between two copies, and the RPC with 1.26 fell from 3.0x
+to 2.6x. It was dropped.
+
 In `net/http`, 74% of the CPU time is the program's own, 6% is Nearwire's, and 20% is the kernel's work for Go's
 futexes, sleeps, page faults and signals. If Nearwire cost nothing the ratio would be about 1.44x. The benchmark's
 heap is tiny, and collecting it brings most of the thread switches: with `GOGC=1000` they fell from 1 a request to
