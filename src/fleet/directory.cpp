@@ -5,6 +5,7 @@
 namespace nearwire::fleet {
 namespace {
 
+constexpr Time kClockGrain = 20ms;  // the kernel times a socket in ticks of up to 10 ms
 // So soon after a death, with no news of a next owner, every socket to the address is the dead VM's. That
 // includes any that its kernel has answered since, as a container's does until its link is removed.
 constexpr Time kFresh = 500ms;

@@ -71,8 +71,6 @@ struct Testimony {
   Time silent_for{};  // 0 unless the witness's probes are going unanswered
 };
 
-inline constexpr Time kClockGrain = 20ms;  // the kernel times a socket in ticks of up to 10 ms
-
 // What becomes of a socket whose peer has some address, by when the socket last heard from it. One that has
 // heard since a death belongs to the address's next owner, so a ruling can be applied any time later.
 struct Ruling {

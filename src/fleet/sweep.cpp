@@ -47,7 +47,7 @@ struct Sample {
 };
 
 // False if the sample has only now been chosen. Otherwise `ruling` takes in what came of it.
-bool consult(Sample& sample, const std::vector<Connection>& connections, Ruling& ruling,
+bool consult(Sample& sample, const std::vector<Connection>& connections, Time lag, Ruling& ruling,
              std::vector<Flow>& questions) {
   const Connection& longest = *std::ranges::min_element(connections, {}, [](const Connection& each) {
     return each.heard == kNever ? Time::max() : each.heard;
@@ -58,8 +58,9 @@ bool consult(Sample& sample, const std::vector<Connection>& connections, Ruling&
     questions.push_back(longest.socket->flow);
     return false;
   }
+  // One that was reset had been silent far longer, so a coarse clock or a slow listing does no harm.
   sample.answered |= std::ranges::any_of(connections, [&](const Connection& each) {
-    return each.socket->cookie == sample.cookie && each.heard + kClockGrain >= sample.partition;
+    return each.socket->cookie == sample.cookie && each.heard + lag + kLately >= sample.partition;
   });
   if (!sample.answered) ruling.challenge_before = std::max(ruling.challenge_before, sample.partition);
   return true;
@@ -147,7 +148,7 @@ Swept sweep(Territory& vm, std::set<Address> peers, const Redirections& by_host,
     } else if (ruling.pending) {
       swept.pending.insert(peer);
     } else {
-      if (ruling.parted_before != kNever && !consult(vm.samples[peer], connections, ruling, questions))
+      if (ruling.parted_before != kNever && !consult(vm.samples[peer], connections, lag, ruling, questions))
         swept.asked.insert(peer);
       if (!apply(ruling, connections, lag, vm.diag, swept)) swept.unsettled.insert(peer);
     }

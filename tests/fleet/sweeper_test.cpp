@@ -39,7 +39,7 @@ TEST_F(Sweeps, NoResetWaitsForAnotherVmsChallenges) {
 
 TEST_F(Sweeps, APartitionThatResetNothingCostsNoChallenge) {
   add("idle", 200);
-  std::this_thread::sleep_for(50ms);
+  std::this_thread::sleep_for(1s);  // as long as a partition
   rulings["idle"] = [healed = steady_now()] { return Ruling{.parted_before = healed}; };
   loop.run();
   EXPECT_EQ(sweeper.sockets_challenged(), 0);
@@ -59,14 +59,18 @@ TEST_F(Sweeps, AClosedConnectionIsNoSignOfLife) {
 TEST_F(Sweeps, APeerThatIsPresumedLostKeepsItsConnectionsByAnswering) {
   Time doubted{};
   bool judged = false;
+  std::set<std::string> asked;
   for (const sockets::Family& family : sockets::kFamilies) {
     const std::string name = std::to_string(rulings.size());
     add(name, 10, family);
-    rulings[name] = [&] { return Ruling{.reset_before = doubted, .pending = !judged, .presumed = true}; };
+    rulings[name] = [&, name] {
+      asked.insert(name);
+      return Ruling{.reset_before = doubted, .pending = !judged, .presumed = true};
+    };
   }
   std::this_thread::sleep_for(500ms);
   doubted = steady_now() - 100ms;
-  for (int turn = 0; turn < 6; ++turn) loop.run_one();
+  while (asked.size() < rulings.size()) ASSERT_EQ(loop.run_one(), 1);
   judged = true;
   loop.run_for(300ms);
   EXPECT_EQ(sweeper.sockets_reset(), 0);
