@@ -137,3 +137,31 @@ The 4 s that a thawed agent once took had another cause. A dead container's kern
 its process ended. The rule for that lasted 500 ms from the death, and the frozen agent missed it, so the socket passed
 for the next owner's until the fourth challenge, 3 s after the third. The rule now covers whatever was heard in those
 500 ms, whenever it is applied.
+
+An idle detection thread went from 13 wake-ups a second to 8.5, and from 0.35 to 0.39% of a core to 0.29 to 0.32%, in
+three alternating runs of ten hosts. It now rests for 200 ms when nothing is in doubt. Two thirds of what is left is
+the kernel's work on the packets that it sends.
+
+## What a harsher run found
+
+Four hosts of 40 VMs for 200 s, with 600 migrations, 8 host crashes, 8 frozen agents, 6 partitions and 20 spells of loss
+a minute. All five such runs broke a rule, and no byte was wrong.
+
+| What happened | Cause | Outcome |
+|---|---|---|
+| No error 2.9 s after a host's crash | My own change. The kernel lists an orphan in `FIN_WAIT2` with no times, which read as "just heard" and spared all connections to that peer | Fixed |
+| Errors after 2.95 s | Just after a healing, an old record made an arriving VM seem to have crossed from the crashed host | Fixed |
+| A needless reset | A rebooted host was reminded of a VM that had left it. The VM answered, but was spared for only 500 ms | Fixed: for as long as it answers |
+| Resets as the peer closed, with bytes lost | I suspected the questions. The kernel's log said "too many orphaned sockets": crashed VMs had left 131,000 | The lab's fault |
+| Errors after 5 to 8 s | The three other hosts had rebooted while the victim's agent was frozen, or just before, so by my reading none had its records | Left, as a limit |
+| No error after 2.3 s | The partner moved into a host in the moment that its partition healed, and counted as having crossed | Left. The arrival does not say where a VM came from |
+| No error after 2.1 s | The partner was frozen 1.4 s after the crash, by a migration that hung, and then crashed itself | Left |
+| An error after 2.1 s | A connection accepted in the moment of a crash, whose caller was moving | Not traced |
+
+In a soak, two errors came at 2.03 and 2.11 s after hosts that had rebooted. By my reading the new incarnations' records
+had come without the deaths, or slowly, twelve to a round trip. Now any record that shows a reboot counts for all of the
+old boot's VMs.
+
+After these fixes, two runs with 3 host crashes a minute gave 1,473 partners. One had its error at 2.07 s: a migration
+froze it for 563 ms, from 1.5 s after the crash. The old verdict, 0.2 s sooner, would probably have come before that
+freeze. A patience of 1.3 s would leave exactly 1 s for a partition that is to be kept, and was not tried.

@@ -38,16 +38,61 @@ dead. A live host does not contest a death, and acts on it at its next restart. 
 migrated, and so had not been announced again, were dropped. It is a reading of the code and the logs, not a
 reproduction. With every lab taken down first, 29 machines and 28 agent kills showed none of it.
 
-So two live agents with one address and one key can do lasting harm. An agent could defend a VM whose process it can see
-to be alive; it does not yet.
+So two live agents with one address and one key can do lasting harm. An agent now
+[defends its VMs](crash-detection.md#a-live-vm-declared-dead).
 
 The needless resets had another cause, and came back: agents judged each other silent over tunnels that were losing
 packets. The second run added a heartbeat between all machines to tell the links' faults from the agents', and it
 accounts for only 12 of 32 directly. The detector's 1.2 s follows from the promise of an error within 2 s, and a network
 that drops a link for that long pays for it in resets.
 
-## What the speed runs could not show
+## The first runs on many machines
 
-With a round trip of 3 ms and 2% of calls crossing, a closed loop of 256 requests waits on the network and leaves cores
-idle, on either path. Two rounds on four machines gave 1.45 and 1.71, so a change of 10% with the fleet's size is within
-the noise. More rounds, and real links, would be needed to settle it.
+With 0.1.0, on 4, 16 and 29 machines, the gains were 1.45 and 1.71, 1.38 and 1.45, and 1.43 and 1.44. They showed little.
+TCP was BBR, each size had other machines, and with 2% of calls crossing, the closed loop waited on the tunnels: both
+paths carried about 2 GB/s, and Nearwire left over three cores idle. The agent took 1.5 to 1.9% of a core.
+
+The fault run on 29 machines had 32 needless resets, 117 leaked channels, and 3 EOFs that could not be judged, because
+the destroyed machine's record of its own kills was lost with it. Its links had 106 gaps of 0.6 to 1.7 s. With 64 hosts
+on one machine, 148 and 220 channels leaked, and four agents hung.
+
+## A load that measures the hosts
+
+One round each, on three or four machines of 8 cores:
+
+| Calls that cross | Requests in flight | Busy cores under Nearwire |
+|---|---|---|
+| 0.2% | 256 | 6.8 to 7.1 |
+| 0.1% | 512 | 6.9 to 7.0 |
+| 0.1% (chosen) | 1,024 | 7.0 to 7.4 |
+| 0.05% | 512 | 7.2 to 7.4 |
+| None | 256 | 7.6 to 7.7 |
+
+One machine's gain moves by up to 20% from size to size, so four machines cannot settle 10%. Running every size on all
+the machines at once, as fleets side by side, costs no more than leaving the others idle, and the medians of rounds then
+agree within 6%.
+
+The fault runs also sent only 0.1% of calls across, in frames of up to 59,000 bytes. In three runs their links had no
+unplanned gap above 0.51 s. So they do not show how the new detector does on links as bad as the first run's; only the
+simulation and the lab's loss do.
+
+## Getting the machines
+
+| Machines held, and asked for | Answer |
+|---|---|
+| 3, and 61 more of 8 cores | "not every new node could be started": 55 came |
+| 58, and 6 more, 3 minutes later | "no nodes could be started right now" |
+| None, and 64 of 6 cores, 40 minutes later | "not every new node could be started": 42 came |
+| 42, and 22 more, 3 minutes later | "no nodes could be started right now" |
+| 40, and 24 more, 10 minutes later | "not every new node could be started": 13 came |
+
+## Three fault runs
+
+| Machines | Commit | Verdict |
+|---|---|---|
+| 58, none destroyed | `3d2fcf0` | `rings-used` broke for 2 of 12,902 connections, and for 13 and 5 on one machine. A blocking reader that has been idle sleeps in the kernel, so a burst after a rest goes by TCP. I had guessed that the pool had shrunk. The rule now excuses 512 KiB after such a wait, and by it the 58 machines' record is clean |
+| 42 | `74da747` | One `honest-eof`, with 50 ms allowed for the clocks. That end had read its last byte 54 ms before it was written, so the allowance was wrong. The runs now measure the clocks |
+| 53 | `6a9de72` | Clean, with the measured 80 ms |
+
+A pair of machines' gap could only be recorded as one machine being cut off from all, which would have excused resets on
+other links. A partition in the record can now name both sides.
