@@ -49,7 +49,7 @@ that drops a link for that long pays for it in resets.
 ## The first runs on many machines
 
 With 0.1.0, on 4, 16 and 29 machines, the gains were 1.45 and 1.71, 1.38 and 1.45, and 1.43 and 1.44. They showed little.
-TCP was BBR, each size had other machines, and with 2% of calls crossing, the closed loop waited on the tunnels: both
+TCP was BBR, there were only two rounds, and with 2% of calls crossing, the closed loop waited on the tunnels: both
 paths carried about 2 GB/s, and Nearwire left over three cores idle. The agent took 1.5 to 1.9% of a core.
 
 The fault run on 29 machines had 32 needless resets, 117 leaked channels, and 3 EOFs that could not be judged, because
@@ -70,7 +70,7 @@ One round each, on three or four machines of 8 cores:
 
 One machine's gain moves by up to 20% from size to size, so four machines cannot settle 10%. Running every size on all
 the machines at once, as fleets side by side, costs no more than leaving the others idle, and the medians of rounds then
-agree within 6%.
+agree within 7%.
 
 The fault runs also sent only 0.1% of calls across, in frames of up to 59,000 bytes. In three runs their links had no
 unplanned gap above 0.51 s. So they do not show how the new detector does on links as bad as the first run's; only the
