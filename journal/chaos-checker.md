@@ -214,3 +214,58 @@ recorded fault. What first puts an agent behind was not established.
 Commit bfa2c36 adds one fix to the guest. It ran for 45 s on the five free machines, with seeds 11, 12, 13, 15 and 16:
 2,059 migrations, 115 VM crashes, 5 host crashes and 123 GB, all exact. Four runs kept every rule. Seed 16, on the machine
 of seed 6, stalled in the same way, with 114 failed steps, 22 long waits and one error after 5.43 s.
+
+## What the soak cannot see
+
+A review of the checker against each promise found two gaps. The stream programs never fork, exec or pass a socket. And `honest-eof`
+accepts an EOF from a killed peer without asking whether that peer died on unread bytes. So `tests/chaos/soak_hands.py` was written,
+with its own programs, record and rules. It passes on plain TCP, and found a false EOF in 0.1.0 in its first 150 s.
+
+While full soaks kept every rule about bytes, that soak and a reading of the guest found these. Each was then shown by a short program
+of its own.
+
+| Symptom | Found by | Cause | Fixed in |
+|---|---|---|---|
+| A child got `ECONNRESET` though its peer had read everything and closed | Reading | After a fork with the agent away, the child took any FIN for a loss | 11f63a1 |
+| **Repeated bytes:** `hellohello world`, in 0.1.0 too | Reading | A child was killed while it waited for a hand-back. The agent queued the bytes, and the parent also read them from the residue | 81531e6 |
+| Repeated bytes again, twice in 150 s | The soak, once it killed children | The child of a `vfork` asked after that hand-back through a descriptor that it had closed | 09226cd |
+| **A false EOF**, in 244 of 573 tries of a race of 1 ms | The soak | The reader died as the writer passed its socket on, and the agent's answer was taken for safety | bdfa47e, 6b7f14c |
+| `epoll_wait` gave `EBADF` | The soak | The child of a `vfork` read the agent's messages, so the parent's state named descriptors that only the child had | 4ad89cc |
+| An eventfd's event had a socket's mask | 1,200 random epoll programs, compared with the kernel | The two had the same `data` | 781836e |
+
+Wrong guesses: that a lagging epoll registration would report a stale `data` once another took it (the guest ends the lag first), and that a
+hand-back after a host's crash would make a socket look recently heard (its error came after 1.42 s, with the others).
+
+After the fixes, 7,021 tries of that race had no wrong ending. They mixed five ways to end, eight ways to hand over, and kills, pauses and
+drains of the agent.
+
+| Seed | Commit | Seconds | Read | Breaches |
+|---|---|---|---|---|
+| 1, 3 | b345e85, 87ea2e6 | 40, 240 | 9.1 GB | None. These had no slow last reader, forking server or killed child |
+| 5 | 063feb7 | 150 | 6.0 GB | A false EOF |
+| 5 | 98aa0d1 | 150 | 6.0 GB | A needless reset; `EBADF` |
+| 6, 8, with a drain every 0.1 s | 2212287 | 40, 40 | | `EBADF`, 3 and 2 times |
+| 7, the same under `strace`, with no migration | 2212287 | 30 | 2.1 GB | None |
+| 8, the same with a trial fix for `EBADF` | | 120 | 8.4 GB | Two false EOFs |
+| 10, upgraded from 0.1.0 under load | | 70 | 2.6 GB | None, but that the old programs stayed on TCP |
+| 11 | 60cb5f1 | 150 | 8.3 GB | Repeated bytes twice, and two needless resets |
+| 12, with four threads a process | d3bc658 | 120 | 7.3 GB | None |
+| 13 | df2a51d | 300 | 13.3 GB | One report, which was the judge's mistake: a connection was accepted 1 ms after its caller's crash. It now dates from the call |
+
+Seeds 2 and 4 were lost, to a rebuild under the run and to a stuck `lab up`.
+
+## Full soaks before the last
+
+The command and the machines are those of [the last soak](../docs/reliability.md#the-soak). Each seed ran once.
+
+| Commit | Seed | Seconds | Bytes checked | Worst crash to error | Breaches |
+|---|---|---|---|---|---|
+| 98aa0d1 | 9072 | 1,080 | 434 GB | 2.11 s | 2 late errors |
+| 98aa0d1 | 9073 | 1,080 | 411 GB | 1.55 s | None |
+| 98aa0d1 | 9074 | 1,080 | 431 GB | 1.62 s | None |
+| 60cb5f1 | 9172 | 1,080 | 414 GB | 1.83 s | None |
+| 60cb5f1 | 9173 | 1,080 | 428 GB | 1.86 s | None |
+| 60cb5f1 | 9174 | 780 | 312 GB | 1.63 s | None |
+
+Both late errors followed the crash of a host, beside a frozen agent in one case and a migration with loss in the other. They were not traced.
+They fit a host that reboots before its verdict, which 6727829 and 7a62ec7 changed.
