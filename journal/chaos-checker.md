@@ -266,6 +266,15 @@ The command and the machines are those of [the last soak](../docs/reliability.md
 | 60cb5f1 | 9172 | 1,080 | 414 GB | 1.83 s | None |
 | 60cb5f1 | 9173 | 1,080 | 428 GB | 1.86 s | None |
 | 60cb5f1 | 9174 | 780 | 312 GB | 1.63 s | None |
+| 74da747 | 9272 | 1,080 | 426 GB | 1.68 s | None |
+| 74da747 | 9273 | 1,080 | 422 GB | 2.09 s | 2 late errors |
+| 74da747 | 9274 | 1,080 | 424 GB | 1.75 s | 58 needless resets |
 
-Both late errors followed the crash of a host, beside a frozen agent in one case and a migration with loss in the other. They were not traced.
+Seed 9072's late errors followed crashes of hosts, beside a frozen agent in one case and a migration with loss in the other. They were not traced.
 They fit a host that reboots before its verdict, which 6727829 and 7a62ec7 changed.
+
+Seed 9273's came from one crash. The VM died on a host that had not yet been told of it, and 0.4 s later that host was cut off, so its
+partners there had to wait for the verdict on its old host. That was left as a limit.
+
+In seed 9274 one host was cut off for 712 ms and, 0.1 ms later, for 710 ms more. The agents saw one partition of 1.42 s, and reset what crossed it.
+The checker joins only partitions that overlap. It was not changed.
