@@ -146,3 +146,23 @@ in another VM for over a second is no longer asked, which gives 11 ms. What is l
 
 Asking only the ids given out since the last search was written, and dropped unmeasured. An id is given out before its process shows in
 `/proc`, so a search in between would miss that process in every later search too.
+
+## The cure cost a core
+
+With the session always at -15, Larkspur left one or two of its eight cores idle. We first blamed the guest's spinning, and made
+four changes there that did not help. Bisecting found commit 5f3ca9c. Presumably the load balancer sees the worker's weight, which is
+28 times that of the one session that holds all 80 services, and moves them off its core. Two hosts on 8 cores, half the calls local,
+means of two runs:
+
+| The session's niceness | Requests a second | Cores used |
+|---|---|---|
+| 0.1.0, with no session of its own | 10,510 | 7.5 |
+| -15 | 6,779 | 6.2 |
+| -5 | 9,610 | 7.1 |
+| 0 | 10,240 | 7.6 |
+| **-15 only while it is starting, late or getting many commands** | 10,560 | 7.9 |
+
+The soak's agents get enough commands to keep the weight nearly all the time. An agent that is starved with no warning has the weight
+of one ordinary session until its next heartbeat.
+
+One experiment seemed to clear the session, because the build target that it used did not rebuild the agent.

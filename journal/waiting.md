@@ -116,7 +116,9 @@ two series on two such guests:
 | **960 µs after yields of 15 µs, 8 ms** | | | 5,558 | 7.83 |
 | 3,840 µs, three times as fast, 8 ms | | | 4,942 | 7.93 |
 
-Single runs differ by 15% or more, so only the cores are certain. 16 ms lies between the two that we tried.
+Single runs differ by 15% or more, so only the cores are certain. 16 ms lies between the two that we tried. The idle core turned out
+to have [another cause](agent-under-load.md#the-cure-cost-a-core), which these sleeps hid at an all-local peak. We kept them, since the
+agent still takes that weight when it is busy.
 
 | Also tried | Result |
 |---|---|

@@ -184,7 +184,10 @@ std::string Host::answer(const std::string& line, bool awaited) try {
     if (depth > kDeepest) base::fail("bad request: nested too deeply");
     return true;
   });
-  if (!awaited && (request.at("command") == "status" || request.at("command") == "connections")) return {};
+  const json& command = request.at("command");
+  const bool is_report = command == "status" || command == "connections";
+  if (is_report && !awaited) return {};
+  if (!is_report && command != "add") ++commands_;
   return text_of({{"result", obey(request)}});
 } catch (const json::exception& error) {
   return text_of({{"error", fmt::format("bad request: {}", error.what())}});

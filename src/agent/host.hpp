@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "agent/discovery.hpp"
 #include "agent/registry.hpp"
@@ -18,6 +19,8 @@ class Host {
   // One line of the control protocol. A change is made even if its answer is not `awaited`; a report is not.
   std::string answer(const std::string& line, bool awaited);
   nlohmann::json status();
+  // Those since the last call, but for reports and new VMs.
+  uint64_t take_command_count() { return std::exchange(commands_, 0); }
 
   void save();
   void count_bytes() { guests_.count(); }
@@ -38,6 +41,7 @@ class Host {
   Registry registry_;
   Adjustments adjustments_;
   std::optional<Discovery> discovery_;
+  uint64_t commands_ = 0;
 };
 
 }  // namespace nearwire::agent

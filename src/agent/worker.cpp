@@ -6,6 +6,7 @@
 
 #include "agent/agent.hpp"
 #include "agent/host.hpp"
+#include "agent/precedence.hpp"
 #include "agent/server.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
@@ -17,7 +18,6 @@ namespace nearwire::agent {
 namespace {
 
 constexpr int kTether = STDIN_FILENO;
-constexpr int kNiceness = -15;  // ahead of the VMs, and behind the thread that detects crashes
 // Bounds what is lost from the totals if a process ends just while no worker is there.
 constexpr int kBeatsBetweenCounts = 2;
 constexpr int kBeatsBetweenTrims = 60;
@@ -90,6 +90,8 @@ class Worker {
 
   void beat() {
     send_beat();
+    precedence_.review(beats_ == 0 ? Clock::duration() : Clock::now() - heart_.expiry(),
+                       host_.take_command_count());
     ++beats_;
     if (beats_ % kBeatsBetweenCounts == 0) host_.count_bytes();
     if (beats_ % kBeatsBetweenTrims == 0) malloc_trim(0);
@@ -106,6 +108,7 @@ class Worker {
   asio::io_context loop_{1};
   asio::steady_timer heart_{loop_};
   uint64_t beats_ = 0;
+  Precedence precedence_;
   std::filesystem::path socket_path_;
   Host host_;
   std::optional<Server> control_;
@@ -121,7 +124,7 @@ void work() {
     base::fail("--worker is for the agent's own use");
   }
   const auto briefing = nlohmann::json::parse(text_in(files[0])).get<Briefing>();
-  base::take_precedence(kNiceness);
+  base::take_precedence(kWorkersNiceness);
   log::start(briefing.settings.name, briefing.settings.log_level);
   std::optional<Worker> worker;
   try {

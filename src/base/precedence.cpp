@@ -12,7 +12,11 @@ namespace nearwire::base {
 // without such groups has no such file.
 void take_precedence(int niceness) {
   setpriority(PRIO_PROCESS, 0, niceness);
-  if (setsid() >= 0) std::ofstream("/proc/self/autogroup") << niceness;
+  if (setsid() >= 0) set_session_niceness(niceness);
+}
+
+void set_session_niceness(int niceness) {
+  if (getsid(0) == getpid()) std::ofstream("/proc/self/autogroup") << niceness;
 }
 
 Haste::Haste() {

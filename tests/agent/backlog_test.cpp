@@ -4,9 +4,11 @@
 
 #include <thread>
 
+#include "agent/precedence.hpp"
 #include "agent/scheduling.hpp"
 #include "agent/server.hpp"
 #include "base/files.hpp"
+#include "base/precedence.hpp"
 #include "scripted_guest.hpp"
 
 namespace nearwire::test {
@@ -76,13 +78,41 @@ TEST_F(Backlog, ARepeatedArrivalOrDepartureChangesNothing) {
   }
 }
 
+bool session_has(pid_t process, std::string_view niceness) {
+  return base::read_file(fmt::format("/proc/{}/autogroup", process)).ends_with(niceness);
+}
+
 TEST_F(Backlog, TheWorkerHasPrecedenceAmongSessionsToo) {
   if (!std::filesystem::exists("/proc/self/autogroup"))
     GTEST_SKIP() << "this kernel does not group by session";
   const OneHost host;
   const pid_t worker = host.agent.status().at("worker_pid");
   EXPECT_EQ(getsid(worker), worker);
-  EXPECT_TRUE(base::read_file(fmt::format("/proc/{}/autogroup", worker)).ends_with("nice -15\n"));
+  // Past the precedence that it starts with, and then long enough to miss a heartbeat.
+  std::this_thread::sleep_for(std::chrono::seconds(3));
+  kill(worker, SIGSTOP);
+  std::this_thread::sleep_for(std::chrono::milliseconds(700));
+  kill(worker, SIGCONT);
+  EXPECT_TRUE(eventually([&] { return session_has(worker, "nice -15\n"); }));
+}
+
+TEST_F(Backlog, PrecedenceLapsesUntilTheWorkerIsLateOrBusy) {
+  if (!std::filesystem::exists("/proc/self/autogroup"))
+    GTEST_SKIP() << "this kernel does not group by session";
+  const auto follows_need = [](agent::Clock::duration lateness, uint64_t commands) {
+    base::take_precedence(agent::kWorkersNiceness);
+    agent::Precedence precedence;
+    precedence.review({}, 0);
+    const bool at_first = session_has(getpid(), "nice -15\n");
+    std::this_thread::sleep_for(std::chrono::milliseconds(2100));
+    precedence.review(std::chrono::milliseconds(20), 3);
+    const bool lapsed = session_has(getpid(), "nice 0\n");
+    precedence.review(lateness, commands);
+    precedence.review({}, 0);
+    _exit(at_first && lapsed && session_has(getpid(), "nice -15\n") ? 0 : 1);
+  };
+  EXPECT_EXIT(follows_need(std::chrono::milliseconds(150), 0), testing::ExitedWithCode(0), "");
+  EXPECT_EXIT(follows_need({}, 4), testing::ExitedWithCode(0), "");
 }
 
 }  // namespace
