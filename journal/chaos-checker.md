@@ -269,6 +269,9 @@ The command and the machines are those of [the last soak](../docs/reliability.md
 | 74da747 | 9272 | 1,080 | 426 GB | 1.68 s | None |
 | 74da747 | 9273 | 1,080 | 422 GB | 2.09 s | 2 late errors |
 | 74da747 | 9274 | 1,080 | 424 GB | 1.75 s | 58 needless resets |
+| fbb85a0 | 9372 | 1,080 | 427 GB | 1.64 s | None |
+| fbb85a0 | 9373 | 1,080 | 415 GB | 1.86 s | None |
+| fbb85a0 | 9374 | 1,080 | 425 GB | 1.54 s | None |
 
 Seed 9072's late errors followed crashes of hosts, beside a frozen agent in one case and a migration with loss in the other. They were not traced.
 They fit a host that reboots before its verdict, which 6727829 and 7a62ec7 changed.
