@@ -180,8 +180,10 @@ json Host::obey(const json& request) {
 
 std::string Host::answer(const std::string& line, bool awaited) try {
   constexpr int kDeepest = 8;  // copying and printing JSON recurse
-  const json request = json::parse(line, [](int depth, json::parse_event_t, json&) {
+  const json request = json::parse(line, [](int depth, json::parse_event_t, json& value) {
     if (depth > kDeepest) base::fail("bad request: nested too deeply");
+    // The library would cast it to an integer, whatever its size.
+    if (value.is_number_float()) base::fail("bad request: a number is not a 64-bit integer");
     return true;
   });
   const json& command = request.at("command");
