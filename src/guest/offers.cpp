@@ -121,6 +121,8 @@ void consult_witness() {
   if (children != children_before_witness + 2 || an_epoll_set_has_changed_elsewhere()) return;
   for (Socket& socket : sockets) {
     Socket::Offering& offering = socket.offering;
+    // The child may have changed a listener's options, which are read again only while it may be shared.
+    if (socket.listening) continue;
     if (offering.inherited || offering.children < children_before_witness || offering.children == children)
       continue;
     offering.children = children;
