@@ -1,6 +1,8 @@
 """The guards of promise 6, against a mock guest that breaks the rules inside a lab of the test's own."""
 
+import contextlib
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -39,6 +41,14 @@ def start_stream(lab, folder, vm, *options, **launch):
 
 def host_status(lab):
     return json.loads(lab.cli("status", "--json").stdout)["hosts"][0]
+
+
+def tcp_sockets_of(process):
+    count = 0
+    for link in Path(f"/proc/{process.pid}/fd").iterdir():
+        with contextlib.suppress(OSError):  # no socket, or closed meanwhile
+            count += os.getxattr(link, "system.sockprotoname") == b"TCP\0"
+    return count
 
 
 class TestClaims:
@@ -131,9 +141,11 @@ def test_a_rogue_harms_only_its_own_connections(lab, folder, mode, style, proof)
     time.sleep(3)
     assert host_status(lab)["totals"]["shm_memory_bytes"] <= BUDGET
     client.terminate()
+    # The kernel is done with a connection before a slow reader has read its end.
     wait_until(
-        lambda: not lab.run("vm1", "ss", "-Htn", "state", "connected", "exclude", "time-wait").stdout,
-        "the client's connections to end",
+        lambda: not lab.run("vm1", "ss", "-Htn", "state", "connected", "exclude", "time-wait").stdout
+        and tcp_sockets_of(client) == 1,
+        "the client to close all but its listener",
     )
     for program in (server, client, rogue):
         program.assert_running()
