@@ -107,11 +107,23 @@ bool is_shared_by_one_fork(const Socket& socket) {
   return !socket.offering.inherited && socket.offering.children + 2 == children && children_starting == 0;
 }
 
+// The other holders may have changed its options. A connection reads them as it takes a slot, and a listener
+// only for as long as it may be shared.
+void end_sharing(Socket& socket) {
+  if (socket.listening) {
+    const BothLocked locked(socket);
+    load_read_options(socket);
+  }
+  socket.offering.children = children;
+  socket.offering.inherited = false;
+  socket.offering.retry_at = socket.offering.refusals = socket.offering.epoch = 0;
+}
+
 // Changed registrations are looked into only for a socket that may be shared.
 void consult_parent(Socket& socket) {
   if (is_shared_by_one_fork(socket) && children == children_at_birth &&
       parent_has_released(children, sockets.index_of(socket)) && !an_epoll_set_has_changed_elsewhere()) {
-    socket.offering.children = children;
+    end_sharing(socket);
   }
 }
 
@@ -120,13 +132,9 @@ void consult_witness() {
   if (!has_witness() || children_starting != 0 || hear_witness() != Testimony::kGone) return;
   if (children != children_before_witness + 2 || an_epoll_set_has_changed_elsewhere()) return;
   for (Socket& socket : sockets) {
-    Socket::Offering& offering = socket.offering;
-    // The child may have changed a listener's options, which are read again only while it may be shared.
-    if (socket.listening) continue;
-    if (offering.inherited || offering.children < children_before_witness || offering.children == children)
-      continue;
-    offering.children = children;
-    offering.retry_at = offering.refusals = offering.epoch = 0;
+    const Socket::Offering& offering = socket.offering;
+    if (!offering.inherited && offering.children >= children_before_witness && offering.children != children)
+      end_sharing(socket);
   }
 }
 
@@ -239,9 +247,7 @@ void accept_slot(const wire::Attach& message) {
   if (socket != nullptr && wants_slot(*socket)) review_options(*socket);
   if (socket != nullptr && wants_slot(*socket) && children_starting == 0 && !is_awaited_elsewhere(*socket)) {
     const bool was_shared = may_be_shared(*socket);
-    socket->offering.children = children;
-    socket->offering.inherited = false;
-    socket->offering.refusals = 0;
+    end_sharing(*socket);
     socket->offering.tcp_bytes = 0;
     attach(*socket, *mapping, message.slot);
     fill_record(*socket);

@@ -252,6 +252,20 @@ CASE(Listening, AcceptHeedsEachChangeOfBlocking) {
   EXPECT_GIVES(accept(own, nullptr, nullptr), -EAGAIN);
 }
 
+// The traffic makes the library notice that the child has gone.
+CASE(Listening, AcceptHeedsTheChangesOfAChildThatIsLongGone) {
+  const int nonblocking = new_listener();
+  const int timed = new_listener();
+  const pid_t child = in_child([&] {
+    set_nonblocking(nonblocking);
+    set_option(timed, SO_RCVTIMEO, timeval{0, 1000});
+  });
+  EXPECT_EQ(exit_status(child), 0);
+  warm_up(a, b);
+  EXPECT_GIVES(accept(nonblocking, nullptr, nullptr), -EAGAIN);
+  EXPECT_GIVES(accept(timed, nullptr, nullptr), -EAGAIN);
+}
+
 HEAVY_CASE(Listening, AcceptOutlastsSeconds) {
   const int listener = new_listener();
   const auto connect_late = [&] {
