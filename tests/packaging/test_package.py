@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import BUILD, wait_until
+from harness import BUILD, sole_use_of, wait_until
 from real_host import RealHost, run
 
 SOURCE = Path(__file__).resolve().parents[2]
@@ -146,10 +146,12 @@ def test_upgrade_and_removal_by_dpkg_drop_no_connection(package, folder):
 def test_install_keeps_a_configuration_and_uninstall_removes_the_rest(folder):
     environment = os.environ | {"DESTDIR": str(folder / "root")}
     configuration = folder / "root/etc/nearwire/agent.toml"
-    run("cmake", "--install", BUILD, "--prefix", "/usr/local", "--strip", env=environment)
-    configuration.write_text("# mine\n")
-    run("cmake", "--install", BUILD, "--prefix", "/usr/local", "--strip", env=environment)
+    with sole_use_of("install_manifest"):  # cpack writes it too
+        run("cmake", "--install", BUILD, "--prefix", "/usr/local", "--strip", env=environment)
+        configuration.write_text("# mine\n")
+        run("cmake", "--install", BUILD, "--prefix", "/usr/local", "--strip", env=environment)
+        manifest = shutil.move(BUILD / "install_manifest.txt", folder)
     run(folder / "root/usr/local/bin/nearwire", "run", "--", "true")
-    run(SOURCE / "packaging/uninstall", shutil.move(BUILD / "install_manifest.txt", folder), env=environment)
+    run(SOURCE / "packaging/uninstall", manifest, env=environment)
     assert [path for path in (folder / "root").rglob("*") if path.is_file()] == [configuration]
     assert configuration.read_text() == "# mine\n"

@@ -1,9 +1,11 @@
 """Drives a lab through the `nearwire` command, as a user would."""
 
 import contextlib
+import fcntl
 import json
 import os
 import secrets
+import shutil
 import signal
 import subprocess
 import tempfile
@@ -30,6 +32,29 @@ def wait_until(condition, what, timeout=30):
 def skip_for_want_of(what):
     """Skips the test on a machine that lacks something optional. In CI it fails."""
     (pytest.fail if os.environ.get("NEARWIRE_REQUIRE_ALL") else pytest.skip)(f"this test needs {what}")
+
+
+@contextlib.contextmanager
+def sole_use_of(name):
+    """For something in the build folder that tests running side by side would write at once."""
+    with open(BUILD / "tests" / f"{name}.lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
+
+
+def conda_program(name, *packages):
+    """Returns the path of the program `name`, having installed `packages` from conda-forge once a build."""
+    prefix = BUILD / "tests" / f"conda-{name}"
+    complete = prefix / "complete"  # The program appears before the rest of its files.
+    with sole_use_of("conda"):
+        if not complete.exists():
+            if not shutil.which("micromamba"):
+                skip_for_want_of(f"micromamba, to install a recent {name} from conda-forge")
+            shutil.rmtree(prefix, ignore_errors=True)
+            create = ["micromamba", "create", "--yes", "--quiet", "--prefix", prefix]
+            subprocess.run([*create, "-c", "conda-forge", *packages], check=True)
+            complete.touch()
+    return prefix / "bin" / name
 
 
 class Process(subprocess.Popen):
