@@ -15,19 +15,19 @@ MIGRATIONS = 100
 HTTP_ECHO = (PYTHON, PEERS / "http_echo.py", PORT)
 
 
-def endure(lab, step, vms=(CLIENT, SERVER), migrations=MIGRATIONS):
+def endure(lab, step, vms=(CLIENT, SERVER), migrations=MIGRATIONS, **bar):
     """Calls `step`, which makes or watches traffic and checks it, over and over.
 
     Over 90% of the bytes must use rings before the migrations, counted from the lab's start, and again
-    after them. During them, each departure waits until rings are in use.
+    after them. During them, each departure waits until rings are in use. `bar` has options for `on_rings`.
     """
-    with lab.on_rings(since_start=True):
+    with lab.on_rings(since_start=True, **bar):
         _repeat(step, seconds=2)
     with Migrator(lab, vms, migrations) as migrator:
         while migrator.running():
             step()
     lab.verify()
-    with lab.on_rings():
+    with lab.on_rings(**bar):
         _repeat(step, seconds=2)
 
 

@@ -1,7 +1,12 @@
 """Redis, memcached and PostgreSQL."""
 
+import contextlib
 import itertools
+import os
+import re
+import select
 import signal
+import socket
 from pathlib import Path
 
 from harness import wait_until
@@ -27,6 +32,38 @@ class Redis:
         return dict(line.split(":", 1) for line in self.ask("info").splitlines() if ":" in line)
 
 
+class Primary(Redis):
+    """Counts what it sends its replica while a saving child holds the link too, which keeps that on TCP.
+
+    How much that is depends only on how long the child waits for the disk and for a core.
+    """
+
+    def __init__(self, lab, folder):
+        door = folder / "door"
+        super().__init__(lab, SERVER, folder, "--repl-diskless-sync-delay", 0, "--unixsocket", door)
+        self._door = socket.socket(socket.AF_UNIX)  # answers far sooner than redis-cli
+        self._door.connect(str(door))
+        self._answers = self._door.makefile("rb")
+        self.sent_while_saving = 0
+
+    def sent_to_replica(self):
+        self._door.sendall(b"info stats\r\n")
+        stats = self._answers.read(int(self._answers.readline()[1:]) + 2)
+        return int(re.search(rb"total_net_repl_output_bytes:(\d+)", stats)[1])
+
+    @contextlib.contextmanager
+    def saving(self):
+        """Starts a BGSAVE, and after the block waits for the end of its child."""
+        before = self.sent_to_replica()
+        assert self.ask("bgsave") == "Background saving started"
+        yield
+        pid = self.process.pid
+        for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
+            with contextlib.suppress(ProcessLookupError), open(os.pidfd_open(int(child))) as end:
+                assert select.select([end], [], [], 120)[0], "the save never ended"
+        self.sent_while_saving += self.sent_to_replica() - before
+
+
 def test_redis_with_benchmark(lab, folder):
     redis = Redis(lab, SERVER, folder)
     benchmark = ("redis-benchmark", *redis.where, "-q")
@@ -43,19 +80,23 @@ def test_redis_with_benchmark(lab, folder):
 
 def test_redis_with_replication_and_bgsave(make_lab, folder):
     lab = make_lab(2, 3)
-    primary = Redis(lab, SERVER, folder, "--repl-diskless-sync-delay", 0)
+    primary = Primary(lab, folder)
     primary.ask("debug", "populate", 20000, "old", 200)
     replica = Redis(lab, "vm2", folder, "--replicaof", lab.addr(SERVER), PORT)
     wait_until(lambda: replica.info()["master_link_status"] == "up", "the first synchronisation")
+    primary.sent_while_saving = primary.sent_to_replica()  # a child made that snapshot too
 
     def step():
-        assert primary.ask("bgsave") == "Background saving started"
-        lab.run(CLIENT, "redis-benchmark", *primary.where, "-q", "-c", 4, "-n", 10000, "-r", 5000,
-                "set", "new:__rand_int__", "__rand_int__" + "x" * 1000)
+        with primary.saving():
+            load = lab.start(CLIENT, "redis-benchmark", *primary.where, "-q", "-c", 4, "-n", 10000,
+                             "-r", 5000, "set", "new:__rand_int__", "__rand_int__" + "x" * 1000)
+        load.finish(timeout=120)
         wait_until(lambda: primary.info()["rdb_bgsave_in_progress"] == "0", "the save")
         assert primary.info()["rdb_last_bgsave_status"] == "ok"
 
-    endure(lab, step, vms=(CLIENT, SERVER, replica.vm))
+    endure(lab, step, vms=(CLIENT, SERVER, replica.vm), share=0.97,
+           bound_to_tcp=lambda: primary.sent_while_saving)
+    assert primary.sent_while_saving < primary.sent_to_replica() / 2
     offset = int(primary.info()["master_repl_offset"])
     wait_until(lambda: int(replica.info()["slave_repl_offset"]) >= offset, "the replica to catch up")
     assert replica.ask("debug", "digest") == primary.ask("debug", "digest") != "0" * 40

@@ -162,12 +162,19 @@ class Lab:
         wait_until(lambda: self.totals()["shm_bytes"] > before, "bytes to flow on rings", timeout)
 
     @contextlib.contextmanager
-    def on_rings(self, share=0.9, at_least=1, since_start=False):
-        """Asserts that over `share` of the bytes written in the block, and `at_least` bytes, used rings."""
-        before = {"shm_bytes": 0, "tcp_bytes": 0} if since_start else self.totals()
+    def on_rings(self, share=0.9, at_least=1, since_start=False, bound_to_tcp=lambda: 0):
+        """Asserts that over `share` of the bytes written in the block, and `at_least` bytes, used rings.
+
+        `bound_to_tcp` gives a running count of bytes that no ring may carry, which are left out.
+        """
+
+        def counts():
+            totals = self.totals()
+            return totals["shm_bytes"], totals["tcp_bytes"] - bound_to_tcp()
+
+        before = (0, 0) if since_start else counts()
         yield
-        after = self.totals()
-        ring, tcp = (after[key] - before[key] for key in ("shm_bytes", "tcp_bytes"))
+        ring, tcp = (now - then for now, then in zip(counts(), before))
         print(f"{ring} bytes on rings, {tcp} on TCP")
         assert ring >= at_least and ring > share * (ring + tcp), f"{ring} bytes on rings, {tcp} on TCP"
 
