@@ -2,10 +2,11 @@
 
 #include <netinet/in.h>
 
+#include <iterator>
 #include <utility>
 
 #include "guest/attachment.hpp"
-#include "guest/readiness.hpp"
+#include "guest/epoll_sharing.hpp"
 #include "wire/positions.hpp"
 
 namespace nearwire::guest {
@@ -27,10 +28,6 @@ uint64_t standing_of(const Socket& socket) {
   return standing | 1;
 }
 
-bool may_hide_room(const Watch& watch) {
-  return watch.echo != 0 && (watch.events & kWritable) != 0;
-}
-
 template <typename Visit>
 void for_each_edge_watch(Socket& socket, Visit&& visit) {
   const Locked watched(socket.watches_lock);
@@ -38,6 +35,34 @@ void for_each_edge_watch(Socket& socket, Visit&& visit) {
     const Locked locked(watch->set->lock);
     if ((watch->events & (EPOLLET | EPOLLONESHOT)) == EPOLLET) visit(*watch);
   }
+}
+
+void hear_true_edges(EpollSet& set) {
+  epoll_event heard[16];
+  for (long count = 0; (count = sys(SYS_epoll_wait, set.ear, heard, std::size(heard), 0)) > 0;) {
+    for (long index = 0; index < count; ++index) {
+      // A registration that was not named any more has outlived its watch.
+      if (auto& watch = *static_cast<Watch*>(heard[index].data.ptr); watch.set == &set) forget_echo(watch);
+    }
+  }
+}
+
+bool has_only_an_echo(Watch& watch) {
+  if (watch.expects_echo) hear_true_edges(*watch.set);
+  return watch.expects_echo && !others_may_have_changed(*watch.set);
+}
+
+// What the peer did before the ear began to listen shows in the socket's standing.
+void expect_echo(Watch& watch, bool was_quiet, uint64_t standing) {
+  EpollSet& set = *watch.set;
+  forget_echo(watch);
+  if (!was_quiet || !is_named(watch)) return;
+  if (set.ear < 0) set.ear = make_private(sys(SYS_epoll_create1, EPOLL_CLOEXEC));
+  epoll_event event{(watch.events & kEventBits) | EPOLLET, {.ptr = &watch}};
+  if (sys(SYS_epoll_ctl, set.ear, EPOLL_CTL_ADD, watch.descriptor, &event) != 0) return;
+  hear_true_edges(set);  // and the one that adding it has raised
+  watch.expects_echo = true;
+  if (standing_of(static_cast<Socket&>(*watch.target)) != standing) forget_echo(watch);
 }
 
 }  // namespace
@@ -48,56 +73,42 @@ Hush::Hush(Socket& socket) : socket_(socket) {
   if (socket.watches == nullptr || in_vfork_child(front::this_thread())) return;
   before_ = standing_of(socket);
   for_each_edge_watch(socket, [&](Watch& watch) {
-    watch.was_quiet = watch.echo == before_ || poll_now(socket.descriptor, watch.events & kEventBits) == 0 ||
+    watch.was_quiet = has_only_an_echo(watch) ||
+                      poll_now(socket.descriptor, watch.events & kEventBits) == 0 ||
                       poll_now(watch.set->descriptor, POLLIN) == 0;
   });
 }
 
-void Hush::after_reset() const {
-  expect_echoes(kClosed);
+void Hush::after_rebuild() const {
+  if (before_ == 0) return;
+  for_each_edge_watch(socket_, [&](Watch& watch) { expect_echo(watch, watch.was_quiet, before_); });
 }
 
-void Hush::expect_echoes(uint64_t standing) const {
+void Hush::after_reset() const {
   if (before_ == 0) return;
   for_each_edge_watch(socket_, [&](Watch& watch) {
     // A watch that does not read may have slept through the FIN that stood for the reset.
-    const bool has_heard = standing == before_ || (watch.events & (EPOLLIN | EPOLLRDHUP)) != 0;
-    watch.echo = std::exchange(watch.was_quiet, false) && has_heard ? standing : 0;
-    if (may_hide_room(watch)) socket_.echo_may_hide_room.store(true);
+    const bool has_heard = before_ == kClosed || (watch.events & (EPOLLIN | EPOLLRDHUP)) != 0;
+    expect_echo(watch, std::exchange(watch.has_shown_loss, false) || (watch.was_quiet && has_heard), kClosed);
   });
 }
 
 bool is_echo(Watch& watch) {
-  return std::exchange(watch.echo, 0) == standing_of(static_cast<Socket&>(*watch.target));
+  const bool is_alone = has_only_an_echo(watch);
+  forget_echo(watch);
+  return is_alone;
 }
 
-// A set of the guest's own hears whether the call wakes anyone.
-long make_amid_echoes(Socket& socket, const Call& call) {
-  bool expects_echo = false;
-  for_each_edge_watch(socket, [&](const Watch& watch) { expects_echo |= watch.echo != 0; });
-  if (!expects_echo) return make(call);
-  const Locked locked(process_lock);
-  int ear = make_private(sys(SYS_epoll_create1, EPOLL_CLOEXEC));
-  epoll_event event{EPOLLIN | EPOLLOUT | EPOLLET, {}};
-  const bool listens = sys(SYS_epoll_ctl, ear, EPOLL_CTL_ADD, socket.descriptor, &event) == 0;
-  sys(SYS_epoll_wait, ear, &event, 1, 0);
-  const long result = make(call);
-  if (!listens || sys(SYS_epoll_wait, ear, &event, 1, 0) != 0) forget_echoes(socket);
-  close_private(ear);
-  return result;
+void forget_echo(Watch& watch) {
+  if (std::exchange(watch.expects_echo, false) && is_named(watch))
+    sys(SYS_epoll_ctl, watch.set->ear, EPOLL_CTL_DEL, watch.descriptor, nullptr);
 }
 
-void review_echoes(Socket& socket, bool was_cut_short) {
-  const bool is_full = was_cut_short || poll_now(socket.descriptor, POLLOUT) != POLLOUT;
-  socket.echo_may_hide_room.store(false);
-  for_each_edge_watch(socket, [&](Watch& watch) {
-    if (may_hide_room(watch) && is_full && watch.echo != kClosed) watch.echo = 0;
-    if (may_hide_room(watch)) socket.echo_may_hide_room.store(true);
-  });
-}
-
-void forget_echoes(Socket& socket) {
-  for_each_edge_watch(socket, [](Watch& watch) { watch.echo = 0; });
+// The registrations stay, since after a fork they are the parent's.
+void close_ear(EpollSet& set) {
+  if (set.ear < 0) return;
+  close_private(set.ear);
+  for_each_watch_in(set, [](Watch& watch) { watch.expects_echo = false; });
 }
 
 }  // namespace nearwire::guest

@@ -1,5 +1,8 @@
 // Rebuilding or resetting the kernel's socket wakes whatever watches it. Where the program has already heard
 // all that there is to hear, an edge-triggered watch must not report that echo.
+//
+// A true edge that comes later merges with the echo in the program's set. So from the end of the change, a
+// set of the guest's own, the ear, holds the same registration. It hears the true edges and nothing else.
 #pragma once
 
 #include "guest/epoll.hpp"
@@ -12,25 +15,21 @@ class Hush {
   explicit Hush(Socket& socket);
 
   // One of these, if the change was made.
-  void after_rebuild() const { expect_echoes(before_); }
+  void after_rebuild() const;
   void after_reset() const;
 
  private:
-  void expect_echoes(uint64_t standing) const;
-
   Socket& socket_;
   uint64_t before_ = 0;
 };
 
-// With the set's lock, for an event of the kernel's on a watch that expects an echo.
-bool is_echo(Watch& watch);
+// With the set's lock.
 
-// With no lock held. Makes a call that may raise a true edge, although it changes nothing that an echo is
-// known by.
-long make_amid_echoes(Socket& socket, const Call& call);
-// Before one that is sure to.
-void forget_echoes(Socket& socket);
-// After a write to the kernel's socket. Once that has been full, its next edge may be news of room.
-void review_echoes(Socket& socket, bool was_cut_short);
+// For an event of the kernel's on a watch that expects an echo.
+bool is_echo(Watch& watch);
+// Before the watch is freed or its registration changes, which raises an edge that the ear would miss.
+void forget_echo(Watch& watch);
+// Also with process_lock.
+void close_ear(EpollSet& set);
 
 }  // namespace nearwire::guest

@@ -3,6 +3,7 @@
 
 #include <utility>
 
+#include "guest/echoes.hpp"
 #include "guest/epoll_bells.hpp"
 #include "guest/epoll_lag.hpp"
 #include "guest/epoll_origin.hpp"
@@ -26,6 +27,7 @@ void free_watch(Watch& watch) {
   *link = watch.next_of_target;
   if (watch.lags || !watch.removed) unindex_watch(watch);
   dequeue(watch);
+  forget_echo(watch);
   --watch.set->watch_count;
   watch.set = nullptr;
   watches.give_back(watch);
@@ -187,11 +189,13 @@ void dequeue(Watch& watch) {
   --set.ready_count;
 }
 
+bool is_named(const Watch& watch) {
+  return file_at(watch.descriptor) == watch.target || watch.descriptor == watch.target->descriptor;
+}
+
 bool tell_kernel(Watch& watch) {
-  // A registration outlives its descriptor, whose number may name another file by now.
-  const bool is_named =
-      file_at(watch.descriptor) == watch.target || watch.descriptor == watch.target->descriptor;
-  return is_named && control_kernel(watch, EPOLL_CTL_MOD) == 0;
+  forget_echo(watch);
+  return is_named(watch) && control_kernel(watch, EPOLL_CTL_MOD) == 0;
 }
 
 void align_kernel(Watch& watch) {

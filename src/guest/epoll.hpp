@@ -33,7 +33,6 @@ struct Watch {
   Watch* previous_ready;
   Watch* next_in_bucket;
   uint64_t data;
-  uint64_t echo;  // if not 0, what the kernel's next event may be known by. See echoes.hpp
   uint32_t events;
   uint32_t kernel_events;  // those that the kernel may still report
   int descriptor;
@@ -41,7 +40,6 @@ struct Watch {
   uint32_t reported_at;
   uint32_t heard_in;  // the last batch of the kernel's events that had one of its own
   bool ambiguous;     // another registration may have the same data
-  bool was_quiet;     // as a Hush began
   bool queued;
   bool edge;         // something has happened since it was last reported
   bool fired;        // EPOLLONESHOT
@@ -49,6 +47,10 @@ struct Watch {
   bool muted;        // and the kernel has been told not to report it writable
   bool lags;         // the kernel has an older registration
   bool removed;      // by the program. Once that no longer lags, the watch is out of the index
+  // See echoes.hpp.
+  bool expects_echo;
+  bool was_quiet;       // as a Hush began
+  bool has_shown_loss;  // of bytes, before the kernel's socket was reset for it
 };
 
 struct alignas(64) EpollSet : File {
@@ -77,6 +79,7 @@ struct alignas(64) EpollSet : File {
   bool is_parents;       // it came by fork
   int64_t spawned_at;    // when a child whose id is unknown was last given it
   uint32_t joined_as;    // this process's id, once it is among the waiters of `sharing`
+  int ear;               // or -1. See echoes.hpp
 
   // These change under process_lock.
   MappingSet mappings;  // of its sockets, and of those in the sets nested in it
@@ -103,6 +106,8 @@ void for_each_watch_in(EpollSet& set, Visit&& visit) {
 // With the set's lock.
 void enqueue(Watch& watch);
 void dequeue(Watch& watch);
+// A registration outlives its descriptor, whose number may name another file by now.
+bool is_named(const Watch& watch);
 // Tells the kernel the watch's events: none once it has fired, and less EPOLLOUT while it is muted.
 bool tell_kernel(Watch& watch);
 // Makes the kernel's registration right for whoever does not have the watch.

@@ -1,5 +1,6 @@
 #include "guest/epoll_bells.hpp"
 
+#include "guest/echoes.hpp"
 #include "guest/session.hpp"
 
 namespace nearwire::guest {
@@ -123,10 +124,11 @@ void remove_from_epoll_sets(Mapping& mapping) {
   }
 }
 
-void close_bell_set(EpollSet& set) {
+void close_own_sets(EpollSet& set) {
   const Locked locked(set.lock);
   int apart = set.bell_set.exchange(-1);
   close_private(apart);
+  close_ear(set);
 }
 
 }  // namespace nearwire::guest

@@ -40,7 +40,8 @@ void install_bells(EpollSet& set);
 void move_bells_apart_if_due(EpollSet& set);
 void take_bells_out_of_programs_set(EpollSet& set);
 void remove_from_epoll_sets(Mapping& mapping);
-// The set's next waits find its bells in the program's set again, once it has channels.
-void close_bell_set(EpollSet& set);
+// Closes the guest's own sets. The next waits find the bells in the program's set again, once it has
+// channels.
+void close_own_sets(EpollSet& set);
 
 }  // namespace nearwire::guest

@@ -292,7 +292,7 @@ class Wait {
       if (watch.removed) return;
       from_kernel = poll_now(watch.descriptor, watch.events);
     }
-    if (watch.echo != 0 && is_echo(watch)) return;
+    if (watch.expects_echo && is_echo(watch)) return;
     if ((watch.events & EPOLLONESHOT) != 0) {
       watch.kernel_events = 0;
       count_change(set_);
@@ -301,6 +301,7 @@ class Wait {
     if (watch.target->kind == File::Kind::kSocket) {
       auto& socket = static_cast<Socket&>(*watch.target);
       events = amend_events(socket, from_kernel, watch.events);
+      if ((events & POLLERR) != 0) watch.has_shown_loss = socket.loss_was_shown.load();
       if ((from_kernel & ~events & kWritable) != 0 && !watch.fired && !mute(watch)) {
         socket.throttled.store(false);
         events |= from_kernel;

@@ -70,7 +70,7 @@ void finish(File& file) {
 
 void free_epoll_set(EpollSet& set) {
   empty_epoll_set(set);
-  close_bell_set(set);
+  close_own_sets(set);
   stop_sharing(set);
   drop_index(set);
 }
@@ -292,6 +292,7 @@ long open_epoll_set(const Call& call) {
     set->is_polled.store(false);
     set->owner.store(0);
     set->bell_set.store(-1);
+    set->ear = -1;
     follow(*set, Kind::kEpoll, static_cast<int>(descriptor));
   }
   return descriptor;

@@ -86,8 +86,11 @@ uint32_t events_of_loss(Socket& socket, uint32_t events) {
   if ((events & POLLERR) != 0) return 0;
   channel::Slot* slot = socket.slot.load();
   if (slot != nullptr) {
-    const bool is_no_data = (events & (POLLRDHUP | POLLHUP)) != 0 || is_running(socket.incoming(*slot));
-    if (!is_no_data || (peer_state(socket) & (Tenancy::kShut | Tenancy::kLeft)) != 0) return 0;
+    // The agent seals a dead peer's rings a moment before it posts the notice.
+    const channel::Ring& incoming = socket.incoming(*slot);
+    const bool may_be_fin = (events & (POLLRDHUP | POLLHUP)) != 0 || is_running(incoming) ||
+                            channel::Tail{incoming.tail.load()}.sealed();
+    if (!may_be_fin || (peer_state(socket) & (Tenancy::kShut | Tenancy::kLeft)) != 0) return 0;
   }
   if (!peers_stream_has_ended(tcp_state(socket.descriptor))) return 0;
   if (slot != nullptr && (peer_state(socket) & (Tenancy::kShut | Tenancy::kLeft)) != 0) return 0;

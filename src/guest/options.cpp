@@ -10,7 +10,6 @@
 #include <iterator>
 
 #include "guest/attachment.hpp"
-#include "guest/echoes.hpp"
 #include "guest/epoll.hpp"
 #include "guest/files.hpp"
 #include "guest/offers.hpp"
@@ -138,7 +137,7 @@ long set_socket_option(Socket& socket, const Call& call) {
     return change_and_reload(socket, call);
   }
   if (changes_the_stream(call)) lock_and_pin(socket);
-  const long result = is_option(call, SOL_SOCKET, SO_RCVLOWAT) ? make_amid_echoes(socket, call) : make(call);
+  const long result = make(call);
   if (is_option(call, IPPROTO_TCP, TCP_INQ)) load_queue_reporting(socket);
   if (result == 0 && is_option(call, SOL_SOCKET, SO_RCVLOWAT)) repeat_edge(socket);
   return result;
@@ -188,7 +187,6 @@ long shut_down(Socket& socket, const Call& call) {
   const int how = static_cast<int>(call.arg[1]);
   if (socket.listening || how < SHUT_RD || how > SHUT_RDWR) return kPass;
   const Locked process(process_lock);
-  forget_echoes(socket);
   const BothLocked locked(socket);
   const Residue::Turn turn(socket.residue.load());
   channel::Slot* slot = socket.slot.load();

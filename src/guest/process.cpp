@@ -130,7 +130,7 @@ void forget_parent() {
   for (EpollSet& set : epoll_sets) {
     forget_other_threads(set);
     set.lock.forget_holder();
-    close_bell_set(set);
+    close_own_sets(set);
     set.joined_as = 0;
     set.is_parents = true;
     set.sleepers_inside.store(0);

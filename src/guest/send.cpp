@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "guest/attachment.hpp"
-#include "guest/echoes.hpp"
 #include "guest/epoll.hpp"
 #include "guest/lost_bytes.hpp"
 #include "guest/offers.hpp"
@@ -68,7 +67,6 @@ class Transmission {
 
   void account() {
     if (std::exchange(spent_, false)) lock_and_detach(socket_, Cause::kChoice);
-    if (span_ > 0 && socket_.echo_may_hide_room.load()) review_echoes(socket_, transfer_.left() > 0);
     if (by_tcp_ > 0) count_tcp_traffic(socket_, std::exchange(by_tcp_, 0), true);
   }
 

@@ -240,7 +240,7 @@ void give_up_descriptors(int needed) {
   end_session();
   close_sleepers();
   dismiss_witnesses();
-  for (EpollSet& set : epoll_sets) close_bell_set(set);
+  for (EpollSet& set : epoll_sets) close_own_sets(set);
   close_private(mailbox_file);
   // The bell has just been used to wake epoll sets for the residues, and closing it would take that back.
   const bool any_residue = std::any_of(sockets.begin(), sockets.end(),

@@ -104,7 +104,6 @@ struct alignas(64) Socket : File {
     } splicing;
   } offering;
 
-  Atomic<bool> echo_may_hide_room;  // see echoes.hpp
   bool polled_for_room;
   bool listening;
   bool shut_for_reading;

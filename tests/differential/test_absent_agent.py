@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import select
 import signal
 import time
 from subprocess import PIPE
@@ -66,6 +67,14 @@ except OSError as error:
     print(type(error).__name__)
 """
 
+# The pipe keeps the set busy.
+EDGE_WATCHER = SEND_UNREAD + """
+epoll = select.epoll()
+epoll.register(connection, select.EPOLLIN | select.EPOLLET)
+epoll.register(os.pipe()[1], select.EPOLLOUT)
+print([events for _ in range(3) for number, events in epoll.poll(0) if number == connection.fileno()])
+"""
+
 
 @contextlib.contextmanager
 def unread_bytes_and_no_agent(lab, program, *arguments):
@@ -93,6 +102,14 @@ def test_a_write_after_the_death_fails(make_lab):
         reader.wait()
         print(file=writer.stdin, flush=True)
         assert writer.finish().strip() == "ConnectionResetError"
+
+
+def test_the_death_is_one_edge_in_a_busy_set(make_lab):
+    with unread_bytes_and_no_agent(make_lab(1, 2), EDGE_WATCHER) as (reader, writer):
+        print("die", file=reader.stdin, flush=True)
+        reader.wait()
+        print(file=writer.stdin, flush=True)
+        assert json.loads(writer.finish()) == [select.EPOLLIN | select.EPOLLERR | select.EPOLLHUP]
 
 
 @pytest.mark.parametrize(
