@@ -76,6 +76,14 @@ void Directory::merge(const Record& record, Time now) {
   defend(record.key, now);
 }
 
+void Directory::note_missing(const Record& record, Time now) {
+  const auto found = entries_.find(record.key);
+  if (found == entries_.end() || found->second.missing_since) return;
+  if (record.fate != Fate::kRunning || found->second.record.supersedes(record)) return;
+  found->second.missing_since = now;
+  changes_.suspect.insert(record.key);
+}
+
 void Directory::adopt(const Endpoint& host) {
   for (auto& [key, entry] : entries_) {
     const bool passed_on = entry.logged != 0 && !log_.at(entry.logged).for_its_host;
@@ -129,6 +137,11 @@ std::vector<Record> Directory::hosted() const {
     if (record.host.boot == self_.boot && record.fate == Fate::kRunning) records.push_back(record);
   }
   return records;
+}
+
+std::optional<Time> Directory::missing_since(const Key& key) const {
+  const auto found = entries_.find(key);
+  return found == entries_.end() ? std::nullopt : found->second.missing_since;
 }
 
 Ruling Directory::ruling(const Key& key, Time now) const {
@@ -187,6 +200,7 @@ void Directory::store(const Record& record, bool pass_on, Time now) {
   // since.
   if (entry.presumed && now < entry.reboot.learned + kFresh) entry.learned = entry.reboot.learned;
   entry.reboot = {};
+  entry.missing_since.reset();
   log_.erase(std::exchange(entry.logged, 0));
   if (pass_on) log(entry, false);
 }

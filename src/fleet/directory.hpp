@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <unordered_map>
 #include <utility>
@@ -43,6 +44,8 @@ class Directory {
   void end(const Resident& vm, Fate fate, Time now);
 
   void merge(const Record& record, Time now);
+  // Notes that the VM is missing, if this is its latest record. Any later one ends that.
+  void note_missing(const Record& record, Time now);
   // Takes over passing on the records of `host`, which has failed, perhaps half-way through doing so.
   void adopt(const Endpoint& host);
   // Logs the records of `host` for it alone, which has restarted and may have lost them.
@@ -60,7 +63,8 @@ class Directory {
   [[nodiscard]] size_t size() const { return entries_.size(); }
   // By the word of a host that has had the VM, and not by a guess of another at this one's address.
   [[nodiscard]] bool is_dead(const Resident& vm) const;
-  // Takes no account of silent hosts.
+  [[nodiscard]] std::optional<Time> missing_since(const Key& key) const;
+  // Takes no account of silent hosts or missing VMs.
   [[nodiscard]] Ruling ruling(const Key& key, Time now) const;
 
   Changes take_changes() { return std::exchange(changes_, {}); }
@@ -75,6 +79,7 @@ class Directory {
     Time learned{};
     Reboot reboot{};  // of its host, as shown by the record of another VM
     Time predecessor_died = kNever;
+    std::optional<Time> missing_since{};
     uint64_t logged = 0;    // its place in the log, or 0
     bool presumed = false;  // dead by the word of another boot at its host's address
   };

@@ -144,8 +144,8 @@ std::optional<Message> decode(std::string_view bytes, Time now) {
   Message message;
   reader(version);
   header_fields(reader, message);
-  if (message.kind > Kind::kTestimony || version != version_of(message.kind)) return std::nullopt;
-  if (message.kind == Kind::kUpdate) message.records = read_records(reader);
+  if (message.kind > Kind::kMissing || version != version_of(message.kind)) return std::nullopt;
+  if (message.kind == Kind::kUpdate || message.kind == Kind::kMissing) message.records = read_records(reader);
   while (reader.valid && !reader.bytes.empty()) {
     if (message.kind == Kind::kTestimony) {
       testimony_fields(reader, message.testimonies.emplace_back());

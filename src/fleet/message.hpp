@@ -32,6 +32,7 @@ enum class Kind : uint8_t {
   // Since version 2.
   kInquiry,    // about `hosts`. `after` is the sender's clock
   kTestimony,  // `testimonies` in answer, with the inquiry's `after`
+  kMissing,    // `records` of VMs that have left the sender, and whose processes there have ended
 };
 
 struct Message {

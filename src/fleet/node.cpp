@@ -21,6 +21,15 @@ bool due(Time& next, Time period, Time now) {
   return true;
 }
 
+// A missing VM is asked for a sign of life for as long as a host is probed. Its last packets, and the news of
+// its arrival, get a moment first.
+Ruling rule_on_missing(Time since, Time now) {
+  if (now < since + Directory::kSettling) return {.pending = true};
+  return {.reset_before = since + Directory::kSettling / 2,
+          .pending = now < since + Detector::kPatience,
+          .presumed = true};
+}
+
 }  // namespace
 
 Node::Node(const Host& self, const Secret& secret, const std::vector<Endpoint>& seeds, uint64_t random)
@@ -64,6 +73,12 @@ Time Node::welcome(const Resident& vm, uint64_t version, Time now) {
   detector_.hurry(silence_from + Detector::kTick);
   directory_.claim(vm, version, now);
   return silence_from;
+}
+
+void Node::report_missing(const Record& record, Time now) {
+  directory_.note_missing(record, now);
+  missing_.insert(record.key);
+  send_missing(record, now);
 }
 
 void Node::receive(std::string_view datagram, Time arrived, Time now) {
@@ -113,7 +128,9 @@ Time Node::tick(Time now) {
   for (const auto& [witness, hosts] : round.inquiries) send_hosts(Kind::kInquiry, witness, hosts, now);
   if (!round.fading.empty()) suspect_vms_of(round.fading);
   if (!round.judged.empty()) judge(round.judged, watched, now);
-  const bool calm = awaited_.empty() && detector_.calm();
+  std::erase_if(missing_, [&](const Key& key) { return !directory_.missing_since(key); });
+  for (const Key& key : missing_) send_missing(*directory_.find(key), now);
+  const bool calm = awaited_.empty() && missing_.empty() && detector_.calm();
   retransmit(now);
   if (due(next_sync_, kSync, now)) sync_with_next(now);
   if (due(next_roll_call_, kRollCall, now)) call_roll(now);
@@ -137,13 +154,14 @@ Ruling Node::ruling(const Key& key, Time now, Time silence_from) const {
   if (ruling.challenge_before == kNever) return ruling;  // not the address of a running VM
   if (now - partitioned_ < kPartitionMemory) ruling.parted_before = partitioned_;
   const Endpoint& host = directory_.find(key)->host.endpoint;
-  if (!detector_.fading(host)) return ruling;
   const auto silent_at = detector_.silent_at(host);
-  if (!silent_at || *silent_at < std::max(silence_from, peers_.at(host).silence_from))
-    return {.pending = true, .presumed = true};
-  return {.reset_before = std::min(*silent_at, now - kSocketPatience),
-          .reset_connecting = true,
-          .presumed = true};
+  if (silent_at && *silent_at >= std::max(silence_from, peers_.at(host).silence_from)) {
+    return {.reset_before = std::min(*silent_at, now - kSocketPatience),
+            .reset_connecting = true,
+            .presumed = true};
+  }
+  if (const auto since = directory_.missing_since(key)) return rule_on_missing(*since, now);
+  return detector_.fading(host) ? Ruling{.pending = true, .presumed = true} : ruling;
 }
 
 bool Node::lost_sight_of(const Resident& departed) const {
@@ -220,6 +238,12 @@ void Node::act_on(const Message& message, Peer& peer, Time arrived, Time now) {
       for (const Testimony& testimony : message.testimonies)
         detector_.weigh(testimony, Time(message.after), arrived);
       return;
+    case Kind::kMissing:
+      for (const Record& record : message.records) {
+        learn(record, now);
+        directory_.note_missing(record, now);
+      }
+      return;
     case Kind::kSync:
       if (message.digest != detector_.digest()) {
         const auto& hosts = detector_.reachable();
@@ -274,6 +298,13 @@ void Node::send_lacking(const Endpoint& host, Time now) {
   update.after = state.acknowledged;
   directory_.read_log(update);
   send(Kind::kUpdate, host, now, std::move(update));
+}
+
+// Nobody answers this. It is repeated at each tick, until the VM is announced or buried.
+void Node::send_missing(const Record& record, Time now) {
+  Message report;
+  report.records = {record};
+  for (const Endpoint& host : detector_.reachable()) send(Kind::kMissing, host, now, report);
 }
 
 void Node::retransmit(Time now) {

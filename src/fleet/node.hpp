@@ -50,6 +50,10 @@ class Node {
   // A VM has come here: see Directory::claim. Returns the moment from which a host's silence counts against
   // its connections, which may have been working until now.
   Time welcome(const Resident& vm, uint64_t version, Time now);
+  // The process of a VM that has left this host has ended, and no host has announced the VM. It has crashed,
+  // or the news of its arrival is on its way. This host may be out of reach by the time that it can say
+  // which, so every host is told now, and asks the VM itself.
+  void report_missing(const Record& record, Time now);
 
   // `arrived` is when the datagram reached this host, which may be long before `now`.
   void receive(std::string_view datagram, Time arrived, Time now);
@@ -93,6 +97,7 @@ class Node {
   void suspect_vms_of(const std::vector<Endpoint>& hosts);
   void catch_up(const Endpoint& host, Time now);
   void send_lacking(const Endpoint& host, Time now);
+  void send_missing(const Record& record, Time now);
   void retransmit(Time now);
   void call_roll(Time now);
   void sync_with_next(Time now);
@@ -108,6 +113,7 @@ class Node {
   Detector detector_;
   std::map<Endpoint, Peer> peers_;
   std::set<Endpoint> awaited_;  // peers that have been sent something and not answered
+  std::set<Key> missing_;       // reported by this host
   uint64_t announced_ = 0;      // the end of the log when peers were last caught up
   Time next_sync_ = kNever;
   Time next_roll_call_ = kNever;

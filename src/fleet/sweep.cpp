@@ -142,7 +142,7 @@ Swept sweep(Territory& vm, std::set<Address> peers, const Redirections& by_host,
     Ruling ruling = ruling_for(peer);
     const Time latest = std::ranges::max(connections, {}, &Connection::heard).heard;
     if (ruling.presumed && (ruling.pending || latest + lag >= ruling.reset_before)) {
-      const bool lately = latest > listed - kLately;
+      const bool lately = latest > listed - kLately && latest + lag >= ruling.reset_before;
       (lately && !ruling.pending ? swept.spared : swept.asked).insert(peer);
       if (!lately) choose_questions(std::move(connections), questions);
     } else if (ruling.pending) {

@@ -244,6 +244,7 @@ class Watch::Worker {
     const bool resident = std::ranges::any_of(vms_, [&](const auto& entry) {
       return entry.second.resident.anchor == anchor && !entry.second.departed;
     });
+    if (!resident) report_missing(anchor);
     after(resident ? 0ms : kDepartureGrace, [this, anchor] {
       const std::lock_guard later_lock(mutex_);
       bury(anchor);
@@ -251,9 +252,23 @@ class Watch::Worker {
     });
   }
 
+  std::vector<Record> records_of(const Anchor& anchor) {
+    std::vector<Record> records = node_.directory().hosted();
+    std::erase_if(records, [&](const Record& record) { return record.anchor != anchor; });
+    return records;
+  }
+
+  void report_missing(const Anchor& anchor) {
+    for (const Record& record : records_of(anchor)) {
+      node_.report_missing(record, steady_now());
+      commit();
+      // Behind the datagrams.
+      asio::post(loop_, [record] { log::info("vm_missing", {{"address", record.key.address.text()}}); });
+    }
+  }
+
   void bury(const Anchor& anchor) {
-    for (const Record& record : node_.directory().hosted()) {
-      if (record.anchor != anchor) continue;
+    for (const Record& record : records_of(anchor)) {
       log::warning("vm_process_ended", {{"address", record.key.address.text()}, {"pid", anchor.pid}});
       node_.directory().end({{record.key}, record.incarnation, anchor}, Fate::kDead, steady_now());
     }

@@ -82,6 +82,18 @@ TEST_P(Fleet, AShortCutCondemnsNobody) {
   EXPECT_EQ(fleet.condemnations(), 0);
 }
 
+TEST_P(Fleet, NorDoSeveralWithOneProbesTimeBetweenThem) {
+  fleet.run(Time(seed % 200));
+  for (int cut = 0; cut < 3; ++cut) {
+    split([&](size_t host) { return host == last; });
+    fleet.run(990ms);
+    split([](size_t) { return false; });
+    fleet.run(Detector::kTick);
+  }
+  fleet.run(3s);
+  EXPECT_EQ(fleet.condemnations(), 0);
+}
+
 TEST_P(Fleet, NorDoesOneInWhichAgentsRestartOrResume) {
   fleet.machines[0].paused = true;
   fleet.run(1s + Time(seed % 200));

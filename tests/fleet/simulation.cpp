@@ -65,6 +65,14 @@ Time Simulation::migrate(size_t vm, size_t from, size_t to) {
   return silence_from;
 }
 
+void Simulation::lose_in_transit(size_t vm, size_t host) {
+  const Resident resident = machines[host].vms.at(key(vm));
+  step(host, [&](Node& node) {
+    node.directory().release(resident);
+    node.report_missing(*node.directory().find(key(vm)), now);
+  });
+}
+
 void Simulation::restart_agent(size_t host) {
   Machine& machine = machines[host];
   std::vector<Endpoint> seeds;
@@ -145,8 +153,11 @@ void Simulation::sweep_soon(Machine& machine, std::set<Key> suspect) {
     std::set<Key> pending;
     for (const Key& peer : suspect) {
       const Ruling ruling = machine.agent ? machine.agent->ruling(peer, now) : Ruling();
-      if (ruling.pending) pending.insert(peer);
-      if (ruling.reset_before > Time{}) machine.condemned.emplace(peer, now);
+      if (ruling.pending) {
+        pending.insert(peer);
+      } else if (ruling.reset_before > Time{}) {
+        machine.condemned.emplace(peer, now);
+      }
     }
     sweep_soon(machine, std::move(pending));
   });

@@ -36,6 +36,8 @@ class Simulation {
   void crash_vm(size_t vm, size_t host);
   // Returns what Node::welcome does.
   Time migrate(size_t vm, size_t from, size_t to);
+  // The VM's process on `host` ends, after the VM has left and before any other host has announced it.
+  void lose_in_transit(size_t vm, size_t host);
   // With no stored records, which is the harder case.
   void restart_agent(size_t host);
   void crash_host(size_t host);

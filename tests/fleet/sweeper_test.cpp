@@ -56,6 +56,17 @@ TEST_F(Sweeps, AClosedConnectionIsNoSignOfLife) {
   EXPECT_GT(sweeper.sockets_reset(), 0);
 }
 
+TEST_F(Sweeps, APeerIsAskedAtOnceIfItsLastWordsCameBeforeTheDoubt) {
+  add("partner", 1);
+  std::this_thread::sleep_for(100ms);
+  Ruling ruling{.reset_before = steady_now() - 50ms, .pending = true, .presumed = true};
+  rulings["partner"] = [&] { return ruling; };
+  loop.run_one();
+  ruling.pending = false;
+  loop.run_for(300ms);
+  EXPECT_EQ(sweeper.sockets_reset(), 0);
+}
+
 TEST_F(Sweeps, APeerThatIsPresumedLostKeepsItsConnectionsByAnswering) {
   Time doubted{};
   bool judged = false;

@@ -69,6 +69,12 @@ def begin_move(lab, vm, host, delay_ms):
     return move
 
 
+def freeze_once_logged(lab, host, event):
+    log = Path(f"/run/nearwire/labs/{lab.name}/logs/{host}.log")
+    wait_until(lambda: event in log.read_text(), event)
+    act(lab, "pause", host)
+
+
 def fleets(lab):
     return [
         host["fleet"] for host in json.loads(lab.cli("status", "--json").stdout)["hosts"] if "fleet" in host
@@ -185,6 +191,21 @@ def test_a_vm_that_dies_on_arrival_is_reported_by_its_old_host(lab):
     crash.finish()
     move.wait(30)
     partner.assert_failed(crashed)
+
+
+def test_a_vm_that_dies_in_transit_needs_no_last_word_from_its_old_host(make_lab):
+    lab = make_lab(3, 1)
+    serve(lab, "vm0")
+    partners = [Partner(lab, vm, "vm0") for vm in ("vm1", "vm2")]
+    move = begin_move(lab, "vm0", "host1", 10000)
+    crashed = time.time()
+    crash = in_background(lab, "crash", "vm0")
+    freeze_once_logged(lab, "host0", "vm_missing")
+    for partner in partners:
+        partner.assert_failed(crashed)
+    act(lab, "resume", "host0")
+    crash.finish()
+    move.wait(30)
 
 
 def test_a_vm_whose_arrival_is_not_yet_known_outlives_a_cut_of_its_old_host(make_lab):
