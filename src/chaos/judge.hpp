@@ -32,6 +32,8 @@ struct Limits {
   static constexpr Time kHang = 5 * kSecond;
   // A shorter partition must not cost a connection.
   static constexpr Time kFatalPartition = kSecond;
+  // Partitions with less time between them are one: a host that is in doubt is probed only this often.
+  static constexpr Time kLeastRespite = 100 * kMillisecond;
   // A host counts as reachable again this long after a partition.
   static constexpr Time kRecovery = 2 * kSecond;
 

@@ -147,16 +147,19 @@ void EndJudge::check_crash_report() {
   }
 }
 
-// Partitions of the two ends' hosts that overlap count as one.
+// Partitions of the two ends' hosts that overlap, or nearly, count as one. The gaps add nothing to its
+// length.
 Time EndJudge::longest_separation(Interval during) const {
   Time longest = 0;
-  Interval apart;
+  Time length = 0;
+  Time healed = 0;
   for (const Fault* fault :
        evidence_.faults_around(end_, {during.begin - Limits::kFatalPartition, during.end})) {
     if (!separates(*fault)) continue;
-    if (fault->during.begin > apart.end) apart.begin = fault->during.begin;
-    apart.end = std::max(apart.end, fault->during.end);
-    if (apart.end >= during.begin) longest = std::max(longest, apart.length());
+    if (fault->during.begin >= healed + Limits::kLeastRespite) length = 0;
+    length += std::max<Time>(fault->during.end - std::max(healed, fault->during.begin), 0);
+    healed = std::max(healed, fault->during.end);
+    if (healed >= during.begin) longest = std::max(longest, length);
   }
   return longest;
 }

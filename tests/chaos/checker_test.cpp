@@ -204,6 +204,21 @@ TEST_F(Checker, ExcusesAResetOnlyByALongPartition) {
   EXPECT_THAT(broken(), IsEmpty());
 }
 
+TEST_F(Checker, JoinsPartitionsOnlyIfNoProbeFitsBetweenThem) {
+  converse(false);
+  fail_at(caller, last_call + 2 * kSecond);
+  fail_at(answerer, last_call + 3 * kSecond);
+  const auto judge_two = [&](Time each, Time gap) {
+    timeline.faults.clear();
+    add_fault(FaultKind::kPartition, kAnswerer, last_call, each);
+    add_fault(FaultKind::kPartition, kAnswerer, last_call + each + gap, each);
+    return broken();
+  };
+  EXPECT_THAT(judge_two(500 * kMillisecond, 99 * kMillisecond), IsEmpty());
+  EXPECT_THAT(judge_two(499 * kMillisecond, 99 * kMillisecond), ElementsAre(Promise::kNoNeedlessReset));
+  EXPECT_THAT(judge_two(900 * kMillisecond, 100 * kMillisecond), ElementsAre(Promise::kNoNeedlessReset));
+}
+
 TEST_F(Checker, ExcusesAResetOnlyByAGapOnItsOwnLink) {
   converse(false);
   fail_at(caller, last_call + kSecond);
