@@ -58,6 +58,8 @@ std::optional<ChannelName> ChannelName::parse(const std::string& text) {
 }
 
 void set_linger(const Tenant& reader) {
+  // A guest that leaves does not wait for a second time, which could come after it has undone the first.
+  if ((reader.tenancy.state.load() & Tenancy::kLingerDone) != 0) return;
   const bool done = with_socket(reader, [](int socket) {
     const linger abortive{1, 0};
     const int in_line = 1;
@@ -68,8 +70,8 @@ void set_linger(const Tenant& reader) {
 }
 
 void send_probe(const Tenant& sender) {
-  uint32_t before = sender.tenancy.state.load();
-  if (before != Tenancy::kAttached) return;
+  auto& state = sender.tenancy.state;
+  if (state.load() != Tenancy::kAttached) return;
   with_socket(sender, [](int socket) {
     // Leaving repair mode sends a probe even if the socket never entered it. It also clears SO_REUSEADDR.
     const int reuse = socket_option<int>(socket, SO_REUSEADDR);
@@ -77,9 +79,8 @@ void send_probe(const Tenant& sender) {
     setsockopt(socket, IPPROTO_TCP, TCP_REPAIR, &off, sizeof off);
     if (reuse > 0) setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &reuse, sizeof reuse);
   });
-  uint32_t lent = before | Tenancy::kLingerBegun;
-  if (!sender.tenancy.state.compare_exchange(lent, before))
-    sender.tenancy.state.fetch_or(Tenancy::kLingerDone);
+  // To a guest that stays, kLingerDone would say that the linger is set.
+  if ((state.fetch_and(~Tenancy::kLingerBegun) & Tenancy::kLeft) != 0) state.fetch_or(Tenancy::kLingerDone);
 }
 
 void mark_sealed(int memfd) {

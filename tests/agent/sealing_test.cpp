@@ -61,6 +61,14 @@ TEST_F(Sealing, AGuestsOwnSealGetsItsPeerLinger) {
   EXPECT_TRUE(eventually([&] { return resets_on_close(connection.client); }));
 }
 
+// The reader waits for the first time alone, and then puts its program's options back.
+TEST_F(Sealing, LingerIsSetOnlyOnce) {
+  leave_unread(5);
+  client_seat().tenancy().state.fetch_or(Tenancy::kLingerBegun | Tenancy::kLingerDone);
+  host.agent.depart("vm0");
+  EXPECT_FALSE(resets_on_close(connection.client));
+}
+
 TEST_F(Sealing, TheEndOfASessionIsADeath) {
   server.session.reset();
   ASSERT_TRUE(eventually([&] { return client.bell_rang(); }));
