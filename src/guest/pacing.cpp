@@ -115,8 +115,7 @@ Pace follow_reader(Socket& socket, bool moved, bool may_block) {
   }
   if (now < stall_at(socket)) return moved ? Pace::kRetry : hold(socket, may_block);
   socket.mapping->prompt_read_at.store_release(0);
-  pacing.wide = true;
-  return spill(socket);
+  return std::exchange(pacing.wide, true) ? spill(socket) : Pace::kRetry;
 }
 
 Pace await_reader(Socket& socket, bool ring_is_open, bool may_block) {

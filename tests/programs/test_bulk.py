@@ -1,11 +1,12 @@
 """Which path bulk takes."""
 
 import random
+import signal
 import time
 from subprocess import PIPE
 
 import pytest
-from harness import PYTHON
+from harness import PYTHON, wait_until
 from ordeal import CLIENT, PEERS, PORT, SERVER
 
 
@@ -51,5 +52,34 @@ def test_a_burst_after_a_rest_takes_the_ring(lab):
         for _ in range(8):
             time.sleep(0.7)
             send(writer, reader, 1, 60_000)
+    writer.stdin.close()
+    reader.finish()
+
+
+def test_an_event_loop_fills_its_ring_before_it_spills_for_a_reader_that_has_paused(lab):
+    """While its reader is prompt, it uses only a small part of the ring."""
+    peer, where = (PYTHON, PEERS / "splicer.py"), (lab.addr(SERVER), PORT)
+    reader = lab.serve(SERVER, PORT, *peer, "read", *where)
+    writer = lab.start(CLIENT, *peer, "loop", *where, stdin=PIPE, stdout=PIPE)
+    size = 600_000
+
+    def bytes_on_ring_during_a_pause():
+        send(writer, reader, 20, size)
+        send(writer, reader, 1, 100)  # or it would count as a stream, which has the whole ring
+        reader.send_signal(signal.SIGSTOP)
+        before = lab.totals()
+
+        def since(key):
+            return lab.totals()[key] - before[key]
+
+        print(1, size, file=writer.stdin, flush=True)
+        wait_until(lambda: since("shm_bytes") + since("tcp_bytes") > size, "the message to be sent")
+        on_ring = since("shm_bytes")
+        reader.send_signal(signal.SIGCONT)
+        assert writer.stdout.readline(), reader.output()
+        return on_ring
+
+    # The first pauses make the pool grow, and a writer does not wait long for that.
+    wait_until(lambda: bytes_on_ring_during_a_pause() > size, "a whole message to take the ring")
     writer.stdin.close()
     reader.finish()

@@ -1,10 +1,13 @@
-"""splicer.py splice|read|write ADDRESS PORT: each line of input has the writer send bulk or small messages.
+"""splicer.py splice|read|write|loop ADDRESS PORT: each line of input has the writer send some messages.
 
-The other end takes all by splice or by read, checks it, and acknowledges each message.
+`write` blocks, and `loop` waits for room in epoll. The other end takes all by splice or by read, checks it,
+and acknowledges each message.
 """
 
+import contextlib
 import os
 import random
+import select
 import socket
 import struct
 import sys
@@ -12,13 +15,26 @@ import sys
 role, address, port = sys.argv[1:]
 content = random.Random(1)
 
-if role == "write":
+
+def send_from_loop(message):
+    with select.epoll() as loop:
+        loop.register(connection, select.EPOLLOUT)
+        connection.setblocking(False)
+        rest = memoryview(message)
+        while rest and loop.poll():
+            with contextlib.suppress(BlockingIOError):
+                rest = rest[connection.send(rest):]
+        connection.setblocking(True)
+
+
+if role in ("write", "loop"):
     connection = socket.create_connection((address, int(port)))
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    send = connection.sendall if role == "write" else send_from_loop
     for line in sys.stdin:
         count, size = map(int, line.split())
         for _ in range(count):
-            connection.sendall(struct.pack("I", size) + content.randbytes(size))
+            send(struct.pack("I", size) + content.randbytes(size))
             assert connection.recv(1) == b"+"
         print("done", flush=True)
     sys.exit()
