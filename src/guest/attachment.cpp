@@ -13,6 +13,7 @@
 #include "guest/epoll_bells.hpp"
 #include "guest/lost_bytes.hpp"
 #include "guest/offers.hpp"
+#include "guest/own_name.hpp"
 #include "guest/poll.hpp"
 #include "guest/readiness.hpp"
 #include "guest/session.hpp"
@@ -257,6 +258,7 @@ void detach_all() {
 void reset_connection(Socket& socket, int descriptor) {
   socket.offering.barrier = wire::Reason::kClosing;
   const TcpState state = tcp_state(descriptor);
+  keep_own_name(socket, descriptor);
   const sockaddr nowhere{AF_UNSPEC, {}};
   const bool disconnected = sys(SYS_connect, descriptor, &nowhere, sizeof nowhere) == 0;
   sys(SYS_shutdown, descriptor, SHUT_RDWR);  // fails, but sets the flags that a reset sets

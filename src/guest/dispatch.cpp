@@ -14,6 +14,7 @@
 #include "guest/files.hpp"
 #include "guest/listening.hpp"
 #include "guest/options.hpp"
+#include "guest/own_name.hpp"
 #include "guest/passing.hpp"
 #include "guest/poll.hpp"
 #include "guest/proc.hpp"
@@ -56,6 +57,7 @@ constexpr Trigger trigger_of(long number) {
     case SYS_close:
     case SYS_setsockopt:
     case SYS_getsockopt:
+    case SYS_getsockname:
     case SYS_ioctl:
     case SYS_fcntl:
     case SYS_epoll_wait:
@@ -318,6 +320,8 @@ long dispatch_on_files(const Call& call) {
       return on_socket(call, set_socket_option);
     case SYS_getsockopt:
       return on_socket(call, get_socket_option);
+    case SYS_getsockname:
+      return on_socket(call, get_own_name);
     case SYS_ioctl:
       return on_socket(call, control_socket);
     case SYS_shutdown:

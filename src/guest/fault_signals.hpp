@@ -3,8 +3,9 @@
 //
 // Doing that around each call costs two system calls. So in a thread that also blocks SIGILL and SIGFPE, as
 // one that blocks every signal does, they stay unblocked until something could tell: a call that reads,
-// changes or passes on the mask, or a signal handler. siglongjmp and setcontext change the mask unseen. The
-// two other signals bear witness to that: once they are unblocked, the program has unblocked these too.
+// changes or passes on the mask, or a signal handler. The end of a context that has a uc_link changes
+// the mask unseen. The two other signals bear witness to that: once they are unblocked, the program has
+// unblocked these too.
 #pragma once
 
 #include <ucontext.h>

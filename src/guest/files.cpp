@@ -126,6 +126,7 @@ Socket* follow_socket(int descriptor, bool inherited) {
   socket->in.tcp = socket->out.tcp = {};
   socket->out.tcp_under_way = 0;
   socket->throttled.store_release(false);
+  socket->keeps_own_name.store_release(false);
   socket->error.store(0);
   socket->nonblocking = socket->listening = socket->shut_for_reading = socket->reports_queue =
       socket->has_failed = false;
@@ -190,6 +191,7 @@ void disconnect(Socket& socket) {
   begin_offering(socket, may_be_shared(socket));
   if (barrier != Reason::kClosing) socket.offering.barrier = barrier;
   socket.shut_for_reading = socket.has_failed = false;
+  socket.keeps_own_name.store(false);
   socket.error.store(0);
 }
 

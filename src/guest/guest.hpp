@@ -49,8 +49,8 @@ void after_failed_exec();
 
 // Before rt_sigprocmask, with its first two arguments.
 void before_mask_change(int how, const void* signals);
-// Before a new thread is made with no such call. The functions for children and exec above see to it
-// themselves.
+// Before the mask is saved, or a new thread is made, with no such call. The functions for children and exec
+// above see to it themselves.
 void before_mask_is_inherited();
 
 // The socket is about to reach code that cannot see rings. Its unread bytes go back to the kernel.

@@ -104,6 +104,7 @@ struct alignas(64) Socket : File {
     } splicing;
   } offering;
 
+  Atomic<bool> keeps_own_name;  // see own_name.hpp
   bool polled_for_room;
   bool listening;
   bool shut_for_reading;

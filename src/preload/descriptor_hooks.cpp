@@ -53,6 +53,10 @@ NEARWIRE_HOOK(int, getsockopt, (int fd, int level, int name, void* value, sockle
                    value, length);
 }
 
+NEARWIRE_HOOK(int, getsockname, (int fd, sockaddr* name, socklen_t* length)) {
+  NEARWIRE_FORWARD(plain, getsockname, (fd, name, length), SYS_getsockname, fd, name, length);
+}
+
 // On x86-64 a variadic integer or pointer travels exactly as a named one does.
 NEARWIRE_HOOK(int, ioctl, (int fd, unsigned long request, long argument)) {
   NEARWIRE_FORWARD(plain, ioctl, (fd, request, argument), SYS_ioctl, fd, request, argument);

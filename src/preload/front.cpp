@@ -26,7 +26,7 @@ namespace {
 
 }  // namespace
 
-// Returns the dlsym that the hook in dlsym.S hides.
+// Returns the dlsym that the hook in tail_hooks.S hides.
 extern "C" void* nearwire_before_dlsym() {
   static void* hidden = nullptr;
   if (hidden == nullptr) hidden = dlvsym(RTLD_NEXT, "dlsym", "GLIBC_2.34");

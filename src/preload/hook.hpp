@@ -19,11 +19,12 @@
   asm(".globl " #alias "\n.type " #alias ", @function\n.set " #alias ", " #name)
 
 // The definition that `name`'s hook hides.
-#define NEARWIRE_NEXT(name)                                                                               \
-  reinterpret_cast<decltype(&hook_##name)>(({                                                             \
-    [[gnu::section("nearwire_next"), gnu::used]] static ::nearwire::preload::Next hidden{#name, nullptr}; \
-    hidden.get();                                                                                         \
-  }))
+#define NEARWIRE_NEXT(name) reinterpret_cast<decltype(&hook_##name)>(NEARWIRE_NEXT_ADDRESS(#name))
+#define NEARWIRE_NEXT_ADDRESS(name)                                                                      \
+  ({                                                                                                     \
+    [[gnu::section("nearwire_next"), gnu::used]] static ::nearwire::preload::Next hidden{name, nullptr}; \
+    hidden.get();                                                                                        \
+  })
 
 // The body of a hook that stands for one system call.
 #define NEARWIRE_FORWARD(how, name, arguments, ...)                             \

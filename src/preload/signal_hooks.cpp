@@ -27,6 +27,12 @@ auto through_libc(int signal, Change&& change) {
   return result;
 }
 
+// For libc's older calls, which have forms of their own for a mask.
+void before_any_mask_change() {
+  constexpr uint64_t kAll = ~uint64_t{0};
+  nearwire::guest::before_mask_change(SIG_BLOCK, &kAll);
+}
+
 }  // namespace
 
 NEARWIRE_HOOK(int, sigaction, (int signal, const struct sigaction* wanted, struct sigaction* previous)) {
@@ -62,6 +68,7 @@ NEARWIRE_HOOK(sighandler_t, sysv_signal, (int signal, sighandler_t handler)) {
 
 NEARWIRE_HOOK(sighandler_t, sigset, (int signal, sighandler_t handler)) {
   const auto next = NEARWIRE_NEXT(sigset);
+  before_any_mask_change();
   return through_libc(signal, [&] { return next(signal, handler); });
 }
 
@@ -78,6 +85,26 @@ NEARWIRE_HOOK(int, sigprocmask, (int how, const sigset_t* signals, sigset_t* pre
 NEARWIRE_HOOK(int, pthread_sigmask, (int how, const sigset_t* signals, sigset_t* previous)) {
   nearwire::guest::before_mask_change(how, signals);
   return NEARWIRE_NEXT(pthread_sigmask)(how, signals, previous);
+}
+
+NEARWIRE_HOOK(int, sigblock, (int signals)) {
+  before_any_mask_change();
+  return NEARWIRE_NEXT(sigblock)(signals);
+}
+
+NEARWIRE_HOOK(int, sigsetmask, (int signals)) {
+  before_any_mask_change();
+  return NEARWIRE_NEXT(sigsetmask)(signals);
+}
+
+NEARWIRE_HOOK(int, sighold, (int signal)) {
+  before_any_mask_change();
+  return NEARWIRE_NEXT(sighold)(signal);
+}
+
+NEARWIRE_HOOK(int, sigrelse, (int signal)) {
+  before_any_mask_change();
+  return NEARWIRE_NEXT(sigrelse)(signal);
 }
 
 NEARWIRE_HOOK(int, pthread_create,

@@ -1,11 +1,16 @@
 // Threads that block SIGSEGV: a bad buffer still gives EFAULT, and nothing shows that the mask was touched.
 #include <spawn.h>
 #include <sys/syscall.h>
+#include <ucontext.h>
 
 #include <csetjmp>
 #include <thread>
+#include <utility>
 
 #include "harness/suite.hpp"
+
+// What siglongjmp is in a fortified program.
+extern "C" [[noreturn]] void __longjmp_chk(sigjmp_buf target, int value);
 
 namespace nearwire::differential {
 namespace {
@@ -147,6 +152,56 @@ CASE(BlockedFaults, AJumpToAnEarlierMaskBringsTheHandlerBack) {
   EXPECT_EQ(jump, 2);
   EXPECT_FALSE(blocks_faults());
   EXPECT_EQ(read_badly(b), Outcome{-EFAULT});
+}
+
+// Saves a mask that blocks every signal, and comes back to it from one that blocks none.
+template <typename Jump>
+void expect_blocked_after(int socket, bool& jumped, Jump jump) {
+  if (!std::exchange(jumped, true)) {
+    change_mask(SIG_UNBLOCK, SIGSEGV);
+    change_mask(SIG_UNBLOCK, SIGBUS);
+    EXPECT_EQ(read_badly(socket), Outcome{-EFAULT});
+    jump();
+  }
+  EXPECT_EQ(read_badly(socket), Outcome{-EFAULT});
+  EXPECT_TRUE(blocks_faults());
+  EXPECT_EQ(read_badly(socket), Outcome{-EFAULT});
+  jumped = false;
+}
+
+CASE(BlockedFaults, AJumpToAMaskThatBlocksThem) {
+  static sigjmp_buf start;
+  static ucontext_t saved;
+  static ucontext_t left;
+  static bool jumped = false;
+  put(a, "hello");
+  block_every_signal();
+  sigsetjmp(start, 1);
+  expect_blocked_after(b, jumped, [] { siglongjmp(start, 1); });
+  sigsetjmp(start, 1);
+  expect_blocked_after(b, jumped, [] { __longjmp_chk(start, 1); });
+  getcontext(&saved);
+  expect_blocked_after(b, jumped, [] { setcontext(&saved); });
+  getcontext(&saved);
+  expect_blocked_after(b, jumped, [] { swapcontext(&left, &saved); });
+}
+
+#pragma GCC diagnostic ignored "-Wdeprecated-declarations"
+
+CASE(BlockedFaults, BlockedByTheOlderCalls) {
+  constexpr int kBit = 1 << (SIGSEGV - 1);
+  put(a, "hello");
+  for (const auto block : {+[] { sigblock(kBit); }, +[] { sigsetmask(kBit); }, +[] { sighold(SIGSEGV); },
+                           +[] { sigset(SIGSEGV, SIG_HOLD); }}) {
+    EXPECT_EQ(read_badly(b), Outcome{-EFAULT});
+    block();
+    EXPECT_EQ(read_badly(b), Outcome{-EFAULT});
+    block_every_signal();
+    EXPECT_EQ(read_badly(b), Outcome{-EFAULT});
+    sigrelse(SIGSEGV);
+    EXPECT_FALSE(blocks_faults());
+    sigsetmask(0);
+  }
 }
 
 }  // namespace

@@ -92,6 +92,39 @@ CASE(Death, ItsErrorGoesToAReceiveOfNoBytes) {
   EXPECT_GIVES(recv(survivor, scratch, 0, MSG_DONTWAIT), 0);
 }
 
+std::string name_of(int socket, socklen_t room = sizeof(sockaddr_storage)) {
+  std::string name(sizeof(sockaddr_storage), '?');
+  EXPECT_GIVES(getsockname(socket, reinterpret_cast<sockaddr*>(name.data()), &room), 0);
+  return name + std::to_string(room);
+}
+
+// The end that connected, since the other is bound to its listener's address.
+CASE(Death, LeavesTheSurvivorItsOwnAddress) {
+  const bool a_connected = option(a, SO_DOMAIN) == AF_INET;
+  const int survivor = a_connected ? a : b;
+  const int doomed = a_connected ? b : a;
+  const std::string whole = name_of(survivor);
+  const std::string cut = name_of(survivor, 6);
+  const pid_t child = in_child([&] {
+    close(survivor);
+    while (read(doomed, scratch, 1) == 1 && scratch[0] != '.') must(write(doomed, scratch, 1), "write");
+    die(doomed);
+  });
+  close(doomed);
+  warm_up_with_echo(survivor);
+  EXPECT_SENDS(write(survivor, ".unread", 7), 7);
+  exit_status(child);
+  EXPECT_GIVES(read(survivor, scratch, 1), -ECONNRESET);
+  EXPECT_EQ(name_of(survivor), whole);
+  EXPECT_EQ(name_of(survivor, 6), cut);
+  socklen_t room = sizeof scratch;
+  EXPECT_GIVES(getsockname(survivor, reinterpret_cast<sockaddr*>(edge_of_memory()), &room), -EFAULT);
+  EXPECT_EQ(exit_status(in_child([&] { EXPECT_EQ(name_of(dup(survivor)), whole); })), 0);
+  const sockaddr nowhere{AF_UNSPEC, {}};
+  EXPECT_GIVES(connect(survivor, &nowhere, sizeof nowhere), 0);
+  EXPECT_NE(name_of(survivor), whole);
+}
+
 CASE(Death, OnUnreadBytesIsOneEdgeAndNeverAPlainHangUp) {
   const int epoll = epoll_create1(0);
   const Pair gate = unix_pair();
