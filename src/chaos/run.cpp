@@ -36,15 +36,34 @@ Figures settle(const Figures& start, const Count& count) {
   return figures;
 }
 
-void cause_faults(const lab::Lab& lab, const Settings& settings, Workload& workload,
-                  TimelineWriter& timeline) {
+// Calls `action` at once, and again after each `period`, until the thread is stopped.
+std::jthread every(std::chrono::seconds period, std::function<void()> action) {
+  return std::jthread([period, action = std::move(action)](const std::stop_token& stop) {
+    do {
+      action();
+    } while (!lab::wait_until(period, [&] { return stop.stop_requested(); }));
+  });
+}
+
+// The agents are sampled for as long as there is traffic, since the checker judges all of it.
+void run_traffic(const lab::Lab& lab, const Settings& settings, Workload& workload,
+                 TimelineWriter& timeline) {
   Havoc havoc(lab, settings, workload, timeline);
   AgentWatch watch(lab, timeline);
-  std::future<void> faults = std::async(std::launch::async, [&] { havoc.wreak(interrupted); });
-  do {
-    watch.sample();
-  } while (faults.wait_for(1s) != std::future_status::ready);
-  faults.get();
+  {
+    const std::jthread sampler = every(1s, [&] { watch.sample(); });
+    lab::for_each_at_once(lab.vms(), [&](lab::Vm vm) { workload.start(vm); });
+    sleep_until(now() + kWarmUp);
+    const std::jthread examiner = every(2s, [&] {
+      std::vector<End> ends;
+      for (const lab::Vm vm : lab.vms()) std::ranges::copy(workload.open_ends(vm), std::back_inserter(ends));
+      examine_stalls(lab, ends, timeline);
+    });
+    havoc.wreak(interrupted);
+    auto shop = std::async(std::launch::async, [&] { workload.wind_up_larkspur(kDrainPatience); });
+    workload.wind_up_streams(kDrainPatience);
+    shop.get();
+  }
   for (const lab::Host host : lab.hosts()) {
     if (watch.restarts(host) <= havoc.agent_deaths(host)) continue;
     timeline.trouble(fmt::format("the agent of {} restarted {} times, but was ended only {} times",
@@ -67,22 +86,7 @@ void run_in(const lab::Lab& lab, const Settings& settings) {
   timeline.add({{"census", "start"}, {"figures", start}});
 
   Workload workload(lab, settings, timeline);
-  lab::for_each_at_once(lab.vms(), [&](lab::Vm vm) { workload.start(vm); });
-  sleep_until(now() + kWarmUp);
-  {
-    const std::jthread examiner([&](const std::stop_token& stop) {
-      while (!lab::wait_until(2s, [&] { return stop.stop_requested(); })) {
-        std::vector<End> ends;
-        for (const lab::Vm vm : lab.vms())
-          std::ranges::copy(workload.open_ends(vm), std::back_inserter(ends));
-        examine_stalls(lab, ends, timeline);
-      }
-    });
-    cause_faults(lab, settings, workload, timeline);
-    auto shop = std::async(std::launch::async, [&] { workload.wind_up_larkspur(kDrainPatience); });
-    workload.wind_up_streams(kDrainPatience);
-    shop.get();
-  }
+  run_traffic(lab, settings, workload, timeline);
   sleep_until(now() + static_cast<Time>(settings.linger_seconds * kSecond));
   workload.finish_larkspur();
   timeline.add({{"finish", now()}});
