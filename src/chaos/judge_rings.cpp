@@ -18,9 +18,6 @@ constexpr Time kAgentRecovery = kSecond;
 constexpr Time kBetweenSamples = 1500 * kMillisecond;
 // One VM may have no more than it leaves free, so from here on a channel can be refused room.
 constexpr double kSpentBudget = 0.5;
-// A blocking read that has waited this long sleeps in the kernel, and so much may come by TCP as it wakes.
-constexpr Time kIdleRead = 500 * kMillisecond;
-constexpr double kWakingBytes = 512 << 10;
 
 // A time for which a VM, or two, ran on one host.
 struct Stay {
@@ -31,7 +28,6 @@ struct Stay {
 struct Slice {
   Interval during;
   double bytes = 0;
-  double waking = 0;  // of those, the most that can have come first after an idle read
 };
 
 // What one end, or a group of them, read.
@@ -101,16 +97,6 @@ std::vector<Slice> slices_of(const End& end) {
   return slices;
 }
 
-// An idle read may lie anywhere in a long slice, so its bytes may run on into the next ones.
-void mark_waking_bytes(std::vector<Slice>& slices) {
-  double carried = 0;
-  for (Slice& slice : slices) {
-    const Time idle_reads = slice.during.length() / kIdleRead;
-    slice.waking = std::min(slice.bytes, carried + static_cast<double>(idle_reads) * kWakingBytes);
-    carried = idle_reads > 0 ? kWakingBytes : carried - slice.waking;
-  }
-}
-
 double share_within(Interval part, Interval whole) {
   if (part.length() <= 0) return part.begin >= whole.begin && part.begin < whole.end ? 1 : 0;
   return std::max(0.0, in_seconds(overlap(part, whole).length()) / in_seconds(part.length()));
@@ -147,12 +133,11 @@ Bytes bytes_of(const Evidence& evidence, const Witness& witness) {
   Bytes bytes{.all = static_cast<double>(end.received.bytes)};
   bytes.ring = std::max(0.0, bytes.all - static_cast<double>(end.kernel_received));
   const bool bulk = reads_bulk_promptly(witness);
-  std::vector<Slice> slices = slices_of(end);
-  if (std::string_view(witness.record->program.style.data()) == "blocking") mark_waking_bytes(slices);
+  const std::vector<Slice> slices = slices_of(end);
   for (const Stay& stay : stays_together(evidence, end)) {
     for (const Slice& slice : slices) {
       bytes.together += slice.bytes * share_within(slice.during, stay.during);
-      if (bulk && rings_were_open(evidence, end, stay, slice.during)) bytes.due += slice.bytes - slice.waking;
+      if (bulk && rings_were_open(evidence, end, stay, slice.during)) bytes.due += slice.bytes;
     }
   }
   bytes.together = std::max(bytes.together, bytes.ring);

@@ -133,22 +133,14 @@ TEST_F(RingRules, LetASlowReadersWriterSpill) {
   EXPECT_THAT(breaches(), IsEmpty());
 }
 
-TEST_F(RingRules, ExcuseOnlyABlockingReadersFirstBytesAfterAnIdleRead) {
-  const auto judge_bursts = [&](std::string_view style, uint32_t burst, Time rest) {
-    records.resize(1);
-    add(style, Traffic::kSmall, 64 * kMiB, 1);
-    add(style, Traffic::kBulk, End::kSlices * burst, 0);
-    End& reader = records.back().ends[0];
-    Time read = kStart;
-    for (Time& slice : reader.slice_read) slice = read += rest;
-    reader.progress = reader.closed = read;
-    records.back().ends[1].closed = records[0].ends[0].closed = read;
-    return breaches();
-  };
-  EXPECT_THAT(judge_bursts("blocking", 400'000, 500 * kMillisecond), IsEmpty());
-  EXPECT_THAT(judge_bursts("blocking", 400'000, 500 * kMillisecond - 1), Contains(HasSubstr("one end")));
-  EXPECT_THAT(judge_bursts("blocking", 2 * kMiB, 500 * kMillisecond), Contains(HasSubstr("one end")));
-  EXPECT_THAT(judge_bursts("epoll", 400'000, 500 * kMillisecond), Contains(HasSubstr("one end")));
+TEST_F(RingRules, DoNotExcuseABlockingReadersBurstsAfterIdleReads) {
+  add("blocking", Traffic::kSmall, 64 * kMiB, 1);
+  add("blocking", Traffic::kBulk, End::kSlices * 400'000, 0);
+  End& reader = records.back().ends[0];
+  Time read = kStart;
+  for (Time& slice : reader.slice_read) slice = read += kSecond;
+  reader.progress = reader.closed = records.back().ends[1].closed = records[0].ends[0].closed = read;
+  EXPECT_THAT(breaches(), Contains(HasSubstr("one end")));
 }
 
 // Small connections on rings do not make up for it, however many.
