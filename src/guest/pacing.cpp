@@ -35,10 +35,14 @@ bool happens_within(int64_t duration, Happened&& happened) {
   return true;
 }
 
+bool long_probe_is_due(const Mapping& mapping, int64_t now) {
+  return now >= mapping.next_long_probe.load();
+}
+
 template <typename Happened>
 bool happens_soon(Mapping& mapping, Happened&& happened) {
   const int64_t now = rough_now();
-  const bool patient = now >= mapping.next_long_probe.load();
+  const bool patient = long_probe_is_due(mapping, now);
   if (happens_within(patient ? kLongProbe : kProbe, happened)) return true;
   if (patient) mapping.next_long_probe.store(now + kLongProbeInterval);
   return false;
@@ -61,10 +65,12 @@ bool grow_pool(const Socket& socket, bool prompt) {
   const channel::Header& header = socket.mapping->shared->header;
   const uint32_t unread = socket.out.ring.unread();
   const uint32_t window = window_of(socket);
-  if (unread > (prompt ? window / 2 : window - channel::kMaxRecordBytes) || header.starved.load() != 0)
-    return false;
+  if (unread > (prompt ? window / 2 : window - channel::kMaxRecordBytes)) return false;
   const uint32_t before = header.block_limit.load();
-  if (!ask_for_blocks(*socket.mapping) || (prompt && unread > channel::kSmallRecordBytes)) return false;
+  // An earlier request that was not waited for may still be on its way.
+  const bool asked = header.starved.load() == 0 ? ask_for_blocks(*socket.mapping)
+                                                : long_probe_is_due(*socket.mapping, rough_now());
+  if (!asked || (prompt && unread > channel::kSmallRecordBytes)) return false;
   // The agent is silent when the budget is spent, so the long wait is rationed too.
   return happens_soon(*socket.mapping,
                       [&] { return header.block_limit.load() > before || header.starved.load() == 0; });
