@@ -215,10 +215,10 @@ void attach(Socket& socket, Mapping& mapping, uint32_t slot_index) {
     own_tenancy(socket).state.fetch_or(Tenancy::kAttached);
     mapping.sockets[slot_index].store(&socket);
     socket.slot.store(&slot);
+    open_outgoing(socket);  // or another thread's write could find a slot that it cannot use
   }
   listen_to_mapping(socket, mapping);
   const BothLocked locked(socket);
-  open_outgoing(socket);
   open_incoming(socket);
 }
 
