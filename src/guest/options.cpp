@@ -116,6 +116,26 @@ void show_held_option(Socket& socket, const Call& call) {
                                          : overwrite_value(call, programs.urgent_in_line);
 }
 
+// Each direction that is shut down goes back to the kernel. The other keeps its ring.
+long seal_and_shut_down(Socket& socket, const Call& call, int how) {
+  const BothLocked locked(socket);
+  const Residue::Turn turn(socket.residue.load());
+  channel::Slot* slot = socket.slot.load();
+  if (slot != nullptr && how != SHUT_RD) {
+    own_tenancy(socket).state.fetch_or(channel::Tenancy::kShut);
+    channel::seal(socket.outgoing(*slot));
+  }
+  if (slot != nullptr && how != SHUT_WR) channel::seal(socket.incoming(*slot));
+  const long result = make(call);
+  if (result == 0 && socket.offering.barrier == Reason::kNone) socket.offering.barrier = Reason::kClosing;
+  socket.shut_for_reading |= how != SHUT_WR;
+  if (slot != nullptr) {
+    notify_peer(socket);
+    wake_sleepers(socket.incoming(*slot));
+  }
+  return result;
+}
+
 }  // namespace
 
 bool pin_if_urgent(Socket& socket) {
@@ -182,26 +202,12 @@ long set_socket_flags(Socket& socket, const Call& call) {
   return change_and_reload(socket, call);
 }
 
-// Each direction that is shut down goes back to the kernel. The other keeps its ring.
 long shut_down(Socket& socket, const Call& call) {
   const int how = static_cast<int>(call.arg[1]);
   if (socket.listening || how < SHUT_RD || how > SHUT_RDWR) return kPass;
   const Locked process(process_lock);
-  const BothLocked locked(socket);
-  const Residue::Turn turn(socket.residue.load());
-  channel::Slot* slot = socket.slot.load();
-  if (slot != nullptr && how != SHUT_RD) {
-    own_tenancy(socket).state.fetch_or(channel::Tenancy::kShut);
-    channel::seal(socket.outgoing(*slot));
-  }
-  if (slot != nullptr && how != SHUT_WR) channel::seal(socket.incoming(*slot));
-  const long result = make(call);
-  if (result == 0 && socket.offering.barrier == Reason::kNone) socket.offering.barrier = Reason::kClosing;
-  socket.shut_for_reading |= how != SHUT_WR;
-  if (slot != nullptr) {
-    notify_peer(socket);
-    wake_sleepers(socket.incoming(*slot));
-  }
+  const long result = seal_and_shut_down(socket, call, how);
+  repeat_edge(socket);  // the kernel has woken its watchers, but may have nothing to tell them
   return result;
 }
 

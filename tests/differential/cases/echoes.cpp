@@ -62,6 +62,14 @@ CASE(Echo, EachSetHearsWhatItAskedFor) {
   EXPECT_GIVES(events(both), EPOLLIN | EPOLLOUT);
 }
 
+CASE(Echo, AShutdownRaisesAnEdgeForUnreadBytes) {
+  const int epoll = watching(b, EPOLLIN | EPOLLET);
+  put(a, "hello");
+  EXPECT_GIVES(events(epoll), EPOLLIN);
+  EXPECT_GIVES(shutdown(b, SHUT_WR), 0);
+  EXPECT_GIVES(events(epoll), EPOLLIN);
+}
+
 CASE(Echo, ADeathInASetWithOtherEventsIsOneEdge) {
   const Pair gate = unix_pair();
   pid_t child = 0;
