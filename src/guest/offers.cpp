@@ -119,12 +119,26 @@ void end_sharing(Socket& socket) {
   socket.offering.retry_at = socket.offering.refusals = socket.offering.epoch = 0;
 }
 
-// Changed registrations are looked into only for a socket that may be shared.
+// Whether it was the parent's alone until this process was born.
+bool came_from_parent(const Socket& socket) {
+  return !socket.offering.inherited && socket.offering.children + 2 == children_at_birth;
+}
+
+bool has_connection_from_parent() {
+  return std::any_of(sockets.begin(), sockets.end(), [](const Socket& socket) {
+    return socket.kind == File::Kind::kSocket && !socket.listening && came_from_parent(socket);
+  });
+}
+
+// Once the parent has let go, only this process's own children can share the socket. Changed registrations
+// are looked into only for a socket that may be shared.
 void consult_parent(Socket& socket) {
-  if (is_shared_by_one_fork(socket) && children == children_at_birth &&
-      parent_has_released(children, sockets.index_of(socket)) && !an_epoll_set_has_changed_elsewhere()) {
-    end_sharing(socket);
+  if (!came_from_parent(socket) || !parent_has_released(children_at_birth, sockets.index_of(socket)) ||
+      an_epoll_set_has_changed_elsewhere()) {
+    return;
   }
+  socket.offering.children = children_at_birth;
+  if (children == children_at_birth) end_sharing(socket);
 }
 
 // If the last child is gone, a socket that no other could have got is this process's alone again.
@@ -132,6 +146,7 @@ void consult_witness() {
   if (!has_witness() || children_starting != 0 || hear_witness() != Testimony::kGone) return;
   if (children != children_before_witness + 2 || an_epoll_set_has_changed_elsewhere()) return;
   for (Socket& socket : sockets) {
+    consult_parent(socket);
     const Socket::Offering& offering = socket.offering;
     if (!offering.inherited && offering.children >= children_before_witness && offering.children != children)
       end_sharing(socket);
@@ -279,8 +294,9 @@ void void_offers() {
 void child_is_starting(Child child) {
   consult_witness();
   if (child == Child::kFork) share_releases();
-  // A server that only accepts and forks has made no offer, and pays nothing.
-  if (offers_made > 0) appoint_witness(child);
+  // A server that only accepts and forks has made no offer, and pays nothing. An earlier child's witness
+  // must never speak for this one.
+  if (offers_made > 0 || has_witness() || has_connection_from_parent()) appoint_witness(child);
   children_before_witness = children;
   ++children;
   ++children_starting;

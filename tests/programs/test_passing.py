@@ -76,3 +76,41 @@ def test_an_epoll_set_survives_exec(lab):
     lab.run("vm1", PYTHON, "-c", CLIENT, lab.addr("vm0"), PORT)
     server.finish()
     assert lab.totals()["shm_bytes"] > 0
+
+
+# A forked worker's first child ends while its second holds the connection, and has yet to use it.
+TWO_CHILDREN = """
+import os, select, socket, sys
+
+def echo():
+    for _ in range(1250):
+        connection.sendall(connection.recv(100))
+
+def start(work):
+    gate, opener = os.pipe()
+    if (child := os.fork()) == 0:
+        os.read(gate, 1)
+        work()
+        os._exit(0)
+    return lambda: os.write(opener, b".") and os.waitpid(child, 0)
+
+def worker():
+    global connection
+    finish_first = start(lambda: None)
+    inherited.close()
+    connection, _ = socket.create_server(("", int(sys.argv[1]))).accept()
+    finish_second = start(echo)
+    finish_first()
+    echo()
+    select.select([connection], [], [])
+    finish_second()
+
+inherited = socket.socket()
+start(worker)()
+"""
+
+
+def test_one_childs_end_says_nothing_of_another(lab):
+    server = lab.serve("vm0", PORT, PYTHON, "-c", TWO_CHILDREN, PORT)
+    lab.run("vm1", PYTHON, "-c", CLIENT, lab.addr("vm0"), PORT)
+    server.finish()

@@ -87,6 +87,33 @@ HEAVY_CASE(Heir, HasAYoungerSibling) {
   expect_sibling_sees_bytes(a, b, false);
 }
 
+// As in a forking server whose child starts a program.
+HEAVY_CASE(Heir, IsTheChildOfAChildThatWasGivenTheSocket) {
+  const Pair closed = unix_pair();
+  const pid_t child = in_child([&] {
+    EXPECT_TAKES(closed.b, "x");
+    expect_heir_sees_bytes(a, b, b, [](const char* command) { in_child([&] { run_shell(command); }); });
+  });
+  EXPECT_GIVES(close(a) + close(b), 0);
+  put_at_once(closed.a, "x");
+  EXPECT_EQ(exit_status(child), 0);
+}
+
+HEAVY_CASE(Heir, IsTheParentOfAChildWhoseOwnChildHasGone) {
+  const Pair gate = unix_pair();
+  const pid_t child = in_child([&] {
+    EXPECT_EQ(exit_status(in_child([] {})), 0);
+    keep_busy(a, b);
+    put_at_once(a, "hello");
+    put_at_once(gate.b, "x");
+    EXPECT_TAKES(gate.b, "x");
+  });
+  EXPECT_TAKES(gate.a, "x");
+  EXPECT_EQ(take(b, 100), "hello");
+  put_at_once(gate.a, "x");
+  EXPECT_EQ(exit_status(child), 0);
+}
+
 // The child has its parent's memory and descriptors of its own, so it must leave the agent's notices alone.
 HUGE_CASE(Spawn, VforkChildThatClosesARangeLeavesNoDescriptorBehind) {
   // Bells and the session are sockets. The one epoll set that poll sleeps on may come at any time.
