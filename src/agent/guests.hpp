@@ -35,7 +35,7 @@ class Guests : Session::Handler {
   [[nodiscard]] const Policy& policy() const { return policy_; }
   [[nodiscard]] const Pairing& pairing() const { return pairing_; }
   Links& links() { return links_; }
-  [[nodiscard]] const sockets::HandBackService& hand_backs() const { return hand_backs_; }
+  [[nodiscard]] sockets::HandBackService& hand_backs() { return hand_backs_; }
 
  private:
   void greet(Vm& vm, Session::Greeting greeting);

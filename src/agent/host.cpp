@@ -65,6 +65,12 @@ Host::Host(asio::io_context& loop, Briefing briefing, int ledger_file,
   }
 }
 
+void Host::stop() {
+  registry_.close_all();
+  // There may be no successor to finish them.
+  guests_.hand_backs().await_idle(std::chrono::seconds(1));
+}
+
 void Host::save() {
   saved_(save_records({registry_.records(), adjustments_}, briefing_.invocation.state_folder));
 }

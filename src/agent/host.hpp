@@ -24,7 +24,7 @@ class Host {
 
   void save();
   void count_bytes() { guests_.count(); }
-  void stop() { registry_.close_all(); }
+  void stop();
 
  private:
   nlohmann::json obey(const nlohmann::json& request);

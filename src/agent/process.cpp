@@ -160,4 +160,21 @@ base::Descriptor Process::borrow(int descriptor) const {
   return base::Descriptor(static_cast<int>(syscall(SYS_pidfd_getfd, pidfd_.get(), descriptor, 0)));
 }
 
+base::Descriptor borrow_from_any_holder(int netns, uint64_t inode, uint64_t cookie) {
+  struct stat wanted {};
+  fstat(netns, &wanted);
+  const std::string name = fmt::format("socket:[{}]", inode);
+  base::Descriptor found;
+  for (const Located& located : live_processes()) {
+    if (found || located.netns != wanted.st_ino) continue;
+    const Process process(located.task);
+    process.each_descriptor([&](int descriptor, std::string_view link) {
+      if (found || link != name) return;
+      base::Descriptor socket = process.borrow(descriptor);
+      if (socket_option<uint64_t>(socket.get(), SO_COOKIE) == cookie) found = std::move(socket);
+    });
+  }
+  return found;
+}
+
 }  // namespace nearwire::agent

@@ -73,6 +73,9 @@ class Process {
   mutable base::Descriptor pidfd_;  // opened by the first `borrow`
 };
 
+// A duplicate of a socket, from whichever process in the network namespace `netns` holds it, if any does.
+base::Descriptor borrow_from_any_holder(int netns, uint64_t inode, uint64_t cookie);
+
 // A socket-level option, or -1.
 template <typename T>
 T socket_option(int socket, int option) {

@@ -1,5 +1,7 @@
 #include "agent/registry.hpp"
 
+#include <fcntl.h>
+
 #include <algorithm>
 
 #include "agent/sweep.hpp"
@@ -97,8 +99,16 @@ void Registry::restore(const std::vector<VmRecord>& records) {
   for (const auto& [name, member] : members_) {
     watch_.restore(watched(*member.vm));
     if (member.vm->departed) watch_.depart(name);
-    guests_.hand_backs().reset_interrupted(member.vm->netns.descriptor.get());
   }
+  guests_.hand_backs().take_over_notes(
+      [this](uint64_t cookie) {
+        const auto found = std::ranges::find(members_, cookie,
+                                             [](const auto& entry) { return entry.second.vm->netns.cookie; });
+        return found == members_.end()
+                   ? base::Descriptor()
+                   : base::Descriptor(fcntl(found->second.vm->netns.descriptor.get(), F_DUPFD_CLOEXEC, 0));
+      },
+      borrow_from_any_holder);
   sweep_members(present);
   for (const Member* member : present) {
     if (member->door) member->door->open();

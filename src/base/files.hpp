@@ -20,6 +20,9 @@ std::string read_file(const std::filesystem::path& path);
 void write_file(const std::filesystem::path& path, std::string_view text);
 
 // Readers see the old content or the new, even if the writer is killed.
-void replace_file(const std::filesystem::path& path, std::string_view text);
+void replace_file(const std::filesystem::path& path, std::initializer_list<std::string_view> pieces);
+inline void replace_file(const std::filesystem::path& path, std::string_view text) {
+  replace_file(path, {text});
+}
 
 }  // namespace nearwire::base

@@ -16,12 +16,14 @@
 namespace nearwire::guest {
 namespace {
 
+using wire::Phase;
+
 constexpr int64_t kRetryInterval = 5 * kMillisecond;
 // An agent that is there is waited for without end. One that is not gets two minutes of the VM's own time,
 // far more than a restart takes: past that the host has none, and no call may block for ever.
-constexpr int kTriesWithoutAgent = 120 * kSecond / kRetryInterval;
+constexpr int kTriesWithoutAgent = wire::kHandBackPatienceSeconds * kSecond / kRetryInterval;
 constexpr int kMostDeclined = 20;
-// The memfd's offset, until an agent is about to touch the socket.
+// The memfd's offset, until an agent of release 0.1.0 is about to touch the socket.
 constexpr long kUntouched = long{1} << 40;
 
 int tries_without_agent;  // in a row, so that a host without one is waited for once
@@ -32,6 +34,22 @@ Socket* locked_socket;
 
 enum class Answer { kDone, kFailed, kNoAgent, kDeclined };
 
+long stamp_of(int descriptor) {
+  struct stat inode {};
+  sys(SYS_fstat, descriptor, &inode);
+  return wire::hand_back_stamp(inode);
+}
+
+// What became of a request that got no answer. If its agent has died, the next one finishes it.
+Phase await_outcome(int descriptor, long stamp_before) {
+  for (int tries = 0; tries < kTriesWithoutAgent; ++tries, nap(kRetryInterval)) {
+    const long stamp = stamp_of(descriptor);
+    if (stamp == stamp_before) return Phase::kDropped;
+    if (wire::phase_of(stamp) != Phase::kBusy) return wire::phase_of(stamp);
+  }
+  return Phase::kFailed;
+}
+
 Answer ask_once(int descriptor, int file, int32_t error) {
   const long agent = connect_to_agent(0);
   if (agent < 0) return agent == -EMFILE ? Answer::kFailed : Answer::kNoAgent;
@@ -40,6 +58,7 @@ Answer ask_once(int descriptor, int file, int32_t error) {
   const size_t size = error != 0 ? sizeof request : offsetof(wire::HandBack, error);
   wire::HandedBack reply{.error = EIO};
   long received = -ECONNRESET;
+  const long stamp_before = stamp_of(descriptor);
   sys(SYS_lseek, file, kUntouched, SEEK_SET);
   if (send_with_descriptors(agent, &request, size, descriptor, file)) {
     do {
@@ -48,7 +67,10 @@ Answer ask_once(int descriptor, int file, int32_t error) {
   }
   sys(SYS_close, agent);
   if (received == sizeof reply && reply.error == 0) return Answer::kDone;
-  if (sys(SYS_lseek, file, 0, SEEK_CUR) != kUntouched) return Answer::kFailed;
+  const Phase outcome =
+      error == wire::HandBack::kGrowFile ? Phase::kDropped : await_outcome(descriptor, stamp_before);
+  if (outcome == Phase::kDone) return Answer::kDone;
+  if (outcome == Phase::kFailed || sys(SYS_lseek, file, 0, SEEK_CUR) != kUntouched) return Answer::kFailed;
   // A Unix socket reports a reset only if the other end closed it with the request unread.
   return received == -ECONNRESET || reply.error == EAGAIN ? Answer::kNoAgent : Answer::kDeclined;
 }
@@ -121,19 +143,18 @@ bool have_done(int descriptor, const Request& request) {
 }
 
 // With process_lock, and both locks of `locked` unless it is null.
-bool have_done_under_locks(int descriptor, const Request& request, Socket* locked) {
+template <typename Wait>
+auto wait_under_locks(Socket* locked, Wait wait) {
   Thread& thread = front::this_thread();
   locked_socket = locked;
   if (in_vfork_child(thread)) waiting_child.store(&thread);
-  const bool done = have_done(descriptor, request);
+  const auto result = wait();
   waiting_child.store(nullptr);
-  return done;
+  return result;
 }
 
-long stamp_of(int descriptor) {
-  struct stat inode {};
-  sys(SYS_fstat, descriptor, &inode);
-  return wire::hand_back_stamp(inode);
+bool have_done_under_locks(int descriptor, const Request& request, Socket* locked) {
+  return wait_under_locks(locked, [&] { return have_done(descriptor, request); });
 }
 
 // The next holder would take a FIN at its word. So once there is an agent, the doubt ends in proof or in a
@@ -187,15 +208,10 @@ void settle_hand_back(Residue& residue, int given) {
   Socket& socket = *std::find_if(sockets.begin(), sockets.end(),
                                  [&](const Socket& each) { return each.residue.load() == &residue; });
   const int descriptor = given >= 0 ? given : socket.descriptor;
-  const long before = *residue.stamp_before_hand_back;
-  long stamp = stamp_of(descriptor);
-  if (stamp == wire::stamp_after(before, 1)) {
-    const Request any{nullptr, 0, wire::HandBack::kGrowFile};  // answered once that one is over
-    given >= 0 ? have_done_under_locks(descriptor, any, &socket) : have_done(descriptor, any);
-    stamp = stamp_of(descriptor);
-  }
-  if (stamp != before) {
-    if (stamp != wire::stamp_after(before, 2)) reset_connection(socket, descriptor);
+  const auto wait = [&] { return await_outcome(descriptor, *residue.stamp_before_hand_back); };
+  const Phase outcome = given >= 0 ? wait_under_locks(&socket, wait) : wait();
+  if (outcome != Phase::kDropped) {
+    if (outcome == Phase::kFailed) reset_connection(socket, descriptor);
     residue.consume(residue.unread(), descriptor);
     residue.programs_options().apply(descriptor);
   }

@@ -11,6 +11,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <optional>
 #include <system_error>
 
 #include "sockets/segment.hpp"
@@ -49,6 +50,21 @@ class Rule {
     holds(NFT_PAYLOAD_NETWORK_HEADER, source_offset + size, flow.remote.address.raw(), size);
     const std::array ports{htons(flow.local.port), htons(flow.remote.port)};
     return holds(NFT_PAYLOAD_TRANSPORT_HEADER, 0, ports.data(), sizeof ports);
+  }
+
+  Rule& before(std::optional<Guard::Time> lapse) {
+    if (!lapse) return *this;
+    nftnl_expr* load = add("meta");
+    nftnl_expr_set_u32(load, NFTNL_EXPR_META_KEY, NFT_META_TIME_NS);
+    nftnl_expr_set_u32(load, NFTNL_EXPR_META_DREG, NFT_REG_1);
+    const uint64_t limit = htobe64(std::chrono::nanoseconds(lapse->time_since_epoch()).count());
+    nftnl_expr* swap = add("byteorder");  // a comparison goes byte by byte
+    nftnl_expr_set_u32(swap, NFTNL_EXPR_BYTEORDER_SREG, NFT_REG_1);
+    nftnl_expr_set_u32(swap, NFTNL_EXPR_BYTEORDER_DREG, NFT_REG_1);
+    nftnl_expr_set_u32(swap, NFTNL_EXPR_BYTEORDER_OP, NFT_BYTEORDER_HTON);
+    nftnl_expr_set_u32(swap, NFTNL_EXPR_BYTEORDER_LEN, sizeof limit);
+    nftnl_expr_set_u32(swap, NFTNL_EXPR_BYTEORDER_SIZE, sizeof limit);
+    return compare(NFT_CMP_LT, &limit, sizeof limit);
   }
 
   nftnl_rule* drop() {
@@ -90,18 +106,19 @@ class Rule {
   std::unique_ptr<nftnl_rule, void (*)(const nftnl_rule*)> rule_{nftnl_rule_alloc(), nftnl_rule_free};
 };
 
-// Changes to one table, which the kernel makes all or not at all.
+// Changes that the kernel makes all or not at all.
 class Transaction {
  public:
-  Transaction(uint16_t family, const std::string& table) : family_(family), table_(table.c_str()) {
-    nftnl_batch_begin(buffer_.data(), 0);
-  }
+  explicit Transaction(uint16_t family) : family_(family) { nftnl_batch_begin(buffer_.data(), 0); }
 
-  void table(uint16_t action) {
+  // The table that the calls after this one change.
+  void select(const std::string& table) { table_ = table.c_str(); }
+
+  void table(uint16_t action, uint32_t flags = 0) {
     const std::unique_ptr<nftnl_table, void (*)(const nftnl_table*)> table(nftnl_table_alloc(),
                                                                            nftnl_table_free);
     nftnl_table_set_str(table.get(), NFTNL_TABLE_NAME, table_);
-    nftnl_table_set_u32(table.get(), NFTNL_TABLE_FLAGS, NFT_TABLE_F_OWNER);
+    nftnl_table_set_u32(table.get(), NFTNL_TABLE_FLAGS, flags);
     nftnl_table_nlmsg_build_payload(begin(action), table.get());
   }
 
@@ -141,33 +158,52 @@ class Transaction {
   }
 
   uint16_t family_;
-  const char* table_;
-  alignas(nlmsghdr) std::array<char, 16384> buffer_{};  // a flow takes about 1.3 KiB
+  const char* table_ = nullptr;
+  alignas(nlmsghdr) std::array<char, 16384> buffer_{};  // a flow takes about 1.5 KiB in each table
   nlmsghdr* last_ = reinterpret_cast<nlmsghdr*>(buffer_.data());
 };
 
-}  // namespace
-
-Guard::Guard(std::span<const Flow> flows)
-    : netlink_(NETLINK_NETFILTER),
-      family_(flows.front().local.address.is_v4() ? NFPROTO_IPV4 : NFPROTO_IPV6),
-      table_("nearwire-guard-" + std::to_string(gettid())) {
-  Transaction transaction(family_, table_);
-  transaction.table(NFT_MSG_NEWTABLE);
+void drop_flows(Transaction& transaction, std::span<const Flow> flows, std::optional<Guard::Time> lapse) {
   transaction.chain(kOutput);
   transaction.chain(kInput);
-  transaction.rule(kOutput, Rule().marked(NFT_CMP_EQ).untrack());
+  transaction.rule(kOutput, Rule().marked(NFT_CMP_EQ).before(lapse).untrack());
   for (const Flow& flow : flows) {
-    transaction.rule(kOutput, Rule().along(flow).marked(NFT_CMP_NEQ).drop());
-    transaction.rule(kInput, Rule().along(flow.reversed()).marked(NFT_CMP_NEQ).drop());
+    transaction.rule(kOutput, Rule().along(flow).marked(NFT_CMP_NEQ).before(lapse).drop());
+    transaction.rule(kInput, Rule().along(flow.reversed()).marked(NFT_CMP_NEQ).before(lapse).drop());
   }
+}
+
+}  // namespace
+
+Guard::Guard(int family, uint32_t id)
+    : netlink_(NETLINK_NETFILTER),
+      family_(family == AF_INET ? NFPROTO_IPV4 : NFPROTO_IPV6),
+      owned_("nearwire-guard-" + std::to_string(gettid())),
+      lasting_("nearwire-lasting-guard-" + std::to_string(id)) {}
+
+void Guard::raise(std::span<const Flow> flows, Time lapse, bool must_have_stood) {
+  Transaction transaction(family_);
+  transaction.select(owned_);
+  transaction.table(NFT_MSG_NEWTABLE, NFT_TABLE_F_OWNER);
+  drop_flows(transaction, flows, std::nullopt);
+  transaction.select(lasting_);
+  if (!must_have_stood) transaction.table(NFT_MSG_NEWTABLE);
+  drop_flows(transaction, flows, lapse);
   transaction.commit(netlink_);
+  is_raised_ = true;
 }
 
 void Guard::lift() {
-  Transaction transaction(family_, table_);
+  Transaction transaction(family_);
+  if (is_raised_) {
+    transaction.select(owned_);
+    transaction.table(NFT_MSG_DELTABLE);
+  }
+  transaction.select(lasting_);
+  transaction.table(NFT_MSG_NEWTABLE);  // in case there is none
   transaction.table(NFT_MSG_DELTABLE);
   transaction.commit(netlink_);
+  is_raised_ = false;
 }
 
 }  // namespace nearwire::sockets

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <span>
 #include <string>
 
@@ -9,20 +10,30 @@
 namespace nearwire::sockets {
 
 // Drops some flows' packets both ways, in the constructing thread's network namespace, except an Injector's.
-// It is an nftables table that belongs to a netlink socket, so the kernel removes it if this process dies.
+//
+// It is two nftables tables. One belongs to a netlink socket, so no reload of the VM's firewall removes it,
+// and it goes with this process. The other lasts, for a successor's Guard with the same id, but only until a
+// given time, in case there is no successor.
 class Guard {
  public:
-  // The flows are of one family. A packet that has just passed the hook may still reach its socket, but no
-  // answer to it gets out.
-  explicit Guard(std::span<const Flow> flows);
+  using Time = std::chrono::system_clock::time_point;
 
-  // Destruction does this too, but then waits some milliseconds for the kernel to free the table.
+  // Destruction waits some milliseconds for the kernel to free the tables.
+  Guard(int family, uint32_t id);
+
+  // A packet that has just passed the hook may still reach its socket, but no answer to it gets out. With
+  // `must_have_stood`, throws unless an earlier Guard's lasting table is still there.
+  void raise(std::span<const Flow> flows, Time lapse, bool must_have_stood);
+
+  // Also removes what an earlier Guard has left.
   void lift();
 
  private:
   Netlink netlink_;
   uint16_t family_;
-  std::string table_;
+  std::string owned_;
+  std::string lasting_;
+  bool is_raised_ = false;
 };
 
 }  // namespace nearwire::sockets

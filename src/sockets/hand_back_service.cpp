@@ -6,29 +6,19 @@
 #include <sys/stat.h>
 
 #include <optional>
-#include <sstream>
 #include <thread>
 
-#include "base/files.hpp"
 #include "base/log.hpp"
-#include "base/netns.hpp"
-#include "sockets/diag.hpp"
 #include "sockets/hand_back.hpp"
+#include "sockets/note.hpp"
 #include "sockets/options.hpp"
-#include "sockets/repair.hpp"
-#include "sockets/segment.hpp"
 #include "wire/messages.hpp"
-#include "wire/positions.hpp"
 
 namespace nearwire::sockets {
 namespace {
 
 uint64_t namespace_of(int socket) {
   return get_option<uint64_t>(socket, SOL_SOCKET, SO_NETNS_COOKIE);
-}
-
-std::string note_prefix(uint64_t vm) {
-  return fmt::format("v1-{}-", vm);
 }
 
 void answer(const base::Descriptor& connection, int error) {
@@ -59,20 +49,9 @@ bool has_hung_up(const base::Descriptor& connection) {
   return poll(&entry, 1, 0) > 0;
 }
 
-struct stat inode_of(int socket) {
-  struct stat inode {};
-  base::check(fstat(socket, &inode), "cannot examine the socket");
-  return inode;
-}
-
-void set_stamp(int socket, long stamp) {
-  const timespec times[] = {{inode_of(socket).st_atim.tv_sec, stamp}, {0, UTIME_OMIT}};
-  base::check(futimens(socket, times), "cannot stamp the socket");
-}
-
 }  // namespace
 
-// One request for a socket at a time, so that any answer means that those before it are over.
+// One request for a socket at a time.
 class HandBackService::Exclusive {
  public:
   Exclusive(HandBackService& service, uint64_t cookie) : service_(service), cookie_(cookie) {
@@ -93,9 +72,7 @@ class HandBackService::Exclusive {
 };
 
 HandBackService::HandBackService(const std::filesystem::path& state_folder)
-    : notes_(state_folder / "hand-backs") {
-  std::filesystem::create_directories(notes_);
-}
+    : notes_(state_folder / "hand-backs") {}
 
 HandBackService::~HandBackService() {
   std::unique_lock lock(mutex_);
@@ -106,23 +83,48 @@ void HandBackService::submit(base::Descriptor connection, base::Descriptor socke
                              int error) {
   const uint64_t vm = namespace_of(connection.get());
   const std::lock_guard lock(mutex_);
+  if (queues_[vm].waiting.size() >= kWaitingPerVm) return answer(connection, EAGAIN);
+  Request request{std::move(connection), std::move(socket), std::move(memfd), error};
+  enqueue(vm, Job([this, vm, request = std::move(request)]() mutable { serve(vm, std::move(request)); }));
+}
+
+void HandBackService::take_over_notes(const NamespaceFinder& find_namespace,
+                                      const SocketFinder& find_socket) {
+  std::error_code no_folder;
+  const std::lock_guard lock(mutex_);
+  const std::vector<std::filesystem::path> files(std::filesystem::directory_iterator(notes_, no_folder), {});
+  for (const auto& file : files) {
+    const uint64_t vm = Note::vm_of(file);
+    if (base::Descriptor netns = vm != 0 ? find_namespace(vm) : base::Descriptor()) {
+      enqueue(vm, Job([=, this, netns = std::move(netns)] { finish(file, netns.get(), find_socket); }));
+    } else {
+      unlink(file.c_str());
+    }
+  }
+}
+
+void HandBackService::await_idle(std::chrono::milliseconds limit) {
+  std::unique_lock lock(mutex_);
+  idle_.wait_for(lock, limit, [this] { return queues_.empty(); });
+}
+
+void HandBackService::enqueue(uint64_t vm, Job job) {
   Queue& queue = queues_[vm];
-  if (queue.waiting.size() == kWaitingPerVm) return answer(connection, EAGAIN);
   if (queue.threads < kThreadsPerVm) {
     std::thread(&HandBackService::work, this, vm).detach();
     ++queue.threads;
   }
-  queue.waiting.push_back({std::move(connection), std::move(socket), std::move(memfd), error});
+  queue.waiting.push_back(std::move(job));
 }
 
 void HandBackService::work(uint64_t vm) {
   std::unique_lock lock(mutex_);
   Queue& queue = queues_.at(vm);
   while (!queue.waiting.empty()) {
-    Request request = std::move(queue.waiting.front());
+    Job job = std::move(queue.waiting.front());
     queue.waiting.pop_front();
     lock.unlock();
-    serve(vm, std::move(request));
+    std::exchange(job, {})();
     lock.lock();
   }
   if (--queue.threads == 0) queues_.erase(vm);
@@ -131,9 +133,7 @@ void HandBackService::work(uint64_t vm) {
 
 void HandBackService::serve(uint64_t vm, Request request) {
   std::optional<Exclusive> exclusive;
-  std::filesystem::path note;
-  const auto finish = [&](int error) {
-    unlink(note.c_str());
+  const auto reply = [&](int error) {
     exclusive.reset();
     request.socket.reset();  // or it would outlive the guest's own close
     answer(request.connection, error);
@@ -146,54 +146,36 @@ void HandBackService::serve(uint64_t vm, Request request) {
     }
     const int memfd = request.memfd.get();
     require_memfd(memfd);
-    const auto cookie = get_option<uint64_t>(socket, SOL_SOCKET, SO_COOKIE);
-    exclusive.emplace(*this, cookie);
+    exclusive.emplace(*this, get_option<uint64_t>(socket, SOL_SOCKET, SO_COOKIE));
     if (has_hung_up(request.connection)) return;
     if (request.error == wire::HandBack::kGrowFile) {
       base::check(ftruncate(memfd, kLargestRequest), "cannot make room for the bytes");
-      return finish(0);
+      return reply(0);
     }
-    const std::string bytes = content_of(memfd);
-    const Flow flow = flow_of(socket);
-    note = notes_ / (note_prefix(vm) + std::to_string(cookie));
-    base::replace_file(note, fmt::format("{} {} {}\n", flow.local.text(), flow.remote.text(), cookie));
-    const long stamp = wire::hand_back_stamp(inode_of(socket));
-    set_stamp(socket, wire::stamp_after(stamp, 1));
-    if (has_hung_up(request.connection)) return set_stamp(socket, stamp), finish(ECANCELED);
-    lseek(memfd, 0, SEEK_END);  // tells the guest, should this process die, that the socket may be in pieces
-    hand_back(socket, bytes, request.error, [&] {
-      set_stamp(socket, wire::stamp_after(stamp, 2));
-      finish(0);
-    });
+    hand_back(socket, content_of(memfd), request.error,
+              {notes_, [&] { return !has_hung_up(request.connection); }, [&] { reply(0); }});
   } catch (const std::exception& error) {
     log::warning("hand_back_failed", {{"error", error.what()}});
     const auto* system = dynamic_cast<const std::system_error*>(&error);
-    finish(system != nullptr ? system->code().value() : EINVAL);
+    reply(system != nullptr ? system->code().value() : EINVAL);
   }
 }
 
-void HandBackService::reset_interrupted(int netns) const {
-  if (std::filesystem::is_empty(notes_)) return;
-  const base::NetnsVisit visit(netns);
-  const base::Descriptor any(
-      base::check(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot open a socket"));
-  const std::string prefix = note_prefix(namespace_of(any.get()));
-  for (const auto& note : std::filesystem::directory_iterator(notes_)) {
-    if (!note.path().filename().native().starts_with(prefix)) continue;
-    try {
-      std::string local;
-      std::string remote;
-      uint64_t cookie = 0;
-      std::istringstream(base::read_file(note)) >> local >> remote >> cookie;
-      const Flow flow{Endpoint::parse(local), Endpoint::parse(remote)};
-      Diag diag;
-      if (const auto socket = diag.find(flow, cookie)) diag.destroy(*socket);
-      Injector(flow.local.address.family()).challenge(flow);
-    } catch (const std::exception& error) {
-      log::warning("interrupted_hand_back_not_reset", {{"note", note.path()}, {"error", error.what()}});
-    }
-    std::filesystem::remove(note);
-  }
+void HandBackService::finish(const std::filesystem::path& file, int netns,
+                             const SocketFinder& find_socket) try {
+  Note note = Note::load(file);
+  std::optional<Exclusive> exclusive(std::in_place, *this, note.cookie);
+  base::Descriptor socket = find_socket(netns, note.inode, note.cookie);
+  log::info("hand_back_taken_over", {{"local", note.image.flow.local.text()},
+                                     {"remote", note.image.flow.remote.text()},
+                                     {"is_held", static_cast<bool>(socket)}});
+  take_over(note, netns, socket.get(), [&] {
+    socket.reset();
+    exclusive.reset();
+  });
+} catch (const std::exception& error) {
+  log::warning("hand_back_failed", {{"note", file}, {"error", error.what()}});
+  unlink(file.c_str());
 }
 
 }  // namespace nearwire::sockets

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <chrono>
 #include <condition_variable>
 #include <cstdint>
 #include <deque>
 #include <filesystem>
+#include <functional>
+#include <future>
 #include <map>
 #include <mutex>
 #include <set>
@@ -19,6 +22,10 @@ class HandBackService {
   static constexpr size_t kThreadsPerVm = 8;
   static constexpr size_t kWaitingPerVm = 128;  // a request past this is refused with EAGAIN
 
+  // Each gives no descriptor if there is no such thing. The second is called on the service's threads.
+  using NamespaceFinder = std::function<base::Descriptor(uint64_t cookie)>;
+  using SocketFinder = std::function<base::Descriptor(int netns, uint64_t inode, uint64_t cookie)>;
+
   // Keeps a note of each hand-back under way in a folder inside `state_folder`.
   explicit HandBackService(const std::filesystem::path& state_folder);
   // Finishes what was submitted.
@@ -27,9 +34,11 @@ class HandBackService {
   // Returns at once. Answers on `connection` when the work is done or refused.
   void submit(base::Descriptor connection, base::Descriptor socket, base::Descriptor memfd, int error = 0);
 
-  // Resets the connections in a VM that an earlier agent died in the middle of. Their own ends have been
-  // reset by the guest, but a socket that was taken apart cannot tell its peer.
-  void reset_interrupted(int netns) const;
+  // Sets about the hand-backs that an earlier agent died in the middle of, and returns at once. Call it
+  // before the first `submit`.
+  void take_over_notes(const NamespaceFinder& find_namespace, const SocketFinder& find_socket);
+
+  void await_idle(std::chrono::milliseconds limit);
 
  private:
   struct Request {
@@ -38,15 +47,18 @@ class HandBackService {
     base::Descriptor memfd;
     int error;
   };
+  using Job = std::packaged_task<void()>;
   struct Queue {
-    std::deque<Request> waiting;
+    std::deque<Job> waiting;
     size_t threads = 0;
   };
 
   class Exclusive;
 
+  void enqueue(uint64_t vm, Job job);  // with the mutex
   void work(uint64_t vm);
   void serve(uint64_t vm, Request request);
+  void finish(const std::filesystem::path& file, int netns, const SocketFinder& find_socket);
 
   std::filesystem::path notes_;
   std::mutex mutex_;

@@ -33,7 +33,12 @@ int Netlink::ask(const void* requests, size_t size, const Visitor& visit) {
     if (length < 0) return errno;
     outcome = mnl_cb_run(answer.data(), length, 0, 0, show, &visitor);
   }
-  return outcome == MNL_CB_STOP ? 0 : errno;
+  if (outcome == MNL_CB_STOP) return 0;
+  const int error = errno;
+  // Each request that failed has an answer, which the next caller would take for its own.
+  while (recv(mnl_socket_get_fd(socket_.get()), nullptr, 0, MSG_DONTWAIT | MSG_TRUNC) > 0) {
+  }
+  return error;
 }
 
 }  // namespace nearwire::sockets

@@ -1,25 +1,17 @@
 #include "sockets/repair.hpp"
 
 #include <linux/sockios.h>
-#include <netinet/in.h>
-#include <poll.h>
 
-#include <algorithm>
 #include <chrono>
-#include <cstring>
 #include <thread>
-#include <tuple>
 #include <vector>
 
-#include "sockets/diag.hpp"
-#include "sockets/options.hpp"
+#include "sockets/repair_mode.hpp"
 #include "sockets/segment.hpp"
 
 namespace nearwire::sockets {
 namespace {
 
-constexpr uint16_t kDiscardPort = 9;
-constexpr size_t kLargestPacket = 65536;
 constexpr uint32_t kLargestUserSegment = 32767;  // what TCP_MAXSEG accepts
 constexpr int kMostGrownBuffer = 4 << 20;
 constexpr int kReceiveBufferLocked = 2;
@@ -30,143 +22,24 @@ constexpr uint32_t kWindowScale = 3;
 constexpr uint32_t kSackPermitted = 4;
 constexpr uint32_t kTimestamps = 8;
 
-void set_tcp(int socket, int name, uint32_t value) {
-  set_option(socket, IPPROTO_TCP, name, value);
-}
-
-uint32_t get_tcp(int socket, int name) {
-  return get_option<uint32_t>(socket, IPPROTO_TCP, name);
-}
-
-// Puts an option back as it was, at the end of the scope.
-class Kept {
- public:
-  Kept(int socket, int level, int name)
-      : socket_(socket), level_(level), name_(name), value_(get_option(socket, level, name)) {}
-  Kept(const Kept&) = delete;
-  Kept& operator=(const Kept&) = delete;
-  ~Kept() { setsockopt(socket_, level_, name_, &value_, sizeof value_); }
-
-  [[nodiscard]] int value() const { return value_; }
-
- private:
-  int socket_;
-  int level_;
-  int name_;
-  int value_;
+struct Option {
+  int level;
+  int name;
+  int forced = 0;  // for a buffer's size, which the kernel doubles: the name under which it is set
 };
 
-// Repair mode for a scope. Entering and leaving it overwrite SO_REUSEADDR.
-class Repairing {
- public:
-  explicit Repairing(int socket, int exit = TCP_REPAIR_OFF_NO_WP)
-      : reuse_(socket, SOL_SOCKET, SO_REUSEADDR), socket_(socket), exit_(exit) {
-    set_tcp(socket, TCP_REPAIR, TCP_REPAIR_ON);
-  }
-  Repairing(const Repairing&) = delete;
-  Repairing& operator=(const Repairing&) = delete;
-  ~Repairing() { setsockopt(socket_, IPPROTO_TCP, TCP_REPAIR, &exit_, sizeof exit_); }
-
- private:
-  Kept reuse_;
-  int socket_;
-  int exit_;
-};
-
-// Selects a queue, and returns the sequence number after it.
-uint32_t end_of(int socket, int queue) {
-  set_tcp(socket, TCP_REPAIR_QUEUE, queue);
-  return get_tcp(socket, TCP_QUEUE_SEQ);
-}
-
-bool polls(int socket, short event) {
-  pollfd watched{socket, event, 0};
-  base::check(poll(&watched, 1, 0), "cannot poll the socket");
-  return (watched.revents & event) != 0;
-}
+// Setting a size locks it, so SO_BUF_LOCK comes after the sizes.
+constexpr std::array<Option, Settings::kCount> kChangedOptions{{{SOL_SOCKET, SO_SNDBUF, SO_SNDBUFFORCE},
+                                                                {SOL_SOCKET, SO_RCVBUF, SO_RCVBUFFORCE},
+                                                                {SOL_SOCKET, SO_BUF_LOCK},
+                                                                {SOL_SOCKET, SO_REUSEADDR},
+                                                                {SOL_SOCKET, SO_OOBINLINE},
+                                                                {IPPROTO_TCP, TCP_INQ},
+                                                                {IPPROTO_TCP, TCP_NOTSENT_LOWAT}}};
 
 int disconnect(int socket) {
   const sockaddr nowhere{AF_UNSPEC, {}};
   return connect(socket, &nowhere, sizeof nowhere);
-}
-
-bool is_one_of(uint8_t state, std::initializer_list<State> states) {
-  return std::ranges::find(states, static_cast<State>(state)) != states.end();
-}
-
-// Appends. It reads rather than peeks, as a peek cannot pass an urgent byte.
-void take_received(int socket, Image& image) {
-  const Kept in_line(socket, SOL_SOCKET, SO_OOBINLINE);
-  set_option(socket, SOL_SOCKET, SO_OOBINLINE, 1);
-  size_t done = image.received.size();
-  image.received.resize(done + query(socket, SIOCINQ));
-  while (done < image.received.size()) {
-    if (query(socket, SIOCATMARK) != 0) image.urgent = {done, polls(socket, POLLPRI)};
-    const ssize_t size = recv(socket, &image.received[done], image.received.size() - done, MSG_DONTWAIT);
-    if (base::check(size, "cannot read the receive queue") == 0) base::fail("the receive queue shrank");
-    done += size;
-  }
-}
-
-// For a closed socket with no bytes and no error left. TCP_INQ counts a FIN as a byte.
-bool has_had_fin(int socket) {
-  const Kept reporting(socket, IPPROTO_TCP, TCP_INQ);
-  set_tcp(socket, TCP_INQ, 1);
-  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))] = {};
-  msghdr message{nullptr, 0, nullptr, 0, control, sizeof control, 0};
-  if (recvmsg(socket, &message, MSG_DONTWAIT) != 0 || CMSG_FIRSTHDR(&message) == nullptr) return false;
-  int queued = 0;
-  std::memcpy(&queued, CMSG_DATA(CMSG_FIRSTHDR(&message)), sizeof queued);
-  return queued != 0;
-}
-
-// With the receive queue emptied.
-void look_at_closed(int socket, Image& image) {
-  const int pending = get_option(socket, SOL_SOCKET, SO_ERROR);
-  const bool is_given = image.error != 0;
-  if (!is_given) image.error = pending;
-  image.fin_queued = image.reading_shut = false;
-  // A reset that follows a FIN leaves EPIPE. A FIN would hide a given ECONNRESET from reads.
-  image.fin_received = image.error == EPIPE || (!is_given && has_had_fin(socket));
-  if (polls(socket, POLLPRI))
-    image.urgent = {image.received.size() + (query(socket, SIOCATMARK) != 0 ? 0 : 1), true};
-}
-
-void copy_outgoing(int socket, Image& image) {
-  // A FIN has a sequence number, so it counts in both figures until it is acknowledged or sent.
-  const uint32_t unsent = image.closed ? 0 : query(socket, SIOCOUTQNSD);
-  const uint32_t queued = image.closed ? 0 : query(socket, SIOCOUTQ);
-  const uint32_t fin = image.fin_queued ? 1 : 0;
-  const size_t size = std::max(queued, fin) - fin;
-  image.unsent = std::max(unsent, fin) - fin;
-  image.fin_sent = image.fin_queued && unsent == 0;
-  image.outgoing_start = end_of(socket, TCP_SEND_QUEUE) - fin - size;
-  image.outgoing.clear();
-  if (size == 0) return;
-  // The kernel also gives the part of the first packet that has been acknowledged.
-  std::string packets(size + 8 * kLargestPacket, '\0');
-  const size_t got = base::check(recv(socket, packets.data(), packets.size(), MSG_PEEK | MSG_DONTWAIT),
-                                 "cannot read the send queue");
-  // With fewer, an acknowledgement has come meanwhile, and the caller looks again.
-  image.outgoing = packets.substr(got - std::min(got, size), size);
-}
-
-void look_at(int socket, Image& image) {
-  image.info = get_option<tcp_info>(socket, IPPROTO_TCP, TCP_INFO);
-  const uint8_t state = image.info.tcpi_state;
-  if (is_one_of(state, {State::kSynSent, State::kSynReceived})) base::fail("the socket is not connected yet");
-  image.closed = is_one_of(state, {State::kClosed}) || image.error != 0;
-  image.fin_received = is_one_of(state, {State::kCloseWait, State::kLastAck, State::kClosing});
-  image.fin_queued = is_one_of(state, {State::kFinWait1, State::kFinWait2, State::kLastAck, State::kClosing});
-  image.reading_shut = !image.fin_received && polls(socket, POLLRDHUP);
-  take_received(socket, image);
-  if (image.closed) look_at_closed(socket, image);
-
-  const Repairing repairing(socket);
-  image.received_end = end_of(socket, TCP_RECV_QUEUE) - (image.fin_received ? 1 : 0);
-  image.largest_segment = get_tcp(socket, TCP_MAXSEG);
-  image.window = get_option<tcp_repair_window>(socket, IPPROTO_TCP, TCP_REPAIR_WINDOW);
-  copy_outgoing(socket, image);
 }
 
 class Builder {
@@ -188,7 +61,7 @@ class Builder {
     write(outgoing.substr(outgoing.size() - image_.unsent));
     if (image_.fin_queued && !image_.fin_sent) shut(SHUT_WR);
     if (image_.reading_shut) shut(SHUT_RD);
-    if (!image_.closed && is_one_of(image_.info.tcpi_state, {State::kFinWait2})) {
+    if (!image_.closed && is_one_of(image_.state, {State::kFinWait2})) {
       inject({.flags = Segment::kAck,
               .sequence = image_.received_end,
               .acknowledged = image_.outgoing_start + 1},
@@ -218,11 +91,10 @@ class Builder {
   }
 
   void restore_options() {
-    const tcp_info& info = image_.info;
-    const uint32_t scales = info.tcpi_snd_wscale | static_cast<uint32_t>(info.tcpi_rcv_wscale) << 16;
+    const uint32_t scales = image_.send_scale | static_cast<uint32_t>(image_.receive_scale) << 16;
     std::vector<tcp_repair_opt> options{{kMaximumSegment, image_.largest_segment}, {kWindowScale, scales}};
-    if ((info.tcpi_options & TCPI_OPT_SACK) != 0) options.push_back({kSackPermitted, 0});
-    if ((info.tcpi_options & TCPI_OPT_TIMESTAMPS) != 0) options.push_back({kTimestamps, 0});
+    if ((image_.options & TCPI_OPT_SACK) != 0) options.push_back({kSackPermitted, 0});
+    if ((image_.options & TCPI_OPT_TIMESTAMPS) != 0) options.push_back({kTimestamps, 0});
     base::check(setsockopt(socket_, IPPROTO_TCP, TCP_REPAIR_OPTIONS, options.data(),
                            options.size() * sizeof options[0]),
                 "cannot restore the negotiated options");
@@ -288,7 +160,7 @@ class Builder {
   // The kernel as a rule handles the segment before the call returns, but may defer it under load.
   template <typename Condition>
   void inject(Segment segment, const Condition& arrived) {
-    segment.window = std::min<uint32_t>(image_.window.snd_wnd >> image_.info.tcpi_snd_wscale, UINT16_MAX);
+    segment.window = std::min<uint32_t>(image_.window.snd_wnd >> image_.send_scale, UINT16_MAX);
     Injector(flow_.local.address.family()).send(flow_.reversed(), segment);
     for (int waited_ms = 0; !arrived(); ++waited_ms) {
       if (waited_ms == 1000) base::fail("the VM dropped a segment sent over its loopback interface");
@@ -312,48 +184,26 @@ class Builder {
 
 }  // namespace
 
-Flow flow_of(int socket) {
-  sockaddr_storage local{};
-  socklen_t size = sizeof local;
-  base::check(getsockname(socket, reinterpret_cast<sockaddr*>(&local), &size),
-              "cannot read a socket's address");
-  sockaddr_storage remote{};
-  if (getsockopt(socket, SOL_SOCKET, SO_PEERNAME, &remote, &size) == 0)
-    return {Endpoint::from(local), Endpoint::from(remote)};
-  Endpoint own = Endpoint::from(local);
-  // Only a socket that has been connected is shut for reading.
-  if (own.port == 0 || !polls(socket, POLLRDHUP))
-    throw std::system_error(ENOTCONN, std::generic_category(), "the socket has never had a peer");
-  // A disconnect also drops the address, unless the program bound it.
-  if (own.address == Address::parse("0.0.0.0") || own.address == Address::parse("::"))
-    own.address = Address::parse(own.address.is_v4() ? "127.0.0.1" : "::1");
-  return {own, {own.address, kDiscardPort}};
+Settings Settings::of(int socket) {
+  Settings settings{};
+  std::ranges::transform(kChangedOptions, settings.values.begin(),
+                         [&](const Option& option) { return get_option(socket, option.level, option.name); });
+  return settings;
 }
 
-Flow stand_in(Flow flow) {
-  flow.remote.port = kDiscardPort;
-  return flow;
-}
-
-// A packet that got past the guard may change the socket meanwhile. Before the last look, that means another
-// look. After it, the packet is as good as lost, since the guard stops its acknowledgement.
-Image dismantle(int socket, int error) {
-  Image image;
-  image.error = error;
-  image.family = get_option(socket, SOL_SOCKET, SO_DOMAIN);
-  image.flow = flow_of(socket);
-  const auto progress = [](const tcp_info& info) {
-    return std::tuple(info.tcpi_state, info.tcpi_bytes_received, info.tcpi_bytes_acked);
-  };
-  do {
-    look_at(socket, image);
-  } while (progress(image.info) != progress(get_option<tcp_info>(socket, IPPROTO_TCP, TCP_INFO)));
-  const Repairing repairing(socket);
-  base::check(disconnect(socket), "cannot disconnect the socket");
-  return image;
+void Settings::restore(int socket) const {
+  set_tcp(socket, TCP_REPAIR, TCP_REPAIR_OFF_NO_WP);
+  for (size_t index = 0; index < kChangedOptions.size(); ++index) {
+    const auto [level, name, forced] = kChangedOptions[index];
+    set_option(socket, level, forced != 0 ? forced : name, values[index] / (forced != 0 ? 2 : 1));
+  }
 }
 
 void rebuild(int socket, const Image& image) {
+  {
+    const Repairing repairing(socket);  // so that the peer is sent nothing
+    base::check(disconnect(socket), "cannot disconnect the socket");
+  }
   const Kept locks(socket, SOL_SOCKET, SO_BUF_LOCK);
   const Kept low_water(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT);
   set_tcp(socket, TCP_NOTSENT_LOWAT, INT32_MAX);

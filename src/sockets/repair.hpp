@@ -2,56 +2,24 @@
 // socket's network namespace, holds a Guard on its flow, and keeps the socket's other holders away.
 #pragma once
 
-#include <linux/tcp.h>
-#include <sys/socket.h>
+#include <array>
 
-#include <cstdint>
-#include <optional>
-#include <string>
-
-#include "sockets/flow.hpp"
+#include "sockets/image.hpp"
 
 namespace nearwire::sockets {
 
-// All that a disconnect destroys and the program or its peer could miss.
-struct Image {
-  struct Urgent {
-    size_t offset;  // in `received`, or past its end if the byte provoked a reset and was never queued
-    bool unread;    // by MSG_OOB
-  };
+// The options that `take_image` and the functions below change for a while.
+struct Settings {
+  static constexpr size_t kCount = 7;
 
-  int family = 0;
-  Flow flow;
-  tcp_info info{};
-  tcp_repair_window window{};
-  uint32_t largest_segment = 0;
+  static Settings of(int socket);
+  // For a socket that a killed process was working on. Also ends repair mode.
+  void restore(int socket) const;
 
-  std::string received;       // unread by the program
-  uint32_t received_end = 0;  // the sequence number after it
-  std::optional<Urgent> urgent;
-  bool fin_received = false;
-  bool reading_shut = false;
-
-  std::string outgoing;         // unacknowledged by the peer
-  uint32_t outgoing_start = 0;  // its sequence number
-  size_t unsent = 0;            // the end of it that has never been sent
-  bool fin_queued = false;
-  bool fin_sent = false;
-
-  bool closed = false;  // by a reset, or by both FINs
-  int error = 0;        // pending
+  std::array<int, kCount> values;
 };
 
-// The socket's flow, even if it has closed since. One that has been disconnected gets a made-up peer.
-Flow flow_of(int socket);
-
-// A closed socket's own flow may be in use again, or in TIME_WAIT, so it is rebuilt on this one.
-Flow stand_in(Flow flow);
-
-// Leaves the socket disconnected, with nothing sent to the peer. An `error` makes the image that of a closed
-// socket.
-Image dismantle(int socket, int error = 0);
-
+// Whatever the socket holds is lost, so this can be made again after any of its steps.
 void rebuild(int socket, const Image& image);
 
 // Once the Guard is lifted, asks the peer for an acknowledgement, which sets the send queue moving.

@@ -138,8 +138,8 @@ struct Unread {
 // memfd whose whole content goes to the front of that socket's receive queue. The agent keeps the stream's
 // positions the same (positions.hpp), closes both descriptors and then answers with HandedBack.
 //
-// The agent moves the memfd's offset before it touches the socket. While that has not moved, the guest may
-// ask again, whatever became of the first request.
+// With no answer, the socket's stamp (positions.hpp) tells the guest what became of the request. The agent of
+// release 0.1.0 makes no stamp, but moves the memfd's offset before it touches the socket.
 struct HandBack {
   // As `error`: only make the memfd large, which the guest's RLIMIT_FSIZE forbids it to do.
   static constexpr int32_t kGrowFile = -1;
@@ -159,8 +159,7 @@ struct Taken {
   int32_t descriptor;
 };
 
-// `error` is 0 or an errno. On an error, or with no answer, once the socket has been touched, the guest
-// resets the connection.
+// `error` is 0 or an errno. On an error once the socket has been touched, the guest resets the connection.
 struct HandedBack {
   Type type = Type::kHandedBack;
   int32_t error;

@@ -18,14 +18,23 @@ inline long rebased_tag(const struct stat& inode) {
   return static_cast<long>(1 + inode.st_ino % 999'999'999);
 }
 
-// In st_atim.tv_nsec, for the other holders of a socket if a guest dies while it waits for a hand-back. The
-// agent takes it one step on, then checks that the guest is still there, and takes the second step when it is
-// done.
+// In st_atim.tv_nsec: the latest attempt at a hand-back and how far it is, for a holder that has no answer
+// because the agent died, or the guest that asked. The agent stamps kBusy, and only then checks that the
+// guest is still there. So a stamp that has not changed once either is dead means that the socket stays
+// untouched.
+enum class Phase { kDropped, kBusy, kDone, kFailed };
+inline constexpr uint32_t kLastAttempt = 1'000'000'000 / 4 - 1;
+// For how long a guest waits while there is no agent, or the stamp stays kBusy.
+inline constexpr int kHandBackPatienceSeconds = 120;
+
 inline long hand_back_stamp(const struct stat& inode) {
   return inode.st_atim.tv_nsec;
 }
-inline long stamp_after(long stamp, int steps) {
-  return (stamp + steps) % 1'000'000'000;
+inline long stamp_of(uint32_t attempt, Phase phase) {
+  return attempt * 4L + static_cast<long>(phase);
+}
+inline Phase phase_of(long stamp) {
+  return static_cast<Phase>(stamp % 4);
 }
 
 // `queued` is SIOCOUTQ, read while `info.tcpi_bytes_acked` stood still, on an established socket.

@@ -7,6 +7,7 @@ import argparse
 import collections
 import json
 import random
+import signal
 import sys
 import threading
 import time
@@ -14,11 +15,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import PYTHON, Lab
+from unread import strike_in_hand_back
 
 HANDS = Path(__file__).with_name("hands.py")
 CALLERS, ANSWERERS = "vm0", "vm1"
 RESETS = {"ECONNRESET", "EPIPE", "ECONNABORTED"}
-FAULTS = ["kill-agent"] * 4 + ["pause"] * 3 + ["drain", "reload", "budget", "crash"]
+FAULTS = ["kill-agent", "kill-in-hand-back"] * 2 + ["pause"] * 3 + ["drain", "reload", "budget", "crash"]
 PROMISE = 2
 LAST_WAIT = 60
 
@@ -64,10 +66,13 @@ class Soak:
 
     def cause(self, fault, host, dice):
         def agent(*words):
-            self.lab.cli("agent", *words, "--state-dir", f"/run/nearwire/labs/{self.lab.name}/hosts/{host}")
+            self.lab.cli("agent", *words, "--state-dir", self.lab.state_folder(host))
 
         if fault == "kill-agent":
             self.lab.cli("lab", fault, host)
+        elif fault == "kill-in-hand-back":
+            until, delay = time.time() + 3, dice.uniform(0, 0.002)
+            strike_in_hand_back(self.lab, host, signal.SIGKILL, delay, lambda: time.time() > until)
         elif fault == "pause":
             self.lab.cli("lab", "pause", host)
             time.sleep(dice.uniform(0.1, 4))
@@ -140,7 +145,7 @@ class Soak:
         return 1 if breaches else 0
 
 
-def main():
+def main(words=None):
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path)
     parser.add_argument("--seed", type=int, required=True)
@@ -148,7 +153,7 @@ def main():
     parser.add_argument("--pairs", type=int, default=8)
     parser.add_argument("--faults", nargs="+", choices=sorted(set(FAULTS)), default=FAULTS)
     parser.add_argument("--plain", action="store_true", help="without Nearwire, as a control")
-    options = parser.parse_args()
+    options = parser.parse_args(words)
     options.folder.mkdir()
     with Lab(2, 2) as lab:
         return Soak(lab, options).run()

@@ -10,31 +10,16 @@ from subprocess import PIPE
 
 import pytest
 from harness import PYTHON
+from unread import HOLD_UNREAD, SEND_UNREAD, leave_unread
 
 PORT = 7000
 
-# Echoes until it sees a dot. Then, when told to, reads the rest and exits.
-READER = """
-import os, socket, sys
-connection, _ = socket.create_server(("", int(sys.argv[1]))).accept()
-while (byte := connection.recv(1)) != b".":
-    connection.send(byte)
-print("holding", flush=True)
+# When told to, reads the rest and exits.
+READER = HOLD_UNREAD + """
 if input() == "read":
     assert connection.recv(100) == b"unread"
 else:
     os.kill(os.getpid(), 9)
-"""
-
-SEND_UNREAD = """
-import os, select, socket, sys
-connection = socket.create_connection(sys.argv[1:3])
-while not select.select([sys.stdin], [], [], 0.001)[0]:
-    connection.send(b"x")
-    connection.recv(1)
-input()
-connection.send(b".unread")
-input()
 """
 
 # The holder that is named reports how the connection ends.
@@ -80,11 +65,7 @@ print([events for _ in range(3) for number, events in epoll.poll(0) if number ==
 def unread_bytes_and_no_agent(lab, program, *arguments):
     reader = lab.serve("vm0", PORT, PYTHON, "-c", READER, PORT, stdin=PIPE)
     writer = lab.start("vm1", PYTHON, "-c", program, lab.addr("vm0"), PORT, *arguments, stdin=PIPE)
-    lab.wait_for_ring_traffic()
-    print(file=writer.stdin, flush=True)
-    reader.wait_for_output("holding")
-    listing = lab.run("vm0", "ss", "-Htn", "state", "established", plain=True).stdout
-    assert listing.split()[0] == "0", "the unread bytes are not in a ring"
+    leave_unread(lab, reader, writer)
     agent = json.loads(lab.cli("status", "--json").stdout)["hosts"][0]
     paused = [agent["pid"], agent["worker_pid"]]
     try:

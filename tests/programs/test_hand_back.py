@@ -1,7 +1,9 @@
 """A socket with unread ring bytes reaches another program while its host's agent is away."""
 
+import functools
 import json
 import os
+import select
 import signal
 import time
 from pathlib import Path
@@ -9,35 +11,20 @@ from subprocess import PIPE
 
 import pytest
 from harness import PYTHON, wait_until
+from unread import HOLD_UNREAD, SEND_UNREAD, leave_unread, strike_in_hand_back
 
 PORT = 7000
 
-# Echoes until it sees a dot. Then, when told to, leaves what came after it to `head`.
-SERVER = """
-import os, socket, sys
-connection, _ = socket.create_server(("", int(sys.argv[1]))).accept()
-while (byte := connection.recv(1)) != b".":
-    connection.send(byte)
-print("holding", flush=True)
+# When told to, leaves the unread bytes to `head`.
+SERVER = HOLD_UNREAD + """
 input()
 os.dup2(connection.fileno(), 0)
 os.execvp("head", ["head", "-c", "6"])
 """
 
-CLIENT = """
-import select, socket, sys
-connection = socket.create_connection(sys.argv[1:])
-while not select.select([sys.stdin], [], [], 0.001)[0]:
-    connection.send(b"x")
-    connection.recv(1)
-connection.send(b".unread")
+CLIENT = SEND_UNREAD + """
 assert connection.recv(1) == b""
 """
-
-
-def kernel_queue(lab):
-    listing = lab.run("vm0", "ss", "-Htn", "state", "established", plain=True).stdout
-    return int(listing.split()[0])
 
 
 @pytest.mark.parametrize("fate", [signal.SIGKILL, signal.SIGSTOP], ids=["dead", "paused-then-killed"])
@@ -45,10 +32,7 @@ def test_a_hand_back_outlasts_the_agents_absence(make_lab, fate):
     lab = make_lab(1, 2)
     server = lab.serve("vm0", PORT, PYTHON, "-c", SERVER, PORT, stdin=PIPE)
     client = lab.start("vm1", PYTHON, "-c", CLIENT, lab.addr("vm0"), PORT, stdin=PIPE)
-    lab.wait_for_ring_traffic()
-    print(file=client.stdin, flush=True)
-    server.wait_for_output("holding")
-    assert kernel_queue(lab) == 0, "the unread bytes are not in a ring"
+    leave_unread(lab, server, client)
     agent = json.loads(lab.cli("status", "--json").stdout)["hosts"][0]
     os.kill(agent["pid"], signal.SIGSTOP)
     try:
@@ -133,3 +117,39 @@ def test_children_are_killed_at_every_moment_of_a_hand_back(make_lab, way):
     lab.serve("vm0", PORT, PYTHON, "-c", GREETER, PORT)
     lab.run("vm1", PYTHON, "-c", KILLER, lab.addr("vm0"), PORT, way, *(step / 5000 for step in range(50)))
     assert lab.totals()["shm_bytes"] > 0
+
+
+# For each line of input, has "hello" left unread, and gives the socket to `head`.
+SPAWNER = """
+import select, socket, subprocess, sys, time
+connection = socket.create_connection(sys.argv[1:3])
+for line in sys.stdin:
+    for _ in range(100):
+        connection.send(b"x")
+        connection.recv(1)
+        time.sleep(0.0005)
+    connection.send(b".")
+    select.select([connection], [], [])
+    connection.send(b"!")
+    assert subprocess.check_output(["head", "-c", "11"], stdin=connection) == b"hello world"
+    print(flush=True)
+"""
+
+
+@pytest.mark.parametrize("blow", [signal.SIGKILL, signal.SIGTERM], ids=["killed", "stopped"])
+def test_the_agent_ends_in_the_middle_of_hand_backs(make_lab, blow):
+    lab = make_lab(1, 2)
+    lab.serve("vm0", PORT, PYTHON, "-c", GREETER, PORT)
+    client = lab.start("vm1", PYTHON, "-c", SPAWNER, lab.addr("vm0"), PORT, stdin=PIPE, stdout=PIPE)
+    begin = functools.partial(print, file=client.stdin, flush=True)
+    blows, deadline = 0, time.monotonic() + 120
+
+    def is_over():
+        return select.select([client.stdout], [], [], 0)[0]
+
+    while blows < 20:
+        assert time.monotonic() < deadline, f"only {blows} hand-backs were caught under way"
+        blows += strike_in_hand_back(lab, "host0", blow, blows * 0.0001, is_over, begin)
+        assert client.stdout.readline(), client.output()
+    client.finish()
+    wait_until(lambda: not any(lab.state_folder("host0").glob("hand-backs/*")), "the notes to go")

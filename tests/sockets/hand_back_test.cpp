@@ -4,10 +4,7 @@
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/mman.h>
-#include <sys/stat.h>
-#include <sys/wait.h>
 
-#include <csignal>
 #include <random>
 #include <thread>
 
@@ -16,77 +13,10 @@
 #include "sockets/hand_back_service.hpp"
 #include "sockets/options.hpp"
 #include "sockets/repair.hpp"
-#include "wire/positions.hpp"
+#include "streams.hpp"
 
 namespace nearwire::sockets {
 namespace {
-
-constexpr int kPatienceMs = 20000;
-
-std::string pattern(uint64_t start, size_t size) {
-  std::string bytes(size, '\0');
-  for (size_t index = 0; index < size; ++index) {
-    bytes[index] = static_cast<char>(((start + index) * 0x9e3779b97f4a7c15) >> 56);
-  }
-  return bytes;
-}
-
-bool await(int socket, short event) {
-  pollfd watched{socket, event, 0};
-  return poll(&watched, 1, kPatienceMs) == 1;
-}
-
-// Stops early at the end of the stream, at an error, or after a long silence.
-std::string take(int socket, size_t size) {
-  std::string bytes(size, '\0');
-  size_t done = 0;
-  while (done < size && await(socket, POLLIN)) {
-    const ssize_t got = recv(socket, &bytes[done], size - done, MSG_DONTWAIT);
-    if (got <= 0) break;
-    done += got;
-  }
-  bytes.resize(done);
-  return bytes;
-}
-
-// What the next read gives: 0 at the end of the stream, or minus an errno.
-int ending(int socket) {
-  char byte = 0;
-  EXPECT_TRUE(await(socket, POLLIN));
-  const auto result = static_cast<int>(recv(socket, &byte, 1, MSG_DONTWAIT));
-  return result < 0 ? -errno : result;
-}
-
-void put(int socket, std::string_view bytes, int flags = 0) {
-  ASSERT_EQ(send(socket, bytes.data(), bytes.size(), flags | MSG_NOSIGNAL), bytes.size());
-}
-
-// Writes the pattern from `position` on, until the socket takes no more. Returns the new position.
-size_t fill(int socket, size_t position = 0) {
-  while (true) {
-    const std::string bytes = pattern(position, 50000);
-    const ssize_t size = send(socket, bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
-    if (size <= 0) return position;
-    position += size;
-  }
-}
-
-void reset(int& socket) {
-  set_option(socket, SOL_SOCKET, SO_LINGER, linger{1, 0});
-  close(std::exchange(socket, -1));
-}
-
-tcp_info info_of(int socket) {
-  return get_option<tcp_info>(socket, IPPROTO_TCP, TCP_INFO);
-}
-
-std::pair<uint64_t, uint64_t> sent_and_taken(int socket) {
-  struct stat inode {};
-  fstat(socket, &inode);
-  while (query(socket, SIOCOUTQ) != 0) std::this_thread::yield();
-  return {wire::bytes_sent(info_of(socket), 0, inode),
-          wire::bytes_taken(info_of(socket), query(socket, SIOCINQ), inode)};
-}
 
 // `ours` gets the hand-backs. It is the accepting or the connecting end, in each family.
 class HandBack : public testing::TestWithParam<std::tuple<Family, bool>> {
@@ -367,27 +297,6 @@ TEST_F(Service, RefusesBadRequestsAndLeavesTheSocketAlone) {
             EMSGSIZE);
   EXPECT_EQ(request(connection.client, memory("a")), 0);
   EXPECT_EQ(take(connection.client, 1), "a");
-}
-
-TEST_F(Service, ThePeerIsResetWheneverTheAgentDies) {
-  std::mt19937 random(std::random_device{}());
-  const base::Descriptor netns = base::open_file("/proc/thread-self/ns/net", 0);
-  for (int round = 0; round < 30; ++round) {
-    const Connection connection(kFamilies[round % 3]);
-    const pid_t agent = fork();
-    if (agent == 0) _exit(request(connection.server, memory(std::string(8 << 20, 'x'))));
-    // The counters restart when the socket is taken apart.
-    put(connection.client, "a");
-    while (info_of(connection.server).tcpi_segs_out != 0 && waitpid(agent, nullptr, WNOHANG) == 0) {
-    }
-    std::this_thread::sleep_for(std::chrono::microseconds(random() % 3000));
-    const bool running = waitpid(agent, nullptr, WNOHANG) == 0;
-    if (running) kill(agent, SIGKILL);
-    if (running) waitpid(agent, nullptr, 0);
-    abandon(connection.server);  // as the guest does when no answer comes
-    HandBackService(folder).reset_interrupted(netns.get());
-    ASSERT_EQ(ending(connection.client), -ECONNRESET) << "round " << round;
-  }
 }
 
 }  // namespace

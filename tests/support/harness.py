@@ -122,6 +122,9 @@ class Lab:
         assert not check or done.returncode == 0, f"{argv} failed:\n{done.stdout}\n{done.stderr}"
         return done
 
+    def state_folder(self, host):
+        return Path("/run/nearwire/labs") / self.name / "hosts" / host
+
     def addr(self, vm, ipv6=False):
         return self.cli("lab", "addr", vm, *["--ipv6"] * ipv6).stdout.strip()
 

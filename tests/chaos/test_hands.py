@@ -1,0 +1,9 @@
+"""A short run of soak_hands.py. It has no crashes, whose deadline only a quiet machine can judge."""
+
+import soak_hands
+
+
+def test_sockets_change_hands_while_agents_fail(tmp_path):
+    faults = ["kill-in-hand-back"] * 4 + ["kill-agent", "reload", "drain"]
+    options = ["--seed", "1", "--seconds", "15", "--pairs", "4", "--faults", *faults]
+    assert soak_hands.main([str(tmp_path / "soak"), *options]) == 0

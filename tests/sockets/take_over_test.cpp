@@ -1,0 +1,257 @@
+// A process that makes a hand-back is killed before each of its steps in turn, and another takes over.
+#include <fcntl.h>
+#include <sys/ptrace.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+#include <random>
+
+#include "base/files.hpp"
+#include "base/netns.hpp"
+#include "connection.hpp"
+#include "sockets/hand_back.hpp"
+#include "sockets/hand_back_service.hpp"
+#include "sockets/note.hpp"
+#include "streams.hpp"
+
+namespace nearwire::sockets {
+namespace {
+
+using wire::Phase;
+
+// The calls that can change a socket, a guard, a stamp or a note.
+bool is_step(const __ptrace_syscall_info& call) {
+  constexpr long kSteps[] = {SYS_setsockopt, SYS_connect,   SYS_bind,   SYS_shutdown, SYS_sendto,
+                             SYS_recvfrom,   SYS_utimensat, SYS_rename, SYS_unlink};
+  if (call.op != PTRACE_SYSCALL_INFO_ENTRY) return false;
+  const auto number = static_cast<long>(call.entry.nr);
+  return std::ranges::count(kSteps, number) != 0 ||
+         (number == SYS_getsockopt && call.entry.args[1] == SOL_SOCKET && call.entry.args[2] == SO_ERROR);
+}
+
+// Runs `work` in a child until `is_over` says so before one of its steps, and kills it there. False if the
+// work ended first.
+bool kill_when(const std::function<bool()>& is_over, const std::function<void()>& work) {
+  const pid_t child = base::check(fork(), "cannot fork");
+  if (child == 0) {
+    ptrace(PTRACE_TRACEME, 0, nullptr, nullptr);
+    (void)raise(SIGSTOP);
+    work();
+    _exit(0);
+  }
+  int status = 0;
+  waitpid(child, &status, 0);
+  ptrace(PTRACE_SETOPTIONS, child, nullptr, PTRACE_O_TRACESYSGOOD | PTRACE_O_EXITKILL);
+  for (__ptrace_syscall_info call{}; !is_step(call) || !is_over();) {
+    ptrace(PTRACE_SYSCALL, child, nullptr, nullptr);
+    waitpid(child, &status, 0);
+    if (!WIFSTOPPED(status) || WSTOPSIG(status) != (SIGTRAP | 0x80)) break;
+    ptrace(PTRACE_GET_SYSCALL_INFO, child, sizeof call, &call);
+  }
+  if (!WIFSTOPPED(status)) return false;
+  EXPECT_EQ(WSTOPSIG(status), SIGTRAP | 0x80);
+  kill(child, SIGKILL);
+  waitpid(child, nullptr, 0);
+  return true;
+}
+
+bool kill_before_step(unsigned step, const std::function<void()>& work) {
+  return kill_when([&] { return step-- == 0; }, work);
+}
+
+long stamp_on(int socket) {
+  struct stat inode {};
+  fstat(socket, &inode);
+  return wire::hand_back_stamp(inode);
+}
+
+class TakeOver : public testing::Test {
+ protected:
+  // Brings a connection into some state, and returns what checks it once "a" has been handed back.
+  using Scene = std::function<std::function<void()>(int& ours, int& peer)>;
+
+  void SetUp() override { enter_fresh_namespace(); }
+  void TearDown() override { std::filesystem::remove_all(folder); }
+
+  // The traced child, which is the slow part, ends before the kernel has freed its guard.
+  void first_agent(int socket) const {
+    hand_back(socket, "a", 0, {.notes = notes, .done = [] { _exit(0); }});
+  }
+
+  void take_over_each(int socket) const {
+    for (const auto& file : files()) {
+      Note note = Note::load(file);
+      take_over(note, netns().get(), socket, [] { _exit(0); });
+    }
+  }
+
+  void last_agent(int socket) const {
+    HandBackService(folder).take_over_notes(
+        [](uint64_t) { return netns(); },
+        [=](int, uint64_t, uint64_t) { return base::Descriptor(dup(socket)); });
+  }
+
+  [[nodiscard]] std::vector<std::filesystem::path> files() const {
+    std::vector<std::filesystem::path> found;
+    for (const auto& file : std::filesystem::directory_iterator(notes)) {
+      if (Note::vm_of(file) != 0) found.push_back(file);
+    }
+    return found;
+  }
+
+  void kill_at_stage(Note::Stage stage, int socket) const {
+    const auto is_there = [&] { return !files().empty() && Note::load(files()[0]).stage == stage; };
+    ASSERT_TRUE(kill_when(is_there, [&] { first_agent(socket); }));
+  }
+
+  // The first successor is killed too, at a random step.
+  void kill_at_every_step(const Scene& scene) const {
+    std::random_device random;
+    unsigned step = 0;
+    for (bool killed = true; killed && !HasFailure(); ++step) {
+      const unsigned later_step = random() % 128;
+      const unsigned family = random() % std::size(kFamilies);
+      const bool accepts = random() % 2 == 0;
+      SCOPED_TRACE(fmt::format("steps {} and {}, family {}, accepts {}", step, later_step, family, accepts));
+      Connection connection(kFamilies[family]);
+      int& ours = accepts ? connection.server : connection.client;
+      const auto check = scene(ours, accepts ? connection.client : connection.server);
+      const long before = stamp_on(ours);
+      killed = kill_before_step(step, [&] { first_agent(ours); });
+      kill_before_step(later_step, [&] { take_over_each(ours); });
+      last_agent(ours);
+      if (stamp_on(ours) == before || wire::phase_of(stamp_on(ours)) == Phase::kDropped)
+        hand_back(ours, "a");  // as the guest then asks again
+      ASSERT_EQ(wire::phase_of(stamp_on(ours)), Phase::kDone);
+      EXPECT_TRUE(std::filesystem::is_empty(notes));
+      EXPECT_EQ(get_option(ours, IPPROTO_TCP, TCP_REPAIR), 0);
+      check();
+    }
+    EXPECT_GT(step, 40U);
+  }
+
+  static base::Descriptor netns() { return base::current_netns(); }
+
+  std::filesystem::path folder = fmt::format("/dev/shm/nearwire-take-over-{}", getpid());
+  std::filesystem::path notes = folder / "hand-backs";
+};
+
+TEST_F(TakeOver, KeepsBothQueuesThePositionsAndTheOptions) {
+  kill_at_every_step([](int& ours, int& peer) {
+    set_option(ours, SOL_SOCKET, SO_REUSEADDR, 1);
+    set_option(ours, SOL_SOCKET, SO_SNDBUF, 100000);
+    set_option(ours, IPPROTO_TCP, TCP_NOTSENT_LOWAT, 70000);
+    const auto options = [&] {
+      return std::array{get_option(ours, SOL_SOCKET, SO_REUSEADDR), get_option(ours, SOL_SOCKET, SO_SNDBUF),
+                        get_option(ours, SOL_SOCKET, SO_BUF_LOCK), get_option(ours, SOL_SOCKET, SO_OOBINLINE),
+                        get_option(ours, IPPROTO_TCP, TCP_NOTSENT_LOWAT)};
+    };
+    put(peer, "_bc");
+    EXPECT_EQ(take(ours, 1), "_");
+    return [&, options, before = options(), sent = fill(ours)] {
+      EXPECT_EQ(options(), before);
+      put(peer, "d");
+      EXPECT_TRUE(take(peer, sent) == pattern(0, sent));
+      EXPECT_EQ(take(ours, 4), "abcd");
+      EXPECT_EQ(sent_and_taken(ours), (std::pair<uint64_t, uint64_t>{sent, 4}));
+    };
+  });
+}
+
+TEST_F(TakeOver, KeepsUrgentDataAndAFin) {
+  kill_at_every_step([](int& ours, int& peer) {
+    put(peer, "b!", MSG_OOB);
+    put(peer, "c");
+    shutdown(peer, SHUT_WR);
+    EXPECT_TRUE(await(ours, POLLRDHUP));
+    return [&] {
+      char urgent = 0;
+      EXPECT_EQ(recv(ours, &urgent, 1, MSG_OOB), 1);
+      EXPECT_EQ(urgent, '!');
+      EXPECT_EQ(take(ours, 4), "abc");
+      EXPECT_EQ(ending(ours), 0);
+      put(ours, "d");
+      EXPECT_EQ(take(peer, 1), "d");
+    };
+  });
+}
+
+TEST_F(TakeOver, KeepsAPendingReset) {
+  kill_at_every_step([](int& ours, int& peer) {
+    put(peer, "b");
+    reset(peer);
+    EXPECT_TRUE(await(ours, 0));
+    return [&] {
+      EXPECT_EQ(take(ours, 2), "ab");
+      EXPECT_EQ(ending(ours), -ECONNRESET);
+    };
+  });
+}
+
+TEST_F(TakeOver, ThePeersBytesWaitForTheSuccessor) {
+  const Connection connection(kFamilies[0]);
+  kill_at_stage(Note::Stage::kImaged, connection.server);
+  put(connection.client, "b");
+  EXPECT_EQ(query(connection.client, SIOCOUTQ), 1U);
+  last_agent(connection.server);
+  EXPECT_EQ(take(connection.server, 2), "ab");
+}
+
+TEST_F(TakeOver, ThePeerIsResetIfTheHolderHasDiedToo) {
+  for (const auto stage : {Note::Stage::kBegun, Note::Stage::kImaged, Note::Stage::kRebuilt}) {
+    Connection connection(kFamilies[0]);
+    kill_at_stage(stage, connection.server);
+    reset(connection.server);
+    last_agent(-1);
+    EXPECT_EQ(ending(connection.client), -ECONNRESET);
+  }
+}
+
+TEST_F(TakeOver, ASuccessorThatComesTooLateResetsBothEnds) {
+  const Connection connection(kFamilies[0]);
+  kill_at_stage(Note::Stage::kImaged, connection.server);
+  Note note = Note::load(files().at(0));
+  note.lapse = Guard::Time::clock::now();
+  note.save();
+  last_agent(connection.server);
+  EXPECT_EQ(wire::phase_of(stamp_on(connection.server)), Phase::kFailed);
+  EXPECT_EQ(ending(connection.client), -ECONNRESET);
+}
+
+// The socket may have acknowledged bytes that the image lacks.
+TEST_F(TakeOver, AGuardThatWasRemovedMeanwhileResetsBothEnds) {
+  const Connection connection(kFamilies[0]);
+  kill_at_stage(Note::Stage::kImaged, connection.server);
+  Guard(AF_INET, Note::load(files().at(0)).attempt).lift();
+  last_agent(connection.server);
+  EXPECT_EQ(wire::phase_of(stamp_on(connection.server)), Phase::kFailed);
+  EXPECT_EQ(ending(connection.client), -ECONNRESET);
+}
+
+TEST_F(TakeOver, AGuardWithNoSuccessorLapses) {
+  const Connection connection(kFamilies[0]);
+  const auto lapse = Guard::Time::clock::now() + std::chrono::milliseconds(300);
+  Guard(AF_INET, 1).raise(std::array{flow_of(connection.server)}, lapse, false);
+  put(connection.client, "a");
+  EXPECT_EQ(take(connection.server, 1), "a");
+  EXPECT_GE(Guard::Time::clock::now(), lapse);
+}
+
+TEST_F(TakeOver, AReleasedAgentsNoteResetsThePeer) {
+  const Connection connection(kFamilies[0]);
+  const Flow flow = flow_of(connection.server);
+  create_directories(notes);
+  const auto cookie = get_option<uint64_t>(connection.server, SOL_SOCKET, SO_COOKIE);
+  std::ofstream(notes / fmt::format("v1-7-{}", cookie))
+      << fmt::format("{} {} {}\n", flow.local.text(), flow.remote.text(), cookie);
+  set_option(connection.server, IPPROTO_TCP, TCP_REPAIR, 1);
+  abandon(connection.server);
+  last_agent(-1);
+  EXPECT_EQ(ending(connection.client), -ECONNRESET);
+}
+
+}  // namespace
+}  // namespace nearwire::sockets
