@@ -1,7 +1,5 @@
 #include "guest/lost_bytes.hpp"
 
-#include <utility>
-
 #include "guest/attachment.hpp"
 #include "guest/readiness.hpp"
 #include "guest/session.hpp"
@@ -42,34 +40,24 @@ bool report_unread(const Socket& socket) {
 }
 
 bool can_see_slot(const Socket& socket) {
-  return socket.slot.load() != nullptr || socket.sees_old_slot;
+  return socket.slot.load() != nullptr || socket.unguarded.load();
 }
 
 // The agent gives a slot out again only after both ends have left it.
 bool has_bytes_at_stake(const Socket& socket) {
   const Tenancy& own = own_tenancy(socket);
-  const bool reused = socket.sees_old_slot &&
+  const bool reused = socket.unguarded.load() &&
                       (own.cookie != socket.offering.cookie || (own.state.load() & Tenancy::kLeft) == 0);
   return !reused && has_unread(socket.outgoing(socket.mapping->shared->slots[socket.slot_index])) &&
          (peer_state(socket) & Tenancy::kLeft) == 0;
 }
 
-template <typename Visit>
-void for_each_onlooker(const Mapping& mapping, Visit&& visit) {
-  for (Socket& socket : sockets) {
-    if (mapping.onlookers == 0) return;
-    if (socket.sees_old_slot && socket.mapping == &mapping) visit(socket);
-  }
-}
-
 }  // namespace
 
 Fate fate_of_sent(const Socket& socket, int descriptor, bool ended) {
-  if (socket.has_failed || (can_see_slot(socket) && !has_bytes_at_stake(socket))) return Fate::kSafe;
+  if (socket.has_failed || !can_see_slot(socket) || !has_bytes_at_stake(socket)) return Fate::kSafe;
   // Before the shared words, which a living peer sets before its FIN.
   ended = ended || peers_stream_has_ended(tcp_state(descriptor));
-  if (!can_see_slot(socket))
-    return !socket.unguarded.load() ? Fate::kSafe : ended ? Fate::kLost : Fate::kUnknown;
   const uint32_t header = socket.mapping->shared->header.state.load();
   const uint32_t peer = peer_state(socket);
   if (!has_bytes_at_stake(socket)) return Fate::kSafe;
@@ -140,15 +128,15 @@ bool break_after_fin(Socket& socket, int descriptor) {
 
 void begin_doubt(Socket& socket) {
   ++socket.mapping->onlookers;
-  socket.sees_old_slot = true;
   socket.unguarded.store(true);
 }
 
 void end_doubt(Socket& socket) {
-  socket.unguarded.store_release(false);
   socket.has_unannounced_fin.store_release(false);
   socket.loss_was_shown.store_release(false);
-  if (std::exchange(socket.sees_old_slot, false)) remove_onlooker(*socket.mapping);
+  if (!socket.unguarded.load()) return;
+  socket.unguarded.store(false);
+  remove_onlooker(*socket.mapping);
 }
 
 // The kernel's queue and error stay: another holder may be reading the one, and have handed back the other.
@@ -167,7 +155,7 @@ void review_unguarded(Socket& socket, int descriptor) {
 
 void await_fate(Socket& socket, int descriptor) {
   // The first report may not have fitted in the session's queue. The child of a vfork cannot use the session.
-  if (socket.sees_old_slot && live_mappings.has(index_of(*socket.mapping)) &&
+  if (socket.unguarded.load() && live_mappings.has(index_of(*socket.mapping)) &&
       !in_vfork_child(front::this_thread()))
     report_unread(socket);
   while (fate_of_sent(socket, descriptor) == Fate::kUnknown && with_doubt.wait_a_moment()) {
@@ -175,14 +163,10 @@ void await_fate(Socket& socket, int descriptor) {
 }
 
 void review_unguarded(Mapping& mapping) {
-  for_each_onlooker(mapping, [](Socket& socket) { review_unguarded(socket, socket.descriptor); });
-}
-
-void lose_sight_of(Mapping& mapping) {
-  for_each_onlooker(mapping, [&](Socket& socket) {
-    socket.sees_old_slot = false;
-    --mapping.onlookers;
-  });
+  for (Socket& socket : sockets) {
+    if (mapping.onlookers == 0) return;
+    if (socket.mapping == &mapping) review_unguarded(socket, socket.descriptor);
+  }
 }
 
 void review_fins() {

@@ -3,8 +3,8 @@
 //
 // While it has its slot, it sees the unread bytes itself. Before it leaves, it has the agent guard them, with
 // a linger on the reader's socket (channel::Tenancy). If the agent does not, the socket is `unguarded`: it
-// goes on looking at the slot that it left, and so do its copies in children. If it loses sight of that slot
-// first, it takes any FIN for a loss.
+// goes on looking at the slot that it left, and so do its copies in children. The channel's memory stays
+// mapped for that, whatever becomes of the session.
 #pragma once
 
 #include "guest/socket.hpp"
@@ -46,9 +46,7 @@ void review_unguarded(Socket& socket, int descriptor);
 // Gives the doubt a second to end, now that there is an agent. That agent may yet have to guard the bytes, or
 // have found their reader dying, with its FIN still to come.
 void await_fate(Socket& socket, int descriptor);
-// These two before the channel is unmapped.
 void review_unguarded(Mapping& mapping);
-void lose_sight_of(Mapping& mapping);
 // Deals with what `events_of_loss` has found.
 void review_fins();
 

@@ -14,6 +14,8 @@ MappingSet live_mappings;
 
 namespace {
 
+MappingSet ended_mappings;  // still mapped, for their onlookers
+
 Mapping* unused_mapping() {
   for (Mapping& mapping : mappings) {
     if (!mapping.in_use) return &mapping;
@@ -30,7 +32,19 @@ void end_life(Mapping& mapping) {
 void clear(Mapping& mapping) {
   end_life(mapping);
   if (mapping.shared != nullptr) map_private(sizeof *mapping.shared, mapping.shared);
+  ended_mappings.remove(index_of(mapping));
   mapping.in_use = false;
+}
+
+void end(Mapping& mapping) {
+  if (mapping.onlookers == 0) return clear(mapping);
+  end_life(mapping);
+  ended_mappings.add(index_of(mapping));
+}
+
+void retire(Mapping& mapping) {
+  mapping.is_retired = true;
+  sys(SYS_madvise, mapping.shared, sizeof *mapping.shared, MADV_DOFORK);
 }
 
 bool map_shared(Mapping& mapping, int memory) {
@@ -85,34 +99,38 @@ Mapping* find_mapping(uint64_t id, uint32_t side) {
 void unmap_channel(Mapping& mapping) {
   detach_all(mapping);
   review_unguarded(mapping);
-  lose_sight_of(mapping);
+  if (mapping.onlookers > 0) retire(mapping);
   remove_from_epoll_sets(mapping);
   remove_from_sleepers(mapping);
-  clear(mapping);
+  end(mapping);
 }
 
 void retire_mappings_with_onlookers() {
-  live_mappings.for_each([](Mapping& mapping) {
+  bool must_hang_up = false;  // the session's queue is full
+  live_mappings.for_each([&](Mapping& mapping) {
     if (mapping.onlookers == 0 || mapping.is_retired) return;
+    const wire::Mapped refusal{
+        .side = static_cast<uint16_t>(mapping.side), .accepted = 0, .channel = mapping.id};
     // A dead agent's successor seals every channel.
-    mapping.is_retired =
-        send_to_agent(wire::Mapped{
-            .side = static_cast<uint16_t>(mapping.side), .accepted = 0, .channel = mapping.id}) ||
-        !has_agent();
-    if (mapping.is_retired) sys(SYS_madvise, mapping.shared, sizeof *mapping.shared, MADV_DOFORK);
+    if (send_to_agent(refusal) || !has_agent()) {
+      retire(mapping);
+    } else {
+      must_hang_up = true;
+    }
   });
+  if (must_hang_up) end_session();
+}
+
+void review_ended_mappings() {
+  ended_mappings.for_each([](Mapping& mapping) { review_unguarded(mapping); });
 }
 
 void forget_mappings() {
-  live_mappings.for_each([](Mapping& mapping) {
-    if (mapping.is_retired && mapping.onlookers > 0) return end_life(mapping);
-    lose_sight_of(mapping);
-    clear(mapping);
-  });
+  live_mappings.for_each(end);
 }
 
 void remove_onlooker(Mapping& mapping) {
-  if (--mapping.onlookers == 0 && !live_mappings.has(index_of(mapping))) clear(mapping);
+  if (--mapping.onlookers == 0 && ended_mappings.has(index_of(mapping))) clear(mapping);
 }
 
 }  // namespace nearwire::guest

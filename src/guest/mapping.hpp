@@ -96,12 +96,14 @@ inline bool wake_sleepers(channel::Ring& ring) {
 // Takes over the three descriptors of a Grant. False if there is no room.
 bool map_channel(uint64_t id, uint32_t side, const int (&descriptors)[3]);
 Mapping* find_mapping(uint64_t id, uint32_t side);
-// Its sockets leave their slots first.
+// Its sockets leave their slots first. The memory stays mapped, but not live, for as long as it has
+// onlookers.
 void unmap_channel(Mapping& mapping);
 // Before a fork. Has the agent end each channel that has onlookers, and lets the child inherit its memory.
 void retire_mappings_with_onlookers();
-// In the child of a fork, which inherits the descriptors. A retired channel stays mapped, but not live, for
-// as long as it has onlookers.
+// Lets go of the memory that only doubts kept mapped, where they are over.
+void review_ended_mappings();
+// In the child of a fork, which inherits the descriptors, and the memory of retired channels.
 void forget_mappings();
 void remove_onlooker(Mapping& mapping);
 

@@ -270,6 +270,7 @@ void read_notices() {
   const uint32_t notices = mailbox->notices.exchange(0);
   if ((notices & Mailbox::kFins) != 0) review_fins();
   if (notices == Mailbox::kFins) return;
+  review_ended_mappings();
   // Only an agent that speaks this version leaves notices, so it is worth coming back to soon.
   retry_delay = kFirstRetry;
   if ((notices & Mailbox::kHungUp) != 0) {

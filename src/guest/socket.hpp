@@ -72,8 +72,7 @@ struct alignas(64) Socket : File {
   int64_t send_timeout;
   HeldOptions programs_options;
   // See lost_bytes.hpp.
-  Atomic<bool> unguarded;
-  bool sees_old_slot;  // through `mapping`. Changes under process_lock
+  Atomic<bool> unguarded;  // it sees its old slot through `mapping`. Changes under process_lock
   Atomic<bool> has_unannounced_fin;
   Atomic<bool> loss_was_shown;  // by poll or epoll, before the kernel's socket was reset
   // Threads asleep in poll that watch the kernel's socket alone, so the ring must not be armed. They hold no

@@ -9,7 +9,7 @@ import time
 from subprocess import PIPE
 
 import pytest
-from harness import PYTHON
+from harness import PYTHON, wait_until
 from unread import HOLD_UNREAD, SEND_UNREAD, leave_unread
 
 PORT = 7000
@@ -132,3 +132,34 @@ def test_a_child_takes_its_doubt_through_a_migration(make_lab, reader_does, outc
     lab.migrate("vm1", "host1")
     print(reader_does, file=reader.stdin, flush=True)
     assert writer.finish().strip() == "forked\nend " + outcome
+
+
+# Takes the number of one of Nearwire's descriptors, which makes the library give up its channels.
+EVICTOR = SEND_UNREAD + """
+os.dup2(0, max(map(int, os.listdir("/proc/self/fd"))))
+if sys.argv[3] == "child" and os.fork():
+    connection.close()
+    os._exit(os.wait()[1])
+print("evicted", flush=True)
+try:
+    print("end", connection.recv(1))
+except OSError as error:
+    print("end", type(error).__name__)
+print(sum("nearwire-channel" in line for line in open("/proc/self/maps")), "channels")
+"""
+
+
+@pytest.mark.parametrize("holder", ["parent", "child"])
+@pytest.mark.parametrize("agent", ["away", "back"])
+@pytest.mark.parametrize("reader_does, outcome", [("die", "ConnectionResetError"), ("read", "b''")])
+def test_a_writer_that_gives_up_its_channel_gets_the_true_end(make_lab, holder, agent, reader_does, outcome):
+    lab = make_lab(1, 2)
+    with contextlib.ExitStack() as pause:
+        reader, writer = pause.enter_context(unread_bytes_and_no_agent(lab, EVICTOR, holder))
+        print(file=writer.stdin, flush=True)
+        writer.wait_for_output("evicted")
+        if agent == "back":
+            pause.close()
+            wait_until(lambda: lab.totals()["shm_connections"] == 0, "the agent to seal the channel")
+        print(reader_does, file=reader.stdin, flush=True)
+        assert writer.finish().strip() == f"evicted\nend {outcome}\n0 channels"
