@@ -60,11 +60,17 @@ std::optional<ChannelName> ChannelName::parse(const std::string& text) {
 void set_linger(const Tenant& reader) {
   // A guest that leaves does not wait for a second time, which could come after it has undone the first.
   if ((reader.tenancy.state.load() & Tenancy::kLingerDone) != 0) return;
-  const bool done = with_socket(reader, [](int socket) {
-    const linger abortive{1, 0};
-    const int in_line = 1;
-    setsockopt(socket, SOL_SOCKET, SO_OOBINLINE, &in_line, sizeof in_line);
-    setsockopt(socket, SOL_SOCKET, SO_LINGER, &abortive, sizeof abortive);
+  const bool done = with_socket(reader, [&](int socket) {
+    const auto apply = [socket](linger on_close, int in_line) {
+      setsockopt(socket, SOL_SOCKET, SO_OOBINLINE, &in_line, sizeof in_line);
+      setsockopt(socket, SOL_SOCKET, SO_LINGER, &on_close, sizeof on_close);
+    };
+    linger on_close{};
+    socklen_t size = sizeof on_close;
+    getsockopt(socket, SOL_SOCKET, SO_LINGER, &on_close, &size);
+    const int in_line = socket_option<int>(socket, SO_OOBINLINE);
+    apply({1, 0}, 1);
+    if ((reader.tenancy.state.load() & Tenancy::kDrained) != 0) apply(on_close, in_line);
   });
   reader.tenancy.state.fetch_or(Tenancy::kLingerDone | (done ? 0 : Tenancy::kLingerFailed));
 }

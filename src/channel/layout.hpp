@@ -82,6 +82,9 @@ struct Tenancy {
   static constexpr uint32_t kLingerDone = 8;
   static constexpr uint32_t kShut = 16;          // guest: its FIN comes from shutdown, not from its death
   static constexpr uint32_t kLingerFailed = 32;  // agent, with kLingerDone: the socket was not to be had
+  // Guest, with kLeft: nothing is unread. It waits only so long, so an agent that is late undoes its own
+  // change.
+  static constexpr uint32_t kDrained = 64;
 
   Atomic<uint32_t> state;
   Atomic<int32_t> descriptor;  // of the socket in its process. Set by the agent, kept current by the guest

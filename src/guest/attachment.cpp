@@ -97,7 +97,7 @@ void wait_for_agent(Mapping& mapping, Done&& done) {
 // Gives up the slot, and undoes the agent's options unless `keep_options`.
 void vacate(Socket& socket, bool keep_options) {
   Tenancy& tenancy = own_tenancy(socket);
-  const uint32_t state = tenancy.state.fetch_or(Tenancy::kLeft);
+  const uint32_t state = tenancy.state.fetch_or(Tenancy::kLeft | (keep_options ? 0 : Tenancy::kDrained));
   if ((state & Tenancy::kLingerBegun) == 0) return;
   wait_for_agent(*socket.mapping, [&] { return (tenancy.state.load() & Tenancy::kLingerDone) != 0; });
   if (!keep_options) socket.programs_options.apply(socket.descriptor);

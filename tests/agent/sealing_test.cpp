@@ -69,6 +69,15 @@ TEST_F(Sealing, LingerIsSetOnlyOnce) {
   EXPECT_FALSE(resets_on_close(connection.client));
 }
 
+// The state that a slow agent finds once it has the socket, less the kLeft that would keep it from starting.
+TEST_F(Sealing, LingerIsUndoneForAReaderThatDrainedMeanwhile) {
+  leave_unread(5);
+  client_seat().tenancy().state.fetch_or(Tenancy::kDrained);
+  host.agent.depart("vm0");
+  EXPECT_NE(client_seat().tenancy().state.load() & Tenancy::kLingerDone, 0U);
+  EXPECT_FALSE(resets_on_close(connection.client));
+}
+
 TEST_F(Sealing, TheEndOfASessionIsADeath) {
   server.session.reset();
   ASSERT_TRUE(eventually([&] { return client.bell_rang(); }));
