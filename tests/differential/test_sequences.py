@@ -14,8 +14,6 @@ import pytest
 from harness import TEST_BIN, Process
 from mover import SHARDS, in_shards, serve_migrations
 
-COUNT = int(os.environ.get("NEARWIRE_SEQUENCES", "2000"))
-
 
 def acknowledge_at_once(lab, vms):
     """Delayed ACKs would make some answers depend on a timer."""
@@ -42,16 +40,20 @@ def run_driver(lab, shard, seed, count, mix):
     return serve_migrations(lab, start, vms.__getitem__)
 
 
-@pytest.mark.parametrize("mix, least_on_rings", [("traffic", 1 / 3), ("endings", 1 / 10)])
-def test_sequences_give_the_kernels_answers(make_lab, mix, least_on_rings):
+@pytest.mark.parametrize(
+    "mix, usual_count, least_on_rings",
+    [("traffic", 2000, 1 / 3), ("endings", 2000, 1 / 10), ("focused", 500, 1 / 10)],
+)
+def test_sequences_give_the_kernels_answers(make_lab, mix, usual_count, least_on_rings):
+    count = int(os.environ.get("NEARWIRE_SEQUENCES", usual_count))
     seed = int(os.environ.get("NEARWIRE_SEED", random.randrange(2**32)))
     lab = make_lab(2, 2 * SHARDS)
-    drivers = in_shards(lambda shard: run_driver(lab, shard, seed + shard, -(-COUNT // SHARDS), mix))
+    drivers = in_shards(lambda shard: run_driver(lab, shard, seed + shard, -(-count // SHARDS), mix))
     if failed := [driver.output() for driver in drivers if driver.returncode != 0]:
         pytest.fail(f"NEARWIRE_SEED={seed} NEARWIRE_SHARDS={SHARDS}\n" + "\n".join(failed), pytrace=False)
     totals = collections.Counter()
     for driver in drivers:
         totals.update(json.loads(driver.output().splitlines()[-1]))
     print(f"seed {seed}: {dict(totals)}")
-    assert totals["sequences"] >= COUNT and totals["migrations"] > 0
+    assert totals["sequences"] >= count and totals["migrations"] > 0
     assert totals["sends_on_rings"] > totals["sends"] * least_on_rings

@@ -1,4 +1,4 @@
-// driver IPV4 IPV6 END END END END traffic|endings
+// driver IPV4 IPV6 END END END END traffic|endings|focused
 //
 // Makes each generated step on two connections between the same two VMs, one on plain TCP and one under
 // Nearwire, and compares the answers. The addresses are the server's. The ENDs are descriptors that lead to
@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <iostream>
+#include <map>
 #include <set>
 #include <sstream>
 #include <utility>
@@ -241,7 +242,9 @@ class Driver {
 int main(int argc, char** argv) {
   using namespace nearwire::differential;
   if (argc != 8) return 2;
-  const Mix mix = argv[7] == std::string("endings") ? Mix::kEndings : Mix::kTraffic;
+  const std::map<std::string, Mix> mixes{
+      {"traffic", Mix::kTraffic}, {"endings", Mix::kEndings}, {"focused", Mix::kFocused}};
+  const Mix mix = mixes.at(argv[7]);
   Driver driver(argv + 1);
   const bool same = rc::check("Nearwire answers as the kernel does", [&] {
     const bool ipv6 = *rc::gen::arbitrary<bool>();

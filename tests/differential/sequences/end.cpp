@@ -200,6 +200,8 @@ class End {
     if (mode == "none") return epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, socket_.get(), nullptr);
     epoll_event event{EPOLLIN | EPOLLPRI | EPOLLRDHUP, {.u32 = 7}};
     if (mode == "edge") event.events |= EPOLLET | EPOLLOUT;
+    if (mode == "edge-in") event.events = EPOLLIN | EPOLLET;
+    if (mode == "edge-out") event.events = EPOLLOUT | EPOLLET;
     if (mode == "oneshot") event.events |= EPOLLONESHOT;
     const int added = epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket_.get(), &event);
     return added == 0 || errno != EEXIST ? added

@@ -22,12 +22,14 @@ rc::Gen<Step> steps_of(Action action, size_t variants = 1, rc::Gen<uint32_t> siz
       rc::gen::set(&Step::variant, below<uint8_t>(variants)), rc::gen::set(&Step::size, std::move(size)));
 }
 
-}  // namespace
+struct Kind {
+  size_t weight;
+  rc::Gen<Step> steps;
+};
 
-rc::Gen<std::vector<Step>> sequences(Mix mix) {
-  // Steps that end a connection's time on rings are rare, so that most of a sequence is spent there.
-  const size_t rare = mix == Mix::kEndings ? 12 : 1;
-  return rc::gen::container<std::vector<Step>>(rc::gen::weightedOneOf<Step>({
+// Steps that end a connection's time on rings are `rare`, so that most of a sequence is spent there.
+std::vector<Kind> kinds_of_step(size_t rare) {
+  return {
       {90, steps_of(Action::kSend, std::size(kSendWays), sizes())},
       {80, steps_of(Action::kRecv, std::size(kRecvWays), sizes())},
       {25, steps_of(Action::kPoll)},
@@ -49,7 +51,35 @@ rc::Gen<std::vector<Step>> sequences(Mix mix) {
       {2 * rare, steps_of(Action::kDie)},
       {4, steps_of(Action::kMigrate)},
       {5, steps_of(Action::kRejoin)},
-  }));
+  };
+}
+
+rc::Gen<std::vector<Step>> sequences_of(const std::vector<Kind>& kinds) {
+  std::vector<rc::Gen<Step>> lots;
+  for (const Kind& kind : kinds) lots.insert(lots.end(), kind.weight, kind.steps);
+  return rc::gen::container<std::vector<Step>>(
+      rc::gen::mapcat(below<size_t>(lots.size()), [lots](size_t lot) { return lots[lot]; }));
+}
+
+// Sends, waits and a few other kinds, all as likely. Both ends begin by choosing how they are watched.
+std::vector<Step> focused_sequence() {
+  std::vector<Kind> kinds{{2, steps_of(Action::kSend, std::size(kSendWays), below<uint32_t>(20))},
+                          {2, steps_of(Action::kEvents)}};
+  for (const Kind& kind : kinds_of_step(1)) {
+    if (*below<int>(4) == 3) kinds.push_back({1, kind.steps});
+  }
+  std::vector<Step> steps;
+  for (const uint8_t end : {0, 1})
+    steps.push_back({Action::kWatch, end, *below<uint8_t>(std::size(kWatchModes))});
+  std::ranges::copy(*rc::gen::scale(0.6, sequences_of(kinds)), std::back_inserter(steps));
+  return steps;
+}
+
+}  // namespace
+
+rc::Gen<std::vector<Step>> sequences(Mix mix) {
+  if (mix == Mix::kFocused) return rc::gen::exec(focused_sequence);
+  return sequences_of(kinds_of_step(mix == Mix::kEndings ? 12 : 1));
 }
 
 std::ostream& operator<<(std::ostream& out, const Step& step) {

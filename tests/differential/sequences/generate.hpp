@@ -12,6 +12,7 @@ namespace nearwire::differential {
 enum class Mix {
   kTraffic,
   kEndings,  // far more of the steps that end a connection's time on rings, so that they meet one another
+  kFocused,  // each sequence has only a few kinds of step, so that those meet in every order
 };
 
 // Random steps for both ends. They shrink towards fewer steps, fewer bytes and the plainest call.

@@ -43,7 +43,7 @@ inline constexpr const char* kActionNames[] = {
 inline constexpr const char* kSendWays[] = {"write", "send", "writev", "sendmsg", "sendfile", "splice"};
 inline constexpr const char* kRecvWays[] = {"read",   "recv",  "readv",   "recvmsg", "peek",
                                             "splice", "trunc", "waitall", "oob"};
-inline constexpr const char* kWatchModes[] = {"level", "edge", "oneshot", "none"};
+inline constexpr const char* kWatchModes[] = {"level", "edge", "oneshot", "none", "edge-in", "edge-out"};
 
 // Each socket's buffers are forced to hold this much many times over, so that no write is ever short.
 inline constexpr uint32_t kMostUnread = 2 << 20;
