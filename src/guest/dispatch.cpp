@@ -3,9 +3,6 @@
 #include <linux/aio_abi.h>
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
-#include <sys/uio.h>
-
-#include <algorithm>
 
 #include "guest/buffers.hpp"
 #include "guest/epoll.hpp"
@@ -140,56 +137,6 @@ long on_socket(const Call& call, long descriptor, long (*handle)(Socket&, const 
 
 long on_socket(const Call& call, long (*handle)(Socket&, const Call&)) {
   return on_socket(call, call.arg[0], handle);
-}
-
-// Calls `visit` with each descriptor that a message passes. `read` copies from the program's memory.
-template <typename Read, typename Visit>
-void for_each_passed(const msghdr* programs, Read&& read, Visit&& visit) {
-  msghdr message{};
-  cmsghdr header{};
-  if (!read(&message, programs, sizeof message)) return;
-  const auto* control = static_cast<const char*>(message.msg_control);
-  for (size_t at = 0; at + sizeof header <= message.msg_controllen; at += CMSG_ALIGN(header.cmsg_len)) {
-    if (!read(&header, control + at, sizeof header) || header.cmsg_len < sizeof header ||
-        header.cmsg_len > message.msg_controllen - at) {
-      return;
-    }
-    if (header.cmsg_level != SOL_SOCKET || header.cmsg_type != SCM_RIGHTS) continue;
-    int descriptor = -1;
-    for (size_t offset = CMSG_LEN(0); offset + sizeof descriptor <= header.cmsg_len;
-         offset += sizeof descriptor) {
-      if (read(&descriptor, control + at + offset, sizeof descriptor)) visit(descriptor);
-    }
-  }
-}
-
-// Message `index` of a call that has one message or an array of them.
-const msghdr* message_of(const Call& call, long index) {
-  return &pointer<mmsghdr>(call.arg[1])[index].msg_hdr;
-}
-
-long send_rights(const Call& call) {
-  const long count =
-      call.number == SYS_sendmsg ? 1 : std::min<long>(static_cast<uint32_t>(call.arg[2]), UIO_MAXIOV);
-  for (long index = 0; index < count; ++index) {
-    for_each_passed(message_of(call, index), copy, [&](int descriptor) {
-      prepare_to_pass(descriptor);
-      bar_if_passed_beyond_vm(descriptor, static_cast<int>(call.arg[0]));
-    });
-  }
-  return kPass;
-}
-
-long receive_rights(const Call& call) {
-  const long result = front::block(call);
-  for (long index = 0; result >= 0 && index < (call.number == SYS_recvmsg ? 1 : result); ++index) {
-    for_each_passed(message_of(call, index), copy, [&](int descriptor) {
-      const Inside held;
-      adopt(descriptor);
-      bar_if_passed_beyond_vm(descriptor, static_cast<int>(call.arg[0]));
-    });
-  }
-  return result;
 }
 
 long epoll_control(const Call& call) {

@@ -1,4 +1,4 @@
-// The calls that make, copy, pass and close descriptors.
+// The calls that make, copy and close descriptors.
 #pragma once
 
 #include "guest/socket.hpp"

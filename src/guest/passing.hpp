@@ -1,10 +1,13 @@
+// Descriptors that go through Unix sockets, with SCM_RIGHTS.
 #pragma once
+
+#include "guest/guest.hpp"
 
 namespace nearwire::guest {
 
-// The agent looks for a socket's other holders in its VM alone. So a socket that is passed over `carrier`, a
-// Unix socket, stays on TCP unless the process at the other end is known to be in this network namespace.
-// Inside the guest, with no lock held, after `adopt` or `prepare_to_pass`.
-void bar_if_passed_beyond_vm(int descriptor, int carrier);
+// For sendmsg and sendmmsg. Inside the guest, with no lock held. Leaves the call itself to the kernel.
+long send_rights(const Call& call);
+// For recvmsg and recvmmsg. Makes the call outside the guest.
+long receive_rights(const Call& call);
 
 }  // namespace nearwire::guest
