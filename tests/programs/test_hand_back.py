@@ -153,3 +153,14 @@ def test_the_agent_ends_in_the_middle_of_hand_backs(make_lab, blow):
         assert client.stdout.readline(), client.output()
     client.finish()
     wait_until(lambda: not any(lab.state_folder("host0").glob("hand-backs/*")), "the notes to go")
+
+
+def test_children_and_agents_are_killed_in_the_same_hand_backs(make_lab):
+    lab = make_lab(1, 2)
+    lab.serve("vm0", PORT, PYTHON, "-c", GREETER, PORT)
+    delays = (0.003 + step / 2000 for step in range(30))
+    client = lab.start("vm1", PYTHON, "-c", KILLER, lab.addr("vm0"), PORT, "fork", *delays)
+    while strike_in_hand_back(lab, "host0", signal.SIGKILL, 0, lambda: client.poll() is not None):
+        pass
+    client.finish()
+    assert lab.totals()["shm_bytes"] > 0
