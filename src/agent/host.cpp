@@ -38,7 +38,7 @@ std::string text_of(const json& document) {
 }  // namespace
 
 Host::Host(asio::io_context& loop, Briefing briefing, int ledger_file,
-           std::function<void(const std::string&)> saved)
+           std::function<void(const std::string&)> saved, Rota::Delayed delayed)
     : briefing_(std::move(briefing)),
       saved_(std::move(saved)),
       quotas_{std::make_shared<Quota>(0), std::make_shared<Quota>(descriptors_for_vms()),
@@ -52,7 +52,8 @@ Host::Host(asio::io_context& loop, Briefing briefing, int ledger_file,
              [this, &loop](const std::string& name, uint64_t incarnation) {
                asio::post(loop, [this, name, incarnation] { on_crash(name, incarnation); });
              }),
-      registry_(loop, quotas_, guests_, ledger_, watch_, [this] { save(); }) {
+      registry_(
+          loop, quotas_, guests_, ledger_, watch_, [this] { save(); }, std::move(delayed)) {
   const Settings& settings = briefing_.settings;
   Records records = load_records(std::exchange(briefing_.records, {}), briefing_.invocation.state_folder);
   if (!settings.discovery_enabled)

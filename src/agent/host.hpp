@@ -14,7 +14,7 @@ class Host {
  public:
   // Recovers from whatever an earlier worker left. `saved` gets the records' text after each change.
   Host(asio::io_context& loop, Briefing briefing, int ledger_file,
-       std::function<void(const std::string&)> saved);
+       std::function<void(const std::string&)> saved, Rota::Delayed delayed);
 
   // One line of the control protocol. A change is made even if its answer is not `awaited`; a report is not.
   std::string answer(const std::string& line, bool awaited);

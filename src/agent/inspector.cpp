@@ -3,6 +3,11 @@
 #include <asio/post.hpp>
 
 namespace nearwire::agent {
+namespace {
+
+constexpr std::chrono::milliseconds kFirstPulse{5};
+
+}  // namespace
 
 void Inspector::ask(const HolderQuery& query, Verdict verdict) {
   queries_.push_back(query);
@@ -28,9 +33,22 @@ void Inspector::start_batch() {
       if (const auto inspector = weak.lock()) inspector->finish_batch(reasons, work);
     });
   });
+  take_pulse(kFirstPulse);
+}
+
+// A batch may be slow for want of a core, or by the VM's doing. Only the first makes a timer late too.
+void Inspector::take_pulse(Clock::duration after) {
+  pulse_.expires_after(after);
+  pulse_.async_wait([weak = weak_from_this(), after](std::error_code cancelled) {
+    const auto inspector = weak.lock();
+    if (cancelled || !inspector) return;
+    inspector->turns_->rota().note_delay(Clock::now() - inspector->pulse_.expiry());
+    if (!inspector->under_way_.empty()) inspector->take_pulse(after + after / 2);
+  });
 }
 
 void Inspector::finish_batch(const std::vector<wire::Reason>& reasons, Clock::duration work) {
+  pulse_.cancel();
   allowance_.spend(work);
   auto verdicts = std::exchange(under_way_, {});
   for (size_t i = 0; i < verdicts.size(); ++i) {

@@ -15,7 +15,7 @@ class Inspector : public std::enable_shared_from_this<Inspector> {
   using Verdict = std::function<void(wire::Reason)>;
 
   Inspector(asio::io_context& loop, ino_t netns, std::shared_ptr<Turns> turns)
-      : netns_(netns), turns_(std::move(turns)), timer_(loop), errands_(loop) {}
+      : netns_(netns), turns_(std::move(turns)), timer_(loop), pulse_(loop), errands_(loop) {}
 
   // `verdict` is called later, in one of the VM's turns.
   void ask(const HolderQuery& query, Verdict verdict);
@@ -23,6 +23,7 @@ class Inspector : public std::enable_shared_from_this<Inspector> {
  private:
   void schedule();
   void start_batch();
+  void take_pulse(Clock::duration after);
   void finish_batch(const std::vector<wire::Reason>& reasons, Clock::duration work);
 
   ino_t netns_;
@@ -33,6 +34,7 @@ class Inspector : public std::enable_shared_from_this<Inspector> {
   bool busy_ = false;
   Allowance allowance_{std::chrono::milliseconds(500), 4};
   asio::steady_timer timer_;
+  asio::steady_timer pulse_;
   Errands errands_;
 };
 

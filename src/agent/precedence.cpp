@@ -10,21 +10,29 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr uint64_t kManyCommands = 4;
-constexpr Clock::duration kLate = 100ms;
-// How long each keeps the weight.
-constexpr Clock::duration kAfterStart = 2s;
-constexpr Clock::duration kAfterManyCommands = 15s;
-constexpr Clock::duration kAfterLateness = 60s;
+constexpr Clock::duration kLateHeartbeat = 100ms;
+constexpr Clock::duration kLongDelay = 20ms;
+
+constexpr Clock::duration kBriefHold = 2s;
+constexpr Clock::duration kHoldWhenBusy = 15s;
+constexpr Clock::duration kHoldWhenLate = 60s;
 
 }  // namespace
 
 void Precedence::review(Clock::duration lateness, uint64_t commands) {
-  const Clock::time_point now = Clock::now();
-  if (until_ == Clock::time_point()) until_ = now + kAfterStart;
-  if (commands >= kManyCommands) until_ = std::max(until_, now + kAfterManyCommands);
-  if (lateness > kLate) until_ = now + kAfterLateness;
-  const bool is_due = now < until_;
-  if (std::exchange(is_taken_, is_due) != is_due) base::set_session_niceness(is_due ? kWorkersNiceness : 0);
+  if (until_ == Clock::time_point()) hold_for(kBriefHold);
+  if (commands >= kManyCommands) hold_for(kHoldWhenBusy);
+  if (lateness > kLateHeartbeat) hold_for(kHoldWhenLate);
+  if (Clock::now() >= until_ && std::exchange(is_taken_, false)) base::set_session_niceness(0);
+}
+
+void Precedence::note_delay(Clock::duration delay) {
+  if (delay > kLongDelay) hold_for(kBriefHold);
+}
+
+void Precedence::hold_for(Clock::duration time) {
+  until_ = std::max(until_, Clock::now() + time);
+  if (!std::exchange(is_taken_, true)) base::set_session_niceness(kWorkersNiceness);
 }
 
 }  // namespace nearwire::agent

@@ -27,8 +27,8 @@ class Registry {
 
   // `changed` is called when `records` would answer differently.
   Registry(asio::io_context& loop, Quotas quotas, Guests& guests, Ledger& ledger, fleet::Watch& watch,
-           std::function<void()> changed)
-      : rota_(loop),
+           std::function<void()> changed, Rota::Delayed delayed)
+      : rota_(loop, std::move(delayed)),
         quotas_(std::move(quotas)),
         guests_(guests),
         ledger_(ledger),

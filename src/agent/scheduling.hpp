@@ -39,15 +39,20 @@ class Allowance {
 // for one VM's turn, not for everyone's.
 class Rota {
  public:
-  explicit Rota(asio::io_context& loop) : loop_(loop) {}
+  // Hears how long each turn took once it was next, and how late any other work for a VM was.
+  using Delayed = std::function<void(Clock::duration)>;
+
+  Rota(asio::io_context& loop, Delayed delayed) : loop_(loop), delayed_(std::move(delayed)) {}
 
   void join(std::function<void()> turn);
+  void note_delay(Clock::duration delay) const { delayed_(delay); }
   [[nodiscard]] asio::io_context& loop() const { return loop_; }
 
  private:
   void serve_next();
 
   asio::io_context& loop_;
+  Delayed delayed_;
   std::deque<std::function<void()>> waiting_;  // the first is posted or running
 };
 
@@ -57,6 +62,7 @@ class Turns : public std::enable_shared_from_this<Turns> {
   explicit Turns(Rota& rota) : rota_(rota), timer_(rota.loop()) {}
 
   void add(std::function<void()> task);
+  [[nodiscard]] const Rota& rota() const { return rota_; }
 
  private:
   void schedule();

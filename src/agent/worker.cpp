@@ -38,9 +38,12 @@ class Worker {
  public:
   Worker(const Briefing& briefing, int ledger_file)
       : socket_path_(std::filesystem::path(briefing.invocation.state_folder) / control::kSocketName),
-        host_(loop_, briefing, ledger_file, [this](const std::string& records) {
-          if (beats_ > 0) send_beat(std::array{file_of(records).get()});
-        }) {
+        host_(
+            loop_, briefing, ledger_file,
+            [this](const std::string& records) {
+              if (beats_ > 0) send_beat(std::array{file_of(records).get()});
+            },
+            std::bind_front(&Precedence::note_delay, &precedence_)) {
     if (!briefing.settings.metrics_listen.empty()) serve_metrics(briefing.settings.metrics_listen);
     serve_control();
   }

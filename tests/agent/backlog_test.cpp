@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "agent/inspector.hpp"
 #include "agent/precedence.hpp"
 #include "agent/scheduling.hpp"
 #include "agent/server.hpp"
@@ -36,7 +37,9 @@ class Backlog : public testing::Test {
   }
 
   asio::io_context loop{1};
-  agent::Rota rota{loop};
+  agent::Clock::duration longest_delay{};
+  agent::Rota rota{loop,
+                   [this](agent::Clock::duration delay) { longest_delay = std::max(longest_delay, delay); }};
   int turns = 0;
   std::vector<bool> awaited;
   base::UnixAddress address{std::string(1, '\0') + "backlog" + std::to_string(getpid())};
@@ -78,6 +81,27 @@ TEST_F(Backlog, ARepeatedArrivalOrDepartureChangesNothing) {
   }
 }
 
+constexpr std::chrono::milliseconds kHoldUp{30};
+
+TEST_F(Backlog, ATurnThatIsHeldUpIsReported) {
+  const auto vm = std::make_shared<agent::Turns>(rota);
+  vm->add([] {});
+  std::this_thread::sleep_for(kHoldUp);
+  loop.run_one();
+  EXPECT_GE(longest_delay, kHoldUp);
+}
+
+// Its own thread has nothing to do meanwhile, so no turn shows that the worker is starved.
+TEST_F(Backlog, SoIsAWorkerThatIsHeldUpDuringAnInspection) {
+  const auto inspector = std::make_shared<agent::Inspector>(loop, 0, std::make_shared<agent::Turns>(rota));
+  bool judged = false;
+  inspector->ask({getpid(), 0, 1, false, true}, [&](wire::Reason) { judged = true; });
+  loop.run_one();
+  std::this_thread::sleep_for(2 * kHoldUp);
+  while (!judged) loop.run_one();
+  EXPECT_GE(longest_delay, kHoldUp);
+}
+
 bool session_has(pid_t process, std::string_view niceness) {
   return base::read_file(fmt::format("/proc/{}/autogroup", process)).ends_with(niceness);
 }
@@ -98,20 +122,24 @@ TEST_F(Backlog, TheWorkerHasPrecedenceAmongSessionsToo) {
 TEST_F(Backlog, PrecedenceLapsesUntilTheWorkerIsLateOrBusy) {
   if (!std::filesystem::exists("/proc/self/autogroup"))
     GTEST_SKIP() << "this kernel does not group by session";
-  const auto follows_need = [](agent::Clock::duration lateness, uint64_t commands) {
+  const auto follows_need = [](agent::Clock::duration lateness, uint64_t commands,
+                               agent::Clock::duration delay = {}) {
     base::take_precedence(agent::kWorkersNiceness);
     agent::Precedence precedence;
     precedence.review({}, 0);
     const bool at_first = session_has(getpid(), "nice -15\n");
     std::this_thread::sleep_for(std::chrono::milliseconds(2100));
     precedence.review(std::chrono::milliseconds(20), 3);
+    precedence.note_delay(std::chrono::milliseconds(20));
     const bool lapsed = session_has(getpid(), "nice 0\n");
     precedence.review(lateness, commands);
+    precedence.note_delay(delay);
     precedence.review({}, 0);
     _exit(at_first && lapsed && session_has(getpid(), "nice -15\n") ? 0 : 1);
   };
   EXPECT_EXIT(follows_need(std::chrono::milliseconds(150), 0), testing::ExitedWithCode(0), "");
   EXPECT_EXIT(follows_need({}, 4), testing::ExitedWithCode(0), "");
+  EXPECT_EXIT(follows_need({}, 0, kHoldUp), testing::ExitedWithCode(0), "");
 }
 
 }  // namespace

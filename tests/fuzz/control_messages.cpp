@@ -25,8 +25,9 @@ struct Fixture {
     agent::Briefing briefing;
     briefing.invocation.state_folder = std::filesystem::current_path() / "state";
     std::filesystem::create_directories(briefing.invocation.state_folder);
-    host.emplace(loop, briefing, base::open_file("state/totals", O_RDWR | O_CREAT).release(),
-                 [](const std::string&) {});
+    host.emplace(
+        loop, briefing, base::open_file("state/totals", O_RDWR | O_CREAT).release(),
+        [](const std::string&) {}, [](agent::Clock::duration) {});
   }
 
   base::Descriptor vm_netns;
