@@ -29,6 +29,7 @@ def test_iperf3(lab, flags):
     endure(lab, watching(client, server))
 
 
+@pytest.mark.short_lived
 def test_curl(lab, folder, original):
     lab.serve(SERVER, PORT, *HTTP_ECHO)
     url = f"http://{lab.addr(SERVER)}:{PORT}/"
@@ -41,6 +42,7 @@ def test_curl(lab, folder, original):
     endure(lab, step)
 
 
+@pytest.mark.short_lived
 def test_socat(lab, folder, original):
     patience = "-t60"  # After one direction's end, socat otherwise gives the other half a second.
     lab.serve(SERVER, PORT, "socat", patience, f"TCP-LISTEN:{PORT},fork", "EXEC:cat")
@@ -53,6 +55,7 @@ def test_socat(lab, folder, original):
     endure(lab, step)
 
 
+@pytest.mark.short_lived
 def test_sshd_with_scp(lab, folder, original):
     for key in ("host_key", "user_key"):
         subprocess.run(["ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", folder / key], check=True)

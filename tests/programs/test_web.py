@@ -76,6 +76,7 @@ def test_nginx_with_wrk(lab, folder):
     assert_no_complaint(nginx)
 
 
+@pytest.mark.short_lived
 @pytest.mark.parametrize("tls", [False, True], ids=["sendfile", "tls"])
 def test_nginx_reloaded_under_load(lab, folder, tls):
     body = random.randbytes(3_000_000)
