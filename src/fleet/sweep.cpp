@@ -19,6 +19,7 @@ using sockets::Diag;
 using sockets::Flow;
 
 constexpr Time kLately = 400ms;
+constexpr Time kProbeAnswer = 200ms;
 // A socket answers once in 500 ms at most, so against loss it takes several.
 constexpr size_t kMostAsked = 4;
 
@@ -35,6 +36,30 @@ Flow through(const Redirections& firewall, const Flow& flow) {
 void add_service_addresses(std::set<Address>& peers, const Redirections& firewall) {
   for (const auto& [asked, given] : firewall) {
     if (peers.contains(given.remote.address)) peers.insert(asked.remote.address);
+  }
+}
+
+// A hand-back restarts a socket's counters and clocks, may give it one made-up segment, and then probes its
+// peer. Any other socket has had a segment for its handshake, and one for each FIN received or acknowledged.
+bool is_rebuilt_and_unanswered(const sockets::TcpSocket& socket) {
+  using enum sockets::State;
+  if (socket.state == kSynSent || socket.state == kSynReceived) return false;
+  return socket.info.tcpi_segs_in <= (socket.state == kEstablished || socket.state == kFinWait1 ? 0U : 1U);
+}
+
+// Such a socket seems to have heard from its peer as it was rebuilt, and may have been silent for any time.
+void backdate_rebuilt(std::vector<Connection>& connections, Time listed, Time lag, Ruling& ruling) {
+  for (auto& [socket, heard] : connections) {
+    if (!is_rebuilt_and_unanswered(*socket)) continue;
+    if (ruling.challenge_before != kNever) {  // the address has a living owner, who may be its peer
+      heard = std::min(heard, ruling.challenge_before - 1ms);
+    } else if (ruling.reset_before != kNever && heard + lag >= ruling.reset_before) {
+      if (heard > listed - kProbeAnswer) {
+        ruling.pending = true;
+      } else {
+        heard = ruling.reset_before - lag - 1ms;
+      }
+    }
   }
 }
 
@@ -140,6 +165,7 @@ Swept sweep(Territory& vm, std::set<Address> peers, const Redirections& by_host,
   std::vector<Flow> questions;
   for (auto& [peer, connections] : by_peer) {
     Ruling ruling = ruling_for(peer);
+    backdate_rebuilt(connections, listed, lag, ruling);
     const Time latest = std::ranges::max(connections, {}, &Connection::heard).heard;
     if (ruling.presumed && (ruling.pending || latest + lag >= ruling.reset_before)) {
       const bool lately = latest > listed - kLately && latest + lag >= ruling.reset_before;

@@ -3,12 +3,14 @@
 import fcntl
 import json
 import os
+import signal
 import subprocess
 import time
 from pathlib import Path
 
 import pytest
 from harness import NEARWIRE, PYTHON, Process, wait_until
+from unread import HOLD_UNREAD, SEND_UNREAD, leave_unread
 
 PARTNER = Path(__file__).with_name("partner.py")
 PORT = 7000
@@ -295,3 +297,45 @@ def test_a_busy_machine_brings_no_false_verdict(make_lab):
         partner.assert_failed(act(lab, "crash", "host0"))
     finally:
         os.sched_setaffinity(0, cores)
+
+
+# When told to, leaves its unread bytes and the rest of the stream to `cat`.
+HEIR = HOLD_UNREAD + """
+input()
+os.dup2(connection.fileno(), 0)
+os.execvp("cat", ["cat"])
+"""
+
+
+def heir_of_a_far_writer(lab):
+    heir = lab.serve("vm0", PORT, PYTHON, "-c", HEIR, PORT, stdin=subprocess.PIPE)
+    writer = lab.start("vm1", PYTHON, "-c", SEND_UNREAD, lab.addr("vm0"), PORT, stdin=subprocess.PIPE)
+    leave_unread(lab, heir, writer)
+    lab.migrate("vm1", "host1")
+    time.sleep(1)
+    return heir
+
+
+def test_a_hand_back_is_no_sign_of_a_crashed_hosts_life(make_lab):
+    lab = make_lab(2, 2)
+    heir = heir_of_a_far_writer(lab)
+    since = act(lab, "crash", "host1")
+    time.sleep(max(0, since + 1.1 - time.time()))
+    print(file=heir.stdin, flush=True)
+    assert heir.wait(20) != 0 and time.time() - since < PROMISE
+    assert "unread" in heir.output()
+
+
+def test_a_hand_back_does_not_hide_a_crash_that_its_agent_missed(make_lab):
+    lab = make_lab(2, 2)
+    heir = heir_of_a_far_writer(lab)
+    agent = json.loads(lab.cli("status", "--json").stdout)["hosts"][0]
+    os.kill(agent["pid"], signal.SIGSTOP)
+    try:
+        os.kill(agent["worker_pid"], signal.SIGKILL)
+        act(lab, "crash", "vm1")
+        print(file=heir.stdin, flush=True)
+        time.sleep(1)
+    finally:
+        os.kill(agent["pid"], signal.SIGCONT)
+    assert heir.wait(20) != 0 and "unread" in heir.output()
