@@ -166,3 +166,49 @@ The soak's agents get enough commands to keep the weight nearly all the time. An
 of one ordinary session until its next heartbeat.
 
 One experiment seemed to clear the session, because the build target that it used did not rebuild the agent.
+
+## A storm that meets a quiet agent
+
+That last sentence was a fault. At the start of a soak 320 programs begin to make 48,000 connections, just as the agents' first 2 s of
+weight run out. We logged each stream's offers, its placing and its slot, and the main thread's CPU time at each heartbeat. Without the weight
+it ran for 3 to 16 ms in each half second, and with it for 50 to 130 ms. Heartbeats were late by 22, 3 and 70 ms before one passed the 100 ms
+that brought the weight back. One pair of offers waited 1.8 s for its inspection, on another thread of the same starved session. A bulk stream
+of under a second was over by then.
+
+| Option | What became of it |
+|---|---|
+| Keep the first weight for longer | Not built. It would hide this in the lab alone: a storm can come at any time |
+| A lower bar for a late heartbeat | Not built. The next heartbeat is up to 0.5 s away |
+| Take the weight when an inspection is slow | Not built. A search for holders is slow on a healthy host too, so a forking server would cost its host a core |
+| Take it for 2 s when a turn, or a timer set during an inspection, is 20 ms late | Chosen, in 97ddcee. It adds no wake-up outside inspections |
+
+The first 7 s of seed 9404, with no faults but migrations and a budget of 512 MiB. Six runs each, on one machine, of about 270 streams:
+
+| | Before | After |
+|---|---|---|
+| From the second offer to the placing, 99th percentile | 494 to 1,218 ms | 7 to 42 ms |
+| From there to the slot, 99th percentile | 314 to 639 ms | 135 to 218 ms |
+| Streams that took over 250 ms in all | 13 to 31 | 0 or 1 |
+| Runs that broke `rings-used` | 1 | 0 |
+
+What is left of the second row is, by our reading, programs at rest: each end maps a new channel only at its next call.
+
+In 25 s at Larkspur's peak, on one host and on two with half and none of the calls local, the weight was never taken for a delay. With 1,024
+requests in flight it was taken once in five runs of 50 s.
+
+## Why the peak costs more than 1%
+
+One host of 8 cores with 1,024 requests in flight, at 19 to 22 GB/s, ten times the target. The worker woke about 100 times a second. Of its samples,
+23% punched holes, 17% sent probes, and 30% were waking, and reading requests for more memory.
+
+All but the probes come from a spent budget. 220 of 256 MiB were granted, so pools were held for one tick, shrank, and grew again. One run each,
+from 32 to 48 s into the load:
+
+| Ticks that a pool is held once three quarters are granted | Grants a second | Refusals | The agent's share of a core | Shared memory in use |
+|---|---|---|---|---|
+| **1** (two runs) | 32 to 34 | 30 to 38 | 1.26, 1.29% | 139, 140 MiB |
+| 3 | 15 | 36 | 0.99% | 170 MiB |
+| 8 | 8 | 42 | 0.86% | 183 MiB |
+
+So the 1% can be had for a fifth more memory. We kept 1. The usual peak, with 128 requests in flight, is in the same state, and its 85 MiB have
+little room under the goal of 96. At the target of 2.2 GB/s the agent took 0.39 to 0.48% in all four runs.

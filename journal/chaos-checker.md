@@ -99,6 +99,9 @@ under 80% of 0.5 MiB or more on rings were blocking readers. After 0.5 s such a 
 the next burst starts on TCP. That was left as it is, since the writer would have to wait for the reader to wake. The rule excuses
 512 KiB after each such wait, for that style alone. The three runs with the changed guest still break it.
 
+A large write has since learnt to wake such a reader with 1 KiB and put the rest on the ring, and the excuse is gone. Without it, three runs of
+60 s on 2 hosts of 40 VMs, with rests of up to 1.2, 4 and 8 s and an ample budget, had 13.3 GB due. Rings carried 99.5 to 100%, and no end broke the rule.
+
 ## Requests that never end
 
 Three soaks ended with a Larkspur request 30 to 219 s old, which was only reported. An age alone cannot be judged: a request crosses
@@ -277,7 +280,32 @@ Seed 9072's late errors followed crashes of hosts, beside a frozen agent in one 
 They fit a host that reboots before its verdict, which 6727829 and 7a62ec7 changed.
 
 Seed 9273's came from one crash. The VM died on a host that had not yet been told of it, and 0.4 s later that host was cut off, so its
-partners there had to wait for the verdict on its old host. That was left as a limit.
+partners there had to wait for the verdict on its old host. That has since been [fixed](crash-detection.md#a-vm-that-dies-between-two-hosts).
 
 In seed 9274 one host was cut off for 712 ms and, 0.1 ms later, for 710 ms more. The agents saw one partition of 1.42 s, and reset what crossed it.
-The checker joins only partitions that overlap. It was not changed.
+The checker then joined only partitions that overlap.
+
+## Partitions back to back
+
+That was no rare chance: a fault that waits for a host begins 0.1 ms after the last one lets go of it. Eighteen timelines held 423 short
+partitions, and two such pairs. So the checker invented breaches. The gap that the agents need was measured in the simulation, with three
+cuts of 0.99 s in a row, as the runs in 100 with a verdict:
+
+| Hosts | No gap | 20 ms | 50 ms | 80 ms | 100, 110, 150 and 200 ms |
+|---|---|---|---|---|---|
+| 2 | 100 | 81 | 47 | 8 | 0 |
+| 4 | 100 | 87 | 80 | 23 | 0 |
+| 12 | 100 | 90 | 89 | 34 | 0 |
+
+That is the time between probes. The checker now joins partitions less than 100 ms apart, and counts only the time cut off towards its
+1 s. Not joining had hidden nothing: the rules for crashes and waits add up each partition's own time, wherever it lies.
+
+One thing can still hide a reset. A partition is recorded from before the lab's first command to after its last, so a slow lab lengthens
+it. One of the 423, meant to last 0.7 s at most, was recorded as 1.28 s, and none of the others passed 0.81 s.
+
+## Two short streams on TCP
+
+Seed 9404 broke `rings-used` twice in its first seconds. The budget was first sampled 2 s after them, and was then 86 to 89% granted. So our
+first guess was a spent budget that the record did not show, and the run now samples for as long as there is traffic. As a control we ran
+that start with a budget of 512 MiB, and the same stream stayed wholly on TCP in one run of three. The cause was
+[in the agent](agent-under-load.md#a-storm-that-meets-a-quiet-agent).

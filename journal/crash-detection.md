@@ -165,3 +165,24 @@ old boot's VMs.
 After these fixes, two runs with 3 host crashes a minute gave 1,473 partners. One had its error at 2.07 s: a migration
 froze it for 563 ms, from 1.5 s after the crash. The old verdict, 0.2 s sooner, would probably have come before that
 freeze. A patience of 1.3 s would leave exactly 1 s for a partition that is to be kept, and was not tried.
+
+## A VM that dies between two hosts
+
+Seed 9273 had errors after 2.09 and 2.01 s. The VM died on a host that had not been told of it. Its old host saw the process end, and
+waited 0.5 s, since a hypervisor's process also ends after a good migration. At 0.4 s the partners' host was cut off, so the news never
+came, and the verdict on the old host took 1.4 s more, and its sweeps up to 0.3 s. The same follows from anything that silences the old host in
+that half second: its crash, its own partition or a frozen agent.
+
+| Option | What became of it |
+|---|---|
+| Wait less than 0.5 s | Not built. Each millisecond taken off is one in which a slow announcement kills a live VM's connections |
+| Send the death at once, to take effect 0.5 s later | Not built. A host that then misses the arrival in a short partition resets a live VM's connections |
+| Judge a cut-off host sooner | Not built. A partition of 1 s must cost nothing, and 0.5 s, 1 s and the sweeps leave no margin |
+| Report the VM as missing at once, and let each host ask it | Chosen, in 33ac951. The VM's own answer decides, and 1.4 s of questions outlast any short partition |
+
+With the old host's agent frozen just after the crash, the partners had no error while it stayed frozen. Now they have it after 1.42 to
+1.51 s, in 20 runs on two cores.
+
+Two details were needed. A sweep did not ask a peer that it had heard in the last 0.4 s, which could leave a live VM no time to answer
+before a partition; it now asks unless the peer has spoken since the doubt began. And the first question waits 0.1 s, so that its answer cannot be
+taken for a dead VM's last packet: a socket answers only once in 0.5 s.

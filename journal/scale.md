@@ -85,6 +85,9 @@ simulation and the lab's loss do.
 | None, and 64 of 6 cores, 40 minutes later | "not every new node could be started": 42 came |
 | 42, and 22 more, 3 minutes later | "no nodes could be started right now" |
 | 40, and 24 more, 10 minutes later | "not every new node could be started": 13 came |
+| None, and 64 of 8 cores, later that day | "no nodes could be started right now" |
+
+We did not ask again, nor repeat the runs on fewer machines. So they predate the agent's later changes.
 
 ## Three fault runs
 
