@@ -314,13 +314,13 @@ CASE(Listening, AcceptedSocketsInheritOptions) {
 
 CASE(Listening, ReusedAddressesAndDescriptorsCarryNothingOver) {
   const int listener = new_listener();
-  sockaddr_storage own{};
-  socklen_t size = 0;
+  // A port that connect picks may be shared with an older connection, and then cannot be bound.
+  sockaddr_storage own{static_cast<sa_family_t>(option(listener, SO_DOMAIN)), {}, {}};
+  socklen_t size = sizeof own;
   for (const char* text : {"first", "second", "third"}) {
     const int client = new_socket();
-    if (size != 0) must(bind(client, reinterpret_cast<sockaddr*>(&own), size), "bind");
+    must(bind(client, reinterpret_cast<sockaddr*>(&own), size), "bind");
     EXPECT_GIVES(connect_to(client, listener), 0);
-    size = sizeof own;
     getsockname(client, reinterpret_cast<sockaddr*>(&own), &size);
     const int accepted = accept(listener, nullptr, nullptr);
     warm_up(client, accepted);
