@@ -34,6 +34,11 @@ on TCP in two runs. Any process that has made an offer now does.
 Anything else, such as two children at once or an epoll set that another process has changed, goes to the search as before. The
 cases in `heirs.cpp` leave a socket to a grandchild, a sibling or a new program, and check that it sees every byte.
 
+**What went wrong.** `accept` reads a listener's blocking flag and timeout afresh only while the listener may be shared. When the parent
+learnt that its child had gone, it went back to values from before the fork, and waited on a listener that the child had made
+non-blocking. That hung a case once, presumably when the child had exited before `fork` returned. Traffic between the exit and the
+`accept` made it hang at the first try. One function now ends sharing, and reads the options a last time.
+
 ## What is left
 
 The bytes sent while the child lives. In Redis's short steps the child lives for a third to a half of the time, and holds the

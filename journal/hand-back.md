@@ -13,15 +13,12 @@ Guard the flow, read the socket's state, disconnect it in repair mode, connect i
 set back, refill both queues, lift the guard. What repair mode cannot set is delivered again as a made-up segment
 over the VM's loopback interface: a received FIN, the acknowledgement of our own FIN, a reset, an urgent byte.
 
-- The receive queue is read, not peeked, because a peek stops at an urgent byte.
+- A peek stops at an urgent byte, so what lies before one is read out of the queue.
 - A closed socket is rebuilt towards port 9 and then reset. Its own 4-tuple may be in TIME_WAIT or in use again,
   and `getpeername` fails on it either way.
-- The guard is a table with the `owner` flag, so it goes when its netlink socket does. No clean-up code has to run
-  after a kill.
-- A socket that has been taken apart cannot send a reset, so an idle peer would wait for ever if the agent died
-  just then. The agent writes a note first. Its successor sends the peer a SYN, the peer answers with a challenge
-  acknowledgement, and the VM's kernel, having no such socket, resets it. In each of 30 rounds the test kills the worker at a
-  random point up to 3 ms after the disconnect.
+- A socket that has been taken apart cannot send a reset. Where one is due, the agent sends the peer a SYN, the peer answers with
+  a challenge acknowledgement, and the VM's kernel, having no such socket, resets it.
+- The agent's death at any step is survived: [a hand-back that outlives its agent](hand-back-take-over.md).
 
 ## Packets that are already past the guard
 
@@ -63,7 +60,7 @@ Release 0.1.0 reset the connection in four cases where nothing was wrong with it
 | Case | Options | Kept |
 |---|---|---|
 | No agent within 5 s | Wait without end, or longer | Two minutes, counted in tries so that a paused VM spends none. A VM can move to a host that has no agent, and there an endless wait would hang `exec`. An agent that is there but stopped is waited for without end |
-| The agent dies with the request read and not begun | Compare the socket's counters before and after, or have the agent leave a mark | A mark: the agent moves the memfd's offset, which the guest shares, before it touches the socket. Counters cannot tell an untouched socket that has taken no byte from one that is rebuilt and not yet rebased, and asking again would then repeat bytes. 0.1.0's agent moves the offset too, as it measures the file |
+| The agent dies with the request read and not begun | Compare the socket's counters before and after, or have the agent leave a mark | A mark, made before the socket is touched: at first the memfd's offset, which the guest shares, and now the stamp below. Counters cannot tell an untouched socket that has taken no byte from one that is rebuilt and not yet rebased, and asking again would then repeat bytes. 0.1.0's agent moves the offset as it measures the file, so the guest still looks at that too |
 | More unread bytes than `RLIMIT_FSIZE` | Send the bytes over the connection, or have the agent grow the memfd | The agent grows it. The limit does not apply to shrinking a file or storing to its mapping, and no thread of the agent has to wait for a guest's data |
 | Another thread asleep in `splice` | Copy through a second pipe, guess how much the socket will take, or set `SO_SNDTIMEO` to one tick around the call | The timeout, under the socket's lock; the waiting is done in `poll`. Setting `O_NONBLOCK` instead would reach other threads' reads |
 
@@ -72,15 +69,13 @@ incoming ring unarmed, and its new case passed on the old code. On the new code 
 just been cut into steps, and a step had no descriptor once another thread had closed it or given it to stdio. Any call under
 way now keeps a copy of the descriptor.
 
-An agent that dies in the middle of the rebuild still costs the connection.
-
 ## A holder that is killed meanwhile
 
 A child that was killed while it waited left its request with the agent, and its parent went on reading the shared residue: "hello"
 came twice. An independent check found it, in 0.1.0 too. Resetting the connection would have been safe, and would have cost a healthy
 one for every timeout that kills a subprocess. Instead the agent stamps the socket's inode, checks that its caller is still there, and
-stamps it again when it is done. Whoever takes the dead process's turn reads the stamp: unchanged, and the request will be dropped; one
-step on, and it asks the agent for any answer, which comes after that request is over. So a paused agent that has not begun delays nobody.
+stamps it again when it is done. Whoever takes the dead process's turn reads the stamp: unchanged, and the request will be dropped; busy,
+and it waits for the next. So a paused agent that has not begun delays nobody.
 `tests/programs/test_hand_back.py` kills 50 children at moments 0.2 ms apart. A killed vfork child also held its parent's locks, which
 the parent now frees. The first fix still repeated bytes when the next holder was itself the child of a vfork: it read the stamp
 through the parent's descriptor, which it had closed.
@@ -93,8 +88,13 @@ running. So the taker tells the agent, which seals the holder's channels and ask
 for as long as bytes are unread, and the taker waits for that to end. If it has not within a second, the call fails with
 `EBUSY`: an error in place of a stream with a gap. The agent remembers the socket's cookie, for a holder that has no session yet.
 
+This was weighed again, by argument, and left. Waiting without limit would hang the taker on a holder that is stopped or idle, which
+is the usual state of one that a debugger or a checkpointer takes from. The agent could read a sealed ring, but the read position
+is in the holder's private memory, and so is a residue. Making it a word that both contend for would put a compare-and-swap in every
+read, for a call that needs the right to trace the holder.
+
 ## Left as it is
 
 Repair mode belongs to the socket, not to the caller. A program that races the agent can use its own socket's
-repair options for those few milliseconds, or afterwards if the agent dies there, and so forge TCP state inside its
+repair options for those few milliseconds, or until the next agent if this one dies there, and so forge TCP state inside its
 own VM. The same holds for any in-place repair.

@@ -40,6 +40,9 @@ Only the last two were built. The others were weighed by argument.
   session socket's queue, which the peer cannot forge. The 20 ms had been a ration against a peer that clears the flag.
 - If the bytes are still unguarded, the socket goes on looking at the slot that it left. At a `fork` the parent tells the agent
   to end that channel, and the child keeps it mapped until its doubts are over. Before the socket goes to other code, the guest waits for an agent as a hand-back does.
+- The same goes for a session that ends, as when the program runs out of descriptors. At first the channel was then unmapped, and
+  any FIN counted as a loss, which reset healthy connections. But a mapping needs no descriptor. Keeping it until the doubt is over
+  removed the wrong answer, and a state with it.
 - The agent sets `SO_OOBINLINE` with the linger, which stops the kernel from dropping the urgent byte. `MSG_OOB` and
   `FIONREAD` would then answer wrongly, so with urgent data pending they first have the bytes handed back.
 - A hand-back rebuilds a disconnected socket towards a made-up peer, and can leave an error behind the bytes.

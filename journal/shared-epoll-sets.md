@@ -45,7 +45,9 @@ by the kernel, and none for a ring's. Other sets keep their bells where they wer
   them from every event loop with a forked pool of workers.
 
 That leaves a process that waits on a set for sockets that it does not hold, if they were on rings before it first waited, or if it
-got the set from a program that runs without Nearwire.
+got the set from a program that runs without Nearwire. Weighed again by argument, and left: the waiter could have the agent seal the holder's
+channels, but bytes already in a ring reach the kernel only at the holder's next call, so it would still miss those. Only the strict rule
+is exact, and it would cost every forked pool its rings for the sake of a process that cannot read the socket it hears of.
 
 The private set exposed an older fault. The child of a vfork read the agent's notices in `close_range`, and so opened and closed
 descriptors in its own table for its parent's state. The parent later closed one of those numbers, by then the private set's, and

@@ -55,3 +55,16 @@ thin. `NEARWIRE_FRONT_END=raw` gives redirection to every program, for one that 
 Interposition misses a dynamic program's own `syscall` instructions. So the search that redirection uses also
 runs there, when the process gets its first TCP socket and not at start, and a program that has such calls
 stays on TCP. [raw-front-end.md](raw-front-end.md) has the details of both.
+
+## An inherited seccomp filter
+
+A process that installs a filter is seen to, and stays on TCP. One that inherits a filter is not, and dies if the filter kills for a
+call of the guest's. That can happen: `systemd.exec(5)` suggests `SystemCallFilter=~memfd_create`. None of these was built.
+
+| Option | Verdict |
+|---|---|
+| Stay on TCP under any filter | Every Docker container has one |
+| Catch `SIGSYS` | Works for a filter that traps, not for one that kills |
+| Try the calls in a child first | The filter may kill for `clone`, so programs that live today would die. Every container's process would pay for a fork, and a failed try is logged as a violation |
+| Have the agent read the filter | That needs a `ptrace` stop, which interrupts the program's calls, and the guest must call the agent first |
+| Have the agent make every memfd | The best: it leaves only `futex` and Unix sockets. But a session would then start with a round trip that no write may wait for |
