@@ -40,8 +40,10 @@ final one. That such news comes at once is left to the cases.
 
 It waits in the same way in one more place: after a write to a reader that had shut down and then died. That death sends no
 packet, and only the reset that a write provokes tells of it. On TCP the end itself waits for its packet's answer, so the kernel's
-path does not need this wait. A write on a ring has no packet, and its answer comes through the agent. No run showed the need; it
-follows from the code.
+path does not need this wait. A write on a ring has no packet, and its answer comes through the agent. Without the wait, 57,216
+sequences showed no difference, because the agent is as a rule quicker than the driver. The wait stays, since a late agent would make
+one. The product could do without it only by sending over TCP whenever the peer has shut down and the ring is empty, and that is every
+write to a half-closed reader that keeps up.
 
 ## What each found
 

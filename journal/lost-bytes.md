@@ -47,20 +47,13 @@ Only the last two were built. The others were weighed by argument.
   `FIONREAD` would then answer wrongly, so with urgent data pending they first have the bytes handed back.
 - A hand-back rebuilds a disconnected socket towards a made-up peer, and can leave an error behind the bytes.
 
-## Echoes
-
-A rebuild or a reset wakes the socket's epoll watches, so an edge-triggered program got one event too many. Taking that
-event out of the kernel's set would take other descriptors' edges with it. So the watch remembers the socket's state, and
-drops the next event if the state is the same. That is safe only if no true edge was waiting, and the kernel tells only
-whether the whole set has any. In a busy set, a watch for `EPOLLOUT` therefore still gets the extra event.
+The reset and the hand-back wake epoll watches. That is dealt with in [echoes.md](echoes.md).
 
 ## What went wrong
 
 - The first version took a closed socket for proof of a FIN. Within 3,000 sequences, four steps showed otherwise: a socket
   that is shut both ways is reset by arriving data, with its peer alive, and `poll` went on showing an error that the
   program had already taken.
-- The state first included the bytes sent, so that news of room could not be dropped. One write between the hand-back and the
-  wait then brought the echo back: twice in about 49,000 sequences of the endings mix. Now only a write that fills the socket does.
 - A hand-over first took any answer from the agent as proof of safety. But an agent that finds the reader dying guards nothing, and
   the FIN is then still to come. A race that kills the reader within a millisecond of the hand-over gave a clean end in 244 of 573
   tries. No generated sequence can show that, since a step begins only when the last is over. The hand-over now waits up to a
@@ -76,7 +69,23 @@ whether the whole set has any. In a busy set, a watch for `EPOLLOUT` therefore s
 - A socket remembers a FIN after it has closed, and then answers reads with 0 ahead of a pending `ECONNRESET`. A rebuild must
   restore that mark for `MSG_OOB` to work, and must not when it is given the error. `TCP_INQ` shows the mark.
 
-## Left as it is
+## The agent's options, left behind
 
-The disconnect clears the socket's own address unless the program bound it, so `getsockname` then gives the wildcard.
-Shutting the socket down would keep the address, but only the guest would then know of the error.
+One case in a routine run read an urgent byte as data. Repeated under load, the urgent cases failed 3 times in about 40,000 runs. The
+writer's second report, which it sends only to learn that the first is done, made the agent set the reader's options a second time. A
+reader that left just then found the first time done, did not wait, and put its own values back too early. Its socket kept
+`SO_OOBINLINE`, and an abortive linger that would have turned its close into a reset. The agent now sets them once, and 80,000 runs passed.
+
+Reading that code showed two more ways to the same result, which no run had. A reader waits only about 20 ms for an agent that has begun, so
+the agent now undoes its change if the reader has drained and left meanwhile. And a probe that crossed a `shutdown` said "done" with nothing set.
+
+## The survivor's own address
+
+The disconnect clears the socket's address unless the program bound it, and a reset from the peer does not.
+
+| Option | Verdict |
+|---|---|
+| Shut the socket down instead | Not built. It stays open until the dead peer's kernel answers, and then raises a second edge |
+| Bind it again | Not built. An accepted socket's port is its listener's, and binding the address alone clears the port |
+| Have the agent rebuild it | Not built. Handing a dead socket on would then wait for an agent, for the sake of a log line |
+| **Remember the address, and answer `getsockname`** | Exact in the process and its children. Code that gets the socket later still sees the wildcard |

@@ -45,4 +45,11 @@ call. The unseen jumps are caught by witnesses: it keeps the signals open only i
 believes its pretence only while those two are still blocked. A thread that blocks SIGSEGV alone, or is in a handler that does,
 gets the exact and slow way.
 
-What is left is a jump *to* a mask that blocks SIGSEGV. The guest does not see it, and a bad buffer then still kills.
+That left a jump *to* a mask that blocks SIGSEGV, after which a bad buffer still killed. The library now hooks the jumps, and the
+calls that save a mask for one. Those that save are hooked in assembly, since a frame of the hook's own would be gone by the second
+return. A thread that blocks every signal pays three system calls for a `swapcontext` between two socket calls; any other pays none. The
+raw front end always saw these jumps, as system calls. Writing the case for the whole kind showed that `sigblock`, `sigsetmask`,
+`sighold`, `sigrelse` and `sigset` change the mask inside libc too.
+
+What is left is the end of a context that has a `uc_link`. libc jumps there from code of its own on the context's stack, and only
+overwriting that return address would show it.
