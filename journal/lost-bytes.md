@@ -71,10 +71,10 @@ The reset and the hand-back wake epoll watches. That is dealt with in [echoes.md
 
 ## The agent's options, left behind
 
-One case in a routine run read an urgent byte as data. Repeated under load, the urgent cases failed 3 times in about 40,000 runs. The
+One case in a routine run read an urgent byte as data. Repeated under load, the urgent cases failed 3 times in 32,000 runs. The
 writer's second report, which it sends only to learn that the first is done, made the agent set the reader's options a second time. A
 reader that left just then found the first time done, did not wait, and put its own values back too early. Its socket kept
-`SO_OOBINLINE`, and an abortive linger that would have turned its close into a reset. The agent now sets them once, and 80,000 runs passed.
+`SO_OOBINLINE`, and an abortive linger that would have turned its close into a reset. The agent now sets them once, and 64,000 runs passed.
 
 Reading that code showed two more ways to the same result, which no run had. A reader waits only about 20 ms for an agent that has begun, so
 the agent now undoes its change if the reader has drained and left meanwhile. And a probe that crossed a `shutdown` said "done" with nothing set.
