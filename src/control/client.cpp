@@ -1,8 +1,6 @@
 #include "control/client.hpp"
 
-#include <fcntl.h>
 #include <poll.h>
-#include <sys/file.h>
 
 #include <array>
 #include <optional>
@@ -11,6 +9,7 @@
 #include "base/descriptor.hpp"
 #include "base/error.hpp"
 #include "base/passing.hpp"
+#include "control/places.hpp"
 
 namespace nearwire::control {
 namespace {
@@ -44,9 +43,7 @@ std::optional<std::string> exchange(const std::filesystem::path& path, const std
 }  // namespace
 
 Client Client::if_running(const std::filesystem::path& state_folder) {
-  // The supervisor holds a lock on the folder.
-  const base::Descriptor folder(open(state_folder.c_str(), O_RDONLY | O_CLOEXEC));
-  if ((!folder && errno == ENOENT) || flock(folder.get(), LOCK_SH | LOCK_NB) == 0) {
+  if (!has_running_agent(state_folder)) {
     base::fail("no agent is running in {}: start one with `nearwire agent`, or a lab with `nearwire lab up`",
                state_folder.native());
   }

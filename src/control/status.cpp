@@ -66,8 +66,12 @@ json combined_connections(const std::vector<std::filesystem::path>& state_folder
       }
     }
   }
-  if (!unseen.empty()) base::fail("no VM named {} is registered", *unseen.begin());
-  return all;
+  if (unseen.empty()) return all;
+  for (const json& host : status.at("hosts")) {
+    if (host.contains("error"))
+      base::fail("cannot tell where {} is: {}", *unseen.begin(), host.at("error").get<std::string>());
+  }
+  base::fail("no VM named {} is registered", *unseen.begin());
 }
 
 }  // namespace nearwire::control
