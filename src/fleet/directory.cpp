@@ -6,9 +6,12 @@ namespace nearwire::fleet {
 namespace {
 
 constexpr Time kClockGrain = 20ms;  // the kernel times a socket in ticks of up to 10 ms
-// So soon after a death, with no news of a next owner, every socket to the address is the dead VM's. That
-// includes any that its kernel has answered since, as a container's does until its link is removed.
+// So soon after a death, what comes from the address may be from the dead VM's kernel: a container's answers
+// until its link is removed.
 constexpr Time kFresh = 500ms;
+// Or it is from a next owner, whose announcement has been lost. By this long after the death, that has been
+// repeated several times.
+constexpr Time kAwaitingOwner = 2 * kFresh;
 constexpr uint64_t kOverruling = 2;  // steps of a version: above an end that is on its way
 
 }  // namespace
@@ -161,10 +164,10 @@ Ruling Directory::ruling(const Key& key, Time now) const {
   if (record.fate == Fate::kRemoved) return {};
   const bool presumed = found->second.presumed;
   if (now < found->second.learned + kSettling) return {.pending = true, .presumed = presumed};
-  const bool fresh = now < record.since + kFresh;
-  if (presumed) return {.reset_before = record.since, .reset_connecting = fresh, .presumed = true};
-  if (fresh) return {.reset_before = now + kFresh, .reset_connecting = true};
-  return {.reset_before = record.since + kFresh};
+  if (presumed)
+    return {.reset_before = record.since, .reset_connecting = now < record.since + kFresh, .presumed = true};
+  const Time final_at = record.since + kAwaitingOwner;
+  return {.reset_before = record.since + (now < final_at ? kClockGrain : kFresh), .final_at = final_at};
 }
 
 bool Directory::is_dead(const Resident& vm) const {

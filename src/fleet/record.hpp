@@ -82,6 +82,8 @@ struct Ruling {
   // Nobody has seen the peer die. Its sockets are asked for a sign of life, and it keeps all its connections
   // to a VM if any of them has heard from it since `reset_before`.
   bool presumed = false;
+  // Any other socket that is found before this time is reset then, unless the ruling has changed.
+  Time final_at = kNever;
 };
 
 }  // namespace nearwire::fleet

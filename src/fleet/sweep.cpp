@@ -99,6 +99,32 @@ void choose_questions(std::vector<Connection> connections, std::vector<Flow>& qu
   for (const Connection& each : connections) questions.push_back(each.socket->flow);
 }
 
+// The sockets that may be a dead VM's, or those of a next owner that has not been announced yet.
+struct Reprieve {
+  Time until = kNever;
+  std::set<uint64_t> cookies;
+};
+
+// True if some connections have to be looked at when the ruling is final. Then it backdates them.
+bool reprieve(std::map<Address, Reprieve>& reprieves, const Address& peer, const Ruling& ruling, Time listed,
+              Time lag, std::vector<Connection>& connections) {
+  if (listed < ruling.final_at) {
+    Reprieve& granted = reprieves[peer];
+    if (granted.until == ruling.final_at) return !granted.cookies.empty();
+    granted = {ruling.final_at, {}};
+    for (const auto& [socket, heard] : connections) {
+      if (heard == kNever || heard + lag >= ruling.reset_before) granted.cookies.insert(socket->cookie);
+    }
+    return !granted.cookies.empty();
+  }
+  const auto ended = reprieves.extract(peer);
+  if (!ended || ended.mapped().until != ruling.final_at) return false;
+  for (auto& [socket, heard] : connections) {
+    if (ended.mapped().cookies.contains(socket->cookie)) heard = ruling.reset_before - lag - 1ms;
+  }
+  return false;
+}
+
 // False if some connection has to be looked at again.
 bool apply(const Ruling& ruling, const std::vector<Connection>& connections, Time lag, Diag& diag,
            Swept& swept) {
@@ -136,6 +162,7 @@ struct Territory {
   Diag diag{};
   sockets::Conntrack conntrack{netns.get()};
   std::map<Address, Sample> samples{};  // by peer
+  std::map<Address, Reprieve> reprieves{};
 };
 
 std::shared_ptr<Territory> open_territory(int netns) {
@@ -176,6 +203,8 @@ Swept sweep(Territory& vm, std::set<Address> peers, const Redirections& by_host,
     } else {
       if (ruling.parted_before != kNever && !consult(vm.samples[peer], connections, lag, ruling, questions))
         swept.asked.insert(peer);
+      if (reprieve(vm.reprieves, peer, ruling, listed, lag, connections))
+        swept.deferred.emplace(peer, ruling.final_at);
       if (!apply(ruling, connections, lag, vm.diag, swept)) swept.unsettled.insert(peer);
     }
   }

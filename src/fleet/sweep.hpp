@@ -17,6 +17,7 @@ struct Swept {
   std::set<Address> pending;    // peers with no ruling yet
   std::set<Address> asked;      // peers that have been asked for a sign of life
   std::set<Address> spared;     // peers presumed lost, that have lately given one
+  std::map<Address, Time> deferred;  // peers to look at when their rulings are final
 };
 
 // See sockets::Conntrack::redirections.

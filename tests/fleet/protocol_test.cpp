@@ -201,6 +201,39 @@ TEST_P(Fleet, ALateVerdictSparesTheNextOwnerOfTheAddress) {
   }
 }
 
+TEST_P(Fleet, SoDoesAPromptOneWhileTheNextOwnersAnnouncementIsLost) {
+  for (const Time down : {50ms, 450ms}) {
+    const Time crashed = fleet.now;
+    fleet.crash_vm(last, last);
+    fleet.run(down);
+    const Time reborn = fleet.now;
+    fleet.loss = 1;
+    fleet.start_vm(last, last);
+    for (Time passed{}; passed < 2s; passed += 10ms) {
+      if (passed == 400ms) fleet.loss = 0;
+      const Ruling ruling = fleet.machines[0].agent->ruling(Simulation::key(last), fleet.now);
+      ASSERT_TRUE(ruling.pending || ruling.reset_before > crashed);
+      ASSERT_LT(ruling.reset_before, reborn);
+      ASSERT_FALSE(ruling.reset_connecting);
+      fleet.run(10ms);
+    }
+  }
+}
+
+TEST_P(Fleet, WithNoNextOwnerWhatTheDeadVmSaidLastCountsForASecondOnly) {
+  const Time crashed = fleet.now;
+  fleet.crash_vm(last, last);
+  fleet.run(200ms);
+  const Node& partner = *fleet.machines[0].agent;
+  const Time final_at = partner.ruling(Simulation::key(last), fleet.now).final_at;
+  ASSERT_GT(final_at, fleet.now);
+  EXPECT_LT(final_at, crashed + 1100ms);
+  fleet.run(final_at - fleet.now);
+  const Ruling ruling = partner.ruling(Simulation::key(last), fleet.now);
+  EXPECT_GT(ruling.reset_before, crashed + 300ms);
+  EXPECT_EQ(ruling.final_at, final_at);
+}
+
 // A container's kernel answers until its link is removed.
 TEST_P(Fleet, ALateVerdictCoversWhatTheDeadVmSaidLast) {
   const Time crashed = fleet.now;

@@ -56,6 +56,36 @@ TEST_F(Sweeps, AClosedConnectionIsNoSignOfLife) {
   EXPECT_GT(sweeper.sockets_reset(), 0);
 }
 
+TEST_F(Sweeps, SocketsHeardSinceADeathAreResetLaterUnlessANextOwnerIsAnnounced) {
+  const Time died = steady_now() - 1s;
+  Ruling ruling{.reset_before = died};
+  rulings["partner"] = [&] { return ruling; };
+  for (const bool announced : {true, false}) {
+    add("partner", 1);
+    ruling.final_at = steady_now() + 1s;  // after a new VM's second look
+    ASSERT_EQ(loop.run_one(), 1);
+    EXPECT_EQ(sweeper.sockets_reset(), 0);
+    const sockets::Connection later(sockets::kFamilies[0]);
+    if (announced) ruling.final_at = kNever;
+    loop.run();
+    loop.restart();
+    EXPECT_EQ(sweeper.sockets_reset() > 0, !announced);
+    EXPECT_EQ(write(later.client, "x", 1), 1);
+  }
+}
+
+TEST_F(Sweeps, ASocketThatOneListingMissesIsFoundByTheNext) {
+  add("partner", 0);
+  loop.run();
+  loop.restart();
+  rulings["partner"] = [] { return Ruling{.reset_before = Time::max()}; };
+  sweeper.suspect({{0, sockets::Address::parse("127.0.0.1")}});
+  ASSERT_EQ(loop.run_one(), 1);
+  const sockets::Connection late(sockets::kFamilies[0]);
+  loop.run();
+  EXPECT_GT(sweeper.sockets_reset(), 0);
+}
+
 TEST_F(Sweeps, APeerIsAskedAtOnceIfItsLastWordsCameBeforeTheDoubt) {
   add("partner", 1);
   std::this_thread::sleep_for(100ms);
