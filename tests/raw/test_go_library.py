@@ -20,6 +20,13 @@ NO_READER_FOR_A_RING = {
 # This one looks in strace's output for a sendfile of 1 KiB on a new connection. By default that goes to the
 # kernel. NEARWIRE_EAGER would put it on a ring, where there is no such call to see.
 WATCHES_THE_KERNEL = {"TestLinuxSendfile"}
+# Among the others, these skip or fail now and then on plain TCP too: they give a goroutine 100 ms, or 1 ms,
+# to get its turn. So they run by themselves, on one thread.
+RACE_THE_SCHEDULER = {
+    "TestClientTimeoutKillsConn_BeforeHeaders",
+    "TestClientTimeoutKillsConn_AfterHeaders",
+    "TestCancelRequestWhenSharingConnection",
+}
 
 RING_SHARE = {"net": 0.9, "net/http": 0.5}
 
@@ -42,7 +49,7 @@ def test_same_results_on_rings(make_lab, toolchain, package):
 
     def compare(names, env, measure=contextlib.nullcontext()):
         arguments = ["-test.short", "-test.v", "-test.timeout=10m", f"-test.run=^({'|'.join(names)})$"]
-        plain = run(*arguments, plain=True)
+        plain = run(*arguments, plain=True, env=env)
         with measure:
             ours = run(*arguments, env=env)
         log = WORK / f"{program.stem}.log"
@@ -54,10 +61,11 @@ def test_same_results_on_rings(make_lab, toolchain, package):
 
     names = set(re.findall(r"^(?:Test|Example|Fuzz)\w*$", run("-test.list=.", plain=True).stdout, re.M))
     eager = {"NEARWIRE_EAGER": "1"}
-    counted = names - NO_READER_FOR_A_RING - WATCHES_THE_KERNEL
+    counted = names - NO_READER_FOR_A_RING - WATCHES_THE_KERNEL - RACE_THE_SCHEDULER
     results = compare(counted, eager, lab.on_rings(share=RING_SHARE[package], at_least=1_000_000))
     results += compare(names & NO_READER_FOR_A_RING, eager)
     results += compare(names & WATCHES_THE_KERNEL, {})
+    results += compare(names & RACE_THE_SCHEDULER, eager | {"GOMAXPROCS": "1"})
     print({result: results.count(result) for result in ["PASS", "FAIL", "SKIP"]}, lab.totals())
     assert results.count("PASS") > 150
     assert lab.totals()["paired_connections"] > 50
