@@ -234,7 +234,7 @@ void detach(Socket& socket, Cause cause) {
   }
   if (cause == Cause::kClose) return;
   if (hush && departure.was_reset) hush->after_reset();
-  notice_ring(socket, departure.arrived, nullptr);
+  notice_last_bytes(socket, departure.arrived);
   wake_pollers();
   if (cause != Cause::kChoice) socket.offering.barrier = wire::Reason::kClosing;
   offer_again_later(socket);

@@ -59,6 +59,13 @@ void spread(File& file, News news, const EpollSet* awake) {
   }
 }
 
+// Likewise.
+void spread_ring_news(Socket& socket, uint32_t arrived, const EpollSet* awake) {
+  if (socket.noticed != arrived) spread(socket, News::kBytes, awake);
+  socket.noticed = arrived;
+  if (socket.throttled.load()) spread(socket, News::kRoom, awake);
+}
+
 uint32_t events_for_kernel(const Watch& watch) {
   return watch.events & ~(watch.fired ? kEventBits : watch.muted ? kWritable : 0);
 }
@@ -203,11 +210,17 @@ void align_kernel(Watch& watch) {
   if (std::exchange(watch.muted, false) || is_armed_in_vain) tell_kernel(watch);
 }
 
-void notice_ring(Socket& socket, uint32_t arrived, const EpollSet* awake) {
+// Since its mark was taken, the socket may have been closed and made anew. An old ring's count could then
+// equal the new one's next, and hide those bytes. The lock keeps it from taking a slot meanwhile.
+void notice_mark(Socket& socket, const EpollSet& awake) {
   const Locked locked(socket.watches_lock);
-  if (socket.noticed != arrived) spread(socket, News::kBytes, awake);
-  socket.noticed = arrived;
-  if (socket.throttled.load()) spread(socket, News::kRoom, awake);
+  if (channel::Slot* slot = socket.slot.load())
+    spread_ring_news(socket, channel::Tail{socket.incoming(*slot).tail.load()}.written(), &awake);
+}
+
+void notice_last_bytes(Socket& socket, uint32_t arrived) {
+  const Locked locked(socket.watches_lock);
+  spread_ring_news(socket, arrived, nullptr);
 }
 
 void repeat_edge(Socket& socket) {

@@ -115,8 +115,10 @@ void align_kernel(Watch& watch);
 
 // With no lock held, or process_lock alone.
 
-// Queues the socket's watches if its ring has had bytes, `arrived` in all. `awake` needs no waking.
-void notice_ring(Socket& socket, uint32_t arrived, const EpollSet* awake);
+// Queues the socket's watches if its ring has had bytes. `awake` needs no waking.
+void notice_mark(Socket& socket, const EpollSet& awake);
+// The same for a ring that it has just left, which had `arrived` in all.
+void notice_last_bytes(Socket& socket, uint32_t arrived);
 void harvest(const MappingSet& from, EpollSet& awake);
 void watch_for_room(Socket& socket);
 // Reports the socket's unread bytes again, as if they had just arrived.

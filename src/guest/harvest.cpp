@@ -76,7 +76,7 @@ class Harvest {
     if (!running) awake_.kernel_is_due.store_release(true);
     // Such a mark would be news on every turn.
     if (!running || marked.socket->throttled.load()) awake_.last_heard.store_release(0);
-    notice_ring(*marked.socket, channel::Tail{marked.ring->tail.load()}.written(), &awake_);
+    notice_mark(*marked.socket, awake_);
   }
 
   EpollSet& awake_;
