@@ -14,3 +14,5 @@ target_link_libraries(fleet_measure PRIVATE fleet_simulation)
 
 include(../support/pytest.cmake)
 add_pytest(fleet_crashes test_crashes.py PROCESSORS 2 TIMEOUT 400)
+# Its 2 s start before the lab cuts a link, which other labs can hold up, and the demo takes the same two cores.
+set_tests_properties(fleet_crashes PROPERTIES RUN_SERIAL ON)
