@@ -7,8 +7,8 @@ add_library(nearwire_raw_hooks STATIC audit.cpp elf_file.cpp exec.cpp instructio
                                       script.cpp sites.cpp)
 
 add_link_options(-nostdlib)
-add_executable(nearwire-loader children.cpp disguise.cpp entry.S front.cpp image.cpp loader.cpp netpoller.cpp
-                               signals.cpp strings.cpp stubs.cpp)
+add_executable(nearwire-loader children.cpp disguise.cpp entry.S front.cpp go_scheduler.cpp image.cpp loader.cpp
+                               netpoller.cpp signals.cpp strings.cpp stubs.cpp)
 set_source_files_properties(strings.cpp PROPERTIES COMPILE_OPTIONS -ffreestanding)
 target_link_libraries(nearwire-loader PRIVATE nearwire_raw_hooks nearwire_guest gcc)
 target_link_options(nearwire-loader PRIVATE -static-pie LINKER:--gc-sections)

@@ -7,6 +7,7 @@
 
 #include "guest/signals.hpp"
 #include "raw/disguise.hpp"
+#include "raw/go_scheduler.hpp"
 #include "raw/netpoller.hpp"
 #include "raw/route.hpp"
 #include "raw/signals.hpp"
@@ -100,10 +101,19 @@ void take_path(Frame& frame) {
   commit(frame, [&] { frame.finish(executes ? dispatch_exec(call) : make_corrected(call)); });
 }
 
+// These matter only where Go's runtime makes them.
+bool may_schedule(long number) {
+  return number == SYS_futex || number == SYS_nanosleep;
+}
+
 }  // namespace
 
 extern "C" void nearwire_handle(Frame& frame) {
   const guest::Call& call = frame.call;
+  if (may_schedule(call.number)) {
+    const auto result = Stub::holding(frame.resume)->schedules ? take_scheduler_call(call) : std::nullopt;
+    return result ? frame.finish(*result) : frame.pass();
+  }
   if (creates_child(call.number)) return commit(frame, [&] { create_child(frame); });
   if (maps_code(call) && !sandboxed()) return commit(frame, [&] { frame.finish(map_code(call)); });
   if (takes_path(call.number)) return take_path(frame);
@@ -119,15 +129,13 @@ extern "C" void nearwire_handle(Frame& frame) {
 
 void choose_system_calls() {
   for (long number = 0; number < SYSTEM_CALLS; ++number) {
-    if (guest::intercepts(number) || creates_child(number) || takes_path(number) || number == SYS_mmap ||
-        number == SYS_exit || number == SYS_rt_sigprocmask) {
-      nearwire_wanted[number / 32] |= 1U << (number % 32);
-    }
+    if (wanted(number) || may_schedule(number)) nearwire_wanted[number / 32] |= 1U << (number % 32);
   }
 }
 
 bool wanted(long number) {
-  return number < SYSTEM_CALLS && (nearwire_wanted[number / 32] >> (number % 32) & 1) != 0;
+  return guest::intercepts(number) || creates_child(number) || takes_path(number) || number == SYS_mmap ||
+         number == SYS_exit || number == SYS_rt_sigprocmask;
 }
 
 }  // namespace nearwire::raw

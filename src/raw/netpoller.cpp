@@ -5,6 +5,7 @@
 
 #include "guest/readiness.hpp"
 #include "guest/waiting.hpp"
+#include "raw/go_scheduler.hpp"
 #include "raw/state.hpp"
 
 namespace nearwire::raw {
@@ -86,9 +87,11 @@ void follow_netpoller(int release) {
 }
 
 long dispatch_and_give_way(const guest::Call& call) {
+  if (sign == Sign::kNone) return guest::dispatch(call);
+  keep_scheduler_informed(call);
   long result = 0;
   const auto dispatch = [&] { result = guest::dispatch(call); };
-  sign != Sign::kNone&& call.number == SYS_epoll_pwait ? with_shared_record(dispatch) : dispatch();
+  call.number == SYS_epoll_pwait ? with_shared_record(dispatch) : dispatch();
   if (sign == Sign::kEmptyPoll && is_empty_poll(call, result)) with_shared_record(guest::give_way);
   if (sign == Sign::kEmptyRead) follow_reads(call, result);
   return result;

@@ -5,8 +5,10 @@
 #include <initializer_list>
 
 #include "raw/front.hpp"
+#include "raw/go_scheduler.hpp"
 #include "raw/instruction.hpp"
 #include "raw/sites.hpp"
+#include "raw/state.hpp"
 #include "raw/system.hpp"
 
 namespace nearwire::raw {
@@ -83,12 +85,19 @@ Arena* allocate_near(const ElfFile& file, Code code, size_t size) {
   return allocate_at(above, size);
 }
 
-bool write_stub(Stub& stub, const Arena& arena, const uint8_t* call, const Site& site) {
+bool schedules(Code code, const Site& site) {
+  return uses_spare_stacks() && site.before == kJumpLength && site.after == 0 &&
+         leads_to_scheduler_call(code.first(site.offset));
+}
+
+bool write_stub(Stub& stub, const Arena& arena, Code code, const Site& site) {
   constexpr int kAfterJne = Stub::kJne + 2;
+  const uint8_t* call = &code[site.offset];
   const uint8_t* after = call + kSystemCallLength;
   stub.site = call - site.before;
   stub.before = site.before;
   stub.after = site.after;
+  stub.schedules = schedules(code, site);
   stub.key = ~reinterpret_cast<uint64_t>(&stub);
   Writer head(stub.code);
   head.relative({0x4c, 0x3b, 0x1d}, &stub.key);
@@ -98,6 +107,12 @@ bool write_stub(Stub& stub, const Arena& arena, const uint8_t* call, const Site&
   if (!body.move(stub.site, call)) return false;
   body.relative({0x48, 0x8d, 0x0d}, stub.code + Stub::kCall);
   body.relative({0xff, 0x25}, &arena.enter);
+  if (stub.schedules) {
+    body.bytes({0xeb, kJumpLength});
+    body.relative({0xe9}, after);
+    body.relative({0xe9}, call);
+    return true;
+  }
   body.bytes({0x0f, 0x05});
   if (!body.move(after, after + site.after)) return false;
   body.relative({0xe9}, after + site.after);
@@ -108,12 +123,8 @@ bool write_stub(Stub& stub, const Arena& arena, const uint8_t* call, const Site&
 void write_jump(const Stub& stub, const Site& site) {
   constexpr uint8_t kTrap = 0xcc;
   auto* room = const_cast<uint8_t*>(stub.site);
-  std::fill_n(room, site.before + kSystemCallLength + site.after, kTrap);
+  if (!stub.schedules) std::fill_n(room, site.before + kSystemCallLength + site.after, kTrap);
   Writer(room).relative({0xe9}, stub.code);
-}
-
-bool matters(const Site& site) {
-  return site.number == Site::kAnyNumber || wanted(site.number);
 }
 
 bool protect(const void* address, size_t size, int protection) {
@@ -144,6 +155,9 @@ bool redirect(const ElfFile& file, FileRange range, uint8_t* mapping, int protec
   const FileRange in_file = file.code_in(range);
   const Code code(mapping + (in_file.offset - range.offset), in_file.size);
   const Sites sites(code);
+  const auto matters = [code](const Site& site) {
+    return site.number == Site::kAnyNumber || wanted(site.number) || schedules(code, site);
+  };
   const auto count = static_cast<size_t>(std::ranges::count_if(sites.all(), matters));
   if (count == 0) return sites.complete();
 
@@ -156,7 +170,7 @@ bool redirect(const ElfFile& file, FileRange range, uint8_t* mapping, int protec
   Stub* stub = arena->stubs();
   for (const Site& site : sites.all()) {
     if (!matters(site)) continue;
-    if (!site.redirectable() || !write_stub(*stub, *arena, &code[site.offset], site)) {
+    if (!site.redirectable() || !write_stub(*stub, *arena, code, site)) {
       stub->site = nullptr;
       all = false;
     }

@@ -31,6 +31,9 @@ struct Stub {
   const uint8_t* site;  // the jump that leads here
   uint8_t before;       // as in Site
   uint8_t after;
+  // For go_scheduler.hpp. The `syscall` stays in the program and `call` jumps there, so that tracebacks and
+  // profiles find a parked thread in Go's runtime.
+  bool schedules;
   // A thread that comes from `site` with this in r11 goes on at rcx. So a thread that is interrupted at the
   // `syscall`, where both registers are free, can be shown to be at `site`, and still resume.
   uint64_t key;

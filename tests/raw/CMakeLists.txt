@@ -6,6 +6,11 @@ add_executable(raw_decoder_test decoder_test.cpp)
 target_link_libraries(raw_decoder_test nearwire_raw_hooks nearwire_base ${ZYDIS} GTest::gtest_main)
 add_test(NAME raw.decoder COMMAND raw_decoder_test --gtest_random_seed=1)
 
+add_executable(raw_held_wakes_test held_wakes_test.cpp)
+target_link_libraries(raw_held_wakes_test nearwire_base GTest::gtest_main)
+add_test(NAME raw.held_wakes COMMAND raw_held_wakes_test)
+set_tests_properties(raw.held_wakes PROPERTIES TIMEOUT 120)
+
 # raw_program(NAME SOURCE LINKING [DEFINITION]) builds raw_NAME with glibc.
 function(raw_program name source linking)
   add_executable(raw_${name} ${source})

@@ -90,6 +90,18 @@ def test_each_form_uses_rings_without_root(lab, folder, toolchain, form):
     assert "verified" in client.finish()
 
 
+@pytest.mark.parametrize("toolchain", TOOLCHAINS)
+def test_the_scheduler_is_followed_and_keeps_its_system_calls(lab, folder, toolchain):
+    service = build_service(folder, toolchain, "static")
+    server = lab.serve("vm0", PORT, service, "serve", f"{lab.addr('vm0')}:{PORT}")
+    for function in ["futex", "usleep"]:
+        listing = subprocess.check_output(["objdump", f"--disassemble=runtime.{function}.abi0", service])
+        (address,) = [int(line.split(b":")[0], 16) for line in listing.splitlines() if b"\tsyscall" in line]
+        with open(f"/proc/{server.pid}/mem", "rb", buffering=0) as memory:
+            code = os.pread(memory.fileno(), 7, address - 5)
+        assert (code[:1], code[5:]) == (b"\xe9", b"\x0f\x05"), "a jump, and then the program's own call"
+
+
 @pytest.mark.parametrize("form", ["static", "cgo"])
 @pytest.mark.parametrize("toolchain", TOOLCHAINS)
 def test_children_get_the_right_front_end(lab, folder, toolchain, form):
