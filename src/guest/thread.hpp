@@ -17,6 +17,7 @@ struct WaitHistory {
   int64_t ban;     // how long yielding was last given up for
   int64_t no_yield_until;
   int64_t busy_until;  // a yield has shown that other threads have much to do on its core
+  int64_t slept_at;
   int64_t working_since;     // when its last wait ended
   int64_t kernel_polled_at;  // when a poll last gave the kernel every descriptor
   bool core_is_contended;    // the last yield let another thread run

@@ -21,8 +21,6 @@ constexpr int64_t kSleepCost = 10 * kMicrosecond;
 constexpr int64_t kSwitchCost = 3 * kMicrosecond;
 // Long enough for a peer that has to be woken first.
 constexpr int64_t kLongSpin = 60 * kMicrosecond;
-// Where other threads want the core, yields that outnumber these cost them more than a wake-up would.
-constexpr int64_t kSharedSpin = 8 * kSwitchCost;
 // Needs no credit if the peer is known to be running. It lets two sleepers find their way back to spinning.
 constexpr int64_t kShortSpin = 3 * kMicrosecond;
 constexpr uint8_t kMostShortMisses = 4;  // after which one short spin in 16 is made
@@ -35,6 +33,8 @@ constexpr int64_t kEmptyYield = 1500;  // one that found nobody else to run is o
 constexpr int64_t kBetweenYields = 2 * kMicrosecond;
 constexpr int64_t kUsefulYield = 15 * kMicrosecond;  // one that met only other spinners is over sooner
 constexpr int64_t kStaysBusy = kMillisecond;
+// The scheduler looks for an idle core when it wakes a thread, and is slow to move one that only yields.
+constexpr int64_t kBetweenSleeps = 16 * kMillisecond;
 
 constexpr int64_t kStolenSlice = 1500 * kMicrosecond;
 constexpr int64_t kFairYieldWeight = 8;
@@ -85,11 +85,9 @@ void Spinner::begin(WaitHistory& history, int64_t now) {
   worked_ = std::min(now - history.working_since, kStolenSlice);
   state_ = State::kSpinning;
   may_yield_ = now >= history.no_yield_until;
-  on_credit_ = history.credit >= kLongSpin && may_yield_;
-  if (on_credit_) {
-    budget_ = history.core_is_contended ? kSharedSpin : kLongSpin;
-  } else if (short_spin_is_due(history, may_yield_, now)) {
-    budget_ = kShortSpin;
+  if (!core_is_busy(now) || now - history.slept_at < kBetweenSleeps) {
+    on_credit_ = history.credit >= kLongSpin && may_yield_;
+    budget_ = on_credit_ ? kLongSpin : short_spin_is_due(history, may_yield_, now) ? kShortSpin : 0;
   }
   last_ = now;
   yield_at_ = history.core_is_contended ? now : now + kBetweenYields;
@@ -128,6 +126,7 @@ void Spinner::settle(bool saved_a_sleep) {
   const int64_t gain = saved_a_sleep ? std::max(kSleepCost - spent_, kLeastGain) : on_credit_ ? -spent_ : 0;
   WaitHistory& history = front::this_thread().waits;
   history.credit = std::clamp<int64_t>(history.credit + kAllowance + gain, 0, kMostCredit);
+  if (!saved_a_sleep) history.slept_at = last_;
   if (!on_credit_ && budget_ > 0) judge_short_spin(history, saved_a_sleep);
 }
 
