@@ -301,7 +301,7 @@ class Wait {
     if (watch.target->kind == File::Kind::kSocket) {
       auto& socket = static_cast<Socket&>(*watch.target);
       events = amend_events(socket, from_kernel, watch.events);
-      if ((events & POLLERR) != 0) watch.has_shown_loss = socket.loss_was_shown.load();
+      watch.has_shown_loss = (events & POLLERR) != 0 && socket.loss_was_shown.load();
       if ((from_kernel & ~events & kWritable) != 0 && !watch.fired && !mute(watch)) {
         socket.throttled.store(false);
         events |= from_kernel;
