@@ -186,3 +186,26 @@ With the old host's agent frozen just after the crash, the partners had no error
 Two details were needed. A sweep did not ask a peer that it had heard in the last 0.4 s, which could leave a live VM no time to answer
 before a partition; it now asks unless the peer has spoken since the doubt began. And the first question waits 0.1 s, so that its answer cannot be
 taken for a dead VM's last packet: a socket answers only once in 0.5 s.
+
+## A next owner whose announcement is lost
+
+The short chaos run broke `no-needless-reset` once in 24 runs. A VM crashed and started again 65 ms later, on a host that was losing 7% of its
+frames. Another host had the death, and 90 ms after the start it reset a connection that the new VM had just made. By our reading the announcement
+had been lost, and was not yet repeated. This was the price of the rule that [a dead VM is not silent](#wrong-guesses): for 500 ms, with no
+successor announced, every socket was reset.
+
+| Option | What became of it |
+|---|---|
+| Repeat announcements sooner | Not built. It only narrows the window |
+| Tell the two by a socket's age | Not built. `tcp_info` has none, and cookies are not given in order of birth |
+| Reset at once what was last heard before the death; after 1 s, what was last heard within 500 ms of it | Built first. The CNI test failed: its removed container goes on talking, so it passed for a next owner for good |
+| Note the other sockets at the first look, and reset those after 1 s unless an owner has been announced | Chosen, in 4626b2b |
+
+A silent crash is reported as soon as before. Partners of a container that goes on answering wait 1 s, not 0.2 s.
+
+We tried to provoke the fault with 180 crashes and 60 spells of loss a minute, in eight labs on one machine of 8 cores. That showed nothing: the
+old code had no needless reset either. Both had late errors, 21 and 26 in 2,400 crashes each. In the three that we read, the overloaded lab had held
+the partner in a migration for seconds. One wait of 13.6 s, on plain TCP, was not traced. So the evidence is a test in the simulation.
+
+A hand-back disconnects a socket for a moment, and a sweep that lists it just then would miss it for good. That was found by reading. Each
+suspect now gets a second look after 0.55 s.
