@@ -212,3 +212,14 @@ from 32 to 48 s into the load:
 
 So the 1% can be had for a fifth more memory. We kept 1. The usual peak, with 128 requests in flight, is in the same state, and its 85 MiB have
 little room under the goal of 96. At the target of 2.2 GB/s the agent took 0.39 to 0.48% in all four runs.
+
+The systemd unit's `CPUWeight=10000` has a smaller effect of the same kind. We put the agents and the services in `cpu` cgroups, and changed the
+agents' weight every two seconds. Idle cores of 8, medians of nine readings on three guests:
+
+| The agents' weight | A cgroup of weight 100 for each service | One for all |
+|---|---|---|
+| 100 | 0.48 | 0.16 |
+| 1,000 | 0.48 | 0.18 |
+| 10,000 | 0.48 | 0.53 |
+
+Containers have a cgroup each, and a late crash report is worse than a twentieth of the CPU, so the weight stays.

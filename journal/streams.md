@@ -36,6 +36,10 @@ Nearwire itself carries 13 to 15 far and 34 to 43 near in blocking writes of 128
 Plain TCP has 2.7 to 4.5, so the goal is met near and missed far. We did not try to keep the two ends near each other:
 it would mean changing a program's affinity, by a topology that the guest cannot see.
 
+One 32-core guest gave iperf3 only 3 to 7 GB/s, and 11 with both ends on one core. The reader was in its copy all the time. We suspected a
+slow case of `rep movsb` on the reader's side, and tried 15 offsets between the ring and its buffer on four machines: none stood out. On that
+guest a bare ring carries only 5 to 8 GB/s between far cores, which may be on different sockets. Other guests give 8 to 31.
+
 ## Fewer commits
 
 A record costs the writer several misses on shared words. [one-commit.patch](alternatives/copying/one-commit.patch), for commit

@@ -94,8 +94,8 @@ But without that spin a host may never find its way into yielding. Requests per 
 
 We kept the last, and leave none out while the core is busy.
 
-At peak some cores were idle while others had a queue, and we blamed threads that had run out of spin and slept. **A yield that lets others work
-for 15 µs now lengthens the spin by 10 µs,** up to a limit. That gave 1.05 to 1.18 on Far, and nothing on Near. Earning credit for such yields
+At peak some cores were idle while others had a queue, and we blamed threads that had run out of spin and slept. **So a yield that let others work
+for 15 µs lengthened the spin by 10 µs,** up to a limit, [until later](#too-many-spinners). That gave 1.05 to 1.18 on Far, and nothing on Near. Earning credit for such yields
 as well cost 10% at light load.
 
 **Wrong guess:** that this would fill the idle cores. On an otherwise idle 32-core guest, one core in eight was now idle, and the host
@@ -125,6 +125,33 @@ agent still takes that weight when it is busy.
 | A time slice of 0.1 to 1 ms, by `sched_setattr` | No gain at peak. Beside hogs it hid them from the ban: a median of 2.1 to 5.6 ms against 0.9. It would also change the program's own scheduling |
 | A long spin of 25 to 40 µs | Up to 9% less CPU at half of Nearwire's peak, and up to 4% fewer requests at peak. Too short for a peer that must be woken |
 | A busy loop yields every 300 µs | 0.86 on Far, 1.02 on Near |
+
+## Too many spinners
+
+With half the calls local, 80 services on 8 cores made 600,000 context switches a second: 43 a request, where TCP makes 7.5. Yielding
+took over a fifth of the CPU, and always sleeping did as well. Ten spinners on a core make each other's yields last over 15 µs, so each took
+the others for useful work, and spun on.
+
+Requests per CPU-second over the lengthened spin, with the designs taking turns. *Small* is the range over three 8-core guests, with 80
+services on the 8 cores in the mixed rows. *Large* is the mean of six runs on a 32-core guest, with 8 cores for each 40 services.
+
+| Design | Small: peak | 85% local | 50% | Large: peak | 85% | 50% | 85%, on 8 cores |
+|---|---|---|---|---|---|---|---|
+| 1 yield | 0.91–1.06 | 1.08–1.11 | 1.09–1.14 | | | | |
+| 4 yields | 1.00–1.05 | 1.04–1.09 | 1.09–1.14 | | | | |
+| 8 yields | 0.97–1.07 | 1.06–1.07 | 1.06–1.12 | 1.03 | 0.96 | 1.03 | 1.09 |
+| 8 yields, and no forced sleep | | | | 1.01 | 0.97 | 1.02 | 1.05 |
+| **20 yields: never lengthened** | 1.02–1.08 * | 1.06–1.10 * | 1.08–1.09 * | 1.04 | 0.99 | 1.02 | 1.03 |
+| Lengthened after yields of 40 µs | | | | 1.05 | 0.98 | 1.01 | 1.02 |
+| After yields of 80 µs | | | | 1.03 | 0.97 | 1.03 | 1.01 |
+
+\* In a series whose order was fixed. Every design beat the reference there, which came first, so we shuffled the later ones. The gain that
+we had found for lengthening came from series in a fixed order too.
+
+**Wrong guess:** that Small would do for tuning. We took 8 yields with no forced sleep from it (commit `37a28ac`). In three alternating
+runs on Large, that gave 0.86 to 0.95 at peak and 0.90 to 0.92 at 85% local, and left up to a core of the 16 idle. With 16 services on
+8 cores, 4 yields gave 0.91 to 0.98. The best count follows the number of threads on a core, which a guest does not know. We kept the
+design that loses least, and is the simplest. Its gain of 2 to 4% on Large is no more than the noise between two copies.
 
 ## What is left
 

@@ -27,3 +27,13 @@ The figures come from two KVM guests on AMD EPYC (Zen 5), Linux 7.3. **Near** ha
 requests per CPU-second. **Far** gave 8 of its 32 cores while the rest were busy, and served 3,000 to 6,000.
 
 One of these runs died of a division by zero. A switch was read twice, and changed in between.
+
+`shared-cores.patch` applies to commit `7f2f954`, and its `ab.py` shuffles the designs in each turn. `sweep.sh` runs one series, and
+`phase.cpp` times a bare ring with each offset between the buffers.
+
+| Switch | Design | Numbers in |
+|---|---|---|
+| `7=N`, `11=N`, `12=N` | the longest spin, the spin on a contended core, and the yield that counts as useful, in µs | [waiting](../../waiting.md#too-many-spinners) |
+| `8=1`, `10=N` | no forced sleep; a hit on a contended core earns N µs less its spin | waiting |
+| `1=1,61=1`, `2=1` | reads and writes on TCP, and epoll_wait, go round the guest. It loses bytes once a ring is used | [traffic on TCP](../../traffic-on-tcp.md) |
+| `15=1`, `16=1` | a set with no rings spins too; a write on TCP prefetches its socket | traffic on TCP |
