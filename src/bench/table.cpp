@@ -34,6 +34,15 @@ std::string range_of(const Values& values, const char* unit = "") {
   return (low == high ? low : low + "-" + high) + unit;
 }
 
+// On a machine whose speed drifts, more rounds only widen the range.
+std::string summary_of_ratios(Values values) {
+  constexpr size_t kFewestForMedian = 5;
+  if (values.size() < kFewestForMedian) return range_of(values, "x");
+  std::ranges::sort(values);
+  const double median = (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
+  return fmt::format("{} ({})", range_of(values, "x"), short_number(median));
+}
+
 }  // namespace
 
 std::string short_number(double value) {
@@ -66,7 +75,7 @@ std::vector<std::vector<std::string>> cells_of(const Json& row) {
     for (const Json& rounds : paths) line.push_back(range_of(values_of(rounds, figure)));
     for (const std::string& rival : rivals) {
       line.push_back(
-          range_of(ratios(values_of(paths["nearwire"], figure), values_of(paths[rival], figure)), "x"));
+          summary_of_ratios(ratios(values_of(paths["nearwire"], figure), values_of(paths[rival], figure))));
     }
   }
   return lines;

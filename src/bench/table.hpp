@@ -10,7 +10,7 @@ namespace nearwire::bench {
 std::string short_number(double value);
 
 // A row of results as a table: each figure's range on each path, and the range of Nearwire's ratio to each
-// other path within a round.
+// other path within a round. From five rounds on, their median follows in brackets.
 std::vector<std::vector<std::string>> cells_of(const nlohmann::ordered_json& row);
 
 }  // namespace nearwire::bench

@@ -1,7 +1,9 @@
 """`nearwire bench`. These check what it reports, never how fast anything is."""
 
 import json
+import re
 import socket
+import statistics
 import subprocess
 
 import pytest
@@ -69,6 +71,15 @@ def test_pair_scenario_runs_on_rings(scenario):
     for row in rows(*scenario, *BRIEF, "--paths", "nearwire"):
         assert row["nearwire"]["requests_per_second"] > 0
         assert row["nearwire"]["ring_percent"] > 50
+
+
+def test_many_rounds_give_a_median_ratio():
+    done = run("redis", "--paths", "tcp,nearwire", "--rounds", 6, "--seconds", 0.1, "--json")
+    assert done.returncode == 0, done.stderr
+    paths = json.loads(done.stdout)["rows"][0]["paths"]
+    ratios = [own["cores"] / tcp["cores"] for own, tcp in zip(paths["nearwire"], paths["tcp"])]
+    shown = re.search(r"^ +cores .*x \((.*)\)", done.stderr, re.MULTILINE)[1]
+    assert float(shown) == pytest.approx(statistics.median(ratios), abs=0.01, rel=0.01)
 
 
 def test_a_splicing_proxy_has_one_leg_on_rings_and_a_copying_one_both():
