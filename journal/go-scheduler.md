@@ -69,3 +69,4 @@ In `net/http`, 74% of the CPU time is the program's own, 6% is Nearwire's, and 2
 futexes, sleeps, page faults and signals. If Nearwire cost nothing the ratio would be about 1.44x. The benchmark's
 heap is tiny, and collecting it brings most of the thread switches: with `GOGC=1000` they fell from 1 a request to
 0.25. Before any of these changes, that gave 1.74x, and `GOMAXPROCS=2` gave 1.47x. The benchmark keeps Go's defaults.
+[A later search](go-wake-ups.md) tested that estimate.
