@@ -39,8 +39,13 @@ void write_file(const std::filesystem::path& path, std::string_view text) {
 void replace_file(const std::filesystem::path& path, std::initializer_list<std::string_view> pieces) {
   const std::filesystem::path draft = path.native() + ".new";
   const Descriptor file = open_file(draft, O_WRONLY | O_CREAT | O_TRUNC);
-  for (const std::string_view piece : pieces) write_all(file, draft, piece);
-  std::filesystem::rename(draft, path);
+  try {
+    for (const std::string_view piece : pieces) write_all(file, draft, piece);
+    std::filesystem::rename(draft, path);
+  } catch (const std::system_error&) {
+    unlink(draft.c_str());
+    throw;
+  }
 }
 
 }  // namespace nearwire::base

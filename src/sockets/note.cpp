@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "base/log.hpp"
 
 namespace nearwire::sockets {
 namespace {
@@ -49,18 +50,24 @@ uint64_t Note::vm_of(const std::filesystem::path& file) {
   return std::regex_match(name, parts, std::regex(R"(v[12]-(\d{1,19})-\d+)")) ? std::stoull(parts[1]) : 0;
 }
 
-void Note::save() const {
+void Note::save() {
   if (file.empty()) return;
   const Head head{static_cast<const Progress&>(*this), static_cast<const Outline&>(image),
                   image.received.size()};
-  base::replace_file(file,
-                     {{reinterpret_cast<const char*>(&head), sizeof head}, image.received, image.outgoing});
+  try {
+    // Each time, since the state folder may have been emptied. The notes hold programs' bytes.
+    create_directories(file.parent_path());
+    permissions(file.parent_path(), std::filesystem::perms::owner_all);
+    base::replace_file(file,
+                       {{reinterpret_cast<const char*>(&head), sizeof head}, image.received, image.outgoing});
+  } catch (const std::system_error& error) {
+    log::warning("state_not_saved", {{"error", error.what()}});
+    if (exists(file)) remove(file);  // a successor would go back to that stage
+    file.clear();
+  }
 }
 
 void Note::place_in(const std::filesystem::path& folder) {
-  // Each time, since the state folder may have been emptied. The notes hold programs' bytes.
-  create_directories(folder);
-  permissions(folder, std::filesystem::perms::owner_all);
   file = folder / fmt::format("v2-{}-{}", vm, attempt);
 }
 

@@ -38,8 +38,8 @@ struct Note : Progress {
   // The VM that a file in the folder is about, or 0 if it is no note.
   static uint64_t vm_of(const std::filesystem::path& file);
 
-  // Does nothing with no file.
-  void save() const;
+  // Does nothing with no file. If the folder cannot take it, the hand-back goes on with none.
+  void save();
   void place_in(const std::filesystem::path& folder);
 
   Image image;

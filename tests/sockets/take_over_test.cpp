@@ -1,5 +1,6 @@
 // A process that makes a hand-back is killed before each of its steps in turn, and another takes over.
 #include <fcntl.h>
+#include <sys/mount.h>
 #include <sys/ptrace.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -73,7 +74,10 @@ class TakeOver : public testing::Test {
   // Brings a connection into some state, and returns what checks it once "a" has been handed back.
   using Scene = std::function<std::function<void()>(int& ours, int& peer)>;
 
-  void SetUp() override { enter_fresh_namespace(); }
+  void SetUp() override {
+    enter_fresh_namespace();
+    create_directories(notes);
+  }
   void TearDown() override { std::filesystem::remove_all(folder); }
 
   // The traced child, which is the slow part, ends before the kernel has freed its guard.
@@ -240,10 +244,27 @@ TEST_F(TakeOver, AGuardWithNoSuccessorLapses) {
   EXPECT_GE(Guard::Time::clock::now(), lapse);
 }
 
+TEST_F(TakeOver, AFolderThatCannotHoldTheNoteCostsNoConnection) {
+  ASSERT_EQ(unshare(CLONE_NEWNS), 0);
+  ASSERT_EQ(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), 0);
+  const std::string bytes = pattern(0, 100000);
+  // Room for no folder, for no file, for the first note alone, and for the second alone.
+  for (const char* options : {"ro", "nr_inodes=2", "size=16k", "size=128k"}) {
+    SCOPED_TRACE(options);
+    ASSERT_EQ(mount("tmpfs", folder.c_str(), "tmpfs", 0, options), 0);
+    const Connection connection(kFamilies[0]);
+    EXPECT_NO_THROW(hand_back(connection.server, bytes, 0, {.notes = notes}));
+    EXPECT_TRUE(!exists(notes) || is_empty(notes));
+    EXPECT_EQ(umount(folder.c_str()), 0);
+    ASSERT_EQ(wire::phase_of(stamp_on(connection.server)), Phase::kDone);
+    put(connection.client, "b");
+    EXPECT_TRUE(take(connection.server, bytes.size() + 1) == bytes + "b");
+  }
+}
+
 TEST_F(TakeOver, AReleasedAgentsNoteResetsThePeer) {
   const Connection connection(kFamilies[0]);
   const Flow flow = flow_of(connection.server);
-  create_directories(notes);
   const auto cookie = get_option<uint64_t>(connection.server, SOL_SOCKET, SO_COOKIE);
   std::ofstream(notes / fmt::format("v1-7-{}", cookie))
       << fmt::format("{} {} {}\n", flow.local.text(), flow.remote.text(), cookie);
