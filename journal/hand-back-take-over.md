@@ -64,10 +64,14 @@ beside 574 migrations, with no breach in 11 GB. An attempt gives up after 3 s wi
   their peer since. A hand-back 1.2 s after a host's crash put the error at 2.36 s. One that had waited for a restarting agent was never
   reset. The clocks cannot be set, but a socket with no segment counted since its handshake can only be a rebuilt one. Once its probe has
   gone unanswered for 200 ms it counts as silent for ever, and the same error came at 1.47 s.
+- **An urgent byte hid the rebuild.** It is given back in a made-up segment, which is counted. One data segment is now allowed for, unless
+  a SYN has been acknowledged: a client whose peer sent its bytes and its FIN together has the same counts. A missing round-trip time was
+  tried as the sign first, and failed in `FIN_WAIT2`, where the socket is given a made-up acknowledgement.
+- **A sweep does not list a socket while it is disconnected.** News of a peer, and a ruling that becomes final, now get a second look.
+- **A full state folder reset the connection,** and kept the part of the note that had fitted. The note only matters if the agent dies,
+  so the hand-back now removes it and goes on.
 
 ## Left as it is
 
-These are from reading the code, and were not seen.
-
-- A sweep for a crashed peer that falls in the moment when the socket is disconnected does not see it. A restarted agent looks twice.
-- A rebuilt socket that was also given an urgent byte is not recognised as rebuilt.
+From reading the code, and not seen: a rebuilt socket whose probe is lost, and which has had exactly one data segment from its peer, looks
+like one with an urgent byte. It is reset if that peer is presumed lost and no other connection has heard from it.

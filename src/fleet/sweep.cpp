@@ -41,10 +41,14 @@ void add_service_addresses(std::set<Address>& peers, const Redirections& firewal
 
 // A hand-back restarts a socket's counters and clocks, may give it one made-up segment, and then probes its
 // peer. Any other socket has had a segment for its handshake, and one for each FIN received or acknowledged.
+// An urgent byte takes one more. A true peer that sent bytes in so few segments has acknowledged a SYN.
 bool is_rebuilt_and_unanswered(const sockets::TcpSocket& socket) {
   using enum sockets::State;
   if (socket.state == kSynSent || socket.state == kSynReceived) return false;
-  return socket.info.tcpi_segs_in <= (socket.state == kEstablished || socket.state == kFinWait1 ? 0U : 1U);
+  const uint32_t for_fin = socket.state == kEstablished || socket.state == kFinWait1 ? 0 : 1;
+  const bool has_no_syn = socket.info.tcpi_bytes_acked == (socket.state == kFinWait2 ? 1 : 0);
+  const uint32_t for_urgent = socket.info.tcpi_data_segs_in == 1 && has_no_syn ? 1 : 0;
+  return socket.info.tcpi_segs_in <= for_fin + for_urgent;
 }
 
 // Such a socket seems to have heard from its peer as it was rebuilt, and may have been silent for any time.

@@ -25,13 +25,11 @@ void Sweeper::add(const std::string& name, uint64_t tenant, std::shared_ptr<Terr
   arm();
 }
 
-// Each gets a second look, as a socket is not listed in the moment in which a hand-back rebuilds it.
 void Sweeper::suspect(const std::set<Key>& peers) {
   suspected_ = steady_now();
   for (const auto& [name, vm] : vms_) {
     for (const Key& peer : peers) {
-      if (peer.tenant != vm.tenant) continue;
-      for (const size_t attempt : {0, 1}) job(name, attempt).peers.insert(peer.address);
+      if (peer.tenant == vm.tenant) look_twice(name, peer.address);
     }
   }
   arm();
@@ -48,6 +46,11 @@ Sweeper::Job& Sweeper::job(const std::string& vm, size_t attempt, Time delay) {
   Job& job = jobs_[{due, vm}];
   job.attempt = std::min(job.attempt, attempt);
   return job;
+}
+
+// A socket is not listed in the moment in which a hand-back rebuilds it.
+void Sweeper::look_twice(const std::string& vm, const Address& peer, Time delay) {
+  for (const size_t attempt : {0, 1}) job(vm, attempt, delay).peers.insert(peer);
 }
 
 // One VM a turn of the loop, so that ticks and datagrams come in between. A backlog merges. News of
@@ -92,7 +95,7 @@ void Sweeper::run(const std::string& name, const Job& due) {
     if (!swept.pending.empty()) job(name, 0, kPendingDelay).peers.merge(swept.pending);
     if (!swept.asked.empty()) job(name, 0, kAnswerDelay).peers.merge(swept.asked);
     if (!swept.spared.empty()) job(name, 0, kSparedDelay).peers.merge(swept.spared);
-    for (const auto& [peer, time] : swept.deferred) job(name, 0, time - steady_now()).peers.insert(peer);
+    for (const auto& [peer, time] : swept.deferred) look_twice(name, peer, time - steady_now());
     again = {.peers = swept.unsettled};
   } catch (const std::exception& error) {
     log::warning("connections_not_checked", {{"vm", name}, {"error", error.what()}});

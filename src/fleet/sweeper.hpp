@@ -46,6 +46,7 @@ class Sweeper {
   };
 
   Job& job(const std::string& vm, size_t attempt, Time delay = {});
+  void look_twice(const std::string& vm, const Address& peer, Time delay = {});
   void run_due();
   void run(const std::string& name, const Job& job);
   void send_challenges();

@@ -1,14 +1,23 @@
 // Sweeps of real sockets, in namespaces of the test's own.
 #include "fleet/sweeper.hpp"
 
+#include <linux/filter.h>
+
 #include <deque>
 
 #include "../sockets/connection.hpp"
 #include "base/netns.hpp"
 #include "fleet/transport.hpp"
+#include "sockets/hand_back.hpp"
 
 namespace nearwire::fleet {
 namespace {
+
+void deafen(int socket) {
+  sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog program{1, &drop};
+  ASSERT_EQ(setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
+}
 
 class Sweeps : public testing::Test {
  protected:
@@ -84,6 +93,55 @@ TEST_F(Sweeps, ASocketThatOneListingMissesIsFoundByTheNext) {
   const sockets::Connection late(sockets::kFamilies[0]);
   loop.run();
   EXPECT_GT(sweeper.sockets_reset(), 0);
+}
+
+TEST_F(Sweeps, ASocketThatAFinalRulingsListingMissesIsFoundByTheNext) {
+  Ruling ruling{.reset_before = steady_now() - 1s};
+  rulings["partner"] = [&] { return ruling; };
+  add("partner", 1);
+  ruling.final_at = steady_now() + 1s;  // after a new VM's second look
+  while (sweeper.sockets_reset() == 0) ASSERT_EQ(loop.run_one(), 1);
+  const auto before = sweeper.sockets_reset();
+  const sockets::Connection late(sockets::kFamilies[0]);
+  ruling.reset_before = Time::max();
+  loop.run();
+  EXPECT_GT(sweeper.sockets_reset(), before);
+}
+
+TEST_F(Sweeps, ARebuiltSocketsUrgentByteIsNoSignOfLife) {
+  for (const int shut_ends : {0, 1, 2, 3}) {
+    add("partner", 0);
+    const sockets::Connection connection(sockets::kFamilies[0]);
+    ASSERT_EQ(send(connection.client, "b!", 2, MSG_OOB), 2);
+    if ((shut_ends & 1) != 0) shutdown(connection.client, SHUT_WR);
+    if (shut_ends == 2) shutdown(connection.server, SHUT_WR);
+    std::this_thread::sleep_for(100ms);
+    deafen(connection.client);
+    if (shut_ends == 3) shutdown(connection.server, SHUT_WR);
+    std::this_thread::sleep_for(100ms);
+    rulings["partner"] = [silent = steady_now() - 50ms] {
+      return Ruling{.reset_before = silent, .presumed = true};
+    };
+    sockets::hand_back(connection.server, "a");
+    const auto before = sweeper.sockets_reset();
+    for (const Time limit = steady_now() + 3s; sweeper.sockets_reset() == before && steady_now() < limit;)
+      loop.run_one();
+    EXPECT_GT(sweeper.sockets_reset(), before) << shut_ends;
+    loop.restart();
+  }
+}
+
+TEST_F(Sweeps, APeerThatSentItsBytesAndItsFinInOneSegmentHasBeenHeard) {
+  rulings["partner"] = [silent = steady_now() - 1s] {
+    return Ruling{.reset_before = silent, .presumed = true};
+  };
+  add("partner", 0);
+  sockets::Connection connection(sockets::kFamilies[0]);
+  ASSERT_EQ(send(connection.server, "a", 1, MSG_MORE), 1);
+  close(std::exchange(connection.server, -1));
+  std::this_thread::sleep_for(300ms);
+  ASSERT_EQ(loop.run_one(), 1);
+  EXPECT_EQ(sweeper.sockets_reset(), 0);
 }
 
 TEST_F(Sweeps, APeerIsAskedAtOnceIfItsLastWordsCameBeforeTheDoubt) {
