@@ -60,9 +60,17 @@ class Soak:
         while time.time() < self.until:
             time.sleep(dice.uniform(0, 3))
             began, fault = time.time(), dice.choice(self.options.faults)
-            self.cause(fault, self.lab.host_of[dice.choice([CALLERS, ANSWERERS])], dice)
+            host = self.lab.host_of[dice.choice([CALLERS, ANSWERERS])]
+            if fault == "kill-in-hand-back":
+                self.note(fault if self.strike(host, dice) else "no-hand-back-to-strike", began)
+                continue
+            self.cause(fault, host, dice)
             if fault != "crash":
                 self.note(fault, began)
+
+    def strike(self, host, dice):
+        until, delay = time.time() + 3, dice.uniform(0, 0.002)
+        return strike_in_hand_back(self.lab, host, signal.SIGKILL, delay, lambda: time.time() > until)
 
     def cause(self, fault, host, dice):
         def agent(*words):
@@ -70,9 +78,6 @@ class Soak:
 
         if fault == "kill-agent":
             self.lab.cli("lab", fault, host)
-        elif fault == "kill-in-hand-back":
-            until, delay = time.time() + 3, dice.uniform(0, 0.002)
-            strike_in_hand_back(self.lab, host, signal.SIGKILL, delay, lambda: time.time() > until)
         elif fault == "pause":
             self.lab.cli("lab", "pause", host)
             time.sleep(dice.uniform(0.1, 4))
