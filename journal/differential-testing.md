@@ -107,3 +107,30 @@ migrations, and 44% of its sends were on rings. Nor had 30,000 of the second mix
 
 The worst faults of this work were races that no sequence can show: two false ends of stream, and a lost wake-up. They are in
 [lost-bytes.md](lost-bytes.md).
+
+## A margin for CI
+
+CI draws fresh sequences on every run, so a difference that one clean series of 100,000 misses can still fail it. The repeat at 251bf0d
+had one, an extra edge ([echoes.md](echoes.md)). Running more is a slow way to find such things: the old code then passed another 100,128.
+
+So a third mix, `focused`, gives each sequence only sends, waits and a random quarter of the other kinds of step, all about as likely. Two
+watch modes were added to every mix with it, edges for `EPOLLIN` alone and for `EPOLLOUT` alone. In its first two minutes it found a missing
+edge at `shutdown`, three times. No earlier series could have, since every edge watch had asked for `EPOLLOUT` too.
+
+Every series, each with fresh seeds, on 32 cores with a load average of 80 to 160:
+
+| Code | `traffic` | `endings` | `focused` | Differences |
+|---|---|---|---|---|
+| bcee538, before any fix | 42,912 | 57,216 | | None |
+| a1c34e3 | 85,824 | 114,432 | | None |
+| a040732 with the new mix | | | 30,048, less what three shards left | **3**, the edge at `shutdown` |
+| The same with that fixed | | | 100,128 | None |
+| b43c163 with the new watch modes | 85,824 | 114,432 | | None |
+| 28a4b47, three labs on two cores | 8,016 | 8,016 | 6,012 | None |
+| 28e2b9e, the driver without its wait after a silent death | | 28,608 | 28,608 | None |
+| 23d6aa2 | 85,824 | 85,824 | 128,736 | None |
+| 3f04d92 | | | 200,256 | None |
+
+Repeating the cases under the same load found more than the sequences did: two races in the product
+([lost-bytes.md](lost-bytes.md), [echoes.md](echoes.md)), and a case that was wrong. It bound a port that `connect` had picked, which may also be an
+older connection's. On plain TCP that failed 142 times in 20,000 beside 100 sockets in `TIME_WAIT`.
