@@ -14,6 +14,6 @@ programs through live migrations. Later versions are timed against it.
 | Memory | [Pooled chunks](memory.md), [a ring for each connection](memory-per-connection.md), [the budget](memory-budget.md) |
 | Failure | [The agent's death](agent-recovery.md), [the agent under load](agent-under-load.md), [crash detection](crash-detection.md), [lost bytes](lost-bytes.md) |
 | The lab | [Parting memory](parting-memory.md), [scale](scale.md), [the workload](workload.md) |
-| Checking | [Comparing with the kernel](differential-testing.md), [real programs](real-programs.md), [the protocol](checking-the-protocol.md), [the chaos checker](chaos-checker.md), [packages and upgrades](packaging.md) |
+| Checking | [Comparing with the kernel](differential-testing.md), [real programs](real-programs.md), [the protocol](checking-the-protocol.md), [the chaos checker](chaos-checker.md), [packages and upgrades](packaging.md), [tests that failed now and then](ci-flakes.md) |
 
 The code of the designs that lost is in [alternatives/](alternatives).

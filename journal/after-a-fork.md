@@ -31,6 +31,10 @@ Relatives that both run under Nearwire know what the search would find.
 At first only a process with a channel made the socket pair. Redis had none at its first BGSAVE, and that step sent 11 and 17 MB
 on TCP in two runs. Any process that has made an offer now does.
 
+The two notes combine for a worker that starts a program, as socat's does: its parent's note leaves only its own child, which is
+its witness. socat's 128 MB went from 2.5 to 13.8 MB on TCP to 1.1 to 1.6 MB (16 runs each, at load averages of 125 and 80). Our first
+version could keep an earlier child's witness for a later child, whose read then hung; `test_passing.py` now has that case.
+
 Anything else, such as two children at once or an epoll set that another process has changed, goes to the search as before. The
 cases in `heirs.cpp` leave a socket to a grandchild, a sibling or a new program, and check that it sees every byte.
 
@@ -54,4 +58,5 @@ With the tests back at their first sizes, each counted share must be over 90%:
 | 64 MB with curl, socat and scp | 94.6% to 98.6% | 5 |
 | nginx reloaded in every 32 downloads | 93.6% to 99.4% | 5 |
 
-Redis's margin is thin, and depends on how soon its benchmark starts while the child lives. No run was on an idle machine.
+No run was on an idle machine. Redis's margin depended on how soon its benchmark started while the child lived, so its test now
+[counts those bytes apart](ci-flakes.md#faults-in-the-tests).

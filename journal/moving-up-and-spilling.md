@@ -49,6 +49,9 @@ with 45% on TCP. Spilling when both ends are held did not cure it (0.57 and 3.3 
 waited for a reader that was blocked in the *kernel's* send. Such a program is now never held in a small write, and is paced
 at its next poll instead: 0.25 s against 0.64 s, 95% on rings.
 
+An event loop that was paced in its small window used to spill as soon as its reader stalled. It now fills the whole ring first,
+which took a Go server with 10,000 goroutines [from as little as 90% on rings to over 99.9%](ci-flakes.md).
+
 ## Copying
 
 The guest has its own copy routine, because a fault in it must become EFAULT.

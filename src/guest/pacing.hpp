@@ -8,7 +8,7 @@
 // An event loop whose peer has been reading promptly is paced from the start, and in a small window. Its
 // large messages then pass through a few chunks that stay in the cache, and the pool stays small. Every pause
 // costs two wake-ups, though, so a write may go past its window in the pool's first few blocks, which the
-// channel's connections share.
+// channel's connections share. If its reader stalls, it gets the whole ring before it spills.
 #pragma once
 
 #include "guest/socket.hpp"

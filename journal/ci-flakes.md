@@ -1,0 +1,55 @@
+# Tests that failed now and then
+
+## The problem
+
+Three of five full runs had failed, each in a different test, and one failure stops a release. So the whole suite and the
+sanitizer runs were repeated on a 32-core machine that other work kept at a load average of 80 to 190, and the tests were read
+for races. No limit was lowered, and nothing is retried.
+
+## Faults in the product
+
+To find where TCP bytes came from, a temporary patch logged each kernel write with its reason: no slot, ring closed, pool full or
+ring full. That settled in one run what guessing had not.
+
+| Seen as | Cause | Before | After |
+|---|---|---|---|
+| Go's `TestIdleConnChannelLeak` hung, in 1 of about 150 runs of its suite | A thread held up in a harvest put a closed connection's byte count on the socket that had replaced it. A first message of that length then raised no edge | 28 hangs in 58,400 runs, with a random delay planted in the harvest | 0 in 70,480 |
+| 10,000 goroutines had 90% to 97% on rings, and once failed | A writer whose reader stalled for 20 ms spilled with 64 KiB in a ring of 1 MiB. It marked its window as wide, and did not try it | 5 to 20 MB of 200 on TCP | At most 0.1 MB in 6 runs |
+| Go's `net` suite had 87% | One write of 128 KiB in `TestSendfile`. The writer had asked for a larger pool without waiting, and would not wait for a request already made | 51 of 600 runs | 0 of 400 |
+| The same | A write between another thread's publishing a slot and its learning the TCP count went to TCP whole | 19 of 400 | 0 of 400 |
+| socat had 73% and 86% | Its worker forks again, so the agent searched 1,900 processes for holders. See [after a fork](after-a-fork.md) | 28 to 121 ms to a slot | 6 to 14 ms |
+| `ss` said that a VM was not registered | Commands found agents by their control sockets, which each new worker replaces. `status` left the host out of its totals too | 1 in about 2,800 calls just after a kill | A test removes the socket |
+
+The hang has no test of its own: without the planted delay it took 58,000 connections on a busy machine.
+
+**Wrong guess** for the last: that a reader of `/proc` kept the dead worker's listener open, so that its successor gave up the VM.
+21,000 kills, some beside such readers, showed nothing. Asking after every second kill showed it in 82 s.
+
+## Faults in the tests
+
+| Test | Cause | Change |
+|---|---|---|
+| Redis with BGSAVE | Its share was the saving child's life against the benchmark's. In 48 steps of 21 MB, up to 2.3 MB was sent while the child lived, and at most 0.24 MB more took TCP | Redis's own counter gives the first part, which is left out. The rest must have 97%, not 90%. It had 99.6% or more |
+| Both Go tests, in a fresh build only | Each installed the newest Go in the same folder unless `bin/go` was there, which it is a second before the library. Found by reading, and then reproduced | A lock, and a mark once it is complete |
+| `packaging` | `cpack`, in the systemd test, overwrites the install manifest. Found by reading | A lock |
+| Three of Go 1.19's `net/http` tests | They skip or fail if a goroutine is 100 ms, or 1 ms, late: in 12 of 96 runs on plain TCP | They run by themselves on one thread, and are still compared. 300 of 300 passed |
+
+## Tests that measured their neighbours
+
+These keep their limits and workloads, and no longer share the machine. That adds about three minutes.
+
+| Test | Failure | Why it depends on others |
+|---|---|---|
+| curl, socat, scp and nginx's reload | curl had 85% once; scp and nginx came down to 92.7% and 90.5% | A new connection uses TCP until it is paired. That took curl 4 to 27 ms, and up to 12.6 MB of its 128 |
+| `raw.go_library` | `net/http` came down to 60%, for a bar of 50% | Most of its ring bytes are streams that run for a fixed time |
+| `fleet_crashes` | 2.34 s once, against the usual 1.35 s. Not traced | Its clock starts before the lab's command does, on two cores that the demo also takes |
+| `bench_scenarios` | pgbench made 35 requests in its second, 30% of them on rings | Every rig takes the machine's last cores. The three tests that make one now take turns |
+
+A bulk writer could wait for its slot, and the shares would rise. We did not build that: TCP moves those bytes meanwhile, and a
+writer whose peer is on another host would wait for nothing.
+
+## What remains
+
+- When the agent takes over 10 ms to grow a pool, a write spills. At a load average of 135 that hit `TestSendfile` in 23 of 400
+  runs, and one such write fails the `net` suite's share. At 65 it never did.
+- The tests install from Debian's and conda-forge's archives, and fail if those are out of reach.
