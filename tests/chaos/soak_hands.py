@@ -21,6 +21,7 @@ HANDS = Path(__file__).with_name("hands.py")
 CALLERS, ANSWERERS = "vm0", "vm1"
 RESETS = {"ECONNRESET", "EPIPE", "ECONNABORTED"}
 FAULTS = ["kill-agent", "kill-in-hand-back"] * 2 + ["pause"] * 3 + ["drain", "reload", "budget", "crash"]
+STRIKES = {"kill-in-hand-back", "kill-successor-too"}
 PROMISE = 2
 LAST_WAIT = 60
 
@@ -58,19 +59,23 @@ class Soak:
     def keep_failing(self):
         dice = random.Random(self.options.seed)
         while time.time() < self.until:
-            time.sleep(dice.uniform(0, 3))
+            time.sleep(dice.uniform(0, self.options.rest))
             began, fault = time.time(), dice.choice(self.options.faults)
             host = self.lab.host_of[dice.choice([CALLERS, ANSWERERS])]
-            if fault == "kill-in-hand-back":
-                self.note(fault if self.strike(host, dice) else "no-hand-back-to-strike", began)
+            if fault in STRIKES:
+                self.note(fault if self.strike(fault, host, dice) else "no-hand-back-to-strike", began)
                 continue
             self.cause(fault, host, dice)
             if fault != "crash":
                 self.note(fault, began)
 
-    def strike(self, host, dice):
+    def strike(self, fault, host, dice):
         until, delay = time.time() + 3, dice.uniform(0, 0.002)
-        return strike_in_hand_back(self.lab, host, signal.SIGKILL, delay, lambda: time.time() > until)
+        hit = strike_in_hand_back(self.lab, host, signal.SIGKILL, delay, lambda: time.time() > until)
+        if hit and fault == "kill-successor-too":
+            time.sleep(dice.uniform(0, 0.02))
+            self.lab.cli("lab", "kill-agent", host)
+        return hit
 
     def cause(self, fault, host, dice):
         def agent(*words):
@@ -156,7 +161,8 @@ def main(words=None):
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--pairs", type=int, default=8)
-    parser.add_argument("--faults", nargs="+", choices=sorted(set(FAULTS)), default=FAULTS)
+    parser.add_argument("--faults", nargs="+", choices=sorted({*FAULTS, *STRIKES}), default=FAULTS)
+    parser.add_argument("--rest", type=float, default=3, help="the most seconds between faults")
     parser.add_argument("--plain", action="store_true", help="without Nearwire, as a control")
     options = parser.parse_args(words)
     options.folder.mkdir()
