@@ -309,3 +309,14 @@ Seed 9404 broke `rings-used` twice in its first seconds. The budget was first sa
 first guess was a spent budget that the record did not show, and the run now samples for as long as there is traffic. As a control we ran
 that start with a budget of 512 MiB, and the same stream stayed wholly on TCP in one run of three. The cause was
 [in the agent](agent-under-load.md#a-storm-that-meets-a-quiet-agent).
+
+With these fixes, at 4626b2b, both seeds ran in full again, once each, and kept every rule. A seed fixes the schedule but not the victims, so this does
+not repeat the old failures exactly.
+
+| Seed | Budget | Migrations | Bytes checked | Worst crash to error | Bulk bytes due on rings; carried there |
+|---|---|---|---|---|---|
+| 9273 | 16 MiB | 10,800 | 421 GB | 1.85 s | 0.05 GB; 100% |
+| 9404 | 256 MiB | 10,788 | 400 GB | 1.54 s | 80 GB; 99.9% |
+
+The usual 16 MiB is nearly always spent, which leaves the rule for bulk almost nothing to judge. The runs of [64 hosts](../docs/scale.md#the-whole-fleet-on-one-machine),
+for which the 512 KiB had been excused, also kept it.
