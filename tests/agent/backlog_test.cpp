@@ -10,6 +10,7 @@
 #include "agent/server.hpp"
 #include "base/files.hpp"
 #include "base/precedence.hpp"
+#include "lab/faults.hpp"
 #include "scripted_guest.hpp"
 
 namespace nearwire::test {
@@ -106,17 +107,49 @@ bool session_has(pid_t process, std::string_view niceness) {
   return base::read_file(fmt::format("/proc/{}/autogroup", process)).ends_with(niceness);
 }
 
-TEST_F(Backlog, TheWorkerHasPrecedenceAmongSessionsToo) {
-  if (!std::filesystem::exists("/proc/self/autogroup"))
-    GTEST_SKIP() << "this kernel does not group by session";
+// A real worker, past the precedence that it starts with.
+class Worker : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (!std::filesystem::exists("/proc/self/autogroup"))
+      GTEST_SKIP() << "this kernel does not group by session";
+    std::this_thread::sleep_for(std::chrono::seconds(3));
+  }
+
+  [[nodiscard]] bool gains_precedence_by(const std::function<void()>& cause) const {
+    return eventually([&] {
+      cause();
+      return session_has(worker, "nice -15\n");
+    });
+  }
+
+  void hold_up(std::chrono::milliseconds time) const {
+    lab::set_paused(host.lab, lab::Host{0}, true);
+    std::this_thread::sleep_for(time);
+    lab::set_paused(host.lab, lab::Host{0}, false);
+    std::this_thread::sleep_for(kHoldUp);
+  }
+
   const OneHost host;
   const pid_t worker = host.agent.status().at("worker_pid");
+};
+
+TEST_F(Worker, CommandsGiveItPrecedenceAmongSessions) {
   EXPECT_EQ(getsid(worker), worker);
-  std::this_thread::sleep_for(std::chrono::seconds(3));  // past the precedence that it starts with
-  EXPECT_TRUE(eventually([&] {
-    host.agent.call("undrain");
-    return session_has(worker, "nice -15\n");
-  }));
+  EXPECT_TRUE(gains_precedence_by([&] { host.agent.call("undrain"); }));
+}
+
+TEST_F(Worker, SoDoesALateHeartbeat) {
+  EXPECT_TRUE(gains_precedence_by([&] { hold_up(std::chrono::milliseconds(700)); }));
+}
+
+TEST_F(Worker, SoDoesADelayTooShortToMakeAHeartbeatLate) {
+  ScriptedGuest guest(host, 1);
+  const Connection connection = host.connect(1, 2);
+  const std::jthread offers([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) guest.offer(connection.client);
+  });
+  EXPECT_TRUE(gains_precedence_by([&] { hold_up(kHoldUp); }));
 }
 
 TEST_F(Backlog, PrecedenceLapsesUntilTheWorkerIsLateOrBusy) {
