@@ -16,7 +16,8 @@ standard error was 1 to 3% with 64 connections, and up to 10% with few. Two copi
 5%. A range covers separate series. The code is in [alternatives/netpoller](alternatives/netpoller/README.md#wake-ups).
 
 The benchmark's method favours neither side, and is unchanged. But a range only widens with more rounds, so its table
-now gives the median too.
+now gives the median too. Four runs of 25 rounds, two for each Go, ranged from 0.96x to 1.94x for `net/http`, and their
+medians agreed within 2%: 1.34x with Go 1.26, and 1.42x and 1.44x with 1.19.
 
 ## The profile
 
@@ -102,8 +103,8 @@ Requests per CPU-second, Go 1.26, to plain TCP:
 | The same, with the naps stretched to 150 µs | 1.84 | 3.38 | 1.05 |
 | **Held during a nap that begins within 100 µs of a write to a ring** | **1.52** | **3.32** | **1.10** |
 
-This gain is the rings' own, since TCP gets little of it. Once the wake-ups are gone a ring's reply comes while the
-poller still spins.
+This gain is the rings' own, since TCP gets little of it. Presumably, once the wake-ups are gone, a ring's reply
+comes while the poller still spins.
 
 The first option has no bound: a waker that goes on to compute makes no further call, and one variant hung. A thread
 that wakes itself needs a timer for each sleep, which cost more than it saved at light load. But Go's monitor thread
