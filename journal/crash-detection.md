@@ -209,3 +209,12 @@ the partner in a migration for seconds. One wait of 13.6 s, on plain TCP, was no
 
 A hand-back disconnects a socket for a moment, and a sweep that lists it just then would miss it for good. That was found by reading. Each
 suspect now gets a second look after 0.55 s.
+
+## A host that misses every alarm
+
+The first watcher's alarm relieves the others, so each host had only its three datagrams to go by, and nothing made up for them later.
+With 64 simulated hosts and 5% loss, one host never noticed the crash in 3 runs of 1,254. The alarm is now sent in each of five rounds,
+over the same 0.4 s: none in 1,285.
+
+A burst of loss can still take all five. So a host that gets a roster, because its digest differs, also probes the hosts that the roster
+lacks. A roster comes in parts of 56, so in a larger fleet that amounts to one canvass. That cost was not measured.

@@ -15,7 +15,7 @@ constexpr int kLeastRounds = 3;
 
 // Lengths of a host's silence. Each falls due in the nearest round.
 constexpr Time kCanvassAt = 600ms;
-constexpr Time kAlarmAt = 800ms;  // and twice more, against loss
+constexpr Time kAlarmAt = 800ms;  // and in four more rounds, against loss
 constexpr Time kFadingAt = 1000ms;
 // What is assumed of a host about which nothing is known. The rest of kPatience outlasts a cut of 1 s.
 constexpr Time kHeadStart = 300ms;
@@ -114,7 +114,8 @@ Detector::Round Detector::tick(Time now) {
   if (watch_reaches({kCanvassAt}, now)) {
     for (const Endpoint& host : reachable_) doubt(host, now - kCanvassAt);
   }
-  const bool alarm = watch_reaches({kAlarmAt, kAlarmAt + kHeartbeat, kAlarmAt + 2 * kHeartbeat}, now);
+  const bool alarm = watch_reaches(
+      {kAlarmAt, kAlarmAt + kTick, kAlarmAt + 2 * kTick, kAlarmAt + 3 * kTick, kAlarmAt + 4 * kTick}, now);
 
   Round round;
   for (auto& [host, state] : doubts_) {

@@ -222,6 +222,10 @@ void Node::act_on(const Message& message, Peer& peer, Time arrived, Time now) {
       for (const Endpoint& host : message.hosts) {
         if (host != self_.endpoint) this->peer(host);
       }
+      // This host may have missed every alarm about one that the sender cannot reach.
+      for (const Endpoint& host : detector_.reachable()) {
+        if (host != message.from && !std::ranges::binary_search(message.hosts, host)) detector_.admit(host);
+      }
       return;
     case Kind::kAlarm:
       for (const Endpoint& host : message.hosts) detector_.accuse(host, arrived);
