@@ -218,3 +218,12 @@ over the same 0.4 s: none in 1,285.
 
 A burst of loss can still take all five. So a host that gets a roster, because its digest differs, also probes the hosts that the roster
 lacks. A roster comes in parts of 56, so in a larger fleet that amounts to one canvass. That cost was not measured.
+
+## A verdict that outlived its boot
+
+In a soak (seed 61501), an agent judged a crashed host and was then frozen for 4 s. Meanwhile that host rebooted and took a VM, and it was cut off for
+0.97 s just as the agent resumed. The agent still held it for silent, so one unanswered probe was enough to reset a connection to that VM.
+
+Withdrawing every verdict after a hold-up was not built: resets that were due but not yet made would wait another 1.1 s. Asking whether the record is
+of a new boot was not built either, as it would miss a host that healed and restarted its agent. Now the verdict stands for what was known when it was
+last confirmed, and VMs that were placed there since wait for 1.1 s of fresh probes. The test in the simulation failed 20 times in 20 before, and none in 300 after.

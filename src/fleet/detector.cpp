@@ -154,7 +154,7 @@ bool Detector::would_watch(const Endpoint& host) const {
 std::optional<Time> Detector::silent_at(const Endpoint& host) const {
   const auto found = doubts_.find(host);
   if (found == doubts_.end() || !found->second.silent) return std::nullopt;
-  return found->second.unanswered;
+  return found->second.confirmed;
 }
 
 bool Detector::failing(const Endpoint& host) const {
@@ -195,6 +195,10 @@ void Detector::discount(Time lost, Time now) {
   for (const Endpoint& host : reachable_) doubts_.try_emplace(host);
   for (auto& [host, state] : doubts_) {
     state.rounds = 0;
+    if (state.silent) {
+      state.stale_until = now + kPatience - kHeadStart;
+      hurry(state.stale_until + kTick);
+    }
     if (state.since) state.since = std::min(*state.since + lost, now - kHeadStart);
   }
 }
@@ -220,6 +224,7 @@ bool Detector::watch_reaches(std::initializer_list<Time> thresholds, Time now) c
 
 void Detector::probe(const Endpoint& host, Doubt& doubt, Time now, Round& round) {
   doubt.unanswered = doubt.probed;
+  if (doubt.unanswered >= doubt.stale_until) doubt.confirmed = doubt.unanswered;
   const bool fading = doubt.silent || reaches(doubt.silence, kFadingAt);
   if (!std::exchange(doubt.fading, fading) && fading) round.fading.push_back(host);
   if (!doubt.silent && doubt.rounds++ >= kLeastRounds && reaches(doubt.silence, kPatience)) {

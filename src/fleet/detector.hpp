@@ -100,7 +100,9 @@ class Detector {
     bool fading = false;
     bool silent = false;
     Time probed = kNever;
-    Time unanswered = kNever;  // the last probe that has had a whole round for its answer
+    Time unanswered = kNever;   // the last probe that has had a whole round for its answer
+    Time confirmed = kNever;    // the same, for as long as the verdict can be relied on
+    Time stale_until = kNever;  // the host may have come back, and been cut off again, while nobody probed
   };
 
   void doubt(const Endpoint& host, Time since);

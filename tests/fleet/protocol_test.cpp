@@ -338,6 +338,32 @@ TEST(SmallFleet, AVmThatArrivesJustAfterAHealIsNotTakenToHaveCrossed) {
   EXPECT_EQ(fleet.migrate(1, 0, 2), fleet.now);
 }
 
+// Host 3 judges host 2, and sleeps through its reboot and VM 0's move to it.
+TEST(SmallFleet, AVerdictFromBeforeAPauseDoesNotTurnAShortCutIntoALongOne) {
+  for (const Time cut : {990ms, 5000ms}) {
+    Simulation fleet(4, 1, std::random_device()());
+    fleet.crash_host(2);
+    fleet.run(3s);
+    fleet.machines[3].paused = true;
+    fleet.reboot(2);
+    fleet.run(1s);
+    fleet.migrate(0, 0, 2);
+    fleet.run(2s);
+    fleet.machines[2].side = 1;
+    const Time began = fleet.now;
+    fleet.resume_agent(3);
+    fleet.run(cut);
+    fleet.machines[2].side = 0;
+    fleet.run(3s);
+    if (cut < 1s) {
+      EXPECT_FALSE(fleet.machines[3].condemned.contains(Simulation::key(0)));
+    } else {
+      EXPECT_LE(fleet.slowest(0, began, [](const auto& machine) { return machine.host.endpoint.port == 4; }),
+                kPromise);
+    }
+  }
+}
+
 TEST(LargeFleet, AnAgentWithNoStateLearnsOfAHostThatDiedMeanwhile) {
   Simulation fleet(30, 1, std::random_device()());
   fleet.machines[5].agent.reset();
