@@ -3,8 +3,17 @@
 ## The problem
 
 Three of five full runs had failed, each in a different test, and one failure stops a release. So the whole suite and the
-sanitizer runs were repeated on a 32-core machine that other work kept at a load average of 80 to 190, and the tests were read
+sanitizer runs were repeated on a 32-core machine that other work kept at a load average of 50 to 190, and the tests were read
 for races. No limit was lowered, and nothing is retried.
+
+| What ran | Runs | Failures |
+|---|---|---|
+| The whole suite, as the fixes went in | 6 | socat 2, curl 1, `bench_scenarios` 1, `raw.go_library` 1, `fleet_crashes` 1. One run lost both pgbench tests to our own slip with the machine's `/dev/null`. **Only the last, at 8ae8bab, was clean** |
+| The whole suite on 2 cores, at bcee538 | 1 | `raw.go_library` |
+| The sanitizer runs | 5 | None |
+| 27 of the shorter tests | 8 each, one 5 | `agent_operations` 1 |
+| The short chaos run, CPython's tests, and `fuzz` | 23, 8 and 36 | None |
+| Each fuzzer from one growing corpus | 40 minutes, and all but the guest's messages 20 more on later code | None |
 
 ## Faults in the product
 
@@ -52,4 +61,7 @@ writer whose peer is on another host would wait for nothing.
 
 - When the agent takes over 10 ms to grow a pool, a write spills. At a load average of 135 that hit `TestSendfile` in 23 of 400
   runs, and one such write fails the `net` suite's share. At 65 it never did.
+- The 2.34 s in `fleet_crashes` may have been the product's, not the lab's. Running the test alone only makes it rarer.
+- nginx's reload has about 94% even on a calm machine, probably because a new connection's first 3 MB reply fits in the kernel's
+  buffers before it is paired.
 - The tests install from Debian's and conda-forge's archives, and fail if those are out of reach.

@@ -113,7 +113,7 @@ def test_workers_killed_at_random_moments(lab):
 
 
 def test_reports_leave_out_no_host_whose_agent_is_between_workers(lab):
-    os.unlink(f"/run/nearwire/labs/{lab.name}/hosts/host0/control.sock")  # as a worker does when it starts
+    (lab.state_folder("host0") / "control.sock").unlink()  # as a worker does when it starts
     assert host0(lab)["host"] == "host0"
     lab.cli("lab", "pause", "host0")
     assert "no agent answers" in lab.cli("ss", "vm0", check=False).stderr
