@@ -10,7 +10,7 @@ programs through live migrations. Later versions are timed against it.
 |---|---|
 | Getting in | [Where to intercept](where-to-intercept.md), [the raw front end](raw-front-end.md), [signals](signals.md), [echoes](echoes.md), [shared epoll sets](shared-epoll-sets.md) |
 | Changing path | [The switch protocol](switch-protocol.md), [discovery](discovery.md), [hand-back](hand-back.md), [its take-over](hand-back-take-over.md), [firewalls](firewalls.md), [after a fork](after-a-fork.md), [after a migration](reunion.md) |
-| Speed | [Waiting](waiting.md), [readiness](readiness.md), [moving up, spilling and copying](moving-up-and-spilling.md), [cache misses](cache-misses.md), [epoll_ctl](epoll-ctl.md), [streams](streams.md), [splice](splice.md), [short connections](short-connections.md), [traffic on TCP](traffic-on-tcp.md), [Go's scheduler](go-scheduler.md) |
+| Speed | [Waiting](waiting.md), [readiness](readiness.md), [moving up, spilling and copying](moving-up-and-spilling.md), [cache misses](cache-misses.md), [epoll_ctl](epoll-ctl.md), [streams](streams.md), [splice](splice.md), [short connections](short-connections.md), [traffic on TCP](traffic-on-tcp.md), [Go's scheduler](go-scheduler.md), [Go's wake-ups](go-wake-ups.md) |
 | Memory | [Pooled chunks](memory.md), [a ring for each connection](memory-per-connection.md), [the budget](memory-budget.md) |
 | Failure | [The agent's death](agent-recovery.md), [the agent under load](agent-under-load.md), [crash detection](crash-detection.md), [lost bytes](lost-bytes.md) |
 | The lab | [Parting memory](parting-memory.md), [scale](scale.md), [the workload](workload.md) |

@@ -94,8 +94,8 @@ But without that spin a host may never find its way into yielding. Requests per 
 
 We kept the last, and leave none out while the core is busy.
 
-At peak some cores were idle while others had a queue, and we blamed threads that had run out of spin and slept. **So a yield that let others work
-for 15 µs lengthened the spin by 10 µs,** up to a limit, [until later](#too-many-spinners). That gave 1.05 to 1.18 on Far, and nothing on Near. Earning credit for such yields
+At peak some cores were idle while others had a queue, and we blamed threads that had run out of spin and slept. **A yield that lets others work
+for 15 µs now lengthens the spin by 10 µs,** up to a limit. That gave 1.05 to 1.18 on Far, and nothing on Near. Earning credit for such yields
 as well cost 10% at light load.
 
 **Wrong guess:** that this would fill the idle cores. On an otherwise idle 32-core guest, one core in eight was now idle, and the host
@@ -141,7 +141,7 @@ services on the 8 cores in the mixed rows. *Large* is the mean of six runs on a 
 | 4 yields | 1.00–1.05 | 1.04–1.09 | 1.09–1.14 | | | | |
 | 8 yields | 0.97–1.07 | 1.06–1.07 | 1.06–1.12 | 1.03 | 0.96 | 1.03 | 1.09 |
 | 8 yields, and no forced sleep | | | | 1.01 | 0.97 | 1.02 | 1.05 |
-| **20 yields: never lengthened** | 1.02–1.08 * | 1.06–1.10 * | 1.08–1.09 * | 1.04 | 0.99 | 1.02 | 1.03 |
+| 20 yields: never lengthened | 1.02–1.08 * | 1.06–1.10 * | 1.08–1.09 * | 1.04 | 0.99 | 1.02 | 1.03 |
 | Lengthened after yields of 40 µs | | | | 1.05 | 0.98 | 1.01 | 1.02 |
 | After yields of 80 µs | | | | 1.03 | 0.97 | 1.03 | 1.01 |
 
@@ -150,8 +150,21 @@ we had found for lengthening came from series in a fixed order too.
 
 **Wrong guess:** that Small would do for tuning. We took 8 yields with no forced sleep from it (commit `37a28ac`). In three alternating
 runs on Large, that gave 0.86 to 0.95 at peak and 0.90 to 0.92 at 85% local, and left up to a core of the 16 idle. With 16 services on
-8 cores, 4 yields gave 0.91 to 0.98. The best count follows the number of threads on a core, which a guest does not know. We kept the
-design that loses least, and is the simplest. Its gain of 2 to 4% on Large is no more than the noise between two copies.
+8 cores, 4 yields gave 0.91 to 0.98. The best count follows the number of threads on a core, which a guest does not know.
+
+**Second wrong guess:** that 20 yields, which lose least in that table, were then safe to take (commit `456a353`). The table has no latency
+in it. The highest load within the p99 bound fell to 1.7, 2.3 and 5.7 times TCP's on Large, from 4.3 to 5.0. Two more series there, in
+separate alternating runs:
+
+| Longest spin | Peak: mean requests per CPU-second | p99 at 20,000 requests a second, ms: median (range) |
+|---|---|---|
+| **960 µs**, 8 runs | 5,110 | 3.2 (2.7–3.9) |
+| 60 µs | 5,630 | 6.6 (3.2–10.3) |
+| **960 µs**, 7 runs | 6,120 | 2.6 (1.6–5.9) |
+| 240 µs | 6,070 | 3.0 (2.4–7.2) |
+
+So the long spin buys half the tail at the loads where hosts run, for up to a tenth of the CPU at a saturation where they should not. We
+went back to it. Mixed traffic on an overcommitted host still pays about a tenth for that.
 
 ## What is left
 

@@ -5,10 +5,11 @@
 // credit, so at light load it sleeps at once, but for a rare try.
 //
 // A spin yields, so on a busy core it costs one context switch and not the time that others then use. That is
-// what replaces wake-ups at peak load. But a yield to a thread that never yields loses a whole time slice,
-// where a sleeper would have preempted it. A thread whose yields go that way gives up yielding, for longer
-// each time. Yields are long on a host that is simply full, too, but there the thread has much work of its
-// own between them, and that counts against the evidence.
+// what replaces wake-ups at peak load, and a spin goes on for longer while its yields let others work. But a
+// yield to a thread that never yields loses a whole time slice, where a sleeper would have preempted it. A
+// thread whose yields go that way gives up yielding, for longer each time. Yields are long on a host that is
+// simply full, too, but there the thread has much work of its own between them, and that counts against the
+// evidence.
 #include "guest/waiting.hpp"
 
 #include <algorithm>
@@ -32,6 +33,7 @@ constexpr int64_t kMostCredit = 500 * kMicrosecond;
 constexpr int64_t kEmptyYield = 1500;  // one that found nobody else to run is over sooner
 constexpr int64_t kBetweenYields = 2 * kMicrosecond;
 constexpr int64_t kUsefulYield = 15 * kMicrosecond;  // one that met only other spinners is over sooner
+constexpr int64_t kLongestSpin = 16 * kLongSpin;
 constexpr int64_t kStaysBusy = kMillisecond;
 // The scheduler looks for an idle core when it wakes a thread, and is slow to move one that only yields.
 constexpr int64_t kBetweenSleeps = 16 * kMillisecond;
@@ -108,7 +110,10 @@ bool Spinner::again() {
   const int64_t away = last_ - now;
   history.core_is_contended = away > kEmptyYield;
   spent_ += history.core_is_contended ? kSwitchCost : away;
-  if (away > kUsefulYield) history.busy_until = last_ + kStaysBusy;
+  if (away > kUsefulYield) {
+    history.busy_until = last_ + kStaysBusy;
+    budget_ = std::min(budget_ + kSleepCost, kLongestSpin);
+  }
   yield_at_ = history.core_is_contended ? last_ : last_ + kBetweenYields;
   if (history.core_is_contended) judge_yield(history, std::exchange(worked_, 0), away, last_);
   may_yield_ = last_ >= history.no_yield_until;
