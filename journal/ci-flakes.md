@@ -10,7 +10,7 @@ for races. No limit was lowered, and nothing is retried.
 |---|---|---|
 | The whole suite, as the fixes went in | 6 | socat 2, curl 1, `bench_scenarios` 1, `raw.go_library` 1, `fleet_crashes` 1. One run lost both pgbench tests to our own slip with the machine's `/dev/null`. **Only the last, at 8ae8bab, was clean** |
 | The whole suite on 2 cores, at bcee538 | 1 | `raw.go_library` |
-| The sanitizer runs | 5 | None |
+| The sanitizer runs | 6 | None |
 | 27 of the shorter tests | 8 each, one 5 | `agent_operations` 1 |
 | The short chaos run, CPython's tests, and `fuzz` | 23, 8 and 36 | None |
 | Each fuzzer from one growing corpus | 40 minutes, and all but the guest's messages 20 more on later code | None |
