@@ -117,7 +117,7 @@ So a third mix, `focused`, gives each sequence only sends, waits and a random qu
 watch modes were added to every mix with it, edges for `EPOLLIN` alone and for `EPOLLOUT` alone. In its first two minutes it found a missing
 edge at `shutdown`, three times. No earlier series could have, since every edge watch had asked for `EPOLLOUT` too.
 
-Every series, each with fresh seeds, on 32 cores with a load average of 80 to 160:
+Every series, each with fresh seeds, on 32 cores with a load average of 30 to 160:
 
 | Code | `traffic` | `endings` | `focused` | Differences |
 |---|---|---|---|---|
@@ -130,6 +130,7 @@ Every series, each with fresh seeds, on 32 cores with a load average of 80 to 16
 | 28e2b9e, the driver without its wait after a silent death | | 28,608 | 28,608 | None |
 | 23d6aa2 | 85,824 | 85,824 | 128,736 | None |
 | 3f04d92 | | | 200,256 | None |
+| e7909e8 | 200,064 | 200,064 | | None |
 
 Repeating the cases under the same load found more than the sequences did: two races in the product
 ([lost-bytes.md](lost-bytes.md), [echoes.md](echoes.md)), and a case that was wrong. It bound a port that `connect` had picked, which may also be an
