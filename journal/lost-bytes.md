@@ -89,3 +89,12 @@ The disconnect clears the socket's address unless the program bound it, and a re
 | Bind it again | Not built. An accepted socket's port is its listener's, and binding the address alone clears the port |
 | Have the agent rebuild it | Not built. Handing a dead socket on would then wait for an agent, for the sake of a log line |
 | **Remember the address, and answer `getsockname`** | Exact in the process and its children. Code that gets the socket later still sees the wildcard |
+
+## A seal is not a linger
+
+One soak of hand-overs had a clean EOF after lost bytes, in 1 of 12,948 ends. A writer took a sealed channel as proof that its reader's socket
+had the abortive linger. The agent that made a channel sets both at once. Its successor visits one process at a time, so a reader that died
+between its writer's visit and its own sent a FIN, and the writer believed it. With 300 processes between the two, that happened 5 times in 5.
+
+The sweep could set the other end's linger first, but it knows that process only from the memfd's name, which a guest can forge. It could make
+two passes, which would double a recovery. The writer now believes a seal only if the reader's linger is marked as set.

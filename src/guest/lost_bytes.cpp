@@ -63,11 +63,12 @@ Fate fate_of_sent(const Socket& socket, int descriptor, bool ended) {
   if (!has_bytes_at_stake(socket)) return Fate::kSafe;
   if ((header & Header::died(1 - socket.side)) != 0) return Fate::kLost;
   if ((peer & Tenancy::kShut) != 0) return Fate::kSafe;  // its FIN is true, whatever follows
-  const bool agent_failed = (peer & Tenancy::kLingerFailed) != 0;
+  // A new agent may have sealed the channel at this end, and not yet have come to the peer's socket.
+  const bool guarded = (peer & (Tenancy::kLingerDone | Tenancy::kLingerFailed)) == Tenancy::kLingerDone;
   // After a seal the memory may have been parted, and then says nothing of what the peer did next.
-  if ((header & Header::kSealed) != 0 && !agent_failed) return Fate::kSafe;
+  if ((header & Header::kSealed) != 0 && guarded) return Fate::kSafe;
   if (ended) return Fate::kLost;
-  return (peer & Tenancy::kLingerDone) != 0 && !agent_failed ? Fate::kSafe : Fate::kUnknown;
+  return guarded ? Fate::kSafe : Fate::kUnknown;
 }
 
 uint32_t events_of_loss(Socket& socket, uint32_t events) {

@@ -1,4 +1,4 @@
-"""A reader dies on unread ring bytes while its host's agent is paused."""
+"""A reader dies on unread ring bytes while its host's agent is paused or recovering."""
 
 import contextlib
 import json
@@ -163,3 +163,34 @@ def test_a_writer_that_gives_up_its_channel_gets_the_true_end(make_lab, holder, 
             wait_until(lambda: lab.totals()["shm_connections"] == 0, "the agent to seal the channel")
         print(reader_does, file=reader.stdin, flush=True)
         assert writer.finish().strip() == f"evicted\nend {outcome}\n0 channels"
+
+
+# Kills the reader as soon as a new agent has sealed the channel at this end.
+KILLER = "input()\n" + SEND_UNREAD + """
+import stat
+reader = int(input())
+(channel,) = {line.split()[0] for line in open("/proc/self/maps") if "nearwire-channel" in line}
+print("watching", flush=True)
+while not os.stat(f"/proc/self/map_files/{channel}").st_mode & stat.S_ISVTX:
+    pass
+os.kill(reader, 9)
+try:
+    print("end", connection.recv(1))
+except OSError as error:
+    print("end", type(error).__name__)
+"""
+
+
+def test_a_reader_dies_while_a_new_agent_is_between_the_two_ends(make_lab):
+    """The agent visits processes in order of age, so the crowd keeps it from the reader for a moment."""
+    lab = make_lab(1, 2)
+    writer = lab.start("vm1", PYTHON, "-c", KILLER, lab.addr("vm0"), PORT, stdin=PIPE)
+    crowd = lab.start("vm0", "sh", "-c", "for _ in $(seq 300); do sleep 60 & done; echo ready; wait")
+    crowd.wait_for_output("ready")
+    reader = lab.serve("vm0", PORT, PYTHON, "-c", READER, PORT, stdin=PIPE)
+    print(file=writer.stdin, flush=True)
+    leave_unread(lab, reader, writer)
+    print(f"\n{reader.pid}", file=writer.stdin, flush=True)
+    writer.wait_for_output("watching")
+    lab.cli("lab", "kill-agent", "host0")
+    assert writer.finish().split()[-1] == "ConnectionResetError"

@@ -160,7 +160,8 @@ def test_children_and_agents_are_killed_in_the_same_hand_backs(make_lab):
     lab.serve("vm0", PORT, PYTHON, "-c", GREETER, PORT)
     delays = (0.003 + step / 2000 for step in range(30))
     client = lab.start("vm1", PYTHON, "-c", KILLER, lab.addr("vm0"), PORT, "fork", *delays)
-    while strike_in_hand_back(lab, "host0", signal.SIGKILL, 0, lambda: client.poll() is not None):
-        pass
+    blows = 0
+    while client.poll() is None:
+        blows += strike_in_hand_back(lab, "host0", signal.SIGKILL, 0, lambda: client.poll() is not None)
     client.finish()
-    assert lab.totals()["shm_bytes"] > 0
+    assert blows > 0 and lab.totals()["shm_bytes"] > 0
