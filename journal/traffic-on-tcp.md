@@ -2,12 +2,12 @@
 
 ## The problem
 
-With no local peer, Larkspur served 0.78 to 1.01 times plain TCP's requests per CPU-second in separate runs, and the goal is 0.97. The
+With no local peer, Larkspur served 0.74 to 1.01 times plain TCP's requests per CPU-second in separate runs, and the goal is 0.97. The
 library was only 6 to 7% of the profile, so we suspected a second cost in the kernel: the hand-back's firewall rules, the larger
 descriptor table, or writes that go in steps.
 
 **Wrong guess.** Profiles of the two paths have the same kernel functions in the same proportions, and 82,000 context switches a second
-against 84,000. The low runs were the machine's drift. A request takes about 64 system calls, and after each the kernel has pushed the
+against 84,000. A request takes about 64 system calls, and after each the kernel has pushed the
 guest's state out of the nearest caches. Of the library's samples, a quarter are in finding an event's watch and socket, and an eighth
 are the return from the call, which libc pays on plain TCP.
 
@@ -30,3 +30,9 @@ error and a residue as well. That is a second copy of the read and write paths. 
 
 Yielding saves the sender a wake-up, and took a fifth off the p99 on a full host. But a thread learns that it sits beside a hog only by
 losing time slices to it ([waiting](waiting.md)). A program that gets nothing from rings should not pay that, so it still sleeps at once.
+
+## What is left
+
+Separate runs have a median of about 0.88, with or without migrations, where the bound above predicts 0.93. We first put that down to the
+machines' drift, but it has the same sign in nearly every series. Spinning is 0.05% of the samples under migration, and the lab and its agents 1.3%.
+The TCP path always runs first in a round, and we have not tried the other order.
