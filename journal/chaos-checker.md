@@ -320,3 +320,79 @@ not repeat the old failures exactly.
 
 The usual 16 MiB is nearly always spent, which leaves the rule for bulk almost nothing to judge. The runs of [64 hosts](../docs/scale.md#the-whole-fleet-on-one-machine),
 for which the 512 KiB had been excused, also kept it.
+
+## The soaks before 0.2.0
+
+Each seed ran once, on a KVM guest with 8 AMD EPYC cores. [The last runs](../docs/reliability.md#the-soak) have the commands. No byte was wrong in any.
+
+| Commit | Seed | Run | Bytes checked | Worst crash to error | Breaches |
+|---|---|---|---|---|---|
+| 251bf0d | 9401 | 1,080 s | 396 GB | 1.59 s | None |
+| 251bf0d | 9404 | 1,080 s | 428 GB | 1.54 s | `rings-used`, twice |
+| 251bf0d | 9474 | 600 s | 251 GB | 1.69 s | None |
+| 251bf0d | 9472, 9473 | Beside hogs | 235, 236 GB | 1.72, 1.72 s | None |
+| ba8cc4b | 738291 | 150 s, on 32 cores | 65 GB | 1.52 s | None |
+| 9c69822 | 61501 | 1,080 s | 418 GB | 1.74 s | **A needless reset; a wait of 6.2 s** |
+| 9c69822 | 61602 | 1,080 s | 425 GB | 1.76 s | None |
+| 9c69822 | 61703 | Beside hogs | 234 GB | 1.71 s | None |
+| 9c69822 | 61810 | 300 s, 256 MiB | 121 GB | 1.79 s | None |
+| 9c69822 | 61512, 61612 | 240 s of host faults | 103, 107 GB | 1.55, 1.74 s | None |
+| 3641997 | 62501, 62601, 62701 | 16 MiB, 256 MiB and host faults; stopped after 170 s for a newer commit | 69, 73, 68 GB | 1.65, 1.38, 1.64 s | None |
+| f1414da | 63501 | 1,080 s | 431 GB | 1.71 s | None |
+| f1414da | 63601 | 1,080 s, 256 MiB | 434 GB | 1.71 s | None |
+| f1414da | 63702 | Beside hogs | 235 GB | 1.68 s | None |
+| f1414da | 63701 | 420 s of host faults | 184 GB | 3.00 s | **5 late errors** |
+| f4fced7 | 64501, 64601, 64701 | 16 MiB, 256 MiB and beside hogs | 408, 412, 227 GB | 1.77, 1.67, 1.94 s | None |
+
+Runs of host faults add `--host-crash-rate 6 --agent-pause-rate 12 --partition-rate 12 --agent-kill-rate 12 --migration-rate 200`.
+
+- **The needless reset** came from [a verdict that outlived its boot](crash-detection.md#a-verdict-that-outlived-its-boot). 3641997 fixed it.
+- **The wait** began just after a spell of 6% loss. The caller's kernel held 8,192 bytes with no packet in flight, so the checker saw no retry to
+  excuse it. We ran 450 callers with the same message sizes on plain TCP, through 20 such spells. They had 80 waits of over a second in that
+  state, and the longest took 6.16 s. So it is the kernel's, which ran BBR. Our guess was a tiny pacing rate, but the ten longest showed 4 MB/s
+  or more, and the cause was not traced further. The rule was left as it is.
+- **The late errors** are unfixed. The checker prints three of the five, and those came from one crash. Their peers started on host2 while host0's agent was
+  frozen. Host0 was cut off 21 ms after that agent resumed, when host2's was frozen too. Its verdict then reset other connections of the same VMs and left
+  these, so it seems never to have had the peers' records. Host2 crashed during the cut. After the healing both other agents were frozen, one of them
+  from 0.6 s on, and the errors came when the addresses were used again.
+
+### Kills aimed at hand-backs
+
+| Commit | Seed | Seconds | Faults besides migrations | Kills in a hand-back | Read | Breaches |
+|---|---|---|---|---|---|---|
+| 7e1d647 | 14 | 300 | The mix of that time | Not aimed | 16.8 GB | 3 resets, each as an agent died in a hand-back |
+| fbb85a0 | 15 | 300 | The same | Not aimed | 18.1 GB | None |
+| 9c69822 | 61805, 61704 | 240, 300 | The usual mix | 14, 21 tried | 14.7, 19.2 GB | None |
+| 9c69822 | 61806 | 300 | Those kills, and VM crashes | 84 tried | 14.2 GB | None |
+| 9c69822 | 61807 | 300 | Kills and reloads | 61 tried | 21.7 GB | None |
+| 9c69822 | 61808 | 180 | Each kill followed by another, a pause or a migration | 5 | 9.2 GB | Rings carried 2% |
+| 9c69822 | 61809 | 240 | The same, and VM crashes | 213 | 10.0 GB | None |
+| 8ae8bab | 61011 | 12, on 32 cores | Those kills, and of the successor too | 8 | 0.2 GB | None |
+| 3641997 | 62801 | 300 | The same | 416 | 20.3 GB | **A false EOF** |
+| f1414da | 63801 | 300 | The same | 402 | 21.7 GB | None |
+| f1414da | 63803 | 300 | The same, with pauses and VM crashes | 101 | 10.8 GB | None |
+| f1414da | 63802 | 300 | The usual mix | 22 | 19.4 GB | None |
+| f1414da | 63804 | 120 | The usual mix, `--plain` | | 8.2 GB | None |
+| f4fced7 | 64801, 64802, 64803, 64702 | 1,440 in all | [Four mixes](../docs/reliability.md#sockets-that-change-hands) | 1,015 | 89.1 GB | None |
+
+Seeds 61808 and 61809 used a trial script, which sent SIGTERM in a third of its kills. The first was that script's mistake: a single extra
+migration left the two VMs apart for the rest of the run.
+
+No kill in a hand-back cost a connection. The false EOF needed only a restart, and [a reader that died during it](lost-bytes.md#a-seal-is-not-a-linger).
+It took some 650 restarts in one run to meet it, where the usual mix has about 60. A test then showed it 5 times in 5, and f4fced7 fixed it.
+
+## Checking the tests
+
+Every change to a test or to the checker since bcee538 was reviewed apart from its writing, and so were three older ones.
+
+| Change | Finding |
+|---|---|
+| A VM's crash dates from its link's cut (01ce65d) | Sound. Until then its kernel answers, and its agent can know nothing. In seed 61501 the cut took 0.7 ms at the median, and over 1 s twice in 538 |
+| The hand-over soak dates a connection from its call (7e1d647) | Sound. It admits only an end that was accepted after its caller's crash, which must still fail within 2 s |
+| `backlog_test` | It failed for three planted bugs: one caller a pass, every VM in each pass, and commands that give no precedence. It passed with the worker's lateness and delays both unwired, so e7909e8 added cases for those |
+| `take_over_test` for `ThePeerIsResetWheneverTheAgentDies` | Stricter. The old claim also held, in a trial at each of 57 steps: once the holder gives up, a late successor resets the peer |
+| Partitions under 0.1 s apart count as one; the budget is sampled from the start | Both excuse more, for the reasons above. A run with 256 MiB makes up for the second |
+| Redis with BGSAVE; the reused address; the isolation test's wait | As strict. On plain TCP, binding a port that `connect` had shared gave `EADDRINUSE` |
+| Three of Go's tests run on one thread; the short transfers and Go's suite run alone | The same assertions, with less contention |
+| `fleet_crashes` runs alone | The same assertions. Its one error after 2.34 s, on an overloaded machine, was never shown to be the test's fault |
+| Two tests of kills in hand-backs | They could pass with no kill. One now counts them. `chaos.hands` makes too few tries for that |
