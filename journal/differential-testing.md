@@ -132,6 +132,7 @@ Every series, each with fresh seeds, on 32 cores with a load average of 30 to 16
 | 3f04d92 | | | 200,256 | None |
 | e7909e8 | 200,064 | 200,064 | | None |
 | 7fb932e | | | 200,064 | None |
+| f4fced7, beside the test suite | | 100,096 | | None |
 
 Repeating the cases under the same load found more than the sequences did: two races in the product
 ([lost-bytes.md](lost-bytes.md), [echoes.md](echoes.md)), and a case that was wrong. It bound a port that `connect` had picked, which may also be an
