@@ -17,7 +17,7 @@ set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib/nearwire)
 option(NEARWIRE_TESTS "Build the tests" ON)
 
 add_compile_options(-Wall -Wextra -Wshadow)
-include_directories(src)
+include_directories(src tools)
 find_package(PkgConfig REQUIRED)
 
 # Adds each folder under `parent` that has a CMakeLists.txt.
@@ -33,6 +33,7 @@ endfunction()
 add_library(nearwire_parts INTERFACE)
 
 add_parts(src)
+add_parts(tools)
 add_subdirectory(packaging)
 if(NEARWIRE_TESTS)
   enable_testing()

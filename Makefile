@@ -13,7 +13,7 @@ CORES := $(shell nproc)
 # One compiler for each core, but no more than one for each 1.5 GiB of free memory.
 JOBS ?= $(shell awk '/^MemAvailable/ { n = int($$2 / 1572864); print (n < 1 ? 1 : n < $(CORES) ? n : $(CORES)) }' /proc/meminfo)
 
-PRODUCT_PACKAGES := packages.txt $(wildcard src/*/packages.txt)
+PRODUCT_PACKAGES := packages.txt $(wildcard src/*/packages.txt src/*/*/packages.txt tools/*/packages.txt)
 TEST_PACKAGES := $(PRODUCT_PACKAGES) $(wildcard tests/*/packages.txt packaging/packages.txt)
 CONFIGURE := cmake -S . -B $(BUILD) -G Ninja
 COMPILE := cmake --build $(BUILD) --parallel $(JOBS)

@@ -3,7 +3,7 @@
 // file and the program as they now are on disk. SIGTERM sends every connection back to TCP and stops both.
 #pragma once
 
-#include "agent/settings.hpp"
+#include "agent/daemon/settings.hpp"
 
 namespace nearwire::agent {
 

@@ -7,13 +7,13 @@
 
 #include <sstream>
 
-#include "agent/settings.hpp"
+#include "agent/daemon/settings.hpp"
+#include "agent/fleet/identity.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "base/paths.hpp"
 #include "control/client.hpp"
 #include "doctor/probes.hpp"
-#include "fleet/identity.hpp"
 #include "lab/cgroup.hpp"
 
 namespace nearwire::doctor {

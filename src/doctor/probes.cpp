@@ -8,12 +8,12 @@
 
 #include <future>
 
+#include "agent/repair/hand_back.hpp"
+#include "agent/repair/repair.hpp"
 #include "base/descriptor.hpp"
 #include "base/files.hpp"
 #include "sockets/diag.hpp"
-#include "sockets/hand_back.hpp"
 #include "sockets/options.hpp"
-#include "sockets/repair.hpp"
 
 namespace nearwire::doctor {
 namespace {

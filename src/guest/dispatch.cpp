@@ -4,21 +4,21 @@
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
 
-#include "guest/buffers.hpp"
-#include "guest/epoll.hpp"
-#include "guest/epoll_sharing.hpp"
-#include "guest/fault_signals.hpp"
-#include "guest/files.hpp"
-#include "guest/listening.hpp"
-#include "guest/options.hpp"
-#include "guest/own_name.hpp"
-#include "guest/passing.hpp"
-#include "guest/poll.hpp"
-#include "guest/proc.hpp"
-#include "guest/session.hpp"
-#include "guest/splice.hpp"
-#include "guest/taking.hpp"
-#include "guest/witness.hpp"
+#include "guest/link/session.hpp"
+#include "guest/process/files.hpp"
+#include "guest/process/passing.hpp"
+#include "guest/process/taking.hpp"
+#include "guest/process/witness.hpp"
+#include "guest/socket/buffers.hpp"
+#include "guest/socket/listening.hpp"
+#include "guest/socket/options.hpp"
+#include "guest/socket/own_name.hpp"
+#include "guest/socket/splice.hpp"
+#include "guest/sys/fault_signals.hpp"
+#include "guest/sys/proc.hpp"
+#include "guest/wait/epoll.hpp"
+#include "guest/wait/epoll_sharing.hpp"
+#include "guest/wait/poll.hpp"
 
 namespace nearwire::guest {
 namespace {

@@ -6,8 +6,8 @@
 #include <csignal>
 #include <cstdint>
 
-#include "guest/thread.hpp"
-#include "wire/mailbox.hpp"
+#include "guest/sys/thread.hpp"
+#include "protocol/wire/mailbox.hpp"
 
 namespace nearwire::guest {
 

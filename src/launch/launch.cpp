@@ -9,8 +9,8 @@
 #include <stdexcept>
 #include <system_error>
 
+#include "front/common/route.hpp"
 #include "launch/library.hpp"
-#include "raw/route.hpp"
 
 namespace nearwire::launch {
 namespace {

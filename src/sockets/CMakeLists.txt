@@ -1,6 +1,5 @@
 pkg_check_modules(NETLINK REQUIRED IMPORTED_TARGET GLOBAL libmnl libnftnl)
 
-add_library(nearwire_sockets STATIC
-  conntrack.cpp diag.cpp flow.cpp guard.cpp hand_back.cpp hand_back_service.cpp image.cpp netlink.cpp
-  note.cpp repair.cpp segment.cpp)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_library(nearwire_sockets STATIC ${sources})
 target_link_libraries(nearwire_sockets PUBLIC nearwire_base PkgConfig::NETLINK)

@@ -7,7 +7,7 @@
 #include <cstdint>
 #include <string>
 
-#include "wire/messages.hpp"
+#include "protocol/wire/messages.hpp"
 
 namespace nearwire::sockets {
 

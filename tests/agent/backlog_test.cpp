@@ -4,10 +4,10 @@
 
 #include <thread>
 
-#include "agent/inspector.hpp"
-#include "agent/precedence.hpp"
-#include "agent/scheduling.hpp"
-#include "agent/server.hpp"
+#include "agent/daemon/precedence.hpp"
+#include "agent/daemon/server.hpp"
+#include "agent/pairing/inspector.hpp"
+#include "agent/vms/scheduling.hpp"
 #include "base/files.hpp"
 #include "base/precedence.hpp"
 #include "lab/faults.hpp"

@@ -4,8 +4,8 @@
 
 #include <csignal>
 
-#include "agent/residents.hpp"
-#include "agent/vm.hpp"
+#include "agent/vms/residents.hpp"
+#include "agent/vms/vm.hpp"
 #include "two_guests.hpp"
 
 namespace nearwire::test {

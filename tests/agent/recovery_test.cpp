@@ -1,6 +1,6 @@
 #include <csignal>
 
-#include "agent/sealing.hpp"
+#include "agent/channels/sealing.hpp"
 #include "base/files.hpp"
 #include "two_guests.hpp"
 

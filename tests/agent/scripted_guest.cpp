@@ -7,7 +7,7 @@
 #include <cstring>
 #include <thread>
 
-#include "agent/process.hpp"
+#include "agent/vms/process.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "lab/build.hpp"

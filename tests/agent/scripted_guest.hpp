@@ -6,14 +6,14 @@
 #include <map>
 #include <optional>
 
-#include "agent/mapping.hpp"
+#include "agent/channels/mapping.hpp"
 #include "base/netns.hpp"
 #include "base/passing.hpp"
-#include "channel/layout.hpp"
 #include "control/client.hpp"
 #include "lab/lab.hpp"
-#include "wire/mailbox.hpp"
-#include "wire/messages.hpp"
+#include "protocol/channel/layout.hpp"
+#include "protocol/wire/mailbox.hpp"
+#include "protocol/wire/messages.hpp"
 
 namespace nearwire::test {
 

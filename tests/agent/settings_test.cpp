@@ -1,8 +1,8 @@
-#include "agent/settings.hpp"
+#include "agent/daemon/settings.hpp"
 
 #include <gtest/gtest.h>
 
-#include "agent/tether.hpp"
+#include "agent/daemon/tether.hpp"
 
 namespace nearwire::agent {
 namespace {

@@ -1,7 +1,7 @@
 find_package(GTest REQUIRED)
 
 add_library(fleet_simulation STATIC simulation.cpp)
-target_link_libraries(fleet_simulation PUBLIC nearwire_fleet)
+target_link_libraries(fleet_simulation PUBLIC nearwire_fleet nearwire_repair)
 
 add_executable(fleet_test alarm_test.cpp missing_test.cpp protocol_test.cpp restart_test.cpp successor_test.cpp
                sweeper_test.cpp twin_test.cpp)

@@ -1,7 +1,7 @@
 // An agent is killed while it counts a host's unanswered probes, and its successor reads what it stored.
 #include <gtest/gtest.h>
 
-#include "fleet/store.hpp"
+#include "agent/fleet/store.hpp"
 
 namespace nearwire::fleet {
 namespace {

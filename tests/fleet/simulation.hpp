@@ -5,7 +5,7 @@
 #include <functional>
 #include <optional>
 
-#include "fleet/node.hpp"
+#include "agent/fleet/node.hpp"
 
 namespace nearwire::fleet {
 

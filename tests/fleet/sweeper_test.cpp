@@ -1,14 +1,14 @@
 // Sweeps of real sockets, in namespaces of the test's own.
-#include "fleet/sweeper.hpp"
+#include "agent/fleet/sweeper.hpp"
 
 #include <linux/filter.h>
 
 #include <deque>
 
 #include "../sockets/connection.hpp"
+#include "agent/fleet/transport.hpp"
+#include "agent/repair/hand_back.hpp"
 #include "base/netns.hpp"
-#include "fleet/transport.hpp"
-#include "sockets/hand_back.hpp"
 
 namespace nearwire::fleet {
 namespace {

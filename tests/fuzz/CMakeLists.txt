@@ -19,8 +19,8 @@ endfunction()
 
 add_fuzzer(ring "")
 target_compile_definitions(fuzz_ring PRIVATE NEARWIRE_SIMULATION)
-add_fuzzer(guest_messages nearwire_agent agent/requests.cpp)
-add_fuzzer(control_messages nearwire_agent agent/host.cpp agent/registry.cpp)
-add_fuzzer(fleet_messages nearwire_fleet fleet/detector.cpp fleet/directory.cpp fleet/message.cpp fleet/node.cpp)
+add_fuzzer(guest_messages nearwire_agent agent/pairing/requests.cpp)
+add_fuzzer(control_messages nearwire_agent agent/daemon/host.cpp agent/vms/registry.cpp)
+add_fuzzer(fleet_messages nearwire_fleet agent/fleet/detector.cpp agent/fleet/directory.cpp agent/fleet/message.cpp agent/fleet/node.cpp)
 
 add_pytest(fuzz test_fuzz.py)

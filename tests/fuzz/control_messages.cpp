@@ -5,7 +5,7 @@
 
 #include <asio/io_context.hpp>
 
-#include "agent/host.hpp"
+#include "agent/daemon/host.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "base/log.hpp"

@@ -2,7 +2,7 @@
 // node's trust, so that the input reaches the protocol; the same bytes without the key must be rejected.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "fleet/node.hpp"
+#include "agent/fleet/node.hpp"
 #include "require.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

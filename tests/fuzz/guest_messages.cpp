@@ -1,6 +1,6 @@
 // What the agent accepts from a guest must be safe to use as an index, and must have its descriptors.
-#include "agent/requests.hpp"
-#include "channel/layout.hpp"
+#include "agent/pairing/requests.hpp"
+#include "protocol/channel/layout.hpp"
 #include "require.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

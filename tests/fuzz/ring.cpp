@@ -7,9 +7,9 @@
 #include <utility>
 #include <vector>
 
-#include "channel/host.hpp"
-#include "channel/reader.hpp"
-#include "channel/writer.hpp"
+#include "protocol/channel/host.hpp"
+#include "protocol/channel/reader.hpp"
+#include "protocol/channel/writer.hpp"
 #include "require.hpp"
 
 namespace {

@@ -6,12 +6,12 @@
 #include <span>
 #include <vector>
 
-#include "agent/mapping.hpp"
+#include "agent/channels/mapping.hpp"
 #include "base/descriptor.hpp"
-#include "channel/layout.hpp"
+#include "protocol/channel/layout.hpp"
+#include "protocol/wire/mailbox.hpp"
+#include "protocol/wire/messages.hpp"
 #include "sockets/flow.hpp"
-#include "wire/mailbox.hpp"
-#include "wire/messages.hpp"
 
 namespace nearwire::isolation {
 

@@ -14,8 +14,8 @@
 #include <thread>
 
 #include "base/passing.hpp"
-#include "channel/host.hpp"
 #include "mock_guest.hpp"
+#include "protocol/channel/host.hpp"
 
 namespace {
 

@@ -21,7 +21,7 @@
 #include <thread>
 #include <vector>
 
-#include "channel/layout.hpp"
+#include "protocol/channel/layout.hpp"
 
 namespace {
 

@@ -1,4 +1,4 @@
-/* Pairing, departure and the agent's recovery (src/wire/messages.hpp), for one connection between two VMs.
+/* Pairing, departure and the agent's recovery (src/protocol/wire/messages.hpp), for one connection between two VMs.
  *
  * At any moment VM 1 may leave and come back, the agent may be killed and restarted, and the connection may be
  * reset and made anew on the same 4-tuple, which each guest notices in its own time. A guest's steps may be

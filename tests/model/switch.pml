@@ -1,4 +1,4 @@
-/* The switch, seal and wake-up protocol (src/channel/writer.hpp), for one direction of one connection. Each
+/* The switch, seal and wake-up protocol (src/protocol/channel/writer.hpp), for one direction of one connection. Each
  * statement outside `atomic` is one access to shared memory or one system call.
  *
  * The writer sends up to BYTES numbered bytes, each on the ring or on TCP, and closes. It may be killed at any point.

@@ -8,9 +8,9 @@
 #include <vector>
 
 #include "base/files.hpp"
-#include "raw/elf_file.hpp"
-#include "raw/instruction.hpp"
-#include "raw/sites.hpp"
+#include "front/common/elf_file.hpp"
+#include "front/common/instruction.hpp"
+#include "front/common/sites.hpp"
 
 namespace nearwire::raw {
 namespace {

@@ -1,5 +1,5 @@
 // A lost wake-up shows as a hang.
-#include "raw/held_wakes.hpp"
+#include "front/loader/held_wakes.hpp"
 
 #include <gtest/gtest.h>
 

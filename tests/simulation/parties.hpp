@@ -1,5 +1,5 @@
-// The parties to a channel, running the real code of src/channel over a mock kernel. They follow the guest's
-// and the agent's order of calls, but no wait has a timeout, so that a lost wake-up is a deadlock.
+// The parties to a channel, running the real code of src/protocol/channel over a mock kernel. They follow the
+// guest's and the agent's order of calls, but no wait has a timeout, so that a lost wake-up is a deadlock.
 #pragma once
 
 #include <array>
@@ -7,9 +7,9 @@
 #include <functional>
 #include <vector>
 
-#include "channel/host.hpp"
-#include "channel/reader.hpp"
-#include "channel/writer.hpp"
+#include "protocol/channel/host.hpp"
+#include "protocol/channel/reader.hpp"
+#include "protocol/channel/writer.hpp"
 
 namespace nearwire::simulation {
 

@@ -2,8 +2,8 @@
 
 #include <sys/stat.h>
 
+#include "agent/repair/repair.hpp"
 #include "connection.hpp"
-#include "sockets/repair.hpp"
 
 namespace nearwire::sockets {
 namespace {

@@ -1,4 +1,4 @@
-#include "sockets/hand_back.hpp"
+#include "agent/repair/hand_back.hpp"
 
 #include <linux/sockios.h>
 #include <poll.h>
@@ -8,11 +8,11 @@
 #include <random>
 #include <thread>
 
+#include "agent/repair/hand_back_service.hpp"
+#include "agent/repair/repair.hpp"
 #include "base/files.hpp"
 #include "connection.hpp"
-#include "sockets/hand_back_service.hpp"
 #include "sockets/options.hpp"
-#include "sockets/repair.hpp"
 #include "streams.hpp"
 
 namespace nearwire::sockets {

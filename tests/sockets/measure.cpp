@@ -5,11 +5,11 @@
 #include <chrono>
 #include <thread>
 
+#include "agent/repair/hand_back_service.hpp"
+#include "agent/repair/repair.hpp"
 #include "base/error.hpp"
 #include "connection.hpp"
-#include "sockets/hand_back_service.hpp"
-#include "sockets/repair.hpp"
-#include "wire/messages.hpp"
+#include "protocol/wire/messages.hpp"
 
 namespace nearwire::sockets {
 namespace {

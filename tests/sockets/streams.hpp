@@ -9,8 +9,8 @@
 #include <thread>
 #include <utility>
 
+#include "protocol/wire/positions.hpp"
 #include "sockets/options.hpp"
-#include "wire/positions.hpp"
 
 namespace nearwire::sockets {
 

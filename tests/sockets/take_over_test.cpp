@@ -10,12 +10,12 @@
 #include <fstream>
 #include <random>
 
+#include "agent/repair/hand_back.hpp"
+#include "agent/repair/hand_back_service.hpp"
+#include "agent/repair/note.hpp"
 #include "base/files.hpp"
 #include "base/netns.hpp"
 #include "connection.hpp"
-#include "sockets/hand_back.hpp"
-#include "sockets/hand_back_service.hpp"
-#include "sockets/note.hpp"
 #include "streams.hpp"
 
 namespace nearwire::sockets {

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "fleet/store.hpp"
+#include "agent/fleet/store.hpp"
 
 namespace nearwire::fleet {
 namespace {

@@ -1,8 +1,8 @@
 // A guest that does no work, so that the front ends can be timed alone. See ways.cpp.
 #include <unistd.h>
 
-#include "guest/session.hpp"
-#include "guest/signals.hpp"
+#include "guest/link/session.hpp"
+#include "guest/sys/signals.hpp"
 
 namespace nearwire::guest {
 

@@ -4,7 +4,7 @@
 #include <fstream>
 #include <string>
 
-#include "wire/mailbox.hpp"
+#include "protocol/wire/mailbox.hpp"
 
 namespace nearwire::differential {
 namespace {

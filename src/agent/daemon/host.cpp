@@ -1,0 +1,207 @@
+#include "agent/daemon/host.hpp"
+
+#include <fcntl.h>
+#include <sys/resource.h>
+
+#include <asio/post.hpp>
+#include <csignal>
+
+#include "agent/daemon/reports.hpp"
+#include "base/error.hpp"
+#include "base/log.hpp"
+
+namespace nearwire::agent {
+namespace {
+
+using nlohmann::json;
+
+constexpr int64_t kMostOffers = 131072;  // about 40 MiB of the agent's own memory
+constexpr size_t kMostSwitches = 4096;
+
+// Raises the limit as far as it goes. A quarter is kept for control clients, the fleet and hand-backs.
+int64_t descriptors_for_vms() {
+  constexpr rlim_t kEnough = 262144;
+  rlimit limit{};
+  base::check(getrlimit(RLIMIT_NOFILE, &limit), "cannot read the limit on descriptors");
+  limit.rlim_cur = std::min(limit.rlim_max, kEnough);
+  base::check(setrlimit(RLIMIT_NOFILE, &limit), "cannot raise the limit on descriptors");
+  // Once there are threads, each doubling of the table waits for a grace period of the kernel's.
+  constexpr rlim_t kUsual = 4096;
+  const base::Descriptor high(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kUsual) - 1));
+  return static_cast<int64_t>(limit.rlim_cur / 4 * 3);
+}
+
+std::string text_of(const json& document) {
+  return document.dump(-1, ' ', false, json::error_handler_t::replace) + '\n';
+}
+
+}  // namespace
+
+Host::Host(asio::io_context& loop, Briefing briefing, int ledger_file,
+           std::function<void(const std::string&)> saved, Rota::Delayed delayed)
+    : briefing_(std::move(briefing)),
+      saved_(std::move(saved)),
+      quotas_{std::make_shared<Quota>(0), std::make_shared<Quota>(descriptors_for_vms()),
+              std::make_shared<Quota>(kMostOffers)},
+      ledger_(ledger_file),
+      guests_(loop, quotas_, ledger_, briefing_.invocation.state_folder,
+              std::chrono::seconds(briefing_.settings.probe_seconds)),
+      watch_({briefing_.settings.fleet_listen, briefing_.settings.fleet_peers,
+              briefing_.settings.fleet_key_file},
+             briefing_.invocation.state_folder,
+             [this, &loop](const std::string& name, uint64_t incarnation) {
+               asio::post(loop, [this, name, incarnation] { on_crash(name, incarnation); });
+             }),
+      registry_(
+          loop, quotas_, guests_, ledger_, watch_, [this] { save(); }, std::move(delayed)) {
+  const Settings& settings = briefing_.settings;
+  Records records = load_records(std::exchange(briefing_.records, {}), briefing_.invocation.state_folder);
+  if (!settings.discovery_enabled)
+    std::erase_if(records.vms, [](const VmRecord& vm) { return vm.discovered; });
+  adjustments_ = records.adjustments;
+  registry_.restore(records.vms);
+  apply_adjustments();
+  if (settings.discovery_enabled) {
+    discovery_.emplace(loop, registry_, settings.discovery_folder, settings.discovery_tenant);
+  }
+}
+
+void Host::stop() {
+  registry_.close_all();
+  // There may be no successor to finish them.
+  guests_.hand_backs().await_idle(std::chrono::seconds(1));
+}
+
+void Host::save() {
+  saved_(save_records({registry_.records(), adjustments_}, briefing_.invocation.state_folder));
+}
+
+void Host::on_crash(const std::string& name, uint64_t incarnation) {
+  if (registry_.members().contains(name) && registry_.vm(name).spec.incarnation == incarnation) {
+    registry_.remove(name, true);
+  }
+}
+
+void Host::apply_adjustments() {
+  const Settings& settings = briefing_.settings;
+  Policy policy = adjustments_.policy;
+  policy.vms.insert(settings.tcp_vms.begin(), settings.tcp_vms.end());
+  policy.ports.insert(settings.tcp_ports.begin(), settings.tcp_ports.end());
+  save();
+  guests_.enforce(std::move(policy));
+  guests_.links().set_budget(adjustments_.budget >= 0 ? adjustments_.budget
+                                                      : static_cast<int64_t>(settings.budget));
+}
+
+void Host::switch_to_tcp(const json& request) {
+  const bool on = request.value("on", true);
+  Policy policy = adjustments_.policy;
+  const auto change = [&](auto& switches, const auto& item, const auto& configured) {
+    if (on) {
+      switches.insert(item);
+    } else if (std::ranges::count(configured, item) > 0) {
+      base::fail("{} is kept on TCP by the configuration: change that, and reload", item);
+    } else {
+      switches.erase(item);
+    }
+    if (switches.size() > kMostSwitches)
+      base::fail("up to {} VMs, and as many ports, can be kept on TCP", kMostSwitches);
+  };
+  for (const auto& vm : request.value("vms", std::vector<std::string>{})) {
+    change(policy.vms, vm, briefing_.settings.tcp_vms);
+  }
+  for (const int64_t port : request.value("ports", std::vector<int64_t>{})) {
+    if (port < 1 || port > UINT16_MAX) base::fail("{} is not a port", port);
+    change(policy.ports, static_cast<uint16_t>(port), briefing_.settings.tcp_ports);
+  }
+  adjustments_.policy = std::move(policy);
+}
+
+json Host::status() {
+  json status = report_figures(registry_, guests_, ledger_);
+  status.update({{"host", briefing_.settings.name},
+                 {"version", NEARWIRE_VERSION},
+                 {"pid", getppid()},
+                 {"worker_pid", getpid()},
+                 {"restarts", briefing_.restarts},
+                 {"budget_bytes", quotas_.memory->capacity},
+                 {"granted_bytes", quotas_.memory->used.load()},
+                 {"drained", guests_.policy().drained},
+                 {"tcp_vms", guests_.policy().vms},
+                 {"tcp_ports", guests_.policy().ports},
+                 {"fleet", watch_.status()}});
+  return status;
+}
+
+json Host::obey(const json& request) {
+  if (request.at("version") != control::kVersion) {
+    base::fail("this agent speaks version {} of the control protocol, not {}", control::kVersion,
+               request.at("version").dump());
+  }
+  const std::string command = request.at("command");
+  const auto name = [&] { return request.at("name").get<std::string>(); };
+  if (command == "status") return status();
+  if (command == "settings") return briefing_.settings;
+  if (command == "connections") {
+    const bool present = registry_.members().contains(name()) && !registry_.vm(name()).departed;
+    return present ? report_connections(registry_.vm(name()), guests_) : json::array();
+  }
+  if (command == "add" || command == "arrive") {
+    if (command == "arrive" && request.value("netns", "").empty()) {
+      return {{"incarnation", registry_.roll_back_departure(name())}};
+    }
+    const auto entrance = command == "add" ? Registry::Entrance::kAdded : Registry::Entrance::kArrived;
+    return {{"incarnation", registry_.admit(request.get<control::VmSpec>(), entrance)}};
+  }
+  if (command == "depart") {
+    registry_.depart(name(), request.value("to", ""));
+    return {{"incarnation", registry_.vm(name()).spec.incarnation}};
+  }
+  if (command == "remove") {
+    registry_.remove(name(), request.value("crashed", false));
+    return json::object();
+  }
+  if (command == "reload") {
+    const Settings settings = load_settings(briefing_.invocation);
+    kill(getppid(), SIGHUP);
+    return {{"worker_pid", getpid()}, {"settings", settings}};
+  }
+  if (command == "leave") {
+    discovery_.reset();
+    for (const VmRecord& vm : registry_.records()) registry_.remove(vm.spec.name, false);
+    return json::object();
+  }
+  if (command == "drain" || command == "undrain") {
+    adjustments_.policy.drained = command == "drain";
+  } else if (command == "budget") {
+    adjustments_.budget = request.at("bytes").is_null() ? -1 : request.at("bytes").get<int64_t>();
+  } else if (command == "tcp") {
+    switch_to_tcp(request);
+  } else {
+    base::fail("this agent ({}) has no command named {}", NEARWIRE_VERSION, command);
+  }
+  apply_adjustments();
+  log::info("adjusted", adjustments_);
+  return json::object();
+}
+
+std::string Host::answer(const std::string& line, bool awaited) try {
+  constexpr int kDeepest = 8;  // copying and printing JSON recurse
+  const json request = json::parse(line, [](int depth, json::parse_event_t, json& value) {
+    if (depth > kDeepest) base::fail("bad request: nested too deeply");
+    // The library would cast it to an integer, whatever its size.
+    if (value.is_number_float()) base::fail("bad request: a number is not a 64-bit integer");
+    return true;
+  });
+  const json& command = request.at("command");
+  const bool is_report = command == "status" || command == "connections";
+  if (is_report && !awaited) return {};
+  if (!is_report && command != "add") ++commands_;
+  return text_of({{"result", obey(request)}});
+} catch (const json::exception& error) {
+  return text_of({{"error", fmt::format("bad request: {}", error.what())}});
+} catch (const std::exception& error) {
+  return text_of({{"error", error.what()}});
+}
+
+}  // namespace nearwire::agent

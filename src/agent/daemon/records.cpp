@@ -1,0 +1,56 @@
+#include "agent/daemon/records.hpp"
+
+#include <chrono>
+
+#include "base/error.hpp"
+#include "base/files.hpp"
+#include "base/log.hpp"
+
+namespace nearwire::agent {
+namespace {
+
+constexpr int kRecordsVersion = 1;
+constexpr char kFileName[] = "state.json";
+
+const std::string& boot_id() {
+  static const std::string id = base::read_file("/proc/sys/kernel/random/boot_id");
+  return id;
+}
+
+}  // namespace
+
+std::string save_records(const Records& records, const std::filesystem::path& state_folder) {
+  nlohmann::json document = records;
+  document["version"] = kRecordsVersion;
+  document["boot"] = boot_id();
+  document["saved"] = std::chrono::steady_clock::now().time_since_epoch().count();
+  std::string text = document.dump();
+  try {
+    base::replace_file(state_folder / kFileName, text);
+  } catch (const std::system_error& error) {
+    log::warning("state_not_saved", {{"error", error.what()}});
+  }
+  return text;
+}
+
+Records load_records(const std::string& supervisors_copy, const std::filesystem::path& state_folder) {
+  const auto file = state_folder / kFileName;
+  Records newest;
+  int64_t newest_saved = 0;
+  for (const std::string& text : {supervisors_copy, exists(file) ? base::read_file(file) : ""}) {
+    if (text.empty()) continue;
+    try {
+      const auto document = nlohmann::json::parse(text);
+      if (document.at("version") != kRecordsVersion) base::fail("it is from another version");
+      if (document.at("boot") != boot_id()) base::fail("it is from before the machine started");
+      if (document.at("saved") < newest_saved) continue;
+      newest = document.get<Records>();
+      newest_saved = document.at("saved");
+    } catch (const std::exception& error) {
+      log::warning("state_ignored", {{"error", error.what()}});
+    }
+  }
+  return newest;
+}
+
+}  // namespace nearwire::agent

@@ -1,0 +1,43 @@
+// What an agent must remember for its successor. One copy goes to the state folder and one to the supervisor,
+// and the newer is believed, so a worker recovers even if the folder was emptied or put back from a backup.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "agent/vms/policy.hpp"
+#include "control/protocol.hpp"
+
+namespace nearwire::agent {
+
+struct VmRecord {
+  control::VmSpec spec;
+  uint64_t netns_cookie = 0;
+  bool discovered = false;
+  bool departed = false;
+  std::string destination;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VmRecord, spec, netns_cookie, discovered, departed,
+                                                destination)
+
+// Changes made by command, on top of the configuration.
+struct Adjustments {
+  Policy policy;
+  int64_t budget = -1;  // negative: as configured
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Adjustments, policy, budget)
+
+struct Records {
+  std::vector<VmRecord> vms;
+  Adjustments adjustments;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Records, vms, adjustments)
+
+// Writes the folder's copy, and returns the text for the supervisor.
+std::string save_records(const Records& records, const std::filesystem::path& state_folder);
+
+// Ignores a copy that is damaged, or is from another version or from before the machine started.
+Records load_records(const std::string& supervisors_copy, const std::filesystem::path& state_folder);
+
+}  // namespace nearwire::agent

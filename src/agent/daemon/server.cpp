@@ -1,0 +1,96 @@
+#include "agent/daemon/server.hpp"
+
+#include <poll.h>
+
+#include <asio/read_until.hpp>
+#include <asio/steady_timer.hpp>
+#include <asio/write.hpp>
+
+namespace nearwire::agent {
+namespace {
+
+using Stream = asio::generic::stream_protocol;
+
+constexpr size_t kLongestRequest = 65536;
+constexpr size_t kMostClients = 256;
+constexpr std::chrono::seconds kPatience{60};
+constexpr std::chrono::milliseconds kPauseAfterError{50};
+
+}  // namespace
+
+struct Server::State {
+  asio::basic_socket_acceptor<Stream> acceptor;
+  asio::steady_timer pause;
+  Protocol protocol;
+  size_t clients = 0;
+};
+
+class Server::Client : public std::enable_shared_from_this<Client> {
+ public:
+  Client(std::shared_ptr<State> server, Stream::socket socket)
+      : server_(std::move(server)), socket_(std::move(socket)), deadline_(socket_.get_executor()) {
+    ++server_->clients;
+  }
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+  ~Client() { --server_->clients; }
+
+  void read() {
+    deadline_.expires_after(kPatience);
+    deadline_.async_wait([weak = weak_from_this()](std::error_code cancelled) {
+      if (const auto self = weak.lock(); self && !cancelled) self->socket_.close();
+    });
+    asio::async_read_until(socket_, asio::dynamic_buffer(input_, kLongestRequest),
+                           server_->protocol.delimiter,
+                           [self = shared_from_this()](std::error_code error, size_t size) {
+                             if (!error) self->answer(size);
+                           });
+  }
+
+ private:
+  void answer(size_t request_size) {
+    pollfd gone{socket_.native_handle(), 0, 0};
+    output_ = server_->protocol.answer(input_.substr(0, request_size), poll(&gone, 1, 0) == 0);
+    input_.erase(0, request_size);
+    asio::async_write(socket_, asio::buffer(output_),
+                      [self = shared_from_this()](std::error_code error, size_t) {
+                        if (!error && self->server_->protocol.many_requests) self->read();
+                      });
+  }
+
+  std::shared_ptr<State> server_;
+  Stream::socket socket_;
+  asio::steady_timer deadline_;
+  std::string input_;
+  std::string output_;
+};
+
+Server::Server(asio::io_context& loop, const Stream::endpoint& address, Protocol protocol)
+    : state_(std::make_shared<State>(State{{loop, address}, asio::steady_timer(loop), std::move(protocol)})) {
+  state_->acceptor.non_blocking(true);
+  accept(state_);
+}
+
+Server::~Server() {
+  std::error_code ignored;
+  state_->acceptor.close(ignored);
+}
+
+void Server::accept(const std::shared_ptr<State>& state) {
+  if (!state->acceptor.is_open()) return;
+  state->acceptor.async_accept([state](std::error_code error, Stream::socket socket) {
+    if (error) {
+      state->pause.expires_after(kPauseAfterError);
+      return state->pause.async_wait([state](std::error_code) { accept(state); });
+    }
+    // All who wait: taking one in each pass of the loop would let a queue grow whenever passes are slow.
+    for (size_t taken = 0; !error; ++taken) {
+      if (state->clients < kMostClients) std::make_shared<Client>(state, std::move(socket))->read();
+      if (taken == kMostClients) break;
+      socket = state->acceptor.accept(error);
+    }
+    accept(state);
+  });
+}
+
+}  // namespace nearwire::agent

@@ -1,0 +1,205 @@
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/file.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/signalfd.h>
+#include <sys/wait.h>
+#include <systemd/sd-daemon.h>
+
+#include <array>
+#include <csignal>
+#include <thread>
+
+#include "agent/agent.hpp"
+#include "agent/daemon/tether.hpp"
+#include "base/error.hpp"
+#include "base/files.hpp"
+#include "base/log.hpp"
+#include "base/passing.hpp"
+#include "base/paths.hpp"
+
+namespace nearwire::agent {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Counted in waits that timed out, not by the clock, so that a pause of the whole host kills nobody.
+constexpr int kMostMissedBeats = 4;
+constexpr int kMostMissedAtStart = 30;
+constexpr auto kPauseAfterFailedStart = 200ms;
+// A dead worker's replacement should not queue behind busy guests.
+constexpr int kNiceness = -10;
+
+base::Descriptor lock_folder(const std::filesystem::path& path) {
+  create_directories(path);
+  base::Descriptor folder = base::open_file(path, O_RDONLY | O_DIRECTORY);
+  // An agent that has just been killed may hold the lock a moment longer.
+  for (int tries = 0; flock(folder.get(), LOCK_EX | LOCK_NB) != 0; ++tries) {
+    if (tries == 100) base::fail("another agent is running in {}", path.native());
+    std::this_thread::sleep_for(10ms);
+  }
+  return folder;
+}
+
+base::Descriptor catch_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int number : {SIGCHLD, SIGTERM, SIGINT, SIGHUP}) {
+    sigaddset(&signals, number);
+    std::signal(number, SIG_DFL);
+  }
+  std::signal(SIGPIPE, SIG_IGN);
+  sigprocmask(SIG_SETMASK, &signals, nullptr);
+  return base::Descriptor(
+      base::check(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK), "cannot catch signals"));
+}
+
+class Supervisor {
+ public:
+  explicit Supervisor(const Invocation& invocation)
+      : briefing_{invocation, load_settings(invocation), {}, 0},
+        proven_settings_(briefing_.settings),
+        lock_(lock_folder(invocation.state_folder)),
+        ledger_(base::open_file(std::filesystem::path(invocation.state_folder) / "totals", O_RDWR | O_CREAT,
+                                0600)),
+        signals_(catch_signals()) {
+    log::start(briefing_.settings.name, briefing_.settings.log_level);
+  }
+
+  void run() {
+    for (; !stopping_; ++briefing_.restarts) {
+      start_worker();
+      const int status = watch_worker();
+      if (stopping_) break;
+      if (!worker_ready_ && briefing_.restarts == 0 && WIFEXITED(status))
+        base::fail("the agent could not start");
+      if (status != 0) {
+        log::warning("worker_ended", {{"pid", worker_},
+                                      {WIFSIGNALED(status) ? "signal" : "exit_status",
+                                       WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status)}});
+      }
+      if (!worker_ready_ && WTERMSIG(status) != SIGKILL) {
+        briefing_.settings = proven_settings_;
+        std::this_thread::sleep_for(kPauseAfterFailedStart);
+      }
+    }
+  }
+
+ private:
+  void start_worker() {
+    std::array<int, 2> ends{};
+    base::check(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()),
+                "cannot make a socket pair");
+    tether_.reset(ends[0]);
+    const base::Descriptor far_end(ends[1]);
+    if (records_) briefing_.records = text_in(records_);
+    const base::Descriptor briefing = file_of(nlohmann::json(briefing_).dump());
+    const std::byte beat{};
+    base::check(
+        base::send_message(tether_.get(), {&beat, 1}, std::array{briefing.get(), ledger_.get(), lock_.get()}),
+        "cannot brief the worker");
+    worker_settings_ = briefing_.settings;
+    worker_ready_ = false;
+
+    const std::string program = base::own_program();
+    const pid_t parent = getpid();
+    worker_ = base::check(fork(), "cannot start a worker");
+    if (worker_ != 0) return;
+    // The worker inherits the blocked signals, so none is lost before it is ready for them.
+    if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent &&
+        dup2(far_end.get(), STDIN_FILENO) == 0) {
+      // While a package is being replaced or removed, the program that is running will do.
+      for (const char* path : {program.c_str(), "/proc/self/exe"}) {
+        execl(path, program.c_str(), "agent", "--worker", "--state-dir",
+              briefing_.invocation.state_folder.c_str(), nullptr);
+      }
+    }
+    _exit(EXIT_FAILURE);
+  }
+
+  // Returns the worker's status once it has ended.
+  int watch_worker() {
+    for (int missed = 0;;) {
+      std::array<pollfd, 2> sources{{{tether_.get(), POLLIN, 0}, {signals_.get(), POLLIN, 0}}};
+      const auto wait = kHeartbeat + kHeartbeat / 10;
+      if (poll(sources.data(), sources.size(), static_cast<int>(wait.count())) == 0) ++missed;
+      if (hear_worker()) missed = 0;
+      take_signals();
+      int status = 0;
+      const bool changed = waitpid(worker_, &status, WNOHANG | WUNTRACED) == worker_;
+      if (changed && !WIFSTOPPED(status)) {
+        hear_worker();
+        return status;
+      }
+      if (changed || missed == (worker_ready_ ? kMostMissedBeats : kMostMissedAtStart)) {
+        log::warning(changed ? "worker_paused" : "worker_hung", {{"pid", worker_}});
+        kill(worker_, SIGKILL);
+      }
+    }
+  }
+
+  // True if there was a heartbeat.
+  bool hear_worker() {
+    bool heard = false;
+    while (tether_) {
+      std::byte beat{};
+      std::vector<base::Descriptor> records;
+      const ssize_t size = base::receive_message(tether_.get(), {&beat, 1}, records, MSG_DONTWAIT);
+      if (size == 0) tether_.reset();
+      if (size <= 0) break;
+      if (!records.empty()) records_ = std::move(records.front());
+      heard = true;
+    }
+    if (!heard) return false;
+    if (!std::exchange(worker_ready_, true)) {
+      proven_settings_ = worker_settings_;
+      sd_notify(0, "READY=1");
+    }
+    sd_notify(0, "WATCHDOG=1");
+    return true;
+  }
+
+  void take_signals() {
+    for (signalfd_siginfo caught{}; read(signals_.get(), &caught, sizeof caught) > 0;) {
+      if (caught.ssi_signo == SIGCHLD) continue;
+      if (caught.ssi_signo != SIGHUP) {
+        stopping_ = true;
+        sd_notify(0, "STOPPING=1");
+      } else if (!reload()) {
+        continue;
+      }
+      kill(worker_, SIGTERM);
+    }
+  }
+
+  bool reload() try {
+    briefing_.settings = load_settings(briefing_.invocation);
+    return true;
+  } catch (const std::exception& error) {
+    log::error("reload_refused", {{"error", error.what()}});
+    return false;
+  }
+
+  Briefing briefing_;
+  Settings worker_settings_;
+  Settings proven_settings_;  // the last with which a worker became ready
+  base::Descriptor lock_;
+  base::Descriptor ledger_;
+  base::Descriptor signals_;
+  base::Descriptor tether_;
+  base::Descriptor records_;
+  pid_t worker_ = 0;
+  bool worker_ready_ = false;
+  bool stopping_ = false;
+};
+
+}  // namespace
+
+void supervise(const Invocation& invocation) {
+  if (geteuid() != 0) base::fail("the agent must run as root");
+  setpriority(PRIO_PROCESS, 0, kNiceness);
+  Supervisor(invocation).run();
+}
+
+}  // namespace nearwire::agent

@@ -1,0 +1,28 @@
+// What passes between the supervisor and its worker, over a SOCK_SEQPACKET socket that is the worker's
+// standard input. The supervisor sends one Briefing. The worker sends heartbeats, some with its records.
+#pragma once
+
+#include <chrono>
+#include <string>
+
+#include "agent/daemon/settings.hpp"
+#include "base/descriptor.hpp"
+
+namespace nearwire::agent {
+
+inline constexpr std::chrono::milliseconds kHeartbeat{500};
+
+// After an upgrade the worker is newer than its supervisor, so fields are only ever added.
+struct Briefing {
+  Invocation invocation;
+  Settings settings;
+  std::string records;  // the last that a worker sent
+  uint64_t restarts = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Briefing, invocation, settings, records, restarts)
+
+// A memfd with that content, which may be too long for a message.
+base::Descriptor file_of(const std::string& text);
+std::string text_in(const base::Descriptor& file);
+
+}  // namespace nearwire::agent

@@ -1,0 +1,143 @@
+#include <malloc.h>
+#include <sys/stat.h>
+
+#include <asio/local/stream_protocol.hpp>
+#include <asio/signal_set.hpp>
+
+#include "agent/agent.hpp"
+#include "agent/daemon/host.hpp"
+#include "agent/daemon/precedence.hpp"
+#include "agent/daemon/server.hpp"
+#include "base/error.hpp"
+#include "base/log.hpp"
+#include "base/passing.hpp"
+#include "base/precedence.hpp"
+#include "control/metrics.hpp"
+
+namespace nearwire::agent {
+namespace {
+
+constexpr int kTether = STDIN_FILENO;
+// Bounds what is lost from the totals if a process ends just while no worker is there.
+constexpr int kBeatsBetweenCounts = 2;
+constexpr int kBeatsBetweenTrims = 60;
+
+void send_beat(std::span<const int> records = {}) {
+  const std::byte beat{};
+  base::send_message(kTether, {&beat, 1}, records, MSG_DONTWAIT);
+}
+
+std::string http_response(const char* status, const std::string& body) {
+  return fmt::format(
+      "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4; charset=utf-8\r\nContent-Length: {}\r\n"
+      "Connection: close\r\n\r\n{}",
+      status, body.size(), body);
+}
+
+class Worker {
+ public:
+  Worker(const Briefing& briefing, int ledger_file)
+      : socket_path_(std::filesystem::path(briefing.invocation.state_folder) / control::kSocketName),
+        host_(
+            loop_, briefing, ledger_file,
+            [this](const std::string& records) {
+              if (beats_ > 0) send_beat(std::array{file_of(records).get()});
+            },
+            std::bind_front(&Precedence::note_delay, &precedence_)) {
+    if (!briefing.settings.metrics_listen.empty()) serve_metrics(briefing.settings.metrics_listen);
+    serve_control();
+  }
+
+  [[noreturn]] void run() {
+    asio::signal_set stop(loop_, SIGTERM);
+    stop.async_wait([this](std::error_code, int) { loop_.stop(); });
+    sigset_t terminate;
+    sigemptyset(&terminate);
+    sigaddset(&terminate, SIGTERM);
+    pthread_sigmask(SIG_UNBLOCK, &terminate, nullptr);
+
+    log::info("agent_ready", {{"pid", getpid()}, {"version", NEARWIRE_VERSION}});
+    beat();
+    host_.save();
+    loop_.run();
+    unlink(socket_path_.c_str());
+    host_.stop();
+    log::info("agent_stopped");
+    _exit(EXIT_SUCCESS);  // A VM can keep one of its errands from ever ending.
+  }
+
+ private:
+  void serve_control() {
+    unlink(socket_path_.c_str());
+    const base::UnixAddress address(socket_path_.native());
+    const mode_t mask = umask(0077);
+    control_.emplace(loop_, asio::generic::stream_protocol::endpoint(address.get(), address.size()),
+                     Server::Protocol{"\n", true, std::bind_front(&Host::answer, &host_)});
+    umask(mask);
+  }
+
+  void serve_metrics(const std::string& listen) try {
+    const auto endpoint = sockets::Endpoint::parse(listen);
+    const sockaddr_storage address = endpoint.name(endpoint.address.family());
+    const auto answer = [this](const std::string& head, bool /*awaited*/) {
+      if (!head.starts_with("GET /metrics ") && !head.starts_with("GET /metrics?")) {
+        return http_response("404 Not Found", "Try GET /metrics.\n");
+      }
+      return http_response("200 OK", control::prometheus_text({host_.status()}));
+    };
+    metrics_.emplace(loop_, asio::generic::stream_protocol::endpoint(&address, sizeof address),
+                     Server::Protocol{"\r\n\r\n", false, answer});
+  } catch (const std::system_error& error) {
+    base::fail("cannot serve metrics at {}: {}", listen, error.code().message());
+  }
+
+  void beat() {
+    send_beat();
+    precedence_.review(beats_ == 0 ? Clock::duration() : Clock::now() - heart_.expiry(),
+                       host_.take_command_count());
+    ++beats_;
+    if (beats_ % kBeatsBetweenCounts == 0) host_.count_bytes();
+    if (beats_ % kBeatsBetweenTrims == 0) malloc_trim(0);
+    if (access(socket_path_.c_str(), F_OK) != 0) {
+      log::warning("state_folder_emptied");
+      create_directories(socket_path_.parent_path());
+      serve_control();
+      host_.save();
+    }
+    heart_.expires_after(kHeartbeat);
+    heart_.async_wait([this](std::error_code) { beat(); });
+  }
+
+  asio::io_context loop_{1};
+  asio::steady_timer heart_{loop_};
+  uint64_t beats_ = 0;
+  Precedence precedence_;
+  std::filesystem::path socket_path_;
+  Host host_;
+  std::optional<Server> control_;
+  std::optional<Server> metrics_;
+};
+
+}  // namespace
+
+void work() {
+  std::byte beat{};
+  std::vector<base::Descriptor> files;  // the briefing, the ledger and the folder's lock
+  if (base::receive_message(kTether, {&beat, 1}, files, MSG_DONTWAIT) != 1 || files.size() < 3) {
+    base::fail("--worker is for the agent's own use");
+  }
+  const auto briefing = nlohmann::json::parse(text_in(files[0])).get<Briefing>();
+  base::take_precedence(kWorkersNiceness);
+  log::start(briefing.settings.name, briefing.settings.log_level);
+  std::optional<Worker> worker;
+  try {
+    std::filesystem::create_directories(briefing.invocation.state_folder);
+    worker.emplace(briefing, files[1].get());
+    worker->run();
+  } catch (const std::exception& error) {
+    log::error("agent_failed", {{"error", error.what()}});
+    _exit(EXIT_FAILURE);
+  }
+}
+
+}  // namespace nearwire::agent

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/posix/stream_descriptor.hpp>
+#include <functional>
+#include <map>
+#include <set>
+
+#include "agent/fleet/record.hpp"
+
+namespace nearwire::fleet {
+
+// The process that now has this number. If there is none, the result is an anchor that has ended.
+Anchor anchor_of(pid_t pid);
+bool has_ended(const Anchor& anchor);
+
+// Reports the end of processes. Use it on its loop's thread.
+class Anchors {
+ public:
+  using Ended = std::function<void(const Anchor&)>;
+
+  Anchors(asio::io_context& loop, Ended ended) : loop_(loop), ended_(std::move(ended)) {}
+
+  // Watches these and no others. Each is reported once, and never from within this call.
+  void watch(const std::set<Anchor>& anchors);
+
+ private:
+  asio::io_context& loop_;
+  Ended ended_;
+  std::map<Anchor, asio::posix::stream_descriptor> watched_;
+};
+
+}  // namespace nearwire::fleet

@@ -1,0 +1,61 @@
+#include "agent/fleet/identity.hpp"
+
+#include "base/files.hpp"
+#include "sockets/options.hpp"
+
+namespace nearwire::fleet {
+namespace {
+
+Endpoint host_endpoint(const char* setting, const std::string& text) try {
+  const Endpoint endpoint = Endpoint::parse(text);
+  if (endpoint.port == 0 || endpoint.address == Address() || endpoint.address == Address::parse("0.0.0.0")) {
+    base::fail("'{}' is not an address and port that other hosts can send to", text);
+  }
+  return endpoint;
+} catch (const std::exception& error) {
+  base::fail("{}: {}", setting, error.what());
+}
+
+std::string key_material(const std::filesystem::path& file) {
+  using std::filesystem::perms;
+  if (!std::filesystem::is_regular_file(file)) {
+    base::fail(
+        "fleet.key_file: {0} is not a file. Make it with (umask 077; head -c 32 /dev/urandom > {0}), "
+        "and copy it to every host",
+        file.native());
+  }
+  if ((std::filesystem::status(file).permissions() & perms::others_all) != perms::none) {
+    base::fail("fleet.key_file: {0} is open to every user. Run chmod 600 {0}", file.native());
+  }
+  std::string material = base::read_file(file);
+  if (material.size() < Secret::kLeastBytes) {
+    base::fail("fleet.key_file: {} has {} bytes, and a key needs {}", file.native(), material.size(),
+               Secret::kLeastBytes);
+  }
+  return material;
+}
+
+// A host is a kernel's network namespace, of which one machine may have several.
+uint64_t this_boot() {
+  const base::Descriptor any(
+      base::check(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot open a socket"));
+  const auto netns = sockets::get_option<uint64_t>(any.get(), SOL_SOCKET, SO_NETNS_COOKIE);
+  return hash_of(base::read_file("/proc/sys/kernel/random/boot_id") + std::to_string(netns));
+}
+
+}  // namespace
+
+Identity::Identity(const Settings& settings)
+    : alone(settings.listen.empty()),
+      self{alone ? Endpoint() : host_endpoint("fleet.listen", settings.listen), this_boot()},
+      secret(alone ? "" : key_material(settings.key_file)) {
+  if (alone && !settings.peers.empty()) base::fail("fleet.peers is set, so fleet.listen must be too");
+  for (const std::string& peer : settings.peers) {
+    seeds.push_back(host_endpoint("fleet.peers", peer));
+    if (seeds.back().address.family() != self.endpoint.address.family()) {
+      base::fail("fleet.peers: {} is not of the same IP version as fleet.listen", peer);
+    }
+  }
+}
+
+}  // namespace nearwire::fleet

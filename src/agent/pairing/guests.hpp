@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "agent/pairing/pairing.hpp"
+#include "agent/repair/hand_back_service.hpp"
+#include "agent/vms/door.hpp"
+#include "base/netns.hpp"
+
+namespace nearwire::agent {
+
+// The processes that run under Nearwire on this host: their sessions, offers and channels.
+class Guests : Session::Handler {
+ public:
+  static constexpr size_t kMostSessionsInVm = 2048;
+  static constexpr size_t kMostTakenSockets = 4096;  // remembered in each VM
+  using Sessions = std::set<std::shared_ptr<Session>>;
+
+  Guests(asio::io_context& loop, const Quotas& quotas, Ledger& ledger,
+         const std::filesystem::path& state_folder, std::chrono::seconds probe_interval);
+
+  // A door whose callers become sessions.
+  std::shared_ptr<Door> make_door(Vm& vm);
+  // Seals all the VM's channels, counts its bytes, hangs up its sessions and unmaps its memory.
+  void dismiss(const Vm& vm);
+
+  // Seals the channels that the policy forbids, and pairs the offers that it now allows.
+  void enforce(Policy policy);
+  // Brings the ledger up to date.
+  void count();
+
+  [[nodiscard]] const Sessions& sessions_in(const Vm& vm) const;
+  [[nodiscard]] const Policy& policy() const { return policy_; }
+  [[nodiscard]] const Pairing& pairing() const { return pairing_; }
+  Links& links() { return links_; }
+  [[nodiscard]] sockets::HandBackService& hand_backs() { return hand_backs_; }
+
+ private:
+  void greet(Vm& vm, Session::Greeting greeting);
+  bool announce_taking(Vm& vm, int socket, const wire::Taken& message);
+  void offer(Session& session, const wire::Offer& message) override { pairing_.offer(session, message); }
+  void mapped(Session& session, const wire::Mapped& message) override { links_.mapped(session, message); }
+  void grow(Session& session, const wire::Grow& message) override { links_.grow(session, message); }
+  void unread(Session& session, const wire::Unread& message) override { links_.unread(session, message); }
+  void end(Session& session) override;
+
+  asio::io_context& loop_;
+  Ledger& ledger_;
+  Policy policy_;
+  std::map<const Vm*, Sessions> sessions_;
+  base::Descriptor host_netns_ = base::current_netns();
+  Conntrack host_conntrack_{host_netns_.get()};
+  Links links_;
+  Pairing pairing_;
+  sockets::HandBackService hand_backs_;
+};
+
+}  // namespace nearwire::agent

@@ -1,0 +1,46 @@
+#include "agent/pairing/mailbox.hpp"
+
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "agent/vms/process.hpp"
+
+namespace nearwire::agent {
+namespace {
+
+uint64_t take_uncounted(wire::Mailbox& mailbox, channel::PrivateAtomic<uint64_t> wire::Totals::*figure) {
+  uint64_t total = 0;
+  for (const wire::Totals& shard : mailbox.totals) total += (shard.*figure).load();
+  if (total == (mailbox.counted.*figure).load()) return 0;
+  return total - std::min(total, (mailbox.counted.*figure).exchange(total));
+}
+
+}  // namespace
+
+bool is_bell(int descriptor) {
+  return socket_option<int>(descriptor, SO_DOMAIN) == AF_UNIX &&
+         socket_option<int>(descriptor, SO_TYPE) == SOCK_DGRAM;
+}
+
+void ring_bell(int bell) {
+  shutdown(bell, SHUT_RD);
+}
+
+void count_bytes(wire::Mailbox& mailbox, Ledger& ledger, const std::string& vm) {
+  ledger.add_bytes(vm, take_uncounted(mailbox, &wire::Totals::ring_bytes),
+                   take_uncounted(mailbox, &wire::Totals::tcp_bytes));
+}
+
+std::vector<wire::SocketRecord> read_socket_records(int memfd, uint32_t count) {
+  std::vector<wire::SocketRecord> records(std::min(count, wire::Mailbox::kSockets));
+  if (pread(memfd, records.data(), records.size() * sizeof records[0], offsetof(wire::Mailbox, sockets)) <
+      0) {
+    return {};
+  }
+  std::erase_if(records, [](const wire::SocketRecord& record) { return record.descriptor.load() == 0; });
+  return records;
+}
+
+}  // namespace nearwire::agent

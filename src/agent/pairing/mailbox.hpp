@@ -1,0 +1,20 @@
+// The agent's side of a process's mailbox and bell.
+#pragma once
+
+#include <vector>
+
+#include "agent/vms/ledger.hpp"
+#include "protocol/wire/mailbox.hpp"
+
+namespace nearwire::agent {
+
+bool is_bell(int descriptor);
+void ring_bell(int bell);
+
+// Adds to the VM's account whatever the process has written that no agent has counted yet.
+void count_bytes(wire::Mailbox& mailbox, Ledger& ledger, const std::string& vm);
+
+// Those in use among the first `count` records. Reading the file, unlike the mapping, makes no page exist.
+std::vector<wire::SocketRecord> read_socket_records(int memfd, uint32_t count);
+
+}  // namespace nearwire::agent

@@ -1,0 +1,169 @@
+#include "agent/pairing/pairing.hpp"
+
+#include <netinet/in.h>
+
+#include <climits>
+#include <cstring>
+
+namespace nearwire::agent {
+namespace {
+
+using sockets::Flow;
+using wire::Reason;
+
+Flow flow_of(const wire::Offer& offer) {
+  return {sockets::Endpoint::from(offer.local), sockets::Endpoint::from(offer.remote)};
+}
+
+bool is_loopback(const sockets::Address& address) {
+  return address.is_v4() ? address.raw()[0] == IN_LOOPBACKNET
+                         : std::memcmp(address.raw(), &in6addr_loopback, sizeof in6addr_loopback) == 0;
+}
+
+// Whether the VM has that very connection now, and the process holds it.
+bool is_true(const Session& session, const wire::Offer& offer) {
+  const auto held = session.process().socket_at(offer.descriptor);
+  const auto socket = held ? session.vm().tcp.find(flow_of(offer), offer.cookie) : std::nullopt;
+  return socket && socket->established && socket->inode == held->inode && socket->uid == held->uid;
+}
+
+}  // namespace
+
+// Every offer is translated, not only those to unknown addresses: to avoid a clash with a translated
+// connection, the firewall can give a plain one the ports that a third believes it has.
+std::optional<Pairing::Key> Pairing::key_for(Vm& vm, const wire::Offer& message) {
+  Flow flow = flow_of(message);
+  const auto own = vm.conntrack.find(flow);
+  if (own && own->outbound) flow = own->beyond;
+  if (!vm.owns(flow.local.address) || vm.owns(flow.remote.address) || is_loopback(flow.remote.address)) {
+    if ((message.flags & wire::Offer::kWithinVm) == 0) return std::nullopt;
+    return Key{flow, &vm, {}};
+  }
+  if (own) flow = own->beyond;
+  if (!vm.owns(flow.local.address)) return std::nullopt;
+  if (const auto host = host_conntrack_.find(flow); host && host->outbound) flow = host->beyond;
+  return Key{flow, nullptr, vm.spec.tenant};
+}
+
+std::optional<Pairing::Offer> Pairing::keep(Session& session, const wire::Offer& message) {
+  Vm& vm = session.vm();
+  const bool has_room = vm.offers->room() > 0;
+  auto key = has_room ? key_for(vm, message) : std::nullopt;
+  if (!key) {
+    refuse(session, message, has_room ? Reason::kUnverified : Reason::kBudget);
+    return std::nullopt;
+  }
+  const auto offer =
+      offers_.emplace(std::move(*key), Entry{&session, message, Claim(vm.offers, 1), ++serials_});
+  by_descriptor_.emplace(std::pair(&session, message.descriptor), offer);
+  return offer;
+}
+
+void Pairing::withdraw(const Session& session, int descriptor) {
+  if (const auto earlier = find(&session, descriptor)) erase(*earlier);
+}
+
+void Pairing::offer(Session& session, const wire::Offer& message) {
+  withdraw(session, message.descriptor);
+  if (const auto offer = keep(session, message)) try_to_pair(*offer);
+}
+
+void Pairing::restore(Session& session, const wire::Offer& message) {
+  // Later, because this is called in the middle of sealing, and often for a session that is about to end.
+  session.vm().turns->add([this, owner = session.shared_from_this(), message] {
+    if (owner->is_open() && !find(owner.get(), message.descriptor)) offer(*owner, message);
+  });
+}
+
+std::optional<Pairing::Offer> Pairing::find(const Session* session, int descriptor) const {
+  const auto found = by_descriptor_.find({session, descriptor});
+  return found == by_descriptor_.end() ? std::nullopt : std::optional(found->second);
+}
+
+void Pairing::erase(Offer offer) {
+  by_descriptor_.erase({offer->second.session, offer->second.message.descriptor});
+  offers_.erase(offer);
+}
+
+void Pairing::reject(Offer offer, Reason reason) {
+  refuse(*offer->second.session, offer->second.message, reason);
+  erase(offer);
+}
+
+void Pairing::forget(const Session& session) {
+  auto next = by_descriptor_.lower_bound({&session, INT_MIN});
+  while (next != by_descriptor_.end() && next->first.first == &session) erase((next++)->second);
+}
+
+bool Pairing::is_allowed(const Entry& entry) const {
+  return !policy_.drained && !policy_.vms.contains(entry.session->vm().spec.name) &&
+         !policy_.ports.contains(entry.message.local.port) &&
+         !policy_.ports.contains(entry.message.remote.port);
+}
+
+bool Pairing::is_held_by_policy(const Session& session, int descriptor) const {
+  const auto offer = find(&session, descriptor);
+  if (!offer) return false;
+  const Key& key = (*offer)->first;
+  const auto other = offers_.find({key.flow.reversed(), key.inside, key.tenant});
+  return !is_allowed((*offer)->second) || (other != offers_.end() && !is_allowed(other->second));
+}
+
+void Pairing::retry_all() {
+  for (auto offer = offers_.begin(); offer != offers_.end(); ++offer) try_to_pair_later(offer);
+}
+
+void Pairing::try_to_pair_later(Offer offer) {
+  const Entry& entry = offer->second;
+  entry.session->vm().turns->add([this, session = entry.session, descriptor = entry.message.descriptor] {
+    if (const auto still = find(session, descriptor)) try_to_pair(*still);
+  });
+}
+
+// True if the offer needs no inspection, or no more. Otherwise pairing goes on when there is a verdict.
+bool Pairing::inspect(Offer offer) {
+  Entry& entry = offer->second;
+  const bool may_be_shared = (entry.message.flags & wire::Offer::kMayBeShared) != 0 ||
+                             entry.session->vm().taken_sockets.contains(entry.message.cookie);
+  if (entry.inspection != Inspection::kNotDone) return entry.inspection == Inspection::kPassed;
+  if (!may_be_shared && entry.session->passed_inspection()) return true;
+  entry.inspection = Inspection::kUnderWay;
+  const int descriptor = entry.message.descriptor;
+  entry.session->vm().inspector->ask(
+      {entry.session->process().pid(), descriptor, entry.message.descriptor_count, may_be_shared,
+       !entry.session->was_ever_inspected()},
+      [this, session = entry.session, descriptor, serial = entry.serial](Reason verdict) {
+        const auto still = find(session, descriptor);
+        if (!still || (*still)->second.serial != serial) return;
+        if (verdict != Reason::kNone) return reject(*still, verdict);
+        (*still)->second.inspection = Inspection::kPassed;
+        session->pass_inspection();
+        try_to_pair(*still);
+      });
+  return false;
+}
+
+void Pairing::try_to_pair(Offer offer) {
+  const Key& key = offer->first;
+  const Entry& ours = offer->second;
+  if (!is_allowed(ours) || key.flow.local == key.flow.remote) return;
+  auto [other, end] = offers_.equal_range({key.flow.reversed(), key.inside, key.tenant});
+  for (; other != end; ++other) {
+    const Entry& theirs = other->second;
+    if (!is_allowed(theirs)) continue;
+    const bool ours_passed = inspect(offer);
+    if (!inspect(other) || !ours_passed) continue;
+    if (!is_true(*ours.session, ours.message)) return reject(offer, Reason::kUnverified);
+    if (!is_true(*theirs.session, theirs.message)) {
+      reject(other, Reason::kUnverified);
+      return try_to_pair_later(offer);
+    }
+    const std::array sessions{ours.session, theirs.session};
+    const Pair pair{ours.message, theirs.message};
+    erase(offer);
+    erase(other);
+    return links_.place(sessions, pair);
+  }
+}
+
+}  // namespace nearwire::agent

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "agent/channels/links.hpp"
+#include "agent/vms/policy.hpp"
+
+namespace nearwire::agent {
+
+// The offers that wait for their other end, and the decision that two of them are one connection.
+class Pairing {
+ public:
+  Pairing(Links& links, const Policy& policy, Conntrack& host_conntrack)
+      : links_(links), policy_(policy), host_conntrack_(host_conntrack) {}
+
+  // Replaces the session's earlier offer of that descriptor.
+  void offer(Session& session, const wire::Offer& message);
+  // Takes back an offer that was paired in vain, unless a newer one has come.
+  void restore(Session& session, const wire::Offer& message);
+  void withdraw(const Session& session, int descriptor);
+  void forget(const Session& session);
+  // Looks at every offer again, after a change of policy.
+  void retry_all();
+
+  // Offers that the policy forbids are kept, so that they pair as soon as it changes.
+  [[nodiscard]] bool is_held_by_policy(const Session& session, int descriptor) const;
+  [[nodiscard]] size_t size() const { return offers_.size(); }
+
+ private:
+  // A connection as it appears between its two ends, after any address translation.
+  struct Key {
+    sockets::Flow flow;
+    const Vm* inside;  // null unless the connection never leaves this VM
+    std::string tenant;
+
+    auto operator<=>(const Key&) const = default;
+  };
+  enum class Inspection { kNotDone, kUnderWay, kPassed };
+  struct Entry {
+    Session* session;
+    wire::Offer message;
+    Claim claim;
+    uint64_t serial;
+    Inspection inspection = Inspection::kNotDone;
+  };
+  // A false offer must not displace the true one, so a key may have several.
+  using Offers = std::multimap<Key, Entry>;
+  using Offer = Offers::iterator;
+
+  std::optional<Key> key_for(Vm& vm, const wire::Offer& message);
+  std::optional<Offer> keep(Session& session, const wire::Offer& message);
+  [[nodiscard]] std::optional<Offer> find(const Session* session, int descriptor) const;
+  void erase(Offer offer);
+  void reject(Offer offer, wire::Reason reason);
+
+  [[nodiscard]] bool is_allowed(const Entry& entry) const;
+  void try_to_pair(Offer offer);
+  void try_to_pair_later(Offer offer);
+  bool inspect(Offer offer);
+
+  Links& links_;
+  const Policy& policy_;
+  Conntrack& host_conntrack_;
+  Offers offers_;
+  std::map<std::pair<const Session*, int>, Offer> by_descriptor_;
+  uint64_t serials_ = 0;
+};
+
+}  // namespace nearwire::agent

@@ -1,0 +1,88 @@
+#include "agent/pairing/requests.hpp"
+
+#include <array>
+#include <cerrno>
+#include <cstring>
+
+#include "base/passing.hpp"
+#include "protocol/channel/layout.hpp"
+#include "sockets/flow.hpp"
+
+namespace nearwire::agent {
+namespace {
+
+bool is_valid(const wire::Hello& hello) {
+  return wire::is_served(hello.wire_version) && hello.layout_version == channel::kLayoutVersion;
+}
+
+bool is_valid(const wire::Offer& offer) {
+  return offer.descriptor >= 0 && sockets::Endpoint::from(offer.local).address.family() ==
+                                      sockets::Endpoint::from(offer.remote).address.family();
+}
+
+bool is_valid(const wire::Mapped& mapped) {
+  return mapped.side < 2;
+}
+
+bool is_valid(const wire::Grow& /*grow*/) {
+  return true;
+}
+
+bool is_valid(const wire::Unread& unread) {
+  return unread.side < 2 && unread.slot < channel::kSlots;
+}
+
+bool is_valid(const wire::HandBack& hand_back) {
+  return wire::is_served(hand_back.wire_version);
+}
+
+bool is_valid(const wire::Taken& taken) {
+  return taken.descriptor >= 0;
+}
+
+template <typename Message>
+Request parse_as(std::span<const std::byte> bytes, bool descriptors_match,
+                 size_t short_form = sizeof(Message)) {
+  Message message{};
+  if ((bytes.size() != sizeof message && bytes.size() != short_form) || !descriptors_match)
+    return Malformed{};
+  std::memcpy(&message, bytes.data(), bytes.size());
+  return is_valid(message) ? Request(message) : Malformed{};
+}
+
+}  // namespace
+
+Request parse_request(std::span<const std::byte> bytes, size_t descriptors) {
+  wire::Type type{};
+  if (bytes.size() < sizeof type) return Malformed{};
+  std::memcpy(&type, bytes.data(), sizeof type);
+  switch (type) {
+    case wire::Type::kHello:
+      return parse_as<wire::Hello>(bytes, descriptors == 2);
+    case wire::Type::kOffer:
+      return parse_as<wire::Offer>(bytes, descriptors == 0);
+    case wire::Type::kMapped:
+      return parse_as<wire::Mapped>(bytes, descriptors == 0);
+    case wire::Type::kGrow:
+      return parse_as<wire::Grow>(bytes, descriptors == 0);
+    case wire::Type::kUnread:
+      return parse_as<wire::Unread>(bytes, descriptors == 0);
+    case wire::Type::kHandBack:
+      return parse_as<wire::HandBack>(bytes, descriptors == 2, offsetof(wire::HandBack, error));
+    case wire::Type::kTaken:
+      return parse_as<wire::Taken>(bytes, descriptors == 1);
+    default:
+      return Malformed{};
+  }
+}
+
+Request receive_request(int socket, std::vector<base::Descriptor>& descriptors) {
+  std::array<std::byte, sizeof(Request)>
+      buffer;  // longer than any message, so that a cut one has a wrong size
+  const ssize_t size = base::receive_message(socket, buffer, descriptors, MSG_DONTWAIT);
+  if (size < 0 && errno == EAGAIN) return Nothing{};
+  if (size <= 0) return Ended{};
+  return parse_request(std::span(buffer).first(size), descriptors.size());
+}
+
+}  // namespace nearwire::agent

@@ -1,0 +1,28 @@
+// The one place where bytes from a guest become messages.
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <variant>
+#include <vector>
+
+#include "base/descriptor.hpp"
+#include "protocol/wire/messages.hpp"
+
+namespace nearwire::agent {
+
+struct Malformed {};
+struct Ended {};    // the guest has closed the socket
+struct Nothing {};  // no message has come yet
+
+using Request = std::variant<Malformed, Ended, Nothing, wire::Hello, wire::Offer, wire::Mapped, wire::Grow,
+                             wire::Unread, wire::HandBack, wire::Taken>;
+
+// A message, if its type, size, versions, ranges and number of descriptors are all right. Otherwise
+// Malformed.
+Request parse_request(std::span<const std::byte> bytes, size_t descriptors);
+
+// Takes the next message from a guest's socket without waiting, and appends its descriptors.
+Request receive_request(int socket, std::vector<base::Descriptor>& descriptors);
+
+}  // namespace nearwire::agent

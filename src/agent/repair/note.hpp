@@ -1,0 +1,49 @@
+// What an agent writes down before each step of a hand-back that cannot be undone, so that its successor can
+// finish it.
+#pragma once
+
+#include <filesystem>
+
+#include "agent/repair/guard.hpp"
+#include "agent/repair/repair.hpp"
+
+namespace nearwire::sockets {
+
+// The part of fixed size.
+struct Progress {
+  enum class Stage : uint8_t {
+    kAnnounced,  // the socket may have the stamp, and is otherwise untouched
+    kBegun,      // its holders keep away; the image has the bytes, and perhaps a part of the receive queue
+    kImaged,     // the image is whole, and the socket may be in pieces
+    kRebuilt,    // the guard may be gone, and the image is out of date
+  };
+  struct Positions {
+    uint64_t sent;
+    uint64_t taken;
+  };
+
+  Stage stage = Stage::kAnnounced;
+  uint32_t attempt = 0;  // names the stamp (protocol/wire/positions.hpp), the guard and the file
+  uint64_t vm = 0;       // its network namespace's cookie
+  uint64_t cookie = 0;
+  uint64_t inode = 0;
+  Guard::Time lapse;  // after which the socket's holders may have given up
+  Settings settings{};
+  Positions positions{};  // as they are to be afterwards
+};
+
+struct Note : Progress {
+  // Also reads the notes of release 0.1.0, as of a hand-back that has lapsed.
+  static Note load(const std::filesystem::path& file);
+  // The VM that a file in the folder is about, or 0 if it is no note.
+  static uint64_t vm_of(const std::filesystem::path& file);
+
+  // Does nothing with no file. If the folder cannot take it, the hand-back goes on with none.
+  void save();
+  void place_in(const std::filesystem::path& folder);
+
+  Image image;
+  std::filesystem::path file;
+};
+
+}  // namespace nearwire::sockets

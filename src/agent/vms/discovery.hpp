@@ -1,0 +1,36 @@
+#pragma once
+
+#include <asio/posix/stream_descriptor.hpp>
+#include <filesystem>
+#include <map>
+
+#include "agent/vms/registry.hpp"
+
+namespace nearwire::agent {
+
+// Registers each namespace that `ip netns add` mounts in a folder as a VM, with the addresses of its links,
+// and follows both by the kernel's events. A namespace or name that is registered by command is left alone.
+class Discovery {
+ public:
+  Discovery(asio::io_context& loop, Registry& registry, std::filesystem::path folder, std::string tenant);
+
+ private:
+  struct Followed {
+    uint64_t netns_cookie;
+    asio::posix::stream_descriptor address_events;
+  };
+
+  void await_mounts();
+  void reconcile();
+  void follow(const std::string& name, const Netns& netns);
+  void register_addresses(const std::string& name);
+  [[nodiscard]] const Vm* discovered(const std::string& name) const;
+
+  Registry& registry_;
+  std::filesystem::path folder_;
+  std::string tenant_;
+  asio::posix::stream_descriptor mounts_;
+  std::map<std::string, Followed> followed_;
+};
+
+}  // namespace nearwire::agent

@@ -1,0 +1,130 @@
+#include "agent/vms/door.hpp"
+
+#include "agent/pairing/requests.hpp"
+#include "base/error.hpp"
+#include "base/netns.hpp"
+#include "base/passing.hpp"
+
+namespace nearwire::agent {
+namespace {
+
+constexpr int kBacklog = 1024;
+constexpr std::chrono::milliseconds kPauseWhenFull{50};
+constexpr auto kReadable = asio::posix::descriptor_base::wait_read;
+
+ucred credentials_of_peer(int socket) {
+  ucred peer{0, static_cast<uid_t>(-1), static_cast<gid_t>(-1)};
+  socklen_t size = sizeof peer;
+  getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size);
+  return peer;
+}
+
+base::Descriptor listen_in(const Vm& vm) {
+  const base::UnixAddress address(std::string(1, '\0') + wire::kAgentAddress);
+  base::Descriptor listener = base::in_netns(vm.netns.descriptor.get(), [] {
+    return base::Descriptor(base::check(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0),
+                                        "cannot make a socket"));
+  });
+  if (bind(listener.get(), address.get(), address.size()) != 0) {
+    if (errno != EADDRINUSE) base::fail_errno("cannot listen in {}", vm.spec.netns);
+    const bool answers = connect(listener.get(), address.get(), address.size()) == 0;
+    throw Door::Taken(fmt::format("another agent, or some program, listens on @{} in {}: is {} still "
+                                  "registered on another host?",
+                                  wire::kAgentAddress, vm.spec.netns, vm.spec.name),
+                      answers && credentials_of_peer(listener.get()).uid == 0);
+  }
+  base::check(listen(listener.get(), kBacklog), "cannot listen in {}", vm.spec.netns);
+  return listener;
+}
+
+// The kernel names the process that connected, which may have ended since and left its id to another.
+bool holds_bell(const Process& process, const wire::Mailbox& mailbox, int bell) {
+  struct stat sent {};
+  const auto held = process.socket_at(mailbox.bell_descriptor.load());
+  return held && fstat(bell, &sent) == 0 && sent.st_ino == held->inode;
+}
+
+}  // namespace
+
+Door::Door(asio::io_context& loop, Vm& vm, Handlers handlers)
+    : vm_(vm), handlers_(std::move(handlers)), listener_(loop, listen_in(vm).release()), pause_(loop) {}
+
+auto Door::in_turn(std::function<void()> task) {
+  return [self = shared_from_this(), task = std::move(task)](std::error_code) {
+    if (!self->listener_.is_open()) return;
+    self->vm_.turns->add([self, task] {
+      if (self->listener_.is_open()) task();
+    });
+  };
+}
+
+void Door::await_caller() {
+  listener_.async_wait(kReadable, in_turn([this] { admit(); }));
+}
+
+void Door::admit() {
+  if (vm_.descriptors->room() > 0) {
+    if (accept_one()) {
+      hear(std::prev(callers_.end()));
+      return await_caller();
+    }
+    if (errno == EAGAIN) return await_caller();
+  }
+  pause_.expires_after(kPauseWhenFull);
+  pause_.async_wait(in_turn([this] { admit(); }));
+}
+
+bool Door::accept_one() {
+  const int socket = accept4(listener_.native_handle(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK);
+  if (socket < 0) return false;
+  callers_.push_back({{listener_.get_executor(), socket}, Claim(vm_.descriptors, 1)});
+  return true;
+}
+
+void Door::hear(Callers::iterator caller) {
+  std::vector<base::Descriptor> descriptors;
+  const Request request = receive_request(caller->socket.native_handle(), descriptors);
+  if (std::holds_alternative<Nothing>(request) && listener_.is_open()) {
+    return caller->socket.async_wait(kReadable, in_turn([this, caller] { hear(caller); }));
+  }
+  base::Descriptor socket(caller->socket.release());
+  callers_.erase(caller);
+  if (const auto* hand_back = std::get_if<wire::HandBack>(&request)) {
+    return handlers_.hand_back(std::move(socket), std::move(descriptors[0]), std::move(descriptors[1]),
+                               hand_back->error);
+  }
+  if (const auto* taken = std::get_if<wire::Taken>(&request)) {
+    const wire::HandedBack answer{.error = handlers_.taken(descriptors[0].get(), *taken) ? 0 : ESRCH};
+    send(socket.get(), &answer, sizeof answer, MSG_DONTWAIT | MSG_NOSIGNAL);
+  }
+  if (std::holds_alternative<wire::Hello>(request)) greet(socket, descriptors);
+  descriptors.push_back(std::move(socket));
+  std::erase_if(descriptors, [](const base::Descriptor& descriptor) { return !descriptor; });
+  vm_.discard(std::move(descriptors));
+}
+
+void Door::greet(base::Descriptor& socket, std::vector<base::Descriptor>& descriptors) {
+  base::Descriptor& file = descriptors[0];
+  base::Descriptor& bell = descriptors[1];
+  auto mailbox = map_foreign_memfd<wire::Mailbox>(file.get());
+  if (!mailbox || !is_bell(bell.get())) return;
+  Process process(credentials_of_peer(socket.get()).pid);
+  // A short-lived process still has bytes to count. Its session has no process, so nothing it offers pairs.
+  if (!holds_bell(process, *mailbox, bell.get())) process = Process(0);
+  handlers_.greet(
+      {std::move(socket), std::move(process), std::move(file), std::move(mailbox), std::move(bell)});
+}
+
+void Door::close() {
+  shutdown(listener_.native_handle(), SHUT_RDWR);
+  while (accept_one()) {
+  }
+  listener_.close();
+  pause_.cancel();
+  while (!callers_.empty()) {
+    shutdown(callers_.front().socket.native_handle(), SHUT_RD);
+    hear(callers_.begin());
+  }
+}
+
+}  // namespace nearwire::agent

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <asio/posix/stream_descriptor.hpp>
+#include <functional>
+#include <list>
+#include <memory>
+
+#include "agent/pairing/session.hpp"
+
+namespace nearwire::agent {
+
+// The listener inside one VM's namespace. It follows each caller up to its first message.
+class Door : public std::enable_shared_from_this<Door> {
+ public:
+  struct Handlers {
+    std::function<void(Session::Greeting)> greet;
+    std::function<void(base::Descriptor caller, base::Descriptor socket, base::Descriptor bytes, int error)>
+        hand_back;
+    // False if no session has the socket.
+    std::function<bool(int socket, const wire::Taken&)> taken;
+  };
+
+  // Thrown if the address is in use.
+  struct Taken : std::runtime_error {
+    Taken(const std::string& what, bool root) : std::runtime_error(what), by_root(root) {}
+    bool by_root;  // and so, presumably, by another host's agent
+  };
+
+  // Callers queue up until `open`.
+  Door(asio::io_context& loop, Vm& vm, Handlers handlers);
+
+  void open() { await_caller(); }
+  // Hands on every first message that has been sent. Any later one fails, and the address is free on return.
+  void close();
+
+ private:
+  struct Caller {
+    asio::posix::stream_descriptor socket;
+    Claim descriptor;
+  };
+  using Callers = std::list<Caller>;
+
+  // Wraps `task` as a completion handler that runs it in one of the VM's turns, unless the door has closed.
+  auto in_turn(std::function<void()> task);
+  void await_caller();
+  void admit();
+  bool accept_one();
+  void hear(Callers::iterator caller);
+  void greet(base::Descriptor& socket, std::vector<base::Descriptor>& descriptors);
+
+  Vm& vm_;
+  Handlers handlers_;
+  asio::posix::stream_descriptor listener_;
+  asio::steady_timer pause_;
+  Callers callers_;
+};
+
+}  // namespace nearwire::agent

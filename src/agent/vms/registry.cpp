@@ -1,0 +1,291 @@
+#include "agent/vms/registry.hpp"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "agent/channels/sweep.hpp"
+#include "base/error.hpp"
+#include "base/log.hpp"
+
+namespace nearwire::agent {
+namespace {
+
+using sockets::Address;
+
+constexpr size_t kMostAddresses = 256;
+
+std::set<Address> addresses_of(const control::VmSpec& spec) {
+  std::set<Address> addresses;
+  for (const auto& text : spec.addresses) addresses.insert(Address::parse(text));
+  return addresses;
+}
+
+fleet::Vm watched(const Vm& vm) {
+  return {vm.spec.name,
+          vm.spec.tenant,
+          vm.spec.incarnation,
+          {vm.addresses.begin(), vm.addresses.end()},
+          vm.netns.descriptor.get(),
+          vm.spec.pid};
+}
+
+void check_name(const char* what, const std::string& name) {
+  if (name.size() > kLongestName ||
+      std::ranges::any_of(name, [](unsigned char c) { return std::iscntrl(c); })) {
+    base::fail("a {}'s name may have up to {} bytes, and no control characters", what, kLongestName);
+  }
+}
+
+// By the wall clock, so that it rises from host to host. Microseconds stay exact in any JSON reader.
+uint64_t new_incarnation() {
+  using namespace std::chrono;
+  return duration_cast<microseconds>(system_clock::now().time_since_epoch()).count();
+}
+
+bool is_same_run(const Vm& vm, const control::VmSpec& spec, const Netns& netns) {
+  if (vm.netns.cookie != netns.cookie || vm.spec.tenant != spec.tenant) return false;
+  if (spec.incarnation != 0) return spec.incarnation == vm.spec.incarnation;
+  return spec.pid == 0 || vm.spec.pid == 0 || spec.pid == vm.spec.pid;
+}
+
+}  // namespace
+
+Vm& Registry::vm(const std::string& name) const {
+  const auto found = members_.find(name);
+  if (found == members_.end())
+    base::fail("no VM named {} is registered here: add it with `nearwire vm add`", name);
+  return *found->second.vm;
+}
+
+std::vector<VmRecord> Registry::records() const {
+  std::vector<VmRecord> records;
+  records.reserve(members_.size());
+  for (const auto& [name, member] : members_) {
+    const Vm& vm = *member.vm;
+    records.push_back({vm.spec, vm.netns.cookie, vm.discovered, vm.departed, vm.destination});
+  }
+  return records;
+}
+
+void Registry::restore(const std::vector<VmRecord>& records) {
+  for (const Located& process : live_processes()) older_namespaces_.insert(process.netns);
+  std::vector<Member*> present;
+  for (const VmRecord& record : records) {
+    try {
+      Netns netns(record.spec.netns);
+      if (netns.cookie != record.netns_cookie) base::fail("{} is another namespace now", record.spec.netns);
+      check(record.spec, netns, record.discovered || record.departed);
+      Member member{std::make_unique<Vm>(rota_, quotas_, record.spec, std::move(netns)), nullptr,
+                    record.departed};
+      member.vm->discovered = record.discovered;
+      member.vm->departed = record.departed;
+      member.vm->destination = record.destination;
+      try {
+        if (!record.departed) member.door = guests_.make_door(*member.vm);
+      } catch (const Door::Taken& taken) {
+        // A program in the VM that took the address meanwhile must not stop the VM from being sealed.
+        if (taken.by_root) throw;
+        log::warning("vm_stays_on_tcp", {{"vm", record.spec.name}, {"error", taken.what()}});
+      }
+      older_namespaces_.erase(member.vm->netns.inode);
+      const auto [entry, is_new] = members_.emplace(record.spec.name, std::move(member));
+      if (is_new && !record.departed) present.push_back(&entry->second);
+    } catch (const std::exception& error) {
+      log::warning("vm_not_restored", {{"vm", record.spec.name}, {"error", error.what()}});
+    }
+  }
+  settle_addresses();
+  for (const auto& [name, member] : members_) {
+    watch_.restore(watched(*member.vm));
+    if (member.vm->departed) watch_.depart(name);
+  }
+  guests_.hand_backs().take_over_notes(
+      [this](uint64_t cookie) {
+        const auto found = std::ranges::find(members_, cookie,
+                                             [](const auto& entry) { return entry.second.vm->netns.cookie; });
+        return found == members_.end()
+                   ? base::Descriptor()
+                   : base::Descriptor(fcntl(found->second.vm->netns.descriptor.get(), F_DUPFD_CLOEXEC, 0));
+      },
+      borrow_from_any_holder);
+  sweep_members(present);
+  for (const Member* member : present) {
+    if (member->door) member->door->open();
+  }
+}
+
+void Registry::check(const control::VmSpec& spec, const Netns& netns, bool discovered) {
+  if (spec.name.empty()) base::fail("a VM needs a name");
+  check_name("VM", spec.name);
+  check_name("tenant", spec.tenant);
+  if (spec.pid < 0) base::fail("{} is not a process id", spec.pid);
+  if (spec.addresses.size() > kMostAddresses || (spec.addresses.empty() && !discovered)) {
+    base::fail("a VM needs from 1 to {} addresses", kMostAddresses);
+  }
+  if (members_.size() >= kMostVms && !members_.contains(spec.name))
+    base::fail("a host takes {} VMs at most", kMostVms);
+  const auto addresses = addresses_of(spec);
+  for (const auto& [name, member] : members_) {
+    const Vm& other = *member.vm;
+    if (name == spec.name || other.discovered) continue;
+    if (other.netns.cookie == netns.cookie) base::fail("{} is already registered as {}", spec.netns, name);
+    if (discovered || other.departed || other.spec.tenant != spec.tenant) continue;
+    const auto shared =
+        std::ranges::find_if(addresses, [&](const Address& address) { return other.owns(address); });
+    if (shared != addresses.end()) {
+      base::fail("{} belongs to {}: remove that VM first, or give this one another tenant", shared->text(),
+                 name);
+    }
+  }
+}
+
+// Removes an earlier run of the same VM, and the namespace's registration by discovery.
+void Registry::make_way(const control::VmSpec& spec, const Netns& netns) {
+  if (members_.contains(spec.name) && !is_same_run(vm(spec.name), spec, netns)) {
+    const Vm& earlier = vm(spec.name);
+    if (spec.incarnation != 0 && spec.incarnation < earlier.spec.incarnation && !earlier.discovered) {
+      base::fail("{} is here as incarnation {}, which is newer than {}", spec.name, earlier.spec.incarnation,
+                 spec.incarnation);
+    }
+    remove(spec.name, false);
+  }
+  const auto twin = std::ranges::find_if(members_, [&](const auto& entry) {
+    return entry.first != spec.name && entry.second.vm->netns.cookie == netns.cookie;
+  });
+  if (twin != members_.end()) remove(std::string(twin->first), false);
+}
+
+uint64_t Registry::roll_back_departure(const std::string& name) {
+  return admit(vm(name).spec, vm(name).discovered ? Entrance::kDiscovered : Entrance::kArrived);
+}
+
+uint64_t Registry::admit(control::VmSpec spec, Entrance entrance) {
+  const bool discovered = entrance == Entrance::kDiscovered;
+  Netns netns(spec.netns);
+  check(spec, netns, discovered);
+  make_way(spec, netns);
+  const std::string name = spec.name;
+  auto entry = members_.find(name);
+  if (entry == members_.end()) {
+    if (spec.incarnation == 0) spec.incarnation = new_incarnation();
+    // A VM that arrives was sealed as it departed, unless it has been here all along and was forgotten.
+    const bool is_older = older_namespaces_.erase(netns.inode) > 0;
+    const bool is_clean = !netns.has_unix_sockets || (entrance == Entrance::kArrived && !is_older);
+    Member member{std::make_unique<Vm>(rota_, quotas_, spec, std::move(netns)), nullptr, is_clean};
+    member.door = guests_.make_door(*member.vm);
+    entry = members_.emplace(name, std::move(member)).first;
+    open_after_sweep(entry->second);
+  } else {
+    Member& member = entry->second;
+    spec.incarnation = member.vm->spec.incarnation;
+    if (spec.pid == 0) spec.pid = member.vm->spec.pid;
+    if (!member.door) {
+      member.door = guests_.make_door(*member.vm);
+      open_after_sweep(member);
+    } else if (member.announced && member.vm->spec == spec && member.vm->discovered == discovered) {
+      return spec
+          .incarnation;  // a caller that is kept waiting repeats itself, which must not add to the wait
+    }
+  }
+  Vm& admitted = *entry->second.vm;
+  admitted.spec = std::move(spec);
+  admitted.discovered = discovered;
+  admitted.departed = false;
+  admitted.destination.clear();
+  settle_addresses();
+  changed_();
+  watch_.add(watched(admitted));
+  entry->second.announced = true;
+  log::info("vm_admitted", admitted.spec);
+  return admitted.spec.incarnation;
+}
+
+// A discovered VM chooses its own addresses, so it loses any that another VM of its tenant has too.
+void Registry::settle_addresses() {
+  std::map<std::pair<std::string_view, Address>, int> claimants;
+  for (const auto& [name, member] : members_) {
+    if (member.vm->departed) continue;
+    for (const Address& address : addresses_of(member.vm->spec))
+      ++claimants[{member.vm->spec.tenant, address}];
+  }
+  for (const auto& [name, member] : members_) {
+    Vm& each = *member.vm;
+    auto addresses = addresses_of(each.spec);
+    if (each.discovered) {
+      std::erase_if(addresses, [&](const Address& address) {
+        return claimants[{each.spec.tenant, address}] > 1;
+      });
+    }
+    if (!std::ranges::includes(addresses, each.addresses)) guests_.dismiss(each);
+    each.addresses = std::move(addresses);
+  }
+}
+
+// The sweep lists every process on the machine, so it waits until the caller has had its answer.
+void Registry::open_after_sweep(Member& member) {
+  member.vm->turns->add([this, &member, door = member.door] {
+    if (member.door != door) return;
+    if (!member.swept) sweep_members({&member});
+    door->open();
+  });
+}
+
+void Registry::sweep_members(const std::vector<Member*>& members) {
+  std::vector<Vm*> vms;
+  vms.reserve(members.size());
+  for (const Member* member : members) vms.push_back(member->vm.get());
+  const auto unsealed = sweep(vms, ledger_);
+  for (Member* member : members) member->swept = std::ranges::count(unsealed, member->vm.get()) == 0;
+}
+
+void Registry::close(Member& member) {
+  if (member.door) std::exchange(member.door, nullptr)->close();
+  guests_.dismiss(*member.vm);
+}
+
+void Registry::depart(const std::string& name, const std::string& destination) {
+  const auto start = Clock::now();
+  Vm& leaving = vm(name);
+  Member& member = members_.at(name);
+  if (leaving.departed && leaving.destination == destination) return;
+  if (!member.swept) {
+    guests_.dismiss(leaving);
+    sweep_members({&member});
+  }
+  if (!member.swept) {
+    base::fail(
+        "{} has channels that this agent cannot seal, of another version of Nearwire or far too many: run "
+        "the agent that made them once, or restart the VM's programs",
+        name);
+  }
+  // Each guest that the seal wakes would otherwise take the CPU, and lengthen the pause.
+  hurry(rota_.loop());
+  leaving.departed = true;
+  leaving.destination = destination;
+  close(member);
+  // Recorded only now. An agent killed before this finds the VM present, and seals what is left.
+  changed_();
+  watch_.depart(name);
+  const auto took = std::chrono::duration_cast<std::chrono::microseconds>(Clock::now() - start);
+  log::info("vm_departed", {{"name", name}, {"to", destination}, {"microseconds", took.count()}});
+}
+
+void Registry::remove(const std::string& name, bool crashed) {
+  const auto entry = members_.find(name);
+  if (entry == members_.end()) return;
+  watch_.remove(name, crashed);
+  Member& member = entry->second;
+  close(member);
+  if (!member.swept) sweep_members({&member});
+  members_.erase(entry);
+  settle_addresses();
+  changed_();
+  log::info("vm_removed", {{"name", name}, {"crashed", crashed}});
+}
+
+void Registry::close_all() {
+  for (auto& [name, member] : members_) close(member);
+}
+
+}  // namespace nearwire::agent

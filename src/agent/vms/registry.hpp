@@ -1,0 +1,70 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "agent/daemon/records.hpp"
+#include "agent/fleet/watch.hpp"
+#include "agent/pairing/guests.hpp"
+
+namespace nearwire::agent {
+
+// Which VMs are on this host. Each change runs to its end on the agent's one thread, which puts it in one
+// order with pairing and sealing. Each can be repeated, and throws if it cannot be made.
+class Registry {
+ public:
+  static constexpr size_t kMostVms = 1024;
+
+  enum class Entrance { kAdded, kArrived, kDiscovered };
+
+  struct Member {
+    std::unique_ptr<Vm> vm;
+    std::shared_ptr<Door> door;  // null while departed
+    bool swept = false;          // it is known to have no channel that an earlier agent left unsealed
+    bool announced = false;      // this worker has told the fleet that the VM is here
+  };
+
+  // `changed` is called when `records` would answer differently.
+  Registry(asio::io_context& loop, Quotas quotas, Guests& guests, Ledger& ledger, fleet::Watch& watch,
+           std::function<void()> changed, Rota::Delayed delayed)
+      : rota_(loop, std::move(delayed)),
+        quotas_(std::move(quotas)),
+        guests_(guests),
+        ledger_(ledger),
+        watch_(watch),
+        changed_(std::move(changed)) {}
+
+  void restore(const std::vector<VmRecord>& records);
+  [[nodiscard]] std::vector<VmRecord> records() const;
+
+  // For a VM that starts, arrives, stays after all, or has new addresses. Returns its incarnation.
+  uint64_t admit(control::VmSpec spec, Entrance entrance);
+  uint64_t roll_back_departure(const std::string& name);
+  void depart(const std::string& name, const std::string& destination);
+  void remove(const std::string& name, bool crashed);
+  // Sends every connection back to TCP, before the agent stops.
+  void close_all();
+
+  [[nodiscard]] const std::map<std::string, Member>& members() const { return members_; }
+  [[nodiscard]] Vm& vm(const std::string& name) const;
+
+ private:
+  void check(const control::VmSpec& spec, const Netns& netns, bool discovered);
+  void make_way(const control::VmSpec& spec, const Netns& netns);
+  void settle_addresses();
+  void open_after_sweep(Member& member);
+  void sweep_members(const std::vector<Member*>& members);
+  void close(Member& member);
+
+  Rota rota_;
+  Quotas quotas_;
+  Guests& guests_;
+  Ledger& ledger_;
+  fleet::Watch& watch_;
+  std::function<void()> changed_;
+  std::map<std::string, Member> members_;
+  std::set<ino_t> older_namespaces_;  // those that had processes when this worker started
+};
+
+}  // namespace nearwire::agent

@@ -1,0 +1,90 @@
+#include "agent/vms/scheduling.hpp"
+
+#include <asio/post.hpp>
+#include <thread>
+
+#include "base/precedence.hpp"
+
+namespace nearwire::agent {
+namespace {
+
+constexpr std::chrono::microseconds kTurn{200};
+
+}  // namespace
+
+Clock::duration cpu_time() {
+  timespec now{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
+  return std::chrono::seconds(now.tv_sec) + std::chrono::nanoseconds(now.tv_nsec);
+}
+
+void hurry(asio::io_context& loop) {
+  asio::post(loop, [haste = std::make_shared<base::Haste>()] {});
+}
+
+void Rota::join(std::function<void()> turn) {
+  waiting_.push_back(std::move(turn));
+  if (waiting_.size() == 1) serve_next();
+}
+
+void Rota::serve_next() {
+  asio::post(loop_, [this, posted = Clock::now()] {
+    waiting_.front()();
+    note_delay(Clock::now() - posted);
+    waiting_.pop_front();
+    if (!waiting_.empty()) serve_next();
+  });
+}
+
+void Turns::add(std::function<void()> task) {
+  tasks_.push_back(std::move(task));
+  if (!scheduled_) schedule();
+}
+
+void Turns::schedule() {
+  scheduled_ = true;
+  if (allowance_.next_start() <= Clock::now()) {
+    return rota_.join([weak = weak_from_this()] {
+      if (const auto turns = weak.lock()) turns->take_turn();
+    });
+  }
+  timer_.expires_at(allowance_.next_start());
+  timer_.async_wait([weak = weak_from_this()](std::error_code) {
+    if (const auto turns = weak.lock()) turns->schedule();
+  });
+}
+
+void Turns::take_turn() {
+  const auto start = Clock::now();
+  while (!tasks_.empty() && Clock::now() - start < kTurn) {
+    const auto task = std::move(tasks_.front());
+    tasks_.pop_front();
+    task();
+  }
+  allowance_.spend(Clock::now() - start);
+  scheduled_ = false;
+  if (!tasks_.empty()) schedule();
+}
+
+void Errands::push(std::packaged_task<void()> job) {
+  const std::lock_guard lock(queue_->mutex);
+  queue_->jobs.push_back(std::move(job));
+  if (std::exchange(queue_->running, true)) return;
+  // Later, as starting a thread would add to a departure's pause.
+  asio::post(loop_, [queue = queue_] { std::thread(run, queue).detach(); });
+}
+
+void Errands::run(const std::shared_ptr<Queue>& queue) {
+  std::unique_lock lock(queue->mutex);
+  while (!queue->jobs.empty()) {
+    auto job = std::move(queue->jobs.front());
+    queue->jobs.pop_front();
+    lock.unlock();
+    job();
+    job = {};
+    lock.lock();
+  }
+  queue->running = false;
+}
+
+}  // namespace nearwire::agent

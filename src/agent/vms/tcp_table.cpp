@@ -1,0 +1,35 @@
+#include "agent/vms/tcp_table.hpp"
+
+#include "sockets/diag.hpp"
+
+namespace nearwire::agent {
+namespace {
+
+TcpTable::Socket summary_of(const sockets::TcpSocket& socket) {
+  return {socket.flow,
+          socket.cookie,
+          socket.state == sockets::State::kEstablished,
+          socket.inode,
+          socket.uid,
+          socket.info.tcpi_bytes_sent - socket.info.tcpi_bytes_retrans,
+          socket.info.tcpi_bytes_received};
+}
+
+}  // namespace
+
+TcpTable::TcpTable() : diag_(std::make_unique<sockets::Diag>()) {}
+
+TcpTable::~TcpTable() = default;
+
+std::optional<TcpTable::Socket> TcpTable::find(const sockets::Flow& flow, uint64_t cookie) {
+  const auto socket = diag_->find(flow, cookie);
+  return socket && socket->cookie == cookie ? std::optional(summary_of(*socket)) : std::nullopt;
+}
+
+std::vector<TcpTable::Socket> TcpTable::list() {
+  std::vector<Socket> all;
+  for (const sockets::TcpSocket& socket : diag_->list(true)) all.push_back(summary_of(socket));
+  return all;
+}
+
+}  // namespace nearwire::agent

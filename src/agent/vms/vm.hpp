@@ -1,0 +1,68 @@
+#pragma once
+
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "agent/pairing/inspector.hpp"
+#include "agent/vms/quota.hpp"
+#include "agent/vms/scheduling.hpp"
+#include "agent/vms/tcp_table.hpp"
+#include "base/descriptor.hpp"
+#include "control/protocol.hpp"
+#include "sockets/conntrack.hpp"
+
+namespace nearwire::agent {
+
+using sockets::Conntrack;
+
+struct Quotas {
+  std::shared_ptr<Quota> memory;  // bytes
+  std::shared_ptr<Quota> descriptors;
+  std::shared_ptr<Quota> offers;
+};
+
+// An open network namespace.
+struct Netns {
+  explicit Netns(const std::string& path);
+
+  base::Descriptor descriptor;
+  ino_t inode = 0;                // as processes name it; reused once the namespace is gone
+  uint64_t cookie = 0;            // never reused
+  bool has_unix_sockets = false;  // as any process that has met an agent does
+};
+
+// What the agent holds for one registered VM.
+struct Vm {
+  Vm(Rota& rota, const Quotas& quotas, control::VmSpec description, Netns opened);
+
+  [[nodiscard]] bool owns(const sockets::Address& address) const { return addresses.contains(address); }
+
+  // Closes descriptors that the VM has had a hand in. They count against it until that is done.
+  void discard(std::vector<base::Descriptor> foreign);
+  void discard(base::Descriptor foreign);
+
+  control::VmSpec spec;
+  std::set<sockets::Address> addresses;  // those of `spec` that are beyond dispute
+  bool discovered = false;
+  bool departed = false;
+  std::string destination;  // the host it has departed for, if known
+
+  std::set<uint64_t> taken_sockets;  // by cookie. Their first holders may not know that they are shared
+
+  Netns netns;
+  TcpTable tcp;
+  Conntrack conntrack;
+
+  // Apart, so that a VM whose channels have grown can still get a new one.
+  std::shared_ptr<Share> founding_memory;
+  std::shared_ptr<Share> growth_memory;
+  std::shared_ptr<Share> descriptors;
+  std::shared_ptr<Share> offers;
+  Claim own_descriptors;
+  std::shared_ptr<Turns> turns;
+  std::shared_ptr<Inspector> inspector;
+  Errands errands;
+};
+
+}  // namespace nearwire::agent

@@ -1,0 +1,102 @@
+#include "front/common/elf_file.hpp"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <charconv>
+#include <string_view>
+
+#include "front/common/system.hpp"
+
+namespace nearwire::raw {
+
+ElfFile::ElfFile(int descriptor) : descriptor_(descriptor) {
+  valid_ = read(&header_, sizeof(header_), 0) && __builtin_memcmp(header_.e_ident, ELFMAG, SELFMAG) == 0 &&
+           header_.e_ident[EI_CLASS] == ELFCLASS64 && header_.e_machine == EM_X86_64 &&
+           (header_.e_type == ET_EXEC || header_.e_type == ET_DYN) &&
+           header_.e_phentsize == sizeof(Elf64_Phdr) && header_.e_phnum <= kMostSegments &&
+           read(segments_, header_.e_phnum * sizeof(Elf64_Phdr), header_.e_phoff);
+  if (!valid_) header_ = {};
+}
+
+bool ElfFile::read(void* into, uint64_t size, uint64_t offset) const {
+  return sys(SYS_pread64, descriptor_, into, size, offset) == static_cast<long>(size);
+}
+
+bool ElfFile::read_section(size_t index, Elf64_Shdr& section) const {
+  return index < header_.e_shnum &&
+         read(&section, sizeof(section), header_.e_shoff + index * sizeof(section));
+}
+
+const Elf64_Phdr* ElfFile::segment(uint32_t type) const {
+  const auto found = std::ranges::find(segments(), type, &Elf64_Phdr::p_type);
+  return found == segments().end() ? nullptr : &*found;
+}
+
+bool ElfFile::read_interpreter(std::span<char> path) const {
+  const Elf64_Phdr* named = segment(PT_INTERP);
+  return named != nullptr && named->p_filesz > 0 && named->p_filesz <= path.size() &&
+         read(path.data(), named->p_filesz, named->p_offset) && path[named->p_filesz - 1] == 0;
+}
+
+// Stripping leaves the names of the sections that are loaded.
+bool ElfFile::is_go() const {
+  Elf64_Shdr table = {};
+  if (!read_section(header_.e_shstrndx, table)) return false;
+  char buffer[1024];
+  const std::string_view names(buffer, std::min(table.sh_size, sizeof(buffer)));
+  return read(buffer, names.size(), table.sh_offset) &&
+         (names.find(".go.buildinfo") != std::string_view::npos ||
+          names.find(".gopclntab") != std::string_view::npos);
+}
+
+// The section of build information has a header of 32 bytes, and then the version after a byte of length.
+int ElfFile::go_release() const {
+  constexpr std::string_view kMagic = "\xff Go buildinf:";
+  constexpr std::string_view kPrefix = "go1.";
+  constexpr size_t kVersionAt = 33;
+  Elf64_Shdr section = {};
+  for (size_t index = 0; read_section(index, section); ++index) {
+    char start[64];
+    if ((section.sh_flags & SHF_WRITE) == 0 || !read(start, sizeof(start), section.sh_offset) ||
+        !std::string_view(start, sizeof(start)).starts_with(kMagic))
+      continue;
+    const std::string_view version(start + kVersionAt, std::end(start));
+    int release = 0;
+    if (const size_t at = version.find(kPrefix); at != std::string_view::npos)
+      std::from_chars(version.data() + at + kPrefix.size(), std::end(start), release);
+    return release;
+  }
+  return 0;
+}
+
+FileRange ElfFile::code_in(FileRange mapped) const {
+  if (header_.e_shnum == 0) return mapped;
+  const uint64_t limit = mapped.offset + mapped.size;
+  uint64_t first = limit;
+  uint64_t last = mapped.offset;
+  Elf64_Shdr batch[16];
+  for (size_t done = 0; done < header_.e_shnum; done += std::size(batch)) {
+    const std::span sections(batch, std::min(std::size(batch), header_.e_shnum - done));
+    if (!read(batch, sections.size_bytes(), header_.e_shoff + done * sizeof(Elf64_Shdr))) return mapped;
+    for (const Elf64_Shdr& section : sections) {
+      const uint64_t begin = std::max(section.sh_offset, mapped.offset);
+      const uint64_t end = std::min(section.sh_offset + section.sh_size, limit);
+      if ((section.sh_flags & SHF_EXECINSTR) == 0 || section.sh_type != SHT_PROGBITS || begin >= end)
+        continue;
+      first = std::min(first, begin);
+      last = std::max(last, end);
+    }
+  }
+  return first < last ? FileRange{first, last - first} : FileRange{mapped.offset, 0};
+}
+
+OpenFile::OpenFile(const char* path)
+    : descriptor_(
+          static_cast<int>(sys(SYS_openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY))) {}
+
+OpenFile::~OpenFile() {
+  if (descriptor_ >= 0) sys(SYS_close, descriptor_);
+}
+
+}  // namespace nearwire::raw

@@ -1,0 +1,27 @@
+// Keeps Go's scheduler from waking a thread for work that is done before the thread is up.
+//
+// Go wakes a parked thread whenever a goroutine becomes ready and a processor is idle. That costs the waker
+// more than a request does on rings, and spreads a few connections over every core. So while rings are busy
+// the wake-up is held, until a thread goes to sleep or the runtime's next short nap is over. Go's monitor
+// thread takes such naps, of 20 us and the timer's slack. Go counts the thread as running meanwhile, and
+// wakes no other in its place.
+#pragma once
+
+#include <optional>
+
+#include "front/common/sites.hpp"
+#include "guest/guest.hpp"
+
+namespace nearwire::raw {
+
+// Whether this code ends just before the `syscall` of runtime.futex or runtime.usleep. No other futex or
+// nanosleep is touched: the threads that make those may be cancelled, or be left behind by a fork.
+bool leads_to_scheduler_call(Code code);
+
+// For a call from one of those. Returns nothing if the call is still to be made.
+std::optional<long> take_scheduler_call(const guest::Call& call);
+
+// Before each of a Go program's calls to the guest.
+void keep_scheduler_informed(const guest::Call& call);
+
+}  // namespace nearwire::raw

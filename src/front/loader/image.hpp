@@ -1,0 +1,20 @@
+// Maps a program or a dynamic linker as the kernel's exec would.
+#pragma once
+
+#include <cstdint>
+
+#include "front/common/elf_file.hpp"
+
+namespace nearwire::raw {
+
+struct Image {
+  uintptr_t bias = 0;  // added to the file's addresses
+  uintptr_t entry = 0;
+  uintptr_t headers = 0;   // the program headers, in memory
+  bool redirected = true;  // every system call that matters
+};
+
+// False if it cannot be mapped, which leaves the process fit only for another exec.
+bool load_image(const ElfFile& file, Image& image);
+
+}  // namespace nearwire::raw

@@ -1,0 +1,110 @@
+// The channels that this process has mapped.
+#pragma once
+
+#include "guest/sys/lock.hpp"
+#include "protocol/channel/host.hpp"
+#include "protocol/channel/reader.hpp"
+
+namespace nearwire::guest {
+
+struct Socket;
+
+// A process with more peers than this reaches the rest over TCP.
+inline constexpr uint32_t kMaxMappings = 256;
+
+// This process's side of one channel. When the channel goes, private memory takes its place at the same
+// address, and the next channel reuses that. So a thread may look at a slot without a lock, even a stale one.
+struct Mapping {
+  channel::Channel* shared;
+  channel::Ledger* ledger;
+  bool in_use;
+  uint32_t side;
+  uint64_t id;     // the agent's
+  int bell;        // the other side rings it
+  int their_bell;  // used only under a lock of one of `sockets`
+  // When the other side last read soon after a write found no room. See pacing.hpp.
+  Atomic<int64_t> prompt_read_at;
+  Atomic<int64_t> next_long_probe;
+  uint32_t naps;  // spent waiting for the agent to see to a linger, since `naps_since`
+  int64_t naps_since;
+  uint32_t onlookers;  // unguarded sockets that see their old slots. See lost_bytes.hpp
+  bool is_retired;     // it takes no more connections, so children may inherit it
+  Atomic<Socket*> sockets[channel::kSlots];
+
+  [[nodiscard]] channel::Doorbell& doorbell() const { return shared->doorbell[side]; }
+  [[nodiscard]] channel::Doorbell& their_doorbell() const { return shared->doorbell[1 - side]; }
+  // Before a sleep. From now on the other side rings for news. Pairs with channel::announce.
+  void ask_for_bell() const {
+    ledger->spare.release(*shared);
+    doorbell().wanted.store(1);
+  }
+  [[nodiscard]] bool sealed() const { return (shared->header.state.load() & channel::Header::kSealed) != 0; }
+};
+
+[[gnu::visibility("hidden")]] extern Mapping mappings[kMaxMappings];
+
+inline uint32_t index_of(const Mapping& mapping) {
+  return &mapping - mappings;
+}
+
+// Some of `mappings`, by index. Any thread may change it while others read it.
+class MappingSet {
+ public:
+  // True if it was not there.
+  bool add(uint32_t index) {
+    return !has(index) && (words_[index / 64].fetch_or(bit(index)) & bit(index)) == 0;
+  }
+  void remove(uint32_t index) { words_[index / 64].fetch_and(~bit(index)); }
+  [[nodiscard]] bool has(uint32_t index) const { return (words_[index / 64].load() & bit(index)) != 0; }
+
+  [[nodiscard]] bool empty() const {
+    uint64_t any = 0;
+    for (const auto& bits : words_) any |= bits.load();
+    return any == 0;
+  }
+
+  template <typename Visit>
+  void for_each(Visit&& visit) const {
+    for (uint32_t base = 0; base < kMaxMappings; base += 64) {
+      for (uint64_t bits = words_[base / 64].load(); bits != 0; bits &= bits - 1) {
+        visit(mappings[base + __builtin_ctzll(bits)]);
+      }
+    }
+  }
+
+ private:
+  static uint64_t bit(uint32_t index) { return uint64_t{1} << (index % 64); }
+
+  Atomic<uint64_t> words_[kMaxMappings / 64];
+};
+
+// Those that may carry connections.
+extern MappingSet live_mappings;
+
+// See protocol/wire/messages.hpp for what a bell is.
+inline void ring_bell(int bell) {
+  sys(SYS_shutdown, bell, SHUT_RD);
+}
+
+// True if it made a system call.
+inline bool wake_sleepers(channel::Ring& ring) {
+  return channel::claim_sleepers(ring) && sys(SYS_futex, &ring.sleeping, FUTEX_WAKE, INT32_MAX) >= 0;
+}
+
+// The rest need process_lock.
+
+// Takes over the three descriptors of a Grant. False if there is no room.
+bool map_channel(uint64_t id, uint32_t side, const int (&descriptors)[3]);
+Mapping* find_mapping(uint64_t id, uint32_t side);
+// Its sockets leave their slots first. The memory stays mapped, but not live, for as long as it has
+// onlookers.
+void unmap_channel(Mapping& mapping);
+// Before a fork. Has the agent end each channel that has onlookers, and lets the child inherit its memory.
+void retire_mappings_with_onlookers();
+// Lets go of the memory that only doubts kept mapped, where they are over.
+void review_ended_mappings();
+// In the child of a fork, which inherits the descriptors, and the memory of retired channels.
+void forget_mappings();
+void remove_onlooker(Mapping& mapping);
+
+}  // namespace nearwire::guest

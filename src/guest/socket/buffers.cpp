@@ -1,0 +1,255 @@
+#include "guest/socket/buffers.hpp"
+
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/ioctl.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+
+#include "guest/process/files.hpp"
+#include "guest/socket/offers.hpp"
+#include "guest/socket/options.hpp"
+#include "guest/socket/transfer.hpp"
+#include "guest/sys/signals.hpp"
+#include "guest/wait/waiting.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+constexpr size_t kMostSegments = 1024;
+constexpr int kRingSendFlags = MSG_DONTWAIT | MSG_NOSIGNAL | MSG_MORE | MSG_EOR | MSG_DONTROUTE | MSG_CONFIRM;
+
+class Buffers final : public Transfer {
+ public:
+  Buffers(const Call& call, bool receiving) : call_(call), receiving_(receiving) {
+    descriptor = static_cast<int>(call.arg[0]);
+    takes_flags = true;
+  }
+
+  // False if the kernel will refuse the call, or return at once, without moving a byte.
+  bool parse() {
+    switch (call_.number) {
+      case SYS_recvfrom:
+      case SYS_sendto:
+        flags = static_cast<int>(call_.arg[3]);
+        kernel_only = !receiving_ && call_.arg[4] != 0;
+        return use_buffer();
+      case SYS_read:
+      case SYS_write:
+        return use_buffer() && (size > 0 || !receiving_);
+      case SYS_recvmsg:
+      case SYS_sendmsg:
+        flags = static_cast<int>(call_.arg[2]);
+        if (!copy(&message_, pointer<void>(call_.arg[1]), sizeof message_)) return false;
+        kernel_only = !receiving_ && (message_.msg_controllen != 0 || message_.msg_namelen != 0);
+        return use_segments(message_.msg_iov, message_.msg_iovlen);
+      case SYS_preadv2:
+      case SYS_pwritev2:
+        if (call_.arg[3] != -1 ||
+            (call_.arg[5] & ~(RWF_NOWAIT | RWF_HIPRI | RWF_DSYNC | RWF_SYNC | RWF_APPEND)) != 0) {
+          return false;
+        }
+        flags = (call_.arg[5] & RWF_NOWAIT) != 0 ? MSG_DONTWAIT : 0;
+        [[fallthrough]];
+      default:
+        return use_segments(pointer<iovec>(call_.arg[1]), call_.arg[2]) && size > 0;
+    }
+  }
+
+  long move(unsigned char* ring_bytes, size_t count) override {
+    if (receiving_ && (flags & MSG_TRUNC) != 0) return static_cast<long>(count);
+    if (!receiving_) count = in_fast_phase(ring_bytes, word(seek(done).iov_base), count);
+    for (size_t moved = 0; moved < count;) {
+      const iovec rest = seek(done + moved);
+      const size_t piece = std::min(rest.iov_len, count - moved);
+      if (!(receiving_ ? copy(rest.iov_base, ring_bytes + moved, piece)
+                       : copy(ring_bytes + moved, rest.iov_base, piece))) {
+        return -EFAULT;
+      }
+      moved += piece;
+    }
+    return static_cast<long>(count);
+  }
+
+  KernelStep kernel_step(int through, size_t limit, int more_flags) override {
+    if (done == 0 && limit >= size && (more_flags == 0 || add_flags(more_flags))) {
+      made_own_call_ = true;
+      call_.arg[0] = through;
+      return {call_, size};
+    }
+    const int all_flags = flags | more_flags;
+    const iovec rest = left() > 0 ? seek(done) : iovec{};
+    if (rest.iov_len >= std::min(left(), limit) || done != segment_start_) {
+      const size_t span = std::min({rest.iov_len, left(), limit});
+      return {call_of(receiving_ ? SYS_recvfrom : SYS_sendto, through, rest.iov_base, span, all_flags, 0, 0),
+              span};
+    }
+    size_t end = segment_count_;
+    size_t span = left();
+    if (limit < left()) {
+      for (end = segment_, span = 0; segments_[end].iov_len <= limit - span; ++end)
+        span += segments_[end].iov_len;
+    }
+    rest_ = {nullptr, 0, const_cast<iovec*>(segments_ + segment_), end - segment_, nullptr, 0, 0};
+    return {call_of(receiving_ ? SYS_recvmsg : SYS_sendmsg, through, &rest_, all_flags), span};
+  }
+
+  // Fills in what the kernel would have, beside the bytes.
+  bool describe(Socket& socket) {
+    if (made_own_call_) return true;
+    const socklen_t no_address = 0;
+    if (call_.number == SYS_recvfrom && call_.arg[4] != 0) {
+      return copy(pointer<void>(call_.arg[5]), &no_address, sizeof no_address);
+    }
+    if (call_.number != SYS_recvmsg) return true;
+    if (message_.msg_name != nullptr) message_.msg_namelen = no_address;
+    message_.msg_flags = flags & MSG_CMSG_CLOEXEC;
+    message_.msg_controllen = socket.reports_queue ? report_queue(socket) : 0;
+    return copy(pointer<void>(call_.arg[1]), &message_,
+                offsetof(msghdr, msg_flags) + sizeof message_.msg_flags);
+  }
+
+ private:
+  bool use_buffer() {
+    only_ = {pointer<void>(call_.arg[1]), static_cast<size_t>(call_.arg[2])};
+    size = std::min(only_.iov_len, kMostBytes);
+    return call_.arg[2] >= 0 || call_.number == SYS_recvfrom || call_.number == SYS_sendto;
+  }
+
+  bool use_segments(const iovec* segments, size_t count) {
+    if (count > kMostSegments) return false;
+    for (size_t index = 0; index < count; ++index) {
+      iovec segment{};
+      if (!copy(&segment, segments + index, sizeof segment) || static_cast<long>(segment.iov_len) < 0)
+        return false;
+      size = std::min(size + segment.iov_len, kMostBytes);
+    }
+    segments_ = segments;
+    segment_count_ = count;
+    return true;
+  }
+
+  // Keeps the program's own call where it has anything more than buffers and flags.
+  bool add_flags(int more_flags) {
+    if (call_.number != SYS_sendmsg && call_.number != SYS_sendto) return false;
+    call_.arg[call_.number == SYS_sendmsg ? 2 : 3] = flags | more_flags;
+    return true;
+  }
+
+  // What is left of the segment that holds `position`, which is under `size`.
+  iovec seek(size_t position) {
+    if (position < segment_start_) segment_ = segment_start_ = 0;
+    while (position - segment_start_ >= segments_[segment_].iov_len)
+      segment_start_ += segments_[segment_++].iov_len;
+    const size_t offset = position - segment_start_;
+    return {static_cast<char*>(segments_[segment_].iov_base) + offset, segments_[segment_].iov_len - offset};
+  }
+
+  // TCP_INQ. Returns the length of the control message.
+  size_t report_queue(Socket& socket) {
+    alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))] = {};
+    if (message_.msg_controllen < CMSG_LEN(sizeof(int))) return message_.msg_flags |= MSG_CTRUNC, 0;
+    int queued = static_cast<int>(buffered_bytes(socket) + queued_bytes(descriptor, FIONREAD));
+    if (queued == 0 && socket.slot.load() == nullptr && poll_now(descriptor, POLLRDHUP) != 0) queued = 1;
+    const cmsghdr header{CMSG_LEN(sizeof queued), IPPROTO_TCP, TCP_CM_INQ};
+    __builtin_memcpy(control, &header, sizeof header);
+    __builtin_memcpy(control + CMSG_LEN(0), &queued, sizeof queued);
+    const size_t length = std::min(sizeof control, message_.msg_controllen);
+    return copy(message_.msg_control, control, length) ? length : 0;
+  }
+
+  Call call_;
+  const bool receiving_;
+  bool made_own_call_ = false;
+  iovec only_;
+  const iovec* segments_ = &only_;
+  size_t segment_count_ = 1;
+  size_t segment_ = 0;  // where `seek` last was, and the position at which that segment starts
+  size_t segment_start_ = 0;
+  msghdr message_;  // the program's
+  msghdr rest_;     // for a kernel call that goes on from the middle
+};
+
+// Calls `one` for each message until it returns false. As in the kernel, an error counts only for the first.
+template <typename One>
+long for_each_message(Socket& socket, const Call& call, One&& one) {
+  auto* messages = pointer<mmsghdr>(call.arg[1]);
+  const size_t count = std::min<size_t>(static_cast<uint32_t>(call.arg[2]), kMostSegments);
+  size_t finished = 0;
+  for (bool more = true; more && finished < count; ++finished) {
+    long result = one(&messages[finished].msg_hdr, finished, more);
+    const auto length = static_cast<unsigned>(result);
+    if (result >= 0 && !copy(&messages[finished].msg_len, &length, sizeof length)) result = -EFAULT;
+    if (result >= 0) continue;
+    if (finished == 0) return result;
+    if (result == -ECONNRESET && call.number == SYS_recvmmsg) socket.error.store(ECONNRESET);
+    break;
+  }
+  return static_cast<long>(finished);
+}
+
+// Urgent data is outside the byte counts that the two ends compare.
+void bar_if_urgent(Socket& socket, int flags) {
+  if ((flags & MSG_OOB) == 0) return;
+  const Locked locked(process_lock);
+  bar_from_rings(socket, wire::Reason::kSocketOption);
+  // The reader's socket must have its HeldOptions first.
+  if (socket.unguarded.load()) pin_to_kernel(socket, wire::Reason::kSocketOption);
+}
+
+long send_buffers(Socket& socket, const Call& call, Buffers& buffers) {
+  if (!buffers.parse()) return front::block(call);
+  bar_if_urgent(socket, buffers.flags);
+  if ((buffers.flags & ~kRingSendFlags) != 0) buffers.kernel_only = true;
+  return send(socket, buffers);
+}
+
+}  // namespace
+
+long receive_into_buffers(Socket& socket, const Call& call) {
+  Buffers buffers(call, true);
+  if (!buffers.parse() || (buffers.flags & (MSG_OOB | MSG_ERRQUEUE)) != 0) {
+    if ((buffers.flags & MSG_OOB) != 0) pin_if_urgent(socket);
+    return front::block(call);
+  }
+  const long result = receive(socket, buffers);
+  return result < 0 || buffers.describe(socket) ? result : -EFAULT;
+}
+
+long send_from_buffers(Socket& socket, const Call& call) {
+  Buffers buffers(call, false);
+  return send_buffers(socket, call, buffers);
+}
+
+long receive_messages(Socket& socket, const Call& call) {
+  auto* programs_timeout = pointer<timespec>(call.arg[4]);
+  const int64_t timeout = read_timeout(programs_timeout);
+  if (timeout < 0) return timeout;
+  Deadline deadline(timeout);
+  deadline.remaining();
+  const int flags = static_cast<int>(call.arg[3]);
+  return for_each_message(socket, call, [&](msghdr* message, size_t index, bool& more) {
+    const int once = (flags & MSG_WAITFORONE) != 0 && index > 0 ? MSG_DONTWAIT : 0;
+    const long result = receive_into_buffers(
+        socket, call_of(SYS_recvmsg, call.arg[0], message, (flags & ~MSG_WAITFORONE) | once));
+    if (result >= 0 && programs_timeout != nullptr) {
+      const int64_t remaining = deadline.remaining();
+      *programs_timeout = to_timespec(remaining);
+      more = remaining > 0;
+    }
+    return result;
+  });
+}
+
+long send_messages(Socket& socket, const Call& call) {
+  return for_each_message(socket, call, [&](msghdr* message, size_t /*index*/, bool& more) {
+    const Call one = call_of(SYS_sendmsg, call.arg[0], message, call.arg[3]);
+    Buffers buffers(one, false);
+    const long result = send_buffers(socket, one, buffers);
+    more = buffers.left() == 0;
+    return result;
+  });
+}
+
+}  // namespace nearwire::guest

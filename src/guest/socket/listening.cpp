@@ -1,0 +1,48 @@
+#include "guest/socket/listening.hpp"
+
+#include "guest/link/session.hpp"
+#include "guest/process/files.hpp"
+#include "guest/socket/attachment.hpp"
+#include "guest/socket/offers.hpp"
+#include "guest/wait/waiting.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+constexpr int64_t kNoticeInterval = kSecond;
+
+bool waits_for_ever(Socket& listener) {
+  if (may_be_shared(listener)) {
+    const BothLocked locked(listener);
+    load_read_options(listener);
+  }
+  return !listener.nonblocking && listener.receive_timeout == Deadline::kNever;
+}
+
+}  // namespace
+
+long listen_on(Socket& socket, const Call& call) {
+  const long result = make(call);
+  const Locked process(process_lock);
+  const BothLocked locked(socket);
+  if (result == 0) load_read_options(socket);
+  socket.listening |= result == 0;
+  fill_record(socket);
+  return result;
+}
+
+long accept_attentively(Socket& listener, const Call& call) {
+  const int given = static_cast<int>(call.arg[0]);
+  for (bool ready = !waits_for_ever(listener); !ready && may_have_channels(); attend()) {
+    ready = sleep_in_kernel(descriptor_for(listener, given), POLLIN, kNoticeInterval);
+    if (signal_is_held()) return interrupted(Deadline(Deadline::kNever));
+  }
+  // As in the kernel, the call outlives another thread's close.
+  for (Call own = call;;) {
+    own.arg[0] = descriptor_for(listener, given);
+    const long result = accept_socket(own);
+    if (result != -EBADF || own.arg[0] == descriptor_for(listener, given)) return result;
+  }
+}
+
+}  // namespace nearwire::guest

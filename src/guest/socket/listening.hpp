@@ -1,0 +1,26 @@
+// Listening sockets.
+#pragma once
+
+#include "guest/socket/socket.hpp"
+
+namespace nearwire::guest {
+
+// Another thread can make a channel while this one sleeps.
+inline bool may_have_channels() {
+  return !live_mappings.empty() || *channel::single_threaded == 0;
+}
+
+// A stale `nonblocking` costs only notices, so an event loop's accept needs no other system call.
+inline bool may_sleep_past_notices(const Socket* listener) {
+  return listener != nullptr && listener->listening && !listener->nonblocking && may_have_channels();
+}
+
+// Inside the guest, with no lock held.
+
+long listen_on(Socket& socket, const Call& call);
+
+// A thread asleep in accept reads no notices, so its process would keep sealed channels mapped for good.
+// While there may be channels, this waits for the connection first.
+long accept_attentively(Socket& listener, const Call& call);
+
+}  // namespace nearwire::guest

@@ -1,0 +1,60 @@
+// The program's side of one call that moves bytes: its buffers, or a file or a pipe.
+#pragma once
+
+#include "guest/socket/socket.hpp"
+
+namespace nearwire::guest {
+
+class Transfer {
+ public:
+  // The kernel moves no more in one call.
+  static constexpr size_t kMostBytes = 0x7ffff000;
+
+  struct KernelStep {
+    Call call;
+    size_t span;  // the most that it can move; 0 if there is no such call
+  };
+
+  // Moves up to `count` bytes between the ring and position `done`. Returns how many, or -errno. The caller
+  // advances `done`, if they count.
+  virtual long move(unsigned char* ring_bytes, size_t count) = 0;
+
+  // A call that goes on from `done` through the kernel's socket, for at most `limit` bytes. It is the
+  // program's own wherever that will do. MSG_DONTWAIT among `more_flags` is honoured only if `takes_flags`.
+  virtual KernelStep kernel_step(int descriptor, size_t limit, int more_flags) = 0;
+
+  [[nodiscard]] size_t left() const { return size - done; }
+
+  int descriptor = -1;  // the socket, as the program named it
+  int flags = 0;        // MSG_*
+  size_t size = 0;
+  size_t done = 0;
+  bool takes_flags = false;
+  bool kernel_only = false;  // the call has something that only the kernel can honour
+  bool consumes = false;     // `move` takes the bytes out of their source for good
+
+ protected:
+  // How much of `count` to copy to the ring from `source`, an address or a file offset. On AMD processors
+  // `rep movsb` runs at under half speed if its target is 1 to 63 bytes further into a page than its source,
+  // as a record's bytes are for a page-aligned buffer. A write of several records gets out of step with a
+  // short one.
+  [[nodiscard]] size_t in_fast_phase(const unsigned char* ring_bytes, uintptr_t source, size_t count) const {
+    constexpr size_t kShortRecord = 256;
+    const uintptr_t ahead = (reinterpret_cast<uintptr_t>(ring_bytes) - source) % 4096;
+    return size > channel::kMaxRecordBytes && count > 4096 && ahead > 0 && ahead < 64 ? kShortRecord : count;
+  }
+
+  Transfer() = default;
+  Transfer(const Transfer&) = default;
+  Transfer& operator=(const Transfer&) = default;
+  ~Transfer() = default;
+};
+
+// Each returns what the system call would, or kRestart. With no lock held.
+long receive(Socket& socket, Transfer& transfer);
+long send(Socket& socket, Transfer& transfer);
+
+// What FIONREAD adds to the kernel's count.
+size_t buffered_bytes(Socket& socket);
+
+}  // namespace nearwire::guest

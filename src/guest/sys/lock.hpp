@@ -1,0 +1,60 @@
+// Locks inside one process. No signal handler runs while one is held (signals.hpp), and none is held while a
+// call sleeps for the network. They are taken in this order:
+//
+//   process -> a file's watches -> an epoll set (outer before inner) -> receiving -> sending -> residue
+#pragma once
+
+#include <linux/futex.h>
+
+#include "guest/sys/kernel.hpp"
+#include "protocol/channel/atomic.hpp"
+
+namespace nearwire::guest {
+
+using channel::Atomic;
+using channel::PrivateAtomic;
+
+class Lock {
+ public:
+  bool try_lock() {
+    uint32_t expected = kFree;
+    return state_.compare_exchange(expected, kHeld);
+  }
+  void lock() {
+    if (!try_lock()) wait();
+  }
+  void unlock() {
+    if (state_.exchange(kFree) == kContended) sys(SYS_futex, &state_, FUTEX_WAKE_PRIVATE, 1);
+  }
+  // In the child of a fork, where the holder does not exist. Leaves the page clean if it can.
+  void forget_holder() {
+    if (state_.load() != kFree) state_.store(kFree);
+  }
+
+ private:
+  enum : uint32_t { kFree, kHeld, kContended };
+
+  [[gnu::noinline]] void wait() {
+    for (int spins = 0; spins < 100; ++spins) {
+      __builtin_ia32_pause();
+      if (state_.load() == kFree && try_lock()) return;
+    }
+    while (state_.exchange(kContended) != kFree)
+      sys(SYS_futex, &state_, FUTEX_WAIT_PRIVATE, kContended, nullptr);
+  }
+
+  PrivateAtomic<uint32_t> state_;
+};
+
+class Locked {
+ public:
+  explicit Locked(Lock& lock) : lock_(lock) { lock_.lock(); }
+  ~Locked() { lock_.unlock(); }
+  Locked(const Locked&) = delete;
+  Locked& operator=(const Locked&) = delete;
+
+ private:
+  Lock& lock_;
+};
+
+}  // namespace nearwire::guest

@@ -1,0 +1,105 @@
+// The instructions that the guest's signal handler knows by their address (signals.cpp).
+#include "guest/sys/symbol.inc"
+
+        .intel_syntax noprefix
+        .text
+
+// bool nearwire_copy(void* to, const void* from, size_t count)
+// A fault between here and nearwire_copy_failed resumes there. No stack is used.
+        .p2align 5
+        .type nearwire_copy, @function
+symbol  nearwire_copy
+        .cfi_startproc
+        mov     eax, 1
+        cmp     rdx, 16
+        jb      .Lunder16
+        cmp     rdx, 32
+        ja      .Lover32
+        movups  xmm0, [rsi]
+        movups  xmm1, [rsi + rdx - 16]
+        movups  [rdi], xmm0
+        movups  [rdi + rdx - 16], xmm1
+        ret
+.Lover32:
+        cmp     rdx, 2048
+        jae     .Lstring
+        sub     rdx, 32
+        xor     ecx, ecx
+1:      movups  xmm0, [rsi + rcx]
+        movups  xmm1, [rsi + rcx + 16]
+        movups  [rdi + rcx], xmm0
+        movups  [rdi + rcx + 16], xmm1
+        add     rcx, 32
+        cmp     rcx, rdx
+        jb      1b
+        movups  xmm0, [rsi + rdx]
+        movups  xmm1, [rsi + rdx + 16]
+        movups  [rdi + rdx], xmm0
+        movups  [rdi + rdx + 16], xmm1
+        ret
+.Lstring:
+        mov     rcx, rdx
+        rep movsb
+        ret
+.Lunder16:
+        cmp     edx, 4
+        jb      .Lunder4
+        cmp     edx, 8
+        jb      .Lunder8
+        mov     rcx, [rsi]
+        mov     r8, [rsi + rdx - 8]
+        mov     [rdi], rcx
+        mov     [rdi + rdx - 8], r8
+        ret
+.Lunder8:
+        mov     ecx, [rsi]
+        mov     r8d, [rsi + rdx - 4]
+        mov     [rdi], ecx
+        mov     [rdi + rdx - 4], r8d
+        ret
+1:      mov     cl, [rsi + rdx]
+        mov     [rdi + rdx], cl
+.Lunder4:
+        dec     rdx
+        jns     1b
+        ret
+symbol  nearwire_copy_failed
+        xor     eax, eax
+        ret
+        .cfi_endproc
+        .size nearwire_copy, . - nearwire_copy
+
+// long nearwire_interruptible(const Call* call, const uint64_t* held)
+// A signal held from nearwire_interruptible_begin up to the system call resumes at nearwire_interruptible_refused.
+// That covers a call that the kernel has set up to restart, and leaves no gap in which a signal is missed.
+        .type nearwire_interruptible, @function
+symbol  nearwire_interruptible
+        .cfi_startproc
+        mov     r11, rsi
+        mov     rax, [rdi]
+        mov     rsi, [rdi + 16]
+        mov     rdx, [rdi + 24]
+        mov     r10, [rdi + 32]
+        mov     r8, [rdi + 40]
+        mov     r9, [rdi + 48]
+        mov     rdi, [rdi + 8]
+symbol  nearwire_interruptible_begin
+        cmp     qword ptr [r11], 0
+        jne     nearwire_interruptible_refused
+        syscall
+symbol  nearwire_interruptible_end
+        ret
+symbol  nearwire_interruptible_refused
+        mov     rax, -512               // kRestart
+        ret
+        .cfi_endproc
+        .size nearwire_interruptible, . - nearwire_interruptible
+
+// Unwinders know a signal frame by these exact bytes, provided that no frame description covers them or the
+// byte before.
+        nop
+symbol  nearwire_signal_return
+        mov     rax, 15                 // rt_sigreturn
+        syscall
+
+        .section .note.GNU-stack, "", @progbits

@@ -1,0 +1,60 @@
+// What /proc and pidfds tell of processes and descriptors.
+#pragma once
+
+#include <linux/magic.h>
+#include <sys/statfs.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <charconv>
+#include <string_view>
+
+#include "guest/sys/kernel.hpp"
+
+namespace nearwire::guest {
+
+// A zombie counts as dead: its parent may be the caller.
+inline bool is_alive(uint32_t process) {
+  const long handle = sys(SYS_pidfd_open, process, 0);
+  if (handle < 0) return handle != -ESRCH;
+  const bool alive = poll_now(static_cast<int>(handle), POLLIN) == 0;
+  sys(SYS_close, handle);
+  return alive;
+}
+
+// Living or not yet reaped.
+inline bool has_children() {
+  siginfo_t ended{};
+  return sys(SYS_waitid, P_ALL, 0, &ended, WEXITED | WNOHANG | WNOWAIT, nullptr) != -ECHILD;
+}
+
+// A short path under /proc, with a number in it.
+class NumberedPath {
+ public:
+  NumberedPath(std::string_view before, uint32_t number, std::string_view after) {
+    constexpr size_t kDigits = 10;
+    char* digits = std::copy(before.begin(), before.end(), text_);
+    std::copy(after.begin(), after.end(), std::to_chars(digits, digits + kDigits, number).ptr);
+  }
+  [[nodiscard]] const char* text() const { return text_; }
+
+ private:
+  char text_[64] = {};
+};
+
+// Such as an io_uring, an epoll set or an eventfd.
+inline bool is_anonymous(int descriptor) {
+  struct statfs system {};
+  return sys(SYS_fstatfs, descriptor, &system) == 0 && system.f_type == ANON_INODE_FS_MAGIC;
+}
+
+inline bool is_io_uring(int descriptor) {
+  constexpr std::string_view kName = "anon_inode:[io_uring]";
+  char name[kName.size() + 1];
+  return is_anonymous(descriptor) &&
+         sys(SYS_readlink, NumberedPath("/proc/thread-self/fd/", descriptor, "").text(), name, sizeof name) ==
+             kName.size() &&
+         std::equal(kName.begin(), kName.end(), name, [](char a, char b) { return a == b; });
+}
+
+}  // namespace nearwire::guest

@@ -1,0 +1,50 @@
+// What the agent does to a channel. None of it waits for a guest or trusts what it reads.
+#pragma once
+
+#include "protocol/channel/layout.hpp"
+
+namespace nearwire::channel {
+
+// Makes a block that was not granted available to writers. The caller keeps `block_limit` above it.
+inline void grant_block(Channel& channel, uint32_t block) {
+  channel.free_chunks[block].store(~uint64_t{0});
+}
+
+// Takes a granted block back if none of it is in use. Its pages may then be punched out.
+inline bool reclaim_block(Channel& channel, uint32_t block) {
+  uint64_t all_free = ~uint64_t{0};
+  return channel.free_chunks[block].compare_exchange(all_free, 0);
+}
+
+inline bool slot_is_vacated(const Channel& channel, uint32_t slot) {
+  return (channel.tenancy[slot][0].state.load() & channel.tenancy[slot][1].state.load() & Tenancy::kLeft) !=
+         0;
+}
+
+// Prepares a new or vacated slot, apart from its tenancies' descriptors and cookies.
+inline void reset_slot(Channel& channel, uint32_t slot) {
+  channel.slots[slot] = Slot{};
+  for (Tenancy& tenancy : channel.tenancy[slot]) tenancy.state.store(0);
+}
+
+// Ends a ring for good, and returns how many of its bytes are unread. Guests seal with this too.
+inline uint32_t seal(Ring& ring) {
+  const Tail tail{ring.tail.fetch_or(Tail::kSealed)};
+  return tail.written() - ring.consumed.load();
+}
+
+// True if the caller must now wake every futex waiter on `ring.sleeping`.
+inline bool claim_sleepers(Ring& ring) {
+  return ring.sleeping.load() != 0 && ring.sleeping.exchange(0) != 0;
+}
+
+// Tells the side that reads `slot` to look at it. True if the caller must now ring that side's bell. The
+// sleeper sets `wanted` and then reads `ready`; this sets `ready` and then reads `wanted`.
+inline bool announce(Doorbell& doorbell, uint32_t slot) {
+  Atomic<uint64_t>& word = doorbell.ready[slot / 64];
+  const uint64_t bit = uint64_t{1} << (slot % 64);
+  if ((word.load() & bit) == 0) word.fetch_or(bit);
+  return doorbell.wanted.load() != 0 && doorbell.wanted.exchange(0) != 0;
+}
+
+}  // namespace nearwire::channel

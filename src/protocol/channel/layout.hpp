@@ -1,0 +1,126 @@
+// The memory that two processes share: a channel. It is one memfd, made by the agent, and carries up to
+// kSlots connections between its two sides. Each connection has a slot of two rings, one a direction. Rings
+// own no memory: a write takes chunks from the channel's pool and the read gives them back, so memory follows
+// the bytes in flight and not the number of connections. All-zero memory is a valid, empty channel.
+//
+// The other side may write anything here at any time. Whoever reads an index reads it once and checks it.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "protocol/channel/atomic.hpp"
+
+namespace nearwire::channel {
+
+// Raise on any change to this file's structures or their meaning.
+inline constexpr uint32_t kLayoutVersion = 2;
+
+// A channel's memfd has a name that starts with this. The agent chooses the rest.
+inline constexpr char kMemfdPrefix[] = "nearwire-channel";
+
+inline constexpr uint32_t kReadyWords = 7;  // what fits in a cache line beside Doorbell::wanted
+inline constexpr uint32_t kSlots = kReadyWords * 64;
+
+inline constexpr uint32_t kChunkBytes = 512;                            // the unit a write takes
+inline constexpr uint32_t kChunksPerBlock = 64;                         // one word of the free map
+inline constexpr uint32_t kBlockBytes = kChunkBytes * kChunksPerBlock;  // the unit the agent grants
+inline constexpr uint32_t kBlocks = 256;
+inline constexpr uint32_t kChunks = kBlocks * kChunksPerBlock;
+
+// The word that decides: a write counts when a compare-and-swap changes it.
+struct Tail {
+  static constexpr int kNewestShift = 32;
+  static constexpr int kRunShift = 46;
+  static constexpr uint64_t kNewestMask = uint64_t{kChunks - 1} << kNewestShift;
+  static constexpr uint64_t kRunMask = uint64_t{0x7fff} << kRunShift;
+  static constexpr uint64_t kWriterWaits = uint64_t{1} << 61;  // the reader clears it once there is room
+  static constexpr uint64_t kArmed = uint64_t{1} << 62;        // the reader takes ring bytes
+  static constexpr uint64_t kSealed = uint64_t{1} << 63;       // no write ever counts again
+
+  uint64_t word;
+
+  // Bytes ever written, modulo 2^32.
+  [[nodiscard]] uint32_t written() const { return static_cast<uint32_t>(word); }
+  // The first chunk of the last record written.
+  [[nodiscard]] uint32_t newest() const { return (word & kNewestMask) >> kNewestShift; }
+  [[nodiscard]] bool writer_waits() const { return (word & kWriterWaits) != 0; }
+  [[nodiscard]] bool sealed() const { return (word & kSealed) != 0; }
+  [[nodiscard]] bool open() const { return (word & (kArmed | kSealed)) == kArmed; }
+};
+
+// Starts each record: the bytes of one write, or a part of them, in consecutive chunks of one block.
+struct RecordHeader {
+  uint32_t length;    // of the bytes that follow
+  uint32_t previous;  // first chunk of the record before it in the same ring
+};
+
+// One direction of one connection.
+struct Ring {
+  Atomic<uint64_t> tail;       // a Tail
+  Atomic<uint64_t> tcp_taken;  // reader: "I have taken this many bytes from TCP", set before arming
+  Atomic<uint64_t> tcp_sent;   // writer: 1 + bytes given to TCP, calls under way included; 0 if unknown
+  Atomic<uint32_t> consumed;   // reader: ring bytes read, modulo 2^32
+  Atomic<uint32_t> sleeping;   // a futex. The reader sets it to 1; whoever clears it wakes all on it
+};
+
+// ring[side] is the one that `side` reads. Both are in one cache line, as a reply follows a request.
+struct alignas(64) Slot {
+  Ring ring[2];
+};
+
+// One end's hold on a slot, away from the data path. The agent reuses a slot once both ends have left.
+struct Tenancy {
+  static constexpr uint32_t kAttached = 1;  // guest: this end uses the slot
+  static constexpr uint32_t kLeft = 2;      // guest: it never touches the slot again, or declined it
+  // A process that dies on unread ring bytes must send a reset, and after a migration only its own kernel
+  // can. So when the agent seals a ring with unread bytes, it sets linger {1,0} on the reader's socket, and
+  // SO_OOBINLINE (guest/socket/held_options.hpp). It first sets kLingerBegun, and gives up if kLeft was
+  // already there. It sets kLingerDone in either case. A guest that finds kLingerBegun as it leaves waits for
+  // kLingerDone, and puts the program's values back.
+  static constexpr uint32_t kLingerBegun = 4;
+  static constexpr uint32_t kLingerDone = 8;
+  static constexpr uint32_t kShut = 16;          // guest: its FIN comes from shutdown, not from its death
+  static constexpr uint32_t kLingerFailed = 32;  // agent, with kLingerDone: the socket was not to be had
+  // Guest, with kLeft: nothing is unread. It waits only so long, so an agent that is late undoes its own
+  // change.
+  static constexpr uint32_t kDrained = 64;
+
+  Atomic<uint32_t> state;
+  Atomic<int32_t> descriptor;  // of the socket in its process. Set by the agent, kept current by the guest
+  uint64_t cookie;             // SO_COOKIE of the socket. Set by the agent
+};
+
+// How one side learns which of its rings have news, by reading a single cache line.
+struct alignas(64) Doorbell {
+  Atomic<uint64_t> wanted;              // a sleeper sets it; the writer who clears it rings that side's bell
+  Atomic<uint64_t> ready[kReadyWords];  // a bit a slot. Writers set, the reader clears
+};
+
+struct alignas(64) Header {
+  static constexpr uint32_t kSealed = 1;  // agent: every ring is sealed, and no slot is given out again
+  // Agent, before or with kSealed: that side's process is dead, so what it has not read it never will.
+  static constexpr uint32_t died(int side) { return 2U << side; }
+
+  uint32_t layout_version;
+  Atomic<uint32_t> state;
+  Atomic<uint32_t> block_limit;  // agent: no block at or past this one is granted
+  Atomic<uint32_t>
+      blocks_used;           // guests raise it to the highest block they took, plus 1; the agent resets it
+  Atomic<uint32_t> starved;  // a guest that finds no chunk sets it and sends Grow; the agent clears it
+};
+
+struct Channel {
+  Header header;
+  Doorbell doorbell[2];
+  // A bit a chunk, set while it is free. A block that the agent has not granted is all zero.
+  alignas(64) Atomic<uint64_t> free_chunks[kBlocks];
+  Slot slots[kSlots];
+  Tenancy tenancy[kSlots][2];
+  alignas(4096) unsigned char pool[kChunks][kChunkBytes];
+};
+
+static_assert(sizeof(Slot) == 64 && sizeof(Doorbell) == 64);
+static_assert(Tail::kNewestMask >> Tail::kRunShift == 0);
+
+}  // namespace nearwire::channel

@@ -1,0 +1,67 @@
+// A process's own memfd, which it lends to the agent of whichever host it is on. The agent leaves notices in
+// it, and reads figures from it. It is the VM's memory: the agent unmaps it when the VM departs, and trusts
+// nothing in it. Only the pages in use exist, so the agent reads no record at or past `socket_limit`.
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/channel/atomic.hpp"
+
+namespace nearwire::wire {
+
+using channel::Atomic;
+
+inline constexpr char kMailboxName[] = "nearwire-mailbox";
+
+// Why a connection, or a whole process, is on TCP.
+enum class Reason : uint32_t {
+  kNone,
+  kLittleTraffic,   // not yet worth offering
+  kOffered,         // waiting for the other end, which may be on another host or lack Nearwire
+  kShared,          // another process holds the socket
+  kStdio,           // it is descriptor 0, 1 or 2, or was given to stdio
+  kSocketOption,    // an option or flag that only the kernel can honour
+  kClosing,         // shut down or reset
+  kIoUring,         // the process uses io_uring
+  kSeccomp,         // the process has installed a seccomp filter
+  kDescriptors,     // no room for Nearwire's own descriptors
+  kRawSystemCalls,  // the program makes system calls that cannot be redirected with certainty
+  kBudget,          // no memory or channel to spare
+  kPolicy,          // an operator's switch
+  kUnverified,      // the agent could not confirm the offer
+  kSpliced,         // the program splices bulk from it, which TCP does without a copy
+};
+
+// One TCP socket of the process.
+struct SocketRecord {
+  Atomic<int32_t> descriptor;  // 0 in an unused record: descriptors 0 to 2 are never tracked
+  Atomic<uint32_t> reason;     // a Reason; kNone while it has a slot
+  Atomic<uint64_t> ring_sent;
+  Atomic<uint64_t> ring_received;
+};
+
+// Bytes that the process has written, ever. Threads add to different shards.
+struct alignas(64) Totals {
+  channel::PrivateAtomic<uint64_t> ring_bytes;
+  channel::PrivateAtomic<uint64_t> tcp_bytes;
+};
+
+struct Mailbox {
+  static constexpr uint32_t kMessages = 1;  // the session's socket has something to read
+  static constexpr uint32_t kSeals = 2;     // one of the process's channels is sealed
+  static constexpr uint32_t kHungUp = 4;    // the session is over: connect again, and offer again
+  static constexpr uint32_t kFins = 8;      // the guest's note to itself, which no agent sets or reads
+  static constexpr uint32_t kShards = 16;
+  static constexpr uint32_t kSockets = 65536;
+
+  uint32_t wire_version;
+  Atomic<uint32_t> notices;         // the agent sets bits, the guest clears them
+  Atomic<int32_t> bell_descriptor;  // lets a restarted agent fetch the process's bell with pidfd_getfd
+  Atomic<uint32_t> reason;          // a Reason that keeps every socket of the process on TCP
+  Atomic<uint32_t> socket_limit;
+  Totals counted;  // agent: how much of `totals` some agent has already added to its own
+  Totals totals[kShards];
+  SocketRecord sockets[kSockets];
+};
+
+}  // namespace nearwire::wire
