@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(nearwire VERSION 0.2.0 LANGUAGES C CXX ASM)
+project(nearwire VERSION 0.3.0 LANGUAGES C CXX ASM)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -29,11 +29,15 @@ function(add_parts parent)
   endforeach()
 endfunction()
 
-# Each part that the command needs links itself into this.
+# Each part that a command needs links itself into one of these: the product's, or nearwire-lab's.
 add_library(nearwire_parts INTERFACE)
+add_library(nearwire_lab_parts INTERFACE)
 
-add_parts(src)
+# Each component becomes one Debian package.
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME lab)
 add_parts(tools)
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME product)
+add_parts(src)
 add_subdirectory(packaging)
 if(NEARWIRE_TESTS)
   enable_testing()

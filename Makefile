@@ -4,7 +4,7 @@
 # sudo make test      installs what the tests need, builds and runs them; ONLY=REGEX picks some by name
 # sudo make lint      installs the linters and runs them
 # sudo make sanitize  runs some of the tests on builds with ASan, UBSan and TSan
-# sudo make deb       installs what packaging needs and leaves build/nearwire_*.deb
+# sudo make deb       installs what packaging needs and leaves build/nearwire_*.deb and build/nearwire-lab_*.deb
 # sudo make install and sudo make uninstall use PREFIX
 
 BUILD ?= build

@@ -1,3 +1,3 @@
 add_library(nearwire_doctor STATIC doctor.cpp probes.cpp)
-target_link_libraries(nearwire_doctor PUBLIC nearwire_control PRIVATE nearwire_agent nearwire_lab)
+target_link_libraries(nearwire_doctor PUBLIC nearwire_control PRIVATE nearwire_agent)
 target_link_libraries(nearwire_parts INTERFACE nearwire_doctor)

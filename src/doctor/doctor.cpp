@@ -11,10 +11,10 @@
 #include "agent/fleet/identity.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "base/mounts.hpp"
 #include "base/paths.hpp"
 #include "control/client.hpp"
 #include "doctor/probes.hpp"
-#include "lab/cgroup.hpp"
 
 namespace nearwire::doctor {
 namespace {
@@ -145,7 +145,7 @@ std::vector<Check> checks(const std::string& config_file, const std::vector<std:
        "Run systemctl start nearwire. Until then all connections use TCP."},
       {"fleet", kWarning, true, [=] { return check_fleet(folders); },
        "Start every host's agent, give all the same key, and let ICMP echo and UDP to fleet.listen through."},
-      {"lab", kWarning, false, [] { return fmt::format("cgroup2 is at {}", lab::Cgroup::root().native()); },
+      {"lab", kWarning, false, [] { return fmt::format("cgroup2 is at {}", base::cgroup2_mount().native()); },
        "Mount cgroup2. Only the lab, the demo and the benchmarks need it."},
   };
 }

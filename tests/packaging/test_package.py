@@ -1,4 +1,4 @@
-"""The Debian package and `make install`, each in a folder of the test's own."""
+"""The Debian packages and `make install`, each in a folder of the test's own."""
 
 import os
 import pty
@@ -17,9 +17,25 @@ SOURCE = Path(__file__).resolve().parents[2]
 
 
 @pytest.fixture(scope="module")
-def unpacked(package):
-    run("dpkg-deb", "--extract", package, package.parent / "some where")
+def lab_package(package):
+    [made] = package.parent.glob("nearwire-lab_*.deb")
+    return made
+
+
+@pytest.fixture(scope="module")
+def unpacked(package, lab_package):
+    for each in package, lab_package:
+        run("dpkg-deb", "--extract", each, package.parent / "some where")
     return package.parent / "some where/usr"
+
+
+def test_the_product_alone_has_no_tooling_and_names_the_package_that_does(package, folder):
+    run("dpkg-deb", "--extract", package, folder)
+    assert not list(folder.rglob("*larkspur*"))
+    assert "libbpf" not in run("dpkg-deb", "--field", package, "Depends").stdout
+    for command in "lab", "bench", "demo":
+        refused = subprocess.run([folder / "usr/bin/nearwire", command], capture_output=True, text=True)
+        assert refused.returncode == 1 and "package nearwire-lab" in refused.stderr
 
 
 def test_the_demo_runs_from_a_package_unpacked_anywhere(unpacked):
@@ -27,18 +43,19 @@ def test_the_demo_runs_from_a_package_unpacked_anywhere(unpacked):
     assert "Verified" in run(unpacked / "bin/nearwire", "demo", cwd="/", env=environment).stdout
 
 
-def test_the_package_has_every_part_that_the_build_has(unpacked):
+def test_the_packages_have_every_part_that_the_build_has(unpacked):
     built = {path.name for path in (BUILD / "lib/nearwire").iterdir()}
     assert {path.name for path in (unpacked / "lib/nearwire").iterdir()} == built
 
 
-def test_lintian_has_no_error_or_warning(package):
-    run("lintian", "--fail-on", "error,warning", package)
+def test_lintian_has_no_error_or_warning(package, lab_package):
+    run("lintian", "--fail-on", "error,warning", package, lab_package)
 
 
 def test_the_manual_pages_are_clean_and_cover_the_commands(unpacked):
     pages = {
-        "nearwire": ["nearwire vm depart", "--blackout-ms"],
+        "nearwire": ["nearwire vm depart", "nearwire-lab"],
+        "nearwire-lab": ["nearwire lab migrate", "--blackout-ms"],
         "nearwire-agent.toml": ["key_file"],
         "nearwire-cni": ["stateDir"],
     }

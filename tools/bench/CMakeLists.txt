@@ -7,7 +7,7 @@ add_library(nearwire_bench STATIC
   rig.cpp run.cpp server_scenarios.cpp socket_scenarios.cpp sockmap.cpp table.cpp)
 target_link_libraries(nearwire_bench PUBLIC nearwire_lab larkspur_parts PkgConfig::libbpf)
 target_precompile_headers(nearwire_bench PRIVATE <nlohmann/json.hpp> <fmt/format.h>)
-target_link_libraries(nearwire_parts INTERFACE nearwire_bench)
+target_link_libraries(nearwire_lab_parts INTERFACE nearwire_bench)
 
 add_executable(asker asker/answer.cpp asker/ask.cpp asker/io.cpp asker/main.cpp asker/script.cpp asker/waiter.cpp)
 target_link_libraries(asker PRIVATE larkspur_parts CLI11::CLI11)

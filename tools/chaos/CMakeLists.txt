@@ -22,4 +22,4 @@ install(TARGETS chaos-stream chaos-check DESTINATION lib/nearwire)
 add_library(nearwire_chaos STATIC census.cpp havoc.cpp havoc_hosts.cpp run.cpp workload.cpp
                                   workload_larkspur.cpp)
 target_link_libraries(nearwire_chaos PUBLIC nearwire_chaos_record nearwire_lab nearwire_sockets)
-target_link_libraries(nearwire_parts INTERFACE nearwire_chaos)
+target_link_libraries(nearwire_lab_parts INTERFACE nearwire_chaos)

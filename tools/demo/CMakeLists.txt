@@ -1,3 +1,3 @@
 add_library(nearwire_demo STATIC demo.cpp)
 target_link_libraries(nearwire_demo PRIVATE nearwire_bench)
-target_link_libraries(nearwire_parts INTERFACE nearwire_demo)
+target_link_libraries(nearwire_lab_parts INTERFACE nearwire_demo)

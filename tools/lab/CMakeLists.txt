@@ -4,7 +4,7 @@ add_library(nearwire_lab STATIC
   agents.cpp build.cpp cgroup.cpp daemon.cpp faults.cpp lab.cpp lifecycle.cpp limits.cpp links.cpp migration.cpp network.cpp
   plan.cpp process.cpp verify.cpp)
 target_link_libraries(nearwire_lab PUBLIC nearwire_control PRIVATE PkgConfig::lab_libraries)
-target_link_libraries(nearwire_parts INTERFACE nearwire_lab)
+target_link_libraries(nearwire_lab_parts INTERFACE nearwire_lab)
 
 add_executable(lab-hypervisor
   hypervisor/batch.S hypervisor/copy.cpp hypervisor/main.cpp hypervisor/move.cpp hypervisor/parting.cpp
@@ -13,4 +13,4 @@ target_link_libraries(lab-hypervisor PRIVATE nearwire_lab)
 set_target_properties(lab-hypervisor PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY})
 install(TARGETS lab-hypervisor DESTINATION lib/nearwire)
 # Whatever is built with the lab needs its hypervisor at run time.
-add_dependencies(nearwire_parts lab-hypervisor)
+add_dependencies(nearwire_lab_parts lab-hypervisor)

@@ -1,32 +1,18 @@
 #include "lab/cgroup.hpp"
 
-#include <mntent.h>
-
-#include <array>
 #include <csignal>
 #include <iterator>
-#include <memory>
 #include <sstream>
 
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "base/mounts.hpp"
 #include "lab/wait.hpp"
 
 namespace nearwire::lab {
 namespace {
 
 using namespace std::chrono_literals;
-
-std::filesystem::path find_mount() {
-  const std::unique_ptr<FILE, decltype(&endmntent)> mounts(setmntent("/proc/self/mounts", "re"), endmntent);
-  if (!mounts) base::fail_errno("/proc/self/mounts");
-  mntent entry{};
-  std::array<char, 4096> text{};
-  while (getmntent_r(mounts.get(), &entry, text.data(), text.size()) != nullptr) {
-    if (std::string_view(entry.mnt_type) == "cgroup2") return entry.mnt_dir;
-  }
-  base::fail("the lab needs cgroup2, which is not mounted: try `mount -t cgroup2 none /sys/fs/cgroup`");
-}
 
 void remove_folders(const std::filesystem::path& folder) {
   for (const auto& entry : std::filesystem::directory_iterator(folder)) {
@@ -38,7 +24,7 @@ void remove_folders(const std::filesystem::path& folder) {
 }  // namespace
 
 const std::filesystem::path& Cgroup::root() {
-  static const std::filesystem::path mount = find_mount();
+  static const std::filesystem::path mount = base::cgroup2_mount();
   return mount;
 }
 
