@@ -119,13 +119,14 @@ long copy_descriptor(const Call& call) {
   const int descriptor = static_cast<int>(result);
   unfollow(descriptor, false);
   if (file == nullptr) return result;
-  if (descriptor >= kMaxDescriptors || (file->kind == Kind::kSocket && descriptor < kFirstFollowed)) {
+  if (!make_room_in_table(descriptor) || (file->kind == Kind::kSocket && descriptor < kFirstFollowed)) {
     if (file->kind == Kind::kSocket) pin_to_kernel(static_cast<Socket&>(*file), Reason::kStdio);
     return result;
   }
   ++file->descriptor_count;
   if (file->kind == Kind::kSocket)
     static_cast<Socket*>(file)->offering.epoch = 0;  // an offer gives the count
+  raise_descriptor_limit(descriptor);
   set_file_at(descriptor, file);
   return result;
 }
@@ -164,11 +165,12 @@ long accept_socket(const Call& call) {
 
 long open_epoll_set(const Call& call) {
   const long descriptor = not_followed(make_descriptor(call, make));
-  if (descriptor < 0 || descriptor >= kMaxDescriptors) return descriptor;
+  if (descriptor < 0) return descriptor;
   take_over_signals();
   const Inside inside;
   const Locked locked(process_lock);
-  if (EpollSet* set = process_barrier() == Reason::kNone ? epoll_sets.take() : nullptr) {
+  const bool wanted = process_barrier() == Reason::kNone && make_room_in_table(static_cast<int>(descriptor));
+  if (EpollSet* set = wanted ? epoll_sets.take() : nullptr) {
     set->has_bells = set->lacks_a_bell = set->has_one_shots = false;
     set->is_polled.store(false);
     set->owner.store(0);

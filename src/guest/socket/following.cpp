@@ -84,7 +84,8 @@ void unfollow(int descriptor, bool is_open) {
     if (file->descriptor != descriptor) return;
     int other = 0;
     while (file_at(other) != file) ++other;
-    return set_descriptor(*file, other);
+    set_descriptor(*file, other);
+    return set_path(*file, file->path);
   }
   // The kernel keeps a file open for a call under way. The guest's may take several steps, and need a
   // descriptor.
@@ -96,17 +97,19 @@ void unfollow(int descriptor, bool is_open) {
 
 void follow(File& file, Kind kind, int descriptor) {
   file.kind = kind;
+  file.path = Path::kSlow;
   file.descriptor = descriptor;
   file.descriptor_count = 1;
   file.users.store(1);
   make_room_for_private(descriptor);
+  raise_descriptor_limit(descriptor);
   set_file_at(descriptor, &file);
 }
 
 Socket* follow_socket(int descriptor, bool inherited) {
   unfollow(descriptor, false);
   const bool wanted =
-      descriptor >= kFirstFollowed && descriptor < kMaxDescriptors && process_barrier() != Reason::kSeccomp;
+      descriptor >= kFirstFollowed && process_barrier() != Reason::kSeccomp && make_room_in_table(descriptor);
   Socket* socket = wanted && map_mailbox() ? sockets.take() : nullptr;
   if (socket == nullptr) return nullptr;
   socket->in.tcp = socket->out.tcp = {};

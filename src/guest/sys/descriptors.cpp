@@ -7,9 +7,6 @@
 
 namespace nearwire::guest {
 
-Lock process_lock;
-Atomic<File*> file_table[kMaxDescriptors];
-
 namespace {
 
 // The kernel's table grows to the highest descriptor, and every fork copies it.
@@ -18,28 +15,12 @@ constexpr rlim_t kMostPrivate = 640;
 // Under a lower hard limit the program needs every descriptor itself.
 constexpr rlim_t kLeastLimit = 256;
 
-File private_file{File::Kind::kPrivate, -1, 0, {}, {}, nullptr};
+File private_file{0, File::Kind::kPrivate, Path::kSlow, -1, 0, {}, {}, nullptr};
 int limit = 0;
 int lowest_private = kMaxDescriptors;
 int highest_private = -1;
 
 }  // namespace
-
-File* acquire(File::Kind kind, long descriptor) {
-  while (File* file = file_at(descriptor)) {
-    if (file->kind != kind) return nullptr;
-    uint32_t users = file->users.load();
-    if (users == 0 || !file->users.compare_exchange(users, users + 1)) continue;
-    if (file_at(descriptor) == file) return file;
-    release(*file);
-  }
-  return nullptr;
-}
-
-void set_file_at(int descriptor, File* file) {
-  raise_descriptor_limit(descriptor);
-  file_table[descriptor].store(file);
-}
 
 int descriptor_limit() {
   return limit;
@@ -58,10 +39,10 @@ int private_copy(int descriptor) {
   if (limits.rlim_cur < top) sys(SYS_prlimit64, 0, RLIMIT_NOFILE, &raised, nullptr);
   const long result = sys(SYS_fcntl, descriptor, F_DUPFD_CLOEXEC, top - std::min(top / 8, kMostPrivate));
   if (limits.rlim_cur < top) sys(SYS_prlimit64, 0, RLIMIT_NOFILE, &limits, nullptr);
-  if (result >= kMaxDescriptors) sys(SYS_close, result);
-  if (result < 0 || result >= kMaxDescriptors) return -1;
+  if (result < 0) return -1;
   const int placed = static_cast<int>(result);
-  file_table[placed].store(&private_file);
+  if (!make_room_in_table(placed)) return sys(SYS_close, placed), -1;
+  set_file_at(placed, &private_file);
   lowest_private = std::min(lowest_private, placed);
   highest_private = std::max(highest_private, placed);
   return placed;
@@ -84,7 +65,7 @@ void close_private(int& descriptor) {
   const int closing = descriptor;
   if (closing < 0) return;
   descriptor = -1;
-  file_table[closing].store(nullptr);
+  set_file_at(closing, nullptr);
   sys(SYS_close, closing);
 }
 

@@ -1,0 +1,65 @@
+#include "guest/sys/table.hpp"
+
+#include <algorithm>
+#include <bit>
+
+namespace nearwire::guest {
+
+Lock process_lock;
+constinit DescriptorTable nearwire_descriptor_table{};
+
+namespace {
+
+constexpr uint32_t kLeastWords = 512;  // one page
+
+}  // namespace
+
+File* acquire(File::Kind kind, long descriptor) {
+  while (File* file = file_at(descriptor)) {
+    if (file->kind != kind) return nullptr;
+    uint32_t users = file->users.load();
+    if (users == 0 || !file->users.compare_exchange(users, users + 1)) continue;
+    if (file_at(descriptor) == file) return file;
+    release(*file);
+  }
+  return nullptr;
+}
+
+bool make_room_in_table(int descriptor) {
+  DescriptorTable& table = nearwire_descriptor_table;
+  const uint32_t old_size = table.size.load();
+  if (descriptor < 0 || descriptor >= kMaxDescriptors) return false;
+  if (static_cast<uint32_t>(descriptor) < old_size) return true;
+  const uint32_t size = std::max(std::bit_ceil(static_cast<uint32_t>(descriptor) + 1), kLeastWords);
+  auto* words = static_cast<Atomic<uintptr_t>*>(map_private(size * sizeof(uintptr_t)));
+  if (words == nullptr) return false;
+  // Words that are 0 are left alone in both tables, so that their pages take no memory.
+  Atomic<uintptr_t>* old_words = table.words.load();
+  for (uint32_t index = 0; index < old_size; ++index) {
+    if (const uintptr_t value = old_words[index].load(); value != 0) words[index].store_release(value);
+  }
+  table.words.store(words);
+  table.size.store(size);
+  for (uint32_t index = 0; index < old_size; ++index) {
+    if (old_words[index].load() != 0) old_words[index].store(static_cast<uintptr_t>(Path::kSlow));
+  }
+  return true;
+}
+
+void set_file_at(int descriptor, File* file) {
+  DescriptorTable& table = nearwire_descriptor_table;
+  if (static_cast<uint32_t>(descriptor) >= table.size.load()) return;
+  uintptr_t value = 0;
+  if (file != nullptr) {
+    const bool has_path = file->descriptor == descriptor && file->path != Path::kNotOurs;
+    value = word(file) | static_cast<uintptr_t>(has_path ? file->path : Path::kSlow);
+  }
+  table.words.load()[descriptor].store(value);
+}
+
+void set_path(File& file, Path path) {
+  file.path = path;
+  if (file_at(file.descriptor) == &file) set_file_at(file.descriptor, &file);
+}
+
+}  // namespace nearwire::guest
