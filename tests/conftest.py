@@ -1,6 +1,7 @@
 """Fixtures for every whole-system test. The classes behind them are in tests/support."""
 
 import contextlib
+import resource
 import shutil
 import tempfile
 from pathlib import Path
@@ -12,6 +13,9 @@ pytest.register_assert_rewrite("harness", "migrator")
 from harness import Lab  # noqa: E402
 
 CTEST_SKIPPED = 77
+
+# A login may open only 1,024 descriptors until it asks for more, and tests make thousands of connections.
+resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
 
 
 @pytest.fixture

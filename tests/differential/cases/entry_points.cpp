@@ -67,8 +67,12 @@ CASE(Vectors, PositionedFormsWorkOnlyWithoutAPosition) {
   EXPECT_GIVES(pread(b, scratch, 3, 0), -ESPIPE);
   EXPECT_GIVES(preadv2(b, &in, 1, 0, 0), -ESPIPE);
   EXPECT_GIVES(preadv2(b, &in, 1, -1, 0), 3);
-  EXPECT_GIVES(preadv64v2(b, &in, 1, -1, RWF_NOWAIT), 3);
-  EXPECT_GIVES(preadv2(b, &in, 1, -1, RWF_NOWAIT), -EAGAIN);
+  // Older kernels refuse RWF_NOWAIT on every socket, which one that was never connected shows.
+  const int unconnected = socket(AF_INET, SOCK_DGRAM, 0);
+  const bool refused = preadv2(unconnected, &in, 1, -1, RWF_NOWAIT) < 0 && errno == EOPNOTSUPP;
+  close(unconnected);
+  EXPECT_GIVES(preadv64v2(b, &in, 1, -1, RWF_NOWAIT), refused ? -EOPNOTSUPP : 3);
+  EXPECT_GIVES(preadv2(b, &in, 1, -1, RWF_NOWAIT), refused ? -EOPNOTSUPP : -EAGAIN);
 }
 
 CASE(Messages, SeveralInOneCall) {
