@@ -38,9 +38,11 @@ mkdir -p /lib/modules; ln -s {modules} /lib/modules/
 ip link set lo up
 # The limits of a login on Debian.
 ulimit -Hn 524288; ulimit -Sn 1024
-# The kernel patches its own code when a first netfilter hook comes or a last one goes. That can crash it under
-# emulation, so these hooks stay.
-for hook in input output; do nft "table inet kept {{ chain $hook {{ type filter hook $hook priority 0; }}; }}"; done
+# The kernel patches its own code when a first netfilter hook comes or a last one goes. That can crash it
+# under emulation, so these hooks stay.
+for hook in input output; do
+  nft "table inet kept {{ chain on_$hook {{ type filter hook $hook priority 0; }}; }}"
+done
 cd {folder}
 {command} </dev/null 2>&1 | cat
 echo "{mark}${{PIPESTATUS[0]}}"
