@@ -1,0 +1,86 @@
+#include "guest/sys/thread.hpp"
+
+#include <linux/membarrier.h>
+
+#include <new>
+
+#include "guest/sys/lock.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+constexpr size_t kRecordsInBlock = 32;
+
+// Most processes need only this one, and so map nothing.
+Thread first_record;
+Atomic<Thread*> newest;
+
+bool try_to_take(Thread& thread) {
+  return !thread.is_taken && !__atomic_exchange_n(&thread.is_taken, true, __ATOMIC_ACQUIRE);
+}
+
+// Others may be walking the list meanwhile, so the record is built aside and its link never changes.
+Thread* renew(Thread& thread) {
+  Thread fresh{};
+  fresh.note.descriptor = Note::kNone;
+  fresh.is_taken = true;
+  fresh.older = thread.older;
+  return new (&thread) Thread(fresh);
+}
+
+// Returns the first of the block, taken.
+Thread* add_to_list(Thread* block, size_t count) {
+  for (size_t index = 0; index < count; ++index) {
+    block[index].note.descriptor = Note::kNone;
+    block[index].older = &block[index + 1];
+  }
+  block->is_taken = true;
+  Thread*& link = block[count - 1].older;
+  link = newest.load();
+  while (!newest.compare_exchange(link, block)) {
+  }
+  return block;
+}
+
+}  // namespace
+
+Thread* take_thread() {
+  if (newest.load() == nullptr) return add_to_list(&first_record, 1);
+  for (Thread* thread = newest.load(); thread != nullptr; thread = thread->older) {
+    if (try_to_take(*thread)) return renew(*thread);
+  }
+  auto* block = static_cast<Thread*>(map_private(kRecordsInBlock * sizeof(Thread)));
+  return block != nullptr ? add_to_list(block, kRecordsInBlock) : nullptr;
+}
+
+void release_other_threads(Thread& survivor) {
+  for (Thread* thread = newest.load(); thread != nullptr; thread = thread->older) {
+    if (thread == &survivor || !thread->is_taken) continue;
+    thread->note.descriptor = Note::kNone;
+    thread->is_taken = false;
+  }
+}
+
+Thread* newest_thread() {
+  return newest.load();
+}
+
+bool sync_notes() {
+  if (*channel::single_threaded != 0) return true;
+  const auto order = [](int command) { return sys(SYS_membarrier, command, 0, 0) == 0; };
+  return order(MEMBARRIER_CMD_PRIVATE_EXPEDITED) ||
+         (order(MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED) && order(MEMBARRIER_CMD_PRIVATE_EXPEDITED));
+}
+
+bool is_noted(int descriptor, Use use) {
+  const Thread* caller = &front::this_thread();
+  for (const Thread* thread = newest.load(); thread != nullptr; thread = thread->older) {
+    if (thread != caller && thread->note.descriptor == descriptor &&
+        (static_cast<uint8_t>(thread->note.use) & static_cast<uint8_t>(use)) != 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace nearwire::guest
