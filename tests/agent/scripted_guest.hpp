@@ -6,7 +6,7 @@
 #include <map>
 #include <optional>
 
-#include "agent/channels/mapping.hpp"
+#include "agent/channels/mapped_file.hpp"
 #include "base/netns.hpp"
 #include "base/passing.hpp"
 #include "control/client.hpp"
@@ -82,9 +82,9 @@ class ScriptedGuest {
   bool bell_rang();
 
   base::Descriptor session;
-  agent::Mapping<wire::Mailbox> mailbox;
+  agent::MappedFile<wire::Mailbox> mailbox;
   bool accepts_channels = true;
-  std::map<uint64_t, agent::Mapping<channel::Channel>> channels;
+  std::map<uint64_t, agent::MappedFile<channel::Channel>> channels;
   std::map<uint64_t, Seat> seats;             // by token
   std::map<uint64_t, wire::Reason> refusals;  // by token
 

@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "agent/channels/mapping.hpp"
+#include "agent/channels/mapped_file.hpp"
 #include "base/descriptor.hpp"
 #include "protocol/channel/layout.hpp"
 #include "protocol/wire/mailbox.hpp"
@@ -25,7 +25,7 @@ wire::Offer offer_of(int socket);
 struct Granted {
   wire::Grant grant;
   std::vector<base::Descriptor> descriptors;  // the memfd and two bells
-  agent::Mapping<channel::Channel> memory;
+  agent::MappedFile<channel::Channel> memory;
 };
 
 class MockGuest {
@@ -43,7 +43,7 @@ class MockGuest {
   std::optional<wire::Type> await_answer(std::chrono::milliseconds patience);
 
   std::vector<Granted> channels;
-  agent::Mapping<wire::Mailbox> mailbox;
+  agent::MappedFile<wire::Mailbox> mailbox;
 
  private:
   bool send_bytes(std::span<const std::byte> bytes);

@@ -19,7 +19,7 @@ constexpr std::chrono::seconds kMostCpuForVm{3};
 
 class Sweep {
  public:
-  explicit Sweep(Ledger& ledger) : ledger_(ledger) {}
+  explicit Sweep(RunningTotals& totals) : totals_(totals) {}
 
   // False if the process may still have an open channel.
   bool visit(Vm& vm, const Process& process) {
@@ -95,14 +95,14 @@ class Sweep {
   }
 
   void hang_up(Vm& vm, const Process& process, wire::Mailbox& mailbox) {
-    count_bytes(mailbox, ledger_, vm.spec.name);
+    count_bytes(mailbox, totals_, vm.spec.name);
     mailbox.notices.fetch_or(wire::Mailbox::kSeals | wire::Mailbox::kHungUp);
     base::Descriptor bell = process.borrow(mailbox.bell_descriptor.load());
     if (is_bell(bell.get())) ring_bell(bell.get());
     vm.discard(std::move(bell));
   }
 
-  Ledger& ledger_;
+  RunningTotals& totals_;
   std::map<pid_t, std::vector<Process::Memfd>> memfds_by_pid_;
   size_t channels_sealed_ = 0;
   std::map<const Vm*, std::chrono::nanoseconds> spent_;
@@ -111,12 +111,12 @@ class Sweep {
 
 }  // namespace
 
-std::vector<const Vm*> sweep(const std::vector<Vm*>& vms, Ledger& ledger) {
+std::vector<const Vm*> sweep(const std::vector<Vm*>& vms, RunningTotals& totals) {
   std::vector<const Vm*> unsealed;
   if (vms.empty()) return unsealed;
   std::map<ino_t, Vm*> by_netns;
   for (Vm* vm : vms) by_netns.emplace(vm->netns.inode, vm);
-  Sweep pass(ledger);
+  Sweep pass(totals);
   for (const Located& process : live_processes()) {
     const auto vm = by_netns.find(process.netns);
     if (vm != by_netns.end() && !pass.visit(*vm->second, Process(process.task)))

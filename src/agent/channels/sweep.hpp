@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "agent/vms/ledger.hpp"
+#include "agent/vms/running_totals.hpp"
 #include "agent/vms/vm.hpp"
 
 namespace nearwire::agent {
@@ -12,6 +12,6 @@ namespace nearwire::agent {
 // connect again. The VMs must have no sessions. Every step can be repeated, so it does not matter where the
 // earlier agent, or an earlier sweep, was killed. Returns the VMs that may still have an open channel: one of
 // an unknown layout, or one of too many.
-std::vector<const Vm*> sweep(const std::vector<Vm*>& vms, Ledger& ledger);
+std::vector<const Vm*> sweep(const std::vector<Vm*>& vms, RunningTotals& totals);
 
 }  // namespace nearwire::agent

@@ -37,14 +37,14 @@ std::string text_of(const json& document) {
 
 }  // namespace
 
-Host::Host(asio::io_context& loop, Briefing briefing, int ledger_file,
+Host::Host(asio::io_context& loop, Briefing briefing, int totals_file,
            std::function<void(const std::string&)> saved, Rota::Delayed delayed)
     : briefing_(std::move(briefing)),
       saved_(std::move(saved)),
       quotas_{std::make_shared<Quota>(0), std::make_shared<Quota>(descriptors_for_vms()),
               std::make_shared<Quota>(kMostOffers)},
-      ledger_(ledger_file),
-      guests_(loop, quotas_, ledger_, briefing_.invocation.state_folder,
+      totals_(totals_file),
+      guests_(loop, quotas_, totals_, briefing_.invocation.state_folder,
               std::chrono::seconds(briefing_.settings.probe_seconds)),
       watch_({briefing_.settings.fleet_listen, briefing_.settings.fleet_peers,
               briefing_.settings.fleet_key_file},
@@ -53,7 +53,7 @@ Host::Host(asio::io_context& loop, Briefing briefing, int ledger_file,
                asio::post(loop, [this, name, incarnation] { on_crash(name, incarnation); });
              }),
       registry_(
-          loop, quotas_, guests_, ledger_, watch_, [this] { save(); }, std::move(delayed)) {
+          loop, quotas_, guests_, totals_, watch_, [this] { save(); }, std::move(delayed)) {
   const Settings& settings = briefing_.settings;
   Records records = load_records(std::exchange(briefing_.records, {}), briefing_.invocation.state_folder);
   if (!settings.discovery_enabled)
@@ -89,7 +89,7 @@ void Host::apply_adjustments() {
   policy.ports.insert(settings.tcp_ports.begin(), settings.tcp_ports.end());
   save();
   guests_.enforce(std::move(policy));
-  guests_.links().set_budget(adjustments_.budget >= 0 ? adjustments_.budget
+  guests_.channels().set_budget(adjustments_.budget >= 0 ? adjustments_.budget
                                                       : static_cast<int64_t>(settings.budget));
 }
 
@@ -118,7 +118,7 @@ void Host::switch_to_tcp(const json& request) {
 }
 
 json Host::status() {
-  json status = report_figures(registry_, guests_, ledger_);
+  json status = report_figures(registry_, guests_, totals_);
   status.update({{"host", briefing_.settings.name},
                  {"version", NEARWIRE_VERSION},
                  {"pid", getppid()},

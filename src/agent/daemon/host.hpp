@@ -13,7 +13,7 @@ namespace nearwire::agent {
 class Host {
  public:
   // Recovers from whatever an earlier worker left. `saved` gets the records' text after each change.
-  Host(asio::io_context& loop, Briefing briefing, int ledger_file,
+  Host(asio::io_context& loop, Briefing briefing, int totals_file,
        std::function<void(const std::string&)> saved, Rota::Delayed delayed);
 
   // One line of the control protocol. A change is made even if its answer is not `awaited`; a report is not.
@@ -35,7 +35,7 @@ class Host {
   Briefing briefing_;
   std::function<void(const std::string&)> saved_;
   Quotas quotas_;
-  Ledger ledger_;
+  RunningTotals totals_;
   Guests guests_;
   fleet::Watch watch_;
   Registry registry_;

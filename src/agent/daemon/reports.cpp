@@ -92,18 +92,18 @@ std::unordered_map<uint64_t, Account> accounts_by_inode(const Vm& vm, const Gues
 
 }  // namespace
 
-json report_figures(const Registry& registry, Guests& guests, const Ledger& ledger) {
+json report_figures(const Registry& registry, Guests& guests, const RunningTotals& totals) {
   guests.count();
   Current host;
   std::map<std::string, Current> current;
-  for (const auto& [id, link] : guests.links().all()) {
+  for (const auto& [id, link] : guests.channels().all()) {
     const Current own{link->connections(), static_cast<uint64_t>(link->resident_bytes())};
     for (Current* sum : std::set{&host, &current[link->vm(0).spec.name], &current[link->vm(1).spec.name]}) {
       sum->connections += own.connections;
       sum->memory_bytes += own.memory_bytes;
     }
   }
-  auto figures = ledger.vms();
+  auto figures = totals.vms();
   json vms = json::array();
   size_t processes = 0;
   for (const auto& [name, member] : registry.members()) {
@@ -118,10 +118,10 @@ json report_figures(const Registry& registry, Guests& guests, const Ledger& ledg
   }
   json vm_totals = json::object();
   for (const auto& [name, own] : figures) vm_totals[name] = totals_of(own, current[name]);
-  return {{"totals", totals_of(ledger.host(), host)},
+  return {{"totals", totals_of(totals.host(), host)},
           {"vm_totals", std::move(vm_totals)},
           {"vms", std::move(vms)},
-          {"channels", guests.links().all().size()},
+          {"channels", guests.channels().all().size()},
           {"offers", guests.pairing().size()},
           {"processes", processes}};
 }

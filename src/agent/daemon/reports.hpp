@@ -8,7 +8,7 @@
 namespace nearwire::agent {
 
 // {"totals", "vm_totals", "vms", "channels", "offers", "processes"}, as of now.
-nlohmann::json report_figures(const Registry& registry, Guests& guests, const Ledger& ledger);
+nlohmann::json report_figures(const Registry& registry, Guests& guests, const RunningTotals& totals);
 
 // Each TCP connection in the VM, with its path, its bytes on each path, and the reason if it is on TCP.
 nlohmann::json report_connections(Vm& vm, const Guests& guests);

@@ -61,7 +61,7 @@ class Supervisor {
       : briefing_{invocation, load_settings(invocation), {}, 0},
         proven_settings_(briefing_.settings),
         lock_(lock_folder(invocation.state_folder)),
-        ledger_(base::open_file(std::filesystem::path(invocation.state_folder) / "totals", O_RDWR | O_CREAT,
+        totals_(base::open_file(std::filesystem::path(invocation.state_folder) / "totals", O_RDWR | O_CREAT,
                                 0600)),
         signals_(catch_signals()) {
     log::start(briefing_.settings.name, briefing_.settings.log_level);
@@ -97,7 +97,7 @@ class Supervisor {
     const base::Descriptor briefing = file_of(nlohmann::json(briefing_).dump());
     const std::byte beat{};
     base::check(
-        base::send_message(tether_.get(), {&beat, 1}, std::array{briefing.get(), ledger_.get(), lock_.get()}),
+        base::send_message(tether_.get(), {&beat, 1}, std::array{briefing.get(), totals_.get(), lock_.get()}),
         "cannot brief the worker");
     worker_settings_ = briefing_.settings;
     worker_ready_ = false;
@@ -185,7 +185,7 @@ class Supervisor {
   Settings worker_settings_;
   Settings proven_settings_;  // the last with which a worker became ready
   base::Descriptor lock_;
-  base::Descriptor ledger_;
+  base::Descriptor totals_;
   base::Descriptor signals_;
   base::Descriptor tether_;
   base::Descriptor records_;

@@ -36,10 +36,10 @@ std::string http_response(const char* status, const std::string& body) {
 
 class Worker {
  public:
-  Worker(const Briefing& briefing, int ledger_file)
+  Worker(const Briefing& briefing, int totals_file)
       : socket_path_(std::filesystem::path(briefing.invocation.state_folder) / control::kSocketName),
         host_(
-            loop_, briefing, ledger_file,
+            loop_, briefing, totals_file,
             [this](const std::string& records) {
               if (beats_ > 0) send_beat(std::array{file_of(records).get()});
             },
@@ -122,7 +122,7 @@ class Worker {
 
 void work() {
   std::byte beat{};
-  std::vector<base::Descriptor> files;  // the briefing, the ledger and the folder's lock
+  std::vector<base::Descriptor> files;  // the briefing, the totals and the folder's lock
   if (base::receive_message(kTether, {&beat, 1}, files, MSG_DONTWAIT) != 1 || files.size() < 3) {
     base::fail("--worker is for the agent's own use");
   }

@@ -8,13 +8,13 @@
 
 namespace nearwire::agent {
 
-Guests::Guests(asio::io_context& loop, const Quotas& quotas, Ledger& ledger,
+Guests::Guests(asio::io_context& loop, const Quotas& quotas, RunningTotals& totals,
                const std::filesystem::path& state_folder, std::chrono::seconds probe_interval)
     : loop_(loop),
-      ledger_(ledger),
-      links_(loop, quotas.memory, ledger, host_conntrack_, probe_interval,
+      totals_(totals),
+      channels_(loop, quotas.memory, totals, host_conntrack_, probe_interval,
              [this](Session& session, const wire::Offer& message) { pairing_.restore(session, message); }),
-      pairing_(links_, policy_, host_conntrack_),
+      pairing_(channels_, policy_, host_conntrack_),
       hand_backs_(state_folder) {}
 
 std::shared_ptr<Door> Guests::make_door(Vm& vm) {
@@ -36,7 +36,7 @@ void Guests::greet(Vm& vm, Session::Greeting greeting) {
   if (std::cmp_greater_equal(others, kMostSessionsInVm) ||
       others * Session::kDescriptors > vm.descriptors->room()) {
     // With no notice in its mailbox, the guest calls again ever less often.
-    count_bytes(*greeting.mailbox, ledger_, vm.spec.name);
+    count_bytes(*greeting.mailbox, totals_, vm.spec.name);
     log::debug("session_refused", {{"vm", vm.spec.name}, {"pid", greeting.process.pid()}});
     vm.discard(std::move(greeting.socket));
     vm.discard(std::move(greeting.bell));
@@ -62,7 +62,7 @@ bool Guests::announce_taking(Vm& vm, int socket, const wire::Taken& message) {
     found = true;
     pairing_.withdraw(*session, message.descriptor);
     session->send(message);
-    links_.seal_all_of(*session);
+    channels_.seal_all_of(*session);
     session->announce_seal();
   }
   return found;
@@ -70,9 +70,9 @@ bool Guests::announce_taking(Vm& vm, int socket, const wire::Taken& message) {
 
 void Guests::end(Session& session) {
   const Vm& vm = session.vm();
-  links_.seal_all_of(session);
+  channels_.seal_all_of(session);
   pairing_.forget(session);
-  count_bytes(session.mailbox(), ledger_, vm.spec.name);
+  count_bytes(session.mailbox(), totals_, vm.spec.name);
   session.close();
   auto& sessions = sessions_[&vm];
   sessions.erase(session.shared_from_this());
@@ -91,7 +91,7 @@ const Guests::Sessions& Guests::sessions_in(const Vm& vm) const {
 
 void Guests::enforce(Policy policy) {
   policy_ = std::move(policy);
-  links_.seal_if([&](const Link& link) {
+  channels_.seal_if([&](const HeldChannel& link) {
     return policy_.drained || policy_.vms.contains(link.vm(0).spec.name) ||
            policy_.vms.contains(link.vm(1).spec.name) ||
            std::ranges::any_of(policy_.ports, [&](uint16_t port) { return link.carries_port(port); });
@@ -101,7 +101,7 @@ void Guests::enforce(Policy policy) {
 
 void Guests::count() {
   for (const auto& [vm, sessions] : sessions_) {
-    for (const auto& session : sessions) count_bytes(session->mailbox(), ledger_, vm->spec.name);
+    for (const auto& session : sessions) count_bytes(session->mailbox(), totals_, vm->spec.name);
   }
 }
 

@@ -18,7 +18,7 @@ class Guests : Session::Handler {
   static constexpr size_t kMostTakenSockets = 4096;  // remembered in each VM
   using Sessions = std::set<std::shared_ptr<Session>>;
 
-  Guests(asio::io_context& loop, const Quotas& quotas, Ledger& ledger,
+  Guests(asio::io_context& loop, const Quotas& quotas, RunningTotals& totals,
          const std::filesystem::path& state_folder, std::chrono::seconds probe_interval);
 
   // A door whose callers become sessions.
@@ -28,31 +28,31 @@ class Guests : Session::Handler {
 
   // Seals the channels that the policy forbids, and pairs the offers that it now allows.
   void enforce(Policy policy);
-  // Brings the ledger up to date.
+  // Brings the totals up to date.
   void count();
 
   [[nodiscard]] const Sessions& sessions_in(const Vm& vm) const;
   [[nodiscard]] const Policy& policy() const { return policy_; }
   [[nodiscard]] const Pairing& pairing() const { return pairing_; }
-  Links& links() { return links_; }
+  ChannelTable& channels() { return channels_; }
   [[nodiscard]] sockets::HandBackService& hand_backs() { return hand_backs_; }
 
  private:
   void greet(Vm& vm, Session::Greeting greeting);
   bool announce_taking(Vm& vm, int socket, const wire::Taken& message);
   void offer(Session& session, const wire::Offer& message) override { pairing_.offer(session, message); }
-  void mapped(Session& session, const wire::Mapped& message) override { links_.mapped(session, message); }
-  void grow(Session& session, const wire::Grow& message) override { links_.grow(session, message); }
-  void unread(Session& session, const wire::Unread& message) override { links_.unread(session, message); }
+  void mapped(Session& session, const wire::Mapped& message) override { channels_.mapped(session, message); }
+  void grow(Session& session, const wire::Grow& message) override { channels_.grow(session, message); }
+  void unread(Session& session, const wire::Unread& message) override { channels_.unread(session, message); }
   void end(Session& session) override;
 
   asio::io_context& loop_;
-  Ledger& ledger_;
+  RunningTotals& totals_;
   Policy policy_;
   std::map<const Vm*, Sessions> sessions_;
   base::Descriptor host_netns_ = base::current_netns();
   Conntrack host_conntrack_{host_netns_.get()};
-  Links links_;
+  ChannelTable channels_;
   Pairing pairing_;
   sockets::HandBackService hand_backs_;
 };

@@ -28,8 +28,8 @@ void ring_bell(int bell) {
   shutdown(bell, SHUT_RD);
 }
 
-void count_bytes(wire::Mailbox& mailbox, Ledger& ledger, const std::string& vm) {
-  ledger.add_bytes(vm, take_uncounted(mailbox, &wire::Totals::ring_bytes),
+void count_bytes(wire::Mailbox& mailbox, RunningTotals& totals, const std::string& vm) {
+  totals.add_bytes(vm, take_uncounted(mailbox, &wire::Totals::ring_bytes),
                    take_uncounted(mailbox, &wire::Totals::tcp_bytes));
 }
 

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "agent/vms/ledger.hpp"
+#include "agent/vms/running_totals.hpp"
 #include "protocol/wire/mailbox.hpp"
 
 namespace nearwire::agent {
@@ -12,7 +12,7 @@ bool is_bell(int descriptor);
 void ring_bell(int bell);
 
 // Adds to the VM's account whatever the process has written that no agent has counted yet.
-void count_bytes(wire::Mailbox& mailbox, Ledger& ledger, const std::string& vm);
+void count_bytes(wire::Mailbox& mailbox, RunningTotals& totals, const std::string& vm);
 
 // Those in use among the first `count` records. Reading the file, unlike the mapping, makes no page exist.
 std::vector<wire::SocketRecord> read_socket_records(int memfd, uint32_t count);

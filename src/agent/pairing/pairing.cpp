@@ -162,7 +162,7 @@ void Pairing::try_to_pair(Offer offer) {
     const Pair pair{ours.message, theirs.message};
     erase(offer);
     erase(other);
-    return links_.place(sessions, pair);
+    return channels_.place(sessions, pair);
   }
 }
 

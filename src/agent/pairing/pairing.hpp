@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "agent/channels/links.hpp"
+#include "agent/channels/channel_table.hpp"
 #include "agent/vms/policy.hpp"
 
 namespace nearwire::agent {
@@ -12,8 +12,8 @@ namespace nearwire::agent {
 // The offers that wait for their other end, and the decision that two of them are one connection.
 class Pairing {
  public:
-  Pairing(Links& links, const Policy& policy, Conntrack& host_conntrack)
-      : links_(links), policy_(policy), host_conntrack_(host_conntrack) {}
+  Pairing(ChannelTable& links, const Policy& policy, Conntrack& host_conntrack)
+      : channels_(links), policy_(policy), host_conntrack_(host_conntrack) {}
 
   // Replaces the session's earlier offer of that descriptor.
   void offer(Session& session, const wire::Offer& message);
@@ -60,7 +60,7 @@ class Pairing {
   void try_to_pair_later(Offer offer);
   bool inspect(Offer offer);
 
-  Links& links_;
+  ChannelTable& channels_;
   const Policy& policy_;
   Conntrack& host_conntrack_;
   Offers offers_;

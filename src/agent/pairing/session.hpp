@@ -33,7 +33,7 @@ class Session : public std::enable_shared_from_this<Session> {
     base::Descriptor socket;
     Process process;
     base::Descriptor mailbox_file;
-    Mapping<wire::Mailbox> mailbox;
+    MappedFile<wire::Mailbox> mailbox;
     base::Descriptor bell;
   };
 
@@ -86,7 +86,7 @@ class Session : public std::enable_shared_from_this<Session> {
   asio::posix::stream_descriptor socket_;
   Process process_;
   base::Descriptor mailbox_file_;
-  Mapping<wire::Mailbox> mailbox_;
+  MappedFile<wire::Mailbox> mailbox_;
   base::Descriptor bell_;
   Claim descriptors_;
   std::deque<Letter> outbox_;

@@ -235,7 +235,7 @@ void Registry::sweep_members(const std::vector<Member*>& members) {
   std::vector<Vm*> vms;
   vms.reserve(members.size());
   for (const Member* member : members) vms.push_back(member->vm.get());
-  const auto unsealed = sweep(vms, ledger_);
+  const auto unsealed = sweep(vms, totals_);
   for (Member* member : members) member->swept = std::ranges::count(unsealed, member->vm.get()) == 0;
 }
 

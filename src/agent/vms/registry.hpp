@@ -26,12 +26,12 @@ class Registry {
   };
 
   // `changed` is called when `records` would answer differently.
-  Registry(asio::io_context& loop, Quotas quotas, Guests& guests, Ledger& ledger, fleet::Watch& watch,
+  Registry(asio::io_context& loop, Quotas quotas, Guests& guests, RunningTotals& totals, fleet::Watch& watch,
            std::function<void()> changed, Rota::Delayed delayed)
       : rota_(loop, std::move(delayed)),
         quotas_(std::move(quotas)),
         guests_(guests),
-        ledger_(ledger),
+        totals_(totals),
         watch_(watch),
         changed_(std::move(changed)) {}
 
@@ -60,7 +60,7 @@ class Registry {
   Rota rota_;
   Quotas quotas_;
   Guests& guests_;
-  Ledger& ledger_;
+  RunningTotals& totals_;
   fleet::Watch& watch_;
   std::function<void()> changed_;
   std::map<std::string, Member> members_;

@@ -1,4 +1,4 @@
-#include "agent/channels/links.hpp"
+#include "agent/channels/channel_table.hpp"
 
 #include <algorithm>
 
@@ -31,7 +31,7 @@ std::shared_ptr<const base::Descriptor> make_bell() {
   return bell;
 }
 
-std::pair<const Vm*, const Vm*> vms_of(const Link& link) {
+std::pair<const Vm*, const Vm*> vms_of(const HeldChannel& link) {
   return std::minmax({&link.vm(0), &link.vm(1)});
 }
 
@@ -41,10 +41,10 @@ void refuse(Session& session, const wire::Offer& offer, Reason reason) {
   session.send(wire::Refuse{.reason = static_cast<uint32_t>(reason), .token = offer.token});
 }
 
-Links::Links(asio::io_context& loop, std::shared_ptr<Quota> memory, Ledger& ledger, Conntrack& host_conntrack,
+ChannelTable::ChannelTable(asio::io_context& loop, std::shared_ptr<Quota> memory, RunningTotals& totals, Conntrack& host_conntrack,
              std::chrono::seconds probe_interval, Unplaced unplaced)
     : memory_(std::move(memory)),
-      ledger_(ledger),
+      totals_(totals),
       host_conntrack_(host_conntrack),
       unplaced_(std::move(unplaced)),
       empty_netns_(make_empty_netns()),
@@ -54,52 +54,52 @@ Links::Links(asio::io_context& loop, std::shared_ptr<Quota> memory, Ledger& ledg
       probe_interval_(probe_interval),
       shortest_probe_interval_(kSlowTick) {}
 
-const std::vector<Link*>& Links::links_of(const Session* session) const {
-  static const std::vector<Link*> none;
+const std::vector<HeldChannel*>& ChannelTable::channels_of(const Session* session) const {
+  static const std::vector<HeldChannel*> none;
   const auto found = by_session_.find(session);
   return found == by_session_.end() ? none : found->second;
 }
 
-void Links::place(std::array<Session*, 2> sessions, Pair pair) {
-  Link::Ends ends{{{sessions[0], pair[0].lane}, {sessions[1], pair[1].lane}}};
+void ChannelTable::place(std::array<Session*, 2> sessions, Pair pair) {
+  HeldChannel::Ends ends{{{sessions[0], pair[0].lane}, {sessions[1], pair[1].lane}}};
   if (ends[1] < ends[0]) {
     std::swap(ends[0], ends[1]);
     std::swap(pair[0], pair[1]);
   }
-  Link* link = link_with_room(ends);
+  HeldChannel* link = link_with_room(ends);
   if (link == nullptr) link = make_link(ends);
   if (link != nullptr) return link->admit(pair);
   for (const int side : {0, 1}) refuse(*ends[side].session, pair[side], Reason::kBudget);
 }
 
-Link* Links::link_with_room(const Link::Ends& ends) {
-  const auto& one = links_of(ends[0].session);
-  const auto& other = links_of(ends[1].session);
+HeldChannel* ChannelTable::link_with_room(const HeldChannel::Ends& ends) {
+  const auto& one = channels_of(ends[0].session);
+  const auto& other = channels_of(ends[1].session);
   const auto& links = one.size() < other.size() ? one : other;
   const auto found = std::find_if(links.rbegin(), links.rend(),
-                                  [&](Link* link) { return link->ends() == ends && link->make_room(); });
+                                  [&](HeldChannel* link) { return link->ends() == ends && link->make_room(); });
   return found == links.rend() ? nullptr : *found;
 }
 
-Link* Links::make_link(const Link::Ends& ends) try {
+HeldChannel* ChannelTable::make_link(const HeldChannel::Ends& ends) try {
   // Channels multiply with one side's processes and lanes. That side's are the new ones, with fewer channels,
   // and it pays: a client cannot spend a server's share.
-  const auto channels_of = [&](const Link::End& end) {
-    return std::ranges::count_if(links_of(end.session),
-                                 [&](const Link* link) { return std::ranges::count(link->ends(), end) > 0; });
+  const auto count_channels = [&](const HeldChannel::End& end) {
+    return std::ranges::count_if(channels_of(end.session),
+                                 [&](const HeldChannel* link) { return std::ranges::count(link->ends(), end) > 0; });
   };
   const auto rank = [&](int side) {
-    return std::pair(channels_of(ends[side]), ends[side].session->vm().founding_memory->held.load());
+    return std::pair(count_channels(ends[side]), ends[side].session->vm().founding_memory->held.load());
   };
   const int payer = rank(1) < rank(0) ? 1 : 0;
   const Vm& vm = ends[payer].session->vm();
-  if (vm.founding_memory->room() < Link::kFirstBytes || vm.descriptors->room() < Link::kDescriptors)
+  if (vm.founding_memory->room() < HeldChannel::kFirstBytes || vm.descriptors->room() < HeldChannel::kDescriptors)
     return nullptr;
 
   const auto bells = base::in_netns(empty_netns_.get(), [] { return std::array{make_bell(), make_bell()}; });
   const uint64_t id = next_id_++;
-  Link* link =
-      links_.emplace(id, std::make_unique<Link>(id, ends, payer, bells, ledger_)).first->second.get();
+  HeldChannel* link =
+      channels_.emplace(id, std::make_unique<HeldChannel>(id, ends, payer, bells, totals_)).first->second.get();
   by_session_[ends[0].session].push_back(link);
   if (ends[1].session != ends[0].session) by_session_[ends[1].session].push_back(link);
   by_vms_[vms_of(*link)].insert(link);
@@ -110,34 +110,34 @@ Link* Links::make_link(const Link::Ends& ends) try {
   return nullptr;
 }
 
-Link* Links::find(uint64_t id, const Session& session, int side) const {
-  const auto found = links_.find(id);
-  return found != links_.end() && found->second->ends()[side].session == &session ? found->second.get()
+HeldChannel* ChannelTable::find(uint64_t id, const Session& session, int side) const {
+  const auto found = channels_.find(id);
+  return found != channels_.end() && found->second->ends()[side].session == &session ? found->second.get()
                                                                                   : nullptr;
 }
 
-void Links::mapped(Session& session, const wire::Mapped& message) {
-  Link* link = find(message.channel, session, message.side);
+void ChannelTable::mapped(Session& session, const wire::Mapped& message) {
+  HeldChannel* link = find(message.channel, session, message.side);
   if (link == nullptr) return;
   message.accepted != 0 ? link->note_mapped(message.side) : drop(*link, Reason::kDescriptors);
 }
 
-void Links::unread(Session& session, const wire::Unread& message) {
-  if (Link* link = find(message.channel, session, message.side))
+void ChannelTable::unread(Session& session, const wire::Unread& message) {
+  if (HeldChannel* link = find(message.channel, session, message.side))
     link->note_unread(message.slot, 1 - message.side);
 }
 
-int64_t Links::bytes_between(const Link& link) const {
+int64_t ChannelTable::bytes_between(const HeldChannel& link) const {
   int64_t bytes = 0;
-  for (const Link* other : by_vms_.at(vms_of(link))) bytes += other->charged_bytes();
+  for (const HeldChannel* other : by_vms_.at(vms_of(link))) bytes += other->charged_bytes();
   return bytes;
 }
 
-void Links::grow(Session& session, const wire::Grow& message) {
+void ChannelTable::grow(Session& session, const wire::Grow& message) {
   const int side = find(message.channel, session, 0) != nullptr ? 0 : 1;
-  Link* const found = find(message.channel, session, side);
+  HeldChannel* const found = find(message.channel, session, side);
   if (found == nullptr) return;
-  Link& link = *found;
+  HeldChannel& link = *found;
 
   // Busy channels would fill the budget, so an eighth is kept for new ones. And a reader that never reads
   // spends its writer's share, so two VMs get a third of the rest, which leaves the writer room for others.
@@ -154,12 +154,12 @@ void Links::grow(Session& session, const wire::Grow& message) {
   tick_within(kTick);
 }
 
-void Links::drop(Link& link, Reason refusal) {
+void ChannelTable::drop(HeldChannel& link, Reason refusal) {
   const std::vector<Pair> waiting = link.seal();
   // A guest that makes no call keeps its mapping. A departure has no time for this.
   if (!link.vm(0).departed && !link.vm(1).departed) link.pool().release();
-  const Link::Ends ends = link.ends();
-  for (const Link::End& end : ends) {
+  const HeldChannel::Ends ends = link.ends();
+  for (const HeldChannel::End& end : ends) {
     auto& links = by_session_[end.session];
     std::erase(links, &link);
     if (links.empty()) by_session_.erase(end.session);
@@ -167,7 +167,7 @@ void Links::drop(Link& link, Reason refusal) {
   const auto between = by_vms_.find(vms_of(link));
   between->second.erase(&link);
   if (between->second.empty()) by_vms_.erase(between);
-  links_.erase(link.id());
+  channels_.erase(link.id());
   for (const Pair& pair : waiting) {
     for (const int side : {0, 1}) {
       Session& session = *ends[side].session;
@@ -176,32 +176,32 @@ void Links::drop(Link& link, Reason refusal) {
   }
 }
 
-void Links::seal_all_of(const Session& session) {
-  while (!links_of(&session).empty()) drop(*links_of(&session).back());
+void ChannelTable::seal_all_of(const Session& session) {
+  while (!channels_of(&session).empty()) drop(*channels_of(&session).back());
 }
 
-void Links::seal_if(const std::function<bool(const Link&)>& doomed) {
-  for (auto next = links_.begin(); next != links_.end();) {
-    Link& link = *(next++)->second;
+void ChannelTable::seal_if(const std::function<bool(const HeldChannel&)>& doomed) {
+  for (auto next = channels_.begin(); next != channels_.end();) {
+    HeldChannel& link = *(next++)->second;
     if (doomed(link)) drop(link);
   }
 }
 
-void Links::set_budget(int64_t bytes) {
+void ChannelTable::set_budget(int64_t bytes) {
   memory_->capacity = bytes;
   if (memory_->used <= bytes) return;
-  std::vector<Link*> links;
-  for (const auto& [id, link] : links_) {
+  std::vector<HeldChannel*> links;
+  for (const auto& [id, link] : channels_) {
     link->pool().tick(thrift());
     links.push_back(link.get());
   }
-  std::ranges::sort(links, std::greater(), &Link::charged_bytes);
-  for (Link* link : links) {
+  std::ranges::sort(links, std::greater(), &HeldChannel::charged_bytes);
+  for (HeldChannel* link : links) {
     if (memory_->used > bytes) drop(*link, Reason::kBudget);
   }
 }
 
-void Links::tick_within(Clock::duration delay) {
+void ChannelTable::tick_within(Clock::duration delay) {
   if (timer_.expiry() <= Clock::now() + delay) return;
   timer_.expires_after(delay);
   timer_.async_wait([this](std::error_code cancelled) {
@@ -210,18 +210,18 @@ void Links::tick_within(Clock::duration delay) {
 }
 
 // Regrowing costs page faults, so blocks are kept for long while memory is plentiful.
-Pool::Thrift Links::thrift() const {
+Pool::Thrift ChannelTable::thrift() const {
   if (memory_->used < memory_->capacity / 4) return {Pool::kLongestHold, Pool::kFirstBlocks};
   if (memory_->used < memory_->capacity / 4 * 3) return {4, Pool::kFirstBlocks};
   return {1, 0};
 }
 
-void Links::tick() {
+void ChannelTable::tick() {
   timer_.expires_at(Clock::time_point::max());
   const bool audit = ++ticks_ % kTicksBetweenAudits == 0;
   bool unsettled = false;
-  for (auto next = links_.begin(); next != links_.end();) {
-    Link& link = *(next++)->second;
+  for (auto next = channels_.begin(); next != channels_.end();) {
+    HeldChannel& link = *(next++)->second;
     const uint32_t unused = link.tick_unused();
     if (unused > kTicksUnused) {
       drop(link, Reason::kLittleTraffic);
@@ -231,11 +231,11 @@ void Links::tick() {
     if (audit && link.resident_bytes() > link.charged_bytes()) link.pool().punch_strays();
   }
   probe();
-  if (!links_.empty()) tick_within(unsettled ? kTick : shortest_probe_interval_);
+  if (!channels_.empty()) tick_within(unsettled ? kTick : shortest_probe_interval_);
 }
 
 // Well before the firewall of the host or of either VM would forget a connection.
-void Links::probe() {
+void ChannelTable::probe() {
   const auto now = Clock::now();
   if (probe_interval_.count() == 0 || now < next_probe_) return;
   std::map<const Conntrack*, Clock::duration> intervals;
@@ -247,7 +247,7 @@ void Links::probe() {
     return entry->second;
   };
   shortest_probe_interval_ = kSlowTick;
-  for (const auto& [id, link] : links_) {
+  for (const auto& [id, link] : channels_) {
     const auto interval = std::min({interval_for(host_conntrack_), interval_for(link->vm(0).conntrack),
                                     interval_for(link->vm(1).conntrack)});
     shortest_probe_interval_ = std::min(shortest_probe_interval_, interval);

@@ -1,4 +1,4 @@
-#include "agent/vms/ledger.hpp"
+#include "agent/vms/running_totals.hpp"
 
 #include <unistd.h>
 
@@ -9,26 +9,26 @@
 namespace nearwire::agent {
 namespace {
 
-constexpr uint64_t kLedgerVersion = 0x4e574c4544470001;
+constexpr uint64_t kTotalsVersion = 0x4e574c4544470001;
 
 }  // namespace
 
-Ledger::Ledger(int file) {
+RunningTotals::RunningTotals(int file) {
   uint64_t version = 0;
-  if (pread(file, &version, sizeof version, 0) < 0 || version != kLedgerVersion) {
+  if (pread(file, &version, sizeof version, 0) < 0 || version != kTotalsVersion) {
     base::check(ftruncate(file, 0), "cannot clear the totals");
   }
   base::check(ftruncate(file, sizeof(Book)), "cannot size the totals");
   book_ = map_file<Book>(file);
   if (!book_) base::fail_errno("cannot map the totals");
-  book_->version = kLedgerVersion;
+  book_->version = kTotalsVersion;
   for (Account& entry : book_->accounts) {
     entry.vm.back() = 0;
     if (entry.vm.front() == 0 || !index_.emplace(entry.vm.data(), &entry).second) break;
   }
 }
 
-Figures& Ledger::account(const std::string& vm) {
+Figures& RunningTotals::account(const std::string& vm) {
   auto found = index_.find(vm);
   if (found == index_.end()) {
     auto& accounts = book_->accounts;
@@ -45,7 +45,7 @@ Figures& Ledger::account(const std::string& vm) {
   return found->second->figures;
 }
 
-void Ledger::add_bytes(const std::string& vm, uint64_t on_rings, uint64_t on_tcp) {
+void RunningTotals::add_bytes(const std::string& vm, uint64_t on_rings, uint64_t on_tcp) {
   if (on_rings == 0 && on_tcp == 0) return;
   for (Figures* figures : {&book_->host, &account(vm)}) {
     figures->shm_bytes += on_rings;
@@ -53,13 +53,13 @@ void Ledger::add_bytes(const std::string& vm, uint64_t on_rings, uint64_t on_tcp
   }
 }
 
-void Ledger::add_pairing(const std::string& one_vm, const std::string& other_vm) {
+void RunningTotals::add_pairing(const std::string& one_vm, const std::string& other_vm) {
   ++book_->host.paired_connections;
   ++account(one_vm).paired_connections;
   if (other_vm != one_vm) ++account(other_vm).paired_connections;
 }
 
-std::map<std::string, Figures> Ledger::vms() const {
+std::map<std::string, Figures> RunningTotals::vms() const {
   std::map<std::string, Figures> all;
   for (const auto& [name, entry] : index_) all.emplace(name, entry->figures);
   return all;

@@ -7,7 +7,7 @@
 #include <map>
 #include <string>
 
-#include "agent/channels/mapping.hpp"
+#include "agent/channels/mapped_file.hpp"
 
 namespace nearwire::agent {
 
@@ -19,10 +19,10 @@ struct Figures {
   uint64_t paired_connections = 0;
 };
 
-class Ledger {
+class RunningTotals {
  public:
-  // Starts from zero unless the file holds a ledger of this version.
-  explicit Ledger(int file);
+  // Starts from zero unless the file holds a totals of this version.
+  explicit RunningTotals(int file);
 
   void add_bytes(const std::string& vm, uint64_t on_rings, uint64_t on_tcp);
   void add_pairing(const std::string& one_vm, const std::string& other_vm);
@@ -45,7 +45,7 @@ class Ledger {
 
   Figures& account(const std::string& vm);
 
-  Mapping<Book> book_;
+  MappedFile<Book> book_;
   std::map<std::string, Account*> index_;
 };
 

@@ -16,18 +16,18 @@ struct Unmap {
 };
 
 template <typename T>
-using Mapping = std::unique_ptr<T, Unmap<T>>;
+using MappedFile = std::unique_ptr<T, Unmap<T>>;
 
 // Maps the start of a file as a T, shared and writable. Null if that fails.
 template <typename T>
-Mapping<T> map_file(int file) {
+MappedFile<T> map_file(int file) {
   void* memory = mmap(nullptr, sizeof(T), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
-  return Mapping<T>(memory == MAP_FAILED ? nullptr : static_cast<T*>(memory));
+  return MappedFile<T>(memory == MAP_FAILED ? nullptr : static_cast<T*>(memory));
 }
 
 // The same for a file that a guest could have made. Null unless touching it can never raise SIGBUS.
 template <typename T>
-Mapping<T> map_foreign_memfd(int memfd) {
+MappedFile<T> map_foreign_memfd(int memfd) {
   const int seals = fcntl(memfd, F_GET_SEALS);
   struct statfs system {};
   struct stat file {};

@@ -1,4 +1,4 @@
-#include "agent/channels/link.hpp"
+#include "agent/channels/held_channel.hpp"
 
 #include <algorithm>
 
@@ -31,7 +31,7 @@ base::Descriptor make_memfd(const ChannelName& name) {
   return memfd;
 }
 
-Mapping<Channel> map_channel(int memfd) {
+MappedFile<Channel> map_channel(int memfd) {
   auto memory = map_file<Channel>(memfd);
   if (!memory) base::fail_errno("cannot map a channel");
   return memory;
@@ -39,13 +39,13 @@ Mapping<Channel> map_channel(int memfd) {
 
 }  // namespace
 
-const int64_t Link::kFirstBytes = control_bytes(1) + int64_t{Pool::kFirstBlocks} * channel::kBlockBytes;
+const int64_t HeldChannel::kFirstBytes = control_bytes(1) + int64_t{Pool::kFirstBlocks} * channel::kBlockBytes;
 
-Link::Link(uint64_t id, const Ends& ends, int payer,
-           const std::array<Session::Enclosures::value_type, 2>& bells, Ledger& ledger)
+HeldChannel::HeldChannel(uint64_t id, const Ends& ends, int payer,
+           const std::array<Session::Enclosures::value_type, 2>& bells, RunningTotals& totals)
     : id_(id),
       ends_(ends),
-      ledger_(ledger),
+      totals_(totals),
       memfd_(std::make_shared<base::Descriptor>(
           make_memfd({channel::kLayoutVersion,
                       id,
@@ -64,7 +64,7 @@ Link::Link(uint64_t id, const Ends& ends, int payer,
 }
 
 // Guests write those cache lines, so reading them all for each connection would cost more than its pairing.
-bool Link::make_room() {
+bool HeldChannel::make_room() {
   constexpr size_t kSlotsReadForEach = 16;
   size_t used = waiting_.size();
   if (++unreaped_ * kSlotsReadForEach < leases_.size() && used + leases_.size() < channel::kSlots)
@@ -78,24 +78,24 @@ bool Link::make_room() {
   return used < channel::kSlots;
 }
 
-void Link::admit(const Pair& pair) {
+void HeldChannel::admit(const Pair& pair) {
   is_enabled() ? attach(pair) : waiting_.push_back(pair);
 }
 
-void Link::note_mapped(int side) {
+void HeldChannel::note_mapped(int side) {
   if (std::exchange(mapped_[side], true) || !is_enabled()) return;
   descriptors_.add(1 - kDescriptors);
   for (const Pair& pair : std::exchange(waiting_, {})) attach(pair);
 }
 
-void Link::note_unread(uint32_t slot, int side) {
+void HeldChannel::note_unread(uint32_t slot, int side) {
   if (slot >= leases_.size() || !leases_[slot].live) return;
   // The slot may have gone to another connection since the guest wrote.
   channel::Ring& ring = memory_->slots[slot].ring[side];
   if (channel::Tail{ring.tail.load()}.sealed() && channel::seal(ring) != 0) set_linger(tenant(slot, side));
 }
 
-void Link::attach(const Pair& pair) {
+void HeldChannel::attach(const Pair& pair) {
   const auto slot = static_cast<uint16_t>(std::ranges::find(leases_, false, &Lease::live) - leases_.begin());
   if (slot == leases_.size()) {
     leases_.emplace_back();
@@ -110,7 +110,7 @@ void Link::attach(const Pair& pair) {
     memory_->tenancy[slot][side].descriptor.store(pair[side].descriptor);
     memory_->tenancy[slot][side].cookie = pair[side].cookie;
   }
-  ledger_.add_pairing(vm(0).spec.name, vm(1).spec.name);
+  totals_.add_pairing(vm(0).spec.name, vm(1).spec.name);
   unused_ticks_ = 0;
   for (const uint16_t side : {0, 1}) {
     ends_[side].session->send(
@@ -118,12 +118,12 @@ void Link::attach(const Pair& pair) {
   }
 }
 
-Tenant Link::tenant(uint32_t slot, int side) const {
+Tenant HeldChannel::tenant(uint32_t slot, int side) const {
   return {vm(side), ends_[side].session->process(), memory_->tenancy[slot][side],
           leases_[slot].cookies[side]};
 }
 
-std::vector<Pair> Link::seal() {
+std::vector<Pair> HeldChannel::seal() {
   const std::array dead{ends_[0].session->has_ended(), ends_[1].session->has_ended()};
   const auto each_ring = [&](auto visit) {
     for (uint32_t slot = 0; slot < leases_.size(); ++slot) {
@@ -144,7 +144,7 @@ std::vector<Pair> Link::seal() {
   return std::exchange(waiting_, {});
 }
 
-void Link::probe(Clock::duration interval) {
+void HeldChannel::probe(Clock::duration interval) {
   // Channels that were made together should not come due together.
   constexpr int kPhases = 32;
   const auto now = Clock::now();
@@ -161,14 +161,14 @@ void Link::probe(Clock::duration interval) {
   }
 }
 
-uint32_t Link::tick_unused() {
+uint32_t HeldChannel::tick_unused() {
   uint32_t slot = 0;
   while (slot < leases_.size() && (!leases_[slot].live || channel::slot_is_vacated(*memory_, slot))) ++slot;
   unused_ticks_ = slot < leases_.size() ? 0 : unused_ticks_ + 1;
   return unused_ticks_;
 }
 
-bool Link::carries_port(uint16_t port) const {
+bool HeldChannel::carries_port(uint16_t port) const {
   const auto in_lease = [&](const Lease& lease) {
     return lease.live && std::ranges::count(lease.ports, port) > 0;
   };
@@ -179,7 +179,7 @@ bool Link::carries_port(uint16_t port) const {
          std::ranges::any_of(waiting_, [&](const Pair& pair) { return std::ranges::any_of(pair, in_offer); });
 }
 
-size_t Link::connections() const {
+size_t HeldChannel::connections() const {
   const auto in_use = [](const Tenancy& tenancy) {
     return (tenancy.state.load() & (Tenancy::kAttached | Tenancy::kLeft)) == Tenancy::kAttached;
   };
@@ -190,7 +190,7 @@ size_t Link::connections() const {
   return count;
 }
 
-int64_t Link::resident_bytes() const {
+int64_t HeldChannel::resident_bytes() const {
   struct stat file {};
   fstat(memfd_->get(), &file);
   return file.st_blocks * S_BLKSIZE;

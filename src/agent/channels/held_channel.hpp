@@ -15,7 +15,7 @@ namespace nearwire::agent {
 using Pair = std::array<wire::Offer, 2>;
 
 // One channel as the agent holds it: the memfd, its two sessions, and the connections in its slots.
-class Link {
+class HeldChannel {
  public:
   struct End {
     Session* session;
@@ -30,8 +30,8 @@ class Link {
   static constexpr int kDescriptors = 3;
 
   // Makes the channel and sends both Grants. `payer` is a side. Throws if the kernel has no room.
-  Link(uint64_t id, const Ends& ends, int payer, const std::array<Session::Enclosures::value_type, 2>& bells,
-       Ledger& ledger);
+  HeldChannel(uint64_t id, const Ends& ends, int payer, const std::array<Session::Enclosures::value_type, 2>& bells,
+       RunningTotals& totals);
 
   [[nodiscard]] uint64_t id() const { return id_; }
   [[nodiscard]] const Ends& ends() const { return ends_; }
@@ -74,9 +74,9 @@ class Link {
 
   uint64_t id_;
   Ends ends_;
-  Ledger& ledger_;
+  RunningTotals& totals_;
   std::shared_ptr<const base::Descriptor> memfd_;
-  Mapping<channel::Channel> memory_;
+  MappedFile<channel::Channel> memory_;
   Claim control_;  // the pages before the pool
   Claim descriptors_;
   Pool pool_;
