@@ -44,7 +44,7 @@ class Sweep {
     for (const auto& memfd : memfds) {
       if (memfd.name != wire::kMailboxName || !has_time_for(vm)) continue;
       const auto mailbox = map_foreign_memfd<wire::Mailbox>(process.open(memfd).get());
-      if (mailbox && wire::is_served(mailbox->wire_version)) hang_up(vm, process, *mailbox);
+      if (mailbox && mailbox->wire_version == wire::kVersion) hang_up(vm, process, *mailbox);
     }
     return has_time_for(vm) && all_sealed;
   }

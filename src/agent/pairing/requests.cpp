@@ -12,7 +12,7 @@ namespace nearwire::agent {
 namespace {
 
 bool is_valid(const wire::Hello& hello) {
-  return wire::is_served(hello.wire_version) && hello.layout_version == channel::kLayoutVersion;
+  return hello.wire_version == wire::kVersion && hello.layout_version == channel::kLayoutVersion;
 }
 
 bool is_valid(const wire::Offer& offer) {
@@ -33,7 +33,7 @@ bool is_valid(const wire::Unread& unread) {
 }
 
 bool is_valid(const wire::HandBack& hand_back) {
-  return wire::is_served(hand_back.wire_version);
+  return hand_back.wire_version <= wire::kVersion;
 }
 
 bool is_valid(const wire::Taken& taken) {

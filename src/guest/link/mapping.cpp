@@ -1,20 +1,14 @@
 #include "guest/link/mapping.hpp"
 
-#include "guest/link/session.hpp"
-#include "guest/socket/attachment.hpp"
-#include "guest/socket/lost_bytes.hpp"
 #include "guest/sys/descriptors.hpp"
-#include "guest/wait/epoll_bells.hpp"
-#include "guest/wait/poll.hpp"
 
 namespace nearwire::guest {
 
 constinit Mapping mappings[kMaxMappings]{};
 MappingSet live_mappings;
+MappingSet ended_mappings;
 
 namespace {
-
-MappingSet ended_mappings;  // still mapped, for their onlookers
 
 Mapping* unused_mapping() {
   for (Mapping& mapping : mappings) {
@@ -36,17 +30,6 @@ void clear(Mapping& mapping) {
   mapping.in_use = false;
 }
 
-void end(Mapping& mapping) {
-  if (mapping.onlookers == 0) return clear(mapping);
-  end_life(mapping);
-  ended_mappings.add(index_of(mapping));
-}
-
-void retire(Mapping& mapping) {
-  mapping.is_retired = true;
-  sys(SYS_madvise, mapping.shared, sizeof *mapping.shared, MADV_DOFORK);
-}
-
 bool map_shared(Mapping& mapping, int memory) {
   if (mapping.ledger == nullptr)
     mapping.ledger = static_cast<channel::Ledger*>(map_private(sizeof *mapping.ledger));
@@ -64,7 +47,7 @@ bool map_shared(Mapping& mapping, int memory) {
 
 }  // namespace
 
-bool map_channel(uint64_t id, uint32_t side, const int (&descriptors)[3]) {
+Mapping* map_channel(uint64_t id, uint32_t side, const int (&descriptors)[3]) {
   Mapping* mapping = unused_mapping();
   if (mapping != nullptr) {
     mapping->id = id;
@@ -78,14 +61,13 @@ bool map_channel(uint64_t id, uint32_t side, const int (&descriptors)[3]) {
     mapping->their_bell = private_copy(descriptors[2]);
     mapping->in_use = mapping->bell >= 0 && mapping->their_bell >= 0 && map_shared(*mapping, descriptors[0]);
     if (mapping->in_use) {
-      if (live_mappings.empty()) listen_for_notices();
       live_mappings.add(index_of(*mapping));
     } else {
       clear(*mapping);
     }
   }
   for (const int descriptor : descriptors) sys(SYS_close, descriptor);
-  return mapping != nullptr && mapping->in_use;
+  return mapping != nullptr && mapping->in_use ? mapping : nullptr;
 }
 
 Mapping* find_mapping(uint64_t id, uint32_t side) {
@@ -96,40 +78,23 @@ Mapping* find_mapping(uint64_t id, uint32_t side) {
   return found;
 }
 
-void unmap_channel(Mapping& mapping) {
-  detach_all(mapping);
-  review_unguarded(mapping);
-  if (mapping.onlookers > 0) retire(mapping);
-  remove_from_epoll_sets(mapping);
-  remove_from_sleepers(mapping);
-  end(mapping);
+void retire(Mapping& mapping) {
+  mapping.is_retired = true;
+  sys(SYS_madvise, mapping.shared, sizeof *mapping.shared, MADV_DOFORK);
 }
 
-void retire_mappings_with_onlookers() {
-  bool must_hang_up = false;  // the session's queue is full
-  live_mappings.for_each([&](Mapping& mapping) {
-    if (mapping.onlookers == 0 || mapping.is_retired) return;
-    const wire::Mapped refusal{
-        .side = static_cast<uint16_t>(mapping.side), .accepted = 0, .channel = mapping.id};
-    // A dead agent's successor seals every channel.
-    if (send_to_agent(refusal) || !has_agent()) {
-      retire(mapping);
-    } else {
-      must_hang_up = true;
-    }
-  });
-  if (must_hang_up) end_session();
-}
-
-void review_ended_mappings() {
-  ended_mappings.for_each([](Mapping& mapping) { review_unguarded(mapping); });
+void end_mapping(Mapping& mapping) {
+  if (mapping.onlookers == 0) return clear(mapping);
+  retire(mapping);
+  end_life(mapping);
+  ended_mappings.add(index_of(mapping));
 }
 
 void forget_mappings() {
-  live_mappings.for_each(end);
+  live_mappings.for_each(end_mapping);
 }
 
-void remove_onlooker(Mapping& mapping) {
+void let_go(Mapping& mapping) {
   if (--mapping.onlookers == 0 && ended_mappings.has(index_of(mapping))) clear(mapping);
 }
 

@@ -80,6 +80,8 @@ class MappingSet {
 
 // Those that may carry connections.
 extern MappingSet live_mappings;
+// Those that have ended, and stay mapped for the sockets that still hold them.
+extern MappingSet ended_mappings;
 
 // See protocol/wire/messages.hpp for what a bell is.
 inline void ring_bell(int bell) {
@@ -93,18 +95,26 @@ inline bool wake_sleepers(channel::Ring& ring) {
 
 // The rest need process_lock.
 
-// Takes over the three descriptors of a Grant. False if there is no room.
-bool map_channel(uint64_t id, uint32_t side, const int (&descriptors)[3]);
+// Takes over the three descriptors of a Grant. Null if there is no room.
+Mapping* map_channel(uint64_t id, uint32_t side, const int (&descriptors)[3]);
 Mapping* find_mapping(uint64_t id, uint32_t side);
-// Its sockets leave their slots first. The memory stays mapped, but not live, for as long as it has
-// onlookers.
-void unmap_channel(Mapping& mapping);
-// Before a fork. Has the agent end each channel that has onlookers, and lets the child inherit its memory.
+// The channel takes no more connections, so children may inherit its memory. The caller tells the agent.
+void retire(Mapping& mapping);
+// Closes the channel's bells. Its memory stays mapped for as long as any socket holds it. The folders above
+// call this through `leave_channel`, once their sockets and sleepers are done with the bells.
+void end_mapping(Mapping& mapping);
+// Before a fork. Has the agent end each channel that a socket holds, and lets the child inherit its memory.
 void retire_mappings_with_onlookers();
-// Lets go of the memory that only doubts kept mapped, where they are over.
-void review_ended_mappings();
 // In the child of a fork, which inherits the descriptors, and the memory of retired channels.
 void forget_mappings();
-void remove_onlooker(Mapping& mapping);
+
+// A socket that still reads the channel's memory keeps it mapped, even after `end_mapping`.
+inline void hold(Mapping& mapping) {
+  ++mapping.onlookers;
+}
+void let_go(Mapping& mapping);
+inline void remove_onlooker(Mapping& mapping) {
+  let_go(mapping);
+}
 
 }  // namespace nearwire::guest

@@ -1,33 +1,33 @@
-// The process's session with its host's agent. No thread serves it: each call looks at the mailbox first.
+// The process's session with its host's agent: one Unix socket, on which it never waits.
+//
+// A session begins with the first write, or the first offer. It ends in one of three ways:
+//
+//   The agent hangs up, as at a migration. It has sealed the process's channels first.
+//   The agent dies or is replaced. The channels carry on, and its successor adopts them.
+//   The guest closes it, to give its descriptors back to the program. It has left its channels first.
+//
+// The guest need not tell the first two apart. It reads what was still queued, leaves whichever channels are
+// sealed, calls again, and repeats its offers.
 #pragma once
 
-#include "guest/socket/socket.hpp"
+#include <optional>
+
+#include "guest/link/mapping.hpp"
+#include "guest/link/notices.hpp"
+#include "guest/socket/records.hpp"
 #include "protocol/wire/messages.hpp"
 
 namespace nearwire::guest {
 
-// Mapped with the first TCP socket, and at one address from then on. Private memory until a session begins.
-[[gnu::visibility("hidden")]] extern wire::Mailbox* mailbox;
-
-// These take process_lock.
-void read_notices();
-bool ask_for_blocks(const Mapping& mapping);  // true if the agent has been asked
-
 inline void attend() {
-  if (mailbox != nullptr && mailbox->notices.load() != 0) read_notices();
+  handle_agent_notices();
+}
+inline bool map_mailbox() {
+  return true;
 }
 
-uint32_t thread_number();
-
-inline wire::Totals& totals() {
-  return mailbox->totals[thread_number() % wire::Mailbox::kShards];
-}
-
-void add_tcp_bytes(size_t bytes);
-
-inline wire::SocketRecord& record_of(const Socket& socket) {
-  return mailbox->sockets[sockets.index_of(socket)];
-}
+// Takes process_lock if it is free. True if the agent has been asked for more of the channel's pool.
+bool ask_for_blocks(const Mapping& mapping);
 
 // Whether a session is lacking, and it is time to try for one.
 bool session_is_due();
@@ -41,29 +41,44 @@ bool send_with_descriptors(long socket, const void* message, size_t size, int fi
 
 // The rest need process_lock.
 
-bool map_mailbox();
-void fill_record(const Socket& socket);
 int make_process_bell();
+// Gives the bell another descriptor, or closes it.
+void move_process_bell();
+void close_process_bell();
+
 // True if there is one. Tries at growing intervals.
 bool begin_session();
-bool send_to_agent(const void* message, size_t size);
-// Offers leave a part of the socket's buffer free: a Mapped that does not fit ends the session.
-bool session_has_room_for_offer();
+// An agent has shown that it is there, so the next try need not wait.
+void expect_agent();
 
+bool send_to_agent(const void* message, size_t size);
 template <typename Message>
 bool send_to_agent(const Message& message) {
   return send_to_agent(&message, sizeof message);
 }
+// Offers leave a part of the socket's buffer free: a Mapped that does not fit ends the session.
+bool session_has_room_for_offer();
+
+// What the folders above must act on. A Grant comes here only once its channel is mapped.
+union AgentMessage {
+  wire::Type type;
+  wire::Grant grant;
+  wire::Attach attach;
+  wire::Refuse refuse;
+  wire::Taken taken;
+};
+// Empty if nothing is queued. If the agent's end is closed too, this closes the session, and posts the notice
+// kOffersLost.
+std::optional<AgentMessage> receive_from_agent();
 
 bool has_agent();
 // Whether it is there, and has taken every message.
 bool agent_has_caught_up();
 
-// Leaves every slot and channel, and closes the session.
-void end_session();
-// Also closes the rest of the guest's descriptors, where it can do without them; never keeps `needed`.
-void give_up_descriptors(int needed);
-void forget_session();  // in the child of a fork
+// The process must have left every channel. The agent forgets its offers.
+void close_session();
+// In the child of a fork.
+void forget_session();
 
 // Why no socket of this process may use rings, or kNone.
 wire::Reason process_barrier();

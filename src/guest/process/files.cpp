@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "guest/link/session.hpp"
+#include "guest/process/notices.hpp"
 #include "guest/process/hand_back.hpp"
 #include "guest/process/witness.hpp"
 #include "guest/socket/attachment.hpp"
@@ -53,6 +54,7 @@ long make_descriptor(const Call& call, long (*make_call)(const Call&)) {
     const Inside inside;
     const Locked locked(process_lock);
     if (!takes_programs_descriptors()) return result;
+    report_spread();
     set_process_barrier(Reason::kDescriptors);
     give_up_descriptors(-1);
   }

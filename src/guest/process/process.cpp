@@ -2,6 +2,7 @@
 #include <fcntl.h>
 
 #include "guest/link/session.hpp"
+#include "guest/process/notices.hpp"
 #include "guest/process/files.hpp"
 #include "guest/process/hand_back.hpp"
 #include "guest/process/witness.hpp"
@@ -145,6 +146,7 @@ void forget_parent() {
 }  // namespace
 
 void start(char** environment) {
+  notice_handler = act_on_notices;
   for (char** entry = environment; entry != nullptr && *entry != nullptr; ++entry) {
     if (equal(*entry, "NEARWIRE_EAGER=1")) eager = true;
   }
@@ -266,6 +268,7 @@ void keep_process_on_tcp(Reason reason) {
   const Inside inside;
   {
     const Locked locked(process_lock);
+    report_spread();
     set_process_barrier(reason);
     for (Socket& socket : sockets) {
       if (socket.kind == File::Kind::kSocket && socket.descriptor >= 0) pin_to_kernel(socket, reason);

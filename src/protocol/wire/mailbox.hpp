@@ -1,8 +1,10 @@
 // A process's own memfd, which it lends to the agent of whichever host it is on. The agent leaves notices in
 // it, and reads figures from it. It is the VM's memory: the agent unmaps it when the VM departs, and trusts
-// nothing in it. Only the pages in use exist, so the agent reads no record at or past `socket_limit`.
+// nothing in it. The memfd's first page is a Mailbox. An array of SocketRecords follows, and grows with the
+// number of sockets.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 
 #include "protocol/channel/atomic.hpp"
@@ -47,21 +49,30 @@ struct alignas(64) Totals {
 };
 
 struct Mailbox {
+  // The agent's notices.
   static constexpr uint32_t kMessages = 1;  // the session's socket has something to read
   static constexpr uint32_t kSeals = 2;     // one of the process's channels is sealed
-  static constexpr uint32_t kHungUp = 4;    // the session is over: connect again, and offer again
-  static constexpr uint32_t kFins = 8;      // the guest's note to itself, which no agent sets or reads
+  static constexpr uint32_t kHungUp = 4;    // the session is over, and an agent may be there for the next
+  static constexpr uint32_t kGrowth = 8;    // a channel would grow if the process mapped more of it
+  // The guest's notices to itself, which no agent sets or reads.
+  static constexpr uint32_t kFins = 1 << 8;           // the kernel has reported a FIN that nobody announced
+  static constexpr uint32_t kAgentGone = 1 << 9;      // a message found the session closed
+  static constexpr uint32_t kOffersLost = 1 << 10;    // a session has ended, and its offers with it
+  static constexpr uint32_t kRecordsLost = 1 << 11;   // the memfd is new
+  static constexpr uint32_t kSessionStuck = 1 << 12;  // an answer that the agent needs did not fit its queue
+
+  static constexpr size_t kBytes = 4096;  // the records begin here
   static constexpr uint32_t kShards = 16;
   static constexpr uint32_t kSockets = 65536;
 
   uint32_t wire_version;
-  Atomic<uint32_t> notices;         // the agent sets bits, the guest clears them
+  Atomic<uint32_t> notices;         // anyone sets bits, and the guest clears them
   Atomic<int32_t> bell_descriptor;  // lets a restarted agent fetch the process's bell with pidfd_getfd
   Atomic<uint32_t> reason;          // a Reason that keeps every socket of the process on TCP
-  Atomic<uint32_t> socket_limit;
-  Totals counted;  // agent: how much of `totals` some agent has already added to its own
+  Atomic<uint32_t> socket_limit;    // no record at or past this one is in use
+  Totals counted;                   // agent: how much of `totals` some agent has already added to its own
   Totals totals[kShards];
-  SocketRecord sockets[kSockets];
 };
+static_assert(sizeof(Mailbox) <= Mailbox::kBytes);
 
 }  // namespace nearwire::wire

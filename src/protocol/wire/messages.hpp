@@ -27,13 +27,7 @@
 namespace nearwire::wire {
 
 // Raise on any change to the structures in this folder or their meaning.
-inline constexpr uint32_t kVersion = 2;
-// Versions since this one have only added messages and fields, so an agent serves guests of them all.
-inline constexpr uint32_t kOldestVersion = 1;
-
-inline bool is_served(uint32_t version) {
-  return version >= kOldestVersion && version <= kVersion;
-}
+inline constexpr uint32_t kVersion = 3;
 
 // The abstract address, without its leading zero byte and with no trailing one.
 inline constexpr char kAgentAddress[] = "nearwire-agent";
@@ -53,12 +47,14 @@ enum class Type : uint32_t {
 };
 
 // Carries two descriptors: the mailbox (a memfd sealed against shrinking) and the process's bell. If a
-// version is not served, the agent closes the socket without touching the mailbox, and the process stays on
+// version is not the agent's own, the agent closes the socket without touching the mailbox, and the process stays on
 // TCP.
 struct Hello {
   Type type = Type::kHello;
   uint32_t wire_version;
   uint32_t layout_version;
+  // 1 if the process still has every unsealed channel that it had in its last session, and 0 if it has none.
+  uint32_t keeps_channels = 0;
 };
 
 struct Endpoint {
@@ -138,16 +134,17 @@ struct Unread {
 // memfd whose whole content goes to the front of that socket's receive queue. The agent keeps the stream's
 // positions the same (positions.hpp), closes both descriptors and then answers with HandedBack.
 //
-// With no answer, the socket's stamp (positions.hpp) tells the guest what became of the request. The agent of
-// release 0.1.0 makes no stamp, but moves the memfd's offset before it touches the socket.
+// With no answer, the socket's stamp (positions.hpp) tells the guest what became of the request.
+//
+// The agent serves this request from guests of every version, since a program that was started before an
+// upgrade may hold unread bytes. Those of release 0.2.0 leave `error` off when it is 0.
 struct HandBack {
   // As `error`: only make the memfd large, which the guest's RLIMIT_FSIZE forbids it to do.
   static constexpr int32_t kGrowFile = -1;
 
   Type type = Type::kHandBack;
   uint32_t wire_version;
-  // If not 0, the connection is over, and the socket is to report this errno. A 0 is left off the message,
-  // which guests and agents of every release then understand.
+  // If not 0, the connection is over, and the socket is to report this errno.
   int32_t error = 0;
 };
 

@@ -1,0 +1,16 @@
+// Acts on the notices in the mailbox (link/notices.hpp), and takes the process out of its channels.
+#pragma once
+
+namespace nearwire::guest {
+
+// The handler behind `handle_agent_notices`. Takes process_lock.
+void act_on_notices();
+
+// The rest need process_lock.
+
+// Leaves every slot and channel, and closes the session.
+void end_session();
+// Also closes the rest of the guest's descriptors, where it can do without them; never keeps `needed`.
+void give_up_descriptors(int needed);
+
+}  // namespace nearwire::guest
