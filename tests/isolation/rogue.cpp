@@ -89,7 +89,7 @@ void scribble_once(Granted& granted, wire::Mailbox& mailbox) {
       spoil(memory.tenancy[0]);
       break;
     case 5:
-      spoil(reinterpret_cast<std::array<std::byte, offsetof(wire::Mailbox, sockets) + 256>&>(mailbox));
+      spoil(mailbox);
       break;
     default: {
       const channel::RecordHeader header{static_cast<uint32_t>(1 + draw() % 2000),

@@ -41,8 +41,8 @@ void refuse(Session& session, const wire::Offer& offer, Reason reason) {
   session.send(wire::Refuse{.reason = static_cast<uint32_t>(reason), .token = offer.token});
 }
 
-ChannelTable::ChannelTable(asio::io_context& loop, std::shared_ptr<Quota> memory, RunningTotals& totals, Conntrack& host_conntrack,
-             std::chrono::seconds probe_interval, Unplaced unplaced)
+ChannelTable::ChannelTable(asio::io_context& loop, std::shared_ptr<Quota> memory, RunningTotals& totals,
+                           Conntrack& host_conntrack, std::chrono::seconds probe_interval, Unplaced unplaced)
     : memory_(std::move(memory)),
       totals_(totals),
       host_conntrack_(host_conntrack),
@@ -76,8 +76,9 @@ HeldChannel* ChannelTable::link_with_room(const HeldChannel::Ends& ends) {
   const auto& one = channels_of(ends[0].session);
   const auto& other = channels_of(ends[1].session);
   const auto& links = one.size() < other.size() ? one : other;
-  const auto found = std::find_if(links.rbegin(), links.rend(),
-                                  [&](HeldChannel* link) { return link->ends() == ends && link->make_room(); });
+  const auto found = std::find_if(links.rbegin(), links.rend(), [&](HeldChannel* link) {
+    return link->ends() == ends && link->make_room();
+  });
   return found == links.rend() ? nullptr : *found;
 }
 
@@ -85,21 +86,23 @@ HeldChannel* ChannelTable::make_link(const HeldChannel::Ends& ends) try {
   // Channels multiply with one side's processes and lanes. That side's are the new ones, with fewer channels,
   // and it pays: a client cannot spend a server's share.
   const auto count_channels = [&](const HeldChannel::End& end) {
-    return std::ranges::count_if(channels_of(end.session),
-                                 [&](const HeldChannel* link) { return std::ranges::count(link->ends(), end) > 0; });
+    return std::ranges::count_if(channels_of(end.session), [&](const HeldChannel* link) {
+      return std::ranges::count(link->ends(), end) > 0;
+    });
   };
   const auto rank = [&](int side) {
     return std::pair(count_channels(ends[side]), ends[side].session->vm().founding_memory->held.load());
   };
   const int payer = rank(1) < rank(0) ? 1 : 0;
   const Vm& vm = ends[payer].session->vm();
-  if (vm.founding_memory->room() < HeldChannel::kFirstBytes || vm.descriptors->room() < HeldChannel::kDescriptors)
+  if (vm.founding_memory->room() < HeldChannel::kFirstBytes ||
+      vm.descriptors->room() < HeldChannel::kDescriptors)
     return nullptr;
 
   const auto bells = base::in_netns(empty_netns_.get(), [] { return std::array{make_bell(), make_bell()}; });
   const uint64_t id = next_id_++;
-  HeldChannel* link =
-      channels_.emplace(id, std::make_unique<HeldChannel>(id, ends, payer, bells, totals_)).first->second.get();
+  HeldChannel* link = channels_.emplace(id, std::make_unique<HeldChannel>(id, ends, payer, bells, totals_))
+                          .first->second.get();
   by_session_[ends[0].session].push_back(link);
   if (ends[1].session != ends[0].session) by_session_[ends[1].session].push_back(link);
   by_vms_[vms_of(*link)].insert(link);
@@ -113,7 +116,7 @@ HeldChannel* ChannelTable::make_link(const HeldChannel::Ends& ends) try {
 HeldChannel* ChannelTable::find(uint64_t id, const Session& session, int side) const {
   const auto found = channels_.find(id);
   return found != channels_.end() && found->second->ends()[side].session == &session ? found->second.get()
-                                                                                  : nullptr;
+                                                                                     : nullptr;
 }
 
 void ChannelTable::mapped(Session& session, const wire::Mapped& message) {

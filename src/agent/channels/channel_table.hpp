@@ -16,8 +16,8 @@ class ChannelTable {
   // An offer whose channel was sealed before it got its slot.
   using Unplaced = std::function<void(Session&, const wire::Offer&)>;
 
-  ChannelTable(asio::io_context& loop, std::shared_ptr<Quota> memory, RunningTotals& totals, Conntrack& host_conntrack,
-        std::chrono::seconds probe_interval, Unplaced unplaced);
+  ChannelTable(asio::io_context& loop, std::shared_ptr<Quota> memory, RunningTotals& totals,
+               Conntrack& host_conntrack, std::chrono::seconds probe_interval, Unplaced unplaced);
 
   // Finds or makes a channel for a verified connection. If there is no room, refuses both offers.
   void place(std::array<Session*, 2> sessions, Pair pair);

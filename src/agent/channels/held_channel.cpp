@@ -39,10 +39,11 @@ MappedFile<Channel> map_channel(int memfd) {
 
 }  // namespace
 
-const int64_t HeldChannel::kFirstBytes = control_bytes(1) + int64_t{Pool::kFirstBlocks} * channel::kBlockBytes;
+const int64_t HeldChannel::kFirstBytes =
+    control_bytes(1) + int64_t{Pool::kFirstBlocks} * channel::kBlockBytes;
 
 HeldChannel::HeldChannel(uint64_t id, const Ends& ends, int payer,
-           const std::array<Session::Enclosures::value_type, 2>& bells, RunningTotals& totals)
+                         const std::array<Session::Enclosures::value_type, 2>& bells, RunningTotals& totals)
     : id_(id),
       ends_(ends),
       totals_(totals),

@@ -30,8 +30,8 @@ class HeldChannel {
   static constexpr int kDescriptors = 3;
 
   // Makes the channel and sends both Grants. `payer` is a side. Throws if the kernel has no room.
-  HeldChannel(uint64_t id, const Ends& ends, int payer, const std::array<Session::Enclosures::value_type, 2>& bells,
-       RunningTotals& totals);
+  HeldChannel(uint64_t id, const Ends& ends, int payer,
+              const std::array<Session::Enclosures::value_type, 2>& bells, RunningTotals& totals);
 
   [[nodiscard]] uint64_t id() const { return id_; }
   [[nodiscard]] const Ends& ends() const { return ends_; }

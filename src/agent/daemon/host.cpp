@@ -90,7 +90,7 @@ void Host::apply_adjustments() {
   save();
   guests_.enforce(std::move(policy));
   guests_.channels().set_budget(adjustments_.budget >= 0 ? adjustments_.budget
-                                                      : static_cast<int64_t>(settings.budget));
+                                                         : static_cast<int64_t>(settings.budget));
 }
 
 void Host::switch_to_tcp(const json& request) {

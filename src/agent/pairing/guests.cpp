@@ -13,7 +13,7 @@ Guests::Guests(asio::io_context& loop, const Quotas& quotas, RunningTotals& tota
     : loop_(loop),
       totals_(totals),
       channels_(loop, quotas.memory, totals, host_conntrack_, probe_interval,
-             [this](Session& session, const wire::Offer& message) { pairing_.restore(session, message); }),
+                [this](Session& session, const wire::Offer& message) { pairing_.restore(session, message); }),
       pairing_(channels_, policy_, host_conntrack_),
       hand_backs_(state_folder) {}
 

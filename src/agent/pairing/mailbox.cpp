@@ -35,8 +35,7 @@ void count_bytes(wire::Mailbox& mailbox, RunningTotals& totals, const std::strin
 
 std::vector<wire::SocketRecord> read_socket_records(int memfd, uint32_t count) {
   std::vector<wire::SocketRecord> records(std::min(count, wire::Mailbox::kSockets));
-  if (pread(memfd, records.data(), records.size() * sizeof records[0], wire::Mailbox::kBytes) <
-      0) {
+  if (pread(memfd, records.data(), records.size() * sizeof records[0], wire::Mailbox::kBytes) < 0) {
     return {};
   }
   std::erase_if(records, [](const wire::SocketRecord& record) { return record.descriptor.load() == 0; });

@@ -1,4 +1,5 @@
-// The guest's side of the mailbox: the page in which the agent leaves notices and reads the process's figures.
+// The guest's side of the mailbox: the page in which the agent leaves notices and reads the process's
+// figures.
 #pragma once
 
 #include "guest/sys/lock.hpp"

@@ -8,8 +8,8 @@
 #include <algorithm>
 
 #include "guest/link/session.hpp"
-#include "guest/process/notices.hpp"
 #include "guest/process/hand_back.hpp"
+#include "guest/process/notices.hpp"
 #include "guest/process/witness.hpp"
 #include "guest/socket/attachment.hpp"
 #include "guest/socket/following.hpp"

@@ -23,8 +23,6 @@ constexpr int64_t kRetryInterval = 5 * kMillisecond;
 // far more than a restart takes: past that the host has none, and no call may block for ever.
 constexpr int kTriesWithoutAgent = wire::kHandBackPatienceSeconds * kSecond / kRetryInterval;
 constexpr int kMostDeclined = 20;
-// The memfd's offset, until an agent of release 0.1.0 is about to touch the socket.
-constexpr long kUntouched = long{1} << 40;
 
 int tries_without_agent;  // in a row, so that a host without one is waited for once
 
@@ -53,14 +51,11 @@ Phase await_outcome(int descriptor, long stamp_before) {
 Answer ask_once(int descriptor, int file, int32_t error) {
   const long agent = connect_to_agent(0);
   if (agent < 0) return agent == -EMFILE ? Answer::kFailed : Answer::kNoAgent;
-  const wire::HandBack request{.wire_version = error != 0 ? wire::kVersion : wire::kOldestVersion,
-                               .error = error};
-  const size_t size = error != 0 ? sizeof request : offsetof(wire::HandBack, error);
+  const wire::HandBack request{.wire_version = wire::kVersion, .error = error};
   wire::HandedBack reply{.error = EIO};
   long received = -ECONNRESET;
   const long stamp_before = stamp_of(descriptor);
-  sys(SYS_lseek, file, kUntouched, SEEK_SET);
-  if (send_with_descriptors(agent, &request, size, descriptor, file)) {
+  if (send_with_descriptors(agent, &request, sizeof request, descriptor, file)) {
     do {
       received = sys(SYS_recvfrom, agent, &reply, sizeof reply, 0, nullptr, nullptr);
     } while (received == -EINTR);
@@ -70,7 +65,7 @@ Answer ask_once(int descriptor, int file, int32_t error) {
   const Phase outcome =
       error == wire::HandBack::kGrowFile ? Phase::kDropped : await_outcome(descriptor, stamp_before);
   if (outcome == Phase::kDone) return Answer::kDone;
-  if (outcome == Phase::kFailed || sys(SYS_lseek, file, 0, SEEK_CUR) != kUntouched) return Answer::kFailed;
+  if (outcome == Phase::kFailed) return Answer::kFailed;
   // A Unix socket reports a reset only if the other end closed it with the request unread.
   return received == -ECONNRESET || reply.error == EAGAIN ? Answer::kNoAgent : Answer::kDeclined;
 }

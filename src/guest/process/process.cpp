@@ -2,9 +2,9 @@
 #include <fcntl.h>
 
 #include "guest/link/session.hpp"
-#include "guest/process/notices.hpp"
 #include "guest/process/files.hpp"
 #include "guest/process/hand_back.hpp"
+#include "guest/process/notices.hpp"
 #include "guest/process/witness.hpp"
 #include "guest/socket/attachment.hpp"
 #include "guest/socket/lost_bytes.hpp"

@@ -47,8 +47,8 @@ enum class Type : uint32_t {
 };
 
 // Carries two descriptors: the mailbox (a memfd sealed against shrinking) and the process's bell. If a
-// version is not the agent's own, the agent closes the socket without touching the mailbox, and the process stays on
-// TCP.
+// version is not the agent's own, the agent closes the socket without touching the mailbox, and the process
+// stays on TCP.
 struct Hello {
   Type type = Type::kHello;
   uint32_t wire_version;

@@ -9,19 +9,22 @@
 namespace nearwire::differential {
 namespace {
 
-const wire::Mailbox* search_mappings() {
+// The part of the mailbox's memfd that begins at `kOffset`, or null.
+template <typename Part, size_t kOffset>
+const Part* mapped_part() {
+  static const Part* part = nullptr;  // remembered, since some cases lose sight of /proc
+  if (part != nullptr) return part;
   std::ifstream maps("/proc/self/maps");
   for (std::string line; std::getline(maps, line);) {
     if (line.find(wire::kMailboxName) == std::string::npos) continue;
-    return reinterpret_cast<const wire::Mailbox*>(std::stoull(line, nullptr, 16));
+    if (std::stoull(line.substr(line.find(" rw-s ") + 6), nullptr, 16) == kOffset)
+      part = reinterpret_cast<const Part*>(std::stoull(line, nullptr, 16));
   }
-  return nullptr;
+  return part;
 }
 
 const wire::Mailbox* own_mailbox() {
-  static const wire::Mailbox* mailbox = nullptr;  // remembered, since some cases lose sight of /proc
-  if (mailbox == nullptr) mailbox = search_mappings();
-  return mailbox;
+  return mapped_part<wire::Mailbox, 0>();
 }
 
 }  // namespace
@@ -36,12 +39,11 @@ uint64_t ring_bytes_written() {
 
 bool has_used_rings(int socket) {
   const wire::Mailbox* mailbox = own_mailbox();
-  if (mailbox == nullptr) return false;
-  return std::any_of(mailbox->sockets, mailbox->sockets + mailbox->socket_limit.load(),
-                     [&](const auto& record) {
-                       return record.descriptor.load() == socket &&
-                              record.ring_sent.load() + record.ring_received.load() > 0;
-                     });
+  const auto* records = mapped_part<wire::SocketRecord, wire::Mailbox::kBytes>();
+  if (mailbox == nullptr || records == nullptr) return false;
+  return std::any_of(records, records + mailbox->socket_limit.load(), [&](const auto& record) {
+    return record.descriptor.load() == socket && record.ring_sent.load() + record.ring_received.load() > 0;
+  });
 }
 
 }  // namespace nearwire::differential
