@@ -61,8 +61,8 @@ struct Mailbox {
   static constexpr uint32_t kRecordsLost = 1 << 11;   // the memfd is new
   static constexpr uint32_t kSessionStuck = 1 << 12;  // an answer that the agent needs did not fit its queue
 
-  static constexpr size_t kBytes = 4096;  // the records begin here
-  static constexpr uint32_t kShards = 16;
+  static constexpr size_t kBytes = 4096;   // the records begin here
+  static constexpr uint32_t kShards = 48;  // each thread has one to itself, until there are more threads
   static constexpr uint32_t kSockets = 65536;
 
   uint32_t wire_version;
