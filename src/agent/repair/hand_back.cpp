@@ -21,8 +21,8 @@ using Positions = Note::Positions;
 using Stage = Note::Stage;
 using wire::Phase;
 
-// Well within the time for which a guest waits.
-constexpr std::chrono::seconds kTimeToTakeOver{wire::kHandBackPatienceSeconds - 10};
+// After this a guard with no agent stops dropping packets, so that the peer hears of the end.
+constexpr std::chrono::seconds kTimeToTakeOver{110};
 
 struct stat inode_of(int socket) {
   struct stat inode {};

@@ -25,7 +25,7 @@ inline long rebased_tag(const struct stat& inode) {
 enum class Phase { kDropped, kBusy, kDone, kFailed };
 inline constexpr uint32_t kLastAttempt = 1'000'000'000 / 4 - 1;
 // For how long a guest waits while there is no agent, or the stamp stays kBusy.
-inline constexpr int kHandBackPatienceSeconds = 120;
+inline constexpr int kHandBackPatienceSeconds = 5;
 
 inline long hand_back_stamp(const struct stat& inode) {
   return inode.st_atim.tv_nsec;

@@ -1,0 +1,139 @@
+#include "guest/socket/holders.hpp"
+
+#include "guest/sys/marks.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+// Rises before and after each child, so that a socket made in between counts as shared.
+Atomic<uint32_t> children;
+uint32_t children_starting;
+
+// Shared by the processes that are related by fork, and null until the first fork. The low half counts those
+// that lack some of their marks. One that is killed meanwhile stays counted, and its relatives then depend on
+// the agent's search. The high half counts how often the low half has risen.
+Atomic<uint64_t>* unmarked;
+constexpr uint64_t kOneMoreUnmarked = (uint64_t{1} << 32) + 1;
+// There was no memory for that word, so any relative may be unmarked.
+bool lacks_shared_word;
+
+// Tells whether every relative has had its marks for as long as this object has existed.
+class MarkedSpell {
+ public:
+  [[nodiscard]] bool has_lasted() const {
+    return !lacks_shared_word && static_cast<uint32_t>(at_start_) == 0 && word() == at_start_;
+  }
+
+ private:
+  static uint64_t word() { return unmarked != nullptr ? unmarked->load() : 0; }
+
+  uint64_t at_start_ = word();
+};
+
+// Several channels may have one bell.
+wire::MarkField heirs_field(const Mapping& mapping) {
+  return {wire::kHolderMark.start + static_cast<int64_t>((mapping.id * 2 + mapping.side) % wire::kMarkValues),
+          1};
+}
+
+}  // namespace
+
+void Holders::begin(bool from_outside) {
+  *this = {};
+  alone_at_ = children.load();
+  is_outside_ = from_outside;
+}
+
+bool Holders::may_be_shared() const {
+  return is_outside_ || alone_at_ != children.load();
+}
+
+Census Holders::census(int descriptor) const {
+  if (children_starting != 0) return Census::kShared;
+  const MarkedSpell spell;
+  // Even a socket that this process has never shared may have been taken with pidfd_getfd.
+  if (find_mark(descriptor, wire::kAllMarks)) {
+    // In this order, because a holder sets the second mark before it loses the first.
+    if (find_mark(descriptor, wire::kHolderMark)) return Census::kShared;
+    if (find_mark(descriptor, wire::kOutsideMark)) return Census::kUnknown;
+  }
+  return is_outside_ || (may_be_shared() && !spell.has_lasted()) ? Census::kUnknown : Census::kAlone;
+}
+
+Census Holders::census_for_offer(int descriptor) {
+  const Census found = census(descriptor);
+  is_searched_ = found == Census::kUnknown;
+  searched_at_ = children.load();
+  return found;
+}
+
+bool Holders::confirm_alone(int descriptor) {
+  const Census found = census(descriptor);
+  const bool search_stands = is_searched_ && searched_at_ == children.load();
+  if (found == Census::kShared || (found == Census::kUnknown && !search_stands)) return false;
+  remove_lasting_marks(descriptor, wire::kAllMarks);
+  alone_at_ = children.load();
+  is_outside_ = is_searched_ = false;
+  return true;
+}
+
+void Holders::let_outside(int descriptor) {
+  // With no mark of its own on the socket, this process has no relative that holds it.
+  if (is_marked_) set_lasting_mark(descriptor, wire::kOutsideMark);
+  is_outside_ = true;
+  is_searched_ = false;
+}
+
+void Holders::before_fork(int descriptor) {
+  if (!is_marked_) is_marked_ = set_process_mark(descriptor, wire::kHolderMark);
+  if (!is_marked_) is_outside_ = true;
+}
+
+void Holders::after_birth(int descriptor) {
+  if (!set_process_mark(descriptor, wire::kHolderMark)) begin_unmarked();
+}
+
+long Holders::close_duplicate(const Call& call, int remaining) {
+  if (!is_marked_) return make(call);
+  begin_unmarked();
+  const long result = make(call);
+  if (set_process_mark(remaining, wire::kHolderMark)) end_unmarked();
+  return result;
+}
+
+void child_is_starting() {
+  children.fetch_add(1);
+  ++children_starting;
+}
+
+void child_has_started() {
+  children.fetch_add(1);
+  --children_starting;
+}
+
+void forget_starting_children() {
+  children.fetch_add(1);
+  children_starting = 0;
+}
+
+void begin_unmarked() {
+  if (unmarked == nullptr)
+    unmarked = static_cast<Atomic<uint64_t>*>(map_memory(sizeof *unmarked, MAP_SHARED | MAP_ANONYMOUS));
+  if (unmarked == nullptr) lacks_shared_word = true;
+  if (!lacks_shared_word) unmarked->fetch_add(kOneMoreUnmarked);
+}
+
+void end_unmarked() {
+  if (!lacks_shared_word) unmarked->fetch_sub(1);
+}
+
+void mark_as_heir(const Mapping& mapping) {
+  if (!set_process_mark(mapping.bell, heirs_field(mapping))) begin_unmarked();
+}
+
+bool has_heirs(const Mapping& mapping) {
+  const MarkedSpell spell;
+  return find_mark(mapping.bell, heirs_field(mapping)) || !spell.has_lasted();
+}
+
+}  // namespace nearwire::guest

@@ -1,0 +1,80 @@
+// Whether other processes hold a socket.
+//
+// A socket takes a slot only while one process holds it. It keeps the slot when that process forks, because
+// the child inherits the channel, and can end the rings itself. tests/model/heirs.pml is a model of this.
+//
+// Every process that holds a socket which has been open across a fork has a kHolderMark on it
+// (protocol/wire/marks.hpp). The kernel removes the mark when the process closes the socket, executes a
+// program without it, or dies. So one system call tells a process whether it is alone. Two gaps remain:
+//
+//   A child has no marks just after its birth, and closing one of two descriptors removes a mark. The process
+//   is then "unmarked". Its relatives count such processes in a page that they share, and conclude nothing
+//   while there is one.
+//   A socket that is passed on, or goes through exec while it is shared, may reach code that sets no mark. It
+//   gets a kOutsideMark first. Only the agent's search of the VM's descriptor tables can clear that.
+#pragma once
+
+#include "guest/link/mapping.hpp"
+
+namespace nearwire::guest {
+
+enum class Census {
+  kAlone,    // no other process holds the socket
+  kShared,   // another does
+  kUnknown,  // only the agent's search can tell
+};
+
+// One for each socket. It needs process_lock, unless a function says otherwise.
+class Holders {
+ public:
+  // For a new socket, or for one that has come from a process that may not run under Nearwire.
+  void begin(bool from_outside);
+
+  // Whether another process may have got the socket since this one was last known to be alone with it. Costs
+  // no system call, and needs no lock.
+  [[nodiscard]] bool may_be_shared() const;
+
+  [[nodiscard]] Census census(int descriptor) const;
+  // The census for an offer. With kUnknown, the offer must ask for the agent's search.
+  Census census_for_offer(int descriptor);
+  // When that offer's slot arrives. False if the socket may have got another holder meanwhile. Otherwise
+  // forgets all that was shared, and the socket may take the slot.
+  bool confirm_alone(int descriptor);
+
+  // Before the socket reaches code that may set no mark.
+  void let_outside(int descriptor);
+  // In the parent before a fork, and in the child after it. Listeners need neither.
+  void before_fork(int descriptor);
+  void after_birth(int descriptor);
+  // Makes a call that closes one of the socket's descriptors, while `remaining` stays open. With both of the
+  // socket's locks too.
+  long close_duplicate(const Call& call, int remaining);
+
+ private:
+  uint32_t alone_at_;     // the process's count of children when it was last known to be the only holder
+  uint32_t searched_at_;  // that count at the last offer that asked for a search
+  bool is_searched_;      // the last offer did, and this process has let nothing outside since
+  bool is_outside_;       // it came from outside, or has gone there
+  bool is_marked_;        // this process has a kHolderMark on it
+};
+
+// The rest need process_lock.
+
+// Around every fork and vfork. A socket made in between may or may not be in the child.
+void child_is_starting();
+void child_has_started();
+// In the child of a fork, in place of `child_has_started`.
+void forget_starting_children();
+
+// Before a fork whose child will have sockets to mark. `end_unmarked` follows in that child once it has done
+// so, or in the parent if the fork fails.
+void begin_unmarked();
+void end_unmarked();
+
+// An heir is a forked child that still maps one of its parent's channels. It marks the channel's bell.
+void mark_as_heir(const Mapping& mapping);
+// For a channel that was mapped at a fork. If it has an heir, it must take no new connection, which the heir
+// could read.
+bool has_heirs(const Mapping& mapping);
+
+}  // namespace nearwire::guest

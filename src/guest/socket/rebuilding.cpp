@@ -1,0 +1,62 @@
+#include "guest/socket/rebuilding.hpp"
+
+#include "guest/sys/marks.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+long stamp_on(int descriptor) {
+  struct stat inode {};
+  sys(SYS_fstat, descriptor, &inode);
+  return wire::hand_back_stamp(inode);
+}
+
+}  // namespace
+
+// The kernel takes two threads' waits for different sockets for one process's, and may see a deadlock in
+// them.
+void take_turn(int descriptor) {
+  for (;;) {
+    const long result = change_lock(descriptor, F_SETLKW, F_WRLCK, wire::kTurnMark);
+    if (result == -EDEADLK) nap(100 * kMicrosecond);
+    if (result != -EDEADLK && result != -EINTR) return;
+  }
+}
+
+void end_turn(int descriptor) {
+  change_lock(descriptor, F_SETLK, F_UNLCK, wire::kTurnMark);
+}
+
+// Disconnecting a live connection leaves ECONNRESET pending, and the shutdown then makes the socket look as
+// it does after a peer's reset. Otherwise the socket is left unconnected, so that reads fail with ENOTCONN.
+void fail_visibly(int descriptor) {
+  const sockaddr nowhere{AF_UNSPEC, {}};
+  sys(SYS_connect, descriptor, &nowhere, sizeof nowhere);
+  if ((poll_now(descriptor, 0) & POLLERR) != 0) sys(SYS_shutdown, descriptor, SHUT_RDWR);
+}
+
+Rebuilding Rebuilding::ask(int descriptor, uint32_t request) {
+  const Rebuilding rebuilding(descriptor, stamp_on(descriptor));
+  set_lasting_mark(descriptor, wire::kAskedMark, rebuilding.stamp_before_);
+  set_lasting_mark(descriptor, wire::kWantedMark, request);
+  return rebuilding;
+}
+
+// The agent stamps the socket and then looks for the mark. This removes the mark and then looks at the stamp.
+Rebuilding::Outcome Rebuilding::await_outcome(HandBackPatience patience) const {
+  remove_lasting_marks(descriptor_, wire::kWantedMark);
+  long stamp = stamp_on(descriptor_);
+  while (stamp != stamp_before_ && wire::phase_of(stamp) == wire::Phase::kBusy && patience.spend_a_nap()) {
+    nap(HandBackPatience::kNapMilliseconds * kMillisecond);
+    stamp = stamp_on(descriptor_);
+  }
+  if (stamp == stamp_before_ || wire::phase_of(stamp) == wire::Phase::kDropped) return kUntouched;
+  if (wire::phase_of(stamp) == wire::Phase::kDone) return kDone;
+  if (wire::phase_of(stamp) == wire::Phase::kBusy) set_lasting_mark(descriptor_, wire::kAbandonedMark);
+  // An agent that has failed has dropped the connection itself, and a second time would hide its error.
+  if (wire::phase_of(stamp) == wire::Phase::kBusy || (poll_now(descriptor_, 0) & POLLERR) == 0)
+    fail_visibly(descriptor_);
+  return kFailed;
+}
+
+}  // namespace nearwire::guest

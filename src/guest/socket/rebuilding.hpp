@@ -1,0 +1,56 @@
+// A hand-back as the socket's holders see it: the agent takes the kernel's socket apart, and rebuilds it with
+// the saved bytes at the front of its queue. One holder asks, within its turn. The socket's stamp
+// (protocol/wire/positions.hpp) and marks (marks.hpp) tell what came of it, even if the agent or that holder
+// dies.
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/wire/positions.hpp"
+
+namespace nearwire::guest {
+
+// Between processes. Waits for the one that has the turn.
+void take_turn(int descriptor);
+void end_turn(int descriptor);
+
+// Drops the connection so that even a program outside Nearwire reads an error, and never a clean end.
+void fail_visibly(int descriptor);
+
+// Counts the time that a hand-back may take in naps, so that a paused VM spends none.
+class HandBackPatience {
+ public:
+  static constexpr int kNapMilliseconds = 2;
+
+  // False once it is used up.
+  bool spend_a_nap() { return --naps_left_ > 0; }
+
+ private:
+  // A nap takes a little longer than asked.
+  int naps_left_ = wire::kHandBackPatienceSeconds * 1000 / kNapMilliseconds * 4 / 5;
+};
+
+// One request. It needs the turn.
+class Rebuilding {
+ public:
+  enum Outcome {
+    kUntouched,  // no agent has begun, or ever will
+    kDone,
+    kFailed,  // the connection has been dropped
+  };
+
+  // Marks the socket for a request with this number. The caller removes the kAskedMark once it has acted on
+  // the outcome.
+  static Rebuilding ask(int descriptor, uint32_t request);
+  // For a request that another holder made.
+  Rebuilding(int descriptor, long stamp_before) : descriptor_(descriptor), stamp_before_(stamp_before) {}
+
+  // Withdraws the request. If an agent has begun, waits for it or its successor to finish.
+  [[nodiscard]] Outcome await_outcome(HandBackPatience patience = {}) const;
+
+ private:
+  int descriptor_;
+  long stamp_before_;
+};
+
+}  // namespace nearwire::guest

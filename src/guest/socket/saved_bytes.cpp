@@ -1,0 +1,76 @@
+#include "guest/socket/saved_bytes.hpp"
+
+#include <algorithm>
+
+#include "guest/socket/rebuilding.hpp"
+#include "guest/sys/marks.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+int64_t number_of(const HeldOptions& options) {
+  return int64_t{static_cast<uint32_t>(options.on_close.l_linger)} << 2 |
+         (options.on_close.l_onoff != 0 ? 2 : 0) | (options.urgent_in_line != 0 ? 1 : 0);
+}
+
+HeldOptions options_of(int64_t number) {
+  return {{static_cast<int>(number >> 1 & 1), static_cast<int>(number >> 2)}, static_cast<int>(number & 1)};
+}
+
+}  // namespace
+
+SavedBytes* SavedBytes::create(size_t count) {
+  const size_t size = sizeof(SavedBytes) + count;
+  auto* saved = static_cast<SavedBytes*>(map_private(size));
+  if (saved == nullptr) return nullptr;
+  sys(SYS_madvise, saved, size, MADV_DONTDUMP);  // a core file has nothing of a kernel's queue either
+  saved->size_ = saved->unread_ = count;
+  return saved;
+}
+
+SavedBytes::Turn::Turn(SavedBytes* saved, int descriptor) : descriptor_(saved != nullptr ? descriptor : -1) {
+  if (saved == nullptr) return;
+  take_turn(descriptor);
+  saved->unread_ = saved->unread_now(descriptor);
+  // The holder that asked for a hand-back has died, or it would have removed the mark within its turn.
+  if (const auto asked = find_mark(descriptor, wire::kAskedMark)) {
+    if (Rebuilding(descriptor, asked->number).await_outcome() != Rebuilding::kUntouched)
+      saved->consume(saved->unread_, descriptor);
+    remove_lasting_marks(descriptor, wire::kAskedMark);
+  }
+}
+
+SavedBytes::Turn::~Turn() {
+  if (descriptor_ >= 0) end_turn(descriptor_);
+}
+
+size_t SavedBytes::unread_now(int descriptor) const {
+  const auto mark = find_mark(descriptor, wire::kUnreadMark);
+  return mark ? std::min<size_t>(mark->length - 1, size_) : size_;
+}
+
+void SavedBytes::publish(int descriptor, const HeldOptions& programs) {
+  if (find_mark(descriptor, wire::kUnreadMark)) return;
+  if (size_ > 0) hold_options(descriptor, programs);
+  set_lasting_mark(descriptor, wire::kUnreadMark, 0, static_cast<int64_t>(size_) + 1);
+}
+
+void SavedBytes::consume(size_t count, int descriptor) {
+  if (count == 0) return;
+  unread_ -= count;
+  const auto kept = static_cast<int64_t>(unread_) + 1;
+  remove_lasting_marks(descriptor, {wire::kUnreadMark.start + kept, wire::kUnreadMark.length - kept});
+  if (unread_ == 0) programs_options(descriptor).apply(descriptor);
+}
+
+void SavedBytes::hold_options(int descriptor, const HeldOptions& programs) {
+  remove_lasting_marks(descriptor, wire::kOptionsMark);
+  set_lasting_mark(descriptor, wire::kOptionsMark, number_of(programs));
+  kWhileUnread.apply(descriptor);
+}
+
+HeldOptions SavedBytes::programs_options(int descriptor) {
+  return options_of(find_mark(descriptor, wire::kOptionsMark).value_or(Mark{}).number);
+}
+
+}  // namespace nearwire::guest

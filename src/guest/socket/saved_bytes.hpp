@@ -1,0 +1,59 @@
+// Saved bytes: ring bytes that were unread when a socket had to do without its channel, as at exec. They come
+// before the kernel's queue.
+//
+// The bytes never change, so each holder of the socket has a private copy. What the holders share is in the
+// kernel's socket (protocol/wire/marks.hpp): how many of the bytes are unread, whose turn it is, and the
+// program's own values of the held options. So they need no memory in common, and a death leaves nothing
+// locked. While any byte is unread, the socket has the options kWhileUnread.
+#pragma once
+
+#include "guest/socket/held_options.hpp"
+
+namespace nearwire::guest {
+
+class SavedBytes {
+ public:
+  // Room for `count` bytes, which the caller copies to `front()`. Null if there is no memory.
+  static SavedBytes* create(size_t count);
+  void unmap() { sys(SYS_munmap, this, sizeof(SavedBytes) + size_); }
+
+  // Keeps the other processes away from the saved bytes, and from the kernel's socket, which one of them may
+  // be having rebuilt. It may wait for that, for wire::kHandBackPatienceSeconds at most. The caller holds the
+  // socket's receiving lock, which does the same for threads, and no lock that other sockets need.
+  class Turn {
+   public:
+    // Does nothing with null.
+    Turn(SavedBytes* saved, int descriptor);
+    ~Turn();
+    Turn(const Turn&) = delete;
+    Turn& operator=(const Turn&) = delete;
+
+   private:
+    int descriptor_;  // -1 if it does nothing
+  };
+
+  // Needs no turn, and never waits. For readiness.
+  [[nodiscard]] size_t unread_now(int descriptor) const;
+
+  // The rest need the turn.
+
+  // Once the bytes are in. The first holder to save them tells the socket their number and `programs`.
+  void publish(int descriptor, const HeldOptions& programs);
+
+  [[nodiscard]] unsigned char* front() {
+    return reinterpret_cast<unsigned char*>(this + 1) + size_ - unread_;
+  }
+  [[nodiscard]] size_t unread() const { return unread_; }
+  // Puts the program's options back with the last byte.
+  void consume(size_t count, int descriptor);
+
+  // These two only while a byte is unread.
+  static void hold_options(int descriptor, const HeldOptions& programs);
+  static HeldOptions programs_options(int descriptor);
+
+ private:
+  size_t size_;
+  size_t unread_;  // the last so many, as of this process's latest turn
+};
+
+}  // namespace nearwire::guest

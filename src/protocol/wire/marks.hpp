@@ -1,0 +1,48 @@
+// What the holders of a socket, and the agent, tell each other through the kernel's socket itself.
+//
+// A mark is an fcntl lock on some bytes of the socket. Any holder may set one, whatever its user, and every
+// holder sees it, however it came by the socket. There are two kinds:
+//
+//   A process's mark (F_SETLK) goes when that process dies or closes any of its descriptors of the socket.
+//   It survives exec, and a child does not inherit it.
+//   A lasting mark (F_OFD_SETLK) belongs to the socket, and stays until some holder removes it.
+//
+// Each field below is a range of bytes, far from any that a program would lock. A mark carries a number by
+// where in its field it lies. Fields do not touch, since the kernel merges locks that do.
+#pragma once
+
+#include <cstdint>
+
+namespace nearwire::wire {
+
+struct MarkField {
+  int64_t start;
+  int64_t length;
+};
+
+inline constexpr int64_t kMarkValues = int64_t{1} << 40;
+
+constexpr MarkField mark_field(int index) {
+  return {(int64_t{1} << 62) + 2 * kMarkValues * index, kMarkValues};
+}
+
+// A process's: it holds the socket, which another process may hold too.
+inline constexpr MarkField kHolderMark = mark_field(0);
+// Lasting: the socket may have a holder that has no kHolderMark.
+inline constexpr MarkField kOutsideMark = mark_field(1);
+// A process's, exclusive: it alone may read the saved bytes, or have the socket rebuilt.
+inline constexpr MarkField kTurnMark = mark_field(2);
+// Lasting: its length, less 1, is how many of the saved bytes are unread.
+inline constexpr MarkField kUnreadMark = mark_field(3);
+// Lasting: the program's own values of the options that are changed while saved bytes are unread.
+inline constexpr MarkField kOptionsMark = mark_field(4);
+// Lasting: a hand-back has been asked for. The number is the socket's stamp (positions.hpp) before that.
+inline constexpr MarkField kAskedMark = mark_field(5);
+// Lasting: the agent may begin the hand-back whose request has this number.
+inline constexpr MarkField kWantedMark = mark_field(6);
+// Lasting: the holders have stopped waiting for a hand-back, and no agent may revive the connection.
+inline constexpr MarkField kAbandonedMark = mark_field(7);
+
+inline constexpr MarkField kAllMarks{kHolderMark.start, mark_field(8).start - kHolderMark.start};
+
+}  // namespace nearwire::wire
