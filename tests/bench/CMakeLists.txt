@@ -1,5 +1,10 @@
 include(../support/pytest.cmake)
 
+find_package(GTest REQUIRED)
+add_executable(queue_test queue_test.cpp)
+target_link_libraries(queue_test PRIVATE larkspur_parts GTest::gtest_main)
+add_test(NAME bench_queue COMMAND queue_test)
+
 add_pytest(bench_larkspur_migrating test_bench.py SELECT full_size PROCESSORS 8)
 add_pytest(bench_scenarios test_bench.py SELECT "not full_size" PROCESSORS 4)
 add_pytest(demo test_demo.py TIMEOUT 240)

@@ -2,6 +2,7 @@
 
 import json
 import re
+import shlex
 import socket
 import statistics
 import subprocess
@@ -9,7 +10,7 @@ import subprocess
 import pytest
 from harness import BUILD, NEARWIRE
 
-SMALL = ["--vms", 4, "--connections", 60, "--concurrency", 8, "--warmup", 0.3]
+SMALL = ["--vms", 4, "--connections", 60, "--concurrency", 8, "--warmup", 0.3, "--settle", 0.1]
 BRIEF = ["--rounds", 1, "--seconds", 0.3]
 
 
@@ -36,7 +37,7 @@ def test_full_size_larkspur_has_no_wrong_reply_while_vms_migrate():
 
 def test_peak_reports_every_figure_on_every_path():
     (row,) = rows(*SMALL, *BRIEF)
-    assert list(row) == ["tcp", "sockmap", "nearwire", "bare"]
+    assert list(row) == ["tcp", "sockmap", "nearwire", "floor"]
     for figures in row.values():
         assert 0 < figures["requests_per_cpu_second"] <= figures["requests_per_cgroup_second"]
         assert 0 < figures["p50_us"] <= figures["p99_us"] <= figures["p99.9_us"]
@@ -46,9 +47,13 @@ def test_peak_reports_every_figure_on_every_path():
     assert row["nearwire"]["shared_mib"] > row["tcp"]["shared_mib"]
 
 
-@pytest.mark.parametrize("scenario", ["load", "bound", "locality", "migration", "neighbours", "memory"])
+@pytest.mark.parametrize(
+    "scenario",
+    "load mixes work locality remote migration bound curve neighbours small-hosts".split()
+    + "step overload restarts idle memory".split(),
+)
 def test_larkspur_scenario_runs(scenario):
-    found = rows(scenario, *SMALL, *BRIEF, "--paths", "nearwire")
+    found = rows(scenario, *SMALL, *BRIEF, "--paths", "nearwire", "--load", 40)
     assert found
     assert all(row["nearwire"] for row in found)
 
@@ -73,12 +78,50 @@ def test_pair_scenario_runs_on_rings(scenario):
         assert row["nearwire"]["ring_percent"] > 50
 
 
+def test_each_vm_has_a_session_and_a_cpu_group_of_its_own_and_homes_are_single_cores():
+    look = (
+        "for p in $(cat /sys/fs/cgroup/{,unified/}nearwire-lab-$NEARWIRE_LAB/vm*/cgroup.procs 2>/dev/null);"
+        "do echo seen $BENCH_PATH $(cut -d' ' -f6 /proc/$p/stat) $(taskset -cp $p | cut -d: -f2)"
+        " $(grep -E -m1 ':cpu[,:]|^0:' /proc/$p/cgroup); done"
+    )
+    options = ["--load", 10, "--homes", 1, "--paths", "tcp-homes,bare,floor"]
+    done = run("load", *SMALL, *BRIEF, *options, "--observe", "bash -c " + shlex.quote(look))
+    assert done.returncode == 0, done.stderr
+    for path in "tcp-homes", "bare", "floor":
+        sessions, cpus, groups = zip(*re.findall(rf"seen {path} (\S+) (\S+) (\S+)", done.stderr))
+        assert len(set(sessions)) == len(set(groups)) == 4
+        assert all(each.isdigit() == (path != "bare") for each in cpus)
+
+
+def test_rounds_shuffle_the_paths_and_a_variant_gets_its_own_settings():
+    variant = f"starved={BUILD},budget=0"
+    options = ["--rounds", 4, "--seconds", 0.2, "--seed", 1, "--paths", "nearwire", "--variant", variant]
+    done = run(*SMALL, *options, "--json")
+    assert done.returncode == 0, done.stderr
+    paths = json.loads(done.stdout)["rows"][0]["paths"]
+    assert {each["turn"] for each in paths["starved"]} == {0, 1}
+    assert all(each["ring_percent"] == 0 for each in paths["starved"])
+    assert all(each["ring_percent"] > 50 for each in paths["nearwire"])
+
+
+def test_batch_jobs_report_progress_and_their_time_is_not_the_services():
+    (row,) = rows("batch", *SMALL, *BRIEF, "--paths", "tcp", "--cores", 2, "--load", 5)
+    assert row["tcp"]["batch_units_per_second"] > 0
+    assert row["tcp"]["cgroup_cores"] < 1
+
+
+def test_the_floor_carries_calls_to_other_hosts_on_tcp():
+    (row,) = rows(*SMALL, *BRIEF, "--paths", "floor", "--local-share", 0.5, "--mix", "heavy")
+    assert row["floor"]["requests_per_second"] > 0
+
+
 def test_many_rounds_give_a_median_ratio():
     done = run("redis", "--paths", "tcp,nearwire", "--rounds", 6, "--seconds", 0.1, "--json")
     assert done.returncode == 0, done.stderr
     paths = json.loads(done.stdout)["rows"][0]["paths"]
-    ratios = [own["cores"] / tcp["cores"] for own, tcp in zip(paths["nearwire"], paths["tcp"])]
-    shown = re.search(r"^ +cores .*x \((.*)\)", done.stderr, re.MULTILINE)[1]
+    pairs = zip(paths["nearwire"], paths["tcp"])
+    ratios = [own["requests_per_cpu_second"] / tcp["requests_per_cpu_second"] for own, tcp in pairs]
+    shown = re.search(r"^ +over tcp .*x \((.*)\)", done.stderr, re.MULTILINE)[1]
     assert float(shown) == pytest.approx(statistics.median(ratios), abs=0.01, rel=0.01)
 
 
@@ -106,6 +149,9 @@ def test_the_asker_notices_a_wrong_answer():
         (["--hosts", 1, "--migrations", 10], "at least 2 hosts"),
         (["locality", "--paths", "sockmap"], "leave nothing"),
         (["--paths", "udp"], "udp"),
+        (["--variant", "old"], "not of the form"),
+        (["--variant", "old=/nowhere"], "/nowhere has no bin/nearwire"),
+        (["--variant", "tcp="], "name of another path"),
     ],
 )
 def test_bad_arguments_are_named(args, message):

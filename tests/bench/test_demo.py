@@ -31,6 +31,7 @@ def test_the_demo_shows_each_path_and_leaves_nothing():
         assert tcp == 0
         assert away < min(rings, back)
         assert min(rings, back) > 90
+    assert re.search(r"cores used.*\n +Plain TCP .* 1\.0x .*\n +Nearwire .*\dx ", output)
     assert re.search(r"Verified [\d,]{9,} bytes", output)
     assert not leftovers(demo)
 

@@ -1,7 +1,7 @@
 include(../support/pytest.cmake)
 find_package(GTest REQUIRED)
 
-add_executable(larkspur_test larkspur_test.cpp)
+add_executable(larkspur_test larkspur_test.cpp load_test.cpp)
 target_link_libraries(larkspur_test PRIVATE larkspur_parts GTest::gtest_main)
 add_test(NAME larkspur_parts COMMAND larkspur_test)
 set_tests_properties(larkspur_parts PROPERTIES TIMEOUT 60)

@@ -3,18 +3,20 @@ pkg_check_modules(libbpf REQUIRED IMPORTED_TARGET libbpf)
 find_program(BPF_COMPILER clang REQUIRED)
 
 add_library(nearwire_bench STATIC
-  cpus.cpp go_scenarios.cpp interrupt.cpp mesh.cpp mesh_scenarios.cpp meter.cpp mover.cpp neighbours.cpp pair.cpp process.cpp
-  rig.cpp run.cpp server_scenarios.cpp socket_scenarios.cpp sockmap.cpp table.cpp)
+  cpu_groups.cpp cpus.cpp go_scenarios.cpp homes.cpp interrupt.cpp mesh_event_scenarios.cpp mesh_scenarios.cpp meter.cpp
+  mover.cpp neighbours.cpp pair.cpp path.cpp process.cpp rig.cpp run.cpp server_scenarios.cpp socket_scenarios.cpp
+  sockmap.cpp table.cpp trial.cpp workload.cpp)
 target_link_libraries(nearwire_bench PUBLIC nearwire_lab larkspur_parts PkgConfig::libbpf)
 target_precompile_headers(nearwire_bench PRIVATE <nlohmann/json.hpp> <fmt/format.h>)
 target_link_libraries(nearwire_lab_parts INTERFACE nearwire_bench)
 
 add_executable(asker asker/answer.cpp asker/ask.cpp asker/io.cpp asker/main.cpp asker/script.cpp asker/waiter.cpp)
 target_link_libraries(asker PRIVATE larkspur_parts CLI11::CLI11)
-add_executable(bare-larkspur bare/main.cpp)
-target_link_libraries(bare-larkspur PRIVATE larkspur_parts)
-set_target_properties(asker bare-larkspur PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY})
-install(TARGETS asker bare-larkspur DESTINATION lib/nearwire)
+add_executable(floor-larkspur floor/main.cpp)
+target_link_libraries(floor-larkspur PRIVATE larkspur_parts)
+add_executable(batch-job batch_job.cpp)
+set_target_properties(asker floor-larkspur batch-job PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY})
+install(TARGETS asker floor-larkspur batch-job DESTINATION lib/nearwire)
 
 set(sockmap ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/sockmap.bpf.o)
 add_custom_command(OUTPUT ${sockmap} DEPENDS sockmap.bpf.c

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <iterator>
 #include <regex>
 #include <set>
 #include <sstream>
@@ -15,10 +16,10 @@
 namespace nearwire::bench {
 namespace {
 
-int set_affinity(const Cpus& cpus) {
+int set_affinity(const Cpus& cpus, pid_t thread = 0) {
   cpu_set_t set{};
   for (const int cpu : cpus) CPU_SET(cpu, &set);
-  return sched_setaffinity(0, sizeof set, &set);
+  return sched_setaffinity(thread, sizeof set, &set);
 }
 
 }  // namespace
@@ -50,6 +51,10 @@ Cpus parse_cpus(const std::string& list) {
   return {cpus.begin(), cpus.end()};
 }
 
+void confine(pid_t thread, const Cpus& cpus) {
+  if (set_affinity(cpus, thread) != 0 && errno != ESRCH) base::fail_errno("moving a thread to CPUs {}", cpus);
+}
+
 Pinned::Pinned(const Cpus& cpus) {
   base::check(set_affinity(cpus), "pinning to CPUs {}", cpus);
 }
@@ -58,21 +63,22 @@ Pinned::~Pinned() {
   set_affinity(before_);
 }
 
-Seconds idle_time(const Cpus& cpus) {
+KernelCounts kernel_counts(const Cpus& cpus) {
+  enum Column { kIdle = 3, kWaitingForDisk = 4, kStolen = 7 };
+  const Seconds tick(1 / static_cast<double>(sysconf(_SC_CLK_TCK)));
+  KernelCounts counts;
   std::ifstream stat("/proc/stat");
   std::string line;
   std::getline(stat, line);  // the sum of all CPUs
-  double ticks = 0;
-  while (std::getline(stat, line) && line.starts_with("cpu")) {
-    std::istringstream fields(line.substr(3));
-    int cpu = 0;
-    double busy = 0;
-    double idle = 0;
-    double waiting = 0;
-    fields >> cpu >> busy >> busy >> busy >> idle >> waiting;
-    if (std::ranges::binary_search(cpus, cpu)) ticks += idle + waiting;
+  while (std::getline(stat, line)) {
+    if (line.starts_with("ctxt ")) counts.switches = std::stod(line.substr(5));
+    if (!line.starts_with("cpu") || !std::ranges::binary_search(cpus, std::stoi(line.substr(3)))) continue;
+    std::istringstream fields(line.substr(line.find(' ')));
+    const std::vector<double> ticks{std::istream_iterator<double>(fields), {}};
+    counts.idle += (ticks.at(kIdle) + ticks.at(kWaitingForDisk)) * tick;
+    counts.stolen += ticks.at(kStolen) * tick;
   }
-  return Seconds(ticks / static_cast<double>(sysconf(_SC_CLK_TCK)));
+  return counts;
 }
 
 }  // namespace nearwire::bench

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <string>
 #include <vector>
 
@@ -14,6 +16,9 @@ Cpus allowed_cpus();
 // From a list such as "0-3,8".
 Cpus parse_cpus(const std::string& list);
 
+// Keeps another thread on some CPUs. Does nothing if it has ended.
+void confine(pid_t thread, const Cpus& cpus);
+
 // Keeps the calling thread, and whatever it starts, on some CPUs while it lives.
 class Pinned {
  public:
@@ -26,7 +31,12 @@ class Pinned {
   Cpus before_ = allowed_cpus();
 };
 
-// The sum since boot. A tickless kernel times idleness exactly, where it only samples the other states.
-Seconds idle_time(const Cpus& cpus);
+// Sums since boot.
+struct KernelCounts {
+  Seconds idle{};    // of the given CPUs. A tickless kernel times this exactly, and samples the other states
+  Seconds stolen{};  // from the given CPUs, by this machine's own hypervisor
+  double switches = 0;  // between threads, on any CPU
+};
+KernelCounts kernel_counts(const Cpus& cpus);
 
 }  // namespace nearwire::bench

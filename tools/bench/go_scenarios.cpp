@@ -42,7 +42,8 @@ Figures measure(const Rig& rig, const std::string& protocol, uint64_t seed, Seco
 
 Case go_case(std::string name, const std::string& protocol, const Settings& settings) {
   const Seconds time(settings.seconds.value_or(kSeconds));
-  return {std::move(name), {}, {Path::kTcp, Path::kNearwire, Path::kSockmap}, [=](Rig& rig, uint64_t seed) {
+  return {std::move(name), {}, {"tcp", "nearwire", "sockmap"}, [=](const Rig& rig, const Round& round) {
+            const uint64_t seed = round.seed;
             return Rows{{"", measure(rig, protocol, seed, time)}};
           }};
 }

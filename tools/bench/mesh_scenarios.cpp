@@ -1,147 +1,152 @@
-// The scenarios that run Larkspur.
-#include <map>
-
+// The scenarios that run Larkspur at a steady load.
 #include "base/error.hpp"
 #include "bench/mesh.hpp"
 #include "bench/mover.hpp"
 #include "bench/neighbours.hpp"
-#include "bench/scenario.hpp"
-#include "lab/cgroup.hpp"
 
 namespace nearwire::bench {
+
+Subject larkspur_subject(const Settings& settings, const std::string& detail) {
+  const bool moving = settings.migrations.value_or(0) > 0;
+  const bool crossing = moving || settings.local_share.value_or(1) < 1;
+  const int hosts = settings.hosts.value_or(crossing ? 2 : 1);
+  if (hosts == 1 && crossing) base::fail("migrations and a local share below 1 need at least 2 hosts");
+  const auto start = [=](const Rig& rig, uint64_t seed) {
+    return start_larkspur(rig, {.seed = seed,
+                                .connections = settings.connections,
+                                .local_share = settings.local_share.value_or(larkspur::Shape{}.local_share),
+                                .mix = settings.mix,
+                                .tail_share = settings.tail_share,
+                                .work_us = settings.work_us});
+  };
+  Subject subject{
+      "Larkspur" + detail,  {.hosts = hosts, .vms = settings.vms}, start,
+      settings.concurrency, {"tcp", "nearwire", "floor"},          {"tcp-homes", "nearwire-homes", "bare"}};
+  if (!moving) {  // Sockmap would go on joining two VMs after they had parted.
+    subject.paths.emplace_back("sockmap");
+    subject.more_paths.emplace_back("sockmap-homes");
+  }
+  return subject;
+}
+
 namespace {
 
-constexpr double kLightLoad = 1.0 / 6;  // of TCP's peak
-constexpr double kSeconds = 4;
-constexpr Seconds kSettling{0.5};
+constexpr double kLightShare = 1.0 / 6;
 
-// A mesh whose connections have been through the warm-up, and that is still at peak load.
-class WarmMesh : public Mesh {
- public:
-  WarmMesh(const Rig& rig, const Settings& settings, uint64_t seed)
-      : Mesh(rig, {.seed = seed,
-                   .connections = settings.connections,
-                   .local_share = settings.local_share.value_or(larkspur::Shape{}.local_share),
-                   .tail_share = settings.tail_share}),
-        window_(settings.seconds.value_or(kSeconds)) {
-    set_load({.concurrency = settings.concurrency});
-    pause_for(Seconds(settings.warmup));
-  }
-
-  void switch_to(double rate) {
-    drain();
-    set_load({.rate = rate});
-    pause_for(kSettling);
-  }
-
-  Figures measure() { return Mesh::measure(window_); }
-  Figures measure_at(double rate) { return switch_to(rate), measure(); }
-
- private:
-  Seconds window_;
-};
-
-double rate_of(const Figures& figures, const Rig& rig) {
-  return figures.value("requests_per_second", 0.0) / rig.lab().plan().hosts;
+// The floor cannot migrate, so its VMs stay where they are. That only lowers it.
+Figures measure_while_moving(Trial& trial, const Settings& settings, Moves moves = {}) {
+  moves.per_minute = trial.rig.uses(Carrier::kQueues) ? 0 : settings.migrations.value_or(0);
+  moves.seed = trial.round.seed;
+  if (moves.vms.empty()) moves.vms = trial.rig.lab().vms();
+  Mover mover(trial.rig, moves);
+  Figures figures = trial.measure();
+  figures.update(mover.finish());
+  return figures;
 }
 
-bool kept_up(const Figures& figures, const Rig& rig, double rate) {
-  return rate_of(figures, rig) > 0.95 * rate;
+// In a closed loop, or at --rate.
+Case peak_of(const Settings& settings, const std::string& detail, const Moves& moves = {}) {
+  const std::string when = settings.rate > 0 ? "" : " at peak";
+  return plain_case(larkspur_subject(settings, when + detail), settings, [=](Trial& trial) {
+    if (settings.rate > 0) trial.go_to_rate(settings.rate);
+    return Rows{{"", measure_while_moving(trial, settings, moves)}};
+  });
 }
 
-// What plain TCP does with one seed's mesh, which sets the loads and bounds of every path in that round.
-struct Yardstick {
-  double peak_rate;
-  double light_p99;
-};
-
-class Yardsticks {
- public:
-  Yardstick get(Rig& rig, const Settings& settings, uint64_t seed) {
-    if (!by_seed_.contains(seed)) {
-      const Path path = rig.path();
-      rig.use(Path::kTcp);
-      WarmMesh mesh(rig, settings, seed);
-      const double peak = rate_of(mesh.measure(), rig);
-      by_seed_[seed] = {peak, mesh.measure_at(kLightLoad * peak).at("p99_us")};
-      mesh.finish();
-      rig.use(path);
+Case loads_of(const Settings& settings, const std::string& detail, const std::vector<double>& percents) {
+  const std::vector<double> shares = chosen_shares(settings, percents);
+  return relative_case(larkspur_subject(settings, detail), settings, shares, [=](Trial& trial) {
+    Rows rows;
+    for (const double share : shares) {
+      trial.go_to(share);
+      rows.emplace_back(load_label(share), measure_while_moving(trial, settings));
     }
-    return by_seed_[seed];
-  }
-
- private:
-  std::map<uint64_t, Yardstick> by_seed_;
-};
-
-using MeshTrial = std::function<Rows(const Rig& rig, WarmMesh& mesh, uint64_t seed)>;
-
-Case mesh_case(std::string name, const Settings& settings, const MeshTrial& trial) {
-  const bool moving = settings.migrations.value_or(0) > 0;
-  const int hosts = settings.hosts.value_or(moving || settings.local_share.value_or(1) < 1 ? 2 : 1);
-  if (hosts == 1 && (moving || settings.local_share.value_or(1) < 1)) {
-    base::fail("migrations and a local share below 1 need at least 2 hosts");
-  }
-  // Sockmap would go on joining two VMs after they had parted.
-  std::vector<Path> paths{Path::kTcp, Path::kNearwire};
-  if (!moving) paths.push_back(Path::kSockmap);
-  if (hosts == 1 && settings.vms <= 64) paths.push_back(Path::kBare);
-  return {std::move(name), {.hosts = hosts, .vms = settings.vms}, paths, [=](Rig& rig, uint64_t seed) {
-            WarmMesh mesh(rig, settings, seed);
-            Rows rows = trial(rig, mesh, seed);
-            mesh.finish();
-            return rows;
-          }};
-}
-
-// The same, for a trial whose loads are set by what TCP can do.
-Case relative_case(std::string name, const Settings& settings,
-                   const std::function<Rows(const Rig&, WarmMesh&, const Yardstick&)>& trial) {
-  const auto yardsticks = std::make_shared<Yardsticks>();
-  const auto current = std::make_shared<Yardstick>();
-  Case made = mesh_case(std::move(name), settings,
-                        [=](const Rig& rig, WarmMesh& mesh, uint64_t) { return trial(rig, mesh, *current); });
-  made.trial = [=, inner = made.trial](Rig& rig, uint64_t seed) {
-    *current = yardsticks->get(rig, settings, seed);
-    return inner(rig, seed);
-  };
-  return made;
-}
-
-Case steady_case(std::string name, const Settings& settings, const Moves& moves = {}) {
-  return mesh_case(std::move(name), settings, [=](const Rig& rig, WarmMesh& mesh, uint64_t seed) {
-    if (settings.rate > 0) mesh.switch_to(settings.rate);
-    Mover mover(rig, {.per_minute = settings.migrations.value_or(0),
-                      .vms = moves.vms.empty() ? rig.lab().vms() : moves.vms,
-                      .seed = seed,
-                      .time_returns = moves.time_returns});
-    Figures figures = mesh.measure();
-    figures.update(mover.finish());
-    return Rows{{"", figures}};
+    return rows;
   });
 }
 
 Cases peak(const Settings& settings) {
-  return {steady_case(settings.rate > 0 ? "Larkspur" : "Larkspur at peak", settings)};
+  return {peak_of(settings, "")};
 }
 
 Cases load(const Settings& settings) {
-  return {relative_case("Larkspur", settings, [](const Rig&, WarmMesh& mesh, const Yardstick& tcp) {
-    return Rows{{"at a sixth of TCP's peak", mesh.measure_at(kLightLoad * tcp.peak_rate)},
-                {"at half of TCP's peak", mesh.measure_at(tcp.peak_rate / 2)}};
-  })};
+  return {loads_of(settings, "", {2, 10, 40, 75})};
+}
+
+Cases mixes(Settings settings) {
+  Cases cases;
+  for (const char* mix : {"small", "heavy"}) {
+    settings.mix = larkspur::kMixNames.at(mix);
+    const std::string detail = fmt::format(" with the {} mix", mix);
+    cases.push_back(loads_of(settings, detail, {40}));
+    cases.push_back(peak_of(settings, detail));
+  }
+  return cases;
+}
+
+Cases work(Settings settings) {
+  if (settings.work_us == 0) settings.work_us = 50;
+  return {loads_of(settings, fmt::format(" with {} us of work a call", settings.work_us), {40})};
+}
+
+Cases large(Settings settings) {
+  constexpr int kTimes = 4;
+  settings.vms = std::min(250, settings.vms * kTimes);
+  settings.connections *= kTimes;
+  settings.concurrency *= kTimes;
+  Case made = loads_of(settings, fmt::format(" with {} services", settings.vms), {40});
+  made.rig.cores *= kTimes;
+  return {made};
+}
+
+Cases locality(Settings settings) {
+  constexpr double kSeconds = 6;
+  settings.migrations = settings.migrations.value_or(60);
+  settings.seconds = settings.seconds.value_or(kSeconds);
+  Cases cases;
+  for (const double share :
+       settings.local_share ? std::vector{*settings.local_share} : std::vector{0.85, 0.5, 0.0}) {
+    settings.local_share = share;
+    const std::string detail = fmt::format(", {:g}% local, under migration", 100 * share);
+    cases.push_back(loads_of(settings, detail + ",", {40}));
+    cases.push_back(peak_of(settings, detail));
+  }
+  return cases;
+}
+
+Cases remote(Settings settings) {
+  settings.local_share = 0;
+  Cases cases{loads_of(settings, " with no local peer", {20, 75}), peak_of(settings, " with no local peer")};
+  for (Case& each : cases) each.paths = {"tcp", "nearwire"};
+  return cases;
+}
+
+// Front ends and middle services have at least 600 connections each, in and out, at the usual size.
+Cases migration(Settings settings) {
+  constexpr double kSeconds = 8;
+  settings.migrations = settings.migrations.value_or(120);
+  settings.local_share = settings.local_share.value_or(1);
+  settings.seconds = settings.seconds.value_or(kSeconds);
+  Moves moves{.vms = {}, .time_returns = true};
+  for (int number = std::max(1, settings.vms / 10); number < settings.vms * 6 / 10; ++number) {
+    moves.vms.push_back({number});
+  }
+  Case made = peak_of(settings, " while its busiest VMs migrate", moves);
+  made.paths = {"tcp", "nearwire"};
+  return {made};
 }
 
 // Bisects between no load and the path's own peak.
-Rows highest_load(const Rig& rig, WarmMesh& mesh, const Yardstick& tcp) {
-  const double bound = 3 * tcp.light_p99;
+Rows highest_load(Trial& trial) {
+  const double bound = 3 * trial.round.tcp.loaded.at(kLightShare).at("p99_us").get<double>();
   Figures best{{"requests_per_second", 0}};
   double low = 0;
-  double high = rate_of(mesh.measure(), rig);
+  double high = trial.rate_of(trial.measure());
   for (int step = 0; step < 5; ++step) {
     const double rate = (low + high) / 2;
-    const Figures figures = mesh.measure_at(rate);
-    const bool within = kept_up(figures, rig, rate) && figures.at("p99_us") <= bound;
+    trial.go_to_rate(rate);
+    const Figures figures = trial.measure();
+    const bool within = trial.kept_up(figures) && figures.at("p99_us") <= bound;
     (within ? low : high) = rate;
     if (within) best = figures;
   }
@@ -151,118 +156,60 @@ Rows highest_load(const Rig& rig, WarmMesh& mesh, const Yardstick& tcp) {
 
 Cases bound(Settings settings) {
   settings.seconds = settings.seconds.value_or(2);
-  return {relative_case("Larkspur at the highest load within the p99 bound", settings, highest_load)};
+  return {needing_tcp_loaded(
+      relative_case(larkspur_subject(settings, " at the highest load within the p99 bound"), settings,
+                    {kLightShare}, highest_load))};
 }
 
 Cases curve(Settings settings) {
-  settings.seconds = settings.seconds.value_or(1.5);
-  return {relative_case("Larkspur", settings, [](const Rig& rig, WarmMesh& mesh, const Yardstick& tcp) {
+  settings.seconds = settings.seconds.value_or(2);
+  const std::vector<double> shares =
+      chosen_shares(settings, {5, 10, 25, 40, 60, 75, 90, 125, 150, 200, 250, 300, 400, 500, 600});
+  std::vector<double> within_tcp = shares;
+  std::erase_if(within_tcp, [](double share) { return share >= 1; });
+  return {relative_case(larkspur_subject(settings), settings, within_tcp, [=](Trial& trial) {
     Rows rows;
-    for (const double times :
-         {0.1, 0.25, 0.5, 0.7, 0.85, 1.0, 1.25, 1.5, 2.0, 2.5, 3.0, 3.5, 4.0, 5.0, 6.0, 8.0}) {
-      const Figures figures = mesh.measure_at(times * tcp.peak_rate);
-      if (!kept_up(figures, rig, times * tcp.peak_rate)) break;
-      rows.emplace_back(fmt::format("at {}x TCP's peak", times), figures);
+    for (const double share : shares) {
+      const Figures figures = trial.measure_at(share);
+      if (!trial.kept_up(figures) && share >= 1) break;
+      rows.emplace_back(load_label(share), figures);
     }
     return rows;
   })};
 }
 
-Cases locality(Settings settings) {
-  settings.migrations = settings.migrations.value_or(60);
-  Cases cases;
-  for (const double share :
-       settings.local_share ? std::vector{*settings.local_share} : std::vector{0.85, 0.5, 0.0}) {
-    settings.local_share = share;
-    cases.push_back(
-        steady_case(fmt::format("Larkspur, {:g}% local, under migration", 100 * share), settings));
-  }
-  return cases;
+// Homes pay only while cores are idle, so the floor has none here.
+Cases batch(const Settings& settings) {
+  const double share = chosen_shares(settings, {40}).front();
+  return {relative_case(larkspur_subject(settings, " beside a batch job on each core"), settings, {},
+                        [=](Trial& trial) {
+                          BatchJobs jobs(trial.rig);
+                          trial.go_to(share);
+                          jobs.progress();
+                          Figures figures = trial.measure();
+                          figures["batch_units_per_second"] = jobs.progress();
+                          return Rows{{load_label(share), figures}};
+                        })};
 }
 
-// Front ends and middle services have at least 600 connections each, in and out, at the usual size.
-Cases migration(Settings settings) {
-  settings.migrations = settings.migrations.value_or(120);
-  settings.local_share = settings.local_share.value_or(1);
-  settings.seconds = settings.seconds.value_or(2 * kSeconds);
-  Moves moves{.vms = {}, .time_returns = true};
-  for (int number = std::max(1, settings.vms / 10); number < settings.vms * 6 / 10; ++number) {
-    moves.vms.push_back({number});
-  }
-  return {steady_case("Larkspur at peak while its busiest VMs migrate", settings, moves)};
+Case on_few_cores(const Settings& settings, size_t cores, const std::vector<double>& percents) {
+  Case made = loads_of(settings, cores == 1 ? " on one core" : fmt::format(" on {} cores", cores), percents);
+  made.rig.cores = cores;
+  return made;
 }
 
 Cases neighbours(const Settings& settings) {
-  const auto scarce = [](const Rig& rig, WarmMesh& mesh, const Yardstick& tcp) {
-    mesh.switch_to(kLightLoad * tcp.peak_rate);
-    Rows rows;
-    {
-      const Hogs hogs(rig);
-      pause_for(kSettling);
-      rows.emplace_back("beside a CPU hog on each core", mesh.measure());
-    }
-    const Quota quota(rig, static_cast<double>(rig.cpus().size()) / 2);
-    pause_for(kSettling);
-    rows.emplace_back("under a quota of half the cores", mesh.measure());
-    return rows;
-  };
-  Case one_core =
-      relative_case("Larkspur on one core", settings, [](const Rig&, WarmMesh& mesh, const Yardstick& tcp) {
-        return Rows{{"at half of TCP's peak", mesh.measure_at(tcp.peak_rate / 2)}};
+  const Case quota = relative_case(
+      larkspur_subject(settings, " under a quota of half the cores"), settings, {}, [](Trial& trial) {
+        const Quota limit(trial.rig, "", static_cast<double>(trial.rig.cpus().size()) / 2);
+        return Rows{{load_label(kLightShare), trial.measure_at(kLightShare)}};
       });
-  one_core.rig.cores = 1;
-  return {relative_case("Larkspur at a sixth of TCP's peak", settings, scarce), one_core};
+  return {batch(settings).front(), quota, on_few_cores(settings, 1, {50})};
 }
 
-Figures measure_rest(const Rig& rig, Seconds time) {
-  Meter meter(rig);
-  pause_for(time);
-  meter.stop();
-  Figures figures{{"cgroup_cores", meter.figures({}).at("cgroup_cores")}};
-  figures.update(memory_figures(rig));
-  return figures;
-}
-
-Cases idle(const Settings& settings) {
-  const Seconds rest(settings.seconds.value_or(30));
-  Case made = mesh_case("Larkspur", settings, [=](const Rig& rig, WarmMesh& mesh, uint64_t) {
-    Rows rows{{"at peak", memory_figures(rig)}};
-    mesh.drain();
-    rows.emplace_back(fmt::format("idle for {:g} s", rest.count()), measure_rest(rig, rest));
-    rows.emplace_back("idle after that", measure_rest(rig, Seconds(kSeconds)));
-    return rows;
-  });
-  made.paths = {Path::kTcp, Path::kNearwire};
-  return {made};
-}
-
-// Every tenth of a second a random half of the VMs stop reading.
-Rows stall_readers(const Rig& rig, Seconds time, uint64_t seed) {
-  larkspur::Random random(seed);
-  const auto cgroup = [&](lab::Vm vm) { return lab::Cgroup(rig.lab().cgroup(vm.name())); };
-  double most = 0;
-  for (const auto start = Clock::now(); Clock::now() - start < time;) {
-    for (const lab::Vm vm : rig.lab().vms())
-      random.below(2) == 0 ? cgroup(vm).begin_freeze() : cgroup(vm).thaw();
-    pause_for(Seconds(0.1));
-    most = std::max(most, shared_mib(rig));
-  }
-  for (const lab::Vm vm : rig.lab().vms()) cgroup(vm).thaw();
-  Figures figures = memory_figures(rig);
-  figures["shared_mib"] = most;
-  return {{"", figures}};
-}
-
-Cases memory(const Settings& settings) {
-  Settings flood = settings;
-  flood.concurrency = std::max<size_t>(1, settings.connections / 10);
-  flood.tail_share = 0.25;
-  Cases cases{steady_case("Larkspur at peak", settings),
-              mesh_case("Larkspur with large messages and slow readers", flood,
-                        [=](const Rig& rig, WarmMesh&, uint64_t seed) {
-                          return stall_readers(rig, Seconds(settings.seconds.value_or(2 * kSeconds)), seed);
-                        })};
-  for (Case& each : cases) each.paths = {Path::kTcp, Path::kNearwire};
+Cases small_hosts(const Settings& settings) {
+  Cases cases{on_few_cores(settings, 1, {2}), on_few_cores(settings, 2, {10})};
+  for (Case& each : cases) each.paths = {"tcp", "nearwire"};
   return cases;
 }
 
@@ -270,15 +217,19 @@ Cases memory(const Settings& settings) {
 
 std::vector<Scenario> mesh_scenarios() {
   return {
+      {"load", "Larkspur at 2, 10, 40 and 75% of TCP's peak", load},
       {"peak", "Larkspur in a closed loop, or at --rate", peak},
-      {"load", "Larkspur at a sixth and at half of TCP's peak", load},
-      {"bound", "Larkspur's highest load with p99 within 3 times TCP's at a sixth of its peak", bound},
-      {"curve", "Larkspur's latency as the load rises", curve},
+      {"mixes", "Larkspur with small messages and with heavy tails, at 40% and at peak", mixes},
+      {"work", "Larkspur at 40% with 50 us of work for each call", work},
+      {"large", "Larkspur at 40% with four times the services, connections and cores", large},
       {"locality", "Larkspur on 2 hosts with 85%, 50% and no local calls, under migration", locality},
+      {"remote", "Larkspur on 2 hosts with no local calls, at 20%, 75% and at peak", remote},
       {"migration", "A busy VM's pause, and its time to return to rings", migration},
-      {"neighbours", "Larkspur beside CPU hogs, under a CPU quota and on one core", neighbours},
-      {"idle", "CPU and memory of idle connections", idle},
-      {"memory", "Shared memory at peak, and with every reader slow", memory},
+      {"bound", "Larkspur's highest load with p99 within 3 times TCP's at a sixth of its peak", bound},
+      {"curve", "Larkspur's cores and latency as the load rises", curve},
+      {"batch", "Larkspur at 40% beside a batch job on each core, and the jobs' progress", batch},
+      {"neighbours", "Larkspur beside batch jobs, under a CPU quota and on one core", neighbours},
+      {"small-hosts", "Larkspur on a nearly idle host of one core, and of two", small_hosts},
   };
 }
 

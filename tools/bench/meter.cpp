@@ -6,8 +6,6 @@
 #include <fstream>
 #include <map>
 
-#include "control/places.hpp"
-#include "control/status.hpp"
 #include "lab/cgroup.hpp"
 
 namespace nearwire::bench {
@@ -16,8 +14,8 @@ namespace {
 constexpr double kMib = 1 << 20;
 
 Carried carried(const Rig& rig) {
-  if (rig.path() != Path::kNearwire) return {};
-  return Carried::from(control::combined_status(control::state_folders()).at("totals"));
+  if (!rig.uses(Carrier::kNearwire)) return {};
+  return Carried::from(nlohmann::json::parse(rig.nearwire({"status", "--json"})).at("totals"));
 }
 
 }  // namespace
@@ -31,8 +29,16 @@ double Carried::ring_share_since(const Carried& before) const {
   return on_rings > 0 ? on_rings / (on_rings + tcp - before.tcp) : 0;
 }
 
-Meter::Reading::Reading(const Rig& rig)
-    : idle(idle_time(rig.cpus())), cgroup(lab::Cgroup(rig.lab().cgroup()).cpu_time()) {}
+Meter::Reading::Reading(const Rig& rig) {
+  for (const auto& entry : std::filesystem::directory_iterator(rig.lab().cgroup())) {
+    const std::string name = entry.path().filename();
+    if (name.starts_with("host")) agents += lab::Cgroup(entry).cpu_time();
+    if (name.starts_with(kBatchGroup)) batch += lab::Cgroup(entry).cpu_time();
+  }
+  cgroup = lab::Cgroup(rig.lab().cgroup()).cpu_time() - batch;
+  kernel = kernel_counts(rig.cpus());
+  time = Clock::now();
+}
 
 Meter::Meter(const Rig& rig) : rig_(rig), carried_(carried(rig)), start_(rig), end_(start_) {}
 
@@ -43,9 +49,10 @@ void Meter::stop() {
 Figures Meter::figures(const larkspur::Report& report) const {
   const double seconds = Seconds(end_.time - start_.time).count();
   const double cgroup = (end_.cgroup - start_.cgroup).count();
-  // Idle time comes in hundredths of a second, so a nearly idle rig could seem to use less than its cgroup.
-  const double cpu =
-      std::max(cgroup, seconds * static_cast<double>(rig_.cpus().size()) - (end_.idle - start_.idle).count());
+  const Seconds stolen = end_.kernel.stolen - start_.kernel.stolen;
+  const Seconds not_ours = end_.kernel.idle - start_.kernel.idle + stolen + end_.batch - start_.batch;
+  const double busy = std::max(0.0, seconds * static_cast<double>(rig_.cpus().size()) - not_ours.count());
+  const double cpu = std::max(cgroup, busy);
   const auto requests = static_cast<double>(report.requests);
   Figures figures = Figures::object();
   if (requests > 0) {
@@ -56,13 +63,19 @@ Figures Meter::figures(const larkspur::Report& report) const {
   if (report.bytes > 0) figures["gb_per_second"] = static_cast<double>(report.bytes) / seconds / 1e9;
   figures["cores"] = cpu / seconds;
   figures["cgroup_cores"] = cgroup / seconds;
+  figures["busy_cores"] = busy / seconds;
+  figures["stolen_cores"] = stolen.count() / seconds;
+  if (requests > 0)
+    figures["switches_per_request"] = (end_.kernel.switches - start_.kernel.switches) / requests;
   if (report.latency.count() > 0) {
     figures["p50_us"] = report.latency.microseconds_at(0.5);
     figures["p99_us"] = report.latency.microseconds_at(0.99);
     figures["p99.9_us"] = report.latency.microseconds_at(0.999);
   }
-  if (rig_.path() == Path::kNearwire)
+  if (rig_.uses(Carrier::kNearwire)) {
+    figures["agent_cores"] = (end_.agents - start_.agents).count() / seconds;
     figures["ring_percent"] = 100 * carried(rig_).ring_share_since(carried_);
+  }
   return figures;
 }
 

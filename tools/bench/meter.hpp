@@ -21,11 +21,18 @@ struct Carried {
   double ring_share_since(const Carried& before) const;
 };
 
-// Starts when it is made. CPU time is counted in two ways:
-// - `cpu` is all the time that the rig's cores were not idle. That includes interrupts, kernel threads and
-// the
-//   way into and out of idleness, but also any other program on those cores.
-// - `cgroup` is the time of the lab's own processes, in user and kernel mode, whatever else is running.
+// The start of the names of the lab's cgroups for batch jobs, whose CPU time is not the services'.
+inline constexpr std::string_view kBatchGroup = "batch";
+
+// Starts when it is made. CPU time is counted in two ways, neither of which rests on samples taken at ticks,
+// and the larger count is taken, since each has a blind spot:
+// - `busy` is the time that the rig's cores were neither idle nor stolen by this machine's own hypervisor. It
+// has
+//   kernel threads, but also any other program on those cores. It lacks most of the cost of waking an idle
+//   core.
+// - `cgroup` is the time that the scheduler charges to the lab's processes, agents included, in user and
+// kernel
+//   mode and in the interrupts that hit them.
 class Meter {
  public:
   explicit Meter(const Rig& rig);
@@ -35,12 +42,15 @@ class Meter {
   Figures figures(const larkspur::Report& report) const;
 
  private:
+  // Sums from some time in the past.
   struct Reading {
     explicit Reading(const Rig& rig);
 
-    Seconds idle;
-    Seconds cgroup;
-    Clock::time_point time = Clock::now();
+    Seconds agents{};
+    Seconds batch{};
+    Seconds cgroup{};
+    KernelCounts kernel;
+    Clock::time_point time;
   };
 
   const Rig& rig_;

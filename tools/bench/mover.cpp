@@ -49,13 +49,13 @@ void Mover::run() {
     move(vm, {(home.number + 1 + static_cast<int>(random.below(hosts - 1))) % hosts});
     wait_for_turn();
     move(vm, home);
-    if (moves_.time_returns && rig_.path() == Path::kNearwire && !stop_) time_return(vm, home);
+    if (moves_.time_returns && rig_.uses(Carrier::kNearwire) && !stop_) time_return(vm, home);
     wait_for_turn();
   }
 }
 
 void Mover::move(lab::Vm vm, lab::Host to) {
-  reports_.push_back(lab::migrate(rig_.lab(), vm, to));
+  reports_.push_back(rig_.migrate(vm, to));
 }
 
 void Mover::wait_for_turn() {

@@ -9,7 +9,7 @@ namespace nearwire::bench {
 Words asker(const Rig& rig, uint64_t seed, const Words& options) {
   Words command{base::installed_part("asker"), "--address=" + kServerVm.ipv4(),
                 fmt::format("--port={}", kServerPort), fmt::format("--seed={}", seed)};
-  if (rig.path() == Path::kBare) command.push_back("--memory=" + rig.bare_memory());
+  if (rig.uses(Carrier::kQueues)) command.push_back("--memory=" + rig.queue_memory());
   return command + options;
 }
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <iostream>
 
@@ -15,17 +16,19 @@
 namespace nearwire::bench {
 namespace {
 
+constexpr Seconds kLongestCommand{120};
+constexpr off_t kQueueMemory = off_t{1} << 50;  // sparse
+
 Cpus last_of(const Cpus& cpus, size_t count) {
   return {cpus.end() - static_cast<ptrdiff_t>(std::min(count, cpus.size())), cpus.end()};
 }
 
-lab::Lab bring_up(const RigShape& shape) {
-  lab::Plan plan;
-  plan.hosts = shape.hosts;
-  plan.vms = shape.vms;
-  plan.mtu = shape.mtu;
-  base::check(setenv("NEARWIRE_LAB", fmt::format("bench{}", getpid()).c_str(), 1), "setenv");
-  return lab::up(plan);
+// In a folder that programs of any user can reach.
+std::filesystem::path make_folder() {
+  std::string name = "/tmp/nearwire-bench-XXXXXX";
+  if (mkdtemp(name.data()) == nullptr) base::fail_errno("making a folder in /tmp");
+  base::check(chmod(name.c_str(), 0755), "opening {} to other users", name);
+  return name;
 }
 
 // A VM inherits the machine's choice. If that is BBR, its pacing timers make TCP look worse than it need be.
@@ -33,7 +36,7 @@ lab::Lab bring_up(const RigShape& shape) {
 void tune_tcp(const lab::Lab& lab, lab::Vm vm) {
   const base::NetnsVisit visit(base::open_file(lab.netns(vm.name()), O_RDONLY).get());
   base::write_file("/proc/sys/net/ipv4/tcp_congestion_control", "reno");
-  // Earlier rounds of 10,000 connections would otherwise use up the ports.
+  // Short connections would otherwise use up the ports.
   base::write_file("/proc/sys/net/ipv4/tcp_tw_reuse", "1");
 }
 
@@ -43,50 +46,77 @@ Rig::Rig(const RigShape& shape, const Cpus& available)
     : shape_(shape),
       cpus_(last_of(available, shape.cores * shape.hosts)),
       pinned_(cpus_),
-      lab_(bring_up(shape)),
-      folder_(lab_.folder() / "bench") {
-  create_directory(folder_);
+      name_(fmt::format("bench{}", getpid())) {
+  lab::require_privilege();
+  base::check(setenv("NEARWIRE_LAB", name_.c_str(), 1), "setenv");
+  folder_ = make_folder();
 }
 
 Rig::~Rig() {
   try {
-    sockmap_.reset();
-    lab::down(lab_.name());
+    take_down();
+    remove_all(folder_);
   } catch (const std::exception& error) {
-    std::cerr << "nearwire: taking down lab " << lab_.name() << ": " << error.what() << '\n';
+    std::cerr << "nearwire: taking down lab " << name_ << ": " << error.what() << '\n';
   }
 }
 
-void Rig::use(Path path) {
-  for (const lab::Vm vm : lab_.vms()) {
-    lab::Cgroup(lab_.cgroup(vm.name())).kill();
-    tune_tcp(lab_, vm);
-  }
-  path_ = path;
+void Rig::take_down() {
   sockmap_.reset();
-  bare_memory_.reset();
-  if (path == Path::kSockmap) {
-    sockmap_.emplace(lab_.cgroup());
-    for (const lab::Vm vm : lab_.vms()) sockmap_->add_vm(vm.ipv4(), lab_.host_of(vm).number);
-  } else if (path == Path::kBare) {
-    bare_memory_.reset(base::check(memfd_create("bare-rings", MFD_CLOEXEC), "memfd_create"));
+  queue_memory_.reset();
+  lab_.reset();
+  lab::down(name_);
+  groups_.reset();
+}
+
+void Rig::use(const Path& path) {
+  take_down();
+  path_ = path;
+  Words up{"lab", "up", fmt::format("--hosts={}", shape_.hosts), fmt::format("--vms={}", shape_.vms),
+           fmt::format("--mtu={}", shape_.mtu)};
+  if (!uses(Carrier::kNearwire)) up.emplace_back("--no-agents");
+  for (const std::string& setting : path.settings) up.push_back("--set=" + setting);
+  nearwire(up);
+  groups_.emplace(lab_.emplace(name_));
+  for (const lab::Vm vm : lab().vms()) tune_tcp(lab(), vm);
+
+  if (uses(Carrier::kSockmap)) {
+    sockmap_.emplace(lab().cgroup());
+    for (const lab::Vm vm : lab().vms()) sockmap_->add_vm(vm.ipv4(), lab().host_of(vm).number);
+  } else if (uses(Carrier::kQueues)) {
+    queue_memory_.reset(base::check(memfd_create("bare-queues", MFD_CLOEXEC), "memfd_create"));
+    base::check(ftruncate(queue_memory_.get(), kQueueMemory), "sizing the memory for bare queues");
   }
 }
 
-std::string Rig::bare_memory() const {
-  return fmt::format("/proc/{}/fd/{}", getpid(), bare_memory_.get());
+std::string Rig::queue_memory() const {
+  return fmt::format("/proc/{}/fd/{}", getpid(), queue_memory_.get());
 }
 
-// A VM keeps its first host's cores when it migrates.
 Cpus Rig::cpus_of(lab::Vm vm) const {
-  if (cpus_.size() < shape_.cores * shape_.hosts) return cpus_;
-  const auto first = cpus_.begin() + static_cast<ptrdiff_t>(vm.number / shape_.vms * shape_.cores);
-  return {first, first + static_cast<ptrdiff_t>(shape_.cores)};
+  const auto each = static_cast<ptrdiff_t>(cpus_.size() / shape_.hosts);
+  if (each == 0) return cpus_;
+  const auto first = cpus_.begin() + vm.number / shape_.vms * each;
+  return {first, first + each};
+}
+
+std::string Rig::nearwire_program() const {
+  return path_.build.empty() ? base::nearwire_command() : path_.build / "bin/nearwire";
+}
+
+std::string Rig::nearwire(const Words& arguments) const {
+  return Process("nearwire " + arguments.at(0), Words{nearwire_program()} + arguments)
+      .finish(kLongestCommand);
+}
+
+lab::MigrationReport Rig::migrate(lab::Vm vm, lab::Host to) const {
+  return nlohmann::json::parse(nearwire({"lab", "migrate", "--json", vm.name(), to.name()}));
 }
 
 std::unique_ptr<Process> Rig::start(lab::Vm vm, const Words& command) const {
-  Words exec{base::nearwire_command(), "lab", "exec"};
-  if (path_ != Path::kNearwire) exec.emplace_back("--plain");
+  Words exec = groups().joining(vm.name()) + Words{"env"} + path_.environment +
+               Words{nearwire_program(), "lab", "exec"};
+  if (!uses(Carrier::kNearwire)) exec.emplace_back("--plain");
   const Pinned pinned(cpus_of(vm));
   const std::string name = std::filesystem::path(command.at(0)).filename();
   return std::make_unique<Process>(name + " in " + vm.name(), exec + Words{vm.name(), "--"} + command);
@@ -99,7 +129,7 @@ std::unique_ptr<Process> Rig::serve(lab::Vm vm, int port, const Words& command) 
   for (const auto start = Clock::now(); Clock::now() - start < Seconds(60); pause_for(Seconds(0.02))) {
     server->check_running();
     std::error_code ended;
-    const bool inside = equivalent(own / "ns/net", lab_.netns(vm.name()), ended);
+    const bool inside = equivalent(own / "ns/net", lab().netns(vm.name()), ended);
     if (inside && base::read_file(own / "net/tcp").find(listening) != std::string::npos) return server;
   }
   server->fail("does not listen");
@@ -108,10 +138,10 @@ std::unique_ptr<Process> Rig::serve(lab::Vm vm, int port, const Words& command) 
 std::vector<pid_t> Rig::processes() const {
   std::vector<pid_t> all;
   const auto add = [&](const auto& part) {
-    std::ranges::copy(lab::Cgroup(lab_.cgroup(part.name())).processes(), std::back_inserter(all));
+    std::ranges::copy(lab::Cgroup(lab().cgroup(part.name())).processes(), std::back_inserter(all));
   };
-  std::ranges::for_each(lab_.hosts(), add);
-  std::ranges::for_each(lab_.vms(), add);
+  std::ranges::for_each(lab().hosts(), add);
+  std::ranges::for_each(lab().vms(), add);
   return all;
 }
 

@@ -24,43 +24,74 @@ Json describe_machine() {
   return {{"cpu", model.str(1)}, {"kernel", system.release}};
 }
 
-// The cases that the settings leave, each with the paths that they leave.
+bool has(const Words& names, const std::string& name) {
+  return std::ranges::find(names, name) != names.end();
+}
+
+// The paths that the settings leave of a case. Variants run wherever Nearwire can.
+std::vector<Path> choose_paths(const Case& tried, const Settings& settings) {
+  std::vector<Path> paths;
+  for (const Path& path : known_paths()) {
+    const bool chosen = settings.paths.empty() ? has(tried.paths, path.name)
+                                               : has(settings.paths, path.name) &&
+                                                     has(tried.paths + tried.more_paths, path.name);
+    if (chosen) paths.push_back(path);
+  }
+  if (has(tried.paths, "nearwire"))
+    std::ranges::transform(settings.variants, std::back_inserter(paths), parse_variant);
+  return paths;
+}
+
 Cases choose_cases(const Settings& settings) {
   const std::vector<Scenario> all = scenarios();
   const auto scenario = std::ranges::find(all, settings.scenario, &Scenario::name);
   if (scenario == all.end())
     base::fail("no scenario '{}': `nearwire bench --help` lists them", settings.scenario);
+  for (const std::string& name : settings.paths) known_path(name);
   Cases cases = scenario->cases(settings);
   for (Case& each : cases) {
     each.rig.mtu = settings.mtu;
-    std::ranges::sort(each.paths);
-    std::erase_if(each.paths, [&](Path path) {
-      return !settings.paths.empty() && std::ranges::find(settings.paths, path) == settings.paths.end();
-    });
+    each.rig.cores = settings.cores.value_or(each.rig.cores);
   }
   std::erase_if(cases, [&](const Case& each) {
-    return each.paths.empty() || each.name.find(settings.only) == std::string::npos;
+    return choose_paths(each, settings).empty() || each.name.find(settings.only) == std::string::npos;
   });
   if (cases.empty()) base::fail("--paths and --only leave nothing of '{}' to run", settings.scenario);
   return cases;
 }
 
-Json run_case(const Case& tried, const Cpus& cpus, const std::vector<uint64_t>& seeds) {
+// Does `work` in a fresh lab on a path, and says in any error how to come back to it.
+auto on_path(Rig& rig, const Path& path, const Case& tried, uint64_t seed, const auto& work) try {
+  rig.use(path);
+  return work();
+} catch (const std::exception& error) {
+  check_interrupt();
+  base::fail("{}, on {} with seed {}: {}", tried.name, path.name, seed, error.what());
+}
+
+Json run_case(const Case& tried, const std::vector<Path>& paths, const Cpus& cpus,
+              const std::vector<uint64_t>& seeds) {
   Rig rig(tried.rig, cpus);
   Json rows = Json::object();
   for (const uint64_t seed : seeds) {
-    for (const Path path : tried.paths) {
-      const std::string path_name = nlohmann::json(path);
-      try {
-        rig.use(path);
-        for (const auto& [label, figures] : tried.trial(rig, seed)) {
-          const std::string name = label.empty() ? tried.name : tried.name + " " + label;
-          if (!rows.contains(name)) rows[name] = {{"name", name}, {"cpus", rig.cpus()}};
-          rows[name]["paths"][path_name].push_back(figures);
-        }
-      } catch (const std::exception& error) {
-        check_interrupt();
-        base::fail("{}, on {} with seed {}: {}", tried.name, path_name, seed, error.what());
+    Round round{.seed = seed, .tcp = {}};
+    if (tried.yardstick) {
+      const bool homes = std::ranges::any_of(paths, &Path::homes);
+      round.tcp =
+          on_path(rig, known_path("tcp"), tried, seed, [&] { return tried.yardstick(rig, seed, homes); });
+    }
+    std::vector<Path> order = paths;
+    std::ranges::shuffle(order, std::mt19937_64(seed));
+    std::map<std::string, Rows> found;  // by path
+    for (const Path& path : order) {
+      found[path.name] = on_path(rig, path, tried, seed, [&] { return tried.trial(rig, round); });
+    }
+    for (const Path& path : paths) {
+      for (auto& [label, figures] : found[path.name]) {
+        const std::string name = label.empty() ? tried.name : tried.name + " " + label;
+        if (!rows.contains(name)) rows[name] = {{"name", name}, {"cpus", rig.cpus()}};
+        figures["turn"] = std::ranges::find(order, path.name, &Path::name) - order.begin();
+        rows[name]["paths"][path.name].push_back(figures);
       }
     }
   }
@@ -71,7 +102,8 @@ Json run_case(const Case& tried, const Cpus& cpus, const std::vector<uint64_t>& 
 
 std::vector<Scenario> scenarios() {
   std::vector<Scenario> all;
-  for (const auto group : {mesh_scenarios, socket_scenarios, server_scenarios, go_scenarios}) {
+  for (const auto group :
+       {mesh_scenarios, mesh_event_scenarios, socket_scenarios, server_scenarios, go_scenarios}) {
     std::ranges::copy(group(), std::back_inserter(all));
   }
   return all;
@@ -89,7 +121,7 @@ Json run(const Settings& settings, const std::function<void(const Json&)>& on_ro
                {"machine", describe_machine()},
                {"seeds", seeds}};
   for (const Case& each : cases) {
-    for (const Json& row : run_case(each, cpus, seeds)) {
+    for (const Json& row : run_case(each, choose_paths(each, settings), cpus, seeds)) {
       on_row(row);
       results["rows"].push_back(row);
     }

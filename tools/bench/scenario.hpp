@@ -1,7 +1,8 @@
-// A scenario is a list of cases. Each case is tried on each path in turn, round after round.
+// A scenario is a list of cases. In each round, a case is tried on each of its paths, in shuffled order.
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 
 #include "bench/meter.hpp"
@@ -13,13 +14,19 @@ namespace nearwire::bench {
 struct Settings {
   std::string scenario = "peak";
   std::string only;
-  std::vector<Path> paths;
+  Words paths;
+  Words variants;
   std::string cpus;
+  std::optional<size_t> cores;
   int rounds = 3;
   std::optional<uint64_t> seed;
   std::optional<double> seconds;
   double warmup = 3;
+  double settle = 1;
   int mtu = RigShape{}.mtu;
+  std::vector<double> loads;  // in percent of TCP's peak
+  std::optional<size_t> homes;
+  std::string observe;
 
   std::optional<int> hosts;
   int vms = 40;
@@ -27,8 +34,22 @@ struct Settings {
   size_t concurrency = 128;
   double rate = 0;
   std::optional<double> local_share;
+  larkspur::Mix mix = larkspur::Mix::kTypical;
   double tail_share = larkspur::Shape{}.tail_share;
+  int64_t work_us = 0;
   std::optional<double> migrations;
+};
+
+// What plain TCP does with one round's workload. It sets the loads and bounds of every path in that round.
+struct Yardstick {
+  double peak_rate = 0;              // requests a second on each host, in a closed loop
+  std::map<double, Figures> loaded;  // in an open loop, by the share of that peak
+};
+
+// What all the paths of one round have in common.
+struct Round {
+  uint64_t seed = 0;
+  Yardstick tcp;
 };
 
 // Figures by row. Most trials have one row, whose name is empty.
@@ -37,9 +58,12 @@ using Rows = std::vector<std::pair<std::string, Figures>>;
 struct Case {
   std::string name;
   RigShape rig;
-  std::vector<Path> paths;  // those that it can run on
-  // Runs on the rig's current path. The paths of one round get the same seed.
-  std::function<Rows(Rig& rig, uint64_t seed)> trial;
+  Words paths;  // those that it runs on by default
+  // Runs on the rig's current path.
+  std::function<Rows(const Rig& rig, const Round& round)> trial;
+  Words more_paths{};  // those that --paths may ask for besides
+  // If set, runs on TCP at the start of each round. `homes` says whether any path needs bounds for its homes.
+  std::function<Yardstick(const Rig& rig, uint64_t seed, bool homes)> yardstick{};
 };
 using Cases = std::vector<Case>;
 
@@ -50,6 +74,7 @@ struct Scenario {
 };
 
 std::vector<Scenario> mesh_scenarios();
+std::vector<Scenario> mesh_event_scenarios();
 std::vector<Scenario> socket_scenarios();
 std::vector<Scenario> server_scenarios();
 std::vector<Scenario> go_scenarios();

@@ -39,7 +39,8 @@ using Drive = std::function<Figures(const Rig& rig, uint64_t seed, Seconds time)
 
 Case server_case(std::string name, const Settings& settings, const Serve& serve, const Drive& drive) {
   const Seconds time(settings.seconds.value_or(kSeconds));
-  return {std::move(name), {}, {Path::kTcp, Path::kNearwire, Path::kSockmap}, [=](Rig& rig, uint64_t seed) {
+  return {std::move(name), {}, {"tcp", "nearwire", "sockmap"}, [=](const Rig& rig, const Round& round) {
+            const uint64_t seed = round.seed;
             const auto server = serve(rig, seed);
             return Rows{{"", drive(rig, seed, time)}};
           }};

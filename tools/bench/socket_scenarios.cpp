@@ -21,29 +21,30 @@ struct Echo {
 };
 
 Case echo_case(std::string name, const Echo& echo, Seconds window, Scarcity scarcity = Scarcity::kNone) {
-  const auto trial = [=](Rig& rig, uint64_t seed) {
+  const auto trial = [=](const Rig& rig, const Round& round) {
+    const uint64_t seed = round.seed;
     const Words command =
         asker(rig, seed,
               {fmt::format("--io={}", echo.io),
-               fmt::format("--wait={}", rig.path() == Path::kBare ? "block" : echo.wait),
+               fmt::format("--wait={}", rig.uses(Carrier::kQueues) ? "block" : echo.wait),
                fmt::format("--size={}", echo.size),
                fmt::format("--reply-size={}", echo.reply_size > 0 ? echo.reply_size : echo.size),
                fmt::format("--threads={}", echo.threads), fmt::format("--connections={}", echo.connections)});
-    std::optional<Hogs> hogs;
+    std::optional<BatchJobs> hogs;
     if (scarcity == Scarcity::kHogs) hogs.emplace(rig);
     const auto server = rig.serve(kServerVm, kServerPort, command + Words{"--answer"});
     Asking asking(rig, command, window);
     std::optional<Quota> quota;
-    if (scarcity == Scarcity::kQuota) quota.emplace(rig, 0.5);
+    if (scarcity == Scarcity::kQuota) quota.emplace(rig, "", 0.5);
     const Figures figures = asking.measure();
     server->finish(kStartAndEnd);
     return Rows{{"", figures}};
   };
-  return {std::move(name), {}, {Path::kTcp, Path::kNearwire}, trial};
+  return {std::move(name), {}, {"tcp", "nearwire"}, trial};
 }
 
-Case with(Case made, std::initializer_list<Path> references) {
-  made.paths.insert(made.paths.end(), references);
+Case with(Case made, const Words& references) {
+  made.paths = made.paths + references;
   return made;
 }
 
@@ -52,7 +53,7 @@ Cases ping_pong(const Settings& settings) {
   Cases cases;
   for (const char* wait : {"block", "poll", "epoll"}) {
     const std::string name = fmt::format("64 B ping-pong by {}", wait);
-    cases.push_back(with(echo_case(name, {.wait = wait}, window), {Path::kSockmap, Path::kBare}));
+    cases.push_back(with(echo_case(name, {.wait = wait}, window), {"sockmap", "bare"}));
   }
   cases.push_back(echo_case("64 B ping-pong beside a CPU hog on each core", {}, window, Scarcity::kHogs));
   cases.push_back(echo_case("64 B ping-pong under a quota of half a core", {}, window, Scarcity::kQuota));
@@ -81,7 +82,7 @@ std::unique_ptr<Process> serve_proxy(const Rig& rig, const Words& options) {
 // With `proxy_options`, through HAProxy in a third VM.
 Case iperf_case(std::string name, const Words& options, Seconds window,
                 const std::optional<Words>& proxy_options = {}) {
-  const auto trial = [=](Rig& rig, uint64_t) {
+  const auto trial = [=](const Rig& rig, const Round&) {
     const Words iperf{"iperf3", "--port", std::to_string(kServerPort), "--json"};
     const auto server = rig.serve(kServerVm, kServerPort, iperf + Words{"--server", "--one-off", "-4"});
     const auto proxy = proxy_options ? serve_proxy(rig, *proxy_options) : nullptr;
@@ -95,8 +96,8 @@ Case iperf_case(std::string name, const Words& options, Seconds window,
     figures.update(meter.figures({}));
     return Rows{{"", figures}};
   };
-  if (proxy_options) return {std::move(name), {.vms = 3}, {Path::kTcp, Path::kNearwire}, trial};
-  return {std::move(name), {}, {Path::kTcp, Path::kNearwire, Path::kSockmap}, trial};
+  if (proxy_options) return {std::move(name), {.vms = 3}, {"tcp", "nearwire"}, trial};
+  return {std::move(name), {}, {"tcp", "nearwire", "sockmap"}, trial};
 }
 
 // iperf3 does not look at what it receives, so a checked stream stands beside each of its runs.
@@ -104,9 +105,9 @@ Cases stream(const Settings& settings) {
   const Seconds window(settings.seconds.value_or(2));
   Echo one_way{.wait = "block", .size = 4 << 20, .reply_size = 1};
   Cases cases{iperf_case("iperf3", {}, window), iperf_case("iperf3 with sendfile", {"--zerocopy"}, window),
-              with(echo_case("checked stream", one_way, window), {Path::kSockmap, Path::kBare})};
+              with(echo_case("checked stream", one_way, window), {"sockmap", "bare"})};
   one_way.io = "sendfile";
-  cases.push_back(with(echo_case("checked stream with sendfile", one_way, window), {Path::kSockmap}));
+  cases.push_back(with(echo_case("checked stream with sendfile", one_way, window), {"sockmap"}));
   cases.push_back(iperf_case("through HAProxy, splicing", {}, window, Words{}));
   cases.push_back(iperf_case("through HAProxy, copying", {}, window, Words{"-dS"}));
   return cases;
@@ -118,8 +119,8 @@ Cases sweep(const Settings& settings) {
     const std::string name = fmt::format("{} {} size={} threads={} connections={}", echo.io, echo.wait,
                                          echo.size, echo.threads, echo.connections);
     Case made = echo_case(name, echo, Seconds(settings.seconds.value_or(0.4)));
-    made.trial = [all = made.trial](Rig& rig, uint64_t seed) {
-      const Figures figures = all(rig, seed).at(0).second;
+    made.trial = [all = made.trial](const Rig& rig, const Round& round) {
+      const Figures figures = all(rig, round).at(0).second;
       Figures few;
       for (const char* key : {"requests_per_second", "requests_per_cpu_second", "ring_percent"}) {
         if (figures.contains(key)) few[key] = figures[key];

@@ -3,13 +3,26 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
+
+#include "bench/path.hpp"
 
 namespace nearwire::bench {
 namespace {
 
 using Json = nlohmann::ordered_json;
 using Values = std::vector<double>;
+
+// These get a line of ratios to TCP. The first also gets one for each rival.
+constexpr std::array kComparedFigures{
+    "requests_per_cpu_second", "requests_per_second", "gb_per_cpu_second", "p50_us", "p99_us",
+    "batch_units_per_second"};
+
+bool is_rival(const std::string& path) {
+  const bool is_variant = std::ranges::count(known_paths(), path, &Path::name) == 0;
+  return is_variant || path == "sockmap" || path == "floor";
+}
 
 Values values_of(const Json& rounds, const std::string& figure) {
   Values values;
@@ -34,13 +47,29 @@ std::string range_of(const Values& values, const char* unit = "") {
   return (low == high ? low : low + "-" + high) + unit;
 }
 
-// On a machine whose speed drifts, more rounds only widen the range.
-std::string summary_of_ratios(Values values) {
-  constexpr size_t kFewestForMedian = 5;
-  if (values.size() < kFewestForMedian) return range_of(values, "x");
+double median_of(Values values) {
   std::ranges::sort(values);
-  const double median = (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
-  return fmt::format("{} ({})", range_of(values, "x"), short_number(median));
+  return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
+}
+
+// On a machine whose speed drifts, more rounds only widen the range, so the median follows it.
+std::string summary_of_ratios(const Values& values) {
+  constexpr size_t kFewestForMedian = 3;
+  if (values.size() < kFewestForMedian) return range_of(values, "x");
+  return fmt::format("{} ({})", range_of(values, "x"), short_number(median_of(values)));
+}
+
+std::vector<std::string> figures_in(const Json& paths) {
+  std::vector<std::string> figures;
+  for (const Json& rounds : paths) {
+    for (const Json& round : rounds) {
+      for (const auto& [figure, value] : round.items()) {
+        if (figure != "turn" && std::ranges::find(figures, figure) == figures.end())
+          figures.push_back(figure);
+      }
+    }
+  }
+  return figures;
 }
 
 }  // namespace
@@ -55,27 +84,23 @@ std::string short_number(double value) {
 
 std::vector<std::vector<std::string>> cells_of(const Json& row) {
   const Json& paths = row.at("paths");
-  std::vector<std::string> figures;
-  std::vector<std::string> rivals;
   std::vector<std::vector<std::string>> lines{{""}};
-  for (const auto& [path, rounds] : paths.items()) {
-    lines[0].push_back(path);
-    if (path != "nearwire" && paths.contains("nearwire")) rivals.push_back(path);
-    for (const Json& round : rounds) {
-      for (const auto& [figure, value] : round.items()) {
-        if (std::ranges::find(figures, figure) == figures.end()) figures.push_back(figure);
-      }
-    }
-  }
-  for (const std::string& rival : rivals) lines[0].push_back("to " + rival);
+  for (const auto& [path, rounds] : paths.items()) lines[0].push_back(path);
 
-  for (const std::string& figure : figures) {
+  for (const std::string& figure : figures_in(paths)) {
     auto& line = lines.emplace_back(1, "  " + figure);
     std::ranges::replace(line[0], '_', ' ');
     for (const Json& rounds : paths) line.push_back(range_of(values_of(rounds, figure)));
-    for (const std::string& rival : rivals) {
-      line.push_back(
-          summary_of_ratios(ratios(values_of(paths["nearwire"], figure), values_of(paths[rival], figure))));
+    if (std::ranges::find(kComparedFigures, figure) == kComparedFigures.end()) continue;
+
+    for (const auto& [yardstick, its_rounds] : paths.items()) {
+      const bool wanted = yardstick == "tcp" || (figure == kComparedFigures[0] && is_rival(yardstick));
+      if (!wanted || paths.size() == 1) continue;
+      auto& compared = lines.emplace_back(1, "    over " + yardstick);
+      for (const auto& [path, rounds] : paths.items()) {
+        const Values each = ratios(values_of(rounds, figure), values_of(its_rounds, figure));
+        compared.push_back(path == yardstick ? "" : summary_of_ratios(each));
+      }
     }
   }
   return lines;

@@ -12,18 +12,24 @@ namespace {
 
 struct Arguments {
   bench::Settings settings;
-  std::vector<std::string> paths;
+  bool quick = false;
   bool json = false;
 };
 
 std::string footer() {
   std::string text = "Scenarios:\n";
   for (const auto& each : bench::scenarios())
-    text += fmt::format("  {:<12}{}\n", each.name, each.description);
+    text += fmt::format("  {:<13}{}\n", each.name, each.description);
   return text +
-         "\nA CPU-second is any time that the lab's cores were not idle, so keep other work off them. A "
-         "cgroup-second\n"
-         "is the lab's processes alone. \"to tcp\" is Nearwire's figure divided by TCP's in the same round.";
+         R"(
+Paths:
+  tcp, sockmap, nearwire   plain TCP, eBPF redirection, and Nearwire
+  bare                     queues in shared memory with no socket semantics, budget or migration
+  floor                    the same, with each VM pinned to a home among as few cores as keep p99 within TCP's
+  tcp-homes, sockmap-homes, nearwire-homes   with the floor's way of placing
+
+CPU time is the larger of the time that the lab's cores were busy, so keep other work off them, and the time
+charged to the lab's cgroup. "over tcp" is a path's figure divided by TCP's in the same round.)";
 }
 
 void define_larkspur(CLI::App& command, bench::Settings& settings) {
@@ -38,10 +44,20 @@ void define_larkspur(CLI::App& command, bench::Settings& settings) {
   add("--rate", settings.rate, "Open loop: requests a second on each host")->check(CLI::Range(0.0, 1e7));
   add("--local-share", settings.local_share, "Share of calls within a host: 0.85")
       ->check(CLI::Range(0.0, 1.0));
-  add("--tail-share", settings.tail_share, "Share of requests past 200 KB and replies past 560 KB")
-      ->check(CLI::Range(1e-9, 0.25));
+  command
+      .add_option_function<std::string>(
+          "--mix", [&](const std::string& name) { settings.mix = larkspur::kMixNames.at(name); },
+          "Sizes of messages: about 128 B, a mean of 5 KB, or a mean of 15 KB")
+      ->group("Larkspur")
+      ->check(CLI::IsMember(larkspur::kMixNames))
+      ->default_str("typical");
+  add("--tail-share", settings.tail_share,
+      "The heavy mix, with this share of requests past 200 KB and replies past 560 KB")
+      ->check(CLI::Range(1e-9, 0.25))
+      ->each([&](const std::string&) { settings.mix = larkspur::Mix::kHeavy; });
+  add("--work-us", settings.work_us, "Microseconds of computing for each call")
+      ->check(CLI::Range(0, 100'000));
   add("--migrations", settings.migrations, "Migrations a minute")->check(CLI::Range(0.0, 6000.0));
-  add("--warmup", settings.warmup, "Seconds at peak before measuring")->check(CLI::Range(0.0, 3600.0));
 }
 
 std::string row_text(const nlohmann::ordered_json& row) {
@@ -51,8 +67,17 @@ std::string row_text(const nlohmann::ordered_json& row) {
                      table_text(cells, "<" + std::string(cells[0].size() - 1, '>')));
 }
 
-void run(Arguments& given) {
-  for (const std::string& path : given.paths) given.settings.paths.push_back(nlohmann::json(path));
+// Shortens whatever the user has not set.
+void hurry(const CLI::App& command, bench::Settings& settings) {
+  if (command.count("--rounds") == 0) settings.rounds = 1;
+  if (command.count("--warmup") == 0) settings.warmup = 2;
+  if (command.count("--settle") == 0) settings.settle = 0.5;
+  if (!settings.seconds) settings.seconds = 2;
+  if (settings.loads.empty() && settings.scenario == "load") settings.loads = {40};
+}
+
+void run(const CLI::App& command, Arguments& given) {
+  if (given.quick) hurry(command, given.settings);
   const auto results = bench::run(given.settings, [&](const auto& row) {
     (given.json ? std::cerr : std::cout) << row_text(row) << std::endl;
   });
@@ -67,19 +92,41 @@ const Command command([](CLI::App& nearwire) {
   bench.footer(footer);
   bench.add_option("scenario", settings.scenario, "What to measure");
   bench.add_option("--only", settings.only, "Only the cases with this text in their names");
-  bench.add_option("--paths", given->paths, "What to compare, with commas; by default all that apply")
+  bench.add_option("--paths", settings.paths, "What to compare, with commas; by default all that apply")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  bench
+      .add_option(
+          "--variant", settings.variants,
+          "NAME=[BUILD][,KEY=VALUE]...: one more path, with another build of Nearwire, other settings for "
+          "its agents or, for a key in capitals, another environment")
+      ->allow_extra_args(false);
+  bench.add_flag("--quick", given->quick, "One short round, and of the loads only 40%");
+  bench.add_option("--load", settings.loads, "Open loops at these percentages of TCP's peak, with commas")
       ->delimiter(',')
       ->allow_extra_args(false)
-      ->check(CLI::IsMember({"tcp", "sockmap", "nearwire", "bare"}));
-  bench.add_option("--cpus", settings.cpus, "CPUs to choose from, such as 8-15; each host gets 8");
-  bench.add_option("--rounds", settings.rounds, "Runs on each path, in turn")->check(CLI::Range(1, 1000));
+      ->check(CLI::Range(0.1, 2000.0));
+  bench.add_option("--homes", settings.homes, "How many cores are homes, on the paths that have them")
+      ->check(CLI::Range(1, 1024));
+  bench.add_option("--observe", settings.observe,
+                   "A shell command, such as a profiler, to run under the same load after each measurement; "
+                   "$BENCH_PATH names the path");
+  bench.add_option("--cores", settings.cores, "For each host; 8 in most scenarios")
+      ->check(CLI::Range(1, 1024));
+  bench.add_option("--warmup", settings.warmup, "Seconds at peak before measuring")
+      ->check(CLI::Range(0.0, 3600.0));
+  bench.add_option("--settle", settings.settle, "Seconds at each load before measuring")
+      ->check(CLI::Range(0.0, 3600.0));
+  bench.add_option("--cpus", settings.cpus, "CPUs to choose from, such as 8-15");
+  bench.add_option("--rounds", settings.rounds, "Runs on each path, in shuffled order")
+      ->check(CLI::Range(1, 1000));
   bench.add_option("--seconds", settings.seconds, "Length of each measurement")
       ->check(CLI::Range(0.1, 86'400.0));
   bench.add_option("--seed", settings.seed, "Of the first round; fresh by default");
   bench.add_option("--mtu", settings.mtu, "Of the lab's links");
   bench.add_flag("--json", given->json, "Print every round's figures as JSON, and the tables on stderr");
   define_larkspur(bench, settings);
-  bench.callback([given] { run(*given); });
+  bench.callback([given, &bench] { run(bench, *given); });
 });
 
 }  // namespace

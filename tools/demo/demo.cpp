@@ -5,19 +5,20 @@
 #include <iostream>
 #include <random>
 
-#include "bench/mesh.hpp"
 #include "bench/pair.hpp"
 #include "bench/table.hpp"
+#include "bench/workload.hpp"
 #include "lab/migration.hpp"
 
 namespace nearwire::demo {
 namespace {
 
 using bench::Figures;
-using bench::Path;
 using bench::Rig;
 using bench::Seconds;
 
+constexpr int kHosts = 2;
+constexpr double kUsualShare = 0.4;
 constexpr int kVms = 10;
 constexpr size_t kConnections = 1000;
 constexpr size_t kConcurrency = 32;
@@ -26,6 +27,10 @@ constexpr size_t kStepsOnNearwire = 3;
 constexpr lab::Vm kBusyService{3};  // the most popular of the middle tier
 constexpr lab::Host kHome{0};
 constexpr lab::Host kAway{1};
+
+void print(const auto&... cells) {
+  std::cout << fmt::format("  {:<40}{:>11}{:>13}{:>8}{:>9}{:>10}", cells...) << std::endl;
+}
 
 // Prints each step as it ends, with its speed against that of the first.
 class Steps {
@@ -44,11 +49,9 @@ class Steps {
           fmt::format("{:.0f}%", figures.value("ring_percent", 0.0)));
   }
 
- private:
-  static void print(const auto&... cells) {
-    std::cout << fmt::format("  {:<40}{:>11}{:>13}{:>8}{:>9}{:>10}", cells...) << std::endl;
-  }
+  double tcp_rate() const { return tcp_rate_; }
 
+ private:
   double tcp_rate_ = 0;
 };
 
@@ -56,7 +59,7 @@ class Steps {
 void show_migration(const Rig& rig, lab::Vm vm, Steps& steps, const std::function<Figures()>& measure) {
   steps.add("Nearwire", measure());
   for (const lab::Host host : {kAway, kHome}) {
-    const double pause = lab::migrate(rig.lab(), vm, host).pause_ms;
+    const double pause = rig.migrate(vm, host).pause_ms;
     const char* where = host == kHome ? "back" : "away";
     steps.add(fmt::format("Nearwire, {} moved {} ({:.0f} ms pause)", vm.name(), where, pause), measure());
   }
@@ -65,11 +68,11 @@ void show_migration(const Rig& rig, lab::Vm vm, Steps& steps, const std::functio
 uint64_t show_redis(Rig& rig, uint64_t seed) {
   Steps steps("Stock redis-server in vm0, and 50 connections from vm1");
   uint64_t verified = 0;
-  for (const Path path : {Path::kTcp, Path::kNearwire}) {
-    rig.use(path);
+  for (const char* path : {"tcp", "nearwire"}) {
+    rig.use(bench::known_path(path));
     const auto server = bench::serve_redis(rig);
     bench::Asking client(rig, bench::asker(rig, seed, bench::redis_options()), kStep, kStepsOnNearwire);
-    if (path == Path::kTcp) {
+    if (rig.uses(bench::Carrier::kTcp)) {
       steps.add("Plain TCP", client.measure());
     } else {
       show_migration(rig, bench::kServerVm, steps, [&] { return client.measure(); });
@@ -79,24 +82,45 @@ uint64_t show_redis(Rig& rig, uint64_t seed) {
   return verified;
 }
 
+void show_cost(const Figures& tcp, const Figures& nearwire) {
+  std::cout << fmt::format("\nThe same shop at {:g}% of TCP's peak, where hosts usually run\n",
+                           100 * kUsualShare);
+  print("", "requests/s", "cores used", "saving", "p50 us", "p99 us");
+  for (const auto& [name, figures] : {std::pair{"Plain TCP", tcp}, {"Nearwire", nearwire}}) {
+    const auto number = [&own = figures](const char* key) {
+      return bench::short_number(own.value(key, 0.0));
+    };
+    const double saving = tcp.value("cgroup_cores", 0.0) / figures.value("cgroup_cores", 0.0);
+    print(name, number("requests_per_second"), number("cgroup_cores"), fmt::format("{:.1f}x", saving),
+          number("p50_us"), number("p99_us"));
+  }
+}
+
+// Shows the peak of each path, and then what each costs at the same, usual load.
 uint64_t show_larkspur(Rig& rig, uint64_t seed) {
   Steps steps(
       fmt::format("Larkspur: a shop of {} services and {} connections on each host, 13 calls a request", kVms,
                   kConnections));
   uint64_t verified = 0;
-  for (const Path path : {Path::kTcp, Path::kNearwire}) {
-    rig.use(path);
-    bench::Mesh mesh(rig, {.seed = seed, .connections = kConnections, .local_share = 1});
-    mesh.set_load({.concurrency = kConcurrency});
+  std::vector<Figures> at_equal_load;
+  for (const char* path : {"tcp", "nearwire"}) {
+    rig.use(bench::known_path(path));
+    bench::Workload shop = bench::start_larkspur(
+        rig, {.seed = seed, .connections = kConnections, .local_share = 1, .mix = larkspur::Mix::kTypical});
+    shop.set_load({.concurrency = kConcurrency});
     bench::pause_for(kStep / 2);
-    if (path == Path::kTcp) {
-      steps.add("Plain TCP", mesh.measure(kStep));
+    if (rig.uses(bench::Carrier::kTcp)) {
+      steps.add("Plain TCP", shop.measure(kStep));
     } else {
-      show_migration(rig, kBusyService, steps, [&] { return mesh.measure(kStep); });
+      show_migration(rig, kBusyService, steps, [&] { return shop.measure(kStep); });
     }
-    mesh.finish();
-    verified += mesh.verified_bytes();
+    shop.set_load({.rate = kUsualShare * steps.tcp_rate() / kHosts});
+    bench::pause_for(kStep / 2);
+    at_equal_load.push_back(shop.measure(kStep));
+    shop.finish();
+    verified += shop.verified_bytes();
   }
+  show_cost(at_equal_load.front(), at_equal_load.back());
   return verified;
 }
 
@@ -104,7 +128,7 @@ uint64_t show_larkspur(Rig& rig, uint64_t seed) {
 
 void run() {
   bench::catch_interrupts();
-  Rig rig({.hosts = 2, .vms = kVms, .cores = 4}, bench::allowed_cpus());
+  Rig rig({.hosts = kHosts, .vms = kVms, .cores = 4}, bench::allowed_cpus());
   std::cout << fmt::format(
       "A lab of 2 hosts with {} VMs each, on {} cores. No program is changed or restarted to migrate.\n",
       kVms, rig.cpus().size());

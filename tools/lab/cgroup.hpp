@@ -35,9 +35,10 @@ class Cgroup {
   // Kills, then removes it and all below it. Does nothing if it is not there.
   void destroy() const;
 
- private:
+  // A number from one of its files that has a key and a number on each line.
   [[nodiscard]] int64_t field(const char* file, const std::string& key) const;
 
+ private:
   std::filesystem::path path_;
 };
 

@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
-add_library(larkspur_parts STATIC histogram.cpp message.cpp plan.cpp program.cpp report.cpp service.cpp
+add_library(larkspur_parts STATIC control.cpp histogram.cpp message.cpp plan.cpp program.cpp report.cpp service.cpp
                                   sockets.cpp tcp.cpp)
 target_link_libraries(larkspur_parts PUBLIC nearwire_base nlohmann_json::nlohmann_json PRIVATE CLI11::CLI11)
 

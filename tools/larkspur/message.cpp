@@ -1,15 +1,39 @@
 #include "larkspur/message.hpp"
 
+#include <numbers>
+
 namespace nearwire::larkspur {
 namespace {
 
 constexpr uint16_t kVersion = 1;
 
-// The median and the 99th percentiles in Google's study of its own RPCs (SOSP 2023).
-constexpr double kMedianSize = 1'500;
-constexpr double kRequestTail = 200'000;
-constexpr double kReplyTail = 560'000;
 constexpr double kMinSize = 64;
+
+// Each of these gives the size that a share `rank` of the messages do not exceed.
+double small_size(double rank) {
+  return kMinSize * std::pow(4, rank);
+}
+
+double typical_size(double rank) {
+  constexpr double kMedian = 800;
+  constexpr double kMean = 5'000;
+  double low = -6;  // bounds on the standard normal value of that rank
+  double high = 6;
+  while (high - low > 1e-4) {
+    const double middle = (low + high) / 2;
+    (std::erfc(-middle / std::numbers::sqrt2) / 2 < rank ? low : high) = middle;
+  }
+  return kMedian * std::exp(low * std::sqrt(2 * std::log(kMean / kMedian)));
+}
+
+// Log-uniform up to the median; above it, the power law that leaves `tail_share` past the tail's size. The
+// sizes are the median and the 99th percentiles in Google's study of its own RPCs (SOSP 2023).
+double heavy_size(double rank, Kind kind, double tail_share) {
+  constexpr double kMedian = 1'500;
+  const double tail = kind == Kind::kRequest ? 200'000 : 560'000;
+  if (rank < 0.5) return kMinSize * std::pow(kMedian / kMinSize, 2 * rank);
+  return kMedian * std::pow(0.5 / (1 - rank), std::log(tail / kMedian) / std::log(0.5 / tail_share));
+}
 
 uint64_t body_position(const Transfer& message, size_t done) {
   return (message.header.check >> 32) + done;
@@ -20,18 +44,17 @@ uint64_t body_position(const Transfer& message, size_t done) {
 Codec::Codec(const Shape& shape)
     : seed_(shape.seed),
       pattern_(shape.seed),
-      request_sizes_(sizes(kRequestTail, shape.tail_share)),
-      reply_sizes_(sizes(kReplyTail, shape.tail_share)) {}
+      request_sizes_(sizes(shape, Kind::kRequest)),
+      reply_sizes_(sizes(shape, Kind::kReply)) {}
 
-// Log-uniform up to the median; above it, the power law that leaves `tail_share` past `tail_size`.
-Codec::Quantiles Codec::sizes(double tail_size, double tail_share) {
-  const double exponent = std::log(tail_size / kMedianSize) / std::log(0.5 / tail_share);
+Codec::Quantiles Codec::sizes(const Shape& shape, Kind kind) {
   Quantiles table{};
   for (size_t i = 0; i < table.size(); ++i) {
     const double rank = (static_cast<double>(i) + 0.5) / static_cast<double>(table.size());
-    const double size = rank < 0.5 ? kMinSize * std::pow(kMedianSize / kMinSize, 2 * rank)
-                                   : kMedianSize * std::pow(0.5 / (1 - rank), exponent);
-    table[i] = static_cast<uint32_t>(std::min<double>(size, kMaxMessage));
+    const double size = shape.mix == Mix::kSmall     ? small_size(rank)
+                        : shape.mix == Mix::kTypical ? typical_size(rank)
+                                                     : heavy_size(rank, kind, shape.tail_share);
+    table[i] = static_cast<uint32_t>(std::clamp<double>(size, kMinSize, kMaxMessage));
   }
   return table;
 }

@@ -49,7 +49,7 @@ class Codec {
 
  private:
   using Quantiles = std::array<uint32_t, 4096>;
-  static Quantiles sizes(double tail_size, double tail_share);
+  static Quantiles sizes(const Shape& shape, Kind kind);
 
   uint64_t seed_;
   Pattern pattern_;

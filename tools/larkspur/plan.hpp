@@ -8,6 +8,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <istream>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -31,12 +32,23 @@ struct Topology {
 // One VM a line: "ADDRESS HOST [PORT]". HOST is any label; # starts a comment.
 Topology read_topology(std::istream& lines);
 
+// The sizes of messages.
+enum class Mix {
+  kSmall,    // 64 to 256 B, with a median of 128 B
+  kTypical,  // log-normal, with a median of 800 B and a mean near 5 KB
+  kHeavy,    // a median of 1.5 KB, and a tail that brings the mean to 15 KB
+};
+inline const std::map<std::string, Mix> kMixNames{
+    {"small", Mix::kSmall}, {"typical", Mix::kTypical}, {"heavy", Mix::kHeavy}};
+
 struct Shape {
   uint64_t seed = 1;
   size_t connections = 12'000;  // opened by the VMs of each host
   size_t services = 900;        // in all hosts; VMs beyond this many are replicas
   double local_share = 0.85;    // of calls and connections; 1 if there is one host
-  double tail_share = 0.01;     // of requests past 200 KB and replies past 560 KB
+  Mix mix = Mix::kHeavy;
+  double tail_share = 0.01;  // in the heavy mix: of requests past 200 KB and replies past 560 KB
+  int64_t work_us = 0;       // of computing, for each call that a service answers
 };
 
 struct Edge {

@@ -10,7 +10,6 @@
 #include <fstream>
 #include <iostream>
 #include <nlohmann/json.hpp>
-#include <sstream>
 
 #include "base/error.hpp"
 #include "larkspur/service.hpp"
@@ -23,13 +22,11 @@ using base::check;
 
 constexpr const char* kFooter =
     R"(Run one process for each line of the topology, all with the same options but --index.
-Each prints {"ready":true} once its connections are made, and a JSON report when it ends:
+Each prints {{"ready":true}} once its connections are made, and a JSON report when it ends:
 after --seconds, on SIGTERM or SIGINT, or at the end of --control's input. Reports add up.
 SIGURG stops the load for good, and prints how many requests are unanswered and whom they wait for.
 
---control reads these lines from a pipe on standard input:
-  rate N | concurrency N   change the load; 0 stops it
-  report                   print the counts since the last report
+{}
 
 Exit status: 2 after a wrong message; 1 after a lost call, unless --reconnect; else 0.)";
 
@@ -46,7 +43,7 @@ struct Options {
 
 void define_options(CLI::App& app, Options& options) {
   app.option_defaults()->always_capture_default();
-  app.footer(kFooter);
+  app.footer(fmt::format(kFooter, kControlHelp));
   app.add_option("--topology", options.topology, "File with one VM a line: ADDRESS HOST [PORT]")
       ->required()
       ->check(CLI::ExistingFile);
@@ -58,11 +55,20 @@ void define_options(CLI::App& app, Options& options) {
       ->check(CLI::PositiveNumber);
   app.add_option("--local-share", options.shape.local_share, "Share of calls that stay on their host")
       ->check(CLI::Range(0.0, 1.0));
+  app.add_option_function<std::string>(
+         "--mix", [&](const std::string& name) { options.shape.mix = kMixNames.at(name); },
+         "Sizes of messages: about 128 B, a mean of 5 KB, or a mean of 15 KB")
+      ->check(CLI::IsMember(kMixNames))
+      ->default_str("heavy");
+  app.add_option("--work-us", options.shape.work_us, "Microseconds of computing for each call")
+      ->check(CLI::Range(0, 1'000'000));
   app.add_option("--tail-share", options.shape.tail_share,
-                 "Share of requests past 200 KB and replies past 560 KB")
+                 "In the heavy mix: share of requests past 200 KB and replies past 560 KB")
       ->check(CLI::Range(1e-9, 0.25));
   auto* rate = app.add_option("--rate", options.load.rate, "Open loop: requests a second on each host")
                    ->check(CLI::Range(0.0, 1e7));
+  app.add_option("--ramp", options.load.ramp, "Seconds that an open loop takes to reach its rate")
+      ->check(CLI::Range(0.0, 1e6));
   app.add_option("--concurrency", options.load.concurrency, "Closed loop: requests in flight on each host")
       ->check(CLI::Range(0, 20'000))
       ->excludes(rate);
@@ -175,18 +181,10 @@ class Driver {
   }
 
   void obey(const std::string& line) {
-    std::istringstream words(line);
-    std::string command;
-    double amount = 0;
-    const bool has_amount = words >> command >> amount && amount >= 0 && amount <= 1e7;
-    if (command == "report") {
-      print_report();
-    } else if (command == "rate" && has_amount) {
-      service_.set_load({.rate = amount});
-    } else if (command == "concurrency" && has_amount) {
-      service_.set_load({.concurrency = static_cast<size_t>(amount)});
+    if (const std::optional<Load> load = parse_control_line(line)) {
+      service_.set_load(*load);
     } else {
-      base::fail("bad command '{}': expected rate N, concurrency N or report", line);
+      print_report();
     }
   }
 

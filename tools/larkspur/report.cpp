@@ -11,7 +11,6 @@ constexpr int kVersion = 1;
 constexpr auto kSums = std::to_array<std::pair<const char*, uint64_t Report::*>>({
     {"requests", &Report::requests},
     {"failed_requests", &Report::failed_requests},
-    {"shed_requests", &Report::shed_requests},
     {"calls", &Report::calls},
     {"local_calls", &Report::local_calls},
     {"failed_calls", &Report::failed_calls},

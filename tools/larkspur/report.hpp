@@ -11,7 +11,6 @@ namespace nearwire::larkspur {
 struct Report {
   uint64_t requests = 0;         // made by this gateway and answered in full
   uint64_t failed_requests = 0;  // one of whose calls was lost with its connection
-  uint64_t shed_requests = 0;    // not made, because too many were in flight
   uint64_t calls = 0;            // made by this process and answered
   uint64_t local_calls = 0;      // of those, to the same host of the topology
   uint64_t failed_calls = 0;

@@ -10,7 +10,7 @@ namespace nearwire::larkspur {
 namespace {
 
 constexpr size_t kMaxFanOut = 5;
-constexpr size_t kMaxRequestsInFlight = 20'000;  // for each gateway
+constexpr size_t kMaxRequestsInFlight = 20'000;  // for each gateway; further ones wait their turn
 constexpr size_t kMaxConnectingPerPool = 2;      // more would overflow the peers' queues at start
 constexpr int64_t kRetryPause = 50 * kMillisecond;
 
@@ -27,9 +27,11 @@ Service::Service(Transport& transport, const Plan& plan, const Shape& shape, siz
       codec_(shape),
       index_(index),
       reconnect_(reconnect),
+      work_(shape.work_us * kMicrosecond),
       local_popularity_(plan.local.size()),
       remote_popularity_(plan.remote.size()),
-      random_(mix(mix(shape.seed, 0), index)) {
+      random_(mix(mix(shape.seed, 0), index)),
+      arrivals_(random_.next()) {
   for (const Edge& edge : plan.local) pools_.emplace_back(edge, true);
   for (const Edge& edge : plan.remote) pools_.emplace_back(edge, false);
   for (const Pool& pool : pools_) planned_connections_ += pool.idle.size();
@@ -37,9 +39,8 @@ Service::Service(Transport& transport, const Plan& plan, const Shape& shape, siz
 
 void Service::set_load(const Load& load) {
   if (plan_.tier != Tier::kGateway) return;
-  load_ = {.rate = load.rate / static_cast<double>(plan_.gateways),
-           .concurrency = (load.concurrency + plan_.gateways - 1 - plan_.gateway) / plan_.gateways};
-  next_request_ = load_.rate > 0 ? now() + nanoseconds(random_.exponential(1 / load_.rate)) : 0;
+  load_ = load.part(plan_.gateway, plan_.gateways);
+  arrivals_.set_rate(load_.rate, load_.ramp);
 }
 
 int64_t Service::advance() {
@@ -100,19 +101,16 @@ int64_t Service::make_requests() {
   if (load_.rate == 0 && jobs_in_flight() >= load_.concurrency) return kNever;
   const int64_t time = now();
   if (load_.rate == 0) {
-    while (next_request_ <= time && jobs_in_flight() < load_.concurrency) {
+    while (resume_at_ <= time && jobs_in_flight() < load_.concurrency) {
       start_job({.caller = {}, .due = time}, random_.next(), 1);
     }
-    return next_request_ > time ? next_request_ : kNever;
+    return resume_at_ > time ? resume_at_ : kNever;
   }
-  for (; next_request_ <= time; next_request_ += nanoseconds(random_.exponential(1 / load_.rate))) {
-    if (jobs_in_flight() < kMaxRequestsInFlight) {
-      start_job({.caller = {}, .due = next_request_}, random_.next(), 1);
-    } else {
-      ++report_.shed_requests;
-    }
+  for (; arrivals_.next() <= time; arrivals_.advance()) {
+    if (jobs_in_flight() >= kMaxRequestsInFlight) return kNever;
+    start_job({.caller = {}, .due = arrivals_.next()}, random_.next(), 1);
   }
-  return next_request_;
+  return arrivals_.next();
 }
 
 void Service::start_job(const Job& job, uint64_t number, size_t calls) {
@@ -171,7 +169,7 @@ void Service::end_call(size_t index, bool failed) {
     reply(*job.caller, job.failed ? Kind::kFailure : Kind::kReply);
   } else if (plan_.tier == Tier::kGateway && job.failed) {
     ++report_.failed_requests;
-    if (load_.rate == 0) next_request_ = now() + kMillisecond;  // or a closed loop would spin on failures
+    resume_at_ = now() + kMillisecond;  // or a closed loop would spin on failures
   } else if (plan_.tier == Tier::kGateway) {
     ++report_.requests;
     report_.latency.add(now() - job.due);
@@ -238,6 +236,7 @@ void Service::on_bytes(Stream stream, std::span<const char> bytes) {
 }
 
 void Service::on_request(Stream stream) {
+  compute_for(work_);
   if (plan_.tier == Tier::kStore) return reply(stream, Kind::kReply);
   const uint64_t number = streams_[stream].in.header.call;
   start_job({.caller = stream}, ~number, 1 + number % kMaxFanOut);

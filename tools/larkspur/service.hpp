@@ -1,6 +1,6 @@
 // One VM's service: it answers each request after calling one to five services of the next tier at once. A
 // gateway's request is one call to a front end, so a request makes 1 + 3 + 9 calls on average. A connection
-// carries one call at a time, and a service does no work but check what it receives.
+// carries one call at a time, and a service checks what it receives and computes for a set time.
 #pragma once
 
 #include <deque>
@@ -8,7 +8,8 @@
 #include <set>
 #include <vector>
 
-#include "larkspur/clock.hpp"
+#include "larkspur/arrivals.hpp"
+#include "larkspur/control.hpp"
 #include "larkspur/message.hpp"
 #include "larkspur/plan.hpp"
 #include "larkspur/report.hpp"
@@ -16,17 +17,12 @@
 
 namespace nearwire::larkspur {
 
-// A whole host's load, which its gateways divide. At most one of the two is not zero.
-struct Load {
-  double rate = 0;         // open loop: requests a second, at Poisson times
-  size_t concurrency = 0;  // closed loop: requests in flight
-};
-
 class Service final : public Events {
  public:
   // With `reconnect`, a connection that ends is made again. Either way, one never made is retried.
   Service(Transport& transport, const Plan& plan, const Shape& shape, size_t index, bool reconnect);
 
+  // Takes a whole host's load, which its gateways divide.
   void set_load(const Load& load);
   // Starts the requests and connections that are due, and returns when more will be.
   int64_t advance();
@@ -105,6 +101,7 @@ class Service final : public Events {
   const Codec codec_;
   const size_t index_;
   const bool reconnect_;
+  const int64_t work_;  // nanoseconds for each call
   const Zipf local_popularity_;
   const Zipf remote_popularity_;
   Random random_;
@@ -118,7 +115,8 @@ class Service final : public Events {
   size_t callers_ = 0;
 
   Load load_;  // this gateway's part
-  int64_t next_request_ = kNever;
+  Arrivals arrivals_;
+  int64_t resume_at_ = 0;  // a closed loop pauses after a failure
   Report report_;
 };
 

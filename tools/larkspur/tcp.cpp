@@ -53,6 +53,8 @@ class TcpTransport final : public Transport {
 
   void watch(int descriptor) override { add(descriptor, State::kWatched, EPOLLIN); }
 
+  void wake_on(int bell) override { add(bell, State::kBell, EPOLLIN | EPOLLET); }
+
   bool wait(int64_t deadline, Events& events) override {
     const int count = collect(doomed_.empty() ? deadline : 0);
     bool watched = false;
@@ -71,6 +73,7 @@ class TcpTransport final : public Transport {
         case State::kWatched:
           watched = true;
           break;
+        case State::kBell:
         case State::kDoomed:
           break;
       }
@@ -84,7 +87,7 @@ class TcpTransport final : public Transport {
   }
 
  private:
-  enum class State : uint8_t { kDoomed, kListening, kConnecting, kOpen, kWatched };
+  enum class State : uint8_t { kDoomed, kListening, kConnecting, kOpen, kWatched, kBell };
 
   void control(int operation, int descriptor, uint32_t interest) {
     epoll_event event{.events = interest, .data = {.fd = descriptor}};

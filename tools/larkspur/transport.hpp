@@ -38,6 +38,8 @@ class Transport {
 
   // Makes `wait` also return, with true, when this descriptor is readable.
   virtual void watch(int descriptor) = 0;
+  // Makes `wait` also return, with false, after each write to this eventfd.
+  virtual void wake_on(int bell) = 0;
   // Delivers one batch of events, waiting for it until `deadline` at most.
   virtual bool wait(int64_t deadline, Events& events) = 0;
 };

@@ -8,7 +8,7 @@
 #include <array>
 #include <vector>
 
-#include "bench/bare/ring.hpp"
+#include "bench/floor/queue.hpp"
 
 namespace nearwire::bench {
 namespace {
@@ -133,16 +133,18 @@ class SpliceIo final : public SendfileIo {
   size_t piped_ = 0;
 };
 
+using PairQueue = Queue<size_t{512} << 10>;
+
 // Ignores the socket, and spins.
 class RingIo final : public Io {
  public:
-  RingIo(std::array<BareRing, 2>& rings, bool serving)
+  RingIo(std::array<PairQueue, 2>& rings, bool serving)
       : in_(rings[serving ? 0 : 1]), out_(rings[serving ? 1 : 0]) {}
   ~RingIo() override { out_.put(kEnd, {}, 0, 0); }
 
   void send(int /*socket*/, std::string_view bytes) override {
     const iovec whole{const_cast<char*>(bytes.data()), bytes.size()};
-    for (size_t sent = 0; sent < bytes.size(); sent += BareRing::kLargestFrame) {
+    for (size_t sent = 0; sent < bytes.size(); sent += kLargestFrame) {
       spin([&] {
         return out_.put(kBytes, {&whole, 1}, sent, std::min(bytes.size() - sent, sizeof buffer_));
       });
@@ -166,9 +168,9 @@ class RingIo final : public Io {
     }
   }
 
-  BareRing& in_;
-  BareRing& out_;
-  alignas(64) char buffer_[BareRing::kLargestFrame] = {};
+  PairQueue& in_;
+  PairQueue& out_;
+  alignas(64) char buffer_[kLargestFrame] = {};
 };
 
 }  // namespace
@@ -176,7 +178,7 @@ class RingIo final : public Io {
 std::unique_ptr<Io> make_io(const AskerOptions& options, std::string_view payload, bool serving) {
   const size_t size = std::max(options.size, options.reply_size);
   if (!options.memory.empty()) {
-    return std::make_unique<RingIo>(map_shared<std::array<BareRing, 2>>(options.memory), serving);
+    return std::make_unique<RingIo>(map_shared<std::array<PairQueue, 2>>(options.memory), serving);
   }
   if (options.io == "readv") return std::make_unique<VectorIo>(size);
   if (options.io == "recvmsg") return std::make_unique<MessageIo>(size);

@@ -1,0 +1,160 @@
+#include "bench/trial.hpp"
+
+#include <iostream>
+
+#include "bench/homes.hpp"
+
+namespace nearwire::bench {
+namespace {
+
+constexpr Seconds kUsualWindow{4};
+constexpr Seconds kLongestWindow{12};
+constexpr double kFewestRequests = 3000;  // in a window, so that 30 lie past its p99
+constexpr Seconds kRamp{0.5};
+constexpr Seconds kLongestObservation{600};
+
+// A probe is a short measurement that only steers the trial.
+constexpr Seconds kProbe{0.7};
+constexpr double kRequestsInProbe = 1000;
+
+// At loads this light, queues are so short that homes may lengthen the tail a little.
+constexpr double kLightShare = 0.1;
+constexpr double kLightAllowance = 1.1;
+
+}  // namespace
+
+Trial::Trial(const Rig& on, const Settings& settings, const Subject& subject, const Round& of)
+    : rig(on), round(of), workload(subject.start(on, of.seed)), settings_(settings) {
+  workload.set_load({.concurrency = subject.concurrency});
+  pause_for(Seconds(settings.warmup));
+}
+
+void Trial::go_to_rate(double rate) {
+  workload.drain();
+  if (std::exchange(homes_, 0) > 0) give_homes(rig, cpu_times(rig), rig.cpus().size());
+  rate_ = rate;
+  const Seconds ramp = std::min(kRamp, Seconds(settings_.settle));
+  workload.set_load({.rate = rate, .ramp = ramp.count()});
+  pause_for(ramp + Seconds(settings_.settle));
+}
+
+void Trial::go_to(double share) {
+  go_to_rate(share * round.tcp.peak_rate);
+  if (!rig.path().homes || !round.tcp.loaded.contains(share)) return;
+  const double tcp_p99 = round.tcp.loaded.at(share).value("p99_us", 0.0);
+  find_homes(tcp_p99 * (share <= kLightShare ? kLightAllowance : 1));
+}
+
+// Tries more and more homes, from a number that is surely too few, until a probe's p99 is within the bound.
+// One more than the cores that the load took without homes is surely enough: a longer tail there is noise.
+void Trial::find_homes(double p99_bound) {
+  constexpr double kMostThatHomesSave = 0.5;
+  const Seconds probe = time_for(kRequestsInProbe, kProbe);
+  std::vector<Seconds> weights = cpu_times(rig);
+  const double cores = workload.measure(probe).at("cgroup_cores").get<double>() / rig.lab().plan().hosts;
+  std::ranges::transform(cpu_times(rig), weights, weights.begin(), std::minus());
+
+  const size_t all = rig.cpus_of(rig.lab().vms().front()).size();
+  const auto fewest = static_cast<size_t>(std::ceil(cores * (1 - kMostThatHomesSave)));
+  const size_t most = std::min(all, static_cast<size_t>(std::ceil(cores)) + 1);
+  for (homes_ = std::clamp<size_t>(settings_.homes.value_or(fewest), 1, all);; ++homes_) {
+    workload.drain();
+    give_homes(rig, weights, homes_);
+    workload.set_load({.rate = rate_});
+    pause_for(probe / 4);
+    if (settings_.homes || homes_ >= most) return;
+    const Figures figures = workload.measure(probe);
+    if (kept_up(figures) && figures.value("p99_us", 0.0) <= p99_bound) return;
+  }
+}
+
+// Long enough for so many requests, unless the user has asked for measurements shorter than `least`.
+Seconds Trial::time_for(double requests, Seconds least) const {
+  if (settings_.seconds && *settings_.seconds < least.count()) return Seconds(*settings_.seconds);
+  return rate_ > 0 ? std::clamp(Seconds(requests / rate_), least, kLongestWindow) : least;
+}
+
+Seconds Trial::window() const {
+  return settings_.seconds ? Seconds(*settings_.seconds) : time_for(kFewestRequests, kUsualWindow);
+}
+
+Figures Trial::measure() {
+  Figures figures = workload.measure(window());
+  if (homes_ > 0) figures["homes"] = homes_;
+  if (!settings_.observe.empty()) {
+    Process observer("--observe", {"env", "BENCH_PATH=" + rig.path().name, "sh", "-c", settings_.observe});
+    std::cerr << observer.finish(kLongestObservation) << observer.errors();
+  }
+  return figures;
+}
+
+double Trial::rate_of(const Figures& figures) const {
+  return figures.value("requests_per_second", 0.0) / rig.lab().plan().hosts;
+}
+
+bool Trial::kept_up(const Figures& figures) const {
+  return rate_of(figures) > 0.9 * rate_;
+}
+
+Case plain_case(const Subject& subject, const Settings& settings, const Steps& steps) {
+  const auto run = [=](const Rig& rig, const Round& round) {
+    Trial trial(rig, settings, subject, round);
+    Rows rows = steps(trial);
+    trial.workload.finish();
+    return rows;
+  };
+  return {subject.name, subject.rig, subject.paths, run, subject.more_paths};
+}
+
+Case relative_case(const Subject& subject, const Settings& settings, const std::vector<double>& shares,
+                   const Steps& steps) {
+  Settings brief = settings;
+  brief.warmup = std::min(settings.warmup, 1.0);
+  brief.settle = std::min(settings.settle, 0.3);
+  brief.observe.clear();
+  Case made = plain_case(subject, settings, steps);
+  made.yardstick = [=](const Rig& rig, uint64_t seed, bool homes) {
+    Round round{.seed = seed, .tcp = {}};
+    Trial trial(rig, brief, subject, round);
+    round.tcp.peak_rate = trial.rate_of(trial.workload.measure(trial.window() / 2));
+    for (const double share : homes ? shares : std::vector<double>{}) {
+      trial.go_to(share);
+      round.tcp.loaded[share] = trial.workload.measure(trial.window() / 2);
+    }
+    trial.workload.finish();
+    return round.tcp;
+  };
+  return made;
+}
+
+Case needing_tcp_loaded(Case relative) {
+  relative.yardstick = [measure = relative.yardstick](const Rig& rig, uint64_t seed, bool /*homes*/) {
+    return measure(rig, seed, true);
+  };
+  return relative;
+}
+
+std::vector<double> chosen_shares(const Settings& settings, const std::vector<double>& percents) {
+  std::vector<double> shares = settings.loads.empty() ? percents : settings.loads;
+  for (double& share : shares) share /= 100;
+  return shares;
+}
+
+std::string load_label(double share) {
+  return fmt::format("at {:.4g}% of TCP's peak", 100 * share);
+}
+
+Case peak_case(const Subject& subject, const Settings& settings) {
+  return plain_case(subject, settings, [](Trial& trial) { return Rows{{"", trial.measure()}}; });
+}
+
+Case load_case(const Subject& subject, const Settings& settings, const std::vector<double>& percents) {
+  const std::vector<double> shares = chosen_shares(settings, percents);
+  return relative_case(subject, settings, shares, [=](Trial& trial) {
+    Rows rows;
+    for (const double share : shares) rows.emplace_back(load_label(share), trial.measure_at(share));
+    return rows;
+  });
+}
+
+}  // namespace nearwire::bench

@@ -1,0 +1,53 @@
+// Programs that make checked requests and the servers that answer them, running on a rig. Any wrong byte or
+// lost call is an exception.
+#pragma once
+
+#include "bench/meter.hpp"
+#include "larkspur/control.hpp"
+#include "larkspur/plan.hpp"
+
+namespace nearwire::bench {
+
+using Processes = std::vector<std::unique_ptr<Process>>;
+
+class Workload {
+ public:
+  // How the clients make up a load.
+  enum class Sharing {
+    kTheyDivideIt,  // each is told the load of a whole host, and knows its part
+    kEvenly,        // each is told an even part
+  };
+
+  // The clients take Larkspur's control lines. Returns when each has said that it is ready.
+  Workload(const Rig& rig, Processes servers, Processes clients, Sharing sharing = Sharing::kEvenly);
+
+  void set_load(const larkspur::Load& load);
+  // Stops the load, and returns when every request has been answered, with the counts since the last
+  // measurement.
+  larkspur::Report drain();
+  // Measures the load that is running. `meanwhile` takes the place of a pause.
+  Figures measure(Seconds time);
+  Figures measure(const std::function<void()>& meanwhile);
+  // Measures the next stretch and stops the load. Requests that are answered later count in the latencies.
+  Figures measure_to_the_end(const std::function<void()>& meanwhile);
+  // Drains, then ends every client.
+  void finish();
+
+  uint64_t verified_bytes() const { return verified_bytes_; }
+
+ private:
+  std::pair<Meter, larkspur::Report> watch(const std::function<void()>& meanwhile);
+  void ask_for_reports();
+  larkspur::Report read_reports();
+
+  const Rig& rig_;
+  Processes servers_;
+  Processes clients_;
+  Sharing sharing_;
+  uint64_t verified_bytes_ = 0;
+};
+
+// Larkspur in every VM of a rig. Returns when every connection is made.
+Workload start_larkspur(const Rig& rig, const larkspur::Shape& shape);
+
+}  // namespace nearwire::bench
