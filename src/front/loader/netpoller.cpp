@@ -5,8 +5,8 @@
 
 #include "front/loader/go_scheduler.hpp"
 #include "front/loader/state.hpp"
+#include "guest/link/waking.hpp"
 #include "guest/socket/readiness.hpp"
-#include "guest/wait/waiting.hpp"
 
 namespace nearwire::raw {
 namespace {
@@ -21,24 +21,20 @@ Sign sign;
 // With less work than this between reads, a thread runs dry so often that any lull is worth a yield.
 constexpr int64_t kLightWork = 8 * guest::kMicrosecond;
 
-// Go's threads take turns at the same work, so they keep one record of how their yields have gone. Each alone
-// would need many time slices to learn of a CPU hog.
-struct {
-  guest::Atomic<int64_t> stolen, ban, no_yield_until;
-} yields;
+// A yield to a thread that never yields loses a whole time slice. The process may lose a small share of its
+// time in that way, and then does without yields until it has made up for it.
+constexpr int64_t kLostSlice = 1500 * guest::kMicrosecond;
+constexpr int64_t kTimeForEachLoss = 100 * kLostSlice;
+constexpr int64_t kLossesAtOnce = 8;
+guest::Atomic<int64_t> made_up_at;
 
-template <typename Action>
-void with_shared_record(Action action) {
-  guest::WaitHistory& own = this_state().thread->waits;
-  const int64_t stolen = own.stolen = yields.stolen.load();
-  const int64_t until = own.no_yield_until = yields.no_yield_until.load();
-  own.ban = yields.ban.load();
-  own.working_since = guest::rough_now();  // it may have been parked since its last wait
-  action();
-  if ((own.stolen == stolen && own.no_yield_until == until) || yields.no_yield_until.load() != until) return;
-  yields.stolen.store_release(own.stolen);
-  yields.ban.store_release(own.ban);
-  yields.no_yield_until.store_release(own.no_yield_until);
+void give_way() {
+  const int64_t now = guest::rough_now();
+  if (made_up_at.load() - now > kLossesAtOnce * kTimeForEachLoss) return;
+  guest::flush_wakes(*this_state().thread);
+  guest::sys(SYS_sched_yield);
+  if (guest::rough_now() - now > kLostSlice)
+    made_up_at.store_release(std::max(made_up_at.load(), now) + kTimeForEachLoss);
 }
 
 bool is_empty_poll(const guest::Call& call, long result) {
@@ -75,7 +71,7 @@ void follow_reads(const guest::Call& call, long result) {
   if (thread.unserved > 1) --thread.unserved;
   if (may_be_last && !rings_have_news()) {
     if (thread.unserved == 1) thread.unserved = 0;
-    with_shared_record(guest::give_way);
+    give_way();
   }
   thread.empty_read_at = guest::rough_now();
 }
@@ -89,10 +85,8 @@ void follow_netpoller(int release) {
 long dispatch_and_give_way(const guest::Call& call) {
   if (sign == Sign::kNone) return guest::dispatch(call);
   keep_scheduler_informed(call);
-  long result = 0;
-  const auto dispatch = [&] { result = guest::dispatch(call); };
-  call.number == SYS_epoll_pwait ? with_shared_record(dispatch) : dispatch();
-  if (sign == Sign::kEmptyPoll && is_empty_poll(call, result)) with_shared_record(guest::give_way);
+  const long result = guest::dispatch(call);
+  if (sign == Sign::kEmptyPoll && is_empty_poll(call, result)) give_way();
   if (sign == Sign::kEmptyRead) follow_reads(call, result);
   return result;
 }

@@ -2,6 +2,7 @@
 #include <fcntl.h>
 
 #include "guest/link/session.hpp"
+#include "guest/link/spin.hpp"
 #include "guest/process/files.hpp"
 #include "guest/process/hand_back.hpp"
 #include "guest/process/notices.hpp"
@@ -149,7 +150,9 @@ void start(char** environment) {
   notice_handler = act_on_notices;
   for (char** entry = environment; entry != nullptr && *entry != nullptr; ++entry) {
     if (equal(*entry, "NEARWIRE_EAGER=1")) eager = true;
+    if (equal(*entry, "NEARWIRE_SPIN=0")) spinning_is_allowed = false;
   }
+  start_clock();
   const Inside inside;
   adopt_inherited();
 }

@@ -8,28 +8,14 @@
 
 #include <cstdint>
 
+#include "guest/sys/wait_state.hpp"
+
 namespace nearwire::guest {
 
 // Something to undo if the thread is cancelled while it sleeps. See OnExit.
 struct Cleanup {
   void (*run)(Cleanup&);
   Cleanup* outer;
-};
-
-// What a thread has learnt from its earlier waits. See Spinner.
-struct WaitHistory {
-  int64_t credit;  // nanoseconds that spinning has saved, less those it has wasted
-  int64_t stolen;  // time that yields have lost to whole time slices, less a multiple of their other time
-  int64_t ban;     // how long yielding was last given up for
-  int64_t no_yield_until;
-  int64_t busy_until;  // a yield has shown that other threads have much to do on its core
-  int64_t slept_at;
-  int64_t working_since;     // when its last wait ended
-  int64_t kernel_polled_at;  // when a poll last gave the kernel every descriptor
-  bool core_is_contended;    // the last yield let another thread run
-  bool peer_was_awake;       // at the last write
-  uint8_t short_misses;      // short spins in a row that came to nothing
-  uint8_t short_skips;       // how many to leave out for that
 };
 
 // Whether SIGSEGV and SIGBUS can reach the thread. See fault_signals.hpp.
@@ -75,7 +61,7 @@ struct alignas(64) Thread {
   Cleanup* cleanups;
   uint32_t number;  // from 1, in order of first use
   int64_t looked_for_death_at;
-  WaitHistory waits;
+  WaitState waits;
 };
 
 // Returns a record with no note and otherwise all zero, or null if there is no memory. Records are never

@@ -46,6 +46,7 @@ struct SocketRecord {
 struct alignas(64) Totals {
   channel::PrivateAtomic<uint64_t> ring_bytes;
   channel::PrivateAtomic<uint64_t> tcp_bytes;
+  channel::PrivateAtomic<uint64_t> spin_nanoseconds;  // the time that it has spun while it waited
 };
 
 struct Mailbox {

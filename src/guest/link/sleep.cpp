@@ -1,0 +1,153 @@
+#include "guest/link/sleep.hpp"
+
+#include <sys/epoll.h>
+
+#include <span>
+
+#include "guest/sys/descriptors.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+// The lock keeps the ear open while it is read. It is taken last of all.
+Lock ear_lock;
+int ear = -1;
+
+// The threads that have slept for longer than kHearing, or expect to. One of them is the lookout.
+struct {
+  Lock lock;
+  RingSleep* newest;
+  Atomic<RingSleep*> lookout;
+} long_sleepers;
+
+void wake_all_on(channel::Ring& ring) {
+  if (ring.sleeping.exchange(0) != 0) sys(SYS_futex, &ring.sleeping, FUTEX_WAKE, INT32_MAX);
+}
+
+}  // namespace
+
+Atomic<uint16_t> KernelNews::ears_closed;
+Atomic<int64_t> kernel_heard_at;
+
+int open_ear() {
+  const Locked locked(ear_lock);
+  if (ear < 0) ear = make_private(sys(SYS_epoll_create1, EPOLL_CLOEXEC));
+  return ear;
+}
+
+void close_ear() {
+  const Locked locked(ear_lock);
+  if (ear < 0) return;
+  close_private(ear);
+  KernelNews::ears_closed.store((KernelNews::ears_closed.load() + 1) % UINT16_MAX);
+}
+
+// The registration goes when the socket does. Until then a stale one can only set news that is not there.
+bool KernelNews::join_ear(int descriptor, channel::Ring& incoming) {
+  const Locked locked(process_lock);
+  incoming_.store(&incoming);
+  epoll_event event{EPOLLRDHUP | EPOLLPRI | EPOLLET, {.ptr = this}};
+  const int set = open_ear();
+  if (sys(SYS_epoll_ctl, set, EPOLL_CTL_ADD, descriptor, &event) != 0 &&
+      sys(SYS_epoll_ctl, set, EPOLL_CTL_MOD, descriptor, &event) != 0) {
+    return false;
+  }
+  ear_number_.store(ears_closed.load() + 1);
+  kernel_heard_at.store(0);  // it may have had news already
+  return true;
+}
+
+void hear_kernel() {
+  kernel_heard_at.store_release(rough_now());
+  epoll_event heard[32];
+  for (long count = std::ssize(heard); count == std::ssize(heard);) {
+    {
+      const Locked locked(ear_lock);
+      count = ear < 0 ? 0 : sys(SYS_epoll_wait, ear, heard, std::size(heard), 0);
+    }
+    if (count <= 0) return;
+    for (const epoll_event& event : std::span(heard, count)) {
+      auto& news = *static_cast<KernelNews*>(event.data.ptr);
+      news.set();
+      if (channel::Ring* ring = news.incoming_.load()) wake_all_on(*ring);
+    }
+    BellSet::wake_all();
+  }
+}
+
+RingSleep::RingSleep(Mapping& mapping, channel::Ring& incoming, KernelNews& news, int descriptor)
+    : mapping_(mapping), ring_(incoming), news_(news), began_at_(rough_now()) {
+  is_heard_ = news.listen(descriptor, incoming);
+  Thread& thread = front::this_thread();
+  thread.waits.held.is_event_loop = false;
+  if (is_heard_ && thread.waits.last_sleep_was_long) join_long_sleepers();
+  if (long_sleepers.lookout.load() == nullptr) hear_kernel_if_due(began_at_);
+}
+
+void RingSleep::join_long_sleepers() {
+  const Locked locked(long_sleepers.lock);
+  is_long_ = true;
+  older_ = std::exchange(long_sleepers.newest, this);
+  if (older_ != nullptr) older_->newer_ = this;
+  if (long_sleepers.lookout.load() == nullptr) long_sleepers.lookout.store(this);
+}
+
+// The successor is the newest sleeper. Where connections take turns, its own turn is the furthest off.
+RingSleep::~RingSleep() {
+  front::this_thread().waits.last_sleep_was_long = rough_now() - began_at_ > kHearing / 2;
+  if (bells_ != nullptr) bells_->give_back();
+  if (!is_long_) return;
+  channel::Ring* successors = nullptr;
+  {
+    const Locked locked(long_sleepers.lock);
+    (newer_ != nullptr ? newer_->older_ : long_sleepers.newest) = older_;
+    if (older_ != nullptr) older_->newer_ = newer_;
+    if (long_sleepers.lookout.load() != this) return;
+    long_sleepers.lookout.store(long_sleepers.newest);
+    if (long_sleepers.newest != nullptr) successors = &long_sleepers.newest->ring_;
+  }
+  if (successors != nullptr) wake_all_on(*successors);
+}
+
+// The lookout is read after the futex is set, since it is changed before the futex is cleared.
+void RingSleep::prepare() {
+  if (long_sleepers.lookout.load() != this)
+    expected_ = ring_.sleeping.fetch_or(kSleepsOnFutex) | kSleepsOnFutex;
+  if (long_sleepers.lookout.load() != this) return;
+  if (bells_ == nullptr) bells_ = BellSet::take_lookouts();
+  if (bells_ != nullptr && !bells_->add(mapping_)) std::exchange(bells_, nullptr)->give_back();
+  const uint32_t way = bells_ != nullptr ? kSleepsOnBell : kSleepsOnFutex;
+  expected_ = ring_.sleeping.fetch_or(way) | way;
+}
+
+bool RingSleep::sleep(Deadline& deadline) {
+  const int64_t whole = deadline.remaining();
+  if (whole == 0) return false;
+  if (bells_ != nullptr && whole >= kMillisecond) {
+    MappingSet own;
+    own.add(index_of(mapping_));
+    bells_->drain(own, whole == Deadline::kNever ? whole : whole / kMillisecond * kMillisecond);
+    return !signal_is_held();
+  }
+  if (bells_ != nullptr) expected_ = ring_.sleeping.fetch_or(kSleepsOnFutex) | kSleepsOnFutex;
+  const bool has_lookout = is_long_ && long_sleepers.lookout.load() != this;
+  const int64_t timeout = has_lookout ? whole : std::min(whole, kHearing);
+  const long result =
+      front::block(call_of(SYS_futex, &ring_.sleeping, FUTEX_WAIT, expected_, TimeLimit(timeout).argument()));
+  if (result != -ETIMEDOUT) return !signal_is_held();
+  if (timeout == whole) return deadline.expire(), false;
+  if (!is_heard_) return news_.set(), true;
+  if (!is_long_) join_long_sleepers();
+  hear_kernel_if_due(rough_now());
+  return true;
+}
+
+void forget_long_sleepers() {
+  ear_lock.forget_holder();
+  long_sleepers.lock.forget_holder();
+  if (long_sleepers.newest == nullptr) return;
+  long_sleepers.newest = nullptr;
+  long_sleepers.lookout.store(nullptr);
+}
+
+}  // namespace nearwire::guest

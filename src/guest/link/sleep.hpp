@@ -1,0 +1,111 @@
+// Sleeping for one ring, while still hearing what happens to the kernel's socket under it.
+//
+// A thread that waits for one socket sleeps on its ring's futex, so thousands of them can share a channel and
+// never wake each other. But a futex is deaf to the kernel, which may reset the connection or report an
+// error. Two things let such a sleeper hear that within kHearing, at no cost while it is idle:
+//
+//   The ear is one private epoll set for the whole process. It holds every ring socket that has been waited
+//   for, and reports only errors, hang-ups and urgent data. A busy process looks at it once a millisecond.
+//
+//   The lookout is one of the threads that have slept for longer than kHearing. It sleeps on the ear and its
+//   own channel's bell, and wakes the others for their news. They need no timer. When it leaves, it names a
+//   successor.
+#pragma once
+
+#include "guest/link/bell_set.hpp"
+#include "guest/link/waking.hpp"
+#include "guest/sys/deadline.hpp"
+
+namespace nearwire::guest {
+
+inline constexpr int64_t kHearing = 4 * kMillisecond;
+
+// Whether the kernel has reported something on a socket since a call last found nothing there. The ear keeps
+// its address, so it must lie in memory that is never unmapped. Assign `{}` when the socket takes a slot.
+class KernelNews {
+ public:
+  [[nodiscard]] bool is_set() const { return is_set_.load(); }
+  void set() { is_set_.store(true); }
+  // Before the kernel is asked, so that news which another thread hears meanwhile is not lost.
+  void clear() { is_set_.store(false); }
+
+  // Puts the socket in the ear, unless it is there. False if that fails, and then the caller must ask the
+  // kernel itself. With no lock held.
+  bool listen(int descriptor, channel::Ring& incoming) {
+    return ear_number_.load() == ears_closed.load() + 1 || join_ear(descriptor, incoming);
+  }
+
+ private:
+  friend void hear_kernel();
+  friend void close_ear();
+
+  bool join_ear(int descriptor, channel::Ring& incoming);
+
+  [[gnu::visibility("hidden")]] static Atomic<uint16_t> ears_closed;
+
+  Atomic<bool> is_set_;
+  Atomic<uint16_t> ear_number_;      // of the ear that it is in, from 1
+  Atomic<channel::Ring*> incoming_;  // whose sleepers to wake
+};
+
+// Sets the news of each socket that the ear has heard of, and wakes its sleepers. With no lock held.
+void hear_kernel();
+
+[[gnu::visibility("hidden")]] extern Atomic<int64_t> kernel_heard_at;
+
+// For a call that may never sleep. With no lock held.
+inline void hear_kernel_if_due(int64_t now) {
+  if (now - kernel_heard_at.load() > kMillisecond) hear_kernel();
+}
+
+// One sleep of one thread.
+class RingSleep {
+ public:
+  RingSleep(Mapping& mapping, channel::Ring& incoming, KernelNews& news, int descriptor);
+  ~RingSleep();
+  RingSleep(const RingSleep&) = delete;
+  RingSleep& operator=(const RingSleep&) = delete;
+
+  // Says how the thread wants to be woken. The caller then looks at its ring again.
+  void prepare();
+  // False once the deadline has passed, or a signal is held.
+  bool sleep(Deadline& deadline);
+
+ private:
+  void join_long_sleepers();
+
+  Mapping& mapping_;
+  channel::Ring& ring_;
+  KernelNews& news_;
+  bool is_heard_;         // the socket is in the ear
+  bool is_long_ = false;  // it is among the long sleepers
+  int64_t began_at_;
+  uint32_t expected_ = 0;       // the futex's value
+  BellSet* bells_ = nullptr;    // while it acts as the lookout
+  RingSleep* older_ = nullptr;  // in the list of long sleepers
+  RingSleep* newer_ = nullptr;
+};
+
+// Sleeps until `is_over()`, which must be true if `news` is set. The peer, the agent and this process all
+// wake the sleeper for whatever they do to the ring. It may also return for a held signal. False if the
+// deadline has passed. With no lock held.
+template <typename IsOver>
+bool sleep_on_ring(Mapping& mapping, channel::Ring& incoming, KernelNews& news, int descriptor,
+                   Deadline& deadline, IsOver&& is_over) {
+  for (RingSleep sleep(mapping, incoming, news, descriptor);;) {
+    sleep.prepare();
+    if (is_over()) return true;
+    if (!sleep.sleep(deadline)) return is_over() || deadline.remaining() > 0;
+    if (is_over()) return true;
+  }
+}
+
+// The rest need process_lock.
+
+// Returns the ear, which is made if need be, or -1.
+int open_ear();
+void close_ear();
+// In the child of a fork.
+void forget_long_sleepers();
+
+}  // namespace nearwire::guest

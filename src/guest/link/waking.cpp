@@ -1,0 +1,100 @@
+#include "guest/link/waking.hpp"
+
+#include <algorithm>
+#include <span>
+#include <utility>
+
+namespace nearwire::guest {
+namespace {
+
+// A turn that goes on for longer rings its bells at its next write, so that its readers can start.
+constexpr int64_t kUsualHold = 100 * kMicrosecond;
+// A thread that has held a bell for many times that holds none for a while, which doubles with each overrun.
+constexpr int64_t kOverrun = 5 * kUsualHold;
+constexpr uint8_t kMostOverruns = 14;
+
+// A held bell is rung outside any socket's lock, so it needs a lock of its own to keep its descriptor open.
+struct HeldBell {
+  Lock lock;
+  bool is_open;
+};
+HeldBell held_bells[kMaxMappings];
+
+// Returns true if the sleeper wants the bell.
+bool wake_futex(channel::Ring& ring) {
+  const uint32_t sleeping = ring.sleeping.load() != 0 ? ring.sleeping.exchange(0) : 0;
+  if ((sleeping & kSleepsOnFutex) != 0) sys(SYS_futex, &ring.sleeping, FUTEX_WAKE, INT32_MAX);
+  return (sleeping & kSleepsOnBell) != 0;
+}
+
+bool claim_bell(channel::Doorbell& doorbell) {
+  return doorbell.wanted.load() != 0 && doorbell.wanted.exchange(0) != 0;
+}
+
+bool hold_bell(Thread& thread, const Mapping& mapping) {
+  HeldBells& held = thread.waits.held;
+  if (!held.is_event_loop || mapping.their_doorbell().wanted.load() != static_cast<uint8_t>(Want::kBellSoon))
+    return false;
+  const int64_t now = rough_now();
+  if (held.count == HeldBells::kMost || (held.count > 0 && now - held.since > kUsualHold))
+    flush_wakes(thread);
+  if (now < held.none_held_until) return false;
+  const auto index = static_cast<uint16_t>(index_of(mapping));
+  if (std::find(held.mappings, held.mappings + held.count, index) != held.mappings + held.count) return true;
+  if (held.count == 0) held.since = now;
+  held.mappings[held.count++] = index;
+  if (!held_bells[index].is_open) held_bells[index].is_open = true;
+  thread.owes_wakes = true;
+  return true;
+}
+
+void judge_hold(HeldBells& held, int64_t now) {
+  if (now - held.since > kOverrun) {
+    held.none_held_until = now + (kOverrun << held.overruns);
+    held.overruns = std::min<uint8_t>(held.overruns + 1, kMostOverruns);
+  } else if (held.overruns > 0 && now - held.none_held_until > kOverrun << held.overruns) {
+    --held.overruns;
+  }
+}
+
+}  // namespace
+
+void wake_peer(Mapping& mapping, channel::Ring& outgoing) {
+  Thread& thread = front::this_thread();
+  thread.waits.has_woken_peer = true;
+  if (wake_futex(outgoing) || (!hold_bell(thread, mapping) && claim_bell(mapping.their_doorbell())))
+    ring_bell(mapping.their_bell);
+}
+
+void notify_own_side(Mapping& mapping, uint32_t slot, channel::Ring& incoming) {
+  mark_slot(mapping.doorbell(), slot);
+  if (wake_futex(incoming) || claim_bell(mapping.doorbell())) ring_bell(mapping.bell);
+}
+
+void flush_wakes(Thread& thread) {
+  HeldBells& held = thread.waits.held;
+  thread.owes_wakes = false;
+  if (held.count == 0) return;
+  judge_hold(held, rough_now());
+  for (const uint16_t index : std::span(held.mappings, std::exchange(held.count, 0))) {
+    const Locked locked(held_bells[index].lock);
+    const Mapping& mapping = mappings[index];
+    if (held_bells[index].is_open && claim_bell(mapping.their_doorbell())) ring_bell(mapping.their_bell);
+  }
+}
+
+void stop_holding_bell(const Mapping& mapping) {
+  HeldBell& bell = held_bells[index_of(mapping)];
+  const Locked locked(bell.lock);
+  bell.is_open = false;
+}
+
+void forget_held_bells() {
+  front::this_thread().waits.held.count = 0;
+  for (HeldBell& bell : held_bells) {
+    bell.lock.forget_holder();
+    if (bell.is_open) bell.is_open = false;
+  }
+}
+
+}  // namespace nearwire::guest

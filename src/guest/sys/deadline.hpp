@@ -1,0 +1,95 @@
+// Timeouts, and how a sleeping call ends.
+#pragma once
+
+#include <algorithm>
+
+#include "guest/sys/signals.hpp"
+
+namespace nearwire::guest {
+
+// Notes the time and the time-stamp counter together. Once in each program, before `time_since`.
+void start_clock();
+// At least this many nanoseconds have passed since the time-stamp counter read `ticks`. Once the program is a
+// few milliseconds old, this is right to two parts in a thousand and makes no system call.
+int64_t time_since(uint64_t ticks);
+
+// A timeout that the program asked for. It starts when it is first consulted, and never ends early.
+class Deadline {
+ public:
+  static constexpr int64_t kNever = INT64_MAX;
+
+  // `start` is the time-stamp counter at the call's start, if it has been waiting already.
+  explicit Deadline(int64_t timeout, uint64_t start = 0) : timeout_(timeout), start_(start) {}
+
+  // Saturates at kNever.
+  static int64_t duration(int64_t seconds, int64_t nanoseconds) {
+    return seconds > (kNever / kSecond) / 2 ? kNever : seconds * kSecond + nanoseconds;
+  }
+  // From the argument of poll or epoll_wait.
+  static int64_t milliseconds(long argument) {
+    const int count = static_cast<int>(argument);
+    return count < 0 ? kNever : count * kMillisecond;
+  }
+
+  [[nodiscard]] bool is_immediate() const { return timeout_ == 0; }
+  [[nodiscard]] bool is_never() const { return timeout_ == kNever; }
+  [[nodiscard]] bool has_started() const { return start_ != 0; }
+
+  int64_t remaining() {
+    if (is_immediate() || is_never()) return timeout_;
+    if (has_started()) return timeout_ - std::min(timeout_, time_since(start_));
+    start_ = __builtin_ia32_rdtsc();
+    return timeout_;
+  }
+
+  // The kernel has slept for all that remained.
+  void expire() { timeout_ = 0; }
+
+ private:
+  int64_t timeout_;
+  uint64_t start_;
+};
+
+// The program's timeout, where null means none. Returns -errno if it is bad.
+inline int64_t read_timeout(const timespec* given) {
+  timespec timeout{};
+  if (given == nullptr) return Deadline::kNever;
+  if (!copy(&timeout, given, sizeof timeout)) return -EFAULT;
+  if (timeout.tv_sec < 0 || timeout.tv_nsec < 0 || timeout.tv_nsec >= kSecond) return -EINVAL;
+  return Deadline::duration(timeout.tv_sec, timeout.tv_nsec);
+}
+
+// A timeout as the argument of a system call, which is null if there is none.
+class TimeLimit {
+ public:
+  explicit TimeLimit(int64_t timeout)
+      : limit_(to_timespec(timeout)), is_never_(timeout == Deadline::kNever) {}
+  timespec* argument() { return is_never_ ? nullptr : &limit_; }
+
+ private:
+  timespec limit_;
+  bool is_never_;
+};
+
+// A timeout as the argument of epoll_wait, rounded up.
+inline int to_milliseconds(int64_t timeout) {
+  if (timeout == Deadline::kNever) return -1;
+  return static_cast<int>(std::min<int64_t>((timeout + kMillisecond - 1) / kMillisecond, INT32_MAX));
+}
+
+inline bool signal_is_held() {
+  return front::this_thread().held != 0;
+}
+
+// The result of a blocking socket call that a held signal has ended before any byte moved.
+inline long interrupted(const Deadline& deadline) {
+  return front::this_thread().must_not_restart || !deadline.is_never() ? -EINTR : kRestart;
+}
+
+// Waits for the kernel's socket alone. False if the time ran out.
+inline bool sleep_in_kernel(int descriptor, short events, int64_t timeout) {
+  pollfd entry{descriptor, events, 0};
+  return front::block(call_of(SYS_ppoll, &entry, 1, TimeLimit(timeout).argument(), nullptr, 0)) != 0;
+}
+
+}  // namespace nearwire::guest

@@ -1,0 +1,62 @@
+// What a thread remembers from one wait to the next.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+namespace nearwire::guest {
+
+// The rule for spinning: a thread spins only with CPU time that spinning has saved.
+//
+// A spin that ends in news has saved a sleep and its wake-up, and earns their cost as credit. Every spin pays
+// for the time that it took. Each wait also earns a small allowance, so that a thread tries again now and
+// then. So a thread never uses more CPU than one that always sleeps, but for that allowance. All times are in
+// nanoseconds. The measurements are in journal/one-rule-for-waiting.md.
+class SpinAccount {
+ public:
+  // The least CPU time that a sleep and its wake-up were measured to take, both sides counted.
+  static constexpr int32_t kSleepCost = 5'000;
+  static constexpr int32_t kAllowance = kSleepCost / 40;
+  // Long enough for the answer of a peer that has to be woken first.
+  static constexpr int32_t kLongestSpin = 12 * kSleepCost;
+  static constexpr int32_t kMostCredit = 8 * kLongestSpin;
+
+  // For how long this wait may spin. With little credit it tries only if its peer is awake, as it is when it
+  // spins too. That is how two threads that have been sleeping find their way back to spinning.
+  [[nodiscard]] int32_t budget(bool peer_is_awake) const {
+    return credit_ >= (peer_is_awake ? kSleepCost : kLongestSpin) ? std::min(credit_, kLongestSpin) : 0;
+  }
+
+  // Once for each wait that found nothing at first, whether or not it spun.
+  void settle(int32_t spun, bool saved_a_sleep) {
+    credit_ = std::clamp(credit_ + kAllowance - spun + (saved_a_sleep ? kSleepCost : 0), 0, kMostCredit);
+  }
+
+ private:
+  int32_t credit_ = 0;
+};
+
+// The bells that a thread has put off ringing. See link/waking.hpp.
+struct HeldBells {
+  static constexpr uint32_t kMost = 14;
+
+  bool is_event_loop;        // its last wait was an epoll_wait, so another should follow soon
+  uint8_t overruns;          // holds that lasted too long, less those that did not
+  uint16_t count;            // of `mappings`
+  uint16_t mappings[kMost];  // by index
+  int64_t since;             // when the first of them was put off
+  int64_t none_held_until;   // after an overrun
+};
+
+struct WaitState {
+  SpinAccount spin;
+  bool has_woken_peer;       // since its last wait
+  bool last_sleep_was_long;  // on a ring's futex. See link/sleep.hpp
+  bool peer_was_awake;
+  int64_t kernel_polled_at;
+  HeldBells held;
+};
+
+using WaitHistory = WaitState;
+
+}  // namespace nearwire::guest
