@@ -36,9 +36,10 @@ void write_file(const std::filesystem::path& path, std::string_view text) {
   write_all(open_file(path, O_WRONLY), path, text);
 }
 
-void replace_file(const std::filesystem::path& path, std::initializer_list<std::string_view> pieces) {
+void replace_file(const std::filesystem::path& path, std::initializer_list<std::string_view> pieces,
+                  mode_t mode) {
   const std::filesystem::path draft = path.native() + ".new";
-  const Descriptor file = open_file(draft, O_WRONLY | O_CREAT | O_TRUNC);
+  const Descriptor file = open_file(draft, O_WRONLY | O_CREAT | O_TRUNC, mode);
   try {
     for (const std::string_view piece : pieces) write_all(file, draft, piece);
     std::filesystem::rename(draft, path);

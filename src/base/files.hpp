@@ -20,7 +20,8 @@ std::string read_file(const std::filesystem::path& path);
 void write_file(const std::filesystem::path& path, std::string_view text);
 
 // Readers see the old content or the new, even if the writer is killed.
-void replace_file(const std::filesystem::path& path, std::initializer_list<std::string_view> pieces);
+void replace_file(const std::filesystem::path& path, std::initializer_list<std::string_view> pieces,
+                  mode_t mode = 0644);
 inline void replace_file(const std::filesystem::path& path, std::string_view text) {
   replace_file(path, {text});
 }

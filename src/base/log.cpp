@@ -1,10 +1,21 @@
 #include "base/log.hpp"
 
+#include <spdlog/async.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <atomic>
+#include <thread>
+
 namespace nearwire::log {
 namespace {
+
+constexpr size_t kMostWaitingLines = 1024;
+constexpr std::chrono::milliseconds kLongestFlush{500};
+
+// Never destroyed, since that would wait for its thread, which may be stuck in a write.
+std::shared_ptr<spdlog::details::thread_pool>& writer = *new std::shared_ptr<spdlog::details::thread_pool>;
+std::atomic<size_t> reported_drops;
 
 std::string text_of(const nlohmann::json& value) {
   return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
@@ -12,17 +23,33 @@ std::string text_of(const nlohmann::json& value) {
 
 void write(spdlog::level::level_enum level, const char* event, const nlohmann::json& fields) {
   if (!spdlog::should_log(level)) return;
+  if (writer && writer->queue_size() < kMostWaitingLines / 2) {
+    const size_t drops = writer->overrun_counter();
+    if (const size_t before = reported_drops.exchange(drops); drops > before)
+      spdlog::warn(R"("event":"log_lines_dropped","lines":{}}})", drops - before);
+  }
   spdlog::log(level, R"("event":"{}"{})", event, fields.empty() ? "}" : "," + text_of(fields).substr(1));
 }
 
 }  // namespace
 
 void start(const std::string& host, const std::string& level) {
+  writer = std::make_shared<spdlog::details::thread_pool>(kMostWaitingLines, 1);
   spdlog::set_default_logger(
-      std::make_shared<spdlog::logger>(text_of(host), std::make_shared<spdlog::sinks::stderr_sink_mt>()));
+      std::make_shared<spdlog::async_logger>(text_of(host), std::make_shared<spdlog::sinks::stderr_sink_mt>(),
+                                             writer, spdlog::async_overflow_policy::overrun_oldest));
   spdlog::set_pattern(R"({"time":"%Y-%m-%dT%H:%M:%S.%fZ","level":"%l","host":%n,%v)",
                       spdlog::pattern_time_type::utc);
   spdlog::set_level(spdlog::level::from_str(level));
+}
+
+void flush() {
+  if (!writer) return;
+  // This only queues a request. But once the thread has taken that, it has written every line before it.
+  spdlog::default_logger()->flush();
+  const auto deadline = std::chrono::steady_clock::now() + kLongestFlush;
+  while (writer->queue_size() > 0 && std::chrono::steady_clock::now() < deadline)
+    std::this_thread::sleep_for(std::chrono::microseconds(200));
 }
 
 void debug(const char* event, const nlohmann::json& fields) {

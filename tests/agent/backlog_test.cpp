@@ -45,10 +45,12 @@ class Backlog : public testing::Test {
   std::vector<bool> awaited;
   base::UnixAddress address{std::string(1, '\0') + "backlog" + std::to_string(getpid())};
   agent::Server server{
-      loop, {address.get(), address.size()}, {"\n", false, [this](const std::string& line, bool is_awaited) {
-                                                awaited.push_back(is_awaited);
-                                                return line;
-                                              }}};
+      loop,
+      {address.get(), address.size()},
+      {"\n", false, [this](const std::string& line, bool is_awaited, const agent::Server::Reply& reply) {
+         awaited.push_back(is_awaited);
+         reply(line);
+       }}};
 };
 
 TEST_F(Backlog, CommandsWaitForAFewTurnsHoweverManyVmsAndCallersThereAre) {
@@ -75,9 +77,10 @@ TEST_F(Backlog, ARepeatedArrivalOrDepartureChangesNothing) {
            [&] { host.agent.depart("vm1", "elsewhere"); }, [&] { host.agent.arrive(host.spec(1)); }}) {
     const std::string before = saved();
     command();
+    ASSERT_TRUE(eventually([&] { return saved() != before; }));
     const std::string after = saved();
-    EXPECT_NE(after, before);
     command();
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));  // the file is written in the background
     EXPECT_EQ(saved(), after);
   }
 }

@@ -1,3 +1,6 @@
+#include <sys/ptrace.h>
+#include <sys/wait.h>
+
 #include <csignal>
 
 #include "agent/channels/sealing.hpp"
@@ -42,11 +45,11 @@ TEST_F(Recovery, FromAPause) {
 }
 
 TEST_F(Recovery, FromAHang) {
-  // The worker blocks when it opens a FIFO in place of the file that it saves its records to.
-  const auto draft = folder / "state.json.new";
-  ASSERT_EQ(mkfifo(draft.c_str(), 0600), 0);
-  EXPECT_THROW(control::Client(folder, std::chrono::milliseconds(300)).call("undrain"), std::runtime_error);
-  std::filesystem::remove(draft);
+  // A tracer stops the worker's main thread without the supervisor's being told.
+  const pid_t worker = host.agent.status().at("worker_pid");
+  ASSERT_EQ(ptrace(PTRACE_SEIZE, worker, 0, 0), 0);
+  ASSERT_EQ(ptrace(PTRACE_INTERRUPT, worker, 0, 0), 0);
+  for (int status = 0; !WIFSIGNALED(status);) ASSERT_EQ(waitpid(worker, &status, __WALL), worker);
   EXPECT_EQ(host.agent.status().at("restarts"), 1);
   expect_recovered();
 }

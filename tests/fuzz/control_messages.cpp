@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sched.h>
 
+#include <asio/executor_work_guard.hpp>
 #include <asio/io_context.hpp>
 
 #include "agent/daemon/host.hpp"
@@ -56,11 +57,14 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   static Fixture& fixture = *new Fixture;
   std::string line(reinterpret_cast<const char*>(data), size);
   if (!confine(line, fixture)) return 0;
-  const std::string answer = fixture.host->answer(line, true);
+  std::string answer;
+  fixture.host->answer(line, true, [&](std::string text) { answer = std::move(text); });
+  const auto busy = asio::make_work_guard(fixture.loop);
+  fixture.loop.restart();
+  while (answer.empty()) fixture.loop.run_one();
   require(answer.find('\n') == answer.size() - 1, "an answer is one line");
   const json parsed = json::parse(answer);
   require(parsed.contains("result") != parsed.contains("error"), "an answer is a result or an error");
-  fixture.loop.restart();
   fixture.loop.poll();
   return 0;
 }

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 #include <asio/post.hpp>
 #include <csignal>
@@ -33,6 +34,24 @@ int64_t descriptors_for_vms() {
 
 std::string text_of(const json& document) {
   return document.dump(-1, ' ', false, json::error_handler_t::replace) + '\n';
+}
+
+json parse_command(const std::string& line) {
+  constexpr int kDeepest = 8;  // copying and printing JSON recurse
+  return json::parse(line, [](int depth, json::parse_event_t, json& value) {
+    if (depth > kDeepest) base::fail("bad request: nested too deeply");
+    // The library would cast it to an integer, whatever its size.
+    if (value.is_number_float()) base::fail("bad request: a number is not a 64-bit integer");
+    return true;
+  });
+}
+
+std::string answer_with(const std::function<json()>& result) try {
+  return text_of({{"result", result()}});
+} catch (const json::exception& error) {
+  return text_of({{"error", fmt::format("bad request: {}", error.what())}});
+} catch (const std::exception& error) {
+  return text_of({{"error", error.what()}});
 }
 
 }  // namespace
@@ -70,10 +89,20 @@ void Host::stop() {
   registry_.close_all();
   // There may be no successor to finish them.
   guests_.hand_backs().await_idle(std::chrono::seconds(1));
+  count_bytes();
+  disk_.await_idle(std::chrono::milliseconds(500));
+}
+
+void Host::count_bytes() {
+  guests_.count();
+  if (auto copy = totals_.take_copy()) {
+    const std::filesystem::path folder = briefing_.invocation.state_folder;
+    disk_.replace_file(folder / kTotalsFileName, std::move(*copy), S_IRUSR | S_IWUSR);
+  }
 }
 
 void Host::save() {
-  saved_(save_records({registry_.records(), adjustments_}, briefing_.invocation.state_folder));
+  saved_(save_records({registry_.records(), adjustments_}, briefing_.invocation.state_folder, disk_));
 }
 
 void Host::on_crash(const std::string& name, uint64_t incarnation) {
@@ -133,19 +162,32 @@ json Host::status() {
   return status;
 }
 
-json Host::obey(const json& request) {
+void Host::list_connections(const std::string& name, const Respond& respond) {
+  const auto is_present = [this, name] {
+    return registry_.members().contains(name) && !registry_.vm(name).departed;
+  };
+  if (!is_present()) return respond([] { return json::array(); });
+  registry_.vm(name).list_sockets([this, name, respond, is_present](auto sockets) {
+    respond([&] {
+      return is_present() ? report_connections(registry_.vm(name), guests_, sockets.get()) : json::array();
+    });
+  });
+}
+
+void Host::begin(const json& request, const Respond& respond) {
   if (request.at("version") != control::kVersion) {
     base::fail("this agent speaks version {} of the control protocol, not {}", control::kVersion,
                request.at("version").dump());
   }
   const std::string command = request.at("command");
+  if (command == "connections") return list_connections(request.at("name"), respond);
+  respond([&] { return obey(command, request); });
+}
+
+json Host::obey(const std::string& command, const json& request) {
   const auto name = [&] { return request.at("name").get<std::string>(); };
   if (command == "status") return status();
   if (command == "settings") return briefing_.settings;
-  if (command == "connections") {
-    const bool present = registry_.members().contains(name()) && !registry_.vm(name()).departed;
-    return present ? report_connections(registry_.vm(name()), guests_) : json::array();
-  }
   if (command == "add" || command == "arrive") {
     if (command == "arrive" && request.value("netns", "").empty()) {
       return {{"incarnation", registry_.roll_back_departure(name())}};
@@ -185,23 +227,18 @@ json Host::obey(const json& request) {
   return json::object();
 }
 
-std::string Host::answer(const std::string& line, bool awaited) try {
-  constexpr int kDeepest = 8;  // copying and printing JSON recurse
-  const json request = json::parse(line, [](int depth, json::parse_event_t, json& value) {
-    if (depth > kDeepest) base::fail("bad request: nested too deeply");
-    // The library would cast it to an integer, whatever its size.
-    if (value.is_number_float()) base::fail("bad request: a number is not a 64-bit integer");
-    return true;
-  });
-  const json& command = request.at("command");
-  const bool is_report = command == "status" || command == "connections";
-  if (is_report && !awaited) return {};
-  if (!is_report && command != "add") ++commands_;
-  return text_of({{"result", obey(request)}});
-} catch (const json::exception& error) {
-  return text_of({{"error", fmt::format("bad request: {}", error.what())}});
-} catch (const std::exception& error) {
-  return text_of({{"error", error.what()}});
+void Host::answer(const std::string& line, bool awaited, Server::Reply reply) {
+  const Respond respond = [reply = std::move(reply)](const auto& result) { reply(answer_with(result)); };
+  try {
+    const json request = parse_command(line);
+    const json& command = request.at("command");
+    const bool is_report = command == "status" || command == "connections";
+    if (is_report && !awaited) return;
+    if (!is_report && command != "add") ++commands_;
+    begin(request, respond);
+  } catch (const std::exception&) {
+    respond([]() -> json { throw; });
+  }
 }
 
 }  // namespace nearwire::agent

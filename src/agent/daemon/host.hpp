@@ -3,6 +3,7 @@
 #include <optional>
 #include <utility>
 
+#include "agent/daemon/server.hpp"
 #include "agent/daemon/tether.hpp"
 #include "agent/vms/discovery.hpp"
 #include "agent/vms/registry.hpp"
@@ -17,23 +18,31 @@ class Host {
        std::function<void(const std::string&)> saved, Rota::Delayed delayed);
 
   // One line of the control protocol. A change is made even if its answer is not `awaited`; a report is not.
-  std::string answer(const std::string& line, bool awaited);
+  void answer(const std::string& line, bool awaited, Server::Reply reply);
   nlohmann::json status();
   // Those since the last call, but for reports and new VMs.
   uint64_t take_command_count() { return std::exchange(commands_, 0); }
 
   void save();
-  void count_bytes() { guests_.count(); }
+  // Brings the running totals up to date, and their copy in the state folder.
+  void count_bytes();
   void stop();
 
  private:
-  nlohmann::json obey(const nlohmann::json& request);
+  // Answers with what the function returns, or with the error that it throws.
+  using Respond = std::function<void(const std::function<nlohmann::json()>&)>;
+
+  // The commands that wait for a VM answer later. The others are `obey`'s.
+  void begin(const nlohmann::json& request, const Respond& respond);
+  void list_connections(const std::string& name, const Respond& respond);
+  nlohmann::json obey(const std::string& command, const nlohmann::json& request);
   void on_crash(const std::string& name, uint64_t incarnation);
   void switch_to_tcp(const nlohmann::json& request);
   void apply_adjustments();
 
   Briefing briefing_;
   std::function<void(const std::string&)> saved_;
+  base::BackgroundWriter disk_;
   Quotas quotas_;
   RunningTotals totals_;
   Guests guests_;

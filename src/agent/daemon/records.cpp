@@ -1,5 +1,7 @@
 #include "agent/daemon/records.hpp"
 
+#include <sys/stat.h>
+
 #include <chrono>
 
 #include "base/error.hpp"
@@ -19,17 +21,14 @@ const std::string& boot_id() {
 
 }  // namespace
 
-std::string save_records(const Records& records, const std::filesystem::path& state_folder) {
+std::string save_records(const Records& records, const std::filesystem::path& state_folder,
+                         base::BackgroundWriter& disk) {
   nlohmann::json document = records;
   document["version"] = kRecordsVersion;
   document["boot"] = boot_id();
   document["saved"] = std::chrono::steady_clock::now().time_since_epoch().count();
   std::string text = document.dump();
-  try {
-    base::replace_file(state_folder / kFileName, text);
-  } catch (const std::system_error& error) {
-    log::warning("state_not_saved", {{"error", error.what()}});
-  }
+  disk.replace_file(state_folder / kFileName, text, S_IRUSR | S_IWUSR);
   return text;
 }
 

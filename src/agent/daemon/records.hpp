@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "agent/vms/policy.hpp"
+#include "base/background_writer.hpp"
 #include "control/protocol.hpp"
 
 namespace nearwire::agent {
@@ -34,8 +35,9 @@ struct Records {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Records, vms, adjustments)
 
-// Writes the folder's copy, and returns the text for the supervisor.
-std::string save_records(const Records& records, const std::filesystem::path& state_folder);
+// Has the folder's copy written, and returns the text for the supervisor.
+std::string save_records(const Records& records, const std::filesystem::path& state_folder,
+                         base::BackgroundWriter& disk);
 
 // Ignores a copy that is damaged, or is from another version or from before the machine started.
 Records load_records(const std::string& supervisors_copy, const std::filesystem::path& state_folder);

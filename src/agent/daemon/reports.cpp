@@ -126,10 +126,10 @@ json report_figures(const Registry& registry, Guests& guests, const RunningTotal
           {"processes", processes}};
 }
 
-json report_connections(Vm& vm, const Guests& guests) {
+json report_connections(const Vm& vm, const Guests& guests, const std::vector<TcpTable::Socket>& sockets) {
   const auto accounts = accounts_by_inode(vm, guests);
   json connections = json::array();
-  for (const TcpTable::Socket& socket : vm.tcp.list()) {
+  for (const TcpTable::Socket& socket : sockets) {
     if (connections.size() == control::kMostListedConnections) break;
     const auto found = accounts.find(socket.inode);
     const Account account = found != accounts.end() ? found->second : Account{0, -1, Reason::kNone, 0, 0};

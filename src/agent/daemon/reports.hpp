@@ -11,6 +11,7 @@ namespace nearwire::agent {
 nlohmann::json report_figures(const Registry& registry, Guests& guests, const RunningTotals& totals);
 
 // Each TCP connection in the VM, with its path, its bytes on each path, and the reason if it is on TCP.
-nlohmann::json report_connections(Vm& vm, const Guests& guests);
+nlohmann::json report_connections(const Vm& vm, const Guests& guests,
+                                  const std::vector<TcpTable::Socket>& sockets);
 
 }  // namespace nearwire::agent

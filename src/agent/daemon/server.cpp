@@ -19,7 +19,7 @@ constexpr std::chrono::milliseconds kPauseAfterError{50};
 }  // namespace
 
 struct Server::State {
-  asio::basic_socket_acceptor<Stream> acceptor;
+  Acceptor acceptor;
   asio::steady_timer pause;
   Protocol protocol;
   size_t clients = 0;
@@ -50,8 +50,14 @@ class Server::Client : public std::enable_shared_from_this<Client> {
  private:
   void answer(size_t request_size) {
     pollfd gone{socket_.native_handle(), 0, 0};
-    output_ = server_->protocol.answer(input_.substr(0, request_size), poll(&gone, 1, 0) == 0);
+    const std::string request = input_.substr(0, request_size);
     input_.erase(0, request_size);
+    server_->protocol.answer(request, poll(&gone, 1, 0) == 0,
+                             std::bind_front(&Client::write, shared_from_this()));
+  }
+
+  void write(std::string answer) {
+    output_ = std::move(answer);
     asio::async_write(socket_, asio::buffer(output_),
                       [self = shared_from_this()](std::error_code error, size_t) {
                         if (!error && self->server_->protocol.many_requests) self->read();
@@ -66,7 +72,14 @@ class Server::Client : public std::enable_shared_from_this<Client> {
 };
 
 Server::Server(asio::io_context& loop, const Stream::endpoint& address, Protocol protocol)
-    : state_(std::make_shared<State>(State{{loop, address}, asio::steady_timer(loop), std::move(protocol)})) {
+    : Server(Acceptor(loop, address), std::move(protocol)) {}
+
+Server::Server(asio::io_context& loop, base::Descriptor listener, Protocol protocol)
+    : Server(Acceptor(loop, Stream(AF_UNIX, 0), listener.release()), std::move(protocol)) {}
+
+Server::Server(Acceptor acceptor, Protocol protocol) {
+  asio::steady_timer pause(acceptor.get_executor());
+  state_ = std::make_shared<State>(State{std::move(acceptor), std::move(pause), std::move(protocol)});
   state_->acceptor.non_blocking(true);
   accept(state_);
 }

@@ -7,6 +7,8 @@
 #include <memory>
 #include <string>
 
+#include "base/descriptor.hpp"
+
 namespace nearwire::agent {
 
 // Answers requests that end in a delimiter: lines on the control socket, and HTTP heads for metrics. A
@@ -14,20 +16,28 @@ namespace nearwire::agent {
 // dropped.
 class Server {
  public:
+  // Call it once, on the loop, at once or later.
+  using Reply = std::function<void(std::string answer)>;
+
   struct Protocol {
     std::string delimiter;
     bool many_requests;  // on one connection
     // The answer is not `awaited` if the client has closed its socket.
-    std::function<std::string(const std::string& request, bool awaited)> answer;
+    std::function<void(const std::string& request, bool awaited, Reply reply)> answer;
   };
 
   // Throws if the address is taken.
   Server(asio::io_context& loop, const asio::generic::stream_protocol::endpoint& address, Protocol protocol);
+  // Takes over a Unix socket that is already listening.
+  Server(asio::io_context& loop, base::Descriptor listener, Protocol protocol);
   ~Server();
 
  private:
+  using Acceptor = asio::basic_socket_acceptor<asio::generic::stream_protocol>;
   struct State;
   class Client;
+
+  Server(Acceptor acceptor, Protocol protocol);
   static void accept(const std::shared_ptr<State>& state);
 
   std::shared_ptr<State> state_;

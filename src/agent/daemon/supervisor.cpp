@@ -13,6 +13,7 @@
 
 #include "agent/agent.hpp"
 #include "agent/daemon/tether.hpp"
+#include "agent/vms/running_totals.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "base/log.hpp"
@@ -42,6 +43,11 @@ base::Descriptor lock_folder(const std::filesystem::path& path) {
   return folder;
 }
 
+base::Descriptor load_totals(const std::filesystem::path& state_folder) {
+  const auto copy = state_folder / kTotalsFileName;
+  return file_of(exists(copy) ? base::read_file(copy) : "");
+}
+
 base::Descriptor catch_signals() {
   sigset_t signals;
   sigemptyset(&signals);
@@ -61,11 +67,13 @@ class Supervisor {
       : briefing_{invocation, load_settings(invocation), {}, 0},
         proven_settings_(briefing_.settings),
         lock_(lock_folder(invocation.state_folder)),
-        totals_(base::open_file(std::filesystem::path(invocation.state_folder) / "totals", O_RDWR | O_CREAT,
-                                0600)),
+        totals_(load_totals(invocation.state_folder)),
         signals_(catch_signals()) {
     log::start(briefing_.settings.name, briefing_.settings.log_level);
   }
+  Supervisor(const Supervisor&) = delete;
+  Supervisor& operator=(const Supervisor&) = delete;
+  ~Supervisor() { log::flush(); }
 
   void run() {
     for (; !stopping_; ++briefing_.restarts) {

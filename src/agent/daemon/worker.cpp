@@ -1,10 +1,9 @@
 #include <malloc.h>
-#include <sys/stat.h>
 
-#include <asio/local/stream_protocol.hpp>
 #include <asio/signal_set.hpp>
 
 #include "agent/agent.hpp"
+#include "agent/daemon/control_socket.hpp"
 #include "agent/daemon/host.hpp"
 #include "agent/daemon/precedence.hpp"
 #include "agent/daemon/server.hpp"
@@ -37,15 +36,16 @@ std::string http_response(const char* status, const std::string& body) {
 class Worker {
  public:
   Worker(const Briefing& briefing, int totals_file)
-      : socket_path_(std::filesystem::path(briefing.invocation.state_folder) / control::kSocketName),
-        host_(
+      : host_(
             loop_, briefing, totals_file,
             [this](const std::string& records) {
               if (beats_ > 0) send_beat(std::array{file_of(records).get()});
             },
             std::bind_front(&Precedence::note_delay, &precedence_)) {
     if (!briefing.settings.metrics_listen.empty()) serve_metrics(briefing.settings.metrics_listen);
-    serve_control();
+    control_.emplace(loop_, std::filesystem::path(briefing.invocation.state_folder) / control::kSocketName,
+                     Server::Protocol{"\n", true, std::bind_front(&Host::answer, &host_)},
+                     [this] { host_.save(); });
   }
 
   [[noreturn]] void run() {
@@ -60,30 +60,22 @@ class Worker {
     beat();
     host_.save();
     loop_.run();
-    unlink(socket_path_.c_str());
+    control_->close();
     host_.stop();
     log::info("agent_stopped");
+    log::flush();
     _exit(EXIT_SUCCESS);  // A VM can keep one of its errands from ever ending.
   }
 
  private:
-  void serve_control() {
-    unlink(socket_path_.c_str());
-    const base::UnixAddress address(socket_path_.native());
-    const mode_t mask = umask(0077);
-    control_.emplace(loop_, asio::generic::stream_protocol::endpoint(address.get(), address.size()),
-                     Server::Protocol{"\n", true, std::bind_front(&Host::answer, &host_)});
-    umask(mask);
-  }
-
   void serve_metrics(const std::string& listen) try {
     const auto endpoint = sockets::Endpoint::parse(listen);
     const sockaddr_storage address = endpoint.name(endpoint.address.family());
-    const auto answer = [this](const std::string& head, bool /*awaited*/) {
+    const auto answer = [this](const std::string& head, bool /*awaited*/, const Server::Reply& reply) {
       if (!head.starts_with("GET /metrics ") && !head.starts_with("GET /metrics?")) {
-        return http_response("404 Not Found", "Try GET /metrics.\n");
+        return reply(http_response("404 Not Found", "Try GET /metrics.\n"));
       }
-      return http_response("200 OK", control::prometheus_text({host_.status()}));
+      reply(http_response("200 OK", control::prometheus_text({host_.status()})));
     };
     metrics_.emplace(loop_, asio::generic::stream_protocol::endpoint(&address, sizeof address),
                      Server::Protocol{"\r\n\r\n", false, answer});
@@ -98,12 +90,7 @@ class Worker {
     ++beats_;
     if (beats_ % kBeatsBetweenCounts == 0) host_.count_bytes();
     if (beats_ % kBeatsBetweenTrims == 0) malloc_trim(0);
-    if (access(socket_path_.c_str(), F_OK) != 0) {
-      log::warning("state_folder_emptied");
-      create_directories(socket_path_.parent_path());
-      serve_control();
-      host_.save();
-    }
+    control_->check();
     heart_.expires_after(kHeartbeat);
     heart_.async_wait([this](std::error_code) { beat(); });
   }
@@ -112,9 +99,8 @@ class Worker {
   asio::steady_timer heart_{loop_};
   uint64_t beats_ = 0;
   Precedence precedence_;
-  std::filesystem::path socket_path_;
   Host host_;
-  std::optional<Server> control_;
+  std::optional<ControlSocket> control_;
   std::optional<Server> metrics_;
 };
 
@@ -131,11 +117,11 @@ void work() {
   log::start(briefing.settings.name, briefing.settings.log_level);
   std::optional<Worker> worker;
   try {
-    std::filesystem::create_directories(briefing.invocation.state_folder);
     worker.emplace(briefing, files[1].get());
     worker->run();
   } catch (const std::exception& error) {
     log::error("agent_failed", {{"error", error.what()}});
+    log::flush();
     _exit(EXIT_FAILURE);
   }
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "agent/pairing/holders.hpp"
+#include "agent/vms/errands.hpp"
 #include "agent/vms/scheduling.hpp"
 
 namespace nearwire::agent {

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.hpp"
 
@@ -63,6 +64,12 @@ std::map<std::string, Figures> RunningTotals::vms() const {
   std::map<std::string, Figures> all;
   for (const auto& [name, entry] : index_) all.emplace(name, entry->figures);
   return all;
+}
+
+std::optional<std::string> RunningTotals::take_copy() {
+  if (std::exchange(uses_at_copy_, book_->uses) == book_->uses) return std::nullopt;
+  return std::string(reinterpret_cast<const char*>(book_.get()),
+                     offsetof(Book, accounts) + index_.size() * sizeof(Account));
 }
 
 }  // namespace nearwire::agent

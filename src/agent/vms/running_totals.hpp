@@ -1,10 +1,12 @@
-// The running totals of the host and of each VM that has been on it. They live in a mapped file, so that
-// adding costs nothing and a killed agent loses nothing.
+// The running totals of the host and of each VM that has been on it. They live in a memfd that the
+// supervisor keeps, so that adding costs nothing, needs no disk, and a killed worker loses nothing. A copy in
+// the state folder is where the next supervisor starts from.
 #pragma once
 
 #include <array>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "agent/channels/mapped_file.hpp"
@@ -12,6 +14,7 @@
 namespace nearwire::agent {
 
 inline constexpr size_t kLongestName = 127;
+inline constexpr char kTotalsFileName[] = "totals";
 
 struct Figures {
   uint64_t shm_bytes = 0;
@@ -21,7 +24,7 @@ struct Figures {
 
 class RunningTotals {
  public:
-  // Starts from zero unless the file holds a totals of this version.
+  // Starts from zero unless the file holds totals of this version.
   explicit RunningTotals(int file);
 
   void add_bytes(const std::string& vm, uint64_t on_rings, uint64_t on_tcp);
@@ -29,6 +32,8 @@ class RunningTotals {
 
   [[nodiscard]] const Figures& host() const { return book_->host; }
   [[nodiscard]] std::map<std::string, Figures> vms() const;
+  // The content of the copy, if it has changed since the last call.
+  std::optional<std::string> take_copy();
 
  private:
   struct Account {
@@ -47,6 +52,7 @@ class RunningTotals {
 
   MappedFile<Book> book_;
   std::map<std::string, Account*> index_;
+  std::optional<uint64_t> uses_at_copy_;
 };
 
 }  // namespace nearwire::agent

@@ -1,7 +1,6 @@
 #include "agent/vms/scheduling.hpp"
 
 #include <asio/post.hpp>
-#include <thread>
 
 #include "base/precedence.hpp"
 
@@ -64,27 +63,6 @@ void Turns::take_turn() {
   allowance_.spend(Clock::now() - start);
   scheduled_ = false;
   if (!tasks_.empty()) schedule();
-}
-
-void Errands::push(std::packaged_task<void()> job) {
-  const std::lock_guard lock(queue_->mutex);
-  queue_->jobs.push_back(std::move(job));
-  if (std::exchange(queue_->running, true)) return;
-  // Later, as starting a thread would add to a departure's pause.
-  asio::post(loop_, [queue = queue_] { std::thread(run, queue).detach(); });
-}
-
-void Errands::run(const std::shared_ptr<Queue>& queue) {
-  std::unique_lock lock(queue->mutex);
-  while (!queue->jobs.empty()) {
-    auto job = std::move(queue->jobs.front());
-    queue->jobs.pop_front();
-    lock.unlock();
-    job();
-    job = {};
-    lock.lock();
-  }
-  queue->running = false;
 }
 
 }  // namespace nearwire::agent

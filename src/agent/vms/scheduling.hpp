@@ -6,9 +6,7 @@
 #include <chrono>
 #include <deque>
 #include <functional>
-#include <future>
 #include <memory>
-#include <mutex>
 
 namespace nearwire::agent {
 
@@ -73,31 +71,6 @@ class Turns : public std::enable_shared_from_this<Turns> {
   bool scheduled_ = false;
   Allowance allowance_{std::chrono::seconds(1), 2};
   asio::steady_timer timer_;
-};
-
-// One VM's queue of jobs that the VM can make slow or endless, such as closing a descriptor that it sent
-// (think of SO_LINGER). They run in order, on a thread that exists only while there are some.
-class Errands {
- public:
-  explicit Errands(asio::io_context& loop) : loop_(loop) {}
-
-  template <typename Job>
-  void add(Job job) {
-    push(std::packaged_task<void()>(std::move(job)));
-  }
-
- private:
-  struct Queue {
-    std::mutex mutex;
-    std::deque<std::packaged_task<void()>> jobs;
-    bool running = false;
-  };
-
-  void push(std::packaged_task<void()> job);
-  static void run(const std::shared_ptr<Queue>& queue);
-
-  asio::io_context& loop_;
-  std::shared_ptr<Queue> queue_ = std::make_shared<Queue>();
 };
 
 }  // namespace nearwire::agent

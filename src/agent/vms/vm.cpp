@@ -17,6 +17,9 @@ namespace {
 
 // The namespace, the listener and netlink sockets, here and in the fleet's watch.
 constexpr int kOwnDescriptors = 10;
+// One slow socket must not hold up the errands that concern the others.
+constexpr size_t kMostErrandThreads = 16;
+constexpr int64_t kMostListings = 8;
 
 }  // namespace
 
@@ -47,18 +50,29 @@ Vm::Vm(Rota& rota, const Quotas& quotas, control::VmSpec description, Netns open
       own_descriptors(descriptors, kOwnDescriptors),
       turns(std::make_shared<Turns>(rota)),
       inspector(std::make_shared<Inspector>(rota.loop(), netns.inode, turns)),
-      errands(rota.loop()) {}
+      errands(rota.loop(), kMostErrandThreads),
+      closings(rota.loop()) {}
 
 void Vm::discard(std::vector<base::Descriptor> foreign) {
   if (foreign.empty()) return;
   Claim claim(descriptors, std::ssize(foreign));
-  errands.add([foreign = std::move(foreign), claim = std::move(claim)]() mutable { foreign.clear(); });
+  closings.add([foreign = std::move(foreign), claim = std::move(claim)]() mutable { foreign.clear(); });
 }
 
 void Vm::discard(base::Descriptor foreign) {
   std::vector<base::Descriptor> list;
   if (foreign) list.push_back(std::move(foreign));
   discard(std::move(list));
+}
+
+void Vm::list_sockets(std::function<void(std::future<std::vector<TcpTable::Socket>>)> then) {
+  if (listings.use_count() > kMostListings)
+    base::fail("{} is slow to list its sockets: a program in it may be waiting for a page", spec.name);
+  base::Descriptor place(
+      base::check(fcntl(netns.descriptor.get(), F_DUPFD_CLOEXEC, 0), "cannot list sockets"));
+  errands.add([place = std::move(place),
+               listing = listings] { return base::in_netns(place.get(), [] { return TcpTable(); }).list(); },
+              std::move(then));
 }
 
 }  // namespace nearwire::agent

@@ -1,0 +1,73 @@
+#include "agent/daemon/control_socket.hpp"
+
+#include <sys/stat.h>
+
+#include "base/error.hpp"
+#include "base/log.hpp"
+#include "base/passing.hpp"
+
+namespace nearwire::agent {
+namespace {
+
+constexpr std::chrono::milliseconds kPatienceWithDisk{250};
+
+base::Descriptor listen_at(const std::filesystem::path& path) {
+  const base::UnixAddress address(path.native());
+  base::Descriptor listener(
+      base::check(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "cannot make a socket"));
+  // The name takes its permissions from the socket.
+  base::check(fchmod(listener.get(), S_IRWXU), "cannot keep {} for root", path.native());
+  create_directories(path.parent_path());
+  unlink(path.c_str());
+  base::check(bind(listener.get(), address.get(), address.size()), "cannot listen at {}", path.native());
+  base::check(listen(listener.get(), SOMAXCONN), "cannot listen at {}", path.native());
+  return listener;
+}
+
+}  // namespace
+
+ControlSocket::ControlSocket(asio::io_context& loop, std::filesystem::path path, Server::Protocol protocol,
+                             std::function<void()> folder_was_emptied)
+    : loop_(loop),
+      path_(std::move(path)),
+      protocol_(std::move(protocol)),
+      folder_was_emptied_(std::move(folder_was_emptied)),
+      disk_(loop),
+      is_checking_(true) {
+  std::packaged_task<base::Descriptor()> job([path = path_] { return listen_at(path); });
+  const auto listener = std::make_shared<std::future<base::Descriptor>>(job.get_future());
+  const auto take = [this, listener] {
+    if (listener->valid()) serve(listener->get());
+  };
+  disk_.add(std::move(job), [take](const auto&) { take(); });
+  if (listener->wait_for(kPatienceWithDisk) == std::future_status::ready) take();
+}
+
+void ControlSocket::serve(base::Descriptor listener) {
+  is_checking_ = false;
+  if (listener && !is_closed_) server_.emplace(loop_, std::move(listener), protocol_);
+}
+
+void ControlSocket::check() {
+  if (is_closed_ || std::exchange(is_checking_, true)) return;
+  disk_.add([path = path_] { return exists(path) ? base::Descriptor() : listen_at(path); },
+            [this](std::future<base::Descriptor> result) {
+              base::Descriptor listener = result.get();
+              const bool is_new = static_cast<bool>(listener);
+              serve(std::move(listener));
+              if (!is_new) return;
+              log::warning("state_folder_emptied");
+              folder_was_emptied_();
+            });
+}
+
+void ControlSocket::close() {
+  is_closed_ = true;
+  server_.reset();
+  std::packaged_task<void()> job([path = path_] { unlink(path.c_str()); });
+  const std::future<void> removed = job.get_future();
+  disk_.add(std::move(job));
+  removed.wait_for(kPatienceWithDisk);
+}
+
+}  // namespace nearwire::agent
