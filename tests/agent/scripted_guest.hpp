@@ -54,7 +54,7 @@ class ScriptedGuest {
     wire::Attach attach;
 
     [[nodiscard]] channel::Ring& incoming() const { return channel->slots[attach.slot].ring[attach.side]; }
-    [[nodiscard]] channel::Tenancy& tenancy() const { return channel->tenancy[attach.slot][attach.side]; }
+    [[nodiscard]] channel::Tenancy& tenancy() const { return channel->tenancy(attach.slot, attach.side); }
     [[nodiscard]] bool sealed() const { return channel::Tail{incoming().tail.load()}.sealed(); }
   };
 

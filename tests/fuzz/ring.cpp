@@ -7,8 +7,8 @@
 #include <utility>
 #include <vector>
 
+#include "protocol/channel/heir.hpp"
 #include "protocol/channel/host.hpp"
-#include "protocol/channel/reader.hpp"
 #include "protocol/channel/writer.hpp"
 #include "require.hpp"
 
@@ -19,7 +19,7 @@ using namespace nearwire::channel;
 constexpr uint32_t kBlocksInUse = 2;
 
 const auto channel = std::make_unique<Channel>();
-const auto ledger = std::make_unique<Ledger>();
+View view;
 std::vector<uint32_t> scribbled_chunks;
 FuzzedDataProvider* input = nullptr;
 bool scribbling = false;
@@ -33,6 +33,7 @@ uint32_t draw_chunk() {
 void scribble() {
   Ring& ring = channel->slots[0].ring[input->ConsumeBool() ? 1 : 0];
   const auto small = [] { return input->ConsumeIntegral<uint16_t>(); };
+  const auto link = [&] { return input->ConsumeBool() ? static_cast<uint16_t>(draw_chunk()) : small(); };
   switch (input->ConsumeIntegralInRange(0, 6)) {
     case 0:
       return ring.tail.store(input->ConsumeIntegral<uint64_t>());
@@ -41,8 +42,7 @@ void scribble() {
       return ring.tail.store(Tail::kArmed | (uint64_t{draw_chunk()} << Tail::kNewestShift) | written);
     }
     case 2: {
-      const RecordHeader header{input->ConsumeBool() ? small() : input->ConsumeIntegral<uint32_t>(),
-                                input->ConsumeBool() ? draw_chunk() : input->ConsumeIntegral<uint32_t>()};
+      const RecordHeader header{small(), link(), link(), 0};
       std::memcpy(record_at(*channel, scribbled_chunks.emplace_back(draw_chunk())), &header, sizeof header);
       return;
     }
@@ -59,7 +59,8 @@ void scribble() {
 
 void require_in_pool(const unsigned char* bytes, size_t size) {
   const unsigned char* pool = record_at(*channel, 0);
-  require(bytes >= pool && bytes + size <= pool + sizeof channel->pool, "the bytes are in the pool");
+  require(bytes >= pool && bytes + size <= pool + size_t{view.mapped_blocks.load()} * kBlockBytes,
+          "the bytes are in the mapped pool");
 }
 
 void write(Writer& writer) {
@@ -68,19 +69,27 @@ void write(Writer& writer) {
   if (draft.bytes == nullptr) return;
   require_in_pool(draft.bytes - sizeof(RecordHeader), length + sizeof(RecordHeader));
   scribbled_chunks.push_back(draft.extent.first);
-  if (!writer.commit(draft, input->ConsumeIntegralInRange<uint32_t>(1, length), 0)) writer.discard(draft);
+  const auto filled = input->ConsumeIntegralInRange<uint32_t>(1, length);
+  writer.trim(draft, filled);
+  if (!writer.commit(draft, filled, 0, 0)) writer.discard(draft);
 }
 
-void read(Reader& reader) {
-  const size_t limit = input->ConsumeIntegralInRange<size_t>(0, size_t{4} * kBlockBytes);
+uint32_t take(const unsigned char* bytes, uint32_t size) {
+  require_in_pool(bytes, size);
+  return input->ConsumeBool() ? size / 2 : size;
+}
+
+// False if it found nonsense.
+bool read(Reader& reader) {
+  const auto limit = input->ConsumeIntegralInRange<uint32_t>(0, 4 * kBlockBytes);
   const uint32_t unread = reader.unread();
   const bool peek = input->ConsumeBool();
-  const uint32_t count = reader.read(limit, peek, [](const unsigned char* bytes, uint32_t size) {
-    require_in_pool(bytes, size);
-    return input->ConsumeBool() ? size / 2 : size;
-  });
+  const long result = reader.read(limit, peek, take);
+  if (result == kNonsense) return false;
+  const long count = result == kOvertaken ? 0 : result;
   require(count <= limit && count <= unread, "a read returns no more than was asked for or collected");
   require(reader.unread() == unread - (peek ? 0 : count), "a read takes what it returns");
+  return true;
 }
 
 }  // namespace
@@ -93,20 +102,21 @@ void nearwire::channel::step() {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   std::memset(static_cast<void*>(channel.get()), 0, offsetof(Channel, slots) + sizeof(Slot));
-  std::memset(ledger.get(), 0, sizeof *ledger);
+  view = {channel.get(), {}, {}};
+  view.mapped_blocks.store(size % 2 == 0 ? kBlocks : kBlocksInUse);
   for (const uint32_t chunk : std::exchange(scribbled_chunks, {}))
     std::memset(record_at(*channel, chunk), 0, sizeof(RecordHeader));
   channel->header.block_limit.store(kBlocksInUse);
   for (uint32_t block = 0; block < kBlocksInUse; ++block) grant_block(*channel, block);
 
   Ring& ring = channel->slots[0].ring[0];
-  Reader reader(*channel, ring, *ledger);
-  Writer writer(*channel, ring, ledger->spare);
+  Reader reader(view, ring);
+  Writer writer(view, ring);
   reader.arm(0);
   FuzzedDataProvider provider(data, size);
   input = &provider;
   for (bool believed = true; believed && provider.remaining_bytes() > 0;) {
-    switch (provider.ConsumeIntegralInRange(0, 4)) {
+    switch (provider.ConsumeIntegralInRange(0, 5)) {
       case 0:
         write(writer);
         break;
@@ -115,10 +125,14 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
         require(reader.unread() <= sizeof channel->pool, "no more is unread than the pool holds");
         break;
       case 2:
-        read(reader);
+        believed = read(reader);
         break;
       case 3:
         if (reader.disarm()) reader.arm(0);
+        break;
+      case 4:
+        require(read_as_heir(view, ring, kBlockBytes, provider.ConsumeBool(), take) <= kBlockBytes,
+                "an heir reads no more than was asked for");
         break;
       default:
         static_cast<void>(reader.claim_waiting_writer(0));

@@ -86,14 +86,15 @@ void scribble_once(Granted& granted, wire::Mailbox& mailbox) {
       spoil(memory.slots[0]);
       break;
     case 4:
-      spoil(memory.tenancy[0]);
+      spoil(memory.early_tenancies[0]);
       break;
     case 5:
       spoil(mailbox);
       break;
     default: {
-      const channel::RecordHeader header{static_cast<uint32_t>(1 + draw() % 2000),
-                                         static_cast<uint32_t>(draw() % 8)};
+      const channel::RecordHeader header{static_cast<uint16_t>(1 + draw() % 2000),
+                                         static_cast<uint16_t>(draw() % 8), static_cast<uint16_t>(draw() % 8),
+                                         0};
       const uint64_t chunk = draw() % 8;
       std::memcpy(memory.pool[chunk], &header, sizeof header);
       const uint32_t written = channel::Tail{ring.tail.load()}.written() + header.length;
@@ -113,7 +114,7 @@ void scribble_once(Granted& granted, wire::Mailbox& mailbox) {
     send(connection.get(), "x", 1, MSG_NOSIGNAL);  // a guest reads its Grant only in a call
     if (guest.await_answer(200ms) != wire::Type::kAttach) continue;
     Granted& granted = guest.channels.at(0);
-    granted.memory->tenancy[0][granted.grant.side].state.fetch_or(channel::Tenancy::kAttached);
+    granted.memory->tenancy(0, granted.grant.side).state.fetch_or(channel::Tenancy::kAttached);
     std::this_thread::sleep_for(10ms);
     for (int count = 0; count < 300; ++count) {
       scribble_once(granted, *guest.mailbox);

@@ -49,7 +49,7 @@ void wait_for_the_end() {
 void count(int slot) {
   double mirror = 0;
   for (uint64_t next = 0;; ++next, mirror += 1) {
-    const uint64_t found = channels[0]->slots[slot].ring[0].tcp_sent.fetch_add(1);
+    const uint64_t found = channels[0]->slots[slot].ring[0].stamp.fetch_add(1);
     require(found == next && mirror == static_cast<double>(next), "the counts differ");
   }
 }

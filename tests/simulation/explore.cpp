@@ -24,6 +24,7 @@ struct Scenario {
   std::array<Flow, 2> flows;  // by the reader's side
   bool event_loops;
   bool tight_pool;
+  bool heir = false;  // after the seal, a forked child of side 0 reads instead of the memory being parted
 };
 
 constexpr int kAgent = 2;  // in place of a side
@@ -89,7 +90,8 @@ class Run {
       run_once();
     } while (choices_.advance());
     std::printf(
-        "%-32s %9ld schedules: %ld on both paths, %ld parted with ring bytes unread, %ld with a kill\n",
+        "%-32s %9ld schedules: %ld on both paths, %ld parted or inherited with ring bytes unread, %ld with a "
+        "kill\n",
         scenario_.name, schedules_, on_both_paths_, parted_with_unread_, with_a_kill_);
     if (on_both_paths_ == 0 || parted_with_unread_ == 0 || with_a_kill_ == 0)
       fail("the scenario proves too little");
@@ -135,7 +137,7 @@ class Run {
 
   void run_once() {
     for (const auto region : regions()) std::memset(region.data(), 0, region.size());
-    world_ = std::make_unique<World>(*channel_, *ledgers_, scenario_.event_loops, scenario_.tight_pool);
+    world_ = std::make_unique<World>(*channel_, scenario_.event_loops, scenario_.tight_pool);
     steps_ = 0;
     frozen_ = nullptr;
     parted_ = disturbed_ = killed_ = false;
@@ -153,13 +155,16 @@ class Run {
     }
     ++schedules_;
     const Direction& direction = world_->direction(0);
+    if (direction.heir_read > 0) ++parted_with_unread_;
+    if (!killed_ && direction.ring_read + direction.heir_read != direction.ring_bytes)
+      fail("a ring's bytes were not each read once");
     if (direction.ring_bytes > 0 && direction.tcp_end > 0) ++on_both_paths_;
   }
 
   void agent() {
     if (!killed_ && !scenario_.tight_pool && deviate()) return world_->reclaim_and_grant_again();
     world_->seal_and_wake();
-    if (!killed_) part_memory();
+    if (!killed_) scenario_.heir ? world_->read_as_heir(0, scenario_.flows[0]) : part_memory();
   }
 
   void part_memory() {
@@ -232,8 +237,6 @@ class Run {
   const Scenario& scenario_;
   Choices choices_;
   std::unique_ptr<channel::Channel> channel_ = std::make_unique<channel::Channel>();
-  std::unique_ptr<std::array<channel::Ledger, 2>> ledgers_ =
-      std::make_unique<std::array<channel::Ledger, 2>>();
   std::vector<std::byte> other_memory_;
   std::unique_ptr<World> world_;
   std::array<Party, 5> parties_;
@@ -283,7 +286,8 @@ int main(int argc, char** argv) {
                                         {"requests, event loop", {in_step, {}}, true, false},
                                         {"stream, blocking", {streaming, {}}, false, false},
                                         {"stream, event loop, tight pool", {streaming, {}}, true, true},
-                                        {"both ways, tight pool", {brief, brief}, false, true}};
+                                        {"both ways, tight pool", {brief, brief}, false, true},
+                                        {"stream, with an heir", {streaming, {}}, false, true, true}};
   for (const char* bound : std::span(argv + 1, argc - 1)) {
     for (const Scenario& scenario : scenarios)
       Run(scenario, static_cast<int>(std::strtol(bound, nullptr, 10))).explore();

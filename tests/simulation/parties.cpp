@@ -23,18 +23,32 @@ void fill(unsigned char* bytes, uint32_t size, int side, size_t offset) {
   }
 }
 
-void compare(const unsigned char* bytes, size_t size, int side, size_t& offset) {
+void compare(const unsigned char* bytes, size_t size, int side, size_t offset) {
   for (size_t index = 0; index < size; ++index) {
-    if (index == size / 2) step();
     if (bytes[index] != byte_at(side, offset++)) fail("a byte was lost, repeated, reordered or changed");
   }
 }
 
+// What a read has copied. It is compared only if the read counts.
+struct Copy {
+  uint32_t operator()(const unsigned char* from, uint32_t count) {
+    bytes.insert(bytes.end(), from, from + count / 2);
+    step();
+    bytes.insert(bytes.end(), from + count / 2, from + count);
+    return count;
+  }
+
+  std::vector<unsigned char> bytes;
+};
+
 }  // namespace
 
-World::World(channel::Channel& channel, std::array<channel::Ledger, 2>& ledgers, bool event_loops, bool tight)
-    : channel_(channel), ledgers_(ledgers), event_loops_(event_loops) {
-  for (channel::Ledger& ledger : ledgers) ledger.spare = {};
+World::World(channel::Channel& channel, bool event_loops, bool tight)
+    : channel_(channel), event_loops_(event_loops) {
+  for (channel::View& view : views_) {
+    view.channel = &channel;
+    view.mapped_blocks.store(1);
+  }
   channel.header.block_limit.store(1);
   channel::grant_block(channel, 0);
   if (tight) channel.free_chunks[0].fetch_and(~kWithheld);
@@ -55,11 +69,11 @@ bool World::write_to_ring(int side, channel::Writer& writer, uint32_t size, uint
   if (!writer.open(sent)) return false;
   channel::Writer::Draft draft = writer.reserve(size);
   if (draft.bytes == nullptr) {
-    writer.await_room();
+    static_cast<void>(writer.await_room(2, sent));
     return false;
   }
   fill(draft.bytes, size, side, direction.wrote);
-  if (!writer.commit(draft, size, sent)) {
+  if (!writer.commit(draft, size, sent, 0)) {
     writer.discard(draft);
     return false;
   }
@@ -74,7 +88,7 @@ bool World::write_to_ring(int side, channel::Writer& writer, uint32_t size, uint
 
 void World::write(int side, const Flow& flow) {
   Direction& direction = directions_.at(side);
-  channel::Writer writer(channel_, ring(side), ledgers_[1 - side].spare);
+  channel::Writer writer(views_.at(1 - side), ring(side));
   const auto notify_of_tcp = [&] {
     wake_sleepers(side);
     step();
@@ -121,43 +135,60 @@ void World::sleep_in_event_loop(int side, uint64_t taken) {
 
 void World::read(int side, const Flow& flow) {
   Direction& direction = directions_.at(side);
-  channel::Reader reader(channel_, ring(side), ledgers_.at(side));
-  size_t offset = 0;
+  channel::Reader reader(views_.at(side), ring(side));
   uint64_t taken = 0;
+  const auto offset = [&] { return taken + reader.collected() - reader.unread(); };
   reader.arm(taken);
-  for (;; direction.read = offset) {
+  for (;; direction.read = offset()) {
     if (!reader.collect()) fail("an honest ring was taken for nonsense");
     if (reader.unread() > 0) {
-      const uint32_t count =
-          reader.read(flow.read_size, false, [&](const unsigned char* bytes, uint32_t size) {
-            compare(bytes, size, side, offset);
-            direction.ring_read += size;
-            return size;
-          });
-      if (count == 0) fail("unread bytes could not be read");
+      Copy copy;
+      const size_t first = offset();
+      direction.being_read = std::min(reader.unread(), flow.read_size);
+      const long count = reader.read(flow.read_size, false, copy);
+      if (count == channel::kOvertaken) continue;
+      if (count <= 0) fail("unread bytes could not be read");
+      compare(copy.bytes.data(), count, side, first);
+      direction.ring_read += count;
+      direction.being_read = 0;
       static_cast<void>(reader.claim_waiting_writer(taken));
     } else if (reader.tcp_is_quiet(taken) && !(event_loops_ && direction.fin) && !deviate()) {
-      ledgers_.at(side).spare.release(channel_);
+      views_.at(side).spare.release(channel_);
       event_loops_ ? sleep_in_event_loop(side, taken) : sleep_on_futex(side, reader, taken);
     } else if (reader.disarm()) {
       step();
       block_until([&] { return direction.fin || direction.tcp_end > taken; });
       const size_t count = std::min<size_t>(direction.tcp_end - taken, flow.read_size);
       if (count == 0) break;
-      compare(&direction.tcp.at(taken), count, side, offset);
+      compare(&direction.tcp.at(taken), count, side, offset());
       taken += count;
       reader.arm(taken);
     }
   }
-  if (offset < direction.wrote) fail("EOF after lost bytes");
-  if (offset > direction.offered) fail("more was read than was written");
+  if (offset() < direction.wrote) fail("EOF after lost bytes");
+  if (offset() > direction.offered) fail("more was read than was written");
+}
+
+void World::read_as_heir(int side, const Flow& flow) {
+  Direction& direction = directions_.at(side);
+  for (long count = channel::kOvertaken; count == channel::kOvertaken;) {
+    Copy copy;
+    const uint32_t position = ring(side).consumed.load();
+    const uint32_t offset = ring(side).tcp_taken.load() + position;
+    count = channel::read_as_heir(views_.at(side), ring(side), flow.read_size / 2, false, copy);
+    if (count == channel::kNonsense) fail("an honest ring was taken for nonsense");
+    if (count <= 0) continue;
+    direction.heir_read += count;
+    // Otherwise the owner has read too, and this does not know where its own bytes lay.
+    if (ring(side).consumed.load() == position + count) compare(copy.bytes.data(), count, side, offset);
+  }
 }
 
 void World::seal_and_wake() {
   for (const int side : {0, 1}) {
     Direction& direction = directions_.at(side);
     // The agent sets linger on the reader's socket unless this count is 0.
-    if (channel::seal(ring(side)) == 0 && direction.ring_read < direction.ring_bytes)
+    if (channel::seal(ring(side)) == 0 && direction.ring_read + direction.being_read < direction.ring_bytes)
       fail("a seal missed unread bytes");
   }
   for (const int side : {0, 1}) {

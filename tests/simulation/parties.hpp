@@ -7,8 +7,8 @@
 #include <functional>
 #include <vector>
 
+#include "protocol/channel/heir.hpp"
 #include "protocol/channel/host.hpp"
-#include "protocol/channel/reader.hpp"
 #include "protocol/channel/writer.hpp"
 
 namespace nearwire::simulation {
@@ -39,17 +39,22 @@ struct Direction {
   std::atomic<bool> reader_is_dead = false;
   std::atomic<size_t> ring_bytes = 0;
   std::atomic<size_t> ring_read = 0;
+  std::atomic<size_t> being_read = 0;  // copied by a read that has not returned
+  std::atomic<size_t> heir_read = 0;
 };
 
 class World {
  public:
   // The pool is one block, or, if `tight`, three chunks of it.
-  World(channel::Channel& channel, std::array<channel::Ledger, 2>& ledgers, bool event_loops, bool tight);
+  World(channel::Channel& channel, bool event_loops, bool tight);
 
   // `side` is the reader's, here and below. Call before any party starts.
   void expect(int side, const Flow& flow);
   void write(int side, const Flow& flow);
   void read(int side, const Flow& flow);
+
+  // A forked child of `side` makes one read from its sealed ring.
+  void read_as_heir(int side, const Flow& flow);
 
   void seal_and_wake();
   void reclaim_and_grant_again();
@@ -71,7 +76,7 @@ class World {
   void sleep_in_event_loop(int side, uint64_t taken);
 
   channel::Channel& channel_;
-  std::array<channel::Ledger, 2>& ledgers_;
+  std::array<channel::View, 2> views_;
   bool event_loops_;
   bool parted_ = false;
   std::array<Direction, 2> directions_;

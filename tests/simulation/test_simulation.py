@@ -28,8 +28,18 @@ BUGS = {
     ),
     "a chunk freed while it is read": (
         "reader.hpp",
-        "if (taken < rest) break;",
-        "if (taken < rest) {" " give_back(*channel_, {at.chunk, chunks_for(entry.length)}); break; }",
+        "head_.offset = static_cast<uint16_t>(count);",
+        "head_.offset = count; give_back(*view_->channel, {head_.chunk, chunks_for(head_.length)});",
+    ),
+    "an owner's read without a swap": (
+        "reader.hpp",
+        "!ring_->consumed.compare_exchange(expected, (consumed_ + done) & kPositionMask)",
+        "ring_->consumed.store(consumed_ + done), false",
+    ),
+    "an heir's read without a swap": (
+        "heir.hpp",
+        "ring.consumed.compare_exchange(consumed, (consumed + done) & kPositionMask) ?",
+        "(ring.consumed.store(consumed + done), true) ?",
     ),
     "a chunk taken without a swap": (
         "pool.hpp",
@@ -71,7 +81,7 @@ def test_real_threads_do_not_race(tmp_path):
 @pytest.mark.parametrize("bug", BUGS)
 def test_a_planted_bug_is_found(tmp_path, bug):
     name, right, wrong = BUGS[bug]
-    header = shutil.copytree(SOURCE / "channel", tmp_path / "channel") / name
+    header = shutil.copytree(SOURCE / "protocol/channel", tmp_path / "protocol/channel") / name
     assert right in header.read_text(), f"{name} has changed: plant this bug in its new text"
     header.write_text(header.read_text().replace(right, wrong))
     verdict = build_and_run(tmp_path, tmp_path, SIMULATION, "2", "3").stdout

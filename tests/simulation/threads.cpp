@@ -29,11 +29,10 @@ void fail(const char* what) {
 
 int main() {
   using namespace nearwire;
-  const auto ledgers = std::make_unique<std::array<channel::Ledger, 2>>();
   size_t ring_bytes = 0;
   for (int round = 0; round < 20; ++round) {
     const auto channel = std::make_unique<channel::Channel>();
-    simulation::World world(*channel, *ledgers, round % 2 == 1, false);
+    simulation::World world(*channel, round % 2 == 1, false);
     simulation::Flow flow{{}, 700, size_t{1000} * (round % 5)};
     for (uint32_t count = 0; count < 400; ++count) flow.writes.push_back(1 + count * 37 % 1500);
     for (const int side : {0, 1}) world.expect(side, flow);

@@ -17,8 +17,10 @@ constexpr int64_t kPage = 4096;
 // The pages before the pool that a channel with so many slots touches.
 constexpr int64_t control_bytes(size_t slots) {
   const int64_t last_of_slots = (offsetof(Channel, slots) + slots * sizeof(channel::Slot) - 1) / kPage;
-  const int64_t first = offsetof(Channel, tenancy) / kPage;
-  const int64_t last = (offsetof(Channel, tenancy) + slots * 2 * sizeof(Tenancy) - 1) / kPage;
+  if (slots <= Channel::kEarlySlots) return kPage;
+  const size_t later = slots - Channel::kEarlySlots;
+  const int64_t first = offsetof(Channel, later_tenancies) / kPage;
+  const int64_t last = (offsetof(Channel, later_tenancies) + later * 2 * sizeof(Tenancy) - 1) / kPage;
   return (std::min(last_of_slots + 1, first) + last - first + 1) * kPage;
 }
 
@@ -108,8 +110,8 @@ void HeldChannel::attach(const Pair& pair) {
                    0};
   channel::reset_slot(*memory_, slot);
   for (const int side : {0, 1}) {
-    memory_->tenancy[slot][side].descriptor.store(pair[side].descriptor);
-    memory_->tenancy[slot][side].cookie = pair[side].cookie;
+    memory_->tenancy(slot, side).descriptor.store(pair[side].descriptor);
+    memory_->tenancy(slot, side).cookie = pair[side].cookie;
   }
   totals_.add_pairing(vm(0).spec.name, vm(1).spec.name);
   unused_ticks_ = 0;
@@ -120,7 +122,7 @@ void HeldChannel::attach(const Pair& pair) {
 }
 
 Tenant HeldChannel::tenant(uint32_t slot, int side) const {
-  return {vm(side), ends_[side].session->process(), memory_->tenancy[slot][side],
+  return {vm(side), ends_[side].session->process(), memory_->tenancy(slot, side),
           leases_[slot].cookies[side]};
 }
 
@@ -186,7 +188,8 @@ size_t HeldChannel::connections() const {
   };
   size_t count = 0;
   for (uint32_t slot = 0; slot < leases_.size(); ++slot) {
-    count += leases_[slot].live && std::ranges::all_of(memory_->tenancy[slot], in_use) ? 1 : 0;
+    count +=
+        leases_[slot].live && in_use(memory_->tenancy(slot, 0)) && in_use(memory_->tenancy(slot, 1)) ? 1 : 0;
   }
   return count;
 }

@@ -70,7 +70,7 @@ class Sweep {
   void seal(Vm& vm, const Process& process, const ChannelName& name, channel::Channel& memory) {
     // Slots are given out from the lowest, and each keeps a cookie for good.
     uint32_t slots = 0;
-    while (slots < channel::kSlots && memory.tenancy[slots][0].cookie != 0) ++slots;
+    while (slots < channel::kSlots && memory.tenancy(slots, 0).cookie != 0) ++slots;
 
     if ((memory.header.state.load() & Header::kSealed) == 0) {
       ++channels_sealed_;
@@ -81,7 +81,7 @@ class Sweep {
     for (uint32_t slot = 0; slot < slots; ++slot) {
       for (const int side : {0, 1}) {
         const bool has_unread = channel::seal(memory.slots[slot].ring[side]) != 0;
-        Tenancy& tenancy = memory.tenancy[slot][side];
+        Tenancy& tenancy = memory.tenancy(slot, side);
         const uint32_t state = tenancy.state.load();
         if (name.pids[side] != process.pid() || (state & Tenancy::kLingerDone) != 0) continue;
         if (has_unread) set_linger({vm, process, tenancy, tenancy.cookie});

@@ -31,13 +31,11 @@ void clear(Mapping& mapping) {
 }
 
 bool map_shared(Mapping& mapping, int memory) {
-  if (mapping.ledger == nullptr)
-    mapping.ledger = static_cast<channel::Ledger*>(map_private(sizeof *mapping.ledger));
-  if (mapping.ledger == nullptr) return false;
   void* shared = map_memory(sizeof *mapping.shared, MAP_SHARED, memory, mapping.shared);
   if (shared == nullptr) return false;
-  mapping.ledger->spare = {};
   mapping.shared = static_cast<channel::Channel*>(shared);
+  mapping.view = {mapping.shared, {}, {}};
+  mapping.view.mapped_blocks.store(channel::kBlocks);
   // A child, which may become another user, must not see the connections that its parent makes later. A core
   // dump would fault in the whole pool.
   sys(SYS_madvise, shared, sizeof *mapping.shared, MADV_DONTFORK);
@@ -54,7 +52,7 @@ Mapping* map_channel(uint64_t id, uint32_t side, const int (&descriptors)[3]) {
     mapping->side = side;
     mapping->naps_since = 0;
     mapping->onlookers = 0;
-    mapping->is_retired = false;
+    mapping->is_retired = mapping->was_inherited = false;
     mapping->prompt_read_at.store(0);
     mapping->next_long_probe.store(0);
     mapping->bell = private_copy(descriptors[1]);

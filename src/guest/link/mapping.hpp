@@ -16,12 +16,13 @@ inline constexpr uint32_t kMaxMappings = 256;
 // address, and the next channel reuses that. So a thread may look at a slot without a lock, even a stale one.
 struct Mapping {
   channel::Channel* shared;
-  channel::Ledger* ledger;
+  channel::View view;
   bool in_use;
   uint32_t side;
-  uint64_t id;     // the agent's
-  int bell;        // the other side rings it
-  int their_bell;  // used only under a lock of one of `sockets`
+  uint64_t id;         // the agent's
+  int bell;            // the other side rings it
+  int their_bell;      // used only under a lock of one of `sockets`
+  bool was_inherited;  // it was mapped at a fork, so a child may still map it
   // When the other side last read soon after a write found no room. See pacing.hpp.
   Atomic<int64_t> prompt_read_at;
   Atomic<int64_t> next_long_probe;
@@ -34,8 +35,8 @@ struct Mapping {
   [[nodiscard]] channel::Doorbell& doorbell() const { return shared->doorbell[side]; }
   [[nodiscard]] channel::Doorbell& their_doorbell() const { return shared->doorbell[1 - side]; }
   // Before a sleep. From now on the other side rings for news. Pairs with channel::announce.
-  void ask_for_bell() const {
-    ledger->spare.release(*shared);
+  void ask_for_bell() {
+    view.spare.release(*shared);
     doorbell().wanted.store(1);
   }
   [[nodiscard]] bool sealed() const { return (shared->header.state.load() & channel::Header::kSealed) != 0; }

@@ -186,7 +186,7 @@ void load_options(Socket& socket) {
   uint32_t size = 0;
   if (get_option(socket.descriptor, SOL_SOCKET, SO_BUF_LOCK, locks) && (locks & kSendBufferLocked) != 0 &&
       get_option(socket.descriptor, SOL_SOCKET, SO_SNDBUF, size)) {
-    socket.out.ring.set_limit(size);
+    socket.out.limit = std::clamp(size, channel::kMaxRecordBytes, kRingBytes);
   }
 }
 
@@ -204,8 +204,9 @@ void attach(Socket& socket, Mapping& mapping, uint32_t slot_index) {
     socket.slot_index = static_cast<uint16_t>(slot_index);
     socket.side = static_cast<uint8_t>(mapping.side);
     socket.noticed = 0;
-    socket.in.ring = {*mapping.shared, socket.incoming(slot), *mapping.ledger};
-    socket.out.ring = {*mapping.shared, socket.outgoing(slot), mapping.ledger->spare};
+    socket.in.ring = {mapping.view, socket.incoming(slot)};
+    socket.out.ring = {mapping.view, socket.outgoing(slot)};
+    socket.out.limit = kRingBytes;
     socket.out.pacing = {};
     socket.polled_for_room = false;
     socket.kernel_has_news.store(false);

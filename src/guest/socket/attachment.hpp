@@ -14,10 +14,10 @@ inline bool peers_stream_has_ended(TcpState state) {
 
 // Of the slot that the socket has, or last had.
 inline channel::Tenancy& own_tenancy(const Socket& socket) {
-  return socket.mapping->shared->tenancy[socket.slot_index][socket.side];
+  return socket.mapping->shared->tenancy(socket.slot_index, socket.side);
 }
 inline uint32_t peer_state(const Socket& socket) {
-  return socket.mapping->shared->tenancy[socket.slot_index][1 - socket.side].state.load();
+  return socket.mapping->shared->tenancy(socket.slot_index, 1 - socket.side).state.load();
 }
 
 // With the lock of that direction, and a slot. Each does nothing while a kernel call is under way.

@@ -30,7 +30,7 @@ void set_descriptor(File& file, int descriptor) {
   socket.descriptor = descriptor;
   socket.offering.epoch = 0;  // the agent knows an offer by its descriptor
   if (socket.slot.load() != nullptr)
-    socket.mapping->shared->tenancy[socket.slot_index][socket.side].descriptor.store(descriptor);
+    socket.mapping->shared->tenancy(socket.slot_index, socket.side).descriptor.store(descriptor);
   fill_record(socket);
 }
 

@@ -270,7 +270,7 @@ void accept_slot(const wire::Attach& message) {
     return prompt_others(*socket, offer_unasked);
   }
   for (channel::Ring& ring : mapping->shared->slots[message.slot].ring) channel::seal(ring);
-  mapping->shared->tenancy[message.slot][message.side].state.fetch_or(channel::Tenancy::kLeft);
+  mapping->shared->tenancy(message.slot, message.side).state.fetch_or(channel::Tenancy::kLeft);
 }
 
 void accept_refusal(const wire::Refuse& message) {

@@ -25,6 +25,11 @@ constexpr uint32_t kCommonBlocks = 8;
 constexpr uint32_t kBusyWindow = 96 << 10;
 constexpr uint64_t kBulkPerWindow = 8;  // a stream's window grows to this fraction of what it has sent
 
+uint64_t reader_progress(const Socket& socket) {
+  const channel::Ring& ring = socket.out.ring.ring();
+  return uint64_t{ring.consumed.load()} + ring.tcp_taken.load();
+}
+
 template <typename Happened>
 bool happens_within(int64_t duration, Happened&& happened) {
   for (const int64_t start = rough_now(); !happened();) {
@@ -50,7 +55,7 @@ bool happens_soon(Mapping& mapping, Happened&& happened) {
 
 uint32_t window_of(const Socket& socket) {
   const Pacing& pacing = socket.out.pacing;
-  const uint32_t limit = socket.out.ring.limit();
+  const uint32_t limit = socket.out.limit;
   if (socket.watches == nullptr || !socket.nonblocking || pacing.wide) return limit;
   return std::min<uint64_t>(std::max(pacing.bulk / kBulkPerWindow, kLeastWindow), limit);
 }
@@ -77,8 +82,7 @@ bool grow_pool(const Socket& socket, bool prompt) {
 }
 
 bool probe(Socket& socket) {
-  return happens_soon(*socket.mapping,
-                      [&] { return socket.out.ring.reader_progress() != socket.out.pacing.progress; });
+  return happens_soon(*socket.mapping, [&] { return reader_progress(socket) != socket.out.pacing.progress; });
 }
 
 Pace spill(Socket& socket) {
@@ -90,8 +94,9 @@ Pace spill(Socket& socket) {
 }
 
 Pace hold(Socket& socket, bool may_block) {
-  socket.out.ring.await_room();
-  if (socket.out.ring.reader_progress() != socket.out.pacing.progress) return Pace::kRetry;
+  const uint32_t below = std::max(std::bit_floor(socket.out.ring.unread()) / 2, 2U);
+  if (!socket.out.ring.await_room(below, socket.out.tcp.bytes)) return Pace::kRetry;
+  if (reader_progress(socket) != socket.out.pacing.progress) return Pace::kRetry;
   // Two ends that both block in a write would each wait for the other to read. At least one sees the other's
   // bit.
   const bool mutual =
@@ -132,7 +137,7 @@ Pace await_reader(Socket& socket, bool ring_is_open, bool may_block) {
     if (pacing.next_probe == 0) pacing.next_probe = socket.out.tcp.bytes + kProbeInterval;
     if (socket.out.tcp.bytes < pacing.next_probe) return Pace::kSpill;
   }
-  const uint64_t progress = ring.reader_progress();
+  const uint64_t progress = reader_progress(socket);
   const bool moved = progress != std::exchange(pacing.progress, progress);
   // Other connections have the chunks, and nobody will say when they are free.
   if (ring_is_open && ring.unread() <= channel::kSmallRecordBytes) return moved ? Pace::kRetry : Pace::kSpill;
@@ -153,10 +158,10 @@ Pace await_reader(Socket& socket, bool ring_is_open, bool may_block) {
 channel::Writer::Draft reserve_in_window(Socket& socket, uint32_t length) {
   channel::Writer& ring = socket.out.ring;
   const uint32_t window = window_of(socket);
-  if (ring.unread() <= window - length) return ring.reserve(length, window);
+  if (ring.unread() <= window - length) return ring.reserve(length);
   const uint32_t most = core_is_busy(rough_now()) ? kBusyWindow : kCommonBlocks * channel::kBlockBytes;
-  if (most <= window) return {};
-  const channel::Writer::Draft draft = ring.reserve(length, most, kCommonBlocks);
+  if (most <= window || ring.unread() > std::min(most, socket.out.limit) - length) return {};
+  const channel::Writer::Draft draft = ring.reserve(length);
   const channel::Header& header = socket.mapping->shared->header;
   if (draft.bytes == nullptr && header.block_limit.load() < kCommonBlocks && header.starved.load() == 0)
     ask_for_blocks(*socket.mapping);
@@ -164,7 +169,7 @@ channel::Writer::Draft reserve_in_window(Socket& socket, uint32_t length) {
 }
 
 Pace pace(Socket& socket, bool ring_is_open, bool may_block, size_t write_size) {
-  const bool promised = may_block && waits_for_room(socket) && write_size <= channel::kRingBytes / 4;
+  const bool promised = may_block && waits_for_room(socket) && write_size <= kRingBytes / 4;
   if (ring_is_open && grow_pool(socket, !may_block && peer_reads_promptly(socket))) return Pace::kRetry;
   return promised ? Pace::kSpill : await_reader(socket, ring_is_open, may_block);
 }
@@ -177,7 +182,7 @@ bool throttle_early(Socket& socket) {
   const channel::Writer& ring = socket.out.ring;
   for (int tries = 0; tries < 4; ++tries) {
     const bool open = ring.open(socket.out.tcp.bytes);
-    if (open && ring.unread() < ring.limit() / 2) return false;
+    if (open && ring.unread() < socket.out.limit / 2) return false;
     const Pace next = await_reader(socket, open, false);
     if (next == Pace::kHold) socket.throttled.store(true);
     if (next != Pace::kRetry) return next == Pace::kHold;

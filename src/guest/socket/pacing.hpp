@@ -15,6 +15,7 @@
 
 namespace nearwire::guest {
 
+inline constexpr uint32_t kRingBytes = 1U << 20;
 inline constexpr int64_t kStall = 20 * kMillisecond;
 
 enum class Pace {

@@ -11,14 +11,7 @@ inline constexpr uint32_t kAlwaysReported = POLLERR | POLLHUP;
 
 // These need no lock. They believe the shared words, which can mislead only about this one connection.
 
-inline bool has_unread(const channel::Ring& ring) {
-  return channel::Tail{ring.tail.load()}.written() != ring.consumed.load();
-}
-
-// The direction has nothing on TCP.
-inline bool is_running(const channel::Ring& ring) {
-  return channel::Tail{ring.tail.load()}.open() && ring.tcp_sent.load() == ring.tcp_taken.load() + 1;
-}
+using channel::has_unread;
 
 inline bool writes_to_ring(const Socket& socket) {
   channel::Slot* slot = socket.slot.load();

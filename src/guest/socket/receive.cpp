@@ -147,8 +147,10 @@ class Reception {
   bool read_ring() {
     channel::Reader& ring = socket_.in.ring;
     const size_t expected = std::min<size_t>(ring.unread(), transfer_.left());
-    const uint32_t taken = ring.read(
+    const long result = ring.read(
         expected, peek_, [this](const unsigned char* bytes, uint32_t count) { return take(bytes, count); });
+    if (result < 0) return failure_ = -EPROTO, false;
+    const auto taken = static_cast<size_t>(result);
     socket_.in.empty_reads = 0;
     if (!peek_) {
       count_ring_bytes(taken);
@@ -322,7 +324,7 @@ class Reception {
   bool emptied_sealed_ring_ = false;
   channel::Slot* slot_ = nullptr;
   uint32_t seen_ = 0;
-  uint64_t taken_ = 0;
+  uint32_t taken_ = 0;
   size_t span_ = 0;
   long failure_ = 0;
   Deadline deadline_{Deadline::kNever};

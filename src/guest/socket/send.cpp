@@ -131,7 +131,10 @@ class Transmission {
   // caught up. So a few bytes wake it, and it arms the ring for the rest.
   [[nodiscard]] bool should_rouse_reader() const {
     return transfer_.done == 0 && transfer_.size > channel::kMaxRecordBytes && transfer_.takes_flags &&
-           socket_.residue.load() == nullptr && socket_.out.ring.reader_waits_on_tcp(socket_.out.tcp.bytes);
+           socket_.residue.load() == nullptr &&
+           (socket_.outgoing(*slot_).tail.load() & (channel::Tail::kArmed | channel::Tail::kSealed)) == 0 &&
+           (socket_.outgoing(*slot_).tail.load() & channel::Tail::kRunMask) != 0 &&
+           socket_.outgoing(*slot_).tcp_taken.load() == static_cast<uint32_t>(socket_.out.tcp.bytes);
   }
 
   Next rouse_reader() {
@@ -178,12 +181,15 @@ class Transmission {
     bool full = false;
     while (transfer_.left() > 0) {
       const auto wanted = static_cast<uint32_t>(std::min<size_t>(transfer_.left(), channel::kMaxRecordBytes));
-      channel::Writer::Draft draft = is_large ? reserve_in_window(socket_, wanted) : ring.reserve(wanted);
+      channel::Writer::Draft draft = is_large ? reserve_in_window(socket_, wanted)
+                                     : ring.unread() + wanted <= socket_.out.limit ? ring.reserve(wanted)
+                                                                                   : channel::Writer::Draft{};
       full = draft.bytes == nullptr;
       if (full) break;
       // If the source fails, the kernel is asked next, and gives the right error.
       const long length = transfer_.move(draft.bytes, wanted);
-      if (length <= 0 || !ring.commit(draft, length, socket_.out.tcp.bytes)) {
+      if (length > 0) ring.trim(draft, length);
+      if (length <= 0 || !ring.commit(draft, length, socket_.out.tcp.bytes, __builtin_ia32_rdtsc())) {
         if (length > 0 && transfer_.consumes) rescue(draft.bytes, length);
         if (length == 0) transfer_.size = transfer_.done;
         ring.discard(draft);

@@ -65,6 +65,7 @@ struct alignas(64) Socket : File {
     // unarmed.
     Atomic<uint32_t> sleeping_calls;
     Pacing pacing;
+    uint32_t limit;
   } out;
 
   int64_t kernel_read_at;  // when a non-blocking read last asked the kernel

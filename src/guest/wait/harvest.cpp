@@ -67,7 +67,6 @@ class Harvest {
     if (!has_unread(*marked.ring)) return;
     const uint32_t chunk = channel::Tail{marked.ring->tail.load()}.newest();
     channel::prefetch_record(*marked.mapping->shared, chunk);
-    __builtin_prefetch(&marked.mapping->ledger->entries[chunk], 1);
     __builtin_prefetch(&marked.mapping->shared->free_chunks[chunk / channel::kChunksPerBlock], 1);
   }
 

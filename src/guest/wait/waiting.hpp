@@ -23,7 +23,7 @@ inline bool is_time_to_ask_kernel(int64_t asked_at) {
 // False if the time ran out. The peer, the agent and this process all wake it for whatever they do.
 template <typename IsOver>
 bool sleep_on(const Socket& socket, channel::Slot& slot, int64_t timeout, IsOver&& is_over) {
-  socket.mapping->ledger->spare.release(*socket.mapping->shared);
+  socket.mapping->view.spare.release(*socket.mapping->shared);
   channel::Ring& incoming = socket.incoming(slot);
   incoming.sleeping.store(1);
   if (is_over()) return true;

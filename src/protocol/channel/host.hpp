@@ -17,20 +17,20 @@ inline bool reclaim_block(Channel& channel, uint32_t block) {
 }
 
 inline bool slot_is_vacated(const Channel& channel, uint32_t slot) {
-  return (channel.tenancy[slot][0].state.load() & channel.tenancy[slot][1].state.load() & Tenancy::kLeft) !=
+  return (channel.tenancy(slot, 0).state.load() & channel.tenancy(slot, 1).state.load() & Tenancy::kLeft) !=
          0;
 }
 
 // Prepares a new or vacated slot, apart from its tenancies' descriptors and cookies.
 inline void reset_slot(Channel& channel, uint32_t slot) {
   channel.slots[slot] = Slot{};
-  for (Tenancy& tenancy : channel.tenancy[slot]) tenancy.state.store(0);
+  for (uint32_t side = 0; side < 2; ++side) channel.tenancy(slot, side).state.store(0);
 }
 
 // Ends a ring for good, and returns how many of its bytes are unread. Guests seal with this too.
 inline uint32_t seal(Ring& ring) {
   const Tail tail{ring.tail.fetch_or(Tail::kSealed)};
-  return tail.written() - ring.consumed.load();
+  return distance(ring.consumed.load(), tail.written());
 }
 
 // True if the caller must now wake every futex waiter on `ring.sleeping`.
@@ -38,12 +38,17 @@ inline bool claim_sleepers(Ring& ring) {
   return ring.sleeping.load() != 0 && ring.sleeping.exchange(0) != 0;
 }
 
-// Tells the side that reads `slot` to look at it. True if the caller must now ring that side's bell. The
-// sleeper sets `wanted` and then reads `ready`; this sets `ready` and then reads `wanted`.
-inline bool announce(Doorbell& doorbell, uint32_t slot) {
+// Tells the side that reads `slot` to look at it.
+inline void mark_ready(Doorbell& doorbell, uint32_t slot) {
   Atomic<uint64_t>& word = doorbell.ready[slot / 64];
   const uint64_t bit = uint64_t{1} << (slot % 64);
   if ((word.load() & bit) == 0) word.fetch_or(bit);
+}
+
+// The same, and true if the caller must now ring that side's bell. The sleeper sets `wanted` and then reads
+// `ready`; this sets `ready` and then reads `wanted`.
+inline bool announce(Doorbell& doorbell, uint32_t slot) {
+  mark_ready(doorbell, slot);
   return doorbell.wanted.load() != 0 && doorbell.wanted.exchange(0) != 0;
 }
 

@@ -14,7 +14,7 @@
 namespace nearwire::channel {
 
 // Raise on any change to this file's structures or their meaning.
-inline constexpr uint32_t kLayoutVersion = 2;
+inline constexpr uint32_t kLayoutVersion = 3;
 
 // A channel's memfd has a name that starts with this. The agent chooses the rest.
 inline constexpr char kMemfdPrefix[] = "nearwire-channel";
@@ -28,41 +28,76 @@ inline constexpr uint32_t kBlockBytes = kChunkBytes * kChunksPerBlock;  // the u
 inline constexpr uint32_t kBlocks = 256;
 inline constexpr uint32_t kChunks = kBlocks * kChunksPerBlock;
 
+// A position in a ring counts the bytes before it, modulo 2^31.
+inline constexpr uint32_t kPositionMask = 0x7fff'ffff;
+
+inline uint32_t distance(uint32_t from, uint32_t to) {
+  return (to - from) & kPositionMask;
+}
+
 // The word that decides: a write counts when a compare-and-swap changes it.
 struct Tail {
   static constexpr int kNewestShift = 32;
   static constexpr int kRunShift = 46;
+  static constexpr int kWakeShift = 57;
   static constexpr uint64_t kNewestMask = uint64_t{kChunks - 1} << kNewestShift;
-  static constexpr uint64_t kRunMask = uint64_t{0x7fff} << kRunShift;
-  static constexpr uint64_t kWriterWaits = uint64_t{1} << 61;  // the reader clears it once there is room
-  static constexpr uint64_t kArmed = uint64_t{1} << 62;        // the reader takes ring bytes
-  static constexpr uint64_t kSealed = uint64_t{1} << 63;       // no write ever counts again
+  // The number of the run, which changes each time that the reader arms the ring.
+  static constexpr uint64_t kRunMask = uint64_t{0x7ff} << kRunShift;
+  // If this field is N and not 0, the writer waits until fewer than 2^N bytes are unread. The reader clears
+  // it.
+  static constexpr uint64_t kWakeMask = uint64_t{0x1f} << kWakeShift;
+  static constexpr uint64_t kArmed = uint64_t{1} << 62;   // the reader takes ring bytes
+  static constexpr uint64_t kSealed = uint64_t{1} << 63;  // no write ever counts again
 
   uint64_t word;
 
-  // Bytes ever written, modulo 2^32.
-  [[nodiscard]] uint32_t written() const { return static_cast<uint32_t>(word); }
+  // The position after the last byte written.
+  [[nodiscard]] uint32_t written() const { return word & kPositionMask; }
   // The first chunk of the last record written.
   [[nodiscard]] uint32_t newest() const { return (word & kNewestMask) >> kNewestShift; }
-  [[nodiscard]] bool writer_waits() const { return (word & kWriterWaits) != 0; }
+  [[nodiscard]] bool writer_waits() const { return (word & kWakeMask) != 0; }
+  [[nodiscard]] uint32_t wake_below() const { return 1U << ((word & kWakeMask) >> kWakeShift); }
   [[nodiscard]] bool sealed() const { return (word & kSealed) != 0; }
   [[nodiscard]] bool open() const { return (word & (kArmed | kSealed)) == kArmed; }
 };
 
 // Starts each record: the bytes of one write, or a part of them, in consecutive chunks of one block.
 struct RecordHeader {
-  uint32_t length;    // of the bytes that follow
-  uint32_t previous;  // first chunk of the record before it in the same ring
+  uint16_t length;    // of the bytes that follow
+  uint16_t previous;  // writer: first chunk of the record before it in the same ring
+  uint16_t next;      // reader: first chunk of the record after it, once it has seen one
+  uint16_t unused;
 };
 
-// One direction of one connection.
+// One direction of one connection. Counts of TCP bytes are modulo 2^32, which is more than TCP ever holds.
 struct Ring {
+  // In `consumed`: the position never moves again, because a holder has copied the unread bytes elsewhere.
+  static constexpr uint32_t kFrozen = kPositionMask + 1;
+
   Atomic<uint64_t> tail;       // a Tail
-  Atomic<uint64_t> tcp_taken;  // reader: "I have taken this many bytes from TCP", set before arming
-  Atomic<uint64_t> tcp_sent;   // writer: 1 + bytes given to TCP, calls under way included; 0 if unknown
-  Atomic<uint32_t> consumed;   // reader: ring bytes read, modulo 2^32
-  Atomic<uint32_t> sleeping;   // a futex. The reader sets it to 1; whoever clears it wakes all on it
+  Atomic<uint64_t> stamp;      // writer: the time-stamp counter at the last write that found the ring empty
+  Atomic<uint32_t> tcp_taken;  // reader: "I have taken this many bytes from TCP", set before arming
+  Atomic<uint32_t> tcp_sent;   // writer: 1 + bytes given to TCP, calls under way included; 0 if unknown
+  Atomic<uint32_t> consumed;   // reader: the position of the next byte to read. Moves by compare-and-swap
+  Atomic<uint32_t> sleeping;   // a futex. The reader makes it other than 0; whoever clears it wakes all on it
 };
+
+// These three believe the shared words, which can mislead only about this one connection.
+
+inline uint32_t unread_in(const Ring& ring) {
+  const uint32_t consumed = ring.consumed.load();  // first, so that it cannot have passed the tail
+  return distance(consumed, Tail{ring.tail.load()}.written());
+}
+
+inline bool has_unread(const Ring& ring) {
+  return unread_in(ring) != 0;
+}
+
+// The ring is armed, and its direction has nothing on TCP.
+inline bool is_running(const Ring& ring) {
+  const uint32_t sent = ring.tcp_sent.load();
+  return Tail{ring.tail.load()}.open() && sent != 0 && sent == ring.tcp_taken.load() + 1;
+}
 
 // ring[side] is the one that `side` reads. Both are in one cache line, as a reply follows a request.
 struct alignas(64) Slot {
@@ -89,6 +124,8 @@ struct Tenancy {
   Atomic<uint32_t> state;
   Atomic<int32_t> descriptor;  // of the socket in its process. Set by the agent, kept current by the guest
   uint64_t cookie;             // SO_COOKIE of the socket. Set by the agent
+  uint16_t ports[2];           // agent: the socket's own port and its peer's
+  uint32_t proof;              // agent: lets its successor check that an agent wrote the rest
 };
 
 // How one side learns which of its rings have news, by reading a single cache line.
@@ -97,7 +134,7 @@ struct alignas(64) Doorbell {
   Atomic<uint64_t> ready[kReadyWords];  // a bit a slot. Writers set, the reader clears
 };
 
-struct alignas(64) Header {
+struct Header {
   static constexpr uint32_t kSealed = 1;  // agent: every ring is sealed, and no slot is given out again
   // Agent, before or with kSealed: that side's process is dead, so what it has not read it never will.
   static constexpr uint32_t died(int side) { return 2U << side; }
@@ -108,19 +145,34 @@ struct alignas(64) Header {
   Atomic<uint32_t>
       blocks_used;           // guests raise it to the highest block they took, plus 1; the agent resets it
   Atomic<uint32_t> starved;  // a guest that finds no chunk sets it and sends Grow; the agent clears it
+  Atomic<uint32_t> mapped_blocks[2];  // each side: how many blocks of the pool it has mapped
 };
 
+// A message touches the header, the free map's first words, a doorbell and a slot. The first two share a
+// cache line, and a channel of a few connections has all that it uses, apart from the pool, in its first
+// page.
 struct Channel {
+  static constexpr uint32_t kEarlySlots = 8;
+
   Header header;
-  Doorbell doorbell[2];
   // A bit a chunk, set while it is free. A block that the agent has not granted is all zero.
-  alignas(64) Atomic<uint64_t> free_chunks[kBlocks];
+  Atomic<uint64_t> free_chunks[kBlocks];
+  Doorbell doorbell[2];
+  Tenancy early_tenancies[kEarlySlots][2];
   Slot slots[kSlots];
-  Tenancy tenancy[kSlots][2];
+  Tenancy later_tenancies[kSlots - kEarlySlots][2];
   alignas(4096) unsigned char pool[kChunks][kChunkBytes];
+
+  [[nodiscard]] Tenancy& tenancy(uint32_t slot, uint32_t side) {
+    return slot < kEarlySlots ? early_tenancies[slot][side] : later_tenancies[slot - kEarlySlots][side];
+  }
+  [[nodiscard]] const Tenancy& tenancy(uint32_t slot, uint32_t side) const {
+    return const_cast<Channel*>(this)->tenancy(slot, side);
+  }
 };
 
 static_assert(sizeof(Slot) == 64 && sizeof(Doorbell) == 64);
-static_assert(Tail::kNewestMask >> Tail::kRunShift == 0);
+static_assert(offsetof(Channel, slots) + Channel::kEarlySlots * sizeof(Slot) <= 4096);
+static_assert(Tail::kNewestMask >> Tail::kRunShift == 0 && Tail::kRunMask >> Tail::kWakeShift == 0);
 
 }  // namespace nearwire::channel

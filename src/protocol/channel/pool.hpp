@@ -48,7 +48,7 @@ inline uint64_t good_starts(uint32_t chunks) {
 
 // Returns an empty extent if the first `blocks` have no room. Gives up on a word that keeps changing, so that
 // the other side cannot keep it here.
-inline Extent take_chunks(Channel& channel, uint32_t chunks, uint32_t blocks = kBlocks) {
+inline Extent take_chunks(Channel& channel, uint32_t chunks, uint32_t blocks) {
   constexpr int kTries = 8;
   const uint32_t limit = channel.header.block_limit.load();
   for (uint32_t block = 0; block < limit && block < blocks; ++block) {
@@ -101,5 +101,19 @@ class Spare {
 
   PrivateAtomic<uint32_t> packed_;
 };
+
+// One side's private view of a channel, which all its readers and writers share.
+struct View {
+  Channel* channel = nullptr;
+  Spare spare;
+  // How much of the pool is mapped, up to kBlocks. A chunk past that is nonsense, and is never taken.
+  Atomic<uint32_t> mapped_blocks;
+};
+
+// A pool that has had to give out its last quarter should grow before a writer finds it empty.
+inline bool is_near_end_of_pool(const Channel& channel, Extent taken) {
+  const uint32_t block = taken.first / kChunksPerBlock;
+  return block > 0 && 4 * (block + 1) > 3 * channel.header.block_limit.load();
+}
 
 }  // namespace nearwire::channel

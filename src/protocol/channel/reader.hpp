@@ -1,23 +1,31 @@
 // The reading end of a ring. The protocol is at the top of writer.hpp.
 //
 // Records are chained from newest to oldest, so that a writer never touches one after its commit and the
-// reader can free each as soon as it is read. `collect` walks the new ones, checks them, and notes their
-// order in private memory. Nothing but payload is read from shared memory after that.
+// reader can free each as soon as it is read. `collect` walks the new ones and chains them the other way.
+//
+// A read counts when a compare-and-swap moves `Ring::consumed`, after its bytes have been copied. So once the
+// ring is sealed, other processes that hold the socket can read it too (heir.hpp). Only the process that owns
+// the slot has a Reader. It alone frees chunks, and only those that lie before `consumed`.
 #pragma once
+
+#include <algorithm>
 
 #include "protocol/channel/pool.hpp"
 
 namespace nearwire::channel {
 
-// One side's private notes on the records it has collected, by first chunk. Its readers share them.
-struct Ledger {
-  struct Entry {
-    uint16_t length;  // never runs past the end of the block, whatever the other side does
-    uint16_t next;
-  };
-  Spare spare;
-  Entry entries[kChunks];
-};
+// Results of a read that are no counts.
+inline constexpr long kOvertaken = -1;  // another holder has moved the position: nothing was read, try again
+inline constexpr long kNonsense = -2;   // the ring cannot be believed
+
+// Reads a record's header once. Its length is 0 unless the record lies wholly in one mapped block.
+inline RecordHeader checked_header(const View& view, uint32_t chunk) {
+  if (chunk / kChunksPerBlock >= view.mapped_blocks.load()) return {};
+  step();
+  const uint64_t word = *reinterpret_cast<const volatile uint64_t*>(record_at(*view.channel, chunk));
+  const auto header = __builtin_bit_cast(RecordHeader, word);
+  return chunk % kChunksPerBlock + chunks_for(header.length) <= kChunksPerBlock ? header : RecordHeader{};
+}
 
 // For writing, since a reply is likely to reuse these lines. Both at once, before the header gives the
 // length.
@@ -30,80 +38,52 @@ inline void prefetch_record(Channel& channel, uint32_t chunk) {
 class Reader {
  public:
   Reader() = default;
-  Reader(Channel& channel, Ring& ring, Ledger& ledger) : channel_(&channel), ring_(&ring), ledger_(&ledger) {}
+  Reader(View& view, Ring& ring) : view_(&view), ring_(&ring) {}
 
-  // Takes note of new records. False if the ring holds nonsense.
+  [[nodiscard]] View& view() const { return *view_; }
+  [[nodiscard]] Ring& ring() const { return *ring_; }
+
+  // Takes note of new records, and of what other holders have read. False if the ring holds nonsense.
   [[nodiscard]] bool collect() {
+    const uint32_t consumed = ring_->consumed.load() & kPositionMask;
     const Tail tail{ring_->tail.load()};
-    uint32_t missing = tail.written() - collected_;
-    // Readiness is judged by the shared count, and a forged one would keep the socket readable for ever.
-    if (missing == 0) return ring_->consumed.load() == consumed_;
-    if (missing > sizeof channel_->pool - unread()) return false;
-    uint32_t chunk = tail.newest();
-    uint32_t next = 0;
-    prefetch_record(*channel_, chunk);
-    for (uint32_t records = 0;; ++records) {
-      const RecordHeader header = read_header(chunk);
-      if (records == kChunks || header.length == 0 || header.length > missing ||
-          !fits(chunk, header.length)) {
-        return false;
-      }
-      ledger_->entries[chunk] = {static_cast<uint16_t>(header.length), static_cast<uint16_t>(next)};
-      missing -= header.length;
-      if (missing == 0) break;
-      next = chunk;
-      chunk = header.previous % kChunks;
-    }
-    if (unread() == 0) {
-      head_ = {chunk, 0};
-    } else {
-      ledger_->entries[newest_].next = static_cast<uint16_t>(chunk);
-    }
-    newest_ = tail.newest();
-    collected_ = tail.written();
-    if (unread() > peak_) peak_ = unread();
-    return true;
+    if (tail.written() != collected_ && !chain(tail)) return false;
+    // Readiness is judged by the shared position, and a forged one would keep the socket readable for ever.
+    return consumed == consumed_ || (tail.sealed() && catch_up(consumed));
   }
 
   // Collected, and not yet read.
-  [[nodiscard]] uint32_t unread() const { return collected_ - consumed_; }
+  [[nodiscard]] uint32_t unread() const { return distance(consumed_, collected_); }
   [[nodiscard]] uint32_t collected() const { return collected_; }
 
   // Passes up to `limit` collected bytes to `take(bytes, count)`, which returns how many it took. Stops when
-  // that is fewer than offered, and returns the total.
+  // that is fewer than offered. Returns the total, kOvertaken or kNonsense.
   template <typename Take>
-  uint32_t read(size_t limit, bool peek, Take&& take) {
-    const uint32_t wanted = limit < unread() ? static_cast<uint32_t>(limit) : unread();
-    Position at = head_;
+  long read(size_t limit, bool peek, Take&& take) {
+    const auto wanted = static_cast<uint32_t>(std::min<size_t>(limit, unread()));
     uint32_t done = 0;
-    while (done < wanted) {
-      const Ledger::Entry entry = ledger_->entries[at.chunk];
-      if (entry.length <= at.offset) break;  // the other side has used one chunk twice
-      const uint32_t rest = entry.length - at.offset;
-      const uint32_t offered = rest < wanted - done ? rest : wanted - done;
-      const uint32_t taken = take(record_at(*channel_, at.chunk) + sizeof(RecordHeader) + at.offset, offered);
+    for (Place at = head_; done < wanted;) {
+      const uint32_t offered = std::min<uint32_t>(at.length - at.offset, wanted - done);
+      const uint32_t taken =
+          take(record_at(*view_->channel, at.chunk) + sizeof(RecordHeader) + at.offset, offered);
       done += taken;
-      at.offset += taken;
-      if (taken < rest) break;
-      if (!peek) ledger_->spare.keep_or_give_back(*channel_, {at.chunk, chunks_for(entry.length)});
-      at = {entry.next, 0};
+      if (taken < offered || done == wanted) break;
+      at = after(at);
+      if (at.length == 0) return kNonsense;
     }
-    if (peek || done == 0) return done;
-    head_ = at;
-    consumed_ += done;
-    // Pairs with Writer::await_room: this stores and then reads the tail, in `claim_waiting_writer`. No
-    // writer waits on a backlog of one small record, so that case needs no fence.
-    unread() + done > kSmallRecordBytes ? ring_->consumed.store(consumed_)
-                                        : ring_->consumed.store_release(consumed_);
-    return done;
+    uint32_t expected = consumed_;
+    if (peek || done == 0) return ring_->consumed.load() == expected ? done : kOvertaken;
+    // Pairs with Writer::await_room: this moves the position, and `claim_waiting_writer` then reads the tail.
+    if (!ring_->consumed.compare_exchange(expected, (consumed_ + done) & kPositionMask)) return kOvertaken;
+    return pass(done) ? done : kNonsense;
   }
 
   // `taken` is all that this end has taken from TCP; no kernel read may be under way.
-  void arm(uint64_t taken) {
+  void arm(uint32_t taken) {
     uint64_t word = ring_->tail.load();
     if ((word & (Tail::kArmed | Tail::kSealed)) != 0) return;
     ring_->tcp_taken.store(taken);
-    // Only kWriterWaits or a seal can intervene.
+    // Only a writer that begins to wait, or a seal, can intervene.
     for (int tries = 0; tries < 3; ++tries) {
       const uint64_t run = (word + (uint64_t{1} << Tail::kRunShift)) & Tail::kRunMask;
       if (ring_->tail.compare_exchange(word, (word & ~Tail::kRunMask) | run | Tail::kArmed)) return;
@@ -119,43 +99,87 @@ class Reader {
   }
 
   // True if the writer has nothing on TCP, and will give notice before it has.
-  [[nodiscard]] bool tcp_is_quiet(uint64_t taken) const {
-    return Tail{ring_->tail.load()}.open() && ring_->tcp_sent.load() == taken + 1;
+  [[nodiscard]] bool tcp_is_quiet(uint32_t taken) const {
+    return Tail{ring_->tail.load()}.open() && taken + 1 != 0 && ring_->tcp_sent.load() == taken + 1;
   }
 
-  // After a read. True if the writer waits and now has room; the caller must tell it.
-  [[nodiscard]] bool claim_waiting_writer(uint64_t taken) {
-    if (!Tail{ring_->tail.load()}.writer_waits() || unread() > peak_ / 2 || !tcp_is_quiet(taken))
+  // After a read, or arming. True if the writer waits and now has room; the caller must tell it.
+  [[nodiscard]] bool claim_waiting_writer(uint32_t taken) {
+    const Tail tail{ring_->tail.load()};
+    if (!tail.writer_waits() || distance(consumed_, tail.written()) >= tail.wake_below() ||
+        !tcp_is_quiet(taken))
       return false;
-    peak_ = unread();
-    ring_->tail.fetch_and(~Tail::kWriterWaits);
+    ring_->tail.fetch_and(~Tail::kWakeMask);
     return true;
   }
 
  private:
-  struct Position {
-    uint32_t chunk = 0;
-    uint32_t offset = 0;
+  // A byte in a record, with the record's length as it was checked. That is 0 for nonsense.
+  struct Place {
+    uint16_t chunk = 0;
+    uint16_t length = 0;
+    uint16_t offset = 0;
   };
 
-  [[nodiscard]] RecordHeader read_header(uint32_t chunk) const {
+  [[nodiscard]] volatile uint16_t& next_of(uint32_t chunk) const {
     step();
-    const auto* shared = reinterpret_cast<const volatile RecordHeader*>(record_at(*channel_, chunk));
-    return {shared->length, shared->previous};
+    return reinterpret_cast<volatile RecordHeader*>(record_at(*view_->channel, chunk))->next;
   }
 
-  static bool fits(uint32_t chunk, uint32_t length) {
-    return length <= kMaxRecordBytes && chunk % kChunksPerBlock + chunks_for(length) <= kChunksPerBlock;
+  [[nodiscard]] Place after(Place at) const {
+    const uint16_t next = next_of(at.chunk);
+    return {next, checked_header(*view_, next).length, 0};
   }
 
-  Channel* channel_ = nullptr;
+  // Walks back from the newest record to the first that has not been collected.
+  bool chain(Tail tail) {
+    uint32_t missing = distance(collected_, tail.written());
+    if (missing > sizeof(Channel::pool) - unread()) return false;
+    uint32_t chunk = tail.newest();
+    RecordHeader header = checked_header(*view_, chunk);
+    for (uint32_t records = 1; header.length != missing; ++records) {
+      if (header.length == 0 || header.length > missing || records == kChunks) return false;
+      missing -= header.length;
+      const uint32_t later = std::exchange(chunk, header.previous);
+      header = checked_header(*view_, chunk);
+      if (header.length != 0) next_of(chunk) = static_cast<uint16_t>(later);
+    }
+    if (unread() == 0) {
+      head_ = {static_cast<uint16_t>(chunk), header.length, 0};
+    } else {
+      next_of(newest_) = static_cast<uint16_t>(chunk);
+    }
+    newest_ = static_cast<uint16_t>(tail.newest());
+    collected_ = tail.written();
+    return true;
+  }
+
+  // Moves past `count` collected bytes, and frees each record that ends among them. False for nonsense.
+  bool pass(uint32_t count) {
+    consumed_ = (consumed_ + count) & kPositionMask;
+    for (count += head_.offset; count >= head_.length;) {
+      const Place finished = head_;
+      count -= finished.length;
+      const bool is_last = count == 0 && unread() == 0;
+      if (!is_last) head_ = after(finished);
+      view_->spare.keep_or_give_back(*view_->channel, {finished.chunk, chunks_for(finished.length)});
+      if (is_last) return true;
+      if (head_.length == 0) return consumed_ = collected_, false;
+    }
+    head_.offset = static_cast<uint16_t>(count);
+    return true;
+  }
+
+  [[gnu::noinline]] bool catch_up(uint32_t consumed) {
+    return distance(consumed_, consumed) <= unread() && pass(distance(consumed_, consumed));
+  }
+
+  View* view_ = nullptr;
   Ring* ring_ = nullptr;
-  Ledger* ledger_ = nullptr;
-  Position head_;           // the next byte to read
-  uint32_t newest_ = 0;     // the last record collected
-  uint32_t collected_ = 0;  // bytes, modulo 2^32
-  uint32_t consumed_ = 0;
-  uint32_t peak_ = 0;  // the most unread since the writer was last told of room
+  Place head_;              // the next byte to read, if there is one
+  uint16_t newest_ = 0;     // the first chunk of the last record collected
+  uint32_t collected_ = 0;  // the position after that record
+  uint32_t consumed_ = 0;   // the position of `head_`
 };
 
 }  // namespace nearwire::channel

@@ -10,14 +10,11 @@
 // bytes are in place. So a write is wholly before a disarm or a seal, or it fails and is made again over TCP.
 #pragma once
 
-#include <algorithm>
+#include <bit>
 
 #include "protocol/channel/pool.hpp"
 
 namespace nearwire::channel {
-
-// How far a writer may be ahead of its reader, so that one slow connection leaves chunks for the others.
-inline constexpr uint32_t kRingBytes = 1U << 20;
 
 // The writing end of a ring. One thread at a time.
 class Writer {
@@ -29,83 +26,83 @@ class Writer {
   };
 
   Writer() = default;
-  Writer(Channel& channel, Ring& ring, Spare& spare) : channel_(&channel), ring_(&ring), spare_(&spare) {}
+  Writer(View& view, Ring& ring) : view_(&view), ring_(&ring) {}
+
+  [[nodiscard]] View& view() const { return *view_; }
+  [[nodiscard]] Ring& ring() const { return *ring_; }
 
   // `sent` is all that this end has given to TCP; no kernel write may be under way.
-  [[nodiscard]] bool open(uint64_t sent) const { return open(Tail{ring_->tail.load()}, sent); }
+  [[nodiscard]] bool open(uint32_t sent) const { return open(Tail{ring_->tail.load()}, sent); }
 
-  // The reader has taken all of that, and then turned to the kernel.
-  [[nodiscard]] bool reader_waits_on_tcp(uint64_t sent) const {
-    const Tail tail{ring_->tail.load()};
-    return !tail.open() && !tail.sealed() && (tail.word & Tail::kRunMask) != 0 &&
-           ring_->tcp_taken.load() == sent;
-  }
+  [[nodiscard]] uint32_t unread() const { return distance(ring_->consumed.load(), written_); }
 
-  [[nodiscard]] uint32_t unread() const { return written_ - ring_->consumed.load(); }
-
-  // Changes whenever the reader reads, from the ring or from TCP.
-  [[nodiscard]] uint64_t reader_progress() const { return ring_->consumed.load() + ring_->tcp_taken.load(); }
-
-  // Lets the writer be less far ahead than kRingBytes, though always by one whole record.
-  void set_limit(uint32_t bytes) { limit_ = std::clamp(bytes, kMaxRecordBytes, kRingBytes); }
-  [[nodiscard]] uint32_t limit() const { return limit_; }
-
-  // For 1 to kMaxRecordBytes bytes, if that leaves at most `window` unread, from the first `blocks`.
-  Draft reserve(uint32_t length, uint32_t window = kRingBytes, uint32_t blocks = kBlocks) {
-    if (unread() > std::min(window, limit_) - length) return {};
-    Extent extent = spare_->take(*channel_, chunks_for(length));
-    if (extent.chunks == 0) extent = take_chunks(*channel_, chunks_for(length), blocks);
+  // For 1 to kMaxRecordBytes bytes.
+  Draft reserve(uint32_t length) {
+    Channel& channel = *view_->channel;
+    Extent extent = view_->spare.take(channel, chunks_for(length));
+    if (extent.chunks == 0) extent = take_chunks(channel, chunks_for(length), view_->mapped_blocks.load());
     if (extent.chunks == 0) return {};
-    return {extent, record_at(*channel_, extent.first) + sizeof(RecordHeader)};
+    return {extent, record_at(channel, extent.first) + sizeof(RecordHeader)};
   }
 
-  // Makes the draft's first `length` bytes count, unless the ring has closed. Then the caller discards it.
-  bool commit(Draft& draft, uint32_t length, uint64_t sent) {
-    trim(draft, length);
-    const RecordHeader header{length, newest_};
+  // Before a commit, if fewer bytes were put in the draft than it was reserved for.
+  void trim(Draft& draft, uint32_t length) {
+    const uint32_t needed = chunks_for(length);
+    if (needed == draft.extent.chunks) return;
+    give_back(*view_->channel, {draft.extent.first + needed, draft.extent.chunks - needed});
+    draft.extent.chunks = needed;
+  }
+
+  // Makes the draft's `length` bytes count, unless the ring has closed. Then the caller discards it. `now` is
+  // the time-stamp counter.
+  bool commit(const Draft& draft, uint32_t length, uint32_t sent, uint64_t now) {
+    const RecordHeader header{static_cast<uint16_t>(length), static_cast<uint16_t>(newest_), 0, 0};
     __builtin_memcpy(draft.bytes - sizeof header, &header, sizeof header);
-    const uint64_t position = (uint64_t{draft.extent.first} << Tail::kNewestShift) | (written_ + length);
-    constexpr uint64_t kKept = Tail::kRunMask | Tail::kArmed | Tail::kWriterWaits;
+    if (unread() == 0) ring_->stamp.store_release(now);
+    const uint32_t written = (written_ + length) & kPositionMask;
+    const uint64_t position = (uint64_t{draft.extent.first} << Tail::kNewestShift) | written;
+    constexpr uint64_t kKept = Tail::kRunMask | Tail::kArmed | Tail::kWakeMask;
     uint64_t word = ring_->tail.load();
-    // A second try, for a reader that has just cleared kWriterWaits or armed again.
+    // A second try, for a reader that has just woken this writer or armed again.
     for (int tries = 0; tries < 2 && open(Tail{word}, sent); ++tries) {
       if (!ring_->tail.compare_exchange(word, (word & kKept) | position)) continue;
-      written_ += length;
+      written_ = written;
       newest_ = draft.extent.first;
       return true;
     }
     return false;
   }
 
-  void discard(const Draft& draft) { give_back(*channel_, draft.extent); }
+  void discard(const Draft& draft) { give_back(*view_->channel, draft.extent); }
 
   // Lets the reader know, without a system call, whether the kernel can have bytes for it. Call before a
   // kernel write, with that write counted in full, and again after it.
-  void publish_sent(uint64_t sent) { ring_->tcp_sent.store(sent + 1); }
+  void publish_sent(uint32_t sent) { ring_->tcp_sent.store(sent + 1); }
+  void publish_unknown() { ring_->tcp_sent.store(0); }
 
-  // Asks to be told when there is room. More than kSmallRecordBytes must be unread, unless the ring is
-  // closed. The caller then checks `reader_progress` once more.
-  void await_room() { ring_->tail.fetch_or(Tail::kWriterWaits); }
+  // Asks to be told once the reader has nothing left on TCP and fewer than `below` bytes in the ring, which
+  // must be a power of two and at least 2. False if that is so already.
+  [[nodiscard]] bool await_room(uint32_t below, uint32_t sent) {
+    const uint64_t wake = uint64_t(std::countr_zero(below)) << Tail::kWakeShift;
+    uint64_t word = ring_->tail.load();
+    // Pairs with Reader::read, which moves `consumed` and then reads the tail.
+    for (int tries = 0; tries < 4; ++tries) {
+      if (ring_->tail.compare_exchange(word, (word & ~Tail::kWakeMask) | wake))
+        return unread() >= below || !open(sent);
+    }
+    return false;
+  }
 
  private:
   // `tail` is read first: if the reader arms with another number after that, the run's number changes too.
-  [[nodiscard]] bool open(Tail tail, uint64_t sent) const {
+  [[nodiscard]] bool open(Tail tail, uint32_t sent) const {
     return tail.open() && ring_->tcp_taken.load() == sent;
   }
 
-  void trim(Draft& draft, uint32_t length) {
-    const uint32_t needed = chunks_for(length);
-    if (needed == draft.extent.chunks) return;
-    give_back(*channel_, {draft.extent.first + needed, draft.extent.chunks - needed});
-    draft.extent.chunks = needed;
-  }
-
-  Channel* channel_ = nullptr;
+  View* view_ = nullptr;
   Ring* ring_ = nullptr;
-  Spare* spare_ = nullptr;
-  uint32_t written_ = 0;
-  uint32_t newest_ = 0;
-  uint32_t limit_ = kRingBytes;
+  uint32_t written_ = 0;  // the position after the last record committed
+  uint32_t newest_ = 0;   // that record's first chunk
 };
 
 }  // namespace nearwire::channel

@@ -1,0 +1,90 @@
+// Reading a sealed ring with no private state, as a forked child must, whose parent has the Reader.
+//
+// The owner frees a record once `Ring::consumed` has passed it. So whatever was walked or copied while that
+// word stood still is good, and anything else is thrown away.
+#pragma once
+
+#include "protocol/channel/reader.hpp"
+
+namespace nearwire::channel {
+
+// Fixes a sealed ring's position for good. Every later read gets kOvertaken, and a peek by `read_as_heir`
+// gets the bytes that were unread.
+inline void freeze(Ring& ring) {
+  ring.consumed.fetch_or(Ring::kFrozen);
+}
+
+inline bool is_frozen(const Ring& ring) {
+  return (ring.consumed.load() & Ring::kFrozen) != 0;
+}
+
+// The oldest few of the records that hold a ring's last bytes. They are chained from the newest, so finding
+// them takes a walk over all the rest.
+class OldestRecords {
+ public:
+  // False if the chain does not hold `count` bytes.
+  [[nodiscard]] bool find(const View& view, Tail tail, uint32_t count) {
+    found_ = 0;
+    for (uint32_t chunk = tail.newest(); count > 0;) {
+      const RecordHeader header = checked_header(view, chunk);
+      if (header.length == 0 || found_ == kChunks) return false;
+      const auto used = static_cast<uint16_t>(std::min<uint32_t>(header.length, count));
+      pieces_[found_++ % kMost] = {static_cast<uint16_t>(chunk), static_cast<uint16_t>(header.length - used),
+                                   used};
+      count -= used;
+      chunk = header.previous;
+    }
+    return true;
+  }
+
+  // Passes up to `limit` of their bytes to `take`, and adds those that it took to `done`. False if it took
+  // fewer than it was offered.
+  template <typename Take>
+  bool give(const View& view, uint32_t limit, uint32_t& done, Take& take) const {
+    for (uint32_t index = 0; index < std::min(found_, kMost) && limit > 0; ++index) {
+      const Piece piece = pieces_[(found_ - 1 - index) % kMost];
+      const uint32_t offered = std::min<uint32_t>(piece.length, limit);
+      const uint32_t taken =
+          take(record_at(*view.channel, piece.chunk) + sizeof(RecordHeader) + piece.offset, offered);
+      done += taken;
+      limit -= taken;
+      if (taken < offered) return false;
+    }
+    return true;
+  }
+
+ private:
+  static constexpr uint32_t kMost = 256;
+
+  struct Piece {
+    uint16_t chunk;
+    uint16_t offset;
+    uint16_t length;
+  };
+
+  Piece pieces_[kMost];
+  uint32_t found_ = 0;
+};
+
+// As Reader::read, for a ring that is sealed.
+template <typename Take>
+long read_as_heir(const View& view, Ring& ring, size_t limit, bool peek, Take&& take) {
+  uint32_t consumed = ring.consumed.load();
+  const Tail tail{ring.tail.load()};
+  const uint32_t unread = distance(consumed, tail.written());
+  if (!peek && (consumed & Ring::kFrozen) != 0) return kOvertaken;
+  const auto wanted = static_cast<uint32_t>(std::min<size_t>(limit, unread));
+  bool believed = unread <= sizeof(Channel::pool);
+  uint32_t done = 0;
+  for (OldestRecords records; believed && done < wanted;) {
+    believed = records.find(view, tail, unread - done);
+    // A record that has been freed may hold another connection's bytes by now.
+    if (ring.consumed.load() != consumed) return kOvertaken;
+    if (believed && !records.give(view, wanted - done, done, take)) break;
+  }
+  if (!believed) return kNonsense;
+  if (peek) return ring.consumed.load() == consumed ? done : kOvertaken;
+  return ring.consumed.compare_exchange(consumed, (consumed + done) & kPositionMask) ? done : kOvertaken;
+}
+
+}  // namespace nearwire::channel
