@@ -5,6 +5,7 @@
 #include <sys/epoll.h>
 #include <sys/mman.h>
 
+#include <list>
 #include <random>
 #include <thread>
 
@@ -224,8 +225,18 @@ TEST_P(HandBack, KeepsUrgentData) {
   EXPECT_EQ(take(ours, 1), "c");
 }
 
-TEST_P(HandBack, AFailureResetsBothEnds) {
+TEST_P(HandBack, ARefusalLeavesTheConnectionAlone) {
+  put(peer, "a");
   EXPECT_THROW(hand_back(ours, std::string(kLargestReceiveQueue + 1, 'x')), std::runtime_error);
+  put(peer, "b");
+  put(ours, "c");
+  EXPECT_EQ(take(ours, 2), "ab");
+  EXPECT_EQ(take(peer, 1), "c");
+}
+
+TEST_P(HandBack, AFailureResetsBothEnds) {
+  set_mark(ours, wire::kAbandonedMark);
+  EXPECT_THROW(hand_back(ours, "a"), std::runtime_error);
   EXPECT_EQ(ending(ours), -ECONNRESET);
   EXPECT_EQ(ending(peer), -ECONNRESET);
 }
@@ -278,8 +289,12 @@ class Service : public testing::Test {
     std::array<int, 2> ends{};
     socketpair(AF_UNIX, SOCK_SEQPACKET, 0, ends.data());
     const base::Descriptor guest(ends[0]);
-    HandBackService(folder).submit(base::Descriptor(ends[1]), base::Descriptor(dup(socket)),
-                                   std::move(bytes));
+    set_mark(socket, wire::kWantedMark);
+    HandBackService service(folder);
+    EXPECT_TRUE(
+        service.submit({{}, base::Descriptor(ends[1]), base::Descriptor(dup(socket)), std::move(bytes)})
+            .empty());
+    service.await_idle(std::chrono::milliseconds(kPatienceMs));
     wire::HandedBack answer{.error = -1};
     EXPECT_EQ(read(guest.get(), &answer, sizeof answer), sizeof answer);
     return answer.error;
@@ -297,6 +312,31 @@ TEST_F(Service, RefusesBadRequestsAndLeavesTheSocketAlone) {
             EMSGSIZE);
   EXPECT_EQ(request(connection.client, memory("a")), 0);
   EXPECT_EQ(take(connection.client, 1), "a");
+}
+
+// Each of the VM's threads is kept in the close of a socket that lingers.
+TEST_F(Service, GivesBackWhatItRefusesAndGoesWithoutWaiting) {
+  std::list<Connection> connections;
+  std::vector<base::Descriptor> refused;
+  const auto began = std::chrono::steady_clock::now();
+  {
+    HandBackService service(folder);
+    while (refused.empty()) {
+      ASSERT_LE(connections.size(), 2 * HandBackService::kWaitingPerVm);
+      Connection& connection = connections.emplace_back(kFamilies[0]);
+      set_option(connection.server, SOL_SOCKET, SO_RCVBUF, 4096);
+      set_option(connection.client, SOL_SOCKET, SO_SNDBUF, 100000);
+      fill(connection.client);
+      set_option(connection.client, SOL_SOCKET, SO_LINGER, linger{1, 600});
+      refused = service.submit({{},
+                                base::Descriptor(socket(AF_UNIX, SOCK_SEQPACKET, 0)),
+                                base::Descriptor(std::exchange(connection.client, -1)),
+                                base::open_file("/dev/null", 0)});
+    }
+  }
+  EXPECT_LT(std::chrono::steady_clock::now() - began, std::chrono::seconds(60));
+  EXPECT_EQ(refused.size(), 3U);
+  connections.clear();  // which ends the lingering
 }
 
 }  // namespace

@@ -24,7 +24,9 @@ double milliseconds_for(HandBackService& service, size_t size) {
   socketpair(AF_UNIX, SOCK_SEQPACKET, 0, ends.data());
   const base::Descriptor guest(ends[0]);
   const auto start = std::chrono::steady_clock::now();
-  service.submit(base::Descriptor(ends[1]), base::Descriptor(dup(connection.server)), std::move(bytes));
+  set_mark(connection.server, wire::kWantedMark);
+  (void)service.submit(
+      {{}, base::Descriptor(ends[1]), base::Descriptor(dup(connection.server)), std::move(bytes)});
   wire::HandedBack answer{.error = -1};
   if (read(guest.get(), &answer, sizeof answer) < 0 || answer.error != 0) base::fail("a hand-back failed");
   return std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - start).count();
@@ -48,6 +50,7 @@ void measure() {
                    times[kRuns / 2], times.back());
       }
     }
+    service.await_idle(10s);
   }
   std::filesystem::remove_all(folder);
 }

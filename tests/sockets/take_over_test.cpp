@@ -7,7 +7,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <fstream>
 #include <random>
 
 #include "agent/repair/hand_back.hpp"
@@ -16,6 +15,7 @@
 #include "base/files.hpp"
 #include "base/netns.hpp"
 #include "connection.hpp"
+#include "sockets/diag.hpp"
 #include "streams.hpp"
 
 namespace nearwire::sockets {
@@ -87,27 +87,29 @@ class TakeOver : public testing::Test {
 
   void take_over_each(int socket) const {
     for (const auto& file : files()) {
-      Note note = Note::load(file);
-      take_over(note, netns().get(), socket, [] { _exit(0); });
+      Note note = NoteFile::read(file);
+      NoteFile owner(file);
+      take_over(note, owner, netns().get(), socket, [] { _exit(0); });
     }
   }
 
   void last_agent(int socket) const {
-    HandBackService(folder).take_over_notes(
-        [](uint64_t) { return netns(); },
-        [=](int, uint64_t, uint64_t) { return base::Descriptor(dup(socket)); });
+    HandBackService service(folder);
+    service.take_over_notes([](uint64_t) { return netns(); },
+                            [=](int, uint64_t, uint64_t) { return base::Descriptor(dup(socket)); });
+    service.await_idle(std::chrono::milliseconds(kPatienceMs));
   }
 
   [[nodiscard]] std::vector<std::filesystem::path> files() const {
     std::vector<std::filesystem::path> found;
     for (const auto& file : std::filesystem::directory_iterator(notes)) {
-      if (Note::vm_of(file) != 0) found.push_back(file);
+      if (NoteFile::vm_of(file) != 0) found.push_back(file);
     }
     return found;
   }
 
   void kill_at_stage(Note::Stage stage, int socket) const {
-    const auto is_there = [&] { return !files().empty() && Note::load(files()[0]).stage == stage; };
+    const auto is_there = [&] { return !files().empty() && NoteFile::read(files()[0]).stage == stage; };
     ASSERT_TRUE(kill_when(is_there, [&] { first_agent(socket); }));
   }
 
@@ -132,6 +134,7 @@ class TakeOver : public testing::Test {
       ASSERT_EQ(wire::phase_of(stamp_on(ours)), Phase::kDone);
       EXPECT_TRUE(std::filesystem::is_empty(notes));
       EXPECT_EQ(get_option(ours, IPPROTO_TCP, TCP_REPAIR), 0);
+      EXPECT_EQ(get_option(ours, SOL_SOCKET, SO_MARK), 0);
       check();
     }
     EXPECT_GT(step, 40U);
@@ -217,9 +220,10 @@ TEST_F(TakeOver, ThePeerIsResetIfTheHolderHasDiedToo) {
 TEST_F(TakeOver, ASuccessorThatComesTooLateResetsBothEnds) {
   const Connection connection(kFamilies[0]);
   kill_at_stage(Note::Stage::kImaged, connection.server);
-  Note note = Note::load(files().at(0));
+  Note note = NoteFile::read(files().at(0));
   note.lapse = Guard::Time::clock::now();
-  note.save();
+  NoteFile file(files().at(0));
+  file.save(note);
   last_agent(connection.server);
   EXPECT_EQ(wire::phase_of(stamp_on(connection.server)), Phase::kFailed);
   EXPECT_EQ(ending(connection.client), -ECONNRESET);
@@ -229,7 +233,7 @@ TEST_F(TakeOver, ASuccessorThatComesTooLateResetsBothEnds) {
 TEST_F(TakeOver, AGuardThatWasRemovedMeanwhileResetsBothEnds) {
   const Connection connection(kFamilies[0]);
   kill_at_stage(Note::Stage::kImaged, connection.server);
-  Guard(AF_INET, Note::load(files().at(0)).attempt).lift();
+  Guard(AF_INET, NoteFile::read(files().at(0)).attempt).lift();
   last_agent(connection.server);
   EXPECT_EQ(wire::phase_of(stamp_on(connection.server)), Phase::kFailed);
   EXPECT_EQ(ending(connection.client), -ECONNRESET);
@@ -262,16 +266,70 @@ TEST_F(TakeOver, AFolderThatCannotHoldTheNoteCostsNoConnection) {
   }
 }
 
-TEST_F(TakeOver, AReleasedAgentsNoteResetsThePeer) {
+// The file is what release 0.2.0 wrote for a socket with "a" handed back, "bc" queued and "out"
+// unacknowledged.
+TEST_F(TakeOver, ANoteOfTheLastReleaseOpensWhole) {
+  const Note note = NoteFile::read(NEARWIRE_OLD_NOTE);
+  EXPECT_EQ(note.stage, Note::Stage::kImaged);
+  EXPECT_EQ(note.image.flow.local.text(), "127.0.0.1:7000");
+  EXPECT_EQ(note.image.received, "abc");
+  EXPECT_EQ(note.image.outgoing, "out");
+  EXPECT_EQ(note.positions.sent, 3U);
+  EXPECT_EQ(note.settings.values[3], 1) << "SO_REUSEADDR";
+  EXPECT_FALSE(note.later_settings);
+}
+
+TEST_F(TakeOver, ANoteOfTheLastReleaseIsFinished) {
+  for (const auto stage : {Note::Stage::kBegun, Note::Stage::kImaged, Note::Stage::kRebuilt}) {
+    const Connection connection(kFamilies[0]);
+    put(connection.client, "b");
+    kill_at_stage(stage, connection.server);
+    set_option(connection.server, SOL_SOCKET, SO_MARK, 0);  // which that release did not set
+    const auto path = files().at(0);
+    const Note note = NoteFile::read(path);
+    remove(path);
+    NoteFile old(notes / fmt::format("v2-{}-{}", note.vm, note.attempt));
+    old.save(note);
+    last_agent(connection.server);
+    put(connection.client, "c");
+    put(connection.server, "d");
+    EXPECT_EQ(take(connection.server, 3), "abc");
+    EXPECT_EQ(take(connection.client, 1), "d");
+    EXPECT_TRUE(files().empty());
+  }
+}
+
+// The first agent is killed with the socket in repair mode, which gives the holder all the time that it
+// needs.
+TEST_F(TakeOver, AHolderGainsNothingFromRepairMode) {
   const Connection connection(kFamilies[0]);
-  const Flow flow = flow_of(connection.server);
-  const auto cookie = get_option<uint64_t>(connection.server, SOL_SOCKET, SO_COOKIE);
-  std::ofstream(notes / fmt::format("v1-7-{}", cookie))
-      << fmt::format("{} {} {}\n", flow.local.text(), flow.remote.text(), cookie);
-  set_option(connection.server, IPPROTO_TCP, TCP_REPAIR, 1);
-  abandon(connection.server);
-  last_agent(-1);
-  EXPECT_EQ(ending(connection.client), -ECONNRESET);
+  const Connection victim(kFamilies[0]);
+  const int socket = connection.client;
+  const auto is_in_pieces = [&] {
+    return get_option(socket, IPPROTO_TCP, TCP_REPAIR) != 0 &&
+           static_cast<State>(info_of(socket).tcpi_state) == State::kClosed;
+  };
+  ASSERT_TRUE(kill_when(is_in_pieces, [&] { first_agent(socket); }));
+  // It takes a port that is in use, connects from there with no handshake, and sends.
+  const sockaddr_storage taken = name_of(victim.listener).name(AF_INET);
+  const sockaddr_storage target = Endpoint{Address::parse("127.0.0.1"), 9999}.name(AF_INET);
+  const base::Descriptor capture(::socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK, IPPROTO_TCP));
+  ASSERT_EQ(bind(socket, reinterpret_cast<const sockaddr*>(&taken), sizeof taken), 0);
+  ASSERT_EQ(connect(socket, reinterpret_cast<const sockaddr*>(&target), sizeof target), 0);
+  const sockaddr nowhere{AF_UNSPEC, {}};
+  set_option(socket, IPPROTO_TCP, TCP_REPAIR, TCP_REPAIR_OFF);  // a probe, in place of the agent's own
+  std::array<char, 100> packet{};
+  EXPECT_EQ(recv(capture.get(), packet.data(), packet.size(), 0), -1) << "a packet got out";
+  set_option(socket, IPPROTO_TCP, TCP_REPAIR, TCP_REPAIR_ON);
+  // Then it listens there, if this kernel lets it. A listener cannot leave repair mode.
+  ASSERT_EQ(connect(socket, &nowhere, sizeof nowhere), 0);
+  listen(socket, 1);
+  last_agent(socket);
+  EXPECT_EQ(wire::phase_of(stamp_on(socket)), Phase::kFailed);
+  EXPECT_EQ(get_option(socket, IPPROTO_TCP, TCP_REPAIR), 0);
+  EXPECT_EQ(get_option(socket, SOL_SOCKET, SO_ACCEPTCONN), 0);
+  EXPECT_EQ(listen(socket, 1), -1);
+  EXPECT_EQ(get_option(socket, SOL_SOCKET, SO_LOCK_FILTER), 1);
 }
 
 }  // namespace

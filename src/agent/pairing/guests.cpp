@@ -20,14 +20,13 @@ Guests::Guests(asio::io_context& loop, const Quotas& quotas, RunningTotals& tota
 std::shared_ptr<Door> Guests::make_door(Vm& vm) {
   return std::make_shared<Door>(
       loop_, vm,
-      Door::Handlers{
-          [this, &vm](Session::Greeting greeting) { greet(vm, std::move(greeting)); },
-          [this](base::Descriptor caller, base::Descriptor socket, base::Descriptor bytes, int error) {
-            hand_backs_.submit(std::move(caller), std::move(socket), std::move(bytes), error);
-          },
-          [this, &vm](int socket, const wire::Taken& message) {
-            return announce_taking(vm, socket, message);
-          }});
+      Door::Handlers{[this, &vm](Session::Greeting greeting) { greet(vm, std::move(greeting)); },
+                     [this](sockets::HandBackService::Request request) {
+                       return hand_backs_.submit(std::move(request));
+                     },
+                     [this, &vm](int socket, const wire::Taken& message) {
+                       return announce_taking(vm, socket, message);
+                     }});
 }
 
 void Guests::greet(Vm& vm, Session::Greeting greeting) {

@@ -41,11 +41,9 @@ bool is_valid(const wire::Taken& taken) {
 }
 
 template <typename Message>
-Request parse_as(std::span<const std::byte> bytes, bool descriptors_match,
-                 size_t short_form = sizeof(Message)) {
+Request parse_as(std::span<const std::byte> bytes, bool descriptors_match) {
   Message message{};
-  if ((bytes.size() != sizeof message && bytes.size() != short_form) || !descriptors_match)
-    return Malformed{};
+  if (bytes.size() != sizeof message || !descriptors_match) return Malformed{};
   std::memcpy(&message, bytes.data(), bytes.size());
   return is_valid(message) ? Request(message) : Malformed{};
 }
@@ -68,7 +66,7 @@ Request parse_request(std::span<const std::byte> bytes, size_t descriptors) {
     case wire::Type::kUnread:
       return parse_as<wire::Unread>(bytes, descriptors == 0);
     case wire::Type::kHandBack:
-      return parse_as<wire::HandBack>(bytes, descriptors == 2, offsetof(wire::HandBack, error));
+      return parse_as<wire::HandBack>(bytes, descriptors == 2);
     case wire::Type::kTaken:
       return parse_as<wire::Taken>(bytes, descriptors == 1);
     default:

@@ -30,11 +30,11 @@ constexpr Hook kInput{"input", NF_INET_LOCAL_IN, 1000};
 
 class Rule {
  public:
-  Rule& marked(nft_cmp_ops comparison) {
+  Rule& marked(nft_cmp_ops comparison, uint32_t mark = Injector::kMark) {
     nftnl_expr* load = add("meta");
     nftnl_expr_set_u32(load, NFTNL_EXPR_META_KEY, NFT_META_MARK);
     nftnl_expr_set_u32(load, NFTNL_EXPR_META_DREG, NFT_REG_1);
-    return compare(comparison, &Injector::kMark, sizeof Injector::kMark);
+    return compare(comparison, &mark, sizeof mark);
   }
 
   // Matches TCP from `flow.local` to `flow.remote`.
@@ -166,6 +166,7 @@ class Transaction {
 void drop_flows(Transaction& transaction, std::span<const Flow> flows, std::optional<Guard::Time> lapse) {
   transaction.chain(kOutput);
   transaction.chain(kInput);
+  transaction.rule(kOutput, Rule().marked(NFT_CMP_EQ, Guard::kSilenced).drop());
   transaction.rule(kOutput, Rule().marked(NFT_CMP_EQ).before(lapse).untrack());
   for (const Flow& flow : flows) {
     transaction.rule(kOutput, Rule().along(flow).marked(NFT_CMP_NEQ).before(lapse).drop());

@@ -18,6 +18,10 @@ class Guard {
  public:
   using Time = std::chrono::system_clock::time_point;
 
+  // The SO_MARK of a socket that may be in repair mode. Nothing that it sends gets out, to whatever address
+  // its holders may connect it. Only a privileged holder can change the mark. This rule never lapses.
+  static constexpr uint32_t kSilenced = 0x4e570001;
+
   // Destruction waits some milliseconds for the kernel to free the tables.
   Guard(int family, uint32_t id);
 

@@ -1,5 +1,6 @@
 #include "agent/repair/hand_back.hpp"
 
+#include <fcntl.h>
 #include <linux/sockios.h>
 #include <netinet/in.h>
 #include <sys/stat.h>
@@ -8,6 +9,8 @@
 #include <random>
 
 #include "agent/repair/note.hpp"
+#include "agent/repair/repair.hpp"
+#include "base/log.hpp"
 #include "base/netns.hpp"
 #include "protocol/wire/positions.hpp"
 #include "sockets/diag.hpp"
@@ -63,25 +66,30 @@ void rebase(int socket, const Positions& wanted) {
 // its note.
 class Attempt {
  public:
-  Attempt(Note& note, int socket, const std::function<void()>& done)
-      : note_(note), socket_(socket), done_(done), guard_(family(), note.attempt) {}
+  Attempt(Note& note, NoteFile& file, int socket, const std::function<void()>& done)
+      : note_(note), file_(file), socket_(socket), done_(done), guard_(family(), note.attempt) {}
 
   void begin(std::string_view bytes, const std::function<bool()>& is_wanted) {
-    note_.save();
+    if (bytes.size() + query(socket_, SIOCINQ) > kLargestReceiveQueue)
+      base::fail("a receive queue may hold {} bytes at most", kLargestReceiveQueue);
+    check_rebuildable(socket_, flow(), note_.image.given_error != 0);
+    note_.settings = Settings::of(socket_);
+    note_.later_settings = LaterSettings::of(socket_);
+    reach(Stage::kAnnounced);
     stamp(Phase::kBusy);
     if (!is_wanted()) return conclude(Phase::kDropped);
-    or_reset([&] {
-      if (bytes.size() + query(socket_, SIOCINQ) > kLargestReceiveQueue)
-        base::fail("a receive queue may hold {} bytes at most", kLargestReceiveQueue);
+    try {
       // Before the guard: the kernel counts a packet that it drops as sent.
       note_.positions = positions_of(socket_);
       note_.positions.taken -= bytes.size();
-      note_.settings = Settings::of(socket_);
       note_.image.received = bytes;
       reach(Stage::kBegun);
       raise_guard();
-      finish();
-    });
+    } catch (const std::exception&) {
+      stamp(Phase::kDropped);
+      throw;
+    }
+    or_reset([&] { finish(); });
   }
 
   void take_over() {
@@ -90,6 +98,7 @@ class Attempt {
       return clear_up();
     // Its guest may have died just then, and another holder have read the bytes.
     if (note_.stage == Stage::kAnnounced) return conclude(Phase::kDropped);
+    if (!note_.later_settings) note_.later_settings = later_settings_in_old_note();
     or_reset([&] {
       note_.settings.restore(socket_);
       if (note_.stage != Stage::kRebuilt) raise_guard();
@@ -102,6 +111,13 @@ class Attempt {
   [[nodiscard]] const Flow& flow() const { return note_.image.flow; }
   [[nodiscard]] int family() const { return flow().local.address.family(); }
 
+  // That note's file has no room for them, so a successor that was killed may have left its mark.
+  [[nodiscard]] LaterSettings later_settings_in_old_note() const {
+    LaterSettings settings = LaterSettings::of(socket_);
+    if (settings.mark == Guard::kSilenced) settings.mark = 0;
+    return settings;
+  }
+
   void stamp(Phase phase) const {
     const timespec times[] = {{inode_of(socket_).st_atim.tv_sec, wire::stamp_of(note_.attempt, phase)},
                               {0, UTIME_OMIT}};
@@ -110,7 +126,7 @@ class Attempt {
 
   void reach(Stage stage) {
     note_.stage = stage;
-    note_.save();
+    file_.save(note_);
   }
 
   void raise_guard() {
@@ -119,10 +135,11 @@ class Attempt {
 
   void finish() {
     Image& image = note_.image;
+    if (note_.stage != Stage::kRebuilt) set_option(socket_, SOL_SOCKET, SO_MARK, Guard::kSilenced);
     if (note_.stage == Stage::kBegun) {
-      take_image(socket_, image, [&] { note_.save(); });
+      take_image(socket_, image, [&] { file_.save(note_); });
       reach(Stage::kImaged);
-      if (take_error(socket_, image)) note_.save();
+      if (take_error(socket_, image)) file_.save(note_);
     }
     if (note_.stage == Stage::kImaged) {
       rebuild(socket_, image);
@@ -132,6 +149,8 @@ class Attempt {
       note_.settings = Settings::of(socket_);
       reach(Stage::kRebuilt);
     }
+    if (has_mark(socket_, wire::kAbandonedMark)) base::fail("the socket's holders have stopped waiting");
+    note_.later_settings->restore(socket_);
     guard_.lift();
     resume(socket_);
     conclude(Phase::kDone);
@@ -139,15 +158,19 @@ class Attempt {
 
   void conclude(Phase phase) {
     stamp(phase);
-    unlink(note_.file.c_str());
+    file_.remove();
     done_();
   }
 
-  // The stamp comes first, so that no successor revives what the peer has heard the end of.
+  // The socket sends nothing until it is out of repair mode. The stamp comes before the peer is told, so that
+  // no successor revives what the peer has heard the end of.
   void or_reset(const std::function<void()>& steps) {
     try {
       steps();
     } catch (const std::exception&) {
+      end_repair_mode(socket_, flow().local);
+      note_.settings.restore(socket_);
+      note_.later_settings->restore(socket_);
       stamp(Phase::kFailed);
       guard_.lift();
       abandon(socket_);
@@ -167,9 +190,14 @@ class Attempt {
   }
 
   // A socket that was taken apart, or that ended behind the guard, has sent no reset.
-  void challenge_peer() const { Injector(family()).challenge(flow()); }
+  void challenge_peer() const try {
+    Injector(family()).challenge(flow());
+  } catch (const std::system_error& error) {
+    log::warning("peer_not_told", {{"error", error.what()}});  // it hears of the end when it next sends
+  }
 
   Note& note_;
+  NoteFile& file_;
   int socket_;
   const std::function<void()>& done_;
   Guard guard_;
@@ -180,18 +208,6 @@ uint32_t new_attempt() {
   std::random_device random;
   return std::uniform_int_distribution<uint32_t>(1, wire::kLastAttempt)(random);
 }
-
-// Removes the note's file at the end of the scope.
-class Discarding {
- public:
-  explicit Discarding(const Note& note) : note_(note) {}
-  Discarding(const Discarding&) = delete;
-  Discarding& operator=(const Discarding&) = delete;
-  ~Discarding() { unlink(note_.file.c_str()); }
-
- private:
-  const Note& note_;
-};
 
 }  // namespace
 
@@ -206,15 +222,21 @@ void hand_back(int socket, std::string_view bytes, int error, const Oversight& o
   note.lapse = Guard::Time::clock::now() + kTimeToTakeOver;
   note.image.flow = flow_of(socket);
   note.image.given_error = error;
-  if (!oversight.notes.empty()) note.place_in(oversight.notes);
-  const Discarding discarding(note);
-  Attempt(note, socket, oversight.done).begin(bytes, oversight.is_wanted);
+  NoteFile file(oversight.notes.empty() ? "" : NoteFile::path_for(note, oversight.notes));
+  Attempt(note, file, socket, oversight.done).begin(bytes, oversight.is_wanted);
 }
 
-void take_over(Note& note, int netns, int socket, const std::function<void()>& done) {
+void take_over(Note& note, NoteFile& file, int netns, int socket, const std::function<void()>& done) {
   const base::NetnsVisit visit(netns);
-  const Discarding discarding(note);
-  Attempt(note, socket, done).take_over();
+  Attempt(note, file, socket, done).take_over();
+}
+
+bool has_mark(int socket, wire::MarkField field, int64_t number) {
+  struct flock lock {
+    F_WRLCK, SEEK_SET, field.start + number, 1, 0
+  };
+  base::check(fcntl(socket, F_GETLK, &lock), "cannot read the socket's marks");
+  return lock.l_type != F_UNLCK;
 }
 
 }  // namespace nearwire::sockets

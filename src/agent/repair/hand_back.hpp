@@ -7,12 +7,15 @@
 #include <functional>
 #include <string_view>
 
+#include "protocol/wire/marks.hpp"
+
 namespace nearwire::sockets {
 
 // The most that a receive queue may hold afterwards.
 inline constexpr size_t kLargestReceiveQueue = size_t{64} << 20;
 
 struct Note;
+class NoteFile;
 
 struct Oversight {
   // The folder for a note, from which another process can finish the work. Empty for none.
@@ -25,12 +28,17 @@ struct Oversight {
 
 // Blocks for some milliseconds, in which no other holder may use the socket. The stream's positions
 // (protocol/wire/positions.hpp) are what they were once `bytes` have been read. An `error` other than 0
-// leaves the socket closed, with EPIPE pending if that is it, and else ECONNRESET. On a failure after the
-// stamp it resets the connection at both ends, and throws.
+// leaves the socket closed, with EPIPE pending if that is it, and else ECONNRESET.
+//
+// It throws on any failure. It first checks all that it can, and leaves the socket alone if that fails. A
+// later failure resets the connection at both ends. The socket's stamp tells which it was.
 void hand_back(int socket, std::string_view bytes, int error = 0, const Oversight& oversight = {});
 
-// Finishes the hand-back of a process that was killed, in the same way, and removes its note. `socket` is -1
-// if nobody holds it any more.
-void take_over(Note& note, int netns, int socket, const std::function<void()>& done);
+// Finishes the hand-back of a process that was killed, in the same way. `socket` is -1 if nobody holds it any
+// more.
+void take_over(Note& note, NoteFile& file, int netns, int socket, const std::function<void()>& done);
+
+// Whether a holder has set this mark on the socket (protocol/wire/marks.hpp).
+bool has_mark(int socket, wire::MarkField field, int64_t number = 0);
 
 }  // namespace nearwire::sockets

@@ -5,13 +5,18 @@
 #include <poll.h>
 #include <sys/stat.h>
 
+#include <condition_variable>
+#include <deque>
+#include <future>
+#include <map>
+#include <mutex>
 #include <optional>
+#include <set>
 #include <thread>
 
 #include "agent/repair/hand_back.hpp"
 #include "agent/repair/note.hpp"
 #include "base/log.hpp"
-#include "protocol/wire/messages.hpp"
 #include "sockets/options.hpp"
 
 namespace nearwire::sockets {
@@ -49,89 +54,39 @@ bool has_hung_up(const base::Descriptor& connection) {
   return poll(&entry, 1, 0) > 0;
 }
 
-}  // namespace
-
-// One request for a socket at a time.
-class HandBackService::Exclusive {
+// One piece of work on a socket at a time, in the whole process.
+class Exclusive {
  public:
-  Exclusive(HandBackService& service, uint64_t cookie) : service_(service), cookie_(cookie) {
-    std::unique_lock lock(service_.mutex_);
-    service_.socket_is_free_.wait(lock, [this] { return service_.busy_sockets_.insert(cookie_).second; });
+  explicit Exclusive(uint64_t cookie) : cookie_(cookie) {
+    std::unique_lock lock(busy_.mutex);
+    busy_.has_shrunk.wait(lock, [this] { return busy_.cookies.insert(cookie_).second; });
   }
   ~Exclusive() {
-    const std::lock_guard lock(service_.mutex_);
-    service_.busy_sockets_.erase(cookie_);
-    service_.socket_is_free_.notify_all();
+    const std::lock_guard lock(busy_.mutex);
+    busy_.cookies.erase(cookie_);
+    busy_.has_shrunk.notify_all();
   }
   Exclusive(const Exclusive&) = delete;
   Exclusive& operator=(const Exclusive&) = delete;
 
  private:
-  HandBackService& service_;
+  struct Busy {
+    std::mutex mutex;
+    std::condition_variable has_shrunk;
+    std::set<uint64_t> cookies;
+  };
+
+  // Never destroyed, since threads may still use it while the process exits.
+  static Busy& busy() {
+    static auto* const busy = new Busy;
+    return *busy;
+  }
+
+  Busy& busy_ = busy();
   uint64_t cookie_;
 };
 
-HandBackService::HandBackService(const std::filesystem::path& state_folder)
-    : notes_(state_folder / "hand-backs") {}
-
-HandBackService::~HandBackService() {
-  std::unique_lock lock(mutex_);
-  idle_.wait(lock, [this] { return queues_.empty(); });
-}
-
-void HandBackService::submit(base::Descriptor connection, base::Descriptor socket, base::Descriptor memfd,
-                             int error) {
-  const uint64_t vm = namespace_of(connection.get());
-  const std::lock_guard lock(mutex_);
-  if (queues_[vm].waiting.size() >= kWaitingPerVm) return answer(connection, EAGAIN);
-  Request request{std::move(connection), std::move(socket), std::move(memfd), error};
-  enqueue(vm, Job([this, vm, request = std::move(request)]() mutable { serve(vm, std::move(request)); }));
-}
-
-void HandBackService::take_over_notes(const NamespaceFinder& find_namespace,
-                                      const SocketFinder& find_socket) {
-  std::error_code no_folder;
-  const std::lock_guard lock(mutex_);
-  const std::vector<std::filesystem::path> files(std::filesystem::directory_iterator(notes_, no_folder), {});
-  for (const auto& file : files) {
-    const uint64_t vm = Note::vm_of(file);
-    if (base::Descriptor netns = vm != 0 ? find_namespace(vm) : base::Descriptor()) {
-      enqueue(vm, Job([=, this, netns = std::move(netns)] { finish(file, netns.get(), find_socket); }));
-    } else {
-      unlink(file.c_str());
-    }
-  }
-}
-
-void HandBackService::await_idle(std::chrono::milliseconds limit) {
-  std::unique_lock lock(mutex_);
-  idle_.wait_for(lock, limit, [this] { return queues_.empty(); });
-}
-
-void HandBackService::enqueue(uint64_t vm, Job job) {
-  Queue& queue = queues_[vm];
-  if (queue.threads < kThreadsPerVm) {
-    std::thread(&HandBackService::work, this, vm).detach();
-    ++queue.threads;
-  }
-  queue.waiting.push_back(std::move(job));
-}
-
-void HandBackService::work(uint64_t vm) {
-  std::unique_lock lock(mutex_);
-  Queue& queue = queues_.at(vm);
-  while (!queue.waiting.empty()) {
-    Job job = std::move(queue.waiting.front());
-    queue.waiting.pop_front();
-    lock.unlock();
-    std::exchange(job, {})();
-    lock.lock();
-  }
-  if (--queue.threads == 0) queues_.erase(vm);
-  idle_.notify_all();
-}
-
-void HandBackService::serve(uint64_t vm, Request request) {
+void serve(uint64_t vm, HandBackService::Request& request, const std::filesystem::path& notes) {
   std::optional<Exclusive> exclusive;
   const auto reply = [&](int error) {
     exclusive.reset();
@@ -146,14 +101,14 @@ void HandBackService::serve(uint64_t vm, Request request) {
     }
     const int memfd = request.memfd.get();
     require_memfd(memfd);
-    exclusive.emplace(*this, get_option<uint64_t>(socket, SOL_SOCKET, SO_COOKIE));
+    exclusive.emplace(get_option<uint64_t>(socket, SOL_SOCKET, SO_COOKIE));
     if (has_hung_up(request.connection)) return;
-    if (request.error == wire::HandBack::kGrowFile) {
-      base::check(ftruncate(memfd, kLargestRequest), "cannot make room for the bytes");
+    if (request.message.error == wire::HandBack::kGrowFile) {
+      base::check(ftruncate(memfd, HandBackService::kLargestRequest), "cannot make room for the bytes");
       return reply(0);
     }
-    hand_back(socket, content_of(memfd), request.error,
-              {notes_, [&] { return !has_hung_up(request.connection); }, [&] { reply(0); }});
+    const auto is_wanted = [&] { return has_mark(socket, wire::kWantedMark, request.message.number); };
+    hand_back(socket, content_of(memfd), request.message.error, {notes, is_wanted, [&] { reply(0); }});
   } catch (const std::exception& error) {
     log::warning("hand_back_failed", {{"error", error.what()}});
     const auto* system = dynamic_cast<const std::system_error*>(&error);
@@ -161,21 +116,110 @@ void HandBackService::serve(uint64_t vm, Request request) {
   }
 }
 
-void HandBackService::finish(const std::filesystem::path& file, int netns,
-                             const SocketFinder& find_socket) try {
-  Note note = Note::load(file);
-  std::optional<Exclusive> exclusive(std::in_place, *this, note.cookie);
-  base::Descriptor socket = find_socket(netns, note.inode, note.cookie);
+// With no namespace, the file is no note or its VM has gone, and it is only removed.
+void finish(const std::filesystem::path& path, const base::Descriptor& netns,
+            const HandBackService::SocketFinder& find_socket) try {
+  NoteFile file(path);
+  if (!netns) return;
+  Note note = NoteFile::read(path);
+  std::optional<Exclusive> exclusive(std::in_place, note.cookie);
+  base::Descriptor socket = find_socket(netns.get(), note.inode, note.cookie);
   log::info("hand_back_taken_over", {{"local", note.image.flow.local.text()},
                                      {"remote", note.image.flow.remote.text()},
                                      {"is_held", static_cast<bool>(socket)}});
-  take_over(note, netns, socket.get(), [&] {
+  take_over(note, file, netns.get(), socket.get(), [&] {
     socket.reset();
     exclusive.reset();
   });
 } catch (const std::exception& error) {
-  log::warning("hand_back_failed", {{"note", file}, {"error", error.what()}});
-  unlink(file.c_str());
+  log::warning("hand_back_failed", {{"note", path}, {"error", error.what()}});
+}
+
+}  // namespace
+
+// The jobs that wait, by the cookie of their VM's namespace. The mutex is never held while a job runs or
+// goes.
+class HandBackService::Queues : public std::enable_shared_from_this<Queues> {
+ public:
+  // Calls `make_job` only if the job can be queued.
+  template <typename MakeJob>
+  bool add(uint64_t vm, size_t most_waiting, MakeJob make_job) {
+    const std::lock_guard lock(mutex_);
+    Queue& queue = queues_[vm];
+    if (queue.waiting.size() >= most_waiting) return false;
+    try {
+      if (queue.threads < kThreadsPerVm) {
+        std::thread(&Queues::work, shared_from_this(), vm).detach();
+        ++queue.threads;
+      }
+    } catch (const std::system_error&) {
+      if (queue.threads == 0) return queues_.erase(vm), false;
+    }
+    queue.waiting.emplace_back(make_job());
+    return true;
+  }
+
+  void await_idle(std::chrono::milliseconds limit) {
+    std::unique_lock lock(mutex_);
+    idle_.wait_for(lock, limit, [this] { return queues_.empty(); });
+  }
+
+ private:
+  using Job = std::packaged_task<void()>;
+  struct Queue {
+    std::deque<Job> waiting;
+    size_t threads = 0;
+  };
+
+  void work(uint64_t vm) {
+    std::unique_lock lock(mutex_);
+    Queue& queue = queues_.at(vm);
+    while (!queue.waiting.empty()) {
+      Job job = std::move(queue.waiting.front());
+      queue.waiting.pop_front();
+      lock.unlock();
+      std::exchange(job, {})();
+      lock.lock();
+    }
+    if (--queue.threads == 0) queues_.erase(vm);
+    idle_.notify_all();
+  }
+
+  std::mutex mutex_;
+  std::condition_variable idle_;
+  std::map<uint64_t, Queue> queues_;
+};
+
+HandBackService::HandBackService(const std::filesystem::path& state_folder)
+    : notes_(state_folder / "hand-backs"), queues_(std::make_shared<Queues>()) {}
+
+std::vector<base::Descriptor> HandBackService::submit(Request request) {
+  const uint64_t vm = namespace_of(request.connection.get());
+  const auto make_job = [&] {
+    return [vm, request = std::move(request), notes = notes_]() mutable { serve(vm, request, notes); };
+  };
+  std::vector<base::Descriptor> refused;
+  if (queues_->add(vm, kWaitingPerVm, make_job)) return refused;
+  answer(request.connection, EAGAIN);
+  for (base::Descriptor* each : {&request.connection, &request.socket, &request.memfd})
+    refused.push_back(std::move(*each));
+  return refused;
+}
+
+void HandBackService::take_over_notes(const NamespaceFinder& find_namespace,
+                                      const SocketFinder& find_socket) {
+  std::error_code no_folder;
+  const std::vector<std::filesystem::path> paths(std::filesystem::directory_iterator(notes_, no_folder), {});
+  for (const auto& path : paths) {
+    const uint64_t vm = NoteFile::vm_of(path);
+    base::Descriptor netns = vm != 0 ? find_namespace(vm) : base::Descriptor();
+    queues_->add(vm, SIZE_MAX,
+                 [&] { return [=, netns = std::move(netns)] { finish(path, netns, find_socket); }; });
+  }
+}
+
+void HandBackService::await_idle(std::chrono::milliseconds limit) {
+  queues_->await_idle(limit);
 }
 
 }  // namespace nearwire::sockets

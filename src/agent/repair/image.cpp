@@ -115,7 +115,6 @@ void copy_outgoing(int socket, Image& image) {
 
 void look_at(int socket, const tcp_info& info, Image& image, const std::function<void()>& keep) {
   const uint8_t state = image.state = info.tcpi_state;
-  if (is_one_of(state, {State::kSynSent, State::kSynReceived})) base::fail("the socket is not connected yet");
   image.options = info.tcpi_options;
   image.send_scale = info.tcpi_snd_wscale;
   image.receive_scale = info.tcpi_rcv_wscale;
@@ -133,21 +132,29 @@ void look_at(int socket, const tcp_info& info, Image& image, const std::function
 
 }  // namespace
 
-Flow flow_of(int socket) {
+Endpoint local_end_of(int socket) {
   sockaddr_storage local{};
   socklen_t size = sizeof local;
   base::check(getsockname(socket, reinterpret_cast<sockaddr*>(&local), &size),
               "cannot read a socket's address");
+  return Endpoint::from(local);
+}
+
+bool is_wildcard(const Address& address) {
+  return address == Address::parse("0.0.0.0") || address == Address::parse("::");
+}
+
+Flow flow_of(int socket) {
+  Endpoint own = local_end_of(socket);
   sockaddr_storage remote{};
-  if (getsockopt(socket, SOL_SOCKET, SO_PEERNAME, &remote, &size) == 0)
-    return {Endpoint::from(local), Endpoint::from(remote)};
-  Endpoint own = Endpoint::from(local);
+  socklen_t size =
+      get_option(socket, SOL_SOCKET, SO_DOMAIN) == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6);
+  if (getsockopt(socket, SOL_SOCKET, SO_PEERNAME, &remote, &size) == 0) return {own, Endpoint::from(remote)};
   // Only a socket that has been connected is shut for reading.
   if (own.port == 0 || !polls(socket, POLLRDHUP))
     throw std::system_error(ENOTCONN, std::generic_category(), "the socket has never had a peer");
   // A disconnect also drops the address, unless the program bound it.
-  if (own.address == Address::parse("0.0.0.0") || own.address == Address::parse("::"))
-    own.address = Address::parse(own.address.is_v4() ? "127.0.0.1" : "::1");
+  if (is_wildcard(own.address)) own.address = Address::parse(own.address.is_v4() ? "127.0.0.1" : "::1");
   return {own, {own.address, kDiscardPort}};
 }
 

@@ -50,6 +50,9 @@ struct Image : Outline {
   std::string outgoing;  // unacknowledged by the peer
 };
 
+Endpoint local_end_of(int socket);
+bool is_wildcard(const Address& address);
+
 // The socket's flow, even if it has closed since. One that has been disconnected gets a made-up peer.
 Flow flow_of(int socket);
 

@@ -2,7 +2,6 @@
 
 #include <cstring>
 #include <regex>
-#include <sstream>
 
 #include "base/error.hpp"
 #include "base/files.hpp"
@@ -11,7 +10,8 @@
 namespace nearwire::sockets {
 namespace {
 
-// The received and the outgoing bytes follow it.
+// A file has this, the LaterSettings, the received bytes and the outgoing bytes. Release 0.2.0's files, whose
+// names begin with v2, have no LaterSettings.
 struct Head {
   Progress progress;
   Outline outline;
@@ -20,55 +20,63 @@ struct Head {
 static_assert(std::is_trivially_copyable_v<Head> && sizeof(Head) == 232,
               "a new layout needs a new version in the file's name");
 
-Note load_released(const std::filesystem::path& file) {
-  Note note;
-  std::string local;
-  std::string remote;
-  std::istringstream(base::read_file(file)) >> local >> remote >> note.cookie;
-  note.stage = Note::Stage::kImaged;
-  note.image.flow = {Endpoint::parse(local), Endpoint::parse(remote)};
-  note.file = file;
-  return note;
+bool has_later_settings(const std::filesystem::path& path) {
+  return !path.filename().native().starts_with("v2-");
+}
+
+template <typename T>
+std::string_view bytes_of(const T& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof value};
 }
 
 }  // namespace
 
-Note Note::load(const std::filesystem::path& file) {
-  if (file.filename().native().starts_with("v1-")) return load_released(file);
-  const std::string text = base::read_file(file);
-  Head head{};
-  if (text.size() >= sizeof head) std::memcpy(&head, text.data(), sizeof head);
-  if (text.size() < sizeof head + head.received) base::fail("{} is cut short", file.native());
-  return {head.progress,
-          {head.outline, text.substr(sizeof head, head.received), text.substr(sizeof head + head.received)},
-          file};
+std::filesystem::path NoteFile::path_for(const Note& note, const std::filesystem::path& folder) {
+  return folder / fmt::format("v3-{}-{}", note.vm, note.attempt);
 }
 
-uint64_t Note::vm_of(const std::filesystem::path& file) {
-  const std::string name = file.filename();
+uint64_t NoteFile::vm_of(const std::filesystem::path& path) {
+  const std::string name = path.filename();
   std::smatch parts;
-  return std::regex_match(name, parts, std::regex(R"(v[12]-(\d{1,19})-\d+)")) ? std::stoull(parts[1]) : 0;
+  return std::regex_match(name, parts, std::regex(R"(v[23]-(\d{1,19})-\d+)")) ? std::stoull(parts[1]) : 0;
 }
 
-void Note::save() {
-  if (file.empty()) return;
-  const Head head{static_cast<const Progress&>(*this), static_cast<const Outline&>(image),
-                  image.received.size()};
+Note NoteFile::read(const std::filesystem::path& path) {
+  const std::string text = base::read_file(path);
+  std::string_view rest = text;
+  const auto next = [&](size_t size) {
+    if (rest.size() < size) base::fail("{} is cut short", path.native());
+    return std::exchange(rest, rest.substr(size)).substr(0, size);
+  };
+  Head head{};
+  std::memcpy(&head, next(sizeof head).data(), sizeof head);
+  Note note{head.progress, {head.outline, {}, {}}, {}};
+  if (has_later_settings(path))
+    std::memcpy(&note.later_settings.emplace(), next(sizeof(LaterSettings)).data(), sizeof(LaterSettings));
+  note.image.received = next(head.received);
+  note.image.outgoing = rest;
+  return note;
+}
+
+void NoteFile::save(const Note& note) {
+  if (path_.empty()) return;
+  const Head head{static_cast<const Progress&>(note), static_cast<const Outline&>(note.image),
+                  note.image.received.size()};
   try {
     // Each time, since the state folder may have been emptied. The notes hold programs' bytes.
-    create_directories(file.parent_path());
-    permissions(file.parent_path(), std::filesystem::perms::owner_all);
-    base::replace_file(file,
-                       {{reinterpret_cast<const char*>(&head), sizeof head}, image.received, image.outgoing});
+    create_directories(path_.parent_path());
+    permissions(path_.parent_path(), std::filesystem::perms::owner_all);
+    base::replace_file(
+        path_, {bytes_of(head), has_later_settings(path_) ? bytes_of(note.later_settings.value()) : "",
+                note.image.received, note.image.outgoing});
   } catch (const std::system_error& error) {
     log::warning("state_not_saved", {{"error", error.what()}});
-    if (exists(file)) remove(file);  // a successor would go back to that stage
-    file.clear();
+    remove();  // or a successor would go back to an earlier stage
   }
 }
 
-void Note::place_in(const std::filesystem::path& folder) {
-  file = folder / fmt::format("v2-{}-{}", vm, attempt);
+void NoteFile::remove() {
+  if (!path_.empty()) unlink(std::exchange(path_, {}).c_str());
 }
 
 }  // namespace nearwire::sockets

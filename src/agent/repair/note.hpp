@@ -3,9 +3,11 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "agent/repair/guard.hpp"
-#include "agent/repair/repair.hpp"
+#include "agent/repair/image.hpp"
+#include "agent/repair/settings.hpp"
 
 namespace nearwire::sockets {
 
@@ -33,17 +35,31 @@ struct Progress {
 };
 
 struct Note : Progress {
-  // Also reads the notes of release 0.1.0, as of a hand-back that has lapsed.
-  static Note load(const std::filesystem::path& file);
-  // The VM that a file in the folder is about, or 0 if it is no note.
-  static uint64_t vm_of(const std::filesystem::path& file);
-
-  // Does nothing with no file. If the folder cannot take it, the hand-back goes on with none.
-  void save();
-  void place_in(const std::filesystem::path& folder);
-
   Image image;
-  std::filesystem::path file;
+  std::optional<LaterSettings> later_settings;  // none in a note of release 0.2.0, which did not change them
+};
+
+// Owns the file of one note, and removes it when it goes. So a file outlives only a process that is killed.
+class NoteFile {
+ public:
+  // No file: the note is not kept.
+  NoteFile() = default;
+  explicit NoteFile(std::filesystem::path path) : path_(std::move(path)) {}
+  NoteFile(const NoteFile&) = delete;
+  NoteFile& operator=(const NoteFile&) = delete;
+  ~NoteFile() { remove(); }
+
+  static std::filesystem::path path_for(const Note& note, const std::filesystem::path& folder);
+  // The VM that a file in the folder is about, or 0 if it is no note.
+  static uint64_t vm_of(const std::filesystem::path& path);
+  static Note read(const std::filesystem::path& path);
+
+  // If the folder cannot take the note, the hand-back goes on with none.
+  void save(const Note& note);
+  void remove();
+
+ private:
+  std::filesystem::path path_;
 };
 
 }  // namespace nearwire::sockets

@@ -1,5 +1,6 @@
 #include "agent/repair/repair.hpp"
 
+#include <linux/filter.h>
 #include <linux/sockios.h>
 
 #include <chrono>
@@ -7,6 +8,7 @@
 #include <vector>
 
 #include "agent/repair/repair_mode.hpp"
+#include "agent/repair/routing.hpp"
 #include "sockets/segment.hpp"
 
 namespace nearwire::sockets {
@@ -15,6 +17,7 @@ namespace {
 constexpr uint32_t kLargestUserSegment = 32767;  // what TCP_MAXSEG accepts
 constexpr int kMostGrownBuffer = 4 << 20;
 constexpr int kReceiveBufferLocked = 2;
+constexpr int kSegmentMilliseconds = 250;
 
 // TCP option kinds.
 constexpr uint32_t kMaximumSegment = 2;
@@ -22,35 +25,47 @@ constexpr uint32_t kWindowScale = 3;
 constexpr uint32_t kSackPermitted = 4;
 constexpr uint32_t kTimestamps = 8;
 
-struct Option {
-  int level;
-  int name;
-  int forced = 0;  // for a buffer's size, which the kernel doubles: the name under which it is set
-};
-
-// Setting a size locks it, so SO_BUF_LOCK comes after the sizes.
-constexpr std::array<Option, Settings::kCount> kChangedOptions{{{SOL_SOCKET, SO_SNDBUF, SO_SNDBUFFORCE},
-                                                                {SOL_SOCKET, SO_RCVBUF, SO_RCVBUFFORCE},
-                                                                {SOL_SOCKET, SO_BUF_LOCK},
-                                                                {SOL_SOCKET, SO_REUSEADDR},
-                                                                {SOL_SOCKET, SO_OOBINLINE},
-                                                                {IPPROTO_TCP, TCP_INQ},
-                                                                {IPPROTO_TCP, TCP_NOTSENT_LOWAT}}};
-
 int disconnect(int socket) {
   const sockaddr nowhere{AF_UNSPEC, {}};
   return connect(socket, &nowhere, sizeof nowhere);
 }
 
+uint8_t state_of(int socket) {
+  return get_option<tcp_info>(socket, IPPROTO_TCP, TCP_INFO).tcpi_state;
+}
+
+Flow flow_to_rebuild(const Flow& flow, bool closed) {
+  return closed ? stand_in(flow) : flow;
+}
+
+// The VM's loopback interface is down, or its firewall drops what it does not track.
+class SegmentLost : public std::runtime_error {
+ public:
+  SegmentLost() : runtime_error("the VM dropped a segment sent over its loopback interface") {}
+};
+
+// How the events are restored that repair mode cannot set: a FIN, an acknowledgement, a reset, an urgent
+// byte.
+enum class Events {
+  kBySegments,  // exactly, by made-up segments from the peer
+  // By calls that come close. Reading is shut down in place of a FIN, the real peer acknowledges this end's
+  // FIN again, and an abort stands for a reset. Nothing stands for an urgent byte.
+  kByCalls,
+};
+
 class Builder {
  public:
-  Builder(int socket, const Image& image)
-      : socket_(socket), image_(image), flow_(image.closed ? stand_in(image.flow) : image.flow) {}
+  Builder(int socket, const Image& image, Events events)
+      : socket_(socket),
+        image_(image),
+        flow_(flow_to_rebuild(image.flow, image.closed)),
+        by_segments_(events == Events::kBySegments),
+        received_end_(image.received_end + (image.fin_received && !by_segments_ ? 1 : 0)) {}
 
   void build() {
     const std::string_view outgoing = image_.outgoing;
     {
-      const Repairing repairing(socket_);
+      const Repairing repairing(socket_);  // so that the peer is sent nothing
       reconnect();
       restore_options();
       restore_received();
@@ -60,25 +75,39 @@ class Builder {
     }
     write(outgoing.substr(outgoing.size() - image_.unsent));
     if (image_.fin_queued && !image_.fin_sent) shut(SHUT_WR);
-    if (image_.reading_shut) shut(SHUT_RD);
-    if (!image_.closed && is_one_of(image_.state, {State::kFinWait2})) {
+    if (image_.reading_shut || (image_.fin_received && !by_segments_)) shut(SHUT_RD);
+    if (by_segments_ && !image_.closed && is_one_of(image_.state, {State::kFinWait2})) {
       inject({.flags = Segment::kAck,
               .sequence = image_.received_end,
               .acknowledged = image_.outgoing_start + 1},
              [&] { return query(socket_, SIOCOUTQ) == 0; });
     }
-    if (image_.closed) close_again();
+    if (image_.closed) by_segments_ ? close_again() : abort();
   }
 
  private:
   void reconnect() {
+    const auto detour = find_route(socket_, flow_);
+    const Kept device(socket_, SOL_SOCKET, SO_BINDTOIFINDEX);
+    if (detour) take_detour(socket_, *detour);
+    if (get_tcp(socket_, TCP_FASTOPEN_CONNECT) != 0) forget_fast_open_cookie(flow_.remote.address);
+    connect_once();
+    if (!is_one_of(state_of(socket_), {State::kSynSent})) return;
+    // Fast Open has put the connection off even so, as it does if it needs no cookie.
+    disconnect(socket_);
+    set_tcp(socket_, TCP_FASTOPEN_CONNECT, 0);
+    connect_once();
+  }
+
+  void connect_once() {
+    base::check(disconnect(socket_), "cannot disconnect the socket");
     set_tcp(socket_, TCP_REPAIR_QUEUE, TCP_RECV_QUEUE);
-    set_tcp(socket_, TCP_QUEUE_SEQ, image_.received_end - image_.received.size());
+    set_tcp(socket_, TCP_QUEUE_SEQ, received_end_ - image_.received.size());
     set_tcp(socket_, TCP_REPAIR_QUEUE, TCP_SEND_QUEUE);
     set_tcp(socket_, TCP_QUEUE_SEQ, image_.outgoing_start);
     // Connecting computes the segment size, and would assume 536 bytes.
     set_tcp(socket_, TCP_MAXSEG, std::clamp<uint32_t>(image_.largest_segment, 88, kLargestUserSegment));
-    const sockaddr_storage local = flow_.local.name(image_.family);
+    const sockaddr_storage local = name_to_bind(socket_, flow_).name(image_.family);
     const sockaddr_storage remote = flow_.remote.name(image_.family);
     // EINVAL: the program bound the socket itself, and it has stayed bound.
     if (bind(socket_, reinterpret_cast<const sockaddr*>(&local), sizeof local) != 0 && errno != EINVAL) {
@@ -87,7 +116,6 @@ class Builder {
     base::check(connect(socket_, reinterpret_cast<const sockaddr*>(&remote), sizeof remote),
                 "cannot connect to {} again", flow_.remote.text());
     set_tcp(socket_, TCP_MAXSEG, 0);
-    if (flow_of(socket_) != flow_) base::fail("the socket came back with another address");
   }
 
   void restore_options() {
@@ -122,8 +150,8 @@ class Builder {
     }
     write(bytes);
     // An old segment that got past the guard could have been taken for a part of these bytes.
-    if (restore_windows() != image_.received_end) base::fail("a packet got past the guard");
-    if (image_.fin_received) receive_one({.flags = Segment::kFin | Segment::kAck});
+    if (restore_windows() != received_end_) base::fail("a packet got past the guard");
+    if (image_.fin_received && by_segments_) receive_one({.flags = Segment::kFin | Segment::kAck});
   }
 
   void restore_urgent(char byte, bool unread) {
@@ -157,13 +185,25 @@ class Builder {
     if (image_.error == 0) get_option(socket_, SOL_SOCKET, SO_ERROR);
   }
 
+  // That leaves ECONNABORTED. After a FIN, reads must reach the end of the stream instead.
+  void abort() const {
+    Diag diag;
+    const auto found = diag.find(flow_, get_option<uint64_t>(socket_, SOL_SOCKET, SO_COOKIE));
+    if (!found || !diag.destroy(*found)) base::fail("cannot close the socket again");
+    if (image_.error == 0 || image_.fin_received) get_option(socket_, SOL_SOCKET, SO_ERROR);
+  }
+
   // The kernel as a rule handles the segment before the call returns, but may defer it under load.
   template <typename Condition>
   void inject(Segment segment, const Condition& arrived) {
     segment.window = std::min<uint32_t>(image_.window.snd_wnd >> image_.send_scale, UINT16_MAX);
-    Injector(flow_.local.address.family()).send(flow_.reversed(), segment);
+    try {
+      Injector(flow_.local.address.family()).send(flow_.reversed(), segment);
+    } catch (const std::system_error&) {
+      throw SegmentLost();
+    }
     for (int waited_ms = 0; !arrived(); ++waited_ms) {
-      if (waited_ms == 1000) base::fail("the VM dropped a segment sent over its loopback interface");
+      if (waited_ms == kSegmentMilliseconds) throw SegmentLost();
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
     }
   }
@@ -180,30 +220,41 @@ class Builder {
   int socket_;
   const Image& image_;
   Flow flow_;
+  bool by_segments_;
+  uint32_t received_end_;  // a FIN that is not restored has still taken its sequence number
 };
+
+void build(int socket, const Image& image) {
+  try {
+    Builder(socket, image, Events::kBySegments).build();
+  } catch (const SegmentLost&) {
+    if (image.urgent) throw;
+    Builder(socket, image, Events::kByCalls).build();
+  }
+}
+
+// In repair mode a holder can bind to a port that is in use. With this filter, nothing ever reaches it there.
+void deafen(int socket) {
+  sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog program{1, &drop_all};
+  const int locked = 1;
+  setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program);
+  setsockopt(socket, SOL_SOCKET, SO_LOCK_FILTER, &locked, sizeof locked);
+}
 
 }  // namespace
 
-Settings Settings::of(int socket) {
-  Settings settings{};
-  std::ranges::transform(kChangedOptions, settings.values.begin(),
-                         [&](const Option& option) { return get_option(socket, option.level, option.name); });
-  return settings;
-}
-
-void Settings::restore(int socket) const {
-  set_tcp(socket, TCP_REPAIR, TCP_REPAIR_OFF_NO_WP);
-  for (size_t index = 0; index < kChangedOptions.size(); ++index) {
-    const auto [level, name, forced] = kChangedOptions[index];
-    set_option(socket, level, forced != 0 ? forced : name, values[index] / (forced != 0 ? 2 : 1));
-  }
+void check_rebuildable(int socket, const Flow& flow, bool is_failing) {
+  const uint8_t state = state_of(socket);
+  if (is_one_of(state, {State::kSynSent, State::kSynReceived}))
+    throw std::system_error(ENOTCONN, std::generic_category(), "the socket is not connected yet");
+  if (get_option<std::array<char, 16>>(socket, IPPROTO_TCP, TCP_ULP)[0] != 0)
+    base::fail("the socket has an upper layer, such as kernel TLS");
+  if (get_tcp(socket, TCP_REPAIR) != 0) base::fail("the socket is in repair mode already");
+  find_route(socket, flow_to_rebuild(flow, is_failing || is_one_of(state, {State::kClosed})));
 }
 
 void rebuild(int socket, const Image& image) {
-  {
-    const Repairing repairing(socket);  // so that the peer is sent nothing
-    base::check(disconnect(socket), "cannot disconnect the socket");
-  }
   const Kept locks(socket, SOL_SOCKET, SO_BUF_LOCK);
   const Kept low_water(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT);
   set_tcp(socket, TCP_NOTSENT_LOWAT, INT32_MAX);
@@ -212,9 +263,17 @@ void rebuild(int socket, const Image& image) {
   const int receive_buffer = get_option(socket, SOL_SOCKET, SO_RCVBUF) / 2;
   const int receive_room =
       std::max<int>(receive_buffer, static_cast<int>(image.received.size() + image.window.rcv_wnd));
-  set_option(socket, SOL_SOCKET, SO_SNDBUFFORCE, INT32_MAX / 2);
+  // Small segments take several times their size.
+  set_option<int>(
+      socket, SOL_SOCKET, SO_SNDBUFFORCE,
+      std::min<size_t>(send_buffer + 8 * (image.outgoing.size() + kLargestPacket), INT32_MAX / 2));
   set_option<int>(socket, SOL_SOCKET, SO_RCVBUFFORCE, receive_room + kLargestPacket);
-  Builder(socket, image).build();
+  build(socket, image);
+  // Repair mode belongs to the socket, so its holders could use it too. That is over now.
+  if (get_tcp(socket, TCP_REPAIR) != 0 || flow_of(socket) != flow_to_rebuild(image.flow, image.closed) ||
+      is_one_of(state_of(socket), {State::kListen, State::kSynSent})) {
+    base::fail("a holder has meddled with the socket");
+  }
   set_option(socket, SOL_SOCKET, SO_SNDBUFFORCE, send_buffer);
   // A buffer that the kernel tunes keeps room for the window that the peer was promised, within a bound:
   // a larger buffer invites a longer queue, which the next hand-back would turn into a larger buffer.
@@ -227,8 +286,20 @@ void rebuild(int socket, const Image& image) {
   set_option(socket, SOL_SOCKET, SO_RCVLOWAT, get_option(socket, SOL_SOCKET, SO_RCVLOWAT));
 }
 
+// Leaving repair mode sends the probe even if the socket is not in it.
 void resume(int socket) {
-  const Repairing repairing(socket, TCP_REPAIR_OFF);
+  const Kept reuse(socket, SOL_SOCKET, SO_REUSEADDR);
+  set_tcp(socket, TCP_REPAIR, TCP_REPAIR_OFF);
+}
+
+void end_repair_mode(int socket, const Endpoint& local) {
+  // A listener cannot leave repair mode, and a holder may keep making the socket one.
+  while (get_tcp(socket, TCP_REPAIR) != 0 && !leave_repair_mode(socket)) {
+    deafen(socket);
+    disconnect(socket);
+  }
+  const Endpoint now = local_end_of(socket);
+  if (now.port != local.port || (now.address != local.address && !is_wildcard(now.address))) deafen(socket);
 }
 
 void abandon(int socket) {

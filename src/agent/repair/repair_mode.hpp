@@ -40,21 +40,28 @@ class Kept {
   int value_;
 };
 
+// False if the kernel refuses, as it does for a listener. With a queue left selected, any holder could go on
+// reading the connection's sequence numbers.
+inline bool leave_repair_mode(int socket) {
+  const int no_queue = TCP_NO_QUEUE;
+  const int off = TCP_REPAIR_OFF_NO_WP;
+  setsockopt(socket, IPPROTO_TCP, TCP_REPAIR_QUEUE, &no_queue, sizeof no_queue);
+  return setsockopt(socket, IPPROTO_TCP, TCP_REPAIR, &off, sizeof off) == 0;
+}
+
 // Repair mode for a scope. Entering and leaving it overwrite SO_REUSEADDR.
 class Repairing {
  public:
-  explicit Repairing(int socket, int exit = TCP_REPAIR_OFF_NO_WP)
-      : reuse_(socket, SOL_SOCKET, SO_REUSEADDR), socket_(socket), exit_(exit) {
+  explicit Repairing(int socket) : reuse_(socket, SOL_SOCKET, SO_REUSEADDR), socket_(socket) {
     set_tcp(socket, TCP_REPAIR, TCP_REPAIR_ON);
   }
   Repairing(const Repairing&) = delete;
   Repairing& operator=(const Repairing&) = delete;
-  ~Repairing() { setsockopt(socket_, IPPROTO_TCP, TCP_REPAIR, &exit_, sizeof exit_); }
+  ~Repairing() { leave_repair_mode(socket_); }
 
  private:
   Kept reuse_;
   int socket_;
-  int exit_;
 };
 
 // Selects a queue, and returns the sequence number after it.

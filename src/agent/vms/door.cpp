@@ -90,8 +90,8 @@ void Door::hear(Callers::iterator caller) {
   base::Descriptor socket(caller->socket.release());
   callers_.erase(caller);
   if (const auto* hand_back = std::get_if<wire::HandBack>(&request)) {
-    return handlers_.hand_back(std::move(socket), std::move(descriptors[0]), std::move(descriptors[1]),
-                               hand_back->error);
+    return vm_.discard(handlers_.hand_back(
+        {*hand_back, std::move(socket), std::move(descriptors[0]), std::move(descriptors[1])}));
   }
   if (const auto* taken = std::get_if<wire::Taken>(&request)) {
     const wire::HandedBack answer{.error = handlers_.taken(descriptors[0].get(), *taken) ? 0 : ESRCH};

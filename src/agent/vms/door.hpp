@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "agent/pairing/session.hpp"
+#include "agent/repair/hand_back_service.hpp"
 
 namespace nearwire::agent {
 
@@ -14,8 +15,8 @@ class Door : public std::enable_shared_from_this<Door> {
  public:
   struct Handlers {
     std::function<void(Session::Greeting)> greet;
-    std::function<void(base::Descriptor caller, base::Descriptor socket, base::Descriptor bytes, int error)>
-        hand_back;
+    // Returns the descriptors that it does not keep.
+    std::function<std::vector<base::Descriptor>(sockets::HandBackService::Request)> hand_back;
     // False if no session has the socket.
     std::function<bool(int socket, const wire::Taken&)> taken;
   };

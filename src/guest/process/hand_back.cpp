@@ -9,6 +9,7 @@
 #include "guest/link/session.hpp"
 #include "guest/socket/attachment.hpp"
 #include "guest/socket/lost_bytes.hpp"
+#include "guest/sys/marks.hpp"
 #include "guest/sys/signals.hpp"
 #include "guest/wait/echoes.hpp"
 #include "protocol/wire/positions.hpp"
@@ -55,6 +56,7 @@ Answer ask_once(int descriptor, int file, int32_t error) {
   wire::HandedBack reply{.error = EIO};
   long received = -ECONNRESET;
   const long stamp_before = stamp_of(descriptor);
+  set_lasting_mark(descriptor, wire::kWantedMark);
   if (send_with_descriptors(agent, &request, sizeof request, descriptor, file)) {
     do {
       received = sys(SYS_recvfrom, agent, &reply, sizeof reply, 0, nullptr, nullptr);

@@ -134,18 +134,16 @@ struct Unread {
 // memfd whose whole content goes to the front of that socket's receive queue. The agent keeps the stream's
 // positions the same (positions.hpp), closes both descriptors and then answers with HandedBack.
 //
-// With no answer, the socket's stamp (positions.hpp) tells the guest what became of the request.
-//
-// The agent serves this request from guests of every version, since a program that was started before an
-// upgrade may hold unread bytes. Those of release 0.2.0 leave `error` off when it is 0.
+// The socket's stamp (positions.hpp) tells the guest what became of the request, with or without an answer.
 struct HandBack {
   // As `error`: only make the memfd large, which the guest's RLIMIT_FSIZE forbids it to do.
   static constexpr int32_t kGrowFile = -1;
 
   Type type = Type::kHandBack;
   uint32_t wire_version;
-  // If not 0, the connection is over, and the socket is to report this errno.
-  int32_t error = 0;
+  int32_t error = 0;  // if not 0, the connection is over, and the socket is to report this errno
+  uint32_t number =
+      0;  // the agent begins only while the socket has a kWantedMark (marks.hpp) with this number
 };
 
 // From a process that has taken a socket with pidfd_getfd: the only message on a connection of its own.
@@ -156,7 +154,7 @@ struct Taken {
   int32_t descriptor;
 };
 
-// `error` is 0 or an errno. On an error once the socket has been touched, the guest resets the connection.
+// `error` is 0 or an errno.
 struct HandedBack {
   Type type = Type::kHandedBack;
   int32_t error;
