@@ -10,8 +10,8 @@ import subprocess
 import pytest
 from harness import BUILD, NEARWIRE
 
-SMALL = ["--vms", 4, "--connections", 60, "--concurrency", 8, "--warmup", 0.3, "--settle", 0.1]
-BRIEF = ["--rounds", 1, "--seconds", 0.3]
+SMALL = ["--vms", 4, "--connections", 60, "--concurrency", 8, "--warmup", 0.3]
+BRIEF = ["--rounds", 1, "--seconds", 0.3, "--settle", 0.1]
 
 
 def run(*args):
@@ -69,13 +69,31 @@ def test_larkspur_scenario_runs(scenario):
         ["memcached"],
         ["nginx"],
         ["pgbench"],
+        ["quota", "--load", 40],
+        ["chain"],
+        ["grpc"],
+        ["go", "--only", "http"],
+        ["blocking", "--only", ": 4"],
+        ["scales", "--only", "cores=2"],
     ],
-    ids=lambda scenario: " ".join(scenario[::2]),
+    ids=lambda scenario: " ".join(map(str, scenario[::2])),
 )
 def test_pair_scenario_runs_on_rings(scenario):
     for row in rows(*scenario, *BRIEF, "--paths", "nearwire"):
         assert row["nearwire"]["requests_per_second"] > 0
         assert row["nearwire"]["ring_percent"] > 50
+
+
+@pytest.mark.parametrize("scenario", ["short", "connect", "sendfile", "go-remote", "eager"])
+def test_work_that_rings_do_not_help_gets_right_answers(scenario):
+    for row in rows(scenario, *BRIEF, "--paths", "nearwire"):
+        assert row["nearwire"]["p50_us"] > 0
+
+
+def test_an_open_loop_keeps_its_share_of_the_peak_and_a_quota_is_set_from_tcp():
+    light, heavy = rows("quota", *BRIEF, "--paths", "tcp", "--load", "2,8")
+    assert 2 < heavy["tcp"]["requests_per_second"] / light["tcp"]["requests_per_second"] < 8
+    assert light["tcp"]["quota_cores"] > 0
 
 
 def test_each_vm_has_a_session_and_a_cpu_group_of_its_own_and_homes_are_single_cores():

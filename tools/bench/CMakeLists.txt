@@ -3,8 +3,8 @@ pkg_check_modules(libbpf REQUIRED IMPORTED_TARGET libbpf)
 find_program(BPF_COMPILER clang REQUIRED)
 
 add_library(nearwire_bench STATIC
-  cpu_groups.cpp cpus.cpp go_scenarios.cpp homes.cpp interrupt.cpp mesh_event_scenarios.cpp mesh_scenarios.cpp meter.cpp
-  mover.cpp neighbours.cpp pair.cpp path.cpp process.cpp rig.cpp run.cpp server_scenarios.cpp socket_scenarios.cpp
+  awkward_scenarios.cpp cpu_groups.cpp cpus.cpp homes.cpp interrupt.cpp mesh_event_scenarios.cpp mesh_scenarios.cpp meter.cpp
+  mover.cpp neighbours.cpp path.cpp process.cpp programs.cpp rig.cpp run.cpp server_scenarios.cpp socket_scenarios.cpp
   sockmap.cpp table.cpp trial.cpp workload.cpp)
 target_link_libraries(nearwire_bench PUBLIC nearwire_lab larkspur_parts PkgConfig::libbpf)
 target_precompile_headers(nearwire_bench PRIVATE <nlohmann/json.hpp> <fmt/format.h>)
@@ -28,5 +28,8 @@ install(FILES ${sockmap} DESTINATION lib/nearwire)
 # Never built: it gives editors and clang-tidy a C command for the file.
 add_library(sockmap_for_tools OBJECT EXCLUDE_FROM_ALL sockmap.bpf.c)
 
-configure_file(go/gopher.go ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/gopher.go COPYONLY)
-install(FILES go/gopher.go DESTINATION lib/nearwire)
+foreach(source relay.js go/catalogue.go go/grpc.go go/main.go go/protocols.go)
+  configure_file(${source} ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/${source} COPYONLY)
+endforeach()
+install(FILES relay.js DESTINATION lib/nearwire)
+install(DIRECTORY go DESTINATION lib/nearwire)

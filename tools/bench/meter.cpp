@@ -36,6 +36,7 @@ Meter::Reading::Reading(const Rig& rig) {
     if (name.starts_with(kBatchGroup)) batch += lab::Cgroup(entry).cpu_time();
   }
   cgroup = lab::Cgroup(rig.lab().cgroup()).cpu_time() - batch;
+  first_vm = lab::Cgroup(rig.lab().cgroup(lab::Vm{0}.name())).cpu_time();
   kernel = kernel_counts(rig.cpus());
   time = Clock::now();
 }
@@ -77,6 +78,10 @@ Figures Meter::figures(const larkspur::Report& report) const {
     figures["ring_percent"] = 100 * carried(rig_).ring_share_since(carried_);
   }
   return figures;
+}
+
+double Meter::first_vm_cores() const {
+  return (end_.first_vm - start_.first_vm) / (end_.time - start_.time);
 }
 
 double shared_mib(const Rig& rig) {

@@ -40,6 +40,7 @@ class Meter {
   // Ends the stretch, ahead of the work of collecting its counts.
   void stop();
   Figures figures(const larkspur::Report& report) const;
+  double first_vm_cores() const;
 
  private:
   // Sums from some time in the past.
@@ -48,6 +49,7 @@ class Meter {
 
     Seconds agents{};
     Seconds batch{};
+    Seconds first_vm{};
     Seconds cgroup{};
     KernelCounts kernel;
     Clock::time_point time;

@@ -38,6 +38,7 @@ void tune_tcp(const lab::Lab& lab, lab::Vm vm) {
   base::write_file("/proc/sys/net/ipv4/tcp_congestion_control", "reno");
   // Short connections would otherwise use up the ports.
   base::write_file("/proc/sys/net/ipv4/tcp_tw_reuse", "1");
+  base::write_file("/proc/sys/net/ipv4/ip_local_port_range", "10000 65000");
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "larkspur/sockets.hpp"
 
 namespace nearwire::bench {
 namespace {
@@ -103,7 +104,7 @@ Json run_case(const Case& tried, const std::vector<Path>& paths, const Cpus& cpu
 std::vector<Scenario> scenarios() {
   std::vector<Scenario> all;
   for (const auto group :
-       {mesh_scenarios, mesh_event_scenarios, socket_scenarios, server_scenarios, go_scenarios}) {
+       {mesh_scenarios, mesh_event_scenarios, socket_scenarios, server_scenarios, awkward_scenarios}) {
     std::ranges::copy(group(), std::back_inserter(all));
   }
   return all;
@@ -115,6 +116,7 @@ Json run(const Settings& settings, const std::function<void(const Json&)>& on_ro
   std::vector<uint64_t> seeds(settings.rounds);
   std::iota(seeds.begin(), seeds.end(), settings.seed.value_or(std::random_device()()));
 
+  larkspur::prepare_for_sockets();  // a thousand clients need three descriptors each
   catch_interrupts();
   Json results{{"version", kResultsVersion},
                {"scenario", settings.scenario},

@@ -77,6 +77,6 @@ std::vector<Scenario> mesh_scenarios();
 std::vector<Scenario> mesh_event_scenarios();
 std::vector<Scenario> socket_scenarios();
 std::vector<Scenario> server_scenarios();
-std::vector<Scenario> go_scenarios();
+std::vector<Scenario> awkward_scenarios();
 
 }  // namespace nearwire::bench

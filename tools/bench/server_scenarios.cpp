@@ -3,28 +3,14 @@
 
 #include "base/error.hpp"
 #include "base/files.hpp"
-#include "bench/pair.hpp"
-#include "bench/scenario.hpp"
+#include "base/paths.hpp"
+#include "bench/neighbours.hpp"
+#include "bench/programs.hpp"
 
 namespace nearwire::bench {
 namespace {
 
 constexpr double kSeconds = 3;
-
-constexpr const char* kNginxConfig = R"(daemon off;
-worker_processes 4;
-pid {0}/nginx.pid;
-error_log stderr;
-events {{ worker_connections 1024; }}
-http {{
-  access_log off;
-  sendfile on;
-  tcp_nopush on;
-  keepalive_requests 1000000000;
-  open_file_cache max=1000;
-  server {{ listen {1} reuseport; root {0}; }}
-}}
-)";
 
 // pgbench's own select-only script, with a check of its answer.
 constexpr const char* kSelectOnly = R"(\set aid random(1, 100000)
@@ -34,144 +20,190 @@ SELECT abalance FROM pgbench_accounts WHERE aid = :aid \gset
 \endif
 )";
 
-using Serve = std::function<std::unique_ptr<Process>(const Rig& rig, uint64_t seed)>;
-using Drive = std::function<Figures(const Rig& rig, uint64_t seed, Seconds time)>;
-
-Case server_case(std::string name, const Settings& settings, const Serve& serve, const Drive& drive) {
-  const Seconds time(settings.seconds.value_or(kSeconds));
-  return {std::move(name), {}, {"tcp", "nearwire", "sockmap"}, [=](const Rig& rig, const Round& round) {
-            const uint64_t seed = round.seed;
-            const auto server = serve(rig, seed);
-            return Rows{{"", drive(rig, seed, time)}};
-          }};
-}
-
-Drive ask(const Words& options) {
-  return [=](const Rig& rig, uint64_t seed, Seconds time) {
-    return Asking(rig, asker(rig, seed, options), time).measure();
-  };
-}
-
-// Times a stock client from its start to its end. `count` finds the number of requests in what it prints.
-Figures run_client(const Rig& rig, const Words& command, Seconds time, const std::string& count) {
-  Meter meter(rig);
-  const std::string output = rig.start(kClientVm, command)->finish(time + kStartAndEnd);
-  meter.stop();
-  std::smatch found;
-  if (!std::regex_search(output, found, std::regex(count)) || output.find(" errors: ") != std::string::npos) {
-    base::fail("{} did not succeed:\n{}", command[0], output);
+// At its peak, and at the loads that --load gives or else at `percents`.
+Cases checked(const Subject& subject, const Settings& settings, const std::vector<double>& percents = {}) {
+  Cases cases{peak_case(subject, briefly(settings, kSeconds))};
+  if (!chosen_shares(settings, percents).empty()) {
+    cases.push_back(load_case(subject, briefly(settings, kSeconds), percents));
   }
-  larkspur::Report report;
-  report.requests = std::stoull(found[1]);
-  return meter.figures(report);
+  return cases;
 }
 
-std::unique_ptr<Process> redis(const Rig& rig, uint64_t /*seed*/) {
-  return serve_redis(rig);
+// A stock client, which is timed from its start to its end.
+struct StockClient {
+  std::string name;
+  std::function<Server(const Rig& rig, uint64_t seed)> serve;
+  std::function<Words(const Rig& rig, uint64_t seed, double seconds)> command;
+  std::string count;  // finds the number of requests in what it prints
+};
+
+Case stock_case(const StockClient& client, const Settings& settings) {
+  const auto trial = [client, time = Seconds(settings.seconds.value_or(kSeconds))](const Rig& rig,
+                                                                                   const Round& round) {
+    const Server server = client.serve(rig, round.seed);
+    const Words command = client.command(rig, round.seed, time.count());
+    Meter meter(rig);
+    const std::string output = rig.start(kClientVm, command)->finish(time + kStartAndEnd);
+    meter.stop();
+    std::smatch found;
+    if (!std::regex_search(output, found, std::regex(client.count)) ||
+        output.find(" errors: ") != std::string::npos) {
+      base::fail("{} did not succeed:\n{}", command[0], output);
+    }
+    larkspur::Report report;
+    report.requests = std::stoull(found[1]);
+    return Rows{{"", meter.figures(report)}};
+  };
+  return {client.name, {}, {"tcp", "sockmap", "nearwire"}, trial};
 }
 
-Figures redis_benchmark(const Rig& rig, uint64_t /*seed*/, Seconds time) {
-  const std::string requests = fmt::format("{:.0f}", 100'000 * time.count());
-  return run_client(rig,
-                    {"redis-benchmark", "-h", kServerVm.ipv4(), "-p", std::to_string(kServerPort), "-t",
-                     "get", "-n", requests},
-                    time, R"((\d+) requests completed)");
+Cases redis(const Settings& settings) {
+  const auto command = [](const Rig&, uint64_t, double seconds) {
+    return Words{"redis-benchmark",
+                 "-h",
+                 kServerVm.ipv4(),
+                 "-p",
+                 std::to_string(kServerPort),
+                 "-t",
+                 "get",
+                 "-n",
+                 fmt::format("{:.0f}", 100'000 * seconds)};
+  };
+  Cases cases = checked(redis_subject(), settings);
+  cases.push_back(
+      stock_case({"Redis with redis-benchmark", [](const Rig& rig, uint64_t) { return serve_redis(rig); },
+                  command, R"((\d+) requests completed)"},
+                 settings));
+  return cases;
 }
 
-std::unique_ptr<Process> memcached(const Rig& rig, uint64_t /*seed*/) {
-  return rig.serve(kServerVm, kServerPort,
-                   {"memcached", "-u", "nobody", "-l", kServerVm.ipv4(), "-p", std::to_string(kServerPort)});
+// At each load, Redis gets a quota with 30% of room over what it uses on TCP.
+Cases quota(const Settings& settings) {
+  constexpr double kRoom = 1.3;
+  constexpr double kLeastQuota = 0.01;  // the kernel's
+  const std::vector<double> shares = chosen_shares(settings, {5, 20, 40, 75});
+  Subject subject = redis_subject();
+  subject.name = "Redis under a quota that suits TCP";
+  const auto steps = [=](Trial& trial) {
+    const auto throttled = [&] { return trial.rig.groups().throttled_periods(kServerVm.name()); };
+    Rows rows;
+    for (const double share : shares) {
+      const double cores = kRoom * trial.round.tcp.loaded.at(share).at("server_cores").get<double>();
+      const Quota limit(trial.rig, kServerVm.name(), std::max(cores, kLeastQuota));
+      trial.go_to(share);
+      const int64_t before = throttled();
+      Figures figures = trial.measure();
+      figures["quota_cores"] = cores;
+      figures["throttled_periods"] = throttled() - before;
+      rows.emplace_back(load_label(share), figures);
+    }
+    return rows;
+  };
+  return {needing_tcp_loaded(relative_case(subject, briefly(settings, kSeconds), shares, steps))};
 }
 
-Words web_options(const std::string& protocol) {
-  return {"--protocol=" + protocol, "--size=1500", "--threads=4", "--connections=64", "--in-flight=16"};
+Cases memcached(const Settings& settings) {
+  const auto start = [](const Rig& rig, uint64_t seed) {
+    const Words command{
+        "memcached", "-u", "nobody", "-l", kServerVm.ipv4(), "-p", std::to_string(kServerPort)};
+    return asking(rig, seed, all_of(rig.serve(kServerVm, kServerPort, command)),
+                  web_options("memcached", 100));
+  };
+  return checked({"memcached, checked", {}, start, kWebConcurrency}, settings);
 }
 
-std::unique_ptr<Process> nginx(const Rig& rig, uint64_t seed) {
-  const std::string site = rig.folder() / "site";
-  std::filesystem::create_directory(site);
-  Process("asker", asker(rig, seed, web_options("http") + Words{"--write-site", site})).finish(kStartAndEnd);
-  base::replace_file(site + "/nginx.conf", fmt::format(kNginxConfig, site, kServerPort));
-  return rig.serve(kServerVm, kServerPort, {"/usr/sbin/nginx", "-e", "stderr", "-c", site + "/nginx.conf"});
-}
-
-Figures wrk(const Rig& rig, uint64_t /*seed*/, Seconds time) {
-  const std::string url = fmt::format("http://{}:{}/0", kServerVm.ipv4(), kServerPort);
-  return run_client(rig, {"wrk", "-t4", "-c64", fmt::format("-d{}s", std::ceil(time.count())), url}, time,
-                    R"((\d+) requests in)");
+Cases nginx(const Settings& settings) {
+  const auto serve = [](const Rig& rig, uint64_t seed) {
+    return serve_files_by_nginx(rig, kServerVm, write_site(rig, seed, web_options()));
+  };
+  const auto wrk = [](const Rig&, uint64_t, double seconds) {
+    return Words{"wrk", "-t4", "-c64", fmt::format("-d{}s", std::ceil(seconds)),
+                 fmt::format("http://{}:{}/0", kServerVm.ipv4(), kServerPort)};
+  };
+  Cases cases = checked(nginx_subject("nginx, checked", web_options()), settings);
+  cases.push_back(stock_case({"nginx with wrk", serve, wrk, R"((\d+) requests in)"}, settings));
+  return cases;
 }
 
 Words to_postgres(const char* program) {
   return {program, "-h", kServerVm.ipv4(), "-p", std::to_string(kServerPort), "-U", "postgres", "postgres"};
 }
 
-std::unique_ptr<Process> postgres(const Rig& rig, uint64_t /*seed*/) {
-  const auto as_owner = [](const char* program) {
-    const std::filesystem::directory_iterator versions("/usr/lib/postgresql");
-    return Words{"setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups",
-                 versions->path() / "bin" / program};
+Cases pgbench(const Settings& settings) {
+  const auto serve = [](const Rig& rig, uint64_t) {
+    Server server = serve_postgres(rig);
+    for (const Words& command :
+         {to_postgres("pgbench") + Words{"--initialize"},
+          to_postgres("psql") + Words{"-c", "UPDATE pgbench_accounts SET abalance = aid * 7", "-c",
+                                      "VACUUM FULL pgbench_accounts"}}) {
+      rig.start(kClientVm, command)->finish(kStartAndEnd);
+    }
+    return server;
   };
-  const std::filesystem::path home = rig.folder() / "postgres";
-  const std::string data = home / "data";
-  remove_all(home);
-  create_directory(home);
-  permissions(home, std::filesystem::perms::all | std::filesystem::perms::sticky_bit);
-  Process("initdb", as_owner("initdb") + Words{"--no-sync", "--auth=trust", "-D", data}).finish(kStartAndEnd);
-  base::replace_file(data + "/pg_hba.conf", fmt::format("host all all {}/32 trust\n", kClientVm.ipv4()));
-  auto server = rig.serve(
-      kServerVm, kServerPort,
-      as_owner("postgres") + Words{"-D", data, "-h", kServerVm.ipv4(), "-p", std::to_string(kServerPort),
-                                   "-k", "", "-F", "--autovacuum=off"});
-  for (const Words& command :
-       {to_postgres("pgbench") + Words{"--initialize"},
-        to_postgres("psql") + Words{"-c", "UPDATE pgbench_accounts SET abalance = aid * 7", "-c",
-                                    "VACUUM FULL pgbench_accounts"}}) {
-    rig.start(kClientVm, command)->finish(kStartAndEnd);
-  }
-  return server;
+  const auto command = [](const Rig& rig, uint64_t seed, double seconds) {
+    const std::string script = rig.folder() / "select.sql";
+    base::replace_file(script, kSelectOnly);
+    return to_postgres("pgbench") + Words{"--no-vacuum",
+                                          "--client=8",
+                                          "--jobs=4",
+                                          "--file=" + script,
+                                          fmt::format("--random-seed={}", seed),
+                                          fmt::format("--time={}", std::ceil(seconds))};
+  };
+  return {stock_case({"pgbench, checked", serve, command, R"(actually processed: (\d+))"}, settings)};
 }
 
-Figures pgbench(const Rig& rig, uint64_t seed, Seconds time) {
-  const std::string script = rig.folder() / "select.sql";
-  base::replace_file(script, kSelectOnly);
-  const Words options{"--no-vacuum",
-                      "--client=8",
-                      "--jobs=4",
-                      "--file=" + script,
-                      fmt::format("--random-seed={}", seed),
-                      fmt::format("--time={}", std::ceil(time.count()))};
-  return run_client(rig, to_postgres("pgbench") + options, time, R"(actually processed: (\d+))");
+// A request passes through HAProxy, nginx, Node and Go, and the last asks both Redis and PostgreSQL.
+Workload start_chain(const Rig& rig, uint64_t seed) {
+  constexpr lab::Vm kNginx{2};
+  constexpr lab::Vm kNode{3};
+  constexpr lab::Vm kGo{4};
+  constexpr lab::Vm kRedis{5};
+  constexpr lab::Vm kPostgres{6};
+  const auto endpoint = [](lab::Vm vm) { return fmt::format("{}:{}", vm.ipv4(), kServerPort); };
+  Processes servers = all_of(serve_redis(rig, kRedis), serve_postgres(rig, kPostgres));
+  const Words stores{write_site(rig, seed, web_options()), endpoint(kRedis), endpoint(kPostgres)};
+  servers.push_back(rig.serve(kGo, kServerPort, gopher(rig, "catalogue", kGo, "catalogue.go") + stores));
+  servers.push_back(rig.serve(
+      kNode, kServerPort,
+      {"node", base::installed_part("relay.js"), kNode.ipv4(), kGo.ipv4(), std::to_string(kServerPort)}));
+  servers.push_back(relay_by_nginx(rig, kNginx, kNode));
+  servers.push_back(relay_by_haproxy(rig, kServerVm, kNginx, "http"));
+  return asking(rig, seed, std::move(servers), web_options());
+}
+
+// Node needs the whole warm-up to compile its code.
+Cases chain(const Settings& settings) {
+  const Subject subject{"A chain of six stock servers", {.vms = 7}, start_chain, kWebConcurrency};
+  return {load_case(subject, settings), peak_case(subject, settings)};
+}
+
+Cases go(const Settings& settings) {
+  Cases cases;
+  for (const Cases& each : {checked(go_subject("Go, length-prefixed RPC", "frames"), settings),
+                            checked(go_subject("Go, net/rpc", "rpc"), settings),
+                            checked(go_subject("Go, net/http", "http"), settings, {40})}) {
+    cases.insert(cases.end(), each.begin(), each.end());
+  }
+  return cases;
+}
+
+Cases grpc(const Settings& settings) {
+  return checked(go_subject("Go, unary gRPC", "grpc", "grpc.go"), settings, {40});
 }
 
 }  // namespace
 
 std::vector<Scenario> server_scenarios() {
   return {
-      {"redis", "Redis GETs",
-       [](const Settings& settings) {
-         return Cases{server_case("Redis, checked", settings, redis, ask(redis_options())),
-                      server_case("Redis with redis-benchmark", settings, redis, redis_benchmark)};
-       }},
-      {"memcached", "memcached gets",
-       [](const Settings& settings) {
-         const Words options{"--protocol=memcached", "--size=100", "--threads=4", "--connections=64",
-                             "--in-flight=16"};
-         return Cases{server_case("memcached, checked", settings, memcached, ask(options))};
-       }},
-      {"nginx", "nginx serving 1.5 KB files",
-       [](const Settings& settings) {
-         return Cases{server_case("nginx, checked", settings, nginx, ask(web_options("http"))),
-                      server_case("nginx with wrk", settings, nginx, wrk)};
-       }},
-      {"pgbench", "PostgreSQL with pgbench's select-only load",
-       [](const Settings& settings) {
-         return Cases{server_case("pgbench, checked", settings, postgres, pgbench)};
-       }},
-      {"connect", "nginx with a new connection for each request",
-       [](const Settings& settings) {
-         return Cases{
-             server_case("A connection per request", settings, nginx, ask(web_options("http-close")))};
-       }},
+      {"redis", "Redis GETs", redis},
+      {"quota", "Redis at steady rates, under a CPU quota that suits TCP", quota},
+      {"memcached", "memcached gets", memcached},
+      {"nginx", "nginx serving 1.5 KB files", nginx},
+      {"pgbench", "PostgreSQL with pgbench's select-only load", pgbench},
+      {"chain", "HAProxy, nginx, Node, Go, Redis and PostgreSQL in a chain, at 40% and at peak", chain},
+      {"go", "Go clients and servers echoing 1 KiB on 64 connections", go},
+      {"grpc", "Unary gRPC between Go programs, at peak and at 40%", grpc},
   };
 }
 

@@ -1,46 +1,14 @@
 // The scenarios that time socket calls, with the asker at both ends or with iperf3.
 #include <fmt/format.h>
 
-#include "base/files.hpp"
 #include "bench/neighbours.hpp"
-#include "bench/pair.hpp"
-#include "bench/scenario.hpp"
+#include "bench/programs.hpp"
 
 namespace nearwire::bench {
 namespace {
 
-enum class Scarcity { kNone, kHogs, kQuota };
-
-struct Echo {
-  const char* io = "read";
-  const char* wait = "epoll";
-  size_t size = 64;
-  size_t reply_size = 0;  // as the request
-  size_t threads = 1;
-  size_t connections = 1;
-};
-
-Case echo_case(std::string name, const Echo& echo, Seconds window, Scarcity scarcity = Scarcity::kNone) {
-  const auto trial = [=](const Rig& rig, const Round& round) {
-    const uint64_t seed = round.seed;
-    const Words command =
-        asker(rig, seed,
-              {fmt::format("--io={}", echo.io),
-               fmt::format("--wait={}", rig.uses(Carrier::kQueues) ? "block" : echo.wait),
-               fmt::format("--size={}", echo.size),
-               fmt::format("--reply-size={}", echo.reply_size > 0 ? echo.reply_size : echo.size),
-               fmt::format("--threads={}", echo.threads), fmt::format("--connections={}", echo.connections)});
-    std::optional<BatchJobs> hogs;
-    if (scarcity == Scarcity::kHogs) hogs.emplace(rig);
-    const auto server = rig.serve(kServerVm, kServerPort, command + Words{"--answer"});
-    Asking asking(rig, command, window);
-    std::optional<Quota> quota;
-    if (scarcity == Scarcity::kQuota) quota.emplace(rig, "", 0.5);
-    const Figures figures = asking.measure();
-    server->finish(kStartAndEnd);
-    return Rows{{"", figures}};
-  };
-  return {std::move(name), {}, {"tcp", "nearwire"}, trial};
+Case echo_case(std::string name, const Echo& echo, const Settings& settings) {
+  return peak_case(echo_subject(std::move(name), echo), settings);
 }
 
 Case with(Case made, const Words& references) {
@@ -48,36 +16,32 @@ Case with(Case made, const Words& references) {
   return made;
 }
 
-Cases ping_pong(const Settings& settings) {
-  const Seconds window(settings.seconds.value_or(1));
+// While an object that `make_scarce` returns lives.
+Case scarce_ping_pong(const std::string& how, const Settings& settings, const auto& make_scarce) {
+  return plain_case(echo_subject("64 B ping-pong " + how, {}), settings, [=](Trial& trial) {
+    const auto scarcity = make_scarce(trial.rig);
+    pause_for(Seconds(settings.warmup));
+    return Rows{{"", trial.measure()}};
+  });
+}
+
+Cases ping_pong(const Settings& given) {
+  const Settings settings = briefly(given, 1);
   Cases cases;
   for (const char* wait : {"block", "poll", "epoll"}) {
     const std::string name = fmt::format("64 B ping-pong by {}", wait);
-    cases.push_back(with(echo_case(name, {.wait = wait}, window), {"sockmap", "bare"}));
+    cases.push_back(with(echo_case(name, {.wait = wait}, settings), {"sockmap", "bare"}));
   }
-  cases.push_back(echo_case("64 B ping-pong beside a CPU hog on each core", {}, window, Scarcity::kHogs));
-  cases.push_back(echo_case("64 B ping-pong under a quota of half a core", {}, window, Scarcity::kQuota));
-  cases.push_back(echo_case("64 B ping-pong on one core", {}, window));
+  cases.push_back(scarce_ping_pong("beside a CPU hog on each core", settings,
+                                   [](const Rig& rig) { return BatchJobs(rig); }));
+  cases.push_back(scarce_ping_pong("under a quota of half a core", settings,
+                                   [](const Rig& rig) { return Quota(rig, "", 0.5); }));
+  cases.push_back(echo_case("64 B ping-pong on one core", {}, settings));
   cases.back().rig.cores = 1;
   return cases;
 }
 
 constexpr lab::Vm kProxyVm{2};
-constexpr const char* kProxyConfig = R"(listen stream
-  mode tcp
-  option splice-request
-  timeout connect 60s
-  timeout client 60s
-  timeout server 60s
-  bind :{0}
-  server only {1}:{0}
-)";
-
-std::unique_ptr<Process> serve_proxy(const Rig& rig, const Words& options) {
-  const std::string config = rig.folder() / "haproxy.cfg";
-  base::replace_file(config, fmt::format(kProxyConfig, kServerPort, kServerVm.ipv4()));
-  return rig.serve(kProxyVm, kServerPort, Words{"/usr/sbin/haproxy", "-db", "-f", config} + options);
-}
 
 // With `proxy_options`, through HAProxy in a third VM.
 Case iperf_case(std::string name, const Words& options, Seconds window,
@@ -85,7 +49,8 @@ Case iperf_case(std::string name, const Words& options, Seconds window,
   const auto trial = [=](const Rig& rig, const Round&) {
     const Words iperf{"iperf3", "--port", std::to_string(kServerPort), "--json"};
     const auto server = rig.serve(kServerVm, kServerPort, iperf + Words{"--server", "--one-off", "-4"});
-    const auto proxy = proxy_options ? serve_proxy(rig, *proxy_options) : nullptr;
+    const auto proxy =
+        proxy_options ? relay_by_haproxy(rig, kProxyVm, kServerVm, "tcp", {}, *proxy_options) : nullptr;
     Meter meter(rig);
     const Words client{"--client", (proxy ? kProxyVm : kServerVm).ipv4(), "--time",
                        fmt::format("{}", std::ceil(window.count()))};
@@ -94,6 +59,7 @@ Case iperf_case(std::string name, const Words& options, Seconds window,
     const nlohmann::json received = nlohmann::json::parse(output).at("end").at("sum_received");
     Figures figures{{"gb_per_second", received.at("bits_per_second").get<double>() / 8e9}};
     figures.update(meter.figures({}));
+    figures["gb_per_cpu_second"] = figures["gb_per_second"].get<double>() / figures["cores"].get<double>();
     return Rows{{"", figures}};
   };
   if (proxy_options) return {std::move(name), {.vms = 3}, {"tcp", "nearwire"}, trial};
@@ -101,16 +67,30 @@ Case iperf_case(std::string name, const Words& options, Seconds window,
 }
 
 // iperf3 does not look at what it receives, so a checked stream stands beside each of its runs.
-Cases stream(const Settings& settings) {
-  const Seconds window(settings.seconds.value_or(2));
+Cases stream(const Settings& given) {
+  const Settings settings = briefly(given, 2);
+  const Seconds window(*settings.seconds);
   Echo one_way{.wait = "block", .size = 4 << 20, .reply_size = 1};
   Cases cases{iperf_case("iperf3", {}, window), iperf_case("iperf3 with sendfile", {"--zerocopy"}, window),
-              with(echo_case("checked stream", one_way, window), {"sockmap", "bare"})};
+              with(echo_case("checked stream", one_way, settings), {"sockmap", "bare"})};
   one_way.io = "sendfile";
-  cases.push_back(with(echo_case("checked stream with sendfile", one_way, window), {"sockmap"}));
+  cases.push_back(with(echo_case("checked stream with sendfile", one_way, settings), {"sockmap"}));
   cases.push_back(iperf_case("through HAProxy, splicing", {}, window, Words{}));
   cases.push_back(iperf_case("through HAProxy, copying", {}, window, Words{"-dS"}));
   return cases;
+}
+
+// One cell of a sweep, with only its main figures.
+Case sweep_case(std::string name, const Echo& echo, const Settings& settings) {
+  return plain_case(echo_subject(std::move(name), echo), settings, [](Trial& trial) {
+    const Figures figures = trial.measure();
+    Figures few;
+    for (const char* key :
+         {"requests_per_cpu_second", "requests_per_second", "p99_us", "agent_cores", "ring_percent"}) {
+      if (figures.contains(key)) few[key] = figures[key];
+    }
+    return Rows{{"", few}};
+  });
 }
 
 Cases sweep(const Settings& settings) {
@@ -118,16 +98,7 @@ Cases sweep(const Settings& settings) {
   const auto add = [&](const Echo& echo) {
     const std::string name = fmt::format("{} {} size={} threads={} connections={}", echo.io, echo.wait,
                                          echo.size, echo.threads, echo.connections);
-    Case made = echo_case(name, echo, Seconds(settings.seconds.value_or(0.4)));
-    made.trial = [all = made.trial](const Rig& rig, const Round& round) {
-      const Figures figures = all(rig, round).at(0).second;
-      Figures few;
-      for (const char* key : {"requests_per_second", "requests_per_cpu_second", "ring_percent"}) {
-        if (figures.contains(key)) few[key] = figures[key];
-      }
-      return Rows{{"", few}};
-    };
-    cases.push_back(made);
+    cases.push_back(sweep_case(name, echo, briefly(settings, 0.4)));
   };
   for (const char* io : {"read", "readv", "recvmsg", "sendfile", "splice"}) {
     for (const size_t size : {1, 1 << 10, 64 << 10, 4 << 20}) add({.io = io, .wait = "block", .size = size});
@@ -145,6 +116,33 @@ Cases sweep(const Settings& settings) {
   return cases;
 }
 
+// Each dimension in turn, from a base of 1 KiB messages and 16 requests in flight on 64 connections.
+Cases scales(const Settings& given) {
+  const Settings settings = briefly(given, 1.5);
+  const Echo base{.size = 1 << 10, .connections = 64, .in_flight = 16};
+  Cases cases;
+  const auto add = [&](const char* dimension, std::initializer_list<size_t> values, const auto& change) {
+    for (const size_t value : values) {
+      Echo echo = base;
+      change(echo, value);
+      cases.push_back(sweep_case(fmt::format("{}={}", dimension, value), echo, settings));
+    }
+  };
+  add("processes", {1, 10, 100, 1000},
+      [](Echo& echo, size_t count) { echo = {.size = echo.size, .connections = 4, .clients = count}; });
+  add("threads", {1, 10, 100, 1000}, [](Echo& echo, size_t count) {
+    echo = {.wait = "block", .size = echo.size, .threads = count, .connections = count};
+  });
+  add("connections", {20, 200, 2000, 20'000}, [](Echo& echo, size_t count) { echo.connections = count; });
+  add("lifetime", {1, 10, 30, 100, 300, 1000}, [](Echo& echo, size_t most) { echo.lifetime = most; });
+  add("size", {1, 100, 10'000, 100'000, 1'000'000}, [](Echo& echo, size_t size) { echo.size = size; });
+  for (const size_t cores : {1, 2, 4, 8}) {
+    add("cores", {cores}, [](Echo& echo, size_t) { echo.threads = 4; });
+    cases.back().rig.cores = cores;
+  }
+  return cases;
+}
+
 }  // namespace
 
 std::vector<Scenario> socket_scenarios() {
@@ -152,6 +150,8 @@ std::vector<Scenario> socket_scenarios() {
       {"pingpong", "64 B each way by blocking calls, poll and epoll, and with CPU scarce", ping_pong},
       {"stream", "One bulk stream, by write and by sendfile, and through a proxy", stream},
       {"sweep", "Each socket interface, by size, threads and connections", sweep},
+      {"scales", "Processes, threads, connections, their lifetime, message size and cores, each in turn",
+       scales},
   };
 }
 

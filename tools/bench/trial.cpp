@@ -13,10 +13,6 @@ constexpr double kFewestRequests = 3000;  // in a window, so that 30 lie past it
 constexpr Seconds kRamp{0.5};
 constexpr Seconds kLongestObservation{600};
 
-// A probe is a short measurement that only steers the trial.
-constexpr Seconds kProbe{0.7};
-constexpr double kRequestsInProbe = 1000;
-
 // At loads this light, queues are so short that homes may lengthen the tail a little.
 constexpr double kLightShare = 0.1;
 constexpr double kLightAllowance = 1.1;
@@ -45,13 +41,14 @@ void Trial::go_to(double share) {
   find_homes(tcp_p99 * (share <= kLightShare ? kLightAllowance : 1));
 }
 
-// Tries more and more homes, from a number that is surely too few, until a probe's p99 is within the bound.
-// One more than the cores that the load took without homes is surely enough: a longer tail there is noise.
+// Tries more and more homes, from a number that is surely too few, until a short measurement is within the
+// bound. One more than the cores that the load took without homes is surely enough: a longer tail there is
+// noise.
 void Trial::find_homes(double p99_bound) {
   constexpr double kMostThatHomesSave = 0.5;
-  const Seconds probe = time_for(kRequestsInProbe, kProbe);
+  const Seconds probe = window() / 2;
   std::vector<Seconds> weights = cpu_times(rig);
-  const double cores = workload.measure(probe).at("cgroup_cores").get<double>() / rig.lab().plan().hosts;
+  const double cores = workload.measure(probe / 4).at("cgroup_cores").get<double>() / rig.lab().plan().hosts;
   std::ranges::transform(cpu_times(rig), weights, weights.begin(), std::minus());
 
   const size_t all = rig.cpus_of(rig.lab().vms().front()).size();
@@ -68,14 +65,10 @@ void Trial::find_homes(double p99_bound) {
   }
 }
 
-// Long enough for so many requests, unless the user has asked for measurements shorter than `least`.
-Seconds Trial::time_for(double requests, Seconds least) const {
-  if (settings_.seconds && *settings_.seconds < least.count()) return Seconds(*settings_.seconds);
-  return rate_ > 0 ? std::clamp(Seconds(requests / rate_), least, kLongestWindow) : least;
-}
-
 Seconds Trial::window() const {
-  return settings_.seconds ? Seconds(*settings_.seconds) : time_for(kFewestRequests, kUsualWindow);
+  if (settings_.seconds) return Seconds(*settings_.seconds);
+  return rate_ > 0 ? std::clamp(Seconds(kFewestRequests / rate_), kUsualWindow, kLongestWindow)
+                   : kUsualWindow;
 }
 
 Figures Trial::measure() {
@@ -108,14 +101,10 @@ Case plain_case(const Subject& subject, const Settings& settings, const Steps& s
 
 Case relative_case(const Subject& subject, const Settings& settings, const std::vector<double>& shares,
                    const Steps& steps) {
-  Settings brief = settings;
-  brief.warmup = std::min(settings.warmup, 1.0);
-  brief.settle = std::min(settings.settle, 0.3);
-  brief.observe.clear();
   Case made = plain_case(subject, settings, steps);
   made.yardstick = [=](const Rig& rig, uint64_t seed, bool homes) {
     Round round{.seed = seed, .tcp = {}};
-    Trial trial(rig, brief, subject, round);
+    Trial trial(rig, settings, subject, round);
     round.tcp.peak_rate = trial.rate_of(trial.workload.measure(trial.window() / 2));
     for (const double share : homes ? shares : std::vector<double>{}) {
       trial.go_to(share);

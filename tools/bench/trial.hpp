@@ -42,7 +42,6 @@ class Trial {
 
  private:
   void find_homes(double p99_bound);
-  Seconds time_for(double requests, Seconds least) const;
 
   const Settings& settings_;
   double rate_ = 0;   // of the open loop, if one is running

@@ -42,6 +42,7 @@ Figures Workload::measure(Seconds time) {
 Figures Workload::measure(const std::function<void()>& meanwhile) {
   const auto [meter, report] = watch(meanwhile);
   Figures figures = meter.figures(report);
+  if (servers_.size() == 1) figures["server_cores"] = meter.first_vm_cores();
   figures.update(memory_figures(rig_));
   return figures;
 }

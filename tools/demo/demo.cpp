@@ -5,9 +5,8 @@
 #include <iostream>
 #include <random>
 
-#include "bench/pair.hpp"
+#include "bench/programs.hpp"
 #include "bench/table.hpp"
-#include "bench/workload.hpp"
 #include "lab/migration.hpp"
 
 namespace nearwire::demo {
@@ -23,7 +22,6 @@ constexpr int kVms = 10;
 constexpr size_t kConnections = 1000;
 constexpr size_t kConcurrency = 32;
 constexpr Seconds kStep{2};
-constexpr size_t kStepsOnNearwire = 3;
 constexpr lab::Vm kBusyService{3};  // the most popular of the middle tier
 constexpr lab::Host kHome{0};
 constexpr lab::Host kAway{1};
@@ -70,12 +68,14 @@ uint64_t show_redis(Rig& rig, uint64_t seed) {
   uint64_t verified = 0;
   for (const char* path : {"tcp", "nearwire"}) {
     rig.use(bench::known_path(path));
-    const auto server = bench::serve_redis(rig);
-    bench::Asking client(rig, bench::asker(rig, seed, bench::redis_options()), kStep, kStepsOnNearwire);
+    const bench::Subject redis = bench::redis_subject();
+    bench::Workload client = redis.start(rig, seed);
+    client.set_load({.concurrency = redis.concurrency});
+    bench::pause_for(kStep / 4);
     if (rig.uses(bench::Carrier::kTcp)) {
-      steps.add("Plain TCP", client.measure());
+      steps.add("Plain TCP", client.measure(kStep));
     } else {
-      show_migration(rig, bench::kServerVm, steps, [&] { return client.measure(); });
+      show_migration(rig, bench::kServerVm, steps, [&] { return client.measure(kStep); });
     }
     verified += client.verified_bytes();
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
+#include <ctime>
 #include <limits>
 #include <utility>
 
@@ -20,6 +21,11 @@ inline int64_t now() {
 
 inline int64_t nanoseconds(double seconds) {
   return static_cast<int64_t>(seconds * kSecond);
+}
+
+inline timespec time_until(int64_t deadline) {
+  const int64_t left = std::max<int64_t>(deadline - now(), 0);
+  return {left / kSecond, left % kSecond};
 }
 
 // Keeps a core busy for so long. Time that the thread spends off its core does not count.

@@ -18,7 +18,7 @@ struct Load {
   }
 };
 
-inline constexpr const char* kControlHelp = R"(--control reads these lines from a pipe on standard input:
+inline constexpr const char* kControlHelp = R"(These lines on standard input control it:
   rate N [SECONDS]   make N requests a second, after a ramp that long; 0 stops them
   concurrency N      keep N requests in flight; 0 stops them
   report             print the counts since the last report)";

@@ -77,7 +77,7 @@ void define_options(CLI::App& app, Options& options) {
   app.add_option("--seconds", options.seconds, "Seconds of load after that; ends once its callers have")
       ->check(CLI::Range(0.0, 1e6));
   app.add_flag("--reconnect", options.reconnect, "Replace lost connections, and only count the errors");
-  app.add_flag("--control", options.control, "Take commands from standard input");
+  app.add_flag("--control", options.control, "Take control lines from a pipe on standard input");
 }
 
 base::Descriptor catch_signals() {

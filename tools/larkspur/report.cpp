@@ -38,8 +38,8 @@ void to_json(nlohmann::json& json, const Report& report) {
 
 void from_json(const nlohmann::json& json, Report& report) {
   if (json.at("version") != kVersion) throw std::runtime_error("a Larkspur report has an unknown version");
-  for (const auto& [name, field] : kSums) json.at(name).get_to(report.*field);
-  json.at("oldest_ms").get_to(report.oldest_ms);
+  for (const auto& [name, field] : kSums) report.*field = json.value(name, uint64_t{0});
+  report.oldest_ms = json.value("oldest_ms", uint64_t{0});
   json.at("latency_ns").get_to(report.latency);
 }
 

@@ -29,6 +29,7 @@ struct Report {
 };
 
 void to_json(nlohmann::json& json, const Report& report);
+// A count that is left out is 0, so that other programs can report in this form too.
 void from_json(const nlohmann::json& json, Report& report);
 
 }  // namespace nearwire::larkspur

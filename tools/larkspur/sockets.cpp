@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "base/error.hpp"
+#include "larkspur/clock.hpp"
 
 namespace nearwire::larkspur {
 
@@ -45,12 +46,25 @@ base::Descriptor open_socket(const Endpoint& endpoint, int flags) {
   return opened;
 }
 
-base::Descriptor listen_at(const Endpoint& endpoint, int flags) {
+base::Descriptor listen_at(const Endpoint& endpoint, int flags, bool shared) {
   base::Descriptor listener = open_socket(endpoint, flags);
   set_option(listener.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  if (shared) set_option(listener.get(), SOL_SOCKET, SO_REUSEPORT, 1);
   check(bind(listener.get(), endpoint.address(), endpoint.size()), "bind to {}", endpoint.text());
   check(listen(listener.get(), SOMAXCONN), "listen at {}", endpoint.text());
   return listener;
+}
+
+int wait_for_events(int epoll, std::span<epoll_event> events, int64_t deadline) {
+  const int capacity = static_cast<int>(events.size());
+  int count = 0;
+  if (deadline == kNever) {
+    count = epoll_wait(epoll, events.data(), capacity, -1);
+  } else {
+    const timespec timeout = time_until(deadline);
+    count = epoll_pwait2(epoll, events.data(), capacity, &timeout, nullptr);
+  }
+  return count < 0 && errno == EINTR ? 0 : check(count, "epoll_wait");
 }
 
 }  // namespace nearwire::larkspur

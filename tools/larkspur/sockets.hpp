@@ -1,8 +1,10 @@
 // Ordinary socket set-up. Each function throws on failure.
 #pragma once
 
+#include <sys/epoll.h>
 #include <sys/socket.h>
 
+#include <span>
 #include <string>
 
 #include "base/descriptor.hpp"
@@ -31,6 +33,10 @@ void set_option(int socket, int level, int option, int value);
 
 // Both turn Nagle's delay off; accepted sockets inherit that. `flags` are for socket(2).
 base::Descriptor open_socket(const Endpoint& endpoint, int flags);
-base::Descriptor listen_at(const Endpoint& endpoint, int flags);
+// With `shared`, several listeners divide the connections to one port.
+base::Descriptor listen_at(const Endpoint& endpoint, int flags, bool shared = false);
+
+// Returns how many events an epoll set has by `deadline`; none if a signal or a freeze comes first.
+int wait_for_events(int epoll, std::span<epoll_event> events, int64_t deadline);
 
 }  // namespace nearwire::larkspur

@@ -56,7 +56,7 @@ class TcpTransport final : public Transport {
   void wake_on(int bell) override { add(bell, State::kBell, EPOLLIN | EPOLLET); }
 
   bool wait(int64_t deadline, Events& events) override {
-    const int count = collect(doomed_.empty() ? deadline : 0);
+    const int count = wait_for_events(epoll_.get(), ready_, doomed_.empty() ? deadline : 0);
     bool watched = false;
     for (int i = 0; i < count; ++i) {
       const int descriptor = ready_[i].data.fd;
@@ -104,19 +104,6 @@ class TcpTransport final : public Transport {
 
   void doom(int socket, int error) {
     if (std::exchange(states_[socket], State::kDoomed) != State::kDoomed) doomed_.emplace_back(socket, error);
-  }
-
-  int collect(int64_t deadline) {
-    const int capacity = static_cast<int>(ready_.size());
-    int count = 0;
-    if (deadline == kNever) {
-      count = epoll_wait(epoll_.get(), ready_.data(), capacity, -1);
-    } else {
-      const int64_t left = std::max<int64_t>(deadline - now(), 0);
-      const timespec timeout{left / kSecond, left % kSecond};
-      count = epoll_pwait2(epoll_.get(), ready_.data(), capacity, &timeout, nullptr);
-    }
-    return count < 0 && errno == EINTR ? 0 : check(count, "epoll_wait");
   }
 
   void accept_all(Events& events) {

@@ -140,27 +140,21 @@ class RingIo final : public Io {
  public:
   RingIo(std::array<PairQueue, 2>& rings, bool serving)
       : in_(rings[serving ? 0 : 1]), out_(rings[serving ? 1 : 0]) {}
-  ~RingIo() override { out_.put(kEnd, {}, 0, 0); }
 
   void send(int /*socket*/, std::string_view bytes) override {
     const iovec whole{const_cast<char*>(bytes.data()), bytes.size()};
     for (size_t sent = 0; sent < bytes.size(); sent += kLargestFrame) {
-      spin([&] {
-        return out_.put(kBytes, {&whole, 1}, sent, std::min(bytes.size() - sent, sizeof buffer_));
-      });
+      spin([&] { return out_.put(0, {&whole, 1}, sent, std::min(bytes.size() - sent, sizeof buffer_)); });
     }
   }
 
   std::optional<std::string_view> receive(int /*socket*/) override {
     Frame frame{};
     spin([&] { return in_.take(frame, buffer_); });
-    if (frame.label == kEnd) return {};
     return std::string_view(buffer_, frame.size);
   }
 
  private:
-  enum Label : uint32_t { kBytes, kEnd };
-
   // Yields now and then, in case the peer is on this core.
   static void spin(const auto& done) {
     for (unsigned turn = 1; !done(); ++turn) {

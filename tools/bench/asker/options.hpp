@@ -2,12 +2,13 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 namespace nearwire::bench {
 
 // Explained in main.cpp's help.
 struct AskerOptions {
-  std::string address;
+  std::vector<std::string> addresses;
   std::string port = "7401";
   std::string protocol = "echo";
   std::string io = "read";
@@ -18,10 +19,11 @@ struct AskerOptions {
   size_t reply_size = 0;
   size_t threads = 1;
   size_t connections = 1;
-  size_t in_flight = 1;
-  double warmup = 0;
-  double seconds = 1;
-  size_t windows = 1;
+  size_t lifetime = 0;
+  int64_t work_us = 0;
+  std::string answer;
+  size_t processes = 1;
+  std::vector<std::string> own_command;  // all the words that started this program
 };
 
 }  // namespace nearwire::bench

@@ -10,10 +10,10 @@
 
 namespace nearwire::bench {
 
-// Asks for the time given. Prints {"ready":true} after the warm-up and a Larkspur report after each window.
+// Prints {"ready":true} once its connections are made and used, then takes Larkspur's control lines.
 void ask(const AskerOptions& options);
 
-// Answers one echo asker that has the same options, until it leaves.
+// Answers echo askers that have the same seed and sizes, for ever.
 void answer(const AskerOptions& options);
 
 // Takes `bytes` off the front of `expected`, or throws.
@@ -23,8 +23,9 @@ inline void consume(std::string_view& expected, std::string_view bytes) {
   expected.remove_prefix(bytes.size());
 }
 
-// Runs `work` for each number below `count` at once, 0 in this thread. An exception ends the process.
-void in_threads(size_t count, const std::function<void(size_t)>& work);
+// Does `work`. An exception ends the process without unwinding it, since other threads may be blocked for
+// good.
+void or_exit(const std::function<void()>& work);
 
 // The port that `name`, getsockname or getpeername, gives.
 uint16_t port_of(int socket, int (*name)(int, sockaddr*, socklen_t*));

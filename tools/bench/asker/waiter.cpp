@@ -9,17 +9,21 @@
 
 #include "base/descriptor.hpp"
 #include "base/error.hpp"
+#include "larkspur/clock.hpp"
+#include "larkspur/sockets.hpp"
 
 namespace nearwire::bench {
 namespace {
 
 using base::check;
+using larkspur::kNever;
+using larkspur::time_until;
 
 void stop_blocking(int socket) {
-  check(fcntl(socket, F_SETFL, O_NONBLOCK), "fcntl");
+  if (socket >= 0) check(fcntl(socket, F_SETFL, O_NONBLOCK), "fcntl");
 }
 
-// A freeze for migration interrupts epoll_wait.
+// A freeze for migration may interrupt a wait.
 int count_of(int result, const char* call) {
   return result < 0 && errno == EINTR ? 0 : check(result, "{}", call);
 }
@@ -28,7 +32,11 @@ class Blocker final : public Waiter {
   void set(size_t number, int /*socket*/) override {
     if (number > 0) base::fail("--wait block needs a thread for each connection");
   }
-  void wait(std::vector<size_t>& ready) override { ready.push_back(0); }
+  void wait(std::vector<size_t>& ready, int64_t deadline) override {
+    if (deadline == kNever) return ready.push_back(0);
+    const timespec time = time_until(deadline);
+    nanosleep(&time, nullptr);
+  }
 };
 
 class Poller : public Waiter {
@@ -38,8 +46,11 @@ class Poller : public Waiter {
     entries_.resize(std::max(entries_.size(), number + 1));
     entries_[number] = {socket, POLLIN, 0};
   }
-  void wait(std::vector<size_t>& ready) override {
-    int left = count_of(poll(entries_.data(), entries_.size(), -1), "poll");
+  void wait(std::vector<size_t>& ready, int64_t deadline) override {
+    const timespec time = deadline == kNever ? timespec{} : time_until(deadline);
+    int left = count_of(deadline == kNever ? poll(entries_.data(), entries_.size(), -1)
+                                           : ppoll(entries_.data(), entries_.size(), &time, nullptr),
+                        "poll");
     for (size_t number = 0; left > 0; ++number) {
       if (entries_[number].revents == 0) continue;
       ready.push_back(number);
@@ -55,28 +66,32 @@ class Selector final : public Poller {
     if (socket >= FD_SETSIZE) base::fail("select takes descriptors below {}", FD_SETSIZE);
     Poller::set(number, socket);
   }
-  void wait(std::vector<size_t>& ready) override {
+  void wait(std::vector<size_t>& ready, int64_t deadline) override {
     fd_set readable{};
     int highest = 0;
     for (const pollfd& entry : entries_) {
-      FD_SET(entry.fd, &readable);
+      if (entry.fd >= 0) FD_SET(entry.fd, &readable);
       highest = std::max(highest, entry.fd);
     }
-    if (count_of(select(highest + 1, &readable, nullptr, nullptr, nullptr), "select") == 0) return;
+    const timespec exact = deadline == kNever ? timespec{} : time_until(deadline);
+    timeval time{exact.tv_sec, exact.tv_nsec / 1000};
+    timeval* timeout = deadline == kNever ? nullptr : &time;
+    if (count_of(select(highest + 1, &readable, nullptr, nullptr, timeout), "select") == 0) return;
     for (size_t number = 0; number < entries_.size(); ++number) {
-      if (FD_ISSET(entries_[number].fd, &readable)) ready.push_back(number);
+      if (entries_[number].fd >= 0 && FD_ISSET(entries_[number].fd, &readable)) ready.push_back(number);
     }
   }
 };
 
 class Epoller final : public Waiter {
   void set(size_t number, int socket) override {
+    if (socket < 0) return;
     stop_blocking(socket);
     epoll_event event{.events = EPOLLIN, .data = {.u64 = number}};
     check(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket, &event), "epoll_ctl");
   }
-  void wait(std::vector<size_t>& ready) override {
-    const int count = count_of(epoll_wait(epoll_.get(), events_.data(), events_.size(), -1), "epoll_wait");
+  void wait(std::vector<size_t>& ready, int64_t deadline) override {
+    const int count = larkspur::wait_for_events(epoll_.get(), events_, deadline);
     for (int i = 0; i < count; ++i) ready.push_back(events_[i].data.u64);
   }
 

@@ -1,5 +1,5 @@
-// Both ends of the Go benchmarks, as ordinary Go programs that know nothing of Nearwire. The client prints a
-// line when it has warmed up, and then the number of checked replies in the time given.
+// The echo protocols that Go's own library is enough for.
+
 package main
 
 import (
@@ -7,16 +7,11 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"flag"
-	"fmt"
 	"io"
 	"log"
-	"math/rand"
 	"net"
 	"net/http"
 	"net/rpc"
-	"sync/atomic"
-	"time"
 )
 
 // A call sends a request and returns the reply, which is valid until the next call.
@@ -135,58 +130,4 @@ func dialHTTP(address string) call {
 		_, err = body.ReadFrom(reply.Body)
 		return body.Bytes(), err
 	}
-}
-
-// Each connection counts in a cache line of its own.
-type counter struct {
-	atomic.Int64
-	_ [56]byte
-}
-
-func keepAsking(ask call, size int, seed int64, answered *counter) {
-	random := rand.New(rand.NewSource(seed))
-	pool := make([]byte, 2*size)
-	random.Read(pool)
-	for {
-		request := pool[random.Intn(size):][:size]
-		if !bytes.Equal(must(ask(request)), request) {
-			log.Fatal("wrong reply")
-		}
-		answered.Add(1)
-	}
-}
-
-func takeCounts(counters []counter) (sum int64) {
-	for index := range counters {
-		sum += counters[index].Swap(0)
-	}
-	return sum
-}
-
-func main() {
-	name := flag.String("protocol", "frames", "frames, rpc or http")
-	address := flag.String("address", "", "the server's HOST:PORT")
-	serve := flag.Bool("serve", false, "be the server")
-	size := flag.Int("size", 1024, "bytes in a request, and in its reply")
-	connections := flag.Int("connections", 64, "each has one request in flight")
-	seed := flag.Int64("seed", 1, "of the requests' bytes")
-	seconds := flag.Float64("seconds", 3, "how long to count for")
-	flag.Parse()
-	chosen, known := protocols[*name]
-	if !known || *size < 1 || *connections < 1 {
-		log.Fatal("--protocol must be frames, rpc or http, and --size and --connections at least 1")
-	}
-	if *serve {
-		log.Fatal(chosen.serve(must(net.Listen("tcp", *address))))
-	}
-
-	counters := make([]counter, *connections)
-	for index := range counters {
-		go keepAsking(chosen.dial(*address), *size, *seed+int64(index), &counters[index])
-	}
-	time.Sleep(time.Second / 2)
-	takeCounts(counters)
-	fmt.Println("ready")
-	time.Sleep(time.Duration(*seconds * float64(time.Second)))
-	fmt.Println(takeCounts(counters))
 }

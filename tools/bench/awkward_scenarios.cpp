@@ -1,0 +1,121 @@
+// The scenarios with work that rings help little or not at all. Nearwire must cost nothing there.
+#include <fmt/format.h>
+
+#include "bench/programs.hpp"
+
+namespace nearwire::bench {
+namespace {
+
+constexpr double kSeconds = 3;
+
+Case against_tcp(Subject subject, const Settings& settings) {
+  subject.paths = {"tcp", "nearwire"};
+  subject.more_paths = {"sockmap"};
+  return peak_case(subject, briefly(settings, kSeconds));
+}
+
+// 16 clients at once, each with up to `lifetime` requests on a connection.
+Echo short_calls(const char* answer, size_t lifetime) {
+  return {
+      .wait = "block", .size = 500, .threads = 16, .connections = 16, .lifetime = lifetime, .answer = answer};
+}
+
+Cases short_connections(const Settings& settings) {
+  Cases cases;
+  for (const auto& [answer, how] : {std::pair{"prefork", "preforks"},
+                                    {"fork", "forks for each"},
+                                    {"pass", "passes descriptors"},
+                                    {"exec", "execs for each"}}) {
+    const std::string name = fmt::format("Connections of 1 to 20 requests to a server that {}", how);
+    cases.push_back(against_tcp(echo_subject(name, short_calls(answer, 20)), settings));
+  }
+  return cases;
+}
+
+Cases connect(const Settings& settings) {
+  const Subject prefork =
+      echo_subject("A connection per request to a prefork server", short_calls("prefork", 1));
+  return {
+      against_tcp(nginx_subject("A connection per request to nginx", web_options("http-close")), settings),
+      against_tcp(prefork, settings)};
+}
+
+// Nearly every connection joins a different pair of processes, and each is used seldom, so they warm up
+// slowly.
+Cases prefork(Settings settings) {
+  constexpr size_t kProcesses = 250;
+  settings.warmup *= 3;
+  Cases cases;
+  for (const size_t connections : {12'000, 50'000}) {
+    const Echo echo{.size = 2000,
+                    .connections = connections / kProcesses,
+                    .in_flight = 2,
+                    .clients = kProcesses,
+                    .vms = 5};
+    const std::string name = fmt::format("250 clients and 250 prefork workers, {} connections", connections);
+    cases.push_back(peak_case(echo_subject(name, echo), settings));
+  }
+  return cases;
+}
+
+// A server that computes for each request in a thread for each connection, as a database does.
+Cases blocking(const Settings& settings) {
+  Cases cases;
+  for (const size_t threads : {1, 4, 8, 16, 64}) {
+    const Echo echo{.wait = "block",
+                    .size = 200,
+                    .threads = threads,
+                    .connections = threads,
+                    .server_work_us = 40,
+                    .client_work_us = 8};
+    cases.push_back(
+        against_tcp(echo_subject(fmt::format("Busy blocking connections: {}", threads), echo), settings));
+  }
+  return cases;
+}
+
+Cases sendfile(const Settings& settings) {
+  const Echo one_file{.io = "sendfile", .wait = "block", .size = 16, .reply_size = size_t{64} << 20};
+  return {against_tcp(echo_subject("sendfile of a 64 MiB file", one_file), settings),
+          against_tcp(nginx_subject("nginx sending 1 MiB files", web_options("http", size_t{1} << 20)),
+                      settings)};
+}
+
+Cases go_remote(const Settings& settings) {
+  Cases cases;
+  for (const char* protocol : {"frames", "http"}) {
+    Subject subject = go_subject(fmt::format("Go between hosts, {}", protocol), protocol);
+    subject.rig = {.hosts = 2, .vms = 1};
+    cases.push_back(against_tcp(subject, settings));
+  }
+  return cases;
+}
+
+// The proxy makes a connection to its server for each of a client's, and offers it at once.
+Cases eager(const Settings& settings) {
+  constexpr lab::Vm kBehind{2};
+  const auto start = [=](const Rig& rig, uint64_t seed) {
+    Processes servers = all_of(serve_files_by_nginx(rig, kBehind, write_site(rig, seed, web_options())));
+    servers.push_back(relay_by_haproxy(rig, kServerVm, kBehind, "tcp", {"env", "NEARWIRE_EAGER=1"}));
+    return asking(rig, seed, std::move(servers), web_options() + Words{"--lifetime=20"});
+  };
+  return {against_tcp({"A proxy with NEARWIRE_EAGER=1", {.vms = 3}, start, kWebConcurrency}, settings)};
+}
+
+}  // namespace
+
+std::vector<Scenario> awkward_scenarios() {
+  return {
+      {"short", "Connections of 1 to 20 requests, to servers that prefork, fork, pass descriptors or exec",
+       short_connections},
+      {"connect", "A new connection for each request", connect},
+      {"prefork", "250 client processes and 250 prefork workers, with 12,000 and 50,000 connections",
+       prefork},
+      {"blocking", "A server that computes, with 1 to 64 busy blocking connections", blocking},
+      {"sendfile", "Large files by sendfile", sendfile},
+      {"go-remote", "Go programs on two hosts", go_remote},
+      {"eager", "A proxy with NEARWIRE_EAGER=1 and short connections", eager},
+  };
+}
+
+}  // namespace nearwire::bench
