@@ -1,6 +1,7 @@
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.S)
 add_library(nearwire_guest STATIC ${sources})
-# Code that is loaded into applications has no runtime under it. Front ends are built the same way.
+# Code that is loaded into applications has no runtime under it. The front end is built the same way.
+# Its entry saves no vector register.
 target_compile_options(nearwire_guest PUBLIC
-  -mprfchw -fvisibility=hidden -fno-stack-protector -U_FORTIFY_SOURCE -fasynchronous-unwind-tables
+  -mprfchw -mgeneral-regs-only -fvisibility=hidden -fno-stack-protector -U_FORTIFY_SOURCE -fasynchronous-unwind-tables
   $<$<COMPILE_LANGUAGE:CXX>:-fno-exceptions -fno-rtti -fno-threadsafe-statics>)

@@ -4,7 +4,10 @@
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
 
+#include "guest/guest.hpp"
+#include "guest/link/notices.hpp"
 #include "guest/link/session.hpp"
+#include "guest/link/waking.hpp"
 #include "guest/process/files.hpp"
 #include "guest/process/passing.hpp"
 #include "guest/process/taking.hpp"
@@ -78,9 +81,9 @@ constexpr Trigger trigger_of(long number) {
     case SYS_sendmmsg:
     case SYS_close_range:
     case SYS_io_submit:
+      return Trigger::kAnyFile;
     case SYS_execve:
     case SYS_execveat:
-      return Trigger::kAnyFile;
     case SYS_socket:
     case SYS_accept:
     case SYS_accept4:
@@ -102,23 +105,13 @@ constexpr Trigger trigger_of(long number) {
   }
 }
 
-// Runs `handle` inside the guest, again for as long as a signal restarts the call.
 template <typename Handle>
-long inside(const Call& call, Handle&& handle) {
+long inside(const Call& /*call*/, Handle&& handle) {
   Thread& thread = front::this_thread();
-  for (;;) {
-    enter(thread);
-    thread.wait_mask = nullptr;
-    attend();
-    long result = 0;
-    {
-      const CatchingFaults catching(thread);
-      result = handle();
-    }
-    leave(thread);
-    if (result == kPass) return front::block(call);
-    if (result != kRestart || thread.depth > 0) return result;
-  }
+  thread.wait_mask = nullptr;
+  handle_agent_notices();
+  const CatchingFaults catching(thread);
+  return handle();
 }
 
 template <typename T, typename Handle>
@@ -166,7 +159,7 @@ long file_control(const Call& call) {
   const int command = static_cast<int>(call.arg[1]);
   if (command == F_DUPFD || command == F_DUPFD_CLOEXEC) return inside(call, [&] { return duplicate(call); });
   if (command == F_SETFL) return on_socket(call, set_socket_flags);
-  return is_a(Kind::kPrivate, call.arg[0]) ? -EBADF : make(call);
+  return is_a(Kind::kPrivate, call.arg[0]) ? -EBADF : kPass;
 }
 
 long accept_connection(const Call& call) {
@@ -185,23 +178,12 @@ long submit_io(const Call& call) {
     }
     keep_on_tcp(static_cast<int>(descriptor), Reason::kRawSystemCalls);
   }
-  return make(call);
-}
-
-// Libraries probe for seccomp with calls that must fail.
-bool installs_filter(const Call& call) {
-  if (call.number == SYS_prctl) {
-    return static_cast<int>(call.arg[0]) == PR_SET_SECCOMP &&
-           (call.arg[1] == SECCOMP_MODE_STRICT || call.arg[2] != 0);
-  }
-  const auto operation = static_cast<uint32_t>(call.arg[0]);
-  return (operation == SECCOMP_SET_MODE_STRICT && static_cast<uint32_t>(call.arg[1]) == 0) ||
-         (operation == SECCOMP_SET_MODE_FILTER && call.arg[2] != 0);
+  return kPass;
 }
 
 long execute(const Call& call) {
   before_exec();
-  const long result = make(call);
+  const long result = execute_with_programs_signals(call);
   after_failed_exec();
   return result;
 }
@@ -211,7 +193,7 @@ long dispatch_in_vfork_child(const Call& call) {
   if (call.number == SYS_close && is_a(Kind::kPrivate, call.arg[0])) return -EBADF;
   if (call.number == SYS_close_range) return inside(call, [&] { return close_descriptors(call); });
   if (call.number == SYS_sendmsg || call.number == SYS_sendmmsg) lock_and_report_spread();
-  const long result = make(call);
+  const long result = front::block(call);
   if (call.number == SYS_dup || call.number == SYS_dup2 || call.number == SYS_dup3 ||
       call.number == SYS_fcntl) {
     raise_descriptor_limit(static_cast<int>(result));
@@ -300,7 +282,7 @@ long dispatch_on_files(const Call& call) {
     case SYS_pidfd_getfd:
       return take_descriptor(call);
     default:
-      return make(call);
+      return kPass;
   }
 }
 
@@ -310,7 +292,55 @@ bool intercepts(long number) {
   return trigger_of(number) != Trigger::kNever;
 }
 
-bool concerns(const Call& call) {
+// Libraries probe for seccomp with calls that must fail.
+bool installs_filter(const Call& call) {
+  if (call.number == SYS_prctl) {
+    return static_cast<int>(call.arg[0]) == PR_SET_SECCOMP &&
+           (call.arg[1] == SECCOMP_MODE_STRICT || call.arg[2] != 0);
+  }
+  const auto operation = static_cast<uint32_t>(call.arg[0]);
+  return call.number == SYS_seccomp &&
+         ((operation == SECCOMP_SET_MODE_STRICT && static_cast<uint32_t>(call.arg[1]) == 0) ||
+          (operation == SECCOMP_SET_MODE_FILTER && call.arg[2] != 0));
+}
+
+bool intercepts_only_on_own_descriptors(long number) {
+  return trigger_of(number) == Trigger::kFirstDescriptor;
+}
+
+bool is_sandboxed() {
+  return process_barrier() == Reason::kSeccomp;
+}
+
+void pay_wakes(Thread& thread) {
+  if (thread.owes_wakes) flush_wakes(thread);
+}
+
+long try_short_read(const Call& /*call*/, Thread& /*thread*/) {
+  return kSlowPath;
+}
+
+long try_short_write(const Call& /*call*/, Thread& /*thread*/) {
+  return kSlowPath;
+}
+
+long try_short_wait(const Call& /*call*/, Thread& /*thread*/) {
+  return kSlowPath;
+}
+
+long after_direct_transfer(const Call& /*call*/, long result, Thread& thread) {
+  if (result < 0) return result == -ECONNABORTED ? -ECONNRESET : result;
+  add_tcp_bytes(result);
+  if (thread_number() < kOwnShards) thread.tcp_bytes_at = &totals().tcp_bytes;
+  return result;
+}
+
+long after_direct_wait(const Call& call, long result, Thread& thread) {
+  thread.wait_mask = call.number == SYS_epoll_wait ? nullptr : pointer<void>(call.arg[4]);
+  return result;
+}
+
+static bool concerns(const Call& call) {
   switch (trigger_of(call.number)) {
     case Trigger::kFirstDescriptor:
       return file_at(call.arg[0]) != nullptr;
@@ -326,14 +356,15 @@ bool concerns(const Call& call) {
     case Trigger::kUnknownRing:
       return process_barrier() != Reason::kIoUring && process_barrier() != Reason::kSeccomp;
     case Trigger::kAlways:
-      return call.number == SYS_rt_sigaction || process_barrier() != Reason::kSeccomp;
+      return call.number == SYS_rt_sigaction || call.number == SYS_execve || call.number == SYS_execveat ||
+             process_barrier() != Reason::kSeccomp;
     default:
       return false;
   }
 }
 
 long dispatch(const Call& call) {
-  if (!concerns(call)) return make(call);
+  if (!concerns(call)) return kPass;
   switch (call.number) {
     case SYS_rt_sigaction:
       return change_signal_action(call);
@@ -343,7 +374,7 @@ long dispatch(const Call& call) {
     case SYS_prctl:
     case SYS_seccomp:
       if (installs_filter(call)) keep_process_on_tcp(Reason::kSeccomp);
-      return make(call);
+      return kPass;
     case SYS_io_uring_setup: {
       const long ring = make(call);
       if (ring >= 0) keep_process_on_tcp(Reason::kIoUring);
@@ -353,7 +384,7 @@ long dispatch(const Call& call) {
     case SYS_io_uring_register:
       // Libraries probe for io_uring with any descriptor.
       if (is_anonymous(static_cast<int>(call.arg[0]))) keep_process_on_tcp(Reason::kIoUring);
-      return front::block(call);
+      return kPass;
     default:
       return in_vfork_child(front::this_thread()) ? dispatch_in_vfork_child(call) : dispatch_on_files(call);
   }

@@ -1,57 +1,56 @@
-// The guest as its front ends see it: socket semantics over channels, behind the kernel's own calling
-// convention. It uses no malloc, exceptions, C++ runtime or libc state. It needs memcpy, memmove and memset
-// from whatever it is linked into, and up to 16 KiB of stack.
+// The guest as the front end sees it: socket semantics over channels, behind the kernel's own calling
+// convention. It uses no malloc, exceptions, C++ runtime, libc or vector register. It needs memcpy, memmove
+// and memset from whatever it is linked into, and up to 16 KiB of stack.
+//
+// The thread has a note whenever it calls anything here, so its signals are held.
 #pragma once
 
-#include <csignal>
-#include <cstdint>
-
+#include "guest/sys/call.hpp"
 #include "guest/sys/thread.hpp"
 #include "protocol/wire/mailbox.hpp"
 
 namespace nearwire::guest {
 
-// One system call, as the program made it.
-struct Call {
-  long number;
-  long arg[6];
-};
-
 // Once in each program, before any other call. Reads NEARWIRE_* settings, and adopts inherited sockets.
 void start(char** environment);
 
-// Whether `dispatch` ever does more with this system call than make it. Process creation is apart, below.
+// Whether `dispatch` ever does more with this system call than pass it. Making children is apart, below.
 bool intercepts(long number);
+// Whether it does so only if the call's first argument has a descriptor word.
+bool intercepts_only_on_own_descriptors(long number);
 
-// The same for this one call, cheaply. False for most calls on descriptors other than TCP sockets.
-bool concerns(const Call& call);
-
-// Makes the call, and returns its result or -errno. The program's signal handlers never run inside the guest:
-// a signal that arrives meanwhile is held, and delivered just before this returns or restarts the call.
-// If the front end holds signals itself, with `enter`, it gets kRestart instead and restarts the call.
-// rt_sigaction must come here too, as must execve and execveat.
+// The slow path. Returns the call's result or -errno, kRestart or kPass.
 long dispatch(const Call& call);
 
-// The front end makes fork, vfork and clone itself, between these. kVfork is any child that shares memory
-// while its parent waits; it must use its parent's Thread, and calls nothing here but `dispatch`. kSpawn is a
-// child whose exec the guest will not see.
-enum class Child { kFork, kVfork, kSpawn };
+// For a read, a write or an epoll wait whose descriptor is in the thread's note, and has a word. These give
+// kSlowPath too.
+long try_short_read(const Call& call, Thread& thread);
+long try_short_write(const Call& call, Thread& thread);
+long try_short_wait(const Call& call, Thread& thread);
+
+// Each gives the result of a direct call that the entry could not finish by itself.
+long after_direct_transfer(const Call& call, long result, Thread& thread);
+long after_direct_wait(const Call& call, long result, Thread& thread);
+
+// Sends the wake-ups that the thread owes, if any.
+void pay_wakes(Thread& thread);
+
+// The front end makes fork, vfork and clone itself, between these. They are not called for a thread. The
+// child of a kVfork uses its parent's Thread.
 void before_child(Child child);
 void after_child_in_parent(Child child);  // also if it failed
 void after_fork_in_child();
 
-// A later kSpawn may give its child this descriptor, even if it closes on exec.
 void expect_in_spawn(int descriptor);
 
-// Around an exec that does not go through `dispatch`.
+// Around an exec.
 void before_exec();
 void after_failed_exec();
 
-// Before rt_sigprocmask, with its first two arguments.
-void before_mask_change(int how, const void* signals);
-// Before the mask is saved, or a new thread is made, with no such call. The functions for children and exec
-// above see to it themselves.
-void before_mask_is_inherited();
+// Whether the call would give the process a seccomp filter.
+bool installs_filter(const Call& call);
+// Whether it has been given one. The guest then makes no system call of its own.
+bool is_sandboxed();
 
 // The socket is about to reach code that cannot see rings. Its unread bytes go back to the kernel.
 void keep_on_tcp(int descriptor, wire::Reason reason);
@@ -59,33 +58,5 @@ void keep_on_tcp(int descriptor, wire::Reason reason);
 void give_away(int descriptor, wire::Reason reason);
 // keep_on_tcp for every socket of the process, now and later.
 void keep_process_on_tcp(wire::Reason reason);
-
-// Lets go of what an interrupted `dispatch` held, in a thread that is cancelled inside `front::block`.
-void abandon_call();
-
-// Makes a system call that may sleep, unless this thread holds a signal or gets one first.
-long interruptible(const Call& call);
-
-// Each front end defines these.
-namespace front {
-
-// The calling thread's state, all zero at first. Called in signal handlers too, on any thread.
-Thread& this_thread();
-
-// Calls `interruptible`, with whatever must surround a wait (for libc, a cancellation point).
-long block(const Call& call);
-
-// Whether libc sets this signal's handler where the guest cannot see.
-bool libc_owns_signal(int signal);
-
-// Runs one of the program's signal handlers. It is the last thing that the guest's own handler does.
-using Handler = void (*)(int signal, siginfo_t* info, void* context);
-void run_handler(Handler handler, int signal, siginfo_t* info, void* context);
-
-// Calls keep_process_on_tcp if the program has system calls that the front end would not see. Called with no
-// lock held, before the guest follows a TCP socket.
-void audit_program();
-
-}  // namespace front
 
 }  // namespace nearwire::guest

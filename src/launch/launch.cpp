@@ -29,7 +29,7 @@ void add_to_preload(const std::string& library) {
 void remove_from_preload() {
   const char* inherited = std::getenv("LD_PRELOAD");
   if (inherited == nullptr) return;
-  const std::regex ours(fmt::format("(^|[ :])([^ :]*/)?{}(?=[ :]|$)", raw::kLibraryName));
+  const std::regex ours(fmt::format("(^|[ :])([^ :]*/)?{}(?=[ :]|$)", front::kLibraryName));
   const std::string rest = std::regex_replace(inherited, ours, "");
   rest.empty() ? unsetenv("LD_PRELOAD") : setenv("LD_PRELOAD", rest.c_str(), 1);
 }
@@ -41,8 +41,8 @@ void exec(const std::vector<std::string>& command) {
   arguments.reserve(command.size() + 1);
   for (const auto& word : command) arguments.push_back(const_cast<char*>(word.c_str()));
   arguments.push_back(nullptr);
-  const raw::FoundInPath program(arguments[0], std::getenv("PATH"));
-  raw::Route(program.path(), environ).try_loader([&](const char* loader, char* const* environment) {
+  const front::FoundInPath program(arguments[0], std::getenv("PATH"));
+  front::Route(program.path(), environ).try_loader([&](const char* loader, char* const* environment) {
     return execve(loader, arguments.data(), environment);
   });
   execvp(arguments[0], arguments.data());

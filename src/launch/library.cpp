@@ -10,7 +10,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kParts[] = {"libnearwire.so", "libnearwire-empty.so", "nearwire-loader"};
+constexpr const char* kParts[] = {"libnearwire.so", "nearwire-loader"};
 constexpr fs::perms kPublic = fs::perms::all & ~(fs::perms::group_write | fs::perms::others_write);
 
 bool fits_in_preload(const fs::path& path) {

@@ -12,7 +12,7 @@
 #include "front/common/instruction.hpp"
 #include "front/common/sites.hpp"
 
-namespace nearwire::raw {
+namespace nearwire::front {
 namespace {
 
 using Bytes = std::vector<uint8_t>;
@@ -104,13 +104,6 @@ INSTANTIATE_TEST_SUITE_P(Decoder, RealCode,
                          testing::Values("/usr/lib/x86_64-linux-gnu/libc.so.6", "/lib64/ld-linux-x86-64.so.2",
                                          "/usr/lib/x86_64-linux-musl/libc.so", "/usr/bin/gofmt"));
 
-TEST(ElfFile, KnowsWhichGoBuiltIt) {
-  const auto release_of = [](const char* path) { return ElfFile(OpenFile(path).descriptor()).go_release(); };
-  EXPECT_GE(release_of("/usr/bin/gofmt"), 19);
-  EXPECT_LT(release_of("/usr/bin/gofmt"), 100);
-  EXPECT_EQ(release_of("/usr/bin/true"), 0);
-}
-
 // No program has these: moves to control registers, AMD's EXTRQ, and the extensions of VIA and the Xeon Phi.
 bool is_exotic(const ZydisDecodedInstruction& instruction) {
   const ZydisISAExt extension = instruction.meta.isa_ext;
@@ -182,4 +175,4 @@ TEST(Sites, NeverOfferToPatchARandomTable) {
 }
 
 }  // namespace
-}  // namespace nearwire::raw
+}  // namespace nearwire::front

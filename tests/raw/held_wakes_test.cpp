@@ -7,7 +7,7 @@
 #include <thread>
 #include <vector>
 
-namespace nearwire::raw {
+namespace nearwire::front {
 namespace {
 
 using guest::sys;
@@ -81,4 +81,4 @@ TEST(HeldWakes, NoneIsLostAsTheWatcherLeaves) {
 }
 
 }  // namespace
-}  // namespace nearwire::raw
+}  // namespace nearwire::front

@@ -74,10 +74,9 @@ def test_children_get_the_right_front_end(lab, parent):
                 lab.run("vm1", talker(parent), way, talker(child), *ask(lab))
 
 
-@pytest.mark.parametrize("kind", ["inline", "cramped"])
-def test_calls_that_would_be_missed_keep_a_program_on_tcp(lab, kind):
+def test_a_call_that_cannot_be_redirected_keeps_a_program_on_tcp(lab):
     lab.serve("vm0", PORT, talker("dynamic"), "serve", PORT)
-    client = lab.start("vm1", talker(kind), *ask(lab), stdin=subprocess.PIPE)
+    client = lab.start("vm1", talker("cramped"), *ask(lab), stdin=subprocess.PIPE)
     client.wait_for_output("verified", timeout=120)
     [connection] = json.loads(lab.cli("ss", "--json", "vm1").stdout)
     client.finish()
@@ -85,14 +84,15 @@ def test_calls_that_would_be_missed_keep_a_program_on_tcp(lab, kind):
     assert lab.totals()["shm_bytes"] == 0
 
 
-def test_a_library_loaded_later_takes_a_connection_off_its_ring(lab):
+@pytest.mark.parametrize("kind", ["inline", "late"])
+def test_calls_outside_libc_use_rings(lab, kind):
+    """The program, or a library that it loads half-way through, reads with an instruction of its own."""
     lab.serve("vm0", PORT, talker("dynamic"), "serve", PORT)
-    with lab.on_rings(share=0.4):
-        assert lab.run("vm1", talker("late"), *ask(lab)).stdout == "verified\n"
-    assert lab.totals()["tcp_bytes"] > 19_000_000
+    with lab.on_rings(at_least=36_000_000):
+        assert lab.run("vm1", talker(kind), *ask(lab)).stdout == "verified\n"
 
 
-def test_the_raw_front_end_puts_inline_calls_on_rings(lab):
+def test_the_loader_can_be_chosen_for_a_dynamic_program(lab):
     lab.serve("vm0", PORT, talker("inline"), "serve", PORT, env=RAW_FOR_ALL)
     with lab.on_rings(at_least=36_000_000):
         lab.run("vm1", talker("inline"), *ask(lab), env=RAW_FOR_ALL)

@@ -3,12 +3,11 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <charconv>
 #include <string_view>
 
 #include "front/common/system.hpp"
 
-namespace nearwire::raw {
+namespace nearwire::front {
 
 ElfFile::ElfFile(int descriptor) : descriptor_(descriptor) {
   valid_ = read(&header_, sizeof(header_), 0) && __builtin_memcmp(header_.e_ident, ELFMAG, SELFMAG) == 0 &&
@@ -40,34 +39,22 @@ bool ElfFile::read_interpreter(std::span<char> path) const {
 }
 
 // Stripping leaves the names of the sections that are loaded.
-bool ElfFile::is_go() const {
+bool ElfFile::has_section(std::initializer_list<std::string_view> choices) const {
   Elf64_Shdr table = {};
   if (!read_section(header_.e_shstrndx, table)) return false;
   char buffer[1024];
   const std::string_view names(buffer, std::min(table.sh_size, sizeof(buffer)));
   return read(buffer, names.size(), table.sh_offset) &&
-         (names.find(".go.buildinfo") != std::string_view::npos ||
-          names.find(".gopclntab") != std::string_view::npos);
+         std::ranges::any_of(
+             choices, [names](std::string_view name) { return names.find(name) != std::string_view::npos; });
 }
 
-// The section of build information has a header of 32 bytes, and then the version after a byte of length.
-int ElfFile::go_release() const {
-  constexpr std::string_view kMagic = "\xff Go buildinf:";
-  constexpr std::string_view kPrefix = "go1.";
-  constexpr size_t kVersionAt = 33;
-  Elf64_Shdr section = {};
-  for (size_t index = 0; read_section(index, section); ++index) {
-    char start[64];
-    if ((section.sh_flags & SHF_WRITE) == 0 || !read(start, sizeof(start), section.sh_offset) ||
-        !std::string_view(start, sizeof(start)).starts_with(kMagic))
-      continue;
-    const std::string_view version(start + kVersionAt, std::end(start));
-    int release = 0;
-    if (const size_t at = version.find(kPrefix); at != std::string_view::npos)
-      std::from_chars(version.data() + at + kPrefix.size(), std::end(start), release);
-    return release;
-  }
-  return 0;
+bool ElfFile::is_go() const {
+  return has_section({".go.buildinfo", ".gopclntab"});
+}
+
+bool ElfFile::is_nearwire() const {
+  return has_section({"nearwire_refusals"});
 }
 
 FileRange ElfFile::code_in(FileRange mapped) const {
@@ -99,4 +86,4 @@ OpenFile::~OpenFile() {
   if (descriptor_ >= 0) sys(SYS_close, descriptor_);
 }
 
-}  // namespace nearwire::raw
+}  // namespace nearwire::front

@@ -2,16 +2,24 @@
 #pragma once
 
 #include <elf.h>
+#include <sys/mman.h>
 
 #include <cstdint>
+#include <initializer_list>
 #include <span>
+#include <string_view>
 
-namespace nearwire::raw {
+namespace nearwire::front {
 
 struct FileRange {
   uint64_t offset;
   uint64_t size;
 };
+
+inline int protection_of(const Elf64_Phdr& segment) {
+  return ((segment.p_flags & PF_R) != 0 ? PROT_READ : 0) | ((segment.p_flags & PF_W) != 0 ? PROT_WRITE : 0) |
+         ((segment.p_flags & PF_X) != 0 ? PROT_EXEC : 0);
+}
 
 class ElfFile {
  public:
@@ -28,8 +36,8 @@ class ElfFile {
   // Copies the path of its dynamic linker. False if it has none, or the path does not fit.
   bool read_interpreter(std::span<char> path) const;
   [[nodiscard]] bool is_go() const;
-  // The N of Go 1.N, or 0 if it is before 1.18 or the file does not say.
-  [[nodiscard]] int go_release() const;
+  // Whether it is libnearwire.so, whose own calls are never redirected.
+  [[nodiscard]] bool is_nearwire() const;
   // The part of `mapped` that holds instructions. Some linkers put constants in the executable segment too.
   [[nodiscard]] FileRange code_in(FileRange mapped) const;
 
@@ -37,6 +45,7 @@ class ElfFile {
   static constexpr int kMostSegments = 24;
 
   bool read(void* into, uint64_t size, uint64_t offset) const;
+  [[nodiscard]] bool has_section(std::initializer_list<std::string_view> choices) const;
   bool read_section(size_t index, Elf64_Shdr& section) const;
 
   int descriptor_;
@@ -59,4 +68,4 @@ class OpenFile {
   int descriptor_;
 };
 
-}  // namespace nearwire::raw
+}  // namespace nearwire::front

@@ -1,6 +1,6 @@
 #include "front/common/instruction.hpp"
 
-namespace nearwire::raw {
+namespace nearwire::front {
 namespace {
 
 using Effect = Instruction::Effect;
@@ -82,6 +82,7 @@ class Decoder {
     out_.odd = opcode_ < kEscaped && kOddOpcodes[opcode_] == '!';
     classify_flow();
     classify_effect();
+    out_.compares = is_comparison();
     return out_;
   }
 
@@ -186,6 +187,7 @@ class Decoder {
       case 0xe0 ... 0xe3:
       case kEscaped + 0x80 ... kEscaped + 0x8f:
         out_.flow = Flow::kConditional;
+        out_.condition = opcode_ & 0x0f;
         break;
       case 0xe9:
       case 0xeb:
@@ -202,6 +204,12 @@ class Decoder {
       default:
         break;
     }
+  }
+
+  [[nodiscard]] bool is_comparison() const {
+    constexpr int kCompare = 7;
+    return (opcode_ >= 0x38 && opcode_ <= 0x3d) || opcode_ == 0x84 || opcode_ == 0x85 ||
+           (opcode_ >= 0x80 && opcode_ <= 0x83 && group() == kCompare);
   }
 
   void set(Effect effect, uint8_t destination = 0, uint8_t source = 0) {
@@ -299,4 +307,4 @@ Instruction decode(const uint8_t* code, const uint8_t* end) {
   return Decoder(code, end).decode();
 }
 
-}  // namespace nearwire::raw
+}  // namespace nearwire::front

@@ -4,7 +4,7 @@
 
 #include <cstdint>
 
-namespace nearwire::raw {
+namespace nearwire::front {
 
 inline constexpr int kLongestInstruction = 15;
 
@@ -31,6 +31,8 @@ struct Instruction {
   Flow flow = Flow::kNext;
   uint8_t destination = 0;
   uint8_t source = 0;
+  uint8_t condition = 0;  // of a conditional jump that is not odd
+  bool compares = false;  // sets the flags, and nothing else
   bool odd = false;       // compilers hardly ever emit it, so several in a row suggest data
   bool movable = false;   // does the same at any address, once `relative` is adjusted
   int32_t immediate = 0;  // of kConstant, or the distance of a direct jump from the instruction's end
@@ -39,4 +41,4 @@ struct Instruction {
 // Reads nothing at or past `end`.
 Instruction decode(const uint8_t* code, const uint8_t* end);
 
-}  // namespace nearwire::raw
+}  // namespace nearwire::front

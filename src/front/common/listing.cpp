@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace nearwire::raw {
+namespace nearwire::front {
 namespace {
 
 using Effect = Instruction::Effect;
@@ -106,6 +106,14 @@ int32_t Listing::number() const {
 int Listing::room_before(int wanted, uint32_t free_from) const {
   int room = 0;
   for (int line = call_; room < wanted && line > 0 && !is_target(line); --line) {
+    // The stub changes the flags first, so a branch can move only with the comparison that it depends on.
+    if (const Instruction& branch = lines_[line - 1].instruction; branch.flow == Flow::kConditional) {
+      if (branch.odd || line < 2 || is_target(line - 1)) break;
+      const auto& [offset, comparison] = lines_[line - 2];
+      if (comparison.compares && comparison.movable && offset >= free_from)
+        room += branch.length + comparison.length;
+      break;
+    }
     const auto& [offset, earlier] = lines_[line - 1];
     if (!earlier.movable || earlier.effect == Effect::kUnknown || offset < free_from) break;
     // Signal handlers are shown the start of the room, and must find the stack as it is there.
@@ -133,7 +141,8 @@ void Listing::plan(Site& site, uint32_t free_from, const uint8_t* landings) {
   // What comes before sets up the call, so it is less likely than what follows to be a case of a switch,
   // whose jumps cannot be seen.
   constexpr int kWanted = kJumpLength - kSystemCallLength;
-  int before = room_before(kWanted, free_from);
+  int before = room_before(kJumpLength, free_from);
+  if (before < kJumpLength) before = room_before(kWanted, free_from);
   int after = 0;
   if (before < kWanted) {
     after = room_after(kWanted);
@@ -144,4 +153,4 @@ void Listing::plan(Site& site, uint32_t free_from, const uint8_t* landings) {
   site.after = static_cast<uint8_t>(after);
 }
 
-}  // namespace nearwire::raw
+}  // namespace nearwire::front

@@ -4,7 +4,7 @@
 #include "front/common/instruction.hpp"
 #include "front/common/sites.hpp"
 
-namespace nearwire::raw {
+namespace nearwire::front {
 
 class Listing {
  public:
@@ -48,4 +48,4 @@ class Listing {
   Line lines_[2 * kReach];
 };
 
-}  // namespace nearwire::raw
+}  // namespace nearwire::front

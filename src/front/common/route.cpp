@@ -7,10 +7,12 @@
 #include <algorithm>
 
 #include "front/common/elf_file.hpp"
+#include "front/common/lines.hpp"
+#include "front/common/sandbox.hpp"
 #include "front/common/script.hpp"
 #include "front/common/system.hpp"
 
-namespace nearwire::raw {
+namespace nearwire::front {
 namespace {
 
 // The detour copies the list of variables to the stack.
@@ -22,13 +24,6 @@ struct Settings {
   bool no_programs = false;
   size_t variables = 0;
 };
-
-// Removes the list's first item, and returns it.
-std::string_view take_until(std::string_view& list, std::string_view separators) {
-  const std::string_view item(list.data(), std::min(list.find_first_of(separators), list.size()));
-  list.remove_prefix(std::min(item.size() + 1, list.size()));
-  return item;
-}
 
 std::string_view folder_of_library(std::string_view preloads) {
   while (!preloads.empty()) {
@@ -47,6 +42,8 @@ Settings read_settings(char* const* environment) {
     std::string_view variable = *environment;
     settings.all_programs |= variable == "NEARWIRE_FRONT_END=raw";
     settings.no_programs |= variable == "NEARWIRE_FRONT_END=libc" || variable.starts_with(kProgramVariable);
+    // Valgrind's tools are static programs that load and run another program in their own way.
+    settings.no_programs |= variable.starts_with("VALGRIND_LAUNCHER=");
     if (!variable.starts_with(kPreload)) continue;
     variable.remove_prefix(kPreload.size());
     settings.folder = folder_of_library(variable);
@@ -54,16 +51,18 @@ Settings read_settings(char* const* environment) {
   return settings;
 }
 
-bool is_executable(const char* path, struct stat& status) {
-  return sys(SYS_newfstatat, AT_FDCWD, path, &status, 0) == 0 && S_ISREG(status.st_mode) &&
-         sys(SYS_faccessat2, AT_FDCWD, path, X_OK, AT_EACCESS) == 0;
+bool is_regular(const char* path, struct stat& status) {
+  return sys(SYS_newfstatat, AT_FDCWD, path, &status, 0) == 0 && S_ISREG(status.st_mode);
 }
 
 // The loader cannot grant privileges, nor report an error to the caller of exec. So it gets only files that
-// the kernel would run, and run as they are.
+// the kernel would run, and run as they are. Until here, a Route has made only calls that a dynamic linker
+// makes too.
 bool is_plain_executable(const char* path) {
   struct stat status = {};
-  return is_executable(path, status) && (status.st_mode & (S_ISUID | S_ISGID)) == 0 &&
+  return filter_allows_guest() && is_regular(path, status) &&
+         sys(SYS_faccessat2, AT_FDCWD, path, X_OK, AT_EACCESS) == 0 &&
+         (status.st_mode & (S_ISUID | S_ISGID)) == 0 &&
          sys(SYS_getxattr, path, "security.capability", 0, 0) < 0;
 }
 
@@ -79,16 +78,15 @@ bool wants_loader(const char* path, const ElfFile& program, bool all_programs) {
     return program.header().e_shnum != 0 && !std::string_view(path).ends_with(kLoaderName);
   char linker[256];
   if (!program.read_interpreter(linker)) return false;
-  // musl's linker cannot load libnearwire.so, and would refuse to start the program.
-  const bool is_musl = std::string_view(linker).ends_with("/ld-musl-x86_64.so.1");
-  return (all_programs || is_musl || program.is_go()) && is_plain_executable(linker);
+  return (all_programs || program.is_go()) && is_plain_executable(linker);
 }
 
 bool interpreter_wants_loader(const char* script, bool all_programs) {
   const Script header(script);
   const char* path = header.interpreter();
-  return path != nullptr && !changes_with_exec(path) && is_plain_executable(path) &&
-         wants_loader(path, ElfFile(OpenFile(path).descriptor()), all_programs);
+  struct stat status = {};
+  return path != nullptr && !changes_with_exec(path) && is_regular(path, status) &&
+         wants_loader(path, ElfFile(OpenFile(path).descriptor()), all_programs) && is_plain_executable(path);
 }
 
 // The variable that names the file to the loader, or nothing if it does not need the loader.
@@ -119,7 +117,7 @@ FoundInPath::FoundInPath(const char* name, const char* folders) {
     const std::string_view folder = take_until(rest, ":");
     if (folder.size() + file.size() + 2 > sizeof(buffer_)) return;
     join(join(buffer_, folder, folder.empty() ? "" : "/") - 1, file, "");
-    if (struct stat status = {}; is_executable(buffer_, status)) {
+    if (struct stat status = {}; is_regular(buffer_, status) && sys(SYS_access, buffer_, X_OK) == 0) {
       path_ = buffer_;
       return;
     }
@@ -127,12 +125,12 @@ FoundInPath::FoundInPath(const char* name, const char* folders) {
 }
 
 Route::Route(const char* path, char* const* environment) : path_(path), environment_(environment) {
-  if (!is_plain_executable(path)) return;
+  if (struct stat status = {}; !is_regular(path, status)) return;
   const Settings settings = read_settings(environment);
   if (settings.folder.empty() || settings.no_programs || settings.variables > kMostVariables) return;
   if (changes_with_exec(path)) return;
   added_variable_ = variable_for(path, settings.all_programs);
-  if (added_variable_.empty()) return;
+  if (added_variable_.empty() || !is_plain_executable(path)) return;
   variables_ = settings.variables;
   folder_ = settings.folder;
 }
@@ -152,4 +150,4 @@ Route::Detour Route::write_detour(void* space) const {
   return {loader, environment};
 }
 
-}  // namespace nearwire::raw
+}  // namespace nearwire::front

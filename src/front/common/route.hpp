@@ -1,7 +1,7 @@
 // Chooses the front end for a program that is about to be executed.
 //
 // A program is under Nearwire while LD_PRELOAD names libnearwire.so, which is all that an ordinary dynamic
-// program needs. A Go, static or musl program is started through the loader beside that library instead, with
+// program needs. A Go or static program is started through the loader beside that library instead, with
 // the same arguments and one more variable, which names the program. The loader removes the variable again. A
 // script that such a program interprets is named by another variable.
 //
@@ -11,14 +11,14 @@
 #include <cstddef>
 #include <string_view>
 
-#include "guest/guest.hpp"
-
-namespace nearwire::raw {
+namespace nearwire::front {
 
 inline constexpr std::string_view kLibraryName = "libnearwire.so";
 inline constexpr std::string_view kLoaderName = "nearwire-loader";
 inline constexpr std::string_view kProgramVariable = "NEARWIRE_PROGRAM=";
 inline constexpr std::string_view kScriptVariable = "NEARWIRE_SCRIPT=";
+// The loader sets this in the program's AT_FLAGS, so that libnearwire.so does not start a second guest.
+inline constexpr unsigned long kLoaderFlag = 1UL << 46;
 
 class Route {
  public:
@@ -62,11 +62,4 @@ class FoundInPath {
   char buffer_[512];
 };
 
-// A seccomp filter may kill the process for any call that the program would not have made itself, such as
-// those of a Route or of the loader.
-bool sandboxed();
-
-// Passes an execve or execveat to the guest, by way of the loader if need be.
-long dispatch_exec(const guest::Call& call);
-
-}  // namespace nearwire::raw
+}  // namespace nearwire::front

@@ -6,7 +6,7 @@
 #include "front/common/elf_file.hpp"
 #include "front/common/system.hpp"
 
-namespace nearwire::raw {
+namespace nearwire::front {
 
 Script::Script(const char* path) {
   const auto is_blank = [](char letter) { return letter == ' ' || letter == '\t'; };
@@ -22,4 +22,4 @@ Script::Script(const char* path) {
   *gap = 0;
 }
 
-}  // namespace nearwire::raw
+}  // namespace nearwire::front

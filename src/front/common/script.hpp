@@ -1,6 +1,6 @@
 #pragma once
 
-namespace nearwire::raw {
+namespace nearwire::front {
 
 // A script's `#!` line, read as the kernel reads it.
 class Script {
@@ -20,4 +20,4 @@ class Script {
   const char* argument_ = nullptr;
 };
 
-}  // namespace nearwire::raw
+}  // namespace nearwire::front

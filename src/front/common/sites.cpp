@@ -7,7 +7,7 @@
 #include "front/common/listing.hpp"
 #include "front/common/system.hpp"
 
-namespace nearwire::raw {
+namespace nearwire::front {
 namespace {
 
 constexpr size_t kMostSites = 16384;  // glibc has about 550
@@ -162,4 +162,4 @@ void Sites::find_long_jumps(uint32_t site) {
   searched_ = site + kNear;
 }
 
-}  // namespace nearwire::raw
+}  // namespace nearwire::front

@@ -11,7 +11,7 @@
 #include <cstdint>
 #include <span>
 
-namespace nearwire::raw {
+namespace nearwire::front {
 
 using Code = std::span<const uint8_t>;
 
@@ -23,11 +23,13 @@ struct Site {
 
   uint32_t offset;              // of the `syscall`, in the code
   int32_t number = kAnyNumber;  // of the call, if every path to it sets the same
-  // The instructions that can move away with it, to make room for a jump: their bytes on each side. No
+  // The instructions that can move away, to make room for a jump: their bytes on each side. No
   // direct branch lands among them. Both are 0 if there is not enough room, or this may not be code at all.
   uint8_t before = 0;
   uint8_t after = 0;
 
+  // Whether the jump fits before the `syscall`, which can then stay where it is.
+  [[nodiscard]] bool keeps_call() const { return before >= kJumpLength; }
   [[nodiscard]] bool redirectable() const { return before + after > 0; }
 };
 
@@ -65,4 +67,4 @@ class Sites {
   bool complete_;
 };
 
-}  // namespace nearwire::raw
+}  // namespace nearwire::front

@@ -1,9 +1,9 @@
-// What the raw front end needs of the kernel, beyond the guest's helpers.
+// What the front end needs of the kernel, beyond the guest's helpers.
 #pragma once
 
 #include "guest/sys/kernel.hpp"
 
-namespace nearwire::raw {
+namespace nearwire::front {
 
 using guest::sys;
 
@@ -20,4 +20,4 @@ inline bool creates_child(long number) {
   return number == SYS_clone || number == SYS_clone3 || number == SYS_fork || number == SYS_vfork;
 }
 
-}  // namespace nearwire::raw
+}  // namespace nearwire::front

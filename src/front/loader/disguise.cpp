@@ -7,11 +7,10 @@
 #include <climits>
 #include <string_view>
 
-#include "front/common/route.hpp"
 #include "front/common/system.hpp"
-#include "guest/sys/signals.hpp"
+#include "guest/sys/fault_signals.hpp"
 
-namespace nearwire::raw {
+namespace nearwire::front {
 namespace {
 
 // A path that is cut short if it does not fit.
@@ -41,12 +40,10 @@ class Path {
 using ShortPath = Path<32>;
 
 Path<PATH_MAX> program_path;
-Path<PATH_MAX> library_path;
-Path<PATH_MAX> empty_library_path;
 
 bool readable(const char* address) {
   char byte = 0;
-  return guest::copy(&byte, address, 1);
+  return guest::copy_from_outside(&byte, address, 1);
 }
 
 // Where `path` goes on after `prefix`, or null. Its first byte is known to be readable.
@@ -120,11 +117,8 @@ long read_link(const guest::Call& call, const long* arguments) {
 
 }  // namespace
 
-void start_disguise(int program, const char* loader) {
+void start_disguise(int program) {
   program_path.read_link((ShortPath() << "/proc/self/fd/" << program).text());
-  const std::string_view folder(loader, std::string_view(loader).rfind('/') + 1);
-  library_path << folder << kLibraryName;
-  empty_library_path << folder << "libnearwire-empty.so";
 }
 
 bool takes_path(long number) {
@@ -134,12 +128,7 @@ bool takes_path(long number) {
 bool correct_path(guest::Call& call) {
   long& argument = call.arg[path_argument(call.number)];
   const auto* path = guest::pointer<const char>(argument);
-  if (path == nullptr || !readable(path)) return false;
-  if ((call.number == SYS_open || call.number == SYS_openat) && equals(path, library_path.text())) {
-    argument = guest::word(empty_library_path.text());
-    return true;
-  }
-  if (!names_program(path) || !follows_link(call)) return false;
+  if (path == nullptr || !readable(path) || !names_program(path) || !follows_link(call)) return false;
   if (!reads_link(call)) argument = guest::word(program_path.text());
   return true;
 }
@@ -148,4 +137,4 @@ long make_corrected(const guest::Call& call) {
   return reads_link(call) ? read_link(call, call.arg + path_argument(call.number)) : guest::make(call);
 }
 
-}  // namespace nearwire::raw
+}  // namespace nearwire::front

@@ -2,10 +2,10 @@
 
 #include <string_view>
 
+#include "front/entry/calls.hpp"
 #include "front/loader/held_wakes.hpp"
-#include "guest/socket/socket.hpp"
 
-namespace nearwire::raw {
+namespace nearwire::front {
 namespace {
 
 using namespace std::string_view_literals;
@@ -32,17 +32,21 @@ std::optional<long> take_nap(const guest::Call& call) {
 }
 
 void note_write(long descriptor) {
-  const guest::Socket* socket = guest::socket_at(descriptor);
-  if (socket == nullptr || socket->slot.load() == nullptr) return;
+  if (guest::word_at(descriptor).path() == guest::Path::kDirect) return;
   if (const int64_t now = guest::rough_now(); now - wrote_at.load() > kLately / 4)
     wrote_at.store_release(now);
+}
+
+void keep_scheduler_informed(const guest::Call& call) {
+  if (call.number == SYS_write || call.number == SYS_writev) note_write(call.arg[0]);
+  if (call.number == SYS_epoll_pwait && static_cast<int>(call.arg[3]) != 0) wakes.release();
 }
 
 }  // namespace
 
 bool leads_to_scheduler_call(Code code) {
   const std::string_view bytes(reinterpret_cast<const char*>(code.data()), code.size());
-  return bytes.ends_with(kBeforeFutex) || bytes.ends_with(kBeforeNap);
+  return observe_call != nullptr && (bytes.ends_with(kBeforeFutex) || bytes.ends_with(kBeforeNap));
 }
 
 std::optional<long> take_scheduler_call(const guest::Call& call) {
@@ -55,9 +59,8 @@ std::optional<long> take_scheduler_call(const guest::Call& call) {
   return {};
 }
 
-void keep_scheduler_informed(const guest::Call& call) {
-  if (call.number == SYS_write || call.number == SYS_writev) note_write(call.arg[0]);
-  if (call.number == SYS_epoll_pwait && static_cast<int>(call.arg[3]) != 0) wakes.release();
+void follow_go_scheduler() {
+  observe_call = keep_scheduler_informed;
 }
 
-}  // namespace nearwire::raw
+}  // namespace nearwire::front

@@ -12,7 +12,7 @@
 #include "front/common/sites.hpp"
 #include "guest/guest.hpp"
 
-namespace nearwire::raw {
+namespace nearwire::front {
 
 // Whether this code ends just before the `syscall` of runtime.futex or runtime.usleep. No other futex or
 // nanosleep is touched: the threads that make those may be cancelled, or be left behind by a fork.
@@ -21,7 +21,7 @@ bool leads_to_scheduler_call(Code code);
 // For a call from one of those. Returns nothing if the call is still to be made.
 std::optional<long> take_scheduler_call(const guest::Call& call);
 
-// Before each of a Go program's calls to the guest.
-void keep_scheduler_informed(const guest::Call& call);
+// Once, in a Go program, before its code is redirected.
+void follow_go_scheduler();
 
-}  // namespace nearwire::raw
+}  // namespace nearwire::front

@@ -6,7 +6,7 @@
 
 #include "guest/sys/lock.hpp"
 
-namespace nearwire::raw {
+namespace nearwire::front {
 
 class HeldWakes {
  public:
@@ -44,4 +44,4 @@ class HeldWakes {
   guest::Atomic<long> addresses_[kMost];
 };
 
-}  // namespace nearwire::raw
+}  // namespace nearwire::front

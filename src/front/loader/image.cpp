@@ -6,15 +6,10 @@
 #include <bit>
 
 #include "front/common/system.hpp"
-#include "front/loader/stubs.hpp"
+#include "front/rewriter/redirect.hpp"
 
-namespace nearwire::raw {
+namespace nearwire::front {
 namespace {
-
-int protection_of(const Elf64_Phdr& segment) {
-  return ((segment.p_flags & PF_R) != 0 ? PROT_READ : 0) | ((segment.p_flags & PF_W) != 0 ? PROT_WRITE : 0) |
-         ((segment.p_flags & PF_X) != 0 ? PROT_EXEC : 0);
-}
 
 // Takes the whole range of addresses, and sets the bias.
 bool reserve(const ElfFile& file, Image& image) {
@@ -72,11 +67,11 @@ bool load_image(const ElfFile& file, Image& image) {
     const uint64_t headers = file.header().e_phoff - segment.p_offset;
     if (headers < segment.p_filesz) image.headers = address + headers;
     if ((segment.p_flags & PF_X) == 0) continue;
-    image.redirected &= (segment.p_flags & PF_R) != 0 &&
-                        redirect(file, {segment.p_offset, segment.p_filesz},
-                                 reinterpret_cast<uint8_t*>(address), protection_of(segment));
+    image.redirected &= redirect(
+        file,
+        {reinterpret_cast<uint8_t*>(address), {segment.p_offset, segment.p_filesz}, protection_of(segment)});
   }
   return true;
 }
 
-}  // namespace nearwire::raw
+}  // namespace nearwire::front

@@ -5,7 +5,7 @@
 
 #include "front/common/elf_file.hpp"
 
-namespace nearwire::raw {
+namespace nearwire::front {
 
 struct Image {
   uintptr_t bias = 0;  // added to the file's addresses
@@ -17,4 +17,4 @@ struct Image {
 // False if it cannot be mapped, which leaves the process fit only for another exec.
 bool load_image(const ElfFile& file, Image& image);
 
-}  // namespace nearwire::raw
+}  // namespace nearwire::front

@@ -8,14 +8,14 @@
 #include <climits>
 #include <string_view>
 
+#include "front/common/lines.hpp"
 #include "front/common/route.hpp"
 #include "front/common/script.hpp"
 #include "front/common/system.hpp"
+#include "front/entry/calls.hpp"
 #include "front/loader/disguise.hpp"
-#include "front/loader/front.hpp"
+#include "front/loader/go_scheduler.hpp"
 #include "front/loader/image.hpp"
-#include "front/loader/netpoller.hpp"
-#include "front/loader/state.hpp"
 #include "guest/sys/signals.hpp"
 
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming,cert-dcl37-c,cert-dcl51-cpp)
@@ -23,7 +23,7 @@ extern "C" [[gnu::visibility("hidden")]] uint8_t __ehdr_start[];
 extern "C" [[gnu::visibility("hidden")]] const Elf64_Dyn _DYNAMIC[];
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming,cert-dcl37-c,cert-dcl51-cpp)
 
-namespace nearwire::raw {
+namespace nearwire::front {
 namespace {
 
 constexpr int kCannotExecute = 126;
@@ -68,12 +68,9 @@ class FirstStack {
     return entry->a_un.a_val;
   }
 
-  // These give a variable's value, or null. `name` ends in an equals sign.
-  [[nodiscard]] const char* value_of(std::string_view name) const {
-    return find(name) != end_ ? *find(name) + name.size() : nullptr;
-  }
+  // Removes a variable, and gives its value or null. `name` ends in an equals sign.
   const char* take(std::string_view name) {
-    const char* value = value_of(name);
+    const char* value = value_in(environment_, name);
     if (value == nullptr) return nullptr;
     std::copy(find(name) + 1, reinterpret_cast<char**>(&auxiliary(AT_NULL) + 1), find(name));
     --end_;
@@ -118,13 +115,15 @@ Loaded load(const char* path, const char* executed, FirstStack& stack) {
   Image image;
   Image interpreter;
   if ((stack.auxiliary(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0) return {};
-  const bool is_go = program.is_go();
-  if (is_go) follow_netpoller(program.go_release());
-  if (!start_threads(is_go) || !load_image(program, image)) return {};
+  become(*guest::take_thread());
+  start_catching_calls();
+  if (program.is_go()) follow_go_scheduler();
+  if (!load_image(program, image)) return {};
   if (dynamic && !load_interpreter(program, interpreter)) return {};
   if (!suit_stack_to(program, stack.arguments())) return {};
 
-  start_disguise(file.descriptor(), reinterpret_cast<const char*>(stack.auxiliary(AT_EXECFN)));
+  start_disguise(file.descriptor());
+  stack.auxiliary(AT_FLAGS) |= kLoaderFlag;
   stack.auxiliary(AT_EXECFN) = reinterpret_cast<uint64_t>(executed);
   stack.auxiliary(AT_PHDR) = image.headers;
   stack.auxiliary(AT_PHNUM) = program.header().e_phnum;
@@ -136,6 +135,7 @@ Loaded load(const char* path, const char* executed, FirstStack& stack) {
 
 // The program runs on plain TCP, if the kernel can run it.
 [[noreturn]] void execute_plainly(const char* path, const FirstStack& stack) {
+  guest::give_back_signals();
   sys(SYS_execve, path, stack.arguments(), stack.environment());
   fail({"nearwire: cannot execute ", path, "\n"});
 }
@@ -168,17 +168,16 @@ extern "C" uintptr_t nearwire_load(long* first_stack) {
   relocate_loader();
   FirstStack stack(first_stack);
   const char* path = stack.take(kProgramVariable);
-  const char* script = stack.value_of(kScriptVariable);
+  const char* script = value_in(stack.environment(), kScriptVariable);
   if (path == nullptr && script != nullptr) execute_script(script, stack);
   if (path == nullptr) fail({"nearwire-loader is not run by hand: use nearwire run -- PROGRAM\n"});
   stack.take(kScriptVariable);
-  choose_system_calls();
   const Loaded loaded = load(path, script != nullptr ? script : path, stack);
   if (loaded.entry == 0) execute_plainly(path, stack);
-  guest::take_over_signals();
+  const guest::HoldingSignals holding(this_thread());
   guest::start(stack.environment());
   if (!loaded.redirected) guest::keep_process_on_tcp(wire::Reason::kRawSystemCalls);
   return loaded.entry;
 }
 
-}  // namespace nearwire::raw
+}  // namespace nearwire::front

@@ -28,8 +28,13 @@ inline wire::SocketRecord& record_at(uint32_t index) {
 // From 1, in the order in which threads first ask.
 uint32_t thread_number();
 
+// Threads with lower numbers than this each have a shard of the totals to themselves.
+inline constexpr uint32_t kOwnShards = wire::Mailbox::kShards * 2 / 3;
+
 inline wire::Totals& totals() {
-  return mailbox->totals[thread_number() % wire::Mailbox::kShards];
+  const uint32_t number = thread_number();
+  return mailbox
+      ->totals[number < kOwnShards ? number : kOwnShards + number % (wire::Mailbox::kShards - kOwnShards)];
 }
 
 void add_tcp_bytes(size_t bytes);

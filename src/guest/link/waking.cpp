@@ -18,7 +18,7 @@ struct HeldBell {
   Lock lock;
   bool is_open;
 };
-HeldBell held_bells[kMaxMappings];
+constinit HeldBell held_bells[kMaxMappings]{};
 
 // Returns true if the sleeper wants the bell.
 bool wake_futex(channel::Ring& ring) {
@@ -44,7 +44,7 @@ bool hold_bell(Thread& thread, const Mapping& mapping) {
   if (held.count == 0) held.since = now;
   held.mappings[held.count++] = index;
   if (!held_bells[index].is_open) held_bells[index].is_open = true;
-  thread.owes_wakes = true;
+  owe_wakes(thread);
   return true;
 }
 

@@ -6,12 +6,11 @@ namespace nearwire::guest {
 namespace {
 
 constexpr uint64_t kFaults = signal_bit(SIGSEGV) | signal_bit(SIGBUS);
-constexpr uint64_t kWitnesses = signal_bit(SIGILL) | signal_bit(SIGFPE);
 
-// Those that the program has blocked and the kernel has not, given the kernel's mask.
-uint64_t opened(const FaultSignals& faults, uint64_t mask) {
-  const bool stands = faults.state == FaultSignals::kOpenForOneCall ||
-                      (faults.state == FaultSignals::kKeptOpen && (mask & kWitnesses) == kWitnesses);
+// Those that the program has blocked and the kernel has not.
+uint64_t opened(const FaultSignals& faults) {
+  const bool stands =
+      faults.state == FaultSignals::kOpenForOneCall || faults.state == FaultSignals::kKeptOpen;
   return stands ? faults.programs_mask & kFaults : 0;
 }
 
@@ -37,19 +36,13 @@ void open_fault_signals(Thread& thread) {
     return;
   }
   faults.handler_began = false;
-  if ((mask & kFaults) == 0) {
-    faults.state = FaultSignals::kOpen;
-  } else if ((mask & kWitnesses) == kWitnesses) {
-    faults.state = FaultSignals::kKeptOpen;
-  }
+  faults.state = (mask & kFaults) == 0 ? FaultSignals::kOpen : FaultSignals::kKeptOpen;
 }
 
 void restore_fault_signals(Thread& thread) {
   FaultSignals& faults = thread.faults;
   if (faults.state == FaultSignals::kOpen) return;
-  uint64_t mask = 0;
-  if (faults.state == FaultSignals::kKeptOpen) change_mask(SIG_BLOCK, 0, &mask);
-  if (const uint64_t signals = opened(faults, mask); signals != 0) change_mask(SIG_BLOCK, signals);
+  if (const uint64_t signals = opened(faults); signals != 0) change_mask(SIG_BLOCK, signals);
   faults.state = FaultSignals::kUnknown;
 }
 
@@ -71,19 +64,18 @@ void before_mask_change(int how, const void* signals) {
 }
 
 bool copy_from_outside(void* to, const void* from, size_t count) {
-  const Inside inside;
   const CatchingFaults catching(front::this_thread());
   return copy(to, from, count);
 }
 
-bool is_opened_by_guest(const Thread& thread, int signal, const ucontext_t& context) {
-  return (opened(thread.faults, context.uc_sigmask.__val[0]) & signal_bit(signal)) != 0;
+bool is_opened_by_guest(const Thread& thread, int signal) {
+  return (opened(thread.faults) & signal_bit(signal)) != 0;
 }
 
 void restore_fault_signals(Thread& thread, ucontext_t& context) {
   FaultSignals& faults = thread.faults;
   auto& mask = context.uc_sigmask.__val[0];
-  if (const uint64_t signals = opened(faults, mask); signals != 0) {
+  if (const uint64_t signals = opened(faults); signals != 0) {
     change_mask(SIG_BLOCK, signals);
     mask |= signals;
   }

@@ -14,6 +14,8 @@
 #include <type_traits>
 
 #include "guest/guest.hpp"
+#include "guest/sys/front.hpp"
+#include "guest/sys/thread.hpp"
 
 namespace nearwire::guest {
 
@@ -57,7 +59,7 @@ long sys(long number, Arguments... arguments) {
 
 // There the guest's memory is the parent's, and the descriptors are not.
 inline bool in_vfork_child(const Thread& thread) {
-  return thread.vfork_parent != 0 && thread.vfork_parent != sys(SYS_getpid);
+  return thread.in_vfork;
 }
 
 // Returns null on failure. With `at`, replaces whatever is there.

@@ -5,7 +5,7 @@
         .text
 
 // bool nearwire_copy(void* to, const void* from, size_t count)
-// A fault between here and nearwire_copy_failed resumes there. No stack is used.
+// A fault resumes at the next label that ends in `failed`. The vector registers are left as they were found.
         .p2align 5
         .type nearwire_copy, @function
 symbol  nearwire_copy
@@ -15,27 +15,14 @@ symbol  nearwire_copy
         jb      .Lunder16
         cmp     rdx, 32
         ja      .Lover32
-        movups  xmm0, [rsi]
-        movups  xmm1, [rsi + rdx - 16]
-        movups  [rdi], xmm0
-        movups  [rdi + rdx - 16], xmm1
-        ret
-.Lover32:
-        cmp     rdx, 2048
-        jae     .Lstring
-        sub     rdx, 32
-        xor     ecx, ecx
-1:      movups  xmm0, [rsi + rcx]
-        movups  xmm1, [rsi + rcx + 16]
-        movups  [rdi + rcx], xmm0
-        movups  [rdi + rcx + 16], xmm1
-        add     rcx, 32
-        cmp     rcx, rdx
-        jb      1b
-        movups  xmm0, [rsi + rdx]
-        movups  xmm1, [rsi + rdx + 16]
-        movups  [rdi + rdx], xmm0
-        movups  [rdi + rdx + 16], xmm1
+        mov     rcx, [rsi]
+        mov     r8, [rsi + 8]
+        mov     r9, [rsi + rdx - 16]
+        mov     r10, [rsi + rdx - 8]
+        mov     [rdi], rcx
+        mov     [rdi + 8], r8
+        mov     [rdi + rdx - 16], r9
+        mov     [rdi + rdx - 8], r10
         ret
 .Lstring:
         mov     rcx, rdx
@@ -66,12 +53,35 @@ symbol  nearwire_copy
 symbol  nearwire_copy_failed
         xor     eax, eax
         ret
+.Lover32:
+        cmp     rdx, 2048
+        jae     .Lstring
+        movups  [rsp - 16], xmm0
+        movups  [rsp - 32], xmm1
+        sub     rdx, 32
+        xor     ecx, ecx
+1:      movups  xmm0, [rsi + rcx]
+        movups  xmm1, [rsi + rcx + 16]
+        movups  [rdi + rcx], xmm0
+        movups  [rdi + rcx + 16], xmm1
+        add     rcx, 32
+        cmp     rcx, rdx
+        jb      1b
+        movups  xmm0, [rsi + rdx]
+        movups  xmm1, [rsi + rdx + 16]
+        movups  [rdi + rdx], xmm0
+        movups  [rdi + rdx + 16], xmm1
+2:      movups  xmm0, [rsp - 16]
+        movups  xmm1, [rsp - 32]
+        ret
+symbol  nearwire_vector_copy_failed
+        xor     eax, eax
+        jmp     2b
         .cfi_endproc
         .size nearwire_copy, . - nearwire_copy
 
 // long nearwire_interruptible(const Call* call, const uint64_t* held)
-// A signal held from nearwire_interruptible_begin up to the system call resumes at nearwire_interruptible_refused.
-// That covers a call that the kernel has set up to restart, and leaves no gap in which a signal is missed.
+// See Refusal.
         .type nearwire_interruptible, @function
 symbol  nearwire_interruptible
         .cfi_startproc
@@ -83,14 +93,15 @@ symbol  nearwire_interruptible
         mov     r8, [rdi + 40]
         mov     r9, [rdi + 48]
         mov     rdi, [rdi + 8]
-symbol  nearwire_interruptible_begin
-        cmp     qword ptr [r11], 0
-        jne     nearwire_interruptible_refused
+1:      cmp     qword ptr [r11], 0
+        jne     3f
         syscall
-symbol  nearwire_interruptible_end
-        ret
-symbol  nearwire_interruptible_refused
-        mov     rax, -512               // kRestart
+2:      ret
+        .pushsection nearwire_refusals, "a"
+        .p2align 2
+        .long   1b - ., 2b - ., 3f - .
+        .popsection
+3:      mov     rax, -512               // kRestart
         ret
         .cfi_endproc
         .size nearwire_interruptible, . - nearwire_interruptible

@@ -3,25 +3,49 @@
 #include <ucontext.h>
 
 #include <csignal>
+#include <span>
 
 #include "guest/sys/fault_signals.hpp"
 #include "guest/sys/lock.hpp"
 
+namespace nearwire::guest {
+
+// A stretch of code that checks for held signals and then makes a system call. A thread that gets a signal in
+// it goes on at `refused`. That covers a call that the kernel has set up to restart, and leaves no gap in
+// which a signal is slept through. Each field is the distance from itself to an instruction.
+struct Refusal {
+  int32_t begin;
+  int32_t end;
+  int32_t refused;
+};
+
 extern "C" {
-long nearwire_interruptible(const nearwire::guest::Call* call, const volatile uint64_t* held);
-[[gnu::visibility("hidden")]] extern const char nearwire_copy_failed[], nearwire_interruptible_begin[],
-    nearwire_interruptible_end[], nearwire_interruptible_refused[];
+void nearwire_signal_return();
+long nearwire_interruptible(const Call* call, const volatile uint64_t* held);
+[[gnu::visibility("hidden")]] extern const char nearwire_copy_failed[], nearwire_vector_copy_failed[];
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming,cert-dcl37-c,cert-dcl51-cpp)
+[[gnu::visibility("hidden")]] extern const Refusal __start_nearwire_refusals[], __stop_nearwire_refusals[];
 }
 
-namespace nearwire::guest {
 namespace {
 
 constexpr int kSignals = 64;
 constexpr size_t kMaskBytes = sizeof(uint64_t);
 
-Lock lock;
-Atomic<bool> taken_over;
-SignalAction actions[kSignals + 1];  // as the program set them, for the signals whose handler is on_signal
+// The argument of rt_sigaction.
+struct SignalAction {
+  static constexpr uint64_t kRestorer = 0x04000000;
+
+  void* handler;
+  uint64_t flags;
+  void (*restorer)();
+  uint64_t mask;
+};
+
+Lock lock;  // guards changes to the rest
+bool taken_over;
+SignalAction actions[kSignals + 1];  // as the program set them
+uint64_t handled;                    // the signals that have one of the program's handlers
 
 bool is_handler(const void* handler) {
   return word(handler) != word(SIG_DFL) && word(handler) != word(SIG_IGN);
@@ -31,9 +55,8 @@ bool reports_bad_memory(int signal) {
   return signal == SIGSEGV || signal == SIGBUS;
 }
 
-bool is_ours_to_wrap(int signal) {
-  return signal >= 1 && signal <= kSignals && signal != SIGKILL && signal != SIGSTOP &&
-         !front::libc_owns_signal(signal);
+bool can_be_handled(int signal) {
+  return signal >= 1 && signal <= kSignals && signal != SIGKILL && signal != SIGSTOP;
 }
 
 bool caused_by_instruction(int signal, const siginfo_t& info) {
@@ -41,9 +64,16 @@ bool caused_by_instruction(int signal, const siginfo_t& info) {
                               signal == SIGTRAP || signal == SIGSYS);
 }
 
+void change_mask(int how, uint64_t signals, uint64_t* old = nullptr) {
+  sys(SYS_rt_sigprocmask, how, &signals, old, kMaskBytes);
+}
+
+void set_kernels_action(int signal, const SignalAction& action) {
+  sys(SYS_rt_sigaction, signal, &action, nullptr, kMaskBytes);
+}
+
 void queue_again(int signal, siginfo_t* info) {
-  const uint64_t mask = signal_bit(signal);
-  sys(SYS_rt_sigprocmask, SIG_BLOCK, &mask, nullptr, kMaskBytes);
+  change_mask(SIG_BLOCK, signal_bit(signal));
   sys(SYS_rt_tgsigqueueinfo, sys(SYS_getpid), sys(SYS_gettid), signal, info);
 }
 
@@ -56,24 +86,49 @@ void leave_pending(Thread& thread, int signal, siginfo_t* info, ucontext_t& cont
   if (sys(SYS_rt_sigqueueinfo, process, signal, info) != 0) sys(SYS_kill, process, signal);
 }
 
-void hold(Thread& thread, int signal, siginfo_t* info, ucontext_t& context) {
+void refuse_to_sleep(greg_t& next) {
+  const auto address = [](const int32_t& distance) { return word(&distance) + distance; };
+  for (const Refusal& refusal : std::span(__start_nearwire_refusals, __stop_nearwire_refusals)) {
+    if (next >= address(refusal.begin) && next < address(refusal.end)) next = address(refusal.refused);
+  }
+}
+
+// A signal that has interrupted the guest's handler for another is blocked only until that one returns.
+void hold(Thread& thread, siginfo_t* info, ucontext_t& context, bool interrupts_handler) {
+  const int signal = info->si_signo;
+  const uint64_t bit = signal_bit(signal);
+  thread.signals.queue.keep(*info);
   queue_again(signal, info);
   auto& blocked = context.uc_sigmask.__val[0];
   // One instruction each, because another signal may interrupt this handler.
-  __atomic_fetch_or(&thread.to_unblock, signal_bit(signal) & ~blocked, __ATOMIC_RELAXED);
-  __atomic_fetch_or(&thread.held, signal_bit(signal), __ATOMIC_RELAXED);
-  blocked |= signal_bit(signal);
+  if (!interrupts_handler && (blocked & bit) == 0)
+    __atomic_fetch_or(&thread.signals.to_unblock, bit, __ATOMIC_RELAXED);
+  if (!interrupts_handler && (blocked & bit) != 0) thread.signals.came_under_wait_mask = true;
+  __atomic_fetch_or(&thread.held, bit, __ATOMIC_RELAXED);
+  blocked |= bit;
   if ((actions[signal].flags & SA_RESTART) == 0) thread.must_not_restart = true;
-  greg_t& next = context.uc_mcontext.gregs[REG_RIP];
-  if (next >= word(nearwire_interruptible_begin) && next < word(nearwire_interruptible_end)) {
-    next = word(nearwire_interruptible_refused);
-  }
+  refuse_to_sleep(context.uc_mcontext.gregs[REG_RIP]);
+}
+
+// The thread is about to leave the guest by way of this signal's handler. Others that it holds come in now,
+// as they would have if they had been pending together, unless the handler blocks them.
+void end_holding(Thread& thread, int signal, ucontext_t& context) {
+  thread.note.descriptor = Note::kNone;
+  uint64_t held = 0;
+  do {
+    held = thread.held;
+    context.uc_sigmask.__val[0] &= ~__atomic_exchange_n(&thread.signals.to_unblock, 0, __ATOMIC_RELAXED);
+    thread.must_not_restart = false;
+    thread.signals.came_under_wait_mask = false;
+  } while (!__atomic_compare_exchange_n(&thread.held, &held, 0, false, __ATOMIC_RELAXED, __ATOMIC_RELAXED));
+  if (const uint64_t others = held & ~actions[signal].mask & ~signal_bit(signal))
+    change_mask(SIG_UNBLOCK, others);
 }
 
 void on_signal(int signal, siginfo_t* info, void* raw_context);
 
 // SA_RESETHAND is left to on_signal, since a held signal arrives twice.
-long install(int signal, const SignalAction& action) {
+void install(int signal, const SignalAction& action) {
   SignalAction installed = action;
   if (is_handler(action.handler)) {
     installed.handler = reinterpret_cast<void*>(on_signal);
@@ -82,139 +137,194 @@ long install(int signal, const SignalAction& action) {
     installed = {reinterpret_cast<void*>(on_signal),
                  SA_SIGINFO | SA_ONSTACK | SA_RESTART | SignalAction::kRestorer, nearwire_signal_return, 0};
   }
-  return sys(SYS_rt_sigaction, signal, &installed, nullptr, kMaskBytes);
+  set_kernels_action(signal, installed);
 }
 
 void act_by_default(int signal, siginfo_t* info, bool faulted) {
-  const SignalAction by_default{};
-  if (reports_bad_memory(signal)) sys(SYS_rt_sigaction, signal, &by_default, nullptr, kMaskBytes);
+  if (reports_bad_memory(signal)) set_kernels_action(signal, {});
   if (!faulted) queue_again(signal, info);  // a fault repeats by itself
+}
+
+bool fail_copy(greg_t& next) {
+  if (next < word(nearwire_copy) || next >= word(nearwire_vector_copy_failed)) return false;
+  next = word(next < word(nearwire_copy_failed) ? nearwire_copy_failed : nearwire_vector_copy_failed);
+  return true;
+}
+
+// Returns the program's handler if it is to run now, or null.
+front::Handler sort_out(Thread& thread, siginfo_t* info, ucontext_t& context, bool interrupts_handler) {
+  const int signal = info->si_signo;
+  const bool faulted = caused_by_instruction(signal, *info);
+  void* handler = __atomic_load_n(&actions[signal].handler, __ATOMIC_RELAXED);
+  if (is_opened_by_guest(thread, signal)) {
+    faulted ? act_by_default(signal, info, true) : leave_pending(thread, signal, info, context);
+  } else if (!is_handler(handler)) {
+    if (faulted || handler == nullptr) act_by_default(signal, info, faulted);
+  } else if (faulted || !thread.is_taken || front::is_delivering(context) ||
+             (thread.note.descriptor == Note::kNone && thread.held == 0)) {
+    return reinterpret_cast<front::Handler>(handler);
+  } else {
+    hold(thread, info, context, interrupts_handler);
+  }
+  return nullptr;
 }
 
 void on_signal(int signal, siginfo_t* info, void* raw_context) {
   auto& context = *static_cast<ucontext_t*>(raw_context);
-  const bool faulted = caused_by_instruction(signal, *info);
   greg_t& next = context.uc_mcontext.gregs[REG_RIP];
-  if (faulted && next >= word(nearwire_copy) && next < word(nearwire_copy_failed)) {
-    next = word(nearwire_copy_failed);
-    return;
-  }
+  if (caused_by_instruction(signal, *info) && fail_copy(next)) return;
   Thread& thread = front::this_thread();
-  if (is_opened_by_guest(thread, signal, context))
-    return faulted ? act_by_default(signal, info, true) : leave_pending(thread, signal, info, context);
-  void* handler = __atomic_load_n(&actions[signal].handler, __ATOMIC_RELAXED);
-  if (!is_handler(handler)) {
-    if (faulted || handler == nullptr) act_by_default(signal, info, faulted);
-    return;
+  const bool was_sorting = thread.signals.is_sorting;
+  thread.signals.is_sorting = true;
+  // The kernel may set up several handlers at once, and the last one runs first.
+  const front::Handler handler = sort_out(thread, info, context, was_sorting || next == word(on_signal));
+  if (handler != nullptr) {
+    thread.signals.queue.put_in_order(*info);
+    if ((actions[signal].flags & SA_RESETHAND) != 0) {
+      actions[signal].handler = nullptr;
+      install(signal, actions[signal]);
+    }
+    restore_fault_signals(thread, context);
   }
-  if (thread.depth > 0 && !faulted) return hold(thread, signal, info, context);
-  if ((actions[signal].flags & SA_RESETHAND) != 0) {
-    actions[signal].handler = nullptr;
-    install(signal, actions[signal]);
-  }
-  restore_fault_signals(thread, context);
-  front::run_handler(reinterpret_cast<front::Handler>(handler), signal, info, raw_context);
+  thread.signals.is_sorting = was_sorting && handler == nullptr;
+  if (handler == nullptr) return;
+  if (front::is_delivering(context)) end_holding(thread, signal, context);
+  front::run_handler(handler, signal, info, context);
 }
 
-// Handlers that are not yet wrapped could otherwise re-enter.
-class LockedWithoutSignals {
- public:
-  LockedWithoutSignals() {
-    const uint64_t all = ~(signal_bit(SIGSEGV) | signal_bit(SIGBUS) | signal_bit(SIGSYS));
-    if (blocks_) sys(SYS_rt_sigprocmask, SIG_BLOCK, &all, &previous_, kMaskBytes);
-    enter(front::this_thread());
-    lock.lock();
-  }
-  ~LockedWithoutSignals() {
-    lock.unlock();
-    leave(front::this_thread());
-    if (blocks_) sys(SYS_rt_sigprocmask, SIG_SETMASK, &previous_, nullptr, kMaskBytes);
-  }
-  LockedWithoutSignals(const LockedWithoutSignals&) = delete;
-  LockedWithoutSignals& operator=(const LockedWithoutSignals&) = delete;
+// The table never lacks a handler that the kernel may still call for.
+void adopt_action(int signal, const SignalAction& action) {
+  if (!is_handler(action.handler)) install(signal, action);
+  actions[signal] = action;
+  handled = is_handler(action.handler) ? handled | signal_bit(signal) : handled & ~signal_bit(signal);
+  if (is_handler(action.handler)) install(signal, action);
+}
 
- private:
-  bool blocks_ = !taken_over.load();
-  uint64_t previous_ = 0;
-};
+void wrap_every_handler() {
+  for (int signal = 1; signal <= kSignals; ++signal) {
+    SignalAction action{};
+    if (!can_be_handled(signal) || sys(SYS_rt_sigaction, signal, nullptr, &action, kMaskBytes) != 0) continue;
+    actions[signal] = action;
+    if (is_handler(action.handler) || reports_bad_memory(signal)) adopt_action(signal, action);
+  }
+}
 
-Atomic<uint32_t> unwrapped_changes;  // rt_sigaction calls under way that began before the take-over
+// A vfork child may have set actions of its own, which are only in the kernel.
+SignalAction programs_action(int signal) {
+  SignalAction action{};
+  sys(SYS_rt_sigaction, signal, nullptr, &action, kMaskBytes);
+  return action.handler == reinterpret_cast<void*>(on_signal) ? actions[signal] : action;
+}
 
 }  // namespace
 
 void take_over_signals() {
-  if (taken_over.load()) return;
-  const LockedWithoutSignals locked;
-  if (taken_over.exchange(true)) return;
-  // Bounded, because the caller may be a handler that interrupted such a call.
-  for (int naps = 0; naps < 100 && unwrapped_changes.load() != 0; ++naps) nap(100 * kMicrosecond);
+  if (taken_over) return;
+  taken_over = true;
+  wrap_every_handler();
+}
+
+void give_back_signals() {
+  if (!taken_over) return;
+  const Locked locked(lock);
+  restore_fault_signals(front::this_thread());
   for (int signal = 1; signal <= kSignals; ++signal) {
-    if (!is_ours_to_wrap(signal)) continue;
-    sys(SYS_rt_sigaction, signal, nullptr, &actions[signal], kMaskBytes);
-    if (is_handler(actions[signal].handler) || reports_bad_memory(signal)) install(signal, actions[signal]);
+    if ((handled & signal_bit(signal)) != 0 || reports_bad_memory(signal))
+      set_kernels_action(signal, programs_action(signal));
   }
 }
 
 bool signals_taken_over() {
-  return taken_over.load();
+  return taken_over;
 }
 
 long change_signal_action(const Call& call) {
   const int signal = static_cast<int>(call.arg[0]);
-  if (!is_ours_to_wrap(signal) || call.arg[3] != kMaskBytes) return make(call);
-  unwrapped_changes.fetch_add(1);
-  const long unwrapped = taken_over.load() ? kRestart : make(call);
-  unwrapped_changes.fetch_sub(1);
-  if (unwrapped != kRestart) return unwrapped;
-
-  SignalAction wanted{};
-  if (call.arg[1] != 0 && !copy(&wanted, pointer<void>(call.arg[1]), sizeof wanted)) return -EFAULT;
-  const LockedWithoutSignals locked;
-  SignalAction old{};
-  sys(SYS_rt_sigaction, signal, nullptr, &old, kMaskBytes);
-  if (old.handler == reinterpret_cast<void*>(on_signal)) old = actions[signal];
-  if (call.arg[1] != 0 && in_vfork_child(front::this_thread())) {
-    sys(SYS_rt_sigaction, signal, &wanted, nullptr, kMaskBytes);
-  } else if (call.arg[1] != 0) {
-    // The table never lacks a handler that the kernel may still call for.
-    if (!is_handler(wanted.handler)) install(signal, wanted);
-    actions[signal] = wanted;
-    if (is_handler(wanted.handler)) install(signal, wanted);
-  }
-  return call.arg[2] == 0 || copy(pointer<void>(call.arg[2]), &old, sizeof old) ? 0 : -EFAULT;
-}
-
-void forget_signal_lock_holder() {
-  lock.forget_holder();
-  unwrapped_changes.store(0);
-}
-
-void deliver_held_signals(Thread& thread) {
-  const uint64_t held = __atomic_exchange_n(&thread.held, 0, __ATOMIC_RELAXED);
-  const uint64_t to_unblock = __atomic_exchange_n(&thread.to_unblock, 0, __ATOMIC_RELAXED);
-  const void* wait_mask = thread.wait_mask;
-  thread.must_not_restart = false;
-  if (to_unblock != 0) sys(SYS_rt_sigprocmask, SIG_UNBLOCK, &to_unblock, nullptr, kMaskBytes);
-  if (held != to_unblock && wait_mask != nullptr) {
-    // The signal came in under the call's own mask, so that is the mask to deliver it under.
-    timespec at_once{};
-    sys(SYS_ppoll, nullptr, 0, &at_once, wait_mask, kMaskBytes);
-  }
-}
-
-long interruptible(const Call& call) {
-  return nearwire_interruptible(&call, &front::this_thread().held);
-}
-
-void abandon_call() {
+  if (!can_be_handled(signal) || call.arg[3] != kMaskBytes) return kPass;
   Thread& thread = front::this_thread();
-  while (Cleanup* cleanup = thread.cleanups) {
-    thread.cleanups = cleanup->outer;
-    cleanup->run(*cleanup);
+  SignalAction wanted{};
+  if (call.arg[1] != 0 && !copy_from_outside(&wanted, pointer<void>(call.arg[1]), sizeof wanted))
+    return -EFAULT;
+  SignalAction old{};
+  if (thread.in_vfork) {
+    old = programs_action(signal);
+    if (call.arg[1] != 0) set_kernels_action(signal, wanted);
+  } else {
+    const Locked locked(lock);
+    if (call.arg[2] != 0) old = programs_action(signal);
+    if (call.arg[1] != 0) adopt_action(signal, wanted);
+    if (call.arg[1] != 0 && word(wanted.handler) == word(SIG_IGN)) thread.signals.queue.forget(signal);
   }
+  return call.arg[2] == 0 || copy_from_outside(pointer<void>(call.arg[2]), &old, sizeof old) ? 0 : -EFAULT;
+}
+
+// exec keeps a signal ignored, but resets one that has a handler, as these two always have.
+long execute_with_programs_signals(const Call& call) {
+  const auto for_ignored_faults = [](void (*apply)(int, const SignalAction&)) {
+    for (const int signal : {SIGSEGV, SIGBUS}) {
+      if (word(actions[signal].handler) == word(SIG_IGN) &&
+          word(programs_action(signal).handler) == word(SIG_IGN))
+        apply(signal, actions[signal]);
+    }
+  };
+  restore_fault_signals(front::this_thread());
+  for_ignored_faults(set_kernels_action);
+  const long result = front::block(call);
+  for_ignored_faults(install);
+  return result;
+}
+
+void forget_parents_signals(Thread& thread, bool are_cleared) {
+  lock.forget_holder();
+  thread.signals.queue = {};
+  if (are_cleared) wrap_every_handler();
+}
+
+uint64_t set_signal_mask(uint64_t mask) {
+  uint64_t old = 0;
+  change_mask(SIG_SETMASK, mask, &old);
+  return old;
+}
+
+// Not every signal: the kernel queues a blocked SIGCHLD even where it is ignored, and then cuts short another
+// thread's call.
+bool block_handled_signals(Thread& thread, uint64_t& old_mask) {
   restore_fault_signals(thread);
-  thread.depth = 0;
-  deliver_held_signals(thread);
+  change_mask(SIG_BLOCK, handled & ~(signal_bit(SIGSEGV) | signal_bit(SIGBUS)), &old_mask);
+  if (thread.held == 0) return true;
+  set_signal_mask(old_mask);
+  return false;
+}
+
+const Call& begin_delivery(Thread& thread) {
+  HeldSignals& signals = thread.signals;
+  thread.held = 0;
+  thread.must_not_restart = false;
+  if (signals.came_under_wait_mask && thread.wait_mask != nullptr) {
+    // That is the mask to deliver it under. The others stay held until the thread is back from this call.
+    static constexpr timespec kAtOnce{};
+    signals.came_under_wait_mask = false;
+    __atomic_fetch_or(&thread.held, signals.to_unblock, __ATOMIC_RELAXED);
+    return signals.delivery = call_of(SYS_ppoll, nullptr, 0, &kAtOnce, thread.wait_mask, kMaskBytes);
+  }
+  signals.unblocking = __atomic_exchange_n(&signals.to_unblock, 0, __ATOMIC_RELAXED);
+  return signals.delivery =
+             call_of(SYS_rt_sigprocmask, SIG_UNBLOCK, &signals.unblocking, nullptr, kMaskBytes);
+}
+
+HoldingSignals::HoldingSignals(Thread& thread) : thread_(thread), outer_note_(thread.note.descriptor) {
+  thread.note.descriptor = Note::kNoDescriptor;
+  asm volatile("" ::: "memory");
+}
+
+HoldingSignals::~HoldingSignals() {
+  asm volatile("" ::: "memory");
+  thread_.note.descriptor = outer_note_;
+  while (outer_note_ == Note::kNone && thread_.held != 0) make(begin_delivery(thread_));
 }
 
 }  // namespace nearwire::guest
+
+long nearwire::front::block(const guest::Call& call) {
+  return guest::nearwire_interruptible(&call, &this_thread().held);
+}

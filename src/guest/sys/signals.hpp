@@ -1,7 +1,9 @@
-// The program's signal handlers never run inside the guest. Once the process has a TCP socket or an epoll
-// set, each handler is installed behind one of the guest's. That one holds a signal that arrives inside the
-// guest: it blocks it and queues it again, and the guest unblocks it on the way out. So a handler may do I/O
-// on the same socket or jump out, a spin is interrupted as a sleep would be, and no lock is ever taken twice.
+// The program's signal handlers never run inside the guest.
+//
+// Each handler is installed behind one of the guest's. That one holds a signal that arrives while the thread
+// has a note: it blocks the signal and queues it again, and the entry unblocks it on the way out. So a
+// handler may do I/O on the same socket, jump out or cancel the thread. A spin is interrupted as a sleep
+// would be, and no lock is ever taken twice.
 //
 // The same handler turns a fault in `copy` into a result, as the kernel does with EFAULT.
 #pragma once
@@ -10,25 +12,9 @@
 
 extern "C" {
 bool nearwire_copy(void* to, const void* from, size_t count);
-void nearwire_signal_return();
 }
 
 namespace nearwire::guest {
-
-// Not a result: deliver the held signals, and make the call again.
-inline constexpr long kRestart = -512;
-// Not a result: the guest has no part in the call, so make it as it is, outside the guest.
-inline constexpr long kPass = -513;
-
-// The argument of rt_sigaction.
-struct SignalAction {
-  static constexpr uint64_t kRestorer = 0x04000000;
-
-  void* handler;
-  uint64_t flags;
-  void (*restorer)();
-  uint64_t mask;
-};
 
 constexpr uint64_t signal_bit(int signal) {
   return uint64_t{1} << (signal - 1);
@@ -39,49 +25,61 @@ inline bool copy(void* to, const void* from, size_t count) {
   return nearwire_copy(to, from, count);
 }
 
+// Puts the guest's handler in front of the program's. While the process has one thread.
 void take_over_signals();
+// Undoes that for good.
+void give_back_signals();
 bool signals_taken_over();
+
+// Stands in for rt_sigaction.
 long change_signal_action(const Call& call);
-void forget_signal_lock_holder();
-void deliver_held_signals(Thread& thread);
 
-inline void enter(Thread& thread) {
-  thread.depth = thread.depth + 1;
-  asm volatile("" ::: "memory");
-}
+// Makes an execve or execveat so that the next program inherits the dispositions that this one chose.
+long execute_with_programs_signals(const Call& call);
 
-inline void leave(Thread& thread) {
-  asm volatile("" ::: "memory");
-  thread.depth = thread.depth - 1;
-  if (thread.held != 0 && thread.depth == 0) deliver_held_signals(thread);
-}
+// In the child of a fork. `are_cleared` if the kernel has reset every handler.
+void forget_parents_signals(Thread& thread, bool are_cleared);
+inline void forget_signal_lock_holder() {}
 
-// Signals are held while one exists.
-class Inside {
+// Before rt_sigprocmask, with its first two arguments.
+void before_mask_change(int how, const void* signals);
+// Before a child or another program gets the mask.
+void before_mask_is_inherited();
+
+// Returns the old mask.
+uint64_t set_signal_mask(uint64_t mask);
+// Blocks each signal that has a handler, and gives the old mask. If the thread holds a signal, this changes
+// nothing and returns false.
+bool block_handled_signals(Thread& thread, uint64_t& old_mask);
+
+// Returns the system call that lets the held signals in. The thread may hold others again afterwards.
+const Call& begin_delivery(Thread& thread);
+
+// Gives the thread a note for a while, where the guest is called from outside the entry.
+class HoldingSignals {
  public:
-  Inside() : thread_(front::this_thread()) { enter(thread_); }
-  ~Inside() { leave(thread_); }
-  Inside(const Inside&) = delete;
-  Inside& operator=(const Inside&) = delete;
+  explicit HoldingSignals(Thread& thread);
+  ~HoldingSignals();
+  HoldingSignals(const HoldingSignals&) = delete;
+  HoldingSignals& operator=(const HoldingSignals&) = delete;
 
  private:
   Thread& thread_;
+  int32_t outer_note_;
 };
 
-// Runs an action when it goes out of scope, or when the thread is cancelled in a sleep within that scope.
+inline void enter(Thread& /*thread*/) {}
+inline void leave(Thread& /*thread*/) {}
+struct [[maybe_unused]] Inside {
+  Inside() = default;
+};
+
+// Runs an action when it goes out of scope.
 template <typename Action>
-class OnExit : Cleanup {
+class OnExit {
  public:
-  explicit OnExit(Action action)
-      : Cleanup{[](Cleanup& self) { static_cast<OnExit&>(self).action_(); }, front::this_thread().cleanups},
-        action_(action) {
-    front::this_thread().cleanups = this;
-  }
-  ~OnExit() {
-    // NOLINTNEXTLINE(clang-analyzer-core.uninitialized.Assign): it misses a base class's braced initializer
-    front::this_thread().cleanups = outer;
-    action_();
-  }
+  explicit OnExit(Action action) : action_(action) {}
+  ~OnExit() { action_(); }
   OnExit(const OnExit&) = delete;
   OnExit& operator=(const OnExit&) = delete;
 

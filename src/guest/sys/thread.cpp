@@ -7,12 +7,15 @@
 #include "guest/sys/lock.hpp"
 
 namespace nearwire::guest {
+
+bool nearwire_wakes_may_be_owed;
+
 namespace {
 
 constexpr size_t kRecordsInBlock = 32;
 
 // Most processes need only this one, and so map nothing.
-Thread first_record;
+constinit Thread first_record{};
 Atomic<Thread*> newest;
 
 bool try_to_take(Thread& thread) {
@@ -24,6 +27,8 @@ Thread* renew(Thread& thread) {
   Thread fresh{};
   fresh.note.descriptor = Note::kNone;
   fresh.is_taken = true;
+  fresh.number = thread.number;
+  fresh.spare_stack = thread.spare_stack;
   fresh.older = thread.older;
   return new (&thread) Thread(fresh);
 }

@@ -8,15 +8,11 @@
 
 #include <cstdint>
 
+#include "guest/sys/call.hpp"
+#include "guest/sys/signal_queue.hpp"
 #include "guest/sys/wait_state.hpp"
 
 namespace nearwire::guest {
-
-// Something to undo if the thread is cancelled while it sleeps. See OnExit.
-struct Cleanup {
-  void (*run)(Cleanup&);
-  Cleanup* outer;
-};
 
 // Whether SIGSEGV and SIGBUS can reach the thread. See fault_signals.hpp.
 struct FaultSignals {
@@ -44,28 +40,73 @@ struct Note {
   volatile Use use;  // written before `descriptor`
 };
 
-struct alignas(64) Thread {
-  Note note;
-  // The front end calls `flush_wakes` before any call that may block, if this is set.
-  volatile bool owes_wakes;
-  volatile bool is_taken;          // this record belongs to a thread
-  Thread* older;                   // in the list of all records, which only grows
-  volatile uint32_t depth;         // above 0 inside the guest, where signals are held
-  volatile bool must_not_restart;  // a held signal's handler lacks SA_RESTART
-  bool starting_child;             // between before_child and its counterpart, with something to undo
-  int vfork_parent;                // the process's id during a vfork
-  volatile uint64_t held;          // signals held, a bit each
-  volatile uint64_t to_unblock;    // those of them that the program had not blocked itself
-  const void* wait_mask;           // the signal mask that the current call asked for, if any
-  FaultSignals faults;
-  Cleanup* cleanups;
-  uint32_t number;  // from 1, in order of first use
-  int64_t looked_for_death_at;
-  WaitState waits;
+// The rest of what signals.cpp keeps for a thread.
+struct HeldSignals {
+  volatile uint64_t to_unblock;        // the held signals that the program had not blocked itself
+  volatile bool came_under_wait_mask;  // one came in only because the call has a mask of its own
+  volatile bool is_sorting;            // the guest's handler is running
+  uint64_t unblocking;                 // an argument of `delivery`
+  Call delivery;
+  SignalQueue queue;
 };
 
-// Returns a record with no note and otherwise all zero, or null if there is no memory. Records are never
-// unmapped. A thread gives its own up as it exits, by clearing `is_taken`.
+enum class Child : uint8_t {
+  kThread,
+  kFork,   // it gets a copy of its parent's memory
+  kVfork,  // it shares that memory, while its parent waits
+  kSpawn,
+};
+
+struct Thread;
+
+// What the front end keeps from just before a call that makes a child until just after it.
+struct Birth {
+  Child kind;
+  bool clears_handlers;  // the child starts with none
+  bool was_in_vfork;     // this field and `spare_stack` are the thread's own, as they were before
+  uint64_t mask;         // of signals, to go back to
+  uint8_t* spare_stack;
+  Thread* thread;  // the record of a new thread
+};
+
+// The entry knows the fields of the first cache line by their offsets.
+struct alignas(64) Thread {
+  Note note;
+  volatile bool owes_wakes;  // see `owe_wakes`
+  bool in_vfork;             // a vfork child is using this record, and its descriptors are not the table's
+  volatile bool is_taken;    // this record belongs to a thread
+  volatile bool must_not_restart;  // a held signal's handler lacks SA_RESTART
+  uint32_t number;                 // from 1, in order of first use. It stays with the record
+  volatile uint64_t held;          // signals held, a bit each
+  Thread* self;
+  uint8_t* spare_stack;  // its top, if the thread's own stack may be too small for the guest
+  void* tcp_bytes_at;    // the 64-bit count of the bytes that it writes directly, if it has one to itself
+  uint64_t direct_wait_began;  // the time-stamp counter before its last direct epoll wait
+  Thread* older;               // in the list of all records, which only grows
+
+  FaultSignals faults;
+  const void* wait_mask;  // the signal mask that the current call asked for, if any
+  bool starting_child;    // between before_child and its counterpart, with something to undo
+  int vfork_parent;       // the process's id during a vfork
+  int64_t looked_for_death_at;
+  WaitState waits;
+  HeldSignals signals;
+  uint32_t birth_count;
+  Birth births[3];  // a vfork child may make children of its own
+};
+
+// False until some thread has owed a wake-up, so that most processes' calls need not find their record.
+extern "C" [[gnu::visibility("hidden")]] bool nearwire_wakes_may_be_owed;
+
+// Has `flush_wakes` called before the thread's next call that may block.
+inline void owe_wakes(Thread& thread) {
+  thread.owes_wakes = true;
+  if (!nearwire_wakes_may_be_owed) nearwire_wakes_may_be_owed = true;
+}
+
+// Returns a record with no note, or null if there is no memory. It is all zero, but for the number and the
+// spare stack that it had before. Records are never unmapped. A thread gives its own up as it exits, by
+// clearing `is_taken`.
 Thread* take_thread();
 // In the child of a fork.
 void release_other_threads(Thread& survivor);

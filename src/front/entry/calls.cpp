@@ -1,0 +1,169 @@
+#include "front/entry/calls.hpp"
+
+#include <algorithm>
+
+#include "front/common/system.hpp"
+#include "front/entry/children.hpp"
+#include "front/entry/exec.hpp"
+#include "front/rewriter/mappings.hpp"
+#include "guest/sys/fault_signals.hpp"
+#include "guest/sys/signals.hpp"
+
+namespace nearwire::front {
+
+extern "C" {
+void nearwire_enter_pass();
+void nearwire_enter_may_block();
+void nearwire_enter_on_descriptor();
+void nearwire_enter_read();
+void nearwire_enter_write();
+void nearwire_enter_receive_message();
+void nearwire_enter_send_message();
+void nearwire_enter_wait();
+void nearwire_enter_slow();
+void nearwire_enter_exit();
+void nearwire_enter_any();
+void nearwire_enter_after_child();
+
+// For nearwire_enter_any, by the call's number.
+void (*nearwire_entries[SYSTEM_CALLS])();
+bool nearwire_stands_aside;
+}
+
+const EntryAddresses kEntryAddresses = {
+    nearwire_enter_pass,         nearwire_enter_may_block, nearwire_enter_on_descriptor,
+    nearwire_enter_read,         nearwire_enter_write,     nearwire_enter_receive_message,
+    nearwire_enter_send_message, nearwire_enter_wait,      nearwire_enter_slow,
+    nearwire_enter_exit,         nearwire_enter_any,       nearwire_enter_after_child,
+};
+
+namespace {
+
+// The calls that the guest has no part in, but that may keep a thread for long or end it.
+constexpr short kMayBlock[] = {
+    SYS_futex,           SYS_futex_waitv,  SYS_nanosleep,
+    SYS_clock_nanosleep, SYS_sched_yield,  SYS_wait4,
+    SYS_waitid,          SYS_pause,        SYS_rt_sigsuspend,
+    SYS_rt_sigtimedwait, SYS_flock,        SYS_fsync,
+    SYS_fdatasync,       SYS_msync,        SYS_sync,
+    SYS_syncfs,          SYS_semop,        SYS_semtimedop,
+    SYS_msgrcv,          SYS_msgsnd,       SYS_mq_timedsend,
+    SYS_mq_timedreceive, SYS_io_getevents, SYS_io_pgetevents,
+    SYS_pread64,         SYS_pwrite64,     SYS_preadv,
+    SYS_pwritev,         SYS_tee,          SYS_vmsplice,
+    SYS_copy_file_range, SYS_kill,         SYS_tgkill,
+    SYS_exit_group,
+};
+
+bool executes(long number) {
+  return number == SYS_execve || number == SYS_execveat;
+}
+
+long take_slow_path(Frame& frame, Thread& thread) {
+  thread.note.descriptor = guest::Note::kNoDescriptor;
+  guest::pay_wakes(thread);
+  return guest::dispatch(frame.call);
+}
+
+// `try_short_path` gives a result or kSlowPath.
+template <long (*try_short_path)(const guest::Call&, Thread&)>
+long take_best_path(Frame& frame, Thread& thread) {
+  if (observe_call != nullptr) observe_call(frame.call);
+  const long result = try_short_path(frame.call, thread);
+  return result != guest::kSlowPath ? result : take_slow_path(frame, thread);
+}
+
+}  // namespace
+
+// These are called from entry.inc.
+extern "C" {
+
+long nearwire_read(Frame& frame, Thread& thread) {
+  return take_best_path<guest::try_short_read>(frame, thread);
+}
+
+long nearwire_write(Frame& frame, Thread& thread) {
+  return take_best_path<guest::try_short_write>(frame, thread);
+}
+
+long nearwire_wait(Frame& frame, Thread& thread) {
+  return take_best_path<guest::try_short_wait>(frame, thread);
+}
+
+long nearwire_after_direct_transfer(Frame& frame, Thread& thread) {
+  return guest::after_direct_transfer(frame.call, frame.direct_result, thread);
+}
+
+long nearwire_after_direct_wait(Frame& frame, Thread& thread) {
+  return guest::after_direct_wait(frame.call, frame.direct_result, thread);
+}
+
+long nearwire_flush(Frame& /*frame*/, Thread& thread) {
+  guest::pay_wakes(thread);
+  return guest::kRestart;
+}
+
+long nearwire_handle(Frame& frame, Thread& thread) {
+  guest::pay_wakes(thread);
+  frame.call.number = static_cast<uint32_t>(frame.call.number);
+  return handle_call(frame, thread);
+}
+}
+
+void start_catching_calls() {
+  for (long number = 0; number < SYSTEM_CALLS; ++number)
+    nearwire_entries[number] = kEntryAddresses[static_cast<size_t>(entry_for(number))];
+  start_counting_threads();
+  guest::take_over_signals();
+}
+
+void stand_aside() {
+  guest::keep_process_on_tcp(wire::Reason::kSeccomp);
+  guest::give_back_signals();
+  guest::nearwire_wakes_may_be_owed = false;
+  nearwire_stands_aside = true;
+}
+
+Entry common_entry_for(long number) {
+  switch (number) {
+    case SYS_read:
+    case SYS_readv:
+    case SYS_recvfrom:
+      return Entry::kRead;
+    case SYS_write:
+    case SYS_writev:
+    case SYS_sendto:
+      return Entry::kWrite;
+    case SYS_recvmsg:
+      return Entry::kReceiveMessage;
+    case SYS_sendmsg:
+      return Entry::kSendMessage;
+    case SYS_epoll_wait:
+    case SYS_epoll_pwait:
+    case SYS_epoll_pwait2:
+      return Entry::kWait;
+    case SYS_exit:
+      return Entry::kExit;
+    case SYS_rt_sigprocmask:
+    case SYS_arch_prctl:
+      return Entry::kSlow;
+    default:
+      break;
+  }
+  if (guest::intercepts_only_on_own_descriptors(number)) return Entry::kOnDescriptor;
+  if (guest::intercepts(number) || creates_child(number) || may_change_code(number)) return Entry::kSlow;
+  return std::ranges::count(kMayBlock, number) != 0 ? Entry::kMayBlock : Entry::kPass;
+}
+
+long handle_common_call(Frame& frame, Thread& thread) {
+  const guest::Call& call = frame.call;
+  if (call.number == SYS_rt_sigprocmask) {
+    guest::before_mask_change(static_cast<int>(call.arg[0]), guest::pointer<void>(call.arg[1]));
+    return guest::kPass;
+  }
+  if (creates_child(call.number)) return before_child(frame, thread);
+  if (may_change_code(call.number)) return guest::is_sandboxed() ? guest::kPass : follow_code(call);
+  return executes(call.number) ? execute(call) : guest::dispatch(call);
+}
+
+}  // namespace nearwire::front

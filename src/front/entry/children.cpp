@@ -1,0 +1,171 @@
+#include "front/entry/children.hpp"
+
+#include <linux/sched.h>
+
+#include <cerrno>
+#include <csignal>
+
+#include "front/common/system.hpp"
+#include "front/entry/calls.hpp"
+#include "guest/sys/fault_signals.hpp"
+#include "guest/sys/signals.hpp"
+
+namespace nearwire::front {
+namespace {
+
+using guest::Birth;
+using guest::Child;
+
+// Room for the guest, and for an exec's list of variables.
+constexpr size_t kSpareStack = 128UL << 10;
+
+char is_alone;  // the process has one thread
+bool uses_spare_stacks;
+
+// What the call asks for.
+struct Request {
+  uint64_t flags = 0;
+  long stack = 0;    // the child's stack pointer, or 0 for its parent's
+  long storage = 0;  // the child's base for FS, or 0 for its parent's
+
+  [[nodiscard]] bool has(uint64_t flag) const { return (flags & flag) != 0; }
+};
+
+// Arguments that cannot be read count as a fork, which the kernel will refuse.
+Request request_of(const guest::Call& call) {
+  Request request;
+  if (call.number == SYS_vfork) request.flags = CLONE_VM | CLONE_VFORK;
+  if (call.number == SYS_clone) request = {static_cast<uint32_t>(call.arg[0]), call.arg[1], call.arg[4]};
+  if (clone_args given{};
+      call.number == SYS_clone3 &&
+      guest::copy_from_outside(&given, guest::pointer<void>(call.arg[0]), CLONE_ARGS_SIZE_VER0)) {
+    request = {given.flags, guest::word(given.stack + given.stack_size), guest::word(given.tls)};
+  }
+  if (!request.has(CLONE_SETTLS)) request.storage = 0;
+  return request;
+}
+
+Child kind_of(const Request& request) {
+  if (!request.has(CLONE_VM)) return Child::kFork;
+  return request.has(CLONE_VFORK) ? Child::kVfork : Child::kThread;
+}
+
+bool can_follow(const Request& request) {
+  if (kind_of(request) == Child::kThread) return request.stack != 0 && can_follow_thread(request.storage);
+  return request.storage == 0 || can_follow_thread(0);
+}
+
+bool give_spare_stack(Thread& thread) {
+  if (thread.spare_stack != nullptr) return true;
+  auto* bottom = static_cast<uint8_t*>(guest::map_private(kSpareStack));
+  if (bottom != nullptr) thread.spare_stack = bottom + kSpareStack;
+  return bottom != nullptr;
+}
+
+// Makes the record of a new thread, and leaves its address where nearwire_enter_after_child looks.
+Thread* prepare_thread(const Request& request, const Birth& birth) {
+  Thread* child = guest::take_thread();
+  if (child == nullptr) return nullptr;
+  const long marked[] = {guest::word(child) ^ NEWBORN_MARK, guest::word(child)};
+  if ((uses_spare_stacks && !give_spare_stack(*child)) ||
+      !guest::copy_from_outside(guest::pointer<void>(request.stack - guest::word(sizeof marked)), marked,
+                                sizeof marked)) {
+    child->is_taken = false;
+    return nullptr;
+  }
+  child->births[child->birth_count++] = birth;
+  is_alone = 0;
+  return child;
+}
+
+// posix_spawn gives its child a stack of a few kilobytes. The parent's has room, below the part in use.
+void lend_to_vfork_child(Thread& thread, const Request& request, const Frame& frame) {
+  constexpr long kParentsFrames = 512;
+  thread.in_vfork = true;
+  if (request.stack != 0 && thread.spare_stack == nullptr)
+    thread.spare_stack = guest::pointer<uint8_t>(guest::word(&frame) - kParentsFrames);
+}
+
+void in_child(Thread& thread, const Birth& birth) {
+  if (birth.kind == Child::kThread) become(thread);
+  if (birth.kind == Child::kFork) {
+    guest::release_other_threads(thread);
+    guest::forget_parents_signals(thread, birth.clears_handlers);
+    guest::after_fork_in_child();
+    is_alone = 1;
+  }
+}
+
+void in_parent(Thread& thread, const Birth& birth, long result) {
+  if (birth.kind == Child::kThread) {
+    if (result < 0) birth.thread->is_taken = false;
+    return;
+  }
+  if (birth.kind == Child::kVfork) {
+    // The child may have died anywhere.
+    thread.held = 0;
+    thread.signals.to_unblock = 0;
+    thread.in_vfork = birth.was_in_vfork;
+    thread.spare_stack = birth.spare_stack;
+  }
+  guest::after_child_in_parent(birth.kind);
+}
+
+}  // namespace
+
+void start_counting_threads() {
+  is_alone = 1;
+  channel::single_threaded = &is_alone;
+}
+
+bool use_spare_stacks() {
+  uses_spare_stacks = true;
+  for (Thread* thread = guest::newest_thread(); thread != nullptr; thread = thread->older) {
+    if (thread->is_taken && !give_spare_stack(*thread)) return false;
+  }
+  return true;
+}
+
+long before_child(const Frame& frame, Thread& thread) {
+  const Request request = request_of(frame.call);
+  Birth birth{.kind = kind_of(request),
+              .clears_handlers = request.has(CLONE_CLEAR_SIGHAND),
+              .was_in_vfork = thread.in_vfork,
+              .mask = 0,
+              .spare_stack = thread.spare_stack,
+              .thread = nullptr};
+  if (!can_follow(request)) {
+    is_alone = 0;
+    stand_aside();
+    return guest::kPass;
+  }
+  if (thread.birth_count == std::size(thread.births)) return -EAGAIN;
+  // The guest's tables are in memory and describe descriptors, so a child must share both or neither.
+  if ((birth.kind == Child::kThread) != request.has(CLONE_FILES))
+    guest::keep_process_on_tcp(wire::Reason::kShared);
+  if (!guest::block_handled_signals(thread, birth.mask)) return guest::kRestart;
+  if (birth.kind == Child::kThread) {
+    birth.thread = prepare_thread(request, birth);
+    if (birth.thread == nullptr) {
+      guest::set_signal_mask(birth.mask);
+      return -ENOMEM;
+    }
+  } else {
+    guest::before_child(birth.kind);
+  }
+  if (birth.kind == Child::kVfork) lend_to_vfork_child(thread, request, frame);
+  thread.births[thread.birth_count++] = birth;
+  return kWatch;
+}
+
+extern "C" long nearwire_after_child(Frame& frame, Thread& thread) {
+  const long result = frame.call.number;
+  const Birth birth = thread.births[thread.birth_count - 1];
+  // A vfork child's record is its parent's, which has yet to come here.
+  if (result != 0 || birth.kind != Child::kVfork) --thread.birth_count;
+  result == 0 ? in_child(thread, birth) : in_parent(thread, birth, result);
+  guest::set_signal_mask(birth.mask);
+  return result;
+}
+
+}  // namespace nearwire::front

@@ -1,0 +1,23 @@
+// Threads and processes. This is the one place that tells what kind of child a fork, vfork, clone or clone3
+// makes.
+//
+// The call itself is made in the stub, between two visits here. So no frame of Nearwire's lives across it: a
+// child may start on a stack of its own, or overwrite its parent's. Signals that have handlers are blocked
+// from the first visit to the second.
+#pragma once
+
+#include "front/entry/frame.hpp"
+
+namespace nearwire::front {
+
+// While the process has one thread. From then on the guest knows whether it has more.
+void start_counting_threads();
+
+// Makes every thread, now and later, switch to a stack of its own inside the guest. Goroutines' stacks are
+// too small for the guest. False if there is no memory.
+bool use_spare_stacks();
+
+// Returns kWatch, or kRestart, kPass or an error if there is to be no second visit.
+long before_child(const Frame& frame, Thread& thread);
+
+}  // namespace nearwire::front

@@ -1,0 +1,54 @@
+// What entry.inc keeps on the stack during a call.
+#pragma once
+
+#include <cstddef>
+
+#include "front/entry/layout.h"
+#include "front/rewriter/stubs.hpp"
+#include "guest/guest.hpp"
+#include "guest/sys/table.hpp"
+
+namespace nearwire::front {
+
+// Not a result: make the call in the stub, and then come to nearwire_after_child.
+inline constexpr long kWatch = -514;
+
+struct Frame {
+  guest::Call call;  // as the program made it. The entry restores its registers from here
+  long rbx;
+  const Stub* stub;
+  union {
+    long direct_result;          // after a direct call
+    const uint8_t* destination;  // while signals are being delivered
+  };
+  // These two form a frame for profilers that follow rbp.
+  long rbp;
+  const uint8_t* return_address;
+  uint8_t red_zone[128];  // the program's
+};
+
+using guest::Thread;
+
+static_assert(offsetof(Frame, rbx) == FRAME_RBX && offsetof(Frame, stub) == FRAME_STUB &&
+              offsetof(Frame, destination) == FRAME_NEXT && offsetof(Frame, rbp) == FRAME_RBP &&
+              offsetof(Frame, return_address) == FRAME_RETURN && sizeof(Frame) == FRAME_SIZE);
+static_assert(Stub::kEnter == STUB_ENTER && Stub::kWatch == STUB_WATCH && offsetof(Stub, pass) == STUB_PASS &&
+              offsetof(Stub, done) == STUB_DONE && offsetof(Stub, return_address) == STUB_RETURN);
+static_assert(offsetof(Thread, note.descriptor) == THREAD_NOTE && offsetof(Thread, note.use) == THREAD_USE &&
+              offsetof(Thread, owes_wakes) == THREAD_OWES_WAKES &&
+              offsetof(Thread, in_vfork) == THREAD_IN_VFORK &&
+              offsetof(Thread, is_taken) == THREAD_IS_TAKEN && offsetof(Thread, held) == THREAD_HELD &&
+              offsetof(Thread, self) == THREAD_SELF && offsetof(Thread, spare_stack) == THREAD_SPARE_STACK &&
+              offsetof(Thread, tcp_bytes_at) == THREAD_TCP_BYTES_AT &&
+              offsetof(Thread, direct_wait_began) == THREAD_DIRECT_WAIT_BEGAN);
+static_assert(guest::Note::kNone == NOTE_NONE && guest::Note::kNoDescriptor == NOTE_NO_DESCRIPTOR &&
+              guest::Use::kReads == guest::Use{USE_READS} && guest::Use::kWrites == guest::Use{USE_WRITES} &&
+              guest::Use::kWaits == guest::Use{USE_WAITS});
+static_assert(offsetof(guest::DescriptorTable, words) == TABLE_WORDS &&
+              offsetof(guest::DescriptorTable, size) == TABLE_SIZE &&
+              guest::Path::kDirect == guest::Path{PATH_DIRECT} && guest::Word::kPathBits == PATH_BITS &&
+              offsetof(guest::File, direct_calls_left) == 0 &&
+              offsetof(wire::Mailbox, notices) == MAILBOX_NOTICES);
+static_assert(guest::kRestart == OUTCOME_RESTART && guest::kPass == OUTCOME_PASS && kWatch == OUTCOME_WATCH);
+
+}  // namespace nearwire::front

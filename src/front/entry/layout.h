@@ -1,0 +1,54 @@
+// The offsets and values that entry.inc and the C++ share. frame.hpp checks them.
+#pragma once
+
+// NOLINTBEGIN(modernize-macro-to-enum,cppcoreguidelines-macro-usage)
+#define THREAD_NOTE 0
+#define THREAD_USE 4
+#define THREAD_OWES_WAKES 8  // and in the next byte, whether a vfork child is using the record
+#define THREAD_IN_VFORK 9
+#define THREAD_IS_TAKEN 10
+#define THREAD_HELD 16
+#define THREAD_SELF 24
+#define THREAD_SPARE_STACK 32
+#define THREAD_TCP_BYTES_AT 40
+#define THREAD_DIRECT_WAIT_BEGAN 48
+
+#define NOTE_NONE (-1)
+#define NOTE_NO_DESCRIPTOR (-2)
+#define USE_READS 1
+#define USE_WRITES 2
+#define USE_WAITS 4
+
+#define TABLE_WORDS 0
+#define TABLE_SIZE 8
+#define PATH_DIRECT 1
+#define PATH_BITS 7
+#define MAILBOX_NOTICES 4
+
+#define FRAME_RAX 0
+#define FRAME_RDI 8
+#define FRAME_RSI 16
+#define FRAME_RDX 24
+#define FRAME_R10 32
+#define FRAME_R8 40
+#define FRAME_R9 48
+#define FRAME_RBX 56
+#define FRAME_STUB 64
+#define FRAME_NEXT 72
+#define FRAME_RBP 80
+#define FRAME_RETURN 88
+#define FRAME_SIZE 224  // with the program's red zone
+
+#define STUB_ENTER 36
+#define STUB_WATCH 70
+#define STUB_PASS 88
+#define STUB_DONE 96
+#define STUB_RETURN 104
+
+#define OUTCOME_RESTART (-512)
+#define OUTCOME_PASS (-513)
+#define OUTCOME_WATCH (-514)
+
+#define SYSTEM_CALLS 512
+#define NEWBORN_MARK 0x6e65617277697265
+// NOLINTEND(modernize-macro-to-enum,cppcoreguidelines-macro-usage)

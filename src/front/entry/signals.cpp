@@ -1,0 +1,76 @@
+// Shows signal handlers the program where it believes itself to be.
+//
+// glibc cancels a thread by unwinding from a handler, which only works from code with unwind tables that it
+// can find. musl cancels one only if the handler finds it inside its own `syscall` wrapper, and profilers
+// want to know the caller. So a thread that is interrupted at a redirected call is moved back into the
+// program before the handler starts.
+#include <ucontext.h>
+
+#include <csignal>
+#include <utility>
+
+#include "front/entry/frame.hpp"
+#include "guest/sys/signals.hpp"
+
+namespace nearwire::front {
+
+extern "C" [[noreturn]] void nearwire_jump_to_handler(int signal, siginfo_t* info, void* context,
+                                                      Handler handler);
+extern "C" [[gnu::visibility("hidden")]] const uint8_t nearwire_ways_in[], nearwire_ways_in_end[],
+    nearwire_way_out[], nearwire_way_out_end[], nearwire_delivered[];
+
+namespace {
+
+using guest::word;
+
+void go_on_from(greg_t* registers, const Frame& frame) {
+  const std::pair<int, long> values[] = {{REG_RAX, frame.call.number}, {REG_RDI, frame.call.arg[0]},
+                                         {REG_RSI, frame.call.arg[1]}, {REG_RDX, frame.call.arg[2]},
+                                         {REG_R10, frame.call.arg[3]}, {REG_R8, frame.call.arg[4]},
+                                         {REG_R9, frame.call.arg[5]},  {REG_RBX, frame.rbx},
+                                         {REG_RSP, word(&frame + 1)},  {REG_RIP, word(frame.destination)}};
+  for (const auto& [name, value] : values) registers[name] = value;
+}
+
+// Takes the thread back to the stub by undoing the way in, or to its destination by finishing the way out.
+void leave_entry(greg_t* registers) {
+  const auto within = [address = registers[REG_RIP]](const uint8_t* begin, const uint8_t* end) {
+    return address >= word(begin) && address < word(end);
+  };
+  if (within(nearwire_ways_in, nearwire_ways_in_end)) {
+    registers[REG_RIP] = registers[REG_RCX] + Stub::kEnter;
+  } else if (within(nearwire_way_out, nearwire_way_out_end + 1)) {
+    registers[REG_RIP] = registers[REG_RCX];
+  } else if (registers[REG_RIP] == word(nearwire_delivered)) {
+    go_on_from(registers, *guest::pointer<Frame>(registers[REG_RSP]));
+  }
+}
+
+void leave_stub(greg_t* registers) {
+  const auto* address = guest::pointer<const uint8_t>(registers[REG_RIP]);
+  const Stub* stub = Stub::for_address(address);
+  if (stub == nullptr) return;
+  const Stub::View view = stub->view_from(address, guest::pointer<const uint8_t>(registers[REG_RCX]));
+  registers[REG_RIP] = word(view.shown);
+  if (view.resume == nullptr) return;
+  registers[REG_R11] = word(stub->key);
+  registers[REG_RCX] = word(view.resume);
+}
+
+}  // namespace
+
+extern "C" const guest::Call* nearwire_begin_delivery(Thread& thread) {
+  return &guest::begin_delivery(thread);
+}
+
+bool is_delivering(const ucontext_t& context) {
+  return context.uc_mcontext.gregs[REG_RIP] == word(nearwire_delivered);
+}
+
+void run_handler(Handler handler, int signal, siginfo_t* info, ucontext_t& context) {
+  leave_entry(context.uc_mcontext.gregs);
+  leave_stub(context.uc_mcontext.gregs);
+  nearwire_jump_to_handler(signal, info, &context, handler);
+}
+
+}  // namespace nearwire::front

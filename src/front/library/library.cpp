@@ -1,0 +1,170 @@
+#include "front/library/library.hpp"
+
+#include <asm/prctl.h>
+#include <sys/auxv.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "front/common/route.hpp"
+#include "front/common/sandbox.hpp"
+#include "front/entry/calls.hpp"
+#include "front/library/objects.hpp"
+#include "front/rewriter/redirect.hpp"
+#include "guest/sys/fault_signals.hpp"
+#include "guest/sys/signals.hpp"
+
+namespace nearwire::front {
+namespace {
+
+// The record of a thread whose start was not seen. Its note sends each of its calls straight to the kernel.
+constinit Thread stranger{};
+
+}  // namespace
+
+extern "C" {
+[[gnu::tls_model("initial-exec")]] constinit thread_local Thread* nearwire_thread = &stranger;
+}
+
+namespace {
+
+enum class Sight : uint8_t {
+  kUndecided,
+  kAllCalls,
+  kNotAllCalls,
+};
+
+guest::Atomic<Sight> sight;
+bool has_started;
+bool routes_programs = true;  // see must_route_programs
+
+bool redirect_object(const dl_phdr_info& object) {
+  if (is_this_library(object) || holds(object, getauxval(AT_SYSINFO_EHDR))) return true;
+  const bool has_name = object.dlpi_name != nullptr && object.dlpi_name[0] == '/';
+  const OpenFile opened(has_name || !holds(object, getauxval(AT_ENTRY)) ? object.dlpi_name
+                                                                        : "/proc/self/exe");
+  const ElfFile file(opened.descriptor());
+  // The file only says where the code is, and may have been replaced since it was loaded.
+  const bool is_same = std::ranges::equal(std::as_bytes(segments_of(object)), std::as_bytes(file.segments()));
+  bool all = true;
+  for (const Elf64_Phdr& segment : segments_of(object)) {
+    if (segment.p_type != PT_LOAD || (segment.p_flags & PF_X) == 0) continue;
+    const auto* address = guest::pointer<const uint8_t>(guest::word(object.dlpi_addr + segment.p_vaddr));
+    all &= redirect(is_same ? file : ElfFile(-1),
+                    {address, {segment.p_offset, segment.p_filesz}, protection_of(segment)});
+  }
+  return all;
+}
+
+bool redirect_everything() {
+  const uint64_t mask = guest::set_signal_mask(~(guest::signal_bit(SIGSEGV) | guest::signal_bit(SIGBUS)));
+  find_hidden_functions();
+  routes_programs = false;
+  start_catching_calls();
+  bool all = true;
+  for_each_object([&all](const dl_phdr_info& object) {
+    all &= redirect_object(object);
+    return true;
+  });
+  guest::before_mask_change(SIG_SETMASK, &mask);
+  guest::set_signal_mask(mask);
+  return all;
+}
+
+// Valgrind runs a program on a processor of its own, and reports the guest's probes as the program's errors.
+bool is_under_valgrind() {
+  const uint64_t request[6] = {
+      0x1001};  // RUNNING_ON_VALGRIND in valgrind.h. On a real processor this does nothing
+  uint64_t answer = 0;
+  asm volatile("rol $3, %%rdi; rol $13, %%rdi; rol $61, %%rdi; rol $51, %%rdi; xchg %%rbx, %%rbx"
+               : "+d"(answer)
+               : "a"(request), "m"(request)
+               : "cc");
+  return answer != 0;
+}
+
+[[gnu::constructor]] void at_load() {
+  start_library();
+}
+
+}  // namespace
+
+void start_library() {
+  if (std::exchange(has_started, true)) return;
+  if ((getauxval(AT_FLAGS) & kLoaderFlag) != 0 || is_under_valgrind()) return stay_out();
+  stranger.note.descriptor = guest::Note::kNoDescriptor;
+  become(*guest::take_thread());
+  const guest::HoldingSignals holding(this_thread());
+  guest::start(environ);
+}
+
+bool is_undecided() {
+  return sight.load() == Sight::kUndecided;
+}
+
+bool must_route_programs() {
+  return routes_programs;
+}
+
+void stay_out() {
+  routes_programs = false;
+  Sight expected = Sight::kUndecided;
+  sight.compare_exchange(expected, Sight::kNotAllCalls);
+}
+
+bool catch_all_calls() {
+  if (Sight expected = Sight::kUndecided; !sight.compare_exchange(expected, Sight::kNotAllCalls))
+    return expected == Sight::kAllCalls;
+  if (!has_one_thread() || !filter_allows_guest()) return false;
+  if (redirect_everything()) {
+    sight.store(Sight::kAllCalls);
+    return true;
+  }
+  const guest::HoldingSignals holding(this_thread());
+  guest::keep_process_on_tcp(wire::Reason::kRawSystemCalls);
+  return false;
+}
+
+Thread& this_thread() {
+  return *nearwire_thread;
+}
+
+void become(Thread& thread) {
+  nearwire_thread = &thread;
+}
+
+// Only storage that libc has laid out holds this library's variable, with its first value.
+bool can_follow_thread(long storage) {
+  const long offset = guest::word(&nearwire_thread) - guest::word(__builtin_thread_pointer());
+  const Thread* found = nullptr;
+  return storage != 0 &&
+         guest::copy_from_outside(static_cast<void*>(&found), guest::pointer<void>(storage + offset),
+                                  sizeof(void*)) &&
+         found == &stranger;
+}
+
+Entry entry_for(long number) {
+  return common_entry_for(number);
+}
+
+Entry entry_for(Code /*code*/, const Site& site) {
+  return site.number == Site::kAnyNumber ? Entry::kAny : entry_for(site.number);
+}
+
+long handle_call(Frame& frame, Thread& thread) {
+  const guest::Call& call = frame.call;
+  const bool moves_storage = call.number == SYS_arch_prctl && static_cast<int>(call.arg[0]) == ARCH_SET_FS;
+  if (!moves_storage && !guest::installs_filter(call)) return handle_common_call(frame, thread);
+  stand_aside();
+  return guest::kPass;
+}
+
+// AddressSanitizer refuses to start unless it is the first library, in case another hides its interceptors.
+// The triggers only pass their calls on.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming,cert-dcl37-c,cert-dcl51-cpp)
+extern "C" [[gnu::visibility("default")]] const char* __asan_default_options() {
+  return "verify_asan_link_order=0";
+}
+
+}  // namespace nearwire::front

@@ -1,0 +1,23 @@
+// libnearwire.so is preloaded into every dynamic program, and most never need it. So it changes nothing until
+// a trigger shows that the process is about to get a second thread or a TCP socket. Then it redirects the
+// system calls of all the code that is loaded, which is safe only while no other thread runs.
+//
+// A trigger can be missed, for example by code that makes its own system calls. A socket that the guest has
+// not seen stays on TCP, and so does a process that already has threads.
+#pragma once
+
+namespace nearwire::front {
+
+// Starts the guest, if a trigger has come before the library's constructor.
+void start_library();
+
+// Whether it is still open if the process's calls will be redirected.
+bool is_undecided();
+
+// They never will be, and the library makes no system call of its own from now on.
+void stay_out();
+
+// Whether a Go or static program that is executed would miss the loader, unless the library sees to it.
+bool must_route_programs();
+
+}  // namespace nearwire::front

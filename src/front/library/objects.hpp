@@ -1,0 +1,44 @@
+// The programs and libraries that the dynamic linker has loaded.
+//
+// libnearwire.so is linked with no libc, so that it loads beside any. It imports four symbols that every libc
+// has, with no version, and finds the functions that it hides in the objects' own symbol tables.
+#pragma once
+
+#include <link.h>
+
+#include <span>
+
+namespace nearwire::front {
+
+// Calls `visit` with each object, in the order of the search for symbols, until it returns false.
+template <typename Visit>
+void for_each_object(Visit visit) {
+  dl_iterate_phdr([](dl_phdr_info* object, size_t /*size*/,
+                     void* context) { return (*static_cast<Visit*>(context))(*object) ? 0 : 1; },
+                  &visit);
+}
+
+inline std::span<const Elf64_Phdr> segments_of(const dl_phdr_info& object) {
+  return {object.dlpi_phdr, object.dlpi_phnum};
+}
+
+bool holds(const dl_phdr_info& object, uintptr_t address);
+bool is_this_library(const dl_phdr_info& object);
+
+// The definition of a function that this library's own definition hides.
+struct Hidden {
+  const char* name;
+  void* address;  // null until it has been found
+
+  // If no object has the function, gives one that fails with ENOSYS.
+  void* get();
+};
+
+// Looks up every Hidden in the section below. Looking takes the dynamic linker's lock, which a child of a
+// process with threads may find taken for good.
+void find_hidden_functions();
+
+#define NEARWIRE_HIDDEN \
+  [[gnu::section("nearwire_hidden"), gnu::used, gnu::aligned(alignof(Hidden))]] static Hidden
+
+}  // namespace nearwire::front

@@ -1,0 +1,139 @@
+// The libc functions that show that a process is about to need the guest. Each is exported under its own
+// name, may start the redirection, and goes on to the definition that it hides. None does anything else.
+#include <dlfcn.h>
+#include <netinet/in.h>
+#include <sys/prctl.h>
+
+#include <csignal>
+
+#include "front/common/system.hpp"
+#include "front/library/library.hpp"
+#include "front/library/objects.hpp"
+#include "guest/guest.hpp"
+
+namespace nearwire::front {
+
+// What a call means, from its arguments.
+using Meaning = bool (*)(const long* arguments);
+
+struct Trigger {
+  void* shortcut;  // the hidden definition, once there is nothing left to decide
+  Hidden* hidden;
+  Meaning needs_guest;
+};
+
+namespace {
+
+// The process that last called vfork, if it has not called fork since.
+long vfork_parent;
+
+bool always(const long* /*arguments*/) {
+  return true;
+}
+
+bool makes_tcp_socket(const long* arguments) {
+  const int domain = static_cast<int>(arguments[0]);
+  return (domain == AF_INET || domain == AF_INET6) &&
+         (static_cast<int>(arguments[1]) & ~(SOCK_NONBLOCK | SOCK_CLOEXEC)) == SOCK_STREAM;
+}
+
+// Such a library calls libc's own definitions, and so pulls no trigger.
+bool binds_deeply(const long* arguments) {
+  return (arguments[1] & RTLD_DEEPBIND) != 0;
+}
+
+bool notifies_by_thread(const long* arguments) {
+  return arguments[1] != 0 && guest::pointer<sigevent>(arguments[1])->sigev_notify == SIGEV_THREAD;
+}
+
+bool call_needs_guest(const long* arguments) {
+  const long number = arguments[0];
+  if (guest::installs_filter({number, {arguments[1], arguments[2], arguments[3]}})) stay_out();
+  switch (number) {
+    case SYS_socket:
+      return makes_tcp_socket(arguments + 1);
+    case SYS_accept:
+    case SYS_accept4:
+    case SYS_recvmsg:
+    case SYS_recvmmsg:
+    case SYS_pidfd_getfd:
+    case SYS_epoll_create:
+    case SYS_epoll_create1:
+    case SYS_io_uring_setup:
+    case SYS_execve:
+    case SYS_execveat:
+      return true;
+    default:
+      return false;
+  }
+}
+
+bool prctl_needs_guest(const long* arguments) {
+  const long call[] = {SYS_prctl, arguments[0], arguments[1], arguments[2]};
+  return call_needs_guest(call);
+}
+
+bool note_vfork(const long* /*arguments*/) {
+  vfork_parent = sys(SYS_getpid);
+  return false;
+}
+
+bool note_fork(const long* /*arguments*/) {
+  vfork_parent = 0;
+  return false;
+}
+
+// The code is its parent's too, and the signal handlers are not.
+bool is_vfork_child() {
+  return vfork_parent != 0 && vfork_parent == sys(SYS_getppid);
+}
+
+}  // namespace
+
+// Returns the function to go on to.
+extern "C" void* nearwire_on_trigger(Trigger& trigger, const long* arguments) {
+  start_library();
+  if (is_undecided() && trigger.needs_guest(arguments) && !is_vfork_child()) catch_all_calls();
+  void* hidden = trigger.hidden->get();
+  if (!is_undecided()) trigger.shortcut = trigger.hidden->address;
+  return hidden;
+}
+
+#define NEARWIRE_TRIGGER(name, needs_guest)                                      \
+  NEARWIRE_HIDDEN hidden_##name{#name, nullptr};                                 \
+  extern "C" {                                                                   \
+  Trigger nearwire_trigger_##name{nullptr, &hidden_##name, needs_guest};         \
+  }                                                                              \
+  asm(".pushsection .text; .globl " #name "; .type " #name ", @function; " #name \
+      ":"                                                                        \
+      ".cfi_startproc; lea nearwire_trigger_" #name                              \
+      "(%rip), %r11;"                                                            \
+      "jmp nearwire_pull_trigger; .cfi_endproc; .popsection")
+
+// Threads.
+NEARWIRE_TRIGGER(pthread_create, always);
+NEARWIRE_TRIGGER(thrd_create, always);
+NEARWIRE_TRIGGER(clone, always);
+NEARWIRE_TRIGGER(timer_create, notifies_by_thread);
+
+// Sockets, and the sets that may come to watch them.
+NEARWIRE_TRIGGER(socket, makes_tcp_socket);
+NEARWIRE_TRIGGER(accept, always);
+NEARWIRE_TRIGGER(accept4, always);
+NEARWIRE_TRIGGER(recvmsg, always);
+NEARWIRE_TRIGGER(recvmmsg, always);
+NEARWIRE_TRIGGER(pidfd_getfd, always);
+NEARWIRE_TRIGGER(epoll_create, always);
+NEARWIRE_TRIGGER(epoll_create1, always);
+
+// Code that would miss the triggers.
+NEARWIRE_TRIGGER(dlopen, binds_deeply);
+NEARWIRE_TRIGGER(dlmopen, always);
+NEARWIRE_TRIGGER(syscall, call_needs_guest);
+
+// What makes redirecting unsafe.
+NEARWIRE_TRIGGER(prctl, prctl_needs_guest);
+NEARWIRE_TRIGGER(vfork, note_vfork);
+NEARWIRE_TRIGGER(fork, note_fork);
+
+}  // namespace nearwire::front

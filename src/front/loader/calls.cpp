@@ -1,0 +1,52 @@
+// What the loader adds to the handling of calls: its disguise, and its part in Go's scheduling.
+#include "front/entry/calls.hpp"
+
+#include <asm/prctl.h>
+
+#include "front/entry/exec.hpp"
+#include "front/loader/disguise.hpp"
+#include "front/loader/go_scheduler.hpp"
+
+namespace nearwire::front {
+
+// Each mapping of code is redirected as it is made.
+bool catch_all_calls() {
+  return true;
+}
+
+Thread& this_thread() {
+  Thread* thread = nullptr;
+  asm volatile("mov %%gs:%c1, %0" : "=r"(thread) : "i"(THREAD_SELF));
+  return *thread;
+}
+
+// Not arch_prctl, which the program's seccomp filter may forbid.
+void become(Thread& thread) {
+  thread.self = &thread;
+  asm volatile("wrgsbase %0" : : "r"(&thread) : "memory");
+}
+
+bool can_follow_thread(long /*storage*/) {
+  return true;
+}
+
+Entry entry_for(long number) {
+  return takes_path(number) ? Entry::kSlow : common_entry_for(number);
+}
+
+Entry entry_for(Code code, const Site& site) {
+  if (site.number == Site::kAnyNumber) return Entry::kAny;
+  return leads_to_scheduler_call(code.first(site.offset)) ? Entry::kSlow : entry_for(site.number);
+}
+
+long handle_call(Frame& frame, Thread& thread) {
+  guest::Call call = frame.call;
+  // Only the sites of Go's scheduler bring these two here.
+  if (call.number == SYS_futex || call.number == SYS_nanosleep)
+    return take_scheduler_call(call).value_or(guest::kPass);
+  if (call.number == SYS_arch_prctl && static_cast<int>(call.arg[0]) == ARCH_SET_GS) stand_aside();
+  if (!takes_path(call.number) || !correct_path(call)) return handle_common_call(frame, thread);
+  return call.number == SYS_execve || call.number == SYS_execveat ? execute(call) : make_corrected(call);
+}
+
+}  // namespace nearwire::front

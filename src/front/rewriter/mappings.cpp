@@ -1,0 +1,178 @@
+#include "front/rewriter/mappings.hpp"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "front/common/lines.hpp"
+#include "front/common/system.hpp"
+#include "front/rewriter/redirect.hpp"
+#include "front/rewriter/stubs.hpp"
+#include "guest/guest.hpp"
+#include "guest/sys/lock.hpp"
+
+namespace nearwire::front {
+namespace {
+
+using guest::kPass;
+
+Code pages_at(long address, long size) {
+  return {guest::pointer<const uint8_t>(address), page_up(size)};
+}
+
+// The stretches of addresses that were lately found to hold no file. Compilers that work at run time change
+// the protection of their memory all the time, and /proc/self/maps is too slow to read for each change.
+class FilelessRanges {
+ public:
+  bool hold(uintptr_t begin, uintptr_t end) {
+    if (!lock_.try_lock()) return false;
+    const bool found = age_ == files_mapped_.load() && std::ranges::any_of(ranges_, [=](const Range& range) {
+                         return range.begin <= begin && end <= range.end;
+                       });
+    lock_.unlock();
+    return found;
+  }
+
+  // To be read before /proc/self/maps is.
+  [[nodiscard]] uint64_t age() const { return files_mapped_.load(); }
+
+  void add(uintptr_t begin, uintptr_t end, uint64_t age) {
+    if (!lock_.try_lock()) return;
+    if (age != age_) std::ranges::fill(ranges_, Range{});
+    age_ = age;
+    ranges_[next_++ % std::size(ranges_)] = {begin, end};
+    lock_.unlock();
+  }
+
+  // After a file has been mapped.
+  void forget() { files_mapped_.fetch_add(1); }
+
+ private:
+  struct Range {
+    uintptr_t begin;
+    uintptr_t end;
+  };
+
+  guest::Lock lock_;
+  guest::Atomic<uint64_t> files_mapped_;
+  uint64_t age_ = 0;  // the value of files_mapped_ for which the ranges hold
+  size_t next_ = 0;
+  Range ranges_[16] = {};
+};
+
+FilelessRanges fileless;
+
+void redirect_or_stay_on_tcp(const ElfFile& file, MappedCode mapped, bool is_private) {
+  struct stat status = {};
+  if (!file.valid() || file.is_nearwire() || sys(SYS_fstat, file.descriptor(), &status) != 0) return;
+  const auto file_size = static_cast<uint64_t>(status.st_size);
+  if (mapped.range.offset >= file_size) return;
+  mapped.range.size = std::min(mapped.range.size, file_size - mapped.range.offset);
+  if (!is_private || !redirect(file, mapped)) guest::keep_process_on_tcp(wire::Reason::kRawSystemCalls);
+}
+
+// The dynamic linker first maps a library's whole extent, and then its code over that.
+long map(const guest::Call& call) {
+  const auto [address, size, protection, flags, descriptor, offset] = call.arg;
+  if ((flags & MAP_ANONYMOUS) != 0) return kPass;
+  const bool is_private = (flags & MAP_TYPE) == MAP_PRIVATE;
+  const bool is_code = (protection & PROT_EXEC) != 0;
+  const long mapping = sys(SYS_mmap, address, size, protection,
+                           flags | (is_code && is_private ? kKeepWhole : 0), descriptor, offset);
+  if (mapping < 0) return mapping;
+  if (is_private) fileless.forget();
+  forget_redirections_in(pages_at(mapping, size));
+  if (is_code) {
+    const FileRange range = {static_cast<uint64_t>(offset), static_cast<uint64_t>(size)};
+    redirect_or_stay_on_tcp(ElfFile(static_cast<int>(descriptor)),
+                            {guest::pointer<uint8_t>(mapping), range, static_cast<int>(protection)},
+                            is_private);
+  }
+  return mapping;
+}
+
+// One line of /proc/self/maps.
+struct MapsLine {
+  uintptr_t begin = 0;
+  uintptr_t end = 0;
+  uint64_t offset = 0;
+  std::string_view permissions;
+  std::string_view path;  // of a privately mapped file, or empty. A zero follows it
+
+  explicit MapsLine(std::string_view line) {
+    constexpr int kHexadecimal = 16;
+    const auto read_number = [&line](uint64_t& number, std::string_view separators) {
+      const std::string_view digits = take_until(line, separators);
+      std::from_chars(digits.begin(), digits.end(), number, kHexadecimal);
+    };
+    read_number(begin, "-");
+    read_number(end, " ");
+    permissions = take_until(line, " ");
+    read_number(offset, " ");
+    line.remove_prefix(std::min(line.find('/'), line.size()));
+    if (permissions.ends_with('p') && line != "/dev/zero" && !line.starts_with("/anon_hugepage")) path = line;
+  }
+};
+
+void redirect_before_it_runs(const MapsLine& line) {
+  const Code pages = pages_at(guest::word(line.begin), guest::word(line.end - line.begin));
+  if (line.permissions[2] == 'x' || !redirected_pages_in(pages).empty()) return;
+  const int protection =
+      (line.permissions[0] == 'r' ? PROT_READ : 0) | (line.permissions[1] == 'w' ? PROT_WRITE : 0);
+  const OpenFile file(line.path.data());
+  if (file.descriptor() < 0) return guest::keep_process_on_tcp(wire::Reason::kRawSystemCalls);
+  if (protection == 0) sys(SYS_mprotect, pages.data(), pages.size(), PROT_READ);
+  redirect_or_stay_on_tcp(ElfFile(file.descriptor()),
+                          {pages.data(), {line.offset, pages.size()}, protection | PROT_READ}, true);
+  if (protection == 0) sys(SYS_mprotect, pages.data(), pages.size(), PROT_NONE);
+}
+
+long protect(const guest::Call& call) {
+  const auto begin = static_cast<uintptr_t>(call.arg[0]);
+  const uintptr_t end = begin + call.arg[1];
+  if ((call.arg[2] & PROT_EXEC) == 0 || fileless.hold(begin, end)) return kPass;
+  const uint64_t age = fileless.age();
+  Lines lines("/proc/self/maps");
+  uintptr_t file_below = 0;
+  uintptr_t file_above = UINTPTR_MAX;
+  while (lines.next() && file_above == UINTPTR_MAX) {
+    const MapsLine line(lines.text());
+    if (line.path.empty()) continue;
+    (line.begin < end ? file_below : file_above) = line.begin < end ? line.end : line.begin;
+    if (line.begin < end && line.end > begin) redirect_before_it_runs(line);
+  }
+  if (lines.failed()) guest::keep_process_on_tcp(wire::Reason::kRawSystemCalls);
+  if (file_below <= begin) fileless.add(file_below, file_above, age);
+  return kPass;
+}
+
+long advise(const guest::Call& call) {
+  constexpr int kDontNeedLocked = 24;
+  const int advice = static_cast<int>(call.arg[2]);
+  if ((advice != MADV_DONTNEED && advice != kDontNeedLocked) || call.arg[0] % guest::word(kPage) != 0)
+    return kPass;
+  Code rest = pages_at(call.arg[0], call.arg[1]);
+  Code spared = redirected_pages_in(rest);
+  if (spared.empty()) return kPass;
+  long result = 0;
+  const auto drop = [&](size_t size) {
+    if (size != 0 && result == 0) result = sys(SYS_madvise, rest.data(), size, advice);
+  };
+  for (; !spared.empty(); spared = redirected_pages_in(rest)) {
+    drop(std::max(spared.data() - rest.data(), 0L));
+    rest = rest.subspan(std::min<size_t>(spared.data() + spared.size() - rest.data(), rest.size()));
+    if (rest.empty()) break;
+  }
+  drop(rest.size());
+  return result;
+}
+
+}  // namespace
+
+long follow_code(const guest::Call& call) {
+  if (call.number == SYS_mmap) return map(call);
+  return call.number == SYS_madvise ? advise(call) : protect(call);
+}
+
+}  // namespace nearwire::front

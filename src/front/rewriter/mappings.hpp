@@ -1,0 +1,19 @@
+// Keeps every file's code redirected while the program changes its mappings.
+//
+// A file is redirected as it becomes executable, by mmap or by mprotect, before any thread can run it. The
+// redirections live in private copies of its pages, so those pages are spared when the program drops memory
+// with madvise. Code in anonymous memory is generated at run time, and is not examined.
+#pragma once
+
+#include "guest/sys/kernel.hpp"
+
+namespace nearwire::front {
+
+inline bool may_change_code(long number) {
+  return number == SYS_mmap || number == SYS_mprotect || number == SYS_pkey_mprotect || number == SYS_madvise;
+}
+
+// For one of those calls. Returns its result, or kPass.
+long follow_code(const guest::Call& call);
+
+}  // namespace nearwire::front

@@ -1,0 +1,332 @@
+#include "front/rewriter/stubs.hpp"
+
+#include <algorithm>
+#include <cstddef>
+#include <initializer_list>
+
+#include "front/common/instruction.hpp"
+#include "front/common/system.hpp"
+#include "front/rewriter/code_writer.hpp"
+#include "guest/sys/fault_signals.hpp"
+#include "guest/sys/lock.hpp"
+
+namespace nearwire::front {
+namespace {
+
+using Flow = Instruction::Flow;
+
+constexpr int kResumeLength = 5;
+constexpr int kKeyCheckLength = 9;
+constexpr int kLongBranchLength = 6;
+constexpr uint8_t kTrap = 0xcc;
+
+// The stubs for one stretch of code follow this, in the order of their sites. The memory is never unmapped,
+// since a signal handler on any thread may be looking at it.
+struct alignas(64) Arena {
+  EntryAddresses entries;
+  const Arena* older;
+  size_t capacity;
+  size_t count;  // 0 once the code is gone
+  Code pages;    // from the first site to the last
+
+  [[nodiscard]] std::span<const Stub> stubs() const {
+    return {reinterpret_cast<const Stub*>(this + 1), count};
+  }
+};
+
+guest::Atomic<const Arena*> newest_arena;
+
+size_t size_of_arena(size_t stubs) {
+  return page_up(sizeof(Arena) + stubs * sizeof(Stub));
+}
+
+// Assembles machine code in a buffer, for another address.
+class Assembler {
+ public:
+  Assembler(uint8_t* buffer, const uint8_t* address) : at_(buffer), shift_(address - buffer) {}
+
+  void bytes(std::initializer_list<uint8_t> bytes) { at_ = std::ranges::copy(bytes, at_).out; }
+
+  // An instruction that ends in the distance to `target`.
+  void relative(std::initializer_list<uint8_t> opcode, const void* target) {
+    bytes(opcode);
+    at_ += sizeof(int32_t);
+    store(at_ - sizeof(int32_t), static_cast<const uint8_t*>(target) - (at_ + shift_));
+  }
+
+  void move(const uint8_t* from, const uint8_t* until) {
+    for (Instruction next; from < until; from += next.length) {
+      next = decode(from, until);
+      if (next.flow == Flow::kConditional) {
+        relative({0x0f, static_cast<uint8_t>(0x80 | next.condition)}, from + next.length + next.immediate);
+        continue;
+      }
+      std::copy_n(from, next.length, at_);
+      if (next.relative != 0) {
+        int32_t distance = 0;
+        __builtin_memcpy(&distance, from + next.relative, sizeof(distance));
+        store(at_ + next.relative, distance + (from - (at_ + shift_)));
+      }
+      at_ += next.length;
+    }
+  }
+
+  // Whether every instruction reaches its operand.
+  [[nodiscard]] bool reaches() const { return reaches_; }
+
+ private:
+  void store(uint8_t* at, long distance) {
+    const auto narrow = static_cast<int32_t>(distance);
+    reaches_ &= narrow == distance;
+    __builtin_memcpy(at, &narrow, sizeof(narrow));
+  }
+
+  uint8_t* at_;
+  long shift_;
+  bool reaches_ = true;
+};
+
+// A branch becomes a long one when it moves.
+int length_when_moved(const uint8_t* from, const uint8_t* until) {
+  int length = 0;
+  for (Instruction next; from < until; from += next.length) {
+    next = decode(from, until);
+    length += next.flow == Flow::kConditional ? kLongBranchLength : next.length;
+  }
+  return length;
+}
+
+const Arena* allocate_at(uintptr_t address, size_t size, int flags = MAP_FIXED_NOREPLACE) {
+  const long result =
+      sys(SYS_mmap, address, size, PROT_READ | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS | flags, -1, 0);
+  return result < 0 ? nullptr : guest::pointer<const Arena>(result);
+}
+
+bool is_near(const void* address, Code code) {
+  constexpr long kNear = 1L << 30;
+  const long distance = static_cast<const uint8_t*>(address) - code.data();
+  return distance > -kNear && distance < kNear;
+}
+
+// The kernel's own choice is usually beside the libraries. Otherwise the stubs go below the code if possible,
+// since the heap or the stack grows into the space above.
+const Arena* allocate_near(Code code, size_t size, bool prefers_above) {
+  constexpr uintptr_t kReach = 512UL << 20;
+  constexpr uintptr_t kLowest = 64UL << 10;
+  if (const Arena* arena = allocate_at(0, size, 0)) {
+    if (is_near(arena, code)) return arena;
+    sys(SYS_munmap, arena, size);
+  }
+  const uintptr_t start = page_down(reinterpret_cast<uintptr_t>(code.data()));
+  const uintptr_t above = page_up(start + code.size()) + kReach;
+  if (const Arena* arena = prefers_above ? allocate_at(above, size) : nullptr) return arena;
+  for (uintptr_t gap = size; gap < kReach && gap + kLowest <= start;
+       gap += std::max(page_down(gap / 4), kPage)) {
+    if (const Arena* arena = allocate_at(start - gap, size)) return arena;
+  }
+  return allocate_at(above, size);
+}
+
+// Guards the making and forgetting of arenas. A forked child does not wait for a thread that it lacks, since
+// the lock names its holder's process.
+class ArenasLocked {
+ public:
+  ArenasLocked() {
+    const long process = sys(SYS_getpid);
+    while (holder.exchange(process) == process) sys(SYS_sched_yield);
+  }
+  ~ArenasLocked() { holder.store(0); }
+  ArenasLocked(const ArenasLocked&) = delete;
+  ArenasLocked& operator=(const ArenasLocked&) = delete;
+
+ private:
+  static inline guest::Atomic<long> holder;
+};
+
+// A program that loads and unloads a library again and again gets the same one each time.
+const Arena* find_spare_arena(Code code, size_t stubs) {
+  const Arena* arena = newest_arena.load();
+  while (arena != nullptr && (arena->count != 0 || arena->capacity < stubs || !is_near(arena, code)))
+    arena = arena->older;
+  return arena;
+}
+
+// Builds in `stub` what is to lie at `place`. False if it cannot work there.
+bool assemble(Stub& stub, const Stub* place, const Arena& arena, Code code, const Site& site) {
+  const uint8_t* call = &code[site.offset];
+  const uint8_t* after = call + kSystemCallLength;
+  const uint8_t* own_call = place->code + Stub::kCall;
+  const int moved = length_when_moved(call - site.before, call);
+  const int start = Stub::kEnter - moved - kKeyCheckLength;
+  if (start < kResumeLength || Stub::kCall + kSystemCallLength + site.after + kJumpLength > Stub::kWatch)
+    return false;
+  stub = {.code = {0x45, 0x31, 0xdb, 0xff, 0xe1},
+          .moved = static_cast<uint8_t>(moved),
+          .after = site.after,
+          .pass = site.keeps_call() ? call : own_call,
+          .done = site.keeps_call() ? after : own_call + kSystemCallLength,
+          .return_address = after,
+          .site = call - site.before,
+          .key = ~reinterpret_cast<uint64_t>(place)};
+  const auto go_to = [&](Assembler& assembler, Entry entry) {
+    assembler.relative({0x48, 0x8d, 0x0d}, place);
+    assembler.relative({0xff, 0x25}, &arena.entries[static_cast<size_t>(entry)]);
+  };
+  Assembler body(stub.code + start, place->code + start);
+  body.relative({0x4c, 0x3b, 0x1d}, &place->key);
+  body.bytes({0x74, static_cast<uint8_t>(-start - kKeyCheckLength)});
+  body.move(stub.site, call);
+  go_to(body, entry_for(code, site));
+  body.bytes({0x0f, 0x05});
+  body.move(after, after + site.after);
+  body.relative({0xe9}, after + site.after);
+  Assembler watch(stub.code + Stub::kWatch, place->code + Stub::kWatch);
+  watch.bytes({0x0f, 0x05});
+  go_to(watch, Entry::kAfterChild);
+  return body.reaches();
+}
+
+const uint8_t* start_of(const Stub& stub) {
+  return stub.code + Stub::kEnter - stub.moved - kKeyCheckLength;
+}
+
+// The rest of the room traps, in case a jump that could not be seen lands there.
+bool write_jump(CodeWriter& writer, const Stub& stub) {
+  uint8_t room[Stub::kWatch];
+  const bool keeps_call = stub.done == stub.return_address;
+  const size_t size = stub.return_address - stub.site + (keeps_call ? -kSystemCallLength : stub.after);
+  std::fill_n(room, size, kTrap);
+  Assembler(room, stub.site).relative({0xe9}, start_of(stub));
+  return writer.write(stub.site, room, size);
+}
+
+Code pages_of(std::span<const Stub> stubs) {
+  const uintptr_t first = page_down(reinterpret_cast<uintptr_t>(stubs.front().site));
+  const uintptr_t last =
+      page_up(reinterpret_cast<uintptr_t>(stubs.back().return_address + stubs.back().after));
+  return {guest::pointer<const uint8_t>(guest::word(first)), last - first};
+}
+
+bool overlap(Code first, Code second) {
+  return first.data() < second.data() + second.size() && second.data() < first.data() + first.size();
+}
+
+// A library that has been unloaded leaves its addresses to other memory. A debugger's breakpoint may have
+// replaced the jump's first byte, so only its distance is compared.
+bool is_in_use(const Arena& arena) {
+  if (arena.count == 0) return false;
+  const Stub& stub = arena.stubs().front();
+  int32_t distance = 0;
+  return guest::copy_from_outside(&distance, stub.site + 1, sizeof distance) &&
+         stub.site + kJumpLength + distance == start_of(stub);
+}
+
+template <typename Test>
+bool all_instructions(const uint8_t* from, const uint8_t* until, Test test) {
+  for (Instruction next; from < until; from += next.length) {
+    next = decode(from, until);
+    if (!test(next)) return false;
+  }
+  return true;
+}
+
+// So it can be made again.
+bool changes_only_flags(const Instruction& instruction) {
+  return instruction.compares || instruction.flow == Flow::kConditional;
+}
+
+bool spares_rcx_and_r11(const Instruction& instruction) {
+  return instruction.effect == Instruction::Effect::kConstant ||
+         (instruction.effect == Instruction::Effect::kCopy && instruction.source != kRcx &&
+          instruction.source != kR11);
+}
+
+}  // namespace
+
+const Stub* Stub::for_address(const uint8_t* address) {
+  for (const Arena* arena = newest_arena.load(); arena != nullptr; arena = arena->older) {
+    const std::span stubs = arena->stubs();
+    const size_t index =
+        (reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(stubs.data())) / sizeof(Stub);
+    if (index < stubs.size()) return &stubs[index];
+    if (!overlap(arena->pages, {address, 1})) continue;
+    const auto next = std::ranges::upper_bound(stubs, address, {}, &Stub::return_address);
+    if (next != stubs.end() && next->pass == address) return &*next;
+  }
+  return nullptr;
+}
+
+// A call that has yet to be made goes through the guest again, since the handler may change what it names.
+Stub::View Stub::view_from(const uint8_t* address, const uint8_t* rcx) const {
+  const uint8_t* enter = code + kEnter;
+  const uint8_t* first_moved = enter - moved;
+  const uint8_t* after_call = code + kCall + kSystemCallLength;
+  if (address == pass || (address >= enter && address < code + kCall)) return {site, enter};
+  if (address < code + kResumeLength) return {site, rcx};
+  if (address < enter) {
+    if (all_instructions(first_moved, address, changes_only_flags)) return {site, nullptr};
+    if (all_instructions(address, enter, spares_rcx_and_r11)) return {site, address};
+  }
+  if (address == after_call + after) return {return_address + after, nullptr};
+  if (address == after_call) return {site, address};
+  return {address, nullptr};
+}
+
+bool redirect_sites(Code code, std::span<const Site> sites, int protection, bool stubs_above) {
+  const auto matters = [code](const Site& site) { return entry_for(code, site) != Entry::kPass; };
+  const auto wanted = static_cast<size_t>(std::ranges::count_if(sites, matters));
+  if (wanted == 0) return true;
+
+  const ArenasLocked locked;
+  const Arena* spare = find_spare_arena(code, wanted);
+  const Arena* arena = spare != nullptr ? spare : allocate_near(code, size_of_arena(wanted), stubs_above);
+  if (arena == nullptr) return false;
+  bool all = true;
+  Arena header = spare != nullptr ? *spare : Arena{kEntryAddresses, newest_arena.load(), wanted, 0, {}};
+  {
+    CodeWriter writer({reinterpret_cast<const uint8_t*>(arena), size_of_arena(wanted)},
+                      PROT_READ | PROT_EXEC);
+    const Stub* places = arena->stubs().data();
+    for (const Site& site : sites) {
+      const Stub* place = places + header.count;
+      if (Stub stub; matters(site) && site.redirectable() && assemble(stub, place, *arena, code, site) &&
+                     writer.write(place, &stub, sizeof stub)) {
+        ++header.count;
+      } else if (entry_for(code, site) > Entry::kMayBlock) {
+        all = false;
+      }
+    }
+    if (header.count != 0) header.pages = pages_of({places, header.count});
+    if (!writer.write(arena, &header, sizeof header)) return false;
+  }
+  if (spare == nullptr) newest_arena.store(arena);
+  if (header.count == 0) return all;
+  CodeWriter writer(arena->pages, protection);
+  return std::ranges::all_of(arena->stubs(), [&](const Stub& stub) { return write_jump(writer, stub); }) &&
+         all;
+}
+
+Code redirected_pages_in(Code pages) {
+  Code lowest;
+  for (const Arena* arena = newest_arena.load(); arena != nullptr; arena = arena->older) {
+    if (overlap(arena->pages, pages) && (lowest.empty() || arena->pages.data() < lowest.data()) &&
+        is_in_use(*arena))
+      lowest = arena->pages;
+  }
+  return lowest;
+}
+
+void forget_redirections_in(Code pages) {
+  for (const Arena* arena = newest_arena.load(); arena != nullptr; arena = arena->older) {
+    if (arena->count == 0 || arena->pages.data() < pages.data() ||
+        arena->pages.data() + arena->pages.size() > pages.data() + pages.size()) {
+      continue;
+    }
+    const ArenasLocked locked;
+    const size_t none = 0;
+    CodeWriter({reinterpret_cast<const uint8_t*>(arena), kPage}, PROT_READ | PROT_EXEC)
+        .write(&arena->count, &none, sizeof none);
+  }
+}
+
+}  // namespace nearwire::front

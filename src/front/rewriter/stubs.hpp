@@ -1,0 +1,90 @@
+// Redirects `syscall` instructions. The instructions just before each one move to a stub within 2 GiB, and a
+// jump to the stub takes their place:
+//
+//   resume: xor  %r11d, %r11d
+//           jmp  *%rcx
+//   start:  cmp  key(%rip), %r11      see Stub::key
+//           je   resume
+//           ...                       what came before the `syscall`
+//   enter:  lea  stub(%rip), %rcx
+//           jmp  *entry(%rip)         see entry.inc
+//   call:   syscall                   only if it had to move too, for lack of room
+//           ...                       then what came after it
+//           jmp  back
+//   watch:  syscall                   for a call that makes a child
+//           lea  stub(%rip), %rcx
+//           jmp  *after_child(%rip)
+//
+// Nearly always the `syscall` itself stays. A call that is not the guest's business is then made there, where
+// debuggers and profilers expect to find it.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "front/common/sites.hpp"
+
+namespace nearwire::front {
+
+// Where a stub leads. entry.inc has a function for each.
+enum class Entry : uint8_t {
+  kPass,          // the guest has no part in the call, so a site with this number is left alone
+  kMayBlock,      // the same, but the thread first sends the wake-ups that it owes
+  kOnDescriptor,  // kSlow if its first argument has a word, and otherwise kMayBlock
+  kRead,          // the same, with direct and short paths
+  kWrite,
+  kReceiveMessage,  // kRead if its first argument has a word, and otherwise kSlow
+  kSendMessage,
+  kWait,  // like kRead, for an epoll set
+  kSlow,
+  kExit,
+  kAny,  // the site's number is not known, so the entry looks it up
+  kAfterChild,
+};
+
+using EntryAddresses = std::array<void (*)(), static_cast<size_t>(Entry::kAfterChild) + 1>;
+extern const EntryAddresses kEntryAddresses;
+
+// The library and the loader each define this.
+Entry entry_for(Code code, const Site& site);
+
+struct Stub {
+  static constexpr int kEnter = 36;
+  static constexpr int kCall = 49;
+  static constexpr int kWatch = 70;
+
+  // What a signal handler is shown of a thread that is at some address.
+  struct View {
+    const uint8_t* shown;   // the address that it sees
+    const uint8_t* resume;  // if not null, where the thread goes on by means of `key`
+  };
+
+  uint8_t code[86];
+  uint8_t moved;                  // the bytes of what came before, as they are here
+  uint8_t after;                  // as in Site
+  const uint8_t* pass;            // makes the call as the program would have
+  const uint8_t* done;            // goes on after the call
+  const uint8_t* return_address;  // just past the original `syscall`
+  const uint8_t* site;            // the jump that leads here
+  // A thread that comes from `site` with this in r11 goes on at rcx. So a thread that is interrupted at the
+  // `syscall`, where both registers are free, can be shown to be at `site`, and still resume.
+  uint64_t key;
+
+  // The stub that holds `address`, or whose original `syscall` is there. Otherwise null.
+  static const Stub* for_address(const uint8_t* address);
+
+  [[nodiscard]] View view_from(const uint8_t* address, const uint8_t* rcx) const;
+};
+
+// Redirects these sites of `code`, which is privately mapped with `protection`. No other thread may be
+// running it. False if one that matters is left.
+bool redirect_sites(Code code, std::span<const Site> sites, int protection, bool stubs_above);
+
+// The lowest stretch of pages with redirected sites that overlaps `pages`, or nothing.
+Code redirected_pages_in(Code pages);
+
+// The program has replaced these pages.
+void forget_redirections_in(Code pages);
+
+}  // namespace nearwire::front

@@ -1,0 +1,41 @@
+// What the guest needs from the front end that it is linked with.
+#pragma once
+
+#include <ucontext.h>
+
+#include <csignal>
+
+#include "guest/sys/call.hpp"
+
+namespace nearwire::guest {
+struct Thread;
+}
+
+namespace nearwire::front {
+
+// The calling thread's record. Called in signal handlers too, on any thread.
+guest::Thread& this_thread();
+
+// Redirects the process's system calls to the guest, if that has not been tried yet. False if some will be
+// missed, and then no socket may use a ring. With no lock held.
+bool catch_all_calls();
+
+// Whether the process's seccomp filter, if it has one, lets it ask for and change its cores.
+bool filter_allows_affinity();
+
+// Whether the signal came in by the call that `begin_delivery` asked for.
+bool is_delivering(const ucontext_t& context);
+
+// Runs one of the program's signal handlers. It is the last thing that the guest's own handler does.
+using Handler = void (*)(int signal, siginfo_t* info, void* context);
+[[noreturn]] void run_handler(Handler handler, int signal, siginfo_t* info, ucontext_t& context);
+
+// Makes a system call that may sleep. Gives kRestart instead if this thread holds a signal, or gets one that
+// the kernel would restart the call for.
+long block(const guest::Call& call);
+
+inline void audit_program() {
+  catch_all_calls();
+}
+
+}  // namespace nearwire::front
