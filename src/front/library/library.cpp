@@ -92,7 +92,8 @@ bool is_under_valgrind() {
 
 void start_library() {
   if (std::exchange(has_started, true)) return;
-  if ((getauxval(AT_FLAGS) & kLoaderFlag) != 0 || is_under_valgrind()) return stay_out();
+  if (getauxval == nullptr || (getauxval(AT_FLAGS) & kLoaderFlag) != 0 || is_under_valgrind())
+    return stay_out();
   stranger.note.descriptor = guest::Note::kNoDescriptor;
   become(*guest::take_thread());
   const guest::HoldingSignals holding(this_thread());

@@ -5,8 +5,17 @@
 #pragma once
 
 #include <link.h>
+#include <sys/auxv.h>
+#include <unistd.h>
 
+#include <cerrno>
 #include <span>
+
+// A program may have a dynamic linker and no libc.
+#pragma weak dl_iterate_phdr
+#pragma weak environ
+#pragma weak getauxval
+#pragma weak __errno_location
 
 namespace nearwire::front {
 
