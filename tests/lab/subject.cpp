@@ -165,7 +165,8 @@ int main(int argc, char** argv) {
   for (int next = 2; next < argc && habit != "unmapped"; ++next) {
     const int descriptor = std::stoi(argv[next]);
     void* memory = mmap(nullptr, sizeof(Channel), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
-    require(memory != MAP_FAILED && madvise(memory, sizeof(Channel), MADV_DONTFORK) == 0, "mmap");
+    const int advice = next % 2 == 0 ? MADV_DONTFORK : MADV_DONTDUMP;
+    require(memory != MAP_FAILED && madvise(memory, sizeof(Channel), advice) == 0, "mmap");
     channels.push_back(static_cast<Channel*>(memory));
     close(descriptor);
   }

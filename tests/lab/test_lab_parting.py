@@ -4,12 +4,13 @@ import json
 import os
 import re
 import signal
+import subprocess
 import threading
 import time
 from pathlib import Path
 
 import pytest
-from harness import wait_until
+from harness import NEARWIRE, wait_until
 from lab_helpers import (LAYOUT, PAGE, Channel, channel_files, channel_inodes, is_frozen, listing, refusal,
                          start_subject, unread_bytes)
 
@@ -40,11 +41,35 @@ def test_the_copy_has_the_bytes_in_use_and_no_others(lab):
     os.pwrite(channel.descriptor, b"written after the move", LAYOUT["pool"])
     assert unread_bytes(copy) == channel.unread
     assert report["copied_bytes"] == copy.stat().st_blocks * 512 == PAGE + LAYOUT["block"]
-    mappings = Path(f"/proc/{moved.pid}/smaps").read_text()
-    flags = re.search(r"nearwire-channel:.*?VmFlags:(.*?)\n", mappings, re.S)
-    assert "dc" in flags[1].split(), "MADV_DONTFORK was lost"
     lab.verify()
     moved.finish()
+
+
+@pytest.mark.parametrize("habit", ["idle", "threadless"])
+def test_each_copy_keeps_the_advice_that_its_mapping_had(lab, habit):
+    def advice():
+        mappings = Path(f"/proc/{subject.pid}/smaps").read_text()
+        lines = re.findall(r"nearwire-channel:.*?VmFlags:(.*?)\n", mappings, re.S)
+        return [set(line.split()) & {"dc", "dd"} for line in lines]
+
+    subject = start_subject(lab, "vm0", habit, Channel(), Channel())
+    before = advice()
+    assert sorted(map(list, before)) == [["dc"], ["dd"]]
+    bounce(lab, 2)
+    assert advice() == before
+
+
+@pytest.mark.skipif(not os.path.exists("/proc/sys/vm/memfd_noexec"), reason="the setting came in Linux 6.3")
+def test_vms_migrate_where_memfds_may_not_be_executed():
+    """The setting belongs to a PID namespace, so the machine's own stays as it is."""
+    script = 'echo 1 > /proc/sys/vm/memfd_noexec && "$0" bench "$@"'
+    options = "--vms 4 --connections 60 --concurrency 8 --warmup 0.5 --seconds 1 --rounds 1 --migrations 300"
+    argv = ["unshare", "--pid", "--fork", "--mount-proc", "sh", "-c", script, NEARWIRE, *options.split()]
+    argv += ["--paths", "nearwire", "--json"]
+    done = subprocess.run(argv, capture_output=True, text=True, timeout=120)
+    assert done.returncode == 0, done.stderr
+    (figures,) = json.loads(done.stdout)["rows"][0]["paths"]["nearwire"]
+    assert figures["migrations"] >= 2 and figures["ring_percent"] > 0
 
 
 def test_processes_of_one_vm_share_one_copy(lab):

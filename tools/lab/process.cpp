@@ -64,6 +64,21 @@ std::vector<Mapping> mappings_of(pid_t thread) {
   return mappings;
 }
 
+void add_advice(pid_t thread, std::vector<Mapping>& mappings) {
+  static constexpr std::array kAdvice{std::pair{" dc ", MADV_DONTFORK}, std::pair{" dd ", MADV_DONTDUMP},
+                                      std::pair{" nh ", MADV_NOHUGEPAGE}};
+  const std::string text = "\n" + read_proc(thread, "smaps");
+  size_t at = 0;
+  for (Mapping& mapping : mappings) {
+    at = text.find("VmFlags:", text.find(fmt::format("\n{:08x}-", mapping.start), at));
+    if (at == std::string::npos) return;  // the process has been killed
+    const std::string flags = text.substr(at, text.find('\n', at) - at) + " ";
+    for (const auto& [flag, advice] : kAdvice) {
+      if (flags.find(flag) != std::string::npos) mapping.advice.push_back(advice);
+    }
+  }
+}
+
 std::vector<OpenFile> open_files_of(pid_t thread) {
   std::vector<OpenFile> files;
   std::array<char, PATH_MAX> path{};

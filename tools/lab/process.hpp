@@ -18,6 +18,7 @@ struct Mapping {
   bool shared = false;
   ino_t inode = 0;
   std::string path;
+  std::vector<int> advice;  // what madvise must be told to make another mapping like it; see add_advice
 };
 
 struct OpenFile {
@@ -29,6 +30,9 @@ std::vector<pid_t> threads_of(pid_t process);
 // These two take a thread: once a process's first thread has ended, only the others show anything.
 std::vector<Mapping> mappings_of(pid_t thread);
 std::vector<OpenFile> open_files_of(pid_t thread);
+// Fills in the advice of some of a process's mappings, which are in order of address.
+// It takes time for each page that the process has.
+void add_advice(pid_t thread, std::vector<Mapping>& mappings);
 // A file in /proc/PID, or nothing.
 std::string read_proc(pid_t thread, std::string_view file);
 

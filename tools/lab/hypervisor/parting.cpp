@@ -37,6 +37,7 @@ Process survey(pid_t id) {
       if (mapping.shared && is_channel(mapping.path)) process.mappings.push_back(std::move(mapping));
     }
     if (process.viewer == 0) continue;
+    if (!process.mappings.empty()) add_advice(thread, process.mappings);
     process.files = open_files_of(thread);
     std::erase_if(process.files, [](const OpenFile& file) { return !is_channel(file.path); });
     break;

@@ -155,12 +155,14 @@ Call receive_call(uint64_t socket, uint64_t operands) {
 }
 
 // The last one closes the memfd.
-std::array<Call, 3> mapping_calls(const Mapping& mapping, uint64_t memfd) {
+std::vector<Call> mapping_calls(const Mapping& mapping, uint64_t memfd) {
   const uint64_t size = mapping.end - mapping.start;
   const auto protection = static_cast<uint64_t>(mapping.protection);
-  return {{{SYS_mmap, {mapping.start, size, protection, MAP_SHARED | MAP_FIXED, memfd, mapping.offset}},
-           {SYS_madvise, {mapping.start, size, MADV_DONTFORK}},
-           {SYS_close, {memfd}}}};
+  std::vector<Call> calls{
+      {SYS_mmap, {mapping.start, size, protection, MAP_SHARED | MAP_FIXED, memfd, mapping.offset}}};
+  for (const uint64_t advice : mapping.advice) calls.push_back({SYS_madvise, {mapping.start, size, advice}});
+  calls.push_back({SYS_close, {memfd}});
+  return calls;
 }
 
 std::vector<Step> steps_for(const std::vector<Mapping>& mappings, uint64_t operands, socklen_t address_size) {
