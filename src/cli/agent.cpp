@@ -78,18 +78,24 @@ void add_operations(CLI::App& agent) {
 
   struct Switch {
     std::vector<std::string> vms;
-    std::vector<int> ports;
+    std::vector<std::string> ports;
     bool off = false;
   };
   const auto which = std::make_shared<Switch>();
   CLI::App* tcp = add_operation(
       agent, "tcp", "Send a VM's or a port's connections to TCP at once", [which](const auto& client) {
         if (which->vms.empty() && which->ports.empty()) base::fail("give --vm or --port");
-        client.call("tcp", {{"vms", which->vms}, {"ports", which->ports}, {"on", !which->off}});
+        std::vector<uint16_t> ports;
+        for (const std::string& word : which->ports)
+          std::ranges::copy(agent::parse_ports(word), std::back_inserter(ports));
+        if (ports.size() > control::kMostSwitches)
+          base::fail("up to {} ports can be kept on TCP by command", control::kMostSwitches);
+        client.call("tcp", {{"vms", which->vms}, {"ports", ports}, {"on", !which->off}});
         if (!which->off) warn_of_absent(client, which->vms);
       });
   tcp->add_option("--vm", which->vms, "A VM's name");
-  tcp->add_option("--port", which->ports, "A port, of either end")->check(CLI::Range(1, 65535));
+  tcp->add_option("--port", which->ports, "A port or a range such as 8000-8099, of either end")
+      ->delimiter(',');
   tcp->add_flag("--undo", which->off, "Let them use shared memory again");
 }
 

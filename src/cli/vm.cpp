@@ -1,11 +1,78 @@
 #include <iostream>
 
+#include "base/error.hpp"
+#include "cli/agent_options.hpp"
 #include "cli/command.hpp"
+#include "cli/table.hpp"
 #include "control/client.hpp"
-#include "control/places.hpp"
+#include "control/status.hpp"
+#include "sockets/flow.hpp"
+#include "sockets/namespaces.hpp"
 
 namespace nearwire::cli {
 namespace {
+
+using nlohmann::json;
+
+// Takes 10.0.0.1 or 10.0.0.1/24.
+std::string without_prefix(const std::string& text) {
+  const size_t slash = text.find('/');
+  const auto address = sockets::Address::parse(text.substr(0, slash));
+  unsigned bits = 0;
+  if (slash != std::string::npos &&
+      (!CLI::detail::lexical_cast(text.substr(slash + 1), bits) || bits > 8 * address.raw_size())) {
+    base::fail("'{}' does not end in a prefix length such as /24", text);
+  }
+  return address.text();
+}
+
+// An address that is not there is no error, since a VM may be registered before its links are up.
+void settle_addresses(control::VmSpec& vm) {
+  for (std::string& address : vm.addresses) address = without_prefix(address);
+  const base::Descriptor netns = sockets::open_netns(vm.netns);
+  if (vm.addresses.empty()) vm.addresses = sockets::addresses_of_netns(netns.get());
+  if (vm.addresses.empty()) base::fail("{} has no address yet: give its addresses with --address", vm.netns);
+  const auto present = sockets::addresses_of_netns(netns.get(), sockets::Reach::kAny);
+  for (const std::string& address : vm.addresses) {
+    if (std::ranges::count(present, address) > 0) continue;
+    fmt::print(stderr, "nearwire: warning: {} does not have the address {}. It has: {}\n", vm.netns, address,
+               present.empty() ? "none" : fmt::format("{}", fmt::join(present, ", ")));
+  }
+}
+
+json list_vms(const std::vector<std::filesystem::path>& folders) {
+  json all = json::array();
+  const json status = control::combined_status(folders);
+  for (const json& host : status.at("hosts")) {
+    if (host.contains("error")) fmt::print(stderr, "nearwire: {}\n", host.at("error").get<std::string>());
+    for (json vm : host.value("vms", json::array())) {
+      vm["host"] = host.at("host");
+      all.push_back(std::move(vm));
+    }
+  }
+  return all;
+}
+
+std::string vms_text(const json& vms) {
+  std::vector<Row> rows{{"NAME", "HOST", "STATE", "TENANT", "PROCESSES", "ADDRESSES", "NAMESPACE"}};
+  for (const json& vm : vms) {
+    const std::string tenant = vm.at("tenant");
+    rows.push_back({vm.at("name"), vm.at("host"), vm.at("state"), tenant.empty() ? "-" : tenant,
+                    vm.at("processes").dump(),
+                    fmt::format("{}", fmt::join(vm.at("addresses").get<std::vector<std::string>>(), ",")),
+                    vm.at("netns")});
+  }
+  return table_text(rows, "<<<<><<");
+}
+
+void add_listing(CLI::App& vm) {
+  CLI::App* list = vm.add_subcommand("list", "Show the registered VMs");
+  const CLI::Option* as_json = list->add_flag("--json")->description("Print JSON");
+  list->callback([=, agents = AgentChoice(*list)] {
+    const json vms = list_vms(agents.folders());
+    std::cout << (*as_json ? vms.dump(2) + '\n' : vms_text(vms));
+  });
+}
 
 struct Options {
   std::string state_folder = control::kMachineStateFolder;
@@ -16,7 +83,9 @@ struct Options {
   [[nodiscard]] control::Client agent() const { return control::Client(state_folder); }
   [[nodiscard]] control::VmSpec spec() const {
     control::VmSpec spec = vm;
-    if (!spec.netns.empty()) spec.netns = std::filesystem::absolute(spec.netns);
+    if (spec.netns.empty()) return spec;
+    spec.netns = std::filesystem::absolute(spec.netns);
+    settle_addresses(spec);
     return spec;
   }
 };
@@ -33,9 +102,9 @@ CLI::App* add_hook(CLI::App& vm, const char* name, const char* description, Opti
 // Returns --netns, which the others need.
 CLI::Option* add_description(CLI::App& hook, control::VmSpec& vm) {
   CLI::Option* netns = hook.add_option("--netns", vm.netns, "Its network namespace, such as /run/netns/NAME");
-  netns->needs(hook.add_option("--address", vm.addresses, "Its IPv4 and IPv6 addresses")
-                   ->delimiter(',')
-                   ->needs(netns));
+  hook.add_option("--address", vm.addresses, "Its IPv4 and IPv6 addresses (default: those of its links)")
+      ->delimiter(',')
+      ->needs(netns);
   hook.add_option("--tenant", vm.tenant, "Only VMs of one tenant are paired")->needs(netns);
   hook.add_option("--incarnation", vm.incarnation, "Kept through migrations, and higher after each restart")
       ->check(CLI::NonNegativeNumber)
@@ -47,9 +116,12 @@ CLI::Option* add_description(CLI::App& hook, control::VmSpec& vm) {
 }
 
 const Command kVm([](CLI::App& nearwire) {
-  CLI::App* vm = nearwire.add_subcommand("vm", "Tell this host's agent of a VM's start, migration or end");
+  CLI::App* vm =
+      nearwire.add_subcommand("vm", "List VMs, or tell the agent of one's start, migration or end");
   vm->require_subcommand(1);
   const auto options = std::make_shared<Options>();
+
+  add_listing(*vm);
 
   CLI::App* add = add_hook(*vm, "add", "A VM has started here. Prints its incarnation", *options);
   add_description(*add, options->vm)->required();

@@ -18,6 +18,9 @@ inline constexpr char kSocketName[] = "control.sock";
 // Of one VM, in an answer to `connections`.
 inline constexpr size_t kMostListedConnections = 32768;
 
+// How many VMs, and how many ports, the command `tcp` can keep on TCP.
+inline constexpr size_t kMostSwitches = 4096;
+
 struct VmSpec {
   std::string name;
   std::string netns;                   // path of its network namespace

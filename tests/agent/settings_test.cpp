@@ -38,6 +38,32 @@ TEST(Settings, AFileFromWindowsReadsTheSame) {
             3 << 19);
 }
 
+TEST(Settings, SpellingsOfKubernetesAndPrometheusAreUnderstood) {
+  EXPECT_EQ(load("budget = '512Mi'").budget, 512 << 20);
+  EXPECT_EQ(load("log.level = 'INFO'").log_level, "info");
+  EXPECT_EQ(load("log.level = 'Warn'").log_level, "warning");
+  EXPECT_TRUE(load("", {"discovery.enabled = True"}).discovery_enabled);
+  const std::string any = load("metrics.listen = ':9740'").metrics_listen;
+  EXPECT_TRUE(any == "[::]:9740" || any == "0.0.0.0:9740") << any;
+}
+
+TEST(Settings, PortsMayComeInRanges) {
+  const std::vector<uint16_t> expected{22, 65533, 65534, 65535};
+  EXPECT_EQ(load("tcp.ports = [22, '65533-65535', 65534]").tcp_ports, expected);
+  EXPECT_EQ(load("", {"tcp.ports=22, 65533:65535"}).tcp_ports, expected);
+  for (const char* text : {"", "9-", "-9", "9-8", "0-1", "1-65536", "1-2-3"})
+    EXPECT_THROW(parse_ports(text), std::runtime_error) << text;
+}
+
+TEST(Settings, PeersMayHaveNamesAndNeedNoPort) {
+  const auto settings =
+      load("[fleet]\npeers = ['b', 'c.example:8', '10.0.0.4', '[fd00::5]']\nlisten = 'a:7'");
+  EXPECT_EQ(settings.fleet_peers,
+            (std::vector<std::string>{"b:7", "c.example:8", "10.0.0.4:7", "[fd00::5]:7"}));
+  EXPECT_NE(complaint("fleet.listen = 'a:7'\nfleet.peers = ['10.0.0.256']").find("fleet.peers: '10.0.0.256'"),
+            std::string::npos);
+}
+
 TEST(Settings, SizesNeedToBeUnambiguous) {
   EXPECT_EQ(parse_size("0"), 0);
   EXPECT_EQ(parse_size("1048576"), 1 << 20);

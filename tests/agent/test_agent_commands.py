@@ -28,7 +28,7 @@ def test_mistakes_are_named_and_change_nothing(agent):
     for args, complaint in [
         ([*ADD, "/run/netns/none", "b", "--address", "10.0.0.2"], "No such file"),
         ([*ADD, "/etc/passwd", "b", "--address", "10.0.0.2"], "not a network namespace"),
-        ([*ADD, "/run/netns/b", "b", "--address", "10.0.0.2/24"], "10.0.0.2/24"),
+        ([*ADD, "/run/netns/b", "b", "--address", "10.0.0.2/33"], "10.0.0.2/33"),
         ([*ADD, "/run/netns/b", "b", "--address", "10.0.0.1"], "belongs to a"),
         ([*ADD, "/run/netns/a", "b", "--address", "10.0.0.2"], "already registered as a"),
         ([*ADD, "/run/netns/b", "a", "--address", "10.0.0.1", "--incarnation", 4], "newer than 4"),

@@ -9,6 +9,9 @@
 #include <climits>
 #include <functional>
 #include <map>
+#include <numeric>
+#include <regex>
+#include <set>
 #include <sstream>
 
 #include "base/error.hpp"
@@ -17,6 +20,8 @@
 
 namespace nearwire::agent {
 namespace {
+
+constexpr size_t kLongestHostAndPort = 260;  // a name in DNS has 253 characters at most
 
 // A setting's value, from the file or the command line: one word, or a list of them.
 using Words = std::vector<std::string>;
@@ -50,25 +55,69 @@ auto number(uint32_t least, uint32_t most) {
   };
 }
 
-auto one_of(const Words& choices) {
-  return [=](const std::string& word) {
-    if (std::ranges::count(choices, word) == 0)
-      base::fail("'{}' is none of {}", word, fmt::join(choices, ", "));
-    return word;
-  };
+std::string lower_case(std::string word) {
+  std::ranges::transform(word, word.begin(), [](unsigned char letter) { return std::tolower(letter); });
+  return word;
+}
+
+std::string trimmed(const std::string& word) {
+  const size_t first = word.find_first_not_of(" \t");
+  return first == std::string::npos ? "" : word.substr(first, word.find_last_not_of(" \t") + 1 - first);
 }
 
 bool truth(const std::string& word) {
-  return one_of({"true", "false"})(word) == "true";
+  const std::string spelling = lower_case(word);
+  if (spelling != "true" && spelling != "false") base::fail("'{}' is none of true, false", word);
+  return spelling == "true";
+}
+
+std::string log_level(const std::string& word) {
+  const Words levels{"debug", "info", "warning", "error"};
+  std::string level = lower_case(word) == "warn" ? "warning" : lower_case(word);
+  if (std::ranges::count(levels, level) == 0) base::fail("'{}' is none of {}", word, fmt::join(levels, ", "));
+  return level;
 }
 
 std::string text(const std::string& word) {
   return word;
 }
 
-std::string endpoint(const std::string& word) {
-  if (!word.empty()) sockets::Endpoint::parse(word);
+// An address or a host's name, with a port. Names are looked up by whoever uses the setting.
+std::string host_and_port(const std::string& word) {
+  static const std::regex named(R"(([\w.-]*[A-Za-z][\w.-]*):(\d+))");
+  if (std::smatch parts; word.size() <= kLongestHostAndPort && std::regex_match(word, parts, named)) {
+    number(1, UINT16_MAX)(parts[2]);
+  } else if (!word.empty()) {
+    sockets::Endpoint::parse(word);
+  }
   return word;
+}
+
+// ":PORT" means every address, as it does for Prometheus's own programs.
+std::string listening_place(const std::string& word) {
+  const char* any = std::filesystem::exists("/proc/net/if_inet6") ? "[::]" : "0.0.0.0";
+  return host_and_port(word.starts_with(':') && word.rfind(':') == 0 ? any + word : word);
+}
+
+// A peer with no port has the port of `fleet.listen`.
+void complete_peers(Settings& settings) try {
+  if (settings.fleet_listen.empty()) return;
+  const std::string port = settings.fleet_listen.substr(settings.fleet_listen.rfind(':'));
+  for (std::string& peer : settings.fleet_peers) {
+    if (peer.ends_with(']') || peer.find(':') == std::string::npos) peer += port;
+    host_and_port(peer);
+  }
+} catch (const std::exception& error) {
+  base::fail("fleet.peers: {}", error.what());
+}
+
+void assign_ports(Settings& settings, const Words& words) {
+  std::set<uint16_t> ports;
+  for (const std::string& word : words) {
+    const std::vector<uint16_t> range = parse_ports(word);
+    ports.insert(range.begin(), range.end());
+  }
+  settings.tcp_ports.assign(ports.begin(), ports.end());
 }
 
 std::string absolute_path(const std::string& word) {
@@ -82,14 +131,15 @@ const Key& key_named(const std::string& name) {
       {"budget", single(&Settings::budget, parse_size)},
       {"probe_seconds", single(&Settings::probe_seconds, number(0, 86400))},
       {"tcp.vms", list(&Settings::tcp_vms, text)},
-      {"tcp.ports", list(&Settings::tcp_ports, number(1, 65535))},
+      {"tcp.ports", {true, assign_ports}},
       {"discovery.enabled", single(&Settings::discovery_enabled, truth)},
       {"discovery.folder", single(&Settings::discovery_folder, absolute_path)},
       {"discovery.tenant", single(&Settings::discovery_tenant, text)},
-      {"metrics.listen", single(&Settings::metrics_listen, endpoint)},
-      {"log.level", single(&Settings::log_level, one_of({"debug", "info", "warning", "error"}))},
-      {"fleet.listen", single(&Settings::fleet_listen, endpoint)},
-      {"fleet.peers", list(&Settings::fleet_peers, endpoint)},
+      {"containers.by_default", single(&Settings::containers_by_default, truth)},
+      {"metrics.listen", single(&Settings::metrics_listen, listening_place)},
+      {"log.level", single(&Settings::log_level, log_level)},
+      {"fleet.listen", single(&Settings::fleet_listen, host_and_port)},
+      {"fleet.peers", list(&Settings::fleet_peers, text)},
       {"fleet.key_file", single(&Settings::fleet_key_file, absolute_path)},
   };
   if (const auto found = keys.find(name); found != keys.end()) return found->second;
@@ -141,13 +191,13 @@ void apply_file(Settings& settings, const std::string& file) {
 void apply_override(Settings& settings, const std::string& assignment) try {
   const size_t equals = assignment.find('=');
   if (equals == std::string::npos) base::fail("expected KEY=VALUE");
-  const Key& key = key_named(assignment.substr(0, equals));
+  const Key& key = key_named(trimmed(assignment.substr(0, equals)));
   Words words;
   if (key.is_list) {
     std::istringstream items(assignment.substr(equals + 1));
-    for (std::string item; std::getline(items, item, ',');) words.push_back(item);
+    for (std::string item; std::getline(items, item, ',');) words.push_back(trimmed(item));
   } else {
-    words.push_back(assignment.substr(equals + 1));
+    words.push_back(trimmed(assignment.substr(equals + 1)));
   }
   key.assign(settings, words);
 } catch (const std::exception& error) {
@@ -158,14 +208,14 @@ void apply_override(Settings& settings, const std::string& assignment) try {
 
 uint64_t parse_size(const std::string& text) {
   static const std::map<std::string, double> units{
-      {"", 1},         {"b", 1},    {"k", 0x1p10}, {"kib", 0x1p10}, {"kb", 1e3}, {"m", 0x1p20},
-      {"mib", 0x1p20}, {"mb", 1e6}, {"g", 0x1p30}, {"gib", 0x1p30}, {"gb", 1e9}};
+      {"", 1},       {"b", 1},       {"k", 0x1p10},   {"ki", 0x1p10},  {"kib", 0x1p10},
+      {"kb", 1e3},   {"m", 0x1p20},  {"mi", 0x1p20},  {"mib", 0x1p20}, {"mb", 1e6},
+      {"g", 0x1p30}, {"gi", 0x1p30}, {"gib", 0x1p30}, {"gb", 1e9}};
   constexpr double kLargest = 0x1p40;
   double amount = -1;
   const char* end =
       std::from_chars(text.data(), text.data() + text.size(), amount, std::chars_format::fixed).ptr;
-  std::string unit(end + (*end == ' ' ? 1 : 0));
-  std::ranges::transform(unit, unit.begin(), [](unsigned char letter) { return std::tolower(letter); });
+  const std::string unit = lower_case(end + (*end == ' ' ? 1 : 0));
   if (!units.contains(unit) || !(amount >= 0 && amount * units.at(unit) <= kLargest)) {
     base::fail("'{}' is not a size from 0 to 1024GiB, such as 256MiB", text);
   }
@@ -173,6 +223,17 @@ uint64_t parse_size(const std::string& text) {
   // Nobody wants a budget of 256 bytes, and it would silently keep everything on TCP.
   if (unit.empty() && bytes > 0 && bytes < 65536) base::fail("'{0}' needs a unit, as in {0}MiB", text);
   return bytes;
+}
+
+std::vector<uint16_t> parse_ports(const std::string& text) {
+  const auto port = number(1, UINT16_MAX);
+  const size_t dash = text.find_first_of("-:", 1);
+  const uint32_t first = port(trimmed(text.substr(0, dash)));
+  const uint32_t last = dash == std::string::npos ? first : port(trimmed(text.substr(dash + 1)));
+  if (last < first) base::fail("the range '{}' ends before it begins", text);
+  std::vector<uint16_t> ports(last + 1 - first);
+  std::iota(ports.begin(), ports.end(), first);
+  return ports;
 }
 
 Settings load_settings(const Invocation& invocation) {
@@ -183,6 +244,7 @@ Settings load_settings(const Invocation& invocation) {
     apply_file(settings, kDefaultConfigFile);
   }
   for (const auto& assignment : invocation.overrides) apply_override(settings, assignment);
+  complete_peers(settings);
   if (settings.name.empty()) {
     std::array<char, HOST_NAME_MAX + 1> name{};
     base::check(gethostname(name.data(), name.size()), "cannot read the host's name");

@@ -10,6 +10,7 @@ namespace nearwire::agent {
 
 inline constexpr char kDefaultConfigFile[] = "/etc/nearwire/agent.toml";
 
+// agent.toml explains each field.
 struct Settings {
   std::string name;  // of the host
   uint64_t budget = uint64_t{256} << 20;
@@ -19,6 +20,7 @@ struct Settings {
   bool discovery_enabled = false;
   std::string discovery_folder = "/run/netns";
   std::string discovery_tenant;
+  bool containers_by_default = true;
   std::string metrics_listen;
   std::string log_level = "info";
   std::string fleet_listen;
@@ -27,8 +29,8 @@ struct Settings {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, name, budget, probe_seconds, tcp_vms, tcp_ports,
                                                 discovery_enabled, discovery_folder, discovery_tenant,
-                                                metrics_listen, log_level, fleet_listen, fleet_peers,
-                                                fleet_key_file)
+                                                containers_by_default, metrics_listen, log_level,
+                                                fleet_listen, fleet_peers, fleet_key_file)
 
 // What `nearwire agent` was told.
 struct Invocation {
@@ -41,7 +43,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Invocation, state_folder, config
 // Throws an error that names the line, the key and what was expected.
 Settings load_settings(const Invocation& invocation);
 
-// Reads sizes such as 4096, 512KiB or "1.5 GiB". Throws on anything else.
+// Reads sizes such as 4096, 512Mi or "1.5 GiB". Throws on anything else.
 uint64_t parse_size(const std::string& text);
+
+// Reads a port, or a range such as 8000-8099. Throws on anything else.
+std::vector<uint16_t> parse_ports(const std::string& text);
 
 }  // namespace nearwire::agent

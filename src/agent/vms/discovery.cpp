@@ -1,9 +1,7 @@
 #include "agent/vms/discovery.hpp"
 
 #include <fcntl.h>
-#include <ifaddrs.h>
 #include <linux/rtnetlink.h>
-#include <net/if.h>
 
 #include <algorithm>
 
@@ -11,6 +9,7 @@
 #include "base/files.hpp"
 #include "base/log.hpp"
 #include "base/netns.hpp"
+#include "sockets/namespaces.hpp"
 
 namespace nearwire::agent {
 namespace {
@@ -25,25 +24,6 @@ base::Descriptor subscribe_to_addresses() {
   base::check(bind(events.get(), reinterpret_cast<const sockaddr*>(&groups), sizeof groups),
               "cannot subscribe to address changes");
   return events;
-}
-
-// Those that mean the same in other namespaces: none of the loopback link's, and no link-local one.
-std::vector<std::string> list_addresses() {
-  ifaddrs* first = nullptr;
-  base::check(getifaddrs(&first), "cannot list addresses");
-  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> list(first, freeifaddrs);
-  std::vector<std::string> addresses;
-  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_addr == nullptr || (entry->ifa_flags & IFF_LOOPBACK) != 0) continue;
-    const auto* v4 = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr);
-    const auto* v6 = reinterpret_cast<const sockaddr_in6*>(entry->ifa_addr);
-    if (v4->sin_family == AF_INET) {
-      addresses.push_back(sockets::Address::from(AF_INET, &v4->sin_addr).text());
-    } else if (v6->sin6_family == AF_INET6 && !IN6_IS_ADDR_LINKLOCAL(&v6->sin6_addr)) {
-      addresses.push_back(sockets::Address::from(AF_INET6, &v6->sin6_addr).text());
-    }
-  }
-  return addresses;
 }
 
 }  // namespace
@@ -104,7 +84,7 @@ void Discovery::follow(const std::string& name, const Netns& netns) try {
     return member.first == name || member.second.vm->netns.cookie == netns.cookie;
   });
   if (!is_known) {
-    registry_.admit({name, folder_ / name, base::in_netns(netns.descriptor.get(), list_addresses), tenant_},
+    registry_.admit({name, folder_ / name, sockets::addresses_of_netns(netns.descriptor.get()), tenant_},
                     Registry::Entrance::kDiscovered);
   }
   register_addresses(name);
@@ -125,7 +105,7 @@ void Discovery::register_addresses(const std::string& name) {
   });
   try {
     control::VmSpec spec = vm->spec;
-    spec.addresses = base::in_netns(vm->netns.descriptor.get(), list_addresses);
+    spec.addresses = sockets::addresses_of_netns(vm->netns.descriptor.get());
     if (!vm->departed && spec.addresses != vm->spec.addresses)
       registry_.admit(spec, Registry::Entrance::kDiscovered);
   } catch (const std::exception& error) {

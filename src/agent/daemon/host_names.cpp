@@ -1,0 +1,39 @@
+#include "agent/daemon/host_names.hpp"
+
+#include <netdb.h>
+
+#include <cstring>
+#include <memory>
+
+#include "base/error.hpp"
+
+namespace nearwire::agent {
+
+bool is_numeric(const std::string& host_and_port) try {
+  sockets::Endpoint::parse(host_and_port);
+  return true;
+} catch (const std::invalid_argument&) {
+  return false;
+}
+
+std::vector<sockets::Endpoint> resolve(const std::string& host_and_port, int family) {
+  if (is_numeric(host_and_port)) return {sockets::Endpoint::parse(host_and_port)};
+  const size_t colon = host_and_port.rfind(':');
+  const std::string host = host_and_port.substr(0, colon);
+  addrinfo wanted{};
+  wanted.ai_family = family;
+  wanted.ai_socktype = SOCK_DGRAM;
+  addrinfo* first = nullptr;
+  if (const int error = getaddrinfo(host.c_str(), &host_and_port.at(colon + 1), &wanted, &first); error != 0)
+    base::fail("cannot find the address of {}: {}", host, gai_strerror(error));
+  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> list(first, freeaddrinfo);
+  std::vector<sockets::Endpoint> endpoints;
+  for (const addrinfo* entry = first; entry != nullptr; entry = entry->ai_next) {
+    sockaddr_storage name{};
+    std::memcpy(&name, entry->ai_addr, entry->ai_addrlen);
+    endpoints.push_back(sockets::Endpoint::from(name));
+  }
+  return endpoints;
+}
+
+}  // namespace nearwire::agent

@@ -1,0 +1,18 @@
+// Addresses in settings, which may be given by name.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "sockets/flow.hpp"
+
+namespace nearwire::agent {
+
+// Every address that `HOST:PORT` stands for now. It may wait for a name server, and throws if there is none.
+std::vector<sockets::Endpoint> resolve(const std::string& host_and_port, int family = AF_UNSPEC);
+
+// Whether `HOST:PORT` has an address for its host.
+bool is_numeric(const std::string& host_and_port);
+
+}  // namespace nearwire::agent

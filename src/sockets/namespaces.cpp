@@ -1,0 +1,55 @@
+#include "sockets/namespaces.hpp"
+
+#include <fcntl.h>
+#include <ifaddrs.h>
+#include <linux/nsfs.h>
+#include <net/if.h>
+#include <netinet/in.h>
+#include <sched.h>
+#include <sys/ioctl.h>
+
+#include <memory>
+
+#include "base/error.hpp"
+#include "base/files.hpp"
+#include "base/netns.hpp"
+#include "sockets/flow.hpp"
+#include "sockets/options.hpp"
+
+namespace nearwire::sockets {
+
+base::Descriptor open_netns(const std::filesystem::path& path) {
+  base::Descriptor netns = base::open_file(path, O_RDONLY | O_NONBLOCK);
+  if (ioctl(netns.get(), NS_GET_NSTYPE) != CLONE_NEWNET)
+    base::fail("{} is not a network namespace", path.native());
+  return netns;
+}
+
+uint64_t cookie_of_netns(int netns) {
+  const base::NetnsVisit visit(netns);
+  const base::Descriptor probe(
+      base::check(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot make a socket"));
+  return get_option<uint64_t>(probe.get(), SOL_SOCKET, SO_NETNS_COOKIE);
+}
+
+std::vector<std::string> addresses_of_netns(int netns, Reach reach) {
+  const base::NetnsVisit visit(netns);
+  ifaddrs* first = nullptr;
+  base::check(getifaddrs(&first), "cannot list addresses");
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> list(first, freeifaddrs);
+  std::vector<std::string> addresses;
+  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr == nullptr) continue;
+    const auto* v4 = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr);
+    const auto* v6 = reinterpret_cast<const sockaddr_in6*>(entry->ifa_addr);
+    const bool is_v6 = v6->sin6_family == AF_INET6;
+    const bool is_private =
+        (entry->ifa_flags & IFF_LOOPBACK) != 0 || (is_v6 && IN6_IS_ADDR_LINKLOCAL(&v6->sin6_addr));
+    if (is_private && reach == Reach::kOtherNamespaces) continue;
+    if (is_v6) addresses.push_back(Address::from(AF_INET6, &v6->sin6_addr).text());
+    if (v4->sin_family == AF_INET) addresses.push_back(Address::from(AF_INET, &v4->sin_addr).text());
+  }
+  return addresses;
+}
+
+}  // namespace nearwire::sockets
