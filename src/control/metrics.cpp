@@ -4,6 +4,7 @@
 
 #include <array>
 #include <map>
+#include <span>
 
 namespace nearwire::control {
 namespace {
@@ -14,11 +15,18 @@ struct Metric {
   const char* key;   // in the status
   const char* name;  // a counter's ends in _total
   const char* help;
+  double scale = 1;  // from the status's unit to the metric's
 };
 
 constexpr std::array kTotals{
     Metric{"shm_bytes", "shm_bytes_total", "Bytes written to rings."},
     Metric{"tcp_bytes", "tcp_bytes_total", "Bytes written to TCP by programs under Nearwire."},
+    Metric{"remote_tcp_bytes", "remote_tcp_bytes_total",
+           "Bytes sent over TCP to peers that are not on this host."},
+    Metric{"unseen_tcp_bytes", "unseen_tcp_bytes_total",
+           "Estimate of the bytes sent over TCP connections that closed before the agent looked."},
+    Metric{"spin_nanoseconds", "spin_seconds_total",
+           "CPU time that programs have spun for while they waited.", 1e-9},
     Metric{"paired_connections", "pairings_total", "Times that a connection was given a slot."},
     Metric{"shm_connections", "shm_connections", "Connections on rings."},
     Metric{"shm_memory_bytes", "shm_memory_bytes", "Memory of the channels, by the kernel's count."},
@@ -34,25 +42,25 @@ constexpr std::array kOfHost{
     Metric{"restarts", "worker_restarts_total", "Times that the supervisor has replaced the worker."},
 };
 
-// An agent of another version may have more.
-const char* help_of_fleet_figure(const std::string& key) {
-  static const std::map<std::string, const char*> helps{
-      {"known_hosts", "Hosts in the fleet, this one included."},
-      {"reachable_hosts", "Hosts that answer, this one included."},
-      {"mute_hosts", "Hosts whose kernel answers and whose agent does not."},
-      {"addresses", "Addresses of VMs on record, over the whole fleet."},
-      {"datagrams_sent", "Datagrams sent to other agents since the worker started."},
-      {"datagrams_received", "Datagrams received from other agents since the worker started."},
-      {"datagrams_rejected", "Datagrams with a wrong key, version or addressee since the worker started."},
-      {"datagrams_repeated", "Datagrams that were replayed or overtaken since the worker started."},
-      {"echoes_sent", "ICMP probes of other hosts since the worker started."},
-      {"alarms_raised", "Alarms about a silent host since the worker started."},
-      {"host_verdicts", "Times that a host was taken for crashed since the worker started."},
-      {"sockets_reset", "Sockets reset for a crashed peer since the worker started."},
-      {"sockets_challenged", "Sockets whose peer was asked for a sign of life since the worker started."}};
-  const auto found = helps.find(key);
-  return found != helps.end() ? found->second : "A figure of crash detection.";
-}
+// The counters among these start again with each worker.
+constexpr std::array kOfFleet{
+    Metric{"known_hosts", "fleet_known_hosts", "Hosts in the fleet, this one included."},
+    Metric{"reachable_hosts", "fleet_reachable_hosts", "Hosts that answer, this one included."},
+    Metric{"mute_hosts", "fleet_mute_hosts", "Hosts whose kernel answers and whose agent does not."},
+    Metric{"addresses", "fleet_addresses", "Addresses of VMs on record, over the whole fleet."},
+    Metric{"datagrams_sent", "fleet_datagrams_sent_total", "Datagrams sent to other agents."},
+    Metric{"datagrams_received", "fleet_datagrams_received_total", "Datagrams received from other agents."},
+    Metric{"datagrams_rejected", "fleet_datagrams_rejected_total",
+           "Datagrams with a wrong key, version or addressee."},
+    Metric{"datagrams_repeated", "fleet_datagrams_repeated_total",
+           "Datagrams that were replayed or overtaken."},
+    Metric{"echoes_sent", "fleet_echoes_sent_total", "ICMP probes of other hosts."},
+    Metric{"alarms_raised", "fleet_alarms_raised_total", "Alarms about a silent host."},
+    Metric{"host_verdicts", "fleet_host_verdicts_total", "Times that a host was taken for crashed."},
+    Metric{"sockets_reset", "fleet_sockets_reset_total", "Sockets reset for a crashed peer."},
+    Metric{"sockets_challenged", "fleet_sockets_challenged_total",
+           "Sockets whose peer was asked for a sign of life."},
+};
 
 std::string label(const char* name, const std::string& value) {
   std::string text = fmt::format("{}=\"", name);
@@ -76,6 +84,24 @@ class Families {
     text += fmt::format("nearwire_{}{{{}}} {}\n", name, labels, number.dump());
   }
 
+  // An agent of another version may lack a figure.
+  void add_each(std::span<const Metric> metrics, const std::string& prefix, const std::string& labels,
+                const json& figures) {
+    for (const Metric& metric : metrics) {
+      if (!figures.contains(metric.key)) continue;
+      const json& value = figures.at(metric.key);
+      add(prefix + metric.name, metric.help, labels,
+          metric.scale == 1 ? value : json(value.get<double>() * metric.scale));
+    }
+  }
+
+  void add_reasons(const std::string& prefix, const std::string& labels, const json& reasons) {
+    for (const auto& [code, bytes] : reasons.items()) {
+      add(prefix + "local_tcp_bytes_total", "Bytes sent over TCP to peers on this host, by the reason.",
+          labels + ',' + label("reason", code), bytes);
+    }
+  }
+
   [[nodiscard]] std::string text() const {
     std::string all;
     for (const auto& [name, text] : texts_) all += text;
@@ -95,17 +121,16 @@ std::string prometheus_text(const std::vector<json>& hosts) {
     families.add("up", "1 if the agent answered.", of_host, !host.contains("error"));
     if (host.contains("error")) continue;
     families.add("vms", "Registered VMs.", of_host, host.at("vms").size());
-    for (const Metric& metric : kOfHost) families.add(metric.name, metric.help, of_host, host.at(metric.key));
-    for (const auto& [key, value] : host.at("fleet").items()) {
-      families.add("fleet_" + key, help_of_fleet_figure(key), of_host, value);
-    }
-    for (const Metric& metric : kTotals) {
-      families.add(metric.name, metric.help, of_host, host.at("totals").at(metric.key));
-      for (const json& vm : host.at("vms")) {
-        const std::string name = vm.at("name");
-        families.add(std::string("vm_") + metric.name, metric.help, of_host + ',' + label("vm", name),
-                     host.at("vm_totals").at(name).at(metric.key));
-      }
+    families.add_each(kOfHost, "", of_host, host);
+    families.add_each(kOfFleet, "", of_host, host.at("fleet"));
+    families.add_each(kTotals, "", of_host, host.at("totals"));
+    families.add_reasons("", of_host, host.value("tcp_reasons", json::object()));
+    for (const json& vm : host.at("vms")) {
+      const std::string name = vm.at("name");
+      const std::string of_vm = of_host + ',' + label("vm", name);
+      families.add_each(kTotals, "vm_", of_vm, host.at("vm_totals").at(name));
+      if (host.contains("vm_tcp_reasons"))
+        families.add_reasons("vm_", of_vm, host.at("vm_tcp_reasons").at(name));
     }
   }
   return families.text();

@@ -41,7 +41,7 @@ json ranked(const std::map<Names, Traffic>& all, const char* first, const char* 
 }  // namespace
 
 Sample take_sample(const std::vector<std::filesystem::path>& state_folders) {
-  Sample sample{std::chrono::steady_clock::now(), combined_status(state_folders), {}};
+  Sample sample{std::chrono::steady_clock::now(), combined_status(state_folders, Freshness::kNow), {}};
   sample.connections = combined_connections(state_folders, sample.status);
   return sample;
 }
@@ -59,7 +59,10 @@ json rates_between(const Sample& before, const Sample& after) {
         owners[{tenants[name], sockets::Address::parse(address)}] = name;
       const json earlier = before.status.at("vms").value(name, json());
       const json& now = after.status.at("vms").at(name);
-      vms[{name, host.at("host")}] = {rise(earlier, now, "shm_bytes"), rise(earlier, now, "tcp_bytes"),
+      const uint64_t tcp_before =
+          earlier.is_null() ? 0 : std::min(all_tcp_bytes(earlier), all_tcp_bytes(now));
+      vms[{name, host.at("host")}] = {rise(earlier, now, "shm_bytes"),
+                                      static_cast<double>(all_tcp_bytes(now) - tcp_before),
                                       now.at("shm_connections")};
     }
   }

@@ -20,12 +20,21 @@ void add_to(json& sums, const json& figures) {
 
 }  // namespace
 
-json combined_status(const std::vector<std::filesystem::path>& state_folders) {
+// The programs' own count leaves out other programs, and the kernel's misses a moment at each migration.
+uint64_t all_tcp_bytes(const json& totals) {
+  uint64_t by_kernel = 0;
+  for (const char* part : {"local_tcp_bytes", "remote_tcp_bytes", "unseen_tcp_bytes"})
+    by_kernel += totals.value(part, uint64_t{0});
+  return std::max(by_kernel, totals.at("tcp_bytes").get<uint64_t>());
+}
+
+json combined_status(const std::vector<std::filesystem::path>& state_folders, Freshness freshness) {
   std::vector<std::future<json>> answers;
   answers.reserve(state_folders.size());
   for (const auto& folder : state_folders) {
-    answers.push_back(
-        std::async(std::launch::async, [&folder] { return Client::if_running(folder).status(); }));
+    answers.push_back(std::async(std::launch::async, [&folder, freshness] {
+      return Client::if_running(folder).call("status", {{"fresh", freshness == Freshness::kNow}});
+    }));
   }
   json all{{"totals", nullptr}, {"vms", json::object()}, {"hosts", json::array()}};
   std::string error = "no agent is running";
@@ -33,6 +42,7 @@ json combined_status(const std::vector<std::filesystem::path>& state_folders) {
     try {
       json host = answers[i].get();
       add_to(all["totals"], host.at("totals"));
+      add_to(all["tcp_reasons"], host.value("tcp_reasons", json::object()));
       for (const auto& [name, totals] : host.at("vm_totals").items()) add_to(all["vms"][name], totals);
       all["hosts"].push_back(std::move(host));
     } catch (const std::runtime_error& failure) {

@@ -7,11 +7,18 @@
 
 namespace nearwire::control {
 
-// What `nearwire status --json` prints: {"totals": {...}, "vms": {NAME: {totals}}, "hosts": [each status]}.
-// Totals are shm_bytes, tcp_bytes and paired_connections (all since the agents started), and shm_connections
-// and shm_memory_bytes (now). A VM's are summed over every host that it has been on. A host whose agent does
-// not answer is {"host", "error"}; if none answers, this throws.
-nlohmann::json combined_status(const std::vector<std::filesystem::path>& state_folders);
+// An agent reads the kernel's counts of TCP traffic every few seconds, and at once if it is asked to.
+enum class Freshness { kRecent, kNow };
+
+// What `nearwire status --json` prints: {"totals": {...}, "tcp_reasons": {CODE: BYTES}, "vms": {NAME:
+// {totals}}, "hosts": [each status]}. docs/operations.md explains the totals. A VM's are summed over every
+// host that it has been on. A host whose agent does not answer is {"host", "error"}; if none answers, this
+// throws.
+nlohmann::json combined_status(const std::vector<std::filesystem::path>& state_folders,
+                               Freshness freshness = Freshness::kRecent);
+
+// All the bytes that some totals have seen on TCP, whichever program sent them.
+uint64_t all_tcp_bytes(const nlohmann::json& totals);
 
 // What `nearwire ss --json` prints: the connections of the VMs in `status`, which came from the same folders,
 // or of those in `only_vms`. Throws if one of those is on no host.

@@ -34,6 +34,10 @@ bool Address::is_v4() const {
   return std::equal(kMappedPrefix.begin(), kMappedPrefix.end(), bytes.begin());
 }
 
+bool Address::is_loopback() const {
+  return is_v4() ? raw()[0] == IN_LOOPBACKNET : *this == from(AF_INET6, &in6addr_loopback);
+}
+
 std::string Address::text() const {
   std::array<char, INET6_ADDRSTRLEN> buffer{};
   return inet_ntop(family(), raw(), buffer.data(), buffer.size());

@@ -20,6 +20,7 @@ struct Address {
   static Address from(int family, const void* raw);
 
   [[nodiscard]] bool is_v4() const;
+  [[nodiscard]] bool is_loopback() const;
   [[nodiscard]] int family() const { return is_v4() ? AF_INET : AF_INET6; }
   // The in_addr or in6_addr, by family().
   [[nodiscard]] const uint8_t* raw() const { return bytes.data() + bytes.size() - raw_size(); }

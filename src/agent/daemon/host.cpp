@@ -17,7 +17,6 @@ namespace {
 using nlohmann::json;
 
 constexpr int64_t kMostOffers = 131072;  // about 40 MiB of the agent's own memory
-constexpr size_t kMostSwitches = 4096;
 
 // Raises the limit as far as it goes. A quarter is kept for control clients, the fleet and hand-backs.
 int64_t descriptors_for_vms() {
@@ -72,13 +71,20 @@ Host::Host(asio::io_context& loop, Briefing briefing, int totals_file,
                asio::post(loop, [this, name, incarnation] { on_crash(name, incarnation); });
              }),
       registry_(
-          loop, quotas_, guests_, totals_, watch_, [this] { save(); }, std::move(delayed)) {
+          loop, quotas_, guests_, totals_, watch_,
+          [this] {
+            meter_.follow_registry();
+            save();
+          },
+          std::move(delayed)),
+      meter_(loop, registry_, guests_, totals_) {
   const Settings& settings = briefing_.settings;
   Records records = load_records(std::exchange(briefing_.records, {}), briefing_.invocation.state_folder);
   if (!settings.discovery_enabled)
     std::erase_if(records.vms, [](const VmRecord& vm) { return vm.discovered; });
   adjustments_ = records.adjustments;
   registry_.restore(records.vms);
+  meter_.follow_registry();
   apply_adjustments();
   if (settings.discovery_enabled) {
     discovery_.emplace(loop, registry_, settings.discovery_folder, settings.discovery_tenant);
@@ -133,8 +139,8 @@ void Host::switch_to_tcp(const json& request) {
     } else {
       switches.erase(item);
     }
-    if (switches.size() > kMostSwitches)
-      base::fail("up to {} VMs, and as many ports, can be kept on TCP", kMostSwitches);
+    if (switches.size() > control::kMostSwitches)
+      base::fail("up to {} VMs, and as many ports, can be kept on TCP", control::kMostSwitches);
   };
   for (const auto& vm : request.value("vms", std::vector<std::string>{})) {
     change(policy.vms, vm, briefing_.settings.tcp_vms);
@@ -163,13 +169,11 @@ json Host::status() {
 }
 
 void Host::list_connections(const std::string& name, const Respond& respond) {
-  const auto is_present = [this, name] {
-    return registry_.members().contains(name) && !registry_.vm(name).departed;
-  };
-  if (!is_present()) return respond([] { return json::array(); });
-  registry_.vm(name).list_sockets([this, name, respond, is_present](auto sockets) {
+  meter_.list(name, [this, name, respond](const TrafficMeter::Reading& reading) {
     respond([&] {
-      return is_present() ? report_connections(registry_.vm(name), guests_, sockets.get()) : json::array();
+      const bool is_present = registry_.members().contains(name) && !registry_.vm(name).departed;
+      return is_present ? report_connections(registry_.vm(name), reading.get(), meter_.explainer())
+                        : json::array();
     });
   });
 }
@@ -181,6 +185,8 @@ void Host::begin(const json& request, const Respond& respond) {
   }
   const std::string command = request.at("command");
   if (command == "connections") return list_connections(request.at("name"), respond);
+  if (command == "status" && request.value("fresh", false))
+    return meter_.catch_up([this, respond] { respond([this] { return status(); }); });
   respond([&] { return obey(command, request); });
 }
 

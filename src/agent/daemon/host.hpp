@@ -3,6 +3,7 @@
 #include <optional>
 #include <utility>
 
+#include "agent/daemon/meter.hpp"
 #include "agent/daemon/server.hpp"
 #include "agent/daemon/tether.hpp"
 #include "agent/vms/discovery.hpp"
@@ -48,6 +49,7 @@ class Host {
   Guests guests_;
   fleet::Watch watch_;
   Registry registry_;
+  TrafficMeter meter_;
   Adjustments adjustments_;
   std::optional<Discovery> discovery_;
   uint64_t commands_ = 0;

@@ -3,15 +3,14 @@
 
 #include <nlohmann/json.hpp>
 
-#include "agent/vms/registry.hpp"
+#include "agent/daemon/explainer.hpp"
 
 namespace nearwire::agent {
 
-// {"totals", "vm_totals", "vms", "channels", "offers", "processes"}, as of now.
+// {"totals", "vm_totals", "tcp_reasons", "vm_tcp_reasons", "vms", "channels", "offers", "processes"}.
 nlohmann::json report_figures(const Registry& registry, Guests& guests, const RunningTotals& totals);
 
-// Each TCP connection in the VM, with its path, its bytes on each path, and the reason if it is on TCP.
-nlohmann::json report_connections(const Vm& vm, const Guests& guests,
-                                  const std::vector<TcpTable::Socket>& sockets);
+// Each of the VM's connections, with its path, its bytes on each path, and the reason if it is on TCP.
+nlohmann::json report_connections(const Vm& vm, const sockets::Traffic& traffic, Explainer& explainer);
 
 }  // namespace nearwire::agent

@@ -5,6 +5,7 @@
 #include "agent/agent.hpp"
 #include "agent/daemon/control_socket.hpp"
 #include "agent/daemon/host.hpp"
+#include "agent/daemon/host_names.hpp"
 #include "agent/daemon/precedence.hpp"
 #include "agent/daemon/server.hpp"
 #include "base/error.hpp"
@@ -69,7 +70,7 @@ class Worker {
 
  private:
   void serve_metrics(const std::string& listen) try {
-    const auto endpoint = sockets::Endpoint::parse(listen);
+    const sockets::Endpoint endpoint = resolve(listen).front();
     const sockaddr_storage address = endpoint.name(endpoint.address.family());
     const auto answer = [this](const std::string& head, bool /*awaited*/, const Server::Reply& reply) {
       if (!head.starts_with("GET /metrics ") && !head.starts_with("GET /metrics?")) {

@@ -31,6 +31,7 @@ void ring_bell(int bell) {
 void count_bytes(wire::Mailbox& mailbox, RunningTotals& totals, const std::string& vm) {
   totals.add_bytes(vm, take_uncounted(mailbox, &wire::Totals::ring_bytes),
                    take_uncounted(mailbox, &wire::Totals::tcp_bytes));
+  totals.add_spin(vm, take_uncounted(mailbox, &wire::Totals::spin_nanoseconds));
 }
 
 std::vector<wire::SocketRecord> read_socket_records(int memfd, uint32_t count) {

@@ -1,9 +1,6 @@
 #include "agent/pairing/pairing.hpp"
 
-#include <netinet/in.h>
-
 #include <climits>
-#include <cstring>
 
 namespace nearwire::agent {
 namespace {
@@ -13,11 +10,6 @@ using wire::Reason;
 
 Flow flow_of(const wire::Offer& offer) {
   return {sockets::Endpoint::from(offer.local), sockets::Endpoint::from(offer.remote)};
-}
-
-bool is_loopback(const sockets::Address& address) {
-  return address.is_v4() ? address.raw()[0] == IN_LOOPBACKNET
-                         : std::memcmp(address.raw(), &in6addr_loopback, sizeof in6addr_loopback) == 0;
 }
 
 // Whether the VM has that very connection now, and the process holds it.
@@ -35,7 +27,7 @@ std::optional<Pairing::Key> Pairing::key_for(Vm& vm, const wire::Offer& message)
   Flow flow = flow_of(message);
   const auto own = vm.conntrack.find(flow);
   if (own && own->outbound) flow = own->beyond;
-  if (!vm.owns(flow.local.address) || vm.owns(flow.remote.address) || is_loopback(flow.remote.address)) {
+  if (!vm.owns(flow.local.address) || vm.owns(flow.remote.address) || flow.remote.address.is_loopback()) {
     if ((message.flags & wire::Offer::kWithinVm) == 0) return std::nullopt;
     return Key{flow, &vm, {}};
   }

@@ -10,22 +10,40 @@
 namespace nearwire::agent {
 namespace {
 
-constexpr uint64_t kTotalsVersion = 0x4e574c4544470001;
+constexpr uint64_t kFirstVersion = 0x4e574c4544470001;
+constexpr uint64_t kTotalsVersion = 0x4e574c4544470002;
 
 }  // namespace
 
 RunningTotals::RunningTotals(int file) {
   uint64_t version = 0;
+  std::unique_ptr<FirstBook> first;
   if (pread(file, &version, sizeof version, 0) < 0 || version != kTotalsVersion) {
+    if (version == kFirstVersion) {
+      first = std::make_unique<FirstBook>();
+      base::check(pread(file, first.get(), sizeof *first, 0), "cannot read the totals");
+    }
     base::check(ftruncate(file, 0), "cannot clear the totals");
   }
   base::check(ftruncate(file, sizeof(Book)), "cannot size the totals");
   book_ = map_file<Book>(file);
   if (!book_) base::fail_errno("cannot map the totals");
+  if (first) take_over(*first);
   book_->version = kTotalsVersion;
   for (Account& entry : book_->accounts) {
     entry.vm.back() = 0;
     if (entry.vm.front() == 0 || !index_.emplace(entry.vm.data(), &entry).second) break;
+  }
+}
+
+void RunningTotals::take_over(const FirstBook& first) {
+  const auto widen = [](const auto& counts) { return Figures{counts[0], counts[1], counts[2]}; };
+  book_->uses = first.uses;
+  book_->host = widen(first.host);
+  Account* next = book_->accounts.data();
+  for (const auto& entry : first.accounts) {
+    if (entry.vm.front() == 0) break;
+    *next++ = {entry.vm, entry.last_use, widen(entry.figures)};
   }
 }
 
@@ -52,6 +70,16 @@ void RunningTotals::add_bytes(const std::string& vm, uint64_t on_rings, uint64_t
     figures->shm_bytes += on_rings;
     figures->tcp_bytes += on_tcp;
   }
+}
+
+void RunningTotals::add_spin(const std::string& vm, uint64_t nanoseconds) {
+  if (nanoseconds == 0) return;
+  for (Figures* figures : {&book_->host, &account(vm)}) figures->spin_nanoseconds += nanoseconds;
+}
+
+void RunningTotals::add_tcp_by_cause(const std::string& vm, size_t cause, uint64_t bytes) {
+  if (bytes == 0) return;
+  for (Figures* figures : {&book_->host, &account(vm)}) figures->tcp_bytes_by_cause.at(cause) += bytes;
 }
 
 void RunningTotals::add_pairing(const std::string& one_vm, const std::string& other_vm) {

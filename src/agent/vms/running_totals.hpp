@@ -17,17 +17,24 @@ inline constexpr size_t kLongestName = 127;
 inline constexpr char kTotalsFileName[] = "totals";
 
 struct Figures {
+  static constexpr size_t kMostCauses = 40;
+
   uint64_t shm_bytes = 0;
-  uint64_t tcp_bytes = 0;
+  uint64_t tcp_bytes = 0;  // that programs under Nearwire have written, by their own count
   uint64_t paired_connections = 0;
+  // Version 1 of the file ends here.
+  uint64_t spin_nanoseconds = 0;
+  std::array<uint64_t, kMostCauses> tcp_bytes_by_cause{};  // of all programs, by the kernel's count
 };
 
 class RunningTotals {
  public:
-  // Starts from zero unless the file holds totals of this version.
+  // Starts from zero unless the file holds totals of this version or of version 1.
   explicit RunningTotals(int file);
 
   void add_bytes(const std::string& vm, uint64_t on_rings, uint64_t on_tcp);
+  void add_spin(const std::string& vm, uint64_t nanoseconds);
+  void add_tcp_by_cause(const std::string& vm, size_t cause, uint64_t bytes);
   void add_pairing(const std::string& one_vm, const std::string& other_vm);
 
   [[nodiscard]] const Figures& host() const { return book_->host; }
@@ -36,18 +43,24 @@ class RunningTotals {
   std::optional<std::string> take_copy();
 
  private:
-  struct Account {
-    std::array<char, kLongestName + 1> vm;
-    uint64_t last_use;  // by Book::uses. When the book is full, the stalest account makes way
-    Figures figures;
-  };
-  struct Book {
+  template <typename Counts>
+  struct Layout {
+    struct Account {
+      std::array<char, kLongestName + 1> vm;
+      uint64_t last_use;  // by `uses`. When the book is full, the stalest account makes way
+      Counts figures;
+    };
+
     uint64_t version;
     uint64_t uses;
-    Figures host;
+    Counts host;
     std::array<Account, 4096> accounts;
   };
+  using Book = Layout<Figures>;
+  using Account = Book::Account;
+  using FirstBook = Layout<std::array<uint64_t, 3>>;
 
+  void take_over(const FirstBook& first);
   Figures& account(const std::string& vm);
 
   MappedFile<Book> book_;

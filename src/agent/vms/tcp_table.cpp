@@ -6,13 +6,7 @@ namespace nearwire::agent {
 namespace {
 
 TcpTable::Socket summary_of(const sockets::TcpSocket& socket) {
-  return {socket.flow,
-          socket.cookie,
-          socket.state == sockets::State::kEstablished,
-          socket.inode,
-          socket.uid,
-          socket.info.tcpi_bytes_sent - socket.info.tcpi_bytes_retrans,
-          socket.info.tcpi_bytes_received};
+  return {socket.flow, socket.cookie, socket.state == sockets::State::kEstablished, socket.inode, socket.uid};
 }
 
 }  // namespace
@@ -26,10 +20,9 @@ std::optional<TcpTable::Socket> TcpTable::find(const sockets::Flow& flow, uint64
   return socket && socket->cookie == cookie ? std::optional(summary_of(*socket)) : std::nullopt;
 }
 
-std::vector<TcpTable::Socket> TcpTable::list() {
-  std::vector<Socket> all;
-  for (const sockets::TcpSocket& socket : diag_->list(true)) all.push_back(summary_of(socket));
-  return all;
+std::optional<TcpTable::Socket> TcpTable::find(const sockets::Flow& flow) {
+  const auto socket = diag_->find(flow);
+  return socket ? std::optional(summary_of(*socket)) : std::nullopt;
 }
 
 }  // namespace nearwire::agent

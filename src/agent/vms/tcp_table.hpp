@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "sockets/flow.hpp"
 
@@ -23,15 +22,14 @@ class TcpTable {
     bool established;
     uint32_t inode;  // 0 before accept and after the last close
     uint32_t uid;
-    uint64_t sent;  // this and `received` are 0 from `find`
-    uint64_t received;
   };
 
   TcpTable();
   ~TcpTable();
 
+  // These take no socket's lock, so a VM cannot hold them up.
+  std::optional<Socket> find(const sockets::Flow& flow);
   std::optional<Socket> find(const sockets::Flow& flow, uint64_t cookie);
-  std::vector<Socket> list();
 
  private:
   std::unique_ptr<sockets::Diag> diag_;

@@ -41,8 +41,6 @@ struct Vm {
   // Closes descriptors that the VM has had a hand in. They count against it until that is done.
   void discard(std::vector<base::Descriptor> foreign);
   void discard(base::Descriptor foreign);
-  // Calls `then` on the loop with the VM's sockets, once every one of them has let its figures be read.
-  void list_sockets(std::function<void(std::future<std::vector<TcpTable::Socket>>)> then);
 
   control::VmSpec spec;
   std::set<sockets::Address> addresses;  // those of `spec` that are beyond dispute
@@ -53,7 +51,7 @@ struct Vm {
   std::set<uint64_t> taken_sockets;  // by cookie. Their first holders may not know that they are shared
 
   Netns netns;
-  TcpTable tcp;  // for `find` alone, which takes no socket's lock
+  TcpTable tcp;
   Conntrack conntrack;
 
   // Apart, so that a VM whose channels have grown can still get a new one.
@@ -64,7 +62,6 @@ struct Vm {
   Claim own_descriptors;
   std::shared_ptr<Turns> turns;
   std::shared_ptr<Inspector> inspector;
-  std::shared_ptr<void> listings = std::make_shared<char>();  // each listing under way holds a copy
   Errands errands;   // calls that take its sockets' locks, or look into its processes
   Errands closings;  // apart, since a departure waits for the others, and a socket can linger for hours
 };

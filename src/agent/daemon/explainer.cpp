@@ -1,0 +1,97 @@
+#include "agent/daemon/explainer.hpp"
+
+namespace nearwire::agent {
+namespace {
+
+constexpr std::chrono::milliseconds kAccountsKept{250};
+
+}  // namespace
+
+void Explainer::forget_vms() {
+  owners_.reset();
+  accounts_.clear();
+}
+
+Explainer::Accounts Explainer::gather_accounts(const Vm& vm) const {
+  using wire::Reason;
+  Accounts accounts{Clock::now(), {}};
+  // Guests write the records, and could claim any number.
+  size_t records_left = 4 * control::kMostListedConnections;
+  for (const auto& session : guests_.sessions_in(vm)) {
+    const uint32_t records = std::min<size_t>(session->mailbox().socket_limit.load(), records_left);
+    records_left -= records;
+    const auto of_process = static_cast<Reason>(session->mailbox().reason.load());
+    for (const wire::SocketRecord& record : session->socket_records(records)) {
+      const int descriptor = record.descriptor.load();
+      const auto socket = session->process().socket_at(descriptor);
+      if (!socket) continue;
+      auto reason = of_process != Reason::kNone ? of_process : static_cast<Reason>(record.reason.load());
+      if (guests_.pairing().is_held_by_policy(*session, descriptor)) reason = Reason::kPolicy;
+      const Account account{session->process().pid(), descriptor, cause_of(reason), record.ring_sent.load(),
+                            record.ring_received.load()};
+      const auto [entry, is_new] = accounts.by_inode.emplace(socket->inode, account);
+      if (!is_new && reason == Reason::kNone) entry->second = account;
+    }
+  }
+  return accounts;
+}
+
+const Account* Explainer::account_of(const Vm& vm, uint32_t inode) {
+  Accounts& accounts = accounts_[vm.spec.name];
+  if (Clock::now() - accounts.taken > kAccountsKept) accounts = gather_accounts(vm);
+  const auto found = accounts.by_inode.find(inode);
+  return found == accounts.by_inode.end() ? nullptr : &found->second;
+}
+
+// Of several VMs with the address, it returns the tenant's own.
+Vm* Explainer::owner_of(const sockets::Address& address, const std::string& tenant) {
+  if (!owners_) {
+    owners_.emplace();
+    for (const auto& [name, member] : registry_.members()) {
+      for (const sockets::Address& each : member.vm->addresses) owners_->emplace(each, member.vm.get());
+    }
+  }
+  Vm* owner = nullptr;
+  for (auto [entry, end] = owners_->equal_range(address); entry != end; ++entry) {
+    if (owner == nullptr || entry->second->spec.tenant == tenant) owner = entry->second;
+  }
+  return owner;
+}
+
+Cause Explainer::cause_at(const Vm& vm, uint32_t inode, bool established, bool used) {
+  if (vm.departed) return Cause::kMigrating;
+  if (const Account* account = account_of(vm, inode)) return account->cause;
+  if (!established) return Cause::kClosing;
+  if (inode == 0) return Cause::kNotAccepted;
+  return used ? Cause::kNotUnderNearwire : Cause::kUnused;
+}
+
+Explanation Explainer::ask_peer(Vm& peer, const sockets::Flow& flow) {
+  // The peer's own firewall may have redirected the connection, as it does for a sidecar.
+  const auto entry = peer.conntrack.find(flow.reversed());
+  const auto socket = peer.tcp.find(entry ? entry->beyond.reversed() : flow);
+  if (!socket) return {Cause::kPairing};
+  const Cause cause = cause_at(peer, socket->inode, socket->established, true);
+  if (cause == Cause::kPairing || cause == Cause::kOnRings) return {Cause::kPairing};
+  return {cause, true};
+}
+
+Explanation Explainer::explain(const control::VmSpec& vm, const sockets::Traffic::Connection& connection) {
+  const auto member = registry_.members().find(vm.name);
+  Vm* own = member == registry_.members().end() ? nullptr : member->second.vm.get();
+  const sockets::Flow& flow = connection.translated;
+  const bool stays_inside = flow.remote.address.is_loopback() || flow.remote.address == flow.local.address;
+  Vm* peer = stays_inside ? own : owner_of(flow.remote.address, vm.tenant);
+  if (peer == nullptr) return {stays_inside ? Cause::kMigrating : Cause::kRemote};
+  if (own == nullptr) return {Cause::kMigrating};
+  // The same address may belong to a VM of this tenant on another host, so the other end must be found.
+  if (peer->spec.tenant != vm.tenant)
+    return {peer->tcp.find(flow.reversed()) ? Cause::kOtherTenant : Cause::kRemote};
+  const Cause cause =
+      cause_at(*own, connection.inode, connection.established, connection.sent + connection.received > 0);
+  if (cause == Cause::kUnverified && !stays_inside && !own->owns(connection.flow.local.address))
+    return {Cause::kUnregistered};
+  return cause == Cause::kPairing ? ask_peer(*peer, flow.reversed()) : Explanation{cause};
+}
+
+}  // namespace nearwire::agent

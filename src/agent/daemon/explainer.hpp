@@ -1,0 +1,60 @@
+// Says which path a connection takes and why, from what both of its ends report.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <unordered_map>
+
+#include "agent/daemon/causes.hpp"
+#include "agent/vms/registry.hpp"
+#include "sockets/traffic.hpp"
+
+namespace nearwire::agent {
+
+// What a guest says of one of its sockets.
+struct Account {
+  pid_t pid = 0;
+  int descriptor = -1;
+  Cause cause = Cause::kUnknown;
+  uint64_t ring_sent = 0;
+  uint64_t ring_received = 0;
+};
+
+struct Explanation {
+  Cause cause;
+  bool lies_with_peer = false;
+};
+
+class Explainer {
+ public:
+  Explainer(const Registry& registry, const Guests& guests) : registry_(registry), guests_(guests) {}
+
+  // Call it whenever the registry has changed.
+  void forget_vms();
+  // What guests say is kept for a moment, since every VM's connections lead to the same few peers. After this
+  // the VM's guests are asked afresh.
+  void refresh(const std::string& vm) { accounts_.erase(vm); }
+
+  // `vm` describes the connection's VM, which may have left.
+  Explanation explain(const control::VmSpec& vm, const sockets::Traffic::Connection& connection);
+  // Null if no process under Nearwire has the socket. It is valid until the next call.
+  const Account* account_of(const Vm& vm, uint32_t inode);
+
+ private:
+  struct Accounts {
+    Clock::time_point taken;
+    std::unordered_map<uint64_t, Account> by_inode;
+  };
+
+  [[nodiscard]] Accounts gather_accounts(const Vm& vm) const;
+  Vm* owner_of(const sockets::Address& address, const std::string& tenant);
+  Cause cause_at(const Vm& vm, uint32_t inode, bool established, bool used);
+  Explanation ask_peer(Vm& peer, const sockets::Flow& flow);
+
+  const Registry& registry_;
+  const Guests& guests_;
+  std::optional<std::multimap<sockets::Address, Vm*>> owners_;
+  std::map<std::string, Accounts> accounts_;  // by VM
+};
+
+}  // namespace nearwire::agent

@@ -1,0 +1,124 @@
+#include "agent/daemon/meter.hpp"
+
+#include "base/error.hpp"
+#include "base/log.hpp"
+
+namespace nearwire::agent {
+namespace {
+
+using Scope = sockets::TrafficReader::Scope;
+
+constexpr std::chrono::seconds kPeriod{10};
+constexpr std::chrono::seconds kPatience{1};
+// A VM can hold up its own reading for ever, and with it one thread.
+constexpr size_t kMostThreads = Registry::kMostVms;
+constexpr size_t kMostListeners = 256;
+
+}  // namespace
+
+TrafficMeter::TrafficMeter(asio::io_context& loop, const Registry& registry, const Guests& guests,
+                           RunningTotals& totals)
+    : loop_(loop),
+      registry_(registry),
+      totals_(totals),
+      explainer_(registry, guests),
+      errands_(loop, kMostThreads),
+      timer_(loop) {
+  read_periodically();
+}
+
+void TrafficMeter::read_periodically() {
+  for (const auto& [name, gauge] : gauges_) request(gauge, Scope::kSenders);
+  timer_.expires_after(kPeriod);
+  timer_.async_wait([this](std::error_code cancelled) {
+    if (!cancelled) read_periodically();
+  });
+}
+
+// The work is put off, so that it adds nothing to a migration's pause.
+void TrafficMeter::follow_registry() {
+  explainer_.forget_vms();
+  if (!std::exchange(registry_changed_, true)) asio::post(loop_, [this] { match_registry(); });
+}
+
+void TrafficMeter::match_registry() {
+  if (!std::exchange(registry_changed_, false)) return;
+  std::map<std::string, std::shared_ptr<Gauge>> former = std::exchange(gauges_, {});
+  for (const auto& [name, member] : registry_.members()) {
+    const Vm& vm = *member.vm;
+    if (vm.departed) continue;
+    if (former.contains(name) && former.at(name)->netns_cookie == vm.netns.cookie) {
+      gauges_.insert(former.extract(name)).position->second->vm = vm.spec;
+      continue;
+    }
+    try {
+      const auto gauge = std::make_shared<Gauge>(
+          Gauge{vm.spec, vm.netns.cookie, sockets::TrafficReader(vm.netns.descriptor.get())});
+      gauges_.emplace(name, gauge);
+      request(gauge, Scope::kSenders);
+    } catch (const std::system_error& error) {
+      log::warning("traffic_not_counted", {{"vm", name}, {"error", error.what()}});
+    }
+  }
+  for (const auto& [name, gauge] : former) request(gauge, Scope::kSenders);
+}
+
+void TrafficMeter::catch_up(std::function<void()> done) {
+  match_registry();
+  // Each reading holds the timer, and the last to let go of it ends the wait.
+  const auto patience = std::make_shared<asio::steady_timer>(loop_, kPatience);
+  patience->async_wait([done = std::move(done)](std::error_code) { done(); });
+  for (const auto& [name, gauge] : gauges_) {
+    if (gauge->listeners.size() < kMostListeners)
+      request(gauge, Scope::kSenders, [patience](const Reading&) {});
+  }
+}
+
+void TrafficMeter::list(const std::string& vm, Listener listener) {
+  match_registry();
+  const auto found = gauges_.find(vm);
+  if (found == gauges_.end()) {
+    std::promise<sockets::Traffic> none;
+    none.set_value({});
+    return listener(none.get_future());
+  }
+  if (found->second->listeners.size() >= kMostListeners)
+    base::fail("{} is slow to list its sockets: a program in it may be waiting for a page", vm);
+  request(found->second, Scope::kAll, std::move(listener));
+}
+
+void TrafficMeter::request(const std::shared_ptr<Gauge>& gauge, Scope scope, Listener listener) {
+  gauge->wanted = std::max(gauge->wanted.value_or(scope), scope);
+  if (listener) gauge->listeners.push_back(std::move(listener));
+  begin_reading(gauge);
+}
+
+void TrafficMeter::begin_reading(const std::shared_ptr<Gauge>& gauge) {
+  if (gauge->busy || !gauge->wanted) return;
+  gauge->busy = true;
+  const Scope scope = *gauge->wanted;
+  gauge->wanted.reset();
+  errands_.add([gauge, scope] { return gauge->reader.read(scope); },
+               [this, gauge, listeners = std::exchange(gauge->listeners, {})](const Reading& reading) {
+                 gauge->busy = false;
+                 count(gauge->vm, reading);
+                 for (const Listener& listener : listeners) listener(reading);
+                 begin_reading(gauge);
+               });
+}
+
+void TrafficMeter::count(const control::VmSpec& vm, const Reading& reading) try {
+  explainer_.refresh(vm.name);
+  const sockets::Traffic& traffic = reading.get();
+  std::map<Cause, uint64_t> bytes{{Cause::kUnseen, traffic.unseen.bytes}};
+  for (const auto& connection : traffic.connections) {
+    if (connection.recent.bytes > 0)
+      bytes[explainer_.explain(vm, connection).cause] += connection.recent.bytes;
+  }
+  for (const auto& [cause, amount] : bytes)
+    totals_.add_tcp_by_cause(vm.name, static_cast<size_t>(cause), amount);
+} catch (const std::system_error& error) {
+  log::warning("traffic_not_counted", {{"vm", vm.name}, {"error", error.what()}});
+}
+
+}  // namespace nearwire::agent

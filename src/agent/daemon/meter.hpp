@@ -1,0 +1,56 @@
+// Adds all the TCP traffic of each VM to the running totals, by cause, whether or not Nearwire is loaded into
+// the program that sent it. The kernel is read every few seconds and on demand, away from the main thread.
+#pragma once
+
+#include <asio/steady_timer.hpp>
+
+#include "agent/daemon/explainer.hpp"
+#include "agent/vms/errands.hpp"
+
+namespace nearwire::agent {
+
+class TrafficMeter {
+ public:
+  using Reading = std::shared_future<sockets::Traffic>;
+  using Listener = std::function<void(const Reading&)>;
+
+  TrafficMeter(asio::io_context& loop, const Registry& registry, const Guests& guests, RunningTotals& totals);
+
+  // Call it whenever the registry has changed.
+  void follow_registry();
+  // Calls `done` when the totals are up to date, or after a moment if some VM is slow to be read.
+  void catch_up(std::function<void()> done);
+  // Shows `listener` all the VM's connections, or none if it is not here. Throws if too many wait already.
+  void list(const std::string& vm, Listener listener);
+
+  Explainer& explainer() { return explainer_; }
+
+ private:
+  // One VM's readings, of which one is under way at most. It outlives the VM for a last one.
+  struct Gauge {
+    control::VmSpec vm;
+    uint64_t netns_cookie;
+    sockets::TrafficReader reader;
+    bool busy = false;
+    std::optional<sockets::TrafficReader::Scope> wanted{};  // of the next reading
+    std::vector<Listener> listeners{};                      // likewise
+  };
+
+  void read_periodically();
+  void match_registry();
+  void request(const std::shared_ptr<Gauge>& gauge, sockets::TrafficReader::Scope scope,
+               Listener listener = {});
+  void begin_reading(const std::shared_ptr<Gauge>& gauge);
+  void count(const control::VmSpec& vm, const Reading& reading);
+
+  asio::io_context& loop_;
+  const Registry& registry_;
+  RunningTotals& totals_;
+  Explainer explainer_;
+  Errands errands_;
+  asio::steady_timer timer_;
+  bool registry_changed_ = false;
+  std::map<std::string, std::shared_ptr<Gauge>> gauges_;
+};
+
+}  // namespace nearwire::agent

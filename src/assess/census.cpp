@@ -1,0 +1,114 @@
+#include "assess/census.hpp"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/stat.h>
+#include <sys/utsname.h>
+
+#include <algorithm>
+#include <fstream>
+#include <future>
+#include <map>
+#include <set>
+
+#include "base/error.hpp"
+#include "sockets/namespaces.hpp"
+
+namespace nearwire::assess {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Processes come and go meanwhile, so an error only ends the list.
+std::vector<fs::path> entries_of(const fs::path& folder) {
+  std::vector<fs::path> entries;
+  std::error_code gone;
+  for (fs::directory_iterator entry(folder, gone); !gone && entry != fs::directory_iterator();
+       entry.increment(gone))
+    entries.push_back(entry->path());
+  return entries;
+}
+
+std::vector<fs::path> processes() {
+  std::vector<fs::path> folders = entries_of("/proc");
+  std::erase_if(folders,
+                [](const fs::path& folder) { return std::isdigit(folder.filename().native()[0]) == 0; });
+  return folders;
+}
+
+ino_t inode_of(const fs::path& path) {
+  struct stat file {};
+  return stat(path.c_str(), &file) == 0 ? file.st_ino : 0;
+}
+
+// Programs choose their own names, which must not be able to steer the operator's terminal.
+std::string printable(std::string name) {
+  std::ranges::replace_if(
+      name, [](unsigned char letter) { return std::isprint(letter) == 0; }, '?');
+  return name;
+}
+
+std::string program_of(const fs::path& process) {
+  std::string name;
+  std::getline(std::ifstream(process / "comm"), name);
+  return printable(name);
+}
+
+// Empty if the process shares this one's.
+std::string host_name_of(const fs::path& process) {
+  if (inode_of(process / "ns/uts") == inode_of("/proc/self/ns/uts")) return "";
+  const auto visit = [&]() -> std::string {
+    const base::Descriptor uts(open((process / "ns/uts").c_str(), O_RDONLY | O_CLOEXEC));
+    utsname names{};
+    return setns(uts.get(), CLONE_NEWUTS) == 0 && uname(&names) == 0 ? printable(names.nodename) : "";
+  };
+  return std::async(std::launch::async, visit).get();
+}
+
+}  // namespace
+
+std::vector<Place> places_on_this_machine() {
+  std::map<ino_t, std::string> mounted;
+  for (const fs::path& path : entries_of("/run/netns")) {
+    const std::string name = path.filename();
+    // Container runtimes mount theirs here too, under random names.
+    if (!name.starts_with("cni-") && !name.starts_with("netns-")) mounted[inode_of(path)] = name;
+  }
+  std::vector<Place> places;
+  places.push_back({"(host)", sockets::open_netns("/proc/self/ns/net"), false});
+  std::set<ino_t> met{inode_of("/proc/self/ns/net")};
+  for (const fs::path& process : processes()) {
+    base::Descriptor netns(open((process / "ns/net").c_str(), O_RDONLY | O_CLOEXEC));
+    if (!netns && errno == EMFILE) base::fail_errno("cannot open every network namespace");
+    struct stat file {};
+    if (!netns || fstat(netns.get(), &file) != 0 || !met.insert(file.st_ino).second) continue;
+    std::string name = mounted.contains(file.st_ino) ? mounted.at(file.st_ino) : host_name_of(process);
+    if (name.empty()) name = fmt::format("{}[{}]", program_of(process), process.filename().native());
+    places.push_back({name, std::move(netns)});
+  }
+  return places;
+}
+
+std::vector<Place> places_at(const std::vector<std::string>& paths) {
+  std::vector<Place> places;
+  std::set<ino_t> met;
+  for (const fs::path path : paths) {
+    Place place{path.native().starts_with("/proc/") ? path : path.filename(), sockets::open_netns(path)};
+    if (met.insert(inode_of(path)).second) places.push_back(std::move(place));
+  }
+  return places;
+}
+
+void add_programs(std::unordered_map<uint64_t, std::string>& programs) {
+  constexpr std::string_view kSocket = "socket:[";
+  for (const fs::path& process : processes()) {
+    const std::string program = program_of(process);
+    for (const fs::path& descriptor : entries_of(process / "fd")) {
+      std::error_code closed;
+      const std::string target = fs::read_symlink(descriptor, closed);
+      if (target.starts_with(kSocket)) programs.emplace(std::stoull(target.substr(kSocket.size())), program);
+    }
+  }
+}
+
+}  // namespace nearwire::assess

@@ -1,0 +1,142 @@
+#include "sockets/traffic.hpp"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <fstream>
+#include <map>
+#include <sstream>
+
+#include "base/error.hpp"
+#include "base/netns.hpp"
+#include "sockets/conntrack.hpp"
+#include "sockets/diag.hpp"
+
+namespace nearwire::sockets {
+namespace {
+
+constexpr int64_t kIpv4Header = 20;
+constexpr int64_t kIpv6Header = 40;
+constexpr int64_t kUdpHeader = 8;
+constexpr int64_t kTcpHeader = 32;  // with timestamps, which Linux uses by default
+constexpr int64_t kMoreInSyn = 8;
+
+using Counters = std::map<std::string, int64_t>;
+
+// Reads pairs of lines such as "Tcp: InSegs OutSegs" and "Tcp: 4 5", as TcpInSegs and TcpOutSegs.
+void read_table(const char* path, Counters& counters) {
+  std::ifstream file(path);
+  for (std::string heading, figures; std::getline(file, heading) && std::getline(file, figures);) {
+    std::istringstream names(heading);
+    std::istringstream values(figures);
+    std::string group;
+    names >> group;
+    values >> group;
+    group.pop_back();
+    for (std::string name; names >> name;) values >> counters[group + name];
+  }
+}
+
+// A hand-back rebuilds a socket, whose counters then start again.
+uint64_t rise(uint64_t before, uint64_t now) {
+  return now >= before ? now - before : now;
+}
+
+// Returns what a count has risen by beyond `seen`, and remembers in `ahead` if `seen` was the larger.
+uint64_t excess(int64_t counted, uint64_t seen, int64_t& ahead) {
+  const int64_t difference = counted - static_cast<int64_t>(seen) - ahead;
+  ahead = std::clamp<int64_t>(-difference, 0, static_cast<int64_t>(seen));
+  return std::max<int64_t>(difference, 0);
+}
+
+}  // namespace
+
+TrafficReader::TrafficReader(int netns)
+    : netns_(base::check(fcntl(netns, F_DUPFD_CLOEXEC, 0), "cannot hold a network namespace")) {}
+
+TrafficReader::Counts TrafficReader::read_counts() const {
+  const base::NetnsVisit visit(netns_.get());
+  Counters of;
+  read_table("/proc/thread-self/net/snmp", of);
+  read_table("/proc/thread-self/net/netstat", of);
+  std::ifstream ipv6("/proc/thread-self/net/snmp6");
+  for (std::string name; ipv6 >> name;) ipv6 >> of[name];
+
+  // These count a packet before segmentation offload splits it, and so with one header.
+  const int64_t packets = of["IpOutRequests"] + of["Ip6OutRequests"];
+  const int64_t datagrams = of["UdpOutDatagrams"] + of["Udp6OutDatagrams"];
+  const int64_t opened = of["TcpActiveOpens"] + of["TcpPassiveOpens"];
+  const int64_t headers = of["IpOutRequests"] * kIpv4Header + of["Ip6OutRequests"] * kIpv6Header +
+                          datagrams * kUdpHeader + (packets - datagrams) * kTcpHeader + opened * kMoreInSyn;
+  return {of["IpExtOutOctets"] + of["Ip6OutOctets"] - headers, of["TcpExtTCPOrigDataSent"], datagrams,
+          opened};
+}
+
+Amount TrafficReader::estimate_unseen(const Counts& now, const Amount& seen) {
+  const uint64_t bytes = excess(now.payload_bytes - counts_->payload_bytes, seen.bytes, bytes_ahead_);
+  const uint64_t segments = excess(now.tcp_segments - counts_->tcp_segments, seen.segments, segments_ahead_);
+  if (segments == 0) return {};
+  // Nothing counts UDP's bytes apart, so a datagram is taken to be as large as a segment.
+  const auto datagrams = static_cast<double>(now.udp_datagrams - counts_->udp_datagrams);
+  const double share = static_cast<double>(segments) / (static_cast<double>(segments) + datagrams);
+  // About as many connections have closed as were opened, each with a FIN.
+  const uint64_t fins = std::min<uint64_t>(now.opened - counts_->opened, segments);
+  return {static_cast<uint64_t>(static_cast<double>(bytes) * share), segments - fins};
+}
+
+void TrafficReader::translate(std::vector<Traffic::Connection>& connections) {
+  const base::Descriptor host = base::current_netns();
+  std::vector<Conntrack> firewalls;
+  for (Traffic::Connection& connection : connections) {
+    std::optional<Flow>& translated = known_.at(connection.cookie).translated;
+    if (!translated) {
+      if (firewalls.empty()) {
+        for (const int netns : {netns_.get(), host.get()}) firewalls.emplace_back(netns);
+      }
+      translated = connection.flow;
+      for (Conntrack& firewall : firewalls) {
+        if (const auto entry = firewall.find(*translated)) translated = entry->beyond;
+      }
+    }
+    connection.translated = *translated;
+  }
+}
+
+Traffic TrafficReader::read(Scope scope) {
+  const Counts now = read_counts();
+  // Listing connections walks a table that is large even when it is empty.
+  const bool is_idle = now.tcp_segments == counts_.value_or(Counts{}).tcp_segments;
+  if (is_idle && scope == Scope::kSenders) {
+    counts_ = now;
+    return {};
+  }
+  Traffic traffic;
+  Amount seen;
+  std::unordered_map<uint64_t, Known> known;
+  for (const TcpSocket& socket : base::in_netns(netns_.get(), [] { return Diag(); }).list(true)) {
+    const tcp_info& info = socket.info;
+    const Amount sent{info.tcpi_bytes_sent - info.tcpi_bytes_retrans,
+                      info.tcpi_data_segs_out - std::min(info.tcpi_data_segs_out, info.tcpi_total_retrans)};
+    const Known& before = known_[socket.cookie];
+    Amount recent;
+    // A socket that has been closed may linger as a stub with no counters.
+    if (counts_ && info.tcpi_state != 0) {
+      recent = {rise(before.sent.bytes, sent.bytes), rise(before.sent.segments, sent.segments)};
+      seen += {recent.bytes + rise(before.resent_bytes, info.tcpi_bytes_retrans), recent.segments};
+    }
+    // A socket can be listed twice, if others close meanwhile.
+    if (!known.emplace(socket.cookie, Known{sent, info.tcpi_bytes_retrans, before.translated}).second)
+      continue;
+    if (scope == Scope::kSenders && recent.bytes == 0) continue;
+    traffic.connections.push_back({socket.flow, socket.flow, socket.cookie,
+                                   socket.state == State::kEstablished, socket.inode, sent.bytes,
+                                   info.tcpi_bytes_received, recent});
+  }
+  known_ = std::move(known);
+  translate(traffic.connections);
+  if (counts_) traffic.unseen = estimate_unseen(now, seen);
+  counts_ = now;
+  return traffic;
+}
+
+}  // namespace nearwire::sockets

@@ -1,0 +1,85 @@
+// How much TCP a network namespace sends, by the kernel's own counts. Nothing runs on the data path.
+//
+// Each open connection has counters of its own, and two readings tell what it sent in between. A connection
+// that closes takes its counters with it, but the namespace also counts all that it sends. What that count
+// has beyond the open connections' share is "unseen". It is an estimate, since the namespace counts whole IP
+// packets and their headers have to be taken off. journal/counting-tcp.md has the exact method that cost too
+// much.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "base/descriptor.hpp"
+#include "sockets/flow.hpp"
+
+namespace nearwire::sockets {
+
+struct Amount {
+  uint64_t bytes = 0;     // of payload, without retransmissions
+  uint64_t segments = 0;  // that carried it
+
+  Amount& operator+=(const Amount& more) {
+    bytes += more.bytes;
+    segments += more.segments;
+    return *this;
+  }
+};
+
+struct Traffic {
+  struct Connection {
+    Flow flow;
+    Flow translated;  // as its peer knows it, after the namespace's and the host's firewalls
+    uint64_t cookie;
+    bool established;
+    uint32_t inode;     // 0 before accept and after the last close
+    uint64_t sent;      // bytes, in its whole life
+    uint64_t received;  // likewise
+    Amount recent;      // sent since the last reading
+  };
+
+  std::vector<Connection> connections;
+  Amount unseen;  // sent since the last reading by connections that have closed
+};
+
+// Use it on one thread at a time, in the host's namespace. A reading takes each socket's lock, which the
+// socket's owner can hold for any time.
+class TrafficReader {
+ public:
+  enum class Scope { kSenders, kAll };  // the connections that a reading lists
+
+  // It keeps a descriptor of its own.
+  explicit TrafficReader(int netns);
+
+  // The first reading has nothing recent or unseen.
+  Traffic read(Scope scope);
+
+ private:
+  // The namespace's counts.
+  struct Counts {
+    int64_t payload_bytes = 0;  // of TCP and UDP together
+    int64_t tcp_segments = 0;   // with new data or a FIN
+    int64_t udp_datagrams = 0;
+    int64_t opened = 0;  // TCP connections
+  };
+  struct Known {
+    Amount sent;
+    uint64_t resent_bytes = 0;
+    std::optional<Flow> translated;
+  };
+
+  [[nodiscard]] Counts read_counts() const;
+  Amount estimate_unseen(const Counts& now, const Amount& seen);
+  void translate(std::vector<Traffic::Connection>& connections);
+
+  base::Descriptor netns_;
+  std::optional<Counts> counts_;  // at the last reading
+  // The connections are read a moment after the counts, and may be ahead of them by this much.
+  int64_t bytes_ahead_ = 0;
+  int64_t segments_ahead_ = 0;
+  std::unordered_map<uint64_t, Known> known_;  // by cookie
+};
+
+}  // namespace nearwire::sockets
