@@ -9,16 +9,47 @@ namespace nearwire::guest {
 
 namespace {
 
-// The kernel's table grows to the highest descriptor, and every fork copies it.
-constexpr rlim_t kHighestPrivate = 32768;
+// Every fork copies the kernel's table up to the highest open descriptor. That adds 12 us at this height, and
+// 78 us at 19,000 (journal/private-descriptors.md).
+constexpr rlim_t kUsualTop = 4096;
 constexpr rlim_t kMostPrivate = 640;
-// Under a lower hard limit the program needs every descriptor itself.
+// Under a lower limit the program needs every descriptor itself.
 constexpr rlim_t kLeastLimit = 256;
+// How many numbers must be free below the guest's own, for it to take any that the program could use.
+constexpr long kHeadroom = 32;
 
 File private_file{0, File::Kind::kPrivate, Path::kSlow, -1, 0, {}, {}, nullptr};
 int limit = 0;
 int lowest_private = kMaxDescriptors;
 int highest_private = -1;
+Atomic<uint32_t> attempts;
+
+// Only while the process has one thread, since another could see the limit raised, or set its own meanwhile.
+long copy_above_soft_limit(int descriptor, const rlimit& limits) {
+  const rlimit raised{std::min(limits.rlim_max, limits.rlim_cur + kMostPrivate), limits.rlim_max};
+  rlimit programs{};
+  if (sys(SYS_prlimit64, 0, RLIMIT_NOFILE, &raised, &programs) != 0) return -1;
+  const long copy = sys(SYS_fcntl, descriptor, F_DUPFD_CLOEXEC, limits.rlim_cur);
+  rlimit displaced = raised;
+  sys(SYS_prlimit64, 0, RLIMIT_NOFILE, &programs, &displaced);
+  // Another process has set the limit in between.
+  if (displaced.rlim_cur != raised.rlim_cur || displaced.rlim_max != raised.rlim_max)
+    sys(SYS_prlimit64, 0, RLIMIT_NOFILE, &displaced, nullptr);
+  return copy;
+}
+
+// `descriptor` shows how far up the program has come, since it is as a rule the lowest number that was free.
+long copy_below_soft_limit(int descriptor, rlim_t soft) {
+  if (soft < kLeastLimit) return -1;
+  const rlim_t top = std::min(soft, std::max<rlim_t>(kUsualTop, 4L * std::max(limit, descriptor)));
+  for (const rlim_t band : {std::min(top / 8, kMostPrivate), top / 2}) {
+    const auto first = static_cast<long>(top - band);
+    const bool has_headroom = is_a(File::Kind::kPrivate, descriptor) || descriptor + kHeadroom <= first;
+    const long copy = has_headroom ? sys(SYS_fcntl, descriptor, F_DUPFD_CLOEXEC, first) : -1;
+    if (copy >= 0) return copy;
+  }
+  return -1;
+}
 
 }  // namespace
 
@@ -30,15 +61,13 @@ void raise_descriptor_limit(int descriptor) {
   limit = std::max(limit, std::min(descriptor + 1, kMaxDescriptors));
 }
 
-// Where the hard limit allows, the copy lies above the soft one, and takes nothing from the program.
 int private_copy(int descriptor) {
+  attempts.fetch_add(1);
   rlimit limits{};
-  if (sys(SYS_prlimit64, 0, RLIMIT_NOFILE, nullptr, &limits) != 0 || limits.rlim_max < kLeastLimit) return -1;
-  const rlim_t top = std::min(limits.rlim_max, kHighestPrivate);
-  const rlimit raised{top, limits.rlim_max};
-  if (limits.rlim_cur < top) sys(SYS_prlimit64, 0, RLIMIT_NOFILE, &raised, nullptr);
-  const long result = sys(SYS_fcntl, descriptor, F_DUPFD_CLOEXEC, top - std::min(top / 8, kMostPrivate));
-  if (limits.rlim_cur < top) sys(SYS_prlimit64, 0, RLIMIT_NOFILE, &limits, nullptr);
+  if (sys(SYS_prlimit64, 0, RLIMIT_NOFILE, nullptr, &limits) != 0) return -1;
+  const bool fits_above = limits.rlim_cur <= kUsualTop && limits.rlim_cur < limits.rlim_max;
+  long result = fits_above && *channel::single_threaded != 0 ? copy_above_soft_limit(descriptor, limits) : -1;
+  if (result < 0) result = copy_below_soft_limit(descriptor, limits.rlim_cur);
   if (result < 0) return -1;
   const int placed = static_cast<int>(result);
   if (!make_room_in_table(placed)) return sys(SYS_close, placed), -1;
@@ -74,6 +103,10 @@ bool takes_programs_descriptors() {
   const int lowest = next_private(0);
   return lowest >= 0 && sys(SYS_prlimit64, 0, RLIMIT_NOFILE, nullptr, &limits) == 0 &&
          static_cast<rlim_t>(lowest) < limits.rlim_cur;
+}
+
+uint32_t private_attempts() {
+  return attempts.load();
 }
 
 int next_private(uint32_t first) {

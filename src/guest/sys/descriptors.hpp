@@ -1,11 +1,17 @@
-// The guest's own descriptors.
+// The guest's own descriptors, which it calls private. To the program's calls they are closed.
+//
+// They lie above the soft limit if the process has one thread and its hard limit leaves room. Otherwise they
+// lie well above the numbers in use, and the guest gives them up when the program runs out.
 #pragma once
 
 #include "guest/sys/table.hpp"
 
 namespace nearwire::guest {
 
-// These need process_lock.
+// Changes whenever the guest makes a descriptor, even for a moment.
+uint32_t private_attempts();
+
+// The rest need process_lock.
 
 // Above every descriptor that has been in the table, the guest's own apart.
 int descriptor_limit();
