@@ -33,6 +33,8 @@ class ElfFile {
   // The first segment of that type, or null.
   [[nodiscard]] const Elf64_Phdr* segment(uint32_t type) const;
 
+  bool read(void* into, uint64_t size, uint64_t offset) const;
+
   // Copies the path of its dynamic linker. False if it has none, or the path does not fit.
   bool read_interpreter(std::span<char> path) const;
   [[nodiscard]] bool is_go() const;
@@ -44,7 +46,6 @@ class ElfFile {
  private:
   static constexpr int kMostSegments = 24;
 
-  bool read(void* into, uint64_t size, uint64_t offset) const;
   [[nodiscard]] bool has_section(std::initializer_list<std::string_view> choices) const;
   bool read_section(size_t index, Elf64_Shdr& section) const;
 
@@ -54,10 +55,12 @@ class ElfFile {
   Elf64_Phdr segments_[kMostSegments];
 };
 
-// A descriptor for reading a file, or a negative number.
+// An open descriptor, or a negative number.
 class OpenFile {
  public:
   explicit OpenFile(const char* path);
+  // Takes over the result of a system call.
+  explicit OpenFile(long opened) : descriptor_(static_cast<int>(opened)) {}
   ~OpenFile();
   OpenFile(const OpenFile&) = delete;
   OpenFile& operator=(const OpenFile&) = delete;

@@ -137,7 +137,7 @@ int Listing::room_after(int wanted) const {
 void Listing::plan(Site& site, uint32_t free_from, const uint8_t* landings) {
   list(offset_ + kSystemCallLength, offset_ + kReach - kLookBack + kLongestInstruction);
   landings_ = landings;
-  site.number = number();
+  site.number = static_cast<int16_t>(number());
   // What comes before sets up the call, so it is less likely than what follows to be a case of a switch,
   // whose jumps cannot be seen.
   constexpr int kWanted = kJumpLength - kSystemCallLength;

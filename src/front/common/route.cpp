@@ -5,12 +5,13 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <climits>
 
 #include "front/common/elf_file.hpp"
-#include "front/common/lines.hpp"
 #include "front/common/sandbox.hpp"
 #include "front/common/script.hpp"
 #include "front/common/system.hpp"
+#include "front/common/text.hpp"
 
 namespace nearwire::front {
 namespace {
@@ -22,6 +23,7 @@ struct Settings {
   std::string_view folder;
   bool all_programs = false;
   bool no_programs = false;
+  bool under_valgrind = false;  // its tools are static programs that load another program in their own way
   size_t variables = 0;
 };
 
@@ -42,8 +44,7 @@ Settings read_settings(char* const* environment) {
     std::string_view variable = *environment;
     settings.all_programs |= variable == "NEARWIRE_FRONT_END=raw";
     settings.no_programs |= variable == "NEARWIRE_FRONT_END=libc" || variable.starts_with(kProgramVariable);
-    // Valgrind's tools are static programs that load and run another program in their own way.
-    settings.no_programs |= variable.starts_with("VALGRIND_LAUNCHER=");
+    settings.under_valgrind |= variable.starts_with("VALGRIND_LAUNCHER=");
     if (!variable.starts_with(kPreload)) continue;
     variable.remove_prefix(kPreload.size());
     settings.folder = folder_of_library(variable);
@@ -97,6 +98,22 @@ std::string_view variable_for(const char* path, bool all_programs) {
   return interpreter_wants_loader(path, all_programs) ? kScriptVariable : "";
 }
 
+// Whether the kernel will run this with a dynamic linker. A Go program may have one and no libc.
+bool has_libc(const char* path, int scripts_left) {
+  if (!is_plain_executable(path)) return false;
+  const OpenFile file(path);
+  if (const ElfFile program(file.descriptor()); program.valid())
+    return program.segment(PT_INTERP) != nullptr && !program.is_go();
+  const Script script(path);
+  return scripts_left > 0 && script.interpreter() != nullptr &&
+         has_libc(script.interpreter(), scripts_left - 1);
+}
+
+// Otherwise the dynamic linker ignores a preloaded library that is named by its path.
+bool has_only_own_ids() {
+  return sys(SYS_getuid) == sys(SYS_geteuid) && sys(SYS_getgid) == sys(SYS_getegid);
+}
+
 char* join(char* into, std::string_view first, std::string_view second) {
   into = std::ranges::copy(second, std::ranges::copy(first, into).out).out;
   *into = 0;
@@ -124,10 +141,22 @@ FoundInPath::FoundInPath(const char* name, const char* folders) {
   }
 }
 
+bool starts_guest(const char* path, char* const* environment) {
+  constexpr int kNestedScripts = 2;
+  const Settings settings = read_settings(environment);
+  if (settings.folder.empty() || settings.under_valgrind) return false;
+  if (std::string_view(path).ends_with(kLoaderName)) return is_plain_executable(path);
+  return has_only_own_ids() &&
+         OpenFile((Text<PATH_MAX>() << settings.folder << kLibraryName).text()).descriptor() >= 0 &&
+         has_libc(path, kNestedScripts) && keeps_security_label(path);
+}
+
 Route::Route(const char* path, char* const* environment) : path_(path), environment_(environment) {
   if (struct stat status = {}; !is_regular(path, status)) return;
   const Settings settings = read_settings(environment);
-  if (settings.folder.empty() || settings.no_programs || settings.variables > kMostVariables) return;
+  if (settings.folder.empty() || settings.no_programs || settings.under_valgrind ||
+      settings.variables > kMostVariables)
+    return;
   if (changes_with_exec(path)) return;
   added_variable_ = variable_for(path, settings.all_programs);
   if (added_variable_.empty() || !is_plain_executable(path)) return;

@@ -49,6 +49,9 @@ class Route {
   std::string_view folder_;  // of the loader, with its last slash; empty if the program does not need it
 };
 
+// Whether executing exactly this is sure to start a guest, by the library or because it is the loader.
+bool starts_guest(const char* path, char* const* environment);
+
 // The file that execvp would choose for `name`. `folders` is the value of PATH, or null.
 class FoundInPath {
  public:

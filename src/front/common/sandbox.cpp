@@ -1,13 +1,14 @@
 #include "front/common/sandbox.hpp"
 
 #include <sys/prctl.h>
+#include <sys/ptrace.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <span>
 
-#include "front/common/lines.hpp"
 #include "front/common/system.hpp"
+#include "front/common/text.hpp"
 #include "guest/sys/front.hpp"
 
 namespace nearwire::front {
@@ -40,22 +41,54 @@ void try_calls(std::span<const short> numbers) {
   for (const long number : numbers) sys(number, number == SYS_socket ? AF_UNIX : -1, -1, -1, -1, -1, -1);
 }
 
-// The child sends no signal when it ends, runs no handler, and leaves no core file.
-bool child_survives(bool with_affinity) {
+// Whether `test` returns true in a child process. The child sends no signal when it ends, and runs no
+// handler.
+template <typename Test>
+bool holds_in_child(Test test) {
   const uint64_t all = ~uint64_t{0};
   uint64_t mask = 0;
   sys(SYS_rt_sigprocmask, SIG_SETMASK, &all, &mask, sizeof mask);
   const long child = sys(SYS_clone, 0, 0, 0, 0, 0);
-  if (child == 0) {
-    sys(SYS_prctl, PR_SET_DUMPABLE, 0, 0, 0, 0);
-    try_calls(kGuestCalls);
-    if (with_affinity) try_calls(kAffinityCalls);
-    sys(SYS_exit_group, 0);
-  }
+  if (child == 0) sys(SYS_exit_group, test() ? 0 : 1);
   int status = -1;
   if (child > 0) sys(SYS_wait4, child, &status, __WCLONE, nullptr);
   sys(SYS_rt_sigprocmask, SIG_SETMASK, &mask, nullptr, sizeof mask);
   return status == 0;
+}
+
+bool child_survives(bool with_affinity) {
+  return holds_in_child([with_affinity] {
+    sys(SYS_prctl, PR_SET_DUMPABLE, 0, 0, 0, 0);  // so that it leaves no core file
+    try_calls(kGuestCalls);
+    if (with_affinity) try_calls(kAffinityCalls);
+    return true;
+  });
+}
+
+using Label = Text<512>;
+
+Label label_of(std::string_view process) {
+  return Label().read_file((Text<64>() << "/proc/" << process << "/attr/current").text());
+}
+
+// A traced child stops after its exec and before the program's first instruction, and is killed there. It is
+// also killed if this process should die first.
+Label label_after_executing(const char* program) {
+  const long child = sys(SYS_clone, SIGCHLD, 0, 0, 0, 0);
+  if (child == 0) {
+    const char* const arguments[] = {program, nullptr};
+    const uint64_t trap = uint64_t{1} << (SIGTRAP - 1);
+    sys(SYS_rt_sigprocmask, SIG_UNBLOCK, &trap, nullptr, sizeof trap);
+    sys(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL, 0, 0, 0);
+    if (sys(SYS_ptrace, PTRACE_TRACEME, 0, 0, 0) == 0) sys(SYS_execve, program, arguments, arguments + 1);
+    sys(SYS_exit_group, 1);
+  }
+  int status = 0;
+  if (child < 0 || sys(SYS_wait4, child, &status, 0, nullptr) != child || !WIFSTOPPED(status)) return {};
+  const Label label = label_of((Text<32>() << child).view());
+  sys(SYS_kill, child, SIGKILL);
+  sys(SYS_wait4, child, &status, 0, nullptr);
+  return label;
 }
 
 Verdict judge_filter() {
@@ -74,6 +107,13 @@ bool has_one_thread() {
 
 bool filter_allows_guest() {
   return judge_filter() != Verdict::kKills;
+}
+
+// SELinux says "kernel" until a policy has been loaded.
+bool keeps_security_label(const char* program) {
+  const Label own = label_of("thread-self");
+  return own.view().empty() || own.view().starts_with("kernel") ||
+         holds_in_child([&] { return label_after_executing(program).view() == own.view(); });
 }
 
 bool filter_allows_affinity() {

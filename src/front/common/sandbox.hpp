@@ -12,4 +12,9 @@ bool has_one_thread();
 // refuses calls, as those of container runtimes do, passes. The answer is kept.
 bool filter_allows_guest();
 
+// Whether executing this file would leave the process under the same AppArmor profile or SELinux label. The
+// kernel chooses those by the file that it executes, so a program that has its own cannot be started through
+// the loader. False also if that cannot be told.
+bool keeps_security_label(const char* program);
+
 }  // namespace nearwire::front

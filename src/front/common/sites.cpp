@@ -150,7 +150,7 @@ void Sites::consider(uint32_t offset) {
   }
   find_long_jumps(offset);
   Site& site = work_->sites[count_++];
-  site = {.offset = offset};
+  site = {.offset = offset, .number = Site::kAnyNumber, .before = 0, .after = 0};
   if (verdict == Listing::Verdict::kSystemCall) work_->listing.plan(site, free_from_, landings());
   free_from_ = offset + kSystemCallLength + site.after;
 }

@@ -18,15 +18,16 @@ using Code = std::span<const uint8_t>;
 inline constexpr int kSystemCallLength = 2;
 inline constexpr int kJumpLength = 5;
 
+// It has no default values, since lists of these are read from files.
 struct Site {
-  static constexpr int32_t kAnyNumber = -1;
+  static constexpr int16_t kAnyNumber = -1;
 
-  uint32_t offset;              // of the `syscall`, in the code
-  int32_t number = kAnyNumber;  // of the call, if every path to it sets the same
+  uint32_t offset;  // of the `syscall`, in the code
+  int16_t number;   // of the call, if every path to it sets the same
   // The instructions that can move away, to make room for a jump: their bytes on each side. No
   // direct branch lands among them. Both are 0 if there is not enough room, or this may not be code at all.
-  uint8_t before = 0;
-  uint8_t after = 0;
+  uint8_t before;
+  uint8_t after;
 
   // Whether the jump fits before the `syscall`, which can then stay where it is.
   [[nodiscard]] bool keeps_call() const { return before >= kJumpLength; }

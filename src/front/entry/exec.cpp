@@ -1,25 +1,41 @@
 #include "front/entry/exec.hpp"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include "front/common/route.hpp"
-#include "guest/sys/kernel.hpp"
+#include "front/common/system.hpp"
 
 namespace nearwire::front {
+
+namespace {
+
+// The path, arguments and environment of an exec. Null for an execveat that depends on a descriptor or has
+// flags.
+const long* plain_arguments_of(const guest::Call& call) {
+  if (call.number == SYS_execve) return call.arg;
+  return static_cast<int>(call.arg[0]) == AT_FDCWD && call.arg[4] == 0 ? call.arg + 1 : nullptr;
+}
+
+}  // namespace
 
 // A seccomp filter may kill the process for any call that the program would not have made itself, such as
 // those of a Route or of the loader.
 long execute(const guest::Call& call) {
-  const bool at = call.number == SYS_execveat;
   long result = 0;
-  if (!guest::is_sandboxed() && (!at || (static_cast<int>(call.arg[0]) == AT_FDCWD && call.arg[4] == 0))) {
-    const long* arg = call.arg + (at ? 1 : 0);
+  if (const long* arg = plain_arguments_of(call); arg != nullptr && !guest::is_sandboxed()) {
     const Route route(guest::pointer<const char>(arg[0]), guest::pointer<char* const>(arg[2]));
     route.try_loader([&](const char* loader, char* const* environment) {
       return result = guest::dispatch(guest::call_of(SYS_execve, loader, arg[1], environment));
     });
   }
   return result == guest::kRestart ? result : guest::dispatch(call);
+}
+
+bool runs_under_guest(const guest::Call& exec) {
+  const long* arg = plain_arguments_of(exec);
+  return arg != nullptr && sys(SYS_access, arg[0], F_OK) == 0 &&
+         starts_guest(guest::pointer<const char>(arg[0]), guest::pointer<char* const>(arg[2]));
 }
 
 }  // namespace nearwire::front

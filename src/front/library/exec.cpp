@@ -7,8 +7,8 @@
 #include <cstdarg>
 #include <optional>
 
-#include "front/common/lines.hpp"
 #include "front/common/route.hpp"
+#include "front/common/text.hpp"
 #include "front/library/library.hpp"
 #include "front/library/objects.hpp"
 

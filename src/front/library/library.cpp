@@ -9,6 +9,7 @@
 
 #include "front/common/route.hpp"
 #include "front/common/sandbox.hpp"
+#include "front/common/system.hpp"
 #include "front/entry/calls.hpp"
 #include "front/library/objects.hpp"
 #include "front/rewriter/redirect.hpp"
@@ -39,22 +40,60 @@ guest::Atomic<Sight> sight;
 bool has_started;
 bool routes_programs = true;  // see must_route_programs
 
+const uint8_t* address_of(const dl_phdr_info& object, const Elf64_Phdr& segment) {
+  return guest::pointer<const uint8_t>(guest::word(object.dlpi_addr + segment.p_vaddr));
+}
+
+CodeIdentity identity_in_memory(const dl_phdr_info& object, FileRange mapped) {
+  for (const Elf64_Phdr& segment : segments_of(object)) {
+    if (segment.p_type != PT_NOTE || !holds(object, object.dlpi_addr + segment.p_vaddr)) continue;
+    if (const CodeIdentity identity = identity_of({address_of(object, segment), segment.p_filesz}, mapped))
+      return identity;
+  }
+  return 0;
+}
+
+bool redirect_segment(const dl_phdr_info& object, const Elf64_Phdr& segment) {
+  const MappedCode mapped{
+      address_of(object, segment), {segment.p_offset, segment.p_filesz}, protection_of(segment)};
+  const CodeIdentity identity = identity_in_memory(object, mapped.range);
+  if (const std::optional<bool> all = redirect_by_saved_list(identity, mapped)) return *all;
+  const OpenFile opened(holds(object, getauxval(AT_ENTRY)) ? "/proc/self/exe" : object.dlpi_name);
+  const ElfFile file(opened.descriptor());
+  // The file may have been replaced since it was loaded.
+  const bool is_same =
+      std::ranges::equal(std::as_bytes(segments_of(object)), std::as_bytes(file.segments())) &&
+      identity_of(file, mapped.range) == identity;
+  return redirect_by_search(is_same ? file : ElfFile(-1), mapped);
+}
+
 bool redirect_object(const dl_phdr_info& object) {
   if (is_this_library(object) || holds(object, getauxval(AT_SYSINFO_EHDR))) return true;
-  const bool has_name = object.dlpi_name != nullptr && object.dlpi_name[0] == '/';
-  const OpenFile opened(has_name || !holds(object, getauxval(AT_ENTRY)) ? object.dlpi_name
-                                                                        : "/proc/self/exe");
-  const ElfFile file(opened.descriptor());
-  // The file only says where the code is, and may have been replaced since it was loaded.
-  const bool is_same = std::ranges::equal(std::as_bytes(segments_of(object)), std::as_bytes(file.segments()));
   bool all = true;
   for (const Elf64_Phdr& segment : segments_of(object)) {
-    if (segment.p_type != PT_LOAD || (segment.p_flags & PF_X) == 0) continue;
-    const auto* address = guest::pointer<const uint8_t>(guest::word(object.dlpi_addr + segment.p_vaddr));
-    all &= redirect(is_same ? file : ElfFile(-1),
-                    {address, {segment.p_offset, segment.p_filesz}, protection_of(segment)});
+    if (segment.p_type == PT_LOAD && (segment.p_flags & PF_X) != 0) all &= redirect_segment(object, segment);
   }
   return all;
+}
+
+// A trigger may come from a signal handler, which may have interrupted an instruction that has now moved.
+// Then the kernel's record of that context, somewhere above on this stack, must name the instruction's new
+// place. To change a record that is no longer in use does no harm.
+void move_interrupted_contexts() {
+  constexpr long kDeepestStack = 64L << 20;
+  constexpr uint16_t kCodeSegment = 0x33;
+  constexpr int kToSegments = REG_CSGSFS - REG_RIP;
+  stack_t alternate{};
+  sys(SYS_sigaltstack, nullptr, &alternate);
+  const long top = (alternate.ss_flags & SS_ONSTACK) != 0
+                       ? guest::word(alternate.ss_sp) + guest::word(alternate.ss_size)
+                       : guest::word(getauxval(AT_RANDOM));
+  auto* slot = static_cast<greg_t*>(__builtin_frame_address(0));
+  if (top - guest::word(slot) > kDeepestStack) return;  // a coroutine's stack, whose end is not known
+  for (; guest::word(slot + kToSegments + 1) <= top; ++slot) {
+    if (static_cast<uint16_t>(slot[kToSegments]) != kCodeSegment) continue;
+    if (const uint8_t* moved = new_place_of(guest::pointer<const uint8_t>(*slot))) *slot = guest::word(moved);
+  }
 }
 
 bool redirect_everything() {
@@ -67,6 +106,7 @@ bool redirect_everything() {
     all &= redirect_object(object);
     return true;
   });
+  move_interrupted_contexts();
   guest::before_mask_change(SIG_SETMASK, &mask);
   guest::set_signal_mask(mask);
   return all;

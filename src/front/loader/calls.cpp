@@ -3,7 +3,6 @@
 
 #include <asm/prctl.h>
 
-#include "front/entry/exec.hpp"
 #include "front/loader/disguise.hpp"
 #include "front/loader/go_scheduler.hpp"
 
@@ -40,13 +39,13 @@ Entry entry_for(Code code, const Site& site) {
 }
 
 long handle_call(Frame& frame, Thread& thread) {
-  guest::Call call = frame.call;
+  const guest::Call& call = frame.call;
   // Only the sites of Go's scheduler bring these two here.
   if (call.number == SYS_futex || call.number == SYS_nanosleep)
     return take_scheduler_call(call).value_or(guest::kPass);
   if (call.number == SYS_arch_prctl && static_cast<int>(call.arg[0]) == ARCH_SET_GS) stand_aside();
-  if (!takes_path(call.number) || !correct_path(call)) return handle_common_call(frame, thread);
-  return call.number == SYS_execve || call.number == SYS_execveat ? execute(call) : make_corrected(call);
+  return takes_path(call.number) && names_own_file(call) ? make_on_own_file(call)
+                                                         : handle_common_call(frame, thread);
 }
 
 }  // namespace nearwire::front

@@ -1,45 +1,26 @@
 #include "front/loader/disguise.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
-#include <algorithm>
-#include <charconv>
 #include <climits>
 #include <string_view>
 
 #include "front/common/system.hpp"
+#include "front/common/text.hpp"
+#include "front/entry/exec.hpp"
 #include "guest/sys/fault_signals.hpp"
 
 namespace nearwire::front {
 namespace {
 
-// A path that is cut short if it does not fit.
-template <size_t kSize>
-class Path {
- public:
-  Path& operator<<(std::string_view text) {
-    const size_t count = std::min(text.size(), kSize - 1 - size_);
-    std::copy_n(text.data(), count, text_ + size_);
-    size_ += count;
-    return *this;
-  }
-  Path& operator<<(long number) {
-    size_ = std::to_chars(text_ + size_, text_ + kSize - 1, number).ptr - text_;
-    return *this;
-  }
-  void read_link(const char* link) { size_ = std::max(sys(SYS_readlink, link, text_, kSize - 1), 0L); }
+using ShortPath = Text<64>;
 
-  [[nodiscard]] const char* text() const { return text_; }
-  [[nodiscard]] long size() const { return static_cast<long>(size_); }
-
- private:
-  char text_[kSize] = {};
-  size_t size_ = 0;
-};
-
-using ShortPath = Path<32>;
-
-Path<PATH_MAX> program_path;
+// The kernel's link for a page of the program's file, which is mapped for no other purpose. Like
+// /proc/self/exe, it follows the file when that is renamed or deleted. Anyone may read it, but few may open
+// it.
+ShortPath link_to_program;
+struct stat program_status;
 
 bool readable(const char* address) {
   char byte = 0;
@@ -61,7 +42,7 @@ bool equals(const char* path, const char* text) {
 
 bool names_program(const char* path) {
   const char* rest = after(path, "/proc/");
-  if (rest == nullptr || program_path.size() == 0) return false;
+  if (rest == nullptr) return false;
   return equals(rest, "self/exe") || equals(rest, "thread-self/exe") ||
          (*rest >= '1' && *rest <= '9' && equals(rest, (ShortPath() << sys(SYS_getpid) << "/exe").text()));
 }
@@ -103,38 +84,40 @@ bool reads_link(const guest::Call& call) {
   return call.number == SYS_readlink || call.number == SYS_readlinkat;
 }
 
-// The real call checks the arguments. What it wrote beyond the answer's length is cleared, for callers that
-// count on a buffer that they had zeroed.
-long read_link(const guest::Call& call, const long* arguments) {
-  const long written = guest::make(call);
-  if (written < 0) return written;
-  auto* buffer = reinterpret_cast<char*>(arguments[1]);
-  const long size = std::min<long>(program_path.size(), static_cast<int>(arguments[2]));
-  std::fill_n(buffer, written, 0);
-  std::copy_n(program_path.text(), size, buffer);
-  return size;
+bool leads_to_program(const char* path) {
+  struct stat status = {};
+  return sys(SYS_newfstatat, AT_FDCWD, path, &status, 0) == 0 && status.st_dev == program_status.st_dev &&
+         status.st_ino == program_status.st_ino;
 }
 
 }  // namespace
 
 void start_disguise(int program) {
-  program_path.read_link((ShortPath() << "/proc/self/fd/" << program).text());
+  constexpr int kHexadecimal = 16;
+  const long page = sys(SYS_mmap, 0, kPage, PROT_NONE, MAP_SHARED, program, 0);
+  link_to_program << "/proc/self/map_files/";
+  (link_to_program.add_number(page, kHexadecimal) << "-").add_number(page + guest::word(kPage), kHexadecimal);
+  sys(SYS_fstat, program, &program_status);
 }
 
 bool takes_path(long number) {
   return path_argument(number) >= 0;
 }
 
-bool correct_path(guest::Call& call) {
-  long& argument = call.arg[path_argument(call.number)];
-  const auto* path = guest::pointer<const char>(argument);
-  if (path == nullptr || !readable(path) || !names_program(path) || !follows_link(call)) return false;
-  if (!reads_link(call)) argument = guest::word(program_path.text());
-  return true;
+bool names_own_file(const guest::Call& call) {
+  const auto* path = guest::pointer<const char>(call.arg[path_argument(call.number)]);
+  return path != nullptr && readable(path) && names_program(path) && follows_link(call);
 }
 
-long make_corrected(const guest::Call& call) {
-  return reads_link(call) ? read_link(call, call.arg + path_argument(call.number)) : guest::make(call);
+// The file's own name is best, since a program that is executed by it gets the loader again.
+long make_on_own_file(guest::Call call) {
+  Text<PATH_MAX> path;
+  if (reads_link(call) || !leads_to_program(path.read_link(link_to_program.text()).text())) {
+    path = {};
+    path << link_to_program.view();
+  }
+  call.arg[path_argument(call.number)] = guest::word(path.text());
+  return call.number == SYS_execve || call.number == SYS_execveat ? execute(call) : guest::make(call);
 }
 
 }  // namespace nearwire::front

@@ -11,8 +11,8 @@ void start_disguise(int program);
 
 bool takes_path(long number);
 
-// If the call names that path, points it at the right file and returns true.
-bool correct_path(guest::Call& call);
-long make_corrected(const guest::Call& call);
+// For a call that takes a path: whether that is /proc/self/exe, or another name for it.
+bool names_own_file(const guest::Call& call);
+long make_on_own_file(guest::Call call);
 
 }  // namespace nearwire::front

@@ -2,16 +2,18 @@
 // dynamic linker, redirects their system calls to the guest, and jumps to the entry point with the stack that
 // the kernel would have built for the program itself.
 #include <asm/hwcap2.h>
+#include <asm/prctl.h>
 #include <linux/prctl.h>
 
 #include <algorithm>
 #include <climits>
 #include <string_view>
 
-#include "front/common/lines.hpp"
 #include "front/common/route.hpp"
+#include "front/common/sandbox.hpp"
 #include "front/common/script.hpp"
 #include "front/common/system.hpp"
+#include "front/common/text.hpp"
 #include "front/entry/calls.hpp"
 #include "front/loader/disguise.hpp"
 #include "front/loader/go_scheduler.hpp"
@@ -114,9 +116,7 @@ Loaded load(const char* path, const char* executed, FirstStack& stack) {
   const bool dynamic = program.segment(PT_INTERP) != nullptr;
   Image image;
   Image interpreter;
-  if ((stack.auxiliary(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0) return {};
-  become(*guest::take_thread());
-  start_catching_calls();
+  if ((stack.auxiliary(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0 || !keeps_security_label(executed)) return {};
   if (program.is_go()) follow_go_scheduler();
   if (!load_image(program, image)) return {};
   if (dynamic && !load_interpreter(program, interpreter)) return {};
@@ -133,10 +133,12 @@ Loaded load(const char* path, const char* executed, FirstStack& stack) {
   return {dynamic ? interpreter.entry : image.entry, image.redirected && interpreter.redirected};
 }
 
-// The program runs on plain TCP, if the kernel can run it.
+// The program runs on plain TCP, if the kernel can run it. It may have been left unread bytes in a form that
+// only a guest can read, so one is started to hand them back.
 [[noreturn]] void execute_plainly(const char* path, const FirstStack& stack) {
-  guest::give_back_signals();
-  sys(SYS_execve, path, stack.arguments(), stack.environment());
+  const guest::Call call = guest::call_of(SYS_execve, path, stack.arguments(), stack.environment());
+  guest::start(stack.environment());
+  guest::dispatch(call);
   fail({"nearwire: cannot execute ", path, "\n"});
 }
 
@@ -155,7 +157,8 @@ Loaded load(const char* path, const char* executed, FirstStack& stack) {
           if (script.argument() != nullptr) *next++ = script.argument();
           *next++ = path;
           std::ranges::copy(rest, next);
-          return sys(SYS_execve, loader, arguments, variables);
+          return guest::execute_with_programs_signals(
+              guest::call_of(SYS_execve, loader, arguments, variables));
         });
   }
   execute_plainly(stack.take(kScriptVariable), stack);
@@ -167,6 +170,11 @@ Loaded load(const char* path, const char* executed, FirstStack& stack) {
 extern "C" uintptr_t nearwire_load(long* first_stack) {
   relocate_loader();
   FirstStack stack(first_stack);
+  Thread& thread = *guest::take_thread();
+  thread.self = &thread;
+  sys(SYS_arch_prctl, ARCH_SET_GS, &thread);
+  const guest::HoldingSignals holding(thread);
+  start_catching_calls();
   const char* path = stack.take(kProgramVariable);
   const char* script = value_in(stack.environment(), kScriptVariable);
   if (path == nullptr && script != nullptr) execute_script(script, stack);
@@ -174,7 +182,6 @@ extern "C" uintptr_t nearwire_load(long* first_stack) {
   stack.take(kScriptVariable);
   const Loaded loaded = load(path, script != nullptr ? script : path, stack);
   if (loaded.entry == 0) execute_plainly(path, stack);
-  const guest::HoldingSignals holding(this_thread());
   guest::start(stack.environment());
   if (!loaded.redirected) guest::keep_process_on_tcp(wire::Reason::kRawSystemCalls);
   return loaded.entry;

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <charconv>
 
-#include "front/common/lines.hpp"
 #include "front/common/system.hpp"
+#include "front/common/text.hpp"
 #include "front/rewriter/redirect.hpp"
 #include "front/rewriter/stubs.hpp"
 #include "guest/guest.hpp"

@@ -1,6 +1,7 @@
 #include "front/rewriter/redirect.hpp"
 
 #include "front/common/sites.hpp"
+#include "front/common/system.hpp"
 #include "front/entry/children.hpp"
 #include "front/rewriter/stubs.hpp"
 
@@ -19,19 +20,71 @@ class KeptVectors {
   alignas(16) uint8_t state_[512];
 };
 
+// Less code than this is searched faster than its list is saved and found.
+constexpr size_t kWorthSaving = 16UL << 10;
+
+Code code_of(const ElfFile& file, const MappedCode& mapped) {
+  const FileRange in_file = file.code_in(mapped.range);
+  return mapped.bytes().subspan(in_file.offset - mapped.range.offset, in_file.size);
+}
+
+// Go's profiler takes the first code in /proc/PID/maps for the program, so its stubs go above it.
+bool redirect_found(Code code, std::span<const Site> sites, int protection, bool is_go) {
+  return sites.empty() || ((!is_go || use_spare_stacks()) && redirect_sites(code, sites, protection, is_go));
+}
+
+// This searches a mapping of its own, which no debugger has changed, and which does not stay in memory.
+bool search_file(const ElfFile& file, FileRange range, CodeIdentity identity, SiteList& list) {
+  const uint64_t skipped = range.offset % kPage;
+  const long copy = sys(SYS_mmap, 0, skipped + range.size, PROT_READ, MAP_PRIVATE, file.descriptor(),
+                        range.offset - skipped);
+  if (copy < 0) return false;
+  const uint8_t* address = guest::pointer<const uint8_t>(copy) + skipped;
+  const Code code = code_of(file, {address, range, PROT_READ});
+  const Sites sites(code);
+  const bool is_filled = sites.complete() && list.fill(identity, address, code, sites.all(), file.is_go());
+  sys(SYS_munmap, copy, skipped + range.size);
+  return is_filled;
+}
+
+bool may_have_list(CodeIdentity identity, const MappedCode& mapped) {
+  return identity != 0 && mapped.range.size >= kWorthSaving && (mapped.protection & PROT_READ) != 0;
+}
+
+std::optional<bool> redirect_by(const SiteList& list, const MappedCode& mapped) {
+  if (!list.fits(mapped.bytes())) return {};
+  return redirect_found(list.code_in(mapped.bytes()), list.sites(), mapped.protection, list.is_go());
+}
+
+[[gnu::noinline]] std::optional<bool> redirect_by_new_list(const ElfFile& file, const MappedCode& mapped) {
+  const CodeIdentity identity = identity_of(file, mapped.range);
+  SiteList list;
+  if (!may_have_list(identity, mapped) || !search_file(file, mapped.range, identity, list)) return {};
+  list.save();
+  return redirect_by(list, mapped);
+}
+
 }  // namespace
 
-bool redirect(const ElfFile& file, const MappedCode& mapped) {
+[[gnu::noinline]] std::optional<bool> redirect_by_saved_list(CodeIdentity identity,
+                                                             const MappedCode& mapped) {
+  SiteList list;
+  return may_have_list(identity, mapped) && list.load(identity) ? redirect_by(list, mapped) : std::nullopt;
+}
+
+bool redirect_by_search(const ElfFile& file, const MappedCode& mapped) {
   if ((mapped.protection & PROT_READ) == 0) return false;
   const KeptVectors kept;
-  const FileRange in_file = file.code_in(mapped.range);
-  const Code code(mapped.address + (in_file.offset - mapped.range.offset), in_file.size);
+  if (const std::optional<bool> all = redirect_by_new_list(file, mapped)) return *all;
+  const Code code = code_of(file, mapped);
   const Sites sites(code);
-  if (sites.all().empty()) return sites.complete();
-  const bool is_go = file.is_go();
-  if (is_go && !use_spare_stacks()) return false;
-  // Go's profiler takes the first code in /proc/PID/maps for the program.
-  return redirect_sites(code, sites.all(), mapped.protection, is_go) && sites.complete();
+  return redirect_found(code, sites.all(), mapped.protection, !sites.all().empty() && file.is_go()) &&
+         sites.complete();
+}
+
+bool redirect(const ElfFile& file, const MappedCode& mapped) {
+  const std::optional<bool> all = redirect_by_saved_list(identity_of(file, mapped.range), mapped);
+  return all ? *all : redirect_by_search(file, mapped);
 }
 
 }  // namespace nearwire::front

@@ -306,6 +306,22 @@ bool redirect_sites(Code code, std::span<const Site> sites, int protection, bool
          all;
 }
 
+const uint8_t* new_place_of(const uint8_t* address) {
+  for (const Arena* arena = newest_arena.load(); arena != nullptr; arena = arena->older) {
+    const auto next = std::ranges::lower_bound(arena->stubs(), address, {}, &Stub::site);
+    if (next == arena->stubs().begin()) continue;
+    const Stub& stub = next[-1];
+    const long from_call = address - (stub.return_address - kSystemCallLength);
+    if (from_call >= (stub.done == stub.return_address ? 0 : kSystemCallLength + stub.after)) continue;
+    if (from_call > 0) return stub.code + Stub::kCall + from_call;
+    // Only a branch changes its length, and nothing but a comparison comes before that.
+    const uint8_t* first = stub.code + Stub::kEnter - stub.moved;
+    const uint8_t* second = first + decode(first, stub.code + Stub::kEnter).length;
+    return address - stub.site == second - first ? second : stub.code + Stub::kEnter + from_call;
+  }
+  return nullptr;
+}
+
 Code redirected_pages_in(Code pages) {
   Code lowest;
   for (const Arena* arena = newest_arena.load(); arena != nullptr; arena = arena->older) {

@@ -81,6 +81,9 @@ struct Stub {
 // running it. False if one that matters is left.
 bool redirect_sites(Code code, std::span<const Site> sites, int protection, bool stubs_above);
 
+// Where an instruction now is that the middle of a jump or a trap has replaced. Null for any other address.
+const uint8_t* new_place_of(const uint8_t* address);
+
 // The lowest stretch of pages with redirected sites that overlaps `pages`, or nothing.
 Code redirected_pages_in(Code pages);
 

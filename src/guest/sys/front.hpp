@@ -20,6 +20,9 @@ guest::Thread& this_thread();
 // missed, and then no socket may use a ring. With no lock held.
 bool catch_all_calls();
 
+// Whether the program of this execve or execveat is sure to call `guest::start`. It takes many system calls.
+bool runs_under_guest(const guest::Call& exec);
+
 // Whether the process's seccomp filter, if it has one, lets it ask for and change its cores.
 bool filter_allows_affinity();
 

@@ -1,7 +1,8 @@
-// Reads text without libc.
+// Reads and builds text without libc.
 #pragma once
 
 #include <algorithm>
+#include <charconv>
 #include <string_view>
 
 #include "front/common/elf_file.hpp"
@@ -23,6 +24,41 @@ inline const char* value_in(char* const* environment, std::string_view name) {
   }
   return nullptr;
 }
+
+// Text that is cut short if it does not fit.
+template <size_t kSize>
+class Text {
+ public:
+  Text& operator<<(std::string_view text) {
+    const size_t count = std::min(text.size(), kSize - 1 - size_);
+    std::copy_n(text.data(), count, text_ + size_);
+    return end_at(text_ + size_ + count);
+  }
+  Text& operator<<(long number) { return add_number(number, 10); }
+  Text& add_number(long number, int base) {
+    return end_at(std::to_chars(text_ + size_, text_ + kSize - 1, number, base).ptr);
+  }
+  // These replace the text. It is empty if they fail.
+  Text& read_link(const char* link) {
+    return end_at(text_ + std::max(sys(SYS_readlink, link, text_, kSize - 1), 0L));
+  }
+  Text& read_file(const char* path) {
+    return end_at(text_ + std::max(sys(SYS_read, OpenFile(path).descriptor(), text_, kSize - 1), 0L));
+  }
+
+  [[nodiscard]] const char* text() const { return text_; }
+  [[nodiscard]] std::string_view view() const { return {text_, size_}; }
+
+ private:
+  Text& end_at(char* end) {
+    *end = 0;
+    size_ = end - text_;
+    return *this;
+  }
+
+  char text_[kSize] = {};
+  size_t size_ = 0;
+};
 
 // The lines of a file. One that is too long for the buffer is cut short.
 class Lines {
