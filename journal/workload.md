@@ -1,5 +1,7 @@
 # The workload, and what a CPU-second counts
 
+[Measuring as hosts run](measuring-as-hosts-run.md) supersedes the default sizes, the count of CPU time and the bare ring below.
+
 ## The problem
 
 The headline is requests per CPU-second on Larkspur, as a ratio to plain TCP. Whoever writes the workload can move that

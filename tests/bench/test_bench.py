@@ -6,6 +6,7 @@ import shlex
 import socket
 import statistics
 import subprocess
+from pathlib import Path
 
 import pytest
 from harness import BUILD, NEARWIRE
@@ -49,7 +50,7 @@ def test_peak_reports_every_figure_on_every_path():
 
 @pytest.mark.parametrize(
     "scenario",
-    "load mixes work locality remote migration bound curve neighbours small-hosts".split()
+    "load mixes work locality remote migration bound neighbours small-hosts".split()
     + "step overload restarts idle memory".split(),
 )
 def test_larkspur_scenario_runs(scenario):
@@ -131,6 +132,14 @@ def test_batch_jobs_report_progress_and_their_time_is_not_the_services():
 def test_the_floor_carries_calls_to_other_hosts_on_tcp():
     (row,) = rows(*SMALL, *BRIEF, "--paths", "floor", "--local-share", 0.5, "--mix", "heavy")
     assert row["floor"]["requests_per_second"] > 0
+
+
+def test_the_curve_can_be_plotted():
+    done = run("curve", *SMALL, *BRIEF, "--paths", "tcp,bare", "--load", "10,40", "--json")
+    assert done.returncode == 0, done.stderr
+    script = Path(__file__).parents[2] / "tools/bench/plot_curve.py"
+    picture = subprocess.check_output([script], input=done.stdout, text=True)
+    assert all(text in picture for text in ("<svg", "Cores used", "p99", "Plain TCP", "bare"))
 
 
 def test_many_rounds_give_a_median_ratio():

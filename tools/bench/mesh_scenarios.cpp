@@ -192,7 +192,9 @@ Cases batch(const Settings& settings) {
                         })};
 }
 
-Case on_few_cores(const Settings& settings, size_t cores, const std::vector<double>& percents) {
+// So few cores take longer to use each connection a few times.
+Case on_few_cores(Settings settings, size_t cores, const std::vector<double>& percents) {
+  settings.warmup *= 3;
   Case made = loads_of(settings, cores == 1 ? " on one core" : fmt::format(" on {} cores", cores), percents);
   made.rig.cores = cores;
   return made;
@@ -207,8 +209,9 @@ Cases neighbours(const Settings& settings) {
   return {batch(settings).front(), quota, on_few_cores(settings, 1, {50})};
 }
 
+// These are about 2% and 10% of what TCP can do on eight cores.
 Cases small_hosts(const Settings& settings) {
-  Cases cases{on_few_cores(settings, 1, {2}), on_few_cores(settings, 2, {10})};
+  Cases cases{on_few_cores(settings, 1, {15}), on_few_cores(settings, 2, {40})};
   for (Case& each : cases) each.paths = {"tcp", "nearwire"};
   return cases;
 }
@@ -229,7 +232,7 @@ std::vector<Scenario> mesh_scenarios() {
       {"curve", "Larkspur's cores and latency as the load rises", curve},
       {"batch", "Larkspur at 40% beside a batch job on each core, and the jobs' progress", batch},
       {"neighbours", "Larkspur beside batch jobs, under a CPU quota and on one core", neighbours},
-      {"small-hosts", "Larkspur on a nearly idle host of one core, and of two", small_hosts},
+      {"small-hosts", "Larkspur on a lightly loaded host of one core, and of two", small_hosts},
   };
 }
 

@@ -1,7 +1,8 @@
 #!/usr/bin/python3
-"""Draws latency against load as SVG: nearwire bench curve --json | plot_curve.py > curve.svg"""
+"""Draws cores used and p99 against load as SVG: nearwire bench curve --json | plot_curve.py > curve.svg"""
 
 import json
+import re
 import statistics
 import sys
 from typing import Any
@@ -9,33 +10,39 @@ from typing import Any
 import matplotlib
 from matplotlib.figure import Figure
 
-PATHS = {"tcp": "Plain TCP", "sockmap": "eBPF sockmap", "nearwire": "Nearwire", "bare": "Bare ring"}
+LABELS = {"tcp": "Plain TCP", "sockmap": "eBPF sockmap", "nearwire": "Nearwire", "floor": "Floor"}
 
 
-def draw(axes: Any, rows: list[dict[str, Any]], figure: str) -> None:
+def load_of(row: dict[str, Any]) -> float:
+    return float(re.findall(r"at ([\d.]+)% of TCP's peak", row["name"])[0])
+
+
+def draw(axes: Any, results: dict[str, Any], figure: str, unit: float) -> None:
     """One line a path, up to the load that every round kept up with: the median, and a bar for the range."""
-    for path, label in PATHS.items():
-        points = [row["paths"][path] for row in rows if path in row["paths"]]
-        if not points:
-            continue
-        points = [rounds for rounds in points if len(rounds) == len(points[0])]
-        loads = [statistics.median(one["requests_per_second"] for one in rounds) for rounds in points]
-        times = [[one[figure] / 1000 for one in rounds] for rounds in points]
-        (line,) = axes.plot(loads, [statistics.median(each) for each in times], marker=".", label=label)
-        axes.vlines(loads, list(map(min, times)), list(map(max, times)), color=line.get_color(), alpha=0.5)
-    axes.set(xlabel="Requests a second", ylabel=f"{figure.removesuffix('_us')} (ms)", yscale="log")
-    axes.set_xlim(left=0)
-    axes.yaxis.set_major_formatter("{x:g}")
+    rounds = len(results["seeds"])
+    for path in results["rows"][0]["paths"]:
+        rows = [row for row in results["rows"] if len(row["paths"].get(path, [])) == rounds]
+        loads = [load_of(row) for row in rows]
+        values = [[one[figure] / unit for one in row["paths"][path]] for row in rows]
+        medians = [statistics.median(each) for each in values]
+        (line,) = axes.plot(loads, medians, marker=".", label=LABELS.get(path, path))
+        axes.vlines(loads, list(map(min, values)), list(map(max, values)), color=line.get_color(), alpha=0.5)
+    axes.set(xlabel="Load (% of TCP's peak)", xscale="log")
+    axes.set_xticks([5, 10, 20, 40, 100, 200, 400], ["5", "10", "20", "40", "100", "200", "400"])
     axes.grid(alpha=0.3)
 
 
 def main() -> None:
-    rows = json.load(sys.stdin)["rows"]
+    results = json.load(sys.stdin)
     matplotlib.rcParams["svg.fonttype"] = "none"
     picture = Figure(figsize=(10, 3.8), layout="constrained")
-    for axes, figure in zip(picture.subplots(1, 2), ("p50_us", "p99_us")):
-        draw(axes, rows, figure)
-    picture.axes[0].legend()
+    cores, tail = picture.subplots(1, 2)
+    draw(cores, results, "cores", 1)
+    cores.set(ylabel="Cores used", ylim=(0, None))
+    cores.legend()
+    draw(tail, results, "p99_us", 1000)
+    tail.set(ylabel="p99 (ms)", yscale="log")
+    tail.yaxis.set_major_formatter("{x:g}")
     picture.savefig(sys.stdout.buffer, format="svg", metadata={"Date": None})
 
 

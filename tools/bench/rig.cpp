@@ -36,9 +36,9 @@ std::filesystem::path make_folder() {
 void tune_tcp(const lab::Lab& lab, lab::Vm vm) {
   const base::NetnsVisit visit(base::open_file(lab.netns(vm.name()), O_RDONLY).get());
   base::write_file("/proc/sys/net/ipv4/tcp_congestion_control", "reno");
-  // Short connections would otherwise use up the ports.
+  // Short connections would otherwise spend most of their time looking for a free port.
   base::write_file("/proc/sys/net/ipv4/tcp_tw_reuse", "1");
-  base::write_file("/proc/sys/net/ipv4/ip_local_port_range", "10000 65000");
+  base::write_file("/proc/sys/net/ipv4/tcp_max_tw_buckets", "2000");
 }
 
 }  // namespace
