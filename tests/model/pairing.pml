@@ -1,11 +1,14 @@
 /* Pairing, departure and the agent's recovery (src/protocol/wire/messages.hpp), for one connection between two VMs.
  *
- * At any moment VM 1 may leave and come back, the agent may be killed and restarted, and the connection may be
- * reset and made anew on the same 4-tuple, which each guest notices in its own time. A guest's steps may be
- * delayed without limit, which covers a freeze. Messages that were queued outlive their sender.
+ * At any moment VM 1 may leave and come back, and the connection may be reset and made anew on the same 4-tuple,
+ * which each guest notices in its own time. The agent may be killed at any moment too: between the two Attach
+ * messages of one slot, half-way through a departure, or while it recovers from the last kill. Its successor looks
+ * at one guest's mappings and then at the other's, adopts the channels that both have, and seals the rest. A
+ * guest's steps may be delayed without limit, which covers a freeze. Messages that were queued outlive their sender.
  *
- * Checked: no guest uses an unsealed channel while the VMs are apart; the two ends of a slot are the two ends
- * of one connection; and once the disturbances stop, the connection is on a live channel.
+ * Checked: no guest uses an unsealed channel while the VMs are apart; the two ends of a slot are the two ends of
+ * one connection; a kill never seals a channel on which both ends are running; and once the disturbances stop, the
+ * connection is on a live channel, and the agent knows every unsealed channel that a guest has mapped.
  */
 #ifndef DISTURBANCES
 #define DISTURBANCES 3
@@ -13,7 +16,7 @@
 #define CHANNELS (DISTURBANCES + 2)
 #define NONE 255
 
-mtype = { Offer, Mapped, Grant, Attach, Refuse };
+mtype = { Hello, Offer, Mapped, Grant, Attach, Refuse };
 
 chan to_agent[2] = [4] of { mtype, byte };        /* a socket's cookie, or a channel */
 chan to_guest[2] = [4] of { mtype, byte, byte };  /* a channel and a cookie */
@@ -23,29 +26,37 @@ byte cookie_now;  /* what sock_diag would answer for the 4-tuple */
 bool departing;   /* the agent's state on disk */
 bool apart;
 
-/* Shared memory. Channel 0 is "none". */
-bool sealed[CHANNELS + 1];
+/* Shared memory, a bit a channel. Channel 0 is "none", and each channel has one slot. */
+byte sealed;
+byte given;        /* the agent has written the slot's tenancies */
+byte answered[2];  /* that side's Tenancy has kAttached or kLeft */
+byte left;         /* either side's has kLeft */
 byte channels_made;
 
 /* Guests. */
 byte cookie[2];
 bool connected[2];  /* it has a session, as far as it knows */
-bool hung_up[2];    /* Mailbox::kHungUp */
+bool closed[2];     /* the agent's end of that session is closed */
+bool told[2];       /* Mailbox::kHungUp, without which an idle guest does not look */
 bool offered[2];
-byte mapped[2];     /* a bit a channel: what /proc/PID/map_files shows */
+byte mapped[2];     /* what /proc/PID/map_files shows */
 byte attached[2];
-bool left[CHANNELS + 1];
 
 /* The agent's memory. */
 byte offer[2] = NONE;
-byte known;     /* a bit a channel */
-byte granting;  /* the channel that waits for Mapped */
+byte known;
+byte unreviewed[2];  /* adopted channels whose side has not called yet */
+byte granting;       /* the channel that waits for Mapped */
 bool confirmed[2];
+byte recovering;     /* how many guests' mappings it has yet to look at */
+byte seen;           /* the first guest's */
+byte running;        /* for the check alone: the channel on which both ends ran when the agent was killed */
 byte c;
 
 #define bit(channel) (1 << (channel))
-#define live(side) (attached[side] != 0 && !sealed[attached[side]])
-#define in_session(side) (connected[side] && !hung_up[side])
+#define has(set, channel) ((set & bit(channel)) != 0)
+#define live(side) (attached[side] != 0 && !has(sealed, attached[side]))
+#define in_session(side) (connected[side] && !closed[side])
 
 inline check_safety() {
   assert(!apart || (!live(0) && !live(1)));
@@ -53,7 +64,7 @@ inline check_safety() {
 }
 
 inline leave_slot(side) {
-  left[attached[side]] = attached[side] != 0;
+  left = (attached[side] != 0 -> left | bit(attached[side]) : left);
   attached[side] = 0;
   offered[side] = false
 }
@@ -70,30 +81,39 @@ active [2] proctype guest() {
   byte channel, token;
 end:
   do
-  :: atomic { !connected[side] && !(side == 1 && departing) -> connected[side] = true; hung_up[side] = false }
-  :: atomic { connected[side] && hung_up[side] && empty(to_guest[side]) ->
+  :: atomic { !connected[side] && !(side == 1 && departing) ->
+       connected[side] = true;
+       closed[side] = false;
+       to_agent[side]!Hello, 0 }
+  /* It reads all that the old session holds before it calls again, and keeps its channels. */
+  :: atomic { connected[side] && closed[side] && told[side] && empty(to_guest[side]) ->
        connected[side] = false;
+       told[side] = false;
        offered[side] = attached[side] != 0 }
-  :: atomic { in_session(side) && !offered[side] && cookie[side] == cookie_now && nfull(to_agent[side]) ->
+  :: atomic { in_session(side) && !offered[side] && cookie[side] == cookie_now && len(to_agent[side]) < 3 ->
        offered[side] = true;
        to_agent[side]!Offer, cookie[side] }
   :: atomic { to_guest[side]?Grant, channel, _ ->
-       mapped[side] = mapped[side] | bit(channel);
        if
-       :: in_session(side) -> to_agent[side]!Mapped, channel
-       :: else
+       :: in_session(side) -> mapped[side] = mapped[side] | bit(channel); to_agent[side]!Mapped, channel
+       :: else ->
+#if defined(BUG_KEEP_AN_UNANSWERED_GRANT) || defined(BUG_ENABLE_BEFORE_MAPPED)
+          mapped[side] = mapped[side] | bit(channel);
+#endif
+          skip
        fi;
        channel = 0 }
   :: atomic { to_guest[side]?Attach, channel, token ->
+       answered[side] = answered[side] | bit(channel);
        if
-       :: token == cookie[side] && attached[side] == 0 -> attached[side] = channel
-       :: else -> left[channel] = true
+       :: has(mapped[side], channel) && token == cookie[side] && attached[side] == 0 -> attached[side] = channel
+       :: else -> left = left | bit(channel); offered[side] = offered[side] && (attached[side] != 0 || token != cookie[side])
        fi;
        channel = 0;
        token = 0;
        check_safety() }
   :: atomic { to_guest[side]?Refuse, _, token -> offered[side] = offered[side] && token != cookie[side]; token = 0 }
-  :: atomic { attached[side] != 0 && (sealed[attached[side]] || left[attached[side]]) -> leave_slot(side) }
+  :: atomic { attached[side] != 0 && (has(sealed, attached[side]) || has(left, attached[side])) -> leave_slot(side) }
   :: atomic { cookie[side] != cookie_now -> leave_slot(side); cookie[side] = cookie_now }
   od
 }
@@ -106,25 +126,79 @@ inline refuse(side) {
   offer[side] = NONE
 }
 
+inline begin_giving_slot() {
+  given = given | bit(granting);
+  to_guest[0]!Attach, granting, offer[0]
+}
+
 inline give_slot() {
-  to_guest[0]!Attach, granting, offer[0];
+  begin_giving_slot();
   to_guest[1]!Attach, granting, offer[1];
   offer[0] = NONE;
   offer[1] = NONE;
   granting = 0
 }
 
-inline hang_up(side) {
-  hung_up[side] = connected[side];
+inline close_session(side) {
+  closed[side] = connected[side];
   offer[side] = NONE;
   drain(to_agent[side])
 }
 
+/* A guest that calls has read every Attach that the dead agent sent it. A slot that it has not answered by then,
+ * it never will. */
+inline review_slots(side) {
+#ifdef BUG_ADOPT_ONLY_WHEN_CALLED
+  known = known | unreviewed[side];
+#endif
+#ifndef BUG_NO_REVIEW_OF_SLOTS
+  left = left | (unreviewed[side] & given & ~answered[side]);
+#endif
+  unreviewed[side] = 0
+}
+
 inline take_message(side) {
   if
+  :: to_agent[side]?Hello, _ -> review_slots(side)
   :: to_agent[side]?Offer, offer[side]
   :: to_agent[side]?Mapped, c -> confirmed[side] = confirmed[side] || c == granting; c = 0
   fi
+}
+
+inline be_killed() {
+  disturbances++;
+  running = (live(0) && attached[0] == attached[1] -> attached[0] : 0);
+  close_session(0);
+  close_session(1);
+  granting = 0;
+  known = 0;
+  seen = 0;
+  unreviewed[0] = 0;
+  unreviewed[1] = 0;
+  recovering = 2
+}
+
+inline adopt() {
+  c = seen & mapped[1] & ~sealed;
+#ifdef BUG_SEAL_EVERYTHING
+  c = 0;
+#endif
+#ifndef BUG_NO_RECOVERY
+  sealed = sealed | ((seen | mapped[1]) & ~c);
+  unreviewed[0] = c;
+  unreviewed[1] = c;
+#ifndef BUG_ADOPT_ONLY_WHEN_CALLED
+  known = c;
+#endif
+#endif
+  assert(running == 0 || !has(sealed, running));
+#ifndef BUG_NO_HANG_UP_AFTER_RESTART
+  told[0] = true;
+  told[1] = true;
+#endif
+  c = 0;
+  seen = 0;
+  running = 0
 }
 
 #ifdef BUG_NO_COOKIE_CHECK
@@ -134,16 +208,22 @@ inline take_message(side) {
 #endif
 #define both_offer (offer[0] != NONE && offer[1] != NONE)
 #define room (len(to_guest[0]) < 2 && len(to_guest[1]) < 2)
+#define can_pair (both_offer && room && genuine(0) && genuine(1))
+#define is_mapped (granting != 0 && confirmed[0] && confirmed[1])
+#define may_disturb (disturbances < DISTURBANCES)
 
-/* One thread, so pairing, sealing and departures have one order. */
+/* One thread, so pairing, sealing and departures have one order. None of them comes before the recovery ends. */
 active proctype agent() {
 end:
   do
-  :: atomic { nempty(to_agent[0]) -> take_message(0) }
-  :: atomic { nempty(to_agent[1]) -> take_message(1) }
+  :: atomic { recovering == 2 -> seen = mapped[0]; recovering-- }
+  :: atomic { recovering == 1 -> adopt(); recovering-- }
+
+  :: atomic { !recovering && nempty(to_agent[0]) -> take_message(0) }
+  :: atomic { !recovering && nempty(to_agent[1]) -> take_message(1) }
   :: atomic { both_offer && room && !genuine(0) -> refuse(0) }
   :: atomic { both_offer && room && !genuine(1) -> refuse(1) }
-  :: atomic { both_offer && room && genuine(0) && genuine(1) && granting == 0 ->
+  :: atomic { can_pair && granting == 0 ->
        channels_made++;
        assert(channels_made <= CHANNELS);
        granting = channels_made;
@@ -156,45 +236,32 @@ end:
        give_slot()
 #endif
      }
-  :: atomic { both_offer && room && genuine(0) && genuine(1) && granting != 0 && confirmed[0] && confirmed[1] ->
-       give_slot() }
+  :: atomic { can_pair && is_mapped -> give_slot() }
 
   /* VM 1 departs. */
-  :: atomic { disturbances < DISTURBANCES && !departing ->
+  :: atomic { may_disturb && !recovering && !departing ->
        disturbances++;
        departing = true;
-       for (c : 1 .. CHANNELS) {
-         sealed[c] = sealed[c] || (known & bit(c)) != 0
-       }
-       c = 0;
+       sealed = sealed | known;
        known = 0;
        granting = 0;
 #ifndef BUG_PAIR_WHILE_DEPARTING
-       hang_up(1)
+       close_session(1);
+       told[1] = true
 #endif
      }
   :: atomic { departing && !apart -> apart = true; check_safety() }
   :: atomic { apart -> apart = false; departing = false }
 
-  /* It is killed, and rebuilds its state from the guests' mappings before it does anything else. */
-  :: atomic { disturbances < DISTURBANCES ->
-       disturbances++;
-       granting = 0;
-#ifdef BUG_NO_RECOVERY
-       known = 0;
-#else
-       known = mapped[0] | mapped[1];
-#endif
-#ifdef BUG_NO_HANG_UP_AFTER_RESTART
-       offer[0] = NONE;
-       offer[1] = NONE
-#else
-       hang_up(0);
-       hang_up(1)
-#endif
-     }
-  :: atomic { disturbances < DISTURBANCES -> disturbances++; cookie_now++ }
+  :: atomic { may_disturb -> be_killed() }
+  :: atomic { may_disturb && can_pair && is_mapped -> begin_giving_slot(); be_killed() }
+  /* A departure is recorded last, so the successor takes this VM to be here still. */
+  :: atomic { may_disturb && !recovering && !departing -> sealed = sealed | known; be_killed() }
+  :: atomic { may_disturb -> disturbances++; cookie_now++ }
 
-  :: timeout -> assert(live(0) && attached[0] == attached[1]); break
+  :: timeout ->
+       assert(live(0) && attached[0] == attached[1]);
+       assert(((mapped[0] | mapped[1]) & ~sealed & ~known) == 0);
+       break
   od
 }

@@ -46,6 +46,10 @@ def test_no_state_breaks_a_promise(tmp_path, model):
         (["pairing"], "PAIR_WHILE_DEPARTING", "assertion violated"),
         (["pairing"], "NO_RECOVERY", "assertion violated"),
         (["pairing"], "NO_HANG_UP_AFTER_RESTART", "assertion violated"),
+        (["pairing"], "SEAL_EVERYTHING", "assertion violated"),
+        (["pairing"], "ADOPT_ONLY_WHEN_CALLED", "assertion violated"),
+        (["pairing"], "NO_REVIEW_OF_SLOTS", "assertion violated"),
+        (["pairing"], "KEEP_AN_UNANSWERED_GRANT", "assertion violated"),
     ],
 )
 def test_a_planted_bug_is_found(tmp_path, model, bug, symptom):
