@@ -8,5 +8,5 @@ add_library(nearwire_agent STATIC ${sources})
 target_compile_definitions(nearwire_agent PRIVATE NEARWIRE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(nearwire_agent
   PUBLIC nearwire_control nearwire_repair nearwire_fleet
-  PRIVATE tomlplusplus::tomlplusplus PkgConfig::SYSTEMD)
+  PRIVATE tomlplusplus::tomlplusplus PkgConfig::SODIUM PkgConfig::SYSTEMD)
 target_link_libraries(nearwire_parts INTERFACE nearwire_agent)

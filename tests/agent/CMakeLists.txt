@@ -1,11 +1,11 @@
 find_package(GTest REQUIRED)
 
-add_executable(agent_test scripted_guest.cpp backlog_test.cpp budget_test.cpp pairing_test.cpp recovery_test.cpp
-                          sealing_test.cpp settings_test.cpp)
+add_executable(agent_test scripted_guest.cpp adoption_test.cpp backlog_test.cpp budget_test.cpp pairing_test.cpp
+                          recovery_test.cpp sealing_test.cpp settings_test.cpp)
 target_compile_definitions(agent_test PRIVATE SAMPLE_CONFIG="${PROJECT_SOURCE_DIR}/src/agent/agent.toml")
 target_link_libraries(agent_test PRIVATE nearwire_agent nearwire_lab GTest::gtest_main)
 add_dependencies(agent_test nearwire)
-foreach(suite Backlog Budget Pairing Recovery Sealing Settings Worker)
+foreach(suite Adoption Backlog Budget Pairing Recovery Sealing Settings Worker)
   string(TOLOWER agent_${suite} name)
   add_test(NAME ${name} COMMAND agent_test --gtest_filter=${suite}.*)
   set_tests_properties(${name} PROPERTIES TIMEOUT 300)
@@ -18,5 +18,6 @@ add_executable(agent_first_writes first_writes.cpp)
 
 include(../support/pytest.cmake)
 add_pytest(agent_operations test_agent_operations.py)
+add_pytest(agent_restarts test_agent_restarts.py)
 add_pytest(agent_networks test_agent_networks.py)
 add_pytest(agent_commands test_agent_commands.py PROCESSORS 1)

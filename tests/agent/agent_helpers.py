@@ -15,6 +15,16 @@ def connections(where, *vms):
     return json.loads(where.cli("ss", "--json", *vms).stdout)
 
 
+def host0(lab):
+    return json.loads(lab.cli("status", "--json").stdout)["hosts"][0]
+
+
+def channels_of(pid):
+    """The names of the channels that the process maps."""
+    lines = Path(f"/proc/{pid}/maps").read_text().splitlines()
+    return {line.split()[5] for line in lines if "nearwire-channel" in line}
+
+
 def wait_for_path(where, vm, path, reason=""):
     """Waits until the VM's one connection is on `path` and carries bytes there, and returns it."""
 

@@ -94,7 +94,7 @@ TEST_F(Budget, ASurvivorKeepsOnlyItsUnreadBytes) {
   memory.free_chunks[1].store(~uint64_t{1});
   server.session.reset();
   ASSERT_TRUE(eventually([&] { return granted() == 0; }));
-  EXPECT_EQ(memory.pool[0][0], 0);
+  EXPECT_TRUE(eventually([&] { return memory.pool[0][0] == 0; }));
   EXPECT_EQ(memory.pool[channel::kChunksPerBlock][0], 'x');
 }
 

@@ -1,9 +1,10 @@
+// What a worker does with a channel that it cannot adopt, and with its predecessor's records.
 #include <sys/ptrace.h>
 #include <sys/wait.h>
 
 #include <csignal>
 
-#include "agent/channels/sealing.hpp"
+#include "agent/channels/channel_file.hpp"
 #include "base/files.hpp"
 #include "two_guests.hpp"
 
@@ -14,7 +15,13 @@ using wire::Mailbox;
 
 class Recovery : public TwoGuests {
  protected:
-  void SetUp() override { ASSERT_TRUE(pair(client, server, connection)); }
+  void SetUp() override { pair_and_begin_to_seal(); }
+
+  // As if the worker were to die just as it starts to seal the channel.
+  void pair_and_begin_to_seal() {
+    ASSERT_TRUE(pair(client, server, connection));
+    client_seat().channel->grants.is_ending.store(1);
+  }
 
   void expect_recovered() {
     EXPECT_TRUE(client_seat().sealed() && server_seat().sealed());
@@ -22,7 +29,7 @@ class Recovery : public TwoGuests {
     EXPECT_TRUE(client.has_notice(Mailbox::kHungUp) && client.bell_rang());
     client.call();
     server.call();
-    EXPECT_TRUE(pair(client, server, connection));
+    pair_and_begin_to_seal();
   }
 
   std::filesystem::path folder = host.lab.agent_folder(lab::Host{0});
@@ -101,7 +108,7 @@ TEST_F(Recovery, SoIsOneThatIsSaidToArriveButWasHereBeforeTheAgent) {
 }
 
 TEST_F(Recovery, AChannelOfAnotherLayoutStopsADeparture) {
-  const agent::ChannelName name{channel::kLayoutVersion + 1, 1, {getpid(), getpid()}};
+  const agent::ChannelName name{channel::kLayoutVersion + 1, 1, {getpid(), getpid()}, {}, 0};
   const base::Descriptor memfd(memfd_create(name.text().c_str(), MFD_CLOEXEC));
   auto foreign = agent::map_file<channel::Channel>(memfd.get());
   host.replace_worker(SIGKILL);

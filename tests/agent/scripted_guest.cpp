@@ -29,6 +29,11 @@ lab::Plan one_host(const std::string& budget) {
   return plan;
 }
 
+// The process lives in vm0, where a survey expects it to have one mailbox.
+std::string mailbox_name(int vm) {
+  return std::string(wire::kMailboxName) + (vm == 0 ? "" : "-elsewhere");
+}
+
 Descriptor socket_in(const Descriptor& netns, int family, int type) {
   return base::in_netns(netns.get(),
                         [&] { return Descriptor(check(socket(family, type | SOCK_CLOEXEC, 0), "socket")); });
@@ -94,7 +99,7 @@ void OneHost::replace_worker(int signal) const {
 
 ScriptedGuest::ScriptedGuest(const OneHost& host, int vm, uint32_t wire_version)
     : netns_(host.netns(vm)),
-      mailbox_file_(check(memfd_create(wire::kMailboxName, MFD_CLOEXEC | MFD_ALLOW_SEALING), "memfd")),
+      mailbox_file_(check(memfd_create(mailbox_name(vm).c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING), "memfd")),
       bell_(socket_in(netns_, AF_UNIX, SOCK_DGRAM)),
       bell_watch_(epoll_create1(EPOLL_CLOEXEC)) {
   check(ftruncate(mailbox_file_.get(), sizeof(wire::Mailbox)), "sizing the mailbox");
@@ -109,14 +114,16 @@ ScriptedGuest::ScriptedGuest(const OneHost& host, int vm, uint32_t wire_version)
   call(wire_version);
 }
 
-void ScriptedGuest::call(uint32_t wire_version) {
+void ScriptedGuest::call(uint32_t wire_version, bool keeps_channels) {
   session = socket_in(netns_, AF_UNIX, SOCK_SEQPACKET);
   const base::UnixAddress address(std::string(1, '\0') + wire::kAgentAddress);
   check(connect(session.get(), address.get(), address.size()), "calling the agent");
   mailbox->notices.store(0);
-  seats.clear();
+  if (!keeps_channels) seats.clear();
   refusals.clear();
-  send(wire::Hello{.wire_version = wire_version, .layout_version = channel::kLayoutVersion},
+  send(wire::Hello{.wire_version = wire_version,
+                   .layout_version = channel::kLayoutVersion,
+                   .keeps_channels = keeps_channels},
        std::array{mailbox_file_.get(), bell_.get()});
 }
 
@@ -146,6 +153,7 @@ void ScriptedGuest::attend() {
     if (message.type == wire::Type::kGrant) {
       channels.try_emplace(message.grant.channel,
                            agent::map_foreign_memfd<channel::Channel>(descriptors.at(0).get()));
+      channels.at(message.grant.channel)->header.mapped_blocks[message.grant.side].store(mapped_blocks);
       send(wire::Mapped{.side = static_cast<uint16_t>(message.grant.side),
                         .accepted = accepts_channels,
                         .channel = message.grant.channel});

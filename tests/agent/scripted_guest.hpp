@@ -61,7 +61,8 @@ class ScriptedGuest {
   ScriptedGuest(const OneHost& host, int vm, uint32_t wire_version = wire::kVersion);
 
   // Begins a new session, with the same mailbox.
-  void call(uint32_t wire_version = wire::kVersion);
+  void call(uint32_t wire_version = wire::kVersion, bool keeps_channels = false);
+  void call_successor() { call(wire::kVersion, true); }
   // Its token is the descriptor.
   static wire::Offer offer_of(const base::Descriptor& socket, uint32_t flags = 0, uint32_t lane = 0);
   void offer(const base::Descriptor& socket, uint32_t flags = 0, uint32_t lane = 0) {
@@ -84,6 +85,7 @@ class ScriptedGuest {
   base::Descriptor session;
   agent::MappedFile<wire::Mailbox> mailbox;
   bool accepts_channels = true;
+  uint32_t mapped_blocks = channel::kBlocks;  // what it says of each new channel
   std::map<uint64_t, agent::MappedFile<channel::Channel>> channels;
   std::map<uint64_t, Seat> seats;             // by token
   std::map<uint64_t, wire::Reason> refusals;  // by token

@@ -40,7 +40,7 @@ TEST_F(Sealing, OnlyAReaderWithUnreadBytesGetsLinger) {
   host.agent.depart("vm0");
   EXPECT_TRUE(resets_on_close(connection.client));
   EXPECT_EQ(client_seat().tenancy().state.load(),
-            Tenancy::kAttached | Tenancy::kLingerBegun | Tenancy::kLingerDone);
+            Tenancy::kAttached | Tenancy::kLingerBegun | Tenancy::kLingerWanted | Tenancy::kLingerDone);
   EXPECT_FALSE(resets_on_close(connection.server));
 }
 

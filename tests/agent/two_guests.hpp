@@ -10,6 +10,13 @@
 
 namespace nearwire::test {
 
+inline bool resets_on_close(const base::Descriptor& socket) {
+  linger value{};
+  socklen_t size = sizeof value;
+  return getsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &value, &size) == 0 && value.l_onoff != 0 &&
+         value.l_linger == 0;
+}
+
 // A connection from a guest in vm0 to one in vm1, not yet offered.
 class TwoGuests : public testing::Test {
  protected:
@@ -37,13 +44,6 @@ class TwoGuests : public testing::Test {
     });
     sleeper.wait_for(std::chrono::milliseconds(50));
     return sleeper;
-  }
-
-  static bool resets_on_close(const base::Descriptor& socket) {
-    linger value{};
-    socklen_t size = sizeof value;
-    return getsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &value, &size) == 0 && value.l_onoff != 0 &&
-           value.l_linger == 0;
   }
 
   OneHost host;

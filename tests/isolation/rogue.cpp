@@ -157,7 +157,7 @@ void scribble_once(Granted& granted, wire::Mailbox& mailbox) {
   MockGuest guest;
   std::vector<base::Descriptor> connections;
   for (int refusals = 0;; std::this_thread::sleep_for(2ms)) {
-    if (connections.size() < 200) {
+    if (connections.size() < 300) {
       wire::Offer message = offer_of(connections.emplace_back(dial(server)).get());
       message.lane = connections.size();
       guest.send(message);
@@ -166,6 +166,7 @@ void scribble_once(Granted& granted, wire::Mailbox& mailbox) {
     }
     for (Granted& granted : guest.channels) {
       for (auto& word : granted.memory->free_chunks) word.store(0);
+      granted.memory->header.mapped_blocks[granted.grant.side].store(channel::kBlocks);
       guest.send(wire::Grow{.unused = 0, .channel = granted.grant.channel});
     }
   }

@@ -1,6 +1,7 @@
 #include "agent/channels/channel_table.hpp"
 
 #include <algorithm>
+#include <random>
 
 #include "base/error.hpp"
 #include "base/log.hpp"
@@ -11,11 +12,12 @@ namespace {
 
 using wire::Reason;
 
-// An idle channel's pages are gone within kSlowTick + Pool::kLongestHold * kTick.
 constexpr std::chrono::seconds kTick{1};
-constexpr std::chrono::seconds kSlowTick{10};
-constexpr uint32_t kTicksUnused = 15;
-constexpr uint64_t kTicksBetweenAudits = 8;
+constexpr std::chrono::seconds kSlowTick{5};
+// After so many slow ticks, a pool that nobody has written gives up its pages, and a channel that has had no
+// connection is dropped.
+constexpr uint32_t kSlowTicksIdle = 3;
+constexpr size_t kAuditsInSlowTick = 128;
 
 base::Descriptor make_empty_netns() {
   return base::in_netns(base::current_netns().get(), [] {
@@ -24,15 +26,25 @@ base::Descriptor make_empty_netns() {
   });
 }
 
-std::shared_ptr<const base::Descriptor> make_bell() {
-  auto bell = std::make_shared<base::Descriptor>(
+base::Descriptor make_bell() {
+  base::Descriptor bell(
       base::check(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), "cannot make a bell"));
-  ring_bell(bell->get());
+  ring_bell(bell.get());
   return bell;
 }
 
-std::pair<const Vm*, const Vm*> vms_of(const HeldChannel& link) {
-  return std::minmax({&link.vm(0), &link.vm(1)});
+std::pair<const Vm*, const Vm*> vms_of(const HeldChannel::Ends& ends) {
+  return std::minmax({&ends[0].session->vm(), &ends[1].session->vm()});
+}
+
+template <typename Key>
+void count_down(std::map<Key, size_t>& counts, const std::type_identity_t<Key>& key) {
+  if (--counts[key] == 0) counts.erase(key);
+}
+
+// What the memory cgroups of the two processes leave for their channels.
+int64_t room_in_groups(const HeldChannel::Ends& ends) {
+  return std::min(ends[0].session->memory_group().room(), ends[1].session->memory_group().room());
 }
 
 }  // namespace
@@ -42,75 +54,145 @@ void refuse(Session& session, const wire::Offer& offer, Reason reason) {
 }
 
 ChannelTable::ChannelTable(asio::io_context& loop, std::shared_ptr<Quota> memory, RunningTotals& totals,
-                           Conntrack& host_conntrack, std::chrono::seconds probe_interval, Unplaced unplaced)
-    : memory_(std::move(memory)),
-      totals_(totals),
+                           Conntrack& host_conntrack, std::chrono::seconds probe_interval,
+                           const std::string& key, Unplaced unplaced)
+    : commons_{loop, totals, LeaseSigner(key), Errands(loop, ChannelFile::kMost)},
+      memory_(std::move(memory)),
       host_conntrack_(host_conntrack),
       unplaced_(std::move(unplaced)),
       empty_netns_(make_empty_netns()),
       // A guest may still hold channels of an earlier agent, or of another host's.
-      next_id_(std::chrono::system_clock::now().time_since_epoch().count()),
+      next_id_(uint64_t{std::random_device()()} << 31),
       timer_(loop, Clock::time_point::max()),
       probe_interval_(probe_interval),
       shortest_probe_interval_(kSlowTick) {}
 
-const std::vector<HeldChannel*>& ChannelTable::channels_of(const Session* session) const {
-  static const std::vector<HeldChannel*> none;
-  const auto found = by_session_.find(session);
-  return found == by_session_.end() ? none : found->second;
-}
-
 void ChannelTable::place(std::array<Session*, 2> sessions, Pair pair) {
   HeldChannel::Ends ends{{{sessions[0], pair[0].lane}, {sessions[1], pair[1].lane}}};
-  if (ends[1] < ends[0]) {
+  // An adopted channel keeps the sides that an earlier agent chose, so both orders are tried.
+  HeldChannel* channel = find_with_room(ends);
+  if (channel == nullptr) {
     std::swap(ends[0], ends[1]);
     std::swap(pair[0], pair[1]);
+    channel = find_with_room(ends);
   }
-  HeldChannel* link = link_with_room(ends);
-  if (link == nullptr) link = make_link(ends);
-  if (link != nullptr) return link->admit(pair);
+  if (channel == nullptr) channel = make(ends);
+  if (channel != nullptr) return channel->admit(pair);
   for (const int side : {0, 1}) refuse(*ends[side].session, pair[side], Reason::kBudget);
 }
 
-HeldChannel* ChannelTable::link_with_room(const HeldChannel::Ends& ends) {
-  const auto& one = channels_of(ends[0].session);
-  const auto& other = channels_of(ends[1].session);
-  const auto& links = one.size() < other.size() ? one : other;
-  const auto found = std::find_if(links.rbegin(), links.rend(), [&](HeldChannel* link) {
-    return link->ends() == ends && link->make_room();
-  });
-  return found == links.rend() ? nullptr : *found;
+HeldChannel* ChannelTable::find_with_room(const HeldChannel::Ends& ends) {
+  for (auto [oldest, next] = by_ends_.equal_range(ends); next != oldest;) {
+    if (HeldChannel* channel = (--next)->second; channel->make_room()) return channel;
+  }
+  return nullptr;
 }
 
-HeldChannel* ChannelTable::make_link(const HeldChannel::Ends& ends) try {
-  // Channels multiply with one side's processes and lanes. That side's are the new ones, with fewer channels,
-  // and it pays: a client cannot spend a server's share.
-  const auto count_channels = [&](const HeldChannel::End& end) {
-    return std::ranges::count_if(channels_of(end.session), [&](const HeldChannel* link) {
-      return std::ranges::count(link->ends(), end) > 0;
-    });
-  };
-  const auto rank = [&](int side) {
-    return std::pair(count_channels(ends[side]), ends[side].session->vm().founding_memory->held.load());
-  };
-  const int payer = rank(1) < rank(0) ? 1 : 0;
-  const Vm& vm = ends[payer].session->vm();
-  if (vm.founding_memory->room() < HeldChannel::kFirstBytes ||
-      vm.descriptors->room() < HeldChannel::kDescriptors)
-    return nullptr;
+// A process can map only so many channels. One VM leaves a fifth of those that others have not taken.
+bool ChannelTable::may_have_another(const Session& session, const Vm& peer) const {
+  const auto found = by_session_.find(&session);
+  if (found == by_session_.end() || !found->second.count_by_peer.contains(&peer)) return true;
+  const int64_t unused = int64_t{wire::kMostChannels} - std::ssize(found->second.channels);
+  return std::cmp_less(found->second.count_by_peer.at(&peer), 4 * unused);
+}
 
-  const auto bells = base::in_netns(empty_netns_.get(), [] { return std::array{make_bell(), make_bell()}; });
-  const uint64_t id = next_id_++;
-  HeldChannel* link = channels_.emplace(id, std::make_unique<HeldChannel>(id, ends, payer, bells, totals_))
-                          .first->second.get();
-  by_session_[ends[0].session].push_back(link);
-  if (ends[1].session != ends[0].session) by_session_[ends[1].session].push_back(link);
-  by_vms_[vms_of(*link)].insert(link);
-  tick_within(kTick);
-  return link;
-} catch (const std::system_error& error) {
+// Channels multiply with one side's processes and lanes. That side's are the new ones, with fewer channels,
+// and it pays: a client cannot spend a server's share.
+int ChannelTable::founder_of(const HeldChannel::Ends& ends) const {
+  const auto rank = [this](const HeldChannel::End& end) {
+    const auto found = by_session_.find(end.session);
+    const bool has_lane = found != by_session_.end() && found->second.count_by_lane.contains(end.lane);
+    return std::pair(has_lane ? found->second.count_by_lane.at(end.lane) : 0,
+                     end.session->vm().founding_memory->held.load());
+  };
+  return rank(ends[1]) < rank(ends[0]) ? 1 : 0;
+}
+
+// Whole blocks may take an eighth of the budget, or of what a memory cgroup allows. The channels of a host
+// with thousands of them, which mostly carry one connection each, start from seeds.
+Pool::Floor ChannelTable::floor_for(const HeldChannel::Ends& ends) const {
+  constexpr int64_t kBytes = Pool::bytes_of(Pool::Floor::kBlocks);
+  const auto has_plenty = [](const HeldChannel::End& end) {
+    MemoryGroup& group = end.session->memory_group();
+    return 7 * (group.share()->held + kBytes) < group.room();
+  };
+  const bool are_few = std::ssize(channels_) * kBytes < memory_->capacity / 8 && memory_->free() > 4 * kBytes;
+  return are_few && std::ranges::all_of(ends, has_plenty) ? Pool::Floor::kBlocks : Pool::Floor::kSeed;
+}
+
+HeldChannel* ChannelTable::make(const HeldChannel::Ends& ends) try {
+  for (const int side : {0, 1}) {
+    if (!may_have_another(*ends[side].session, ends[1 - side].session->vm())) return nullptr;
+  }
+  const int founder = founder_of(ends);
+  const Vm& vm = ends[founder].session->vm();
+  const int64_t room =
+      std::min(vm.founding_memory->room() - HeldChannel::kFirstControlBytes, room_in_groups(ends));
+  const Pool::Floor floor =
+      room < Pool::bytes_of(Pool::Floor::kBlocks) ? Pool::Floor::kSeed : floor_for(ends);
+  if (room < Pool::bytes_of(floor) || vm.descriptors->room() < HeldChannel::kFirstDescriptors ||
+      channels_.size() >= ChannelFile::kMost) {
+    return nullptr;
+  }
+  const ChannelName name{channel::kLayoutVersion,
+                         next_id_++,
+                         {ends[0].session->process().pid(), ends[1].session->process().pid()},
+                         {ends[0].lane, ends[1].lane},
+                         signer().id()};
+  auto bells = base::in_netns(empty_netns_.get(), [] { return std::array{make_bell(), make_bell()}; });
+  base::Descriptor memfd = make_channel_memfd(name);
+  HeldChannel& channel = enter(name.id, ends, std::make_shared<ChannelFile>(memfd.get()), founder);
+  channel.grant(std::move(memfd), std::move(bells), floor);
+  return &channel;
+} catch (const std::runtime_error& error) {
   log::warning("channel_not_made", {{"error", error.what()}});
   return nullptr;
+}
+
+HeldChannel& ChannelTable::enter(uint64_t id, const HeldChannel::Ends& ends,
+                                 std::shared_ptr<ChannelFile> file, int founder) {
+  std::shared_ptr<Share>& between = between_vms_[vms_of(ends)];
+  if (!between) between = std::make_shared<Share>(std::make_shared<Quota>(0));
+  auto& channel = channels_[id] = std::make_unique<HeldChannel>(commons_, id, ends, std::move(file),
+                                                                HeldChannel::Funding{founder, between});
+  by_ends_.emplace(ends, channel.get());
+  for (const int side : {0, 1}) {
+    OfSession& own = by_session_[ends[side].session];
+    own.channels.insert(channel.get());
+    ++own.count_by_lane[ends[side].lane];
+    ++own.count_by_peer[&channel->vm(1 - side)];
+  }
+  tick_within(kTick);
+  return *channel;
+}
+
+bool ChannelTable::may_adopt(const ChannelName& name, const ChannelFile& file) const {
+  const channel::Channel& memory = file.memory();
+  return memory.header.state.load() == 0 && memory.grants.is_ending.load() == 0 &&
+         !channels_.contains(name.id);
+}
+
+void ChannelTable::adopt(const ChannelName& name, std::shared_ptr<ChannelFile> file,
+                         std::array<Session*, 2> sessions) {
+  const HeldChannel::Ends ends{{{sessions[0], name.lanes[0]}, {sessions[1], name.lanes[1]}}};
+  const int founder = founder_of(ends);
+  HeldChannel& channel = enter(name.id, ends, std::move(file), founder);
+  channel.adopt();
+  const bool has_grown = channel.pool().blocks() > Pool::kFirstBlocks;
+  if (has_grown) grown_.insert(&channel);
+  // A guest can forge the record of grants, or a whole channel with itself. By the rules nobody gets so much.
+  const int64_t held = has_grown ? channel.between_vms().held : channel.vm(founder).founding_memory->held;
+  if (held > memory_->capacity / 2) drop(channel);
+}
+
+void ChannelTable::resume(Session& session) {
+  const auto found = by_session_.find(&session);
+  if (found == by_session_.end()) return;
+  for (HeldChannel* channel : found->second.channels) {
+    for (const int side : {0, 1}) {
+      if (channel->ends()[side].session == &session) channel->note_mapped(side);
+    }
+  }
 }
 
 HeldChannel* ChannelTable::find(uint64_t id, const Session& session, int side) const {
@@ -120,57 +202,57 @@ HeldChannel* ChannelTable::find(uint64_t id, const Session& session, int side) c
 }
 
 void ChannelTable::mapped(Session& session, const wire::Mapped& message) {
-  HeldChannel* link = find(message.channel, session, message.side);
-  if (link == nullptr) return;
-  message.accepted != 0 ? link->note_mapped(message.side) : drop(*link, Reason::kDescriptors);
+  HeldChannel* channel = find(message.channel, session, message.side);
+  if (channel == nullptr) return;
+  message.accepted != 0 ? channel->note_mapped(message.side) : drop(*channel, Reason::kDescriptors);
 }
 
 void ChannelTable::unread(Session& session, const wire::Unread& message) {
-  if (HeldChannel* link = find(message.channel, session, message.side))
-    link->note_unread(message.slot, 1 - message.side);
+  if (HeldChannel* channel = find(message.channel, session, message.side))
+    channel->note_unread(message.slot, 1 - message.side);
 }
 
-int64_t ChannelTable::bytes_between(const HeldChannel& link) const {
-  int64_t bytes = 0;
-  for (const HeldChannel* other : by_vms_.at(vms_of(link))) bytes += other->charged_bytes();
-  return bytes;
+// Busy channels would fill the budget, so an eighth is kept for new ones. And a reader that never reads
+// spends its writer's share, so two VMs get a third of the rest, which leaves the writer room for others.
+int64_t ChannelTable::room_to_grow(const HeldChannel& channel, const Vm& payer) const {
+  const int64_t free = memory_->free() - memory_->capacity / 8;
+  const int64_t held = payer.founding_memory->held + payer.growth_memory->held;
+  return std::min(
+      {(free - held) / 2, (free - 2 * channel.between_vms().held) / 3, room_in_groups(channel.ends())});
 }
 
 void ChannelTable::grow(Session& session, const wire::Grow& message) {
   const int side = find(message.channel, session, 0) != nullptr ? 0 : 1;
-  HeldChannel* const found = find(message.channel, session, side);
-  if (found == nullptr) return;
-  HeldChannel& link = *found;
-
-  // Busy channels would fill the budget, so an eighth is kept for new ones. And a reader that never reads
-  // spends its writer's share, so two VMs get a third of the rest, which leaves the writer room for others.
-  const int64_t free = memory_->free() - memory_->capacity / 8;
-  const int64_t held = session.vm().founding_memory->held + session.vm().growth_memory->held;
-  const int64_t room = std::min((free - held) / 2, (free - 2 * bytes_between(link)) / 3);
-  const uint32_t blocks = link.pool().blocks();
-  const auto more = std::min<int64_t>(
-      {std::max(blocks, Pool::kFirstBlocks), channel::kBlocks - blocks, room / channel::kBlockBytes});
-  if (more > 0) {
-    link.pool().grant(more, side);
-    link.header().starved.store(0);
-  }
+  HeldChannel* const channel = find(message.channel, session, side);
+  if (channel == nullptr) return;
+  const uint32_t blocks = channel->pool().blocks();
+  const auto more =
+      std::min<int64_t>(std::max(blocks, 1U), room_to_grow(*channel, session.vm()) / channel::kBlockBytes);
+  // Otherwise Header::starved stays set until a tick, and keeps the writers from asking again at once.
+  if (more <= 0) return;
+  channel->grow_to(blocks + more, side);
+  if (channel->pool().blocks() > Pool::kFirstBlocks) grown_.insert(channel);
   tick_within(kTick);
 }
 
-void ChannelTable::drop(HeldChannel& link, Reason refusal) {
-  const std::vector<Pair> waiting = link.seal();
+void ChannelTable::drop(HeldChannel& channel, Reason refusal) {
+  const std::vector<Pair> waiting = channel.seal();
   // A guest that makes no call keeps its mapping. A departure has no time for this.
-  if (!link.vm(0).departed && !link.vm(1).departed) link.pool().release();
-  const HeldChannel::Ends ends = link.ends();
-  for (const HeldChannel::End& end : ends) {
-    auto& links = by_session_[end.session];
-    std::erase(links, &link);
-    if (links.empty()) by_session_.erase(end.session);
+  if (!channel.vm(0).departed && !channel.vm(1).departed) channel.pool().release();
+  const HeldChannel::Ends ends = channel.ends();
+  for (const int side : {0, 1}) {
+    OfSession& own = by_session_[ends[side].session];
+    own.channels.erase(&channel);
+    count_down(own.count_by_lane, ends[side].lane);
+    count_down(own.count_by_peer, &channel.vm(1 - side));
+    if (own.count_by_lane.empty()) by_session_.erase(ends[side].session);
   }
-  const auto between = by_vms_.find(vms_of(link));
-  between->second.erase(&link);
-  if (between->second.empty()) by_vms_.erase(between);
-  channels_.erase(link.id());
+  auto same_ends = by_ends_.lower_bound(ends);
+  while (same_ends->second != &channel) ++same_ends;
+  by_ends_.erase(same_ends);
+  grown_.erase(&channel);
+  channels_.erase(channel.id());
+  if (between_vms_.at(vms_of(ends)).use_count() == 1) between_vms_.erase(vms_of(ends));
   for (const Pair& pair : waiting) {
     for (const int side : {0, 1}) {
       Session& session = *ends[side].session;
@@ -180,27 +262,27 @@ void ChannelTable::drop(HeldChannel& link, Reason refusal) {
 }
 
 void ChannelTable::seal_all_of(const Session& session) {
-  while (!channels_of(&session).empty()) drop(*channels_of(&session).back());
+  while (by_session_.contains(&session)) drop(**by_session_.at(&session).channels.begin());
 }
 
 void ChannelTable::seal_if(const std::function<bool(const HeldChannel&)>& doomed) {
   for (auto next = channels_.begin(); next != channels_.end();) {
-    HeldChannel& link = *(next++)->second;
-    if (doomed(link)) drop(link);
+    HeldChannel& channel = *(next++)->second;
+    if (doomed(channel)) drop(channel);
   }
 }
 
 void ChannelTable::set_budget(int64_t bytes) {
   memory_->capacity = bytes;
   if (memory_->used <= bytes) return;
-  std::vector<HeldChannel*> links;
-  for (const auto& [id, link] : channels_) {
-    link->pool().tick(thrift());
-    links.push_back(link.get());
+  std::vector<HeldChannel*> by_size;
+  for (const auto& [id, channel] : channels_) {
+    channel->pool().tick(1, Pool::Floor::kSeed);
+    by_size.push_back(channel.get());
   }
-  std::ranges::sort(links, std::greater(), &HeldChannel::charged_bytes);
-  for (HeldChannel* link : links) {
-    if (memory_->used > bytes) drop(*link, Reason::kBudget);
+  std::ranges::sort(by_size, std::greater(), &HeldChannel::charged_bytes);
+  for (HeldChannel* channel : by_size) {
+    if (memory_->used > bytes) drop(*channel, Reason::kBudget);
   }
 }
 
@@ -212,29 +294,36 @@ void ChannelTable::tick_within(Clock::duration delay) {
   });
 }
 
-// Regrowing costs page faults, so blocks are kept for long while memory is plentiful.
-Pool::Thrift ChannelTable::thrift() const {
-  if (memory_->used < memory_->capacity / 4) return {Pool::kLongestHold, Pool::kFirstBlocks};
-  if (memory_->used < memory_->capacity / 4 * 3) return {4, Pool::kFirstBlocks};
-  return {1, 0};
+// Growing again costs new pages and a spill into TCP, so blocks are kept for long while memory is plentiful.
+uint32_t ChannelTable::hold() const {
+  return memory_->used < memory_->capacity / 2 ? Pool::kLongestHold : Pool::kLongestHold / 4;
 }
 
 void ChannelTable::tick() {
   timer_.expires_at(Clock::time_point::max());
-  const bool audit = ++ticks_ % kTicksBetweenAudits == 0;
-  bool unsettled = false;
-  for (auto next = channels_.begin(); next != channels_.end();) {
-    HeldChannel& link = *(next++)->second;
-    const uint32_t unused = link.tick_unused();
-    if (unused > kTicksUnused) {
-      drop(link, Reason::kLittleTraffic);
-      continue;
-    }
-    unsettled |= link.pool().tick(thrift()) || unused > 0;
-    if (audit && link.resident_bytes() > link.charged_bytes()) link.pool().punch_strays();
-  }
+  if (Clock::now() >= next_tick_of_all_) tick_all();
+  std::erase_if(grown_, [this](HeldChannel* channel) {
+    channel->pool().tick(hold(), floor_for(channel->ends()));
+    return channel->pool().blocks() <= Pool::kFirstBlocks;
+  });
   probe();
-  if (!channels_.empty()) tick_within(unsettled ? kTick : shortest_probe_interval_);
+  if (!channels_.empty()) tick_within(grown_.empty() ? shortest_probe_interval_ : kTick);
+}
+
+void ChannelTable::tick_all() {
+  next_tick_of_all_ = Clock::now() + kSlowTick - kTick / 2;
+  for (auto next = channels_.begin(); next != channels_.end();) {
+    HeldChannel& channel = *(next++)->second;
+    if (channel.tick_unused() > kSlowTicksIdle) {
+      drop(channel, Reason::kLittleTraffic);
+    } else if (!grown_.contains(&channel)) {
+      channel.pool().tick(kSlowTicksIdle, floor_for(channel.ends()));
+    }
+  }
+  auto next = channels_.lower_bound(next_to_audit_);
+  for (size_t audits = 0; audits < kAuditsInSlowTick && next != channels_.end(); ++audits)
+    (next++)->second->audit();
+  next_to_audit_ = next == channels_.end() ? 0 : next->first;
 }
 
 // Well before the firewall of the host or of either VM would forget a connection.
@@ -250,11 +339,11 @@ void ChannelTable::probe() {
     return entry->second;
   };
   shortest_probe_interval_ = kSlowTick;
-  for (const auto& [id, link] : channels_) {
-    const auto interval = std::min({interval_for(host_conntrack_), interval_for(link->vm(0).conntrack),
-                                    interval_for(link->vm(1).conntrack)});
+  for (const auto& [id, channel] : channels_) {
+    const auto interval = std::min({interval_for(host_conntrack_), interval_for(channel->vm(0).conntrack),
+                                    interval_for(channel->vm(1).conntrack)});
     shortest_probe_interval_ = std::min(shortest_probe_interval_, interval);
-    link->probe(interval);
+    channel->probe(interval);
   }
   next_probe_ = now + shortest_probe_interval_ / 2;
 }

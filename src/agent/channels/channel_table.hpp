@@ -1,23 +1,30 @@
+// All the channels of the host, and the memory budget that they share.
+//
+// The work for one message does not grow with the number of channels. A pool that has grown is looked at
+// every second, and any other channel every fifth.
 #pragma once
 
 #include <functional>
 #include <map>
 #include <memory>
-#include <set>
+#include <unordered_map>
+#include <unordered_set>
 #include <vector>
 
 #include "agent/channels/held_channel.hpp"
 
 namespace nearwire::agent {
 
-// All the channels of the host, and the memory budget that they share.
 class ChannelTable {
  public:
   // An offer whose channel was sealed before it got its slot.
   using Unplaced = std::function<void(Session&, const wire::Offer&)>;
+  using Channels = std::map<uint64_t, std::unique_ptr<HeldChannel>>;  // by id
 
+  // `key` is from LeaseSigner::make_key.
   ChannelTable(asio::io_context& loop, std::shared_ptr<Quota> memory, RunningTotals& totals,
-               Conntrack& host_conntrack, std::chrono::seconds probe_interval, Unplaced unplaced);
+               Conntrack& host_conntrack, std::chrono::seconds probe_interval, const std::string& key,
+               Unplaced unplaced);
 
   // Finds or makes a channel for a verified connection. If there is no room, refuses both offers.
   void place(std::array<Session*, 2> sessions, Pair pair);
@@ -25,40 +32,63 @@ class ChannelTable {
   void grow(Session& session, const wire::Grow& message);
   void unread(Session& session, const wire::Unread& message);
 
+  [[nodiscard]] bool may_adopt(const ChannelName& name, const ChannelFile& file) const;
+  // Takes over a channel that an earlier agent made for those two processes, which are by side.
+  void adopt(const ChannelName& name, std::shared_ptr<ChannelFile> file, std::array<Session*, 2> sessions);
+  // The session's process has called, and still has the channels that were adopted for it.
+  void resume(Session& session);
+
   void seal_all_of(const Session& session);
   void seal_if(const std::function<bool(const HeldChannel&)>& doomed);
 
   // Takes effect at once: if unused blocks are not enough, the largest channels are sealed.
   void set_budget(int64_t bytes);
 
-  [[nodiscard]] const std::map<uint64_t, std::unique_ptr<HeldChannel>>& all() const { return channels_; }
+  [[nodiscard]] const Channels& all() const { return channels_; }
+  [[nodiscard]] const LeaseSigner& signer() const { return commons_.signer; }
 
  private:
+  struct OfSession {
+    std::unordered_set<HeldChannel*> channels;
+    std::map<uint32_t, size_t> count_by_lane;
+    std::map<const Vm*, size_t> count_by_peer;
+  };
+  using TwoVms = std::pair<const Vm*, const Vm*>;
+
   // Null unless the session is that side of the channel.
   [[nodiscard]] HeldChannel* find(uint64_t id, const Session& session, int side) const;
-  HeldChannel* link_with_room(const HeldChannel::Ends& ends);
-  HeldChannel* make_link(const HeldChannel::Ends& ends);
-  [[nodiscard]] const std::vector<HeldChannel*>& channels_of(const Session* session) const;
-  [[nodiscard]] int64_t bytes_between(const HeldChannel& link) const;
+  HeldChannel* find_with_room(const HeldChannel::Ends& ends);
+  HeldChannel* make(const HeldChannel::Ends& ends);
+  HeldChannel& enter(uint64_t id, const HeldChannel::Ends& ends, std::shared_ptr<ChannelFile> file,
+                     int founder);
   // Pairs that were waiting are refused if there is a `refusal`, and otherwise offered again.
-  void drop(HeldChannel& link, wire::Reason refusal = wire::Reason::kNone);
+  void drop(HeldChannel& channel, wire::Reason refusal = wire::Reason::kNone);
+
+  [[nodiscard]] bool may_have_another(const Session& session, const Vm& peer) const;
+  [[nodiscard]] int founder_of(const HeldChannel::Ends& ends) const;
+  [[nodiscard]] Pool::Floor floor_for(const HeldChannel::Ends& ends) const;
+  [[nodiscard]] int64_t room_to_grow(const HeldChannel& channel, const Vm& payer) const;
 
   void tick_within(Clock::duration delay);
   void tick();
-  [[nodiscard]] Pool::Thrift thrift() const;
+  void tick_all();
+  [[nodiscard]] uint32_t hold() const;
   void probe();
 
+  HeldChannel::Commons commons_;
   std::shared_ptr<Quota> memory_;
-  RunningTotals& totals_;
   Conntrack& host_conntrack_;
   Unplaced unplaced_;
   base::Descriptor empty_netns_;  // where bells are made, so that they lead nowhere
-  std::map<uint64_t, std::unique_ptr<HeldChannel>> channels_;
-  std::map<const Session*, std::vector<HeldChannel*>> by_session_;  // oldest first
-  std::map<std::pair<const Vm*, const Vm*>, std::set<const HeldChannel*>> by_vms_;
+  Channels channels_;
+  std::multimap<HeldChannel::Ends, HeldChannel*> by_ends_;  // oldest first
+  std::unordered_map<const Session*, OfSession> by_session_;
+  std::map<TwoVms, std::shared_ptr<Share>> between_vms_;
+  std::unordered_set<HeldChannel*> grown_;  // those whose pools are above their floor
   uint64_t next_id_;
+  uint64_t next_to_audit_ = 0;  // an id
   asio::steady_timer timer_;
-  uint64_t ticks_ = 0;
+  Clock::time_point next_tick_of_all_;
   std::chrono::seconds probe_interval_;  // 0: never
   Clock::duration shortest_probe_interval_;
   Clock::time_point next_probe_;

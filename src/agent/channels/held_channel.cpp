@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/error.hpp"
+#include "agent/channels/sealing.hpp"
 #include "protocol/channel/host.hpp"
 
 namespace nearwire::agent {
@@ -16,67 +16,98 @@ constexpr int64_t kPage = 4096;
 
 // The pages before the pool that a channel with so many slots touches.
 constexpr int64_t control_bytes(size_t slots) {
-  const int64_t last_of_slots = (offsetof(Channel, slots) + slots * sizeof(channel::Slot) - 1) / kPage;
   if (slots <= Channel::kEarlySlots) return kPage;
   const size_t later = slots - Channel::kEarlySlots;
+  const int64_t last_of_slots = (offsetof(Channel, slots) + slots * sizeof(channel::Slot) - 1) / kPage;
   const int64_t first = offsetof(Channel, later_tenancies) / kPage;
   const int64_t last = (offsetof(Channel, later_tenancies) + later * 2 * sizeof(Tenancy) - 1) / kPage;
   return (std::min(last_of_slots + 1, first) + last - first + 1) * kPage;
 }
+static_assert(control_bytes(1) == HeldChannel::kFirstControlBytes);
 
-base::Descriptor make_memfd(const ChannelName& name) {
-  base::Descriptor memfd(base::check(memfd_create(name.text().c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING),
-                                     "cannot make a channel"));
-  base::check(ftruncate(memfd.get(), sizeof(Channel)), "cannot size a channel");
-  base::check(fcntl(memfd.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL),
-              "cannot seal a memfd");
-  return memfd;
-}
-
-MappedFile<Channel> map_channel(int memfd) {
-  auto memory = map_file<Channel>(memfd);
-  if (!memory) base::fail_errno("cannot map a channel");
-  return memory;
+Pool::Accounts accounts_of(const HeldChannel::Ends& ends, const HeldChannel::Funding& funding) {
+  Session& one = *ends[0].session;
+  Session& other = *ends[1].session;
+  Pool::Accounts accounts{{Claim(one.vm().growth_memory), Claim(other.vm().growth_memory),
+                           Claim(ends[funding.founder].session->vm().founding_memory)},
+                          {}};
+  accounts.limits.emplace_back(funding.between_vms);
+  accounts.limits.emplace_back(one.memory_group().share());
+  if (&other.memory_group() != &one.memory_group())
+    accounts.limits.emplace_back(other.memory_group().share());
+  return accounts;
 }
 
 }  // namespace
 
-const int64_t HeldChannel::kFirstBytes =
-    control_bytes(1) + int64_t{Pool::kFirstBlocks} * channel::kBlockBytes;
-
-HeldChannel::HeldChannel(uint64_t id, const Ends& ends, int payer,
-                         const std::array<Session::Enclosures::value_type, 2>& bells, RunningTotals& totals)
-    : id_(id),
+HeldChannel::HeldChannel(Commons& commons, uint64_t id, const Ends& ends, std::shared_ptr<ChannelFile> file,
+                         const Funding& funding)
+    : commons_(commons),
+      id_(id),
       ends_(ends),
-      totals_(totals),
-      memfd_(std::make_shared<base::Descriptor>(
-          make_memfd({channel::kLayoutVersion,
-                      id,
-                      {ends[0].session->process().pid(), ends[1].session->process().pid()}}))),
-      memory_(map_channel(memfd_->get())),
-      control_(vm(payer).founding_memory, control_bytes(1)),
-      descriptors_(vm(payer).descriptors, kDescriptors),
-      pool_(*memory_, memfd_->get(),
-            {Claim(vm(0).growth_memory), Claim(vm(1).growth_memory), Claim(vm(payer).founding_memory)}) {
-  memory_->header.layout_version = channel::kLayoutVersion;
-  pool_.grant(Pool::kFirstBlocks, Pool::kFounder);
-  for (const uint32_t side : {0U, 1U}) {
-    ends_[side].session->send(wire::Grant{.side = side, .channel = id},
-                              {memfd_, bells[side], bells[1 - side]});
+      file_(std::move(file)),
+      between_vms_(funding.between_vms),
+      control_(vm(funding.founder).founding_memory, kFirstControlBytes),
+      descriptors_(vm(funding.founder).descriptors),
+      pool_(file_, commons.file_errands, accounts_of(ends, funding)) {}
+
+void HeldChannel::grant(base::Descriptor memfd, std::array<base::Descriptor, 2> bells, Pool::Floor floor) {
+  const auto enclose = [](base::Descriptor& one) {
+    return std::make_shared<base::Descriptor>(std::move(one));
+  };
+  const auto file = enclose(memfd);
+  const std::array by_side{enclose(bells[0]), enclose(bells[1])};
+  descriptors_.add(kFirstDescriptors);
+  memory().header.layout_version = channel::kLayoutVersion;
+  memory().header.blocks_wanted.store(Pool::kFirstBlocks);
+  pool_.found(floor);
+  for (const uint32_t side : {0U, 1U})
+    ends_[side].session->send(wire::Grant{.side = side, .channel = id_},
+                              {file, by_side[side], by_side[1 - side]});
+}
+
+void HeldChannel::adopt() {
+  pool_.adopt();
+  for (uint32_t slot = 0, count = channel::slots_ever_given(memory()); slot < count; ++slot)
+    add_lease(commons_.signer.read(memory(), id_, slot));
+  const std::vector<uint32_t> slots = live_slots();
+  for (const int side : {0, 1}) {
+    for (const uint32_t slot : slots) end_probe(tenant(slot, side));
+    see_to_unread(side, slots);
   }
+}
+
+Tenant HeldChannel::tenant(uint32_t slot, int side) const {
+  Tenancy& tenancy = memory().tenancy(slot, side);
+  return {&tenancy.state, &tenancy.descriptor, leases_[slot].ends[side].cookie};
+}
+
+std::vector<uint32_t> HeldChannel::live_slots() const {
+  std::vector<uint32_t> slots;
+  for (uint32_t slot = 0; slot < leases_.size(); ++slot) {
+    if (leases_[slot].is_live) slots.push_back(slot);
+  }
+  return slots;
+}
+
+void HeldChannel::add_lease(const Lease& lease) {
+  leases_.push_back(lease);
+  control_.add(control_bytes(leases_.size()) - control_.amount());
 }
 
 // Guests write those cache lines, so reading them all for each connection would cost more than its pairing.
 bool HeldChannel::make_room() {
   constexpr size_t kSlotsReadForEach = 16;
+  if ((memory().header.state.load() & Header::kSealed) != 0) return false;  // by a late sweep, or by a guest
   size_t used = waiting_.size();
   if (++unreaped_ * kSlotsReadForEach < leases_.size() && used + leases_.size() < channel::kSlots)
     return true;
   unreaped_ = 0;
+  const bool may_free = file_->slot_errands == 0;
   for (uint32_t slot = 0; slot < leases_.size(); ++slot) {
-    bool& live = leases_[slot].live;
-    live = live && !channel::slot_is_vacated(*memory_, slot);
-    used += live ? 1 : 0;
+    bool& is_live = leases_[slot].is_live;
+    is_live = is_live && !(may_free && channel::slot_is_vacated(memory(), slot));
+    used += is_live ? 1 : 0;
   }
   return used < channel::kSlots;
 }
@@ -86,34 +117,63 @@ void HeldChannel::admit(const Pair& pair) {
 }
 
 void HeldChannel::note_mapped(int side) {
-  if (std::exchange(mapped_[side], true) || !is_enabled()) return;
-  descriptors_.add(1 - kDescriptors);
+  if (std::exchange(mapped_[side], true)) return;
+  settle_adopted_slots(side);
+  if (!is_enabled()) return;
+  descriptors_.add(-descriptors_.amount());
   for (const Pair& pair : std::exchange(waiting_, {})) attach(pair);
 }
 
+// A guest reads all that the earlier agent sent it before it calls this one. So a slot that it has neither
+// taken nor declined by now is one of which it was never told, and the other end must stop waiting for it.
+// Whatever Unread it sent since the adoption was lost too.
+void HeldChannel::settle_adopted_slots(int side) {
+  const std::vector<uint32_t> slots = live_slots();
+  for (const uint32_t slot : slots) {
+    auto& state = memory().tenancy(slot, side).state;
+    if ((state.load() & (Tenancy::kAttached | Tenancy::kLeft)) != 0) continue;
+    for (channel::Ring& ring : memory().slots[slot].ring) channel::seal(ring);
+    state.fetch_or(Tenancy::kLeft | Tenancy::kDrained);
+  }
+  see_to_unread(1 - side, slots);
+}
+
 void HeldChannel::note_unread(uint32_t slot, int side) {
-  if (slot >= leases_.size() || !leases_[slot].live) return;
-  // The slot may have gone to another connection since the guest wrote.
-  channel::Ring& ring = memory_->slots[slot].ring[side];
-  if (channel::Tail{ring.tail.load()}.sealed() && channel::seal(ring) != 0) set_linger(tenant(slot, side));
+  // A repeated message adds no errand.
+  if (slot < leases_.size() && leases_[slot].is_live &&
+      (memory().tenancy(slot, side).state.load() & Tenancy::kLingerWanted) == 0) {
+    see_to_unread(side, {slot});
+  }
+}
+
+void HeldChannel::see_to_unread(int side, const std::vector<uint32_t>& slots) {
+  // Each honest slot needs one errand. A guest that clears the marks must not queue them without end.
+  if (std::cmp_greater(file_->slot_errands.load(), 2 * leases_.size())) return;
+  const auto unread = std::make_shared<ResetOnClose>();
+  for (const uint32_t slot : slots) {
+    // An open ring may be another connection's, which took the slot after the guest wrote its message.
+    const channel::Ring& ring = memory().slots[slot].ring[side];
+    const bool was_begun = (memory().tenancy(slot, side).state.load() & Tenancy::kLingerWanted) != 0;
+    if (was_begun || (channel::Tail{ring.tail.load()}.sealed() && channel::has_unread(ring)))
+      unread->add(tenant(slot, side));
+  }
+  if (unread->empty()) return;
+  vm(side).errands.add(with_slots_kept(
+      file_, [unread, process = ends_[side].session->shared_process()] { unread->apply(*process); }));
 }
 
 void HeldChannel::attach(const Pair& pair) {
-  const auto slot = static_cast<uint16_t>(std::ranges::find(leases_, false, &Lease::live) - leases_.begin());
-  if (slot == leases_.size()) {
-    leases_.emplace_back();
-    control_.add(control_bytes(leases_.size()) - control_.amount());
-  }
-  leases_[slot] = {true,
-                   {pair[0].cookie, pair[1].cookie},
-                   {pair[0].local.port, pair[0].remote.port, pair[1].local.port, pair[1].remote.port},
-                   0};
-  channel::reset_slot(*memory_, slot);
+  const auto slot =
+      static_cast<uint16_t>(std::ranges::find(leases_, false, &Lease::is_live) - leases_.begin());
+  if (slot == leases_.size()) add_lease({});
+  Lease& lease = leases_[slot] = {.is_live = true, .ends = {}};
+  channel::reset_slot(memory(), slot);
   for (const int side : {0, 1}) {
-    memory_->tenancy(slot, side).descriptor.store(pair[side].descriptor);
-    memory_->tenancy(slot, side).cookie = pair[side].cookie;
+    lease.ends[side] = {pair[side].cookie, {pair[side].local.port, pair[side].remote.port}};
+    memory().tenancy(slot, side).descriptor.store(pair[side].descriptor);
   }
-  totals_.add_pairing(vm(0).spec.name, vm(1).spec.name);
+  commons_.signer.write(memory(), id_, slot, lease);
+  commons_.totals.add_pairing(vm(0).spec.name, vm(1).spec.name);
   unused_ticks_ = 0;
   for (const uint16_t side : {0, 1}) {
     ends_[side].session->send(
@@ -121,29 +181,34 @@ void HeldChannel::attach(const Pair& pair) {
   }
 }
 
-Tenant HeldChannel::tenant(uint32_t slot, int side) const {
-  return {vm(side), ends_[side].session->process(), memory_->tenancy(slot, side),
-          leases_[slot].cookies[side]};
+void HeldChannel::grow_to(uint32_t blocks, int payer) {
+  const std::array mapped{memory().header.mapped_blocks[0].load(), memory().header.mapped_blocks[1].load()};
+  const uint32_t count = std::min({blocks, mapped[0], mapped[1], channel::kBlocks});
+  memory().header.blocks_wanted.store(blocks);
+  if (count > pool_.blocks()) pool_.grow_to(count, payer);
+  for (const int side : {0, 1}) {
+    if (mapped[side] < channel::blocks_to_map(blocks))
+      ends_[side].session->pager()->post(wire::Mailbox::kGrowth);
+  }
 }
 
 std::vector<Pair> HeldChannel::seal() {
-  const std::array dead{ends_[0].session->has_ended(), ends_[1].session->has_ended()};
-  const auto each_ring = [&](auto visit) {
-    for (uint32_t slot = 0; slot < leases_.size(); ++slot) {
-      if (!leases_[slot].live) continue;
-      for (const int side : {0, 1}) visit(memory_->slots[slot].ring[side], slot, side);
-    }
-  };
+  const std::vector<uint32_t> slots = live_slots();
+  memory().grants.is_ending.store(1);
+  const std::array is_dead{ends_[0].session->has_ended(), ends_[1].session->has_ended()};
+  const std::array unread{std::make_shared<ResetOnClose>(), std::make_shared<ResetOnClose>()};
   for (const int side : {0, 1}) {
-    if (dead[side]) header().state.fetch_or(Header::died(side));
+    if (is_dead[side]) memory().header.state.fetch_or(Header::died(side));
   }
-  each_ring([&](channel::Ring& ring, uint32_t slot, int side) {
-    if (channel::seal(ring) != 0 && !dead[side]) set_linger(tenant(slot, side));
-  });
-  header().state.fetch_or(Header::kSealed);
-  mark_sealed(memfd_->get());
-  each_ring([](channel::Ring& ring, uint32_t, int) { wake_sleepers(ring); });
-  for (const End& end : ends_) end.session->announce_seal();
+  for (const uint32_t slot : slots) {
+    for (const int side : {0, 1}) {
+      if (channel::seal(memory().slots[slot].ring[side]) != 0 && !is_dead[side])
+        unread[side]->add(tenant(slot, side));
+    }
+  }
+  const auto sealing = std::make_shared<Sealing>(commons_.loop, file_, slots);
+  for (const int side : {0, 1}) sealing->add_side(side, *ends_[side].session, unread[side]);
+  sealing->start(commons_.file_errands);
   return std::exchange(waiting_, {});
 }
 
@@ -152,52 +217,61 @@ void HeldChannel::probe(Clock::duration interval) {
   constexpr int kPhases = 32;
   const auto now = Clock::now();
   const int phase = was_probed_ ? 0 : static_cast<int>(id_ % kPhases);
-  if (now - probed_ < interval - interval * phase / kPhases) return;
+  if (now - probed_ < interval - interval * phase / kPhases || file_->slot_errands != 0) return;
   probed_ = now;
   was_probed_ = true;
-  for (uint32_t slot = 0; slot < leases_.size(); ++slot) {
-    if (!leases_[slot].live) continue;
+  std::vector<Tenant> senders;
+  for (const uint32_t slot : live_slots()) {
     uint32_t written = 0;
-    for (const channel::Ring& ring : memory_->slots[slot].ring)
+    for (const channel::Ring& ring : memory().slots[slot].ring)
       written += channel::Tail{ring.tail.load()}.written();
-    if (std::exchange(leases_[slot].written_at_probe, written) != written) send_probe(tenant(slot, 0));
+    if (std::exchange(leases_[slot].written_at_probe, written) != written) senders.push_back(tenant(slot, 0));
   }
+  if (senders.empty()) return;
+  vm(0).errands.add(
+      with_slots_kept(file_, [senders = std::move(senders), process = ends_[0].session->shared_process()] {
+        send_probes(*process, senders);
+      }));
 }
 
 uint32_t HeldChannel::tick_unused() {
   uint32_t slot = 0;
-  while (slot < leases_.size() && (!leases_[slot].live || channel::slot_is_vacated(*memory_, slot))) ++slot;
+  while (slot < leases_.size() && (!leases_[slot].is_live || channel::slot_is_vacated(memory(), slot)))
+    ++slot;
   unused_ticks_ = slot < leases_.size() ? 0 : unused_ticks_ + 1;
   return unused_ticks_;
 }
 
+void HeldChannel::audit() {
+  if (file_->resident_bytes() > charged_bytes()) pool_.punch_strays();
+}
+
 bool HeldChannel::carries_port(uint16_t port) const {
-  const auto in_lease = [&](const Lease& lease) {
-    return lease.live && std::ranges::count(lease.ports, port) > 0;
+  // A lease that a guest has spoilt may be of any port.
+  const auto in_end = [&](const Lease::End& end) {
+    return end.cookie == kNoCookie || std::ranges::count(end.ports, port) > 0;
   };
   const auto in_offer = [&](const wire::Offer& offer) {
     return offer.local.port == port || offer.remote.port == port;
   };
-  return std::ranges::any_of(leases_, in_lease) ||
+  return std::ranges::any_of(
+             leases_,
+             [&](const Lease& lease) { return lease.is_live && std::ranges::any_of(lease.ends, in_end); }) ||
          std::ranges::any_of(waiting_, [&](const Pair& pair) { return std::ranges::any_of(pair, in_offer); });
 }
 
 size_t HeldChannel::connections() const {
-  const auto in_use = [](const Tenancy& tenancy) {
-    return (tenancy.state.load() & (Tenancy::kAttached | Tenancy::kLeft)) == Tenancy::kAttached;
+  const auto in_use = [this](uint32_t slot, int side) {
+    return (memory().tenancy(slot, side).state.load() & (Tenancy::kAttached | Tenancy::kLeft)) ==
+           Tenancy::kAttached;
   };
-  size_t count = 0;
-  for (uint32_t slot = 0; slot < leases_.size(); ++slot) {
-    count +=
-        leases_[slot].live && in_use(memory_->tenancy(slot, 0)) && in_use(memory_->tenancy(slot, 1)) ? 1 : 0;
-  }
-  return count;
+  return std::ranges::count_if(live_slots(),
+                               [&](uint32_t slot) { return in_use(slot, 0) && in_use(slot, 1); });
 }
 
 int64_t HeldChannel::resident_bytes() const {
-  struct stat file {};
-  fstat(memfd_->get(), &file);
-  return file.st_blocks * S_BLKSIZE;
+  const Header& header = memory().header;
+  return file_->resident_bytes(std::max(header.mapped_blocks[0].load(), header.mapped_blocks[1].load()));
 }
 
 }  // namespace nearwire::agent

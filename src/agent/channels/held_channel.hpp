@@ -1,12 +1,12 @@
 #pragma once
 
 #include <array>
-#include <functional>
 #include <memory>
 #include <vector>
 
+#include "agent/channels/lease.hpp"
 #include "agent/channels/pool.hpp"
-#include "agent/channels/sealing.hpp"
+#include "agent/channels/tenant.hpp"
 #include "agent/pairing/session.hpp"
 
 namespace nearwire::agent {
@@ -14,7 +14,7 @@ namespace nearwire::agent {
 // The two offers of one connection, by side.
 using Pair = std::array<wire::Offer, 2>;
 
-// One channel as the agent holds it: the memfd, its two sessions, and the connections in its slots.
+// One channel as the agent holds it: the memory, its two sessions, and the connections in its slots.
 class HeldChannel {
  public:
   struct End {
@@ -25,36 +25,61 @@ class HeldChannel {
   };
   using Ends = std::array<End, 2>;
 
-  // What a new channel takes from its payer: memory, and descriptors (the bells, until they are sent).
-  static const int64_t kFirstBytes;
-  static constexpr int kDescriptors = 3;
+  // What all the channels of a host have in common.
+  struct Commons {
+    asio::io_context& loop;
+    RunningTotals& totals;
+    LeaseSigner signer;
+    Errands file_errands;  // for ChannelFile's calls, which either of two VMs can hold up
+  };
 
-  // Makes the channel and sends both Grants. `payer` is a side. Throws if the kernel has no room.
-  HeldChannel(uint64_t id, const Ends& ends, int payer,
-              const std::array<Session::Enclosures::value_type, 2>& bells, RunningTotals& totals);
+  // Who pays for a channel.
+  struct Funding {
+    int founder;                         // a side
+    std::shared_ptr<Share> between_vms;  // the pools of all channels between the same two VMs
+  };
+
+  // What a new channel takes from its founder, beside its pool: a page, and the memfd and the two bells until
+  // both sides have them.
+  static constexpr int64_t kFirstControlBytes = 4096;
+  static constexpr int kFirstDescriptors = 3;
+
+  // `grant` or `adopt` must follow.
+  HeldChannel(Commons& commons, uint64_t id, const Ends& ends, std::shared_ptr<ChannelFile> file,
+              const Funding& funding);
+
+  // For a new channel. Sends both sides its memfd and the bells, which are by side.
+  void grant(base::Descriptor memfd, std::array<base::Descriptor, 2> bells, Pool::Floor floor);
+  // For one that an earlier agent made. It gives out no slot until `note_mapped` has come from both sides.
+  void adopt();
 
   [[nodiscard]] uint64_t id() const { return id_; }
   [[nodiscard]] const Ends& ends() const { return ends_; }
   [[nodiscard]] Vm& vm(int side) const { return ends_[side].session->vm(); }
   [[nodiscard]] bool is_enabled() const { return mapped_[0] && mapped_[1]; }
+  [[nodiscard]] const Share& between_vms() const { return *between_vms_; }
   Pool& pool() { return pool_; }
-  channel::Header& header() { return memory_->header; }
 
   // Whether one more connection fits. Now and then it frees the slots that both ends have left.
   bool make_room();
   // Gives the pair a slot, at once or when both sides have mapped the channel. `make_room` must agree.
   void admit(const Pair& pair);
+  // That side has mapped the channel, or has called this agent and still has it.
   void note_mapped(int side);
   // A guest has sealed a slot in which `side` has bytes unread.
   void note_unread(uint32_t slot, int side);
+  // Grants up to `blocks` in all, as far as both sides have mapped, and has them map further ahead.
+  void grow_to(uint32_t blocks, int payer);
 
-  // Ends the channel for good, and returns the pairs that never got their slot.
+  // Seals every ring at once, and starts the rest (sealing.hpp). Returns the pairs that never got their slot.
   std::vector<Pair> seal();
 
   // Probes each connection that has used its rings since the last time, if that is about `interval` ago.
   void probe(Clock::duration interval);
-  // Counts the ticks for which the channel has carried no connection.
+  // Counts the calls in a row at which the channel has carried no connection.
   uint32_t tick_unused();
+  // Frees the pages that the channel should not have, if there are any.
+  void audit();
 
   [[nodiscard]] bool carries_port(uint16_t port) const;
   [[nodiscard]] size_t connections() const;
@@ -62,21 +87,20 @@ class HeldChannel {
   [[nodiscard]] int64_t resident_bytes() const;
 
  private:
-  struct Lease {
-    bool live;
-    std::array<uint64_t, 2> cookies;
-    std::array<uint16_t, 4> ports;  // as each end sees them
-    uint32_t written_at_probe;
-  };
-
-  void attach(const Pair& pair);
+  [[nodiscard]] channel::Channel& memory() const { return file_->memory(); }
   [[nodiscard]] Tenant tenant(uint32_t slot, int side) const;
+  [[nodiscard]] std::vector<uint32_t> live_slots() const;
+  void add_lease(const Lease& lease);
+  void attach(const Pair& pair);
+  // Makes the sockets of `side` reset on close, in those of the slots whose sealed rings have unread bytes.
+  void see_to_unread(int side, const std::vector<uint32_t>& slots);
+  void settle_adopted_slots(int side);
 
+  Commons& commons_;
   uint64_t id_;
   Ends ends_;
-  RunningTotals& totals_;
-  std::shared_ptr<const base::Descriptor> memfd_;
-  MappedFile<channel::Channel> memory_;
+  std::shared_ptr<ChannelFile> file_;
+  std::shared_ptr<Share> between_vms_;
   Claim control_;  // the pages before the pool
   Claim descriptors_;
   Pool pool_;

@@ -1,98 +1,170 @@
 #include "agent/channels/pool.hpp"
 
-#include <fcntl.h>
-
 #include <algorithm>
 
 #include "protocol/channel/host.hpp"
 
 namespace nearwire::agent {
+namespace {
 
+using channel::Channel;
 using channel::kBlockBytes;
 using channel::kBlocks;
 
-void Pool::grant(uint32_t count, int payer) {
-  demanded_ = blocks_;
-  // The limit goes up first, and may then be above blocks that are not granted yet.
-  const uint32_t wanted = std::min(blocks_ + count, kBlocks);
-  if (memory_.header.block_limit.load() < wanted) memory_.header.block_limit.store(wanted);
-  for (uint32_t block = 0; blocks_ < wanted; ++block) {
-    if (!payers_[block]) grant_block(block, payer);
-  }
+constexpr uint64_t kSeedBits = (uint64_t{1} << Pool::kSeedChunks) - 1;
+constexpr int64_t kSeedBytes = Pool::bytes_of(Pool::Floor::kSeed);
+
+// The successor's copy of the record changes before a grant and after a reclaim. An agent that is killed in
+// between then leaves a block unused, and never lets it be granted twice.
+
+uint64_t bit_of(uint32_t block) {
+  return uint64_t{1} << (block % 64);
 }
 
-void Pool::grant_block(uint32_t block, int payer) {
-  payers_[block] = payer;
-  claims_[payer].add(kBlockBytes);
-  ++blocks_;
-  channel::grant_block(memory_, block);
+void hand_over(Channel& memory, uint32_t block, uint64_t chunks = channel::kWholeBlock) {
+  memory.grants.blocks[block / 64].fetch_or(bit_of(block));
+  if (block == 0) memory.grants.is_seed.store(chunks == kSeedBits ? 1 : 0);
+  if (memory.header.block_limit.load() <= block) memory.header.block_limit.store(block + 1);
+  channel::grant_chunks(memory, block, chunks);
+}
+
+}  // namespace
+
+void Pool::charge(int payer, int64_t bytes) {
+  bytes_ += bytes;
+  accounts_.payers[payer].add(bytes);
+  for (Claim& limit : accounts_.limits) limit.add(bytes);
+}
+
+template <typename Job>
+void Pool::change(Job job) {
+  file_->pool_is_changing = true;
+  errands_.add([file = file_, job = std::move(job)] {
+    job(*file);
+    file->pool_is_changing = false;
+    file->memory().header.starved.store(0);
+  });
+}
+
+auto Pool::enter_floor(Floor floor) {
+  const bool as_seed = floor == Floor::kSeed;
+  std::bitset<kFirstBlocks> fresh;
+  for (uint32_t block = 0; block < (as_seed || is_seed_ ? 1 : kFirstBlocks); ++block) {
+    if (granted_[block]) continue;
+    granted_[block] = fresh[block] = true;
+    payers_[block] = kFounder;
+    is_seed_ = as_seed;
+    charge(kFounder, as_seed ? kSeedBytes : kBlockBytes);
+  }
+  return [fresh, as_seed](Channel& memory) {
+    for (uint32_t block = 0; block < kFirstBlocks; ++block) {
+      if (fresh[block]) hand_over(memory, block, as_seed ? kSeedBits : channel::kWholeBlock);
+    }
+  };
+}
+
+void Pool::found(Floor floor) {
+  enter_floor(floor)(file_->memory());
+}
+
+void Pool::adopt() {
+  Channel& memory = file_->memory();
+  for (uint32_t block = 0; block < kBlocks; ++block)
+    granted_[block] = (memory.grants.blocks[block / 64].load() & bit_of(block)) != 0;
+  is_seed_ = memory.grants.is_seed.load() != 0 && granted_ == BlockSet(1);
+  for (uint32_t block = 0; block < kBlocks; ++block) {
+    if (!granted_[block]) continue;
+    // Who asked for a block is not on record, so the sides pay alike.
+    payers_[block] = block < kFirstBlocks ? kFounder : block % 2;
+    charge(payers_[block], is_seed_ ? kSeedBytes : kBlockBytes);
+  }
+  // What the pool needs is not known yet, so it keeps what it has for one hold.
+  demanded_ = blocks();
+  is_touched_ = true;
+  memory.header.starved.store(0);
+}
+
+void Pool::grow_to(uint32_t count, int payer) {
+  if (file_->pool_is_changing) return;
+  demanded_ = std::max(blocks(), 1U);
+  is_touched_ = true;
+  const bool was_seed = std::exchange(is_seed_, false);
+  if (was_seed) {
+    charge(payers_[0], -kSeedBytes);
+    granted_[0] = false;
+  }
+  BlockSet fresh;
+  for (uint32_t block = 0, missing = count - blocks(); missing > 0 && block < count; ++block) {
+    if (granted_[block]) continue;
+    granted_[block] = fresh[block] = true;
+    payers_[block] = payer;
+    charge(payer, kBlockBytes);
+    --missing;
+  }
+  change([fresh, was_seed](const ChannelFile& file) {
+    for (uint32_t block = 0; block < kBlocks; ++block) {
+      if (!fresh[block]) continue;
+      file.fill(block);
+      hand_over(file.memory(), block, block == 0 && was_seed ? ~kSeedBits : channel::kWholeBlock);
+    }
+  });
 }
 
 bool Pool::reclaim(uint32_t block) {
-  auto& payer = payers_[block];
-  if (!payer || !channel::reclaim_block(memory_, block)) return false;
-  claims_[*payer].add(-int64_t{kBlockBytes});
-  payer.reset();
-  --blocks_;
+  Channel& memory = file_->memory();
+  if (!granted_[block] ||
+      !channel::reclaim_chunks(memory, block, is_seed_ ? kSeedBits : channel::kWholeBlock))
+    return false;
+  memory.grants.blocks[block / 64].fetch_and(~bit_of(block));
+  granted_[block] = false;
+  charge(payers_[block], std::exchange(is_seed_, false) ? -kSeedBytes : -int64_t{kBlockBytes});
   return true;
-}
-
-// One call for each run of blocks that are not granted, as each call flushes both guests' TLBs.
-void Pool::punch(uint32_t first) {
-  while (first < kBlocks) {
-    uint32_t end = first;
-    while (end < kBlocks && !payers_[end]) ++end;
-    if (end > first) {
-      fallocate(memfd_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                offsetof(channel::Channel, pool) + off_t{first} * kBlockBytes,
-                off_t{end - first} * kBlockBytes);
-    }
-    first = end + 1;
-  }
 }
 
 void Pool::publish_limit() {
   uint32_t limit = kBlocks;
-  while (limit > 0 && !payers_[limit - 1]) --limit;
-  memory_.header.block_limit.store(limit);
+  while (limit > 0 && !granted_[limit - 1]) --limit;
+  file_->memory().header.block_limit.store(limit);
+}
+
+void Pool::punch_strays() {
+  if (!file_->pool_is_changing)
+    change([kept = granted_](const ChannelFile& file) { file.punch_all_but(kept); });
 }
 
 void Pool::release() {
   for (uint32_t block = 0; block < kBlocks; ++block) reclaim(block);
-  punch(0);
+  // An idle pool that is being punched is about to get its floor back, which is in `granted_` already.
+  errands_.add([file = file_, kept = granted_] { file->punch_all_but(kept); });
 }
 
-// The blocks stay granted, so that a quiet connection's next write needs no word with the agent.
-void Pool::release_idle_pages() {
-  const auto before = payers_;
-  release();
-  touched_ = blocks_ > 0;
-  for (uint32_t block = 0; block < kBlocks; ++block) {
-    if (const auto payer = before[block]; payer && !payers_[block]) grant_block(block, *payer);
-  }
-}
-
-bool Pool::tick(Thrift thrift) {
-  channel::Header& header = memory_.header;
+void Pool::tick(uint32_t hold, Floor floor) {
+  if (file_->pool_is_changing) return;
+  channel::Header& header = file_->memory().header;
   const uint32_t used =
       header.blocks_used.load() == 0 ? 0 : std::min(header.blocks_used.exchange(0), kBlocks);
   std::shift_right(used_.begin(), used_.end(), 1);
   used_[0] = std::max(used, std::exchange(demanded_, 0));
-  touched_ |= used != 0;
-
-  const uint32_t peak = *std::max_element(used_.begin(), used_.begin() + thrift.hold);
-  const uint32_t keep = std::max(thrift.floor, peak + peak / 2);
-  bool shrunk = false;
-  if (blocks_ > keep) {
-    for (uint32_t block = keep; block < kBlocks; ++block) shrunk |= reclaim(block);
-  }
-  if (shrunk) {
-    punch(keep);
-    publish_limit();
-  }
-  if (peak == 0 && touched_) release_idle_pages();
+  is_touched_ |= used != 0;
   if (header.starved.load() != 0) header.starved.store(0);
-  return touched_ || blocks_ > kFirstBlocks;
+
+  const uint32_t peak = *std::max_element(used_.begin(), used_.begin() + hold);
+  if (peak == 0 && !is_touched_) return;
+  // Writers ask for more from the last quarter on, and the pool then doubles. So twice the peak is left
+  // alone, or a steady load would make it grow and shrink by turns.
+  const uint32_t keep = 2 * peak;
+  if (peak > 0 && blocks() <= keep) return;
+  const BlockSet before = granted_;
+  for (uint32_t block = keep; block < kBlocks; ++block) reclaim(block);
+  if (granted_ == before) return;
+  publish_limit();
+  const BlockSet kept = granted_;
+  if (peak > 0) return change([kept](const ChannelFile& file) { file.punch_all_but(kept); });
+  is_touched_ = kept.any();
+  change([kept, restore_floor = enter_floor(floor)](const ChannelFile& file) {
+    file.punch_all_but(kept);
+    restore_floor(file.memory());
+  });
 }
 
 }  // namespace nearwire::agent

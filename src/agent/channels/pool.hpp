@@ -1,60 +1,86 @@
+// The blocks of one channel: which are granted, and who pays for them.
+//
+// A pool starts with kFirstBlocks, or with a seed of one page where memory is short. Those have no pages
+// until a writer touches them, so an idle channel costs next to nothing and can still be written at once.
+// Every block beyond them gets its pages before it is granted. So a busy writer never waits for a new page,
+// and ring pages are charged to the agent's memory cgroup, where the budget bounds them, and not to a
+// program's.
+//
+// The agent's own record is the truth, as guests can write anything in the channel. The copy that it leaves
+// there for its successor needs no signature: a false one can only garble that channel's own bytes.
 #pragma once
 
 #include <array>
 #include <cstdint>
-#include <optional>
+#include <vector>
 
+#include "agent/channels/channel_file.hpp"
+#include "agent/vms/errands.hpp"
 #include "agent/vms/quota.hpp"
-#include "protocol/channel/layout.hpp"
 
 namespace nearwire::agent {
 
-// The blocks of one channel: which are granted, and which side's VM pays for each. The agent's own record is
-// the truth, as guests can write anything in the channel.
 class Pool {
  public:
   static constexpr uint32_t kFirstBlocks = 2;
+  static constexpr uint32_t kSeedChunks = 8;
   static constexpr uint32_t kLongestHold = 16;
 
-  // Payers are indices of `claims`: the two sides, for growth, and this one.
+  // Payers are indices of `Accounts::payers`: the two sides, for growth, and this one.
   static constexpr int kFounder = 2;
 
-  // How eagerly to shrink.
-  struct Thrift {
-    uint32_t hold;   // keep what was used in this many ticks, up to kLongestHold
-    uint32_t floor;  // blocks that stay granted when idle, though with no pages behind them
+  struct Accounts {
+    std::array<Claim, 3> payers;  // each block counts against one of these
+    std::vector<Claim> limits;    // and against all of these
   };
 
-  Pool(channel::Channel& memory, int memfd, std::array<Claim, 3> claims)
-      : memory_(memory), memfd_(memfd), claims_(std::move(claims)) {}
+  // What a new or idle pool has.
+  enum class Floor { kSeed, kBlocks };
+  static constexpr int64_t bytes_of(Floor floor) {
+    return floor == Floor::kSeed ? kSeedChunks * channel::kChunkBytes : kFirstBlocks * channel::kBlockBytes;
+  }
 
-  // Grants `count` more blocks, or as many as the channel has room for.
-  void grant(uint32_t count, int payer);
-  // Takes back and punches out the blocks that have gone unused. True if later ticks have more to do.
-  bool tick(Thrift thrift);
+  Pool(std::shared_ptr<ChannelFile> file, Errands& errands, Accounts accounts)
+      : file_(std::move(file)), errands_(errands), accounts_(std::move(accounts)) {}
 
-  [[nodiscard]] uint32_t blocks() const { return blocks_; }
-  [[nodiscard]] int64_t bytes() const { return int64_t{blocks_} * channel::kBlockBytes; }
-  // Frees the pages of every block that is not granted, which only a misbehaving guest can have touched.
-  void punch_strays() { punch(0); }
-  // Takes back and punches out every block that is free.
+  // Call one of these first.
+  void found(Floor floor);
+  void adopt();
+
+  // Grants blocks until there are `count`, in a moment, and then clears Header::starved. Does nothing while
+  // an earlier change is under way, since the end of that clears it too.
+  void grow_to(uint32_t count, int payer);
+  // Takes back and frees what has gone unused in the last `hold` ticks, up to kLongestHold.
+  void tick(uint32_t hold, Floor floor);
+  // Frees the pages that a misbehaving guest has touched outside its grant.
+  void punch_strays();
+  // At the channel's end: takes back and frees every block that holds no bytes.
   void release();
 
- private:
-  void grant_block(uint32_t block, int payer);
-  bool reclaim(uint32_t block);
-  void punch(uint32_t first);
-  void release_idle_pages();
-  void publish_limit();
+  // A seed counts as none.
+  [[nodiscard]] uint32_t blocks() const { return is_seed_ ? 0 : granted_.count(); }
+  [[nodiscard]] int64_t bytes() const { return bytes_; }
 
-  channel::Channel& memory_;
-  int memfd_;
-  std::array<Claim, 3> claims_;
-  std::array<std::optional<uint8_t>, channel::kBlocks> payers_;  // empty: not granted
-  uint32_t blocks_ = 0;
+ private:
+  void charge(int payer, int64_t bytes);
+  // Enters blocks in the agent's own record, and returns the job that hands them to the guests.
+  auto enter_floor(Floor floor);
+  bool reclaim(uint32_t block);
+  void publish_limit();
+  // Runs `job` on an errand, with the pool closed to other changes until it has ended.
+  template <typename Job>
+  void change(Job job);
+
+  std::shared_ptr<ChannelFile> file_;
+  Errands& errands_;
+  Accounts accounts_;
+  BlockSet granted_;
+  std::array<uint8_t, channel::kBlocks> payers_{};  // of those that are granted
+  bool is_seed_ = false;                            // only the start of block 0 is granted
+  int64_t bytes_ = 0;
   std::array<uint16_t, kLongestHold> used_{};  // Header::blocks_used at recent ticks, the newest first
-  uint32_t demanded_ = 0;                      // since the last tick
-  bool touched_ = false;                       // some granted block may have pages
+  uint32_t demanded_ = 0;                      // its size when a writer last asked for more, since that tick
+  bool is_touched_ = false;                    // some granted block may have pages
 };
 
 }  // namespace nearwire::agent

@@ -1,45 +1,67 @@
-// The steps that a live channel and one left by an earlier agent have in common.
+// The end of a channel, from the moment that its rings are sealed:
+//
+//   1. Each side's errands make its sockets with unread bytes reset on close.
+//   2. The header is sealed, the sleepers are woken, and both processes are paged.
+//   3. Meanwhile another errand marks the memfd as sealed, for the hypervisor.
+//
+// A VM's departure is confirmed only after all three, since its guest can learn nothing through the channel
+// afterwards. But a VM may not hold up its peer. If step 1 is slow on one side, the other waits kPatience,
+// and goes on with a promise in its place (ResetOnClose::promise). It never waits beyond kLongest.
 #pragma once
 
-#include <array>
-#include <optional>
-#include <string>
+#include <asio/steady_timer.hpp>
+#include <memory>
 
-#include "agent/vms/process.hpp"
-#include "agent/vms/vm.hpp"
-#include "protocol/channel/layout.hpp"
+#include "agent/channels/channel_file.hpp"
+#include "agent/channels/tenant.hpp"
+#include "agent/pairing/session.hpp"
 
 namespace nearwire::agent {
 
-// What a channel's memfd is called. Unlike its content, guests cannot change it.
-struct ChannelName {
-  uint32_t layout_version;
-  uint64_t id;
-  std::array<pid_t, 2> pids;  // by side
-
-  [[nodiscard]] std::string text() const;
-  static std::optional<ChannelName> parse(const std::string& text);
-};
-
-// One end of a slot, and the socket that it stands for.
-struct Tenant {
-  Vm& vm;
-  const Process& process;
-  channel::Tenancy& tenancy;
-  uint64_t cookie;
-};
-
-// Makes the socket send a reset if its process dies, and keep a first urgent byte, as it would with unread
-// bytes in the kernel.
-void set_linger(const Tenant& reader);
-
-// Sends a window probe on the kernel's connection, so that firewalls on its way keep their state.
-void send_probe(const Tenant& sender);
-
-// Tells a hypervisor that the channel is sealed, in a place that a scribbling guest does not reach.
-void mark_sealed(int memfd);
-
 // Even if `sleeping` is clear: whoever cleared it may have been frozen or killed before it could wake anyone.
-void wake_sleepers(channel::Ring& ring);
+void wake_sleepers(channel::Atomic<uint32_t>& sleeping);
+
+// Wraps an errand that refers to slots of the channel, so that they are not given out again before it ends.
+template <typename Job>
+auto with_slots_kept(const std::shared_ptr<ChannelFile>& file, Job job) {
+  ++file->slot_errands;
+  return [file, job = std::move(job)] {
+    job();
+    --file->slot_errands;
+  };
+}
+
+class Sealing : public std::enable_shared_from_this<Sealing> {
+ public:
+  static constexpr std::chrono::milliseconds kPatience{50};
+  static constexpr std::chrono::milliseconds kLongest{1000};
+
+  // `slots` are those that have sleepers to wake.
+  Sealing(asio::io_context& loop, std::shared_ptr<ChannelFile> file, std::vector<uint32_t> slots)
+      : file_(std::move(file)), slots_(std::move(slots)), timer_(loop) {}
+
+  // Once for each side, before `start`. The session may end at once afterwards.
+  void add_side(int side, Session& session, std::shared_ptr<ResetOnClose> unread);
+  void start(Errands& file_errands);
+
+ private:
+  struct Side {
+    std::shared_ptr<Pager> pager;
+    std::shared_ptr<ResetOnClose> unread;  // null once step 1 is done
+    std::shared_ptr<Barrier> departure;    // null once its VM need not wait
+  };
+
+  void review();
+  void review_later();
+  void announce();
+
+  std::shared_ptr<ChannelFile> file_;
+  std::vector<uint32_t> slots_;
+  std::array<Side, 2> sides_;
+  bool is_announced_ = false;
+  bool is_marked_ = false;
+  Clock::time_point began_ = Clock::now();
+  asio::steady_timer timer_;
+};
 
 }  // namespace nearwire::agent

@@ -1,10 +1,9 @@
 #include "agent/channels/sweep.hpp"
 
-#include <algorithm>
-#include <map>
+#include <fmt/format.h>
 
+#include "agent/channels/release_0_2.hpp"
 #include "agent/channels/sealing.hpp"
-#include "agent/pairing/mailbox.hpp"
 #include "base/log.hpp"
 #include "protocol/channel/host.hpp"
 
@@ -12,118 +11,73 @@ namespace nearwire::agent {
 namespace {
 
 using channel::Header;
-using channel::Tenancy;
 
-// Several times what a VM at all its limits needs. One that maps memfds without end must not stop a recovery.
-constexpr std::chrono::seconds kMostCpuForVm{3};
-
-class Sweep {
- public:
-  explicit Sweep(RunningTotals& totals) : totals_(totals) {}
-
-  // False if the process may still have an open channel.
-  bool visit(Vm& vm, const Process& process) {
-    charged_until_ = cpu_time();
-    if (!has_time_for(vm)) return false;
-    bool all_sealed = true;
-    const auto memfds = process.memfds();
-    for (const auto& memfd : memfds) {
-      if (!has_time_for(vm)) return false;
-      const auto name = ChannelName::parse(memfd.name);
-      if (!name) continue;
-      if (name->layout_version != channel::kLayoutVersion) {
-        all_sealed = false;
-        continue;
-      }
-      const base::Descriptor file = process.open(memfd);
-      if (const auto memory = map_foreign_memfd<channel::Channel>(file.get())) {
-        seal(vm, process, *name, *memory);
-        mark_sealed(file.get());
-      }
-    }
-    for (const auto& memfd : memfds) {
-      if (memfd.name != wire::kMailboxName || !has_time_for(vm)) continue;
-      const auto mailbox = map_foreign_memfd<wire::Mailbox>(process.open(memfd).get());
-      if (mailbox && mailbox->wire_version == wire::kVersion) hang_up(vm, process, *mailbox);
-    }
-    return has_time_for(vm) && all_sealed;
+// The steps of sealing.hpp, for the one process's sides. The sweep of the other's VM does the same for it.
+// `cookie_of` takes a slot and a side. True if the channel was open.
+template <typename Layout, typename CookieOf>
+bool seal_channel(const Process& process, const ChannelName& name, Layout& memory, CookieOf cookie_of) {
+  const uint32_t slots = channel::slots_ever_given(memory);
+  const bool was_open = (memory.header.state.load() & Header::kSealed) == 0;
+  for (const int side : {0, 1}) {
+    if (was_open && slots > 0 && !locate(name.pids[side])) memory.header.state.fetch_or(Header::died(side));
   }
-
-  [[nodiscard]] size_t channels_sealed() const { return channels_sealed_; }
-
- private:
-  bool has_time_for(const Vm& vm) {
-    const auto now = cpu_time();
-    return (spent_[&vm] += now - std::exchange(charged_until_, now)) < kMostCpuForVm;
-  }
-
-  // Whether the process that was given one side of a channel still has it.
-  bool still_maps(pid_t pid, const ChannelName& name) {
-    const auto [entry, is_new] = memfds_by_pid_.try_emplace(pid);
-    if (is_new) {
-      const auto located = locate(pid);
-      if (located) entry->second = Process(located->task).memfds();
-    }
-    return std::ranges::count(entry->second, name.text(), &Process::Memfd::name) > 0;
-  }
-
-  void seal(Vm& vm, const Process& process, const ChannelName& name, channel::Channel& memory) {
-    // Slots are given out from the lowest, and each keeps a cookie for good.
-    uint32_t slots = 0;
-    while (slots < channel::kSlots && memory.tenancy(slots, 0).cookie != 0) ++slots;
-
-    if ((memory.header.state.load() & Header::kSealed) == 0) {
-      ++channels_sealed_;
-      for (const int side : {0, 1}) {
-        if (slots > 0 && !still_maps(name.pids[side], name)) memory.header.state.fetch_or(Header::died(side));
-      }
-    }
-    for (uint32_t slot = 0; slot < slots; ++slot) {
-      for (const int side : {0, 1}) {
-        const bool has_unread = channel::seal(memory.slots[slot].ring[side]) != 0;
-        Tenancy& tenancy = memory.tenancy(slot, side);
-        const uint32_t state = tenancy.state.load();
-        if (name.pids[side] != process.pid() || (state & Tenancy::kLingerDone) != 0) continue;
-        if (has_unread) set_linger({vm, process, tenancy, tenancy.cookie});
-        if ((state & Tenancy::kLingerBegun) != 0) tenancy.state.fetch_or(Tenancy::kLingerDone);
-      }
-    }
-    memory.header.state.fetch_or(Header::kSealed);
-    for (uint32_t slot = 0; slot < slots; ++slot) {
-      for (channel::Ring& ring : memory.slots[slot].ring) wake_sleepers(ring);
+  ResetOnClose unread;
+  for (uint32_t slot = 0; slot < slots; ++slot) {
+    for (const int side : {0, 1}) {
+      const bool has_unread = seal(memory.slots[slot].ring[side]) != 0;
+      if (name.pids[side] != process.pid()) continue;
+      auto& tenancy = memory.tenancy(slot, side);
+      const Tenant reader{&tenancy.state, &tenancy.descriptor, cookie_of(slot, side)};
+      const bool was_begun = (tenancy.state.load() & channel::Tenancy::kLingerWanted) != 0;
+      has_unread || was_begun ? unread.add(reader) : end_probe(reader);
     }
   }
-
-  void hang_up(Vm& vm, const Process& process, wire::Mailbox& mailbox) {
-    count_bytes(mailbox, totals_, vm.spec.name);
-    mailbox.notices.fetch_or(wire::Mailbox::kSeals | wire::Mailbox::kHungUp);
-    base::Descriptor bell = process.borrow(mailbox.bell_descriptor.load());
-    if (is_bell(bell.get())) ring_bell(bell.get());
-    vm.discard(std::move(bell));
+  unread.apply(process);
+  memory.header.state.fetch_or(Header::kSealed);
+  for (uint32_t slot = 0; slot < slots; ++slot) {
+    for (auto& ring : memory.slots[slot].ring) wake_sleepers(ring.sleeping);
   }
+  return was_open;
+}
 
-  RunningTotals& totals_;
-  std::map<pid_t, std::vector<Process::Memfd>> memfds_by_pid_;
-  size_t channels_sealed_ = 0;
-  std::map<const Vm*, std::chrono::nanoseconds> spent_;
-  std::chrono::nanoseconds charged_until_{};
-};
+template <typename Layout>
+bool open_and_seal(const Process& process, const FoundChannel& found, const LeaseSigner& signer) {
+  const base::Descriptor file = process.open(found.memfd);
+  const auto memory = map_foreign_memfd<Layout>(file.get());
+  if (!memory) return false;
+  // Without the key there is only the channel's own word for a cookie.
+  const bool was_open = seal_channel(process, found.name, *memory, [&](uint32_t slot, int side) {
+    if constexpr (std::is_same_v<Layout, channel::Channel>) {
+      if (found.name.signer == signer.id())
+        return signer.read(*memory, found.name.id, slot).ends[side].cookie;
+    }
+    return memory->tenancy(slot, side).cookie;
+  });
+  mark_sealed(fmt::format("/proc/self/fd/{}", file.get()));
+  return was_open;
+}
 
 }  // namespace
 
-std::vector<const Vm*> sweep(const std::vector<Vm*>& vms, RunningTotals& totals) {
-  std::vector<const Vm*> unsealed;
-  if (vms.empty()) return unsealed;
-  std::map<ino_t, Vm*> by_netns;
-  for (Vm* vm : vms) by_netns.emplace(vm->netns.inode, vm);
-  Sweep pass(totals);
-  for (const Located& process : live_processes()) {
-    const auto vm = by_netns.find(process.netns);
-    if (vm != by_netns.end() && !pass.visit(*vm->second, Process(process.task)))
-      unsealed.push_back(vm->second);
+bool sweep(const Survey& found, const std::unordered_set<ino_t>& adopted, const LeaseSigner& signer) {
+  const Effort effort;
+  bool knows_all = true;
+  size_t sealed = 0;
+  for (const FoundGuest& guest : found.guests) {
+    for (const FoundChannel& each : guest.channels) {
+      if (adopted.contains(each.memfd.inode)) continue;
+      if (effort.is_spent()) return false;
+      if (each.name.layout_version == channel::kLayoutVersion) {
+        sealed += open_and_seal<channel::Channel>(*guest.process, each, signer) ? 1 : 0;
+      } else if (each.name.layout_version == release_0_2::kVersion) {
+        sealed += open_and_seal<release_0_2::Layout>(*guest.process, each, signer) ? 1 : 0;
+      } else {
+        knows_all = false;
+      }
+    }
   }
-  if (pass.channels_sealed() > 0) log::info("orphans_sealed", {{"channels", pass.channels_sealed()}});
-  return unsealed;
+  if (sealed > 0) log::info("orphans_sealed", {{"channels", sealed}});
+  return found.is_whole && knows_all;
 }
 
 }  // namespace nearwire::agent

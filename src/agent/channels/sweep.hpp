@@ -1,17 +1,17 @@
-// Recovery. An agent adopts nothing that an earlier one left: it seals it all, and the guests offer again.
+// Seals the channels that a survey has found and that the agent does not adopt: those of another release or
+// of a forgotten agent, and those that only one of their two processes still has.
 #pragma once
 
-#include <vector>
+#include <unordered_set>
 
-#include "agent/vms/running_totals.hpp"
-#include "agent/vms/vm.hpp"
+#include "agent/channels/lease.hpp"
+#include "agent/channels/survey.hpp"
 
 namespace nearwire::agent {
 
-// Seals every channel that the VMs' processes map, wakes their sleepers, counts their bytes and tells them to
-// connect again. The VMs must have no sessions. Every step can be repeated, so it does not matter where the
-// earlier agent, or an earlier sweep, was killed. Returns the VMs that may still have an open channel: one of
-// an unknown layout, or one of too many.
-std::vector<const Vm*> sweep(const std::vector<Vm*>& vms, RunningTotals& totals);
+// On the VM's errand. `adopted` are the inodes to leave alone. Every step can be repeated, so it does not
+// matter where an earlier agent was killed. Paging the guests is left to the caller. False if the VM may
+// still have an open channel: one of an unknown layout, or one of too many.
+bool sweep(const Survey& found, const std::unordered_set<ino_t>& adopted, const LeaseSigner& signer);
 
 }  // namespace nearwire::agent

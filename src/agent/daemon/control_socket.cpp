@@ -64,10 +64,7 @@ void ControlSocket::check() {
 void ControlSocket::close() {
   is_closed_ = true;
   server_.reset();
-  std::packaged_task<void()> job([path = path_] { unlink(path.c_str()); });
-  const std::future<void> removed = job.get_future();
-  disk_.add(std::move(job));
-  removed.wait_for(kPatienceWithDisk);
+  disk_.start([path = path_] { unlink(path.c_str()); }).wait_for(kPatienceWithDisk);
 }
 
 }  // namespace nearwire::agent

@@ -59,11 +59,12 @@ Host::Host(asio::io_context& loop, Briefing briefing, int totals_file,
            std::function<void(const std::string&)> saved, Rota::Delayed delayed)
     : briefing_(std::move(briefing)),
       saved_(std::move(saved)),
-      quotas_{std::make_shared<Quota>(0), std::make_shared<Quota>(descriptors_for_vms()),
+      records_(load_records(std::exchange(briefing_.records, {}), briefing_.invocation.state_folder)),
+      quotas_{std::make_shared<Quota>(budget()), std::make_shared<Quota>(descriptors_for_vms()),
               std::make_shared<Quota>(kMostOffers)},
       totals_(totals_file),
       guests_(loop, quotas_, totals_, briefing_.invocation.state_folder,
-              std::chrono::seconds(briefing_.settings.probe_seconds)),
+              std::chrono::seconds(briefing_.settings.probe_seconds), records_.lease_key),
       watch_({briefing_.settings.fleet_listen, briefing_.settings.fleet_peers,
               briefing_.settings.fleet_key_file},
              briefing_.invocation.state_folder,
@@ -79,11 +80,10 @@ Host::Host(asio::io_context& loop, Briefing briefing, int totals_file,
           std::move(delayed)),
       meter_(loop, registry_, guests_, totals_) {
   const Settings& settings = briefing_.settings;
-  Records records = load_records(std::exchange(briefing_.records, {}), briefing_.invocation.state_folder);
-  if (!settings.discovery_enabled)
-    std::erase_if(records.vms, [](const VmRecord& vm) { return vm.discovered; });
-  adjustments_ = records.adjustments;
-  registry_.restore(records.vms);
+  registry_.restore(records_.vms);
+  for (const VmRecord& vm : std::exchange(records_.vms, {})) {
+    if (vm.discovered && !settings.discovery_enabled) registry_.remove(vm.spec.name, false);
+  }
   meter_.follow_registry();
   apply_adjustments();
   if (settings.discovery_enabled) {
@@ -91,8 +91,7 @@ Host::Host(asio::io_context& loop, Briefing briefing, int totals_file,
   }
 }
 
-void Host::stop() {
-  registry_.close_all();
+void Host::flush() {
   // There may be no successor to finish them.
   guests_.hand_backs().await_idle(std::chrono::seconds(1));
   count_bytes();
@@ -108,7 +107,8 @@ void Host::count_bytes() {
 }
 
 void Host::save() {
-  saved_(save_records({registry_.records(), adjustments_}, briefing_.invocation.state_folder, disk_));
+  saved_(save_records({registry_.records(), records_.adjustments, records_.lease_key},
+                      briefing_.invocation.state_folder, disk_));
 }
 
 void Host::on_crash(const std::string& name, uint64_t incarnation) {
@@ -119,18 +119,22 @@ void Host::on_crash(const std::string& name, uint64_t incarnation) {
 
 void Host::apply_adjustments() {
   const Settings& settings = briefing_.settings;
-  Policy policy = adjustments_.policy;
+  Policy policy = records_.adjustments.policy;
   policy.vms.insert(settings.tcp_vms.begin(), settings.tcp_vms.end());
   policy.ports.insert(settings.tcp_ports.begin(), settings.tcp_ports.end());
   save();
   guests_.enforce(std::move(policy));
-  guests_.channels().set_budget(adjustments_.budget >= 0 ? adjustments_.budget
-                                                         : static_cast<int64_t>(settings.budget));
+  guests_.channels().set_budget(budget());
+}
+
+int64_t Host::budget() const {
+  return records_.adjustments.budget >= 0 ? records_.adjustments.budget
+                                          : static_cast<int64_t>(briefing_.settings.budget);
 }
 
 void Host::switch_to_tcp(const json& request) {
   const bool on = request.value("on", true);
-  Policy policy = adjustments_.policy;
+  Policy policy = records_.adjustments.policy;
   const auto change = [&](auto& switches, const auto& item, const auto& configured) {
     if (on) {
       switches.insert(item);
@@ -149,7 +153,7 @@ void Host::switch_to_tcp(const json& request) {
     if (port < 1 || port > UINT16_MAX) base::fail("{} is not a port", port);
     change(policy.ports, static_cast<uint16_t>(port), briefing_.settings.tcp_ports);
   }
-  adjustments_.policy = std::move(policy);
+  records_.adjustments.policy = std::move(policy);
 }
 
 json Host::status() {
@@ -168,6 +172,15 @@ json Host::status() {
   return status;
 }
 
+void Host::depart(const std::string& name, const std::string& destination, const Respond& respond) {
+  registry_.depart(name, destination, [this, name, respond](const std::string& error) {
+    respond([&]() -> json {
+      if (!error.empty()) base::fail("{}", error);
+      return {{"incarnation", registry_.vm(name).spec.incarnation}};
+    });
+  });
+}
+
 void Host::list_connections(const std::string& name, const Respond& respond) {
   meter_.list(name, [this, name, respond](const TrafficMeter::Reading& reading) {
     respond([&] {
@@ -184,6 +197,7 @@ void Host::begin(const json& request, const Respond& respond) {
                request.at("version").dump());
   }
   const std::string command = request.at("command");
+  if (command == "depart") return depart(request.at("name"), request.value("to", ""), respond);
   if (command == "connections") return list_connections(request.at("name"), respond);
   if (command == "status" && request.value("fresh", false))
     return meter_.catch_up([this, respond] { respond([this] { return status(); }); });
@@ -201,16 +215,13 @@ json Host::obey(const std::string& command, const json& request) {
     const auto entrance = command == "add" ? Registry::Entrance::kAdded : Registry::Entrance::kArrived;
     return {{"incarnation", registry_.admit(request.get<control::VmSpec>(), entrance)}};
   }
-  if (command == "depart") {
-    registry_.depart(name(), request.value("to", ""));
-    return {{"incarnation", registry_.vm(name()).spec.incarnation}};
-  }
   if (command == "remove") {
     registry_.remove(name(), request.value("crashed", false));
     return json::object();
   }
   if (command == "reload") {
     const Settings settings = load_settings(briefing_.invocation);
+    reload_expected_until_ = Clock::now() + std::chrono::seconds(2);
     kill(getppid(), SIGHUP);
     return {{"worker_pid", getpid()}, {"settings", settings}};
   }
@@ -220,16 +231,16 @@ json Host::obey(const std::string& command, const json& request) {
     return json::object();
   }
   if (command == "drain" || command == "undrain") {
-    adjustments_.policy.drained = command == "drain";
+    records_.adjustments.policy.drained = command == "drain";
   } else if (command == "budget") {
-    adjustments_.budget = request.at("bytes").is_null() ? -1 : request.at("bytes").get<int64_t>();
+    records_.adjustments.budget = request.at("bytes").is_null() ? -1 : request.at("bytes").get<int64_t>();
   } else if (command == "tcp") {
     switch_to_tcp(request);
   } else {
     base::fail("this agent ({}) has no command named {}", NEARWIRE_VERSION, command);
   }
   apply_adjustments();
-  log::info("adjusted", adjustments_);
+  log::info("adjusted", records_.adjustments);
   return json::object();
 }
 

@@ -27,7 +27,13 @@ class Host {
   void save();
   // Brings the running totals up to date, and their copy in the state folder.
   void count_bytes();
-  void stop();
+  // Whether the command `reload` has just been given.
+  [[nodiscard]] bool expects_reload() const { return Clock::now() < reload_expected_until_; }
+  // Begins the worker's end, and calls `done` when no seal is under way. `flush` follows that.
+  void close(bool has_successor, std::function<void()> done) {
+    registry_.close_all(has_successor, std::move(done));
+  }
+  void flush();
 
  private:
   // Answers with what the function returns, or with the error that it throws.
@@ -35,14 +41,17 @@ class Host {
 
   // The commands that wait for a VM answer later. The others are `obey`'s.
   void begin(const nlohmann::json& request, const Respond& respond);
+  void depart(const std::string& name, const std::string& destination, const Respond& respond);
   void list_connections(const std::string& name, const Respond& respond);
   nlohmann::json obey(const std::string& command, const nlohmann::json& request);
   void on_crash(const std::string& name, uint64_t incarnation);
   void switch_to_tcp(const nlohmann::json& request);
   void apply_adjustments();
+  [[nodiscard]] int64_t budget() const;
 
   Briefing briefing_;
   std::function<void(const std::string&)> saved_;
+  Records records_;  // its VMs are only those that the earlier worker knew
   base::BackgroundWriter disk_;
   Quotas quotas_;
   RunningTotals totals_;
@@ -50,9 +59,9 @@ class Host {
   fleet::Watch watch_;
   Registry registry_;
   TrafficMeter meter_;
-  Adjustments adjustments_;
   std::optional<Discovery> discovery_;
   uint64_t commands_ = 0;
+  Clock::time_point reload_expected_until_;
 };
 
 }  // namespace nearwire::agent

@@ -4,6 +4,7 @@
 
 #include <chrono>
 
+#include "agent/channels/lease.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "base/log.hpp"
@@ -49,6 +50,7 @@ Records load_records(const std::string& supervisors_copy, const std::filesystem:
       log::warning("state_ignored", {{"error", error.what()}});
     }
   }
+  if (newest.lease_key.empty()) newest.lease_key = LeaseSigner::make_key();
   return newest;
 }
 

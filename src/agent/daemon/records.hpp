@@ -32,8 +32,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Adjustments, policy, budget)
 struct Records {
   std::vector<VmRecord> vms;
   Adjustments adjustments;
+  std::string lease_key;  // see LeaseSigner
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Records, vms, adjustments)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Records, vms, adjustments, lease_key)
 
 // Has the folder's copy written, and returns the text for the supervisor.
 std::string save_records(const Records& records, const std::filesystem::path& state_folder,

@@ -76,10 +76,13 @@ class Supervisor {
   ~Supervisor() { log::flush(); }
 
   void run() {
-    for (; !stopping_; ++briefing_.restarts) {
+    for (bool is_last = false; !is_last; ++briefing_.restarts) {
+      // A worker that ended in any other way than by a stop has left its channels open, for one more to seal.
+      is_last = stopping_;
       start_worker();
+      if (is_last) kill(worker_, SIGTERM);
       const int status = watch_worker();
-      if (stopping_) break;
+      if (stopping_ && status == 0 && !worker_was_reloaded_) break;
       if (!worker_ready_ && briefing_.restarts == 0 && WIFEXITED(status))
         base::fail("the agent could not start");
       if (status != 0) {
@@ -108,7 +111,7 @@ class Supervisor {
         base::send_message(tether_.get(), {&beat, 1}, std::array{briefing.get(), totals_.get(), lock_.get()}),
         "cannot brief the worker");
     worker_settings_ = briefing_.settings;
-    worker_ready_ = false;
+    worker_ready_ = worker_was_reloaded_ = false;
 
     const std::string program = base::own_program();
     const pid_t parent = getpid();
@@ -174,10 +177,11 @@ class Supervisor {
       if (caught.ssi_signo != SIGHUP) {
         stopping_ = true;
         sd_notify(0, "STOPPING=1");
-      } else if (!reload()) {
-        continue;
+        kill(worker_, SIGTERM);
+      } else if (!stopping_ && reload()) {
+        worker_was_reloaded_ = true;
+        kill(worker_, SIGHUP);
       }
-      kill(worker_, SIGTERM);
     }
   }
 
@@ -199,6 +203,7 @@ class Supervisor {
   base::Descriptor records_;
   pid_t worker_ = 0;
   bool worker_ready_ = false;
+  bool worker_was_reloaded_ = false;
   bool stopping_ = false;
 };
 

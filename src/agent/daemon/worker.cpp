@@ -21,6 +21,7 @@ constexpr int kTether = STDIN_FILENO;
 // Bounds what is lost from the totals if a process ends just while no worker is there.
 constexpr int kBeatsBetweenCounts = 2;
 constexpr int kBeatsBetweenTrims = 60;
+constexpr std::chrono::seconds kLongestEnd{1};
 
 void send_beat(std::span<const int> records = {}) {
   const std::byte beat{};
@@ -50,25 +51,33 @@ class Worker {
   }
 
   [[noreturn]] void run() {
-    asio::signal_set stop(loop_, SIGTERM);
-    stop.async_wait([this](std::error_code, int) { loop_.stop(); });
-    sigset_t terminate;
-    sigemptyset(&terminate);
-    sigaddset(&terminate, SIGTERM);
-    pthread_sigmask(SIG_UNBLOCK, &terminate, nullptr);
+    asio::signal_set endings(loop_, SIGTERM, SIGHUP);
+    // A supervisor of release 0.2.0, which outlives an upgrade, says SIGTERM for a reload too.
+    endings.async_wait(
+        [this](std::error_code, int number) { end(number == SIGHUP || host_.expects_reload()); });
+    sigset_t both;
+    sigemptyset(&both);
+    for (const int number : {SIGTERM, SIGHUP}) sigaddset(&both, number);
+    pthread_sigmask(SIG_UNBLOCK, &both, nullptr);
 
     log::info("agent_ready", {{"pid", getpid()}, {"version", NEARWIRE_VERSION}});
     beat();
     host_.save();
     loop_.run();
-    control_->close();
-    host_.stop();
+    host_.flush();
     log::info("agent_stopped");
     log::flush();
     _exit(EXIT_SUCCESS);  // A VM can keep one of its errands from ever ending.
   }
 
  private:
+  void end(bool has_successor) {
+    control_->close();
+    host_.close(has_successor, [this] { loop_.stop(); });
+    last_moment_.expires_after(kLongestEnd);
+    last_moment_.async_wait([this](std::error_code) { loop_.stop(); });
+  }
+
   void serve_metrics(const std::string& listen) try {
     const sockets::Endpoint endpoint = resolve(listen).front();
     const sockaddr_storage address = endpoint.name(endpoint.address.family());
@@ -98,6 +107,7 @@ class Worker {
 
   asio::io_context loop_{1};
   asio::steady_timer heart_{loop_};
+  asio::steady_timer last_moment_{loop_};
   uint64_t beats_ = 0;
   Precedence precedence_;
   Host host_;

@@ -1,5 +1,6 @@
 #include "agent/pairing/guests.hpp"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -9,10 +10,11 @@
 namespace nearwire::agent {
 
 Guests::Guests(asio::io_context& loop, const Quotas& quotas, RunningTotals& totals,
-               const std::filesystem::path& state_folder, std::chrono::seconds probe_interval)
+               const std::filesystem::path& state_folder, std::chrono::seconds probe_interval,
+               const std::string& lease_key)
     : loop_(loop),
       totals_(totals),
-      channels_(loop, quotas.memory, totals, host_conntrack_, probe_interval,
+      channels_(loop, quotas.memory, totals, host_conntrack_, probe_interval, lease_key,
                 [this](Session& session, const wire::Offer& message) { pairing_.restore(session, message); }),
       pairing_(channels_, policy_, host_conntrack_),
       hand_backs_(state_folder) {}
@@ -29,22 +31,88 @@ std::shared_ptr<Door> Guests::make_door(Vm& vm) {
                      }});
 }
 
-void Guests::greet(Vm& vm, Session::Greeting greeting) {
-  // Sessions leave half of the VM's descriptors for its channels and hand-backs.
+// Sessions leave half of the VM's descriptors for its channels and hand-backs.
+bool Guests::has_room_for_session(const Vm& vm) const {
   const auto others = std::ssize(sessions_in(vm));
-  if (std::cmp_greater_equal(others, kMostSessionsInVm) ||
-      others * Session::kDescriptors > vm.descriptors->room()) {
-    // With no notice in its mailbox, the guest calls again ever less often.
-    count_bytes(*greeting.mailbox, totals_, vm.spec.name);
-    log::debug("session_refused", {{"vm", vm.spec.name}, {"pid", greeting.process.pid()}});
-    vm.discard(std::move(greeting.socket));
-    vm.discard(std::move(greeting.bell));
-    return;
-  }
+  return std::cmp_less(others, kMostSessionsInVm) && others * Session::kDescriptors <= vm.descriptors->room();
+}
+
+Session& Guests::begin_session(Vm& vm, Session::Greeting greeting) {
   Session::Handler& handler = *this;
   const auto session = std::make_shared<Session>(loop_, vm, handler, std::move(greeting));
   sessions_[&vm].insert(session);
   session->start();
+  return *session;
+}
+
+void Guests::greet(Vm& vm, Session::Greeting greeting) {
+  if (auto absent = absent_.extract({&vm, greeting.process->pid()})) {
+    Session& session = *absent.mapped();
+    if (session.is_continued_by(greeting)) {
+      session.resume(std::move(greeting.socket));
+      return channels_.resume(session);
+    }
+    end(session);
+  }
+  if (has_room_for_session(vm)) {
+    begin_session(vm, std::move(greeting));
+    return;
+  }
+  // With no notice in its mailbox, the guest calls again ever less often.
+  count_bytes(greeting.pager->mailbox(), totals_, vm.spec.name);
+  log::debug("session_refused", {{"vm", vm.spec.name}, {"pid", greeting.process->pid()}});
+  vm.discard(std::move(greeting.socket));
+}
+
+Session* Guests::absent_session_for(Vm& vm, const FoundGuest& guest) {
+  const std::pair key(&vm, guest.process->pid());
+  if (const auto found = absent_.find(key); found != absent_.end()) return found->second;
+  if (!has_room_for_session(vm)) return nullptr;
+  base::Descriptor file(fcntl(guest.mailbox_file.get(), F_DUPFD_CLOEXEC, 0));
+  return absent_[key] = &begin_session(vm, {{}, guest.process, std::move(file), guest.pager});
+}
+
+std::unordered_set<ino_t> Guests::adopt(const std::map<Vm*, std::shared_ptr<Survey>>& surveys) {
+  struct Holder {
+    Vm* vm;
+    const FoundGuest* guest;
+    const FoundChannel* found;
+  };
+  // Only the two processes in its name count: their forked children may have a channel mapped too.
+  std::map<ino_t, std::array<std::optional<Holder>, 2>> holders;
+  for (const auto& [vm, survey] : surveys) {
+    for (const FoundGuest& guest : survey->guests) {
+      if (!guest.pager || guest.pager->mailbox().wire_version != wire::kVersion) continue;
+      for (const FoundChannel& found : guest.channels) {
+        for (const int side : {0, 1}) {
+          if (found.name.pids[side] == guest.process->pid())
+            holders[found.memfd.inode][side] = {vm, &guest, &found};
+        }
+      }
+    }
+  }
+  std::unordered_set<ino_t> adopted;
+  for (const auto& [inode, by_side] : holders) {
+    const auto& [one, other] = by_side;
+    if (!one || !other || !one->found->file || !channels_.may_adopt(one->found->name, *one->found->file))
+      continue;
+    const std::array sessions{absent_session_for(*one->vm, *one->guest),
+                              absent_session_for(*other->vm, *other->guest)};
+    if (sessions[0] == nullptr || sessions[1] == nullptr) continue;
+    channels_.adopt(one->found->name, one->found->file, sessions);
+    adopted.insert(inode);
+  }
+  if (!adopted.empty()) log::info("channels_adopted", {{"channels", adopted.size()}});
+  return adopted;
+}
+
+void Guests::invite(const Survey& swept, const std::string& vm) {
+  for (const FoundGuest& guest : swept.guests) {
+    if (!guest.pager) continue;
+    if (guest.pager->mailbox().wire_version == wire::kVersion)
+      count_bytes(guest.pager->mailbox(), totals_, vm);
+    guest.pager->page(wire::Mailbox::kSeals | wire::Mailbox::kHungUp);
+  }
 }
 
 bool Guests::announce_taking(Vm& vm, int socket, const wire::Taken& message) {
@@ -62,7 +130,7 @@ bool Guests::announce_taking(Vm& vm, int socket, const wire::Taken& message) {
     pairing_.withdraw(*session, message.descriptor);
     session->send(message);
     channels_.seal_all_of(*session);
-    session->announce_seal();
+    session->pager()->page(wire::Mailbox::kSeals);
   }
   return found;
 }
@@ -73,6 +141,10 @@ void Guests::end(Session& session) {
   pairing_.forget(session);
   count_bytes(session.mailbox(), totals_, vm.spec.name);
   session.close();
+  if (const auto absent = absent_.find({&vm, session.process().pid()});
+      absent != absent_.end() && absent->second == &session) {
+    absent_.erase(absent);
+  }
   auto& sessions = sessions_[&vm];
   sessions.erase(session.shared_from_this());
   if (sessions.empty()) sessions_.erase(&vm);

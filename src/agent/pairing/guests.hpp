@@ -3,7 +3,9 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <unordered_set>
 
+#include "agent/channels/survey.hpp"
 #include "agent/pairing/pairing.hpp"
 #include "agent/repair/hand_back_service.hpp"
 #include "agent/vms/door.hpp"
@@ -19,10 +21,15 @@ class Guests : Session::Handler {
   using Sessions = std::set<std::shared_ptr<Session>>;
 
   Guests(asio::io_context& loop, const Quotas& quotas, RunningTotals& totals,
-         const std::filesystem::path& state_folder, std::chrono::seconds probe_interval);
+         const std::filesystem::path& state_folder, std::chrono::seconds probe_interval,
+         const std::string& lease_key);
 
   // A door whose callers become sessions.
   std::shared_ptr<Door> make_door(Vm& vm);
+  // Takes over each open channel that the surveys found in both of its processes. Returns their inodes.
+  std::unordered_set<ino_t> adopt(const std::map<Vm*, std::shared_ptr<Survey>>& surveys);
+  // After a sweep of the VM of that name: counts its guests' bytes, and tells them to call.
+  void invite(const Survey& swept, const std::string& vm);
   // Seals all the VM's channels, counts its bytes, hangs up its sessions and unmaps its memory.
   void dismiss(const Vm& vm);
 
@@ -38,6 +45,10 @@ class Guests : Session::Handler {
   [[nodiscard]] sockets::HandBackService& hand_backs() { return hand_backs_; }
 
  private:
+  [[nodiscard]] bool has_room_for_session(const Vm& vm) const;
+  Session& begin_session(Vm& vm, Session::Greeting greeting);
+  // Null if the VM has no room for one.
+  Session* absent_session_for(Vm& vm, const FoundGuest& guest);
   void greet(Vm& vm, Session::Greeting greeting);
   bool announce_taking(Vm& vm, int socket, const wire::Taken& message);
   void offer(Session& session, const wire::Offer& message) override { pairing_.offer(session, message); }
@@ -50,6 +61,7 @@ class Guests : Session::Handler {
   RunningTotals& totals_;
   Policy policy_;
   std::map<const Vm*, Sessions> sessions_;
+  std::map<std::pair<const Vm*, pid_t>, Session*> absent_;  // some of those
   base::Descriptor host_netns_ = base::current_netns();
   Conntrack host_conntrack_{host_netns_.get()};
   ChannelTable channels_;

@@ -1,6 +1,7 @@
 #include "agent/pairing/session.hpp"
 
 #include <poll.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -18,38 +19,68 @@ using std::chrono_literals::operator""s;
 constexpr size_t kToleratedLetters = 64;
 constexpr uint32_t kRequestsBetweenChecks = 16;
 
+ino_t inode_of(const base::Descriptor& file) {
+  struct stat status {};
+  fstat(file.get(), &status);
+  return status.st_ino;
+}
+
 }  // namespace
 
 Session::Session(asio::io_context& loop, Vm& vm, Handler& handler, Greeting greeting)
     : vm_(vm),
       handler_(handler),
-      socket_(loop, greeting.socket.release()),
+      is_absent_(!greeting.socket),
+      socket_(loop),
       process_(std::move(greeting.process)),
       mailbox_file_(std::move(greeting.mailbox_file)),
-      mailbox_(std::move(greeting.mailbox)),
-      bell_(std::move(greeting.bell)),
+      pager_(std::move(greeting.pager)),
       descriptors_(vm.descriptors, kDescriptors),
-      letters_(vm.offers) {}
+      letters_(vm.offers) {
+  base::Descriptor watched = is_absent_ ? process_->pidfd() : std::move(greeting.socket);
+  if (watched) socket_.assign(watched.release());
+}
+
+void Session::start() {
+  if (!is_absent_) return await_request();
+  // With no pidfd the process has ended already, and this fails at once.
+  socket_.async_wait(asio::posix::descriptor_base::wait_read, [self = shared_from_this()](std::error_code) {
+    if (self->is_open() && self->is_absent_) self->handler_.end(*self);
+  });
+}
+
+bool Session::is_continued_by(const Greeting& greeting) const {
+  return greeting.keeps_channels && inode_of(greeting.mailbox_file) == inode_of(mailbox_file_);
+}
+
+void Session::resume(base::Descriptor socket) {
+  is_absent_ = false;
+  socket_.close();
+  socket_.assign(socket.release());
+  if (!outbox_.empty()) flush();
+  await_request();
+}
 
 void Session::close() {
   // A guest that has closed this session may be in a new one, with the same mailbox.
-  if (!has_ended()) mailbox_->notices.fetch_or(wire::Mailbox::kHungUp);
-  shutdown(socket_.native_handle(), SHUT_RDWR);
-  mailbox_.reset();
+  const bool must_be_told = !has_ended();
+  if (!is_absent_) shutdown(socket_.native_handle(), SHUT_RDWR);
+  // Only now, since a guest that has the notice looks for the end of the stream.
+  if (must_be_told) pager_->post(wire::Mailbox::kHungUp);
+  pager_.reset();
   mailbox_file_.reset();
   outbox_.clear();
-  vm_.discard(base::Descriptor(socket_.release()));
-  vm_.discard(std::move(bell_));
+  if (socket_.is_open()) vm_.discard(base::Descriptor(socket_.release()));
 }
 
 bool Session::has_ended() {
-  pollfd hang_up{socket_.native_handle(), POLLRDHUP, 0};
-  return poll(&hang_up, 1, 0) > 0;
+  pollfd end{socket_.native_handle(), static_cast<short>(is_absent_ ? POLLIN : POLLRDHUP), 0};
+  return !socket_.is_open() || poll(&end, 1, 0) > 0;
 }
 
-void Session::announce_seal() {
-  mailbox_->notices.fetch_or(wire::Mailbox::kSeals);
-  ring_bell(bell_.get());
+MemoryGroup& Session::memory_group() {
+  if (!memory_group_) memory_group_ = MemoryGroup::of(*process_);
+  return *memory_group_;
 }
 
 void Session::pass_inspection() {
@@ -88,7 +119,7 @@ void Session::handle_request() {
   } else if (const auto* unread = std::get_if<wire::Unread>(&request)) {
     handler_.unread(*this, *unread);
   } else {
-    log::debug("guest_dropped", {{"vm", vm_.spec.name}, {"pid", process_.pid()}, {"flooding", flooding}});
+    log::debug("guest_dropped", {{"vm", vm_.spec.name}, {"pid", process_->pid()}, {"flooding", flooding}});
     return handler_.end(*this);
   }
   take_turn();
@@ -98,7 +129,7 @@ void Session::enqueue(std::span<const std::byte> message, const Enclosures& encl
   Letter& letter = outbox_.emplace_back(Letter{{}, message.size(), enclosures});
   std::ranges::copy(message, letter.bytes.begin());
   letters_.add(1);
-  if (outbox_.size() == 1) flush();
+  if (outbox_.size() == 1 && !is_absent_) flush();
 }
 
 void Session::flush() {
@@ -118,7 +149,7 @@ void Session::flush() {
     outbox_.pop_front();
     letters_.add(-1);
   }
-  mailbox_->notices.fetch_or(wire::Mailbox::kMessages);
+  pager_->post(wire::Mailbox::kMessages);
 }
 
 }  // namespace nearwire::agent

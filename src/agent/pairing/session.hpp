@@ -5,7 +5,8 @@
 #include <memory>
 #include <span>
 
-#include "agent/pairing/mailbox.hpp"
+#include "agent/pairing/pager.hpp"
+#include "agent/vms/memory_group.hpp"
 #include "agent/vms/process.hpp"
 #include "agent/vms/vm.hpp"
 #include "protocol/wire/messages.hpp"
@@ -13,9 +14,13 @@
 namespace nearwire::agent {
 
 // The agent's conversation with one process, from Hello on.
+//
+// A process whose channels the agent has adopted has a session before it calls, since it may be stopped or
+// busy for any length of time. Such a session is "absent": it can be paged, its messages wait, and it ends if
+// the process does.
 class Session : public std::enable_shared_from_this<Session> {
  public:
-  static constexpr int kDescriptors = 5;
+  static constexpr int kDescriptors = 4;
 
   // Told what the guest says, in its VM's turns. `end` must call `close`.
   class Handler {
@@ -28,13 +33,13 @@ class Session : public std::enable_shared_from_this<Session> {
     virtual void end(Session& session) = 0;
   };
 
-  // What came with a Hello.
+  // What came with a Hello, or what a survey found in its place.
   struct Greeting {
-    base::Descriptor socket;
-    Process process;
+    base::Descriptor socket;  // none for an absent session
+    std::shared_ptr<const Process> process;
     base::Descriptor mailbox_file;
-    MappedFile<wire::Mailbox> mailbox;
-    base::Descriptor bell;
+    std::shared_ptr<Pager> pager;
+    bool keeps_channels = false;
   };
 
   // Kept open until the messages that carry them have left.
@@ -42,10 +47,13 @@ class Session : public std::enable_shared_from_this<Session> {
 
   Session(asio::io_context& loop, Vm& vm, Handler& handler, Greeting greeting);
 
-  void start() { await_request(); }
+  void start();
+  // Whether the greeting is from this absent session's guest, and it still has its channels.
+  [[nodiscard]] bool is_continued_by(const Greeting& greeting) const;
+  void resume(base::Descriptor socket);
   // Tells the guest that the session is over, and lets go of its memory. Only `is_open` may follow.
   void close();
-  [[nodiscard]] bool is_open() const { return mailbox_ != nullptr; }
+  [[nodiscard]] bool is_open() const { return pager_ != nullptr; }
   // Whether the process has died or become another program, even if that news still waits its turn.
   [[nodiscard]] bool has_ended();
 
@@ -53,14 +61,17 @@ class Session : public std::enable_shared_from_this<Session> {
   void send(const Message& message, const Enclosures& enclosures = {}) {
     enqueue(std::as_bytes(std::span(&message, 1)), enclosures);
   }
-  void announce_seal();
 
   [[nodiscard]] Vm& vm() const { return vm_; }
-  [[nodiscard]] const Process& process() const { return process_; }
-  [[nodiscard]] wire::Mailbox& mailbox() const { return *mailbox_; }
+  [[nodiscard]] const Process& process() const { return *process_; }
+  [[nodiscard]] const std::shared_ptr<const Process>& shared_process() const { return process_; }
+  [[nodiscard]] const std::shared_ptr<Pager>& pager() const { return pager_; }
+  [[nodiscard]] wire::Mailbox& mailbox() const { return pager_->mailbox(); }
   [[nodiscard]] std::vector<wire::SocketRecord> socket_records(uint32_t count) const {
     return read_socket_records(mailbox_file_.get(), count);
   }
+  // The one that the process was in when this was first called.
+  MemoryGroup& memory_group();
 
   // Whether a recent inspection found no io_uring in the process. Young processes change the most, so the
   // finding lasts as long as the session has.
@@ -83,11 +94,12 @@ class Session : public std::enable_shared_from_this<Session> {
 
   Vm& vm_;
   Handler& handler_;
-  asio::posix::stream_descriptor socket_;
-  Process process_;
+  bool is_absent_;
+  asio::posix::stream_descriptor socket_;  // while it is absent, the process's pidfd
+  std::shared_ptr<const Process> process_;
   base::Descriptor mailbox_file_;
-  MappedFile<wire::Mailbox> mailbox_;
-  base::Descriptor bell_;
+  std::shared_ptr<Pager> pager_;
+  std::shared_ptr<MemoryGroup> memory_group_;
   Claim descriptors_;
   std::deque<Letter> outbox_;
   Claim letters_;  // a waiting answer costs as much as the offer did

@@ -97,13 +97,14 @@ void Door::hear(Callers::iterator caller) {
     const wire::HandedBack answer{.error = handlers_.taken(descriptors[0].get(), *taken) ? 0 : ESRCH};
     send(socket.get(), &answer, sizeof answer, MSG_DONTWAIT | MSG_NOSIGNAL);
   }
-  if (std::holds_alternative<wire::Hello>(request)) greet(socket, descriptors);
+  if (const auto* hello = std::get_if<wire::Hello>(&request)) greet(*hello, socket, descriptors);
   descriptors.push_back(std::move(socket));
   std::erase_if(descriptors, [](const base::Descriptor& descriptor) { return !descriptor; });
   vm_.discard(std::move(descriptors));
 }
 
-void Door::greet(base::Descriptor& socket, std::vector<base::Descriptor>& descriptors) {
+void Door::greet(const wire::Hello& hello, base::Descriptor& socket,
+                 std::vector<base::Descriptor>& descriptors) {
   base::Descriptor& file = descriptors[0];
   base::Descriptor& bell = descriptors[1];
   auto mailbox = map_foreign_memfd<wire::Mailbox>(file.get());
@@ -111,8 +112,9 @@ void Door::greet(base::Descriptor& socket, std::vector<base::Descriptor>& descri
   Process process(credentials_of_peer(socket.get()).pid);
   // A short-lived process still has bytes to count. Its session has no process, so nothing it offers pairs.
   if (!holds_bell(process, *mailbox, bell.get())) process = Process(0);
-  handlers_.greet(
-      {std::move(socket), std::move(process), std::move(file), std::move(mailbox), std::move(bell)});
+  handlers_.greet({std::move(socket), std::make_shared<Process>(std::move(process)), std::move(file),
+                   std::make_shared<Pager>(std::move(mailbox), std::move(bell), vm_.closings),
+                   hello.keeps_channels != 0});
 }
 
 void Door::close() {

@@ -47,7 +47,7 @@ class Door : public std::enable_shared_from_this<Door> {
   void admit();
   bool accept_one();
   void hear(Callers::iterator caller);
-  void greet(base::Descriptor& socket, std::vector<base::Descriptor>& descriptors);
+  void greet(const wire::Hello& hello, base::Descriptor& socket, std::vector<base::Descriptor>& descriptors);
 
   Vm& vm_;
   Handlers handlers_;

@@ -69,11 +69,6 @@ struct Errands::Queue : std::enable_shared_from_this<Queue> {
 Errands::Errands(asio::io_context& loop, size_t most_threads)
     : loop_(loop), queue_(std::make_shared<Queue>(most_threads)) {}
 
-size_t Errands::waiting() const {
-  const std::lock_guard lock(queue_->mutex);
-  return queue_->jobs.size();
-}
-
 void Errands::push(std::packaged_task<void()> job) {
   std::unique_lock lock(queue_->mutex);
   queue_->jobs.push_back(std::move(job));

@@ -36,8 +36,14 @@ class Errands {
     });
   }
 
-  // Those that have not started.
-  [[nodiscard]] size_t waiting() const;
+  // For a caller that can afford to wait a limited time for the result.
+  template <typename Job>
+  auto start(Job job) {
+    std::packaged_task<std::invoke_result_t<Job&>()> task(std::move(job));
+    auto result = task.get_future();
+    add(std::move(task));
+    return result;
+  }
 
  private:
   struct Queue;

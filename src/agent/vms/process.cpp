@@ -136,13 +136,14 @@ std::vector<Process::Memfd> Process::memfds() const {
     uint64_t start = 0;
     uint64_t end = 0;
     uint64_t offset = 0;
+    ino_t inode = 0;
     char dash = 0;
     std::string access;
     std::string ignored;
     std::string path;
-    fields >> std::hex >> start >> dash >> end >> access >> offset >> ignored >> ignored >> path;
+    fields >> std::hex >> start >> dash >> end >> access >> offset >> ignored >> std::dec >> inode >> path;
     if (access.ends_with('s') && offset == 0 && path.starts_with(kPrefix)) {
-      memfds.push_back({path.substr(kPrefix.size()), fmt::format("{:x}-{:x}", start, end)});
+      memfds.push_back({path.substr(kPrefix.size()), fmt::format("{:x}-{:x}", start, end), inode});
     }
   }
   return memfds;
@@ -152,11 +153,17 @@ base::Descriptor Process::open(const Memfd& memfd) const {
   return open_at(folder_.get(), "map_files/" + memfd.range, O_RDWR | O_NONBLOCK);
 }
 
+base::Descriptor Process::pidfd() const {
+  base::Descriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)));
+  // If the folder is dead, the id may have gone to another process.
+  return faccessat(folder_.get(), "stat", F_OK, 0) == 0 ? std::move(pidfd) : base::Descriptor();
+}
+
 base::Descriptor Process::borrow(int descriptor) const {
-  if (!pidfd_) {
-    pidfd_.reset(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)));
-    if (!socket_at(descriptor)) pidfd_.reset();  // the id may have gone to another process
-  }
+  return Lender(*this).borrow(descriptor);
+}
+
+base::Descriptor Lender::borrow(int descriptor) const {
   return base::Descriptor(static_cast<int>(syscall(SYS_pidfd_getfd, pidfd_.get(), descriptor, 0)));
 }
 

@@ -42,6 +42,7 @@ class Process {
   struct Memfd {
     std::string name;
     std::string range;  // its entry in map_files
+    ino_t inode;
   };
 
   explicit Process(pid_t pid);
@@ -61,8 +62,9 @@ class Process {
   [[nodiscard]] std::vector<Memfd> memfds() const;
   [[nodiscard]] base::Descriptor open(const Memfd& memfd) const;
 
-  // A duplicate of one of its sockets. The number may have been reused, even for another kind of file, so the
-  // caller checks what it got.
+  // A descriptor that stands for it, and becomes readable when it ends.
+  [[nodiscard]] base::Descriptor pidfd() const;
+  // As Lender::borrow.
   [[nodiscard]] base::Descriptor borrow(int descriptor) const;
 
  private:
@@ -70,7 +72,19 @@ class Process {
 
   pid_t pid_;
   base::Descriptor folder_;
-  mutable base::Descriptor pidfd_;  // opened by the first `borrow`
+};
+
+// Lends a process's sockets. A call waits while the process is in the middle of an exec.
+class Lender {
+ public:
+  explicit Lender(const Process& process) : pidfd_(process.pidfd()) {}
+
+  // A duplicate. The number may have been reused, even for another kind of file, so the caller checks what it
+  // got.
+  [[nodiscard]] base::Descriptor borrow(int descriptor) const;
+
+ private:
+  base::Descriptor pidfd_;
 };
 
 // A duplicate of a socket, from whichever process in the network namespace `netns` holds it, if any does.

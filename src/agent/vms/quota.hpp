@@ -41,7 +41,7 @@ class Claim {
   ~Claim() { add(-amount_); }
 
   void add(int64_t amount) {
-    if (amount == 0) return;
+    if (amount == 0 || !share_) return;
     amount_ += amount;
     share_->held += amount;
     share_->quota->used += amount;

@@ -30,6 +30,23 @@ fleet::Vm watched(const Vm& vm) {
           vm.spec.pid};
 }
 
+std::vector<pid_t> tasks_in(ino_t netns, const std::vector<Located>& processes) {
+  std::vector<pid_t> tasks;
+  for (const Located& process : processes) {
+    if (process.netns == netns) tasks.push_back(process.task);
+  }
+  return tasks;
+}
+
+// Passes `take` each result that is ready within a time that a healthy VM never needs.
+template <typename Result, typename Take>
+void take_results(std::map<Registry::Member*, std::future<Result>> started, Take take) {
+  const auto deadline = Clock::now() + std::chrono::seconds(3);
+  for (auto& [member, result] : started) {
+    if (result.wait_until(deadline) == std::future_status::ready) take(*member, result.get());
+  }
+}
+
 void check_name(const char* what, const std::string& name) {
   if (name.size() > kLongestName ||
       std::ranges::any_of(name, [](unsigned char c) { return std::iscntrl(c); })) {
@@ -63,13 +80,15 @@ std::vector<VmRecord> Registry::records() const {
   records.reserve(members_.size());
   for (const auto& [name, member] : members_) {
     const Vm& vm = *member.vm;
-    records.push_back({vm.spec, vm.netns.cookie, vm.discovered, vm.departed, vm.destination});
+    records.push_back(
+        {vm.spec, vm.netns.cookie, vm.discovered, vm.departed && !member.is_sealing, vm.destination});
   }
   return records;
 }
 
 void Registry::restore(const std::vector<VmRecord>& records) {
-  for (const Located& process : live_processes()) older_namespaces_.insert(process.netns);
+  const std::vector<Located> processes = live_processes();
+  for (const Located& process : processes) older_namespaces_.insert(process.netns);
   std::vector<Member*> present;
   for (const VmRecord& record : records) {
     try {
@@ -109,9 +128,40 @@ void Registry::restore(const std::vector<VmRecord>& records) {
                    : base::Descriptor(fcntl(found->second.vm->netns.descriptor.get(), F_DUPFD_CLOEXEC, 0));
       },
       borrow_from_any_holder);
-  sweep_members(present);
-  for (const Member* member : present) {
-    if (member->door) member->door->open();
+  recover(present, processes);
+}
+
+// Each step waits for all VMs, since a channel has two ends, but not for long: one that is too slow loses its
+// channels, and is swept like a newcomer.
+void Registry::recover(const std::vector<Member*>& members, const std::vector<Located>& processes) {
+  const LeaseSigner signer = guests_.channels().signer();
+  std::map<Member*, std::future<Survey>> surveying;
+  for (Member* member : members) {
+    Vm& vm = *member->vm;
+    surveying[member] =
+        vm.errands.start(std::bind(survey, tasks_in(vm.netns.inode, processes), signer.id(), vm.closings));
+  }
+  std::map<Vm*, std::shared_ptr<Survey>> surveys;
+  take_results(std::move(surveying), [&](Member& member, Survey found) {
+    surveys[member.vm.get()] = std::make_shared<Survey>(std::move(found));
+  });
+
+  const auto adopted = std::make_shared<const std::unordered_set<ino_t>>(guests_.adopt(surveys));
+  std::map<Member*, std::future<bool>> sweeping;
+  for (const auto& [vm, found] : surveys) {
+    sweeping[&members_.at(vm->spec.name)] =
+        vm->errands.start([found = found, adopted, signer] { return sweep(*found, *adopted, signer); });
+  }
+  std::set<Member*> late(members.begin(), members.end());
+  take_results(std::move(sweeping), [&](Member& member, bool is_clean) {
+    late.erase(&member);
+    member.swept = is_clean;
+    guests_.invite(*surveys.at(member.vm.get()), member.vm->spec.name);
+    if (member.door) member.door->open();
+  });
+  for (Member* member : late) {
+    guests_.dismiss(*member->vm);
+    open_after_sweep(*member);
   }
 }
 
@@ -191,7 +241,7 @@ uint64_t Registry::admit(control::VmSpec spec, Entrance entrance) {
   Vm& admitted = *entry->second.vm;
   admitted.spec = std::move(spec);
   admitted.discovered = discovered;
-  admitted.departed = false;
+  admitted.departed = entry->second.is_sealing = false;
   admitted.destination.clear();
   settle_addresses();
   changed_();
@@ -222,21 +272,29 @@ void Registry::settle_addresses() {
   }
 }
 
-// The sweep lists every process on the machine, so it waits until the caller has had its answer.
 void Registry::open_after_sweep(Member& member) {
-  member.vm->turns->add([this, &member, door = member.door] {
-    if (member.door != door) return;
-    if (!member.swept) sweep_members({&member});
-    door->open();
+  if (member.swept) return member.door->open();
+  start_sweep(member, [door = std::weak_ptr(member.door)](const Member& swept) {
+    if (swept.door && swept.door == door.lock()) swept.door->open();
   });
 }
 
-void Registry::sweep_members(const std::vector<Member*>& members) {
-  std::vector<Vm*> vms;
-  vms.reserve(members.size());
-  for (const Member* member : members) vms.push_back(member->vm.get());
-  const auto unsealed = sweep(vms, totals_);
-  for (Member* member : members) member->swept = std::ranges::count(unsealed, member->vm.get()) == 0;
+void Registry::start_sweep(Member& member, std::function<void(Member&)> then) {
+  Vm& vm = *member.vm;
+  const auto found = std::make_shared<Survey>();
+  vm.errands.add(
+      [found, netns = vm.netns.inode, closings = vm.closings, signer = guests_.channels().signer()] {
+        *found = survey(tasks_in(netns, live_processes()), 0, closings);
+        return sweep(*found, {}, signer);
+      },
+      [this, found, name = vm.spec.name, same = std::weak_ptr(vm.turns), barrier = vm.seals_under_way(),
+       then = std::move(then)](std::future<bool> is_clean) {
+        guests_.invite(*found, name);
+        if (same.expired()) return;  // the VM has been removed
+        Member& swept = members_.at(name);
+        swept.swept = is_clean.get();
+        if (then) then(swept);
+      });
 }
 
 void Registry::close(Member& member) {
@@ -244,31 +302,47 @@ void Registry::close(Member& member) {
   guests_.dismiss(*member.vm);
 }
 
-void Registry::depart(const std::string& name, const std::string& destination) {
-  const auto start = Clock::now();
+void Registry::depart(const std::string& name, const std::string& destination, Departed done) {
+  const auto began = Clock::now();
   Vm& leaving = vm(name);
   Member& member = members_.at(name);
-  if (leaving.departed && leaving.destination == destination) return;
-  if (!member.swept) {
-    guests_.dismiss(leaving);
-    sweep_members({&member});
-  }
-  if (!member.swept) {
-    base::fail(
-        "{} has channels that this agent cannot seal, of another version of Nearwire or far too many: run "
-        "the agent that made them once, or restart the VM's programs",
-        name);
-  }
+  if (leaving.departed && !member.is_sealing && leaving.destination == destination) return done({});
   // Each guest that the seal wakes would otherwise take the CPU, and lengthen the pause.
   hurry(rota_.loop());
-  leaving.departed = true;
+  const bool was_here = !std::exchange(leaving.departed, true);
+  member.is_sealing |= was_here;
   leaving.destination = destination;
   close(member);
+  if (was_here && !member.swept) start_sweep(member);
+  finish_departure(name, began, done);
+}
+
+void Registry::finish_departure(const std::string& name, Clock::time_point began, const Departed& done) {
+  const auto entry = members_.find(name);
+  if (entry == members_.end() || !entry->second.vm->departed)
+    return done(fmt::format("{} did not depart: it has been removed or taken back meanwhile", name));
+  Member& member = entry->second;
+  if (const auto barrier = member.vm->seals.lock())
+    return barrier->then([=, this] { finish_departure(name, began, done); });
+  if (!member.swept) {
+    try {
+      roll_back_departure(name);
+    } catch (const std::exception& error) {
+      log::warning("vm_stays_on_tcp", {{"vm", name}, {"error", error.what()}});
+    }
+    return done(
+        fmt::format("{} has channels that this agent cannot seal, of a later version of Nearwire or far too "
+                    "many: run the "
+                    "agent that made them once, or restart the VM's programs",
+                    name));
+  }
   // Recorded only now. An agent killed before this finds the VM present, and seals what is left.
+  member.is_sealing = false;
   changed_();
   watch_.depart(name);
-  const auto took = std::chrono::duration_cast<std::chrono::microseconds>(Clock::now() - start);
-  log::info("vm_departed", {{"name", name}, {"to", destination}, {"microseconds", took.count()}});
+  const auto took = std::chrono::duration_cast<std::chrono::microseconds>(Clock::now() - began);
+  log::info("vm_departed", {{"name", name}, {"to", member.vm->destination}, {"microseconds", took.count()}});
+  done({});
 }
 
 void Registry::remove(const std::string& name, bool crashed) {
@@ -277,15 +351,21 @@ void Registry::remove(const std::string& name, bool crashed) {
   watch_.remove(name, crashed);
   Member& member = entry->second;
   close(member);
-  if (!member.swept) sweep_members({&member});
+  if (!member.swept) start_sweep(member);
   members_.erase(entry);
   settle_addresses();
   changed_();
   log::info("vm_removed", {{"name", name}, {"crashed", crashed}});
 }
 
-void Registry::close_all() {
-  for (auto& [name, member] : members_) close(member);
+void Registry::close_all(bool has_successor, std::function<void()> done) {
+  const auto all = std::make_shared<Barrier>(rota_.loop());
+  all->then(std::move(done));
+  for (auto& [name, member] : members_) {
+    if (member.door) std::exchange(member.door, nullptr)->close();
+    if (!has_successor) guests_.dismiss(*member.vm);
+  }
+  for (auto& [name, member] : members_) member.vm->seals_under_way()->then([all] {});
 }
 
 }  // namespace nearwire::agent

@@ -10,8 +10,8 @@
 
 namespace nearwire::agent {
 
-// Which VMs are on this host. Each change runs to its end on the agent's one thread, which puts it in one
-// order with pairing and sealing. Each can be repeated, and throws if it cannot be made.
+// Which VMs are on this host. Each change is made on the agent's one thread, which puts it in one order with
+// pairing and sealing. Each can be repeated, and throws if it cannot be made.
 class Registry {
  public:
   static constexpr size_t kMostVms = 1024;
@@ -22,6 +22,7 @@ class Registry {
     std::unique_ptr<Vm> vm;
     std::shared_ptr<Door> door;  // null while departed
     bool swept = false;          // it is known to have no channel that an earlier agent left unsealed
+    bool is_sealing = false;     // it has begun to depart, and its errands have not finished
     bool announced = false;      // this worker has told the fleet that the VM is here
   };
 
@@ -41,10 +42,13 @@ class Registry {
   // For a VM that starts, arrives, stays after all, or has new addresses. Returns its incarnation.
   uint64_t admit(control::VmSpec spec, Entrance entrance);
   uint64_t roll_back_departure(const std::string& name);
-  void depart(const std::string& name, const std::string& destination);
+  // `done` is called once nothing is left to seal, with an empty text or with what has gone wrong.
+  using Departed = std::function<void(const std::string& error)>;
+  void depart(const std::string& name, const std::string& destination, Departed done);
   void remove(const std::string& name, bool crashed);
-  // Sends every connection back to TCP, before the agent stops.
-  void close_all();
+  // Before the agent ends. Sends every connection back to TCP, unless a successor is to adopt the channels.
+  // Calls `done` when no seal is under way.
+  void close_all(bool has_successor, std::function<void()> done);
 
   [[nodiscard]] const std::map<std::string, Member>& members() const { return members_; }
   [[nodiscard]] Vm& vm(const std::string& name) const;
@@ -53,8 +57,11 @@ class Registry {
   void check(const control::VmSpec& spec, const Netns& netns, bool discovered);
   void make_way(const control::VmSpec& spec, const Netns& netns);
   void settle_addresses();
+  void recover(const std::vector<Member*>& members, const std::vector<Located>& processes);
   void open_after_sweep(Member& member);
-  void sweep_members(const std::vector<Member*>& members);
+  // Seals whatever the VM's processes have mapped. The VM must have no sessions.
+  void start_sweep(Member& member, std::function<void(Member&)> then = {});
+  void finish_departure(const std::string& name, Clock::time_point began, const Departed& done);
   void close(Member& member);
 
   Rota rota_;

@@ -57,4 +57,10 @@ void Vm::discard(base::Descriptor foreign) {
   discard(std::move(list));
 }
 
+std::shared_ptr<Barrier> Vm::seals_under_way() {
+  auto barrier = seals.lock();
+  if (!barrier) seals = barrier = std::make_shared<Barrier>(turns->rota().loop());
+  return barrier;
+}
+
 }  // namespace nearwire::agent

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "agent/pairing/inspector.hpp"
+#include "agent/vms/barrier.hpp"
 #include "agent/vms/quota.hpp"
 #include "agent/vms/scheduling.hpp"
 #include "agent/vms/tcp_table.hpp"
@@ -41,6 +42,8 @@ struct Vm {
   // Closes descriptors that the VM has had a hand in. They count against it until that is done.
   void discard(std::vector<base::Descriptor> foreign);
   void discard(base::Descriptor foreign);
+  // Whoever holds the result keeps the VM's departure from being confirmed.
+  std::shared_ptr<Barrier> seals_under_way();
 
   control::VmSpec spec;
   std::set<sockets::Address> addresses;  // those of `spec` that are beyond dispute
@@ -62,7 +65,8 @@ struct Vm {
   Claim own_descriptors;
   std::shared_ptr<Turns> turns;
   std::shared_ptr<Inspector> inspector;
-  Errands errands;   // calls that take its sockets' locks, or look into its processes
+  std::weak_ptr<Barrier> seals;  // expired if none is under way
+  Errands errands;               // calls that take its sockets' locks, or look into its processes
   Errands closings;  // apart, since a departure waits for the others, and a socket can linger for hours
 };
 

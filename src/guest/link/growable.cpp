@@ -16,15 +16,19 @@ uintptr_t first_address() {
 
 }  // namespace
 
-void* map_first_page(int file, size_t offset, uint32_t place, void* at) {
-  const long start = at != nullptr ? word(at) : word(first_address() + place * kMostGrowableBytes);
-  const long page = sys(SYS_mmap, start, kPageBytes, PROT_READ | PROT_WRITE,
-                        MAP_SHARED | (at != nullptr ? MAP_FIXED : 0), file, offset);
+// After mlockall(MCL_FUTURE), mmap fills what it maps. So this maps one page and unlocks it, and the rest of
+// the mapping inherits that.
+void* map_growable(int file, size_t offset, size_t bytes, uint32_t place, void* at) {
+  const long page =
+      sys(SYS_mmap, at != nullptr ? 0 : first_address() + place * kMostGrowableBytes, kPageBytes,
+          PROT_READ | PROT_WRITE, file >= 0 ? MAP_SHARED : MAP_PRIVATE | MAP_ANONYMOUS, file, offset);
   if (page < 0) return nullptr;
-  // The pages that are added later inherit both of these. A core file must not hold the peers' bytes.
   sys(SYS_munlock, page, kPageBytes);
-  sys(SYS_madvise, page, kPageBytes, MADV_DONTDUMP);
-  return pointer<void>(page);
+  sys(SYS_madvise, page, kPageBytes, MADV_DONTDUMP);  // a core file must not hold the peers' bytes
+  const long start =
+      sys(SYS_mremap, page, kPageBytes, bytes, MREMAP_MAYMOVE | (at != nullptr ? MREMAP_FIXED : 0), at);
+  if (start < 0) sys(SYS_munmap, page, kPageBytes);
+  return start < 0 ? nullptr : pointer<void>(start);
 }
 
 }  // namespace nearwire::guest

@@ -12,13 +12,10 @@ namespace nearwire::guest {
 inline constexpr size_t kPageBytes = 4096;
 inline constexpr size_t kMostGrowableBytes = size_t{16} << 20;
 
-inline constexpr size_t whole_pages(size_t bytes) {
-  return (bytes + kPageBytes - 1) / kPageBytes * kPageBytes;
-}
-
-// Maps one page of `file`, or returns null. With `at`, the page replaces the one that is there. Otherwise
-// `place` chooses its address, and each growable mapping of the process must have a different one.
-void* map_first_page(int file, size_t offset, uint32_t place, void* at);
+// Maps `bytes` of `file`, or of private memory if that is -1. Null if there is no room. With `at`, the
+// mapping takes the place of the one that is there, in one step. Otherwise `place` chooses its address, and
+// each growable mapping of the process must have a different one.
+void* map_growable(int file, size_t offset, size_t bytes, uint32_t place, void* at = nullptr);
 
 // False if there is no room, and then the mapping is as it was.
 inline bool lengthen(void* start, size_t bytes, size_t new_bytes) {

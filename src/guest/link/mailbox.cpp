@@ -53,8 +53,8 @@ bool grow_records() {
   const size_t bytes = record_bytes == 0 ? kPageBytes : 2 * record_bytes;
   if (mailbox_file < 0 || bytes > kMostGrowableBytes || !size_file(bytes)) return false;
   if (record_bytes == 0) {
-    socket_records.first = static_cast<wire::SocketRecord*>(
-        map_first_page(mailbox_file, Mailbox::kBytes, kRecordsPlace, nullptr));
+    socket_records.first =
+        static_cast<wire::SocketRecord*>(map_growable(mailbox_file, Mailbox::kBytes, bytes, kRecordsPlace));
     if (socket_records.first == nullptr) return false;
   } else if (!lengthen(socket_records.first, record_bytes, bytes)) {
     return false;
@@ -66,8 +66,8 @@ bool grow_records() {
 
 // Other threads may be using the records of an earlier memfd, so the new one's take their place.
 bool replace_records() {
-  return record_bytes == 0 || sys(SYS_mmap, socket_records.first, record_bytes, PROT_READ | PROT_WRITE,
-                                  MAP_SHARED | MAP_FIXED, mailbox_file, Mailbox::kBytes) >= 0;
+  return record_bytes == 0 || map_growable(mailbox_file, Mailbox::kBytes, record_bytes, kRecordsPlace,
+                                           socket_records.first) != nullptr;
 }
 
 }  // namespace

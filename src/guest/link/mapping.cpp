@@ -1,5 +1,8 @@
 #include "guest/link/mapping.hpp"
 
+#include <algorithm>
+
+#include "guest/link/growable.hpp"
 #include "guest/sys/descriptors.hpp"
 
 namespace nearwire::guest {
@@ -9,6 +12,48 @@ MappingSet live_mappings;
 MappingSet ended_mappings;
 
 namespace {
+
+using channel::Channel;
+
+constexpr size_t kControlBytes = offsetof(Channel, pool);
+static_assert(sizeof(Channel) <= kMostGrowableBytes);
+// Channels may take this part of the address space that RLIMIT_AS allows.
+constexpr size_t kPartOfAddressSpace = 16;
+
+size_t address_space;  // what all of `mappings` take
+
+size_t bytes_with(uint32_t blocks) {
+  return kControlBytes + size_t{blocks} * channel::kBlockBytes;
+}
+
+bool may_take(size_t bytes) {
+  rlimit limit{};
+  return sys(SYS_prlimit64, 0, RLIMIT_AS, nullptr, &limit) == 0 &&
+         address_space + bytes <= limit.rlim_cur / kPartOfAddressSpace;
+}
+
+bool map_blocks(Mapping& mapping, uint32_t blocks) {
+  const size_t before = bytes_with(mapping.view.mapped_blocks.load());
+  if (bytes_with(blocks) <= before || !lengthen(mapping.shared, before, bytes_with(blocks))) return false;
+  address_space += bytes_with(blocks) - before;
+  mapping.view.mapped_blocks.store(blocks);
+  return true;
+}
+
+// Maps well ahead of the agent's grants if the limit allows, and otherwise just as far as it wants to grant.
+bool map_ahead(Mapping& mapping) {
+  channel::Header& header = mapping.shared->header;
+  const uint32_t wanted = std::min(header.blocks_wanted.load(), channel::kBlocks);
+  const uint32_t before = mapping.view.mapped_blocks.load();
+  for (const uint32_t blocks : {channel::blocks_to_map(wanted), wanted}) {
+    if (blocks <= before || !may_take(bytes_with(blocks) - bytes_with(before)) ||
+        !map_blocks(mapping, blocks))
+      continue;
+    header.mapped_blocks[mapping.side].store(blocks);
+    return true;
+  }
+  return false;
+}
 
 Mapping* unused_mapping() {
   for (Mapping& mapping : mappings) {
@@ -25,22 +70,27 @@ void end_life(Mapping& mapping) {
 
 void clear(Mapping& mapping) {
   end_life(mapping);
-  if (mapping.shared != nullptr) map_private(sizeof *mapping.shared, mapping.shared);
+  if (mapping.shared != nullptr) {
+    const size_t pool_bytes = bytes_with(mapping.view.mapped_blocks.exchange(0)) - kControlBytes;
+    if (pool_bytes > 0) sys(SYS_munmap, mapping.shared->pool, pool_bytes);
+    address_space -= pool_bytes;
+    map_growable(-1, 0, kControlBytes, index_of(mapping), mapping.shared);
+  }
   ended_mappings.remove(index_of(mapping));
   mapping.in_use = false;
 }
 
 bool map_shared(Mapping& mapping, int memory) {
-  void* shared = map_memory(sizeof *mapping.shared, MAP_SHARED, memory, mapping.shared);
+  if (mapping.shared == nullptr && !may_take(kControlBytes)) return false;
+  void* shared = map_growable(memory, 0, kControlBytes, index_of(mapping), mapping.shared);
   if (shared == nullptr) return false;
-  mapping.shared = static_cast<channel::Channel*>(shared);
+  if (mapping.shared == nullptr) address_space += kControlBytes;
+  mapping.shared = static_cast<Channel*>(shared);
   mapping.view = {mapping.shared, {}, {}};
-  mapping.view.mapped_blocks.store(channel::kBlocks);
-  // A child, which may become another user, must not see the connections that its parent makes later. A core
-  // dump would fault in the whole pool.
-  sys(SYS_madvise, shared, sizeof *mapping.shared, MADV_DONTFORK);
-  sys(SYS_madvise, shared, sizeof *mapping.shared, MADV_DONTDUMP);
-  return mapping.shared->header.layout_version == channel::kLayoutVersion && !mapping.sealed();
+  // A child, which may become another user, must not see the connections that its parent makes later.
+  sys(SYS_madvise, shared, kControlBytes, MADV_DONTFORK);
+  return mapping.shared->header.layout_version == channel::kLayoutVersion && !mapping.sealed() &&
+         map_ahead(mapping);
 }
 
 }  // namespace
@@ -76,9 +126,20 @@ Mapping* find_mapping(uint64_t id, uint32_t side) {
   return found;
 }
 
+void map_ahead_of_growth() {
+  live_mappings.for_each([](Mapping& mapping) {
+    // The agent has left this set if it could grant nothing. Now the writers may ask again.
+    if (map_ahead(mapping)) mapping.shared->header.starved.store(0);
+  });
+}
+
+void map_as_much_as_owner(Mapping& mapping) {
+  map_blocks(mapping, std::min(mapping.shared->header.mapped_blocks[mapping.side].load(), channel::kBlocks));
+}
+
 void retire(Mapping& mapping) {
   mapping.is_retired = true;
-  sys(SYS_madvise, mapping.shared, sizeof *mapping.shared, MADV_DOFORK);
+  sys(SYS_madvise, mapping.shared, bytes_with(mapping.view.mapped_blocks.load()), MADV_DOFORK);
 }
 
 void end_mapping(Mapping& mapping) {

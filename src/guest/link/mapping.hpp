@@ -4,13 +4,13 @@
 #include "guest/sys/lock.hpp"
 #include "protocol/channel/host.hpp"
 #include "protocol/channel/reader.hpp"
+#include "protocol/wire/messages.hpp"
 
 namespace nearwire::guest {
 
 struct Socket;
 
-// A process with more peers than this reaches the rest over TCP.
-inline constexpr uint32_t kMaxMappings = 256;
+inline constexpr uint32_t kMaxMappings = wire::kMostChannels;
 
 // This process's side of one channel. When the channel goes, private memory takes its place at the same
 // address, and the next channel reuses that. So a thread may look at a slot without a lock, even a stale one.
@@ -99,6 +99,11 @@ inline bool wake_sleepers(channel::Ring& ring) {
 // Takes over the three descriptors of a Grant. Null if there is no room.
 Mapping* map_channel(uint64_t id, uint32_t side, const int (&descriptors)[3]);
 Mapping* find_mapping(uint64_t id, uint32_t side);
+// For the notice kGrowth. Only the start of a pool is mapped, and the agent grants no more than both sides
+// have.
+void map_ahead_of_growth();
+// In a forked child, once a ring that it inherited is sealed. The pool may have grown since the fork.
+void map_as_much_as_owner(Mapping& mapping);
 // The channel takes no more connections, so children may inherit its memory. The caller tells the agent.
 void retire(Mapping& mapping);
 // Closes the channel's bells. Its memory stays mapped for as long as any socket holds it. The folders above

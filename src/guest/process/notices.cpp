@@ -58,6 +58,7 @@ void act_on(uint32_t notices) {
     expect_agent();
   }
   if (has(Mailbox::kSeals | Mailbox::kHungUp)) leave_sealed_channels();
+  if (has(Mailbox::kGrowth)) map_ahead_of_growth();
   if (has(Mailbox::kMessages | Mailbox::kHungUp | Mailbox::kAgentGone)) read_messages();
   // The agent's successor gives out no slots in the process's channels until it has called. And a write that
   // spanned a migration may be the last, with no later one to begin a session in which it is counted.

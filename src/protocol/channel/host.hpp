@@ -5,15 +5,32 @@
 
 namespace nearwire::channel {
 
-// Makes a block that was not granted available to writers. The caller keeps `block_limit` above it.
-inline void grant_block(Channel& channel, uint32_t block) {
-  channel.free_chunks[block].store(~uint64_t{0});
+inline constexpr uint64_t kWholeBlock = ~uint64_t{0};
+
+// Makes chunks that were not granted available to writers. The caller keeps `block_limit` above their block.
+inline void grant_chunks(Channel& channel, uint32_t block, uint64_t chunks) {
+  channel.free_chunks[block].fetch_or(chunks);
 }
 
-// Takes a granted block back if none of it is in use. Its pages may then be punched out.
+inline void grant_block(Channel& channel, uint32_t block) {
+  grant_chunks(channel, block, kWholeBlock);
+}
+
+// Takes all of a block's granted chunks back if none of them is in use. Its pages may then be punched out.
+inline bool reclaim_chunks(Channel& channel, uint32_t block, uint64_t granted) {
+  return channel.free_chunks[block].compare_exchange(granted, 0);
+}
+
 inline bool reclaim_block(Channel& channel, uint32_t block) {
-  uint64_t all_free = ~uint64_t{0};
-  return channel.free_chunks[block].compare_exchange(all_free, 0);
+  return reclaim_chunks(channel, block, kWholeBlock);
+}
+
+// Slots are given out from the lowest, and each keeps a cookie for good.
+template <typename Layout>
+uint32_t slots_ever_given(Layout& channel) {
+  uint32_t slots = 0;
+  while (slots < kSlots && channel.tenancy(slots, 0).cookie != 0) ++slots;
+  return slots;
 }
 
 inline bool slot_is_vacated(const Channel& channel, uint32_t slot) {

@@ -120,6 +120,8 @@ struct Tenancy {
   // Guest, with kLeft: nothing is unread. It waits only so long, so an agent that is late undoes its own
   // change.
   static constexpr uint32_t kDrained = 64;
+  // Agent, with kLingerBegun. Without it, the agent has borrowed the socket only to send a probe.
+  static constexpr uint32_t kLingerWanted = 1 << 15;
 
   Atomic<uint32_t> state;
   Atomic<int32_t> descriptor;  // of the socket in its process. Set by the agent, kept current by the guest
@@ -146,6 +148,19 @@ struct Header {
       blocks_used;           // guests raise it to the highest block they took, plus 1; the agent resets it
   Atomic<uint32_t> starved;  // a guest that finds no chunk sets it and sends Grow; the agent clears it
   Atomic<uint32_t> mapped_blocks[2];  // each side: how many blocks of the pool it has mapped
+  Atomic<uint32_t> blocks_wanted;     // agent: how many it last meant the pool to have
+};
+
+// How much of the pool a guest maps, so that the pool can double twice before it must map more.
+inline constexpr uint32_t blocks_to_map(uint32_t blocks_wanted) {
+  return blocks_wanted < kBlocks / 4 ? 4 * blocks_wanted : kBlocks;
+}
+
+// What the agent has granted of the pool, for its successor. No guest reads it.
+struct Grants {
+  Atomic<uint64_t> blocks[kBlocks / 64];  // a bit a block
+  Atomic<uint32_t> is_seed;               // only the first page of block 0 is granted
+  Atomic<uint32_t> is_ending;             // the agent has begun to seal the channel
 };
 
 // A message touches the header, the free map's first words, a doorbell and a slot. The first two share a
@@ -158,6 +173,7 @@ struct Channel {
   // A bit a chunk, set while it is free. A block that the agent has not granted is all zero.
   Atomic<uint64_t> free_chunks[kBlocks];
   Doorbell doorbell[2];
+  Grants grants;
   Tenancy early_tenancies[kEarlySlots][2];
   Slot slots[kSlots];
   Tenancy later_tenancies[kSlots - kEarlySlots][2];

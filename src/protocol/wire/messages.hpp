@@ -32,6 +32,9 @@ inline constexpr uint32_t kVersion = 3;
 // The abstract address, without its leading zero byte and with no trailing one.
 inline constexpr char kAgentAddress[] = "nearwire-agent";
 
+// A process with more peers than this reaches the rest over TCP.
+inline constexpr uint32_t kMostChannels = 256;
+
 enum class Type : uint32_t {
   kHello = 1,
   kOffer,

@@ -68,7 +68,7 @@ base::Descriptor make_memfd(std::string_view name) {
 
 uint64_t copy_channel(int channel, std::string_view name, int copy) {
   base::check(ftruncate(copy, examine(channel).st_size), "sizing a channel's copy");
-  base::check(fchmod(copy, ACCESSPERMS | S_ISVTX), "marking a channel's copy");
+  base::check(fchmod(copy, DEFFILEMODE | S_ISVTX), "marking a channel's copy");
   base::check(fcntl(copy, F_ADD_SEALS, F_SEAL_GROW | F_SEAL_SHRINK | F_SEAL_SEAL),
               "sealing a channel's copy");
 

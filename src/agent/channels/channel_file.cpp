@@ -1,0 +1,87 @@
+#include "agent/channels/channel_file.hpp"
+
+#include <algorithm>
+#include <sstream>
+
+#include "base/error.hpp"
+
+namespace nearwire::agent {
+namespace {
+
+using channel::Channel;
+using channel::kBlockBytes;
+
+constexpr size_t kPage = 4096;
+
+unsigned char* block_at(Channel& memory, uint32_t block) {
+  return memory.pool[size_t{block} * channel::kChunksPerBlock];
+}
+
+}  // namespace
+
+std::string ChannelName::text() const {
+  return fmt::format("{}:{}:{}:{}:{}:{}", channel::kMemfdPrefix, layout_version, id, fmt::join(pids, ":"),
+                     fmt::join(lanes, ":"), signer);
+}
+
+std::optional<ChannelName> ChannelName::parse(const std::string& text) {
+  std::string words = text;
+  std::ranges::replace(words, ':', ' ');
+  std::istringstream fields(words);
+  std::string prefix;
+  ChannelName name;
+  fields >> prefix >> name.layout_version >> name.id >> name.pids[0] >> name.pids[1];
+  if (!fields || prefix != channel::kMemfdPrefix) return std::nullopt;
+  fields >> name.lanes[0] >> name.lanes[1] >> name.signer;
+  return name;
+}
+
+base::Descriptor make_channel_memfd(const ChannelName& name) {
+  base::Descriptor memfd(base::check(memfd_create(name.text().c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING),
+                                     "cannot make a channel"));
+  base::check(ftruncate(memfd.get(), sizeof(Channel)), "cannot size a channel");
+  base::check(fcntl(memfd.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL),
+              "cannot seal a memfd");
+  return memfd;
+}
+
+void mark_sealed(const std::string& path) {
+  // With vm.memfd_noexec, a mode that let anyone execute the file would be refused.
+  chmod(path.c_str(), DEFFILEMODE | S_ISVTX);
+}
+
+ChannelFile::ChannelFile(int memfd) : memory_(count < kMost ? map_foreign_memfd<Channel>(memfd) : nullptr) {
+  if (!memory_) base::fail("cannot map a channel beside {} others", count.load());
+  madvise(memory_.get(), sizeof(Channel), MADV_DONTDUMP);
+  ++count;
+}
+
+int64_t ChannelFile::resident_bytes(uint32_t blocks) const {
+  std::array<unsigned char, sizeof(Channel) / kPage> pages;
+  const size_t bytes = offsetof(Channel, pool) + size_t{std::min(blocks, channel::kBlocks)} * kBlockBytes;
+  if (mincore(memory_.get(), bytes, pages.data()) != 0) return 0;
+  return std::count_if(pages.begin(), pages.begin() + bytes / kPage,
+                       [](auto page) { return (page & 1) != 0; }) *
+         int64_t{kPage};
+}
+
+void ChannelFile::fill(uint32_t block) const {
+  madvise(block_at(*memory_, block), kBlockBytes, MADV_POPULATE_WRITE);
+}
+
+// One call for each run of blocks, as each call flushes both guests' TLBs.
+void ChannelFile::punch_all_but(const BlockSet& kept) const {
+  for (uint32_t first = 0; first < channel::kBlocks;) {
+    uint32_t end = first;
+    while (end < channel::kBlocks && !kept[end]) ++end;
+    if (end > first) madvise(block_at(*memory_, first), size_t{end - first} * kBlockBytes, MADV_REMOVE);
+    first = end + 1;
+  }
+}
+
+void ChannelFile::mark_sealed() const {
+  const auto start = reinterpret_cast<uintptr_t>(memory_.get());
+  agent::mark_sealed(fmt::format("/proc/self/map_files/{:x}-{:x}", start, start + sizeof(Channel)));
+}
+
+}  // namespace nearwire::agent

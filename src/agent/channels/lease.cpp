@@ -1,0 +1,57 @@
+#include "agent/channels/lease.hpp"
+
+#include <sodium.h>
+
+#include <cstring>
+
+#include "base/error.hpp"
+
+namespace nearwire::agent {
+
+std::string LeaseSigner::make_key() {
+  if (sodium_init() < 0) base::fail("cannot start libsodium");
+  std::array<unsigned char, crypto_shorthash_KEYBYTES> key{};
+  crypto_shorthash_keygen(key.data());
+  return fmt::format("{:02x}", fmt::join(key, ""));
+}
+
+LeaseSigner::LeaseSigner(const std::string& key) {
+  static_assert(sizeof key_ == crypto_shorthash_KEYBYTES);
+  sodium_hex2bin(key_.data(), key_.size(), key.data(), key.size(), nullptr, nullptr, nullptr);
+  id_ = sign(0, channel::kSlots, 0, {}) | 1;
+}
+
+uint32_t LeaseSigner::sign(uint64_t channel_id, uint32_t slot, uint32_t side, const Lease::End& end) const {
+  const std::array<uint64_t, 6> facts{channel_id, slot, side, end.cookie, end.ports[0], end.ports[1]};
+  std::array<unsigned char, crypto_shorthash_BYTES> hash{};
+  crypto_shorthash(hash.data(), reinterpret_cast<const unsigned char*>(facts.data()), sizeof facts,
+                   key_.data());
+  uint32_t proof = 0;
+  std::memcpy(&proof, hash.data(), sizeof proof);
+  return proof;
+}
+
+void LeaseSigner::write(channel::Channel& memory, uint64_t channel_id, uint32_t slot,
+                        const Lease& lease) const {
+  for (const uint32_t side : {0U, 1U}) {
+    const Lease::End& end = lease.ends[side];
+    channel::Tenancy& tenancy = memory.tenancy(slot, side);
+    tenancy.cookie = end.cookie;
+    tenancy.ports[0] = end.ports[0];
+    tenancy.ports[1] = end.ports[1];
+    tenancy.proof = sign(channel_id, slot, side, end);
+  }
+}
+
+Lease LeaseSigner::read(const channel::Channel& memory, uint64_t channel_id, uint32_t slot) const {
+  Lease lease;
+  lease.is_live = true;
+  for (const uint32_t side : {0U, 1U}) {
+    const volatile channel::Tenancy& tenancy = memory.tenancy(slot, side);  // so that each word is read once
+    const Lease::End end{tenancy.cookie, {tenancy.ports[0], tenancy.ports[1]}};
+    if (tenancy.proof == sign(channel_id, slot, side, end)) lease.ends[side] = end;
+  }
+  return lease;
+}
+
+}  // namespace nearwire::agent

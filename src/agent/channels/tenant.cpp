@@ -1,0 +1,103 @@
+#include "agent/channels/tenant.hpp"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include "agent/channels/lease.hpp"
+
+namespace nearwire::agent {
+namespace {
+
+using channel::Tenancy;
+
+// Nothing if the socket is not to be had, as in a dying process.
+base::Descriptor borrow(const Lender& lender, const Tenant& tenant) {
+  // The guest may move the socket to another descriptor meanwhile.
+  constexpr int kTries = 3;
+  for (int tries = 0; tries < kTries && tenant.cookie != kNoCookie; ++tries) {
+    const int descriptor = tenant.descriptor->load();
+    base::Descriptor socket = lender.borrow(descriptor);
+    if (socket_option<uint64_t>(socket.get(), SO_COOKIE) == tenant.cookie) return socket;
+    if (tenant.descriptor->load() == descriptor) break;
+  }
+  return {};
+}
+
+// The reader may have drained its ring and put the program's value back just before this took effect. So this
+// undoes its own change then, and never one that someone else made.
+template <typename Value, typename Equal>
+void hold_option(int socket, int name, const Value& held, Equal equal, const Tenant& reader) {
+  Value before{};
+  socklen_t size = sizeof before;
+  if (getsockopt(socket, SOL_SOCKET, name, &before, &size) != 0 || equal(before, held)) return;
+  setsockopt(socket, SOL_SOCKET, name, &held, sizeof held);
+  if ((reader.state->load() & Tenancy::kDrained) != 0) setsockopt(socket, SOL_SOCKET, name, &before, size);
+}
+
+bool same_linger(const linger& one, const linger& other) {
+  return one.l_onoff == other.l_onoff && one.l_linger == other.l_linger;
+}
+
+}  // namespace
+
+void ResetOnClose::add(const Tenant& reader) {
+  // A guest that leaves does not wait for a second time.
+  if ((reader.state->load() & Tenancy::kLingerDone) != 0) return;
+  if ((reader.state->fetch_or(Tenancy::kLingerBegun | Tenancy::kLingerWanted) & Tenancy::kLeft) != 0) {
+    reader.state->fetch_or(Tenancy::kLingerDone);
+  } else {
+    readers_.push_back(reader);
+  }
+}
+
+void ResetOnClose::apply(const Process& process) {
+  const Lender lender(process);
+  std::vector<base::Descriptor> sockets;
+  for (const Tenant& reader : readers_) {
+    if (!sockets.emplace_back(borrow(lender, reader)))
+      reader.state->fetch_or(Tenancy::kLingerDone | Tenancy::kLingerFailed);
+  }
+  has_borrowed_all_ = true;
+  for (size_t index = 0; index < sockets.size(); ++index) {
+    if (!sockets[index]) continue;
+    hold_option(sockets[index].get(), SO_OOBINLINE, 1, std::equal_to(), readers_[index]);
+    hold_option(sockets[index].get(), SO_LINGER, linger{1, 0}, same_linger, readers_[index]);
+    sockets[index].reset();
+    readers_[index].state->fetch_or(Tenancy::kLingerDone);
+  }
+}
+
+bool ResetOnClose::promise() {
+  if (!has_borrowed_all_) return false;
+  for (const Tenant& reader : readers_) reader.state->fetch_or(Tenancy::kLingerDone);
+  return true;
+}
+
+void send_probes(const Process& process, const std::vector<Tenant>& senders) {
+  const Lender lender(process);
+  for (const Tenant& sender : senders) {
+    uint32_t undisturbed = Tenancy::kAttached;
+    if (!sender.state->compare_exchange(undisturbed, Tenancy::kAttached | Tenancy::kLingerBegun)) continue;
+    if (const base::Descriptor socket = borrow(lender, sender)) {
+      // Leaving repair mode sends a probe even if the socket never entered it. It also clears SO_REUSEADDR.
+      const int reuse = socket_option<int>(socket.get(), SO_REUSEADDR);
+      const int off = TCP_REPAIR_OFF;
+      setsockopt(socket.get(), IPPROTO_TCP, TCP_REPAIR, &off, sizeof off);
+      if (reuse > 0) setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &reuse, sizeof reuse);
+    }
+    end_probe(sender);
+  }
+}
+
+void end_probe(const Tenant& sender) {
+  constexpr int kTries = 8;  // honest parties set a few bits, once each
+  uint32_t state = sender.state->load();
+  for (int tries = 0; tries < kTries; ++tries) {
+    if ((state & (Tenancy::kLingerBegun | Tenancy::kLingerWanted)) != Tenancy::kLingerBegun) return;
+    // To a guest that stays, kLingerDone would say that the option is set.
+    const uint32_t done = (state & Tenancy::kLeft) != 0 ? Tenancy::kLingerDone : 0;
+    if (sender.state->compare_exchange(state, (state & ~Tenancy::kLingerBegun) | done)) return;
+  }
+}
+
+}  // namespace nearwire::agent

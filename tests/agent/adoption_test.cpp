@@ -1,0 +1,134 @@
+// What a worker does with its predecessor's channels. One scripted guest has both ends of the connection,
+// since a channel is adopted by process. test_agent_restarts.py has real guests in two VMs.
+#include <csignal>
+
+#include "protocol/channel/host.hpp"
+#include "two_guests.hpp"
+
+namespace nearwire::test {
+namespace {
+
+using channel::Tenancy;
+using wire::Mailbox;
+
+class Adoption : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(pair_within(connection)); }
+
+  bool pair_within(const Connection& one) { return pair(guest, guest, one, wire::Offer::kWithinVm); }
+  [[nodiscard]] ScriptedGuest::Seat seat(const base::Descriptor& socket) const {
+    return guest.seats.at(socket.get());
+  }
+  [[nodiscard]] channel::Channel& memory() const { return *seat(connection.client).channel; }
+  [[nodiscard]] nlohmann::json figure(const char* name) const { return host.agent.status().at(name); }
+
+  uint32_t grow() {
+    memory().header.starved.store(1);
+    guest.send(wire::Grow{.unused = 0, .channel = seat(connection.client).attach.channel});
+    EXPECT_TRUE(eventually([&] { return memory().header.starved.load() == 0; }));
+    return memory().header.block_limit.load();
+  }
+
+  OneHost host;
+  ScriptedGuest guest{host, 0};
+  Connection connection = host.connect(0, 0);
+};
+
+TEST_F(Adoption, AKillOrAReloadSealsNothing) {
+  const auto granted = figure("granted_bytes");
+  for (const int signal : {SIGKILL, SIGHUP, SIGSTOP}) {
+    host.replace_worker(signal);
+    EXPECT_FALSE(seat(connection.client).sealed() || seat(connection.server).sealed());
+    EXPECT_TRUE(guest.has_notice(Mailbox::kHungUp) && guest.bell_rang());
+    EXPECT_EQ(figure("granted_bytes"), granted);
+    EXPECT_EQ(host.total("shm_connections"), 1);
+  }
+}
+
+TEST_F(Adoption, ADepartureSealsTheChannelsOfAGuestThatHasNotCalled) {
+  host.replace_worker(SIGKILL);
+  seat(connection.client).incoming().tail.fetch_add(5);
+  guest.bell_rang();
+  host.agent.depart("vm0");
+  EXPECT_TRUE(seat(connection.client).sealed() && seat(connection.server).sealed());
+  EXPECT_TRUE(resets_on_close(connection.client) && guest.bell_rang());
+}
+
+TEST_F(Adoption, NewConnectionsShareTheAdoptedChannel) {
+  host.replace_worker(SIGKILL);
+  guest.call_successor();
+  const Connection second = host.connect(0, 0);
+  ASSERT_TRUE(pair_within(second));
+  EXPECT_EQ(seat(second.client).channel, &memory());
+  EXPECT_NE(seat(second.client).attach.slot, seat(connection.client).attach.slot);
+  EXPECT_FALSE(seat(connection.client).sealed());
+}
+
+TEST_F(Adoption, APoolGrowsOnAndNoBlockInUseIsGrantedAgain) {
+  ASSERT_EQ(grow(), 4);
+  memory().free_chunks[3].store(0);
+  host.replace_worker(SIGKILL);
+  guest.call_successor();
+  EXPECT_EQ(grow(), 8);
+  EXPECT_EQ(memory().free_chunks[3].load(), 0);
+  EXPECT_EQ(memory().free_chunks[7].load(), channel::kWholeBlock);
+}
+
+TEST_F(Adoption, ASlotOfWhichOneEndWasNeverToldIsGivenUp) {
+  seat(connection.server).tenancy().state.store(0);
+  host.replace_worker(SIGKILL);
+  EXPECT_FALSE(seat(connection.client).sealed()) << "the guest may yet find the message in its old session";
+  guest.call_successor();
+  EXPECT_TRUE(
+      eventually([&] { return (seat(connection.server).tenancy().state.load() & Tenancy::kLeft) != 0; }));
+  EXPECT_TRUE(seat(connection.client).sealed());
+}
+
+TEST_F(Adoption, AReportOfUnreadBytesThatWasLostIsMadeUpFor) {
+  host.replace_worker(SIGKILL);
+  seat(connection.client).incoming().tail.fetch_add(5 + channel::Tail::kSealed);
+  guest.call_successor();
+  EXPECT_TRUE(eventually([&] { return resets_on_close(connection.client); }));
+  EXPECT_FALSE(resets_on_close(connection.server));
+}
+
+TEST_F(Adoption, AGuestThatHasLeftItsChannelsGetsNoSlotInThem) {
+  host.replace_worker(SIGKILL);
+  channel::Channel& old = memory();
+  guest.call();
+  ASSERT_TRUE(pair_within(connection));
+  EXPECT_NE(&memory(), &old);
+  EXPECT_TRUE(eventually([&] { return (old.header.state.load() & channel::Header::kSealed) != 0; }));
+}
+
+TEST_F(Adoption, AForgedLeaseCannotAimAResetAtAnotherSocket) {
+  const Connection other = host.connect(0, 2);
+  Tenancy& tenancy = seat(connection.client).tenancy();
+  tenancy.descriptor.store(other.client.get());
+  tenancy.cookie = ScriptedGuest::offer_of(other.client).cookie;
+  host.replace_worker(SIGKILL);
+  seat(connection.client).incoming().tail.fetch_add(5);
+  host.agent.depart("vm0");
+  EXPECT_FALSE(resets_on_close(other.client));
+}
+
+TEST_F(Adoption, ASwitchStillKnowsItsPorts) {
+  host.replace_worker(SIGKILL);
+  host.agent.call("tcp", {{"ports", {1}}});
+  EXPECT_FALSE(seat(connection.client).sealed());
+  host.agent.call("tcp", {{"ports", {ScriptedGuest::offer_of(connection.client).remote.port}}});
+  EXPECT_TRUE(seat(connection.client).sealed());
+}
+
+TEST_F(Adoption, AStopSealsEvenIfItComesBetweenTwoWorkers) {
+  const auto status = host.agent.status();
+  const pid_t supervisor = status.at("pid");
+  kill(supervisor, SIGSTOP);
+  kill(status.at("worker_pid"), SIGKILL);
+  kill(supervisor, SIGTERM);
+  kill(supervisor, SIGCONT);
+  EXPECT_TRUE(eventually([&] { return seat(connection.client).sealed(); }));
+}
+
+}  // namespace
+}  // namespace nearwire::test

@@ -1,0 +1,76 @@
+"""Rings run on while the agent is killed, reloaded or missing, and a departure still seals them all."""
+
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from agent_helpers import ECHO_PEER, PORT, channels_of, host0, start_echo, wait_for_path
+from harness import NEARWIRE, PYTHON, Process, wait_until
+from unread import HOLD_UNREAD, SEND_UNREAD, leave_unread
+
+
+def replace_worker(lab):
+    worker = host0(lab)["worker_pid"]
+    os.kill(worker, signal.SIGKILL)
+    wait_until(lambda: host0(lab)["worker_pid"] != worker, "another worker")
+
+
+def reload_agent(lab):
+    lab.cli("agent", "reload")
+
+
+def replace_both_processes(lab):
+    status = host0(lab)
+    command = Path(f"/proc/{status['pid']}/cmdline").read_text().split("\0")[1:-1]
+    group = Path(f"/proc/{status['pid']}/cgroup").read_text().split("0::")[1].strip()
+    tree = subprocess.check_output(["findmnt", "-nfo", "TARGET", "-t", "cgroup2"], text=True).strip()
+    with open(f"/proc/{status['pid']}/ns/net") as netns:
+        os.kill(status["pid"], signal.SIGKILL)
+        enter = f"echo $$ > {tree}{group}/cgroup.procs && exec nsenter --net=/dev/stdin \"$@\""
+        Process(["sh", "-c", enter, "sh", NEARWIRE, *command], stdin=netns).wait_for_output("agent_ready")
+
+
+@pytest.mark.parametrize("disturb", [replace_worker, reload_agent, replace_both_processes])
+def test_a_connection_keeps_its_channel_and_sends_nothing_over_tcp(lab, disturb):
+    client = start_echo(lab)
+    before = wait_for_path(lab, "vm0", "shm")
+    channels = channels_of(client.pid)
+    for _ in range(3):
+        disturb(lab)
+        after = wait_for_path(lab, "vm0", "shm")
+    assert channels_of(client.pid) == channels
+    assert (after["tcp_sent"], after["tcp_received"]) == (before["tcp_sent"], before["tcp_received"])
+    lab.migrate("vm0", "host1")
+    lab.verify()
+    client.finish()
+
+
+def test_a_migration_seals_the_channel_of_programs_that_never_met_the_new_worker(lab):
+    server = lab.start("vm1", PYTHON, ECHO_PEER, PORT)
+    server.wait_for_output("listening")
+    client = lab.start("vm0", PYTHON, ECHO_PEER, PORT, lab.addr("vm1"), stdin=subprocess.PIPE)
+    wait_for_path(lab, "vm0", "shm")
+    for process in client, server:
+        os.kill(process.pid, signal.SIGSTOP)
+    replace_worker(lab)
+    assert host0(lab)["channels"] == 1
+    lab.migrate("vm1", "host1")
+    lab.verify()
+    for process in client, server:
+        os.kill(process.pid, signal.SIGCONT)
+    wait_for_path(lab, "vm0", "tcp")
+    client.finish()
+
+
+def test_the_death_of_a_program_that_never_met_the_new_worker_ends_its_channel(lab):
+    reader = lab.serve("vm0", PORT, PYTHON, "-c", HOLD_UNREAD + "import signal; signal.pause()", PORT)
+    script = SEND_UNREAD + "try: connection.recv(1)\nexcept ConnectionResetError: print('reset')"
+    writer = lab.start("vm1", PYTHON, "-c", script, lab.addr("vm0"), PORT, stdin=subprocess.PIPE)
+    leave_unread(lab, reader, writer)
+    replace_worker(lab)
+    assert host0(lab)["channels"] == 1
+    reader.kill()
+    wait_until(lambda: host0(lab)["channels"] == 0, "the channel to end")
+    assert "reset" in writer.finish()
