@@ -1,4 +1,5 @@
 #include <cstring>
+#include <thread>
 
 #include "two_guests.hpp"
 
@@ -43,7 +44,9 @@ TEST_F(Budget, BusyChannelsLeaveRoomForNewOnes) {
   const Connection second = host.connect(0, 2);
   const Connection last = host.connect(1, 2);
   ASSERT_TRUE(pair(client, third, second) && pair(server, third, last));
-  for (int round = 0; round < 100; ++round) {
+  // A request that comes while the last one is being met is dropped, so this goes by the result.
+  for (int round = 0; round < 100 || (granted() <= kBudgetBytes / 3 && round < 10'000); ++round) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
     for (ScriptedGuest* guest : {&client, &server, &third}) {
       for (const auto& [token, seat] : guest->seats) {
         seat.channel->header.blocks_used.store(channel::kBlocks);

@@ -165,15 +165,16 @@ def test_a_writer_that_gives_up_its_channel_gets_the_true_end(make_lab, holder, 
         assert writer.finish().strip() == f"evicted\nend {outcome}\n0 channels"
 
 
-# Kills the reader as soon as a new agent has sealed the channel at this end.
+# Kills the reader as soon as a new worker has the channel mapped, which is before it has adopted or sealed it.
 KILLER = "input()\n" + SEND_UNREAD + """
-import stat
-reader = int(input())
-(channel,) = {line.split()[0] for line in open("/proc/self/maps") if "nearwire-channel" in line}
+reader, supervisor, old_worker = input().split()
+def new_worker_has_channel():
+    workers = set(open(f"/proc/{supervisor}/task/{supervisor}/children").read().split()) - {old_worker}
+    return any("nearwire-channel" in open(f"/proc/{worker}/maps").read() for worker in workers)
 print("watching", flush=True)
-while not os.stat(f"/proc/self/map_files/{channel}").st_mode & stat.S_ISVTX:
+while not new_worker_has_channel():
     pass
-os.kill(reader, 9)
+os.kill(int(reader), 9)
 try:
     print("end", connection.recv(1))
 except OSError as error:
@@ -182,7 +183,7 @@ except OSError as error:
 
 
 def test_a_reader_dies_while_a_new_agent_is_between_the_two_ends(make_lab):
-    """The agent visits processes in order of age, so the crowd keeps it from the reader for a moment."""
+    """The crowd makes the survey of the reader's VM the slower one."""
     lab = make_lab(1, 2)
     writer = lab.start("vm1", PYTHON, "-c", KILLER, lab.addr("vm0"), PORT, stdin=PIPE)
     crowd = lab.start("vm0", "sh", "-c", "for _ in $(seq 300); do sleep 60 & done; echo ready; wait")
@@ -190,7 +191,8 @@ def test_a_reader_dies_while_a_new_agent_is_between_the_two_ends(make_lab):
     reader = lab.serve("vm0", PORT, PYTHON, "-c", READER, PORT, stdin=PIPE)
     print(file=writer.stdin, flush=True)
     leave_unread(lab, reader, writer)
-    print(f"\n{reader.pid}", file=writer.stdin, flush=True)
+    agent = json.loads(lab.cli("status", "--json").stdout)["hosts"][0]
+    print(f"\n{reader.pid}", agent["pid"], agent["worker_pid"], file=writer.stdin, flush=True)
     writer.wait_for_output("watching")
     lab.cli("lab", "kill-agent", "host0")
     assert writer.finish().split()[-1] == "ConnectionResetError"
