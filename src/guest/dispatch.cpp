@@ -9,19 +9,20 @@
 #include "guest/link/session.hpp"
 #include "guest/link/waking.hpp"
 #include "guest/process/files.hpp"
+#include "guest/process/listening.hpp"
 #include "guest/process/passing.hpp"
 #include "guest/process/taking.hpp"
-#include "guest/process/witness.hpp"
 #include "guest/socket/buffers.hpp"
-#include "guest/socket/listening.hpp"
+#include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/options.hpp"
-#include "guest/socket/own_name.hpp"
+#include "guest/socket/short_path.hpp"
 #include "guest/socket/splice.hpp"
+#include "guest/socket/transfer.hpp"
 #include "guest/sys/fault_signals.hpp"
 #include "guest/sys/proc.hpp"
 #include "guest/wait/epoll.hpp"
-#include "guest/wait/epoll_sharing.hpp"
 #include "guest/wait/poll.hpp"
+#include "guest/wait/sharing.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -111,7 +112,9 @@ long inside(const Call& /*call*/, Handle&& handle) {
   thread.wait_mask = nullptr;
   handle_agent_notices();
   const CatchingFaults catching(thread);
-  return handle();
+  const long result = handle();
+  handle_agent_notices();  // for the news that the call has posted
+  return result;
 }
 
 template <typename T, typename Handle>
@@ -124,7 +127,14 @@ long with(Kind kind, long descriptor, Handle&& handle) {
 
 long on_socket(const Call& call, long descriptor, long (*handle)(Socket&, const Call&)) {
   return inside(call, [&] {
-    return with<Socket>(Kind::kSocket, descriptor, [&](Socket& socket) { return handle(socket, call); });
+    return with<Socket>(Kind::kSocket, descriptor, [&](Socket& socket) {
+      for (;;) {
+        const long result = handle(socket, call);
+        if (result != kHandBackFirst) return result;
+        const Locked locked(process_lock);
+        pin_to_kernel(socket, Reason::kSocketOption);
+      }
+    });
   });
 }
 
@@ -136,19 +146,16 @@ long epoll_control(const Call& call) {
   const File* target = file_at(call.arg[2]);
   const Kind kind = target != nullptr ? target->kind : Kind::kFree;
   if (kind == Kind::kPrivate) return -EBADF;
-  const bool needs_watch =
-      kind != Kind::kFree &&
-      !(kind == Kind::kSocket && static_cast<const Socket*>(target)->listening && target->watches == nullptr);
-  bool is_watched = false;
-  long result = with<EpollSet>(Kind::kEpoll, call.arg[0], [&](EpollSet& set) {
-    const long watched = needs_watch ? with<File>(kind, call.arg[2],
-                                                  [&](File& file) { return control_epoll(set, file, call); })
-                                     : kPass;
-    is_watched = watched != kPass;
-    return is_watched ? watched : control_unwatched(set, call);
+  Controlled controlled{0, true};
+  long result = with<File>(Kind::kEpoll, call.arg[0], [&](File& set) {
+    const auto control = [&](File* file) {
+      return (controlled = control_epoll(as_set(set), file, call)).result;
+    };
+    return kind == Kind::kFree ? control(nullptr)
+                               : with<File>(kind, call.arg[2], [&](File& file) { return control(&file); });
   });
   if (result == kPass) result = make(call);
-  if (result != 0 || is_watched || !needs_watch) return result;
+  if (result != 0 || !controlled.is_unheard) return result;
   // Whoever waits on this set sees the kernel alone.
   if (kind == Kind::kSocket) keep_on_tcp(static_cast<int>(call.arg[2]), Reason::kShared);
   if (kind == Kind::kEpoll) prepare_to_pass(static_cast<int>(call.arg[2]));
@@ -192,12 +199,11 @@ long execute(const Call& call) {
 long dispatch_in_vfork_child(const Call& call) {
   if (call.number == SYS_close && is_a(Kind::kPrivate, call.arg[0])) return -EBADF;
   if (call.number == SYS_close_range) return inside(call, [&] { return close_descriptors(call); });
-  if (call.number == SYS_sendmsg || call.number == SYS_sendmmsg) lock_and_report_spread();
   const long result = front::block(call);
   if (call.number == SYS_dup || call.number == SYS_dup2 || call.number == SYS_dup3 ||
       call.number == SYS_fcntl) {
     raise_descriptor_limit(static_cast<int>(result));
-    if (is_a(Kind::kEpoll, call.arg[0])) expect_unseen_changes(static_cast<EpollSet&>(*file_at(call.arg[0])));
+    if (is_a(Kind::kEpoll, call.arg[0])) lend_set_in_vfork_child(as_set(*file_at(call.arg[0])));
   }
   return result;
 }
@@ -234,8 +240,8 @@ long dispatch_on_files(const Call& call) {
     case SYS_epoll_pwait:
     case SYS_epoll_pwait2:
       return inside(call, [&] {
-        return with<EpollSet>(Kind::kEpoll, call.arg[0],
-                              [&](EpollSet& set) { return wait_on_epoll(set, call); });
+        return with<File>(Kind::kEpoll, call.arg[0],
+                          [&](File& set) { return ring_epoll_wait(as_set(set), call); });
       });
     case SYS_epoll_ctl:
       return inside(call, [&] { return epoll_control(call); });
@@ -316,28 +322,65 @@ void pay_wakes(Thread& thread) {
   if (thread.owes_wakes) flush_wakes(thread);
 }
 
-long try_short_read(const Call& /*call*/, Thread& /*thread*/) {
+// Null unless the call may take a short ring path.
+static Socket* ring_socket(const Call& call, const Thread& thread) {
+  const Word found = word_at(call.arg[0]);
+  const bool is_plain =
+      !thread.in_vfork && thread.faults.state >= FaultSignals::kOpen && mailbox->notices.load() == 0;
+  return is_plain && found.path() == Path::kRing ? static_cast<Socket*>(found.file()) : nullptr;
+}
+
+long try_short_read(const Call& call, Thread& thread) {
+  Socket* socket = ring_socket(call, thread);
+  if (socket == nullptr) return kSlowPath;
+  const auto descriptor = static_cast<int>(call.arg[0]);
+  if (call.number == SYS_read)
+    return ring_receive(*socket, descriptor, pointer<void>(call.arg[1]), call.arg[2], 0);
+  if (call.number == SYS_recvfrom && call.arg[4] == 0)
+    return ring_receive(*socket, descriptor, pointer<void>(call.arg[1]), call.arg[2],
+                        static_cast<int>(call.arg[3]));
+  if (call.number == SYS_readv)
+    return ring_receive_vector(*socket, descriptor, pointer<iovec>(call.arg[1]), call.arg[2], 0);
+  if (call.number == SYS_recvmsg)
+    return ring_receive_message(*socket, descriptor, pointer<msghdr>(call.arg[1]),
+                                static_cast<int>(call.arg[2]));
   return kSlowPath;
 }
 
-long try_short_write(const Call& /*call*/, Thread& /*thread*/) {
+long try_short_write(const Call& call, Thread& thread) {
+  Socket* socket = ring_socket(call, thread);
+  if (socket == nullptr) return kSlowPath;
+  const auto descriptor = static_cast<int>(call.arg[0]);
+  if (call.number == SYS_write)
+    return ring_send(*socket, descriptor, pointer<void>(call.arg[1]), call.arg[2], 0);
+  if (call.number == SYS_sendto && call.arg[4] == 0)
+    return ring_send(*socket, descriptor, pointer<void>(call.arg[1]), call.arg[2],
+                     static_cast<int>(call.arg[3]));
+  if (call.number == SYS_writev)
+    return ring_send_vector(*socket, descriptor, pointer<iovec>(call.arg[1]), call.arg[2], 0);
+  if (call.number == SYS_sendmsg)
+    return ring_send_message(*socket, descriptor, pointer<msghdr>(call.arg[1]),
+                             static_cast<int>(call.arg[2]));
   return kSlowPath;
 }
 
-long try_short_wait(const Call& /*call*/, Thread& /*thread*/) {
-  return kSlowPath;
+long try_short_wait(const Call& call, Thread& thread) {
+  const Word word = word_at(call.arg[0]);
+  const bool may_try = word.path() == Path::kSet && !thread.in_vfork &&
+                       thread.faults.state >= FaultSignals::kOpen && mailbox->notices.load() == 0;
+  return may_try ? ring_epoll_wait(as_set(*word.file()), call) : kSlowPath;
 }
 
-long after_direct_transfer(const Call& /*call*/, long result, Thread& thread) {
-  if (result < 0) return result == -ECONNABORTED ? -ECONNRESET : result;
+long after_direct_transfer(const Call& call, long result, Thread& thread) {
+  if (result < 0) return after_direct_error(call, result);
   add_tcp_bytes(result);
   if (thread_number() < kOwnShards) thread.tcp_bytes_at = &totals().tcp_bytes;
   return result;
 }
 
 long after_direct_wait(const Call& call, long result, Thread& thread) {
-  thread.wait_mask = call.number == SYS_epoll_wait ? nullptr : pointer<void>(call.arg[4]);
-  return result;
+  const CatchingFaults catching(thread);
+  return finish_direct_wait(call, result, thread.direct_wait_began);
 }
 
 static bool concerns(const Call& call) {

@@ -94,8 +94,13 @@ void BellSet::wake_all() {
   const auto is_in_use = [](const BellSet& set) { return set.is_taken_.load() && set.is_open_.load(); };
   if (std::ranges::none_of(bell_sets, is_in_use)) return;
   const Locked locked(process_lock);
+  wake_all_locked();
+}
+
+void BellSet::wake_all_locked() {
   for (BellSet& set : bell_sets) {
-    if (is_in_use(set)) register_tagged(set.epoll_, process_bell(), kEdge, Tag::kProcessBell);
+    if (set.is_taken_.load() && set.is_open_.load())
+      register_tagged(set.epoll_, process_bell(), kEdge, Tag::kProcessBell);
   }
 }
 

@@ -55,6 +55,7 @@ class BellSet {
   static void wake_all();
 
   // These need process_lock.
+  static void wake_all_locked();
   static void remove_from_all(const Mapping& mapping);
   // One that is in use is closed when it is next taken. In the child of a fork none is in use.
   static void close_all(bool in_child);

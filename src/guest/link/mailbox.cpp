@@ -119,7 +119,7 @@ int share_mailbox() {
   mailbox_is_shared.store(true);
   move_early_bytes();
   // A thread without the lock may have posted kFins in the old page just now.
-  post_notice(pending | Mailbox::kFins | Mailbox::kRecordsLost);
+  post_notice(pending | Mailbox::kSocketNews | Mailbox::kRecordsLost);
   return mailbox_file;
 }
 

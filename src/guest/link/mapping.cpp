@@ -103,8 +103,6 @@ Mapping* map_channel(uint64_t id, uint32_t side, const int (&descriptors)[3]) {
     mapping->naps_since = 0;
     mapping->onlookers = 0;
     mapping->is_retired = mapping->was_inherited = false;
-    mapping->prompt_read_at.store(0);
-    mapping->next_long_probe.store(0);
     mapping->bell = private_copy(descriptors[1]);
     mapping->their_bell = private_copy(descriptors[2]);
     mapping->in_use = mapping->bell >= 0 && mapping->their_bell >= 0 && map_shared(*mapping, descriptors[0]);

@@ -23,10 +23,7 @@ struct Mapping {
   int bell;            // the other side rings it
   int their_bell;      // used only under a lock of one of `sockets`
   bool was_inherited;  // it was mapped at a fork, so a child may still map it
-  // When the other side last read soon after a write found no room. See pacing.hpp.
-  Atomic<int64_t> prompt_read_at;
-  Atomic<int64_t> next_long_probe;
-  uint32_t naps;  // spent waiting for the agent to see to a linger, since `naps_since`
+  uint32_t naps;       // spent waiting for the agent to see to a linger, since `naps_since`
   int64_t naps_since;
   uint32_t onlookers;  // unguarded sockets that see their old slots. See lost_bytes.hpp
   bool is_retired;     // it takes no more connections, so children may inherit it

@@ -57,7 +57,8 @@ bool KernelNews::join_ear(int descriptor, channel::Ring& incoming) {
   return true;
 }
 
-void hear_kernel() {
+bool hear_kernel() {
+  bool has_heard = false;
   kernel_heard_at.store_release(rough_now());
   epoll_event heard[32];
   for (long count = std::ssize(heard); count == std::ssize(heard);) {
@@ -65,14 +66,16 @@ void hear_kernel() {
       const Locked locked(ear_lock);
       count = ear < 0 ? 0 : sys(SYS_epoll_wait, ear, heard, std::size(heard), 0);
     }
-    if (count <= 0) return;
+    if (count <= 0) break;
+    has_heard = true;
     for (const epoll_event& event : std::span(heard, count)) {
       auto& news = *static_cast<KernelNews*>(event.data.ptr);
       news.set();
       if (channel::Ring* ring = news.incoming_.load()) wake_all_on(*ring);
     }
-    BellSet::wake_all();
   }
+  if (has_heard) BellSet::wake_all();
+  return has_heard;
 }
 
 RingSleep::RingSleep(Mapping& mapping, channel::Ring& incoming, KernelNews& news, int descriptor)

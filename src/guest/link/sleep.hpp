@@ -36,7 +36,7 @@ class KernelNews {
   }
 
  private:
-  friend void hear_kernel();
+  friend bool hear_kernel();
   friend void close_ear();
 
   bool join_ear(int descriptor, channel::Ring& incoming);
@@ -48,14 +48,15 @@ class KernelNews {
   Atomic<channel::Ring*> incoming_;  // whose sleepers to wake
 };
 
-// Sets the news of each socket that the ear has heard of, and wakes its sleepers. With no lock held.
-void hear_kernel();
+// Sets the news of each socket that the ear has heard of, and wakes its sleepers. True if there was any.
+// With no lock held.
+bool hear_kernel();
 
 [[gnu::visibility("hidden")]] extern Atomic<int64_t> kernel_heard_at;
 
-// For a call that may never sleep. With no lock held.
-inline void hear_kernel_if_due(int64_t now) {
-  if (now - kernel_heard_at.load() > kMillisecond) hear_kernel();
+// For a call that may never sleep. With no lock held. True if it has set any news.
+inline bool hear_kernel_if_due(int64_t now) {
+  return now - kernel_heard_at.load() > kMillisecond && hear_kernel();
 }
 
 // One sleep of one thread.

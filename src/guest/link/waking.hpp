@@ -31,6 +31,11 @@ enum class Asker : uint8_t { kFirstSet, kOther };
 
 inline constexpr int64_t kLongestHold = 4 * kMillisecond;
 
+// Keeps later loads after earlier stores.
+inline void fence() {
+  __atomic_thread_fence(__ATOMIC_SEQ_CST);
+}
+
 // The caller needs a fence between this and its last look at the rings.
 inline void want(channel::Doorbell& doorbell, Asker asker, Want wanted) {
   __atomic_store_n(reinterpret_cast<uint8_t*>(&doorbell.wanted) + static_cast<int>(asker),
@@ -38,7 +43,7 @@ inline void want(channel::Doorbell& doorbell, Asker asker, Want wanted) {
 }
 
 inline void mark_slot(channel::Doorbell& doorbell, uint32_t slot) {
-  doorbell.ready[slot / 64].fetch_or(uint64_t{1} << (slot % 64));
+  channel::mark_ready(doorbell, slot);
 }
 
 // The rare half of `notify`.

@@ -8,19 +8,17 @@
 #include <algorithm>
 
 #include "guest/link/session.hpp"
+#include "guest/process/following.hpp"
 #include "guest/process/hand_back.hpp"
 #include "guest/process/notices.hpp"
-#include "guest/process/witness.hpp"
-#include "guest/socket/attachment.hpp"
-#include "guest/socket/following.hpp"
+#include "guest/socket/leaving.hpp"
 #include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/sys/fault_signals.hpp"
 #include "guest/sys/proc.hpp"
 #include "guest/sys/signals.hpp"
 #include "guest/wait/epoll.hpp"
-#include "guest/wait/epoll_bells.hpp"
-#include "guest/wait/epoll_sharing.hpp"
+#include "guest/wait/sharing.hpp"
 
 namespace nearwire::guest {
 
@@ -29,12 +27,15 @@ namespace {
 using Kind = File::Kind;
 using wire::Reason;
 
-void follow_new_socket(long descriptor) {
+void follow_new_socket(long descriptor, const Socket* listener = nullptr) {
   take_over_signals();
   const Inside inside;
   front::audit_program();
   const Locked locked(process_lock);
-  follow_socket(static_cast<int>(descriptor), false);
+  Socket* socket = follow_socket(static_cast<int>(descriptor), false);
+  // It has its listener's options.
+  if (socket != nullptr && listener != nullptr && listener->barrier == Reason::kSocketOption)
+    bar_from_rings(*socket, listener->barrier);
 }
 
 // The number may have been closed where the guest could not see.
@@ -54,7 +55,6 @@ long make_descriptor(const Call& call, long (*make_call)(const Call&)) {
     const Inside inside;
     const Locked locked(process_lock);
     if (!takes_programs_descriptors()) return result;
-    report_spread();
     set_process_barrier(Reason::kDescriptors);
     give_up_descriptors(-1);
   }
@@ -65,41 +65,18 @@ void offer_if_eager(long descriptor) {
   if (!eager) return;
   const Inside inside;
   if (File* file = acquire(Kind::kSocket, descriptor)) {
-    offer_eagerly(static_cast<Socket&>(*file), false);
+    offer_eagerly(static_cast<Socket&>(*file), MSG_DONTWAIT);
     release(*file);
   }
 }
 
-// connect with AF_UNSPEC discards what is unread, and leaves a socket that may be connected again.
-void disconnect(Socket& socket) {
-  detach(socket);
-  if (Residue* residue = socket.residue.load()) {
-    const BothLocked locked(socket);
-    const Residue::Turn turn(residue);
-    residue->consume(residue->unread(), socket.descriptor);
-  }
-  drop_residue(socket);
-  end_doubt(socket);
-  const Reason barrier = socket.offering.barrier;
-  begin_offering(socket, may_be_shared(socket));
-  if (barrier != Reason::kClosing) socket.offering.barrier = barrier;
-  socket.shut_for_reading = socket.has_failed = false;
-  socket.keeps_own_name.store(false);
-  socket.error.store(0);
-}
-
 // The guest forgets the set, and all that it watches stays on TCP.
 void give_to_kernel(EpollSet& set) {
-  share_epoll_set(set);
-  expect_unseen_changes(set);
-  for_each_watch_in(set, [](Watch& watch) {
-    File& target = *watch.target;
-    if (target.kind == Kind::kSocket) pin_to_kernel(static_cast<Socket&>(target), Reason::kShared);
-    if (target.kind == Kind::kEpoll) give_to_kernel(static_cast<EpollSet&>(target));
+  give_up_set(set, [](File& member) {
+    if (member.kind == Kind::kSocket) pin_to_kernel(static_cast<Socket&>(member), Reason::kShared);
+    if (member.kind == Kind::kEpoll) give_to_kernel(as_set(member));
   });
-  take_bells_out_of_programs_set(set);
-  empty_epoll_set(set);
-  unfollow_everywhere(set);
+  unfollow_everywhere(as_file(set));
 }
 
 long copy_descriptor(const Call& call) {
@@ -127,7 +104,7 @@ long copy_descriptor(const Call& call) {
   }
   ++file->descriptor_count;
   if (file->kind == Kind::kSocket)
-    static_cast<Socket*>(file)->offering.epoch = 0;  // an offer gives the count
+    advance(static_cast<Socket&>(*file), Event::kOfferEnds);  // an offer gives the count
   raise_descriptor_limit(descriptor);
   set_file_at(descriptor, file);
   return result;
@@ -160,7 +137,7 @@ long accept_socket(const Call& call) {
   if (descriptor < 0 || !(is_a(Kind::kSocket, call.arg[0]) || is_tcp(static_cast<int>(descriptor)))) {
     return not_followed(descriptor);
   }
-  follow_new_socket(descriptor);
+  follow_new_socket(descriptor, socket_at(call.arg[0]));
   offer_if_eager(descriptor);
   return descriptor;
 }
@@ -172,13 +149,9 @@ long open_epoll_set(const Call& call) {
   const Inside inside;
   const Locked locked(process_lock);
   const bool wanted = process_barrier() == Reason::kNone && make_room_in_table(static_cast<int>(descriptor));
-  if (EpollSet* set = wanted ? epoll_sets.take() : nullptr) {
-    set->has_bells = set->lacks_a_bell = set->has_one_shots = false;
-    set->is_polled.store(false);
-    set->owner.store(0);
-    set->bell_set.store(-1);
-    set->ear = -1;
-    follow(*set, Kind::kEpoll, static_cast<int>(descriptor));
+  if (EpollSet* set = wanted ? new_epoll_set() : nullptr) {
+    follow(as_file(*set), Kind::kEpoll, static_cast<int>(descriptor));
+    choose_path(*set);
   }
   return descriptor;
 }
@@ -189,7 +162,7 @@ long connect_socket(const Call& call) {
       copy_from_outside(&family, pointer<void>(call.arg[1]), sizeof family) && family == AF_UNSPEC) {
     const Inside inside;
     const Locked locked(process_lock);
-    if (Socket* socket = socket_at(call.arg[0])) disconnect(*socket);
+    if (Socket* socket = socket_at(call.arg[0])) forget_connection(*socket);
     return make(call);
   }
   const long result = front::block(call);
@@ -252,19 +225,17 @@ void adopt(int descriptor) {
   get_option(descriptor, SOL_SOCKET, SO_ACCEPTCONN, listening);
   const Locked locked(process_lock);
   if (Socket* socket = follow_socket(descriptor, true)) {
-    socket->listening = listening != 0;
-    fill_record(*socket);
+    if (listening != 0) advance(*socket, Event::kListen);
   }
 }
 
 void prepare_to_pass(int descriptor) {
   const Locked locked(process_lock);
-  report_spread();
   File* file = file_at(descriptor);
   if (file != nullptr && file->kind == Kind::kSocket) {
     share_socket(static_cast<Socket&>(*file), descriptor);
   } else if (file != nullptr && file->kind == Kind::kEpoll) {
-    give_to_kernel(static_cast<EpollSet&>(*file));
+    give_to_kernel(as_set(*file));
   }
 }
 
@@ -276,13 +247,12 @@ void forget_descriptor(int descriptor) {
 }
 
 void share_socket(Socket& socket, int descriptor) {
-  detach(socket);
+  end_rings(socket);
   hand_back(socket, descriptor);
   expect_new_holder(socket);
 }
 
 void pin_to_kernel(Socket& socket, Reason reason) {
-  report_spread();
   bar_from_rings(socket, reason);
   hand_back(socket, socket.descriptor);
 }

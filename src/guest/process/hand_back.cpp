@@ -7,11 +7,10 @@
 #include <algorithm>
 
 #include "guest/link/session.hpp"
-#include "guest/socket/attachment.hpp"
+#include "guest/socket/leaving.hpp"
 #include "guest/socket/lost_bytes.hpp"
 #include "guest/sys/marks.hpp"
 #include "guest/sys/signals.hpp"
-#include "guest/wait/echoes.hpp"
 #include "protocol/wire/positions.hpp"
 
 namespace nearwire::guest {
@@ -157,13 +156,14 @@ bool have_done_under_locks(int descriptor, const Request& request, Socket* locke
 // The next holder would take a FIN at its word. So once there is an agent, the doubt ends in proof or in a
 // reset.
 void await_guard(Socket& socket, int descriptor) {
-  review_unguarded(socket, descriptor);
-  if (!socket.unguarded.load()) return;
-  if (have_done_under_locks(descriptor, {nullptr, 0, wire::HandBack::kGrowFile}, nullptr))
+  if (fate_of_sent(socket, descriptor) != Fate::kUnknown) return;
+  if (have_done_under_locks(descriptor, {nullptr, 0, wire::HandBack::kGrowFile}, nullptr)) {
+    ask_agent_to_guard(socket);
     await_fate(socket, descriptor);
-  review_unguarded(socket, descriptor);
-  if (socket.unguarded.load()) hold_reset(socket, descriptor);
-  end_doubt(socket);
+  }
+  if (fate_of_sent(socket, descriptor) != Fate::kUnknown) return;
+  hold_reset(socket, descriptor);
+  socket.note(Fact::kSentAreSettled);
 }
 
 // A process that has never met an agent does not wait for one.
@@ -171,48 +171,26 @@ int error_to_hand_back(const Socket& socket) {
   return socket.offering.cookie != 0 ? socket.error.load() : 0;
 }
 
-// True if the kernel's socket was rebuilt.
-bool requeue(Socket& socket, int descriptor) {
-  const BothLocked locked(socket);
-  Residue* residue = socket.residue.load();
-  bool rebuilt = false;
-  {
-    const Residue::Turn turn(residue, descriptor);
-    const Request request{residue != nullptr ? residue->front() : nullptr,
-                          residue != nullptr ? residue->unread() : 0, error_to_hand_back(socket)};
-    if (request.count > 0 || request.error != 0) {
-      if (residue != nullptr) residue->stamp_before_hand_back = stamp_of(descriptor);
-      rebuilt = have_done_under_locks(descriptor, request, &socket);
-      if (!rebuilt) reset_connection(socket, descriptor);
-      if (rebuilt && request.error != 0) socket.error.exchange(0);
-    }
-    if (residue == nullptr) return rebuilt;
-    residue->consume(residue->unread(), descriptor);
-    residue->stamp_before_hand_back.reset();
-  }
-  socket.residue.store(nullptr);
-  residue->unmap();
-  return rebuilt;
+void requeue(Socket& socket, int descriptor) {
+  const InBothTurns turns(socket);
+  SavedBytes* saved = socket.saved.load();
+  const SavedBytes::Turn turn(saved, descriptor);
+  const Request request{saved != nullptr ? saved->front() : nullptr, saved != nullptr ? saved->unread() : 0,
+                        error_to_hand_back(socket)};
+  if (request.count == 0 && request.error == 0) return;
+  if (saved != nullptr) set_lasting_mark(descriptor, wire::kAskedMark, stamp_of(descriptor));
+  const bool rebuilt = have_done_under_locks(descriptor, request, &socket);
+  if (!rebuilt) reset_connection(socket, descriptor);
+  if (rebuilt && request.error != 0) socket.error.exchange(0);
+  if (saved == nullptr) return;
+  saved->consume(saved->unread(), descriptor);
+  remove_lasting_marks(descriptor, wire::kAskedMark);
 }
 
 }  // namespace
 
 bool knows_more_than_kernel(const Socket& socket) {
-  return socket.residue.load() != nullptr || socket.unguarded.load() || error_to_hand_back(socket) != 0;
-}
-
-void settle_hand_back(Residue& residue, int given) {
-  Socket& socket = *std::find_if(sockets.begin(), sockets.end(),
-                                 [&](const Socket& each) { return each.residue.load() == &residue; });
-  const int descriptor = given >= 0 ? given : socket.descriptor;
-  const auto wait = [&] { return await_outcome(descriptor, *residue.stamp_before_hand_back); };
-  const Phase outcome = given >= 0 ? wait_under_locks(&socket, wait) : wait();
-  if (outcome != Phase::kDropped) {
-    if (outcome == Phase::kFailed) reset_connection(socket, descriptor);
-    residue.consume(residue.unread(), descriptor);
-    residue.programs_options().apply(descriptor);
-  }
-  residue.stamp_before_hand_back.reset();
+  return socket.saved.load() != nullptr || socket.is(State::kDraining) || error_to_hand_back(socket) != 0;
 }
 
 void release_killed_childs_locks() {
@@ -220,8 +198,8 @@ void release_killed_childs_locks() {
   if (waiting_child.load() != &thread) return;
   waiting_child.store(nullptr);
   if (locked_socket != nullptr) {
-    locked_socket->out.lock.unlock();
-    locked_socket->in.lock.unlock();
+    end_turn(*locked_socket, locked_socket->out.turn);
+    end_turn(*locked_socket, locked_socket->in.turn);
   }
   process_lock.unlock();
   leave(thread);
@@ -229,9 +207,16 @@ void release_killed_childs_locks() {
 
 void hand_back(Socket& socket, int descriptor) {
   if (!knows_more_than_kernel(socket)) return;
+  const auto settle_here = [&] {
+    const int own = std::exchange(socket.descriptor, descriptor);
+    settle(socket);
+    socket.descriptor = own;
+  };
   await_guard(socket, descriptor);
-  const Hush hush(socket);
-  if (requeue(socket, descriptor)) hush.after_rebuild();
+  if (!save_unread(socket, descriptor)) end_rings(socket, Cause::kNonsense);
+  settle_here();
+  requeue(socket, descriptor);
+  settle_here();
 }
 
 }  // namespace nearwire::guest

@@ -12,9 +12,6 @@ bool knows_more_than_kernel(const Socket& socket);
 // It uses `descriptor` and none of the guest's own, so it works in the child of a vfork.
 void hand_back(Socket& socket, int descriptor);
 
-// With the residue's turn, taken from a process that died while it waited for a hand-back.
-// `given` is Turn's descriptor.
-void settle_hand_back(Residue& residue, int given);
 // After a vfork. Gives up the locks of a child that was killed while it waited for one.
 void release_killed_childs_locks();
 

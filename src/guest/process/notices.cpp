@@ -3,15 +3,14 @@
 #include <algorithm>
 
 #include "guest/link/session.hpp"
+#include "guest/process/following.hpp"
 #include "guest/process/taking.hpp"
-#include "guest/process/witness.hpp"
-#include "guest/socket/attachment.hpp"
-#include "guest/socket/lost_bytes.hpp"
+#include "guest/socket/joining.hpp"
+#include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/records.hpp"
-#include "guest/wait/epoll_bells.hpp"
-#include "guest/wait/epoll_sharing.hpp"
-#include "guest/wait/poll.hpp"
+#include "guest/wait/epoll_set.hpp"
+#include "guest/wait/sharing.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -20,11 +19,28 @@ using wire::Mailbox;
 
 constexpr uint32_t kFromAgent = Mailbox::kMessages | Mailbox::kSeals | Mailbox::kHungUp | Mailbox::kGrowth;
 
+void deliver(Socket& socket, uint8_t bits) {
+  const auto has = [bits](uint8_t some) { return (bits & some) != 0; };
+  const Path path = socket.path;
+  if (has(SocketNews::kUnsettled)) {
+    settle(socket);
+    release_if_call_is_over(socket);
+  }
+  if (socket.is(State::kClosed)) return;
+  if (has(SocketNews::kTookSlot) && is_any_set_changed_elsewhere())
+    bar_from_rings(socket, wire::Reason::kShared);
+  if (has(SocketNews::kRingsEnded | SocketNews::kLeftSlot)) BellSet::wake_all_locked();
+  if (has(SocketNews::kTookSlot | SocketNews::kRingsEnded | SocketNews::kLeftSlot) || socket.path != path)
+    review_watches_locked(socket);
+  if (has(SocketNews::kHasBytes)) repeat_edge(socket);
+  if (has(SocketNews::kThrottled)) watch_for_room(socket);
+  if (has(SocketNews::kTookSlot)) open_rings(socket);
+}
+
 void leave_channel(Mapping& mapping) {
-  detach_all(mapping);
-  review_unguarded(mapping);
-  remove_from_epoll_sets(mapping);
-  remove_from_sleepers(mapping);
+  end_all_rings(mapping);
+  deliver_news();
+  forget_channel(mapping);
   end_mapping(mapping);
 }
 
@@ -35,9 +51,7 @@ void leave_sealed_channels() {
 }
 
 void read_messages() {
-  bool had_channels = !live_mappings.empty();
   while (const auto message = receive_from_agent()) {
-    if (message->type == wire::Type::kGrant && !std::exchange(had_channels, true)) listen_for_notices();
     if (message->type == wire::Type::kAttach) accept_slot(message->attach);
     if (message->type == wire::Type::kRefuse) accept_refusal(message->refuse);
     if (message->type == wire::Type::kTaken) accept_taking(message->taken);
@@ -46,14 +60,13 @@ void read_messages() {
 
 void act_on(uint32_t notices) {
   const auto has = [notices](uint32_t some) { return (notices & some) != 0; };
-  if (has(Mailbox::kFins)) review_fins();
   if (has(Mailbox::kOffersLost)) void_offers();
   if (has(Mailbox::kRecordsLost)) {
     for (const Socket& socket : sockets) fill_record(socket);
   }
   if (has(Mailbox::kSessionStuck)) end_session();
   if (has(kFromAgent)) {
-    ended_mappings.for_each([](Mapping& mapping) { review_unguarded(mapping); });
+    ended_mappings.for_each(settle_all);
     // Only an agent that speaks this version leaves notices.
     expect_agent();
   }
@@ -63,10 +76,15 @@ void act_on(uint32_t notices) {
   // The agent's successor gives out no slots in the process's channels until it has called. And a write that
   // spanned a migration may be the last, with no later one to begin a session in which it is counted.
   if (has(Mailbox::kHungUp) && (!live_mappings.empty() || has_uncounted_bytes())) begin_session();
-  if (has(kFromAgent)) check_registrations();
+  deliver_news();
 }
 
 }  // namespace
+
+void deliver_news() {
+  for (SocketNews news = take_news(); news.socket != nullptr; news = take_news())
+    deliver(*news.socket, news.bits);
+}
 
 void act_on_notices() {
   if (in_vfork_child(front::this_thread())) return;  // it would open and close descriptors in the wrong table
@@ -83,14 +101,12 @@ void end_session() {
 
 void give_up_descriptors(int needed) {
   end_session();
-  close_sleepers();
-  dismiss_witnesses();
-  for (EpollSet& set : epoll_sets) close_own_sets(set);
+  close_wait_descriptors();
   close_mailbox_file();
-  // The bell has just been used to wake epoll sets for the residues, and closing it would take that back.
-  const bool any_residue = std::any_of(sockets.begin(), sockets.end(),
-                                       [](const Socket& socket) { return socket.residue.load() != nullptr; });
-  if (!any_residue) return close_process_bell();
+  // The bell has just been used to wake epoll sets for unread bytes, and closing it would take that back.
+  bool any_unread = false;
+  for (const Socket& socket : sockets) any_unread |= socket.is(State::kDraining) || socket.is(State::kSaved);
+  if (!any_unread) return close_process_bell();
   if (process_bell() == needed) move_process_bell();
 }
 

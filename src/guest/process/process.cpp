@@ -6,14 +6,11 @@
 #include "guest/process/files.hpp"
 #include "guest/process/hand_back.hpp"
 #include "guest/process/notices.hpp"
-#include "guest/process/witness.hpp"
-#include "guest/socket/attachment.hpp"
+#include "guest/socket/leaving.hpp"
 #include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/wait/epoll.hpp"
-#include "guest/wait/epoll_bells.hpp"
-#include "guest/wait/epoll_sharing.hpp"
-#include "guest/wait/poll.hpp"
+#include "guest/wait/sharing.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -64,40 +61,35 @@ void hand_back_survivors(Socket& socket) {
   }
 }
 
-bool a_socket_survives_exec() {
-  for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) {
-    if (survives_exec(descriptor) && is_tcp(descriptor)) return true;
-  }
-  return false;
-}
-
 bool reaches_spawned_child(int descriptor) {
   return survives_exec(descriptor) || (expected_in_spawn[descriptor / 64].load() >> descriptor % 64 & 1) != 0;
+}
+
+void give_bytes_to_kernel(File& file) {
+  if (file.descriptor < 0) return;
+  end_rings(static_cast<Socket&>(file));
+  hand_back(static_cast<Socket&>(file), file.descriptor);
+}
+
+void hand_back_for_set(Socket& socket, bool for_good) {
+  const Locked locked(process_lock);
+  for_good ? pin_to_kernel(socket, Reason::kShared) : give_bytes_to_kernel(socket);
 }
 
 // The next program may go on using them.
 void leave_epoll_sets_to_next_program(bool by_spawn) {
   for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) {
-    if (is_a(File::Kind::kEpoll, descriptor) && reaches_spawned_child(descriptor))
-      lend_to_program(static_cast<EpollSet&>(*file_at(descriptor)), by_spawn);
-  }
-}
-
-void share_every_epoll_set() {
-  for (EpollSet& set : epoll_sets) {
-    if (set.kind == File::Kind::kEpoll && set.descriptor >= 0) share_epoll_set(set);
-  }
-}
-
-// The child must not inherit a list half changed. Nested sets lock in an order of their own, hence the retry.
-void lock_epoll_sets() {
-  for (EpollSet* next = epoll_sets.begin(); next != epoll_sets.end();) {
-    if (next->lock.try_lock()) {
-      ++next;
-      continue;
+    if (!is_a(File::Kind::kEpoll, descriptor) || !reaches_spawned_child(descriptor)) continue;
+    EpollSet& set = as_set(*file_at(descriptor));
+    if (in_vfork_child(front::this_thread())) {
+      lend_set_in_vfork_child(set);
+    } else {
+      by_spawn ? give_up_set(set,
+                             [](File& file) {
+                               if (file.kind == File::Kind::kSocket) give_bytes_to_kernel(file);
+                             })
+               : lend_set(set, give_bytes_to_kernel);
     }
-    while (next != epoll_sets.begin()) (--next)->lock.unlock();
-    sys(SYS_sched_yield);
   }
 }
 
@@ -116,31 +108,12 @@ void forget_other_threads(File& file) {
 
 void forget_parent() {
   forget_signal_lock_holder();
-  sockets.forget_holder();
-  epoll_sets.forget_holder();
-  watches.forget_holder();
+  forget_news();
   for (Socket& socket : sockets) {
     forget_other_threads(socket);
-    socket.in.lock.forget_holder();
-    socket.out.lock.forget_holder();
-    reset(socket.blind_pollers, 0U);
-    reset(socket.out.sleeping_calls, 0U);
-    if (socket.in.tcp.calls + socket.out.tcp.calls == 0) continue;
-    socket.in.tcp = socket.out.tcp = {};
-    socket.out.tcp_under_way = 0;
+    inherit(socket);
   }
-  for (EpollSet& set : epoll_sets) {
-    forget_other_threads(set);
-    set.lock.forget_holder();
-    close_own_sets(set);
-    set.joined_as = 0;
-    set.is_parents = true;
-    set.sleepers_inside.store(0);
-    set.sleepers.store(0);
-    set.mappings = {};
-    set.polled = {};
-  }
-  forget_sleepers();
+  sets_after_fork_in_child();
   forget_session();
 }
 
@@ -153,13 +126,14 @@ void start(char** environment) {
     if (equal(*entry, "NEARWIRE_SPIN=0")) spinning_is_allowed = false;
   }
   start_clock();
+  hand_backs = {hand_back_for_set, [](int /*set*/, uint32_t /*holder*/) {}};
   const Inside inside;
   adopt_inherited();
 }
 
 void before_child(Child child) {
   Thread& thread = front::this_thread();
-  if (in_vfork_child(thread)) return lock_and_report_spread();
+  if (in_vfork_child(thread)) return;
   before_mask_is_inherited();
   thread.starting_child = is_active();
   if (child == Child::kVfork && process_barrier() != Reason::kSeccomp)
@@ -167,21 +141,21 @@ void before_child(Child child) {
   if (!thread.starting_child) return;
   enter(thread);
   process_lock.lock();
-  report_spread();
-  child_is_starting(child);
+  child_is_starting();
   if (child == Child::kSpawn) {
     leave_epoll_sets_to_next_program(true);
   } else {
-    share_every_epoll_set();
-    detach_all();
+    live_mappings.for_each(end_all_rings);
+    deliver_news();
   }
+  for (Socket& socket : sockets) socket.holders.let_outside(socket.descriptor);
   if (child == Child::kFork) {
     for (Socket& socket : sockets) {
-      review_unguarded(socket, socket.descriptor);
+      if (socket.slot.load() != nullptr) socket.mapping->was_inherited = true;
       socket.error.share_with_child();
     }
     retire_mappings_with_onlookers();
-    return lock_epoll_sets();
+    return sets_before_fork();
   }
   for (int descriptor = 0; child == Child::kSpawn && descriptor < descriptor_limit(); ++descriptor) {
     Socket* socket = socket_at(descriptor);
@@ -201,13 +175,13 @@ void after_child_in_parent(Child child) {
   if (!thread.starting_child) return;
   thread.starting_child = false;
   if (child == Child::kFork) {
-    for (EpollSet& set : epoll_sets) set.lock.unlock();
+    sets_after_fork_in_parent();
   } else {
     enter(thread);
     process_lock.lock();
   }
-  if (child == Child::kVfork) serve_other_waiters();
-  child_has_started(false);
+  if (child == Child::kVfork) sets_after_vfork(give_bytes_to_kernel);
+  child_has_started();
   process_lock.unlock();
   leave(thread);
 }
@@ -219,7 +193,7 @@ void after_fork_in_child() {
   if (!thread.starting_child) return;
   thread.starting_child = false;
   forget_parent();
-  child_has_started(true);
+  forget_starting_children();
   leave(thread);
 }
 
@@ -234,10 +208,10 @@ void before_exec() {
   const Inside inside;
   const Locked locked(process_lock);
   leave_epoll_sets_to_next_program(false);
-  if (is_witness() && a_socket_survives_exec()) report_spread();
   if (!in_vfork_child(front::this_thread())) {
-    child_is_starting(Child::kSpawn);
-    detach_all();
+    child_is_starting();
+    live_mappings.for_each(end_all_rings);
+    deliver_news();
   }
   for (Socket& socket : sockets) {
     if (knows_more_than_kernel(socket)) hand_back_survivors(socket);
@@ -248,7 +222,7 @@ void after_failed_exec() {
   if (!is_active() || in_vfork_child(front::this_thread())) return;
   const Inside inside;
   const Locked locked(process_lock);
-  child_has_started(false);
+  child_has_started();
 }
 
 void keep_on_tcp(int descriptor, Reason reason) {
@@ -271,7 +245,6 @@ void keep_process_on_tcp(Reason reason) {
   const Inside inside;
   {
     const Locked locked(process_lock);
-    report_spread();
     set_process_barrier(reason);
     for (Socket& socket : sockets) {
       if (socket.kind == File::Kind::kSocket && socket.descriptor >= 0) pin_to_kernel(socket, reason);

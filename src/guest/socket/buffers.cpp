@@ -7,18 +7,32 @@
 
 #include <algorithm>
 
-#include "guest/process/files.hpp"
+#include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/options.hpp"
 #include "guest/socket/transfer.hpp"
 #include "guest/sys/signals.hpp"
-#include "guest/wait/waiting.hpp"
 
 namespace nearwire::guest {
 namespace {
 
 constexpr size_t kMostSegments = 1024;
-constexpr int kRingSendFlags = MSG_DONTWAIT | MSG_NOSIGNAL | MSG_MORE | MSG_EOR | MSG_DONTROUTE | MSG_CONFIRM;
+constexpr int kNoSignal = 0x100;  // RWF_NOSIGNAL, since Linux 6.18
+
+// Whether this kernel lets preadv2 and pwritev2 have these flags on a socket. It checks them before it looks
+// at the connection, so an unconnected socket tells.
+bool kernel_takes(int flags) {
+  static Atomic<int> known_good;
+  if (flags == 0 || flags == known_good.load()) return true;
+  const long probe = sys(SYS_socket, AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  if (probe < 0) return true;
+  char byte = 0;
+  const iovec buffer{&byte, 1};
+  const bool taken = sys(SYS_preadv2, probe, &buffer, 1, -1, 0, flags) == -ENOTCONN;
+  sys(SYS_close, probe);
+  if (taken) known_good.store(flags);
+  return taken;
+}
 
 class Buffers final : public Transfer {
  public:
@@ -46,11 +60,9 @@ class Buffers final : public Transfer {
         return use_segments(message_.msg_iov, message_.msg_iovlen);
       case SYS_preadv2:
       case SYS_pwritev2:
-        if (call_.arg[3] != -1 ||
-            (call_.arg[5] & ~(RWF_NOWAIT | RWF_HIPRI | RWF_DSYNC | RWF_SYNC | RWF_APPEND)) != 0) {
-          return false;
-        }
-        flags = (call_.arg[5] & RWF_NOWAIT) != 0 ? MSG_DONTWAIT : 0;
+        if (call_.arg[3] != -1 || !kernel_takes(static_cast<int>(call_.arg[5]))) return false;
+        flags = ((call_.arg[5] & RWF_NOWAIT) != 0 ? MSG_DONTWAIT : 0) |
+                ((call_.arg[5] & kNoSignal) != 0 ? MSG_NOSIGNAL : 0);
         [[fallthrough]];
       default:
         return use_segments(pointer<iovec>(call_.arg[1]), call_.arg[2]) && size > 0;
@@ -105,7 +117,7 @@ class Buffers final : public Transfer {
     if (call_.number != SYS_recvmsg) return true;
     if (message_.msg_name != nullptr) message_.msg_namelen = no_address;
     message_.msg_flags = flags & MSG_CMSG_CLOEXEC;
-    message_.msg_controllen = socket.reports_queue ? report_queue(socket) : 0;
+    message_.msg_controllen = socket.options.reports_queue ? report_queue(socket) : 0;
     return copy(pointer<void>(call_.arg[1]), &message_,
                 offsetof(msghdr, msg_flags) + sizeof message_.msg_flags);
   }
@@ -183,7 +195,7 @@ long for_each_message(Socket& socket, const Call& call, One&& one) {
     if (result >= 0 && !copy(&messages[finished].msg_len, &length, sizeof length)) result = -EFAULT;
     if (result >= 0) continue;
     if (finished == 0) return result;
-    if (result == -ECONNRESET && call.number == SYS_recvmmsg) socket.error.store(ECONNRESET);
+    if (result == -ECONNRESET && call.number == SYS_recvmmsg) hold_error(socket, ECONNRESET);
     break;
   }
   return static_cast<long>(finished);
@@ -192,10 +204,11 @@ long for_each_message(Socket& socket, const Call& call, One&& one) {
 // Urgent data is outside the byte counts that the two ends compare.
 void bar_if_urgent(Socket& socket, int flags) {
   if ((flags & MSG_OOB) == 0) return;
-  const Locked locked(process_lock);
-  bar_from_rings(socket, wire::Reason::kSocketOption);
-  // The reader's socket must have its HeldOptions first.
-  if (socket.unguarded.load()) pin_to_kernel(socket, wire::Reason::kSocketOption);
+  {
+    const Locked locked(process_lock);
+    bar_from_rings(socket, wire::Reason::kSocketOption);
+  }
+  await_fate(socket, socket.descriptor);  // the reader's socket must have its HeldOptions first
 }
 
 long send_buffers(Socket& socket, const Call& call, Buffers& buffers) {
@@ -210,8 +223,8 @@ long send_buffers(Socket& socket, const Call& call, Buffers& buffers) {
 long receive_into_buffers(Socket& socket, const Call& call) {
   Buffers buffers(call, true);
   if (!buffers.parse() || (buffers.flags & (MSG_OOB | MSG_ERRQUEUE)) != 0) {
-    if ((buffers.flags & MSG_OOB) != 0) pin_if_urgent(socket);
-    return front::block(call);
+    return (buffers.flags & MSG_OOB) != 0 && bar_if_urgent_data_waits(socket) ? kHandBackFirst
+                                                                              : front::block(call);
   }
   const long result = receive(socket, buffers);
   return result < 0 || buffers.describe(socket) ? result : -EFAULT;

@@ -1,6 +1,8 @@
 #pragma once
 
-#include "guest/sys/kernel.hpp"
+#include <optional>
+
+#include "guest/sys/marks.hpp"
 
 namespace nearwire::guest {
 
@@ -20,6 +22,21 @@ struct HeldOptions {
   void apply(int descriptor) const {
     set_option(descriptor, SOL_SOCKET, SO_LINGER, on_close);
     set_option(descriptor, SOL_SOCKET, SO_OOBINLINE, urgent_in_line);
+  }
+
+  // Tells the socket's other holders that these are the program's values, by a mark on the kernel's socket.
+  void publish(int descriptor) const {
+    remove_lasting_marks(descriptor, wire::kOptionsMark);
+    set_lasting_mark(descriptor, wire::kOptionsMark,
+                     int64_t{static_cast<uint32_t>(on_close.l_linger)} << 2 |
+                         (on_close.l_onoff != 0 ? 2 : 0) | (urgent_in_line != 0 ? 1 : 0));
+  }
+  static std::optional<HeldOptions> published(int descriptor) {
+    const auto mark = find_mark(descriptor, wire::kOptionsMark);
+    if (!mark) return std::nullopt;
+    const int64_t number = mark->number;
+    return HeldOptions{{static_cast<int>(number >> 1 & 1), static_cast<int>(number >> 2)},
+                       static_cast<int>(number & 1)};
   }
 };
 

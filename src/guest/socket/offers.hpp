@@ -12,36 +12,35 @@ namespace nearwire::guest {
 // Pairing takes three calls from each end, so a long write on TCP goes in steps of this size, and can move up
 // between them. The last step is never short, or Nagle's algorithm might hold it back.
 inline constexpr size_t kStepBytes = 128 << 10;
-// False once so much has gone by TCP that the peer must be elsewhere. Needs no lock.
+
+// These need no lock.
+
+// False once so much has gone by TCP that the peer must be elsewhere.
 bool is_worth_steps(const Socket& socket, size_t bytes);
+// At the end of a slow call. Decides how many calls may take the direct path before the next slow one.
+void allow_direct_calls(Socket& socket);
+// A set that came from another program may hold the sockets that came with it, so those stay on TCP.
+void note_foreign_epoll_set();
 
 // With no lock held.
 
-// After `bytes` have gone through the kernel's socket.
+// After a slow call has moved `bytes` through the kernel's socket.
 void count_tcp_traffic(Socket& socket, size_t bytes, bool sent);
-// For NEARWIRE_EAGER: offers at once, and with `wait` gives the agent and the peer a moment, once.
-void offer_eagerly(Socket& socket, bool wait);
-
-// A set that came from another program may hold the sockets that came with it, so those stay on TCP.
-void note_foreign_epoll_set();
+// For NEARWIRE_EAGER: offers at once. The first call that may block, by its `flags` and the socket's, also
+// gives the agent and the peer a moment.
+void offer_eagerly(Socket& socket, int flags);
 
 // The rest need process_lock.
 
 void accept_slot(const wire::Attach& message);
 void accept_refusal(const wire::Refuse& message);
-void offer_again_later(Socket& socket);
-// Offers made so far will be declined, and made again.
+// The offers made so far are lost, and will be made again.
 void void_offers();
-// Every socket that exists now may get another holder. No slot is taken until `child_has_started`.
-void child_is_starting(Child child);
-void child_has_started(bool in_child);
-void begin_offering(Socket& socket, bool inherited);
-// The socket, which has no slot, is about to be passed on.
+// Just before the socket leaves its slot.
+void note_leaving(Socket& socket);
+// The socket, which has no running rings, is about to be passed on.
 void expect_new_holder(Socket& socket);
-// Before the process's last descriptor of it is closed.
-void tell_relatives_of_close(const Socket& socket);
-bool may_be_shared(const Socket& socket);
-// The socket leaves its slot, and takes no other.
+// The socket's rings end, and it takes no other slot.
 void bar_from_rings(Socket& socket, wire::Reason reason);
 wire::Reason reason_for_tcp(const Socket& socket);
 

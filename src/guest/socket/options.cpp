@@ -1,101 +1,102 @@
 #include "guest/socket/options.hpp"
 
 #include <fcntl.h>
-#include <linux/net_tstamp.h>
 #include <linux/tcp.h>
-#include <netinet/in.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
-#include <iterator>
 
-#include "guest/process/files.hpp"
-#include "guest/socket/attachment.hpp"
+#include "guest/socket/joining.hpp"
+#include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/socket/option_list.hpp"
 #include "guest/socket/readiness.hpp"
 #include "guest/socket/transfer.hpp"
-#include "guest/sys/signals.hpp"
-#include "guest/wait/epoll.hpp"
+#include "protocol/channel/host.hpp"
 
 namespace nearwire::guest {
 namespace {
 
+using channel::Tenancy;
 using wire::Reason;
-
-// Options that are harmless at their usual value. SO_RCVLOWAT reads 0, and acts as 1, on a plain TCP socket
-// from an MPTCP listener, which Go uses by default.
-constexpr struct {
-  int name;
-  int usual;
-} kReviewed[] = {
-    {SO_RCVLOWAT, 1}, {SO_PEEK_OFF, -1}, {SO_TIMESTAMP, 0}, {SO_TIMESTAMPNS, 0}, {SO_TIMESTAMPING, 0}};
-
-bool needs_kernel(int descriptor) {
-  char upper_layer[16] = {};
-  get_option(descriptor, IPPROTO_TCP, TCP_ULP, upper_layer);
-  return upper_layer[0] != 0 || (sys(SYS_fcntl, descriptor, F_GETFL) & O_ASYNC) != 0 ||
-         std::any_of(std::begin(kReviewed), std::end(kReviewed), [&](const auto& option) {
-           int value = 0;
-           return get_option(descriptor, SOL_SOCKET, option.name, value) && value > option.usual;
-         });
-}
 
 bool is_option(const Call& call, int level, int name) {
   return static_cast<int>(call.arg[1]) == level && static_cast<int>(call.arg[2]) == name;
 }
 
-bool changes_the_stream(const Call& call) {
-  int value = 0;
-  const bool unusual = std::any_of(std::begin(kReviewed), std::end(kReviewed), [&](const auto& option) {
-    return is_option(call, SOL_SOCKET, option.name) &&
-           copy(&value, pointer<void>(call.arg[3]), sizeof value) && value != option.usual;
-  });
-  return unusual || is_option(call, IPPROTO_TCP, TCP_ULP) || is_option(call, IPPROTO_TCP, TCP_REPAIR) ||
-         is_option(call, SOL_SOCKET, SO_ATTACH_FILTER) || is_option(call, SOL_SOCKET, SO_ATTACH_BPF);
+// True if bytes must be handed back.
+bool bar_for_option(Socket& socket) {
+  {
+    const Locked locked(process_lock);
+    bar_from_rings(socket, Reason::kSocketOption);
+  }
+  return has_buffered(socket);
 }
 
-void lock_and_pin(Socket& socket) {
-  const Locked locked(process_lock);
-  pin_to_kernel(socket, Reason::kSocketOption);
+// A call that fails leaves the socket on rings. One that succeeds is made again after the hand-back.
+long make_then_bar(Socket& socket, const Call& call) {
+  const long result = make(call);
+  return result >= 0 && bar_for_option(socket) ? kHandBackFirst : result;
 }
 
-void load_queue_reporting(Socket& socket) {
-  int reports = 0;
-  socket.reports_queue = get_option(socket.descriptor, IPPROTO_TCP, TCP_INQ, reports) && reports != 0;
+// With nothing unread, the call can be tried first too.
+long bar_then_make(Socket& socket, const Call& call) {
+  if (socket.slot.load() == nullptr && socket.saved.load() == nullptr) return make_then_bar(socket, call);
+  return bar_for_option(socket) ? kHandBackFirst : make(call);
 }
 
 long change_and_reload(Socket& socket, const Call& call) {
-  const BothLocked locked(socket);
+  const InBothTurns turns(socket);
   const long result = make(call);
-  if (socket.slot.load() != nullptr || socket.listening) load_options(socket);
+  if (is_option(call, IPPROTO_TCP, TCP_INQ)) socket.options.reports_queue = reports_queue(socket.descriptor);
+  if (result != 0 || (socket.slot.load() == nullptr && !socket.is(State::kListening))) return result;
+  load_read_options(socket);
+  load_write_options(socket);
+  load_ring_limit(socket);
   return result;
 }
 
-bool is_held_option(const Call& call) {
-  return is_option(call, SOL_SOCKET, SO_LINGER) || is_option(call, SOL_SOCKET, SO_OOBINLINE);
+// Event loops set the flags again and again, so this makes no call of its own.
+long change_blocking(Socket& socket, const Call& call, bool nonblocking) {
+  const InBothTurns turns(socket);
+  const long result = make(call);
+  if (result == 0) socket.in.nonblocking = nonblocking;
+  return result;
 }
 
-bool agent_holds_options(const Socket& socket) {
-  channel::Slot* slot = socket.slot.load();
-  return slot != nullptr && has_unread(socket.incoming(*slot)) &&
-         (own_tenancy(socket).state.load() & channel::Tenancy::kLingerDone) != 0;
+HeldOptions with_change(HeldOptions programs, const Call& call, int descriptor) {
+  is_option(call, SOL_SOCKET, SO_LINGER)
+      ? get_option(descriptor, SOL_SOCKET, SO_LINGER, programs.on_close)
+      : get_option(descriptor, SOL_SOCKET, SO_OOBINLINE, programs.urgent_in_line);
+  return programs;
 }
 
 long set_held_option(Socket& socket, const Call& call) {
-  const BothLocked locked(socket);
-  Residue* residue = socket.residue.load();
-  const Residue::Turn turn(residue);
-  const long result = make(call);
-  if (result != 0) return result;
-  HeldOptions& programs = socket.programs_options;
-  if (residue != nullptr) programs = residue->programs_options();
-  if (is_option(call, SOL_SOCKET, SO_LINGER)) {
-    get_option(socket.descriptor, SOL_SOCKET, SO_LINGER, programs.on_close);
-  } else {
-    get_option(socket.descriptor, SOL_SOCKET, SO_OOBINLINE, programs.urgent_in_line);
+  if (socket.saved.load() != nullptr) {
+    const InTurn turn(socket, socket.in.turn);
+    SavedBytes* saved = socket.saved.load();
+    const SavedBytes::Turn shared_turn(saved, socket.descriptor);
+    const long result = make(call);
+    if (result != 0 || saved == nullptr || saved->unread() == 0) return result;
+    SavedBytes::hold_options(socket.descriptor, with_change(SavedBytes::programs_options(socket.descriptor),
+                                                            call, socket.descriptor));
+    return 0;
   }
-  if (residue != nullptr) residue->hold_options(socket.descriptor, programs);
-  if (agent_holds_options(socket)) kWhileUnread.apply(socket.descriptor);
+  // The value is copied first, so that no page is waited for under process_lock.
+  linger value{};
+  const size_t size = std::min<size_t>(static_cast<socklen_t>(call.arg[4]), sizeof value);
+  if (!copy(&value, pointer<void>(call.arg[3]),
+            is_option(call, SOL_SOCKET, SO_LINGER) ? size : std::min(size, sizeof(int))))
+    return make(call);
+  const Locked locked(process_lock);
+  const long result = sys(SYS_setsockopt, call.arg[0], call.arg[1], call.arg[2], &value, call.arg[4]);
+  if (result != 0 || socket.slot.load() == nullptr) return result;
+  socket.programs_options = with_change(programs_options(socket), call, socket.descriptor);
+  if (socket.holders.may_be_shared()) socket.programs_options.publish(socket.descriptor);
+  if (has_unread_in_ring(socket) &&
+      (own_tenancy(socket).state.load() & (Tenancy::kLingerDone | Tenancy::kAnswersForUnread)) != 0) {
+    kWhileUnread.apply(socket.descriptor);
+  }
   return 0;
 }
 
@@ -106,108 +107,160 @@ void overwrite_value(const Call& call, const T& value) {
 }
 
 void show_held_option(Socket& socket, const Call& call) {
-  const Locked locked(socket.in.lock);
-  Residue* residue = socket.residue.load();
-  const Residue::Turn turn(residue);
-  const bool in_residue = residue != nullptr && residue->unread() > 0;
-  if (!in_residue && socket.slot.load() == nullptr) return;
-  const HeldOptions& programs = in_residue ? residue->programs_options() : socket.programs_options;
+  const bool is_saved = socket.saved.load() != nullptr;
+  if (!has_buffered(socket) && (is_saved || !socket.is(State::kRing))) return;
+  const HeldOptions programs =
+      is_saved ? SavedBytes::programs_options(socket.descriptor) : programs_options(socket);
   is_option(call, SOL_SOCKET, SO_LINGER) ? overwrite_value(call, programs.on_close)
                                          : overwrite_value(call, programs.urgent_in_line);
 }
 
-// Each direction that is shut down goes back to the kernel. The other keeps its ring.
-long seal_and_shut_down(Socket& socket, const Call& call, int how) {
-  const BothLocked locked(socket);
-  const Residue::Turn turn(socket.residue.load());
+void show_error(Socket& socket, const Call& call) {
+  int error = static_cast<int>(-take_held_error(socket));
+  if (error == 0 && copy(&error, pointer<void>(call.arg[3]), sizeof error))
+    error = static_cast<int>(-as_reported(socket, -error));
+  overwrite_value(call, error);
+}
+
+void bring_forward(uint32_t& milliseconds_ago, int64_t happened_at) {
+  if (happened_at == 0) return;
+  const int64_t ago = time_since(ticks_at(std::min(happened_at, rough_now()))) / kMillisecond;
+  milliseconds_ago = static_cast<uint32_t>(std::min<int64_t>(milliseconds_ago, ago));
+}
+
+// Ring bytes count as sent, acknowledged and received, at the time of their writing.
+void add_rings_to_info(Socket& socket, const Call& call) {
+  tcp_info info{};
+  const size_t size = std::min<size_t>(*pointer<socklen_t>(call.arg[4]), sizeof info);
   channel::Slot* slot = socket.slot.load();
-  if (slot != nullptr && how != SHUT_RD) {
-    own_tenancy(socket).state.fetch_or(channel::Tenancy::kShut);
+  if ((slot == nullptr && socket.in.ring_bytes + socket.out.ring_bytes == 0) ||
+      !copy(&info, pointer<void>(call.arg[3]), size))
+    return;
+  info.tcpi_bytes_sent += socket.out.ring_bytes;
+  info.tcpi_bytes_acked += socket.out.ring_bytes;
+  info.tcpi_bytes_received += socket.in.ring_bytes + buffered_bytes(socket);
+  const int64_t arrived_at =
+      std::max(socket.read_at, slot != nullptr ? rough_time_of(socket.incoming(*slot).stamp.load()) : 0);
+  const int64_t written_at = socket.out.ring_bytes != 0 ? socket.out.written_at : 0;
+  bring_forward(info.tcpi_last_data_recv, arrived_at);
+  bring_forward(info.tcpi_last_data_sent, written_at);
+  bring_forward(info.tcpi_last_ack_recv, std::max(arrived_at, written_at));
+  copy(pointer<void>(call.arg[3]), &info, size);
+}
+
+// Each direction that is shut down goes back to the kernel. The other keeps its ring. With process_lock.
+void seal_for_shutdown(Socket& socket, int how) {
+  channel::Slot* slot = socket.slot.load();
+  if (slot == nullptr || slot_is_gone(socket)) return;
+  if (how != SHUT_RD) {
+    own_tenancy(socket).state.fetch_or(Tenancy::kShut);
     channel::seal(socket.outgoing(*slot));
   }
-  if (slot != nullptr && how != SHUT_WR) channel::seal(socket.incoming(*slot));
-  const long result = make(call);
-  if (result == 0 && socket.offering.barrier == Reason::kNone) socket.offering.barrier = Reason::kClosing;
-  socket.shut_for_reading |= how != SHUT_WR;
-  if (slot != nullptr) {
-    notify_peer(socket);
-    wake_sleepers(socket.incoming(*slot));
-  }
-  return result;
+  if (how != SHUT_WR) channel::seal(socket.incoming(*slot));
 }
 
-}  // namespace
-
-bool pin_if_urgent(Socket& socket) {
-  if (socket.slot.load() == nullptr && socket.residue.load() == nullptr) return false;
-  if ((poll_now(socket.descriptor, POLLPRI) & POLLPRI) == 0) return false;
-  lock_and_pin(socket);
-  return true;
-}
-
-void review_options(Socket& socket) {
-  load_queue_reporting(socket);
-  if (needs_kernel(socket.descriptor)) bar_from_rings(socket, Reason::kSocketOption);
-}
-
-long set_socket_option(Socket& socket, const Call& call) {
-  if (is_held_option(call)) return set_held_option(socket, call);
-  if (is_option(call, SOL_SOCKET, SO_RCVTIMEO) || is_option(call, SOL_SOCKET, SO_SNDTIMEO) ||
-      is_option(call, SOL_SOCKET, SO_SNDBUF) || is_option(call, SOL_SOCKET, SO_SNDBUFFORCE)) {
-    return change_and_reload(socket, call);
-  }
-  if (changes_the_stream(call)) lock_and_pin(socket);
-  const long result = make(call);
-  if (is_option(call, IPPROTO_TCP, TCP_INQ)) load_queue_reporting(socket);
-  if (result == 0 && is_option(call, SOL_SOCKET, SO_RCVLOWAT)) repeat_edge(socket);
-  return result;
-}
-
-long get_socket_option(Socket& socket, const Call& call) {
-  if (is_option(call, IPPROTO_TCP, TCP_ZEROCOPY_RECEIVE)) lock_and_pin(socket);
-  if (is_option(call, SOL_SOCKET, SO_SNDTIMEO)) {
-    const Locked locked(socket.out.lock);  // a splice sets it for a moment
-    return make(call);
-  }
-  const long result = make(call);
-  if (result == 0 && is_held_option(call)) show_held_option(socket, call);
-  if (result == 0 && is_option(call, SOL_SOCKET, SO_ERROR) &&
-      *pointer<socklen_t>(call.arg[4]) == sizeof(int)) {
-    int error = socket.error.exchange(0);
-    if (error == 0) copy(&error, pointer<void>(call.arg[3]), sizeof error);
-    overwrite_value(call, static_cast<int>(-as_reported(socket, -error)));
-  }
-  return result;
-}
-
-long control_socket(Socket& socket, const Call& call) {
-  const auto request = static_cast<uint32_t>(call.arg[1]);
-  int value = 0;
-  if (request == FIONBIO) return change_and_reload(socket, call);
-  if (request == FIOASYNC && copy(&value, pointer<void>(call.arg[2]), sizeof value) && value != 0)
-    lock_and_pin(socket);
-  if (request != FIONREAD && request != SIOCATMARK) return kPass;
+long count_unread(Socket& socket, const Call& call, uint32_t request) {
   const size_t buffered = buffered_bytes(socket);
   const long result = make(call);
   if (result != 0 || buffered == 0) return result;
+  int value = 0;
   copy(&value, pointer<void>(call.arg[2]), sizeof value);
-  if (request == FIONREAD && value > 0 && pin_if_urgent(socket)) return make(call);
+  if (request == FIONREAD && value > 0 && bar_if_urgent_data_waits(socket)) return kHandBackFirst;
   value = request == FIONREAD ? value + static_cast<int>(buffered) : 0;
   copy(pointer<void>(call.arg[2]), &value, sizeof value);
   return 0;
 }
 
-long set_socket_flags(Socket& socket, const Call& call) {
-  if ((call.arg[2] & O_ASYNC) != 0) lock_and_pin(socket);
-  return change_and_reload(socket, call);
+}  // namespace
+
+bool bar_if_urgent_data_waits(Socket& socket) {
+  if (socket.slot.load() == nullptr && socket.saved.load() == nullptr) return false;
+  return (poll_now(socket.descriptor, POLLPRI) & POLLPRI) != 0 && bar_for_option(socket);
 }
 
+long set_socket_option(Socket& socket, const Call& call) {
+  const OptionKind kind = kind_of_option(call);
+  if (kind != OptionKind::kHarmless) begin_use(socket);
+  switch (kind) {
+    case OptionKind::kLoaded:
+      return change_and_reload(socket, call);
+    case OptionKind::kHeld:
+      return set_held_option(socket, call);
+    case OptionKind::kKernelOnly:
+      return make_then_bar(socket, call);
+    case OptionKind::kRewires:
+      return bar_then_make(socket, call);
+    default:
+      const long result = make(call);
+      // The kernel raises an edge for what it has.
+      if (result == 0 && is_option(call, SOL_SOCKET, SO_RCVLOWAT)) post_news(socket, SocketNews::kHasBytes);
+      return result;
+  }
+}
+
+long get_socket_option(Socket& socket, const Call& call) {
+  if (is_option(call, IPPROTO_TCP, TCP_ZEROCOPY_RECEIVE)) return bar_then_make(socket, call);
+  if (is_option(call, SOL_SOCKET, SO_SNDTIMEO_OLD) || is_option(call, SOL_SOCKET, SO_SNDTIMEO_NEW)) {
+    const InTurn turn(socket, socket.out.turn);  // a splice sets it for a moment
+    return make(call);
+  }
+  const bool asks_error = is_option(call, SOL_SOCKET, SO_ERROR);
+  if (asks_error && socket.is(State::kDraining)) lock_and_settle(socket);
+  const long result = make(call);
+  if (result != 0) return result;
+  if (is_option(call, SOL_SOCKET, SO_LINGER) || is_option(call, SOL_SOCKET, SO_OOBINLINE))
+    show_held_option(socket, call);
+  if (asks_error && *pointer<socklen_t>(call.arg[4]) == sizeof(int)) show_error(socket, call);
+  if (is_option(call, IPPROTO_TCP, TCP_INFO)) add_rings_to_info(socket, call);
+  return 0;
+}
+
+long control_socket(Socket& socket, const Call& call) {
+  const auto request = static_cast<uint32_t>(call.arg[1]);
+  if (request != FIONREAD && request != SIOCATMARK && request != FIONBIO && request != FIOASYNC) return kPass;
+  begin_use(socket);
+  if (request == FIONREAD || request == SIOCATMARK) return count_unread(socket, call, request);
+  int value = 0;
+  if (!copy(&value, pointer<void>(call.arg[2]), sizeof value)) return kPass;
+  if (request == FIONBIO) return change_blocking(socket, call, value != 0);
+  return value != 0 ? bar_then_make(socket, call) : kPass;
+}
+
+long set_socket_flags(Socket& socket, const Call& call) {
+  begin_use(socket);
+  if ((call.arg[2] & O_ASYNC) != 0 && bar_for_option(socket)) return kHandBackFirst;
+  return change_blocking(socket, call, (call.arg[2] & O_NONBLOCK) != 0);
+}
+
+// The kernel's call is made outside process_lock, and the socket may take a slot meanwhile. So it seals
+// twice.
 long shut_down(Socket& socket, const Call& call) {
   const int how = static_cast<int>(call.arg[1]);
-  if (socket.listening || how < SHUT_RD || how > SHUT_RDWR) return kPass;
-  const Locked process(process_lock);
-  const long result = seal_and_shut_down(socket, call, how);
-  repeat_edge(socket);  // the kernel has woken its watchers, but may have nothing to tell them
+  if (socket.is(State::kListening) || how < SHUT_RD || how > SHUT_RDWR) return kPass;
+  begin_use(socket);
+  if (socket.slot.load() != nullptr) {
+    const Locked locked(process_lock);
+    seal_for_shutdown(socket, how);
+  }
+  long result = 0;
+  if (!may_be_rebuilt(socket)) {
+    result = make(call);
+  } else {
+    const InTurn turn(socket, socket.in.turn);
+    const NoRebuilding guard(socket, socket.descriptor);
+    result = make(call);
+  }
+  const Locked locked(process_lock);
+  if (result == 0 && socket.barrier == Reason::kNone) socket.barrier = Reason::kClosing;
+  if (how != SHUT_WR) socket.note(Fact::kShutForReading);
+  advance(socket, Event::kBar);
+  if (channel::Slot* slot = socket.slot.load()) {
+    seal_for_shutdown(socket, how);
+    notify_peer(socket);
+    notify_own_side(*socket.mapping, socket.slot_index, socket.incoming(*slot));
+  }
+  // The kernel has woken its watchers, but may have nothing to tell them.
+  if (!kernel_tells_all(socket)) post_news(socket, SocketNews::kHasBytes);
   return result;
 }
 

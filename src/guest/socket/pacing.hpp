@@ -1,66 +1,59 @@
-// What a writer does when its ring is full, or closed because its reader is behind on TCP.
+// Flow control: what a writer does when its ring is full, or is shut because its reader is behind on TCP.
 //
-// TCP takes megabytes before the peer reads, and programs rely on that, so the answer by default is to spill
-// into TCP. But a writer that is merely faster than its reader would then never return to the ring. So a
-// writer that has seen its reader make progress at that very moment is paced instead: it blocks, or gets a
-// short write, as if the send buffer were full. A reader that stalls, or only trickles, ends the pacing.
+// It spills into TCP. The kernel then decides when the socket is full, so a socket takes all that TCP's
+// would, and a ring's worth more. Where the program has sized its buffers, the ring is a small part of that
+// size.
 //
-// An event loop whose peer has been reading promptly is paced from the start, and in a small window. Its
-// large messages then pass through a few chunks that stay in the cache, and the pool stays small. Every pause
-// costs two wake-ups, though, so a write may go past its window in the pool's first few blocks, which the
-// channel's connections share. If its reader stalls, it gets the whole ring before it spills.
+// But a stream that is faster than its reader would then never come back to the ring. So a bulk stream is
+// held for its reader: it looks unwritable, and a write gets EAGAIN or sleeps, as if the send buffer were
+// full. A stream is bulk once it has lately written more than TCP's buffers hold, so a burst that TCP would
+// take is never held. A hold lasts kLongestStall at most. If the reader has not kept up by then, the stream
+// stays on TCP for a while, which doubles each time.
+//
+// A hold begins at the end of a write. So a socket that looks writable always takes the next one, and a call
+// that does not block never waits, for its reader or for the agent.
 #pragma once
 
 #include "guest/socket/socket.hpp"
 
 namespace nearwire::guest {
 
+// How far a writer may be ahead of its reader on the ring, so that one slow connection leaves chunks for the
+// others.
 inline constexpr uint32_t kRingBytes = 1U << 20;
-inline constexpr int64_t kStall = 20 * kMillisecond;
+inline constexpr int64_t kLongestStall = 20 * kMillisecond;
 
-enum class Pace {
-  kRetry,  // something has changed
-  kHold,   // wait for room, until `stall_at`
-  kSpill,
-};
-
-// For one record of a large write, which may get only so far ahead of its reader. With the sending lock, and
-// a slot.
-channel::Writer::Draft reserve_in_window(Socket& socket, uint32_t length);
-
-// With the sending lock, and a slot. Waits for a fraction of a millisecond, and rarely for a few.
-Pace pace(Socket& socket, bool ring_is_open, bool may_block, size_t write_size);
-
-// Likewise.
-void await_open_ring(Socket& socket);
-
-inline bool waits_for_room(const Socket& socket) {
-  return socket.watches != nullptr || socket.polled_for_room;
-}
-
-// A program that polls and then makes a blocking write counts on that write not to block, and may stop
-// reading if it does. So it is paced by its next poll instead. After such a write, with the sending lock and
-// a slot. True if the socket is now throttled.
-bool throttle_early(Socket& socket);
+// These need no lock.
 
 inline int64_t stall_at(const Socket& socket) {
-  return socket.out.pacing.progress_at + kStall;
-}
-
-// Whether a held writer should try again. Needs no lock.
-inline bool hold_is_over(const Socket& socket) {
-  channel::Slot* slot = socket.slot.load();
-  if (slot == nullptr) return true;
-  const channel::Tail tail{socket.outgoing(*slot).tail.load()};
-  return !tail.writer_waits() || tail.sealed() || rough_now() >= stall_at(socket);
+  return socket.pacing.held_until.load();
 }
 
 // Whether the socket is to look unwritable, whatever the kernel says.
-inline bool is_throttled(Socket& socket) {
-  if (!socket.throttled.load()) return false;
-  if (!hold_is_over(socket)) return true;
-  socket.throttled.store(false);
-  return false;
+inline bool is_throttled(const Socket& socket) {
+  channel::Slot* slot = socket.slot.load();
+  if (slot == nullptr || stall_at(socket) == 0) return false;
+  const channel::Tail tail{socket.outgoing(*slot).tail.load()};
+  return tail.writer_waits() && !tail.sealed() && rough_now() < stall_at(socket);
 }
+
+// The rest need the sending turn, and a slot.
+
+// Sets `Sending::limit` from the socket's options.
+void load_ring_limit(Socket& socket);
+// The count of bytes given to TCP has been read from the kernel, and has risen by this much.
+void note_recount(Socket& socket, uint32_t rise);
+
+// Before a write. Ends a hold that is over, and returns whether one goes on.
+bool review_hold(Socket& socket);
+// Begins a hold, if the stream is bulk and the ring has too little room or is shut. `still_to_write` is what
+// a blocking call has left. False if there is no hold, either because none is allowed or because none is
+// needed.
+bool begin_hold(Socket& socket, size_t still_to_write);
+// Before bytes go to TCP that the ring would have taken if it could.
+void note_spill(Socket& socket);
+
+// Asks the agent for more of the pool, unless it has been asked. Never waits.
+void ask_for_more_room(Mapping& mapping);
 
 }  // namespace nearwire::guest

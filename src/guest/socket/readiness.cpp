@@ -2,46 +2,57 @@
 
 #include <sys/ioctl.h>
 
+#include "guest/socket/leaving.hpp"
 #include "guest/socket/lost_bytes.hpp"
-#include "guest/socket/transfer.hpp"
 
 namespace nearwire::guest {
 namespace {
 
-// Asks again, since another holder's hand-back makes the kernel's socket look closed for a moment.
-uint32_t events_with_residue(Socket& socket, uint32_t wanted) {
-  const Locked locked(socket.in.lock);
-  Residue* residue = socket.residue.load();
-  const Residue::Turn turn(residue);
-  return poll_now(socket.descriptor, wanted) | (residue != nullptr && residue->unread() > 0 ? kReadable : 0);
+// Longer than a thread keeps the receiving turn, unless it is reading bytes or handing them back.
+constexpr int64_t kPatience = 100 * kMicrosecond;
+
+// Another holder's hand-back makes the kernel's socket look closed for a moment.
+uint32_t ask_again_after_rebuilding(Socket& socket, uint32_t wanted) {
+  if (!socket.in.turn.try_for(kPatience)) return kReadable;
+  const OnExit ended([&] { end_turn(socket, socket.in.turn); });
+  const NoRebuilding guard(socket, socket.descriptor);
+  return poll_now(socket.descriptor, wanted);
 }
 
 }  // namespace
 
-// The slot first: a socket gains its residue before its ring is emptied.
+// A frozen ring looks unread for ever, so saved bytes speak for it. The slot is read first, since the socket
+// has its saved bytes before it leaves that.
 bool has_buffered(Socket& socket) {
-  channel::Slot* slot = socket.slot.load();
-  if (slot != nullptr && has_unread(socket.incoming(*slot))) return true;
-  return socket.residue.load() != nullptr && buffered_bytes(socket) > 0;
+  const bool in_ring = has_unread_in_ring(socket);
+  if (socket.saved.load() == nullptr) return in_ring;
+  if (!socket.in.turn.try_for(kPatience)) return true;
+  const SavedBytes* saved = socket.saved.load();
+  const bool has_saved = saved != nullptr && saved->unread_now(socket.descriptor) > 0;
+  end_turn(socket, socket.in.turn);
+  return has_saved;
 }
 
 uint32_t amend_events(Socket& socket, uint32_t from_kernel, uint32_t wanted) {
+  if (socket.is(State::kHandingBack)) return kReadable & wanted;
+  const bool is_buffered = has_buffered(socket);
   uint32_t events = from_kernel;
+  const bool may_look_closed = is_buffered && (events & kAlwaysReported) != 0;
+  const bool may_have_moved = !is_buffered && socket.saved.load() != nullptr;
+  if (may_be_rebuilt(socket) && (may_look_closed || may_have_moved))
+    events = ask_again_after_rebuilding(socket, wanted);
   // A closing peer wakes this end before its reset arrives, so the kernel may be half-way through that. The
   // ioctl waits for the socket's lock.
   if ((events & POLLERR) != 0) {
     queued_bytes(socket.descriptor, FIONREAD);
     events |= poll_now(socket.descriptor, wanted);
   }
-  const bool may_have_lost = socket.slot.load() != nullptr || socket.unguarded.load();
-  const uint32_t of_loss = may_have_lost && (events & ~kWritable) != 0 ? events_of_loss(socket, events) : 0;
-  events |= of_loss;
-  if (channel::Slot* slot = socket.slot.load()) {
-    if ((events & ~kWritable) != 0) socket.kernel_has_news.store(true);
-    if (has_unread(socket.incoming(*slot))) events |= kReadable;
-    if ((events & kAlwaysReported) == 0 && is_throttled(socket)) events &= ~kWritable;
+  if (socket.slot.load() != nullptr && (events & ~kWritable) != 0) {
+    socket.kernel_news.set();
+    events |= events_of_loss(socket, events);
   }
-  if (socket.residue.load() != nullptr) events = events_with_residue(socket, wanted) | of_loss;
+  if (is_buffered) events |= kReadable;
+  if ((events & kAlwaysReported) == 0 && is_throttled(socket)) events &= ~kWritable;
   if (socket.error.load() != 0) events |= POLLERR;
   return events & (wanted | kAlwaysReported);
 }
@@ -49,7 +60,7 @@ uint32_t amend_events(Socket& socket, uint32_t from_kernel, uint32_t wanted) {
 uint32_t current_events(Socket& socket, uint32_t wanted) {
   channel::Slot* slot = socket.slot.load();
   if (slot != nullptr) {
-    // In this order, since another thread may seal the ring and then move its bytes to a residue.
+    // In this order, since another thread may seal the ring and then leave the slot.
     const uint32_t events = ring_events(socket, *slot);
     if (rings_tell_all(socket, *slot, wanted) && socket.slot.load() == slot) return events & wanted;
   }

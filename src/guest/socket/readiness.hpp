@@ -1,17 +1,29 @@
-// What a socket's ring and residue add to the kernel's answer to poll, select and epoll.
+// What a socket's ring and saved bytes add to the kernel's answer to poll, select and epoll.
+//
+// Nothing here waits for a turn or takes a lock, so the caller may hold any. A socket in State::kInherited
+// must have had `begin_use` first.
 #pragma once
 
+#include "guest/socket/joining.hpp"
+#include "guest/socket/leaving.hpp"
 #include "guest/socket/pacing.hpp"
 
 namespace nearwire::guest {
+
+using channel::has_unread;
 
 inline constexpr uint32_t kReadable = POLLIN | POLLRDNORM;
 inline constexpr uint32_t kWritable = POLLOUT | POLLWRNORM;
 inline constexpr uint32_t kAlwaysReported = POLLERR | POLLHUP;
 
-// These need no lock. They believe the shared words, which can mislead only about this one connection.
+inline bool kernel_tells_all(const Socket& socket) {
+  return socket.path == Path::kDirect;
+}
 
-using channel::has_unread;
+// Before a wait looks at the socket. With no lock held.
+inline void begin_poll(Socket& socket, uint32_t /*events*/) {
+  if (socket.is(State::kInherited)) begin_use(socket);
+}
 
 inline bool writes_to_ring(const Socket& socket) {
   channel::Slot* slot = socket.slot.load();
@@ -21,7 +33,7 @@ inline bool writes_to_ring(const Socket& socket) {
 // Whether the rings alone tell which of `wanted` hold.
 inline bool rings_tell_all(const Socket& socket, channel::Slot& slot, uint32_t wanted) {
   const channel::Ring& outgoing = socket.outgoing(slot);
-  return is_running(socket.incoming(slot)) && !socket.kernel_has_news.load() && socket.error.load() == 0 &&
+  return socket.path == Path::kRing && is_running(socket.incoming(slot)) && !socket.kernel_news.is_set() &&
          ((wanted & kWritable) != 0 ? is_running(outgoing) : !channel::Tail{outgoing.tail.load()}.sealed());
 }
 
@@ -29,8 +41,14 @@ inline uint32_t ring_events(Socket& socket, channel::Slot& slot) {
   return (has_unread(socket.incoming(slot)) ? kReadable : 0) | (is_throttled(socket) ? 0 : kWritable);
 }
 
-// These take the receiving lock if there is a residue.
+// The position after the last byte that has come by ring. It keeps its value when the slot has gone.
+inline uint32_t ring_arrivals(const Socket& socket) {
+  channel::Slot* slot = socket.slot.load();
+  return slot != nullptr ? channel::Tail{socket.incoming(*slot).tail.load()}.written()
+                         : socket.in.ring.collected();
+}
 
+// Whether a read would find bytes that the kernel does not have.
 bool has_buffered(Socket& socket);
 // The whole mask, given the one that the kernel has just reported.
 uint32_t amend_events(Socket& socket, uint32_t from_kernel, uint32_t wanted);

@@ -1,31 +1,27 @@
-// Reading a socket: its residue first, then its ring, then the kernel's queue.
+// Reading a socket on the slow path: its saved bytes or its ring first, and then the kernel's queue.
 #include <sys/ioctl.h>
 
 #include <algorithm>
 
-#include "guest/link/session.hpp"
-#include "guest/socket/attachment.hpp"
+#include "guest/link/notices.hpp"
+#include "guest/link/spin.hpp"
+#include "guest/socket/joining.hpp"
+#include "guest/socket/leaving.hpp"
 #include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/socket/records.hpp"
 #include "guest/socket/transfer.hpp"
-#include "guest/wait/waiting.hpp"
+#include "protocol/channel/heir.hpp"
 
 namespace nearwire::guest {
 namespace {
 
-// How often a program that polls by reading has the kernel asked.
-constexpr int64_t kKernelInterval = kMillisecond;
+// What a step in the kernel came to, if not to a result of the kernel's. They lie beyond every errno.
+constexpr long kNothingAtHand = -10000;
+constexpr long kTryAgain = -10001;
 
-void drop_empty_residue(Socket& socket) {
-  Residue* residue = socket.residue.load();
-  {
-    const Residue::Turn turn(residue);
-    if (residue->unread() > 0) return;
-  }
-  const Locked locked(socket.out.lock);
-  socket.residue.store(nullptr);
-  residue->unmap();
-}
+// Before the socket's turns have been free for a transition that must come first.
+constexpr int64_t kPause = 100 * kMicrosecond;
 
 class Reception {
  public:
@@ -36,87 +32,105 @@ class Reception {
         wait_all_((transfer.flags & MSG_WAITALL) != 0) {}
 
   long run() {
-    const long result = gather();
-    // The agent may have set a reset for those bytes, and the process may exit without another call.
-    if (emptied_sealed_ring_ && !peer_shut_down()) lock_and_detach(socket_, Cause::kChoice);
-    return result;
+    while (step()) handle_agent_notices();
+    // The socket may have reset-on-close for the bytes just read, and the process may exit without another
+    // call.
+    if (has_emptied_) lock_and_settle(socket_);
+    return transfer_.done > 0 ? static_cast<long>(transfer_.done) : failure_;
   }
 
  private:
-  enum class Next { kReturn, kWait, kKernel, kNonsense, kLookAgain };
+  enum class Next { kReturn, kLookAgain, kWaitForRing, kHearKernel, kReadKernel, kSave, kEndForNonsense };
 
-  long gather() {
-    for (;;) {
-      switch (look()) {
-        case Next::kReturn:
-          return outcome();
-        case Next::kWait:
-          if (!wait_for_ring()) return outcome();
-          break;
-        case Next::kKernel:
-          if (!read_kernel()) return outcome();
-          break;
-        case Next::kNonsense:
-          lock_and_detach(socket_, Cause::kNonsense);
-          break;
-        case Next::kLookAgain:
-          break;
-      }
+  // False if the call is over.
+  bool step() {
+    switch (look()) {
+      case Next::kReturn:
+        return false;
+      case Next::kWaitForRing:
+        return wait_for_ring();
+      case Next::kHearKernel:
+        has_heard_kernel_ = true;
+        hear_kernel_now_and_then();
+        return true;
+      case Next::kReadKernel:
+        return read_kernel();
+      case Next::kSave:
+        save_unread(socket_, descriptor()) ? lock_and_settle(socket_) : end_for_nonsense();
+        return true;
+      case Next::kEndForNonsense:
+        end_for_nonsense();
+        return true;
+      default:
+        return true;
     }
   }
 
-  [[nodiscard]] long outcome() const {
-    return transfer_.done > 0 ? static_cast<long>(transfer_.done) : failure_;
-  }
   [[nodiscard]] int descriptor() const { return descriptor_for(socket_, transfer_.descriptor); }
   // A call that has waited goes on waiting, though another thread sets O_NONBLOCK.
   [[nodiscard]] bool may_block() const {
-    return waited_ || (!socket_.nonblocking && (transfer_.flags & MSG_DONTWAIT) == 0);
+    return waited_ || (!socket_.in.nonblocking && (transfer_.flags & MSG_DONTWAIT) == 0);
   }
+  [[nodiscard]] bool is_satisfied() const { return stopped_ || transfer_.left() == 0; }
 
-  // Takes what the guest has buffered, and decides on the rest. kKernel leaves a kernel call counted.
+  // Takes what the guest has, and decides on the rest. kReadKernel leaves a kernel call counted.
   Next look() {
-    const Locked locked(socket_.in.lock);
+    const InTurn turn(socket_, socket_.in.turn);
     if (peek_) transfer_.done = 0;
     slot_ = socket_.slot.load();
-    if (socket_.residue.load() != nullptr && read_residue()) return Next::kReturn;
-    if (slot_ == nullptr) return begin_kernel_call();
-    if (!socket_.in.ring.collect()) return Next::kNonsense;
-    if (socket_.in.ring.unread() > 0 && read_ring()) {
-      // A program that reads just what it expects would otherwise keep stale news for ever.
-      if (socket_.kernel_has_news.load()) refresh_kernel_news();
-      return Next::kReturn;
+    if (socket_.saved.load() != nullptr) return read_saved() ? Next::kReturn : begin_kernel_call();
+    if (slot_ == nullptr || slot_is_gone(socket_)) return begin_kernel_call();
+    const channel::Ring& incoming = socket_.incoming(*slot_);
+    const bool is_heir = socket_.has(Fact::kIsHeir);
+    if (socket_.has(Fact::kRingIsNonsense) || (!is_heir && !socket_.in.ring.collect()))
+      return Next::kEndForNonsense;
+    if (is_heir ? has_unread(incoming) : socket_.in.ring.unread() > 0) {
+      if (channel::is_frozen(incoming)) return Next::kSave;
+      const long result = read_ring(is_heir);
+      if (result < 0) return result == channel::kOvertaken ? Next::kLookAgain : Next::kEndForNonsense;
+      if (is_satisfied()) {
+        // A program that reads just what it expects would otherwise keep stale news for ever.
+        if (socket_.kernel_news.is_set()) refresh_kernel_news();
+        return Next::kReturn;
+      }
     }
-    if (failure_ == -EPROTO) return failure_ = 0, Next::kNonsense;
-    if (!tcp_is_quiet() || idle_) return socket_.in.ring.disarm() ? begin_kernel_call() : Next::kLookAgain;
+    return is_heir ? begin_kernel_call() : after_ring();
+  }
+
+  // The ring has no more for now.
+  Next after_ring() {
+    if (!tcp_is_quiet()) return socket_.in.ring.disarm() ? begin_kernel_call() : Next::kLookAgain;
     if (transfer_.done > 0 && !(wait_all_ && may_block())) return Next::kReturn;
     if (may_block()) {
       seen_ = socket_.in.ring.collected();
       taken_ = socket_.in.tcp.bytes;
-      return Next::kWait;
+      return Next::kWaitForRing;
     }
-    if (kernel_is_due()) return Next::kLookAgain;
+    // A program that reads until EAGAIN has a wait that hears the kernel. One that polls by reading has none.
+    if (std::exchange(socket_.in.was_empty, true) && !has_heard_kernel_) return Next::kHearKernel;
     failure_ = -EAGAIN;
     return Next::kReturn;
   }
 
   [[nodiscard]] bool tcp_is_quiet() const {
-    return socket_.in.tcp.known && !socket_.kernel_has_news.load() &&
+    return socket_.in.tcp.known && !socket_.kernel_news.is_set() &&
            socket_.in.ring.tcp_is_quiet(socket_.in.tcp.bytes);
   }
 
-  bool kernel_is_due() {
-    if (socket_.in.empty_reads++ == 0 || rough_now() - socket_.kernel_read_at < kKernelInterval) return false;
-    socket_.kernel_read_at = rough_now();
-    return refresh_kernel_news();
+  // Cleared first, so that news which another thread hears meanwhile is not lost.
+  bool refresh_kernel_news() {
+    socket_.kernel_news.clear();
+    if (poll_now(descriptor(), POLLIN) == 0) return false;
+    socket_.kernel_news.set();
+    return true;
   }
 
-  // Cleared first, so that news which another thread notes meanwhile is not lost.
-  bool refresh_kernel_news() {
-    socket_.kernel_has_news.store(false);
-    if (poll_now(descriptor(), POLLIN) == 0) return false;
-    socket_.kernel_has_news.store(true);
-    return true;
+  void hear_kernel_now_and_then() {
+    if (socket_.kernel_news.listen(descriptor(), socket_.incoming(*slot_))) {
+      hear_kernel_if_due(rough_now());
+    } else {
+      refresh_kernel_news();
+    }
   }
 
   uint32_t take(const unsigned char* bytes, size_t count) {
@@ -128,108 +142,113 @@ class Reception {
     return static_cast<uint32_t>(moved);
   }
 
-  // These two return true if the call is over.
-  bool read_residue() {
-    Residue& residue = *socket_.residue.load();
-    bool had_bytes = false;
-    {
-      const Residue::Turn turn(&residue);
-      had_bytes = residue.unread() > 0;
-      const size_t taken =
-          had_bytes ? take(residue.front(), std::min(residue.unread(), transfer_.left())) : 0;
-      if (!peek_) residue.consume(taken, descriptor());
-      if (!peek_) count_ring_bytes(taken);
-    }
-    drop_empty_residue(socket_);
-    return had_bytes && (stopped_ || transfer_.left() == 0);
-  }
-
-  bool read_ring() {
-    channel::Reader& ring = socket_.in.ring;
-    const size_t expected = std::min<size_t>(ring.unread(), transfer_.left());
-    const long result = ring.read(
-        expected, peek_, [this](const unsigned char* bytes, uint32_t count) { return take(bytes, count); });
-    if (result < 0) return failure_ = -EPROTO, false;
-    const auto taken = static_cast<size_t>(result);
-    socket_.in.empty_reads = 0;
+  // True if the call is over.
+  bool read_saved() {
+    SavedBytes& saved = *socket_.saved.load();
+    const SavedBytes::Turn turn(&saved, descriptor());
+    const bool had_bytes = saved.unread() > 0;
+    const size_t taken = had_bytes ? take(saved.front(), std::min(saved.unread(), transfer_.left())) : 0;
     if (!peek_) {
-      count_ring_bytes(taken);
-      if (ring.claim_waiting_writer(socket_.in.tcp.bytes)) notify_peer(socket_);
-      emptied_sealed_ring_ =
-          ring.unread() == 0 && channel::Tail{socket_.incoming(*slot_).tail.load()}.sealed();
+      saved.consume(taken, descriptor());
+      count_ring_bytes_read(socket_, taken);
     }
-    if (taken < expected && !stopped_) failure_ = -EPROTO;
-    return stopped_ || transfer_.left() == 0;
+    has_emptied_ = saved.unread() == 0;
+    return had_bytes && is_satisfied();
   }
 
-  void count_ring_bytes(size_t count) {
-    auto& received = record_of(socket_).ring_received;
-    received.store_release(received.load() + count);
+  // Returns what Reader::read does.
+  long read_ring(bool is_heir) {
+    channel::Ring& incoming = socket_.incoming(*slot_);
+    const size_t before = transfer_.done;
+    const auto copy_out = [this](const unsigned char* bytes, uint32_t count) { return take(bytes, count); };
+    const long result = is_heir
+                            ? read_as_heir(socket_.mapping->view, incoming, transfer_.left(), peek_, copy_out)
+                            : socket_.in.ring.read(transfer_.left(), peek_, copy_out);
+    if (result < 0) {
+      transfer_.done = before;
+      stopped_ = false;
+      return result;
+    }
+    socket_.in.was_empty = false;
+    if (peek_) return result;
+    count_ring_bytes_read(socket_, result);
+    if (!is_heir && socket_.in.ring.claim_waiting_writer(socket_.in.tcp.bytes)) notify_peer(socket_);
+    if (has_unread(incoming)) {
+      socket_.read_at = rough_now();
+    } else {
+      has_emptied_ = slot_is_spent(socket_);
+    }
+    return result;
+  }
+
+  void end_for_nonsense() {
+    lock_and_end_rings(socket_, Cause::kNonsense);
+    if (socket_.has(Fact::kRingIsNonsense)) nap(kPause);
   }
 
   Next begin_kernel_call() {
     ++socket_.in.tcp.calls;
-    return Next::kKernel;
+    return Next::kReadKernel;
   }
 
   // False if the call is over.
   bool wait_for_ring() {
     channel::Ring& ring = socket_.incoming(*slot_);
+    Mapping& mapping = *socket_.mapping;
     const auto has_news = [&] {
       const channel::Tail tail{ring.tail.load()};
       return tail.written() != seen_ || !tail.open() || ring.tcp_sent.load() != taken_ + 1 ||
-             socket_.slot.load() != slot_ || socket_.kernel_has_news.load();
+             socket_.slot.load() != slot_ || socket_.kernel_news.is_set();
     };
-    if (!waited_) deadline_ = Deadline(socket_.receive_timeout);
+    if (!waited_) deadline_ = Deadline(socket_.options.receive_timeout);
     waited_ = true;
     for (Spinner spinner(&deadline_); !has_news();) {
       if (spinner.again()) continue;
       if (signal_is_held()) return failure_ = interrupted(deadline_), false;
-      const int64_t remaining = deadline_.remaining();
-      if (remaining == 0) return failure_ = -EAGAIN, false;
-      if (!sleep_on(socket_, *slot_, std::min(remaining, kIdle), has_news) && remaining > kIdle) idle_ = true;
-      if (idle_) break;
+      mapping.view.spare.release(*mapping.shared);
+      if (!sleep_on_ring(mapping, ring, socket_.kernel_news, descriptor(), deadline_, has_news))
+        return failure_ = -EAGAIN, false;
+      has_heard_kernel_ = true;
     }
-    attend();
+    if (!has_heard_kernel_) hear_kernel_now_and_then();
     return true;
   }
 
   // A read stops there. The urgent data may be older than the slot.
   [[nodiscard]] bool is_at_urgent_mark() const { return queued_bytes(descriptor(), SIOCATMARK) != 0; }
 
-  // MSG_WAITALL in the kernel would keep the ring closed, and end with the reader behind its writer again.
+  // MSG_WAITALL in the kernel would keep the ring shut, and end with the reader behind its writer again.
   long take_queued(size_t queued) {
     span_ = 0;
     const long result = make(transfer_.kernel_step(descriptor(), queued, MSG_DONTWAIT).call);
-    return result == -EAGAIN ? kLookAgain : result;
+    return result == -EAGAIN ? kTryAgain : result;
   }
 
-  // Returns the kernel's result, or kNothing if it had no bytes at hand and was not waited for.
+  // A short read tells an edge-triggered program that the queue is empty, so the read goes on into the
+  // kernel's. It asks for no more than is there, which leaves an error for the next call.
+  long top_up() {
+    const Transfer::KernelStep step =
+        transfer_.kernel_step(descriptor(), queued_bytes(descriptor(), FIONREAD), MSG_DONTWAIT);
+    span_ = step.span;
+    return step.span > 0 ? make(step.call) : kNothingAtHand;
+  }
+
   long call_kernel() {
-    if (transfer_.done > 0 && is_at_urgent_mark()) return kNothing;
-    if (transfer_.done > 0 && !(wait_all_ && transfer_.takes_flags)) {
-      // A short read tells an edge-triggered program that the queue is empty, so go on into the kernel's. Ask
-      // for no more than is there, which leaves an error for the next call.
-      const Transfer::KernelStep step =
-          transfer_.kernel_step(descriptor(), queued_bytes(descriptor(), FIONREAD), MSG_DONTWAIT);
-      span_ = step.span;
-      if (step.span > 0) return make(step.call);
-      // A level-triggered program may never read until EAGAIN, which is what else would clear it.
-      if (slot_ != nullptr && socket_.kernel_has_news.load()) refresh_kernel_news();
-      return kNothing;
+    if (transfer_.done > 0) {
+      if (is_at_urgent_mark()) return kNothingAtHand;
+      if (!wait_all_ || !transfer_.takes_flags) return top_up();
+      // For MSG_WAITALL too, an error that is already there stays where every holder and call finds it.
+      if ((poll_now(descriptor(), 0) & POLLHUP) != 0 && queued_bytes(descriptor(), FIONREAD) == 0)
+        return kNothingAtHand;
     }
-    // Likewise for MSG_WAITALL: an error that is already there stays where every holder and call finds it.
-    if (transfer_.done > 0 && (poll_now(descriptor(), 0) & POLLHUP) != 0 &&
-        queued_bytes(descriptor(), FIONREAD) == 0)
-      return kNothing;
-    if (wait_all_ && !peek_ && slot_ != nullptr && transfer_.takes_flags) {
+    const bool is_on_rings = slot_ != nullptr && socket_.is(State::kRing);
+    if (wait_all_ && !peek_ && is_on_rings && transfer_.takes_flags) {
       if (const size_t queued = queued_bytes(descriptor(), FIONREAD); queued > 0) return take_queued(queued);
     }
     int more_flags = 0;
-    if (slot_ != nullptr && may_block() && !idle_ && socket_.kernel_has_news.load()) {
-      // The news may be stale, and then the place to wait is the ring.
-      if (!refresh_kernel_news()) return kLookAgain;
-    } else if (waited_ && (!deadline_.is_never() || socket_.nonblocking) && !(peek_ && wait_all_)) {
+    if (is_on_rings && may_block() && socket_.kernel_news.is_set() && !refresh_kernel_news())
+      return kTryAgain;  // the news was stale, so the place to wait is the ring
+    if (waited_ && (!deadline_.is_never() || socket_.in.nonblocking) && !(peek_ && wait_all_)) {
       if (!sleep_in_kernel(descriptor(), POLLIN, deadline_.remaining())) return -EAGAIN;
       if (signal_is_held()) return -EINTR;
       more_flags = MSG_DONTWAIT;
@@ -238,94 +257,79 @@ class Reception {
     span_ = more_flags == 0 ? step.span : 0;
     const long result = front::block(step.call);
     if (result == kRestart && waited_) return interrupted(deadline_);
-    return result == -EAGAIN && more_flags != 0 ? kLookAgain : result;
+    return result == -EAGAIN && more_flags != 0 ? kTryAgain : result;
+  }
+
+  void end_kernel_call(long result) {
+    const InTurn turn(socket_, socket_.in.turn);
+    TcpCount& tcp = socket_.in.tcp;
+    --tcp.calls;
+    if (result > 0 && !peek_) tcp.bytes += result;
+    if (!socket_.is(State::kRing)) return;
+    if ((result == -EAGAIN || result == kNothingAtHand) && socket_.kernel_news.is_set())
+      refresh_kernel_news();
+    open_incoming(socket_);
   }
 
   // False if the call is over.
   bool read_kernel() {
-    long result = kUnknown;
-    bool spent = false;
-    {
-      const OnExit counted([&] { spent = end_kernel_call(result); });
-      result = call_kernel();
-    }
-    idle_ = false;
-    if (result == kLookAgain) return true;
+    if (std::exchange(has_emptied_, false)) lock_and_settle(socket_);
+    handle_agent_notices();
+    long result = call_kernel();
+    end_kernel_call(result);
+    if (result == kTryAgain) return true;
+    const bool ended = (result == 0 && transfer_.size > 0) || result == -ECONNRESET || result == -ETIMEDOUT ||
+                       result == -ECONNABORTED;
     result = as_reported(socket_, result);
-    const bool ended = (result == 0 && transfer_.size > 0) || result == -ECONNRESET || result == -ETIMEDOUT;
-    if (socket_.slot.load() != nullptr && ended) {
-      if (result != 0 || !peer_shut_down()) lock_and_detach(socket_, Cause::kKernelEnd);
-      if (result == 0 && socket_.slot.load() == nullptr) return true;  // the FIN may have become a reset
-    } else if (spent) {
-      lock_and_detach(socket_, Cause::kChoice);
-    }
-    if (result == 0 && slot_ != nullptr && socket_.slot.load() == nullptr)
-      return true;  // likewise, by another thread
-    if (ended && socket_.unguarded.load()) {
-      const Locked locked(process_lock);
-      review_unguarded(socket_, socket_.descriptor);
-    }
+    if (ended && slot_ != nullptr && judge_end(result)) return true;
+    if (!ended && slot_is_spent(socket_)) lock_and_settle(socket_);
     if (result > 0) {
       transfer_.done += result;
       count_tcp_traffic(socket_, result, false);
-      return wants_more_after(result);
+      return transfer_.left() > 0 && !peek_ &&
+             (static_cast<size_t>(result) == span_ || (span_ == 0 && wait_all_));
     }
-    if (transfer_.done > 0) {
-      if (ended && result < 0) socket_.error.store(static_cast<int>(-result));
-    } else {
-      // EPIPE follows a FIN, and is left for a write. A receive of no bytes takes an error from an empty
-      // socket.
-      const int error = socket_.error.load();
-      const bool takes_error = error != 0 && error != EPIPE &&
-                               (ended || (result == 0 && queued_bytes(descriptor(), FIONREAD) == 0));
-      failure_ = takes_error ? as_reported(socket_, -socket_.error.exchange(0)) : result;
-    }
+    if (transfer_.done == 0) failure_ = with_held_error(result, ended);
+    if (transfer_.done > 0 && ended && result < 0) hold_error(socket_, static_cast<int>(-result));
     return false;
   }
 
-  [[nodiscard]] bool wants_more_after(size_t moved) const {
-    if (transfer_.left() == 0 || peek_) return false;
-    return moved == span_ || (span_ == 0 && wait_all_);
+  // True if the kernel is to be asked again, since its FIN may have become a reset.
+  bool judge_end(long result) {
+    // After a shutdown the other direction goes on using its ring.
+    if (result == 0 && socket_.is(State::kRing) && !slot_is_spent(socket_) &&
+        ((peer_state(socket_) & channel::Tenancy::kShut) != 0 || socket_.has(Fact::kShutForReading))) {
+      return false;
+    }
+    lock_and_end_rings(socket_, Cause::kKernelEnd);
+    while (fate_of_sent(socket_, descriptor()) == Fate::kLost) {
+      nap(kPause);
+      lock_and_settle(socket_);
+    }
+    return result == 0 && !std::exchange(has_judged_end_, true);
   }
 
-  // The other direction goes on using its ring.
-  [[nodiscard]] bool peer_shut_down() const {
-    const Locked locked(socket_.in.lock);
-    if (socket_.slot.load() == nullptr || slot_is_spent(socket_)) return false;
-    return (peer_state(socket_) & channel::Tenancy::kShut) != 0 || socket_.shut_for_reading;
+  // EPIPE follows a FIN, and is left for a write. A receive of no bytes takes an error from an empty socket.
+  long with_held_error(long result, bool ended) {
+    const int error = socket_.error.load();
+    const bool takes_error =
+        error != 0 && error != EPIPE && (ended || (result == 0 && queued_bytes(descriptor(), FIONREAD) == 0));
+    return takes_error ? take_held_error(socket_) : result;
   }
-
-  // Returns whether the slot is spent.
-  bool end_kernel_call(long result) {
-    const Locked locked(socket_.in.lock);
-    TcpCount& tcp = socket_.in.tcp;
-    --tcp.calls;
-    if (result > 0 && !peek_) tcp.bytes += result;
-    if (result == kUnknown) tcp.known = false;  // cancelled, perhaps after bytes were taken
-    if (socket_.slot.load() == nullptr) return false;
-    if (result == -EAGAIN) socket_.kernel_has_news.store(false);
-    open_incoming(socket_);
-    return channel::Tail{socket_.incoming(*socket_.slot.load()).tail.load()}.sealed() &&
-           slot_is_spent(socket_);
-  }
-
-  // Beyond every errno.
-  static constexpr long kNothing = -10000;
-  static constexpr long kLookAgain = -10001;
-  static constexpr long kUnknown = -10002;
 
   Socket& socket_;
   Transfer& transfer_;
   const bool peek_;
   const bool wait_all_;
-  bool stopped_ = false;  // the destination took less than it was offered
-  bool waited_ = false;
-  bool idle_ = false;
-  bool emptied_sealed_ring_ = false;
-  channel::Slot* slot_ = nullptr;
-  uint32_t seen_ = 0;
-  uint32_t taken_ = 0;
-  size_t span_ = 0;
+  bool stopped_ = false;           // the destination took less than it was offered
+  bool waited_ = false;            // on the ring, so `deadline_` runs
+  bool has_emptied_ = false;       // the saved bytes or a spent ring, so a transition is due
+  bool has_heard_kernel_ = false;  // in this call
+  bool has_judged_end_ = false;
+  channel::Slot* slot_ = nullptr;  // as of the last look
+  uint32_t seen_ = 0;              // the ring's position then
+  uint32_t taken_ = 0;             // the count of TCP bytes then
+  size_t span_ = 0;  // the most that the last kernel step could move, or 0 if it stopped short on purpose
   long failure_ = 0;
   Deadline deadline_{Deadline::kNever};
 };
@@ -333,16 +337,19 @@ class Reception {
 }  // namespace
 
 long receive(Socket& socket, Transfer& transfer) {
-  if (eager) offer_eagerly(socket, true);
-  return Reception(socket, transfer).run();
+  begin_use(socket);
+  if (eager) offer_eagerly(socket, transfer.flags);
+  const long result = Reception(socket, transfer).run();
+  allow_direct_calls(socket);
+  return result;
 }
 
 size_t buffered_bytes(Socket& socket) {
-  const Locked locked(socket.in.lock);
-  if (socket.slot.load() != nullptr) return socket.in.ring.collect() ? socket.in.ring.unread() : 0;
-  Residue* residue = socket.residue.load();
-  const Residue::Turn turn(residue);
-  return residue != nullptr ? residue->unread() : 0;
+  const InTurn turn(socket, socket.in.turn);
+  if (const SavedBytes* saved = socket.saved.load()) return saved->unread_now(socket.descriptor);
+  if (!has_unread_in_ring(socket)) return 0;
+  if (socket.has(Fact::kIsHeir)) return channel::unread_in(socket.incoming(*socket.slot.load()));
+  return socket.in.ring.collect() ? socket.in.ring.unread() : 0;
 }
 
 }  // namespace nearwire::guest

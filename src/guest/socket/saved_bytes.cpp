@@ -6,18 +6,6 @@
 #include "guest/sys/marks.hpp"
 
 namespace nearwire::guest {
-namespace {
-
-int64_t number_of(const HeldOptions& options) {
-  return int64_t{static_cast<uint32_t>(options.on_close.l_linger)} << 2 |
-         (options.on_close.l_onoff != 0 ? 2 : 0) | (options.urgent_in_line != 0 ? 1 : 0);
-}
-
-HeldOptions options_of(int64_t number) {
-  return {{static_cast<int>(number >> 1 & 1), static_cast<int>(number >> 2)}, static_cast<int>(number & 1)};
-}
-
-}  // namespace
 
 SavedBytes* SavedBytes::create(size_t count) {
   const size_t size = sizeof(SavedBytes) + count;
@@ -64,13 +52,12 @@ void SavedBytes::consume(size_t count, int descriptor) {
 }
 
 void SavedBytes::hold_options(int descriptor, const HeldOptions& programs) {
-  remove_lasting_marks(descriptor, wire::kOptionsMark);
-  set_lasting_mark(descriptor, wire::kOptionsMark, number_of(programs));
+  programs.publish(descriptor);
   kWhileUnread.apply(descriptor);
 }
 
 HeldOptions SavedBytes::programs_options(int descriptor) {
-  return options_of(find_mark(descriptor, wire::kOptionsMark).value_or(Mark{}).number);
+  return HeldOptions::published(descriptor).value_or(HeldOptions{});
 }
 
 }  // namespace nearwire::guest

@@ -1,247 +1,239 @@
-// Writing a socket: to its ring while that is open and has room, and otherwise to the kernel.
-#include <fcntl.h>
-
+// Writing a socket on the slow path: to its ring while that is open and has room, and otherwise to the
+// kernel.
 #include <algorithm>
+#include <optional>
 #include <utility>
 
-#include "guest/link/session.hpp"
-#include "guest/socket/attachment.hpp"
+#include "guest/link/notices.hpp"
+#include "guest/link/spin.hpp"
+#include "guest/socket/joining.hpp"
+#include "guest/socket/leaving.hpp"
 #include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/pacing.hpp"
-#include "guest/socket/prefetch.hpp"
-#include "guest/socket/readiness.hpp"
+#include "guest/socket/records.hpp"
 #include "guest/socket/transfer.hpp"
-#include "guest/wait/epoll.hpp"
-#include "guest/wait/waiting.hpp"
 
 namespace nearwire::guest {
 namespace {
 
 // A peer that keeps changing the ring's words cannot keep a write from reaching TCP.
 constexpr int kMostRetries = 16;
-constexpr size_t kRousingBytes = 1024;  // one segment
 
 class Transmission {
  public:
   Transmission(Socket& socket, Transfer& transfer) : socket_(socket), transfer_(transfer) {}
 
   long run() {
-    for (bool more = true; more;) {
-      switch (look()) {
-        case Next::kReturn:
-          more = false;
-          break;
-        case Next::kThrottle:
-          watch_for_room(socket_);
-          more = false;
-          break;
-        case Next::kHold:
-          more = wait_for_room();
-          break;
-        case Next::kKernel:
-          more = write_kernel();
-          if (more) look_for_slot();
-          break;
-        case Next::kAwaitKernel:
-          more = wait_for_kernel();
-          if (more) look_for_slot();
-          break;
-        case Next::kLookAgain:
-          break;
-      }
+    while (step()) {
+      account();
+      handle_agent_notices();
     }
-    if (slot_ != nullptr && transfer_.done > 0 && may_block() && waits_for_room(socket_)) pace_next_poll();
     account();
+    if (stall_at(socket_) != 0 && socket_.watches != nullptr) post_news(socket_, SocketNews::kThrottled);
     return transfer_.done > 0 ? static_cast<long>(transfer_.done) : failure_;
   }
 
  private:
-  enum class Next { kReturn, kThrottle, kHold, kKernel, kAwaitKernel, kLookAgain };
+  enum class Next { kReturn, kLookAgain, kWaitForRoom, kWriteKernel, kWaitForKernel };
 
-  [[nodiscard]] int descriptor() const { return descriptor_for(socket_, transfer_.descriptor); }
-  // A call that has waited goes on waiting, though another thread sets O_NONBLOCK.
-  [[nodiscard]] bool may_block() const {
-    return waited_ || held_ || (!socket_.nonblocking && (transfer_.flags & MSG_DONTWAIT) == 0);
+  // False if the call is over.
+  bool step() {
+    switch (look()) {
+      case Next::kReturn:
+        return false;
+      case Next::kWaitForRoom:
+        wait_for_room();
+        return true;
+      case Next::kWriteKernel:
+        return write_kernel();
+      case Next::kWaitForKernel:
+        return wait_for_kernel();
+      default:
+        return true;
+    }
   }
 
+  [[nodiscard]] int descriptor() const { return descriptor_for(socket_, transfer_.descriptor); }
+  // A call that has begun to block goes on blocking, though another thread sets O_NONBLOCK.
+  [[nodiscard]] bool may_block() const {
+    return waited_ || is_blocking_ || (!socket_.in.nonblocking && (transfer_.flags & MSG_DONTWAIT) == 0);
+  }
+  [[nodiscard]] bool has_timeout() const { return socket_.options.send_timeout != Deadline::kNever; }
+
   void account() {
-    if (std::exchange(spent_, false)) lock_and_detach(socket_, Cause::kChoice);
+    if (socket_.is(State::kRing) && slot_is_spent(socket_)) lock_and_settle(socket_);
     if (by_tcp_ > 0) count_tcp_traffic(socket_, std::exchange(by_tcp_, 0), true);
   }
 
-  // In the middle of a write that is on TCP.
-  void look_for_slot() {
-    account();
-    attend();
-  }
-
-  // Whether to make the next kernel call as one step of a long write. Each step would get the whole of a send
-  // timeout.
-  bool goes_in_steps() {
-    if (slot_ != nullptr || waited_ || !transfer_.takes_flags || transfer_.kernel_only) return false;
-    if (stepped_) return !signal_is_held();
-    if (!is_worth_steps(socket_, transfer_.left())) return false;
-    load_options(socket_);
-    stepped_ = socket_.send_timeout == Deadline::kNever;
-    held_ |= stepped_ && may_block();
-    return stepped_;
-  }
-
-  // Whether a write goes on after a step with this result. One that began as a blocking write stays so,
-  // whatever another thread sets. A signal between two steps ends it only if it has to wait.
-  bool outlasts_step(long result) {
-    if (result == kRestart) return transfer_.done > 0;
-    if (transfer_.left() == 0 || (result <= 0 && result != -EAGAIN)) return false;
-    if (result == static_cast<long>(span_)) return true;
-    if (!held_) return false;
-    const Locked locked(socket_.out.lock);
-    load_options(socket_);
-    return waited_ = socket_.nonblocking || socket_.send_timeout != Deadline::kNever;
-  }
-
-  // Does all that can be done without sleeping under one lock, so that threads' writes do not interleave
-  // where TCP's would not. kKernel leaves a kernel call counted.
+  // Does all that can be done without sleeping in one turn, so that threads' writes do not interleave where
+  // TCP's would not. kWriteKernel leaves a kernel call counted.
   Next look() {
-    const Locked locked(socket_.out.lock);
+    std::optional<InTurn> receiving;
+    if (needs_both_turns_) receiving.emplace(socket_, socket_.in.turn);
+    const InTurn turn(socket_, socket_.out.turn);
     slot_ = socket_.slot.load();
-    if (slot_ != nullptr && ring_may_open()) {
-      if (should_rouse_reader()) return rouse_reader();
-      if (const Next next = try_ring(); next != Next::kKernel) return next;
-    }
-    Residue* residue = socket_.residue.load();
-    if (residue != nullptr || waited_) load_options(socket_);
-    // With a residue, or a slot that may leave one, no call may sleep in the kernel's socket: see
-    // Residue::Turn.
-    const bool step = residue == nullptr && goes_in_steps();
-    const bool must_not_sleep = slot_ != nullptr || (residue != nullptr && residue->unread() > 0);
-    const bool need_not_sleep = (waited_ || transfer_.done > 0) && (transfer_.takes_flags || !may_block());
-    if (must_not_sleep || (need_not_sleep && !step)) {
-      const Residue::Turn turn(residue);
-      const bool is_long =
-          slot_ != nullptr && transfer_.left() >= 2 * kStepBytes && ring_may_open() && transfer_.takes_flags;
-      return write_kernel_at_once(is_long ? kStepBytes : SIZE_MAX);
-    }
-    socket_.out.sleeping_calls.fetch_add(1);
-    begin_kernel_call(0, step && is_worth_steps(socket_, transfer_.left()) ? kStepBytes : SIZE_MAX);
-    return Next::kKernel;
-  }
-
-  // A reader that has been idle sleeps in the kernel, and would take a whole burst from there before it
-  // caught up. So a few bytes wake it, and it arms the ring for the rest.
-  [[nodiscard]] bool should_rouse_reader() const {
-    return transfer_.done == 0 && transfer_.size > channel::kMaxRecordBytes && transfer_.takes_flags &&
-           socket_.residue.load() == nullptr &&
-           (socket_.outgoing(*slot_).tail.load() & (channel::Tail::kArmed | channel::Tail::kSealed)) == 0 &&
-           (socket_.outgoing(*slot_).tail.load() & channel::Tail::kRunMask) != 0 &&
-           socket_.outgoing(*slot_).tcp_taken.load() == static_cast<uint32_t>(socket_.out.tcp.bytes);
-  }
-
-  Next rouse_reader() {
-    const Next next = write_kernel_at_once(kRousingBytes);
-    if (next == Next::kLookAgain) await_open_ring(socket_);
+    if (socket_.is(State::kRing) && !socket_.out.tcp.known) open_outgoing(socket_);
+    if (!ring_may_open()) return turn_to_kernel();
+    Next next = try_ring();
+    const bool spills = next == Next::kWriteKernel;
+    if (spills) next = turn_to_kernel();
+    if (next == Next::kReturn && transfer_.done > 0) hold_before_next_write();
+    if (spills && by_tcp_ > 0 && stall_at(socket_) == 0) note_spill(socket_);
     return next;
   }
 
-  void pace_next_poll() {
-    {
-      const Locked locked(socket_.out.lock);
-      if (socket_.slot.load() == nullptr || !ring_may_open() || !throttle_early(socket_)) return;
-    }
-    watch_for_room(socket_);
-  }
-
   [[nodiscard]] bool ring_may_open() const {
-    return socket_.out.tcp.known && socket_.out.tcp.calls == 0 && !transfer_.kernel_only;
+    return socket_.is(State::kRing) && socket_.out.tcp.known && socket_.out.tcp.calls == 0 &&
+           !transfer_.kernel_only;
   }
 
+  // A socket that looked writable must take some of the next write. A blocking write that is no larger than
+  // what TCP promises then must not sleep, or two programs that poll and then write could each wait for the
+  // other to read.
+  [[nodiscard]] bool may_be_held() const {
+    if (!may_block()) return !looked_writable_ || transfer_.done > 0;
+    if (looked_writable_ && transfer_.size <= socket_.out.limit / 3) return false;
+    return !channel::Tail{socket_.incoming(*slot_).tail.load()}.writer_waits();
+  }
+
+  // kWriteKernel if the rest is to spill.
   Next try_ring() {
+    channel::Writer& ring = socket_.out.ring;
+    const bool is_held = review_hold(socket_);
+    if (!std::exchange(has_looked_, true)) looked_writable_ = !is_held;
     for (int retries = 0; retries < kMostRetries; ++retries) {
-      const bool open = socket_.out.ring.open(socket_.out.tcp.bytes);
+      const bool was_open = ring.open(socket_.out.tcp.bytes);
       const size_t before = transfer_.done;
-      if (open && !fill_ring()) return transfer_.left() == 0 || failure_ != 0 ? Next::kReturn : Next::kKernel;
+      if (was_open && !fill_ring())
+        return transfer_.left() == 0 || failure_ != 0 ? Next::kReturn : Next::kWriteKernel;
       if (transfer_.done != before) retries = 0;
-      const Pace next = pace(socket_, open, may_block(), transfer_.size);
-      if (next == Pace::kSpill) break;
-      if (next == Pace::kRetry) continue;
-      if (may_block()) return Next::kHold;
-      socket_.throttled.store(true);
-      failure_ = -EAGAIN;
-      return Next::kThrottle;
+      const uint32_t unread = ring.unread();
+      if (may_be_held() &&
+          (is_throttled(socket_) || begin_hold(socket_, may_block() ? transfer_.left() : 0))) {
+        if (may_block()) return Next::kWaitForRoom;
+        failure_ = -EAGAIN;
+        return Next::kReturn;
+      }
+      if (ring.open(socket_.out.tcp.bytes) == was_open && ring.unread() == unread) break;
     }
-    return Next::kKernel;
+    return Next::kWriteKernel;
+  }
+
+  void hold_before_next_write() {
+    const channel::Writer& ring = socket_.out.ring;
+    if (stall_at(socket_) != 0) return;
+    if (pool_is_low_ || ring.unread() > socket_.out.limit / 3 * 2 || !ring.open(socket_.out.tcp.bytes))
+      begin_hold(socket_, 0);
+  }
+
+  // How much the next record may have. It is 0 if the ring is as good as full.
+  [[nodiscard]] uint32_t record_size() const {
+    const uint32_t limit = socket_.out.limit;
+    const uint32_t room = limit - std::min(limit, socket_.out.ring.unread());
+    // Bytes that have left their pipe must fit in the kernel's queue, in case the ring closes on them.
+    const uint32_t most =
+        std::min(transfer_.consumes ? socket_.options.sure_room : limit, channel::kMaxRecordBytes);
+    const auto wanted = static_cast<uint32_t>(std::min<size_t>(transfer_.left(), most));
+    return wanted <= room ? wanted : room >= limit / 4 ? room : 0;
   }
 
   // True if it stopped for lack of room.
   bool fill_ring() {
     channel::Writer& ring = socket_.out.ring;
-    if (socket_.out.pacing.wide && ring.unread() == 0) socket_.out.pacing.wide = false;
-    const bool is_large = transfer_.size > channel::kMaxRecordBytes;
-    size_t written = 0;
-    bool full = false;
     while (transfer_.left() > 0) {
-      const auto wanted = static_cast<uint32_t>(std::min<size_t>(transfer_.left(), channel::kMaxRecordBytes));
-      channel::Writer::Draft draft = is_large ? reserve_in_window(socket_, wanted)
-                                     : ring.unread() + wanted <= socket_.out.limit ? ring.reserve(wanted)
-                                                                                   : channel::Writer::Draft{};
-      full = draft.bytes == nullptr;
-      if (full) break;
+      const uint32_t wanted = record_size();
+      if (wanted == 0) return true;
+      channel::Writer::Draft draft = ring.reserve(wanted);
+      pool_is_low_ = draft.bytes == nullptr || is_near_end_of_pool(*socket_.mapping->shared, draft.extent);
+      if (pool_is_low_) ask_for_more_room(*socket_.mapping);
+      if (draft.bytes == nullptr) return true;
       // If the source fails, the kernel is asked next, and gives the right error.
       const long length = transfer_.move(draft.bytes, wanted);
       if (length > 0) ring.trim(draft, length);
-      if (length <= 0 || !ring.commit(draft, length, socket_.out.tcp.bytes, __builtin_ia32_rdtsc())) {
+      const uint64_t now = __builtin_ia32_rdtsc();
+      if (length <= 0 || !ring.commit(draft, length, socket_.out.tcp.bytes, now)) {
         if (length > 0 && transfer_.consumes) rescue(draft.bytes, length);
         if (length == 0) transfer_.size = transfer_.done;
         ring.discard(draft);
         break;
       }
       transfer_.done += length;
-      written += length;
       notify_peer(socket_);
+      count_ring_bytes_written(socket_, length, now);
     }
-    if (written == 0) return full;
-    totals().ring_bytes.fetch_add(written);
-    Pacing& pacing = socket_.out.pacing;
-    const bool is_a_rest = std::exchange(pacing.cut_short, full);
-    pacing.bulk = is_large || is_a_rest ? pacing.bulk + written : 0;
-    auto& sent = record_of(socket_).ring_sent;
-    sent.store_release(sent.load() + written);
-    if (socket_.throttled.load()) socket_.throttled.store(false);
-    return full;
+    return false;
   }
 
-  // The ring closed on bytes that have left their pipe. It was open, so the kernel's queue is empty and takes
-  // them with little waiting.
+  // The ring closed on bytes that have left their pipe. It was open, so the peer has read all that the
+  // kernel's queue ever had, and the queue takes them at once or as soon as the acknowledgement is here.
   void rescue(const unsigned char* bytes, size_t count) {
     while (count > 0) {
       announce_tcp(count);
       const long result =
           sys(SYS_sendto, descriptor(), bytes, count, MSG_DONTWAIT | MSG_NOSIGNAL, nullptr, 0);
       end_kernel_call(result);
-      if (result > 0) {
-        bytes += result;
-        count -= result;
-      } else if (result == -EAGAIN) {
-        nap(100 * kMicrosecond);
-      } else {
-        settle(result);
-        return;
-      }
+      if (result < 0 && result != -EAGAIN) return fail(result);
+      if (result < 0) nap(100 * kMicrosecond);
+      bytes += std::max(result, 0L);
+      count -= std::max(result, 0L);
     }
+  }
+
+  // While the guest may have bytes to hand back, no call may sleep in the kernel's socket.
+  Next turn_to_kernel() {
+    if (may_be_rebuilt(socket_) && !std::exchange(needs_both_turns_, true)) return Next::kLookAgain;
+    const SavedBytes* saved = socket_.saved.load();
+    if (waited_ || socket_.is(State::kDraining) || saved != nullptr) load_write_options(socket_);
+    const bool must_not_sleep = slot_ != nullptr || saved != nullptr;
+    const bool in_steps = !must_not_sleep && goes_in_steps();
+    const bool need_not_sleep = (waited_ || transfer_.done > 0) && (transfer_.takes_flags || !may_block());
+    if (must_not_sleep || (need_not_sleep && !in_steps)) {
+      std::optional<NoRebuilding> guard;
+      if (needs_both_turns_) guard.emplace(socket_, descriptor());
+      const bool is_long = transfer_.left() >= 2 * kStepBytes && ring_may_open() && transfer_.takes_flags;
+      return write_kernel_at_once(is_long ? kStepBytes : SIZE_MAX);
+    }
+    socket_.sleeping_writes.fetch_add(1);
+    begin_kernel_call(0, in_steps && is_worth_steps(socket_, transfer_.left()) ? kStepBytes : SIZE_MAX);
+    return Next::kWriteKernel;
+  }
+
+  // Whether to make the next kernel call as one step of a long write, which can move up to a ring between
+  // steps. Not with a send timeout, since each step would get the whole of it.
+  bool goes_in_steps() {
+    if (waited_ || !transfer_.takes_flags || transfer_.kernel_only) return false;
+    if (stepped_) return !signal_is_held();
+    if (!is_worth_steps(socket_, transfer_.left())) return false;
+    load_write_options(socket_);
+    stepped_ = !has_timeout();
+    is_blocking_ |= stepped_ && may_block();
+    return stepped_;
+  }
+
+  // Whether a write goes on after a step with this result. A signal between two steps ends it only if it has
+  // to wait.
+  bool outlasts_step(long result) {
+    if (result == kRestart) return transfer_.done > 0;
+    if (transfer_.left() == 0 || (result <= 0 && result != -EAGAIN)) return false;
+    if (result == static_cast<long>(span_)) return true;
+    if (!is_blocking_) return false;
+    const InTurn turn(socket_, socket_.out.turn);
+    load_write_options(socket_);
+    return waited_ = socket_.in.nonblocking || has_timeout();
   }
 
   void announce_tcp(size_t span) {
     span_ = span;
     ++socket_.out.tcp.calls;
-    socket_.out.tcp_under_way += span;
-    if (slot_ == nullptr) return;
-    socket_.throttled.store(false);
+    socket_.tcp_under_way += span;
+    if (!socket_.is(State::kRing)) return;
     open_outgoing(socket_);
     notify_peer(socket_);
   }
 
   // SIGPIPE is for a call that has sent nothing.
-  void begin_kernel_call(int more_flags, size_t limit = SIZE_MAX) {
+  void begin_kernel_call(int more_flags, size_t limit) {
     const Transfer::KernelStep step =
         transfer_.kernel_step(descriptor(), limit, more_flags | (transfer_.done > 0 ? MSG_NOSIGNAL : 0));
     call_ = step.call;
@@ -251,25 +243,21 @@ class Transmission {
   void end_kernel_call(long result) {
     TcpCount& tcp = socket_.out.tcp;
     --tcp.calls;
-    socket_.out.tcp_under_way -= span_;
-    if (result == kUnknown) tcp.known = false;  // cancelled, perhaps after bytes were sent
+    socket_.tcp_under_way -= span_;
     if (result > 0) {
       tcp.bytes += result;
       transfer_.done += result;
       by_tcp_ += result;
     }
-    channel::Slot* slot = socket_.slot.load();
-    if (slot == nullptr) return;
     open_outgoing(socket_);
-    spent_ = channel::Tail{socket_.outgoing(*slot).tail.load()}.sealed() && slot_is_spent(socket_);
   }
 
   // An error after some bytes belongs to the next call.
-  void settle(long result) {
+  void fail(long result) {
     failure_ = as_reported(socket_, result);
-    if (transfer_.done > 0 && (failure_ == -ECONNRESET || failure_ == -ETIMEDOUT)) {
-      socket_.error.store(static_cast<int>(-failure_));
-    }
+    if (transfer_.done > 0 &&
+        (failure_ == -ECONNRESET || failure_ == -ETIMEDOUT || failure_ == -ECONNABORTED))
+      hold_error(socket_, static_cast<int>(-failure_));
   }
 
   // splice cannot be told not to sleep on a blocking socket, so it gets the shortest timeout: one tick.
@@ -287,94 +275,102 @@ class Transmission {
     long result = 0;
     do {
       begin_kernel_call(MSG_DONTWAIT, step);
-      result = transfer_.takes_flags || socket_.nonblocking ? make(call_) : make_briefly();
+      result = transfer_.takes_flags || socket_.in.nonblocking ? make(call_) : make_briefly();
       end_kernel_call(result);
       if (step != SIZE_MAX && result == static_cast<long>(span_)) return Next::kLookAgain;
     } while (result == static_cast<long>(span_) && transfer_.left() > 0);
-    if (result < 0) settle(result);
+    if (result < 0) fail(result);
     const bool source_ran_dry =
         transfer_.consumes && transfer_.done > 0 && result == -EAGAIN && poll_now(descriptor(), POLLOUT) != 0;
     const bool waits =
         may_block() && transfer_.left() > 0 && (result > 0 || result == -EAGAIN) && !source_ran_dry;
-    return waits ? Next::kAwaitKernel : Next::kReturn;
+    return waits ? Next::kWaitForKernel : Next::kReturn;
   }
 
-  long sleep_in_kernel_call() {
-    long result = kUnknown;
-    const OnExit counted([&] {
-      const Locked locked(socket_.out.lock);
-      end_kernel_call(result);
-      socket_.out.sleeping_calls.fetch_sub(1);
-    });
-    return result = front::block(call_);
-  }
-
-  // These three return false if the call is over.
+  // These two return false if the call is over.
 
   bool write_kernel() {
-    const long result = sleep_in_kernel_call();
+    const long result = front::block(call_);
+    {
+      const InTurn turn(socket_, socket_.out.turn);
+      end_kernel_call(result);
+      socket_.sleeping_writes.fetch_sub(1);
+    }
     if (stepped_ && !waited_ && outlasts_step(result)) return true;
-    if (result < 0) settle(result == kRestart && waited_ ? interrupted(deadline_) : result);
+    if (result < 0) fail(result == kRestart && waited_ ? interrupted(deadline_) : result);
     return false;
   }
 
   bool wait_for_kernel() {
     begin_waiting();
+    handle_agent_notices();
     if (!sleep_in_kernel(descriptor(), POLLOUT, deadline_.remaining())) return failure_ = -EAGAIN, false;
     if (signal_is_held()) return failure_ = interrupted(deadline_), false;
     failure_ = 0;
     return true;
   }
 
-  bool wait_for_room() {
-    held_ = true;
-    const auto is_over = [&] { return socket_.slot.load() != slot_ || hold_is_over(socket_); };
-    // A send timeout or a signal cannot end a write that TCP would have taken at once. So they end the hold.
-    if (socket_.send_timeout != Deadline::kNever) begin_waiting();
-    if (deadline_.remaining() == 0) return transfer_.kernel_only = true;
+  // A send timeout or a signal cannot end a write that TCP might have taken at once. They end the hold, and
+  // the rest of the write is the kernel's.
+  void wait_for_room() {
+    is_blocking_ = true;
+    if (has_timeout()) begin_waiting();
+    const auto is_over = [&] { return !is_throttled(socket_); };
+    Deadline stall(
+        std::clamp<int64_t>(stall_at(socket_) - rough_now(), 1, std::max<int64_t>(deadline_.remaining(), 1)));
     for (Spinner spinner; !is_over();) {
       if (spinner.again()) continue;
-      if (signal_is_held()) return transfer_.kernel_only = true;
-      sleep_on(socket_, *slot_, std::max<int64_t>(stall_at(socket_) - rough_now(), 0), is_over);
+      if (signal_is_held() || deadline_.remaining() == 0) transfer_.kernel_only = true;
+      if (transfer_.kernel_only || !sleep_on_ring(*socket_.mapping, socket_.incoming(*slot_),
+                                                  socket_.kernel_news, descriptor(), stall, is_over)) {
+        return;
+      }
     }
-    return true;
   }
 
   void begin_waiting() {
-    if (!waited_) deadline_ = Deadline(socket_.send_timeout);
+    if (!waited_) deadline_ = Deadline(socket_.options.send_timeout);
     waited_ = true;
   }
 
-  static constexpr long kUnknown = -10000;  // beyond every errno
-
   Socket& socket_;
   Transfer& transfer_;
-  channel::Slot* slot_ = nullptr;
-  Call call_;
-  size_t span_ = 0;
-  size_t by_tcp_ = 0;
+  channel::Slot* slot_ = nullptr;  // as of the last look
+  Call call_{};                    // the kernel call that has been announced
+  size_t span_ = 0;                // the most that it can send
+  size_t by_tcp_ = 0;              // sent, and not yet counted as traffic
   long failure_ = 0;
-  bool waited_ = false;
-  bool held_ = false;
-  bool spent_ = false;
-  bool stepped_ = false;
+  bool has_looked_ = false;        // at the ring
+  bool looked_writable_ = false;   // the socket was not held when it first did
+  bool needs_both_turns_ = false;  // to keep other holders from having the socket rebuilt
+  bool pool_is_low_ = false;
+  bool is_blocking_ = false;  // it has done something that only a blocking call may
+  bool waited_ = false;       // `deadline_` runs
+  bool stepped_ = false;      // it goes in steps on TCP
   Deadline deadline_{Deadline::kNever};
 };
+
+// Whatever the guest can know of a failure comes before the write.
+void catch_up_on_failure(Socket& socket) {
+  if (socket.is(State::kDraining)) return lock_and_settle(socket);
+  channel::Slot* slot = socket.slot.load();
+  if (slot == nullptr) return;
+  const channel::Ring& outgoing = socket.outgoing(*slot);
+  if (has_unread(outgoing) && is_time_to_look_for_death(outgoing, rough_now())) look_for_death(socket);
+}
 
 }  // namespace
 
 long send(Socket& socket, Transfer& transfer) {
-  prefetch_for_write(socket);
-  if (eager) offer_eagerly(socket, true);
-  if (channel::Slot* slot = socket.slot.load(); slot != nullptr && has_unread(socket.outgoing(*slot)))
-    look_for_death(socket);
-  if (socket.error.load() != 0) {
-    // The kernel gives EPIPE itself, with its signal.
-    if (const int error = socket.error.exchange(0); error != 0 && error != EPIPE)
-      return as_reported(socket, -error);
-  }
+  begin_use(socket);
+  if (eager) offer_eagerly(socket, transfer.flags);
+  catch_up_on_failure(socket);
+  // The kernel gives EPIPE itself, with its signal.
+  if (const long error = take_held_error(socket); error != 0 && error != -EPIPE) return error;
   if (transfer.size == 0) transfer.kernel_only = true;
-  return Transmission(socket, transfer).run();
+  const long result = Transmission(socket, transfer).run();
+  allow_direct_calls(socket);
+  return result;
 }
 
 }  // namespace nearwire::guest

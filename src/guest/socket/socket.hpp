@@ -1,121 +1,210 @@
-// A TCP socket of the program. The kernel's connection is always there; a slot in a channel comes and goes.
+// A TCP socket of the program. The kernel's connection is always there, and a slot in a channel comes and
+// goes. state.cpp describes its life.
+//
+// Its first three cache lines hold all that a short call touches: one for what is common, one for receiving
+// and one for sending. Each group of fields says what guards it.
 #pragma once
 
-#include "guest/link/mapping.hpp"
+#include <netinet/in.h>
+
+#include <bit>
+
+#include "guest/link/sleep.hpp"
+#include "guest/socket/held_options.hpp"
+#include "guest/socket/holders.hpp"
+#include "guest/socket/news.hpp"
 #include "guest/socket/pending_error.hpp"
-#include "guest/socket/residue.hpp"
+#include "guest/socket/saved_bytes.hpp"
+#include "guest/socket/state.hpp"
+#include "guest/socket/turn.hpp"
 #include "guest/sys/descriptors.hpp"
-#include "guest/sys/slab.hpp"
 #include "protocol/channel/writer.hpp"
+#include "protocol/wire/mailbox.hpp"
 
 namespace nearwire::guest {
 
-// Threads that wait apart get channels apart, so that a bell wakes one. Each lane costs a channel for each
-// peer.
-inline constexpr uint32_t kLanes = 16;
+// The same scale as rough_now, for a reading of the time-stamp counter.
+inline int64_t rough_time_of(uint64_t ticks) {
+  return static_cast<int64_t>(ticks / 8 * 3);
+}
+
+inline uint64_t ticks_at(int64_t rough_time) {
+  return static_cast<uint64_t>(rough_time) / 3 * 8;
+}
 
 // One direction's share of the kernel's connection.
 struct TcpCount {
-  uint64_t bytes;  // taken or sent. Meaningful only if `known`
-  uint32_t calls;  // kernel calls under way. The ring stays closed until there is none
-  bool known;      // read from the kernel since the socket took its slot, and kept since
+  uint32_t bytes;  // taken or sent, modulo 2^32. The peer is told of it only if it is `known`
+  uint16_t calls;  // slow calls that are in the kernel. The ring stays shut until there is none
+  bool known;      // read from the kernel since the socket took its slot, and kept up since
 };
 
-// What a writer has seen of its reader while there was no room. See pacing.hpp.
+// Under the receiving turn.
+struct alignas(64) Receiving {
+  TurnLock turn;
+  uint32_t record;  // the index of its wire::SocketRecord
+  channel::Reader ring;
+  TcpCount tcp;
+  uint64_t ring_bytes;  // read from rings, ever
+  bool was_empty;       // the last read found nothing, so the next asks whether the kernel has news
+  bool nonblocking;     // O_NONBLOCK, for both directions. See KernelOptions
+};
+
+// Under the sending turn.
+struct alignas(64) Sending {
+  TurnLock turn;
+  uint32_t record;
+  channel::Writer ring;
+  TcpCount tcp;
+  uint64_t ring_bytes;  // written to rings, ever
+  int64_t written_at;   // rough_now at the last such write
+  uint32_t limit;       // the most that may be unread in the ring
+  uint16_t slot_index;
+};
+
+// See pacing.hpp. Under the sending turn.
 struct Pacing {
-  uint64_t progress;    // Writer::reader_progress, as last seen
-  uint64_t credited;    // its value at `progress_at`
-  int64_t progress_at;  // when the reader last read a whole record's worth, or was given the chance to
-  uint64_t next_probe;  // the TCP count at which to see again whether the reader can catch up
-  uint64_t bulk;        // ring bytes since the last write that fitted in one record
-  uint8_t failed_probes;
-  bool cut_short;  // the last write ran out of room, so a small one may be only its rest
-  bool reader_is_active;
-  bool wide;  // the reader missed a probe, so the whole ring is used until it is empty again
+  Atomic<int64_t> held_until;  // when the writer stops waiting for its reader, or 0 if it is not waiting
+  int64_t measured_at;         // when `level` was last brought up to date
+  uint32_t measured_bytes;     // what had been written by then, on both paths
+  uint32_t level;              // bytes written lately
+  uint32_t reader_was_at;      // the reader's progress at the last spill, or at the start of the hold
+  uint32_t ring_was_at;        // the bytes written to rings by the last spill
+  uint32_t tcp_was_at;         // the bytes given to TCP by the last hold that failed
+  uint8_t failures;            // of holds, in a row
+};
+
+// See offers.hpp. Calls on TCP update the counts with no lock, since a lost count does no harm.
+struct Offering {
+  uint32_t traffic;       // in points
+  uint32_t direct_calls;  // how many the last slow call allowed
+  uint32_t lane;
+  uint32_t peer_hash;  // of the peer's address, once it has been offered
+  uint64_t token;
+  uint64_t cookie;     // SO_COOKIE, once it has been offered
+  int64_t not_before;  // while it may be changing hands, or moves bulk that TCP moves better
+  int64_t retry_at;    // after a refusal
+  uint64_t tcp_bytes;  // moved by slow calls since it last took a slot
+  uint8_t refusals;
+  uint8_t turns;  // runs of calls in one direction, up to what matters
+  bool sent_last;
+  bool was_awaited;  // NEARWIRE_EAGER has waited for its slot
+  bool was_parted;   // a sealed channel took it off rings that it had used
+  struct {
+    uint64_t
+        bytes;  // moved in large pieces, less an allowance for each time that the other direction has moved
+    uint64_t other;  // a count that changes when it does, as last seen
+  } splicing;
+};
+
+// What the guest must know of the kernel's socket. It is kept current only in State::kRing, when no other
+// process changes it, and is read again wherever else it is needed. Changes under both turns.
+struct KernelOptions {
+  int64_t receive_timeout;
+  int64_t send_timeout;
+  uint32_t sure_room;  // bytes that an empty send queue takes at once
+  bool reports_queue;  // TCP_INQ
+};
+
+// Facts about a socket that hold until it leaves its slot or is connected anew. Any thread may add one.
+enum class Fact : uint16_t {
+  kIsHeir = 1,           // the slot is a forebear's, so this process has no Reader or Writer for it
+  kKernelHasEnded = 2,   // the kernel has reported an error, or a FIN that the peer's guest did not announce
+  kRingIsNonsense = 4,   // the peer has broken the protocol
+  kSentAreSettled = 8,   // nothing more is to be learnt of the bytes that it wrote
+  kShutForReading = 16,  // by the program
+  kHasFailed = 32,       // the program has been given a fatal error
+  kKeepsOwnName = 64,    // the guest has disconnected it, and answers getsockname from `own_name`
+  kCloseIsPutOff = 128,  // a short call had a turn at the last close, and counts as a user until it is over
 };
 
 struct alignas(64) Socket : File {
-  // The slot. Set and cleared under process_lock and both locks below.
+  // Set and cleared under process_lock and both turns. `mapping` keeps its value after the slot has gone.
   Atomic<channel::Slot*> slot;
   Mapping* mapping;
+  KernelNews kernel_news;
+
+  Receiving in;
+  Sending out;
+
   uint16_t slot_index;
   uint8_t side;
-  bool nonblocking;  // this, the timeouts and the held options are kept only while it has a slot
-  uint32_t noticed;  // the incoming ring's byte count when epoll sets last heard of it. Under watches_lock
-
-  // The kernel has reported something on the socket, and no kernel read has found it empty since.
-  Atomic<bool> kernel_has_news;
-  Atomic<bool> throttled;  // a write was cut short for lack of ring room, and the socket is not writable yet
+  Atomic<State> state;
+  Atomic<uint16_t> facts;
+  Atomic<uint8_t> news;  // bits of SocketNews
+  wire::Reason barrier;  // if not kNone, why it stays on TCP for good. Under process_lock
+  Socket* next_with_news;
+  // Sleepers that watch the kernel's socket alone, so that the ring must not be armed. They hold no
+  // reference, so this count outlives the socket.
+  Atomic<uint32_t> kernel_waiters;
+  // Slow writes that may sleep in the kernel. No hand-back can be made then, so the ring is not armed either.
+  Atomic<uint32_t> sleeping_writes;
+  uint32_t slots_taken_before;  // the process's count of slots, just after it took this one. See joining.cpp
+  uint64_t tcp_under_way;       // bytes that slow calls may yet send. Under the sending turn
+  int64_t read_at;              // rough_now at the last read that left ring bytes behind
+  Atomic<SavedBytes*> saved;    // set under the receiving turn, and dropped under both
   PendingError error;
-  Atomic<Residue*> residue;  // dropped under both locks
+  KernelOptions options;
+  HeldOptions
+      programs_options;  // as of taking the slot, or of this process's last change. Under process_lock
+  Pacing pacing;
+  Offering offering;
+  Holders holders;
+  sockaddr_in6 own_name;
 
-  struct Receiving {
-    Lock lock;
-    uint32_t empty_reads;  // in a row, answered without asking the kernel
-    channel::Reader ring;
-    TcpCount tcp;
-  } in;
-
-  struct Sending {
-    Lock lock;
-    channel::Writer ring;
-    TcpCount tcp;
-    uint64_t tcp_under_way;  // bytes that those calls may yet send
-    // Those calls that may sleep in the kernel. No hand-back can be made then, so the other ring stays
-    // unarmed.
-    Atomic<uint32_t> sleeping_calls;
-    Pacing pacing;
-    uint32_t limit;
-  } out;
-
-  int64_t kernel_read_at;  // when a non-blocking read last asked the kernel
-  int64_t receive_timeout;
-  int64_t send_timeout;
-  HeldOptions programs_options;
-  // See lost_bytes.hpp.
-  Atomic<bool> unguarded;  // it sees its old slot through `mapping`. Changes under process_lock
-  Atomic<bool> has_unannounced_fin;
-  Atomic<bool> loss_was_shown;  // by poll or epoll, before the kernel's socket was reset
-  // Threads asleep in poll that watch the kernel's socket alone, so the ring must not be armed. They hold no
-  // reference, so this outlives the socket.
-  Atomic<uint32_t> blind_pollers;
-
-  // Its way to a slot (offers.hpp), under process_lock.
-  struct Offering {
-    uint32_t traffic;
-    uint32_t lane;
-    uint32_t epoch;  // in which it was last offered, or 0
-    uint32_t refusals;
-    uint64_t token;
-    uint64_t cookie;
-    int64_t not_before;  // while it may be changing hands
-    int64_t retry_at;    // after a refusal
-    uint64_t tcp_bytes;
-    uint32_t children;  // the process's count of them when it was last known to be the only holder
-    uint8_t turns;      // runs of calls in one direction, up to what matters
-    bool sent_last;
-    bool inherited;
-    bool awaited;          // NEARWIRE_EAGER has waited for its slot
-    wire::Reason barrier;  // if not kNone, why it stays on TCP for good
-    struct {
-      uint64_t bytes;  // spliced from it in large pieces, less an allowance for each time that it has sent
-      uint64_t sent;   // a count that changes when it sends, as last seen
-      int64_t until;   // it keeps off rings
-    } splicing;
-  } offering;
-
-  Atomic<bool> keeps_own_name;  // see own_name.hpp
-  bool polled_for_room;
-  bool listening;
-  bool shut_for_reading;
-  bool reports_queue;  // TCP_INQ
-  bool has_failed;     // the program has been given a fatal error
+  [[nodiscard]] uint32_t index() const { return in.record; }
+  [[nodiscard]] bool is(State which) const { return state.load() == which; }
+  [[nodiscard]] bool has(Fact fact) const { return (facts.load() & static_cast<uint16_t>(fact)) != 0; }
+  void note(Fact fact) { facts.fetch_or(static_cast<uint16_t>(fact)); }
+  void forget(Fact fact) { facts.fetch_and(~static_cast<uint16_t>(fact)); }
 
   [[nodiscard]] channel::Ring& incoming(channel::Slot& from) const { return from.ring[side]; }
   [[nodiscard]] channel::Ring& outgoing(channel::Slot& from) const { return from.ring[1 - side]; }
 };
 
-[[gnu::visibility("hidden")]] extern Slab<Socket, wire::Mailbox::kSockets> sockets;
+static_assert(sizeof(Receiving) == 64 && sizeof(Sending) == 64);
+
+// Every Socket of the process. They lie in segments that double in size. Their memory is never unmapped and
+// never holds another type, so a thread may look at one that has just been freed.
+class Sockets {
+ public:
+  struct Iterator {
+    Socket& operator*() const { return *all->at(index); }
+    void operator++() { ++index; }
+    bool operator==(const Iterator&) const = default;
+
+    const Sockets* all;
+    uint32_t index;
+  };
+
+  // How many have ever been in use at once. The iterators visit the free ones too.
+  [[nodiscard]] uint32_t count() const { return count_.load(); }
+  [[nodiscard]] Iterator begin() const { return {this, 0}; }
+  [[nodiscard]] Iterator end() const { return {this, count()}; }
+  [[nodiscard]] Socket* at(uint32_t index) const {
+    const uint32_t segment = segment_of(index);
+    return index < count() ? &segments_[segment][index - first_in(segment)] : nullptr;
+  }
+
+  // These need process_lock. Null if there is no room.
+  Socket* take();
+  void give_back(Socket& socket);
+
+ private:
+  static constexpr uint32_t kFirstSegment = 8;
+
+  static constexpr uint32_t segment_of(uint32_t index) {
+    return std::bit_width(index / kFirstSegment + 1) - 1;
+  }
+  static constexpr uint32_t first_in(uint32_t segment) { return (kFirstSegment << segment) - kFirstSegment; }
+
+  Socket* segments_[std::bit_width(wire::Mailbox::kSockets / kFirstSegment)] = {};
+  Atomic<uint32_t> count_;
+  uint32_t first_free_ =
+      0;  // 1 more than its index, or 0. A free socket has the next one's in `descriptor_count`
+};
+
+[[gnu::visibility("hidden")]] extern Sockets sockets;
 
 inline Socket* socket_at(long descriptor) {
   File* file = file_at(descriptor);
@@ -127,30 +216,86 @@ inline int descriptor_for(const Socket& socket, int given) {
   return file_at(given) == &socket ? given : socket.descriptor;
 }
 
-class BothLocked {
+[[gnu::cold]] void serve_others(Socket& socket, TurnLock& turn);
+
+inline void end_turn(Socket& socket, TurnLock& turn) {
+  if (turn.end()) serve_others(socket, turn);
+}
+
+// Waits for a turn, so the thread must hold nothing but the same socket's receiving turn.
+class InTurn {
  public:
-  explicit BothLocked(Socket& socket) : in_(socket.in.lock), out_(socket.out.lock) {}
+  InTurn(Socket& socket, TurnLock& turn) : socket_(socket), turn_(turn) { turn_.take(); }
+  ~InTurn() { end_turn(socket_, turn_); }
+  InTurn(const InTurn&) = delete;
+  InTurn& operator=(const InTurn&) = delete;
 
  private:
-  Locked in_;
-  Locked out_;
+  Socket& socket_;
+  TurnLock& turn_;
 };
 
-// Tells the other end that its rings or its kernel socket have news. With either lock held, and a slot.
+class InBothTurns {
+ public:
+  explicit InBothTurns(Socket& socket) : in_(socket, socket.in.turn), out_(socket, socket.out.turn) {}
+
+ private:
+  InTurn in_;
+  InTurn out_;
+};
+
+// Both turns or neither, for a thread that holds process_lock.
+class TurnsIfFree {
+ public:
+  // If a turn is taken, its holder will post the socket as unsettled.
+  explicit TurnsIfFree(Socket& socket);
+  // Waits that long for each, and leaves no chore.
+  TurnsIfFree(Socket& socket, int64_t patience);
+  ~TurnsIfFree();
+  TurnsIfFree(const TurnsIfFree&) = delete;
+  TurnsIfFree& operator=(const TurnsIfFree&) = delete;
+
+  explicit operator bool() const { return has_out_; }
+
+ private:
+  Socket& socket_;
+  bool has_in_;
+  bool has_out_;
+};
+
+// Tells the other end that its ring or its kernel socket has news. With a slot, and a turn or process_lock.
 inline void notify_peer(Socket& socket) {
-  const Mapping& mapping = *socket.mapping;
-  const bool had_sleepers = wake_sleepers(socket.outgoing(*socket.slot.load()));
-  const bool wants_bell = channel::announce(mapping.their_doorbell(), socket.slot_index);
-  if (wants_bell) ring_bell(mapping.their_bell);
-  WaitHistory& waits = front::this_thread().waits;
-  waits.peer_was_awake = !had_sleepers && !wants_bell;
+  notify(*socket.mapping, socket.slot_index, socket.outgoing(*socket.slot.load()));
 }
 
-// What the program is told of a kernel error. An agent's abort, for a crashed peer, shows as ECONNABORTED.
-inline long as_reported(Socket& socket, long result) {
-  if (result == -ECONNABORTED) result = -ECONNRESET;
-  if (result == -ECONNRESET || result == -ETIMEDOUT) socket.has_failed = true;
-  return result;
-}
+// Has the next call report this error, which the kernel's socket does not have. Needs no lock.
+void hold_error(Socket& socket, int error);
+
+// Returns that error, negated, or 0 if there is none. Needs no lock.
+long take_held_error(Socket& socket);
+
+// What the program is told of a kernel call's result. Needs no lock.
+long as_reported(Socket& socket, long result);
+// The same for a call that failed on the direct path.
+long after_direct_error(const Call& call, long result);
+
+// The rest need process_lock.
+
+// A socket in State::kClosed with no descriptor yet, or null if there is no room. Once the caller has put it
+// in the table, it goes on with Event::kOpen.
+Socket* new_socket(bool from_outside);
+
+// Makes the transition, if there is one, and brings the descriptor's word and the socket's record up to date.
+void advance(Socket& socket, Event event);
+// The same with no transition.
+void refresh_path(Socket& socket);
+
+// The socket's own calls are to use another of its descriptors, or none with -1. Before the old one is
+// closed.
+void change_descriptor(Socket& socket, int descriptor);
+
+// In the child of a fork. Forgets what other threads were doing. The slot, if there is one, stays the
+// parent's.
+void inherit(Socket& socket);
 
 }  // namespace nearwire::guest

@@ -9,11 +9,10 @@
 #include <climits>
 #include <utility>
 
-#include "guest/link/session.hpp"
-#include "guest/socket/attachment.hpp"
+#include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/socket/records.hpp"
 #include "guest/socket/transfer.hpp"
-#include "guest/wait/waiting.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -41,7 +40,7 @@ class FileSource final : public Transfer {
     position_ = start_ + static_cast<off_t>(done);
     // sendfile cannot be told not to sleep, so a blocking socket gets a copy. If the file fails, sendfile
     // gives the error.
-    const long staged = (more_flags & MSG_DONTWAIT) != 0 && !socket_.nonblocking ? stage() : -1;
+    const long staged = (more_flags & MSG_DONTWAIT) != 0 && !socket_.in.nonblocking ? stage() : -1;
     if (staged > 0)
       return {call_of(SYS_sendto, through, staging_, staged, more_flags, 0, 0), static_cast<size_t>(staged)};
     const size_t count = staged == 0 ? 0 : std::min<size_t>(call_.arg[3] - done, limit);
@@ -69,7 +68,7 @@ class FileSource final : public Transfer {
 
   // Negative if the call is the kernel's alone.
   static off_t find_start(const Socket& socket, const Call& call) {
-    if (socket.slot.load() == nullptr && socket.residue.load() == nullptr && !eager &&
+    if (socket.slot.load() == nullptr && socket.saved.load() == nullptr && !eager &&
         !is_worth_steps(socket, call.arg[3])) {
       return -1;
     }
@@ -187,14 +186,16 @@ void leave_bulk_to_kernel(Socket& socket, long moved) {
   constexpr int64_t kStayAway = 200 * kMillisecond;
   if (moved < kLargeSplice) return;
   auto& run = socket.offering.splicing;  // threads may lose each other's counts, which does no harm
-  const uint64_t sent = record_of(socket).ring_sent.load() + socket.out.tcp.bytes;
-  if (std::exchange(run.sent, sent) != sent) run.bytes -= std::min(run.bytes, kLargestReply);
+  const uint64_t sent = socket.out.ring_bytes + socket.out.tcp.bytes;
+  if (std::exchange(run.other, sent) != sent) run.bytes -= std::min(run.bytes, kLargestReply);
   run.bytes = std::min(run.bytes + moved, kBulk);
-  if (run.bytes < kBulk || (socket.slot.load() == nullptr && rough_now() < run.until - kStayAway / 2)) return;
+  if (run.bytes < kBulk ||
+      (socket.slot.load() == nullptr && rough_now() < socket.offering.not_before - kStayAway / 2))
+    return;
   const Locked locked(process_lock);
-  detach(socket);
-  socket.offering.not_before = run.until = rough_now() + kStayAway;
-  fill_record(socket);
+  socket.offering.not_before = rough_now() + kStayAway;
+  end_rings(socket);
+  advance(socket, Event::kOfferEnds);
 }
 
 }  // namespace

@@ -50,6 +50,14 @@ class Transfer {
   ~Transfer() = default;
 };
 
+// Not a result: the call needs the kernel to have all the socket's unread bytes, and the socket has been
+// barred from rings. The caller has the bytes handed back, and makes the call again.
+inline constexpr long kHandBackFirst = -520;
+
+// The flags of a send that mean nothing to a ring, or that it honours.
+inline constexpr int kRingSendFlags =
+    MSG_DONTWAIT | MSG_NOSIGNAL | MSG_MORE | MSG_EOR | MSG_DONTROUTE | MSG_CONFIRM;
+
 // Each returns what the system call would, or kRestart. With no lock held.
 long receive(Socket& socket, Transfer& transfer);
 long send(Socket& socket, Transfer& transfer);

@@ -13,6 +13,11 @@ void start_clock();
 // few milliseconds old, this is right to two parts in a thousand and makes no system call.
 int64_t time_since(uint64_t ticks);
 
+// The inverse of `rough_now`.
+constexpr uint64_t to_ticks(int64_t nanoseconds) {
+  return nanoseconds / 3 * 8;
+}
+
 // A timeout that the program asked for. It starts when it is first consulted, and never ends early.
 class Deadline {
  public:

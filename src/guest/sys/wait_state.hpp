@@ -52,11 +52,7 @@ struct WaitState {
   SpinAccount spin;
   bool has_woken_peer;       // since its last wait
   bool last_sleep_was_long;  // on a ring's futex. See link/sleep.hpp
-  bool peer_was_awake;
-  int64_t kernel_polled_at;
   HeldBells held;
 };
-
-using WaitHistory = WaitState;
 
 }  // namespace nearwire::guest

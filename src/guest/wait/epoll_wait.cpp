@@ -1,380 +1,313 @@
-// epoll_wait and its variants. The design is at the top of epoll.hpp.
-#include <algorithm>
+// epoll_wait and its variants, on a set that is not on the direct path.
 #include <climits>
-#include <iterator>
-#include <utility>
 
-#include "guest/link/session.hpp"
-#include "guest/socket/readiness.hpp"
-#include "guest/wait/echoes.hpp"
-#include "guest/wait/epoll.hpp"
-#include "guest/wait/epoll_bells.hpp"
-#include "guest/wait/epoll_lag.hpp"
-#include "guest/wait/epoll_origin.hpp"
-#include "guest/wait/epoll_sharing.hpp"
-#include "guest/wait/waiting.hpp"
+#include "guest/link/notices.hpp"
+#include "guest/link/spin.hpp"
+#include "guest/wait/ready_list.hpp"
 
 namespace nearwire::guest {
 namespace {
 
-// A set with more channels than this stops looking at those that have been silent since its last sleep.
-constexpr uint32_t kMostPolled = 32;
-constexpr uint32_t kBellsAtOnce = 64;
+// While rings keep a loop busy, the kernel's events wait no longer than this.
+constexpr uint64_t kKernelInterval = to_ticks(100 * kMicrosecond);
+// After a sleep this short, the next is unlikely to last for kLongestHold, so a promise to wake by then is
+// cheap.
+constexpr uint64_t kShortSleep = to_ticks(kLongestHold / 8);
 
-// The kernel writes bells and duplicates into the program's array, past the count that is then returned. This
-// puts back what was there, for the first few entries.
-class Leftovers {
- public:
-  Leftovers(epoll_event* first, uint32_t room)
-      : first_(first), count_(std::min<uint32_t>(room, std::size(saved_))) {
-    if (!copy(saved_, first, count_ * sizeof *first)) count_ = 0;
-  }
-  void restore(epoll_event* from, const epoll_event* to) const {
-    for (; from < to && from < first_ + count_; ++from) *from = saved_[from - first_];
-  }
+// The rest of these need the set's lock.
 
- private:
-  epoll_event* first_;
-  uint32_t count_;
-  epoll_event saved_[16];
+// Every channel rings for news from now on, and what came before is listed.
+void ask_for_bells(EpollSet& set, Want wanted) {
+  for (const ScannedChannel& scanned : std::span(set.scanned, set.scanned_count))
+    want(*scanned.doorbell, scanned.asker, scanned.asker == Asker::kFirstSet ? wanted : Want::kBellAtOnce);
+  fence();
+  scan_doorbells(set, __builtin_ia32_rdtsc());
+}
+
+void begin_sleep(EpollSet& set, Want wanted) {
+  ++set.sleepers;
+  if (set.bells_apart < 0) ++set.sleepers_inside;
+  ask_for_bells(set, wanted);
+}
+
+// The last sleeper takes the request back, so that a writer who finds the set awake makes no system call.
+void end_sleep(EpollSet& set, bool was_inside) {
+  if (was_inside) --set.sleepers_inside;
+  if (--set.sleepers > 0) return;
+  for (const ScannedChannel& scanned : std::span(set.scanned, set.scanned_count)) {
+    if (scanned.asker == Asker::kFirstSet) want(*scanned.doorbell, Asker::kFirstSet, Want::kNothing);
+  }
+}
+
+// Other threads are asleep on the set, and this one may have used up the bell that would wake them.
+void hand_over(EpollSet& set) {
+  ask_for_bells(set, Want::kBellAtOnce);
+  if (set.first_ready != nullptr) wake_a_sleeper(set);
+}
+
+void hear_bell(EpollSet& set, uint32_t tag_index) {
+  if (tag_index >= kMaxMappings || !set.unscanned.has(tag_index)) return;
+  Mapping& mapping = mappings[tag_index];
+  want(mapping.doorbell(), Asker::kOther, Want::kBellAtOnce);
+  fence();
+  take_marks(set, mapping, __builtin_ia32_rdtsc());
+}
+
+// What has fired in the private set of a set whose bells are apart.
+struct FiredApart {
+  epoll_event fired[64];
+
+  // True if the program's set has events.
+  bool hear(EpollSet& set, long count) const {
+    bool has_events = false;
+    for (const epoll_event& event : std::span(fired, std::max(count, 0L))) {
+      has_events |= Tag{event.data.u64}.index() == Tag::kInnerSet;
+      hear_bell(set, Tag{event.data.u64}.index());
+    }
+    return has_events;
+  }
 };
 
-bool has_reportable(EpollSet& set, int64_t& look_again_at);
-
-// With the set's lock. What the watch would report now, leaving it to be reported.
-uint32_t evaluate(Watch& watch, int64_t& look_again_at) {
-  if (watch.fired) return 0;
-  if (watch.target->kind == File::Kind::kEpoll) {
-    auto& inner = static_cast<EpollSet&>(*watch.target);
-    const Locked locked(inner.lock);
-    const bool reportable = has_reportable(inner, look_again_at);
-    watch.awaits_room = !reportable && inner.ready_count > 0;
-    return reportable && (watch.edge || (watch.events & EPOLLET) == 0) ? watch.events & kReadable : 0;
-  }
-  auto& socket = static_cast<Socket&>(*watch.target);
-  // The kernel speaks for a socket on TCP, and knows the registration as it is now.
-  if (socket.slot.load() == nullptr && others_may_have_changed(*watch.set) && !has_buffered(socket))
-    watch.edge = false;
-  if (watch.awaits_room && is_throttled(socket)) {
-    look_again_at = std::min(look_again_at, stall_at(socket));
-  } else if (watch.awaits_room) {
-    watch.edge = true;
-    // While the ring runs, a muted watch stays queued and speaks for the kernel. The program usually changes
-    // it soon.
-    watch.awaits_room = watch.muted && (watch.events & EPOLLET) == 0 && writes_to_ring(socket);
-    if (!watch.awaits_room && std::exchange(watch.muted, false)) {
-      tell_kernel(watch);
-      watch.set->kernel_is_due.store_release(true);
-    }
-  }
-  const bool level = (watch.events & EPOLLET) == 0 && (watch.events & kReadable) != 0;
-  return watch.edge || (level && has_buffered(socket)) ? current_events(socket, watch.events) : 0;
-}
-
-void retire_if_idle(Watch& watch) {
-  if (watch.awaits_room && !watch.fired) return;
-  watch.edge = false;
-  dequeue(watch);
-}
-
-bool has_reportable(EpollSet& set, int64_t& look_again_at) {
-  for (Watch *watch = set.first_ready, *next = nullptr; watch != nullptr; watch = next) {
-    next = watch->next_ready;
-    if (evaluate(*watch, look_again_at) != 0) return true;
-    retire_if_idle(*watch);
-  }
-  return false;
-}
-
-bool is_seen_elsewhere(const Watch& watch) {
-  return watch.set->sharing != nullptr && (watch.target->kind != File::Kind::kSocket ||
-                                           static_cast<Socket*>(watch.target)->slot.load() == nullptr);
-}
-
+// One call. Its functions have the set's lock, and let go of it to spin or sleep.
 class Wait {
  public:
-  Wait(EpollSet& set, const Call& call, int64_t timeout)
+  Wait(EpollSet& set, const Call& call, Deadline deadline)
       : set_(set),
         call_(call),
         events_(pointer<epoll_event>(call.arg[1])),
         capacity_(static_cast<uint32_t>(call.arg[2])),
-        deadline_(timeout) {}
+        deadline_(deadline) {}
 
-  long run() {
-    const long result = wait();
-    if (set_.sleepers.load() > 0 && (!set_.polled.empty() || set_.ready_count > 0)) hand_over();
+  // The whole of a wait that finds ring bytes at once and need not ask the kernel. Otherwise it returns 0.
+  [[gnu::always_inline]] long try_rings() {
+    const uint64_t now = __builtin_ia32_rdtsc();
+    scan_doorbells(set_, now);
+    if (set_.first_ready == nullptr || kernel_is_due(now)) return 0;
+    const bool array_is_good = report();
+    if (count_ > 0 && set_.sleepers > 0 && set_.first_ready != nullptr) wake_a_sleeper(set_);
+    return count_ > 0 || array_is_good ? long{count_} : -EFAULT;
+  }
+
+  // `received` is how many events a direct call has already put in the array.
+  [[gnu::noinline]] long run(uint32_t received = 0) {
+    if (received > 0) {
+      sift(received);
+      report_before_kernels();
+    }
+    const long result = count_ > 0 ? 0 : wait();
+    if (set_.sleepers > 0) hand_over(set_);
     return count_ > 0 ? count_ : result;
   }
 
  private:
+  // Unlocks the set for as long as it exists.
+  class Unlocked {
+   public:
+    explicit Unlocked(EpollSet& set) : lock_(set.lock) { lock_.unlock(); }
+    ~Unlocked() { lock_.lock(); }
+
+   private:
+    Lock& lock_;
+  };
+
+  [[nodiscard]] bool kernel_is_due(uint64_t now) const {
+    return set_.kernel_is_due || now - set_.kernel_asked_at > kKernelInterval || deadline_.is_immediate() ||
+           set_.unscanned_count > 0;
+  }
+
   long wait() {
+    uint32_t full_rounds = 0;
     for (Spinner spinner(&deadline_);;) {
-      attend();
-      const bool ask_kernel = deadline_.is_immediate() || kernel_is_due();
-      // Half the array is kept for the kernel, so that neither source starves the other.
-      if (!look_at_rings(ask_kernel ? (capacity_ + set_.waits % 2) / 2 : capacity_)) return -EFAULT;
       long result = 0;
-      if (count_ == 0 && !deadline_.is_immediate() && (set_.polled.empty() || !spinner.again())) {
+      if (!has_reportable(set_) && !deadline_.is_immediate() && !spin(spinner)) {
         result = sleep();
-      } else if (ask_kernel) {
-        result = collect_from_kernel(0);
-      } else if (count_ > 0) {
-        return 0;
-      } else {
-        continue;
+      } else if (kernel_is_due(__builtin_ia32_rdtsc())) {
+        result = ask_kernel(0);
       }
       if (result < 0) return result;
-      if (!look_at_rings(capacity_)) return -EFAULT;
-      if (count_ > 0 || deadline_.is_immediate() || expired_) return 0;
-    }
-  }
-
-  [[nodiscard]] bool kernel_is_due() const {
-    return set_.kernel_is_due.load() || is_time_to_ask_kernel(set_.kernel_asked_at);
-  }
-
-  // False if the program's array is bad.
-  bool look_at_rings(uint32_t limit) {
-    harvest(set_.polled, set_);
-    if (set_.first_ready == nullptr && !set_.has_news.load()) return true;
-    const Locked locked(set_.lock);
-    begin_reporting();
-    look_again_at_ = Deadline::kNever;
-    uint32_t left = set_.ready_count;
-    for (; left > 0 && count_ < limit; --left) {
-      Watch& watch = *set_.first_ready;
-      const bool already = watch.reported_in == number_;
-      const uint32_t events = already ? 0 : evaluate(watch, look_again_at_);
-      if (events != 0 && !report(watch, events)) return false;
-      dequeue(watch);
-      enqueue(watch);  // to the back, in case it stays
-      if (!already && (events == 0 || (watch.events & (EPOLLET | EPOLLONESHOT)) != 0)) retire_if_idle(watch);
-    }
-    set_.has_news.store_release(left > 0);
-    return true;
-  }
-
-  void begin_reporting() {
-    while (number_ == 0) number_ = ++set_.waits;
-  }
-
-  bool report(Watch& watch, uint32_t events) {
-    const epoll_event event{events, {.u64 = watch.data}};
-    if (!copy(&events_[count_], &event, sizeof event)) return false;
-    watch.reported_in = number_;
-    watch.reported_at = count_++;
-    watch.edge = false;
-    watch.fired = (watch.events & EPOLLONESHOT) != 0;
-    // A later event of the kernel's could not be told from another registration's, or go to another process.
-    if (watch.fired && (watch.ambiguous || is_seen_elsewhere(watch))) align_kernel(watch);
-    return true;
-  }
-
-  [[nodiscard]] Call kernel_call(int epoll, epoll_event* into, uint32_t room, int64_t timeout,
-                                 timespec& exact) const {
-    Call call = call_;
-    call.arg[0] = epoll;
-    call.arg[1] = word(into);
-    call.arg[2] = room;
-    exact = to_timespec(timeout);
-    if (call.number == SYS_epoll_pwait2) {
-      call.arg[3] = timeout == Deadline::kNever ? 0 : word(&exact);
-    } else {
-      call.arg[3] = timeout == Deadline::kNever
-                        ? -1
-                        : std::min<int64_t>((timeout + kMillisecond - 1) / kMillisecond, INT_MAX);
-    }
-    return call;
-  }
-
-  long ask(int epoll, epoll_event* into, uint32_t room, int64_t timeout) {
-    timespec exact{};
-    const Call call = kernel_call(epoll, into, room, timeout, exact);
-    const long result = timeout == 0 ? make(call) : front::block(call);
-    set_.kernel_asked_at = rough_now();
-    return result == kRestart ? -EINTR : result;
-  }
-
-  long ask_programs_set(int64_t timeout) {
-    const int epoll = file_at(call_.arg[0]) == &set_ ? static_cast<int>(call_.arg[0]) : set_.descriptor;
-    return ask(epoll, events_ + count_, capacity_ - count_, timeout);
-  }
-
-  // Returns how many entries the kernel gave, or an error.
-  long collect_from_kernel(int64_t timeout) {
-    if (set_.sharing != nullptr && set_.joined_as == 0) {
-      const Locked locked(set_.lock);
-      join_waiters(set_);
-    }
-    long received = 0;
-    // Bells take up entries, so a full array may have more behind it. But the kernel would give a
-    // level-triggered event again, and only one that has a watch is known for a repeat.
-    for (uint32_t rounds = 0; rounds <= kMaxMappings && count_ < capacity_; ++rounds, timeout = 0) {
-      const int apart = set_.bell_set.load();
-      bool was_full = false;
-      set_.kernel_is_due.store_release(false);
-      const long result =
-          apart >= 0 ? collect_apart(apart, timeout, was_full) : collect_together(timeout, was_full);
-      if (result < 0) return result;
-      received += result;
-      if (!was_full || has_unwatched_) break;
-    }
-    return received;
-  }
-
-  long collect_together(int64_t timeout, bool& was_full) {
-    const Leftovers leftovers(events_ + count_, capacity_ - count_);
-    long result = 0;
-    if (timeout == 0) {
-      result = ask_programs_set(0);
-    } else {
-      set_.sleepers_inside.fetch_add(1);
-      const OnExit awake([this] { set_.sleepers_inside.fetch_sub(1); });
-      if (set_.bell_set.load() >= 0) return 1;  // as if woken
-      result = ask_programs_set(timeout);
-    }
-    if (result <= 0) return result;
-    was_full = result == capacity_ - count_;
-    const Locked locked(set_.lock);
-    translate(static_cast<uint32_t>(result), leftovers);
-    return result;
-  }
-
-  long collect_apart(int bell_set, int64_t timeout, bool& was_full) {
-    epoll_event rung[kBellsAtOnce];
-    const long result = ask(bell_set, rung, kBellsAtOnce, timeout);
-    if (result < 0) return set_.bell_set.load() != bell_set && result != -EINTR ? 1 : result;
-    bool has_events = false;
-    for (long index = 0; index < result; ++index) {
-      const Tag tag{rung[index].data.u64};
-      has_events |= tag.index() == Tag::kProgramsSet;
-      hear_bell(tag);
-    }
-    was_full = result == kBellsAtOnce && !has_events;
-    if (!has_events) return result;
-    const Leftovers leftovers(events_ + count_, capacity_ - count_);
-    const Locked locked(set_.lock);
-    const long events = ask_programs_set(0);
-    if (events > 0) translate(static_cast<uint32_t>(events), leftovers);
-    return events < 0 ? events : result;
-  }
-
-  void hear_bell(Tag tag) {
-    if (tag.index() < kMaxMappings && set_.mappings.has(tag.index())) set_.polled.add(tag.index());
-  }
-
-  // With the set's lock. Turns the entries after `count_` into the program's events, in place.
-  void translate(uint32_t received, const Leftovers& leftovers) {
-    begin_reporting();
-    const uint32_t batch = ++set_.batches;
-    const epoll_event* const end = events_ + count_ + received;
-    prefetch_origins(set_, {events_ + count_, received});
-    for (const epoll_event* next = events_ + count_; next != end; ++next) {
-      const epoll_event event = *next;
-      if (const Tag tag{event.data.u64}; tag.is_ours()) {
-        hear_bell(tag);
-        continue;
+      if (!report_before_kernels()) return -EFAULT;
+      if (count_ > 0) return 0;
+      // Events that came to nothing may have kept others out of the array.
+      const bool may_have_more = was_full_ && ++full_rounds <= kMaxMappings;
+      if (mailbox->notices.load() != 0) {
+        const Unlocked unlocked(set_);
+        handle_agent_notices();
       }
-      set_.kernel_is_due.store_release(true);
-      if (Watch* watch = origin_of(set_, event, {next + 1, end}, batch)) {
-        merge(*watch, event.events);
-      } else {
-        events_[count_++] = event;
-        has_unwatched_ = true;
+      if (deadline_.is_immediate() && !may_have_more && !has_reportable(set_)) return 0;
+    }
+  }
+
+  // True if something has come, or the kernel is due.
+  bool spin(Spinner& spinner) {
+    if (set_.scanned_count == 0) return false;
+    const Unlocked unlocked(set_);
+    while (spinner.again()) {
+      if (set_.has_news.load() || kernel_is_due(__builtin_ia32_rdtsc())) return true;
+      for (const ScannedChannel& scanned : std::span(set_.scanned, set_.scanned_count)) {
+        if (has_marks(*scanned.doorbell)) return true;
       }
     }
-    leftovers.restore(events_ + count_, end);
-  }
-
-  void merge(Watch& watch, uint32_t from_kernel) {
-    if (watch.lags) {
-      end_lag(watch);
-      if (watch.removed) return;
-      from_kernel = poll_now(watch.descriptor, watch.events);
-    }
-    if (watch.expects_echo && is_echo(watch)) return;
-    if ((watch.events & EPOLLONESHOT) != 0) {
-      watch.kernel_events = 0;
-      count_change(set_);
-    }
-    uint32_t events = from_kernel;
-    if (watch.target->kind == File::Kind::kSocket) {
-      auto& socket = static_cast<Socket&>(*watch.target);
-      events = amend_events(socket, from_kernel, watch.events);
-      watch.has_shown_loss = (events & POLLERR) != 0 && socket.loss_was_shown.load();
-      if ((from_kernel & ~events & kWritable) != 0 && !watch.fired && !mute(watch)) {
-        socket.throttled.store(false);
-        events |= from_kernel;
-      }
-    }
-    if (watch.reported_in == number_ && watch.reported_at < count_) {
-      events_[watch.reported_at].events |= events;
-    } else if (events != 0 && !watch.fired) {
-      report(watch, events);
-    }
-  }
-
-  // The kernel finds a throttled socket writable, and would go on saying so.
-  static bool mute(Watch& watch) {
-    watch.awaits_room = true;
-    enqueue(watch);
-    if ((watch.events & (EPOLLET | EPOLLONESHOT)) == EPOLLET) return true;
-    watch.muted = true;
-    watch.muted = tell_kernel(watch);
-    return watch.muted;
-  }
-
-  // From now on each channel rings for news. Pairs with channel::announce.
-  void ask_for_bells() {
-    uint32_t polled = 0;
-    set_.polled.for_each([&](Mapping& mapping) {
-      if (mapping.doorbell().wanted.load() == 0) {
-        mapping.ask_for_bell();
-      } else if (++polled > kMostPolled && set_.has_bells && !set_.lacks_a_bell) {
-        stop_polling(mapping);
-      }
-    });
-    harvest(set_.polled, set_);
-  }
-
-  // Another thread may have taken its last ring and counted on it being polled, so it is asked and looked at
-  // anew.
-  void stop_polling(Mapping& mapping) {
-    set_.polled.remove(index_of(mapping));
-    mapping.ask_for_bell();
-    MappingSet one;
-    one.add(index_of(mapping));
-    harvest(one, set_);
+    return false;
   }
 
   long sleep() {
-    if (!set_.has_bells) {
-      const Locked locked(process_lock);
-      install_bells(set_);
+    const int64_t whole = deadline_.remaining();
+    const bool promises = set_.is_busy && set_.sleepers == 0 && set_.scanned_count > 0;
+    const bool is_inside = set_.bells_apart < 0;
+    begin_sleep(set_, promises ? Want::kBellSoon : Want::kBellAtOnce);
+    long result = 0;
+    if (!has_reportable(set_) && is_inside == (set_.bells_apart < 0)) {
+      int64_t timeout = promises ? std::min(whole, kLongestHold) : whole;
+      if (set_.look_again_at != Deadline::kNever)
+        timeout = std::clamp<int64_t>(set_.look_again_at - rough_now(), 0, timeout);
+      const uint64_t fell_asleep = set_.unscanned_count > 0 ? __builtin_ia32_rdtsc() : set_.scanned_at;
+      result = ask_kernel(timeout);
+      set_.is_busy = set_.kernel_asked_at - fell_asleep < kShortSleep;
+      if (whole == 0 || (result == 0 && timeout == whole && whole < INT_MAX * kMillisecond))
+        deadline_.expire();
     }
-    set_.sleepers.fetch_add(1);
-    const OnExit awake([this] { set_.sleepers.fetch_sub(1); });
-    ask_for_bells();
-    int64_t timeout = deadline_.remaining();
-    const int64_t whole = timeout;
-    {
-      // Whoever queues a watch after this finds `sleepers` raised.
-      const Locked locked(set_.lock);
-      if (set_.has_news.load()) timeout = 0;
-    }
-    if (look_again_at_ != Deadline::kNever)
-      timeout = std::clamp<int64_t>(look_again_at_ - rough_now(), 0, timeout);
-    if (set_.lacks_a_bell) timeout = std::min(timeout, kMillisecond);
-    const long result = collect_from_kernel(timeout);
-    expired_ = whole == 0 || (result == 0 && timeout == whole && whole < INT_MAX * kMillisecond);
+    end_sleep(set_, is_inside);
+    if (set_.is_evicting) end_eviction_if_done(set_);
     return result;
   }
 
-  // Other threads are asleep on the set, and this one may have used up the ring that would wake them.
-  void hand_over() {
-    ask_for_bells();
-    const Locked locked(set_.lock);
-    if (set_.ready_count > 0) wake_a_sleeper(set_);
+  long call_kernel(int epoll, epoll_event* into, uint32_t room, int64_t timeout) {
+    TimeLimit exact(timeout);
+    const long limit = call_.number == SYS_epoll_pwait2 ? word(exact.argument()) : to_milliseconds(timeout);
+    const Call call = call_of(call_.number, epoll, into, room, limit, call_.arg[4], call_.arg[5]);
+    const long result = timeout == 0 ? make(call) : front::block(call);
+    return result == kRestart ? -EINTR : result;
+  }
+
+  // Leaves the program's own events in the array. Returns how many entries the kernel gave, or an error.
+  long ask_kernel(int64_t timeout) {
+    set_.kernel_is_due = was_full_ = false;
+    ++set_.turns;
+    long result = 0;
+    // Bells take up entries, so there may be more behind them. But once the program has an event of the
+    // kernel's, asking again could repeat it.
+    for (uint32_t round = 0; round <= kMaxMappings; ++round, timeout = 0) {
+      bells_filled_it_ = false;
+      const int apart = set_.bells_apart;
+      const long received = apart >= 0 ? ask_apart(apart, timeout) : ask_programs_set(timeout, true);
+      result = received < 0 ? received : result + received;
+      if (received < 0 || !bells_filled_it_ || count_ > 0) break;
+      restore_array();
+    }
+    set_.kernel_asked_at = __builtin_ia32_rdtsc();
+    return result;
+  }
+
+  // The program's set is asked under the lock, so that no ring fires a one-shot that the kernel has just
+  // fired.
+  long ask_apart(int apart, int64_t timeout) {
+    if (timeout == 0 && set_.unscanned_count == 0) return ask_programs_set(0, false);
+    FiredApart bells;
+    long count = 0;
+    {
+      const Unlocked unlocked(set_);
+      count = call_kernel(apart, bells.fired, std::size(bells.fired), timeout);
+    }
+    if (count < 0) return set_.bells_apart != apart && count != -EINTR ? 1 : count;
+    const long result = bells.hear(set_, count) ? ask_programs_set(0, false) : 0;
+    bells_filled_it_ |= count == std::ssize(bells.fired);
+    return result < 0 ? result : count;
+  }
+
+  long ask_programs_set(int64_t timeout, bool unlocks) {
+    // Listed watches keep half of the array, so that neither source starves the other. They take turns at an
+    // array of one.
+    const uint32_t room = capacity_ - count_listed((capacity_ + set_.turns % 2) / 2);
+    if (room == 0) return set_.kernel_is_due = true, 0;
+    const int epoll = file_at(call_.arg[0]) == &set_ ? static_cast<int>(call_.arg[0]) : set_.descriptor;
+    saved_count_ = std::min<uint32_t>(room, std::size(saved_));
+    if (!copy(saved_, events_, saved_count_ * sizeof *events_)) saved_count_ = 0;
+    long received = 0;
+    if (unlocks) {
+      const Unlocked unlocked(set_);
+      received = call_kernel(epoll, events_, room, timeout);
+    } else {
+      received = call_kernel(epoll, events_, room, 0);
+    }
+    if (received <= 0) return received;
+    set_.kernel_is_due = was_full_ = received == room;
+    sift(static_cast<uint32_t>(received));
+    return received;
+  }
+
+  [[nodiscard]] uint32_t count_listed(uint32_t most) const {
+    uint32_t count = 0;
+    for (Watch* watch = set_.first_ready; watch != nullptr && count < most; watch = watch->next_ready)
+      count += watch->awaits_room && !watch->has_edge ? 0 : 1;
+    return count;
+  }
+
+  // Takes the bells and the events of the guest's watches out of the array, which the kernel has just
+  // written.
+  void sift(uint32_t received) {
+    ++set_.batches;
+    written_ = received;
+    uint32_t bells = 0;
+    MappingSet rung;  // heard last, since that may let go of the lock
+    for (const epoll_event event : std::span(events_, received)) {
+      if (const Tag tag{event.data.u64}; tag.is_ours()) {
+        if (set_.unscanned_count > 0 && tag.index() < kMaxMappings) rung.add(tag.index());
+        ++bells;
+      } else if (!absorb(set_, event)) {
+        events_[count_++] = event;
+      }
+    }
+    set_.kernel_is_due |= bells < received;
+    bells_filled_it_ = was_full_ && bells > 0;
+    if (set_.unscanned_count > 0)
+      rung.for_each([this](Mapping& mapping) { hear_bell(set_, index_of(mapping)); });
+    if (set_.is_evicting) end_eviction_if_done(set_);
+  }
+
+  // The doorbells are looked at after the kernel was asked, and their news goes first. So no ring's bytes are
+  // overtaken. False if the array is bad.
+  bool report_before_kernels() {
+    const uint32_t kernels = count_;
+    scan_doorbells(set_, __builtin_ia32_rdtsc());
+    const bool array_is_good = report();
+    if (kernels > 0) std::rotate(events_, events_ + kernels, events_ + count_);
+    restore_array();
+    return array_is_good || count_ > 0;
+  }
+
+  void restore_array() {
+    for (uint32_t index = count_; index < std::min(written_, saved_count_); ++index)
+      events_[index] = saved_[index];
+    written_ = 0;
+  }
+
+  // False if the array is bad. A level-triggered watch goes to the back, as in the kernel.
+  [[gnu::always_inline]] bool report() {
+    const Watch* const last = set_.last_ready;
+    for (Watch* next = set_.first_ready; next != nullptr && count_ < capacity_;) {
+      Watch& watch = *next;
+      next = &watch == last ? nullptr : watch.next_ready;
+      if (watch.ready_at > set_.scanned_at) continue;
+      const epoll_event event{events_of(watch), {.u64 = watch.data}};
+      if (event.events != 0 && !copy(&events_[count_], &event, sizeof event)) return false;
+      if (event.events != 0) ++count_;
+      if (event.events != 0 && (watch.events & EPOLLONESHOT) != 0) fire(watch);
+      if (event.events == 0 || (watch.events & (EPOLLET | EPOLLONESHOT)) != 0) {
+        retire(watch);
+      } else {
+        watch.has_edge = false;
+        unlist(watch);
+        append(watch, set_.scanned_at);
+      }
+    }
+    return true;
+  }
+
+  // The kernel's registration may stay armed only if whatever it reports is sure to be absorbed.
+  static void fire(Watch& watch) {
+    watch.shot = Watch::Shot::kFired;
+    watch.awaits_room = watch.is_muted = false;
+    if (watch.has_twin || watch.set->is_seen_outside || watch.set->bells_apart < 0) align_kernel(watch);
   }
 
   EpollSet& set_;
@@ -382,37 +315,97 @@ class Wait {
   epoll_event* events_;
   uint32_t capacity_;
   uint32_t count_ = 0;
-  uint32_t number_ = 0;
-  bool expired_ = false;
-  bool has_unwatched_ = false;
-  int64_t look_again_at_ = Deadline::kNever;
   Deadline deadline_;
+  bool was_full_ = false;  // the kernel's last answer
+  bool bells_filled_it_ = false;
+  // The kernel writes entries that are then taken out. What the first few replaced is put back.
+  uint32_t written_ = 0;
+  uint32_t saved_count_ = 0;
+  epoll_event saved_[4];
 };
+
+// Returns -errno if the call is bad.
+int64_t timeout_of(const Call& call) {
+  const int capacity = static_cast<int>(call.arg[2]);
+  if (capacity <= 0 || capacity > static_cast<int>(INT_MAX / sizeof(epoll_event))) return -EINVAL;
+  return call.number == SYS_epoll_pwait2 ? read_timeout(pointer<timespec>(call.arg[3]))
+                                         : Deadline::milliseconds(call.arg[3]);
+}
+
+// A wait that may sleep keeps the set open, as the kernel would.
+[[gnu::noinline]] long wait_slowly(const Call& call, Deadline deadline, uint32_t received) {
+  Thread& thread = front::this_thread();
+  thread.note.descriptor = Note::kNoDescriptor;
+  thread.wait_mask = call.number == SYS_epoll_wait ? nullptr : pointer<void>(call.arg[4]);
+  File* file = acquire(File::Kind::kEpoll, call.arg[0]);
+  if (file == nullptr) return kPass;
+  const OnExit released([file] { release(*file); });
+  EpollSet& set = as_set(*file);
+  const Locked locked(set.lock);
+  return Wait(set, call, deadline).run(received);
+}
 
 }  // namespace
 
-long wait_on_epoll(EpollSet& set, const Call& call) {
-  const int capacity = static_cast<int>(call.arg[2]);
-  if (capacity <= 0 || capacity > static_cast<int>(INT_MAX / sizeof(epoll_event))) return -EINVAL;
-  const int milliseconds = static_cast<int>(call.arg[3]);
-  int64_t timeout = milliseconds < 0 ? Deadline::kNever : milliseconds * kMillisecond;
-  if (call.number == SYS_epoll_pwait2) timeout = read_timeout(pointer<timespec>(call.arg[3]));
+[[gnu::flatten]] long ring_epoll_wait(EpollSet& set, const Call& call) {
+  const int64_t timeout = timeout_of(call);
   if (timeout < 0) return timeout;
-  front::this_thread().wait_mask = call.number == SYS_epoll_wait ? nullptr : pointer<void>(call.arg[4]);
-  note_caller(set);
-  return Wait(set, call, timeout).run();
+  Thread& thread = front::this_thread();
+  if (thread.owes_wakes) flush_wakes(thread);
+  thread.waits.held.is_event_loop = true;
+  if (set.shared != nullptr) use_shared_set(set);
+  {
+    const Locked locked(set.lock);
+    note_caller(set);
+    if (const long result = Wait(set, call, Deadline(timeout)).try_rings(); result != 0) return result;
+  }
+  return wait_slowly(call, Deadline(timeout), 0);
+}
+
+long finish_direct_wait(const Call& call, long result, uint64_t began) {
+  const int64_t timeout = timeout_of(call);
+  const long finished =
+      result <= 0 || timeout < 0 ? kPass : wait_slowly(call, Deadline(timeout, began), result);
+  if (finished != kPass) return finished;
+  // It has been closed meanwhile, or there is nothing to sift.
+  auto* const events = pointer<epoll_event>(call.arg[1]);
+  const auto is_bell = [](const epoll_event& event) { return Tag{event.data.u64}.is_ours(); };
+  const long kept = result <= 0 ? result : std::remove_if(events, events + result, is_bell) - events;
+  return result > 0 && kept == 0 ? -EINTR : kept;
 }
 
 bool has_ring_events(EpollSet& set, int64_t& look_again_at) {
-  if (!set.is_polled.load()) {
+  if (!set.is_seen_outside) {
     const Locked locked(process_lock);
-    lock_and_forbid_lag(set);
-    set.is_polled.store(true);
-    if (set.has_bells) move_bells_apart_if_due(set);
+    expose(set);
   }
-  harvest(set.mappings, set);
+  if (set.shared != nullptr) use_shared_set(set);
   const Locked locked(set.lock);
-  return has_reportable(set, look_again_at);
+  const uint64_t now = __builtin_ia32_rdtsc();
+  set.unscanned.for_each([&](Mapping& mapping) { take_marks(set, mapping, now); });
+  scan_doorbells(set, now);
+  const bool is_reportable = has_reportable(set);
+  look_again_at = std::min(look_again_at, set.look_again_at);
+  return is_reportable;
+}
+
+int begin_polling(EpollSet& set) {
+  const Locked locked(set.lock);
+  const int apart = set.bells_apart;
+  begin_sleep(set, Want::kBellAtOnce);
+  return apart;
+}
+
+bool end_polling(EpollSet& set, bool was_inside, bool was_readable) {
+  const Locked locked(set.lock);
+  if (was_readable && set.bells_apart >= 0) {
+    FiredApart bells;
+    bells.hear(set, sys(SYS_epoll_wait, set.bells_apart, bells.fired, std::size(bells.fired), 0));
+  }
+  end_sleep(set, was_inside);
+  if (set.is_evicting) end_eviction_if_done(set);
+  if (set.sleepers > 0) hand_over(set);
+  return was_readable && !set.is_evicting && poll_now(set.descriptor, POLLIN) != 0;
 }
 
 }  // namespace nearwire::guest

@@ -1,66 +1,59 @@
+// poll and ppoll, and the waiting that select shares with them.
+//
+// A socket whose rings tell all is left out of the kernel's poll: the ear hears the kernel for it
+// (link/sleep.hpp). A thread then sleeps in the first of these ways that it can:
+//
+//   On the ring's futex, if it waits for that one socket.
+//   On a borrowed BellSet, beside the other descriptors.
+//   On the kernel alone, with its sockets' incoming rings shut. Their next bytes then come over TCP.
+//
+// So no number of threads needs a timer or a descriptor for each.
 #include "guest/wait/poll.hpp"
 
-#include <algorithm>
-#include <iterator>
-#include <utility>
+#include <bit>
+#include <new>
 
-#include "guest/link/session.hpp"
+#include "guest/link/notices.hpp"
+#include "guest/link/sleep.hpp"
+#include "guest/link/spin.hpp"
 #include "guest/socket/readiness.hpp"
-#include "guest/wait/epoll.hpp"
-#include "guest/wait/epoll_bells.hpp"
+#include "guest/wait/epoll_set.hpp"
 
 namespace nearwire::guest {
 namespace {
 
-// A long list leaves out of the kernel's poll the sockets whose rings tell all, except this often. That
-// delays only an error of which neither the peer nor the agent knows.
-constexpr size_t kLongList = 16;
-constexpr int64_t kFullPollInterval = 20 * kMillisecond;
-// The kernel takes about a microsecond for each socket, so a very long list waits longer.
-constexpr int64_t kIntervalPerEntry = 20 * kMicrosecond;
+using Kind = File::Kind;
+using Source = PollList::Finding::Source;
 
-struct ManyEntries {
-  pollfd entries[PollList::kMost + 1];
-  PollList::Note notes[PollList::kMost];
-};
+// After this long, a thread leaves its BellSet to busier ones, if they are scarce.
+constexpr int64_t kIdle = 100 * kMillisecond;
 
-Atomic<ManyEntries*> spare_entries[16];  // by thread
-
-Atomic<ManyEntries*>& own_spare_entries() {
-  return spare_entries[thread_number() % std::size(spare_entries)];
-}
-
-// A bell is always readable, so poll cannot wait for one. It waits for an epoll set of bells instead.
-struct Sleeper {
-  Atomic<bool> busy;
-  bool is_open;
-  int epoll;
-  MappingSet bells;
-};
-
-// Threads past this many sleep a millisecond at a time.
-constinit Sleeper sleepers[64]{};
-
-Sleeper* take_sleeper() {
-  for (Sleeper& sleeper : sleepers) {
-    if (!sleeper.busy.load() && !sleeper.busy.exchange(true)) return &sleeper;
+// Memory for long lists, in powers of two. It is kept for the next call.
+class PollMemory {
+ public:
+  void* take(int size_class) {
+    {
+      const Locked locked(lock_);
+      if (Block* block = free_[size_class]) return free_[size_class] = block->next, block;
+    }
+    return map_private(size_t{1} << size_class);
   }
-  return nullptr;
-}
+  void give_back(void* memory, int size_class) {
+    const Locked locked(lock_);
+    free_[size_class] = new (memory) Block{free_[size_class]};
+  }
+  void forget_holder() { lock_.forget_holder(); }
 
-void open_sleeper(Sleeper& sleeper) {
-  const Locked locked(process_lock);
-  if (sleeper.is_open || live_mappings.empty()) return;
-  sleeper.epoll = make_private(sys(SYS_epoll_create1, EPOLL_CLOEXEC));
-  sleeper.is_open = sleeper.epoll >= 0 && watch_bell(sleeper.epoll, process_bell(), Tag::kProcessBell);
-  if (!sleeper.is_open) close_private(sleeper.epoll);
-}
+ private:
+  struct Block {
+    Block* next;
+  };
 
-bool add_bell(Sleeper& sleeper, Mapping& mapping) {
-  const Locked locked(process_lock);
-  return sleeper.is_open && mapping.in_use && watch_bell(sleeper.epoll, mapping.bell, index_of(mapping)) &&
-         sleeper.bells.add(index_of(mapping));
-}
+  Lock lock_;
+  Block* free_[32] = {};
+};
+
+constinit PollMemory poll_memory;
 
 class Poll {
  public:
@@ -68,213 +61,260 @@ class Poll {
       : list_(list), deadline_(deadline), signal_mask_(signal_mask), for_select_(for_select) {}
 
   long run() {
-    int64_t asked_at = 0;
     for (Spinner spinner(&deadline_);;) {
-      attend();
-      const long from_rings = survey();
-      if (from_rings > 0 && rings_tell_all_) return from_rings;
-      long result = 0;
-      if (from_rings > 0 || deadline_.is_immediate()) {
-        result = ask_kernel(0, -1);
-      } else if (!has_rings_ || !spinner.again()) {
-        result = sleep();
-      } else if (!rings_tell_all_ && is_time_to_ask_kernel(asked_at)) {
-        result = ask_kernel(0, -1);
-        asked_at = rough_now();
+      handle_agent_notices();
+      long ready = survey();
+      if (ready == 0 && !deadline_.is_immediate()) {
+        if (has_rings_ && spinner.again()) {
+          if (for_kernel_ == 0 || std::exchange(has_asked_, true)) continue;
+        } else {
+          ready = sleep();
+          if (ready != 0 || deadline_.is_immediate()) return ready;
+          continue;
+        }
       }
-      if (result != 0 || deadline_.is_immediate() || expired_) return result;
+      if (for_kernel_ > 0 || (ready == 0 && signal_mask_ != nullptr)) ready = ask_kernel(0, nullptr);
+      if (ready != 0 || deadline_.is_immediate()) return ready;
     }
   }
 
  private:
   // Sets each entry's `revents` from what the guest knows, and returns how many have some.
   long survey() {
+    long ready = survey_once();
+    if (!has_rings_ || !hear_kernel_if_due(rough_now())) return ready;
+    return survey_once();
+  }
+
+  long survey_once() {
     long ready = 0;
     has_rings_ = false;
-    rings_tell_all_ = true;
+    for_kernel_ = 0;
     look_again_at_ = Deadline::kNever;
     for (size_t index = 0; index < list_.count; ++index) {
-      pollfd& entry = list_.entries[index];
-      entry.events = list_.notes[index].events;
-      entry.revents = static_cast<short>(entry.fd < 0 ? 0 : known_events(entry) & list_.notes[index].events);
+      PollList::Entry& entry = list_.entries[index];
+      Source& source = list_.findings[index].source;
+      entry.revents = 0;
+      if (source == Source::kNone) continue;
+      source = Source::kKernel;
+      entry.revents = known_events(entry, source) & entry.events;
+      for_kernel_ += source == Source::kKernel ? 1 : 0;
       ready += entry.revents != 0 ? 1 : 0;
     }
     return ready;
   }
 
-  uint32_t known_events(pollfd& entry) {
-    File* file = file_at(entry.fd);
-    if (file != nullptr && file->kind == File::Kind::kSocket)
-      return socket_events(static_cast<Socket&>(*file), entry);
-    rings_tell_all_ = false;
-    if (file == nullptr || file->kind != File::Kind::kEpoll) return 0;
-    auto& set = static_cast<EpollSet&>(*file);
-    has_rings_ |= !set.mappings.empty();
-    return has_ring_events(set, look_again_at_) ? kReadable : 0;
+  uint32_t known_events(const PollList::Entry& entry, Source& source) {
+    File* file = file_at(entry.descriptor);
+    if (file == nullptr || file->kind == Kind::kPrivate) return 0;
+    if (file->kind == Kind::kEpoll) {
+      has_rings_ |= !as_set(*file).mappings.empty();
+      return has_ring_events(as_set(*file), look_again_at_) ? kReadable : 0;
+    }
+    auto& socket = static_cast<Socket&>(*file);
+    begin_poll(socket, entry.events);
+    channel::Slot* slot = socket.slot.load();
+    if (slot == nullptr) {
+      if (list_.count > 1 && socket.watches == nullptr) socket.offering.lane = lane();
+      return has_buffered(socket) ? kReadable : 0;
+    }
+    has_rings_ = true;
+    if ((entry.events & kWritable) != 0 && is_throttled(socket))
+      look_again_at_ = std::min(look_again_at_, stall_at(socket));
+    // In this order, since another thread may seal the ring and then move its bytes elsewhere.
+    const uint32_t events = ring_events(socket, *slot);
+    if (is_deaf_ || !socket.kernel_news.listen(entry.descriptor, socket.incoming(*slot)) ||
+        !rings_tell_all(socket, *slot, entry.events)) {
+      return has_buffered(socket) ? kReadable : 0;
+    }
+    source = Source::kRings;
+    return events;
   }
 
-  uint32_t socket_events(Socket& socket, pollfd& entry) {
-    if (list_.count > 1 && socket.slot.load() == nullptr && socket.watches == nullptr) {
-      socket.offering.lane = thread_number() % kLanes;
-    }
-    if ((entry.events & kWritable) != 0) socket.polled_for_room = true;
-    if (channel::Slot* slot = socket.slot.load()) {
-      has_rings_ = true;
-      const auto wanted = static_cast<uint16_t>(entry.events);
-      if ((wanted & kWritable) != 0 && is_throttled(socket)) {
-        entry.events = static_cast<short>(wanted & ~kWritable);
-        look_again_at_ = std::min(look_again_at_, stall_at(socket));
-      }
-      if (rings_tell_all(socket, *slot, wanted)) return ring_events(socket, *slot);
-    }
-    rings_tell_all_ = false;
-    return has_buffered(socket) ? kReadable : 0;
-  }
+  // Counted down, as the lanes of epoll sets are counted up.
+  static uint32_t lane() { return kSleepersLanes - (thread_number() - 1) % kSleepersLanes; }
 
-  // Replaces each entry's `revents` with the whole answer. `bells` is one more descriptor to wait for, or -1.
-  long ask_kernel(int64_t timeout, int bells) {
-    pollfd& own = list_.entries[list_.count];
-    own = {bells, POLLIN, 0};
-    const int64_t asked = timeout;
-    if (leave_out_running_sockets()) timeout = std::min(timeout, full_poll_interval());
-    timespec limit = to_timespec(timeout);
-    const Call call = call_of(SYS_ppoll, list_.entries, list_.count + (bells >= 0 ? 1 : 0),
-                              timeout == Deadline::kNever ? nullptr : &limit, signal_mask_, sizeof(uint64_t));
-    const long result = timeout == 0 ? make(call) : front::block(call);
-    if (result < 0 && result != -EINTR && result != kRestart) return result;
-    timed_out_ = result == 0 && timeout == asked;
-    if (own.revents == POLLIN && is_a(File::Kind::kPrivate, bells)) {
-      epoll_event rung[64];
-      sys(SYS_epoll_wait, bells, rung, 64, 0);
-    }
-    long ready = 0;
+  // Replaces each entry's `revents` with the whole answer.
+  long ask_kernel(int64_t timeout, BellSet* bells) {
+    size_t count = 0;
     for (size_t index = 0; index < list_.count; ++index) {
-      pollfd& entry = list_.entries[index];
-      PollList::Note& note = list_.notes[index];
-      const auto wanted = static_cast<uint16_t>(note.events);
-      if (result < 0) entry.revents = 0;
-      if (std::exchange(note.left_out, false)) {
-        entry.fd = note.descriptor;
-        entry.revents =
-            static_cast<short>(wanted & kWritable);  // a running ring has an empty kernel queue beside it
-      }
-      ready += amend(entry, wanted) ? 1 : 0;
+      if (list_.findings[index].source == Source::kKernel) list_.asked[count++] = question(index);
+    }
+    const long result = call_kernel(count, timeout, bells);
+    if (result < 0 && result != -EINTR) return result;
+    long ready = 0;
+    const pollfd* answer = list_.asked;
+    for (size_t index = 0; index < list_.count; ++index) {
+      const Source source = list_.findings[index].source;
+      const uint32_t from_kernel = source == Source::kKernel ? static_cast<uint16_t>(answer++->revents) : 0;
+      if (source != Source::kNone) ready += amend(index, result < 0 ? 0 : from_kernel) ? 1 : 0;
     }
     return ready == 0 && result < 0 ? -EINTR : ready;
   }
 
-  [[nodiscard]] int64_t full_poll_interval() const {
-    return std::clamp(static_cast<int64_t>(list_.count) * kIntervalPerEntry, kFullPollInterval, kIdle);
+  // The kernel finds a throttled socket writable.
+  pollfd question(size_t index) {
+    const PollList::Entry& entry = list_.entries[index];
+    const PollList::Finding& finding = list_.findings[index];
+    if (finding.told == Kind::kEpoll && finding.in_place >= 0) return {finding.in_place, POLLIN, 0};
+    Socket* socket = (entry.events & kWritable) != 0 ? socket_at(entry.descriptor) : nullptr;
+    const uint32_t left_out = socket != nullptr && is_throttled(*socket) ? kWritable : 0;
+    if (left_out != 0) look_again_at_ = std::min(look_again_at_, stall_at(*socket));
+    return {entry.descriptor, static_cast<short>(entry.events & ~left_out), 0};
   }
 
-  // True if it has. Their peers ring for any news.
-  bool leave_out_running_sockets() {
-    if (list_.count <= kLongList || !has_rings_) return false;
-    int64_t& polled_at = front::this_thread().waits.kernel_polled_at;
-    if (rough_now() - polled_at >= full_poll_interval()) return polled_at = rough_now(), false;
-    for (size_t index = 0; index < list_.count; ++index) {
-      Socket* socket = socket_at(list_.entries[index].fd);
-      channel::Slot* slot = socket != nullptr ? socket->slot.load() : nullptr;
-      if (slot == nullptr ||
-          !rings_tell_all(*socket, *slot, static_cast<uint16_t>(list_.notes[index].events)))
-        continue;
-      list_.notes[index].left_out = true;
-      list_.entries[index].fd = -1;
+  // Returns less than 0 only for an error or a signal.
+  long call_kernel(size_t count, int64_t timeout, BellSet* bells) {
+    const int64_t whole = timeout;
+    timeout = shortened(timeout);
+    long result = 0;
+    if (bells != nullptr && count == 0 && signal_mask_ == nullptr && timeout >= kMillisecond) {
+      if (timeout != Deadline::kNever) timeout -= timeout % kMillisecond;
+      result = bells->drain(needed_, timeout);
+      return result < 0 && signal_is_held() ? -EINTR
+                                            : 0;  // being stopped and continued ends only an epoll_wait
     }
-    return true;
+    pollfd& own = list_.asked[count];
+    own = {bells != nullptr ? bells->descriptor() : -1, POLLIN, 0};
+    TimeLimit limit(timeout);
+    const Call call = call_of(SYS_ppoll, list_.asked, count + (bells != nullptr ? 1 : 0), limit.argument(),
+                              signal_mask_, sizeof(uint64_t));
+    result = timeout == 0 ? make(call) : front::block(call);
+    if (own.revents != 0) bells->drain(needed_, 0);
+    if (result == 0 && whole != 0 && timeout == whole) deadline_.expire();
+    return result == kRestart ? -EINTR : result;
   }
 
-  bool amend(pollfd& entry, uint32_t wanted) {
-    uint32_t events = static_cast<uint16_t>(entry.revents);
-    File* file = file_at(entry.fd);
-    const File::Kind kind = file != nullptr && events != POLLNVAL ? file->kind : File::Kind::kFree;
-    if (kind == File::Kind::kSocket) events = amend_events(static_cast<Socket&>(*file), events, wanted);
-    if (kind == File::Kind::kEpoll && has_ring_events(static_cast<EpollSet&>(*file), look_again_at_)) {
-      events |= kReadable & wanted;
+  // A sleep may have to end before its deadline.
+  [[nodiscard]] int64_t shortened(int64_t timeout) const {
+    return look_again_at_ == Deadline::kNever ? timeout
+                                              : std::clamp<int64_t>(look_again_at_ - rough_now(), 0, timeout);
+  }
+
+  bool amend(size_t index, uint32_t from_kernel) {
+    PollList::Entry& entry = list_.entries[index];
+    PollList::Finding& finding = list_.findings[index];
+    File* file = file_at(entry.descriptor);
+    uint32_t events = from_kernel;
+    if (finding.told == Kind::kEpoll) {
+      finding.told = Kind::kFree;
+      const bool has_events =
+          end_polling(as_set(*finding.file), finding.in_place < 0, (events & kReadable) != 0);
+      events = has_events ? entry.events & kReadable : file == nullptr ? POLLNVAL : 0;
     }
-    if (kind == File::Kind::kPrivate) events = POLLNVAL;
-    const uint32_t counted = wanted | POLLNVAL | ((wanted & POLLIN) != 0 ? kAlwaysReported : 0) |
-                             ((wanted & POLLOUT) != 0 ? POLLERR : 0);
+    switch (file != nullptr && events != POLLNVAL ? file->kind : Kind::kFree) {
+      case Kind::kSocket:
+        events = finding.source == Source::kRings
+                     ? current_events(static_cast<Socket&>(*file), entry.events)
+                     : amend_events(static_cast<Socket&>(*file), events, entry.events);
+        break;
+      case Kind::kEpoll:
+        events |= has_ring_events(as_set(*file), look_again_at_) ? kReadable & entry.events : 0;
+        break;
+      case Kind::kPrivate:
+        events = POLLNVAL;
+        break;
+      case Kind::kFree:
+        break;
+    }
+    const uint32_t counted = entry.events | POLLNVAL | ((entry.events & POLLIN) != 0 ? kAlwaysReported : 0) |
+                             ((entry.events & POLLOUT) != 0 ? POLLERR : 0);
     if (for_select_ && events != 0 && (events & counted) == 0) {
-      entry.fd = -1;  // or the kernel would keep returning for it
+      finding.source = Source::kNone;  // or the kernel would keep returning for it
       events = 0;
     }
-    entry.revents = static_cast<short>(events);
+    entry.revents = static_cast<uint16_t>(events);
     return events != 0;
   }
 
   long sleep() {
-    const int64_t whole = deadline_.remaining();
-    if (list_.count == 1 && rings_tell_all_ && signal_mask_ == nullptr && !idle_ && whole > 0)
-      return sleep_on_ring(whole);
-    Sleeper* sleeper = live_mappings.empty() ? nullptr : take_sleeper();
-    MappingSet needed;
-    tell_files(needed);
-    const OnExit awake([&] {
-      untell_files();
-      if (sleeper != nullptr) sleeper->busy.store(false);
-    });
-    // With no channel to wait for, the process's bell still says when one is sealed and can be let go.
-    if (sleeper != nullptr && !sleeper->is_open) open_sleeper(*sleeper);
-    bool has_bells = true;
-    needed.for_each([&](Mapping& mapping) {
-      has_bells = has_bells && sleeper != nullptr &&
-                  (sleeper->bells.has(index_of(mapping)) || add_bell(*sleeper, mapping));
-      mapping.ask_for_bell();
-    });
-    int64_t timeout = survey() > 0 ? 0 : whole;
-    if (look_again_at_ != Deadline::kNever)
-      timeout = std::clamp<int64_t>(look_again_at_ - rough_now(), 0, timeout);
-    if (!has_bells) timeout = std::min(timeout, kMillisecond);
-    const long result = ask_kernel(timeout, sleeper != nullptr && sleeper->is_open ? sleeper->epoll : -1);
-    expired_ = whole == 0 || (timed_out_ && timeout == whole);
-    return result;
+    Thread& thread = front::this_thread();
+    if (thread.owes_wakes) flush_wakes(thread);
+    thread.waits.held.is_event_loop = false;
+    if (deadline_.remaining() == 0) return deadline_.expire(), ask_kernel(0, nullptr);
+    if (list_.count == 1 && list_.findings[0].source == Source::kRings && signal_mask_ == nullptr)
+      return sleep_on_futex();
+    BellSet* bells = has_ring_sockets() && !does_without_bells_ ? BellSet::take(lane()) : nullptr;
+    is_deaf_ = bells == nullptr;
+    const bool may_idle = bells != nullptr && BellSet::are_scarce();
+    const int64_t idle_at = rough_now() + kIdle;
+    long result = 0;
+    if (tell_files(bells)) {
+      const bool is_ready = survey_once() > 0;
+      if (may_idle) look_again_at_ = std::min(look_again_at_, idle_at);
+      result = ask_kernel(is_ready ? 0 : deadline_.remaining(), bells);
+    }
+    untell_files();
+    is_deaf_ = false;
+    if (bells == nullptr) return result;
+    bells->give_back();
+    // The kernel refuses a list that is longer than the descriptor limit, as the bells may have made this
+    // one.
+    does_without_bells_ |= result == -EINVAL || (may_idle && rough_now() >= idle_at);
+    return result == -EINVAL ? 0 : result;
   }
 
-  // One socket needs no bell, so threads that each wait for their own do not wake one another.
-  long sleep_on_ring(int64_t timeout) {
-    Socket* socket = socket_at(list_.entries[0].fd);
+  long sleep_on_futex() {
+    Socket* socket = socket_at(list_.entries[0].descriptor);
     channel::Slot* slot = socket != nullptr ? socket->slot.load() : nullptr;
-    if (signal_is_held()) return -EINTR;
-    if (look_again_at_ != Deadline::kNever)
-      timeout = std::clamp<int64_t>(look_again_at_ - rough_now(), 0, timeout);
-    const auto has_news = [&] { return survey() > 0 || !rings_tell_all_ || socket->slot.load() != slot; };
-    idle_ =
-        slot == nullptr || (!sleep_on(*socket, *slot, std::min(timeout, kIdle), has_news) && timeout > kIdle);
-    return 0;
+    if (slot == nullptr) return 0;
+    const uint32_t wanted = list_.entries[0].events;
+    const auto is_over = [&] {
+      return (ring_events(*socket, *slot) & wanted) != 0 || !rings_tell_all(*socket, *slot, wanted) ||
+             socket->slot.load() != slot;
+    };
+    Deadline sooner(shortened(Deadline::kNever));
+    Deadline& deadline = sooner.remaining() < deadline_.remaining() ? sooner : deadline_;
+    sleep_on_ring(*socket->mapping, socket->incoming(*slot), socket->kernel_news, list_.entries[0].descriptor,
+                  deadline, is_over);
+    const long ready = survey_once() > 0 && for_kernel_ == 0 ? 1
+                       : for_kernel_ > 0                     ? ask_kernel(0, nullptr)
+                                                             : 0;
+    return ready == 0 && signal_is_held() ? -EINTR : ready;
   }
 
-  // Pairs with `attach` and `listen_to_mapping`: they publish the channel, and then look for sleepers.
-  void tell_files(MappingSet& needed) {
+  [[nodiscard]] bool has_ring_sockets() const {
+    return has_rings_ &&
+           std::any_of(list_.entries, list_.entries + list_.count, [](const PollList::Entry& entry) {
+             const Socket* socket = socket_at(entry.descriptor);
+             return socket != nullptr && socket->slot.load() != nullptr;
+           });
+  }
+
+  // Sees to it that any ring bytes wake the sleeper. False if the bells have failed.
+  bool tell_files(BellSet* bells) {
+    needed_ = {};
     for (size_t index = 0; index < list_.count; ++index) {
-      File*& told = list_.notes[index].told;
-      told = file_at(list_.entries[index].fd);
-      const File::Kind kind = told != nullptr ? told->kind : File::Kind::kFree;
-      if (kind == File::Kind::kEpoll) {
-        auto& set = static_cast<EpollSet&>(*told);
-        set.sleepers.fetch_add(1);
-        set.mappings.for_each([&](Mapping& mapping) { needed.add(index_of(mapping)); });
-      } else if (kind != File::Kind::kSocket || !watch_blindly(static_cast<Socket&>(*told), needed)) {
-        told = nullptr;
+      PollList::Finding& finding = list_.findings[index];
+      finding.file = finding.source != Source::kNone ? file_at(list_.entries[index].descriptor) : nullptr;
+      const Kind kind = finding.file != nullptr ? finding.file->kind : Kind::kFree;
+      if (kind == Kind::kEpoll && (list_.entries[index].events & kReadable) != 0) {
+        finding.in_place = begin_polling(as_set(*finding.file));
+        finding.told = kind;
+      }
+      if (kind != Kind::kSocket) continue;
+      auto& socket = static_cast<Socket&>(*finding.file);
+      if (bells != nullptr && socket.slot.load() != nullptr) {
+        needed_.add(index_of(*socket.mapping));
+      } else {
+        begin_kernel_wait(socket);
+        finding.told = kind;
       }
     }
+    needed_.for_each([&](Mapping& mapping) {
+      does_without_bells_ |= !bells->add(mapping);
+      want(mapping.doorbell(), Asker::kOther, Want::kBellAtOnce);
+    });
+    fence();
+    return bells == nullptr || !does_without_bells_;
   }
 
-  static bool watch_blindly(Socket& socket, MappingSet& needed) {
-    const bool blind = socket.slot.load() == nullptr;
-    if (blind) socket.blind_pollers.fetch_add(1);
-    if (!blind || socket.slot.load() != nullptr) needed.add(index_of(*socket.mapping));
-    return blind;
-  }
-
+  // A file may have been closed meanwhile. Its memory still holds one of its kind.
   void untell_files() {
-    for (size_t index = 0; index < list_.count; ++index) {
-      File* told = list_.notes[index].told;
-      if (told == nullptr) continue;
-      // By address, since it may have been closed.
-      const bool is_socket = told >= sockets.begin() && told < sockets.end();
-      (is_socket ? static_cast<Socket*>(told)->blind_pollers : static_cast<EpollSet*>(told)->sleepers)
-          .fetch_sub(1);
+    for (PollList::Finding& finding : std::span(list_.findings, list_.count)) {
+      const Kind told = std::exchange(finding.told, Kind::kFree);
+      if (told == Kind::kSocket) end_kernel_wait(static_cast<Socket&>(*finding.file));
+      if (told == Kind::kEpoll) end_polling(as_set(*finding.file), finding.in_place < 0, false);
     }
   }
 
@@ -283,102 +323,88 @@ class Poll {
   const void* signal_mask_;
   bool for_select_;
   bool has_rings_ = false;
-  bool rings_tell_all_ = false;
-  bool timed_out_ = false;
-  bool expired_ = false;
-  bool idle_ = false;
+  bool has_asked_ = false;           // the kernel, since it began to spin
+  bool is_deaf_ = false;             // it is about to sleep on the kernel alone
+  bool does_without_bells_ = false;  // for the rest of the call
+  size_t for_kernel_ = 0;            // how many entries the kernel must be asked about
   int64_t look_again_at_ = Deadline::kNever;
+  MappingSet needed_;  // the channels whose bells it waits for
 };
+
+// The kernel's own check. Only a list of some length is likely to fail it.
+bool exceeds_descriptor_limit(size_t count) {
+  constexpr size_t kShortList = 16;
+  rlimit limit{};
+  return count > kShortList && sys(SYS_prlimit64, 0, RLIMIT_NOFILE, nullptr, &limit) == 0 &&
+         count > limit.rlim_cur;
+}
 
 }  // namespace
 
 PollList::PollList(size_t capacity) {
-  if (capacity <= kOnStack) {
-    entries = few_entries_;
-    notes = few_notes_;
-  } else if (capacity <= kMost) {
-    ManyEntries* many = own_spare_entries().exchange(nullptr);
-    if (many == nullptr) many = static_cast<ManyEntries*>(map_private(sizeof *many));
-    if (many == nullptr) return;
-    entries = many->entries;
-    notes = many->notes;
+  char* memory = few_;
+  if (capacity > kOnStack) {
+    if (capacity > kMaxDescriptors) return;
+    size_class_ = std::bit_width(std::max<size_t>((capacity + 1) * kBytesEach, 4096) - 1);
+    memory = static_cast<char*>(poll_memory.take(size_class_));
+    if (memory == nullptr) return;
   }
+  findings = reinterpret_cast<Finding*>(memory);
+  entries = reinterpret_cast<Entry*>(findings + capacity);
+  asked = reinterpret_cast<pollfd*>(entries + capacity);
 }
 
-void PollList::release() {
-  if (entries == nullptr || entries == few_entries_) return;
-  ManyEntries* surplus = own_spare_entries().exchange(reinterpret_cast<ManyEntries*>(entries));
-  if (surplus != nullptr) sys(SYS_munmap, surplus, sizeof *surplus);
+PollList::~PollList() {
+  if (size_class_ >= 0 && has_memory()) poll_memory.give_back(findings, size_class_);
 }
 
-bool PollList::has_followed_files() const {
-  return std::any_of(entries, entries + count,
-                     [](const pollfd& entry) { return file_at(entry.fd) != nullptr; });
+// A socket can take a slot during the call only if another thread gives it one.
+bool PollList::is_kernels_alone(int64_t timeout) const {
+  const bool cannot_change = timeout == 0 || *channel::single_threaded != 0;
+  return std::all_of(entries, entries + count, [this, cannot_change](const Entry& entry) {
+    const File* file = file_at(entry.descriptor);
+    return file == nullptr || (cannot_change && count == 1 && file->kind == Kind::kSocket &&
+                               kernel_tells_all(static_cast<const Socket&>(*file)));
+  });
 }
 
 long PollList::wait(Deadline& deadline, const void* signal_mask, bool for_select) {
   for (size_t index = 0; index < count; ++index)
-    notes[index] = {nullptr, entries[index].events, false, entries[index].fd};
+    findings[index] = {entries[index].descriptor < 0 ? Source::kNone : Source::kKernel, Kind::kFree, -1,
+                       nullptr};
   front::this_thread().wait_mask = signal_mask;
   return Poll(*this, deadline, signal_mask, for_select).run();
 }
 
 long poll_descriptors(const Call& call) {
+  static_assert(sizeof(PollList::Entry) == sizeof(pollfd));
   auto* programs = pointer<pollfd>(call.arg[0]);
-  const bool timed_exactly = call.number == SYS_ppoll;
+  const bool is_ppoll = call.number == SYS_ppoll;
   const size_t count = static_cast<uint32_t>(call.arg[1]);
-  const int milliseconds = static_cast<int>(call.arg[2]);
-  const int64_t timeout = timed_exactly      ? read_timeout(pointer<timespec>(call.arg[2]))
-                          : milliseconds < 0 ? Deadline::kNever
-                                             : milliseconds * kMillisecond;
-  PollList list(count);
-  list.count = count;
-  if (timeout < 0 || !list.has_memory() || !copy(list.entries, programs, count * sizeof(pollfd)) ||
-      !list.has_followed_files()) {
+  const int64_t timeout =
+      is_ppoll ? read_timeout(pointer<timespec>(call.arg[2])) : Deadline::milliseconds(call.arg[2]);
+  if (timeout < 0 || (is_ppoll && call.arg[3] != 0 && call.arg[4] != sizeof(uint64_t)) ||
+      exceeds_descriptor_limit(count))
     return kPass;
-  }
+  PollList list(count);
+  if (!list.has_memory()) return -ENOMEM;
+  list.count = count;
+  if (!copy(list.entries, programs, count * sizeof(pollfd)) || list.is_kernels_alone(timeout)) return kPass;
   Deadline deadline(timeout);
-  const long result = list.wait(deadline, timed_exactly ? pointer<void>(call.arg[3]) : nullptr, false);
+  const long result = list.wait(deadline, is_ppoll ? pointer<void>(call.arg[3]) : nullptr, false);
   if (result < 0 && result != -EINTR) return result;
   for (size_t index = 0; index < count; ++index) {
     if (!copy(&programs[index].revents, &list.entries[index].revents, sizeof(short))) return -EFAULT;
   }
-  if (timed_exactly && call.arg[2] != 0 && deadline.has_started()) {
+  if (is_ppoll && call.arg[2] != 0 && deadline.has_started()) {
     const timespec remaining = to_timespec(deadline.remaining());
     copy(pointer<void>(call.arg[2]), &remaining, sizeof remaining);
   }
   return result;
 }
 
-void wake_pollers() {
-  if (std::any_of(std::begin(sleepers), std::end(sleepers),
-                  [](const Sleeper& sleeper) { return sleeper.busy.load(); })) {
-    ring_bell(process_bell());
-  }
-}
-
-void remove_from_sleepers(const Mapping& mapping) {
-  for (Sleeper& sleeper : sleepers) {
-    if (!sleeper.bells.has(index_of(mapping))) continue;
-    sleeper.bells.remove(index_of(mapping));
-    sys(SYS_epoll_ctl, sleeper.epoll, EPOLL_CTL_DEL, mapping.bell, nullptr);
-  }
-}
-
-void close_sleepers() {
-  for (Sleeper& sleeper : sleepers) {
-    if (!sleeper.is_open) continue;
-    close_private(sleeper.epoll);
-    sleeper.is_open = false;
-    sleeper.bells = {};
-  }
-}
-
-void forget_sleepers() {
-  close_sleepers();
-  for (Sleeper& sleeper : sleepers) {
-    if (sleeper.busy.load()) sleeper.busy.store(false);
-  }
+void forget_poll_memory_holder() {
+  poll_memory.forget_holder();
 }
 
 }  // namespace nearwire::guest

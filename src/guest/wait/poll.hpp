@@ -1,56 +1,63 @@
 // poll and select over rings.
 #pragma once
 
-#include "guest/wait/waiting.hpp"
+#include <span>
+
+#include "guest/sys/deadline.hpp"
+#include "guest/sys/table.hpp"
 
 namespace nearwire::guest {
 
 // A private copy of the descriptors that one call waits for.
 class PollList {
  public:
-  static constexpr size_t kMost = kMaxDescriptors;
+  struct Entry {
+    int descriptor;
+    uint16_t events;
+    uint16_t revents;
+  };
+
+  // What the guest has found out about an entry.
+  struct Finding {
+    enum class Source : uint8_t { kNone, kRings, kKernel };
+
+    Source source;    // of its answer. kNone for one that is ignored
+    File::Kind told;  // the kind of file that knows of this sleeper, or kFree
+    int in_place;     // a descriptor to poll in its place, or -1
+    File* file;       // that one
+  };
 
   explicit PollList(size_t capacity);
-  ~PollList() { release(); }
+  ~PollList();
   PollList(const PollList&) = delete;
   PollList& operator=(const PollList&) = delete;
 
   [[nodiscard]] bool has_memory() const { return entries != nullptr; }
-  // Whether any entry is a TCP socket or an epoll set.
-  [[nodiscard]] bool has_followed_files() const;
+  // Whether the kernel's own answer would be right, for a call with this timeout.
+  [[nodiscard]] bool is_kernels_alone(int64_t timeout) const;
 
   // Fills in `revents`, and returns how many entries have some, or -errno. With `for_select`, an error or a
   // hang-up counts only where select would report it.
   long wait(Deadline& deadline, const void* signal_mask, bool for_select);
 
-  struct Note {
-    File* told;  // that a thread is asleep on it
-    short events;
-    bool left_out;  // of the kernel's poll
-    int descriptor;
-  };
-
-  pollfd* entries = nullptr;  // with room for one more, the guest's own
-  Note* notes = nullptr;
+  Entry* entries = nullptr;
+  Finding* findings = nullptr;
+  pollfd* asked = nullptr;  // what the kernel is given, with room for one more
   size_t count = 0;
 
  private:
-  static constexpr size_t kOnStack = 64;
+  static constexpr size_t kOnStack = 32;
+  static constexpr size_t kBytesEach = sizeof(Entry) + sizeof(Finding) + sizeof(pollfd);
 
-  void release();
-
-  pollfd few_entries_[kOnStack + 1];
-  Note few_notes_[kOnStack];
+  int size_class_ = -1;  // of its memory, if that is not on the stack
+  alignas(8) char few_[(kOnStack + 1) * kBytesEach];
 };
 
 // With no lock held.
 long poll_descriptors(const Call& call);    // poll and ppoll
 long select_descriptors(const Call& call);  // select and pselect6
 
-// With process_lock.
-void wake_pollers();
-void remove_from_sleepers(const Mapping& mapping);
-void close_sleepers();
-void forget_sleepers();  // in the child of a fork
+// In the child of a fork.
+void forget_poll_memory_holder();
 
 }  // namespace nearwire::guest

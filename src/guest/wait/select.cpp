@@ -3,6 +3,9 @@
 #include <sys/time.h>
 
 #include <algorithm>
+#include <array>
+#include <bit>
+#include <optional>
 
 #include "guest/socket/readiness.hpp"
 #include "guest/wait/poll.hpp"
@@ -28,19 +31,31 @@ uint64_t* set_of(const Call& call, int set) {
   return pointer<uint64_t>(call.arg[1 + set]);
 }
 
-bool read_sets(const Call& call, int limit, PollList& list) {
-  for (int base = 0; base < limit; base += 64) {
-    uint64_t bits[kSets] = {};
-    for (int set = 0; set < kSets; ++set) {
-      if (set_of(call, set) != nullptr && !copy(&bits[set], set_of(call, set) + base / 64, sizeof bits[set]))
-        return false;
-    }
-    for (uint64_t any = bits[0] | bits[1] | bits[2]; any != 0 && base + __builtin_ctzll(any) < limit;
+using Bits = std::array<uint64_t, kSets>;
+
+// One word of each set. Empty if any is bad.
+std::optional<Bits> read_word(const Call& call, int base) {
+  Bits bits{};
+  for (int set = 0; set < kSets; ++set) {
+    if (set_of(call, set) != nullptr && !copy(&bits[set], set_of(call, set) + base / 64, sizeof bits[set]))
+      return {};
+  }
+  return bits;
+}
+
+// Visits each descriptor below `limit` that is in a set, with the events that it is asked for. False if a set
+// is bad.
+template <typename Visit>
+bool for_each_asked(const Call& call, int first, int limit, Visit&& visit) {
+  for (int base = first; base < limit; base += 64) {
+    const std::optional<Bits> bits = read_word(call, base);
+    if (!bits) return false;
+    for (uint64_t any = (*bits)[0] | (*bits)[1] | (*bits)[2]; any != 0 && base + __builtin_ctzll(any) < limit;
          any &= any - 1) {
       const int bit = __builtin_ctzll(any);
       int events = 0;
-      for (int set = 0; set < kSets; ++set) events |= (bits[set] >> bit & 1) != 0 ? kAsked[set] : 0;
-      list.entries[list.count++] = {base + bit, static_cast<short>(events), 0};
+      for (int set = 0; set < kSets; ++set) events |= ((*bits)[set] >> bit & 1) != 0 ? kAsked[set] : 0;
+      visit(base + bit, static_cast<uint16_t>(events));
     }
   }
   return true;
@@ -51,11 +66,12 @@ long write_sets(const Call& call, int limit, const PollList& list) {
   size_t next = 0;
   for (int base = 0; base < limit; base += 64) {
     uint64_t bits[kSets] = {};
-    for (; next < list.count && list.notes[next].descriptor < base + 64; ++next) {
+    for (; next < list.count && list.entries[next].descriptor < base + 64; ++next) {
       for (int set = 0; set < kSets; ++set) {
-        if ((list.notes[next].events & kAsked[set]) == 0 || (list.entries[next].revents & kCounted[set]) == 0)
+        if ((list.entries[next].events & kAsked[set]) == 0 ||
+            (list.entries[next].revents & kCounted[set]) == 0)
           continue;
-        bits[set] |= uint64_t{1} << (list.notes[next].descriptor - base);
+        bits[set] |= uint64_t{1} << (list.entries[next].descriptor - base);
         ++ready;
       }
     }
@@ -68,12 +84,21 @@ long write_sets(const Call& call, int limit, const PollList& list) {
 }
 
 // Programs pass their descriptor limit with sets of FD_SETSIZE, and count on the kernel to read no further
-// than its table reaches. The guest's own descriptors have stretched that table.
-int effective_limit(long asked) {
-  const int table = std::max(FD_SETSIZE, 1 << (32 - __builtin_clz(descriptor_limit() | 1)));
-  int limit = std::min(static_cast<int>(asked), kMaxDescriptors);
-  if (limit > table && sys(SYS_fcntl, limit - 1, F_GETFD) < 0) limit = table;
-  return limit;
+// than its table reaches. The guest's own descriptors have stretched that table. So this takes it to reach
+// only as far as the program's own descriptors need: those that the guest follows, and any that is open and
+// in a set.
+int effective_limit(const Call& call) {
+  const auto table_for = [](int descriptor) { return static_cast<int>(std::bit_ceil(descriptor + 1U)); };
+  const auto is_programs = [](int descriptor) {
+    return !is_a(File::Kind::kPrivate, descriptor) && sys(SYS_fcntl, descriptor, F_GETFD) >= 0;
+  };
+  const int asked = std::min(static_cast<int>(call.arg[0]), kMaxDescriptors);
+  int table = std::max(FD_SETSIZE, table_for(std::max(descriptor_limit() - 1, 0)));
+  if (asked <= table || is_programs(asked - 1)) return asked;
+  for_each_asked(call, table, asked, [&](int descriptor, uint16_t /*events*/) {
+    if (descriptor >= table && is_programs(descriptor)) table = table_for(descriptor);
+  });
+  return std::min(asked, table);
 }
 
 }  // namespace
@@ -86,10 +111,14 @@ long select_descriptors(const Call& call) {
     return kPass;
   }
   if (timeout < 0 || static_cast<int>(call.arg[0]) < 0) return kPass;
-  const int limit = effective_limit(call.arg[0]);
+  const int limit = effective_limit(call);
   PollList list(limit);
-  if (!list.has_memory() || !read_sets(call, limit, list)) return kPass;
-  if (limit == static_cast<int>(call.arg[0]) && !list.has_followed_files()) return kPass;
+  if (!list.has_memory()) return -ENOMEM;
+  const auto add = [&list](int descriptor, uint16_t events) {
+    list.entries[list.count++] = {descriptor, events, 0};
+  };
+  if (!for_each_asked(call, 0, limit, add)) return kPass;
+  if (limit == static_cast<int>(call.arg[0]) && list.is_kernels_alone(timeout)) return kPass;
   Deadline deadline(timeout);
   const long result = list.wait(deadline, signal_mask, true);
   if (call.arg[4] != 0 && deadline.has_started()) {
@@ -98,7 +127,7 @@ long select_descriptors(const Call& call) {
     copy(pointer<void>(call.arg[4]), &remaining, sizeof remaining);
   }
   if (result < 0) return result;
-  const auto is_closed = [](const pollfd& entry) { return entry.revents == POLLNVAL; };
+  const auto is_closed = [](const PollList::Entry& entry) { return entry.revents == POLLNVAL; };
   return std::any_of(list.entries, list.entries + list.count, is_closed) ? -EBADF
                                                                          : write_sets(call, limit, list);
 }

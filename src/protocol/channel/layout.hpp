@@ -115,6 +115,10 @@ struct Tenancy {
   // kLingerDone, and puts the program's values back.
   static constexpr uint32_t kLingerBegun = 4;
   static constexpr uint32_t kLingerDone = 8;
+  // Guest: it has set that linger itself, and keeps it until its ring has been read.
+  static constexpr uint32_t kAnswersForUnread = 128;
+  // Guest: it has gone, and a forked child may still read its ring. That child sets kLeft.
+  static constexpr uint32_t kBequeathed = 256;
   static constexpr uint32_t kShut = 16;          // guest: its FIN comes from shutdown, not from its death
   static constexpr uint32_t kLingerFailed = 32;  // agent, with kLingerDone: the socket was not to be had
   // Guest, with kLeft: nothing is unread. It waits only so long, so an agent that is late undoes its own

@@ -78,6 +78,12 @@ class Reader {
     return pass(done) ? done : kNonsense;
   }
 
+  // Frees every collected record, and leaves the shared position where it is. The ring must be sealed, and is
+  // not to be read again.
+  void discard() {
+    if (unread() > 0) pass(unread());
+  }
+
   // `taken` is all that this end has taken from TCP; no kernel read may be under way.
   void arm(uint32_t taken) {
     uint64_t word = ring_->tail.load();

@@ -56,7 +56,7 @@ struct Mailbox {
   static constexpr uint32_t kHungUp = 4;    // the session is over, and an agent may be there for the next
   static constexpr uint32_t kGrowth = 8;    // a channel would grow if the process mapped more of it
   // The guest's notices to itself, which no agent sets or reads.
-  static constexpr uint32_t kFins = 1 << 8;           // the kernel has reported a FIN that nobody announced
+  static constexpr uint32_t kSocketNews = 1 << 8;     // a socket has posted news
   static constexpr uint32_t kAgentGone = 1 << 9;      // a message found the session closed
   static constexpr uint32_t kOffersLost = 1 << 10;    // a session has ended, and its offers with it
   static constexpr uint32_t kRecordsLost = 1 << 11;   // the memfd is new

@@ -66,8 +66,7 @@ HEAVY_CASE(SharedEpoll, ChildsChangesOutliveIt) {
               EXPECT_GIVES(control(epoll, EPOLL_CTL_ADD, dup(b), EPOLLIN, 5), 0);
             })),
             0);
-  warm_up(untouched.a, untouched.b);
-  for (const Pair pair : {changed, removed, Pair{a, b}}) keep_busy(pair.a, pair.b);
+  for (const Pair pair : {changed, removed, untouched, Pair{a, b}}) keep_busy(pair.a, pair.b);
   for (const int writer : {changed.a, removed.a, untouched.a, a}) put_at_once(writer, "x");
   EXPECT_EQ(wait_for(epoll), (Found{{3, EPOLLIN}, {4, EPOLLIN}, {5, EPOLLIN}}));
 }

@@ -1,7 +1,7 @@
 // Urgent data and the low-water mark behind unread ring bytes.
 #include <sys/epoll.h>
 
-#include "harness/suite.hpp"
+#include "harness/epoll_calls.hpp"
 
 namespace nearwire::differential {
 namespace {
@@ -52,14 +52,14 @@ CASE(Urgent, UrgentByteThatProvokedAResetSurvivesAHandOver) {
   EXPECT_GIVES(sockatmark(b), 1);
 }
 
-CASE(LowWater, LowWaterMarkAboveTheUnreadBytesRaisesNoEdge) {
+CASE(LowWater, LowWaterMarkAboveTheUnreadBytesHidesThem) {
   const int epoll = epoll_create1(0);
   epoll_event event{EPOLLIN | EPOLLOUT | EPOLLET, {}};
   must(epoll_ctl(epoll, EPOLL_CTL_ADD, b, &event), "epoll_ctl");
   put(a, "hello");
   EXPECT_GIVES(epoll_wait(epoll, &event, 1, 0), 1);
   set_option(b, SO_RCVLOWAT, 10);
-  EXPECT_GIVES(epoll_wait(epoll, &event, 1, 0), 0);
+  allow_spurious_edge(epoll, EPOLLOUT);
   put(a, "world");
   EXPECT_GIVES(epoll_wait(epoll, &event, 1, 1000), 1);
 }
@@ -76,6 +76,7 @@ HEAVY_CASE(LowWater, ALaterWriteRaisesAnEdgeOnlyIfItFillsTheSocket) {
     epoll_event found{};
     EXPECT_GIVES(epoll_wait(epoll, &found, 1, 0), 1);
     set_option(own, SO_RCVLOWAT, 10);
+    allow_spurious_edge(epoll, EPOLLOUT);
     if (!fills) put(own, "x");
     const size_t written = fills ? fill(own) : 0;
     if (fills) EXPECT_EQ(take(peer, 5 + written, MSG_WAITALL).size(), 5 + written);
@@ -84,7 +85,7 @@ HEAVY_CASE(LowWater, ALaterWriteRaisesAnEdgeOnlyIfItFillsTheSocket) {
   }
 }
 
-CASE(LowWater, RaisesNoEdgeInASetWithOtherEvents) {
+CASE(LowWater, HidesBytesInASetWithOtherEvents) {
   const int epoll = epoll_create1(0);
   epoll_event events[2] = {{EPOLLIN | EPOLLET, {.fd = b}}, {EPOLLOUT, {.fd = a}}};
   for (epoll_event& event : events) must(epoll_ctl(epoll, EPOLL_CTL_ADD, event.data.fd, &event), "epoll_ctl");

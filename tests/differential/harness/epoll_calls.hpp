@@ -32,4 +32,15 @@ inline long events(int epoll, int timeout_ms = 0) {
   return count == 1 ? found[0].events : count;
 }
 
+// Putting unread bytes back in the kernel's socket, or resetting it, wakes its edge-triggered watches. This
+// takes that spurious edge if there is one, and checks that it is the only one and has the socket's true
+// mask.
+inline void allow_spurious_edge(int epoll, uint32_t true_mask) {
+  epoll_event found[4]{};
+  const int count = wait_for(epoll, found, std::size(found), 0);
+  EXPECT_LE(count, 1);
+  if (count == 1) EXPECT_EQ(uint32_t{found[0].events}, true_mask);
+  EXPECT_EQ(wait_for(epoll, found, std::size(found), 0), 0);
+}
+
 }  // namespace nearwire::differential

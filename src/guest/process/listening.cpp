@@ -1,10 +1,9 @@
-#include "guest/socket/listening.hpp"
+#include "guest/process/listening.hpp"
 
 #include "guest/link/session.hpp"
 #include "guest/process/files.hpp"
-#include "guest/socket/attachment.hpp"
+#include "guest/socket/joining.hpp"
 #include "guest/socket/offers.hpp"
-#include "guest/wait/waiting.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -12,28 +11,28 @@ namespace {
 constexpr int64_t kNoticeInterval = kSecond;
 
 bool waits_for_ever(Socket& listener) {
-  if (may_be_shared(listener)) {
-    const BothLocked locked(listener);
+  if (listener.holders.may_be_shared()) {
+    const InBothTurns turns(listener);
     load_read_options(listener);
   }
-  return !listener.nonblocking && listener.receive_timeout == Deadline::kNever;
+  return !listener.in.nonblocking && listener.options.receive_timeout == Deadline::kNever;
 }
 
 }  // namespace
 
 long listen_on(Socket& socket, const Call& call) {
   const long result = make(call);
+  if (result != 0) return result;
+  load_read_options(socket);
   const Locked process(process_lock);
-  const BothLocked locked(socket);
-  if (result == 0) load_read_options(socket);
-  socket.listening |= result == 0;
-  fill_record(socket);
+  advance(socket, Event::kOfferEnds);
+  advance(socket, Event::kListen);
   return result;
 }
 
 long accept_attentively(Socket& listener, const Call& call) {
   const int given = static_cast<int>(call.arg[0]);
-  for (bool ready = !waits_for_ever(listener); !ready && may_have_channels(); attend()) {
+  for (bool ready = !waits_for_ever(listener); !ready && may_have_channels(); handle_agent_notices()) {
     ready = sleep_in_kernel(descriptor_for(listener, given), POLLIN, kNoticeInterval);
     if (signal_is_held()) return interrupted(Deadline(Deadline::kNever));
   }

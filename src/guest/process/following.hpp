@@ -18,6 +18,7 @@ Socket* follow_socket(int descriptor, bool inherited);
 // Before the descriptor is closed, or, if `is_open` is false, on finding that it was.
 void unfollow(int descriptor, bool is_open);
 void unfollow_everywhere(const File& file);
-void drop_residue(Socket& socket);
+// For a socket that has been posted as unsettled. Ends a close that waited for a short call.
+void release_if_call_is_over(Socket& socket);
 
 }  // namespace nearwire::guest

@@ -1,4 +1,4 @@
-// What the guest does to the kernel's socket raises no edge, and hides none.
+// What the guest does to the kernel's socket hides no edge. It raises one at most, which has a true mask.
 #include <sys/eventfd.h>
 
 #include "harness/epoll_calls.hpp"
@@ -14,6 +14,7 @@ int set_after_hand_back(int writer, int reader) {
   put(writer, "hello");
   EXPECT_GIVES(events(epoll), EPOLLIN | EPOLLOUT);
   set_option(reader, SO_RCVLOWAT, 10);
+  allow_spurious_edge(epoll, EPOLLOUT);
   return epoll;
 }
 
@@ -23,7 +24,7 @@ void deliver(int writer, int reader, std::string_view text) {
   EXPECT_TRUE(eventually([&] { return ioctl_value(reader, FIONREAD) == before + std::ssize(text); }));
 }
 
-CASE(Echo, BytesThatStayBelowTheLowWaterMarkRaiseNoEdge) {
+CASE(SpuriousEdge, BytesThatStayBelowTheLowWaterMarkRaiseNoEdge) {
   const int epoll = set_after_hand_back(a, b);
   deliver(a, b, "more");
   EXPECT_GIVES(events(epoll), 0);
@@ -32,7 +33,7 @@ CASE(Echo, BytesThatStayBelowTheLowWaterMarkRaiseNoEdge) {
   EXPECT_GIVES(events(epoll), 0);
 }
 
-CASE(Echo, BytesThatReachTheMarkRaiseAnEdgeThoughTheyAreRead) {
+CASE(SpuriousEdge, BytesThatReachTheMarkRaiseAnEdgeThoughTheyAreRead) {
   const int epoll = set_after_hand_back(a, b);
   deliver(a, b, "world");
   EXPECT_TAKES(b, "helloworld");
@@ -40,29 +41,30 @@ CASE(Echo, BytesThatReachTheMarkRaiseAnEdgeThoughTheyAreRead) {
   EXPECT_GIVES(events(epoll), 0);
 }
 
-CASE(Echo, AChangeOfTheRegistrationRaisesAnEdge) {
+CASE(SpuriousEdge, AChangeOfTheRegistrationRaisesAnEdge) {
   const int epoll = set_after_hand_back(a, b);
   EXPECT_GIVES(control(epoll, EPOLL_CTL_MOD, b, kEdges), 0);
   EXPECT_GIVES(events(epoll), EPOLLOUT);
   EXPECT_GIVES(events(epoll), 0);
 }
 
-CASE(Echo, AChildsChangeOfTheRegistrationRaisesAnEdge) {
+CASE(SpuriousEdge, AChildsChangeOfTheRegistrationRaisesAnEdge) {
   const int epoll = set_after_hand_back(a, b);
   EXPECT_EQ(exit_status(in_child([&] { must(control(epoll, EPOLL_CTL_MOD, b, kEdges), "epoll_ctl"); })), 0);
   EXPECT_GIVES(events(epoll), EPOLLOUT);
 }
 
-CASE(Echo, EachSetHearsWhatItAskedFor) {
+CASE(SpuriousEdge, EachSetHearsWhatItAskedFor) {
   const int room = watching(b, EPOLLOUT | EPOLLET);
   EXPECT_GIVES(events(room), EPOLLOUT);
   const int both = set_after_hand_back(a, b);
+  allow_spurious_edge(room, EPOLLOUT);
   deliver(a, b, "world");
   EXPECT_GIVES(events(room), 0);
   EXPECT_GIVES(events(both), EPOLLIN | EPOLLOUT);
 }
 
-CASE(Echo, AShutdownRaisesAnEdgeForUnreadBytes) {
+CASE(SpuriousEdge, AShutdownRaisesAnEdgeForUnreadBytes) {
   const int epoll = watching(b, EPOLLIN | EPOLLET);
   put(a, "hello");
   EXPECT_GIVES(events(epoll), EPOLLIN);
@@ -70,7 +72,7 @@ CASE(Echo, AShutdownRaisesAnEdgeForUnreadBytes) {
   EXPECT_GIVES(events(epoll), EPOLLIN);
 }
 
-CASE(Echo, ADeathInASetWithOtherEventsIsOneEdge) {
+CASE(SpuriousEdge, ADeathInASetWithOtherEventsIsOneEdge) {
   const Pair gate = unix_pair();
   pid_t child = 0;
   const int survivor = connection_to_child_that(

@@ -12,7 +12,8 @@ inline bool may_have_channels() {
 
 // A stale `nonblocking` costs only notices, so an event loop's accept needs no other system call.
 inline bool may_sleep_past_notices(const Socket* listener) {
-  return listener != nullptr && listener->listening && !listener->nonblocking && may_have_channels();
+  return listener != nullptr && listener->is(State::kListening) && !listener->in.nonblocking &&
+         may_have_channels();
 }
 
 // Inside the guest, with no lock held.

@@ -1,0 +1,112 @@
+#include "guest/process/following.hpp"
+
+#include "guest/link/session.hpp"
+#include "guest/socket/leaving.hpp"
+#include "guest/wait/epoll.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+using Kind = File::Kind;
+using wire::Reason;
+
+void set_descriptor(File& file, int descriptor) {
+  if (file.kind == Kind::kSocket) return change_descriptor(static_cast<Socket&>(file), descriptor);
+  change_descriptor(as_set(file), descriptor);
+  set_path(file, file.path);
+}
+
+// All that must happen while the kernel's file is still open.
+void finish(File& file) {
+  if (file.kind == Kind::kEpoll) {
+    drop_watches(file, false);
+    return set_descriptor(file, -1);
+  }
+  auto& socket = static_cast<Socket&>(file);
+  close_socket(socket);
+  drop_watches(file, socket.holders.may_be_shared());
+  socket.descriptor = -1;
+}
+
+// A short call takes no reference, so it is given one here. `release_if_call_is_over` takes that back.
+void count_short_call(File& file) {
+  if (file.kind != Kind::kSocket || !is_in_short_call(static_cast<Socket&>(file))) return;
+  file.users.fetch_add(1);
+  static_cast<Socket&>(file).note(Fact::kCloseIsPutOff);
+}
+
+// With process_lock, which the last user needs.
+void release_locked(File& file) {
+  if (int kept = file.descriptor; kept >= 0) {
+    finish(file);
+    close_private(kept);
+  }
+  const Kind kind = file.kind;
+  if (kind == Kind::kEpoll) return free_epoll_set(as_set(file));
+  file.kind = Kind::kFree;
+  if (kind == Kind::kSocket) sockets.give_back(static_cast<Socket&>(file));
+}
+
+}  // namespace
+
+void release_if_call_is_over(Socket& socket) {
+  if (!socket.has(Fact::kCloseIsPutOff) || is_in_short_call(socket)) return;
+  socket.forget(Fact::kCloseIsPutOff);
+  if (socket.users.fetch_sub(1) == 1) release_locked(socket);
+}
+
+void unfollow(int descriptor, bool is_open) {
+  File* file = file_at(descriptor);
+  if (file == nullptr || file->kind == Kind::kPrivate) return;
+  if (is_open) align_watches(*file);
+  set_file_at(descriptor, nullptr);
+  if (--file->descriptor_count > 0) {
+    if (file->descriptor != descriptor) return;
+    int other = 0;
+    while (file_at(other) != file) ++other;
+    return set_descriptor(*file, other);
+  }
+  count_short_call(*file);
+  // The kernel keeps a file open for a call under way. The guest's may take several steps, and need a
+  // descriptor.
+  const int kept = is_open && file->users.load() > 1 ? private_copy(descriptor) : -1;
+  if (kept >= 0 || !is_open) set_descriptor(*file, kept);
+  if (kept < 0) finish(*file);
+  if (file->users.fetch_sub(1) == 1) release_locked(*file);
+}
+
+void follow(File& file, Kind kind, int descriptor) {
+  file.kind = kind;
+  file.path = Path::kSlow;
+  file.descriptor = descriptor;
+  file.descriptor_count = 1;
+  file.users.store(1);
+  make_room_for_private(descriptor);
+  raise_descriptor_limit(descriptor);
+  set_file_at(descriptor, &file);
+}
+
+Socket* follow_socket(int descriptor, bool inherited) {
+  unfollow(descriptor, false);
+  const bool wanted =
+      descriptor >= kFirstFollowed && process_barrier() != Reason::kSeccomp && make_room_in_table(descriptor);
+  Socket* socket = wanted ? new_socket(inherited) : nullptr;
+  if (socket == nullptr) return nullptr;
+  follow(*socket, Kind::kSocket, descriptor);
+  advance(*socket, Event::kOpen);
+  return socket;
+}
+
+void unfollow_everywhere(const File& file) {
+  for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) {
+    if (file_at(descriptor) == &file) unfollow(descriptor, true);
+  }
+}
+
+void release(File& file) {
+  if (file.users.fetch_sub(1) != 1) return;
+  const Locked locked(process_lock);
+  release_locked(file);
+}
+
+}  // namespace nearwire::guest

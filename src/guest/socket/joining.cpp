@@ -1,0 +1,173 @@
+#include "guest/socket/joining.hpp"
+
+#include <fcntl.h>
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+#include <sys/time.h>
+
+#include "guest/socket/leaving.hpp"
+#include "guest/socket/pacing.hpp"
+#include "protocol/wire/positions.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+// How many slots the process has taken, and how many it had taken when `sync_notes` was last called. So one
+// barrier serves all the sockets that took slots before it.
+Atomic<uint32_t> slots_taken;
+Atomic<uint32_t> slots_synced;
+
+// Whether a call that began on the direct path may still be using the socket in that way.
+bool may_have_direct_call(const Socket& socket, Use use) {
+  if (static_cast<int32_t>(slots_synced.load() - socket.slots_taken_before) < 0) {
+    const uint32_t taken = slots_taken.load();
+    if (!sync_notes()) return true;
+    slots_synced.store(taken);
+  }
+  return is_noted(socket.descriptor, use);
+}
+
+// Reads a queue's length while `counter` stands still, and passes both to `position`.
+template <typename Position>
+void learn_count(int descriptor, TcpCount& count, unsigned long queue, __u64 tcp_info::*counter,
+                 Position position) {
+  struct stat inode {};
+  tcp_info before{};
+  tcp_info after{};
+  if (sys(SYS_fstat, descriptor, &inode) != 0 || !get_option(descriptor, IPPROTO_TCP, TCP_INFO, before))
+    return;
+  for (int tries = 0; tries < 4; ++tries, before = after) {
+    const uint32_t queued = queued_bytes(descriptor, queue);
+    if (!get_option(descriptor, IPPROTO_TCP, TCP_INFO, after) ||
+        static_cast<TcpState>(after.tcpi_state) != TcpState::kEstablished)
+      return;
+    if (before.*counter != after.*counter) continue;
+    count.bytes = static_cast<uint32_t>(position(after, queued, inode));
+    count.known = true;
+    return;
+  }
+}
+
+void learn_taken(Socket& socket) {
+  // A direct write may be asleep in the kernel, which counts as one of `sleeping_writes` would.
+  if (may_have_direct_call(socket, Use::kAny)) return;
+  // Otherwise FIONREAD stops at an urgent mark, and the count would be too high.
+  const bool stops_at_mark = socket.programs_options.urgent_in_line == 0;
+  if (stops_at_mark) set_option(socket.descriptor, SOL_SOCKET, SO_OOBINLINE, 1);
+  learn_count(socket.descriptor, socket.in.tcp, FIONREAD, &tcp_info::tcpi_bytes_received, wire::bytes_taken);
+  if (stops_at_mark)
+    set_option(socket.descriptor, SOL_SOCKET, SO_OOBINLINE, socket.programs_options.urgent_in_line);
+}
+
+int64_t timeout_option(int descriptor, int name) {
+  timeval value{};
+  get_option(descriptor, SOL_SOCKET, name, value);
+  const int64_t timeout = Deadline::duration(value.tv_sec, value.tv_usec * kMicrosecond);
+  return timeout == 0 ? Deadline::kNever : timeout;
+}
+
+void load_blocking(Socket& socket) {
+  socket.in.nonblocking = (sys(SYS_fcntl, socket.descriptor, F_GETFL) & O_NONBLOCK) != 0;
+}
+
+}  // namespace
+
+TcpState tcp_state(int descriptor) {
+  uint8_t state = 0;  // the first field of tcp_info
+  get_option(descriptor, IPPROTO_TCP, TCP_INFO, state);
+  return static_cast<TcpState>(state);
+}
+
+void open_incoming(Socket& socket) {
+  TcpCount& tcp = socket.in.tcp;
+  const channel::Tail tail{socket.incoming(*socket.slot.load()).tail.load()};
+  if (!socket.is(State::kRing) || tail.sealed() || tcp.calls != 0 || socket.sleeping_writes.load() != 0)
+    return;
+  if (socket.kernel_waiters.load() != 0) return post_news(socket, SocketNews::kTookSlot);
+  if (!tcp.known) learn_taken(socket);
+  if (!tcp.known) return;
+  socket.in.ring.arm(tcp.bytes);
+  if (socket.in.ring.claim_waiting_writer(tcp.bytes)) notify_peer(socket);
+}
+
+void open_outgoing(Socket& socket) {
+  TcpCount& tcp = socket.out.tcp;
+  if (!socket.is(State::kRing)) return;
+  if (!tcp.known && tcp.calls == 0 && !may_have_direct_call(socket, Use::kWrites)) {
+    const uint32_t counted = tcp.bytes;
+    learn_count(socket.descriptor, tcp, SIOCOUTQ, &tcp_info::tcpi_bytes_acked, wire::bytes_sent);
+    note_recount(socket, tcp.bytes - counted);
+  }
+  // The reader compares the counts modulo 2^32.
+  const bool can_tell = tcp.known && socket.tcp_under_way <= INT32_MAX;
+  can_tell ? socket.out.ring.publish_sent(tcp.bytes + socket.tcp_under_way)
+           : socket.out.ring.publish_unknown();
+}
+
+void load_read_options(Socket& socket) {
+  load_blocking(socket);
+  socket.options.receive_timeout = timeout_option(socket.descriptor, SO_RCVTIMEO);
+}
+
+void load_write_options(Socket& socket) {
+  load_blocking(socket);
+  socket.options.send_timeout = timeout_option(socket.descriptor, SO_SNDTIMEO);
+}
+
+// The count goes up before the slot is read. `take_slot` sets the slot before anything reads the count.
+bool begin_kernel_wait(Socket& socket) {
+  socket.kernel_waiters.fetch_add(1);
+  if (socket.slot.load() == nullptr) return true;
+  // A thread that keeps the turn for longer is reading the ring, and waits for a page.
+  if (!socket.in.turn.try_for(20 * kMillisecond)) return false;
+  const bool is_disarmed = !socket.is(State::kRing) || (socket.in.ring.collect() && socket.in.ring.disarm());
+  end_turn(socket, socket.in.turn);
+  return is_disarmed && !has_unread_in_ring(socket);
+}
+
+// If another thread has the turn, its read or the next arms the ring.
+void end_kernel_wait(Socket& socket) {
+  if (socket.kernel_waiters.fetch_sub(1) != 1 || !socket.is(State::kRing) || !socket.in.turn.try_take())
+    return;
+  if (socket.slot.load() != nullptr) open_incoming(socket);
+  end_turn(socket, socket.in.turn);
+}
+
+bool take_slot(Socket& socket, Mapping& mapping, uint32_t slot_index) {
+  const TurnsIfFree turns(socket, kMillisecond);
+  if (!turns) return false;
+  channel::Slot& slot = mapping.shared->slots[slot_index];
+  hold(mapping);
+  socket.mapping = &mapping;
+  socket.slot_index = socket.out.slot_index = static_cast<uint16_t>(slot_index);
+  socket.side = static_cast<uint8_t>(mapping.side);
+  socket.in.ring = {mapping.view, socket.incoming(slot)};
+  socket.out.ring = {mapping.view, socket.outgoing(slot)};
+  socket.in.tcp.known = socket.out.tcp.known = false;
+  socket.kernel_news = {};
+  load_read_options(socket);
+  socket.options.send_timeout = timeout_option(socket.descriptor, SO_SNDTIMEO);
+  load_ring_limit(socket);
+  socket.programs_options.load(socket.descriptor);
+  own_tenancy(socket).descriptor.store(socket.descriptor);
+  own_tenancy(socket).state.fetch_or(channel::Tenancy::kAttached);
+  mapping.sockets[slot_index].store(&socket);
+  socket.slot.store(&slot);
+  advance(socket, Event::kTakeSlot);
+  socket.slots_taken_before = slots_taken.fetch_add(1) + 1;
+  post_news(socket, SocketNews::kTookSlot);
+  return true;
+}
+
+// Whatever cannot be opened here is opened by its next slow call. A call that is in the kernel may be waiting
+// for a page there, with the lock of the kernel's socket, which reading the counts needs.
+void open_rings(Socket& socket) {
+  if (!socket.is(State::kRing)) return;
+  const TurnsIfFree turns(socket, 0);
+  if (!turns || socket.in.tcp.calls + socket.out.tcp.calls != 0 || may_have_direct_call(socket, Use::kAny))
+    return;
+  if (!socket.out.tcp.known) open_outgoing(socket);
+  if (socket.kernel_waiters.load() == 0) open_incoming(socket);
+}
+
+}  // namespace nearwire::guest

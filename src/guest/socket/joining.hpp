@@ -1,0 +1,43 @@
+// How a socket takes a slot, and how each of its rings comes to be used.
+#pragma once
+
+#include "guest/socket/socket.hpp"
+
+namespace nearwire::guest {
+
+enum class TcpState : uint8_t { kEstablished = 1, kFinWait1 = 4, kFinWait2 = 5, kClosed = 7, kCloseWait = 8 };
+TcpState tcp_state(int descriptor);
+
+inline bool peers_stream_has_ended(TcpState state) {
+  return state > TcpState::kFinWait2;
+}
+
+// Of the slot that the socket has, or has just left.
+inline channel::Tenancy& own_tenancy(const Socket& socket) {
+  return socket.mapping->shared->tenancy(socket.slot_index, socket.side);
+}
+inline uint32_t peer_state(const Socket& socket) {
+  return socket.mapping->shared->tenancy(socket.slot_index, 1 - socket.side).state.load();
+}
+
+// With the turn of that direction, and a slot. Each does nothing while a call may be in the kernel.
+void open_incoming(Socket& socket);  // arms the ring
+void open_outgoing(Socket& socket);  // lets the reader know how much is on TCP
+
+// Read KernelOptions from the kernel.
+void load_read_options(Socket& socket);  // those that bear on a read or an accept
+void load_write_options(Socket& socket);
+
+// For a thread that is about to sleep on the kernel's socket alone. It keeps the incoming ring disarmed until
+// `end_kernel_wait`, which must follow in any case. False if ring bytes may be unread.
+bool begin_kernel_wait(Socket& socket);
+void end_kernel_wait(Socket& socket);
+
+// The rest need process_lock.
+
+// For a socket in State::kOffered. False if another thread keeps a turn, and then nothing has changed.
+bool take_slot(Socket& socket, Mapping& mapping, uint32_t slot);
+// After the news kTookSlot has been delivered.
+void open_rings(Socket& socket);
+
+}  // namespace nearwire::guest

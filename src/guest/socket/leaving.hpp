@@ -1,0 +1,97 @@
+// How a socket leaves its slot.
+//
+// It takes two steps. Sealing both rings needs no turn and cannot fail, so it is done at once, and the socket
+// is then in State::kDraining. The slot is given up once its ring has been read in place, the bytes that the
+// socket wrote are safe (lost_bytes.hpp), and no thread has a turn. Nothing is allocated or copied on the
+// way, and the channel stays mapped for as long as it takes.
+//
+// Unread bytes that the kernel does not have must still turn a close or a death into a reset. So the socket
+// has the options kWhileUnread from the seal until the last of them is read.
+#pragma once
+
+#include "guest/socket/socket.hpp"
+
+namespace nearwire::guest {
+
+enum class Cause {
+  kChoice,     // the connection goes on over TCP
+  kKernelEnd,  // the kernel has reported FIN or an error
+  kNonsense,   // the ring cannot be believed
+};
+
+// These need no lock.
+
+// For a socket with a slot: whether neither of its rings will ever take a byte again.
+bool slot_is_spent(const Socket& socket);
+// For a socket with a slot. An heir may find that its parent has left the slot, and that the agent has given
+// it out again. Then the slot says nothing about this connection, and none of its ring bytes is unread.
+bool slot_is_gone(const Socket& socket);
+// Whether the socket has a slot, and bytes are unread in its ring.
+bool has_unread_in_ring(const Socket& socket);
+// The program's own values of the held options, while the socket has a slot.
+HeldOptions programs_options(const Socket& socket);
+
+// Whether another holder could have the kernel's socket rebuilt, to hand unread bytes back.
+inline bool may_be_rebuilt(const Socket& socket) {
+  return socket.saved.load() != nullptr || (socket.slot.load() != nullptr && socket.holders.may_be_shared());
+}
+
+// Waits until no other holder is doing that, and keeps them from it. With the receiving turn.
+class NoRebuilding {
+ public:
+  NoRebuilding(const Socket& socket, int descriptor);
+  ~NoRebuilding();
+  NoRebuilding(const NoRebuilding&) = delete;
+  NoRebuilding& operator=(const NoRebuilding&) = delete;
+
+ private:
+  int descriptor_;  // -1 if the turn of the saved bytes does it
+  SavedBytes::Turn turn_;
+};
+
+// These take process_lock, so no lock may be held.
+
+void lock_and_end_rings(Socket& socket, Cause cause);
+void lock_and_settle(Socket& socket);
+
+// Before a call that reads, writes or changes the connection. In a forked child, the first ends the rings.
+inline void begin_use(Socket& socket) {
+  const State state = socket.state.load();
+  if (state == State::kInherited || (state == State::kRing && slot_is_spent(socket)))
+    lock_and_end_rings(socket, Cause::kChoice);
+}
+
+// For a socket in State::kDraining whose bytes must outlive the channel's mapping. Copies them to SavedBytes,
+// and freezes the ring so that every other holder does the same. `settle` then gives up the slot. False if
+// there is no memory. It waits for the receiving turn, so no lock should be held. The child of a vfork may
+// call it with a descriptor of its own.
+bool save_unread(Socket& socket, int descriptor);
+
+// The rest need process_lock, and never wait for a turn.
+
+// Does nothing without a slot.
+void end_rings(Socket& socket, Cause cause = Cause::kChoice);
+void end_all_rings(Mapping& mapping);
+// Makes whatever transition is due.
+void settle(Socket& socket);
+void settle_all(Mapping& mapping);
+
+// For a new socket whose saved bytes came with it.
+void take_saved(Socket& socket, SavedBytes& saved);
+
+// Between these the caller lets go of process_lock, takes both turns, and has the kernel's socket rebuilt. It
+// consumes the saved bytes and the error that it has handed back. The socket must have no slot.
+void begin_handing_back(Socket& socket);
+void end_handing_back(Socket& socket);
+
+// For connect with AF_UNSPEC, which discards what is unread and leaves a socket that may be connected again.
+// It waits for both turns.
+void forget_connection(Socket& socket);
+
+// Once the last descriptor has left the table. True if a short call still has a turn, and then the socket
+// will be posted as unsettled when that is over.
+bool is_in_short_call(Socket& socket);
+// When no call is under way, and before the kernel's socket is closed.
+void close_socket(Socket& socket);
+
+}  // namespace nearwire::guest

@@ -1,0 +1,164 @@
+#include "guest/socket/socket.hpp"
+
+#include <sys/un.h>
+
+#include "guest/socket/joining.hpp"
+#include "guest/socket/offers.hpp"
+#include "guest/socket/records.hpp"
+
+namespace nearwire::guest {
+
+constinit Sockets sockets;
+
+namespace {
+
+// The agent ends the connections to a crashed VM in the way that `ss -K` does, which leaves ECONNABORTED. For
+// some minutes afterwards it keeps this abstract name bound in the VM.
+bool agent_has_swept_lately() {
+  constexpr char kName[] = "\0nearwire-crash-swept";
+  sockaddr_un address{AF_UNIX, {}};
+  __builtin_memcpy(address.sun_path, kName, sizeof kName - 1);
+  const long probe = sys(SYS_socket, AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  if (probe < 0) return true;
+  const long result = sys(SYS_connect, probe, &address, offsetof(sockaddr_un, sun_path) + sizeof kName - 1);
+  sys(SYS_close, probe);
+  return result != -ECONNREFUSED;
+}
+
+}  // namespace
+
+Socket* Sockets::take() {
+  if (first_free_ != 0) {
+    Socket* socket = at(first_free_ - 1);
+    first_free_ = std::exchange(socket->descriptor_count, 0);
+    return socket;
+  }
+  const uint32_t index = count();
+  if (index == wire::Mailbox::kSockets) return nullptr;
+  const uint32_t segment = segment_of(index);
+  if (segments_[segment] == nullptr)
+    segments_[segment] = static_cast<Socket*>(map_private(sizeof(Socket) * (kFirstSegment << segment)));
+  if (segments_[segment] == nullptr) return nullptr;
+  Socket& socket = segments_[segment][index - first_in(segment)];
+  socket.in.record = socket.out.record = index;
+  count_.store_release(index + 1);
+  return &socket;
+}
+
+void Sockets::give_back(Socket& socket) {
+  socket.descriptor_count = std::exchange(first_free_, socket.index() + 1);
+}
+
+void serve_others(Socket& socket, TurnLock& turn) {
+  if (turn.serve_others()) post_news(socket, SocketNews::kUnsettled);
+}
+
+TurnsIfFree::TurnsIfFree(Socket& socket)
+    : socket_(socket),
+      has_in_(socket.in.turn.take_or_leave_chore()),
+      has_out_(has_in_ && socket.out.turn.take_or_leave_chore()) {}
+
+TurnsIfFree::TurnsIfFree(Socket& socket, int64_t patience)
+    : socket_(socket),
+      has_in_(socket.in.turn.try_for(patience)),
+      has_out_(has_in_ && socket.out.turn.try_for(patience)) {}
+
+TurnsIfFree::~TurnsIfFree() {
+  if (has_out_) end_turn(socket_, socket_.out.turn);
+  if (has_in_) end_turn(socket_, socket_.in.turn);
+}
+
+void hold_error(Socket& socket, int error) {
+  socket.error.store(error);
+  socket.direct_calls_left = 0;
+  post_news(socket, SocketNews::kUnsettled);
+}
+
+long take_held_error(Socket& socket) {
+  const int error = socket.error.load() != 0 ? socket.error.exchange(0) : 0;
+  if (error == 0) return 0;
+  if (error != EPIPE) socket.note(Fact::kHasFailed);
+  post_news(socket, SocketNews::kUnsettled);
+  return -error;
+}
+
+long as_reported(Socket& socket, long result) {
+  if (result != -ECONNABORTED && result != -ECONNRESET && result != -ETIMEDOUT) return result;
+  socket.note(Fact::kHasFailed);
+  return result == -ECONNABORTED && agent_has_swept_lately() ? -ECONNRESET : result;
+}
+
+long after_direct_error(const Call& call, long result) {
+  Socket* socket = socket_at(call.arg[0]);
+  return socket != nullptr ? as_reported(*socket, result) : result;
+}
+
+// The turns, the news and the count of kernel waiters may be in use by threads that knew the object's last
+// socket.
+Socket* new_socket(bool from_outside) {
+  Socket* socket = sockets.take();
+  if (socket == nullptr) return nullptr;
+  socket->in.tcp = socket->out.tcp = {};
+  socket->in.ring_bytes = socket->out.ring_bytes = socket->tcp_under_way = 0;
+  socket->read_at = 0;
+  socket->in.nonblocking = false;
+  socket->facts.store_release(0);
+  socket->barrier = wire::Reason::kNone;
+  socket->error.store(0);
+  socket->options = {};
+  socket->pacing = {};
+  socket->pacing.measured_at = rough_now();
+  socket->offering = {};
+  socket->holders.begin(from_outside);
+  open_record(socket->index()) = {};
+  return socket;
+}
+
+void advance(Socket& socket, Event event) {
+  State next = successor(socket.state.load(), event);
+  if (socket.barrier != wire::Reason::kNone) next = successor(next, Event::kBar);
+  socket.state.store_release(next);
+  // The next call is a slow one, and decides how many may then go direct.
+  socket.direct_calls_left = 0;
+  socket.offering.direct_calls = 0;
+  refresh_path(socket);
+  fill_record(socket);
+}
+
+void refresh_path(Socket& socket) {
+  const Path path = socket.error.load() != 0 ? Path::kSlow : path_in(socket.state.load());
+  if (path != socket.path) set_path(socket, path);
+}
+
+void change_descriptor(Socket& socket, int descriptor) {
+  // A holder that keeps its turn for longer is waiting for a page, and reads the descriptor again afterwards.
+  constexpr int64_t kPatience = 20 * kMillisecond;
+  // Notes are searched for the present descriptor alone, so a direct call on the old one would go unseen.
+  const bool may_be_direct = socket.path == Path::kDirect || !socket.in.tcp.known;
+  if (descriptor >= 0 && may_be_direct && !is_a(File::Kind::kPrivate, descriptor) &&
+      (!sync_notes() || is_noted(socket.descriptor))) {
+    bar_from_rings(socket, wire::Reason::kShared);
+  }
+  const TurnsIfFree turns(socket, kPatience);
+  socket.descriptor = descriptor;
+  if (socket.slot.load() != nullptr && !socket.has(Fact::kIsHeir))
+    own_tenancy(socket).descriptor.store(descriptor);
+  set_path(socket, socket.path);
+  advance(socket, Event::kOfferEnds);  // the agent knows an offer by its descriptor
+}
+
+// Only what differs is written, so that a fork dirties few pages.
+void inherit(Socket& socket) {
+  socket.in.turn.forget_holder();
+  socket.out.turn.forget_holder();
+  if (socket.kernel_waiters.load() != 0) socket.kernel_waiters.store(0);
+  if (socket.in.tcp.calls + socket.out.tcp.calls != 0) {
+    socket.in.tcp = socket.out.tcp = {};
+    socket.tcp_under_way = 0;
+    socket.sleeping_writes.store(0);
+  }
+  if (socket.slot.load() != nullptr) socket.note(Fact::kIsHeir);
+  if (successor(socket.state.load(), Event::kBirth) != socket.state.load()) advance(socket, Event::kBirth);
+}
+
+}  // namespace nearwire::guest

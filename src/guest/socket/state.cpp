@@ -1,0 +1,102 @@
+// The socket's state machine.
+//
+// The kernel's connection is always there. The state says what else a read or a write must look at.
+//
+//   State         Path    Meaning
+//   kClosed       -       The object is free, or its last descriptor has been closed.
+//   kFresh        direct  On TCP. Some calls are counted, and enough of them lead to an offer (offers.hpp).
+//   kOffered      direct  On TCP. The agent has the offer, and keeps it for as long as the peer is elsewhere.
+//   kPinned       direct  On TCP for good. `Socket::barrier` says why.
+//   kListening    direct  A listener, which carries no bytes.
+//   kRing         ring    It has a slot. Each direction alternates between its ring and TCP by itself
+//                         (protocol/channel/writer.hpp), and `shutdown` may have sealed one of the rings.
+//   kInherited    slow    In a forked child, which has not used it. The parent goes on using the rings.
+//   kDraining     slow    Both rings are sealed. It keeps the slot until it has read its ring, in place, and
+//                         until the bytes that it wrote are known to be safe (lost_bytes.hpp).
+//   kSaved        slow    It has no slot, and its saved bytes come before the kernel's queue.
+//   kHandingBack  slow    One thread has both turns, and waits for the agent to rebuild the kernel's socket.
+//
+//   Event         From                       To            When
+//   kOpen         kClosed                    kFresh        socket, accept, or a descriptor from elsewhere
+//   kListen       kFresh, kPinned            kListening    listen
+//   kOffer        kFresh                     kOffered      the offer has been sent
+//   kOfferEnds    kOffered                   kFresh        it is refused, lost with the session, or out of
+//   date kBar          kFresh, kOffered           kPinned       the socket has a barrier kDisconnect
+//   kOffered, kPinned          kFresh        connect with AF_UNSPEC kTakeSlot     kOffered kRing         the
+//   agent has paired it kBirth        kRing                      kInherited    in the child of a fork
+//                 kOffered                   kFresh
+//                 kHandingBack               kSaved
+//   kSeal         kRing, kInherited          kDraining     anything that ends the rings, at either end
+//   kSave         kDraining, kFresh,         kSaved        it has saved bytes, and has left any slot
+//                 kOffered, kPinned
+//   kAskHandBack  kSaved, kFresh,            kHandingBack  its bytes or its error must go to the kernel
+//                 kOffered, kPinned
+//   kHandedBack   kHandingBack               kSaved        that is over, and none of the saved bytes is
+//   unread kEmptied      kDraining, kSaved          kFresh        it has no slot and no saved bytes any more
+//   kClose        any                        kClosed
+//
+// A socket with a barrier takes kBar whenever it comes to kFresh.
+//
+// `advance` in socket.cpp makes every change, under process_lock, and rewrites the descriptor's word. A call
+// that began on the old path may still be under way:
+//
+//   From direct to ring, such a call is in its thread's note. The rings stay shut until no note names the
+//   socket, and the byte counts are then read from the kernel (joining.cpp).
+//   From ring to slow, such a call has a turn. The seal makes its write fail, and the socket leaves the slot
+//   only with both turns (leaving.cpp).
+//
+// No transition calls the folders above. It posts news (news.hpp), which they collect.
+#include "guest/socket/state.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+template <typename... States>
+constexpr uint32_t any_of(States... states) {
+  return (... | (1U << static_cast<int>(states)));
+}
+
+struct Transition {
+  Event event;
+  uint32_t from;
+  State to;
+};
+
+using enum State;
+
+constexpr uint32_t kOnTcp = any_of(kFresh, kOffered, kPinned);
+
+constexpr Transition kTransitions[] = {
+    {Event::kOpen, any_of(kClosed), kFresh},
+    {Event::kListen, any_of(kFresh, kPinned), kListening},
+    {Event::kOffer, any_of(kFresh), kOffered},
+    {Event::kOfferEnds, any_of(kOffered), kFresh},
+    {Event::kBar, any_of(kFresh, kOffered), kPinned},
+    {Event::kDisconnect, any_of(kOffered, kPinned), kFresh},
+    {Event::kTakeSlot, any_of(kOffered), kRing},
+    {Event::kBirth, any_of(kRing), kInherited},
+    {Event::kBirth, any_of(kOffered), kFresh},
+    {Event::kBirth, any_of(kHandingBack), kSaved},
+    {Event::kSeal, any_of(kRing, kInherited), kDraining},
+    {Event::kSave, kOnTcp | any_of(kDraining), kSaved},
+    {Event::kAskHandBack, kOnTcp | any_of(kSaved), kHandingBack},
+    {Event::kHandedBack, any_of(kHandingBack), kSaved},
+    {Event::kEmptied, any_of(kDraining, kSaved), kFresh},
+    {Event::kClose, ~0U, kClosed},
+};
+
+}  // namespace
+
+State successor(State state, Event event) {
+  for (const Transition& transition : kTransitions) {
+    if (transition.event == event && (transition.from & any_of(state)) != 0) return transition.to;
+  }
+  return state;
+}
+
+Path path_in(State state) {
+  if ((any_of(state) & (kOnTcp | any_of(kListening))) != 0) return Path::kDirect;
+  return state == kRing ? Path::kRing : Path::kSlow;
+}
+
+}  // namespace nearwire::guest

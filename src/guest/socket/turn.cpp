@@ -1,0 +1,48 @@
+#include "guest/socket/turn.hpp"
+
+#include "guest/sys/deadline.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+// Longer than a call takes that neither sleeps nor faults.
+constexpr int64_t kSpin = 3 * kMicrosecond;
+
+}  // namespace
+
+bool TurnLock::try_for(int64_t patience) {
+  if (try_take()) return true;
+  for (const int64_t start = rough_now(); taken_.load() != 0 || !try_take();) {
+    const int64_t waited = rough_now() - start;
+    if (waited >= patience) return false;
+    waited < kSpin ? __builtin_ia32_pause() : nap(waited);
+  }
+  return true;
+}
+
+// After the barrier, either the holder's store is visible here, or its look at the flags is still to come.
+bool TurnLock::take_or_leave_chore() {
+  if (try_for(kSpin)) return true;
+  leave_chore();
+  if (!sync_notes()) nap(100 * kMicrosecond);
+  return try_take();
+}
+
+// A wake-up can be missed only by a holder that ends its turn as the flag goes up. So only the first sleep
+// after that needs a time limit.
+void TurnLock::wait() {
+  while (!try_for(kSpin)) {
+    const uint32_t wanted = wanted_.fetch_or(kSleepers) | kSleepers;
+    const uint32_t expected = wanted << 16 | 1;
+    if (sys(SYS_futex, this, FUTEX_WAIT_PRIVATE, expected, TimeLimit(kMillisecond).argument()) == -ETIMEDOUT)
+      sys(SYS_futex, this, FUTEX_WAIT_PRIVATE, expected, TimeLimit(kSecond).argument());
+  }
+}
+
+bool TurnLock::serve_others() {
+  const uint16_t wanted = wanted_.exchange(0);
+  if ((wanted & kSleepers) != 0) sys(SYS_futex, this, FUTEX_WAKE_PRIVATE, INT32_MAX);
+  return (wanted & kChore) != 0;
+}
+
+}  // namespace nearwire::guest

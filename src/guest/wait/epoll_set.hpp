@@ -1,0 +1,141 @@
+// An epoll set, and what the files of this folder do to it. The design is at the top of epoll.hpp.
+#pragma once
+
+#include "guest/link/bell_set.hpp"
+#include "guest/link/waking.hpp"
+#include "guest/sys/deadline.hpp"
+#include "guest/sys/slab.hpp"
+#include "guest/wait/epoll.hpp"
+#include "guest/wait/watch.hpp"
+
+namespace nearwire::guest {
+
+struct SetUsers;
+
+// A channel whose doorbell every wait looks at.
+struct ScannedChannel {
+  channel::Doorbell* doorbell;
+  uint16_t mapping;  // its index
+  Asker asker;
+};
+
+struct alignas(64) EpollSet : File {
+  // A set with more channels hears of the rest by their bells alone, and asks the kernel in every wait.
+  static constexpr uint32_t kMostScanned = 32;
+  static constexpr uint32_t kManyThreads = UINT32_MAX;
+
+  // Under this lock. Those marked * also need process_lock to change.
+  Lock lock;
+  uint32_t thread;  // the number of the only thread that has used it, kManyThreads, or 0
+  Watch* first_ready;
+  Watch* last_ready;
+  uint64_t scanned_at;       // the tick at which the doorbells were last looked at
+  uint64_t kernel_asked_at;  // likewise
+  int64_t look_again_at;     // when time alone may make a listed watch ready
+  SetUsers* shared;          // * null until another process may hold it
+  uint32_t turns;            // how often the program's set has been asked
+  uint32_t batches;          // of the kernel's events
+  uint16_t scanned_count;    // *
+  uint16_t unscanned_count;  // *
+  uint32_t sleepers;         // threads asleep on it, in epoll_wait or in poll
+  uint32_t sleepers_inside;  // those of them that sleep on the program's set itself
+  int bells_apart;           // * a private set that holds the bells and the program's set, or -1
+  Atomic<bool> has_news;     // a watch was listed since the list was last walked. A spinner reads it unlocked
+  bool is_unsorted;          // the end of the ready list is out of order
+  bool kernel_is_due;        // the kernel probably has events
+  bool is_busy;              // its last sleep was short
+  bool is_mixed;             // *
+  bool has_process_bell;     // *
+  bool is_evicting;          // see set_bells.cpp
+  bool is_seen_outside;      // * it is polled, nested in another set or shared. For good
+  bool has_one_shots;        // * or has had, as the guest's
+  ScannedChannel scanned[kMostScanned];  // *
+
+  MappingSet mappings;                                // * every channel that it listens to
+  MappingSet unscanned;                               // * those of them that are not in `scanned`
+  uint32_t guests_watches;                            // how many
+  WatchIndex<&Watch::by_data, &Watch::data> by_data;  // every watch
+  WatchIndex<&Watch::by_descriptor, &Watch::descriptor> by_descriptor;  // those with no target
+
+  // This process's view of `shared`. See sharing.cpp.
+  struct {
+    uint32_t joined_as;  // its id, or 0 if it has not used the set since the last fork
+    uint32_t joins_seen;
+    uint64_t own_changes;
+    int64_t has_company_until;  // another user was found, and is not looked for again before this
+  } sharing;
+};
+
+inline constexpr uint32_t kMaxEpollSets = 16384;
+[[gnu::visibility("hidden")]] extern Slab<EpollSet, kMaxEpollSets> epoll_sets;
+
+template <typename Visit>
+void for_each_set(Visit&& visit) {
+  for (EpollSet& set : epoll_sets) {
+    if (set.kind == File::Kind::kEpoll) visit(set);
+  }
+}
+
+// Visits the target of each of the set's watches, with the set unlocked. Under process_lock, which keeps them
+// open.
+void for_each_target(EpollSet& set, bool guests_only, void (*visit)(File&));
+
+// ---- watches.cpp, with the set's lock
+
+// Makes the kernel's registration say just what the watch does. False if the kernel cannot be told.
+bool align_kernel(Watch& watch);
+// Whether the kernel's registration may say more than the watch does, to save system calls.
+inline bool may_lag(const Watch& watch) {
+  return !watch.set->is_seen_outside && !watch.has_twin && watch.set->thread != EpollSet::kManyThreads;
+}
+void note_other_thread(EpollSet& set, uint32_t thread);
+// At the start of each call on the set.
+inline void note_caller(EpollSet& set) {
+  const uint32_t thread = front::this_thread().number;
+  if (set.thread != EpollSet::kManyThreads && (set.thread != thread || thread == 0))
+    note_other_thread(set, thread);
+}
+
+// With process_lock alone.
+void review_watches_locked(Socket& socket);
+// Something other than the guest's own epoll_wait is about to look at the kernel's set.
+void expose(EpollSet& set);
+void forget_watches_holder();
+
+// ---- set_bells.cpp
+
+// With process_lock, and not the set's. False if the set's sleepers would not hear the channel.
+bool listen_to(EpollSet& set, Mapping& mapping);
+bool make_mixed(EpollSet& set);
+// Takes every bell out of the kernel's set, and closes the private one. `touch_kernel` is false in the child
+// of a fork, where they are the parent's.
+void stop_listening(EpollSet& set, bool touch_kernel);
+
+// With the set's lock.
+void wake_a_sleeper(EpollSet& set);
+void end_eviction_if_done(EpollSet& set);
+
+// ---- sharing.cpp
+
+// With no lock held. At the start of each call on a set that has `shared`.
+void use_shared_set(EpollSet& set);
+// With the set's lock.
+void count_change(EpollSet& set);
+bool has_changed_elsewhere(const EpollSet& set);
+// With process_lock. Whether another process may wait on the set, and so would miss ring bytes.
+bool has_other_user(EpollSet& set);
+void stop_sharing(EpollSet& set);
+// With no lock held. Gives the socket to the kernel if another process would miss its ring's bytes.
+void serve_other_users(Socket& socket);
+
+// ---- epoll_wait.cpp, for poll. With no lock held
+
+// Whether a wait would report something that the kernel does not know of. Lowers `look_again_at` if time
+// alone can change that.
+bool has_ring_events(EpollSet& set, int64_t& look_again_at);
+// Around a sleep. The first returns a descriptor to poll in place of the set's, or -1. The second returns
+// whether the kernel's set has events, given whether what was polled was readable.
+int begin_polling(EpollSet& set);
+bool end_polling(EpollSet& set, bool was_inside, bool was_readable);
+
+}  // namespace nearwire::guest

@@ -1,0 +1,205 @@
+#include "guest/wait/ready_list.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+// The socket's one watch, if that is in this set and the set is in no other. No other thread can then unlink
+// it.
+Watch* sole_watch(const Socket& socket, const EpollSet& set) {
+  Watch* watch = __atomic_load_n(&socket.watches, __ATOMIC_RELAXED);
+  const bool is_sole =
+      watch != nullptr && watch->set == &set && watch->target == &socket && watch->next_of_target == nullptr;
+  return is_sole && set.watches == nullptr ? watch : nullptr;
+}
+
+[[gnu::noinline]] void spread_mark(EpollSet& set, Socket& socket, uint64_t now) {
+  set.lock.unlock();
+  {
+    const Locked watched(socket.watches_lock);
+    spread(socket, News::kArrivals, &set, now);
+  }
+  set.lock.lock();
+}
+
+// Sorts the `count` watches from `rest` on, by `next_ready` alone, and leaves `rest` at the one after them.
+Watch* merge_sort(Watch*& rest, uint32_t count) {
+  if (count == 1) {
+    Watch* only = rest;
+    rest = std::exchange(only->next_ready, nullptr);
+    return only;
+  }
+  Watch* left = merge_sort(rest, count / 2);
+  Watch* right = merge_sort(rest, count - count / 2);
+  Watch* first = nullptr;
+  Watch** end = &first;
+  while (left != nullptr && right != nullptr) {
+    Watch*& earlier = right->ready_at < left->ready_at ? right : left;
+    *end = earlier;
+    end = &earlier->next_ready;
+    earlier = earlier->next_ready;
+  }
+  *end = left != nullptr ? left : right;
+  return first;
+}
+
+uint32_t events_of_inner_set(Watch& watch) {
+  auto& inner = static_cast<EpollSet&>(*watch.target);
+  const Locked locked(inner.lock);
+  const bool is_reportable = has_reportable(inner);
+  watch.awaits_room = !is_reportable && inner.first_ready != nullptr;
+  if (watch.awaits_room) watch.set->look_again_at = std::min(watch.set->look_again_at, inner.look_again_at);
+  if (!watch.has_edge && (watch.events & EPOLLET) != 0) return 0;
+  if (is_reportable) return watch.events & kReadable;
+  return watch.has_edge ? poll_now(inner.descriptor, watch.events & kReadable) : 0;
+}
+
+// While the outgoing ring runs, a muted level-triggered watch stays listed and speaks for the kernel. The
+// program usually changes it soon.
+void review_room(Watch& watch, Socket& socket) {
+  if (is_throttled(socket)) {
+    watch.set->look_again_at = std::min(watch.set->look_again_at, stall_at(socket));
+    return;
+  }
+  watch.has_edge = true;
+  watch.awaits_room = watch.is_muted && may_lag(watch) && writes_to_ring(socket);
+  if (watch.awaits_room || !std::exchange(watch.is_muted, false)) return;
+  align_kernel(watch);
+}
+
+// The kernel's event has only the program's data. Where that may not be unique, the kernel's socket is asked
+// whether the event could be its own. If two registrations could both have given it, either will do.
+bool is_origin(Watch& watch, uint32_t events) {
+  if (!watch.has_twin && !has_changed_elsewhere(*watch.set)) return true;
+  if (watch.heard_in == watch.set->batches || (events & ~watch.kernel_events) != 0) return false;
+  const uint32_t now = poll_now(watch.target->descriptor, watch.kernel_events & kEventBits);
+  return (watch.events & EPOLLONESHOT) != 0 ? (events & ~now) == 0 : events == now;
+}
+
+}  // namespace
+
+// The first loop only starts the cache misses of the second, so that they overlap.
+void take_marks(EpollSet& set, Mapping& mapping, uint64_t now) {
+  Atomic<uint64_t>* const words = mapping.doorbell().ready;
+  for (uint32_t word = 0; word < channel::kReadyWords; ++word) {
+    if (words[word].load() == 0) continue;
+    const uint64_t marks = words[word].exchange(0);
+    for (uint64_t rest = marks & (marks - 1); rest != 0; rest &= rest - 1) {
+      const uint32_t slot = word * 64 + __builtin_ctzll(rest);
+      __builtin_prefetch(&mapping.shared->slots[slot]);
+      __builtin_prefetch(mapping.sockets[slot].load());
+    }
+    for (uint64_t rest = marks; rest != 0; rest &= rest - 1) {
+      const uint32_t slot = word * 64 + __builtin_ctzll(rest);
+      const channel::Ring& incoming = mapping.shared->slots[slot].ring[mapping.side];
+      const bool is_running = channel::is_running(incoming);
+      Socket* socket = mapping.sockets[slot].load();
+      if (socket == nullptr || socket->watches == nullptr) continue;
+      set.kernel_is_due |= !is_running;
+      Watch* watch = sole_watch(*socket, set);
+      if (watch == nullptr) {
+        spread_mark(set, *socket, now);
+      } else if (watch->is_guests && socket->slot.load() == &mapping.shared->slots[slot]) {
+        note_arrivals(*watch, incoming, now);
+      }
+    }
+  }
+}
+
+// Only what was listed since the last look at the doorbells can be out of order.
+void sort_ready_list(EpollSet& set) {
+  set.is_unsorted = false;
+  Watch* before = set.last_ready;
+  uint32_t count = 0;
+  for (; before != nullptr && before->ready_at >= set.scanned_at; before = before->previous_ready) ++count;
+  if (count < 2) return;
+  Watch*& first = before != nullptr ? before->next_ready : set.first_ready;
+  Watch* rest = first;
+  first = merge_sort(rest, count);
+  for (Watch* watch = first; watch != nullptr; watch = watch->next_ready)
+    watch->previous_ready = std::exchange(before, watch);
+  set.last_ready = before;
+}
+
+uint32_t work_out_events(Watch& watch) {
+  if (watch.shot != Watch::Shot::kArmed) return watch.awaits_room = false, 0;
+  if (watch.target->kind == File::Kind::kEpoll) return events_of_inner_set(watch);
+  auto& socket = static_cast<Socket&>(*watch.target);
+  if (watch.awaits_room) review_room(watch, socket);
+  const uint32_t wanted = watch.events & kEventBits;
+  const bool is_level = (watch.events & EPOLLET) == 0 && (wanted & kReadable) != 0;
+  if (!watch.has_edge && !(is_level && has_buffered(socket))) return 0;
+  const uint32_t heard = std::exchange(watch.heard, 0);
+  const uint32_t events = heard != 0 && watch.heard_in == watch.set->batches
+                              ? amend_events(socket, heard, wanted)
+                              : current_events(socket, wanted);
+  // The kernel would go on finding it writable, and cannot be told to stop.
+  if (watch.awaits_room && !watch.is_muted && (watch.events & EPOLLET) == 0)
+    return events | (heard & kWritable);
+  return events;
+}
+
+bool has_reportable(EpollSet& set) {
+  set.look_again_at = Deadline::kNever;
+  for (Watch* next = set.first_ready; next != nullptr;) {
+    Watch& watch = *std::exchange(next, next->next_ready);
+    if (events_of(watch) != 0) return true;
+    retire(watch);
+  }
+  set.has_news.store_release(false);
+  return false;
+}
+
+bool absorb(EpollSet& set, const epoll_event& event) {
+  Watch* found = set.by_data.chain_of(event.data.u64);
+  for (; found != nullptr && found->is_guests; found = found->by_data.next) {
+    if (found->data == event.data.u64 && is_origin(*found, event.events)) break;
+  }
+  if (found == nullptr || !found->is_guests) return false;
+  Watch& watch = *found;
+  const bool was_exact = watch.kernel_events == (watch.events | kAlwaysReported);
+  watch.heard = was_exact && (event.events & ~watch.kernel_events) == 0 ? event.events : 0;
+  watch.heard_in = set.batches;
+  if ((watch.kernel_events & EPOLLONESHOT) != 0) {
+    watch.kernel_events = 0;
+    if (set.shared != nullptr) count_change(set);
+  }
+  if (watch.target->kind == File::Kind::kSocket) {
+    auto& socket = static_cast<Socket&>(*watch.target);
+    if ((event.events & ~kWritable) != 0) socket.kernel_news.set();
+    if ((event.events & watch.events & kWritable) != 0 && is_throttled(socket)) {
+      watch.awaits_room = true;
+      watch.is_muted = (watch.events & (EPOLLET | EPOLLONESHOT)) != EPOLLET;
+    }
+  }
+  // A one-shot is armed again only if it turns out to have nothing to report.
+  if ((watch.events & EPOLLONESHOT) == 0 && !align_kernel(watch)) watch.is_muted = false;
+  watch.has_edge = true;
+  list(watch);
+  return true;
+}
+
+void spread(File& file, News news, const EpollSet* awake, uint64_t now) {
+  for (Watch* watch = file.watches; watch != nullptr; watch = watch->next_of_target) {
+    EpollSet& set = *watch->set;
+    {
+      const Locked locked(set.lock);
+      if (!watch->is_guests || watch->shot != Watch::Shot::kArmed) continue;
+      if (news == News::kArrivals) {
+        // The watches' lock keeps the socket from taking another slot meanwhile.
+        auto& socket = static_cast<Socket&>(file);
+        channel::Slot* slot = socket.slot.load();
+        if (slot == nullptr || !note_arrivals(*watch, socket.incoming(*slot), now)) continue;
+      } else {
+        if ((watch->events & (news == News::kEdge ? kReadable : kWritable)) == 0) continue;
+        (news == News::kEdge ? watch->has_edge : watch->awaits_room) = true;
+      }
+      list(*watch);
+      if (&set != awake) wake_a_sleeper(set);
+    }
+    if (set.watches == nullptr) continue;
+    const Locked watched(set.watches_lock);
+    spread(set, News::kEdge, awake);
+  }
+}
+
+}  // namespace nearwire::guest

@@ -1,0 +1,117 @@
+// A mixed set's ready list: the guest's watches that may have something to report, oldest news first.
+//
+// All of this needs the set's lock. It is inline because it is most of a wait that finds ring bytes.
+#pragma once
+
+#include "guest/socket/readiness.hpp"
+#include "guest/wait/epoll_set.hpp"
+
+namespace nearwire::guest {
+
+inline void unlist(Watch& watch) {
+  if (!std::exchange(watch.is_listed, false)) return;
+  EpollSet& set = *watch.set;
+  (watch.previous_ready != nullptr ? watch.previous_ready->next_ready : set.first_ready) = watch.next_ready;
+  (watch.next_ready != nullptr ? watch.next_ready->previous_ready : set.last_ready) = watch.previous_ready;
+}
+
+inline void append(Watch& watch, uint64_t ready_at) {
+  EpollSet& set = *watch.set;
+  Watch* last = std::exchange(set.last_ready, &watch);
+  watch.is_listed = true;
+  watch.ready_at = ready_at;
+  watch.next_ready = nullptr;
+  watch.previous_ready = last;
+  (last != nullptr ? last->next_ready : set.first_ready) = &watch;
+  if (last != nullptr && last->ready_at > ready_at) set.is_unsorted = true;
+}
+
+// For news that has no time of its own. It comes before whatever the next look at the doorbells finds.
+inline void list(Watch& watch) {
+  watch.set->has_news.store_release(true);
+  if (!watch.is_listed) append(watch, watch.set->scanned_at);
+}
+
+// Lists the watch if bytes have come since it last had any, or if it awaits room. True if it did.
+//
+// The peer's stamp is kept between the last look at the doorbells and just after `now`, so a false one gains
+// little. A watch that is still listed for bytes that have since been read takes its new place.
+inline bool note_arrivals(Watch& watch, const channel::Ring& incoming, uint64_t now) {
+  const uint32_t arrivals = channel::Tail{incoming.tail.load()}.written();
+  if (std::exchange(watch.arrivals, arrivals) == arrivals || (watch.events & kReadable) == 0)
+    return watch.awaits_room;
+  watch.has_edge = true;
+  const uint64_t stamp = incoming.stamp.load();
+  if (watch.is_listed && (stamp <= watch.ready_at || watch.ready_at > watch.set->scanned_at)) return true;
+  unlist(watch);
+  append(watch, std::max(std::min(stamp, now + 1), watch.set->scanned_at));
+  return true;
+}
+
+inline bool has_marks(const channel::Doorbell& doorbell) {
+  uint64_t any = 0;
+#pragma GCC unroll 7
+  for (const Atomic<uint64_t>& word : doorbell.ready) any |= word.load();
+  return any != 0;
+}
+
+// Lists the watches of the marked sockets. It lets go of the set's lock for a socket that is in another set.
+void take_marks(EpollSet& set, Mapping& mapping, uint64_t now);
+
+void sort_ready_list(EpollSet& set);
+
+// Looks at the doorbells. What was stamped after `now` is not reported before the next look, which may find
+// older news in a doorbell that this one had already passed.
+inline void scan_doorbells(EpollSet& set, uint64_t now) {
+  for (uint32_t index = 0; index < set.scanned_count; ++index) {
+    const ScannedChannel& scanned = set.scanned[index];
+    if (has_marks(*scanned.doorbell)) take_marks(set, mappings[scanned.mapping], now);
+  }
+  if (set.is_unsorted) sort_ready_list(set);
+  // The other channels were last heard when the kernel was asked.
+  set.scanned_at =
+      std::max(set.scanned_at, set.unscanned_count > 0 ? std::min(now, set.kernel_asked_at) : now);
+}
+
+// The rare half of `events_of`.
+uint32_t work_out_events(Watch& watch);
+
+// What a listed watch would report now.
+inline uint32_t events_of(Watch& watch) {
+  if (watch.shot == Watch::Shot::kArmed && !watch.awaits_room && watch.target->kind == File::Kind::kSocket) {
+    auto& socket = static_cast<Socket&>(*watch.target);
+    if (channel::Slot* slot = socket.slot.load()) {
+      // In this order, since another thread may seal the ring and then move its bytes elsewhere.
+      const uint32_t events = ring_events(socket, *slot) & watch.events;
+      if (rings_tell_all(socket, *slot, watch.events) && socket.slot.load() == slot)
+        return watch.has_edge || ((watch.events & EPOLLET) == 0 && (events & kReadable) != 0) ? events : 0;
+    }
+  }
+  return work_out_events(watch);
+}
+
+// The watch has nothing more to report for now.
+inline void retire(Watch& watch) {
+  watch.has_edge = false;
+  if (!watch.awaits_room) unlist(watch);
+  if (watch.kernel_events == 0 && watch.shot == Watch::Shot::kArmed) align_kernel(watch);
+}
+
+// Whether any listed watch has something to report. It drops those before the first that has.
+bool has_reportable(EpollSet& set);
+
+// Takes an event of the kernel's if it is about one of the guest's watches, and lists that watch.
+bool absorb(EpollSet& set, const epoll_event& event);
+
+// With the file's watches_lock, and no set's.
+
+enum class News : uint8_t {
+  kArrivals,  // its ring may have new bytes, or room
+  kEdge,      // what it has counts as new
+  kNoRoom,
+};
+// Lists the file's watches, in every set and in the sets around those. `awake` needs no waking. `now` is for
+// kArrivals.
+void spread(File& file, News news, const EpollSet* awake = nullptr, uint64_t now = 0);
+
+}  // namespace nearwire::guest

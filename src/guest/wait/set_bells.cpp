@@ -1,0 +1,188 @@
+// What wakes a thread that sleeps on a mixed set: the bells of its channels, and the process's own bell.
+//
+// At first they are in the program's set, so that one system call waits for everything. They move apart, to a
+// private set that also holds the program's,
+//
+// - when the set is seen outside, where a bell would pass for an event; and
+// - when it has a one-shot watch, since a thread must then take the kernel's events under the set's lock.
+//
+// A thread may already be asleep where it would miss them: on the direct path when the set becomes mixed, or
+// in the program's set when they move apart. It is evicted by a level-triggered bell, which the last such
+// thread takes out again.
+#include "guest/link/session.hpp"
+#include "guest/link/sleep.hpp"
+#include "guest/sys/descriptors.hpp"
+#include "guest/wait/ready_list.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+constexpr uint32_t kEdge = EPOLLIN | EPOLLET;
+
+MappingSet have_first_set;  // see Asker
+
+int home_of_bells(const EpollSet& set) {
+  return set.bells_apart >= 0 ? set.bells_apart : set.descriptor;
+}
+
+void remove_bell(int epoll, int bell) {
+  sys(SYS_epoll_ctl, epoll, EPOLL_CTL_DEL, bell, nullptr);
+}
+
+// These need the set's lock.
+
+bool has_misplaced_sleepers(const EpollSet& set) {
+  return (set.bells_apart >= 0 && set.sleepers_inside > 0) || is_noted(set.descriptor, Use::kWaits);
+}
+
+void evict_sleepers(EpollSet& set) {
+  if (has_misplaced_sleepers(set))
+    set.is_evicting = register_tagged(set.descriptor, process_bell(), EPOLLIN, Tag::kEviction);
+}
+
+bool move_bells_apart(EpollSet& set) {
+  int apart = make_private(sys(SYS_epoll_create1, EPOLL_CLOEXEC));
+  bool is_made = apart >= 0 && register_tagged(apart, set.descriptor, EPOLLIN, Tag::kInnerSet);
+  set.mappings.for_each([&](Mapping& mapping) {
+    is_made = is_made && register_tagged(apart, mapping.bell, kEdge, index_of(mapping));
+  });
+  if (!is_made) return close_private(apart), false;
+  set.bells_apart = apart;
+  set.mappings.for_each([&](Mapping& mapping) { remove_bell(set.descriptor, mapping.bell); });
+  remove_bell(set.descriptor, process_bell());
+  return true;
+}
+
+void scan_channel(EpollSet& set, Mapping& mapping) {
+  const uint32_t index = index_of(mapping);
+  set.scanned[set.scanned_count] = {&mapping.doorbell(), static_cast<uint16_t>(index),
+                                    have_first_set.add(index) ? Asker::kFirstSet : Asker::kOther};
+  ++set.scanned_count;
+}
+
+void drop_channel(EpollSet& set, uint32_t index) {
+  set.mappings.remove(index);
+  if (set.unscanned.has(index)) {
+    set.unscanned.remove(index);
+    --set.unscanned_count;
+    return;
+  }
+  ScannedChannel* found = std::find_if(set.scanned, set.scanned + set.scanned_count,
+                                       [index](const ScannedChannel& each) { return each.mapping == index; });
+  if (found->asker == Asker::kFirstSet) have_first_set.remove(index);
+  *found = set.scanned[--set.scanned_count];
+  set.unscanned.for_each([&](Mapping& mapping) {
+    if (set.scanned_count == EpollSet::kMostScanned) return;
+    set.unscanned.remove(index_of(mapping));
+    --set.unscanned_count;
+    scan_channel(set, mapping);
+  });
+}
+
+// Its bell fires as it is added, so a sleeper wakes and asks the channel to ring.
+bool add_channel(EpollSet& set, Mapping& mapping) {
+  const uint32_t index = index_of(mapping);
+  if (set.mappings.has(index)) return true;
+  if (!live_mappings.has(index) || !register_tagged(home_of_bells(set), mapping.bell, kEdge, index))
+    return false;
+  set.mappings.add(index);
+  if (set.scanned_count < EpollSet::kMostScanned) {
+    scan_channel(set, mapping);
+  } else {
+    set.unscanned.add(index);
+    ++set.unscanned_count;
+  }
+  return true;
+}
+
+}  // namespace
+
+void wake_a_sleeper(EpollSet& set) {
+  if (set.sleepers > 0 && !(set.is_evicting && set.bells_apart < 0))
+    register_tagged(home_of_bells(set), process_bell(), kEdge, Tag::kProcessBell);
+}
+
+void end_eviction_if_done(EpollSet& set) {
+  if (has_misplaced_sleepers(set)) return;
+  set.is_evicting = false;
+  remove_bell(set.descriptor, process_bell());
+  register_tagged(home_of_bells(set), process_bell(), kEdge, Tag::kProcessBell);
+}
+
+void choose_path(EpollSet& set) {
+  const Locked locked(set.lock);
+  if (set.is_mixed && set.guests_watches == 0 && set.mappings.empty() && !set.is_evicting &&
+      !is_noted(set.descriptor, Use::kWaits)) {
+    set.is_mixed = false;
+    if (set.has_process_bell) remove_bell(home_of_bells(set), process_bell());
+    set.has_process_bell = false;
+  }
+  const bool must_join = set.shared != nullptr && set.sharing.joined_as == 0;
+  set_path(set, set.is_mixed || must_join ? Path::kSet : Path::kDirect);
+}
+
+bool make_mixed(EpollSet& set) {
+  const Locked locked(set.lock);
+  const bool was_direct = set.path == Path::kDirect;
+  const bool must_move = (set.is_seen_outside || set.has_one_shots) && set.bells_apart < 0;
+  if (set.is_mixed && set.has_process_bell && !must_move) return true;
+  set.is_mixed = true;
+  set_path(set, Path::kSet);
+  if (was_direct) sync_notes();
+  if (make_process_bell() < 0 || (must_move && !move_bells_apart(set))) return false;
+  set.has_process_bell = register_tagged(home_of_bells(set), process_bell(), kEdge, Tag::kProcessBell);
+  evict_sleepers(set);
+  return set.has_process_bell;
+}
+
+bool listen_to(EpollSet& set, Mapping& mapping) {
+  if (has_other_user(set) || !make_mixed(set)) return false;
+  {
+    const Locked locked(set.lock);
+    if (!add_channel(set, mapping)) return false;
+  }
+  // The watches of a set change only under process_lock.
+  for (Watch* outer = set.watches; outer != nullptr; outer = outer->next_of_target) {
+    if (!listen_to(*outer->set, mapping)) return false;
+  }
+  return true;
+}
+
+void stop_listening(EpollSet& set, bool touch_kernel) {
+  const Locked locked(set.lock);
+  const bool is_inside = touch_kernel && set.descriptor >= 0;
+  set.mappings.for_each([&](Mapping& mapping) {
+    if (is_inside && set.bells_apart < 0) remove_bell(set.descriptor, mapping.bell);
+    drop_channel(set, index_of(mapping));
+  });
+  if (is_inside && set.has_process_bell) remove_bell(set.descriptor, process_bell());
+  set.has_process_bell = set.is_evicting = false;
+  close_private(set.bells_apart);
+}
+
+// Closing the bell would not take it out of a set, since the other side has it open too.
+void forget_channel(Mapping& mapping) {
+  stop_holding_bell(mapping);
+  BellSet::remove_from_all(mapping);
+  for_each_set([&](EpollSet& set) {
+    if (!set.mappings.has(index_of(mapping))) return;
+    {
+      const Locked locked(set.lock);
+      remove_bell(home_of_bells(set), mapping.bell);
+      drop_channel(set, index_of(mapping));
+      wake_a_sleeper(set);  // which may have been looking at the doorbells in their old order
+    }
+    choose_path(set);
+  });
+}
+
+void close_wait_descriptors() {
+  // A set that still has unread bytes to report keeps its means of waking a sleeper for them.
+  for_each_set([](EpollSet& set) {
+    if (set.guests_watches == 0 || set.sleepers == 0) stop_listening(set, true);
+  });
+  BellSet::close_all(false);
+  close_ear();
+}
+
+}  // namespace nearwire::guest

@@ -1,0 +1,303 @@
+#include "guest/wait/sharing.hpp"
+
+#include <dirent.h>
+#include <fcntl.h>
+
+#include "guest/link/sleep.hpp"
+#include "guest/sys/proc.hpp"
+#include "guest/wait/poll.hpp"
+#include "guest/wait/ready_list.hpp"
+
+namespace nearwire::guest {
+
+// In memory that the holders share over fork.
+struct SetUsers {
+  static constexpr uint32_t kByExec = 1U << 31;  // with the id of a program that may not run under the guest
+
+  Atomic<uint64_t> changes;  // by any holder
+  Atomic<uint32_t> joins;
+  Atomic<uint32_t> ring_user;  // the last user to let a ring run in the set, or 0
+  Atomic<uint32_t> ids[1000];  // of the users, from the first on. 0 ends the list
+};
+
+namespace {
+
+// In place of a dead user's id.
+constexpr uint32_t kGone = UINT32_MAX;
+// Looking for a living user costs system calls, and each read of a socket that stays on TCP asks.
+constexpr int64_t kBetweenSearches = 20 * kMillisecond;
+
+// For a set that could get no memory to share. It always has another user, who has changed it.
+SetUsers unknown_users;
+Atomic<bool> any_set_is_shared;
+
+uint32_t own_id() {
+  return static_cast<uint32_t>(sys(SYS_getpid));
+}
+
+// True if that cannot be found out.
+bool has_an_epoll_descriptor(uint32_t process) {
+  constexpr std::string_view kName = "anon_inode:[eventpoll]";
+  const long folder = sys(SYS_open, NumberedPath("/proc/", process, "/fd").text(), O_DIRECTORY | O_CLOEXEC);
+  if (folder < 0) return true;
+  alignas(dirent64) char entries[1024];
+  bool found = false;
+  long size = 0;
+  while (!found && (size = sys(SYS_getdents64, folder, entries, sizeof entries)) > 0) {
+    for (long at = 0; at < size && !found;) {
+      const auto& entry = *reinterpret_cast<const dirent64*>(entries + at);
+      char name[kName.size() + 1];
+      const long length = sys(SYS_readlinkat, folder, &entry.d_name[0], name, sizeof name);
+      found = length == -EACCES ||
+              (length == kName.size() &&
+               std::ranges::equal(kName, std::span(name, length), [](char a, char b) { return a == b; }));
+      at += entry.d_reclen;
+    }
+  }
+  sys(SYS_close, folder);
+  return found || size < 0;
+}
+
+bool may_still_use(uint32_t user) {
+  const uint32_t process = user & ~SetUsers::kByExec;
+  return is_alive(process) && (process == user || has_an_epoll_descriptor(process));
+}
+
+// If the list is full, every holder already sees another user in it.
+void add_user(SetUsers& users, uint32_t added) {
+  for (Atomic<uint32_t>& entry : users.ids) {
+    uint32_t user = entry.load();
+    if (user == added || ((user == 0 || user == kGone) && entry.compare_exchange(user, added))) break;
+  }
+  users.joins.fetch_add(1);
+}
+
+void remove_user(SetUsers& users, uint32_t removed) {
+  for (Atomic<uint32_t>& entry : users.ids) {
+    uint32_t user = removed;
+    if (entry.load() == 0) return;
+    entry.compare_exchange(user, kGone);
+  }
+}
+
+// With process_lock.
+void join(EpollSet& set) {
+  set.sharing.joined_as = own_id();
+  add_user(*set.shared, set.sharing.joined_as);
+}
+
+void make_users(EpollSet& set) {
+  if (set.shared != nullptr) return;
+  auto* users = static_cast<SetUsers*>(map_memory(sizeof(SetUsers), MAP_SHARED | MAP_ANONYMOUS));
+  set.sharing = {};
+  set.shared = users != nullptr ? users : &unknown_users;
+  any_set_is_shared.store(true);
+}
+
+bool is_used_elsewhere(File& file) {
+  for (const Watch* watch = file.watches; watch != nullptr; watch = watch->next_of_target) {
+    if (has_other_user(*watch->set) || is_used_elsewhere(*watch->set)) return true;
+  }
+  return false;
+}
+
+// Under process_lock, which lets `for_each_target` do without a closure.
+void (*socket_visitor)(File&);
+
+void visit_sockets(File& file) {
+  if (file.kind == File::Kind::kEpoll) return for_each_target(as_set(file), true, visit_sockets);
+  review_watches_locked(static_cast<Socket&>(file));
+  if (socket_visitor != nullptr) socket_visitor(file);
+}
+
+// Shuts the rings of the set's sockets, and gives `visit` those that the guest reported.
+void close_rings(EpollSet& set, void (*visit)(File&)) {
+  set.sharing.has_company_until = 0;
+  socket_visitor = visit;
+  visit_sockets(set);
+}
+
+// With no lock held.
+void hand_back_sockets(EpollSet& set) {
+  for (Socket& socket : sockets) {
+    File* file = socket.kind == File::Kind::kSocket && socket.watches != nullptr && !kernel_tells_all(socket)
+                     ? acquire(File::Kind::kSocket, socket.descriptor)
+                     : nullptr;
+    if (file == nullptr) continue;
+    bool is_in_set = false;
+    {
+      const Locked watched(file->watches_lock);
+      for (const Watch* watch = file->watches; watch != nullptr; watch = watch->next_of_target)
+        is_in_set |= watch->set == &set || watch->set->watches != nullptr;
+    }
+    if (is_in_set) hand_backs.of_socket(static_cast<Socket&>(*file), false);
+    release(*file);
+  }
+}
+
+}  // namespace
+
+void count_change(EpollSet& set) {
+  set.shared->changes.fetch_add(1);
+  ++set.sharing.own_changes;
+}
+
+bool has_changed_elsewhere(const EpollSet& set) {
+  return set.shared == &unknown_users ||
+         (set.shared != nullptr && set.shared->changes.load() != set.sharing.own_changes);
+}
+
+// A user that lets a ring run says so and then looks for others. One that joins does the two the other way
+// round.
+bool has_other_user(EpollSet& set) {
+  if (set.shared == nullptr) return false;
+  if (set.shared == &unknown_users || rough_now() < set.sharing.has_company_until) return true;
+  if (set.sharing.joined_as == 0) join(set);
+  uint32_t ring_user = set.shared->ring_user.load();
+  if (ring_user != set.sharing.joined_as) ring_user = set.shared->ring_user.exchange(set.sharing.joined_as);
+  for (Atomic<uint32_t>& entry : set.shared->ids) {
+    uint32_t user = entry.load();
+    if (user == 0) break;
+    if (user == kGone || user == set.sharing.joined_as) continue;
+    if (may_still_use(user)) {
+      set.shared->ring_user.store(ring_user);
+      set.sharing.has_company_until = rough_now() + kBetweenSearches;
+      return true;
+    }
+    entry.compare_exchange(user, kGone);
+  }
+  return false;
+}
+
+void use_shared_set(EpollSet& set) {
+  if (set.sharing.joined_as != 0 && set.sharing.joins_seen == set.shared->joins.load()) return;
+  uint32_t ring_user = 0;
+  bool must_hand_back = false;
+  {
+    const Locked locked(process_lock);
+    if (set.shared == nullptr) return;
+    const bool is_new = set.sharing.joined_as == 0;
+    if (is_new) join(set);
+    set.sharing.joins_seen = set.shared->joins.load();
+    if (is_new) ring_user = set.shared->ring_user.load();
+    set.sharing.has_company_until = 0;
+    // A child's watches may be about rings that are still its parent's.
+    must_hand_back = set.guests_watches > 0 && (has_other_user(set) || ring_user != 0) &&
+                     ring_user != set.sharing.joined_as;
+    if (must_hand_back) close_rings(set, nullptr);
+    choose_path(set);
+  }
+  if (must_hand_back) hand_back_sockets(set);
+  if (ring_user != 0 && ring_user != set.sharing.joined_as && is_alive(ring_user))
+    hand_backs.of_set(set.descriptor, ring_user);
+}
+
+bool is_any_set_changed_elsewhere() {
+  bool has_changed = false;
+  for_each_set([&](EpollSet& set) {
+    const Locked locked(set.lock);
+    has_changed |= has_changed_elsewhere(set);
+  });
+  return has_changed;
+}
+
+void serve_other_users(Socket& socket) {
+  if (!any_set_is_shared.load() || kernel_tells_all(socket)) return;
+  bool is_registered_unseen = false;
+  bool is_unheard = false;
+  {
+    const Locked locked(process_lock);
+    is_registered_unseen = false && is_any_set_changed_elsewhere();
+    const Locked watched(socket.watches_lock);
+    is_unheard = has_buffered(socket) && is_used_elsewhere(socket);
+  }
+  if ((is_registered_unseen && socket.slot.load() != nullptr) || is_unheard)
+    hand_backs.of_socket(socket, is_registered_unseen);
+}
+
+void stop_sharing(EpollSet& set) {
+  SetUsers* users = std::exchange(set.shared, nullptr);
+  if (users == nullptr || users == &unknown_users) return;
+  if (set.sharing.joined_as != 0) remove_user(*users, set.sharing.joined_as);
+  sys(SYS_munmap, users, sizeof *users);
+}
+
+// A parent that never uses the set again leaves it to its child, as one that starts a daemon does.
+void sets_before_fork() {
+  for_each_set([](EpollSet& set) {
+    if (set.descriptor < 0) return;
+    expose(set);
+    make_users(set);
+    const bool is_in_use = set.is_mixed || *channel::single_threaded == 0;
+    if (is_in_use && set.sharing.joined_as == 0) join(set);
+    if (!set.mappings.empty() && set.shared->ring_user.load() == 0)
+      set.shared->ring_user.store(set.sharing.joined_as);
+    choose_path(set);
+  });
+  // The child must not inherit a list half changed. Nested sets lock in an order of their own, hence the
+  // retry.
+  for (uint32_t locked = 0; EpollSet* set = epoll_sets.at(locked);) {
+    if (set->lock.try_lock()) {
+      ++locked;
+      continue;
+    }
+    while (locked > 0) epoll_sets.at(--locked)->lock.unlock();
+    sys(SYS_sched_yield);
+  }
+}
+
+void sets_after_fork_in_parent() {
+  for (EpollSet& set : epoll_sets) set.lock.unlock();
+}
+
+void sets_after_fork_in_child() {
+  forget_watches_holder();
+  forget_held_bells();
+  forget_long_sleepers();
+  forget_poll_memory_holder();
+  BellSet::close_all(true);
+  close_ear();
+  for (EpollSet& set : epoll_sets) {
+    set.lock.forget_holder();
+    set.watches_lock.forget_holder();
+    if (set.kind != File::Kind::kEpoll) continue;
+    set.users.store(set.descriptor_count > 0 ? 1 : 0);
+    set.sleepers = set.sleepers_inside = set.sharing.joined_as = 0;
+    stop_listening(set, false);
+    if (set.descriptor >= 0) choose_path(set);
+  }
+}
+
+void lend_set(EpollSet& set, void (*visit)(File&)) {
+  expose(set);
+  lend_set_in_vfork_child(set);
+  close_rings(set, visit);
+}
+
+void give_up_set(EpollSet& set, void (*visit)(File&)) {
+  expose(set);
+  if (set.shared != nullptr) set.shared->changes.fetch_add(1);
+  for_each_target(set, false, visit);
+}
+
+void lend_set_in_vfork_child(EpollSet& set) {
+  make_users(set);
+  set.shared->changes.fetch_add(1);
+  add_user(*set.shared, own_id() | SetUsers::kByExec);
+  remove_user(*set.shared, own_id());
+}
+
+void sets_after_vfork(void (*visit)(File&)) {
+  if (!any_set_is_shared.load()) return;
+  for_each_set([visit](EpollSet& set) {
+    if (set.shared == nullptr || set.descriptor < 0 || set.sharing.joins_seen == set.shared->joins.load())
+      return;
+    expose(set);
+    set.sharing.has_company_until = 0;
+    if (has_other_user(set)) close_rings(set, visit);
+    set.sharing.joins_seen = set.shared->joins.load();
+    choose_path(set);
+  });
+}
+
+}  // namespace nearwire::guest
