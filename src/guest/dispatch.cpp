@@ -240,8 +240,9 @@ long dispatch_on_files(const Call& call) {
     case SYS_epoll_pwait:
     case SYS_epoll_pwait2:
       return inside(call, [&] {
-        return with<File>(Kind::kEpoll, call.arg[0],
-                          [&](File& set) { return ring_epoll_wait(as_set(set), call); });
+        return with<File>(Kind::kEpoll, call.arg[0], [&](File& set) {
+          return ring_epoll_wait(as_set(set), call, front::this_thread());
+        });
       });
     case SYS_epoll_ctl:
       return inside(call, [&] { return epoll_control(call); });
@@ -368,7 +369,7 @@ long try_short_wait(const Call& call, Thread& thread) {
   const Word word = word_at(call.arg[0]);
   const bool may_try = word.path() == Path::kSet && !thread.in_vfork &&
                        thread.faults.state >= FaultSignals::kOpen && mailbox->notices.load() == 0;
-  return may_try ? ring_epoll_wait(as_set(*word.file()), call) : kSlowPath;
+  return may_try ? ring_epoll_wait(as_set(*word.file()), call, thread) : kSlowPath;
 }
 
 long after_direct_transfer(const Call& call, long result, Thread& thread) {

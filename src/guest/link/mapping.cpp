@@ -65,6 +65,7 @@ Mapping* unused_mapping() {
 void end_life(Mapping& mapping) {
   live_mappings.remove(index_of(mapping));
   close_private(mapping.bell);
+  const Locked locked(mapping.their_bell_lock);
   close_private(mapping.their_bell);
 }
 

@@ -19,11 +19,12 @@ struct Mapping {
   channel::View view;
   bool in_use;
   uint32_t side;
-  uint64_t id;         // the agent's
-  int bell;            // the other side rings it
-  int their_bell;      // used only under a lock of one of `sockets`
-  bool was_inherited;  // it was mapped at a fork, so a child may still map it
-  uint32_t naps;       // spent waiting for the agent to see to a linger, since `naps_since`
+  uint64_t id;  // the agent's
+  int bell;     // the other side rings it
+  int their_bell;
+  Lock their_bell_lock;  // keeps that open while it is rung. It is taken last of all
+  bool was_inherited;    // it was mapped at a fork, so a child may still map it
+  uint32_t naps;         // spent waiting for the agent to see to a linger, since `naps_since`
   int64_t naps_since;
   uint32_t onlookers;  // unguarded sockets that see their old slots. See lost_bytes.hpp
   bool is_retired;     // it takes no more connections, so children may inherit it
@@ -31,11 +32,6 @@ struct Mapping {
 
   [[nodiscard]] channel::Doorbell& doorbell() const { return shared->doorbell[side]; }
   [[nodiscard]] channel::Doorbell& their_doorbell() const { return shared->doorbell[1 - side]; }
-  // Before a sleep. From now on the other side rings for news. Pairs with channel::announce.
-  void ask_for_bell() {
-    view.spare.release(*shared);
-    doorbell().wanted.store(1);
-  }
   [[nodiscard]] bool sealed() const { return (shared->header.state.load() & channel::Header::kSealed) != 0; }
 };
 

@@ -13,12 +13,11 @@ constexpr int64_t kUsualHold = 100 * kMicrosecond;
 constexpr int64_t kOverrun = 5 * kUsualHold;
 constexpr uint8_t kMostOverruns = 14;
 
-// A held bell is rung outside any socket's lock, so it needs a lock of its own to keep its descriptor open.
-struct HeldBell {
-  Lock lock;
-  bool is_open;
-};
-constinit HeldBell held_bells[kMaxMappings]{};
+// A writer holds nothing else that keeps the descriptor open.
+void ring_their_bell(Mapping& mapping) {
+  const Locked locked(mapping.their_bell_lock);
+  ring_bell(mapping.their_bell);
+}
 
 // Returns true if the sleeper wants the bell.
 bool wake_futex(channel::Ring& ring) {
@@ -43,7 +42,6 @@ bool hold_bell(Thread& thread, const Mapping& mapping) {
   if (std::find(held.mappings, held.mappings + held.count, index) != held.mappings + held.count) return true;
   if (held.count == 0) held.since = now;
   held.mappings[held.count++] = index;
-  if (!held_bells[index].is_open) held_bells[index].is_open = true;
   owe_wakes(thread);
   return true;
 }
@@ -63,11 +61,11 @@ void wake_peer(Mapping& mapping, channel::Ring& outgoing) {
   Thread& thread = front::this_thread();
   thread.waits.has_woken_peer = true;
   if (wake_futex(outgoing) || (!hold_bell(thread, mapping) && claim_bell(mapping.their_doorbell())))
-    ring_bell(mapping.their_bell);
+    ring_their_bell(mapping);
 }
 
 void notify_own_side(Mapping& mapping, uint32_t slot, channel::Ring& incoming) {
-  mark_slot(mapping.doorbell(), slot);
+  channel::mark_ready(mapping.doorbell(), slot);
   if (wake_futex(incoming) || claim_bell(mapping.doorbell())) ring_bell(mapping.bell);
 }
 
@@ -77,23 +75,7 @@ void flush_wakes(Thread& thread) {
   if (held.count == 0) return;
   judge_hold(held, rough_now());
   for (const uint16_t index : std::span(held.mappings, std::exchange(held.count, 0))) {
-    const Locked locked(held_bells[index].lock);
-    const Mapping& mapping = mappings[index];
-    if (held_bells[index].is_open && claim_bell(mapping.their_doorbell())) ring_bell(mapping.their_bell);
-  }
-}
-
-void stop_holding_bell(const Mapping& mapping) {
-  HeldBell& bell = held_bells[index_of(mapping)];
-  const Locked locked(bell.lock);
-  bell.is_open = false;
-}
-
-void forget_held_bells() {
-  front::this_thread().waits.held.count = 0;
-  for (HeldBell& bell : held_bells) {
-    bell.lock.forget_holder();
-    if (bell.is_open) bell.is_open = false;
+    if (claim_bell(mappings[index].their_doorbell())) ring_their_bell(mappings[index]);
   }
 }
 

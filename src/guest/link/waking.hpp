@@ -42,17 +42,13 @@ inline void want(channel::Doorbell& doorbell, Asker asker, Want wanted) {
                    static_cast<uint8_t>(wanted), __ATOMIC_RELEASE);
 }
 
-inline void mark_slot(channel::Doorbell& doorbell, uint32_t slot) {
-  channel::mark_ready(doorbell, slot);
-}
-
 // The rare half of `notify`.
 void wake_peer(Mapping& mapping, channel::Ring& outgoing);
 
-// Tells the other side that a slot has news. With a lock of the slot's socket, which keeps the bells open.
+// Tells the other side that a slot has news.
 inline void notify(Mapping& mapping, uint32_t slot, channel::Ring& outgoing) {
   channel::Doorbell& doorbell = mapping.their_doorbell();
-  mark_slot(doorbell, slot);
+  channel::mark_ready(doorbell, slot);
   if ((outgoing.sleeping.load() | doorbell.wanted.load()) != 0) wake_peer(mapping, outgoing);
 }
 
@@ -61,10 +57,5 @@ void notify_own_side(Mapping& mapping, uint32_t slot, channel::Ring& incoming);
 
 // Rings the bells that the thread holds.
 void flush_wakes(Thread& thread);
-
-// Before the channel's bells are closed. No thread rings a held one once this has returned.
-void stop_holding_bell(const Mapping& mapping);
-// In the child of a fork.
-void forget_held_bells();
 
 }  // namespace nearwire::guest

@@ -38,7 +38,7 @@ inline EpollSet& as_set(File& file) {
 // With no lock held.
 
 // epoll_wait, epoll_pwait and epoll_pwait2. The caller need not have acquired the set.
-long ring_epoll_wait(EpollSet& set, const Call& call);
+long ring_epoll_wait(EpollSet& set, const Call& call, Thread& thread);
 // Ends a wait that took the direct path at the tick `began`, and gave `result` after the set had become
 // mixed.
 long finish_direct_wait(const Call& call, long result, uint64_t began);
@@ -50,9 +50,7 @@ struct Controlled {
 // epoll_ctl. `target` is null for a descriptor that the guest does not follow.
 Controlled control_epoll(EpollSet& set, File* target, const Call& call);
 
-// The socket has taken or left a slot, or would arm its ring but for its watches.
-void review_watches(Socket& socket);
-// Its unread bytes are to be reported again, as if they had just arrived.
+// The socket's unread bytes are to be reported again, as if they had just arrived.
 void repeat_edge(Socket& socket);
 // It has begun to look unwritable, though the kernel finds it writable.
 void watch_for_room(Socket& socket);

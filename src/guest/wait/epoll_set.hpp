@@ -4,7 +4,6 @@
 #include "guest/link/bell_set.hpp"
 #include "guest/link/waking.hpp"
 #include "guest/sys/deadline.hpp"
-#include "guest/sys/slab.hpp"
 #include "guest/wait/epoll.hpp"
 #include "guest/wait/watch.hpp"
 
@@ -15,8 +14,15 @@ struct SetUsers;
 // A channel whose doorbell every wait looks at.
 struct ScannedChannel {
   channel::Doorbell* doorbell;
-  uint16_t mapping;  // its index
+  uint8_t words;  // how many of its words of marks the set's sockets reach
   Asker asker;
+  uint16_t mapping;  // its index
+};
+
+// One of those words. A wait goes through these, and not through the channels, so that it needs one loop.
+struct ScannedWord {
+  Atomic<uint64_t>* marks;
+  Mapping* mapping;
 };
 
 struct alignas(64) EpollSet : File {
@@ -49,8 +55,10 @@ struct alignas(64) EpollSet : File {
   bool is_evicting;          // see set_bells.cpp
   bool is_seen_outside;      // * it is polled, nested in another set or shared. For good
   bool has_one_shots;        // * or has had, as the guest's
+  uint16_t word_count;       // * of `words`
   ScannedChannel scanned[kMostScanned];  // *
 
+  SlabPlace slab;
   MappingSet mappings;                                // * every channel that it listens to
   MappingSet unscanned;                               // * those of them that are not in `scanned`
   uint32_t guests_watches;                            // how many
@@ -64,6 +72,8 @@ struct alignas(64) EpollSet : File {
     uint64_t own_changes;
     int64_t has_company_until;  // another user was found, and is not looked for again before this
   } sharing;
+
+  ScannedWord words[kMostScanned * channel::kReadyWords];  // *
 };
 
 inline constexpr uint32_t kMaxEpollSets = 16384;
@@ -106,12 +116,15 @@ void forget_watches_holder();
 
 // With process_lock, and not the set's. False if the set's sleepers would not hear the channel.
 bool listen_to(EpollSet& set, Mapping& mapping);
+bool listen_for_inner_set(EpollSet& outer, Mapping& mapping);
 bool make_mixed(EpollSet& set);
 // Takes every bell out of the kernel's set, and closes the private one. `touch_kernel` is false in the child
 // of a fork, where they are the parent's.
 void stop_listening(EpollSet& set, bool touch_kernel);
 
 // With the set's lock.
+// The set listens to the channel, and must now look at this slot's mark too.
+void scan_slot(EpollSet& set, const Mapping& mapping, uint32_t slot);
 void wake_a_sleeper(EpollSet& set);
 void end_eviction_if_done(EpollSet& set);
 

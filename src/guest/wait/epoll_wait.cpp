@@ -143,8 +143,8 @@ class Wait {
     const Unlocked unlocked(set_);
     while (spinner.again()) {
       if (set_.has_news.load() || kernel_is_due(__builtin_ia32_rdtsc())) return true;
-      for (const ScannedChannel& scanned : std::span(set_.scanned, set_.scanned_count)) {
-        if (has_marks(*scanned.doorbell)) return true;
+      for (const ScannedWord& word : std::span(set_.words, set_.word_count)) {
+        if (word.marks->load() != 0) return true;
       }
     }
     return false;
@@ -296,8 +296,7 @@ class Wait {
         retire(watch);
       } else {
         watch.has_edge = false;
-        unlist(watch);
-        append(watch, set_.scanned_at);
+        move_to_back(watch, set_.scanned_at);
       }
     }
     return true;
@@ -342,21 +341,20 @@ int64_t timeout_of(const Call& call) {
   const OnExit released([file] { release(*file); });
   EpollSet& set = as_set(*file);
   const Locked locked(set.lock);
+  note_caller(set);
   return Wait(set, call, deadline).run(received);
 }
 
 }  // namespace
 
-[[gnu::flatten]] long ring_epoll_wait(EpollSet& set, const Call& call) {
+[[gnu::flatten]] long ring_epoll_wait(EpollSet& set, const Call& call, Thread& thread) {
   const int64_t timeout = timeout_of(call);
   if (timeout < 0) return timeout;
-  Thread& thread = front::this_thread();
   if (thread.owes_wakes) flush_wakes(thread);
   thread.waits.held.is_event_loop = true;
   if (set.shared != nullptr) use_shared_set(set);
   {
     const Locked locked(set.lock);
-    note_caller(set);
     if (const long result = Wait(set, call, Deadline(timeout)).try_rings(); result != 0) return result;
   }
   return wait_slowly(call, Deadline(timeout), 0);

@@ -13,12 +13,21 @@ Watch* sole_watch(const Socket& socket, const EpollSet& set) {
 }
 
 [[gnu::noinline]] void spread_mark(EpollSet& set, Socket& socket, uint64_t now) {
+  if (socket.watches == nullptr) return;
   set.lock.unlock();
   {
     const Locked watched(socket.watches_lock);
     spread(socket, News::kArrivals, &set, now);
   }
   set.lock.lock();
+}
+
+// A mark on a ring that is not running says that the kernel has, or will have, the news.
+void take_mark(EpollSet& set, Socket& socket, channel::Slot& slot, uint32_t side, uint64_t now) {
+  if (!channel::is_running(slot.ring[side])) set.kernel_is_due = true;
+  Watch* watch = sole_watch(socket, set);
+  if (watch == nullptr) return spread_mark(set, socket, now);
+  if (watch->is_guests && socket.slot.load() == &slot) note_arrivals(*watch, slot.ring[side], now);
 }
 
 // Sorts the `count` watches from `rest` on, by `next_ready` alone, and leaves `rest` at the one after them.
@@ -78,30 +87,24 @@ bool is_origin(Watch& watch, uint32_t events) {
 }  // namespace
 
 // The first loop only starts the cache misses of the second, so that they overlap.
+[[gnu::flatten]] void take_marks(EpollSet& set, ScannedWord word, uint64_t now) {
+  Mapping& mapping = *word.mapping;
+  const size_t first = (word.marks - mapping.doorbell().ready) * 64;
+  const uint64_t marks = word.marks->exchange(0);
+  for (uint64_t rest = marks & (marks - 1); rest != 0; rest &= rest - 1) {
+    __builtin_prefetch(&mapping.shared->slots[first + __builtin_ctzll(rest)]);
+    __builtin_prefetch(mapping.sockets[first + __builtin_ctzll(rest)].load());
+  }
+  for (uint64_t rest = marks; rest != 0; rest &= rest - 1) {
+    const size_t slot = first + __builtin_ctzll(rest);
+    if (Socket* socket = mapping.sockets[slot].load())
+      take_mark(set, *socket, mapping.shared->slots[slot], mapping.side, now);
+  }
+}
+
 void take_marks(EpollSet& set, Mapping& mapping, uint64_t now) {
-  Atomic<uint64_t>* const words = mapping.doorbell().ready;
-  for (uint32_t word = 0; word < channel::kReadyWords; ++word) {
-    if (words[word].load() == 0) continue;
-    const uint64_t marks = words[word].exchange(0);
-    for (uint64_t rest = marks & (marks - 1); rest != 0; rest &= rest - 1) {
-      const uint32_t slot = word * 64 + __builtin_ctzll(rest);
-      __builtin_prefetch(&mapping.shared->slots[slot]);
-      __builtin_prefetch(mapping.sockets[slot].load());
-    }
-    for (uint64_t rest = marks; rest != 0; rest &= rest - 1) {
-      const uint32_t slot = word * 64 + __builtin_ctzll(rest);
-      const channel::Ring& incoming = mapping.shared->slots[slot].ring[mapping.side];
-      const bool is_running = channel::is_running(incoming);
-      Socket* socket = mapping.sockets[slot].load();
-      if (socket == nullptr || socket->watches == nullptr) continue;
-      set.kernel_is_due |= !is_running;
-      Watch* watch = sole_watch(*socket, set);
-      if (watch == nullptr) {
-        spread_mark(set, *socket, now);
-      } else if (watch->is_guests && socket->slot.load() == &mapping.shared->slots[slot]) {
-        note_arrivals(*watch, incoming, now);
-      }
-    }
+  for (Atomic<uint64_t>& marks : mapping.doorbell().ready) {
+    if (marks.load() != 0) take_marks(set, {&marks, &mapping}, now);
   }
 }
 

@@ -26,6 +26,15 @@ inline void append(Watch& watch, uint64_t ready_at) {
   if (last != nullptr && last->ready_at > ready_at) set.is_unsorted = true;
 }
 
+inline void move_to_back(Watch& watch, uint64_t ready_at) {
+  if (watch.set->last_ready == &watch && watch.ready_at <= ready_at) {
+    watch.ready_at = ready_at;
+    return;
+  }
+  unlist(watch);
+  append(watch, ready_at);
+}
+
 // For news that has no time of its own. It comes before whatever the next look at the doorbells finds.
 inline void list(Watch& watch) {
   watch.set->has_news.store_release(true);
@@ -43,19 +52,14 @@ inline bool note_arrivals(Watch& watch, const channel::Ring& incoming, uint64_t 
   watch.has_edge = true;
   const uint64_t stamp = incoming.stamp.load();
   if (watch.is_listed && (stamp <= watch.ready_at || watch.ready_at > watch.set->scanned_at)) return true;
-  unlist(watch);
-  append(watch, std::max(std::min(stamp, now + 1), watch.set->scanned_at));
+  move_to_back(watch, std::max(std::min(stamp, now + 1), watch.set->scanned_at));
   return true;
 }
 
-inline bool has_marks(const channel::Doorbell& doorbell) {
-  uint64_t any = 0;
-#pragma GCC unroll 7
-  for (const Atomic<uint64_t>& word : doorbell.ready) any |= word.load();
-  return any != 0;
-}
-
-// Lists the watches of the marked sockets. It lets go of the set's lock for a socket that is in another set.
+// Lists the watches of the sockets that are marked in one word of a doorbell. It lets go of the set's lock
+// for a socket that is in another set.
+void take_marks(EpollSet& set, ScannedWord word, uint64_t now);
+// The same for every word.
 void take_marks(EpollSet& set, Mapping& mapping, uint64_t now);
 
 void sort_ready_list(EpollSet& set);
@@ -63,9 +67,9 @@ void sort_ready_list(EpollSet& set);
 // Looks at the doorbells. What was stamped after `now` is not reported before the next look, which may find
 // older news in a doorbell that this one had already passed.
 inline void scan_doorbells(EpollSet& set, uint64_t now) {
-  for (uint32_t index = 0; index < set.scanned_count; ++index) {
-    const ScannedChannel& scanned = set.scanned[index];
-    if (has_marks(*scanned.doorbell)) take_marks(set, mappings[scanned.mapping], now);
+  for (const ScannedWord& word : std::span(set.words, set.word_count)) {
+    if (word.marks->load() != 0) [[unlikely]]
+      take_marks(set, word, now);
   }
   if (set.is_unsorted) sort_ready_list(set);
   // The other channels were last heard when the kernel was asked.

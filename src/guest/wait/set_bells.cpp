@@ -53,11 +53,21 @@ bool move_bells_apart(EpollSet& set) {
   return true;
 }
 
-void scan_channel(EpollSet& set, Mapping& mapping) {
+void list_words(EpollSet& set) {
+  uint16_t count = 0;
+  for (const ScannedChannel& scanned : std::span(set.scanned, set.scanned_count)) {
+    for (Atomic<uint64_t>& marks : std::span(scanned.doorbell->ready, scanned.words))
+      set.words[count++] = {&marks, &mappings[scanned.mapping]};
+  }
+  set.word_count = count;
+}
+
+void scan_channel(EpollSet& set, Mapping& mapping, uint8_t words) {
   const uint32_t index = index_of(mapping);
-  set.scanned[set.scanned_count] = {&mapping.doorbell(), static_cast<uint16_t>(index),
-                                    have_first_set.add(index) ? Asker::kFirstSet : Asker::kOther};
+  const Asker asker = have_first_set.add(index) ? Asker::kFirstSet : Asker::kOther;
+  set.scanned[set.scanned_count] = {&mapping.doorbell(), words, asker, static_cast<uint16_t>(index)};
   ++set.scanned_count;
+  list_words(set);
 }
 
 void drop_channel(EpollSet& set, uint32_t index) {
@@ -71,11 +81,12 @@ void drop_channel(EpollSet& set, uint32_t index) {
                                        [index](const ScannedChannel& each) { return each.mapping == index; });
   if (found->asker == Asker::kFirstSet) have_first_set.remove(index);
   *found = set.scanned[--set.scanned_count];
+  list_words(set);
   set.unscanned.for_each([&](Mapping& mapping) {
     if (set.scanned_count == EpollSet::kMostScanned) return;
     set.unscanned.remove(index_of(mapping));
     --set.unscanned_count;
-    scan_channel(set, mapping);
+    scan_channel(set, mapping, channel::kReadyWords);
   });
 }
 
@@ -87,7 +98,7 @@ bool add_channel(EpollSet& set, Mapping& mapping) {
     return false;
   set.mappings.add(index);
   if (set.scanned_count < EpollSet::kMostScanned) {
-    scan_channel(set, mapping);
+    scan_channel(set, mapping, 1);
   } else {
     set.unscanned.add(index);
     ++set.unscanned_count;
@@ -96,6 +107,16 @@ bool add_channel(EpollSet& set, Mapping& mapping) {
 }
 
 }  // namespace
+
+void scan_slot(EpollSet& set, const Mapping& mapping, uint32_t slot) {
+  const auto words = static_cast<uint8_t>(slot / 64 + 1);
+  for (ScannedChannel& scanned : std::span(set.scanned, words > 1 ? set.scanned_count : 0)) {
+    if (scanned.mapping != index_of(mapping) || scanned.words >= words) continue;
+    scanned.words = words;
+    list_words(set);
+    wake_a_sleeper(set);  // which has not seen a mark that is there already
+  }
+}
 
 void wake_a_sleeper(EpollSet& set) {
   if (set.sleepers > 0 && !(set.is_evicting && set.bells_apart < 0))
@@ -143,8 +164,15 @@ bool listen_to(EpollSet& set, Mapping& mapping) {
   }
   // The watches of a set change only under process_lock.
   for (Watch* outer = set.watches; outer != nullptr; outer = outer->next_of_target) {
-    if (!listen_to(*outer->set, mapping)) return false;
+    if (!listen_for_inner_set(*outer->set, mapping)) return false;
   }
+  return true;
+}
+
+bool listen_for_inner_set(EpollSet& outer, Mapping& mapping) {
+  if (!listen_to(outer, mapping)) return false;
+  const Locked locked(outer.lock);
+  scan_slot(outer, mapping, channel::kSlots - 1);
   return true;
 }
 
@@ -162,7 +190,6 @@ void stop_listening(EpollSet& set, bool touch_kernel) {
 
 // Closing the bell would not take it out of a set, since the other side has it open too.
 void forget_channel(Mapping& mapping) {
-  stop_holding_bell(mapping);
   BellSet::remove_from_all(mapping);
   for_each_set([&](EpollSet& set) {
     if (!set.mappings.has(index_of(mapping))) return;

@@ -194,6 +194,7 @@ void use_shared_set(EpollSet& set) {
 
 bool is_any_set_changed_elsewhere() {
   bool has_changed = false;
+  if (!any_set_is_shared.load()) return false;
   for_each_set([&](EpollSet& set) {
     const Locked locked(set.lock);
     has_changed |= has_changed_elsewhere(set);
@@ -201,18 +202,17 @@ bool is_any_set_changed_elsewhere() {
   return has_changed;
 }
 
+// Another holder of the socket has no watch for the change, and so would miss the bytes whenever it came to
+// wait.
 void serve_other_users(Socket& socket) {
-  if (!any_set_is_shared.load() || kernel_tells_all(socket)) return;
-  bool is_registered_unseen = false;
-  bool is_unheard = false;
-  {
+  if (kernel_tells_all(socket) || !has_buffered(socket)) return;
+  bool is_unheard = !socket.is(State::kRing) && socket.holders.may_be_shared();
+  if (!is_unheard) {
     const Locked locked(process_lock);
-    is_registered_unseen = false && is_any_set_changed_elsewhere();
     const Locked watched(socket.watches_lock);
-    is_unheard = has_buffered(socket) && is_used_elsewhere(socket);
+    is_unheard = is_used_elsewhere(socket);
   }
-  if ((is_registered_unseen && socket.slot.load() != nullptr) || is_unheard)
-    hand_backs.of_socket(socket, is_registered_unseen);
+  if (is_unheard) hand_backs.of_socket(socket, false);
 }
 
 void stop_sharing(EpollSet& set) {
@@ -252,7 +252,8 @@ void sets_after_fork_in_parent() {
 
 void sets_after_fork_in_child() {
   forget_watches_holder();
-  forget_held_bells();
+  front::this_thread().waits.held.count = 0;
+  live_mappings.for_each([](Mapping& mapping) { mapping.their_bell_lock.forget_holder(); });
   forget_long_sleepers();
   forget_poll_memory_holder();
   BellSet::close_all(true);

@@ -6,6 +6,7 @@
 #include <span>
 #include <utility>
 
+#include "guest/sys/slab.hpp"
 #include "guest/sys/table.hpp"
 
 namespace nearwire::guest {
@@ -49,6 +50,7 @@ struct alignas(64) Watch {
   int descriptor;
   uint32_t heard;     // the mask that the kernel last gave, or 0 if that cannot be trusted
   uint32_t heard_in;  // the batch of the kernel's events that had it
+  SlabPlace slab;
   IndexLink by_data;
   IndexLink by_descriptor;
 };

@@ -5,6 +5,7 @@
 // registration may lag: it stays as it was, and only the watch changes. The kernel is told when it reports
 // the socket, when a descriptor closes, and before anyone but the set's one thread can look at the set.
 #include "guest/link/mailbox.hpp"
+#include "guest/socket/leaving.hpp"
 #include "guest/wait/ready_list.hpp"
 
 namespace nearwire::guest {
@@ -179,7 +180,7 @@ bool choose_reporter(Watch& watch, Socket& socket, bool may_hear) {
   const bool hears = may_hear && watch.shot != Shot::kUnknown &&
                      is_ready_for(*watch.set, socket, watch.events) &&
                      (watch.is_guests || count_guests_twins(watch) < kMostTwins);
-  if (!hears) keep_ring_shut(watch, true);
+  hears ? scan_slot(*watch.set, *socket.mapping, socket.slot_index) : keep_ring_shut(watch, true);
   const bool knows_more = socket.path == Path::kRing ? has_buffered(socket) : !kernel_tells_all(socket);
   // The kernel would still report an error on a one-shot that only the guest has fired.
   const bool hides_errors = watch.shot == Shot::kFired && watch.kernel_events != 0;
@@ -239,7 +240,9 @@ class Control {
   }
 
   void enter(Watch& watch, bool keeps_ring_shut, bool may_hear) {
+    const SlabPlace place = watch.slab;
     watch = {};
+    watch.slab = place;
     watch.set = &set_;
     watch.target = target_;
     watch.data = wanted_.data.u64;
@@ -251,7 +254,7 @@ class Control {
     if (target_ == nullptr) return set_.by_descriptor.add(watch);
     watch.next_of_target = std::exchange(target_->watches, &watch);
     if (Socket* socket = socket_of(watch)) {
-      socket->offering.lane = 1 + epoll_sets.index_of(set_) % kSleepersLanes;
+      socket->offering.lane = 1 + set_.slab.index % kSleepersLanes;
       has_news_ = choose_reporter(watch, *socket, may_hear);
     } else {
       make_guests(watch, true);  // as every watch on a set is
@@ -279,6 +282,7 @@ bool prepare(EpollSet& set, Socket& socket, uint32_t events) {
 }
 
 Controlled control_socket(EpollSet& set, Socket& socket, const Call& call, const epoll_event& wanted) {
+  if (socket.is(State::kInherited)) begin_use(socket);
   bool may_hear = set.shared == nullptr && set.watches == nullptr && is_ready_for(set, socket, wanted.events);
   const bool is_prepared =
       may_hear || kernel_tells_all(socket) || static_cast<int>(call.arg[1]) == EPOLL_CTL_DEL;
@@ -292,7 +296,10 @@ Controlled control_socket(EpollSet& set, Socket& socket, const Call& call, const
     const Locked watched(socket.watches_lock);
     if (file_at(call.arg[2]) == &socket) controlled = control.run(may_hear);
   }
-  if (control.is_unfinished()) review_watches(socket);
+  if (control.is_unfinished()) {
+    const Locked locked(process_lock);
+    review_watches_locked(socket);
+  }
   if (set.shared != nullptr) serve_other_users(socket);
   return controlled;
 }
@@ -309,7 +316,8 @@ Controlled control_inner_set(EpollSet& outer, EpollSet& inner, const Call& call,
     controlled = Control(outer, &inner, call, wanted).run(false);
   }
   if (controlled.result != 0 || static_cast<int>(call.arg[1]) == EPOLL_CTL_DEL) return controlled;
-  inner.mappings.for_each([&](Mapping& mapping) { controlled.is_unheard |= !listen_to(outer, mapping); });
+  inner.mappings.for_each(
+      [&](Mapping& mapping) { controlled.is_unheard |= !listen_for_inner_set(outer, mapping); });
   return controlled;
 }
 
@@ -394,15 +402,6 @@ void review_watches_locked(Socket& socket) {
     if (has_news) tell_outer_sets(set);
     set.guests_watches > 0 ? static_cast<void>(make_mixed(set)) : choose_path(set);
   }
-}
-
-void review_watches(Socket& socket) {
-  if (socket.slot.load() == nullptr) BellSet::wake_all();
-  if (socket.watches != nullptr) {
-    const Locked locked(process_lock);
-    review_watches_locked(socket);
-  }
-  serve_other_users(socket);
 }
 
 void repeat_edge(Socket& socket) {

@@ -176,6 +176,63 @@ HEAVY_CASE(SharedEpoll, ChildHearsOfASocketThatOnlyItsParentHolds) {
   warm_up(late.a, late.b);
 }
 
+HEAVY_CASE(SharedEpoll, ChildHearsOfOldBytesOnASocketThatItLacks) {
+  const int epoll = epoll_create1(0);
+  const Pair gate = unix_pair();
+  const pid_t child = in_child([&] {
+    EXPECT_TAKES(gate.b, "x");
+    EXPECT_EQ(wait_for(epoll, 5000), readable(7));
+  });
+  const Pair late = new_pair();
+  EXPECT_GIVES(control(epoll, EPOLL_CTL_ADD, late.b, EPOLLIN, 7), 0);
+  EXPECT_SENDS(write(late.a, "old", 3), 3);
+  put(gate.a, "x");
+  EXPECT_EQ(exit_status(child), 0);
+  EXPECT_TAKES(late.b, "old");
+}
+
+HEAVY_CASE(SharedEpoll, ChildThatOnlyHoldsTheSetLeavesItsRingsAlone) {
+  const int epoll = set_with(b, EPOLLIN, 7);
+  const Pair gate = unix_pair();
+  const pid_t child = in_child([&] { EXPECT_TAKES(gate.b, "x"); });
+  const Pair late = new_pair();
+  EXPECT_GIVES(control(epoll, EPOLL_CTL_ADD, late.b, EPOLLIN, 8), 0);
+  EXPECT_SENDS(write(a, "x", 1), 1);
+  EXPECT_SENDS(write(late.a, "x", 1), 1);
+  EXPECT_EQ(wait_for(epoll), (Found{{7, EPOLLIN}, {8, EPOLLIN}}));
+  put(gate.a, "x");
+  EXPECT_EQ(exit_status(child), 0);
+}
+
+// As Erlang's helper does.
+HEAVY_CASE(SharedEpoll, ProgramThatClosesTheSetLeavesItsRingsAlone) {
+  const int epoll = epoll_create1(0);
+  const Pair gate = unix_pair();
+  const pid_t child = in_child([&] {
+    must(dup2(gate.b, STDIN_FILENO), "dup2");
+    execl(EPOLL_USER_PROGRAM, "user", std::to_string(epoll).c_str(), "close", nullptr);
+  });
+  EXPECT_TAKES(gate.a, "x");
+  const Pair late = new_pair();
+  EXPECT_GIVES(control(epoll, EPOLL_CTL_ADD, late.b, EPOLLIN, 8), 0);
+  EXPECT_SENDS(write(late.a, "x", 1), 1);
+  EXPECT_EQ(wait_for(epoll), readable(8));
+  put(gate.a, "x");
+  EXPECT_EQ(exit_status(child), 0);
+}
+
+// As a daemon's does, when its parent has made the set.
+HEAVY_CASE(SharedEpoll, ChildGetsRingsInASetThatItsParentNoLongerUses) {
+  const int epoll = epoll_create1(0);
+  EXPECT_EQ(exit_status(in_child([&] {
+              const Pair own = new_pair();
+              EXPECT_GIVES(control(epoll, EPOLL_CTL_ADD, own.b, EPOLLIN, 8), 0);
+              EXPECT_SENDS(write(own.a, "x", 1), 1);
+              EXPECT_EQ(wait_for(epoll), readable(8));
+            })),
+            0);
+}
+
 CASE(SharedEpoll, SleeperOutlastsAFork) {
   const int epoll = set_with(b, EPOLLIN, 7);
   const auto fork_and_write = [&] {

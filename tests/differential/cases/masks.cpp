@@ -1,4 +1,5 @@
 // What poll and select report, and what recv and send then do, in each state of a connection.
+#include <sys/resource.h>
 #include <sys/select.h>
 
 #include "harness/suite.hpp"
@@ -164,6 +165,40 @@ CASE(Masks, PollTakesThousandsOfEntries) {
   entries.back().fd = b;
   EXPECT_GIVES(poll(entries.data(), entries.size(), -1), 1);
   EXPECT_EQ(entries.back().revents, POLLIN);
+}
+
+void set_descriptor_limit(rlim_t soft) {
+  rlimit limit{};
+  must(getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
+  limit.rlim_cur = soft;
+  must(setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
+}
+
+HEAVY_CASE(Masks, PollTakesAsManyEntriesAsTheDescriptorLimit) {
+  set_descriptor_limit(256);
+  std::vector<pollfd> entries(257, pollfd{unix_pair().a, POLLIN, 0});
+  entries[0].fd = b;
+  EXPECT_GIVES(poll(entries.data(), 257, 0), -EINVAL);
+  EXPECT_GIVES(poll(entries.data(), 256, 5), 0);
+  EXPECT_GIVES(meanwhile([&] { return poll(entries.data(), 256, -1); }, [&] { put(a, "x"); }), 1);
+  EXPECT_TAKES(b, "x");
+  EXPECT_GIVES(shutdown(b, SHUT_WR), 0);
+  EXPECT_GIVES(meanwhile([&] { return poll(entries.data(), 256, -1); }, [&] { put(a, "x"); }), 1);
+}
+
+CASE(Masks, SelectReachesPastTheUsualSetSize) {
+  set_descriptor_limit(4096);
+  const Pair local = unix_pair();
+  constexpr int kHigh = 1500;
+  must(dup2(local.a, kHigh), "dup2");
+  put_at_once(local.b, "x");
+  put(a, "x");
+  for (const int limit : {kHigh + 1, 2048, 4096}) {
+    fd_set readable[4096 / FD_SETSIZE]{};
+    FD_SET(b, &readable[0]);
+    FD_SET(kHigh % FD_SETSIZE, &readable[kHigh / FD_SETSIZE]);
+    EXPECT_GIVES(select(limit, readable, nullptr, nullptr, nullptr), 2);
+  }
 }
 
 CASE(Masks, SelectRefusesAClosedDescriptor) {

@@ -1,0 +1,5 @@
+include(../support/pytest.cmake)
+
+add_executable(count_instructions count_instructions.cpp)
+
+#add_pytest(instructions.calls test_instructions.py)

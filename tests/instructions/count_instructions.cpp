@@ -1,0 +1,157 @@
+// Single-steps one warm send, epoll_wait and recv of 64 bytes in a threaded process, and prints how many
+// instructions and system calls each took. The set also has an idle connection to each of six other
+// processes.
+//
+//   count_instructions [trace]    with `trace`, also prints the address of every instruction
+//
+// Stepping is thousands of times slower than running, and the guest does some things when they are due. So
+// the stepped program is shown a time-stamp counter that hardly moves.
+#include <dlfcn.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/epoll.h>
+#include <sys/ptrace.h>
+#include <sys/user.h>
+#include <sys/wait.h>
+#include <unistd.h>
+#include <x86intrin.h>
+
+#include <csignal>
+#include <cstdio>
+#include <cstdlib>
+#include <map>
+#include <string>
+#include <thread>
+
+namespace {
+
+constexpr int kOtherPeers = 6;
+constexpr size_t kBytes = 64;
+
+int must(long result, const char* what) {
+  if (result >= 0) return static_cast<int>(result);
+  perror(what);
+  _exit(1);
+}
+
+// What follows is counted under this name, or not at all.
+[[gnu::noinline]] void count_as(const char* name) {
+  asm volatile("" : : "D"(name) : "memory");
+}
+
+int connect_to(int listener) {
+  sockaddr_in address{};
+  socklen_t size = sizeof address;
+  must(getsockname(listener, reinterpret_cast<sockaddr*>(&address), &size), "getsockname");
+  const int made = must(socket(AF_INET, SOCK_STREAM, 0), "socket");
+  const int on = 1;
+  must(setsockopt(made, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on), "setsockopt");
+  must(connect(made, reinterpret_cast<sockaddr*>(&address), size), "connect");
+  return made;
+}
+
+int accept_into(int epoll, int listener) {
+  const int accepted = must(accept(listener, nullptr, nullptr), "accept");
+  epoll_event event{EPOLLIN, {.fd = accepted}};
+  must(epoll_ctl(epoll, EPOLL_CTL_ADD, accepted, &event), "epoll_ctl");
+  return accepted;
+}
+
+void exchange(int from, int epoll, int to) {
+  char bytes[kBytes] = {};
+  epoll_event events[64];
+  count_as("send");
+  const long sent = send(from, bytes, kBytes, 0);
+  count_as("epoll_wait");
+  const int ready = epoll_wait(epoll, events, std::size(events), 10'000);
+  count_as("recv");
+  const long received = recv(to, bytes, kBytes, 0);
+  count_as(nullptr);
+  if (sent != kBytes || ready != 1 || received != kBytes) _exit(1);
+}
+
+[[noreturn]] void be_stepped() {
+  const int listener = must(socket(AF_INET, SOCK_STREAM, 0), "socket");
+  const sockaddr_in loopback{AF_INET, 0, {htonl(INADDR_LOOPBACK)}, {}};
+  must(bind(listener, reinterpret_cast<const sockaddr*>(&loopback), sizeof loopback), "bind");
+  must(listen(listener, kOtherPeers), "listen");
+  for (int peer = 0; peer < kOtherPeers; ++peer) {
+    if (must(fork(), "fork") != 0) continue;
+    char bytes[kBytes];
+    for (const int own = connect_to(listener); read(own, bytes, kBytes) > 0;)
+      must(write(own, bytes, kBytes), "write");
+    _exit(0);
+  }
+  std::thread(pause).detach();
+  const int epoll = must(epoll_create1(0), "epoll_create1");
+  const auto warm_up = [epoll](int from, int to) {
+    for (int round = 0; round < 100; ++round, usleep(200)) exchange(from, epoll, to);
+  };
+  for (int peer = 0; peer < kOtherPeers; ++peer) {
+    const int accepted = accept_into(epoll, listener);
+    warm_up(accepted, accepted);
+  }
+  const int from = connect_to(listener);
+  const int to = accept_into(epoll, listener);
+  warm_up(from, to);
+  must(ptrace(PTRACE_TRACEME), "ptrace");
+  (void)raise(SIGSTOP);
+  for (int round = 0; round < 4; ++round) exchange(from, epoll, to);
+  _exit(0);
+}
+
+struct Cost {
+  int instructions;
+  int system_calls;
+};
+
+// For addr2line. The stepped process is a fork of this one, and has the same files at the same places.
+void print_address(uintptr_t address) {
+  Dl_info file{"stubs", nullptr, nullptr, nullptr};
+  dladdr(reinterpret_cast<void*>(address), &file);  // NOLINT(performance-no-int-to-ptr)
+  printf("@ %s %zx\n", file.dli_fname, address - reinterpret_cast<uintptr_t>(file.dli_fbase));
+}
+
+// The last call under each name.
+std::map<std::string, Cost> step_through(pid_t child, bool traces) {
+  constexpr uint16_t kReadsCounter = 0x310f;
+  constexpr uint16_t kCallsKernel = 0x050f;
+  std::map<std::string, Cost> costs;
+  Cost uncounted{};
+  Cost* cost = &uncounted;
+  uint64_t counter = 0;
+  uint16_t opcode = 0;
+  int status = 0;
+  while (must(waitpid(child, &status, 0), "waitpid") == child && WIFSTOPPED(status)) {
+    if (counter == 0) counter = __rdtsc();
+    user_regs_struct registers{};
+    must(ptrace(PTRACE_GETREGS, child, 0, &registers), "ptrace");
+    if (opcode == kReadsCounter) {
+      registers.rax = static_cast<uint32_t>(counter += 16);
+      registers.rdx = counter >> 32;
+      must(ptrace(PTRACE_SETREGS, child, 0, &registers), "ptrace");
+    }
+    if (registers.rip == reinterpret_cast<uintptr_t>(&count_as)) {
+      // NOLINTNEXTLINE(performance-no-int-to-ptr): a string of this same program
+      const auto* name = reinterpret_cast<const char*>(registers.rdi);
+      cost = &(name != nullptr ? costs[name] = {} : uncounted);
+      if (traces) printf("@ %s\n", name != nullptr ? name : "");
+    }
+    if (traces) print_address(registers.rip);
+    opcode = static_cast<uint16_t>(ptrace(PTRACE_PEEKTEXT, child, registers.rip, 0));
+    ++cost->instructions;
+    cost->system_calls += opcode == kCallsKernel ? 1 : 0;
+    must(ptrace(PTRACE_SINGLESTEP, child, 0, 0), "ptrace");
+  }
+  if (status != 0) _exit(1);
+  return costs;
+}
+
+}  // namespace
+
+int main(int argc, char** /*argv*/) {
+  const pid_t child = must(fork(), "fork");
+  if (child == 0) be_stepped();
+  for (const auto& [name, cost] : step_through(child, argc > 1))
+    printf("%s %d %d\n", name.c_str(), cost.instructions, cost.system_calls);
+}

@@ -1,0 +1,25 @@
+"""What one warm call costs in instructions, above what it costs in libc alone."""
+
+import pytest
+from harness import TEST_BIN
+
+
+def costs(lab, **options):
+    lines = lab.run("vm0", TEST_BIN / "count_instructions", **options).stdout.splitlines()
+    return {name: (int(instructions), int(calls)) for name, instructions, calls in map(str.split, lines)}
+
+
+@pytest.mark.parametrize(
+    ("env", "system_calls", "most_added"),
+    [
+        pytest.param({"NEARWIRE_EAGER": "1"}, 0, {"send": 250, "recv": 250, "epoll_wait": 400}, id="rings"),
+        pytest.param({}, 1, {"send": 40, "recv": 40, "epoll_wait": 40}, id="direct"),
+    ],
+)
+def test_a_call_stays_short(make_lab, env, system_calls, most_added):
+    lab = make_lab(1, 1)
+    plain, ours = costs(lab, plain=True), costs(lab, env=env)
+    added = {name: ours[name][0] - plain[name][0] for name in most_added}
+    print(added)
+    assert [calls for _, calls in ours.values()] == [system_calls] * len(most_added)
+    assert all(added[name] <= most for name, most in most_added.items()), added

@@ -1,0 +1,78 @@
+// The rule for spinning, against made-up series of waits.
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "guest/sys/wait_state.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+constexpr int32_t kSleep = SpinAccount::kSleepCost;
+constexpr int kWaits = 100'000;
+
+// A thread that follows the rule, and what its waits have cost.
+struct Waiter {
+  // News comes after `length`. Returns whether the thread slept.
+  bool wait(int64_t length, bool peer_is_awake) {
+    const int32_t budget = account.budget(peer_is_awake);
+    const bool sleeps = length >= budget;
+    const auto spun = static_cast<int32_t>(std::min<int64_t>(length, budget));
+    account.settle(spun, !sleeps);
+    cpu += spun + (sleeps ? kSleep : 0);
+    slept += sleeps ? 1 : 0;
+    return sleeps;
+  }
+
+  SpinAccount account;
+  int64_t cpu = 0;
+  int slept = 0;
+};
+
+TEST(SpinAccount, NeverCostsMoreThanSleepingAndTheAllowance) {
+  std::minstd_rand random(testing::UnitTest::GetInstance()->random_seed());
+  for (const double mean : {300.0, 3e3, 10e3, 45e3, 1e6}) {
+    std::exponential_distribution<double> gaps(1 / mean);
+    Waiter waiter;
+    for (int64_t waits = 1; waits <= kWaits; ++waits) {
+      waiter.wait(static_cast<int64_t>(gaps(random)), random() % 2 == 0);
+      ASSERT_LE(waiter.cpu, waits * (kSleep + SpinAccount::kAllowance)) << "with gaps of about " << mean;
+    }
+  }
+}
+
+// Every spin would succeed, and each would cost more than the sleep that it saved.
+TEST(SpinAccount, SleepsThroughSteadyGapsThatAreLongerThanASleep) {
+  Waiter waiter;
+  for (int waits = 0; waits < kWaits; ++waits) waiter.wait(9 * kSleep, false);
+  EXPECT_GT(waiter.slept, kWaits * 99 / 100);
+}
+
+TEST(SpinAccount, SpinsThroughShortGapsThoughSomeAreLong) {
+  Waiter waiter;
+  for (int waits = 0; waits < kWaits; ++waits) waiter.wait(waits % 100 == 0 ? 1'000'000 : 500, true);
+  EXPECT_LT(waiter.slept, kWaits * 2 / 100);
+}
+
+TEST(SpinAccount, StopsSoonAfterItsPeerHasGoneQuiet) {
+  Waiter waiter;
+  for (int waits = 0; waits < kWaits; ++waits) waiter.wait(500, true);
+  for (int waits = 0; waits < 10; ++waits) waiter.wait(1'000'000, false);
+  EXPECT_EQ(waiter.account.budget(false), 0);
+}
+
+// While either sleeps, the other's wait includes the time that waking it takes.
+TEST(SpinAccount, TwoSleepersFindTheirWayToSpinning) {
+  constexpr int64_t kWork = 500;
+  for (const int64_t waking : {10'000, 30'000, 50'000}) {
+    Waiter ends[2];
+    for (int head_start = 0; head_start < 100; ++head_start) ends[1].wait(1'000'000, false);
+    bool peer_slept = true;
+    for (int waits = 0; waits < kWaits; ++waits)
+      peer_slept = ends[waits % 2].wait(kWork + (peer_slept ? waking : 0), !peer_slept);
+    EXPECT_LT(ends[0].slept + ends[1].slept, kWaits * 2 / 100) << "if waking takes " << waking;
+  }
+}
+
+}  // namespace
+}  // namespace nearwire::guest
