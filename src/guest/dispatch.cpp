@@ -113,7 +113,9 @@ long inside(const Call& /*call*/, Handle&& handle) {
   handle_agent_notices();
   const CatchingFaults catching(thread);
   const long result = handle();
-  handle_agent_notices();  // for the news that the call has posted
+  // For the news that the call has posted. But whatever made it pass must still hold when the program makes
+  // it.
+  if (result != kPass) handle_agent_notices();
   return result;
 }
 

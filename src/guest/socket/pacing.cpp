@@ -1,9 +1,12 @@
 #include "guest/socket/pacing.hpp"
 
+#include <fcntl.h>
 #include <linux/tcp.h>
 
 #include <algorithm>
 #include <bit>
+#include <charconv>
+#include <string_view>
 
 #include "guest/link/session.hpp"
 
@@ -20,6 +23,38 @@ constexpr uint32_t kLeastProgress = 256 << 10;
 // The bytes that go by TCP after the first hold that fails.
 constexpr uint32_t kFirstPause = 256 << 10;
 constexpr uint8_t kMostFailures = 7;
+
+constexpr int kSendBufferLocked = 1;  // in SO_BUF_LOCK
+
+// The last of the three numbers in net.ipv4.tcp_wmem, or its default.
+uint32_t greatest_automatic_buffer() {
+  char text[48] = {};
+  const long file = sys(SYS_open, "/proc/sys/net/ipv4/tcp_wmem", O_RDONLY | O_CLOEXEC);
+  const long size = sys(SYS_read, file, text, sizeof text);
+  sys(SYS_close, file);
+  uint32_t greatest = 4 << 20;
+  if (size > 0) std::from_chars(text + std::string_view(text, size).rfind('\t') + 1, text + size, greatest);
+  return greatest;
+}
+
+// The kernel doubles the size that it is given. Without privileges it takes no more than net.core.wmem_max.
+void set_send_buffer(int descriptor, uint32_t size) {
+  if (!set_option(descriptor, SOL_SOCKET, SO_SNDBUFFORCE, size / 2))
+    set_option(descriptor, SOL_SOCKET, SO_SNDBUF, size / 2);
+}
+
+// The most of that which this process can set. A spare socket tells, since a buffer that has been made
+// smaller cannot be made to grow back.
+uint32_t widest_buffer() {
+  static Atomic<uint32_t> widest;
+  if (widest.load() != 0) return widest.load();
+  const auto spare = static_cast<int>(sys(SYS_socket, AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  uint32_t size = 0;
+  set_send_buffer(spare, greatest_automatic_buffer());
+  if (get_option(spare, SOL_SOCKET, SO_SNDBUF, size)) widest.store(size);
+  sys(SYS_close, spare);
+  return size;
+}
 
 // Rises whenever the reader reads, from the ring or from TCP.
 uint32_t readers_progress(const Socket& socket) {
@@ -48,7 +83,6 @@ bool is_pausing(const Socket& socket) {
 // A program that sizes its buffers is asking for back-pressure. The kernel doubles SO_SNDBUF, and its
 // reader's buffer takes more still, so the ring adds an eighth or so to what TCP would take.
 void load_ring_limit(Socket& socket) {
-  constexpr int kSendBufferLocked = 1;
   constexpr uint32_t kLeastLimit = 1024;
   int locks = 0;
   uint32_t size = 0;
@@ -108,6 +142,20 @@ bool begin_hold(Socket& socket, size_t still_to_write) {
 void note_spill(Socket& socket) {
   socket.pacing.reader_was_at = readers_progress(socket);
   socket.pacing.ring_was_at = static_cast<uint32_t>(socket.out.ring_bytes);
+}
+
+void widen_send_buffer(Socket& socket, size_t bytes) {
+  if (socket.has(Fact::kBufferIsWide)) return;
+  const uint32_t on_tcp = socket.out.tcp.bytes - socket.out.ring.ring().tcp_taken.load();
+  if (on_tcp + bytes <= socket.options.sure_room) return;
+  socket.note(Fact::kBufferIsWide);
+  int locks = kSendBufferLocked;
+  uint32_t size = 0;
+  get_option(socket.descriptor, SOL_SOCKET, SO_BUF_LOCK, locks);
+  get_option(socket.descriptor, SOL_SOCKET, SO_SNDBUF, size);
+  if ((locks & kSendBufferLocked) != 0 || size >= widest_buffer()) return;
+  set_send_buffer(socket.descriptor, widest_buffer());
+  set_option(socket.descriptor, SOL_SOCKET, SO_BUF_LOCK, locks);
 }
 
 void ask_for_more_room(Mapping& mapping) {

@@ -53,6 +53,11 @@ bool begin_hold(Socket& socket, size_t still_to_write);
 // Before bytes go to TCP that the ring would have taken if it could.
 void note_spill(Socket& socket);
 
+// Before a spill of `bytes`. The kernel grows a send buffer with the traffic that it carries, so after
+// traffic on a ring the buffer may be smaller than TCP's would be by now. This gives it its greatest size,
+// once that may matter.
+void widen_send_buffer(Socket& socket, size_t bytes);
+
 // Asks the agent for more of the pool, unless it has been asked. Never waits.
 void ask_for_more_room(Mapping& mapping);
 

@@ -77,7 +77,10 @@ class Transmission {
     if (!ring_may_open()) return turn_to_kernel();
     Next next = try_ring();
     const bool spills = next == Next::kWriteKernel;
-    if (spills) next = turn_to_kernel();
+    if (spills) {
+      widen_send_buffer(socket_, transfer_.left());
+      next = turn_to_kernel();
+    }
     if (next == Next::kReturn && transfer_.done > 0) hold_before_next_write();
     if (spills && by_tcp_ > 0 && stall_at(socket_) == 0) note_spill(socket_);
     return next;
