@@ -331,11 +331,16 @@ int64_t timeout_of(const Call& call) {
                                          : Deadline::milliseconds(call.arg[3]);
 }
 
-// A wait that may sleep keeps the set open, as the kernel would.
-[[gnu::noinline]] long wait_slowly(const Call& call, Deadline deadline, uint32_t received) {
+// The thread no longer counts as one that is on the direct path.
+void leave_short_path(const Call& call) {
   Thread& thread = front::this_thread();
   thread.note.descriptor = Note::kNoDescriptor;
   thread.wait_mask = call.number == SYS_epoll_wait ? nullptr : pointer<void>(call.arg[4]);
+}
+
+// A wait that may sleep keeps the set open, as the kernel would.
+[[gnu::noinline]] long wait_slowly(const Call& call, Deadline deadline, uint32_t received) {
+  leave_short_path(call);
   File* file = acquire(File::Kind::kEpoll, call.arg[0]);
   if (file == nullptr) return kPass;
   const OnExit released([file] { release(*file); });
@@ -361,6 +366,7 @@ int64_t timeout_of(const Call& call) {
 }
 
 long finish_direct_wait(const Call& call, long result, uint64_t began) {
+  leave_short_path(call);
   const int64_t timeout = timeout_of(call);
   const long finished =
       result <= 0 || timeout < 0 ? kPass : wait_slowly(call, Deadline(timeout, began), result);

@@ -237,11 +237,11 @@ class Poll {
     BellSet* bells = has_ring_sockets() && !does_without_bells_ ? BellSet::take(lane()) : nullptr;
     is_deaf_ = bells == nullptr;
     const bool may_idle = bells != nullptr && BellSet::are_scarce();
-    const int64_t idle_at = rough_now() + kIdle;
+    if (may_idle && idle_at_ == 0) idle_at_ = rough_now() + kIdle;
     long result = 0;
     if (tell_files(bells)) {
       const bool is_ready = survey_once() > 0;
-      if (may_idle) look_again_at_ = std::min(look_again_at_, idle_at);
+      if (may_idle) look_again_at_ = std::min(look_again_at_, idle_at_);
       result = ask_kernel(is_ready ? 0 : deadline_.remaining(), bells);
     }
     untell_files();
@@ -250,7 +250,7 @@ class Poll {
     bells->give_back();
     // The kernel refuses a list that is longer than the descriptor limit, as the bells may have made this
     // one.
-    does_without_bells_ |= result == -EINVAL || (may_idle && rough_now() >= idle_at);
+    does_without_bells_ |= result == -EINVAL || (may_idle && rough_now() >= idle_at_);
     return result == -EINVAL ? 0 : result;
   }
 
@@ -328,7 +328,8 @@ class Poll {
   bool does_without_bells_ = false;  // for the rest of the call
   size_t for_kernel_ = 0;            // how many entries the kernel must be asked about
   int64_t look_again_at_ = Deadline::kNever;
-  MappingSet needed_;  // the channels whose bells it waits for
+  int64_t idle_at_ = 0;  // when it gives up its BellSet
+  MappingSet needed_;    // the channels whose bells it waits for
 };
 
 // The kernel's own check. Only a list of some length is likely to fail it.

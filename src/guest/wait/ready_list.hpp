@@ -80,18 +80,24 @@ inline void scan_doorbells(EpollSet& set, uint64_t now) {
 // The rare half of `events_of`.
 uint32_t work_out_events(Watch& watch);
 
-// What a listed watch would report now.
+// What a listed watch would report now. The usual one wants bytes, and has a ring that is running.
 inline uint32_t events_of(Watch& watch) {
-  if (watch.shot == Watch::Shot::kArmed && !watch.awaits_room && watch.target->kind == File::Kind::kSocket) {
-    auto& socket = static_cast<Socket&>(*watch.target);
-    if (channel::Slot* slot = socket.slot.load()) {
-      // In this order, since another thread may seal the ring and then move its bytes elsewhere.
-      const uint32_t events = ring_events(socket, *slot) & watch.events;
-      if (rings_tell_all(socket, *slot, watch.events) && socket.slot.load() == slot)
-        return watch.has_edge || ((watch.events & EPOLLET) == 0 && (events & kReadable) != 0) ? events : 0;
-    }
+  if (watch.shot != Watch::Shot::kArmed || watch.awaits_room || watch.target->path != Path::kRing)
+      [[unlikely]]
+    return work_out_events(watch);
+  const auto& socket = static_cast<const Socket&>(*watch.target);
+  // Whether it runs is read last, since another thread may seal the ring and then leave the slot.
+  const channel::Ring& incoming = socket.in.ring.ring();
+  uint32_t events = has_unread(incoming) ? kReadable : 0;
+  if (!is_running(incoming) || socket.kernel_news.is_set() || socket.slot.load() == nullptr) [[unlikely]]
+    return work_out_events(watch);
+  if ((watch.events & kWritable) != 0) {
+    if (!is_running(socket.out.ring.ring()) || is_throttled(socket)) return work_out_events(watch);
+    events |= kWritable;
   }
-  return work_out_events(watch);
+  const bool has_news =
+      watch.has_edge || ((watch.events & EPOLLET) == 0 && (events & watch.events & kReadable) != 0);
+  return has_news ? events & watch.events : 0;
 }
 
 // The watch has nothing more to report for now.

@@ -141,10 +141,12 @@ HUGE_CASE(Sleepers, IdleOnesNeedNoTimerAndNoDescriptorEach) {
     }));
     EXPECT_LT(open_descriptors() - descriptors, 20);
     const RingWatch watch;
-    for (const Pair& pair : pairs) put_at_once(pair.a, "x");
+    for (int index = 0; index < kThreads; ++index) {
+      put_at_once(pairs[index].a, "x");
+      sleepers[index].join();
+      EXPECT_TAKES(pairs[index].b, "x");
+    }
     EXPECT_TRUE(watch.carried(wait == in_poll_with_another ? 1 : kThreads));
-    sleepers.clear();
-    for (const Pair& pair : pairs) EXPECT_TAKES(pair.b, "x");
   }
 }
 
