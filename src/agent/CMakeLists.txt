@@ -7,6 +7,6 @@ file(GLOB sources CONFIGURE_DEPENDS channels/*.cpp daemon/*.cpp pairing/*.cpp vm
 add_library(nearwire_agent STATIC ${sources})
 target_compile_definitions(nearwire_agent PRIVATE NEARWIRE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(nearwire_agent
-  PUBLIC nearwire_control nearwire_repair nearwire_fleet
+  PUBLIC nearwire_control nearwire_repair nearwire_fleet nearwire_placement
   PRIVATE tomlplusplus::tomlplusplus PkgConfig::SODIUM PkgConfig::SYSTEMD)
 target_link_libraries(nearwire_parts INTERFACE nearwire_agent)

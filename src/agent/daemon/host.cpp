@@ -80,6 +80,7 @@ Host::Host(asio::io_context& loop, Briefing briefing, int totals_file,
           std::move(delayed)),
       meter_(loop, registry_, guests_, totals_) {
   const Settings& settings = briefing_.settings;
+  guests_.homes().set_enabled(settings.homes);
   registry_.restore(records_.vms);
   for (const VmRecord& vm : std::exchange(records_.vms, {})) {
     if (vm.discovered && !settings.discovery_enabled) registry_.remove(vm.spec.name, false);
@@ -163,6 +164,7 @@ json Host::status() {
                  {"pid", getppid()},
                  {"worker_pid", getpid()},
                  {"restarts", briefing_.restarts},
+                 {"home_cores", guests_.homes().cores_in_use()},
                  {"budget_bytes", quotas_.memory->capacity},
                  {"granted_bytes", quotas_.memory->used.load()},
                  {"drained", guests_.policy().drained},

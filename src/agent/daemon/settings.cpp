@@ -129,6 +129,7 @@ const Key& key_named(const std::string& name) {
   static const std::map<std::string, Key> keys{
       {"name", single(&Settings::name, text)},
       {"budget", single(&Settings::budget, parse_size)},
+      {"homes", single(&Settings::homes, truth)},
       {"probe_seconds", single(&Settings::probe_seconds, number(0, 86400))},
       {"tcp.vms", list(&Settings::tcp_vms, text)},
       {"tcp.ports", {true, assign_ports}},

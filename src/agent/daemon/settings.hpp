@@ -15,6 +15,7 @@ struct Settings {
   std::string name;  // of the host
   uint64_t budget = uint64_t{256} << 20;
   uint32_t probe_seconds = 60;
+  bool homes = true;
   std::vector<std::string> tcp_vms;
   std::vector<uint16_t> tcp_ports;
   bool discovery_enabled = false;
@@ -27,10 +28,10 @@ struct Settings {
   std::vector<std::string> fleet_peers;
   std::string fleet_key_file = "/etc/nearwire/fleet.key";
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, name, budget, probe_seconds, tcp_vms, tcp_ports,
-                                                discovery_enabled, discovery_folder, discovery_tenant,
-                                                containers_by_default, metrics_listen, log_level,
-                                                fleet_listen, fleet_peers, fleet_key_file)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, name, budget, probe_seconds, homes, tcp_vms,
+                                                tcp_ports, discovery_enabled, discovery_folder,
+                                                discovery_tenant, containers_by_default, metrics_listen,
+                                                log_level, fleet_listen, fleet_peers, fleet_key_file)
 
 // What `nearwire agent` was told.
 struct Invocation {

@@ -41,6 +41,8 @@ Session& Guests::begin_session(Vm& vm, Session::Greeting greeting) {
   Session::Handler& handler = *this;
   const auto session = std::make_shared<Session>(loop_, vm, handler, std::move(greeting));
   sessions_[&vm].insert(session);
+  homes_.add(session->mailbox().home, session->process().pid(),
+             [&vm](auto job) { vm.errands.add(std::move(job)); });
   session->start();
   return *session;
 }
@@ -140,6 +142,7 @@ void Guests::end(Session& session) {
   channels_.seal_all_of(session);
   pairing_.forget(session);
   count_bytes(session.mailbox(), totals_, vm.spec.name);
+  homes_.remove(session.mailbox().home);
   session.close();
   if (const auto absent = absent_.find({&vm, session.process().pid()});
       absent != absent_.end() && absent->second == &session) {

@@ -7,6 +7,7 @@
 
 #include "agent/channels/survey.hpp"
 #include "agent/pairing/pairing.hpp"
+#include "agent/placement/homes.hpp"
 #include "agent/repair/hand_back_service.hpp"
 #include "agent/vms/door.hpp"
 #include "base/netns.hpp"
@@ -39,6 +40,7 @@ class Guests : Session::Handler {
   void count();
 
   [[nodiscard]] const Sessions& sessions_in(const Vm& vm) const;
+  Homes& homes() { return homes_; }
   [[nodiscard]] const Policy& policy() const { return policy_; }
   [[nodiscard]] const Pairing& pairing() const { return pairing_; }
   ChannelTable& channels() { return channels_; }
@@ -66,6 +68,7 @@ class Guests : Session::Handler {
   Conntrack host_conntrack_{host_netns_.get()};
   ChannelTable channels_;
   Pairing pairing_;
+  Homes homes_{loop_};
   sockets::HandBackService hand_backs_;
 };
 

@@ -18,7 +18,8 @@ namespace {
 constexpr short kGuestCalls[] = {
 #include "front/common/guest_calls.inc"
 };
-constexpr short kAffinityCalls[] = {SYS_sched_getaffinity, SYS_sched_setaffinity, SYS_tgkill};
+constexpr short kAffinityCalls[] = {SYS_sched_getaffinity, SYS_sched_setaffinity, SYS_sched_getscheduler,
+                                    SYS_sched_setscheduler, SYS_tgkill};
 
 enum class Verdict : uint8_t { kUnknown, kKills, kKillsForAffinity, kAllows };
 Verdict verdict;

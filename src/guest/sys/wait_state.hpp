@@ -48,11 +48,21 @@ struct HeldBells {
   int64_t none_held_until;   // after an overrun
 };
 
+// A thread's part in its process's home. See link/home.hpp.
+struct HomeState {
+  int64_t turn_began_at;
+  int64_t review_at;  // when to look at the agent's plan again
+  uint32_t lateness;  // rises with each late turn, and falls with each other one
+  uint32_t stay;      // the thread is at home if this is 1 more than the process's count of stays
+  uint32_t plan;      // the last that it has seen
+};
+
 struct WaitState {
   SpinAccount spin;
   bool has_woken_peer;       // since its last wait
   bool last_sleep_was_long;  // on a ring's futex. See link/sleep.hpp
   HeldBells held;
+  HomeState home;
 };
 
 }  // namespace nearwire::guest

@@ -8,6 +8,7 @@
 #include <cstdint>
 
 #include "protocol/channel/atomic.hpp"
+#include "protocol/wire/home.hpp"
 
 namespace nearwire::wire {
 
@@ -73,6 +74,7 @@ struct Mailbox {
   Atomic<uint32_t> socket_limit;    // no record at or past this one is in use
   Totals counted;                   // agent: how much of `totals` some agent has already added to its own
   Totals totals[kShards];
+  Home home;
 };
 static_assert(sizeof(Mailbox) <= Mailbox::kBytes);
 

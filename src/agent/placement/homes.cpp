@@ -1,0 +1,148 @@
+#include "agent/placement/homes.hpp"
+
+#include <fmt/format.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <ctime>
+#include <filesystem>
+#include <set>
+
+namespace nearwire::agent {
+namespace {
+
+using wire::Cores;
+
+constexpr auto kPlanInterval = std::chrono::milliseconds(100);
+// A process that has not waited for rings during this many plans loses its home.
+constexpr uint32_t kMostUnseenPlans = 10;
+// So does one that uses this much of a core and misses a whole plan. It is in a long computation, where it
+// cannot notice that it shares its core.
+constexpr double kComputing = 0.2;
+
+// 0 if the process has ended.
+double cpu_seconds_of(pid_t process) {
+  clockid_t clock = 0;
+  timespec used{};
+  if (clock_getcpuclockid(process, &clock) != 0 || clock_gettime(clock, &used) != 0) return 0;
+  return static_cast<double>(used.tv_sec) + static_cast<double>(used.tv_nsec) / 1e9;
+}
+
+// Does what the guest would at its next wait. Both sets come from the guest, which could make these changes
+// for itself.
+void release_threads(pid_t process, const Cores& taken, const Cores& allowed) {
+  std::error_code ended;
+  for (std::filesystem::directory_iterator task(fmt::format("/proc/{}/task", process), ended), end;
+       !ended && task != end; task.increment(ended)) {
+    const pid_t thread = std::stoi(task->path().filename());
+    Cores present;
+    sched_getaffinity(thread, sizeof present, reinterpret_cast<cpu_set_t*>(&present));
+    if (present != taken) continue;
+    sched_setaffinity(thread, sizeof allowed, reinterpret_cast<const cpu_set_t*>(&allowed));
+    const sched_param no_priority{};
+    if (sched_getscheduler(thread) == SCHED_BATCH) sched_setscheduler(thread, SCHED_OTHER, &no_priority);
+  }
+}
+
+// Neighbouring numbers tend to share a cache. The start differs between agents, for labs with several.
+std::vector<uint32_t> in_order_of_preference(const Cores& allowed) {
+  std::vector<uint32_t> cores;
+  for (uint32_t core = 0; core < Cores::kMost; ++core) {
+    if (allowed.has(core)) cores.push_back(core);
+  }
+  std::rotate(cores.begin(), cores.begin() + getpid() % std::ssize(cores), cores.end());
+  return cores;
+}
+
+}  // namespace
+
+void Homes::add(wire::Home& shared, pid_t process, Aside aside) {
+  if (households_.empty() && is_enabled_) await_plan();
+  Household& household = households_[&shared] = {&shared, process, std::move(aside), {}, 0};
+  // An earlier agent may have left it one.
+  shared.plan.store(0);
+  evict(household);
+  shared.plan_seen.store(plan_ - kMostUnseenPlans - 1);
+}
+
+void Homes::remove(wire::Home& shared) {
+  const auto found = households_.find(&shared);
+  if (found == households_.end()) return;
+  shared.plan.store(0);
+  evict(found->second);
+  households_.erase(found);
+  if (households_.empty()) timer_.cancel();
+}
+
+std::vector<uint32_t> Homes::cores_in_use() const {
+  std::set<uint32_t> cores;
+  for (const auto& [shared, household] : households_)
+    cores.insert(household.dweller.home.begin(), household.dweller.home.end());
+  return {cores.begin(), cores.end()};
+}
+
+void Homes::await_plan() {
+  timer_.expires_after(kPlanInterval);
+  timer_.async_wait([this](const std::error_code& cancelled) {
+    if (cancelled || households_.empty()) return;
+    await_plan();
+    plan();
+  });
+}
+
+void Homes::plan() {
+  const Clock::time_point now = Clock::now();
+  const std::chrono::duration<double> elapsed = now - std::exchange(planned_at_, now);
+  std::map<decltype(Cores::words), std::vector<Household*>> groups;
+  for (auto& [shared, household] : households_) {
+    if (!measure(household, elapsed.count())) continue;
+    const Cores allowed = shared->allowed;
+    if (!allowed.empty()) groups[allowed.words].push_back(&household);
+  }
+  std::erase_if(planners_, [&](const auto& entry) { return !groups.contains(entry.first); });
+
+  const std::span<const double> idle = groups.empty() ? std::span<const double>{} : idle_.measure();
+  for (const auto& [allowed, members] : groups) {
+    std::vector<Dweller> dwellers;
+    for (Household* member : members) dwellers.push_back(std::move(member->dweller));
+    if (!planners_.contains(allowed)) planners_.emplace(allowed, in_order_of_preference({allowed}));
+    planners_.at(allowed).plan(dwellers, idle);
+    for (size_t index = 0; index < members.size(); ++index) {
+      Cores home;
+      for (const uint32_t core : dwellers[index].home) home.add(core);
+      if (members[index]->shared->cores != home) members[index]->shared->cores = home;
+      members[index]->dweller = std::move(dwellers[index]);
+    }
+  }
+  plan_ = std::max(plan_ + 1, 1U);
+  for (auto& [shared, household] : households_) shared->plan.store_release(plan_);
+}
+
+// True if the process is to be planned for.
+bool Homes::measure(Household& household, double seconds) const {
+  const uint32_t unseen = plan_ - household.shared->plan_seen.load();
+  const double used = unseen <= kMostUnseenPlans ? cpu_seconds_of(household.process) : 0;
+  const double before = std::exchange(household.cpu_seconds, used);
+  const double load = (used - before) / seconds;
+  if (before == 0) return false;
+  if (used == 0 || (unseen > 0 && load > kComputing)) {
+    evict(household);
+    return false;
+  }
+  if (household.dweller.load == 0) household.dweller.load = load;
+  smooth(household.dweller.load, load);
+  return true;
+}
+
+void Homes::evict(Household& household) {
+  household.dweller = {};
+  household.shared->cores = {};
+  const Cores taken = std::exchange(household.shared->taken, {});
+  if (taken.empty()) return;
+  household.aside([process = household.process, taken, allowed = household.shared->allowed] {
+    release_threads(process, taken, allowed);
+  });
+}
+
+}  // namespace nearwire::agent

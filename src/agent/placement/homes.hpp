@@ -1,0 +1,57 @@
+// Gives the host's processes their homes (protocol/wire/home.hpp): measures them ten times a second, asks the
+// planner, and writes its answers in their mailboxes.
+#pragma once
+
+#include <asio/steady_timer.hpp>
+#include <functional>
+#include <map>
+
+#include "agent/placement/idle_meter.hpp"
+#include "agent/placement/planner.hpp"
+#include "protocol/wire/home.hpp"
+
+namespace nearwire::agent {
+
+class Homes {
+ public:
+  // Runs a job on the thread of the process's own VM, since the process decides how long it takes.
+  using Aside = std::function<void(std::function<void()>)>;
+
+  explicit Homes(asio::io_context& loop) : timer_(loop) {}
+
+  // Before the first `add`.
+  void set_enabled(bool enabled) { is_enabled_ = enabled; }
+
+  // `shared` must stay mapped until `remove`, which ends the process's placement.
+  void add(wire::Home& shared, pid_t process, Aside aside);
+  void remove(wire::Home& shared);
+
+  // The cores that are some process's home, in order.
+  [[nodiscard]] std::vector<uint32_t> cores_in_use() const;
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct Household {
+    wire::Home* shared = nullptr;
+    pid_t process = 0;
+    Aside aside;
+    Dweller dweller;
+    double cpu_seconds = 0;  // at the last plan, or 0 if it was not measured then
+  };
+
+  void await_plan();
+  void plan();
+  [[nodiscard]] bool measure(Household& household, double seconds) const;
+  static void evict(Household& household);
+
+  asio::steady_timer timer_;
+  std::map<wire::Home*, Household> households_;
+  std::map<decltype(wire::Cores::words), Planner> planners_;  // by the cores that their processes may use
+  IdleMeter idle_;
+  bool is_enabled_ = false;
+  uint32_t plan_ = 1;
+  Clock::time_point planned_at_;
+};
+
+}  // namespace nearwire::agent

@@ -1,0 +1,37 @@
+#include "agent/placement/idle_meter.hpp"
+
+#include <unistd.h>
+
+#include <cstdio>
+#include <sstream>
+#include <utility>
+
+#include "base/files.hpp"
+#include "protocol/wire/home.hpp"
+
+namespace nearwire::agent {
+
+const std::vector<double>& IdleMeter::measure() {
+  const auto now = std::chrono::steady_clock::now();
+  const std::chrono::duration<double> elapsed = now - std::exchange(measured_at_, now);
+  idle_seconds_.resize(wire::Cores::kMost);
+  shares_.resize(wire::Cores::kMost);
+
+  std::istringstream text(base::read_file("/proc/stat"));
+  std::string line;
+  std::getline(text, line);  // the sum over all cores
+  while (std::getline(text, line)) {
+    unsigned core = 0;
+    double idle = 0;
+    double waiting_for_disk = 0;
+    // NOLINTNEXTLINE(cert-err34-c): the kernel wrote these numbers
+    if (std::sscanf(line.c_str(), "cpu%u %*s %*s %*s %lf %lf", &core, &idle, &waiting_for_disk) != 3) break;
+    if (core >= wire::Cores::kMost) break;
+    const double seconds = (idle + waiting_for_disk) / static_cast<double>(sysconf(_SC_CLK_TCK));
+    const double before = std::exchange(idle_seconds_[core], seconds);
+    if (before > 0) smooth(shares_[core], (seconds - before) / elapsed.count());
+  }
+  return shares_;
+}
+
+}  // namespace nearwire::agent

@@ -1,0 +1,49 @@
+// Chooses the home cores of a host's processes. It makes no system call, so tests can drive it.
+//
+// A host that is well below saturation spreads its services over every core, and then spends most of its CPU
+// time waking idle cores and refilling their caches. The same work costs far less on a few busy cores. So the
+// planner gathers processes on as few cores as their measured load needs, and leaves the rest idle:
+//
+// - The cores in use are the hearth. It grows at once when the load outgrows it, and shrinks by one core at a
+//   time once the load has stayed low.
+// - Each process gets one core of the hearth, or several if it needs more than one.
+// - A process keeps its home unless a move evens out the load, since a move empties its caches.
+// - When the hearth would need every core that other work leaves free, nobody has a home.
+//
+// Its inputs are CPU times that the kernel measured, so no process can steer another except by really
+// working. journal/home-cores.md has the measurements behind the constants.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+namespace nearwire::agent {
+
+// One process that waits for rings. Loads are in cores: 0.5 is half of one core's time.
+struct Dweller {
+  double load = 0;
+  std::vector<uint32_t> home;  // the planner reads and changes this
+};
+
+// Plans for processes that may all run on the same cores.
+class Planner {
+ public:
+  // Of two cores that are about as idle, the planner takes the earlier in `cores`.
+  explicit Planner(std::vector<uint32_t> cores) : cores_(std::move(cores)) {}
+
+  // `idle` gives each core's share of idle time, by core number, over the time that the loads cover.
+  void plan(std::vector<Dweller>& dwellers, std::span<const double> idle);
+
+ private:
+  void leave_occupied_core(const std::vector<Dweller>& dwellers, std::span<const double> idle);
+  void add_core(std::span<const double> idle);
+  void shrink_if_roomy(std::vector<Dweller>& dwellers);
+
+  std::vector<uint32_t> cores_;
+  std::vector<uint32_t> hearth_;  // oldest first
+  int roomy_plans_ = 0;           // plans in a row at which a smaller hearth would have done
+  int occupied_plans_ = 0;        // plans in a row at which other work took much of a core of the hearth
+};
+
+}  // namespace nearwire::agent

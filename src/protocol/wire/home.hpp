@@ -1,0 +1,48 @@
+// A process's home: the few cores on which its ring-serving threads run while the host has cores to spare.
+//
+// The agent chooses homes (agent/placement/planner.hpp) and the guest's threads move themselves
+// (guest/link/home.hpp). This part of the mailbox is all that passes between them. A home is only advice, so
+// a torn or forged value can cost that one process some speed and nothing else.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "protocol/channel/atomic.hpp"
+
+namespace nearwire::wire {
+
+// A set of cores, laid out as sched_setaffinity takes it. A machine with more cores gets no homes.
+struct Cores {
+  static constexpr uint32_t kMost = 1024;
+
+  std::array<uint64_t, kMost / 64> words{};
+
+  [[nodiscard]] bool has(uint32_t core) const { return (words[core / 64] >> core % 64 & 1) != 0; }
+  void add(uint32_t core) { words[core / 64] |= uint64_t{1} << core % 64; }
+
+  Cores operator&(const Cores& other) const {
+    Cores both;
+    for (size_t word = 0; word < words.size(); ++word) both.words[word] = words[word] & other.words[word];
+    return both;
+  }
+  bool operator==(const Cores& other) const {
+    uint64_t different = 0;
+    for (size_t word = 0; word < words.size(); ++word) different |= words[word] ^ other.words[word];
+    return different == 0;
+  }
+  [[nodiscard]] bool empty() const { return *this == Cores{}; }
+  [[nodiscard]] bool lies_within(const Cores& other) const { return (*this & other) == *this; }
+};
+
+struct Home {
+  // The agent raises this each time that it plans, whether or not `cores` changed. It is 0 while no agent
+  // places the process. A guest that sees it stand still for a second takes the agent for dead.
+  channel::Atomic<uint32_t> plan;
+  channel::Atomic<uint32_t> plan_seen;  // guest: the last `plan` that a thread met as it waited for rings
+  Cores cores;                          // agent: the home. It is empty if the process has none
+  Cores allowed;                        // guest: the affinity that its threads have without a home
+  Cores taken;                          // guest: the affinity that it has given some threads, or empty
+};
+
+}  // namespace nearwire::wire

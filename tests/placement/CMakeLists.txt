@@ -1,0 +1,5 @@
+find_package(GTest REQUIRED)
+
+add_executable(planner_test planner_test.cpp)
+target_link_libraries(planner_test PRIVATE nearwire_placement GTest::gtest_main)
+add_test(NAME placement.planner COMMAND planner_test)
