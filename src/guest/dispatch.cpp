@@ -5,6 +5,7 @@
 #include <sys/prctl.h>
 
 #include "guest/guest.hpp"
+#include "guest/io_uring.hpp"
 #include "guest/link/notices.hpp"
 #include "guest/link/session.hpp"
 #include "guest/link/waking.hpp"
@@ -421,16 +422,12 @@ long dispatch(const Call& call) {
     case SYS_seccomp:
       if (installs_filter(call)) keep_process_on_tcp(Reason::kSeccomp);
       return kPass;
-    case SYS_io_uring_setup: {
-      const long ring = make(call);
-      if (ring >= 0) keep_process_on_tcp(Reason::kIoUring);
-      return ring;
-    }
+    case SYS_io_uring_setup:
+      return set_up_io_uring(call);
     case SYS_io_uring_enter:
+      return enter_io_uring(call);
     case SYS_io_uring_register:
-      // Libraries probe for io_uring with any descriptor.
-      if (is_anonymous(static_cast<int>(call.arg[0]))) keep_process_on_tcp(Reason::kIoUring);
-      return kPass;
+      return register_with_io_uring(call);
     default:
       return in_vfork_child(front::this_thread()) ? dispatch_in_vfork_child(call) : dispatch_on_files(call);
   }

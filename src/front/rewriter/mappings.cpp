@@ -10,6 +10,7 @@
 #include "front/rewriter/redirect.hpp"
 #include "front/rewriter/stubs.hpp"
 #include "guest/guest.hpp"
+#include "guest/io_uring.hpp"
 #include "guest/sys/lock.hpp"
 
 namespace nearwire::front {
@@ -81,7 +82,7 @@ long map(const guest::Call& call) {
   const long mapping = sys(SYS_mmap, address, size, protection,
                            flags | (is_code && is_private ? kKeepWhole : 0), descriptor, offset);
   if (mapping < 0) return mapping;
-  if (is_private) fileless.forget();
+  is_private ? fileless.forget() : guest::note_shared_mapping(static_cast<int>(descriptor), offset, mapping);
   forget_redirections_in(pages_at(mapping, size));
   if (is_code) {
     const FileRange range = {static_cast<uint64_t>(offset), static_cast<uint64_t>(size)};

@@ -1,0 +1,248 @@
+#include "guest/io_uring.hpp"
+
+#include <linux/io_uring.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <span>
+
+#include "guest/guest.hpp"
+#include "guest/process/files.hpp"
+#include "guest/sys/fault_signals.hpp"
+#include "guest/sys/proc.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+using wire::Reason;
+
+constexpr uint32_t kNoIndexArray = 1U << 16;  // IORING_SETUP_NO_SQARRAY, which is newer than the headers
+constexpr uint32_t kReadableSetups = IORING_SETUP_IOPOLL | IORING_SETUP_CQSIZE | IORING_SETUP_CLAMP |
+                                     IORING_SETUP_ATTACH_WQ | IORING_SETUP_R_DISABLED |
+                                     IORING_SETUP_SUBMIT_ALL | IORING_SETUP_COOP_TASKRUN |
+                                     IORING_SETUP_TASKRUN_FLAG | IORING_SETUP_SQE128 | IORING_SETUP_CQE32 |
+                                     IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN | kNoIndexArray;
+
+// An io_uring's submission queue.
+struct Queue {
+  int descriptor;  // that it was first given
+  dev_t device;
+  uint32_t flags;
+  uint32_t size;  // in submissions, a power of two
+  // These three are offsets in `indexes`.
+  uint32_t head;
+  uint32_t tail;
+  uint32_t array;
+  long indexes;      // the address of the program's mapping of the head, the tail and the array
+  long submissions;  // and of its mapping of the submissions themselves
+};
+
+struct KnownQueue {
+  Atomic<ino_t> inode;  // each io_uring has its own. 0 while `queue` is being written
+  Queue queue;
+};
+
+// A process that has more open at once stays on TCP.
+constinit KnownQueue known_queues[256]{};
+Atomic<uint32_t> known_count;
+
+std::span<KnownQueue> known() {
+  return {known_queues, std::min<size_t>(known_count.load(), std::size(known_queues))};
+}
+
+struct stat status_of(long descriptor) {
+  struct stat status = {};
+  sys(SYS_fstat, descriptor, &status);
+  return status;
+}
+
+Queue* find_queue(long descriptor) {
+  if (known().empty()) return nullptr;
+  const struct stat status = status_of(descriptor);
+  for (KnownQueue& each : known()) {
+    if (each.inode.load() == status.st_ino && each.queue.device == status.st_dev) return &each.queue;
+  }
+  return nullptr;
+}
+
+// A new io_uring takes the place of an earlier one with the same descriptor, which has been closed.
+KnownQueue* claim_place(int descriptor) {
+  for (KnownQueue& each : known()) {
+    ino_t inode = each.inode.load();
+    if (inode != 0 && each.queue.descriptor == descriptor && each.inode.compare_exchange(inode, 0))
+      return &each;
+  }
+  const size_t index = known_count.fetch_add(1);
+  return index < std::size(known_queues) ? &known_queues[index] : nullptr;
+}
+
+void remember(int descriptor, const io_uring_params& made) {
+  KnownQueue* place = claim_place(descriptor);
+  if (place == nullptr) return;
+  const struct stat status = status_of(descriptor);
+  place->queue = {descriptor,
+                  status.st_dev,
+                  made.flags,
+                  made.sq_entries,
+                  made.sq_off.head,
+                  made.sq_off.tail,
+                  made.sq_off.array,
+                  0,
+                  0};
+  place->inode.store(status.st_ino);
+}
+
+long pin_every_socket() {
+  keep_process_on_tcp(Reason::kIoUring);
+  return kPass;
+}
+
+void pin(int descriptor) {
+  keep_on_tcp(descriptor, Reason::kIoUring);
+  if (is_a(File::Kind::kEpoll, descriptor)) prepare_to_pass(descriptor);
+}
+
+// Null if the program has not mapped the queue, or has written nonsense in it.
+io_uring_sqe* submission_at(const Queue& queue, uint32_t position) {
+  uint32_t index = position & (queue.size - 1);
+  if ((queue.flags & kNoIndexArray) == 0 &&
+      !copy(&index, pointer<uint32_t>(queue.indexes + queue.array) + index, sizeof index))
+    return nullptr;
+  const size_t stride = (queue.flags & IORING_SETUP_SQE128) != 0 ? 2 : 1;
+  return index < queue.size && queue.submissions != 0
+             ? pointer<io_uring_sqe>(queue.submissions) + index * stride
+             : nullptr;
+}
+
+// One look at the submissions that an io_uring_enter may take.
+class Review {
+ public:
+  // False if the guest cannot tell what it touches. `will_be_taken` if this call is to submit it.
+  bool add(io_uring_sqe* place, bool will_be_taken) {
+    io_uring_sqe submission{};
+    if (place == nullptr || !copy(&submission, place, sizeof submission)) return false;
+    switch (submission.opcode) {
+      case IORING_OP_NOP:
+        return true;
+      case IORING_OP_EPOLL_CTL:
+        return will_be_taken && change_epoll_set(submission, *place);
+      case IORING_OP_FILES_UPDATE:
+        return false;
+      case IORING_OP_CLOSE:
+        pin(submission.fd);
+        if (submission.file_index == 0) forget_descriptor(submission.fd);
+        return true;
+      case IORING_OP_SPLICE:
+      case IORING_OP_TEE:
+        pin(submission.splice_fd_in);
+        break;
+      default:
+        break;
+    }
+    // A registered file was pinned when it was registered.
+    if ((submission.flags & IOSQE_FIXED_FILE) == 0) pin(submission.fd);
+    return submission.opcode <= IORING_OP_SENDMSG_ZC;
+  }
+
+ private:
+  // A change that fails has changed nothing, so it is left for the kernel to fail in the same way. That holds
+  // only if the guest makes no later change for the same descriptor in the meantime.
+  bool change_epoll_set(const io_uring_sqe& submission, io_uring_sqe& place) {
+    uint64_t& failures = failed_[submission.off / 64 % std::size(failed_)];
+    const uint64_t bit = uint64_t{1} << (submission.off % 64);
+    if (submission.flags != 0 || (failures & bit) != 0) return false;
+    const Call change = call_of(SYS_epoll_ctl, submission.fd, submission.len,
+                                static_cast<int>(submission.off), submission.addr);
+    long result = dispatch(change);
+    if (result == kPass) result = make(change);
+    if (result != 0) {
+      failures |= bit;
+      return true;
+    }
+    io_uring_sqe nothing{};
+    nothing.user_data = submission.user_data;
+    return copy(&place, &nothing, sizeof nothing);
+  }
+
+  uint64_t failed_[256] = {};  // a bit for each descriptor, or for several
+};
+
+bool review_submissions(const Queue& queue, uint32_t to_submit) {
+  const CatchingFaults catching(front::this_thread());
+  uint32_t head = 0;
+  uint32_t tail = 0;
+  if (queue.indexes == 0 || !copy(&head, pointer<void>(queue.indexes + queue.head), sizeof head) ||
+      !copy(&tail, pointer<void>(queue.indexes + queue.tail), sizeof tail) || tail - head > queue.size) {
+    return false;
+  }
+  Review review;
+  for (uint32_t index = 0; index < tail - head; ++index) {
+    if (!review.add(submission_at(queue, head + index), index < to_submit)) return false;
+  }
+  return true;
+}
+
+// These name no file of the program's, or only an eventfd.
+bool is_harmless_registration(uint32_t operation) {
+  switch (operation) {
+    case IORING_REGISTER_BUFFERS:
+    case IORING_UNREGISTER_BUFFERS:
+    case IORING_UNREGISTER_FILES:
+    case IORING_REGISTER_EVENTFD:
+    case IORING_UNREGISTER_EVENTFD:
+    case IORING_REGISTER_EVENTFD_ASYNC ... IORING_UNREGISTER_PERSONALITY:
+    case IORING_REGISTER_ENABLE_RINGS:
+    case IORING_REGISTER_BUFFERS2 ... IORING_REGISTER_FILE_ALLOC_RANGE:
+      return true;
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+long set_up_io_uring(const Call& call) {
+  const long descriptor = make(call);
+  io_uring_params made{};
+  if (descriptor < 0) return descriptor;
+  if (copy_from_outside(&made, pointer<void>(call.arg[1]), sizeof made) &&
+      (made.flags & ~kReadableSetups) == 0) {
+    remember(static_cast<int>(descriptor), made);
+  } else {
+    pin_every_socket();
+  }
+  return descriptor;
+}
+
+void note_shared_mapping(int descriptor, long offset, long address) {
+  if (offset != IORING_OFF_SQ_RING && offset != IORING_OFF_SQES) return;
+  if (Queue* queue = find_queue(descriptor))
+    (offset == IORING_OFF_SQES ? queue->submissions : queue->indexes) = address;
+}
+
+long enter_io_uring(const Call& call) {
+  const auto to_submit = static_cast<uint32_t>(call.arg[1]);
+  const auto flags = static_cast<uint32_t>(call.arg[3]);
+  if (to_submit == 0 && (flags & IORING_ENTER_SQ_WAKEUP) == 0) return kPass;
+  if ((flags & IORING_ENTER_REGISTERED_RING) != 0) return pin_every_socket();
+  const Queue* queue = find_queue(call.arg[0]);
+  // Libraries probe for io_uring with any descriptor.
+  if (queue == nullptr && !is_anonymous(static_cast<int>(call.arg[0]))) return kPass;
+  return queue != nullptr && review_submissions(*queue, to_submit) ? kPass : pin_every_socket();
+}
+
+long register_with_io_uring(const Call& call) {
+  const auto operation = static_cast<uint32_t>(call.arg[1]);
+  if (is_harmless_registration(operation)) return kPass;
+  if (operation != IORING_REGISTER_FILES) return pin_every_socket();
+  const CatchingFaults catching(front::this_thread());
+  int descriptor = -1;
+  for (uint32_t index = 0; index < static_cast<uint32_t>(call.arg[3]) &&
+                           copy(&descriptor, pointer<int>(call.arg[2]) + index, sizeof descriptor);
+       ++index) {
+    pin(descriptor);
+  }
+  return kPass;
+}
+
+}  // namespace nearwire::guest
