@@ -31,11 +31,29 @@ set_target_properties(raw_talker_plugin PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CM
 raw_program(talker_late talker.c -pie PLUGIN="$<TARGET_FILE:raw_talker_plugin>")
 raw_program(transparency_glibc transparency.c -static)
 raw_program(transparency_dynamic transparency.c -pie)
+raw_program(surroundings_glibc surroundings.c -pie)
+raw_program(surroundings_static surroundings.c -static-pie)
+raw_program(surroundings_asan surroundings.c -fsanitize=address)
+raw_program(surroundings_tsan surroundings.c -fsanitize=thread)
+target_compile_options(raw_surroundings_asan PRIVATE -fsanitize=address)
+target_compile_options(raw_surroundings_tsan PRIVATE -fsanitize=thread)
+add_library(raw_libc_plugin MODULE talker.c)
+set_target_properties(raw_libc_plugin PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+
+# These keep their symbols, for debuggers.
+add_executable(raw_unwinding_dynamic unwinding.cpp)
+add_executable(raw_unwinding_static unwinding.cpp)
+target_link_options(raw_unwinding_static PRIVATE -static)
+foreach(linking dynamic static)
+  target_compile_options(raw_unwinding_${linking} PRIVATE -fnon-call-exceptions)
+endforeach()
+
+add_executable(raw_missed_calls missed_calls.cpp)
 
 # The same with musl.
 function(musl_program name source linking)
   set(program ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/raw_${name})
-  add_custom_command(OUTPUT ${program} DEPENDS ${source}
+  add_custom_command(OUTPUT ${program} DEPENDS ${source} checks.h
     COMMAND ${CMAKE_COMMAND} -E make_directory ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
     COMMAND ${MUSL_GCC} -O2 ${linking} -s ${CMAKE_CURRENT_SOURCE_DIR}/${source} -o ${program})
   add_custom_target(raw_${name}_program ALL DEPENDS ${program})
@@ -48,6 +66,7 @@ endforeach()
 
 include(../support/pytest.cmake)
 add_pytest(raw.c_programs test_c_programs.py)
+add_pytest(raw.unharmed test_unharmed.py)
 add_pytest(raw.go_programs test_go_programs.py PROCESSORS 4 TIMEOUT 1800)
 add_pytest(raw.go_library test_go_library.py PROCESSORS 4 TIMEOUT 1800)
 # Go's tests use every core, and some give up when one step takes 100 ms.

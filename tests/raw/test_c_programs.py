@@ -98,14 +98,6 @@ def test_the_loader_can_be_chosen_for_a_dynamic_program(lab):
         lab.run("vm1", talker("inline"), *ask(lab), env=RAW_FOR_ALL)
 
 
-@pytest.mark.parametrize("kind", ["glibc", "musl", "musl_dynamic", "dynamic"])
-def test_redirection_is_transparent(lab, kind):
-    program = (TEST_BIN / f"raw_transparency_{kind}").resolve()
-    expected = lab.run("vm0", program, plain=True).stdout
-    with lab.on_rings(share=0.5, at_least=20_000):
-        assert lab.run("vm0", program, env=RAW_FOR_ALL | {"NEARWIRE_EAGER": "1"}).stdout == expected
-
-
 def test_exec_fails_and_gains_privilege_as_without_nearwire(lab, folder):
     forbidden = folder / "forbidden"
     shutil.copyfile(talker("musl"), forbidden)

@@ -1,11 +1,10 @@
-// What a static program may count on from the kernel and its libc, and redirection could break. It prints the
+// What a program may count on from the kernel and its libc, and redirection could break. It prints the
 // name of each check as it passes. Built with -fexceptions, so that glibc runs clean-up handlers by
 // unwinding.
 #define _GNU_SOURCE
-#include <arpa/inet.h>
-#include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <link.h>
 #include <poll.h>
 #include <pthread.h>
 #include <sched.h>
@@ -19,35 +18,12 @@
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/wait.h>
+#include <ucontext.h>
 #include <unistd.h>
 
-#define EXPECT(condition)                                                       \
-  do {                                                                          \
-    if (!(condition)) {                                                         \
-      fprintf(stderr, "line %d: %s (errno %d)\n", __LINE__, #condition, errno); \
-      _exit(1);                                                                 \
-    }                                                                           \
-  } while (0)
+#include "checks.h"
 
-static int ends[2];  // a pipe, and later a TCP connection
 static const char* own_path;
-
-static void connect_ends(void) {
-  struct sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  socklen_t size = sizeof address;
-  const int listener = socket(AF_INET, SOCK_STREAM, 0);
-  EXPECT(bind(listener, (struct sockaddr*)&address, size) == 0 && listen(listener, 1) == 0);
-  EXPECT(getsockname(listener, (struct sockaddr*)&address, &size) == 0);
-  ends[1] = socket(AF_INET, SOCK_STREAM, 0);
-  EXPECT(connect(ends[1], (struct sockaddr*)&address, size) == 0);
-  ends[0] = accept(listener, NULL, NULL);
-  close(listener);
-}
-
-static void pass_a_byte(void) {
-  char byte = 0;
-  EXPECT(write(ends[1], "x", 1) == 1 && read(ends[0], &byte, 1) == 1 && byte == 'x');
-}
 
 static void handle(int signal, void (*handler)(int), int flags, long microseconds) {
   const struct sigaction action = {.sa_handler = handler, .sa_flags = flags};
@@ -228,10 +204,104 @@ static void the_program_knows_itself(void) {
   EXPECT(syscall(SYS_execve, page + 4096, NULL, NULL) == -1 && errno == EFAULT);
 }
 
+static volatile int arrivals;
+static volatile int out_of_order;
+
+static void note_arrival(int signal, siginfo_t* info, void* context) {
+  (void)context;
+  out_of_order |= signal != SIGRTMIN || info->si_value.sival_int != arrivals;
+  arrivals = arrivals + 1;
+}
+
+static volatile long reader;
+
+static void* read_a_byte(void* unused) {
+  char byte = 0;
+  reader = syscall(SYS_gettid);
+  EXPECT(read(ends[0], &byte, 1) == 1);
+  return unused;
+}
+
+static void real_time_signals_keep_their_order(void) {
+  const struct sigaction action = {.sa_sigaction = note_arrival, .sa_flags = SA_SIGINFO | SA_RESTART};
+  pthread_t thread;
+  reader = arrivals = 0;
+  EXPECT(sigaction(SIGRTMIN, &action, NULL) == 0 && pthread_create(&thread, NULL, read_a_byte, NULL) == 0);
+  for (int sent = 0; sent < 1000;) {
+    while (reader == 0 || arrivals != sent) usleep(200);
+    for (const int last = sent + 10; sent < last; ++sent) {
+      siginfo_t info = {.si_code = SI_QUEUE};
+      info.si_value.sival_int = sent;
+      EXPECT(syscall(SYS_rt_tgsigqueueinfo, getpid(), reader, SIGRTMIN, &info) == 0);
+    }
+  }
+  EXPECT(write(ends[1], "x", 1) == 1 && pthread_join(thread, NULL) == 0 && arrivals == 1000 && !out_of_order);
+}
+
+static int ignores_faults(void) {
+  return signal(SIGSEGV, SIG_DFL) == SIG_IGN && signal(SIGBUS, SIG_DFL) == SIG_DFL;
+}
+
+static void ignored_signals_stay_ignored_across_exec(void) {
+  EXPECT(signal(SIGSEGV, SIG_IGN) == SIG_DFL);
+  const pid_t child = fork();
+  if (child == 0) execl(own_path, "again", "ignoring", NULL);
+  expect_seven(child);
+  EXPECT(execl("/", "nothing", NULL) == -1 && write(ends[1], (const char*)(long)arrivals, 1) == -1);
+  EXPECT(errno == EFAULT && ignores_faults());
+}
+
+static int drop_code_of(struct dl_phdr_info* object, size_t size, void* unused) {
+  (void)size, (void)unused;
+  for (const Elf64_Phdr* segment = object->dlpi_phdr; segment < object->dlpi_phdr + object->dlpi_phnum;
+       ++segment) {
+    const uintptr_t start = object->dlpi_addr + segment->p_vaddr;
+    if (segment->p_type == PT_LOAD && (segment->p_flags & PF_X) != 0)
+      madvise((void*)(start & -4096L), start % 4096 + segment->p_filesz, MADV_DONTNEED);
+  }
+  return 0;
+}
+
+static void code_pages_can_be_dropped(void) {
+  char byte = 0;
+  EXPECT(write(ends[1], "d", 1) == 1);
+  dl_iterate_phdr(drop_code_of, NULL);
+  EXPECT(recv(ends[0], &byte, 1, MSG_DONTWAIT) == 1 ? byte == 'd'
+                                                    : errno == ENOTSOCK && read(ends[0], &byte, 1) == 1);
+}
+
+#ifdef __GLIBC__
+// glibc ends a context that has a successor with code of its own, which sets the successor's mask.
+static void a_bad_buffer_fails_after_a_context_ends(void) {
+  static char stack[64 << 10];
+  static ucontext_t outer;
+  static ucontext_t inner;
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  EXPECT(getcontext(&inner) == 0 && sigprocmask(SIG_BLOCK, &all, &before) == 0);
+  inner.uc_stack = (stack_t){.ss_sp = stack, .ss_size = sizeof stack};
+  inner.uc_link = &outer;
+  makecontext(&inner, pass_a_byte, 0);
+  EXPECT(swapcontext(&outer, &inner) == 0);
+  EXPECT(write(ends[1], (const char*)(long)arrivals, 1) == -1 && errno == EFAULT);
+  EXPECT(sigprocmask(SIG_SETMASK, &before, NULL) == 0);
+}
+#else
+static void a_bad_buffer_fails_after_a_context_ends(void) {}  // musl has no contexts
+#endif
+
+// Before 2.25, glibc's clone leaves a wrong process id behind for the parent.
+#if defined(__GLIBC__) && __GLIBC_MINOR__ < 25
+enum { kCloneSpoilsPid = 1 };
+#else
+enum { kCloneSpoilsPid = 0 };
+#endif
+
 #define RUN(check) (check(), printf("%s\n", #check), fflush(stdout))
 
 int main(int count, char** arguments) {
-  if (count > 1) return atoi(arguments[1]);
+  if (count > 1) return strcmp(arguments[1], "ignoring") != 0 || ignores_faults() ? 7 : 1;
   own_path = arguments[0];
   RUN(the_program_knows_itself);
   EXPECT(pipe(ends) == 0);
@@ -241,7 +311,11 @@ int main(int count, char** arguments) {
     RUN(blocked_threads_can_be_cancelled);
     RUN(running_threads_can_be_cancelled);
     RUN(ended_threads_leave_nothing_behind);
-    RUN(children_start_where_they_should);
+    RUN(real_time_signals_keep_their_order);
+    RUN(ignored_signals_stay_ignored_across_exec);
+    RUN(code_pages_can_be_dropped);
+    RUN(a_bad_buffer_fails_after_a_context_ends);
+    if (pass == 1 || !kCloneSpoilsPid) RUN(children_start_where_they_should);
     connect_ends();
   }
   return 0;

@@ -83,6 +83,8 @@ class Decoder {
     classify_flow();
     classify_effect();
     out_.compares = is_comparison();
+    // adc and sbb read the flags, which a stub changes.
+    if (opcode_ >= 0x80 && opcode_ <= 0x83 && (group() == 2 || group() == 3)) out_.movable = false;
     return out_;
   }
 
@@ -224,6 +226,11 @@ class Decoder {
 
   void write_operand(Effect effect) { set(in_memory() ? Effect::kNone : effect, extended(modrm_), reg()); }
 
+  // With no REX prefix, 4 to 7 are the second bytes of the first four registers.
+  void write_byte_operand() {
+    set(in_memory() ? Effect::kNone : Effect::kWrites, rex_ != 0 ? extended(modrm_) : modrm_ & 3);
+  }
+
   void classify_effect() {
     switch (opcode_) {
       case 0x31:  // xor
@@ -262,12 +269,17 @@ class Decoder {
         return set(Effect::kWrites, extended(opcode_));
       case 0x50 ... 0x5f:  // push, pop
         return set(Effect::kUnknown);
+      case 0x0c ... 0x0d:  // or, and, xor with al or eax
+      case 0x24 ... 0x25:
+      case 0x34 ... 0x35:
       case 0x98:  // cdqe
         return set(Effect::kWrites, 0);
-      case 0x80:  // byte stores
+      case 0x30:  // xor, arithmetic with an immediate and mov, to a byte
+      case 0x80:
       case 0x88:
+        return write_byte_operand();
       case 0xc6:
-        if (in_memory()) set(Effect::kNone);
+        if (group() == 0) write_byte_operand();
         return;
       case 0xf7:  // not, neg
         if (group() == 2 || group() == 3) write_operand(Effect::kWrites);

@@ -3,6 +3,7 @@
 // the kernel would have built for the program itself.
 #include <asm/hwcap2.h>
 #include <asm/prctl.h>
+#include <link.h>
 #include <linux/prctl.h>
 
 #include <algorithm>
@@ -22,8 +23,10 @@
 
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming,cert-dcl37-c,cert-dcl51-cpp)
 extern "C" [[gnu::visibility("hidden")]] uint8_t __ehdr_start[];
-extern "C" [[gnu::visibility("hidden")]] const Elf64_Dyn _DYNAMIC[];
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming,cert-dcl37-c,cert-dcl51-cpp)
+
+// link.h declares it. It must be found with no relocation.
+asm(".hidden _DYNAMIC");
 
 namespace nearwire::front {
 namespace {
@@ -104,6 +107,20 @@ bool suit_stack_to(const ElfFile& program, const void* top) {
              PROT_READ | PROT_WRITE | PROT_EXEC | PROT_GROWSDOWN) == 0;
 }
 
+// A debugger takes the loader for the program. It finds the real one listed as a library, where a dynamic
+// linker would list those.
+void show_to_debuggers(const char* path, const Image& image) {
+  static link_map objects[2];
+  static r_debug list;
+  objects[0] = {reinterpret_cast<uintptr_t>(__ehdr_start), const_cast<char*>(""), _DYNAMIC, &objects[1],
+                nullptr};
+  objects[1] = {image.bias, const_cast<char*>(path), nullptr, nullptr, &objects[0]};
+  list = {1, objects, 0, r_debug::RT_CONSISTENT, 0};
+  for (Elf64_Dyn* entry = _DYNAMIC; entry->d_tag != DT_NULL; ++entry) {
+    if (entry->d_tag == DT_DEBUG) entry->d_un.d_ptr = reinterpret_cast<uintptr_t>(&list);
+  }
+}
+
 struct Loaded {
   uintptr_t entry = 0;  // 0 if it failed
   bool redirected = false;
@@ -123,6 +140,7 @@ Loaded load(const char* path, const char* executed, FirstStack& stack) {
   if (!suit_stack_to(program, stack.arguments())) return {};
 
   start_disguise(file.descriptor());
+  show_to_debuggers(path, image);
   stack.auxiliary(AT_FLAGS) |= kLoaderFlag;
   stack.auxiliary(AT_EXECFN) = reinterpret_cast<uint64_t>(executed);
   stack.auxiliary(AT_PHDR) = image.headers;

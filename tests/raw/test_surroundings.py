@@ -1,0 +1,162 @@
+"""Programs in surroundings that could upset the redirection of their calls. See surroundings.c."""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from emulator import run_on_debians_kernel
+from harness import BUILD, TEST_BIN
+
+EAGER = {"NEARWIRE_EAGER": "1"}
+DYNAMIC = TEST_BIN / "raw_surroundings_glibc"
+STATIC = TEST_BIN / "raw_surroundings_static"
+BOTH = pytest.mark.parametrize("program", [DYNAMIC, STATIC], ids=["dynamic", "static"])
+MEMFD_CREATE, REBOOT, SCHED_SETAFFINITY = 319, 169, 203
+
+
+@pytest.fixture
+def lab(make_lab):
+    return make_lab(1, 1)
+
+
+def expect_rings(lab, *command, share=0.9, **options):
+    with lab.on_rings(share=share, at_least=1000):
+        assert lab.run("vm0", *command, env=EAGER, **options).stdout == "passed\n"
+
+
+def expect_tcp(lab, *command):
+    assert lab.run("vm0", *command, env=EAGER).stdout == "passed\n"
+    assert lab.totals()["shm_bytes"] == 0
+
+
+@pytest.mark.parametrize("scene", ["first_socket_in_vfork_child", "code_by_mprotect"])
+@BOTH
+def test_awkward_moments(lab, program, scene):
+    expect_rings(lab, program, scene)
+
+
+def test_a_handler_that_interrupts_an_instruction_may_cause_it_to_move(lab):
+    expect_rings(lab, DYNAMIC, "first_socket_in_handler")
+
+
+def test_a_library_that_binds_to_libc_directly(lab):
+    expect_rings(lab, DYNAMIC, "deeply_bound", TEST_BIN / "libraw_libc_plugin.so", "receive")
+
+
+def test_reloading_a_library_takes_no_more_memory(lab):
+    expect_rings(lab, DYNAMIC, "reloaded_library", TEST_BIN / "libraw_talker_plugin.so")
+
+
+def test_a_thread_that_was_not_seen_keeps_the_process_on_tcp(lab):
+    expect_tcp(lab, DYNAMIC, "unseen_thread")
+
+
+@BOTH
+def test_a_thread_without_storage_of_its_own_loses_no_byte(lab, program):
+    expect_rings(lab, program, "bare_thread", share=0.4)
+
+
+@pytest.mark.parametrize("sanitizer", ["asan", "tsan"])
+def test_sanitizers(lab, sanitizer):
+    expect_rings(lab, TEST_BIN / f"raw_surroundings_{sanitizer}", "plain")
+
+
+def test_valgrind_finds_no_error(lab):
+    expect_tcp(lab, "valgrind", "--quiet", "--error-exitcode=7", DYNAMIC, "plain")
+
+
+@BOTH
+def test_memory_that_may_not_be_both_written_and_executed(lab, program):
+    expect_rings(lab, *without_nearwire(DYNAMIC, "deny_write_execute"), program, "plain", plain=True)
+
+
+def without_nearwire(*command):
+    """As a service manager or a container runtime would, it sets something up and then starts Nearwire."""
+    return [*command, BUILD / "bin/nearwire", "run", "--"]
+
+
+@BOTH
+@pytest.mark.parametrize("number, action", [(REBOOT, "kill"), (REBOOT, "refuse"), (SCHED_SETAFFINITY, "kill")])
+def test_an_inherited_filter_that_nearwire_can_live_with(lab, program, number, action):
+    expect_rings(lab, *without_nearwire(DYNAMIC, "filter", number, action), program, "plain", plain=True)
+
+
+@BOTH
+@pytest.mark.parametrize("action", ["kill", "refuse"])
+def test_an_inherited_filter_against_a_call_of_nearwires(lab, program, action):
+    command = [*without_nearwire(DYNAMIC, "filter", MEMFD_CREATE, action), program, "plain"]
+    assert lab.run("vm0", *command, plain=True, env=EAGER).stdout == "passed\n"
+    assert lab.totals()["shm_bytes"] == 0
+
+
+@BOTH
+@pytest.mark.parametrize("then", [[], [DYNAMIC, "plain"], [STATIC, "plain"]])
+def test_a_filter_that_the_program_installs(lab, program, then):
+    expect_tcp(lab, program, "filter", MEMFD_CREATE, "kill", *then)
+
+
+@pytest.mark.parametrize("user", [None, "nobody"])
+def test_proc_self_exe_outlives_the_files_name(lab, folder, user):
+    own = folder / "own"
+    own.mkdir()
+    program, other = shutil.copy(STATIC, own), shutil.copy("/bin/false", own)
+    shutil.chown(own, user or "root")
+    expect_rings(lab, program, "replaced", program, other, user=user, share=0.4)
+
+
+PROFILE = "profile own {} flags=(attach_disconnected) {{ file, network, unix, signal, ptrace, }}"
+
+
+def test_a_program_keeps_its_apparmor_profile():
+    """It takes a kernel of its own, so that this machine's policy stays as it is."""
+    assert run_on_debians_kernel(sys.executable, "-B", "-m", "pytest", "-q", __file__, "-k", "under_emulation") == 0
+
+
+@pytest.mark.skipif(not Path("/session").exists(), reason="for the emulated machine only")
+def test_apparmor_under_emulation(lab, folder):
+    confined, free = shutil.copy(STATIC, folder / "confined"), shutil.copy(STATIC, folder / "free")
+    subprocess.run(["mount", "-t", "securityfs", "none", "/sys/kernel/security"], check=True)
+    subprocess.run(["apparmor_parser", "--replace"], input=PROFILE.format(confined), text=True, check=True)
+    assert lab.run("vm0", confined, "label", env=EAGER).stdout == "own (enforce)\npassed\n"
+    with lab.on_rings(at_least=1000):
+        assert lab.run("vm0", free, "label", env=EAGER).stdout == "unconfined\npassed\n"
+
+
+class TestSavedLists:
+    """Each runs as a user whose lists are in a /tmp of its own, and with none of root's."""
+
+    @pytest.fixture
+    def run(self, lab, folder):
+        program = shutil.copy(DYNAMIC, folder)
+        (folder / "tmp").mkdir()
+        (folder / "tmp").chmod(0o1777)
+        script = f"""mkdir -p /var/cache/nearwire/sites; mount -t tmpfs none /var/cache/nearwire/sites
+            cd {folder}; mount --bind tmp /tmp
+            exec strace -o trace -e pread64 setpriv --reuid nobody --regid nogroup --clear-groups ./{Path(program).name} plain"""
+
+        def searches_libc():
+            expect_rings(lab, "unshare", "-m", "sh", "-ec", script)
+            return (folder / "trace").read_text().count(r"\177ELF\2\1\1\3") > 0
+
+        return searches_libc
+
+    def test_a_second_start_does_not_search(self, run):
+        assert run() and not run()
+
+    @pytest.mark.parametrize("fault", ["cut", "changed", "foreign", "open to all"])
+    def test_a_bad_list_is_replaced(self, run, folder, fault):
+        assert run()
+        saved = max(folder.glob("tmp/nearwire-sites-*/*"), key=lambda path: path.stat().st_size)
+        contents = saved.read_bytes()
+        if fault == "cut":
+            saved.write_bytes(contents[:-8])
+        elif fault == "changed":
+            saved.write_bytes(contents[:-8] + contents[-16:-8])
+        elif fault == "foreign":
+            os.chown(saved, 1, 1)
+        else:
+            saved.chmod(0o666)
+        assert run() and not run()
