@@ -99,7 +99,7 @@ TEST_F(Backlog, ATurnThatIsHeldUpIsReported) {
 TEST_F(Backlog, SoIsAWorkerThatIsHeldUpDuringAnInspection) {
   const auto inspector = std::make_shared<agent::Inspector>(loop, 0, std::make_shared<agent::Turns>(rota));
   bool judged = false;
-  inspector->ask({getpid(), 0, 1, false, true}, [&](wire::Reason) { judged = true; });
+  inspector->ask({getpid(), 0, 1}, [&](wire::Reason) { judged = true; });
   loop.run_one();
   std::this_thread::sleep_for(2 * kHoldUp);
   while (!judged) loop.run_one();

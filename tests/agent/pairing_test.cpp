@@ -1,5 +1,3 @@
-#include <linux/io_uring.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -109,7 +107,13 @@ TEST_F(Pairing, VmsOfDifferentTenantsAreNeverPaired) {
   EXPECT_EQ(host.total("paired_connections"), 1);
 }
 
-TEST_F(Pairing, LoopbackNeedsTheFlagAndMayJoinAProcessToItself) {
+TEST_F(Pairing, TwoProcessesOfOneVmPairOnLoopback) {
+  ScriptedGuest sidecar(host, 0);
+  EXPECT_TRUE(pair(client, sidecar, host.connect(0, 0, "127.0.0.1")));
+  EXPECT_TRUE(pair(client, sidecar, host.connect(0, 0)));
+}
+
+TEST_F(Pairing, AProcessPairsWithItselfOnlyWithTheFlag) {
   const Connection inside = host.connect(0, 0, "127.0.0.1");
   EXPECT_FALSE(pair(client, client, inside));
   ASSERT_TRUE(attend_until(client, client, [&] { return client.refusals.size() == 2; }));
@@ -199,15 +203,6 @@ TEST_F(Pairing, ASocketIsSharedWhileItIsInFlight) {
   receiver.reset();
   client.offer(connection.client, Offer::kMayBeShared);
   EXPECT_TRUE(attend_until(client, server, [&] { return client.seats.size() == 1; }));
-}
-
-TEST_F(Pairing, AProcessWithAnIoUringIsRefused) {
-  io_uring_params parameters{};
-  const base::Descriptor ring(static_cast<int>(syscall(SYS_io_uring_setup, 4, &parameters)));
-  if (!ring) GTEST_SKIP() << "this kernel has no io_uring";
-  EXPECT_FALSE(pair(client, server, connection));
-  ASSERT_TRUE(attend_until(client, server, [&] { return client.has_answer(connection.client); }));
-  EXPECT_EQ(client.refusals[connection.client.get()], Reason::kIoUring);
 }
 
 TEST_F(Pairing, AGuestOfAnotherVersionIsTurnedAwayUntouched) {

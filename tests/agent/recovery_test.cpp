@@ -3,6 +3,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "agent/channels/channel_file.hpp"
 #include "base/files.hpp"
@@ -83,7 +84,11 @@ TEST_F(Recovery, FromAStaleOrDamagedFolder) {
   const std::string stale = base::read_file(folder / "state.json");
   host.agent.depart("vm2");
   for (const std::string& content : {stale, stale.substr(0, stale.size() / 2)}) {
-    base::replace_file(folder / "state.json", content);
+    // A worker writes the file in the background, after each change and as it starts.
+    ASSERT_TRUE(eventually([&] {
+      return base::read_file(folder / "state.json").find(R"("departed":true)") != std::string::npos;
+    }));
+    std::ofstream(folder / "state.json") << content;
     host.replace_worker(SIGKILL);
     EXPECT_EQ(host.agent.status().at("vms").at(2).at("state"), "departed");
     expect_recovered();

@@ -7,4 +7,6 @@ add_test(NAME upgrade_fleet_files COMMAND upgrade_fleet_test)
 set_tests_properties(upgrade_fleet_files PROPERTIES TIMEOUT 60)
 
 include(../support/pytest.cmake)
+add_pytest(upgrade_running test_running_programs.py PROCESSORS 4 TIMEOUT 1500
+           ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/agent)
 add_pytest(upgrade_state test_released_state.py PROCESSORS 1 ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/agent)

@@ -13,6 +13,7 @@
 
 #include "agent/agent.hpp"
 #include "agent/daemon/tether.hpp"
+#include "agent/vms/process.hpp"
 #include "agent/vms/running_totals.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
@@ -27,6 +28,9 @@ using namespace std::chrono_literals;
 
 // Counted in waits that timed out, not by the clock, so that a pause of the whole host kills nobody.
 constexpr int kMostMissedBeats = 4;
+// For a worker that is neither running nor waiting for a core. Its successor then still reports a crash in
+// time.
+constexpr int kMostMissedAsleep = 2;
 constexpr int kMostMissedAtStart = 30;
 constexpr auto kPauseAfterFailedStart = 200ms;
 // A dead worker's replacement should not queue behind busy guests.
@@ -46,6 +50,10 @@ base::Descriptor lock_folder(const std::filesystem::path& path) {
 base::Descriptor load_totals(const std::filesystem::path& state_folder) {
   const auto copy = state_folder / kTotalsFileName;
   return file_of(exists(copy) ? base::read_file(copy) : "");
+}
+
+bool is_runnable(pid_t process) {
+  return Process(process).read("status").find("\nState:\tR") != std::string::npos;
 }
 
 base::Descriptor catch_signals() {
@@ -131,11 +139,14 @@ class Supervisor {
 
   // Returns the worker's status once it has ended.
   int watch_worker() {
-    for (int missed = 0;;) {
+    for (int missed = 0, missed_asleep = 0;;) {
       std::array<pollfd, 2> sources{{{tether_.get(), POLLIN, 0}, {signals_.get(), POLLIN, 0}}};
       const auto wait = kHeartbeat + kHeartbeat / 10;
-      if (poll(sources.data(), sources.size(), static_cast<int>(wait.count())) == 0) ++missed;
-      if (hear_worker()) missed = 0;
+      if (poll(sources.data(), sources.size(), static_cast<int>(wait.count())) == 0) {
+        ++missed;
+        missed_asleep = worker_ready_ && !is_ending() && !is_runnable(worker_) ? missed_asleep + 1 : 0;
+      }
+      if (hear_worker()) missed = missed_asleep = 0;
       take_signals();
       int status = 0;
       const bool changed = waitpid(worker_, &status, WNOHANG | WUNTRACED) == worker_;
@@ -143,12 +154,15 @@ class Supervisor {
         hear_worker();
         return status;
       }
-      if (changed || missed == (worker_ready_ ? kMostMissedBeats : kMostMissedAtStart)) {
+      if (changed || missed_asleep == kMostMissedAsleep ||
+          missed == (worker_ready_ ? kMostMissedBeats : kMostMissedAtStart)) {
         log::warning(changed ? "worker_paused" : "worker_hung", {{"pid", worker_}});
         kill(worker_, SIGKILL);
       }
     }
   }
+
+  [[nodiscard]] bool is_ending() const { return stopping_ || worker_was_reloaded_; }
 
   // True if there was a heartbeat.
   bool hear_worker() {

@@ -40,15 +40,6 @@ bool has_queued_descriptors(const Process& process, int descriptor) {
          !is_session(process.borrow(descriptor));
 }
 
-// Nearly every ring is mapped. One that lies in the program's own memory shows only among its descriptors,
-// which cost far more to read.
-bool has_io_uring(const Process& process, bool among_descriptors) {
-  constexpr std::string_view kRing = "anon_inode:[io_uring]";
-  bool found = process.read("maps").find(kRing) != std::string::npos;
-  if (among_descriptors) process.each_descriptor([&](int, std::string_view link) { found |= link == kRing; });
-  return found;
-}
-
 // Counts the descriptors of some sockets, named as in /proc/PID/fd.
 class Walk {
  public:
@@ -103,18 +94,10 @@ class Walk {
 
 std::vector<Reason> inspect_holders(ino_t netns, const std::vector<HolderQuery>& queries) {
   std::vector<Reason> verdicts(queries.size(), Reason::kNone);
-  std::map<pid_t, bool> uses_io_uring;
   std::map<size_t, std::string> doubtful;  // by index in `queries`
   for (size_t i = 0; i < queries.size(); ++i) {
-    const HolderQuery& query = queries[i];
-    const auto [known, is_new] = uses_io_uring.try_emplace(query.pid);
-    if (is_new) known->second = has_io_uring(Process(query.pid), query.is_first);
-    if (known->second) {
-      verdicts[i] = Reason::kIoUring;
-    } else if (query.may_be_shared) {
-      const auto socket = Process(query.pid).socket_at(query.descriptor);
-      doubtful[i] = fmt::format("socket:[{}]", socket ? socket->inode : 0);
-    }
+    const auto socket = Process(queries[i].pid).socket_at(queries[i].descriptor);
+    doubtful[i] = fmt::format("socket:[{}]", socket ? socket->inode : 0);
   }
   Residents residents(netns);
   for (int round = 0; round < kWalks && !doubtful.empty(); ++round) {

@@ -14,11 +14,9 @@ struct HolderQuery {
   pid_t pid;
   int descriptor;
   uint32_t descriptor_count;  // how many the process says it has for that socket
-  bool may_be_shared;         // otherwise only the process itself is looked at
-  bool is_first;              // the process has passed no inspection yet
 };
 
-// For each query: kNone, kIoUring if the process has a ring, or kShared if another holder exists or cannot be
+// For each query: kNone, or kShared if another holder exists or cannot be
 // ruled out. Other holders are sought among the processes in the network namespace `netns`, their descendants
 // wherever they are, and the offering processes' ancestors. The time taken grows with all their descriptors.
 std::vector<wire::Reason> inspect_holders(ino_t netns, const std::vector<HolderQuery>& queries);

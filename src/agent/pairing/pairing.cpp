@@ -27,7 +27,8 @@ std::optional<Pairing::Key> Pairing::key_for(Vm& vm, const wire::Offer& message)
   Flow flow = flow_of(message);
   const auto own = vm.conntrack.find(flow);
   if (own && own->outbound) flow = own->beyond;
-  if (!vm.owns(flow.local.address) || vm.owns(flow.remote.address) || flow.remote.address.is_loopback()) {
+  if (vm.owns(flow.remote.address) || flow.remote.address.is_loopback()) return Key{flow, &vm, {}};
+  if (!vm.owns(flow.local.address)) {
     if ((message.flags & wire::Offer::kWithinVm) == 0) return std::nullopt;
     return Key{flow, &vm, {}};
   }
@@ -118,18 +119,16 @@ bool Pairing::inspect(Offer offer) {
   const bool may_be_shared = (entry.message.flags & wire::Offer::kMayBeShared) != 0 ||
                              entry.session->vm().taken_sockets.contains(entry.message.cookie);
   if (entry.inspection != Inspection::kNotDone) return entry.inspection == Inspection::kPassed;
-  if (!may_be_shared && entry.session->passed_inspection()) return true;
+  if (!may_be_shared) return true;
   entry.inspection = Inspection::kUnderWay;
   const int descriptor = entry.message.descriptor;
   entry.session->vm().inspector->ask(
-      {entry.session->process().pid(), descriptor, entry.message.descriptor_count, may_be_shared,
-       !entry.session->was_ever_inspected()},
+      {entry.session->process().pid(), descriptor, entry.message.descriptor_count},
       [this, session = entry.session, descriptor, serial = entry.serial](Reason verdict) {
         const auto still = find(session, descriptor);
         if (!still || (*still)->second.serial != serial) return;
         if (verdict != Reason::kNone) return reject(*still, verdict);
         (*still)->second.inspection = Inspection::kPassed;
-        session->pass_inspection();
         try_to_pair(*still);
       });
   return false;
@@ -143,6 +142,10 @@ void Pairing::try_to_pair(Offer offer) {
   for (; other != end; ++other) {
     const Entry& theirs = other->second;
     if (!is_allowed(theirs)) continue;
+    if (theirs.session == ours.session && (ours.message.flags & wire::Offer::kWithinVm) == 0) {
+      reject(other, Reason::kUnverified);
+      return reject(offer, Reason::kUnverified);
+    }
     const bool ours_passed = inspect(offer);
     if (!inspect(other) || !ours_passed) continue;
     if (!is_true(*ours.session, ours.message)) return reject(offer, Reason::kUnverified);

@@ -33,11 +33,25 @@ bool is_valid(const wire::Unread& unread) {
 }
 
 bool is_valid(const wire::HandBack& hand_back) {
-  return hand_back.wire_version <= wire::kVersion;
+  return hand_back.wire_version == wire::kVersion;
 }
 
 bool is_valid(const wire::Taken& taken) {
   return taken.descriptor >= 0;
+}
+
+bool is_valid(const wire::Challenge& /*challenge*/) {
+  return true;
+}
+
+// A program of release 0.2.0 that outlives an upgrade holds the bytes that the upgrade's seal found unread,
+// and would lose them at an exec if its request were refused. That request ends before `number`, or before
+// `error`.
+bool parse_older_hand_back(std::span<const std::byte> bytes, wire::HandBack& message) {
+  if (bytes.size() != offsetof(wire::HandBack, error) && bytes.size() != offsetof(wire::HandBack, number))
+    return false;
+  std::memcpy(&message, bytes.data(), bytes.size());
+  return message.wire_version < wire::kVersion;
 }
 
 template <typename Message>
@@ -66,9 +80,12 @@ Request parse_request(std::span<const std::byte> bytes, size_t descriptors) {
     case wire::Type::kUnread:
       return parse_as<wire::Unread>(bytes, descriptors == 0);
     case wire::Type::kHandBack:
+      if (wire::HandBack older{}; descriptors == 2 && parse_older_hand_back(bytes, older)) return older;
       return parse_as<wire::HandBack>(bytes, descriptors == 2);
     case wire::Type::kTaken:
       return parse_as<wire::Taken>(bytes, descriptors == 1);
+    case wire::Type::kChallenge:
+      return parse_as<wire::Challenge>(bytes, descriptors == 0);
     default:
       return Malformed{};
   }

@@ -12,9 +12,6 @@
 namespace nearwire::agent {
 namespace {
 
-using std::chrono_literals::operator""ms;
-using std::chrono_literals::operator""s;
-
 // Unread answers, beyond which a guest whose VM has spent its quota is hung up on.
 constexpr size_t kToleratedLetters = 64;
 constexpr uint32_t kRequestsBetweenChecks = 16;
@@ -81,11 +78,6 @@ bool Session::has_ended() {
 MemoryGroup& Session::memory_group() {
   if (!memory_group_) memory_group_ = MemoryGroup::of(*process_);
   return *memory_group_;
-}
-
-void Session::pass_inspection() {
-  const auto now = Clock::now();
-  inspection_expiry_ = now + std::clamp<Clock::duration>(now - began_, 100ms, 60s);
 }
 
 void Session::await_request() {

@@ -73,12 +73,6 @@ class Session : public std::enable_shared_from_this<Session> {
   // The one that the process was in when this was first called.
   MemoryGroup& memory_group();
 
-  // Whether a recent inspection found no io_uring in the process. Young processes change the most, so the
-  // finding lasts as long as the session has.
-  [[nodiscard]] bool passed_inspection() const { return Clock::now() < inspection_expiry_; }
-  [[nodiscard]] bool was_ever_inspected() const { return inspection_expiry_ != Clock::time_point{}; }
-  void pass_inspection();
-
  private:
   struct Letter {
     std::array<std::byte, sizeof(wire::Attach)> bytes;
@@ -104,8 +98,6 @@ class Session : public std::enable_shared_from_this<Session> {
   std::deque<Letter> outbox_;
   Claim letters_;  // a waiting answer costs as much as the offer did
   uint32_t requests_ = 0;
-  Clock::time_point began_ = Clock::now();
-  Clock::time_point inspection_expiry_;
 };
 
 }  // namespace nearwire::agent

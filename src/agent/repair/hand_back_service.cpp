@@ -107,7 +107,11 @@ void serve(uint64_t vm, HandBackService::Request& request, const std::filesystem
       base::check(ftruncate(memfd, HandBackService::kLargestRequest), "cannot make room for the bytes");
       return reply(0);
     }
-    const auto is_wanted = [&] { return has_mark(socket, wire::kWantedMark, request.message.number); };
+    const auto is_wanted = [&] {
+      // A guest of release 0.2.0 sets no mark, and waits on its connection.
+      if (request.message.wire_version < wire::kVersion) return !has_hung_up(request.connection);
+      return has_mark(socket, wire::kWantedMark, request.message.number);
+    };
     hand_back(socket, content_of(memfd), request.message.error, {notes, is_wanted, [&] { reply(0); }});
   } catch (const std::exception& error) {
     log::warning("hand_back_failed", {{"error", error.what()}});

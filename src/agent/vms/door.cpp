@@ -1,5 +1,7 @@
 #include "agent/vms/door.hpp"
 
+#include <cstring>
+
 #include "agent/pairing/requests.hpp"
 #include "base/error.hpp"
 #include "base/netns.hpp"
@@ -17,6 +19,20 @@ ucred credentials_of_peer(int socket) {
   socklen_t size = sizeof peer;
   getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size);
   return peer;
+}
+
+void prove_identity(int socket) {
+  wire::Challenge echo;
+  iovec body{&echo, sizeof echo};
+  const ucred callers{credentials_of_peer(socket).pid, 0, 0};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof callers)> control{};
+  const msghdr header{nullptr, 0, &body, 1, control.data(), control.size(), 0};
+  cmsghdr& part = *CMSG_FIRSTHDR(&header);
+  part.cmsg_len = CMSG_LEN(sizeof callers);
+  part.cmsg_level = SOL_SOCKET;
+  part.cmsg_type = SCM_CREDENTIALS;
+  std::memcpy(CMSG_DATA(&part), &callers, sizeof callers);
+  sendmsg(socket, &header, MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
 base::Descriptor listen_in(const Vm& vm) {
@@ -84,7 +100,9 @@ bool Door::accept_one() {
 void Door::hear(Callers::iterator caller) {
   std::vector<base::Descriptor> descriptors;
   const Request request = receive_request(caller->socket.native_handle(), descriptors);
-  if (std::holds_alternative<Nothing>(request) && listener_.is_open()) {
+  const bool is_challenge = std::holds_alternative<wire::Challenge>(request);
+  if (is_challenge) prove_identity(caller->socket.native_handle());
+  if ((is_challenge || std::holds_alternative<Nothing>(request)) && listener_.is_open()) {
     return caller->socket.async_wait(kReadable, in_turn([this, caller] { hear(caller); }));
   }
   base::Descriptor socket(caller->socket.release());

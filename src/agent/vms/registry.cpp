@@ -54,10 +54,14 @@ void check_name(const char* what, const std::string& name) {
   }
 }
 
-// By the wall clock, so that it rises from host to host. Microseconds stay exact in any JSON reader.
+// The agent's own numbers are at least this. They come from the wall clock only so that they differ, and
+// nothing may take one for newer than another. Microseconds stay exact in any JSON reader.
+constexpr uint64_t kLeastChosenIncarnation = uint64_t{1} << 50;
+
 uint64_t new_incarnation() {
   using namespace std::chrono;
-  return duration_cast<microseconds>(system_clock::now().time_since_epoch()).count();
+  const uint64_t now = duration_cast<microseconds>(system_clock::now().time_since_epoch()).count();
+  return now < kLeastChosenIncarnation ? now + kLeastChosenIncarnation : now;
 }
 
 bool is_same_run(const Vm& vm, const control::VmSpec& spec, const Netns& netns) {
@@ -194,7 +198,8 @@ void Registry::check(const control::VmSpec& spec, const Netns& netns, bool disco
 void Registry::make_way(const control::VmSpec& spec, const Netns& netns) {
   if (members_.contains(spec.name) && !is_same_run(vm(spec.name), spec, netns)) {
     const Vm& earlier = vm(spec.name);
-    if (spec.incarnation != 0 && spec.incarnation < earlier.spec.incarnation && !earlier.discovered) {
+    if (spec.incarnation != 0 && spec.incarnation < earlier.spec.incarnation &&
+        earlier.spec.incarnation < kLeastChosenIncarnation) {
       base::fail("{} is here as incarnation {}, which is newer than {}", spec.name, earlier.spec.incarnation,
                  spec.incarnation);
     }

@@ -1,7 +1,6 @@
 #include "guest/link/session.hpp"
 
 #include <sys/ioctl.h>
-#include <sys/un.h>
 
 #include <algorithm>
 
@@ -16,6 +15,7 @@ constexpr int64_t kFirstRetry = 2 * kMillisecond;
 constexpr int64_t kLastRetry = 500 * kMillisecond;
 
 int agent = -1;
+int stranger = -1;  // becomes `agent` once its other end has proved to be one
 int bell = -1;
 bool agent_is_gone;  // a message could not be sent, and what the agent had queued is still to be read
 Atomic<int64_t> retry_at;
@@ -82,38 +82,6 @@ void close_process_bell() {
   close_private(bell);
 }
 
-long connect_to_agent(int flags) {
-  const long socket = sys(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | flags, 0);
-  if (socket < 0) return socket;
-  sockaddr_un address{AF_UNIX, {}};
-  __builtin_memcpy(address.sun_path + 1, wire::kAgentAddress, sizeof wire::kAgentAddress - 1);
-  long result =
-      sys(SYS_connect, socket, &address, offsetof(sockaddr_un, sun_path) + sizeof wire::kAgentAddress);
-  // Anyone in the VM can take the name while no agent has it. An agent is root, or outside the VM's
-  // processes.
-  ucred peer{};
-  if (result == 0 && !(get_option(static_cast<int>(socket), SOL_SOCKET, SO_PEERCRED, peer) &&
-                       (peer.uid == 0 || peer.pid == 0))) {
-    result = -EPERM;
-  }
-  if (result != 0) sys(SYS_close, socket);
-  return result == 0 ? socket : result;
-}
-
-bool send_with_descriptors(long socket, const void* message, size_t size, int first, int second) {
-  const int descriptors[] = {first, second};
-  iovec body{const_cast<void*>(message), size};
-  alignas(cmsghdr) char control[CMSG_SPACE(sizeof descriptors)] = {};
-  const size_t bytes = second < 0 ? sizeof first : sizeof descriptors;
-  const msghdr header{nullptr, 0, &body, 1, control, CMSG_SPACE(bytes), 0};
-  cmsghdr& rights = *CMSG_FIRSTHDR(&header);
-  rights.cmsg_len = CMSG_LEN(bytes);
-  rights.cmsg_level = SOL_SOCKET;
-  rights.cmsg_type = SCM_RIGHTS;
-  __builtin_memcpy(CMSG_DATA(&rights), descriptors, sizeof descriptors);
-  return sys(SYS_sendmsg, socket, &header, MSG_DONTWAIT | MSG_NOSIGNAL) > 0;
-}
-
 bool session_is_due() {
   return agent < 0 && barrier != wire::Reason::kSeccomp && barrier != wire::Reason::kDescriptors &&
          rough_now() >= retry_at.load();
@@ -123,8 +91,12 @@ bool begin_session() {
   if (!session_is_due()) return has_agent();
   retry_at.store(rough_now() + retry_delay);
   retry_delay = std::min(retry_delay * 2, kLastRetry);
-  agent = make_private(connect_to_agent(SOCK_NONBLOCK));
-  if (agent >= 0 && !send_hello()) close_private(agent);
+  if (stranger < 0) stranger = make_private(dial_agent(SOCK_NONBLOCK));
+  if (stranger < 0) return false;
+  const Identity identity = identify(stranger);
+  if (identity == Identity::kNotYetKnown) return false;
+  agent = std::exchange(stranger, -1);
+  if (identity == Identity::kImpostor || !send_hello()) close_private(agent);
   return has_agent();
 }
 
@@ -174,6 +146,7 @@ bool agent_has_caught_up() {
 }
 
 void close_session() {
+  close_private(stranger);
   close_private(agent);
   agent_is_gone = false;
   post_notice(Mailbox::kOffersLost);
@@ -182,6 +155,7 @@ void close_session() {
 void forget_session() {
   forget_mappings();
   forget_mailbox();
+  close_private(stranger);
   close_private(agent);
   close_private(bell);
   agent_is_gone = false;
@@ -198,6 +172,7 @@ void retire_mappings_with_onlookers() {
 
 bool ask_for_blocks(const Mapping& mapping) {
   if (!process_lock.try_lock()) return false;  // out of order: the caller holds a socket's lock
+  begin_session();                             // with the agent's successor, if the first try came too soon
   Atomic<uint32_t>& starved = mapping.shared->header.starved;
   const bool asked =
       starved.exchange(1) != 0 || send_to_agent(wire::Grow{.unused = 0, .channel = mapping.id});

@@ -12,6 +12,7 @@
 
 #include <optional>
 
+#include "guest/link/dialing.hpp"
 #include "guest/link/mapping.hpp"
 #include "guest/link/notices.hpp"
 #include "guest/socket/records.hpp"
@@ -34,10 +35,6 @@ bool session_is_due();
 
 // The process's own bell, or -1.
 int process_bell();
-
-// Returns a new socket connected to the agent, or -errno.
-long connect_to_agent(int flags);
-bool send_with_descriptors(long socket, const void* message, size_t size, int first, int second = -1);
 
 // The rest need process_lock.
 

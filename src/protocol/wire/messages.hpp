@@ -1,9 +1,10 @@
-// What a guest and its host's agent say to each other. The guest never waits for an answer, except to
-// HandBack and Taken.
+// What a guest and its host's agent say to each other. The guest never waits for an answer, except on
+// the connections that it makes for HandBack and Taken.
 //
 // A process connects (SOCK_SEQPACKET) to the abstract address kAgentAddress in its own network namespace, and
 // sends Hello. That begins a session, which ends when either closes the socket. A guest closes it only by
-// dying or after leaving all its slots. The agent sets Mailbox::kHungUp before it closes.
+// dying or after leaving all its slots. An agent that closes it has sealed the process's channels, and sets
+// Mailbox::kHungUp. One that dies has not: its successor adopts them, and sets that notice.
 //
 //   Offer    ->   from each end of a connection. The agent keeps an offer until it is paired or refused, the
 //                 session ends, or another names the same descriptor. So an offer whose peer is on another
@@ -46,7 +47,15 @@ enum class Type : uint32_t {
   kRefuse,
   kHandedBack,
   kUnread,
-  kTaken
+  kTaken,
+  kChallenge,
+};
+
+// Sent first, by a guest that cannot see that the other end is root. The agent sends it back with the guest's
+// own process id as its SCM_CREDENTIALS. The kernel allows that only to an administrator of a PID namespace
+// that contains the guest. What follows is then the connection's first message.
+struct Challenge {
+  Type type = Type::kChallenge;
 };
 
 // Carries two descriptors: the mailbox (a memfd sealed against shrinking) and the process's bell. If a
@@ -70,7 +79,8 @@ struct Offer {
   // The socket was open across a fork, or was inherited or passed. Before pairing, the agent must find that
   // this process's `descriptor_count` descriptors are the only ones to it; otherwise it refuses with kShared.
   static constexpr uint32_t kMayBeShared = 1;
-  // NEARWIRE_EAGER: the other end may be in this same VM (even this process), on any address.
+  // NEARWIRE_EAGER: the other end may be in this same process, or at an address of the VM that is not
+  // registered.
   static constexpr uint32_t kWithinVm = 2;
 
   Type type = Type::kOffer;
@@ -116,8 +126,8 @@ struct Refuse {
   uint64_t token;
 };
 
-// A writer found the pool empty. The agent grants more blocks if the budget allows, and clears
-// Header::starved when it is willing to be asked again.
+// A writer found the pool empty, or nearly so. The agent grants more blocks if the budget allows and both
+// sides have them mapped. Header::starved is cleared when it is worth asking again.
 struct Grow {
   Type type = Type::kGrow;
   uint32_t unused;

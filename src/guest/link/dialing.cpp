@@ -1,0 +1,88 @@
+#include "guest/link/dialing.hpp"
+
+#include <sys/un.h>
+
+#include "guest/sys/kernel.hpp"
+#include "protocol/wire/messages.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+Identity identify_by_credentials(int socket) {
+  ucred peer{};
+  if (!get_option(socket, SOL_SOCKET, SO_PEERCRED, peer)) return Identity::kImpostor;
+  if (peer.uid == 0) return Identity::kAgent;
+  return peer.pid == 0 ? Identity::kNotYetKnown : Identity::kImpostor;
+}
+
+Identity read_proof(int socket) {
+  wire::Challenge echo{};
+  iovec body{&echo, sizeof echo};
+  // The credentials come first and fill this, so the kernel drops any descriptors.
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(ucred))]{};
+  msghdr header{nullptr, 0, &body, 1, control, sizeof control, 0};
+  set_option(socket, SOL_SOCKET, SO_PASSCRED, 1);
+  const long size = sys(SYS_recvmsg, socket, &header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  set_option(socket, SOL_SOCKET, SO_PASSCRED, 0);
+  if (size == -EAGAIN) return Identity::kNotYetKnown;
+  const cmsghdr* part = size > 0 ? CMSG_FIRSTHDR(&header) : nullptr;
+  if (part == nullptr || part->cmsg_type != SCM_CREDENTIALS) return Identity::kImpostor;
+  ucred sender{};
+  __builtin_memcpy(&sender, CMSG_DATA(part), sizeof sender);
+  return sender.pid == sys(SYS_getpid) ? Identity::kAgent : Identity::kImpostor;
+}
+
+}  // namespace
+
+long dial_agent(int flags) {
+  const long socket = sys(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | flags, 0);
+  if (socket < 0) return socket;
+  sockaddr_un address{AF_UNIX, {}};
+  __builtin_memcpy(address.sun_path + 1, wire::kAgentAddress, sizeof wire::kAgentAddress - 1);
+  const long result =
+      sys(SYS_connect, socket, &address, offsetof(sockaddr_un, sun_path) + sizeof wire::kAgentAddress);
+  if (result != 0) {
+    sys(SYS_close, socket);
+    return result;
+  }
+  if (identify_by_credentials(static_cast<int>(socket)) == Identity::kNotYetKnown) {
+    const wire::Challenge challenge;
+    sys(SYS_sendto, socket, &challenge, sizeof challenge, MSG_DONTWAIT | MSG_NOSIGNAL, nullptr, 0);
+  }
+  return socket;
+}
+
+Identity identify(int socket) {
+  const Identity identity = identify_by_credentials(socket);
+  return identity == Identity::kNotYetKnown ? read_proof(socket) : identity;
+}
+
+long connect_to_agent(int flags) {
+  const long socket = dial_agent(flags);
+  if (socket < 0) return socket;
+  Identity identity = identify(static_cast<int>(socket));
+  if (identity == Identity::kNotYetKnown) {
+    pollfd proof{static_cast<int>(socket), POLLIN, 0};
+    sys(SYS_poll, &proof, 1, kSecond / kMillisecond);
+    identity = identify(proof.fd);
+  }
+  if (identity == Identity::kAgent) return socket;
+  sys(SYS_close, socket);
+  return identity == Identity::kImpostor ? -EPERM : -EAGAIN;
+}
+
+bool send_with_descriptors(long socket, const void* message, size_t size, int first, int second) {
+  const int descriptors[] = {first, second};
+  iovec body{const_cast<void*>(message), size};
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof descriptors)] = {};
+  const size_t bytes = second < 0 ? sizeof first : sizeof descriptors;
+  const msghdr header{nullptr, 0, &body, 1, control, CMSG_SPACE(bytes), 0};
+  cmsghdr& rights = *CMSG_FIRSTHDR(&header);
+  rights.cmsg_len = CMSG_LEN(bytes);
+  rights.cmsg_level = SOL_SOCKET;
+  rights.cmsg_type = SCM_RIGHTS;
+  __builtin_memcpy(CMSG_DATA(&rights), descriptors, sizeof descriptors);
+  return sys(SYS_sendmsg, socket, &header, MSG_DONTWAIT | MSG_NOSIGNAL) > 0;
+}
+
+}  // namespace nearwire::guest

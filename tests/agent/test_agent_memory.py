@@ -1,0 +1,163 @@
+"""Channels take the memory and address space that they use, and stay within a program's limits."""
+
+import contextlib
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+from agent_helpers import ECHO_PEER, PORT, host0
+from harness import PYTHON, TEST_BIN, skip_for_want_of, wait_until
+
+MIB = 1 << 20
+
+# Takes a number of peers, and echoes for each until a dot. Then waits for a line, and counts the rest.
+READER = f"""
+import socket, sys
+listener = socket.create_server(("", {PORT}))
+print("listening", flush=True)
+peers = []
+for _ in range(int(sys.argv[1])):
+    peers.append(listener.accept()[0])
+    while (byte := peers[-1].recv(1)) != b".":
+        peers[-1].send(byte)
+print("warm", flush=True)
+input()
+print("read", sum(len(data) for peer in peers for data in iter(lambda: peer.recv(65536), b"")))
+"""
+
+# Takes an address, a number of processes and of writes. Each process has a connection, and so a channel, of its
+# own. It writes as much of that as it can without blocking, slowly enough for its pool to grow.
+WRITERS = f"""
+import contextlib, os, socket, sys, time
+address, processes, writes = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])
+for _ in range(processes):
+    done, tell = os.pipe()
+    if os.fork() == 0:
+        connection = socket.create_connection((address, {PORT}))
+        patience = time.monotonic() + 10
+        while "nearwire-channel" not in open("/proc/self/maps").read() and time.monotonic() < patience:
+            for _ in range(20):
+                connection.send(b"x"), connection.recv(1)
+        for _ in range(20):
+            connection.send(b"x"), connection.recv(1), time.sleep(0.001)
+        connection.send(b".")
+        sent = 0
+        for _ in range(writes):
+            with contextlib.suppress(BlockingIOError):
+                sent += connection.send(bytes(8192), socket.MSG_DONTWAIT)
+            time.sleep(0.0002)
+        connection.shutdown(socket.SHUT_WR)
+        os.write(tell, b"%d" % sent)
+        sys.stdin.read()
+        os._exit(0)
+    print(int(os.read(done, 100)))
+print("written", flush=True)
+sys.stdin.read()
+"""
+
+
+def channel_mappings(pid):
+    """The figures of each in /proc/PID/smaps, in bytes."""
+    found, is_channel = [], False
+    for line in Path(f"/proc/{pid}/smaps").read_text().splitlines():
+        name, *values = line.split()
+        if not name.endswith(":"):
+            if is_channel := "nearwire-channel" in line:
+                found.append({})
+        elif is_channel:
+            found[-1][name[:-1]] = int(values[0]) << 10 if values[-1] == "kB" else values
+    return found
+
+
+def fill(lab, reader, peers, writes):
+    """Returns the bytes that the reader has yet to read."""
+    reader.wait_for_output("listening")
+    writers = lab.start("vm1", PYTHON, "-c", WRITERS, lab.addr("vm0"), peers, writes, stdin=subprocess.PIPE)
+    writers.wait_for_output("written", timeout=120)
+    reader.wait_for_output("warm")
+    return sum(map(int, writers.output().split()[:-1]))
+
+
+def migrate_and_read(lab, reader, unread):
+    lab.migrate("vm0", "host1")
+    print(file=reader.stdin, flush=True)
+    assert reader.finish().endswith(f"read {unread}\n")
+
+
+@pytest.mark.parametrize("when", ["before", "after"])
+def test_mlockall_fills_only_the_start_of_each_channel(lab, when):
+    lock = "import ctypes; assert ctypes.CDLL(None).mlockall(3) == 0\n"
+    program = lock + READER if when == "before" else READER.replace('print("warm"', lock + 'print("warm"')
+    reader = lab.start("vm0", PYTHON, "-c", program, 8, stdin=subprocess.PIPE)
+    unread = fill(lab, reader, 8, 1)
+    mappings = channel_mappings(reader.pid)
+    assert len(mappings) == 8
+    for mapping in mappings:
+        assert mapping["Size"] < MIB // 2 and "dd" in mapping["VmFlags"], "dd keeps it out of a core file"
+        assert when == "after" or mapping["Rss"] <= 64 << 10
+    migrate_and_read(lab, reader, unread)
+
+
+def test_channels_take_a_sixteenth_of_a_limited_address_space(lab):
+    limit = 96 * MIB
+    reader = lab.start("vm0", "prlimit", f"--as={limit}", PYTHON, "-c", READER, 12, stdin=subprocess.PIPE)
+    unread = fill(lab, reader, 12, 100)
+    assert 0 < sum(mapping["Size"] for mapping in channel_mappings(reader.pid)) <= limit // 16
+    migrate_and_read(lab, reader, unread)
+
+
+@contextlib.contextmanager
+def memory_cgroup(limit):
+    """Yields its folder, and the name of the file that says how much it uses."""
+    root, limit_file, usage_file = Path("/sys/fs/cgroup/memory"), "limit_in_bytes", "usage_in_bytes"
+    if not root.is_dir():
+        root, limit_file, usage_file = Path("/sys/fs/cgroup"), "max", "current"
+    else:
+        lines = Path("/proc/self/cgroup").read_text().splitlines()
+        own = root / next(line.split(":/", 1)[1] for line in lines if ":memory:" in line)
+        root = own if own.is_dir() else root
+    group = root / f"nearwire-test-{os.getpid()}"
+    try:
+        group.mkdir()
+        (group / f"memory.{limit_file}").write_text(str(limit))
+    except OSError:
+        skip_for_want_of("a memory cgroup")
+    try:
+        yield group, f"memory.{usage_file}"
+    finally:
+        wait_until(lambda: not (group / "cgroup.procs").read_text(), "the cgroup to be empty")
+        group.rmdir()
+
+
+def test_a_reader_in_a_memory_cgroup_is_not_charged_for_its_unread_bytes(lab):
+    limit = 32 * MIB
+    with memory_cgroup(limit) as (group, usage_file):
+        reader = lab.start("vm0", PYTHON, "-c", READER, 12, stdin=subprocess.PIPE)
+        try:
+            reader.wait_for_output("listening")
+            (group / "cgroup.procs").write_text(str(reader.pid))
+            unread = fill(lab, reader, 12, 128)
+            assert lab.totals()["shm_connections"] == 12
+            assert int((group / usage_file).read_text()) < limit // 2
+            lab.cli("agent", "drain")
+            print(file=reader.stdin, flush=True)
+            assert reader.finish().endswith(f"read {unread}\n")
+        finally:
+            reader.kill_group()
+
+
+def test_the_pools_of_a_memory_cgroup_stop_at_a_quarter_of_its_limit(lab):
+    """The hoarder asks for all that it can get, in each of many channels."""
+    limit = 64 * MIB
+    with memory_cgroup(limit) as (group, _):
+        server = lab.start("vm0", PYTHON, ECHO_PEER, PORT, env={"NEARWIRE_EAGER": "1"})
+        try:
+            server.wait_for_output("listening")
+            (group / "cgroup.procs").write_text(str(server.pid))
+            hoarder = lab.start("vm1", TEST_BIN / "rogue", "hoard", f"{lab.addr('vm0')}:{PORT}", plain=True)
+            hoarder.wait_for_output("refused 20 ", timeout=60)
+            status = host0(lab)
+            assert limit // 8 < status["granted_bytes"] - 4096 * status["channels"] <= limit // 4
+        finally:
+            server.kill_group()

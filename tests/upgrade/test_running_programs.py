@@ -1,0 +1,111 @@
+"""An upgrade from release 0.2.0 under its running programs loses no byte, and leaves no channel open."""
+
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import harness
+import pytest
+from agent_helpers import PORT, channels_of, host0, start_echo, wait_for_path
+from harness import BUILD, PYTHON, Lab, skip_for_want_of, sole_use_of, wait_until
+from unread import HOLD_UNREAD, SEND_UNREAD, leave_unread
+
+RELEASE = "76ab6bf"
+REPOSITORY = Path(__file__).resolve().parents[2]
+
+
+@pytest.fixture(scope="module")
+def release():
+    """A build of the release. NEARWIRE_RELEASE_BUILD names one that exists already."""
+    if given := os.environ.get("NEARWIRE_RELEASE_BUILD"):
+        return Path(given)
+    source = BUILD / "tests" / f"release-{RELEASE}"
+    with sole_use_of("release"):
+        if not source.exists():
+            git = ["git", "-c", f"safe.directory={REPOSITORY}", "-C", REPOSITORY]
+            archive = subprocess.run([*git, "archive", RELEASE], capture_output=True)
+            if archive.returncode != 0:
+                skip_for_want_of(f"the repository's history, to build commit {RELEASE}")
+            source.mkdir()
+            subprocess.run(["tar", "-xC", source], input=archive.stdout, check=True)
+        options = ["-G", "Ninja", "-DNEARWIRE_TESTS=OFF", "-DCMAKE_BUILD_TYPE=None", "-DCMAKE_CXX_FLAGS=-O1"]
+        subprocess.run(["cmake", "-S", source, "-B", source / "build", *options], check=True)
+        subprocess.run(["cmake", "--build", source / "build", "--parallel", "4"], check=True)
+    return source / "build"
+
+
+def install(build, prefix):
+    """As a package manager does: each file takes the place of the old one, which running programs keep."""
+
+    def replace(source, target):
+        Path(target).unlink(missing_ok=True)
+        shutil.copy2(source, target)
+
+    for part in "bin", "lib":
+        shutil.copytree(build / part, prefix / part, copy_function=replace, dirs_exist_ok=True)
+
+
+@pytest.fixture
+def old_lab(release, folder, monkeypatch):
+    """Its agents run from `folder`. Its programs and the test's commands are the release's throughout."""
+    install(release, folder)
+    monkeypatch.setattr(harness, "NEARWIRE", folder / "bin" / "nearwire")
+    with Lab(2, 2) as lab:
+        monkeypatch.setattr(harness, "NEARWIRE", release / "bin" / "nearwire")
+        yield lab
+
+
+def upgrade(lab, folder, how):
+    install(BUILD, folder)
+    if how == "reload":
+        lab.cli("agent", "reload")
+    else:
+        os.kill(host0(lab)["worker_pid"], signal.SIGKILL)
+    wait_until(lambda: host0(lab)["version"] != "0.2.0", "the new worker")
+
+
+@pytest.mark.parametrize("how", ["reload", "kill"])
+def test_a_busy_connection_goes_on_over_tcp_and_can_migrate(old_lab, folder, how):
+    client = start_echo(old_lab)
+    wait_for_path(old_lab, "vm0", "shm")
+    upgrade(old_lab, folder, how)
+    wait_until(lambda: not channels_of(client.pid), "the old guest to leave its channel")
+    old_lab.migrate("vm0", "host1")
+    old_lab.verify()
+    client.finish()
+
+
+@pytest.mark.parametrize("how", ["reload", "kill"])
+@pytest.mark.parametrize("reader_does", ["read", "exec", "die"])
+def test_bytes_that_were_unread_are_read_or_bring_a_reset(old_lab, folder, how, reader_does):
+    step = {
+        "read": "print(connection.recv(100).decode())",
+        "exec": "os.dup2(connection.fileno(), 0); os.execlp('head', 'head', '-c6')",
+        "die": "os.kill(os.getpid(), 9)",
+    }[reader_does]
+    ending = "try: print(connection.recv(1))\nexcept ConnectionResetError: print('reset')"
+    lab = old_lab
+    reader = lab.serve("vm0", PORT, PYTHON, "-c", HOLD_UNREAD + "input()\n" + step, PORT, stdin=subprocess.PIPE)
+    writer = lab.start("vm1", PYTHON, "-c", SEND_UNREAD + ending, lab.addr("vm0"), PORT, stdin=subprocess.PIPE)
+    leave_unread(lab, reader, writer)
+    upgrade(lab, folder, how)
+    lab.migrate("vm1", "host1")
+    print(file=reader.stdin, flush=True)
+    reader.wait(30)
+    assert reader_does == "die" or reader.output().split() == ["holding", "unread"]
+    assert writer.finish().strip() == ("reset" if reader_does == "die" else "b''")
+
+
+def test_new_programs_keep_their_rings_through_a_reload_under_the_old_supervisor(old_lab, folder, monkeypatch):
+    upgrade(old_lab, folder, "reload")
+    with monkeypatch.context() as patch:
+        patch.setattr(harness, "NEARWIRE", folder / "bin" / "nearwire")
+        client = start_echo(old_lab)
+    wait_for_path(old_lab, "vm0", "shm")
+    channels = channels_of(client.pid)
+    old_lab.cli("agent", "reload")
+    wait_for_path(old_lab, "vm0", "shm")
+    assert channels_of(client.pid) == channels
+    client.finish()
