@@ -1,5 +1,7 @@
 // The scenarios in which something happens to Larkspur: its load jumps or ends, its readers stall, or its
 // agent is killed.
+#include <fmt/format.h>
+
 #include "bench/mesh.hpp"
 #include "lab/cgroup.hpp"
 #include "larkspur/random.hpp"

@@ -136,6 +136,18 @@ std::unique_ptr<Process> Rig::serve(lab::Vm vm, int port, const Words& command) 
   server->fail("does not listen");
 }
 
+std::string Rig::logs() const {
+  constexpr size_t kQuotedBytes = 1000;
+  std::string text;
+  if (!lab_ || !uses(Carrier::kNearwire)) return text;
+  for (const lab::Host host : lab_->hosts()) {
+    const std::string log = base::read_file(lab_->log(host));
+    text += fmt::format("\nThe log of {} ends:\n{}", host.name(),
+                        log.substr(log.size() - std::min(log.size(), kQuotedBytes)));
+  }
+  return text;
+}
+
 std::vector<pid_t> Rig::processes() const {
   std::vector<pid_t> all;
   const auto add = [&](const auto& part) {

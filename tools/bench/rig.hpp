@@ -56,6 +56,8 @@ class Rig {
   std::string nearwire(const Words& arguments) const;
   lab::MigrationReport migrate(lab::Vm vm, lab::Host to) const;
 
+  // The end of each agent's log, to explain a failure.
+  std::string logs() const;
   // Of the agents, and of the programs in the VMs.
   std::vector<pid_t> processes() const;
 

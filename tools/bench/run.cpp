@@ -67,7 +67,7 @@ auto on_path(Rig& rig, const Path& path, const Case& tried, uint64_t seed, const
   return work();
 } catch (const std::exception& error) {
   check_interrupt();
-  base::fail("{}, on {} with seed {}: {}", tried.name, path.name, seed, error.what());
+  base::fail("{}, on {} with seed {}: {}{}", tried.name, path.name, seed, error.what(), rig.logs());
 }
 
 Json run_case(const Case& tried, const std::vector<Path>& paths, const Cpus& cpus,

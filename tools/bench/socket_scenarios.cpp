@@ -133,7 +133,7 @@ Cases scales(const Settings& given) {
   add("threads", {1, 10, 100, 1000}, [](Echo& echo, size_t count) {
     echo = {.wait = "block", .size = echo.size, .threads = count, .connections = count};
   });
-  add("connections", {20, 200, 2000, 20'000}, [](Echo& echo, size_t count) { echo.connections = count; });
+  add("connections", {10, 100, 1000, 10'000}, [](Echo& echo, size_t count) { echo.connections = count; });
   add("lifetime", {1, 10, 30, 100, 300, 1000}, [](Echo& echo, size_t most) { echo.lifetime = most; });
   add("size", {1, 100, 10'000, 100'000, 1'000'000}, [](Echo& echo, size_t size) { echo.size = size; });
   for (const size_t cores : {1, 2, 4, 8}) {

@@ -1,5 +1,7 @@
 #include "bench/trial.hpp"
 
+#include <fmt/format.h>
+
 #include <iostream>
 
 #include "bench/homes.hpp"
