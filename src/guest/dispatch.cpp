@@ -16,7 +16,6 @@
 #include "guest/socket/buffers.hpp"
 #include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/options.hpp"
-#include "guest/socket/short_path.hpp"
 #include "guest/socket/splice.hpp"
 #include "guest/socket/transfer.hpp"
 #include "guest/sys/fault_signals.hpp"
@@ -324,48 +323,6 @@ bool is_sandboxed() {
 
 void pay_wakes(Thread& thread) {
   if (thread.owes_wakes) flush_wakes(thread);
-}
-
-// Null unless the call may take a short ring path.
-static Socket* ring_socket(const Call& call, const Thread& thread) {
-  const Word found = word_at(call.arg[0]);
-  const bool is_plain =
-      !thread.in_vfork && thread.faults.state >= FaultSignals::kOpen && mailbox->notices.load() == 0;
-  return is_plain && found.path() == Path::kRing ? static_cast<Socket*>(found.file()) : nullptr;
-}
-
-long try_short_read(const Call& call, Thread& thread) {
-  Socket* socket = ring_socket(call, thread);
-  if (socket == nullptr) return kSlowPath;
-  const auto descriptor = static_cast<int>(call.arg[0]);
-  if (call.number == SYS_read)
-    return ring_receive(*socket, descriptor, pointer<void>(call.arg[1]), call.arg[2], 0);
-  if (call.number == SYS_recvfrom && call.arg[4] == 0)
-    return ring_receive(*socket, descriptor, pointer<void>(call.arg[1]), call.arg[2],
-                        static_cast<int>(call.arg[3]));
-  if (call.number == SYS_readv)
-    return ring_receive_vector(*socket, descriptor, pointer<iovec>(call.arg[1]), call.arg[2], 0);
-  if (call.number == SYS_recvmsg)
-    return ring_receive_message(*socket, descriptor, pointer<msghdr>(call.arg[1]),
-                                static_cast<int>(call.arg[2]));
-  return kSlowPath;
-}
-
-long try_short_write(const Call& call, Thread& thread) {
-  Socket* socket = ring_socket(call, thread);
-  if (socket == nullptr) return kSlowPath;
-  const auto descriptor = static_cast<int>(call.arg[0]);
-  if (call.number == SYS_write)
-    return ring_send(*socket, descriptor, pointer<void>(call.arg[1]), call.arg[2], 0);
-  if (call.number == SYS_sendto && call.arg[4] == 0)
-    return ring_send(*socket, descriptor, pointer<void>(call.arg[1]), call.arg[2],
-                     static_cast<int>(call.arg[3]));
-  if (call.number == SYS_writev)
-    return ring_send_vector(*socket, descriptor, pointer<iovec>(call.arg[1]), call.arg[2], 0);
-  if (call.number == SYS_sendmsg)
-    return ring_send_message(*socket, descriptor, pointer<msghdr>(call.arg[1]),
-                             static_cast<int>(call.arg[2]));
-  return kSlowPath;
 }
 
 long try_short_wait(const Call& call, Thread& thread) {

@@ -71,7 +71,7 @@ void write(Writer& writer) {
   scribbled_chunks.push_back(draft.extent.first);
   const auto filled = input->ConsumeIntegralInRange<uint32_t>(1, length);
   writer.trim(draft, filled);
-  if (!writer.commit(draft, filled, 0, 0)) writer.discard(draft);
+  if (!writer.commit(draft, filled, 0)) writer.discard(draft);
 }
 
 uint32_t take(const unsigned char* bytes, uint32_t size) {
@@ -102,7 +102,7 @@ void nearwire::channel::step() {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   std::memset(static_cast<void*>(channel.get()), 0, offsetof(Channel, slots) + sizeof(Slot));
-  view = {channel.get(), {}, {}};
+  view = {channel.get(), {}};
   view.mapped_blocks.store(size % 2 == 0 ? kBlocks : kBlocksInUse);
   for (const uint32_t chunk : std::exchange(scribbled_chunks, {}))
     std::memset(record_at(*channel, chunk), 0, sizeof(RecordHeader));
@@ -116,7 +116,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   FuzzedDataProvider provider(data, size);
   input = &provider;
   for (bool believed = true; believed && provider.remaining_bytes() > 0;) {
-    switch (provider.ConsumeIntegralInRange(0, 5)) {
+    switch (provider.ConsumeIntegralInRange(0, 6)) {
       case 0:
         write(writer);
         break;
@@ -133,6 +133,10 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       case 4:
         require(read_as_heir(view, ring, kBlockBytes, provider.ConsumeBool(), take) <= kBlockBytes,
                 "an heir reads no more than was asked for");
+        break;
+      case 5:
+        if (const Tail tail{ring.tail.load()}; tail.written() != reader.consumed())
+          require(reader.read_only_record(tail, kBlockBytes, take) <= kBlockBytes, "a record fits its block");
         break;
       default:
         static_cast<void>(reader.claim_waiting_writer(0));

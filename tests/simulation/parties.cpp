@@ -73,7 +73,7 @@ bool World::write_to_ring(int side, channel::Writer& writer, uint32_t size, uint
     return false;
   }
   fill(draft.bytes, size, side, direction.wrote);
-  if (!writer.commit(draft, size, sent, 0)) {
+  if (!writer.commit(draft, size, sent)) {
     writer.discard(draft);
     return false;
   }
@@ -133,6 +133,20 @@ void World::sleep_in_event_loop(int side, uint64_t taken) {
   doorbell.ready[0].exchange(0);
 }
 
+// As the guest's short path does.
+bool World::read_only_record(int side, channel::Reader& reader, const Flow& flow, size_t offset) {
+  Direction& direction = directions_.at(side);
+  const channel::Tail tail{ring(side).tail.load()};
+  if (!event_loops_ || !tail.open() || tail.written() == reader.consumed()) return false;
+  Copy copy;
+  direction.being_read = channel::distance(reader.consumed(), tail.written());
+  const uint32_t count = reader.read_only_record(tail, flow.read_size, copy);
+  compare(copy.bytes.data(), count, side, offset);
+  direction.ring_read += count;
+  direction.being_read = 0;
+  return count > 0;
+}
+
 void World::read(int side, const Flow& flow) {
   Direction& direction = directions_.at(side);
   channel::Reader reader(views_.at(side), ring(side));
@@ -140,6 +154,7 @@ void World::read(int side, const Flow& flow) {
   const auto offset = [&] { return taken + reader.collected() - reader.unread(); };
   reader.arm(taken);
   for (;; direction.read = offset()) {
+    if (read_only_record(side, reader, flow, offset())) continue;
     if (!reader.collect()) fail("an honest ring was taken for nonsense");
     if (reader.unread() > 0) {
       Copy copy;
@@ -153,7 +168,6 @@ void World::read(int side, const Flow& flow) {
       direction.being_read = 0;
       static_cast<void>(reader.claim_waiting_writer(taken));
     } else if (reader.tcp_is_quiet(taken) && !(event_loops_ && direction.fin) && !deviate()) {
-      views_.at(side).spare.release(channel_);
       event_loops_ ? sleep_in_event_loop(side, taken) : sleep_on_futex(side, reader, taken);
     } else if (reader.disarm()) {
       step();

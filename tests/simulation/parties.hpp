@@ -71,6 +71,7 @@ class World {
  private:
   channel::Ring& ring(int side) { return channel_.slots[0].ring[side]; }
   bool write_to_ring(int side, channel::Writer& writer, uint32_t size, uint64_t sent);
+  bool read_only_record(int side, channel::Reader& reader, const Flow& flow, size_t offset);
   void wake_sleepers(int side);
   void sleep_on_futex(int side, const channel::Reader& reader, uint64_t taken);
   void sleep_in_event_loop(int side, uint64_t taken);

@@ -18,8 +18,8 @@ BUGS = {
     "no check of the TCP count": ("writer.hpp", "ring_->tcp_taken.load() == sent", "true"),
     "a store for the swap": (
         "writer.hpp",
-        "if (!ring_->tail.compare_exchange(word, (word & kKept) | position)) continue;",
-        "ring_->tail.store((word & kKept) | position);",
+        "if (!ring_->tail.compare_exchange(tail.word, (tail.word & kKept) | position)) return false;",
+        "ring_->tail.store((tail.word & kKept) | position);",
     ),
     "disarming over unseen records": (
         "reader.hpp",
@@ -43,8 +43,8 @@ BUGS = {
     ),
     "a chunk taken without a swap": (
         "pool.hpp",
-        "if (!channel.free_chunks[block].compare_exchange(free, free & ~extent.bits())) continue;",
-        "channel.free_chunks[block].store(free & ~extent.bits());",
+        "if (!channel.free_chunks[block].compare_exchange(free, free ^ extent.bits())) return {};",
+        "channel.free_chunks[block].store(free ^ extent.bits());",
     ),
     "a block reclaimed while in use": (
         "host.hpp",

@@ -205,7 +205,6 @@ class Reception {
     for (Spinner spinner(&deadline_); !has_news();) {
       if (spinner.again()) continue;
       if (signal_is_held()) return failure_ = interrupted(deadline_), false;
-      mapping.view.spare.release(*mapping.shared);
       if (!sleep_on_ring(mapping, ring, socket_.kernel_news, descriptor(), deadline_, has_news))
         return failure_ = -EAGAIN, false;
       has_heard_kernel_ = true;

@@ -4,6 +4,11 @@
 
 namespace nearwire::guest {
 
+void add_to_shared_totals(Thread& thread, size_t ring_bytes) {
+  totals().ring_bytes.fetch_add(ring_bytes);
+  if (thread_number() < kOwnShards) thread.tcp_bytes_at = &totals().tcp_bytes;
+}
+
 void fill_record(const Socket& socket) {
   const bool shown = !socket.is(State::kClosed) && !socket.is(State::kListening) && socket.descriptor >= 0;
   wire::SocketRecord& record = open_record(socket.index());

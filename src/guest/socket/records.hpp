@@ -10,16 +10,24 @@ inline wire::SocketRecord& record_of(const Socket& socket) {
   return record_at(socket.index());
 }
 
+[[gnu::cold]] void add_to_shared_totals(Thread& thread, size_t ring_bytes);
+
+// Most threads have a shard of the totals to themselves, and Thread::tcp_bytes_at points into it.
+inline void add_ring_bytes(Thread& thread, size_t count) {
+  if (thread.tcp_bytes_at == nullptr) return add_to_shared_totals(thread, count);
+  auto& own = *pointer<wire::Totals>(word(thread.tcp_bytes_at) - long{offsetof(wire::Totals, tcp_bytes)});
+  own.ring_bytes.store_release(own.ring_bytes.load() + count);
+}
+
 // With the receiving turn.
 inline void count_ring_bytes_read(Socket& socket, size_t count) {
   record_at(socket.in.record).ring_received.store_release(socket.in.ring_bytes += count);
 }
 
-// With the sending turn. `now` is the time-stamp counter.
-inline void count_ring_bytes_written(Socket& socket, size_t count, uint64_t now) {
-  socket.out.written_at = rough_time_of(now);
+// With the sending turn.
+inline void count_ring_bytes_written(Socket& socket, size_t count, Thread& thread) {
   record_at(socket.out.record).ring_sent.store_release(socket.out.ring_bytes += count);
-  totals().ring_bytes.fetch_add(count);
+  add_ring_bytes(thread, count);
 }
 
 // Brings the record's descriptor and reason up to date. Needs process_lock.

@@ -154,8 +154,8 @@ class Transmission {
       // If the source fails, the kernel is asked next, and gives the right error.
       const long length = transfer_.move(draft.bytes, wanted);
       if (length > 0) ring.trim(draft, length);
-      const uint64_t now = __builtin_ia32_rdtsc();
-      if (length <= 0 || !ring.commit(draft, length, socket_.out.tcp.bytes, now)) {
+      if (length > 0) stamp_write(socket_, ring.unread(), __builtin_ia32_rdtsc());
+      if (length <= 0 || !ring.commit(draft, length, socket_.out.tcp.bytes)) {
         if (length > 0 && transfer_.consumes) rescue(draft.bytes, length);
         if (length == 0) transfer_.size = transfer_.done;
         ring.discard(draft);
@@ -163,7 +163,7 @@ class Transmission {
       }
       transfer_.done += length;
       notify_peer(socket_);
-      count_ring_bytes_written(socket_, length, now);
+      count_ring_bytes_written(socket_, length, front::this_thread());
     }
     return false;
   }

@@ -1,5 +1,7 @@
 #include "guest/socket/short_path.hpp"
 
+#include <sys/uio.h>
+
 #include <span>
 
 #include "guest/link/notices.hpp"
@@ -11,104 +13,37 @@
 namespace nearwire::guest {
 namespace {
 
-constexpr size_t kMostSegments = 16;
+// The program's side of a call with one buffer. This class and the next copy with `copy`, and return false
+// for bad memory.
+class OneBuffer {
+ public:
+  explicit OneBuffer(const Call& call) : next_(pointer<unsigned char>(call.arg[1])), size_(call.arg[2]) {}
 
-bool is_still_on_rings(const Socket& socket, int descriptor) {
-  return word_at(descriptor).value == (word(&socket) | static_cast<uintptr_t>(Path::kRing));
-}
-
-[[gnu::cold, gnu::noinline]] void finish_for_others(Socket& socket, TurnLock& turn) {
-  serve_others(socket, turn);
-  handle_agent_notices();
-}
-
-template <typename Work>
-long in_turn(Socket& socket, TurnLock& turn, int descriptor, Work&& work) {
-  if (!turn.try_take()) [[unlikely]]
-    return kSlowPath;
-  const long result = is_still_on_rings(socket, descriptor) ? work() : kSlowPath;
-  if (turn.end()) [[unlikely]]
-    finish_for_others(socket, turn);
-  return result;
-}
-
-// One record, on a ring that is open and far from full. `fill` copies the bytes, and returns false for bad
-// memory.
-template <typename Fill>
-long send_record(Socket& socket, uint32_t size, Fill&& fill) {
-  Sending& out = socket.out;
-  channel::Writer& ring = out.ring;
-  channel::Channel& channel = *ring.view().channel;
-  // The slow path has these lines to wait for, one after another.
-  __builtin_prefetch(&ring.ring(), 1);
-  __builtin_prefetch(&channel.free_chunks, 1);
-  const uint64_t now = __builtin_ia32_rdtsc();
-  const uint32_t unread = ring.unread();
-  if (!out.tcp.known || out.tcp.calls != 0 || !ring.open(out.tcp.bytes) || unread + size > out.limit / 2 ||
-      (unread != 0 && is_time_to_look_for_death(ring.ring(), rough_time_of(now)))) [[unlikely]] {
-    return kSlowPath;
+  [[nodiscard]] size_t size() const { return size_; }
+  bool gather(unsigned char* to) const { return copy(to, next_, size_); }
+  // Goes on from where the last call stopped.
+  bool scatter(const unsigned char* from, size_t count) {
+    return copy(std::exchange(next_, next_ + count), from, count);
   }
-  const channel::Writer::Draft draft = ring.reserve(size);
-  if (draft.bytes == nullptr) [[unlikely]]
-    return kSlowPath;
-  if (!fill(draft.bytes) || !ring.commit(draft, size, out.tcp.bytes, now)) [[unlikely]] {
-    ring.discard(draft);
-    return kSlowPath;
-  }
-  notify(*socket.mapping, out.slot_index, ring.ring());
-  count_ring_bytes_written(socket, size, now);
-  if (is_near_end_of_pool(channel, draft.extent)) [[unlikely]]
-    ask_for_more_room(*socket.mapping);
-  return size;
-}
 
-[[gnu::cold, gnu::noinline]] void after_unusual_read(Socket& socket) {
-  if (socket.in.ring.claim_waiting_writer(socket.in.tcp.bytes)) notify_peer(socket);
-  // The agent may have set reset-on-close for the bytes just read.
-  if (channel::Tail{socket.in.ring.ring().tail.load()}.sealed()) socket.in.turn.leave_chore();
-}
+ private:
+  unsigned char* next_;
+  size_t size_;
+};
 
-// From a ring whose direction has nothing on TCP. `take` copies bytes, and returns false for bad memory.
-template <typename Take>
-long receive_records(Socket& socket, size_t size, int flags, Take&& take) {
-  Receiving& in = socket.in;
-  channel::Reader& ring = in.ring;
-  if (!in.tcp.known || socket.kernel_news.is_set() || !ring.tcp_is_quiet(in.tcp.bytes) || !ring.collect())
-      [[unlikely]]
-    return kSlowPath;
-  if (ring.unread() == 0) {
-    if (in.was_empty || (!in.nonblocking && flags == 0)) return kSlowPath;
-    in.was_empty = true;
-    return -EAGAIN;
-  }
-  const long count = ring.read(size, false, [&](const unsigned char* bytes, uint32_t offered) {
-    return take(bytes, offered) ? offered : 0;
-  });
-  if (count <= 0) [[unlikely]] {
-    if (count == channel::kNonsense) socket.note(Fact::kRingIsNonsense);
-    return kSlowPath;
-  }
-  in.was_empty = false;
-  if ((ring.ring().tail.load() & (channel::Tail::kWakeMask | channel::Tail::kSealed)) != 0) [[unlikely]]
-    after_unusual_read(socket);
-  if (ring.unread() != 0) socket.read_at = rough_now();
-  count_ring_bytes_read(socket, count);
-  return count;
-}
-
-// A private copy of a few of the program's segments.
+// The same for a few segments, of which it has a private copy.
 class Segments {
  public:
   // False if they are too many, or the slow path must judge them.
   bool load(const iovec* programs, size_t count) {
-    if (count - 1 >= kMostSegments || !copy(segments_, programs, count * sizeof(iovec))) return false;
+    if (count - 1 >= kMost || !copy(segments_, programs, count * sizeof(iovec))) return false;
     count_ = count;
     size_t any_bits = 0;
     for (const iovec& segment : std::span(segments_, count)) {
       size_ += segment.iov_len;
       any_bits |= segment.iov_len;
     }
-    return size_ != 0 && any_bits <= INT32_MAX;
+    return any_bits <= INT32_MAX;
   }
 
   [[nodiscard]] size_t size() const { return size_; }
@@ -121,7 +56,6 @@ class Segments {
     return true;
   }
 
-  // Goes on from where the last call stopped.
   bool scatter(const unsigned char* from, size_t count) {
     while (count > 0) {
       iovec& segment = segments_[next_];
@@ -136,79 +70,212 @@ class Segments {
   }
 
  private:
-  iovec segments_[kMostSegments];
+  static constexpr size_t kMost = 16;
+
+  iovec segments_[kMost];
   size_t count_ = 0;
   size_t next_ = 0;
   size_t size_ = 0;
 };
 
-bool is_short_send(size_t size, int flags) {
-  return size - 1 < channel::kMaxRecordBytes && (flags & ~kRingSendFlags) == 0;
+[[gnu::cold, gnu::noinline]] long finish_for_others(Socket& socket, TurnLock& turn, long result) {
+  serve_others(socket, turn);
+  handle_agent_notices();
+  return result;
 }
 
-bool is_short_receive(size_t size, int flags) {
-  return static_cast<long>(size) > 0 && (flags & ~(MSG_DONTWAIT | MSG_NOSIGNAL)) == 0;
-}
-
-}  // namespace
-
-[[gnu::flatten]] long ring_send(Socket& socket, int descriptor, const void* bytes, size_t size, int flags) {
-  if (!is_short_send(size, flags)) return kSlowPath;
-  return in_turn(socket, socket.out.turn, descriptor, [&] {
-    return send_record(socket, size, [&](unsigned char* to) { return copy(to, bytes, size); });
-  });
-}
-
-[[gnu::flatten]] long ring_receive(Socket& socket, int descriptor, void* bytes, size_t size, int flags) {
-  if (!is_short_receive(size, flags)) return kSlowPath;
-  auto* next = static_cast<unsigned char*>(bytes);
-  return in_turn(socket, socket.in.turn, descriptor, [&] {
-    return receive_records(socket, size, flags & MSG_DONTWAIT,
-                           [&](const unsigned char* from, uint32_t count) {
-                             return copy(std::exchange(next, next + count), from, count);
-                           });
-  });
-}
-
-[[gnu::flatten]] long ring_send_vector(Socket& socket, int descriptor, const iovec* programs, size_t count,
-                                       int flags) {
-  Segments segments;
-  if (!segments.load(programs, count) || !is_short_send(segments.size(), flags)) return kSlowPath;
-  return in_turn(socket, socket.out.turn, descriptor, [&] {
-    return send_record(socket, segments.size(), [&](unsigned char* to) { return segments.gather(to); });
-  });
-}
-
-[[gnu::flatten]] long ring_receive_vector(Socket& socket, int descriptor, const iovec* programs, size_t count,
-                                          int flags) {
-  Segments segments;
-  if (!segments.load(programs, count) || !is_short_receive(segments.size(), flags)) return kSlowPath;
-  return in_turn(socket, socket.in.turn, descriptor, [&] {
-    return receive_records(
-        socket, segments.size(), flags & MSG_DONTWAIT,
-        [&](const unsigned char* from, uint32_t size) { return segments.scatter(from, size); });
-  });
-}
-
-long ring_send_message(Socket& socket, int descriptor, const msghdr* programs, int flags) {
-  msghdr message;
-  if (!copy(&message, programs, sizeof message) || message.msg_namelen != 0 || message.msg_controllen != 0)
+// Runs `work(socket)` in the turn of `direction`, if the call's descriptor is on rings and nothing else is
+// due.
+template <auto direction, typename Work>
+long in_turn(const Call& call, const Thread& thread, Work&& work) {
+  const Atomic<uintptr_t>& place = nearwire_descriptor_table.words.load()[static_cast<uint32_t>(call.arg[0])];
+  const uintptr_t found = place.load();
+  const uintptr_t address = found - static_cast<uintptr_t>(Path::kRing);
+  if ((address & Word::kPathBits) != 0 || thread.in_vfork || thread.faults.state < FaultSignals::kOpen ||
+      mailbox->notices.load() != 0) [[unlikely]] {
     return kSlowPath;
-  return ring_send_vector(socket, descriptor, message.msg_iov, message.msg_iovlen, flags);
+  }
+  Socket& socket = *pointer<Socket>(static_cast<long>(address));
+  TurnLock& turn = (socket.*direction).turn;
+  if (!turn.try_take()) [[unlikely]]
+    return kSlowPath;
+  const long result = place.load() == found ? work(socket) : kSlowPath;
+  return turn.end() ? finish_for_others(socket, turn, result) : result;
 }
 
-// The header is written back first, unchanged, so that a bad one is found before any byte is taken.
-long ring_receive_message(Socket& socket, int descriptor, msghdr* programs, int flags) {
+[[gnu::cold, gnu::noinline]] long abandon(channel::Writer& ring, channel::Writer::Draft draft) {
+  ring.discard(draft);
+  return kSlowPath;
+}
+
+// One record, on a ring that is open and far from full.
+template <typename Source>
+long send_record(Socket& socket, const Source& source, Thread& thread) {
+  Sending& out = socket.out;
+  channel::Writer& ring = out.ring;
+  const auto size = static_cast<uint32_t>(source.size());
+  // These are rarely in the cache, and each atomic below would wait for one of them in turn.
+  __builtin_prefetch(&ring.ring(), 1);
+  __builtin_prefetch(&socket.mapping->their_doorbell(), 1);
+  __builtin_prefetch(ring.view().channel, 1);
+  const channel::Tail tail{ring.ring().tail.load()};
+  const uint32_t unread = ring.unread();
+  if (!out.tcp.known || out.tcp.calls != 0 || !ring.open(tail, out.tcp.bytes) ||
+      unread + size > out.limit / 2) [[unlikely]]
+    return kSlowPath;
+  const uint64_t now = __builtin_ia32_rdtsc();
+  if (unread != 0 && is_time_to_look_for_death(ring.ring(), rough_time_of(now))) [[unlikely]]
+    return kSlowPath;
+  stamp_write(socket, unread, now);
+  const channel::Writer::Draft draft = ring.reserve(size);
+  if (draft.extent.chunks == 0) [[unlikely]]
+    return kSlowPath;
+  if (!source.gather(draft.bytes) || !ring.commit_once(draft, size, tail)) [[unlikely]]
+    return abandon(ring, draft);
+  count_ring_bytes_written(socket, size, thread);
+  notify(*socket.mapping, out.slot_index, ring.ring());
+  if (is_near_end_of_pool(*ring.view().channel, draft.extent)) [[unlikely]]
+    ask_for_more_room(*socket.mapping);
+  return size;
+}
+
+[[gnu::cold, gnu::noinline]] void after_unusual_read(Socket& socket) {
+  if (socket.in.ring.claim_waiting_writer(socket.in.tcp.bytes)) notify_peer(socket);
+  // The agent may have set reset-on-close for the bytes just read.
+  if (channel::Tail{socket.in.ring.ring().tail.load()}.sealed()) socket.in.turn.leave_chore();
+}
+
+// Returns 0 if it has read nothing.
+template <typename Target>
+[[gnu::noinline]] uint32_t read_records(Socket& socket, Target target) {
+  channel::Reader& ring = socket.in.ring;
+  const auto take = [&](const unsigned char* bytes, uint32_t count) {
+    return target.scatter(bytes, count) ? count : 0;
+  };
+  const long count = ring.collect() ? ring.read(target.size(), false, take) : channel::kNonsense;
+  if (count == channel::kNonsense) socket.note(Fact::kRingIsNonsense);
+  if (ring.unread() != 0) socket.read_at = rough_now();
+  return std::max(count, 0L);
+}
+
+// From a ring whose direction has nothing on TCP.
+template <typename Target>
+long receive_records(Socket& socket, Target& target, bool dont_wait) {
+  Receiving& in = socket.in;
+  channel::Reader& ring = in.ring;
+  const channel::Tail tail{ring.ring().tail.load()};
+  if (!in.tcp.known || socket.kernel_news.is_set() || !ring.tcp_is_quiet(tail, in.tcp.bytes)) [[unlikely]]
+    return kSlowPath;
+  if (tail.written() == ring.consumed()) {
+    if (in.was_empty || !(in.nonblocking || dont_wait)) return kSlowPath;
+    in.was_empty = true;
+    return -EAGAIN;
+  }
+  __builtin_prefetch(ring.view().channel, 1);
+  bool has_begun = false;
+  uint32_t count =
+      ring.read_only_record(tail, target.size(), [&](const unsigned char* bytes, uint32_t length) {
+        has_begun = true;
+        return target.scatter(bytes, length);
+      });
+  if (!has_begun) count = read_records(socket, target);
+  if (count == 0) [[unlikely]]
+    return kSlowPath;
+  in.was_empty = false;
+  if ((ring.ring().tail.load() & (channel::Tail::kWakeMask | channel::Tail::kSealed)) != 0) [[unlikely]]
+    after_unusual_read(socket);
+  count_ring_bytes_read(socket, count);
+  return count;
+}
+
+template <typename Source>
+long send_from(const Source& source, int flags, const Call& call, Thread& thread) {
+  if (source.size() - 1 >= channel::kMaxRecordBytes || (flags & ~kRingSendFlags) != 0) return kSlowPath;
+  return in_turn<&Socket::out>(call, thread,
+                               [&](Socket& socket) { return send_record(socket, source, thread); });
+}
+
+template <typename Target>
+long receive_into(Target& target, int flags, const Call& call, const Thread& thread) {
+  if (static_cast<long>(target.size()) <= 0 || (flags & ~(MSG_DONTWAIT | MSG_NOSIGNAL)) != 0)
+    return kSlowPath;
+  return in_turn<&Socket::in>(call, thread, [&](Socket& socket) {
+    return receive_records(socket, target, (flags & MSG_DONTWAIT) != 0);
+  });
+}
+
+// A header or a list of segments is copied before the turn is taken, so this much is checked beforehand.
+bool may_copy_for_ring(const Call& call, const Thread& thread) {
+  return word_at(call.arg[0]).path() == Path::kRing && thread.faults.state >= FaultSignals::kOpen;
+}
+
+// writev and sendmsg.
+[[gnu::hot, gnu::flatten, gnu::noinline]] long send_segments(const Call& call, Thread& thread) {
+  if (!may_copy_for_ring(call, thread)) return kSlowPath;
+  const auto* programs = pointer<iovec>(call.arg[1]);
+  size_t count = call.arg[2];
+  int flags = 0;
+  if (call.number == SYS_sendmsg) {
+    msghdr message;
+    if (!copy(&message, programs, sizeof message) || message.msg_namelen != 0 || message.msg_controllen != 0)
+      return kSlowPath;
+    programs = message.msg_iov;
+    count = message.msg_iovlen;
+    flags = static_cast<int>(call.arg[2]);
+  }
+  Segments segments;
+  return segments.load(programs, count) ? send_from(segments, flags, call, thread) : kSlowPath;
+}
+
+[[gnu::flatten, gnu::noinline]] long receive_segments(const iovec* programs, size_t count, int flags,
+                                                      const Call& call, const Thread& thread) {
+  Segments segments;
+  return segments.load(programs, count) ? receive_into(segments, flags, call, thread) : kSlowPath;
+}
+
+// readv and recvmsg. The header is first written back unchanged, so that a bad one is found before a byte is
+// taken.
+[[gnu::noinline]] long receive_message(const Call& call, const Thread& thread) {
+  if (!may_copy_for_ring(call, thread)) return kSlowPath;
+  if (call.number == SYS_readv)
+    return receive_segments(pointer<iovec>(call.arg[1]), call.arg[2], 0, call, thread);
+  const Socket* socket = socket_at(call.arg[0]);
+  auto* programs = pointer<msghdr>(call.arg[1]);
   constexpr size_t kWritten = offsetof(msghdr, msg_flags) + sizeof programs->msg_flags;
   msghdr message;
-  if (socket.options.reports_queue || !copy(&message, programs, sizeof message) ||
-      !copy(programs, &message, kWritten))
+  if (socket == nullptr || socket->options.reports_queue || !copy(&message, programs, sizeof message) ||
+      !copy(programs, &message, kWritten)) {
     return kSlowPath;
-  const long result = ring_receive_vector(socket, descriptor, message.msg_iov, message.msg_iovlen, flags);
+  }
+  const long result =
+      receive_segments(message.msg_iov, message.msg_iovlen, static_cast<int>(call.arg[2]), call, thread);
   if (result < 0) return result;
   if (message.msg_name != nullptr) message.msg_namelen = 0;
   message.msg_controllen = message.msg_flags = 0;
   return copy(programs, &message, kWritten) ? result : -EFAULT;
+}
+
+}  // namespace
+
+[[gnu::hot, gnu::flatten]] long try_short_read(const Call& call, Thread& thread) {
+  int flags = 0;
+  if (call.number != SYS_read) {
+    if (call.number != SYS_recvfrom) return receive_message(call, thread);
+    if (call.arg[4] != 0) return kSlowPath;
+    flags = static_cast<int>(call.arg[3]);
+  }
+  OneBuffer buffer(call);
+  return receive_into(buffer, flags, call, thread);
+}
+
+[[gnu::hot, gnu::flatten]] long try_short_write(const Call& call, Thread& thread) {
+  int flags = 0;
+  if (call.number != SYS_write) {
+    if (call.number != SYS_sendto) return send_segments(call, thread);
+    if (call.arg[4] != 0) return kSlowPath;
+    flags = static_cast<int>(call.arg[3]);
+  }
+  return send_from(OneBuffer(call), flags, call, thread);
 }
 
 }  // namespace nearwire::guest

@@ -58,7 +58,7 @@ struct Tail {
   [[nodiscard]] bool writer_waits() const { return (word & kWakeMask) != 0; }
   [[nodiscard]] uint32_t wake_below() const { return 1U << ((word & kWakeMask) >> kWakeShift); }
   [[nodiscard]] bool sealed() const { return (word & kSealed) != 0; }
-  [[nodiscard]] bool open() const { return (word & (kArmed | kSealed)) == kArmed; }
+  [[nodiscard]] bool open() const { return word >> 62 == kArmed >> 62; }
 };
 
 // Starts each record: the bytes of one write, or a part of them, in consecutive chunks of one block.

@@ -27,13 +27,6 @@ inline RecordHeader checked_header(const View& view, uint32_t chunk) {
   return chunk % kChunksPerBlock + chunks_for(header.length) <= kChunksPerBlock ? header : RecordHeader{};
 }
 
-// For writing, since a reply is likely to reuse these lines. Both at once, before the header gives the
-// length.
-inline void prefetch_record(Channel& channel, uint32_t chunk) {
-  __builtin_prefetch(record_at(channel, chunk), 1);
-  __builtin_prefetch(record_at(channel, chunk) + 64, 1);
-}
-
 // One thread at a time.
 class Reader {
  public:
@@ -54,6 +47,7 @@ class Reader {
 
   // Collected, and not yet read.
   [[nodiscard]] uint32_t unread() const { return distance(consumed_, collected_); }
+  [[nodiscard]] uint32_t consumed() const { return consumed_; }
   [[nodiscard]] uint32_t collected() const { return collected_; }
 
   // Passes up to `limit` collected bytes to `take(bytes, count)`, which returns how many it took. Stops when
@@ -76,6 +70,25 @@ class Reader {
     // Pairs with Writer::await_room: this moves the position, and `claim_waiting_writer` then reads the tail.
     if (!ring_->consumed.compare_exchange(expected, (consumed_ + done) & kPositionMask)) return kOvertaken;
     return pass(done) ? done : kNonsense;
+  }
+
+  // Collects and reads in one go, if just one record is unread and it has at most `limit` bytes. `tail` must
+  // show some. That is most reads. `take(bytes, count)` returns false if it could not. Returns the count, or
+  // 0 if it has read nothing.
+  template <typename Take>
+  uint32_t read_only_record(Tail tail, size_t limit, Take&& take) {
+    const uint32_t length = distance(consumed_, tail.written());
+    const uint32_t chunk = tail.newest();
+    if (length > limit || checked_header(*view_, chunk).length != length || collected_ != consumed_) return 0;
+    Channel& channel = *view_->channel;
+    uint32_t expected = consumed_;
+    if (!take(record_at(channel, chunk) + sizeof(RecordHeader), length) ||
+        !ring_->consumed.compare_exchange(expected, tail.written())) {
+      return 0;
+    }
+    collected_ = consumed_ = tail.written();
+    give_back(channel, {chunk, chunks_for(length)});
+    return length;
   }
 
   // Frees every collected record, and leaves the shared position where it is. The ring must be sealed, and is
@@ -106,7 +119,10 @@ class Reader {
 
   // True if the writer has nothing on TCP, and will give notice before it has.
   [[nodiscard]] bool tcp_is_quiet(uint32_t taken) const {
-    return Tail{ring_->tail.load()}.open() && taken + 1 != 0 && ring_->tcp_sent.load() == taken + 1;
+    return tcp_is_quiet(Tail{ring_->tail.load()}, taken);
+  }
+  [[nodiscard]] bool tcp_is_quiet(Tail tail, uint32_t taken) const {
+    return tail.open() && taken + 1 != 0 && ring_->tcp_sent.load() == taken + 1;
   }
 
   // After a read, or arming. True if the writer waits and now has room; the caller must tell it.
@@ -168,7 +184,7 @@ class Reader {
       count -= finished.length;
       const bool is_last = count == 0 && unread() == 0;
       if (!is_last) head_ = after(finished);
-      view_->spare.keep_or_give_back(*view_->channel, {finished.chunk, chunks_for(finished.length)});
+      give_back(*view_->channel, {finished.chunk, chunks_for(finished.length)});
       if (is_last) return true;
       if (head_.length == 0) return consumed_ = collected_, false;
     }

@@ -34,13 +34,19 @@ class Writer {
   // `sent` is all that this end has given to TCP; no kernel write may be under way.
   [[nodiscard]] bool open(uint32_t sent) const { return open(Tail{ring_->tail.load()}, sent); }
 
+  // The tail is read first: if the reader arms with another number after that, the run's number changes too.
+  [[nodiscard]] bool open(Tail tail, uint32_t sent) const {
+    return tail.open() && ring_->tcp_taken.load() == sent;
+  }
+
   [[nodiscard]] uint32_t unread() const { return distance(ring_->consumed.load(), written_); }
 
   // For 1 to kMaxRecordBytes bytes.
   Draft reserve(uint32_t length) {
     Channel& channel = *view_->channel;
-    Extent extent = view_->spare.take(channel, chunks_for(length));
-    if (extent.chunks == 0) extent = take_chunks(channel, chunks_for(length), view_->mapped_blocks.load());
+    Extent extent = take_from_block(channel, 0, chunks_for(length));
+    if (extent.chunks == 0) [[unlikely]]
+      extent = take_chunks(channel, chunks_for(length), view_->mapped_blocks.load());
     if (extent.chunks == 0) return {};
     return {extent, record_at(channel, extent.first) + sizeof(RecordHeader)};
   }
@@ -53,24 +59,29 @@ class Writer {
     draft.extent.chunks = needed;
   }
 
-  // Makes the draft's `length` bytes count, unless the ring has closed. Then the caller discards it. `now` is
-  // the time-stamp counter.
-  bool commit(const Draft& draft, uint32_t length, uint32_t sent, uint64_t now) {
-    const RecordHeader header{static_cast<uint16_t>(length), static_cast<uint16_t>(newest_), 0, 0};
+  // Makes the draft's `length` bytes count, unless the ring has closed. Then the caller discards it.
+  bool commit(const Draft& draft, uint32_t length, uint32_t sent) {
+    // A second try, for a reader that has just woken this writer or armed again.
+    for (int tries = 0; tries < 2; ++tries) {
+      const Tail tail{ring_->tail.load()};
+      if (!open(tail, sent)) return false;
+      if (commit_once(draft, length, tail)) return true;
+    }
+    return false;
+  }
+
+  // The same, if the tail is still one that was found open.
+  bool commit_once(const Draft& draft, uint32_t length, Tail tail) {
+    const uint64_t header = length | newest_ << 16;
+    static_assert(offsetof(RecordHeader, previous) == 2 && sizeof(RecordHeader) == sizeof header);
     __builtin_memcpy(draft.bytes - sizeof header, &header, sizeof header);
-    if (unread() == 0) ring_->stamp.store_release(now);
     const uint32_t written = (written_ + length) & kPositionMask;
     const uint64_t position = (uint64_t{draft.extent.first} << Tail::kNewestShift) | written;
     constexpr uint64_t kKept = Tail::kRunMask | Tail::kArmed | Tail::kWakeMask;
-    uint64_t word = ring_->tail.load();
-    // A second try, for a reader that has just woken this writer or armed again.
-    for (int tries = 0; tries < 2 && open(Tail{word}, sent); ++tries) {
-      if (!ring_->tail.compare_exchange(word, (word & kKept) | position)) continue;
-      written_ = written;
-      newest_ = draft.extent.first;
-      return true;
-    }
-    return false;
+    if (!ring_->tail.compare_exchange(tail.word, (tail.word & kKept) | position)) return false;
+    written_ = written;
+    newest_ = draft.extent.first;
+    return true;
   }
 
   void discard(const Draft& draft) { give_back(*view_->channel, draft.extent); }
@@ -94,11 +105,6 @@ class Writer {
   }
 
  private:
-  // `tail` is read first: if the reader arms with another number after that, the run's number changes too.
-  [[nodiscard]] bool open(Tail tail, uint32_t sent) const {
-    return tail.open() && ring_->tcp_taken.load() == sent;
-  }
-
   View* view_ = nullptr;
   Ring* ring_ = nullptr;
   uint32_t written_ = 0;  // the position after the last record committed
