@@ -45,6 +45,22 @@ long bar_then_make(Socket& socket, const Call& call) {
   return bar_for_option(socket) ? kHandBackFirst : make(call);
 }
 
+// What setsockopt gives on a new socket that is not connected, or 0 if there is no room for one.
+long try_on_spare_socket(const Call& call) {
+  Call trial = call;
+  trial.arg[0] = sys(SYS_socket, AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  if (trial.arg[0] < 0) return 0;
+  const long result = make(trial);
+  sys(SYS_close, trial.arg[0]);
+  return result;
+}
+
+// The bytes must be handed back before the call is made, so a spare socket tells whether it will fail.
+long rewire(Socket& socket, const Call& call) {
+  const long trial = socket.is(State::kRing) ? try_on_spare_socket(call) : 0;
+  return trial == 0 || trial == -ENOTCONN ? bar_then_make(socket, call) : trial;
+}
+
 long change_and_reload(Socket& socket, const Call& call) {
   const InBothTurns turns(socket);
   const long result = make(call);
@@ -191,7 +207,7 @@ long set_socket_option(Socket& socket, const Call& call) {
     case OptionKind::kKernelOnly:
       return make_then_bar(socket, call);
     case OptionKind::kRewires:
-      return bar_then_make(socket, call);
+      return rewire(socket, call);
     default:
       const long result = make(call);
       // The kernel raises an edge for what it has.

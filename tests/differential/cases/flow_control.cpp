@@ -1,0 +1,176 @@
+// How much a socket takes, when it looks writable, and what a writer may wait for.
+#include <sys/resource.h>
+
+#include <atomic>
+#include <thread>
+
+#include "harness/epoll_calls.hpp"
+#include "harness/ring_counts.hpp"
+#include "harness/run.hpp"
+
+namespace nearwire::differential {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Reads and checks `pattern` to the end of the stream, `piece` bytes at a time, and counts in `total`.
+std::jthread reader_of(int socket, size_t piece, std::atomic<size_t>& total,
+                       std::chrono::microseconds pause = 0us) {
+  return std::jthread([=, &total] {
+    std::string bytes(piece, 0);
+    for (ssize_t count = 0; (count = TEMP_FAILURE_RETRY(read(socket, bytes.data(), piece))) > 0;
+         total += count) {
+      ASSERT_TRUE(same_bytes({bytes.data(), static_cast<size_t>(count)}, pattern(count, total)));
+      if (pause > 0us) std::this_thread::sleep_for(pause);
+    }
+  });
+}
+
+// The same for zeros, which it does not check, so that it is fast.
+std::jthread sink_of(int socket, size_t piece) {
+  return std::jthread([=] {
+    std::string bytes(piece, 0);
+    while (TEMP_FAILURE_RETRY(read(socket, bytes.data(), piece)) > 0) {
+    }
+  });
+}
+
+void write_zeros(int socket, size_t total) {
+  const std::string zeros(128 << 10, 0);
+  for (size_t sent = 0; sent < total; sent += zeros.size()) put_at_once(socket, zeros);
+}
+
+long times_asleep() {
+  rusage usage{};
+  must(getrusage(RUSAGE_THREAD, &usage), "getrusage");
+  return usage.ru_nvcsw;
+}
+
+HUGE_CASE(FlowControl, ABurstToASteadyReaderIsNeverRefused) {
+  constexpr size_t kBurst = 1'800'000;
+  std::atomic<size_t> taken = 0;
+  {
+    const std::jthread reader = reader_of(b, 16'384, taken, 1ms);
+    for (size_t sent = 0; sent < kBurst; sent += 10'000)
+      EXPECT_GIVES(send(a, pattern(10'000, sent).data(), 10'000, MSG_DONTWAIT), 10'000);
+    shutdown(a, SHUT_WR);
+  }
+  EXPECT_EQ(taken, kBurst);
+}
+
+// Each wait says whether the socket is writable.
+void write_whenever_writable(int a, int b, const std::function<bool()>& wait) {
+  const uint64_t before = ring_bytes_written();
+  const std::jthread reader = sink_of(b, 512);
+  const std::string piece(8192, 0);
+  int refused = 0;
+  for (size_t sent = 0; sent < 24 << 20;) {
+    if (!wait()) continue;
+    const ssize_t count = send(a, piece.data(), piece.size(), MSG_DONTWAIT);
+    count > 0 ? sent += count : ++refused;
+  }
+  shutdown(a, SHUT_WR);
+  EXPECT_EQ(refused, 0);
+  EXPECT_EQ(ring_bytes_written() > before, run.state == State::kRings);
+}
+
+HUGE_CASE(FlowControl, WritableByPollMeansThatAWriteIsTaken) {
+  write_whenever_writable(a, b, [=] { return mask(a, kOut, -1) == kOut; });
+}
+
+HUGE_CASE(FlowControl, WritableByEpollMeansThatAWriteIsTaken) {
+  const int epoll = watching(a, EPOLLOUT);
+  write_whenever_writable(a, b, [=] { return events(epoll, -1) == EPOLLOUT; });
+}
+
+HUGE_CASE(FlowControl, AnEdgeFollowsEveryRefusal) {
+  const int epoll = watching(a, EPOLLOUT | EPOLLET);
+  const std::jthread reader = sink_of(b, 2048);
+  const std::string piece(100'000, 0);
+  for (size_t sent = 0; sent < 64 << 20;) {
+    const ssize_t count = send(a, piece.data(), piece.size(), MSG_DONTWAIT);
+    sent += std::max<ssize_t>(count, 0);
+    if (count < std::ssize(piece) && events(epoll, 10'000) != EPOLLOUT)
+      ADD_FAILURE() << "no edge came", sent = SIZE_MAX;
+  }
+  shutdown(a, SHUT_WR);
+}
+
+// A few sleeps are the kernel's own, for a page or a lock.
+HUGE_CASE(FlowControl, ANonBlockingWriteNeverSleeps) {
+  const std::string piece(16'384, 0);
+  const long before = times_asleep();
+  int writes = 0;
+  while (send(a, piece.data(), piece.size(), MSG_DONTWAIT) > 0) ++writes;
+  EXPECT_GT(writes, 100);
+  EXPECT_LE(times_asleep() - before, 5);
+}
+
+HUGE_CASE(FlowControl, AReaderThatStopsAfterBulkLeavesTcpsRoom) {
+  {
+    const std::jthread reader([=] {
+      std::string bytes(32 << 20, 0);
+      EXPECT_EQ(recv(b, bytes.data(), bytes.size(), MSG_WAITALL), std::ssize(bytes));
+    });
+    write_zeros(a, 32 << 20);
+  }
+  const size_t written = fill(a);
+  EXPECT_GT(written, 2'000'000U);
+  EXPECT_TAKES(b, pattern(written));
+}
+
+// The reader is the slower, so the stream spills at first.
+HUGE_CASE(FlowControl, ABulkStreamComesBackToItsRing) {
+  const std::jthread reader = sink_of(b, 4096);
+  const auto most_went_by_ring = [&] {
+    const uint64_t before = ring_bytes_written();
+    write_zeros(a, 32 << 20);
+    return ring_bytes_written() - before > 24 << 20;
+  };
+  if (run.state == State::kRings) EXPECT_TRUE(eventually(most_went_by_ring));
+  if (run.state != State::kRings) EXPECT_FALSE(most_went_by_ring());
+  shutdown(a, SHUT_WR);
+}
+
+// The kernel doubles each size. Half as much again allows for its rounding to whole packets.
+CASE(FlowControl, SizedBuffersBoundWhatIsTaken) {
+  set_option(a, SO_SNDBUF, 65'536);
+  set_option(b, SO_RCVBUF, 65'536);
+  const size_t written = fill(a);
+  EXPECT_LT(written, 2 * 2 * 65'536 * 3 / 2);
+  EXPECT_TAKES(b, pattern(written));
+}
+
+CASE(FlowControl, TheLimitOnUnsentBytesBoundsWhatIsTaken) {
+  set_option(a, TCP_NOTSENT_LOWAT, 16'384, IPPROTO_TCP);
+  set_option(b, SO_RCVBUF, 65'536);
+  const size_t written = fill(a);
+  EXPECT_LT(written, (2 * 65'536 + 16'384 + 65'536) * 3 / 2);
+  EXPECT_TAKES(b, pattern(written));
+}
+
+// The reader's shutdown seals the ring, at times between a record's leaving the pipe and its commit.
+HUGE_CASE(FlowControl, ANonBlockingSpliceReturnsWhenItsRingIsSealed) {
+  for (int round = 0; round < 100; ++round) {
+    const Pair pair = new_pair();
+    int pipe_ends[2];
+    must(pipe(pipe_ends), "pipe");
+    set_option(pair.a, SO_SNDBUF, 4096);
+    set_option(pair.b, SO_RCVBUF, 2048);
+    set_nonblocking(pair.a);
+    must(write(pipe_ends[1], pattern(60'000).data(), 60'000), "write");
+    std::atomic<bool> has_begun = false;
+    const std::jthread sealer([&] {
+      has_begun = true;
+      shutdown(pair.b, SHUT_RD);
+    });
+    while (!has_begun) std::this_thread::yield();
+    const int moved =
+        must(splice(pipe_ends[0], nullptr, pair.a, nullptr, 60'000, SPLICE_F_NONBLOCK), "splice");
+    EXPECT_EQ(ioctl_value(pipe_ends[0], FIONREAD), 60'000 - moved);
+    for (const int descriptor : {pair.a, pipe_ends[0], pipe_ends[1]}) close(descriptor);
+  }
+}
+
+}  // namespace
+}  // namespace nearwire::differential
