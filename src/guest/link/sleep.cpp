@@ -14,11 +14,11 @@ Lock ear_lock;
 int ear = -1;
 
 // The threads that have slept for longer than kHearing, or expect to. One of them is the lookout.
-struct {
+constinit struct {
   Lock lock;
   RingSleep* newest;
   Atomic<RingSleep*> lookout;
-} long_sleepers;
+} long_sleepers{};
 
 void wake_all_on(channel::Ring& ring) {
   if (ring.sleeping.exchange(0) != 0) sys(SYS_futex, &ring.sleeping, FUTEX_WAKE, INT32_MAX);

@@ -22,12 +22,31 @@ Watch* sole_watch(const Socket& socket, const EpollSet& set) {
   set.lock.lock();
 }
 
-// A mark on a ring that is not running says that the kernel has, or will have, the news.
-void take_mark(EpollSet& set, Socket& socket, channel::Slot& slot, uint32_t side, uint64_t now) {
-  if (!channel::is_running(slot.ring[side])) set.kernel_is_due = true;
-  Watch* watch = sole_watch(socket, set);
-  if (watch == nullptr) return spread_mark(set, socket, now);
-  if (watch->is_guests && socket.slot.load() == &slot) note_arrivals(*watch, slot.ring[side], now);
+struct Marked {
+  Socket* socket;
+  channel::Slot* slot;
+  const Mapping* mapping;
+
+  [[nodiscard]] const channel::Ring& incoming() const { return slot->ring[mapping->side]; }
+};
+
+// Almost all that this costs is cache misses: the slot and the socket, and then the watch and the bytes. So
+// the marked sockets go through each step together, and the misses overlap.
+void list_marked(EpollSet& set, std::span<const Marked> batch, uint64_t now) {
+  for (const Marked& marked : batch) {
+    __builtin_prefetch(marked.socket->watches, 1);
+    channel::prefetch_record(*marked.mapping->shared, channel::Tail{marked.incoming().tail.load()}.newest());
+  }
+  for (const Marked& marked : batch) {
+    // A mark on a ring that is not running says that the kernel has the news, or will have.
+    if (!channel::is_running(marked.incoming())) set.kernel_is_due = true;
+    Watch* watch = sole_watch(*marked.socket, set);
+    if (watch == nullptr) {
+      spread_mark(set, *marked.socket, now);
+    } else if (watch->is_guests && marked.socket->slot.load() == marked.slot) {
+      note_arrivals(*watch, marked.incoming(), now);
+    }
+  }
 }
 
 // Sorts the `count` watches from `rest` on, by `next_ready` alone, and leaves `rest` at the one after them.
@@ -86,26 +105,32 @@ bool is_origin(Watch& watch, uint32_t events) {
 
 }  // namespace
 
-// The first loop only starts the cache misses of the second, so that they overlap.
-[[gnu::flatten]] void take_marks(EpollSet& set, ScannedWord word, uint64_t now) {
-  Mapping& mapping = *word.mapping;
-  const size_t first = (word.marks - mapping.doorbell().ready) * 64;
-  const uint64_t marks = word.marks->exchange(0);
-  for (uint64_t rest = marks & (marks - 1); rest != 0; rest &= rest - 1) {
-    __builtin_prefetch(&mapping.shared->slots[first + __builtin_ctzll(rest)]);
-    __builtin_prefetch(mapping.sockets[first + __builtin_ctzll(rest)].load());
-  }
-  for (uint64_t rest = marks; rest != 0; rest &= rest - 1) {
-    const size_t slot = first + __builtin_ctzll(rest);
-    if (Socket* socket = mapping.sockets[slot].load())
-      take_mark(set, *socket, mapping.shared->slots[slot], mapping.side, now);
+[[gnu::flatten]] void take_marks(EpollSet& set, std::span<const ScannedWord> words, uint64_t now) {
+  Marked batch[128];
+  Marked* end = batch;
+  for (auto word = words.begin(); word != words.end();) {
+    for (; word != words.end() && end <= std::end(batch) - 64; ++word) {
+      if (word->marks->load() == 0) continue;
+      const Mapping& mapping = *word->mapping;
+      const size_t first = (word->marks - mapping.doorbell().ready) * 64;
+      for (uint64_t marks = word->marks->exchange(0); marks != 0; marks &= marks - 1) {
+        const size_t slot = first + __builtin_ctzll(marks);
+        *end = {mapping.sockets[slot].load(), &mapping.shared->slots[slot], &mapping};
+        if (end->socket == nullptr) continue;
+        __builtin_prefetch(end->slot, 1);
+        __builtin_prefetch(end->socket);
+        __builtin_prefetch(&end++->socket->in, 1);
+      }
+    }
+    list_marked(set, {batch, std::exchange(end, batch)}, now);
   }
 }
 
 void take_marks(EpollSet& set, Mapping& mapping, uint64_t now) {
-  for (Atomic<uint64_t>& marks : mapping.doorbell().ready) {
-    if (marks.load() != 0) take_marks(set, {&marks, &mapping}, now);
-  }
+  ScannedWord words[channel::kReadyWords];
+  for (uint32_t index = 0; index < channel::kReadyWords; ++index)
+    words[index] = {&mapping.doorbell().ready[index], &mapping};
+  take_marks(set, words, now);
 }
 
 // Only what was listed since the last look at the doorbells can be out of order.

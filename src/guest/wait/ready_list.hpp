@@ -56,10 +56,10 @@ inline bool note_arrivals(Watch& watch, const channel::Ring& incoming, uint64_t 
   return true;
 }
 
-// Lists the watches of the sockets that are marked in one word of a doorbell. It lets go of the set's lock
-// for a socket that is in another set.
-void take_marks(EpollSet& set, ScannedWord word, uint64_t now);
-// The same for every word.
+// Lists the watches of the sockets that are marked in these words. It lets go of the set's lock for a socket
+// that is in another set.
+void take_marks(EpollSet& set, std::span<const ScannedWord> words, uint64_t now);
+// The same for every word of one doorbell.
 void take_marks(EpollSet& set, Mapping& mapping, uint64_t now);
 
 void sort_ready_list(EpollSet& set);
@@ -67,10 +67,10 @@ void sort_ready_list(EpollSet& set);
 // Looks at the doorbells. What was stamped after `now` is not reported before the next look, which may find
 // older news in a doorbell that this one had already passed.
 inline void scan_doorbells(EpollSet& set, uint64_t now) {
-  for (const ScannedWord& word : std::span(set.words, set.word_count)) {
-    if (word.marks->load() != 0) [[unlikely]]
-      take_marks(set, word, now);
-  }
+  const ScannedWord* const end = set.words + set.word_count;
+  const ScannedWord* marked = set.words;
+  while (marked != end && marked->marks->load() == 0) ++marked;
+  if (marked != end) take_marks(set, {marked, end}, now);
   if (set.is_unsorted) sort_ready_list(set);
   // The other channels were last heard when the kernel was asked.
   set.scanned_at =

@@ -1,0 +1,35 @@
+# Thousands of sleeping threads
+
+This supersedes the last section of [waiting.md](waiting.md), and "Long poll lists" in [readiness.md](readiness.md).
+
+## The problem
+
+In 0.2.0 a thread in `poll` needed a private epoll set, and there were 64. Every further thread woke each millisecond: 200 idle Java
+threads used 2.3 cores. A thread in a blocking read slept on a futex, which is deaf to the kernel, so a reset or a zero-copy completion
+came half a second late. And after that half second its ring was shut, so a connection with long gaps never used it.
+
+The two goals pull apart. Hearing the kernel within milliseconds suggests a timer, and 5,000 idle threads forbid one.
+
+## One socket
+
+| Option | Verdict |
+|---|---|
+| Sleep on the futex for 4 ms, then shut the ring and sleep in the kernel | 2,000 busy threads each see gaps of tens of milliseconds. Every request would come over TCP, after a wasted wake-up |
+| A thread of the guest's own that listens to the kernel | Breaks `unshare`, `setns` and programs that count their threads |
+| The agent watches every ring socket | Nothing is heard while the agent is away, and a successor must register them all again |
+| `futex_waitv`, or io_uring's futex wait beside a poll | The first cannot wait for a descriptor. The second needs Linux 6.7, and sandboxes forbid it |
+| **One private set for the process, and one of the sleepers watches it for the rest** | Built |
+
+A thread joins the long sleepers only after a sleep of 4 ms, or if its last one was long. Without that, eight busy threads would pass
+the lookout's job round at every eighth message, and each hand-over is a wake-up. The successor is the newest sleeper: where connections
+take turns, the oldest is the next to be woken.
+
+## Several descriptors
+
+Such a thread must sleep in the kernel, so it needs a set of bells. A set for each thread would cost descriptors, and would not help:
+threads on one channel wake for each other's messages, and two wasted wake-ups cost more than a message over TCP. So there is one set for
+each of the 15 lanes. A thread that gets none shuts its incoming rings for that sleep. Its replies still go by ring.
+
+An idle thread gives its set up after 0.1 s if more than half are taken. **A fault on the way:** that time was measured by the time-stamp
+counter, which ran 3% slower than assumed. The sleep ended just short of it, a new 0.1 s began, and seven threads woke ten times a second for ever.
+The test that counts an idle process's context switches caught it.
