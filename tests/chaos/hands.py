@@ -22,6 +22,7 @@ import traceback
 
 PORT = 7400
 ENDINGS = ["shutdown", "close", "killed", "killed on unread bytes", "closed on unread bytes"]
+KERNELS_TCP_INFO = 0x4E57  # Only Nearwire knows it. See protocol/wire/own_options.hpp.
 TCP_BYTES_RECEIVED = struct.Struct("128xQ")  # in tcp_info
 dice = random.Random()
 
@@ -256,7 +257,10 @@ class End:
             os.kill(os.getpid(), signal.SIGKILL)
 
     def finish(self, outcome):
-        info = self.link.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_BYTES_RECEIVED.size)
+        try:
+            info = self.link.getsockopt(socket.IPPROTO_TCP, KERNELS_TCP_INFO, TCP_BYTES_RECEIVED.size)
+        except OSError:
+            info = self.link.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_BYTES_RECEIVED.size)
         self.note(outcome=outcome, read_from_kernel=TCP_BYTES_RECEIVED.unpack(info)[0])
 
     def run(self):

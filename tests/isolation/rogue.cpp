@@ -111,8 +111,12 @@ void scribble_once(Granted& granted, wire::Mailbox& mailbox) {
     MockGuest guest;
     const base::Descriptor connection = dial(server);
     guest.send(offer_of(connection.get()));
-    send(connection.get(), "x", 1, MSG_NOSIGNAL);  // a guest reads its Grant only in a call
-    if (guest.await_answer(200ms) != wire::Type::kAttach) continue;
+    std::optional<wire::Type> answer;
+    for (int bytes = 0; bytes < 10 && !answer; ++bytes) {
+      send(connection.get(), "x", 1, MSG_NOSIGNAL);  // a guest reads its Grant only in a call
+      answer = guest.await_answer(20ms);
+    }
+    if (answer != wire::Type::kAttach) continue;
     Granted& granted = guest.channels.at(0);
     granted.memory->tenancy(0, granted.grant.side).state.fetch_or(channel::Tenancy::kAttached);
     std::this_thread::sleep_for(10ms);

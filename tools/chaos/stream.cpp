@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "base/error.hpp"
+#include "protocol/wire/own_options.hpp"
 
 namespace nearwire::chaos {
 namespace {
@@ -67,7 +68,8 @@ Connection::Connection(base::Descriptor socket, End& end, double pace)
 Connection::~Connection() {
   tcp_info info{};
   socklen_t size = sizeof info;
-  getsockopt(socket(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  if (getsockopt(socket(), IPPROTO_TCP, wire::kKernelsTcpInfo, &info, &size) != 0)
+    getsockopt(socket(), IPPROTO_TCP, TCP_INFO, &info, &size);
   conversation_.begin_close(info.tcpi_bytes_received);
 }
 

@@ -13,6 +13,7 @@
 #include "guest/socket/readiness.hpp"
 #include "guest/socket/transfer.hpp"
 #include "protocol/channel/host.hpp"
+#include "protocol/wire/own_options.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -222,6 +223,8 @@ long get_socket_option(Socket& socket, const Call& call) {
     const InTurn turn(socket, socket.out.turn);  // a splice sets it for a moment
     return make(call);
   }
+  if (is_option(call, IPPROTO_TCP, wire::kKernelsTcpInfo))
+    return sys(SYS_getsockopt, call.arg[0], IPPROTO_TCP, TCP_INFO, call.arg[3], call.arg[4]);
   const bool asks_error = is_option(call, SOL_SOCKET, SO_ERROR);
   if (asks_error && socket.is(State::kDraining)) lock_and_settle(socket);
   const long result = make(call);

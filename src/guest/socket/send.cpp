@@ -30,7 +30,8 @@ class Transmission {
       handle_agent_notices();
     }
     account();
-    if (stall_at(socket_) != 0 && socket_.watches != nullptr) post_news(socket_, SocketNews::kThrottled);
+    if ((was_refused_ || stall_at(socket_) != 0) && socket_.watches != nullptr)
+      post_news(socket_, SocketNews::kThrottled);
     return transfer_.done > 0 ? static_cast<long>(transfer_.done) : failure_;
   }
 
@@ -116,6 +117,7 @@ class Transmission {
           (is_throttled(socket_) || begin_hold(socket_, may_block() ? transfer_.left() : 0))) {
         if (may_block()) return Next::kWaitForRoom;
         failure_ = -EAGAIN;
+        was_refused_ = true;
         return Next::kReturn;
       }
       if (ring.open(socket_.out.tcp.bytes) == was_open && ring.unread() == unread) break;
@@ -346,6 +348,7 @@ class Transmission {
   bool has_looked_ = false;        // at the ring
   bool looked_writable_ = false;   // the socket was not held when it first did
   bool needs_both_turns_ = false;  // to keep other holders from having the socket rebuilt
+  bool was_refused_ = false;       // by a hold, so an edge is owed even if the hold is over by now
   bool pool_is_low_ = false;
   bool is_blocking_ = false;  // it has done something that only a blocking call may
   bool waited_ = false;       // `deadline_` runs

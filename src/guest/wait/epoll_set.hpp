@@ -94,6 +94,9 @@ void for_each_target(EpollSet& set, bool guests_only, void (*visit)(File&));
 
 // Makes the kernel's registration say just what the watch does. False if the kernel cannot be told.
 bool align_kernel(Watch& watch);
+// For a watch of the kernel's whose socket the guest has refused a write. The kernel knows nothing of that,
+// and would raise no edge for room.
+void ask_kernel_for_room(Watch& watch);
 // Whether the kernel's registration may say more than the watch does, to save system calls.
 inline bool may_lag(const Watch& watch) {
   return !watch.set->is_seen_outside && !watch.has_twin && watch.set->thread != EpollSet::kManyThreads;

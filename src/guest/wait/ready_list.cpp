@@ -211,6 +211,7 @@ void spread(File& file, News news, const EpollSet* awake, uint64_t now) {
     EpollSet& set = *watch->set;
     {
       const Locked locked(set.lock);
+      if (!watch->is_guests && news == News::kNoRoom) ask_kernel_for_room(*watch);
       if (!watch->is_guests || watch->shot != Watch::Shot::kArmed) continue;
       if (news == News::kArrivals) {
         // The watches' lock keeps the socket from taking another slot meanwhile.

@@ -72,8 +72,10 @@ void make_guests(Watch& watch, bool is_guests) {
   add_by_data(watch);
   is_guests ? ++set.guests_watches : --set.guests_watches;
   if (is_guests) return;
+  const bool is_owed_room = watch.awaits_room || watch.has_edge;
   watch.is_muted = watch.awaits_room = watch.has_edge = false;
   align_kernel(watch);
+  if (is_owed_room) ask_kernel_for_room(watch);
   unlist(watch);
 }
 
@@ -324,15 +326,24 @@ Controlled control_inner_set(EpollSet& outer, EpollSet& inner, const Call& call,
 }  // namespace
 
 // A registration outlives its descriptor, whose number may name another file by now.
+static bool is_named(const Watch& watch) {
+  return file_at(watch.descriptor) == watch.target || watch.descriptor == watch.target->descriptor;
+}
+
+void ask_kernel_for_room(Watch& watch) {
+  if ((watch.events & kWritable) != 0 && (watch.events & (EPOLLET | EPOLLONESHOT)) == EPOLLET &&
+      is_named(watch))
+    tell_kernel(watch, EPOLL_CTL_MOD);
+}
+
 bool align_kernel(Watch& watch) {
   const bool is_off = watch.shot == Shot::kFired || watch.shot == Shot::kRemoved;
   if (is_off && watch.kernel_events == 0) return true;
   if (watch.shot == Shot::kUnknown ||
       (watch.shot != Shot::kRemoved && watch.kernel_events == events_for_kernel(watch)))
     return true;
-  const bool is_named =
-      file_at(watch.descriptor) == watch.target || watch.descriptor == watch.target->descriptor;
-  return is_named && tell_kernel(watch, watch.shot == Shot::kRemoved ? EPOLL_CTL_DEL : EPOLL_CTL_MOD) == 0;
+  return is_named(watch) &&
+         tell_kernel(watch, watch.shot == Shot::kRemoved ? EPOLL_CTL_DEL : EPOLL_CTL_MOD) == 0;
 }
 
 namespace {

@@ -27,6 +27,12 @@ inline RecordHeader checked_header(const View& view, uint32_t chunk) {
   return chunk % kChunksPerBlock + chunks_for(header.length) <= kChunksPerBlock ? header : RecordHeader{};
 }
 
+// Both lines at once, before the header gives the length.
+inline void prefetch_record(Channel& channel, uint32_t chunk) {
+  __builtin_prefetch(record_at(channel, chunk));
+  __builtin_prefetch(record_at(channel, chunk) + 64);
+}
+
 // One thread at a time.
 class Reader {
  public:

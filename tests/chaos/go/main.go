@@ -59,8 +59,11 @@ func kernelReceived(conn *net.TCPConn) C.uint64_t {
 	var info C.struct_tcp_info
 	size := uint32(unsafe.Sizeof(info))
 	control(conn, func(socket uintptr) {
-		syscall.Syscall6(syscall.SYS_GETSOCKOPT, socket, syscall.IPPROTO_TCP, syscall.TCP_INFO,
-			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+		const kernelsTCPInfo = 0x4e57 // Only Nearwire knows it. See protocol/wire/own_options.hpp.
+		for _, name := range []uintptr{syscall.TCP_INFO, kernelsTCPInfo} {
+			syscall.Syscall6(syscall.SYS_GETSOCKOPT, socket, syscall.IPPROTO_TCP, name,
+				uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+		}
 	})
 	return C.uint64_t(info.tcpi_bytes_received)
 }
