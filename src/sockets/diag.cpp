@@ -113,6 +113,13 @@ std::optional<TcpSocket> Diag::find(const Flow& flow, uint64_t cookie) {
 }
 
 std::vector<TcpSocket> Diag::list(bool with_info, std::span<const Address> peers) {
+  std::vector<TcpSocket> sockets;
+  visit(with_info, peers, [&](const TcpSocket& socket) { sockets.push_back(socket); });
+  return sockets;
+}
+
+void Diag::visit(bool with_info, std::span<const Address> peers,
+                 const std::function<void(const TcpSocket&)>& show) {
   // The older request covers both families in one walk of the table.
   Request<inet_diag_req> request(TCPDIAG_GETSOCK, NLM_F_DUMP);
   request.body.idiag_ext = with_info ? 1U << (INET_DIAG_INFO - 1) : 0;
@@ -127,15 +134,13 @@ std::vector<TcpSocket> Diag::list(bool with_info, std::span<const Address> peers
     mnl_attr_put(header, INET_DIAG_REQ_BYTECODE, clauses.size() * sizeof(Clause) - sizeof(inet_diag_bc_op),
                  clauses.data());
   }
-  std::vector<TcpSocket> sockets;
-  const int error = netlink_.ask(header, header->nlmsg_len,
-                                 [&](const nlmsghdr& message) { sockets.push_back(decode(message)); });
+  const int error =
+      netlink_.ask(header, header->nlmsg_len, [&](const nlmsghdr& message) { show(decode(message)); });
   if (error != 0) throw std::system_error(error, std::generic_category(), "cannot list TCP sockets");
-  return sockets;
 }
 
-bool Diag::destroy(const TcpSocket& socket) {
-  const auto request = request_for(SOCK_DESTROY, socket.flow, socket.cookie, socket.interface);
+bool Diag::destroy(const Flow& flow, uint64_t cookie, uint32_t interface) {
+  const auto request = request_for(SOCK_DESTROY, flow, cookie, interface);
   return found(netlink_.ask(&request, sizeof request), "cannot reset a TCP socket");
 }
 

@@ -41,8 +41,9 @@ struct TcpSocket {
   tcp_info info;            // all zero unless asked for
 };
 
-// Construct it while the thread is in the namespace of interest. Calls never wait for anything but the
-// kernel, and throw std::system_error if it refuses.
+// Construct it while the thread is in the namespace of interest. Calls throw std::system_error if the
+// kernel refuses. A listing with `with_info`, and `destroy`, wait for each socket's lock, which the socket's
+// owner can hold for any time.
 class Diag {
  public:
   static constexpr uint64_t kAnyCookie = ~uint64_t{0};
@@ -58,9 +59,13 @@ class Diag {
   // which namespaces share unless net.ipv4.tcp_child_ehash_entries gave them their own. Up to kMostPeers
   // `peers` restrict the list to their connections.
   std::vector<TcpSocket> list(bool with_info = false, std::span<const Address> peers = {});
+  // The same, one socket at a time.
+  void visit(bool with_info, std::span<const Address> peers,
+             const std::function<void(const TcpSocket&)>& show);
 
   // Resets the socket. Its holders read what had arrived and then get ECONNABORTED. False if it is gone.
-  bool destroy(const TcpSocket& socket);
+  bool destroy(const Flow& flow, uint64_t cookie, uint32_t interface);
+  bool destroy(const TcpSocket& socket) { return destroy(socket.flow, socket.cookie, socket.interface); }
 
  private:
   Netlink netlink_;

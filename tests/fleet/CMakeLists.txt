@@ -1,13 +1,16 @@
 find_package(GTest REQUIRED)
 
-add_library(fleet_simulation STATIC simulation.cpp)
+add_library(fleet_simulation STATIC referee.cpp schedule.cpp simulated_vms.cpp simulation.cpp)
 target_link_libraries(fleet_simulation PUBLIC nearwire_fleet nearwire_repair)
 
-add_executable(fleet_test alarm_test.cpp missing_test.cpp protocol_test.cpp restart_test.cpp successor_test.cpp
+add_executable(fleet_test alarm_test.cpp evidence_test.cpp missing_test.cpp protocol_test.cpp restart_test.cpp successor_test.cpp
                sweeper_test.cpp twin_test.cpp)
 target_link_libraries(fleet_test PRIVATE fleet_simulation GTest::gtest_main)
 add_test(NAME fleet_protocol COMMAND fleet_test)
 set_tests_properties(fleet_protocol PROPERTIES TIMEOUT 300)
+
+add_executable(fleet_schedules schedules.cpp)
+target_link_libraries(fleet_schedules PRIVATE fleet_simulation)
 
 add_executable(fleet_measure measure.cpp)
 target_link_libraries(fleet_measure PRIVATE fleet_simulation)

@@ -9,7 +9,7 @@ namespace {
 constexpr size_t kVmsPerHost = 3;
 constexpr Time kPromise = 2s;
 
-// Host 20 watches neither the host that crashes nor any of its watchers.
+// HostBoot 20 watches neither the host that crashes nor any of its watchers.
 Time time_to_notice_with_alarms_lost(uint64_t lost) {
   Simulation fleet(64, kVmsPerHost, std::random_device()());
   const Time crashed = fleet.now;

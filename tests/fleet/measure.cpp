@@ -33,7 +33,7 @@ void report(Simulation& fleet, const char* what, const std::function<Time()>& ac
 }
 
 void measure(size_t hosts, size_t vms_per_host) {
-  Simulation fleet(hosts, vms_per_host, std::random_device()());
+  Simulation fleet(hosts, vms_per_host, std::random_device()(), {.measure_work = true});
   fleet.run(5s);
   fmt::print(
       "| Event | Seconds | Packets a host | most | CPU ms a host | most | Slowest verdict, ms | Verdicts "

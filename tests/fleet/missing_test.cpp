@@ -55,8 +55,10 @@ TEST(MissingVm, OneThatIsAnnouncedInAShortCutKeepsItsConnections) {
   fleet.machines[2].side = 0;
   fleet.run(5s);
   EXPECT_EQ(fleet.condemnations(), 0);
-  fleet.tap = [](const Node::Datagram& datagram) {
-    EXPECT_NE(static_cast<Kind>(datagram.bytes[1]), Kind::kMissing);
+  fleet.tap = [](const Node::Datagram& datagram, const Endpoint&) {
+    const std::string_view bytes = datagram.bytes;
+    EXPECT_NE(decode(bytes.substr(0, bytes.size() - sizeof(Secret::Tag)), 0ms).value().kind,
+              DatagramKind::kMissing);
   };
   fleet.run(1s);
 }
@@ -67,11 +69,12 @@ TEST(MissingVm, AReportThatComesAfterTheArrivalCountsForNothing) {
   fleet.migrate(kVm, kOldHost, 3);
   fleet.run(10ms);
   Node& old_host = *fleet.machines[kOldHost].agent;
-  old_host.report_missing(*old_host.directory().find(Simulation::key(kVm)), fleet.now);
-  fleet.run(400ms);
+  old_host.process_ended(*old_host.directory().find(Simulation::key(kVm)), fleet.now);
+  fleet.run(150ms);
   for (auto& machine : fleet.machines)
-    EXPECT_NE(machine.agent->directory().missing_since(Simulation::key(kVm)).has_value(),
-              is_elsewhere(machine));
+    EXPECT_NE(machine.agent->directory().dossier(Simulation::key(kVm))->is_adrift(), is_elsewhere(machine));
+  fleet.run(5s);
+  EXPECT_EQ(fleet.condemnations(), 0);
 }
 
 }  // namespace

@@ -106,16 +106,6 @@ TEST_P(Fleet, NorDoesOneInWhichAgentsRestartOrResume) {
   EXPECT_EQ(fleet.condemnations(), 0);
 }
 
-TEST_P(Fleet, AgentsOfTheFirstVersionStillShareCrashes) {
-  for (size_t host = 0; host < hosts; host += 2) fleet.machines[host].version = 1;
-  const Time crashed = fleet.now;
-  fleet.crash_vm(hosts, 0);
-  fleet.crash_host(last);
-  fleet.run(5s);
-  EXPECT_LE(fleet.slowest(hosts, crashed), 200ms);
-  EXPECT_LE(fleet.slowest(last, crashed), kPromise);
-}
-
 TEST_P(Fleet, EachSideOfAPartitionCondemnsAllOfTheOtherAndHealsAfterwards) {
   const Time cut = fleet.now;
   split([&](size_t host) { return host >= hosts / 2; });
@@ -132,7 +122,9 @@ TEST_P(Fleet, EachSideOfAPartitionCondemnsAllOfTheOtherAndHealsAfterwards) {
   for (const auto& machine : fleet.machines) {
     EXPECT_GT(machine.full_sweeps, 0);
     EXPECT_GT(machine.agent->ruling(Simulation::key(0), fleet.now).reset_before, cut);
-    EXPECT_LT(machine.agent->ruling(Simulation::key(last), fleet.now).reset_before, Time{});
+    const Ruling living = machine.agent->ruling(Simulation::key(last), fleet.now);
+    EXPECT_EQ(living.reset_before, kNever);
+    EXPECT_EQ(living.presumption, Presumption::kNone);
   }
 }
 
@@ -165,9 +157,9 @@ TEST_P(Fleet, AVmThatCrossesAPartitionJustBeforeItHealsKeepsItsConnections) {
   const Time silence_from = fleet.migrate(last, last, 0);
   for (Time passed{}; passed < 3s; passed += 10ms) {
     if (passed == 900ms) split([](size_t) { return false; });
-    ASSERT_LT(
-        fleet.machines[0].agent->ruling(Simulation::key(last + hosts), fleet.now, silence_from).reset_before,
-        Time{});
+    ASSERT_NE(
+        fleet.machines[0].agent->ruling(Simulation::key(last + hosts), fleet.now, silence_from).presumption,
+        Presumption::kLost);
     fleet.run(10ms);
   }
 }
@@ -191,12 +183,12 @@ TEST_P(Fleet, ALateVerdictSparesTheNextOwnerOfTheAddress) {
   fleet.start_vm(last, last);
   fleet.run(20s);
   fleet.resume_agent(0);
-  fleet.run(Directory::kSettling);
+  fleet.run(Node::kSettling);
   for (int look = 0; look < 2; ++look) {
     const Ruling ruling = fleet.machines[0].agent->ruling(Simulation::key(last), fleet.now);
     EXPECT_GT(ruling.reset_before, crashed);
     EXPECT_LT(ruling.reset_before, reborn);
-    EXPECT_FALSE(ruling.reset_connecting);
+    EXPECT_EQ(ruling.presumption, Presumption::kNone);
     fleet.run(2s);
   }
 }
@@ -212,42 +204,41 @@ TEST_P(Fleet, SoDoesAPromptOneWhileTheNextOwnersAnnouncementIsLost) {
     for (Time passed{}; passed < 2s; passed += 10ms) {
       if (passed == 400ms) fleet.loss = 0;
       const Ruling ruling = fleet.machines[0].agent->ruling(Simulation::key(last), fleet.now);
-      ASSERT_TRUE(ruling.pending || ruling.reset_before > crashed);
+      ASSERT_GT(ruling.reset_before, crashed);
       ASSERT_LT(ruling.reset_before, reborn);
-      ASSERT_FALSE(ruling.reset_connecting);
+      ASSERT_NE(ruling.presumption, Presumption::kLost);
       fleet.run(10ms);
     }
   }
 }
 
+// A container's kernel answers until its link is removed.
 TEST_P(Fleet, WithNoNextOwnerWhatTheDeadVmSaidLastCountsForASecondOnly) {
+  const size_t socket = fleet.connect(0, last, Simulation::Traffic::kBusy);
   const Time crashed = fleet.now;
-  fleet.crash_vm(last, last);
-  fleet.run(200ms);
-  const Node& partner = *fleet.machines[0].agent;
-  const Time final_at = partner.ruling(Simulation::key(last), fleet.now).final_at;
-  ASSERT_GT(final_at, fleet.now);
-  EXPECT_LT(final_at, crashed + 1100ms);
-  fleet.run(final_at - fleet.now);
-  const Ruling ruling = partner.ruling(Simulation::key(last), fleet.now);
-  EXPECT_GT(ruling.reset_before, crashed + 300ms);
-  EXPECT_EQ(ruling.final_at, final_at);
+  fleet.leave(fleet.run_of(last), last, true);
+  fleet.run(3s);
+  EXPECT_GT(fleet.sockets[socket].ended, crashed + 900ms);
+  EXPECT_LT(fleet.sockets[socket].ended, crashed + 1150ms);
 }
 
-// A container's kernel answers until its link is removed.
 TEST_P(Fleet, ALateVerdictCoversWhatTheDeadVmSaidLast) {
-  const Time crashed = fleet.now;
-  fleet.crash_vm(last, last);
-  fleet.run(50ms);
+  const size_t socket = fleet.connect(0, last, Simulation::Traffic::kBusy);
   fleet.machines[0].paused = true;
+  fleet.leave(fleet.run_of(last), last, true);
+  fleet.run(300ms);
+  fleet.runs[fleet.run_of(last)].frozen = true;
   fleet.run(3s);
   fleet.resume_agent(0);
-  EXPECT_GT(fleet.machines[0].agent->ruling(Simulation::key(last), fleet.now).reset_before, crashed + 300ms);
+  fleet.run(450ms);
+  EXPECT_FALSE(fleet.sockets[socket].open());
 }
 
 TEST_P(Fleet, ReplayedAndAlteredDatagramsChangeNothing) {
-  std::vector<Node::Datagram> recorded;
-  fleet.tap = [&](const Node::Datagram& datagram) { recorded.push_back(datagram); };
+  std::vector<std::pair<Node::Datagram, Endpoint>> recorded;
+  fleet.tap = [&](const Node::Datagram& datagram, const Endpoint& source) {
+    recorded.emplace_back(datagram, source);
+  };
   fleet.restart_agent(last);
   fleet.run(2s);
   fleet.crash_vm(last, last);
@@ -256,11 +247,11 @@ TEST_P(Fleet, ReplayedAndAlteredDatagramsChangeNothing) {
   // Every agent starts afresh, so only the replay could tell them of the crash.
   for (size_t host = 0; host < hosts; ++host) fleet.restart_agent(host);
   fleet.run(3s);
-  for (Node::Datagram& datagram : recorded) {
+  for (auto& [datagram, source] : recorded) {
     ASSERT_LE(datagram.bytes.size(), kLargestDatagram);
-    fleet.deliver(datagram);
+    fleet.deliver(datagram, source);
     datagram.bytes[seed % datagram.bytes.size()] ^= 1;
-    fleet.deliver(datagram);
+    fleet.deliver(datagram, source);
     fleet.run(1ms);
   }
   size_t rejected = 0;
@@ -295,7 +286,7 @@ TEST(LargeFleet, AHostThatOthersCanHearIsNotSilent) {
   EXPECT_LE(fleet.slowest(8, crashed), kPromise);
 }
 
-// Host 7 watches host 8, and host 20 does not. Its gap begins with the alarm.
+// HostBoot 7 watches host 8, and host 20 does not. Its gap begins with the alarm.
 TEST(LargeFleet, ShortGapsOnTwoLinksDoNotAddUp) {
   for (Time second = 300ms; second <= 900ms; second += 100ms) {
     Simulation fleet(30, 1, std::random_device()());
@@ -324,7 +315,7 @@ TEST(LargeFleet, AShortCutJustAfterAnotherHostsCrashIsNoVerdict) {
   }
 }
 
-// Host 2 still places VM 1 on host 1, as it was cut off when that VM moved to host 0.
+// HostBoot 2 still places VM 1 on host 1, as it was cut off when that VM moved to host 0.
 TEST(SmallFleet, AVmThatArrivesJustAfterAHealIsNotTakenToHaveCrossed) {
   Simulation fleet(3, 1, std::random_device()());
   fleet.machines[2].side = 1;
@@ -338,7 +329,7 @@ TEST(SmallFleet, AVmThatArrivesJustAfterAHealIsNotTakenToHaveCrossed) {
   EXPECT_EQ(fleet.migrate(1, 0, 2), fleet.now);
 }
 
-// Host 3 judges host 2, and sleeps through its reboot and VM 0's move to it.
+// HostBoot 3 judges host 2, and sleeps through its reboot and VM 0's move to it.
 TEST(SmallFleet, AVerdictFromBeforeAPauseDoesNotTurnAShortCutIntoALongOne) {
   for (const Time cut : {990ms, 5000ms}) {
     Simulation fleet(4, 1, std::random_device()());
@@ -389,15 +380,15 @@ TEST(SmallFleet, ForgetsTheDeadAndTakesAForgottenHostBack) {
 
 TEST(Message, SurvivesEncodingAndNoTruncationCrashesTheDecoder) {
   Message message;
-  message.kind = Kind::kUpdate;
-  message.records.assign(kRecordsPerMessage, {Simulation::key(7), 3, 4, Fate::kDead, 900ms, {}, {5, 6}});
+  message.kind = DatagramKind::kUpdate;
+  message.records.assign(kRecordsPerMessage, {Simulation::key(7), 3, 4, VmFate::kDead, 900ms, {}, {5, 6}});
   const std::string bytes = encode(message, 1000ms);
   EXPECT_LE(bytes.size() + sizeof(Secret::Tag), kLargestDatagram);
   EXPECT_EQ(decode(bytes, 5000ms).value().records.back().since, 4900ms);
   size_t accepted = 0;
   for (size_t size = 0; size < bytes.size(); ++size) accepted += decode(bytes.substr(0, size), 0ms) ? 1 : 0;
   EXPECT_EQ(accepted, kRecordsPerMessage);
-  EXPECT_FALSE(decode(static_cast<char>(kVersion + 1) + bytes.substr(1), 0ms));
+  EXPECT_FALSE(decode('\x7f' + bytes.substr(1), 0ms)) << "a kind that is not known";
 }
 
 }  // namespace

@@ -32,8 +32,12 @@ class Restart : public testing::Test {
     for (Time time = from; time < until; time += Detector::kTick) {
       const Detector::Round round = detector.tick(kCut + time);
       store.save_suspects(detector.suspects());
+      EXPECT_TRUE(store.flush(10s));
       if (!round.judged.empty()) return time;
-      if (!round.echo.empty() && answers(time)) detector.heard(other, kCut + time);
+      if (!round.echo.empty() && answers(time)) {
+        detector.note_round_trip(kCut + time);
+        detector.heard(other, kCut + time);
+      }
     }
     return std::nullopt;
   }

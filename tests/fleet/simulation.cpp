@@ -5,6 +5,8 @@
 namespace nearwire::fleet {
 namespace {
 
+constexpr Time kMostClockDifference = 1000h;
+
 Address address(uint32_t number) {
   const uint32_t raw = htonl(number);
   return Address::from(AF_INET, &raw);
@@ -18,20 +20,19 @@ std::chrono::nanoseconds processor_time() {
 
 }  // namespace
 
-Simulation::Simulation(size_t hosts, size_t vms_per_host, uint64_t seed) : random_(seed) {
+Simulation::Simulation(size_t hosts, size_t vms_per_host, uint64_t seed, const Options& options)
+    : options_(options), random_(seed) {
+  for (size_t host = 0; host < hosts; ++host)
+    machines.push_back({{{address(0xc0000000 + host), static_cast<uint16_t>(host + 1)}, 0}});
   for (size_t host = 0; host < hosts; ++host) {
-    machines.push_back({{{address(0xc0000000 + host), static_cast<uint16_t>(host + 1)}, random_()}});
-  }
-  for (size_t host = 0; host < hosts; ++host) {
-    restart_agent(host);
+    reboot(host);
     for (size_t vm = 0; vm < vms_per_host; ++vm) start_vm(vm * hosts + host, host);
-    at(now + Time(random_() % Detector::kHeartbeat.count()), [this, host] { tick(host); });
-    run(10ms);
+    run(Time(1 + random_() % 20));
   }
   run(3s);
 }
 
-Key Simulation::key(size_t vm) {
+AddressKey Simulation::key(size_t vm) {
   return {0, address(0x0a000000 + vm)};
 }
 
@@ -39,83 +40,107 @@ void Simulation::run(Time span) {
   const Time end = now + span;
   while (!events_.empty() && events_.begin()->first <= end) {
     const auto due = events_.extract(events_.begin());
-    now = due.key();
+    now = std::max(now, due.key());
     for (const auto& action : due.mapped()) action();
   }
   now = end;
 }
 
-void Simulation::start_vm(size_t vm, size_t host) {
-  const Resident resident{{key(vm)}, static_cast<uint64_t>(now.count()), {}};
-  machines[host].vms[key(vm)] = resident;
-  step(host, [&](Node& node) { node.welcome(resident, now.count() * 1000, now); });
-}
-
-void Simulation::crash_vm(size_t vm, size_t host) {
-  const Resident resident = machines[host].vms.extract(key(vm)).mapped();
-  step(host, [&](Node& node) { node.directory().end(resident, Fate::kDead, now); });
-}
-
-Time Simulation::migrate(size_t vm, size_t from, size_t to) {
-  const Resident resident = machines[from].vms.extract(key(vm)).mapped();
-  machines[to].vms[key(vm)] = resident;
-  step(from, [&](Node& node) { node.directory().release(resident); });
-  Time silence_from{};
-  step(to, [&](Node& node) { silence_from = node.welcome(resident, now.count() * 1000, now); });
-  return silence_from;
-}
-
-void Simulation::lose_in_transit(size_t vm, size_t host) {
-  const Resident resident = machines[host].vms.at(key(vm));
-  step(host, [&](Node& node) {
-    node.directory().release(resident);
-    node.report_missing(*node.directory().find(key(vm)), now);
-  });
-}
-
-void Simulation::restart_agent(size_t host) {
+void Simulation::kill_agent(size_t host) {
   Machine& machine = machines[host];
+  if (machine.agent && !machine.disk_stalled) {
+    machine.files = {machine.agent->directory().everything(), machine.agent->departures(),
+                     machine.agent->detector().suspects()};
+  }
+  machine.agent.reset();
+  machine.unread.clear();
+  machine.paused = false;
+}
+
+void Simulation::restart_agent(size_t host, bool with_files) {
+  kill_agent(host);
+  Machine& machine = machines[host];
+  if (!with_files) {
+    machine.files = {};
+    machine.lost_files = now;
+  }
   std::vector<Endpoint> seeds;
   for (size_t seed = 0; seed < std::min<size_t>(3, machines.size()); ++seed)
     seeds.push_back(machines[seed].host.endpoint);
-  machine.agent.emplace(machine.host, secret_, seeds, random_());
-  machine.paused = false;
-  machine.backlog.clear();
-  step(host, [&](Node& node) {
-    for (const auto& [unused, vm] : machine.vms) node.welcome(vm, 0, now);
+  machine.agent.emplace(machine.host, secret_, seeds, random_(), options_.patience);
+  machine.echo_replies.clear();
+  machine.tick_at = kForever;
+  step(host, [&](Node& node, Time local) {
+    for (const AddressRecord& record : machine.files.records) node.learn(record, local);
+    for (const AddressRecord& record : machine.files.departures) node.resume_departure(record);
+    for (const Detector::Suspect& suspect : machine.files.suspects) node.detector().resume(suspect, local);
+    for (const auto& [key, vm] : std::exchange(machine.vms, {})) {
+      register_vm(host, vm.run, Arrival::kRestored, node, local);
+      machine.vms.at(key).departed = vm.departed;
+      if (vm.departed) node.depart(runs[vm.run].resident, local);
+    }
   });
+  resume_agent(host);
+}
+
+void Simulation::resume_agent(size_t host) {
+  Machine& machine = machines[host];
+  machine.paused = false;
+  for (const auto& [datagram, source] : std::exchange(machine.unread, {}))
+    step(host, [&](Node& node, Time local) { node.receive(datagram.bytes, source, local); });
+  for (const auto& action : std::exchange(machine.backlog, {})) action();
+  machine.tick_at = kForever;
+  schedule_tick(host);
+  for (auto& [key, vm] : machine.vms) {
+    vm.sweep_at = kForever;
+    schedule_sweep(host, key);
+  }
 }
 
 void Simulation::crash_host(size_t host) {
-  machines[host].powered = false;
-  machines[host].agent.reset();
-  machines[host].vms.clear();
+  Machine& machine = machines[host];
+  machine.powered = false;
+  machine.agent.reset();
+  machine.vms.clear();
+  machine.backlog.clear();
+  for (size_t run = 0; run < runs.size(); ++run) {
+    if (runs[run].host != host || !runs[run].alive()) continue;
+    runs[run].died = now;
+    runs[run].died_with_host = true;
+    note_end(host, run);
+  }
 }
 
 void Simulation::reboot(size_t host) {
   machines[host].powered = true;
+  machines[host].booted = now;
   machines[host].host.boot = random_();
+  if (options_.clocks_differ) machines[host].clock = Time(random_() % kMostClockDifference.count()) - now;
   restart_agent(host);
 }
 
-void Simulation::resume_agent(size_t host) {
-  machines[host].paused = false;
-  for (const auto& action : std::exchange(machines[host].backlog, {})) action();
+void Simulation::deliver(const Node::Datagram& datagram, const Endpoint& source) {
+  const size_t host = index_of(datagram.to);
+  Machine& machine = machines[host];
+  if (!machine.agent) return;
+  ++machine.packets;
+  if (machine.paused) {
+    machine.unread.emplace_back(datagram, source);
+    return;
+  }
+  if (on_heard) on_heard(host, index_of(source));
+  step(host, [&](Node& node, Time local) { node.receive(datagram.bytes, source, local); });
 }
 
-void Simulation::deliver(const Node::Datagram& datagram) {
-  const size_t host = index_of(datagram.to);
-  ++machines[host].packets;
-  if (!machines[host].paused) return step(host, [&](Node& node) { node.receive(datagram.bytes, now, now); });
-  machines[host].backlog.emplace_back([this, host, datagram, arrived = now] {
-    step(host, [&](Node& node) { node.receive(datagram.bytes, arrived, now); });
-  });
+bool Simulation::is_open(size_t from, size_t to) const {
+  return machines[from].powered && machines[to].powered &&
+         (from == to || (machines[from].side == machines[to].side && !(cut && cut(from, to))));
 }
 
 Time Simulation::slowest(size_t vm, Time since, const std::function<bool(const Machine&)>& observers) const {
   Time worst{};
   for (const Machine& machine : machines) {
-    if (!machine.agent || machine.paused || (observers && !observers(machine))) continue;
+    if (!machine.working() || (observers && !observers(machine))) continue;
     const auto found = machine.condemned.find(key(vm));
     worst = std::max(worst, found == machine.condemned.end() ? Time::max() : found->second - since);
   }
@@ -128,62 +153,114 @@ size_t Simulation::condemnations() const {
   return count;
 }
 
-bool Simulation::passes(size_t from, size_t to) {
-  return machines[to].powered && machines[from].side == machines[to].side && !(cut && cut(from, to)) &&
-         !std::bernoulli_distribution(loss)(random_);
+std::optional<Time> Simulation::arrival(size_t from, size_t to) {
+  if (from == to) return now;
+  if (!is_open(from, to) || (loss > 0 && std::bernoulli_distribution(loss)(random_))) return std::nullopt;
+  Machine& sender = machines[from];
+  Machine& receiver = machines[to];
+  sender.sent_until = std::max(sender.sent_until, now + sender.queue_out);
+  if (receiver.queue_in > 0ms)
+    receiver.received_until = std::max(receiver.received_until, now + receiver.queue_in);
+  return std::max(sender.sent_until, receiver.received_until) + Time(1 + (from + to) % 3);
 }
 
-void Simulation::step(size_t host, const std::function<void(Node&)>& action) {
+// Between the hosts themselves, and not their VMs.
+void Simulation::carry(size_t from, size_t to, std::function<void()> deliver) {
+  if (machines[from].agent_cut_off || machines[to].agent_cut_off) return;
+  if (const auto time = arrival(from, to)) at(*time, std::move(deliver));
+}
+
+void Simulation::step(size_t host, const Action& action) {
   Machine& machine = machines[host];
-  if (!machine.agent || machine.paused) return;
-  const auto start = processor_time();
-  action(*machine.agent);
-  Node::Effects effects = machine.agent->take_effects(now);
-  machine.work += processor_time() - start;
+  if (!machine.working()) return;
+  const auto start = options_.measure_work ? processor_time() : 0ns;
+  action(*machine.agent, now + machine.clock);
+  Node::Effects effects = machine.agent->take_effects(now + machine.clock);
+  if (options_.measure_work) machine.work += processor_time() - start;
+  take_effects(host, std::move(effects));
+}
+
+void Simulation::when_working(size_t host, const Action& action) {
+  if (machines[host].working()) return step(host, action);
+  if (machines[host].powered)
+    machines[host].backlog.emplace_back([this, host, action] { step(host, action); });
+}
+
+void Simulation::take_effects(size_t host, Node::Effects effects) {
+  Machine& machine = machines[host];
   machine.packets += effects.datagrams.size() + effects.echoes.size();
   machine.full_sweeps += effects.suspect_all ? 1 : 0;
-  for (Node::Datagram& datagram : effects.datagrams) transmit(host, std::move(datagram));
+  for (Node::Datagram& datagram : effects.datagrams) {
+    if (tap) tap(datagram, machine.host.endpoint);
+    const size_t to = index_of(datagram.to);
+    carry(host, to,
+          [this, host, sent = std::move(datagram)] { deliver(sent, machines[host].host.endpoint); });
+  }
   for (const Endpoint& target : effects.echoes) echo(host, index_of(target));
-  sweep_soon(machine, std::move(effects.changes.suspect));
+  schedule_tick(host);
+  // An agent that is reminded of a VM watches its process.
+  for (const AddressRecord& record : effects.changes.records) {
+    if (record.host != machine.host || record.fate != VmFate::kRunning) continue;
+    if (const size_t run = record.anchor.pid - 1; !runs[run].alive())
+      at(now, [this, run, host] { leave(run, host, true); });
+  }
+  effects.changes.suspect.merge(effects.overdue);
+  if (effects.changes.suspect.empty() && !effects.suspect_all) return;
+  for (auto& [key, vm] : machine.vms) {
+    for (const AddressKey& peer : effects.changes.suspect)
+      vm.planner.suspect(peer.address, now + machine.clock);
+    if (effects.suspect_all) vm.planner.suspect_all(now + machine.clock);
+    schedule_sweep(host, key);
+  }
+  if (options_.note_condemned) note_condemned(host, std::move(effects.changes.suspect));
 }
 
-void Simulation::sweep_soon(Machine& machine, std::set<Key> suspect) {
-  if (suspect.empty()) return;
-  at(now + 50ms, [this, &machine, suspect = std::move(suspect)] {
-    std::set<Key> pending;
-    for (const Key& peer : suspect) {
-      const Ruling ruling = machine.agent ? machine.agent->ruling(peer, now) : Ruling();
-      if (ruling.pending) {
-        pending.insert(peer);
-      } else if (ruling.reset_before > Time{}) {
-        machine.condemned.emplace(peer, now);
-      }
-    }
-    sweep_soon(machine, std::move(pending));
+void Simulation::schedule_tick(size_t host) {
+  Machine& machine = machines[host];
+  if (!machine.working()) return;
+  const Time due = std::max(now, machine.agent->next_tick() - machine.clock);
+  if (std::exchange(machine.tick_at, due) == due) return;
+  at(due, [this, host, due, &machine] {
+    if (machine.tick_at != due || !machine.working()) return;
+    machine.tick_at = kForever;
+    step(host, [&](Node& node, Time local) {
+      for (const auto& [target, asked] : std::exchange(machine.echo_replies, {}))
+        node.echoed(machines[target].host.endpoint, asked, local);
+      node.tick(local);
+    });
   });
-}
-
-void Simulation::transmit(size_t from, Node::Datagram datagram) {
-  if (tap) tap(datagram);
-  if (datagram.bytes[0] > std::min(machines[from].version, machines[index_of(datagram.to)].version)) return;
-  const size_t to = index_of(datagram.to);
-  if (passes(from, to))
-    at(now + Time(1 + (from + to) % 3), [this, datagram = std::move(datagram)] { deliver(datagram); });
 }
 
 void Simulation::echo(size_t from, size_t to) {
-  if (icmp_filtered || !passes(from, to) || !passes(to, from)) return;
-  ++machines[from].packets;
-  machines[to].packets += 2;
-  at(now + 4ms, [this, from, to, asked = now] {
-    step(from, [&](Node& node) { node.echoed(machines[to].host.endpoint, asked, now); });
+  if (icmp_filtered) return;
+  carry(from, to, [this, from, to, boot = machines[from].host.boot, asked = now + machines[from].clock] {
+    machines[to].packets += 2;
+    carry(to, from, [this, from, to, boot, asked] {
+      if (machines[from].host.boot != boot) return;
+      ++machines[from].packets;
+      machines[from].echo_replies.emplace_back(to, asked);
+      if (on_heard && machines[from].working()) on_heard(from, to);
+    });
   });
 }
 
-void Simulation::tick(size_t host) {
-  Time rest = Detector::kTick;
-  step(host, [&](Node& node) { rest = node.tick(now); });
-  at(now + rest, [this, host] { tick(host); });
+void Simulation::note_condemned(size_t host, std::set<AddressKey> suspect) {
+  if (suspect.empty()) return;
+  at(now + 50ms, [this, host, suspect = std::move(suspect)] {
+    Machine& machine = machines[host];
+    const Time local = now + machine.clock;
+    std::set<AddressKey> open;
+    for (const AddressKey& peer : suspect) {
+      const Ruling ruling = machine.agent ? machine.agent->ruling(peer, local) : Ruling();
+      if (local >= ruling.settled_at &&
+          (ruling.reset_before != kNever || ruling.presumption == Presumption::kLost)) {
+        machine.condemned.emplace(peer, now);
+      } else if (ruling.presumption != Presumption::kNone) {
+        open.insert(peer);
+      }
+    }
+    note_condemned(host, std::move(open));
+  });
 }
 
 }  // namespace nearwire::fleet

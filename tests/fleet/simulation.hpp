@@ -1,4 +1,7 @@
-// Real fleet::Nodes, with their real datagrams, on a simulated network and clock.
+// Real fleet::Nodes and SweepPlanners, with their real datagrams, on a simulated network and clock.
+//
+// simulation.cpp has the hosts, their agents and the network. simulated_vms.cpp has the VMs, and as much of
+// TCP as crash detection depends on.
 #pragma once
 
 #include <deque>
@@ -6,71 +9,182 @@
 #include <optional>
 
 #include "agent/fleet/node.hpp"
+#include "agent/fleet/sweep.hpp"
 
 namespace nearwire::fleet {
 
 class Simulation {
  public:
+  // A VM as one agent knows it.
+  struct Registration {
+    size_t run;  // an index into `runs`
+    Time silence_from;
+    bool departed = false;
+    SweepPlanner planner{};
+    Time sweep_at = kForever;  // on the simulation's clock
+    std::map<Address, Time> ping_answers{};
+    Time last_sweep{};
+  };
+
+  // What an agent leaves on its disk.
+  struct Files {
+    std::vector<AddressRecord> records;
+    std::vector<AddressRecord> departures;
+    std::vector<Detector::Suspect> suspects;
+  };
+
   struct Machine {
-    Host host;
+    HostBoot host;
     std::optional<Node> agent{};
+    Time clock{};  // how far its steady clock is ahead of the simulation's
     bool powered = true;
-    bool paused = false;     // its agent
-    int side = 0;            // of a partition
-    int version = kVersion;  // later datagrams neither reach nor leave it
-    std::map<Key, Resident> vms{};
-    std::deque<std::function<void()>> backlog{};  // what a paused agent has yet to read
-    std::map<Key, Time> condemned{};              // when a sweep first reset the sockets to an address
+    bool paused = false;         // its agent
+    int side = 0;                // of a partition
+    bool agent_cut_off = false;  // its VMs' traffic passes, and its own does not
+    Time queue_out{};            // the delay of all that it sends, and of all that it receives
+    Time queue_in{};
+    bool disk_stalled = false;
+    Files files{};
+    Time booted{};
+    Time lost_files{};  // the last time that its agent started without them
+    std::map<AddressKey, Registration> vms{};
+    std::vector<std::pair<Node::Datagram, Endpoint>> unread{};  // by a paused agent, with their sources
+    std::deque<std::function<void()>> backlog{};  // what its VMs' hypervisor has yet to tell the agent
+    std::vector<std::pair<size_t, Time>> echo_replies{};
+    std::map<AddressKey, Time> condemned{};  // when a ruling first had the sockets to an address reset
     size_t full_sweeps = 0;
     size_t packets = 0;  // sent and received
     std::chrono::nanoseconds work{};
+    Time tick_at = kForever;
+    Time sent_until{};  // a queue keeps its order, also as it drains
+    Time received_until{};
+
+    [[nodiscard]] bool working() const { return agent && !paused; }
+  };
+
+  // One incarnation of a VM.
+  struct Run {
+    Resident resident;
+    size_t host;
+    Time died = kForever;
+    bool died_with_host = false;
+    bool died_in_transit = false;
+    bool frozen = false;   // so its kernel is silent
+    bool stalled = false;  // it holds a socket's lock, so no sweep of it ends
+    std::vector<size_t> sockets{};
+
+    [[nodiscard]] bool alive() const { return died == kForever; }
+    [[nodiscard]] bool audible() const { return alive() && !frozen; }
+  };
+
+  enum class Traffic {
+    kIdle,
+    kBusy,
+    kBulk,        // it is what fills a queue, so it never pauses
+    kConnecting,  // the peer does not accept it
+  };
+
+  // Sockets 2n and 2n + 1 are the ends of one connection.
+  struct TcpEnd {
+    size_t run;
+    Traffic traffic;
+    Time heard;
+    Time ended = kForever;
+    int challenges = 0;
+    Time last_stray_answer = kNever;
+
+    [[nodiscard]] bool open() const { return ended == kForever; }
+  };
+
+  struct Options {
+    bool clocks_differ = false;
+    bool note_condemned = true;  // as if every host had a socket to every VM, which never answers
+    bool measure_work = false;
+    Time patience = Detector::kPatience;
   };
 
   // Returns once every host has had the time to learn of every VM. VM n * hosts + h starts on host h.
-  Simulation(size_t hosts, size_t vms_per_host, uint64_t seed);
+  Simulation(size_t hosts, size_t vms_per_host, uint64_t seed, const Options& options);
+  Simulation(size_t hosts, size_t vms_per_host, uint64_t seed) : Simulation(hosts, vms_per_host, seed, {}) {}
 
-  static Key key(size_t vm);
+  static AddressKey key(size_t vm);
 
   void run(Time span);
+  void at(Time time, std::function<void()> action) { events_[time].push_back(std::move(action)); }
+
+  // Agents and hosts. A restarted agent has no files unless `with_files`, which is the harder case.
+  void kill_agent(size_t host);
+  void restart_agent(size_t host, bool with_files = false);
+  void resume_agent(size_t host);
+  void crash_host(size_t host);
+  void reboot(size_t host);
+  void deliver(const Node::Datagram& datagram, const Endpoint& source);
+
+  // VMs. An agent that is paused or down hears of these when it is back.
   void start_vm(size_t vm, size_t host);
   void crash_vm(size_t vm, size_t host);
-  // Returns what Node::welcome does.
+  // The steps of a migration, and all of them at once. That returns what Node::welcome does.
+  void depart(size_t vm, size_t from);
+  void arrive(size_t run, size_t to);
+  void leave(size_t run, size_t from, bool process_ends);
   Time migrate(size_t vm, size_t from, size_t to);
   // The VM's process on `host` ends, after the VM has left and before any other host has announced it.
   void lose_in_transit(size_t vm, size_t host);
-  // With no stored records, which is the harder case.
-  void restart_agent(size_t host);
-  void crash_host(size_t host);
-  void reboot(size_t host);
-  void resume_agent(size_t host);
-  void deliver(const Node::Datagram& datagram);
+  void end_stall(size_t run);
+  [[nodiscard]] size_t run_of(size_t vm) const { return owners_.at(key(vm).address); }
+  // Returns the client's socket.
+  size_t connect(size_t client_vm, size_t server_vm, Traffic traffic = Traffic::kIdle);
+  void close(size_t socket);
 
+  // Whether a packet can get from one host to another, loss apart.
+  [[nodiscard]] bool is_open(size_t from, size_t to) const;
   // How long after `since` the last of the running agents in `observers` condemned the VM.
   [[nodiscard]] Time slowest(size_t vm, Time since,
                              const std::function<bool(const Machine&)>& observers = {}) const;
   [[nodiscard]] size_t condemnations() const;
 
   Time now = 1000s;
-  double loss = 0;  // of each packet
+  double loss = 0;  // of each packet between two hosts
   std::function<bool(size_t from, size_t to)> cut;
   bool icmp_filtered = false;
-  std::function<void(const Node::Datagram&)> tap;
+  std::function<void(const Node::Datagram&, const Endpoint& source)> tap;
+  std::function<void(size_t socket, size_t judge)> on_reset;      // by an agent
+  std::function<void(size_t listener, size_t speaker)> on_heard;  // by a working agent
   std::deque<Machine> machines;
+  std::deque<Run> runs;
+  std::deque<TcpEnd> sockets;
 
  private:
+  using Action = std::function<void(Node&, Time local)>;
+
   static size_t index_of(const Endpoint& endpoint) { return endpoint.port - 1U; }
 
-  void at(Time time, std::function<void()> action) { events_[time].push_back(std::move(action)); }
-  bool passes(size_t from, size_t to);
-  void step(size_t host, const std::function<void(Node&)>& action);
-  void transmit(size_t from, Node::Datagram datagram);
+  // Nothing if the packet is lost.
+  std::optional<Time> arrival(size_t from, size_t to);
+  void carry(size_t from, size_t to, std::function<void()> deliver);
+  void step(size_t host, const Action& action);
+  void when_working(size_t host, const Action& action);
+  void take_effects(size_t host, Node::Effects effects);
+  void schedule_tick(size_t host);
   void echo(size_t from, size_t to);
-  void sweep_soon(Machine& machine, std::set<Key> suspect);
-  void tick(size_t host);
+  void note_condemned(size_t host, std::set<AddressKey> suspect);
 
+  void register_vm(size_t host, size_t run, Arrival arrival, Node& node, Time local);
+  void note_end(size_t host, size_t run);
+  void schedule_sweep(size_t host, const AddressKey& vm);
+  void sweep(size_t host, const AddressKey& vm);
+  void send_to_address(size_t from_run, const Address& to, std::function<void(size_t run)> deliver);
+  void send_segment(size_t socket, bool is_stray_syn);
+  void send_reset(size_t from_run, size_t to_socket);
+  void answer_stray_syn(size_t socket);
+  void ping(size_t host, size_t run, const Address& peer);
+  void keep_talking(size_t socket);
+
+  Options options_;
   std::mt19937_64 random_;
   Secret secret_{"the key of a simulated fleet, long enough"};
   std::map<Time, std::vector<std::function<void()>>> events_;
+  std::map<Address, size_t> owners_;  // the latest run at each address
 };
 
 }  // namespace nearwire::fleet

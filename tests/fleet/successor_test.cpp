@@ -11,11 +11,11 @@ constexpr Time kRestarted = kLastHeard + 3s;
 
 // What becomes of old sockets once a host in its first boot is followed by a VM on the same host in `boot`.
 Ruling ruling_after_successor_in(uint64_t boot) {
-  const Key key = Simulation::key(1);
+  const AddressKey key = Simulation::key(1);
   const Endpoint host = Endpoint::parse("192.0.2.1:7946");
-  Directory frozen({Endpoint::parse("192.0.2.2:7946"), 9});
-  frozen.merge({key, 1, 7, Fate::kRunning, 0s, {host, 1}, {}}, kLastHeard);
-  frozen.merge({key, 5, 8, Fate::kRunning, kRestarted, {host, boot}, {}}, kRestarted + 1s);
+  Node frozen({Endpoint::parse("192.0.2.2:7946"), 9}, Secret("any"), {}, 1);
+  frozen.learn({key, 1, 7, VmFate::kRunning, 0s, {host, 1}, {}}, kLastHeard);
+  frozen.learn({key, 5, 8, VmFate::kRunning, kRestarted, {host, boot}, {}}, kRestarted + 1s);
   return frozen.ruling(key, kRestarted + 1s);
 }
 

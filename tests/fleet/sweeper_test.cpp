@@ -1,17 +1,29 @@
 // Sweeps of real sockets, in namespaces of the test's own.
 #include "agent/fleet/sweeper.hpp"
 
+#include <fcntl.h>
 #include <linux/filter.h>
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
 
 #include <deque>
+#include <sstream>
+#include <thread>
 
 #include "../sockets/connection.hpp"
+#include "agent/fleet/territory.hpp"
 #include "agent/fleet/transport.hpp"
 #include "agent/repair/hand_back.hpp"
+#include "base/files.hpp"
 #include "base/netns.hpp"
+#include "base/passing.hpp"
 
 namespace nearwire::fleet {
 namespace {
+
+const Address kLoopback = Address::parse("127.0.0.1");
 
 void deafen(int socket) {
   sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
@@ -19,99 +31,136 @@ void deafen(int socket) {
   ASSERT_EQ(setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
 }
 
-class Sweeps : public testing::Test {
- protected:
-  void add(const std::string& name, size_t count, const sockets::Family& family = sockets::kFamilies[0]) {
-    sockets::enter_fresh_namespace();
-    for (size_t made = 0; made < count; ++made) connections_.emplace_back(family);
-    sweeper.add(name, 0, open_territory(base::current_netns().get()));
-  }
-
-  asio::io_context loop;
-  std::map<std::string, std::function<Ruling()>> rulings;
-  Sweeper sweeper{loop, [this](const std::string& vm, const Key&) { return rulings.at(vm)(); }};
-
- private:
-  std::deque<sockets::Connection> connections_;
-};
-
-TEST_F(Sweeps, NoResetWaitsForAnotherVmsChallenges) {
-  rulings["idle"] = [] { return Ruling{.challenge_before = Time::max()}; };
-  rulings["partner"] = [] { return Ruling{.reset_before = Time::max()}; };
-  add("idle", 200);
-  add("partner", 1);
-  std::this_thread::sleep_for(50ms);  // so that both are due
-  while (sweeper.sockets_reset() == 0) ASSERT_EQ(loop.run_one(), 1);
-  EXPECT_EQ(sweeper.sockets_challenged(), 0);
-  while (sweeper.sockets_challenged() < 400) ASSERT_EQ(loop.run_one(), 1);
+Ruling lost_since(Time time) {
+  return {.presumption = Presumption::kLost, .doubted_from = time};
 }
 
+bool has_crash_mark() {
+  const base::Descriptor asker(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const base::UnixAddress name({"\0nearwire-crash-swept", 21});
+  return connect(asker.get(), name.get(), name.size()) == 0;
+}
+
+// One VM, whose sweeps the test runs one at a time.
+class Sweeps : public testing::Test {
+ protected:
+  // The peers share the VM's address, so it answers no pings unless a test is about them.
+  void start_vm(size_t count, const sockets::Family& family = sockets::kFamilies[0],
+                bool answers_pings = false) {
+    sockets::enter_fresh_namespace();
+    if (!answers_pings) {
+      base::write_file("/proc/sys/net/ipv4/icmp_echo_ignore_all", "1");
+      base::write_file("/proc/sys/net/ipv6/icmp/echo_ignore_all", "1");
+    }
+    connections.clear();
+    for (size_t made = 0; made < count; ++made) connections.emplace_back(family);
+    territory_.emplace(base::current_netns().get());
+    planner = {};
+    planner.suspect_all(steady_now());
+    reset = challenged = 0;
+  }
+
+  // Waits for the next sweep. False if none is due by `limit`.
+  bool sweep(Time limit = kForever) {
+    const Time due = planner.next_sweep();
+    if (due >= limit) return false;
+    std::this_thread::sleep_for(due - steady_now());
+    const SweepPlanner::Scope scope = planner.due(steady_now());
+    const Listing listing = territory_->list(scope, {});
+    const SweepOrders orders = planner.sweep(
+        scope, listing, [&](const Address&, Time) { return ruling; }, steady_now());
+    reset += territory_->carry_out(orders);
+    challenged += orders.challenges.size();
+    return true;
+  }
+
+  void sweep_for(Time span) {
+    for (const Time limit = steady_now() + span; sweep(limit);) {
+    }
+  }
+
+  Ruling ruling;
+  SweepPlanner planner;
+  std::deque<sockets::Connection> connections;
+  size_t reset = 0;
+  size_t challenged = 0;
+
+ private:
+  std::optional<Territory> territory_;
+};
+
 TEST_F(Sweeps, APartitionThatResetNothingCostsNoChallenge) {
-  add("idle", 200);
+  start_vm(200);
   std::this_thread::sleep_for(1s);  // as long as a partition
-  rulings["idle"] = [healed = steady_now()] { return Ruling{.parted_before = healed}; };
-  loop.run();
-  EXPECT_EQ(sweeper.sockets_challenged(), 0);
+  ruling = {.parted_before = steady_now()};
+  sweep_for(5s);
+  EXPECT_EQ(challenged, 0);
+}
+
+TEST_F(Sweeps, ChallengesEndOnceTheLivingPeerHasAnswered) {
+  start_vm(20);
+  std::this_thread::sleep_for(100ms);
+  ruling = {.challenge_before = steady_now() - 50ms};
+  sweep_for(5s);
+  EXPECT_EQ(planner.next_sweep(), kForever);
+  EXPECT_GE(challenged, 40);
+  EXPECT_EQ(reset, 0);
 }
 
 // The kernel keeps a stub of it, with no times.
 TEST_F(Sweeps, AClosedConnectionIsNoSignOfLife) {
-  add("partner", 1);
-  sockets::Connection half_closed(sockets::kFamilies[0]);
-  close(std::exchange(half_closed.client, -1));
+  start_vm(2);
+  close(std::exchange(connections[1].client, -1));
   std::this_thread::sleep_for(300ms);
-  rulings["partner"] = [] { return Ruling{.reset_before = steady_now() - 100ms, .presumed = true}; };
-  loop.run_one();
-  EXPECT_GT(sweeper.sockets_reset(), 0);
+  for (const int socket : {connections[0].client, connections[0].server, connections[1].server})
+    deafen(socket);
+  ruling = lost_since(steady_now() - 100ms);
+  sweep_for(1s);
+  EXPECT_GT(reset, 0);
+  EXPECT_TRUE(has_crash_mark());
 }
 
-TEST_F(Sweeps, SocketsHeardSinceADeathAreResetLaterUnlessANextOwnerIsAnnounced) {
-  const Time died = steady_now() - 1s;
-  Ruling ruling{.reset_before = died};
-  rulings["partner"] = [&] { return ruling; };
+TEST_F(Sweeps, SocketsThatADeadVmStillAnswersOnAreResetUnlessANextOwnerIsAnnounced) {
   for (const bool announced : {true, false}) {
-    add("partner", 1);
-    ruling.final_at = steady_now() + 1s;  // after a new VM's second look
-    ASSERT_EQ(loop.run_one(), 1);
-    EXPECT_EQ(sweeper.sockets_reset(), 0);
+    start_vm(1);
+    ruling = {.presumption = Presumption::kInDoubt, .doomed_before = steady_now() + 10s};
+    ASSERT_TRUE(sweep());
+    EXPECT_EQ(reset, 0);
     const sockets::Connection later(sockets::kFamilies[0]);
-    if (announced) ruling.final_at = kNever;
-    loop.run();
-    loop.restart();
-    EXPECT_EQ(sweeper.sockets_reset() > 0, !announced);
+    ruling.presumption = Presumption::kLost;
+    if (announced) ruling = {};
+    sweep_for(500ms);
+    EXPECT_EQ(reset > 0, !announced);
+    EXPECT_EQ(has_crash_mark(), !announced);
     EXPECT_EQ(write(later.client, "x", 1), 1);
   }
 }
 
 TEST_F(Sweeps, ASocketThatOneListingMissesIsFoundByTheNext) {
-  add("partner", 0);
-  loop.run();
-  loop.restart();
-  rulings["partner"] = [] { return Ruling{.reset_before = Time::max()}; };
-  sweeper.suspect({{0, sockets::Address::parse("127.0.0.1")}});
-  ASSERT_EQ(loop.run_one(), 1);
+  start_vm(0);
+  sweep_for(5s);
+  ruling = {.reset_before = kForever};
+  planner.suspect(kLoopback, steady_now());
+  ASSERT_TRUE(sweep());
   const sockets::Connection late(sockets::kFamilies[0]);
-  loop.run();
-  EXPECT_GT(sweeper.sockets_reset(), 0);
+  sweep_for(5s);
+  EXPECT_GT(reset, 0);
 }
 
-TEST_F(Sweeps, ASocketThatAFinalRulingsListingMissesIsFoundByTheNext) {
-  Ruling ruling{.reset_before = steady_now() - 1s};
-  rulings["partner"] = [&] { return ruling; };
-  add("partner", 1);
-  ruling.final_at = steady_now() + 1s;  // after a new VM's second look
-  while (sweeper.sockets_reset() == 0) ASSERT_EQ(loop.run_one(), 1);
-  const auto before = sweeper.sockets_reset();
+TEST_F(Sweeps, ASocketThatALostPeersListingMissesIsFoundByTheNext) {
+  start_vm(1);
+  ruling = lost_since(kForever);
+  while (reset == 0) ASSERT_TRUE(sweep());
+  const size_t before = reset;
   const sockets::Connection late(sockets::kFamilies[0]);
-  ruling.reset_before = Time::max();
-  loop.run();
-  EXPECT_GT(sweeper.sockets_reset(), before);
+  sweep_for(5s);
+  EXPECT_GT(reset, before);
 }
 
 TEST_F(Sweeps, ARebuiltSocketsUrgentByteIsNoSignOfLife) {
   for (const int shut_ends : {0, 1, 2, 3}) {
-    add("partner", 0);
-    const sockets::Connection connection(sockets::kFamilies[0]);
+    start_vm(1);
+    const sockets::Connection& connection = connections[0];
     ASSERT_EQ(send(connection.client, "b!", 2, MSG_OOB), 2);
     if ((shut_ends & 1) != 0) shutdown(connection.client, SHUT_WR);
     if (shut_ends == 2) shutdown(connection.server, SHUT_WR);
@@ -119,60 +168,95 @@ TEST_F(Sweeps, ARebuiltSocketsUrgentByteIsNoSignOfLife) {
     deafen(connection.client);
     if (shut_ends == 3) shutdown(connection.server, SHUT_WR);
     std::this_thread::sleep_for(100ms);
-    rulings["partner"] = [silent = steady_now() - 50ms] {
-      return Ruling{.reset_before = silent, .presumed = true};
-    };
+    ruling = lost_since(steady_now() - 50ms);
     sockets::hand_back(connection.server, "a");
-    const auto before = sweeper.sockets_reset();
-    for (const Time limit = steady_now() + 3s; sweeper.sockets_reset() == before && steady_now() < limit;)
-      loop.run_one();
-    EXPECT_GT(sweeper.sockets_reset(), before) << shut_ends;
-    loop.restart();
+    deafen(connection.server);  // to the question that its peer, in the same VM, is made to ask
+    for (const Time limit = steady_now() + 3s; reset == 0 && sweep(limit);) {
+    }
+    EXPECT_GT(reset, 0) << shut_ends;
   }
 }
 
 TEST_F(Sweeps, APeerThatSentItsBytesAndItsFinInOneSegmentHasBeenHeard) {
-  rulings["partner"] = [silent = steady_now() - 1s] {
-    return Ruling{.reset_before = silent, .presumed = true};
-  };
-  add("partner", 0);
-  sockets::Connection connection(sockets::kFamilies[0]);
-  ASSERT_EQ(send(connection.server, "a", 1, MSG_MORE), 1);
-  close(std::exchange(connection.server, -1));
+  ruling = lost_since(steady_now() - 1s);
+  start_vm(1);
+  ASSERT_EQ(send(connections[0].server, "a", 1, MSG_MORE), 1);
+  close(std::exchange(connections[0].server, -1));
   std::this_thread::sleep_for(300ms);
-  ASSERT_EQ(loop.run_one(), 1);
-  EXPECT_EQ(sweeper.sockets_reset(), 0);
+  deafen(connections[0].client);
+  sweep_for(500ms);
+  EXPECT_EQ(reset, 0);
 }
 
-TEST_F(Sweeps, APeerIsAskedAtOnceIfItsLastWordsCameBeforeTheDoubt) {
-  add("partner", 1);
-  std::this_thread::sleep_for(100ms);
-  Ruling ruling{.reset_before = steady_now() - 50ms, .pending = true, .presumed = true};
-  rulings["partner"] = [&] { return ruling; };
-  loop.run_one();
-  ruling.pending = false;
-  loop.run_for(300ms);
-  EXPECT_EQ(sweeper.sockets_reset(), 0);
-}
-
-TEST_F(Sweeps, APeerThatIsPresumedLostKeepsItsConnectionsByAnswering) {
-  Time doubted{};
-  bool judged = false;
-  std::set<std::string> asked;
+TEST_F(Sweeps, APeerThatIsPresumedLostKeepsItsConnectionsByAnsweringAQuestion) {
   for (const sockets::Family& family : sockets::kFamilies) {
-    const std::string name = std::to_string(rulings.size());
-    add(name, 10, family);
-    rulings[name] = [&, name] {
-      asked.insert(name);
-      return Ruling{.reset_before = doubted, .pending = !judged, .presumed = true};
-    };
+    start_vm(10, family);
+    std::this_thread::sleep_for(100ms);
+    ruling = lost_since(steady_now() - 50ms);
+    sweep_for(400ms);
+    EXPECT_EQ(reset, 0);
   }
-  std::this_thread::sleep_for(500ms);
-  doubted = steady_now() - 100ms;
-  while (asked.size() < rulings.size()) ASSERT_EQ(loop.run_one(), 1);
-  judged = true;
-  loop.run_for(300ms);
-  EXPECT_EQ(sweeper.sockets_reset(), 0);
+}
+
+TEST_F(Sweeps, OrByAnsweringAPing) {
+  for (const sockets::Family& family : sockets::kFamilies) {
+    for (const bool answers : {true, false}) {
+      start_vm(1, family, answers);
+      deafen(connections[0].client);
+      deafen(connections[0].server);
+      std::this_thread::sleep_for(100ms);
+      ruling = lost_since(steady_now() - 50ms);
+      sweep_for(400ms);
+      EXPECT_EQ(reset == 0, answers);
+    }
+  }
+}
+
+// The kernel holds a socket's lock while a `send` waits for its page.
+TEST(Sweeper, AVmThatHoldsASocketsLockDelaysNoOtherVmsResets) {
+  constexpr size_t kPage = 4096;
+  Sweeper sweeper([](const std::string& vm, const AddressKey&, Time) {
+    return Ruling{.reset_before = vm == "partner" ? kForever : kNever};
+  });
+  sockets::enter_fresh_namespace();
+  const sockets::Connection stuck(sockets::kFamilies[0]);
+  void* page = mmap(nullptr, kPage, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  base::Descriptor pager(static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC)));
+  uffdio_api api{UFFD_API, 0, 0};
+  uffdio_register range{{reinterpret_cast<uintptr_t>(page), kPage}, UFFDIO_REGISTER_MODE_MISSING, 0};
+  ASSERT_EQ(ioctl(pager.get(), UFFDIO_API, &api), 0);
+  ASSERT_EQ(ioctl(pager.get(), UFFDIO_REGISTER, &range), 0);
+  std::jthread sender([&] { send(stuck.client, page, kPage, 0); });
+  uffd_msg fault{};
+  ASSERT_EQ(read(pager.get(), &fault, sizeof fault), sizeof fault);
+  sweeper.add("stuck", 0, base::current_netns().get(), kNever);
+  std::this_thread::sleep_for(100ms);
+
+  sockets::enter_fresh_namespace();
+  const sockets::Connection partner(sockets::kFamilies[0]);
+  sweeper.add("partner", 0, base::current_netns().get(), kNever);
+  for (const Time limit = steady_now() + 5s; sweeper.sockets_reset() == 0 && steady_now() < limit;)
+    std::this_thread::sleep_for(10ms);
+  EXPECT_GT(sweeper.sockets_reset(), 0);
+  sweeper.remove("stuck");
+  pager.reset();
+}
+
+TEST(Ipvs, ItsTableGivesEachConnectionsBackend) {
+  std::istringstream table(
+      "Pro FromIP   FPrt ToIP     TPrt DestIP   DPrt State       Expires PEName PEData\n"
+      "TCP 0A000102 B0E2 0A600001 1B5B 0A000202 1F90 ESTABLISHED     899\n"
+      "TCP 0A000102 0000 0A600001 1B5B 0A000202 1F90 ASSURED         300\n"
+      "UDP 0A000102 B0E3 0A60000A 0035 0A000203 0035 UDP             299\n"
+      "TCP fd00:0000:0000:0000:0000:0000:0000:0001 B0E4 fd00:0096:0000:0000:0000:0000:0000:0001 0050 "
+      "fd00:0000:0000:0000:0000:0000:0000:0002 0050 ESTABLISHED     899\n");
+  const auto flow = [](const char* from, const char* to) {
+    return sockets::Flow{Endpoint::parse(from), Endpoint::parse(to)};
+  };
+  const sockets::Redirections expected{
+      {flow("10.0.1.2:45282", "10.96.0.1:7003"), flow("10.0.1.2:45282", "10.0.2.2:8080")},
+      {flow("[fd00::1]:45284", "[fd00:96::1]:80"), flow("[fd00::1]:45284", "[fd00::2]:80")}};
+  EXPECT_TRUE(sockets::parse_ipvs_connections(table) == expected);
 }
 
 }  // namespace

@@ -29,9 +29,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     settle();
     const std::string bytes = input.ConsumeRandomLengthString(kLargestDatagram);
     const uint64_t rejected = node.counters().rejected;
-    node.receive(bytes, now, now);
+    node.receive(bytes, peer, now);
     require(node.counters().rejected == rejected + 1, "a datagram without the key is rejected");
-    for (const Record& record : decode_records(bytes, now)) node.learn(record, now);
+    for (const AddressRecord& record : decode_records(bytes, now)) node.learn(record, now);
     std::optional<Message> message = decode(bytes, now);
     if (!message) continue;
     message->from = peer;
@@ -39,7 +39,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     message->session |= 1;
     message->counter = ++counter;
     message->response = challenge;
-    node.receive(secret.seal(encode(*message, now)), now, now);
+    node.receive(secret.seal(encode(*message, now)), peer, now);
   }
   settle();
   return 0;

@@ -11,25 +11,25 @@ namespace {
 constexpr uint64_t kBoot = 0x0510c389976194af;
 
 TEST(ReleasedFleetFiles, GiveEveryVmsHostAndFate) {
-  std::map<Address, Record> latest;
-  for (const Record& record : Store(RELEASED_STATE, kBoot).load()) {
+  std::map<Address, AddressRecord> latest;
+  for (const AddressRecord& record : Store(RELEASED_STATE, kBoot).load()) {
     const auto [entry, is_new] = latest.emplace(record.key.address, record);
     if (record.supersedes(entry->second)) entry->second = record;
   }
   ASSERT_EQ(latest.size(), 12U);
 
-  const Record& own = latest.at(Address::parse("fd00:6e77::1"));
+  const AddressRecord& own = latest.at(Address::parse("fd00:6e77::1"));
   EXPECT_EQ(own.incarnation, 1799160670105782U);
-  EXPECT_EQ(own.host, (Host{Endpoint::parse("10.2.0.1:7946"), kBoot}));
+  EXPECT_EQ(own.host, (HostBoot{Endpoint::parse("10.2.0.1:7946"), kBoot}));
   EXPECT_EQ(own.anchor.pid, 21414);
-  EXPECT_EQ(own.fate, Fate::kRunning);
+  EXPECT_EQ(own.fate, VmFate::kRunning);
 
-  const Record& remote = latest.at(Address::parse("10.1.0.4"));
+  const AddressRecord& remote = latest.at(Address::parse("10.1.0.4"));
   EXPECT_EQ(remote.host.endpoint, Endpoint::parse("10.2.0.2:7946"));
-  EXPECT_EQ(remote.fate, Fate::kRunning);
+  EXPECT_EQ(remote.fate, VmFate::kRunning);
 
-  const Record& crashed = latest.at(Address::parse("10.1.0.6"));
-  EXPECT_EQ(crashed.fate, Fate::kDead);
+  const AddressRecord& crashed = latest.at(Address::parse("10.1.0.6"));
+  EXPECT_EQ(crashed.fate, VmFate::kDead);
   EXPECT_GT(crashed.since, own.since);
   EXPECT_LT(crashed.since, Time(12'773'274));
 }

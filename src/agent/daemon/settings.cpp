@@ -78,6 +78,12 @@ std::string log_level(const std::string& word) {
   return level;
 }
 
+std::string patience(const std::string& word) try {
+  return lower_case(word) == "never" ? "never" : std::to_string(number(1400, 3'600'000)(word));
+} catch (const std::exception& error) {
+  base::fail("{}, nor \"never\"", error.what());
+}
+
 std::string text(const std::string& word) {
   return word;
 }
@@ -141,6 +147,7 @@ const Key& key_named(const std::string& name) {
       {"log.level", single(&Settings::log_level, log_level)},
       {"fleet.listen", single(&Settings::fleet_listen, host_and_port)},
       {"fleet.peers", list(&Settings::fleet_peers, text)},
+      {"fleet.partition_ms", single(&Settings::fleet_partition_ms, patience)},
       {"fleet.key_file", single(&Settings::fleet_key_file, absolute_path)},
   };
   if (const auto found = keys.find(name); found != keys.end()) return found->second;

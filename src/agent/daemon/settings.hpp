@@ -27,11 +27,13 @@ struct Settings {
   std::string fleet_listen;
   std::vector<std::string> fleet_peers;
   std::string fleet_key_file = "/etc/nearwire/fleet.key";
+  std::string fleet_partition_ms = "1400";  // or "never"
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, name, budget, probe_seconds, homes, tcp_vms,
                                                 tcp_ports, discovery_enabled, discovery_folder,
                                                 discovery_tenant, containers_by_default, metrics_listen,
-                                                log_level, fleet_listen, fleet_peers, fleet_key_file)
+                                                log_level, fleet_listen, fleet_peers, fleet_key_file,
+                                                fleet_partition_ms)
 
 // What `nearwire agent` was told.
 struct Invocation {

@@ -11,17 +11,20 @@ namespace {
 constexpr size_t kWatchers = 4;      // so many neighbouring agents must be down together to leave a gap
 constexpr size_t kMostWatched = 16;  // counting mute hosts
 constexpr int kSilentProbeTicks = 5;
-constexpr int kLeastRounds = 3;
+constexpr int kLeastRounds = 3;  // of pressing, before a verdict
+// A pressing round makes this many inquiries, or more if that is needed to ask everyone in kLeastRounds. A
+// small fleet repeats them against loss.
+constexpr size_t kInquiriesARound = 32;
+constexpr size_t kMostRepeats = 4;
 
 // Lengths of a host's silence. Each falls due in the nearest round.
-constexpr Time kCanvassAt = 600ms;
-constexpr Time kAlarmAt = 800ms;  // and in four more rounds, against loss
+constexpr Time kAlarmAt = 800ms;  // and in each round until the verdict, against loss
 constexpr Time kFadingAt = 1000ms;
 // What is assumed of a host about which nothing is known. The rest of kPatience outlasts a cut of 1 s.
 constexpr Time kHeadStart = 300ms;
 
-constexpr Time kHeldUp = 400ms;   // between two rounds. Alarms may have been lost meanwhile
-constexpr Time kStaleDoubt = 2s;  // a few probes missed so long ago say nothing of the host now
+constexpr Time kStaleDoubt = 2s;     // a few probes missed so long ago say nothing of the host now
+constexpr Time kLongestQueue = 10s;  // after this, a link that only brings packets in counts as cut
 
 bool reaches(Time silence, Time threshold) {
   return silence >= threshold - Detector::kTick / 2;
@@ -34,7 +37,7 @@ uint64_t hash_of_host(const Endpoint& host) {
 
 }  // namespace
 
-Detector::Detector(const Endpoint& self) : self_(self), digest_(hash_of_host(self)) {}
+Detector::Detector(const Endpoint& self) : self_(self), digest_(hash_of_host(self)), rotation_(digest_) {}
 
 void Detector::admit(const Endpoint& host) {
   doubts_.try_emplace(host);
@@ -53,6 +56,7 @@ void Detector::forget(const Endpoint& host) {
 }
 
 bool Detector::heard(const Endpoint& host, Time time) {
+  note_traffic(time);
   Time& last = heard_.try_emplace(host, time).first->second;
   last = std::max(last, time);
   const auto found = doubts_.find(host);
@@ -63,6 +67,21 @@ bool Detector::heard(const Endpoint& host, Time time) {
   return returned;
 }
 
+bool Detector::heard_of(const Endpoint& host, Time time, Time now) {
+  const auto found = doubts_.find(host);
+  if (found == doubts_.end()) return false;
+  Doubt& state = found->second;
+  state.vouched = std::max(state.vouched, time);
+  if (reaches(now - time, kFadingAt) || reachable_.contains(host)) return false;
+  state.silent = false;
+  set_reachable(host, true);
+  return true;
+}
+
+void Detector::set_vms_heard(const Endpoint& host, Time time) {
+  if (const auto found = doubts_.find(host); found != doubts_.end()) found->second.vms_heard = time;
+}
+
 void Detector::accuse(const Endpoint& host, Time time) {
   if (!reachable_.contains(host)) return;
   // Where a partition cuts the ring in many places, the first alarm spares most of the others.
@@ -71,25 +90,41 @@ void Detector::accuse(const Endpoint& host, Time time) {
   doubt(host, time - kAlarmAt);
 }
 
-Testimony Detector::testify(const Endpoint& host, Time now) {
-  Testimony testimony{host};
-  if (const auto last = heard_.find(host); last != heard_.end()) testimony.heard_ago = now - last->second;
-  if (reachable_.contains(host)) doubts_.try_emplace(host);
+WitnessReport Detector::testify(const Endpoint& host, const Endpoint& inquirer, Time now) {
+  WitnessReport report{host};
+  const auto last = heard_.find(host);
+  const Time heard = last != heard_.end() ? last->second : kNever;
+  report.heard_ago = std::min(now - heard, kGreatestAge);
+  // An answer from this very round needs no new probe.
+  if (reachable_.contains(host) && report.heard_ago >= kTick) doubts_.try_emplace(host);
   const auto found = doubts_.find(host);
-  if (found == doubts_.end()) return testimony;
+  if (found == doubts_.end()) return report;
+  Doubt& state = found->second;
+  // The inquirer has been counting for longer, and may be the only one within reach that has.
+  if (!state.witness) state.witness = inquirer;
+  report.heard_ago = std::min(report.heard_ago, now - state.vouched);
   // Only what its own probes have shown, or a guess would go round and harden.
-  const Doubt& state = found->second;
   if (state.asked && state.unanswered >= *state.asked)
-    testimony.silent_for = now - std::max(*state.asked - kHeartbeat, last_alive(host, state));
-  return testimony;
+    report.silent_for = std::max(1ms, now - std::max(*state.asked - kHeartbeat, last_alive(host, state)));
+  return report;
 }
 
-// Either way, the time in transit cannot put a verdict off by more than that, nor bring it forward.
-void Detector::weigh(const Testimony& testimony, Time inquired, Time arrived) {
-  const auto found = doubts_.find(testimony.host);
-  if (found == doubts_.end()) return;
-  found->second.vouched = std::max(found->second.vouched, inquired - testimony.heard_ago);
-  if (testimony.silent_for > 0ms) doubt(testimony.host, arrived - testimony.silent_for);
+// Hearsay counts from when it was asked for. Otherwise it would gain the time in transit at each exchange,
+// and two hosts could keep a dead one alive between them.
+bool Detector::weigh(const WitnessReport& report, const Endpoint& witness, Time inquired, Time sent) {
+  const auto found = doubts_.find(report.host);
+  if (found == doubts_.end()) return false;
+  Doubt& state = found->second;
+  const Time heard = inquired - report.heard_ago;
+  if (report.silent_for == 0ms && !reaches(report.heard_ago, kPressingAt)) state.bridge = witness;
+  if (heard > state.vouched && !reaches(report.heard_ago, kPressingAt))
+    state.witness = state.bridge == witness || !state.bridge ? witness : state.witness;
+  if (report.silent_for > 0ms) doubt(report.host, sent - report.silent_for);
+  return heard_of(report.host, heard, sent);
+}
+
+void Detector::recommend(const Endpoint& host, const Endpoint& witness) {
+  if (const auto found = doubts_.find(host); found != doubts_.end()) found->second.witness = witness;
 }
 
 void Detector::set_mute(const Endpoint& host, bool mute) {
@@ -111,16 +146,18 @@ Detector::Round Detector::tick(Time now) {
     for (const Endpoint& host : watched())
       doubts_.try_emplace(host, Doubt{.since = now - kHeartbeat}).first->second.on_watch = true;
   }
-  if (watch_reaches({kCanvassAt}, now)) {
-    for (const Endpoint& host : reachable_) doubt(host, now - kCanvassAt);
+  if (watch_passes(kPressingAt, kPressingAt, now)) {
+    for (const Endpoint& host : reachable_) doubts_.try_emplace(host, Doubt{.since = now - kHeadStart});
   }
-  const bool alarm = watch_reaches(
-      {kAlarmAt, kAlarmAt + kTick, kAlarmAt + 2 * kTick, kAlarmAt + 3 * kTick, kAlarmAt + 4 * kTick}, now);
+  const bool alarm = watch_passes(kAlarmAt, kPatience, now);
 
   Round round;
   for (auto& [host, state] : doubts_) {
     state.silence = now - last_alive(host, state);
+    state.unanswered = state.probed;
+    if (state.unanswered >= state.stale_until) state.confirmed = state.unanswered;
     if (alarm && reaches(state.silence, kAlarmAt) && reachable_.contains(host)) round.accused.push_back(host);
+    if (!state.silent) press(host, state, now, round);
     probe(host, state, now, round);
   }
   if (!round.hail.empty()) inquire(round);
@@ -129,7 +166,9 @@ Detector::Round Detector::tick(Time now) {
 
 bool Detector::calm() const {
   return std::ranges::all_of(doubts_, [](const auto& entry) {
-    return entry.second.on_watch && entry.second.rounds == 1 && !reaches(entry.second.silence, kCanvassAt);
+    const Doubt& state = entry.second;
+    return state.on_watch && state.rounds == 1 && state.relieved == kNever &&
+           !reaches(state.silence, kPressingAt);
   });
 }
 
@@ -151,28 +190,43 @@ bool Detector::would_watch(const Endpoint& host) const {
   return hosts.size() == reachable_.size() || place(host) <= place(hosts.back());
 }
 
-std::optional<Time> Detector::silent_at(const Endpoint& host) const {
+std::optional<Detector::Silence> Detector::silence_of(const Endpoint& host) const {
   const auto found = doubts_.find(host);
   if (found == doubts_.end() || !found->second.silent) return std::nullopt;
-  return found->second.confirmed;
+  return Silence{last_alive(host, found->second), found->second.confirmed};
 }
 
 bool Detector::failing(const Endpoint& host) const {
   const auto found = doubts_.find(host);
   return found != doubts_.end() &&
-         (found->second.silent || reaches(found->second.silence, kCanvassAt - kTick));
+         (found->second.silent || reaches(found->second.silence, kPressingAt - kTick));
 }
 
-bool Detector::fading(const Endpoint& host) const {
+bool Detector::pressed(const Endpoint& host) const {
   const auto found = doubts_.find(host);
-  return found != doubts_.end() && found->second.fading;
+  return found != doubts_.end() && found->second.pressing_rounds > 0;
+}
+
+std::optional<Endpoint> Detector::bridge_to(const Endpoint& host) const {
+  const auto found = doubts_.find(host);
+  return found == doubts_.end() || found->second.rounds < 2 ? std::nullopt : found->second.bridge;
+}
+
+// A cut stops what comes in and the answers together. A queue on the way out stops only the answers, and one
+// on the way in lets through the traffic that fills it. Queues keep their order, so once a late packet has
+// had its answer, the probes before it have had their chance.
+bool Detector::is_congested(Time asked, Time now) const {
+  return traffic_ > round_trip_ + 2 * kHeartbeat && now - traffic_ < kFadingAt &&
+         round_trip_ < asked + kLeastRounds * kTick && now - asked < kLongestQueue;
 }
 
 std::vector<Detector::Suspect> Detector::suspects() const {
   std::vector<Suspect> hosts;
   for (const auto& [host, state] : doubts_) {
-    if (state.asked && (state.fading || state.unanswered > *state.asked))
-      hosts.push_back({host, last_alive(host, state) + kHeartbeat, state.fading});
+    const bool fading = state.silent || reaches(state.silence, kFadingAt);
+    const Time alive = last_alive(host, state);
+    if (state.asked && (fading || state.unanswered > std::max(*state.asked, alive + kHeartbeat)))
+      hosts.push_back({host, alive + kHeartbeat, fading});
   }
   return hosts;
 }
@@ -180,7 +234,7 @@ std::vector<Detector::Suspect> Detector::suspects() const {
 std::vector<Endpoint> Detector::unheard_since(Time time) const {
   std::vector<Endpoint> hosts;
   for (const auto& [host, state] : doubts_) {
-    if (state.silent && *state.asked < time) hosts.push_back(host);
+    if (state.silent && *state.asked < time && last_alive(host, state) < time) hosts.push_back(host);
   }
   return hosts;
 }
@@ -194,69 +248,98 @@ void Detector::doubt(const Endpoint& host, Time since) {
 void Detector::discount(Time lost, Time now) {
   for (const Endpoint& host : reachable_) doubts_.try_emplace(host);
   for (auto& [host, state] : doubts_) {
-    state.rounds = 0;
+    state.rounds = state.pressing_rounds = 0;
     if (state.silent) {
       state.stale_until = now + kPatience - kHeadStart;
       hurry(state.stale_until + kTick);
+    } else if (state.since) {
+      state.since = std::min(last_alive(host, state) + lost, now - kHeadStart);
     }
-    if (state.since) state.since = std::min(*state.since + lost, now - kHeadStart);
   }
 }
 
 // What is known outweighs what is assumed.
 Time Detector::last_alive(const Endpoint& host, const Doubt& doubt) const {
   const auto last = heard_.find(host);
-  return std::max(
-      {doubt.since.value_or(kNever), doubt.vouched, last != heard_.end() ? last->second : kNever});
+  return std::max({doubt.since.value_or(kNever), doubt.vouched, doubt.vms_heard,
+                   last != heard_.end() ? last->second : kNever});
 }
 
-// True if in this round a watched host passes one of the thresholds.
-bool Detector::watch_reaches(std::initializer_list<Time> thresholds, Time now) const {
+// True if in this round the silence of a watched host reaches `from`, and did not reach `to` before.
+bool Detector::watch_passes(Time from, Time to, Time now) const {
   return std::ranges::any_of(doubts_, [&](const auto& entry) {
     const Doubt& state = entry.second;
     if (!state.on_watch) return false;
     const Time alive = last_alive(entry.first, state);
-    return state.relieved < alive && std::ranges::any_of(thresholds, [&](Time threshold) {
-             return !reaches(state.silence, threshold) && reaches(now - alive, threshold);
-           });
+    return state.relieved < alive && reaches(now - alive, from) && !reaches(state.silence, to);
   });
 }
 
-void Detector::probe(const Endpoint& host, Doubt& doubt, Time now, Round& round) {
-  doubt.unanswered = doubt.probed;
-  if (doubt.unanswered >= doubt.stale_until) doubt.confirmed = doubt.unanswered;
-  const bool fading = doubt.silent || reaches(doubt.silence, kFadingAt);
-  if (!std::exchange(doubt.fading, fading) && fading) round.fading.push_back(host);
-  if (!doubt.silent && doubt.rounds++ >= kLeastRounds && reaches(doubt.silence, kPatience)) {
-    doubt.silent = true;
-    doubt.on_watch = false;
-    mute_.erase(host);
-    set_reachable(host, false);
-    round.judged.push_back(host);
+// Counts the pressing rounds, and gives the verdict.
+void Detector::press(const Endpoint& host, Doubt& doubt, Time now, Round& round) {
+  if (!reaches(doubt.silence, kPressingAt)) {
+    doubt.pressing_rounds = 0;
+    return;
   }
-  if (doubt.silent && now > hurried_ && ticks_ % kSilentProbeTicks != 0) return;
-  doubt.probed = now;
-  round.echo.push_back(host);
-  if (doubt.asked) {
-    round.hail.push_back(host);
-  } else {
-    doubt.asked = now;
+  if (doubt.pressing_rounds == 0) {
+    doubt.pressed_at = now;
+    round.pressed.push_back(host);
   }
+  if (doubt.pressing_rounds++ < kLeastRounds || !reaches(doubt.silence, kPatience) ||
+      is_congested(std::max(doubt.pressed_at, now - doubt.silence + kFadingAt), now))
+    return;
+  doubt.silent = true;
+  doubt.on_watch = false;
+  doubt.pressing_rounds = 0;
+  doubt.bridge.reset();
+  mute_.erase(host);
+  set_reachable(host, false);
+  round.judged.push_back(host);
 }
 
-// One witness a round for each host that has missed a probe: in turn, the nearest before it that answer.
-void Detector::inquire(Round& round) const {
+void Detector::probe(const Endpoint& host, Doubt& doubt, Time now, Round& round) const {
+  const bool hurried = now <= hurried_;
+  if (doubt.silent && !hurried && ticks_ % kSilentProbeTicks != 0) return;
+  doubt.probed = now;
+  ++doubt.rounds;
+  round.echo.insert(round.echo.end(), doubt.pressing_rounds > 0 || (doubt.silent && hurried) ? kBurst : 1,
+                    host);
+  if (doubt.asked || doubt.pressing_rounds > 0) round.hail.push_back(host);
+  if (!doubt.asked) doubt.asked = now;
+}
+
+// Each host that has missed a probe is asked about in each round: of the witnesses that last knew something,
+// and of one more. That is in turn each of the nearest before it in the ring, or for a silent host each host
+// there is. A pressed host is also asked about everywhere.
+void Detector::inquire(Round& round) {
   std::vector<Endpoint> witnesses;
   std::ranges::copy_if(reachable_, std::back_inserter(witnesses), [&](const Endpoint& host) {
-    return !mute_.contains(host) && !std::ranges::binary_search(round.hail, host);
+    const auto found = doubts_.find(host);
+    return !mute_.contains(host) && (found == doubts_.end() || found->second.rounds <= kLeastRounds);
   });
   if (witnesses.empty()) return;
-  const size_t back = 1 + ticks_ % std::min(kWatchers, witnesses.size());
+  const size_t count = witnesses.size();
+  std::map<Endpoint, std::vector<Endpoint>> chosen;
+  std::vector<Endpoint> pressed;
   for (const Endpoint& host : round.hail) {
-    if (doubts_.at(host).silent) continue;
+    const Doubt& state = doubts_.at(host);
+    if (state.pressing_rounds > 0) pressed.push_back(host);
     const size_t place = std::ranges::lower_bound(witnesses, host) - witnesses.begin();
-    round.inquiries[witnesses[(place + witnesses.size() - back) % witnesses.size()]].push_back(host);
+    const size_t turn =
+        state.silent ? rotation_ % count : place + count - 1 - ticks_ % std::min(kWatchers, count);
+    for (const auto& witness :
+         std::set{state.bridge, state.witness, std::optional(witnesses[turn % count])}) {
+      if (witness && witness != host && reachable_.contains(*witness)) chosen[*witness].push_back(host);
+    }
   }
+  round.inquiries.assign(chosen.begin(), chosen.end());
+  const size_t wide =
+      pressed.empty() ? 0
+                      : std::clamp((count + kLeastRounds - 1) / kLeastRounds,
+                                   std::min(kInquiriesARound, count * kMostRepeats), count * kMostRepeats);
+  for (size_t made = 0; made < wide; ++made)
+    round.inquiries.emplace_back(witnesses[rotation_++ % count], pressed);
+  if (wide == 0) ++rotation_;
 }
 
 void Detector::set_reachable(const Endpoint& host, bool reachable) {

@@ -1,14 +1,20 @@
-// Decides which hosts are silent. Pure: the caller sends the probes and reports the answers.
+// Decides which hosts are silent. It is pure: the caller sends the probes and reports the answers.
 //
-// A host is alive while its kernel answers an ICMP echo, whatever its agent is doing. Hosts stand in a ring,
-// in the order of their addresses, and each probes the next few. One whose probes go unanswered canvasses the
-// whole fleet once, as the cause may be a partition, and names all who do not answer in an alarm. Any cut
-// crosses the ring in both directions, so each side raises its own. An alarm makes its receivers probe for
-// themselves.
+// A host lives while anything is heard from it or from its VMs, by any host. The usual evidence is its
+// kernel's answer to an ICMP echo, which comes whatever its agent is doing. Hosts stand in a ring, in the
+// order of their addresses, and each probes the next few. A doubt about a host then grows with its silence:
 //
-// Whoever doubts a host also asks that host's watchers, as witnesses. A verdict takes kPatience in which
-// nobody has heard from the host, and it ends with a few rounds of the judge's own. Time in which an agent
-// was held up does not count unless a witness says so. So it judges late then, and never wrongly.
+//   One probe is missed   The doubter probes in every round, and asks the host's other watchers as witnesses.
+//   kPressingAt           It sends bursts of probes, asks every host that it can reach, and has its own VMs'
+//                         connections searched for the silent host's VMs. A watcher also probes the whole
+//                         fleet once, since the cause may be a partition.
+//   kAlarmAt              A watcher names those that do not answer in an alarm to every host, and each then
+//                         doubts them too. Any cut crosses the ring in both directions, so each side raises
+//                         its own alarm.
+//   kPatience             The host is silent. The verdict always ends with a few rounds of the judge's own.
+//
+// Two things put a verdict off. Time in which the agent was held up does not count unless a witness says so.
+// And while the judge hears other hosts but its own packets draw no answers, they are waiting in a queue.
 #pragma once
 
 #include <algorithm>
@@ -25,15 +31,19 @@ class Detector {
  public:
   static constexpr Time kTick = 100ms;
   static constexpr Time kHeartbeat = 2 * kTick;
-  static constexpr Time kPatience = 1400ms;  // from a host's last answer to the verdict
+  static constexpr Time kPressingAt = 600ms;
+  static constexpr Time kPatience = 1400ms;  // from a host's last sign of life to the verdict
+  static constexpr Time kHeldUp = 400ms;  // a longer time between two rounds means that the agent stood still
+  static constexpr int kBurst = 4;        // echoes in each pressing round
 
+  // What the caller is to do in one round.
   struct Round {
-    std::vector<Endpoint> echo;  // ask these hosts' kernels
+    std::vector<Endpoint> echo;  // ask these hosts' kernels, once for each mention
     std::vector<Endpoint> hail;  // and these hosts' agents, in case ICMP is filtered or lost
-    std::map<Endpoint, std::vector<Endpoint>> inquiries;  // ask each witness about these
-    std::vector<Endpoint> accused;                        // tell every reachable host
-    std::vector<Endpoint> fading;                         // newly within a few rounds of a verdict
-    std::vector<Endpoint> judged;                         // newly silent
+    std::vector<std::pair<Endpoint, std::vector<Endpoint>>> inquiries;  // ask each witness about these
+    std::vector<Endpoint> accused;                                      // tell every reachable host
+    std::vector<Endpoint> pressed;                                      // listen for these hosts' VMs
+    std::vector<Endpoint> judged;                                       // newly silent
   };
 
   // What an agent leaves to its successor about a host that has stopped answering.
@@ -45,28 +55,46 @@ class Detector {
     bool operator==(const Suspect&) const = default;
   };
 
+  // Of a host that has been judged.
+  struct Silence {
+    Time began;
+    Time confirmed;  // the last probe that is known to have gone unanswered
+  };
+
   explicit Detector(const Endpoint& self);
 
-  // Starts probing a host that is new to this agent.
+  // Probes a host until it answers.
   void admit(const Endpoint& host);
   // Goes on with an earlier agent's count, to which the time of a short restart adds.
   void resume(const Suspect& suspect, Time now);
   void forget(const Endpoint& host);
-  // `host` was alive at `time`. True if that makes it reachable again, or for the first time.
+
+  // Evidence that `host` was alive at `time`. Each of the first two returns true if that makes the host
+  // reachable again, or for the first time.
   bool heard(const Endpoint& host, Time time);
-  // Another host's alarm, which came at `time`, names `host`.
+  bool heard_of(const Endpoint& host, Time time, Time now);
+  // The last that anybody heard of the host's VMs. It goes back if such a VM turns out to have moved.
+  void set_vms_heard(const Endpoint& host, Time time);
+  // Something came from another host or its VMs.
+  void note_traffic(Time time) { traffic_ = std::max(traffic_, time); }
+  // Some host has answered a packet that was sent at `asked`.
+  void note_round_trip(Time asked) { round_trip_ = std::max(round_trip_, asked); }
+
+  // Another host's alarm, which was sent at `time`, names `host`.
   void accuse(const Endpoint& host, Time time);
-  // Answers another host's inquiry, and probes `host` so as to know more next time.
-  Testimony testify(const Endpoint& host, Time now);
-  // Takes in the answer to an inquiry. The witness gave it at some moment between the two times.
-  void weigh(const Testimony& testimony, Time inquired, Time arrived);
+  // Answers an inquiry, and probes `host` so as to know more next time.
+  WitnessReport testify(const Endpoint& host, const Endpoint& inquirer, Time now);
+  // Takes in what `witness` said at `sent`, in answer to an inquiry made at `inquired`. Returns as `heard`.
+  bool weigh(const WitnessReport& report, const Endpoint& witness, Time inquired, Time sent);
+  // Has the witness asked about `host` in each round from now on.
+  void recommend(const Endpoint& host, const Endpoint& witness);
   // A host whose agent does not answer watches nobody, so the host before it watches further.
   void set_mute(const Endpoint& host, bool mute);
   // Until then, silent hosts are probed in every round and not now and then.
   void hurry(Time until) { hurried_ = std::max(hurried_, until); }
 
   Round tick(Time now);
-  // The last round was a heartbeat and nothing else, so the next may wait for kHeartbeat.
+  // Nothing is in doubt, so the next round may wait for kHeartbeat.
   [[nodiscard]] bool calm() const;
 
   [[nodiscard]] const std::set<Endpoint>& reachable() const { return reachable_; }
@@ -77,40 +105,49 @@ class Detector {
   [[nodiscard]] std::vector<Endpoint> watched() const;
   // True also for a host that will be among them once it is reachable.
   [[nodiscard]] bool would_watch(const Endpoint& host) const;
-  // For a silent host, the last moment at which it was found to be so.
-  [[nodiscard]] std::optional<Time> silent_at(const Endpoint& host) const;
+  [[nodiscard]] std::optional<Silence> silence_of(const Endpoint& host) const;
   // It is silent, or on the way there.
   [[nodiscard]] bool failing(const Endpoint& host) const;
-  // It is silent, or within a few rounds of that.
-  [[nodiscard]] bool fading(const Endpoint& host) const;
-  // Those that have missed two of this agent's probes, or are fading.
+  // It has not been judged, and has been silent since kPressingAt or longer.
+  [[nodiscard]] bool pressed(const Endpoint& host) const;
+  // A witness that hears `host` while this agent does not, and so can pass datagrams on.
+  [[nodiscard]] std::optional<Endpoint> bridge_to(const Endpoint& host) const;
+  // True if the questions asked from `asked` on, or their answers, may be in a queue on this host's own link.
+  [[nodiscard]] bool is_congested(Time asked, Time now) const;
+  // Those that have missed two of this agent's probes, or are near a verdict.
   [[nodiscard]] std::vector<Suspect> suspects() const;
-  // Those that have not answered since before `time`.
+  // The silent hosts that have not answered since before `time`.
   [[nodiscard]] std::vector<Endpoint> unheard_since(Time time) const;
 
  private:
+  // Lasts until the host itself answers. Others' evidence only keeps its silence short.
   struct Doubt {
     std::optional<Time> since{};  // when the host is taken to have fallen silent
     Time vouched = kNever;        // a witness has heard from it at this time
+    Time vms_heard = kNever;
     Time silence{};               // as of the last round
-    std::optional<Time> asked{};  // only an answer from after this counts
-    int rounds = 0;               // of this agent's own, since it was last held up
+    std::optional<Time> asked{};  // the first probe. Only what is heard after it ends the doubt
+    int rounds = 0;               // in which it was probed
+    int pressing_rounds = 0;      // in a row, since the agent was last held up
+    Time pressed_at = kNever;     // the first of those
     bool on_watch = false;        // it falls to this host to raise the alarm
     Time relieved = kNever;       // unless another has done so since the host was last alive
-    bool fading = false;
     bool silent = false;
     Time probed = kNever;
     Time unanswered = kNever;   // the last probe that has had a whole round for its answer
     Time confirmed = kNever;    // the same, for as long as the verdict can be relied on
     Time stale_until = kNever;  // the host may have come back, and been cut off again, while nobody probed
+    std::optional<Endpoint> witness{};  // the last that knew something
+    std::optional<Endpoint> bridge{};   // the last that heard the host itself
   };
 
   void doubt(const Endpoint& host, Time since);
   void discount(Time lost, Time now);
   [[nodiscard]] Time last_alive(const Endpoint& host, const Doubt& doubt) const;
-  [[nodiscard]] bool watch_reaches(std::initializer_list<Time> thresholds, Time now) const;
-  void probe(const Endpoint& host, Doubt& doubt, Time now, Round& round);
-  void inquire(Round& round) const;
+  [[nodiscard]] bool watch_passes(Time from, Time to, Time now) const;
+  void press(const Endpoint& host, Doubt& doubt, Time now, Round& round);
+  void probe(const Endpoint& host, Doubt& doubt, Time now, Round& round) const;
+  void inquire(Round& round);
   void set_reachable(const Endpoint& host, bool reachable);
 
   Endpoint self_;
@@ -120,9 +157,12 @@ class Detector {
   std::map<Endpoint, Doubt> doubts_;
   uint64_t digest_;
   uint64_t ticks_ = 0;
+  uint64_t rotation_;  // where the next round's inquiries begin among the witnesses
   std::optional<Time> last_tick_;
   Time last_heartbeat_ = kNever;
   Time hurried_ = kNever;
+  Time traffic_ = kNever;
+  Time round_trip_ = kNever;
 };
 
 }  // namespace nearwire::fleet

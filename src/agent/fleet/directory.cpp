@@ -5,22 +5,26 @@
 namespace nearwire::fleet {
 namespace {
 
-constexpr Time kClockGrain = 20ms;  // the kernel times a socket in ticks of up to 10 ms
-// So soon after a death, what comes from the address may be from the dead VM's kernel: a container's answers
-// until its link is removed.
-constexpr Time kFresh = 500ms;
-// Or it is from a next owner, whose announcement has been lost. By this long after the death, that has been
-// repeated several times.
-constexpr Time kAwaitingOwner = 2 * kFresh;
 constexpr uint64_t kOverruling = 2;  // steps of a version: above an end that is on its way
+// Two hosts can both have a VM, if the one that it left was never told. They overrule each other this often,
+// which leaves the last word with the later one.
+constexpr int kMostDefences = 4;
+constexpr Time kClearlyOlder = 20ms;     // more than the error of an age that has come from another host
+constexpr Time kLongestReboot = 5s;      // of those that come before a verdict, with the time for their news
+constexpr Time kUnknownAge = 365 * 24h;  // is given as this, so that any other VM is younger
 
 }  // namespace
 
-void Directory::claim(const Resident& vm, uint64_t version, Time now) {
-  for (const Key& key : vm.keys) {
-    residents_[key] = vm;
-    if (version != 0 || find(key) == nullptr) {
-      announce(key, vm, version, now);
+void Directory::claim(const Resident& vm, Arrival arrival, Time now) {
+  for (const AddressKey& key : vm.keys) {
+    const Dossier* known = dossier(key);
+    const bool same = known != nullptr && known->record.incarnation == vm.incarnation;
+    const bool is_new = arrival == Arrival::kNew;
+    const Time born = same ? known->born : is_new ? now : kNever;
+    const bool certain = is_new || (same && known->record.host.boot == self_.boot);
+    const OwnClaim& made = claims_.insert_or_assign(key, OwnClaim{vm, born, certain}).first->second;
+    if (is_new || known == nullptr) {
+      announce(key, made, now);
     } else {
       defend(key, now);
     }
@@ -28,224 +32,341 @@ void Directory::claim(const Resident& vm, uint64_t version, Time now) {
 }
 
 void Directory::release(const Resident& vm) {
-  for (const Key& key : vm.keys) {
-    const auto found = residents_.find(key);
-    if (found != residents_.end() && found->second.incarnation == vm.incarnation) residents_.erase(found);
+  for (const AddressKey& key : vm.keys) {
+    const auto found = claims_.find(key);
+    if (found != claims_.end() && found->second.vm.incarnation == vm.incarnation && !found->second.died)
+      claims_.erase(found);
   }
 }
 
-void Directory::end(const Resident& vm, Fate fate, Time now) {
-  release(vm);
-  for (const Key& key : vm.keys) {
-    const Record* known = find(key);
-    if (known == nullptr || known->fate != Fate::kRunning || known->incarnation != vm.incarnation ||
-        known->host.boot != self_.boot) {
+void Directory::end(const Resident& vm, VmFate fate, Time since) {
+  for (const AddressKey& key : vm.keys) {
+    const auto found = claims_.find(key);
+    if (fate != VmFate::kDead || found == claims_.end() || found->second.vm.incarnation != vm.incarnation)
       continue;
-    }
-    // One step up and no more, so that a late report never outranks a move or a successor.
-    Record ended = *known;
-    ++ended.version;
-    ended.fate = fate;
-    ended.since = now;
-    store(ended, true, now);
+    found->second.died = found->second.died.value_or(since);
+    Dossier& known = dossiers_.at(key);
+    if (known.record.incarnation == vm.incarnation) continue;
+    // The next owner was announced before this host saw the death, which is still news.
+    claims_.erase(found);
+    keep_death(known, {key, 0, vm.incarnation, fate, since, self_, vm.anchor}, since);
+    log(known, false);
   }
+  conclude(vm, fate, since, std::nullopt);
 }
 
-void Directory::merge(const Record& record, Time now) {
-  const Record* known = find(record.key);
-  if (known != nullptr && !record.supersedes(*known)) return;
-  // A VM's old host passes on its arrival too, in case the new host dies before everyone has heard.
-  const bool left = known != nullptr && known->host.boot == self_.boot && known->fate == Fate::kRunning;
+void Directory::give_up_for_dead(const Resident& vm, Time since) {
+  conclude(vm, VmFate::kDead, since, kVanished);
+}
+
+void Directory::merge(const AddressRecord& record, Time now) {
+  const auto found = dossiers_.find(record.key);
+  const AddressRecord* known = found == dossiers_.end() ? nullptr : &found->second.record;
+  if (known != nullptr && !record.supersedes(*known)) {
+    if (record.fate == VmFate::kRunning && record.incarnation == known->incarnation)
+      found->second.born = std::min(found->second.born, record.since);
+    return keep_death(found->second, record, now);
+  }
+  // A VM's old host passes on its arrival too, in case the new host dies before everyone has heard. It also
+  // goes on passing on a death.
+  const bool left = known != nullptr && known->host.boot == self_.boot && known->fate != VmFate::kRemoved;
   const bool other_boot = of_another_boot(record);
   // A VM that this host took for its own from before a reboot has been announced again.
-  if (other_boot && record.fate == Fate::kRunning && known != nullptr && known->fate == Fate::kDead &&
+  if (other_boot && record.fate == VmFate::kRunning && known != nullptr && known->fate == VmFate::kDead &&
       known->host == self_ && known->incarnation == record.incarnation &&
       record.version == known->version + kOverruling) {
     changes_.twin |= twins_.insert(record.host.boot).second;
   }
-  Record kept = record;
-  if (other_boot && record.fate == Fate::kRunning && !twins_.contains(record.host.boot)) {
+  AddressRecord kept = record;
+  if (other_boot && record.fate == VmFate::kRunning && !twins_.contains(record.host.boot)) {
     ++kept.version;
-    kept.fate = Fate::kDead;
+    kept.fate = VmFate::kDead;
     kept.since = now;
     kept.host = self_;  // which tells everyone that the death is only presumed
-    const auto resident = residents_.find(record.key);
-    if (resident != residents_.end() && resident->second.incarnation == record.incarnation) {
+    if (const auto own = claims_.find(record.key); own != claims_.end()) {
+      // The address is in use again, so its last owner had died by the time that this one began.
+      if (own->second.born != kNever) kept.since = own->second.born;
       store(kept, false, now);
-      return announce(record.key, resident->second, 0, now);
+      return announce(record.key, own->second, now);
     }
   }
   store(kept, left || other_boot || record.host.boot == self_.boot, now);
   defend(record.key, now);
 }
 
-void Directory::note_missing(const Record& record, Time now) {
-  const auto found = entries_.find(record.key);
-  if (found == entries_.end() || found->second.missing_since) return;
-  if (record.fate != Fate::kRunning || found->second.record.supersedes(record)) return;
+void Directory::note_departed(const AddressRecord& record) {
+  const auto found = dossiers_.find(record.key);
+  if (found != dossiers_.end() && record.fate == VmFate::kRunning && !found->second.record.supersedes(record))
+    found->second.departed = true;
+}
+
+void Directory::note_missing(const AddressRecord& record, Time now) {
+  note_departed(record);
+  const auto found = dossiers_.find(record.key);
+  if (found == dossiers_.end() || found->second.missing_since) return;
+  if (record.fate != VmFate::kRunning || found->second.record.supersedes(record)) return;
   found->second.missing_since = now;
   changes_.suspect.insert(record.key);
 }
 
+void Directory::note_heard(const AddressKey& key, Time time) {
+  if (const auto found = dossiers_.find(key); found != dossiers_.end())
+    found->second.heard = std::max(found->second.heard, time);
+}
+
+void Directory::note_silent(const Endpoint& host, Time since, Time now) {
+  for (auto& [key, known] : dossiers_) {
+    if (known.displaced == host && known.born >= since) note_displaced_died(known, now);
+  }
+}
+
+void Directory::note_displaced_died(Dossier& dossier, Time now) {
+  dossier.changed_hands = now;
+  dossier.displaced.reset();
+  dossier.predecessor_died = dossier.born;
+  changes_.suspect.insert(dossier.record.key);
+}
+
 void Directory::adopt(const Endpoint& host) {
-  for (auto& [key, entry] : entries_) {
-    const bool passed_on = entry.logged != 0 && !log_.at(entry.logged).for_its_host;
-    if (entry.record.host.endpoint == host && !passed_on) log(entry, false);
+  for (auto& [key, known] : dossiers_) {
+    const bool passed_on = known.logged != 0 && !log_.at(known.logged).for_its_host;
+    const bool its =
+        known.record.host.endpoint == host || (known.death && known.death->host.endpoint == host);
+    if (its && !passed_on) log(known, false);
   }
 }
 
 void Directory::remind(const Endpoint& host) {
-  for (auto& [key, entry] : entries_) {
-    if (entry.record.host.endpoint == host && entry.logged == 0) log(entry, true);
+  for (auto& [key, known] : dossiers_) {
+    if (known.record.host.endpoint == host && known.logged == 0) log(known, true);
   }
 }
 
-void Directory::drop(const std::function<bool(const Record&)>& unwanted) {
-  std::erase_if(entries_, [&](const auto& item) {
-    const bool dropped = unwanted(item.second.record);
-    if (dropped) log_.erase(item.second.logged);
-    return dropped;
-  });
+void Directory::drop(const std::function<bool(const AddressRecord&)>& unwanted) {
+  for (auto next = dossiers_.begin(); next != dossiers_.end();) {
+    auto& [key, known] = *next;
+    if (known.death && unwanted(*known.death)) known.death.reset();
+    const auto own = claims_.find(key);
+    if (!unwanted(known.record) || (own != claims_.end() && !own->second.died)) {
+      ++next;
+      continue;
+    }
+    if (own != claims_.end()) claims_.erase(own);
+    log_.erase(known.logged);
+    next = dossiers_.erase(next);
+  }
 }
 
 void Directory::read_log(Message& message) const {
   message.through = log_end_;
   for (auto next = log_.upper_bound(message.after); next != log_.end(); ++next) {
-    if (message.records.size() == kRecordsPerMessage) {
+    const Dossier& known = dossiers_.at(next->second.key);
+    if (message.records.size() + (known.death ? 2 : 1) > kRecordsPerMessage) {
       message.through = next->first - 1;
       return;
     }
-    const Record& record = *find(next->second.key);
-    if (!next->second.for_its_host || record.host.endpoint == message.to) message.records.push_back(record);
+    if (next->second.for_its_host && known.record.host.endpoint != message.to) continue;
+    if (known.death) message.records.push_back(*known.death);
+    message.records.push_back(known.record);
   }
 }
 
-const Record* Directory::find(const Key& key) const {
-  const auto found = entries_.find(key);
-  return found == entries_.end() ? nullptr : &found->second.record;
+const Directory::Dossier* Directory::dossier(const AddressKey& key) const {
+  const auto found = dossiers_.find(key);
+  return found == dossiers_.end() ? nullptr : &found->second;
 }
 
-std::vector<Record> Directory::select(const std::function<bool(const Record&)>& wanted) const {
-  std::vector<Record> records;
-  for (const auto& [key, entry] : entries_) {
-    if (wanted(entry.record)) records.push_back(entry.record);
+const AddressRecord* Directory::find(const AddressKey& key) const {
+  const Dossier* known = dossier(key);
+  return known == nullptr ? nullptr : &known->record;
+}
+
+std::vector<AddressRecord> Directory::select(const std::function<bool(const AddressRecord&)>& wanted) const {
+  std::vector<AddressRecord> records;
+  for (const auto& [key, known] : dossiers_) {
+    if (wanted(known.record)) records.push_back(known.record);
   }
   return records;
 }
 
-std::vector<Record> Directory::hosted() const {
-  std::vector<Record> records;
+std::vector<AddressRecord> Directory::everything() const {
+  std::vector<AddressRecord> records;
+  for (const auto& [key, known] : dossiers_) {
+    if (known.death) records.push_back(*known.death);
+    records.push_back(known.record);
+  }
+  return records;
+}
+
+std::vector<AddressRecord> Directory::hosted() const {
+  std::vector<AddressRecord> records;
   for (const auto& [place, logged] : log_) {
-    const Record& record = *find(logged.key);
-    if (record.host.boot == self_.boot && record.fate == Fate::kRunning) records.push_back(record);
+    const AddressRecord& record = *find(logged.key);
+    if (record.host.boot == self_.boot && record.fate == VmFate::kRunning) records.push_back(record);
   }
   return records;
-}
-
-std::optional<Time> Directory::missing_since(const Key& key) const {
-  const auto found = entries_.find(key);
-  return found == entries_.end() ? std::nullopt : found->second.missing_since;
-}
-
-Ruling Directory::ruling(const Key& key, Time now) const {
-  const auto found = entries_.find(key);
-  if (found == entries_.end()) return {};
-  const Record& record = found->second.record;
-  const auto resident = residents_.find(key);
-  // Two hosts use one address, and the record is about the other's VM.
-  if (resident != residents_.end() && resident->second.incarnation != record.incarnation) return {};
-  if (const Reboot& reboot = found->second.reboot; now < reboot.learned + kFresh) {
-    return {.reset_before = reboot.by, .pending = now < reboot.learned + kSettling, .presumed = true};
-  }
-  if (record.fate == Fate::kRunning) {
-    return {.reset_before = std::min(found->second.predecessor_died + kFresh, record.since - kClockGrain),
-            .challenge_before = record.since + kClockGrain};
-  }
-  if (record.fate == Fate::kRemoved) return {};
-  const bool presumed = found->second.presumed;
-  if (now < found->second.learned + kSettling) return {.pending = true, .presumed = presumed};
-  if (presumed)
-    return {.reset_before = record.since, .reset_connecting = now < record.since + kFresh, .presumed = true};
-  const Time final_at = record.since + kAwaitingOwner;
-  return {.reset_before = record.since + (now < final_at ? kClockGrain : kFresh), .final_at = final_at};
 }
 
 bool Directory::is_dead(const Resident& vm) const {
-  return std::ranges::any_of(vm.keys, [&](const Key& key) {
-    const Record* known = find(key);
-    return known != nullptr && known->incarnation == vm.incarnation && known->fate == Fate::kDead &&
-           !of_another_boot(*known);
+  return std::ranges::any_of(vm.keys, [&](const AddressKey& key) {
+    const AddressRecord* known = find(key);
+    return known != nullptr && known->incarnation == vm.incarnation && known->fate == VmFate::kDead &&
+           !of_another_boot(*known) && (known->is_seen_death() || known->host.boot == self_.boot);
   });
 }
 
-bool Directory::of_another_boot(const Record& record) const {
+bool Directory::is_contested(const AddressKey& key) const {
+  const auto own = claims_.find(key);
+  const AddressRecord* known = find(key);
+  return own != claims_.end() && !own->second.died && known != nullptr &&
+         own->second.vm.incarnation != known->incarnation;
+}
+
+bool Directory::of_another_boot(const AddressRecord& record) const {
   return record.host.endpoint == self_.endpoint && record.host.boot != self_.boot;
 }
 
-void Directory::store(const Record& record, bool pass_on, Time now) {
-  const auto [place, fresh] = entries_.try_emplace(record.key);
-  Entry& entry = place->second;
-  const bool reused = !fresh && entry.record.incarnation != record.incarnation;
-  const bool rebooted =
-      record.host.endpoint == entry.record.host.endpoint && record.host != entry.record.host;
-  if (reused) entry.predecessor_died = entry.record.fate == Fate::kDead ? entry.record.since : kNever;
-  // An agent that was held up may have missed the news of that death.
-  if (reused && rebooted && entry.record.fate == Fate::kRunning) entry.predecessor_died = record.since;
-  entry.presumed = !fresh && !reused && record.fate == Fate::kDead && rebooted;
-  if (rebooted && entry.record.fate == Fate::kRunning && (reused || entry.presumed))
-    presume_ended(entry.record.host, record.since, now);
-  if (reused || record.fate == Fate::kDead) changes_.suspect.insert(record.key);
-  changes_.hosted |= record.host.boot == self_.boot || entry.record.host.boot == self_.boot;
+void Directory::conclude(const Resident& vm, VmFate fate, Time since, const std::optional<Anchor>& mark) {
+  release(vm);
+  for (const AddressKey& key : vm.keys) {
+    const AddressRecord* known = find(key);
+    if (known == nullptr || known->fate != VmFate::kRunning || known->incarnation != vm.incarnation ||
+        known->host.boot != self_.boot) {
+      continue;
+    }
+    // One step up and no more, so that a late report never outranks a move or a successor.
+    AddressRecord ended = *known;
+    ++ended.version;
+    ended.fate = fate;
+    ended.since = since;
+    ended.anchor = mark.value_or(ended.anchor);
+    store(ended, true, since);
+  }
+}
+
+// Takes in a record that has been outranked, if it is news of the death of an earlier owner.
+void Directory::keep_death(Dossier& dossier, const AddressRecord& death, Time now) {
+  if (!death.is_seen_death() || death.incarnation == dossier.record.incarnation) return;
+  if (dossier.death &&
+      (dossier.death->incarnation == death.incarnation || dossier.death->since > death.since))
+    return;
+  dossier.death = death;
+  dossier.changed_hands = now;  // its last packets may have waited in the same queue as this news
+  dossier.predecessor_died = std::max(dossier.predecessor_died, death.since);
+  changes_.suspect.insert(death.key);
+  changes_.records.push_back(death);
+}
+
+void Directory::store(const AddressRecord& record, bool pass_on, Time now) {
+  const auto [place, fresh] = dossiers_.try_emplace(record.key);
+  Dossier& known = place->second;
+  const AddressRecord last = fresh ? record : known.record;
+  const bool reused = last.incarnation != record.incarnation;
+  const bool rebooted = record.host.endpoint == last.host.endpoint && record.host != last.host;
+  if (fresh) known.born = known.changed_hands = record.since;
+  if (reused) note_next_owner(known, record, now);
+  if (record.fate == VmFate::kRunning) known.born = std::min(known.born, record.since);
+  const bool presumed = !reused && record.fate == VmFate::kDead && rebooted;
+  if (rebooted && last.fate == VmFate::kRunning && (reused || presumed))
+    presume_ended(last.host, record.since, now);
+  // The VM's own record must not begin the wait again, and a VM that has been announced since is in no doubt.
+  known.reboot =
+      presumed ? Reboot{record.since, known.reboot.by == kNever ? now : known.reboot.learned} : Reboot{};
+  if (reused || record.fate == VmFate::kDead) changes_.suspect.insert(record.key);
+  changes_.hosted |= record.host.boot == self_.boot || last.host.boot == self_.boot;
   changes_.records.push_back(record);
-  entry.record = record;
-  entry.learned = now;
-  // Its own record must not begin the wait again, nor does the doubt concern a VM that has been announced
-  // since.
-  if (entry.presumed && now < entry.reboot.learned + kFresh) entry.learned = entry.reboot.learned;
-  entry.reboot = {};
-  entry.missing_since.reset();
-  log_.erase(std::exchange(entry.logged, 0));
-  if (pass_on) log(entry, false);
+  known.record = record;
+  known.learned = now;
+  known.departed = false;
+  if (!presumed) known.missing_since.reset();
+  if (reused || record.anchor != kVanished) known.heard = kNever;
+  log_.erase(std::exchange(known.logged, 0));
+  if (pass_on) log(known, false);
+}
+
+void Directory::note_next_owner(Dossier& dossier, const AddressRecord& next, Time now) {
+  const AddressRecord& last = dossier.record;
+  const bool rebooted = next.host.endpoint == last.host.endpoint && next.host != last.host;
+  dossier.born = next.since;
+  dossier.changed_hands = now;
+  dossier.displaced.reset();
+  // A death that was only presumed is taken back when that VM is announced again.
+  if (dossier.death && dossier.death->incarnation == next.incarnation) {
+    dossier.death.reset();
+    dossier.predecessor_died = kNever;
+  }
+  if (last.is_seen_death()) {
+    dossier.death = last;
+    dossier.predecessor_died = last.since;
+  } else if (last.fate == VmFate::kRunning && !dossier.departed) {
+    // Unless its host has failed, the last owner may be the same VM, which has been registered anew.
+    dossier.displaced = last.host.endpoint;
+    if (rebooted || dossier.reboot.by != kNever) dossier.predecessor_died = next.since;
+  }
 }
 
 // A rebooted host reports its VMs a few at a time. The first report stands for the rest until they come.
-void Directory::presume_ended(const Host& host, Time by, Time now) {
+void Directory::presume_ended(const HostBoot& host, Time by, Time now) {
   if (host.boot == self_.boot || std::exchange(last_ended_, host) == host) return;
-  for (auto& [key, entry] : entries_) {
-    if (entry.record.host != host || entry.record.fate != Fate::kRunning) continue;
-    entry.reboot = {by, now};
+  for (auto& [key, known] : dossiers_) {
+    if (known.displaced == host.endpoint && now - known.born < kLongestReboot)
+      note_displaced_died(known, now);
+    if (known.record.host != host || known.record.fate != VmFate::kRunning) continue;
+    known.reboot = {by, now};
+    // One that had left may be running elsewhere, and gets the time to show that.
+    if (known.departed) known.missing_since = known.missing_since.value_or(now);
     changes_.suspect.insert(key);
   }
 }
 
-void Directory::log(Entry& entry, bool for_its_host) {
-  log_.erase(entry.logged);
-  entry.logged = ++log_end_;
-  log_.emplace(entry.logged, Logged{entry.record.key, for_its_host});
+void Directory::log(Dossier& dossier, bool for_its_host) {
+  log_.erase(dossier.logged);
+  dossier.logged = ++log_end_;
+  log_.emplace(dossier.logged, Logged{dossier.record.key, for_its_host});
 }
 
-void Directory::announce(const Key& key, const Resident& vm, uint64_t version, Time now) {
-  Record record{key, version, vm.incarnation, Fate::kRunning, now, self_, vm.anchor};
-  if (const Record* known = find(key)) {
-    record.version = std::max(version, known->version + kOverruling);
-    if (known->incarnation == vm.incarnation) record.since = known->since;
+void Directory::announce(const AddressKey& key, const OwnClaim& claim, Time now) {
+  const AddressRecord* known = find(key);
+  store({key, (known == nullptr ? 0 : known->version) + kOverruling, claim.vm.incarnation,
+         claim.died ? VmFate::kDead : VmFate::kRunning,
+         claim.died.value_or(std::max(claim.born, now - kUnknownAge)), self_, claim.vm.anchor},
+        true, now);
+}
+
+// True if the latest record is out of date, by what this host knows at first hand. No two hosts go on
+// overruling each other: of two VMs only the younger does so, and for one VM the defences run out.
+bool Directory::outweighs(OwnClaim& claim, const AddressRecord& known) const {
+  const bool same = known.incarnation == claim.vm.incarnation;
+  const bool own = known.host.boot == self_.boot;
+  if (claim.yielded) return false;
+  if (known.fate != VmFate::kRunning) {
+    if (claim.died) return same && !known.is_seen_death();
+    return !same || known.fate == VmFate::kRemoved || of_another_boot(known) ||
+           (!own && !known.is_seen_death());
   }
-  store(record, true, now);
+  if (own) return !same || known.host != self_ || claim.died.has_value();
+  if (same) return claim.certain && claim.defences++ < kMostDefences;
+  // With no age to go by, the VM is announced once. If the other is younger and alive, its host will say so.
+  if (claim.born == kNever ? claim.defences++ == 0 : known.since + kClearlyOlder < claim.born) return true;
+  claim.yielded = true;
+  return false;
 }
 
-// Announces a resident again if the record for its address is out of date, as a slow clock or a lost state
-// folder can leave it, or a second agent with this one's address. No two hosts keep answering each other so.
-void Directory::defend(const Key& key, Time now) {
-  const auto resident = residents_.find(key);
-  if (resident == residents_.end()) return;
-  const Resident& vm = resident->second;
-  const Record& known = *find(key);
-  const bool readdressed =
-      known.fate == Fate::kRunning && known.host.boot == self_.boot && known.host != self_;
-  if (known.incarnation < vm.incarnation ||
-      (known.incarnation == vm.incarnation && (known.fate == Fate::kRemoved || readdressed ||
-                                               (known.fate == Fate::kDead && of_another_boot(known))))) {
-    announce(key, vm, 0, now);
+// Announces an address again if its record is out of date, as a boot without a network or a lost state folder
+// can leave it, or a second agent with this one's address.
+void Directory::defend(const AddressKey& key, Time now) {
+  const auto found = claims_.find(key);
+  if (found == claims_.end()) return;
+  OwnClaim& claim = found->second;
+  const AddressRecord& known = *find(key);
+  if (known.incarnation == claim.vm.incarnation && known.fate == VmFate::kRunning) {
+    claim.born = claim.born == kNever ? known.since : std::min(claim.born, known.since);
+    claim.certain |= known.host.boot == self_.boot;
+  }
+  if (outweighs(claim, known)) {
+    announce(key, claim, now);
+  } else if (claim.died && known.host.boot != self_.boot) {
+    claims_.erase(found);
   }
 }
 

@@ -1,4 +1,12 @@
-// The latest Record of every address in the fleet, and the log of those that this host must pass on. Pure.
+// The latest record of every address in the fleet, and the log of those that this host must pass on. It is
+// pure.
+//
+// Order. A host gives each change a version above the one that it knows. If it knew too little, as after a
+// boot with no network, it later meets a record that outranks its own. It then defends its VM with a higher
+// version, unless that record is of a younger VM. Ages come from steady clocks, so no wall clock has a say.
+//
+// Deaths. The death of an address's last owner is kept beside the record of the next, and is stored and
+// passed on in front of it. So a host learns of the death however soon the VM restarts.
 #pragma once
 
 #include <functional>
@@ -15,97 +23,132 @@ namespace nearwire::fleet {
 
 // A VM that is on this host.
 struct Resident {
-  std::vector<Key> keys;
+  std::vector<AddressKey> keys;
   uint64_t incarnation = 0;
   Anchor anchor;
 };
 
+enum class Arrival {
+  kNew,       // the VM has just started or arrived
+  kRestored,  // it was here before the agent restarted, and yields to news that it has moved or died since
+};
+
 class Directory {
  public:
-  // A death is applied only this long after the news, in which packets under way arrive, and so does the news
-  // of an address's next owner.
-  static constexpr Time kSettling = 100ms;
-
   struct Changes {
-    std::vector<Record> records;  // to store
-    std::set<Key> suspect;        // sockets to these may have lost their peers
-    bool hosted = false;          // hosted() may differ
-    bool twin = false;            // another running agent has this one's address
+    std::vector<AddressRecord> records;  // to store
+    std::set<AddressKey> suspect;        // sockets to these may have lost their peers
+    bool hosted = false;                 // hosted() may differ
+    bool twin = false;                   // another running agent has this one's address
   };
 
-  explicit Directory(const Host& self) : self_(self) {}
+  // A boot of a host has ended, by the word of the next boot at that address.
+  struct Reboot {
+    Time by = kNever;  // it had ended by then
+    Time learned = kNever;
+  };
 
-  // `version` is the wall clock in microseconds, so that it outranks records that have not come yet. 0 is for
-  // a VM that was here before the agent restarted, and yields to news that the VM has moved or died since.
-  void claim(const Resident& vm, uint64_t version, Time now);
+  // All that is known of one address.
+  struct Dossier {
+    AddressRecord record;
+    Time learned{};               // when this agent got the record
+    Time born{};                  // the earliest start that any record of this incarnation has given
+    Time changed_hands = kNever;  // the address has had its present owner since this time at the latest
+    Time predecessor_died = kNever;
+    std::optional<AddressRecord> death{};  // the predecessor's, if a host has reported it
+    std::optional<Endpoint> displaced{};   // the predecessor's host, if it still had that VM running
+    Reboot reboot{};                       // of the VM's host
+    bool departed = false;                 // the VM is leaving its host, so it is no sign of that host's life
+    std::optional<Time> missing_since{};   // its process there has ended too
+    Time heard = kNever;                   // on any connection, since the record came
+    uint64_t logged = 0;                   // its place in the log, or 0
+
+    // It may be running on a host that has not announced it.
+    [[nodiscard]] bool is_adrift() const {
+      return missing_since || record.anchor == kVanished || reboot.by != kNever;
+    }
+  };
+
+  explicit Directory(const HostBoot& self) : self_(self) {}
+
+  void claim(const Resident& vm, Arrival arrival, Time now);
   // The VM is no longer here, but its records stand until another host's replace them.
   void release(const Resident& vm);
-  // Only changes records that still place this incarnation here.
-  void end(const Resident& vm, Fate fate, Time now);
+  // These two only change records that still place this incarnation here. `since` is the time of the event.
+  void end(const Resident& vm, VmFate fate, Time since);
+  void give_up_for_dead(const Resident& vm, Time since);
 
-  void merge(const Record& record, Time now);
-  // Notes that the VM is missing, if this is its latest record. Any later one ends that.
-  void note_missing(const Record& record, Time now);
+  void merge(const AddressRecord& record, Time now);
+  // These two take effect if `record` is the VM's latest, and last until a later one comes.
+  void note_departed(const AddressRecord& record);
+  void note_missing(const AddressRecord& record, Time now);
+  void note_heard(const AddressKey& key, Time time);
+  // `host` has been silent since `since`, so it has not handed over the addresses that were taken after that.
+  void note_silent(const Endpoint& host, Time since, Time now);
   // Takes over passing on the records of `host`, which has failed, perhaps half-way through doing so.
   void adopt(const Endpoint& host);
   // Logs the records of `host` for it alone, which has restarted and may have lost them.
   void remind(const Endpoint& host);
-  void drop(const std::function<bool(const Record&)>& unwanted);
+  void drop(const std::function<bool(const AddressRecord&)>& unwanted);
 
   // Fills in an update for `message.to`, from `message.after` on.
   void read_log(Message& message) const;
   [[nodiscard]] uint64_t log_end() const { return log_end_; }
 
-  [[nodiscard]] const Record* find(const Key& key) const;
-  [[nodiscard]] std::vector<Record> select(const std::function<bool(const Record&)>& wanted) const;
+  [[nodiscard]] const Dossier* dossier(const AddressKey& key) const;
+  [[nodiscard]] const AddressRecord* find(const AddressKey& key) const;
+  [[nodiscard]] std::vector<AddressRecord> select(
+      const std::function<bool(const AddressRecord&)>& wanted) const;
+  // What another directory must merge to equal this one.
+  [[nodiscard]] std::vector<AddressRecord> everything() const;
   // The running VMs that this host answers for.
-  [[nodiscard]] std::vector<Record> hosted() const;
-  [[nodiscard]] size_t size() const { return entries_.size(); }
-  // By the word of a host that has had the VM, and not by a guess of another at this one's address.
+  [[nodiscard]] std::vector<AddressRecord> hosted() const;
+  [[nodiscard]] size_t size() const { return dossiers_.size(); }
+  // By the word of a host that saw it, and not by a guess of another.
   [[nodiscard]] bool is_dead(const Resident& vm) const;
-  [[nodiscard]] std::optional<Time> missing_since(const Key& key) const;
-  // Takes no account of silent hosts or missing VMs.
-  [[nodiscard]] Ruling ruling(const Key& key, Time now) const;
+  // Two hosts use the address, and the record is about the other's VM.
+  [[nodiscard]] bool is_contested(const AddressKey& key) const;
 
   Changes take_changes() { return std::exchange(changes_, {}); }
 
  private:
-  struct Reboot {
-    Time by = kNever;
-    Time learned = kNever;
-  };
-  struct Entry {
-    Record record;
-    Time learned{};
-    Reboot reboot{};  // of its host, as shown by the record of another VM
-    Time predecessor_died = kNever;
-    std::optional<Time> missing_since{};
-    uint64_t logged = 0;    // its place in the log, or 0
-    bool presumed = false;  // dead by the word of another boot at its host's address
+  // This host's word on one address: that a VM runs here, or has died here.
+  struct OwnClaim {
+    Resident vm;
+    Time born;                   // kNever if that is not known
+    bool certain;                // this agent or its records saw the VM come
+    std::optional<Time> died{};  // while it was here
+    int defences = 0;            // against other hosts that say the VM is theirs
+    bool yielded = false;        // to a younger VM
   };
   struct KeyHash {
-    size_t operator()(const Key& key) const noexcept {
+    size_t operator()(const AddressKey& key) const noexcept {
       return std::hash<std::string_view>()({reinterpret_cast<const char*>(&key), sizeof key});
     }
   };
   struct Logged {
-    Key key;
+    AddressKey key;
     bool for_its_host;  // and no other
   };
 
-  [[nodiscard]] bool of_another_boot(const Record& record) const;
-  void store(const Record& record, bool pass_on, Time now);
-  void presume_ended(const Host& host, Time by, Time now);
-  void log(Entry& entry, bool for_its_host);
-  void announce(const Key& key, const Resident& vm, uint64_t version, Time now);
-  void defend(const Key& key, Time now);
+  [[nodiscard]] bool of_another_boot(const AddressRecord& record) const;
+  void conclude(const Resident& vm, VmFate fate, Time since, const std::optional<Anchor>& mark);
+  void keep_death(Dossier& dossier, const AddressRecord& death, Time now);
+  void store(const AddressRecord& record, bool pass_on, Time now);
+  void note_next_owner(Dossier& dossier, const AddressRecord& next, Time now);
+  void note_displaced_died(Dossier& dossier, Time now);
+  void presume_ended(const HostBoot& host, Time by, Time now);
+  void log(Dossier& dossier, bool for_its_host);
+  void announce(const AddressKey& key, const OwnClaim& claim, Time now);
+  bool outweighs(OwnClaim& claim, const AddressRecord& known) const;
+  void defend(const AddressKey& key, Time now);
 
-  Host self_;
-  std::unordered_map<Key, Entry, KeyHash> entries_;
-  std::map<Key, Resident> residents_;
+  HostBoot self_;
+  std::unordered_map<AddressKey, Dossier, KeyHash> dossiers_;
+  std::map<AddressKey, OwnClaim> claims_;
   std::map<uint64_t, Logged> log_;
   std::set<uint64_t> twins_;  // boots that have shown themselves alive at this host's address
-  Host last_ended_;
+  HostBoot last_ended_;
   uint64_t log_end_ = 0;
   Changes changes_;
 };

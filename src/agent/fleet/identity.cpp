@@ -45,10 +45,11 @@ uint64_t this_boot() {
 
 }  // namespace
 
-Identity::Identity(const Settings& settings)
+Identity::Identity(const FleetSettings& settings)
     : alone(settings.listen.empty()),
       self{alone ? Endpoint() : host_endpoint("fleet.listen", settings.listen), this_boot()},
-      secret(alone ? "" : key_material(settings.key_file)) {
+      secret(alone ? "" : key_material(settings.key_file)),
+      patience(settings.partition_ms == "never" ? kGreatestAge : Time(std::stoul(settings.partition_ms))) {
   if (alone && !settings.peers.empty()) base::fail("fleet.peers is set, so fleet.listen must be too");
   for (const std::string& peer : settings.peers) {
     seeds.push_back(host_endpoint("fleet.peers", peer));

@@ -1,19 +1,20 @@
 #pragma once
 
 #include "agent/fleet/message.hpp"
-#include "agent/fleet/watch.hpp"
+#include "agent/fleet/monitor.hpp"
 
 namespace nearwire::fleet {
 
 // Who this host is in the fleet.
 struct Identity {
   // Throws an error that names the setting at fault.
-  explicit Identity(const Settings& settings);
+  explicit Identity(const FleetSettings& settings);
 
   bool alone;  // no other hosts
-  Host self;
+  HostBoot self;
   Secret secret;
   std::vector<Endpoint> seeds;
+  Time patience;  // see Node
 };
 
 }  // namespace nearwire::fleet

@@ -12,15 +12,15 @@ namespace {
 
 static_assert(std::endian::native == std::endian::little);
 
-uint8_t version_of(Kind kind) {
-  return kind <= Kind::kAlarm ? 1 : kVersion;
-}
+constexpr size_t kUsualDatagram = 256;
+constexpr uint64_t kHasClock = uint64_t{1} << 63;
+constexpr int kBitsBelowClock = 20;  // they number the datagrams of one millisecond
 
 const unsigned char* raw(std::string_view bytes) {
   return reinterpret_cast<const unsigned char*>(bytes.data());
 }
 
-struct Writer {
+struct Encoder {
   template <typename... Values>
   void operator()(const Values&... values) {
     (bytes.append(reinterpret_cast<const char*>(&values), sizeof values), ...);
@@ -32,7 +32,7 @@ struct Writer {
   std::string bytes{};
 };
 
-struct Reader {
+struct Decoder {
   template <typename... Values>
   void operator()(Values&... values) {
     (take(&values, sizeof values), ...);
@@ -58,7 +58,7 @@ struct Reader {
   bool valid = true;
 };
 
-// Each of these lists a layout once, for a Writer and a Reader alike.
+// Each of these lists a layout once, for an Encoder and a Decoder alike.
 void endpoint_fields(auto& stream, auto& endpoint) {
   stream(endpoint.address.bytes, endpoint.port);
 }
@@ -70,10 +70,15 @@ void record_fields(auto& stream, auto& record) {
   stream(record.host.boot, record.anchor.pid, record.anchor.started);
 }
 
-void testimony_fields(auto& stream, auto& testimony) {
-  endpoint_fields(stream, testimony.host);
-  stream.age(testimony.heard_ago);
-  stream.age(testimony.silent_for);
+void report_fields(auto& stream, auto& report) {
+  endpoint_fields(stream, report.host);
+  stream.age(report.heard_ago);
+  stream.age(report.silent_for);
+}
+
+void sighting_fields(auto& stream, auto& sighting) {
+  stream(sighting.key.tenant, sighting.key.address.bytes, sighting.version);
+  stream.age(sighting.heard_ago);
 }
 
 void header_fields(auto& stream, auto& message) {
@@ -84,12 +89,12 @@ void header_fields(auto& stream, auto& message) {
          message.received, message.verdicts, message.digest, message.after, message.through);
 }
 
-std::vector<Record> read_records(Reader& reader) {
-  std::vector<Record> records;
+std::vector<AddressRecord> read_records(Decoder& reader) {
+  std::vector<AddressRecord> records;
   while (reader.valid && !reader.bytes.empty()) {
-    Record record;
+    AddressRecord record;
     record_fields(reader, record);
-    reader.valid = reader.valid && record.fate <= Fate::kDead;
+    reader.valid = reader.valid && record.fate <= VmFate::kDead;
     if (reader.valid) records.push_back(record);
   }
   return records;
@@ -129,43 +134,69 @@ uint64_t hash_of(std::string_view bytes) {
   return hash;
 }
 
+uint64_t next_counter(uint64_t last, Time now) {
+  return std::max(last + 1, kHasClock | static_cast<uint64_t>(now.count()) << kBitsBelowClock);
+}
+
+std::optional<Time> clock_in(uint64_t counter) {
+  if ((counter & kHasClock) == 0) return std::nullopt;
+  return Time((counter & ~kHasClock) >> kBitsBelowClock);
+}
+
 std::string encode(const Message& message, Time now) {
-  Writer writer{now};
-  writer(version_of(message.kind));
+  Encoder writer{now};
+  writer.bytes.reserve(kUsualDatagram);
   header_fields(writer, message);
   for (const Endpoint& host : message.hosts) endpoint_fields(writer, host);
-  for (const Testimony& testimony : message.testimonies) testimony_fields(writer, testimony);
-  return writer.bytes += encode_records(message.records, now);
+  for (const WitnessReport& report : message.reports) report_fields(writer, report);
+  for (const Sighting& sighting : message.sightings) sighting_fields(writer, sighting);
+  for (const AddressRecord& record : message.records) record_fields(writer, record);
+  return std::move(writer.bytes);
 }
 
 std::optional<Message> decode(std::string_view bytes, Time now) {
-  Reader reader{now, bytes};
-  uint8_t version = 0;
+  Decoder reader{now, bytes};
   Message message;
-  reader(version);
   header_fields(reader, message);
-  if (message.kind > Kind::kMissing || version != version_of(message.kind)) return std::nullopt;
-  if (message.kind == Kind::kUpdate || message.kind == Kind::kMissing) message.records = read_records(reader);
-  while (reader.valid && !reader.bytes.empty()) {
-    if (message.kind == Kind::kTestimony) {
-      testimony_fields(reader, message.testimonies.emplace_back());
-    } else {
-      endpoint_fields(reader, message.hosts.emplace_back());
-    }
+  const auto more = [&] { return reader.valid && !reader.bytes.empty(); };
+  switch (message.kind) {
+    using enum DatagramKind;
+    case kAnswer:
+    case kHail:
+    case kSync:
+      break;
+    case kUpdate:
+    case kMissing:
+    case kDeparted:
+      message.records = read_records(reader);
+      break;
+    case kRoster:
+    case kAlarm:
+    case kInquiry:
+      while (more()) endpoint_fields(reader, message.hosts.emplace_back());
+      if (message.kind == kInquiry && message.hosts.size() > kHostsPerInquiry) return std::nullopt;
+      break;
+    case kReport:
+      while (more()) report_fields(reader, message.reports.emplace_back());
+      break;
+    case kSightings:
+      while (more()) sighting_fields(reader, message.sightings.emplace_back());
+      break;
+    default:
+      return std::nullopt;
   }
-  if (!reader.valid || (message.kind == Kind::kInquiry && message.hosts.size() > kHostsPerInquiry))
-    return std::nullopt;
+  if (!reader.valid || more()) return std::nullopt;
   return message;
 }
 
-std::string encode_records(const std::vector<Record>& records, Time now) {
-  Writer writer{now};
-  for (const Record& record : records) record_fields(writer, record);
+std::string encode_records(const std::vector<AddressRecord>& records, Time now) {
+  Encoder writer{now};
+  for (const AddressRecord& record : records) record_fields(writer, record);
   return writer.bytes;
 }
 
-std::vector<Record> decode_records(std::string_view bytes, Time now) {
-  Reader reader{now, bytes};
+std::vector<AddressRecord> decode_records(std::string_view bytes, Time now) {
+  Decoder reader{now, bytes};
   return read_records(reader);
 }
 

@@ -1,5 +1,9 @@
 // The datagrams that agents exchange. Each ends in a keyed BLAKE2b hash of the rest. Numbers are
 // little-endian.
+//
+// The formats are stable, so that a fleet can be upgraded one host at a time. A kind's number and layout
+// never change. Anything new takes a new kind, which an agent that does not know it ignores, and no verdict
+// that the older kinds can carry may depend on it.
 #pragma once
 
 #include <array>
@@ -12,35 +16,34 @@
 
 namespace nearwire::fleet {
 
-// Raise on any change to what is sent. A datagram carries the version in which its kind last changed, and an
-// agent ignores those of a later one. So agents of different releases still share the kinds that both know.
-inline constexpr uint8_t kVersion = 2;
-
 // So that a datagram fits IPv6's smallest MTU.
 inline constexpr size_t kRecordsPerMessage = 12;
 inline constexpr size_t kHostsPerMessage = 56;
 inline constexpr size_t kHostsPerInquiry = 32;  // as the answer is longer
+inline constexpr size_t kSightingsPerMessage = 27;
 inline constexpr size_t kLargestDatagram = 1232;
 
-enum class Kind : uint8_t {
-  kAnswer,  // to the next three
-  kHail,    // says nothing but the header
-  kSync,    // asks for a kRoster if the digests differ
-  kUpdate,  // `records`: the sender's log between `after` and `through`
-  kRoster,  // `hosts` that the sender can reach
-  kAlarm,   // `hosts` that have stopped answering the sender
-  // Since version 2.
-  kInquiry,    // about `hosts`. `after` is the sender's clock
-  kTestimony,  // `testimonies` in answer, with the inquiry's `after`
-  kMissing,    // `records` of VMs that have left the sender, and whose processes there have ended
+enum class DatagramKind : uint16_t {
+  kAnswer = 0x0001,    // to the next three
+  kHail = 0x0101,      // says nothing but the header
+  kSync = 0x0201,      // asks for a kRoster if the digests differ
+  kUpdate = 0x0301,    // `records`: the sender's log between `after` and `through`
+  kRoster = 0x0401,    // `hosts` that the sender can reach
+  kAlarm = 0x0501,     // `hosts` that have stopped answering the sender
+  kInquiry = 0x0602,   // about `hosts`. `after` is the sender's clock
+  kReport = 0x0702,    // `reports` in answer, with the inquiry's `after`
+  kMissing = 0x0802,   // `records` of VMs that have left the sender, and whose processes there have ended
+  kDeparted = 0x0903,  // `records` of VMs that are leaving the sender
+  kSightings =
+      0x0a03,  // `sightings` of VMs on the hosts of an inquiry, with its `after`, or with 0 if unasked
 };
 
 struct Message {
-  Kind kind = Kind::kHail;
-  Endpoint from;
-  Endpoint to;
+  DatagramKind kind = DatagramKind::kHail;
+  Endpoint from{};
+  Endpoint to{};
 
-  // See link.hpp.
+  // See peer_link.hpp.
   uint64_t session = 0;
   uint64_t counter = 0;
   uint64_t challenge = 0;
@@ -53,10 +56,16 @@ struct Message {
 
   uint64_t after = 0;
   uint64_t through = 0;
-  std::vector<Record> records{};
+  std::vector<AddressRecord> records{};
   std::vector<Endpoint> hosts{};
-  std::vector<Testimony> testimonies{};
+  std::vector<WitnessReport> reports{};
+  std::vector<Sighting> sightings{};
 };
+
+// The counter for a datagram that is sent `now`, after one with `last`. Counters need only rise, and one with
+// its top bit set also gives the sender's clock.
+uint64_t next_counter(uint64_t last, Time now);
+std::optional<Time> clock_in(uint64_t counter);
 
 // The fleet's key.
 class Secret {
@@ -80,12 +89,12 @@ class Secret {
 // The same on every host and in every release.
 uint64_t hash_of(std::string_view bytes);
 
-// Times travel as ages: `now` is when the bytes were sent or received.
+// Times travel as ages: `now` is when the bytes were sent.
 std::string encode(const Message& message, Time now);
 std::optional<Message> decode(std::string_view bytes, Time now);
 
-std::string encode_records(const std::vector<Record>& records, Time now);
+std::string encode_records(const std::vector<AddressRecord>& records, Time now);
 // Stops at the first record that is cut short or invalid.
-std::vector<Record> decode_records(std::string_view bytes, Time now);
+std::vector<AddressRecord> decode_records(std::string_view bytes, Time now);
 
 }  // namespace nearwire::fleet

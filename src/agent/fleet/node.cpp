@@ -5,15 +5,18 @@
 namespace nearwire::fleet {
 namespace {
 
+constexpr int kDirectTries = 2;    // after them, copies also go through another host
 constexpr int kEagerRetries = 20;  // one a tick. After them the peer's agent counts as down
 constexpr int kLazyRetryTicks = 10;
 constexpr Time kCatchingUp = 500ms;
 constexpr Time kSync = 1s;
+constexpr Time kJoining = 2s;  // a new agent syncs at each tick for so long, in case of loss
 constexpr Time kRollCall = 2s;
 constexpr Time kForgetting = 1min;
-// Of a peer that is presumed lost. Short enough for a crash just after its host's last answer to a probe.
-constexpr Time kSocketPatience = Detector::kPatience - Detector::kHeartbeat - Detector::kTick;
-constexpr Time kPartitionMemory = 10min;  // far longer than a VM stays in transit
+constexpr Time kGapMemory = 30s;
+constexpr Time kStrangerSweep = 500ms;
+constexpr Time kLeastRevisit = 1s;
+constexpr Time kMostRevisit = 1min;
 
 bool due(Time& next, Time period, Time now) {
   if (now < next) return false;
@@ -21,177 +24,241 @@ bool due(Time& next, Time period, Time now) {
   return true;
 }
 
-// A missing VM is asked for a sign of life for as long as a host is probed. Its last packets, and the news of
-// its arrival, get a moment first.
-Ruling rule_on_missing(Time since, Time now) {
-  if (now < since + Directory::kSettling) return {.pending = true};
-  return {.reset_before = since + Directory::kSettling / 2,
-          .pending = now < since + Detector::kPatience,
-          .presumed = true};
-}
-
 }  // namespace
 
-Node::Node(const Host& self, const Secret& secret, const std::vector<Endpoint>& seeds, uint64_t random)
+Node::Node(const HostBoot& self, const Secret& secret, const std::vector<Endpoint>& seeds, uint64_t random,
+           Time patience)
     : self_(self),
       secret_(secret),
+      patience_(patience),
       random_(random),
       session_(random_() | 1),
       directory_(self),
       detector_(self.endpoint),
       synced_(self.endpoint) {
+  set_seeds(seeds);
+}
+
+void Node::set_seeds(const std::vector<Endpoint>& seeds) {
+  for (auto& [host, state] : peers_) state.seed = false;
   for (const Endpoint& seed : seeds) {
-    if (seed != self.endpoint) peer(seed).seed = true;
+    if (seed != self_.endpoint) peer(seed).seed = true;
   }
 }
 
-void Node::learn(const Record& record, Time now) {
-  const Record* known = directory_.find(record.key);
-  if (known != nullptr && !record.supersedes(*known)) return;
+void Node::learn(const AddressRecord& record, Time now) {
+  const AddressRecord* known = directory_.find(record.key);
+  const bool is_news = known == nullptr || record.supersedes(*known);
   directory_.merge(record, now);
-  if (record.fate != Fate::kRunning || record.host.endpoint == self_.endpoint ||
+  if (!is_news) return;
+  // After a gap in what this agent has heard, an address that is new to it may have had an earlier owner.
+  strangers_ |= known == nullptr && (last_tick_ == kNever || now - last_gap_ < kGapMemory);
+  if (const auto displaced = directory_.dossier(record.key)->displaced) {
+    if (const auto silence = detector_.silence_of(*displaced))
+      directory_.note_silent(*displaced, silence->began, now);
+  }
+  if (record.fate != VmFate::kRunning || record.host.endpoint == self_.endpoint ||
       record.host.boot == self_.boot)
     return;
-  Peer& host = peer(record.host.endpoint);
-  if (!host.silent) return;
-  // The host may be back, unnoticed so far.
-  host.silence_from = now;
-  detector_.hurry(host.silence_from + Detector::kTick);
-  effects_.changes.suspect.insert(record.key);
+  OtherHost& host = peer(record.host.endpoint);
+  if (host.silent) {
+    // The host may be back, unnoticed so far.
+    host.silence_from = now;
+    detector_.hurry(host.silence_from + Detector::kTick);
+  }
+  if (host.silent || detector_.pressed(record.host.endpoint)) effects_.changes.suspect.insert(record.key);
 }
 
-Time Node::welcome(const Resident& vm, uint64_t version, Time now) {
+Time Node::welcome(const Resident& vm, Arrival arrival, Time now) {
   // One that has crossed a partition has only now been cut off from the other side. Any other has been for as
   // long as this host, and the wait is only to see whether the partition has just healed.
   // Just after a healing the records are out of date, and the VM has far more likely come from a host that is
   // back.
-  const bool crossed = now - returned_ >= kCatchingUp && std::ranges::any_of(vm.keys, [&](const Key& key) {
-                         const Record* known = directory_.find(key);
-                         return version != 0 && known != nullptr && detector_.failing(known->host.endpoint);
+  const bool crossed = arrival == Arrival::kNew && now - returned_ >= kCatchingUp &&
+                       std::ranges::any_of(vm.keys, [&](const AddressKey& key) {
+                         const AddressRecord* known = directory_.find(key);
+                         return known != nullptr && detector_.failing(known->host.endpoint);
                        });
-  const Time silence_from = now + (crossed ? Detector::kPatience : 0ms);
-  detector_.hurry(silence_from + Detector::kTick);
-  directory_.claim(vm, version, now);
+  const Time silence_from = now + (crossed ? patience_ : 0ms);
+  detector_.hurry(std::min(silence_from, now + Detector::kPatience) + Detector::kTick);
+  directory_.claim(vm, arrival, now);
   return silence_from;
 }
 
-void Node::report_missing(const Record& record, Time now) {
-  directory_.note_missing(record, now);
-  missing_.insert(record.key);
-  send_missing(record, now);
+void Node::depart(const Resident& vm, Time now) {
+  directory_.release(vm);
+  for (const AddressKey& key : vm.keys) {
+    const Directory::Dossier* known = directory_.dossier(key);
+    if (known == nullptr || known->record.host != self_ || known->record.fate != VmFate::kRunning) continue;
+    directory_.note_departed(known->record);
+    departures_[key] = 0;
+    tell_of_departure(*known, now);
+  }
 }
 
-void Node::receive(std::string_view datagram, Time arrived, Time now) {
+void Node::resume_departure(const AddressRecord& record) {
+  directory_.note_departed(record);
+  departures_[record.key] = 0;
+}
+
+std::vector<AddressRecord> Node::departures() const {
+  std::vector<AddressRecord> records;
+  for (const auto& [key, ticks] : departures_) {
+    if (const Directory::Dossier* vm = directory_.dossier(key); vm != nullptr && vm->departed)
+      records.push_back(vm->record);
+  }
+  return records;
+}
+
+void Node::process_ended(const AddressRecord& record, Time now) {
+  if (!directory_.dossier(record.key)->departed)
+    return directory_.end({{record.key}, record.incarnation, record.anchor}, VmFate::kDead, now);
+  directory_.note_missing(record, now);
+  departures_[record.key] = 0;
+  tell_of_departure(*directory_.dossier(record.key), now);
+}
+
+void Node::receive(std::string_view datagram, const Endpoint& source, Time now) {
   ++counters_.received;
   const auto bytes = secret_.open(datagram);
-  const auto message = bytes ? decode(*bytes, arrived) : std::nullopt;
+  auto message = bytes ? decode(*bytes, 0ms) : std::nullopt;
+  // Only what comes straight from its sender is forwarded, so nothing goes round in circles.
+  if (message && message->from == source && detector_.reachable().contains(message->to)) {
+    ++counters_.forwarded;
+    return effects_.datagrams.push_back({message->to, std::string(datagram)});
+  }
   if (!message || message->to != self_.endpoint || message->from == self_.endpoint) {
     ++counters_.rejected;
     return;
   }
-  Peer& sender = peer(message->from);
-  const Link::Verdict verdict = sender.link.admit(*message);
-  if (verdict == Link::Verdict::kRepeated) {
+  const Endpoint from = message->from;
+  const auto through = source != from && peers_.contains(source) ? std::optional(source) : std::nullopt;
+  OtherHost& sender = peer(from);
+  const PeerLink::Admission admission = sender.link.admit(*message);
+  if (admission == PeerLink::Admission::kRepeated) {
     ++counters_.repeated;
+    // The direct copy came first, but the sender does not seem to hear the direct answers.
+    if (through && message->kind == DatagramKind::kUpdate)
+      send(DatagramKind::kAnswer, from, now, {}, through);
     return;
   }
-  if (verdict == Link::Verdict::kUnproven) {
-    Message challenge;
-    challenge.response = message->challenge;
-    return send(Kind::kHail, message->from, now, challenge);
-  }
-  heard(message->from, arrived, now);
-  if (verdict == Link::Verdict::kNewSession) begin_session(message->from, sender);
+  if (admission == PeerLink::Admission::kUnproven)
+    return send(DatagramKind::kHail, from, now, {.response = message->challenge}, through);
+
+  const Time sent = sender.link.sent_at(*message, now).value_or(earliest_arrival(now));
+  for (AddressRecord& record : message->records) record.since += sent;
+  // However long it was queued on its way, it shows that the network is still bringing this host's packets.
+  const Time heard = std::max(sent, earliest_arrival(now));
+  if (through ? detector_.heard_of(from, heard, now) : detector_.heard(from, heard)) note_return(from, now);
+  if (admission == PeerLink::Admission::kNewSession) begin_session(from, sender);
   read_header(*message, sender, now);
-  act_on(*message, sender, arrived, now);
-  if (verdict == Link::Verdict::kNewSession && sender.seed) send(Kind::kSync, message->from, now);
-  catch_up(message->from, now);
+  act_on({*message, through, sent}, sender, now);
+  if (admission == PeerLink::Admission::kNewSession && sender.seed) send(DatagramKind::kSync, from, now);
+  catch_up(from, now);
 }
 
+// Replies are read at each tick, so this one has come since the last.
 void Node::echoed(const Endpoint& host, Time asked, Time now) {
-  if (peers_.contains(host)) heard(host, asked, now);
+  detector_.note_round_trip(asked);
+  if (peers_.contains(host)) last_answerer_ = host;
+  if (peers_.contains(host) && detector_.heard(host, std::max(asked, last_tick_))) note_return(host, now);
 }
 
-Time Node::tick(Time now) {
+void Node::sighted(const AddressKey& peer, Time time) {
+  const Directory::Dossier* vm = directory_.dossier(peer);
+  if (vm == nullptr || time == kNever) return;
+  if (note_sighting(peer, time)) detector_.note_traffic(time);
+  // No host answers for such a VM, so nobody is asked about it. Whoever hears it tells the others.
+  if (vm->is_adrift()) {
+    Time& last = adrift_heard_.try_emplace(peer, time).first->second;
+    last = std::max(last, time);
+  }
+}
+
+void Node::tick(Time now) {
+  if (last_tick_ == kNever || earliest_arrival(now) != now) last_gap_ = now;
+  last_tick_due_ = std::clamp(tick_due_, now - Detector::kTick / 2, now);
+  last_tick_ = now;
+  weigh_sightings(now);
   const std::vector<Endpoint> watched = detector_.watched();
   Detector::Round round = detector_.tick(now);
   counters_.echoes += round.echo.size();
   effects_.echoes = std::move(round.echo);
-  for (const Endpoint& host : round.hail) send(Kind::kHail, host, now);
+  for (const Endpoint& host : round.hail) send(DatagramKind::kHail, host, now);
   if (!round.accused.empty()) {
     ++counters_.alarms;
     for (const Endpoint& host : detector_.reachable()) {
       if (!std::ranges::binary_search(round.accused, host))
-        send_hosts(Kind::kAlarm, host, round.accused, now);
+        send_hosts(DatagramKind::kAlarm, host, round.accused, now, detector_.bridge_to(host));
     }
   }
-  for (const auto& [witness, hosts] : round.inquiries) send_hosts(Kind::kInquiry, witness, hosts, now);
-  if (!round.fading.empty()) suspect_vms_of(round.fading);
+  for (const auto& [witness, hosts] : round.inquiries)
+    send_hosts(DatagramKind::kInquiry, witness, hosts, now);
+  if (!round.pressed.empty()) last_gap_ = now;
+  add_vms_of(round.pressed, effects_.changes.suspect);
   if (!round.judged.empty()) judge(round.judged, watched, now);
-  std::erase_if(missing_, [&](const Key& key) { return !directory_.missing_since(key); });
-  for (const Key& key : missing_) send_missing(*directory_.find(key), now);
-  const bool calm = awaited_.empty() && missing_.empty() && detector_.calm();
+  if (now >= next_revisit_) revisit_silent_hosts(now);
+  repeat_departures(now);
+  tell_of_adrift_vms(now);
+  if (strangers_ && due(next_stranger_sweep_, kStrangerSweep, now))
+    effects_.suspect_all = std::exchange(strangers_, false);
   retransmit(now);
-  if (due(next_sync_, kSync, now)) sync_with_next(now);
+  started_ = std::min(started_, now);
+  if (due(next_sync_, now - started_ < kJoining ? Detector::kTick : kSync, now)) sync_with_next(now);
   if (due(next_roll_call_, kRollCall, now)) call_roll(now);
   if (due(next_forgetting_, kForgetting, now)) forget_old(now);
-  return calm ? Detector::kHeartbeat : Detector::kTick;
+}
+
+// Lateness does not add up, but probes always get half a tick for their answers. A host that is alone only
+// has old records to forget.
+Time Node::next_tick() const {
+  const bool calm =
+      awaited_.empty() && departures_.empty() && adrift_heard_.empty() && !strangers_ && detector_.calm();
+  const Time rest = !calm ? Detector::kTick : peers_.empty() ? kForgetting : Detector::kHeartbeat;
+  return std::max(last_tick_due_ + rest, last_tick_ + Detector::kTick / 2);
 }
 
 Node::Effects Node::take_effects(Time now) {
   if (std::exchange(announced_, directory_.log_end()) != directory_.log_end()) {
     for (const auto& [host, unused] : peers_) catch_up(host, now);
   }
+  tick_due_ = next_tick();
   Directory::Changes changes = directory_.take_changes();
+  for (const AddressRecord& record : changes.records) {
+    if (record.fate == VmFate::kDead) last_loss_ = std::max(last_loss_, record.since);
+  }
   changes.suspect.merge(effects_.changes.suspect);
   effects_.changes = std::move(changes);
   return std::exchange(effects_, {});
 }
 
-Ruling Node::ruling(const Key& key, Time now, Time silence_from) const {
-  Ruling ruling = directory_.ruling(key, now);
-  if (ruling.presumed) ruling.reset_before = std::min(ruling.reset_before, now - kSocketPatience);
-  if (ruling.challenge_before == kNever) return ruling;  // not the address of a running VM
-  if (now - partitioned_ < kPartitionMemory) ruling.parted_before = partitioned_;
-  const Endpoint& host = directory_.find(key)->host.endpoint;
-  const auto silent_at = detector_.silent_at(host);
-  if (silent_at && *silent_at >= std::max(silence_from, peers_.at(host).silence_from)) {
-    return {.reset_before = std::min(*silent_at, now - kSocketPatience),
-            .reset_connecting = true,
-            .presumed = true};
-  }
-  if (const auto since = directory_.missing_since(key)) return rule_on_missing(*since, now);
-  return detector_.fading(host) ? Ruling{.pending = true, .presumed = true} : ruling;
-}
-
-bool Node::lost_sight_of(const Resident& departed) const {
-  return detector_.reachable().empty() || std::ranges::any_of(departed.keys, [&](const Key& key) {
-           const Record* known = directory_.find(key);
-           return known != nullptr && known->host.boot != self_.boot;
-         });
-}
-
-Node::Peer& Node::peer(const Endpoint& host) {
+Node::OtherHost& Node::peer(const Endpoint& host) {
   const auto found = peers_.find(host);
   if (found != peers_.end()) return found->second;
   detector_.admit(host);
   awaited_.insert(host);
-  return peers_.emplace(host, Peer{Link(random_() | 1)}).first->second;
+  return peers_.emplace(host, OtherHost{PeerLink(random_() | 1)}).first->second;
 }
 
-void Node::heard(const Endpoint& host, Time time, Time now) {
-  Peer& state = peers_.at(host);
-  if (!detector_.heard(host, time) || !state.silent) return;
+// A datagram is read as it arrives, unless the agent has been standing still.
+Time Node::earliest_arrival(Time now) const {
+  return last_tick_ != kNever && now >= tick_due_ + Detector::kTick && now - last_tick_ >= Detector::kHeldUp
+             ? last_tick_
+             : now;
+}
+
+void Node::note_return(const Endpoint& host, Time now) {
+  OtherHost& state = peers_.at(host);
+  if (!std::exchange(state.silent, false)) return;
   // The resets that followed the verdict never reached it, so it has to learn of the verdict.
-  state.silent = false;
   state.answer_due = true;
   state.unanswered = 0;
-  partitioned_ = returned_ = now;
+  partitioned_ = returned_ = last_gap_ = now;
   effects_.returned.push_back(host);
   catch_up(host, now);
 }
 
-void Node::begin_session(const Endpoint& host, Peer& peer) {
+void Node::begin_session(const Endpoint& host, OtherHost& peer) {
   peer.received = 0;
   peer.acknowledged = 0;
   peer.verdicts_suffered = 0;
@@ -200,122 +267,272 @@ void Node::begin_session(const Endpoint& host, Peer& peer) {
   if (detector_.would_watch(host)) directory_.remind(host);
 }
 
-void Node::read_header(const Message& message, Peer& peer, Time now) {
+void Node::read_header(const Message& message, OtherHost& peer, Time now) {
   const uint64_t acknowledged = message.your_session == session_ ? message.received : 0;
-  const bool progress =
-      acknowledged != peer.acknowledged || (peer.answer_due && message.kind == Kind::kAnswer);
+  const bool is_answer = message.kind == DatagramKind::kAnswer;
+  const bool progress = acknowledged != peer.acknowledged || (peer.answer_due && is_answer);
   peer.acknowledged = acknowledged;
-  if (message.kind == Kind::kAnswer) peer.answer_due = false;
+  if (is_answer) peer.answer_due = false;
   if (progress) awaited_.erase(message.from);
-  if (std::exchange(peer.unanswered, 0) > kEagerRetries) detector_.set_mute(message.from, false);
+  if (peer.unanswered > kEagerRetries) detector_.set_mute(message.from, false);
+  // Its agent runs. If it still does not get what it lacks, the way there is at fault.
+  peer.unanswered = progress ? 0 : std::min(peer.unanswered, kDirectTries);
   if (std::exchange(peer.verdicts_suffered, message.verdicts) != message.verdicts) {
     partitioned_ = now;
     effects_.suspect_all = true;
   }
 }
 
-void Node::act_on(const Message& message, Peer& peer, Time arrived, Time now) {
+void Node::act_on(const Incoming& incoming, OtherHost& peer, Time now) {
+  const Message& message = incoming.message;
   switch (message.kind) {
-    case Kind::kAnswer:
+    using enum DatagramKind;
+    case kAnswer:
       return;
-    case Kind::kRoster:
-      for (const Endpoint& host : message.hosts) {
-        if (host != self_.endpoint) this->peer(host);
-      }
-      // This host may have missed every alarm about one that the sender cannot reach.
-      for (const Endpoint& host : detector_.reachable()) {
-        if (host != message.from && !std::ranges::binary_search(message.hosts, host)) detector_.admit(host);
-      }
+    case kRoster:
+      return take_roster(message);
+    case kAlarm:
+      for (const Endpoint& host : message.hosts) detector_.accuse(host, incoming.sent);
       return;
-    case Kind::kAlarm:
-      for (const Endpoint& host : message.hosts) detector_.accuse(host, arrived);
-      return;
-    case Kind::kInquiry: {
-      Message answer;
-      answer.after = message.after;
-      for (const Endpoint& host : message.hosts) answer.testimonies.push_back(detector_.testify(host, now));
-      return send(Kind::kTestimony, message.from, now, std::move(answer));
-    }
-    case Kind::kTestimony:
-      // An answer that was meant for an earlier boot would bring that one's clock.
-      if (message.your_session != session_ || message.after > static_cast<uint64_t>(now.count())) return;
-      for (const Testimony& testimony : message.testimonies)
-        detector_.weigh(testimony, Time(message.after), arrived);
-      return;
-    case Kind::kMissing:
-      for (const Record& record : message.records) {
+    case kInquiry:
+      return answer_inquiry(incoming, now);
+    case kReport:
+    case kSightings:
+      return take_answers(incoming, now);
+    case kDeparted:
+    case kMissing:
+      for (const AddressRecord& record : message.records) {
         learn(record, now);
-        directory_.note_missing(record, now);
+        directory_.note_departed(record);
+        if (message.kind == kMissing) directory_.note_missing(record, incoming.sent);
       }
       return;
-    case Kind::kSync:
+    case kSync:
       if (message.digest != detector_.digest()) {
         const auto& hosts = detector_.reachable();
-        send_hosts(Kind::kRoster, message.from, {hosts.begin(), hosts.end()}, now);
+        send_hosts(kRoster, message.from, {hosts.begin(), hosts.end()}, now);
       }
       break;
-    case Kind::kUpdate:
-      for (const Record& record : message.records) learn(record, now);
-      if (message.after <= peer.received) peer.received = std::max(peer.received, message.through);
+    case kUpdate:
+      take_update(incoming, peer, now);
       break;
-    case Kind::kHail:
+    case kHail:
       break;
   }
-  send(Kind::kAnswer, message.from, now);
+  send(DatagramKind::kAnswer, message.from, now, {}, incoming.through);
+}
+
+void Node::take_roster(const Message& roster) {
+  for (const Endpoint& host : roster.hosts) {
+    if (host == self_.endpoint) continue;
+    peer(host);
+    if (!detector_.reachable().contains(host)) detector_.recommend(host, roster.from);
+  }
+  // This host may have missed every alarm about one that the sender cannot reach.
+  for (const Endpoint& host : detector_.reachable()) {
+    if (host != roster.from && !std::ranges::binary_search(roster.hosts, host)) detector_.admit(host);
+  }
+}
+
+// A host that speaks of its own VM with too low a version is sent the record that outranks it. Its update
+// stays unacknowledged, and so is repeated, until it has either defended the VM or given way.
+void Node::take_update(const Incoming& update, OtherHost& peer, Time now) {
+  const Message& message = update.message;
+  std::map<AddressKey, const AddressRecord*> last_words;
+  for (const AddressRecord& record : message.records) {
+    learn(record, now);
+    last_words[record.key] = &record;
+  }
+  Message corrections;
+  for (const auto& [key, record] : last_words) {
+    const AddressRecord& known = *directory_.find(key);
+    if (record->host.endpoint == message.from && known.supersedes(*record))
+      corrections.records.push_back(known);
+  }
+  if (!corrections.records.empty()) {
+    // A correction is not itself corrected: it is the one update that covers nothing of its sender's log.
+    if (message.through != 0)
+      send(DatagramKind::kUpdate, message.from, now, std::move(corrections), update.through);
+  } else if (message.after <= peer.received) {
+    peer.received = std::max(peer.received, message.through);
+  }
+}
+
+void Node::answer_inquiry(const Incoming& inquiry, Time now) {
+  const Message& message = inquiry.message;
+  Message reports{.after = message.after};
+  Message sightings = reports;
+  for (const Endpoint& host : message.hosts) {
+    if (host == self_.endpoint) continue;
+    reports.reports.push_back(detector_.testify(host, message.from, now));
+    if (const Directory::Dossier* vm = last_sighted_on(host))
+      sightings.sightings.push_back({vm->record.key, vm->record.version, now - vm->heard});
+    if (sightings.sightings.size() == kSightingsPerMessage)
+      send(DatagramKind::kSightings, message.from, now, std::exchange(sightings, {.after = message.after}));
+  }
+  if (!sightings.sightings.empty()) send(DatagramKind::kSightings, message.from, now, std::move(sightings));
+  send(DatagramKind::kReport, message.from, now, std::move(reports));
+}
+
+void Node::take_answers(const Incoming& answers, Time now) {
+  const Message& message = answers.message;
+  // An answer that was meant for an earlier boot would bring that one's clock.
+  if (message.your_session != session_ || message.after > static_cast<uint64_t>(now.count())) return;
+  // What comes unasked is known at first hand.
+  const Time inquired = message.after == 0 ? answers.sent : Time(message.after);
+  if (message.after != 0) {
+    detector_.note_round_trip(inquired);
+    last_answerer_ = message.from;
+  }
+  for (const WitnessReport& report : message.reports) {
+    if (detector_.weigh(report, message.from, inquired, answers.sent)) note_return(report.host, now);
+  }
+  for (const Sighting& sighting : message.sightings) {
+    const Directory::Dossier* vm = directory_.dossier(sighting.key);
+    const Time heard = inquired - sighting.heard_ago;
+    if (vm == nullptr || heard <= vm->heard) continue;
+    // Giving a VM up takes one step of its version, and any other change takes two.
+    const auto [lower, higher] = std::minmax(vm->record.version, sighting.version);
+    if (higher - lower > (vm->is_adrift() ? 1U : 0U)) continue;
+    if (note_sighting(sighting.key, heard)) detector_.recommend(vm->record.host.endpoint, message.from);
+  }
+}
+
+// True if the VM is on another host.
+bool Node::note_sighting(const AddressKey& key, Time time) {
+  directory_.note_heard(key, time);
+  const Directory::Dossier* vm = directory_.dossier(key);
+  if (vm == nullptr || vm->record.fate != VmFate::kRunning || vm->record.host.endpoint == self_.endpoint ||
+      vm->departed || time == kNever)
+    return false;
+  sighted_vms_[vm->record.host.endpoint].insert(key);
+  const Endpoint& host = vm->record.host.endpoint;
+  detector_.set_vms_heard(host, last_sighted_on(host)->heard);
+  return true;
+}
+
+// The VM that was heard last, of those that the records still place on `host`.
+const Directory::Dossier* Node::last_sighted_on(const Endpoint& host) const {
+  const auto found = sighted_vms_.find(host);
+  if (found == sighted_vms_.end()) return nullptr;
+  const Directory::Dossier* last = nullptr;
+  for (const AddressKey& key : found->second) {
+    const Directory::Dossier* vm = directory_.dossier(key);
+    if (vm == nullptr || vm->record.host.endpoint != host || vm->record.fate != VmFate::kRunning ||
+        vm->departed || vm->heard == kNever)
+      continue;
+    if (last == nullptr || vm->heard > last->heard) last = vm;
+  }
+  return last;
+}
+
+// A sighting stops counting for a host as soon as the VM turns out to have left it, or to have a successor.
+void Node::weigh_sightings(Time now) {
+  std::erase_if(sighted_vms_, [&](const auto& entry) {
+    const Directory::Dossier* vm = last_sighted_on(entry.first);
+    detector_.set_vms_heard(entry.first, vm == nullptr ? kNever : vm->heard);
+    return vm == nullptr || now - vm->heard > 2 * Detector::kPatience;
+  });
 }
 
 void Node::judge(const std::vector<Endpoint>& hosts, const std::vector<Endpoint>& watched, Time now) {
-  partitioned_ = now;
+  partitioned_ = last_loss_ = now;
+  next_revisit_ = now;
   for (const Endpoint& host : hosts) {
-    Peer& state = peers_.at(host);
+    OtherHost& state = peers_.at(host);
     awaited_.erase(host);
     ++state.verdicts_given;
     state.silent = true;
     ++counters_.verdicts;
     effects_.fell_silent.push_back(host);
+    directory_.note_silent(host, detector_.silence_of(host)->began, now);
     if (std::ranges::find(watched, host) != watched.end()) directory_.adopt(host);
   }
-  suspect_vms_of(hosts);
 }
 
-void Node::suspect_vms_of(const std::vector<Endpoint>& hosts) {
-  const auto lost = [&](const Record& record) {
-    return record.fate == Fate::kRunning && std::ranges::binary_search(hosts, record.host.endpoint);
+// Has the connections to silent hosts looked at: when the patience runs out, and ever more rarely afterwards.
+// A host whose agents' network alone is cut can get new connections, and crash later.
+void Node::revisit_silent_hosts(Time now) {
+  std::vector<Endpoint> hosts;
+  Time wait = kMostRevisit;
+  for (const Endpoint& host : detector_.unheard_since(kForever)) {
+    const Time overdue = now - detector_.silence_of(host)->began - patience_;
+    if (overdue >= -Detector::kPatience) hosts.push_back(host);
+    wait = std::min(wait, std::max({kLeastRevisit, overdue / 8, -overdue - Detector::kPatience}));
+  }
+  // Translated addresses were read as the doubt began, and a fresh verdict does not wait to read them again.
+  add_vms_of(hosts, effects_.fell_silent.empty() ? effects_.changes.suspect : effects_.overdue);
+  next_revisit_ = now + wait;
+}
+
+void Node::add_vms_of(const std::vector<Endpoint>& hosts, std::set<AddressKey>& keys) const {
+  if (hosts.empty()) return;
+  const auto is_theirs = [&](const AddressRecord& record) {
+    return record.fate == VmFate::kRunning && std::ranges::binary_search(hosts, record.host.endpoint);
   };
-  for (const Record& record : directory_.select(lost)) effects_.changes.suspect.insert(record.key);
+  for (const AddressRecord& record : directory_.select(is_theirs)) keys.insert(record.key);
 }
 
 // One datagram at a time is on its way to each peer.
 void Node::catch_up(const Endpoint& host, Time now) {
-  const Peer& state = peers_.at(host);
+  const OtherHost& state = peers_.at(host);
   const bool lacking =
       !state.link.established() || state.answer_due || state.acknowledged < directory_.log_end();
   if (!lacking) awaited_.erase(host);
-  if (lacking && !state.silent && awaited_.insert(host).second) send_lacking(host, now);
+  if (lacking && !state.silent && awaited_.insert(host).second)
+    send_lacking(host, now, detector_.bridge_to(host));
 }
 
-void Node::send_lacking(const Endpoint& host, Time now) {
-  const Peer& state = peers_.at(host);
-  if (!state.link.established()) return send(Kind::kHail, host, now);
-  Message update;
-  update.to = host;
-  update.after = state.acknowledged;
+void Node::send_lacking(const Endpoint& host, Time now, const std::optional<Endpoint>& through) {
+  const OtherHost& state = peers_.at(host);
+  if (!state.link.established()) return send(DatagramKind::kHail, host, now, {}, through);
+  Message update{.to = host, .after = state.acknowledged};
   directory_.read_log(update);
-  send(Kind::kUpdate, host, now, std::move(update));
+  send(DatagramKind::kUpdate, host, now, std::move(update), through);
 }
 
-// Nobody answers this. It is repeated at each tick, until the VM is announced or buried.
-void Node::send_missing(const Record& record, Time now) {
-  Message report;
-  report.records = {record};
-  for (const Endpoint& host : detector_.reachable()) send(Kind::kMissing, host, now, report);
+void Node::tell_of_departure(const Directory::Dossier& vm, Time now) {
+  const DatagramKind kind = vm.missing_since ? DatagramKind::kMissing : DatagramKind::kDeparted;
+  for (const Endpoint& host : detector_.reachable())
+    send(kind, host, now, {.records = {vm.record}}, detector_.bridge_to(host));
+}
+
+// Nobody answers such news, so it is repeated until the VM is announced or given up.
+void Node::repeat_departures(Time now) {
+  for (auto next = departures_.begin(); next != departures_.end();) {
+    const Directory::Dossier* vm = directory_.dossier(next->first);
+    if (vm != nullptr && vm->missing_since && now >= *vm->missing_since + kDepartureGrace)
+      directory_.give_up_for_dead({{next->first}, vm->record.incarnation, {}}, *vm->missing_since);
+    if (vm == nullptr || !vm->departed) {
+      next = departures_.erase(next);
+      continue;
+    }
+    const int ticks = ++next++->second;
+    if (ticks < kLazyRetryTicks || ticks % kLazyRetryTicks == 0) tell_of_departure(*vm, now);
+  }
+}
+
+void Node::tell_of_adrift_vms(Time now) {
+  std::erase_if(adrift_heard_, [&](const auto& entry) {
+    const Directory::Dossier* vm = directory_.dossier(entry.first);
+    return vm == nullptr || !vm->is_adrift() || now - entry.second > Detector::kPressingAt;
+  });
+  for (const auto& [key, heard] : adrift_heard_) {
+    const Message message{.sightings = {{key, directory_.find(key)->version, now - heard}}};
+    for (const Endpoint& host : detector_.reachable())
+      send(DatagramKind::kSightings, host, now, message, detector_.bridge_to(host));
+  }
 }
 
 void Node::retransmit(Time now) {
   for (const Endpoint& host : awaited_) {
     const int tries = ++peers_.at(host).unanswered;
     if (tries > kEagerRetries) detector_.set_mute(host, true);
-    if (tries <= kEagerRetries || tries % kLazyRetryTicks == 0) send_lacking(host, now);
+    if (tries > kEagerRetries && tries % kLazyRetryTicks != 0) continue;
+    std::optional<Endpoint> through = detector_.bridge_to(host);
+    if (tries >= kDirectTries) detector_.admit(host);  // whose witnesses will name a bridge, if one is needed
+    if (tries > kDirectTries && !through) through = last_answerer_;
+    send_lacking(host, now, through);
   }
 }
 
@@ -332,17 +549,17 @@ void Node::sync_with_next(Time now) {
   if (hosts.empty()) return;
   const auto next = hosts.upper_bound(synced_);
   synced_ = next == hosts.end() ? *hosts.begin() : *next;
-  send(Kind::kSync, synced_, now);
+  send(DatagramKind::kSync, synced_, now);
 }
 
 void Node::forget_old(Time now) {
-  const std::vector<Endpoint> gone = detector_.unheard_since(now - kMemory);
-  directory_.drop([&](const Record& record) {
-    return record.fate == Fate::kRunning ? std::ranges::binary_search(gone, record.host.endpoint)
-                                         : record.since < now - kMemory;
+  const std::vector<Endpoint> gone = detector_.unheard_since(now - patience_ - kMemory);
+  directory_.drop([&](const AddressRecord& record) {
+    return record.fate == VmFate::kRunning ? std::ranges::binary_search(gone, record.host.endpoint)
+                                           : record.since < now - kMemory;
   });
   for (const Endpoint& host : gone) {
-    Peer& state = peers_.at(host);
+    OtherHost& state = peers_.at(host);
     state.received = 0;
     if (state.seed) continue;
     detector_.forget(host);
@@ -351,28 +568,36 @@ void Node::forget_old(Time now) {
   }
 }
 
-void Node::send_hosts(Kind kind, const Endpoint& to, const std::vector<Endpoint>& hosts, Time now) {
-  const size_t most = kind == Kind::kInquiry ? kHostsPerInquiry : kHostsPerMessage;
+void Node::send_hosts(DatagramKind kind, const Endpoint& to, const std::vector<Endpoint>& hosts, Time now,
+                      const std::optional<Endpoint>& through) {
+  const size_t most = kind == DatagramKind::kInquiry ? kHostsPerInquiry : kHostsPerMessage;
   for (size_t start = 0; start < hosts.size(); start += most) {
     Message message;
-    if (kind == Kind::kInquiry) message.after = now.count();
+    if (kind == DatagramKind::kInquiry) message.after = now.count();
     message.hosts.assign(&hosts[start], &hosts[start] + std::min(most, hosts.size() - start));
-    send(kind, to, now, std::move(message));
+    send(kind, to, now, std::move(message), through);
   }
 }
 
-void Node::send(Kind kind, const Endpoint& to, Time now, Message message) {
-  const Peer& state = peers_.at(to);
+void Node::send(DatagramKind kind, const Endpoint& to, Time now, Message message,
+                const std::optional<Endpoint>& through) {
+  const OtherHost& state = peers_.at(to);
   message.kind = kind;
   message.from = self_.endpoint;
   message.to = to;
   message.session = session_;
-  message.counter = ++counters_.sent;
+  message.counter = counter_ = next_counter(counter_, now);
   message.received = state.received;
   message.verdicts = state.verdicts_given;
   message.digest = detector_.digest();
   state.link.stamp(message);
+  ++counters_.sent;
   effects_.datagrams.push_back({to, secret_.seal(encode(message, now))});
+  if (!through || through == to) return;
+  // The longer way has twice the chances of loss.
+  const Datagram copy{*through, effects_.datagrams.back().bytes};
+  effects_.datagrams.insert(effects_.datagrams.end(), 2, copy);
+  counters_.sent += 2;
 }
 
 }  // namespace nearwire::fleet

@@ -1,22 +1,37 @@
-// One host's part in the fleet protocol. Pure: time and datagrams come in as arguments and effects go out as
-// values, so a simulation can run a thousand of these.
+// One host's part in the fleet protocol. It is pure: time and datagrams come in as arguments and effects go
+// out as values, so a simulation can run a thousand of these.
 //
 // There is no leader. Each host is the authority on its own VMs, and sends each change of theirs to every
-// other host until that host has acknowledged it. Each host decides for itself which others are silent.
+// other host until that host has acknowledged it. Where that takes several tries, copies go through a third
+// host, which forwards them unchanged. Each host decides for itself which others are silent.
+//
+// node.cpp handles the datagrams, and rulings.cpp says what follows for connections.
 #pragma once
 
 #include <random>
 
 #include "agent/fleet/detector.hpp"
 #include "agent/fleet/directory.hpp"
-#include "agent/fleet/link.hpp"
+#include "agent/fleet/peer_link.hpp"
 
 namespace nearwire::fleet {
 
+// A VM that an agent has registered.
+struct LocalVm {
+  Resident resident;
+  Time silence_from;  // see Node::welcome
+  bool departed = false;
+};
+
 class Node {
  public:
-  // Deaths are remembered, and silent hosts probed, for this long.
+  // Deaths are remembered for this long, and a silent host for this long after its connections were reset.
   static constexpr Time kMemory = 1h;
+  // A death is applied only this long after the news, in which the VM's last packets arrive.
+  static constexpr Time kSettling = 100ms;
+  // A hypervisor's process at the source ends as the VM arrives elsewhere. If no host has announced the VM
+  // after this long, its old host gives it up for dead.
+  static constexpr Time kDepartureGrace = 500ms;
 
   struct Datagram {
     Endpoint to;
@@ -27,7 +42,8 @@ class Node {
     std::vector<Datagram> datagrams;
     std::vector<Endpoint> echoes;  // report each reply with `echoed`
     Directory::Changes changes;
-    bool suspect_all = false;  // any socket may have lost its peer
+    std::set<AddressKey> overdue;  // these were suspect before, and their rulings have now changed
+    bool suspect_all = false;      // any socket may have lost its peer
     std::vector<Endpoint> fell_silent;
     std::vector<Endpoint> returned;
   };
@@ -35,37 +51,57 @@ class Node {
   struct Counters {
     uint64_t received = 0;
     uint64_t sent = 0;
-    uint64_t rejected = 0;  // wrong key, version or addressee
+    uint64_t rejected = 0;  // wrong key, kind or addressee
     uint64_t repeated = 0;  // replayed, duplicated or overtaken
+    uint64_t forwarded = 0;
     uint64_t echoes = 0;
     uint64_t alarms = 0;
     uint64_t verdicts = 0;
   };
 
-  // `random` must differ each time that an agent starts.
-  Node(const Host& self, const Secret& secret, const std::vector<Endpoint>& seeds, uint64_t random);
+  // `random` must differ each time that an agent starts. `patience` is how long a host or a VM may be silent
+  // before its connections are reset: from Detector::kPatience to kGreatestAge.
+  Node(const HostBoot& self, const Secret& secret, const std::vector<Endpoint>& seeds, uint64_t random,
+       Time patience = Detector::kPatience);
 
   // Takes in a record that was stored or received.
-  void learn(const Record& record, Time now);
-  // A VM has come here: see Directory::claim. Returns the moment from which a host's silence counts against
-  // its connections, which may have been working until now.
-  Time welcome(const Resident& vm, uint64_t version, Time now);
-  // The process of a VM that has left this host has ended, and no host has announced the VM. It has crashed,
-  // or the news of its arrival is on its way. This host may be out of reach by the time that it can say
-  // which, so every host is told now, and asks the VM itself.
-  void report_missing(const Record& record, Time now);
+  void learn(const AddressRecord& record, Time now);
+  // A VM has come here. Returns the moment from which a host's silence counts against its connections, which
+  // may have been working until now.
+  Time welcome(const Resident& vm, Arrival arrival, Time now);
+  // The VM is leaving. Every host is told, since its traffic soon says nothing of this host's life.
+  void depart(const Resident& vm, Time now);
+  // Goes on with a departure that an earlier agent stored.
+  void resume_departure(const AddressRecord& record);
+  // The process of the VM with this record has ended. If the VM was here, it has crashed. If it had left, it
+  // is missing: it has crashed, or the news of its arrival is on its way. This host may be out of reach by
+  // the time that it can say which, so every host is told now, and asks the VM itself.
+  void process_ended(const AddressRecord& record, Time now);
+  // The hosts that are asked for the rest of the fleet, and never forgotten.
+  void set_seeds(const std::vector<Endpoint>& seeds);
 
-  // `arrived` is when the datagram reached this host, which may be long before `now`.
-  void receive(std::string_view datagram, Time arrived, Time now);
+  // `source` is where the datagram came from, which is not its sender if another host has forwarded it.
+  void receive(std::string_view datagram, const Endpoint& source, Time now);
+  // `host` has answered the echo that was sent at `asked`.
   void echoed(const Endpoint& host, Time asked, Time now);
-  // Call after reporting all that has arrived. Returns the time until the next call.
-  Time tick(Time now);
+  // A connection of one of this host's VMs last heard from `peer` at `time`.
+  void sighted(const AddressKey& peer, Time time);
+  // Call after reporting all that has arrived.
+  void tick(Time now);
+  // When to tick next. Any call above can bring that forward.
+  [[nodiscard]] Time next_tick() const;
   // Call after any of the above, and after changing the directory.
   Effects take_effects(Time now);
 
-  [[nodiscard]] Ruling ruling(const Key& key, Time now, Time silence_from = kNever) const;
-  // True if the silence of other hosts, as seen from here, says nothing of what a VM that has left can reach.
-  [[nodiscard]] bool lost_sight_of(const Resident& departed) const;
+  // `silence_from` is what `welcome` returned for the VM that has the connections.
+  [[nodiscard]] Ruling ruling(const AddressKey& peer, Time now, Time silence_from = kNever) const;
+  // What a sweep of `vm` asks: it reports when it last heard `peer`, which may be kNever, and gets the
+  // ruling.
+  Ruling consult(const AddressKey& peer, Time heard, const LocalVm& vm, Time now);
+  // The records of the VMs that are leaving this host.
+  [[nodiscard]] std::vector<AddressRecord> departures() const;
+  // The last time that this agent knows of at which a VM died or a host fell silent.
+  [[nodiscard]] Time last_loss() const { return last_loss_; }
   [[nodiscard]] Directory& directory() { return directory_; }
   [[nodiscard]] Detector& detector() { return detector_; }
   [[nodiscard]] const Counters& counters() const { return counters_; }
@@ -75,8 +111,8 @@ class Node {
   [[nodiscard]] size_t reachable_hosts() const { return detector_.reachable().size(); }
 
  private:
-  struct Peer {
-    Link link;
+  struct OtherHost {
+    PeerLink link;
     bool seed = false;
     bool silent = false;
     uint64_t received = 0;        // of its log
@@ -88,39 +124,77 @@ class Node {
     int unanswered = 0;       // ticks since it was sent what it lacks
   };
 
-  Peer& peer(const Endpoint& host);
-  void heard(const Endpoint& host, Time time, Time now);
-  void begin_session(const Endpoint& host, Peer& peer);
-  void read_header(const Message& message, Peer& peer, Time now);
-  void act_on(const Message& message, Peer& peer, Time arrived, Time now);
+  // A datagram that has been admitted.
+  struct Incoming {
+    const Message& message;
+    std::optional<Endpoint> through;  // the host that forwarded it
+    Time sent;
+  };
+
+  OtherHost& peer(const Endpoint& host);
+  [[nodiscard]] Time earliest_arrival(Time now) const;
+  void note_return(const Endpoint& host, Time now);
+  void begin_session(const Endpoint& host, OtherHost& peer);
+  void read_header(const Message& message, OtherHost& peer, Time now);
+  void act_on(const Incoming& incoming, OtherHost& peer, Time now);
+  void take_roster(const Message& roster);
+  void take_update(const Incoming& update, OtherHost& peer, Time now);
+  void answer_inquiry(const Incoming& inquiry, Time now);
+  void take_answers(const Incoming& answers, Time now);
+  bool note_sighting(const AddressKey& key, Time time);
+  [[nodiscard]] const Directory::Dossier* last_sighted_on(const Endpoint& host) const;
+  void weigh_sightings(Time now);
   void judge(const std::vector<Endpoint>& hosts, const std::vector<Endpoint>& watched, Time now);
-  void suspect_vms_of(const std::vector<Endpoint>& hosts);
+  void revisit_silent_hosts(Time now);
+  void add_vms_of(const std::vector<Endpoint>& hosts, std::set<AddressKey>& keys) const;
   void catch_up(const Endpoint& host, Time now);
-  void send_lacking(const Endpoint& host, Time now);
-  void send_missing(const Record& record, Time now);
+  void send_lacking(const Endpoint& host, Time now, const std::optional<Endpoint>& through = {});
+  void tell_of_departure(const Directory::Dossier& vm, Time now);
+  void repeat_departures(Time now);
+  void tell_of_adrift_vms(Time now);
   void retransmit(Time now);
   void call_roll(Time now);
   void sync_with_next(Time now);
   void forget_old(Time now);
-  void send_hosts(Kind kind, const Endpoint& to, const std::vector<Endpoint>& hosts, Time now);
-  void send(Kind kind, const Endpoint& to, Time now, Message message = {});
+  void send_hosts(DatagramKind kind, const Endpoint& to, const std::vector<Endpoint>& hosts, Time now,
+                  const std::optional<Endpoint>& through = {});
+  // Sends it directly, and also by way of `through`.
+  void send(DatagramKind kind, const Endpoint& to, Time now, Message message = {},
+            const std::optional<Endpoint>& through = {});
 
-  Host self_;
+  void presume(Ruling& ruling, const Directory::Dossier& peer, Time doubted_from, Time due, Time now) const;
+  void rule_on_silence(Ruling& ruling, const Directory::Dossier& peer, Time silence_from, Time now) const;
+
+  HostBoot self_;
   Secret secret_;
+  Time patience_;
   std::mt19937_64 random_;  // what it draws need only be unique: nobody without the key can use it
   uint64_t session_;
+  uint64_t counter_ = 0;
   Directory directory_;
   Detector detector_;
-  std::map<Endpoint, Peer> peers_;
-  std::set<Endpoint> awaited_;  // peers that have been sent something and not answered
-  std::set<Key> missing_;       // reported by this host
-  uint64_t announced_ = 0;      // the end of the log when peers were last caught up
+  std::map<Endpoint, OtherHost> peers_;
+  std::set<Endpoint> awaited_;            // peers that have been sent something and not answered
+  std::map<AddressKey, int> departures_;  // from this host, with the ticks since each
+  std::map<Endpoint, std::set<AddressKey>> sighted_vms_;  // lately, by their hosts
+  std::map<AddressKey, Time> adrift_heard_;               // by this host's own VMs
+  uint64_t announced_ = 0;                                // the end of the log when peers were last caught up
+  Time started_ = kForever;
+  Time last_tick_ = kNever;
+  Time last_tick_due_ = kNever;  // when it should have been
+  Time tick_due_ = kNever;       // the next, as of the last effects
   Time next_sync_ = kNever;
   Time next_roll_call_ = kNever;
+  Time next_revisit_ = kNever;
   Time next_forgetting_ = kNever;
-  Endpoint synced_;            // the last in the rotation
+  Endpoint synced_;                        // the last in the rotation of syncs
+  std::optional<Endpoint> last_answerer_;  // this host's packets reach it, so it may be able to forward them
   Time partitioned_ = kNever;  // the last sign of a partition, which can leave a connection with one end
   Time returned_ = kNever;     // the last time that a silent host did
+  Time last_loss_ = kNever;
+  Time last_gap_ = kNever;  // the last time that this agent may have missed news
+  bool strangers_ = false;  // addresses have become known since then, and no sweep has followed yet
+  Time next_stranger_sweep_ = kNever;
   Effects effects_;
   Counters counters_;
 };

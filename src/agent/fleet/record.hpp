@@ -1,4 +1,4 @@
-// What the fleet knows about each VM address.
+// What the fleet knows about each VM address, and what follows from that for the sockets connected to it.
 #pragma once
 
 #include <chrono>
@@ -13,22 +13,26 @@ using sockets::Address;
 using sockets::Endpoint;
 using namespace std::chrono_literals;
 
-// A moment on this host's steady clock, or a span. Hosts tell each other ages, so clocks need not agree.
+// A moment on this host's steady clock, or a span. Hosts tell each other ages, so their clocks need not
+// agree, and nothing in the fleet reads a wall clock.
 using Time = std::chrono::milliseconds;
-inline constexpr Time kNever = Time::min() / 2;  // earlier than everything
+inline constexpr Time kNever = Time::min() / 4;    // earlier than everything
+inline constexpr Time kForever = Time::max() / 4;  // later than everything
+inline constexpr Time kGreatestAge = 100 * 365 * 24h;
 
-struct Key {
+struct AddressKey {
   uint64_t tenant = 0;  // a hash of its name
   Address address;
 
-  auto operator<=>(const Key&) const = default;  // NOLINT(modernize-use-nullptr)
+  auto operator<=>(const AddressKey&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
-struct Host {
+// One run of a host's kernel.
+struct HostBoot {
   Endpoint endpoint;  // where its agent listens
   uint64_t boot = 0;  // changes when the host restarts, and not when only its agent does
 
-  auto operator<=>(const Host&) const = default;  // NOLINT(modernize-use-nullptr)
+  auto operator<=>(const HostBoot&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
 // The process whose end is the VM's crash. It means something on the VM's own host alone, which can thus go
@@ -40,50 +44,66 @@ struct Anchor {
   auto operator<=>(const Anchor&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
-enum class Fate : uint8_t {
+// Stands in the record of a death that nobody saw: the VM left its host, its process there ended, and no
+// other host announced it. It may be running on a host that cannot say so yet.
+inline constexpr Anchor kVanished{-1, 0};
+
+enum class VmFate : uint8_t {
   kRunning,
   kRemoved,  // Nearwire no longer watches it. It may well be alive
   kDead,
 };
 
-struct Record {
-  Key key;
-  uint64_t version = 0;
-  uint64_t incarnation = 0;
-  Fate fate = Fate::kRunning;
+struct AddressRecord {
+  AddressKey key;
+  uint64_t version = 0;      // each change takes a higher one than any that its maker has seen
+  uint64_t incarnation = 0;  // names one run of the VM. Nothing depends on which of two is higher
+  VmFate fate = VmFate::kRunning;
   Time since{};  // when the incarnation began, or when it met its fate
-  Host host;
+  HostBoot host;
   Anchor anchor;
 
   // Of two records for one key, every host keeps the same one, in whatever order they come.
-  [[nodiscard]] bool supersedes(const Record& other) const {
+  [[nodiscard]] bool supersedes(const AddressRecord& other) const {
     return std::tie(version, fate, incarnation, host) >
            std::tie(other.version, other.fate, other.incarnation, other.host);
   }
+  [[nodiscard]] bool is_seen_death() const { return fate == VmFate::kDead && anchor != kVanished; }
 };
 
-inline constexpr Time kGreatestAge = 100 * 365 * 24h;
-
-// What a witness knows at first hand of another host.
-struct Testimony {
+// What a witness knows of another host.
+struct WitnessReport {
   Endpoint host;
-  Time heard_ago = kGreatestAge;
-  Time silent_for{};  // 0 unless the witness's probes are going unanswered
+  Time heard_ago = kGreatestAge;  // by the witness, or by one that it has asked
+  Time silent_for{};              // 0 unless the witness's own probes are going unanswered
 };
 
-// What becomes of a socket whose peer has some address, by when the socket last heard from it. One that has
+// A VM has been heard on a connection. That shows that its host lives, if this version of its record holds.
+struct Sighting {
+  AddressKey key;
+  uint64_t version = 0;
+  Time heard_ago{};
+};
+
+// How far silence counts against a peer.
+enum class Presumption : uint8_t {
+  kNone,
+  kInDoubt,  // ask the peer for a sign of life, and reset nothing yet
+  kLost,     // ask, and reset its connections if it does not answer
+};
+
+// What becomes of the sockets whose peer has some address, by when each last heard from it. One that has
 // heard since a death belongs to the address's next owner, so a ruling can be applied any time later.
 struct Ruling {
-  Time reset_before = kNever;
-  Time challenge_before = kNever;  // may have lost its peer: sockets::Injector::challenge finds out
+  Time settled_at = kNever;        // nothing is reset before this, so that a dead VM's last bytes can arrive
+  Time reset_before = kNever;      // a socket last heard before this was connected to a VM that has died
+  Time challenge_before = kNever;  // such a socket may have lost its peer, and a challenge finds out
   Time parted_before = kNever;     // the same, if a verdict in a partition has reset the peer's ends
-  bool reset_connecting = false;   // for sockets that have heard nothing yet
-  bool pending = false;            // ask again shortly
-  // Nobody has seen the peer die. Its sockets are asked for a sign of life, and it keeps all its connections
-  // to a VM if any of them has heard from it since `reset_before`.
-  bool presumed = false;
-  // Any other socket that is found before this time is reset then, unless the ruling has changed.
-  Time final_at = kNever;
+  Presumption presumption = Presumption::kNone;
+  Time doubted_from = kNever;  // only what is heard from this time on answers the presumption
+  // A dead container's kernel answers until its link is removed. So while the address has no next owner, a
+  // socket that is listed before this time is reset once the peer is presumed lost, even if it answers.
+  Time doomed_before = kNever;
 };
 
 }  // namespace nearwire::fleet

@@ -1,37 +1,50 @@
+// The directory on disk, for the next agent of this boot: a host that crashes while this one's agent is down
+// cannot say which VMs it had. Losing the files costs nothing while other hosts are up.
+//
+// fleet.records has the whole directory, and is written now and then. fleet.recent has the last changes, and
+// is written at each. fleet.doubts has the hosts that have stopped answering, and fleet.departures the
+// VMs in transit. Each begins with a line that
+// gives the format and the boot. No call that saves waits for the disk.
 #pragma once
 
+#include <deque>
 #include <filesystem>
 
 #include "agent/fleet/detector.hpp"
 #include "agent/fleet/directory.hpp"
-#include "base/descriptor.hpp"
+#include "base/background_writer.hpp"
 
 namespace nearwire::fleet {
 
-// The directory on disk, for the next agent of this boot: a host that crashes while this one's agent is down
-// cannot say which VMs it had. Losing the file, or its end, costs nothing while other hosts are up.
 class Store {
  public:
-  Store(const std::filesystem::path& folder, uint64_t boot);
+  Store(std::filesystem::path folder, uint64_t boot);
 
-  [[nodiscard]] std::vector<Record> load() const;
-  // Appends, or writes the whole directory anew if the file has grown long. Logs a failure and carries on.
-  void save(const std::vector<Record>& changed, const Directory& directory);
+  [[nodiscard]] std::vector<AddressRecord> load() const;
+  void save(const std::vector<AddressRecord>& changed, const Directory& directory);
 
   // The hosts that have stopped answering, so that a restart does not put their verdicts off.
   [[nodiscard]] std::vector<Detector::Suspect> load_suspects() const;
   void save_suspects(const std::vector<Detector::Suspect>& hosts);
 
- private:
-  // What follows the header, or nothing if the file is not of this boot and version.
-  [[nodiscard]] std::string read(const std::filesystem::path& path) const;
+  // The records of the VMs that are leaving this host.
+  [[nodiscard]] std::vector<AddressRecord> load_departures() const;
+  void save_departures(const std::vector<AddressRecord>& records);
 
-  std::filesystem::path path_;
-  std::filesystem::path suspects_path_;
-  std::optional<std::vector<Detector::Suspect>> suspects_;  // as last saved
+  // Waits until all that was saved has been written. False if that takes longer than `limit`.
+  bool flush(Time limit) { return writer_.await_idle(limit); }
+
+ private:
+  // What follows the header, or nothing if the file is not of this boot and format.
+  [[nodiscard]] std::string read(const char* name) const;
+
+  std::filesystem::path folder_;
   std::string header_;
-  base::Descriptor file_;
-  size_t appended_ = 0;
+  base::BackgroundWriter writer_;
+  std::deque<AddressRecord> recent_;
+  size_t changes_until_whole_ = 0;
+  std::optional<std::vector<Detector::Suspect>> suspects_;  // as last saved
+  std::optional<std::string> departures_;                   // the same
 };
 
 }  // namespace nearwire::fleet

@@ -1,225 +1,194 @@
 #include "agent/fleet/sweep.hpp"
 
-#include <fcntl.h>
-
 #include <algorithm>
-#include <system_error>
-
-#include "agent/fleet/transport.hpp"
-#include "base/error.hpp"
-#include "base/netns.hpp"
-#include "sockets/conntrack.hpp"
-#include "sockets/diag.hpp"
-#include "sockets/segment.hpp"
+#include <utility>
 
 namespace nearwire::fleet {
 namespace {
 
-using sockets::Diag;
-using sockets::Flow;
+constexpr Time kGrain = 10ms;         // sweeps that fall due within it are merged
+constexpr Time kAnswerDelay = 100ms;  // from a question to the look for its answer
+constexpr Time kLately = 150ms;       // a peer that was heard within this is not asked
+constexpr Time kSocketRest = 550ms;   // a socket answers one stray SYN in 500 ms at most
+// Each sweep shares these among the peers that it asks. Any VM's answer speaks for its whole host, so many
+// peers need no more than one of each.
+constexpr size_t kQuestionsASweep = 16;
+constexpr size_t kMostQuestions = 4;
+constexpr size_t kPingsASweep = 12;
+// Challenges go on until the socket hears its peer or is reset. The first few come at the socket's own pace.
+constexpr int kEagerChallenges = 20;
+constexpr int kMostChallenges = 80;
+constexpr Time kLazyChallengeDelay = 2s;
 
-constexpr Time kLately = 400ms;
-constexpr Time kProbeAnswer = 200ms;
-// A socket answers once in 500 ms at most, so against loss it takes several.
-constexpr size_t kMostAsked = 4;
-
-struct Connection {
-  const sockets::TcpSocket* socket;
-  Time heard;  // kNever while it is connecting
-};
-
-Flow through(const Redirections& firewall, const Flow& flow) {
-  const auto found = firewall.find(flow);
-  return found == firewall.end() ? flow : found->second;
-}
-
-void add_service_addresses(std::set<Address>& peers, const Redirections& firewall) {
-  for (const auto& [asked, given] : firewall) {
-    if (peers.contains(given.remote.address)) peers.insert(asked.remote.address);
-  }
-}
-
-// A hand-back restarts a socket's counters and clocks, may give it one made-up segment, and then probes its
-// peer. Any other socket has had a segment for its handshake, and one for each FIN received or acknowledged.
-// An urgent byte takes one more. A true peer that sent bytes in so few segments has acknowledged a SYN.
-bool is_rebuilt_and_unanswered(const sockets::TcpSocket& socket) {
-  using enum sockets::State;
-  if (socket.state == kSynSent || socket.state == kSynReceived) return false;
-  const uint32_t for_fin = socket.state == kEstablished || socket.state == kFinWait1 ? 0 : 1;
-  const bool has_no_syn = socket.info.tcpi_bytes_acked == (socket.state == kFinWait2 ? 1 : 0);
-  const uint32_t for_urgent = socket.info.tcpi_data_segs_in == 1 && has_no_syn ? 1 : 0;
-  return socket.info.tcpi_segs_in <= for_fin + for_urgent;
-}
-
-// Such a socket seems to have heard from its peer as it was rebuilt, and may have been silent for any time.
-void backdate_rebuilt(std::vector<Connection>& connections, Time listed, Time lag, Ruling& ruling) {
-  for (auto& [socket, heard] : connections) {
-    if (!is_rebuilt_and_unanswered(*socket)) continue;
-    if (ruling.challenge_before != kNever) {  // the address has a living owner, who may be its peer
-      heard = std::min(heard, ruling.challenge_before - 1ms);
-    } else if (ruling.reset_before != kNever && heard + lag >= ruling.reset_before) {
-      if (heard > listed - kProbeAnswer) {
-        ruling.pending = true;
-      } else {
-        heard = ruling.reset_before - lag - 1ms;
-      }
-    }
-  }
-}
-
-// A verdict resets all of a VM's connections to a peer, or none. So after a partition the one that has been
-// silent longest is asked, and the others are challenged only if it gets no answer.
-struct Sample {
-  Time partition = kNever;
-  uint64_t cookie = 0;
-  bool answered = false;
-};
-
-// False if the sample has only now been chosen. Otherwise `ruling` takes in what came of it.
-bool consult(Sample& sample, const std::vector<Connection>& connections, Time lag, Ruling& ruling,
-             std::vector<Flow>& questions) {
-  const Connection& longest = *std::ranges::min_element(connections, {}, [](const Connection& each) {
-    return each.heard == kNever ? Time::max() : each.heard;
-  });
-  if (longest.heard == kNever || longest.heard >= ruling.parted_before) return true;
-  if (sample.partition != ruling.parted_before) {
-    sample = {ruling.parted_before, longest.socket->cookie};
-    questions.push_back(longest.socket->flow);
-    return false;
-  }
-  // One that was reset had been silent far longer, so a coarse clock or a slow listing does no harm.
-  sample.answered |= std::ranges::any_of(connections, [&](const Connection& each) {
-    return each.socket->cookie == sample.cookie && each.heard + lag + kLately >= sample.partition;
-  });
-  if (!sample.answered) ruling.challenge_before = std::max(ruling.challenge_before, sample.partition);
-  return true;
-}
-
-// A challenge that is sent to the peer draws an acknowledgement from it, if it still has that connection.
-void choose_questions(std::vector<Connection> connections, std::vector<Flow>& questions) {
-  std::erase_if(connections, [](const Connection& each) { return each.heard == kNever; });
-  std::ranges::sort(connections, {}, &Connection::heard);
-  connections.resize(std::min(connections.size(), kMostAsked));
-  for (const Connection& each : connections) questions.push_back(each.socket->flow);
-}
-
-// The sockets that may be a dead VM's, or those of a next owner that has not been announced yet.
-struct Reprieve {
-  Time until = kNever;
-  std::set<uint64_t> cookies;
-};
-
-// True if some connections have to be looked at when the ruling is final. Then it backdates them.
-bool reprieve(std::map<Address, Reprieve>& reprieves, const Address& peer, const Ruling& ruling, Time listed,
-              Time lag, std::vector<Connection>& connections) {
-  if (listed < ruling.final_at) {
-    Reprieve& granted = reprieves[peer];
-    if (granted.until == ruling.final_at) return !granted.cookies.empty();
-    granted = {ruling.final_at, {}};
-    for (const auto& [socket, heard] : connections) {
-      if (heard == kNever || heard + lag >= ruling.reset_before) granted.cookies.insert(socket->cookie);
-    }
-    return !granted.cookies.empty();
-  }
-  const auto ended = reprieves.extract(peer);
-  if (!ended || ended.mapped().until != ruling.final_at) return false;
-  for (auto& [socket, heard] : connections) {
-    if (ended.mapped().cookies.contains(socket->cookie)) heard = ruling.reset_before - lag - 1ms;
-  }
-  return false;
-}
-
-// False if some connection has to be looked at again.
-bool apply(const Ruling& ruling, const std::vector<Connection>& connections, Time lag, Diag& diag,
-           Swept& swept) {
-  bool settled = true;
-  for (const auto& [socket, heard] : connections) {
-    if (heard == kNever ? ruling.reset_connecting : heard + lag < ruling.reset_before) {
-      swept.reset += diag.destroy(*socket) ? 1 : 0;
-    } else if (heard != kNever && heard < std::max(ruling.reset_before, ruling.challenge_before)) {
-      settled = false;
-      if (heard >= ruling.reset_before) swept.doubtful.insert(socket->flow);
-    }
-  }
-  return settled;
-}
-
-// One that cannot be sent is as good as lost: the VM may be between two links.
-void send_challenges(int netns, std::span<const Flow> flows) {
-  if (flows.empty()) return;
-  const base::NetnsVisit visit(netns);
-  std::map<int, sockets::Injector> by_family;
-  for (const Flow& flow : flows) {
-    const int family = flow.remote.address.family();
-    const sockets::Injector& injector = by_family.try_emplace(family, family).first->second;
-    try {
-      injector.challenge(flow);
-    } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
-    }
-  }
+bool heard_earlier(const ListedSocket* one, const ListedSocket* other) {
+  return std::pair(one->connecting, one->heard) < std::pair(other->connecting, other->heard);
 }
 
 }  // namespace
 
-struct Territory {
-  base::Descriptor netns;
-  Diag diag{};
-  sockets::Conntrack conntrack{netns.get()};
-  std::map<Address, Sample> samples{};  // by peer
-  std::map<Address, Reprieve> reprieves{};
-};
-
-std::shared_ptr<Territory> open_territory(int netns) {
-  base::Descriptor copy(base::check(fcntl(netns, F_DUPFD_CLOEXEC, 0), "cannot hold a VM's namespace"));
-  const base::NetnsVisit visit(netns);
-  return std::make_shared<Territory>(Territory{std::move(copy)});
+void SweepPlanner::suspect(const Address& peer, Time now) {
+  OpenCase& open = cases_[peer];
+  open.due = now;
+  open.looked = false;
+  open.challenges = 0;
 }
 
-Swept sweep(Territory& vm, std::set<Address> peers, const Redirections& by_host,
-            const std::function<Ruling(const Address&)>& ruling_for) {
-  const Redirections by_vm = vm.conntrack.redirections();
-  add_service_addresses(peers, by_host);
-  add_service_addresses(peers, by_vm);
-  if (peers.size() > Diag::kMostPeers) peers.clear();
-  const Time listed = steady_now();
-  const auto found = vm.diag.list(true, std::vector(peers.begin(), peers.end()));
-  // The kernel measured each silence at some moment in between. Err towards sparing.
-  const Time lag = steady_now() - listed;
-  std::map<Address, std::vector<Connection>> by_peer;
-  for (const sockets::TcpSocket& socket : found) {
-    if (socket.info.tcpi_state == 0) continue;  // the stub of one that was closed, and awaits its peer's FIN
-    const Time silence(std::min(socket.info.tcpi_last_ack_recv, socket.info.tcpi_last_data_recv));
-    by_peer[through(by_host, through(by_vm, socket.flow)).remote.address].push_back(
-        {&socket, socket.state == sockets::State::kSynSent ? kNever : listed - silence});
+void SweepPlanner::suspect_all(Time now, bool twice) {
+  full_sweeps_.insert(now);
+  if (twice) full_sweeps_.insert(now + kSocketRest);
+}
+
+Time SweepPlanner::next_sweep() const {
+  Time next = full_sweeps_.empty() ? kForever : *full_sweeps_.begin();
+  for (const auto& [peer, open] : cases_) next = std::min(next, open.due);
+  return next;
+}
+
+SweepPlanner::Scope SweepPlanner::due(Time now) const {
+  Scope scope{.everything = !full_sweeps_.empty() && *full_sweeps_.begin() <= now, .peers = {}};
+  for (const auto& [peer, open] : cases_) {
+    if (open.due <= now + kGrain) scope.peers.insert(peer);
   }
-  Swept swept;
-  std::vector<Flow> questions;
-  for (auto& [peer, connections] : by_peer) {
-    Ruling ruling = ruling_for(peer);
-    backdate_rebuilt(connections, listed, lag, ruling);
-    const Time latest = std::ranges::max(connections, {}, &Connection::heard).heard;
-    if (ruling.presumed && (ruling.pending || latest + lag >= ruling.reset_before)) {
-      const bool lately = latest > listed - kLately && latest + lag >= ruling.reset_before;
-      (lately && !ruling.pending ? swept.spared : swept.asked).insert(peer);
-      if (!lately) choose_questions(std::move(connections), questions);
-    } else if (ruling.pending) {
-      swept.pending.insert(peer);
-    } else {
-      if (ruling.parted_before != kNever && !consult(vm.samples[peer], connections, lag, ruling, questions))
-        swept.asked.insert(peer);
-      if (reprieve(vm.reprieves, peer, ruling, listed, lag, connections))
-        swept.deferred.emplace(peer, ruling.final_at);
-      if (!apply(ruling, connections, lag, vm.diag, swept)) swept.unsettled.insert(peer);
+  return scope;
+}
+
+SweepOrders SweepPlanner::sweep(const Scope& scope, const Listing& listing, const Consult& consult,
+                                Time now) {
+  std::map<Address, std::vector<const ListedSocket*>> by_peer;
+  for (const Address& peer : scope.peers) by_peer.try_emplace(peer);
+  for (const ListedSocket& socket : listing.sockets) {
+    if (scope.everything || scope.peers.contains(socket.peer)) by_peer[socket.peer].push_back(&socket);
+  }
+  if (scope.everything) {
+    full_sweeps_.erase(full_sweeps_.begin(), full_sweeps_.upper_bound(listing.began));
+    std::erase_if(samples_, [&](const auto& entry) { return !by_peer.contains(entry.first); });
+  }
+
+  for (const auto& [peer, time] : listing.ping_answers) {
+    if (const auto open = cases_.find(peer); open != cases_.end()) open->second.pinged = time;
+  }
+
+  SweepOrders orders;
+  std::vector<Sockets> to_ask;
+  for (auto& [peer, sockets] : by_peer) {
+    OpenCase& open = cases_.try_emplace(peer, OpenCase{.looked = true}).first->second;
+    if (!std::exchange(open.looked, true)) open.second_look = now + kSocketRest;
+    open.due = open.second_look > now + kGrain ? open.second_look : kForever;
+    if (!sockets.empty()) {
+      Time heard = open.pinged;
+      for (const ListedSocket* socket : sockets) heard = std::max(heard, socket->heard.value_or(kNever));
+      Hearing hearing{listing, sockets, heard, consult(peer, heard), open, now};
+      note_doomed(hearing);
+      if (needs_asking(hearing)) to_ask.emplace_back(sockets);
+      sample(peer, hearing, orders);
+      give_verdicts(hearing, orders);
     }
+    if (open.due == kForever) cases_.erase(peer);
   }
-  send_challenges(vm.netns.get(), questions);
-  return swept;
+  ask(to_ask, orders);
+  return orders;
 }
 
-void challenge(Territory& vm, std::span<const Flow> flows) {
-  std::vector<Flow> inward;
-  std::ranges::transform(flows, std::back_inserter(inward), &Flow::reversed);
-  send_challenges(vm.netns.get(), inward);
+void SweepPlanner::note_doomed(Hearing& hearing) {
+  OpenCase& open = hearing.open;
+  if (std::exchange(open.doomed_for, hearing.ruling.doomed_before) == open.doomed_for) return;
+  open.doomed.clear();
+  if (hearing.listing.began >= open.doomed_for) return;
+  for (const ListedSocket* socket : hearing.sockets) open.doomed.insert(socket->cookie);
+}
+
+// Also decides whether the peer is lost. That takes questions that have had the time for an answer.
+bool SweepPlanner::needs_asking(Hearing& hearing) {
+  const auto& [listing, sockets, heard, ruling, open, now, lost] = hearing;
+  const bool answered = heard + listing.lag >= ruling.doubted_from;
+  const bool lately = answered && heard > listing.began - kLately;
+  if (ruling.presumption == Presumption::kNone || lately) {
+    open.asked_since.reset();
+    if (ruling.presumption != Presumption::kNone)
+      hearing.look_again(open.doomed.empty() ? std::max(now, heard + kLately) + kAnswerDelay / 2
+                                             : now + kAnswerDelay);
+    return false;
+  }
+  open.asked_since = open.asked_since.value_or(now);
+  hearing.lost = ruling.presumption == Presumption::kLost && !answered &&
+                 listing.began + kGrain >= *open.asked_since + kAnswerDelay;
+  if (lost) {
+    open.second_look = now + kSocketRest;
+    hearing.look_again(open.second_look);
+    return false;
+  }
+  hearing.look_again(now + kAnswerDelay);
+  return true;
+}
+
+void SweepPlanner::sample(const Address& peer, Hearing& hearing, SweepOrders& orders) {
+  Ruling& ruling = hearing.ruling;
+  const ListedSocket& longest = **std::ranges::min_element(hearing.sockets, heard_earlier);
+  if (ruling.presumption != Presumption::kNone || ruling.parted_before == kNever || longest.connecting ||
+      longest.heard >= ruling.parted_before)
+    return;
+  PartitionSample& sample = samples_[peer];
+  if (sample.partition != ruling.parted_before) {
+    sample = {ruling.parted_before, longest.cookie, hearing.now};
+    orders.questions.push_back(&longest);
+  }
+  if (hearing.now + kGrain < sample.asked + kAnswerDelay)
+    return hearing.look_again(sample.asked + kAnswerDelay);
+  // One that was reset had been silent far longer, so a coarse clock or a slow listing does no harm.
+  sample.answered |= std::ranges::any_of(hearing.sockets, [&](const ListedSocket* each) {
+    return each->cookie == sample.cookie &&
+           each->heard >= sample.partition - hearing.listing.lag - kSocketRest;
+  });
+  if (!sample.answered) ruling.challenge_before = std::max(ruling.challenge_before, sample.partition);
+}
+
+SocketVerdict SweepPlanner::verdict_on(const ListedSocket& socket, const Hearing& hearing) {
+  const Ruling& ruling = hearing.ruling;
+  if (hearing.lost) return SocketVerdict::kReset;
+  if (ruling.presumption == Presumption::kLost && hearing.open.doomed.contains(socket.cookie))
+    return SocketVerdict::kReset;
+  // The kernel measured the silence at some moment of the listing, and a close case is spared.
+  if (socket.heard && *socket.heard + hearing.listing.lag < ruling.reset_before) return SocketVerdict::kReset;
+  const bool may_be_older =
+      socket.heard.value_or(kNever) < std::max(ruling.challenge_before, ruling.reset_before);
+  return may_be_older && !socket.connecting && ruling.presumption == Presumption::kNone
+             ? SocketVerdict::kChallenge
+             : SocketVerdict::kKeep;
+}
+
+void SweepPlanner::give_verdicts(Hearing& hearing, SweepOrders& orders) {
+  if (hearing.now < hearing.ruling.settled_at) return hearing.look_again(hearing.ruling.settled_at);
+  OpenCase& open = hearing.open;
+  const bool may_challenge = hearing.now + kGrain >= open.next_challenge && open.challenges < kMostChallenges;
+  bool in_doubt = false;
+  for (const ListedSocket* socket : hearing.sockets) {
+    const SocketVerdict verdict = verdict_on(*socket, hearing);
+    if (verdict == SocketVerdict::kReset) orders.resets.push_back(socket);
+    if (verdict != SocketVerdict::kChallenge) continue;
+    in_doubt = true;
+    if (!may_challenge) continue;
+    orders.challenges.push_back(socket);
+    // A living peer ignores a challenge. Its answer to a question is what ends them.
+    if (open.challenges > 0) orders.questions.push_back(socket);
+  }
+  if (!in_doubt || open.challenges == kMostChallenges) return;
+  if (may_challenge)
+    open.next_challenge =
+        hearing.now + (++open.challenges < kEagerChallenges ? kSocketRest : kLazyChallengeDelay);
+  hearing.look_again(open.next_challenge);
+}
+
+void SweepPlanner::ask(const std::vector<Sockets>& peers, SweepOrders& orders) {
+  for (const Sockets& sockets : peers) {
+    // The sockets that have been silent longest are the ones whose peers are free to answer.
+    std::vector<const ListedSocket*> chosen(
+        std::min(sockets.size(), std::clamp<size_t>(kQuestionsASweep / peers.size(), 1, kMostQuestions)));
+    std::ranges::partial_sort_copy(sockets, chosen, heard_earlier);
+    std::ranges::copy_if(chosen, std::back_inserter(orders.questions),
+                         [](const ListedSocket* socket) { return !socket->connecting; });
+    orders.pings.insert(orders.pings.end(), std::max<size_t>(1, kPingsASweep / peers.size()),
+                        sockets[0]->peer);
+  }
 }
 
 }  // namespace nearwire::fleet

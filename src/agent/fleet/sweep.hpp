@@ -1,40 +1,126 @@
+// Decides what becomes of one VM's connections, and when to look at them next. It is pure: the caller lists
+// the sockets and carries out the orders, in a real network namespace or in a simulated one.
+//
+// A sweep is one look at the connections to some peers. Each connection gets a verdict from its peer's
+// Ruling and from when it last heard that peer. Three kinds of packet settle what is in doubt:
+//
+//   question   A stray SYN to the peer's socket. One that still has the connection acknowledges it (RFC
+//   5961). ping       An ICMP echo to the peer's address. A socket answers one question in 500 ms, which is
+//   too few
+//              under loss, and a kernel answers every ping.
+//   challenge  A stray SYN to the VM's own socket, which then sends an acknowledgement. A living peer ignores
+//              that, and any other owner of the address answers it with a reset.
 #pragma once
 
 #include <functional>
 #include <map>
-#include <memory>
+#include <optional>
 #include <set>
 #include <span>
+#include <vector>
 
 #include "agent/fleet/record.hpp"
 
 namespace nearwire::fleet {
 
-struct Swept {
-  size_t reset = 0;
-  std::set<sockets::Flow> doubtful;  // to be challenged
-  std::set<Address> unsettled;  // peers to look at again: a challenge may get lost, or a case was too close
-  std::set<Address> pending;    // peers with no ruling yet
-  std::set<Address> asked;      // peers that have been asked for a sign of life
-  std::set<Address> spared;     // peers presumed lost, that have lately given one
-  std::map<Address, Time> deferred;  // peers to look at when their rulings are final
+// One TCP socket, as a listing found it.
+struct ListedSocket {
+  sockets::Flow flow;
+  uint64_t cookie = 0;
+  uint32_t interface = 0;  // the one that it is bound to, or 0
+  Address peer;            // behind any service address
+  // When it last heard from its peer, at the earliest. Nothing if it is still connecting, or if a hand-back
+  // has restarted its clocks.
+  std::optional<Time> heard;
+  bool connecting = false;
 };
 
-// See sockets::Conntrack::redirections.
-using Redirections = std::map<sockets::Flow, sockets::Flow>;
+struct Listing {
+  Time began{};
+  Time lag{};  // how long it took. A socket may have heard from its peer this much later than it says
+  std::vector<ListedSocket> sockets;
+  std::map<Address, Time> ping_answers;  // each peer that has answered a ping, and the earliest time of that
+};
 
-// A VM's network namespace, and the means to look into it. Opaque, as the kernel's TCP header clashes with
-// Asio.
-struct Territory;
-std::shared_ptr<Territory> open_territory(int netns);
+enum class SocketVerdict { kKeep, kChallenge, kReset };
 
-// Applies rulings to the TCP sockets in a network namespace: those connected to `peers`, or all if it is
-// empty.
-// The peer of a socket that is connected to a service address is the backend that a firewall chose for it.
-Swept sweep(Territory& vm, std::set<Address> peers, const Redirections& by_host,
-            const std::function<Ruling(const Address&)>& ruling_for);
+// What a sweep wants done, in this order. The pointers are into its Listing.
+struct SweepOrders {
+  std::vector<const ListedSocket*> resets;
+  std::vector<const ListedSocket*> questions;
+  std::vector<Address> pings;  // one for each mention
+  std::vector<const ListedSocket*> challenges;
+};
 
-// See sockets::Injector::challenge. `flows` are those of the VM's own sockets.
-void challenge(Territory& vm, std::span<const sockets::Flow> flows);
+class SweepPlanner {
+ public:
+  // Reports when the VM last heard a peer, which may be kNever, and returns the ruling on that peer.
+  using Consult = std::function<Ruling(const Address& peer, Time heard)>;
+
+  // The connections that a sweep covers.
+  struct Scope {
+    bool everything = false;
+    std::set<Address> peers;
+  };
+
+  void suspect(const Address& peer, Time now);
+  // `twice` is for a restarted agent, which has the other hosts' records only a moment later.
+  void suspect_all(Time now, bool twice = false);
+
+  // kForever if there is nothing to look at.
+  [[nodiscard]] Time next_sweep() const;
+  [[nodiscard]] Scope due(Time now) const;
+  // `listing` has the sockets of `scope`, and perhaps others.
+  SweepOrders sweep(const Scope& scope, const Listing& listing, const Consult& consult, Time now);
+
+ private:
+  using Sockets = std::span<const ListedSocket* const>;
+
+  // A peer whose connections have to be looked at again.
+  struct OpenCase {
+    Time due = kNever;
+    bool looked = false;        // since it was last suspected
+    Time second_look = kNever;  // a socket is not listed in the moment in which a hand-back rebuilds it
+    std::optional<Time> asked_since{};  // without an answer
+    Time pinged = kNever;               // its last answer to a ping
+    std::set<uint64_t> doomed{};        // by cookie: see Ruling::doomed_before
+    Time doomed_for = kNever;           // the ruling under which they were noted
+    int challenges = 0;
+    Time next_challenge = kNever;
+  };
+
+  // A verdict resets all of a VM's connections to a peer, or none. So after a partition the one that has been
+  // silent longest is asked, and the others are challenged only if it gets no answer.
+  struct PartitionSample {
+    Time partition = kNever;
+    uint64_t cookie = 0;
+    Time asked = kNever;
+    bool answered = false;
+  };
+
+  // The work on one peer in one sweep.
+  struct Hearing {
+    const Listing& listing;
+    Sockets sockets;
+    Time heard;  // the latest of them, or of the pings
+    Ruling ruling;
+    OpenCase& open;
+    Time now;
+    bool lost = false;  // it is presumed lost, and has not answered
+
+    void look_again(Time at) { open.due = std::min(open.due, at); }
+  };
+
+  static void note_doomed(Hearing& hearing);
+  static bool needs_asking(Hearing& hearing);
+  void sample(const Address& peer, Hearing& hearing, SweepOrders& orders);
+  static SocketVerdict verdict_on(const ListedSocket& socket, const Hearing& hearing);
+  static void give_verdicts(Hearing& hearing, SweepOrders& orders);
+  static void ask(const std::vector<Sockets>& peers, SweepOrders& orders);
+
+  std::map<Address, OpenCase> cases_;
+  std::map<Address, PartitionSample> samples_;
+  std::set<Time> full_sweeps_;  // when they are due
+};
 
 }  // namespace nearwire::fleet

@@ -1,147 +1,202 @@
 #include "agent/fleet/sweeper.hpp"
 
+#include <fcntl.h>
+#include <sys/resource.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+#include <shared_mutex>
+#include <thread>
+
+#include "agent/fleet/territory.hpp"
+#include "agent/fleet/transport.hpp"
+#include "base/files.hpp"
 #include "base/log.hpp"
 
 namespace nearwire::fleet {
 namespace {
 
-// Before each attempt. A socket answers one challenge in 500 ms at most.
-constexpr std::array kDelays{0ms, 550ms, 550ms, 550ms, 550ms, 2000ms};
-constexpr Time kCatchingUp = 5s;
-constexpr Time kPendingDelay = 50ms;
-constexpr Time kAnswerDelay = 100ms;
-constexpr Time kSparedDelay = 400ms;
-constexpr size_t kChallengesATurn = 128;
-constexpr Time kGrain = 25ms;  // jobs due within it are merged
+constexpr int kNiceness = -10;       // ahead of the VMs, and well behind the thread that probes
+constexpr Time kCatchingUp = 5s;     // a restarted agent may still be getting the other hosts' records
+constexpr Time kRetryDelay = 200ms;  // after a sweep that failed
+constexpr Time kLongestRetryDelay = 10s;
 
 }  // namespace
 
-void Sweeper::add(const std::string& name, uint64_t tenant, std::shared_ptr<Territory> territory) {
-  vms_.insert_or_assign(name, Vm{tenant, std::move(territory)});
-  suspected_ = steady_now();
-  job(name, 0).everything = true;
-  // By then a restarted agent has the other hosts' records.
-  if (suspected_ < started_ + kCatchingUp) job(name, 1).everything = true;
-  arm();
-}
+// What the threads share. They may outlive the Sweeper, since a VM can keep its thread from ending.
+struct Sweeper::CommonGround {
+  // One reading of the host's table serves all the VMs that an event concerns.
+  std::shared_ptr<const sockets::Redirections> host_redirections() {
+    const std::lock_guard lock(reading);
+    if (const uint64_t wanted = redirections_wanted; wanted != redirections_read) {
+      redirections = std::make_shared<sockets::Redirections>(host_services.redirections());
+      redirections_read = wanted;
+    }
+    return redirections;
+  }
 
-void Sweeper::suspect(const std::set<Key>& peers) {
-  suspected_ = steady_now();
-  for (const auto& [name, vm] : vms_) {
-    for (const Key& peer : peers) {
-      if (peer.tenant == vm.tenant) look_twice(name, peer.address);
+  Ruling rule(const std::string& vm, const AddressKey& peer, Time heard) {
+    const std::shared_lock lock(consulting);
+    return consult ? consult(vm, peer, heard) : Ruling();
+  }
+
+  std::shared_mutex consulting;  // over the next
+  Consult consult;
+
+  base::Descriptor host_netns = base::open_file("/proc/thread-self/ns/net", O_RDONLY);
+  std::atomic<uint64_t> redirections_wanted = 1;
+  std::mutex reading;  // over the next three
+  sockets::Services host_services{host_netns.get()};
+  std::shared_ptr<const sockets::Redirections> redirections;
+  uint64_t redirections_read = 0;
+
+  std::atomic<uint64_t> reset = 0;
+  std::atomic<uint64_t> challenged = 0;
+};
+
+class Sweeper::SweepingThread {
+ public:
+  // What the thread has yet to take in. Its size is bounded by the number of addresses in the fleet.
+  struct Inbox {
+    std::set<Address> peers;
+    bool everything = false;
+    bool twice = false;
+    bool removed = false;
+  };
+
+  SweepingThread(std::shared_ptr<CommonGround> common, std::string name, uint64_t tenant, int netns)
+      : common_(std::move(common)), name_(std::move(name)), tenant_(tenant), territory_(netns) {}
+
+  [[nodiscard]] uint64_t tenant() const { return tenant_; }
+
+  CrashMark& crash_mark() { return territory_.crash_mark(); }
+
+  void post(const std::function<void(Inbox&)>& fill) {
+    const std::lock_guard lock(mutex_);
+    fill(inbox_ ? *inbox_ : inbox_.emplace());
+    posted_.notify_one();
+  }
+
+  void run() {
+    pthread_setname_np(pthread_self(), "nearwire-sweep");
+    setpriority(PRIO_PROCESS, gettid(), kNiceness);
+    Time retry_delay = kRetryDelay;
+    for (Time wake = steady_now(); take_inbox(wake);) {
+      try {
+        if (planner_.next_sweep() <= steady_now()) sweep();
+        if (planner_.next_sweep() == kForever) territory_.rest();
+        wake = std::min(planner_.next_sweep(), crash_mark().tend());
+        retry_delay = kRetryDelay;
+      } catch (const std::exception& error) {
+        log::warning("connections_not_checked", {{"vm", name_}, {"error", error.what()}});
+        planner_.suspect_all(steady_now());
+        wake = steady_now() + retry_delay;
+        retry_delay = std::min(2 * retry_delay, kLongestRetryDelay);
+      }
     }
   }
-  arm();
+
+ private:
+  // Waits for news, or until `wake`. False once the VM has been removed.
+  bool take_inbox(Time wake) {
+    std::unique_lock lock(mutex_);
+    const Time limit = std::min<Time>(wake, steady_now() + 24h);
+    posted_.wait_until(lock, std::chrono::steady_clock::time_point(limit),
+                       [this] { return inbox_.has_value(); });
+    const Inbox news = std::exchange(inbox_, std::nullopt).value_or(Inbox());
+    lock.unlock();
+    const Time now = steady_now();
+    for (const Address& peer : news.peers) planner_.suspect(peer, now);
+    if (news.everything) planner_.suspect_all(now, news.twice);
+    return !news.removed;
+  }
+
+  void sweep() {
+    const SweepPlanner::Scope scope = planner_.due(steady_now());
+    const Listing listing = territory_.list(scope, *common_->host_redirections());
+    const auto consult = [this](const Address& peer, Time heard) {
+      return common_->rule(name_, {tenant_, peer}, heard);
+    };
+    const SweepOrders orders = planner_.sweep(scope, listing, consult, steady_now());
+    const size_t reset = territory_.carry_out(orders);
+    common_->reset += reset;
+    common_->challenged += orders.challenges.size();
+    if (reset != 0) log::info("connections_reset", {{"vm", name_}, {"count", reset}});
+  }
+
+  const std::shared_ptr<CommonGround> common_;
+  const std::string name_;
+  const uint64_t tenant_;
+
+  std::mutex mutex_;  // over the inbox, and never held during a sweep
+  std::condition_variable posted_;
+  std::optional<Inbox> inbox_;
+
+  // The thread's own.
+  Territory territory_;
+  SweepPlanner planner_;
+};
+
+Sweeper::Sweeper(Consult consult) : common_(std::make_shared<CommonGround>()), started_(steady_now()) {
+  common_->consult = std::move(consult);
+}
+
+Sweeper::~Sweeper() {
+  while (!threads_.empty()) remove(std::string(threads_.begin()->first));
+  const std::lock_guard lock(common_->consulting);
+  common_->consult = nullptr;
+}
+
+void Sweeper::add(const std::string& name, uint64_t tenant, int netns, Time last_loss) {
+  auto sweeping = std::make_shared<SweepingThread>(common_, name, tenant, netns);
+  ++common_->redirections_wanted;
+  sweeping->post([&](SweepingThread::Inbox& inbox) {
+    inbox.everything = true;
+    inbox.twice = steady_now() < started_ + kCatchingUp;
+  });
+  remove(name);
+  sweeping->crash_mark().note_loss(last_loss);
+  std::thread([sweeping] { sweeping->run(); }).detach();
+  threads_.emplace(name, std::move(sweeping));
+}
+
+void Sweeper::depart(const std::string& name) {
+  if (const auto found = threads_.find(name); found != threads_.end()) found->second->crash_mark().give_up();
+}
+
+void Sweeper::remove(const std::string& name) {
+  depart(name);
+  if (const auto removed = threads_.extract(name))
+    removed.mapped()->post([](SweepingThread::Inbox& inbox) { inbox.removed = true; });
+}
+
+void Sweeper::suspect(const std::set<AddressKey>& peers, Translations translations) {
+  if (peers.empty()) return;
+  if (translations == Translations::kReadAnew) ++common_->redirections_wanted;
+  for (const auto& [name, sweeping] : threads_) {
+    const uint64_t tenant = sweeping->tenant();
+    const auto first = peers.lower_bound({tenant, {}});
+    if (first == peers.end() || first->tenant != tenant) continue;
+    sweeping->post([&](SweepingThread::Inbox& inbox) {
+      for (auto next = first; next != peers.end() && next->tenant == tenant; ++next)
+        inbox.peers.insert(next->address);
+    });
+  }
 }
 
 void Sweeper::suspect_all() {
-  suspected_ = steady_now();
-  for (const auto& [name, vm] : vms_) job(name, 0).everything = true;
-  arm();
+  ++common_->redirections_wanted;
+  for (const auto& [name, sweeping] : threads_)
+    sweeping->post([](SweepingThread::Inbox& inbox) { inbox.everything = true; });
 }
 
-Sweeper::Job& Sweeper::job(const std::string& vm, size_t attempt, Time delay) {
-  const Time due = ((steady_now() + kDelays.at(attempt) + delay) / kGrain + 1) * kGrain;
-  Job& job = jobs_[{due, vm}];
-  job.attempt = std::min(job.attempt, attempt);
-  return job;
+uint64_t Sweeper::sockets_reset() const {
+  return common_->reset;
 }
 
-// A socket is not listed in the moment in which a hand-back rebuilds it.
-void Sweeper::look_twice(const std::string& vm, const Address& peer, Time delay) {
-  for (const size_t attempt : {0, 1}) job(vm, attempt, delay).peers.insert(peer);
-}
-
-// One VM a turn of the loop, so that ticks and datagrams come in between. A backlog merges. News of
-// particular peers goes before routine and second looks.
-void Sweeper::run_due() {
-  const Time now = steady_now();
-  if (!jobs_.empty() && jobs_.begin()->first.first <= now) {
-    const auto later = jobs_.lower_bound({now + 1ms, ""});
-    const auto urgent = std::find_if(jobs_.begin(), later, [](const auto& entry) {
-      return entry.second.attempt == 0 && !entry.second.peers.empty();
-    });
-    const std::string name = (urgent != later ? urgent : jobs_.begin())->first.second;
-    Job merged;
-    for (auto next = jobs_.begin(); next != jobs_.end() && next->first.first <= now;) {
-      if (next->first.second != name) {
-        ++next;
-        continue;
-      }
-      merged.everything |= next->second.everything;
-      merged.peers.merge(next->second.peers);
-      merged.attempt = std::min(merged.attempt, next->second.attempt);
-      next = jobs_.erase(next);
-    }
-    if (vms_.contains(name)) run(name, merged);
-  } else {
-    send_challenges();
-  }
-  arm();
-}
-
-void Sweeper::run(const std::string& name, const Job& due) {
-  Vm& vm = vms_.at(name);
-  Job again = due;
-  try {
-    Swept swept = sweep(*vm.territory, due.everything ? std::set<Address>() : due.peers, host_redirections(),
-                        [&](const Address& peer) {
-                          return rule_(name, {vm.tenant, peer});
-                        });
-    if (swept.reset != 0) log::info("connections_reset", {{"vm", name}, {"count", swept.reset}});
-    reset_ += swept.reset;
-    vm.doubtful.merge(swept.doubtful);
-    if (!swept.pending.empty()) job(name, 0, kPendingDelay).peers.merge(swept.pending);
-    if (!swept.asked.empty()) job(name, 0, kAnswerDelay).peers.merge(swept.asked);
-    if (!swept.spared.empty()) job(name, 0, kSparedDelay).peers.merge(swept.spared);
-    for (const auto& [peer, time] : swept.deferred) look_twice(name, peer, time - steady_now());
-    again = {.peers = swept.unsettled};
-  } catch (const std::exception& error) {
-    log::warning("connections_not_checked", {{"vm", name}, {"error", error.what()}});
-  }
-  if ((again.everything || !again.peers.empty()) && due.attempt + 1 < kDelays.size()) {
-    Job& next = job(name, due.attempt + 1);
-    next.everything |= again.everything;
-    next.peers.merge(again.peers);
-  }
-}
-
-// The VM with the fewest goes first, as a handful are for an address that has changed hands.
-void Sweeper::send_challenges() {
-  const auto next = std::ranges::min_element(vms_, {}, [](const auto& entry) {
-    return entry.second.doubtful.empty() ? SIZE_MAX : entry.second.doubtful.size();
-  });
-  if (next == vms_.end()) return;
-  auto& [name, vm] = *next;
-  std::vector<sockets::Flow> flows;
-  while (!vm.doubtful.empty() && flows.size() < kChallengesATurn)
-    flows.push_back(vm.doubtful.extract(vm.doubtful.begin()).value());
-  try {
-    challenge(*vm.territory, flows);
-    challenged_ += flows.size();
-  } catch (const std::exception& error) {
-    log::warning("connections_not_checked", {{"vm", name}, {"error", error.what()}});
-  }
-}
-
-// Read once for all the VMs that an event concerns.
-const Redirections& Sweeper::host_redirections() {
-  if (redirections_read_ <= suspected_) {
-    redirections_read_ = steady_now();
-    redirections_ = host_conntrack_.redirections();
-  }
-  return redirections_;
-}
-
-void Sweeper::arm() {
-  const bool busy =
-      std::ranges::any_of(vms_, [](const auto& entry) { return !entry.second.doubtful.empty(); });
-  if (!busy && jobs_.empty()) return;
-  timer_.expires_at(std::chrono::steady_clock::time_point(busy ? steady_now() : jobs_.begin()->first.first));
-  timer_.async_wait([this](std::error_code cancelled) {
-    if (!cancelled) run_due();
-  });
+uint64_t Sweeper::sockets_challenged() const {
+  return common_->challenged;
 }
 
 }  // namespace nearwire::fleet

@@ -4,6 +4,7 @@
 
 #include "agent/fleet/message.hpp"
 #include "base/descriptor.hpp"
+#include "sockets/echo.hpp"
 
 namespace nearwire::fleet {
 
@@ -11,9 +12,9 @@ Time steady_now();
 
 // The fleet's two sockets: UDP for agents, and ICMP echo for their kernels. Nothing here blocks, and a packet
 // that cannot be sent is simply lost.
-class Transport {
+class FleetSockets {
  public:
-  Transport(const Endpoint& self, const Secret& secret);
+  FleetSockets(const Endpoint& self, const Secret& secret);
 
   // Readable when `receive` has something. Echo replies wake nobody: they wait for the next tick.
   [[nodiscard]] int descriptor() const { return udp_.get(); }
@@ -22,15 +23,14 @@ class Transport {
   void echo(const Endpoint& host, Time now) const;
 
   // Each shows a bounded number of packets, so that a flood cannot hold up the ticks.
-  void receive(const std::function<void(std::string_view datagram, Time arrived)>& visit) const;
+  void receive(const std::function<void(std::string_view datagram, const Endpoint& source)>& visit) const;
   void receive_echoes(const std::function<void(const Endpoint& host, Time asked)>& visit) const;
 
  private:
-  int family_;
   Secret secret_;
   uint64_t nonce_ = 0;  // in every echo, so that no reply to an earlier agent counts
   base::Descriptor udp_;
-  base::Descriptor icmp_;
+  sockets::EchoSocket icmp_;
 };
 
 }  // namespace nearwire::fleet

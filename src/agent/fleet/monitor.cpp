@@ -1,0 +1,324 @@
+#include "agent/fleet/monitor.hpp"
+
+#include <fcntl.h>
+#include <sodium.h>
+#include <sys/resource.h>
+
+#include <asio/dispatch.hpp>
+#include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
+#include <mutex>
+#include <thread>
+
+#include "agent/fleet/anchors.hpp"
+#include "agent/fleet/identity.hpp"
+#include "agent/fleet/node.hpp"
+#include "agent/fleet/store.hpp"
+#include "agent/fleet/sweeper.hpp"
+#include "agent/fleet/transport.hpp"
+#include "base/error.hpp"
+#include "base/log.hpp"
+
+namespace nearwire::fleet {
+namespace {
+
+// The thread does little, and its deadlines must hold on a host whose VMs use every core.
+constexpr int kNiceness = -20;
+// How long a host answers for a VM that has left it, if no other announces the arrival.
+constexpr Time kUnclaimed = 60s;
+constexpr Time kLongestFlush = 200ms;
+
+uint64_t random_number() {
+  uint64_t number = 0;
+  randombytes_buf(&number, sizeof number);
+  return number;
+}
+
+}  // namespace
+
+// Whoever holds the mutex works on the node and then commits: the agent's main loop, the probing thread, or a
+// VM's sweeping thread. Nothing that is done under it can block.
+class CrashMonitor::Workings {
+ public:
+  Workings(const FleetSettings& settings, const std::filesystem::path& state_folder, Crashed crashed)
+      : identity_(settings),
+        crashed_(std::move(crashed)),
+        node_(identity_.self, identity_.secret, identity_.seeds, random_number(), identity_.patience),
+        store_(state_folder, identity_.self.boot) {
+    if (!identity_.alone) transport_.emplace(identity_.self.endpoint, identity_.secret);
+    const Time now = steady_now();
+    for (const AddressRecord& record : store_.load()) {
+      if (!identity_.alone || record.host.boot == identity_.self.boot) node_.learn(record, now);
+    }
+    for (const AddressRecord& record : store_.load_departures()) node_.resume_departure(record);
+    for (const Detector::Suspect& suspect : store_.load_suspects()) node_.detector().resume(suspect, now);
+    for (const AddressRecord& record : node_.directory().hosted()) {
+      if (has_ended(record.anchor)) note_end(record.anchor);
+    }
+    commit();
+    if (transport_) {
+      readable_.assign(
+          base::check(fcntl(transport_->descriptor(), F_DUPFD_CLOEXEC, 0), "cannot copy a descriptor"));
+      await_datagrams();
+    }
+    thread_ = std::jthread([this] { run(); });
+  }
+  Workings(const Workings&) = delete;
+  Workings& operator=(const Workings&) = delete;
+  ~Workings() { loop_.stop(); }
+
+  void add(const MonitoredVm& vm, Arrival arrival) {
+    const uint64_t tenant = hash_of(vm.tenant);
+    Resident resident{{}, vm.incarnation, anchor_of(vm.pid)};
+    for (const Address& address : vm.addresses) resident.keys.push_back({tenant, address});
+
+    const std::lock_guard lock(mutex_);
+    if (arrival == Arrival::kRestored && node_.directory().is_dead(resident)) {
+      asio::post(loop_, [this, vm] { crashed_(vm.name, vm.incarnation); });
+      return;
+    }
+    sweeper_.add(vm.name, tenant, vm.netns, node_.last_loss());
+    if (const auto old = vms_.find(vm.name); old != vms_.end()) {
+      Resident given_up = old->second.resident;
+      std::erase_if(given_up.keys,
+                    [&](const AddressKey& key) { return std::ranges::count(resident.keys, key) != 0; });
+      node_.directory().end(given_up, VmFate::kRemoved, steady_now());
+    }
+    vms_[vm.name] = {resident, node_.welcome(resident, arrival, steady_now())};
+    commit();
+    asio::post(loop_, [this] { watch_anchors(); });
+  }
+
+  void depart(const std::string& name) {
+    const std::lock_guard lock(mutex_);
+    const auto found = vms_.find(name);
+    if (found == vms_.end()) return;
+    found->second.departed = true;
+    sweeper_.depart(name);
+    node_.depart(found->second.resident, steady_now());
+    commit();
+  }
+
+  void remove(const std::string& name, bool crashed) {
+    const std::lock_guard lock(mutex_);
+    const auto removed = vms_.extract(name);
+    if (!removed) return;
+    const LocalVm& vm = removed.mapped();
+    sweeper_.remove(name);
+    if (vm.departed && !crashed && !identity_.alone) {
+      after(kUnclaimed, [this, resident = vm.resident] { give_up(resident); });
+    } else {
+      const bool dead = crashed || (!vm.departed && has_ended(vm.resident.anchor));
+      node_.directory().end(vm.resident, dead ? VmFate::kDead : VmFate::kRemoved, steady_now());
+      commit();
+    }
+    asio::post(loop_, [this] { watch_anchors(); });
+  }
+
+  void introduce(const std::vector<Endpoint>& hosts) {
+    if (identity_.alone) return;
+    std::vector<Endpoint> seeds = identity_.seeds;
+    std::ranges::copy_if(hosts, std::back_inserter(seeds), [&](const Endpoint& host) {
+      return host.address.family() == identity_.self.endpoint.address.family();
+    });
+    const std::lock_guard lock(mutex_);
+    node_.set_seeds(seeds);
+    commit();
+  }
+
+  void flush() { store_.flush(kLongestFlush); }
+
+  nlohmann::json status() {
+    const std::lock_guard lock(mutex_);
+    const Node::Counters& counters = node_.counters();
+    return {
+        {"known_hosts", node_.known_hosts() + 1},    {"reachable_hosts", node_.reachable_hosts() + 1},
+        {"mute_hosts", node_.mute_hosts()},          {"addresses", node_.directory().size()},
+        {"datagrams_received", counters.received},   {"datagrams_sent", counters.sent},
+        {"datagrams_rejected", counters.rejected},   {"datagrams_repeated", counters.repeated},
+        {"datagrams_forwarded", counters.forwarded}, {"echoes_sent", counters.echoes},
+        {"alarms_raised", counters.alarms},          {"host_verdicts", counters.verdicts},
+        {"sockets_reset", sweeper_.sockets_reset()}, {"sockets_challenged", sweeper_.sockets_challenged()}};
+  }
+
+ private:
+  void run() {
+    pthread_setname_np(pthread_self(), "nearwire-fleet");
+    setpriority(PRIO_PROCESS, gettid(), kNiceness);
+    while (!loop_.stopped()) {
+      try {
+        loop_.run();
+      } catch (const std::exception& error) {
+        log::error("crash_detection_error", {{"error", error.what()}});
+      }
+    }
+  }
+
+  void after(Time delay, std::function<void()> action) {
+    auto timer = std::make_shared<asio::steady_timer>(loop_, delay);
+    timer->async_wait([timer, action = std::move(action)](std::error_code) { action(); });
+  }
+
+  // With the mutex held, after any change to the node. The datagrams leave before the caller has its answer,
+  // so that other hosts know of a VM even if this agent is killed before its files are written.
+  void commit() {
+    const Node::Effects effects = node_.take_effects(steady_now());
+    for (const Node::Datagram& datagram : effects.datagrams) transport_->send(datagram.to, datagram.bytes);
+    for (const Endpoint& host : effects.echoes) transport_->echo(host, steady_now());
+    sweeper_.suspect(effects.changes.suspect, Sweeper::Translations::kReadAnew);
+    sweeper_.suspect(effects.overdue, Sweeper::Translations::kAsRead);
+    if (effects.suspect_all) sweeper_.suspect_all();
+    store_.save(effects.changes.records, node_.directory());
+    store_.save_departures(node_.departures());
+    for (const Endpoint& host : effects.fell_silent) log::warning("host_silent", {{"peer", host.text()}});
+    for (const Endpoint& host : effects.returned) log::info("host_returned", {{"peer", host.text()}});
+    if (effects.changes.twin)
+      log::error("fleet_address_in_use", {{"listen", identity_.self.endpoint.text()}});
+    if (effects.changes.hosted) asio::post(loop_, [this] { watch_anchors(); });
+    if (const Time due = node_.next_tick(); std::exchange(next_tick_, due) != due)
+      asio::dispatch(loop_, [this, due] { await_tick(due); });
+  }
+
+  void receive() {
+    transport_->receive([this](std::string_view datagram, const Endpoint& source) {
+      node_.receive(datagram, source, steady_now());
+    });
+  }
+
+  void await_datagrams() {
+    readable_.async_wait(asio::posix::stream_descriptor::wait_read, [this](std::error_code) {
+      const std::lock_guard lock(mutex_);
+      await_datagrams();
+      receive();
+      commit();
+    });
+  }
+
+  // Another thread's request may be overtaken by this thread's own, so a later time yields to an earlier one.
+  void await_tick(Time due) {
+    const std::chrono::steady_clock::time_point at(std::max(due, Time()));
+    if (tick_awaited_ && tick_timer_.expiry() <= at) return;
+    tick_awaited_ = true;
+    tick_timer_.expires_at(at);
+    tick_timer_.async_wait([this](std::error_code cancelled) {
+      if (!cancelled) tick();
+    });
+  }
+
+  void tick() {
+    const std::lock_guard lock(mutex_);
+    tick_awaited_ = false;
+    if (const Time due = node_.next_tick(); due > steady_now()) return await_tick(due);
+    if (transport_) {
+      receive();
+      transport_->receive_echoes(
+          [this](const Endpoint& host, Time asked) { node_.echoed(host, asked, steady_now()); });
+    }
+    node_.tick(steady_now());
+    await_tick(node_.next_tick());
+    store_.save_suspects(node_.detector().suspects());
+    commit();
+  }
+
+  void watch_anchors() {
+    std::set<Anchor> anchors;
+    {
+      const std::lock_guard lock(mutex_);
+      for (const AddressRecord& record : node_.directory().hosted()) anchors.insert(record.anchor);
+      for (const auto& [name, vm] : vms_) anchors.insert(vm.resident.anchor);
+    }
+    anchors_.watch(anchors);
+  }
+
+  void anchor_ended(const Anchor& anchor) {
+    const std::lock_guard lock(mutex_);
+    note_end(anchor);
+    for (const auto& [name, vm] : vms_) {
+      if (vm.resident.anchor != anchor) continue;
+      if (!vm.departed) node_.directory().end(vm.resident, VmFate::kDead, steady_now());
+      after(vm.departed ? Node::kDepartureGrace : 0ms,
+            [this, name = name, incarnation = vm.resident.incarnation] { crashed_(name, incarnation); });
+    }
+    commit();
+  }
+
+  void note_end(const Anchor& anchor) {
+    for (const AddressRecord& record : node_.directory().hosted()) {
+      if (record.anchor != anchor) continue;
+      log::info(node_.directory().dossier(record.key)->departed ? "vm_missing" : "vm_process_ended",
+                {{"address", record.key.address.text()}, {"pid", anchor.pid}});
+      node_.process_ended(record, steady_now());
+    }
+  }
+
+  void give_up(const Resident& resident) {
+    const std::lock_guard lock(mutex_);
+    const bool back = std::ranges::any_of(
+        vms_, [&](const auto& entry) { return entry.second.resident.keys == resident.keys; });
+    if (back) return;
+    node_.directory().end(resident, VmFate::kRemoved, steady_now());
+    commit();
+  }
+
+  Ruling rule(const std::string& name, const AddressKey& peer, Time heard) {
+    const std::lock_guard lock(mutex_);
+    const auto found = vms_.find(name);
+    if (found == vms_.end()) return {};
+    const LocalVm& vm = found->second;
+    return node_.consult(peer, heard, vm, steady_now());
+  }
+
+  const Identity identity_;
+  const Crashed crashed_;
+  std::optional<FleetSockets> transport_;
+
+  std::mutex mutex_;  // over the next four, and the calls that change the sweeper
+  Node node_;
+  Store store_;
+  std::map<std::string, LocalVm> vms_;
+  Time next_tick_ = kForever;  // as last given to the timer
+
+  asio::io_context loop_;
+  asio::steady_timer tick_timer_{loop_};
+  bool tick_awaited_ = false;
+  asio::posix::stream_descriptor readable_{loop_};
+  Anchors anchors_{loop_, [this](const Anchor& anchor) { anchor_ended(anchor); }};
+  Sweeper sweeper_{std::bind_front(&Workings::rule, this)};
+  std::jthread thread_;
+};
+
+CrashMonitor::CrashMonitor(const FleetSettings& settings, const std::filesystem::path& state_folder,
+                           Crashed crashed)
+    : workings_(std::make_unique<Workings>(settings, state_folder, std::move(crashed))) {}
+
+CrashMonitor::~CrashMonitor() = default;
+
+void CrashMonitor::add(const MonitoredVm& vm) {
+  workings_->add(vm, Arrival::kNew);
+}
+
+void CrashMonitor::restore(const MonitoredVm& vm) {
+  workings_->add(vm, Arrival::kRestored);
+}
+
+void CrashMonitor::depart(const std::string& name) {
+  workings_->depart(name);
+}
+
+void CrashMonitor::remove(const std::string& name, bool crashed) {
+  workings_->remove(name, crashed);
+}
+
+void CrashMonitor::introduce(const std::vector<Endpoint>& hosts) {
+  workings_->introduce(hosts);
+}
+
+void CrashMonitor::flush() {
+  workings_->flush();
+}
+
+nlohmann::json CrashMonitor::status() const {
+  return workings_->status();
+}
+
+}  // namespace nearwire::fleet

@@ -1,0 +1,72 @@
+// Crash detection as the agent sees it. A CrashMonitor notices when this host's VMs crash, exchanges that
+// news with the other hosts, notices hosts that fall silent, and resets the local sockets whose peers are
+// gone.
+//
+// One thread probes and reads datagrams, each VM has a thread that sweeps its sockets, and another writes the
+// state files. Calls return at once and take effect in order: none waits for a VM, a disk or the log.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "sockets/flow.hpp"
+
+namespace nearwire::fleet {
+
+struct FleetSettings {
+  std::string listen;              // ADDRESS:PORT at which other hosts reach this one. Empty: no other hosts
+  std::vector<std::string> peers;  // some other hosts' `listen`; the rest are learnt from them
+  std::filesystem::path key_file;  // the fleet's shared secret, at least 32 bytes
+  std::string partition_ms =
+      "1400";  // how long a host may be silent before connections are reset, or "never"
+};
+
+struct MonitoredVm {
+  std::string name;
+  std::string tenant;
+  uint64_t incarnation = 0;
+  std::vector<sockets::Address> addresses;
+  int netns = -1;  // a descriptor, which the CrashMonitor duplicates
+  pid_t pid = 0;   // the VM has crashed when this process ends. 0: only `remove` can say so
+};
+
+class CrashMonitor {
+ public:
+  // Called on the CrashMonitor's thread when the process of a VM, resident or departed, has ended.
+  using Crashed = std::function<void(const std::string& name, uint64_t incarnation)>;
+
+  // Throws if a setting is wrong or the port is taken.
+  CrashMonitor(const FleetSettings& settings, const std::filesystem::path& state_folder, Crashed crashed);
+  ~CrashMonitor();
+
+  // The VM has started or arrived here, or its departure was rolled back.
+  void add(const MonitoredVm& vm);
+  // The VM was here before the agent restarted. Unlike `add`, this yields to news that it has moved since.
+  void restore(const MonitoredVm& vm);
+  // This host still answers for the VM until another announces its arrival, and resets its sockets until
+  // `remove`.
+  void depart(const std::string& name);
+  // Partners get errors if `crashed`, or if the VM's process has ended. Otherwise their connections stay.
+  void remove(const std::string& name, bool crashed);
+
+  // More hosts to ask for the fleet, like `peers`. Each call replaces the last one's.
+  void introduce(const std::vector<sockets::Endpoint>& hosts);
+  // Waits a moment for the state files to be written, before an orderly stop.
+  void flush();
+
+  // Counters and the fleet's size, for `nearwire status`. All values are numbers.
+  [[nodiscard]] nlohmann::json status() const;
+
+ private:
+  class Workings;
+  std::unique_ptr<Workings> workings_;
+};
+
+}  // namespace nearwire::fleet

@@ -1,0 +1,82 @@
+// What an agent keeps about the datagrams of one peer: whether each is new, and when it was sent.
+//
+// Replays. An agent picks a random session each time it starts, and numbers its datagrams. Within a session
+// that is already trusted, only a higher number is accepted. Another session is trusted once it repeats the
+// challenge that this side currently sends to that peer, and the challenge then changes. So a datagram of an
+// earlier session, of either side, never holds the right response.
+//
+// Delays. A datagram's number also gives the sender's steady clock. The least difference between that and the
+// time of reading belongs to a datagram that did not wait. It tells when each of the others was sent, however
+// long it spent in the network's queues or in the socket of a frozen agent.
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "agent/fleet/message.hpp"
+
+namespace nearwire::fleet {
+
+class PeerLink {
+ public:
+  enum class Admission {
+    kFresh,
+    kNewSession,  // and fresh
+    kUnproven,    // answer with the challenge, in case it is genuine
+    kRepeated,
+  };
+
+  // `challenge` is random.
+  explicit PeerLink(uint64_t challenge) : challenge_(challenge) {}
+
+  [[nodiscard]] bool established() const { return session_ != 0; }
+
+  Admission admit(const Message& message) {
+    const bool same = established() && message.session == session_;
+    if (same && message.counter <= counter_) return Admission::kRepeated;
+    if (!same && message.response != challenge_) return Admission::kUnproven;
+    session_ = message.session;
+    counter_ = message.counter;
+    response_ = message.challenge;
+    if (same) return Admission::kFresh;
+    ++challenge_;
+    offsets_ = {};
+    return Admission::kNewSession;
+  }
+
+  // When an admitted datagram that is read `now` was sent, if it gives its sender's clock.
+  std::optional<Time> sent_at(const Message& message, Time now) {
+    const std::optional<Time> clock = clock_in(message.counter);
+    if (!clock) return std::nullopt;
+    if (++offsets_.samples > kLeastSamples && now - offsets_.began > kWindow)
+      offsets_ = {.earlier = offsets_.least, .began = now};
+    offsets_.least = std::min(offsets_.least, now - *clock);
+    return *clock + std::min(offsets_.least, offsets_.earlier);
+  }
+
+  void stamp(Message& message) const {
+    message.challenge = challenge_;
+    message.your_session = session_;
+    if (message.response == 0) message.response = response_;
+  }
+
+ private:
+  // Clocks drift apart, so only the last two windows of samples count.
+  static constexpr Time kWindow = 30s;
+  static constexpr int kLeastSamples = 16;
+
+  struct ClockOffsets {
+    Time least = kForever;    // in this window
+    Time earlier = kForever;  // the least in the one before
+    Time began = kNever;
+    int samples = 0;
+  };
+
+  uint64_t challenge_;
+  uint64_t session_ = 0;
+  uint64_t counter_ = 0;
+  uint64_t response_ = 0;
+  ClockOffsets offsets_{};
+};
+
+}  // namespace nearwire::fleet

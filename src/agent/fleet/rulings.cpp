@@ -1,0 +1,98 @@
+// What a host's knowledge of an address means for the connections to it.
+//
+// A death that a host saw resets every socket that has heard nothing since. Everything else is a presumption:
+// a silent host, a host that has rebooted, a VM that went missing between two hosts, and whatever still
+// answers at a dead VM's address. The VM is then asked itself, and keeps its connections while it answers.
+#include "agent/fleet/node.hpp"
+
+namespace nearwire::fleet {
+namespace {
+
+constexpr Time kClockGrain = 20ms;  // the kernel times a socket in ticks of up to 10 ms
+// So soon after a death, what comes from the address may be from the dead VM's kernel: a container's answers
+// until its link is removed.
+constexpr Time kLastWords = 500ms;
+// A socket that exists so soon after a death is the dead VM's, unless a next owner is announced.
+constexpr Time kDoomedWithin = 50ms;
+// A next owner's announcement may be lost, and is awaited until this long after the death. If the news of the
+// death was late too, the wait lasts for kRepeats after it, as far as the promise of 2 s allows.
+constexpr Time kAwaitingOwner = 1000ms;
+constexpr Time kAwaitingOwnerAtMost = 1600ms;
+constexpr Time kRepeats = 500ms;
+constexpr Time kLeastAsking = 200ms;
+constexpr Time kPartitionMemory = 10min;  // far longer than a VM stays in transit
+
+}  // namespace
+
+Ruling Node::ruling(const AddressKey& peer, Time now, Time silence_from) const {
+  const Directory::Dossier* known = directory_.dossier(peer);
+  if (known == nullptr || directory_.is_contested(peer)) return {};
+  const AddressRecord& record = known->record;
+  Ruling ruling{.reset_before = std::min(known->predecessor_died + kClockGrain, known->born - kClockGrain)};
+  if (known->predecessor_died == kNever) ruling.reset_before = kNever;
+  if (record.fate == VmFate::kRemoved) return ruling;
+  if (record.fate == VmFate::kRunning) {
+    ruling.challenge_before = known->changed_hands + kClockGrain;
+    if (now - partitioned_ < kPartitionMemory) ruling.parted_before = partitioned_;
+    rule_on_silence(ruling, *known, silence_from, now);
+  }
+  if (known->missing_since || record.anchor == kVanished) {
+    const Time since = known->missing_since.value_or(record.since);
+    presume(ruling, *known, since + kSettling, since + patience_, now);
+  } else if (known->reboot.by != kNever) {
+    presume(ruling, *known, known->reboot.by, known->reboot.learned + kLeastAsking, now);
+  } else if (record.fate == VmFate::kDead) {
+    ruling.settled_at = known->learned + kSettling;
+    ruling.reset_before = record.since + kClockGrain;
+    ruling.doomed_before = record.since + kDoomedWithin;
+    const Time due = std::clamp(known->learned + kRepeats, record.since + kAwaitingOwner,
+                                record.since + kAwaitingOwnerAtMost);
+    ruling.doubted_from = std::max({record.since + kLastWords, known->learned + kSettling, now - patience_});
+    const bool overdue = now >= std::max(due, ruling.settled_at + kLeastAsking);
+    ruling.presumption = overdue ? Presumption::kLost : Presumption::kInDoubt;
+  }
+  return ruling;
+}
+
+Ruling Node::consult(const AddressKey& peer, Time heard, const LocalVm& vm, Time now) {
+  if (!vm.departed) {
+    sighted(peer, heard);
+    return ruling(peer, now, vm.silence_from);
+  }
+  // What a VM hears after it has left says nothing of what this host can reach. The reverse holds too, once
+  // another host has announced the VM, or if this host is the one that is cut off.
+  directory_.note_heard(peer, heard);
+  const bool out_of_sight =
+      detector_.reachable().empty() || std::ranges::any_of(vm.resident.keys, [&](const AddressKey& key) {
+        const AddressRecord* known = directory_.find(key);
+        return known != nullptr && known->host.boot != self_.boot;
+      });
+  return ruling(peer, now, out_of_sight ? kForever : vm.silence_from);
+}
+
+// The peer is lost from `due` on, unless it has been heard since `doubted_from` and lately.
+void Node::presume(Ruling& ruling, const Directory::Dossier& peer, Time doubted_from, Time due,
+                   Time now) const {
+  if (ruling.presumption == Presumption::kLost) return;
+  ruling.doubted_from = std::max(doubted_from, now - patience_ + Detector::kTick);
+  const bool lost = now >= due && peer.heard < ruling.doubted_from &&
+                    !detector_.is_congested(
+                        std::max({doubted_from, peer.heard + Detector::kPressingAt, peer.learned}), now);
+  ruling.presumption = lost ? Presumption::kLost : Presumption::kInDoubt;
+}
+
+void Node::rule_on_silence(Ruling& ruling, const Directory::Dossier& peer, Time silence_from,
+                           Time now) const {
+  const Endpoint& host = peer.record.host.endpoint;
+  if (const auto silence = detector_.silence_of(host)) {
+    const Time due = silence->began + patience_ - Detector::kTick / 2;
+    // With a long patience, the VMs are left alone until the end of it is near.
+    if (now < due - Detector::kPatience && peer.heard < silence->began - patience_) return;
+    const bool confirmed = silence->confirmed >= std::max(silence_from, peers_.at(host).silence_from);
+    presume(ruling, peer, kNever, confirmed ? due : kForever, now);
+  } else if (detector_.pressed(host)) {
+    presume(ruling, peer, kNever, kForever, now);
+  }
+}
+
+}  // namespace nearwire::fleet

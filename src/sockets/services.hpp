@@ -1,0 +1,30 @@
+// Service addresses: those that a network namespace replaces by the address of a backend, with its firewall's
+// DNAT or with IPVS.
+#pragma once
+
+#include <istream>
+
+#include "sockets/conntrack.hpp"
+
+namespace nearwire::sockets {
+
+// TCP connections that are sent to another address than they asked for, each with what it becomes.
+using Redirections = std::map<Flow, Flow>;
+
+// Reads a table in the form of /proc/net/ip_vs_conn.
+Redirections parse_ipvs_connections(std::istream& table);
+
+class Services {
+ public:
+  // `netns` must outlive it.
+  explicit Services(int netns) : netns_(netns), conntrack_(netns) {}
+
+  // It walks the kernel's whole tables, unless the namespace has nothing in them.
+  Redirections redirections();
+
+ private:
+  int netns_;
+  Conntrack conntrack_;
+};
+
+}  // namespace nearwire::sockets

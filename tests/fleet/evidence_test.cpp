@@ -1,0 +1,237 @@
+// Simulated connections under the faults that once reset living ones, or hid a death. VM h is on host h.
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "schedule.hpp"
+
+namespace nearwire::fleet {
+namespace {
+
+using Traffic = Simulation::Traffic;
+
+constexpr Time kPromise = 2s;
+
+class Evidence : public testing::Test {
+ protected:
+  Simulation& start(size_t hosts, Time patience = Detector::kPatience) {
+    return fleet_.emplace(
+        hosts, 2, seed,
+        Simulation::Options{.clocks_differ = true, .note_condemned = false, .patience = patience});
+  }
+  void TearDown() override {
+    if (HasFailure()) std::cerr << "seed " << seed << '\n';
+  }
+
+  size_t ended_sockets() const {
+    return std::ranges::count(fleet_->sockets, false, &Simulation::TcpEnd::open);
+  }
+
+  const uint64_t seed = std::random_device()();
+
+ private:
+  std::optional<Simulation> fleet_;
+};
+
+TEST_F(Evidence, BulkTrafficThatFillsAQueueResetsNoIdleConnection) {
+  for (const auto queue : {&Simulation::Machine::queue_out, &Simulation::Machine::queue_in}) {
+    Simulation& fleet = start(64);
+    for (size_t vm = 1; vm < 64; ++vm) fleet.connect(vm, 64);
+    fleet.connect(0, 30, Traffic::kBulk);
+    fleet.machines[0].*queue = 2400ms;
+    fleet.run(10s);
+    EXPECT_EQ(ended_sockets(), 0);
+  }
+}
+
+TEST_F(Evidence, OneHostThatHearsTwoRacksKeepsTheirConnectionsAndCarriesTheirNews) {
+  Simulation& fleet = start(64);
+  for (size_t vm = 0; vm < 31; ++vm) fleet.connect(vm, vm + 32);
+  fleet.cut = [](size_t from, size_t to) { return from != 63 && to != 63 && (from < 32) != (to < 32); };
+  fleet.run(4s);
+  EXPECT_EQ(ended_sockets(), 0);
+  fleet.crash_vm(40, 40);
+  fleet.crash_host(50);
+  fleet.run(kPromise);
+  EXPECT_FALSE(fleet.sockets[2 * 8].open());
+  EXPECT_FALSE(fleet.sockets[2 * 18].open());
+  EXPECT_EQ(ended_sockets(), 2);
+}
+
+TEST_F(Evidence, OneIdleConnectionOutlivesACutOfTheAgentsUnderLoss) {
+  Simulation& fleet = start(2);
+  fleet.connect(0, 1);
+  const size_t busy = fleet.connect(0, 1, Traffic::kBusy);
+  fleet.machines[0].agent_cut_off = true;
+  fleet.loss = 0.2;
+  fleet.run(3s);
+  fleet.close(busy);
+  fleet.run(10min);
+  EXPECT_EQ(ended_sockets(), 2);
+  fleet.crash_host(1);
+  fleet.run(kPromise);
+  EXPECT_FALSE(fleet.sockets[0].open());
+}
+
+TEST_F(Evidence, AVmThatHasLeftIsNoSignOfItsOldHostsLife) {
+  Simulation& fleet = start(4);
+  const size_t to_the_moved = fleet.connect(2, 0, Traffic::kBusy);
+  const size_t to_the_dead = fleet.connect(2, 4);
+  fleet.machines[1].paused = true;
+  fleet.depart(0, 0);
+  fleet.runs[fleet.run_of(0)].host = 1;
+  fleet.run(50ms);
+  fleet.crash_host(0);
+  fleet.run(kPromise);
+  EXPECT_FALSE(fleet.sockets[to_the_dead].open());
+  fleet.run(10s);
+  EXPECT_TRUE(fleet.sockets[to_the_moved].open());
+}
+
+// The VM's last incarnation has moved often, so its version is high, and a fresh host knows nothing of it.
+TEST_F(Evidence, AHostThatBootsWithNoNetworkStillHasItsVmsBelieved) {
+  for (const bool whole_host : {false, true}) {
+    Simulation& fleet = start(3);
+    for (int move = 0; move < 10; ++move) {
+      fleet.migrate(1, 1 + move % 2, 2 - move % 2);
+      fleet.run(100ms);
+    }
+    fleet.crash_vm(1, 1);
+    fleet.run(1s);
+    for (const size_t host : {1, 2}) fleet.crash_host(host);
+    fleet.machines[2].side = 1;
+    fleet.reboot(2);
+    fleet.start_vm(1, 2);
+    fleet.run(3s);
+    fleet.machines[2].side = 0;
+    fleet.run(3s);
+    const size_t socket = fleet.connect(0, 1);
+    fleet.run(3s);
+    ASSERT_TRUE(fleet.sockets[socket].open());
+    whole_host ? fleet.crash_host(2) : fleet.crash_vm(1, 2);
+    fleet.run(kPromise);
+    EXPECT_FALSE(fleet.sockets[socket].open());
+  }
+}
+
+TEST_F(Evidence, AQuickRestartUnderLossHidesTheDeathFromNoSocket) {
+  for (const size_t next_host : {1, 2}) {
+    for (const bool whole_host : {false, true}) {
+      if (whole_host && next_host == 1) continue;
+      Simulation& fleet = start(3);
+      for (int made = 0; made < 1000; ++made) fleet.connect(0, 1);
+      fleet.loss = 0.2;
+      fleet.run(1s);
+      fleet.machines[0].side = 1;
+      whole_host ? fleet.crash_host(1) : fleet.crash_vm(1, 1);
+      fleet.run(100ms);
+      fleet.start_vm(1, next_host);
+      fleet.run(400ms);
+      fleet.machines[0].side = 0;
+      fleet.run(kPromise - 500ms);
+      EXPECT_EQ(ended_sockets(), 1000) << next_host << whole_host;
+    }
+  }
+}
+
+TEST_F(Evidence, AWaitingConnectFailsHoweverLateTheNews) {
+  for (const Time late : {0ms, 1100ms, 1600ms, 60000ms}) {
+    Simulation& fleet = start(2);
+    const size_t socket = fleet.connect(0, 1, Traffic::kConnecting);
+    fleet.machines[0].paused = true;
+    fleet.crash_vm(1, 1);
+    fleet.run(late);
+    fleet.resume_agent(0);
+    fleet.run(std::max<Time>(kPromise - late, 400ms));
+    EXPECT_FALSE(fleet.sockets[socket].open()) << late.count();
+  }
+}
+
+TEST_F(Evidence, NewsThatWaitedInAQueueKeepsItsAge) {
+  Simulation& fleet = start(2);
+  const Time crashed = fleet.now;
+  fleet.machines[1].queue_out = 3s;
+  fleet.crash_vm(1, 1);
+  fleet.run(4s);
+  Simulation::Machine& partner = fleet.machines[0];
+  const Time believed = partner.agent->directory().find(Simulation::key(1))->since - partner.clock;
+  EXPECT_NEAR(believed.count(), crashed.count(), 5);
+}
+
+TEST_F(Evidence, ALongerPatienceKeepsConnectionsThroughALongerPartition) {
+  for (const Time patience : {Time(10s), kGreatestAge}) {
+    Simulation& fleet = start(3, patience);
+    const size_t socket = fleet.connect(0, 1);
+    const size_t to_the_crashing = fleet.connect(0, 2);
+    fleet.machines[1].side = 1;
+    fleet.run(9s);
+    fleet.crash_vm(2, 2);
+    fleet.run(500ms);
+    fleet.machines[1].side = 0;
+    fleet.run(20s);
+    EXPECT_TRUE(fleet.sockets[socket].open() && fleet.sockets[socket + 1].open());
+    EXPECT_FALSE(fleet.sockets[to_the_crashing].open());
+
+    const Time crashed = fleet.now;
+    fleet.crash_host(1);
+    fleet.run(2h);
+    if (patience == kGreatestAge) {
+      EXPECT_TRUE(fleet.sockets[socket].open());
+      fleet.reboot(1);
+      fleet.run(kPromise);
+      EXPECT_FALSE(fleet.sockets[socket].open());
+    } else {
+      EXPECT_NEAR((fleet.sockets[socket].ended - crashed).count(), patience.count(), 400);
+    }
+  }
+}
+
+// docs/fleet.md has the sum, for a loss at which no test could wait for a false verdict. At 70% they can be
+// counted. The other host has no agent, so the echoes are all there is.
+TEST_F(Evidence, FalseVerdictsAreNoCommonerThanTheSumSays) {
+  constexpr double kLoss = 0.7;
+  constexpr Time kSpan = 2h;
+  constexpr int kEchoes = 36;
+  Simulation& fleet = start(2);
+  fleet.kill_agent(1);
+  fleet.loss = kLoss;
+  fleet.run(kSpan);
+  const double unanswered = 1 - (1 - kLoss) * (1 - kLoss);
+  const double most = static_cast<double>(kSpan / Detector::kHeartbeat) * std::pow(unanswered, kEchoes);
+  const auto verdicts = static_cast<double>(fleet.machines[0].agent->counters().verdicts);
+  RecordProperty("verdicts", std::to_string(verdicts) + " of at most " + std::to_string(most));
+  EXPECT_LT(verdicts, most);
+  EXPECT_GT(verdicts, most / 10);
+}
+
+// Fixed seeds. The program fleet_schedules plays fresh ones, and many more.
+TEST(Schedules, KeepEveryPromise) {
+  Findings all;
+  for (const auto& [hosts, count] : {std::pair(64, 20), std::pair(8, 300), std::pair(3, 300)}) {
+    for (int seed = 1; seed <= count; ++seed) {
+      const Played played = play_schedule(hosts, seed);
+      EXPECT_TRUE(played.findings.clean()) << hosts << " hosts, seed " << seed << '\n'
+                                           << played.story << played.findings.breaches();
+      all.add(played.findings);
+    }
+  }
+  EXPECT_GT(all.deaths_heard, 1000);
+  EXPECT_GT(all.partition_resets, 100);
+}
+
+TEST(Referee, FindsAFalseResetAndAMissedDeath) {
+  Simulation fleet(3, 1, 1, {.note_condemned = false});
+  const size_t living = fleet.connect(0, 1);
+  fleet.connect(0, 2);
+  Referee referee(fleet);
+  fleet.run(2s);
+  fleet.on_reset(living, 0);
+  fleet.runs[2].died = fleet.now;  // and nobody sees it
+  fleet.run(5s);
+  const Findings findings = referee.conclude();
+  EXPECT_EQ(findings.false_resets.size(), 1);
+  EXPECT_EQ(findings.missed_deaths.size(), 1);
+}
+
+}  // namespace
+}  // namespace nearwire::fleet

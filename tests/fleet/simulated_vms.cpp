@@ -1,0 +1,227 @@
+// The simulation's VMs. A socket knows when it last heard its peer, answers one stray SYN in 500 ms, and is
+// ended by the reset that a stranger at its peer's address sends back.
+#include "simulation.hpp"
+
+namespace nearwire::fleet {
+namespace {
+
+constexpr Time kTalkEvery = 50ms;
+constexpr Time kStrayAnswerRest = 500ms;  // net.ipv4.tcp_invalid_ratelimit
+
+}  // namespace
+
+// Incarnations are in no order, as after any step of a wall clock.
+void Simulation::start_vm(size_t vm, size_t host) {
+  const size_t run = runs.size();
+  runs.push_back({{{key(vm)}, random_(), {static_cast<int32_t>(run + 1), 0}}, host});
+  owners_[key(vm).address] = run;
+  arrive(run, host);
+}
+
+void Simulation::crash_vm(size_t vm, size_t host) {
+  runs[run_of(vm)].died = now;
+  note_end(host, run_of(vm));
+}
+
+void Simulation::depart(size_t vm, size_t from) {
+  machines[from].vms.at(key(vm)).departed = true;
+  step(from, [&](Node& node, Time local) { node.depart(runs[run_of(vm)].resident, local); });
+}
+
+void Simulation::arrive(size_t run, size_t to) {
+  when_working(to, [this, run, to](Node& node, Time local) {
+    if (runs[run].alive() && runs[run].host == to) register_vm(to, run, Arrival::kNew, node, local);
+  });
+}
+
+void Simulation::leave(size_t run, size_t from, bool process_ends) {
+  when_working(from, [this, run, from, process_ends](Node& node, Time local) {
+    const AddressKey& vm = runs[run].resident.keys[0];
+    const auto found = machines[from].vms.find(vm);
+    const bool registered = found != machines[from].vms.end() && found->second.run == run;
+    const bool was_here = registered && !found->second.departed;
+    if (registered) machines[from].vms.erase(found);
+    const AddressRecord* record = node.directory().find(vm);
+    if (process_ends && record != nullptr && record->host == machines[from].host &&
+        record->fate == VmFate::kRunning && record->anchor == runs[run].resident.anchor)
+      node.process_ended(AddressRecord(*record), local);
+    if (process_ends && was_here) node.directory().end(runs[run].resident, VmFate::kDead, local);
+  });
+}
+
+Time Simulation::migrate(size_t vm, size_t from, size_t to) {
+  if (machines[from].vms.contains(key(vm))) depart(vm, from);
+  runs[run_of(vm)].host = to;
+  arrive(run_of(vm), to);
+  leave(run_of(vm), from, false);
+  return machines[to].vms.at(key(vm)).silence_from;
+}
+
+void Simulation::lose_in_transit(size_t vm, size_t host) {
+  depart(vm, host);
+  leave(run_of(vm), host, true);
+}
+
+void Simulation::end_stall(size_t run) {
+  runs[run].stalled = false;
+  for (size_t host = 0; host < machines.size(); ++host) schedule_sweep(host, runs[run].resident.keys[0]);
+}
+
+size_t Simulation::connect(size_t client_vm, size_t server_vm, Traffic traffic) {
+  const size_t client = sockets.size();
+  for (const size_t vm : {client_vm, server_vm}) {
+    runs[run_of(vm)].sockets.push_back(sockets.size());
+    sockets.push_back({run_of(vm), traffic, now});
+  }
+  if (traffic == Traffic::kConnecting) sockets.back().ended = now;
+  if (traffic == Traffic::kBusy || traffic == Traffic::kBulk) {
+    keep_talking(client);
+    keep_talking(client + 1);
+  }
+  return client;
+}
+
+void Simulation::close(size_t socket) {
+  for (const size_t end : {socket, socket ^ 1}) sockets[end].ended = std::min(sockets[end].ended, now);
+}
+
+void Simulation::register_vm(size_t host, size_t run, Arrival arrival, Node& node, Time local) {
+  const Resident& resident = runs[run].resident;
+  Registration vm{run, node.welcome(resident, arrival, local)};
+  vm.planner.suspect_all(local, arrival == Arrival::kRestored);
+  machines[host].vms.insert_or_assign(resident.keys[0], std::move(vm));
+  schedule_sweep(host, resident.keys[0]);
+}
+
+// Each host that still answers for the VM sees its process end.
+void Simulation::note_end(size_t host, size_t run) {
+  const AddressKey& vm = runs[run].resident.keys[0];
+  const auto at_home = machines[host].vms.find(vm);
+  runs[run].died_in_transit =
+      machines[host].powered && (at_home == machines[host].vms.end() || at_home->second.departed);
+  for (size_t other = 0; other < machines.size(); ++other) {
+    const auto found = machines[other].vms.find(vm);
+    if (other == host || (found != machines[other].vms.end() && found->second.run == run))
+      leave(run, other, true);
+  }
+}
+
+void Simulation::schedule_sweep(size_t host, const AddressKey& vm) {
+  Machine& machine = machines[host];
+  const auto found = machine.vms.find(vm);
+  if (found == machine.vms.end() || found->second.planner.next_sweep() == kForever) return;
+  const Time due = std::max(now + 1ms, found->second.planner.next_sweep() - machine.clock);
+  if (due >= found->second.sweep_at) return;
+  found->second.sweep_at = due;
+  at(due, [this, host, vm] { sweep(host, vm); });
+}
+
+void Simulation::sweep(size_t host, const AddressKey& vm) {
+  Machine& machine = machines[host];
+  const auto found = machine.vms.find(vm);
+  if (found == machine.vms.end() || found->second.sweep_at != now) return;
+  Registration& registration = found->second;
+  registration.sweep_at = kForever;
+  const Run& run = runs[registration.run];
+  if (!machine.working() || run.stalled) return;
+
+  const Time local = now + machine.clock;
+  Listing listing{local, 0ms, {}, std::exchange(registration.ping_answers, {})};
+  registration.last_sweep = local;
+  for (const size_t socket : run.sockets) {
+    if (!sockets[socket].open()) continue;
+    const bool connecting = sockets[socket].traffic == Traffic::kConnecting;
+    listing.sockets.push_back(
+        {{},
+         socket,
+         0,
+         runs[sockets[socket ^ 1].run].resident.keys[0].address,
+         connecting ? std::nullopt : std::optional(sockets[socket].heard + machine.clock),
+         connecting});
+  }
+  Node& node = *machine.agent;
+  const auto consult = [&](const Address& peer, Time heard) {
+    return node.consult({0, peer}, heard, {run.resident, registration.silence_from, registration.departed},
+                        local);
+  };
+  const SweepOrders orders =
+      registration.planner.sweep(registration.planner.due(local), listing, consult, local);
+  for (const ListedSocket* socket : orders.resets) {
+    if (on_reset) on_reset(socket->cookie, host);
+    sockets[socket->cookie].ended = now;
+    send_reset(registration.run, socket->cookie ^ 1);
+  }
+  for (const ListedSocket* socket : orders.questions) send_segment(socket->cookie, true);
+  for (const Address& peer : orders.pings) ping(host, registration.run, peer);
+  for (const ListedSocket* socket : orders.challenges) {
+    ++sockets[socket->cookie].challenges;
+    answer_stray_syn(socket->cookie);
+  }
+  schedule_sweep(host, vm);
+}
+
+void Simulation::send_to_address(size_t from_run, const Address& to, std::function<void(size_t)> deliver) {
+  if (!runs[from_run].audible()) return;
+  const size_t to_host = runs[owners_.at(to)].host;
+  const auto time = arrival(runs[from_run].host, to_host);
+  if (!time) return;
+  at(*time, [this, to, to_host, deliver = std::move(deliver)] {
+    const size_t owner = owners_.at(to);
+    if (runs[owner].audible() && runs[owner].host == to_host) deliver(owner);
+  });
+}
+
+void Simulation::send_segment(size_t socket, bool is_stray_syn) {
+  const Address& peer = runs[sockets[socket ^ 1].run].resident.keys[0].address;
+  send_to_address(sockets[socket].run, peer, [this, socket, is_stray_syn](size_t owner) {
+    TcpEnd& far = sockets[socket ^ 1];
+    if (owner != far.run || !far.open()) {
+      // A stranger's answer to a SYN is outside the window, and so resets nothing.
+      if (!is_stray_syn) send_reset(owner, socket);
+    } else if (is_stray_syn) {
+      answer_stray_syn(socket ^ 1);
+    } else {
+      far.heard = now;
+    }
+  });
+}
+
+void Simulation::send_reset(size_t from_run, size_t to_socket) {
+  send_to_address(from_run, runs[sockets[to_socket].run].resident.keys[0].address,
+                  [this, to_socket](size_t owner) {
+                    TcpEnd& end = sockets[to_socket];
+                    if (owner == end.run) end.ended = std::min(end.ended, now);
+                  });
+}
+
+void Simulation::answer_stray_syn(size_t socket) {
+  if (now - sockets[socket].last_stray_answer < kStrayAnswerRest) return;
+  sockets[socket].last_stray_answer = now;
+  send_segment(socket, false);
+}
+
+void Simulation::ping(size_t host, size_t run, const Address& peer) {
+  const AddressKey vm = runs[run].resident.keys[0];
+  send_to_address(run, peer, [this, host, vm, peer](size_t owner) {
+    send_to_address(owner, vm.address, [this, host, vm, peer](size_t) {
+      const auto found = machines[host].vms.find(vm);
+      if (found != machines[host].vms.end()) found->second.ping_answers[peer] = found->second.last_sweep;
+    });
+  });
+}
+
+void Simulation::keep_talking(size_t socket) {
+  TcpEnd& end = sockets[socket];
+  if (!end.open() || !runs[end.run].alive()) return;
+  const Run& own = runs[end.run];
+  TcpEnd& far = sockets[socket ^ 1];
+  if (end.traffic == Traffic::kBulk && own.audible() && runs[far.run].audible() && far.open() &&
+      is_open(own.host, runs[far.run].host)) {
+    far.heard = now;
+  } else {
+    send_segment(socket, false);
+  }
+  at(now + kTalkEvery, [this, socket] { keep_talking(socket); });
+}
+
+}  // namespace nearwire::fleet
