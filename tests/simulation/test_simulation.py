@@ -48,8 +48,8 @@ BUGS = {
     ),
     "a block reclaimed while in use": (
         "host.hpp",
-        "return channel.free_chunks[block].compare_exchange(all_free, 0);",
-        "return channel.free_chunks[block].exchange(0) != 0 || all_free == 0;",
+        "return channel.free_chunks[block].compare_exchange(granted, 0);",
+        "return (channel.free_chunks[block].exchange(0) & granted) != 0;",
     ),
     "no ready bit": ("host.hpp", "if ((word.load() & bit) == 0) word.fetch_or(bit);", ""),
     "sleeping with bytes on TCP": ("reader.hpp", "ring_->tcp_sent.load() == taken + 1", "true"),

@@ -128,7 +128,7 @@ bool catch_up(Watch& watch) {
   if (Socket* socket = socket_of(watch)) {
     watch.arrivals = ring_arrivals(*socket);
     watch.has_edge |= (watch.events & kReadable) != 0 && has_buffered(*socket);
-    watch.awaits_room = watch.is_muted || ((watch.events & kWritable) != 0 && is_throttled(*socket));
+    watch.awaits_room |= watch.is_muted || ((watch.events & kWritable) != 0 && is_throttled(*socket));
   } else {
     watch.has_edge = true;
   }
