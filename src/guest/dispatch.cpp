@@ -6,13 +6,19 @@
 
 #include "guest/guest.hpp"
 #include "guest/io_uring.hpp"
+#include "guest/link/home.hpp"
 #include "guest/link/notices.hpp"
 #include "guest/link/session.hpp"
 #include "guest/link/waking.hpp"
-#include "guest/process/files.hpp"
+#include "guest/process/closing.hpp"
+#include "guest/process/confinement.hpp"
+#include "guest/process/exec.hpp"
+#include "guest/process/hand_back.hpp"
 #include "guest/process/listening.hpp"
+#include "guest/process/opening.hpp"
 #include "guest/process/passing.hpp"
 #include "guest/process/taking.hpp"
+#include "guest/process/vfork.hpp"
 #include "guest/socket/buffers.hpp"
 #include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/options.hpp"
@@ -35,10 +41,10 @@ enum class Trigger {
   kNever,
   kFirstDescriptor,   // its first argument is followed
   kEitherDescriptor,  // its first or second
-  kDuplicate,         // its first, which may also be a socket on standard input
   kSplice,            // its first or third
   kAnyFile,           // the process has had something followed
   kUnknownRing,       // the process is not yet known to have an io_uring
+  kMakesDescriptors,  // it may fail for want of the descriptors that the guest has taken
   kAlways,
 };
 
@@ -60,13 +66,39 @@ constexpr Trigger trigger_of(long number) {
     case SYS_getsockopt:
     case SYS_getsockname:
     case SYS_ioctl:
-    case SYS_fcntl:
     case SYS_epoll_wait:
     case SYS_epoll_pwait:
     case SYS_epoll_pwait2:
       return Trigger::kFirstDescriptor;
-    case SYS_dup:
-      return Trigger::kDuplicate;
+    case SYS_open:
+    case SYS_openat:
+    case SYS_openat2:
+    case SYS_creat:
+    case SYS_open_by_handle_at:
+    case SYS_open_tree:
+    case SYS_fsopen:
+    case SYS_fsmount:
+    case SYS_fspick:
+    case SYS_mq_open:
+    case SYS_pipe:
+    case SYS_pipe2:
+    case SYS_socketpair:
+    case SYS_eventfd:
+    case SYS_eventfd2:
+    case SYS_signalfd:
+    case SYS_signalfd4:
+    case SYS_timerfd_create:
+    case SYS_inotify_init:
+    case SYS_inotify_init1:
+    case SYS_fanotify_init:
+    case SYS_memfd_create:
+    case SYS_memfd_secret:
+    case SYS_userfaultfd:
+    case SYS_perf_event_open:
+    case SYS_bpf:
+    case SYS_pidfd_open:
+    case SYS_landlock_create_ruleset:
+      return Trigger::kMakesDescriptors;
     case SYS_sendfile:
     case SYS_dup2:
     case SYS_dup3:
@@ -82,6 +114,12 @@ constexpr Trigger trigger_of(long number) {
     case SYS_sendmmsg:
     case SYS_close_range:
     case SYS_io_submit:
+    case SYS_dup:
+    case SYS_fcntl:
+    case SYS_unshare:
+    case SYS_setns:
+    case SYS_landlock_restrict_self:
+    case SYS_exit_group:
       return Trigger::kAnyFile;
     case SYS_execve:
     case SYS_execveat:
@@ -97,6 +135,12 @@ constexpr Trigger trigger_of(long number) {
     case SYS_seccomp:
     case SYS_io_uring_setup:
     case SYS_pidfd_getfd:
+    case SYS_sched_getaffinity:
+    case SYS_sched_setaffinity:
+    case SYS_sched_getscheduler:
+    case SYS_sched_setscheduler:
+    case SYS_sched_getattr:
+    case SYS_sched_setattr:
       return Trigger::kAlways;
     case SYS_io_uring_enter:
     case SYS_io_uring_register:
@@ -133,7 +177,6 @@ long on_socket(const Call& call, long descriptor, long (*handle)(Socket&, const 
       for (;;) {
         const long result = handle(socket, call);
         if (result != kHandBackFirst) return result;
-        const Locked locked(process_lock);
         pin_to_kernel(socket, Reason::kSocketOption);
       }
     });
@@ -142,6 +185,12 @@ long on_socket(const Call& call, long descriptor, long (*handle)(Socket&, const 
 
 long on_socket(const Call& call, long (*handle)(Socket&, const Call&)) {
   return on_socket(call, call.arg[0], handle);
+}
+
+long set_option_or_repair(Socket& socket, const Call& call) {
+  if (static_cast<int>(call.arg[1]) == IPPROTO_TCP && static_cast<int>(call.arg[2]) == TCP_REPAIR)
+    socket.holders.disown(socket.descriptor);
+  return set_socket_option(socket, call);
 }
 
 long epoll_control(const Call& call) {
@@ -160,7 +209,8 @@ long epoll_control(const Call& call) {
   if (result != 0 || !controlled.is_unheard) return result;
   // Whoever waits on this set sees the kernel alone.
   if (kind == Kind::kSocket) keep_on_tcp(static_cast<int>(call.arg[2]), Reason::kShared);
-  if (kind == Kind::kEpoll) prepare_to_pass(static_cast<int>(call.arg[2]));
+  give_set_to_kernel(static_cast<int>(call.arg[2]));
+  pay_hand_backs();
   return 0;
 }
 
@@ -188,26 +238,6 @@ long submit_io(const Call& call) {
     keep_on_tcp(static_cast<int>(descriptor), Reason::kRawSystemCalls);
   }
   return kPass;
-}
-
-long execute(const Call& call) {
-  before_exec();
-  const long result = execute_with_programs_signals(call);
-  after_failed_exec();
-  return result;
-}
-
-// The child changes nothing that the guest follows. What it takes through exec is seen to then.
-long dispatch_in_vfork_child(const Call& call) {
-  if (call.number == SYS_close && is_a(Kind::kPrivate, call.arg[0])) return -EBADF;
-  if (call.number == SYS_close_range) return inside(call, [&] { return close_descriptors(call); });
-  const long result = front::block(call);
-  if (call.number == SYS_dup || call.number == SYS_dup2 || call.number == SYS_dup3 ||
-      call.number == SYS_fcntl) {
-    raise_descriptor_limit(static_cast<int>(result));
-    if (is_a(Kind::kEpoll, call.arg[0])) lend_set_in_vfork_child(as_set(*file_at(call.arg[0])));
-  }
-  return result;
 }
 
 long dispatch_on_files(const Call& call) {
@@ -255,7 +285,7 @@ long dispatch_on_files(const Call& call) {
     case SYS_pselect6:
       return inside(call, [&] { return select_descriptors(call); });
     case SYS_setsockopt:
-      return on_socket(call, set_socket_option);
+      return on_socket(call, set_option_or_repair);
     case SYS_getsockopt:
       return on_socket(call, get_socket_option);
     case SYS_getsockname:
@@ -290,6 +320,9 @@ long dispatch_on_files(const Call& call) {
       return submit_io(call);
     case SYS_pidfd_getfd:
       return take_descriptor(call);
+    case SYS_exit_group:
+      before_exit();
+      return kPass;
     default:
       return kPass;
   }
@@ -350,11 +383,10 @@ static bool concerns(const Call& call) {
       return file_at(call.arg[0]) != nullptr;
     case Trigger::kEitherDescriptor:
       return file_at(call.arg[0]) != nullptr || file_at(call.arg[1]) != nullptr;
-    case Trigger::kDuplicate:
-      return file_at(call.arg[0]) != nullptr ||
-             (static_cast<int>(call.arg[0]) == 0 && process_barrier() == Reason::kNone);
     case Trigger::kSplice:
       return file_at(call.arg[0]) != nullptr || file_at(call.arg[2]) != nullptr;
+    case Trigger::kMakesDescriptors:
+      return sockets.count() != 0 && process_barrier() != Reason::kSeccomp;
     case Trigger::kAnyFile:
       return signals_taken_over() && process_barrier() != Reason::kSeccomp;
     case Trigger::kUnknownRing:
@@ -369,15 +401,32 @@ static bool concerns(const Call& call) {
 
 long dispatch(const Call& call) {
   if (!concerns(call)) return kPass;
+  if (trigger_of(call.number) == Trigger::kMakesDescriptors)
+    return in_vfork_child(front::this_thread()) ? kPass : make_descriptors(call);
   switch (call.number) {
     case SYS_rt_sigaction:
       return change_signal_action(call);
     case SYS_execve:
     case SYS_execveat:
+      leave_home();
       return execute(call);
+    case SYS_sched_getaffinity:
+    case SYS_sched_setaffinity:
+    case SYS_sched_getscheduler:
+    case SYS_sched_setscheduler:
+    case SYS_sched_getattr:
+    case SYS_sched_setattr:
+      leave_home();
+      return kPass;
+    case SYS_unshare:
+    case SYS_setns:
+    case SYS_landlock_restrict_self:
+      return confine(call);
     case SYS_prctl:
     case SYS_seccomp:
-      if (installs_filter(call)) keep_process_on_tcp(Reason::kSeccomp);
+      if (!installs_filter(call)) return kPass;
+      keep_process_on_tcp(Reason::kSeccomp);
+      leave_home();
       return kPass;
     case SYS_io_uring_setup:
       return set_up_io_uring(call);

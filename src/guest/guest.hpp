@@ -38,14 +38,11 @@ void pay_wakes(Thread& thread);
 // The front end makes fork, vfork and clone itself, between these. They are not called for a thread. The
 // child of a kVfork uses its parent's Thread.
 void before_child(Child child);
-void after_child_in_parent(Child child);  // also if it failed
+void after_child_in_parent(Child child, bool is_born);
 void after_fork_in_child();
 
-void expect_in_spawn(int descriptor);
-
-// Around an exec.
-void before_exec();
-void after_failed_exec();
+// Before the process ends or executes a program.
+void before_exit();
 
 // Whether the call would give the process a seccomp filter.
 bool installs_filter(const Call& call);
@@ -54,8 +51,6 @@ bool is_sandboxed();
 
 // The socket is about to reach code that cannot see rings. Its unread bytes go back to the kernel.
 void keep_on_tcp(int descriptor, wire::Reason reason);
-// The same, and the guest forgets the descriptor, because that code may also close it.
-void give_away(int descriptor, wire::Reason reason);
 // keep_on_tcp for every socket of the process, now and later.
 void keep_process_on_tcp(wire::Reason reason);
 

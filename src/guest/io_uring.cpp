@@ -7,7 +7,9 @@
 #include <span>
 
 #include "guest/guest.hpp"
-#include "guest/process/files.hpp"
+#include "guest/process/closing.hpp"
+#include "guest/process/hand_back.hpp"
+#include "guest/process/passing.hpp"
 #include "guest/sys/fault_signals.hpp"
 #include "guest/sys/proc.hpp"
 
@@ -99,7 +101,8 @@ long pin_every_socket() {
 
 void pin(int descriptor) {
   keep_on_tcp(descriptor, Reason::kIoUring);
-  if (is_a(File::Kind::kEpoll, descriptor)) prepare_to_pass(descriptor);
+  give_set_to_kernel(descriptor);
+  pay_hand_backs();
 }
 
 // Null if the program has not mapped the queue, or has written nonsense in it.

@@ -1,4 +1,7 @@
-"""A socket with unread ring bytes reaches another program while its host's agent is away."""
+"""A socket with unread ring bytes reaches a program outside Nearwire while its host's agent is away.
+
+Each such program is started with an empty environment.
+"""
 
 import functools
 import json
@@ -19,7 +22,7 @@ PORT = 7000
 SERVER = HOLD_UNREAD + """
 input()
 os.dup2(connection.fileno(), 0)
-os.execvp("head", ["head", "-c", "6"])
+os.execve("/usr/bin/head", ["head", "-c", "6"], {})
 """
 
 CLIENT = SEND_UNREAD + """
@@ -38,7 +41,7 @@ def test_a_hand_back_outlasts_the_agents_absence(make_lab, fate):
     try:
         os.kill(agent["worker_pid"], fate)
         print(file=server.stdin, flush=True)
-        time.sleep(7)
+        time.sleep(2)
         server.assert_running()
         if fate == signal.SIGSTOP:
             os.kill(agent["worker_pid"], signal.SIGKILL)
@@ -63,16 +66,16 @@ for delay in map(float, sys.argv[4:]):
     if delay > 0.1:
         input()
     if sys.argv[3] == "vfork":
-        assert subprocess.run(["/bin/sleep", "100"], stdin=connection).returncode == -9
+        assert subprocess.run(["/bin/sleep", "100"], stdin=connection, env={}).returncode == -9
     else:
         if (child := os.fork()) == 0:
             os.dup2(connection.fileno(), 0)
-            os.execv("/bin/sleep", ["sleep", "100"])
+            os.execve("/bin/sleep", ["sleep", "100"], {})
         time.sleep(delay)
         os.kill(child, 9)
         os.wait()
     if sys.argv[3] == "fork-then-vfork":
-        assert subprocess.check_output(["head", "-c", "2"], stdin=connection) == b"he"
+        assert subprocess.check_output(["head", "-c", "2"], stdin=connection, env={}) == b"he"
     else:
         assert connection.recv(2) == b"he"
     print("killed", flush=True)
@@ -131,7 +134,7 @@ for line in sys.stdin:
     connection.send(b".")
     select.select([connection], [], [])
     connection.send(b"!")
-    assert subprocess.check_output(["head", "-c", "11"], stdin=connection) == b"hello world"
+    assert subprocess.check_output(["head", "-c", "11"], stdin=connection, env={}) == b"hello world"
     print(flush=True)
 """
 

@@ -13,3 +13,6 @@ set_tests_properties(take_over PROPERTIES TIMEOUT 300)
 
 add_executable(sockets_measure measure.cpp)
 target_link_libraries(sockets_measure PRIVATE nearwire_repair GTest::gtest)
+
+include(../support/pytest.cmake)
+add_pytest(sockets.changing_hands test_changing_hands.py)

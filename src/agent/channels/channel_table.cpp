@@ -207,9 +207,11 @@ void ChannelTable::mapped(Session& session, const wire::Mapped& message) {
   message.accepted != 0 ? channel->note_mapped(message.side) : drop(*channel, Reason::kDescriptors);
 }
 
-void ChannelTable::unread(Session& session, const wire::Unread& message) {
-  if (HeldChannel* channel = find(message.channel, session, message.side))
-    channel->note_unread(message.slot, 1 - message.side);
+// It may come from a forked child, which has no part in the channel's sessions.
+void ChannelTable::unread(const Vm& vm, const wire::Unread& message) {
+  const auto found = channels_.find(message.channel);
+  if (found != channels_.end() && &found->second->vm(message.side) == &vm)
+    found->second->note_unread(message.slot, 1 - message.side);
 }
 
 // Busy channels would fill the budget, so an eighth is kept for new ones. And a reader that never reads

@@ -30,7 +30,7 @@ class ChannelTable {
   void place(std::array<Session*, 2> sessions, Pair pair);
   void mapped(Session& session, const wire::Mapped& message);
   void grow(Session& session, const wire::Grow& message);
-  void unread(Session& session, const wire::Unread& message);
+  void unread(const Vm& vm, const wire::Unread& message);
 
   [[nodiscard]] bool may_adopt(const ChannelName& name, const ChannelFile& file) const;
   // Takes over a channel that an earlier agent made for those two processes, which are by side.

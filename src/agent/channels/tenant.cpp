@@ -42,7 +42,8 @@ bool same_linger(const linger& one, const linger& other) {
 
 void ResetOnClose::add(const Tenant& reader) {
   // A guest that leaves does not wait for a second time.
-  if ((reader.state->load() & Tenancy::kLingerDone) != 0) return;
+  // One that answers for its unread bytes may have read them from a copy, and put the options back for good.
+  if ((reader.state->load() & (Tenancy::kLingerDone | Tenancy::kAnswersForUnread)) != 0) return;
   if ((reader.state->fetch_or(Tenancy::kLingerBegun | Tenancy::kLingerWanted) & Tenancy::kLeft) != 0) {
     reader.state->fetch_or(Tenancy::kLingerDone);
   } else {

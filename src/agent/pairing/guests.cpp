@@ -22,13 +22,13 @@ Guests::Guests(asio::io_context& loop, const Quotas& quotas, RunningTotals& tota
 std::shared_ptr<Door> Guests::make_door(Vm& vm) {
   return std::make_shared<Door>(
       loop_, vm,
-      Door::Handlers{[this, &vm](Session::Greeting greeting) { greet(vm, std::move(greeting)); },
-                     [this](sockets::HandBackService::Request request) {
-                       return hand_backs_.submit(std::move(request));
-                     },
-                     [this, &vm](int socket, const wire::Taken& message) {
-                       return announce_taking(vm, socket, message);
-                     }});
+      Door::Handlers{
+          [this, &vm](Session::Greeting greeting) { greet(vm, std::move(greeting)); },
+          [this](sockets::HandBackService::Request request) {
+            return hand_backs_.submit(std::move(request));
+          },
+          [this, &vm](int socket, const wire::Taken& message) { announce_taking(vm, socket, message); },
+          [this, &vm](const wire::Unread& message) { channels_.unread(vm, message); }});
 }
 
 // Sessions leave half of the VM's descriptors for its channels and hand-backs.
@@ -117,24 +117,18 @@ void Guests::invite(const Survey& swept, const std::string& vm) {
   }
 }
 
-bool Guests::announce_taking(Vm& vm, int socket, const wire::Taken& message) {
+void Guests::announce_taking(Vm& vm, int socket, const wire::Taken& message) {
   struct stat taken {};
   // Only a socket has a cookie. Asking any other kind of file for its inode could block for ever.
   const auto cookie = socket_option<uint64_t>(socket, SO_COOKIE);
-  if (cookie == UINT64_MAX || fstat(socket, &taken) != 0) return false;
-  if (vm.taken_sockets.size() == kMostTakenSockets) vm.taken_sockets.erase(vm.taken_sockets.begin());
-  vm.taken_sockets.insert(cookie);
-  bool found = false;
+  if (cookie == UINT64_MAX || fstat(socket, &taken) != 0) return;
   for (const auto& session : sessions_in(vm)) {
     const auto held = session->process().socket_at(message.descriptor);
     if (!held || held->inode != taken.st_ino) continue;
-    found = true;
     pairing_.withdraw(*session, message.descriptor);
-    session->send(message);
     channels_.seal_all_of(*session);
     session->pager()->page(wire::Mailbox::kSeals);
   }
-  return found;
 }
 
 void Guests::end(Session& session) {

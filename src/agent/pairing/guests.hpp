@@ -18,7 +18,6 @@ namespace nearwire::agent {
 class Guests : Session::Handler {
  public:
   static constexpr size_t kMostSessionsInVm = 2048;
-  static constexpr size_t kMostTakenSockets = 4096;  // remembered in each VM
   using Sessions = std::set<std::shared_ptr<Session>>;
 
   Guests(asio::io_context& loop, const Quotas& quotas, RunningTotals& totals,
@@ -52,11 +51,13 @@ class Guests : Session::Handler {
   // Null if the VM has no room for one.
   Session* absent_session_for(Vm& vm, const FoundGuest& guest);
   void greet(Vm& vm, Session::Greeting greeting);
-  bool announce_taking(Vm& vm, int socket, const wire::Taken& message);
+  void announce_taking(Vm& vm, int socket, const wire::Taken& message);
   void offer(Session& session, const wire::Offer& message) override { pairing_.offer(session, message); }
   void mapped(Session& session, const wire::Mapped& message) override { channels_.mapped(session, message); }
   void grow(Session& session, const wire::Grow& message) override { channels_.grow(session, message); }
-  void unread(Session& session, const wire::Unread& message) override { channels_.unread(session, message); }
+  void unread(Session& session, const wire::Unread& message) override {
+    channels_.unread(session.vm(), message);
+  }
   void end(Session& session) override;
 
   asio::io_context& loop_;

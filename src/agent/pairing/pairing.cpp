@@ -116,8 +116,7 @@ void Pairing::try_to_pair_later(Offer offer) {
 // True if the offer needs no inspection, or no more. Otherwise pairing goes on when there is a verdict.
 bool Pairing::inspect(Offer offer) {
   Entry& entry = offer->second;
-  const bool may_be_shared = (entry.message.flags & wire::Offer::kMayBeShared) != 0 ||
-                             entry.session->vm().taken_sockets.contains(entry.message.cookie);
+  const bool may_be_shared = (entry.message.flags & wire::Offer::kMayBeShared) != 0;
   if (entry.inspection != Inspection::kNotDone) return entry.inspection == Inspection::kPassed;
   if (!may_be_shared) return true;
   entry.inspection = Inspection::kUnderWay;

@@ -83,7 +83,7 @@ Request parse_request(std::span<const std::byte> bytes, size_t descriptors) {
       if (wire::HandBack older{}; descriptors == 2 && parse_older_hand_back(bytes, older)) return older;
       return parse_as<wire::HandBack>(bytes, descriptors == 2);
     case wire::Type::kTaken:
-      return parse_as<wire::Taken>(bytes, descriptors == 1);
+      return parse_as<wire::Taken>(bytes, descriptors == 2);
     case wire::Type::kChallenge:
       return parse_as<wire::Challenge>(bytes, descriptors == 0);
     default:

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "agent/channels/unread.hpp"
 #include "agent/pairing/requests.hpp"
 #include "base/error.hpp"
 #include "base/netns.hpp"
@@ -112,9 +113,14 @@ void Door::hear(Callers::iterator caller) {
         {*hand_back, std::move(socket), std::move(descriptors[0]), std::move(descriptors[1])}));
   }
   if (const auto* taken = std::get_if<wire::Taken>(&request)) {
-    const wire::HandedBack answer{.error = handlers_.taken(descriptors[0].get(), *taken) ? 0 : ESRCH};
-    send(socket.get(), &answer, sizeof answer, MSG_DONTWAIT | MSG_NOSIGNAL);
+    handlers_.taken(descriptors[0].get(), *taken);
+    Claim claim(vm_.descriptors, std::ssize(descriptors) + 1);
+    return vm_.errands.add(
+        [socket = std::move(socket), descriptors = std::move(descriptors), claim = std::move(claim)] {
+          answer_taker(socket.get(), descriptors[0].get(), descriptors[1].get());
+        });
   }
+  if (const auto* unread = std::get_if<wire::Unread>(&request)) handlers_.unread(*unread);
   if (const auto* hello = std::get_if<wire::Hello>(&request)) greet(*hello, socket, descriptors);
   descriptors.push_back(std::move(socket));
   std::erase_if(descriptors, [](const base::Descriptor& descriptor) { return !descriptor; });

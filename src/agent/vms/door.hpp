@@ -17,8 +17,8 @@ class Door : public std::enable_shared_from_this<Door> {
     std::function<void(Session::Greeting)> greet;
     // Returns the descriptors that it does not keep.
     std::function<std::vector<base::Descriptor>(sockets::HandBackService::Request)> hand_back;
-    // False if no session has the socket.
-    std::function<bool(int socket, const wire::Taken&)> taken;
+    std::function<void(int socket, const wire::Taken&)> taken;
+    std::function<void(const wire::Unread&)> unread;
   };
 
   // Thrown if the address is in use.

@@ -51,8 +51,6 @@ struct Vm {
   bool departed = false;
   std::string destination;  // the host it has departed for, if known
 
-  std::set<uint64_t> taken_sockets;  // by cookie. Their first holders may not know that they are shared
-
   Netns netns;
   TcpTable tcp;
   Conntrack conntrack;

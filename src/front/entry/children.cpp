@@ -7,6 +7,7 @@
 
 #include "front/common/system.hpp"
 #include "front/entry/calls.hpp"
+#include "guest/link/home.hpp"
 #include "guest/sys/fault_signals.hpp"
 #include "guest/sys/signals.hpp"
 
@@ -90,6 +91,7 @@ void in_child(Thread& thread, const Birth& birth) {
   if (birth.kind == Child::kThread) become(thread);
   if (birth.kind == Child::kFork) {
     guest::release_other_threads(thread);
+    guest::forget_home();
     guest::forget_parents_signals(thread, birth.clears_handlers);
     guest::after_fork_in_child();
     is_alone = 1;
@@ -108,7 +110,7 @@ void in_parent(Thread& thread, const Birth& birth, long result) {
     thread.in_vfork = birth.was_in_vfork;
     thread.spare_stack = birth.spare_stack;
   }
-  guest::after_child_in_parent(birth.kind);
+  guest::after_child_in_parent(birth.kind, result > 0);
 }
 
 }  // namespace
@@ -127,6 +129,7 @@ bool use_spare_stacks() {
 }
 
 long before_child(const Frame& frame, Thread& thread) {
+  guest::leave_home();
   const Request request = request_of(frame.call);
   Birth birth{.kind = kind_of(request),
               .clears_handlers = request.has(CLONE_CLEAR_SIGHAND),

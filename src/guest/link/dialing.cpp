@@ -57,20 +57,6 @@ Identity identify(int socket) {
   return identity == Identity::kNotYetKnown ? read_proof(socket) : identity;
 }
 
-long connect_to_agent(int flags) {
-  const long socket = dial_agent(flags);
-  if (socket < 0) return socket;
-  Identity identity = identify(static_cast<int>(socket));
-  if (identity == Identity::kNotYetKnown) {
-    pollfd proof{static_cast<int>(socket), POLLIN, 0};
-    sys(SYS_poll, &proof, 1, kSecond / kMillisecond);
-    identity = identify(proof.fd);
-  }
-  if (identity == Identity::kAgent) return socket;
-  sys(SYS_close, socket);
-  return identity == Identity::kImpostor ? -EPERM : -EAGAIN;
-}
-
 bool send_with_descriptors(long socket, const void* message, size_t size, int first, int second) {
   const int descriptors[] = {first, second};
   iovec body{const_cast<void*>(message), size};

@@ -17,9 +17,6 @@ long dial_agent(int flags);
 // Never waits.
 Identity identify(int socket);
 
-// Both of those, with up to a second's wait for the proof. An impostor gives -EPERM.
-long connect_to_agent(int flags);
-
 bool send_with_descriptors(long socket, const void* message, size_t size, int first, int second = -1);
 
 }  // namespace nearwire::guest

@@ -103,7 +103,7 @@ Mapping* map_channel(uint64_t id, uint32_t side, const int (&descriptors)[3]) {
     mapping->side = side;
     mapping->naps_since = 0;
     mapping->onlookers = 0;
-    mapping->is_retired = mapping->was_inherited = false;
+    mapping->was_inherited = mapping->has_had_heirs = false;
     mapping->bell = private_copy(descriptors[1]);
     mapping->their_bell = private_copy(descriptors[2]);
     mapping->in_use = mapping->bell >= 0 && mapping->their_bell >= 0 && map_shared(*mapping, descriptors[0]);
@@ -120,7 +120,7 @@ Mapping* map_channel(uint64_t id, uint32_t side, const int (&descriptors)[3]) {
 Mapping* find_mapping(uint64_t id, uint32_t side) {
   Mapping* found = nullptr;
   live_mappings.for_each([&](Mapping& mapping) {
-    if (mapping.id == id && mapping.side == side && !mapping.is_retired) found = &mapping;
+    if (mapping.id == id && mapping.side == side) found = &mapping;
   });
   return found;
 }
@@ -136,20 +136,26 @@ void map_as_much_as_owner(Mapping& mapping) {
   map_blocks(mapping, std::min(mapping.shared->header.mapped_blocks[mapping.side].load(), channel::kBlocks));
 }
 
-void retire(Mapping& mapping) {
-  mapping.is_retired = true;
-  sys(SYS_madvise, mapping.shared, bytes_with(mapping.view.mapped_blocks.load()), MADV_DOFORK);
-}
-
 void end_mapping(Mapping& mapping) {
   if (mapping.onlookers == 0) return clear(mapping);
-  retire(mapping);
   end_life(mapping);
   ended_mappings.add(index_of(mapping));
 }
 
+void let_children_inherit(Mapping& mapping) {
+  if (!std::exchange(mapping.was_inherited, true))
+    sys(SYS_madvise, mapping.shared, bytes_with(mapping.view.mapped_blocks.load()), MADV_DOFORK);
+}
+
 void forget_mappings() {
-  live_mappings.for_each(end_mapping);
+  for (MappingSet* set : {&ended_mappings, &live_mappings}) {
+    set->for_each([](Mapping& mapping) {
+      mapping.their_bell_lock.forget_holder();
+      if (mapping.onlookers == 0) return clear(mapping);
+      live_mappings.remove(index_of(mapping));
+      ended_mappings.add(index_of(mapping));
+    });
+  }
 }
 
 void let_go(Mapping& mapping) {

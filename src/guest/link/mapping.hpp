@@ -24,10 +24,10 @@ struct Mapping {
   int their_bell;
   Lock their_bell_lock;  // keeps that open while it is rung. It is taken last of all
   bool was_inherited;    // it was mapped at a fork, so a child may still map it
+  bool has_had_heirs;    // a child was seen to, so it takes no more connections
   uint32_t naps;         // spent waiting for the agent to see to a linger, since `naps_since`
   int64_t naps_since;
-  uint32_t onlookers;  // unguarded sockets that see their old slots. See lost_bytes.hpp
-  bool is_retired;     // it takes no more connections, so children may inherit it
+  uint32_t onlookers;  // the sockets that have a slot in it
   Atomic<Socket*> sockets[channel::kSlots];
 
   [[nodiscard]] channel::Doorbell& doorbell() const { return shared->doorbell[side]; }
@@ -97,14 +97,12 @@ Mapping* find_mapping(uint64_t id, uint32_t side);
 void map_ahead_of_growth();
 // In a forked child, once a ring that it inherited is sealed. The pool may have grown since the fork.
 void map_as_much_as_owner(Mapping& mapping);
-// The channel takes no more connections, so children may inherit its memory. The caller tells the agent.
-void retire(Mapping& mapping);
 // Closes the channel's bells. Its memory stays mapped for as long as any socket holds it. The folders above
 // call this through `leave_channel`, once their sockets and sleepers are done with the bells.
 void end_mapping(Mapping& mapping);
-// Before a fork. Has the agent end each channel that a socket holds, and lets the child inherit its memory.
-void retire_mappings_with_onlookers();
-// In the child of a fork, which inherits the descriptors, and the memory of retired channels.
+// Before a fork, for a channel in which a socket has a slot.
+void let_children_inherit(Mapping& mapping);
+// In the child of a fork. The channels that its sockets hold count as ended, and keep their bells.
 void forget_mappings();
 
 // A socket that still reads the channel's memory keeps it mapped, even after `end_mapping`.

@@ -53,9 +53,6 @@ bool send_hello() {
                           .layout_version = channel::kLayoutVersion,
                           .keeps_channels = !live_mappings.empty()};
   if (!send_with_descriptors(agent, &hello, sizeof hello, mailbox_file, bell)) return false;
-  live_mappings.for_each([](const Mapping& mapping) {
-    if (mapping.is_retired) send_mapped(mapping.id, mapping.side, false);
-  });
   return true;
 }
 
@@ -160,14 +157,6 @@ void forget_session() {
   close_private(bell);
   agent_is_gone = false;
   expect_agent();
-}
-
-void retire_mappings_with_onlookers() {
-  live_mappings.for_each([](Mapping& mapping) {
-    if (mapping.onlookers == 0 || mapping.is_retired) return;
-    retire(mapping);
-    send_mapped(mapping.id, mapping.side, false);
-  });
 }
 
 bool ask_for_blocks(const Mapping& mapping) {

@@ -62,7 +62,6 @@ union AgentMessage {
   wire::Grant grant;
   wire::Attach attach;
   wire::Refuse refuse;
-  wire::Taken taken;
 };
 // Empty if nothing is queued. If the agent's end is closed too, this closes the session, and posts the notice
 // kOffersLost.

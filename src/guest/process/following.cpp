@@ -1,7 +1,10 @@
 #include "guest/process/following.hpp"
 
 #include "guest/link/session.hpp"
+#include "guest/process/hand_back.hpp"
 #include "guest/socket/leaving.hpp"
+#include "guest/socket/offers.hpp"
+#include "guest/sys/signals.hpp"
 #include "guest/wait/epoll.hpp"
 
 namespace nearwire::guest {
@@ -86,11 +89,44 @@ void follow(File& file, Kind kind, int descriptor) {
   set_file_at(descriptor, &file);
 }
 
-Socket* follow_socket(int descriptor, bool inherited) {
+void follow_duplicate(File& file, int descriptor) {
+  auto* socket = file.kind == Kind::kSocket ? static_cast<Socket*>(&file) : nullptr;
+  if (!make_room_in_table(descriptor)) {
+    if (socket == nullptr) return;
+    bar_from_rings(*socket, Reason::kDescriptors);
+    expect_new_holder(*socket);
+    return owe_hand_back(file);
+  }
+  ++file.descriptor_count;
+  if (socket != nullptr) advance(*socket, Event::kOfferEnds);  // an offer gives the count
+  raise_descriptor_limit(descriptor);
+  set_file_at(descriptor, &file);
+}
+
+Socket* socket_with_cookie(uint64_t cookie, int likely) {
+  const auto has_it = [cookie](const Socket& socket) {
+    return socket.kind == Kind::kSocket && socket.descriptor_count > 0 && socket.holders.cookie() == cookie;
+  };
+  if (cookie == 0) return nullptr;
+  if (Socket* socket = socket_at(likely); socket != nullptr && has_it(*socket)) return socket;
+  for (Socket& socket : sockets) {
+    if (has_it(socket)) return &socket;
+  }
+  return nullptr;
+}
+
+bool may_follow_descriptors() {
+  return process_barrier() != Reason::kSeccomp && process_barrier() != Reason::kShared;
+}
+
+bool follows_descriptors() {
+  return signals_taken_over() && may_follow_descriptors();
+}
+
+Socket* follow_socket(int descriptor, Holders::Start start) {
   unfollow(descriptor, false);
-  const bool wanted =
-      descriptor >= kFirstFollowed && process_barrier() != Reason::kSeccomp && make_room_in_table(descriptor);
-  Socket* socket = wanted ? new_socket(inherited) : nullptr;
+  Socket* socket =
+      may_follow_descriptors() && make_room_in_table(descriptor) ? new_socket(descriptor, start) : nullptr;
   if (socket == nullptr) return nullptr;
   follow(*socket, Kind::kSocket, descriptor);
   advance(*socket, Event::kOpen);

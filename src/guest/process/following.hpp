@@ -1,20 +1,35 @@
 // The life of a socket or an epoll set in the guest, from its first descriptor to its last user.
 #pragma once
 
-#include <unistd.h>
-
 #include "guest/socket/socket.hpp"
 
 namespace nearwire::guest {
 
-// stdio can reach descriptors 0 to 2 at any time.
-inline constexpr int kFirstFollowed = STDERR_FILENO + 1;
+// False once the guest's table cannot describe the descriptors of all the process's threads, or the guest may
+// make no calls of its own.
+bool may_follow_descriptors();
+// Whether it may, and sees the process's calls.
+bool follows_descriptors();
+
+// With no lock held. Holds a reference to each socket while it is visited.
+template <typename Visit>
+void for_each_open_socket(Visit visit) {
+  for (Socket& socket : sockets) {
+    File* file = acquire(File::Kind::kSocket, socket.descriptor);
+    if (file == &socket) visit(socket);
+    if (file != nullptr) release(*file);
+  }
+}
 
 // With process_lock.
 
 void follow(File& file, File::Kind kind, int descriptor);
 // Null if it cannot be followed.
-Socket* follow_socket(int descriptor, bool inherited);
+Socket* follow_socket(int descriptor, Holders::Start start);
+// If the table has no room for it, a socket stays on TCP and is owed a hand-back (hand_back.hpp).
+void follow_duplicate(File& file, int descriptor);
+// The open socket with this SO_COOKIE, or null. It is found quickest if it is at the `likely` descriptor.
+Socket* socket_with_cookie(uint64_t cookie, int likely);
 // Before the descriptor is closed, or, if `is_open` is false, on finding that it was.
 void unfollow(int descriptor, bool is_open);
 void unfollow_everywhere(const File& file);

@@ -4,95 +4,25 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <algorithm>
-
 #include "guest/link/session.hpp"
+#include "guest/process/following.hpp"
+#include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/lost_bytes.hpp"
+#include "guest/socket/offers.hpp"
+#include "guest/socket/transfer.hpp"
 #include "guest/sys/marks.hpp"
-#include "guest/sys/signals.hpp"
-#include "protocol/wire/positions.hpp"
 
 namespace nearwire::guest {
 namespace {
 
-using wire::Phase;
+using Outcome = Rebuilding::Outcome;
 
-constexpr int64_t kRetryInterval = 5 * kMillisecond;
-// An agent that is there is waited for without end. One that is not gets two minutes of the VM's own time,
-// far more than a restart takes: past that the host has none, and no call may block for ever.
-constexpr int kTriesWithoutAgent = wire::kHandBackPatienceSeconds * kSecond / kRetryInterval;
-constexpr int kMostDeclined = 20;
+// A refusal other than EAGAIN seldom passes.
+constexpr int kMostRefusals = 3;
+constexpr int kNoAnswer = -1;
 
-int tries_without_agent;  // in a row, so that a host without one is waited for once
-
-// While the child of a vfork waits for the agent, under process_lock.
-Atomic<Thread*> waiting_child;
-Socket* locked_socket;
-
-enum class Answer { kDone, kFailed, kNoAgent, kDeclined };
-
-long stamp_of(int descriptor) {
-  struct stat inode {};
-  sys(SYS_fstat, descriptor, &inode);
-  return wire::hand_back_stamp(inode);
-}
-
-// What became of a request that got no answer. If its agent has died, the next one finishes it.
-Phase await_outcome(int descriptor, long stamp_before) {
-  for (int tries = 0; tries < kTriesWithoutAgent; ++tries, nap(kRetryInterval)) {
-    const long stamp = stamp_of(descriptor);
-    if (stamp == stamp_before) return Phase::kDropped;
-    if (wire::phase_of(stamp) != Phase::kBusy) return wire::phase_of(stamp);
-  }
-  return Phase::kFailed;
-}
-
-Answer ask_once(int descriptor, int file, int32_t error) {
-  const long agent = connect_to_agent(0);
-  if (agent < 0) return agent == -EMFILE ? Answer::kFailed : Answer::kNoAgent;
-  const wire::HandBack request{.wire_version = wire::kVersion, .error = error};
-  wire::HandedBack reply{.error = EIO};
-  long received = -ECONNRESET;
-  const long stamp_before = stamp_of(descriptor);
-  set_lasting_mark(descriptor, wire::kWantedMark);
-  if (send_with_descriptors(agent, &request, sizeof request, descriptor, file)) {
-    do {
-      received = sys(SYS_recvfrom, agent, &reply, sizeof reply, 0, nullptr, nullptr);
-    } while (received == -EINTR);
-  }
-  sys(SYS_close, agent);
-  if (received == sizeof reply && reply.error == 0) return Answer::kDone;
-  const Phase outcome =
-      error == wire::HandBack::kGrowFile ? Phase::kDropped : await_outcome(descriptor, stamp_before);
-  if (outcome == Phase::kDone) return Answer::kDone;
-  if (outcome == Phase::kFailed) return Answer::kFailed;
-  // A Unix socket reports a reset only if the other end closed it with the request unread.
-  return received == -ECONNRESET || reply.error == EAGAIN ? Answer::kNoAgent : Answer::kDeclined;
-}
-
-bool ask_agent(int descriptor, int file, int32_t error) {
-  for (int declined = 0;; nap(kRetryInterval)) {
-    const Answer answer = ask_once(descriptor, file, error);
-    tries_without_agent =
-        answer == Answer::kNoAgent ? std::min(tries_without_agent + 1, kTriesWithoutAgent) : 0;
-    declined += answer == Answer::kDeclined ? 1 : 0;
-    if (answer == Answer::kDone) return true;
-    if (answer == Answer::kFailed || declined == kMostDeclined || tries_without_agent == kTriesWithoutAgent)
-      return false;
-  }
-}
-
-// RLIMIT_FSIZE limits growing a file and writing to it, but not shrinking it or storing to its mapping.
-bool fill_file(int descriptor, int file, const unsigned char* bytes, size_t count) {
-  if (!file_may_hold(count) && !ask_agent(descriptor, file, wire::HandBack::kGrowFile)) return false;
-  if (count == 0) return true;
-  void* content = sys(SYS_ftruncate, file, count) == 0 ? map_memory(count, MAP_SHARED, file) : nullptr;
-  if (content == nullptr) return false;
-  __builtin_memcpy(content, bytes, count);
-  sys(SYS_munmap, content, count);
-  return true;
-}
+Atomic<uint32_t> owed;  // not 0 if some socket may have Fact::kOwesHandBack
 
 struct Request {
   const unsigned char* bytes;
@@ -100,70 +30,92 @@ struct Request {
   int32_t error;
 };
 
-bool submit(int descriptor, const Request& request) {
-  const auto file = static_cast<int>(sys(SYS_memfd_create, "nearwire-hand-back", MFD_CLOEXEC));
-  if (file < 0) return false;
-  const bool done =
-      fill_file(descriptor, file, request.bytes, request.count) && ask_agent(descriptor, file, request.error);
-  sys(SYS_close, file);
-  return done;
+// Returns the agent's errno, or kNoAnswer. An answer comes only once the agent has let go of the socket.
+int ask(long agent, const wire::HandBack& message, int descriptor, int file, HandBackPatience& patience) {
+  if (!send_with_descriptors(agent, &message, sizeof message, descriptor, file) ||
+      !patience.await_input(agent))
+    return kNoAnswer;
+  wire::HandedBack reply{};
+  return sys(SYS_recvfrom, agent, &reply, sizeof reply, 0, nullptr, nullptr) == sizeof reply ? reply.error
+                                                                                             : kNoAnswer;
 }
 
-bool has_two_free_descriptors(int descriptor) {
-  const long first = sys(SYS_dup, descriptor);
-  const long second = sys(SYS_dup, descriptor);
-  sys(SYS_close, first);
-  sys(SYS_close, second);
-  return second >= 0;
+// Calls `attempt` with one new connection after another, until it returns 0 or there is no hope.
+template <typename Attempt>
+bool try_with_agent(HandBackPatience& patience, Attempt attempt) {
+  int refusals = 0;
+  do {
+    const long agent = connect_to_agent(patience);
+    if (agent < 0) continue;
+    const int error = attempt(agent);
+    sys(SYS_close, agent);
+    if (error == 0) return true;
+    refusals += error != kNoAnswer && error != EAGAIN ? 1 : 0;
+  } while (refusals < kMostRefusals && patience.nap());
+  return false;
+}
+
+// RLIMIT_FSIZE limits growing a file and writing to it, but not shrinking it or storing to its mapping.
+bool fill_file(int descriptor, int file, const Request& request, HandBackPatience& patience) {
+  const wire::HandBack grow{.wire_version = wire::kVersion, .error = wire::HandBack::kGrowFile};
+  if (!file_may_hold(request.count) &&
+      !try_with_agent(patience, [&](long agent) { return ask(agent, grow, descriptor, file, patience); })) {
+    return false;
+  }
+  if (request.count == 0) return true;
+  void* content =
+      sys(SYS_ftruncate, file, request.count) == 0 ? map_memory(request.count, MAP_SHARED, file) : nullptr;
+  if (content == nullptr) return false;
+  __builtin_memcpy(content, request.bytes, request.count);
+  sys(SYS_munmap, content, request.count);
+  return true;
+}
+
+Outcome submit(int descriptor, const Request& request, HandBackPatience& patience) {
+  const auto file = static_cast<int>(sys(SYS_memfd_create, "nearwire-hand-back", MFD_CLOEXEC));
+  if (file < 0) return Rebuilding::kUntouched;
+  Outcome outcome = Rebuilding::kUntouched;
+  const auto attempt = [&](long agent) {
+    const wire::HandBack message{.wire_version = wire::kVersion,
+                                 .error = request.error,
+                                 .number = static_cast<uint32_t>(__builtin_ia32_rdtsc())};
+    const Rebuilding rebuilding = Rebuilding::ask(descriptor, message.number);
+    const int error = ask(agent, message, descriptor, file, patience);
+    outcome = rebuilding.await_outcome(patience);
+    if (outcome != Rebuilding::kUntouched) return 0;
+    remove_lasting_marks(descriptor, wire::kAskedMark);
+    return error != 0 ? error : kNoAnswer;
+  };
+  if (fill_file(descriptor, file, request, patience)) try_with_agent(patience, attempt);
+  sys(SYS_close, file);
+  return outcome;
+}
+
+// Closing a copy of the socket would remove this process's marks from it, so these are of another kind.
+bool has_two_free_descriptors() {
+  int ends[2] = {-1, -1};
+  if (sys(SYS_socketpair, AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0, ends) != 0) return false;
+  for (const int end : ends) sys(SYS_close, end);
+  return true;
 }
 
 // A child has a table of its own to make room in. It sends no signal, so the program's waits never see it.
-bool submit_in_child(int descriptor, const Request& request) {
+Outcome submit_in_child(int descriptor, const Request& request, HandBackPatience& patience) {
   const long child = sys(SYS_clone, 0, nullptr, nullptr, nullptr, 0);
   if (child == 0) {
     sys(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
     for (int other = 0; other <= 2; ++other) {
       if (other != descriptor) sys(SYS_close, other);
     }
-    sys(SYS_exit_group, submit(descriptor, request) ? 0 : 1);
+    sys(SYS_exit_group, submit(descriptor, request, patience));
   }
-  int status = -1;
-  while (child > 0 && sys(SYS_wait4, child, &status, __WCLONE, nullptr) == -EINTR) {
+  if (child < 0) return Rebuilding::kUntouched;
+  int status = 0;
+  while (sys(SYS_wait4, child, &status, __WCLONE, nullptr) == -EINTR) {
   }
-  return status == 0;
-}
-
-bool have_done(int descriptor, const Request& request) {
-  return has_two_free_descriptors(descriptor) ? submit(descriptor, request)
-                                              : submit_in_child(descriptor, request);
-}
-
-// With process_lock, and both locks of `locked` unless it is null.
-template <typename Wait>
-auto wait_under_locks(Socket* locked, Wait wait) {
-  Thread& thread = front::this_thread();
-  locked_socket = locked;
-  if (in_vfork_child(thread)) waiting_child.store(&thread);
-  const auto result = wait();
-  waiting_child.store(nullptr);
-  return result;
-}
-
-bool have_done_under_locks(int descriptor, const Request& request, Socket* locked) {
-  return wait_under_locks(locked, [&] { return have_done(descriptor, request); });
-}
-
-// The next holder would take a FIN at its word. So once there is an agent, the doubt ends in proof or in a
-// reset.
-void await_guard(Socket& socket, int descriptor) {
-  if (fate_of_sent(socket, descriptor) != Fate::kUnknown) return;
-  if (have_done_under_locks(descriptor, {nullptr, 0, wire::HandBack::kGrowFile}, nullptr)) {
-    ask_agent_to_guard(socket);
-    await_fate(socket, descriptor);
-  }
-  if (fate_of_sent(socket, descriptor) != Fate::kUnknown) return;
-  hold_reset(socket, descriptor);
-  socket.note(Fact::kSentAreSettled);
+  if (WIFEXITED(status)) return static_cast<Outcome>(WEXITSTATUS(status));
+  const auto asked = find_mark(descriptor, wire::kAskedMark);
+  return asked ? Rebuilding(descriptor, asked->number).await_outcome(patience) : Rebuilding::kUntouched;
 }
 
 // A process that has never met an agent does not wait for one.
@@ -171,52 +123,155 @@ int error_to_hand_back(const Socket& socket) {
   return socket.offering.cookie != 0 ? socket.error.load() : 0;
 }
 
-void requeue(Socket& socket, int descriptor) {
-  const InBothTurns turns(socket);
+// Both of the socket's turns, and its turn among processes. If the child of a vfork is killed with them, its
+// parent ends them (vfork.hpp).
+class EveryTurn {
+ public:
+  explicit EveryTurn(Socket& socket) : turns_(socket), shared_(socket.saved.load(), socket.descriptor) {
+    front::this_thread().vfork_loan.has_turns = true;
+  }
+  ~EveryTurn() { front::this_thread().vfork_loan.has_turns = false; }
+  EveryTurn(const EveryTurn&) = delete;
+  EveryTurn& operator=(const EveryTurn&) = delete;
+
+ private:
+  InBothTurns turns_;
+  SavedBytes::Turn shared_;
+};
+
+// With every turn, once the kernel has all that there is to tell.
+void forget_what_kernel_lacked(Socket& socket) {
+  if (SavedBytes* saved = socket.saved.load()) saved->consume(saved->unread(), socket.descriptor);
+  socket.error.exchange(0);
+  remove_lasting_marks(socket.descriptor, wire::kAskedMark);
+}
+
+void drop_connection(Socket& socket) {
+  {
+    const EveryTurn turn(socket);
+    fail_visibly(socket.descriptor);
+    forget_what_kernel_lacked(socket);
+  }
+  socket.note(Fact::kSentAreSettled);
+  const Locked locked(process_lock);
+  bar_from_rings(socket, wire::Reason::kClosing);
+  settle(socket);
+}
+
+// The next holder would take a FIN at its word, so the reader's socket must have reset-on-close by then. If
+// the reader has died and its socket lives on in a child, no agent can set that, and the child does at its
+// first use.
+bool await_safety_of_sent(Socket& socket, HandBackPatience& patience) {
+  constexpr int kNapsBetweenRequests = 50;
+  for (int naps = 0;; ++naps) {
+    const Fate fate = fate_of_sent(socket, socket.descriptor);
+    if (fate == Fate::kSafe ||
+        (fate == Fate::kUnknown && naps > kNapsBetweenRequests && peer_has_died(socket)))
+      return true;
+    if (naps % kNapsBetweenRequests == 0 || fate == Fate::kLost) {
+      const Locked locked(process_lock);
+      ask_agent_to_guard(socket);
+      settle(socket);
+    }
+    // As a rule the reader or the agent takes some tens of microseconds.
+    if (naps < kNapsBetweenRequests / 2) {
+      nap(40 * kMicrosecond);
+    } else if (!patience.nap()) {
+      return false;
+    }
+  }
+}
+
+Outcome rebuild(Socket& socket, HandBackPatience& patience) {
+  const EveryTurn turn(socket);
   SavedBytes* saved = socket.saved.load();
-  const SavedBytes::Turn turn(saved, descriptor);
   const Request request{saved != nullptr ? saved->front() : nullptr, saved != nullptr ? saved->unread() : 0,
                         error_to_hand_back(socket)};
-  if (request.count == 0 && request.error == 0) return;
-  if (saved != nullptr) set_lasting_mark(descriptor, wire::kAskedMark, stamp_of(descriptor));
-  const bool rebuilt = have_done_under_locks(descriptor, request, &socket);
-  if (!rebuilt) reset_connection(socket, descriptor);
-  if (rebuilt && request.error != 0) socket.error.exchange(0);
-  if (saved == nullptr) return;
-  saved->consume(saved->unread(), descriptor);
-  remove_lasting_marks(descriptor, wire::kAskedMark);
+  if (request.count == 0 && request.error == 0) return Rebuilding::kDone;
+  const Outcome outcome = has_two_free_descriptors() ? submit(socket.descriptor, request, patience)
+                                                     : submit_in_child(socket.descriptor, request, patience);
+  if (outcome != Rebuilding::kUntouched) forget_what_kernel_lacked(socket);
+  return outcome;
 }
 
 }  // namespace
 
-bool knows_more_than_kernel(const Socket& socket) {
-  return socket.saved.load() != nullptr || socket.is(State::kDraining) || error_to_hand_back(socket) != 0;
+long connect_to_agent(HandBackPatience& patience) {
+  const auto agent = static_cast<int>(dial_agent(SOCK_NONBLOCK));
+  if (agent < 0) return -1;
+  Identity identity = identify(agent);
+  if (identity == Identity::kNotYetKnown && patience.await_input(agent)) identity = identify(agent);
+  if (identity == Identity::kAgent) return agent;
+  sys(SYS_close, agent);
+  return -1;
 }
 
-void release_killed_childs_locks() {
-  Thread& thread = front::this_thread();
-  if (waiting_child.load() != &thread) return;
-  waiting_child.store(nullptr);
-  if (locked_socket != nullptr) {
-    end_turn(*locked_socket, locked_socket->out.turn);
-    end_turn(*locked_socket, locked_socket->in.turn);
+void do_without_slot(Socket& socket, HandBackPatience& patience) {
+  if (socket.slot.load() == nullptr) return;
+  lock_and_end_rings(socket, Cause::kChoice);
+  if (!save_unread(socket, socket.descriptor)) lock_and_end_rings(socket, Cause::kNonsense);
+  if (!await_safety_of_sent(socket, patience)) return drop_connection(socket);
+  socket.note(Fact::kSentAreSettled);
+  lock_and_settle(socket);
+}
+
+bool knows_more_than_kernel(Socket& socket) {
+  return error_to_hand_back(socket) != 0 || (socket.saved.load() != nullptr && buffered_bytes(socket) > 0);
+}
+
+bool is_agent_there() {
+  const long agent = dial_agent(SOCK_NONBLOCK);
+  if (agent >= 0) sys(SYS_close, agent);
+  return agent >= 0 || agent == -EAGAIN || agent == -EMFILE;
+}
+
+bool try_hand_back(Socket& socket, HandBackPatience& patience) {
+  do_without_slot(socket, patience);
+  if (socket.saved.load() == nullptr && error_to_hand_back(socket) == 0) return true;
+  {
+    const Locked locked(process_lock);
+    begin_handing_back(socket);
   }
-  process_lock.unlock();
-  leave(thread);
+  const Outcome outcome = rebuild(socket, patience);
+  const Locked locked(process_lock);
+  if (outcome == Rebuilding::kFailed) socket.barrier = wire::Reason::kClosing;
+  end_handing_back(socket);
+  // A wait that looked meanwhile has spent an edge, or missed the bytes that are still saved.
+  if (outcome == Rebuilding::kUntouched) post_news(socket, SocketNews::kHasBytes);
+  return outcome != Rebuilding::kUntouched;
 }
 
-void hand_back(Socket& socket, int descriptor) {
-  if (!knows_more_than_kernel(socket)) return;
-  const auto settle_here = [&] {
-    const int own = std::exchange(socket.descriptor, descriptor);
-    settle(socket);
-    socket.descriptor = own;
-  };
-  await_guard(socket, descriptor);
-  if (!save_unread(socket, descriptor)) end_rings(socket, Cause::kNonsense);
-  settle_here();
-  requeue(socket, descriptor);
-  settle_here();
+void hand_back(Socket& socket, HandBackPatience& patience) {
+  if (!try_hand_back(socket, patience)) drop_connection(socket);
+}
+
+void pin_to_kernel(Socket& socket, wire::Reason reason) {
+  {
+    const Locked locked(process_lock);
+    bar_from_rings(socket, reason);
+  }
+  HandBackPatience patience;
+  hand_back(socket, patience);
+}
+
+void owe_hand_back(File& file) {
+  auto& socket = static_cast<Socket&>(file);
+  if (socket.descriptor < 0) return;
+  end_rings(socket);
+  socket.note(Fact::kOwesHandBack);
+  owed.fetch_add(1);
+}
+
+void pay_hand_backs() {
+  if (owed.load() == 0) return;
+  HandBackPatience patience;
+  uint32_t seen = owed.load();
+  for_each_open_socket([&](Socket& socket) {
+    if (!socket.has(Fact::kOwesHandBack)) return;
+    hand_back(socket, patience);
+    socket.forget(Fact::kOwesHandBack);
+  });
+  owed.compare_exchange(seen, 0);
 }
 
 }  // namespace nearwire::guest

@@ -1,7 +1,7 @@
 #include "guest/process/listening.hpp"
 
 #include "guest/link/session.hpp"
-#include "guest/process/files.hpp"
+#include "guest/process/opening.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/offers.hpp"
 

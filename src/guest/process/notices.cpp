@@ -4,7 +4,6 @@
 
 #include "guest/link/session.hpp"
 #include "guest/process/following.hpp"
-#include "guest/process/taking.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
@@ -27,7 +26,7 @@ void deliver(Socket& socket, uint8_t bits) {
     release_if_call_is_over(socket);
   }
   if (socket.is(State::kClosed)) return;
-  if (has(SocketNews::kTookSlot) && is_any_set_changed_elsewhere())
+  if (has(SocketNews::kTookSlot) && socket.holders.was_ever_shared() && is_any_set_changed_elsewhere())
     bar_from_rings(socket, wire::Reason::kShared);
   if (has(SocketNews::kRingsEnded | SocketNews::kLeftSlot)) BellSet::wake_all_locked();
   if (has(SocketNews::kTookSlot | SocketNews::kRingsEnded | SocketNews::kLeftSlot) || socket.path != path)
@@ -54,8 +53,15 @@ void read_messages() {
   while (const auto message = receive_from_agent()) {
     if (message->type == wire::Type::kAttach) accept_slot(message->attach);
     if (message->type == wire::Type::kRefuse) accept_refusal(message->refuse);
-    if (message->type == wire::Type::kTaken) accept_taking(message->taken);
   }
+}
+
+bool another_thread_is_in_a_call() {
+  for (const Thread* thread = newest_thread(); thread != nullptr; thread = thread->older) {
+    if (thread != &front::this_thread() && thread->is_taken && thread->note.descriptor != Note::kNone)
+      return true;
+  }
+  return false;
 }
 
 void act_on(uint32_t notices) {
@@ -101,12 +107,16 @@ void end_session() {
 
 void give_up_descriptors(int needed) {
   end_session();
+  // The channels that a forked child has inherited.
+  ended_mappings.for_each([](Mapping& mapping) {
+    if (mapping.bell >= 0) leave_channel(mapping);
+  });
   close_wait_descriptors();
   close_mailbox_file();
-  // The bell has just been used to wake epoll sets for unread bytes, and closing it would take that back.
+  // The bell has just been used to wake other threads for unread bytes, and closing it would take that back.
   bool any_unread = false;
   for (const Socket& socket : sockets) any_unread |= socket.is(State::kDraining) || socket.is(State::kSaved);
-  if (!any_unread) return close_process_bell();
+  if (!any_unread || !another_thread_is_in_a_call()) return close_process_bell();
   if (process_bell() == needed) move_process_bell();
 }
 

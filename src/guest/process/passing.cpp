@@ -1,17 +1,31 @@
 #include "guest/process/passing.hpp"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <string_view>
 
-#include "guest/process/files.hpp"
+#include "guest/link/session.hpp"
+#include "guest/process/following.hpp"
+#include "guest/process/hand_back.hpp"
+#include "guest/process/opening.hpp"
+#include "guest/process/parcel.hpp"
+#include "guest/process/vfork.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/sys/fault_signals.hpp"
+#include "guest/sys/marks.hpp"
 #include "guest/sys/proc.hpp"
 #include "guest/sys/signals.hpp"
+#include "guest/wait/sharing.hpp"
 
 namespace nearwire::guest {
 namespace {
+
+// The kernel's limit for one message, and room for the other kinds of control data that a sender may add.
+constexpr size_t kMostPassed = 253;
+constexpr size_t kMostControlBytes = CMSG_SPACE(kMostPassed * sizeof(int)) + 128;
 
 // Each namespace has its own files under /proc/PID/net, and unlike /proc/PID/ns they are open to every user.
 ino_t namespace_mark(long process) {
@@ -19,24 +33,38 @@ ino_t namespace_mark(long process) {
   return sys(SYS_stat, NumberedPath("/proc/", process, "/net/unix").text(), &file) == 0 ? file.st_ino : 0;
 }
 
-bool leads_within_vm(int carrier) {
+// The process that made the other end of a Unix socket, or 0.
+long maker_of_other_end(int carrier) {
   ucred peer{};
-  if (!get_option(carrier, SOL_SOCKET, SO_PEERCRED, peer) || peer.pid == 0) return false;
+  get_option(carrier, SOL_SOCKET, SO_PEERCRED, peer);
+  return peer.pid;
+}
+
+bool leads_within_vm(int carrier) {
+  const long other = maker_of_other_end(carrier);
   const long self = sys(SYS_getpid);
-  if (peer.pid == self || peer.pid == sys(SYS_getppid)) return true;  // the agent also looks among relatives
+  if (other == 0) return false;
+  if (other == self || other == sys(SYS_getppid)) return true;  // the agent also looks among relatives
   const ino_t ours = namespace_mark(self);
-  return ours != 0 && ours == namespace_mark(peer.pid);
+  return ours != 0 && ours == namespace_mark(other);
 }
 
-// The agent looks for a socket's other holders in its VM alone. So a socket that is passed over `carrier`, a
-// Unix socket, stays on TCP unless the process at the other end is known to be in this network namespace.
-void bar_if_passed_beyond_vm(int descriptor, int carrier) {
-  if (socket_at(descriptor) == nullptr || leads_within_vm(carrier)) return;
-  const Locked locked(process_lock);
-  if (Socket* socket = socket_at(descriptor)) bar_from_rings(*socket, wire::Reason::kShared);
+// Only a guess, since that process may have given its end away.
+bool seems_to_lead_to_guest(int carrier) {
+  constexpr std::string_view kName = "nearwire";
+  const long maps =
+      sys(SYS_open, NumberedPath("/proc/", maker_of_other_end(carrier), "/maps").text(), O_CLOEXEC);
+  char text[1024];
+  size_t matched = 0;
+  for (long size = 0; matched < kName.size() && (size = sys(SYS_read, maps, text, sizeof text)) > 0;) {
+    for (long at = 0; at < size && matched < kName.size(); ++at)
+      matched = text[at] == kName[matched] ? matched + 1 : 0;
+  }
+  if (maps >= 0) sys(SYS_close, maps);
+  return matched == kName.size();
 }
 
-// Calls `visit` with each descriptor that a message passes.
+// Calls `visit` with each descriptor that a message passes, and its offset in the control data.
 template <typename Visit>
 void for_each_passed(const msghdr* programs, Visit&& visit) {
   msghdr message{};
@@ -52,7 +80,7 @@ void for_each_passed(const msghdr* programs, Visit&& visit) {
     int descriptor = -1;
     for (size_t offset = CMSG_LEN(0); offset + sizeof descriptor <= header.cmsg_len;
          offset += sizeof descriptor) {
-      if (copy(&descriptor, control + at + offset, sizeof descriptor)) visit(descriptor);
+      if (copy(&descriptor, control + at + offset, sizeof descriptor)) visit(descriptor, at + offset);
     }
   }
 }
@@ -62,30 +90,157 @@ const msghdr* message_of(const Call& call, long index) {
   return &pointer<mmsghdr>(call.arg[1])[index].msg_hdr;
 }
 
+// Returns a wrapper for the socket, or -1. A Unix socket that is closed on unread data resets its other end.
+int wrap(Socket& socket) {
+  int ends[2] = {-1, -1};
+  if (sys(SYS_socketpair, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) != 0) return -1;
+  const int parcel = make_parcel(socket);
+  const bool is_whole = parcel >= 0 && send_with_descriptors(ends[0], "", 0, socket.descriptor, parcel);
+  const bool is_marked = is_whole && sys(SYS_sendto, ends[1], "", 1, MSG_DONTWAIT, nullptr, 0) == 1 &&
+                         set_lasting_mark(ends[1], wire::kWrapperMark);
+  for (const int unneeded : {ends[0], parcel, is_marked ? -1 : ends[1]}) sys(SYS_close, unneeded);
+  return is_marked ? ends[1] : -1;
+}
+
+// The message is only peeked at, because the program's own call may have been a peek.
+void unwrap(int descriptor, bool closes_on_exec) {
+  int error = 0;
+  get_option(descriptor, SOL_SOCKET, SO_ERROR, error);
+  int content[2] = {-1, -1};
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof content)] = {};
+  msghdr message{nullptr, 0, nullptr, 0, control, sizeof control, 0};
+  make_room_for_descriptors(std::size(content));
+  if (sys(SYS_recvmsg, descriptor, &message, MSG_PEEK | MSG_DONTWAIT | MSG_CMSG_CLOEXEC) < 0) return;
+  const cmsghdr* rights = CMSG_FIRSTHDR(&message);
+  if (rights == nullptr) return;
+  __builtin_memcpy(content, CMSG_DATA(rights), std::min(rights->cmsg_len - CMSG_LEN(0), sizeof content));
+  sys(SYS_dup3, content[0], descriptor, closes_on_exec ? O_CLOEXEC : 0);
+  sys(SYS_close, content[0]);
+  Socket* socket = content[1] >= 0 ? adopt_socket(descriptor, Origin::kOutside) : nullptr;
+  socket != nullptr ? open_parcel(*socket, content[1]) : fail_visibly(descriptor);
+  sys(SYS_close, content[1]);
+}
+
+void adopt(int descriptor, bool closes_on_exec) {
+  note_programs_descriptor(descriptor);
+  if (adopt_socket(descriptor, Origin::kOutside) != nullptr) return;
+  const auto mark = find_mark(descriptor, wire::kWrapperMark);
+  mark && mark->length == 1 ? unwrap(descriptor, closes_on_exec) : examine_foreign_file(descriptor);
+}
+
+// One call that sends descriptors.
+class Passing {
+ public:
+  explicit Passing(const Call& call) : call_(call), carrier_(static_cast<int>(call.arg[0])) {}
+
+  long run() {
+    const long count =
+        call_.number == SYS_sendmsg ? 1 : std::min<long>(static_cast<uint32_t>(call_.arg[2]), UIO_MAXIOV);
+    for (long index = 0; index < count; ++index)
+      for_each_passed(message_of(call_, index),
+                      [this](int descriptor, size_t offset) { prepare(descriptor, offset); });
+    if (!has_wrappers_) return kPass;
+    const long result = front::block(call_of(SYS_sendmsg, carrier_, &message_, call_.arg[2]));
+    for_each_passed(&message_, [](int descriptor, size_t /*offset*/) {
+      if (file_at(descriptor) == nullptr && find_mark(descriptor, wire::kWrapperMark))
+        sys(SYS_close, descriptor);
+    });
+    return result;
+  }
+
+ private:
+  void prepare(int descriptor, size_t offset) {
+    if (is_a(File::Kind::kEpoll, descriptor) && !in_vfork_child(front::this_thread())) {
+      give_set_to_kernel(descriptor);
+      return pay_hand_backs();
+    }
+    const SocketInUse used(descriptor);
+    Socket* socket = used.get();
+    if (socket == nullptr || socket->is(State::kListening)) return;
+    // The agent looks for a socket's other holders in its VM alone.
+    const bool stays_in_vm = leads_within_vm(carrier_);
+    {
+      const Locked locked(process_lock);
+      if (!stays_in_vm) {
+        bar_from_rings(*socket, wire::Reason::kShared);
+        socket->holders.disown(socket->descriptor);
+      }
+      expect_new_holder(*socket);
+    }
+    do_without_slot(*socket, patience_);
+    if (!knows_more_than_kernel(*socket)) return;
+    if (may_wrap(*socket)) {
+      // This is longer than an agent takes to be replaced.
+      HandBackPatience brief(kSecondsBeforeWrapping);
+      if (try_hand_back(*socket, brief) || put_in_wrapper(*socket, offset)) return;
+    }
+    hand_back(*socket, patience_);
+  }
+
+  // A held error is reported once, so it cannot be both here and in a parcel.
+  [[nodiscard]] bool may_wrap(const Socket& socket) const {
+    return call_.number == SYS_sendmsg && socket.error.load() == 0 && seems_to_lead_to_guest(carrier_);
+  }
+
+  bool put_in_wrapper(Socket& socket, size_t offset) {
+    if (!has_wrappers_) {
+      if (!copy(&message_, pointer<msghdr>(call_.arg[1]), sizeof message_) ||
+          message_.msg_controllen > sizeof control_ ||
+          !copy(control_, message_.msg_control, message_.msg_controllen)) {
+        return false;
+      }
+      message_.msg_control = control_;
+    }
+    const int wrapper = wrap(socket);
+    if (wrapper < 0) return false;
+    __builtin_memcpy(control_ + offset, &wrapper, sizeof wrapper);
+    return has_wrappers_ = true;
+  }
+
+  static constexpr int kSecondsBeforeWrapping = 1;
+
+  const Call& call_;
+  int carrier_;
+  HandBackPatience patience_;
+  bool has_wrappers_ = false;
+  msghdr message_;  // with wrappers, the program's message and a copy of its control data
+  alignas(cmsghdr) char control_[kMostControlBytes];
+};
+
+// With process_lock.
+void give_to_kernel(EpollSet& set) {
+  give_up_set(set, [](File& member) {
+    if (member.kind == File::Kind::kEpoll) return give_to_kernel(as_set(member));
+    bar_from_rings(static_cast<Socket&>(member), wire::Reason::kShared);
+    owe_hand_back(member);
+  });
+  unfollow_everywhere(as_file(set));
+}
+
 }  // namespace
 
 long send_rights(const Call& call) {
-  const long count =
-      call.number == SYS_sendmsg ? 1 : std::min<long>(static_cast<uint32_t>(call.arg[2]), UIO_MAXIOV);
-  for (long index = 0; index < count; ++index) {
-    for_each_passed(message_of(call, index), [&](int descriptor) {
-      prepare_to_pass(descriptor);
-      bar_if_passed_beyond_vm(descriptor, static_cast<int>(call.arg[0]));
-    });
-  }
-  return kPass;
+  return Passing(call).run();
 }
 
 long receive_rights(const Call& call) {
-  const long result = front::block(call);
-  for (long index = 0; result >= 0 && index < (call.number == SYS_recvmsg ? 1 : result); ++index) {
-    for_each_passed(message_of(call, index), [&](int descriptor) {
-      const Inside held;
-      adopt(descriptor);
-      bar_if_passed_beyond_vm(descriptor, static_cast<int>(call.arg[0]));
-    });
+  const CatchingFaults catching(front::this_thread());
+  if (msghdr first{}; may_be_near_limit() && copy(&first, message_of(call, 0), sizeof first) &&
+                      first.msg_controllen >= CMSG_LEN(sizeof(int))) {
+    make_room_for_descriptors(std::min((first.msg_controllen - CMSG_LEN(0)) / sizeof(int), kMostPassed));
   }
+  const long result = front::block(call);
+  const bool closes_on_exec = (call.arg[call.number == SYS_recvmsg ? 2 : 3] & MSG_CMSG_CLOEXEC) != 0;
+  for (long index = 0; result >= 0 && index < (call.number == SYS_recvmsg ? 1 : result); ++index)
+    for_each_passed(message_of(call, index),
+                    [&](int descriptor, size_t /*offset*/) { adopt(descriptor, closes_on_exec); });
   return result;
+}
+
+void give_set_to_kernel(int descriptor) {
+  if (!is_a(File::Kind::kEpoll, descriptor)) return;
+  const Locked locked(process_lock);
+  if (is_a(File::Kind::kEpoll, descriptor)) give_to_kernel(as_set(*file_at(descriptor)));
 }
 
 }  // namespace nearwire::guest

@@ -1,13 +1,22 @@
-// Descriptors that go through Unix sockets, with SCM_RIGHTS.
+// Descriptors that go through Unix sockets, with SCM_RIGHTS. With no lock held.
+//
+// The sender cannot know who will receive a socket, so its unread bytes are handed back if an agent will do
+// that. If none will, and the other end seems to run under Nearwire, the socket travels in a wrapper: a Unix
+// socket whose queue holds it and its parcel. A guest that receives a wrapper puts the socket in its place.
+// To any other receiver it is a socket whose first read fails with ECONNRESET.
 #pragma once
 
-#include "guest/guest.hpp"
+#include "guest/sys/call.hpp"
 
 namespace nearwire::guest {
 
-// For sendmsg and sendmmsg. Inside the guest, with no lock held. Leaves the call itself to the kernel.
+// For sendmsg and sendmmsg.
 long send_rights(const Call& call);
-// For recvmsg and recvmmsg. Makes the call outside the guest.
+// For recvmsg and recvmmsg.
 long receive_rights(const Call& call);
+
+// If the descriptor is an epoll set, the guest forgets it, and all that it watches stays on TCP. The caller
+// then pays the hand-backs that this owes.
+void give_set_to_kernel(int descriptor);
 
 }  // namespace nearwire::guest

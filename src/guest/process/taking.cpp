@@ -1,68 +1,99 @@
 #include "guest/process/taking.hpp"
 
 #include <linux/kcmp.h>
+#include <sys/uio.h>
 
 #include "guest/link/session.hpp"
-#include "guest/process/files.hpp"
-#include "guest/sys/signals.hpp"
+#include "guest/process/following.hpp"
+#include "guest/process/hand_back.hpp"
+#include "guest/process/opening.hpp"
+#include "guest/process/parcel.hpp"
+#include "guest/process/passing.hpp"
+#include "guest/socket/leaving.hpp"
+#include "guest/sys/marks.hpp"
 
 namespace nearwire::guest {
 namespace {
 
-constexpr int64_t kHoldersTime = kSecond;
-
-// So it is for as long as a sealed ring or a residue has unread bytes.
-bool resets_on_close(int descriptor) {
-  linger now{};
-  return get_option(descriptor, SOL_SOCKET, SO_LINGER, now) && now.l_onoff != 0 && now.l_linger == 0;
-}
-
-// True if the agent has sealed a holder's channels, and asked it for the unread bytes.
-bool tell_agent(int descriptor, int original) {
-  const long agent = connect_to_agent(0);
-  if (agent < 0) return false;
-  const wire::Taken message{.descriptor = original};
-  wire::HandedBack reply{.error = EIO};
-  if (send_with_descriptors(agent, &message, sizeof message, descriptor)) {
-    while (sys(SYS_recvfrom, agent, &reply, sizeof reply, 0, nullptr, nullptr) == -EINTR) {
-    }
+// Returns a memfd with the bytes that are unread in the holder's ring, or -1.
+int ask_agent_once(const Call& call, int descriptor, HandBackPatience& patience) {
+  const long agent = connect_to_agent(patience);
+  if (agent < 0) return -1;
+  const wire::Taken request{.descriptor = static_cast<int>(call.arg[1])};
+  wire::HandedBack reply{};
+  int file = -1;
+  iovec body{&reply, sizeof reply};
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof file)] = {};
+  msghdr message{nullptr, 0, &body, 1, control, sizeof control, 0};
+  if (send_with_descriptors(agent, &request, sizeof request, descriptor, static_cast<int>(call.arg[0])) &&
+      patience.await_input(agent) && sys(SYS_recvmsg, agent, &message, MSG_CMSG_CLOEXEC) > 0 &&
+      CMSG_FIRSTHDR(&message) != nullptr) {
+    __builtin_memcpy(&file, CMSG_DATA(CMSG_FIRSTHDR(&message)), sizeof file);
   }
   sys(SYS_close, agent);
-  return reply.error == 0;
+  return file;
 }
 
-// False if its holder still has unread bytes.
-bool await_unread_bytes(int descriptor, int original) {
-  const bool may_be_programs_choice = resets_on_close(descriptor);
-  if (!tell_agent(descriptor, original)) return true;
-  for (int64_t waited = 0; resets_on_close(descriptor); waited += kMillisecond) {
-    if (waited >= kHoldersTime) return may_be_programs_choice;
-    nap(kMillisecond);
+// A socket whose rings have ended has the options kWhileUnread already. The program's own are then known only
+// if some holder has published them, and are as a rule the defaults.
+HeldOptions programs_options_of(int descriptor) {
+  HeldOptions now{};
+  now.load(descriptor);
+  const bool are_held = now.on_close.l_onoff != 0 && now.on_close.l_linger == 0 && now.urgent_in_line != 0;
+  return HeldOptions::published(descriptor).value_or(are_held ? HeldOptions{} : now);
+}
+
+// Saved bytes are in some holder's own memory, which a taker has the right to read.
+bool copy_saved_bytes(Socket& socket) {
+  SavedBytes* saved = SavedBytes::copy_from_holder(socket.descriptor);
+  const Locked locked(process_lock);
+  if (saved != nullptr) take_saved(socket, *saved);
+  return saved != nullptr;
+}
+
+// False if bytes may be unread that this process cannot get.
+bool get_unread_bytes(Socket& socket, const Call& call) {
+  const int descriptor = socket.descriptor;
+  // A holder marks the socket before it looks for other holders, and this does the two the other way round.
+  set_lasting_mark(descriptor, wire::kOutsideMark);
+  if (!find_mark(descriptor, wire::kRingsMark)) return true;
+  const HeldOptions programs = programs_options_of(descriptor);
+  HandBackPatience patience;
+  int file = -1;
+  while ((file = ask_agent_once(call, descriptor, patience)) < 0 && patience.nap()) {
   }
-  return true;
+  if (file < 0) return false;
+  take_unread_from(socket, file, programs);
+  sys(SYS_close, file);
+  return socket.saved.load() != nullptr || SavedBytes::published_unread(descriptor).value_or(0) == 0 ||
+         copy_saved_bytes(socket);
 }
 
 }  // namespace
 
 long take_descriptor(const Call& call) {
-  const long result = make(call);
+  const long result = make_descriptors(call, make);
   if (result < 0) return result;
   const auto descriptor = static_cast<int>(result);
   const auto original = static_cast<int>(call.arg[1]);
-  const Inside inside;
   const long self = sys(SYS_getpid);
-  if (file_at(original) != nullptr && sys(SYS_kcmp, self, self, KCMP_FILE, original, descriptor) == 0) {
-    prepare_to_pass(original);
-  } else if (is_tcp(descriptor) && !await_unread_bytes(descriptor, original)) {
-    sys(SYS_close, descriptor);
-    return -EBUSY;
+  if (is_a(File::Kind::kEpoll, original) && sys(SYS_kcmp, self, self, KCMP_FILE, original, descriptor) == 0) {
+    give_set_to_kernel(original);
+    pay_hand_backs();
   }
-  adopt(descriptor);
-  return descriptor;
-}
-
-void accept_taking(const wire::Taken& message) {
-  if (Socket* socket = socket_at(message.descriptor)) share_socket(*socket, message.descriptor);
+  // This process may hold the socket already, and then it has all that it needs.
+  adopt_duplicate(descriptor);
+  if (socket_at(descriptor) != nullptr) return descriptor;
+  Socket* socket = adopt_socket(descriptor, Origin::kOutside);
+  if (socket == nullptr) examine_foreign_file(descriptor);
+  if (socket == nullptr || socket->is(State::kListening) || get_unread_bytes(*socket, call))
+    return descriptor;
+  {
+    const Locked locked(process_lock);
+    unfollow(descriptor, true);
+  }
+  sys(SYS_close, descriptor);
+  return -EBUSY;
 }
 
 }  // namespace nearwire::guest

@@ -1,15 +1,12 @@
 // pidfd_getfd, by which a socket changes hands without a call by its holder.
 #pragma once
 
-#include "guest/guest.hpp"
-#include "protocol/wire/messages.hpp"
+#include "guest/sys/call.hpp"
 
 namespace nearwire::guest {
 
-// Outside the guest. Fails with EBUSY if the holder has unread ring bytes, and makes no call for a second.
+// With no lock held. The agent ends the holder's rings, and gives the taker a copy of the unread bytes. The
+// call fails with EBUSY if the socket has been on rings and no agent answers in time.
 long take_descriptor(const Call& call);
-
-// With process_lock.
-void accept_taking(const wire::Taken& message);
 
 }  // namespace nearwire::guest

@@ -7,7 +7,7 @@ namespace {
 
 // Rises before and after each child, so that a socket made in between counts as shared.
 Atomic<uint32_t> children;
-uint32_t children_starting;
+uint32_t slots_held_off;  // by children that are starting, and by execs
 
 // Shared by the processes that are related by fork, and null until the first fork. The low half counts those
 // that lack some of their marks. One that is killed meanwhile stays counted, and its relatives then depend on
@@ -30,6 +30,10 @@ class MarkedSpell {
   uint64_t at_start_ = word();
 };
 
+int64_t number_of(uint64_t cookie) {
+  return static_cast<int64_t>(cookie % wire::kMarkValues);
+}
+
 // Several channels may have one bell.
 wire::MarkField heirs_field(const Mapping& mapping) {
   return {wire::kHolderMark.start + static_cast<int64_t>((mapping.id * 2 + mapping.side) % wire::kMarkValues),
@@ -38,10 +42,14 @@ wire::MarkField heirs_field(const Mapping& mapping) {
 
 }  // namespace
 
-void Holders::begin(bool from_outside) {
+void Holders::begin(int descriptor, Start start) {
   *this = {};
+  get_option(descriptor, SOL_SOCKET, SO_COOKIE, cookie_);
   alone_at_ = children.load();
-  is_outside_ = from_outside;
+  is_outside_ = start == Start::kFromOutside;
+  is_origin_known_ = start == Start::kMadeHere;
+  // It may have other holders, and the marks tell.
+  if (start == Start::kBequeathed) --alone_at_;
 }
 
 bool Holders::may_be_shared() const {
@@ -49,10 +57,13 @@ bool Holders::may_be_shared() const {
 }
 
 Census Holders::census(int descriptor) const {
-  if (children_starting != 0) return Census::kShared;
+  return slots_held_off != 0 ? Census::kShared : count_others(descriptor);
+}
+
+Census Holders::count_others(int descriptor) const {
   const MarkedSpell spell;
   // Even a socket that this process has never shared may have been taken with pidfd_getfd.
-  if (find_mark(descriptor, wire::kAllMarks)) {
+  if (find_mark(descriptor, wire::mark_fields(wire::kHolderMark, wire::kOutsideMark))) {
     // In this order, because a holder sets the second mark before it loses the first.
     if (find_mark(descriptor, wire::kHolderMark)) return Census::kShared;
     if (find_mark(descriptor, wire::kOutsideMark)) return Census::kUnknown;
@@ -60,7 +71,29 @@ Census Holders::census(int descriptor) const {
   return is_outside_ || (may_be_shared() && !spell.has_lasted()) ? Census::kUnknown : Census::kAlone;
 }
 
+bool Holders::is_alone_at_exec(int descriptor) const {
+  return slots_held_off == 1 && count_others(descriptor) == Census::kAlone;
+}
+
+bool Holders::has_true_counts(int descriptor) const {
+  uint64_t now = 0;
+  if (!get_option(descriptor, SOL_SOCKET, SO_COOKIE, now) || now != cookie_) return false;
+  if (is_origin_known_) return true;
+  const auto mark = find_mark(descriptor, wire::kOriginMark);
+  return mark && mark->length == 1 && mark->number == number_of(cookie_);
+}
+
+void Holders::vouch(int descriptor) const {
+  if (is_origin_known_) set_lasting_mark(descriptor, wire::kOriginMark, number_of(cookie_));
+}
+
+void Holders::disown(int descriptor) {
+  is_origin_known_ = false;
+  remove_lasting_marks(descriptor, wire::kOriginMark);
+}
+
 Census Holders::census_for_offer(int descriptor) {
+  if (!has_true_counts(descriptor)) return Census::kForeign;
   const Census found = census(descriptor);
   is_searched_ = found == Census::kUnknown;
   searched_at_ = children.load();
@@ -68,10 +101,15 @@ Census Holders::census_for_offer(int descriptor) {
 }
 
 bool Holders::confirm_alone(int descriptor) {
+  if (!set_lasting_mark(descriptor, wire::kRingsMark)) return false;
   const Census found = census(descriptor);
   const bool search_stands = is_searched_ && searched_at_ == children.load();
   if (found == Census::kShared || (found == Census::kUnknown && !search_stands)) return false;
-  remove_lasting_marks(descriptor, wire::kAllMarks);
+  // Not kOutsideMark unless it was seen, since a taker may be setting that just now.
+  const wire::MarkField first = found == Census::kUnknown ? wire::kOutsideMark : wire::kUnreadMark;
+  remove_lasting_marks(descriptor, wire::mark_fields(first, wire::kAbandonedMark));
+  vouch(descriptor);  // for a process that takes it
+  was_shared_ = was_ever_shared();
   alone_at_ = children.load();
   is_outside_ = is_searched_ = false;
   return true;
@@ -103,17 +141,25 @@ long Holders::close_duplicate(const Call& call, int remaining) {
 
 void child_is_starting() {
   children.fetch_add(1);
-  ++children_starting;
+  ++slots_held_off;
 }
 
 void child_has_started() {
   children.fetch_add(1);
-  --children_starting;
+  --slots_held_off;
 }
 
 void forget_starting_children() {
   children.fetch_add(1);
-  children_starting = 0;
+  slots_held_off = 0;
+}
+
+void hold_off_slots() {
+  ++slots_held_off;
+}
+
+void allow_slots() {
+  --slots_held_off;
 }
 
 void begin_unmarked() {
@@ -127,8 +173,9 @@ void end_unmarked() {
   if (!lacks_shared_word) unmarked->fetch_sub(1);
 }
 
-void mark_as_heir(const Mapping& mapping) {
-  if (!set_process_mark(mapping.bell, heirs_field(mapping))) begin_unmarked();
+// A channel that has ended has no bells, and takes no connections anyway.
+void mark_as_heir(Mapping& mapping) {
+  if (mapping.bell >= 0 && !set_process_mark(mapping.bell, heirs_field(mapping))) begin_unmarked();
 }
 
 bool has_heirs(const Mapping& mapping) {

@@ -53,7 +53,10 @@ void release_options(Socket& socket) {
 // With the sending turn, since a write that waits for a page in the kernel holds the lock that setsockopt
 // needs.
 void match_options_to_ring(Socket& socket) {
-  if (!slot_is_gone(socket)) has_unread_in_ring(socket) ? hold_options(socket) : release_options(socket);
+  if (slot_is_gone(socket)) return;
+  if (!has_unread_in_ring(socket)) return release_options(socket);
+  // The saved bytes see to the options of a frozen ring.
+  if (!channel::is_frozen(incoming_of(socket))) hold_options(socket);
 }
 
 void seal_rings(Socket& socket) {
@@ -61,6 +64,7 @@ void seal_rings(Socket& socket) {
   if (slot_is_gone(socket)) return;
   channel::seal(socket.incoming(slot));
   channel::seal(socket.outgoing(slot));
+  if (socket.has(Fact::kIsHeir)) map_as_much_as_owner(*socket.mapping);
 }
 
 void tell_both_sides(Socket& socket) {
@@ -68,8 +72,10 @@ void tell_both_sides(Socket& socket) {
   notify_own_side(*socket.mapping, socket.slot_index, incoming_of(socket));
 }
 
-bool heirs_may_read(const Socket& socket) {
-  return socket.mapping->was_inherited && socket.holders.may_be_shared();
+// A process that has just taken the socket with pidfd_getfd may still need the ring too.
+bool others_may_read(const Socket& socket) {
+  if (socket.saved.load() == nullptr && find_mark(socket.descriptor, wire::kOutsideMark)) return true;
+  return socket.mapping->was_inherited && socket.holders.may_be_shared() && has_heirs(*socket.mapping);
 }
 
 // An heir cannot free chunks, and may not give up a slot that its parent is still looking at. So an owner
@@ -83,9 +89,13 @@ void give_up_tenancy(Socket& socket) {
       tenancy.state.fetch_or(Tenancy::kLeft);
     return;
   }
-  if (has_unread && heirs_may_read(socket))
+  if (has_unread && others_may_read(socket))
     return static_cast<void>(tenancy.state.fetch_or(Tenancy::kBequeathed));
-  if (socket.in.ring.collect()) socket.in.ring.discard();
+  const bool is_sound = socket.in.ring.collect();
+  // Whoever is copying the frozen bytes then knows not to trust the copy.
+  if (channel::Ring& ring = incoming_of(socket); channel::is_frozen(ring))
+    ring.consumed.store(channel::Ring::kFrozen | channel::Tail{ring.tail.load()}.written());
+  if (is_sound) socket.in.ring.discard();
   await_agents_loan(socket, tenancy.state.fetch_or(Tenancy::kLeft));
 }
 
@@ -164,6 +174,14 @@ bool has_unread_in_ring(const Socket& socket) {
   return slot != nullptr && has_unread(socket.incoming(*slot)) && !slot_is_gone(socket);
 }
 
+size_t unread_by_any_holder(const Socket& socket) {
+  channel::Slot* slot = socket.slot.load();
+  if (slot == nullptr || !has_unread_in_ring(socket)) return 0;
+  const size_t in_ring = channel::unread_in(socket.incoming(*slot));
+  if (!channel::is_frozen(socket.incoming(*slot))) return in_ring;
+  return SavedBytes::published_unread(socket.descriptor).value_or(in_ring);
+}
+
 // Another holder's change is in a mark on the kernel's socket.
 HeldOptions programs_options(const Socket& socket) {
   return socket.holders.may_be_shared()
@@ -209,6 +227,7 @@ bool save_unread(Socket& socket, int descriptor) {
     return saved->unmap(), false;
   const SavedBytes::Turn shared_turn(saved, descriptor);
   saved->publish(descriptor, HeldOptions::published(descriptor).value_or(socket.programs_options));
+  saved->show_to_takers(descriptor);
   socket.saved.store(saved);
   return true;
 }
@@ -253,6 +272,7 @@ void settle_all(Mapping& mapping) {
 }
 
 void take_saved(Socket& socket, SavedBytes& saved) {
+  saved.show_to_takers(socket.descriptor);
   socket.saved.store(&saved);
   advance(socket, Event::kSave);
 }

@@ -28,6 +28,8 @@ bool slot_is_spent(const Socket& socket);
 bool slot_is_gone(const Socket& socket);
 // Whether the socket has a slot, and bytes are unread in its ring.
 bool has_unread_in_ring(const Socket& socket);
+// The same, less the bytes that holders have read from their copies of a frozen ring.
+size_t unread_by_any_holder(const Socket& socket);
 // The program's own values of the held options, while the socket has a slot.
 HeldOptions programs_options(const Socket& socket);
 

@@ -6,6 +6,7 @@
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/readiness.hpp"
+#include "guest/socket/rebuilding.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -44,8 +45,14 @@ bool has_bytes_at_stake(const Socket& socket) {
 }
 
 // poll needs no lock of the kernel's socket, which a call that waits for a page may hold.
-bool has_ended(int descriptor) {
+bool looks_ended(int descriptor) {
   return poll_now(descriptor, POLLRDHUP) != 0 && peers_stream_has_ended(tcp_state(descriptor));
+}
+
+// Another holder's hand-back makes the kernel's socket look closed for a moment.
+bool has_ended(const Socket& socket, int descriptor) {
+  return looks_ended(descriptor) &&
+         (!may_be_rebuilt(socket) || (!is_being_rebuilt(descriptor) && looks_ended(descriptor)));
 }
 
 bool is_guarded_by_agent(uint32_t tenancy) {
@@ -76,7 +83,7 @@ Fate fate_of_sent(const Socket& socket, int descriptor) {
   if (socket.has(Fact::kHasFailed) || socket.has(Fact::kSentAreSettled) || !has_bytes_at_stake(socket))
     return Fate::kSafe;
   // Before the shared words, which a living peer sets before its FIN.
-  const bool ended = has_ended(descriptor);
+  const bool ended = has_ended(socket, descriptor);
   const uint32_t header = socket.mapping->shared->header.state.load();
   const uint32_t peer = peer_state(socket);
   if (!has_bytes_at_stake(socket)) return Fate::kSafe;
@@ -90,6 +97,10 @@ Fate fate_of_sent(const Socket& socket, int descriptor) {
   return is_guarded_by_agent(peer) ? Fate::kSafe : Fate::kUnknown;
 }
 
+bool peer_has_died(const Socket& socket) {
+  return (socket.mapping->shared->header.state.load() & Header::died(1 - socket.side)) != 0;
+}
+
 uint32_t events_of_loss(Socket& socket, uint32_t events) {
   const auto end_rings_at_next_call = [&] {
     if (socket.slot.load() == nullptr || socket.has(Fact::kKernelHasEnded)) return;
@@ -99,7 +110,7 @@ uint32_t events_of_loss(Socket& socket, uint32_t events) {
   channel::Slot* slot = socket.slot.load();
   if (slot == nullptr) return 0;
   if ((events & POLLERR) != 0) {
-    if ((events & POLLHUP) != 0) end_rings_at_next_call();
+    if ((events & POLLHUP) != 0 && has_ended(socket, socket.descriptor)) end_rings_at_next_call();
     return 0;
   }
   const auto is_announced = [&] {
@@ -110,7 +121,7 @@ uint32_t events_of_loss(Socket& socket, uint32_t events) {
   const channel::Ring& incoming = socket.incoming(*slot);
   const bool may_be_fin = (events & (POLLRDHUP | POLLHUP)) != 0 || is_running(incoming) ||
                           channel::Tail{incoming.tail.load()}.sealed();
-  if (!may_be_fin || is_announced() || !has_ended(socket.descriptor) || is_announced()) return 0;
+  if (!may_be_fin || is_announced() || !has_ended(socket, socket.descriptor) || is_announced()) return 0;
   const bool lost = fate_of_sent(socket, socket.descriptor) == Fate::kLost;
   end_rings_at_next_call();
   return lost ? kReadable | kWritable | POLLRDHUP | kAlwaysReported : 0;
@@ -129,13 +140,17 @@ Fate await_fate(const Socket& socket, int descriptor) {
   return fate;
 }
 
-// The child of a vfork cannot use the session.
 void ask_agent_to_guard(const Socket& socket) {
   if (!has_bytes_at_stake(socket) || (peer_state(socket) & Tenancy::kLingerDone) != 0 ||
-      !live_mappings.has(index_of(*socket.mapping)) || in_vfork_child(front::this_thread())) {
+      socket.mapping->sealed())
     return;
+  const wire::Unread message{.side = socket.side, .slot = socket.slot_index, .channel = socket.mapping->id};
+  if (send_to_agent(message)) return;
+  // An heir may have no session. It needs none for this, and an impostor would learn nothing.
+  if (const long agent = dial_agent(SOCK_NONBLOCK); agent >= 0) {
+    sys(SYS_sendto, agent, &message, sizeof message, MSG_DONTWAIT | MSG_NOSIGNAL, nullptr, 0);
+    sys(SYS_close, agent);
   }
-  send_to_agent(wire::Unread{.side = socket.side, .slot = socket.slot_index, .channel = socket.mapping->id});
 }
 
 // A disconnect leaves the error in the kernel's socket, where every holder finds it. But it empties the

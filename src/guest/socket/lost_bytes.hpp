@@ -22,6 +22,8 @@ enum class Fate {
 
 // kSafe for a socket with no slot.
 Fate fate_of_sent(const Socket& socket, int descriptor);
+// For a socket with a slot.
+bool peer_has_died(const Socket& socket);
 // For `events` that the kernel has just reported on a socket with a slot. If they show an error, or a FIN
 // that the peer's guest did not announce, the next call ends the rings first. Returns the events that this
 // will add.

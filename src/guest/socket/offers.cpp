@@ -40,6 +40,9 @@ static_assert(wire::Mailbox::kSockets == 1U << kTokenIndexBits);
 
 Atomic<bool> has_foreign_epoll_set;
 uint64_t offers_made;
+// Offers of different generations get different channels, since the generation is the top of the lane.
+constexpr int kLaneBits = 8;
+uint32_t generation;
 
 bool wants_slot(const Socket& socket) {
   const State state = socket.state.load();
@@ -104,6 +107,7 @@ void hurry_if_busy(Offering& offering, size_t bytes) {
 void offer(Socket& socket) {
   if (!offer_is_due(socket) || !begin_session()) return;
   const Census census = socket.holders.census_for_offer(socket.descriptor);
+  if (census == Census::kForeign) return bar_from_rings(socket, Reason::kUnverified);
   if (census == Census::kShared) return back_off(socket, Reason::kShared);
   if (census == Census::kUnknown && socket.offering.traffic < kTrafficToSearch && !eager) return;
   wire::Offer message{};
@@ -117,7 +121,7 @@ void offer(Socket& socket) {
   message.token = (++offers_made << kTokenIndexBits) | socket.index();
   message.descriptor = socket.descriptor;
   message.descriptor_count = socket.descriptor_count;
-  message.lane = socket.offering.lane;
+  message.lane = socket.offering.lane + (generation << kLaneBits);
   if (!session_has_room_for_offer() || !send_to_agent(message))
     return back_off(socket, Reason::kLittleTraffic);
   socket.offering.token = message.token;
@@ -180,7 +184,17 @@ Socket* offered_socket(uint64_t token) {
                                                                                              : nullptr;
 }
 
+// A forked child that maps the channel could read a new connection's bytes there.
+bool takes_newcomers(Mapping& mapping) {
+  if (mapping.has_had_heirs) return false;
+  if (!mapping.was_inherited || !has_heirs(mapping)) return true;
+  mapping.has_had_heirs = true;
+  ++generation;
+  return false;
+}
+
 bool tries_slot(Socket& socket, Mapping& mapping, uint32_t slot) {
+  if (!takes_newcomers(mapping)) return false;
   if (needs_kernel(socket.descriptor)) bar_from_rings(socket, Reason::kSocketOption);
   socket.options.reports_queue = reports_queue(socket.descriptor);
   if (!wants_slot(socket) || !socket.holders.confirm_alone(socket.descriptor) ||
@@ -279,6 +293,7 @@ void note_leaving(Socket& socket) {
 
 void expect_new_holder(Socket& socket) {
   socket.holders.let_outside(socket.descriptor);
+  socket.holders.vouch(socket.descriptor);
   socket.offering.not_before = rough_now() + kHandOver;
   advance(socket, Event::kOfferEnds);
 }

@@ -25,7 +25,7 @@ uint32_t ask_again_after_rebuilding(Socket& socket, uint32_t wanted) {
 // has its saved bytes before it leaves that.
 bool has_buffered(Socket& socket) {
   const bool in_ring = has_unread_in_ring(socket);
-  if (socket.saved.load() == nullptr) return in_ring;
+  if (socket.saved.load() == nullptr) return in_ring && unread_by_any_holder(socket) > 0;
   if (!socket.in.turn.try_for(kPatience)) return true;
   const SavedBytes* saved = socket.saved.load();
   const bool has_saved = saved != nullptr && saved->unread_now(socket.descriptor) > 0;

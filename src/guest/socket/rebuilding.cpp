@@ -27,12 +27,31 @@ void end_turn(int descriptor) {
   change_lock(descriptor, F_SETLK, F_UNLCK, wire::kTurnMark);
 }
 
+bool is_being_rebuilt(int descriptor) {
+  return find_mark(descriptor, wire::kAskedMark) &&
+         wire::phase_of(stamp_on(descriptor)) == wire::Phase::kBusy;
+}
+
 // Disconnecting a live connection leaves ECONNRESET pending, and the shutdown then makes the socket look as
 // it does after a peer's reset. Otherwise the socket is left unconnected, so that reads fail with ENOTCONN.
 void fail_visibly(int descriptor) {
   const sockaddr nowhere{AF_UNSPEC, {}};
   sys(SYS_connect, descriptor, &nowhere, sizeof nowhere);
   if ((poll_now(descriptor, 0) & POLLERR) != 0) sys(SYS_shutdown, descriptor, SHUT_RDWR);
+}
+
+bool HandBackPatience::nap() {
+  if (naps_left_ == 0) return false;
+  --naps_left_;
+  guest::nap(kNapMilliseconds * kMillisecond);
+  return true;
+}
+
+bool HandBackPatience::await_input(long descriptor) {
+  for (pollfd entry{static_cast<int>(descriptor), POLLIN, 0}; naps_left_ > 0; --naps_left_) {
+    if (sys(SYS_poll, &entry, 1, kNapMilliseconds) > 0) return true;
+  }
+  return false;
 }
 
 Rebuilding Rebuilding::ask(int descriptor, uint32_t request) {
@@ -43,11 +62,10 @@ Rebuilding Rebuilding::ask(int descriptor, uint32_t request) {
 }
 
 // The agent stamps the socket and then looks for the mark. This removes the mark and then looks at the stamp.
-Rebuilding::Outcome Rebuilding::await_outcome(HandBackPatience patience) const {
+Rebuilding::Outcome Rebuilding::await_outcome(HandBackPatience& patience) const {
   remove_lasting_marks(descriptor_, wire::kWantedMark);
   long stamp = stamp_on(descriptor_);
-  while (stamp != stamp_before_ && wire::phase_of(stamp) == wire::Phase::kBusy && patience.spend_a_nap()) {
-    nap(HandBackPatience::kNapMilliseconds * kMillisecond);
+  while (stamp != stamp_before_ && wire::phase_of(stamp) == wire::Phase::kBusy && patience.nap()) {
     stamp = stamp_on(descriptor_);
   }
   if (stamp == stamp_before_ || wire::phase_of(stamp) == wire::Phase::kDropped) return kUntouched;

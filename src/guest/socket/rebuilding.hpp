@@ -14,20 +14,28 @@ namespace nearwire::guest {
 void take_turn(int descriptor);
 void end_turn(int descriptor);
 
+// Whether an agent is at work on the socket just now. Never waits.
+bool is_being_rebuilt(int descriptor);
+
 // Drops the connection so that even a program outside Nearwire reads an error, and never a clean end.
 void fail_visibly(int descriptor);
 
-// Counts the time that a hand-back may take in naps, so that a paused VM spends none.
+// The time that one of the program's calls may wait for agents. It is counted in naps, so that a paused VM
+// spends none.
 class HandBackPatience {
  public:
-  static constexpr int kNapMilliseconds = 2;
+  // A nap takes a little longer than asked.
+  explicit HandBackPatience(int seconds = wire::kHandBackPatienceSeconds)
+      : naps_left_(seconds * 1000 / kNapMilliseconds * 9 / 10) {}
 
-  // False once it is used up.
-  bool spend_a_nap() { return --naps_left_ > 0; }
+  // Each is false once the time is used up.
+  bool nap();
+  bool await_input(long descriptor);
 
  private:
-  // A nap takes a little longer than asked.
-  int naps_left_ = wire::kHandBackPatienceSeconds * 1000 / kNapMilliseconds * 4 / 5;
+  static constexpr int kNapMilliseconds = 5;
+
+  int naps_left_;
 };
 
 // One request. It needs the turn.
@@ -46,7 +54,7 @@ class Rebuilding {
   Rebuilding(int descriptor, long stamp_before) : descriptor_(descriptor), stamp_before_(stamp_before) {}
 
   // Withdraws the request. If an agent has begun, waits for it or its successor to finish.
-  [[nodiscard]] Outcome await_outcome(HandBackPatience patience = {}) const;
+  [[nodiscard]] Outcome await_outcome(HandBackPatience& patience) const;
 
  private:
   int descriptor_;

@@ -347,7 +347,8 @@ size_t buffered_bytes(Socket& socket) {
   const InTurn turn(socket, socket.in.turn);
   if (const SavedBytes* saved = socket.saved.load()) return saved->unread_now(socket.descriptor);
   if (!has_unread_in_ring(socket)) return 0;
-  if (socket.has(Fact::kIsHeir)) return channel::unread_in(socket.incoming(*socket.slot.load()));
+  if (socket.has(Fact::kIsHeir) || channel::is_frozen(socket.incoming(*socket.slot.load())))
+    return unread_by_any_holder(socket);
   return socket.in.ring.collect() ? socket.in.ring.unread() : 0;
 }
 

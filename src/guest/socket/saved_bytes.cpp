@@ -1,11 +1,18 @@
 #include "guest/socket/saved_bytes.hpp"
 
+#include <sys/uio.h>
+
 #include <algorithm>
 
 #include "guest/socket/rebuilding.hpp"
 #include "guest/sys/marks.hpp"
 
 namespace nearwire::guest {
+namespace {
+
+constexpr long kPage = 4096;
+
+}  // namespace
 
 SavedBytes* SavedBytes::create(size_t count) {
   const size_t size = sizeof(SavedBytes) + count;
@@ -22,7 +29,8 @@ SavedBytes::Turn::Turn(SavedBytes* saved, int descriptor) : descriptor_(saved !=
   saved->unread_ = saved->unread_now(descriptor);
   // The holder that asked for a hand-back has died, or it would have removed the mark within its turn.
   if (const auto asked = find_mark(descriptor, wire::kAskedMark)) {
-    if (Rebuilding(descriptor, asked->number).await_outcome() != Rebuilding::kUntouched)
+    HandBackPatience patience;
+    if (Rebuilding(descriptor, asked->number).await_outcome(patience) != Rebuilding::kUntouched)
       saved->consume(saved->unread_, descriptor);
     remove_lasting_marks(descriptor, wire::kAskedMark);
   }
@@ -32,9 +40,37 @@ SavedBytes::Turn::~Turn() {
   if (descriptor_ >= 0) end_turn(descriptor_);
 }
 
-size_t SavedBytes::unread_now(int descriptor) const {
+std::optional<size_t> SavedBytes::published_unread(int descriptor) {
   const auto mark = find_mark(descriptor, wire::kUnreadMark);
-  return mark ? std::min<size_t>(mark->length - 1, size_) : size_;
+  return mark ? std::optional<size_t>(mark->length - 1) : std::nullopt;
+}
+
+size_t SavedBytes::unread_now(int descriptor) const {
+  return std::min(published_unread(descriptor).value_or(size_), size_);
+}
+
+void SavedBytes::show_to_takers(int descriptor) const {
+  change_lock(descriptor, F_SETLK, F_UNLCK, wire::kCopyMark);
+  set_process_mark(descriptor, wire::kCopyMark, word(this) / kPage);
+}
+
+// A holder unmaps its copy only when it closes the socket, which takes the mark, or when no byte is unread.
+SavedBytes* SavedBytes::copy_from_holder(int descriptor) {
+  const auto mark = find_mark(descriptor, wire::kCopyMark);
+  const auto fetch = [&](void* to, size_t offset, size_t count) {
+    const iovec ours{to, count};
+    const iovec theirs{pointer<void>(mark->number * kPage + word(offset)), count};
+    return sys(SYS_process_vm_readv, mark->process, &ours, 1, &theirs, 1, 0) == word(count);
+  };
+  SavedBytes header{};
+  if (!mark || !fetch(&header, 0, sizeof header)) return nullptr;
+  SavedBytes* saved = create(header.unread_now(descriptor));
+  if (saved == nullptr) return nullptr;
+  const bool is_fetched = fetch(saved->front(), sizeof header + header.size_ - saved->size_, saved->size_);
+  const auto mark_afterwards = find_mark(descriptor, wire::kCopyMark);
+  if (is_fetched && mark_afterwards && mark_afterwards->process == mark->process) return saved;
+  saved->unmap();
+  return nullptr;
 }
 
 void SavedBytes::publish(int descriptor, const HeldOptions& programs) {

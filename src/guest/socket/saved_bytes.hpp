@@ -15,6 +15,8 @@ class SavedBytes {
  public:
   // Room for `count` bytes, which the caller copies to `front()`. Null if there is no memory.
   static SavedBytes* create(size_t count);
+  // Reads another holder's copy, for a process that has the right to trace it. Null if that fails.
+  static SavedBytes* copy_from_holder(int descriptor);
   void unmap() { sys(SYS_munmap, this, sizeof(SavedBytes) + size_); }
 
   // Keeps the other processes away from the saved bytes, and from the kernel's socket, which one of them may
@@ -34,6 +36,11 @@ class SavedBytes {
 
   // Needs no turn, and never waits. For readiness.
   [[nodiscard]] size_t unread_now(int descriptor) const;
+
+  // The same for a holder that has no copy yet. Empty if no holder has published them.
+  static std::optional<size_t> published_unread(int descriptor);
+  // Tells a process that takes the socket where this copy is.
+  void show_to_takers(int descriptor) const;
 
   // The rest need the turn.
 

@@ -95,7 +95,7 @@ long after_direct_error(const Call& call, long result) {
 
 // The turns, the news and the count of kernel waiters may be in use by threads that knew the object's last
 // socket.
-Socket* new_socket(bool from_outside) {
+Socket* new_socket(int descriptor, Holders::Start start) {
   Socket* socket = sockets.take();
   if (socket == nullptr) return nullptr;
   socket->in.tcp = socket->out.tcp = {};
@@ -109,7 +109,7 @@ Socket* new_socket(bool from_outside) {
   socket->pacing = {};
   socket->pacing.measured_at = rough_now();
   socket->offering = {};
-  socket->holders.begin(from_outside);
+  socket->holders.begin(descriptor, start);
   open_record(socket->index()) = {};
   return socket;
 }

@@ -116,6 +116,7 @@ enum class Fact : uint16_t {
   kHasFailed = 32,       // the program has been given a fatal error
   kKeepsOwnName = 64,    // the guest has disconnected it, and answers getsockname from `own_name`
   kBufferIsWide = 256,   // its send buffer has been given its greatest size, or has the program's
+  kOwesHandBack = 256,   // a thread that held process_lock has left its hand-back for later
   kCloseIsPutOff = 128,  // a short call had a turn at the last close, and counts as a user until it is over
 };
 
@@ -284,7 +285,7 @@ long after_direct_error(const Call& call, long result);
 
 // A socket in State::kClosed with no descriptor yet, or null if there is no room. Once the caller has put it
 // in the table, it goes on with Event::kOpen.
-Socket* new_socket(bool from_outside);
+Socket* new_socket(int descriptor, Holders::Start start);
 
 // Makes the transition, if there is one, and brings the descriptor's word and the socket's record up to date.
 void advance(Socket& socket, Event event);

@@ -23,6 +23,15 @@ int limit = 0;
 int lowest_private = kMaxDescriptors;
 int highest_private = -1;
 Atomic<uint32_t> attempts;
+Atomic<long> highest_made;  // of the program's descriptors, as far as the guest has seen
+// The soft limit when the guest last took a descriptor under it, or 0.
+Atomic<long> limit_above_private;
+
+long soft_limit() {
+  rlimit limits{};
+  sys(SYS_prlimit64, 0, RLIMIT_NOFILE, nullptr, &limits);
+  return static_cast<long>(std::min<rlim_t>(limits.rlim_cur, kMaxDescriptors));
+}
 
 // Only while the process has one thread, since another could see the limit raised, or set its own meanwhile.
 long copy_above_soft_limit(int descriptor, const rlimit& limits) {
@@ -46,7 +55,9 @@ long copy_below_soft_limit(int descriptor, rlim_t soft) {
     const auto first = static_cast<long>(top - band);
     const bool has_headroom = is_a(File::Kind::kPrivate, descriptor) || descriptor + kHeadroom <= first;
     const long copy = has_headroom ? sys(SYS_fcntl, descriptor, F_DUPFD_CLOEXEC, first) : -1;
-    if (copy >= 0) return copy;
+    if (copy < 0) continue;
+    limit_above_private.store(static_cast<long>(std::min<rlim_t>(soft, kMaxDescriptors)));
+    return copy;
   }
   return -1;
 }
@@ -98,11 +109,32 @@ void close_private(int& descriptor) {
   sys(SYS_close, closing);
 }
 
-bool takes_programs_descriptors() {
-  rlimit limits{};
-  const int lowest = next_private(0);
-  return lowest >= 0 && sys(SYS_prlimit64, 0, RLIMIT_NOFILE, nullptr, &limits) == 0 &&
-         static_cast<rlim_t>(lowest) < limits.rlim_cur;
+int count_private_under_limit() {
+  const long soft = soft_limit();
+  int count = 0;
+  for (int own = next_private(0); own >= 0 && own < soft; own = next_private(own + 1)) ++count;
+  return count;
+}
+
+// The kernel gives out the lowest free number, so the highest are the last to go.
+bool has_free_numbers(size_t count) {
+  pollfd highest[256];
+  size_t found = 0;
+  for (long number = soft_limit() - 1; number >= 0 && found < count; --number) {
+    if (!is_a(File::Kind::kPrivate, number)) highest[found++] = {static_cast<int>(number), 0, 0};
+  }
+  return found == count && sys(SYS_poll, highest, count, 0) >= 0 &&
+         std::all_of(highest, highest + count, [](const pollfd& entry) { return entry.revents == POLLNVAL; });
+}
+
+void note_programs_descriptor(long descriptor) {
+  if (descriptor > highest_made.load()) highest_made.store_release(descriptor);
+}
+
+bool may_be_near_limit() {
+  constexpr long kFar = 1024;
+  const long soft = limit_above_private.load();
+  return soft != 0 && std::max<long>(highest_made.load(), limit) + kFar > soft;
 }
 
 uint32_t private_attempts() {

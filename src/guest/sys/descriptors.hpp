@@ -11,6 +11,11 @@ namespace nearwire::guest {
 // Changes whenever the guest makes a descriptor, even for a moment.
 uint32_t private_attempts();
 
+// For each descriptor that the program gets.
+void note_programs_descriptor(long descriptor);
+// False if the guest's own descriptors are sure to leave the program room for hundreds more.
+bool may_be_near_limit();
+
 // The rest need process_lock.
 
 // Above every descriptor that has been in the table, the guest's own apart.
@@ -26,8 +31,10 @@ int make_private(long descriptor);
 void make_room_for_private(int open);
 // Does nothing with -1, and leaves -1.
 void close_private(int& descriptor);
-// Whether any of the guest's own lies under the soft limit.
-bool takes_programs_descriptors();
+// How many of the guest's own lie under the soft limit.
+int count_private_under_limit();
+// True only if the program can make that many more, up to 256.
+bool has_free_numbers(size_t count);
 // The lowest of the guest's own descriptors from `first` on, or -1.
 int next_private(uint32_t first);
 

@@ -30,6 +30,7 @@ inline void remove_lasting_marks(int descriptor, wire::MarkField field) {
 struct Mark {
   int64_t number;
   int64_t length;
+  int process;  // whose mark it is, or -1 for a lasting one
 };
 
 // Finds any one mark in the field, other than this process's own. If the kernel refuses to tell, as under
@@ -40,7 +41,7 @@ inline std::optional<Mark> find_mark(int descriptor, wire::MarkField field) {
   };
   sys(SYS_fcntl, descriptor, F_GETLK, &lock);
   if (lock.l_type == F_UNLCK) return std::nullopt;
-  return Mark{lock.l_start - field.start, lock.l_len};
+  return Mark{lock.l_start - field.start, lock.l_len, lock.l_pid};
 }
 
 }  // namespace nearwire::guest

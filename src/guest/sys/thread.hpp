@@ -54,10 +54,16 @@ enum class Child : uint8_t {
   kThread,
   kFork,   // it gets a copy of its parent's memory
   kVfork,  // it shares that memory, while its parent waits
-  kSpawn,
 };
 
 struct Thread;
+struct File;
+
+// What the child of a vfork holds, and its parent must let go of if the child is killed.
+struct VforkLoan {
+  File* file;      // a socket to which it has a reference
+  bool has_turns;  // of that socket
+};
 
 // What the front end keeps from just before a call that makes a child until just after it.
 struct Birth {
@@ -87,7 +93,7 @@ struct alignas(64) Thread {
   FaultSignals faults;
   const void* wait_mask;  // the signal mask that the current call asked for, if any
   bool starting_child;    // between before_child and its counterpart, with something to undo
-  int vfork_parent;       // the process's id during a vfork
+  VforkLoan vfork_loan;
   int64_t looked_for_death_at;
   WaitState waits;
   HeldSignals signals;

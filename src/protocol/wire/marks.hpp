@@ -42,7 +42,21 @@ inline constexpr MarkField kAskedMark = mark_field(5);
 inline constexpr MarkField kWantedMark = mark_field(6);
 // Lasting: the holders have stopped waiting for a hand-back, and no agent may revive the connection.
 inline constexpr MarkField kAbandonedMark = mark_field(7);
+// Lasting: the socket has taken a slot, so a process that takes it with pidfd_getfd must ask the agent.
+inline constexpr MarkField kRingsMark = mark_field(8);
+// Lasting: a guest saw the socket made, so the kernel's byte counts began at its handshake. The number is its
+// SO_COOKIE, which a socket that is restored from a checkpoint does not keep.
+inline constexpr MarkField kOriginMark = mark_field(9);
+// Lasting: a process has left the socket to its next program (guest/process/exec.hpp).
+inline constexpr MarkField kBequestMark = mark_field(10);
+// A process's: the number is the page at which it has the saved bytes.
+inline constexpr MarkField kCopyMark = mark_field(11);
+// Lasting, on a Unix socket: it holds a TCP socket and its parcel (guest/process/passing.hpp).
+inline constexpr MarkField kWrapperMark = mark_field(12);
 
-inline constexpr MarkField kAllMarks{kHolderMark.start, mark_field(8).start - kHolderMark.start};
+// From the start of one field to the end of a later one.
+constexpr MarkField mark_fields(MarkField first, MarkField last) {
+  return {first.start, last.start + last.length - first.start};
+}
 
 }  // namespace nearwire::wire

@@ -135,7 +135,8 @@ struct Grow {
 };
 
 // The guest has sealed and left a slot, and keeps the socket, while the other end has bytes unread. The agent
-// sees to that end's linger (channel::Tenancy). `side` is the sender's.
+// sees to that end's linger (channel::Tenancy). `side` is the sender's. A forked child with no
+// session sends it as the only message on a connection of its own.
 struct Unread {
   Type type = Type::kUnread;
   uint16_t side;
@@ -160,8 +161,9 @@ struct HandBack {
 };
 
 // From a process that has taken a socket with pidfd_getfd: the only message on a connection of its own.
-// Carries that socket. The agent seals the channels of each process that has it as `descriptor`, sends this
-// message on to them, and answers with HandedBack: ESRCH if there is none. They hand back its unread bytes.
+// Carries that socket and the holder's pidfd. The agent seals the channels of each process that has it as
+// `descriptor`, and answers with HandedBack, which carries a memfd with the bytes that are unread in the
+// ring.
 struct Taken {
   Type type = Type::kTaken;
   int32_t descriptor;

@@ -98,7 +98,10 @@ class Driver {
 
   void connect(bool ipv6) {
     for (int path = 0; path < 2; ++path) {
-      for (uint8_t end = 0; end < 2; ++end) ask(path, {Action::kReset, end});
+      for (uint8_t end = 0; end < 2; ++end) {
+        ask(path, {Action::kDismiss, end});
+        ask(path, {Action::kReset, end});
+      }
       Step step{Action::kConnect};
       step.address = {AF_INET6, htons(ports_[path]), 0, addresses_[ipv6 ? 1 : 0], 0};
       ask(path, step);
@@ -115,6 +118,7 @@ class Driver {
         return migrate(step.end);
       case Action::kRejoin:
         return rejoin();
+      case Action::kChildSend:
       case Action::kSend:
         step.size =
             std::min<uint64_t>(step.size, out.refused ? kOnePacket : kMostUnread - (out.sent - out.taken));
@@ -132,9 +136,11 @@ class Driver {
       default:
         break;
     }
-    const bool ends =
-        step.action == Action::kDie || step.action == Action::kClose || step.action == Action::kReset;
-    const bool sends = step.action == Action::kSend;
+    // A child that stands by may be the socket's last holder.
+    const bool ends = step.action == Action::kDie || step.action == Action::kClose ||
+                      step.action == Action::kReset || step.action == Action::kDismiss ||
+                      step.action == Action::kSucceed;
+    const bool sends = step.action == Action::kSend || step.action == Action::kChildSend;
     const auto watcher = static_cast<uint8_t>(ends ? 1 - step.end : step.end);
     // Only the reset that a write provokes tells of a silent death. An end waits for its packet's answer, and
     // a write on a ring has no packet to wait for.
@@ -153,7 +159,7 @@ class Driver {
     const Answer kernel = ask(0, step);
     const Answer nearwire = ask(1, step);
     const Action action = step.action;
-    const bool sends = action == Action::kSend || action == Action::kUrgent;
+    const bool sends = action == Action::kSend || action == Action::kUrgent || action == Action::kChildSend;
     log_ << step << " -> " << Outcome{kernel.result} << (nearwire.ring_bytes > 0 ? " (ring)\n" : "\n");
     if (!nearwire.same_as(kernel)) {
       log_ << "  but Nearwire gave " << Outcome{nearwire.result}
@@ -163,7 +169,7 @@ class Driver {
     }
     const long count = std::max(kernel.result, 0L);
     if (sends) from_[step.end].sent += count;
-    if (action == Action::kFork ||
+    if (action == Action::kFork || action == Action::kChildRecv ||
         (action == Action::kRecv && kRecvWays[step.variant] != std::string("peek"))) {
       from_[1 - step.end].taken += count;
     }
@@ -208,6 +214,7 @@ class Driver {
   void rejoin() {
     if (apart_) migrate(0);
     if (!undisturbed_) return;
+    for (uint8_t end = 0; end < 2; ++end) compare({Action::kDismiss, end});
     drain(0);
     drain(1);
     const std::string before = log_.str();

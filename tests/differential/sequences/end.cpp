@@ -1,13 +1,19 @@
 // One end of the connections of generated sequences. Takes each Step from standard input, a packet socket,
 // makes the call on a non-blocking socket, and sends back an Answer. It knows nothing of which path its bytes
 // take.
+//
+// It also runs itself, as `end read SOCKET SIZE PIPE` for one read whose Answer goes to the pipe, and as
+// `end serve LISTENER SOCKET` to go on after an exec.
 #include <fcntl.h>
 #include <linux/sockios.h>
 #include <netinet/tcp.h>
+#include <spawn.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/sendfile.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
 
@@ -25,6 +31,29 @@ namespace {
 using base::Descriptor;
 
 volatile sig_atomic_t sigpipes = 0;
+char* program;
+
+// A process that is killed by this signal has left a successor.
+constexpr int kSucceeded = SIGTERM;
+
+void answer(const Answer& with, int to = STDIN_FILENO) {
+  must(write(to, &with, sizeof with), "answering");
+}
+
+// The arguments with which the program runs itself.
+class CommandLine {
+ public:
+  CommandLine(const char* role, std::initializer_list<long> numbers) : words_{program, role} {
+    for (const long number : numbers) words_.push_back(std::to_string(number));
+    for (std::string& word : words_) pointers_.push_back(word.data());
+    pointers_.push_back(nullptr);
+  }
+  [[nodiscard]] char* const* get() const { return pointers_.data(); }
+
+ private:
+  std::vector<std::string> words_;
+  std::vector<char*> pointers_;
+};
 
 std::array<Descriptor, 2> descriptor_pair(int (*make)(int*)) {
   int ends[2] = {-1, -1};
@@ -48,7 +77,14 @@ int new_socket(int family) {
 
 class End {
  public:
-  End() { must(listen(listener_.get(), 1), "listen"); }
+  End() : listener_(new_socket(AF_INET6)) { must(listen(listener_.get(), 1), "listen"); }
+  End(int listener, int socket)
+      : listener_(listener), socket_(socket), epoll_(epoll_create1(EPOLL_CLOEXEC)) {}
+
+  // Answers the steps that come from `source`, until it ends.
+  void serve(int source = STDIN_FILENO) {
+    for (Step step; read(source, &step, sizeof step) == sizeof step;) answer(perform(step), source);
+  }
 
   Answer perform(const Step& step) {
     received_.clear();
@@ -105,10 +141,21 @@ class End {
       case Action::kDuplicate:
         return go_on_with(dup(own));
       case Action::kFork:
-        return receive_in_child(step.size);
+        return receive_elsewhere(kReaderWays[step.variant], step.size);
+      case Action::kStandBy:
+        return stand_by();
+      case Action::kChildRecv:
+        return ask_child({Action::kRecv, 0, 0, step.size});
+      case Action::kChildSend:
+        return ask_child({Action::kSend, 0, 1, step.size, step.offset});
+      case Action::kDismiss:
+        return dismiss(kDismissals[step.variant]);
+      case Action::kSucceed:
+        return succeed(kSuccessions[step.variant]);
       case Action::kPass:
         return pass();
       case Action::kDie:
+        dismiss("kill");
         return raise(SIGKILL);
       case Action::kPort:
         return port();
@@ -162,20 +209,79 @@ class End {
                                    : 0);
   }
 
-  long receive_in_child(size_t size) {
-    const auto ends = new_pipe();
-    const pid_t child = must(fork(), "fork");
-    if (child == 0) {
-      const Outcome outcome = outcome_of(receive("read", size));
-      const Answer answer{outcome.value, std::hash<std::string>{}(received_)};
-      _exit(write(ends[1].get(), &answer, sizeof answer) < 0 ? 1 : 0);
+  // Makes another process's answer this one's.
+  long relay(int from) {
+    Answer heard;
+    if (read(from, &heard, sizeof heard) != sizeof heard)
+      throw std::runtime_error("another process has died");
+    received_ = std::to_string(heard.digest);
+    errno = static_cast<int>(-heard.result);
+    return std::max(heard.result, -1L);
+  }
+
+  long receive_elsewhere(std::string_view way, uint32_t size) {
+    auto ends = new_pipe();
+    const CommandLine command("read", {socket_.get(), size, ends[1].get()});
+    char* nothing = nullptr;
+    char** environment = way.ends_with("outside") ? &nothing : environ;
+    pid_t child = 0;
+    if (way.starts_with("spawn")) {
+      must(-posix_spawn(&child, program, nullptr, nullptr, command.get(), environment), "posix_spawn");
+    } else if ((child = must(fork(), "fork")) == 0) {
+      if (way != "fork") must(execve(program, command.get(), environment), "execve");
+      answer(perform({Action::kRecv, 0, 0, size}), ends[1].get());
+      _exit(0);
     }
-    Answer answer;
-    must(read(ends[0].get(), &answer, sizeof answer), "hearing from the child");
+    ends[1].reset();
     waitpid(child, nullptr, 0);
-    received_ = std::to_string(answer.digest);
-    errno = static_cast<int>(-answer.result);
-    return std::max(answer.result, -1L);
+    return relay(ends[0].get());
+  }
+
+  long stand_by() {
+    if (child_ != 0) return 0;
+    auto ends = descriptor_pair(
+        [](int* made) { return socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, made); });
+    child_ = must(fork(), "fork");
+    if (child_ == 0) {
+      ends[0].reset();
+      serve(ends[1].get());
+      _exit(0);
+    }
+    to_child_ = std::move(ends[0]);
+    return 0;
+  }
+
+  long ask_child(const Step& step) {
+    if (child_ == 0) return errno = ECHILD, -1;
+    must(write(to_child_.get(), &step, sizeof step), "asking the child");
+    return relay(to_child_.get());
+  }
+
+  long dismiss(std::string_view way) {
+    if (child_ == 0) return 0;
+    if (way == "close") ask_child({Action::kClose});
+    // It answers once, so that it is not killed in the middle of its birth. That has a case of its own.
+    if (way == "kill") ask_child({Action::kPort}), kill(child_, SIGKILL);
+    to_child_.reset();
+    waitpid(std::exchange(child_, 0), nullptr, 0);
+    return 0;
+  }
+
+  // The successor watches the socket with a new epoll set.
+  long succeed(std::string_view way) {
+    dismiss("exit");
+    epoll_.reset();
+    if (way == "exec")
+      must(execv(program, CommandLine("serve", {listener_.get(), socket_.get()}).get()), "execv");
+    const Descriptor parent(must(syscall(SYS_pidfd_open, getpid(), 0), "pidfd_open"));
+    if (must(fork(), "fork") != 0) {
+      if (way == "close") socket_.reset();
+      if (way == "kill") (void)raise(kSucceeded);
+      _exit(0);
+    }
+    mask(parent.get(), kIn, -1);
+    epoll_.reset(epoll_create1(EPOLL_CLOEXEC));
+    return 0;
   }
 
   long pass() {
@@ -236,7 +342,7 @@ class End {
   long begin(int connected) {
     socket_.reset(must(connected, "accept"));
     set_nonblocking(connected);
-    epoll_.reset(epoll_create1(0));
+    epoll_.reset(epoll_create1(EPOLL_CLOEXEC));
     return 0;
   }
 
@@ -245,30 +351,45 @@ class End {
     eventually([own = socket_.get()] { return ioctl_value(own, SIOCOUTQ) == 0 || mask(own, 0) != 0; });
   }
 
-  Descriptor listener_{new_socket(AF_INET6)};
+  Descriptor listener_;
   Descriptor socket_;
   Descriptor epoll_;
+  pid_t child_ = 0;  // that stands by
+  Descriptor to_child_;
   std::string received_;
 };
 
-void answer(const Answer& with) {
-  must(write(STDIN_FILENO, &with, sizeof with), "answering");
+// The listener outlives each process that serves. One that is killed is replaced.
+void supervise() {
+  End end;
+  must(prctl(PR_SET_CHILD_SUBREAPER, 1), "prctl");
+  for (int status = SIGKILL; status == SIGKILL;) {
+    if (must(fork(), "fork") == 0) {
+      end.serve();
+      _exit(0);
+    }
+    while (wait(&status) > 0 && status != SIGKILL) {
+    }
+    if (status == SIGKILL) answer({});
+  }
 }
 
 }  // namespace
 }  // namespace nearwire::differential
 
-int main() {
+int main(int argc, char** argv) {
   using namespace nearwire::differential;
+  program = argv[0];
   (void)signal(SIGPIPE, [](int) { sigpipes = sigpipes + 1; });
-  End end;  // the listener outlives each process that serves
-  for (int status = SIGKILL; status == SIGKILL;) {
-    const pid_t server = must(fork(), "fork");
-    if (server == 0) {
-      for (Step step; read(STDIN_FILENO, &step, sizeof step) == sizeof step;) answer(end.perform(step));
-      return 0;
-    }
-    waitpid(server, &status, 0);
-    if (status == SIGKILL) answer({});
+  if (argc == 1) {
+    supervise();
+  } else if (std::string_view(argv[1]) == "read") {
+    End end(-1, std::stoi(argv[2]));
+    answer(end.perform({Action::kRecv, 0, 0, static_cast<uint32_t>(std::stoul(argv[3]))}),
+           std::stoi(argv[4]));
+  } else {
+    End end(std::stoi(argv[2]), std::stoi(argv[3]));
+    answer({0, std::hash<std::string>{}("")});
+    end.serve();
   }
 }

@@ -46,7 +46,12 @@ std::vector<Kind> kinds_of_step(size_t rare) {
       {4 * rare, steps_of(Action::kShutdown, 3)},
       {2, steps_of(Action::kClose)},
       {1, steps_of(Action::kReset)},
-      {3 * rare, steps_of(Action::kFork, 1, sizes())},
+      {4 * rare, steps_of(Action::kFork, std::size(kReaderWays), sizes())},
+      {6, steps_of(Action::kStandBy)},
+      {3 * rare, steps_of(Action::kChildRecv, 1, sizes())},
+      {rare, steps_of(Action::kChildSend, 1, below<uint32_t>(1000))},
+      {3, steps_of(Action::kDismiss, std::size(kDismissals))},
+      {2 * rare, steps_of(Action::kSucceed, std::size(kSuccessions))},
       {2 * rare, steps_of(Action::kPass)},
       {2 * rare, steps_of(Action::kDie)},
       {4, steps_of(Action::kMigrate)},
@@ -86,6 +91,9 @@ std::ostream& operator<<(std::ostream& out, const Step& step) {
   out << (step.end == 0 ? "client " : "server ") << kActionNames[static_cast<int>(step.action)];
   if (step.action == Action::kSend) out << " by " << kSendWays[step.variant];
   if (step.action == Action::kRecv) out << " by " << kRecvWays[step.variant];
+  if (step.action == Action::kFork) out << " by " << kReaderWays[step.variant];
+  if (step.action == Action::kDismiss) out << " by " << kDismissals[step.variant];
+  if (step.action == Action::kSucceed) out << " by " << kSuccessions[step.variant];
   if (step.action == Action::kWatch) out << ' ' << kWatchModes[step.variant];
   if (step.action == Action::kShutdown) out << ' ' << std::array{"RD", "WR", "RDWR"}[step.variant];
   if (step.action == Action::kInLine) out << ' ' << int{step.variant};

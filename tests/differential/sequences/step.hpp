@@ -24,9 +24,14 @@ enum class Action : uint8_t {
   kClose,
   kReset,
   kDuplicate,  // goes on with a dup, and closes the original
-  kFork,       // a child receives at most `size` bytes
-  kPass,       // goes on with a copy that came through SCM_RIGHTS
-  kDie,        // by SIGKILL; a new process answers the later steps
+  kFork,       // a new process, made by kReaderWays[variant], receives at most `size` bytes and exits
+  kStandBy,    // forks a child that holds the socket and waits, unless there is one
+  kChildRecv,  // that child receives at most `size` bytes
+  kChildSend,  // it sends, as in kSend
+  kDismiss,    // it ends, by kDismissals[variant]
+  kSucceed,  // the process ends by kSuccessions[variant], and another answers the later steps with its socket
+  kPass,     // goes on with a copy that came through SCM_RIGHTS
+  kDie,      // by SIGKILL; a new process answers the later steps
   // The driver's own.
   kMigrate,
   kRejoin,  // brings the VMs together, drains both directions, and exchanges bytes until rings carry them
@@ -36,10 +41,14 @@ enum class Action : uint8_t {
   kAccept,
 };
 inline constexpr const char* kActionNames[] = {
-    "send", "urgent",    "recv",  "poll",    "unread",   "at_mark", "error",   "in_line",
-    "peer", "low_water", "watch", "events",  "shutdown", "close",   "reset",   "duplicate",
-    "fork", "pass",      "die",   "migrate", "rejoin",   "port",    "connect", "accept"};
+    "send",    "urgent",    "recv",       "poll",       "unread",   "at_mark", "error", "in_line",
+    "peer",    "low_water", "watch",      "events",     "shutdown", "close",   "reset", "duplicate",
+    "fork",    "stand_by",  "child_recv", "child_send", "dismiss",  "succeed", "pass",  "die",
+    "migrate", "rejoin",    "port",       "connect",    "accept"};
 
+inline constexpr const char* kReaderWays[] = {"fork", "exec", "exec-outside", "spawn", "spawn-outside"};
+inline constexpr const char* kDismissals[] = {"exit", "close", "kill"};
+inline constexpr const char* kSuccessions[] = {"exec", "exit", "close", "kill"};
 inline constexpr const char* kSendWays[] = {"write", "send", "writev", "sendmsg", "sendfile", "splice"};
 inline constexpr const char* kRecvWays[] = {"read",   "recv",  "readv",   "recvmsg", "peek",
                                             "splice", "trunc", "waitall", "oob"};

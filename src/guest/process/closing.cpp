@@ -1,0 +1,128 @@
+#include "guest/process/closing.hpp"
+
+#include <fcntl.h>
+#include <linux/close_range.h>
+
+#include <algorithm>
+
+#include "guest/process/confinement.hpp"
+#include "guest/process/following.hpp"
+#include "guest/process/hand_back.hpp"
+#include "guest/process/notices.hpp"
+#include "guest/process/opening.hpp"
+#include "guest/socket/leaving.hpp"
+#include "guest/socket/offers.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+using Kind = File::Kind;
+
+// A forked child must not be able to read the later bytes of a socket that it has closed. If it closes all
+// that it has on a channel, the channel is unmapped, and the parent loses nothing. Otherwise those sockets'
+// rings end, and the parent moves them to another channel.
+void end_rings_that_would_stay_in_sight(int first, int last) {
+  const auto for_each_closing = [=](auto visit) {
+    for (int descriptor = first; descriptor <= last; ++descriptor) {
+      Socket* socket = socket_at(descriptor);
+      if (socket != nullptr && socket->is(State::kInherited)) visit(*socket);
+    }
+  };
+  if (ended_mappings.empty()) return;
+  uint16_t closing[kMaxMappings] = {};
+  for_each_closing(
+      [&](Socket& socket) { closing[index_of(*socket.mapping)] += socket.descriptor_count == 1 ? 1 : 0; });
+  bool stays_mapped[kMaxMappings] = {};
+  ended_mappings.for_each([&](const Mapping& mapping) {
+    stays_mapped[index_of(mapping)] = mapping.onlookers > closing[index_of(mapping)];
+  });
+  for_each_closing([&](Socket& socket) {
+    const bool is_closing = socket.descriptor_count == 1 || first != last;
+    if (is_closing && stays_mapped[index_of(*socket.mapping)]) end_rings(socket);
+  });
+}
+
+// Forgets a descriptor that is about to be closed. Returns its socket if the process will still hold that.
+Socket* unfollow_for_close(int descriptor) {
+  Socket* socket = socket_at(descriptor);
+  unfollow(descriptor, true);
+  return socket != nullptr && socket->kind == Kind::kSocket && socket->descriptor >= 0 ? socket : nullptr;
+}
+
+// Makes the call that closes it.
+long close_beside(Socket* remaining, const Call& call) {
+  return remaining != nullptr ? remaining->holders.close_duplicate(call, remaining->descriptor) : make(call);
+}
+
+long copy_descriptor(const Call& call) {
+  const int from = static_cast<int>(call.arg[0]);
+  const int onto = static_cast<int>(call.arg[1]);
+  const bool replaces = call.number == SYS_dup2 || call.number == SYS_dup3;
+  // The kernel may take long to close another kind of file.
+  if (file_at(from) == nullptr && !(replaces && file_at(onto) != nullptr)) return make(call);
+  const Locked locked(process_lock);
+  if (is_a(Kind::kPrivate, from)) return -EBADF;
+  if (replaces && (from == onto || (call.number == SYS_dup3 && (call.arg[2] & ~O_CLOEXEC) != 0) ||
+                   (file_at(onto) != nullptr && sys(SYS_fcntl, from, F_GETFD) < 0))) {
+    return make(call);  // which changes nothing
+  }
+  if (replaces && is_a(Kind::kPrivate, onto)) give_up_descriptors(onto);
+  if (replaces && is_a(Kind::kPrivate, onto)) return -EBUSY;  // another thread is closing the file behind it
+  if (replaces) end_rings_that_would_stay_in_sight(onto, onto);
+  const long result = close_beside(replaces ? unfollow_for_close(onto) : nullptr, call);
+  if (result < 0) return result;
+  unfollow(static_cast<int>(result), false);
+  if (File* file = file_at(from)) follow_duplicate(*file, static_cast<int>(result));
+  return result;
+}
+
+}  // namespace
+
+long duplicate(const Call& call) {
+  const long result = make_descriptors(call, copy_descriptor);
+  pay_hand_backs();
+  return result;
+}
+
+long close_descriptor(const Call& call) {
+  const auto descriptor = static_cast<int>(call.arg[0]);
+  {
+    const Locked locked(process_lock);
+    if (is_a(Kind::kPrivate, descriptor)) return -EBADF;
+    end_rings_that_would_stay_in_sight(descriptor, descriptor);
+    if (Socket* remaining = unfollow_for_close(descriptor)) return close_beside(remaining, call);
+  }
+  return make(call);  // may linger
+}
+
+void forget_descriptor(int descriptor) {
+  const Locked locked(process_lock);
+  if (Socket* socket = socket_at(descriptor)) expect_new_holder(*socket);  // its registrations live on
+  unfollow(descriptor, true);
+}
+
+long close_descriptors(const Call& call) {
+  auto first = static_cast<uint32_t>(call.arg[0]);
+  const auto last = static_cast<uint32_t>(call.arg[1]);
+  const auto flags = static_cast<uint32_t>(call.arg[2]);
+  if (first > last || (flags & ~(CLOSE_RANGE_UNSHARE | CLOSE_RANGE_CLOEXEC)) != 0) return make(call);
+  if ((flags & CLOSE_RANGE_UNSHARE) != 0) before_table_parts();
+  if ((flags & CLOSE_RANGE_CLOEXEC) != 0) return make(call);
+  const Locked locked(process_lock);
+  if (!in_vfork_child(front::this_thread()) && first < static_cast<uint32_t>(descriptor_limit())) {
+    const auto last_followed = static_cast<int>(std::min<uint32_t>(last, descriptor_limit() - 1));
+    end_rings_that_would_stay_in_sight(static_cast<int>(first), last_followed);
+    for (auto descriptor = static_cast<int>(first); descriptor <= last_followed; ++descriptor) {
+      if (Socket* remaining = unfollow_for_close(descriptor))
+        close_beside(remaining, call_of(SYS_close, descriptor));
+    }
+  }
+  for (int own = next_private(first); own >= 0 && static_cast<uint32_t>(own) <= last;
+       own = next_private(first)) {
+    if (first < static_cast<uint32_t>(own)) sys(SYS_close_range, first, own - 1, flags);
+    first = own + 1;
+  }
+  return first <= last ? sys(SYS_close_range, first, last, flags) : 0;
+}
+
+}  // namespace nearwire::guest

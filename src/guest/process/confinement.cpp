@@ -1,0 +1,93 @@
+#include "guest/process/confinement.hpp"
+
+#include <linux/sched.h>
+
+#include "guest/guest.hpp"
+#include "guest/link/session.hpp"
+#include "guest/process/closing.hpp"
+#include "guest/process/exec.hpp"
+#include "guest/process/following.hpp"
+#include "guest/process/hand_back.hpp"
+#include "guest/process/notices.hpp"
+#include "guest/process/passing.hpp"
+#include "guest/socket/leaving.hpp"
+#include "guest/socket/offers.hpp"
+#include "guest/sys/signals.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+using wire::Reason;
+
+// Afterwards the agent may be out of reach, and a migration may not find the process. So it leaves its
+// channels, and has its unread bytes handed back while that can be done. If no agent answers they stay saved,
+// since the guest still sees every call. Rings come back if a later session can begin.
+void before_losing_agent() {
+  if (in_vfork_child(front::this_thread())) return hand_back_survivors();
+  {
+    const Locked locked(process_lock);
+    hold_off_slots();
+  }
+  HandBackPatience patience;
+  bool has_agent = true;
+  for_each_open_socket([&](Socket& socket) {
+    do_without_slot(socket, patience);
+    if (has_agent && knows_more_than_kernel(socket))
+      has_agent = is_agent_there() && try_hand_back(socket, patience);
+  });
+  const Locked locked(process_lock);
+  end_session();
+  allow_slots();
+}
+
+bool changes_network(const Call& call) {
+  if (call.number == SYS_unshare) return (call.arg[0] & CLONE_NEWNET) != 0;
+  return call.number != SYS_setns || call.arg[1] == 0 || (call.arg[1] & CLONE_NEWNET) != 0;
+}
+
+// The guest's tables no longer describe every thread's descriptors, or it may make no more calls of its own.
+void stop_following() {
+  before_mask_is_inherited();
+  for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) forget_descriptor(descriptor);
+  const Locked locked(process_lock);
+  give_up_descriptors(-1);
+}
+
+}  // namespace
+
+long confine(const Call& call) {
+  if (call.number == SYS_unshare && (call.arg[0] & CLONE_FILES) != 0) before_table_parts();
+  if (changes_network(call)) before_losing_agent();
+  return kPass;
+}
+
+void before_table_parts() {
+  if (*channel::single_threaded == 0 && !in_vfork_child(front::this_thread()))
+    keep_process_on_tcp(Reason::kShared);
+}
+
+void keep_on_tcp(int descriptor, Reason reason) {
+  File* file = in_vfork_child(front::this_thread()) ? nullptr : acquire(File::Kind::kSocket, descriptor);
+  if (file == nullptr) return;
+  pin_to_kernel(static_cast<Socket&>(*file), reason);
+  release(*file);
+}
+
+void keep_process_on_tcp(Reason reason) {
+  if (process_barrier() == Reason::kSeccomp || process_barrier() == reason) return;
+  if (in_vfork_child(front::this_thread())) return hand_back_survivors();
+  {
+    const Locked locked(process_lock);
+    set_process_barrier(reason);
+    for (Socket& socket : sockets) {
+      if (socket.kind != File::Kind::kSocket || socket.descriptor < 0) continue;
+      bar_from_rings(socket, reason);
+      owe_hand_back(socket);
+    }
+  }
+  for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) give_set_to_kernel(descriptor);
+  pay_hand_backs();
+  if (!may_follow_descriptors()) stop_following();
+}
+
+}  // namespace nearwire::guest

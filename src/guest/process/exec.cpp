@@ -1,0 +1,240 @@
+#include "guest/process/exec.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "guest/guest.hpp"
+#include "guest/link/session.hpp"
+#include "guest/process/following.hpp"
+#include "guest/process/hand_back.hpp"
+#include "guest/process/opening.hpp"
+#include "guest/process/parcel.hpp"
+#include "guest/process/vfork.hpp"
+#include "guest/socket/offers.hpp"
+#include "guest/sys/marks.hpp"
+#include "guest/sys/signals.hpp"
+#include "guest/wait/sharing.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+// A program looks at its descriptors a block at a time, and goes on for as long as it finds a bequest in
+// each.
+constexpr int kBlock = 256;
+
+// The number of a kBequestMark has the heir's process id, and 1 more than its parcel's descriptor. It is
+// even, so that no two marks touch.
+class Bequest {
+ public:
+  static constexpr int kMostParcel = (1 << 16) - 2;
+
+  explicit Bequest(int socket) : socket_(socket) {}
+
+  // -1 for no parcel.
+  [[nodiscard]] bool make(int parcel) const {
+    return set_lasting_mark(socket_, own_part(), 2 * (parcel + 1));
+  }
+  [[nodiscard]] std::optional<int> find() const {
+    const auto mark = find_mark(socket_, own_part());
+    return mark && mark->length == 1 ? std::optional(static_cast<int>(mark->number / 2 - 1)) : std::nullopt;
+  }
+  void remove() const { remove_lasting_marks(socket_, own_part()); }
+
+ private:
+  static wire::MarkField own_part() {
+    constexpr int64_t kPart = 1 << 17;
+    return {wire::kBequestMark.start + sys(SYS_getpid) * kPart, kPart};
+  }
+
+  int socket_;
+};
+
+template <typename Visit>
+void for_each_survivor(Visit visit) {
+  const bool is_table_true = !in_vfork_child(front::this_thread());
+  for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) {
+    const File* file = file_at(descriptor);
+    if (is_table_true ? file == nullptr || file->kind == File::Kind::kPrivate
+                      : is_a(File::Kind::kPrivate, descriptor))
+      continue;
+    if (sys(SYS_fcntl, descriptor, F_GETFD) == 0) visit(descriptor);
+  }
+}
+
+// A search of PATH tries many names. Returns the errno for one that does not exist, or 0.
+long error_of_missing_program(const Call& call) {
+  struct stat file {};
+  const long result = call.number == SYS_execve
+                          ? sys(SYS_newfstatat, AT_FDCWD, call.arg[0], &file, 0)
+                          : sys(SYS_newfstatat, call.arg[0], call.arg[1], &file, call.arg[4]);
+  return result == -ENOENT || result == -ENOTDIR ? result : 0;
+}
+
+// What one exec does with the sockets that survive it.
+class Departure {
+ public:
+  // With no call, the next program counts as outside Nearwire.
+  explicit Departure(const Call* call) : call_(call) {}
+
+  // Returns an error if the exec is sure to fail. Nothing has been done then.
+  long prepare() {
+    for_each_survivor([&](int descriptor) {
+      if (error_ == 0) is_a(File::Kind::kEpoll, descriptor) ? lend(descriptor) : part_with(descriptor);
+    });
+    if (!in_vfork_child(front::this_thread())) pay_hand_backs();
+    return error_;
+  }
+
+  void undo() const {
+    if (!has_guest_) return;
+    for_each_survivor([](int descriptor) {
+      const Bequest bequest(descriptor);
+      if (const auto parcel = bequest.find()) {
+        bequest.remove();
+        if (*parcel >= 0) sys(SYS_close, *parcel);
+      }
+    });
+  }
+
+ private:
+  // Only an exec that has a survivor pays for this.
+  bool may_succeed() {
+    if (call_ == nullptr || std::exchange(has_looked_, true)) return true;
+    error_ = error_of_missing_program(*call_);
+    has_guest_ = error_ == 0 && front::runs_under_guest(*call_);
+    return error_ == 0;
+  }
+
+  void lend(int descriptor) {
+    if (!may_succeed()) return;
+    const Locked locked(process_lock);
+    if (!is_a(File::Kind::kEpoll, descriptor)) return;
+    EpollSet& set = as_set(*file_at(descriptor));
+    in_vfork_child(front::this_thread()) ? lend_set_in_vfork_child(set) : lend_set(set, owe_hand_back);
+  }
+
+  void part_with(int descriptor) {
+    const SocketInUse used(descriptor);
+    Socket* socket = used.get();
+    if (socket == nullptr || socket->is(State::kListening) || !may_succeed()) return;
+    const bool is_found = has_guest_ && descriptor < end_of_search_;
+    // It is another descriptor of a socket that has been dealt with.
+    if (is_found && Bequest(descriptor).find()) return;
+    do_without_slot(*socket, patience_);
+    bool is_alone = false;
+    {
+      const Locked locked(process_lock);
+      is_alone =
+          is_found && !in_vfork_child(front::this_thread()) && socket->holders.is_alone_at_exec(descriptor);
+      is_alone ? socket->holders.vouch(descriptor) : expect_new_holder(*socket);
+      if (!is_alone) set_lasting_mark(descriptor, wire::kOutsideMark);
+    }
+    // A held error is reported once, so it can go in a parcel only if no holder stays behind.
+    if (!is_found || (!is_alone && socket->error.load() != 0)) hand_back(*socket, patience_);
+    if (!is_found) return;
+    if (bequeath(*socket, descriptor)) {
+      end_of_search_ = std::max(end_of_search_, (descriptor / kBlock + 2) * kBlock);
+    } else {
+      set_lasting_mark(descriptor, wire::kOutsideMark);
+      hand_back(*socket, patience_);
+    }
+  }
+
+  static bool bequeath(Socket& socket, int descriptor) {
+    if (!needs_parcel(socket)) return Bequest(descriptor).make(-1);
+    const int parcel = make_parcel(socket);
+    if (parcel < 0) return false;
+    if (parcel <= Bequest::kMostParcel && Bequest(descriptor).make(parcel)) return true;
+    sys(SYS_close, parcel);
+    return false;
+  }
+
+  const Call* call_;
+  HandBackPatience patience_;
+  long error_ = 0;
+  int end_of_search_ = kBlock;  // the next program will find no descriptor from here on
+  bool has_looked_ = false;
+  bool has_guest_ = false;
+};
+
+bool is_socket(int descriptor) {
+  struct stat inode {};
+  return sys(SYS_fstat, descriptor, &inode) == 0 && S_ISSOCK(inode.st_mode);
+}
+
+// False if it has none.
+bool adopt_bequest(int descriptor) {
+  const Bequest bequest(descriptor);
+  const auto parcel = find_mark(descriptor, wire::kBequestMark) ? bequest.find() : std::nullopt;
+  if (!parcel) return false;
+  bequest.remove();
+  const bool sees_all_calls = front::catch_all_calls();
+  Socket* socket = adopt_socket(descriptor, Origin::kBequest);
+  if (*parcel >= 0) {
+    socket != nullptr ? open_parcel(*socket, *parcel) : fail_visibly(descriptor);
+    sys(SYS_close, *parcel);
+  }
+  if (socket == nullptr || !sees_all_calls) set_lasting_mark(descriptor, wire::kOutsideMark);
+  if (socket != nullptr && !sees_all_calls) pin_to_kernel(*socket, wire::Reason::kRawSystemCalls);
+  return true;
+}
+
+// poll refuses more entries than the descriptor limit, and then this takes them a few at a time.
+template <typename Visit>
+void for_each_open_in_block(int first, Visit visit) {
+  constexpr int kFew = 4;
+  pollfd entries[kBlock];
+  for (int index = 0; index < kBlock; ++index) entries[index] = {first + index, 0, POLLNVAL};
+  if (sys(SYS_poll, entries, kBlock, 0) < 0) {
+    for (int index = 0; index < kBlock; index += kFew) sys(SYS_poll, entries + index, kFew, 0);
+  }
+  for (const pollfd& entry : entries) {
+    if (entry.revents != POLLNVAL) visit(entry.fd);
+  }
+}
+
+}  // namespace
+
+long execute(const Call& call) {
+  before_mask_is_inherited();
+  if (!follows_descriptors()) return execute_with_programs_signals(call);
+  const bool is_own_process = !in_vfork_child(front::this_thread());
+  handle_agent_notices();
+  if (is_own_process) {
+    const Locked locked(process_lock);
+    hold_off_slots();
+  }
+  Departure departure(&call);
+  long result = departure.prepare();
+  if (result == 0) {
+    before_exit();
+    result = execute_with_programs_signals(call);
+    departure.undo();
+  }
+  const Locked locked(process_lock);
+  if (is_own_process) allow_slots();
+  return result;
+}
+
+void hand_back_survivors() {
+  Departure(nullptr).prepare();
+}
+
+void adopt_bequests() {
+  int end = 0;
+  for (bool has_found = true; has_found; end += kBlock) {
+    has_found = false;
+    for_each_open_in_block(
+        end, [&](int descriptor) { has_found |= is_socket(descriptor) && adopt_bequest(descriptor); });
+  }
+  if (sockets.count() == 0) return;
+  // What else came with those sockets may be a copy of one, or may watch them.
+  for (int first = 0; first < end; first += kBlock) {
+    for_each_open_in_block(first, [](int descriptor) {
+      if (file_at(descriptor) == nullptr)
+        is_socket(descriptor) ? adopt_duplicate(descriptor) : examine_foreign_file(descriptor);
+    });
+  }
+}
+
+}  // namespace nearwire::guest

@@ -1,0 +1,169 @@
+#include "guest/process/opening.hpp"
+
+#include <fcntl.h>
+#include <netinet/in.h>
+
+#include "guest/guest.hpp"
+#include "guest/link/session.hpp"
+#include "guest/process/following.hpp"
+#include "guest/process/notices.hpp"
+#include "guest/socket/joining.hpp"
+#include "guest/socket/leaving.hpp"
+#include "guest/socket/offers.hpp"
+#include "guest/sys/fault_signals.hpp"
+#include "guest/sys/proc.hpp"
+#include "guest/wait/epoll.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+using Kind = File::Kind;
+using wire::Reason;
+
+// A socket has its listener's options.
+void follow_new_socket(long descriptor, const Socket* listener = nullptr) {
+  front::catch_all_calls();
+  const Locked locked(process_lock);
+  Socket* socket = follow_socket(static_cast<int>(descriptor), Holders::Start::kMadeHere);
+  if (socket != nullptr && listener != nullptr && listener->barrier == Reason::kSocketOption)
+    bar_from_rings(*socket, listener->barrier);
+}
+
+// The number may have been closed where the guest could not see.
+long not_followed(long descriptor) {
+  if (descriptor < 0 || file_at(descriptor) == nullptr) return descriptor;
+  const Locked locked(process_lock);
+  unfollow(static_cast<int>(descriptor), false);
+  return descriptor;
+}
+
+void offer_if_eager(long descriptor) {
+  File* file = eager ? acquire(Kind::kSocket, descriptor) : nullptr;
+  if (file == nullptr) return;
+  offer_eagerly(static_cast<Socket&>(*file), MSG_DONTWAIT);
+  release(*file);
+}
+
+// 0 unless it is a TCP socket. A raw socket may have TCP's number too, and one for MPTCP has its options.
+uint8_t state_if_tcp(int descriptor) {
+  int protocol = 0;
+  const bool is_tcp = get_option(descriptor, SOL_SOCKET, SO_PROTOCOL, protocol) && protocol == IPPROTO_TCP;
+  return is_tcp ? static_cast<uint8_t>(tcp_state(descriptor)) : 0;
+}
+
+// Whether a result that is not negative is as a rule a descriptor.
+bool returns_descriptor(const Call& call) {
+  return call.number != SYS_ioctl && call.number != SYS_bpf;
+}
+
+}  // namespace
+
+long make_descriptors(const Call& call, long (*attempt)(const Call&)) {
+  for (;;) {
+    const uint32_t attempts_before = private_attempts();
+    const long result = attempt(call);
+    if (result != -EMFILE) {
+      if (result >= 0 && returns_descriptor(call)) note_programs_descriptor(result);
+      return result;
+    }
+    // Another thread may have had one open for a moment, under this lock.
+    const Locked locked(process_lock);
+    const int before = count_private_under_limit();
+    if (before > 0) give_up_descriptors(-1);
+    if (count_private_under_limit() == before && private_attempts() == attempts_before) return result;
+  }
+}
+
+long make_descriptors(const Call& call) {
+  return make_descriptors(call, front::block);
+}
+
+void make_room_for_descriptors(size_t count) {
+  if (!may_be_near_limit()) return;
+  const Locked locked(process_lock);
+  if (count_private_under_limit() > 0 && !has_free_numbers(count)) give_up_descriptors(-1);
+}
+
+long open_socket(const Call& call) {
+  const long descriptor = make_descriptors(call, make);
+  const int domain = static_cast<int>(call.arg[0]);
+  const int protocol = static_cast<int>(call.arg[2]);
+  const bool tcp = (domain == AF_INET || domain == AF_INET6) && (protocol == 0 || protocol == IPPROTO_TCP) &&
+                   (static_cast<int>(call.arg[1]) & ~(SOCK_NONBLOCK | SOCK_CLOEXEC)) == SOCK_STREAM;
+  if (descriptor < 0 || !tcp) return not_followed(descriptor);
+  follow_new_socket(descriptor);
+  return descriptor;
+}
+
+// A listener that came from another program is followed from its first connection on.
+long accept_socket(const Call& call) {
+  const long descriptor = make_descriptors(call);
+  if (descriptor < 0) return descriptor;
+  const auto listening = static_cast<int>(call.arg[0]);
+  if (file_at(listening) == nullptr) adopt_socket(listening, Origin::kOutside);
+  const Socket* listener = socket_at(listening);
+  // Another thread may have closed the listener meanwhile.
+  if (listener == nullptr && state_if_tcp(static_cast<int>(descriptor)) == 0) return not_followed(descriptor);
+  follow_new_socket(descriptor, listener);
+  offer_if_eager(descriptor);
+  return descriptor;
+}
+
+long open_epoll_set(const Call& call) {
+  const long descriptor = not_followed(make_descriptors(call, make));
+  if (descriptor < 0) return descriptor;
+  const Locked locked(process_lock);
+  const bool wanted = process_barrier() == Reason::kNone && make_room_in_table(static_cast<int>(descriptor));
+  if (EpollSet* set = wanted ? new_epoll_set() : nullptr) {
+    follow(as_file(*set), Kind::kEpoll, static_cast<int>(descriptor));
+    choose_path(*set);
+  }
+  return descriptor;
+}
+
+long connect_socket(const Call& call) {
+  sa_family_t family = AF_INET;
+  if (static_cast<int>(call.arg[2]) >= static_cast<int>(sizeof family) &&
+      copy_from_outside(&family, pointer<void>(call.arg[1]), sizeof family) && family == AF_UNSPEC) {
+    // The wait for another thread's hand-back comes first, and without the lock.
+    if (Socket* socket = socket_at(call.arg[0])) InBothTurns{*socket};
+    const Locked locked(process_lock);
+    if (Socket* socket = socket_at(call.arg[0])) forget_connection(*socket);
+    return make(call);
+  }
+  const long result = front::block(call);
+  if (result == 0 || result == -EINPROGRESS) offer_if_eager(call.arg[0]);
+  return result;
+}
+
+Socket* adopt_socket(int descriptor, Origin origin) {
+  constexpr uint8_t kListening = 10;
+  const uint8_t state = state_if_tcp(descriptor);
+  if (state == 0) return not_followed(descriptor), nullptr;
+  front::catch_all_calls();
+  const Locked locked(process_lock);
+  if (state == kListening && socket_at(descriptor) != nullptr && socket_at(descriptor)->is(State::kListening))
+    return socket_at(descriptor);  // another thread that accepts has come first
+  Socket* socket = follow_socket(
+      descriptor, origin == Origin::kBequest ? Holders::Start::kBequeathed : Holders::Start::kFromOutside);
+  if (socket == nullptr || state != kListening) return socket;
+  load_read_options(*socket);
+  advance(*socket, Event::kListen);
+  return socket;
+}
+
+void adopt_duplicate(int descriptor) {
+  uint64_t cookie = 0;
+  get_option(descriptor, SOL_SOCKET, SO_COOKIE, cookie);
+  const Locked locked(process_lock);
+  if (Socket* socket = socket_with_cookie(cookie, descriptor)) follow_duplicate(*socket, descriptor);
+}
+
+void examine_foreign_file(int descriptor) {
+  if (!is_anonymous(descriptor)) return;
+  // With nowhere to put an event, this takes none.
+  if (sys(SYS_epoll_wait, descriptor, nullptr, 1, 0) != -EINVAL) note_foreign_epoll_set();
+  if (is_io_uring(descriptor)) keep_process_on_tcp(Reason::kIoUring);
+}
+
+}  // namespace nearwire::guest

@@ -1,0 +1,31 @@
+// The calls that make descriptors, and descriptors that come from other processes. With no lock held.
+#pragma once
+
+#include "guest/socket/socket.hpp"
+
+namespace nearwire::guest {
+
+long open_socket(const Call& call);
+long accept_socket(const Call& call);
+long open_epoll_set(const Call& call);
+long connect_socket(const Call& call);
+
+// Makes a call that may make descriptors. If the guest's own are what the program lacks, it gets them.
+long make_descriptors(const Call& call);
+// The same for a call that `attempt` makes.
+long make_descriptors(const Call& call, long (*attempt)(const Call&));
+// Before a call that would drop descriptors, and not fail, if there were no room for `count`.
+void make_room_for_descriptors(size_t count);
+
+enum class Origin {
+  kBequest,  // the last program's guest has left it to this one
+  kOutside,  // its other holders may not run under Nearwire
+};
+// Follows a TCP socket. Null if it is none, or cannot be followed.
+Socket* adopt_socket(int descriptor, Origin origin);
+// Follows a descriptor if it is a copy of a socket that the guest follows already.
+void adopt_duplicate(int descriptor);
+// For any other kind of file from elsewhere. An epoll set or an io_uring can reach sockets unseen.
+void examine_foreign_file(int descriptor);
+
+}  // namespace nearwire::guest

@@ -1,0 +1,97 @@
+#include "guest/process/parcel.hpp"
+
+#include <sys/stat.h>
+
+#include "guest/process/hand_back.hpp"
+#include "guest/socket/leaving.hpp"
+#include "guest/socket/offers.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+// The saved bytes follow it, up to the end of the file.
+struct ParcelHeader {
+  uint32_t size = sizeof(ParcelHeader);
+  int32_t error = 0;
+  wire::Reason barrier = wire::Reason::kNone;
+  bool has_failed = false;
+  bool keeps_own_name = false;
+  sockaddr_in6 own_name{};
+};
+
+size_t size_of(int file) {
+  struct stat inode {};
+  sys(SYS_fstat, file, &inode);
+  return inode.st_size;
+}
+
+bool write_parcel(int file, const ParcelHeader& header, const unsigned char* bytes, size_t count) {
+  return file_may_hold(sizeof header + count) &&
+         sys(SYS_write, file, &header, sizeof header) == sizeof header &&
+         (count == 0 || sys(SYS_write, file, bytes, count) == word(count));
+}
+
+// With null `programs`, some holder has published the bytes already.
+void load_saved_bytes(Socket& socket, int file, size_t offset, const HeldOptions* programs) {
+  const size_t size = size_of(file);
+  if (size <= offset) return;
+  SavedBytes* saved = SavedBytes::create(size - offset);
+  if (saved == nullptr ||
+      sys(SYS_pread64, file, saved->front(), saved->unread(), offset) != word(saved->unread())) {
+    if (saved != nullptr) saved->unmap();
+    return fail_visibly(socket.descriptor);
+  }
+  if (programs != nullptr) {
+    const SavedBytes::Turn turn(saved, socket.descriptor);
+    saved->publish(socket.descriptor, *programs);
+  }
+  const Locked locked(process_lock);
+  take_saved(socket, *saved);
+}
+
+}  // namespace
+
+bool needs_parcel(Socket& socket) {
+  return knows_more_than_kernel(socket) || socket.barrier == wire::Reason::kClosing;
+}
+
+int make_parcel(Socket& socket) {
+  const auto file = static_cast<int>(sys(SYS_memfd_create, "nearwire-parcel", 0));
+  if (file < 0) return -1;
+  const InTurn receiving(socket, socket.in.turn);
+  SavedBytes* saved = socket.saved.load();
+  const SavedBytes::Turn turn(saved, socket.descriptor);
+  const ParcelHeader header{
+      .error = socket.error.load(),
+      .barrier = socket.barrier == wire::Reason::kClosing ? socket.barrier : wire::Reason::kNone,
+      .has_failed = socket.has(Fact::kHasFailed),
+      .keeps_own_name = socket.has(Fact::kKeepsOwnName),
+      .own_name = socket.own_name};
+  if (write_parcel(file, header, saved != nullptr ? saved->front() : nullptr,
+                   saved != nullptr ? saved->unread() : 0))
+    return file;
+  sys(SYS_close, file);
+  return -1;
+}
+
+void open_parcel(Socket& socket, int parcel) {
+  ParcelHeader header;
+  if (sys(SYS_pread64, parcel, &header, sizeof header, 0) != sizeof header)
+    return fail_visibly(socket.descriptor);
+  socket.own_name = header.own_name;
+  // It has met an agent, so an error of its own may have to be handed back.
+  socket.offering.cookie = socket.holders.cookie();
+  if (header.keeps_own_name) socket.note(Fact::kKeepsOwnName);
+  if (header.has_failed) socket.note(Fact::kHasFailed);
+  if (header.error != 0) hold_error(socket, header.error);
+  load_saved_bytes(socket, parcel, header.size, nullptr);
+  const Locked locked(process_lock);
+  if (header.barrier != wire::Reason::kNone) bar_from_rings(socket, header.barrier);
+  refresh_path(socket);
+}
+
+void take_unread_from(Socket& socket, int file, const HeldOptions& programs) {
+  load_saved_bytes(socket, file, 0, &programs);
+}
+
+}  // namespace nearwire::guest

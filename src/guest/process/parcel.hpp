@@ -1,0 +1,24 @@
+// A parcel is a memfd with all that the guest knows of a socket and the kernel does not: its saved bytes, a
+// held error, and why it must stay on TCP. It carries them to another program under Nearwire, with no agent.
+//
+// The reader may be a later release than the writer, if the library was upgraded meanwhile. So a release may
+// only add to the end of the header.
+#pragma once
+
+#include "guest/socket/socket.hpp"
+
+namespace nearwire::guest {
+
+// With no lock held.
+
+// Whether a parcel would hold anything. The socket must do without its slot (hand_back.hpp).
+bool needs_parcel(Socket& socket);
+// Returns a new descriptor that does not close on exec, or -1. The socket stays as it is.
+int make_parcel(Socket& socket);
+// For a socket that the guest has just begun to follow. If there is no memory, the connection fails visibly.
+void open_parcel(Socket& socket, int parcel);
+
+// The same for a file that holds only unread bytes, which no holder may have saved yet.
+void take_unread_from(Socket& socket, int file, const HeldOptions& programs);
+
+}  // namespace nearwire::guest

@@ -1,0 +1,40 @@
+// What the guest does as a program starts.
+#include "guest/guest.hpp"
+#include "guest/link/notices.hpp"
+#include "guest/link/spin.hpp"
+#include "guest/process/exec.hpp"
+#include "guest/process/hand_back.hpp"
+#include "guest/process/notices.hpp"
+#include "guest/socket/offers.hpp"
+#include "guest/wait/sharing.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+bool equal(const char* left, const char* right) {
+  for (; *left == *right; ++left, ++right) {
+    if (*left == 0) return true;
+  }
+  return false;
+}
+
+void hand_back_for_set(Socket& socket, bool for_good) {
+  if (for_good) return pin_to_kernel(socket, wire::Reason::kShared);
+  HandBackPatience patience;
+  hand_back(socket, patience);
+}
+
+}  // namespace
+
+void start(char** environment) {
+  notice_handler = act_on_notices;
+  for (char** entry = environment; entry != nullptr && *entry != nullptr; ++entry) {
+    if (equal(*entry, "NEARWIRE_EAGER=1")) eager = true;
+    if (equal(*entry, "NEARWIRE_SPIN=0")) spinning_is_allowed = false;
+  }
+  start_clock();
+  hand_backs = {hand_back_for_set, [](int /*set*/, uint32_t /*holder*/) {}};
+  adopt_bequests();
+}
+
+}  // namespace nearwire::guest

@@ -1,0 +1,36 @@
+// The child of a vfork has its parent's memory, and a descriptor table of its own. So the guest's table does
+// not describe it, and the child must never change that table. It costs the parent's rings nothing unless it
+// uses a socket, copies it, or takes it through exec.
+#pragma once
+
+#include "guest/socket/socket.hpp"
+
+namespace nearwire::guest {
+
+// Finds the socket behind one of the calling process's descriptors, and holds a reference to it. The guest's
+// calls on a socket use the number that it has in the parent. So in the child of a vfork, that number is made
+// to name it for as long as this object exists. With no lock held.
+class SocketInUse {
+ public:
+  explicit SocketInUse(int descriptor);
+  ~SocketInUse();
+  SocketInUse(const SocketInUse&) = delete;
+  SocketInUse& operator=(const SocketInUse&) = delete;
+
+  // Null if it is no socket that the guest follows.
+  [[nodiscard]] Socket* get() const { return socket_; }
+
+ private:
+  Socket* socket_ = nullptr;
+  int borrowed_number_ = -1;
+  long displaced_ = -1;  // a copy of what the child had there
+  long displaced_flags_ = 0;
+};
+
+// Every call of the child's that reaches the guest, apart from exec.
+long dispatch_in_vfork_child(const Call& call);
+
+// In the parent. Lets go of what the child held, even if it was killed.
+void end_vfork_loan(Thread& thread);
+
+}  // namespace nearwire::guest

@@ -1,0 +1,227 @@
+// A child holds its parent's sockets. Until it uses one, that socket stays on its rings.
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <fstream>
+
+#include "harness/run.hpp"
+
+namespace nearwire::differential {
+namespace {
+
+// A child that waits for `go`, and then runs its body.
+class Bystander {
+ public:
+  explicit Bystander(
+      const std::function<void()>& body = [] {}, const std::function<void()>& at_birth = [] {})
+      : child_(in_child([&] {
+          at_birth();
+          put_at_once(gate_.b, "x");
+          EXPECT_TAKES(gate_.b, "x");
+          body();
+        })) {
+    EXPECT_TAKES(gate_.a, "x");
+  }
+
+  // This process makes no call on any TCP socket until the child has ended.
+  void go() const {
+    put_at_once(gate_.a, "x");
+    EXPECT_EQ(exit_status(child_), 0);
+  }
+
+ private:
+  Pair gate_ = unix_pair();
+  pid_t child_;
+};
+
+void expect_on_rings(int a, int b) {
+  for (int round = 0; round < 3; ++round) {
+    EXPECT_SENDS(write(a, "request", 7), 7);
+    EXPECT_TAKES(b, "request");
+    EXPECT_SENDS(write(b, "reply", 5), 5);
+    EXPECT_TAKES(a, "reply");
+  }
+}
+
+// Whether any channel that this process maps has these bytes.
+bool can_see(std::string_view secret) {
+  std::ifstream maps("/proc/self/maps");
+  const int memory = must(open("/proc/self/mem", O_RDONLY), "open");
+  for (std::string line; std::getline(maps, line);) {
+    if (line.find("nearwire-channel") == std::string::npos) continue;
+    const uint64_t start = std::stoull(line, nullptr, 16);
+    std::string bytes(std::stoull(line.substr(line.find('-') + 1), nullptr, 16) - start, '\0');
+    must(pread(memory, bytes.data(), bytes.size(), static_cast<off_t>(start)), "pread");
+    if (bytes.find(secret) != std::string::npos) return true;
+  }
+  return false;
+}
+
+CASE(Child, ThatNeverUsesTheSocketLeavesItOnRings) {
+  const Bystander first;
+  const Bystander second;
+  expect_on_rings(a, b);
+  first.go();
+  expect_on_rings(a, b);
+  second.go();
+  expect_on_rings(a, b);
+}
+
+CASE(Child, ThatBecomesAProgramWithoutTheSocketLeavesItOnRings) {
+  for (const int socket : {a, b}) fcntl(socket, F_SETFD, FD_CLOEXEC);
+  EXPECT_EQ(exit_status(in_child([] { execl("/bin/true", "true", nullptr); })), 0);
+  expect_on_rings(a, b);
+  EXPECT_GIVES(system("true"), 0);
+  expect_on_rings(a, b);
+}
+
+CASE(Child, ThatClosesEverythingAtOnceLeavesItOnRings) {
+  EXPECT_EQ(exit_status(in_child([] { closefrom(STDERR_FILENO + 1); })), 0);
+  expect_on_rings(a, b);
+}
+
+CASE(Child, ThatUsesOneConnectionLeavesAnotherOnRings) {
+  const Pair other = new_pair();
+  put_at_once(other.a, "hello");
+  Bystander([&] { EXPECT_TAKES(other.b, "hello"); }).go();
+  expect_on_rings(a, b);
+}
+
+CASE(Child, ReadsWhatCameAfterItsBirthWhileItsParentMakesNoCall) {
+  const Bystander child([&] { EXPECT_TAKES(b, "two "); });
+  put(a, "one two three");
+  EXPECT_TAKES(b, "one ");
+  child.go();
+  put(a, " four");
+  EXPECT_TAKES(b, "three four");
+  warm_up(a, b);
+}
+
+CASE(Child, SeesUnreadBytesByPollAndFionread) {
+  const Bystander polling([&] { EXPECT_EQ(mask(b), kIn | kOut); });
+  const Bystander counting([&] { EXPECT_EQ(ioctl_value(b, FIONREAD), 6); });
+  put(a, "unread");
+  polling.go();
+  counting.go();
+  EXPECT_TAKES(b, "unread");
+}
+
+CASE(Child, WritesBehindItsParentsUnreadBytes) {
+  const Bystander child([&] { put(a, "two "); });
+  put(a, "one ");
+  child.go();
+  put(a, "three");
+  EXPECT_TAKES(b, "one two three");
+}
+
+CASE(Child, ReadsWhatItsParentClosedOn) {
+  const Bystander child([&] {
+    EXPECT_TAKES(b, "unread and more");
+    put(b, "reply");
+  });
+  put(a, "unread");
+  EXPECT_GIVES(close(b), 0);
+  put(a, " and more");
+  EXPECT_GIVES(mask(a), kOut);
+  child.go();
+  EXPECT_EQ(take(a, 100, MSG_WAITALL), "reply");
+  EXPECT_GIVES(read(a, scratch, 1), 0);
+}
+
+CASE(Child, ThatIsTheLastToCloseOnUnreadBytesResets) {
+  const Bystander child;
+  put(a, "unread");
+  EXPECT_GIVES(close(b), 0);
+  child.go();
+  EXPECT_GIVES(read(a, scratch, 1), -ECONNRESET);
+}
+
+CASE(Child, ReadsWhatItsParentWasKilledOn) {
+  const Pair gate = unix_pair();
+  pid_t parent = 0;
+  const int survivor = connection_to_child_that(
+      [&](int own) {
+        if (fork() != 0) (void)raise(SIGKILL);
+        EXPECT_TAKES(gate.b, "x");
+        put(own, take(own, 100));
+        _exit(0);
+      },
+      &parent);
+  EXPECT_EQ(exit_status(parent), -SIGKILL);
+  usleep(50'000);  // for the agent to hear of it
+  EXPECT_GIVES(mask(survivor), kOut);
+  put_at_once(gate.a, "x");
+  EXPECT_EQ(take(survivor, 100, MSG_WAITALL), "unread");
+  EXPECT_GIVES(read(survivor, scratch, 1), 0);
+}
+
+CASE(Child, AndItsProgramAndItsSiblingShareOnePosition) {
+  const Bystander sibling([&] { EXPECT_TAKES(b, "three "); });
+  const Bystander child([&] { execl(ECHO_PROGRAM, "echo", std::to_string(b).c_str(), "4", nullptr); });
+  put(a, "one two three four");
+  EXPECT_TAKES(b, "one ");
+  child.go();
+  sibling.go();
+  EXPECT_TAKES(a, "two ");
+  EXPECT_EQ(take(b, 100), "four");
+  warm_up(a, b);
+}
+
+HEAVY_CASE(Child, AndItsParentReadEachByteOnce) {
+  constexpr uint32_t kNumbers = 3000;
+  auto* times_read = static_cast<std::atomic<uint8_t>*>(
+      mmap(nullptr, kNumbers, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+  std::vector<uint32_t> numbers(kNumbers);
+  for (uint32_t number = 0; number < kNumbers; ++number) numbers[number] = number;
+  put(a, {reinterpret_cast<const char*>(numbers.data()), kNumbers * sizeof(uint32_t)});
+  shutdown(a, SHUT_WR);
+  const auto read_all = [&] {
+    for (uint32_t number = 0; read(b, &number, sizeof number) == sizeof number;)
+      ++times_read[number % kNumbers];
+  };
+  const pid_t child = in_child(read_all);
+  read_all();
+  EXPECT_EQ(exit_status(child), 0);
+  EXPECT_EQ(std::count(times_read, times_read + kNumbers, 1), kNumbers);
+}
+
+HEAVY_CASE(Child, ThatIsKilledAtBirthCostsNoByteAndRingsReturn) {
+  put(a, "unread");
+  for (int round = 0; round < 20; ++round) {
+    const pid_t child = in_child([] { pause(); });
+    kill(child, SIGKILL);
+    exit_status(child);
+  }
+  Bystander([&] { EXPECT_TAKES(b, "un"); }).go();
+  EXPECT_TAKES(b, "read");
+  warm_up(a, b);
+  new_pair();
+}
+
+// The child keeps another connection of the same channel.
+HEAVY_CASE(Child, ThatHasClosedASocketCannotSeeItsLaterBytes) {
+  const Pair kept = new_pair();
+  const Bystander child(
+      [&] {
+        EXPECT_FALSE(can_see("a later secret"));
+        EXPECT_TAKES(kept.b, "for the child");
+      },
+      [&] { EXPECT_EQ(close(a) + close(b), 0); });
+  warm_up(a, b);
+  EXPECT_SENDS(write(a, "a later secret", 14), 14);
+  EXPECT_SENDS(write(kept.a, "for the child", 13), 13);
+  EXPECT_EQ(can_see("a later secret"), run.state != State::kKernel && run.state != State::kTcp);
+  child.go();
+}
+
+HEAVY_CASE(Child, CannotSeeTheConnectionsThatItsParentMakesLater) {
+  const Bystander child([] { EXPECT_FALSE(can_see("a later secret")); });
+  const Pair later = new_pair();
+  EXPECT_SENDS(write(later.a, "a later secret", 14), 14);
+  expect_on_rings(a, b);
+  child.go();
+}
+
+}  // namespace
+}  // namespace nearwire::differential

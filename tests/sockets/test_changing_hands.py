@@ -1,0 +1,215 @@
+"""A socket with unread ring bytes changes hands while the agent is paused or stopped, or comes from a checkpoint."""
+
+import json
+import os
+import re
+import signal
+from subprocess import PIPE
+
+import pytest
+from harness import NEARWIRE, PYTHON, wait_until
+from unread import HOLD_UNREAD, SEND_UNREAD, leave_unread
+
+PORT = 7000
+
+# Each way has another process print the six unread bytes.
+PRELUDE = """
+import subprocess, threading, time
+HEAD = ["/usr/bin/head", "-c", "6"]
+input()
+"""
+WAYS = {
+    "fork": """
+if os.fork() == 0:
+    os._exit(os.write(1, connection.recv(6)) - 6)
+assert os.wait()[1] == 0
+""",
+    "exec": """
+os.dup2(connection.fileno(), 0)
+os.execvp("head", HEAD)
+""",
+    "exec-through-a-shell": """
+os.dup2(connection.fileno(), 700)
+os.dup2(connection.fileno(), 0)
+os.dup2(connection.fileno(), 300)
+os.execvp("bash", ["bash", "-c", "head -c 2; head -c 2 <&300; exec head -c 2 <&700"])
+""",
+    "spawn-that-leaves-some": """
+subprocess.run(["head", "-c", "2"], stdin=connection, check=True)
+os.write(1, connection.recv(4))
+""",
+    "passing": """
+ours, theirs = socket.socketpair()
+if os.fork() == 0:
+    connection.close()
+    os._exit(os.write(1, os.read(socket.recv_fds(theirs, 1, 1)[1][0], 6)) - 6)
+socket.send_fds(ours, [b"x"], [connection.fileno()])
+connection.close()
+assert os.wait()[1] == 0
+""",
+}
+
+
+def hold_unread(lab, program):
+    server = lab.serve("vm0", PORT, PYTHON, "-c", HOLD_UNREAD + PRELUDE + program, PORT, stdin=PIPE)
+    client = lab.start("vm1", PYTHON, "-c", SEND_UNREAD, lab.addr("vm0"), PORT, stdin=PIPE)
+    leave_unread(lab, server, client)
+    return server
+
+
+def pause_agent(lab):
+    lab.cli("lab", "pause", "host0")
+
+
+def stop_agent(lab):
+    os.kill(json.loads(lab.cli("status", "--json").stdout)["hosts"][0]["pid"], signal.SIGTERM)
+    folder = lab.state_folder("host0")
+    wait_until(lambda: lab.cli("status", "--state-dir", folder, check=False).returncode, "the agent to stop")
+
+
+def go_on(server):
+    print(file=server.stdin, flush=True)
+
+
+@pytest.mark.parametrize("remove_agent", [pause_agent, stop_agent])
+@pytest.mark.parametrize("way", WAYS)
+def test_a_program_under_nearwire_needs_no_agent(make_lab, way, remove_agent):
+    lab = make_lab(1, 2)
+    server = hold_unread(lab, WAYS[way])
+    remove_agent(lab)
+    go_on(server)
+    assert server.finish().endswith("holding\nunread")
+
+
+def test_a_program_under_nearwire_gets_the_socket_as_it_is(make_lab):
+    lab = make_lab(1, 2)
+    heir = "import os; print(os.read(0, 6).decode(), os.fstat(0).st_atime_ns)"
+    program = f"""
+print(os.fstat(connection.fileno()).st_atime_ns, flush=True)
+os.dup2(connection.fileno(), 0)
+os.execv(sys.executable, [sys.executable, "-c", {heir!r}])
+"""
+    server = hold_unread(lab, program)
+    go_on(server)
+    stamp_before, read, stamp_after = server.finish().split()[-3:]
+    assert (read, stamp_after) == ("unread", stamp_before), "a hand-back would have stamped the socket"
+
+
+BYSTANDER = """
+began = time.monotonic()
+def look_on():
+    while True:
+        socket.socket().close()
+        print("bystander at", time.monotonic() - began, flush=True)
+        time.sleep(0.2)
+threading.Thread(target=look_on, daemon=True).start()
+import ctypes
+connection.set_inheritable(True)
+os.environ.clear()
+status = ctypes.CDLL(None).system(b"head -c 6 <&%d" % connection.fileno())
+print("head failed" if status else "head succeeded", "at", time.monotonic() - began, flush=True)
+"""
+
+
+def test_a_hand_back_with_no_agent_fails_visibly_and_stalls_no_other_thread(make_lab):
+    lab = make_lab(1, 2)
+    server = hold_unread(lab, BYSTANDER)
+    pause_agent(lab)
+    go_on(server)
+    output = server.finish()
+    assert "Connection reset by peer" in output
+    waited = float(re.search(r"head failed at (\S+)", output)[1])
+    assert 2 < waited < 30
+    assert any(1 < float(at) < waited - 1 for at in re.findall(r"bystander at ([\d.]+)", output))
+
+
+TAKER = """
+import ctypes, os, sys
+taken = ctypes.CDLL(None, use_errno=True).syscall(438, os.pidfd_open(int(sys.argv[1])), int(sys.argv[2]), 0)
+print(os.read(taken, 2).decode() if taken >= 0 else os.strerror(ctypes.get_errno()))
+"""
+AWAIT_TAKER = """
+print("descriptor", connection.fileno(), flush=True)
+input()
+print(connection.recv(9).decode())
+"""
+EXEC_FIRST = f"""
+connection.set_inheritable(True)
+heir = "import socket; connection = socket.socket(fileno=%d)" % connection.fileno() + {AWAIT_TAKER!r}
+os.execv(sys.executable, [sys.executable, "-c", heir])
+"""
+
+
+@pytest.mark.parametrize("where", ["ring", "sealed-ring", "saved"])
+def test_pidfd_getfd_takes_bytes_from_a_holder_that_makes_no_call(make_lab, where):
+    lab = make_lab(2, 2)
+    server = hold_unread(lab, EXEC_FIRST if where == "saved" else AWAIT_TAKER)
+    go_on(server)
+    server.wait_for_output("descriptor")
+    if where == "sealed-ring":
+        lab.migrate("vm0", "host1")
+    assert lab.run("vm0", PYTHON, "-c", TAKER, server.pid, server.output().split()[-1]).stdout == "un\n"
+    go_on(server)
+    assert server.finish().endswith("\nread\n")
+
+
+# Greets, and replaces the socket with one that TCP_REPAIR has made, as a restore from a checkpoint does.
+RESTORE = """
+import ctypes, os, socket, sys, time
+REPAIR, QUEUE, SEQUENCE = 19, 20, 21
+def restore(old):
+    old.setsockopt(6, REPAIR, 1)
+    here, there, ends = old.getsockname(), old.getpeername(), []
+    for queue in 1, 2:
+        old.setsockopt(6, QUEUE, queue)
+        ends.append(old.getsockopt(6, SEQUENCE))
+    old.close()
+    new = socket.socket()
+    new.setsockopt(6, REPAIR, 1)
+    for queue, end in zip((1, 2), ends):
+        new.setsockopt(6, QUEUE, queue)
+        new.setsockopt(6, SEQUENCE, end)
+    new.bind(here)
+    new.connect(there)
+    new.setsockopt(6, REPAIR, 0)
+    return new
+with socket.create_server(("", int(sys.argv[1]))) as listener:
+    connection = listener.accept()[0]
+connection.send(b"greeting")
+time.sleep(0.3)
+connection = restore(connection)
+connection.set_inheritable(True)
+print("restored", flush=True)
+os.execv(sys.argv[2], sys.argv[2:] + [str(connection.fileno())])
+"""
+COUNT = """
+import socket, sys
+connection = socket.socket(fileno=int(sys.argv[1]))
+connection.setsockopt(6, socket.TCP_NODELAY, 1)
+for number in range(0, 1000, 2):
+    connection.recv(1)
+    connection.send(b"%8d" % number)
+    connection.send(b"%8d" % (number + 1))
+"""
+CHECK_ORDER = """
+import socket, sys, time
+connection = socket.create_connection(sys.argv[1:3])
+connection.recv(8)
+input()
+for number in range(0, 1000, 2):
+    connection.send(b"?")
+    time.sleep(0.002)
+    assert connection.recv(16, socket.MSG_WAITALL) == b"%8d%8d" % (number, number + 1)
+"""
+
+
+@pytest.mark.parametrize("restorer_is_outside", [True, False])
+def test_a_restored_socket_keeps_its_order(make_lab, restorer_is_outside):
+    lab = make_lab(1, 2)
+    heir = [NEARWIRE, "run", "--", PYTHON, "-c", COUNT]
+    server = lab.serve("vm0", PORT, PYTHON, "-c", RESTORE, PORT, *heir, plain=restorer_is_outside)
+    client = lab.start("vm1", PYTHON, "-c", CHECK_ORDER, lab.addr("vm0"), PORT, stdin=PIPE)
+    server.wait_for_output("restored")
+    go_on(client)
+    client.finish()
+    assert lab.totals()["shm_bytes"] == 0
