@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "guest/link/home.hpp"
 #include "guest/sys/descriptors.hpp"
 
 namespace nearwire::guest {
@@ -79,12 +80,12 @@ bool hear_kernel() {
 }
 
 RingSleep::RingSleep(Mapping& mapping, channel::Ring& incoming, KernelNews& news, int descriptor)
-    : mapping_(mapping), ring_(incoming), news_(news), began_at_(rough_now()) {
+    : mapping_(mapping), ring_(incoming), news_(news), began_at_(__builtin_ia32_rdtsc()) {
   is_heard_ = news.listen(descriptor, incoming);
   Thread& thread = front::this_thread();
   thread.waits.held.is_event_loop = false;
-  if (is_heard_ && thread.waits.last_sleep_was_long) join_long_sleepers();
-  if (long_sleepers.lookout.load() == nullptr) hear_kernel_if_due(began_at_);
+  if (is_heard_ && thread.waits.last_sleep > to_ticks(kHearing / 2)) join_long_sleepers();
+  if (long_sleepers.lookout.load() == nullptr) hear_kernel_if_due(rough_now());
 }
 
 void RingSleep::join_long_sleepers() {
@@ -97,7 +98,10 @@ void RingSleep::join_long_sleepers() {
 
 // The successor is the newest sleeper. Where connections take turns, its own turn is the furthest off.
 RingSleep::~RingSleep() {
-  front::this_thread().waits.last_sleep_was_long = rough_now() - began_at_ > kHearing / 2;
+  Thread& thread = front::this_thread();
+  const uint64_t now = __builtin_ia32_rdtsc();
+  thread.waits.last_sleep = now - began_at_;
+  begin_turn(thread, began_at_, channel::has_unread(ring_) ? ring_.stamp.load() : now, now);
   if (bells_ != nullptr) bells_->give_back();
   if (!is_long_) return;
   channel::Ring* successors = nullptr;

@@ -78,9 +78,9 @@ class RingSleep {
   Mapping& mapping_;
   channel::Ring& ring_;
   KernelNews& news_;
-  bool is_heard_;         // the socket is in the ear
-  bool is_long_ = false;  // it is among the long sleepers
-  int64_t began_at_;
+  bool is_heard_;               // the socket is in the ear
+  bool is_long_ = false;        // it is among the long sleepers
+  uint64_t began_at_;           // a tick
   uint32_t expected_ = 0;       // the futex's value
   BellSet* bells_ = nullptr;    // while it acts as the lookout
   RingSleep* older_ = nullptr;  // in the list of long sleepers

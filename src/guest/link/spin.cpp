@@ -6,31 +6,65 @@
 #include "guest/link/waking.hpp"
 
 namespace nearwire::guest {
+namespace {
 
-bool Spinner::begin() {
+constexpr uint8_t kMostYields = 2;
+constexpr int64_t kEmptyYield = 1500;  // one that finds nobody else to run is over sooner
+// A yield to a thread that never yields loses a whole time slice, where a sleeper would have preempted it.
+constexpr int64_t kLostSlice = 1500 * kMicrosecond;
+
+// For the whole process, so that each thread need not learn it anew. A race loses only a little of the
+// record.
+constinit Backoff lost_slices;
+
+}  // namespace
+
+void Spinner::begin() {
   Thread& thread = front::this_thread();
+  WaitState& state = thread.waits;
   if (thread.owes_wakes) flush_wakes(thread);
-  budget_ = thread.waits.spin.budget(!std::exchange(thread.waits.has_woken_peer, false));
-  if (budget_ == 0 || !spinning_is_allowed) return false;
+  state_ = State::kOver;
+  if (!spinning_is_allowed) return;
+  budget_ = state.spin.budget(!std::exchange(state.has_woken_peer, false));
+  if (budget_ == 0) {
+    state.spin.settle(0, false);
+    if (is_busy(state)) state_ = State::kYielding;
+    return;
+  }
   if (deadline_ != nullptr)
     budget_ = static_cast<int32_t>(std::min<int64_t>(budget_, deadline_->remaining()));
   began_at_ = rough_now();
   state_ = State::kSpinning;
+}
+
+bool Spinner::spin() {
+  // Time past the budget was another thread's, which had taken the core.
+  spun_ = static_cast<int32_t>(std::clamp<int64_t>(rough_now() - began_at_, 0, budget_));
+  if (spun_ == budget_ || signal_is_held()) return settle(false), false;
+  __builtin_ia32_pause();
+  return true;
+}
+
+bool Spinner::yield() {
+  const int64_t before = rough_now();
+  if (yields_++ == kMostYields || !lost_slices.allows(before) ||
+      (deadline_ != nullptr && deadline_->remaining() < kLostSlice)) {
+    state_ = State::kOver;
+    return false;
+  }
+  sys(SYS_sched_yield);
+  const int64_t after = rough_now();
+  if (after - before < kEmptyYield) {
+    yields_ = kMostYields;
+  } else {
+    lost_slices.record(after - before < kLostSlice, after);
+  }
   return true;
 }
 
 bool Spinner::again() {
-  if (state_ == State::kOver) return false;
-  if (state_ == State::kSpinning || begin()) {
-    // Time past the budget was another thread's, which had taken the core.
-    spun_ = static_cast<int32_t>(std::clamp<int64_t>(rough_now() - began_at_, 0, budget_));
-    if (spun_ < budget_ && !signal_is_held()) {
-      __builtin_ia32_pause();
-      return true;
-    }
-  }
-  settle(false);
-  return false;
+  if (state_ == State::kUnused) begin();
+  return state_ == State::kSpinning ? spin() : state_ == State::kYielding && yield();
 }
 
 void Spinner::settle(bool saved_a_sleep) {

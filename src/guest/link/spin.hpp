@@ -1,13 +1,22 @@
-// The start of a wait: a spin, if the thread's SpinAccount allows one.
+// The start of a wait, before the thread sleeps.
+//
+// It spins if its SpinAccount allows that. Otherwise a busy thread yields its core once or twice. Where
+// threads queue for a core, that is the switch that a sleep would have made, and what arrives meanwhile needs
+// no wake-up.
 #pragma once
 
 #include "guest/sys/deadline.hpp"
 
 namespace nearwire::guest {
 
-// NEARWIRE_SPIN=0 clears this. No thread then spins: a quick exchange between two threads that each have a
-// core takes some tens of microseconds and not one, and never keeps a core busy while it waits.
+// NEARWIRE_SPIN=0 clears this. No thread then spins or yields: a quick exchange between two threads that each
+// have a core takes some tens of microseconds and not one, and never keeps a core busy while it waits.
 [[gnu::visibility("hidden")]] inline bool spinning_is_allowed = true;
+
+// Its next sleep is likely to be short too, and far shorter than kLongestHold or a time slice.
+inline bool is_busy(const WaitState& state) {
+  return state.last_sleep < to_ticks(500 * kMicrosecond);
+}
 
 // One wait's spin. It has saved a sleep if it goes out of scope before `again` has said no.
 class Spinner {
@@ -25,13 +34,16 @@ class Spinner {
   bool again();
 
  private:
-  enum class State : uint8_t { kUnused, kSpinning, kOver };
+  enum class State : uint8_t { kUnused, kSpinning, kYielding, kOver };
 
-  bool begin();
+  void begin();
+  bool spin();
+  bool yield();
   void settle(bool saved_a_sleep);
 
   Deadline* deadline_;
   State state_ = State::kUnused;
+  uint8_t yields_ = 0;
   int32_t budget_ = 0;
   int32_t spun_ = 0;
   int64_t began_at_ = 0;

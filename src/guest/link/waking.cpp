@@ -9,9 +9,8 @@ namespace {
 
 // A turn that goes on for longer rings its bells at its next write, so that its readers can start.
 constexpr int64_t kUsualHold = 100 * kMicrosecond;
-// A thread that has held a bell for many times that holds none for a while, which doubles with each overrun.
+// A hold that lasts this long was a mistake: the thread went on to compute, or lost its core.
 constexpr int64_t kOverrun = 5 * kUsualHold;
-constexpr uint8_t kMostOverruns = 14;
 
 // A writer holds nothing else that keeps the descriptor open.
 void ring_their_bell(Mapping& mapping) {
@@ -37,22 +36,13 @@ bool hold_bell(Thread& thread, const Mapping& mapping) {
   const int64_t now = rough_now();
   if (held.count == HeldBells::kMost || (held.count > 0 && now - held.since > kUsualHold))
     flush_wakes(thread);
-  if (now < held.none_held_until) return false;
+  if (!held.overruns.allows(now)) return false;
   const auto index = static_cast<uint16_t>(index_of(mapping));
   if (std::find(held.mappings, held.mappings + held.count, index) != held.mappings + held.count) return true;
   if (held.count == 0) held.since = now;
   held.mappings[held.count++] = index;
   owe_wakes(thread);
   return true;
-}
-
-void judge_hold(HeldBells& held, int64_t now) {
-  if (now - held.since > kOverrun) {
-    held.none_held_until = now + (kOverrun << held.overruns);
-    held.overruns = std::min<uint8_t>(held.overruns + 1, kMostOverruns);
-  } else if (held.overruns > 0 && now - held.none_held_until > kOverrun << held.overruns) {
-    --held.overruns;
-  }
 }
 
 }  // namespace
@@ -73,7 +63,8 @@ void flush_wakes(Thread& thread) {
   HeldBells& held = thread.waits.held;
   thread.owes_wakes = false;
   if (held.count == 0) return;
-  judge_hold(held, rough_now());
+  const int64_t now = rough_now();
+  held.overruns.record(now - held.since < kOverrun, now);
   for (const uint16_t index : std::span(held.mappings, std::exchange(held.count, 0))) {
     if (claim_bell(mappings[index].their_doorbell())) ring_their_bell(mappings[index]);
   }

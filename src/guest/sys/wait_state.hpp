@@ -36,16 +36,39 @@ class SpinAccount {
   int32_t credit_ = 0;
 };
 
+// Keeps a thread from a shortcut that has been going wrong. Each failure bars the shortcut for four times as
+// long as the last did, and about ninety successes undo one such step. So it stays in use while it fails less
+// than once in ninety tries, and is otherwise tried every few seconds.
+class Backoff {
+ public:
+  static constexpr int64_t kShortestBar = 500'000;
+  static constexpr int64_t kLongestBar = kShortestBar << 14;
+
+  [[nodiscard]] bool allows(int64_t now) const { return now >= barred_until_; }
+
+  void record(bool succeeded, int64_t now) {
+    if (!succeeded) {
+      bar_ = std::clamp(bar_ * 4, kShortestBar, kLongestBar);
+      barred_until_ = now + bar_;
+    } else if (bar_ > kShortestBar / 4) {
+      bar_ -= bar_ / 64;
+    }
+  }
+
+ private:
+  int64_t barred_until_ = 0;
+  int64_t bar_ = 0;
+};
+
 // The bells that a thread has put off ringing. See link/waking.hpp.
 struct HeldBells {
   static constexpr uint32_t kMost = 14;
 
   bool is_event_loop;        // its last wait was an epoll_wait, so another should follow soon
-  uint8_t overruns;          // holds that lasted too long, less those that did not
   uint16_t count;            // of `mappings`
   uint16_t mappings[kMost];  // by index
   int64_t since;             // when the first of them was put off
-  int64_t none_held_until;   // after an overrun
+  Backoff overruns;
 };
 
 // A thread's part in its process's home. See link/home.hpp.
@@ -59,8 +82,8 @@ struct HomeState {
 
 struct WaitState {
   SpinAccount spin;
-  bool has_woken_peer;       // since its last wait
-  bool last_sleep_was_long;  // on a ring's futex. See link/sleep.hpp
+  bool has_woken_peer;  // since its last wait
+  uint64_t last_sleep;  // in ticks of the time-stamp counter
   HeldBells held;
   HomeState home;
 };

@@ -49,7 +49,6 @@ struct alignas(64) EpollSet : File {
   Atomic<bool> has_news;     // a watch was listed since the list was last walked. A spinner reads it unlocked
   bool is_unsorted;          // the end of the ready list is out of order
   bool kernel_is_due;        // the kernel probably has events
-  bool is_busy;              // its last sleep was short
   bool is_mixed;             // *
   bool has_process_bell;     // *
   bool is_evicting;          // see set_bells.cpp

@@ -1,6 +1,7 @@
 // epoll_wait and its variants, on a set that is not on the direct path.
 #include <climits>
 
+#include "guest/link/home.hpp"
 #include "guest/link/notices.hpp"
 #include "guest/link/spin.hpp"
 #include "guest/wait/ready_list.hpp"
@@ -10,9 +11,6 @@ namespace {
 
 // While rings keep a loop busy, the kernel's events wait no longer than this.
 constexpr uint64_t kKernelInterval = to_ticks(100 * kMicrosecond);
-// After a sleep this short, the next is unlikely to last for kLongestHold, so a promise to wake by then is
-// cheap.
-constexpr uint64_t kShortSleep = to_ticks(kLongestHold / 8);
 
 // The rest of these need the set's lock.
 
@@ -84,18 +82,21 @@ class Wait {
     scan_doorbells(set_, now);
     if (set_.first_ready == nullptr || kernel_is_due(now)) return 0;
     const bool array_is_good = report();
+    if (count_ > 0) begin_turn(front::this_thread(), now, now, now);
     if (count_ > 0 && set_.sleepers > 0 && set_.first_ready != nullptr) wake_a_sleeper(set_);
     return count_ > 0 || array_is_good ? long{count_} : -EFAULT;
   }
 
   // `received` is how many events a direct call has already put in the array.
   [[gnu::noinline]] long run(uint32_t received = 0) {
+    const uint64_t entered_at = set_.scanned_at;
     if (received > 0) {
       sift(received);
       report_before_kernels();
     }
     const long result = count_ > 0 ? 0 : wait();
     if (set_.sleepers > 0) hand_over(set_);
+    if (set_.scanned_count > 0) begin_turn(front::this_thread(), entered_at, oldest_at_, set_.scanned_at);
     return count_ > 0 ? count_ : result;
   }
 
@@ -151,8 +152,9 @@ class Wait {
   }
 
   long sleep() {
+    WaitState& state = front::this_thread().waits;
     const int64_t whole = deadline_.remaining();
-    const bool promises = set_.is_busy && set_.sleepers == 0 && set_.scanned_count > 0;
+    const bool promises = is_busy(state) && set_.sleepers == 0 && set_.scanned_count > 0;
     const bool is_inside = set_.bells_apart < 0;
     begin_sleep(set_, promises ? Want::kBellSoon : Want::kBellAtOnce);
     long result = 0;
@@ -162,7 +164,7 @@ class Wait {
         timeout = std::clamp<int64_t>(set_.look_again_at - rough_now(), 0, timeout);
       const uint64_t fell_asleep = set_.unscanned_count > 0 ? __builtin_ia32_rdtsc() : set_.scanned_at;
       result = ask_kernel(timeout);
-      set_.is_busy = set_.kernel_asked_at - fell_asleep < kShortSleep;
+      state.last_sleep = set_.kernel_asked_at - fell_asleep;
       if (whole == 0 || (result == 0 && timeout == whole && whole < INT_MAX * kMillisecond))
         deadline_.expire();
     }
@@ -269,6 +271,7 @@ class Wait {
   bool report_before_kernels() {
     const uint32_t kernels = count_;
     scan_doorbells(set_, __builtin_ia32_rdtsc());
+    if (set_.first_ready != nullptr) oldest_at_ = set_.first_ready->ready_at;
     const bool array_is_good = report();
     if (kernels > 0) std::rotate(events_, events_ + kernels, events_ + count_);
     restore_array();
@@ -315,7 +318,8 @@ class Wait {
   uint32_t capacity_;
   uint32_t count_ = 0;
   Deadline deadline_;
-  bool was_full_ = false;  // the kernel's last answer
+  uint64_t oldest_at_ = UINT64_MAX;  // when the first watch that it reports became ready
+  bool was_full_ = false;            // the kernel's last answer
   bool bells_filled_it_ = false;
   // The kernel writes entries that are then taken out. What the first few replaced is put back.
   uint32_t written_ = 0;

@@ -13,6 +13,7 @@
 #include <bit>
 #include <new>
 
+#include "guest/link/home.hpp"
 #include "guest/link/notices.hpp"
 #include "guest/link/sleep.hpp"
 #include "guest/link/spin.hpp"
@@ -238,6 +239,7 @@ class Poll {
     is_deaf_ = bells == nullptr;
     const bool may_idle = bells != nullptr && BellSet::are_scarce();
     if (may_idle && idle_at_ == 0) idle_at_ = rough_now() + kIdle;
+    const uint64_t entered_at = __builtin_ia32_rdtsc();
     long result = 0;
     if (tell_files(bells)) {
       const bool is_ready = survey_once() > 0;
@@ -246,8 +248,11 @@ class Poll {
     }
     untell_files();
     is_deaf_ = false;
+    const uint64_t now = __builtin_ia32_rdtsc();
+    thread.waits.last_sleep = now - entered_at;
     if (bells == nullptr) return result;
     bells->give_back();
+    begin_turn(thread, entered_at, oldest_stamp(now), now);
     // The kernel refuses a list that is longer than the descriptor limit, as the bells may have made this
     // one.
     does_without_bells_ |= result == -EINVAL || (may_idle && rough_now() >= idle_at_);
@@ -271,6 +276,17 @@ class Poll {
                        : for_kernel_ > 0                     ? ask_kernel(0, nullptr)
                                                              : 0;
     return ready == 0 && signal_is_held() ? -EINTR : ready;
+  }
+
+  // When the oldest unread ring bytes arrived, or `oldest` if that is earlier.
+  [[nodiscard]] uint64_t oldest_stamp(uint64_t oldest) const {
+    for (const PollList::Entry& entry : std::span(list_.entries, list_.count)) {
+      const Socket* socket = (entry.events & kReadable) != 0 ? socket_at(entry.descriptor) : nullptr;
+      channel::Slot* slot = socket != nullptr ? socket->slot.load() : nullptr;
+      if (slot != nullptr && channel::has_unread(socket->incoming(*slot)))
+        oldest = std::min(oldest, socket->incoming(*slot).stamp.load());
+    }
+    return oldest;
   }
 
   [[nodiscard]] bool has_ring_sockets() const {

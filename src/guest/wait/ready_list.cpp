@@ -117,7 +117,7 @@ bool is_origin(Watch& watch, uint32_t events) {
         const size_t slot = first + __builtin_ctzll(marks);
         *end = {mapping.sockets[slot].load(), &mapping.shared->slots[slot], &mapping};
         if (end->socket == nullptr) continue;
-        __builtin_prefetch(end->slot, 1);
+        __builtin_prefetch(end->slot);
         __builtin_prefetch(end->socket);
         __builtin_prefetch(&end++->socket->in, 1);
       }

@@ -475,7 +475,7 @@ EpollSet* new_epoll_set() {
   const Locked locked(set->lock);
   set->thread = 0;
   set->bells_apart = -1;
-  set->is_mixed = set->is_seen_outside = set->has_one_shots = set->is_busy = false;
+  set->is_mixed = set->is_seen_outside = set->has_one_shots = false;
   return set;
 }
 
