@@ -32,6 +32,8 @@ if when == "after":
     threading.Thread(target=loop.poll).start()
 time.sleep(0.1)
 print("asleep", flush=True)
+signal.sigwait([signal.SIGUSR1])
+connection.send(b"x")
 signal.pause()
 """
 
@@ -70,7 +72,8 @@ def test_totals_are_exact_through_migrations_reloads_and_kills(lab):
 
 
 @pytest.mark.parametrize("sleeps", ["before", "after"])
-def test_an_idle_epoll_loop_lets_go_of_a_channel_that_none_of_its_sockets_used(lab, sleeps):
+def test_a_channel_that_no_socket_used_keeps_one_page_until_the_next_call(lab, sleeps):
+    """An epoll set with no socket on rings sleeps in the kernel alone, so a seal does not wake it."""
     lab.cli("agent", "drain")
     lab.start("vm1", PYTHON, ECHO_PEER, PORT).wait_for_output("listening")
     client = lab.start("vm0", PYTHON, "-c", TALK_THEN_SLEEP, lab.addr("vm1"), PORT, sleeps)
@@ -83,6 +86,10 @@ def test_an_idle_epoll_loop_lets_go_of_a_channel_that_none_of_its_sockets_used(l
     maps = Path(f"/proc/{client.pid}/maps")
     assert "nearwire-channel" in maps.read_text()
     lab.cli("agent", "drain")
+    for line in maps.read_text().splitlines():
+        if "nearwire-channel" in line:
+            assert os.stat(f"/proc/{client.pid}/map_files/{line.split()[0]}").st_blocks * 512 <= 4096
+    os.kill(client.pid, signal.SIGUSR1)
     wait_until(lambda: "nearwire-channel" not in maps.read_text(), "the channel to be unmapped")
 
 

@@ -67,6 +67,8 @@ int64_t ChannelFile::resident_bytes(uint32_t blocks) const {
 
 void ChannelFile::fill(uint32_t block) const {
   madvise(block_at(*memory_, block), kBlockBytes, MADV_POPULATE_WRITE);
+  // The pages stay in the file. A killed worker would have to unmap them before its successor could start.
+  madvise(block_at(*memory_, block), kBlockBytes, MADV_DONTNEED);
 }
 
 // One call for each run of blocks, as each call flushes both guests' TLBs.

@@ -142,6 +142,7 @@ HeldChannel* ChannelTable::make(const HeldChannel::Ends& ends) try {
   auto bells = base::in_netns(empty_netns_.get(), [] { return std::array{make_bell(), make_bell()}; });
   base::Descriptor memfd = make_channel_memfd(name);
   HeldChannel& channel = enter(name.id, ends, std::make_shared<ChannelFile>(memfd.get()), founder);
+  channel.pool().set_price(price());
   channel.grant(std::move(memfd), std::move(bells), floor);
   return &channel;
 } catch (const std::runtime_error& error) {
@@ -228,11 +229,12 @@ void ChannelTable::grow(Session& session, const wire::Grow& message) {
   HeldChannel* const channel = find(message.channel, session, side);
   if (channel == nullptr) return;
   const uint32_t blocks = channel->pool().blocks();
-  const auto more =
-      std::min<int64_t>(std::max(blocks, 1U), room_to_grow(*channel, session.vm()) / channel::kBlockBytes);
+  const auto more = std::min<int64_t>(channel->pool().next_size(price()) - blocks,
+                                      room_to_grow(*channel, session.vm()) / channel::kBlockBytes);
   // Otherwise Header::starved stays set until a tick, and keeps the writers from asking again at once.
   if (more <= 0) return;
   channel->grow_to(blocks + more, side);
+  if (channel->pool().blocks() > blocks) channel->pool().set_price(price());
   if (channel->pool().blocks() > Pool::kFirstBlocks) grown_.insert(channel);
   tick_within(kTick);
 }
@@ -279,7 +281,7 @@ void ChannelTable::set_budget(int64_t bytes) {
   if (memory_->used <= bytes) return;
   std::vector<HeldChannel*> by_size;
   for (const auto& [id, channel] : channels_) {
-    channel->pool().tick(1, Pool::Floor::kSeed);
+    channel->pool().tick(1, Pool::Floor::kSeed, price());
     by_size.push_back(channel.get());
   }
   std::ranges::sort(by_size, std::greater(), &HeldChannel::charged_bytes);
@@ -296,16 +298,19 @@ void ChannelTable::tick_within(Clock::duration delay) {
   });
 }
 
-// Growing again costs new pages and a spill into TCP, so blocks are kept for long while memory is plentiful.
-uint32_t ChannelTable::hold() const {
-  return memory_->used < memory_->capacity / 2 ? Pool::kLongestHold : Pool::kLongestHold / 4;
+// Growth is free up to an eighth of the budget. The price then doubles with each 32nd of it, so a busy mesh
+// settles near a third, and the rest is there for streams that would otherwise spill all the time.
+uint32_t ChannelTable::price() const {
+  constexpr int64_t kMostDoublings = 12;
+  const int64_t steps = 32 * memory_->used / std::max<int64_t>(memory_->capacity, 1);
+  return 1U << std::clamp<int64_t>(steps - 4, 0, kMostDoublings);
 }
 
 void ChannelTable::tick() {
   timer_.expires_at(Clock::time_point::max());
   if (Clock::now() >= next_tick_of_all_) tick_all();
   std::erase_if(grown_, [this](HeldChannel* channel) {
-    channel->pool().tick(hold(), floor_for(channel->ends()));
+    channel->pool().tick(Pool::kLongestHold, floor_for(channel->ends()), price());
     return channel->pool().blocks() <= Pool::kFirstBlocks;
   });
   probe();
@@ -319,7 +324,7 @@ void ChannelTable::tick_all() {
     if (channel.tick_unused() > kSlowTicksIdle) {
       drop(channel, Reason::kLittleTraffic);
     } else if (!grown_.contains(&channel)) {
-      channel.pool().tick(kSlowTicksIdle, floor_for(channel.ends()));
+      channel.pool().tick(kSlowTicksIdle, floor_for(channel.ends()), price());
     }
   }
   auto next = channels_.lower_bound(next_to_audit_);

@@ -72,7 +72,7 @@ class ChannelTable {
   void tick_within(Clock::duration delay);
   void tick();
   void tick_all();
-  [[nodiscard]] uint32_t hold() const;
+  [[nodiscard]] uint32_t price() const;
   void probe();
 
   HeldChannel::Commons commons_;

@@ -11,6 +11,12 @@ using channel::Channel;
 using channel::kBlockBytes;
 using channel::kBlocks;
 
+constexpr uint32_t kSmallBlocks =
+    4;  // a pool doubles up to twice this, and is never cut below it for its price
+// A pool gives up a fifth after kEasyTicks with under 1/kEasyPart as many shortages as the price.
+constexpr uint32_t kEasyPart = 8;
+constexpr uint32_t kEasyTicks = 2;
+
 constexpr uint64_t kSeedBits = (uint64_t{1} << Pool::kSeedChunks) - 1;
 constexpr int64_t kSeedBytes = Pool::bytes_of(Pool::Floor::kSeed);
 
@@ -87,6 +93,7 @@ void Pool::adopt() {
 void Pool::grow_to(uint32_t count, int payer) {
   if (file_->pool_is_changing) return;
   demanded_ = std::max(blocks(), 1U);
+  easy_ticks_ = 0;
   is_touched_ = true;
   const bool was_seed = std::exchange(is_seed_, false);
   if (was_seed) {
@@ -138,7 +145,27 @@ void Pool::release() {
   errands_.add([file = file_, kept = granted_] { file->punch_all_but(kept); });
 }
 
-void Pool::tick(uint32_t hold, Floor floor) {
+uint32_t Pool::next_size(uint32_t price) const {
+  return blocks() + std::max({price == 1 ? blocks() : blocks() / 4, std::min(blocks(), kSmallBlocks), 1U});
+}
+
+uint32_t Pool::set_price(uint32_t price) {
+  channel::Demand& demand = file_->memory().demand;
+  if (demand.price.load() != price) demand.price.store(price);
+  return demand.shortages.load() == 0 ? 0 : demand.shortages.exchange(0);
+}
+
+// Writers ask for more from the last quarter on. A pool must keep more than its next step would give it, or a
+// steady load would make it grow and shrink by turns.
+uint32_t Pool::blocks_worth_keeping(uint32_t peak, uint32_t price) {
+  const bool is_easy = set_price(price) < price / kEasyPart;
+  easy_ticks_ = is_easy ? easy_ticks_ + 1 : 0;
+  if (easy_ticks_ < kEasyTicks || blocks() <= kSmallBlocks) return 2 * peak;
+  easy_ticks_ = 0;
+  return std::min(2 * peak, blocks() - blocks() / 5);
+}
+
+void Pool::tick(uint32_t hold, Floor floor, uint32_t price) {
   if (file_->pool_is_changing) return;
   channel::Header& header = file_->memory().header;
   const uint32_t used =
@@ -149,10 +176,8 @@ void Pool::tick(uint32_t hold, Floor floor) {
   if (header.starved.load() != 0) header.starved.store(0);
 
   const uint32_t peak = *std::max_element(used_.begin(), used_.begin() + hold);
+  const uint32_t keep = blocks_worth_keeping(peak, price);
   if (peak == 0 && !is_touched_) return;
-  // Writers ask for more from the last quarter on, and the pool then doubles. So twice the peak is left
-  // alone, or a steady load would make it grow and shrink by turns.
-  const uint32_t keep = 2 * peak;
   if (peak > 0 && blocks() <= keep) return;
   const BlockSet before = granted_;
   for (uint32_t block = keep; block < kBlocks; ++block) reclaim(block);

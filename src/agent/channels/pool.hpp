@@ -6,6 +6,11 @@
 // and ring pages are charged to the agent's memory cgroup, where the budget bounds them, and not to a
 // program's.
 //
+// A pool that is as large as its worst burst is mostly empty, and the worst bursts of all channels together
+// would take any budget. So growth has a price: the number of shortages (channel::Demand) that the writers
+// must meet within a tick. While memory is plentiful that is 1. A pool whose shortages stay far below the
+// price shrinks, and its rare bursts spill into TCP.
+//
 // The agent's own record is the truth, as guests can write anything in the channel. The copy that it leaves
 // there for its successor needs no signature: a false one can only garble that channel's own bytes.
 #pragma once
@@ -50,8 +55,13 @@ class Pool {
   // Grants blocks until there are `count`, in a moment, and then clears Header::starved. Does nothing while
   // an earlier change is under way, since the end of that clears it too.
   void grow_to(uint32_t count, int payer);
-  // Takes back and frees what has gone unused in the last `hold` ticks, up to kLongestHold.
-  void tick(uint32_t hold, Floor floor);
+  // The size after the next step of growth: double while that is free, and otherwise a quarter more.
+  [[nodiscard]] uint32_t next_size(uint32_t price) const;
+  // Starts a new count of shortages, and returns the old one.
+  uint32_t set_price(uint32_t price);
+  // Takes back and frees what has gone unused in the last `hold` ticks, up to kLongestHold, or is not worth
+  // its price.
+  void tick(uint32_t hold, Floor floor, uint32_t price);
   // Frees the pages that a misbehaving guest has touched outside its grant.
   void punch_strays();
   // At the channel's end: takes back and frees every block that holds no bytes.
@@ -67,6 +77,7 @@ class Pool {
   auto enter_floor(Floor floor);
   bool reclaim(uint32_t block);
   void publish_limit();
+  uint32_t blocks_worth_keeping(uint32_t peak, uint32_t price);
   // Runs `job` on an errand, with the pool closed to other changes until it has ended.
   template <typename Job>
   void change(Job job);
@@ -80,6 +91,7 @@ class Pool {
   int64_t bytes_ = 0;
   std::array<uint16_t, kLongestHold> used_{};  // Header::blocks_used at recent ticks, the newest first
   uint32_t demanded_ = 0;                      // its size when a writer last asked for more, since that tick
+  uint32_t easy_ticks_ = 0;                    // in a row, with far fewer shortages than the price
   bool is_touched_ = false;                    // some granted block may have pages
 };
 

@@ -159,8 +159,7 @@ void widen_send_buffer(Socket& socket, size_t bytes) {
 }
 
 void ask_for_more_room(Mapping& mapping) {
-  const channel::Header& header = mapping.shared->header;
-  if (header.starved.load() == 0 && header.block_limit.load() < channel::kBlocks) ask_for_blocks(mapping);
+  if (channel::note_shortage(*mapping.shared)) ask_for_blocks(mapping);
 }
 
 }  // namespace nearwire::guest

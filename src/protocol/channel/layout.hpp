@@ -160,6 +160,13 @@ inline constexpr uint32_t blocks_to_map(uint32_t blocks_wanted) {
   return blocks_wanted < kBlocks / 4 ? 4 * blocks_wanted : kBlocks;
 }
 
+// How badly the pool needs to grow, and how badly it must before the agent wants to hear of it.
+struct Demand {
+  Atomic<uint32_t>
+      shortages;           // writers: records that found the pool empty, or nearly so. The agent resets it
+  Atomic<uint32_t> price;  // agent: the count at which a writer sends Grow. It rises as memory gets scarce
+};
+
 // What the agent has granted of the pool, for its successor. No guest reads it.
 struct Grants {
   Atomic<uint64_t> blocks[kBlocks / 64];  // a bit a block
@@ -177,6 +184,7 @@ struct Channel {
   // A bit a chunk, set while it is free. A block that the agent has not granted is all zero.
   Atomic<uint64_t> free_chunks[kBlocks];
   Doorbell doorbell[2];
+  Demand demand;
   Grants grants;
   Tenancy early_tenancies[kEarlySlots][2];
   Slot slots[kSlots];

@@ -81,4 +81,10 @@ inline bool is_near_end_of_pool(const Channel& channel, Extent taken) {
   return block > 0 && 4 * (block + 1) > 3 * channel.header.block_limit.load();
 }
 
+// For a record that found no room, or took from the pool's last quarter. True if the writer should send Grow.
+inline bool note_shortage(Channel& channel) {
+  return channel.demand.shortages.fetch_add(1) + 1 >= channel.demand.price.load() &&
+         channel.header.starved.load() == 0 && channel.header.block_limit.load() < kBlocks;
+}
+
 }  // namespace nearwire::channel
