@@ -9,12 +9,13 @@ import os
 import signal
 import subprocess
 
+import pytest
 from agent_helpers import ECHO_PEER, PORT, LoneAgent, host0, start_echo, wait_for_path
 from harness import NEARWIRE, PYTHON, Process, wait_until
 
-# Leaves bytes unread in its ring, and sends from a page that never comes, which holds its socket's lock.
-SLOW_PAGE = """
-import ctypes, fcntl, mmap, select, socket, struct, sys, threading
+# Has bytes echoed until a line of input comes. Then leaves some unread in its ring, and prints its descriptor.
+LEAVE_UNREAD = """
+import select, socket, sys
 connection = socket.create_connection((sys.argv[1], sys.argv[2]))
 while not select.select([sys.stdin], [], [], 0.001)[0]:
     connection.send(b"x")
@@ -22,30 +23,50 @@ while not select.select([sys.stdin], [], [], 0.001)[0]:
 input()
 connection.send(b"unread")
 select.select([connection], [], [])
-page = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE)
-pager = ctypes.CDLL(None).syscall(323, 0)  # userfaultfd
-fcntl.ioctl(pager, 0xC018AA3F, struct.pack("3Q", 0xAA, 0, 0))
-address = ctypes.addressof(ctypes.c_char.from_buffer(page))
-fcntl.ioctl(pager, 0xC020AA00, struct.pack("4Q", address, 4096, 1, 0))
-TCP_MD5SIG = 14  # The kernel reads its value under the socket lock.
-arguments = connection.fileno(), socket.IPPROTO_TCP, TCP_MD5SIG, ctypes.c_void_p(address), 216
-threading.Thread(target=ctypes.CDLL(None).setsockopt, args=arguments, daemon=True).start()
-select.select([pager], [], [])
-print("stuck", flush=True)
+print(connection.fileno(), "unread", flush=True)
 input()
 """
 
+# Takes another process's socket, and sends from a page that never comes. That holds the socket's lock.
+SLOW_PAGE = """
+import ctypes, fcntl, mmap, os, select, signal, struct, sys, threading
+PIDFD_GETFD, USERFAULTFD, UFFDIO_API, UFFDIO_REGISTER = 438, 323, 0xC018AA3F, 0xC020AA00
+syscall = ctypes.CDLL(None).syscall
+connection = syscall(PIDFD_GETFD, os.pidfd_open(int(sys.argv[1])), int(sys.argv[2]), 0)
+page = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE)
+pager = syscall(USERFAULTFD, os.O_NONBLOCK)
+fcntl.ioctl(pager, UFFDIO_API, struct.pack("3Q", 0xAA, 0, 0))
+address = ctypes.addressof(ctypes.c_char.from_buffer(page))
+fcntl.ioctl(pager, UFFDIO_REGISTER, struct.pack("4Q", address, 4096, 1, 0))
+threading.Thread(target=os.write, args=[connection, page]).start()
+select.select([pager], [], [])
+print("stuck", flush=True)
+signal.pause()
+"""
 
-def test_a_vm_departs_while_its_peer_s_socket_is_locked(lab):
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGHUP])
+def test_a_vm_departs_and_a_worker_is_replaced_while_a_socket_is_locked(lab, signal_number):
     lab.start("vm1", PYTHON, ECHO_PEER, PORT).wait_for_output("listening")
-    stuck = lab.start("vm0", PYTHON, "-c", SLOW_PAGE, lab.addr("vm1"), PORT, stdin=subprocess.PIPE)
+    reader = lab.start("vm0", PYTHON, "-c", LEAVE_UNREAD, lab.addr("vm1"), PORT, stdin=subprocess.PIPE)
     wait_for_path(lab, "vm0", "shm")
-    print(file=stuck.stdin, flush=True)
+    print(file=reader.stdin, flush=True)
+    reader.wait_for_output("unread")
+    stuck = lab.start("vm0", PYTHON, "-c", SLOW_PAGE, reader.pid, reader.output().split()[0], plain=True)
     stuck.wait_for_output("stuck")
     listing = Process([NEARWIRE, "ss", "vm0"], env=lab.env)
     lab.migrate("vm1", "host1")
     assert host0(lab)["restarts"] == 0
     listing.kill_group()
+
+    worker = host0(lab)["worker_pid"]
+    os.kill(worker, signal_number)
+    wait_until(lambda: host0(lab)["worker_pid"] != worker, "another worker")
+    assert os.path.exists(f"/proc/{worker}"), "no thread of the old worker was stuck"
+    lab.migrate("vm1", "host0")
+    assert [vm["name"] for vm in host0(lab)["vms"]] == ["vm0", "vm1"]
+    stuck.kill_group()
+    wait_until(lambda: not os.path.exists(f"/proc/{worker}"), "the old worker to be reaped")
 
 
 def test_a_log_that_nobody_reads_loses_only_lines(folder):

@@ -32,6 +32,7 @@ constexpr int kMostMissedBeats = 4;
 // time.
 constexpr int kMostMissedAsleep = 2;
 constexpr int kMostMissedAtStart = 30;
+constexpr auto kLongestExit = 100ms;
 constexpr auto kPauseAfterFailedStart = 200ms;
 // A dead worker's replacement should not queue behind busy guests.
 constexpr int kNiceness = -10;
@@ -50,6 +51,15 @@ base::Descriptor lock_folder(const std::filesystem::path& path) {
 base::Descriptor load_totals(const std::filesystem::path& state_folder) {
   const auto copy = state_folder / kTotalsFileName;
   return file_of(exists(copy) ? base::read_file(copy) : "");
+}
+
+// Also reaps earlier workers that were slow to end.
+bool has_changed(pid_t worker, int& status) {
+  pid_t child = 0;
+  do {
+    child = waitpid(-1, &status, WNOHANG | WUNTRACED);
+  } while (child > 0 && child != worker);
+  return child == worker;
 }
 
 bool is_runnable(pid_t process) {
@@ -141,15 +151,17 @@ class Supervisor {
   int watch_worker() {
     for (int missed = 0, missed_asleep = 0;;) {
       std::array<pollfd, 2> sources{{{tether_.get(), POLLIN, 0}, {signals_.get(), POLLIN, 0}}};
-      const auto wait = kHeartbeat + kHeartbeat / 10;
+      const auto wait = tether_ ? kHeartbeat + kHeartbeat / 10 : kLongestExit;
       if (poll(sources.data(), sources.size(), static_cast<int>(wait.count())) == 0) {
+        // Its descriptors are closed, so the threads that are stuck in it are in nobody's way (closer.hpp).
+        if (!tether_) return kill(worker_, SIGKILL), W_EXITCODE(0, SIGKILL);
         ++missed;
         missed_asleep = worker_ready_ && !is_ending() && !is_runnable(worker_) ? missed_asleep + 1 : 0;
       }
       if (hear_worker()) missed = missed_asleep = 0;
       take_signals();
       int status = 0;
-      const bool changed = waitpid(worker_, &status, WNOHANG | WUNTRACED) == worker_;
+      const bool changed = has_changed(worker_, status);
       if (changed && !WIFSTOPPED(status)) {
         hear_worker();
         return status;

@@ -3,6 +3,7 @@
 #include <asio/signal_set.hpp>
 
 #include "agent/agent.hpp"
+#include "agent/daemon/closer.hpp"
 #include "agent/daemon/control_socket.hpp"
 #include "agent/daemon/host.hpp"
 #include "agent/daemon/host_names.hpp"
@@ -125,6 +126,7 @@ void work() {
   }
   const auto briefing = nlohmann::json::parse(text_in(files[0])).get<Briefing>();
   base::take_precedence(kWorkersNiceness);
+  start_closer(files[1].get(), files[2].get());
   log::start(briefing.settings.name, briefing.settings.log_level);
   std::optional<Worker> worker;
   try {
