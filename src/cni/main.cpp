@@ -1,9 +1,13 @@
 // A chained CNI plugin: it registers each container with this host's agent. See nearwire-cni(8).
 #include <cstdlib>
 #include <iostream>
+#include <map>
+#include <set>
+#include <sstream>
 
 #include "base/error.hpp"
 #include "control/client.hpp"
+#include "control/enrolments.hpp"
 #include "control/places.hpp"
 
 namespace nearwire::cni {
@@ -12,7 +16,7 @@ namespace {
 using nlohmann::json;
 
 // Those whose results list their addresses as "ips".
-constexpr std::array kVersions{"0.3.0", "0.3.1", "0.4.0", "1.0.0"};
+constexpr std::array kVersions{"0.3.0", "0.3.1", "0.4.0", "1.0.0", "1.1.0"};
 
 // The specification's error codes. From 100 on they are a plugin's own.
 enum Code {
@@ -20,6 +24,7 @@ enum Code {
   kBadEnvironment = 4,
   kUndecodable = 6,
   kBadConfiguration = 7,
+  kNotAvailable = 50,
   kAgentFailed = 100
 };
 
@@ -53,24 +58,97 @@ std::vector<std::string> addresses_in(const json& result) {
   return addresses;
 }
 
-// A container without Nearwire still works, so by default no trouble with the agent stops it.
-void with_agent(const json& configuration, bool required,
-                const std::function<void(const control::Client&)>& act) {
-  const std::string folder = configuration.value("stateDir", control::kMachineStateFolder);
-  try {
-    act(control::Client::if_running(folder));
-  } catch (const std::runtime_error& error) {
-    if (required) throw Failure(kAgentFailed, error.what());
-    std::cerr << "nearwire: " << error.what() << '\n';
-  }
+std::string attachment_name(const std::string& container, const std::string& interface) {
+  return container + "/" + interface;
 }
 
-void confirm(const control::Client& agent, const std::string& name) {
-  const json vms = agent.status().at("vms");
-  if (std::none_of(vms.begin(), vms.end(), [&](const json& vm) { return vm.at("name") == name; })) {
-    base::fail("{} is not registered with the agent", name);
-  }
+std::string this_attachment() {
+  return attachment_name(variable("CNI_CONTAINERID"), variable("CNI_IFNAME"));
 }
+
+// Kubernetes names the pod in CNI_ARGS. Podman puts the container's name in both places.
+std::string human_name() {
+  const char* given = std::getenv("CNI_ARGS");  // NOLINT(concurrency-mt-unsafe)
+  std::istringstream pairs(given != nullptr ? given : "");
+  std::map<std::string, std::string> arguments;
+  for (std::string key; std::getline(pairs, key, '=');) std::getline(pairs, arguments[key], ';');
+  const std::string& space = arguments["K8S_POD_NAMESPACE"];
+  const std::string& pod = arguments["K8S_POD_NAME"];
+  if (pod.empty()) return this_attachment();
+  return space.empty() || space == pod ? pod : space + "/" + pod;
+}
+
+class Network {
+ public:
+  explicit Network(const json& configuration)
+      : configuration_(configuration),
+        name_(configuration.at("name")),
+        state_folder_(configuration.value("stateDir", control::kMachineStateFolder)),
+        required_(configuration.value("required", false)) {}
+
+  void add() const {
+    const std::string attachment = this_attachment();
+    const control::VmSpec vm{human_name(), variable("CNI_NETNS"),
+                             addresses_in(previous_result(configuration_)),
+                             configuration_.value("tenant", name_)};
+    attempt(required_, [&] { control::Enrolments(state_folder_).enrol(attachment, name_, vm); });
+    std::cout << previous_result(configuration_) << '\n';
+  }
+
+  void check() const {
+    const std::string attachment = this_attachment();
+    attempt(required_, [&] {
+      const auto enrolment = control::Enrolments(state_folder_).find(attachment);
+      const std::string name = enrolment ? enrolment->vm.name : attachment;
+      const json vms = agent().status().at("vms");
+      if (std::none_of(vms.begin(), vms.end(), [&](const json& vm) { return vm.at("name") == name; }))
+        base::fail("{} is not registered with the agent", name);
+    });
+  }
+
+  // Its link goes next, so a partner that is still connected would wait for ever.
+  void remove(const std::string& attachment) const {
+    attempt(false, [&] {
+      control::Enrolments enrolments(state_folder_);
+      // The agent keeps its VMs even if the state folder is emptied.
+      enrolments.find(attachment) ? enrolments.withdraw(attachment) : agent().end(attachment);
+    });
+  }
+
+  void collect_garbage() const {
+    std::set<std::string> valid;
+    // The first edition of 1.1.0 had the second name for the list.
+    for (const char* key : {"cni.dev/valid-attachments", "cni.dev/attachments"}) {
+      for (const json& each : configuration_.value(key, json::array()))
+        valid.insert(attachment_name(each.at("containerID"), each.at("ifname")));
+    }
+    for (const control::Enrolment& each : control::read_enrolments(state_folder_)) {
+      if (each.network == name_ && !valid.contains(each.holder)) remove(each.holder);
+    }
+  }
+
+  void report_readiness() const {
+    if (required_)
+      attempt(
+          true, [&] { static_cast<void>(agent().status()); }, kNotAvailable);
+  }
+
+ private:
+  // A container without Nearwire still works, so by default no trouble with the agent stops it.
+  static void attempt(bool required, const std::function<void()>& act, Code code = kAgentFailed) try {
+    act();
+  } catch (const std::runtime_error& error) {
+    if (required) throw Failure(code, error.what());
+    std::cerr << "nearwire: " << error.what() << '\n';
+  }
+
+  [[nodiscard]] control::Client agent() const { return control::Client::if_running(state_folder_); }
+
+  const json& configuration_;
+  std::string name_;
+  std::string state_folder_;
+  bool required_;
+};
 
 void act_on(const std::string& command, const json& configuration) {
   const std::string version = configuration.at("cniVersion");
@@ -78,23 +156,14 @@ void act_on(const std::string& command, const json& configuration) {
     throw Failure(kIncompatibleVersion,
                   fmt::format("CNI {} is not one of {}", version, fmt::join(kVersions, ", ")));
   }
-  control::VmSpec vm;
-  vm.name = variable("CNI_CONTAINERID") + "/" + variable("CNI_IFNAME");
-  const bool required = configuration.value("required", false);
-  if (command == "ADD") {
-    vm.netns = variable("CNI_NETNS");
-    vm.addresses = addresses_in(previous_result(configuration));
-    vm.tenant = configuration.value("tenant", configuration.at("name").get<std::string>());
-    with_agent(configuration, required, [&](const auto& agent) { agent.add(vm); });
-    std::cout << previous_result(configuration) << '\n';
-  } else if (command == "CHECK") {
-    with_agent(configuration, required, [&](const auto& agent) { confirm(agent, vm.name); });
-  } else if (command == "DEL") {
-    // Its link goes next, so a partner that is still connected would wait for ever.
-    with_agent(configuration, false, [&](const auto& agent) { agent.remove(vm.name, true); });
-  } else {
-    throw Failure(kBadEnvironment, fmt::format("CNI_COMMAND is {}, not ADD, CHECK, DEL or VERSION", command));
-  }
+  const Network network(configuration);
+  if (command == "ADD") return network.add();
+  if (command == "CHECK") return network.check();
+  if (command == "DEL") return network.remove(this_attachment());
+  if (command == "GC") return network.collect_garbage();
+  if (command == "STATUS") return network.report_readiness();
+  throw Failure(kBadEnvironment,
+                fmt::format("CNI_COMMAND is {}, not ADD, CHECK, DEL, GC, STATUS or VERSION", command));
 }
 
 int report(Code code, const char* message) {

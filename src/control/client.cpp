@@ -83,6 +83,10 @@ void Client::remove(const std::string& name, bool crashed) const {
   call("remove", {{"name", name}, {"crashed", crashed}});
 }
 
+void Client::end(const std::string& name) const {
+  call("remove", {{"name", name}, {"crashed", true}, {"ended", true}});
+}
+
 nlohmann::json Client::status() const {
   return call("status");
 }

@@ -27,6 +27,9 @@ class Client {
   void arrive(const VmSpec& vm) const;
   // The VM has stopped or crashed, or, after `depart`, now runs elsewhere.
   void remove(const std::string& name, bool crashed = false) const;
+  // The VM has ended in an ordinary way, and its link is gone. Its partners' connections are reset as after a
+  // crash.
+  void end(const std::string& name) const;
 
   // {"host", "pid" (the supervisor), "worker_pid", "totals": {...}, "vms": [{"name", "state", ...}], ...}
   [[nodiscard]] nlohmann::json status() const;

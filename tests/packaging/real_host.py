@@ -81,7 +81,7 @@ class RealHost:
     def status(self):
         return json.loads(self.ask("status", "--json").stdout)
 
-    def plugin(self, command, netns, configuration, check=True):
+    def plugin(self, command, netns, configuration, check=True, **variables):
         """Calls one plugin as a runtime would, and returns its answer."""
         folder = self.prefix / "lib/cni" if configuration["type"] == "nearwire" else STANDARD_PLUGINS
         names = {
@@ -94,7 +94,7 @@ class RealHost:
         done = run(
             *("nsenter", f"--net={self.host}", folder / configuration["type"]),
             input=json.dumps({"cniVersion": "1.0.0", "name": "shop"} | configuration),
-            env=os.environ | {f"CNI_{name}": str(value) for name, value in names.items()},
+            env=os.environ | {f"CNI_{name}": str(value) for name, value in (names | variables).items()},
             check=check,
         )
         return json.loads(done.stdout or "null")

@@ -93,6 +93,47 @@ def test_a_container_starts_without_an_agent_unless_one_is_required(host):
     host.plugin("DEL", netns, host.chained(result, required=True))
 
 
+def names_of(host):
+    return [vm["name"] for vm in host.status()["hosts"][0]["vms"]]
+
+
+def test_status_fails_only_without_an_agent_that_is_required(host):
+    def status(**options):
+        return host.plugin("STATUS", host.host, host.chained(cniVersion="1.1.0", **options), check=False)
+
+    assert status() is None and status(required=True)["code"] == 50
+    host.start_agent()
+    assert status(required=True) is None
+
+
+def test_gc_removes_what_the_runtime_has_forgotten_in_that_network_alone(host):
+    host.start_agent()
+    client, server = host.talk()
+    other = host.netns("other")
+    pod = "IgnoreUnknown=1;K8S_POD_NAMESPACE=shop;K8S_POD_NAME=cart"
+    host.plugin("ADD", other, host.chained(host.bridge(other), name="elsewhere"), ARGS=pod)
+    host.wait_for_ring_traffic()
+    kept = server.name.replace("server", "client")
+    valid = {"cni.dev/valid-attachments": [{"containerID": kept, "ifname": "eth0"}]}
+    assert host.plugin("GC", host.host, host.chained(cniVersion="1.1.0", **valid)) is None
+    assert names_of(host) == [f"{kept}/eth0", "shop/cart"]
+    assert client.wait(10) != 0
+    host.plugin("DEL", other, host.chained(name="elsewhere"))
+    assert names_of(host) == [f"{kept}/eth0"]
+
+
+def test_an_address_is_free_again_when_its_container_vanished_with_no_del(host):
+    host.start_agent()
+    result = {"ips": [{"address": "10.22.0.7/24"}]}
+    first, second = host.netns("first"), host.netns("second")
+    host.plugin("ADD", first, host.chained(result, required=True))
+    assert "belongs to" in host.plugin("ADD", second, host.chained(result, required=True), check=False)["msg"]
+    host.plugin("DEL", second, host.chained())
+    run("umount", "--lazy", first)
+    host.plugin("ADD", second, host.chained(result, required=True))
+    assert names_of(host) == [f"{second.name}/eth0"]
+
+
 def test_bad_calls_get_the_specified_errors(host):
     def code(command, configuration):
         return host.plugin(command, host.host, configuration, check=False)["code"]

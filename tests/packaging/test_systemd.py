@@ -3,12 +3,12 @@
 import json
 import os
 import secrets
-import shutil
 import signal
 import subprocess
 from pathlib import Path
 
 import pytest
+from debian_system import make_debian
 from harness import PYTHON, Process, wait_until
 from real_host import ASK, ECHO, run
 
@@ -83,16 +83,27 @@ class Machine:
 @pytest.fixture
 def machine(package, folder):
     root = folder / "root"
-    extras = "systemd-sysv,dbus,iproute2,python3-minimal"
-    run("debootstrap", "--variant=minbase", f"--include={extras}", "bookworm", root)
-    shutil.copy(package, root / "nearwire.deb")
-    run("chroot", root, *INSTALL.split(), "--download-only")  # the container has no network
+    make_debian(root, package)
     made = Machine(root)
     try:
         made.boot()
         yield made
     finally:
         made.power_off()
+
+
+def check_drop_in(machine):
+    """Two services of another user talk on the loopback link."""
+    for name, program in ("echo", ECHO), ("ask", ASK.replace("[0], [], []", "[], [], []")):
+        unit = f"[Service]\nUser=nobody\nExecStart={PYTHON} /{name}.py 127.0.0.1\n"
+        for path, text in (f"/{name}.py", program), (f"/etc/systemd/system/{name}.service", unit):
+            run(*machine.inside("tee", path), input=text)
+        drop_ins = f"/etc/systemd/system/{name}.service.d"
+        machine.shell(f"mkdir -p {drop_ins}; ln -s /usr/share/nearwire/nearwire.conf {drop_ins}/")
+    machine.shell("ip link add uplink up type veth; ip address add 10.9.0.1/24 dev uplink")
+    machine.shell("systemctl daemon-reload; systemctl restart echo ask")
+    wait_until(lambda: machine.shell("nearwire ss host").stdout.count(" shm ") == 2, "the services' rings")
+    machine.shell("systemctl is-active ask; systemctl stop ask echo")
 
 
 def test_the_unit_survives_kills_hangs_upgrades_and_removal_without_dropping_a_connection(machine):
@@ -120,6 +131,7 @@ def test_the_unit_survives_kills_hangs_upgrades_and_removal_without_dropping_a_c
     assert machine.unit("MainPID") == supervisor
     machine.wait_for_ring_traffic()
 
+    check_drop_in(machine)
     machine.shell("apt-get purge --yes nearwire")
     assert machine.unit("LoadState") == "not-found"
     assert machine.shell(f"kill -0 {supervisor}", check=False).returncode != 0

@@ -10,6 +10,7 @@
 #include "agent/daemon/reports.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
+#include "control/enrolments.hpp"
 
 namespace nearwire::agent {
 namespace {
@@ -83,12 +84,25 @@ Host::Host(asio::io_context& loop, Briefing briefing, int totals_file,
   guests_.homes().set_enabled(settings.homes);
   registry_.restore(records_.vms);
   for (const VmRecord& vm : std::exchange(records_.vms, {})) {
-    if (vm.discovered && !settings.discovery_enabled) registry_.remove(vm.spec.name, false);
+    if (vm.discovered && !settings.discovery_enabled) registry_.remove(vm.spec.name);
   }
   meter_.follow_registry();
   apply_adjustments();
+  admit_waiting_containers();
   if (settings.discovery_enabled) {
     discovery_.emplace(loop, registry_, settings.discovery_folder, settings.discovery_tenant);
+  }
+}
+
+// These have started while no agent ran.
+void Host::admit_waiting_containers() {
+  for (const control::Enrolment& each : control::read_enrolments(briefing_.invocation.state_folder)) {
+    if (registry_.members().contains(each.vm.name) || !control::is_alive(each)) continue;
+    try {
+      registry_.admit(each.vm, Registry::Entrance::kAdded);
+    } catch (const std::exception& error) {
+      log::warning("container_skipped", {{"name", each.vm.name}, {"error", error.what()}});
+    }
   }
 }
 
@@ -114,7 +128,7 @@ void Host::save() {
 
 void Host::on_crash(const std::string& name, uint64_t incarnation) {
   if (registry_.members().contains(name) && registry_.vm(name).spec.incarnation == incarnation) {
-    registry_.remove(name, true);
+    registry_.remove(name, Registry::Exit::kEnded);
   }
 }
 
@@ -218,7 +232,10 @@ json Host::obey(const std::string& command, const json& request) {
     return {{"incarnation", registry_.admit(request.get<control::VmSpec>(), entrance)}};
   }
   if (command == "remove") {
-    registry_.remove(name(), request.value("crashed", false));
+    using enum Registry::Exit;
+    registry_.remove(name(), request.value("ended", false)     ? kEnded
+                             : request.value("crashed", false) ? kCrashed
+                                                               : kStopped);
     return json::object();
   }
   if (command == "reload") {
@@ -229,7 +246,7 @@ json Host::obey(const std::string& command, const json& request) {
   }
   if (command == "leave") {
     discovery_.reset();
-    for (const VmRecord& vm : registry_.records()) registry_.remove(vm.spec.name, false);
+    for (const VmRecord& vm : registry_.records()) registry_.remove(vm.spec.name);
     return json::object();
   }
   if (command == "drain" || command == "undrain") {

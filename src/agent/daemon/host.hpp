@@ -44,6 +44,7 @@ class Host {
   void depart(const std::string& name, const std::string& destination, const Respond& respond);
   void list_connections(const std::string& name, const Respond& respond);
   nlohmann::json obey(const std::string& command, const nlohmann::json& request);
+  void admit_waiting_containers();
   void on_crash(const std::string& name, uint64_t incarnation);
   void switch_to_tcp(const nlohmann::json& request);
   void apply_adjustments();

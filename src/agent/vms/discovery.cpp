@@ -70,7 +70,7 @@ void Discovery::reconcile() {
                 [&](const auto& entry) { return is_gone(entry.first, entry.second.netns_cookie); });
   for (const VmRecord& record : registry_.records()) {
     if (record.discovered && is_gone(record.spec.name, record.netns_cookie))
-      registry_.remove(record.spec.name, false);
+      registry_.remove(record.spec.name);
   }
   for (const auto& [name, netns] : mounted) {
     if (!followed_.contains(name)) follow(name, netns);

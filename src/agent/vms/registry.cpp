@@ -203,12 +203,12 @@ void Registry::make_way(const control::VmSpec& spec, const Netns& netns) {
       base::fail("{} is here as incarnation {}, which is newer than {}", spec.name, earlier.spec.incarnation,
                  spec.incarnation);
     }
-    remove(spec.name, false);
+    remove(spec.name);
   }
   const auto twin = std::ranges::find_if(members_, [&](const auto& entry) {
     return entry.first != spec.name && entry.second.vm->netns.cookie == netns.cookie;
   });
-  if (twin != members_.end()) remove(std::string(twin->first), false);
+  if (twin != members_.end()) remove(std::string(twin->first));
 }
 
 uint64_t Registry::roll_back_departure(const std::string& name) {
@@ -350,17 +350,19 @@ void Registry::finish_departure(const std::string& name, Clock::time_point began
   done({});
 }
 
-void Registry::remove(const std::string& name, bool crashed) {
+void Registry::remove(const std::string& name, Exit exit) {
   const auto entry = members_.find(name);
   if (entry == members_.end()) return;
-  watch_.remove(name, crashed);
+  watch_.remove(name, exit != Exit::kStopped);
   Member& member = entry->second;
   close(member);
   if (!member.swept) start_sweep(member);
   members_.erase(entry);
   settle_addresses();
   changed_();
-  log::info("vm_removed", {{"name", name}, {"crashed", crashed}});
+  log::info(
+      "vm_removed",
+      {{"name", name}, {"crashed", exit == Exit::kCrashed}, {"partners_reset", exit != Exit::kStopped}});
 }
 
 void Registry::close_all(bool has_successor, std::function<void()> done) {

@@ -17,6 +17,11 @@ class Registry {
   static constexpr size_t kMostVms = 1024;
 
   enum class Entrance { kAdded, kArrived, kDiscovered };
+  enum class Exit {
+    kStopped,  // or moved away. Its partners keep their connections
+    kEnded,  // its process or its link is gone, perhaps by a clean exit. Its partners' connections are reset
+    kCrashed,  // likewise, and its host has said that it crashed
+  };
 
   struct Member {
     std::unique_ptr<Vm> vm;
@@ -45,7 +50,7 @@ class Registry {
   // `done` is called once nothing is left to seal, with an empty text or with what has gone wrong.
   using Departed = std::function<void(const std::string& error)>;
   void depart(const std::string& name, const std::string& destination, Departed done);
-  void remove(const std::string& name, bool crashed);
+  void remove(const std::string& name, Exit exit = Exit::kStopped);
   // Before the agent ends. Sends every connection back to TCP, unless a successor is to adopt the channels.
   // Calls `done` when no seal is under way.
   void close_all(bool has_successor, std::function<void()> done);

@@ -1,0 +1,22 @@
+{{- define "nearwire.labels" -}}
+app.kubernetes.io/name: nearwire
+app.kubernetes.io/instance: {{ .Release.Name | quote }}
+{{- end }}
+
+{{- define "nearwire.image" -}}
+{{- $repository := required "set image.repository to where you pushed the Nearwire image" .Values.image.repository -}}
+image: {{ printf "%s:%s" $repository (toString (.Values.image.tag | default .Chart.AppVersion)) | quote }}
+imagePullPolicy: {{ .Values.image.pullPolicy }}
+{{- end }}
+
+{{/* An argument for each setting. Keys may be dotted or nested. */}}
+{{- define "nearwire.settings" -}}
+{{- range $key, $value := .settings }}
+{{- if kindIs "map" $value }}
+{{- include "nearwire.settings" (dict "prefix" (printf "%s%s." $.prefix $key) "settings" $value) }}
+{{- else }}
+{{- $text := kindIs "float64" $value | ternary (toJson $value) (join "," $value) }}
+- {{ printf "--set=%s%s=%s" $.prefix $key $text | quote }}
+{{- end }}
+{{- end }}
+{{- end }}

@@ -1,0 +1,12 @@
+{{- if not .Values.fleet.existingSecret }}
+{{- $name := printf "%s-fleet" .Release.Name }}
+{{- /* An upgrade keeps the key, or old and new agents would not hear each other. */}}
+{{- $earlier := lookup "v1" "Secret" .Release.Namespace $name }}
+apiVersion: v1
+kind: Secret
+metadata:
+  name: {{ $name }}
+  labels: {{- include "nearwire.labels" . | nindent 4 }}
+data:
+  key: {{ dig "data" "key" (randBytes 32) $earlier | quote }}
+{{- end }}

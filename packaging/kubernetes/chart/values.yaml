@@ -1,0 +1,43 @@
+image:
+  # Build ../Containerfile, push it to your registry, and name it here.
+  repository: ""
+  # The default is the chart's version.
+  tag: ""
+  pullPolicy: IfNotPresent
+  pullSecrets: []
+
+# Pods ask for Nearwire with this `runtimeClassName`.
+runtimeClass: nearwire
+
+# The agent's settings, with the keys of agent.toml, such as {budget: 512Mi, tcp.ports: [22]}.
+settings: {}
+
+fleet:
+  # The UDP port on each node at which the agents tell each other of crashes.
+  port: 7946
+  # A Secret whose entry `key` has at least 32 bytes. Without it, the chart makes one.
+  existingSecret: ""
+
+# A TCP port on each node for Prometheus, or 0 for none. It has no authentication, and shows pods' names.
+metricsPort: 0
+
+node:
+  # Where each node keeps the files that its pods use. They stay there after an uninstall.
+  folder: /opt/nearwire
+  # Whether to add the runtime to containerd's configuration, and to restart containerd once for that.
+  configureContainerd: true
+  containerdConfig: /etc/containerd/config.toml
+  restartContainerd: systemctl restart containerd
+
+# The memory of the rings counts against the agent, so leave room for `budget` if you set a limit.
+resources:
+  requests:
+    cpu: 100m
+    memory: 320Mi
+
+priorityClassName: system-node-critical
+nodeSelector:
+  kubernetes.io/os: linux
+  kubernetes.io/arch: amd64
+tolerations:
+  - operator: Exists

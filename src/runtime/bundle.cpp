@@ -1,0 +1,161 @@
+#include "runtime/bundle.hpp"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "base/error.hpp"
+#include "base/files.hpp"
+#include "base/paths.hpp"
+#include "sockets/namespaces.hpp"
+
+namespace nearwire::runtime {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+constexpr char kEnabled[] = "nearwire/enabled";
+constexpr std::string_view kEnabledVariable = "NEARWIRE_ENABLED=";
+constexpr char kName[] = "nearwire/name";
+constexpr char kTenant[] = "nearwire/tenant";
+constexpr char kKindInPod[] = "io.kubernetes.cri.container-type";
+
+// A container's /dev is as a rule a tmpfs of its own. A mount point there needs no writable root, and leaves
+// no trace in an image that is made from the container.
+constexpr char kUsualPrefix[] = "/dev/nearwire";
+constexpr char kOtherPrefix[] = "/.nearwire";
+constexpr char kLauncher[] = "/bin/nearwire";
+constexpr char kParts[] = "/lib/nearwire";
+
+// The file may hold secrets in its variables, so its mode must stay as it is.
+void rewrite(const fs::path& file, const json& document) {
+  base::replace_file(file, {document.dump()}, static_cast<mode_t>(fs::status(file).permissions()));
+}
+
+void put_before(json& process, const std::vector<std::string>& words) {
+  auto command = process.at("args").get<std::vector<std::string>>();
+  command.insert(command.begin(), words.begin(), words.end());
+  process["args"] = command;
+}
+
+// Podman tells the name only to conmon, which is what calls the runtime.
+std::string name_from_conmon() {
+  std::istringstream words(base::read_file(fmt::format("/proc/{}/cmdline", getppid())));
+  std::string word;
+  if (!std::getline(words, word, '\0') || !word.ends_with("conmon")) return "";
+  while (std::getline(words, word, '\0')) {
+    if (word == "-n" || word == "--name") return std::getline(words, word, '\0') ? word : "";
+  }
+  return "";
+}
+
+}  // namespace
+
+Bundle::Bundle(const fs::path& folder)
+    : file_(folder / "config.json"), config_(json::parse(base::read_file(file_))) {}
+
+std::string Bundle::annotation(const std::string& key) const {
+  return config_.value("annotations", json::object()).value(key, "");
+}
+
+bool Bundle::is_in_pod() const {
+  return !annotation(kKindInPod).empty();
+}
+
+bool Bundle::is_pods_sandbox() const {
+  return annotation(kKindInPod) == "sandbox";
+}
+
+std::optional<bool> Bundle::wish() const {
+  std::string word = annotation(kEnabled);
+  for (const std::string variable : config_.at("process").value("env", json::array())) {
+    if (word.empty() && variable.starts_with(kEnabledVariable))
+      word = variable.substr(kEnabledVariable.size());
+  }
+  if (word.empty()) return std::nullopt;
+  std::ranges::transform(word, word.begin(), [](unsigned char letter) { return std::tolower(letter); });
+  if (word != "true" && word != "false")
+    base::fail("{} is '{}', and should be true or false", kEnabled, word);
+  return word == "true";
+}
+
+// A pod's owner is not trusted to choose its name or tenant.
+std::string Bundle::human_name(const std::string& id) const {
+  if (is_in_pod())
+    return annotation("io.kubernetes.cri.sandbox-namespace") + "/" +
+           annotation("io.kubernetes.cri.sandbox-name");
+  for (const std::string& name : {annotation(kName), annotation("nerdctl/name"), name_from_conmon()}) {
+    if (!name.empty()) return name;
+  }
+  constexpr size_t kRandomIdSize = 64;
+  return id.size() == kRandomIdSize ? config_.value("hostname", id) : id;
+}
+
+// Pods have addresses that are unique in their cluster. Other containers have the same ones on every host.
+std::string Bundle::tenant() const {
+  if (is_in_pod()) return "kubernetes";
+  if (!annotation(kTenant).empty()) return annotation(kTenant);
+  // The drop-in for services spells it the same, as host-%b.
+  std::string boot = base::read_file("/proc/sys/kernel/random/boot_id");
+  std::erase_if(boot, [](unsigned char letter) { return std::isxdigit(letter) == 0; });
+  return "host-" + boot;
+}
+
+void Bundle::mount_nearwire() {
+  json& mounts = config_["mounts"];
+  std::string prefix = kOtherPrefix;
+  for (const json& mount : mounts) {
+    if (mount.at("destination") == "/dev")
+      prefix = mount.value("type", "") == "tmpfs" ? kUsualPrefix : kOtherPrefix;
+  }
+  for (const char* part : {kLauncher, kParts}) {
+    mounts.push_back({{"destination", prefix + part},
+                      {"type", "bind"},
+                      {"source", fs::canonical(base::install_prefix().native() + part)},
+                      {"options", {"bind", "ro", "nosuid", "nodev"}}});
+  }
+}
+
+void Bundle::adopt(const std::string& id) {
+  config_["annotations"][kName] = human_name(id);
+  if (launcher().empty()) {
+    mount_nearwire();
+    // A pod's sandbox only holds its namespaces.
+    if (!is_pods_sandbox()) put_before(config_.at("process"), launcher());
+  }
+  rewrite(file_, config_);
+}
+
+std::vector<std::string> Bundle::launcher() const {
+  for (const json& mount : config_.value("mounts", json::array())) {
+    for (const std::string prefix : {kUsualPrefix, kOtherPrefix}) {
+      if (mount.at("destination") == prefix + kLauncher) return {prefix + kLauncher, "run", "--"};
+    }
+  }
+  return {};
+}
+
+std::optional<control::VmSpec> Bundle::vm(int pid) const {
+  if (launcher().empty() || (is_in_pod() && !is_pods_sandbox())) return std::nullopt;
+  const json& namespaces = config_.at("linux").at("namespaces");
+  const auto network = std::find_if(namespaces.begin(), namespaces.end(),
+                                    [](const json& each) { return each.at("type") == "network"; });
+  if (network == namespaces.end()) return std::nullopt;
+  control::VmSpec vm{annotation(kName), network->value("path", ""), {}, tenant()};
+  // An agent that runs in a pod sees the host's processes, but not its mounts.
+  if (vm.netns.empty() || is_pods_sandbox()) vm.netns = fmt::format("/proc/{}/ns/net", pid);
+  if (fs::equivalent(vm.netns, "/proc/self/ns/net")) return std::nullopt;
+  // No code of the container's has run yet, so these are the addresses that its runtime gave it.
+  vm.addresses = sockets::addresses_of_netns(sockets::open_netns(vm.netns).get());
+  return vm.addresses.empty() ? std::nullopt : std::optional(vm);
+}
+
+void put_before_command(const fs::path& process_file, const std::vector<std::string>& words) {
+  json process = json::parse(base::read_file(process_file));
+  put_before(process, words);
+  rewrite(process_file, process);
+}
+
+}  // namespace nearwire::runtime

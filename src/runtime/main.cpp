@@ -1,0 +1,136 @@
+// nearwire-runc and nearwire-crun: an OCI runtime that puts containers under Nearwire, and leaves all the
+// real work to the runtime that it is named after. It does one small thing before some verbs:
+//
+//   create   adds Nearwire's files to the container, and `nearwire run --` to its command
+//   start    registers the container with the agent. Only now does it surely have its addresses
+//   exec     adds `nearwire run --` to the command
+//   delete   removes the container from the agent
+//
+// Whatever goes wrong there, the real runtime is still called, and the container runs on plain TCP.
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+
+#include <cstdlib>
+#include <sstream>
+
+#include "agent/daemon/settings.hpp"
+#include "base/error.hpp"
+#include "base/files.hpp"
+#include "control/enrolments.hpp"
+#include "control/places.hpp"
+#include "runtime/arguments.hpp"
+#include "runtime/bundle.hpp"
+
+namespace nearwire::runtime {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+std::string variable(const char* name, const char* otherwise) {
+  const char* value = secure_getenv(name);
+  return value != nullptr && *value != 0 ? value : otherwise;
+}
+
+// Podman calls its runtime with no PATH at times.
+std::string find_real_runtime(const fs::path& own_name) {
+  const std::string name = own_name.filename() == "nearwire-crun" ? "crun" : "runc";
+  std::istringstream folders(variable("PATH", "") + ":/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin");
+  for (std::string folder; std::getline(folders, folder, ':');) {
+    if (folder.starts_with('/') && access((fs::path(folder) / name).c_str(), X_OK) == 0)
+      return fs::path(folder) / name;
+  }
+  base::fail("{} is not installed", name);
+}
+
+std::vector<char*> as_argv(std::string& program, std::vector<std::string>& words) {
+  std::vector<char*> argv{program.data()};
+  for (std::string& word : words) argv.push_back(word.data());
+  argv.push_back(nullptr);
+  return argv;
+}
+
+// What the real runtime knows of the container, or null if it has no such container.
+json state_of(std::string runtime, const Arguments& call) {
+  std::vector<std::string> words = call.before_verb;
+  words.insert(words.end(), {"state", call.container});
+  const base::Descriptor answer(base::check(memfd_create("state", MFD_CLOEXEC), "cannot make a file"));
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, answer.get(), STDOUT_FILENO);
+  posix_spawn_file_actions_addopen(&actions, STDERR_FILENO, "/dev/null", O_WRONLY, 0);
+  pid_t child = 0;
+  const int error =
+      posix_spawn(&child, runtime.c_str(), &actions, nullptr, as_argv(runtime, words).data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  if (int status = 0; error != 0 || waitpid(child, &status, 0) < 0 || status != 0) return nullptr;
+  return json::parse(base::read_file(fmt::format("/proc/self/fd/{}", answer.get())));
+}
+
+fs::path state_folder() {
+  return variable("NEARWIRE_STATE_DIR", control::kMachineStateFolder);
+}
+
+// A container's id is unique only within the runtime's root folder.
+std::string holder_of(const Arguments& call) {
+  return call.option("root", "") + ":" + call.container;
+}
+
+void before_create(const Arguments& call) {
+  Bundle bundle(call.option("bundle", "b", "."));
+  const std::optional<bool> wish = bundle.wish();
+  if (wish ? *wish : agent::load_settings({}).containers_by_default) bundle.adopt(call.container);
+}
+
+void before_start(const Arguments& call, const json& state) {
+  if (const auto vm = Bundle(state.at("bundle").get<std::string>()).vm(state.at("pid")))
+    control::Enrolments(state_folder()).enrol(holder_of(call), "", *vm);
+}
+
+void before_exec(Arguments& call, const json& state) {
+  const std::vector<std::string> launcher = Bundle(state.at("bundle").get<std::string>()).launcher();
+  if (launcher.empty()) return;
+  if (const std::string file = call.option("process", "p"); !file.empty())
+    return put_before_command(file, launcher);
+  if (call.after_container < call.words.size())
+    call.words.insert(call.words.begin() + static_cast<ptrdiff_t>(call.after_container), launcher.begin(),
+                      launcher.end());
+}
+
+// A delete without --force is refused while the container runs.
+void before_delete(const Arguments& call, const std::string& runtime) {
+  const bool forced = std::ranges::count(call.words, "--force") + std::ranges::count(call.words, "-f") > 0;
+  const json state = forced ? json() : state_of(runtime, call);
+  if (state.is_null() || state.at("status") == "stopped" || state.at("status") == "created")
+    control::Enrolments(state_folder()).withdraw(holder_of(call));
+}
+
+void prepare(Arguments& call, const std::string& runtime) try {
+  // Rootless containers have no link to each other that the agent could know of.
+  if (call.container.empty() || geteuid() != 0 || variable("_CONTAINERS_ROOTLESS_UID", "0") != "0") return;
+  if (call.verb == "create" || call.verb == "run" || call.verb == "restore") return before_create(call);
+  if (call.verb == "delete") return before_delete(call, runtime);
+  if (call.verb != "start" && call.verb != "exec") return;
+  const json state = state_of(runtime, call);
+  if (state.is_null()) return;
+  call.verb == "start" ? before_start(call, state) : before_exec(call, state);
+} catch (const std::exception& error) {
+  fmt::print(stderr, "nearwire: {} of {}: {}\n", call.verb, call.container, error.what());
+}
+
+}  // namespace
+}  // namespace nearwire::runtime
+
+int main(int argc, char** argv) try {
+  using namespace nearwire::runtime;
+  std::string runtime = find_real_runtime(argv[0]);
+  Arguments call({argv + 1, argv + argc});
+  prepare(call, runtime);
+  execv(runtime.c_str(), as_argv(runtime, call.words).data());
+  nearwire::base::fail_errno("cannot run {}", runtime);
+} catch (const std::exception& error) {
+  static_cast<void>(std::fprintf(stderr, "nearwire: %s\n", error.what()));
+  return EXIT_FAILURE;
+}

@@ -1,0 +1,15 @@
+include(../support/pytest.cmake)
+
+set(programs ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+add_executable(container_ask_glibc ask.c)
+add_custom_command(OUTPUT ${programs}/container_ask_musl
+  COMMAND musl-gcc -O2 -o ${programs}/container_ask_musl ${CMAKE_CURRENT_SOURCE_DIR}/ask.c
+  DEPENDS ask.c)
+add_custom_command(OUTPUT ${programs}/container_echo
+  COMMAND ${CMAKE_COMMAND} -E env CGO_ENABLED=0 GOCACHE=${CMAKE_BINARY_DIR}/go-cache
+          go build -o ${programs}/container_echo ${CMAKE_CURRENT_SOURCE_DIR}/echo.go
+  DEPENDS echo.go)
+add_custom_target(container_programs ALL DEPENDS ${programs}/container_ask_musl ${programs}/container_echo)
+
+add_pytest(containers.podman test_podman.py)
+add_pytest(containers.containerd test_containerd.py)

@@ -1,0 +1,119 @@
+"""Unchanged images under Debian's podman, with nearwire-runc as its runtime."""
+
+import json
+
+import pytest
+from container_host import RUNTIME
+from harness import NEARWIRE, wait_until
+from images import CONTENTS, image, write_test_images
+
+SERVER = "10.88.0.10"
+CONNECTION_LOST = 3
+# There is no systemd here, and a test may not be allowed to raise its limits.
+SETTINGS = """
+[containers]
+default_ulimits = ["nofile=1024:4096", "nproc=4096:4096"]
+[network]
+network_backend = "netavark"
+[engine]
+cgroup_manager = "cgroupfs"
+events_logger = "none"
+"""
+
+
+class Podman:
+    def __init__(self, host):
+        self.host = host
+        host.write("/etc/containers/containers.conf", SETTINGS)
+        for archive in write_test_images(host.folder):
+            self("load", "--input", archive)
+
+    def __call__(self, *words, **options):
+        return self.host.run("podman", "--runtime", RUNTIME, *words, **options)
+
+    def start(self, name, kind, *arguments, options=()):
+        options = ["--detach", "--read-only", "--cgroup-parent", self.host.cgroup, *options]
+        return self("run", "--name", name, *options, image(kind), *arguments)
+
+    def start_server(self, *options):
+        return self.start("server", "go", options=["--ip", SERVER, *options])
+
+    def is_under_nearwire(self, name):
+        pid = json.loads(self("inspect", name).stdout)[0]["State"]["Pid"]
+        program = self.host.run("readlink", f"/proc/{pid}/exe").stdout
+        if program.endswith(("runc\n", "bin/nearwire\n")):  # it is still starting
+            return self.is_under_nearwire(name)
+        return "libnearwire.so" in self.host.run("cat", f"/proc/{pid}/maps").stdout
+
+
+@pytest.fixture
+def podman(host):
+    return Podman(host)
+
+
+def test_go_musl_and_glibc_images_and_exec_commands_use_rings(host, podman):
+    agent = host.start_agent()
+    podman.start_server()
+    for kind in "musl", "glibc":
+        podman.start(kind, kind, SERVER)
+    podman.start("idle", "musl")
+    assert sorted(host.vms()) == ["glibc", "idle", "musl", "server"] and host.vms()["server"] == SERVER
+    host.expect_rings("server", "musl", "glibc")
+    assert podman("exec", "idle", "/program", SERVER, 1000).stdout == "checked\n"
+    assert host.ring_bytes("idle") > 0.9 * 1000 * 4096
+    assert "nearwire" not in podman("diff", "idle").stdout
+
+    podman("kill", "server")
+    assert podman("wait", "musl", "glibc").stdout.split() == [str(CONNECTION_LOST)] * 2
+    wait_until(lambda: list(host.vms()) == ["idle"], "the ended containers to be removed")
+    podman("start", "server", "musl")
+    host.expect_rings("server", "musl")
+    events = [json.loads(line) for line in agent.output().splitlines()]
+    assert [event for event in events if event["level"] != "info" or event.get("crashed")] == []
+
+
+def test_containers_start_without_an_agent_and_move_to_rings_when_one_comes(host, podman):
+    podman.start_server()
+    podman.start("client", "glibc", SERVER)
+    podman.start("gone", "glibc")
+    assert podman("exec", "gone", "/program", SERVER, 100).stdout == "checked\n"
+    podman("rm", "--force", "--time", 0, "gone")
+    host.start_agent()
+    assert sorted(host.vms()) == ["client", "server"]
+    host.expect_rings("server", "client")
+
+
+def test_a_container_can_opt_out_or_in_and_choose_its_name(host, podman):
+    host.start_agent()
+    podman.start("out", "glibc", options=["--annotation", "nearwire/enabled=false"])
+    podman.start("out-by-variable", "glibc", options=["--env", "NEARWIRE_ENABLED=False"])
+    podman.start("misspelt", "glibc", options=["--annotation", "nearwire/enabled=flase"])
+    assert "'flase', and should be true or false" in podman("logs", "misspelt").stderr
+    host.write("/etc/nearwire/agent.toml", "containers.by_default = false")
+    podman.start("silent", "glibc")
+    wishes = ["nearwire/enabled=true", "nearwire/name=shop", "nearwire/tenant=blue"]
+    for name in "in", "twin":
+        podman.start(name, "glibc", options=[f"--annotation={wish}" for wish in wishes])
+    assert [(vm["name"], vm["tenant"]) for vm in host.ask("vm", "list")] == [("shop", "blue"), ("shop-2", "blue")]
+    names = ["out", "out-by-variable", "misspelt", "silent", "in", "twin"]
+    assert [name for name in names if podman.is_under_nearwire(name)] == ["in", "twin"]
+
+
+def test_a_shared_namespace_stays_registered_while_anyone_uses_it(host, podman):
+    host.start_agent()
+    podman.start_server()
+    wiring = """ip netns add own; ip link add own0 up master podman0 type veth peer eth0 netns own
+                ip -n own link set eth0 up; ip -n own address add 10.88.0.99/16 dev eth0"""
+    host.run("sh", "-ec", wiring)
+    outsider = host.start("nsenter", "--net=/run/netns/own", NEARWIRE, "run", CONTENTS["glibc"][0], SERVER)
+    shared = ["--network", "ns:/run/netns/own"]
+    podman.start("first", "glibc", options=shared)
+    podman.start("second", "musl", SERVER, options=shared)
+    podman("rm", "--force", "--time", 0, "first")
+    assert host.vms() == {"server": SERVER, "first": "10.88.0.99"}
+    host.expect_rings("first")
+    podman("rm", "--force", "--time", 0, "second")
+    assert list(host.vms()) == ["server"]
+    before = host.ask("status")["vms"]["server"]["tcp_bytes"]
+    wait_until(lambda: host.ask("status")["vms"]["server"]["tcp_bytes"] > before + 4 * 10**6, "traffic on TCP")
+    outsider.assert_running()
