@@ -7,7 +7,8 @@
 
 #include <sstream>
 
-#include "agent/daemon/settings.hpp"
+#include "agent/daemon/host_names.hpp"
+#include "agent/daemon/peer_finder.hpp"
 #include "agent/fleet/identity.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
@@ -85,9 +86,11 @@ std::string check_descriptors() {
 
 std::string check_configuration(const std::string& file) {
   const agent::Settings settings = agent::load_settings({"", file, {}});
-  const fleet::Identity identity({settings.fleet_listen, settings.fleet_peers, settings.fleet_key_file});
+  const fleet::Identity identity(agent::fleet_settings_of(settings));
   if (identity.alone) return "valid; with no fleet.listen, crashes on other hosts go unnoticed";
   const bool v4 = identity.self.endpoint.address.is_v4();
+  for (const std::string& peer : settings.fleet_peers)
+    agent::resolve(peer, identity.self.endpoint.address.family());
   const char* deaf = v4 ? "net.ipv4.icmp_echo_ignore_all" : "net.ipv6.icmp.echo_ignore_all";
   if (sysctl(deaf) != 0)
     base::fail("{} is set, so other hosts would take a restart of this agent for a crash", deaf);

@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from agent_helpers import LoneAgent
-from harness import BUILD, NEARWIRE
+from harness import BUILD, NEARWIRE, wait_until
 
 
 @pytest.fixture
@@ -45,6 +45,31 @@ def test_port_ranges_are_taken_and_shown_as_ranges(agent):
 def test_metrics_on_a_bare_port_are_served_on_every_address(agent):
     for host in "127.0.0.1", "[::1]":
         assert "nearwire_up" in agent.run("curl", "-s", "--noproxy", "*", f"http://{host}:9740/metrics").stdout
+
+
+def test_agents_find_each_other_by_a_name_that_appears_later(folder):
+    (folder / "key").write_bytes(bytes(32))
+    (folder / "key").chmod(0o600)
+    (folder / "hosts").write_text("127.0.1.1 one\n10.0.0.1 one\n")
+    with LoneAgent(folder) as place:
+        place.run("mount", "--bind", folder / "hosts", "/etc/hosts")
+        for address in "10.0.0.1", "10.0.0.2":
+            place.run("ip", "address", "add", address, "dev", "lo")
+
+        def start(name, *settings):
+            options = [f"--set=fleet.{setting}" for setting in (f"key_file={folder}/key", *settings)]
+            return place.start(NEARWIRE, "agent", "--state-dir", folder / name, *options)
+
+        def reachable():
+            status = json.loads(place.cli("status", "--json", "--state-dir", folder / "one").stdout)
+            return status["hosts"][0]["fleet"]["reachable_hosts"]
+
+        start("two", "listen=10.0.0.2:7946")
+        start("one", "listen=one:7946", "peers=all.invalid").wait_for_output("peers_not_found")
+        assert reachable() == 1
+        with open(folder / "hosts", "a") as hosts:
+            hosts.write("10.0.0.1 all.invalid\n10.0.0.2 all.invalid\n")
+        wait_until(lambda: reachable() == 2, "the peer")
 
 
 @pytest.mark.parametrize("missing", ["nothing", "proc", "lib"])

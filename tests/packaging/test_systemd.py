@@ -31,6 +31,7 @@ def hierarchies():
 class Machine:
     def __init__(self, root):
         name = f"nearwire-systemd-{secrets.token_hex(4)}"
+        self._visitors = []
         self._cgroups = [mount / name for mount in hierarchies()]
         for cgroup in self._cgroups:
             cgroup.mkdir()
@@ -48,6 +49,12 @@ class Machine:
         [self._init] = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
 
     def power_off(self):
+        # The shutdown would wait for these programs, whose parents are outside.
+        for visitor in self._visitors:
+            if visitor.poll() is None:
+                for child in Path(f"/proc/{visitor.pid}/task/{visitor.pid}/children").read_text().split():
+                    os.kill(int(child), signal.SIGKILL)
+            visitor.wait()
         self.container.send_signal(signal.SIGTERM)
         try:
             self.container.wait(120)
@@ -69,7 +76,8 @@ class Machine:
 
     def start_in(self, vm, *arguments, **options):
         command = ["ip", "netns", "exec", vm, "nearwire", "run", "--", PYTHON, "-c", *arguments]
-        return Process(self.inside(*command), **options)
+        self._visitors.append(Process(self.inside(*command), **options))
+        return self._visitors[-1]
 
     def wait_for_ring_traffic(self):
         def on_rings():

@@ -66,14 +66,13 @@ Host::Host(asio::io_context& loop, Briefing briefing, int totals_file,
       totals_(totals_file),
       guests_(loop, quotas_, totals_, briefing_.invocation.state_folder,
               std::chrono::seconds(briefing_.settings.probe_seconds), records_.lease_key),
-      watch_({briefing_.settings.fleet_listen, briefing_.settings.fleet_peers,
-              briefing_.settings.fleet_key_file},
-             briefing_.invocation.state_folder,
-             [this, &loop](const std::string& name, uint64_t incarnation) {
-               asio::post(loop, [this, name, incarnation] { on_crash(name, incarnation); });
-             }),
+      crashes_(fleet_settings_of(briefing_.settings), briefing_.invocation.state_folder,
+               [this, &loop](const std::string& name, uint64_t incarnation) {
+                 asio::post(loop, [this, name, incarnation] { on_crash(name, incarnation); });
+               }),
+      peer_finder_(loop, briefing_.settings, crashes_),
       registry_(
-          loop, quotas_, guests_, totals_, watch_,
+          loop, quotas_, guests_, totals_, crashes_,
           [this] {
             meter_.follow_registry();
             save();
@@ -109,6 +108,7 @@ void Host::admit_waiting_containers() {
 void Host::flush() {
   // There may be no successor to finish them.
   guests_.hand_backs().await_idle(std::chrono::seconds(1));
+  crashes_.flush();
   count_bytes();
   disk_.await_idle(std::chrono::milliseconds(500));
 }
@@ -184,7 +184,7 @@ json Host::status() {
                  {"drained", guests_.policy().drained},
                  {"tcp_vms", guests_.policy().vms},
                  {"tcp_ports", guests_.policy().ports},
-                 {"fleet", watch_.status()}});
+                 {"fleet", crashes_.status()}});
   return status;
 }
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "agent/daemon/meter.hpp"
+#include "agent/daemon/peer_finder.hpp"
 #include "agent/daemon/server.hpp"
 #include "agent/daemon/tether.hpp"
 #include "agent/vms/discovery.hpp"
@@ -57,7 +58,8 @@ class Host {
   Quotas quotas_;
   RunningTotals totals_;
   Guests guests_;
-  fleet::Watch watch_;
+  fleet::CrashMonitor crashes_;
+  PeerFinder peer_finder_;
   Registry registry_;
   TrafficMeter meter_;
   std::optional<Discovery> discovery_;

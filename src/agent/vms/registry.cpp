@@ -21,7 +21,7 @@ std::set<Address> addresses_of(const control::VmSpec& spec) {
   return addresses;
 }
 
-fleet::Vm watched(const Vm& vm) {
+fleet::MonitoredVm monitored(const Vm& vm) {
   return {vm.spec.name,
           vm.spec.tenant,
           vm.spec.incarnation,
@@ -120,8 +120,8 @@ void Registry::restore(const std::vector<VmRecord>& records) {
   }
   settle_addresses();
   for (const auto& [name, member] : members_) {
-    watch_.restore(watched(*member.vm));
-    if (member.vm->departed) watch_.depart(name);
+    crashes_.restore(monitored(*member.vm));
+    if (member.vm->departed) crashes_.depart(name);
   }
   guests_.hand_backs().take_over_notes(
       [this](uint64_t cookie) {
@@ -250,7 +250,7 @@ uint64_t Registry::admit(control::VmSpec spec, Entrance entrance) {
   admitted.destination.clear();
   settle_addresses();
   changed_();
-  watch_.add(watched(admitted));
+  crashes_.add(monitored(admitted));
   entry->second.announced = true;
   log::info("vm_admitted", admitted.spec);
   return admitted.spec.incarnation;
@@ -344,7 +344,7 @@ void Registry::finish_departure(const std::string& name, Clock::time_point began
   // Recorded only now. An agent killed before this finds the VM present, and seals what is left.
   member.is_sealing = false;
   changed_();
-  watch_.depart(name);
+  crashes_.depart(name);
   const auto took = std::chrono::duration_cast<std::chrono::microseconds>(Clock::now() - began);
   log::info("vm_departed", {{"name", name}, {"to", member.vm->destination}, {"microseconds", took.count()}});
   done({});
@@ -353,7 +353,7 @@ void Registry::finish_departure(const std::string& name, Clock::time_point began
 void Registry::remove(const std::string& name, Exit exit) {
   const auto entry = members_.find(name);
   if (entry == members_.end()) return;
-  watch_.remove(name, exit != Exit::kStopped);
+  crashes_.remove(name, exit != Exit::kStopped);
   Member& member = entry->second;
   close(member);
   if (!member.swept) start_sweep(member);

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "agent/daemon/records.hpp"
-#include "agent/fleet/watch.hpp"
+#include "agent/fleet/monitor.hpp"
 #include "agent/pairing/guests.hpp"
 
 namespace nearwire::agent {
@@ -32,13 +32,13 @@ class Registry {
   };
 
   // `changed` is called when `records` would answer differently.
-  Registry(asio::io_context& loop, Quotas quotas, Guests& guests, RunningTotals& totals, fleet::Watch& watch,
-           std::function<void()> changed, Rota::Delayed delayed)
+  Registry(asio::io_context& loop, Quotas quotas, Guests& guests, RunningTotals& totals,
+           fleet::CrashMonitor& crashes, std::function<void()> changed, Rota::Delayed delayed)
       : rota_(loop, std::move(delayed)),
         quotas_(std::move(quotas)),
         guests_(guests),
         totals_(totals),
-        watch_(watch),
+        crashes_(crashes),
         changed_(std::move(changed)) {}
 
   void restore(const std::vector<VmRecord>& records);
@@ -73,7 +73,7 @@ class Registry {
   Quotas quotas_;
   Guests& guests_;
   RunningTotals& totals_;
-  fleet::Watch& watch_;
+  fleet::CrashMonitor& crashes_;
   std::function<void()> changed_;
   std::map<std::string, Member> members_;
   std::set<ino_t> older_namespaces_;  // those that had processes when this worker started
