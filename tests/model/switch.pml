@@ -6,6 +6,9 @@
  * the agent may seal and wake, after which the memory may be parted. Any process may be delayed without limit,
  * which covers a freeze. No wait has a timeout, so a lost wake-up is an invalid end state.
  *
+ * With -DDIRECT, each end has just taken its slot, and a second thread of it may be making one call on the direct
+ * path (src/guest/socket/state.cpp). That thread's note may wait in its core's store buffer.
+ *
  * Checked: bytes arrive once and in order; EOF comes only after all that were written; the reader gets to EOF.
  */
 #ifndef BYTES
@@ -21,7 +24,7 @@ typedef Memory {
   bool sealed;
 
   byte taken;
-  byte sent;
+  byte sent;  /* 1 more than the count, or 0 while that is unknown */
   bool sleeping;
   bool wanted;
   bool ready;
@@ -43,6 +46,77 @@ bool bell;
 byte counted;  /* writes that have taken effect */
 byte expected;  /* bytes that the reader has had */
 bool killed;
+
+byte kernel_sent;  /* the kernel's own counters */
+byte kernel_taken;
+
+#ifdef DIRECT
+#define WRITES 0
+#define READS 1
+mtype = { buffered, visible };
+mtype note[2];
+bool word_says_ring[2];
+bool known[2];
+
+inline take_slot(end) {
+  word_says_ring[end] = true;
+#ifndef BUG_NO_BARRIER
+  note[end] = (note[end] == buffered -> visible : note[end])
+#endif
+}
+
+inline learn(end, count, kernels) {
+  if
+#ifdef BUG_NO_NOTE_CHECK
+  :: !known[end] ->
+#else
+  :: !known[end] && note[end] != visible ->
+#endif
+     atomic { count = kernels; known[end] = true }
+  :: else
+  fi
+}
+
+active proctype direct_writer() {
+  note[WRITES] = buffered;
+  if
+  :: !word_says_ring[WRITES] ->
+     note[WRITES] = visible;
+     atomic {
+       if
+       :: counted < BYTES - 1 && !fin -> tcp!counted; counted++; kernel_sent++
+       :: else
+       fi
+     }
+  :: else
+  fi;
+  note[WRITES] = 0
+}
+
+active proctype direct_reader() {
+  byte value;
+  note[READS] = buffered;
+  if
+  :: !word_says_ring[READS] ->
+     note[READS] = visible;
+     atomic {
+       if
+       :: tcp?value -> assert(value == expected); value = 0; expected++; kernel_taken++
+       :: empty(tcp) && fin -> assert(expected == counted)
+       fi
+     }
+  :: else
+  fi;
+  note[READS] = 0
+}
+#define is_known(end) known[end]
+#define published(sent) (known[WRITES] -> sent + 1 : 0)
+#else
+#define take_slot(end) skip
+#define learn(end, count, kernels) skip
+#define is_known(end) true
+#define published(sent) (sent + 1)
+#endif
 
 #ifdef BUG_NO_SEAL_CHECK
 #define is_open(armed, sealed) (armed)
@@ -86,14 +160,20 @@ active proctype writer() {
   byte written, run_number, sent;
   bool armed, sealed;
   {
+    take_slot(WRITES);
+    W.sent = published(sent);
     do
     :: counted < BYTES ->
+#ifdef DIRECT
+       learn(WRITES, sent, kernel_sent);
+       W.sent = published(sent);
+#endif
        load_tail(W);
        if
 #ifdef BUG_NO_COUNT_CHECK
        :: is_open(armed, sealed) ->
 #else
-       :: is_open(armed, sealed) && W.taken == sent ->
+       :: is_known(WRITES) && is_open(armed, sealed) && W.taken == sent ->
 #endif
           W.record[written] = counted;
           if
@@ -106,11 +186,11 @@ active proctype writer() {
           :: else
           fi
        :: true ->  /* it may spill at any time */
-          atomic { forget_tail(); sent++; W.sent = sent };
+          atomic { forget_tail(); sent++; W.sent = published(sent) };
 #ifndef BUG_SILENT_SPILL
           notify_of_tcp();
 #endif
-          atomic { tcp!counted; counted++ }
+          atomic { tcp!counted; counted++; kernel_sent++ }
        fi
     :: true -> break
     od;
@@ -128,10 +208,12 @@ active proctype writer() {
 active proctype reader() {
   byte written, run_number, consumed, taken, value;
   bool armed, sealed;
+  take_slot(READS);
 arm:
+  learn(READS, taken, kernel_taken);
   load_tail(R);
   if
-  :: !armed && !sealed ->
+  :: is_known(READS) && !armed && !sealed ->
      R.taken = taken;
      atomic {
        if
@@ -149,7 +231,7 @@ look:
   od;
   load_tail(R);
   if
-  :: armed && !sealed && R.sent == taken ->
+  :: armed && !sealed && R.sent == taken + 1 ->
      if
      :: goto wait
      :: skip  /* idle for long, or told of news by the kernel */
@@ -176,7 +258,7 @@ look:
   atomic {
     forget_tail();
     if
-    :: tcp?value -> assert(value == expected); value = 0; expected++; taken++; goto arm
+    :: tcp?value -> assert(value == expected); value = 0; expected++; taken++; kernel_taken++; goto arm
     :: empty(tcp) && fin -> assert(expected == counted); goto done
     fi
   };
@@ -201,7 +283,7 @@ wait:
   :: else
   fi;
   if
-  :: R.sent != taken -> goto look
+  :: R.sent != taken + 1 -> goto look
   :: else
   fi;
 #endif

@@ -23,7 +23,7 @@ def search(folder, model, *defines, deadlocks=True):
     return subprocess.run(verifier, cwd=folder, capture_output=True, text=True).stdout
 
 
-@pytest.mark.parametrize("model", [["switch"], ["switch", "DOORBELL"], ["pairing"]], ids="-".join)
+@pytest.mark.parametrize("model", [["switch"], ["switch", "DOORBELL"], ["switch", "DIRECT"], ["pairing"]], ids="-".join)
 def test_no_state_breaks_a_promise(tmp_path, model):
     output = search(tmp_path, *model)
     print(re.search(r"\d+ states, stored", output)[0])
@@ -38,6 +38,8 @@ def test_no_state_breaks_a_promise(tmp_path, model):
         (["switch"], "STORE_NOT_SWAP", "assertion violated"),
         (["switch"], "DISARM_OVER_RECORDS", "assertion violated"),
         (["switch", "DOORBELL"], "PART_BEFORE_SEAL", "assertion violated"),
+        (["switch", "DIRECT"], "NO_BARRIER", "assertion violated"),
+        (["switch", "DIRECT"], "NO_NOTE_CHECK", "assertion violated"),
         (["switch"], "SEAL_TRUSTS_THE_FLAG", "invalid end state"),
         (["switch"], "SILENT_SPILL", "invalid end state"),
         (["switch"], "NO_SECOND_LOOK", "invalid end state"),
