@@ -115,7 +115,7 @@ enum class Fact : uint16_t {
   kShutForReading = 16,  // by the program
   kHasFailed = 32,       // the program has been given a fatal error
   kKeepsOwnName = 64,    // the guest has disconnected it, and answers getsockname from `own_name`
-  kBufferIsWide = 256,   // its send buffer has been given its greatest size, or has the program's
+  kBufferIsWide = 512,   // its send buffer has been given its greatest size, or has the program's
   kOwesHandBack = 256,   // a thread that held process_lock has left its hand-back for later
   kCloseIsPutOff = 128,  // a short call had a turn at the last close, and counts as a user until it is over
 };
