@@ -135,7 +135,9 @@ Cases scales(const Settings& given) {
   });
   add("connections", {10, 100, 1000, 10'000}, [](Echo& echo, size_t count) { echo.connections = count; });
   add("lifetime", {1, 10, 30, 100, 300, 1000}, [](Echo& echo, size_t most) { echo.lifetime = most; });
-  add("size", {1, 100, 10'000, 100'000, 1'000'000}, [](Echo& echo, size_t size) { echo.size = size; });
+  // A thread sends a whole request before it reads, so with two large ones it could wait for itself.
+  add("size", {1, 100, 10'000, 100'000, 1'000'000},
+      [](Echo& echo, size_t size) { echo = {.size = size, .threads = 4, .connections = 4}; });
   for (const size_t cores : {1, 2, 4, 8}) {
     add("cores", {cores}, [](Echo& echo, size_t) { echo.threads = 4; });
     cases.back().rig.cores = cores;
