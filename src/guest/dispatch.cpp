@@ -1,4 +1,5 @@
-// Which part of the guest takes which system call.
+// Which part of the guest takes which system call. `rule_for` is the whole list, and also decides which of
+// the program's `syscall` instructions are redirected.
 #include <fcntl.h>
 #include <linux/aio_abi.h>
 #include <linux/seccomp.h>
@@ -36,127 +37,16 @@ namespace {
 using Kind = File::Kind;
 using wire::Reason;
 
-// What makes a call the guest's business.
-enum class Trigger {
-  kNever,
-  kFirstDescriptor,   // its first argument is followed
-  kEitherDescriptor,  // its first or second
-  kSplice,            // its first or third
-  kAnyFile,           // the process has had something followed
-  kUnknownRing,       // the process is not yet known to have an io_uring
-  kMakesDescriptors,  // it may fail for want of the descriptors that the guest has taken
-  kAlways,
-};
+using Handler = long (*)(const Call&);
 
-constexpr Trigger trigger_of(long number) {
-  switch (number) {
-    case SYS_read:
-    case SYS_readv:
-    case SYS_recvfrom:
-    case SYS_preadv2:
-    case SYS_write:
-    case SYS_writev:
-    case SYS_sendto:
-    case SYS_pwritev2:
-    case SYS_connect:
-    case SYS_listen:
-    case SYS_shutdown:
-    case SYS_close:
-    case SYS_setsockopt:
-    case SYS_getsockopt:
-    case SYS_getsockname:
-    case SYS_ioctl:
-    case SYS_epoll_wait:
-    case SYS_epoll_pwait:
-    case SYS_epoll_pwait2:
-      return Trigger::kFirstDescriptor;
-    case SYS_open:
-    case SYS_openat:
-    case SYS_openat2:
-    case SYS_creat:
-    case SYS_open_by_handle_at:
-    case SYS_open_tree:
-    case SYS_fsopen:
-    case SYS_fsmount:
-    case SYS_fspick:
-    case SYS_mq_open:
-    case SYS_pipe:
-    case SYS_pipe2:
-    case SYS_socketpair:
-    case SYS_eventfd:
-    case SYS_eventfd2:
-    case SYS_signalfd:
-    case SYS_signalfd4:
-    case SYS_timerfd_create:
-    case SYS_inotify_init:
-    case SYS_inotify_init1:
-    case SYS_fanotify_init:
-    case SYS_memfd_create:
-    case SYS_memfd_secret:
-    case SYS_userfaultfd:
-    case SYS_perf_event_open:
-    case SYS_bpf:
-    case SYS_pidfd_open:
-    case SYS_landlock_create_ruleset:
-      return Trigger::kMakesDescriptors;
-    case SYS_sendfile:
-    case SYS_dup2:
-    case SYS_dup3:
-      return Trigger::kEitherDescriptor;
-    case SYS_splice:
-    case SYS_epoll_ctl:
-      return Trigger::kSplice;
-    case SYS_poll:
-    case SYS_ppoll:
-    case SYS_select:
-    case SYS_pselect6:
-    case SYS_sendmsg:
-    case SYS_sendmmsg:
-    case SYS_close_range:
-    case SYS_io_submit:
-    case SYS_dup:
-    case SYS_fcntl:
-    case SYS_unshare:
-    case SYS_setns:
-    case SYS_landlock_restrict_self:
-    case SYS_exit_group:
-      return Trigger::kAnyFile;
-    case SYS_execve:
-    case SYS_execveat:
-    case SYS_socket:
-    case SYS_accept:
-    case SYS_accept4:
-    case SYS_epoll_create:
-    case SYS_epoll_create1:
-    case SYS_recvmsg:
-    case SYS_recvmmsg:
-    case SYS_rt_sigaction:
-    case SYS_prctl:
-    case SYS_seccomp:
-    case SYS_io_uring_setup:
-    case SYS_pidfd_getfd:
-    case SYS_sched_getaffinity:
-    case SYS_sched_setaffinity:
-    case SYS_sched_getscheduler:
-    case SYS_sched_setscheduler:
-    case SYS_sched_getattr:
-    case SYS_sched_setattr:
-      return Trigger::kAlways;
-    case SYS_io_uring_enter:
-    case SYS_io_uring_register:
-      return Trigger::kUnknownRing;
-    default:
-      return Trigger::kNever;
-  }
-}
-
-template <typename Handle>
-long inside(const Call& /*call*/, Handle&& handle) {
+// For a call that acts on sockets or epoll sets.
+template <Handler handle>
+long attentively(const Call& call) {
   Thread& thread = front::this_thread();
   thread.wait_mask = nullptr;
   handle_agent_notices();
   const CatchingFaults catching(thread);
-  const long result = handle();
+  const long result = handle(call);
   // For the news that the call has posted. But whatever made it pass must still hold when the program makes
   // it.
   if (result != kPass) handle_agent_notices();
@@ -171,20 +61,31 @@ long with(Kind kind, long descriptor, Handle&& handle) {
   return handle(static_cast<T&>(*file));
 }
 
-long on_socket(const Call& call, long descriptor, long (*handle)(Socket&, const Call&)) {
-  return inside(call, [&] {
-    return with<Socket>(Kind::kSocket, descriptor, [&](Socket& socket) {
-      for (;;) {
-        const long result = handle(socket, call);
-        if (result != kHandBackFirst) return result;
-        pin_to_kernel(socket, Reason::kSocketOption);
-      }
-    });
+template <long (*handle)(Socket&, const Call&), int kArgument>
+long with_socket(const Call& call) {
+  return with<Socket>(Kind::kSocket, call.arg[kArgument], [&](Socket& socket) {
+    for (;;) {
+      const long result = handle(socket, call);
+      if (result != kHandBackFirst) return result;
+      pin_to_kernel(socket, Reason::kSocketOption);
+    }
   });
 }
 
-long on_socket(const Call& call, long (*handle)(Socket&, const Call&)) {
-  return on_socket(call, call.arg[0], handle);
+// For a call on the socket that is this argument.
+template <long (*handle)(Socket&, const Call&), int kArgument = 0>
+long on_socket(const Call& call) {
+  return attentively<with_socket<handle, kArgument>>(call);
+}
+
+template <long (*if_socket)(Socket&, const Call&), Handler otherwise>
+long on_socket_or(const Call& call) {
+  return is_a(Kind::kSocket, call.arg[0]) ? on_socket<if_socket>(call) : otherwise(call);
+}
+
+long wait_on_set(const Call& call) {
+  return with<File>(Kind::kEpoll, call.arg[0],
+                    [&](File& set) { return ring_epoll_wait(as_set(set), call, front::this_thread()); });
 }
 
 long set_option_or_repair(Socket& socket, const Call& call) {
@@ -216,13 +117,13 @@ long epoll_control(const Call& call) {
 
 long file_control(const Call& call) {
   const int command = static_cast<int>(call.arg[1]);
-  if (command == F_DUPFD || command == F_DUPFD_CLOEXEC) return inside(call, [&] { return duplicate(call); });
-  if (command == F_SETFL) return on_socket(call, set_socket_flags);
+  if (command == F_DUPFD || command == F_DUPFD_CLOEXEC) return attentively<duplicate>(call);
+  if (command == F_SETFL) return on_socket<set_socket_flags>(call);
   return is_a(Kind::kPrivate, call.arg[0]) ? -EBADF : kPass;
 }
 
 long accept_connection(const Call& call) {
-  return may_sleep_past_notices(socket_at(call.arg[0])) ? on_socket(call, accept_attentively)
+  return may_sleep_past_notices(socket_at(call.arg[0])) ? on_socket<accept_attentively>(call)
                                                         : accept_socket(call);
 }
 
@@ -240,98 +141,220 @@ long submit_io(const Call& call) {
   return kPass;
 }
 
-long dispatch_on_files(const Call& call) {
-  const bool first_is_socket = is_a(Kind::kSocket, call.arg[0]);
-  switch (call.number) {
-    case SYS_recvmsg:
-      return first_is_socket ? on_socket(call, receive_into_buffers) : receive_rights(call);
+long end_process(const Call& /*call*/) {
+  before_exit();
+  return kPass;
+}
+
+long replace_program(const Call& call) {
+  leave_home();
+  return execute(call);
+}
+
+long ask_about_cores(const Call& /*call*/) {
+  leave_home();
+  return kPass;
+}
+
+long enter_sandbox(const Call& call) {
+  if (!installs_filter(call)) return kPass;
+  keep_process_on_tcp(Reason::kSeccomp);
+  leave_home();
+  return kPass;
+}
+
+// What makes a call the guest's business. The first five are about descriptors, so a vfork child's go
+// elsewhere.
+enum class When : uint8_t {
+  kFirstHasWord,  // of its arguments
+  kFirstOrSecondHasWord,
+  kFirstOrThirdHasWord,
+  kGuestMayHaveDescriptors,
+  kAnyDescriptors,
+  kNotSandboxed,
+  kAlways,
+  kNever,
+};
+
+struct Rule {
+  When when;
+  Handler handle;
+};
+
+constexpr Rule rule_for(long number) {
+  switch (number) {
     case SYS_read:
     case SYS_readv:
     case SYS_recvfrom:
     case SYS_preadv2:
-      return on_socket(call, receive_into_buffers);
-    case SYS_sendmsg:
-      return first_is_socket ? on_socket(call, send_from_buffers)
-                             : inside(call, [&] { return send_rights(call); });
+      return {When::kFirstHasWord, on_socket<receive_into_buffers>};
     case SYS_write:
     case SYS_writev:
     case SYS_sendto:
     case SYS_pwritev2:
-      return on_socket(call, send_from_buffers);
+      return {When::kFirstHasWord, on_socket<send_from_buffers>};
+    case SYS_recvmsg:
+      return {When::kAnyDescriptors, on_socket_or<receive_into_buffers, receive_rights>};
     case SYS_recvmmsg:
-      return first_is_socket ? on_socket(call, receive_messages) : receive_rights(call);
+      return {When::kAnyDescriptors, on_socket_or<receive_messages, receive_rights>};
+    case SYS_sendmsg:
+      return {When::kAnyDescriptors, on_socket_or<send_from_buffers, attentively<send_rights>>};
     case SYS_sendmmsg:
-      return first_is_socket ? on_socket(call, send_messages)
-                             : inside(call, [&] { return send_rights(call); });
+      return {When::kAnyDescriptors, on_socket_or<send_messages, attentively<send_rights>>};
     case SYS_sendfile:
-      return first_is_socket ? on_socket(call, send_file) : on_socket(call, call.arg[1], splice_from_socket);
+      return {When::kFirstOrSecondHasWord, on_socket_or<send_file, on_socket<splice_from_socket, 1>>};
     case SYS_splice:
-      return first_is_socket ? on_socket(call, splice_from_socket)
-                             : on_socket(call, call.arg[2], splice_into_socket);
+      return {When::kFirstOrThirdHasWord, on_socket_or<splice_from_socket, on_socket<splice_into_socket, 2>>};
+    case SYS_io_submit:
+      return {When::kAnyDescriptors, submit_io};
+
     case SYS_epoll_wait:
     case SYS_epoll_pwait:
     case SYS_epoll_pwait2:
-      return inside(call, [&] {
-        return with<File>(Kind::kEpoll, call.arg[0], [&](File& set) {
-          return ring_epoll_wait(as_set(set), call, front::this_thread());
-        });
-      });
+      return {When::kFirstHasWord, attentively<wait_on_set>};
     case SYS_epoll_ctl:
-      return inside(call, [&] { return epoll_control(call); });
+      return {When::kFirstOrThirdHasWord, attentively<epoll_control>};
     case SYS_poll:
     case SYS_ppoll:
-      return inside(call, [&] { return poll_descriptors(call); });
+      return {When::kAnyDescriptors, attentively<poll_descriptors>};
     case SYS_select:
     case SYS_pselect6:
-      return inside(call, [&] { return select_descriptors(call); });
+      return {When::kAnyDescriptors, attentively<select_descriptors>};
+
     case SYS_setsockopt:
-      return on_socket(call, set_option_or_repair);
+      return {When::kFirstHasWord, on_socket<set_option_or_repair>};
     case SYS_getsockopt:
-      return on_socket(call, get_socket_option);
+      return {When::kFirstHasWord, on_socket<get_socket_option>};
     case SYS_getsockname:
-      return on_socket(call, get_own_name);
+      return {When::kFirstHasWord, on_socket<get_own_name>};
     case SYS_ioctl:
-      return on_socket(call, control_socket);
+      return {When::kFirstHasWord, on_socket<control_socket>};
     case SYS_shutdown:
-      return on_socket(call, shut_down);
+      return {When::kFirstHasWord, on_socket<shut_down>};
     case SYS_listen:
-      return on_socket(call, listen_on);
-    case SYS_fcntl:
-      return file_control(call);
-    case SYS_dup:
-    case SYS_dup2:
-    case SYS_dup3:
-      return inside(call, [&] { return duplicate(call); });
-    case SYS_close_range:
-      return inside(call, [&] { return close_descriptors(call); });
-    case SYS_close:
-      return close_descriptor(call);
+      return {When::kFirstHasWord, on_socket<listen_on>};
     case SYS_connect:
-      return connect_socket(call);
+      return {When::kFirstHasWord, connect_socket};
+    case SYS_close:
+      return {When::kFirstHasWord, close_descriptor};
+
     case SYS_socket:
-      return open_socket(call);
+      return {When::kAnyDescriptors, open_socket};
     case SYS_accept:
     case SYS_accept4:
-      return accept_connection(call);
+      return {When::kAnyDescriptors, accept_connection};
     case SYS_epoll_create:
     case SYS_epoll_create1:
-      return open_epoll_set(call);
-    case SYS_io_submit:
-      return submit_io(call);
+      return {When::kAnyDescriptors, open_epoll_set};
     case SYS_pidfd_getfd:
-      return take_descriptor(call);
+      return {When::kAnyDescriptors, take_descriptor};
+    case SYS_fcntl:
+      return {When::kAnyDescriptors, file_control};
+    case SYS_dup:
+      return {When::kAnyDescriptors, attentively<duplicate>};
+    case SYS_dup2:
+    case SYS_dup3:
+      return {When::kFirstOrSecondHasWord, attentively<duplicate>};
+    case SYS_close_range:
+      return {When::kAnyDescriptors, attentively<close_descriptors>};
     case SYS_exit_group:
-      before_exit();
-      return kPass;
+      return {When::kAnyDescriptors, end_process};
+    // These may fail for want of the descriptors that the guest has taken.
+    case SYS_open:
+    case SYS_openat:
+    case SYS_openat2:
+    case SYS_creat:
+    case SYS_open_by_handle_at:
+    case SYS_open_tree:
+    case SYS_fsopen:
+    case SYS_fsmount:
+    case SYS_fspick:
+    case SYS_mq_open:
+    case SYS_pipe:
+    case SYS_pipe2:
+    case SYS_socketpair:
+    case SYS_eventfd:
+    case SYS_eventfd2:
+    case SYS_signalfd:
+    case SYS_signalfd4:
+    case SYS_timerfd_create:
+    case SYS_inotify_init:
+    case SYS_inotify_init1:
+    case SYS_fanotify_init:
+    case SYS_memfd_create:
+    case SYS_memfd_secret:
+    case SYS_userfaultfd:
+    case SYS_perf_event_open:
+    case SYS_bpf:
+    case SYS_pidfd_open:
+    case SYS_landlock_create_ruleset:
+      return {When::kGuestMayHaveDescriptors, make_descriptors};
+
+    case SYS_io_uring_setup:
+      return {When::kNotSandboxed, set_up_io_uring};
+    case SYS_io_uring_enter:
+      return {When::kNotSandboxed, enter_io_uring};
+    case SYS_io_uring_register:
+      return {When::kNotSandboxed, register_with_io_uring};
+    case SYS_unshare:
+    case SYS_setns:
+    case SYS_landlock_restrict_self:
+      return {When::kNotSandboxed, confine};
+    case SYS_prctl:
+    case SYS_seccomp:
+      return {When::kNotSandboxed, enter_sandbox};
+    case SYS_sched_getaffinity:
+    case SYS_sched_setaffinity:
+    case SYS_sched_getscheduler:
+    case SYS_sched_setscheduler:
+    case SYS_sched_getattr:
+    case SYS_sched_setattr:
+      return {When::kNotSandboxed, ask_about_cores};
+    case SYS_rt_sigaction:
+      return {When::kAlways, change_signal_action};
+    case SYS_execve:
+    case SYS_execveat:
+      return {When::kAlways, replace_program};
     default:
-      return kPass;
+      return {When::kNever, nullptr};
+  }
+}
+
+bool applies(When when, const Call& call) {
+  const auto has_word = [&call](int argument) { return file_at(call.arg[argument]) != nullptr; };
+  switch (when) {
+    case When::kFirstHasWord:
+      return has_word(0);
+    case When::kFirstOrSecondHasWord:
+      return has_word(0) || has_word(1);
+    case When::kFirstOrThirdHasWord:
+      return has_word(0) || has_word(2);
+    case When::kGuestMayHaveDescriptors:
+      return (sockets.count() != 0 || program_file >= 0) && !is_sandboxed();
+    case When::kAnyDescriptors:
+    case When::kNotSandboxed:
+      return !is_sandboxed();
+    default:
+      return when == When::kAlways;
   }
 }
 
 }  // namespace
 
 bool intercepts(long number) {
-  return trigger_of(number) != Trigger::kNever;
+  return rule_for(number).when != When::kNever;
+}
+
+bool intercepts_only_on_own_descriptors(long number) {
+  return rule_for(number).when == When::kFirstHasWord;
+}
+
+long dispatch(const Call& call) {
+  const Rule rule = rule_for(call.number);
+  if (!applies(rule.when, call)) return kPass;
+  const bool is_about_descriptors = rule.when <= When::kAnyDescriptors;
+  return is_about_descriptors && in_vfork_child(front::this_thread()) ? dispatch_in_vfork_child(call)
+                                                                      : rule.handle(call);
 }
 
 // Libraries probe for seccomp with calls that must fail.
@@ -344,10 +367,6 @@ bool installs_filter(const Call& call) {
   return call.number == SYS_seccomp &&
          ((operation == SECCOMP_SET_MODE_STRICT && static_cast<uint32_t>(call.arg[1]) == 0) ||
           (operation == SECCOMP_SET_MODE_FILTER && call.arg[2] != 0));
-}
-
-bool intercepts_only_on_own_descriptors(long number) {
-  return trigger_of(number) == Trigger::kFirstDescriptor;
 }
 
 bool is_sandboxed() {
@@ -375,68 +394,6 @@ long after_direct_transfer(const Call& call, long result, Thread& thread) {
 long after_direct_wait(const Call& call, long result, Thread& thread) {
   const CatchingFaults catching(thread);
   return finish_direct_wait(call, result, thread.direct_wait_began);
-}
-
-static bool concerns(const Call& call) {
-  switch (trigger_of(call.number)) {
-    case Trigger::kFirstDescriptor:
-      return file_at(call.arg[0]) != nullptr;
-    case Trigger::kEitherDescriptor:
-      return file_at(call.arg[0]) != nullptr || file_at(call.arg[1]) != nullptr;
-    case Trigger::kSplice:
-      return file_at(call.arg[0]) != nullptr || file_at(call.arg[2]) != nullptr;
-    case Trigger::kMakesDescriptors:
-      return sockets.count() != 0 && process_barrier() != Reason::kSeccomp;
-    case Trigger::kAnyFile:
-      return signals_taken_over() && process_barrier() != Reason::kSeccomp;
-    case Trigger::kUnknownRing:
-      return process_barrier() != Reason::kIoUring && process_barrier() != Reason::kSeccomp;
-    case Trigger::kAlways:
-      return call.number == SYS_rt_sigaction || call.number == SYS_execve || call.number == SYS_execveat ||
-             process_barrier() != Reason::kSeccomp;
-    default:
-      return false;
-  }
-}
-
-long dispatch(const Call& call) {
-  if (!concerns(call)) return kPass;
-  if (trigger_of(call.number) == Trigger::kMakesDescriptors)
-    return in_vfork_child(front::this_thread()) ? kPass : make_descriptors(call);
-  switch (call.number) {
-    case SYS_rt_sigaction:
-      return change_signal_action(call);
-    case SYS_execve:
-    case SYS_execveat:
-      leave_home();
-      return execute(call);
-    case SYS_sched_getaffinity:
-    case SYS_sched_setaffinity:
-    case SYS_sched_getscheduler:
-    case SYS_sched_setscheduler:
-    case SYS_sched_getattr:
-    case SYS_sched_setattr:
-      leave_home();
-      return kPass;
-    case SYS_unshare:
-    case SYS_setns:
-    case SYS_landlock_restrict_self:
-      return confine(call);
-    case SYS_prctl:
-    case SYS_seccomp:
-      if (!installs_filter(call)) return kPass;
-      keep_process_on_tcp(Reason::kSeccomp);
-      leave_home();
-      return kPass;
-    case SYS_io_uring_setup:
-      return set_up_io_uring(call);
-    case SYS_io_uring_enter:
-      return enter_io_uring(call);
-    case SYS_io_uring_register:
-      return register_with_io_uring(call);
-    default:
-      return in_vfork_child(front::this_thread()) ? dispatch_in_vfork_child(call) : dispatch_on_files(call);
-  }
 }
 
 }  // namespace nearwire::guest

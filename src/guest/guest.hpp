@@ -22,11 +22,9 @@ bool intercepts_only_on_own_descriptors(long number);
 // The slow path. Returns the call's result or -errno, kRestart or kPass.
 long dispatch(const Call& call);
 
-// For a read, a write or an epoll wait whose descriptor is in the thread's note, and has a word. These give
-// kSlowPath too.
-long try_short_read(const Call& call, Thread& thread);
-long try_short_write(const Call& call, Thread& thread);
-long try_short_wait(const Call& call, Thread& thread);
+// For an epoll wait whose descriptor is in the thread's note, and has a word. It gives kSlowPath too. The
+// entry calls it by this name, as it does the short paths of socket/short_path.hpp.
+long try_short_wait(const Call& call, Thread& thread) asm("nearwire_try_short_wait");
 
 // Each gives the result of a direct call that the entry could not finish by itself.
 long after_direct_transfer(const Call& call, long result, Thread& thread);

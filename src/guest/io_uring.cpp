@@ -47,6 +47,7 @@ struct KnownQueue {
 // A process that has more open at once stays on TCP.
 constinit KnownQueue known_queues[256]{};
 Atomic<uint32_t> known_count;
+volatile bool pins_every_socket;
 
 std::span<KnownQueue> known() {
   return {known_queues, std::min<size_t>(known_count.load(), std::size(known_queues))};
@@ -96,6 +97,7 @@ void remember(int descriptor, const io_uring_params& made) {
 
 long pin_every_socket() {
   keep_process_on_tcp(Reason::kIoUring);
+  if (!in_vfork_child(front::this_thread())) pins_every_socket = true;
   return kPass;
 }
 
@@ -226,7 +228,7 @@ void note_shared_mapping(int descriptor, long offset, long address) {
 long enter_io_uring(const Call& call) {
   const auto to_submit = static_cast<uint32_t>(call.arg[1]);
   const auto flags = static_cast<uint32_t>(call.arg[3]);
-  if (to_submit == 0 && (flags & IORING_ENTER_SQ_WAKEUP) == 0) return kPass;
+  if ((to_submit == 0 && (flags & IORING_ENTER_SQ_WAKEUP) == 0) || pins_every_socket) return kPass;
   if ((flags & IORING_ENTER_REGISTERED_RING) != 0) return pin_every_socket();
   const Queue* queue = find_queue(call.arg[0]);
   // Libraries probe for io_uring with any descriptor.

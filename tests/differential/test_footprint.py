@@ -31,16 +31,15 @@ def exported(library):
     return {name.partition("@")[0] for name in listing.split()}
 
 
-def test_exports_only_names_that_libc_has():
+def test_exports_only_triggers():
     names = exported(LIBRARY)
-    assert {"read", "write", "epoll_wait"} <= names
-    assert names - exported(LIBC) == set()
+    assert {"socket", "pthread_create", "execve"} <= names and not {"read", "close", "sigaction"} & names
+    assert names - exported(LIBC) == {"__asan_default_options"}
 
 
-def test_needs_no_library_but_libc():
+def test_needs_no_library():
     headers = subprocess.check_output(["objdump", "-p", LIBRARY], text=True)
-    needed = {line.split()[1] for line in headers.splitlines() if "NEEDED" in line}
-    assert needed <= {"libc.so.6", "ld-linux-x86-64.so.2"}
+    assert "NEEDED" not in headers and "GLIBC" not in headers
 
 
 def test_program_without_tcp_gains_no_thread_descriptor_or_shared_memory(lab):

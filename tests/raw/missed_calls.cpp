@@ -28,22 +28,31 @@ uint64_t word_at(pid_t thread, uint64_t address) {
   return ptrace(PTRACE_PEEKTEXT, thread, address, nullptr);
 }
 
-// A stub finds its own address with `lea stub(%rip), %rcx`, and then jumps to the entry. Both of its
-// `syscall` instructions lie at fixed distances from there.
-bool is_in_stub(pid_t thread, uint64_t call) {
-  const auto enters_at = [thread](uint64_t address) {
-    return (word_at(thread, address) & 0xffffff) == 0x0d8d48 &&
-           (word_at(thread, address + 7) & 0xffff) == 0x25ff;
-  };
-  return enters_at(call - 13) || enters_at(call + 2);
+// A stub has `lea SYSCALL(%rip), %rcx`, and then jumps to the entry.
+bool enters_at(pid_t thread, uint64_t address) {
+  return (word_at(thread, address) & 0xffffff) == 0x0d8d48 &&
+         (word_at(thread, address + 7) & 0xffff) == 0x25ff;
 }
 
-// A jump to a stub, which begins with `cmp key(%rip), %r11`, lies just before it.
+// Both of a stub's own `syscall` instructions lie beside such a pair.
+bool is_in_stub(pid_t thread, uint64_t call) {
+  return enters_at(thread, call - 13) || enters_at(thread, call + 2);
+}
+
+bool is_stub_of(pid_t thread, uint64_t start, uint64_t call) {
+  for (uint64_t address = start; address < start + 32; ++address) {
+    if (enters_at(thread, address))
+      return address + 7 + static_cast<int32_t>(word_at(thread, address + 3)) == call;
+  }
+  return false;
+}
+
+// Only traps may lie between the jump and the call.
 bool follows_jump_to_stub(pid_t thread, uint64_t call) {
   for (uint64_t end = call; end > call - 20; --end) {
     const uint64_t bytes = word_at(thread, end - 5);
-    const uint64_t target = end + static_cast<int32_t>(bytes >> 8);
-    if ((bytes & 0xff) == 0xe9 && (word_at(thread, target) & 0xffffff) == 0x1d3b4c) return true;
+    if ((bytes & 0xff) == 0xe9 && is_stub_of(thread, end + static_cast<int32_t>(bytes >> 8), call))
+      return true;
     if ((bytes >> 32 & 0xff) != 0xcc) break;
   }
   return false;

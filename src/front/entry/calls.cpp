@@ -6,24 +6,18 @@
 #include "front/entry/children.hpp"
 #include "front/entry/exec.hpp"
 #include "front/rewriter/mappings.hpp"
+#include "guest/link/home.hpp"
 #include "guest/sys/fault_signals.hpp"
 #include "guest/sys/signals.hpp"
 
 namespace nearwire::front {
 
 extern "C" {
-void nearwire_enter_pass();
-void nearwire_enter_may_block();
-void nearwire_enter_on_descriptor();
-void nearwire_enter_read();
-void nearwire_enter_write();
-void nearwire_enter_receive_message();
-void nearwire_enter_send_message();
-void nearwire_enter_wait();
-void nearwire_enter_slow();
-void nearwire_enter_exit();
-void nearwire_enter_any();
-void nearwire_enter_after_child();
+using EntryFunction = void();
+EntryFunction nearwire_enter_pass, nearwire_enter_may_block, nearwire_enter_on_descriptor,
+    nearwire_enter_read, nearwire_enter_write, nearwire_enter_receive, nearwire_enter_send,
+    nearwire_enter_receive_message, nearwire_enter_send_message, nearwire_enter_wait, nearwire_enter_slow,
+    nearwire_enter_exit, nearwire_enter_any, nearwire_enter_after_child;
 
 // For nearwire_enter_any, by the call's number.
 void (*nearwire_entries[SYSTEM_CALLS])();
@@ -31,10 +25,13 @@ bool nearwire_stands_aside;
 }
 
 const EntryAddresses kEntryAddresses = {
-    nearwire_enter_pass,         nearwire_enter_may_block, nearwire_enter_on_descriptor,
-    nearwire_enter_read,         nearwire_enter_write,     nearwire_enter_receive_message,
-    nearwire_enter_send_message, nearwire_enter_wait,      nearwire_enter_slow,
-    nearwire_enter_exit,         nearwire_enter_any,       nearwire_enter_after_child,
+    nearwire_enter_pass,          nearwire_enter_may_block,
+    nearwire_enter_on_descriptor, nearwire_enter_read,
+    nearwire_enter_write,         nearwire_enter_receive,
+    nearwire_enter_send,          nearwire_enter_receive_message,
+    nearwire_enter_send_message,  nearwire_enter_wait,
+    nearwire_enter_slow,          nearwire_enter_exit,
+    nearwire_enter_any,           nearwire_enter_after_child,
 };
 
 namespace {
@@ -52,43 +49,16 @@ constexpr short kMayBlock[] = {
     SYS_pread64,         SYS_pwrite64,     SYS_preadv,
     SYS_pwritev,         SYS_tee,          SYS_vmsplice,
     SYS_copy_file_range, SYS_kill,         SYS_tgkill,
-    SYS_exit_group,
 };
 
 bool executes(long number) {
   return number == SYS_execve || number == SYS_execveat;
 }
 
-long take_slow_path(Frame& frame, Thread& thread) {
-  thread.note.descriptor = guest::Note::kNoDescriptor;
-  guest::pay_wakes(thread);
-  return guest::dispatch(frame.call);
-}
-
-// `try_short_path` gives a result or kSlowPath.
-template <long (*try_short_path)(const guest::Call&, Thread&)>
-long take_best_path(Frame& frame, Thread& thread) {
-  if (observe_call != nullptr) observe_call(frame.call);
-  const long result = try_short_path(frame.call, thread);
-  return result != guest::kSlowPath ? result : take_slow_path(frame, thread);
-}
-
 }  // namespace
 
 // These are called from entry.inc.
 extern "C" {
-
-long nearwire_read(Frame& frame, Thread& thread) {
-  return take_best_path<guest::try_short_read>(frame, thread);
-}
-
-long nearwire_write(Frame& frame, Thread& thread) {
-  return take_best_path<guest::try_short_write>(frame, thread);
-}
-
-long nearwire_wait(Frame& frame, Thread& thread) {
-  return take_best_path<guest::try_short_wait>(frame, thread);
-}
 
 long nearwire_after_direct_transfer(Frame& frame, Thread& thread) {
   return guest::after_direct_transfer(frame.call, frame.direct_result, thread);
@@ -98,12 +68,14 @@ long nearwire_after_direct_wait(Frame& frame, Thread& thread) {
   return guest::after_direct_wait(frame.call, frame.direct_result, thread);
 }
 
-long nearwire_flush(Frame& /*frame*/, Thread& thread) {
+long nearwire_restart(Frame& frame, Thread& thread) {
   guest::pay_wakes(thread);
-  return guest::kRestart;
+  frame.destination = Stub::for_address(frame.call_site)->code + Stub::kEnter;
+  return kElsewhere;
 }
 
 long nearwire_handle(Frame& frame, Thread& thread) {
+  thread.note.descriptor = guest::Note::kNoDescriptor;
   guest::pay_wakes(thread);
   frame.call.number = static_cast<uint32_t>(frame.call.number);
   return handle_call(frame, thread);
@@ -119,7 +91,10 @@ void start_catching_calls() {
 
 void stand_aside() {
   guest::keep_process_on_tcp(wire::Reason::kSeccomp);
+  guest::leave_home();
   guest::give_back_signals();
+  // Each entry looks at one of these three before it looks for the thread's record.
+  guest::nearwire_descriptor_table.size.store(0);
   guest::nearwire_wakes_may_be_owed = false;
   nearwire_stands_aside = true;
 }
@@ -128,12 +103,14 @@ Entry common_entry_for(long number) {
   switch (number) {
     case SYS_read:
     case SYS_readv:
-    case SYS_recvfrom:
       return Entry::kRead;
+    case SYS_recvfrom:
+      return Entry::kReceive;
     case SYS_write:
     case SYS_writev:
-    case SYS_sendto:
       return Entry::kWrite;
+    case SYS_sendto:
+      return Entry::kSend;
     case SYS_recvmsg:
       return Entry::kReceiveMessage;
     case SYS_sendmsg:

@@ -15,11 +15,8 @@ void stand_aside();
 // The entry that a call with this number needs, apart from what only the loader wants.
 Entry common_entry_for(long number);
 
-// The slow path, apart from what only the loader does. Returns a result, kRestart, kPass or kWatch.
+// The slow path, apart from what only the loader does. Returns a result, kRestart, kPass or kElsewhere.
 long handle_common_call(Frame& frame, Thread& thread);
-
-// If set, it is shown each read, write and wait that does not take the direct path.
-inline void (*observe_call)(const guest::Call& call);
 
 // The library and the loader each define the rest.
 

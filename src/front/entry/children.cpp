@@ -74,6 +74,7 @@ Thread* prepare_thread(const Request& request, const Birth& birth) {
     child->is_taken = false;
     return nullptr;
   }
+  if (is_alone != 0) guest::prepare_to_sync_notes();
   child->births[child->birth_count++] = birth;
   is_alone = 0;
   return child;
@@ -128,7 +129,7 @@ bool use_spare_stacks() {
   return true;
 }
 
-long before_child(const Frame& frame, Thread& thread) {
+long before_child(Frame& frame, Thread& thread) {
   guest::leave_home();
   const Request request = request_of(frame.call);
   Birth birth{.kind = kind_of(request),
@@ -158,7 +159,8 @@ long before_child(const Frame& frame, Thread& thread) {
   }
   if (birth.kind == Child::kVfork) lend_to_vfork_child(thread, request, frame);
   thread.births[thread.birth_count++] = birth;
-  return kWatch;
+  frame.destination = Stub::for_address(frame.call_site)->code + Stub::kWatch;
+  return kElsewhere;
 }
 
 extern "C" long nearwire_after_child(Frame& frame, Thread& thread) {

@@ -17,7 +17,7 @@ void start_counting_threads();
 // too small for the guest. False if there is no memory.
 bool use_spare_stacks();
 
-// Returns kWatch, or kRestart, kPass or an error if there is to be no second visit.
-long before_child(const Frame& frame, Thread& thread);
+// Returns kElsewhere, or kRestart, kPass or an error if there is to be no second visit.
+long before_child(Frame& frame, Thread& thread);
 
 }  // namespace nearwire::front

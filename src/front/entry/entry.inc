@@ -1,16 +1,15 @@
 // The ways from a stub into the guest and back. The library and the loader each include this, after defining
 // the macro `load_thread REGISTER`.
 //
-// A stub jumps to one of the entries below in place of a `syscall`, with its own address in rcx. Only rcx and
-// r11 are free. An entry passes the call back to the program's own instruction, or makes it on the direct
-// path, or calls C++. The last two build a Frame below the program's red zone.
+// A stub jumps to one of the entries below in place of a `syscall`, with that instruction's address in rcx. Only
+// rcx and r11 are free. An entry passes the call back to that instruction, or makes it on the direct path, or
+// calls C++. The last two build a Frame below the program's red zone.
 //
 // The thread's note is set before the stack is touched, and cleared after every register is back. Signals are
-// held in between. So a signal handler finds a thread that has no note in one of two simple states, which
-// signals.cpp tells apart by address: on its way in, with the stub in rcx, or on its way out, with its
-// destination in rcx.
+// held in between. So a signal handler that finds a thread here with no note needs only to send it to the
+// address in rcx: that undoes the way in, or finishes the way out.
 //
-// The unwind tables make each entry look like a function that was called from the original `syscall`.
+// The unwind tables make each entry look like a function that was called from the `syscall`.
 #include <asm/errno.h>
 
 #include "front/entry/layout.h"
@@ -22,18 +21,14 @@
   symbol \name
 .endm
 
-// The program's stack pointer is untouched, and the return address is in the stub at rcx.
-.macro unwind_through_stub
+.macro unwind_without_frame
   .cfi_def_cfa %rsp, 0
-  .cfi_escape 0x10, 16, 3, 0x72, (STUB_RETURN & 0x7f) | 0x80, STUB_RETURN >> 7
-  .cfi_same_value %rbx
-  .cfi_same_value %rbp
+  .cfi_register %rip, %rcx
 .endm
 
 .macro unwind_through_frame
   .cfi_def_cfa %rsp, FRAME_SIZE
-  .cfi_offset %rip, FRAME_RETURN - FRAME_SIZE
-  .cfi_offset %rbx, FRAME_RBX - FRAME_SIZE
+  .cfi_offset %rip, FRAME_CALL_SITE - FRAME_SIZE
   .cfi_same_value %rbp
 .endm
 
@@ -58,79 +53,140 @@
   mov \offset(%rax), %\register
 .endm
 
-// Goes to `otherwise` unless the descriptor in edi has a word.
-.macro check_word otherwise
-  mov %edi, %r11d
-  cmp nearwire_descriptor_table + TABLE_SIZE(%rip), %r11d
+// Goes to `otherwise` unless the descriptor in edi lies within the table.
+.macro check_bounds otherwise
+  cmp nearwire_descriptor_table + TABLE_SIZE(%rip), %edi
   jae \otherwise
-  shl $3, %r11d
-  add nearwire_descriptor_table + TABLE_WORDS(%rip), %r11
+.endm
+
+// Finds the address of that descriptor's word.
+.macro find_word register, low_half
+  mov %edi, \low_half
+  shl $3, \register
+  add nearwire_descriptor_table + TABLE_WORDS(%rip), \register
+.endm
+
+.macro check_word otherwise
+  check_bounds \otherwise
+  find_word %r11, %r11d
   cmpb $0, (%r11)
   je \otherwise
 .endm
 
-// Leaves the thread in r11. One that has a note already is in a handler for a fault inside the guest.
-.macro check_thread
-  load_thread %r11
-  cmpl $NOTE_NONE, THREAD_NOTE(%r11)
-  jne .Lpass
-.endm
-
-// Moves the thread from r11 to rbx.
 .macro build_frame
   lea -FRAME_SIZE(%rsp), %rsp
   .cfi_def_cfa_offset FRAME_SIZE
-  save rbx, FRAME_RBX
-  .cfi_offset %rbx, FRAME_RBX - FRAME_SIZE
-  mov %r11, %rbx
-  mov STUB_RETURN(%rcx), %r11
-  save r11, FRAME_RETURN
-  .cfi_offset %rip, FRAME_RETURN - FRAME_SIZE
-  save rcx, FRAME_STUB
+  save rcx, FRAME_CALL_SITE
+  unwind_through_frame
   save rax, FRAME_RAX
 .endm
 
-// Goes to `otherwise` unless the word of the descriptor in edi says "direct". Leaves its File in rcx.
-.macro check_direct otherwise
-  mov %edi, %r11d
-  mov nearwire_descriptor_table + TABLE_WORDS(%rip), %rcx
-  mov (%rcx, %r11, 8), %rcx
+// Writes the note and builds the Frame, with the thread in r11. A thread that has a note already is in a handler
+// for a fault inside the guest, or is one whose start was not seen.
+.macro begin_call descriptor, use=0
+  load_thread %r11
+  cmpl $NOTE_NONE, THREAD_NOTE(%r11)
+  jne .Lpass
+  .if \use
+  movb $\use, THREAD_USE(%r11)
+  .endif
+  movl \descriptor, THREAD_NOTE(%r11)
+  build_frame
+.endm
+
+// Goes to `otherwise`, with the word less one in rcx, unless the socket may make one more direct call.
+.macro check_direct otherwise, slowly
+  find_word %rcx, %ecx
+  mov (%rcx), %rcx
   sub $PATH_DIRECT, %rcx
   test $PATH_BITS, %cl
   jnz \otherwise
+  subl $1, (%rcx)
+  js \slowly
 .endm
 
-// Goes to `otherwise` if there is a notice from the agent, or a reason in the thread's record.
-.macro check_detours otherwise
-  movzwl THREAD_OWES_WAKES(%rbx), %r11d
-  or nearwire_mailbox + MAILBOX_NOTICES(%rip), %r11d
-  jnz \otherwise
-.endm
-
-// The `syscall` of a direct path. The guest's signal handler knows these two instructions by the list below,
-// and sends a thread that is at either, or that the kernel has set back to the second, to .Lrestart.
+// The `syscall` of a direct path, unless there is a notice from the agent or a reason in the thread's record. The
+// guest's signal handler sends a thread to .Lrestart that has looked for held signals but has not yet made the
+// call, or that the kernel has set back to make it again.
 .macro direct_syscall
+  movzwl THREAD_OWES_WAKES(%r11), %ecx
+  or nearwire_mailbox + MAILBOX_NOTICES(%rip), %ecx
 .Lcheck\@:
-  cmpq $0, THREAD_HELD(%rbx)
-  jne .Lrestart
+  or THREAD_HELD(%r11), %rcx
+  jnz .Ldetour
   syscall
 .Lmade\@:
   .pushsection nearwire_refusals, "a"
+  .p2align 2
   .long .Lcheck\@ - ., .Lmade\@ - ., .Lrestart - .
   .popsection
 .endm
 
+// With the thread in r11 and the destination in rcx.
+.macro leave_guest
+  lea FRAME_SIZE(%rsp), %rsp
+  unwind_without_frame
+  movl $NOTE_NONE, THREAD_NOTE(%r11)
+  cmpq $0, THREAD_HELD(%r11)
+  jne .Ldeliver
+  jmp *%rcx
+  unwind_through_frame
+.endm
+
+// With the thread in r11, the result in rax, and the arguments in their registers.
+.macro finish_call
+  load rcx, FRAME_CALL_SITE
+  add $2, %rcx
+  leave_guest
+.endm
+
 .macro call_with name
-  lea \name(%rip), %r11
+  lea \name(%rip), %rax
   jmp .Lcall
+.endm
+
+// Where a descriptor's word is not "direct". An empty word leads to `not_ours`.
+.macro try_short_path name, not_ours
+  add $PATH_DIRECT, %rcx
+  jz \not_ours
+  call_with \name
+.endm
+
+.macro read_path not_ours
+  begin_call %edi, USE_READS
+  check_direct 1f, .Lslow
+  direct_syscall
+  test %rax, %rax
+  js .Ldirect_error
+  load_thread %r11
+  finish_call
+1:
+  try_short_path nearwire_try_short_read, \not_ours
+  unwind_without_frame
+.endm
+
+.macro write_path not_ours
+  begin_call %edi, USE_WRITES
+  check_direct 1f, .Lslow
+  direct_syscall
+  test %rax, %rax
+  js .Ldirect_error
+  load_thread %r11
+  mov THREAD_TCP_BYTES_AT(%r11), %rcx
+  jrcxz 2f
+  add %rax, (%rcx)
+  finish_call
+1:
+  try_short_path SHORT_WRITE, \not_ours
+2:
+  jmp .Lafter_direct_transfer
+  unwind_without_frame
 .endm
 
   .text
   .cfi_startproc
-  unwind_through_stub
-
-// ---- The ways in. None of these has changed anything but r11 before it has set the note.
-symbol nearwire_ways_in
+  unwind_without_frame
+symbol nearwire_entries_begin
 
 // For a site whose number is not known. The kernel ignores the upper half of rax too.
 function nearwire_enter_any
@@ -149,71 +205,76 @@ function nearwire_enter_exit
   jne .Lflush
   cmpb $0, THREAD_IN_VFORK(%r11)
   jne .Lpass
-  cmpb $0, THREAD_IS_TAKEN(%r11)
-  je .Lpass
   movb $0, THREAD_IS_TAKEN(%r11)
-  jmp *STUB_PASS(%rcx)
-
-function nearwire_enter_read
-  check_word nearwire_enter_may_block
-.Lread:
-  check_thread
-  movb $USE_READS, THREAD_USE(%r11)
-  mov %edi, THREAD_NOTE(%r11)
-  jmp .Lnoted_read
-
-function nearwire_enter_write
-  check_word nearwire_enter_may_block
-.Lwrite:
-  check_thread
-  movb $USE_WRITES, THREAD_USE(%r11)
-  mov %edi, THREAD_NOTE(%r11)
-  jmp .Lnoted_write
-
-function nearwire_enter_wait
-  check_word nearwire_enter_may_block
-  check_thread
-  movb $USE_WAITS, THREAD_USE(%r11)
-  mov %edi, THREAD_NOTE(%r11)
-  jmp .Lnoted_wait
-
-// On other descriptors, these two may carry descriptors.
-function nearwire_enter_receive_message
-  check_word nearwire_enter_slow
-  jmp .Lread
-
-function nearwire_enter_send_message
-  check_word nearwire_enter_slow
-  jmp .Lwrite
-
-function nearwire_enter_on_descriptor
-  check_word nearwire_enter_may_block
-symbol nearwire_enter_slow
-  cmpb $0, nearwire_stands_aside(%rip)
-  jne .Lpass
-  check_thread
-  movl $NOTE_NO_DESCRIPTOR, THREAD_NOTE(%r11)
-  jmp .Lnoted_slow
+  jmp *%rcx
 
 function nearwire_enter_may_block
   cmpb $0, nearwire_wakes_may_be_owed(%rip)
   jne 1f
 symbol nearwire_enter_pass
 .Lpass:
-  jmp *STUB_PASS(%rcx)
+  jmp *%rcx
 1:
   load_thread %r11
   cmpb $0, THREAD_OWES_WAKES(%r11)
   jne .Lflush
-  jmp *STUB_PASS(%rcx)
+  jmp *%rcx
 .Lflush:
-  check_thread
-  movl $NOTE_NO_DESCRIPTOR, THREAD_NOTE(%r11)
-  jmp .Lnoted_flush
+  begin_call $NOTE_NO_DESCRIPTOR
+  jmp .Lflush_and_restart
+  unwind_without_frame
 
-symbol nearwire_ways_in_end
+// read and write are mostly made on files, so they look at the word before they write the note. The calls that
+// only sockets take do not.
+function nearwire_enter_read
+  check_word nearwire_enter_may_block
+symbol nearwire_enter_receive
+  check_bounds nearwire_enter_may_block
+  read_path .Lnot_ours
 
-// ---- With a note.
+function nearwire_enter_write
+  check_word nearwire_enter_may_block
+symbol nearwire_enter_send
+  check_bounds nearwire_enter_may_block
+  write_path .Lnot_ours
+
+// On other sockets, these two may carry descriptors.
+function nearwire_enter_receive_message
+  check_bounds nearwire_enter_slow
+  read_path .Lslow
+
+function nearwire_enter_send_message
+  check_bounds nearwire_enter_slow
+  write_path .Lslow
+
+// A set whose word is empty may take the direct path as well.
+function nearwire_enter_wait
+  check_bounds nearwire_enter_may_block
+  begin_call %edi, USE_WAITS
+  find_word %rcx, %ecx
+  testb $PATH_BITS - PATH_DIRECT, (%rcx)
+  jnz 2f
+  save rcx, FRAME_SPARE
+  mov %rdx, %rcx
+  rdtsc
+  mov %eax, THREAD_DIRECT_WAIT_BEGAN(%r11)
+  mov %edx, THREAD_DIRECT_WAIT_BEGAN + 4(%r11)
+  mov %rcx, %rdx
+  load rax, FRAME_RAX
+  direct_syscall
+  load_thread %r11
+  load rcx, FRAME_SPARE
+  testb $PATH_BITS - PATH_DIRECT, (%rcx)
+  jnz 1f
+  cmp $-EINTR, %rax
+  je 1f
+  finish_call
+1:
+  save rax, FRAME_SPARE
+  call_with nearwire_after_direct_wait
+2:
+  call_with SHORT_WAIT
+  unwind_without_frame
 
 // After a call that makes a child, in the parent and in the child, with signals blocked. A new thread finds
 // its record just below its stack pointer.
@@ -232,124 +293,20 @@ function nearwire_enter_after_child
   movl $NOTE_NO_DESCRIPTOR, THREAD_NOTE(%r11)
   build_frame
   call_with nearwire_after_child
+  unwind_without_frame
 
-  unwind_through_stub
-.Lnoted_flush:
-  build_frame
-  call_with nearwire_flush
+function nearwire_enter_on_descriptor
+  check_word nearwire_enter_may_block
+symbol nearwire_enter_slow
+  cmpb $0, nearwire_stands_aside(%rip)
+  jne .Lpass
+  begin_call $NOTE_NO_DESCRIPTOR
 
-  unwind_through_stub
-.Lnoted_slow:
-  build_frame
-  call_with nearwire_handle
+// From here on there is a Frame, and the thread is in r11.
+.Lslow:
+  lea nearwire_handle(%rip), %rax
 
-  .p2align 4
-  unwind_through_stub
-.Lnoted_wait:
-  build_frame
-  check_direct 1f
-  check_detours 1f
-  mov %rdx, %rcx
-  rdtsc
-  mov %eax, THREAD_DIRECT_WAIT_BEGAN(%rbx)
-  mov %edx, THREAD_DIRECT_WAIT_BEGAN + 4(%rbx)
-  mov %rcx, %rdx
-  load rax, FRAME_RAX
-  direct_syscall
-  check_direct 2f
-  cmp $-EINTR, %rax
-  jne .Ldone
-2:
-  save rax, FRAME_NEXT
-  call_with nearwire_after_direct_wait
-1:
-  call_with nearwire_wait
-
-  .p2align 4
-  unwind_through_stub
-.Lnoted_write:
-  build_frame
-  check_direct 1f
-  check_detours 1f
-  subl $1, (%rcx)
-  js 1f
-  direct_syscall
-  test %rax, %rax
-  js .Ldirect_error
-  mov THREAD_TCP_BYTES_AT(%rbx), %rcx
-  jrcxz .Lafter_direct_transfer
-  add %rax, (%rcx)
-  jmp .Ldone
-1:
-  call_with nearwire_write
-
-.Ldirect_error:
-  cmp $-EAGAIN, %rax
-  je .Ldone
-.Lafter_direct_transfer:
-  save rax, FRAME_NEXT
-  call_with nearwire_after_direct_transfer
-
-.Lread_otherwise:
-  call_with nearwire_read
-
-  .p2align 4
-  unwind_through_stub
-.Lnoted_read:
-  build_frame
-  check_direct .Lread_otherwise
-  check_detours .Lread_otherwise
-  subl $1, (%rcx)
-  js .Lread_otherwise
-  direct_syscall
-  test %rax, %rax
-  js .Ldirect_error
-
-// With the result in rax, and the arguments in their registers.
-.Ldone:
-  load rcx, FRAME_STUB
-  mov STUB_DONE(%rcx), %rcx
-// With the destination in rcx.
-.Lleave:
-  mov %rbx, %r11
-  load rbx, FRAME_RBX
-  .cfi_same_value %rbx
-  lea FRAME_SIZE(%rsp), %rsp
-  .cfi_def_cfa_offset 0
-  .cfi_register %rip, %rcx
-  movl $NOTE_NONE, THREAD_NOTE(%r11)
-symbol nearwire_way_out
-  cmpq $0, THREAD_HELD(%r11)
-  jne .Ldeliver
-  jmp *%rcx
-symbol nearwire_way_out_end
-
-// Lets the held signals in, on the program's own stack. If one has a handler, this never gets past
-// nearwire_delivered: the guest's signal handler takes the thread to its destination.
-.Ldeliver:
-  movl $NOTE_NO_DESCRIPTOR, THREAD_NOTE(%r11)
-  lea -FRAME_SIZE(%rsp), %rsp
-  .cfi_def_cfa_offset FRAME_SIZE
-  save rbx, FRAME_RBX
-  save rcx, FRAME_RETURN
-  unwind_through_frame
-  mov %r11, %rbx
-  save rcx, FRAME_NEXT
-  save rax, FRAME_RAX
-  for_arguments save
-  mov %rbx, %rdi
-  call nearwire_begin_delivery
-  for_arguments load_from_call
-  mov (%rax), %rax
-  syscall
-symbol nearwire_delivered
-  for_arguments load
-  load rax, FRAME_RAX
-  load rcx, FRAME_NEXT
-  jmp .Lleave
-
-// Calls the function in r11 with the Frame and the thread, on the thread's spare stack if it has one.
-  .p2align 4
+// Calls the function in rax with the Frame and the thread, on the thread's spare stack if it has one.
 .Lcall:
   for_arguments save
   save rbp, FRAME_RBP
@@ -357,34 +314,76 @@ symbol nearwire_delivered
   lea FRAME_RBP(%rsp), %rbp
   .cfi_def_cfa %rbp, FRAME_SIZE - FRAME_RBP
   .cfi_offset %rbp, FRAME_RBP - FRAME_SIZE
-  mov THREAD_SPARE_STACK(%rbx), %rax
-  test %rax, %rax
-  cmovnz %rax, %rsp
+  mov %r11, %rsi
+  mov THREAD_SPARE_STACK(%r11), %rcx
+  test %rcx, %rcx
+  cmovnz %rcx, %rsp
   and $-16, %rsp
-  mov %rbx, %rsi
-  call *%r11
+  call *%rax
   lea -FRAME_RBP(%rbp), %rsp
+  .cfi_def_cfa %rsp, FRAME_SIZE
   load rbp, FRAME_RBP
   unwind_through_frame
   for_arguments load
-  lea -OUTCOME_WATCH(%rax), %rcx
-  cmp $OUTCOME_RESTART - OUTCOME_WATCH, %rcx
-  ja .Ldone
-  je .Lrestart
-  cmp $OUTCOME_PASS, %rax
-  load rax, FRAME_RAX
-  load rcx, FRAME_STUB
-  jne 1f
-  mov STUB_PASS(%rcx), %rcx
-  jmp .Lleave
+  load_thread %r11
+  lea -OUTCOME_LOWEST(%rax), %rcx
+  cmp $OUTCOME_RESTART - OUTCOME_LOWEST, %rcx
+  jbe 1f
+  finish_call
 1:
-  add $STUB_WATCH, %rcx
+  cmp $OUTCOME_SLOW_PATH, %rax
+  je .Lslow
+  cmp $OUTCOME_PASS, %rax
+  je .Lpass_with_frame
+  cmp $OUTCOME_RESTART, %rax
+  je .Lrestart
+  load rcx, FRAME_SPARE  // OUTCOME_ELSEWHERE
   jmp .Lleave
-.Lrestart:
+
+.Lnot_ours:
+  cmpb $0, THREAD_OWES_WAKES(%r11)
+  jne .Lflush_and_restart
+.Lpass_with_frame:
+  load rcx, FRAME_CALL_SITE
+.Lleave:
   load rax, FRAME_RAX
-  load rcx, FRAME_STUB
-  add $STUB_ENTER, %rcx
-  jmp .Lleave
+  leave_guest
+
+.Ldirect_error:
+  load_thread %r11
+  cmp $-EAGAIN, %rax
+  jne .Lafter_direct_transfer
+  finish_call
+.Lafter_direct_transfer:
+  save rax, FRAME_SPARE
+  call_with nearwire_after_direct_transfer
+
+.Ldetour:
+  cmpb $0, THREAD_OWES_WAKES(%r11)
+  je .Lslow
+  jmp .Lflush_and_restart
+.Lrestart:
+  load_thread %r11
+.Lflush_and_restart:
+  call_with nearwire_restart
+
+// Lets the held signals in, on the program's own stack. If one has a handler, this never gets past
+// nearwire_delivered: the guest's signal handler takes the thread to its destination.
+  unwind_without_frame
+.Ldeliver:
+  movl $NOTE_NO_DESCRIPTOR, THREAD_NOTE(%r11)
+  build_frame
+  for_arguments save
+  mov %r11, %rdi
+  call nearwire_begin_delivery
+  for_arguments load_from_call
+  mov (%rax), %rax
+  syscall
+symbol nearwire_delivered
+  for_arguments load
+  load_thread %r11
+  jmp .Lpass_with_frame
+symbol nearwire_entries_end
   .cfi_endproc
 
 // void nearwire_jump_to_handler(int signal, siginfo_t* info, ucontext_t* context, Handler handler)

@@ -10,30 +10,25 @@
 
 namespace nearwire::front {
 
-// Not a result: make the call in the stub, and then come to nearwire_after_child.
-inline constexpr long kWatch = -514;
+// Not a result: go on at the Frame's destination, with the call still to be made.
+inline constexpr long kElsewhere = -514;
 
 struct Frame {
   guest::Call call;  // as the program made it. The entry restores its registers from here
-  long rbx;
-  const Stub* stub;
   union {
     long direct_result;          // after a direct call
-    const uint8_t* destination;  // while signals are being delivered
+    const uint8_t* destination;  // with kElsewhere
   };
   // These two form a frame for profilers that follow rbp.
   long rbp;
-  const uint8_t* return_address;
-  uint8_t red_zone[128];  // the program's
+  const uint8_t* call_site;  // the `syscall`. While signals are being delivered, where the thread will go on
+  uint8_t red_zone[128];     // the program's
 };
 
 using guest::Thread;
 
-static_assert(offsetof(Frame, rbx) == FRAME_RBX && offsetof(Frame, stub) == FRAME_STUB &&
-              offsetof(Frame, destination) == FRAME_NEXT && offsetof(Frame, rbp) == FRAME_RBP &&
-              offsetof(Frame, return_address) == FRAME_RETURN && sizeof(Frame) == FRAME_SIZE);
-static_assert(Stub::kEnter == STUB_ENTER && Stub::kWatch == STUB_WATCH && offsetof(Stub, pass) == STUB_PASS &&
-              offsetof(Stub, done) == STUB_DONE && offsetof(Stub, return_address) == STUB_RETURN);
+static_assert(offsetof(Frame, destination) == FRAME_SPARE && offsetof(Frame, rbp) == FRAME_RBP &&
+              offsetof(Frame, call_site) == FRAME_CALL_SITE && sizeof(Frame) == FRAME_SIZE);
 static_assert(offsetof(Thread, note.descriptor) == THREAD_NOTE && offsetof(Thread, note.use) == THREAD_USE &&
               offsetof(Thread, owes_wakes) == THREAD_OWES_WAKES &&
               offsetof(Thread, in_vfork) == THREAD_IN_VFORK &&
@@ -49,6 +44,7 @@ static_assert(offsetof(guest::DescriptorTable, words) == TABLE_WORDS &&
               guest::Path::kDirect == guest::Path{PATH_DIRECT} && guest::Word::kPathBits == PATH_BITS &&
               offsetof(guest::File, direct_calls_left) == 0 &&
               offsetof(wire::Mailbox, notices) == MAILBOX_NOTICES);
-static_assert(guest::kRestart == OUTCOME_RESTART && guest::kPass == OUTCOME_PASS && kWatch == OUTCOME_WATCH);
+static_assert(guest::kRestart == OUTCOME_RESTART && guest::kPass == OUTCOME_PASS &&
+              kElsewhere == OUTCOME_ELSEWHERE && guest::kSlowPath == OUTCOME_SLOW_PATH);
 
 }  // namespace nearwire::front

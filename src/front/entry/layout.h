@@ -32,22 +32,16 @@
 #define FRAME_R10 32
 #define FRAME_R8 40
 #define FRAME_R9 48
-#define FRAME_RBX 56
-#define FRAME_STUB 64
-#define FRAME_NEXT 72
-#define FRAME_RBP 80
-#define FRAME_RETURN 88
-#define FRAME_SIZE 224  // with the program's red zone
-
-#define STUB_ENTER 36
-#define STUB_WATCH 70
-#define STUB_PASS 88
-#define STUB_DONE 96
-#define STUB_RETURN 104
+#define FRAME_SPARE 56
+#define FRAME_RBP 64
+#define FRAME_CALL_SITE 72
+#define FRAME_SIZE 208  // with the program's red zone
 
 #define OUTCOME_RESTART (-512)
 #define OUTCOME_PASS (-513)
-#define OUTCOME_WATCH (-514)
+#define OUTCOME_ELSEWHERE (-514)
+#define OUTCOME_SLOW_PATH (-515)
+#define OUTCOME_LOWEST OUTCOME_SLOW_PATH
 
 #define SYSTEM_CALLS 512
 #define NEWBORN_MARK 0x6e65617277697265

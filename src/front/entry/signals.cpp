@@ -16,33 +16,29 @@ namespace nearwire::front {
 
 extern "C" [[noreturn]] void nearwire_jump_to_handler(int signal, siginfo_t* info, void* context,
                                                       Handler handler);
-extern "C" [[gnu::visibility("hidden")]] const uint8_t nearwire_ways_in[], nearwire_ways_in_end[],
-    nearwire_way_out[], nearwire_way_out_end[], nearwire_delivered[];
+extern "C" [[gnu::visibility("hidden")]] const uint8_t nearwire_entries_begin[], nearwire_entries_end[],
+    nearwire_delivered[];
 
 namespace {
 
 using guest::word;
 
 void go_on_from(greg_t* registers, const Frame& frame) {
-  const std::pair<int, long> values[] = {{REG_RAX, frame.call.number}, {REG_RDI, frame.call.arg[0]},
-                                         {REG_RSI, frame.call.arg[1]}, {REG_RDX, frame.call.arg[2]},
-                                         {REG_R10, frame.call.arg[3]}, {REG_R8, frame.call.arg[4]},
-                                         {REG_R9, frame.call.arg[5]},  {REG_RBX, frame.rbx},
-                                         {REG_RSP, word(&frame + 1)},  {REG_RIP, word(frame.destination)}};
+  const std::pair<int, long> values[] = {
+      {REG_RAX, frame.call.number}, {REG_RDI, frame.call.arg[0]}, {REG_RSI, frame.call.arg[1]},
+      {REG_RDX, frame.call.arg[2]}, {REG_R10, frame.call.arg[3]}, {REG_R8, frame.call.arg[4]},
+      {REG_R9, frame.call.arg[5]},  {REG_RSP, word(&frame + 1)},  {REG_RIP, word(frame.call_site)}};
   for (const auto& [name, value] : values) registers[name] = value;
 }
 
-// Takes the thread back to the stub by undoing the way in, or to its destination by finishing the way out.
+// entry.inc says why this works. A thread that still has a note has faulted in the guest.
 void leave_entry(greg_t* registers) {
-  const auto within = [address = registers[REG_RIP]](const uint8_t* begin, const uint8_t* end) {
-    return address >= word(begin) && address < word(end);
-  };
-  if (within(nearwire_ways_in, nearwire_ways_in_end)) {
-    registers[REG_RIP] = registers[REG_RCX] + Stub::kEnter;
-  } else if (within(nearwire_way_out, nearwire_way_out_end + 1)) {
-    registers[REG_RIP] = registers[REG_RCX];
-  } else if (registers[REG_RIP] == word(nearwire_delivered)) {
+  const greg_t address = registers[REG_RIP];
+  if (address == word(nearwire_delivered)) {
     go_on_from(registers, *guest::pointer<Frame>(registers[REG_RSP]));
+  } else if (address >= word(nearwire_entries_begin) && address < word(nearwire_entries_end) &&
+             this_thread().note.descriptor == guest::Note::kNone) {
+    registers[REG_RIP] = registers[REG_RCX];
   }
 }
 

@@ -4,6 +4,9 @@
   mov %fs:(\register), \register
 .endm
 
+#define SHORT_WRITE nearwire_try_short_write
+#define SHORT_WAIT nearwire_try_short_wait
+
 #include "front/entry/entry.inc"
 
   .text

@@ -60,6 +60,7 @@ bool call_needs_guest(const long* arguments) {
     case SYS_epoll_create:
     case SYS_epoll_create1:
     case SYS_io_uring_setup:
+    case SYS_landlock_restrict_self:
     case SYS_execve:
     case SYS_execveat:
       return true;
@@ -130,6 +131,9 @@ NEARWIRE_TRIGGER(epoll_create1, always);
 NEARWIRE_TRIGGER(dlopen, binds_deeply);
 NEARWIRE_TRIGGER(dlmopen, always);
 NEARWIRE_TRIGGER(syscall, call_needs_guest);
+
+// After this, /proc and the libraries' files may be out of reach.
+NEARWIRE_TRIGGER(chroot, always);
 
 // What makes redirecting unsafe.
 NEARWIRE_TRIGGER(prctl, prctl_needs_guest);

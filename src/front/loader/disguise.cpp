@@ -9,6 +9,7 @@
 #include "front/common/system.hpp"
 #include "front/common/text.hpp"
 #include "front/entry/exec.hpp"
+#include "guest/sys/descriptors.hpp"
 #include "guest/sys/fault_signals.hpp"
 
 namespace nearwire::front {
@@ -17,8 +18,8 @@ namespace {
 using ShortPath = Text<64>;
 
 // The kernel's link for a page of the program's file, which is mapped for no other purpose. Like
-// /proc/self/exe, it follows the file when that is renamed or deleted. Anyone may read it, but few may open
-// it.
+// /proc/self/exe, it follows the file when that is renamed or deleted. Anyone may read it, but few may follow
+// it, so the others also keep a descriptor.
 ShortPath link_to_program;
 struct stat program_status;
 
@@ -98,6 +99,9 @@ void start_disguise(int program) {
   link_to_program << "/proc/self/map_files/";
   (link_to_program.add_number(page, kHexadecimal) << "-").add_number(page + guest::word(kPage), kHexadecimal);
   sys(SYS_fstat, program, &program_status);
+  if (leads_to_program(link_to_program.text())) return;
+  const guest::Locked locked(guest::process_lock);
+  guest::program_file = guest::private_copy(program);
 }
 
 bool takes_path(long number) {
@@ -114,7 +118,8 @@ long make_on_own_file(guest::Call call) {
   Text<PATH_MAX> path;
   if (reads_link(call) || !leads_to_program(path.read_link(link_to_program.text()).text())) {
     path = {};
-    path << link_to_program.view();
+    const int kept = reads_link(call) ? -1 : guest::program_file;
+    kept >= 0 ? path << "/proc/self/fd/" << kept : path << link_to_program.view();
   }
   call.arg[path_argument(call.number)] = guest::word(path.text());
   return call.number == SYS_execve || call.number == SYS_execveat ? execute(call) : guest::make(call);

@@ -5,6 +5,10 @@
   mov %gs:THREAD_SELF, \register
 .endm
 
+// go_scheduler.cpp looks at these two on their way.
+#define SHORT_WRITE nearwire_watch_short_write
+#define SHORT_WAIT nearwire_watch_short_wait
+
 #include "front/entry/entry.inc"
 
   .text

@@ -2,8 +2,9 @@
 
 #include <string_view>
 
-#include "front/entry/calls.hpp"
+#include "front/entry/frame.hpp"
 #include "front/loader/held_wakes.hpp"
+#include "guest/socket/short_path.hpp"
 
 namespace nearwire::front {
 namespace {
@@ -19,6 +20,7 @@ constexpr int64_t kShortNap = 20 * guest::kMicrosecond;
 // A program that has written nothing for this long is idle or computing, and gets its threads at once.
 constexpr int64_t kLately = 100 * guest::kMicrosecond;
 
+bool is_go_program;
 HeldWakes wakes;
 alignas(64) guest::Atomic<int64_t> wrote_at;  // to a ring, give or take a quarter of kLately
 
@@ -31,22 +33,11 @@ std::optional<long> take_nap(const guest::Call& call) {
   return result;
 }
 
-void note_write(long descriptor) {
-  if (guest::word_at(descriptor).path() == guest::Path::kDirect) return;
-  if (const int64_t now = guest::rough_now(); now - wrote_at.load() > kLately / 4)
-    wrote_at.store_release(now);
-}
-
-void keep_scheduler_informed(const guest::Call& call) {
-  if (call.number == SYS_write || call.number == SYS_writev) note_write(call.arg[0]);
-  if (call.number == SYS_epoll_pwait && static_cast<int>(call.arg[3]) != 0) wakes.release();
-}
-
 }  // namespace
 
 bool leads_to_scheduler_call(Code code) {
   const std::string_view bytes(reinterpret_cast<const char*>(code.data()), code.size());
-  return observe_call != nullptr && (bytes.ends_with(kBeforeFutex) || bytes.ends_with(kBeforeNap));
+  return is_go_program && (bytes.ends_with(kBeforeFutex) || bytes.ends_with(kBeforeNap));
 }
 
 std::optional<long> take_scheduler_call(const guest::Call& call) {
@@ -60,7 +51,20 @@ std::optional<long> take_scheduler_call(const guest::Call& call) {
 }
 
 void follow_go_scheduler() {
-  observe_call = keep_scheduler_informed;
+  is_go_program = true;
+}
+
+extern "C" long nearwire_watch_short_write(const guest::Call& call, Thread& thread) {
+  if (is_go_program && guest::word_at(call.arg[0]).path() == guest::Path::kRing) {
+    if (const int64_t now = guest::rough_now(); now - wrote_at.load() > kLately / 4)
+      wrote_at.store_release(now);
+  }
+  return guest::try_short_write(call, thread);
+}
+
+extern "C" long nearwire_watch_short_wait(const guest::Call& call, Thread& thread) {
+  if (is_go_program && static_cast<int>(call.arg[3]) != 0) wakes.release();
+  return guest::try_short_wait(call, thread);
 }
 
 }  // namespace nearwire::front

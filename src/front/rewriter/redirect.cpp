@@ -56,12 +56,14 @@ std::optional<bool> redirect_by(const SiteList& list, const MappedCode& mapped) 
   return redirect_found(list.code_in(mapped.bytes()), list.sites(), mapped.protection, list.is_go());
 }
 
+// Code that differs from its file has a breakpoint or another tool's patch in it, and is left alone.
 [[gnu::noinline]] std::optional<bool> redirect_by_new_list(const ElfFile& file, const MappedCode& mapped) {
   const CodeIdentity identity = identity_of(file, mapped.range);
   SiteList list;
-  if (!may_have_list(identity, mapped) || !search_file(file, mapped.range, identity, list)) return {};
-  list.save();
-  return redirect_by(list, mapped);
+  if (!file.valid() || !search_file(file, mapped.range, identity, list)) return {};
+  const std::optional<bool> all = redirect_by(list, mapped);
+  if (all && may_have_list(identity, mapped)) list.save();
+  return all.value_or(false);
 }
 
 }  // namespace

@@ -151,30 +151,58 @@ const Arena* find_spare_arena(Code code, size_t stubs) {
   return arena;
 }
 
+template <typename Test>
+bool all_instructions(const uint8_t* from, const uint8_t* until, Test test) {
+  for (Instruction next; from < until; from += next.length) {
+    next = decode(from, until);
+    if (!test(next)) return false;
+  }
+  return true;
+}
+
+// So it can be made again.
+bool changes_only_flags(const Instruction& instruction) {
+  return instruction.compares || instruction.flow == Flow::kConditional;
+}
+
+bool spares_rcx_and_r11(const Instruction& instruction) {
+  return instruction.effect == Instruction::Effect::kConstant ||
+         (instruction.effect == Instruction::Effect::kCopy && instruction.source != kRcx &&
+          instruction.source != kR11);
+}
+
+// So it can be made again, in any order with its kind.
+bool sets_constant(const Instruction& instruction) {
+  return instruction.effect == Instruction::Effect::kConstant;
+}
+
 // Builds in `stub` what is to lie at `place`. False if it cannot work there.
 bool assemble(Stub& stub, const Stub* place, const Arena& arena, Code code, const Site& site) {
   const uint8_t* call = &code[site.offset];
   const uint8_t* after = call + kSystemCallLength;
   const uint8_t* own_call = place->code + Stub::kCall;
   const int moved = length_when_moved(call - site.before, call);
-  const int start = Stub::kEnter - moved - kKeyCheckLength;
+  const bool has_key = !site.keeps_call() || !all_instructions(call - site.before, call, sets_constant);
+  const int start = Stub::kEnter - moved - (has_key ? kKeyCheckLength : 0);
   if (start < kResumeLength || Stub::kCall + kSystemCallLength + site.after + kJumpLength > Stub::kWatch)
     return false;
   stub = {.code = {0x45, 0x31, 0xdb, 0xff, 0xe1},
+          .start = static_cast<uint8_t>(start),
           .moved = static_cast<uint8_t>(moved),
           .after = site.after,
-          .pass = site.keeps_call() ? call : own_call,
-          .done = site.keeps_call() ? after : own_call + kSystemCallLength,
+          .call = site.keeps_call() ? call : own_call,
           .return_address = after,
           .site = call - site.before,
-          .key = ~reinterpret_cast<uint64_t>(place)};
+          .key = has_key ? ~reinterpret_cast<uint64_t>(place) : 0};
   const auto go_to = [&](Assembler& assembler, Entry entry) {
-    assembler.relative({0x48, 0x8d, 0x0d}, place);
+    assembler.relative({0x48, 0x8d, 0x0d}, stub.call);
     assembler.relative({0xff, 0x25}, &arena.entries[static_cast<size_t>(entry)]);
   };
   Assembler body(stub.code + start, place->code + start);
-  body.relative({0x4c, 0x3b, 0x1d}, &place->key);
-  body.bytes({0x74, static_cast<uint8_t>(-start - kKeyCheckLength)});
+  if (has_key) {
+    body.relative({0x4c, 0x3b, 0x1d}, &place->key);
+    body.bytes({0x74, static_cast<uint8_t>(-start - kKeyCheckLength)});
+  }
   body.move(stub.site, call);
   go_to(body, entry_for(code, site));
   body.bytes({0x0f, 0x05});
@@ -186,17 +214,16 @@ bool assemble(Stub& stub, const Stub* place, const Arena& arena, Code code, cons
   return body.reaches();
 }
 
-const uint8_t* start_of(const Stub& stub) {
-  return stub.code + Stub::kEnter - stub.moved - kKeyCheckLength;
+bool keeps_call(const Stub& stub) {
+  return stub.call + kSystemCallLength == stub.return_address;
 }
 
 // The rest of the room traps, in case a jump that could not be seen lands there.
 bool write_jump(CodeWriter& writer, const Stub& stub) {
   uint8_t room[Stub::kWatch];
-  const bool keeps_call = stub.done == stub.return_address;
-  const size_t size = stub.return_address - stub.site + (keeps_call ? -kSystemCallLength : stub.after);
+  const size_t size = stub.return_address - stub.site + (keeps_call(stub) ? -kSystemCallLength : stub.after);
   std::fill_n(room, size, kTrap);
-  Assembler(room, stub.site).relative({0xe9}, start_of(stub));
+  Assembler(room, stub.site).relative({0xe9}, stub.code + stub.start);
   return writer.write(stub.site, room, size);
 }
 
@@ -218,27 +245,7 @@ bool is_in_use(const Arena& arena) {
   const Stub& stub = arena.stubs().front();
   int32_t distance = 0;
   return guest::copy_from_outside(&distance, stub.site + 1, sizeof distance) &&
-         stub.site + kJumpLength + distance == start_of(stub);
-}
-
-template <typename Test>
-bool all_instructions(const uint8_t* from, const uint8_t* until, Test test) {
-  for (Instruction next; from < until; from += next.length) {
-    next = decode(from, until);
-    if (!test(next)) return false;
-  }
-  return true;
-}
-
-// So it can be made again.
-bool changes_only_flags(const Instruction& instruction) {
-  return instruction.compares || instruction.flow == Flow::kConditional;
-}
-
-bool spares_rcx_and_r11(const Instruction& instruction) {
-  return instruction.effect == Instruction::Effect::kConstant ||
-         (instruction.effect == Instruction::Effect::kCopy && instruction.source != kRcx &&
-          instruction.source != kR11);
+         stub.site + kJumpLength + distance == stub.code + stub.start;
 }
 
 }  // namespace
@@ -251,7 +258,7 @@ const Stub* Stub::for_address(const uint8_t* address) {
     if (index < stubs.size()) return &stubs[index];
     if (!overlap(arena->pages, {address, 1})) continue;
     const auto next = std::ranges::upper_bound(stubs, address, {}, &Stub::return_address);
-    if (next != stubs.end() && next->pass == address) return &*next;
+    if (next != stubs.end() && next->call == address) return &*next;
   }
   return nullptr;
 }
@@ -261,7 +268,9 @@ Stub::View Stub::view_from(const uint8_t* address, const uint8_t* rcx) const {
   const uint8_t* enter = code + kEnter;
   const uint8_t* first_moved = enter - moved;
   const uint8_t* after_call = code + kCall + kSystemCallLength;
-  if (address == pass || (address >= enter && address < code + kCall)) return {site, enter};
+  if (address == call || (address >= enter && address < code + kCall))
+    return {site, key != 0 ? enter : nullptr};
+  if (key == 0 && address < enter) return {site, nullptr};
   if (address < code + kResumeLength) return {site, rcx};
   if (address < enter) {
     if (all_instructions(first_moved, address, changes_only_flags)) return {site, nullptr};
@@ -312,7 +321,7 @@ const uint8_t* new_place_of(const uint8_t* address) {
     if (next == arena->stubs().begin()) continue;
     const Stub& stub = next[-1];
     const long from_call = address - (stub.return_address - kSystemCallLength);
-    if (from_call >= (stub.done == stub.return_address ? 0 : kSystemCallLength + stub.after)) continue;
+    if (from_call >= (keeps_call(stub) ? 0 : kSystemCallLength + stub.after)) continue;
     if (from_call > 0) return stub.code + Stub::kCall + from_call;
     // Only a branch changes its length, and nothing but a comparison comes before that.
     const uint8_t* first = stub.code + Stub::kEnter - stub.moved;
@@ -334,10 +343,7 @@ Code redirected_pages_in(Code pages) {
 
 void forget_redirections_in(Code pages) {
   for (const Arena* arena = newest_arena.load(); arena != nullptr; arena = arena->older) {
-    if (arena->count == 0 || arena->pages.data() < pages.data() ||
-        arena->pages.data() + arena->pages.size() > pages.data() + pages.size()) {
-      continue;
-    }
+    if (arena->count == 0 || !overlap(arena->pages, pages) || is_in_use(*arena)) continue;
     const ArenasLocked locked;
     const size_t none = 0;
     CodeWriter({reinterpret_cast<const uint8_t*>(arena), kPage}, PROT_READ | PROT_EXEC)

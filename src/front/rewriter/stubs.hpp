@@ -6,13 +6,13 @@
 //   start:  cmp  key(%rip), %r11      see Stub::key
 //           je   resume
 //           ...                       what came before the `syscall`
-//   enter:  lea  stub(%rip), %rcx
+//   enter:  lea  SYSCALL(%rip), %rcx
 //           jmp  *entry(%rip)         see entry.inc
 //   call:   syscall                   only if it had to move too, for lack of room
 //           ...                       then what came after it
 //           jmp  back
 //   watch:  syscall                   for a call that makes a child
-//           lea  stub(%rip), %rcx
+//           lea  SYSCALL(%rip), %rcx
 //           jmp  *after_child(%rip)
 //
 // Nearly always the `syscall` itself stays. A call that is not the guest's business is then made there, where
@@ -34,6 +34,8 @@ enum class Entry : uint8_t {
   kOnDescriptor,  // kSlow if its first argument has a word, and otherwise kMayBlock
   kRead,          // the same, with direct and short paths
   kWrite,
+  kReceive,  // like those two, for calls that only sockets take
+  kSend,
   kReceiveMessage,  // kRead if its first argument has a word, and otherwise kSlow
   kSendMessage,
   kWait,  // like kRead, for an epoll set
@@ -60,15 +62,16 @@ struct Stub {
     const uint8_t* resume;  // if not null, where the thread goes on by means of `key`
   };
 
-  uint8_t code[86];
+  uint8_t code[85];
+  uint8_t start;                  // in `code`
   uint8_t moved;                  // the bytes of what came before, as they are here
   uint8_t after;                  // as in Site
-  const uint8_t* pass;            // makes the call as the program would have
-  const uint8_t* done;            // goes on after the call
+  const uint8_t* call;            // the `syscall` that makes the call as the program would have
   const uint8_t* return_address;  // just past the original `syscall`
   const uint8_t* site;            // the jump that leads here
   // A thread that comes from `site` with this in r11 goes on at rcx. So a thread that is interrupted at the
-  // `syscall`, where both registers are free, can be shown to be at `site`, and still resume.
+  // `syscall`, where both registers are free, can be shown to be at `site`, and still resume. A stub whose
+  // instructions can simply be made again has no key, and starts with them.
   uint64_t key;
 
   // The stub that holds `address`, or whose original `syscall` is there. Otherwise null.
@@ -87,7 +90,7 @@ const uint8_t* new_place_of(const uint8_t* address);
 // The lowest stretch of pages with redirected sites that overlaps `pages`, or nothing.
 Code redirected_pages_in(Code pages);
 
-// The program has replaced these pages.
+// The program has mapped a file at these pages.
 void forget_redirections_in(Code pages);
 
 }  // namespace nearwire::front

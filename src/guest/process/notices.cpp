@@ -113,6 +113,7 @@ void give_up_descriptors(int needed) {
   });
   close_wait_descriptors();
   close_mailbox_file();
+  close_private(program_file);
   // The bell has just been used to wake other threads for unread bytes, and closing it would take that back.
   bool any_unread = false;
   for (const Socket& socket : sockets) any_unread |= socket.is(State::kDraining) || socket.is(State::kSaved);

@@ -10,7 +10,7 @@
 
 namespace nearwire::guest {
 
-long try_short_read(const Call& call, Thread& thread);
-long try_short_write(const Call& call, Thread& thread);
+long try_short_read(const Call& call, Thread& thread) asm("nearwire_try_short_read");
+long try_short_write(const Call& call, Thread& thread) asm("nearwire_try_short_write");
 
 }  // namespace nearwire::guest

@@ -8,6 +8,9 @@
 
 namespace nearwire::guest {
 
+// The loader's descriptor of the program's own file, or -1. It is given up with the guest's.
+[[gnu::visibility("hidden")]] inline int program_file = -1;
+
 // Changes whenever the guest makes a descriptor, even for a moment.
 uint32_t private_attempts();
 

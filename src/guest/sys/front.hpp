@@ -37,8 +37,4 @@ using Handler = void (*)(int signal, siginfo_t* info, void* context);
 // the kernel would restart the call for.
 long block(const guest::Call& call);
 
-inline void audit_program() {
-  catch_all_calls();
-}
-
 }  // namespace nearwire::front

@@ -13,7 +13,6 @@
 #include <ctime>
 #include <type_traits>
 
-#include "guest/guest.hpp"
 #include "guest/sys/front.hpp"
 #include "guest/sys/thread.hpp"
 

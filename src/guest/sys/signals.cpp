@@ -219,7 +219,6 @@ SignalAction programs_action(int signal) {
 }  // namespace
 
 void take_over_signals() {
-  if (taken_over) return;
   taken_over = true;
   wrap_every_handler();
 }

@@ -39,7 +39,6 @@ long execute_with_programs_signals(const Call& call);
 
 // In the child of a fork. `are_cleared` if the kernel has reset every handler.
 void forget_parents_signals(Thread& thread, bool are_cleared);
-inline void forget_signal_lock_holder() {}
 
 // Before rt_sigprocmask, with its first two arguments.
 void before_mask_change(int how, const void* signals);
@@ -66,12 +65,6 @@ class HoldingSignals {
  private:
   Thread& thread_;
   int32_t outer_note_;
-};
-
-inline void enter(Thread& /*thread*/) {}
-inline void leave(Thread& /*thread*/) {}
-struct [[maybe_unused]] Inside {
-  Inside() = default;
 };
 
 // Runs an action when it goes out of scope.

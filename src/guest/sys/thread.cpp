@@ -70,11 +70,13 @@ Thread* newest_thread() {
   return newest.load();
 }
 
+bool prepare_to_sync_notes() {
+  return sys(SYS_membarrier, MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED, 0, 0) == 0;
+}
+
 bool sync_notes() {
-  if (*channel::single_threaded != 0) return true;
-  const auto order = [](int command) { return sys(SYS_membarrier, command, 0, 0) == 0; };
-  return order(MEMBARRIER_CMD_PRIVATE_EXPEDITED) ||
-         (order(MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED) && order(MEMBARRIER_CMD_PRIVATE_EXPEDITED));
+  const auto sync = [] { return sys(SYS_membarrier, MEMBARRIER_CMD_PRIVATE_EXPEDITED, 0, 0) == 0; };
+  return *channel::single_threaded != 0 || sync() || (prepare_to_sync_notes() && sync());
 }
 
 bool is_noted(int descriptor, Use use) {

@@ -120,6 +120,9 @@ void release_other_threads(Thread& survivor);
 // The start of the list of records, taken or not.
 Thread* newest_thread();
 
+// The first `sync_notes` takes tens of milliseconds unless this was called while the process had one thread.
+bool prepare_to_sync_notes();
+
 // Makes every note that was written before this call visible, and this thread's earlier stores visible to
 // every call that writes its note afterwards. It interrupts each core that runs one of the process's threads,
 // so call it once for a batch of words. False if the kernel refuses, and then no word may leave kDirect.
