@@ -107,6 +107,14 @@ def test_proc_self_exe_outlives_the_files_name(lab, folder, user):
     expect_rings(lab, program, "replaced", program, other, user=user, share=0.4)
 
 
+@BOTH
+def test_a_process_with_no_ring_takes_under_a_mebibyte(lab, program):
+    """Of address space, and of private memory."""
+    ours, plain = (lab.run("vm0", program, "footprint", plain=plain).stdout.split() for plain in [False, True])
+    added = [int(with_it) - int(without) for with_it, without in zip(ours, plain)]
+    assert len(added) == 2 and max(added) < 1024, added
+
+
 PROFILE = "profile own {} flags=(attach_disconnected) {{ file, network, unix, signal, ptrace, }}"
 
 

@@ -81,7 +81,15 @@ void clear(Mapping& mapping) {
   mapping.in_use = false;
 }
 
+bool map_sockets(Mapping& mapping) {
+  if (!mapping.sockets.empty()) return true;
+  auto* sockets = static_cast<Atomic<Socket*>*>(map_private(channel::kSlots * sizeof(Atomic<Socket*>)));
+  if (sockets != nullptr) mapping.sockets = {sockets, channel::kSlots};
+  return sockets != nullptr;
+}
+
 bool map_shared(Mapping& mapping, int memory) {
+  if (!map_sockets(mapping)) return false;
   if (mapping.shared == nullptr && !may_take(kControlBytes)) return false;
   void* shared = map_growable(memory, 0, kControlBytes, index_of(mapping), mapping.shared);
   if (shared == nullptr) return false;

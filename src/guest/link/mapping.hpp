@@ -1,6 +1,8 @@
 // The channels that this process has mapped.
 #pragma once
 
+#include <span>
+
 #include "guest/sys/lock.hpp"
 #include "protocol/channel/host.hpp"
 #include "protocol/channel/reader.hpp"
@@ -27,8 +29,8 @@ struct Mapping {
   bool has_had_heirs;    // a child was seen to, so it takes no more connections
   uint32_t naps;         // spent waiting for the agent to see to a linger, since `naps_since`
   int64_t naps_since;
-  uint32_t onlookers;  // the sockets that have a slot in it
-  Atomic<Socket*> sockets[channel::kSlots];
+  uint32_t onlookers;                  // the sockets that have a slot in it
+  std::span<Atomic<Socket*>> sockets;  // by slot. Mapped for its first channel, and never unmapped
 
   [[nodiscard]] channel::Doorbell& doorbell() const { return shared->doorbell[side]; }
   [[nodiscard]] channel::Doorbell& their_doorbell() const { return shared->doorbell[1 - side]; }
