@@ -58,6 +58,27 @@ TEST_F(Budget, BusyChannelsLeaveRoomForNewOnes) {
   EXPECT_GT(granted(), kBudgetBytes / 3);
 }
 
+TEST_F(Budget, APoolGrowsNoFurtherThanBothSidesHaveMapped) {
+  channel::Header& header = client_seat().channel->header;
+  header.mapped_blocks[server_seat().attach.side].store(3);
+  EXPECT_EQ(grow(client, client_seat()), 3);
+  EXPECT_TRUE(eventually([&] { return server.has_notice(wire::Mailbox::kGrowth); }));
+  EXPECT_FALSE(client.has_notice(wire::Mailbox::kGrowth));
+}
+
+TEST_F(Budget, GrowthHasAPriceOnceMemoryIsScarceAndAPoolWithNoShortagesShrinks) {
+  channel::Channel& memory = *client_seat().channel;
+  EXPECT_EQ(memory.demand.price.load(), 1);
+  while (grow(client, client_seat()) < 64) {
+  }
+  EXPECT_TRUE(eventually([&] { return memory.demand.price.load() >= 16; }));
+  // Bursts still reach the pool's end, but too rarely to pay for it.
+  EXPECT_TRUE(eventually([&] {
+    memory.header.blocks_used.store(memory.header.block_limit.load());
+    return memory.header.block_limit.load() < 64;
+  }));
+}
+
 TEST_F(Budget, AThirdVmCannotGrowAChannel) {
   ScriptedGuest third(host, 2);
   third.send(wire::Grow{.unused = 0, .channel = client_seat().attach.channel});

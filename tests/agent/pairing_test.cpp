@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "agent/vms/process.hpp"
 #include "agent/vms/residents.hpp"
 #include "agent/vms/vm.hpp"
 #include "two_guests.hpp"
@@ -203,6 +204,23 @@ TEST_F(Pairing, ASocketIsSharedWhileItIsInFlight) {
   receiver.reset();
   client.offer(connection.client, Offer::kMayBeShared);
   EXPECT_TRUE(attend_until(client, server, [&] { return client.seats.size() == 1; }));
+}
+
+TEST_F(Pairing, ASendBufferIsWidenedUnlessTheProgramChoseItsSize) {
+  ASSERT_TRUE(pair(client, server, connection));
+  const int chosen = 8192;
+  setsockopt(connection.server.get(), SOL_SOCKET, SO_SNDBUF, &chosen, sizeof chosen);
+  for (const auto& [guest, seat] :
+       {std::pair(&server, server_seat().attach), {&client, client_seat().attach}})
+    guest->send(wire::Widen{.side = seat.side, .slot = seat.slot, .channel = seat.channel, .bytes = 1 << 30});
+  const auto option = [](const base::Descriptor& socket, int name) {
+    return agent::socket_option<uint32_t>(socket.get(), name);
+  };
+  EXPECT_TRUE(eventually([&] {
+    return option(connection.client, SO_SNDBUF) == wire::Widen::kMostBytes &&
+           option(connection.client, SO_BUF_LOCK) == 0;
+  }));
+  EXPECT_EQ(option(connection.server, SO_SNDBUF), 2 * chosen);
 }
 
 TEST_F(Pairing, AGuestOfAnotherVersionIsTurnedAwayUntouched) {

@@ -215,6 +215,11 @@ void ChannelTable::unread(const Vm& vm, const wire::Unread& message) {
     found->second->note_unread(message.slot, 1 - message.side);
 }
 
+void ChannelTable::widen(Session& session, const wire::Widen& message) {
+  if (HeldChannel* channel = find(message.channel, session, message.side))
+    channel->widen(message.slot, message.side, std::min(message.bytes, wire::Widen::kMostBytes));
+}
+
 // Busy channels would fill the budget, so an eighth is kept for new ones. And a reader that never reads
 // spends its writer's share, so two VMs get a third of the rest, which leaves the writer room for others.
 int64_t ChannelTable::room_to_grow(const HeldChannel& channel, const Vm& payer) const {

@@ -31,6 +31,7 @@ class ChannelTable {
   void mapped(Session& session, const wire::Mapped& message);
   void grow(Session& session, const wire::Grow& message);
   void unread(const Vm& vm, const wire::Unread& message);
+  void widen(Session& session, const wire::Widen& message);
 
   [[nodiscard]] bool may_adopt(const ChannelName& name, const ChannelFile& file) const;
   // Takes over a channel that an earlier agent made for those two processes, which are by side.

@@ -72,7 +72,7 @@ void HeldChannel::adopt() {
     add_lease(commons_.signer.read(memory(), id_, slot));
   const std::vector<uint32_t> slots = live_slots();
   for (const int side : {0, 1}) {
-    for (const uint32_t slot : slots) end_probe(tenant(slot, side));
+    for (const uint32_t slot : slots) end_loan(tenant(slot, side));
     see_to_unread(side, slots);
   }
 }
@@ -146,9 +146,21 @@ void HeldChannel::note_unread(uint32_t slot, int side) {
   }
 }
 
+// Each end of an honest slot needs two at most. A guest that repeats itself must not queue them without end.
+bool HeldChannel::has_room_for_errand() const {
+  return std::cmp_less_equal(file_->slot_errands.load(), 4 * leases_.size());
+}
+
+void HeldChannel::widen(uint32_t slot, int side, uint32_t bytes) {
+  if (slot >= leases_.size() || !leases_[slot].is_live || !has_room_for_errand()) return;
+  vm(side).errands.add(with_slots_kept(
+      file_, [sender = tenant(slot, side), bytes, process = ends_[side].session->shared_process()] {
+        widen_send_buffer(*process, sender, bytes);
+      }));
+}
+
 void HeldChannel::see_to_unread(int side, const std::vector<uint32_t>& slots) {
-  // Each honest slot needs one errand. A guest that clears the marks must not queue them without end.
-  if (std::cmp_greater(file_->slot_errands.load(), 2 * leases_.size())) return;
+  if (!has_room_for_errand()) return;
   const auto unread = std::make_shared<ResetOnClose>();
   for (const uint32_t slot : slots) {
     // An open ring may be another connection's, which took the slot after the guest wrote its message.
@@ -230,7 +242,7 @@ void HeldChannel::probe(Clock::duration interval) {
   if (senders.empty()) return;
   vm(0).errands.add(
       with_slots_kept(file_, [senders = std::move(senders), process = ends_[0].session->shared_process()] {
-        send_probes(*process, senders);
+        send_loans(*process, senders);
       }));
 }
 

@@ -68,6 +68,7 @@ class HeldChannel {
   void note_mapped(int side);
   // A guest has sealed a slot in which `side` has bytes unread.
   void note_unread(uint32_t slot, int side);
+  void widen(uint32_t slot, int side, uint32_t bytes);
   // Grants up to `blocks` in all, as far as both sides have mapped, and has them map further ahead.
   void grow_to(uint32_t blocks, int payer);
 
@@ -94,6 +95,7 @@ class HeldChannel {
   void attach(const Pair& pair);
   // Makes the sockets of `side` reset on close, in those of the slots whose sealed rings have unread bytes.
   void see_to_unread(int side, const std::vector<uint32_t>& slots);
+  [[nodiscard]] bool has_room_for_errand() const;
   void settle_adopted_slots(int side);
 
   Commons& commons_;

@@ -29,7 +29,7 @@ bool seal_channel(const Process& process, const ChannelName& name, Layout& memor
       auto& tenancy = memory.tenancy(slot, side);
       const Tenant reader{&tenancy.state, &tenancy.descriptor, cookie_of(slot, side)};
       const bool was_begun = (tenancy.state.load() & channel::Tenancy::kLingerWanted) != 0;
-      has_unread || was_begun ? unread.add(reader) : end_probe(reader);
+      has_unread || was_begun ? unread.add(reader) : end_loan(reader);
     }
   }
   unread.apply(process);

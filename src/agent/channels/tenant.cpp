@@ -23,6 +23,15 @@ base::Descriptor borrow(const Lender& lender, const Tenant& tenant) {
   return {};
 }
 
+// Only while nothing else is happening to the tenant.
+template <typename Use>
+void with_loan(const Lender& lender, const Tenant& tenant, Use use) {
+  uint32_t undisturbed = Tenancy::kAttached;
+  if (!tenant.state->compare_exchange(undisturbed, Tenancy::kAttached | Tenancy::kLingerBegun)) return;
+  if (const base::Descriptor socket = borrow(lender, tenant)) use(socket.get());
+  end_loan(tenant);
+}
+
 // The reader may have drained its ring and put the program's value back just before this took effect. So this
 // undoes its own change then, and never one that someone else made.
 template <typename Value, typename Equal>
@@ -74,23 +83,31 @@ bool ResetOnClose::promise() {
   return true;
 }
 
-void send_probes(const Process& process, const std::vector<Tenant>& senders) {
+void send_loans(const Process& process, const std::vector<Tenant>& senders) {
   const Lender lender(process);
   for (const Tenant& sender : senders) {
-    uint32_t undisturbed = Tenancy::kAttached;
-    if (!sender.state->compare_exchange(undisturbed, Tenancy::kAttached | Tenancy::kLingerBegun)) continue;
-    if (const base::Descriptor socket = borrow(lender, sender)) {
+    with_loan(lender, sender, [](int socket) {
       // Leaving repair mode sends a probe even if the socket never entered it. It also clears SO_REUSEADDR.
-      const int reuse = socket_option<int>(socket.get(), SO_REUSEADDR);
+      const int reuse = socket_option<int>(socket, SO_REUSEADDR);
       const int off = TCP_REPAIR_OFF;
-      setsockopt(socket.get(), IPPROTO_TCP, TCP_REPAIR, &off, sizeof off);
-      if (reuse > 0) setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &reuse, sizeof reuse);
-    }
-    end_probe(sender);
+      setsockopt(socket, IPPROTO_TCP, TCP_REPAIR, &off, sizeof off);
+      if (reuse > 0) setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &reuse, sizeof reuse);
+    });
   }
 }
 
-void end_probe(const Tenant& sender) {
+void widen_send_buffer(const Process& process, const Tenant& sender, uint32_t bytes) {
+  with_loan(Lender(process), sender, [bytes](int socket) {
+    constexpr int kSendBufferLocked = 1;
+    const int locks = socket_option<int>(socket, SO_BUF_LOCK);
+    if ((locks & kSendBufferLocked) != 0 || socket_option<uint32_t>(socket, SO_SNDBUF) >= bytes) return;
+    const uint32_t half = bytes / 2;  // the kernel doubles it, and locks it
+    setsockopt(socket, SOL_SOCKET, SO_SNDBUFFORCE, &half, sizeof half);
+    setsockopt(socket, SOL_SOCKET, SO_BUF_LOCK, &locks, sizeof locks);
+  });
+}
+
+void end_loan(const Tenant& sender) {
   constexpr int kTries = 8;  // honest parties set a few bits, once each
   uint32_t state = sender.state->load();
   for (int tries = 0; tries < kTries; ++tries) {

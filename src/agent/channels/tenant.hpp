@@ -41,8 +41,10 @@ class ResetOnClose {
 };
 
 // Sends a window probe on each kernel connection, so that firewalls on its way keep their state.
-void send_probes(const Process& process, const std::vector<Tenant>& senders);
-// Takes the mark of a probe off a tenant. Never waits.
-void end_probe(const Tenant& sender);
+void send_loans(const Process& process, const std::vector<Tenant>& senders);
+// See wire::Widen.
+void widen_send_buffer(const Process& process, const Tenant& sender, uint32_t bytes);
+// Takes the mark that those two leave while they work off a tenant. Never waits.
+void end_loan(const Tenant& sender);
 
 }  // namespace nearwire::agent

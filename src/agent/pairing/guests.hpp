@@ -58,6 +58,7 @@ class Guests : Session::Handler {
   void unread(Session& session, const wire::Unread& message) override {
     channels_.unread(session.vm(), message);
   }
+  void widen(Session& session, const wire::Widen& message) override { channels_.widen(session, message); }
   void end(Session& session) override;
 
   asio::io_context& loop_;

@@ -40,6 +40,10 @@ bool is_valid(const wire::Taken& taken) {
   return taken.descriptor >= 0;
 }
 
+bool is_valid(const wire::Widen& widen) {
+  return widen.side < 2 && widen.slot < channel::kSlots;
+}
+
 bool is_valid(const wire::Challenge& /*challenge*/) {
   return true;
 }
@@ -84,6 +88,8 @@ Request parse_request(std::span<const std::byte> bytes, size_t descriptors) {
       return parse_as<wire::HandBack>(bytes, descriptors == 2);
     case wire::Type::kTaken:
       return parse_as<wire::Taken>(bytes, descriptors == 2);
+    case wire::Type::kWiden:
+      return parse_as<wire::Widen>(bytes, descriptors == 0);
     case wire::Type::kChallenge:
       return parse_as<wire::Challenge>(bytes, descriptors == 0);
     default:

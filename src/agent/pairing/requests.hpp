@@ -16,7 +16,7 @@ struct Ended {};    // the guest has closed the socket
 struct Nothing {};  // no message has come yet
 
 using Request = std::variant<Malformed, Ended, Nothing, wire::Hello, wire::Offer, wire::Mapped, wire::Grow,
-                             wire::Unread, wire::HandBack, wire::Taken, wire::Challenge>;
+                             wire::Unread, wire::HandBack, wire::Taken, wire::Challenge, wire::Widen>;
 
 // A message, if its type, size, versions, ranges and number of descriptors are all right. Otherwise
 // Malformed.

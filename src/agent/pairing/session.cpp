@@ -110,6 +110,8 @@ void Session::handle_request() {
     handler_.grow(*this, *grow);
   } else if (const auto* unread = std::get_if<wire::Unread>(&request)) {
     handler_.unread(*this, *unread);
+  } else if (const auto* widen = std::get_if<wire::Widen>(&request)) {
+    handler_.widen(*this, *widen);
   } else {
     log::debug("guest_dropped", {{"vm", vm_.spec.name}, {"pid", process_->pid()}, {"flooding", flooding}});
     return handler_.end(*this);

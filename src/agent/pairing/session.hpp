@@ -30,6 +30,7 @@ class Session : public std::enable_shared_from_this<Session> {
     virtual void mapped(Session& session, const wire::Mapped& mapped) = 0;
     virtual void grow(Session& session, const wire::Grow& grow) = 0;
     virtual void unread(Session& session, const wire::Unread& unread) = 0;
+    virtual void widen(Session& session, const wire::Widen& widen) = 0;
     virtual void end(Session& session) = 0;
   };
 

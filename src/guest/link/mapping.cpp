@@ -26,10 +26,11 @@ size_t bytes_with(uint32_t blocks) {
   return kControlBytes + size_t{blocks} * channel::kBlockBytes;
 }
 
-bool may_take(size_t bytes) {
+// Growth leaves a quarter of that for new channels.
+bool may_take(size_t bytes, bool is_growth = false) {
   rlimit limit{};
   return sys(SYS_prlimit64, 0, RLIMIT_AS, nullptr, &limit) == 0 &&
-         address_space + bytes <= limit.rlim_cur / kPartOfAddressSpace;
+         address_space + bytes <= limit.rlim_cur / kPartOfAddressSpace / 4 * (is_growth ? 3 : 4);
 }
 
 bool map_blocks(Mapping& mapping, uint32_t blocks) {
@@ -46,9 +47,9 @@ bool map_ahead(Mapping& mapping) {
   const uint32_t wanted = std::min(header.blocks_wanted.load(), channel::kBlocks);
   const uint32_t before = mapping.view.mapped_blocks.load();
   for (const uint32_t blocks : {channel::blocks_to_map(wanted), wanted}) {
-    if (blocks <= before || !may_take(bytes_with(blocks) - bytes_with(before)) ||
-        !map_blocks(mapping, blocks))
-      continue;
+    const bool is_growth = before > 0 || blocks > wanted;
+    if (blocks <= before || !may_take(bytes_with(blocks) - bytes_with(before), is_growth)) continue;
+    if (!map_blocks(mapping, blocks)) continue;
     header.mapped_blocks[mapping.side].store(blocks);
     return true;
   }

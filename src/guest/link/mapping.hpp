@@ -112,8 +112,5 @@ inline void hold(Mapping& mapping) {
   ++mapping.onlookers;
 }
 void let_go(Mapping& mapping);
-inline void remove_onlooker(Mapping& mapping) {
-  let_go(mapping);
-}
 
 }  // namespace nearwire::guest

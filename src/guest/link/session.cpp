@@ -160,14 +160,22 @@ void forget_session() {
 }
 
 bool ask_for_blocks(const Mapping& mapping) {
-  if (!process_lock.try_lock()) return false;  // out of order: the caller holds a socket's lock
-  begin_session();                             // with the agent's successor, if the first try came too soon
+  if (front::this_thread().in_vfork || !process_lock.try_lock()) return false;
+  begin_session();  // with the agent's successor, if the first try came too soon
   Atomic<uint32_t>& starved = mapping.shared->header.starved;
-  const bool asked =
-      starved.exchange(1) != 0 || send_to_agent(wire::Grow{.unused = 0, .channel = mapping.id});
-  if (!asked && !agent_is_gone) starved.store(0);
+  // With no agent it stays set, and a successor clears it.
+  if (starved.exchange(1) == 0 && !send_to_agent(wire::Grow{.unused = 0, .channel = mapping.id}) &&
+      has_agent())
+    starved.store(0);
   process_lock.unlock();
-  return asked;
+  return true;
+}
+
+bool ask_to_widen(const wire::Widen& request) {
+  if (front::this_thread().in_vfork || !process_lock.try_lock()) return false;
+  send_to_agent(request);
+  process_lock.unlock();
+  return true;
 }
 
 wire::Reason process_barrier() {

@@ -15,20 +15,14 @@
 #include "guest/link/dialing.hpp"
 #include "guest/link/mapping.hpp"
 #include "guest/link/notices.hpp"
-#include "guest/socket/records.hpp"
 #include "protocol/wire/messages.hpp"
 
 namespace nearwire::guest {
 
-inline void attend() {
-  handle_agent_notices();
-}
-inline bool map_mailbox() {
-  return true;
-}
-
-// Takes process_lock if it is free. True if the agent has been asked for more of the channel's pool.
+// These two are for a writer that holds its socket's lock, and so may not wait for process_lock. They are
+// false if that was taken, and the caller asks again at its next write.
 bool ask_for_blocks(const Mapping& mapping);
+bool ask_to_widen(const wire::Widen& request);
 
 // Whether a session is lacking, and it is time to try for one.
 bool session_is_due();

@@ -148,14 +148,21 @@ void widen_send_buffer(Socket& socket, size_t bytes) {
   if (socket.has(Fact::kBufferIsWide)) return;
   const uint32_t on_tcp = socket.out.tcp.bytes - socket.out.ring.ring().tcp_taken.load();
   if (on_tcp + bytes <= socket.options.sure_room) return;
-  socket.note(Fact::kBufferIsWide);
+  const wire::Widen request{.side = socket.side,
+                            .slot = socket.slot_index,
+                            .channel = socket.mapping->id,
+                            .bytes = static_cast<uint32_t>(greatest_automatic_buffer())};
   int locks = kSendBufferLocked;
   uint32_t size = 0;
   get_option(socket.descriptor, SOL_SOCKET, SO_BUF_LOCK, locks);
   get_option(socket.descriptor, SOL_SOCKET, SO_SNDBUF, size);
-  if ((locks & kSendBufferLocked) != 0 || size >= widest_buffer()) return;
-  set_send_buffer(socket.descriptor, widest_buffer());
-  set_option(socket.descriptor, SOL_SOCKET, SO_BUF_LOCK, locks);
+  const bool is_automatic = (locks & kSendBufferLocked) == 0;
+  if (is_automatic && size < widest_buffer()) {
+    set_send_buffer(socket.descriptor, widest_buffer());
+    set_option(socket.descriptor, SOL_SOCKET, SO_BUF_LOCK, locks);
+  }
+  const bool needs_agent = is_automatic && std::max(size, widest_buffer()) < request.bytes;
+  if (!needs_agent || ask_to_widen(request)) socket.note(Fact::kBufferIsWide);
 }
 
 void ask_for_more_room(Mapping& mapping) {

@@ -124,7 +124,7 @@ struct Tenancy {
   // Guest, with kLeft: nothing is unread. It waits only so long, so an agent that is late undoes its own
   // change.
   static constexpr uint32_t kDrained = 64;
-  // Agent, with kLingerBegun. Without it, the agent has borrowed the socket only to send a probe.
+  // Agent, with kLingerBegun. Without it, the agent has borrowed the socket for something else.
   static constexpr uint32_t kLingerWanted = 1 << 15;
 
   Atomic<uint32_t> state;

@@ -49,6 +49,7 @@ enum class Type : uint32_t {
   kUnread,
   kTaken,
   kChallenge,
+  kWiden,
 };
 
 // Sent first, by a guest that cannot see that the other end is root. The agent sends it back with the guest's
@@ -132,6 +133,20 @@ struct Grow {
   Type type = Type::kGrow;
   uint32_t unused;
   uint64_t channel;
+};
+
+// The sender's socket in this slot is about to spill into TCP, and its send buffer is smaller than TCP's
+// would have grown by now. The guest may set no more than net.core.wmem_max, so the agent sets it, unless the
+// program has chosen a size.
+struct Widen {
+  static constexpr uint32_t kMostBytes = 4 << 20;  // the default of net.ipv4.tcp_wmem
+
+  Type type = Type::kWiden;
+  uint16_t side;
+  uint16_t slot;
+  uint64_t channel;
+  uint32_t bytes;
+  uint32_t unused = 0;
 };
 
 // The guest has sealed and left a slot, and keeps the socket, while the other end has bytes unread. The agent
