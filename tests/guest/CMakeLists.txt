@@ -2,6 +2,6 @@ find_package(GTest REQUIRED)
 
 # Parts of the guest that need no front end.
 set(socket ${PROJECT_SOURCE_DIR}/src/guest/socket)
-add_executable(guest_test state_test.cpp turn_test.cpp ${socket}/state.cpp ${socket}/turn.cpp)
+add_executable(guest_test payoff_test.cpp state_test.cpp turn_test.cpp ${socket}/state.cpp ${socket}/turn.cpp)
 target_link_libraries(guest_test GTest::gtest_main)
 add_test(NAME guest.units COMMAND guest_test)

@@ -165,9 +165,13 @@
   unwind_without_frame
 .endm
 
+// A long write takes the slow path, where it can move up to a ring on its way. For writev and sendmsg, rdx is a
+// count or flags, and as a rule small.
 .macro write_path not_ours
   begin_call %edi, USE_WRITES
   check_direct 1f, .Lslow
+  cmp $LONG_WRITE, %rdx
+  jae .Lslow
   direct_syscall
   test %rax, %rax
   js .Ldirect_error

@@ -21,6 +21,7 @@
 
 #define TABLE_WORDS 0
 #define TABLE_SIZE 8
+#define LONG_WRITE 0x40000
 #define PATH_DIRECT 1
 #define PATH_BITS 7
 #define MAILBOX_NOTICES 4

@@ -25,8 +25,9 @@ void follow_new_socket(long descriptor, const Socket* listener = nullptr) {
   front::catch_all_calls();
   const Locked locked(process_lock);
   Socket* socket = follow_socket(static_cast<int>(descriptor), Holders::Start::kMadeHere);
-  if (socket != nullptr && listener != nullptr && listener->barrier == Reason::kSocketOption)
-    bar_from_rings(*socket, listener->barrier);
+  if (socket == nullptr || listener == nullptr) return;
+  if (listener->barrier == Reason::kSocketOption) bar_from_rings(*socket, listener->barrier);
+  note_listener(*socket, *listener);
 }
 
 // The number may have been closed where the guest could not see.
@@ -122,9 +123,10 @@ long open_epoll_set(const Call& call) {
 }
 
 long connect_socket(const Call& call) {
-  sa_family_t family = AF_INET;
-  if (static_cast<int>(call.arg[2]) >= static_cast<int>(sizeof family) &&
-      copy_from_outside(&family, pointer<void>(call.arg[1]), sizeof family) && family == AF_UNSPEC) {
+  sockaddr_in6 address{};
+  const auto size = static_cast<size_t>(std::clamp<int>(static_cast<int>(call.arg[2]), 0, sizeof address));
+  if (size >= sizeof(sa_family_t) && copy_from_outside(&address, pointer<void>(call.arg[1]), size) &&
+      address.sin6_family == AF_UNSPEC) {
     // The wait for another thread's hand-back comes first, and without the lock.
     if (Socket* socket = socket_at(call.arg[0])) InBothTurns{*socket};
     const Locked locked(process_lock);
@@ -132,7 +134,11 @@ long connect_socket(const Call& call) {
     return make(call);
   }
   const long result = front::block(call);
-  if (result == 0 || result == -EINPROGRESS) offer_if_eager(call.arg[0]);
+  if (result != 0 && result != -EINPROGRESS) return result;
+  if (Socket* socket = socket_at(call.arg[0]))
+    note_destination(*socket, &address,
+                     address.sin6_family == AF_INET ? offsetof(sockaddr_in, sin_zero) : size);
+  offer_if_eager(call.arg[0]);
   return result;
 }
 
@@ -149,6 +155,7 @@ Socket* adopt_socket(int descriptor, Origin origin) {
   if (socket == nullptr || state != kListening) return socket;
   load_read_options(*socket);
   advance(*socket, Event::kListen);
+  begin_service(*socket);
   return socket;
 }
 

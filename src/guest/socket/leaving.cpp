@@ -105,6 +105,8 @@ void leave_slot(Socket& socket) {
   give_up_tenancy(socket);
   note_leaving(socket);
   socket.read_at = std::max(socket.read_at, rough_time_of(incoming_of(socket).stamp.load()));
+  socket.written_at =
+      std::max(socket.written_at, rough_time_of(socket.outgoing(*socket.slot.load()).stamp.load()));
   socket.slot.store(nullptr);
   mapping.sockets[socket.slot_index].store(nullptr);
   socket.in.tcp.known = socket.out.tcp.known = false;
@@ -327,6 +329,7 @@ void close_socket(Socket& socket) {
   }
   if (socket.slot.load() != nullptr) leave_slot(socket);
   drop_saved(socket);
+  judge_offer(socket);
   advance(socket, Event::kClose);
 }
 

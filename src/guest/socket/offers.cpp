@@ -4,11 +4,14 @@
 
 #include <algorithm>
 #include <bit>
+#include <new>
+#include <span>
 
 #include "guest/link/session.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/option_list.hpp"
+#include "guest/socket/payoff.hpp"
 #include "guest/socket/readiness.hpp"
 #include "guest/socket/records.hpp"
 
@@ -20,10 +23,6 @@ namespace {
 
 using wire::Reason;
 
-// Traffic is a point a call, and one more for each kBytesPerPoint. A connection that serves one request stays
-// under the threshold, and so costs nothing.
-constexpr uint32_t kTrafficToOffer = 6;
-constexpr size_t kBytesPerPoint = 32768;
 // The agent's search of the VM's descriptor tables takes milliseconds.
 constexpr uint32_t kTrafficToSearch = 200;
 
@@ -44,6 +43,91 @@ uint64_t offers_made;
 constexpr int kLaneBits = 8;
 uint32_t generation;
 
+// A listener moves the levels to memory that its children share.
+Levels own_levels;
+Atomic<Levels*> shared_levels;
+
+Levels& levels() {
+  Levels* shared = shared_levels.load();
+  return shared != nullptr ? *shared : own_levels;
+}
+
+uint8_t service_number(const unsigned char* bytes, size_t size) {
+  uint32_t hash = 0;
+  for (const unsigned char byte : std::span(bytes, size)) hash = (hash + byte) * 0x9e3779b1;
+  return static_cast<uint8_t>(1 + (hash >> 16) % 255);
+}
+
+// A process that was given its connection may have been started for that alone, and end with it.
+bool is_in_process_of_its_own(const Socket& socket) {
+  return socket.holders.was_ever_shared() && !has_agent();
+}
+
+// Service 0 is that of connections that came by exec or were passed. A program that gets one has learnt
+// nothing yet.
+uint32_t points_to_offer(const Socket& socket) {
+  const uint32_t points =
+      Levels::points_to_offer(levels().of(socket.offering.service), !live_mappings.empty());
+  const bool is_untaught = socket.offering.service == 0 && is_in_process_of_its_own(socket);
+  return is_untaught ? std::max(points, kTrafficToSearch) : points;
+}
+
+// Once a connection has been offered, it is known to last.
+bool has_enough_traffic(const Socket& socket) {
+  return socket.offering.cookie != 0 || socket.offering.traffic >= points_to_offer(socket);
+}
+
+// A session begins with the first write, so that the agent can count the process's bytes. But it costs more
+// than a short connection does.
+bool wants_session(const Socket& socket) {
+  return !socket.holders.was_ever_shared() && session_is_due();
+}
+
+// A child may exit without closing its socket, so its offer counts as a loss until it has paid.
+void open_account(Socket& socket) {
+  Offering& offering = socket.offering;
+  offering.level = levels().of(offering.service);
+  offering.cost = live_mappings.empty() ? kPointsForChannel : kPointsForSlot;
+  if (socket.holders.was_ever_shared() && live_mappings.empty())
+    levels().note_loss(offering.service, offering.level);
+}
+
+void close_account_if_paid(Socket& socket) {
+  Offering& offering = socket.offering;
+  const uint64_t points = uint64_t{socket.in.ring_calls} + socket.out.ring_calls +
+                          (socket.in.ring_bytes + socket.out.ring_bytes) / kBytesPerPoint;
+  if (offering.cost == 0 || points < offering.cost) return;
+  offering.cost = 0;
+  levels().note_gain(offering.service, offering.level);
+}
+
+// NEARWIRE_EAGER must not slow a proxy that makes a connection for each request. So a process whose offers
+// keep losing leaves its non-blocking sockets to the usual rule for a while.
+class EagerLosses {
+ public:
+  void add() {
+    if (rough_now() >= until_.load()) {
+      until_.store(rough_now() + kSecond);
+      count_.store(0);
+    }
+    count_.fetch_add(1);
+  }
+  [[nodiscard]] bool are_too_many() const {
+    return count_.load() >= kMostInASecond && rough_now() < until_.load();
+  }
+
+ private:
+  static constexpr uint32_t kMostInASecond = 64;
+  Atomic<int64_t> until_;
+  Atomic<uint32_t> count_;
+};
+
+constinit EagerLosses eager_losses;
+
+bool is_nonblocking(const Socket& socket) {
+  return (sys(SYS_fcntl, socket.descriptor, F_GETFL) & O_NONBLOCK) != 0;
+}
+
 bool wants_slot(const Socket& socket) {
   const State state = socket.state.load();
   return (state == State::kFresh || state == State::kOffered) && process_barrier() == Reason::kNone &&
@@ -53,14 +137,6 @@ bool wants_slot(const Socket& socket) {
 bool offer_is_due(const Socket& socket) {
   return socket.is(State::kFresh) && wants_slot(socket) &&
          rough_now() >= std::max(socket.offering.not_before, socket.offering.retry_at);
-}
-
-// A second request shows that the connection is kept. In a process that has channels, a slot costs little.
-void count_turn(Offering& offering, bool sent) {
-  constexpr uint8_t kSecondRequest = 3;
-  if (offering.traffic >= kTrafficToOffer || (offering.turns > 0 && offering.sent_last == sent)) return;
-  offering.sent_last = sent;
-  if (++offering.turns >= kSecondRequest && !live_mappings.empty()) offering.traffic = kTrafficToOffer;
 }
 
 bool read_endpoint(long call, int descriptor, wire::Endpoint& endpoint) {
@@ -124,6 +200,7 @@ void offer(Socket& socket) {
   message.lane = socket.offering.lane + (generation << kLaneBits);
   if (!session_has_room_for_offer() || !send_to_agent(message))
     return back_off(socket, Reason::kLittleTraffic);
+  if (socket.offering.cookie == 0) open_account(socket);
   socket.offering.token = message.token;
   socket.offering.cookie = message.cookie;
   socket.offering.peer_hash = hash_of(message.remote);
@@ -211,17 +288,36 @@ bool is_worth_steps(const Socket& socket, size_t bytes) {
   return bytes >= 2 * kStepBytes && socket.offering.tcp_bytes < kMostBytesInSteps && wants_slot(socket);
 }
 
+// The direct path sees no sizes, so a socket that has yet to be offered takes the slow path every so often.
 // Another thread may be changing the state, so no allowance is for ever.
 void allow_direct_calls(Socket& socket) {
   constexpr uint32_t kWithNothingToDo = 1024;
-  constexpr uint32_t kBetweenTries = 7;
+  constexpr uint32_t kBetweenLooks = 15;
+  close_account_if_paid(socket);
   if (socket.path != Path::kDirect || socket.error.load() != 0) return;
+  Offering& offering = socket.offering;
   uint32_t calls = kWithNothingToDo;
-  if (socket.is(State::kFresh) && wants_slot(socket))
-    calls = socket.offering.traffic < kTrafficToOffer ? 0 : kBetweenTries;
-  if (eager && !socket.offering.was_awaited) calls = 0;
-  socket.offering.direct_calls = calls;
+  if (socket.is(State::kFresh) && wants_slot(socket)) {
+    // The call that makes up the points must be a slow one. If that one moved no bytes, the next is slow too.
+    const uint32_t lacking = has_enough_traffic(socket) ? 0 : points_to_offer(socket) - offering.traffic;
+    const bool is_due = lacking <= 1 && offer_is_due(socket) && !offering.has_tried;
+    calls = is_due || wants_session(socket) ? 0
+            : lacking > 0                   ? std::min(lacking - 1, kBetweenLooks)
+                                            : kBetweenLooks / 2;
+  }
+  if (eager && !offering.was_awaited) calls = 0;
+  offering.direct_calls = calls;
   socket.direct_calls_left = static_cast<int32_t>(calls);
+}
+
+void note_destination(Socket& socket, const void* address, size_t size) {
+  socket.offering.service = service_number(static_cast<const unsigned char*>(address), size);
+  allow_direct_calls(socket);
+}
+
+void note_listener(Socket& socket, const Socket& listener) {
+  socket.offering.service = listener.offering.service;
+  allow_direct_calls(socket);
 }
 
 void note_foreign_epoll_set() {
@@ -231,27 +327,28 @@ void note_foreign_epoll_set() {
 void count_tcp_traffic(Socket& socket, size_t bytes, bool sent) {
   Offering& offering = socket.offering;
   if (sent) add_tcp_bytes(bytes);
-  const uint32_t direct_calls =
-      std::exchange(offering.direct_calls, 0) - std::max(socket.direct_calls_left, 0);
-  if (offering.traffic < kTrafficToSearch) offering.traffic += 1 + direct_calls + bytes / kBytesPerPoint;
+  // This call stands for the direct ones before it.
+  const uint32_t calls = 1 + std::exchange(offering.direct_calls, 0) - std::max(socket.direct_calls_left, 0);
+  offering.traffic = std::min<uint64_t>(offering.traffic + calls * (1 + bytes / kBytesPerPoint), UINT16_MAX);
   hurry_if_busy(offering, bytes);
-  count_turn(offering, sent);
-  const bool due = (offering.traffic >= kTrafficToOffer || eager) && offer_is_due(socket);
-  // A session begins with the first write, so that the agent can count the process's bytes.
-  if (!due && !(sent && session_is_due())) return;
+  const bool due = has_enough_traffic(socket) && offer_is_due(socket);
+  offering.has_tried = due;
+  if (!due && !(sent && wants_session(socket))) return;
   const Locked locked(process_lock);
   if (begin_session() && due) offer(socket);
 }
 
 void offer_eagerly(Socket& socket, int flags) {
   if (socket.offering.was_awaited || socket.is(State::kListening)) return;
+  socket.offering.was_awaited = eager_losses.are_too_many() && is_nonblocking(socket);
+  if (socket.offering.was_awaited) return;
   if (offer_is_due(socket)) {
     const Locked locked(process_lock);
     offer(socket);
   }
   if (socket.is(State::kFresh) || (flags & MSG_DONTWAIT) != 0) return;
   socket.offering.was_awaited = true;
-  if ((sys(SYS_fcntl, socket.descriptor, F_GETFL) & O_NONBLOCK) != 0) return;
+  if (is_nonblocking(socket)) return;
   for (const int64_t until = rough_now() + kEagerWait; rough_now() < until && !signal_is_held();
        nap(20 * kMicrosecond)) {
     handle_agent_notices();
@@ -285,6 +382,24 @@ void void_offers() {
   for (Socket& socket : sockets) {
     if (socket.is(State::kOffered)) advance(socket, Event::kOfferEnds);
   }
+}
+
+void begin_service(Socket& listener) {
+  wire::Endpoint own{};
+  read_endpoint(SYS_getsockname, listener.descriptor, own);
+  listener.offering.service = service_number(reinterpret_cast<const unsigned char*>(&own), sizeof own);
+  if (shared_levels.load() != nullptr) return;
+  if (void* page = map_memory(sizeof(Levels), MAP_SHARED | MAP_ANONYMOUS))
+    shared_levels.store(new (page) Levels(own_levels));
+}
+
+// An offer that was never answered has cost little beside a connection that went on for long.
+void judge_offer(Socket& socket) {
+  close_account_if_paid(socket);
+  const Offering& offering = socket.offering;
+  if (offering.cost == 0 || offering.traffic >= Levels::points_to_offer(Levels::kHighest, false)) return;
+  levels().note_loss(offering.service, offering.level);
+  if (eager) eager_losses.add();
 }
 
 void note_leaving(Socket& socket) {

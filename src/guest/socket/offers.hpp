@@ -19,6 +19,9 @@ inline constexpr size_t kStepBytes = 128 << 10;
 bool is_worth_steps(const Socket& socket, size_t bytes);
 // At the end of a slow call. Decides how many calls may take the direct path before the next slow one.
 void allow_direct_calls(Socket& socket);
+// Each says which service a new connection belongs to (payoff.hpp), and lets its first calls go direct.
+void note_destination(Socket& socket, const void* address, size_t size);
+void note_listener(Socket& socket, const Socket& listener);
 // A set that came from another program may hold the sockets that came with it, so those stay on TCP.
 void note_foreign_epoll_set();
 
@@ -36,6 +39,10 @@ void accept_slot(const wire::Attach& message);
 void accept_refusal(const wire::Refuse& message);
 // The offers made so far are lost, and will be made again.
 void void_offers();
+// For a socket that has begun to listen.
+void begin_service(Socket& listener);
+// As the socket closes. Tells its service whether its offer has paid.
+void judge_offer(Socket& socket);
 // Just before the socket leaves its slot.
 void note_leaving(Socket& socket);
 // The socket, which has no running rings, is about to be passed on.

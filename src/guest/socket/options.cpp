@@ -159,8 +159,7 @@ void add_rings_to_info(Socket& socket, const Call& call) {
   const int64_t arrived_at =
       std::max(socket.read_at, slot != nullptr ? rough_time_of(socket.incoming(*slot).stamp.load()) : 0);
   const int64_t written_at =
-      std::max(socket.out.ring_bytes != 0 ? socket.out.written_at : 0,
-               slot != nullptr ? rough_time_of(socket.outgoing(*slot).stamp.load()) : 0);
+      std::max(socket.written_at, slot != nullptr ? rough_time_of(socket.outgoing(*slot).stamp.load()) : 0);
   bring_forward(info.tcpi_last_data_recv, arrived_at);
   bring_forward(info.tcpi_last_data_sent, written_at);
   bring_forward(info.tcpi_last_ack_recv, std::max(arrived_at, written_at));

@@ -21,11 +21,13 @@ inline void add_ring_bytes(Thread& thread, size_t count) {
 
 // With the receiving turn.
 inline void count_ring_bytes_read(Socket& socket, size_t count) {
+  ++socket.in.ring_calls;
   record_at(socket.in.record).ring_received.store_release(socket.in.ring_bytes += count);
 }
 
 // With the sending turn.
 inline void count_ring_bytes_written(Socket& socket, size_t count, Thread& thread) {
+  ++socket.out.ring_calls;
   record_at(socket.out.record).ring_sent.store_release(socket.out.ring_bytes += count);
   add_ring_bytes(thread, count);
 }

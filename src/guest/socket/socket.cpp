@@ -100,7 +100,8 @@ Socket* new_socket(int descriptor, Holders::Start start) {
   if (socket == nullptr) return nullptr;
   socket->in.tcp = socket->out.tcp = {};
   socket->in.ring_bytes = socket->out.ring_bytes = socket->tcp_under_way = 0;
-  socket->read_at = 0;
+  socket->in.ring_calls = socket->out.ring_calls = 0;
+  socket->read_at = socket->written_at = 0;
   socket->in.nonblocking = false;
   socket->facts.store_release(0);
   socket->barrier = wire::Reason::kNone;
@@ -121,6 +122,7 @@ void advance(Socket& socket, Event event) {
   // The next call is a slow one, and decides how many may then go direct.
   socket.direct_calls_left = 0;
   socket.offering.direct_calls = 0;
+  socket.offering.has_tried = false;
   refresh_path(socket);
   fill_record(socket);
 }
@@ -157,6 +159,7 @@ void inherit(Socket& socket) {
     socket.tcp_under_way = 0;
     socket.sleeping_writes.store(0);
   }
+  if (socket.offering.cost != 0) socket.offering.cost = 0;  // the parent judges its own offer
   if (socket.slot.load() != nullptr) socket.note(Fact::kIsHeir);
   if (successor(socket.state.load(), Event::kBirth) != socket.state.load()) advance(socket, Event::kBirth);
 }

@@ -46,6 +46,7 @@ struct alignas(64) Receiving {
   channel::Reader ring;
   TcpCount tcp;
   uint64_t ring_bytes;  // read from rings, ever
+  uint32_t ring_calls;  // the reads that got them
   bool was_empty;       // the last read found nothing, so the next asks whether the kernel has news
   bool nonblocking;     // O_NONBLOCK, for both directions. See KernelOptions
 };
@@ -57,7 +58,7 @@ struct alignas(64) Sending {
   channel::Writer ring;
   TcpCount tcp;
   uint64_t ring_bytes;  // written to rings, ever
-  int64_t written_at;   // rough_now at the last such write
+  uint32_t ring_calls;  // the records that held them
   uint32_t limit;       // the most that may be unread in the ring
   uint16_t slot_index;
 };
@@ -86,9 +87,11 @@ struct Offering {
   int64_t retry_at;    // after a refusal
   uint64_t tcp_bytes;  // moved by slow calls since it last took a slot
   uint8_t refusals;
-  uint8_t turns;  // runs of calls in one direction, up to what matters
-  bool sent_last;
-  bool was_awaited;  // NEARWIRE_EAGER has waited for its slot
+  uint8_t service;   // see payoff.hpp
+  uint8_t level;     // the service's, when it was first offered
+  uint16_t cost;     // the points that its rings must carry for that offer to pay, until they have
+  bool has_tried;    // the last slow call that moved bytes tried to offer it
+  bool was_awaited;  // NEARWIRE_EAGER has done all that it will for it
   bool was_parted;   // a sealed channel took it off rings that it had used
   struct {
     uint64_t
@@ -115,8 +118,8 @@ enum class Fact : uint16_t {
   kShutForReading = 16,  // by the program
   kHasFailed = 32,       // the program has been given a fatal error
   kKeepsOwnName = 64,    // the guest has disconnected it, and answers getsockname from `own_name`
-  kBufferIsWide = 512,   // its send buffer has been given its greatest size, or has the program's
   kOwesHandBack = 256,   // a thread that held process_lock has left its hand-back for later
+  kBufferIsWide = 512,   // its send buffer has been given its greatest size, or has the program's
   kCloseIsPutOff = 128,  // a short call had a turn at the last close, and counts as a user until it is over
 };
 
@@ -144,7 +147,8 @@ struct alignas(64) Socket : File {
   uint32_t slots_taken_before;  // the process's count of slots, just after it took this one. See joining.cpp
   uint64_t tcp_under_way;       // bytes that slow calls may yet send. Under the sending turn
   int64_t read_at;              // rough_now at the last read that left ring bytes behind
-  Atomic<SavedBytes*> saved;    // set under the receiving turn, and dropped under both
+  int64_t written_at;  // the same for a write behind unread bytes, which the ring's stamp does not show
+  Atomic<SavedBytes*> saved;  // set under the receiving turn, and dropped under both
   PendingError error;
   KernelOptions options;
   HeldOptions

@@ -61,7 +61,7 @@ inline constexpr int kRingSendFlags =
 // Before a record is committed behind `unread` bytes, with the sending turn. `now` is the time-stamp counter.
 inline void stamp_write(Socket& socket, uint32_t unread, uint64_t now) {
   if (unread == 0) return socket.out.ring.ring().stamp.store_release(now);
-  socket.out.written_at = rough_time_of(now);
+  socket.written_at = rough_time_of(now);
 }
 
 // Each returns what the system call would, or kRestart. With no lock held.
