@@ -79,6 +79,37 @@ class Driver {
     bool reader_died_silently = false;  // its FIN had gone before
   };
 
+  struct Watching {
+    int edge_events = 0;    // what an edge-triggered watch asks for, or 0
+    bool was_woken = false;  // by the guest's or the agent's work on the kernel's socket, since the last wait
+  };
+
+  // A hand-back, or the reset that stands for a peer's death, wakes the kernel's watchers. So an edge-triggered
+  // watch may then get one more event than on TCP, whose mask must be true.
+  bool is_spurious_edge(const Step& step, const Answer& kernel, const Answer& nearwire) {
+    Watching& watch = watches_[step.end];
+    if (step.action != Action::kEvents || !std::exchange(watch.was_woken, false)) return false;
+    return watch.edge_events != 0 && kernel.result == 0 &&
+           nearwire.result == (ask(0, {Action::kPoll, step.end}).result & (watch.edge_events | kHup | kErr));
+  }
+
+  void note_watching(const Step& step) {
+    const Action action = step.action;
+    const auto is = [&](const auto& ways, std::string_view way) { return ways[step.variant] == way; };
+    if (action == Action::kWatch) {
+      watches_[step.end].edge_events = is(kWatchModes, "edge")       ? kIn | kOut | kPri | kRdHup
+                                       : is(kWatchModes, "edge-in")  ? kIn
+                                       : is(kWatchModes, "edge-out") ? kOut
+                                                                     : 0;
+    }
+    if ((action == Action::kFork && !is(kReaderWays, "fork")) || action == Action::kLowWater)
+      watches_[step.end].was_woken = true;
+    // Urgent data makes its reader hand back.
+    if (action == Action::kDie || action == Action::kUrgent || action == Action::kDismiss) {
+      watches_[1 - step.end].was_woken = true;
+    }
+  }
+
   Answer ask(int path, const Step& step) {
     const int end = ends_[path][step.end];
     Answer answer;
@@ -108,6 +139,7 @@ class Driver {
       ask(path, {Action::kAccept, 1});
     }
     from_[0] = from_[1] = {};
+    watches_[0] = watches_[1] = {};
     undisturbed_ = true;
   }
 
@@ -147,6 +179,7 @@ class Driver {
     const bool makes_news = ends || (sends && out.reader_died_silently);
     const long before = makes_news ? compare({Action::kPoll, watcher}).result : 0;
     const Answer answer = compare(step);
+    note_watching(step);
     if (makes_news) await_news(watcher, before);
     out.writer_shut_down |= step.action == Action::kShutdown && step.variant != SHUT_RD;
     from_[1 - step.end].reader_died_silently |= step.action == Action::kDie && out.writer_shut_down;
@@ -161,7 +194,7 @@ class Driver {
     const Action action = step.action;
     const bool sends = action == Action::kSend || action == Action::kUrgent || action == Action::kChildSend;
     log_ << step << " -> " << Outcome{kernel.result} << (nearwire.ring_bytes > 0 ? " (ring)\n" : "\n");
-    if (!nearwire.same_as(kernel)) {
+    if (!is_spurious_edge(step, kernel, nearwire) && !nearwire.same_as(kernel)) {
       log_ << "  but Nearwire gave " << Outcome{nearwire.result}
            << (nearwire.digest != kernel.digest ? ", other bytes" : "") << ", SIGPIPEs " << nearwire.sigpipes
            << " for " << kernel.sigpipes;
@@ -239,6 +272,7 @@ class Driver {
   bool apart_ = false;
   bool undisturbed_ = true;  // no step so far may keep the connection on TCP for good
   Direction from_[2];
+  Watching watches_[2];
   std::ostringstream log_{std::ios::ate};
   Totals totals_;
 };
