@@ -35,7 +35,7 @@ def run_driver(lab, shard, seed, count, mix):
     numbers = [end.fileno() for end in ends]
     addresses = [lab.addr(vms[1]), lab.addr(vms[1], ipv6=True)]
     command = [TEST_BIN / "differential_driver", *addresses, *map(str, numbers), mix]
-    env = os.environ | {"RC_PARAMS": f"seed={seed} max_success={count} max_size=80"}
+    env = os.environ | {"RC_PARAMS": f"seed={seed} max_success={count} max_size=80 " + os.environ.get("RC_PARAMS", "")}
     start = functools.partial(Process, command, env=env, pass_fds=numbers)
     return serve_migrations(lab, start, vms.__getitem__)
 

@@ -68,7 +68,7 @@ bool send_with_descriptors(long socket, const void* message, size_t size, int fi
   rights.cmsg_level = SOL_SOCKET;
   rights.cmsg_type = SCM_RIGHTS;
   __builtin_memcpy(CMSG_DATA(&rights), descriptors, sizeof descriptors);
-  return sys(SYS_sendmsg, socket, &header, MSG_DONTWAIT | MSG_NOSIGNAL) > 0;
+  return sys(SYS_sendmsg, socket, &header, MSG_DONTWAIT | MSG_NOSIGNAL) >= 0;
 }
 
 }  // namespace nearwire::guest

@@ -18,9 +18,8 @@
 namespace nearwire::guest {
 namespace {
 
-// A program looks at its descriptors a block at a time, and goes on for as long as it finds a bequest in
-// each.
-constexpr int kBlock = 256;
+// A program that has found a bequest looks on at its descriptors for as long as each block of so many has a socket.
+constexpr int kBlock = 1024;
 
 // The number of a kBequestMark has the heir's process id, and 1 more than its parcel's descriptor. It is
 // even, so that no two marks touch.
@@ -119,7 +118,7 @@ class Departure {
     if (socket == nullptr || socket->is(State::kListening) || !may_succeed()) return;
     const bool is_found = has_guest_ && descriptor < end_of_search_;
     // It is another descriptor of a socket that has been dealt with.
-    if (is_found && Bequest(descriptor).find()) return;
+    if (is_found && Bequest(descriptor).find()) return note_found(descriptor);
     do_without_slot(*socket, patience_);
     bool is_alone = false;
     {
@@ -132,13 +131,12 @@ class Departure {
     // A held error is reported once, so it can go in a parcel only if no holder stays behind.
     if (!is_found || (!is_alone && socket->error.load() != 0)) hand_back(*socket, patience_);
     if (!is_found) return;
-    if (bequeath(*socket, descriptor)) {
-      end_of_search_ = std::max(end_of_search_, (descriptor / kBlock + 2) * kBlock);
-    } else {
-      set_lasting_mark(descriptor, wire::kOutsideMark);
-      hand_back(*socket, patience_);
-    }
+    if (bequeath(*socket, descriptor)) return note_found(descriptor);
+    set_lasting_mark(descriptor, wire::kOutsideMark);
+    hand_back(*socket, patience_);
   }
+
+  void note_found(int descriptor) { end_of_search_ = (descriptor / kBlock + 2) * kBlock; }
 
   static bool bequeath(Socket& socket, int descriptor) {
     if (!needs_parcel(socket)) return Bequest(descriptor).make(-1);
@@ -162,11 +160,10 @@ bool is_socket(int descriptor) {
   return sys(SYS_fstat, descriptor, &inode) == 0 && S_ISSOCK(inode.st_mode);
 }
 
-// False if it has none.
-bool adopt_bequest(int descriptor) {
+void adopt_bequest(int descriptor) {
   const Bequest bequest(descriptor);
   const auto parcel = find_mark(descriptor, wire::kBequestMark) ? bequest.find() : std::nullopt;
-  if (!parcel) return false;
+  if (!parcel) return;
   bequest.remove();
   const bool sees_all_calls = front::catch_all_calls();
   Socket* socket = adopt_socket(descriptor, Origin::kBequest);
@@ -176,20 +173,22 @@ bool adopt_bequest(int descriptor) {
   }
   if (socket == nullptr || !sees_all_calls) set_lasting_mark(descriptor, wire::kOutsideMark);
   if (socket != nullptr && !sees_all_calls) pin_to_kernel(*socket, wire::Reason::kRawSystemCalls);
-  return true;
 }
 
-// poll refuses more entries than the descriptor limit, and then this takes them a few at a time.
+// poll refuses more entries than the descriptor limit, so this may have to take fewer at a time.
 template <typename Visit>
 void for_each_open_in_block(int first, Visit visit) {
-  constexpr int kFew = 4;
-  pollfd entries[kBlock];
-  for (int index = 0; index < kBlock; ++index) entries[index] = {first + index, 0, POLLNVAL};
-  if (sys(SYS_poll, entries, kBlock, 0) < 0) {
-    for (int index = 0; index < kBlock; index += kFew) sys(SYS_poll, entries + index, kFew, 0);
-  }
-  for (const pollfd& entry : entries) {
-    if (entry.revents != POLLNVAL) visit(entry.fd);
+  pollfd entries[256];
+  for (int count = std::size(entries), next = first; count > 0 && next < first + kBlock;) {
+    for (int index = 0; index < count; ++index) entries[index] = {next + index, 0, 0};
+    if (const long result = sys(SYS_poll, entries, count, 0); result < 0) {
+      count /= result == -EINTR ? 1 : 2;
+      continue;
+    }
+    for (int index = 0; index < count; ++index) {
+      if (entries[index].revents != POLLNVAL) visit(next + index);
+    }
+    next += count;
   }
 }
 
@@ -225,7 +224,9 @@ void adopt_bequests() {
   for (bool has_found = true; has_found; end += kBlock) {
     has_found = false;
     for_each_open_in_block(
-        end, [&](int descriptor) { has_found |= is_socket(descriptor) && adopt_bequest(descriptor); });
+        end, [&](int descriptor) { if (!is_socket(descriptor)) return;
+ adopt_bequest(descriptor);
+ has_found = sockets.count() != 0; });
   }
   if (sockets.count() == 0) return;
   // What else came with those sockets may be a copy of one, or may watch them.

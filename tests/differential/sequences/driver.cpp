@@ -95,7 +95,7 @@ class Driver {
 
   void note_watching(const Step& step) {
     const Action action = step.action;
-    const auto is = [&](const auto& ways, std::string_view way) { return ways[step.variant] == way; };
+    const auto is = [&](const auto& ways, std::string_view way) { return ways.at(step.variant) == way; };
     if (action == Action::kWatch) {
       watches_[step.end].edge_events = is(kWatchModes, "edge")       ? kIn | kOut | kPri | kRdHup
                                        : is(kWatchModes, "edge-in")  ? kIn

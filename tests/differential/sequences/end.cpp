@@ -299,6 +299,7 @@ class End {
     if (copy < 0) return -1;
     epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, socket_.get(), nullptr);
     socket_.reset(copy);
+    must(fcntl(copy, F_SETFD, 0), "fcntl");
     return 0;
   }
 
