@@ -17,7 +17,8 @@ def sources(*suffixes):
 
 
 def layer(source):
-    return LAYERS.index(str(source.parent))
+    # The front end's header declares what process/ defines.
+    return LAYERS.index("process" if source == Path("guest.hpp") else str(source.parent))
 
 
 def symbols(source, which):

@@ -50,6 +50,11 @@ void release_locked(File& file) {
   if (kind == Kind::kSocket) sockets.give_back(static_cast<Socket&>(file));
 }
 
+void lock_and_release(File& file) {
+  const Locked locked(process_lock);
+  release_locked(file);
+}
+
 }  // namespace
 
 void release_if_call_is_over(Socket& socket) {
@@ -79,6 +84,7 @@ void unfollow(int descriptor, bool is_open) {
 }
 
 void follow(File& file, Kind kind, int descriptor) {
+  after_last_user = lock_and_release;
   file.kind = kind;
   file.path = Path::kSlow;
   file.descriptor = descriptor;
@@ -137,12 +143,6 @@ void unfollow_everywhere(const File& file) {
   for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) {
     if (file_at(descriptor) == &file) unfollow(descriptor, true);
   }
-}
-
-void release(File& file) {
-  if (file.users.fetch_sub(1) != 1) return;
-  const Locked locked(process_lock);
-  release_locked(file);
 }
 
 }  // namespace nearwire::guest

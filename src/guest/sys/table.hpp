@@ -82,8 +82,14 @@ inline bool is_a(File::Kind kind, long descriptor) {
 
 // Returns the file with one more user, which the caller must `release`, or null.
 File* acquire(File::Kind kind, long descriptor);
+
+// Closes and frees a file. It is set before any file enters the table, by a layer that knows every kind.
+inline void (*after_last_user)(File&);
+
 // With no lock held.
-void release(File& file);
+inline void release(File& file) {
+  if (file.users.fetch_sub(1) == 1) after_last_user(file);
+}
 
 // The rest need process_lock.
 

@@ -80,12 +80,12 @@ class Driver {
   };
 
   struct Watching {
-    int edge_events = 0;    // what an edge-triggered watch asks for, or 0
+    int edge_events = 0;     // what an edge-triggered watch asks for, or 0
     bool was_woken = false;  // by the guest's or the agent's work on the kernel's socket, since the last wait
   };
 
-  // A hand-back, or the reset that stands for a peer's death, wakes the kernel's watchers. So an edge-triggered
-  // watch may then get one more event than on TCP, whose mask must be true.
+  // A hand-back, or the reset that stands for a peer's death, wakes the kernel's watchers. So an
+  // edge-triggered watch may then get one more event than on TCP, whose mask must be true.
   bool is_spurious_edge(const Step& step, const Answer& kernel, const Answer& nearwire) {
     Watching& watch = watches_[step.end];
     if (step.action != Action::kEvents || !std::exchange(watch.was_woken, false)) return false;
@@ -95,15 +95,16 @@ class Driver {
 
   void note_watching(const Step& step) {
     const Action action = step.action;
-    const auto is = [&](const auto& ways, std::string_view way) { return ways.at(step.variant) == way; };
     if (action == Action::kWatch) {
-      watches_[step.end].edge_events = is(kWatchModes, "edge")       ? kIn | kOut | kPri | kRdHup
-                                       : is(kWatchModes, "edge-in")  ? kIn
-                                       : is(kWatchModes, "edge-out") ? kOut
-                                                                     : 0;
+      const std::string_view mode = kWatchModes[step.variant];
+      watches_[step.end].edge_events = mode == "edge"       ? kIn | kOut | kPri | kRdHup
+                                       : mode == "edge-in"  ? kIn
+                                       : mode == "edge-out" ? kOut
+                                                            : 0;
     }
-    if ((action == Action::kFork && !is(kReaderWays, "fork")) || action == Action::kLowWater)
-      watches_[step.end].was_woken = true;
+    const bool starts_program =
+        action == Action::kFork && kReaderWays[step.variant] != std::string_view("fork");
+    if (starts_program || action == Action::kLowWater) watches_[step.end].was_woken = true;
     // Urgent data makes its reader hand back.
     if (action == Action::kDie || action == Action::kUrgent || action == Action::kDismiss) {
       watches_[1 - step.end].was_woken = true;
