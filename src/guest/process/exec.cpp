@@ -18,7 +18,8 @@
 namespace nearwire::guest {
 namespace {
 
-// A program that has found a bequest looks on at its descriptors for as long as each block of so many has a socket.
+// A program that has found a bequest looks on at its descriptors for as long as each block of so many has a
+// socket.
 constexpr int kBlock = 1024;
 
 // The number of a kBequestMark has the heir's process id, and 1 more than its parcel's descriptor. It is
@@ -223,10 +224,11 @@ void adopt_bequests() {
   int end = 0;
   for (bool has_found = true; has_found; end += kBlock) {
     has_found = false;
-    for_each_open_in_block(
-        end, [&](int descriptor) { if (!is_socket(descriptor)) return;
- adopt_bequest(descriptor);
- has_found = sockets.count() != 0; });
+    for_each_open_in_block(end, [&](int descriptor) {
+      if (!is_socket(descriptor)) return;
+      adopt_bequest(descriptor);
+      has_found = sockets.count() != 0;
+    });
   }
   if (sockets.count() == 0) return;
   // What else came with those sockets may be a copy of one, or may watch them.
