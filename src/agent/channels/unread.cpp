@@ -1,6 +1,11 @@
 #include "agent/channels/unread.hpp"
 
 #include <fmt/format.h>
+#include <sys/epoll.h>
+
+#include <filesystem>
+#include <map>
+#include <sstream>
 
 #include "agent/channels/channel_file.hpp"
 #include "agent/channels/mapped_file.hpp"
@@ -13,6 +18,7 @@
 #include "protocol/channel/heir.hpp"
 #include "protocol/channel/host.hpp"
 #include "protocol/wire/messages.hpp"
+#include "protocol/wire/registration.hpp"
 
 namespace nearwire::agent {
 namespace {
@@ -52,7 +58,9 @@ std::string copy_out(Channel& memory, uint32_t slot, uint32_t side) {
   return result >= 0 ? bytes : "";
 }
 
-std::string unread_bytes_of(const Process& holder, uint64_t cookie) {
+// Visits each end of a connection in the holder's channels, its peers' included, that has not left its slot.
+template <typename Visit>
+void for_each_tenant(const Process& holder, Visit visit) {
   for (const auto& memfd : holder.memfds()) {
     const auto name = ChannelName::parse(memfd.name);
     if (!name || name->layout_version != channel::kLayoutVersion) continue;
@@ -61,13 +69,55 @@ std::string unread_bytes_of(const Process& holder, uint64_t cookie) {
     for (uint32_t slot = 0; memory && slot < channel::kSlots && memory->tenancy(slot, 0).cookie != 0;
          ++slot) {
       for (const uint32_t side : {0U, 1U}) {
-        const Tenancy& tenancy = memory->tenancy(slot, side);
-        if (tenancy.cookie == cookie && (tenancy.state.load() & Tenancy::kLeft) == 0)
-          return copy_out(*memory, slot, side);
+        if ((memory->tenancy(slot, side).state.load() & Tenancy::kLeft) == 0) visit(*memory, slot, side);
       }
     }
   }
-  return {};
+}
+
+std::string unread_bytes_of(const Process& holder, uint64_t cookie) {
+  std::optional<std::string> bytes;
+  for_each_tenant(holder, [&](Channel& memory, uint32_t slot, uint32_t side) {
+    if (!bytes && memory.tenancy(slot, side).cookie == cookie) bytes = copy_out(memory, slot, side);
+  });
+  return bytes.value_or("");
+}
+
+// By the inodes of their files.
+std::multimap<uint64_t, epoll_event> registrations_in(int set) {
+  if (std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", set)) != "anon_inode:[eventpoll]")
+    base::fail("the descriptor is neither a socket nor an epoll set");
+  std::multimap<uint64_t, epoll_event> found;
+  std::istringstream lines(base::read_file(fmt::format("/proc/self/fdinfo/{}", set)));
+  for (std::string line; std::getline(lines, line);) {
+    if (const auto listed = wire::parse_registration(line))
+      found.emplace(listed->inode, epoll_event{listed->events, {.u64 = listed->data}});
+  }
+  return found;
+}
+
+// Seals the rings of the holder's sockets in the set, so that their later bytes wake whoever waits on it.
+// Returns the registrations of those that have bytes unread. The holder finds the seals by itself, so nobody
+// is woken.
+std::string unread_registrations_of(const Process& holder, int set) {
+  const auto registrations = registrations_in(set);
+  const Lender lender(holder);
+  std::string unread;
+  for_each_tenant(holder, [&](Channel& memory, uint32_t slot, uint32_t side) {
+    const Tenancy& tenancy = memory.tenancy(slot, side);
+    const int descriptor = tenancy.descriptor.load();
+    const auto socket = holder.socket_at(descriptor);
+    if (!socket || !registrations.contains(socket->inode) ||
+        socket_option<uint64_t>(lender.borrow(descriptor).get(), SO_COOKIE) != tenancy.cookie) {
+      return;
+    }
+    channel::Ring& incoming = memory.slots[slot].ring[side];
+    channel::seal(memory.slots[slot].ring[1 - side]);
+    if (channel::seal(incoming) == 0 || (incoming.consumed.load() & channel::Ring::kFrozen) != 0) return;
+    for (auto [each, end] = registrations.equal_range(socket->inode); each != end; ++each)
+      unread.append(reinterpret_cast<const char*>(&each->second), sizeof each->second);
+  });
+  return unread;
 }
 
 void answer(int connection, int error, std::span<const int> descriptors) {
@@ -79,8 +129,9 @@ void answer(int connection, int error, std::span<const int> descriptors) {
 
 void answer_taker(int connection, int socket, int holder) try {
   const auto cookie = socket_option<uint64_t>(socket, SO_COOKIE);
-  if (cookie == UINT64_MAX) base::fail("the descriptor is not a socket");
-  const std::string bytes = unread_bytes_of(Process(process_behind(holder)), cookie);
+  const Process process(process_behind(holder));
+  const std::string bytes =
+      cookie != UINT64_MAX ? unread_bytes_of(process, cookie) : unread_registrations_of(process, socket);
   const base::Descriptor file(
       base::check(memfd_create("nearwire-unread", MFD_CLOEXEC), "cannot make a memfd"));
   if (write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes))

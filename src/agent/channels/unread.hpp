@@ -1,5 +1,6 @@
 // Copies a socket's unread ring bytes for a process that has taken the socket with pidfd_getfd, and so has no
-// channel. Their holder need make no call, and may be stopped.
+// channel. Their holder need make no call, and may be stopped. Does the like for a process that waits on an
+// epoll set in which another has ring sockets.
 #pragma once
 
 #include "base/descriptor.hpp"

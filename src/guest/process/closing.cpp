@@ -10,8 +10,10 @@
 #include "guest/process/hand_back.hpp"
 #include "guest/process/notices.hpp"
 #include "guest/process/opening.hpp"
+#include "guest/process/vfork.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/wait/sharing.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -40,6 +42,20 @@ void end_rings_that_would_stay_in_sight(int first, int last) {
     const bool is_closing = socket.descriptor_count == 1 || first != last;
     if (is_closing && stays_mapped[index_of(*socket.mapping)]) end_rings(socket);
   });
+}
+
+// A forked child often closes the sockets of a set that it goes on to take through exec. The next program
+// would not hear of the bytes that they have unread. With no lock held.
+void hand_back_for_next_program(int first, int last) {
+  for (int descriptor = first; descriptor <= last && !ended_mappings.empty(); ++descriptor) {
+    const Socket* socket = socket_at(descriptor);
+    if (socket == nullptr || !socket->is(State::kInherited) || socket->watches == nullptr) continue;
+    const SocketInUse closing(descriptor);
+    HandBackPatience patience;
+    if (closing.get() != nullptr && has_unread_in_ring(*closing.get()) &&
+        is_in_set_that_survives_exec(*closing.get()))
+      try_hand_back(*closing.get(), patience);
+  }
 }
 
 // Forgets a descriptor that is about to be closed. Returns its socket if the process will still hold that.
@@ -86,6 +102,7 @@ long duplicate(const Call& call) {
 
 long close_descriptor(const Call& call) {
   const auto descriptor = static_cast<int>(call.arg[0]);
+  hand_back_for_next_program(descriptor, descriptor);
   {
     const Locked locked(process_lock);
     if (is_a(Kind::kPrivate, descriptor)) return -EBADF;
@@ -108,6 +125,9 @@ long close_descriptors(const Call& call) {
   if (first > last || (flags & ~(CLOSE_RANGE_UNSHARE | CLOSE_RANGE_CLOEXEC)) != 0) return make(call);
   if ((flags & CLOSE_RANGE_UNSHARE) != 0) before_table_parts();
   if ((flags & CLOSE_RANGE_CLOEXEC) != 0) return make(call);
+  if (!in_vfork_child(front::this_thread()) && first < static_cast<uint32_t>(descriptor_limit()))
+    hand_back_for_next_program(static_cast<int>(first),
+                               static_cast<int>(std::min<uint32_t>(last, descriptor_limit() - 1)));
   const Locked locked(process_lock);
   if (!in_vfork_child(front::this_thread()) && first < static_cast<uint32_t>(descriptor_limit())) {
     const auto last_followed = static_cast<int>(std::min<uint32_t>(last, descriptor_limit() - 1));

@@ -26,8 +26,7 @@ void deliver(Socket& socket, uint8_t bits) {
     release_if_call_is_over(socket);
   }
   if (socket.is(State::kClosed)) return;
-  if (has(SocketNews::kTookSlot) && socket.holders.was_ever_shared() && is_any_set_changed_elsewhere())
-    bar_from_rings(socket, wire::Reason::kShared);
+  if (has(SocketNews::kTookSlot)) check_registrations(socket);
   if (has(SocketNews::kRingsEnded | SocketNews::kLeftSlot)) BellSet::wake_all_locked();
   if (has(SocketNews::kTookSlot | SocketNews::kRingsEnded | SocketNews::kLeftSlot) || socket.path != path)
     review_watches_locked(socket);

@@ -5,6 +5,7 @@
 #include "guest/process/exec.hpp"
 #include "guest/process/hand_back.hpp"
 #include "guest/process/notices.hpp"
+#include "guest/process/taking.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/wait/sharing.hpp"
 
@@ -18,8 +19,7 @@ bool equal(const char* left, const char* right) {
   return false;
 }
 
-void hand_back_for_set(Socket& socket, bool for_good) {
-  if (for_good) return pin_to_kernel(socket, wire::Reason::kShared);
+void hand_back_for_set(Socket& socket) {
   HandBackPatience patience;
   hand_back(socket, patience);
 }
@@ -33,7 +33,7 @@ void start(char** environment) {
     if (equal(*entry, "NEARWIRE_SPIN=0")) spinning_is_allowed = false;
   }
   start_clock();
-  hand_backs = {hand_back_for_set, [](int /*set*/, uint32_t /*holder*/) {}};
+  set_help = {hand_back_for_set, end_holders_rings_in_set};
   adopt_bequests();
 }
 

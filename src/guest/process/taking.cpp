@@ -11,21 +11,22 @@
 #include "guest/process/passing.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/sys/marks.hpp"
+#include "guest/sys/proc.hpp"
 
 namespace nearwire::guest {
 namespace {
 
-// Returns a memfd with the bytes that are unread in the holder's ring, or -1.
-int ask_agent_once(const Call& call, int descriptor, HandBackPatience& patience) {
+// Returns a memfd with the bytes that are unread in the holder's ring, or -1. `holder` is a pidfd.
+int ask_agent_once(int descriptor, long holder, long holders_descriptor, HandBackPatience& patience) {
   const long agent = connect_to_agent(patience);
   if (agent < 0) return -1;
-  const wire::Taken request{.descriptor = static_cast<int>(call.arg[1])};
+  const wire::Taken request{.descriptor = static_cast<int>(holders_descriptor)};
   wire::HandedBack reply{};
   int file = -1;
   iovec body{&reply, sizeof reply};
   alignas(cmsghdr) char control[CMSG_SPACE(sizeof file)] = {};
   msghdr message{nullptr, 0, &body, 1, control, sizeof control, 0};
-  if (send_with_descriptors(agent, &request, sizeof request, descriptor, static_cast<int>(call.arg[0])) &&
+  if (send_with_descriptors(agent, &request, sizeof request, descriptor, static_cast<int>(holder)) &&
       patience.await_input(agent) && sys(SYS_recvmsg, agent, &message, MSG_CMSG_CLOEXEC) > 0 &&
       CMSG_FIRSTHDR(&message) != nullptr) {
     __builtin_memcpy(&file, CMSG_DATA(CMSG_FIRSTHDR(&message)), sizeof file);
@@ -60,7 +61,7 @@ bool get_unread_bytes(Socket& socket, const Call& call) {
   const HeldOptions programs = programs_options_of(descriptor);
   HandBackPatience patience;
   int file = -1;
-  while ((file = ask_agent_once(call, descriptor, patience)) < 0 && patience.nap()) {
+  while ((file = ask_agent_once(descriptor, call.arg[0], call.arg[1], patience)) < 0 && patience.nap()) {
   }
   if (file < 0) return false;
   take_unread_from(socket, file, programs);
@@ -70,6 +71,17 @@ bool get_unread_bytes(Socket& socket, const Call& call) {
 }
 
 }  // namespace
+
+int end_holders_rings_in_set(int set, uint32_t holder) {
+  const long handle = sys(SYS_pidfd_open, holder, 0);
+  if (handle < 0) return -1;
+  HandBackPatience patience;
+  int file = -1;
+  while ((file = ask_agent_once(set, handle, set, patience)) < 0 && is_alive(holder) && patience.nap()) {
+  }
+  sys(SYS_close, handle);
+  return file;
+}
 
 long take_descriptor(const Call& call) {
   const long result = make_descriptors(call, make);

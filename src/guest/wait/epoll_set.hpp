@@ -68,6 +68,9 @@ struct alignas(64) EpollSet : File {
   struct {
     uint32_t joined_as;  // its id, or 0 if it has not used the set since the last fork
     uint32_t joins_seen;
+    uint32_t ring_holder;  // another process that may still have unread ring bytes in the set, or 0
+    bool has_reported_holders_edges;
+    bool differs;  // the kernel's list from the watches. For good
     uint64_t own_changes;
     int64_t has_company_until;  // another user was found, and is not looked for again before this
   } sharing;
@@ -93,9 +96,8 @@ void for_each_target(EpollSet& set, bool guests_only, void (*visit)(File&));
 
 // Makes the kernel's registration say just what the watch does. False if the kernel cannot be told.
 bool align_kernel(Watch& watch);
-// For a watch of the kernel's whose socket the guest has refused a write. The kernel knows nothing of that,
-// and would raise no edge for room.
-void ask_kernel_for_room(Watch& watch);
+// For an edge that the guest owes, on a watch that is now the kernel's.
+void have_kernel_raise_edge(Watch& watch);
 // Whether the kernel's registration may say more than the watch does, to save system calls.
 inline bool may_lag(const Watch& watch) {
   return !watch.set->is_seen_outside && !watch.has_twin && watch.set->thread != EpollSet::kManyThreads;

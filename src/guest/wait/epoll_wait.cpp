@@ -5,12 +5,15 @@
 #include "guest/link/notices.hpp"
 #include "guest/link/spin.hpp"
 #include "guest/wait/ready_list.hpp"
+#include "guest/wait/sharing.hpp"
 
 namespace nearwire::guest {
 namespace {
 
 // While rings keep a loop busy, the kernel's events wait no longer than this.
 constexpr uint64_t kKernelInterval = to_ticks(100 * kMicrosecond);
+// Of the sockets whose bytes lie in another process's rings, a wait reports this many.
+constexpr size_t kMostOthersUnread = 256;
 
 // The rest of these need the set's lock.
 
@@ -354,6 +357,30 @@ void leave_short_path(const Call& call) {
   return Wait(set, call, deadline).run(received);
 }
 
+// The first waits of a process on a set in which another has had rings. See sharing.hpp.
+[[gnu::noinline]] long wait_beside_others_rings(EpollSet& set, const Call& call, int64_t timeout) {
+  leave_short_path(call);
+  epoll_event listed[kMostOthersUnread];
+  const std::span unread(listed, find_others_unread(set, listed));
+  const bool skips_edges = std::exchange(set.sharing.has_reported_holders_edges, true);
+  const auto is_due = [skips_edges](const epoll_event& each) {
+    return (each.events & kReadable) != 0 && !(skips_edges && (each.events & (EPOLLET | EPOLLONESHOT)) != 0);
+  };
+  long count = wait_slowly(call, Deadline(std::ranges::any_of(unread, is_due) ? 0 : timeout), 0);
+  auto* const events = pointer<epoll_event>(call.arg[1]);
+  for (const epoll_event& each : unread) {
+    if (count < 0 || !is_due(each)) continue;
+    const epoll_event event{each.events & kReadable, each.data};
+    const auto is_same = [&event](const epoll_event& other) { return other.data.u64 == event.data.u64; };
+    if (epoll_event* same = std::find_if(events, events + count, is_same); same != events + count) {
+      same->events |= event.events;
+    } else if (count < static_cast<int>(call.arg[2])) {
+      count = copy(events + count, &event, sizeof event) ? count + 1 : -EFAULT;
+    }
+  }
+  return count;
+}
+
 }  // namespace
 
 [[gnu::flatten]] long ring_epoll_wait(EpollSet& set, const Call& call, Thread& thread) {
@@ -361,7 +388,10 @@ void leave_short_path(const Call& call) {
   if (timeout < 0) return timeout;
   if (thread.owes_wakes) flush_wakes(thread);
   thread.waits.held.is_event_loop = true;
-  if (set.shared != nullptr) use_shared_set(set);
+  if (set.shared != nullptr) {
+    use_shared_set(set);
+    if (set.sharing.ring_holder != 0) return wait_beside_others_rings(set, call, timeout);
+  }
   {
     const Locked locked(set.lock);
     if (const long result = Wait(set, call, Deadline(timeout)).try_rings(); result != 0) return result;
@@ -387,7 +417,11 @@ bool has_ring_events(EpollSet& set, int64_t& look_again_at) {
     const Locked locked(process_lock);
     expose(set);
   }
-  if (set.shared != nullptr) use_shared_set(set);
+  if (set.shared != nullptr) {
+    use_shared_set(set);
+    epoll_event unread[1];
+    if (find_others_unread(set, unread) > 0) return true;
+  }
   const Locked locked(set.lock);
   const uint64_t now = __builtin_ia32_rdtsc();
   set.unscanned.for_each([&](Mapping& mapping) { take_marks(set, mapping, now); });

@@ -160,6 +160,9 @@ uint32_t work_out_events(Watch& watch) {
   const uint32_t events = heard != 0 && watch.heard_in == watch.set->batches
                               ? amend_events(socket, heard, wanted)
                               : current_events(socket, wanted);
+  if ((events & POLLERR) != 0 && (watch.events & (EPOLLET | EPOLLONESHOT)) == EPOLLET &&
+      socket.slot.load() != nullptr)
+    watch.has_shown_reset |= (poll_now(socket.descriptor, 0) & POLLERR) == 0;
   // The kernel would go on finding it writable, and cannot be told to stop.
   if (watch.awaits_room && !watch.is_muted && (watch.events & EPOLLET) == 0)
     return events | (heard & kWritable);
@@ -184,6 +187,7 @@ bool absorb(EpollSet& set, const epoll_event& event) {
   }
   if (found == nullptr || !found->is_guests) return false;
   Watch& watch = *found;
+  if ((event.events & POLLHUP) != 0 && std::exchange(watch.has_shown_reset, false)) return true;
   const bool was_exact = watch.kernel_events == (watch.events | kAlwaysReported);
   watch.heard = was_exact && (event.events & ~watch.kernel_events) == 0 ? event.events : 0;
   watch.heard_in = set.batches;
@@ -211,7 +215,8 @@ void spread(File& file, News news, const EpollSet* awake, uint64_t now) {
     EpollSet& set = *watch->set;
     {
       const Locked locked(set.lock);
-      if (!watch->is_guests && news == News::kNoRoom) ask_kernel_for_room(*watch);
+      if (!watch->is_guests && news == News::kNoRoom && (watch->events & kWritable) != 0)
+        have_kernel_raise_edge(*watch);
       if (!watch->is_guests || watch->shot != Watch::Shot::kArmed) continue;
       if (news == News::kArrivals) {
         // The watches' lock keeps the socket from taking another slot meanwhile.

@@ -138,8 +138,9 @@ void choose_path(EpollSet& set) {
     if (set.has_process_bell) remove_bell(home_of_bells(set), process_bell());
     set.has_process_bell = false;
   }
-  const bool must_join = set.shared != nullptr && set.sharing.joined_as == 0;
-  set_path(set, set.is_mixed || must_join ? Path::kSet : Path::kDirect);
+  const bool has_work_for_others =
+      set.shared != nullptr && (set.sharing.joined_as == 0 || set.sharing.ring_holder != 0);
+  set_path(set, set.is_mixed || has_work_for_others ? Path::kSet : Path::kDirect);
 }
 
 bool make_mixed(EpollSet& set) {

@@ -4,9 +4,12 @@
 #include <fcntl.h>
 
 #include "guest/link/sleep.hpp"
+#include "guest/socket/leaving.hpp"
+#include "guest/socket/offers.hpp"
 #include "guest/sys/proc.hpp"
 #include "guest/wait/poll.hpp"
 #include "guest/wait/ready_list.hpp"
+#include "protocol/wire/registration.hpp"
 
 namespace nearwire::guest {
 
@@ -80,10 +83,17 @@ void remove_user(SetUsers& users, uint32_t removed) {
   }
 }
 
+// After this process has been added to the users.
+void note_ring_holder(EpollSet& set) {
+  const uint32_t holder = set.shared->ring_user.load();
+  if (holder != own_id()) set.sharing.ring_holder = holder;
+}
+
 // With process_lock.
 void join(EpollSet& set) {
   set.sharing.joined_as = own_id();
   add_user(*set.shared, set.sharing.joined_as);
+  note_ring_holder(set);
 }
 
 void make_users(EpollSet& set) {
@@ -92,6 +102,51 @@ void make_users(EpollSet& set) {
   set.sharing = {};
   set.shared = users != nullptr ? users : &unknown_users;
   any_set_is_shared.store(true);
+}
+
+template <typename Visit>
+bool for_each_line(const char* path, Visit&& visit) {
+  const long file = sys(SYS_open, path, O_RDONLY | O_CLOEXEC);
+  if (file < 0) return false;
+  char text[2048];
+  long kept = 0;
+  long count = 0;
+  while ((count = sys(SYS_read, file, text + kept, sizeof text - kept)) > 0) {
+    char* const end = text + kept + count;
+    char* line = text;
+    for (char* stop = nullptr; (stop = std::find(line, end, '\n')) != end; line = stop + 1)
+      visit({line, stop});
+    kept = end - line;
+    __builtin_memmove(text, line, kept);
+  }
+  sys(SYS_close, file);
+  return count == 0;
+}
+
+// With the set's lock. Whether every registration has a watch that agrees with it, and every socket's watch
+// has one.
+bool matches_kernels_list(EpollSet& set) {
+  uint32_t unmatched = 0;
+  set.by_data.for_each([&](const Watch& watch) {
+    unmatched += watch.target != nullptr && watch.shot != Watch::Shot::kRemoved ? 1 : 0;
+  });
+  bool agrees = true;
+  const auto match = [&](std::string_view line) {
+    const auto listed = wire::parse_registration(line);
+    if (!listed || Tag{listed->data}.is_ours()) return;
+    const Watch* watch = set.by_data.chain_of(listed->data);
+    while (watch != nullptr && (watch->data != listed->data || watch->descriptor != listed->descriptor))
+      watch = watch->by_data.next;
+    if (watch != nullptr && watch->target == nullptr) return;
+    constexpr uint32_t kCompared = kEventBits | EPOLLET | EPOLLONESHOT;
+    const bool has_fired = (listed->events & kEventBits) == 0;
+    agrees = agrees && watch != nullptr &&
+             (has_fired ? watch->shot != Watch::Shot::kArmed
+                        : ((listed->events ^ watch->kernel_events) & kCompared) == 0);
+    --unmatched;
+  };
+  return for_each_line(NumberedPath("/proc/thread-self/fdinfo/", set.descriptor, "").text(), match) &&
+         agrees && unmatched == 0;
 }
 
 bool is_used_elsewhere(File& file) {
@@ -130,7 +185,7 @@ void hand_back_sockets(EpollSet& set) {
       for (const Watch* watch = file->watches; watch != nullptr; watch = watch->next_of_target)
         is_in_set |= watch->set == &set || watch->set->watches != nullptr;
     }
-    if (is_in_set) hand_backs.of_socket(static_cast<Socket&>(*file), false);
+    if (is_in_set) set_help.hand_back(static_cast<Socket&>(*file));
     release(*file);
   }
 }
@@ -171,35 +226,58 @@ bool has_other_user(EpollSet& set) {
 
 void use_shared_set(EpollSet& set) {
   if (set.sharing.joined_as != 0 && set.sharing.joins_seen == set.shared->joins.load()) return;
-  uint32_t ring_user = 0;
   bool must_hand_back = false;
   {
     const Locked locked(process_lock);
     if (set.shared == nullptr) return;
-    const bool is_new = set.sharing.joined_as == 0;
-    if (is_new) join(set);
+    if (set.sharing.joined_as == 0) join(set);
     set.sharing.joins_seen = set.shared->joins.load();
-    if (is_new) ring_user = set.shared->ring_user.load();
     set.sharing.has_company_until = 0;
     // A child's watches may be about rings that are still its parent's.
-    must_hand_back = set.guests_watches > 0 && (has_other_user(set) || ring_user != 0) &&
-                     ring_user != set.sharing.joined_as;
+    must_hand_back = set.guests_watches > 0 && (set.sharing.ring_holder != 0 || has_other_user(set));
     if (must_hand_back) close_rings(set, nullptr);
     choose_path(set);
   }
   if (must_hand_back) hand_back_sockets(set);
-  if (ring_user != 0 && ring_user != set.sharing.joined_as && is_alive(ring_user))
-    hand_backs.of_set(set.descriptor, ring_user);
 }
 
-bool is_any_set_changed_elsewhere() {
-  bool has_changed = false;
-  if (!any_set_is_shared.load()) return false;
+size_t find_others_unread(EpollSet& set, std::span<epoll_event> unread) {
+  const uint32_t holder = set.sharing.ring_holder;
+  if (holder == 0) return 0;
+  const int file = is_alive(holder) ? set_help.end_holders_rings(set.descriptor, holder) : -1;
+  const long bytes = file >= 0 ? sys(SYS_pread64, file, unread.data(), unread.size_bytes(), 0) : 0;
+  if (file >= 0) sys(SYS_close, file);
+  if (bytes > 0) return bytes / sizeof(epoll_event);
+  const Locked locked(process_lock);
+  set.sharing.ring_holder = 0;
+  choose_path(set);
+  return 0;
+}
+
+bool is_in_set_that_survives_exec(Socket& socket) {
+  const Locked watched(socket.watches_lock);
+  for (const Watch* watch = socket.watches; watch != nullptr; watch = watch->next_of_target) {
+    if (sys(SYS_fcntl, watch->set->descriptor, F_GETFD) == 0) return true;
+  }
+  return false;
+}
+
+void check_registrations(Socket& socket) {
+  if (!any_set_is_shared.load() || !socket.holders.was_ever_shared()) return;
   for_each_set([&](EpollSet& set) {
+    if (set.descriptor < 0 || !has_changed_elsewhere(set)) return;
+    if (!set.sharing.differs && has_other_user(set)) {
+      socket.offering.not_before = rough_now() + 10 * kBetweenSearches;
+      return end_rings(socket);
+    }
     const Locked locked(set.lock);
-    has_changed |= has_changed_elsewhere(set);
+    const uint64_t changes = set.shared->changes.load();
+    set.sharing.differs = set.sharing.differs || !matches_kernels_list(set);
+    if (!set.sharing.differs) set.sharing.own_changes = changes;
   });
-  return has_changed;
+  for_each_set([&](EpollSet& set) {
+    if (set.shared != nullptr && set.sharing.differs) bar_from_rings(socket, wire::Reason::kShared);
+  });
 }
 
 // Another holder of the socket has no watch for the change, and so would miss the bytes whenever it came to
@@ -212,7 +290,7 @@ void serve_other_users(Socket& socket) {
     const Locked watched(socket.watches_lock);
     is_unheard = is_used_elsewhere(socket);
   }
-  if (is_unheard) hand_backs.of_socket(socket, false);
+  if (is_unheard) set_help.hand_back(socket);
 }
 
 void stop_sharing(EpollSet& set) {
@@ -263,7 +341,7 @@ void sets_after_fork_in_child() {
     set.watches_lock.forget_holder();
     if (set.kind != File::Kind::kEpoll) continue;
     set.users.store(set.descriptor_count > 0 ? 1 : 0);
-    set.sleepers = set.sleepers_inside = set.sharing.joined_as = 0;
+    set.sleepers = set.sleepers_inside = set.sharing.joined_as = set.sharing.ring_holder = 0;
     stop_listening(set, false);
     if (set.descriptor >= 0) choose_path(set);
   }
@@ -272,6 +350,7 @@ void sets_after_fork_in_child() {
 void lend_set(EpollSet& set, void (*visit)(File&)) {
   expose(set);
   lend_set_in_vfork_child(set);
+  note_ring_holder(set);
   close_rings(set, visit);
 }
 

@@ -5,27 +5,44 @@
 // only holds the set, or closes it, changes nothing. A program that gets the set through exec may use it
 // unseen, so it counts as a user for as long as it has any epoll descriptor.
 //
-// One process's watches know nothing of another's epoll_ctl. So once another has changed a set, no socket
-// that another has ever held takes a ring again.
+// A new user has the agent seal the rings that another process has in the set. It reports their unread bytes
+// itself, until that process has read them or handed them back.
+//
+// One process's watches know nothing of another's epoll_ctl. So once the other users have gone, the watches
+// are compared with the kernel's list. If they differ, no socket that another process has ever held takes a
+// ring again.
 #pragma once
+
+#include <sys/epoll.h>
+
+#include <span>
 
 #include "guest/wait/epoll.hpp"
 
 namespace nearwire::guest {
 
 // What this folder needs of the one above it, which fills it in when the guest starts. With no lock held.
-struct HandBacks {
-  // Ends the socket's rings, and puts its unread bytes in the kernel's queue. With `for_good` it takes no
-  // more.
-  void (*of_socket)(Socket& socket, bool for_good);
-  // The same for every socket that the process `holder` has in the set, without that process's help.
-  void (*of_set)(int set, uint32_t holder);
+struct SetHelp {
+  // Ends the socket's rings, and puts its unread bytes in the kernel's queue.
+  void (*hand_back)(Socket& socket);
+  // Seals the rings that the process `holder` has in the set, without its help. Returns a file with an
+  // epoll_event for each registration whose ring has bytes unread, or -1.
+  int (*end_holders_rings)(int set, uint32_t holder);
 };
-[[gnu::visibility("hidden")]] inline HandBacks hand_backs;
+[[gnu::visibility("hidden")]] inline SetHelp set_help;
+
+// With no lock held.
+
+// Fills `unread` with the registrations whose bytes lie in the rings of the set's last user, and returns how
+// many.
+size_t find_others_unread(EpollSet& set, std::span<epoll_event> unread);
+bool is_in_set_that_survives_exec(Socket& socket);
 
 // These need process_lock.
 
-bool is_any_set_changed_elsewhere();
+// For a socket that has just taken a slot, before its ring is armed. Takes it off rings again if another
+// process may have registered it in some set, or changed its registration.
+void check_registrations(Socket& socket);
 
 // The sets stay locked from the first of these until one of the others.
 void sets_before_fork();

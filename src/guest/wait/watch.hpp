@@ -22,7 +22,7 @@ struct IndexLink {
 
 // It joins and leaves its target's list under both the target's watches_lock and the set's lock. All else is
 // under the set's lock.
-struct alignas(64) Watch {
+struct alignas(128) Watch {
   EpollSet* set;  // null while it is free
   File* target;   // null if the guest does not follow the file. Only `data` and `descriptor` matter then
   Watch* next_of_target;
@@ -39,6 +39,7 @@ struct alignas(64) Watch {
   bool has_edge;         // something has happened since it was last reported
   bool awaits_room;      // it stays listed, because the guest is to say when the socket is writable
   bool is_muted;         // and the kernel is not to
+  bool has_shown_reset;  // for lost bytes, which the kernel's socket has yet to get
   bool has_twin;         // another registration in the set may have the same data
   enum class Shot : uint8_t {
     kArmed,    // as is every watch without EPOLLONESHOT
@@ -46,14 +47,16 @@ struct alignas(64) Watch {
     kUnknown,  // it was armed as the kernel's, and may have fired unseen
     kRemoved,  // by the program, though the kernel may not know that yet
   } shot;
+  uint16_t heard;          // the mask that the kernel last gave, or 0 if that cannot be trusted
   uint32_t kernel_events;  // as the kernel has them. 0 if it will report nothing
   int descriptor;
-  uint32_t heard;     // the mask that the kernel last gave, or 0 if that cannot be trusted
   uint32_t heard_in;  // the batch of the kernel's events that had it
   SlabPlace slab;
   IndexLink by_data;
   IndexLink by_descriptor;
 };
+
+static_assert(sizeof(Watch) == 128);
 
 // A chained hash table that grows. In each chain the guest's watches come first.
 template <IndexLink Watch::*kLink, auto kKey>

@@ -72,10 +72,10 @@ void make_guests(Watch& watch, bool is_guests) {
   add_by_data(watch);
   is_guests ? ++set.guests_watches : --set.guests_watches;
   if (is_guests) return;
-  const bool is_owed_room = watch.awaits_room || watch.has_edge;
+  const bool is_owed_edge = watch.awaits_room || watch.has_edge;
   watch.is_muted = watch.awaits_room = watch.has_edge = false;
   align_kernel(watch);
-  if (is_owed_room) ask_kernel_for_room(watch);
+  if (is_owed_edge) have_kernel_raise_edge(watch);
   unlist(watch);
 }
 
@@ -184,8 +184,9 @@ bool choose_reporter(Watch& watch, Socket& socket, bool may_hear) {
                      (watch.is_guests || count_guests_twins(watch) < kMostTwins);
   hears ? scan_slot(*watch.set, *socket.mapping, socket.slot_index) : keep_ring_shut(watch, true);
   const bool knows_more = socket.path == Path::kRing ? has_buffered(socket) : !kernel_tells_all(socket);
-  // The kernel would still report an error on a one-shot that only the guest has fired.
-  const bool hides_errors = watch.shot == Shot::kFired && watch.kernel_events != 0;
+  // The kernel would still report an error on a one-shot that only the guest has fired, or that it has shown
+  // already.
+  const bool hides_errors = (watch.shot == Shot::kFired && watch.kernel_events != 0) || watch.has_shown_reset;
   const bool was_guests = watch.is_guests;
   make_guests(watch, (hears || knows_more || hides_errors) && watch.shot != Shot::kUnknown);
   if (!watch.is_guests) {
@@ -330,9 +331,8 @@ static bool is_named(const Watch& watch) {
   return file_at(watch.descriptor) == watch.target || watch.descriptor == watch.target->descriptor;
 }
 
-void ask_kernel_for_room(Watch& watch) {
-  if ((watch.events & kWritable) != 0 && (watch.events & (EPOLLET | EPOLLONESHOT)) == EPOLLET &&
-      is_named(watch))
+void have_kernel_raise_edge(Watch& watch) {
+  if ((watch.events & (EPOLLET | EPOLLONESHOT)) == EPOLLET && is_named(watch))
     tell_kernel(watch, EPOLL_CTL_MOD);
 }
 

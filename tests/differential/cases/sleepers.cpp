@@ -66,6 +66,16 @@ HUGE_CASE(Sleepers, EveryKindHearsTheKernel) {
   }
 }
 
+HUGE_CASE(Sleepers, EveryKindKeepsItsRingThroughALongSleep) {
+  for (const Wait wait : kWaits) {
+    std::jthread sleeper = asleep([&] { wait(b); });
+    std::this_thread::sleep_for(150ms);
+    EXPECT_SENDS(write(a, "x", 1), 1);
+    sleeper.join();
+    EXPECT_TAKES(b, "x");
+  }
+}
+
 HUGE_CASE(Sleepers, APollThatNeverSleepsHearsTheKernel) {
   put(a, "x");
   EXPECT_GIVES(mask(b), kIn | kOut);
@@ -120,7 +130,8 @@ HUGE_CASE(Sleepers, IdleOnesNeedNoTimerAndNoDescriptorEach) {
       sleepers[index].join();
       EXPECT_TAKES(pairs[index].b, "x");
     }
-    EXPECT_TRUE(watch.carried(wait == in_poll_with_another ? 1 : kThreads));
+    // So many that wait for other descriptors too do without their rings.
+    if (wait != in_poll_with_another) EXPECT_TRUE(watch.carried(kThreads));
   }
 }
 
