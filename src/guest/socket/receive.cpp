@@ -333,14 +333,23 @@ class Reception {
   Deadline deadline_{Deadline::kNever};
 };
 
+// A signal during NEARWIRE_EAGER's wait for a slot ends a read that TCP would have had asleep by then.
+long after_eager_wait(Socket& socket, int flags) {
+  if ((flags & MSG_DONTWAIT) != 0 || poll_now(socket.descriptor, POLLIN) != 0) return kRestart;
+  const InTurn turn(socket, socket.in.turn);
+  load_read_options(socket);
+  return socket.in.nonblocking ? kRestart : interrupted(Deadline(socket.options.receive_timeout));
+}
+
 }  // namespace
 
 long receive(Socket& socket, Transfer& transfer) {
   begin_use(socket);
-  if (eager) offer_eagerly(socket, transfer.flags);
+  const bool is_eager = eager && !socket.offering.was_awaited;
+  if (is_eager) offer_eagerly(socket, transfer.flags);
   const long result = Reception(socket, transfer).run();
   allow_direct_calls(socket);
-  return result;
+  return is_eager && result == kRestart ? after_eager_wait(socket, transfer.flags) : result;
 }
 
 size_t buffered_bytes(Socket& socket) {
