@@ -13,3 +13,4 @@ add_custom_target(container_programs ALL DEPENDS ${programs}/container_ask_musl 
 
 add_pytest(containers.podman test_podman.py)
 add_pytest(containers.containerd test_containerd.py)
+add_pytest(containers.kubernetes test_kubernetes.py PROCESSORS 4 TIMEOUT 900)

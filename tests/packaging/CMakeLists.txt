@@ -4,3 +4,4 @@ set_tests_properties(packaging PROPERTIES RESOURCE_LOCK last_cores)  # for its d
 add_pytest(systemd test_systemd.py)
 add_pytest(cni test_cni.py)
 add_pytest(doctor test_doctor.py)
+add_pytest(first_use test_first_use.py ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/containers)

@@ -29,26 +29,33 @@ def hierarchies():
 
 
 class Machine:
-    def __init__(self, root):
+    """A context manager. `more_options` are for systemd-nspawn."""
+
+    def __init__(self, root, *more_options):
         name = f"nearwire-systemd-{secrets.token_hex(4)}"
         self._visitors = []
         self._cgroups = [mount / name for mount in hierarchies()]
         for cgroup in self._cgroups:
             cgroup.mkdir()
         options = [f"--directory={root}", "--private-network", "--register=no", "--keep-unit"]
-        options += ["--link-journal=no", f"--machine={name}"]
+        options += ["--link-journal=no", f"--machine={name}", *more_options]
         self.container = Process(["systemd-nspawn", *options, "--boot"], preexec_fn=self._join_cgroups)
 
     def _join_cgroups(self):
         for cgroup in self._cgroups:
             (cgroup / "cgroup.procs").write_text("0")
 
-    def boot(self):
-        self.container.wait_for_output("Multi-User System", timeout=120)
+    def __enter__(self):
+        try:
+            self.container.wait_for_output("Multi-User System", timeout=120)
+        except BaseException:
+            self.__exit__()
+            raise
         pid = self.container.pid
         [self._init] = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+        return self
 
-    def power_off(self):
+    def __exit__(self, *_):
         # The shutdown would wait for these programs, whose parents are outside.
         for visitor in self._visitors:
             if visitor.poll() is None:
@@ -92,12 +99,8 @@ class Machine:
 def machine(package, folder):
     root = folder / "root"
     make_debian(root, package)
-    made = Machine(root)
-    try:
-        made.boot()
+    with Machine(root) as made:
         yield made
-    finally:
-        made.power_off()
 
 
 def check_drop_in(machine):

@@ -20,7 +20,7 @@ add_executable(grpc_echo peers/grpc_echo.cpp echo.pb.cc echo.grpc.pb.cc)
 target_include_directories(grpc_echo SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(grpc_echo PRIVATE PkgConfig::grpc)
 
-foreach(group IN ITEMS bulk hand_back passing peers runtimes stores transfers web)
+foreach(group IN ITEMS backends bulk hand_back passing peers runtimes stores transfers web)
   add_pytest(programs.${group} test_${group}.py SELECT "not short_lived" PROCESSORS 4 TIMEOUT 1200)
 endforeach()
 # Until it is paired, a connection sends half a megabyte on TCP in each millisecond that either end or the

@@ -1,5 +1,6 @@
 #include "agent/pairing/pairing.hpp"
 
+#include <algorithm>
 #include <climits>
 
 namespace nearwire::agent {
@@ -7,6 +8,9 @@ namespace {
 
 using sockets::Flow;
 using wire::Reason;
+
+// Few connections share a local address and port, but a VM could offer many that seem to.
+constexpr int kMostGuesses = 8;
 
 Flow flow_of(const wire::Offer& offer) {
   return {sockets::Endpoint::from(offer.local), sockets::Endpoint::from(offer.remote)};
@@ -58,7 +62,45 @@ void Pairing::withdraw(const Session& session, int descriptor) {
 
 void Pairing::offer(Session& session, const wire::Offer& message) {
   withdraw(session, message.descriptor);
-  if (const auto offer = keep(session, message)) try_to_pair(*offer);
+  const auto offer = keep(session, message);
+  if (!offer) return;
+  const Key& key = (*offer)->first;
+  if (offers_.contains({key.flow.reversed(), key.inside, key.tenant})) return try_to_pair(*offer);
+  see_through_hooks(*offer);
+}
+
+// A socket hook, such as Cilium's, connects a client to a backend but has getpeername give the service's
+// address. The kernel finds a socket quickly only by its true addresses. The backend's own offer suggests
+// those, since its remote end is the client's local one. `offer` may be either of the two.
+void Pairing::see_through_hooks(Offer offer) {
+  const Entry& entry = offer->second;
+  const Flow claimed = flow_of(entry.message);
+  if (entry.session->vm().tcp.find(claimed, entry.message.cookie)) {
+    const Flow flow = offer->first.flow;
+    auto client = misnamed_.lower_bound({flow.remote, 0});
+    for (int tries = 0; tries < kMostGuesses && client != misnamed_.end(); ++tries, ++client) {
+      if (client->first.first != flow.remote || rename_peer(client->second, flow.local)) return;
+    }
+    return;
+  }
+  misnamed_.emplace(std::pair(claimed.local, entry.serial), offer);
+  auto backend = offers_.lower_bound({{{}, claimed.local}, nullptr, {}});
+  for (int tries = 0; tries < kMostGuesses && backend != offers_.end(); ++tries, ++backend) {
+    const Flow& flow = backend->first.flow;
+    if (flow.remote != claimed.local || rename_peer(offer, flow.local)) return;
+  }
+}
+
+// If the offer's socket is really connected to `peer`, makes the offer again with that name.
+bool Pairing::rename_peer(Offer offer, sockets::Endpoint peer) {
+  Session& session = *offer->second.session;
+  wire::Offer message = offer->second.message;
+  std::ranges::copy(peer.address.bytes, message.remote.address);
+  message.remote.port = peer.port;
+  if (!session.vm().tcp.find(flow_of(message), message.cookie)) return false;
+  erase(offer);
+  if (const auto renamed = keep(session, message)) try_to_pair(*renamed);
+  return true;
 }
 
 void Pairing::restore(Session& session, const wire::Offer& message) {
@@ -75,6 +117,7 @@ std::optional<Pairing::Offer> Pairing::find(const Session* session, int descript
 
 void Pairing::erase(Offer offer) {
   by_descriptor_.erase({offer->second.session, offer->second.message.descriptor});
+  misnamed_.erase({flow_of(offer->second.message).local, offer->second.serial});
   offers_.erase(offer);
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <tuple>
 
 #include "agent/channels/channel_table.hpp"
 #include "agent/vms/policy.hpp"
@@ -35,7 +36,11 @@ class Pairing {
     const Vm* inside;  // null unless the connection never leaves this VM
     std::string tenant;
 
-    auto operator<=>(const Key&) const = default;
+    // The offers with one remote end come together.
+    bool operator<(const Key& other) const {
+      return std::tie(flow.remote, flow.local, inside, tenant) <
+             std::tie(other.flow.remote, other.flow.local, other.inside, other.tenant);
+    }
   };
   enum class Inspection { kNotDone, kUnderWay, kPassed };
   struct Entry {
@@ -55,6 +60,9 @@ class Pairing {
   void erase(Offer offer);
   void reject(Offer offer, wire::Reason reason);
 
+  void see_through_hooks(Offer offer);
+  bool rename_peer(Offer offer, sockets::Endpoint peer);
+
   [[nodiscard]] bool is_allowed(const Entry& entry) const;
   void try_to_pair(Offer offer);
   void try_to_pair_later(Offer offer);
@@ -65,6 +73,8 @@ class Pairing {
   Conntrack& host_conntrack_;
   Offers offers_;
   std::map<std::pair<const Session*, int>, Offer> by_descriptor_;
+  // Offers of connections that the kernel does not have under that name, by their local end and serial.
+  std::map<std::pair<sockets::Endpoint, uint64_t>, Offer> misnamed_;
   uint64_t serials_ = 0;
 };
 

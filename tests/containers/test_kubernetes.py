@@ -1,0 +1,101 @@
+"""The Helm chart, on a real node."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+from cluster import Cluster
+from debian_system import build_package, make_debian
+from harness import wait_until
+from images import image, write_test_images
+from test_podman import CONNECTION_LOST, SETTINGS
+
+KUBERNETES = Path(__file__).parents[2] / "packaging/kubernetes"
+SERVICE = "10.96.0.70"
+RESTRICTED = {
+    "allowPrivilegeEscalation": False,
+    "capabilities": {"drop": ["ALL"]},
+    "readOnlyRootFilesystem": True,
+    "runAsNonRoot": True,
+    "seccompProfile": {"type": "RuntimeDefault"},
+}
+
+
+def build_agent_image(host):
+    """Builds the Containerfile, with a Debian made here in place of the one from a registry."""
+    context, base = host.folder / "context", host.folder / "base"
+    make_debian(base, build_package(host.folder / "package"))
+    context.mkdir()
+    shutil.move(base / "nearwire.deb", context / "nearwire_test.deb")
+    (base / "etc/apt/apt.conf.d/offline").write_text('Acquire::Retries "0";\n')
+    host.write("/etc/containers/containers.conf", SETTINGS)
+    host.run("sh", "-ec", f"tar -C {base} -c . | podman import - docker.io/library/debian:12-slim")
+    options = ["--pull=never", "--isolation=chroot", "--ulimit=nofile=1024", "--ulimit=nproc=4096"]
+    host.run("podman", "build", *options, "--tag=localhost/nearwire:test", "-f", KUBERNETES / "Containerfile", context)
+    host.run("podman", "save", "--output", host.folder / "nearwire.tar", "localhost/nearwire:test")
+    return host.folder / "nearwire.tar"
+
+
+@pytest.fixture
+def cluster(host):
+    made = Cluster(host)
+    yield made
+    print(made.kubectl("describe", "pods", check=False).stdout)
+    print(made.kubectl("logs", "daemonset/nearwire", "--all-containers", check=False).stdout)
+
+
+def deploy(cluster, verb, *settings):
+    values = ["image.repository=localhost/nearwire", "image.tag=test", *settings]
+    values.append(f"node.restartContainerd={cluster.RESTART_CONTAINERD}")
+    cluster.helm(verb, "nearwire", KUBERNETES / "chart", *[f"--set={value}" for value in values])
+    cluster.kubectl("rollout", "status", "daemonset/nearwire", "--timeout=100s")
+
+
+def start_pod(cluster, name, kind, *arguments, annotations=None):
+    container = {"name": "main", "image": image(kind), "args": arguments, "securityContext": RESTRICTED}
+    spec = {"runtimeClassName": "nearwire", "restartPolicy": "Never", "containers": [container]}
+    metadata = {"name": name, "labels": {"app": name}, "annotations": annotations}
+    cluster.create("Pod", metadata, spec | {"automountServiceAccountToken": False})
+    cluster.wait(f"pod/{name}", "condition=Ready")
+
+
+def start_pair(cluster, server, client, address):
+    start_pod(cluster, server, "go")
+    ports = [{"port": 7000}]
+    cluster.create("Service", {"name": server}, {"clusterIP": address, "selector": {"app": server}, "ports": ports})
+    start_pod(cluster, client, "musl", address)
+    cluster.host.expect_rings(f"default/{server}", f"default/{client}")
+
+
+def state_of(cluster, pod):
+    return cluster.get("pod", pod)["status"]["containerStatuses"][0]["state"]
+
+
+def test_pods_use_rings_through_a_service_and_outlive_an_upgrade_and_an_uninstall(host, cluster):
+    cluster.start_containerd([build_agent_image(host), *write_test_images(host.folder)])
+    cluster.start_kubernetes()
+    deploy(cluster, "install")
+    start_pair(cluster, "server", "client", SERVICE)
+    start_pod(cluster, "plain", "glibc", SERVICE, annotations={"nearwire/enabled": "false"})
+    listed = cluster.kubectl("exec", "daemonset/nearwire", "--", "nearwire", "vm", "list", "--json").stdout
+    assert [vm["name"] for vm in json.loads(listed)] == ["default/client", "default/server"]
+    wait_until(lambda: "peers_found" in cluster.kubectl("logs", "daemonset/nearwire").stdout, "the name", 60)
+
+    start_pair(cluster, "victim", "partner", "10.96.0.71")
+    cluster.kubectl("delete", "pod", "victim", "--force", "--grace-period=0")
+    ended = wait_until(lambda: state_of(cluster, "partner").get("terminated"), "the partner's error")
+    assert ended["exitCode"] == CONNECTION_LOST
+    wait_until(lambda: "default/victim" not in host.vms(), "the killed pod to be removed")
+
+    key = cluster.get("secret", "nearwire-fleet")["data"]
+    deploy(cluster, "upgrade", "settings.budget=64Mi")
+    assert host.ask("status")["hosts"][0]["budget_bytes"] == 64 << 20
+    assert cluster.get("secret", "nearwire-fleet")["data"] == key
+    host.expect_rings("default/server", "default/client")
+
+    cluster.helm("uninstall", "nearwire")
+    wait_until(lambda: "nearwire" not in cluster.kubectl("get", "pods").stdout, "the agent to go")
+    assert cluster.kubectl("exec", "client", "--", "/program", SERVICE, 2000).stdout == "checked\n"
+    assert [list(state_of(cluster, pod)) for pod in ("server", "client", "plain")] == [["running"]] * 3
+    cluster.kubectl("delete", "pod", "client", "--grace-period=1")
