@@ -29,11 +29,11 @@ class Podman:
             self("load", "--input", archive)
 
     def __call__(self, *words, **options):
-        return self.host.run("podman", "--runtime", RUNTIME, *words, **options)
+        return self.host.run("podman", *words, **options)
 
     def start(self, name, kind, *arguments, options=()):
         options = ["--detach", "--read-only", "--cgroup-parent", self.host.cgroup, *options]
-        return self("run", "--name", name, *options, image(kind), *arguments)
+        return self("--runtime", RUNTIME, "run", "--name", name, *options, image(kind), *arguments)
 
     def start_server(self, *options):
         return self.start("server", "go", options=["--ip", SERVER, *options])

@@ -9,4 +9,4 @@ add_custom_command(OUTPUT ${hooks}
           -c ${CMAKE_CURRENT_SOURCE_DIR}/socket_hooks.bpf.c -o ${hooks}
   DEPENDS socket_hooks.bpf.c)
 add_custom_target(socket_hooks ALL DEPENDS ${hooks})
-add_pytest(operations.services test_services.py SELECT "not ipvs" ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/agent)
+add_pytest(operations.services test_services.py SELECT "not under_emulation" PROCESSORS 4 ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/agent)

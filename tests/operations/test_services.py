@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from agent_helpers import ECHO_PEER, PORT, LoneAgent, wait_for_path
+from emulator import run_on_debians_kernel
 from harness import NEARWIRE, PYTHON, TEST_BIN, wait_until
 from test_agent_networks import SERVICE, start_echo, two_vms
 
@@ -39,7 +40,13 @@ def test_socket_hooks(folder, cgroup, first_to_offer):
         client.finish()
 
 
-def test_ipvs(folder):
+def test_ipvs_on_a_kernel_that_has_it():
+    pytest_there = ["env", f"PYTHONPATH={ECHO_PEER.parent}", PYTHON, "-B", "-m", "pytest", "-q", __file__]
+    assert run_on_debians_kernel(*pytest_there, "-k", "under_emulation") == 0
+
+
+@pytest.mark.skipif(not Path("/session").exists(), reason="for the emulated machine only")
+def test_ipvs_under_emulation(folder):
     """As kube-proxy sets it up."""
     with LoneAgent(folder) as agent:
         two_vms(agent)

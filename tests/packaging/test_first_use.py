@@ -17,7 +17,9 @@ REDIS = "docker.io/library/redis:latest"
 SETTINGS = """
 [containers]
 default_ulimits = ["nofile=1024:4096", "nproc=4096:4096"]
-pids_limit = 0
+cgroups = "disabled"
+[engine]
+runtime_supports_nocgroup = ["nearwire-crun"]
 """
 
 
