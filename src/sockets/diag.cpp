@@ -100,8 +100,8 @@ bool found(int error, const char* what) {
 
 Diag::Diag() : netlink_(NETLINK_SOCK_DIAG) {}
 
-std::optional<TcpSocket> Diag::find(const Flow& flow, uint64_t cookie) {
-  const auto request = request_for(SOCK_DIAG_BY_FAMILY, flow, cookie, 0);
+std::optional<TcpSocket> Diag::find(const Flow& flow, uint64_t cookie, uint32_t interface) {
+  const auto request = request_for(SOCK_DIAG_BY_FAMILY, flow, cookie, interface);
   TcpSocket socket{};
   const int error =
       netlink_.ask(&request, sizeof request, [&](const nlmsghdr& message) { socket = decode(message); });

@@ -52,8 +52,9 @@ class Diag {
 
   Diag();
 
-  // The socket that is `flow.local`'s end of `flow`, if it has that cookie. Never a listener.
-  std::optional<TcpSocket> find(const Flow& flow, uint64_t cookie = kAnyCookie);
+  // The socket that is `flow.local`'s end of `flow`, if it has that cookie. Never a listener. One that is
+  // bound to an interface is found only with that.
+  std::optional<TcpSocket> find(const Flow& flow, uint64_t cookie = kAnyCookie, uint32_t interface = 0);
 
   // Every socket with a peer, except those in TIME_WAIT. It walks the kernel's whole table of connections,
   // which namespaces share unless net.ipv4.tcp_child_ehash_entries gave them their own. Up to kMostPeers

@@ -52,8 +52,8 @@ def test_every_byte_is_on_rings_or_local_for_a_reason_or_remote(make_lab):
     assert sorted(reasons(lab, "vm0")) == [
         "",
         "peer is on another host, or is not registered",
-        "peer: process is not under Nearwire",
-        "process is not under Nearwire",
+        "peer: process is not under Nearwire, or cannot reach the agent",
+        "process is not under Nearwire, or cannot reach the agent",
     ]
     shown = lab.cli("status").stdout
     share = float(re.search(r"^all .* ([\d.]+)%", shown, re.MULTILINE)[1])

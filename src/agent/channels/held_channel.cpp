@@ -258,13 +258,14 @@ void HeldChannel::audit() {
   if (file_->resident_bytes() > charged_bytes()) pool_.punch_strays();
 }
 
-bool HeldChannel::carries_port(uint16_t port) const {
+bool HeldChannel::carries_any_of(const std::set<uint16_t>& ports) const {
+  if (ports.empty()) return false;
   // A lease that a guest has spoilt may be of any port.
   const auto in_end = [&](const Lease::End& end) {
-    return end.cookie == kNoCookie || std::ranges::count(end.ports, port) > 0;
+    return end.cookie == kNoCookie || ports.contains(end.ports[0]) || ports.contains(end.ports[1]);
   };
   const auto in_offer = [&](const wire::Offer& offer) {
-    return offer.local.port == port || offer.remote.port == port;
+    return ports.contains(offer.local.port) || ports.contains(offer.remote.port);
   };
   return std::ranges::any_of(
              leases_,

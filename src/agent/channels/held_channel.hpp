@@ -2,6 +2,7 @@
 
 #include <array>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "agent/channels/lease.hpp"
@@ -82,7 +83,7 @@ class HeldChannel {
   // Frees the pages that the channel should not have, if there are any.
   void audit();
 
-  [[nodiscard]] bool carries_port(uint16_t port) const;
+  [[nodiscard]] bool carries_any_of(const std::set<uint16_t>& ports) const;
   [[nodiscard]] size_t connections() const;
   [[nodiscard]] int64_t charged_bytes() const { return control_.amount() + pool_.bytes(); }
   [[nodiscard]] int64_t resident_bytes() const;

@@ -23,7 +23,7 @@ enum class Cause : size_t {
   kLittleTraffic,
   kPairing,
   kShared,
-  kStdio,
+  kOneProcess,
   kSocketOption,
   kClosing,
   kIoUring,
@@ -47,7 +47,8 @@ inline constexpr std::array kCauses{
     CauseText{Cause::kRemote, "remote", "peer is on another host, or is not registered"},
     CauseText{Cause::kUnseen, "unseen", "closed before the agent looked"},
     CauseText{Cause::kOnRings, "on_rings", "sent before the move to rings, or when a ring was full"},
-    CauseText{Cause::kNotUnderNearwire, "not_under_nearwire", "process is not under Nearwire"},
+    CauseText{Cause::kNotUnderNearwire, "not_under_nearwire",
+              "process is not under Nearwire, or cannot reach the agent"},
     CauseText{Cause::kUnused, "unused", "nothing has been sent yet"},
     CauseText{Cause::kNotAccepted, "not_accepted", "not accepted yet"},
     CauseText{Cause::kOtherTenant, "other_tenant", "peer belongs to another tenant"},
@@ -56,9 +57,9 @@ inline constexpr std::array kCauses{
     CauseText{Cause::kLittleTraffic, "little_traffic", "little traffic so far"},
     CauseText{Cause::kPairing, "pairing", "offered, and not yet paired"},
     CauseText{Cause::kShared, "shared", "another process holds the socket"},
-    CauseText{Cause::kStdio, "stdio", "used through stdio or descriptors 0 to 2"},
+    CauseText{Cause::kOneProcess, "one_process", "both ends are in one process"},
     CauseText{Cause::kSocketOption, "socket_option", "socket option that needs the kernel"},
-    CauseText{Cause::kClosing, "closing", "opening or closing"},
+    CauseText{Cause::kClosing, "closing", "opening, half closed or closing"},
     CauseText{Cause::kIoUring, "io_uring", "process uses io_uring"},
     CauseText{Cause::kSeccomp, "seccomp", "process has a seccomp filter"},
     CauseText{Cause::kDescriptors, "descriptors", "no descriptors to spare"},
@@ -93,8 +94,6 @@ inline Cause cause_of(wire::Reason reason) {
       return Cause::kPairing;
     case Reason::kShared:
       return Cause::kShared;
-    case Reason::kStdio:
-      return Cause::kStdio;
     case Reason::kSocketOption:
       return Cause::kSocketOption;
     case Reason::kClosing:
@@ -115,8 +114,9 @@ inline Cause cause_of(wire::Reason reason) {
       return Cause::kUnverified;
     case Reason::kSpliced:
       return Cause::kSpliced;
+    default:
+      return Cause::kUnknown;
   }
-  return Cause::kUnknown;
 }
 
 }  // namespace nearwire::agent

@@ -61,7 +61,8 @@ Vm* Explainer::owner_of(const sockets::Address& address, const std::string& tena
 Cause Explainer::cause_at(const Vm& vm, uint32_t inode, bool established, bool used) {
   if (vm.departed) return Cause::kMigrating;
   if (const Account* account = account_of(vm, inode)) return account->cause;
-  if (!established) return Cause::kClosing;
+  // What kept it on TCP can no longer be told.
+  if (!established) return used ? Cause::kUnseen : Cause::kClosing;
   if (inode == 0) return Cause::kNotAccepted;
   return used ? Cause::kNotUnderNearwire : Cause::kUnused;
 }

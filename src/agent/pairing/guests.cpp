@@ -161,8 +161,7 @@ void Guests::enforce(Policy policy) {
   policy_ = std::move(policy);
   channels_.seal_if([&](const HeldChannel& link) {
     return policy_.drained || policy_.vms.contains(link.vm(0).spec.name) ||
-           policy_.vms.contains(link.vm(1).spec.name) ||
-           std::ranges::any_of(policy_.ports, [&](uint16_t port) { return link.carries_port(port); });
+           policy_.vms.contains(link.vm(1).spec.name) || link.carries_any_of(policy_.ports);
   });
   pairing_.retry_all();
 }

@@ -16,10 +16,14 @@ Flow flow_of(const wire::Offer& offer) {
   return {sockets::Endpoint::from(offer.local), sockets::Endpoint::from(offer.remote)};
 }
 
+std::optional<TcpTable::Socket> socket_of(const Session& session, const wire::Offer& offer) {
+  return session.vm().tcp.find(flow_of(offer), offer.cookie, 0);
+}
+
 // Whether the VM has that very connection now, and the process holds it.
 bool is_true(const Session& session, const wire::Offer& offer) {
   const auto held = session.process().socket_at(offer.descriptor);
-  const auto socket = held ? session.vm().tcp.find(flow_of(offer), offer.cookie) : std::nullopt;
+  const auto socket = held ? socket_of(session, offer) : std::nullopt;
   return socket && socket->established && socket->inode == held->inode && socket->uid == held->uid;
 }
 
@@ -75,7 +79,7 @@ void Pairing::offer(Session& session, const wire::Offer& message) {
 void Pairing::see_through_hooks(Offer offer) {
   const Entry& entry = offer->second;
   const Flow claimed = flow_of(entry.message);
-  if (entry.session->vm().tcp.find(claimed, entry.message.cookie)) {
+  if (socket_of(*entry.session, entry.message)) {
     const Flow flow = offer->first.flow;
     auto client = misnamed_.lower_bound({flow.remote, 0});
     for (int tries = 0; tries < kMostGuesses && client != misnamed_.end(); ++tries, ++client) {
@@ -97,7 +101,7 @@ bool Pairing::rename_peer(Offer offer, sockets::Endpoint peer) {
   wire::Offer message = offer->second.message;
   std::ranges::copy(peer.address.bytes, message.remote.address);
   message.remote.port = peer.port;
-  if (!session.vm().tcp.find(flow_of(message), message.cookie)) return false;
+  if (!socket_of(session, message)) return false;
   erase(offer);
   if (const auto renamed = keep(session, message)) try_to_pair(*renamed);
   return true;

@@ -15,8 +15,9 @@ TcpTable::TcpTable() : diag_(std::make_unique<sockets::Diag>()) {}
 
 TcpTable::~TcpTable() = default;
 
-std::optional<TcpTable::Socket> TcpTable::find(const sockets::Flow& flow, uint64_t cookie) {
-  const auto socket = diag_->find(flow, cookie);
+std::optional<TcpTable::Socket> TcpTable::find(const sockets::Flow& flow, uint64_t cookie,
+                                               uint32_t interface) {
+  const auto socket = diag_->find(flow, cookie, interface);
   return socket && socket->cookie == cookie ? std::optional(summary_of(*socket)) : std::nullopt;
 }
 

@@ -29,7 +29,7 @@ class TcpTable {
 
   // These take no socket's lock, so a VM cannot hold them up.
   std::optional<Socket> find(const sockets::Flow& flow);
-  std::optional<Socket> find(const sockets::Flow& flow, uint64_t cookie);
+  std::optional<Socket> find(const sockets::Flow& flow, uint64_t cookie, uint32_t interface);
 
  private:
   std::unique_ptr<sockets::Diag> diag_;
