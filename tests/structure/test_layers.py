@@ -37,10 +37,11 @@ def test_no_folder_uses_a_symbol_from_above():
 
 
 def test_no_folder_includes_a_header_from_above():
+    """guest.hpp is the exception, since several folders define what it declares for the front end."""
     upward = [
         f"{source} includes {header}"
         for source in sources(".cpp", ".hpp")
         for header in re.findall(r'#include "guest/(.*)"', (SOURCES / source).read_text())
-        if layer(source) < layer(Path(header))
+        if header != "guest.hpp" and layer(source) < layer(Path(header))
     ]
     assert not upward, "\n".join(upward)
