@@ -7,6 +7,8 @@ from emulator import run_on_debians_kernel
 from harness import PYTHON
 
 TESTS = Path(__file__).resolve().parents[1]
+# An emulated processor cannot copy 4 GiB within one case's time.
+SETTINGS = ["NEARWIRE_SHARDS=4", "NEARWIRE_CASES=*:-Writing.StreamPassesFourGibibytes"]
 SELECTIONS = {
     "smoke": [TESTS / "kernel/smoke.py"],
     "cases": [TESTS / "differential/test_cases.py", "-k", "rings and not raw_front_end"],
@@ -15,5 +17,5 @@ SELECTIONS = {
 
 @pytest.mark.parametrize("name", SELECTIONS)
 def test_on_debians_kernel(name):
-    command = ["env", "NEARWIRE_SHARDS=4", PYTHON, "-B", "-m", "pytest", *SELECTIONS[name]]
+    command = ["env", *SETTINGS, PYTHON, "-B", "-m", "pytest", *SELECTIONS[name]]
     assert run_on_debians_kernel(*command) == 0
