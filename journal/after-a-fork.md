@@ -1,5 +1,7 @@
 # Returning to rings after a fork
 
+Superseded by [rings that outlive a child](rings-outlive-a-child.md).
+
 ## The problem
 
 A socket is on TCP while two processes hold it, and the agent must then search `/proc` for holders before it pairs it again.

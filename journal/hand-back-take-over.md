@@ -1,5 +1,7 @@
 # A hand-back that outlives its agent
 
+The times here are superseded: a guest now gives up after 5 s, and [marks the socket](hand-back-surroundings.md) so that no agent revives it.
+
 ## The problem
 
 For a moment in each [hand-back](hand-back.md) the socket is disconnected, and only the agent's memory has its queues. A kill just

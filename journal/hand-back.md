@@ -1,5 +1,8 @@
 # Hand-back: returning unread ring bytes to the kernel
 
+Partly superseded. [Parcels](parcels.md) have made a hand-back rare, and [a later entry](hand-back-surroundings.md) replaces what is said
+here of waiting, `pidfd_getfd` and repair mode.
+
 ## The problem
 
 A socket with unread bytes in its ring can pass to code that cannot see the ring. The bytes must then be at the

@@ -166,5 +166,8 @@ def test_children_and_agents_are_killed_in_the_same_hand_backs(make_lab):
     blows = 0
     while client.poll() is None:
         blows += strike_in_hand_back(lab, "host0", signal.SIGKILL, 0, lambda: client.poll() is not None)
+        # A guest gives up after 5 s, so not every successor may be killed.
+        if blows % 4 == 0:
+            wait_until(lambda: not any(lab.state_folder("host0").glob("hand-backs/v*[0-9]")), "a successor")
     client.finish()
     assert blows > 0 and lab.totals()["shm_bytes"] > 0

@@ -1,0 +1,44 @@
+# Unread bytes across exec and descriptor passing
+
+## The problem
+
+Every `exec` or `SCM_RIGHTS` of a socket with unread ring bytes needed a [hand-back](hand-back.md): 4 ms or more, a running agent, and
+nftables in the VM. With no agent the call waited for two minutes. Yet the next holder nearly always runs under Nearwire too.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Take the channel through `exec` | The next program could read the other connections in it |
+| Name the bytes in the environment | Changes what the program sees, and a shell passes the name on after the bytes are read |
+| Lock a byte of the socket while it is in transit, and let the receiver ask the sender | A broker outside Nearwire may sit between them, and the sender may have exited |
+| **Copy the bytes to a memfd, and name it in a lock on the socket** | Needs no agent and no living sender |
+
+## What is done
+
+The memfd is a *parcel*. Its bytes never change, so each holder keeps a private copy. How many are unread is the length of an `fcntl`
+lock on the kernel's socket. Holders thus need no shared memory, and a death leaves nothing locked.
+
+**At exec** the guest checks that the next program will have a guest, by its environment and its file. If so, the socket
+gets a lock that names the parcel's descriptor. If not, the bytes are handed back. A missing file is found out first, since `execvp`
+tries each folder of `PATH`, and the first version handed back for each miss.
+
+**At passing** the sender cannot know the receiver. So it hands back if an agent answers within a second. Otherwise, if the Unix socket's
+other end runs under Nearwire, it sends a wrapper: a Unix socket whose queue holds the TCP socket and its parcel. A guest unwraps it. Any
+other receiver gets `ECONNRESET` from its first read, and never a stream with a gap.
+
+**`pidfd_getfd`** no longer needs its holder to make a call. The taker asks the agent, which freezes the ring and copies the bytes out.
+That became possible because the read position is now in the channel, where a [child](rings-outlive-a-child.md) needs it.
+
+While saved bytes are unread, the kernel's socket has reset-on-close. A holder that dies on them resets the connection, as on TCP.
+
+## What went wrong
+
+- The next program looked for its sockets in the first 256 descriptors. A shell moves them higher. It now looks at blocks of 1,024, and
+  goes on for as long as a block has a socket. A socket beyond that is handed back.
+- An heir with `RLIMIT_FSIZE` of 0 could have no session, and so could not ask for the bytes. That request now needs none.
+
+## Left as it is
+
+An agent that is stopped in order does not hand back for its guests first. It would have to rebuild a socket under a reader that may be
+running. So with no agent, `exec` of a program outside Nearwire waits 5 s, and then that socket fails with `ECONNRESET`.

@@ -1,0 +1,34 @@
+# Where the guest keeps its own descriptors
+
+## The problem
+
+The guest has a few descriptors of its own. In 0.2.0 it put them near the hard limit, by raising the soft limit for a moment. That could undo
+another thread's `setrlimit`. Under a soft limit equal to the hard one, the program ran out of descriptors sooner than on TCP. And each
+`fork` copies the kernel's table up to the highest open descriptor.
+
+Medians of 601 of `fork` and the child's exit, on one core of a busy machine:
+
+| Highest descriptor | none | 1,000 | 2,000 | 4,000 | 8,000 | 19,000 |
+|---|---|---|---|---|---|---|
+| The parent has it | 169 µs | 169 µs | 172 µs | 181 µs | 196 µs | 247 µs |
+| The child opens it | 168 µs | 175 µs | 174 µs | 178 µs | 178 µs | 191 µs |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The lowest free numbers | Programs expect the numbers that they would get on TCP |
+| Near the hard limit | 78 µs on each fork at 19,000, and more at the usual 524,288 |
+| Above the soft limit, from a helper task with limits of its own | A `clone` for each descriptor, which sandboxes forbid |
+| **Just under 4,096, or four times the program's highest** | 12 µs on each fork |
+
+## What is done
+
+If the soft limit is 4,096 or less and the process has one thread, the descriptors go just above that limit, where they cost the program
+nothing. With more threads the guest never sets a limit. It takes numbers below it, and when a call of the program's fails with `EMFILE`, it
+gives them up and makes the call again.
+
+## Left as it is
+
+An `ioctl` or a `clone` that makes a descriptor is not tried again. A thread that is asleep in the guest may keep one descriptor until it
+wakes. A program whose numbers reach the guest's sees them skip.
