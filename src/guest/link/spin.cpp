@@ -28,7 +28,7 @@ void Spinner::begin() {
   budget_ = state.spin.budget(!std::exchange(state.has_woken_peer, false));
   if (budget_ == 0) {
     state.spin.settle(0, false);
-    if (is_busy(state)) state_ = State::kYielding;
+    if (is_busy(state) && state.yields.allows_yield()) state_ = State::kYielding;
     return;
   }
   if (deadline_ != nullptr)
@@ -47,11 +47,11 @@ bool Spinner::spin() {
 
 bool Spinner::yield() {
   const int64_t before = rough_now();
-  if (yields_++ == kMostYields || !lost_slices.allows(before) ||
+  if (yields_ == kMostYields || !lost_slices.allows(before) ||
       (deadline_ != nullptr && deadline_->remaining() < kLostSlice)) {
-    state_ = State::kOver;
-    return false;
+    return settle(false), false;
   }
+  ++yields_;
   sys(SYS_sched_yield);
   const int64_t after = rough_now();
   if (after - before < kEmptyYield) {
@@ -68,8 +68,12 @@ bool Spinner::again() {
 }
 
 void Spinner::settle(bool saved_a_sleep) {
-  state_ = State::kOver;
-  front::this_thread().waits.spin.settle(spun_, saved_a_sleep);
+  WaitState& state = front::this_thread().waits;
+  if (std::exchange(state_, State::kOver) == State::kYielding) {
+    if (yields_ > 0) state.yields.settle(saved_a_sleep);
+    return;
+  }
+  state.spin.settle(spun_, saved_a_sleep);
   if (spun_ != 0) totals().spin_nanoseconds.fetch_add(spun_);
 }
 

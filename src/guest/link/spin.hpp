@@ -24,7 +24,7 @@ class Spinner {
   // The spin ends with the deadline, if there is one.
   explicit Spinner(Deadline* deadline = nullptr) : deadline_(deadline) {}
   ~Spinner() {
-    if (state_ == State::kSpinning) settle(true);
+    if (state_ == State::kSpinning || state_ == State::kYielding) settle(true);
   }
   Spinner(const Spinner&) = delete;
   Spinner& operator=(const Spinner&) = delete;

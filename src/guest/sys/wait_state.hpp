@@ -36,6 +36,26 @@ class SpinAccount {
   int32_t credit_ = 0;
 };
 
+// The same rule for yielding. A yield that ends in news has saved a sleep, and one that does not has cost
+// about as much.
+class YieldAccount {
+ public:
+  // News comes faster than the threads on its core take their turns.
+  [[nodiscard]] bool is_in_credit() const { return credit_ > 0; }
+  // With no credit, one wait in kBetweenTries still yields.
+  bool allows_yield() { return is_in_credit() || ++waits_ % kBetweenTries == 0; }
+  void settle(bool saved_a_sleep) {
+    credit_ = std::clamp<int>(credit_ + (saved_a_sleep ? 1 : -1), -2, kMostCredit);
+  }
+
+ private:
+  static constexpr int kBetweenTries = 16;
+  static constexpr int kMostCredit = 8;
+
+  int8_t credit_ = 0;
+  uint8_t waits_ = 0;
+};
+
 // Keeps a thread from a shortcut that has been going wrong. Each failure bars the shortcut for four times as
 // long as the last did, and about ninety successes undo one such step. So it stays in use while it fails less
 // than once in ninety tries, and is otherwise tried every few seconds.
@@ -82,6 +102,7 @@ struct HomeState {
 
 struct WaitState {
   SpinAccount spin;
+  YieldAccount yields;
   bool has_woken_peer;  // since its last wait
   uint64_t last_sleep;  // in ticks of the time-stamp counter
   HeldBells held;
