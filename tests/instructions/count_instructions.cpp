@@ -1,5 +1,5 @@
 // Single-steps one warm send, epoll_wait and recv of 64 bytes in a threaded process, and prints how many
-// instructions and system calls each took. The set also has an idle connection to each of six other
+// instructions and system calls each took. On rings, the set also has an idle connection to each of six other
 // processes.
 //
 //   count_instructions [trace]    with `trace`, also prints the address of every instruction
@@ -25,7 +25,6 @@
 
 namespace {
 
-constexpr int kOtherPeers = 6;
 constexpr size_t kBytes = 64;
 
 int must(long result, const char* what) {
@@ -71,11 +70,13 @@ void exchange(int from, int epoll, int to) {
 }
 
 [[noreturn]] void be_stepped() {
+  // Only this setting gives rings to two ends in one process.
+  const int other_peers = getenv("NEARWIRE_EAGER") != nullptr ? 6 : 0;
   const int listener = must(socket(AF_INET, SOCK_STREAM, 0), "socket");
   const sockaddr_in loopback{AF_INET, 0, {htonl(INADDR_LOOPBACK)}, {}};
   must(bind(listener, reinterpret_cast<const sockaddr*>(&loopback), sizeof loopback), "bind");
-  must(listen(listener, kOtherPeers), "listen");
-  for (int peer = 0; peer < kOtherPeers; ++peer) {
+  must(listen(listener, SOMAXCONN), "listen");
+  for (int peer = 0; peer < other_peers; ++peer) {
     if (must(fork(), "fork") != 0) continue;
     char bytes[kBytes];
     for (const int own = connect_to(listener); read(own, bytes, kBytes) > 0;)
@@ -87,7 +88,7 @@ void exchange(int from, int epoll, int to) {
   const auto warm_up = [epoll](int from, int to) {
     for (int round = 0; round < 100; ++round, usleep(200)) exchange(from, epoll, to);
   };
-  for (int peer = 0; peer < kOtherPeers; ++peer) {
+  for (int peer = 0; peer < other_peers; ++peer) {
     const int accepted = accept_into(epoll, listener);
     warm_up(accepted, accepted);
   }

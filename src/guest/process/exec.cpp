@@ -107,10 +107,14 @@ class Departure {
 
   void lend(int descriptor) {
     if (!may_succeed()) return;
-    const Locked locked(process_lock);
-    if (!is_a(File::Kind::kEpoll, descriptor)) return;
-    EpollSet& set = as_set(*file_at(descriptor));
-    in_vfork_child(front::this_thread()) ? lend_set_in_vfork_child(set) : lend_set(set, owe_hand_back);
+    EpollSet* set = nullptr;
+    {
+      const Locked locked(process_lock);
+      if (!is_a(File::Kind::kEpoll, descriptor)) return;
+      set = &as_set(*file_at(descriptor));
+      in_vfork_child(front::this_thread()) ? lend_set_in_vfork_child(*set) : lend_set(*set, owe_hand_back);
+    }
+    if (!in_vfork_child(front::this_thread())) find_others_unread(*set, {});
   }
 
   void part_with(int descriptor) {

@@ -157,7 +157,8 @@ class Wait {
   long sleep() {
     WaitState& state = front::this_thread().waits;
     const int64_t whole = deadline_.remaining();
-    const bool promises = state.yields.is_in_credit() && set_.sleepers == 0 && set_.scanned_count > 0;
+    const bool promises =
+        is_busy(state) && state.yields.is_in_credit() && set_.sleepers == 0 && set_.scanned_count > 0;
     const bool is_inside = set_.bells_apart < 0;
     begin_sleep(set_, promises ? Want::kBellSoon : Want::kBellAtOnce);
     long result = 0;

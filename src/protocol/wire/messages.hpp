@@ -179,6 +179,10 @@ struct HandBack {
 // Carries that socket and the holder's pidfd. The agent seals the channels of each process that has it as
 // `descriptor`, and answers with HandedBack, which carries a memfd with the bytes that are unread in the
 // ring.
+//
+// A process that waits on an epoll set sends the set in place of a socket. The agent then seals the rings of
+// the holder's sockets in that set, and the memfd has an epoll_event for each registration whose socket has
+// unread ring bytes.
 struct Taken {
   Type type = Type::kTaken;
   int32_t descriptor;

@@ -110,6 +110,14 @@ long open_descriptors() {
   return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
 }
 
+bool falls_silent() {
+  return eventually([] {
+    const long before = wake_ups();
+    std::this_thread::sleep_for(200ms);
+    return wake_ups() - before < 5;
+  });
+}
+
 HUGE_CASE(Sleepers, IdleOnesNeedNoTimerAndNoDescriptorEach) {
   constexpr int kThreads = 150;
   std::vector<Pair> pairs(kThreads);
@@ -118,11 +126,7 @@ HUGE_CASE(Sleepers, IdleOnesNeedNoTimerAndNoDescriptorEach) {
   for (const Wait wait : {in_recv, in_poll, in_poll_with_another}) {
     std::vector<std::jthread> sleepers;
     for (const Pair& pair : pairs) sleepers.emplace_back([&] { wait(pair.b); });
-    EXPECT_TRUE(eventually([] {
-      const long before = wake_ups();
-      std::this_thread::sleep_for(200ms);
-      return wake_ups() - before < 5;
-    }));
+    EXPECT_TRUE(falls_silent());
     EXPECT_LT(open_descriptors() - descriptors, 20);
     const RingWatch watch;
     for (int index = 0; index < kThreads; ++index) {
