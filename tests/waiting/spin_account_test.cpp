@@ -1,4 +1,4 @@
-// The rule for spinning, against made-up series of waits.
+// The rules for spinning and yielding, against made-up series of waits.
 #include <gtest/gtest.h>
 
 #include <random>
@@ -72,6 +72,38 @@ TEST(SpinAccount, TwoSleepersFindTheirWayToSpinning) {
       peer_slept = ends[waits % 2].wait(kWork + (peer_slept ? waking : 0), !peer_slept);
     EXPECT_LT(ends[0].slept + ends[1].slept, kWaits * 2 / 100) << "if waking takes " << waking;
   }
+}
+
+// The share of waits that yield, if one yield in `period` ends in news.
+double share_that_yields(int period) {
+  YieldAccount account;
+  int yields = 0;
+  for (int waits = 0; waits < kWaits; ++waits) {
+    if (account.allows_yield()) account.settle(++yields % period == 0);
+  }
+  return static_cast<double>(yields) / kWaits;
+}
+
+TEST(YieldAccount, YieldsWhileHalfOfThemEndInNewsAndSeldomOtherwise) {
+  EXPECT_GT(share_that_yields(2), 0.99);
+  EXPECT_LT(share_that_yields(10), 0.1);
+}
+
+// The share of a minute for which a shortcut is in use, if it is tried every 0.1 ms and fails once in
+// `period` tries.
+double share_in_use(int period) {
+  constexpr int kSteps = 600'000;
+  Backoff backoff;
+  int tries = 0;
+  for (int64_t step = 0; step < kSteps; ++step) {
+    if (backoff.allows(step * 100'000)) backoff.record(++tries % period != 0, step * 100'000);
+  }
+  return static_cast<double>(tries) / kSteps;
+}
+
+TEST(Backoff, ToleratesRareFailuresAndBarsFrequentOnes) {
+  EXPECT_GT(share_in_use(200), 0.95);
+  EXPECT_LT(share_in_use(20), 0.001);
 }
 
 }  // namespace

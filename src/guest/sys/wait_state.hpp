@@ -36,8 +36,8 @@ class SpinAccount {
   int32_t credit_ = 0;
 };
 
-// The same rule for yielding. A yield that ends in news has saved a sleep, and one that does not has cost
-// about as much.
+// The same rule for yielding. A yield that ends in news has saved a sleep and its wake-up. One that does not
+// has cost about half of that.
 class YieldAccount {
  public:
   // News comes faster than the threads on its core take their turns.
@@ -45,7 +45,7 @@ class YieldAccount {
   // With no credit, one wait in kBetweenTries still yields.
   bool allows_yield() { return is_in_credit() || ++waits_ % kBetweenTries == 0; }
   void settle(bool saved_a_sleep) {
-    credit_ = std::clamp<int>(credit_ + (saved_a_sleep ? 1 : -1), -2, kMostCredit);
+    credit_ = std::clamp<int>(credit_ + (saved_a_sleep ? 2 : -1), -2, kMostCredit);
   }
 
  private:

@@ -139,29 +139,33 @@ HUGE_CASE(Sleepers, IdleOnesNeedNoTimerAndNoDescriptorEach) {
   }
 }
 
-// Both are busy event loops, so the writer may put off waking the reader.
+// Two event loops that take turns on one core come to put off waking each other.
 HUGE_CASE(Sleepers, AWriterThatNeverWaitsAgainStillWakesItsReader) {
+  cpu_set_t one{};
+  CPU_SET(sched_getcpu(), &one);
+  must(sched_setaffinity(0, sizeof one, &one), "sched_setaffinity");
   std::atomic<int> received = 0;
-  constexpr int kRounds = 300;
   const std::jthread reader([&] {
-    for (const int epoll = watching(b, EPOLLIN); received < kRounds; ++received) {
-      EXPECT_EQ(events(epoll, -1), EPOLLIN);
-      must(read(b, scratch, 1), "read");
+    for (const int epoll = watching(b, EPOLLIN); events(epoll, -1) == EPOLLIN && read(b, scratch, 1) == 1;) {
+      must(write(b, "x", 1), "write");
+      ++received;
     }
   });
   const int epoll = watching(a, EPOLLIN);
   const RingWatch watch;
+  constexpr int kRounds = 1000;
   for (int round = 1; round <= kRounds; ++round) {
-    for (const auto until = std::chrono::steady_clock::now() + 150us;
-         std::chrono::steady_clock::now() < until;) {
-    }
-    EXPECT_EQ(events(epoll), 0);
+    const bool computes = round % 200 == 0;
+    for (int yields = 0; computes && yields < 4; ++yields) sched_yield();  // until the reader sleeps
     put_at_once(a, "x");
-    if (round % 50 != 0) EXPECT_EQ(events(epoll), 0);
-    while (round % 50 == 0 && received < round) {
+    while (computes && received < round) {
     }
+    EXPECT_EQ(events(epoll, -1), EPOLLIN);
+    must(read(a, scratch + 1, 1), "read");
   }
-  EXPECT_TRUE(watch.carried(kRounds));
+  EXPECT_TRUE(watch.carried(uint64_t{2} * kRounds));
+  EXPECT_TRUE(falls_silent());
+  shutdown(a, SHUT_WR);
 }
 
 // They fall asleep while the set has no socket, and so are in the kernel's own epoll_wait.
