@@ -129,6 +129,7 @@ void stop_listening(EpollSet& set, bool touch_kernel);
 // With the set's lock.
 // The set listens to the channel, and must now look at this slot's mark too.
 void scan_slot(EpollSet& set, const Mapping& mapping, uint32_t slot);
+void take_bells_out_of_programs_set(EpollSet& set);
 void wake_a_sleeper(EpollSet& set);
 void end_eviction_if_done(EpollSet& set);
 

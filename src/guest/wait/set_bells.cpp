@@ -48,8 +48,7 @@ bool move_bells_apart(EpollSet& set) {
   });
   if (!is_made) return close_private(apart), false;
   set.bells_apart = apart;
-  set.mappings.for_each([&](Mapping& mapping) { remove_bell(set.descriptor, mapping.bell); });
-  remove_bell(set.descriptor, process_bell());
+  take_bells_out_of_programs_set(set);
   return true;
 }
 
@@ -107,6 +106,11 @@ bool add_channel(EpollSet& set, Mapping& mapping) {
 }
 
 }  // namespace
+
+void take_bells_out_of_programs_set(EpollSet& set) {
+  set.mappings.for_each([&](Mapping& mapping) { remove_bell(set.descriptor, mapping.bell); });
+  remove_bell(set.descriptor, process_bell());
+}
 
 void scan_slot(EpollSet& set, const Mapping& mapping, uint32_t slot) {
   const auto words = static_cast<uint8_t>(slot / 64 + 1);
@@ -179,12 +183,8 @@ bool listen_for_inner_set(EpollSet& outer, Mapping& mapping) {
 
 void stop_listening(EpollSet& set, bool touch_kernel) {
   const Locked locked(set.lock);
-  const bool is_inside = touch_kernel && set.descriptor >= 0;
-  set.mappings.for_each([&](Mapping& mapping) {
-    if (is_inside && set.bells_apart < 0) remove_bell(set.descriptor, mapping.bell);
-    drop_channel(set, index_of(mapping));
-  });
-  if (is_inside && set.has_process_bell) remove_bell(set.descriptor, process_bell());
+  if (touch_kernel && set.has_process_bell && set.descriptor >= 0) take_bells_out_of_programs_set(set);
+  set.mappings.for_each([&](Mapping& mapping) { drop_channel(set, index_of(mapping)); });
   set.has_process_bell = set.is_evicting = false;
   close_private(set.bells_apart);
 }

@@ -56,7 +56,7 @@ void lend_set(EpollSet& set, void (*visit)(File& socket));
 // The guest is about to forget the set. `visit` is called for each socket and set in it.
 void give_up_set(EpollSet& set, void (*visit)(File& member));
 
-// In the child of a vfork, in place of `lend_set`. It changes only memory. The parent then calls the second.
+// In the child of a vfork, in place of `lend_set`. It makes no descriptor. The parent then calls the second.
 void lend_set_in_vfork_child(EpollSet& set);
 void sets_after_vfork(void (*visit)(File& socket));
 
