@@ -204,6 +204,38 @@ TEST_F(Checker, ExcusesAResetOnlyByALongPartition) {
   EXPECT_THAT(broken(), IsEmpty());
 }
 
+TEST_F(Checker, ExcusesNoResetWhileSomeHostHearsThePeers) {
+  converse(false);
+  fail_at(caller, last_call + 2 * kSecond);
+  fail_at(answerer, last_call + 3 * kSecond);
+  for (const FaultKind kind :
+       {FaultKind::kLoss, FaultKind::kQueue, FaultKind::kSplit, FaultKind::kAgentCut, FaultKind::kClockStep,
+        FaultKind::kLogStall, FaultKind::kDiskStall, FaultKind::kFullDisk, FaultKind::kVmStall,
+        FaultKind::kMemoryLimit, FaultKind::kRlimits}) {
+    add_fault(kind, kAnswerer, last_call, 5 * kSecond);
+    timeline.faults.back().addresses.push_back(kCaller.address);
+  }
+  EXPECT_THAT(broken(), ElementsAre(Promise::kNoNeedlessReset));
+}
+
+TEST_F(Checker, ExcusesALateErrorOnlyByAFaultThatMustHoldItUp) {
+  converse(false);
+  fail_at(caller, last_call + 4 * kSecond);
+  const auto judge_beside = [&](FaultKind kind, Endpoint victim) {
+    timeline.faults.clear();
+    add_fault(kind, victim, last_call, 3 * kSecond);
+    add_fault(FaultKind::kVmCrash, kAnswerer, last_call);
+    return broken();
+  };
+  for (const FaultKind kind :
+       {FaultKind::kLoss, FaultKind::kSplit, FaultKind::kClockStep, FaultKind::kLogStall,
+        FaultKind::kDiskStall, FaultKind::kFullDisk, FaultKind::kMemoryLimit, FaultKind::kRlimits})
+    EXPECT_THAT(judge_beside(kind, kCaller), ElementsAre(Promise::kCrashReported)) << name_of(kind);
+  EXPECT_THAT(judge_beside(FaultKind::kVmStall, kAnswerer), ElementsAre(Promise::kCrashReported));
+  for (const FaultKind kind : {FaultKind::kQueue, FaultKind::kAgentCut, FaultKind::kVmStall})
+    EXPECT_THAT(judge_beside(kind, kCaller), IsEmpty()) << name_of(kind);
+}
+
 TEST_F(Checker, JoinsPartitionsOnlyIfNoProbeFitsBetweenThem) {
   converse(false);
   fail_at(caller, last_call + 2 * kSecond);

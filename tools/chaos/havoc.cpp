@@ -95,9 +95,26 @@ void Havoc::cause(FaultKind kind, Dice dice) {
         return kill_agent(dice);
       case FaultKind::kAgentPause:
       case FaultKind::kPartition:
+      case FaultKind::kAgentCut:
         return cut_off_host(dice, kind);
       case FaultKind::kLoss:
         return lose_packets(dice);
+      case FaultKind::kQueue:
+        return slow_link(dice);
+      case FaultKind::kSplit:
+        return split_hosts(dice);
+      case FaultKind::kClockStep:
+        return step_clock(dice);
+      case FaultKind::kLogStall:
+      case FaultKind::kDiskStall:
+        return stall_agents_files(dice, kind);
+      case FaultKind::kFullDisk:
+        return fill_disk(dice);
+      case FaultKind::kVmStall:
+        return stall_vm(dice);
+      case FaultKind::kMemoryLimit:
+      case FaultKind::kRlimits:
+        return confine_program(dice, kind);
       case FaultKind::kBrokenMigration:
       case FaultKind::kVmStart:
         return;  // they follow from others
@@ -142,8 +159,9 @@ void Havoc::migrate(Dice& dice, bool long_pause) {
       host->visitors += step;
       host->long_visitors += long_pause ? step : 0;
     }
-    to.arrivals.insert(address_of(state.vm));
   };
+  for (std::set<uint32_t>* hit : to.visited_by) hit->insert(address_of(state.vm));
+  state.heading_for = to.host;
   state.use = VmState::Use::kMoving;
   visit(1);
   const int crashes = from.crashes + to.crashes;

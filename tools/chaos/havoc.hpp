@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <functional>
 #include <mutex>
 #include <set>
 #include <shared_mutex>
@@ -32,6 +33,7 @@ class Havoc {
 
     lab::Vm vm;
     lab::Host host;
+    lab::Host heading_for{};  // while it moves
     Use use = Use::kFree;
     bool dead = false;     // set before a crash begins, and cleared when the VM runs again
     bool mourned = false;  // a program of this life was reported missing
@@ -46,7 +48,8 @@ class Havoc {
     int starts = 0;  // and stops, of VMs or programs, under way
     int crashes = 0;
     int agent_deaths = 0;
-    std::set<uint32_t> arrivals{};  // since a loss began
+    std::set<FaultKind> disturbances{};             // under way
+    std::vector<std::set<uint32_t>*> visited_by{};  // for each, the VMs that have been here since it began
   };
 
   using Guard = std::unique_lock<std::mutex>;
@@ -66,6 +69,17 @@ class Havoc {
   void kill_agent(Dice& dice);
   void cut_off_host(Dice& dice, FaultKind kind);
   void lose_packets(Dice& dice);
+  void slow_link(Dice& dice);
+  void split_hosts(Dice& dice);
+  void step_clock(Dice& dice);
+  void stall_agents_files(Dice& dice, FaultKind kind);
+  void fill_disk(Dice& dice);
+  void stall_vm(Dice& dice);
+  void confine_program(Dice& dice, FaultKind kind);
+  // These two run `action`, and enter it in the timeline.
+  void disturb(FaultKind kind, const std::vector<HostState*>& hosts, std::string note,
+               const std::function<void()>& action);
+  void hinder_vm(Dice& dice, FaultKind kind, const std::function<void(lab::Vm)>& action);
   void revive(VmState& state);
 
   // These wait until something suits.
@@ -73,6 +87,7 @@ class Havoc {
   State& pick(Guard& guard, std::vector<State>& states, Dice& dice, const Suits& suits);
   VmState& hold_vm(Dice& dice);
   HostState& hold_host(Dice& dice, bool close);
+  HostState& pick_undisturbed(Dice& dice, FaultKind kind);
 
   // Runs `action`, and enters a failure in the timeline. Returns whether it succeeded.
   template <typename Action>
@@ -90,7 +105,8 @@ class Havoc {
   Time end_ = 0;
 
   std::shared_mutex host_crash_;  // keeps the two kinds of crash from claiming one VM
-  std::mutex mutex_;              // guards the states
+  std::mutex full_disk_;
+  std::mutex mutex_;  // guards the states
   std::condition_variable changed_;
   std::vector<VmState> vms_;
   std::vector<HostState> hosts_;

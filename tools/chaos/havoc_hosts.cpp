@@ -12,7 +12,6 @@ Havoc::HostState& Havoc::hold_host(Dice& dice, bool close) {
   });
   state.held = true;
   state.closed = close;
-  state.arrivals.clear();
   changed_.wait(guard, [&] { return !close || state.visitors + state.starts == 0; });
   return state;
 }
@@ -73,11 +72,13 @@ void Havoc::kill_agent(Dice& dice) {
   update([&] { host.held = false; });
 }
 
-// A partition, or a frozen agent: either too short to be taken for a crash, or long enough.
+// A partition, or an agent that is frozen or cut off: either too short to be taken for a crash, or long
+// enough.
 void Havoc::cut_off_host(Dice& dice, FaultKind kind) {
   HostState& host = hold_host(dice, true);
   const auto set = [&](bool cut) {
     if (kind == FaultKind::kPartition) return lab::set_partitioned(lab_, host.host, cut);
+    if (kind == FaultKind::kAgentCut) return lab::set_agent_cut_off(lab_, host.host, cut);
     lab::set_paused(lab_, host.host, cut);
   };
   Fault fault{kind, {now()}, addresses_on(host.host)};
@@ -90,24 +91,6 @@ void Havoc::cut_off_host(Dice& dice, FaultKind kind) {
   fault.during.end = now();
   timeline_.add(fault);
   update([&] { host.held = host.closed = false; });
-}
-
-void Havoc::lose_packets(Dice& dice) {
-  HostState& host = hold_host(dice, false);
-  const int64_t percent = dice.between(1, 10);
-  Fault fault{FaultKind::kLoss, {now()}, addresses_on(host.host)};
-  fault.note = fmt::format("{}% at {}", percent, host.host.name());
-  attempt([&] {
-    lab::set_loss(lab_, host.host, static_cast<double>(percent));
-    sleep_until(now() + dice.between(1000, 4000) * kMillisecond);
-    lab::set_loss(lab_, host.host, 0);
-  });
-  fault.during.end = now();
-  update([&] {
-    fault.addresses.insert(fault.addresses.end(), host.arrivals.begin(), host.arrivals.end());
-    host.held = false;
-  });
-  timeline_.add(fault);
 }
 
 }  // namespace nearwire::chaos

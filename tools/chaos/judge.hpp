@@ -25,8 +25,7 @@ inline constexpr int kPromises = 9;
 const char* name_of(Promise promise);
 
 struct Limits {
-  // From a VM's crash to its partner's error, less the time that the partner was paused or cut off, or that
-  // either's agent was frozen.
+  // From a VM's crash to its partner's error, less the time of the second faults that hold an error up.
   static constexpr Time kCrashToError = 2 * kSecond;
   // A wait with no cause in the timeline.
   static constexpr Time kHang = 5 * kSecond;
@@ -81,6 +80,7 @@ class EndJudge {
   void check_reset();
   void check_stall(Interval stall);
   [[nodiscard]] bool separates(const Fault& fault) const;
+  [[nodiscard]] bool holds_up_an_error(const Fault& fault) const;
   [[nodiscard]] Time awake_and_reachable(Interval during) const;
   [[nodiscard]] bool peer_died_by(Time moment) const;
   [[nodiscard]] Time longest_separation(Interval during) const;

@@ -109,14 +109,31 @@ bool EndJudge::separates(const Fault& fault) const {
   return fault.parts(end_.local.address, end_.remote.address);
 }
 
-// An ordinary migration's blackout is not taken off, nor is an agent's restart.
+// These are the second faults that docs/fleet.md lists. An ordinary migration's blackout is not among them,
+// nor is an agent's restart, loss, a split, a clock's step, or any trouble with a disk or a log.
+bool EndJudge::holds_up_an_error(const Fault& fault) const {
+  switch (fault.kind) {
+    case FaultKind::kPause:
+    case FaultKind::kVmStall:
+      return fault.hits(end_.local.address);
+    case FaultKind::kAgentPause:
+    case FaultKind::kAgentCut:
+      return fault.hits(end_.local.address) || fault.hits(end_.remote.address);
+    case FaultKind::kQueue:  // any host's queue can hold a dead host's last packets
+      return fault.hits(end_.local.address) || fault.hits(end_.remote.address) ||
+             witness_.peer_death->kind == FaultKind::kHostCrash;
+    default:
+      return separates(fault);
+  }
+}
+
 Time EndJudge::awake_and_reachable(Interval during) const {
   Time excused = 0;
   Time counted = during.begin;
-  for (const Fault* fault : evidence_.faults_around(end_, during)) {
-    const bool paused = fault->kind == FaultKind::kPause && fault->hits(end_.local.address);
-    if (!paused && !separates(*fault) && fault->kind != FaultKind::kAgentPause) continue;
-    const Interval overlap{std::max(counted, fault->during.begin), std::min(during.end, fault->during.end)};
+  for (const Fault& fault : evidence_.timeline().faults) {
+    if (fault.during.end < during.begin || fault.during.begin > during.end || !holds_up_an_error(fault))
+      continue;
+    const Interval overlap{std::max(counted, fault.during.begin), std::min(during.end, fault.during.end)};
     excused += std::max<Time>(overlap.length(), 0);
     counted = std::max(counted, overlap.end);
   }
@@ -175,6 +192,8 @@ bool EndJudge::peer_was_down() const {
   return down;
 }
 
+// A reset is needless unless the peer died, or no host within reach heard the peer's host. Of the faults that
+// leave the peer alive, only a partition does that.
 void EndJudge::check_reset() {
   const bool connecting = end_.established == 0;
   if (connecting && !is_reset(end_.error)) return;  // refused or unreachable: there was no connection
@@ -199,7 +218,10 @@ void EndJudge::check_stall(Interval stall) {
       peer_died_by(stall.end) || (peer != nullptr && peer->failed != 0 && peer->failed < stall.end);
   const Time patience = Limits::kHang + (peer_gone ? kTwoKeepalives : 0);
   const auto disturbs = [&](const Fault* fault) {
-    return fault->kind == FaultKind::kPause || fault->kind == FaultKind::kLoss || separates(*fault);
+    return fault->kind == FaultKind::kPause || fault->kind == FaultKind::kLoss ||
+           fault->kind == FaultKind::kQueue || separates(*fault) ||
+           (fault->kind == FaultKind::kSplit && fault->hits(end_.local.address) &&
+            fault->hits(end_.remote.address));
   };
   Time excused = stall.begin;
   // A disturbance shortly before may have left TCP's timeout long.

@@ -114,7 +114,9 @@ bool rings_were_open(const Evidence& evidence, const End& end, const Stay& stay,
   if (during.begin < std::max(stay.during.begin, end.established) + kPairing || during.end > stay.during.end)
     return false;
   const auto stops_pairing = [](const Fault* fault) {
-    return fault->kind == FaultKind::kAgentKill || fault->kind == FaultKind::kAgentPause;
+    return fault->kind == FaultKind::kAgentKill || fault->kind == FaultKind::kAgentPause ||
+           fault->kind == FaultKind::kVmStall || fault->kind == FaultKind::kRlimits ||
+           fault->kind == FaultKind::kMemoryLimit;
   };
   return std::ranges::none_of(evidence.faults_around(end, {during.begin - kAgentRecovery, during.end}),
                               stops_pairing) &&

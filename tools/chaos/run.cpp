@@ -124,6 +124,7 @@ void run(const Settings& settings) {
   lab::Plan plan;
   plan.hosts = settings.hosts;
   plan.vms = settings.vms;
+  plan.rigged = true;
   plan.budget = fmt::format("{}MiB", settings.budget_mib);
   const lab::Lab lab = settings.existing_lab ? lab::Lab() : lab::up(plan);
   std::exception_ptr failure;

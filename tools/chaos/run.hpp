@@ -29,11 +29,14 @@ struct Settings {
   double larkspur_local_share = 0.85;
   double linger_seconds = 0;  // for which programs go on answering other machines
 
-  std::map<FaultKind, double> per_minute{{FaultKind::kMigration, 600}, {FaultKind::kPause, 4},
-                                         {FaultKind::kVmCrash, 30},    {FaultKind::kHostCrash, 1.2},
-                                         {FaultKind::kVmStop, 3},      {FaultKind::kProgramKill, 12},
-                                         {FaultKind::kAgentKill, 6},   {FaultKind::kAgentPause, 2},
-                                         {FaultKind::kPartition, 3},   {FaultKind::kLoss, 3}};
+  std::map<FaultKind, double> per_minute{
+      {FaultKind::kMigration, 600},  {FaultKind::kPause, 4},      {FaultKind::kVmCrash, 30},
+      {FaultKind::kHostCrash, 1.2},  {FaultKind::kVmStop, 3},     {FaultKind::kProgramKill, 12},
+      {FaultKind::kAgentKill, 6},    {FaultKind::kAgentPause, 2}, {FaultKind::kPartition, 3},
+      {FaultKind::kLoss, 6},         {FaultKind::kQueue, 2},      {FaultKind::kSplit, 2},
+      {FaultKind::kAgentCut, 2},     {FaultKind::kClockStep, 6},  {FaultKind::kLogStall, 2},
+      {FaultKind::kDiskStall, 2},    {FaultKind::kFullDisk, 2},   {FaultKind::kVmStall, 3},
+      {FaultKind::kMemoryLimit, 12}, {FaultKind::kRlimits, 12}};
 };
 
 // Makes the record. SIGINT or SIGTERM ends the faults early, and the run then finishes as usual.

@@ -41,6 +41,16 @@ enum class FaultKind {
   kAgentPause,
   kPartition,  // `addresses` are cut off from all others, or from `others` if there are any
   kLoss,
+  kQueue,     // a host's link is slow, and has a deep queue
+  kSplit,     // two hosts lose each other, and a third hears both
+  kAgentCut,  // a host's own link is cut, and its VMs' links are not
+  kClockStep,
+  kLogStall,
+  kDiskStall,  // of a host's state folder
+  kFullDisk,
+  kVmStall,  // a VM holds the locks of some sockets
+  kMemoryLimit,
+  kRlimits,
 };
 
 const char* name_of(FaultKind kind);

@@ -28,6 +28,10 @@ class Workload {
 
   // Stream programs finish their calls. Returns when every connection has ended, or after `patience`.
   void wind_up_streams(Time patience);
+  // 0 if it is not running.
+  [[nodiscard]] pid_t stream_process(lab::Vm vm, int program) const {
+    return find(vm, record_of(vm, program));
+  }
   [[nodiscard]] std::vector<pid_t> stream_processes() const;
   // Larkspur makes no more requests. Those that are still unanswered after `patience` go in the timeline.
   void wind_up_larkspur(Time patience);

@@ -14,3 +14,10 @@ set_target_properties(lab-hypervisor PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE
 install(TARGETS lab-hypervisor DESTINATION lib/nearwire)
 # Whatever is built with the lab needs its hypervisor at run time.
 add_dependencies(nearwire_lab_parts lab-hypervisor)
+
+add_library(lab-clock MODULE stepped_clock.cpp)
+set_target_properties(lab-clock PROPERTIES PREFIX "")
+target_compile_options(lab-clock PRIVATE -fno-sanitize=all)
+target_link_options(lab-clock PRIVATE -fno-sanitize=all)
+install(TARGETS lab-clock DESTINATION lib/nearwire)
+add_dependencies(nearwire_lab_parts lab-clock)

@@ -34,6 +34,11 @@ std::vector<std::string> agent_command(const Lab& lab, Host host) {
     words.insert(words.end(), {"--set", fmt::format("fleet.peers={}", fmt::join(peers, ","))});
   if (!lab.plan().budget.empty()) words.insert(words.end(), {"--budget", lab.plan().budget});
   for (const std::string& setting : lab.plan().settings) words.insert(words.end(), {"--set", setting});
+  if (lab.plan().rigged) {
+    words.insert(words.begin(),
+                 {"/usr/bin/env", "LD_PRELOAD=" + base::installed_part("lab-clock.so").string(),
+                  "NEARWIRE_LAB_CLOCK=" + lab.clock_file(host).string()});
+  }
   return words;
 }
 

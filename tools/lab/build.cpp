@@ -23,6 +23,14 @@ void write_key(const Lab& lab) {
   base::write_file(lab.key_file(), key);
 }
 
+void rig(const Lab& lab) {
+  const std::filesystem::path disk = lab.folder() / "hosts";
+  const std::string options = fmt::format("mode=755,size={}m", 4 * lab.plan().hosts);
+  base::check(mount("nearwire-lab", disk.c_str(), "tmpfs", 0, options.c_str()), "mounting {}", disk.string());
+  for (const Host host : lab.hosts())
+    base::replace_file(lab.clock_file(host), std::string(sizeof(int64_t), '\0'));
+}
+
 void build(const Lab& lab) {
   for (const char* part : {"hosts", "logs", "netns", "records"}) create_directory(lab.folder() / part);
   // With all the namespaces mounted below one mount, a single call drops them.
@@ -34,6 +42,7 @@ void build(const Lab& lab) {
 
   write_key(lab);
   for (const Host host : lab.hosts()) lab.save(host, {});
+  if (lab.plan().rigged) rig(lab);
   for (const Vm vm : lab.vms()) {
     create_directory(lab.cgroup(vm.name()));
     lab.save(vm, {.host = vm.number / lab.plan().vms});
@@ -51,7 +60,8 @@ void demolish(const Site& site) {
     network::remove_tunnel(site);
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): a half-built fabric has none
   }
-  umount2((site.folder() / "netns").c_str(), MNT_DETACH);  // a half-built lab may have no such mount
+  // Only a rigged lab has both mounts, and a half-built one may have neither.
+  for (const char* part : {"netns", "hosts"}) umount2((site.folder() / part).c_str(), MNT_DETACH);
   // A command that began before may still add a lock file.
   std::error_code error;
   if (!wait_until(std::chrono::seconds(5), [&] { return remove_all(site.folder(), error), !error; })) {

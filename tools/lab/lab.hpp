@@ -68,6 +68,10 @@ class Site {
   [[nodiscard]] std::filesystem::path agent_folder(Host host) const {
     return folder() / "hosts" / host.name();
   }
+  // In a rigged lab: the seconds by which the host's wall clock is off, as a 64-bit number.
+  [[nodiscard]] std::filesystem::path clock_file(Host host) const {
+    return folder() / "records" / (host.name() + ".clock");
+  }
   [[nodiscard]] std::filesystem::path log(Host host) const {
     return folder() / "logs" / (host.name() + ".log");
   }

@@ -7,6 +7,8 @@
 #include <netlink/route/link/veth.h>
 #include <netlink/route/link/vxlan.h>
 #include <netlink/route/neighbour.h>
+#include <netlink/route/qdisc.h>
+#include <netlink/route/qdisc/tbf.h>
 
 #include "base/error.hpp"
 #include "base/files.hpp"
@@ -42,6 +44,13 @@ auto address_of(const std::string& text) {
 
 void set_up_flag(rtnl_link* link, bool up) {
   (up ? rtnl_link_set_flags : rtnl_link_unset_flags)(link, IFF_UP);
+}
+
+auto new_queue(int link) {
+  auto queue = own(rtnl_qdisc_alloc(), rtnl_qdisc_put);
+  rtnl_tc_set_ifindex(TC_CAST(queue.get()), link);
+  rtnl_tc_set_parent(TC_CAST(queue.get()), TC_H_ROOT);
+  return queue;
 }
 
 auto new_neighbour(int link, const Mac& mac, int state) {
@@ -168,6 +177,19 @@ void Links::set_up(const std::string& link, bool up) const {
   const Link changes = new_link();
   set_up_flag(changes.get(), up);
   change(link, changes);
+}
+
+void Links::add_queue(const std::string& link, int64_t bytes_per_second, int64_t bytes) const {
+  constexpr int kBurstBytes = 32768;
+  const auto queue = new_queue(index(link));
+  check(rtnl_tc_set_kind(TC_CAST(queue.get()), "tbf"), "choosing a queue");
+  rtnl_qdisc_tbf_set_rate(queue.get(), static_cast<int>(bytes_per_second), kBurstBytes, 0);
+  rtnl_qdisc_tbf_set_limit(queue.get(), static_cast<int>(bytes));
+  check(rtnl_qdisc_add(socket_.get(), queue.get(), NLM_F_CREATE | NLM_F_REPLACE), "giving {} a queue", link);
+}
+
+void Links::remove_queue(const std::string& link) const {
+  check(rtnl_qdisc_delete(socket_.get(), new_queue(index(link)).get()), "removing the queue of {}", link);
 }
 
 void Links::remove(const std::string& link) const {

@@ -49,6 +49,10 @@ class Links {
   // Its bridge sends frames for `mac` to this port.
   void direct(const Mac& mac, const std::string& port) const;
 
+  // What the link sends waits its turn at that rate, in a queue of that size.
+  void add_queue(const std::string& link, int64_t bytes_per_second, int64_t bytes) const;
+  void remove_queue(const std::string& link) const;
+
   void set_up(const std::string& link, bool up) const;
   void remove(const std::string& link) const;
 

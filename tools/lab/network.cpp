@@ -245,6 +245,33 @@ void set_loss(const Lab& lab, Host host, double percent) {
   run_nftables(lab, rules);
 }
 
+void set_slow_link(const Lab& lab, Host host, const SlowLink& link, bool slow) {
+  const std::string name = link.outward ? uplink_of(host) : downlink_to(host);
+  if (!slow) return fabric_of(lab).remove_queue(name);
+  fabric_of(lab).add_queue(name, link.bytes_per_second,
+                           link.bytes_per_second * link.longest_wait.count() / 1000);
+}
+
+void set_parted(const Lab& lab, Host one, Host other, bool parted) {
+  const std::string table = fmt::format("{}_{}", one.name(), other.name());
+  std::string rules = fmt::format("add table bridge {0}\ndelete table bridge {0}\n", table);
+  if (parted) {
+    rules += fmt::format(
+        "table bridge {0} {{\n"
+        "  chain parted {{\n"
+        "    type filter hook forward priority 0;\n"
+        "    iifname {{ \"{1}\", \"{2}\" }} oifname {{ \"{1}\", \"{2}\" }} drop\n"
+        "  }}\n"
+        "}}\n",
+        table, downlink_to(one), downlink_to(other));
+  }
+  run_nftables(lab, rules);
+}
+
+void set_agents_link(const Lab& lab, Host host, bool up) {
+  plug_in(lab, host, host, up);
+}
+
 void remove_host(const Lab& lab, Host host) {
   remove_guest(lab, host.name());
 }

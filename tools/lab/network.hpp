@@ -7,6 +7,7 @@
 // Callers hold the lock of the VM or host they change.
 #pragma once
 
+#include "lab/faults.hpp"
 #include "lab/lab.hpp"
 
 namespace nearwire::lab::network {
@@ -19,6 +20,9 @@ void add_host(const Lab& lab, Host host);
 void set_uplink(const Lab& lab, Host host, bool up);
 // Drops this share of the frames that enter or leave a host.
 void set_loss(const Lab& lab, Host host, double percent);
+void set_slow_link(const Lab& lab, Host host, const SlowLink& link, bool slow);
+void set_parted(const Lab& lab, Host one, Host other, bool parted);
+void set_agents_link(const Lab& lab, Host host, bool up);
 void remove_host(const Lab& lab, Host host);
 
 // Leaves the VM's link cut.

@@ -45,6 +45,8 @@ struct Plan {
   std::string budget;                 // of each agent, such as "64MiB"; empty for the agent's default
   std::vector<std::string> settings;  // KEY=VALUE, for each agent
   bool agents = true;                 // false: the network and the hypervisor alone
+  // The agents' wall clocks can be shifted, and their state folders are on a small disk that can be filled.
+  bool rigged = false;
 
   // To join labs of one shape on several machines: the IPv4 addresses of them all, and this one's position.
   std::vector<std::string> machines;
@@ -67,7 +69,7 @@ struct Plan {
   // Throws if no lab can have this shape.
   void check() const;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, version, hosts, vms, mtu, budget, settings, agents, machines,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, version, hosts, vms, mtu, budget, settings, agents, rigged, machines,
                                    machine, vxlan_port, key_file)
 
 }  // namespace nearwire::lab

@@ -5,7 +5,9 @@
 namespace nearwire::fleet {
 namespace {
 
-constexpr int kDirectTries = 2;    // after them, copies also go through another host
+constexpr int kDirectTries = 2;           // after them, copies also go through another host
+constexpr size_t kLeastBridgesTried = 8;  // in each tick
+constexpr size_t kTicksToTryAll = 2;
 constexpr int kEagerRetries = 20;  // one a tick. After them the peer's agent counts as down
 constexpr int kLazyRetryTicks = 10;
 constexpr Time kCatchingUp = 500ms;
@@ -135,6 +137,7 @@ void Node::receive(std::string_view datagram, const Endpoint& source, Time now) 
   const auto through = source != from && peers_.contains(source) ? std::optional(source) : std::nullopt;
   OtherHost& sender = peer(from);
   const PeerLink::Admission admission = sender.link.admit(*message);
+  if (through) sender.bridge = through;
   if (admission == PeerLink::Admission::kRepeated) {
     ++counters_.repeated;
     // The direct copy came first, but the sender does not seem to hear the direct answers.
@@ -160,8 +163,10 @@ void Node::receive(std::string_view datagram, const Endpoint& source, Time now) 
 // Replies are read at each tick, so this one has come since the last.
 void Node::echoed(const Endpoint& host, Time asked, Time now) {
   detector_.note_round_trip(asked);
-  if (peers_.contains(host)) last_answerer_ = host;
-  if (peers_.contains(host) && detector_.heard(host, std::max(asked, last_tick_))) note_return(host, now);
+  const auto found = peers_.find(host);
+  if (found == peers_.end()) return;
+  found->second.echoed = now;
+  if (detector_.heard(host, std::max(asked, last_tick_))) note_return(host, now);
 }
 
 void Node::sighted(const AddressKey& peer, Time time) {
@@ -189,7 +194,7 @@ void Node::tick(Time now) {
     ++counters_.alarms;
     for (const Endpoint& host : detector_.reachable()) {
       if (!std::ranges::binary_search(round.accused, host))
-        send_hosts(DatagramKind::kAlarm, host, round.accused, now, detector_.bridge_to(host));
+        send_hosts(DatagramKind::kAlarm, host, round.accused, now, bridge_to(host, now));
     }
   }
   for (const auto& [witness, hosts] : round.inquiries)
@@ -380,10 +385,7 @@ void Node::take_answers(const Incoming& answers, Time now) {
   if (message.your_session != session_ || message.after > static_cast<uint64_t>(now.count())) return;
   // What comes unasked is known at first hand.
   const Time inquired = message.after == 0 ? answers.sent : Time(message.after);
-  if (message.after != 0) {
-    detector_.note_round_trip(inquired);
-    last_answerer_ = message.from;
-  }
+  if (message.after != 0) detector_.note_round_trip(inquired);
   for (const WitnessReport& report : message.reports) {
     if (detector_.weigh(report, message.from, inquired, answers.sent)) note_return(report.host, now);
   }
@@ -479,8 +481,7 @@ void Node::catch_up(const Endpoint& host, Time now) {
   const bool lacking =
       !state.link.established() || state.answer_due || state.acknowledged < directory_.log_end();
   if (!lacking) awaited_.erase(host);
-  if (lacking && !state.silent && awaited_.insert(host).second)
-    send_lacking(host, now, detector_.bridge_to(host));
+  if (lacking && !state.silent && awaited_.insert(host).second) send_lacking(host, now, bridge_to(host, now));
 }
 
 void Node::send_lacking(const Endpoint& host, Time now, const std::optional<Endpoint>& through) {
@@ -494,7 +495,7 @@ void Node::send_lacking(const Endpoint& host, Time now, const std::optional<Endp
 void Node::tell_of_departure(const Directory::Dossier& vm, Time now) {
   const DatagramKind kind = vm.missing_since ? DatagramKind::kMissing : DatagramKind::kDeparted;
   for (const Endpoint& host : detector_.reachable())
-    send(kind, host, now, {.records = {vm.record}}, detector_.bridge_to(host));
+    send(kind, host, now, {.records = {vm.record}}, bridge_to(host, now));
 }
 
 // Nobody answers such news, so it is repeated until the VM is announced or given up.
@@ -520,7 +521,7 @@ void Node::tell_of_adrift_vms(Time now) {
   for (const auto& [key, heard] : adrift_heard_) {
     const Message message{.sightings = {{key, directory_.find(key)->version, now - heard}}};
     for (const Endpoint& host : detector_.reachable())
-      send(DatagramKind::kSightings, host, now, message, detector_.bridge_to(host));
+      send(DatagramKind::kSightings, host, now, message, bridge_to(host, now));
   }
 }
 
@@ -529,10 +530,32 @@ void Node::retransmit(Time now) {
     const int tries = ++peers_.at(host).unanswered;
     if (tries > kEagerRetries) detector_.set_mute(host, true);
     if (tries > kEagerRetries && tries % kLazyRetryTicks != 0) continue;
-    std::optional<Endpoint> through = detector_.bridge_to(host);
-    if (tries >= kDirectTries) detector_.admit(host);  // whose witnesses will name a bridge, if one is needed
-    if (tries > kDirectTries && !through) through = last_answerer_;
-    send_lacking(host, now, through);
+    if (tries >= kDirectTries) detector_.admit(host);
+    send_lacking(host, now, bridge_to(host, now));
+    // If its kernel answers, only its agent is at fault.
+    if (tries > kDirectTries && now - peers_.at(host).echoed > Detector::kHeldUp) try_bridges(host);
+  }
+}
+
+// The host through which to send copies to one that does not answer directly.
+std::optional<Endpoint> Node::bridge_to(const Endpoint& host, Time now) const {
+  const OtherHost& state = peers_.at(host);
+  const bool is_stuck = state.unanswered > 0 && now - state.echoed > Detector::kHeldUp;
+  const std::optional<Endpoint> witness = detector_.bridge_to(host);
+  return state.bridge && (is_stuck || witness) ? state.bridge : witness;
+}
+
+// Sends the datagram that has just gone to `host` through some more hosts, so that all are tried in a few
+// ticks. The answer comes back through one that reaches both.
+void Node::try_bridges(const Endpoint& host) {
+  const std::string bytes = effects_.datagrams.back().bytes;
+  const size_t others = detector_.reachable().size();
+  for (size_t left = std::min(others, std::max(kLeastBridgesTried, others / kTicksToTryAll)); left > 0;
+       --left) {
+    const Endpoint bridge = next_reachable(peers_.at(host).tried);
+    if (bridge == host) continue;
+    effects_.datagrams.push_back({bridge, bytes});
+    ++counters_.sent;
   }
 }
 
@@ -544,12 +567,15 @@ void Node::call_roll(Time now) {
   }
 }
 
-void Node::sync_with_next(Time now) {
+// Moves `last` on through the reachable hosts, of which there must be one.
+Endpoint Node::next_reachable(Endpoint& last) const {
   const auto& hosts = detector_.reachable();
-  if (hosts.empty()) return;
-  const auto next = hosts.upper_bound(synced_);
-  synced_ = next == hosts.end() ? *hosts.begin() : *next;
-  send(DatagramKind::kSync, synced_, now);
+  const auto next = hosts.upper_bound(last);
+  return last = next == hosts.end() ? *hosts.begin() : *next;
+}
+
+void Node::sync_with_next(Time now) {
+  if (!detector_.reachable().empty()) send(DatagramKind::kSync, next_reachable(synced_), now);
 }
 
 void Node::forget_old(Time now) {

@@ -120,8 +120,11 @@ class Node {
     Time silence_from = kNever;   // as for a VM, after news that it has one more
     uint32_t verdicts_given = 0;  // on it
     uint32_t verdicts_suffered = 0;
-    bool answer_due = false;  // it must hear from us even if the log has nothing for it
-    int unanswered = 0;       // ticks since it was sent what it lacks
+    bool answer_due = false;           // it must hear from us even if the log has nothing for it
+    int unanswered = 0;                // ticks since it was sent what it lacks
+    Time echoed = kNever;              // when its kernel's last answer was read
+    std::optional<Endpoint> bridge{};  // the last host that forwarded a datagram from it
+    Endpoint tried{};                  // the last that was tried as a bridge to it
   };
 
   // A datagram that has been admitted.
@@ -154,6 +157,9 @@ class Node {
   void tell_of_adrift_vms(Time now);
   void retransmit(Time now);
   void call_roll(Time now);
+  [[nodiscard]] std::optional<Endpoint> bridge_to(const Endpoint& host, Time now) const;
+  void try_bridges(const Endpoint& host);
+  Endpoint next_reachable(Endpoint& last) const;
   void sync_with_next(Time now);
   void forget_old(Time now);
   void send_hosts(DatagramKind kind, const Endpoint& to, const std::vector<Endpoint>& hosts, Time now,
@@ -187,8 +193,7 @@ class Node {
   Time next_roll_call_ = kNever;
   Time next_revisit_ = kNever;
   Time next_forgetting_ = kNever;
-  Endpoint synced_;                        // the last in the rotation of syncs
-  std::optional<Endpoint> last_answerer_;  // this host's packets reach it, so it may be able to forward them
+  Endpoint synced_;            // the last in the rotation of syncs
   Time partitioned_ = kNever;  // the last sign of a partition, which can leave a connection with one end
   Time returned_ = kNever;     // the last time that a silent host did
   Time last_loss_ = kNever;

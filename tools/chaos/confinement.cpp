@@ -1,0 +1,82 @@
+#include "chaos/confinement.hpp"
+
+#include <algorithm>
+#include <fstream>
+#include <regex>
+
+#include "base/error.hpp"
+#include "base/files.hpp"
+#include "lab/process.hpp"
+
+namespace nearwire::chaos {
+namespace {
+
+constexpr rlim_t kMiB = 1 << 20;
+constexpr rlim_t kSpareDescriptors = 32;  // for the calls that it has yet to answer
+constexpr rlim_t kSpareMemory = 16 * kMiB;
+// A program with a thread for each connection needs a stack and an arena for each new one.
+constexpr rlim_t kSpareAddressSpaceForThreads = 4096 * kMiB;
+constexpr char kMemoryHierarchy[] = "/sys/fs/cgroup/memory";
+
+// The first group of `pattern` in a file of /proc/PID, or nothing if the process has ended.
+std::string from_proc(pid_t process, const char* file, const char* pattern) {
+  const std::string text = lab::read_proc(process, file);
+  std::smatch found;
+  return std::regex_search(text, found, std::regex(pattern)) ? found.str(1) : "";
+}
+
+}  // namespace
+
+TightRlimits::TightRlimits(pid_t process) : process_(process) {
+  const std::string size_kib = from_proc(process, "status", R"(VmSize:\s*(\d+))");
+  if (size_kib.empty()) return;
+  // The limit is on a descriptor's number. The library's own count for nothing, since it must give them up.
+  const auto files = lab::open_files_of(process);
+  const auto own = std::ranges::count_if(files, [](const lab::OpenFile& file) {
+    return file.path.starts_with("socket:") ||
+           (file.path.starts_with('/') && lab::memfd_name(file.path).empty());
+  });
+  lower(RLIMIT_NOFILE, own + kSpareDescriptors);
+  const bool has_threads = lab::threads_of(process).size() > 1;
+  lower(RLIMIT_AS, std::stoull(size_kib) * 1024 + (has_threads ? kSpareAddressSpaceForThreads : 2 * kMiB));
+  lower(RLIMIT_MEMLOCK, 0);
+  lower(RLIMIT_SIGPENDING, 0);
+}
+
+TightRlimits::~TightRlimits() {
+  for (const auto& [resource, limits] : before_) prlimit(process_, resource, &limits, nullptr);
+}
+
+void TightRlimits::lower(__rlimit_resource resource, rlim_t limit) {
+  rlimit before{};
+  if (prlimit(process_, resource, nullptr, &before) != 0) return;
+  const rlimit lowered{std::min(limit, before.rlim_cur), before.rlim_max};
+  if (prlimit(process_, resource, &lowered, nullptr) == 0) before_[resource] = before;
+}
+
+TightMemory::TightMemory(pid_t process, const std::filesystem::path& vm_cgroup)
+    : process_(process), is_v1_(std::filesystem::exists(kMemoryHierarchy)), cgroup_(vm_cgroup) {
+  if (!is_v1_) {
+    base::write_file(vm_cgroup.parent_path() / "cgroup.subtree_control", "+memory");
+    const rlim_t used = std::stoull(base::read_file(cgroup_ / "memory.current"));
+    base::write_file(cgroup_ / "memory.max", std::to_string(used + 4 * kSpareMemory));
+    return;
+  }
+  // Pages that the program has already stay charged to where it was.
+  cgroup_ = fmt::format("{}{}/nearwire-chaos-{}", kMemoryHierarchy,
+                        from_proc(getpid(), "cgroup", R"(:memory:(.*))"), process);
+  create_directory(cgroup_);
+  base::write_file(cgroup_ / "memory.limit_in_bytes", std::to_string(kSpareMemory));
+  std::ofstream(cgroup_ / "cgroup.procs") << process;
+}
+
+TightMemory::~TightMemory() {
+  if (!is_v1_) {
+    std::ofstream(cgroup_ / "memory.max") << "max";
+    return;
+  }
+  std::ofstream(cgroup_.parent_path() / "cgroup.procs") << process_;
+  rmdir(cgroup_.c_str());
+}
+
+}  // namespace nearwire::chaos
