@@ -19,3 +19,11 @@ include(../support/pytest.cmake)
 add_pytest(fleet_crashes test_crashes.py PROCESSORS 2 TIMEOUT 400)
 # Its 2 s start before the lab cuts a link, which other labs can hold up, and the demo takes the same two cores.
 set_tests_properties(fleet_crashes PROPERTIES RUN_SERIAL ON)
+add_pytest(fleet_networks test_networks.py PROCESSORS 2 TIMEOUT 400)
+add_pytest(fleet_upgrade test_mixed_fleet.py PROCESSORS 4 TIMEOUT 1500
+           ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/upgrade:${PROJECT_SOURCE_DIR}/tests/agent)
+# The emulated kernel has IPVS, which this machine's may lack.
+add_test(NAME fleet_ipvs
+         COMMAND /usr/bin/python3 -B ${PROJECT_SOURCE_DIR}/tests/support/emulator.py
+                 /usr/bin/python3 -B -m pytest ${CMAKE_CURRENT_SOURCE_DIR}/test_ipvs.py)
+set_tests_properties(fleet_ipvs PROPERTIES PROCESSORS 2 TIMEOUT 900 ENVIRONMENT NEARWIRE_BUILD=${CMAKE_BINARY_DIR})

@@ -8,10 +8,9 @@ import random
 import statistics
 import sys
 import time
-from pathlib import Path
 
 from harness import PYTHON, Lab, wait_until
-from test_crashes import Partner, fleets, serve
+from partners import Partner, fleets, serve
 
 # Prints when a VM's kernel last answered. The lab may wait for a kernel lock before it can cut a link.
 LISTEN = """
@@ -27,15 +26,19 @@ while True:
 """
 
 
-def detection_threads(lab):
+def workers(lab):
     hosts = json.loads(lab.cli("status", "--json").stdout)["hosts"]
-    tasks = [task for host in hosts for task in Path(f"/proc/{host['worker_pid']}/task").iterdir()]
-    return [task for task in tasks if (task / "comm").read_text() == "nearwire-fleet\n"]
+    return [host["worker_pid"] for host in hosts]
 
 
-def print_cost(what, threads, action):
+def nanoseconds_used(worker):
+    """By all its threads, those that have ended included."""
+    return time.clock_gettime_ns((~worker << 3) | 2)
+
+
+def print_cost(what, pids, action):
     def used():
-        return [int((thread / "schedstat").read_text().split()[0]) for thread in threads]
+        return [nanoseconds_used(worker) for worker in pids]
 
     before, start = used(), time.monotonic()
     action()
@@ -78,11 +81,11 @@ def main(hosts, vms):
             lambda: all(fleet["reachable_hosts"] == hosts for fleet in fleets(lab)), "the fleet to form"
         )
         time.sleep(3)
-        threads = detection_threads(lab)
-        print_cost("Idle", threads, lambda: time.sleep(20))
-        print_cost("100 migrations", threads, lambda: migrate_about(lab))
+        pids = workers(lab)
+        print_cost("Idle", pids, lambda: time.sleep(20))
+        print_cost("100 migrations", pids, lambda: migrate_about(lab))
         print("False verdicts:", sum(fleet["host_verdicts"] for fleet in fleets(lab)))
-        print_cost("8 VM crashes", threads, lambda: print_delays(lab, "VM"))
+        print_cost("8 VM crashes", pids, lambda: print_delays(lab, "VM"))
         print_delays(lab, "Host")
 
 

@@ -10,49 +10,8 @@ from pathlib import Path
 
 import pytest
 from harness import NEARWIRE, PYTHON, Process, wait_until
+from partners import PORT, PROMISE, Partner, act, fleets, serve
 from unread import HOLD_UNREAD, SEND_UNREAD, leave_unread
-
-PARTNER = Path(__file__).with_name("partner.py")
-PORT = 7000
-PROMISE = 2.0
-
-
-def serve(lab, vm):
-    return lab.serve(vm, PORT, PYTHON, PARTNER, "serve", PORT)
-
-
-class Partner:
-    def __init__(self, lab, vm, server, way="read", plain=False, ipv6=False, on_rings=False):
-        self.way, self.plain = way, plain
-        command = (PYTHON, PARTNER, way, lab.addr(server, ipv6) if server.startswith("vm") else server, PORT)
-        paired = lab.totals()["shm_connections"] if on_rings else 0
-        self.process = lab.start(vm, *command, plain=plain, stdin=subprocess.PIPE)
-        self.process.wait_for_output("connected")
-        if on_rings:
-            wait_until(lambda: lab.totals()["shm_connections"] > paired, "the connection to be paired")
-            lab.wait_for_ring_traffic()
-        print(file=self.process.stdin, flush=True)
-        self.process.wait_for_output("ready")
-
-    def report(self):
-        return json.loads(self.process.finish(timeout=20).splitlines()[-1])
-
-    def assert_intact(self):
-        assert self.report()["ending"] == "intact"
-
-    def assert_failed(self, since):
-        report = self.report()
-        print(f"{self.way}: {report['ending']} after {report['at'] - since:.3f} s")
-        assert report["ending"] in ["ECONNRESET", "EPIPE"] + ["ECONNABORTED"] * self.plain
-        assert self.way == "write" or report["received"] == "last words"
-        assert self.way == "idle" or report["at"] - since < PROMISE
-
-
-def act(lab, *words):
-    """Runs a lab command, and returns a time from just before it."""
-    before = time.time()
-    lab.cli("lab", *words)
-    return before
 
 
 def in_background(lab, *words):
@@ -75,12 +34,6 @@ def freeze_once_logged(lab, host, event):
     log = Path(f"/run/nearwire/labs/{lab.name}/logs/{host}.log")
     wait_until(lambda: event in log.read_text(), event)
     act(lab, "pause", host)
-
-
-def fleets(lab):
-    return [
-        host["fleet"] for host in json.loads(lab.cli("status", "--json").stdout)["hosts"] if "fleet" in host
-    ]
 
 
 def every_way(lab, vm, server, on_rings=False):

@@ -13,7 +13,7 @@ namespace nearwire::fleet {
 class CrashMark {
  public:
   // `netns` must outlive it.
-  explicit CrashMark(int netns) : netns_(netns) {}
+  explicit CrashMark(int netns);
 
   // The VM's sockets are about to be reset, or another agent may have reset some, at `time`.
   void note_loss(Time time);
@@ -23,11 +23,13 @@ class CrashMark {
   Time tend();
 
  private:
+  void clear();
+
   const int netns_;
   std::mutex mutex_;  // over the rest
   Time until_ = kNever;
-  bool given_up_ = false;
-  base::Descriptor socket_;
+  bool is_set_ = false;
+  base::Descriptor socket_;  // ready beforehand, so that a crash needs no new descriptor
 };
 
 }  // namespace nearwire::fleet

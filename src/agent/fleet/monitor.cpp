@@ -51,7 +51,7 @@ class CrashMonitor::Workings {
       if (!identity_.alone || record.host.boot == identity_.self.boot) node_.learn(record, now);
     }
     for (const AddressRecord& record : store_.load_departures()) node_.resume_departure(record);
-    for (const Detector::Suspect& suspect : store_.load_suspects()) node_.detector().resume(suspect, now);
+    for (const Detector::Suspect& suspect : store_.load_suspects()) node_.resume_doubt(suspect, now);
     for (const AddressRecord& record : node_.directory().hosted()) {
       if (has_ended(record.anchor)) note_end(record.anchor);
     }

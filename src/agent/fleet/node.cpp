@@ -98,6 +98,11 @@ void Node::depart(const Resident& vm, Time now) {
   }
 }
 
+void Node::resume_doubt(const Detector::Suspect& suspect, Time now) {
+  detector_.resume(suspect, now);
+  if (suspect.nearly_silent) last_loss_ = std::max(last_loss_, suspect.asked);
+}
+
 void Node::resume_departure(const AddressRecord& record) {
   directory_.note_departed(record);
   departures_[record.key] = 0;

@@ -71,6 +71,8 @@ class Node {
   Time welcome(const Resident& vm, Arrival arrival, Time now);
   // The VM is leaving. Every host is told, since its traffic soon says nothing of this host's life.
   void depart(const Resident& vm, Time now);
+  // Goes on with a doubt that an earlier agent stored.
+  void resume_doubt(const Detector::Suspect& suspect, Time now);
   // Goes on with a departure that an earlier agent stored.
   void resume_departure(const AddressRecord& record);
   // The process of the VM with this record has ended. If the VM was here, it has crashed. If it had left, it
