@@ -2,6 +2,8 @@
 
 #include <sys/un.h>
 
+#include "guest/link/dialing.hpp"
+#include "guest/link/session.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/records.hpp"
@@ -12,9 +14,18 @@ constinit Sockets sockets;
 
 namespace {
 
+// The process has had an agent, and has none now: that is restarting, or the VM is between two hosts.
+bool agent_is_away() {
+  if (process_bell() < 0) return false;
+  const long call = dial_agent(SOCK_NONBLOCK);
+  if (call >= 0) sys(SYS_close, call);
+  return call < 0;
+}
+
 // The agent ends the connections to a crashed VM in the way that `ss -K` does, which leaves ECONNABORTED. For
-// some minutes afterwards it keeps this abstract name bound in the VM.
+// some minutes afterwards it keeps this abstract name bound in the VM, but cannot while it is away.
 bool agent_has_swept_lately() {
+  if (agent_is_away()) return true;
   constexpr char kName[] = "\0nearwire-crash-swept";
   sockaddr_un address{AF_UNIX, {}};
   __builtin_memcpy(address.sun_path, kName, sizeof kName - 1);
