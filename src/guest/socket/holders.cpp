@@ -173,14 +173,23 @@ void end_unmarked() {
   if (!lacks_shared_word) unmarked->fetch_sub(1);
 }
 
-// A channel that has ended has no bells, and takes no connections anyway.
+// A channel that has ended has no bells to mark, and counts as having heirs.
 void mark_as_heir(Mapping& mapping) {
   if (mapping.bell >= 0 && !set_process_mark(mapping.bell, heirs_field(mapping))) begin_unmarked();
 }
 
+// Closing a channel's bells takes this process's marks off them, those for other channels too.
+void let_go_as_heir(Mapping& mapping) {
+  if (mapping.onlookers > 1) return let_go(mapping);
+  begin_unmarked();
+  let_go(mapping);
+  ended_mappings.for_each(mark_as_heir);
+  end_unmarked();
+}
+
 bool has_heirs(const Mapping& mapping) {
   const MarkedSpell spell;
-  return find_mark(mapping.bell, heirs_field(mapping)) || !spell.has_lasted();
+  return mapping.bell < 0 || find_mark(mapping.bell, heirs_field(mapping)) || !spell.has_lasted();
 }
 
 }  // namespace nearwire::guest

@@ -104,6 +104,7 @@ void end_unmarked();
 
 // An heir is a forked child that still maps one of its parent's channels. It marks the channel's bell.
 void mark_as_heir(Mapping& mapping);
+void let_go_as_heir(Mapping& mapping);
 // For a channel that was mapped at a fork. If it has an heir, it must take no new connection, which the heir
 // could read.
 bool has_heirs(const Mapping& mapping);

@@ -111,9 +111,9 @@ void leave_slot(Socket& socket) {
   mapping.sockets[socket.slot_index].store(nullptr);
   socket.in.tcp.known = socket.out.tcp.known = false;
   socket.pacing.held_until.store(0);
+  socket.has(Fact::kIsHeir) ? let_go_as_heir(mapping) : let_go(mapping);
   for (const Fact fact : {Fact::kIsHeir, Fact::kKernelHasEnded, Fact::kRingIsNonsense, Fact::kSentAreSettled})
     socket.forget(fact);
-  let_go(mapping);
 }
 
 // With both turns.

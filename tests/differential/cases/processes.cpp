@@ -63,6 +63,21 @@ CASE(Fork, ChildsCloseIsNotTheLast) {
   warm_up(a, b);
 }
 
+CASE(Fork, ChildReadsWhatItsParentLeftThoughItHasClosedAnotherSocket) {
+  put(a, "unread");
+  const Pair gate = unix_pair();
+  const pid_t child = in_child([&] {
+    close(a);
+    must(write(gate.b, "x", 1), "write");
+    must(read(gate.b, scratch, 1), "read");
+    EXPECT_TAKES(b, "unread");
+  });
+  must(read(gate.a, scratch, 1), "read");
+  close(b);
+  must(write(gate.a, "x", 1), "write");
+  EXPECT_EQ(exit_status(child), 0);
+}
+
 CASE(Fork, ChildKeepsTheSocketAndMovesItToRings) {
   put(a, "hello world");
   const Pair signal = unix_pair();
