@@ -8,12 +8,10 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   for (size_t descriptors = 0; descriptors <= 3; ++descriptors) {
     const agent::Request request = agent::parse_request(std::as_bytes(std::span(data, size)), descriptors);
     if (std::holds_alternative<agent::Malformed>(request)) continue;
-    const bool carries_two =
-        std::holds_alternative<wire::Hello>(request) || std::holds_alternative<wire::HandBack>(request);
-    require(descriptors == (carries_two                                    ? 2
-                            : std::holds_alternative<wire::Taken>(request) ? 1
-                                                                           : 0),
-            "a message has the descriptors of its type");
+    const bool carries_two = std::holds_alternative<wire::Hello>(request) ||
+                             std::holds_alternative<wire::HandBack>(request) ||
+                             std::holds_alternative<wire::Taken>(request);
+    require(descriptors == (carries_two ? 2 : 0), "a message has the descriptors of its type");
     if (const auto* mapped = std::get_if<wire::Mapped>(&request))
       require(mapped->side < 2, "a side is 0 or 1");
     if (const auto* offer = std::get_if<wire::Offer>(&request))
