@@ -12,6 +12,7 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "runtime/conmon.hpp"
 #include "sockets/namespaces.hpp"
 
 namespace nearwire::assess {
@@ -54,6 +55,15 @@ std::string program_of(const fs::path& process) {
   return printable(name);
 }
 
+pid_t parent_of(const fs::path& process) {
+  constexpr std::string_view kField = "PPid:";
+  std::ifstream status(process / "status");
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with(kField)) return std::stoi(line.substr(kField.size()));
+  }
+  return 0;
+}
+
 // Empty if the process shares this one's.
 std::string host_name_of(const fs::path& process) {
   if (inode_of(process / "ns/uts") == inode_of("/proc/self/ns/uts")) return "";
@@ -82,7 +92,9 @@ std::vector<Place> places_on_this_machine() {
     if (!netns && errno == EMFILE) base::fail_errno("cannot open every network namespace");
     struct stat file {};
     if (!netns || fstat(netns.get(), &file) != 0 || !met.insert(file.st_ino).second) continue;
-    std::string name = mounted.contains(file.st_ino) ? mounted.at(file.st_ino) : host_name_of(process);
+    std::string name = mounted[file.st_ino];
+    if (name.empty()) name = printable(runtime::name_from_conmon(parent_of(process)));
+    if (name.empty()) name = host_name_of(process);
     if (name.empty()) name = fmt::format("{}[{}]", program_of(process), process.filename().native());
     places.push_back({name, std::move(netns)});
   }

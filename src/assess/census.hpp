@@ -16,7 +16,7 @@ struct Place {
   bool is_vm = true;  // false for the host's own namespace
 };
 
-// Every namespace that has a process. It is named as `ip netns` names it, or else by its host name.
+// Every namespace that has a process. It is named as `ip netns` or podman names it, or else by its host name.
 std::vector<Place> places_on_this_machine();
 
 // The namespaces at these paths, named after their files.

@@ -3,11 +3,11 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <sstream>
 
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "base/paths.hpp"
+#include "runtime/conmon.hpp"
 #include "sockets/namespaces.hpp"
 
 namespace nearwire::runtime {
@@ -38,17 +38,6 @@ void put_before(json& process, const std::vector<std::string>& words) {
   auto command = process.at("args").get<std::vector<std::string>>();
   command.insert(command.begin(), words.begin(), words.end());
   process["args"] = command;
-}
-
-// Podman tells the name only to conmon, which is what calls the runtime.
-std::string name_from_conmon() {
-  std::istringstream words(base::read_file(fmt::format("/proc/{}/cmdline", getppid())));
-  std::string word;
-  if (!std::getline(words, word, '\0') || !word.ends_with("conmon")) return "";
-  while (std::getline(words, word, '\0')) {
-    if (word == "-n" || word == "--name") return std::getline(words, word, '\0') ? word : "";
-  }
-  return "";
 }
 
 }  // namespace
@@ -86,7 +75,8 @@ std::string Bundle::human_name(const std::string& id) const {
   if (is_in_pod())
     return annotation("io.kubernetes.cri.sandbox-namespace") + "/" +
            annotation("io.kubernetes.cri.sandbox-name");
-  for (const std::string& name : {annotation(kName), annotation("nerdctl/name"), name_from_conmon()}) {
+  for (const std::string& name :
+       {annotation(kName), annotation("nerdctl/name"), name_from_conmon(getppid())}) {
     if (!name.empty()) return name;
   }
   constexpr size_t kRandomIdSize = 64;

@@ -117,3 +117,22 @@ def test_a_shared_namespace_stays_registered_while_anyone_uses_it(host, podman):
     before = host.ask("status")["vms"]["server"]["tcp_bytes"]
     wait_until(lambda: host.ask("status")["vms"]["server"]["tcp_bytes"] > before + 4 * 10**6, "traffic on TCP")
     outsider.assert_running()
+
+
+def test_a_container_with_users_of_its_own_uses_rings(host, podman):
+    host.start_agent()
+    podman.start_server()
+    podman.start("client", "glibc", SERVER, options=["--uidmap", "0:200000:65536"])
+    host.expect_rings("client")
+
+
+def test_assess_names_the_containers_that_would_use_rings(host, podman):
+    plain = ["--annotation", "nearwire/enabled=false"]
+    podman.start_server(*plain)
+    podman.start("client", "musl", SERVER, options=plain)
+    host.start(CONTENTS["glibc"][0], SERVER)
+    report = host.ask("assess", "--seconds", 1)
+    [pair] = report["pairs"]
+    assert pair["ends"] == [{"vm": name, "program": "program"} for name in ("client", "server")]
+    shares = {name: figures["byte_share"] for name, figures in report["classes"].items()}
+    assert shares["rings"] > 0 and shares["host"] > 0 and shares["rings"] + shares["host"] > 0.99
