@@ -1,14 +1,20 @@
 // bin/nearwire. It is a static program, so that `nearwire run` works in any container image, and starts
 // sooner than the whole command with its two dozen shared libraries. For everything but `run` it becomes the
 // whole command or nearwire-lab.
+#include <elf.h>
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <cstdio>
+#include <cstdlib>
+#include <cstring>
 #include <span>
 #include <string_view>
 
+#include "base/descriptor.hpp"
 #include "base/error.hpp"
 #include "base/paths.hpp"
+#include "front/common/route.hpp"
 #include "launch/lab_tools.hpp"
 #include "launch/launch.hpp"
 #include "launch/library.hpp"
@@ -31,7 +37,21 @@ std::span<char*> command_to_run(std::span<char*> words) {
   return words[2][0] == '-' ? std::span<char*>() : words.subspan(2);
 }
 
+// Its dynamic linker would complain of the library at every start. A script is judged by the shell.
+bool is_for_another_processor(const char* program) {
+  const front::FoundInPath found(program, secure_getenv("PATH"));
+  for (const char* path : {found.path(), "/bin/sh"}) {
+    const base::Descriptor file(open(path, O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+    Elf64_Ehdr header{};
+    if (read(file.get(), &header, sizeof header) == sizeof header &&
+        std::memcmp(&header, ELFMAG, SELFMAG) == 0)
+      return header.e_ident[EI_CLASS] != ELFCLASS64 || header.e_machine != EM_X86_64;
+  }
+  return false;
+}
+
 bool can_load_nearwire(const char* program) try {
+  if (is_for_another_processor(program)) base::fail("it is not an x86-64 program");
   library_path();
   return true;
 } catch (const std::exception& error) {

@@ -98,3 +98,12 @@ def test_run_starts_a_program_in_an_empty_read_only_root_whatever_is_missing(fol
     else:
         assert done.stdout == "\n" and "sh runs on plain TCP: " in done.stderr
     assert [run("--", program).returncode for program in ("absent", "/proc")] == [127, 126]
+
+
+def test_run_leaves_a_32_bit_program_alone(folder):
+    source = ".globl _start; _start: mov $1, %eax; mov $7, %ebx; int $0x80\n"
+    build = ["gcc", "-m32", "-nostdlib", "-static", "-xassembler", "-", "-o", folder / "old"]
+    subprocess.run(build, input=source, text=True, check=True)
+    done = subprocess.run([NEARWIRE, "run", folder / "old"], capture_output=True, text=True, timeout=30)
+    assert "runs on plain TCP: it is not an x86-64 program" in done.stderr
+    assert done.returncode == subprocess.run(["env", folder / "old"], timeout=30).returncode
