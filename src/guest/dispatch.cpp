@@ -377,7 +377,7 @@ void pay_wakes(Thread& thread) {
   if (thread.owes_wakes) flush_wakes(thread);
 }
 
-long try_short_wait(const Call& call, Thread& thread) {
+[[gnu::hot]] long try_short_wait(const Call& call, Thread& thread) {
   const Word word = word_at(call.arg[0]);
   const bool may_try = word.path() == Path::kSet && !thread.in_vfork &&
                        thread.faults.state >= FaultSignals::kOpen && mailbox->notices.load() == 0;
@@ -393,7 +393,7 @@ long after_direct_transfer(const Call& call, long result, Thread& thread) {
 
 long after_direct_wait(const Call& call, long result, Thread& thread) {
   const CatchingFaults catching(thread);
-  return finish_direct_wait(call, result, thread.direct_wait_began);
+  return finish_direct_wait(call, result, thread);
 }
 
 }  // namespace nearwire::guest

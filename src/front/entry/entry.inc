@@ -187,7 +187,7 @@
   unwind_without_frame
 .endm
 
-  .text
+  .section .text.hot, "ax", @progbits
   .cfi_startproc
   unwind_without_frame
 symbol nearwire_entries_begin

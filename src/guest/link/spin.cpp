@@ -19,10 +19,9 @@ constinit Backoff lost_slices;
 
 }  // namespace
 
-void Spinner::begin() {
-  Thread& thread = front::this_thread();
-  WaitState& state = thread.waits;
-  if (thread.owes_wakes) flush_wakes(thread);
+[[gnu::hot]] void Spinner::begin() {
+  WaitState& state = thread_.waits;
+  if (thread_.owes_wakes) flush_wakes(thread_);
   state_ = State::kOver;
   if (!spinning_is_allowed) return;
   budget_ = state.spin.budget(!std::exchange(state.has_woken_peer, false));
@@ -40,12 +39,12 @@ void Spinner::begin() {
 bool Spinner::spin() {
   // Time past the budget was another thread's, which had taken the core.
   spun_ = static_cast<int32_t>(std::clamp<int64_t>(rough_now() - began_at_, 0, budget_));
-  if (spun_ == budget_ || signal_is_held()) return settle(false), false;
+  if (spun_ == budget_ || thread_.held != 0) return settle(false), false;
   __builtin_ia32_pause();
   return true;
 }
 
-bool Spinner::yield() {
+[[gnu::hot]] bool Spinner::yield() {
   const int64_t before = rough_now();
   if (yields_ == kMostYields || !lost_slices.allows(before) ||
       (deadline_ != nullptr && deadline_->remaining() < kLostSlice)) {
@@ -62,13 +61,8 @@ bool Spinner::yield() {
   return true;
 }
 
-bool Spinner::again() {
-  if (state_ == State::kUnused) begin();
-  return state_ == State::kSpinning ? spin() : state_ == State::kYielding && yield();
-}
-
-void Spinner::settle(bool saved_a_sleep) {
-  WaitState& state = front::this_thread().waits;
+[[gnu::hot]] void Spinner::settle(bool saved_a_sleep) {
+  WaitState& state = thread_.waits;
   if (std::exchange(state_, State::kOver) == State::kYielding) {
     if (yields_ > 0) state.yields.settle(saved_a_sleep);
     return;

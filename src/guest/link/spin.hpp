@@ -22,16 +22,23 @@ inline bool is_busy(const WaitState& state) {
 class Spinner {
  public:
   // The spin ends with the deadline, if there is one.
-  explicit Spinner(Deadline* deadline = nullptr) : deadline_(deadline) {}
+  explicit Spinner(Deadline* deadline = nullptr, Thread& thread = front::this_thread())
+      : deadline_(deadline), thread_(thread) {}
   ~Spinner() {
     if (state_ == State::kSpinning || state_ == State::kYielding) settle(true);
   }
   Spinner(const Spinner&) = delete;
   Spinner& operator=(const Spinner&) = delete;
 
+  // False if `again` would say no.
+  bool is_allowed() {
+    if (state_ == State::kUnused) begin();
+    return state_ != State::kOver;
+  }
+
   // Lets a moment pass. False, from then on, once it is time to sleep. The first call rings the thread's held
   // bells.
-  bool again();
+  bool again() { return is_allowed() && (state_ == State::kSpinning ? spin() : yield()); }
 
  private:
   enum class State : uint8_t { kUnused, kSpinning, kYielding, kOver };
@@ -42,6 +49,7 @@ class Spinner {
   void settle(bool saved_a_sleep);
 
   Deadline* deadline_;
+  Thread& thread_;
   State state_ = State::kUnused;
   uint8_t yields_ = 0;
   int32_t budget_ = 0;

@@ -13,7 +13,7 @@ constexpr int64_t kUsualHold = 100 * kMicrosecond;
 constexpr int64_t kOverrun = 5 * kUsualHold;
 
 // A writer holds nothing else that keeps the descriptor open.
-void ring_their_bell(Mapping& mapping) {
+[[gnu::hot]] void ring_their_bell(Mapping& mapping) {
   const Locked locked(mapping.their_bell_lock);
   ring_bell(mapping.their_bell);
 }
@@ -47,7 +47,7 @@ bool hold_bell(Thread& thread, const Mapping& mapping) {
 
 }  // namespace
 
-void wake_peer(Mapping& mapping, channel::Ring& outgoing) {
+[[gnu::hot]] void wake_peer(Mapping& mapping, channel::Ring& outgoing) {
   Thread& thread = front::this_thread();
   thread.waits.has_woken_peer = true;
   if (wake_futex(outgoing) || (!hold_bell(thread, mapping) && claim_bell(mapping.their_doorbell())))
@@ -59,7 +59,7 @@ void notify_own_side(Mapping& mapping, uint32_t slot, channel::Ring& incoming) {
   if (wake_futex(incoming) || claim_bell(mapping.doorbell())) ring_bell(mapping.bell);
 }
 
-void flush_wakes(Thread& thread) {
+[[gnu::hot]] void flush_wakes(Thread& thread) {
   HeldBells& held = thread.waits.held;
   thread.owes_wakes = false;
   if (held.count == 0) return;

@@ -64,6 +64,12 @@ inline int64_t read_timeout(const timespec* given) {
   return Deadline::duration(timeout.tv_sec, timeout.tv_nsec);
 }
 
+// Shortens a timeout so that it ends by `look_again_at`, which is a time of `rough_now` or kNever.
+inline int64_t until_next_look(int64_t timeout, int64_t look_again_at) {
+  return look_again_at == Deadline::kNever ? timeout
+                                           : std::clamp<int64_t>(look_again_at - rough_now(), 0, timeout);
+}
+
 // A timeout as the argument of a system call, which is null if there is none.
 class TimeLimit {
  public:

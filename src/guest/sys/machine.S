@@ -2,7 +2,7 @@
 #include "guest/sys/symbol.inc"
 
         .intel_syntax noprefix
-        .text
+        .section .text.hot, "ax", @progbits
 
 // bool nearwire_copy(void* to, const void* from, size_t count)
 // A fault resumes at the next label that ends in `failed`. The vector registers are left as they were found.

@@ -21,7 +21,6 @@ struct Refusal {
 
 extern "C" {
 void nearwire_signal_return();
-long nearwire_interruptible(const Call* call, const volatile uint64_t* held);
 [[gnu::visibility("hidden")]] extern const char nearwire_copy_failed[], nearwire_vector_copy_failed[];
 // NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming,cert-dcl37-c,cert-dcl51-cpp)
 [[gnu::visibility("hidden")]] extern const Refusal __start_nearwire_refusals[], __stop_nearwire_refusals[];
@@ -325,5 +324,5 @@ HoldingSignals::~HoldingSignals() {
 }  // namespace nearwire::guest
 
 long nearwire::front::block(const guest::Call& call) {
-  return guest::nearwire_interruptible(&call, &this_thread().held);
+  return guest::block(call, this_thread());
 }

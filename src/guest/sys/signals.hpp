@@ -12,6 +12,7 @@
 
 extern "C" {
 bool nearwire_copy(void* to, const void* from, size_t count);
+long nearwire_interruptible(const nearwire::guest::Call* call, const volatile uint64_t* held);
 }
 
 namespace nearwire::guest {
@@ -23,6 +24,11 @@ constexpr uint64_t signal_bit(int signal) {
 // To or from the program's memory. False if that is bad. See fault_signals.hpp.
 inline bool copy(void* to, const void* from, size_t count) {
   return nearwire_copy(to, from, count);
+}
+
+// `front::block`, for a caller that has its Thread at hand.
+inline long block(const Call& call, Thread& thread) {
+  return nearwire_interruptible(&call, &thread.held);
 }
 
 // Puts the guest's handler in front of the program's. While the process has one thread.

@@ -14,7 +14,7 @@ constexpr uint32_t kLeastWords = 512;  // one page
 
 }  // namespace
 
-File* acquire(File::Kind kind, long descriptor) {
+[[gnu::hot]] File* acquire(File::Kind kind, long descriptor) {
   while (File* file = file_at(descriptor)) {
     if (file->kind != kind) return nullptr;
     uint32_t users = file->users.load();

@@ -17,6 +17,7 @@
 //   watches.cpp     epoll_ctl, and how a watch changes state
 //   ready_list.cpp  from doorbells to events
 //   epoll_wait.cpp  the wait itself
+//   set_sleep.cpp   what a thread does to a set around a sleep
 //   set_bells.cpp   what wakes a thread that sleeps on a set
 //   sharing.cpp     sets that other processes hold
 #pragma once
@@ -39,9 +40,8 @@ inline EpollSet& as_set(File& file) {
 
 // epoll_wait, epoll_pwait and epoll_pwait2. The caller need not have acquired the set.
 long ring_epoll_wait(EpollSet& set, const Call& call, Thread& thread);
-// Ends a wait that took the direct path at the tick `began`, and gave `result` after the set had become
-// mixed.
-long finish_direct_wait(const Call& call, long result, uint64_t began);
+// Ends a wait that took the direct path, and gave `result` after the set had become mixed.
+long finish_direct_wait(const Call& call, long result, Thread& thread);
 
 struct Controlled {
   long result;

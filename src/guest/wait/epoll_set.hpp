@@ -104,8 +104,8 @@ inline bool may_lag(const Watch& watch) {
 }
 void note_other_thread(EpollSet& set, uint32_t thread);
 // At the start of each call on the set.
-inline void note_caller(EpollSet& set) {
-  const uint32_t thread = front::this_thread().number;
+inline void note_caller(EpollSet& set, const Thread& caller) {
+  const uint32_t thread = caller.number;
   if (set.thread != EpollSet::kManyThreads && (set.thread != thread || thread == 0))
     note_other_thread(set, thread);
 }
@@ -146,7 +146,7 @@ void stop_sharing(EpollSet& set);
 // With no lock held. Gives the socket to the kernel if another process would miss its ring's bytes.
 void serve_other_users(Socket& socket);
 
-// ---- epoll_wait.cpp, for poll. With no lock held
+// ---- set_sleep.cpp, for poll. With no lock held
 
 // Whether a wait would report something that the kernel does not know of. Lowers `look_again_at` if time
 // alone can change that.
@@ -154,6 +154,6 @@ bool has_ring_events(EpollSet& set, int64_t& look_again_at);
 // Around a sleep. The first returns a descriptor to poll in place of the set's, or -1. The second returns
 // whether the kernel's set has events, given whether what was polled was readable.
 int begin_polling(EpollSet& set);
-bool end_polling(EpollSet& set, bool was_inside, bool was_readable);
+bool end_polling(EpollSet& set, int in_place, bool was_readable);
 
 }  // namespace nearwire::guest

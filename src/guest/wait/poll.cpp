@@ -167,7 +167,7 @@ class Poll {
   // Returns less than 0 only for an error or a signal.
   long call_kernel(size_t count, int64_t timeout, BellSet* bells) {
     const int64_t whole = timeout;
-    timeout = shortened(timeout);
+    timeout = until_next_look(timeout, look_again_at_);
     long result = 0;
     if (bells != nullptr && count == 0 && signal_mask_ == nullptr && timeout >= kMillisecond) {
       if (timeout != Deadline::kNever) timeout -= timeout % kMillisecond;
@@ -186,12 +186,6 @@ class Poll {
     return result == kRestart ? -EINTR : result;
   }
 
-  // A sleep may have to end before its deadline.
-  [[nodiscard]] int64_t shortened(int64_t timeout) const {
-    return look_again_at_ == Deadline::kNever ? timeout
-                                              : std::clamp<int64_t>(look_again_at_ - rough_now(), 0, timeout);
-  }
-
   bool amend(size_t index, uint32_t from_kernel) {
     PollList::Entry& entry = list_.entries[index];
     PollList::Finding& finding = list_.findings[index];
@@ -199,8 +193,7 @@ class Poll {
     uint32_t events = from_kernel;
     if (finding.told == Kind::kEpoll) {
       finding.told = Kind::kFree;
-      const bool has_events =
-          end_polling(as_set(*finding.file), finding.in_place < 0, (events & kReadable) != 0);
+      const bool has_events = end_polling(as_set(*finding.file), finding.in_place, (events & kReadable) != 0);
       events = has_events ? entry.events & kReadable : file == nullptr ? POLLNVAL : 0;
     }
     switch (file != nullptr && events != POLLNVAL ? file->kind : Kind::kFree) {
@@ -268,7 +261,7 @@ class Poll {
       return (ring_events(*socket, *slot) & wanted) != 0 || !rings_tell_all(*socket, *slot, wanted) ||
              socket->slot.load() != slot;
     };
-    Deadline sooner(shortened(Deadline::kNever));
+    Deadline sooner(until_next_look(Deadline::kNever, look_again_at_));
     Deadline& deadline = sooner.remaining() < deadline_.remaining() ? sooner : deadline_;
     sleep_on_ring(*socket->mapping, socket->incoming(*slot), socket->kernel_news, list_.entries[0].descriptor,
                   deadline, is_over);
@@ -330,7 +323,7 @@ class Poll {
     for (PollList::Finding& finding : std::span(list_.findings, list_.count)) {
       const Kind told = std::exchange(finding.told, Kind::kFree);
       if (told == Kind::kSocket) end_kernel_wait(static_cast<Socket&>(*finding.file));
-      if (told == Kind::kEpoll) end_polling(as_set(*finding.file), finding.in_place < 0, false);
+      if (told == Kind::kEpoll) end_polling(as_set(*finding.file), finding.in_place, false);
     }
   }
 

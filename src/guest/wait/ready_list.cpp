@@ -3,6 +3,30 @@
 namespace nearwire::guest {
 namespace {
 
+void move_to_back(Watch& watch, uint64_t ready_at) {
+  if (watch.set->last_ready == &watch && watch.ready_at <= ready_at) {
+    watch.ready_at = ready_at;
+    return;
+  }
+  unlist(watch);
+  append(watch, ready_at);
+}
+
+// Lists the watch if bytes have come since it last had any, or if it awaits room. True if it did.
+//
+// The peer's stamp is kept between the last look at the doorbells and just after `now`, so a false one gains
+// little. A watch that is still listed for bytes that have since been read takes its new place.
+bool note_arrivals(Watch& watch, const channel::Ring& incoming, uint64_t now) {
+  const uint32_t arrivals = channel::Tail{incoming.tail.load()}.written();
+  if (std::exchange(watch.arrivals, arrivals) == arrivals || (watch.events & kReadable) == 0)
+    return watch.awaits_room;
+  watch.has_edge = true;
+  const uint64_t stamp = incoming.stamp.load();
+  if (watch.is_listed && (stamp <= watch.ready_at || watch.ready_at > watch.set->scanned_at)) return true;
+  move_to_back(watch, std::max(std::min(stamp, now + 1), watch.set->scanned_at));
+  return true;
+}
+
 // The socket's one watch, if that is in this set and the set is in no other. No other thread can then unlink
 // it.
 Watch* sole_watch(const Socket& socket, const EpollSet& set) {
@@ -49,8 +73,13 @@ void list_marked(EpollSet& set, std::span<const Marked> batch, uint64_t now) {
   }
 }
 
+[[gnu::flatten, gnu::noinline]] void list_full_batch(EpollSet& set, std::span<const Marked> batch,
+                                                     uint64_t now) {
+  list_marked(set, batch, now);
+}
+
 // Sorts the `count` watches from `rest` on, by `next_ready` alone, and leaves `rest` at the one after them.
-Watch* merge_sort(Watch*& rest, uint32_t count) {
+[[gnu::hot]] Watch* merge_sort(Watch*& rest, uint32_t count) {
   if (count == 1) {
     Watch* only = rest;
     rest = std::exchange(only->next_ready, nullptr);
@@ -94,61 +123,8 @@ void review_room(Watch& watch, Socket& socket) {
   align_kernel(watch);
 }
 
-// The kernel's event has only the program's data. Where that may not be unique, the kernel's socket is asked
-// whether the event could be its own. If two registrations could both have given it, either will do.
-bool is_origin(Watch& watch, uint32_t events) {
-  if (!watch.has_twin && !has_changed_elsewhere(*watch.set)) return true;
-  if (watch.heard_in == watch.set->batches || (events & ~watch.kernel_events) != 0) return false;
-  const uint32_t now = poll_now(watch.target->descriptor, watch.kernel_events & kEventBits);
-  return (watch.events & EPOLLONESHOT) != 0 ? (events & ~now) == 0 : events == now;
-}
-
-}  // namespace
-
-[[gnu::flatten]] void take_marks(EpollSet& set, std::span<const ScannedWord> words, uint64_t now) {
-  Marked batch[128];
-  Marked* end = batch;
-  for (auto word = words.begin(); word != words.end();) {
-    for (; word != words.end() && end <= std::end(batch) - 64; ++word) {
-      if (word->marks->load() == 0) continue;
-      const Mapping& mapping = *word->mapping;
-      const size_t first = (word->marks - mapping.doorbell().ready) * 64;
-      for (uint64_t marks = word->marks->exchange(0); marks != 0; marks &= marks - 1) {
-        const size_t slot = first + __builtin_ctzll(marks);
-        *end = {mapping.sockets[slot].load(), &mapping.shared->slots[slot], &mapping};
-        if (end->socket == nullptr) continue;
-        __builtin_prefetch(end->slot);
-        __builtin_prefetch(end->socket);
-        __builtin_prefetch(&end++->socket->in, 1);
-      }
-    }
-    list_marked(set, {batch, std::exchange(end, batch)}, now);
-  }
-}
-
-void take_marks(EpollSet& set, Mapping& mapping, uint64_t now) {
-  ScannedWord words[channel::kReadyWords];
-  for (uint32_t index = 0; index < channel::kReadyWords; ++index)
-    words[index] = {&mapping.doorbell().ready[index], &mapping};
-  take_marks(set, words, now);
-}
-
-// Only what was listed since the last look at the doorbells can be out of order.
-void sort_ready_list(EpollSet& set) {
-  set.is_unsorted = false;
-  Watch* before = set.last_ready;
-  uint32_t count = 0;
-  for (; before != nullptr && before->ready_at >= set.scanned_at; before = before->previous_ready) ++count;
-  if (count < 2) return;
-  Watch*& first = before != nullptr ? before->next_ready : set.first_ready;
-  Watch* rest = first;
-  first = merge_sort(rest, count);
-  for (Watch* watch = first; watch != nullptr; watch = watch->next_ready)
-    watch->previous_ready = std::exchange(before, watch);
-  set.last_ready = before;
-}
-
-uint32_t work_out_events(Watch& watch) {
+// The rare half of `events_of`.
+[[gnu::noinline]] uint32_t work_out_events(Watch& watch) {
   if (watch.shot != Watch::Shot::kArmed) return watch.awaits_room = false, 0;
   if (watch.target->kind == File::Kind::kEpoll) return events_of_inner_set(watch);
   auto& socket = static_cast<Socket&>(*watch.target);
@@ -169,14 +145,123 @@ uint32_t work_out_events(Watch& watch) {
   return events;
 }
 
-bool has_reportable(EpollSet& set) {
-  set.look_again_at = Deadline::kNever;
+// What a listed watch would report now. The usual one wants bytes, and has a ring that is running.
+uint32_t events_of(Watch& watch) {
+  if (watch.shot != Watch::Shot::kArmed || watch.awaits_room || watch.target->path != Path::kRing)
+      [[unlikely]]
+    return work_out_events(watch);
+  const auto& socket = static_cast<const Socket&>(*watch.target);
+  // Whether it runs is read last, since another thread may seal the ring and then leave the slot.
+  const channel::Ring& incoming = socket.in.ring.ring();
+  uint32_t events = has_unread(incoming) ? kReadable : 0;
+  if (!is_running(incoming) || socket.kernel_news.is_set() || socket.slot.load() == nullptr) [[unlikely]]
+    return work_out_events(watch);
+  if ((watch.events & kWritable) != 0) {
+    if (!is_running(socket.out.ring.ring()) || is_throttled(socket)) return work_out_events(watch);
+    events |= kWritable;
+  }
+  const bool has_news =
+      watch.has_edge || ((watch.events & EPOLLET) == 0 && (events & watch.events & kReadable) != 0);
+  return has_news ? events & watch.events : 0;
+}
+
+// The watch has nothing more to report for now.
+void retire(Watch& watch) {
+  watch.has_edge = false;
+  if (!watch.awaits_room) unlist(watch);
+  if (watch.kernel_events == 0 && watch.shot == Watch::Shot::kArmed) align_kernel(watch);
+}
+
+// The kernel's registration may stay armed only if whatever it reports is sure to be absorbed.
+void fire(Watch& watch) {
+  watch.shot = Watch::Shot::kFired;
+  watch.awaits_room = watch.is_muted = false;
+  if (watch.has_twin || watch.set->is_seen_outside || watch.set->bells_apart < 0) align_kernel(watch);
+}
+
+// The kernel's event has only the program's data. Where that may not be unique, the kernel's socket is asked
+// whether the event could be its own. If two registrations could both have given it, either will do.
+bool is_origin(Watch& watch, uint32_t events) {
+  if (!watch.has_twin && !has_changed_elsewhere(*watch.set)) return true;
+  if (watch.heard_in == watch.set->batches || (events & ~watch.kernel_events) != 0) return false;
+  const uint32_t now = poll_now(watch.target->descriptor, watch.kernel_events & kEventBits);
+  return (watch.events & EPOLLONESHOT) != 0 ? (events & ~now) == 0 : events == now;
+}
+
+}  // namespace
+
+[[gnu::hot, gnu::flatten]] void take_marks(EpollSet& set, std::span<const ScannedWord> words, uint64_t now) {
+  Marked batch[16];
+  Marked* end = batch;
+  for (const ScannedWord word : words) {
+    if (word.marks->load() == 0) continue;
+    const Mapping& mapping = *word.mapping;
+    const size_t first = (word.marks - mapping.doorbell().ready) * 64;
+    for (uint64_t marks = word.marks->exchange(0); marks != 0; marks &= marks - 1) {
+      const size_t slot = first + __builtin_ctzll(marks);
+      *end = {mapping.sockets[slot].load(), &mapping.shared->slots[slot], &mapping};
+      if (end->socket == nullptr) continue;
+      __builtin_prefetch(end->slot);
+      __builtin_prefetch(end->socket);
+      __builtin_prefetch(&end->socket->in, 1);
+      if (++end == std::end(batch)) list_full_batch(set, {batch, std::exchange(end, batch)}, now);
+    }
+  }
+  list_marked(set, {batch, end}, now);
+}
+
+void take_marks(EpollSet& set, Mapping& mapping, uint64_t now) {
+  ScannedWord words[channel::kReadyWords];
+  for (uint32_t index = 0; index < channel::kReadyWords; ++index)
+    words[index] = {&mapping.doorbell().ready[index], &mapping};
+  take_marks(set, words, now);
+}
+
+// Only what was listed since the last look at the doorbells can be out of order.
+[[gnu::hot]] void sort_ready_list(EpollSet& set) {
+  set.is_unsorted = false;
+  Watch* before = set.last_ready;
+  uint32_t count = 0;
+  for (; before != nullptr && before->ready_at >= set.scanned_at; before = before->previous_ready) ++count;
+  if (count < 2) return;
+  Watch*& first = before != nullptr ? before->next_ready : set.first_ready;
+  Watch* rest = first;
+  first = merge_sort(rest, count);
+  for (Watch* watch = first; watch != nullptr; watch = watch->next_ready)
+    watch->previous_ready = std::exchange(before, watch);
+  set.last_ready = before;
+}
+
+// A level-triggered watch goes to the back, as in the kernel.
+[[gnu::hot, gnu::flatten]] long report_ready_list(EpollSet& set, std::span<epoll_event> array) {
+  const Watch* const last = set.last_ready;
+  long count = 0;
+  for (Watch* next = set.first_ready; next != nullptr && count < std::ssize(array);) {
+    Watch& watch = *next;
+    next = &watch == last ? nullptr : watch.next_ready;
+    if (watch.ready_at > set.scanned_at) continue;
+    const epoll_event event{events_of(watch), {.u64 = watch.data}};
+    if (event.events != 0) {
+      if (!copy(&array[count], &event, sizeof event)) return count > 0 ? count : -EFAULT;
+      ++count;
+      if ((watch.events & (EPOLLET | EPOLLONESHOT)) == 0) {
+        watch.has_edge = false;
+        move_to_back(watch, set.scanned_at);
+        continue;
+      }
+      if ((watch.events & EPOLLONESHOT) != 0) fire(watch);
+    }
+    retire(watch);
+  }
+  return count;
+}
+
+[[gnu::hot, gnu::flatten]] bool has_reportable_watch(EpollSet& set) {
   for (Watch* next = set.first_ready; next != nullptr;) {
     Watch& watch = *std::exchange(next, next->next_ready);
     if (events_of(watch) != 0) return true;
     retire(watch);
   }
-  set.has_news.store_release(false);
   return false;
 }
 

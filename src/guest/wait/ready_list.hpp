@@ -1,6 +1,6 @@
 // A mixed set's ready list: the guest's watches that may have something to report, oldest news first.
 //
-// All of this needs the set's lock. It is inline because it is most of a wait that finds ring bytes.
+// All of this needs the set's lock.
 #pragma once
 
 #include "guest/socket/readiness.hpp"
@@ -26,34 +26,10 @@ inline void append(Watch& watch, uint64_t ready_at) {
   if (last != nullptr && last->ready_at > ready_at) set.is_unsorted = true;
 }
 
-inline void move_to_back(Watch& watch, uint64_t ready_at) {
-  if (watch.set->last_ready == &watch && watch.ready_at <= ready_at) {
-    watch.ready_at = ready_at;
-    return;
-  }
-  unlist(watch);
-  append(watch, ready_at);
-}
-
 // For news that has no time of its own. It comes before whatever the next look at the doorbells finds.
 inline void list(Watch& watch) {
   watch.set->has_news.store_release(true);
   if (!watch.is_listed) append(watch, watch.set->scanned_at);
-}
-
-// Lists the watch if bytes have come since it last had any, or if it awaits room. True if it did.
-//
-// The peer's stamp is kept between the last look at the doorbells and just after `now`, so a false one gains
-// little. A watch that is still listed for bytes that have since been read takes its new place.
-inline bool note_arrivals(Watch& watch, const channel::Ring& incoming, uint64_t now) {
-  const uint32_t arrivals = channel::Tail{incoming.tail.load()}.written();
-  if (std::exchange(watch.arrivals, arrivals) == arrivals || (watch.events & kReadable) == 0)
-    return watch.awaits_room;
-  watch.has_edge = true;
-  const uint64_t stamp = incoming.stamp.load();
-  if (watch.is_listed && (stamp <= watch.ready_at || watch.ready_at > watch.set->scanned_at)) return true;
-  move_to_back(watch, std::max(std::min(stamp, now + 1), watch.set->scanned_at));
-  return true;
 }
 
 // Lists the watches of the sockets that are marked in these words. It lets go of the set's lock for a socket
@@ -77,38 +53,17 @@ inline void scan_doorbells(EpollSet& set, uint64_t now) {
       std::max(set.scanned_at, set.unscanned_count > 0 ? std::min(now, set.kernel_asked_at) : now);
 }
 
-// The rare half of `events_of`.
-uint32_t work_out_events(Watch& watch);
-
-// What a listed watch would report now. The usual one wants bytes, and has a ring that is running.
-inline uint32_t events_of(Watch& watch) {
-  if (watch.shot != Watch::Shot::kArmed || watch.awaits_room || watch.target->path != Path::kRing)
-      [[unlikely]]
-    return work_out_events(watch);
-  const auto& socket = static_cast<const Socket&>(*watch.target);
-  // Whether it runs is read last, since another thread may seal the ring and then leave the slot.
-  const channel::Ring& incoming = socket.in.ring.ring();
-  uint32_t events = has_unread(incoming) ? kReadable : 0;
-  if (!is_running(incoming) || socket.kernel_news.is_set() || socket.slot.load() == nullptr) [[unlikely]]
-    return work_out_events(watch);
-  if ((watch.events & kWritable) != 0) {
-    if (!is_running(socket.out.ring.ring()) || is_throttled(socket)) return work_out_events(watch);
-    events |= kWritable;
-  }
-  const bool has_news =
-      watch.has_edge || ((watch.events & EPOLLET) == 0 && (events & watch.events & kReadable) != 0);
-  return has_news ? events & watch.events : 0;
-}
-
-// The watch has nothing more to report for now.
-inline void retire(Watch& watch) {
-  watch.has_edge = false;
-  if (!watch.awaits_room) unlist(watch);
-  if (watch.kernel_events == 0 && watch.shot == Watch::Shot::kArmed) align_kernel(watch);
-}
+// Writes the events of the listed watches into the program's array, and returns how many, or -EFAULT.
+long report_ready_list(EpollSet& set, std::span<epoll_event> array);
 
 // Whether any listed watch has something to report. It drops those before the first that has.
-bool has_reportable(EpollSet& set);
+bool has_reportable_watch(EpollSet& set);
+inline bool has_reportable(EpollSet& set) {
+  set.look_again_at = Deadline::kNever;
+  if (set.first_ready != nullptr && has_reportable_watch(set)) return true;
+  set.has_news.store_release(false);
+  return false;
+}
 
 // Takes an event of the kernel's if it is about one of the guest's watches, and lists that watch.
 bool absorb(EpollSet& set, const epoll_event& event);

@@ -223,7 +223,7 @@ class Control {
  private:
   Controlled change(bool may_hear) {
     const Locked locked(set_.lock);
-    note_caller(set_);
+    note_caller(set_, front::this_thread());
     Watch* old = find_watch(target_, set_, descriptor_);
     if (old != nullptr && change_alone(*old, operation_, wanted_)) return {};
     if (old != nullptr && old->shot == Shot::kRemoved) {

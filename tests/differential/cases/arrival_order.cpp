@@ -14,6 +14,7 @@ std::vector<int> reported(int epoll, int room = 256) {
   std::vector<epoll_event> found(room);
   found.resize(must(wait_for(epoll, found.data(), room, 0), "epoll_wait"));
   std::vector<int> members;
+  members.reserve(found.size());
   for (const epoll_event& event : found) members.push_back(static_cast<int>(event.data.u64));
   return members;
 }

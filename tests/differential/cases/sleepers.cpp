@@ -88,6 +88,7 @@ HUGE_CASE(Sleepers, ThoseThatAreLeftStillHearTheKernel) {
   std::vector<Pair> pairs(6);
   std::vector<std::jthread> sleepers;
   for (Pair& pair : pairs) pair = new_pair();
+  sleepers.reserve(pairs.size());
   for (const Pair& pair : pairs) sleepers.push_back(asleep([&] { in_recv(pair.b); }));
   for (const size_t index : {0, 5, 2, 4, 1, 3}) {
     std::this_thread::sleep_for(20ms);
@@ -125,6 +126,7 @@ HUGE_CASE(Sleepers, IdleOnesNeedNoTimerAndNoDescriptorEach) {
   const long descriptors = open_descriptors();
   for (const Wait wait : {in_recv, in_poll, in_poll_with_another}) {
     std::vector<std::jthread> sleepers;
+    sleepers.reserve(pairs.size());
     for (const Pair& pair : pairs) sleepers.emplace_back([&] { wait(pair.b); });
     EXPECT_TRUE(falls_silent());
     EXPECT_LT(open_descriptors() - descriptors, 20);
@@ -172,6 +174,7 @@ HUGE_CASE(Sleepers, AWriterThatNeverWaitsAgainStillWakesItsReader) {
 CASE(Sleepers, EachEarlyOneHearsOfALaterSocket) {
   const int epoll = epoll_create1(0);
   std::vector<std::jthread> sleepers;
+  sleepers.reserve(3);
   for (int count = 0; count < 3; ++count)
     sleepers.push_back(asleep([&] { EXPECT_EQ(events(epoll, -1), EPOLLIN); }));
   must(control(epoll, EPOLL_CTL_ADD, b, EPOLLIN), "epoll_ctl");

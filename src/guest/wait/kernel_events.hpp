@@ -1,0 +1,127 @@
+// The kernel's part in one wait on a mixed set.
+#pragma once
+
+#include "guest/wait/set_sleep.hpp"
+
+namespace nearwire::guest {
+
+// Has the kernel write into the program's array, and leaves there only what is the kernel's to report. Its
+// functions need the set's lock, and let go of it while they sleep.
+class KernelEvents {
+ public:
+  KernelEvents(EpollSet& set, const Call& call, Thread& thread) : set_(set), call_(call), thread_(thread) {}
+
+  [[nodiscard]] epoll_event* array() const { return pointer<epoll_event>(call_.arg[1]); }
+  [[nodiscard]] uint32_t capacity() const { return static_cast<uint32_t>(call_.arg[2]); }
+  // How many events are at the front of the array.
+  [[nodiscard]] uint32_t count() const { return count_; }
+  // Whether the kernel may have had more than it could give.
+  [[nodiscard]] bool was_cut_short() const { return was_cut_short_; }
+
+  // There must be none in the array yet. Returns how many entries the kernel gave, or an error.
+  long ask(int64_t timeout) {
+    set_.kernel_is_due = was_cut_short_ = false;
+    ++set_.turns;
+    long result = 0;
+    // Bells take up entries, so there may be more behind them. But once the program has an event of the
+    // kernel's, asking again could repeat it.
+    for (uint32_t round = 0; round <= kMaxMappings; ++round, timeout = 0) {
+      bells_filled_it_ = false;
+      const long received = set_.bells_apart >= 0 ? ask_apart(timeout) : ask_programs_set(timeout, true);
+      result = received < 0 ? received : result + received;
+      if (received < 0 || !bells_filled_it_ || count_ > 0) break;
+      restore_array(0);
+    }
+    set_.kernel_asked_at = __builtin_ia32_rdtsc();
+    return result;
+  }
+
+  // Takes the bells and the events of the guest's watches out of the entries that the kernel has just
+  // written.
+  void sift(uint32_t received) {
+    ++set_.batches;
+    written_ = received;
+    uint32_t bells = 0;
+    MappingSet rung;  // heard last, since that may let go of the lock
+    for (const epoll_event event : std::span(array(), received)) {
+      if (const Tag tag{event.data.u64}; tag.is_ours()) {
+        if (set_.unscanned_count > 0 && tag.index() < kMaxMappings) rung.add(tag.index());
+        ++bells;
+      } else if (!absorb(set_, event)) {
+        array()[count_++] = event;
+      }
+    }
+    set_.kernel_is_due |= bells < received;
+    bells_filled_it_ = was_cut_short_ && bells > 0;
+    if (set_.unscanned_count > 0) hear_bells(set_, rung);
+    if (set_.is_evicting) end_eviction_if_done(set_);
+  }
+
+  // Puts back what the first few entries past `used` had before the kernel wrote there.
+  void restore_array(uint32_t used) {
+    for (uint32_t index = used; index < written_ && index < saved_count_; ++index)
+      array()[index] = saved_[index];
+    written_ = 0;
+  }
+
+ private:
+  long call_kernel(int epoll, epoll_event* into, uint32_t room, int64_t timeout) {
+    TimeLimit exact(timeout);
+    const long limit = call_.number == SYS_epoll_pwait2 ? word(exact.argument()) : to_milliseconds(timeout);
+    const Call call = call_of(call_.number, epoll, into, room, limit, call_.arg[4], call_.arg[5]);
+    const long result = timeout == 0 ? make(call) : block(call, thread_);
+    return result == kRestart ? -EINTR : result;
+  }
+
+  // The program's set is asked under the lock, so that no ring fires a one-shot that the kernel has just
+  // fired.
+  [[gnu::noinline]] long ask_apart(int64_t timeout) {
+    if (timeout == 0 && set_.unscanned_count == 0) return ask_programs_set(0, false);
+    const int apart = set_.bells_apart;
+    FiredApart bells;
+    set_.lock.unlock();
+    const long count = call_kernel(apart, bells.fired, std::size(bells.fired), timeout);
+    set_.lock.lock();
+    if (count < 0) return set_.bells_apart != apart && count != -EINTR ? 1 : count;
+    const long result = bells.hear(set_, count) ? ask_programs_set(0, false) : 0;
+    bells_filled_it_ |= count == std::ssize(bells.fired);
+    return result < 0 ? result : count;
+  }
+
+  long ask_programs_set(int64_t timeout, bool unlocks) {
+    // Listed watches keep half of the array, so that neither source starves the other. They take turns at an
+    // array of one.
+    const uint32_t room = capacity() - count_listed((capacity() + set_.turns % 2) / 2);
+    if (room == 0) return set_.kernel_is_due = true, 0;
+    const int epoll = set_.descriptor;
+    saved_count_ = std::min<uint32_t>(room, std::size(saved_));
+    if (!copy(saved_, array(), saved_count_ * sizeof(epoll_event))) saved_count_ = 0;
+    if (unlocks) set_.lock.unlock();
+    const long received = call_kernel(epoll, array(), room, timeout);
+    if (unlocks) set_.lock.lock();
+    if (received == -EBADF && set_.descriptor != epoll) return 1;  // another thread has closed that one
+    if (received <= 0) return received;
+    set_.kernel_is_due = was_cut_short_ = received == room;
+    sift(static_cast<uint32_t>(received));
+    return received;
+  }
+
+  [[nodiscard]] uint32_t count_listed(uint32_t most) const {
+    uint32_t count = 0;
+    for (Watch* watch = set_.first_ready; watch != nullptr && count < most; watch = watch->next_ready)
+      count += watch->awaits_room && !watch->has_edge ? 0 : 1;
+    return count;
+  }
+
+  EpollSet& set_;
+  const Call& call_;
+  Thread& thread_;
+  uint32_t count_ = 0;
+  uint32_t written_ = 0;  // entries, by the kernel's last answer
+  uint32_t saved_count_ = 0;
+  bool was_cut_short_ = false;
+  bool bells_filled_it_ = false;
+  epoll_event saved_[4];
+};
+
+}  // namespace nearwire::guest
