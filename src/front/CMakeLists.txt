@@ -10,6 +10,11 @@ endfunction()
 add_library(nearwire_raw_hooks STATIC)
 front_part(nearwire_raw_hooks common)
 set_source_files_properties(common/sites.cpp PROPERTIES COMPILE_OPTIONS -msse2)
+file(GLOB_RECURSE callers CONFIGURE_DEPENDS *pp ../guest/*pp ../protocol/*pp)
+add_custom_command(OUTPUT own_calls.inc DEPENDS list_calls.cmake ${callers} VERBATIM
+  COMMAND ${CMAKE_COMMAND} -DOUTPUT=own_calls.inc "-DSOURCES=${callers}" -P ${CMAKE_CURRENT_SOURCE_DIR}/list_calls.cmake)
+target_sources(nearwire_raw_hooks PRIVATE own_calls.inc)
+target_include_directories(nearwire_raw_hooks PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 
 add_library(nearwire_front OBJECT)
 front_part(nearwire_front rewriter)

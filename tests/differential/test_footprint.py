@@ -33,7 +33,7 @@ def exported(library):
 
 def test_exports_only_triggers():
     names = exported(LIBRARY)
-    assert {"socket", "pthread_create", "execve"} <= names and not {"read", "close", "sigaction"} & names
+    assert {"socket", "pthread_create", "execve"} <= names and not {"close", "poll", "sigaction"} & names
     assert names - exported(LIBC) == {"__asan_default_options"}
 
 

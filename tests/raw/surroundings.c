@@ -194,6 +194,28 @@ static void replaced(void) {
   EXPECT(execl("/proc/self/exe", "again", "plain", NULL) == 0);
 }
 
+static int is_redirected(void) {
+  return ((const unsigned char*)own_read)[1] == 0xe9;
+}
+
+// Operand: a port. Like inetd, it leaves one connection to the next program, as its standard input.
+static void bequeath(void) {
+  const struct sockaddr_in address = {AF_INET, htons(atoi(operands[0])), {INADDR_ANY}, {0}};
+  const int listener = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  EXPECT(bind(listener, (const struct sockaddr*)&address, sizeof address) == 0 && listen(listener, 1) == 0);
+  EXPECT(dup2(accept4(listener, NULL, NULL, SOCK_CLOEXEC), 0) == 0);
+  EXPECT(execl(operands[-2], "heir", "inherit", NULL) == 0);
+}
+
+static void inherit(void) {
+  char bytes[1000];
+  int echoes = 0;
+  for (ssize_t count; (count = read(0, bytes, sizeof bytes)) > 0; ++echoes) {
+    EXPECT(write(0, bytes, count) == count && (echoes != 20 || !is_redirected()));
+  }
+  EXPECT(is_redirected());
+}
+
 static void label(void) {
   char text[256] = "";
   EXPECT(read(open("/proc/self/attr/current", O_RDONLY), text, sizeof text - 1) > 0 &&
@@ -220,6 +242,8 @@ int main(int count, char** arguments) {
   SCENE(reloaded_library);
   SCENE(footprint);
   SCENE(replaced);
+  SCENE(bequeath);
+  SCENE(inherit);
   SCENE(label);
   operands = arguments + 2;
   scene();

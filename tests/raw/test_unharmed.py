@@ -9,7 +9,6 @@ from harness import BUILD, PYTHON, TEST_BIN, wait_until
 from other_libcs import build_for_new_glibc, build_for_old_glibc
 
 HERE = Path(__file__).parent
-SOURCES = HERE.parents[1] / "src"
 PARTS = [BUILD / "lib/nearwire" / name for name in ["libnearwire.so", "nearwire-loader"]]
 EAGER = {"NEARWIRE_EAGER": "1"}
 LOADER_FOR_ALL = {"NEARWIRE_FRONT_END": "raw"}
@@ -128,10 +127,3 @@ def test_vector_registers_are_used_only_where_they_are_saved(part):
     functions = output_of("objdump", "-dC", "--no-show-raw-insn", part).split("\n\n")
     users = [text.split("\n")[0] for text in functions if re.search(r"%[xyz]mm", text)]
     assert users and not [name for name in users if not re.search(r"front::Sites::|nearwire_\w*copy", name)]
-
-
-def test_an_inherited_filter_is_tried_with_every_call_that_nearwire_makes():
-    sources = [path for folder in ["guest", "front", "protocol"] for path in (SOURCES / folder).rglob("*pp")]
-    made = {name for path in sources for name in re.findall(r"(?:sys|call_of)\(\s*(SYS_\w+)", path.read_text())}
-    trial = [SOURCES / "front/common" / name for name in ["guest_calls.inc", "sandbox.cpp"]]
-    assert made <= set(re.findall(r"SYS_\w+", "".join(path.read_text() for path in trial))) | {"SYS_execve"}

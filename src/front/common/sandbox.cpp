@@ -4,8 +4,8 @@
 #include <sys/ptrace.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
-#include <span>
 
 #include "front/common/system.hpp"
 #include "front/common/text.hpp"
@@ -14,12 +14,15 @@
 namespace nearwire::front {
 namespace {
 
-// A test compares these with the source.
-constexpr short kGuestCalls[] = {
-#include "front/common/guest_calls.inc"
+// The build collects these from the source.
+constexpr short kOwnCalls[] = {
+#include "own_calls.inc"
 };
+// Home cores need these, and nothing else does.
 constexpr short kAffinityCalls[] = {SYS_sched_getaffinity, SYS_sched_setaffinity, SYS_sched_getscheduler,
                                     SYS_sched_setscheduler, SYS_tgkill};
+// These are made by the trial itself, only for the program, or only in a child that may die.
+constexpr short kUntriedCalls[] = {SYS_clone, SYS_exit, SYS_exit_group, SYS_execve, SYS_ptrace};
 
 enum class Verdict : uint8_t { kUnknown, kKills, kKillsForAffinity, kAllows };
 Verdict verdict;
@@ -38,8 +41,12 @@ struct Status {
 };
 
 // With arguments that the kernel rejects, since a filter acts first.
-void try_calls(std::span<const short> numbers) {
-  for (const long number : numbers) sys(number, number == SYS_socket ? AF_UNIX : -1, -1, -1, -1, -1, -1);
+void try_calls(bool with_affinity) {
+  for (const long number : kOwnCalls) {
+    if (std::ranges::count(kUntriedCalls, number) == 0 &&
+        (with_affinity || std::ranges::count(kAffinityCalls, number) == 0))
+      sys(number, number == SYS_socket ? AF_UNIX : -1, -1, -1, -1, -1, -1);
+  }
 }
 
 // Whether `test` returns true in a child process. The child sends no signal when it ends, and runs no
@@ -60,8 +67,7 @@ bool holds_in_child(Test test) {
 bool child_survives(bool with_affinity) {
   return holds_in_child([with_affinity] {
     sys(SYS_prctl, PR_SET_DUMPABLE, 0, 0, 0, 0);  // so that it leaves no core file
-    try_calls(kGuestCalls);
-    if (with_affinity) try_calls(kAffinityCalls);
+    try_calls(with_affinity);
     return true;
   });
 }

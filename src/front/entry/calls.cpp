@@ -1,7 +1,5 @@
 #include "front/entry/calls.hpp"
 
-#include <algorithm>
-
 #include "front/common/system.hpp"
 #include "front/entry/children.hpp"
 #include "front/entry/exec.hpp"
@@ -36,20 +34,44 @@ const EntryAddresses kEntryAddresses = {
 
 namespace {
 
-// The calls that the guest has no part in, but that may keep a thread for long or end it.
-constexpr short kMayBlock[] = {
-    SYS_futex,           SYS_futex_waitv,  SYS_nanosleep,
-    SYS_clock_nanosleep, SYS_sched_yield,  SYS_wait4,
-    SYS_waitid,          SYS_pause,        SYS_rt_sigsuspend,
-    SYS_rt_sigtimedwait, SYS_flock,        SYS_fsync,
-    SYS_fdatasync,       SYS_msync,        SYS_sync,
-    SYS_syncfs,          SYS_semop,        SYS_semtimedop,
-    SYS_msgrcv,          SYS_msgsnd,       SYS_mq_timedsend,
-    SYS_mq_timedreceive, SYS_io_getevents, SYS_io_pgetevents,
-    SYS_pread64,         SYS_pwrite64,     SYS_preadv,
-    SYS_pwritev,         SYS_tee,          SYS_vmsplice,
-    SYS_copy_file_range, SYS_kill,         SYS_tgkill,
-};
+// The usual ways for a thread to wait in which the guest has no part. A wake-up that it owes is late by a few
+// milliseconds at most if it waits in another.
+bool may_block(long number) {
+  switch (number) {
+    case SYS_futex:
+    case SYS_futex_waitv:
+    case SYS_nanosleep:
+    case SYS_clock_nanosleep:
+    case SYS_sched_yield:
+    case SYS_wait4:
+    case SYS_waitid:
+    case SYS_pause:
+    case SYS_rt_sigsuspend:
+    case SYS_rt_sigtimedwait:
+    case SYS_flock:
+    case SYS_fsync:
+    case SYS_fdatasync:
+    case SYS_msync:
+    case SYS_sync:
+    case SYS_syncfs:
+    case SYS_semop:
+    case SYS_semtimedop:
+    case SYS_msgrcv:
+    case SYS_msgsnd:
+    case SYS_io_getevents:
+    case SYS_io_pgetevents:
+    case SYS_pread64:
+    case SYS_pwrite64:
+    case SYS_preadv:
+    case SYS_pwritev:
+    case SYS_tee:
+    case SYS_vmsplice:
+    case SYS_copy_file_range:
+      return true;
+    default:
+      return false;
+  }
+}
 
 bool executes(long number) {
   return number == SYS_execve || number == SYS_execveat;
@@ -129,7 +151,7 @@ Entry common_entry_for(long number) {
   }
   if (guest::intercepts_only_on_own_descriptors(number)) return Entry::kOnDescriptor;
   if (guest::intercepts(number) || creates_child(number) || may_change_code(number)) return Entry::kSlow;
-  return std::ranges::count(kMayBlock, number) != 0 ? Entry::kMayBlock : Entry::kPass;
+  return may_block(number) ? Entry::kMayBlock : Entry::kPass;
 }
 
 long handle_common_call(Frame& frame, Thread& thread) {

@@ -10,14 +10,10 @@
 #include "front/entry/entry.inc"
 
   .text
-// Each trigger jumps here with its Trigger in r11. This leaves no frame, so the function that the trigger hides
+// A trigger that may still matter jumps here, with its Trigger in r11. This leaves no frame, so the function that the trigger hides
 // sees its true caller and arguments, whatever its type.
 function nearwire_pull_trigger
   .cfi_startproc
-  cmpq $0, (%r11)
-  je 1f
-  jmp *(%r11)
-1:
   .irp register, rax, r9, r8, rcx, rdx, rsi, rdi
   push %\register
   .cfi_adjust_cfa_offset 8

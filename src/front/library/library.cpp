@@ -13,6 +13,7 @@
 #include "front/entry/calls.hpp"
 #include "front/library/objects.hpp"
 #include "front/rewriter/redirect.hpp"
+#include "guest/process/exec.hpp"
 #include "guest/sys/fault_signals.hpp"
 #include "guest/sys/signals.hpp"
 
@@ -38,6 +39,7 @@ enum class Sight : uint8_t {
 
 guest::Atomic<Sight> sight;
 bool has_started;
+bool sockets_are_waiting;
 bool routes_programs = true;  // see must_route_programs
 
 const uint8_t* address_of(const dl_phdr_info& object, const Elf64_Phdr& segment) {
@@ -98,7 +100,6 @@ void move_interrupted_contexts() {
 
 bool redirect_everything() {
   const uint64_t mask = guest::set_signal_mask(~(guest::signal_bit(SIGSEGV) | guest::signal_bit(SIGBUS)));
-  find_hidden_functions();
   routes_programs = false;
   start_catching_calls();
   bool all = true;
@@ -132,12 +133,33 @@ bool is_under_valgrind() {
 
 void start_library() {
   if (std::exchange(has_started, true)) return;
-  if (getauxval == nullptr || (getauxval(AT_FLAGS) & kLoaderFlag) != 0 || is_under_valgrind())
-    return stay_out();
+  if (getauxval == nullptr) return stay_out();
+  find_hidden_functions();
+  if ((getauxval(AT_FLAGS) & kLoaderFlag) != 0 || is_under_valgrind()) return stay_out();
   stranger.note.descriptor = guest::Note::kNoDescriptor;
   become(*guest::take_thread());
   const guest::HoldingSignals holding(this_thread());
   guest::start(environ);
+  if (sockets_are_waiting && !is_undecided()) bring_in_guest();
+}
+
+bool has_library_started() {
+  return has_started;
+}
+
+void bring_in_guest() {
+  if (!catch_all_calls() || !std::exchange(sockets_are_waiting, false)) return;
+  const guest::HoldingSignals holding(this_thread());
+  guest::adopt_bequests();
+}
+
+bool has_waiting_sockets() {
+  return sockets_are_waiting;
+}
+
+bool will_adopt_later() {
+  sockets_are_waiting |= is_undecided();
+  return is_undecided();
 }
 
 bool is_undecided() {

@@ -43,8 +43,8 @@ struct Hidden {
   void* get();
 };
 
-// Looks up every Hidden in the section below. Looking takes the dynamic linker's lock, which a child of a
-// process with threads may find taken for good.
+// Looks up every Hidden in the section below. Looking takes the dynamic linker's lock, which is not safe in a
+// signal handler or in the child of a process with threads.
 void find_hidden_functions();
 
 #define NEARWIRE_HIDDEN \

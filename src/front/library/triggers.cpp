@@ -17,7 +17,8 @@ namespace nearwire::front {
 using Meaning = bool (*)(const long* arguments);
 
 struct Trigger {
-  void* shortcut;  // the hidden definition, once there is nothing left to decide
+  void*
+      next;  // where the exported function jumps: to nearwire_on_trigger, and later to the hidden definition
   Hidden* hidden;
   Meaning needs_guest;
 };
@@ -79,9 +80,22 @@ bool note_vfork(const long* /*arguments*/) {
   return false;
 }
 
+// The guest must see an inherited socket reach another process, if it is ever to take it.
 bool note_fork(const long* /*arguments*/) {
   vfork_parent = 0;
-  return false;
+  return has_waiting_sockets();
+}
+
+// Redirecting takes about as long as rings save in twice this many calls.
+bool shows_traffic(const long* /*arguments*/) {
+  constexpr int kCalls = 64;
+  static int calls;
+  return has_waiting_sockets() && ++calls >= kCalls;
+}
+
+// It may pass one on.
+bool sends_message(const long* /*arguments*/) {
+  return has_waiting_sockets();
 }
 
 // The code is its parent's too, and the signal handlers are not.
@@ -93,23 +107,29 @@ bool is_vfork_child() {
 
 // Returns the function to go on to.
 extern "C" void* nearwire_on_trigger(Trigger& trigger, const long* arguments) {
-  start_library();
-  if (is_undecided() && trigger.needs_guest(arguments) && !is_vfork_child()) catch_all_calls();
+  // Sanitizers read and write before libc has been set up, which the guest's start needs.
+  const bool is_about_traffic = trigger.needs_guest == shows_traffic || trigger.needs_guest == sends_message;
+  if (!is_about_traffic) start_library();
+  if (is_undecided() && trigger.needs_guest(arguments) && !is_vfork_child()) bring_in_guest();
   void* hidden = trigger.hidden->get();
-  if (!is_undecided()) trigger.shortcut = trigger.hidden->address;
+  const bool may_matter =
+      is_undecided() && (!is_about_traffic || !has_library_started() || has_waiting_sockets());
+  if (!may_matter && hidden == trigger.hidden->address) trigger.next = hidden;
   return hidden;
 }
 
-#define NEARWIRE_TRIGGER(name, needs_guest)                                      \
-  NEARWIRE_HIDDEN hidden_##name{#name, nullptr};                                 \
-  extern "C" {                                                                   \
-  Trigger nearwire_trigger_##name{nullptr, &hidden_##name, needs_guest};         \
-  }                                                                              \
-  asm(".pushsection .text; .globl " #name "; .type " #name ", @function; " #name \
-      ":"                                                                        \
-      ".cfi_startproc; lea nearwire_trigger_" #name                              \
-      "(%rip), %r11;"                                                            \
-      "jmp nearwire_pull_trigger; .cfi_endproc; .popsection")
+#define NEARWIRE_TRIGGER(name, needs_guest)                                                     \
+  NEARWIRE_HIDDEN hidden_##name{#name, nullptr};                                                \
+  extern "C" {                                                                                  \
+  [[gnu::visibility("hidden")]] extern char nearwire_pull_##name[];                             \
+  Trigger nearwire_trigger_##name{nearwire_pull_##name, &hidden_##name, needs_guest};           \
+  }                                                                                             \
+  asm(".pushsection .text; .globl " #name "; .type " #name ", @function; .cfi_startproc;" #name \
+      ": jmp *nearwire_trigger_" #name                                                          \
+      "(%rip);"                                                                                 \
+      "nearwire_pull_" #name ": lea nearwire_trigger_" #name                                    \
+      "(%rip), %r11; jmp nearwire_pull_trigger;"                                                \
+      ".cfi_endproc; .popsection")
 
 // Threads.
 NEARWIRE_TRIGGER(pthread_create, always);
@@ -126,6 +146,17 @@ NEARWIRE_TRIGGER(recvmmsg, always);
 NEARWIRE_TRIGGER(pidfd_getfd, always);
 NEARWIRE_TRIGGER(epoll_create, always);
 NEARWIRE_TRIGGER(epoll_create1, always);
+
+// The use of a socket that the program has inherited.
+NEARWIRE_TRIGGER(read, shows_traffic);
+NEARWIRE_TRIGGER(readv, shows_traffic);
+NEARWIRE_TRIGGER(recv, shows_traffic);
+NEARWIRE_TRIGGER(recvfrom, shows_traffic);
+NEARWIRE_TRIGGER(write, shows_traffic);
+NEARWIRE_TRIGGER(writev, shows_traffic);
+NEARWIRE_TRIGGER(send, shows_traffic);
+NEARWIRE_TRIGGER(sendto, shows_traffic);
+NEARWIRE_TRIGGER(sendmsg, sends_message);
 
 // Code that would miss the triggers.
 NEARWIRE_TRIGGER(dlopen, binds_deeply);

@@ -13,6 +13,10 @@ bool catch_all_calls() {
   return true;
 }
 
+bool will_adopt_later() {
+  return false;
+}
+
 Thread& this_thread() {
   Thread* thread = nullptr;
   asm volatile("mov %%gs:%c1, %0" : "=r"(thread) : "i"(THREAD_SELF));

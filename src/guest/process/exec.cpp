@@ -165,10 +165,16 @@ bool is_socket(int descriptor) {
   return sys(SYS_fstat, descriptor, &inode) == 0 && S_ISSOCK(inode.st_mode);
 }
 
-void adopt_bequest(int descriptor) {
+// False if it has none. One with no parcel may wait, as a socket outside Nearwire, until the program has used
+// it.
+bool adopt_bequest(int descriptor) {
   const Bequest bequest(descriptor);
   const auto parcel = find_mark(descriptor, wire::kBequestMark) ? bequest.find() : std::nullopt;
-  if (!parcel) return;
+  if (!parcel) return false;
+  if (*parcel < 0 && !eager && front::will_adopt_later()) {
+    set_lasting_mark(descriptor, wire::kOutsideMark);
+    return true;
+  }
   bequest.remove();
   const bool sees_all_calls = front::catch_all_calls();
   Socket* socket = adopt_socket(descriptor, Origin::kBequest);
@@ -178,6 +184,7 @@ void adopt_bequest(int descriptor) {
   }
   if (socket == nullptr || !sees_all_calls) set_lasting_mark(descriptor, wire::kOutsideMark);
   if (socket != nullptr && !sees_all_calls) pin_to_kernel(*socket, wire::Reason::kRawSystemCalls);
+  return true;
 }
 
 // poll refuses more entries than the descriptor limit, so this may have to take fewer at a time.
@@ -226,12 +233,13 @@ void hand_back_survivors() {
 
 void adopt_bequests() {
   int end = 0;
+  bool has_bequests = false;
   for (bool has_found = true; has_found; end += kBlock) {
     has_found = false;
     for_each_open_in_block(end, [&](int descriptor) {
       if (!is_socket(descriptor)) return;
-      adopt_bequest(descriptor);
-      has_found = sockets.count() != 0;
+      has_bequests |= adopt_bequest(descriptor);
+      has_found = has_bequests;
     });
   }
   if (sockets.count() == 0) return;

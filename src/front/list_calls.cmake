@@ -1,0 +1,10 @@
+# Writes to OUTPUT the names of the system calls that the files in SOURCES make, for common/sandbox.cpp.
+foreach(source IN LISTS SOURCES)
+  file(READ ${source} text)
+  string(REGEX MATCHALL "(sys|call_of)\\([ \n]*SYS_[a-z0-9_]+" calls "${text}")
+  list(TRANSFORM calls REPLACE ".*SYS_" "SYS_")
+  list(APPEND names ${calls})
+endforeach()
+list(REMOVE_DUPLICATES names)
+list(JOIN names ",\n" list)
+file(CONFIGURE OUTPUT ${OUTPUT} CONTENT "${list}\n")
