@@ -223,6 +223,18 @@ TEST_F(Pairing, ASendBufferIsWidenedUnlessTheProgramChoseItsSize) {
   EXPECT_EQ(option(connection.server, SO_SNDBUF), 2 * chosen);
 }
 
+TEST_F(Pairing, AGuestHearsThatAnAddressIsFarAndWhenItArrives) {
+  host.agent.depart("vm1");
+  const Offer offer = ScriptedGuest::offer_of(connection.client);
+  const uint32_t hash = wire::hash_of_address(offer.remote.address);
+  client.send(offer);
+  ASSERT_TRUE(attend_until(client, client, [&] { return client.far_addresses.contains(hash); }));
+  EXPECT_FALSE(client.has_notice(wire::Mailbox::kArrivals));
+  host.agent.arrive(host.spec(1));
+  EXPECT_TRUE(client.has_notice(wire::Mailbox::kArrivals));
+  EXPECT_NE(client.mailbox->arrivals[wire::bucket_of(hash) / 64].load() >> wire::bucket_of(hash) % 64 & 1, 0);
+}
+
 TEST_F(Pairing, AGuestOfAnotherVersionIsTurnedAwayUntouched) {
   const ScriptedGuest newer(host, 2, wire::kVersion + 1);
   EXPECT_TRUE(eventually([&] { return newer.session_is_closed(); }));

@@ -146,6 +146,7 @@ void ScriptedGuest::attend() {
       wire::Grant grant;
       wire::Attach attach;
       wire::Refuse refuse;
+      wire::Far far;
     } message{};
     std::vector<Descriptor> descriptors;
     const auto bytes = std::as_writable_bytes(std::span(&message, 1));
@@ -161,6 +162,8 @@ void ScriptedGuest::attend() {
       const Seat seat{channels.at(message.attach.channel).get(), message.attach};
       seat.tenancy().state.fetch_or(channel::Tenancy::kAttached);
       seats.insert_or_assign(message.attach.token, seat);
+    } else if (message.type == wire::Type::kFar) {
+      far_addresses.insert(message.far.address_hash);
     } else {
       refusals[message.refuse.token] = static_cast<wire::Reason>(message.refuse.reason);
     }

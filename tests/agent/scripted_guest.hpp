@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "agent/channels/mapped_file.hpp"
 #include "base/netns.hpp"
@@ -88,6 +89,7 @@ class ScriptedGuest {
   uint32_t mapped_blocks = channel::kBlocks;  // what it says of each new channel
   std::map<uint64_t, agent::MappedFile<channel::Channel>> channels;
   std::map<uint64_t, Seat> seats;             // by token
+  std::set<uint32_t> far_addresses;           // by hash
   std::map<uint64_t, wire::Reason> refusals;  // by token
 
  private:

@@ -5,7 +5,7 @@ import subprocess
 import time
 
 import pytest
-from agent_helpers import ECHO_PEER, PORT, LoneAgent, wait_for_path
+from agent_helpers import ECHO_PEER, PORT, LoneAgent, host0, wait_for_path
 from harness import NEARWIRE, PYTHON, wait_until
 
 SERVICE = {4: "10.96.0.1", 6: "fd96::1"}
@@ -148,3 +148,22 @@ def test_namespaces_are_discovered_and_followed(folder):
         client.finish()
         events = [json.loads(line)["event"] for line in agent.process.output().splitlines()]
         assert "vm_removed" in events
+
+
+MANY_CONNECTIONS = """
+import select, socket, sys
+connections = [socket.create_connection(sys.argv[1:3]) for _ in range(50)]
+for round in range(1 << 30):
+    for connection in connections:
+        connection.send(b"x"), connection.recv(1)
+    if round == 200:
+        print("busy", flush=True)
+"""
+
+
+def test_connections_to_another_host_are_not_offered_until_their_peer_arrives(lab):
+    lab.start("vm2", PYTHON, ECHO_PEER, PORT).wait_for_output("listening")
+    lab.start("vm0", PYTHON, "-c", MANY_CONNECTIONS, lab.addr("vm2"), PORT).wait_for_output("busy")
+    assert 1 <= host0(lab)["offers"] < 50
+    lab.migrate("vm2", "host0")
+    wait_until(lambda: lab.totals()["shm_connections"] == 50, "every connection to take a slot")

@@ -6,8 +6,10 @@ Each stall lasts until the test ends it, so a command that returns at all has no
 import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
+import time
 
 import pytest
 from agent_helpers import ECHO_PEER, PORT, LoneAgent, host0, start_echo, wait_for_path
@@ -45,6 +47,10 @@ signal.pause()
 """
 
 
+def has_stuck_thread(pid):
+    return "D" in subprocess.check_output(["ps", "-Lo", "state=", str(pid)], text=True)
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGHUP])
 def test_a_vm_departs_and_a_worker_is_replaced_while_a_socket_is_locked(lab, signal_number):
     lab.start("vm1", PYTHON, ECHO_PEER, PORT).wait_for_output("listening")
@@ -55,6 +61,7 @@ def test_a_vm_departs_and_a_worker_is_replaced_while_a_socket_is_locked(lab, sig
     stuck = lab.start("vm0", PYTHON, "-c", SLOW_PAGE, reader.pid, reader.output().split()[0], plain=True)
     stuck.wait_for_output("stuck")
     listing = Process([NEARWIRE, "ss", "vm0"], env=lab.env)
+    wait_until(lambda: has_stuck_thread(host0(lab)["worker_pid"]), "the listing to get stuck")
     lab.migrate("vm1", "host1")
     assert host0(lab)["restarts"] == 0
     listing.kill_group()
@@ -64,7 +71,16 @@ def test_a_vm_departs_and_a_worker_is_replaced_while_a_socket_is_locked(lab, sig
     wait_until(lambda: host0(lab)["worker_pid"] != worker, "another worker")
     assert os.path.exists(f"/proc/{worker}"), "no thread of the old worker was stuck"
     lab.migrate("vm1", "host0")
-    assert [vm["name"] for vm in host0(lab)["vms"]] == ["vm0", "vm1"]
+    lab.migrate("vm2", "host0")
+    start_echo(lab, "vm1", "vm2")
+    # An older kernel looks up no socket while a listing is stuck, so the two can pair only afterwards.
+    if [int(part) for part in re.findall(r"\d+", os.uname().release)[:2]] < [6, 9]:
+        wait_until(lambda: host0(lab)["processes"] == 4, "their sessions")
+        time.sleep(3)
+        assert host0(lab)["restarts"] == 1
+        stuck.kill_group()
+    lab.wait_for_ring_traffic()
+    assert [vm["name"] for vm in host0(lab)["vms"]] == ["vm0", "vm1", "vm2"]
     stuck.kill_group()
     wait_until(lambda: not os.path.exists(f"/proc/{worker}"), "the old worker to be reaped")
 

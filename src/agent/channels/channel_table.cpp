@@ -142,7 +142,7 @@ HeldChannel* ChannelTable::make(const HeldChannel::Ends& ends) try {
   auto bells = base::in_netns(empty_netns_.get(), [] { return std::array{make_bell(), make_bell()}; });
   base::Descriptor memfd = make_channel_memfd(name);
   HeldChannel& channel = enter(name.id, ends, std::make_shared<ChannelFile>(memfd.get()), founder);
-  channel.pool().set_price(price());
+  channel.pool().set_price(price_for(channel.pool()));
   channel.grant(std::move(memfd), std::move(bells), floor);
   return &channel;
 } catch (const std::runtime_error& error) {
@@ -234,12 +234,12 @@ void ChannelTable::grow(Session& session, const wire::Grow& message) {
   HeldChannel* const channel = find(message.channel, session, side);
   if (channel == nullptr) return;
   const uint32_t blocks = channel->pool().blocks();
-  const auto more = std::min<int64_t>(channel->pool().next_size(price()) - blocks,
+  const auto more = std::min<int64_t>(channel->pool().next_size(price_for(channel->pool())) - blocks,
                                       room_to_grow(*channel, session.vm()) / channel::kBlockBytes);
   // Otherwise Header::starved stays set until a tick, and keeps the writers from asking again at once.
   if (more <= 0) return;
   channel->grow_to(blocks + more, side);
-  if (channel->pool().blocks() > blocks) channel->pool().set_price(price());
+  if (channel->pool().blocks() > blocks) channel->pool().set_price(price_for(channel->pool()));
   if (channel->pool().blocks() > Pool::kFirstBlocks) grown_.insert(channel);
   tick_within(kTick);
 }
@@ -286,7 +286,7 @@ void ChannelTable::set_budget(int64_t bytes) {
   if (memory_->used <= bytes) return;
   std::vector<HeldChannel*> by_size;
   for (const auto& [id, channel] : channels_) {
-    channel->pool().tick(1, Pool::Floor::kSeed, price());
+    channel->pool().tick(1, Pool::Floor::kSeed, price_for(channel->pool()));
     by_size.push_back(channel.get());
   }
   std::ranges::sort(by_size, std::greater(), &HeldChannel::charged_bytes);
@@ -303,19 +303,22 @@ void ChannelTable::tick_within(Clock::duration delay) {
   });
 }
 
-// Growth is free up to an eighth of the budget. The price then doubles with each 32nd of it, so a busy mesh
-// settles near a third, and the rest is there for streams that would otherwise spill all the time.
-uint32_t ChannelTable::price() const {
-  constexpr int64_t kMostDoublings = 12;
-  const int64_t steps = 32 * memory_->used / std::max<int64_t>(memory_->capacity, 1);
-  return 1U << std::clamp<int64_t>(steps - 4, 0, kMostDoublings);
+// Growth is free up to an eighth of the budget. After that a pool pays by the square of its size, so that a
+// mesh takes memory in proportion to its channels. From half of the budget on, every pool pays a price that
+// doubles with each 32nd of it.
+uint32_t ChannelTable::price_for(const Pool& pool) const {
+  constexpr int64_t kHighest = 2048;
+  const int64_t parts = 32 * memory_->used / std::max<int64_t>(memory_->capacity, 1);
+  const int64_t for_size = parts < 4 ? 1 : pool.blocks() * pool.blocks() / 4;
+  const int64_t for_scarcity = int64_t{1} << std::clamp<int64_t>(parts - 16, 0, 16);
+  return std::min(std::max(for_size, for_scarcity), kHighest);
 }
 
 void ChannelTable::tick() {
   timer_.expires_at(Clock::time_point::max());
   if (Clock::now() >= next_tick_of_all_) tick_all();
   std::erase_if(grown_, [this](HeldChannel* channel) {
-    channel->pool().tick(Pool::kLongestHold, floor_for(channel->ends()), price());
+    channel->pool().tick(Pool::kLongestHold, floor_for(channel->ends()), price_for(channel->pool()));
     return channel->pool().blocks() <= Pool::kFirstBlocks;
   });
   probe();
@@ -329,7 +332,7 @@ void ChannelTable::tick_all() {
     if (channel.tick_unused() > kSlowTicksIdle) {
       drop(channel, Reason::kLittleTraffic);
     } else if (!grown_.contains(&channel)) {
-      channel.pool().tick(kSlowTicksIdle, floor_for(channel.ends()), price());
+      channel.pool().tick(kSlowTicksIdle, floor_for(channel.ends()), price_for(channel.pool()));
     }
   }
   auto next = channels_.lower_bound(next_to_audit_);

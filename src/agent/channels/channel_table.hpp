@@ -73,7 +73,7 @@ class ChannelTable {
   void tick_within(Clock::duration delay);
   void tick();
   void tick_all();
-  [[nodiscard]] uint32_t price() const;
+  [[nodiscard]] uint32_t price_for(const Pool& pool) const;
   void probe();
 
   HeldChannel::Commons commons_;

@@ -112,6 +112,8 @@ inline Cause cause_of(wire::Reason reason) {
       return Cause::kPolicy;
     case Reason::kUnverified:
       return Cause::kUnverified;
+    case Reason::kOneProcess:
+      return Cause::kOneProcess;
     case Reason::kSpliced:
       return Cause::kSpliced;
     default:

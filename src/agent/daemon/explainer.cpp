@@ -14,7 +14,7 @@ void Explainer::forget_vms() {
 
 Explainer::Accounts Explainer::gather_accounts(const Vm& vm) const {
   using wire::Reason;
-  Accounts accounts{Clock::now(), {}};
+  Accounts accounts{Clock::now(), {}, {}, {}};
   // Guests write the records, and could claim any number.
   size_t records_left = 4 * control::kMostListedConnections;
   for (const auto& session : guests_.sessions_in(vm)) {
@@ -23,23 +23,31 @@ Explainer::Accounts Explainer::gather_accounts(const Vm& vm) const {
     const auto of_process = static_cast<Reason>(session->mailbox().reason.load());
     for (const wire::SocketRecord& record : session->socket_records(records)) {
       const int descriptor = record.descriptor.load();
-      const auto socket = session->process().socket_at(descriptor);
-      if (!socket) continue;
       auto reason = of_process != Reason::kNone ? of_process : static_cast<Reason>(record.reason.load());
       if (guests_.pairing().is_held_by_policy(*session, descriptor)) reason = Reason::kPolicy;
       const Account account{session->process().pid(), descriptor, cause_of(reason), record.ring_sent.load(),
                             record.ring_received.load()};
-      const auto [entry, is_new] = accounts.by_inode.emplace(socket->inode, account);
-      if (!is_new && reason == Reason::kNone) entry->second = account;
+      if (const uint64_t cookie = record.cookie.load()) {
+        const auto [entry, is_new] = accounts.by_cookie.emplace(cookie, account);
+        if (!is_new && reason == Reason::kNone) entry->second = account;
+      } else {
+        accounts.unnamed.emplace_back(session->shared_process(), account);
+      }
     }
   }
   return accounts;
 }
 
-const Account* Explainer::account_of(const Vm& vm, uint32_t inode) {
+const Account* Explainer::account_of(const Vm& vm, const Name& socket) {
   Accounts& accounts = accounts_[vm.spec.name];
   if (Clock::now() - accounts.taken > kAccountsKept) accounts = gather_accounts(vm);
-  const auto found = accounts.by_inode.find(inode);
+  if (const auto found = accounts.by_cookie.find(socket.cookie); found != accounts.by_cookie.end())
+    return &found->second;
+  for (const auto& [process, account] : std::exchange(accounts.unnamed, {})) {
+    if (const auto held = process->socket_at(account.descriptor))
+      accounts.by_inode.emplace(held->inode, account);
+  }
+  const auto found = accounts.by_inode.find(socket.inode);
   return found == accounts.by_inode.end() ? nullptr : &found->second;
 }
 
@@ -58,12 +66,12 @@ Vm* Explainer::owner_of(const sockets::Address& address, const std::string& tena
   return owner;
 }
 
-Cause Explainer::cause_at(const Vm& vm, uint32_t inode, bool established, bool used) {
+Cause Explainer::cause_at(const Vm& vm, const Name& socket, bool established, bool used) {
   if (vm.departed) return Cause::kMigrating;
-  if (const Account* account = account_of(vm, inode)) return account->cause;
+  if (const Account* account = account_of(vm, socket)) return account->cause;
   // What kept it on TCP can no longer be told.
   if (!established) return used ? Cause::kUnseen : Cause::kClosing;
-  if (inode == 0) return Cause::kNotAccepted;
+  if (socket.inode == 0) return Cause::kNotAccepted;
   return used ? Cause::kNotUnderNearwire : Cause::kUnused;
 }
 
@@ -72,7 +80,7 @@ Explanation Explainer::ask_peer(Vm& peer, const sockets::Flow& flow) {
   const auto entry = peer.conntrack.find(flow.reversed());
   const auto socket = peer.tcp.find(entry ? entry->beyond.reversed() : flow);
   if (!socket) return {Cause::kPairing};
-  const Cause cause = cause_at(peer, socket->inode, socket->established, true);
+  const Cause cause = cause_at(peer, {socket->cookie, socket->inode}, socket->established, true);
   if (cause == Cause::kPairing || cause == Cause::kOnRings) return {Cause::kPairing};
   return {cause, true};
 }
@@ -88,8 +96,8 @@ Explanation Explainer::explain(const control::VmSpec& vm, const sockets::Traffic
   // The same address may belong to a VM of this tenant on another host, so the other end must be found.
   if (peer->spec.tenant != vm.tenant)
     return {peer->tcp.find(flow.reversed()) ? Cause::kOtherTenant : Cause::kRemote};
-  const Cause cause =
-      cause_at(*own, connection.inode, connection.established, connection.sent + connection.received > 0);
+  const Cause cause = cause_at(*own, {connection.cookie, connection.inode}, connection.established,
+                               connection.sent + connection.received > 0);
   if (cause == Cause::kUnverified && !stays_inside && !own->owns(connection.flow.local.address))
     return {Cause::kUnregistered};
   return cause == Cause::kPairing ? ask_peer(*peer, flow.reversed()) : Explanation{cause};

@@ -27,6 +27,12 @@ struct Explanation {
 
 class Explainer {
  public:
+  // The kernel's two names for a socket.
+  struct Name {
+    uint64_t cookie;
+    uint32_t inode;
+  };
+
   Explainer(const Registry& registry, const Guests& guests) : registry_(registry), guests_(guests) {}
 
   // Call it whenever the registry has changed.
@@ -38,17 +44,21 @@ class Explainer {
   // `vm` describes the connection's VM, which may have left.
   Explanation explain(const control::VmSpec& vm, const sockets::Traffic::Connection& connection);
   // Null if no process under Nearwire has the socket. It is valid until the next call.
-  const Account* account_of(const Vm& vm, uint32_t inode);
+  const Account* account_of(const Vm& vm, const Name& socket);
 
  private:
+  // A record gives the cookie of a socket that has been offered. For the others the kernel must be asked
+  // which inode each descriptor has, which takes a hundred times as long, and is put off until one is needed.
   struct Accounts {
     Clock::time_point taken;
+    std::unordered_map<uint64_t, Account> by_cookie;
+    std::vector<std::pair<std::shared_ptr<const Process>, Account>> unnamed;
     std::unordered_map<uint64_t, Account> by_inode;
   };
 
   [[nodiscard]] Accounts gather_accounts(const Vm& vm) const;
   Vm* owner_of(const sockets::Address& address, const std::string& tenant);
-  Cause cause_at(const Vm& vm, uint32_t inode, bool established, bool used);
+  Cause cause_at(const Vm& vm, const Name& socket, bool established, bool used);
   Explanation ask_peer(Vm& peer, const sockets::Flow& flow);
 
   const Registry& registry_;

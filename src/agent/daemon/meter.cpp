@@ -27,9 +27,15 @@ TrafficMeter::TrafficMeter(asio::io_context& loop, const Registry& registry, con
   read_periodically();
 }
 
+// One VM at a time. Reading them all together would take every core for a moment, and then the main thread.
 void TrafficMeter::read_periodically() {
-  for (const auto& [name, gauge] : gauges_) request(gauge, Scope::kSenders);
-  timer_.expires_after(kPeriod);
+  auto next = gauges_.upper_bound(read_last_);
+  if (next == gauges_.end()) next = gauges_.begin();
+  if (next != gauges_.end()) {
+    read_last_ = next->first;
+    request(next->second, Scope::kSenders);
+  }
+  timer_.expires_after(gauges_.empty() ? kPatience : Clock::duration(kPeriod) / std::ssize(gauges_));
   timer_.async_wait([this](std::error_code cancelled) {
     if (!cancelled) read_periodically();
   });
@@ -43,6 +49,7 @@ void TrafficMeter::follow_registry() {
 
 void TrafficMeter::match_registry() {
   if (!std::exchange(registry_changed_, false)) return;
+  const bool is_first_match = !std::exchange(has_matched_, true);
   std::map<std::string, std::shared_ptr<Gauge>> former = std::exchange(gauges_, {});
   for (const auto& [name, member] : registry_.members()) {
     const Vm& vm = *member.vm;
@@ -55,7 +62,8 @@ void TrafficMeter::match_registry() {
       const auto gauge = std::make_shared<Gauge>(
           Gauge{vm.spec, vm.netns.cookie, sockets::TrafficReader(vm.netns.descriptor.get())});
       gauges_.emplace(name, gauge);
-      request(gauge, Scope::kSenders);
+      // The VMs that a new worker finds wait for their turns, so that a restart costs the host little.
+      if (!is_first_match) request(gauge, Scope::kSenders);
     } catch (const std::system_error& error) {
       log::warning("traffic_not_counted", {{"vm", name}, {"error", error.what()}});
     }

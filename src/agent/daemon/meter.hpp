@@ -50,6 +50,8 @@ class TrafficMeter {
   Errands errands_;
   asio::steady_timer timer_;
   bool registry_changed_ = false;
+  bool has_matched_ = false;
+  std::string read_last_;  // the VM whose turn came last
   std::map<std::string, std::shared_ptr<Gauge>> gauges_;
 };
 

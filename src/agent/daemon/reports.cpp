@@ -86,7 +86,7 @@ json report_connections(const Vm& vm, const sockets::Traffic& traffic, Explainer
   json connections = json::array();
   for (const sockets::Traffic::Connection& socket : traffic.connections) {
     if (connections.size() == control::kMostListedConnections) break;
-    const Account* given = explainer.account_of(vm, socket.inode);
+    const Account* given = explainer.account_of(vm, {socket.cookie, socket.inode});
     const Account account = given != nullptr ? *given : Account{};
     const bool on_rings = account.cause == Cause::kOnRings;
     const Explanation why = on_rings ? Explanation{Cause::kOnRings} : explainer.explain(vm.spec, socket);

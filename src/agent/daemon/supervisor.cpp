@@ -170,6 +170,7 @@ class Supervisor {
           missed == (worker_ready_ ? kMostMissedBeats : kMostMissedAtStart)) {
         log::warning(changed ? "worker_paused" : "worker_hung", {{"pid", worker_}});
         kill(worker_, SIGKILL);
+        missed = missed_asleep = 0;
       }
     }
   }

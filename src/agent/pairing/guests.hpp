@@ -35,6 +35,7 @@ class Guests : Session::Handler {
 
   // Seals the channels that the policy forbids, and pairs the offers that it now allows.
   void enforce(Policy policy);
+  void set_near(Pairing::Addresses addresses) { pairing_.set_near(std::move(addresses)); }
   // Brings the totals up to date.
   void count();
 

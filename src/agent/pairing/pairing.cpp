@@ -17,7 +17,7 @@ Flow flow_of(const wire::Offer& offer) {
 }
 
 std::optional<TcpTable::Socket> socket_of(const Session& session, const wire::Offer& offer) {
-  return session.vm().tcp.find(flow_of(offer), offer.cookie, 0);
+  return session.vm().tcp.find(flow_of(offer), offer.cookie, offer.interface);
 }
 
 // Whether the VM has that very connection now, and the process holds it.
@@ -80,6 +80,7 @@ void Pairing::see_through_hooks(Offer offer) {
   const Entry& entry = offer->second;
   const Flow claimed = flow_of(entry.message);
   if (socket_of(*entry.session, entry.message)) {
+    tell_if_far(offer);
     const Flow flow = offer->first.flow;
     auto client = misnamed_.lower_bound({flow.remote, 0});
     for (int tries = 0; tries < kMostGuesses && client != misnamed_.end(); ++tries, ++client) {
@@ -93,6 +94,30 @@ void Pairing::see_through_hooks(Offer offer) {
     const Flow& flow = backend->first.flow;
     if (flow.remote != claimed.local || rename_peer(offer, flow.local)) return;
   }
+}
+
+// An address that a firewall translates may lead to this host for one connection, and away for the next.
+void Pairing::tell_if_far(Offer offer) {
+  const Key& key = offer->first;
+  Session& session = *offer->second.session;
+  const wire::Endpoint& remote = offer->second.message.remote;
+  if (key.inside != nullptr || near_.contains({key.tenant, key.flow.remote.address}) ||
+      key.flow.remote != sockets::Endpoint::from(remote)) {
+    return;
+  }
+  if (const auto host = host_conntrack_.find(key.flow); host && host->beyond.remote != key.flow.remote)
+    return;
+  told_of_far_.insert(&session);
+  session.send(wire::Far{.address_hash = wire::hash_of_address(remote.address)});
+}
+
+void Pairing::set_near(Addresses addresses) {
+  for (const auto& entry : addresses) {
+    if (near_.contains(entry)) continue;
+    const uint32_t hash = wire::hash_of_address(entry.second.bytes.data());
+    for (const Session* session : told_of_far_) session->mailbox().mark_arrival(hash);
+  }
+  near_ = std::move(addresses);
 }
 
 // If the offer's socket is really connected to `peer`, makes the offer again with that name.
@@ -131,6 +156,7 @@ void Pairing::reject(Offer offer, Reason reason) {
 }
 
 void Pairing::forget(const Session& session) {
+  told_of_far_.erase(&session);
   auto next = by_descriptor_.lower_bound({&session, INT_MIN});
   while (next != by_descriptor_.end() && next->first.first == &session) erase((next++)->second);
 }
@@ -189,8 +215,8 @@ void Pairing::try_to_pair(Offer offer) {
     const Entry& theirs = other->second;
     if (!is_allowed(theirs)) continue;
     if (theirs.session == ours.session && (ours.message.flags & wire::Offer::kWithinVm) == 0) {
-      reject(other, Reason::kUnverified);
-      return reject(offer, Reason::kUnverified);
+      reject(other, Reason::kOneProcess);
+      return reject(offer, Reason::kOneProcess);
     }
     const bool ours_passed = inspect(offer);
     if (!inspect(other) || !ours_passed) continue;

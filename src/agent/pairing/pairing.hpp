@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <tuple>
 
@@ -13,8 +14,8 @@ namespace nearwire::agent {
 // The offers that wait for their other end, and the decision that two of them are one connection.
 class Pairing {
  public:
-  Pairing(ChannelTable& links, const Policy& policy, Conntrack& host_conntrack)
-      : channels_(links), policy_(policy), host_conntrack_(host_conntrack) {}
+  Pairing(ChannelTable& channels, const Policy& policy, Conntrack& host_conntrack)
+      : channels_(channels), policy_(policy), host_conntrack_(host_conntrack) {}
 
   // Replaces the session's earlier offer of that descriptor.
   void offer(Session& session, const wire::Offer& message);
@@ -22,6 +23,9 @@ class Pairing {
   void restore(Session& session, const wire::Offer& message);
   void withdraw(const Session& session, int descriptor);
   void forget(const Session& session);
+  // The addresses of the VMs that are here, each with its tenant. See protocol/wire/far_addresses.hpp.
+  using Addresses = std::set<std::pair<std::string, sockets::Address>>;
+  void set_near(Addresses addresses);
   // Looks at every offer again, after a change of policy.
   void retry_all();
 
@@ -60,6 +64,7 @@ class Pairing {
   void erase(Offer offer);
   void reject(Offer offer, wire::Reason reason);
 
+  void tell_if_far(Offer offer);
   void see_through_hooks(Offer offer);
   bool rename_peer(Offer offer, sockets::Endpoint peer);
 
@@ -75,6 +80,8 @@ class Pairing {
   std::map<std::pair<const Session*, int>, Offer> by_descriptor_;
   // Offers of connections that the kernel does not have under that name, by their local end and serial.
   std::map<std::pair<sockets::Endpoint, uint64_t>, Offer> misnamed_;
+  Addresses near_;
+  std::set<const Session*> told_of_far_;
   uint64_t serials_ = 0;
 };
 

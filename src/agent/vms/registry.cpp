@@ -275,6 +275,16 @@ void Registry::settle_addresses() {
     if (!std::ranges::includes(addresses, each.addresses)) guests_.dismiss(each);
     each.addresses = std::move(addresses);
   }
+  publish_addresses();
+}
+
+void Registry::publish_addresses() {
+  Pairing::Addresses near;
+  for (const auto& [name, member] : members_) {
+    if (member.vm->departed) continue;
+    for (const Address& address : member.vm->addresses) near.emplace(member.vm->spec.tenant, address);
+  }
+  guests_.set_near(std::move(near));
 }
 
 void Registry::open_after_sweep(Member& member) {
@@ -318,6 +328,7 @@ void Registry::depart(const std::string& name, const std::string& destination, D
   member.is_sealing |= was_here;
   leaving.destination = destination;
   close(member);
+  publish_addresses();
   if (was_here && !member.swept) start_sweep(member);
   finish_departure(name, began, done);
 }

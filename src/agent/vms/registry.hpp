@@ -62,6 +62,7 @@ class Registry {
   void check(const control::VmSpec& spec, const Netns& netns, bool discovered);
   void make_way(const control::VmSpec& spec, const Netns& netns);
   void settle_addresses();
+  void publish_addresses();
   void recover(const std::vector<Member*>& members, const std::vector<Located>& processes);
   void open_after_sweep(Member& member);
   // Seals whatever the VM's processes have mapped. The VM must have no sessions.

@@ -1,5 +1,6 @@
 #include "agent/vms/tcp_table.hpp"
 
+#include "agent/vms/diag_lock.hpp"
 #include "sockets/diag.hpp"
 
 namespace nearwire::agent {
@@ -11,19 +12,23 @@ TcpTable::Socket summary_of(const sockets::TcpSocket& socket) {
 
 }  // namespace
 
-TcpTable::TcpTable() : diag_(std::make_unique<sockets::Diag>()) {}
+TcpTable::TcpTable() : diag_(std::make_shared<sockets::Diag>()) {}
 
-TcpTable::~TcpTable() = default;
+std::optional<TcpTable::Socket> TcpTable::look_up(const sockets::Flow& flow, uint64_t cookie,
+                                                  uint32_t interface) {
+  const auto found = std::make_shared<std::optional<sockets::TcpSocket>>();
+  const bool has_ended = try_diag_lookup([=, diag = diag_] { *found = diag->find(flow, cookie, interface); });
+  return has_ended && *found ? std::optional(summary_of(**found)) : std::nullopt;
+}
 
 std::optional<TcpTable::Socket> TcpTable::find(const sockets::Flow& flow, uint64_t cookie,
                                                uint32_t interface) {
-  const auto socket = diag_->find(flow, cookie, interface);
-  return socket && socket->cookie == cookie ? std::optional(summary_of(*socket)) : std::nullopt;
+  const auto socket = look_up(flow, cookie, interface);
+  return socket && socket->cookie == cookie ? socket : std::nullopt;
 }
 
 std::optional<TcpTable::Socket> TcpTable::find(const sockets::Flow& flow) {
-  const auto socket = diag_->find(flow);
-  return socket ? std::optional(summary_of(*socket)) : std::nullopt;
+  return look_up(flow, sockets::Diag::kAnyCookie, 0);
 }
 
 }  // namespace nearwire::agent

@@ -25,14 +25,15 @@ class TcpTable {
   };
 
   TcpTable();
-  ~TcpTable();
 
-  // These take no socket's lock, so a VM cannot hold them up.
+  // These take no socket's lock. They find nothing while the kernel's own is stuck (diag_lock.hpp).
   std::optional<Socket> find(const sockets::Flow& flow);
   std::optional<Socket> find(const sockets::Flow& flow, uint64_t cookie, uint32_t interface);
 
  private:
-  std::unique_ptr<sockets::Diag> diag_;
+  std::optional<Socket> look_up(const sockets::Flow& flow, uint64_t cookie, uint32_t interface);
+
+  std::shared_ptr<sockets::Diag> diag_;
 };
 
 }  // namespace nearwire::agent

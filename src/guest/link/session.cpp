@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "guest/link/far_addresses.hpp"
 #include "guest/sys/descriptors.hpp"
 
 namespace nearwire::guest {
@@ -143,6 +144,7 @@ bool agent_has_caught_up() {
 }
 
 void close_session() {
+  forget_far_addresses();
   close_private(stranger);
   close_private(agent);
   agent_is_gone = false;
@@ -152,6 +154,7 @@ void close_session() {
 void forget_session() {
   forget_mappings();
   forget_mailbox();
+  forget_far_addresses();
   close_private(stranger);
   close_private(agent);
   close_private(bell);

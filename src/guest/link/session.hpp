@@ -56,6 +56,7 @@ union AgentMessage {
   wire::Grant grant;
   wire::Attach attach;
   wire::Refuse refuse;
+  wire::Far far;
 };
 // Empty if nothing is queued. If the agent's end is closed too, this closes the session, and posts the notice
 // kOffersLost.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "guest/link/far_addresses.hpp"
 #include "guest/link/session.hpp"
 #include "guest/process/following.hpp"
 #include "guest/socket/joining.hpp"
@@ -52,6 +53,7 @@ void read_messages() {
   while (const auto message = receive_from_agent()) {
     if (message->type == wire::Type::kAttach) accept_slot(message->attach);
     if (message->type == wire::Type::kRefuse) accept_refusal(message->refuse);
+    if (message->type == wire::Type::kFar) note_far(message->far.address_hash);
   }
 }
 
@@ -78,6 +80,8 @@ void act_on(uint32_t notices) {
   if (has(Mailbox::kSeals | Mailbox::kHungUp)) leave_sealed_channels();
   if (has(Mailbox::kGrowth)) map_ahead_of_growth();
   if (has(Mailbox::kMessages | Mailbox::kHungUp | Mailbox::kAgentGone)) read_messages();
+  // After the messages, which may say of the same address that it is far.
+  if (has(Mailbox::kArrivals)) make_held_offers(Arrivals());
   // The agent's successor gives out no slots in the process's channels until it has called. And a write that
   // spanned a migration may be the last, with no later one to begin a session in which it is counted.
   if (has(Mailbox::kHungUp) && (!live_mappings.empty() || has_uncounted_bytes())) begin_session();

@@ -156,12 +156,6 @@ bool read_endpoint(long call, int descriptor, wire::Endpoint& endpoint) {
   return true;
 }
 
-uint32_t hash_of(const wire::Endpoint& endpoint) {
-  uint32_t hash = 0;
-  for (const uint8_t byte : endpoint.address) hash = hash * 257 + byte;
-  return hash;
-}
-
 // The wait doubles slowly, so that a socket is back soon after a short-lived child has gone.
 void back_off(Socket& socket, Reason reason) {
   Offering& offering = socket.offering;
@@ -181,17 +175,27 @@ void hurry_if_busy(Offering& offering, size_t bytes) {
 }
 
 void offer(Socket& socket) {
-  if (!offer_is_due(socket) || !begin_session()) return;
+  wire::Offer message{};
+  if (!offer_is_due(socket) || !begin_session() ||
+      !read_endpoint(SYS_getpeername, socket.descriptor, message.remote)) {
+    return;
+  }
+  socket.offering.peer_hash = wire::hash_of_address(message.remote.address);
+  // To the socket it is all one whether the agent keeps its offer, or the guest does.
+  if (is_far(socket.offering.peer_hash)) {
+    socket.offering.token = 0;
+    advance(socket, Event::kOffer);
+    return;
+  }
   const Census census = socket.holders.census_for_offer(socket.descriptor);
   if (census == Census::kForeign) return bar_from_rings(socket, Reason::kUnverified);
   if (census == Census::kShared) return back_off(socket, Reason::kShared);
   if (census == Census::kUnknown && socket.offering.traffic < kTrafficToSearch && !eager) return;
-  wire::Offer message{};
-  if (!read_endpoint(SYS_getpeername, socket.descriptor, message.remote) ||
-      !read_endpoint(SYS_getsockname, socket.descriptor, message.local) ||
+  if (!read_endpoint(SYS_getsockname, socket.descriptor, message.local) ||
       !get_option(socket.descriptor, SOL_SOCKET, SO_COOKIE, message.cookie)) {
     return;
   }
+  get_option(socket.descriptor, SOL_SOCKET, SO_BINDTOIFINDEX, message.interface);
   message.flags =
       (census == Census::kUnknown ? wire::Offer::kMayBeShared : 0) | (eager ? wire::Offer::kWithinVm : 0);
   message.token = (++offers_made << kTokenIndexBits) | socket.index();
@@ -203,7 +207,6 @@ void offer(Socket& socket) {
   if (socket.offering.cookie == 0) open_account(socket);
   socket.offering.token = message.token;
   socket.offering.cookie = message.cookie;
-  socket.offering.peer_hash = hash_of(message.remote);
   advance(socket, Event::kOffer);
 }
 
@@ -362,6 +365,7 @@ void offer_eagerly(Socket& socket, int flags) {
 void accept_slot(const wire::Attach& message) {
   Mapping* mapping = find_mapping(message.channel, message.side);
   Socket* socket = offered_socket(message.token);
+  if (socket != nullptr) note_near(socket->offering.peer_hash);
   if (mapping != nullptr && message.slot < channel::kSlots) {
     // The other side can forge this end's leaving, to have the agent give the slot out again.
     Socket* tenant = mapping->sockets[message.slot].load();
@@ -381,6 +385,19 @@ void accept_refusal(const wire::Refuse& message) {
 void void_offers() {
   for (Socket& socket : sockets) {
     if (socket.is(State::kOffered)) advance(socket, Event::kOfferEnds);
+  }
+}
+
+// Those that do not fit the session's queue are left to the reunion, or to their next calls.
+void make_held_offers(const Arrivals& arrivals) {
+  if (!arrivals.any()) return;
+  bool has_room = true;
+  for (Socket& socket : sockets) {
+    if (!socket.is(State::kOffered) || socket.offering.token != 0 || !arrivals.has(socket.offering.peer_hash))
+      continue;
+    advance(socket, Event::kOfferEnds);
+    has_room = has_room && session_has_room_for_offer();
+    has_room ? offer(socket) : reunion.note_parted(socket);
   }
 }
 

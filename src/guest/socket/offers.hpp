@@ -1,6 +1,7 @@
 // When a connection is offered to the agent, and what becomes of the offer.
 #pragma once
 
+#include "guest/link/far_addresses.hpp"
 #include "guest/socket/socket.hpp"
 #include "protocol/wire/messages.hpp"
 
@@ -39,6 +40,8 @@ void accept_slot(const wire::Attach& message);
 void accept_refusal(const wire::Refuse& message);
 // The offers made so far are lost, and will be made again.
 void void_offers();
+// Makes the offers that were held back while their peers were on other hosts.
+void make_held_offers(const Arrivals& arrivals);
 // For a socket that has begun to listen.
 void begin_service(Socket& listener);
 // As the socket closes. Tells its service whether its offer has paid.

@@ -13,6 +13,7 @@ void fill_record(const Socket& socket) {
   const bool shown = !socket.is(State::kClosed) && !socket.is(State::kListening) && socket.descriptor >= 0;
   wire::SocketRecord& record = open_record(socket.index());
   record.descriptor.store_release(shown ? socket.descriptor : 0);
+  record.cookie.store_release(socket.offering.cookie);
   record.reason.store_release(static_cast<uint32_t>(reason_for_tcp(socket)));
 }
 

@@ -81,7 +81,7 @@ struct Offering {
   uint32_t direct_calls;  // how many the last slow call allowed
   uint32_t lane;
   uint32_t peer_hash;  // of the peer's address, once it has been offered
-  uint64_t token;
+  uint64_t token;      // 0 while the offer is held back
   uint64_t cookie;     // SO_COOKIE, once it has been offered
   int64_t not_before;  // while it may be changing hands, or moves bulk that TCP moves better
   int64_t retry_at;    // after a refusal

@@ -8,6 +8,7 @@
 #include <cstdint>
 
 #include "protocol/channel/atomic.hpp"
+#include "protocol/wire/far_addresses.hpp"
 #include "protocol/wire/home.hpp"
 
 namespace nearwire::wire {
@@ -22,7 +23,6 @@ enum class Reason : uint32_t {
   kLittleTraffic,   // not yet worth offering
   kOffered,         // waiting for the other end, which may be on another host or lack Nearwire
   kShared,          // another process holds the socket
-  kStdio,           // it is descriptor 0, 1 or 2, or was given to stdio
   kSocketOption,    // an option or flag that only the kernel can honour
   kClosing,         // shut down or reset
   kIoUring,         // the process uses io_uring
@@ -33,12 +33,14 @@ enum class Reason : uint32_t {
   kPolicy,          // an operator's switch
   kUnverified,      // the agent could not confirm the offer
   kSpliced,         // the program splices bulk from it, which TCP does without a copy
+  kOneProcess,      // both ends are in this process
 };
 
 // One TCP socket of the process.
 struct SocketRecord {
-  Atomic<int32_t> descriptor;  // 0 in an unused record: descriptors 0 to 2 are never tracked
+  Atomic<int32_t> descriptor;  // 0 in an unused record
   Atomic<uint32_t> reason;     // a Reason; kNone while it has a slot
+  Atomic<uint64_t> cookie;     // SO_COOKIE once it has been offered, and otherwise 0
   Atomic<uint64_t> ring_sent;
   Atomic<uint64_t> ring_received;
 };
@@ -52,10 +54,11 @@ struct alignas(64) Totals {
 
 struct Mailbox {
   // The agent's notices.
-  static constexpr uint32_t kMessages = 1;  // the session's socket has something to read
-  static constexpr uint32_t kSeals = 2;     // one of the process's channels is sealed
-  static constexpr uint32_t kHungUp = 4;    // the session is over, and an agent may be there for the next
-  static constexpr uint32_t kGrowth = 8;    // a channel would grow if the process mapped more of it
+  static constexpr uint32_t kMessages = 1;   // the session's socket has something to read
+  static constexpr uint32_t kSeals = 2;      // one of the process's channels is sealed
+  static constexpr uint32_t kHungUp = 4;     // the session is over, and an agent may be there for the next
+  static constexpr uint32_t kGrowth = 8;     // a channel would grow if the process mapped more of it
+  static constexpr uint32_t kArrivals = 16;  // `arrivals` has marks
   // The guest's notices to itself, which no agent sets or reads.
   static constexpr uint32_t kSocketNews = 1 << 8;     // a socket has posted news
   static constexpr uint32_t kAgentGone = 1 << 9;      // a message found the session closed
@@ -75,6 +78,12 @@ struct Mailbox {
   Totals counted;                   // agent: how much of `totals` some agent has already added to its own
   Totals totals[kShards];
   Home home;
+  Atomic<uint64_t> arrivals[kAddressBuckets / 64];  // a bit for each bucket of addresses (far_addresses.hpp)
+
+  void mark_arrival(uint32_t address_hash) {
+    arrivals[bucket_of(address_hash) / 64].fetch_or(uint64_t{1} << bucket_of(address_hash) % 64);
+    notices.fetch_or(kArrivals);
+  }
 };
 static_assert(sizeof(Mailbox) <= Mailbox::kBytes);
 

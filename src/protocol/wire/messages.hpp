@@ -50,6 +50,7 @@ enum class Type : uint32_t {
   kTaken,
   kChallenge,
   kWiden,
+  kFar,
 };
 
 // Sent first, by a guest that cannot see that the other end is root. The agent sends it back with the guest's
@@ -90,8 +91,8 @@ struct Offer {
   uint64_t cookie;  // SO_COOKIE
   int32_t descriptor;
   uint32_t descriptor_count;
-  uint32_t lane;  // connections of different lanes get different channels, so that threads share little
-  uint32_t unused;
+  uint32_t lane;      // connections of different lanes get different channels, so that threads share little
+  int32_t interface;  // SO_BINDTOIFINDEX, without which the kernel does not find a socket that has one
   Endpoint local;
   Endpoint remote;
 };
@@ -125,6 +126,12 @@ struct Refuse {
   Type type = Type::kRefuse;
   uint32_t reason;  // a Reason
   uint64_t token;
+};
+
+// No VM on this host has the address that an offer named (far_addresses.hpp). The agent keeps that offer.
+struct Far {
+  Type type = Type::kFar;
+  uint32_t address_hash;
 };
 
 // A writer found the pool empty, or nearly so. The agent grants more blocks if the budget allows and both

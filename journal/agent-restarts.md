@@ -1,0 +1,67 @@
+# Rings that outlive the agent
+
+This supersedes "Seal everything, adopt nothing" in [agent-recovery.md](agent-recovery.md).
+
+## The problem
+
+A killed, reloaded or upgraded worker of release 0.2.0 sealed every channel, and the host fell to TCP's capacity until
+12,000 connections had paired again. A host sized by Nearwire's gain cannot survive that. At 1.1 times TCP's peak, ten kills
+and a reload took the 99th percentile to between 0.35 and 8.7 s.
+
+Adoption had been rejected because it meant trusting what guests can write. So we first listed what a successor needs, and
+what a lie about each thing could do.
+
+| It needs | Where it can find that | What a lie does |
+|---|---|---|
+| The channel, its two processes and their lanes | `/proc/PID/maps`, and the memfd's name | Nothing. A name cannot be changed, and an honest guest maps only what an agent made. So if both processes map one inode and either is honest, the name is true |
+| Which blocks are granted | A bitmap in the channel | It garbles that channel's own bytes, which either end could do anyway. It could also spend budget, so a pair of VMs with over half of it is sealed |
+| Each slot's two sockets and their ports | The slot's tenancies | **It aims a reset at a third party's connection**, or hides a port from an operator's switch |
+| Whether a slot was given to both ends | The tenancies' states | That one connection stays on TCP |
+
+Only the third row needs trust.
+
+## Options
+
+| Option | What became of it |
+|---|---|
+| The supervisor, or systemd, keeps the memfds, the sessions and a trusted record | Not built. It is lost with the supervisor, so the search of `/proc` is needed as well. It costs a message for each channel and session, and a descriptor for each of up to 34,000 channels. The supervisor would close sockets that guests have filled, which can block it. And the supervisor outlives upgrades, so every new worker would have to work with every old one |
+| Old channels run on, closed to new connections, until they are replaced | Not built. They still need to grow, to be probed, to have their readers' sockets reset on close and to be sealed when a process dies. That is all of adoption but the giving of slots. Each restart would add a generation of channels for an epoll loop to scan |
+| Check each slot against the kernel at adoption | Not built. It is a second pairing of every connection, with up to four conntrack lookups each, and fails for one that has closed at one end |
+| **Adopt what both processes map, and sign each lease** | Chosen. A tenancy carries a 32-bit SipHash of its channel, slot, side, cookie and ports. The key is in the agent's records. A guest gets one guess for each restart, and can replay only an earlier connection of its own |
+
+The first two were compared on paper and not measured. Each needs the chosen design's search and sealing as its fallback, so
+neither could have been smaller.
+
+The signature also closed a hole that 0.2.0's documents admitted: its sweep believed the cookies that it found.
+
+## What the model added
+
+`tests/model/pairing.pml` was extended before the code, with a kill between the two `Attach` messages of a slot, a kill in a
+departure, and a recovery that looks at one guest after the other. It has 1.1 million states. Each of these rules is a planted
+bug that it finds.
+
+- **Adopt at once, not when the guest calls.** A stopped program never calls, and its VM can still depart. So an adopted
+  process has an "absent" session, which watches a pidfd.
+- **A guest reads its old session to the end before it calls again.** A slot that it has not answered by then is one of which it
+  was never told, and the agent gives it up for it. Otherwise the other end waits in that slot for ever.
+- **A guest drops a channel whose `Mapped` it could not send.** The successor may have looked already.
+
+The guest became simpler. It no longer tells a hang-up from a death: it leaves whatever is sealed, and calls again.
+
+## Results
+
+`nearwire bench restarts`, 8-core KVM guest, three shuffled rounds, 1.1 times TCP's peak.
+
+RESTARTS
+
+## What went wrong
+
+- **A worker that cannot die.** A thread that waits for a socket's lock ignores SIGKILL, and keeps the whole table of descriptors
+  open: the doors, the sessions and the fleet's port. Moving such calls off the main thread had only moved the stall to the next
+  restart. A second process now shares the table, and empties it when the main thread dies. The first test of this passed with
+  no thread stuck at all, because its option was not copied under the lock. It now asserts that the old worker still exists.
+- **A stop between two workers** would have left the channels open with no agent. The supervisor now starts one more to seal them.
+- **The supervisor of 0.2.0 says SIGTERM for a reload too,** and it outlives an upgrade. A worker that has just answered
+  `reload` takes SIGTERM to mean that.
+- **We deleted 0.2.0's form of the hand-back request as old code.** But the seal at an upgrade leaves unread bytes in exactly
+  those programs, which would lose them at an `exec`. It is back, with a test against a build of that release.
