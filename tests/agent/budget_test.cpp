@@ -20,7 +20,7 @@ class Budget : public TwoGuests {
   static uint32_t grow(ScriptedGuest& guest, const ScriptedGuest::Seat& seat) {
     channel::Header& header = seat.channel->header;
     header.starved.store(1);
-    guest.send(wire::Grow{.unused = 0, .channel = seat.attach.channel});
+    guest.send(wire::Grow{.lacking = 0, .channel = seat.attach.channel});
     EXPECT_TRUE(eventually([&] { return header.starved.load() == 0; }));
     return header.block_limit.load();
   }
@@ -28,10 +28,12 @@ class Budget : public TwoGuests {
   [[nodiscard]] int64_t granted() const { return host.agent.status().at("granted_bytes"); }
 };
 
-TEST_F(Budget, GrowthDoublesUntilTwoVmsHaveAThird) {
+TEST_F(Budget, GrowthDoublesAndThenSlowsUntilTwoVmsHaveAThird) {
   EXPECT_EQ(client_seat().channel->header.block_limit.load(), 2);
-  for (const uint32_t blocks : {4, 8, 16, 32, 64}) EXPECT_EQ(grow(client, client_seat()), blocks);
-  EXPECT_GT(grow(client, client_seat()), 64);
+  for (const uint32_t blocks : {4, 8, 16, 32, 40, 50, 62}) EXPECT_EQ(grow(client, client_seat()), blocks);
+  const uint32_t most = grow(client, client_seat());
+  EXPECT_GT(most, 64);
+  EXPECT_EQ(grow(client, client_seat()), most);
   EXPECT_LE(granted(), kBudgetBytes / 3);
   ScriptedGuest third(host, 2);
   const Connection other = host.connect(0, 2);
@@ -50,7 +52,7 @@ TEST_F(Budget, BusyChannelsLeaveRoomForNewOnes) {
     for (ScriptedGuest* guest : {&client, &server, &third}) {
       for (const auto& [token, seat] : guest->seats) {
         seat.channel->header.blocks_used.store(channel::kBlocks);
-        guest->send(wire::Grow{.unused = 0, .channel = seat.attach.channel});
+        guest->send(wire::Grow{.lacking = 0, .channel = seat.attach.channel});
       }
     }
   }
@@ -79,9 +81,14 @@ TEST_F(Budget, GrowthHasAPriceOnceMemoryIsScarceAndAPoolWithNoShortagesShrinks) 
   }));
 }
 
+TEST_F(Budget, ALargeWriteThatLackedRoomGetsALargerStep) {
+  client.send(wire::Grow{.lacking = 1 << 20, .channel = client_seat().attach.channel});
+  EXPECT_TRUE(eventually([&] { return client_seat().channel->header.block_limit.load() == 8; }));
+}
+
 TEST_F(Budget, AThirdVmCannotGrowAChannel) {
   ScriptedGuest third(host, 2);
-  third.send(wire::Grow{.unused = 0, .channel = client_seat().attach.channel});
+  third.send(wire::Grow{.lacking = 0, .channel = client_seat().attach.channel});
   ASSERT_TRUE(pair(third, server, host.connect(2, 1)));
   EXPECT_EQ(client_seat().channel->header.block_limit.load(), 2);
 }

@@ -145,8 +145,10 @@ void Pool::release() {
   errands_.add([file = file_, kept = granted_] { file->punch_all_but(kept); });
 }
 
-uint32_t Pool::next_size(uint32_t price) const {
-  return blocks() + std::max({price == 1 ? blocks() : blocks() / 4, std::min(blocks(), kSmallBlocks), 1U});
+uint32_t Pool::next_size(uint32_t price, uint32_t lacking_bytes) const {
+  const uint32_t step = std::max(price == 1 ? blocks() : blocks() / 4, std::min(blocks(), kSmallBlocks));
+  const uint32_t for_write = std::min(lacking_bytes / kBlockBytes + 1, 3 * std::max(blocks(), kFirstBlocks));
+  return blocks() + std::max(step, for_write);
 }
 
 uint32_t Pool::set_price(uint32_t price) {

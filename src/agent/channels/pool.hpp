@@ -55,8 +55,9 @@ class Pool {
   // Grants blocks until there are `count`, in a moment, and then clears Header::starved. Does nothing while
   // an earlier change is under way, since the end of that clears it too.
   void grow_to(uint32_t count, int payer);
-  // The size after the next step of growth: double while that is free, and otherwise a quarter more.
-  [[nodiscard]] uint32_t next_size(uint32_t price) const;
+  // The size after the next step of growth: double while that is free, and otherwise a quarter more. A large
+  // write that lacked room makes it up to four times as large.
+  [[nodiscard]] uint32_t next_size(uint32_t price, uint32_t lacking_bytes) const;
   // Starts a new count of shortages, and returns the old one.
   uint32_t set_price(uint32_t price);
   // Takes back and frees what has gone unused in the last `hold` ticks, up to kLongestHold, or is not worth

@@ -165,8 +165,9 @@ void widen_send_buffer(Socket& socket, size_t bytes) {
   if (!needs_agent || ask_to_widen(request)) socket.note(Fact::kBufferIsWide);
 }
 
-void ask_for_more_room(Mapping& mapping) {
-  if (channel::note_shortage(*mapping.shared)) ask_for_blocks(mapping);
+void ask_for_more_room(Mapping& mapping, size_t lacking) {
+  const auto bytes = static_cast<uint32_t>(std::min<size_t>(lacking, kRingBytes));
+  if (channel::note_shortage(*mapping.shared, bytes)) ask_for_blocks(mapping, bytes);
 }
 
 }  // namespace nearwire::guest

@@ -58,7 +58,8 @@ void note_spill(Socket& socket);
 // once that may matter.
 void widen_send_buffer(Socket& socket, size_t bytes);
 
-// Asks the agent for more of the pool, unless it has been asked. Never waits.
-void ask_for_more_room(Mapping& mapping);
+// Asks the agent for more of the pool, if that is due. `lacking` bytes of a write have found no room in it.
+// Never waits.
+void ask_for_more_room(Mapping& mapping, size_t lacking = 0);
 
 }  // namespace nearwire::guest

@@ -81,9 +81,11 @@ inline bool is_near_end_of_pool(const Channel& channel, Extent taken) {
   return block > 0 && 4 * (block + 1) > 3 * channel.header.block_limit.load();
 }
 
-// For a record that found no room, or took from the pool's last quarter. True if the writer should send Grow.
-inline bool note_shortage(Channel& channel) {
-  return channel.demand.shortages.fetch_add(1) + 1 >= channel.demand.price.load() &&
+// For a record that took from the pool's last quarter, or a write of which `lacking` bytes found no room.
+// Those count for as many records as they cost on TCP. True if the writer should send Grow.
+inline bool note_shortage(Channel& channel, uint32_t lacking) {
+  const uint32_t weight = 1 + lacking / 8192;
+  return channel.demand.shortages.fetch_add(weight) + weight >= channel.demand.price.load() &&
          channel.header.starved.load() == 0 && channel.header.block_limit.load() < kBlocks;
 }
 
