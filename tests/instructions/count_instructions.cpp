@@ -7,10 +7,13 @@
 // Stepping is thousands of times slower than running, and the guest does some things when they are due. So
 // the stepped program is shown a time-stamp counter that hardly moves.
 #include <dlfcn.h>
+#include <fcntl.h>
+#include <linux/futex.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/epoll.h>
 #include <sys/ptrace.h>
+#include <sys/syscall.h>
 #include <sys/user.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -65,8 +68,13 @@ void exchange(int from, int epoll, int to) {
   const int ready = epoll_wait(epoll, events, std::size(events), 10'000);
   count_as("recv");
   const long received = recv(to, bytes, kBytes, 0);
+  count_as("other_read");
+  static const int zeros = open("/dev/zero", O_RDONLY);
+  const long other = read(zeros, bytes, kBytes);
+  count_as("futex");
+  syscall(SYS_futex, bytes, FUTEX_WAKE_PRIVATE, 1);
   count_as(nullptr);
-  if (sent != kBytes || ready != 1 || received != kBytes) _exit(1);
+  if (sent != kBytes || ready != 1 || received != kBytes || other != kBytes) _exit(1);
 }
 
 [[noreturn]] void be_stepped() {

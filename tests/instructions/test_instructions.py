@@ -12,6 +12,10 @@ def costs(lab, **options):
     return {name: (int(instructions), int(calls)) for name, instructions, calls in map(str.split, lines)}
 
 
+# Calls that are not the guest's business. The futex goes through libc's `syscall`, so its number is looked up.
+UNRELATED = {"other_read": 20, "futex": 16}
+
+
 @pytest.mark.parametrize(
     ("env", "system_calls", "most_added"),
     [
@@ -22,7 +26,7 @@ def costs(lab, **options):
 def test_a_call_stays_short(make_lab, env, system_calls, most_added):
     lab = make_lab(1, 1)
     plain, ours = costs(lab, plain=True), costs(lab, env=env)
-    added = {name: ours[name][0] - plain[name][0] for name in most_added}
+    added = {name: ours[name][0] - plain[name][0] for name in ours}
     print(added)
-    assert [calls for _, calls in ours.values()] == [system_calls] * len(most_added)
-    assert all(added[name] <= most for name, most in most_added.items()), added
+    assert [ours[name][1] for name in most_added] == [system_calls] * len(most_added)
+    assert all(added[name] <= most for name, most in (most_added | UNRELATED).items()), added

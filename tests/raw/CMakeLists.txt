@@ -48,6 +48,7 @@ foreach(linking dynamic static)
   target_compile_options(raw_unwinding_${linking} PRIVATE -fnon-call-exceptions)
 endforeach()
 
+add_executable(raw_uring uring.c)
 add_executable(raw_missed_calls missed_calls.cpp)
 
 # The same with musl.
@@ -68,6 +69,7 @@ include(../support/pytest.cmake)
 add_pytest(raw.c_programs test_c_programs.py)
 add_pytest(raw.unharmed test_unharmed.py)
 add_pytest(raw.surroundings test_surroundings.py)
+add_pytest(raw.io_uring test_io_uring.py)
 add_pytest(raw.go_programs test_go_programs.py PROCESSORS 4 TIMEOUT 1800)
 add_pytest(raw.go_library test_go_library.py PROCESSORS 4 TIMEOUT 1800)
 # Go's tests use every core, and some give up when one step takes 100 ms.

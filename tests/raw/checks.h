@@ -4,6 +4,7 @@
 #include <arpa/inet.h>
 #include <errno.h>
 #include <stdio.h>
+#include <string.h>
 #include <unistd.h>
 
 #define EXPECT(condition)                                                       \
@@ -13,6 +14,10 @@
       _exit(1);                                                                 \
     }                                                                           \
   } while (0)
+
+// In main: sets `scene` to the function of this name, if the first argument asks for it.
+#define SCENE(name) \
+  if (strcmp(arguments[1], #name) == 0) scene = name
 
 static int ends[2];  // a TCP connection, or a pipe
 

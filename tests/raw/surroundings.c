@@ -224,9 +224,6 @@ static void label(void) {
 
 static void plain(void) {}
 
-#define SCENE(name) \
-  if (strcmp(arguments[1], #name) == 0) scene = name
-
 int main(int count, char** arguments) {
   void (*scene)(void) = NULL;
   EXPECT(count > 1);
