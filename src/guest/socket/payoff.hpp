@@ -17,7 +17,7 @@
 
 namespace nearwire::guest {
 
-inline constexpr size_t kBytesPerPoint = 32768;
+inline constexpr size_t kBytesPerPoint = 16384;
 
 // What the rings must carry to make up for each.
 inline constexpr uint32_t kPointsForSlot = 40;
