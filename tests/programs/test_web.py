@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 from harness import wait_until
-from ordeal import CLIENT, HTTP_ECHO, PEERS, PORT, SERVER, endure, endure_checker, watching
+from ordeal import BURST_ON_TCP, CLIENT, HTTP_ECHO, PEERS, PORT, SERVER, endure, endure_checker, watching
 
 NGINX = """
 daemon off;
@@ -82,8 +82,11 @@ def test_nginx_reloaded_under_load(lab, folder, tls):
     body = random.randbytes(3_000_000)
     nginx, url = serve_nginx(lab, folder, body, sendfile="on", tls=tls)
     downloads = 32
+    connections = 0
 
     def step():
+        nonlocal connections
+        connections += 2  # The reload ends the first.
         first = folder / "copy1"
         curl = lab.start(CLIENT, "curl", "--silent", "--show-error", "--fail", "--fail-early",
                          "--noproxy", "*", *["--cacert", folder / "cert.pem"] * tls,
@@ -99,7 +102,7 @@ def test_nginx_reloaded_under_load(lab, folder, tls):
             assert intact, f"download {number} differs"
             copy.unlink()
 
-    endure(lab, step)
+    endure(lab, step, bound_to_tcp=lambda: connections * BURST_ON_TCP)
     assert_no_complaint(nginx)
 
 

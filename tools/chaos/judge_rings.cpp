@@ -13,6 +13,7 @@ namespace {
 constexpr Time kForEver = std::numeric_limits<Time>::max();
 constexpr double kMiB = 1 << 20;
 constexpr uint64_t kBulkMessage = 16 << 10;
+constexpr uint64_t kRingBytes = 1 << 20;
 constexpr Time kPairing = 250 * kMillisecond;  // from a connect or a meeting
 constexpr Time kAgentRecovery = kSecond;
 constexpr Time kBetweenSamples = 1500 * kMillisecond;
@@ -123,11 +124,12 @@ bool rings_were_open(const Evidence& evidence, const End& end, const Stay& stay,
          !budget_was_spent(evidence.timeline(), stay.host, during);
 }
 
-// A reader that stops in the middle of its messages makes its writer spill, as it must.
+// A reader that stops in the middle of its messages makes its writer spill, as it must. So does one that
+// leaves more unread than a ring holds, since TCP would take that much from the writer.
 bool reads_bulk_promptly(const Witness& witness) {
   const Script script(witness.key());
   const uint64_t message = witness.end->role == Role::kCaller ? script.reply_bytes : script.request_bytes;
-  return message >= kBulkMessage && script.longest_delay == 0;
+  return message >= kBulkMessage && message * script.window <= kRingBytes && script.longest_delay == 0;
 }
 
 Bytes bytes_of(const Evidence& evidence, const Witness& witness) {
