@@ -139,10 +139,6 @@ bool has_agent() {
   return agent >= 0 && !agent_is_gone;
 }
 
-bool agent_has_caught_up() {
-  return has_agent() && queued_bytes(agent, TIOCOUTQ) == 0;
-}
-
 void close_session() {
   forget_far_addresses();
   close_private(stranger);

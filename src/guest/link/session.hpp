@@ -63,8 +63,6 @@ union AgentMessage {
 std::optional<AgentMessage> receive_from_agent();
 
 bool has_agent();
-// Whether it is there, and has taken every message.
-bool agent_has_caught_up();
 
 // The process must have left every channel. The agent forgets its offers.
 void close_session();

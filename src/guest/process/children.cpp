@@ -107,7 +107,7 @@ void after_fork_in_child() {
 void before_exit() {
   if (!follows_descriptors() || in_vfork_child(front::this_thread())) return;
   const Locked locked(process_lock);
-  // The agent guards unread bytes through their owner's descriptors, which are about to go.
+  // The agent sets reset-on-close through the owner's descriptors, which are about to go.
   live_mappings.for_each([](Mapping& mapping) {
     if (mapping.was_inherited && has_heirs(mapping)) end_all_rings(mapping);
   });

@@ -170,7 +170,7 @@ bool await_safety_of_sent(Socket& socket, HandBackPatience& patience) {
       return true;
     if (naps % kNapsBetweenRequests == 0 || fate == Fate::kLost) {
       const Locked locked(process_lock);
-      ask_agent_to_guard(socket);
+      ask_for_reset_on_close(socket);
       settle(socket);
     }
     // As a rule the reader or the agent takes some tens of microseconds.

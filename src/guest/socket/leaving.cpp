@@ -225,8 +225,10 @@ bool save_unread(Socket& socket, int descriptor) {
     __builtin_memcpy(std::exchange(next, next + size), bytes, size);
     return size;
   };
-  if (channel::read_as_heir(socket.mapping->view, ring, count, true, keep) != count)
-    return saved->unmap(), false;
+  if (channel::read_as_heir(socket.mapping->view, ring, count, true, keep) != count) {
+    saved->unmap();
+    return false;
+  }
   const SavedBytes::Turn shared_turn(saved, descriptor);
   saved->publish(descriptor, HeldOptions::published(descriptor).value_or(socket.programs_options));
   saved->show_to_takers(descriptor);
@@ -243,7 +245,7 @@ void end_rings(Socket& socket, Cause cause) {
   if (!socket.is(State::kDraining)) {
     seal_rings(socket);
     advance(socket, Event::kSeal);
-    ask_agent_to_guard(socket);
+    ask_for_reset_on_close(socket);
     tell_both_sides(socket);
     post_news(socket, SocketNews::kRingsEnded);
   }
@@ -322,7 +324,7 @@ void close_socket(Socket& socket) {
   if (socket.is(State::kRing)) {
     seal_rings(socket);
     match_options_to_ring(socket);
-    if (socket.holders.may_be_shared()) ask_agent_to_guard(socket);
+    if (socket.holders.may_be_shared()) ask_for_reset_on_close(socket);
     tell_both_sides(socket);
   } else if (socket.is(State::kDraining)) {
     match_options_to_ring(socket);

@@ -55,7 +55,7 @@ bool has_ended(const Socket& socket, int descriptor) {
          (!may_be_rebuilt(socket) || (!is_being_rebuilt(descriptor) && looks_ended(descriptor)));
 }
 
-bool is_guarded_by_agent(uint32_t tenancy) {
+bool has_reset_on_close(uint32_t tenancy) {
   return (tenancy & (Tenancy::kLingerDone | Tenancy::kLingerFailed)) == Tenancy::kLingerDone;
 }
 
@@ -92,9 +92,9 @@ Fate fate_of_sent(const Socket& socket, int descriptor) {
   if ((peer & Tenancy::kShut) != 0) return Fate::kSafe;  // its FIN is true, whatever follows
   // After a seal the memory may have been parted, and then says nothing of what the peer did next. A seal
   // alone proves nothing: a new agent may have sealed this end, and not yet have come to the peer's socket.
-  if ((header & Header::kSealed) != 0 && is_guarded_by_agent(peer)) return Fate::kSafe;
+  if ((header & Header::kSealed) != 0 && has_reset_on_close(peer)) return Fate::kSafe;
   if (ended) return Fate::kLost;
-  return is_guarded_by_agent(peer) ? Fate::kSafe : Fate::kUnknown;
+  return has_reset_on_close(peer) ? Fate::kSafe : Fate::kUnknown;
 }
 
 bool peer_has_died(const Socket& socket) {
@@ -140,7 +140,7 @@ Fate await_fate(const Socket& socket, int descriptor) {
   return fate;
 }
 
-void ask_agent_to_guard(const Socket& socket) {
+void ask_for_reset_on_close(const Socket& socket) {
   if (!has_bytes_at_stake(socket) || (peer_state(socket) & Tenancy::kLingerDone) != 0 ||
       socket.mapping->sealed())
     return;

@@ -46,7 +46,7 @@ Fate await_fate(const Socket& socket, int descriptor);
 // The rest need process_lock.
 
 // Once the outgoing ring is sealed. Does nothing unless bytes are at stake.
-void ask_agent_to_guard(const Socket& socket);
+void ask_for_reset_on_close(const Socket& socket);
 
 // These two need both turns too.
 

@@ -141,7 +141,7 @@ void show_error(Socket& socket, const Call& call) {
 
 void bring_forward(uint32_t& milliseconds_ago, int64_t happened_at) {
   if (happened_at == 0) return;
-  const int64_t ago = time_since(ticks_at(std::min(happened_at, rough_now()))) / kMillisecond;
+  const int64_t ago = time_since(to_ticks(std::min(happened_at, rough_now()))) / kMillisecond;
   milliseconds_ago = static_cast<uint32_t>(std::min<int64_t>(milliseconds_ago, ago));
 }
 

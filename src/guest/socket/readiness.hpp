@@ -21,7 +21,7 @@ inline bool kernel_tells_all(const Socket& socket) {
 }
 
 // Before a wait looks at the socket. With no lock held.
-inline void begin_poll(Socket& socket, uint32_t /*events*/) {
+inline void begin_poll(Socket& socket) {
   if (socket.is(State::kInherited)) begin_use(socket);
 }
 

@@ -191,6 +191,12 @@ class Reception {
     return Next::kReadKernel;
   }
 
+  // For a step that ends the call.
+  bool end_with(long failure) {
+    failure_ = failure;
+    return false;
+  }
+
   // False if the call is over.
   bool wait_for_ring() {
     channel::Ring& ring = socket_.incoming(*slot_);
@@ -204,9 +210,9 @@ class Reception {
     waited_ = true;
     for (Spinner spinner(&deadline_); !has_news();) {
       if (spinner.again()) continue;
-      if (signal_is_held()) return failure_ = interrupted(deadline_), false;
+      if (signal_is_held()) return end_with(interrupted(deadline_));
       if (!sleep_on_ring(mapping, ring, socket_.kernel_news, descriptor(), deadline_, has_news))
-        return failure_ = -EAGAIN, false;
+        return end_with(-EAGAIN);
       has_heard_kernel_ = true;
     }
     if (!has_heard_kernel_) hear_kernel_now_and_then();

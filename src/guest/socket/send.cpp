@@ -306,11 +306,17 @@ class Transmission {
     return false;
   }
 
+  // For a step that ends the call.
+  bool end_with(long failure) {
+    failure_ = failure;
+    return false;
+  }
+
   bool wait_for_kernel() {
     begin_waiting();
     handle_agent_notices();
-    if (!sleep_in_kernel(descriptor(), POLLOUT, deadline_.remaining())) return failure_ = -EAGAIN, false;
-    if (signal_is_held()) return failure_ = interrupted(deadline_), false;
+    if (!sleep_in_kernel(descriptor(), POLLOUT, deadline_.remaining())) return end_with(-EAGAIN);
+    if (signal_is_held()) return end_with(interrupted(deadline_));
     failure_ = 0;
     return true;
   }

@@ -23,15 +23,6 @@
 
 namespace nearwire::guest {
 
-// The same scale as rough_now, for a reading of the time-stamp counter.
-inline int64_t rough_time_of(uint64_t ticks) {
-  return static_cast<int64_t>(ticks / 8 * 3);
-}
-
-inline uint64_t ticks_at(int64_t rough_time) {
-  return static_cast<uint64_t>(rough_time) / 3 * 8;
-}
-
 // One direction's share of the kernel's connection.
 struct TcpCount {
   uint32_t bytes;  // taken or sent, modulo 2^32. The peer is told of it only if it is `known`
@@ -94,9 +85,8 @@ struct Offering {
   bool was_awaited;  // NEARWIRE_EAGER has done all that it will for it
   bool was_parted;   // a sealed channel took it off rings that it had used
   struct {
-    uint64_t
-        bytes;  // moved in large pieces, less an allowance for each time that the other direction has moved
-    uint64_t other;  // a count that changes when it does, as last seen
+    uint64_t bytes;  // spliced in large pieces, less an allowance for each reply
+    uint64_t other;  // the bytes that the other direction had moved at the last look
   } splicing;
 };
 
@@ -118,9 +108,9 @@ enum class Fact : uint16_t {
   kShutForReading = 16,  // by the program
   kHasFailed = 32,       // the program has been given a fatal error
   kKeepsOwnName = 64,    // the guest has disconnected it, and answers getsockname from `own_name`
+  kCloseIsPutOff = 128,  // a short call had a turn at the last close, and counts as a user until it is over
   kOwesHandBack = 256,   // a thread that held process_lock has left its hand-back for later
   kBufferIsWide = 512,   // its send buffer has been given its greatest size, or has the program's
-  kCloseIsPutOff = 128,  // a short call had a turn at the last close, and counts as a user until it is over
 };
 
 struct alignas(64) Socket : File {
@@ -151,8 +141,8 @@ struct alignas(64) Socket : File {
   Atomic<SavedBytes*> saved;  // set under the receiving turn, and dropped under both
   PendingError error;
   KernelOptions options;
-  HeldOptions
-      programs_options;  // as of taking the slot, or of this process's last change. Under process_lock
+  // As of taking the slot, or of this process's last change. Under process_lock.
+  HeldOptions programs_options;
   Pacing pacing;
   Offering offering;
   Holders holders;
@@ -206,8 +196,8 @@ class Sockets {
 
   Socket* segments_[std::bit_width(wire::Mailbox::kSockets / kFirstSegment)] = {};
   Atomic<uint32_t> count_;
-  uint32_t first_free_ =
-      0;  // 1 more than its index, or 0. A free socket has the next one's in `descriptor_count`
+  // 1 more than its index, or 0. A free socket has the next one's in `descriptor_count`.
+  uint32_t first_free_ = 0;
 };
 
 [[gnu::visibility("hidden")]] extern Sockets sockets;

@@ -16,24 +16,25 @@
 //   kSaved        slow    It has no slot, and its saved bytes come before the kernel's queue.
 //   kHandingBack  slow    One thread has both turns, and waits for the agent to rebuild the kernel's socket.
 //
-//   Event         From                       To            When
-//   kOpen         kClosed                    kFresh        socket, accept, or a descriptor from elsewhere
-//   kListen       kFresh, kPinned            kListening    listen
-//   kOffer        kFresh                     kOffered      the offer has been sent
-//   kOfferEnds    kOffered                   kFresh        it is refused, lost with the session, or out of
-//   date kBar          kFresh, kOffered           kPinned       the socket has a barrier kDisconnect
-//   kOffered, kPinned          kFresh        connect with AF_UNSPEC kTakeSlot     kOffered kRing         the
-//   agent has paired it kBirth        kRing                      kInherited    in the child of a fork
-//                 kOffered                   kFresh
-//                 kHandingBack               kSaved
-//   kSeal         kRing, kInherited          kDraining     anything that ends the rings, at either end
-//   kSave         kDraining, kFresh,         kSaved        it has saved bytes, and has left any slot
+//   Event         From                  To            When
+//   kOpen         kClosed               kFresh        socket, accept, or a descriptor from elsewhere
+//   kListen       kFresh, kPinned       kListening    listen
+//   kOffer        kFresh                kOffered      the offer has been sent
+//   kOfferEnds    kOffered              kFresh        it is refused, lost with the session, or out of date
+//   kBar          kFresh, kOffered      kPinned       the socket has a barrier
+//   kDisconnect   kOffered, kPinned     kFresh        connect with AF_UNSPEC
+//   kTakeSlot     kOffered              kRing         the agent has paired it
+//   kBirth        kRing                 kInherited    in the child of a fork
+//                 kOffered              kFresh
+//                 kHandingBack          kSaved
+//   kSeal         kRing, kInherited     kDraining     anything that ends the rings, at either end
+//   kSave         kDraining, kFresh,    kSaved        it has saved bytes, and has left any slot
 //                 kOffered, kPinned
-//   kAskHandBack  kSaved, kFresh,            kHandingBack  its bytes or its error must go to the kernel
+//   kAskHandBack  kSaved, kFresh,       kHandingBack  its bytes or its error must go to the kernel
 //                 kOffered, kPinned
-//   kHandedBack   kHandingBack               kSaved        that is over, and none of the saved bytes is
-//   unread kEmptied      kDraining, kSaved          kFresh        it has no slot and no saved bytes any more
-//   kClose        any                        kClosed
+//   kHandedBack   kHandingBack          kSaved        that is over, whatever came of it
+//   kEmptied      kDraining, kSaved     kFresh        it has no slot and no saved bytes any more
+//   kClose        any                   kClosed
 //
 // A socket with a barrier takes kBar whenever it comes to kFresh.
 //

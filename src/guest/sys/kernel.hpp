@@ -117,10 +117,14 @@ inline int64_t exact_now() {
   return now.tv_sec * kSecond + now.tv_nsec;
 }
 
+constexpr int64_t rough_time_of(uint64_t ticks) {
+  return static_cast<int64_t>(ticks / 8 * 3);
+}
+
 // Nanoseconds if the time-stamp counter runs at 2.67 GHz, and within a factor of two on any server. It costs
 // no system call. For policy only, never for a timeout that the program asked for.
 inline int64_t rough_now() {
-  return static_cast<int64_t>(__builtin_ia32_rdtsc() / 8 * 3);
+  return rough_time_of(__builtin_ia32_rdtsc());
 }
 
 inline void nap(int64_t nanoseconds) {

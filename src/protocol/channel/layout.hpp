@@ -111,19 +111,19 @@ struct Tenancy {
   // A process that dies on unread ring bytes must send a reset, and after a migration only its own kernel
   // can. So when the agent seals a ring with unread bytes, it sets linger {1,0} on the reader's socket, and
   // SO_OOBINLINE (guest/socket/held_options.hpp). It first sets kLingerBegun, and gives up if kLeft was
-  // already there. It sets kLingerDone in either case. A guest that finds kLingerBegun as it leaves waits for
+  // already there. It sets kLingerDone in either case. A guest that finds kLingerBegun at the end waits for
   // kLingerDone, and puts the program's values back.
   static constexpr uint32_t kLingerBegun = 4;
   static constexpr uint32_t kLingerDone = 8;
+  static constexpr uint32_t kShut = 16;          // guest: its FIN comes from shutdown, not from its death
+  static constexpr uint32_t kLingerFailed = 32;  // agent, with kLingerDone: the socket was not to be had
+  // Guest: it has read its sealed ring. It waits for kLingerDone only so long, so an agent that is late
+  // undoes its own change.
+  static constexpr uint32_t kDrained = 64;
   // Guest: it has set that linger itself, and keeps it until its ring has been read.
   static constexpr uint32_t kAnswersForUnread = 128;
   // Guest: it has gone, and a forked child may still read its ring. That child sets kLeft.
   static constexpr uint32_t kBequeathed = 256;
-  static constexpr uint32_t kShut = 16;          // guest: its FIN comes from shutdown, not from its death
-  static constexpr uint32_t kLingerFailed = 32;  // agent, with kLingerDone: the socket was not to be had
-  // Guest, with kLeft: nothing is unread. It waits only so long, so an agent that is late undoes its own
-  // change.
-  static constexpr uint32_t kDrained = 64;
   // Agent, with kLingerBegun. Without it, the agent has borrowed the socket for something else.
   static constexpr uint32_t kLingerWanted = 1 << 15;
 
@@ -148,9 +148,8 @@ struct Header {
   uint32_t layout_version;
   Atomic<uint32_t> state;
   Atomic<uint32_t> block_limit;  // agent: no block at or past this one is granted
-  Atomic<uint32_t>
-      blocks_used;           // guests raise it to the highest block they took, plus 1; the agent resets it
-  Atomic<uint32_t> starved;  // a guest that finds no chunk sets it and sends Grow; the agent clears it
+  Atomic<uint32_t> blocks_used;  // guests raise it past the highest block they took; the agent resets it
+  Atomic<uint32_t> starved;      // a guest that finds no chunk sets it and sends Grow; the agent clears it
   Atomic<uint32_t> mapped_blocks[2];  // each side: how many blocks of the pool it has mapped
   Atomic<uint32_t> blocks_wanted;     // agent: how many it last meant the pool to have
 };
@@ -162,9 +161,8 @@ inline constexpr uint32_t blocks_to_map(uint32_t blocks_wanted) {
 
 // How badly the pool needs to grow, and how badly it must before the agent wants to hear of it.
 struct Demand {
-  Atomic<uint32_t>
-      shortages;           // writers: records that found the pool empty, or nearly so. The agent resets it
-  Atomic<uint32_t> price;  // agent: the count at which a writer sends Grow. It rises as memory gets scarce
+  Atomic<uint32_t> shortages;  // writers add to it when the pool is nearly empty; the agent resets it
+  Atomic<uint32_t> price;      // agent: the count at which a writer sends Grow. It rises with use
 };
 
 // What the agent has granted of the pool, for its successor. No guest reads it.

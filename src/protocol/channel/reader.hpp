@@ -192,7 +192,10 @@ class Reader {
       if (!is_last) head_ = after(finished);
       give_back(*view_->channel, {finished.chunk, chunks_for(finished.length)});
       if (is_last) return true;
-      if (head_.length == 0) return consumed_ = collected_, false;
+      if (head_.length == 0) {
+        consumed_ = collected_;
+        return false;
+      }
     }
     head_.offset = static_cast<uint16_t>(count);
     return true;
