@@ -139,9 +139,23 @@ void Diag::visit(bool with_info, std::span<const Address> peers,
   if (error != 0) throw std::system_error(error, std::generic_category(), "cannot list TCP sockets");
 }
 
-bool Diag::destroy(const Flow& flow, uint64_t cookie, uint32_t interface) {
-  const auto request = request_for(SOCK_DESTROY, flow, cookie, interface);
-  return found(netlink_.ask(&request, sizeof request), "cannot reset a TCP socket");
+bool Diag::destroy(const TcpSocket& socket) {
+  return destroy(std::array{SocketName{socket.flow, socket.cookie, socket.interface}}) != 0;
+}
+
+size_t Diag::destroy(std::span<const SocketName> sockets) {
+  constexpr size_t kBatch = 64;  // so few that a complaint about each fits the receive buffer
+  size_t gone = 0;
+  for (size_t start = 0; start < sockets.size(); start += kBatch) {
+    std::vector<Request<inet_diag_req_v2>> requests;
+    for (const auto& [flow, cookie, interface] :
+         sockets.subspan(start, std::min(kBatch, sockets.size() - start)))
+      requests.emplace_back(request_for(SOCK_DESTROY, flow, cookie, interface)).header.nlmsg_flags =
+          NLM_F_REQUEST;
+    for (const int error : netlink_.tell(requests.data(), std::span(requests).size_bytes()))
+      gone += found(error, "cannot reset a TCP socket") ? 0 : 1;
+  }
+  return sockets.size() - gone;
 }
 
 }  // namespace nearwire::sockets

@@ -41,6 +41,13 @@ struct TcpSocket {
   tcp_info info;            // all zero unless asked for
 };
 
+// What tells one socket from all others.
+struct SocketName {
+  Flow flow;
+  uint64_t cookie;
+  uint32_t interface;
+};
+
 // Construct it while the thread is in the namespace of interest. Calls throw std::system_error if the
 // kernel refuses. A listing with `with_info`, and `destroy`, wait for each socket's lock, which the socket's
 // owner can hold for any time.
@@ -65,8 +72,9 @@ class Diag {
              const std::function<void(const TcpSocket&)>& show);
 
   // Resets the socket. Its holders read what had arrived and then get ECONNABORTED. False if it is gone.
-  bool destroy(const Flow& flow, uint64_t cookie, uint32_t interface);
-  bool destroy(const TcpSocket& socket) { return destroy(socket.flow, socket.cookie, socket.interface); }
+  bool destroy(const TcpSocket& socket);
+  // The same for many, with far fewer system calls. Returns how many were still there.
+  size_t destroy(std::span<const SocketName> sockets);
 
  private:
   Netlink netlink_;

@@ -41,4 +41,17 @@ int Netlink::ask(const void* requests, size_t size, const Visitor& visit) {
   return error;
 }
 
+// The kernel carries the requests out within the sending, so every complaint is waiting by then.
+std::vector<int> Netlink::tell(const void* requests, size_t size) {
+  if (mnl_socket_sendto(socket_.get(), requests, size) < 0) return {errno};
+  std::vector<int> errors;
+  struct {
+    nlmsghdr header;
+    nlmsgerr complaint;
+  } answer{};
+  while (recv(mnl_socket_get_fd(socket_.get()), &answer, sizeof answer, MSG_DONTWAIT) == sizeof answer)
+    errors.push_back(-answer.complaint.error);
+  return errors;
+}
+
 }  // namespace nearwire::sockets

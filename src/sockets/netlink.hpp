@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <vector>
 
 namespace nearwire::sockets {
 
@@ -18,6 +19,8 @@ class Netlink {
   // Sends `size` bytes of requests, of which one asks for an acknowledgement or a dump, and shows `visit`
   // each message of the answer. Returns 0 or the kernel's errno.
   int ask(const void* requests, size_t size, const Visitor& visit = {});
+  // Sends `size` bytes of requests that ask for no acknowledgement. Returns the errno of each that failed.
+  std::vector<int> tell(const void* requests, size_t size);
 
  private:
   std::unique_ptr<mnl_socket, int (*)(mnl_socket*)> socket_;

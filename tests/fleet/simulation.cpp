@@ -79,6 +79,9 @@ void Simulation::restart_agent(size_t host, bool with_files) {
       machine.vms.at(key).departed = vm.departed;
       if (vm.departed) node.depart(runs[vm.run].resident, local);
     }
+    for (const AddressRecord& record : node.departures()) {
+      if (!machine.vms.contains(record.key)) node.process_ended(record, local);
+    }
   });
   resume_agent(host);
 }
@@ -128,8 +131,13 @@ void Simulation::deliver(const Node::Datagram& datagram, const Endpoint& source)
     machine.unread.emplace_back(datagram, source);
     return;
   }
-  if (on_heard) on_heard(host, index_of(source));
+  // One that could be a replay is no sign of life.
+  const auto unproven = [&] {
+    return machine.agent->counters().forwarded + machine.agent->counters().repeated;
+  };
+  const uint64_t before = unproven();
   step(host, [&](Node& node, Time local) { node.receive(datagram.bytes, source, local); });
+  if (on_heard && unproven() == before) on_heard(host, index_of(source));
 }
 
 bool Simulation::is_open(size_t from, size_t to) const {

@@ -9,7 +9,7 @@ namespace nearwire::fleet {
 namespace {
 
 constexpr size_t kWatchers = 4;      // so many neighbouring agents must be down together to leave a gap
-constexpr size_t kMostWatched = 16;  // counting mute hosts
+constexpr size_t kMostWatched = 16;  // counting those that are mute or pressed, and so watch nobody
 constexpr int kSilentProbeTicks = 5;
 constexpr int kLeastRounds = 3;  // of pressing, before a verdict
 // A pressing round makes this many inquiries, or more if that is needed to ask everyone in kLeastRounds. A
@@ -160,6 +160,13 @@ Detector::Round Detector::tick(Time now) {
     if (!state.silent) press(host, state, now, round);
     probe(host, state, now, round);
   }
+  const bool is_judging =
+      std::ranges::any_of(doubts_, [](const auto& entry) { return entry.second.pressing_rounds > 0; });
+  if (is_judging && now - round_trip_ > 2 * kHeartbeat && traffic_ < now - kHeartbeat &&
+      now - listened_ >= kPressingAt) {
+    listened_ = now;
+    round.listen_to_all = true;
+  }
   if (!round.hail.empty()) inquire(round);
   return round;
 }
@@ -179,7 +186,7 @@ std::vector<Endpoint> Detector::watched() const {
        ++next) {
     if (next == reachable_.end()) next = reachable_.begin();
     hosts.push_back(*next);
-    if (!mute_.contains(*next)) ++watchers;
+    if (!mute_.contains(*next) && !pressed(*next)) ++watchers;
   }
   return hosts;
 }
@@ -216,7 +223,7 @@ std::optional<Endpoint> Detector::bridge_to(const Endpoint& host) const {
 // on the way in lets through the traffic that fills it. Queues keep their order, so once a late packet has
 // had its answer, the probes before it have had their chance.
 bool Detector::is_congested(Time asked, Time now) const {
-  return traffic_ > round_trip_ + 2 * kHeartbeat && now - traffic_ < kFadingAt &&
+  return traffic_ > round_trip_ + 2 * kHeartbeat && now - traffic_ < kAlarmAt &&
          round_trip_ < asked + kLeastRounds * kTick && now - asked < kLongestQueue;
 }
 
@@ -312,10 +319,13 @@ void Detector::probe(const Endpoint& host, Doubt& doubt, Time now, Round& round)
 // and of one more. That is in turn each of the nearest before it in the ring, or for a silent host each host
 // there is. A pressed host is also asked about everywhere.
 void Detector::inquire(Round& round) {
+  // While no answers come in time, a host that misses probes is as good a witness as any.
+  const bool all_are_late = last_tick_ > round_trip_ + 2 * kHeartbeat;
   std::vector<Endpoint> witnesses;
   std::ranges::copy_if(reachable_, std::back_inserter(witnesses), [&](const Endpoint& host) {
     const auto found = doubts_.find(host);
-    return !mute_.contains(host) && (found == doubts_.end() || found->second.rounds <= kLeastRounds);
+    return !mute_.contains(host) &&
+           (all_are_late || found == doubts_.end() || found->second.rounds <= kLeastRounds);
   });
   if (witnesses.empty()) return;
   const size_t count = witnesses.size();

@@ -44,6 +44,8 @@ class Detector {
     std::vector<Endpoint> accused;                                      // tell every reachable host
     std::vector<Endpoint> pressed;                                      // listen for these hosts' VMs
     std::vector<Endpoint> judged;                                       // newly silent
+    bool listen_to_all =
+        false;  // no host answers, so look for any traffic that shows this host's link to work
   };
 
   // What an agent leaves to its successor about a host that has stopped answering.
@@ -161,6 +163,7 @@ class Detector {
   std::optional<Time> last_tick_;
   Time last_heartbeat_ = kNever;
   Time hurried_ = kNever;
+  Time listened_ = kNever;  // to all
   Time traffic_ = kNever;
   Time round_trip_ = kNever;
 };

@@ -10,8 +10,14 @@ constexpr uint64_t kOverruling = 2;  // steps of a version: above an end that is
 // which leaves the last word with the later one.
 constexpr int kMostDefences = 4;
 constexpr Time kClearlyOlder = 20ms;     // more than the error of an age that has come from another host
-constexpr Time kLongestReboot = 5s;      // of those that come before a verdict, with the time for their news
+constexpr Time kLatestNews = 5s;         // of those that come before a verdict, with the time for their news
 constexpr Time kUnknownAge = 365 * 24h;  // is given as this, so that any other VM is younger
+
+// A record of an earlier boot can outrank those of the next for a moment, until they are defended. So it
+// takes the ages to tell which boot has ended.
+bool shows_reboot(const AddressRecord& next, const AddressRecord& last) {
+  return next.host.endpoint == last.host.endpoint && next.host != last.host && next.since >= last.since;
+}
 
 }  // namespace
 
@@ -34,8 +40,8 @@ void Directory::claim(const Resident& vm, Arrival arrival, Time now) {
 void Directory::release(const Resident& vm) {
   for (const AddressKey& key : vm.keys) {
     const auto found = claims_.find(key);
-    if (found != claims_.end() && found->second.vm.incarnation == vm.incarnation && !found->second.died)
-      claims_.erase(found);
+    if (found != claims_.end() && found->second.vm.incarnation == vm.incarnation)
+      found->second.departed = true;
   }
 }
 
@@ -44,6 +50,7 @@ void Directory::end(const Resident& vm, VmFate fate, Time since) {
     const auto found = claims_.find(key);
     if (fate != VmFate::kDead || found == claims_.end() || found->second.vm.incarnation != vm.incarnation)
       continue;
+    if (found->second.departed) continue;
     found->second.died = found->second.died.value_or(since);
     Dossier& known = dossiers_.at(key);
     if (known.record.incarnation == vm.incarnation) continue;
@@ -65,6 +72,12 @@ void Directory::merge(const AddressRecord& record, Time now) {
   if (known != nullptr && !record.supersedes(*known)) {
     if (record.fate == VmFate::kRunning && record.incarnation == known->incarnation)
       found->second.born = std::min(found->second.born, record.since);
+    // An earlier owner's packets may have been in the same queue as this record of it.
+    if (record.fate == VmFate::kRunning && record.incarnation != known->incarnation &&
+        now - found->second.changed_hands < kLatestNews) {
+      found->second.changed_hands = now;
+      changes_.suspect.insert(record.key);
+    }
     return keep_death(found->second, record, now);
   }
   // A VM's old host passes on its arrival too, in case the new host dies before everyone has heard. It also
@@ -116,15 +129,18 @@ void Directory::note_heard(const AddressKey& key, Time time) {
 
 void Directory::note_silent(const Endpoint& host, Time since, Time now) {
   for (auto& [key, known] : dossiers_) {
-    if (known.displaced == host && known.born >= since) note_displaced_died(known, now);
+    if (known.displaced && known.displaced->host.endpoint == host && known.born >= since)
+      note_displaced_died(known, now);
   }
 }
 
+// It had died by the time that its successor began.
 void Directory::note_displaced_died(Dossier& dossier, Time now) {
-  dossier.changed_hands = now;
-  dossier.displaced.reset();
-  dossier.predecessor_died = dossier.born;
-  changes_.suspect.insert(dossier.record.key);
+  AddressRecord death = *std::exchange(dossier.displaced, std::nullopt);
+  death.fate = VmFate::kDead;
+  death.since = dossier.born;
+  death.version = 0;  // so that it outranks nothing
+  keep_death(dossier, death, now);
 }
 
 void Directory::adopt(const Endpoint& host) {
@@ -218,7 +234,7 @@ bool Directory::is_dead(const Resident& vm) const {
 bool Directory::is_contested(const AddressKey& key) const {
   const auto own = claims_.find(key);
   const AddressRecord* known = find(key);
-  return own != claims_.end() && !own->second.died && known != nullptr &&
+  return own != claims_.end() && !own->second.died && !own->second.departed && known != nullptr &&
          own->second.vm.incarnation != known->incarnation;
 }
 
@@ -227,8 +243,10 @@ bool Directory::of_another_boot(const AddressRecord& record) const {
 }
 
 void Directory::conclude(const Resident& vm, VmFate fate, Time since, const std::optional<Anchor>& mark) {
-  release(vm);
   for (const AddressKey& key : vm.keys) {
+    const auto own = claims_.find(key);
+    if (own != claims_.end() && own->second.vm.incarnation == vm.incarnation && !own->second.died)
+      claims_.erase(own);
     const AddressRecord* known = find(key);
     if (known == nullptr || known->fate != VmFate::kRunning || known->incarnation != vm.incarnation ||
         known->host.boot != self_.boot) {
@@ -255,6 +273,7 @@ void Directory::keep_death(Dossier& dossier, const AddressRecord& death, Time no
   dossier.predecessor_died = std::max(dossier.predecessor_died, death.since);
   changes_.suspect.insert(death.key);
   changes_.records.push_back(death);
+  if (dossier.logged != 0) log(dossier, log_.at(dossier.logged).for_its_host);
 }
 
 void Directory::store(const AddressRecord& record, bool pass_on, Time now) {
@@ -262,8 +281,9 @@ void Directory::store(const AddressRecord& record, bool pass_on, Time now) {
   Dossier& known = place->second;
   const AddressRecord last = fresh ? record : known.record;
   const bool reused = last.incarnation != record.incarnation;
-  const bool rebooted = record.host.endpoint == last.host.endpoint && record.host != last.host;
-  if (fresh) known.born = known.changed_hands = record.since;
+  const bool rebooted = shows_reboot(record, known.record) && !fresh;
+  if (fresh) known.born = record.since;
+  if (fresh) known.changed_hands = now - record.since < kUnknownAge / 2 ? record.since : now;
   if (reused) note_next_owner(known, record, now);
   if (record.fate == VmFate::kRunning) known.born = std::min(known.born, record.since);
   const bool presumed = !reused && record.fate == VmFate::kDead && rebooted;
@@ -286,7 +306,7 @@ void Directory::store(const AddressRecord& record, bool pass_on, Time now) {
 
 void Directory::note_next_owner(Dossier& dossier, const AddressRecord& next, Time now) {
   const AddressRecord& last = dossier.record;
-  const bool rebooted = next.host.endpoint == last.host.endpoint && next.host != last.host;
+  const bool rebooted = shows_reboot(next, last);
   dossier.born = next.since;
   dossier.changed_hands = now;
   dossier.displaced.reset();
@@ -298,9 +318,9 @@ void Directory::note_next_owner(Dossier& dossier, const AddressRecord& next, Tim
   if (last.is_seen_death()) {
     dossier.death = last;
     dossier.predecessor_died = last.since;
-  } else if (last.fate == VmFate::kRunning && !dossier.departed) {
+  } else if (last.fate == VmFate::kRunning && !dossier.departed && next.since >= last.since) {
     // Unless its host has failed, the last owner may be the same VM, which has been registered anew.
-    dossier.displaced = last.host.endpoint;
+    dossier.displaced = last;
     if (rebooted || dossier.reboot.by != kNever) dossier.predecessor_died = next.since;
   }
 }
@@ -309,7 +329,7 @@ void Directory::note_next_owner(Dossier& dossier, const AddressRecord& next, Tim
 void Directory::presume_ended(const HostBoot& host, Time by, Time now) {
   if (host.boot == self_.boot || std::exchange(last_ended_, host) == host) return;
   for (auto& [key, known] : dossiers_) {
-    if (known.displaced == host.endpoint && now - known.born < kLongestReboot)
+    if (known.displaced && known.displaced->host == host && now - known.born < kLatestNews)
       note_displaced_died(known, now);
     if (known.record.host != host || known.record.fate != VmFate::kRunning) continue;
     known.reboot = {by, now};
@@ -331,6 +351,7 @@ void Directory::announce(const AddressKey& key, const OwnClaim& claim, Time now)
          claim.died ? VmFate::kDead : VmFate::kRunning,
          claim.died.value_or(std::max(claim.born, now - kUnknownAge)), self_, claim.vm.anchor},
         true, now);
+  dossiers_.at(key).departed = claim.departed && !claim.died;
 }
 
 // True if the latest record is out of date, by what this host knows at first hand. No two hosts go on
@@ -338,7 +359,7 @@ void Directory::announce(const AddressKey& key, const OwnClaim& claim, Time now)
 bool Directory::outweighs(OwnClaim& claim, const AddressRecord& known) const {
   const bool same = known.incarnation == claim.vm.incarnation;
   const bool own = known.host.boot == self_.boot;
-  if (claim.yielded) return false;
+  if (claim.yielded || (claim.departed && same && !own && !of_another_boot(known))) return false;
   if (known.fate != VmFate::kRunning) {
     if (claim.died) return same && !known.is_seen_death();
     return !same || known.fate == VmFate::kRemoved || of_another_boot(known) ||
@@ -365,7 +386,7 @@ void Directory::defend(const AddressKey& key, Time now) {
   }
   if (outweighs(claim, known)) {
     announce(key, claim, now);
-  } else if (claim.died && known.host.boot != self_.boot) {
+  } else if ((claim.died || claim.departed) && known.host.boot != self_.boot) {
     claims_.erase(found);
   }
 }

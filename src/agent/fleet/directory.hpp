@@ -55,13 +55,13 @@ class Directory {
     Time born{};                  // the earliest start that any record of this incarnation has given
     Time changed_hands = kNever;  // the address has had its present owner since this time at the latest
     Time predecessor_died = kNever;
-    std::optional<AddressRecord> death{};  // the predecessor's, if a host has reported it
-    std::optional<Endpoint> displaced{};   // the predecessor's host, if it still had that VM running
-    Reboot reboot{};                       // of the VM's host
-    bool departed = false;                 // the VM is leaving its host, so it is no sign of that host's life
-    std::optional<Time> missing_since{};   // its process there has ended too
-    Time heard = kNever;                   // on any connection, since the record came
-    uint64_t logged = 0;                   // its place in the log, or 0
+    std::optional<AddressRecord> death{};      // the predecessor's, if a host has reported it
+    std::optional<AddressRecord> displaced{};  // the predecessor's, if it was still running
+    Reboot reboot{};                           // of the VM's host
+    bool departed = false;                // the VM is leaving its host, so it is no sign of that host's life
+    std::optional<Time> missing_since{};  // its process there has ended too
+    Time heard = kNever;                  // on any connection, since the record came
+    uint64_t logged = 0;                  // its place in the log, or 0
 
     // It may be running on a host that has not announced it.
     [[nodiscard]] bool is_adrift() const {
@@ -119,6 +119,7 @@ class Directory {
     bool certain;                // this agent or its records saw the VM come
     std::optional<Time> died{};  // while it was here
     int defences = 0;            // against other hosts that say the VM is theirs
+    bool departed = false;       // so any host that announces the VM is right
     bool yielded = false;        // to a younger VM
   };
   struct KeyHash {

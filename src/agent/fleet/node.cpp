@@ -56,8 +56,8 @@ void Node::learn(const AddressRecord& record, Time now) {
   // After a gap in what this agent has heard, an address that is new to it may have had an earlier owner.
   strangers_ |= known == nullptr && (last_tick_ == kNever || now - last_gap_ < kGapMemory);
   if (const auto displaced = directory_.dossier(record.key)->displaced) {
-    if (const auto silence = detector_.silence_of(*displaced))
-      directory_.note_silent(*displaced, silence->began, now);
+    if (const auto silence = detector_.silence_of(displaced->host.endpoint))
+      directory_.note_silent(displaced->host.endpoint, silence->began, now);
   }
   if (record.fate != VmFate::kRunning || record.host.endpoint == self_.endpoint ||
       record.host.boot == self_.boot)
@@ -82,7 +82,7 @@ Time Node::welcome(const Resident& vm, Arrival arrival, Time now) {
                          return known != nullptr && detector_.failing(known->host.endpoint);
                        });
   const Time silence_from = now + (crossed ? patience_ : 0ms);
-  detector_.hurry(std::min(silence_from, now + Detector::kPatience) + Detector::kTick);
+  detector_.hurry(std::min(silence_from, now + Detector::kPatience) + Detector::kHeartbeat);
   directory_.claim(vm, arrival, now);
   return silence_from;
 }
@@ -158,6 +158,7 @@ void Node::receive(std::string_view datagram, const Endpoint& source, Time now) 
   // However long it was queued on its way, it shows that the network is still bringing this host's packets.
   const Time heard = std::max(sent, earliest_arrival(now));
   if (through ? detector_.heard_of(from, heard, now) : detector_.heard(from, heard)) note_return(from, now);
+  if (through && detector_.heard(*through, heard)) note_return(*through, now);
   if (admission == PeerLink::Admission::kNewSession) begin_session(from, sender);
   read_header(*message, sender, now);
   act_on({*message, through, sent}, sender, now);
@@ -186,7 +187,7 @@ void Node::sighted(const AddressKey& peer, Time time) {
 }
 
 void Node::tick(Time now) {
-  if (last_tick_ == kNever || earliest_arrival(now) != now) last_gap_ = now;
+  if (last_tick_ == kNever || earliest_arrival(now) != now) last_gap_ = last_held_up_ = now;
   last_tick_due_ = std::clamp(tick_due_, now - Detector::kTick / 2, now);
   last_tick_ = now;
   weigh_sightings(now);
@@ -205,6 +206,7 @@ void Node::tick(Time now) {
   for (const auto& [witness, hosts] : round.inquiries)
     send_hosts(DatagramKind::kInquiry, witness, hosts, now);
   if (!round.pressed.empty()) last_gap_ = now;
+  effects_.suspect_all |= round.listen_to_all;
   add_vms_of(round.pressed, effects_.changes.suspect);
   if (!round.judged.empty()) judge(round.judged, watched, now);
   if (now >= next_revisit_) revisit_silent_hosts(now);

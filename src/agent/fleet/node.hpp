@@ -199,8 +199,9 @@ class Node {
   Time partitioned_ = kNever;  // the last sign of a partition, which can leave a connection with one end
   Time returned_ = kNever;     // the last time that a silent host did
   Time last_loss_ = kNever;
-  Time last_gap_ = kNever;  // the last time that this agent may have missed news
-  bool strangers_ = false;  // addresses have become known since then, and no sweep has followed yet
+  Time last_held_up_ = kNever;  // when the agent last began to run, or to run again
+  Time last_gap_ = kNever;      // the last time that this agent may have missed news
+  bool strangers_ = false;      // addresses have become known since then, and no sweep has followed yet
   Time next_stranger_sweep_ = kNever;
   Effects effects_;
   Counters counters_;

@@ -20,6 +20,7 @@ constexpr Time kAwaitingOwner = 1000ms;
 constexpr Time kAwaitingOwnerAtMost = 1600ms;
 constexpr Time kRepeats = 500ms;
 constexpr Time kLeastAsking = 200ms;
+constexpr Time kOwnReport = 10s;          // by then a rebooted host has reported each VM that it had
 constexpr Time kPartitionMemory = 10min;  // far longer than a VM stays in transit
 
 }  // namespace
@@ -39,7 +40,8 @@ Ruling Node::ruling(const AddressKey& peer, Time now, Time silence_from) const {
   if (known->missing_since || record.anchor == kVanished) {
     const Time since = known->missing_since.value_or(record.since);
     presume(ruling, *known, since + kSettling, since + patience_, now);
-  } else if (known->reboot.by != kNever) {
+  } else if (known->reboot.by != kNever &&
+             (record.fate == VmFate::kDead || now < known->reboot.learned + kOwnReport)) {
     presume(ruling, *known, known->reboot.by, known->reboot.learned + kLeastAsking, now);
   } else if (record.fate == VmFate::kDead) {
     ruling.settled_at = known->learned + kSettling;
@@ -48,7 +50,8 @@ Ruling Node::ruling(const AddressKey& peer, Time now, Time silence_from) const {
     const Time due = std::clamp(known->learned + kRepeats, record.since + kAwaitingOwner,
                                 record.since + kAwaitingOwnerAtMost);
     ruling.doubted_from = std::max({record.since + kLastWords, known->learned + kSettling, now - patience_});
-    const bool overdue = now >= std::max(due, ruling.settled_at + kLeastAsking);
+    const bool overdue = now >= std::max(due, ruling.settled_at + kLeastAsking) &&
+                         !detector_.is_congested(std::max(known->learned, last_held_up_), now);
     ruling.presumption = overdue ? Presumption::kLost : Presumption::kInDoubt;
   }
   return ruling;

@@ -10,6 +10,10 @@ constexpr Time kGrain = 10ms;         // sweeps that fall due within it are merg
 constexpr Time kAnswerDelay = 100ms;  // from a question to the look for its answer
 constexpr Time kLately = 150ms;       // a peer that was heard within this is not asked
 constexpr Time kSocketRest = 550ms;   // a socket answers one stray SYN in 500 ms at most
+// Where a listing takes long, the looks for answers come less often.
+constexpr int kRestPerWork = 8;
+constexpr Time kLongestAnswerDelay = 400ms;
+constexpr Time kStaleQuestion = 1s;
 // Each sweep shares these among the peers that it asks. Any VM's answer speaks for its whole host, so many
 // peers need no more than one of each.
 constexpr size_t kQuestionsASweep = 16;
@@ -109,7 +113,9 @@ bool SweepPlanner::needs_asking(Hearing& hearing) {
                                              : now + kAnswerDelay);
     return false;
   }
-  open.asked_since = open.asked_since.value_or(now);
+  // Questions from before the agent stood still say nothing of the sockets that there are now.
+  if (!open.asked_since || now - open.last_asked > kStaleQuestion) open.asked_since = now;
+  open.last_asked = now;
   hearing.lost = ruling.presumption == Presumption::kLost && !answered &&
                  listing.began + kGrain >= *open.asked_since + kAnswerDelay;
   if (lost) {
@@ -117,7 +123,10 @@ bool SweepPlanner::needs_asking(Hearing& hearing) {
     hearing.look_again(open.second_look);
     return false;
   }
-  hearing.look_again(now + kAnswerDelay);
+  // A verdict brings a sweep of its own, which should not find the cores busy with these.
+  hearing.look_again(now + (ruling.presumption == Presumption::kLost
+                                ? kAnswerDelay
+                                : std::clamp(kRestPerWork * listing.lag, kAnswerDelay, kLongestAnswerDelay)));
   return true;
 }
 
@@ -149,11 +158,13 @@ SocketVerdict SweepPlanner::verdict_on(const ListedSocket& socket, const Hearing
     return SocketVerdict::kReset;
   // The kernel measured the silence at some moment of the listing, and a close case is spared.
   if (socket.heard && *socket.heard + hearing.listing.lag < ruling.reset_before) return SocketVerdict::kReset;
-  const bool may_be_older =
-      socket.heard.value_or(kNever) < std::max(ruling.challenge_before, ruling.reset_before);
-  return may_be_older && !socket.connecting && ruling.presumption == Presumption::kNone
-             ? SocketVerdict::kChallenge
-             : SocketVerdict::kKeep;
+  if (socket.heard) {
+    const bool may_be_older = *socket.heard < std::max(ruling.challenge_before, ruling.reset_before);
+    return may_be_older ? SocketVerdict::kChallenge : SocketVerdict::kKeep;
+  }
+  // A challenge would count as the first segment of a rebuilt socket, and so as an answer from its peer.
+  const bool has_owner = ruling.challenge_before != kNever && ruling.presumption == Presumption::kNone;
+  return has_owner && !socket.connecting ? SocketVerdict::kChallenge : SocketVerdict::kKeep;
 }
 
 void SweepPlanner::give_verdicts(Hearing& hearing, SweepOrders& orders) {

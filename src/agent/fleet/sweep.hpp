@@ -82,9 +82,10 @@ class SweepPlanner {
     bool looked = false;        // since it was last suspected
     Time second_look = kNever;  // a socket is not listed in the moment in which a hand-back rebuilds it
     std::optional<Time> asked_since{};  // without an answer
-    Time pinged = kNever;               // its last answer to a ping
-    std::set<uint64_t> doomed{};        // by cookie: see Ruling::doomed_before
-    Time doomed_for = kNever;           // the ruling under which they were noted
+    Time last_asked = kNever;
+    Time pinged = kNever;         // its last answer to a ping
+    std::set<uint64_t> doomed{};  // by cookie: see Ruling::doomed_before
+    Time doomed_for = kNever;     // the ruling under which they were noted
     int challenges = 0;
     Time next_challenge = kNever;
   };

@@ -88,9 +88,11 @@ Listing Territory::list(const SweepPlanner::Scope& scope, const Redirections& by
 
 size_t Territory::carry_out(const SweepOrders& orders) {
   if (!orders.resets.empty()) crash_mark_.note_loss(steady_now());
-  size_t reset = 0;
+  std::vector<sockets::SocketName> names;
+  names.reserve(orders.resets.size());
   for (const ListedSocket* socket : orders.resets)
-    reset += diag_->destroy(socket->flow, socket->cookie, socket->interface) ? 1 : 0;
+    names.push_back({socket->flow, socket->cookie, socket->interface});
+  const size_t reset = diag_->destroy(names);
   if (!orders.questions.empty() || !orders.pings.empty() || !orders.challenges.empty()) send_packets(orders);
   return reset;
 }
