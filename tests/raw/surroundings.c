@@ -107,6 +107,19 @@ static void first_socket_in_vfork_child(void) {
   EXPECT(write(ends[1], (const char*)(long)ends[0], 1) == -1 && errno == EFAULT);
 }
 
+// Operands: as for `filter`, with a command. The parent has bytes unread meanwhile.
+static void filter_in_vfork_child(void) {
+  char byte = 0;
+  int status = 1;
+  connect_ends();
+  pass_bytes();
+  EXPECT(fcntl(ends[0], F_SETFD, FD_CLOEXEC) == 0 && fcntl(ends[1], F_SETFD, FD_CLOEXEC) == 0 &&
+         write(ends[1], "v", 1) == 1);
+  const pid_t child = vfork();
+  if (child == 0) filter();
+  EXPECT(waitpid(child, &status, 0) == child && status == 0 && read(ends[0], &byte, 1) == 1 && byte == 'v');
+}
+
 // It maps its own file again, as a loader of plug-ins might, and makes that executable only afterwards.
 static void code_by_mprotect(void) {
   extern const char __executable_start[];
@@ -232,6 +245,7 @@ int main(int count, char** arguments) {
   SCENE(deny_write_execute);
   SCENE(first_socket_in_handler);
   SCENE(first_socket_in_vfork_child);
+  SCENE(filter_in_vfork_child);
   SCENE(code_by_mprotect);
   SCENE(unseen_thread);
   SCENE(bare_thread);

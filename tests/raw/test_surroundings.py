@@ -14,7 +14,7 @@ EAGER = {"NEARWIRE_EAGER": "1"}
 DYNAMIC = TEST_BIN / "raw_surroundings_glibc"
 STATIC = TEST_BIN / "raw_surroundings_static"
 BOTH = pytest.mark.parametrize("program", [DYNAMIC, STATIC], ids=["dynamic", "static"])
-MEMFD_CREATE, REBOOT, SCHED_SETAFFINITY = 319, 169, 203
+FACCESSAT2, MEMFD_CREATE, REBOOT, SCHED_SETAFFINITY = 439, 319, 169, 203
 
 
 @pytest.fixture
@@ -104,6 +104,11 @@ def test_an_inherited_filter_against_a_call_of_nearwires(lab, program, action):
 @pytest.mark.parametrize("then", [[], [DYNAMIC, "plain"], [STATIC, "plain"]])
 def test_a_filter_that_the_program_installs(lab, program, then):
     expect_tcp(lab, program, "filter", MEMFD_CREATE, "kill", *then)
+
+
+@BOTH
+def test_a_filter_in_a_vfork_child_is_the_childs_alone(lab, program):
+    expect_rings(lab, program, "filter_in_vfork_child", FACCESSAT2, "kill", "/bin/busybox", "true")
 
 
 @pytest.mark.parametrize("user", [None, "nobody"])

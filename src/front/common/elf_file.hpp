@@ -26,6 +26,8 @@ class ElfFile {
   // Borrows the descriptor.
   explicit ElfFile(int descriptor);
 
+  // Whether it is an x86-64 ELF file at all. It is valid only if its segments could be read too.
+  [[nodiscard]] bool has_our_format() const { return has_our_format_; }
   [[nodiscard]] bool valid() const { return valid_; }
   [[nodiscard]] int descriptor() const { return descriptor_; }
   [[nodiscard]] const Elf64_Ehdr& header() const { return header_; }
@@ -50,6 +52,7 @@ class ElfFile {
   bool read_section(size_t index, Elf64_Shdr& section) const;
 
   int descriptor_;
+  bool has_our_format_;
   bool valid_;
   Elf64_Ehdr header_ = {};
   Elf64_Phdr segments_[kMostSegments];

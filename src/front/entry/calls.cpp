@@ -114,6 +114,11 @@ void start_catching_calls() {
 void stand_aside() {
   guest::keep_process_on_tcp(wire::Reason::kSeccomp);
   guest::leave_home();
+  // Its memory is its parent's, which carries on.
+  if (Thread& thread = this_thread(); thread.in_vfork) {
+    thread.vfork_child_stands_aside = true;
+    return;
+  }
   guest::give_back_signals();
   // Each entry looks at one of these three before it looks for the thread's record.
   guest::nearwire_descriptor_table.size.store(0);
@@ -156,6 +161,8 @@ Entry common_entry_for(long number) {
 
 long handle_common_call(Frame& frame, Thread& thread) {
   const guest::Call& call = frame.call;
+  if (thread.in_vfork && guest::installs_filter(call)) stand_aside();
+  if (thread.vfork_child_stands_aside) return guest::kPass;
   if (call.number == SYS_rt_sigprocmask) {
     guest::before_mask_change(static_cast<int>(call.arg[0]), guest::pointer<void>(call.arg[1]));
     return guest::kPass;

@@ -109,6 +109,7 @@ void in_parent(Thread& thread, const Birth& birth, long result) {
     thread.held = 0;
     thread.signals.to_unblock = 0;
     thread.in_vfork = birth.was_in_vfork;
+    thread.vfork_child_stands_aside = false;
     thread.spare_stack = birth.spare_stack;
   }
   guest::after_child_in_parent(birth.kind, result > 0);

@@ -66,7 +66,7 @@ FilelessRanges fileless;
 
 void redirect_or_stay_on_tcp(const ElfFile& file, MappedCode mapped, bool is_private) {
   struct stat status = {};
-  if (!file.valid() || file.is_nearwire() || sys(SYS_fstat, file.descriptor(), &status) != 0) return;
+  if (!file.has_our_format() || file.is_nearwire() || sys(SYS_fstat, file.descriptor(), &status) != 0) return;
   const auto file_size = static_cast<uint64_t>(status.st_size);
   if (mapped.range.offset >= file_size) return;
   mapped.range.size = std::min(mapped.range.size, file_size - mapped.range.offset);

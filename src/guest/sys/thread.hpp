@@ -91,8 +91,9 @@ struct alignas(64) Thread {
   Thread* older;               // in the list of all records, which only grows
 
   FaultSignals faults;
-  const void* wait_mask;  // the signal mask that the current call asked for, if any
-  bool starting_child;    // between before_child and its counterpart, with something to undo
+  const void* wait_mask;          // the signal mask that the current call asked for, if any
+  bool starting_child;            // between before_child and its counterpart, with something to undo
+  bool vfork_child_stands_aside;  // its calls go to the kernel untouched
   VforkLoan vfork_loan;
   int64_t looked_for_death_at;
   WaitState waits;
