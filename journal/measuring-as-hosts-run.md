@@ -60,6 +60,11 @@ set, so it also bounds the rows that are 85% local.
 So the floors agree. Two differences are not explained. TCP costs about a fifth more here against sockmap at 40%, though its
 profile is flat and shows no timer or filter. And 0.2.0 does much better at peak here.
 
+**Should it yield before it sleeps?** One round in which Nearwire, which does, beat the floor at peak (7.0 against 5.9) suggested so. It was
+noise: the next two gave 3.9 and 5.0 against 4.9 and 6.0. A busy floor that yielded up to 0, 2 or 8 times gave 5.4, 5.2 and 5.5 at peak, and 2.7, 3.1
+and 2.7 at 40% with two homes, in two rounds each. Beside batch jobs, yields doubled or tripled its median latency. So it never yields. A single
+round on these guests can be off by a fifth.
+
 **How many homes?** Fewer always cost less CPU, until the load no longer fits, so the answer is set by the tail. At 40%, one home
 gave 4.6 times TCP with 1.7 times its p99, two gave 3.2 to 3.5 with about its p99, and three gave 2.8 with 0.9. The benchmark takes
 the fewest whose p99, in a separate short measurement, is within TCP's. Choosing by the very measurement that is reported would

@@ -55,7 +55,7 @@ Rows overload_and_recover(Trial& trial) {
 }
 
 Cases overload(const Settings& settings) {
-  Case made = relative_case(larkspur_subject(settings), settings, {}, overload_and_recover);
+  Case made = relative_case(larkspur_subject(settings), settings, {0.75}, overload_and_recover);
   made.paths = {"tcp", "nearwire", "floor"};
   return {made};
 }
