@@ -86,7 +86,7 @@ std::string check_descriptors() {
 
 std::string check_configuration(const std::string& file) {
   const agent::Settings settings = agent::load_settings({"", file, {}});
-  const fleet::Identity identity(agent::fleet_settings_of(settings));
+  const fleet::FleetIdentity identity(agent::fleet_settings_of(settings));
   if (identity.alone) return "valid; with no fleet.listen, crashes on other hosts go unnoticed";
   const bool v4 = identity.self.endpoint.address.is_v4();
   for (const std::string& peer : settings.fleet_peers)

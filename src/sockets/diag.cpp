@@ -15,8 +15,8 @@ namespace {
 constexpr uint8_t kRetransmissionTimer = 1;  // as sock_diag(7) numbers the timers
 
 template <typename Body>
-struct Request {
-  Request(uint16_t type, uint16_t flags)
+struct DiagRequest {
+  DiagRequest(uint16_t type, uint16_t flags)
       : header{sizeof *this, type, static_cast<uint16_t>(NLM_F_REQUEST | flags), 0, 0} {}
 
   nlmsghdr header;
@@ -28,8 +28,9 @@ constexpr uint32_t bit(State state) {
 }
 
 // The kernel files IPv6 sockets with mapped addresses under IPv4, so the address alone decides the family.
-Request<inet_diag_req_v2> request_for(uint16_t type, const Flow& flow, uint64_t cookie, uint32_t interface) {
-  Request<inet_diag_req_v2> request(type, NLM_F_ACK);
+DiagRequest<inet_diag_req_v2> request_for(uint16_t type, const Flow& flow, uint64_t cookie,
+                                          uint32_t interface) {
+  DiagRequest<inet_diag_req_v2> request(type, NLM_F_ACK);
   request.body.sdiag_family = flow.local.address.family();
   request.body.sdiag_protocol = IPPROTO_TCP;
   inet_diag_sockid& id = request.body.id;
@@ -121,7 +122,7 @@ std::vector<TcpSocket> Diag::list(bool with_info, std::span<const Address> peers
 void Diag::visit(bool with_info, std::span<const Address> peers,
                  const std::function<void(const TcpSocket&)>& show) {
   // The older request covers both families in one walk of the table.
-  Request<inet_diag_req> request(TCPDIAG_GETSOCK, NLM_F_DUMP);
+  DiagRequest<inet_diag_req> request(TCPDIAG_GETSOCK, NLM_F_DUMP);
   request.body.idiag_ext = with_info ? 1U << (INET_DIAG_INFO - 1) : 0;
   request.body.idiag_states = bit(State::kEstablished) | bit(State::kSynSent) | bit(State::kFinWait1) |
                               bit(State::kFinWait2) | bit(State::kCloseWait) | bit(State::kLastAck) |
@@ -147,7 +148,7 @@ size_t Diag::destroy(std::span<const SocketName> sockets) {
   constexpr size_t kBatch = 64;  // so few that a complaint about each fits the receive buffer
   size_t gone = 0;
   for (size_t start = 0; start < sockets.size(); start += kBatch) {
-    std::vector<Request<inet_diag_req_v2>> requests;
+    std::vector<DiagRequest<inet_diag_req_v2>> requests;
     for (const auto& [flow, cookie, interface] :
          sockets.subspan(start, std::min(kBatch, sockets.size() - start)))
       requests.emplace_back(request_for(SOCK_DESTROY, flow, cookie, interface)).header.nlmsg_flags =

@@ -30,7 +30,7 @@ class Restart : public testing::Test {
     detector.admit(other);
     for (const Detector::Suspect& suspect : store.load_suspects()) detector.resume(suspect, kCut + from);
     for (Time time = from; time < until; time += Detector::kTick) {
-      const Detector::Round round = detector.tick(kCut + time);
+      const Detector::ProbeRound round = detector.tick(kCut + time);
       store.save_suspects(detector.suspects());
       EXPECT_TRUE(store.flush(10s));
       if (!round.judged.empty()) return time;

@@ -126,7 +126,7 @@ void Simulation::sweep(size_t host, const AddressKey& vm) {
   if (!machine.working() || run.stalled) return;
 
   const Time local = now + machine.clock;
-  Listing listing{local, 0ms, {}, std::exchange(registration.ping_answers, {})};
+  SocketListing listing{local, 0ms, {}, std::exchange(registration.ping_answers, {})};
   registration.last_sweep = local;
   for (const size_t socket : run.sockets) {
     if (!sockets[socket].open()) continue;

@@ -7,6 +7,7 @@
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
+#include <sys/utsname.h>
 
 #include <deque>
 #include <sstream>
@@ -65,8 +66,8 @@ class Sweeps : public testing::Test {
     const Time due = planner.next_sweep();
     if (due >= limit) return false;
     std::this_thread::sleep_for(due - steady_now());
-    const SweepPlanner::Scope scope = planner.due(steady_now());
-    const Listing listing = territory_->list(scope, {});
+    const SweepPlanner::SweepScope scope = planner.due(steady_now());
+    const SocketListing listing = territory_->list(scope, {});
     const SweepOrders orders = planner.sweep(
         scope, listing, [&](const Address&, Time) { return ruling; }, steady_now());
     reset += territory_->carry_out(orders);
@@ -215,6 +216,9 @@ TEST_F(Sweeps, OrByAnsweringAPing) {
 // The kernel holds a socket's lock while a `send` waits for its page.
 TEST(Sweeper, AVmThatHoldsASocketsLockDelaysNoOtherVmsResets) {
   constexpr size_t kPage = 4096;
+  utsname kernel{};
+  ASSERT_EQ(uname(&kernel), 0);
+  if (strverscmp(kernel.release, "6.9") < 0) GTEST_SKIP() << "this kernel lists all sockets under one lock";
   Sweeper sweeper([](const std::string& vm, const AddressKey&, Time) {
     return Ruling{.reset_before = vm == "partner" ? kForever : kNever};
   });

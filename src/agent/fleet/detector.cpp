@@ -135,7 +135,7 @@ void Detector::set_mute(const Endpoint& host, bool mute) {
   }
 }
 
-Detector::Round Detector::tick(Time now) {
+Detector::ProbeRound Detector::tick(Time now) {
   const Time elapsed = now - last_tick_.value_or(now);
   last_tick_ = now;
   ++ticks_;
@@ -151,7 +151,7 @@ Detector::Round Detector::tick(Time now) {
   }
   const bool alarm = watch_passes(kAlarmAt, kPatience, now);
 
-  Round round;
+  ProbeRound round;
   for (auto& [host, state] : doubts_) {
     state.silence = now - last_alive(host, state);
     state.unanswered = state.probed;
@@ -283,7 +283,7 @@ bool Detector::watch_passes(Time from, Time to, Time now) const {
 }
 
 // Counts the pressing rounds, and gives the verdict.
-void Detector::press(const Endpoint& host, Doubt& doubt, Time now, Round& round) {
+void Detector::press(const Endpoint& host, Doubt& doubt, Time now, ProbeRound& round) {
   if (!reaches(doubt.silence, kPressingAt)) {
     doubt.pressing_rounds = 0;
     return;
@@ -304,7 +304,7 @@ void Detector::press(const Endpoint& host, Doubt& doubt, Time now, Round& round)
   round.judged.push_back(host);
 }
 
-void Detector::probe(const Endpoint& host, Doubt& doubt, Time now, Round& round) const {
+void Detector::probe(const Endpoint& host, Doubt& doubt, Time now, ProbeRound& round) const {
   const bool hurried = now <= hurried_;
   if (doubt.silent && !hurried && ticks_ % kSilentProbeTicks != 0) return;
   doubt.probed = now;
@@ -318,7 +318,7 @@ void Detector::probe(const Endpoint& host, Doubt& doubt, Time now, Round& round)
 // Each host that has missed a probe is asked about in each round: of the witnesses that last knew something,
 // and of one more. That is in turn each of the nearest before it in the ring, or for a silent host each host
 // there is. A pressed host is also asked about everywhere.
-void Detector::inquire(Round& round) {
+void Detector::inquire(ProbeRound& round) {
   // While no answers come in time, a host that misses probes is as good a witness as any.
   const bool all_are_late = last_tick_ > round_trip_ + 2 * kHeartbeat;
   std::vector<Endpoint> witnesses;

@@ -37,7 +37,7 @@ class Detector {
   static constexpr int kBurst = 4;        // echoes in each pressing round
 
   // What the caller is to do in one round.
-  struct Round {
+  struct ProbeRound {
     std::vector<Endpoint> echo;  // ask these hosts' kernels, once for each mention
     std::vector<Endpoint> hail;  // and these hosts' agents, in case ICMP is filtered or lost
     std::vector<std::pair<Endpoint, std::vector<Endpoint>>> inquiries;  // ask each witness about these
@@ -95,7 +95,7 @@ class Detector {
   // Until then, silent hosts are probed in every round and not now and then.
   void hurry(Time until) { hurried_ = std::max(hurried_, until); }
 
-  Round tick(Time now);
+  ProbeRound tick(Time now);
   // Nothing is in doubt, so the next round may wait for kHeartbeat.
   [[nodiscard]] bool calm() const;
 
@@ -147,9 +147,9 @@ class Detector {
   void discount(Time lost, Time now);
   [[nodiscard]] Time last_alive(const Endpoint& host, const Doubt& doubt) const;
   [[nodiscard]] bool watch_passes(Time from, Time to, Time now) const;
-  void press(const Endpoint& host, Doubt& doubt, Time now, Round& round);
-  void probe(const Endpoint& host, Doubt& doubt, Time now, Round& round) const;
-  void inquire(Round& round);
+  void press(const Endpoint& host, Doubt& doubt, Time now, ProbeRound& round);
+  void probe(const Endpoint& host, Doubt& doubt, Time now, ProbeRound& round) const;
+  void inquire(ProbeRound& round);
   void set_reachable(const Endpoint& host, bool reachable);
 
   Endpoint self_;

@@ -45,7 +45,7 @@ uint64_t this_boot() {
 
 }  // namespace
 
-Identity::Identity(const FleetSettings& settings)
+FleetIdentity::FleetIdentity(const FleetSettings& settings)
     : alone(settings.listen.empty()),
       self{alone ? Endpoint() : host_endpoint("fleet.listen", settings.listen), this_boot()},
       secret(alone ? "" : key_material(settings.key_file)),

@@ -6,9 +6,9 @@
 namespace nearwire::fleet {
 
 // Who this host is in the fleet.
-struct Identity {
+struct FleetIdentity {
   // Throws an error that names the setting at fault.
-  explicit Identity(const FleetSettings& settings);
+  explicit FleetIdentity(const FleetSettings& settings);
 
   bool alone;  // no other hosts
   HostBoot self;

@@ -20,7 +20,7 @@ const unsigned char* raw(std::string_view bytes) {
   return reinterpret_cast<const unsigned char*>(bytes.data());
 }
 
-struct Encoder {
+struct FieldWriter {
   template <typename... Values>
   void operator()(const Values&... values) {
     (bytes.append(reinterpret_cast<const char*>(&values), sizeof values), ...);
@@ -32,7 +32,7 @@ struct Encoder {
   std::string bytes{};
 };
 
-struct Decoder {
+struct FieldReader {
   template <typename... Values>
   void operator()(Values&... values) {
     (take(&values, sizeof values), ...);
@@ -58,7 +58,7 @@ struct Decoder {
   bool valid = true;
 };
 
-// Each of these lists a layout once, for an Encoder and a Decoder alike.
+// Each of these lists a layout once, for a FieldWriter and a FieldReader alike.
 void endpoint_fields(auto& stream, auto& endpoint) {
   stream(endpoint.address.bytes, endpoint.port);
 }
@@ -89,7 +89,7 @@ void header_fields(auto& stream, auto& message) {
          message.received, message.verdicts, message.digest, message.after, message.through);
 }
 
-std::vector<AddressRecord> read_records(Decoder& reader) {
+std::vector<AddressRecord> read_records(FieldReader& reader) {
   std::vector<AddressRecord> records;
   while (reader.valid && !reader.bytes.empty()) {
     AddressRecord record;
@@ -144,18 +144,18 @@ std::optional<Time> clock_in(uint64_t counter) {
 }
 
 std::string encode(const Message& message, Time now) {
-  Encoder writer{now};
+  FieldWriter writer{now};
   writer.bytes.reserve(kUsualDatagram);
   header_fields(writer, message);
   for (const Endpoint& host : message.hosts) endpoint_fields(writer, host);
   for (const WitnessReport& report : message.reports) report_fields(writer, report);
-  for (const Sighting& sighting : message.sightings) sighting_fields(writer, sighting);
+  for (const VmSighting& sighting : message.sightings) sighting_fields(writer, sighting);
   for (const AddressRecord& record : message.records) record_fields(writer, record);
   return std::move(writer.bytes);
 }
 
 std::optional<Message> decode(std::string_view bytes, Time now) {
-  Decoder reader{now, bytes};
+  FieldReader reader{now, bytes};
   Message message;
   header_fields(reader, message);
   const auto more = [&] { return reader.valid && !reader.bytes.empty(); };
@@ -190,13 +190,13 @@ std::optional<Message> decode(std::string_view bytes, Time now) {
 }
 
 std::string encode_records(const std::vector<AddressRecord>& records, Time now) {
-  Encoder writer{now};
+  FieldWriter writer{now};
   for (const AddressRecord& record : records) record_fields(writer, record);
   return writer.bytes;
 }
 
 std::vector<AddressRecord> decode_records(std::string_view bytes, Time now) {
-  Decoder reader{now, bytes};
+  FieldReader reader{now, bytes};
   return read_records(reader);
 }
 

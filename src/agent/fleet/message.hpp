@@ -59,7 +59,7 @@ struct Message {
   std::vector<AddressRecord> records{};
   std::vector<Endpoint> hosts{};
   std::vector<WitnessReport> reports{};
-  std::vector<Sighting> sightings{};
+  std::vector<VmSighting> sightings{};
 };
 
 // The counter for a datagram that is sent `now`, after one with `last`. Counters need only rise, and one with

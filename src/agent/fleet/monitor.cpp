@@ -268,7 +268,7 @@ class CrashMonitor::Workings {
     return node_.consult(peer, heard, vm, steady_now());
   }
 
-  const Identity identity_;
+  const FleetIdentity identity_;
   const Crashed crashed_;
   std::optional<FleetSockets> transport_;
 

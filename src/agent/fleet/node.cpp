@@ -192,7 +192,7 @@ void Node::tick(Time now) {
   last_tick_ = now;
   weigh_sightings(now);
   const std::vector<Endpoint> watched = detector_.watched();
-  Detector::Round round = detector_.tick(now);
+  Detector::ProbeRound round = detector_.tick(now);
   counters_.echoes += round.echo.size();
   effects_.echoes = std::move(round.echo);
   for (const Endpoint& host : round.hail) send(DatagramKind::kHail, host, now);
@@ -396,7 +396,7 @@ void Node::take_answers(const Incoming& answers, Time now) {
   for (const WitnessReport& report : message.reports) {
     if (detector_.weigh(report, message.from, inquired, answers.sent)) note_return(report.host, now);
   }
-  for (const Sighting& sighting : message.sightings) {
+  for (const VmSighting& sighting : message.sightings) {
     const Directory::Dossier* vm = directory_.dossier(sighting.key);
     const Time heard = inquired - sighting.heard_ago;
     if (vm == nullptr || heard <= vm->heard) continue;

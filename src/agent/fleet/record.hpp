@@ -79,7 +79,7 @@ struct WitnessReport {
 };
 
 // A VM has been heard on a connection. That shows that its host lives, if this version of its record holds.
-struct Sighting {
+struct VmSighting {
   AddressKey key;
   uint64_t version = 0;
   Time heard_ago{};

@@ -48,15 +48,15 @@ Time SweepPlanner::next_sweep() const {
   return next;
 }
 
-SweepPlanner::Scope SweepPlanner::due(Time now) const {
-  Scope scope{.everything = !full_sweeps_.empty() && *full_sweeps_.begin() <= now, .peers = {}};
+SweepPlanner::SweepScope SweepPlanner::due(Time now) const {
+  SweepScope scope{.everything = !full_sweeps_.empty() && *full_sweeps_.begin() <= now, .peers = {}};
   for (const auto& [peer, open] : cases_) {
     if (open.due <= now + kGrain) scope.peers.insert(peer);
   }
   return scope;
 }
 
-SweepOrders SweepPlanner::sweep(const Scope& scope, const Listing& listing, const Consult& consult,
+SweepOrders SweepPlanner::sweep(const SweepScope& scope, const SocketListing& listing, const Consult& consult,
                                 Time now) {
   std::map<Address, std::vector<const ListedSocket*>> by_peer;
   for (const Address& peer : scope.peers) by_peer.try_emplace(peer);

@@ -35,7 +35,7 @@ struct ListedSocket {
   bool connecting = false;
 };
 
-struct Listing {
+struct SocketListing {
   Time began{};
   Time lag{};  // how long it took. A socket may have heard from its peer this much later than it says
   std::vector<ListedSocket> sockets;
@@ -44,7 +44,7 @@ struct Listing {
 
 enum class SocketVerdict { kKeep, kChallenge, kReset };
 
-// What a sweep wants done, in this order. The pointers are into its Listing.
+// What a sweep wants done, in this order. The pointers are into its SocketListing.
 struct SweepOrders {
   std::vector<const ListedSocket*> resets;
   std::vector<const ListedSocket*> questions;
@@ -58,7 +58,7 @@ class SweepPlanner {
   using Consult = std::function<Ruling(const Address& peer, Time heard)>;
 
   // The connections that a sweep covers.
-  struct Scope {
+  struct SweepScope {
     bool everything = false;
     std::set<Address> peers;
   };
@@ -69,9 +69,9 @@ class SweepPlanner {
 
   // kForever if there is nothing to look at.
   [[nodiscard]] Time next_sweep() const;
-  [[nodiscard]] Scope due(Time now) const;
+  [[nodiscard]] SweepScope due(Time now) const;
   // `listing` has the sockets of `scope`, and perhaps others.
-  SweepOrders sweep(const Scope& scope, const Listing& listing, const Consult& consult, Time now);
+  SweepOrders sweep(const SweepScope& scope, const SocketListing& listing, const Consult& consult, Time now);
 
  private:
   using Sockets = std::span<const ListedSocket* const>;
@@ -101,7 +101,7 @@ class SweepPlanner {
 
   // The work on one peer in one sweep.
   struct Hearing {
-    const Listing& listing;
+    const SocketListing& listing;
     Sockets sockets;
     Time heard;  // the latest of them, or of the pings
     Ruling ruling;

@@ -113,8 +113,8 @@ class Sweeper::SweepingThread {
   }
 
   void sweep() {
-    const SweepPlanner::Scope scope = planner_.due(steady_now());
-    const Listing listing = territory_.list(scope, *common_->host_redirections());
+    const SweepPlanner::SweepScope scope = planner_.due(steady_now());
+    const SocketListing listing = territory_.list(scope, *common_->host_redirections());
     const auto consult = [this](const Address& peer, Time heard) {
       return common_->rule(name_, {tenant_, peer}, heard);
     };

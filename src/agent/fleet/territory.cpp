@@ -57,14 +57,14 @@ Territory::Territory(int netns)
 
 Territory::~Territory() = default;
 
-Listing Territory::list(const SweepPlanner::Scope& scope, const Redirections& by_host) {
+SocketListing Territory::list(const SweepPlanner::SweepScope& scope, const Redirections& by_host) {
   const Redirections by_vm = services_.redirections();
   std::set<Address> peers = scope.peers;
   add_service_addresses(peers, by_host);
   add_service_addresses(peers, by_vm);
   if (scope.everything || peers.size() > Diag::kMostPeers) peers.clear();
 
-  Listing listing{.began = steady_now(), .sockets = {}, .ping_answers = {}};
+  SocketListing listing{.began = steady_now(), .sockets = {}, .ping_answers = {}};
   for (const auto& [family, pinger] : pingers_) {
     pinger.receive([&](const Address& from, std::string_view payload) {
       if (payload == ping_payload_) listing.ping_answers[from] = pings_read_;

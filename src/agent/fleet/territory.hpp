@@ -26,7 +26,7 @@ class Territory {
   ~Territory();
 
   // `by_host` are the translations that the VM's host makes.
-  Listing list(const SweepPlanner::Scope& scope, const sockets::Redirections& by_host);
+  SocketListing list(const SweepPlanner::SweepScope& scope, const sockets::Redirections& by_host);
   // Returns how many sockets were reset.
   size_t carry_out(const SweepOrders& orders);
   // Closes what only sweeps need.
