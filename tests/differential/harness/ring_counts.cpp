@@ -1,8 +1,11 @@
 #include "harness/ring_counts.hpp"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <fstream>
 #include <string>
+#include <utility>
 
 #include "protocol/wire/mailbox.hpp"
 
@@ -13,6 +16,8 @@ namespace {
 template <typename Part, size_t kOffset>
 const Part* mapped_part() {
   static const Part* part = nullptr;  // remembered, since some cases lose sight of /proc
+  static pid_t owner = 0;
+  if (std::exchange(owner, getpid()) != getpid()) part = nullptr;  // a child makes its own
   if (part != nullptr) return part;
   std::ifstream maps("/proc/self/maps");
   for (std::string line; std::getline(maps, line);) {
