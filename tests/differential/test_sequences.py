@@ -30,7 +30,8 @@ def run_driver(lab, shard, seed, count, mix):
         for vm in vms:
             ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
             with theirs:
-                lab.start(vm, TEST_BIN / "differential_end", plain=plain, stdin=theirs)
+                # Otherwise the ends would learn that their connections are too short for rings.
+                lab.start(vm, TEST_BIN / "differential_end", plain=plain, stdin=theirs, env={"NEARWIRE_EAGER": "1"})
             ends.append(ours)
     numbers = [end.fileno() for end in ends]
     addresses = [lab.addr(vms[1]), lab.addr(vms[1], ipv6=True)]

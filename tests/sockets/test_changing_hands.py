@@ -4,6 +4,7 @@ import json
 import os
 import re
 import signal
+import time
 from subprocess import PIPE
 
 import pytest
@@ -55,6 +56,16 @@ def hold_unread(lab, program):
     client = lab.start("vm1", PYTHON, "-c", SEND_UNREAD, lab.addr("vm0"), PORT, stdin=PIPE)
     leave_unread(lab, server, client)
     return server
+
+
+def test_an_idle_child_leaves_its_parents_records_alone(make_lab):
+    lab = make_lab(1, 2)
+    server = hold_unread(lab, "if os.fork() == 0:\n    print('born', flush=True)\ntime.sleep(60)")
+    print(file=server.stdin, flush=True)
+    server.wait_for_output("born")
+    time.sleep(0.3)  # the agent keeps what it has read for a moment
+    listing = json.loads(lab.cli("ss", "--json", "--state-dir", lab.state_folder("host0")).stdout)
+    assert {connection["path"] for connection in listing} == {"shm"}
 
 
 def pause_agent(lab):

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "guest/link/growable.hpp"
+#include "guest/link/relatives.hpp"
 #include "guest/sys/descriptors.hpp"
 
 namespace nearwire::guest {
@@ -106,6 +107,7 @@ bool map_shared(Mapping& mapping, int memory) {
 }  // namespace
 
 Mapping* map_channel(uint64_t id, uint32_t side, const int (&descriptors)[3]) {
+  const KeepingHeirsMarks keeping;
   Mapping* mapping = unused_mapping();
   if (mapping != nullptr) {
     mapping->id = id;
@@ -146,6 +148,7 @@ void map_as_much_as_owner(Mapping& mapping) {
 }
 
 void end_mapping(Mapping& mapping) {
+  const KeepingHeirsMarks keeping;
   if (mapping.onlookers == 0) return clear(mapping);
   end_life(mapping);
   ended_mappings.add(index_of(mapping));
@@ -168,7 +171,9 @@ void forget_mappings() {
 }
 
 void let_go(Mapping& mapping) {
-  if (--mapping.onlookers == 0 && ended_mappings.has(index_of(mapping))) clear(mapping);
+  if (--mapping.onlookers > 0 || !ended_mappings.has(index_of(mapping))) return;
+  const KeepingHeirsMarks keeping;
+  clear(mapping);
 }
 
 }  // namespace nearwire::guest

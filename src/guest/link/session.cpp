@@ -149,7 +149,6 @@ void close_session() {
 
 void forget_session() {
   forget_mappings();
-  forget_mailbox();
   forget_far_addresses();
   close_private(stranger);
   close_private(agent);

@@ -6,6 +6,7 @@
 // the channel, and a socket that the child closes leaves the channel (closing.cpp). socket/holders.hpp tells
 // how relatives learn that they are alone.
 #include "guest/guest.hpp"
+#include "guest/link/relatives.hpp"
 #include "guest/link/session.hpp"
 #include "guest/process/following.hpp"
 #include "guest/process/hand_back.hpp"
@@ -93,6 +94,7 @@ void after_fork_in_child() {
   if (!std::exchange(thread.starting_child, false)) return;
   forget_starting_children();
   forget_news();
+  forget_mailbox();  // before a socket changes its state, and so its record
   for (Socket& socket : sockets) {
     forget_other_threads(socket);
     close_if_only_a_call_had_it(socket);
@@ -100,7 +102,7 @@ void after_fork_in_child() {
   }
   sets_after_fork_in_child();
   forget_session();
-  ended_mappings.for_each(mark_as_heir);
+  mark_as_heir();
   if (child_has_marks_to_set) end_unmarked();
 }
 

@@ -1,5 +1,6 @@
 #include "guest/socket/holders.hpp"
 
+#include "guest/link/relatives.hpp"
 #include "guest/sys/marks.hpp"
 
 namespace nearwire::guest {
@@ -9,35 +10,8 @@ namespace {
 Atomic<uint32_t> children;
 uint32_t slots_held_off;  // by children that are starting, and by execs
 
-// Shared by the processes that are related by fork, and null until the first fork. The low half counts those
-// that lack some of their marks. One that is killed meanwhile stays counted, and its relatives then depend on
-// the agent's search. The high half counts how often the low half has risen.
-Atomic<uint64_t>* unmarked;
-constexpr uint64_t kOneMoreUnmarked = (uint64_t{1} << 32) + 1;
-// There was no memory for that word, so any relative may be unmarked.
-bool lacks_shared_word;
-
-// Tells whether every relative has had its marks for as long as this object has existed.
-class MarkedSpell {
- public:
-  [[nodiscard]] bool has_lasted() const {
-    return !lacks_shared_word && static_cast<uint32_t>(at_start_) == 0 && word() == at_start_;
-  }
-
- private:
-  static uint64_t word() { return unmarked != nullptr ? unmarked->load() : 0; }
-
-  uint64_t at_start_ = word();
-};
-
 int64_t number_of(uint64_t cookie) {
   return static_cast<int64_t>(cookie % wire::kMarkValues);
-}
-
-// Several channels may have one bell.
-wire::MarkField heirs_field(const Mapping& mapping) {
-  return {wire::kHolderMark.start + static_cast<int64_t>((mapping.id * 2 + mapping.side) % wire::kMarkValues),
-          1};
 }
 
 }  // namespace
@@ -160,36 +134,6 @@ void hold_off_slots() {
 
 void allow_slots() {
   --slots_held_off;
-}
-
-void begin_unmarked() {
-  if (unmarked == nullptr)
-    unmarked = static_cast<Atomic<uint64_t>*>(map_memory(sizeof *unmarked, MAP_SHARED | MAP_ANONYMOUS));
-  if (unmarked == nullptr) lacks_shared_word = true;
-  if (!lacks_shared_word) unmarked->fetch_add(kOneMoreUnmarked);
-}
-
-void end_unmarked() {
-  if (!lacks_shared_word) unmarked->fetch_sub(1);
-}
-
-// A channel that has ended has no bells to mark, and counts as having heirs.
-void mark_as_heir(Mapping& mapping) {
-  if (mapping.bell >= 0 && !set_process_mark(mapping.bell, heirs_field(mapping))) begin_unmarked();
-}
-
-// Closing a channel's bells takes this process's marks off them, those for other channels too.
-void let_go_as_heir(Mapping& mapping) {
-  if (mapping.onlookers > 1) return let_go(mapping);
-  begin_unmarked();
-  let_go(mapping);
-  ended_mappings.for_each(mark_as_heir);
-  end_unmarked();
-}
-
-bool has_heirs(const Mapping& mapping) {
-  const MarkedSpell spell;
-  return mapping.bell < 0 || find_mark(mapping.bell, heirs_field(mapping)) || !spell.has_lasted();
 }
 
 }  // namespace nearwire::guest

@@ -7,9 +7,7 @@
 // (protocol/wire/marks.hpp). The kernel removes the mark when the process closes the socket, executes a
 // program without it, or dies. So one system call tells a process whether it is alone. Two gaps remain:
 //
-//   A child has no marks just after its birth, and closing one of two descriptors removes a mark. The process
-//   is then "unmarked". Its relatives count such processes in a page that they share, and conclude nothing
-//   while there is one.
+//   A relative may be unmarked for a moment (link/relatives.hpp).
 //   A socket that is passed on, or goes through exec while it is shared, may reach code that sets no mark. It
 //   gets a kOutsideMark first. Only the agent's search of the VM's descriptor tables can clear that.
 //
@@ -96,17 +94,5 @@ void forget_starting_children();
 // No socket takes a slot between these, as while one thread prepares an exec.
 void hold_off_slots();
 void allow_slots();
-
-// Before a fork whose child will have sockets to mark. `end_unmarked` follows in that child once it has done
-// so, or in the parent if the fork fails.
-void begin_unmarked();
-void end_unmarked();
-
-// An heir is a forked child that still maps one of its parent's channels. It marks the channel's bell.
-void mark_as_heir(Mapping& mapping);
-void let_go_as_heir(Mapping& mapping);
-// For a channel that was mapped at a fork. If it has an heir, it must take no new connection, which the heir
-// could read.
-bool has_heirs(const Mapping& mapping);
 
 }  // namespace nearwire::guest

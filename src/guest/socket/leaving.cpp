@@ -1,5 +1,6 @@
 #include "guest/socket/leaving.hpp"
 
+#include "guest/link/relatives.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/offers.hpp"
@@ -111,7 +112,7 @@ void leave_slot(Socket& socket) {
   mapping.sockets[socket.slot_index].store(nullptr);
   socket.in.tcp.known = socket.out.tcp.known = false;
   socket.pacing.held_until.store(0);
-  socket.has(Fact::kIsHeir) ? let_go_as_heir(mapping) : let_go(mapping);
+  let_go(mapping);
   for (const Fact fact : {Fact::kIsHeir, Fact::kKernelHasEnded, Fact::kRingIsNonsense, Fact::kSentAreSettled})
     socket.forget(fact);
 }

@@ -7,6 +7,7 @@
 #include <new>
 #include <span>
 
+#include "guest/link/relatives.hpp"
 #include "guest/link/session.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"

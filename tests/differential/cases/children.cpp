@@ -215,6 +215,31 @@ HEAVY_CASE(Child, ThatHasClosedASocketCannotSeeItsLaterBytes) {
   child.go();
 }
 
+// The child's new channel has its parent's bell too.
+HEAVY_CASE(Child, ThatConnectsToItsParentStillReadsWhatItsParentClosedOn) {
+  const int listener = new_listener();
+  const Pair gate = unix_pair();
+  put(a, "unread");
+  const pid_t child = in_child([&] {
+    const int own = new_socket();
+    EXPECT_GIVES(connect_to(own, listener), 0);
+    for (int round = 0; round < 100; ++round) {
+      put_at_once(own, "x");
+      EXPECT_TAKES(own, "x");
+    }
+    EXPECT_TAKES(gate.b, "x");
+    EXPECT_TAKES(b, "unread");
+  });
+  const int served = must(accept(listener, nullptr, nullptr), "accept");
+  for (int round = 0; round < 100; ++round) {
+    EXPECT_TAKES(served, "x");
+    put_at_once(served, "x");
+  }
+  EXPECT_GIVES(close(b), 0);
+  put_at_once(gate.a, "x");
+  EXPECT_EQ(exit_status(child), 0);
+}
+
 HEAVY_CASE(Child, CannotSeeTheConnectionsThatItsParentMakesLater) {
   const Bystander child([] { EXPECT_FALSE(can_see("a later secret")); });
   const Pair later = new_pair();

@@ -96,7 +96,8 @@ class End {
     const long result = outcome_of(call(step)).value;
     if (result >= 0 && (action == Action::kSend || action == Action::kUrgent || action == Action::kShutdown))
       await_acknowledgement();
-    return {result, std::hash<std::string>{}(received_), sigpipes, counts ? ring_bytes_written() - before : 0};
+    return {result, std::hash<std::string>{}(received_), sigpipes,
+            counts ? ring_bytes_written() - before : 0};
   }
 
  private:
