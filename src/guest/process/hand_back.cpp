@@ -7,6 +7,7 @@
 #include "guest/link/session.hpp"
 #include "guest/process/following.hpp"
 #include "guest/socket/joining.hpp"
+#include "guest/socket/kernel_tls.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/offers.hpp"
@@ -150,6 +151,7 @@ void drop_connection(Socket& socket) {
   {
     const EveryTurn turn(socket);
     fail_visibly(socket.descriptor);
+    remove_lasting_marks(socket.descriptor, wire::kTlsMark);
     forget_what_kernel_lacked(socket);
   }
   socket.note(Fact::kSentAreSettled);
@@ -194,6 +196,21 @@ Outcome rebuild(Socket& socket, HandBackPatience& patience) {
   return outcome;
 }
 
+bool give_kernel_what_it_lacks(Socket& socket, HandBackPatience& patience) {
+  if (socket.saved.load() == nullptr && error_to_hand_back(socket) == 0) return true;
+  {
+    const Locked locked(process_lock);
+    begin_handing_back(socket);
+  }
+  const Outcome outcome = rebuild(socket, patience);
+  const Locked locked(process_lock);
+  if (outcome == Rebuilding::kFailed) socket.barrier = wire::Reason::kClosing;
+  end_handing_back(socket);
+  // A wait that looked meanwhile has spent an edge, or missed the bytes that are still saved.
+  if (outcome == Rebuilding::kUntouched) post_news(socket, SocketNews::kHasBytes);
+  return outcome != Rebuilding::kUntouched;
+}
+
 }  // namespace
 
 long connect_to_agent(HandBackPatience& patience) {
@@ -227,18 +244,9 @@ bool is_agent_there() {
 
 bool try_hand_back(Socket& socket, HandBackPatience& patience) {
   do_without_slot(socket, patience);
-  if (socket.saved.load() == nullptr && error_to_hand_back(socket) == 0) return true;
-  {
-    const Locked locked(process_lock);
-    begin_handing_back(socket);
-  }
-  const Outcome outcome = rebuild(socket, patience);
-  const Locked locked(process_lock);
-  if (outcome == Rebuilding::kFailed) socket.barrier = wire::Reason::kClosing;
-  end_handing_back(socket);
-  // A wait that looked meanwhile has spent an edge, or missed the bytes that are still saved.
-  if (outcome == Rebuilding::kUntouched) post_news(socket, SocketNews::kHasBytes);
-  return outcome != Rebuilding::kUntouched;
+  if (!give_kernel_what_it_lacks(socket, patience)) return false;
+  attach_tls(socket.descriptor);
+  return true;
 }
 
 void hand_back(Socket& socket, HandBackPatience& patience) {

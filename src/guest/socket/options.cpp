@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "guest/socket/joining.hpp"
+#include "guest/socket/kernel_tls.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/option_list.hpp"
@@ -58,7 +59,9 @@ long try_on_spare_socket(const Call& call) {
 
 // The bytes must be handed back before the call is made, so a spare socket tells whether it will fail.
 long rewire(Socket& socket, const Call& call) {
-  const long trial = socket.is(State::kRing) ? try_on_spare_socket(call) : 0;
+  const bool is_tls = socket.barrier == Reason::kNone && asks_for_tls(call);
+  const long trial = is_tls || socket.is(State::kRing) ? try_on_spare_socket(call) : 0;
+  if (is_tls && trial == -ENOTCONN && put_off_tls(socket.descriptor)) return 0;
   return trial == 0 || trial == -ENOTCONN ? bar_then_make(socket, call) : trial;
 }
 
@@ -197,6 +200,7 @@ bool bar_if_urgent_data_waits(Socket& socket) {
 }
 
 long set_socket_option(Socket& socket, const Call& call) {
+  if (needs_tls_attached(call)) return kHandBackFirst;
   const OptionKind kind = kind_of_option(call);
   if (kind != OptionKind::kHarmless) begin_use(socket);
   switch (kind) {
@@ -217,6 +221,7 @@ long set_socket_option(Socket& socket, const Call& call) {
 }
 
 long get_socket_option(Socket& socket, const Call& call) {
+  if (needs_tls_attached(call)) return kHandBackFirst;
   if (is_option(call, IPPROTO_TCP, TCP_ZEROCOPY_RECEIVE)) return bar_then_make(socket, call);
   if (is_option(call, SOL_SOCKET, SO_SNDTIMEO_OLD) || is_option(call, SOL_SOCKET, SO_SNDTIMEO_NEW)) {
     const InTurn turn(socket, socket.out.turn);  // a splice sets it for a moment

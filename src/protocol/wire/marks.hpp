@@ -53,6 +53,9 @@ inline constexpr MarkField kBequestMark = mark_field(10);
 inline constexpr MarkField kCopyMark = mark_field(11);
 // Lasting, on a Unix socket: it holds a TCP socket and its parcel (guest/process/passing.hpp).
 inline constexpr MarkField kWrapperMark = mark_field(12);
+// Lasting: the program has asked for kernel TLS, and the kernel has yet to be told
+// (guest/socket/kernel_tls.hpp).
+inline constexpr MarkField kTlsMark = mark_field(13);
 
 // From the start of one field to the end of a later one.
 constexpr MarkField mark_fields(MarkField first, MarkField last) {

@@ -1,5 +1,6 @@
 // Socket options, and what the kernel's socket still has to say while rings carry the bytes.
 #include <linux/net_tstamp.h>
+#include <linux/tls.h>
 #include <sys/select.h>
 #include <sys/uio.h>
 
@@ -60,6 +61,23 @@ CASE(Options, AFailedOrHarmlessOneLeavesTheRings) {
   must(setsockopt(a, SOL_SOCKET, SO_BINDTODEVICE, "lo", 2), "setsockopt");
   EXPECT_SENDS(write(a, "hello", 5), 5);
   EXPECT_TAKES(b, "hello");
+}
+
+// On a kernel with no TLS the first call fails, and the rest is left out. tests/kernel has one with it.
+HEAVY_CASE(Options, KernelTlsKeepsTheRingsUntilItIsUsed) {
+  const auto attach = [](int socket) { return setsockopt(socket, IPPROTO_TCP, TCP_ULP, "tls", 4); };
+  const bool has_tls = attach(a) == 0 && attach(b) == 0;
+  warm_up(a, b);
+  EXPECT_SENDS(write(a, "plain", 5), 5);
+  if (!has_tls) return;
+  tls12_crypto_info_aes_gcm_128 keys{};
+  keys.info = {TLS_1_2_VERSION, TLS_CIPHER_AES_GCM_128};
+  EXPECT_GIVES(setsockopt(b, SOL_TLS, TLS_TX, &keys, sizeof keys), 0);
+  EXPECT_GIVES(attach(a), -EEXIST);
+  EXPECT_GIVES(setsockopt(a, SOL_TLS, TLS_RX, &keys, sizeof keys), 0);
+  put_at_once(b, "secret");
+  EXPECT_TAKES(a, "secret");
+  EXPECT_TAKES(b, "plain");
 }
 
 HEAVY_CASE(Options, OneThatIsNotListedMeansTcp) {
