@@ -43,7 +43,7 @@ long make_then_bar(Socket& socket, const Call& call) {
 
 // With nothing unread, the call can be tried first too.
 long bar_then_make(Socket& socket, const Call& call) {
-  if (socket.slot.load() == nullptr && socket.saved.load() == nullptr) return make_then_bar(socket, call);
+  if (is_kernels_alone(socket)) return make_then_bar(socket, call);
   return bar_for_option(socket) ? kHandBackFirst : make(call);
 }
 
@@ -195,7 +195,7 @@ long count_unread(Socket& socket, const Call& call, uint32_t request) {
 }  // namespace
 
 bool bar_if_urgent_data_waits(Socket& socket) {
-  if (socket.slot.load() == nullptr && socket.saved.load() == nullptr) return false;
+  if (is_kernels_alone(socket)) return false;
   return (poll_now(socket.descriptor, POLLPRI) & POLLPRI) != 0 && bar_for_option(socket);
 }
 

@@ -78,6 +78,10 @@ class Reception {
     const InTurn turn(socket_, socket_.in.turn);
     if (peek_) transfer_.done = 0;
     slot_ = socket_.slot.load();
+    if (transfer_.is_unchecked && !is_kernels_alone(socket_)) {
+      failure_ = kRestart;
+      return Next::kReturn;
+    }
     if (socket_.saved.load() != nullptr) return read_saved() ? Next::kReturn : begin_kernel_call();
     if (slot_ == nullptr || slot_is_gone(socket_)) return begin_kernel_call();
     const channel::Ring& incoming = socket_.incoming(*slot_);

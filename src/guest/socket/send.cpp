@@ -74,6 +74,10 @@ class Transmission {
     if (needs_both_turns_) receiving.emplace(socket_, socket_.in.turn);
     const InTurn turn(socket_, socket_.out.turn);
     slot_ = socket_.slot.load();
+    if (transfer_.is_unchecked && !is_kernels_alone(socket_)) {
+      failure_ = kRestart;
+      return Next::kReturn;
+    }
     if (socket_.is(State::kRing) && !socket_.out.tcp.known) open_outgoing(socket_);
     if (!ring_may_open()) return turn_to_kernel();
     Next next = try_ring();

@@ -207,6 +207,11 @@ inline Socket* socket_at(long descriptor) {
   return file != nullptr && file->kind == File::Kind::kSocket ? static_cast<Socket*>(file) : nullptr;
 }
 
+// Whether the kernel's socket has all the connection's bytes. Another thread may change that at any moment.
+inline bool is_kernels_alone(const Socket& socket) {
+  return socket.slot.load() == nullptr && socket.saved.load() == nullptr;
+}
+
 // The descriptor for a call that the program made on `given`, which another thread may have closed since.
 inline int descriptor_for(const Socket& socket, int given) {
   return file_at(given) == &socket ? given : socket.descriptor;

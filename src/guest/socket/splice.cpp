@@ -68,8 +68,7 @@ class FileSource final : public Transfer {
 
   // Negative if the call is the kernel's alone.
   static off_t find_start(const Socket& socket, const Call& call) {
-    if (socket.slot.load() == nullptr && socket.saved.load() == nullptr && !eager &&
-        !is_worth_steps(socket, call.arg[3])) {
+    if (is_kernels_alone(socket) && !eager && !is_worth_steps(socket, call.arg[3])) {
       return -1;
     }
     if (call.arg[2] == 0) return sys(SYS_lseek, call.arg[1], 0, SEEK_CUR);
@@ -91,6 +90,11 @@ class Pipe final : public Transfer {
     descriptor = socket;
     size = std::min(length, kMostBytes);
     consumes = !receiving;
+  }
+
+  // On TCP the kernel checks the pipe and waits for it, which saves three system calls.
+  bool leave_to_kernel(const Socket& socket) {
+    return kernel_only = is_unchecked = size != 0 && is_kernels_alone(socket);
   }
 
   // False if the kernel will refuse the call.
@@ -211,8 +215,11 @@ long send_file(Socket& socket, const Call& call) {
 long splice_into_socket(Socket& socket, const Call& call) {
   const int source = static_cast<int>(call.arg[0]);
   Pipe pipe(static_cast<int>(call.arg[2]), source, call.arg[4], call.arg[5], false);
-  if (call.arg[1] != 0 || call.arg[3] != 0 || !pipe.inspect()) return kPass;
-  if (const long result = pipe.await(); result != 0) return result;
+  if (call.arg[1] != 0 || call.arg[3] != 0) return kPass;
+  if (!pipe.leave_to_kernel(socket)) {
+    if (!pipe.inspect()) return kPass;
+    if (const long result = pipe.await(); result != 0) return result;
+  }
   return send(socket, pipe);
 }
 
@@ -221,8 +228,11 @@ long splice_from_socket(Socket& socket, const Call& call) {
   Pipe pipe(static_cast<int>(call.arg[spliced ? 0 : 1]), static_cast<int>(call.arg[spliced ? 2 : 0]),
             call.arg[spliced ? 4 : 3], spliced ? call.arg[5] : 0, true);
   const bool has_offset = spliced ? call.arg[1] != 0 || call.arg[3] != 0 : call.arg[2] != 0;
-  if (has_offset || !pipe.inspect()) return kPass;
-  if (const long result = pipe.await(); result != 0) return result;
+  if (has_offset) return kPass;
+  if (!spliced || !pipe.leave_to_kernel(socket)) {
+    if (!pipe.inspect()) return kPass;
+    if (const long result = pipe.await(); result != 0) return result;
+  }
   const long result = receive(socket, pipe);
   leave_bulk_to_kernel(socket, result);
   return result;

@@ -32,6 +32,8 @@ class Transfer {
   bool takes_flags = false;
   bool kernel_only = false;  // the call has something that only the kernel can honour
   bool consumes = false;     // `move` takes the bytes out of their source for good
+  bool is_unchecked =
+      false;  // `move` must not be used. If the guest turns out to have bytes, the call restarts
 
  protected:
   // How much of `count` to copy to the ring from `source`, an address or a file offset. On AMD processors
