@@ -15,12 +15,13 @@ STATES = ["kernel", "tcp", "rings", "sealed", "spilled", "migrating"]
 
 
 def run_cases(make_lab, program, state):
-    lab = make_lab(2, SHARDS)
+    # With no budget, the agent refuses every offer.
+    lab = make_lab(2, SHARDS, up_args=["--budget", "0"] if state == "tcp" else [])
     selection = ":".join(f"{pattern}/{state}_v?" for pattern in PATTERNS)
 
     def run_shard(shard):
         env = {"GTEST_TOTAL_SHARDS": str(SHARDS), "GTEST_SHARD_INDEX": str(shard)}
-        # Both ends are in one VM, so without this they are never paired.
+        # Both ends are in one process, so without this they are never paired.
         env |= {"NEARWIRE_EAGER": "1"} if state != "tcp" else {}
         command = [TEST_BIN / program, f"--gtest_filter={selection}", "--gtest_brief=1"]
 

@@ -60,7 +60,7 @@ def test_same_results_on_rings(make_lab, toolchain, package):
         return list(outcomes(ours).values())
 
     names = set(re.findall(r"^(?:Test|Example|Fuzz)\w*$", run("-test.list=.", plain=True).stdout, re.M))
-    eager = {"NEARWIRE_EAGER": "1"}
+    eager = {"NEARWIRE_EAGER": "wait"}
     counted = names - NO_READER_FOR_A_RING - WATCHES_THE_KERNEL - RACE_THE_SCHEDULER
     results = compare(counted, eager, lab.on_rings(share=RING_SHARE[package], at_least=1_000_000))
     results += compare(names & NO_READER_FOR_A_RING, eager)

@@ -30,6 +30,7 @@ void start(char** environment) {
   notice_handler = act_on_notices;
   for (char** entry = environment; entry != nullptr && *entry != nullptr; ++entry) {
     if (equal(*entry, "NEARWIRE_EAGER=1")) eager = true;
+    if (equal(*entry, "NEARWIRE_EAGER=wait")) eager = every_call_waits = true;
     if (equal(*entry, "NEARWIRE_SPIN=0")) spinning_is_allowed = false;
   }
   start_clock();

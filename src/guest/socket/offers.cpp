@@ -12,6 +12,7 @@
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/option_list.hpp"
+#include "guest/socket/pacing.hpp"
 #include "guest/socket/payoff.hpp"
 #include "guest/socket/readiness.hpp"
 #include "guest/socket/records.hpp"
@@ -19,6 +20,7 @@
 namespace nearwire::guest {
 
 bool eager;
+bool every_call_waits;
 
 namespace {
 
@@ -285,6 +287,24 @@ bool tries_slot(Socket& socket, Mapping& mapping, uint32_t slot) {
   return true;
 }
 
+template <typename IsOver>
+void wait_eagerly(IsOver is_over) {
+  for (const int64_t until = rough_now() + kEagerWait; rough_now() < until && !signal_is_held();
+       nap(20 * kMicrosecond)) {
+    handle_agent_notices();
+    if (is_over()) return;
+  }
+}
+
+void await_room_for_burst(Mapping& mapping) {
+  const channel::Header& header = mapping.shared->header;
+  wait_eagerly([&] {
+    if (header.block_limit.load() * channel::kBlockBytes >= kRingBytes) return true;
+    ask_for_more_room(mapping, kRingBytes);
+    return false;
+  });
+}
+
 }  // namespace
 
 bool is_worth_steps(const Socket& socket, size_t bytes) {
@@ -352,15 +372,13 @@ void offer_eagerly(Socket& socket, int flags) {
   }
   if (socket.is(State::kFresh) || (flags & MSG_DONTWAIT) != 0) return;
   socket.offering.was_awaited = true;
-  if (is_nonblocking(socket)) return;
-  for (const int64_t until = rough_now() + kEagerWait; rough_now() < until && !signal_is_held();
-       nap(20 * kMicrosecond)) {
-    handle_agent_notices();
-    if (!socket.is(State::kOffered) && !socket.is(State::kRing)) return;
+  if (!every_call_waits && is_nonblocking(socket)) return;
+  wait_eagerly([&] {
+    if (!socket.is(State::kRing)) return !socket.is(State::kOffered);
     // Once the peer has used TCP, waiting longer opens nothing.
-    if (socket.is(State::kRing) && (writes_to_ring(socket) || poll_now(socket.descriptor, POLLIN) != 0))
-      return;
-  }
+    return writes_to_ring(socket) || poll_now(socket.descriptor, POLLIN) != 0;
+  });
+  if (every_call_waits && socket.is(State::kRing)) await_room_for_burst(*socket.mapping);
 }
 
 void accept_slot(const wire::Attach& message) {
@@ -417,7 +435,7 @@ void judge_offer(Socket& socket) {
   const Offering& offering = socket.offering;
   if (offering.cost == 0 || offering.traffic >= Levels::points_to_offer(Levels::kHighest, false)) return;
   levels().note_loss(offering.service, offering.level);
-  if (eager) eager_losses.add();
+  if (eager && !every_call_waits) eager_losses.add();
 }
 
 void note_leaving(Socket& socket) {

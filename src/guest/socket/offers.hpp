@@ -7,8 +7,10 @@
 
 namespace nearwire::guest {
 
-// NEARWIRE_EAGER.
+// NEARWIRE_EAGER. With the value "wait", which is for test suites, even a call that must not block waits for
+// a slot and for room in its pool.
 [[gnu::visibility("hidden")]] extern bool eager;
+[[gnu::visibility("hidden")]] extern bool every_call_waits;
 
 // Pairing takes three calls from each end, so a long write on TCP goes in steps of this size, and can move up
 // between them. The last step is never short, or Nagle's algorithm might hold it back.
