@@ -7,14 +7,14 @@ function(front_part target folder)
 endfunction()
 
 # What the command shares: the choice between library and loader, and the search for system calls.
-add_library(nearwire_raw_hooks STATIC)
-front_part(nearwire_raw_hooks common)
+add_library(nearwire_front_common STATIC)
+front_part(nearwire_front_common common)
 set_source_files_properties(common/sites.cpp PROPERTIES COMPILE_OPTIONS -msse2)
 file(GLOB_RECURSE callers CONFIGURE_DEPENDS *pp ../guest/*pp ../protocol/*pp)
 add_custom_command(OUTPUT own_calls.inc DEPENDS list_calls.cmake ${callers} VERBATIM
   COMMAND ${CMAKE_COMMAND} -DOUTPUT=own_calls.inc "-DSOURCES=${callers}" -P ${CMAKE_CURRENT_SOURCE_DIR}/list_calls.cmake)
-target_sources(nearwire_raw_hooks PRIVATE own_calls.inc)
-target_include_directories(nearwire_raw_hooks PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+target_sources(nearwire_front_common PRIVATE own_calls.inc)
+target_include_directories(nearwire_front_common PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 
 add_library(nearwire_front OBJECT)
 front_part(nearwire_front rewriter)
@@ -35,7 +35,7 @@ set_target_properties(nearwire-loader PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAK
                       LINKER_LANGUAGE C)
 
 foreach(way_in nearwire_preload nearwire-loader)
-  target_link_libraries(${way_in} PRIVATE nearwire_front nearwire_raw_hooks nearwire_guest gcc)
+  target_link_libraries(${way_in} PRIVATE nearwire_front nearwire_front_common nearwire_guest gcc)
   target_link_options(${way_in} PRIVATE -nostdlib LINKER:--gc-sections)
   install(TARGETS ${way_in} DESTINATION lib/nearwire)
 endforeach()

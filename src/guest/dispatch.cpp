@@ -163,6 +163,16 @@ long enter_sandbox(const Call& call) {
   return kPass;
 }
 
+// A later kernel may have new ways to use a socket.
+constexpr long kNewestKnownCall = 469;  // file_setattr, of Linux 6.17
+
+long pin_for_unknown_call(const Call& call) {
+  keep_on_tcp(static_cast<int>(call.arg[0]), Reason::kRawSystemCalls);
+  give_set_to_kernel(static_cast<int>(call.arg[0]));
+  pay_hand_backs();
+  return kPass;
+}
+
 // What makes a call the guest's business. The first five are about descriptors, so a vfork child's go
 // elsewhere.
 enum class When : uint8_t {
@@ -316,7 +326,8 @@ constexpr Rule rule_for(long number) {
     case SYS_execveat:
       return {When::kAlways, replace_program};
     default:
-      return {When::kNever, nullptr};
+      return number > kNewestKnownCall ? Rule{When::kFirstHasWord, pin_for_unknown_call}
+                                       : Rule{When::kNever, nullptr};
   }
 }
 

@@ -3,7 +3,7 @@ find_library(ZYDIS Zydis REQUIRED)
 find_program(MUSL_GCC musl-gcc REQUIRED)
 
 add_executable(raw_decoder_test decoder_test.cpp)
-target_link_libraries(raw_decoder_test nearwire_raw_hooks nearwire_base ${ZYDIS} GTest::gtest_main)
+target_link_libraries(raw_decoder_test nearwire_front_common nearwire_base ${ZYDIS} GTest::gtest_main)
 add_test(NAME raw.decoder COMMAND raw_decoder_test --gtest_random_seed=1)
 
 add_executable(raw_held_wakes_test held_wakes_test.cpp)

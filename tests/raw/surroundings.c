@@ -163,6 +163,13 @@ static void bare_thread(void) {
   EXPECT(recv(ends[0], bytes, 2, MSG_WAITALL) == 2 && strcmp(bytes, "bc") == 0);
 }
 
+// No kernel has this call yet.
+static void unknown_call(void) {
+  connect_ends();
+  pass_bytes();
+  EXPECT(syscall(510, ends[0]) == -1 && errno == ENOSYS);
+}
+
 // Operands: a library that binds to libc directly, and the function to read with.
 static void deeply_bound(void) {
   read_bytes = dlsym(dlopen(operands[0], RTLD_NOW | RTLD_DEEPBIND), operands[1]);
@@ -249,6 +256,7 @@ int main(int count, char** arguments) {
   SCENE(code_by_mprotect);
   SCENE(unseen_thread);
   SCENE(bare_thread);
+  SCENE(unknown_call);
   SCENE(deeply_bound);
   SCENE(reloaded_library);
   SCENE(footprint);

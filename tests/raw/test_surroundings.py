@@ -67,6 +67,11 @@ def test_a_thread_without_storage_of_its_own_loses_no_byte(lab, program):
     expect_rings(lab, program, "bare_thread", share=0.4)
 
 
+def test_an_unknown_call_on_a_socket_moves_it_to_tcp(lab):
+    expect_rings(lab, DYNAMIC, "unknown_call", share=0.4)
+    assert lab.totals()["tcp_bytes"] >= 2000
+
+
 @pytest.mark.parametrize("sanitizer", ["asan", "tsan"])
 def test_sanitizers(lab, sanitizer):
     expect_rings(lab, TEST_BIN / f"raw_surroundings_{sanitizer}", "plain")

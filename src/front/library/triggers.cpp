@@ -17,8 +17,8 @@ namespace nearwire::front {
 using Meaning = bool (*)(const long* arguments);
 
 struct Trigger {
-  void*
-      next;  // where the exported function jumps: to nearwire_on_trigger, and later to the hidden definition
+  // Where the exported function jumps: to nearwire_on_trigger, and later straight to the hidden definition.
+  void* next;
   Hidden* hidden;
   Meaning needs_guest;
 };
@@ -118,18 +118,29 @@ extern "C" void* nearwire_on_trigger(Trigger& trigger, const long* arguments) {
   return hidden;
 }
 
-#define NEARWIRE_TRIGGER(name, needs_guest)                                                     \
-  NEARWIRE_HIDDEN hidden_##name{#name, nullptr};                                                \
-  extern "C" {                                                                                  \
-  [[gnu::visibility("hidden")]] extern char nearwire_pull_##name[];                             \
-  Trigger nearwire_trigger_##name{nearwire_pull_##name, &hidden_##name, needs_guest};           \
-  }                                                                                             \
-  asm(".pushsection .text; .globl " #name "; .type " #name ", @function; .cfi_startproc;" #name \
-      ": jmp *nearwire_trigger_" #name                                                          \
-      "(%rip);"                                                                                 \
-      "nearwire_pull_" #name ": lea nearwire_trigger_" #name                                    \
-      "(%rip), %r11; jmp nearwire_pull_trigger;"                                                \
-      ".cfi_endproc; .popsection")
+asm(R"(
+.macro export_trigger name
+  .pushsection .text
+  .globl \name
+  .type \name, @function
+\name:
+  .cfi_startproc
+  jmp *nearwire_trigger_\name(%rip)
+nearwire_pull_\name:
+  lea nearwire_trigger_\name(%rip), %r11
+  jmp nearwire_pull_trigger
+  .cfi_endproc
+  .popsection
+.endm
+)");
+
+#define NEARWIRE_TRIGGER(name, needs_guest)                                           \
+  NEARWIRE_HIDDEN hidden_##name{#name, nullptr};                                      \
+  extern "C" {                                                                        \
+  [[gnu::visibility("hidden")]] extern char nearwire_pull_##name[];                   \
+  Trigger nearwire_trigger_##name{nearwire_pull_##name, &hidden_##name, needs_guest}; \
+  }                                                                                   \
+  asm("export_trigger " #name)
 
 // Threads.
 NEARWIRE_TRIGGER(pthread_create, always);
