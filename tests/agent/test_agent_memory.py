@@ -113,6 +113,8 @@ def memory_cgroup(limit):
     root, limit_file, usage_file = Path("/sys/fs/cgroup/memory"), "limit_in_bytes", "usage_in_bytes"
     if not root.is_dir():
         root, limit_file, usage_file = Path("/sys/fs/cgroup"), "max", "current"
+        with contextlib.suppress(OSError):
+            (root / "cgroup.subtree_control").write_text("+memory")
     else:
         lines = Path("/proc/self/cgroup").read_text().splitlines()
         own = root / next(line.split(":/", 1)[1] for line in lines if ":memory:" in line)

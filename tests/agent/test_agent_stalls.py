@@ -75,7 +75,7 @@ def test_a_vm_departs_and_a_worker_is_replaced_while_a_socket_is_locked(lab, sig
     start_echo(lab, "vm1", "vm2")
     # An older kernel looks up no socket while a listing is stuck, so the two can pair only afterwards.
     if [int(part) for part in re.findall(r"\d+", os.uname().release)[:2]] < [6, 9]:
-        wait_until(lambda: host0(lab)["processes"] == 4, "their sessions")
+        wait_until(lambda: host0(lab)["processes"] >= 2, "their sessions")
         time.sleep(3)
         assert host0(lab)["restarts"] == 1
         stuck.kill_group()

@@ -15,7 +15,7 @@ constexpr uint32_t kSmallBlocks =
     4;  // a pool doubles up to twice this, and is never cut below it for its price
 // A pool gives up a fifth after kEasyTicks with under 1/kEasyPart as many shortages as the price.
 constexpr uint32_t kEasyPart = 8;
-constexpr uint32_t kEasyTicks = 2;
+constexpr uint32_t kEasyTicks = 4;
 
 constexpr uint64_t kSeedBits = (uint64_t{1} << Pool::kSeedChunks) - 1;
 constexpr int64_t kSeedBytes = Pool::bytes_of(Pool::Floor::kSeed);
@@ -151,16 +151,20 @@ uint32_t Pool::next_size(uint32_t price, uint32_t lacking_bytes) const {
   return blocks() + std::max(step, for_write);
 }
 
-uint32_t Pool::set_price(uint32_t price) {
-  channel::Demand& demand = file_->memory().demand;
-  if (demand.price.load() != price) demand.price.store(price);
-  return demand.shortages.load() == 0 ? 0 : demand.shortages.exchange(0);
+void Pool::set_price(uint32_t price) {
+  file_->memory().demand.price.store(price);
+  file_->memory().demand.shortages.store(0);
 }
 
 // Writers ask for more from the last quarter on. A pool must keep more than its next step would give it, or a
 // steady load would make it grow and shrink by turns.
 uint32_t Pool::blocks_worth_keeping(uint32_t peak, uint32_t price) {
-  const bool is_easy = set_price(price) < price / kEasyPart;
+  channel::Demand& demand = file_->memory().demand;
+  if (demand.price.load() != price) demand.price.store(price);
+  // The count fades, so that it takes several seconds of need, and not one burst, to reach the price.
+  const uint32_t shortages = demand.shortages.load();
+  if (shortages > 0) demand.shortages.fetch_sub(shortages / 4 + 1);
+  const bool is_easy = shortages < price / kEasyPart;
   easy_ticks_ = is_easy ? easy_ticks_ + 1 : 0;
   if (easy_ticks_ < kEasyTicks || blocks() <= kSmallBlocks) return 2 * peak;
   easy_ticks_ = 0;

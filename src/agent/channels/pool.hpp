@@ -58,8 +58,8 @@ class Pool {
   // The size after the next step of growth: double while that is free, and otherwise a quarter more. A large
   // write that lacked room makes it up to four times as large.
   [[nodiscard]] uint32_t next_size(uint32_t price, uint32_t lacking_bytes) const;
-  // Starts a new count of shortages, and returns the old one.
-  uint32_t set_price(uint32_t price);
+  // Starts a new count of shortages.
+  void set_price(uint32_t price);
   // Takes back and frees what has gone unused in the last `hold` ticks, up to kLongestHold, or is not worth
   // its price.
   void tick(uint32_t hold, Floor floor, uint32_t price);

@@ -1,15 +1,15 @@
 #include "agent/daemon/explainer.hpp"
 
 namespace nearwire::agent {
-namespace {
-
-constexpr std::chrono::milliseconds kAccountsKept{250};
-
-}  // namespace
 
 void Explainer::forget_vms() {
   owners_.reset();
-  accounts_.clear();
+}
+
+void Explainer::refresh(const std::string& vm, Clock::duration oldest) {
+  std::erase_if(accounts_, [&, limit = Clock::now() - oldest](const auto& entry) {
+    return entry.first == vm || entry.second.taken < limit;
+  });
 }
 
 Explainer::Accounts Explainer::gather_accounts(const Vm& vm) const {
@@ -39,8 +39,9 @@ Explainer::Accounts Explainer::gather_accounts(const Vm& vm) const {
 }
 
 const Account* Explainer::account_of(const Vm& vm, const Name& socket) {
-  Accounts& accounts = accounts_[vm.spec.name];
-  if (Clock::now() - accounts.taken > kAccountsKept) accounts = gather_accounts(vm);
+  const auto [entry, is_new] = accounts_.try_emplace(vm.spec.name);
+  Accounts& accounts = entry->second;
+  if (is_new) accounts = gather_accounts(vm);
   if (const auto found = accounts.by_cookie.find(socket.cookie); found != accounts.by_cookie.end())
     return &found->second;
   for (const auto& [process, account] : std::exchange(accounts.unnamed, {})) {

@@ -37,9 +37,9 @@ class Explainer {
 
   // Call it whenever the registry has changed.
   void forget_vms();
-  // What guests say is kept for a moment, since every VM's connections lead to the same few peers. After this
-  // the VM's guests are asked afresh.
-  void refresh(const std::string& vm) { accounts_.erase(vm); }
+  // What guests say is kept for a while, since every VM's connections lead to the same few peers. After this
+  // the VM's guests are asked afresh, and so are the others whose word is older than `oldest`.
+  void refresh(const std::string& vm, Clock::duration oldest);
 
   // `vm` describes the connection's VM, which may have left.
   Explanation explain(const control::VmSpec& vm, const sockets::Traffic::Connection& connection);

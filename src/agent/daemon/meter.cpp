@@ -9,6 +9,7 @@ namespace {
 using Scope = sockets::TrafficReader::Scope;
 
 constexpr std::chrono::seconds kPeriod{10};
+constexpr std::chrono::milliseconds kFreshEnough{250};  // for an operator who is looking
 constexpr std::chrono::seconds kPatience{1};
 // A VM can hold up its own reading for ever, and with it one thread.
 constexpr size_t kMostThreads = Registry::kMostVms;
@@ -109,6 +110,7 @@ void TrafficMeter::begin_reading(const std::shared_ptr<Gauge>& gauge) {
   errands_.add([gauge, scope] { return gauge->reader.read(scope); },
                [this, gauge, listeners = std::exchange(gauge->listeners, {})](const Reading& reading) {
                  gauge->busy = false;
+                 explainer_.refresh(gauge->vm.name, listeners.empty() ? kPeriod : kFreshEnough);
                  count(gauge->vm, reading);
                  for (const Listener& listener : listeners) listener(reading);
                  begin_reading(gauge);
@@ -116,7 +118,6 @@ void TrafficMeter::begin_reading(const std::shared_ptr<Gauge>& gauge) {
 }
 
 void TrafficMeter::count(const control::VmSpec& vm, const Reading& reading) try {
-  explainer_.refresh(vm.name);
   const sockets::Traffic& traffic = reading.get();
   std::map<Cause, uint64_t> bytes{{Cause::kUnseen, traffic.unseen.bytes}};
   for (const auto& connection : traffic.connections) {

@@ -79,7 +79,9 @@ void Pairing::offer(Session& session, const wire::Offer& message) {
 void Pairing::see_through_hooks(Offer offer) {
   const Entry& entry = offer->second;
   const Flow claimed = flow_of(entry.message);
-  if (socket_of(*entry.session, entry.message)) {
+  // No service has the address of a VM, so the usual offer is spared this lookup.
+  if (near_.contains({offer->first.tenant, claimed.remote.address}) ||
+      socket_of(*entry.session, entry.message)) {
     tell_if_far(offer);
     const Flow flow = offer->first.flow;
     auto client = misnamed_.lower_bound({flow.remote, 0});
