@@ -1,3 +1,6 @@
+#include <fmt/format.h>
+
+#include "agent/channels/channel_file.hpp"
 #include "base/files.hpp"
 #include "two_guests.hpp"
 
@@ -26,6 +29,26 @@ TEST_F(Sealing, DepartureIsCompleteWhenItReturns) {
   const std::string maps = base::read_file("/proc/" + host.agent.status().at("worker_pid").dump() + "/maps");
   EXPECT_EQ(maps.find(channel::kMemfdPrefix), std::string::npos);
   EXPECT_EQ(maps.find(wire::kMailboxName), maps.rfind(wire::kMailboxName)) << "only the client's may be left";
+}
+
+// With vm.memfd_noexec=1 every memfd is made as this one is.
+TEST(SealedMark, CanBeSetOnAMemfdThatMayNotBeExecuted) {
+  constexpr unsigned kNoExecSeal = 8;
+  const base::Descriptor memfd(memfd_create("channel", kNoExecSeal));
+  if (!memfd) GTEST_SKIP() << "that came in Linux 6.3";
+  agent::mark_sealed("/proc/self/fd/" + std::to_string(memfd.get()));
+  struct stat file {};
+  ASSERT_EQ(fstat(memfd.get(), &file), 0);
+  EXPECT_NE(file.st_mode & S_ISVTX, 0U);
+}
+
+TEST_F(Sealing, TheMemfdIsMarkedBeforeTheDepartureReturns) {
+  host.agent.depart("vm1");
+  const auto start = reinterpret_cast<uintptr_t>(client_seat().channel);
+  const auto path = fmt::format("/proc/self/map_files/{:x}-{:x}", start, start + sizeof(channel::Channel));
+  struct stat file {};
+  ASSERT_EQ(stat(path.c_str(), &file), 0);
+  EXPECT_NE(file.st_mode & S_ISVTX, 0U);
 }
 
 TEST_F(Sealing, ASleeperIsWoken) {

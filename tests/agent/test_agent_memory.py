@@ -128,8 +128,7 @@ def memory_cgroup(limit):
     try:
         yield group, f"memory.{usage_file}"
     finally:
-        wait_until(lambda: not (group / "cgroup.procs").read_text(), "the cgroup to be empty")
-        group.rmdir()
+        wait_until(lambda: subprocess.run(["rmdir", group]).returncode == 0, "the cgroup to be empty")
 
 
 def test_a_reader_in_a_memory_cgroup_is_not_charged_for_its_unread_bytes(lab):

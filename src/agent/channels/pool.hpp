@@ -8,8 +8,8 @@
 //
 // A pool that is as large as its worst burst is mostly empty, and the worst bursts of all channels together
 // would take any budget. So growth has a price: the number of shortages (channel::Demand) that the writers
-// must meet within a tick. While memory is plentiful that is 1. A pool whose shortages stay far below the
-// price shrinks, and its rare bursts spill into TCP.
+// must meet within a few ticks. While memory is plentiful that is 1. A pool whose shortages stay far below
+// the price shrinks, and its rare bursts spill into TCP.
 //
 // The agent's own record is the truth, as guests can write anything in the channel. The copy that it leaves
 // there for its successor needs no signature: a false one can only garble that channel's own bytes.
