@@ -168,7 +168,8 @@ class Supervisor {
       }
       if (changed || missed_asleep == kMostMissedAsleep ||
           missed == (worker_ready_ ? kMostMissedBeats : kMostMissedAtStart)) {
-        log::warning(changed ? "worker_paused" : "worker_hung", {{"pid", worker_}});
+        log::warning(changed ? "worker_paused" : "worker_hung",
+                     {{"pid", worker_}, {"waits_in", Process(worker_).read("wchan")}});
         kill(worker_, SIGKILL);
         missed = missed_asleep = 0;
       }
