@@ -7,8 +7,7 @@ from emulator import run_on_debians_kernel
 from harness import PYTHON
 
 TESTS = Path(__file__).resolve().parents[1]
-# An emulated processor cannot copy 4 GiB within one case's time.
-SETTINGS = ["NEARWIRE_SHARDS=4", "NEARWIRE_CASES=*:-Writing.StreamPassesFourGibibytes"]
+SETTINGS = ["NEARWIRE_SHARDS=4", "NEARWIRE_HANG_SECONDS=300"]
 SELECTIONS = {
     "smoke": [TESTS / "kernel/smoke.py"],
     "cases": [TESTS / "differential/test_cases.py", "-k", "rings and not raw_front_end"],

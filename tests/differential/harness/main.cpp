@@ -11,7 +11,11 @@ namespace nearwire::differential {
 namespace {
 
 constexpr int kFailed = 255;  // any other exit status of a run is its number of steps
-constexpr unsigned kHangSeconds = 30;
+// A case that takes longer has hung. An emulated machine, which is many times slower, sets the variable.
+unsigned hang_seconds() {
+  const char* given = getenv("NEARWIRE_HANG_SECONDS");
+  return given != nullptr ? std::stoi(given) : 30;
+}
 
 constexpr std::array kStates = {
     std::pair{State::kKernel, "kernel"},   std::pair{State::kTcp, "tcp"},
@@ -22,7 +26,7 @@ int runner = -1;
 std::atomic<int> sigpipe_count = 0;
 
 [[noreturn]] void run_body(Body body) {
-  alarm(kHangSeconds);
+  alarm(hang_seconds());
   on_signal(SIGPIPE, [](int) { ++sigpipe_count; });
   try {
     run.pair = new_pair();
