@@ -64,15 +64,15 @@ Mapping* unused_mapping() {
   return nullptr;
 }
 
-void end_life(Mapping& mapping) {
-  live_mappings.remove(index_of(mapping));
+void close_bells(Mapping& mapping) {
   close_private(mapping.bell);
   const Locked locked(mapping.their_bell_lock);
   close_private(mapping.their_bell);
 }
 
 void clear(Mapping& mapping) {
-  end_life(mapping);
+  live_mappings.remove(index_of(mapping));
+  close_bells(mapping);
   if (mapping.shared != nullptr) {
     const size_t pool_bytes = bytes_with(mapping.view.mapped_blocks.exchange(0)) - kControlBytes;
     if (pool_bytes > 0) sys(SYS_munmap, mapping.shared->pool, pool_bytes);
@@ -150,8 +150,16 @@ void map_as_much_as_owner(Mapping& mapping) {
 void end_mapping(Mapping& mapping) {
   const KeepingHeirsMarks keeping;
   if (mapping.onlookers == 0) return clear(mapping);
-  end_life(mapping);
+  live_mappings.remove(index_of(mapping));
   ended_mappings.add(index_of(mapping));
+  // A dead peer's bell still tells whether it has left an heir.
+  const bool peer_is_dead =
+      (mapping.shared->header.state.load() & channel::Header::died(1 - mapping.side)) != 0;
+  peer_is_dead ? close_private(mapping.bell) : close_bells(mapping);
+}
+
+void close_bells_of_ended_channels() {
+  ended_mappings.for_each(close_bells);
 }
 
 void let_children_inherit(Mapping& mapping) {

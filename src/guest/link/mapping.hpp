@@ -102,6 +102,8 @@ void map_as_much_as_owner(Mapping& mapping);
 // Closes the channel's bells. Its memory stays mapped for as long as any socket holds it. The folders above
 // call this through `leave_channel`, once their sockets and sleepers are done with the bells.
 void end_mapping(Mapping& mapping);
+// `end_mapping` leaves a dead peer's bell open, until this.
+void close_bells_of_ended_channels();
 // Before a fork, for a channel in which a socket has a slot.
 void let_children_inherit(Mapping& mapping);
 // In the child of a fork. The channels that its sockets hold count as ended, and keep their bells.

@@ -17,9 +17,8 @@ uint64_t shared_word() {
   return unmarked != nullptr ? unmarked->load() : 0;
 }
 
-wire::MarkField heirs_field(const Mapping& mapping) {
-  return {wire::kHolderMark.start + static_cast<int64_t>((mapping.id * 2 + mapping.side) % wire::kMarkValues),
-          1};
+wire::MarkField heirs_field(const Mapping& mapping, uint32_t side) {
+  return {wire::kHolderMark.start + static_cast<int64_t>((mapping.id * 2 + side) % wire::kMarkValues), 1};
 }
 
 }  // namespace
@@ -44,14 +43,21 @@ bool MarkedSpell::has_lasted() const {
 // Of the channels that have ended, only inherited ones have bells.
 void mark_as_heir() {
   ended_mappings.for_each([](Mapping& mapping) {
-    if (mapping.bell >= 0 && !set_process_mark(mapping.bell, heirs_field(mapping))) begin_unmarked();
+    if (mapping.bell >= 0 && !set_process_mark(mapping.bell, heirs_field(mapping, mapping.side)))
+      begin_unmarked();
   });
 }
 
 // A channel that has lost its bells cannot tell, and counts as having heirs.
 bool has_heirs(const Mapping& mapping) {
   const MarkedSpell spell;
-  return mapping.bell < 0 || find_mark(mapping.bell, heirs_field(mapping)) || !spell.has_lasted();
+  return mapping.bell < 0 || find_mark(mapping.bell, heirs_field(mapping, mapping.side)) ||
+         !spell.has_lasted();
+}
+
+bool peer_has_heirs(Mapping& mapping) {
+  const Locked locked(mapping.their_bell_lock);
+  return mapping.their_bell >= 0 && find_mark(mapping.their_bell, heirs_field(mapping, 1 - mapping.side));
 }
 
 KeepingHeirsMarks::KeepingHeirsMarks() {

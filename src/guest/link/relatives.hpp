@@ -29,6 +29,8 @@ void mark_as_heir();
 // For a channel that was mapped at a fork. If it has an heir, it must take no new connection, which the heir
 // could read, and must keep its unread bytes.
 bool has_heirs(const Mapping& mapping);
+// Whether the process on the other side has an heir, which may outlive it. Needs no lock.
+bool peer_has_heirs(Mapping& mapping);
 
 // Around the closing of any bell. Channels share bells, so it may be one that this process has marked.
 class KeepingHeirsMarks {

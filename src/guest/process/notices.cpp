@@ -114,6 +114,7 @@ void give_up_descriptors(int needed) {
   ended_mappings.for_each([](Mapping& mapping) {
     if (mapping.bell >= 0) leave_channel(mapping);
   });
+  close_bells_of_ended_channels();
   close_wait_descriptors();
   close_mailbox_file();
   close_private(program_file);

@@ -2,6 +2,7 @@
 
 #include <sys/ioctl.h>
 
+#include "guest/link/relatives.hpp"
 #include "guest/link/session.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
@@ -88,7 +89,10 @@ Fate fate_of_sent(const Socket& socket, int descriptor) {
   const uint32_t peer = peer_state(socket);
   if (!has_bytes_at_stake(socket)) return Fate::kSafe;
   // A forked child may hold the dead process's socket, and read the bytes. Then the connection goes on.
-  if ((header & Header::died(1 - socket.side)) != 0) return ended ? Fate::kLost : Fate::kUnknown;
+  if ((header & Header::died(1 - socket.side)) != 0) {
+    const bool is_alive = !ended || ((peer & Tenancy::kShut) != 0 && peer_has_heirs(*socket.mapping));
+    return is_alive ? Fate::kUnknown : Fate::kLost;
+  }
   if ((peer & Tenancy::kShut) != 0) return Fate::kSafe;  // its FIN is true, whatever follows
   // After a seal the memory may have been parted, and then says nothing of what the peer did next. A seal
   // alone proves nothing: a new agent may have sealed this end, and not yet have come to the peer's socket.

@@ -156,6 +156,27 @@ CASE(Child, ReadsWhatItsParentWasKilledOn) {
   EXPECT_GIVES(read(survivor, scratch, 1), 0);
 }
 
+CASE(Child, ReadsWhatItsParentWasKilledOnAfterAShutdown) {
+  const Pair gate = unix_pair();
+  pid_t parent = 0;
+  const int survivor = connection_to_child_that(
+      [&](int own) {
+        shutdown(own, SHUT_WR);
+        if (fork() != 0) (void)raise(SIGKILL);
+        put_at_once(gate.b, "x");
+        EXPECT_TAKES(gate.b, "x");
+        put_at_once(gate.b, take(own, 100));
+        _exit(0);
+      },
+      &parent);
+  EXPECT_EQ(exit_status(parent), -SIGKILL);
+  EXPECT_TAKES(gate.a, "x");
+  usleep(50'000);  // for the agent to hear of it
+  EXPECT_GIVES(mask(survivor), kIn | kOut | kRdHup);
+  put_at_once(gate.a, "x");
+  EXPECT_TAKES(gate.a, "unread");
+}
+
 CASE(Child, AndItsProgramAndItsSiblingShareOnePosition) {
   const Bystander sibling([&] { EXPECT_TAKES(b, "three "); });
   const Bystander child([&] { execl(ECHO_PROGRAM, "echo", std::to_string(b).c_str(), "4", nullptr); });

@@ -9,6 +9,7 @@
 
 #include <iostream>
 #include <map>
+#include <optional>
 #include <set>
 #include <sstream>
 #include <utility>
@@ -80,7 +81,8 @@ class Driver {
   };
 
   struct Watching {
-    int edge_events = 0;     // what an edge-triggered watch asks for, or 0
+    int edge_events = 0;           // what an edge-triggered watch asks for, or 0
+    std::optional<Step> one_shot;  // the step that armed it
     bool was_woken = false;  // by the guest's or the agent's work on the kernel's socket, since the last wait
   };
 
@@ -97,6 +99,7 @@ class Driver {
     const Action action = step.action;
     if (action == Action::kWatch) {
       const std::string_view mode = kWatchModes[step.variant];
+      watches_[step.end].one_shot = mode == "oneshot" ? std::optional(step) : std::nullopt;
       watches_[step.end].edge_events = mode == "edge"       ? kIn | kOut | kPri | kRdHup
                                        : mode == "edge-in"  ? kIn
                                        : mode == "edge-out" ? kOut
@@ -255,6 +258,8 @@ class Driver {
     for (const auto limit = Clock::now() + kRingsLimit; Clock::now() < limit;) {
       int on_rings = 0;
       for (uint8_t end = 0; end < 2; ++end) {
+        // A one-shot watch moves to rings when the program arms it again.
+        if (watches_[end].one_shot) compare(*watches_[end].one_shot);
         on_rings += static_cast<int>(compare({Action::kSend, end, 0, 1}).ring_bytes);
         compare({Action::kRecv, static_cast<uint8_t>(1 - end), 0, 1});
       }

@@ -140,6 +140,8 @@ class End {
         if (socket_) set_option(own, SO_LINGER, linger{1, 0});
         [[fallthrough]];
       case Action::kClose:
+        // The child would keep the registration alive, under a number that is closed.
+        if (child_ != 0) watch("none");
         return close(socket_.release());
       case Action::kDuplicate:
         return go_on_with(dup(own));
