@@ -2,12 +2,13 @@
 
 import json
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
 from cluster import Cluster
 from debian_system import build_package, make_debian
-from harness import wait_until
+from harness import NEARWIRE, wait_until
 from images import image, write_test_images
 from test_podman import CONNECTION_LOST, SETTINGS
 
@@ -99,3 +100,8 @@ def test_pods_use_rings_through_a_service_and_outlive_an_upgrade_and_an_uninstal
     assert cluster.kubectl("exec", "client", "--", "/program", SERVICE, 2000).stdout == "checked\n"
     assert [list(state_of(cluster, pod)) for pod in ("server", "client", "plain")] == [["running"]] * 3
     cluster.kubectl("delete", "pod", "client", "--grace-period=1")
+
+
+def test_the_chart_has_the_version_of_the_program():
+    version = subprocess.run([NEARWIRE, "--version"], capture_output=True, text=True, check=True).stdout.strip()
+    assert f"\nversion: {version}\nappVersion: {version}\n" in (KUBERNETES / "chart/Chart.yaml").read_text()
