@@ -21,7 +21,7 @@ static int connect_to(const char* text) {
 }
 
 int main(int argc, char** argv) {
-  while (argc < 2) pause();
+  if (argc < 2) return pause();
   const int peer = connect_to(argv[1]);
   const long count = argc > 2 ? strtol(argv[2], NULL, 10) : -1;
   for (long round = 0; round != count; ++round, usleep(kMicrosecondsApart)) {

@@ -11,7 +11,8 @@ CONFIG = "/etc/kubernetes/admin.conf"
 # The kubelet would change settings of the whole machine, so it gets copies of those to write to.
 PREPARE = f"""
 for shared in /proc/sys/vm /proc/sys/kernel /sys/module; do mount --bind -o ro $shared $shared; done
-for setting in vm/overcommit_memory vm/panic_on_oom kernel/panic kernel/panic_on_oops kernel/keys/root_max{{keys,bytes}}; do
+for setting in vm/{{overcommit_memory,panic_on_oom}} kernel/{{panic,panic_on_oops,keys/root_max{{keys,bytes}}}}
+do
   copy=$(mktemp -p /run); cat /proc/sys/$setting >$copy; mount --bind $copy /proc/sys/$setting
 done
 hostname node; echo "{NODE} node" >>/etc/hosts; echo "nameserver {NODE}" >/etc/resolv.conf
@@ -32,18 +33,19 @@ CONTAINERD = f"""version = 2
 """
 BRIDGE = {"type": "bridge", "bridge": "pods", "isDefaultGateway": True}
 BRIDGE |= {"ipam": {"type": "host-local", "subnet": "10.244.0.0/24"}}
+SERVER = {"server": f"https://{NODE}:6443", "insecure-skip-tls-verify": True}
 CREDENTIALS = {
     "apiVersion": "v1",
     "kind": "Config",
-    "clusters": [{"name": "a", "cluster": {"server": f"https://{NODE}:6443", "insecure-skip-tls-verify": True}}],
+    "clusters": [{"name": "a", "cluster": SERVER}],
     "users": [{"name": "a", "user": {"token": "secret"}}],
     "contexts": [{"name": "a", "context": {"cluster": "a", "user": "a"}}],
     "current-context": "a",
 }
 API_SERVER = f"""--etcd-servers=http://127.0.0.1:2379 --advertise-address={NODE} --allow-privileged
---service-cluster-ip-range=10.96.0.0/24 --token-auth-file=/etc/kubernetes/tokens.csv --cert-dir=/etc/kubernetes
+--service-cluster-ip-range=10.96.0.0/24 --token-auth-file=/etc/kubernetes/tokens.csv
 --service-account-issuer=test --service-account-key-file=/etc/kubernetes/accounts.key
---service-account-signing-key-file=/etc/kubernetes/accounts.key""".split()
+--cert-dir=/etc/kubernetes --service-account-signing-key-file=/etc/kubernetes/accounts.key""".split()
 KUBELET = {
     "apiVersion": "kubelet.config.k8s.io/v1beta1",
     "kind": "KubeletConfiguration",
@@ -88,12 +90,12 @@ class Cluster:
 
         start("etcd", "--data-dir", "/run/etcd")
         start("kube-apiserver", *API_SERVER)
-        wait_until(lambda: self.kubectl("get", "--raw", "/readyz", check=False).returncode == 0, "the API", 120)
+        wait_until(lambda: self.kubectl("get", "--raw=/readyz", check=False).stdout == "ok", "the API", 120)
         for program in "kube-controller-manager", "kube-scheduler":
             start(program, f"--kubeconfig={CONFIG}", "--leader-elect=false")
         self.host.make_cgroup()
-        self.host.write("/etc/kubernetes/kubelet.json", json.dumps(KUBELET | {"cgroupRoot": self.host.cgroup}))
-        start("kubelet", f"--kubeconfig={CONFIG}", "--config=/etc/kubernetes/kubelet.json", f"--node-ip={NODE}")
+        self.host.write("/run/kubelet.json", json.dumps(KUBELET | {"cgroupRoot": self.host.cgroup}))
+        start("kubelet", f"--kubeconfig={CONFIG}", "--config=/run/kubelet.json", f"--node-ip={NODE}")
         start("kube-proxy", f"--kubeconfig={CONFIG}", "--conntrack-max-per-core=0", "--oom-score-adj=0")
         self.host.write("/etc/kubernetes/Corefile", NAMES)
         start("coredns", "-conf", "/etc/kubernetes/Corefile")

@@ -23,7 +23,8 @@ def start_containerd(host, plugins):
 
 def start(host, name, kind, *arguments):
     options = ["--rm", "--read-only", "--cni", "--cgroup", f"{host.cgroup}/{name}"]
-    return host.start("ctr", "run", "--runc-binary", RUNTIME, *options, image(kind), name, "/program", *arguments)
+    container = [image(kind), name, "/program", *arguments]
+    return host.start("ctr", "run", "--runc-binary", RUNTIME, *options, *container)
 
 
 @pytest.mark.parametrize("with_plugin", [False, True])

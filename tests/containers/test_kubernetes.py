@@ -33,7 +33,8 @@ def build_agent_image(host):
     host.write("/etc/containers/containers.conf", SETTINGS)
     host.run("sh", "-ec", f"tar -C {base} -c . | podman import - docker.io/library/debian:12-slim")
     options = ["--pull=never", "--isolation=chroot", "--ulimit=nofile=1024", "--ulimit=nproc=4096"]
-    host.run("podman", "build", *options, "--tag=localhost/nearwire:test", "-f", KUBERNETES / "Containerfile", context)
+    options += ["--tag=localhost/nearwire:test", "--file", KUBERNETES / "Containerfile"]
+    host.run("podman", "build", *options, context)
     host.run("podman", "save", "--output", host.folder / "nearwire.tar", "localhost/nearwire:test")
     return host.folder / "nearwire.tar"
 
@@ -63,8 +64,8 @@ def start_pod(cluster, name, kind, *arguments, annotations=None):
 
 def start_pair(cluster, server, client, address):
     start_pod(cluster, server, "go")
-    ports = [{"port": 7000}]
-    cluster.create("Service", {"name": server}, {"clusterIP": address, "selector": {"app": server}, "ports": ports})
+    service = {"clusterIP": address, "selector": {"app": server}, "ports": [{"port": 7000}]}
+    cluster.create("Service", {"name": server}, service)
     start_pod(cluster, client, "musl", address)
     cluster.host.expect_rings(f"default/{server}", f"default/{client}")
 
@@ -103,5 +104,5 @@ def test_pods_use_rings_through_a_service_and_outlive_an_upgrade_and_an_uninstal
 
 
 def test_the_chart_has_the_version_of_the_program():
-    version = subprocess.run([NEARWIRE, "--version"], capture_output=True, text=True, check=True).stdout.strip()
+    version = subprocess.check_output([NEARWIRE, "--version"], text=True).strip()
     assert f"\nversion: {version}\nappVersion: {version}\n" in (KUBERNETES / "chart/Chart.yaml").read_text()

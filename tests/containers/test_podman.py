@@ -94,7 +94,7 @@ def test_a_container_can_opt_out_or_in_and_choose_its_name(host, podman):
     wishes = ["nearwire/enabled=true", "nearwire/name=shop", "nearwire/tenant=blue"]
     for name in "in", "twin":
         podman.start(name, "glibc", options=[f"--annotation={wish}" for wish in wishes])
-    assert [(vm["name"], vm["tenant"]) for vm in host.ask("vm", "list")] == [("shop", "blue"), ("shop-2", "blue")]
+    assert {vm["name"]: vm["tenant"] for vm in host.ask("vm", "list")} == {"shop": "blue", "shop-2": "blue"}
     names = ["out", "out-by-variable", "misspelt", "silent", "in", "twin"]
     assert [name for name in names if podman.is_under_nearwire(name)] == ["in", "twin"]
 
@@ -115,7 +115,7 @@ def test_a_shared_namespace_stays_registered_while_anyone_uses_it(host, podman):
     podman("rm", "--force", "--time", 0, "second")
     assert list(host.vms()) == ["server"]
     before = host.ask("status")["vms"]["server"]["tcp_bytes"]
-    wait_until(lambda: host.ask("status")["vms"]["server"]["tcp_bytes"] > before + 4 * 10**6, "traffic on TCP")
+    wait_until(lambda: host.ask("status")["vms"]["server"]["tcp_bytes"] > before + 4 * 10**6, "bytes on TCP")
     outsider.assert_running()
 
 

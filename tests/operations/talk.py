@@ -1,7 +1,7 @@
 """Traffic of a known size.
 
 talk.py serve                                    echoes on port 7000
-talk.py ask ADDRESS SIZE COUNT                   sends COUNT messages for each line of input, on one connection
+talk.py ask ADDRESS SIZE COUNT                   sends COUNT messages for each line of input
 talk.py pace ADDRESS SIZE RATE [PER_CONNECTION]  sends RATE messages a second until its input ends
 """
 

@@ -33,7 +33,7 @@ def test_the_foretold_share_is_the_real_one(make_lab):
     programs = start_traffic(lab, plain=True)
     report = json.loads(lab.cli("assess", "--json", "--seconds", 3, "--netns", *namespaces).stdout)
     pairs = [[(end["vm"], end["program"]) for end in pair["ends"]] for pair in report["pairs"]]
-    assert sorted(pairs) == [[("vm0", "python3"), ("vm1", "python3")], [("vm1", "python3"), ("vm2", "python3")]]
+    assert sorted(pairs) == [[(vm, "python3") for vm in pair] for pair in (("vm0", "vm1"), ("vm1", "vm2"))]
     shares = {name: figures["byte_share"] for name, figures in report["classes"].items()}
     assert shares == pytest.approx({"rings": 6 / 11, "short": 2 / 11, "remote": 3 / 11, "host": 0}, abs=0.03)
     assert report["classes"]["short"]["messages"] / report["seconds"] == pytest.approx(200, rel=0.15)

@@ -44,7 +44,7 @@ def test_port_ranges_are_taken_and_shown_as_ranges(agent):
 
 def test_metrics_on_a_bare_port_are_served_on_every_address(agent):
     for host in "127.0.0.1", "[::1]":
-        assert "nearwire_up" in agent.run("curl", "-s", "--noproxy", "*", f"http://{host}:9740/metrics").stdout
+        assert "nearwire_up" in agent.run("curl", "--noproxy", "*", f"http://{host}:9740/metrics").stdout
 
 
 def test_agents_find_each_other_by_a_name_that_appears_later(folder):

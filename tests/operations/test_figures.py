@@ -108,7 +108,7 @@ def test_a_peer_of_another_tenant_is_named_as_the_reason(lab):
 def test_an_unused_connection_is_not_blamed_on_its_program(lab):
     lab.serve("vm1", PORT, *TALK, "serve")
     asker = start_asker(lab, "vm0", lab.addr("vm1"))
-    [reason] = wait_until(lambda: [text for text in reasons(lab, "vm0") if "opening" not in text], "a connection")
+    [reason] = wait_until(lambda: [each for each in reasons(lab, "vm0") if "opening" not in each], "it")
     assert reason in ("nothing has been sent yet", "little traffic so far")
     asker.finish()
 

@@ -27,7 +27,9 @@ def test_socket_hooks(folder, cgroup, first_to_offer):
         two_vms(agent)
         agent.run("sh", "-ec", f"""mkdir /run/bpf; mount -t bpf bpf /run/bpf
             bpftool prog loadall {TEST_BIN}/socket_hooks.bpf.o /run/bpf/all
-            for hook in connect4 getpeername4; do bpftool cgroup attach {cgroup} $hook pinned /run/bpf/all/$hook; done""")
+            for hook in connect4 getpeername4; do
+              bpftool cgroup attach {cgroup} $hook pinned /run/bpf/all/$hook
+            done""")
         latecomer = "b" if first_to_offer == "a" else "a"
         agent.cli("vm", "remove", latecomer)
         peer = [NEARWIRE, "run", "--", PYTHON, ECHO_PEER, PORT]

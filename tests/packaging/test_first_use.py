@@ -38,7 +38,7 @@ def test_three_commands(package, folder):
     make_debian(root, package, "podman", "iptables")
     (root / "nearwire.deb").rename(root / package.name)
     shutil.copy(write_redis_image(folder), root)
-    (root / "etc/apt/apt.conf.d/unattended").write_text('APT::Get::Assume-Yes "1";APT::Install-Recommends "0";')
+    (root / "etc/apt/apt.conf.d/quiet").write_text('APT::Get::Assume-Yes "1";APT::Install-Recommends "0";')
     with Machine(root, "--capability=all", "--system-call-filter=@keyring bpf") as machine:
         install, *containers = [command.removeprefix("sudo ") for command in commands]
         machine.shell(install)
@@ -46,7 +46,7 @@ def test_three_commands(package, folder):
         machine.shell("podman load --input /redis.tar")
         for command in containers:
             machine.shell(command)
-        wait_until(lambda: machine.shell("nearwire ss db client").stdout.count(" shm ") == 100, "100 ends on rings")
+        wait_until(lambda: machine.shell("nearwire ss db client").stdout.count(" shm ") == 100, "100 ends")
         machine.wait_for_ring_traffic()
         print(machine.shell("nearwire status; nearwire vm list").stdout)
         machine.shell("podman rm --force --time 0 db client")

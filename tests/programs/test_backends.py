@@ -70,7 +70,8 @@ def test_rabbitmq(lab, folder):
 
 def test_mariadb_with_sysbench(lab, folder):
     """Debian's MariaDB uses io_uring, for its files alone."""
-    options = ["--no-defaults", f"--datadir={folder}/data", "--user=mysql", "--innodb-flush-log-at-trx-commit=0"]
+    options = ["--no-defaults", f"--datadir={folder}/data", "--user=mysql"]
+    options.append("--innodb-flush-log-at-trx-commit=0")
     lab.run(SERVER, "mariadb-install-db", *options, plain=True)
     (folder / "start.sql").write_text(
         "create database sbtest;\ncreate user sbtest;\ngrant all on *.* to sbtest;\n"
@@ -84,7 +85,7 @@ def test_mariadb_with_sysbench(lab, folder):
     sysbench = ["sysbench", "oltp_read_only", f"--mysql-host={address}", f"--mysql-port={PORT}"]
     lab.run(CLIENT, *sysbench, "prepare")
     load = lab.start(CLIENT, *sysbench, "--threads=2", "--time=3600", "--mysql-ignore-errors=none", "run")
-    client = ["mariadb", "--no-defaults", "--batch", "-N", "-h", address, "-P", PORT, "-u", "sbtest", "sbtest"]
+    client = ["mariadb", "--no-defaults", "-BN", "-h", address, "-P", PORT, "-u", "sbtest", "sbtest"]
     total = itertools.count(200, 200)
 
     def step():

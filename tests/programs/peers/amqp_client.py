@@ -1,7 +1,7 @@
 """Usage: amqp_client.py HOST PORT
 
-Publishes random messages on one connection and checks that they all arrive on another, in order, until standard
-input closes. It never reconnects.
+Publishes random messages on one connection and checks that they all arrive on another, in order, until
+standard input closes. It never reconnects.
 """
 
 import random
