@@ -11,9 +11,9 @@ CONFIG = "/etc/kubernetes/admin.conf"
 # The kubelet would change settings of the whole machine, so it gets copies of those to write to.
 PREPARE = f"""
 for shared in /proc/sys/vm /proc/sys/kernel /sys/module; do mount --bind -o ro $shared $shared; done
-for setting in vm/{{overcommit_memory,panic_on_oom}} kernel/{{panic,panic_on_oops,keys/root_max{{keys,bytes}}}}
+for name in vm/{{overcommit_memory,panic_on_oom}} kernel/{{panic,panic_on_oops,keys/root_max{{keys,bytes}}}}
 do
-  copy=$(mktemp -p /run); cat /proc/sys/$setting >$copy; mount --bind $copy /proc/sys/$setting
+  copy=$(mktemp -p /run); cat /proc/sys/$name >$copy; mount --bind $copy /proc/sys/$name
 done
 hostname node; echo "{NODE} node" >>/etc/hosts; echo "nameserver {NODE}" >/etc/resolv.conf
 ip link add uplink up type veth; ip link set veth0 up
