@@ -34,6 +34,10 @@ Otherwise it would come back as unseen bytes when the traffic stops.
 A dump takes each socket's lock, which a VM can hold for ever, so readings run off the main thread, one at a time for each VM. A VM whose
 counters show no new TCP segment is not dumped.
 
+That is not enough before Linux 6.9, where a stuck dump also holds sock_diag's one mutex, and with it every lookup and reset on the machine. Our
+first meter would have let any VM with a slow page do that within 10 s. On those kernels the agent now reads only the counters by itself, and dumps
+when an operator asks or has turned on metrics. More bytes are then unseen, but none is missed.
+
 ## Cost
 
 One round over 40 VMs and 24,000 sockets that had all sent something since the last, as the mean of ten. A round is made every 10 s.
@@ -45,7 +49,8 @@ It was measured once, on a busy machine.
 | On TCP, without the library | 74 ms | 7 ms |
 | On TCP, with the library, on a drained host | 217 ms | 147 ms |
 
-In the last row the agent asked `/proc` for each socket's inode, to match the guests' records with the kernel's.
+In the last row the agent asked `/proc` for each socket's inode, to match the guests' records with the kernel's. Since then a record
+carries the socket's cookie, and the VMs are read one at a time.
 
 ## Reasons
 

@@ -105,12 +105,14 @@ void TrafficReader::translate(std::vector<Traffic::Connection>& connections) {
 Traffic TrafficReader::read(Scope scope) {
   const Counts now = read_counts();
   // Listing connections walks a table that is large even when it is empty.
-  const bool is_idle = now.tcp_segments == counts_.value_or(Counts{}).tcp_segments;
-  if (is_idle && scope == Scope::kSenders) {
-    counts_ = now;
-    return {};
-  }
+  const bool is_idle = now.tcp_segments == (knows_connections_ ? counts_->tcp_segments : 0);
   Traffic traffic;
+  if (scope == Scope::kNone || (is_idle && scope == Scope::kSenders)) {
+    if (counts_) traffic.unseen = estimate_unseen(now, {});
+    counts_ = now;
+    knows_connections_ = is_idle;
+    return traffic;
+  }
   Amount seen;
   std::unordered_map<uint64_t, Known> known;
   for (const TcpSocket& socket : base::in_netns(netns_.get(), [] { return Diag(); }).list(true)) {
@@ -120,7 +122,7 @@ Traffic TrafficReader::read(Scope scope) {
     const Known& before = known_[socket.cookie];
     Amount recent;
     // A socket that has been closed may linger as a stub with no counters.
-    if (counts_ && info.tcpi_state != 0) {
+    if (knows_connections_ && info.tcpi_state != 0) {
       recent = {rise(before.sent.bytes, sent.bytes), rise(before.sent.segments, sent.segments)};
       seen += {recent.bytes + rise(before.resent_bytes, info.tcpi_bytes_retrans), recent.segments};
     }
@@ -133,6 +135,7 @@ Traffic TrafficReader::read(Scope scope) {
                                    info.tcpi_bytes_received, recent});
   }
   known_ = std::move(known);
+  knows_connections_ = true;
   translate(traffic.connections);
   if (counts_) traffic.unseen = estimate_unseen(now, seen);
   counts_ = now;

@@ -48,7 +48,13 @@ struct Traffic {
 // socket's owner can hold for any time.
 class TrafficReader {
  public:
-  enum class Scope { kSenders, kAll };  // the connections that a reading lists
+  // The connections that a reading lists.
+  enum class Scope {
+    kNone,  // It takes no lock. All that was sent counts as unseen, until a reading has listed the
+            // connections
+    kSenders,
+    kAll,
+  };
 
   // It keeps a descriptor of its own.
   explicit TrafficReader(int netns);
@@ -80,6 +86,7 @@ class TrafficReader {
   int64_t bytes_ahead_ = 0;
   int64_t segments_ahead_ = 0;
   std::unordered_map<uint64_t, Known> known_;  // by cookie
+  bool knows_connections_ = false;             // `known_` is as new as `counts_`
 };
 
 }  // namespace nearwire::sockets

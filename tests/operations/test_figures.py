@@ -1,6 +1,7 @@
 """`status` and `ss` account for all of a VM's TCP traffic, and give true reasons."""
 
 import json
+import os
 import re
 from pathlib import Path
 from subprocess import PIPE
@@ -89,6 +90,8 @@ def test_a_migration_counts_no_byte_twice(lab):
     asker = start_asker(lab, "vm0", lab.addr("vm1"), plain=True)
     for host in "host1", "host0", "host1":
         burst(asker)
+        if [int(part) for part in re.findall(r"\d+", os.uname().release)[:2]] < [6, 9]:
+            status(lab)  # There the agent lists no connections unasked.
         lab.migrate("vm0", host)
         status(lab)
     figures = status(lab)["vms"]["vm0"]

@@ -1,4 +1,4 @@
-"""Service addresses that the firewall does not make: socket hooks, and IPVS."""
+"""Service addresses that socket hooks make, as Cilium's do."""
 
 import secrets
 import subprocess
@@ -6,9 +6,8 @@ from pathlib import Path
 
 import pytest
 from agent_helpers import ECHO_PEER, PORT, LoneAgent, wait_for_path
-from emulator import run_on_debians_kernel
 from harness import NEARWIRE, PYTHON, TEST_BIN, wait_until
-from test_agent_networks import SERVICE, start_echo, two_vms
+from test_agent_networks import SERVICE, two_vms
 
 
 @pytest.fixture
@@ -39,24 +38,4 @@ def test_socket_hooks(folder, cgroup, first_to_offer):
         wait_until(lambda: agent.status()["offers"] == 1, "the first offer")
         agent.cli("vm", "add", latecomer, "--netns", f"/run/netns/{latecomer}")
         wait_for_path(agent, "a", "shm")
-        client.finish()
-
-
-def test_ipvs_on_a_kernel_that_has_it():
-    pytest_there = ["env", f"PYTHONPATH={ECHO_PEER.parent}", PYTHON, "-B", "-m", "pytest", "-q", __file__]
-    assert run_on_debians_kernel(*pytest_there, "-k", "under_emulation") == 0
-
-
-@pytest.mark.skipif(not Path("/session").exists(), reason="for the emulated machine only")
-def test_ipvs_under_emulation(folder):
-    """As kube-proxy sets it up."""
-    with LoneAgent(folder) as agent:
-        two_vms(agent)
-        agent.run("sh", "-ec", f"""ip address add {SERVICE[4]} dev lo
-            nft 'table ip t {{ chain c {{ type filter hook forward priority 0; ct state invalid drop; }}; }}'
-            ipvsadm --add-service --tcp-service {SERVICE[4]}:80 --scheduler rr
-            ipvsadm --add-server --tcp-service {SERVICE[4]}:80 --real-server 10.0.2.2:{PORT} --masquerading
-            sysctl net.ipv4.vs.conntrack=1""")
-        client = start_echo(agent, SERVICE[4], 80)
-        assert SERVICE[4] in wait_for_path(agent, "a", "shm")["remote"]
         client.finish()

@@ -78,7 +78,7 @@ Host::Host(asio::io_context& loop, Briefing briefing, int totals_file,
             save();
           },
           std::move(delayed)),
-      meter_(loop, registry_, guests_, totals_) {
+      meter_(loop, registry_, guests_, totals_, !briefing_.settings.metrics_listen.empty()) {
   const Settings& settings = briefing_.settings;
   guests_.homes().set_enabled(settings.homes);
   registry_.restore(records_.vms);

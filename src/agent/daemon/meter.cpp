@@ -1,5 +1,6 @@
 #include "agent/daemon/meter.hpp"
 
+#include "agent/vms/diag_lock.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
 
@@ -18,14 +19,15 @@ constexpr size_t kMostListeners = 256;
 }  // namespace
 
 TrafficMeter::TrafficMeter(asio::io_context& loop, const Registry& registry, const Guests& guests,
-                           RunningTotals& totals)
+                           RunningTotals& totals, bool is_scraped)
     : loop_(loop),
       registry_(registry),
       totals_(totals),
+      unasked_(diag_has_one_lock() && !is_scraped ? Scope::kNone : Scope::kSenders),
       explainer_(registry, guests),
       errands_(loop, kMostThreads),
       timer_(loop) {
-  read_periodically();
+  if (unasked_ != Scope::kNone) read_periodically();
 }
 
 // One VM at a time. Reading them all together would take every core for a moment, and then the main thread.
@@ -64,12 +66,12 @@ void TrafficMeter::match_registry() {
           Gauge{vm.spec, vm.netns.cookie, sockets::TrafficReader(vm.netns.descriptor.get())});
       gauges_.emplace(name, gauge);
       // The VMs that a new worker finds wait for their turns, so that a restart costs the host little.
-      if (!is_first_match) request(gauge, Scope::kSenders);
+      if (!is_first_match || unasked_ == Scope::kNone) request(gauge, unasked_);
     } catch (const std::system_error& error) {
       log::warning("traffic_not_counted", {{"vm", name}, {"error", error.what()}});
     }
   }
-  for (const auto& [name, gauge] : former) request(gauge, Scope::kSenders);
+  for (const auto& [name, gauge] : former) request(gauge, unasked_);
 }
 
 void TrafficMeter::catch_up(std::function<void()> done) {

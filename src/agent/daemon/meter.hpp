@@ -14,7 +14,9 @@ class TrafficMeter {
   using Reading = std::shared_future<sockets::Traffic>;
   using Listener = std::function<void(const Reading&)>;
 
-  TrafficMeter(asio::io_context& loop, const Registry& registry, const Guests& guests, RunningTotals& totals);
+  // `is_scraped` means that the operator has asked for metrics, which must be kept up to date.
+  TrafficMeter(asio::io_context& loop, const Registry& registry, const Guests& guests, RunningTotals& totals,
+               bool is_scraped);
 
   // Call it whenever the registry has changed.
   void follow_registry();
@@ -46,6 +48,7 @@ class TrafficMeter {
   asio::io_context& loop_;
   const Registry& registry_;
   RunningTotals& totals_;
+  sockets::TrafficReader::Scope unasked_;  // of the readings that no command has asked for
   Explainer explainer_;
   Errands errands_;
   asio::steady_timer timer_;

@@ -12,17 +12,17 @@ namespace {
 
 constexpr std::chrono::milliseconds kPatience{100};
 
-bool has_one_lock() {
+}  // namespace
+
+bool diag_has_one_lock() {
   utsname system{};
   uname(&system);
   return strverscmp(system.release, "6.9") < 0;
 }
 
-}  // namespace
-
 bool try_diag_lookup(std::function<void()> lookup) {
   // Never destroyed, since that would wait for its thread.
-  static auto* const helper = has_one_lock() ? new asio::thread_pool(1) : nullptr;
+  static auto* const helper = diag_has_one_lock() ? new asio::thread_pool(1) : nullptr;
   static std::future<void> latest;
   if (helper == nullptr) return lookup(), true;
   if (latest.valid() && latest.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return false;

@@ -8,6 +8,8 @@
 
 namespace nearwire::agent {
 
+bool diag_has_one_lock();
+
 // False if the lookup has not ended within a moment, or an earlier one still has not. It may then run later,
 // so it must own what it uses. Call it on the loop.
 bool try_diag_lookup(std::function<void()> lookup);
