@@ -69,7 +69,8 @@ struct Plan {
   // Throws if no lab can have this shape.
   void check() const;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, version, hosts, vms, mtu, budget, settings, agents, rigged, machines,
-                                   machine, vxlan_port, key_file)
+// A field that an earlier build did not write has its default, so a benchmark can use that build's labs.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Plan, version, hosts, vms, mtu, budget, settings, agents,
+                                                rigged, machines, machine, vxlan_port, key_file)
 
 }  // namespace nearwire::lab
