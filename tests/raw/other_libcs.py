@@ -15,7 +15,7 @@ def build_for_old_glibc(source, program):
 
 
 def build_for_new_glibc(source, program):
-    """glibc 2.41, from Debian 13, cancels a thread only if a signal finds it inside one function of its own."""
+    """glibc 2.41, from Debian 13, cancels a thread only if a signal finds it in one small function."""
     return _build(source, program, _unpacked_libc("trixie") / "usr/lib/x86_64-linux-gnu", [])
 
 
@@ -35,9 +35,9 @@ def _unpacked_libc(release):
             (folder / "lists/partial").mkdir(parents=True, exist_ok=True)
             (folder / "sources.list").write_text(f"deb {mirror} {release} main\n")
             settings = [f"Dir::Etc::SourceList={folder}/sources.list", "Dir::Etc::SourceParts=-"]
-            settings += [f"Dir::State::Lists={folder}/lists", f"Dir::Cache={folder}", "APT::Sandbox::User=root"]
-            apt = ["apt-get", "-qq", *(f"-o{setting}" for setting in settings)]
+            settings += [f"Dir::State::Lists={folder}/lists", f"Dir::Cache={folder}"]
+            apt = ["apt-get", "-qq", "-oAPT::Sandbox::User=root", *(f"-o{setting}" for setting in settings)]
             subprocess.run([*apt, "update"], check=True)
             subprocess.run([*apt, "download", f"libc6/{release}"], check=True, cwd=folder)
-            subprocess.run(["dpkg-deb", "--extract", *folder.glob("libc6_*.deb"), folder / "root"], check=True)
+            subprocess.run(["dpkg-deb", "-x", *folder.glob("libc6_*.deb"), folder / "root"], check=True)
     return folder / "root"

@@ -264,6 +264,7 @@ int main(int count, char** arguments) {
   SCENE(bequeath);
   SCENE(inherit);
   SCENE(label);
+  EXPECT(scene != NULL);
   operands = arguments + 2;
   scene();
   if (ends[0] == ends[1]) connect_ends();

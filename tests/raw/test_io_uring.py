@@ -7,12 +7,14 @@ from harness import TEST_BIN
 def run_scene(make_lab, scene):
     """Returns the bytes that used rings, of about 2,100."""
     lab = make_lab(1, 1)
-    for plain in [True, False]:
-        assert lab.run("vm0", TEST_BIN / "raw_uring", scene, plain=plain, env={"NEARWIRE_EAGER": "1"}).stdout == "passed\n"
+    for options in [{"plain": True}, {"env": {"NEARWIRE_EAGER": "1"}}]:
+        assert lab.run("vm0", TEST_BIN / "raw_uring", scene, **options).stdout == "passed\n"
     return lab.totals()["shm_bytes"]
 
 
-@pytest.mark.parametrize("scene", ["file", "other_socket", "registered_socket", "closed_socket", "epoll_changes"])
+@pytest.mark.parametrize(
+    "scene", ["file", "other_socket", "registered_socket", "closed_socket", "epoll_changes"]
+)
 def test_other_sockets_keep_their_rings(make_lab, scene):
     assert run_scene(make_lab, scene) > 2000
 

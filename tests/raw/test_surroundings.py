@@ -92,7 +92,9 @@ def without_nearwire(*command):
 
 
 @BOTH
-@pytest.mark.parametrize("number, action", [(REBOOT, "kill"), (REBOOT, "refuse"), (SCHED_SETAFFINITY, "kill")])
+@pytest.mark.parametrize(
+    "number, action", [(REBOOT, "kill"), (REBOOT, "refuse"), (SCHED_SETAFFINITY, "kill")]
+)
 def test_an_inherited_filter_that_nearwire_can_live_with(lab, program, number, action):
     expect_rings(lab, *without_nearwire(DYNAMIC, "filter", number, action), program, "plain", plain=True)
 
@@ -128,7 +130,7 @@ def test_proc_self_exe_outlives_the_files_name(lab, folder, user):
 @BOTH
 def test_a_process_with_no_ring_takes_under_a_mebibyte(lab, program):
     """Of address space, and of private memory."""
-    ours, plain = (lab.run("vm0", program, "footprint", plain=plain).stdout.split() for plain in [False, True])
+    ours, plain = (lab.run("vm0", program, "footprint", plain=way).stdout.split() for way in [False, True])
     added = [int(with_it) - int(without) for with_it, without in zip(ours, plain)]
     assert len(added) == 2 and max(added) < 1024, added
 
@@ -138,7 +140,8 @@ PROFILE = "profile own {} flags=(attach_disconnected) {{ file, network, unix, si
 
 def test_a_program_keeps_its_apparmor_profile():
     """It takes a kernel of its own, so that this machine's policy stays as it is."""
-    assert run_on_debians_kernel(sys.executable, "-B", "-m", "pytest", "-q", __file__, "-k", "under_emulation") == 0
+    selection = [__file__, "-k", "under_emulation"]
+    assert run_on_debians_kernel(sys.executable, "-B", "-m", "pytest", "-q", *selection) == 0
 
 
 @pytest.mark.skipif(not Path("/session").exists(), reason="for the emulated machine only")
@@ -151,21 +154,23 @@ def test_apparmor_under_emulation(lab, folder):
         assert lab.run("vm0", free, "label", env=EAGER).stdout == "unconfined\npassed\n"
 
 
-class TestSavedLists:
-    """Each runs as a user whose lists are in a /tmp of its own, and with none of root's."""
+# Runs a command as a user whose lists are in the folder `lists`, and who has none of root's.
+WITH_OWN_LISTS = """
+usual=/tmp/nearwire-sites-$(id -u nobody); install -d -o nobody lists "$usual"; mount --bind lists "$usual"
+mkdir -p /var/cache/nearwire/sites; mount -t tmpfs none /var/cache/nearwire/sites
+exec strace -o trace -e pread64 setpriv --reuid nobody --regid nogroup --clear-groups "$@"
+"""
 
+
+class TestSavedLists:
     @pytest.fixture
     def run(self, lab, folder):
+        """Gives a function that starts a program, and tells whether it read libc's headers for a search."""
         program = shutil.copy(DYNAMIC, folder)
-        (folder / "tmp").mkdir()
-        (folder / "tmp").chmod(0o1777)
-        script = f"""mkdir -p /var/cache/nearwire/sites; mount -t tmpfs none /var/cache/nearwire/sites
-            cd {folder}; mount --bind tmp /tmp
-            exec strace -o trace -e pread64 setpriv --reuid nobody --regid nogroup --clear-groups ./{Path(program).name} plain"""
 
         def searches_libc():
-            expect_rings(lab, "unshare", "-m", "sh", "-ec", script)
-            return (folder / "trace").read_text().count(r"\177ELF\2\1\1\3") > 0
+            expect_rings(lab, "unshare", "-m", "sh", "-ec", WITH_OWN_LISTS, "-", program, "plain", cwd=folder)
+            return r"\177ELF\2\1\1\3" in (folder / "trace").read_text()
 
         return searches_libc
 
@@ -175,7 +180,7 @@ class TestSavedLists:
     @pytest.mark.parametrize("fault", ["cut", "changed", "foreign", "open to all"])
     def test_a_bad_list_is_replaced(self, run, folder, fault):
         assert run()
-        saved = max(folder.glob("tmp/nearwire-sites-*/*"), key=lambda path: path.stat().st_size)
+        saved = max(folder.glob("lists/*"), key=lambda path: path.stat().st_size)
         contents = saved.read_bytes()
         if fault == "cut":
             saved.write_bytes(contents[:-8])

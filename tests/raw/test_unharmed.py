@@ -52,9 +52,9 @@ def test_handlers_can_unwind_on_rings(lab, kind):
 
 @pytest.mark.parametrize("kind", ["dynamic", "static"])
 def test_handlers_can_unwind_on_tcp(kind):
-    """No agent serves this machine's own network."""
-    output_of("unshare", "-n", "sh", "-ec", 'ip link set lo up; exec "$@"', "-", BUILD / "bin/nearwire", "run", "--",
-              TEST_BIN / f"raw_unwinding_{kind}")
+    """No agent serves a new network namespace."""
+    alone = ["unshare", "-n", "sh", "-ec", 'ip link set lo up; exec "$@"', "-"]
+    output_of(*alone, BUILD / "bin/nearwire", "run", "--", TEST_BIN / f"raw_unwinding_{kind}")
 
 
 @pytest.mark.parametrize("kind", ["dynamic", "static"])
@@ -70,15 +70,17 @@ def test_gdb_finds_the_caller_of_a_blocked_read(lab, kind, descriptor, env):
 def test_perf_finds_the_caller_of_nearly_every_sample(lab, folder):
     program = lab.start("vm0", TEST_BIN / "raw_unwinding_dynamic", "busy", env=EAGER)
     program.wait_for_output("ready")
-    record = ["perf", "record", "-N", "-e", "cpu-clock:u", "-F", "1000", "--call-graph", "dwarf", "-o", folder / "data"]
-    output_of(*record, "-p", str(program.pid), "sleep", "1")
-    samples = output_of("perf", "script", "--no-inline", "-F", "ip,sym,dso", "-i", folder / "data").strip().split("\n\n")
-    inside = [sample for sample in samples if "libnearwire.so" in sample]
+    record = ["perf", "record", "-N", "-e", "cpu-clock:u", "-F", "1000", "--call-graph", "dwarf"]
+    output_of(*record, "-o", folder / "data", "-p", str(program.pid), "sleep", "1")
+    samples = output_of("perf", "script", "--no-inline", "-F", "ip,sym,dso", "-i", folder / "data")
+    inside = [sample for sample in samples.split("\n\n") if "libnearwire.so" in sample]
     assert len(inside) > 20 and sum("pass_bytes_until" in sample for sample in inside) > 0.9 * len(inside)
 
 
-NODE_SCRIPT = """const server = require('http').createServer((_, reply) => reply.end('x')).listen(0, async () => {
-  for (let round = 0; round < 50; ++round) await (await fetch(`http://localhost:${server.address().port}`)).text();
+NODE_SCRIPT = """const server = require('http').createServer((_, reply) => reply.end('x'));
+server.listen(0, async () => {
+  const address = `http://localhost:${server.address().port}`;
+  for (let round = 0; round < 50; ++round) await (await fetch(address)).text();
   process.exit();
 });"""
 PYTHON_SCRIPT = """import ctypes, http.server, subprocess, threading, urllib.request
@@ -101,12 +103,17 @@ public class Talk {
   }
 }"""
 
+RUNTIMES = {
+    "node": ["node", "-e", NODE_SCRIPT],
+    "python": [PYTHON, "-c", PYTHON_SCRIPT],
+    "java": ["java", "Talk.java"],
+}
 
-@pytest.mark.parametrize("runtime", ["node", "python", "java"])
+
+@pytest.mark.parametrize("runtime", RUNTIMES)
 def test_no_call_of_a_runtime_is_missed(lab, folder, runtime):
     (folder / "Talk.java").write_text(JAVA_SOURCE)
-    commands = {"node": ["node", "-e", NODE_SCRIPT], "python": [PYTHON, "-c", PYTHON_SCRIPT], "java": ["java", "Talk.java"]}
-    report = lab.run("vm0", TEST_BIN / "raw_missed_calls", *commands[runtime], cwd=folder).stdout
+    report = lab.run("vm0", TEST_BIN / "raw_missed_calls", *RUNTIMES[runtime], cwd=folder).stdout
     assert "missed" not in report and int(report.split()[-1]) > 100, report
 
 
@@ -125,5 +132,5 @@ def test_nothing_needs_a_runtime(part):
 @pytest.mark.parametrize("part", PARTS, ids=lambda part: part.name)
 def test_vector_registers_are_used_only_where_they_are_saved(part):
     functions = output_of("objdump", "-dC", "--no-show-raw-insn", part).split("\n\n")
-    users = [text.split("\n")[0] for text in functions if re.search(r"%[xyz]mm", text)]
+    users = [text.split("\n")[0] for text in functions if re.search(r"%[xyz]?mm|%st", text)]
     assert users and not [name for name in users if not re.search(r"front::Sites::|nearwire_\w*copy", name)]

@@ -17,12 +17,12 @@ volatile int samples;
 volatile int whole_stacks;
 void* busy_caller;
 
-extern "C" [[gnu::noipa]] void pass_bytes_until(const volatile int* count, int enough) {
+extern "C" [[gnu::noinline]] void pass_bytes_until(const volatile int* count, int enough) {
   busy_caller = __builtin_return_address(0);
   while (*count < enough) pass_a_byte();
 }
 
-extern "C" [[gnu::noipa]] void block_in_read() {
+extern "C" [[gnu::noinline]] void block_in_read() {
   char byte = 0;
   EXPECT(read(ends[0], &byte, 1) == 1);
 }

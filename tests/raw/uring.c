@@ -150,6 +150,7 @@ int main(int count, char** arguments) {
   SCENE(closed_socket);
   SCENE(epoll_changes);
   SCENE(change_after_failure);
+  EXPECT(scene != NULL);
   connect_ends();
   pass_bytes(100);
   set_up(scene == polled_by_kernel ? IORING_SETUP_SQPOLL : 0);

@@ -8,8 +8,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Echoes 1 KiB with a thread for each of 32 connections. `Paced` serves. `Paced ADDRESS RATE SERVER_PID` asks at
- * that rate, or at peak for 0, and prints requests a second and requests for each CPU-second of both processes.
+ * Echoes 1 KiB with a thread for each of 32 connections. `Paced` serves. `Paced ADDRESS RATE SERVER_PID`
+ * asks at that rate, or at peak for 0. It prints requests a second, and requests for each CPU-second of
+ * both processes.
  */
 public final class Paced {
   private static final int PORT = 7000;

@@ -31,13 +31,8 @@ extern "C" {
 
 namespace {
 
-enum class Sight : uint8_t {
-  kUndecided,
-  kAllCalls,
-  kNotAllCalls,
-};
-
-guest::Atomic<Sight> sight;
+guest::Atomic<bool> is_decided;
+bool catches_all_calls;
 bool has_started;
 bool sockets_are_waiting;
 bool routes_programs = true;  // see must_route_programs
@@ -163,7 +158,7 @@ bool will_adopt_later() {
 }
 
 bool is_undecided() {
-  return sight.load() == Sight::kUndecided;
+  return !is_decided.load();
 }
 
 bool must_route_programs() {
@@ -172,18 +167,14 @@ bool must_route_programs() {
 
 void stay_out() {
   routes_programs = false;
-  Sight expected = Sight::kUndecided;
-  sight.compare_exchange(expected, Sight::kNotAllCalls);
+  is_decided.store(true);
 }
 
 bool catch_all_calls() {
-  if (Sight expected = Sight::kUndecided; !sight.compare_exchange(expected, Sight::kNotAllCalls))
-    return expected == Sight::kAllCalls;
+  if (is_decided.exchange(true)) return catches_all_calls;
   if (!has_one_thread() || !filter_allows_guest()) return false;
-  if (redirect_everything()) {
-    sight.store(Sight::kAllCalls);
-    return true;
-  }
+  catches_all_calls = redirect_everything();
+  if (catches_all_calls) return true;
   const guest::HoldingSignals holding(this_thread());
   guest::keep_process_on_tcp(wire::Reason::kRawSystemCalls);
   return false;

@@ -29,6 +29,7 @@ class Symbols {
 
   // The default version of a function that the object defines, or null.
   [[nodiscard]] void* find(std::string_view name) const {
+    if (symbols_ == nullptr || names_ == nullptr) return nullptr;
     const auto [first, last] = candidates(name);
     for (uint32_t index = first; index < last; ++index) {
       constexpr uint16_t kNotDefault = 0x8000;
