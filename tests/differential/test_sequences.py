@@ -14,6 +14,9 @@ import pytest
 from harness import TEST_BIN, Process
 from mover import SHARDS, in_shards, serve_migrations
 
+# Otherwise the ends would learn that their connections are too short for rings.
+EAGER = {"NEARWIRE_EAGER": "1"}
+
 
 def acknowledge_at_once(lab, vms):
     """Delayed ACKs would make some answers depend on a timer."""
@@ -30,13 +33,13 @@ def run_driver(lab, shard, seed, count, mix):
         for vm in vms:
             ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
             with theirs:
-                # Otherwise the ends would learn that their connections are too short for rings.
-                lab.start(vm, TEST_BIN / "differential_end", plain=plain, stdin=theirs, env={"NEARWIRE_EAGER": "1"})
+                lab.start(vm, TEST_BIN / "differential_end", plain=plain, stdin=theirs, env=EAGER)
             ends.append(ours)
     numbers = [end.fileno() for end in ends]
     addresses = [lab.addr(vms[1]), lab.addr(vms[1], ipv6=True)]
     command = [TEST_BIN / "differential_driver", *addresses, *map(str, numbers), mix]
-    env = os.environ | {"RC_PARAMS": f"seed={seed} max_success={count} max_size=80 " + os.environ.get("RC_PARAMS", "")}
+    parameters = f"seed={seed} max_success={count} max_size=80 {os.environ.get('RC_PARAMS', '')}"
+    env = os.environ | {"RC_PARAMS": parameters}
     start = functools.partial(Process, command, env=env, pass_fds=numbers)
     return serve_migrations(lab, start, vms.__getitem__)
 

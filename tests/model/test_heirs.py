@@ -13,7 +13,7 @@ def search(folder, *defines):
     """Returns the verifier's output."""
     model = Path(__file__).with_name("heirs.pml")
     subprocess.run(["spin", "-a", *(f"-D{define}" for define in defines), model], cwd=folder, check=True)
-    subprocess.run(["cc", "-O1", "-w", "-DSAFETY", "-DCOLLAPSE", "-o", "pan", "pan.c"], cwd=folder, check=True)
+    subprocess.check_call(["cc", "-O1", "-w", "-DSAFETY", "-DCOLLAPSE", "-o", "pan", "pan.c"], cwd=folder)
     return subprocess.run(["./pan", "-m100000"], cwd=folder, capture_output=True, text=True).stdout
 
 

@@ -1,4 +1,4 @@
-"""A socket with unread ring bytes changes hands while the agent is paused or stopped, or comes from a checkpoint."""
+"""A socket with unread ring bytes changes hands with no agent at work, or comes from a checkpoint."""
 
 import json
 import os

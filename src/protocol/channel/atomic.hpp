@@ -18,16 +18,18 @@ class Atomic {
  public:
   [[nodiscard]] T load() const {
     step();
-    return __atomic_load_n(&value_, __ATOMIC_SEQ_CST);
+    T value;
+    __atomic_load(&value_, &value, __ATOMIC_SEQ_CST);
+    return value;
   }
   void store(T value) {
     step();
-    __atomic_store_n(&value_, value, __ATOMIC_SEQ_CST);
+    __atomic_store(&value_, &value, __ATOMIC_SEQ_CST);
   }
   // Earlier accesses stay before it, but a later load may pass it.
   void store_release(T value) {
     step();
-    __atomic_store_n(&value_, value, __ATOMIC_RELEASE);
+    __atomic_store(&value_, &value, __ATOMIC_RELEASE);
   }
   T exchange(T value) {
     step();
