@@ -50,7 +50,8 @@ It was measured once, on a busy machine.
 | On TCP, with the library, on a drained host | 217 ms | 147 ms |
 
 In the last row the agent asked `/proc` for each socket's inode, to match the guests' records with the kernel's. Since then a record
-carries the socket's cookie, and the VMs are read one at a time.
+carries the socket's cookie, and the VMs are read one at a time. At 100,000 sockets the rounds still took 0.16 cores, and with 40 idle VMs
+0.3% of one. So unasked readings now get a 300th of a core at most, and a VM that had sent nothing is read every 40 s.
 
 ## Reasons
 

@@ -11,6 +11,8 @@ using Scope = sockets::TrafficReader::Scope;
 
 constexpr std::chrono::seconds kPeriod{10};
 constexpr std::chrono::milliseconds kFreshEnough{250};  // for an operator who is looking
+// A VM that had sent nothing sits out three turns.
+constexpr auto kRest = 3 * kPeriod + kPeriod / 2;
 constexpr std::chrono::seconds kPatience{1};
 // A VM can hold up its own reading for ever, and with it one thread.
 constexpr size_t kMostThreads = Registry::kMostVms;
@@ -34,9 +36,9 @@ TrafficMeter::TrafficMeter(asio::io_context& loop, const Registry& registry, con
 void TrafficMeter::read_periodically() {
   auto next = gauges_.upper_bound(read_last_);
   if (next == gauges_.end()) next = gauges_.begin();
-  if (next != gauges_.end()) {
+  if (next != gauges_.end() && Clock::now() >= allowance_.next_start()) {
     read_last_ = next->first;
-    request(next->second, Scope::kSenders);
+    if (Clock::now() >= next->second->rests_until) request(next->second, Scope::kSenders);
   }
   timer_.expires_after(gauges_.empty() ? kPatience : Clock::duration(kPeriod) / std::ssize(gauges_));
   timer_.async_wait([this](std::error_code cancelled) {
@@ -109,27 +111,39 @@ void TrafficMeter::begin_reading(const std::shared_ptr<Gauge>& gauge) {
   gauge->busy = true;
   const Scope scope = *gauge->wanted;
   gauge->wanted.reset();
-  errands_.add([gauge, scope] { return gauge->reader.read(scope); },
-               [this, gauge, listeners = std::exchange(gauge->listeners, {})](const Reading& reading) {
-                 gauge->busy = false;
-                 explainer_.refresh(gauge->vm.name, listeners.empty() ? kPeriod : kFreshEnough);
-                 count(gauge->vm, reading);
-                 for (const Listener& listener : listeners) listener(reading);
-                 begin_reading(gauge);
-               });
+  const auto read = [gauge, scope] {
+    const auto began = cpu_time();
+    sockets::Traffic traffic = gauge->reader.read(scope);
+    gauge->cost = cpu_time() - began;
+    return traffic;
+  };
+  errands_.add(read, [this, gauge, listeners = std::exchange(gauge->listeners, {})](const Reading& reading) {
+    const auto began = cpu_time();
+    gauge->busy = false;
+    explainer_.refresh(gauge->vm.name, listeners.empty() ? kPeriod : kFreshEnough);
+    gauge->rests_until = count(gauge->vm, reading) > 0 ? Clock::time_point() : Clock::now() + kRest;
+    if (listeners.empty()) allowance_.spend(gauge->cost + (cpu_time() - began));
+    for (const Listener& listener : listeners) listener(reading);
+    begin_reading(gauge);
+  });
 }
 
-void TrafficMeter::count(const control::VmSpec& vm, const Reading& reading) try {
+uint64_t TrafficMeter::count(const control::VmSpec& vm, const Reading& reading) try {
   const sockets::Traffic& traffic = reading.get();
   std::map<Cause, uint64_t> bytes{{Cause::kUnseen, traffic.unseen.bytes}};
   for (const auto& connection : traffic.connections) {
     if (connection.recent.bytes > 0)
       bytes[explainer_.explain(vm, connection).cause] += connection.recent.bytes;
   }
-  for (const auto& [cause, amount] : bytes)
+  uint64_t sum = 0;
+  for (const auto& [cause, amount] : bytes) {
     totals_.add_tcp_by_cause(vm.name, static_cast<size_t>(cause), amount);
+    sum += amount;
+  }
+  return sum;
 } catch (const std::system_error& error) {
   log::warning("traffic_not_counted", {{"vm", vm.name}, {"error", error.what()}});
+  return 0;
 }
 
 }  // namespace nearwire::agent

@@ -34,6 +34,8 @@ class TrafficMeter {
     uint64_t netns_cookie;
     sockets::TrafficReader reader;
     bool busy = false;
+    Clock::duration cost{};                                 // the CPU time of the last reading
+    Clock::time_point rests_until{};                        // before this it is read only on demand
     std::optional<sockets::TrafficReader::Scope> wanted{};  // of the next reading
     std::vector<Listener> listeners{};                      // likewise
   };
@@ -43,7 +45,8 @@ class TrafficMeter {
   void request(const std::shared_ptr<Gauge>& gauge, sockets::TrafficReader::Scope scope,
                Listener listener = {});
   void begin_reading(const std::shared_ptr<Gauge>& gauge);
-  void count(const control::VmSpec& vm, const Reading& reading);
+  // Returns the bytes that it has added.
+  uint64_t count(const control::VmSpec& vm, const Reading& reading);
 
   asio::io_context& loop_;
   const Registry& registry_;
@@ -51,6 +54,8 @@ class TrafficMeter {
   sockets::TrafficReader::Scope unasked_;  // of the readings that no command has asked for
   Explainer explainer_;
   Errands errands_;
+  // Readings that nobody has asked for get a 300th of a core. With very many sockets they come less often.
+  Allowance allowance_{std::chrono::milliseconds(50), 300};
   asio::steady_timer timer_;
   bool registry_changed_ = false;
   bool has_matched_ = false;
