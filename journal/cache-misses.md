@@ -1,5 +1,7 @@
 # Cache misses on the small-message path
 
+[The short path](short-path.md) continues this.
+
 ## The problem
 
 At Larkspur's peak the guest's `send`, `receive` and `harvest` took 18 to 23% of the time, copying apart: over 1 µs a

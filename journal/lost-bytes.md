@@ -1,5 +1,7 @@
 # A reader that dies on unread ring bytes
 
+Partly superseded. With [the state machine](socket-state-machine.md) a writer keeps its slot, and never waits for the agent.
+
 ## The problem
 
 A process that dies with bytes in its kernel's receive queue sends a reset. With the bytes in a ring it sends a FIN,

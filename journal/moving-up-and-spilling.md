@@ -1,5 +1,7 @@
 # When to move up, when to spill, and how to copy
 
+"Moving up" is superseded by [learning when rings pay](when-rings-pay.md), and "Spilling" by [how much a socket takes](flow-control.md).
+
 Figures are requests per CPU-second unless marked; the machines and the code are in
 [alternatives/guest-switches](alternatives/guest-switches/README.md).
 

@@ -1,0 +1,54 @@
+# One state machine for a socket
+
+This supersedes what [lost bytes](lost-bytes.md) says of a writer that waits for the agent, and of copying a ring when it is left.
+
+## The problem
+
+In 0.2.0 a socket's state was about 20 booleans, changed from 27 files that called each other in a cycle. One lock covered a socket's
+calls and the process's lock covered most transitions, and both were held across copies to the program's memory. Three wrong results
+came from that shape, and none could be fixed alone:
+
+- A copy that waited for a page, as with userfaultfd, held up every socket of the process, and could deadlock it.
+- Leaving a ring copied its unread bytes to private memory. That could fail, and it doubled them. A process near its memory limit was
+  killed by a migration.
+- A writer that left its slot waited for the agent to set reset-on-close on the reader's socket.
+
+## What we chose
+
+**Ten states and fourteen events**, listed at the top of `src/guest/socket/state.cpp`. A transition is a pure function with unit tests.
+`advance` applies it and rewrites the descriptor's word, whose low bits choose the direct, short or slow path. A transition calls nothing
+above it. It posts a bit of news, which the process's layer collects.
+
+**A turn for each direction.** Taking one is an exchange, and ending it is a plain store. A thread that holds the process's lock never
+waits for a turn. It tries, and otherwise leaves a chore for the holder, with a `membarrier` so that the plain store cannot miss it.
+
+**A sealed ring is drained in place.** The seal needs no turn and no memory. The socket keeps its slot until it has read the ring, and
+its own bytes are safe. The read position moved into the channel, and changes by compare-and-swap, so that a forked child can read too.
+With 90 MiB unread across a seal, the process's private memory peaked at 11 MiB.
+
+**The reader sets reset-on-close itself** at its next call, and the agent does for a reader that makes none. The writer keeps its slot
+until one of them has, and waits for neither.
+
+| Option | Verdict |
+|---|---|
+| No reference counts: `close` looks at every thread's note | Kept for the direct and short paths, which count nothing. For slow calls it would make each `close` cost a `membarrier` and a walk over all threads, so those count themselves as users |
+| A turn that ends with an exchange | No chores or barriers, but one more locked instruction in every call. Not built |
+| Copy at the seal, to memory reserved beforehand | The reservation is the doubling |
+| Keep a ledger of chunks in private memory | A forked child cannot share it. Records are chained in the channel, and checked as they are read |
+
+`tests/model/switch.pml` gained the direct path. It finds a reordering if either the barrier or the look at the notes is left out.
+
+## What went wrong
+
+- Handling the agent's notices after a call had been passed to the kernel hung `poll`. The notice opened a ring that the passed call knew
+  nothing of. Notices are now handled only before the path is chosen.
+- Two edges for `EPOLLOUT` were lost when rings ended under a held writer. Only the stream test of `tests/migration` found them.
+- Two facts were given the same bit in changes that were made side by side.
+- A child's claim on a channel is a lock on its bell, and closing any descriptor of that bell dropped it. The parent then discarded
+  bytes that the child was copying, and one run in ten of `Exec.AgainAndAgainWithTheStreamsInherited` got a reset. We first suspected the
+  hand-back, but the kernel's counters showed that none had taken place.
+
+## What is left
+
+A slot that is left to a child stays taken until the channel ends, if that child never reads it. Two processes that splice from one
+sealed ring at the same moment can both get the same bytes, since a pipe cannot give them back.

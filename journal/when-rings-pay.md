@@ -1,0 +1,55 @@
+# Learning when rings pay
+
+This supersedes "Moving up" in [moving up and spilling](moving-up-and-spilling.md).
+
+## The problem
+
+A connection was offered after 6 calls, or at its second request. Pairing costs as much as some tens of messages save, and a new channel as
+much as some hundreds. So connections of 1 to 20 requests paid, and ended. Making pairing faster made it worse, since more of them got as
+far as a slot: a prefork server went from 0.77 of TCP's requests per CPU-second in 0.2.0 to 0.41.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A fixed threshold as high as the cost | Never loses more than half, but loses that at one length. Every long connection starts late |
+| Offer by age | A short connection that waits for a slow server looks old |
+| The agent learns, and refuses | The offer itself is much of the cost |
+| **Each service learns its own threshold** | Chosen. The others were weighed by argument |
+
+A service is a listener, or an address that the process connects to. Its threshold starts at 6 points, doubles when an offered connection
+ends without having paid, and halves when one pays. A point is a call, or 16 KiB. The greatest threshold is 1,536 points, where a wasted
+offer is about a hundredth of the connection's cost. A listener's thresholds are in a page that its forked children share, since a child
+that serves one connection can learn nothing. `tests/guest/payoff_test.cpp` checks that no length, and no memoryless mix of lengths, loses
+more than a hundredth under these costs.
+
+Until its offer a socket takes the direct path, from its first call. That path sees no sizes, so every sixteenth call is a slow one, and so
+is any write of 256 KiB or more.
+
+## Numbers
+
+Requests per CPU-second over TCP's, as medians of three rounds of 1.5 s on 8 cores of a shared KVM guest: `nearwire bench short`, `connect`
+and `eager`.
+
+| Connections of 1 to 20 requests to a server that | Before | After |
+|---|---|---|
+| preforks | 0.41 | 1.01 |
+| passes descriptors | 0.83 | 1.02 |
+| forks for each | 0.66 | 0.81 |
+| execs for each | 0.75 | 0.70 |
+
+In the last two nothing is offered any more, and the agent is idle. What remains is the cost of starting a process under Nearwire.
+
+## NEARWIRE_EAGER
+
+It made a connection's first call wait for rings, even one that must not block. Two proxies then waited for each other. Now only a blocking
+call waits. A process that has lost 64 offers within a second also leaves its non-blocking sockets to the usual rule for the rest of it.
+
+| HAProxy with short connections and `splice` | Over TCP |
+|---|---|
+| Every connection is paired | 0.74, and the agent takes half a core |
+| Eagerness gives way | 0.88 |
+| The kernel checks a splice's pipe while the socket is on TCP, which saves three system calls | EAGER_NOW |
+
+Go's own tests then finished before they were paired, as all their sockets are non-blocking. They use `NEARWIRE_EAGER=wait`, which waits
+in every call.
