@@ -132,8 +132,8 @@ long send_record(Socket& socket, const Source& source, Thread& thread) {
     return kSlowPath;
   if (!source.gather(draft.bytes) || !ring.commit_once(draft, size, tail)) [[unlikely]]
     return abandon(ring, draft);
-  count_ring_bytes_written(socket, size, thread);
   notify(*socket.mapping, out.slot_index, ring.ring());
+  count_ring_bytes_written(socket, size, thread);  // last, so that no locked instruction waits for its lines
   if (is_near_end_of_pool(*ring.view().channel, draft.extent)) [[unlikely]]
     ask_for_more_room(*socket.mapping);
   return size;
