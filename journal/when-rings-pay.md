@@ -43,13 +43,14 @@ In the last two nothing is offered any more, and the agent is idle. What remains
 ## NEARWIRE_EAGER
 
 It made a connection's first call wait for rings, even one that must not block. Two proxies then waited for each other. Now only a blocking
-call waits. A process that has lost 64 offers within a second also leaves its non-blocking sockets to the usual rule for the rest of it.
+call waits. A process that has lost 64 offers within a second also leaves its non-blocking sockets to the usual rule for 10 s.
 
 | HAProxy with short connections and `splice` | Over TCP |
 |---|---|
 | Every connection is paired | 0.74, and the agent takes half a core |
 | Eagerness gives way | 0.88 |
-| The kernel checks a splice's pipe while the socket is on TCP, which saves three system calls | EAGER_NOW |
+| The kernel checks a splice's pipe while the socket is on TCP, which saves three system calls | 0.88 to 0.91 |
+| Eagerness gives way for 10 s, and not only for the rest of the second | EAGER_NOW |
 
 Go's own tests then finished before they were paired, as all their sockets are non-blocking. They use `NEARWIRE_EAGER=wait`, which waits
 in every call.

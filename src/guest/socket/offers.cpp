@@ -113,7 +113,7 @@ class EagerLosses {
       until_.store(rough_now() + kSecond);
       count_.store(0);
     }
-    count_.fetch_add(1);
+    if (count_.fetch_add(1) + 1 == kMostInASecond) until_.store(rough_now() + kPause);
   }
   [[nodiscard]] bool are_too_many() const {
     return count_.load() >= kMostInASecond && rough_now() < until_.load();
@@ -121,6 +121,7 @@ class EagerLosses {
 
  private:
   static constexpr uint32_t kMostInASecond = 64;
+  static constexpr int64_t kPause = 10 * kSecond;
   Atomic<int64_t> until_;
   Atomic<uint32_t> count_;
 };
