@@ -103,6 +103,8 @@ class Reception {
 
   // The ring has no more for now.
   Next after_ring() {
+    // Stale news must not disarm the ring. A quick writer would answer over TCP just then, and renew it.
+    if (socket_.kernel_news.is_set() && counts_are_equal()) refresh_kernel_news();
     if (!tcp_is_quiet()) return socket_.in.ring.disarm() ? begin_kernel_call() : Next::kLookAgain;
     if (transfer_.done > 0 && !(wait_all_ && may_block())) return Next::kReturn;
     if (may_block()) {
@@ -116,10 +118,10 @@ class Reception {
     return Next::kReturn;
   }
 
-  [[nodiscard]] bool tcp_is_quiet() const {
-    return socket_.in.tcp.known && !socket_.kernel_news.is_set() &&
-           socket_.in.ring.tcp_is_quiet(socket_.in.tcp.bytes);
+  [[nodiscard]] bool counts_are_equal() const {
+    return socket_.in.tcp.known && socket_.in.ring.tcp_is_quiet(socket_.in.tcp.bytes);
   }
+  [[nodiscard]] bool tcp_is_quiet() const { return !socket_.kernel_news.is_set() && counts_are_equal(); }
 
   // Cleared first, so that news which another thread hears meanwhile is not lost.
   bool refresh_kernel_news() {
