@@ -50,7 +50,7 @@ call waits. A process that has lost 64 offers within a second also leaves its no
 | Every connection is paired | 0.74, and the agent takes half a core |
 | Eagerness gives way | 0.88 |
 | The kernel checks a splice's pipe while the socket is on TCP, which saves three system calls | 0.88 to 0.91 |
-| Eagerness gives way for 10 s, and not only for the rest of the second | EAGER_NOW |
+| Eagerness gives way for 10 s, and not only for the rest of the second | 0.88, with rounds of 0.84 to 0.96 |
 
 Go's own tests then finished before they were paired, as all their sockets are non-blocking. They use `NEARWIRE_EAGER=wait`, which waits
 in every call.

@@ -5,3 +5,6 @@ set(socket ${PROJECT_SOURCE_DIR}/src/guest/socket)
 add_executable(guest_test payoff_test.cpp state_test.cpp turn_test.cpp ${socket}/state.cpp ${socket}/turn.cpp)
 target_link_libraries(guest_test GTest::gtest_main)
 add_test(NAME guest.units COMMAND guest_test)
+
+include(../support/pytest.cmake)
+add_pytest(guest.offers test_offers.py)

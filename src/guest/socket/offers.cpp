@@ -75,6 +75,16 @@ uint32_t points_to_offer(const Socket& socket) {
   return is_untaught ? std::max(points, kTrafficToSearch) : points;
 }
 
+// How many have been made since the last slow call.
+uint32_t take_direct_calls(Socket& socket) {
+  const auto allowed = static_cast<int32_t>(std::exchange(socket.offering.direct_calls, 0));
+  return allowed - std::clamp(socket.direct_calls_left, 0, allowed);
+}
+
+void add_traffic(Offering& offering, uint64_t points) {
+  offering.traffic = std::min<uint64_t>(offering.traffic + points, UINT16_MAX);
+}
+
 // Once a connection has been offered, it is known to last.
 bool has_enough_traffic(const Socket& socket) {
   return socket.offering.cookie != 0 || socket.offering.traffic >= points_to_offer(socket);
@@ -321,11 +331,15 @@ void allow_direct_calls(Socket& socket) {
   close_account_if_paid(socket);
   if (socket.path != Path::kDirect || socket.error.load() != 0) return;
   Offering& offering = socket.offering;
+  // If this call moved no bytes, it has counted no direct calls and made no offer. A loop that always finds
+  // its socket empty at the slow call must not be missed.
+  add_traffic(offering, take_direct_calls(socket));
+  const bool has_tried = std::exchange(offering.has_tried, false);
   uint32_t calls = kWithNothingToDo;
   if (socket.is(State::kFresh) && wants_slot(socket)) {
     // The call that makes up the points must be a slow one. If that one moved no bytes, the next is slow too.
     const uint32_t lacking = has_enough_traffic(socket) ? 0 : points_to_offer(socket) - offering.traffic;
-    const bool is_due = lacking <= 1 && offer_is_due(socket) && !offering.has_tried;
+    const bool is_due = lacking <= 1 && offer_is_due(socket) && !has_tried;
     calls = is_due || wants_session(socket) ? 0
             : lacking > 0                   ? std::min(lacking - 1, kBetweenLooks)
                                             : kBetweenLooks / 2;
@@ -353,8 +367,7 @@ void count_tcp_traffic(Socket& socket, size_t bytes, bool sent) {
   Offering& offering = socket.offering;
   if (sent) add_tcp_bytes(bytes);
   // This call stands for the direct ones before it.
-  const uint32_t calls = 1 + std::exchange(offering.direct_calls, 0) - std::max(socket.direct_calls_left, 0);
-  offering.traffic = std::min<uint64_t>(offering.traffic + calls * (1 + bytes / kBytesPerPoint), UINT16_MAX);
+  add_traffic(offering, (1 + take_direct_calls(socket)) * (1 + bytes / kBytesPerPoint));
   hurry_if_busy(offering, bytes);
   const bool due = has_enough_traffic(socket) && offer_is_due(socket);
   offering.has_tried = due;

@@ -81,7 +81,7 @@ struct Offering {
   uint8_t service;   // see payoff.hpp
   uint8_t level;     // the service's, when it was first offered
   uint16_t cost;     // the points that its rings must carry for that offer to pay, until they have
-  bool has_tried;    // the last slow call that moved bytes tried to offer it
+  bool has_tried;    // the slow call that is under way has tried to offer it
   bool was_awaited;  // NEARWIRE_EAGER has done all that it will for it
   bool was_parted;   // a sealed channel took it off rings that it had used
   struct {

@@ -1,0 +1,51 @@
+"""Which connections move to rings under the default settings."""
+
+import pytest
+from harness import PYTHON
+
+PORT = 7000
+
+# After each answer it finds its socket empty so many times, as an event loop does.
+SERVER = """
+import contextlib, select, socket, sys
+listener = socket.create_server(("", int(sys.argv[1])))
+while True:
+    with listener.accept()[0] as connection:
+        connection.setblocking(False)
+        while select.select([connection], [], []) and (request := connection.recv(100)):
+            connection.send(request)
+            for _ in range(int(sys.argv[2])):
+                with contextlib.suppress(BlockingIOError):
+                    connection.recv(100, socket.MSG_PEEK)
+"""
+
+CLIENT = """
+import socket, sys, time
+for requests in map(int, sys.argv[3:]):
+    with socket.create_connection(sys.argv[1:3]) as connection:
+        for _ in range(requests):
+            connection.send(b"x" * 100)
+            assert connection.recv(100) == b"x" * 100
+            time.sleep(0.0002)
+"""
+
+
+def ask(lab, lengths):
+    lab.run("vm1", PYTHON, "-c", CLIENT, lab.addr("vm0"), PORT, *lengths)
+
+
+def test_short_connections_stop_being_paired_and_a_long_one_still_is(make_lab):
+    lab = make_lab(1, 2)
+    lab.serve("vm0", PORT, PYTHON, "-c", SERVER, PORT, 0)
+    ask(lab, [10] * 200)
+    assert lab.totals()["paired_connections"] <= 5
+    with lab.on_rings():
+        ask(lab, [3000])
+
+
+@pytest.mark.parametrize("empty_reads", [0, 1, 2, 6])
+def test_no_rhythm_of_calls_hides_a_connection(make_lab, empty_reads):
+    lab = make_lab(1, 2)
+    lab.serve("vm0", PORT, PYTHON, "-c", SERVER, PORT, empty_reads)
+    with lab.on_rings():
+        ask(lab, [1500, 1500])
