@@ -10,8 +10,10 @@ namespace {
 
 // A hearth of n cores takes a load of n * kFull - kSlack. A small one needs a larger share to spare for the
 // same tail, as any queue with few servers does.
-constexpr double kFull = 0.9;
-constexpr double kSlack = 0.3;
+constexpr double kFull = 0.95;
+constexpr double kSlack = 0.4;
+// A single core also runs a request's parallel calls one after another, so it takes still less.
+constexpr double kMostOnOneCore = 0.3;
 // A smaller hearth must have this much more to spare, for this many plans in a row.
 constexpr double kMargin = 0.05;
 constexpr int kPatience = 3;
@@ -29,6 +31,10 @@ double total_load(const std::vector<Dweller>& dwellers) {
 
 size_t cores_for(double load) {
   return static_cast<size_t>(std::ceil((load + kSlack) / kFull));
+}
+
+size_t hearth_size_for(double load) {
+  return std::max<size_t>(cores_for(load), load > kMostOnOneCore ? 2 : 1);
 }
 
 void add_load(Loads& loads, const Dweller& dweller) {
@@ -89,7 +95,7 @@ void Planner::plan(std::vector<Dweller>& dwellers, std::span<const double> idle)
                                             [&](double sum, uint32_t core) { return sum + idle[core]; });
   // At least one core must stay idle, or gathering saves nothing.
   const auto most = static_cast<size_t>(std::max(std::round(free_cores) - 1, 0.0));
-  const size_t needed = cores_for(load);
+  const size_t needed = hearth_size_for(load);
 
   leave_occupied_core(dwellers, idle);
   if (hearth_.size() > most) hearth_.resize(most);
@@ -130,7 +136,7 @@ void Planner::add_core(std::span<const double> idle) {
 
 void Planner::shrink_if_roomy(std::vector<Dweller>& dwellers) {
   const std::span<const uint32_t> smaller(hearth_.data(), hearth_.size() - 1);
-  roomy_plans_ = cores_for(total_load(dwellers) + kMargin) <= smaller.size() ? roomy_plans_ + 1 : 0;
+  roomy_plans_ = hearth_size_for(total_load(dwellers) + kMargin) <= smaller.size() ? roomy_plans_ + 1 : 0;
   if (roomy_plans_ < kPatience) return;
   std::vector<Dweller> gathered = dwellers;
   if (settle(gathered, smaller) > kFull - kMargin) return;

@@ -19,7 +19,7 @@ constexpr uint32_t kPlansBetweenLooks = 4;
 // A late turn adds this to a thread's lateness, or twice this if it is twice as late. Any other takes 1 away.
 // So the process leaves after a few late turns in a row, but not for one stall of the whole machine.
 constexpr uint32_t kLatenessOfATurn = 4;
-constexpr uint32_t kMostLateness = 32;
+constexpr uint32_t kMostLateness = 20;
 // The process stays away for twice as long whenever it has to leave again within as long as it was away.
 constexpr int64_t kShortestAbsence = 20 * kMillisecond;
 constexpr int64_t kLongestAbsence = 2 * kSecond;
