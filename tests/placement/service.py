@@ -49,7 +49,7 @@ watched.register(sys.stdin, select.EPOLLIN)
 while True:
     for ready, _ in watched.poll():
         if ready == peer.fileno():
-            time.sleep(0.001 if address else 0)
+            time.sleep(0.002 if address else 0)
             peer.send(peer.recv(1))
         else:
             print(eval(input()), flush=True)

@@ -94,15 +94,15 @@ void Planner::plan(std::vector<Dweller>& dwellers, std::span<const double> idle)
   const double free_cores = std::accumulate(cores_.begin(), cores_.end(), load,
                                             [&](double sum, uint32_t core) { return sum + idle[core]; });
   // At least one core must stay idle, or gathering saves nothing.
-  const auto most = static_cast<size_t>(std::max(std::round(free_cores) - 1, 0.0));
+  const size_t most = std::clamp<size_t>(std::lround(free_cores), 1, cores_.size()) - 1;
   const size_t needed = hearth_size_for(load);
 
   leave_occupied_core(dwellers, idle);
   if (hearth_.size() > most) hearth_.resize(most);
-  while (hearth_.size() < std::min({needed, most, cores_.size()})) add_core(idle);
+  while (hearth_.size() < std::min(needed, most)) add_core(idle);
   bool fits = needed <= hearth_.size();
   while (fits && settle(dwellers, hearth_) > kFull) {
-    fits = hearth_.size() < std::min(most, cores_.size());
+    fits = hearth_.size() < most;
     if (fits) add_core(idle);
   }
   if (fits) return shrink_if_roomy(dwellers);
