@@ -28,12 +28,12 @@ class Budget : public TwoGuests {
   [[nodiscard]] int64_t granted() const { return host.agent.status().at("granted_bytes"); }
 };
 
-TEST_F(Budget, GrowthDoublesAndThenSlowsUntilTwoVmsHaveAThird) {
+TEST_F(Budget, GrowthGoesOnUntilTwoVmsHaveAThird) {
   EXPECT_EQ(client_seat().channel->header.block_limit.load(), 2);
-  for (const uint32_t blocks : {4, 8, 16, 32, 40, 50, 62}) EXPECT_EQ(grow(client, client_seat()), blocks);
-  const uint32_t most = grow(client, client_seat());
+  for (const uint32_t blocks : {4, 8, 16, 32}) EXPECT_EQ(grow(client, client_seat()), blocks);
+  uint32_t most = 32;
+  for (uint32_t before = 0; most > before;) before = std::exchange(most, grow(client, client_seat()));
   EXPECT_GT(most, 64);
-  EXPECT_EQ(grow(client, client_seat()), most);
   EXPECT_LE(granted(), kBudgetBytes / 3);
   ScriptedGuest third(host, 2);
   const Connection other = host.connect(0, 2);
@@ -71,7 +71,10 @@ TEST_F(Budget, APoolGrowsNoFurtherThanBothSidesHaveMapped) {
 TEST_F(Budget, GrowthHasAPriceOnceMemoryIsScarceAndAPoolWithNoShortagesShrinks) {
   channel::Channel& memory = *client_seat().channel;
   EXPECT_EQ(memory.demand.price.load(), 1);
-  while (grow(client, client_seat()) < 64) {
+  // What one VM holds beyond its sixteenth would not count.
+  while (grow(client, client_seat()) < 32) {
+  }
+  while (grow(server, server_seat()) < 64) {
   }
   EXPECT_TRUE(eventually([&] { return memory.demand.price.load() >= 16; }));
   // Bursts still reach the pool's end, but too rarely to pay for it.
@@ -141,7 +144,9 @@ TEST_F(Budget, LoweringItTakesEffectAtOnce) {
   EXPECT_TRUE(client_seat().sealed());
   EXPECT_EQ(granted(), 0);
   EXPECT_FALSE(pair(client, server, connection));
+  client.seats.clear();
   host.agent.call("budget", {{"bytes", nullptr}});
+  EXPECT_TRUE(attend_until(client, server, [&] { return !client.seats.empty(); })) << "the offers were kept";
   EXPECT_EQ(host.agent.status().at("budget_bytes"), kBudgetBytes);
 }
 

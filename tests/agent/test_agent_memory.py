@@ -26,8 +26,8 @@ input()
 print("read", sum(len(data) for peer in peers for data in iter(lambda: peer.recv(65536), b"")))
 """
 
-# Takes an address, a number of processes and of writes. Each process has a connection, and so a channel, of its
-# own. It writes as much of that as it can without blocking, slowly enough for its pool to grow.
+# Takes an address, a number of processes and of writes. Each process has a connection, and so a channel, of
+# its own. It writes as much of that as it can without blocking, slowly enough for its pool to grow.
 WRITERS = f"""
 import contextlib, os, socket, sys, time
 address, processes, writes = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])

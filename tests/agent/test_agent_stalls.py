@@ -15,7 +15,7 @@ import pytest
 from agent_helpers import ECHO_PEER, PORT, LoneAgent, host0, start_echo, wait_for_path
 from harness import NEARWIRE, PYTHON, Process, wait_until
 
-# Has bytes echoed until a line of input comes. Then leaves some unread in its ring, and prints its descriptor.
+# Has bytes echoed until a line of input comes. Then leaves some unread, and prints its descriptor.
 LEAVE_UNREAD = """
 import select, socket, sys
 connection = socket.create_connection((sys.argv[1], sys.argv[2]))

@@ -86,9 +86,9 @@ def test_bytes_that_were_unread_are_read_or_bring_a_reset(old_lab, folder, how, 
         "die": "os.kill(os.getpid(), 9)",
     }[reader_does]
     ending = "try: print(connection.recv(1))\nexcept ConnectionResetError: print('reset')"
-    lab = old_lab
-    reader = lab.serve("vm0", PORT, PYTHON, "-c", HOLD_UNREAD + "input()\n" + step, PORT, stdin=subprocess.PIPE)
-    writer = lab.start("vm1", PYTHON, "-c", SEND_UNREAD + ending, lab.addr("vm0"), PORT, stdin=subprocess.PIPE)
+    lab, piped = old_lab, {"stdin": subprocess.PIPE}
+    reader = lab.serve("vm0", PORT, PYTHON, "-c", HOLD_UNREAD + "input()\n" + step, PORT, **piped)
+    writer = lab.start("vm1", PYTHON, "-c", SEND_UNREAD + ending, lab.addr("vm0"), PORT, **piped)
     leave_unread(lab, reader, writer)
     upgrade(lab, folder, how)
     lab.migrate("vm1", "host1")
@@ -98,7 +98,7 @@ def test_bytes_that_were_unread_are_read_or_bring_a_reset(old_lab, folder, how, 
     assert writer.finish().strip() == ("reset" if reader_does == "die" else "b''")
 
 
-def test_new_programs_keep_their_rings_through_a_reload_under_the_old_supervisor(old_lab, folder, monkeypatch):
+def test_new_programs_keep_their_rings_in_a_reload_by_the_old_supervisor(old_lab, folder, monkeypatch):
     upgrade(old_lab, folder, "reload")
     with monkeypatch.context() as patch:
         patch.setattr(harness, "NEARWIRE", folder / "bin" / "nearwire")

@@ -67,6 +67,11 @@ ChannelTable::ChannelTable(asio::io_context& loop, std::shared_ptr<Quota> memory
       probe_interval_(probe_interval),
       shortest_probe_interval_(kSlowTick) {}
 
+bool ChannelTable::has_room_for(const HeldChannel::End& one, const HeldChannel::End& other) {
+  return find_with_room({one, other}) != nullptr || find_with_room({other, one}) != nullptr ||
+         affordable_floor({other, one});
+}
+
 void ChannelTable::place(std::array<Session*, 2> sessions, Pair pair) {
   HeldChannel::Ends ends{{{sessions[0], pair[0].lane}, {sessions[1], pair[1].lane}}};
   // An adopted channel keeps the sides that an earlier agent chose, so both orders are tried.
@@ -108,32 +113,43 @@ int ChannelTable::founder_of(const HeldChannel::Ends& ends) const {
   return rank(ends[1]) < rank(ends[0]) ? 1 : 0;
 }
 
-// Whole blocks may take an eighth of the budget, or of what a memory cgroup allows. The channels of a host
-// with thousands of them, which mostly carry one connection each, start from seeds.
+// Whole blocks may take an eighth of the budget, or of what a memory cgroup allows, and a VM's first few
+// channels have them in any case. The channels of a host with thousands of them, which mostly carry one
+// connection each, start from seeds.
 Pool::Floor ChannelTable::floor_for(const HeldChannel::Ends& ends) const {
   constexpr int64_t kBytes = Pool::bytes_of(Pool::Floor::kBlocks);
   const auto has_plenty = [](const HeldChannel::End& end) {
     MemoryGroup& group = end.session->memory_group();
     return 7 * (group.share()->held + kBytes) < group.room();
   };
-  const bool are_few = std::ssize(channels_) * kBytes < memory_->capacity / 8 && memory_->free() > 4 * kBytes;
+  const auto has_few = [this](const HeldChannel::End& end) {
+    return end.session->vm().founding_memory->held <= memory_->capacity / 512;
+  };
+  const bool are_few =
+      (std::ssize(channels_) * kBytes < memory_->capacity / 8 || std::ranges::all_of(ends, has_few)) &&
+      memory_->free() > 4 * kBytes;
   return are_few && std::ranges::all_of(ends, has_plenty) ? Pool::Floor::kBlocks : Pool::Floor::kSeed;
 }
 
-HeldChannel* ChannelTable::make(const HeldChannel::Ends& ends) try {
+std::optional<Pool::Floor> ChannelTable::affordable_floor(const HeldChannel::Ends& ends) const {
   for (const int side : {0, 1}) {
-    if (!may_have_another(*ends[side].session, ends[1 - side].session->vm())) return nullptr;
+    if (!may_have_another(*ends[side].session, ends[1 - side].session->vm())) return std::nullopt;
   }
-  const int founder = founder_of(ends);
-  const Vm& vm = ends[founder].session->vm();
+  const Vm& vm = ends[founder_of(ends)].session->vm();
   const int64_t room =
       std::min(vm.founding_memory->room() - HeldChannel::kFirstControlBytes, room_in_groups(ends));
   const Pool::Floor floor =
       room < Pool::bytes_of(Pool::Floor::kBlocks) ? Pool::Floor::kSeed : floor_for(ends);
   if (room < Pool::bytes_of(floor) || vm.descriptors->room() < HeldChannel::kFirstDescriptors ||
       channels_.size() >= ChannelFile::kMost) {
-    return nullptr;
+    return std::nullopt;
   }
+  return floor;
+}
+
+HeldChannel* ChannelTable::make(const HeldChannel::Ends& ends) try {
+  const std::optional<Pool::Floor> floor = affordable_floor(ends);
+  if (!floor) return nullptr;
   const ChannelName name{channel::kLayoutVersion,
                          next_id_++,
                          {ends[0].session->process().pid(), ends[1].session->process().pid()},
@@ -141,9 +157,9 @@ HeldChannel* ChannelTable::make(const HeldChannel::Ends& ends) try {
                          signer().id()};
   auto bells = base::in_netns(empty_netns_.get(), [] { return std::array{make_bell(), make_bell()}; });
   base::Descriptor memfd = make_channel_memfd(name);
-  HeldChannel& channel = enter(name.id, ends, std::make_shared<ChannelFile>(memfd.get()), founder);
+  HeldChannel& channel = enter(name.id, ends, std::make_shared<ChannelFile>(memfd.get()), founder_of(ends));
   channel.pool().set_price(price_for(channel.pool()));
-  channel.grant(std::move(memfd), std::move(bells), floor);
+  channel.grant(std::move(memfd), std::move(bells), *floor);
   return &channel;
 } catch (const std::runtime_error& error) {
   log::warning("channel_not_made", {{"error", error.what()}});
@@ -309,14 +325,26 @@ void ChannelTable::tick_within(Clock::duration delay) {
 // doubles with each 32nd of it.
 uint32_t ChannelTable::price_for(const Pool& pool) const {
   constexpr int64_t kHighest = 8192;
-  const int64_t parts = 32 * memory_->used / std::max<int64_t>(memory_->capacity, 1);
+  const int64_t parts = 32 * (memory_->used - hoarded_) / std::max<int64_t>(memory_->capacity, 1);
   const int64_t for_size = parts < 4 ? 1 : 3 * pool.blocks() * pool.blocks() / 2;
   const int64_t for_scarcity = int64_t{1} << (parts < 16 ? 0 : std::min<int64_t>(parts - 14, 16));
   return std::min(std::max(for_size, for_scarcity), kHighest);
 }
 
+// What VMs hold beyond a sixteenth of the budget each. It must not raise the price for the others.
+int64_t ChannelTable::count_hoarded() const {
+  std::unordered_set<const Vm*> vms;
+  for (const auto& [two, share] : between_vms_) vms.insert({two.first, two.second});
+  int64_t bytes = 0;
+  for (const Vm* vm : vms)
+    bytes +=
+        std::max<int64_t>(vm->founding_memory->held + vm->growth_memory->held - memory_->capacity / 16, 0);
+  return bytes;
+}
+
 void ChannelTable::tick() {
   timer_.expires_at(Clock::time_point::max());
+  hoarded_ = count_hoarded();
   if (Clock::now() >= next_tick_of_all_) tick_all();
   std::erase_if(grown_, [this](HeldChannel* channel) {
     channel->pool().tick(Pool::kLongestHold, floor_for(channel->ends()), price_for(channel->pool()));

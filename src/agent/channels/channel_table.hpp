@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <unordered_map>
 #include <unordered_set>
 #include <vector>
@@ -26,6 +27,7 @@ class ChannelTable {
                Conntrack& host_conntrack, std::chrono::seconds probe_interval, const std::string& key,
                Unplaced unplaced);
 
+  [[nodiscard]] bool has_room_for(const HeldChannel::End& one, const HeldChannel::End& other);
   // Finds or makes a channel for a verified connection. If there is no room, refuses both offers.
   void place(std::array<Session*, 2> sessions, Pair pair);
   void mapped(Session& session, const wire::Mapped& message);
@@ -68,12 +70,15 @@ class ChannelTable {
   [[nodiscard]] bool may_have_another(const Session& session, const Vm& peer) const;
   [[nodiscard]] int founder_of(const HeldChannel::Ends& ends) const;
   [[nodiscard]] Pool::Floor floor_for(const HeldChannel::Ends& ends) const;
+  // Empty if there is no room for a new channel.
+  [[nodiscard]] std::optional<Pool::Floor> affordable_floor(const HeldChannel::Ends& ends) const;
   [[nodiscard]] int64_t room_to_grow(const HeldChannel& channel, const Vm& payer) const;
 
   void tick_within(Clock::duration delay);
   void tick();
   void tick_all();
   [[nodiscard]] uint32_t price_for(const Pool& pool) const;
+  [[nodiscard]] int64_t count_hoarded() const;
   void probe();
 
   HeldChannel::Commons commons_;
@@ -86,6 +91,7 @@ class ChannelTable {
   std::unordered_map<const Session*, OfSession> by_session_;
   std::map<TwoVms, std::shared_ptr<Share>> between_vms_;
   std::unordered_set<HeldChannel*> grown_;  // those whose pools are above their floor
+  int64_t hoarded_ = 0;                     // as of the last tick
   uint64_t next_id_;
   uint64_t next_to_audit_ = 0;  // an id
   asio::steady_timer timer_;

@@ -13,7 +13,7 @@ void wake_sleepers(channel::Atomic<uint32_t>& sleeping) {
   syscall(SYS_futex, &sleeping, FUTEX_WAKE, INT_MAX, nullptr, nullptr, 0);
 }
 
-void Sealing::add_side(int side, Session& session, std::shared_ptr<ResetOnClose> unread) {
+void Sealing::add_side(int side, Session& session, const std::shared_ptr<ResetOnClose>& unread) {
   sides_[side] = {session.pager(), nullptr, session.vm().seals_under_way()};
   if (unread->empty()) return;
   sides_[side].unread = unread;

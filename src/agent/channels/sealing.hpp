@@ -41,7 +41,7 @@ class Sealing : public std::enable_shared_from_this<Sealing> {
       : file_(std::move(file)), slots_(std::move(slots)), timer_(loop) {}
 
   // Once for each side, before `start`. The session may end at once afterwards.
-  void add_side(int side, Session& session, std::shared_ptr<ResetOnClose> unread);
+  void add_side(int side, Session& session, const std::shared_ptr<ResetOnClose>& unread);
   void start(Errands& file_errands);
 
  private:

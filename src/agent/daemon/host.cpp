@@ -72,7 +72,7 @@ Host::Host(asio::io_context& loop, Briefing briefing, int totals_file,
                }),
       peer_finder_(loop, briefing_.settings, crashes_),
       registry_(
-          loop, quotas_, guests_, totals_, crashes_,
+          loop, quotas_, guests_, crashes_,
           [this] {
             meter_.follow_registry();
             save();

@@ -16,7 +16,7 @@ Guests::Guests(asio::io_context& loop, const Quotas& quotas, RunningTotals& tota
       totals_(totals),
       channels_(loop, quotas.memory, totals, host_conntrack_, probe_interval, lease_key,
                 [this](Session& session, const wire::Offer& message) { pairing_.restore(session, message); }),
-      pairing_(channels_, policy_, host_conntrack_),
+      pairing_(loop, channels_, policy_, host_conntrack_),
       hand_backs_(state_folder) {}
 
 std::shared_ptr<Door> Guests::make_door(Vm& vm) {

@@ -147,6 +147,7 @@ std::optional<Pairing::Offer> Pairing::find(const Session* session, int descript
 }
 
 void Pairing::erase(Offer offer) {
+  postponed_.erase({offer->second.session, offer->second.message.descriptor});
   by_descriptor_.erase({offer->second.session, offer->second.message.descriptor});
   misnamed_.erase({flow_of(offer->second.message).local, offer->second.serial});
   offers_.erase(offer);
@@ -188,6 +189,33 @@ void Pairing::try_to_pair_later(Offer offer) {
   });
 }
 
+// If these were refused, a host with a spent budget would do nothing but hear them again.
+void Pairing::postpone(Offer one, Offer other) {
+  for (Entry* entry : {&one->second, &other->second}) {
+    if (entry->inspection == Inspection::kPassed)
+      entry->inspection = Inspection::kNotDone;  // it would grow stale
+    if (std::exchange(entry->was_postponed, true)) continue;
+    entry->session->send(wire::Refuse{
+        .reason = static_cast<uint32_t>(Reason::kBudget), .token = entry->message.token, .is_kept = 1});
+  }
+  if (postponed_.empty()) retry_postponed_later();
+  postponed_.emplace(one->second.session, one->second.message.descriptor);
+}
+
+void Pairing::retry_postponed_later() {
+  static constexpr size_t kMostAtOnce = 256;
+  retry_timer_.expires_after(std::chrono::milliseconds(250));
+  retry_timer_.async_wait([this](std::error_code cancelled) {
+    if (cancelled) return;
+    for (size_t left = std::min(postponed_.size(), kMostAtOnce); left > 0; --left) {
+      const auto next = postponed_.upper_bound(retried_last_);
+      retried_last_ = postponed_.extract(next == postponed_.end() ? postponed_.begin() : next).value();
+      try_to_pair_later(by_descriptor_.at(retried_last_));
+    }
+    if (!postponed_.empty()) retry_postponed_later();
+  });
+}
+
 // True if the offer needs no inspection, or no more. Otherwise pairing goes on when there is a verdict.
 bool Pairing::inspect(Offer offer) {
   Entry& entry = offer->second;
@@ -220,6 +248,8 @@ void Pairing::try_to_pair(Offer offer) {
       reject(other, Reason::kOneProcess);
       return reject(offer, Reason::kOneProcess);
     }
+    if (!channels_.has_room_for({ours.session, ours.message.lane}, {theirs.session, theirs.message.lane}))
+      return postpone(offer, other);
     const bool ours_passed = inspect(offer);
     if (!inspect(other) || !ours_passed) continue;
     if (!is_true(*ours.session, ours.message)) return reject(offer, Reason::kUnverified);

@@ -14,8 +14,8 @@ namespace nearwire::agent {
 // The offers that wait for their other end, and the decision that two of them are one connection.
 class Pairing {
  public:
-  Pairing(ChannelTable& channels, const Policy& policy, Conntrack& host_conntrack)
-      : channels_(channels), policy_(policy), host_conntrack_(host_conntrack) {}
+  Pairing(asio::io_context& loop, ChannelTable& channels, const Policy& policy, Conntrack& host_conntrack)
+      : channels_(channels), policy_(policy), host_conntrack_(host_conntrack), retry_timer_(loop) {}
 
   // Replaces the session's earlier offer of that descriptor.
   void offer(Session& session, const wire::Offer& message);
@@ -53,6 +53,7 @@ class Pairing {
     Claim claim;
     uint64_t serial;
     Inspection inspection = Inspection::kNotDone;
+    bool was_postponed = false;  // its guest has been told that there is no room
   };
   // A false offer must not displace the true one, so a key may have several.
   using Offers = std::multimap<Key, Entry>;
@@ -72,6 +73,8 @@ class Pairing {
   void try_to_pair(Offer offer);
   void try_to_pair_later(Offer offer);
   bool inspect(Offer offer);
+  void postpone(Offer one, Offer other);
+  void retry_postponed_later();
 
   ChannelTable& channels_;
   const Policy& policy_;
@@ -82,6 +85,10 @@ class Pairing {
   std::map<std::pair<sockets::Endpoint, uint64_t>, Offer> misnamed_;
   Addresses near_;
   std::set<const Session*> told_of_far_;
+  // Offers whose pairs wait for room in the budget, as in `by_descriptor_`. They are tried again in rotation.
+  std::set<std::pair<const Session*, int>> postponed_;
+  std::pair<const Session*, int> retried_last_{};
+  asio::steady_timer retry_timer_;
   uint64_t serials_ = 0;
 };
 

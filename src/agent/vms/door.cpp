@@ -28,7 +28,7 @@ void prove_identity(int socket) {
   const ucred callers{credentials_of_peer(socket).pid, 0, 0};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof callers)> control{};
   const msghdr header{nullptr, 0, &body, 1, control.data(), control.size(), 0};
-  cmsghdr& part = *CMSG_FIRSTHDR(&header);
+  cmsghdr& part = *reinterpret_cast<cmsghdr*>(control.data());
   part.cmsg_len = CMSG_LEN(sizeof callers);
   part.cmsg_level = SOL_SOCKET;
   part.cmsg_type = SCM_CREDENTIALS;

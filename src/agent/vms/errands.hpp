@@ -7,6 +7,7 @@
 #include <asio/post.hpp>
 #include <future>
 #include <memory>
+#include <optional>
 #include <type_traits>
 
 namespace nearwire::agent {
@@ -27,7 +28,7 @@ class Errands {
   // `then` is called on the loop afterwards, with a std::future that holds the job's result or exception.
   template <typename Job, typename Then>
   void add(Job job, Then then) {
-    add([&loop = loop_, job = std::make_unique<Job>(std::move(job)), then = std::move(then)]() mutable {
+    add([&loop = loop_, job = std::optional<Job>(std::move(job)), then = std::move(then)]() mutable {
       std::packaged_task<std::invoke_result_t<Job&>()> task(std::ref(*job));
       task();
       job.reset();

@@ -317,7 +317,7 @@ void Registry::close(Member& member) {
   guests_.dismiss(*member.vm);
 }
 
-void Registry::depart(const std::string& name, const std::string& destination, Departed done) {
+void Registry::depart(const std::string& name, const std::string& destination, const Departed& done) {
   const auto began = Clock::now();
   Vm& leaving = vm(name);
   Member& member = members_.at(name);

@@ -32,12 +32,11 @@ class Registry {
   };
 
   // `changed` is called when `records` would answer differently.
-  Registry(asio::io_context& loop, Quotas quotas, Guests& guests, RunningTotals& totals,
-           fleet::CrashMonitor& crashes, std::function<void()> changed, Rota::Delayed delayed)
+  Registry(asio::io_context& loop, const Quotas& quotas, Guests& guests, fleet::CrashMonitor& crashes,
+           std::function<void()> changed, Rota::Delayed delayed)
       : rota_(loop, std::move(delayed)),
-        quotas_(std::move(quotas)),
+        quotas_(quotas),
         guests_(guests),
-        totals_(totals),
         crashes_(crashes),
         changed_(std::move(changed)) {}
 
@@ -49,7 +48,7 @@ class Registry {
   uint64_t roll_back_departure(const std::string& name);
   // `done` is called once nothing is left to seal, with an empty text or with what has gone wrong.
   using Departed = std::function<void(const std::string& error)>;
-  void depart(const std::string& name, const std::string& destination, Departed done);
+  void depart(const std::string& name, const std::string& destination, const Departed& done);
   void remove(const std::string& name, Exit exit = Exit::kStopped);
   // Before the agent ends. Sends every connection back to TCP, unless a successor is to adopt the channels.
   // Calls `done` when no seal is under way.
@@ -73,7 +72,6 @@ class Registry {
   Rota rota_;
   Quotas quotas_;
   Guests& guests_;
-  RunningTotals& totals_;
   fleet::CrashMonitor& crashes_;
   std::function<void()> changed_;
   std::map<std::string, Member> members_;

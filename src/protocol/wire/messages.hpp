@@ -121,11 +121,13 @@ struct Attach {
   uint64_t token;
 };
 
-// The agent has dropped the offer. The guest offers again later, ever less often, if traffic goes on.
+// As a rule the agent has dropped the offer. The guest offers again later, ever less often, if traffic goes
+// on.
 struct Refuse {
   Type type = Type::kRefuse;
   uint32_t reason;  // a Reason
   uint64_t token;
+  uint64_t is_kept = 0;  // 1 if the agent keeps the offer after all, and pairs it when there is room
 };
 
 // No VM on this host has the address that an offer named (far_addresses.hpp). The agent keeps that offer.
