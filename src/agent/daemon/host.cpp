@@ -110,11 +110,11 @@ void Host::flush() {
   guests_.hand_backs().await_idle(std::chrono::seconds(1));
   crashes_.flush();
   count_bytes();
+  copy_totals();
   disk_.await_idle(std::chrono::milliseconds(500));
 }
 
-void Host::count_bytes() {
-  guests_.count();
+void Host::copy_totals() {
   if (auto copy = totals_.take_copy()) {
     const std::filesystem::path folder = briefing_.invocation.state_folder;
     disk_.replace_file(folder / kTotalsFileName, std::move(*copy), S_IRUSR | S_IWUSR);

@@ -26,8 +26,9 @@ class Host {
   uint64_t take_command_count() { return std::exchange(commands_, 0); }
 
   void save();
-  // Brings the running totals up to date, and their copy in the state folder.
-  void count_bytes();
+  void count_bytes() { guests_.count(); }
+  // Has the running totals written to the state folder, for the next supervisor.
+  void copy_totals();
   // Whether the command `reload` has just been given.
   [[nodiscard]] bool expects_reload() const { return Clock::now() < reload_expected_until_; }
   // Begins the worker's end, and calls `done` when no seal is under way. `flush` follows that.

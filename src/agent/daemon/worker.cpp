@@ -21,6 +21,9 @@ namespace {
 constexpr int kTether = STDIN_FILENO;
 // Bounds what is lost from the totals if a process ends just while no worker is there.
 constexpr int kBeatsBetweenCounts = 2;
+// Each of these wakes another thread, which on a busy host costs far more than its work.
+constexpr int kBeatsBetweenChecks = 3;
+constexpr int kBeatsBetweenCopies = 10;
 constexpr int kBeatsBetweenTrims = 60;
 constexpr std::chrono::seconds kLongestEnd{1};
 
@@ -101,7 +104,8 @@ class Worker {
     ++beats_;
     if (beats_ % kBeatsBetweenCounts == 0) host_.count_bytes();
     if (beats_ % kBeatsBetweenTrims == 0) malloc_trim(0);
-    control_->check();
+    if (beats_ % kBeatsBetweenChecks == 0) control_->check();
+    if (beats_ % kBeatsBetweenCopies == 0) host_.copy_totals();
     heart_.expires_after(kHeartbeat);
     heart_.async_wait([this](std::error_code) { beat(); });
   }
