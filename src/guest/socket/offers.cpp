@@ -412,7 +412,10 @@ void accept_slot(const wire::Attach& message) {
 }
 
 void accept_refusal(const wire::Refuse& message) {
-  if (Socket* socket = offered_socket(message.token)) back_off(*socket, static_cast<Reason>(message.reason));
+  Socket* socket = offered_socket(message.token);
+  if (socket == nullptr) return;
+  if (message.is_kept != 0) return record_of(*socket).reason.store_release(message.reason);
+  back_off(*socket, static_cast<Reason>(message.reason));
 }
 
 void void_offers() {
