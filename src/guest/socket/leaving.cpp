@@ -237,6 +237,12 @@ bool save_unread(Socket& socket, int descriptor) {
   return true;
 }
 
+void join_in_saving(Socket& socket) {
+  channel::Slot* slot = socket.slot.load();
+  if (slot == nullptr || !channel::is_frozen(socket.incoming(*slot))) return;
+  lock_and_end_rings(socket, save_unread(socket, socket.descriptor) ? Cause::kChoice : Cause::kNonsense);
+}
+
 void end_rings(Socket& socket, Cause cause) {
   if (socket.slot.load() == nullptr) return;
   if (cause != Cause::kChoice) {

@@ -68,6 +68,8 @@ inline void begin_use(Socket& socket) {
 // there is no memory. It waits for the receiving turn, so no lock should be held. The child of a vfork may
 // call it with a descriptor of its own.
 bool save_unread(Socket& socket, int descriptor);
+// Saves them if another holder has, since what the holders share is then in the saved bytes' marks.
+void join_in_saving(Socket& socket);
 
 // The rest need process_lock, and never wait for a turn.
 

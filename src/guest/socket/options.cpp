@@ -92,6 +92,7 @@ HeldOptions with_change(HeldOptions programs, const Call& call, int descriptor) 
 }
 
 long set_held_option(Socket& socket, const Call& call) {
+  join_in_saving(socket);
   if (socket.saved.load() != nullptr) {
     const InTurn turn(socket, socket.in.turn);
     SavedBytes* saved = socket.saved.load();

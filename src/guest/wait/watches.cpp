@@ -176,6 +176,12 @@ bool is_ready_for(const EpollSet& set, const Socket& socket, uint32_t events) {
          ((events & EPOLLONESHOT) == 0 || set.bells_apart >= 0);
 }
 
+// Bytes raise an edge even if they are read before the next wait. The slot's mark would have told of them.
+bool has_missed_arrivals(const Watch& watch, const Socket& socket) {
+  const uint32_t missed = channel::distance(watch.arrivals, ring_arrivals(socket));
+  return (watch.events & kReadable) != 0 && missed > 0 && missed < channel::kPositionMask / 2;
+}
+
 // Gives the watch to the guest or to the kernel, as its socket now requires. `may_hear` is false if its ring
 // must stay shut in any case. Returns whether the watch has news.
 bool choose_reporter(Watch& watch, Socket& socket, bool may_hear) {
@@ -188,6 +194,7 @@ bool choose_reporter(Watch& watch, Socket& socket, bool may_hear) {
   // already.
   const bool hides_errors = (watch.shot == Shot::kFired && watch.kernel_events != 0) || watch.has_shown_reset;
   const bool was_guests = watch.is_guests;
+  watch.has_edge |= was_guests && socket.slot.load() == nullptr && has_missed_arrivals(watch, socket);
   make_guests(watch, (hears || knows_more || hides_errors) && watch.shot != Shot::kUnknown);
   if (!watch.is_guests) {
     if ((watch.events & EPOLLONESHOT) != 0 && watch.shot == Shot::kArmed) watch.shot = Shot::kUnknown;

@@ -1,4 +1,5 @@
 // A child holds its parent's sockets. Until it uses one, that socket stays on its rings.
+#include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -187,6 +188,28 @@ CASE(Child, AndItsProgramAndItsSiblingShareOnePosition) {
   EXPECT_TAKES(a, "two ");
   EXPECT_EQ(take(b, 100), "four");
   warm_up(a, b);
+}
+
+CASE(Child, ThatReadsEverythingLeavesItsParentTheEdge) {
+  const int epoll = epoll_create1(EPOLL_CLOEXEC);
+  epoll_event event{EPOLLIN | EPOLLOUT | EPOLLET, {}};
+  must(epoll_ctl(epoll, EPOLL_CTL_ADD, b, &event), "epoll_ctl");
+  warm_up(a, b);
+  EXPECT_GIVES(epoll_wait(epoll, &event, 1, 0), 1);
+  put(a, "unread");
+  EXPECT_EQ(exit_status(in_child([&] { EXPECT_TAKES(b, "unread"); })), 0);
+  EXPECT_GIVES(recv(b, scratch, 1, MSG_DONTWAIT), -EAGAIN);
+  EXPECT_GIVES(epoll_wait(epoll, &event, 1, 0), 1);
+}
+
+CASE(Child, WhoseProgramReadsEverythingLeavesItsParentACleanClose) {
+  const Bystander child([&] { execl(ECHO_PROGRAM, "echo", std::to_string(b).c_str(), "6", nullptr); });
+  put(a, "unread");
+  child.go();
+  set_option(b, SO_OOBINLINE, 1);
+  EXPECT_GIVES(close(b), 0);
+  EXPECT_TAKES(a, "unread");
+  EXPECT_GIVES(read(a, scratch, 1), 0);
 }
 
 HEAVY_CASE(Child, AndItsParentReadEachByteOnce) {
