@@ -20,10 +20,10 @@
 namespace nearwire::front {
 namespace {
 
-NEARWIRE_HIDDEN hidden_execve{"execve", nullptr};
-NEARWIRE_HIDDEN hidden_execvpe{"execvpe", nullptr};
-NEARWIRE_HIDDEN hidden_posix_spawn{"posix_spawn", nullptr};
-NEARWIRE_HIDDEN hidden_posix_spawnp{"posix_spawnp", nullptr};
+NEARWIRE_HIDDEN hidden_execve{"execve"};
+NEARWIRE_HIDDEN hidden_execvpe{"execvpe"};
+NEARWIRE_HIDDEN hidden_posix_spawn{"posix_spawn"};
+NEARWIRE_HIDDEN hidden_posix_spawnp{"posix_spawnp"};
 
 enum class Lookup { kPath, kName };
 

@@ -28,15 +28,15 @@ class Symbols {
   }
 
   // The default version of a function that the object defines, or null.
-  [[nodiscard]] void* find(std::string_view name) const {
+  [[nodiscard]] void* find(const Hidden& function) const {
     if (symbols_ == nullptr || names_ == nullptr) return nullptr;
-    const auto [first, last] = candidates(name);
+    const auto [first, last] = candidates(function.hash);
     for (uint32_t index = first; index < last; ++index) {
       constexpr uint16_t kNotDefault = 0x8000;
       const Elf64_Sym& symbol = symbols_[index];
       if (symbol.st_shndx != SHN_UNDEF && ELF64_ST_TYPE(symbol.st_info) == STT_FUNC &&
           (versions_ == nullptr || (versions_[index] & kNotDefault) == 0) &&
-          name == names_ + symbol.st_name) {
+          function.name == names_ + symbol.st_name) {
         return guest::pointer<void>(guest::word(base_ + symbol.st_value));
       }
     }
@@ -51,10 +51,11 @@ class Symbols {
   }
 
   // The range of symbols with the name's hash. An object with only the older kind of table is searched whole.
-  [[nodiscard]] std::pair<uint32_t, uint32_t> candidates(std::string_view name) const {
+  [[nodiscard]] std::pair<uint32_t, uint32_t> candidates(uint32_t hash) const {
     if (gnu_table_ == nullptr || gnu_table_[0] == 0) return {0, old_table_ != nullptr ? old_table_[1] : 0};
-    uint32_t hash = 5381;
-    for (const char letter : name) hash = hash * 33 + letter;
+    // A filter of two bits for each name spares most objects' other pages.
+    const uint64_t filter = reinterpret_cast<const uint64_t*>(gnu_table_ + 4)[hash / 64 % gnu_table_[2]];
+    if ((filter >> hash % 64 & filter >> (hash >> gnu_table_[3]) % 64 & 1) == 0) return {0, 0};
     const uint32_t bucket_count = gnu_table_[0];
     const uint32_t first_hashed = gnu_table_[1];
     const uint32_t* buckets = gnu_table_ + 4 + size_t{2} * gnu_table_[2];
@@ -82,7 +83,7 @@ void look_up(std::span<Hidden> functions) {
     }
     const Symbols symbols(object);
     for (Hidden& function : functions) {
-      if (function.address == nullptr) function.address = symbols.find(function.name);
+      if (function.address == nullptr) function.address = symbols.find(function);
     }
     return std::ranges::count(functions, nullptr, &Hidden::address) != 0;
   });

@@ -10,6 +10,7 @@
 
 #include <cerrno>
 #include <span>
+#include <string_view>
 
 // A program may have a dynamic linker and no libc.
 #pragma weak dl_iterate_phdr
@@ -36,8 +37,13 @@ bool is_this_library(const dl_phdr_info& object);
 
 // The definition of a function that this library's own definition hides.
 struct Hidden {
-  const char* name;
-  void* address;  // null until it has been found
+  consteval explicit Hidden(const char* function) : name(function) {
+    for (const char letter : name) hash = hash * 33 + letter;
+  }
+
+  std::string_view name;
+  uint32_t hash = 5381;     // as in a GNU hash table
+  void* address = nullptr;  // until it has been found
 
   // If no object has the function, gives one that fails with ENOSYS.
   void* get();
@@ -48,6 +54,6 @@ struct Hidden {
 void find_hidden_functions();
 
 #define NEARWIRE_HIDDEN \
-  [[gnu::section("nearwire_hidden"), gnu::used, gnu::aligned(alignof(Hidden))]] static Hidden
+  [[gnu::section("nearwire_hidden"), gnu::used, gnu::aligned(alignof(Hidden))]] constinit static Hidden
 
 }  // namespace nearwire::front

@@ -135,7 +135,7 @@ nearwire_pull_\name:
 )");
 
 #define NEARWIRE_TRIGGER(name, needs_guest)                                           \
-  NEARWIRE_HIDDEN hidden_##name{#name, nullptr};                                      \
+  NEARWIRE_HIDDEN hidden_##name{#name};                                               \
   extern "C" {                                                                        \
   [[gnu::visibility("hidden")]] extern char nearwire_pull_##name[];                   \
   Trigger nearwire_trigger_##name{nearwire_pull_##name, &hidden_##name, needs_guest}; \
