@@ -172,6 +172,7 @@ long receive_records(Socket& socket, Target& target, bool dont_wait) {
     return -EAGAIN;
   }
   __builtin_prefetch(ring.view().channel, 1);
+  __builtin_prefetch(&socket.out, 1);  // for the reply
   bool has_begun = false;
   uint32_t count =
       ring.read_only_record(tail, target.size(), [&](const unsigned char* bytes, uint32_t length) {
