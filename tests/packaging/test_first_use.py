@@ -49,4 +49,5 @@ def test_three_commands(package, folder):
         wait_until(lambda: machine.shell("nearwire ss db client").stdout.count(" shm ") == 100, "100 ends")
         machine.wait_for_ring_traffic()
         print(machine.shell("nearwire status; nearwire vm list").stdout)
-        machine.shell("podman rm --force --time 0 db client")
+        # The client would end by itself without its server, in the middle of its removal.
+        machine.shell("podman rm --force --time 0 client; podman rm --force --time 0 db")
