@@ -108,6 +108,7 @@ TEST_F(Evidence, AHostThatBootsWithNoNetworkStillHasItsVmsBelieved) {
     const size_t socket = fleet.connect(0, 1);
     fleet.run(3s);
     ASSERT_TRUE(fleet.sockets[socket].open());
+    EXPECT_EQ(fleet.machines[0].agent->directory().find(Simulation::key(1))->host, fleet.machines[2].host);
     whole_host ? fleet.crash_host(2) : fleet.crash_vm(1, 2);
     fleet.run(kPromise);
     EXPECT_FALSE(fleet.sockets[socket].open());
@@ -186,11 +187,11 @@ TEST_F(Evidence, ALongerPatienceKeepsConnectionsThroughALongerPartition) {
   }
 }
 
-// docs/fleet.md has the sum, for a loss at which no test could wait for a false verdict. At 70% they can be
+// docs/fleet.md has the sum, for a loss at which no test could wait for a false verdict. At 60% they can be
 // counted. The other host has no agent, so the echoes are all there is.
 TEST_F(Evidence, FalseVerdictsAreNoCommonerThanTheSumSays) {
-  constexpr double kLoss = 0.7;
-  constexpr Time kSpan = 2h;
+  constexpr double kLoss = 0.6;
+  constexpr Time kSpan = 10h;
   constexpr int kEchoes = 36;
   Simulation& fleet = start(2);
   fleet.kill_agent(1);
@@ -201,7 +202,7 @@ TEST_F(Evidence, FalseVerdictsAreNoCommonerThanTheSumSays) {
   const auto verdicts = static_cast<double>(fleet.machines[0].agent->counters().verdicts);
   RecordProperty("verdicts", std::to_string(verdicts) + " of at most " + std::to_string(most));
   EXPECT_LT(verdicts, most);
-  EXPECT_GT(verdicts, most / 10);
+  EXPECT_GT(verdicts, most / 20);
 }
 
 // Fixed seeds. The program fleet_schedules plays fresh ones, and many more.

@@ -75,16 +75,22 @@ def print_delays(lab, kind):
     print(f"Before that, the lab took up to {max(waits):.3f} s to cut the link")
 
 
+def verdicts(lab):
+    return sum(fleet["host_verdicts"] for fleet in fleets(lab))
+
+
 def main(hosts, vms):
     with Lab(hosts, vms) as lab:
         wait_until(
             lambda: all(fleet["reachable_hosts"] == hosts for fleet in fleets(lab)), "the fleet to form"
         )
         time.sleep(3)
+        # A host that the lab starts late is rightly judged by those that started first.
+        before = verdicts(lab)
         pids = workers(lab)
         print_cost("Idle", pids, lambda: time.sleep(20))
         print_cost("100 migrations", pids, lambda: migrate_about(lab))
-        print("False verdicts:", sum(fleet["host_verdicts"] for fleet in fleets(lab)))
+        print("False verdicts:", verdicts(lab) - before)
         print_cost("8 VM crashes", pids, lambda: print_delays(lab, "VM"))
         print_delays(lab, "Host")
 

@@ -90,7 +90,8 @@ void Referee::take_moment() {
     const Simulation::Machine& machine = fleet_.machines[host];
     const bool slow = machine.queue_in + machine.queue_out > 0ms ||
                       std::max(machine.sent_until, machine.received_until) > fleet_.now;
-    moment.hosts.push_back({machine.working(), machine.agent_cut_off, slow, machine.host.boot});
+    moment.hosts.push_back({machine.working(), machine.agent_cut_off, slow,
+                            machine.queue_in + machine.queue_out, machine.host.boot});
     for (size_t to = 0; to < fleet_.machines.size(); ++to) moment.open.push_back(fleet_.is_open(host, to));
     for (const auto& [key, vm] : machine.vms) {
       moment.runs[vm.run].registered_at.push_back(host);
@@ -126,8 +127,7 @@ std::span<const Referee::Moment> Referee::moments(Time from, Time until) const {
 // True in any of three cases. The host could be heard through somebody for all of the time in which everybody
 // is asked. Or everybody could hear it for a while, less than a second and a quarter ago, and no loss has
 // lengthened the cut. Or a host did hear it lately, and has been within the judge's reach since.
-bool Referee::was_heard(size_t judge, size_t host) const {
-  const Time now = fleet_.now;
+bool Referee::was_heard_before(size_t judge, size_t host, Time now) const {
   if (std::ranges::all_of(moments(now - 750ms, now - 100ms),
                           [&](const Moment& moment) { return moment.hears_by_anyone(judge, host); }))
     return true;
@@ -147,6 +147,24 @@ bool Referee::was_heard(size_t judge, size_t host) const {
       return true;
   }
   return false;
+}
+
+// A judge behind a queue learns of a silence that much later, and of its end too.
+bool Referee::was_heard(size_t judge, size_t host) const {
+  if (!was_heard_before(judge, host, fleet_.now)) return false;
+  Time delay{};
+  for (const Moment& moment : moments(fleet_.now - 2 * kPromise, fleet_.now))
+    delay = std::max(delay, moment.hosts[judge].queue);
+  // Only a silence of the full length counts then, in which the host was cut off and not just delayed.
+  Time silence{};
+  for (const Moment& moment : moments(fleet_.now - delay - Detector::kPatience - kStep, fleet_.now)) {
+    bool audible = false;
+    for (size_t witness = 0; witness < moment.hosts.size(); ++witness)
+      audible |= witness != host && moment.is_open(judge, witness) && moment.is_open(witness, host);
+    silence = audible ? 0ms : silence + kStep;
+    if (delay > 0ms && silence >= Detector::kPatience - 2 * kStep) return false;
+  }
+  return true;
 }
 
 void Referee::check_reset(size_t socket, size_t judge) {

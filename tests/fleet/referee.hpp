@@ -41,6 +41,7 @@ class Referee {
     bool working;
     bool agent_cut_off;
     bool slow;
+    Time queue;
     uint64_t boot;
   };
   struct RunState {
@@ -71,6 +72,7 @@ class Referee {
 
   void take_moment();
   [[nodiscard]] std::span<const Moment> moments(Time from, Time until) const;
+  [[nodiscard]] bool was_heard_before(size_t judge, size_t host, Time now) const;
   [[nodiscard]] bool was_heard(size_t judge, size_t host) const;
   [[nodiscard]] bool knows_where(size_t host, size_t run) const;
   void check_reset(size_t socket, size_t judge);

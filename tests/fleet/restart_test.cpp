@@ -35,7 +35,7 @@ class Restart : public testing::Test {
       EXPECT_TRUE(store.flush(10s));
       if (!round.judged.empty()) return time;
       if (!round.echo.empty() && answers(time)) {
-        detector.note_round_trip(kCut + time);
+        detector.note_round_trip(kCut + time, kCut + time);
         detector.heard(other, kCut + time);
       }
     }

@@ -88,7 +88,11 @@ void Simulation::close(size_t socket) {
 void Simulation::register_vm(size_t host, size_t run, Arrival arrival, Node& node, Time local) {
   const Resident& resident = runs[run].resident;
   Registration vm{run, node.welcome(resident, arrival, local)};
-  vm.planner.suspect_all(local, arrival == Arrival::kRestored);
+  if (arrival == Arrival::kNew) {
+    vm.planner.suspect_all(local);
+  } else {
+    for (const AddressKey& peer : node.unsettled_addresses(local)) vm.planner.suspect(peer.address, local);
+  }
   machines[host].vms.insert_or_assign(resident.keys[0], std::move(vm));
   schedule_sweep(host, resident.keys[0]);
 }

@@ -89,8 +89,8 @@ void Simulation::restart_agent(size_t host, bool with_files) {
 void Simulation::resume_agent(size_t host) {
   Machine& machine = machines[host];
   machine.paused = false;
-  for (const auto& [datagram, source] : std::exchange(machine.unread, {}))
-    step(host, [&](Node& node, Time local) { node.receive(datagram.bytes, source, local); });
+  for (const auto& waiting : std::exchange(machine.unread, {}))
+    step(host, [&](Node& node, Time local) { node.receive(waiting.first.bytes, waiting.second, local); });
   for (const auto& action : std::exchange(machine.backlog, {})) action();
   machine.tick_at = kForever;
   schedule_tick(host);

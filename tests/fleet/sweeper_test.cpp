@@ -234,11 +234,13 @@ TEST(Sweeper, AVmThatHoldsASocketsLockDelaysNoOtherVmsResets) {
   uffd_msg fault{};
   ASSERT_EQ(read(pager.get(), &fault, sizeof fault), sizeof fault);
   sweeper.add("stuck", 0, base::current_netns().get(), kNever);
+  sweeper.suspect_all("stuck");
   std::this_thread::sleep_for(100ms);
 
   sockets::enter_fresh_namespace();
   const sockets::Connection partner(sockets::kFamilies[0]);
   sweeper.add("partner", 0, base::current_netns().get(), kNever);
+  sweeper.suspect_all("partner");
   for (const Time limit = steady_now() + 5s; sweeper.sockets_reset() == 0 && steady_now() < limit;)
     std::this_thread::sleep_for(10ms);
   EXPECT_GT(sweeper.sockets_reset(), 0);

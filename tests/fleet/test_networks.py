@@ -42,7 +42,7 @@ def test_bulk_traffic_in_a_deep_queue_costs_no_idle_connection(make_lab, link, s
     lab.serve(receiver, 7100, PYTHON, "-c", SINK)
     upload = lab.start(sender, PYTHON, "-c", UPLOAD, lab.addr(receiver), stdin=subprocess.PIPE)
     upload.wait_for_output("connected")
-    in_fabric(lab, "tc", "qdisc", "add", "dev", link, "root", *"tbf rate 5mbit burst 32k limit 1514000".split())
+    in_fabric(lab, *f"tc qdisc add dev {link} root tbf rate 5mbit burst 32k limit 1514000".split())
     print(file=upload.stdin, flush=True)
     time.sleep(3 * PROMISE)
     in_fabric(lab, "tc", "qdisc", "del", "dev", link, "root")
@@ -81,8 +81,8 @@ def test_one_idle_connection_outlives_a_cut_of_the_agents_under_loss(make_lab, i
 def test_a_waiting_connect_fails_though_the_news_is_late(make_lab):
     lab = make_lab(2, 1)
     act(lab, "pause", "vm0")
-    call = f"import socket; print('calling', flush=True); socket.create_connection(('{lab.addr('vm0')}', {PORT}))"
-    caller = lab.start("vm1", PYTHON, "-c", call)
+    call = "import socket, sys; print('calling', flush=True); socket.create_connection(sys.argv[1:])"
+    caller = lab.start("vm1", PYTHON, "-c", call, lab.addr("vm0"), PORT)
     caller.wait_for_output("calling")
     act(lab, "pause", "host1")
     crashed = act(lab, "crash", "vm0")

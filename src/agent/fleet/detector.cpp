@@ -82,6 +82,12 @@ void Detector::set_vms_heard(const Endpoint& host, Time time) {
   if (const auto found = doubts_.find(host); found != doubts_.end()) found->second.vms_heard = time;
 }
 
+void Detector::note_round_trip(Time asked, Time answered) {
+  if (asked < round_trip_) return;
+  const Time lag = std::max(0ms, answered - asked);
+  lag_ = std::exchange(round_trip_, asked) == asked ? std::min(lag_, lag) : lag;
+}
+
 void Detector::accuse(const Endpoint& host, Time time) {
   if (!reachable_.contains(host)) return;
   // Where a partition cuts the ring in many places, the first alarm spares most of the others.
@@ -223,6 +229,7 @@ std::optional<Endpoint> Detector::bridge_to(const Endpoint& host) const {
 // on the way in lets through the traffic that fills it. Queues keep their order, so once a late packet has
 // had its answer, the probes before it have had their chance.
 bool Detector::is_congested(Time asked, Time now) const {
+  if (lag_ >= kTick && now < asked + kLeastRounds * kTick + lag_) return true;
   return traffic_ > round_trip_ + 2 * kHeartbeat && now - traffic_ < kAlarmAt &&
          round_trip_ < asked + kLeastRounds * kTick && now - asked < kLongestQueue;
 }

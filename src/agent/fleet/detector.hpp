@@ -79,8 +79,8 @@ class Detector {
   void set_vms_heard(const Endpoint& host, Time time);
   // Something came from another host or its VMs.
   void note_traffic(Time time) { traffic_ = std::max(traffic_, time); }
-  // Some host has answered a packet that was sent at `asked`.
-  void note_round_trip(Time asked) { round_trip_ = std::max(round_trip_, asked); }
+  // The answer to a packet that was sent at `asked` has come from some host, at `answered`.
+  void note_round_trip(Time asked, Time answered);
 
   // Another host's alarm, which was sent at `time`, names `host`.
   void accuse(const Endpoint& host, Time time);
@@ -165,7 +165,8 @@ class Detector {
   Time hurried_ = kNever;
   Time listened_ = kNever;  // to all
   Time traffic_ = kNever;
-  Time round_trip_ = kNever;
+  Time round_trip_ = kNever;  // when the last packet that has had an answer was sent
+  Time lag_{};                // how long that answer took
 };
 
 }  // namespace nearwire::fleet

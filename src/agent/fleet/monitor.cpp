@@ -85,6 +85,12 @@ class CrashMonitor::Workings {
       node_.directory().end(given_up, VmFate::kRemoved, steady_now());
     }
     vms_[vm.name] = {resident, node_.welcome(resident, arrival, steady_now())};
+    // It may have missed rulings on its way here, or while no agent ran.
+    if (arrival == Arrival::kNew) {
+      sweeper_.suspect_all(vm.name);
+    } else {
+      sweeper_.suspect(node_.unsettled_addresses(steady_now()), Sweeper::Translations::kAsRead, vm.name);
+    }
     commit();
     asio::post(loop_, [this] { watch_anchors(); });
   }

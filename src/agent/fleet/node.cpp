@@ -15,6 +15,7 @@ constexpr Time kSync = 1s;
 constexpr Time kJoining = 2s;  // a new agent syncs at each tick for so long, in case of loss
 constexpr Time kRollCall = 2s;
 constexpr Time kForgetting = 1min;
+constexpr Time kLongestChallenging = 3min;
 constexpr Time kGapMemory = 30s;
 constexpr Time kStrangerSweep = 500ms;
 constexpr Time kLeastRevisit = 1s;
@@ -54,7 +55,8 @@ void Node::learn(const AddressRecord& record, Time now) {
   directory_.merge(record, now);
   if (!is_news) return;
   // After a gap in what this agent has heard, an address that is new to it may have had an earlier owner.
-  strangers_ |= known == nullptr && (last_tick_ == kNever || now - last_gap_ < kGapMemory);
+  strangers_ |=
+      known == nullptr && (last_tick_ == kNever || now - last_gap_ < kGapMemory) && counters_.received != 0;
   if (const auto displaced = directory_.dossier(record.key)->displaced) {
     if (const auto silence = detector_.silence_of(displaced->host.endpoint))
       directory_.note_silent(displaced->host.endpoint, silence->began, now);
@@ -168,7 +170,7 @@ void Node::receive(std::string_view datagram, const Endpoint& source, Time now) 
 
 // Replies are read at each tick, so this one has come since the last.
 void Node::echoed(const Endpoint& host, Time asked, Time now) {
-  detector_.note_round_trip(asked);
+  detector_.note_round_trip(asked, last_tick_);
   const auto found = peers_.find(host);
   if (found == peers_.end()) return;
   found->second.echoed = now;
@@ -242,6 +244,17 @@ Node::Effects Node::take_effects(Time now) {
   changes.suspect.merge(effects_.changes.suspect);
   effects_.changes = std::move(changes);
   return std::exchange(effects_, {});
+}
+
+std::set<AddressKey> Node::unsettled_addresses(Time now) const {
+  std::set<AddressKey> keys;
+  const auto is_unsettled = [&](const AddressRecord& record) {
+    const Directory::Dossier& known = *directory_.dossier(record.key);
+    return record.fate == VmFate::kDead || known.predecessor_died != kNever || known.is_adrift() ||
+           now - known.born < kLongestChallenging || detector_.failing(record.host.endpoint);
+  };
+  for (const AddressRecord& record : directory_.select(is_unsettled)) keys.insert(record.key);
+  return keys;
 }
 
 Node::OtherHost& Node::peer(const Endpoint& host) {
@@ -392,7 +405,7 @@ void Node::take_answers(const Incoming& answers, Time now) {
   if (message.your_session != session_ || message.after > static_cast<uint64_t>(now.count())) return;
   // What comes unasked is known at first hand.
   const Time inquired = message.after == 0 ? answers.sent : Time(message.after);
-  if (message.after != 0) detector_.note_round_trip(inquired);
+  if (message.after != 0) detector_.note_round_trip(inquired, earliest_arrival(now));
   for (const WitnessReport& report : message.reports) {
     if (detector_.weigh(report, message.from, inquired, answers.sent)) note_return(report.host, now);
   }

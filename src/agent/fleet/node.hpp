@@ -100,6 +100,8 @@ class Node {
   // What a sweep of `vm` asks: it reports when it last heard `peer`, which may be kNever, and gets the
   // ruling.
   Ruling consult(const AddressKey& peer, Time heard, const LocalVm& vm, Time now);
+  // Those whose connections an earlier agent may not have finished with. Any other news brings its own sweep.
+  [[nodiscard]] std::set<AddressKey> unsettled_addresses(Time now) const;
   // The records of the VMs that are leaving this host.
   [[nodiscard]] std::vector<AddressRecord> departures() const;
   // The last time that this agent knows of at which a VM died or a host fell silent.

@@ -64,7 +64,6 @@ Ruling Node::consult(const AddressKey& peer, Time heard, const LocalVm& vm, Time
   }
   // What a VM hears after it has left says nothing of what this host can reach. The reverse holds too, once
   // another host has announced the VM, or if this host is the one that is cut off.
-  directory_.note_heard(peer, heard);
   const bool out_of_sight =
       detector_.reachable().empty() || std::ranges::any_of(vm.resident.keys, [&](const AddressKey& key) {
         const AddressRecord* known = directory_.find(key);

@@ -37,19 +37,14 @@ void SweepPlanner::suspect(const Address& peer, Time now) {
   open.challenges = 0;
 }
 
-void SweepPlanner::suspect_all(Time now, bool twice) {
-  full_sweeps_.insert(now);
-  if (twice) full_sweeps_.insert(now + kSocketRest);
-}
-
 Time SweepPlanner::next_sweep() const {
-  Time next = full_sweeps_.empty() ? kForever : *full_sweeps_.begin();
+  Time next = full_sweep_;
   for (const auto& [peer, open] : cases_) next = std::min(next, open.due);
   return next;
 }
 
 SweepPlanner::SweepScope SweepPlanner::due(Time now) const {
-  SweepScope scope{.everything = !full_sweeps_.empty() && *full_sweeps_.begin() <= now, .peers = {}};
+  SweepScope scope{.everything = full_sweep_ <= now, .peers = {}};
   for (const auto& [peer, open] : cases_) {
     if (open.due <= now + kGrain) scope.peers.insert(peer);
   }
@@ -64,7 +59,7 @@ SweepOrders SweepPlanner::sweep(const SweepScope& scope, const SocketListing& li
     if (scope.everything || scope.peers.contains(socket.peer)) by_peer[socket.peer].push_back(&socket);
   }
   if (scope.everything) {
-    full_sweeps_.erase(full_sweeps_.begin(), full_sweeps_.upper_bound(listing.began));
+    full_sweep_ = kForever;
     std::erase_if(samples_, [&](const auto& entry) { return !by_peer.contains(entry.first); });
   }
 

@@ -64,8 +64,7 @@ class SweepPlanner {
   };
 
   void suspect(const Address& peer, Time now);
-  // `twice` is for a restarted agent, which has the other hosts' records only a moment later.
-  void suspect_all(Time now, bool twice = false);
+  void suspect_all(Time now) { full_sweep_ = std::min(full_sweep_, now); }
 
   // kForever if there is nothing to look at.
   [[nodiscard]] Time next_sweep() const;
@@ -121,7 +120,7 @@ class SweepPlanner {
 
   std::map<Address, OpenCase> cases_;
   std::map<Address, PartitionSample> samples_;
-  std::set<Time> full_sweeps_;  // when they are due
+  Time full_sweep_ = kForever;  // when one is due
 };
 
 }  // namespace nearwire::fleet

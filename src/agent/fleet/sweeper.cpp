@@ -18,7 +18,6 @@ namespace nearwire::fleet {
 namespace {
 
 constexpr int kNiceness = -10;       // ahead of the VMs, and well behind the thread that probes
-constexpr Time kCatchingUp = 5s;     // a restarted agent may still be getting the other hosts' records
 constexpr Time kRetryDelay = 200ms;  // after a sweep that failed
 constexpr Time kLongestRetryDelay = 10s;
 
@@ -61,7 +60,6 @@ class Sweeper::SweepingThread {
   struct Inbox {
     std::set<Address> peers;
     bool everything = false;
-    bool twice = false;
     bool removed = false;
   };
 
@@ -74,7 +72,8 @@ class Sweeper::SweepingThread {
 
   void post(const std::function<void(Inbox&)>& fill) {
     const std::lock_guard lock(mutex_);
-    fill(inbox_ ? *inbox_ : inbox_.emplace());
+    if (!inbox_) inbox_ = Inbox();
+    fill(*inbox_);
     posted_.notify_one();
   }
 
@@ -108,7 +107,7 @@ class Sweeper::SweepingThread {
     lock.unlock();
     const Time now = steady_now();
     for (const Address& peer : news.peers) planner_.suspect(peer, now);
-    if (news.everything) planner_.suspect_all(now, news.twice);
+    if (news.everything) planner_.suspect_all(now);
     return !news.removed;
   }
 
@@ -138,7 +137,7 @@ class Sweeper::SweepingThread {
   SweepPlanner planner_;
 };
 
-Sweeper::Sweeper(Consult consult) : common_(std::make_shared<CommonGround>()), started_(steady_now()) {
+Sweeper::Sweeper(Consult consult) : common_(std::make_shared<CommonGround>()) {
   common_->consult = std::move(consult);
 }
 
@@ -150,11 +149,6 @@ Sweeper::~Sweeper() {
 
 void Sweeper::add(const std::string& name, uint64_t tenant, int netns, Time last_loss) {
   auto sweeping = std::make_shared<SweepingThread>(common_, name, tenant, netns);
-  ++common_->redirections_wanted;
-  sweeping->post([&](SweepingThread::Inbox& inbox) {
-    inbox.everything = true;
-    inbox.twice = steady_now() < started_ + kCatchingUp;
-  });
   remove(name);
   sweeping->crash_mark().note_loss(last_loss);
   std::thread([sweeping] { sweeping->run(); }).detach();
@@ -171,13 +165,13 @@ void Sweeper::remove(const std::string& name) {
     removed.mapped()->post([](SweepingThread::Inbox& inbox) { inbox.removed = true; });
 }
 
-void Sweeper::suspect(const std::set<AddressKey>& peers, Translations translations) {
+void Sweeper::suspect(const std::set<AddressKey>& peers, Translations translations, const std::string& only) {
   if (peers.empty()) return;
   if (translations == Translations::kReadAnew) ++common_->redirections_wanted;
   for (const auto& [name, sweeping] : threads_) {
     const uint64_t tenant = sweeping->tenant();
     const auto first = peers.lower_bound({tenant, {}});
-    if (first == peers.end() || first->tenant != tenant) continue;
+    if (first == peers.end() || first->tenant != tenant || (!only.empty() && name != only)) continue;
     sweeping->post([&](SweepingThread::Inbox& inbox) {
       for (auto next = first; next != peers.end() && next->tenant == tenant; ++next)
         inbox.peers.insert(next->address);
@@ -185,10 +179,12 @@ void Sweeper::suspect(const std::set<AddressKey>& peers, Translations translatio
   }
 }
 
-void Sweeper::suspect_all() {
+void Sweeper::suspect_all(const std::string& only) {
   ++common_->redirections_wanted;
-  for (const auto& [name, sweeping] : threads_)
-    sweeping->post([](SweepingThread::Inbox& inbox) { inbox.everything = true; });
+  for (const auto& [name, sweeping] : threads_) {
+    if (only.empty() || name == only)
+      sweeping->post([](SweepingThread::Inbox& inbox) { inbox.everything = true; });
+  }
 }
 
 uint64_t Sweeper::sockets_reset() const {

@@ -31,14 +31,14 @@ class Sweeper {
 
   // The caller keeps these five from running at the same time.
   //
-  // Sweeps the VM at once, as it may have missed rulings on its way here or while no agent ran. Another agent
-  // may have reset its sockets at `last_loss`.
+  // Another agent may have reset the VM's sockets at `last_loss`.
   void add(const std::string& name, uint64_t tenant, int netns, Time last_loss);
   // The VM is still swept until it is removed.
   void depart(const std::string& name);
   void remove(const std::string& name);
-  void suspect(const std::set<AddressKey>& peers, Translations translations);
-  void suspect_all();
+  // These two have every VM swept, or `only` the one of that name.
+  void suspect(const std::set<AddressKey>& peers, Translations translations, const std::string& only = {});
+  void suspect_all(const std::string& only = {});
 
   [[nodiscard]] uint64_t sockets_reset() const;
   [[nodiscard]] uint64_t sockets_challenged() const;
@@ -49,7 +49,6 @@ class Sweeper {
 
   std::shared_ptr<CommonGround> common_;
   std::map<std::string, std::shared_ptr<SweepingThread>> threads_;
-  Time started_;
 };
 
 }  // namespace nearwire::fleet
