@@ -171,7 +171,7 @@ void stay_out() {
 }
 
 bool catch_all_calls() {
-  if (is_decided.exchange(true)) return catches_all_calls;
+  if (is_decided.load() || is_decided.exchange(true)) return catches_all_calls;
   if (!has_one_thread() || !filter_allows_guest()) return false;
   catches_all_calls = redirect_everything();
   if (catches_all_calls) return true;

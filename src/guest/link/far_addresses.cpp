@@ -36,7 +36,9 @@ void note_near(uint32_t hash) {
 }
 
 void forget_far_addresses() {
-  if (std::exchange(expiry, 0) != 0) __builtin_memset(far, 0, sizeof far);
+  if (expiry == 0) return;
+  expiry = 0;
+  __builtin_memset(far, 0, sizeof far);
 }
 
 Arrivals::Arrivals() {

@@ -129,8 +129,9 @@ void close_mailbox_file() {
 
 void forget_mailbox() {
   close_private(mailbox_file);
-  early_tcp_bytes.store(0);
-  if (!mailbox_is_shared.exchange(false)) return;
+  if (early_tcp_bytes.load() != 0) early_tcp_bytes.store(0);
+  if (!mailbox_is_shared.load()) return;
+  mailbox_is_shared.store(false);
   const uint32_t reason = mailbox->reason.load();
   map_private(Mailbox::kBytes, mailbox);
   if (reason != 0) mailbox->reason.store(reason);

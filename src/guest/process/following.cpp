@@ -129,10 +129,10 @@ bool follows_descriptors() {
   return signals_taken_over() && may_follow_descriptors();
 }
 
-Socket* follow_socket(int descriptor, Holders::Start start) {
+Socket* follow_socket(int descriptor, uint64_t cookie, Holders::Start start) {
   unfollow(descriptor, false);
   Socket* socket =
-      may_follow_descriptors() && make_room_in_table(descriptor) ? new_socket(descriptor, start) : nullptr;
+      may_follow_descriptors() && make_room_in_table(descriptor) ? new_socket(cookie, start) : nullptr;
   if (socket == nullptr) return nullptr;
   follow(*socket, Kind::kSocket, descriptor);
   advance(*socket, Event::kOpen);

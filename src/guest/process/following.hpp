@@ -25,7 +25,7 @@ void for_each_open_socket(Visit visit) {
 
 void follow(File& file, File::Kind kind, int descriptor);
 // Null if it cannot be followed.
-Socket* follow_socket(int descriptor, Holders::Start start);
+Socket* follow_socket(int descriptor, uint64_t cookie, Holders::Start start);
 // If the table has no room for it, a socket stays on TCP and is owed a hand-back (hand_back.hpp).
 void follow_duplicate(File& file, int descriptor);
 // The open socket with this SO_COOKIE, or null. It is found quickest if it is at the `likely` descriptor.

@@ -33,7 +33,8 @@ long listen_on(Socket& socket, const Call& call) {
 
 long accept_attentively(Socket& listener, const Call& call) {
   const int given = static_cast<int>(call.arg[0]);
-  for (bool ready = !waits_for_ever(listener); !ready && may_have_channels(); handle_agent_notices()) {
+  for (bool ready = !may_have_channels() || !waits_for_ever(listener); !ready && may_have_channels();
+       handle_agent_notices()) {
     ready = sleep_in_kernel(descriptor_for(listener, given), POLLIN, kNoticeInterval);
     if (signal_is_held()) return interrupted(Deadline(Deadline::kNever));
   }

@@ -23,8 +23,10 @@ using wire::Reason;
 // A socket has its listener's options.
 void follow_new_socket(long descriptor, const Socket* listener = nullptr) {
   front::catch_all_calls();
+  // Before the lock, which every thread that connects or closes needs.
+  const uint64_t cookie = may_follow_descriptors() ? cookie_of(static_cast<int>(descriptor)) : 0;
   const Locked locked(process_lock);
-  Socket* socket = follow_socket(static_cast<int>(descriptor), Holders::Start::kMadeHere);
+  Socket* socket = follow_socket(static_cast<int>(descriptor), cookie, Holders::Start::kMadeHere);
   if (socket == nullptr || listener == nullptr) return;
   if (listener->barrier == Reason::kSocketOption) bar_from_rings(*socket, listener->barrier);
   note_listener(*socket, *listener);
@@ -150,8 +152,9 @@ Socket* adopt_socket(int descriptor, Origin origin) {
   const Locked locked(process_lock);
   if (state == kListening && socket_at(descriptor) != nullptr && socket_at(descriptor)->is(State::kListening))
     return socket_at(descriptor);  // another thread that accepts has come first
-  Socket* socket = follow_socket(
-      descriptor, origin == Origin::kBequest ? Holders::Start::kBequeathed : Holders::Start::kFromOutside);
+  Socket* socket =
+      follow_socket(descriptor, cookie_of(descriptor),
+                    origin == Origin::kBequest ? Holders::Start::kBequeathed : Holders::Start::kFromOutside);
   if (socket == nullptr || state != kListening) return socket;
   load_read_options(*socket);
   advance(*socket, Event::kListen);
@@ -160,8 +163,7 @@ Socket* adopt_socket(int descriptor, Origin origin) {
 }
 
 void adopt_duplicate(int descriptor) {
-  uint64_t cookie = 0;
-  get_option(descriptor, SOL_SOCKET, SO_COOKIE, cookie);
+  const uint64_t cookie = cookie_of(descriptor);
   const Locked locked(process_lock);
   if (Socket* socket = socket_with_cookie(cookie, descriptor)) follow_duplicate(*socket, descriptor);
 }

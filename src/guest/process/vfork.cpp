@@ -15,12 +15,6 @@
 namespace nearwire::guest {
 namespace {
 
-uint64_t cookie_of(int descriptor) {
-  uint64_t cookie = 0;
-  get_option(descriptor, SOL_SOCKET, SO_COOKIE, cookie);
-  return cookie;
-}
-
 // The last reference must go in the parent, where the descriptors are.
 void release_in_child(Thread& thread) {
   File* file = thread.vfork_loan.file;

@@ -16,9 +16,15 @@ int64_t number_of(uint64_t cookie) {
 
 }  // namespace
 
-void Holders::begin(int descriptor, Start start) {
+uint64_t cookie_of(int descriptor) {
+  uint64_t cookie = 0;
+  get_option(descriptor, SOL_SOCKET, SO_COOKIE, cookie);
+  return cookie;
+}
+
+void Holders::begin(uint64_t cookie, Start start) {
   *this = {};
-  get_option(descriptor, SOL_SOCKET, SO_COOKIE, cookie_);
+  cookie_ = cookie;
   alone_at_ = children.load();
   is_outside_ = start == Start::kFromOutside;
   is_origin_known_ = start == Start::kMadeHere;
@@ -50,8 +56,7 @@ bool Holders::is_alone_at_exec(int descriptor) const {
 }
 
 bool Holders::has_true_counts(int descriptor) const {
-  uint64_t now = 0;
-  if (!get_option(descriptor, SOL_SOCKET, SO_COOKIE, now) || now != cookie_) return false;
+  if (cookie_ == 0 || cookie_of(descriptor) != cookie_) return false;
   if (is_origin_known_) return true;
   const auto mark = find_mark(descriptor, wire::kOriginMark);
   return mark && mark->length == 1 && mark->number == number_of(cookie_);

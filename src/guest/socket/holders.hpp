@@ -28,6 +28,9 @@ enum class Census {
   kForeign,  // for an offer: its byte counts cannot be trusted
 };
 
+// SO_COOKIE, or 0 if the descriptor is no socket.
+uint64_t cookie_of(int descriptor);
+
 // One for each socket. It needs process_lock, unless a function says otherwise.
 class Holders {
  public:
@@ -36,7 +39,7 @@ class Holders {
     kBequeathed,   // by the last program's guest, which has marked it if it has other holders
     kFromOutside,  // from a process that may not run under Nearwire
   };
-  void begin(int descriptor, Start start);
+  void begin(uint64_t cookie, Start start);
 
   // SO_COOKIE, which tells the socket from any other. Needs no lock.
   [[nodiscard]] uint64_t cookie() const { return cookie_; }

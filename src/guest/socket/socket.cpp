@@ -106,7 +106,7 @@ long after_direct_error(const Call& call, long result) {
 
 // The turns, the news and the count of kernel waiters may be in use by threads that knew the object's last
 // socket.
-Socket* new_socket(int descriptor, Holders::Start start) {
+Socket* new_socket(uint64_t cookie, Holders::Start start) {
   Socket* socket = sockets.take();
   if (socket == nullptr) return nullptr;
   socket->in.tcp = socket->out.tcp = {};
@@ -121,7 +121,7 @@ Socket* new_socket(int descriptor, Holders::Start start) {
   socket->pacing = {};
   socket->pacing.measured_at = rough_now();
   socket->offering = {};
-  socket->holders.begin(descriptor, start);
+  socket->holders.begin(cookie, start);
   open_record(socket->index()) = {};
   return socket;
 }

@@ -284,7 +284,7 @@ long after_direct_error(const Call& call, long result);
 
 // A socket in State::kClosed with no descriptor yet, or null if there is no room. Once the caller has put it
 // in the table, it goes on with Event::kOpen.
-Socket* new_socket(int descriptor, Holders::Start start);
+Socket* new_socket(uint64_t cookie, Holders::Start start);
 
 // Makes the transition, if there is one, and brings the descriptor's word and the socket's record up to date.
 void advance(Socket& socket, Event event);

@@ -338,8 +338,10 @@ static bool is_named(const Watch& watch) {
   return file_at(watch.descriptor) == watch.target || watch.descriptor == watch.target->descriptor;
 }
 
+// Not if another process may have changed the registration, which this would undo.
 void have_kernel_raise_edge(Watch& watch) {
-  if ((watch.events & (EPOLLET | EPOLLONESHOT)) == EPOLLET && is_named(watch))
+  if ((watch.events & (EPOLLET | EPOLLONESHOT)) == EPOLLET && is_named(watch) &&
+      !has_changed_elsewhere(*watch.set))
     tell_kernel(watch, EPOLL_CTL_MOD);
 }
 

@@ -202,6 +202,19 @@ CASE(Child, ThatReadsEverythingLeavesItsParentTheEdge) {
   EXPECT_GIVES(epoll_wait(epoll, &event, 1, 0), 1);
 }
 
+CASE(Child, ThatReadsLeavesItsParentsLaterRegistrationAlone) {
+  const int epoll = epoll_create1(EPOLL_CLOEXEC);
+  epoll_event event{EPOLLIN | EPOLLOUT | EPOLLET, {}};
+  must(epoll_ctl(epoll, EPOLL_CTL_ADD, b, &event), "epoll_ctl");
+  warm_up(a, b);
+  const Bystander child([&] { EXPECT_TAKES(b, "unread"); });
+  event.events = EPOLLIN;
+  must(epoll_ctl(epoll, EPOLL_CTL_MOD, b, &event), "epoll_ctl");
+  put(a, "unread");
+  child.go();
+  EXPECT_GIVES(epoll_wait(epoll, &event, 1, 0), 0);
+}
+
 CASE(Child, WhoseProgramReadsEverythingLeavesItsParentACleanClose) {
   const Bystander child([&] { execl(ECHO_PROGRAM, "echo", std::to_string(b).c_str(), "6", nullptr); });
   put(a, "unread");
