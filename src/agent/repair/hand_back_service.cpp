@@ -157,7 +157,10 @@ class HandBackService::Queues : public std::enable_shared_from_this<Queues> {
         ++queue.threads;
       }
     } catch (const std::system_error&) {
-      if (queue.threads == 0) return queues_.erase(vm), false;
+      if (queue.threads == 0) {
+        queues_.erase(vm);
+        return false;
+      }
     }
     queue.waiting.emplace_back(make_job());
     return true;

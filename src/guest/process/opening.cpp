@@ -147,7 +147,10 @@ long connect_socket(const Call& call) {
 Socket* adopt_socket(int descriptor, Origin origin) {
   constexpr uint8_t kListening = 10;
   const uint8_t state = state_if_tcp(descriptor);
-  if (state == 0) return not_followed(descriptor), nullptr;
+  if (state == 0) {
+    not_followed(descriptor);
+    return nullptr;
+  }
   front::catch_all_calls();
   const Locked locked(process_lock);
   if (state == kListening && socket_at(descriptor) != nullptr && socket_at(descriptor)->is(State::kListening))

@@ -81,7 +81,10 @@ int private_copy(int descriptor) {
   if (result < 0) result = copy_below_soft_limit(descriptor, limits.rlim_cur);
   if (result < 0) return -1;
   const int placed = static_cast<int>(result);
-  if (!make_room_in_table(placed)) return sys(SYS_close, placed), -1;
+  if (!make_room_in_table(placed)) {
+    sys(SYS_close, placed);
+    return -1;
+  }
   set_file_at(placed, &private_file);
   lowest_private = std::min(lowest_private, placed);
   highest_private = std::max(highest_private, placed);

@@ -105,9 +105,11 @@ class Driver {
                                        : mode == "edge-out" ? kOut
                                                             : 0;
     }
-    const bool starts_program =
-        action == Action::kFork && kReaderWays[step.variant] != std::string_view("fork");
-    if (starts_program || action == Action::kLowWater) watches_[step.end].was_woken = true;
+    // A child that uses the socket raises any edge that its parent was owed at the fork.
+    if (action == Action::kFork || action == Action::kChildRecv || action == Action::kChildSend ||
+        action == Action::kLowWater) {
+      watches_[step.end].was_woken = true;
+    }
     // Urgent data makes its reader hand back.
     if (action == Action::kDie || action == Action::kUrgent || action == Action::kDismiss) {
       watches_[1 - step.end].was_woken = true;
