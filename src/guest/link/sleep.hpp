@@ -28,6 +28,10 @@ class KernelNews {
   void set() { is_set_.store(true); }
   // Before the kernel is asked, so that news which another thread hears meanwhile is not lost.
   void clear() { is_set_.store(false); }
+  // The socket's error queue has entries. That is news for every wait until they are taken, but not for a
+  // read.
+  [[nodiscard]] bool is_set_for_waits() const { return is_set() || has_error_queue_.load(); }
+  void note_error_queue(bool has_entries) { has_error_queue_.store_release(has_entries); }
 
   // Puts the socket in the ear, unless it is there. False if that fails, and then the caller must ask the
   // kernel itself. With no lock held.
@@ -44,6 +48,7 @@ class KernelNews {
   [[gnu::visibility("hidden")]] static Atomic<uint16_t> ears_closed;
 
   Atomic<bool> is_set_;
+  Atomic<bool> has_error_queue_;
   Atomic<uint16_t> ear_number_;      // of the ear that it is in, from 1
   Atomic<channel::Ring*> incoming_;  // whose sleepers to wake
 };

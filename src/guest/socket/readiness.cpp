@@ -47,6 +47,7 @@ uint32_t amend_events(Socket& socket, uint32_t from_kernel, uint32_t wanted) {
     queued_bytes(socket.descriptor, FIONREAD);
     events |= poll_now(socket.descriptor, wanted);
   }
+  socket.kernel_news.note_error_queue((events & POLLERR) != 0);
   if (socket.slot.load() != nullptr && (events & ~kWritable) != 0) {
     socket.kernel_news.set();
     events |= events_of_loss(socket, events);

@@ -33,7 +33,8 @@ inline bool writes_to_ring(const Socket& socket) {
 // Whether the rings alone tell which of `wanted` hold.
 inline bool rings_tell_all(const Socket& socket, channel::Slot& slot, uint32_t wanted) {
   const channel::Ring& outgoing = socket.outgoing(slot);
-  return socket.path == Path::kRing && is_running(socket.incoming(slot)) && !socket.kernel_news.is_set() &&
+  return socket.path == Path::kRing && is_running(socket.incoming(slot)) &&
+         !socket.kernel_news.is_set_for_waits() &&
          ((wanted & kWritable) != 0 ? is_running(outgoing) : !channel::Tail{outgoing.tail.load()}.sealed());
 }
 

@@ -23,6 +23,17 @@ constexpr long kTryAgain = -10001;
 // Before the socket's turns have been free for a transition that must come first.
 constexpr int64_t kPause = 100 * kMicrosecond;
 
+// POLLERR alone is as a rule for the error queue, which a read leaves alone. A SYN that was refused once puts
+// an entry there for life. Only IP_RECVERR gives a live connection an error that a read would return.
+bool is_news_for_read(int descriptor, uint32_t events) {
+  if (events != POLLERR) return events != 0;
+  const auto is_on = [&](int level, int name) {
+    int value = 0;
+    return get_option(descriptor, level, name, value) && value != 0;
+  };
+  return is_on(IPPROTO_IP, IP_RECVERR) || is_on(IPPROTO_IPV6, IPV6_RECVERR);
+}
+
 class Reception {
  public:
   Reception(Socket& socket, Transfer& transfer)
@@ -126,7 +137,9 @@ class Reception {
   // Cleared first, so that news which another thread hears meanwhile is not lost.
   bool refresh_kernel_news() {
     socket_.kernel_news.clear();
-    if (poll_now(descriptor(), POLLIN) == 0) return false;
+    const uint32_t events = poll_now(descriptor(), POLLIN);
+    socket_.kernel_news.note_error_queue((events & POLLERR) != 0);
+    if (!is_news_for_read(descriptor(), events)) return false;
     socket_.kernel_news.set();
     return true;
   }

@@ -154,7 +154,8 @@ uint32_t events_of(Watch& watch) {
   // Whether it runs is read last, since another thread may seal the ring and then leave the slot.
   const channel::Ring& incoming = socket.in.ring.ring();
   uint32_t events = has_unread(incoming) ? kReadable : 0;
-  if (!is_running(incoming) || socket.kernel_news.is_set() || socket.slot.load() == nullptr) [[unlikely]]
+  if (!is_running(incoming) || socket.kernel_news.is_set_for_waits() || socket.slot.load() == nullptr)
+      [[unlikely]]
     return work_out_events(watch);
   if ((watch.events & kWritable) != 0) {
     if (!is_running(socket.out.ring.ring()) || is_throttled(socket)) return work_out_events(watch);

@@ -190,5 +190,20 @@ HUGE_CASE(KernelsSocket, AZeroCopyCompletionShowsInEveryWaitWhileRingsRun) {
   EXPECT_EQ(events(watching(a, 0)), EPOLLERR);
 }
 
+HUGE_CASE(KernelsSocket, AnUnreadErrorQueueStopsNeitherRingsNorTimeouts) {
+  set_option(a, SO_ZEROCOPY, 1);
+  EXPECT_GIVES(send(a, "copy", 4, MSG_ZEROCOPY), 4);
+  EXPECT_TAKES(b, "copy");
+  EXPECT_GIVES(mask(a, 0, 5000), kErr);
+  const RingWatch watch;
+  for (int round = 0; round < 4; ++round)
+    EXPECT_GIVES(meanwhile([&] { return read(a, scratch, 1); }, [&] { must(write(b, "x", 1), "write"); }), 1);
+  EXPECT_TRUE(watch.carried(2));
+  const timeval brief{0, 20'000};
+  must(setsockopt(a, SOL_SOCKET, SO_SNDTIMEO, &brief, sizeof brief), "setsockopt");
+  const std::string block = pattern(1 << 20);
+  EXPECT_TRUE(eventually([&] { return outcome_of(write(a, block.data(), block.size())).value == -EAGAIN; }));
+}
+
 }  // namespace
 }  // namespace nearwire::differential
