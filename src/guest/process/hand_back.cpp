@@ -228,8 +228,10 @@ void do_without_slot(Socket& socket, HandBackPatience& patience) {
   lock_and_end_rings(socket, Cause::kChoice);
   if (!save_unread(socket, socket.descriptor)) lock_and_end_rings(socket, Cause::kNonsense);
   if (!await_safety_of_sent(socket, patience)) return drop_connection(socket);
-  socket.note(Fact::kSentAreSettled);
-  lock_and_settle(socket);
+  const Locked locked(process_lock);
+  // The fact is about this slot, and goes when the socket leaves it.
+  if (socket.is(State::kDraining)) socket.note(Fact::kSentAreSettled);
+  settle(socket);
 }
 
 bool knows_more_than_kernel(Socket& socket) {

@@ -246,6 +246,25 @@ CASE(Death, OnUnreadBytesResets) {
   }
 }
 
+HEAVY_CASE(Death, OnUnreadBytesResetsAWriterThatOnceSpawnedAProgram) {
+  const pid_t child = in_child([&] {
+    close(a);
+    while (read(b, scratch, 1) == 1 && scratch[0] != '.') must(write(b, scratch, 1), "write");
+    must(write(b, ".", 1), "write");
+    pause();
+  });
+  close(b);
+  warm_up_with_echo(a);
+  run_true(true);
+  warm_up_with_echo(a);
+  put(a, ".");
+  EXPECT_TAKES(a, ".");
+  put(a, "unread");
+  kill(child, SIGKILL);
+  exit_status(child);
+  EXPECT_GIVES(read(a, scratch, 1), -ECONNRESET);
+}
+
 CASE(Death, AfterReadingDeliversTheLastBytesAndAFin) {
   pid_t child = 0;
   const int survivor = connection_to_child_that(

@@ -174,6 +174,10 @@ class Driver {
       default:
         break;
     }
+    // The EPIPE that stands for a half-closed peer's reset is known only to the holder that finds the loss,
+    // and to its later children.
+    if (step.action == Action::kDie && out.writer_shut_down)
+      perform({Action::kDismiss, static_cast<uint8_t>(1 - step.end)});
     // A child that stands by may be the socket's last holder.
     const bool ends = step.action == Action::kDie || step.action == Action::kClose ||
                       step.action == Action::kReset || step.action == Action::kDismiss ||
