@@ -67,6 +67,7 @@ class Reception {
       case Next::kReadKernel:
         return read_kernel();
       case Next::kSave:
+        lock_and_end_rings(socket_, Cause::kChoice);
         save_unread(socket_, descriptor()) ? lock_and_settle(socket_) : end_for_nonsense();
         return true;
       case Next::kEndForNonsense:
@@ -100,7 +101,7 @@ class Reception {
     if (socket_.has(Fact::kRingIsNonsense) || (!is_heir && !socket_.in.ring.collect()))
       return Next::kEndForNonsense;
     if (is_heir ? has_unread(incoming) : socket_.in.ring.unread() > 0) {
-      if (channel::is_frozen(incoming)) return Next::kSave;
+      if (channel::is_frozen(incoming) || must_take_turns_with_holders(is_heir)) return Next::kSave;
       const long result = read_ring(is_heir);
       if (result < 0) return result == channel::kOvertaken ? Next::kLookAgain : Next::kEndForNonsense;
       if (is_satisfied()) {
@@ -110,6 +111,12 @@ class Reception {
       }
     }
     return is_heir ? begin_kernel_call() : after_ring();
+  }
+
+  // A ring is read by copying its bytes and then claiming them, and a pipe cannot give back those that
+  // another holder has claimed first. Saved bytes are read by one holder at a time.
+  [[nodiscard]] bool must_take_turns_with_holders(bool is_heir) const {
+    return transfer_.consumes && (is_heir || socket_.holders.may_be_shared());
   }
 
   // The ring has no more for now.
@@ -184,6 +191,9 @@ class Reception {
                             ? read_as_heir(socket_.mapping->view, incoming, transfer_.left(), peek_, copy_out)
                             : socket_.in.ring.read(transfer_.left(), peek_, copy_out);
     if (result < 0) {
+      // A holder has come during the copy, and has the same bytes. That must not pass unseen.
+      const bool is_repeated = transfer_.consumes && transfer_.done > before;
+      if (is_repeated) socket_.note(Fact::kRingIsNonsense);
       transfer_.done = before;
       stopped_ = false;
       return result;

@@ -89,7 +89,7 @@ class Pipe final : public Transfer {
       : pipe_(pipe), splice_flags_(splice_flags), receiving_(receiving) {
     descriptor = socket;
     size = std::min(length, kMostBytes);
-    consumes = !receiving;
+    consumes = true;
   }
 
   // On TCP the kernel checks the pipe and waits for it, which saves three system calls.

@@ -31,7 +31,7 @@ class Transfer {
   size_t done = 0;
   bool takes_flags = false;
   bool kernel_only = false;  // the call has something that only the kernel can honour
-  bool consumes = false;     // `move` takes the bytes out of their source for good
+  bool consumes = false;     // `move` cannot be undone, as with a pipe
   bool is_unchecked =
       false;  // `move` must not be used. If the guest turns out to have bytes, the call restarts
 

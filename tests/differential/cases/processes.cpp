@@ -78,6 +78,33 @@ CASE(Fork, ChildReadsWhatItsParentLeftThoughItHasClosedAnotherSocket) {
   EXPECT_EQ(exit_status(child), 0);
 }
 
+HEAVY_CASE(Fork, HoldersThatSpliceAtOnceGetEachByteOnce) {
+  constexpr int kBytes = 30'000;
+  put(a, pattern(kBytes));
+  shutdown(a, SHUT_WR);
+  int ends[2];
+  must(pipe(ends), "pipe");
+  const Pair gate = unix_pair();
+  const auto splice_all = [&] {
+    while (splice(b, nullptr, ends[1], nullptr, 3, 0) > 0) {
+    }
+  };
+  std::jthread counter([&] {
+    long count = 0;
+    char bytes[4096];
+    for (long got = 0; (got = read(ends[0], bytes, sizeof bytes)) > 0;) count += got;
+    EXPECT_EQ(count, kBytes);
+  });
+  const pid_t child = in_child([&] {
+    must(write(gate.b, "x", 1), "write");
+    splice_all();
+  });
+  must(read(gate.a, scratch, 1), "read");
+  splice_all();
+  EXPECT_EQ(exit_status(child), 0);
+  close(ends[1]);
+}
+
 CASE(Fork, ChildKeepsTheSocketAndMovesItToRings) {
   put(a, "hello world");
   const Pair signal = unix_pair();
