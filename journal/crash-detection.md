@@ -1,5 +1,8 @@
 # Crash detection
 
+This is the story up to release 0.2.0. [Evidence for a reset](evidence-for-a-reset.md) supersedes what it says on witnesses, versions,
+the ages of news and the scheduling of sweeps.
+
 ## The problem
 
 Every partner of a crashed VM must get an error within 2 s, on any of 1,000 hosts. A paused VM and a host whose

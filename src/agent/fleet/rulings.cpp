@@ -69,7 +69,12 @@ Ruling Node::consult(const AddressKey& peer, Time heard, const LocalVm& vm, Time
         const AddressRecord* known = directory_.find(key);
         return known != nullptr && known->host.boot != self_.boot;
       });
-  return ruling(peer, now, out_of_sight ? kForever : vm.silence_from);
+  Ruling result = ruling(peer, now, out_of_sight ? kForever : vm.silence_from);
+  // It may be frozen, and so unable to ask whether a dead VM's address has a next owner. Its new host will
+  // ask.
+  if (result.presumption == Presumption::kLost && directory_.find(peer)->fate == VmFate::kDead)
+    result.presumption = Presumption::kInDoubt;
+  return result;
 }
 
 // The peer is lost from `due` on, unless it has been heard since `doubted_from` and lately.
