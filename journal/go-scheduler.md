@@ -1,5 +1,7 @@
 # Go's scheduler on rings
 
+Superseded by [threaded-runtimes.md](threaded-runtimes.md): the yields are gone.
+
 ## The problem
 
 Go's `net/http` gave 1.2-1.6x plain TCP in requests per CPU-second, on busy cores and against BBR. On a machine of

@@ -1,5 +1,8 @@
 # The raw front end
 
+Partly superseded by [one-front-end.md](one-front-end.md). The search for instructions and the loader are as described here. The stubs, the
+stacks, the empty library and the audit are not.
+
 [where-to-intercept.md](where-to-intercept.md) says why Go and static programs have their `syscall`
 instructions redirected. This file is about how. The machine was shared and busy, so the times are rough.
 

@@ -1,5 +1,7 @@
 # Signals inside the guest
 
+Partly superseded by [one-front-end.md](one-front-end.md). Signals are still held, but by the note, and the witnesses and the hooks on jumps are gone.
+
 ## The problem
 
 The kernel runs a handler only between system calls, or as one ends. The guest runs in user space, where a signal can come

@@ -1,5 +1,7 @@
 # Where to intercept
 
+Superseded by [one-front-end.md](one-front-end.md): every program now has its `syscall` instructions redirected.
+
 ## The problem
 
 Nearwire must see every socket and readiness call of an unmodified program. A send on a ring saves some

@@ -39,6 +39,14 @@ def test_the_library_is_transparent(lab, kind):
     expect_transparent(lab, (TEST_BIN / f"raw_transparency_{kind}").resolve(), {})
 
 
+@pytest.mark.parametrize("kind", ["musl", "dynamic"])
+def test_the_direct_path_is_transparent(lab, kind):
+    """A process's connection to itself stays on TCP by default."""
+    program = (TEST_BIN / f"raw_transparency_{kind}").resolve()
+    assert lab.run("vm0", program).stdout == lab.run("vm0", program, plain=True).stdout
+    assert lab.totals()["shm_bytes"] == 0 and lab.totals()["tcp_bytes"] > 20_000
+
+
 @pytest.mark.parametrize("build", [build_for_old_glibc, build_for_new_glibc])
 def test_the_library_is_transparent_with_another_glibc(lab, folder, build):
     expect_transparent(lab, build(HERE / "transparency.c", folder / "program"), {})

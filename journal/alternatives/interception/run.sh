@@ -1,4 +1,5 @@
 #!/bin/sh
+# It builds with the source of release 0.2.0.
 # Builds and times each way of catching a system call, three times in turn.
 set -eu
 here=$(dirname "$(realpath "$0")")

@@ -116,8 +116,9 @@ bool filter_allows_guest() {
   return judge_filter() != Verdict::kKills;
 }
 
-// SELinux says "kernel" until a policy has been loaded.
+// A profile may forbid reading the label. SELinux says "kernel" until a policy has been loaded.
 bool keeps_security_label(const char* program) {
+  if (OpenFile("/proc/thread-self/attr/current").descriptor() == -EACCES) return false;
   const Label own = label_of("thread-self");
   return own.view().empty() || own.view().starts_with("kernel") ||
          holds_in_child([&] { return label_after_executing(program).view() == own.view(); });
