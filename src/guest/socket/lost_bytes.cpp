@@ -8,6 +8,7 @@
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/readiness.hpp"
 #include "guest/socket/rebuilding.hpp"
+#include "guest/sys/marks.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -126,7 +127,8 @@ uint32_t events_of_loss(Socket& socket, uint32_t events) {
   const bool may_be_fin = (events & (POLLRDHUP | POLLHUP)) != 0 || is_running(incoming) ||
                           channel::Tail{incoming.tail.load()}.sealed();
   if (!may_be_fin || is_announced() || !has_ended(socket, socket.descriptor) || is_announced()) return 0;
-  const bool lost = fate_of_sent(socket, socket.descriptor) == Fate::kLost;
+  const bool lost = fate_of_sent(socket, socket.descriptor) == Fate::kLost &&
+                    !find_mark(socket.descriptor, wire::kResetMark);
   end_rings_at_next_call();
   return lost ? kReadable | kWritable | POLLRDHUP | kAlwaysReported : 0;
 }
@@ -161,10 +163,12 @@ void ask_for_reset_on_close(const Socket& socket) {
 // kernel's queue, and would clear an error that another holder has had handed back.
 void report_loss(Socket& socket, int descriptor) {
   if (break_after_fin(socket, descriptor)) return;
-  if (queued_bytes(descriptor, FIONREAD) == 0 && tcp_state(descriptor) != TcpState::kClosed)
+  if (queued_bytes(descriptor, FIONREAD) == 0 && tcp_state(descriptor) != TcpState::kClosed) {
+    set_lasting_mark(descriptor, wire::kResetMark);
     return reset_connection(socket, descriptor);
+  }
   socket.barrier = wire::Reason::kClosing;
-  if ((poll_now(descriptor, 0) & POLLERR) != 0) return;
+  if ((poll_now(descriptor, 0) & POLLERR) != 0 || find_mark(descriptor, wire::kResetMark)) return;
   sys(SYS_shutdown, descriptor, SHUT_RDWR);
   hold_error(socket, ECONNRESET);
 }

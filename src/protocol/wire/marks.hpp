@@ -40,22 +40,24 @@ inline constexpr MarkField kOptionsMark = mark_field(4);
 inline constexpr MarkField kAskedMark = mark_field(5);
 // Lasting: the agent may begin the hand-back whose request has this number.
 inline constexpr MarkField kWantedMark = mark_field(6);
+// Lasting: a holder has reset the connection for lost bytes, and left the error in the kernel's socket.
+inline constexpr MarkField kResetMark = mark_field(7);
 // Lasting: the holders have stopped waiting for a hand-back, and no agent may revive the connection.
-inline constexpr MarkField kAbandonedMark = mark_field(7);
+inline constexpr MarkField kAbandonedMark = mark_field(8);
 // Lasting: the socket has taken a slot, so a process that takes it with pidfd_getfd must ask the agent.
-inline constexpr MarkField kRingsMark = mark_field(8);
+inline constexpr MarkField kRingsMark = mark_field(9);
 // Lasting: a guest saw the socket made, so the kernel's byte counts began at its handshake. The number is its
 // SO_COOKIE, which a socket that is restored from a checkpoint does not keep.
-inline constexpr MarkField kOriginMark = mark_field(9);
+inline constexpr MarkField kOriginMark = mark_field(10);
 // Lasting: a process has left the socket to its next program (guest/process/exec.hpp).
-inline constexpr MarkField kBequestMark = mark_field(10);
+inline constexpr MarkField kBequestMark = mark_field(11);
 // A process's: the number is the page at which it has the saved bytes.
-inline constexpr MarkField kCopyMark = mark_field(11);
+inline constexpr MarkField kCopyMark = mark_field(12);
 // Lasting, on a Unix socket: it holds a TCP socket and its parcel (guest/process/passing.hpp).
-inline constexpr MarkField kWrapperMark = mark_field(12);
+inline constexpr MarkField kWrapperMark = mark_field(13);
 // Lasting: the program has asked for kernel TLS, and the kernel has yet to be told
 // (guest/socket/kernel_tls.hpp).
-inline constexpr MarkField kTlsMark = mark_field(13);
+inline constexpr MarkField kTlsMark = mark_field(14);
 
 // From the start of one field to the end of a later one.
 constexpr MarkField mark_fields(MarkField first, MarkField last) {

@@ -264,6 +264,22 @@ CASE(Death, LeavesOneErrorForAllHolders) {
   EXPECT_EQ(take_error(), 0);
 }
 
+CASE(Death, ItsErrorIsNotRepeatedToAnEarlierChild) {
+  const Pair gate = unix_pair();
+  pid_t child = 0;
+  const int survivor = connection_to_child_that([](int) { pause(); }, &child);
+  const pid_t other_holder = in_child([&] {
+    EXPECT_TAKES(gate.b, "x");
+    EXPECT_GIVES(mask(survivor, 0), kHup);
+    EXPECT_GIVES(send(survivor, "x", 1, MSG_NOSIGNAL), -EPIPE);
+  });
+  kill(child, SIGKILL);
+  exit_status(child);
+  EXPECT_GIVES(read(survivor, scratch, 1), -ECONNRESET);
+  put_at_once(gate.a, "x");
+  EXPECT_EQ(exit_status(other_holder), 0);
+}
+
 CASE(Death, OnUnreadBytesResets) {
   for (const auto last : {+[](int) { (void)raise(SIGKILL); }, +[](int) { _exit(0); }}) {
     pid_t child = 0;

@@ -83,6 +83,7 @@ class Driver {
   struct Watching {
     int edge_events = 0;           // what an edge-triggered watch asks for, or 0
     std::optional<Step> one_shot;  // the step that armed it
+    bool has_had_urgent = false;
     bool was_woken = false;  // by the guest's or the agent's work on the kernel's socket, since the last wait
   };
 
@@ -110,7 +111,9 @@ class Driver {
         action == Action::kLowWater) {
       watches_[step.end].was_woken = true;
     }
-    // Urgent data makes its reader hand back.
+    // Urgent data makes its reader hand back, at the first call that could show it.
+    watches_[1 - step.end].has_had_urgent |= action == Action::kUrgent;
+    watches_[step.end].was_woken |= watches_[step.end].has_had_urgent && action != Action::kEvents;
     if (action == Action::kDie || action == Action::kUrgent || action == Action::kDismiss) {
       watches_[1 - step.end].was_woken = true;
     }
