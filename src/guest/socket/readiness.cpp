@@ -19,6 +19,14 @@ uint32_t ask_again_after_rebuilding(Socket& socket, uint32_t wanted) {
   return poll_now(socket.descriptor, wanted);
 }
 
+// A FIN would then be a reset, which even a wait that has not asked about reading must report. The agent may
+// have told of the peer's death before its FIN came.
+bool may_have_lost_bytes(const Socket& socket) {
+  channel::Slot* slot = socket.slot.load();
+  return slot != nullptr && (socket.is(State::kDraining) || socket.kernel_news.is_set()) &&
+         has_unread(socket.outgoing(*slot));
+}
+
 }  // namespace
 
 // A frozen ring looks unread for ever, so saved bytes speak for it. The slot is read first, since the socket
@@ -48,6 +56,8 @@ uint32_t amend_events(Socket& socket, uint32_t from_kernel, uint32_t wanted) {
     events |= poll_now(socket.descriptor, wanted);
   }
   socket.kernel_news.note_error_queue((events & POLLERR) != 0);
+  if ((wanted & (POLLIN | POLLRDHUP)) == 0 && may_have_lost_bytes(socket))
+    events |= poll_now(socket.descriptor, POLLRDHUP);
   if (socket.slot.load() != nullptr && (events & ~kWritable) != 0) {
     socket.kernel_news.set();
     events |= events_of_loss(socket, events);
