@@ -29,5 +29,8 @@ puts in the ring, which also orders ready sockets.
 **Wrong guess:** that nothing of ours read `TCP_INFO`. The chaos checker takes ring use to be what an end has read beyond what its kernel
 has received, and found none. It now asks by an option number of Nearwire's own, which gives the kernel's answer.
 
+**An unread error queue is news for a wait, and not for a read.** A SYN that is refused once leaves an entry there, and so `POLLERR` for life. We
+took any event for a reason to read the kernel's socket, and such a connection's incoming ring stayed disarmed. A Kubernetes test found it.
+
 **`ECONNABORTED` reaches the program.** `ss -K` gives that error, and so does the agent when it ends the connections of a crashed host. The
 guest turns it into `ECONNRESET` only in a VM in which the agent has done so.

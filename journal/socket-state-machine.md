@@ -47,8 +47,10 @@ until one of them has, and waits for neither.
 - A child's claim on a channel is a lock on its bell, and closing any descriptor of that bell dropped it. The parent then discarded
   bytes that the child was copying, and one run in ten of `Exec.AgainAndAgainWithTheStreamsInherited` got a reset. We first suspected the
   hand-back, but the kernel's counters showed that none had taken place.
+- A ring is read by copying and then claiming, and a pipe cannot give back what it was given. We took two holders that splice at once for too
+  rare to matter. The first test of it got repeated bytes in every run. A socket that may be shared now saves its bytes before a splice.
+- The agent can tell of a peer's death before the peer's FIN comes. A `poll` for errors alone then missed the reset, once in some hundreds of runs.
 
 ## What is left
 
-A slot that is left to a child stays taken until the channel ends, if that child never reads it. Two processes that splice from one
-sealed ring at the same moment can both get the same bytes, since a pipe cannot give them back.
+A slot that is left to a child stays taken until the channel ends, if that child never reads it.

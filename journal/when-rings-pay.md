@@ -24,7 +24,8 @@ that serves one connection can learn nothing. `tests/guest/payoff_test.cpp` chec
 more than a hundredth under these costs.
 
 Until its offer a socket takes the direct path, from its first call. That path sees no sizes, so every sixteenth call is a slow one, and so
-is any write of 256 KiB or more.
+is any write of 256 KiB or more. At first only a slow call that moved bytes counted the direct ones before it. Go reads, writes, and reads
+again to find nothing, and with every third call slow it could stay in step with that for ever.
 
 ## Numbers
 
