@@ -11,8 +11,6 @@ namespace {
 
 // Waking a thread costs a fraction of starting one.
 constexpr std::chrono::seconds kIdleLife{2};
-// A queue that has not moved for so long gets another thread.
-constexpr std::chrono::milliseconds kStuck{5};
 
 }  // namespace
 
@@ -68,6 +66,12 @@ struct Errands::Queue : std::enable_shared_from_this<Queue> {
 
 Errands::Errands(asio::io_context& loop, size_t most_threads)
     : loop_(loop), queue_(std::make_shared<Queue>(most_threads)) {}
+
+uint64_t Errands::relieve(uint64_t before) {
+  const std::lock_guard lock(queue_->mutex);
+  if (queue_->is_stuck_since(before)) queue_->start_thread();
+  return queue_->started;
+}
 
 void Errands::push(std::packaged_task<void()> job) {
   std::unique_lock lock(queue_->mutex);

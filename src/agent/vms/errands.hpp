@@ -45,10 +45,24 @@ class Errands {
     add(std::move(task));
     return result;
   }
+  // For a caller that keeps the loop from running, whose timers otherwise notice a job that is stuck.
+  template <typename Result>
+  bool await(const std::future<Result>& result, std::chrono::steady_clock::time_point deadline) {
+    for (uint64_t started = 0; result.wait_for(kStuck) != std::future_status::ready;) {
+      if (std::chrono::steady_clock::now() > deadline) return false;
+      started = relieve(started);
+    }
+    return true;
+  }
 
  private:
   struct Queue;
 
+  // A queue that has not moved for so long gets another thread.
+  static constexpr std::chrono::milliseconds kStuck{5};
+
+  // Takes and returns the count of jobs that have started.
+  uint64_t relieve(uint64_t before);
   void push(std::packaged_task<void()> job);
 
   asio::io_context& loop_;

@@ -40,10 +40,10 @@ std::vector<pid_t> tasks_in(ino_t netns, const std::vector<Located>& processes) 
 
 // Passes `take` each result that is ready within a time that a healthy VM never needs.
 template <typename Result, typename Take>
-void take_results(std::map<Registry::Member*, std::future<Result>> started, Take take) {
+void take_results(Errands& errands, std::map<Registry::Member*, std::future<Result>> started, Take take) {
   const auto deadline = Clock::now() + std::chrono::seconds(3);
   for (auto& [member, result] : started) {
-    if (result.wait_until(deadline) == std::future_status::ready) take(*member, result.get());
+    if (errands.await(result, deadline)) take(*member, result.get());
   }
 }
 
@@ -139,14 +139,16 @@ void Registry::restore(const std::vector<VmRecord>& records) {
 // channels, and is swept like a newcomer.
 void Registry::recover(const std::vector<Member*>& members, const std::vector<Located>& processes) {
   const LeaseSigner signer = guests_.channels().signer();
+  // One thread as a rule. The programs are running, and a thread for each VM would take all their cores.
+  Errands errands(rota_.loop(), kMostVms);
   std::map<Member*, std::future<Survey>> surveying;
   for (Member* member : members) {
     Vm& vm = *member->vm;
     surveying[member] =
-        vm.errands.start(std::bind(survey, tasks_in(vm.netns.inode, processes), signer.id(), vm.closings));
+        errands.start(std::bind(survey, tasks_in(vm.netns.inode, processes), signer.id(), vm.closings));
   }
   std::map<Vm*, std::shared_ptr<Survey>> surveys;
-  take_results(std::move(surveying), [&](Member& member, Survey found) {
+  take_results(errands, std::move(surveying), [&](Member& member, Survey found) {
     surveys[member.vm.get()] = std::make_shared<Survey>(std::move(found));
   });
 
@@ -154,10 +156,10 @@ void Registry::recover(const std::vector<Member*>& members, const std::vector<Lo
   std::map<Member*, std::future<bool>> sweeping;
   for (const auto& [vm, found] : surveys) {
     sweeping[&members_.at(vm->spec.name)] =
-        vm->errands.start([found = found, adopted, signer] { return sweep(*found, *adopted, signer); });
+        errands.start([found = found, adopted, signer] { return sweep(*found, *adopted, signer); });
   }
   std::set<Member*> late(members.begin(), members.end());
-  take_results(std::move(sweeping), [&](Member& member, bool is_clean) {
+  take_results(errands, std::move(sweeping), [&](Member& member, bool is_clean) {
     late.erase(&member);
     member.swept = is_clean;
     guests_.invite(*surveys.at(member.vm.get()), member.vm->spec.name);
