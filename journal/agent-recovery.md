@@ -1,5 +1,7 @@
 # The agent's death, and the cost of a seal
 
+The first section is superseded by [agent-restarts.md](agent-restarts.md), and the last by [blocking-calls.md](blocking-calls.md).
+
 ## The problem
 
 The agent can be killed between any two instructions, and its state folder may be empty or old. Its successor

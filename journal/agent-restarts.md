@@ -52,7 +52,15 @@ The guest became simpler. It no longer tells a hang-up from a death: it leaves w
 
 `nearwire bench restarts`, 8-core KVM guest, three shuffled rounds, 1.1 times TCP's peak.
 
-RESTARTS
+| Through ten kills and a reload | 0.2.0 | With adoption | With adoption and home cores |
+|---|---|---|---|
+| Bytes on rings | 60 to 65% | 100% | 99.1 to 99.2% |
+| 99th percentile | 0.35 to 8.7 s | 9.9 to 12.8 ms | 7.0 to 8.3 ms |
+| The same, over its undisturbed value | 209 to 1,641 | 1.5 to 2.7 | 3.5 to 3.7 |
+
+The last column is a later run. The goal of twice the usual value is missed there, because the usual value fell to about
+2 ms. What is left is a new worker's start: it takes a quarter of a core over the run, and about half of that is
+the fleet's first sweep of every VM.
 
 ## What went wrong
 

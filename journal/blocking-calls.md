@@ -22,7 +22,7 @@ These stay on the main thread.
 
 | Call | Why |
 |---|---|
-| Looking up one socket or one conntrack entry | It takes no socket's lock. But Linux before about 6.8 has one mutex for all of `sock_diag`, which a stuck listing holds. There, pairing can still wait for another VM's slow page. We read this in the kernel's history and did not test it |
+| Looking up one socket or one conntrack entry | It takes no socket's lock. But Linux before 6.9 has one mutex for all of `sock_diag`, which a stuck listing holds. We saw that on Debian's 6.1. On such a kernel a helper thread does the lookup, and the main thread waits 100 ms for it at most. Pairing and resets after a crash still wait there for another VM's slow page |
 | `statx` of a descriptor in `/proc`, with `AT_STATX_DONT_SYNC`; reading a cgroup's limit | No lock that a VM holds |
 | Reading the configuration at `reload`, and the records at a start | The operator's own files, at the operator's own moment |
 

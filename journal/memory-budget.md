@@ -1,5 +1,7 @@
 # Sharing out the memory budget
 
+"Shrinking" and what follows it are superseded by [memory-limits.md](memory-limits.md).
+
 ## The problem
 
 A host has 256 MiB for all its channels. Busy channels want megabytes, most channels want nothing, and no VM may

@@ -1,0 +1,42 @@
+# Keeping the agent under 2% of a core
+
+## The problem
+
+The agent took a third of a core beside forking servers, a fifth or more on a host with no local peers, and never settled with 500 processes and
+50,000 connections. Figures are from 8-core KVM guests, one run each unless they say otherwise. Other changes landed between the runs, so
+they show each cause going away, and are not exact gains.
+
+| Where the time went | Change | The agent's share of a core |
+|---|---|---|
+| Summing two VMs' channels at each request, and searching a process's channels for each pair | Running sums and an index by ends. Only grown pools are looked at every second | 12,000 connections between 500 processes all get slots, and it then takes 0.014 |
+| Reading each process's `maps` for an io_uring | Deleted: the guest now sees every use | Not measured by itself |
+| One wake-up and about 60 µs for each of 24,000 offers whose peers were on another host | The agent says once that an address is far | From 0.11 to 0.33, down to 0.02 to 0.04 |
+| Hearing offers again that the budget had no room for | It keeps them, and tries 256 every quarter of a second | At 50,000 connections, from 1.06 down to 0.28, while channels were still being made |
+| The traffic meter asking `/proc` about every socket | [Cookies in the records](blocking-calls.md#a-wait-that-was-not-a-lock) | 35% of its samples at Larkspur's peak, down to none |
+
+## Far addresses
+
+| Option | What became of it |
+|---|---|
+| Read offers in batches | Not built. A process makes about 50 a second, so a wait short enough for a request to grow gathers two or three |
+| Publish the host's addresses to the guests | Not built. A service's address is on no host, and may still lead to this one |
+| **Answer the first offer, and mark arrivals** | Chosen. Only an address that no firewall translates is called far |
+
+An arrival is a bit in the mailbox, not a message, because messages would pile up for idle processes. There are 1,024 bits, so that one arrival
+does not make a guest ask again about all its other peers. A held offer leaves the socket in the state of an offered one, so nothing else in the
+guest knows the difference.
+
+## Tens of thousands of channels
+
+250 clients and 250 prefork workers make 11,000 channels at 12,000 connections, and about 34,000 at 50,000. A channel began with 72 KiB of budget and a
+descriptor, which allowed 3,500. Now the header and the first eight slots share a page, the pool can start as a one-page seed, and the agent keeps only
+a mapping. It punches holes with `MADV_REMOVE`, and marks the file through `/proc/self/map_files`.
+
+| `nearwire bench prefork`, one round | Against TCP | Bytes on rings |
+|---|---|---|
+| 12,000 connections | 1.47 times | 100% |
+| 50,000 connections, while channels were still being made | 0.84 times | 56% |
+
+The goal of twice TCP is missed. At 12,000 connections, 35% of the samples are in waking and switching, as every message wakes a process. Another 16% are in
+the guest's wait, which reads a doorbell in each of 44 channels, each on a cold page of its own. At 50,000 there are 138 of those, and the default
+budget holds only some of the channels. The next thing to try is to scan only the channels that rang lately, and to hear the rest through their bells.
