@@ -1,6 +1,7 @@
 # Cache misses on the small-message path
 
 [The short path](short-path.md) continues this.
+Partly superseded: a doorbell no longer keeps a busy connection's mark, because order needs each arrival. [The prefetches](one-rule-for-waiting.md#a-shorter-epoll_wait) remain.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Edges that the guest causes
 
+Superseded by [who reports a socket](watches-and-the-kernels-set.md#what-was-given-up): a hand-back's edge is no longer hidden.
+
 ## The problem
 
 A hand-back rebuilds the kernel's socket, and the reset for a dead peer disconnects it. Both wake the socket's epoll watches, so an

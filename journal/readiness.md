@@ -1,5 +1,8 @@
 # Ring and kernel events in one loop
 
+Superseded by [who reports a socket](watches-and-the-kernels-set.md), [one rule for waiting](one-rule-for-waiting.md) and
+[sleeping without descriptors](sleeping-without-descriptors.md), but for "Changes that change nothing".
+
 ## The problem
 
 An event loop waits for rings, and also for listeners, timers, pipes and sockets that are still on TCP. Looking at every

@@ -1,5 +1,7 @@
 # Epoll sets that two processes hold
 
+Superseded by [who reports a socket](watches-and-the-kernels-set.md#sets-that-another-process-holds).
+
 ## The problem
 
 Release 0.1.0 put a tag in the kernel's set in place of each TCP socket's `data`, and its bells beside them. Only the process

@@ -1,5 +1,7 @@
 # How to wait
 
+Superseded by [one rule for waiting](one-rule-for-waiting.md) and [sleeping without descriptors](sleeping-without-descriptors.md).
+
 ## The problem
 
 With bare rings, waking a sleeper gave 3x TCP, polling gave 13x, and the same polling was 20x slower than TCP beside

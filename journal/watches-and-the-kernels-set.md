@@ -56,9 +56,21 @@ A wait passes its whole timeout to its first sleep. After a wake-up for nothing 
 that, but the guest would have to parse it, and valgrind has none. The guest reads the kernel's clock once at start and once more later,
 and from then on scales the time-stamp counter, erring on the late side by two parts in a thousand.
 
+## Sets that another process holds
+
+Most children only inherit a set and close it, so holding one costs nothing. A process counts as a user from its first call on the set.
+
+The hard case is a new user that waits for a socket whose bytes already lie in its parent's ring, while the parent is stopped or busy.
+Giving up the rings at every fork would solve it, and put Erlang and every server that runs a helper on TCP. Instead the agent seals
+those rings and tells the new user which registrations have unread bytes. It reports them itself until the parent has read them.
+
+When the other users have gone, the watches are compared once with the kernel's list in `fdinfo`. **Wrong guess:** that any `epoll_ctl`
+by another process could simply bar the set's sockets for good. A child that removes its own pipe before it exits is too common.
+
 ## What was given up
 
-- **A hand-back, or the reset for a dead peer, raises one edge** on an edge-triggered watch, with the socket's true mask. Hiding it took a
-  private set, a checksum of the socket's state and 150 lines, and still failed in a busy set.
-- **Once another process has changed a set, sockets that it has held stay on TCP.** 0.2.0 compared each with `fdinfo` and gave the
-  unchanged ones their rings back.
+- **A hand-back raises one edge** on an edge-triggered watch, with the socket's true mask. Hiding it took a private set, a checksum of
+  the socket's state and 150 lines, and still failed in a busy set.
+- **If another process leaves a set changed, no socket that it has held takes a ring again.** 0.2.0 gave the unchanged ones theirs back.
+- **The code did not get smaller.** It is 2,370 lines against 1,920. Order, the direct path and the new user of a shared set are new
+  duties, and take more than the guessing did.

@@ -5,9 +5,8 @@
 //
 //   The kernel's.  The kernel alone reports it. It keeps its socket's incoming ring shut, so that no byte can
 //                  arrive unheard. Every watch starts so, and stays so if anything stands in the way.
-//   The guest's.   The guest alone reports it, from the set's ready list. What the kernel says of it is only
-//   a
-//                  reason to put it on that list.
+//   The guest's.   The guest alone reports it, from the set's ready list. What the kernel says of it is
+//                  only a reason to put it on that list.
 //
 // A set with none of the guest's is on the direct path: epoll_wait goes straight to the kernel. Any other set
 // is mixed. A wait on a mixed set takes the marks in its channels' doorbells, puts the marked sockets'

@@ -1,0 +1,87 @@
+# One rule for waiting
+
+This supersedes [waiting.md](waiting.md), and "How often to ask the kernel" in [readiness.md](readiness.md).
+
+## The problem
+
+Release 0.2.0 spun by yielding, under some twenty constants. Each had been added for one benchmark, and none could be tested alone.
+Under a CPU quota that suited TCP, the spinning got Redis throttled. And about 40% of a mesh's time goes to waking and switching, even
+with bare queues, so never spinning or yielding leaves the largest cost alone.
+
+## How it was measured
+
+Whole runs of one build differ by more than most of these changes are worth. So the designs took turns of 0.1 s on the same processes,
+as in [alternatives/live-switches](alternatives/live-switches/README.md). A figure is the median ratio of events per CPU-second, on
+Larkspur with 40 services, in a KVM guest with 8 cores of an AMD EPYC. Differences under 2% are noise.
+
+## The rule
+
+**A thread uses a shortcut only with CPU time that the shortcut has saved it.** It keeps one account for spinning and one for yielding.
+A wait that ends with no sleep earns what the sleep would have cost, and every try pays for itself. A small allowance lets a thread
+with no credit try again. `tests/waiting` checks the accounts with no clock or thread.
+
+Spinning pauses and does not yield, so the kernel's figures show it and the thread can count it. That count is `spin_nanoseconds`.
+It is worth 2% at Larkspur's peak and nothing at 40%. It stays for the quick exchange between two threads that each have a core.
+
+## Yielding
+
+Where threads queue for a core, a yield is the switch that a sleep would have made, and what arrives meanwhile needs no wake-up.
+
+| Yields before a sleep | Peak | 75% | 40% |
+|---|---|---|---|
+| 0 | 1 | 1 | 1 |
+| 1 | 1.10 | 1.01 | 1.005 |
+| 2 | 1.11 | | |
+| 3 or 4 | 1.10 | 0.98 | |
+| 16 | 1.07 | | |
+
+**Wrong guess:** that every busy thread should therefore yield and hold. With the services packed on a few cores at 40%, doing neither
+was 8% better: a yield there mostly finds no news, and the sleep follows anyway. The account cut that loss to 3%, and at 75% turned a loss of 3% into a gain of 1%.
+
+A yield to a batch job loses a whole time slice. One that takes 1.5 ms bars yields for a time that grows fourfold with each failure.
+
+## Holding bells
+
+A woken reader often takes its writer's core in the middle of the writer's turn. Ringing at the end of the turn avoids that. The
+difficulty is the bound, because the writer may compute, block in a call that the guest does not see, or be stopped.
+
+| Who keeps the bound | Verdict |
+|---|---|
+| Nobody | 4.58x TCP at peak. A writer that computes for a second delays its reader for a second |
+| A timer in the writer | A system call for each turn, a signal that the program could see, and no help for a stopped process |
+| The agent | It would have to poll every doorbell, and may be away |
+| **The reader, which asks for "a bell soon" only when its own sleep has a timeout of 4 ms** | 4.45x, against 3.94x with no holding |
+
+The timeout is not free. At 40% a bound of 1 ms cost 8%, because such a timer is the core's next and must be programmed. One of 4 ms
+lies behind the tick, and 10 ms gained nothing more. A reader promises only while its yields are in credit, so a lone ping-pong, which
+spins, and a lightly loaded loop are rung at once.
+
+Holding and yielding need each other. With turns alternating at peak, two yields without holding gave 1.005 where both gave 1.11,
+and dropping the holds alone gave 0.92. **Wrong guess:** holding was first measured on 0.2.0's sockets, where it gained nothing, and was nearly dropped.
+
+## A shorter epoll_wait
+
+`tests/instructions` counts a call that reports one ready ring, by single steps.
+
+| Step | Instructions |
+|---|---|
+| 0.2.0 | 1,734 |
+| Rebuilt, with [one reporter for each watch](watches-and-the-kernels-set.md) | 713 |
+| Scan only the doorbell words that have sockets | 615 |
+| Keep those words in one flat list | 527 |
+| A short path for a watch that only reads | 489 |
+| Prefetch the sockets and their records in two stages | 552 |
+| A leaner entry, which is 77 of the rest | 526 |
+
+The goal of 400 was missed, partly by choice: the prefetches cost 60 instructions and gain 5% at peak. A turn starts with cold caches,
+so the usual wait's code was also gathered from 17 pages into about 5. That gain was not measured alone.
+
+| Also tried, at peak | Ratio |
+|---|---|
+| Leave the request for a bell standing after a wake-up, to save a store | 0.96 |
+| Ask the kernel every 1 ms, not every 100 µs | 0.97 |
+
+## What is left
+
+At 40%, with the services packed, waking and switching are still 39% of the time. The wait's own code takes twice the floor's samples,
+12% against 6%. Ringing a bell by `shutdown` costs 3.5% more than an eventfd would, but an eventfd's other holder could make the writer block.
