@@ -43,7 +43,7 @@ bool has_an_epoll_descriptor(uint32_t process) {
   constexpr std::string_view kName = "anon_inode:[eventpoll]";
   const long folder = sys(SYS_open, NumberedPath("/proc/", process, "/fd").text(), O_DIRECTORY | O_CLOEXEC);
   if (folder < 0) return true;
-  alignas(dirent64) char entries[1024];
+  alignas(dirent64) char entries[1024]{};
   bool found = false;
   long size = 0;
   while (!found && (size = sys(SYS_getdents64, folder, entries, sizeof entries)) > 0) {
