@@ -1,4 +1,5 @@
 // Reading a socket on the slow path: its saved bytes or its ring first, and then the kernel's queue.
+#include <linux/tcp.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
@@ -9,6 +10,7 @@
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/socket/readiness.hpp"
 #include "guest/socket/records.hpp"
 #include "guest/socket/transfer.hpp"
 #include "protocol/channel/heir.hpp"
@@ -302,6 +304,9 @@ class Reception {
     if (!socket_.is(State::kRing)) return;
     if ((result == -EAGAIN || result == kNothingAtHand) && socket_.kernel_news.is_set())
       refresh_kernel_news();
+    // The kernel delays its ACK for the reply to carry. A reply by ring carries none, and Nagle's algorithm
+    // would hold the peer's next small write over TCP for 40 ms.
+    if (result > 0 && writes_to_ring(socket_)) set_option(descriptor(), IPPROTO_TCP, TCP_QUICKACK, 1);
     open_incoming(socket_);
   }
 
