@@ -81,6 +81,31 @@ so the usual wait's code was also gathered from 17 pages into about 5. That gain
 | Leave the request for a bell standing after a wake-up, to save a store | 0.96 |
 | Ask the kernel every 1 ms, not every 100 µs | 0.97 |
 
+## As many busy connections as cores
+
+Eight blocking connections on eight cores, with the server and the client in separate sessions, run at 0.65 to 0.8x TCP. Spinning
+and homes make no difference, and in one session the figure is 1.1 to 1.2x. **This is not solved.**
+
+TCP's wake-up tells the scheduler that the waker is about to sleep, so each pair of threads comes to share a core: about 100 interrupts
+between cores in a second. A futex cannot say that. Its pairs stay apart, with 18,000 such interrupts and a quarter of the time idle.
+
+So a thread that kept finding its peer on another core was made to take a reply over TCP. In a small model that worked.
+
+| Requests a second, in thousands, from a scattered start | 6 pairs | 7 pairs | 8 pairs |
+|---|---|---|---|
+| Model, always by socket | 68 | 95 | 121 |
+| Model, one reply in 8 by socket while apart | 47 | 56 | 88 to 128 |
+| Model, one in 2 | 52 | 79 | 134 |
+| TCP | 65 | 90 | 110 |
+| Nearwire, one in 2 | | 45 | 50 to 83 |
+
+In Nearwire it did not, even with 30% of requests on TCP, and why is not known. The code is in
+[alternatives/shared-core](alternatives/shared-core/replies-over-tcp.patch), against commit `4345e92`.
+
+**A fault that it found.** The first try gave 17,000 requests a second. The kernel delays its ACK for a reply to carry, the reply went by
+ring, and Nagle's algorithm held the next message over TCP for 40 ms. Any connection that receives over TCP and sends by ring could
+meet that. Such a reader now acknowledges at once.
+
 ## What is left
 
 At 40%, with the services packed, waking and switching are still 39% of the time. The wait's own code takes twice the floor's samples,
