@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Runs Larkspur at peak across joined labs, on plain TCP and on Nearwire in turn.
+"""Runs Larkspur across joined labs, on plain TCP and on Nearwire in shuffled turns.
 
 Give every machine the same `run` command, and then give `sum` what they all printed. For each of `--sizes`,
 all the machines form fleets of that size side by side, so each machine is compared with itself.
@@ -8,11 +8,16 @@ all the machines form fleets of that size side by side, so each machine is compa
 import argparse
 import json
 import os
+import random
 import statistics
 import subprocess
+import sys
 import tempfile
 import time
 from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+from itertools import accumulate
 from pathlib import Path
 from typing import Any
 
@@ -22,10 +27,10 @@ Figures = dict[str, float]
 Turn = dict[str, Any]
 
 # In seconds. A turn's measurement comes after its warm-up.
-LAB_UP, CONNECT, WARM_UP, DRAIN, EXIT = 12, 4, 8, 1, 1
+LAB_UP, CONNECT, WARM_UP, DRAIN, EXIT = 12, 6, 10, 1, 1
 VMS = 40
 FIRST_PORT = 7400
-COUNTS = ("requests", "calls", "local_calls", "bytes", "wrong", "errors", "failed_calls")
+COUNTS = ("requests", "calls", "local_calls", "bytes", "wrong", "errors", "failed_calls", "connections")
 
 
 def cpu_seconds(cgroup: Path) -> float:
@@ -42,6 +47,13 @@ def private_mib(process: str) -> float:
     """A process's resident memory, apart from the channels that it maps."""
     fields = dict(line.split(":") for line in Path(f"/proc/{process}/status").read_text().splitlines())
     return sum(int(fields[name].split()[0]) for name in ("RssAnon", "RssFile")) / 1024
+
+
+def p99_us(latencies: Counter[int]) -> float:
+    """`latencies` counts requests by their nanoseconds."""
+    ordered = sorted(latencies)
+    below = accumulate(latencies[each] for each in ordered)
+    return next((each / 1000 for each, count in zip(ordered, below) if count >= 0.99 * latencies.total()), 0)
 
 
 class Machine:
@@ -63,26 +75,29 @@ class Machine:
 
 
 class Services:
-    """This machine's share of Larkspur."""
+    """This machine's share of Larkspur. Each service has its own session, and so its own scheduling group."""
 
     def __init__(self, machine: Machine, plain: bool, options: list[str]) -> None:
         self.processes = [
             subprocess.Popen([machine.command, "lab", "exec", *["--plain"] * plain, vm["name"], "--",
                               machine.larkspur, "--control", f"--index={vm['name'][2:]}", *options],
-                             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
+                             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1,
+                             start_new_session=True)
             for vm in machine.lab["vms"]]
 
     def tell(self, line: str) -> None:
         for process in self.processes:
             print(line, file=process.stdin)
 
-    def hear(self) -> Counter[str]:
+    def hear(self) -> Figures:
         total: Counter[str] = Counter()
+        latencies: Counter[int] = Counter()
         for process in self.processes:
             assert process.stdout
             report = json.loads(process.stdout.readline())
-            total.update({name: report.get(name, 0) for name in (*COUNTS, "connections")})
-        return total
+            total.update({name: report.get(name, 0) for name in COUNTS})
+            latencies.update(dict(report.get("latency_ns", [])))
+        return {**total, "p99_us": p99_us(latencies)}
 
     def end(self) -> None:
         for process in self.processes:
@@ -114,34 +129,59 @@ def measure(machine: Machine, services: Services, start: float, seconds: float) 
                       "verdicts": sum(host["fleet"]["host_verdicts"] for host in hosts)}
 
 
+@contextmanager
+def loaded(machine: Machine, plain: bool, port: int, start: float, load: str,
+           options: list[str]) -> Iterator[Services]:
+    """Starts the services at `start`, and their load CONNECT seconds later."""
+    with tempfile.NamedTemporaryFile("w") as topology:
+        for vm in machine.lab["fleet"]:
+            print(vm["address"], vm["first_host"], port, file=topology, flush=True)
+        wait_until(start)
+        services = Services(machine, plain, [f"--topology={topology.name}", *options])
+        try:
+            services.hear()  # that they are ready
+            wait_until(start + CONNECT)
+            services.tell(load)
+            yield services
+        finally:
+            services.end()
+
+
+def load_of(given: argparse.Namespace) -> str:
+    return f"rate {given.rate} 1" if given.rate else f"concurrency {given.concurrency}"
+
+
+def shape_of(given: argparse.Namespace, number: int) -> list[str]:
+    return [f"--seed={given.start + number}", f"--connections={given.connections}",
+            f"--local-share={given.local_share}", f"--mix={given.mix}"]
+
+
 def run_fleet(machine: Machine, size: int, start: float, given: argparse.Namespace) -> float:
     """Returns when its last turn ends, by the timetable."""
-    peak = f"concurrency {given.concurrency}"
-    turns = [(number, path, peak, WARM_UP, given.seconds)
-             for number in range(given.rounds) for path in ("tcp", "nearwire")]
+    order = random.Random(given.start + size)
+    turns = [(number, path, load_of(given), WARM_UP, given.seconds)
+             for number in range(given.rounds) for path in order.sample(["tcp", "nearwire"], 2)]
     if given.steady:
         turns += [(given.rounds, path, load, given.steady, 2 * given.seconds)
-                  for path, load in (("steady", peak), ("target", f"rate {TARGET_RATE}"))]
+                  for path, load in (("steady", load_of(given)), ("target", f"rate {TARGET_RATE}"))]
     for port, (number, path, load, warm_up, seconds) in enumerate(turns, FIRST_PORT):
-        with tempfile.NamedTemporaryFile("w") as topology:
-            for vm in machine.lab["fleet"]:
-                print(vm["address"], vm["first_host"], port, file=topology, flush=True)
-            wait_until(start)
-            services = Services(machine, path == "tcp", [
-                f"--topology={topology.name}", f"--seed={given.start + number}",
-                f"--connections={given.connections}", f"--local-share={given.local_share}"])
-            try:
-                services.hear()  # that they are ready
-                wait_until(start + CONNECT)
-                services.tell(load)
-                figures = measure(machine, services, start + CONNECT + warm_up, seconds)
-                services.tell("concurrency 0")
-                start += CONNECT + warm_up + seconds + DRAIN + EXIT
-                wait_until(start - EXIT)
-            finally:
-                services.end()
+        with loaded(machine, path == "tcp", port, start, load, shape_of(given, number)) as services:
+            figures = measure(machine, services, start + CONNECT + warm_up, seconds)
+            services.tell("concurrency 0")
+            start += CONNECT + warm_up + seconds + DRAIN + EXIT
+            wait_until(start - EXIT)
         print(json.dumps({"size": size, "round": number, "path": path, **figures}), flush=True)
     return start
+
+
+def watch(machine: Machine, start: float, given: argparse.Namespace) -> None:
+    """Prints Nearwire's figures for each second, while something outside destroys a machine."""
+    options = [*shape_of(given, given.rounds), "--reconnect"]
+    with loaded(machine, False, FIRST_PORT - 1, start, load_of(given), options) as services:
+        for second in range(int(start) + CONNECT + WARM_UP, int(start) + CONNECT + WARM_UP + given.watch):
+            time.sleep(max(0.0, second - time.time()))
+            services.tell("report")
+            print(json.dumps({"time": second, **services.hear()}), file=sys.stderr, flush=True)
 
 
 def run(given: argparse.Namespace) -> None:
@@ -152,10 +192,13 @@ def run(given: argparse.Namespace) -> None:
         with joined_lab(given, size, given.hosts, VMS, turn) as lab:
             lab.set_tcp("congestion_control", "reno")  # as `nearwire bench` does: pacing would slow TCP
             start = run_fleet(Machine(lab, given.prefix), size, start + LAB_UP * given.hosts**0.5, given)
+            if given.watch and turn == len(given.sizes) - 1:
+                watch(Machine(lab, given.prefix), start, given)
 
 
 def describe(turn: Turn) -> Figures:
     return {"requests per CPU-second": turn["requests"] / turn["cpu"],
+            "p99 in microseconds": turn["p99_us"],
             "GB/s": turn["bytes"] / turn["seconds"] / 1e9,
             "busy cores": turn["cpu"] / turn["seconds"],
             "of them outside the lab": (turn["cpu"] - turn["lab_cpu"]) / turn["seconds"],
@@ -212,6 +255,10 @@ def main() -> None:
                         help="warm-up of two more turns, at peak and at 2 GB/s, for the agent's CPU; or 0")
     runner.add_argument("--connections", type=int, default=12000, help="of each host")
     runner.add_argument("--concurrency", type=int, default=1024, help="requests in flight on each host")
+    runner.add_argument("--rate", type=float, help="requests a second on each host, in an open loop instead")
+    runner.add_argument("--mix", default="heavy", help="Larkspur's sizes of messages")
+    runner.add_argument("--watch", type=int, default=0, metavar="SECONDS",
+                        help="then keep the last fleet loaded, and print each second's figures on stderr")
     runner.set_defaults(action=run)
     summer = commands.add_parser("sum", help="summarise what each machine printed, in the machines' order")
     summer.add_argument("files", type=Path, nargs="+")
