@@ -395,10 +395,9 @@ void pay_wakes(Thread& thread) {
   return may_try ? ring_epoll_wait(as_set(*word.file()), call, thread) : kSlowPath;
 }
 
-long after_direct_transfer(const Call& call, long result, Thread& thread) {
+long after_direct_transfer(const Call& call, long result) {
   if (result < 0) return after_direct_error(call, result);
   add_tcp_bytes(result);
-  if (thread_number() < kOwnShards) thread.tcp_bytes_at = &totals().tcp_bytes;
   return result;
 }
 

@@ -27,7 +27,7 @@ long dispatch(const Call& call);
 long try_short_wait(const Call& call, Thread& thread) asm("nearwire_try_short_wait");
 
 // Each gives the result of a direct call that the entry could not finish by itself.
-long after_direct_transfer(const Call& call, long result, Thread& thread);
+long after_direct_transfer(const Call& call, long result);
 long after_direct_wait(const Call& call, long result, Thread& thread);
 
 // Sends the wake-ups that the thread owes, if any.

@@ -12,7 +12,7 @@ def costs(lab, **options):
     return {name: (int(instructions), int(calls)) for name, instructions, calls in map(str.split, lines)}
 
 
-# Calls that are not the guest's business. The futex goes through libc's `syscall`, so its number is looked up.
+# Calls that are not the guest's business. The futex is made by `syscall`, whose number is looked up.
 UNRELATED = {"other_read": 20, "futex": 16}
 
 

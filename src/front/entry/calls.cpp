@@ -82,8 +82,8 @@ bool executes(long number) {
 // These are called from entry.inc.
 extern "C" {
 
-long nearwire_after_direct_transfer(Frame& frame, Thread& thread) {
-  return guest::after_direct_transfer(frame.call, frame.direct_result, thread);
+long nearwire_after_direct_transfer(Frame& frame, Thread& /*thread*/) {
+  return guest::after_direct_transfer(frame.call, frame.direct_result);
 }
 
 long nearwire_after_direct_wait(Frame& frame, Thread& thread) {

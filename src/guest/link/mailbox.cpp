@@ -81,6 +81,7 @@ uint32_t thread_number() {
 void add_tcp_bytes(size_t bytes) {
   if (mailbox_is_shared.load()) {
     totals().tcp_bytes.fetch_add(bytes);
+    if (thread_number() < kOwnShards) front::this_thread().tcp_bytes_at = &totals().tcp_bytes;
     return;
   }
   early_tcp_bytes.fetch_add(bytes);
@@ -132,6 +133,7 @@ void forget_mailbox() {
   if (early_tcp_bytes.load() != 0) early_tcp_bytes.store(0);
   if (!mailbox_is_shared.load()) return;
   mailbox_is_shared.store(false);
+  front::this_thread().tcp_bytes_at = nullptr;
   const uint32_t reason = mailbox->reason.load();
   map_private(Mailbox::kBytes, mailbox);
   if (reason != 0) mailbox->reason.store(reason);
