@@ -46,6 +46,13 @@ The median of twelve alternating runs on a busy machine: `podman run` took 263 m
   gives it copies of those files.
 - We expected a Kubernetes node to need emulation. In namespaces of its own the whole test takes under two minutes.
 
+## What these tests found in the guest
+
+- A Go server's second connection stayed on TCP. Every third call took the slow path, which is where traffic was counted, and in Go's cycle of
+  read, write and empty read that could always be the empty one.
+- A pod's connection through a Service used its ring in one direction only. kube-proxy rejects a SYN until the Service has an endpoint. The retry
+  succeeded, but the ICMP message stayed in the socket's error queue, so `poll` reported an error for ever and the reader kept to the kernel.
+
 ## Socket hooks
 
 Cilium connects a socket straight to the backend, and has `getpeername` give the service's address. So the client's offer named a

@@ -51,7 +51,7 @@ It was measured once, on a busy machine.
 
 In the last row the agent asked `/proc` for each socket's inode, to match the guests' records with the kernel's. Since then a record
 carries the socket's cookie, and the VMs are read one at a time. At 100,000 sockets the rounds still took 0.16 cores, and with 40 idle VMs
-0.3% of one. So unasked readings now get a 300th of a core at most, and a VM that had sent nothing is read every 40 s.
+0.3% of one. So unasked readings now get a 300th of a core at most, and a VM that had sent nothing is read every 40 s. The idle worker then took 0.09%.
 
 ## Reasons
 

@@ -71,6 +71,8 @@ spec:
           volumeMounts:
             - {name: state, mountPath: /run/nearwire}
             - {name: key, mountPath: /etc/nearwire/fleet, readOnly: true}
+            # The agent keeps a pod's rings well under the pod's memory limit.
+            - {name: cgroups, mountPath: /sys/fs/cgroup, readOnly: true}
             # For pods that the CNI plugin registers, which names their namespaces by these files.
             - {name: namespaces, mountPath: /run/netns, mountPropagation: HostToContainer}
       volumes:
@@ -80,6 +82,8 @@ spec:
           hostPath: {path: /run/nearwire, type: DirectoryOrCreate}
         - name: namespaces
           hostPath: {path: /run/netns, type: DirectoryOrCreate}
+        - name: cgroups
+          hostPath: {path: /sys/fs/cgroup, type: Directory}
         - name: key
           secret:
             secretName: {{ .Values.fleet.existingSecret | default (printf "%s-fleet" .Release.Name) }}
