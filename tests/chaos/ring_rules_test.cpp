@@ -18,12 +18,14 @@ constexpr Time kLength = 16 * kSecond;
 constexpr uint32_t kReader = 0x0a000001;
 constexpr uint32_t kWriter = 0x0a000002;
 
-enum class Traffic { kSmall, kBulk, kSlowlyReadBulk };
+enum class Traffic { kSmall, kBulk, kSlowlyReadBulk, kBursts };
 
 uint64_t key_of(Traffic traffic) {
   for (uint64_t key = 1;; ++key) {
     const Script script(key);
-    if ((script.reply_bytes >= 100'000) == (traffic != Traffic::kSmall) &&
+    const uint64_t burst = script.reply_bytes * script.window;
+    const bool fits = traffic == Traffic::kBursts ? burst > 3 * kMiB && burst <= 4 * kMiB : burst <= kMiB;
+    if (fits && (script.reply_bytes >= 100'000) == (traffic != Traffic::kSmall) &&
         (script.longest_delay != 0) == (traffic == Traffic::kSlowlyReadBulk) &&
         script.request_bytes <= 8192) {
       return key;
@@ -131,6 +133,13 @@ TEST_F(RingRules, ExcuseBulkOnlyWhileAnAgentIsAway) {
 TEST_F(RingRules, LetASlowReadersWriterSpill) {
   add("go", Traffic::kSlowlyReadBulk, 64 * kMiB, 0.2);
   EXPECT_THAT(breaches(), IsEmpty());
+}
+
+TEST_F(RingRules, WantARingsWorthOfEachLargerBurst) {
+  add("poll", Traffic::kBursts, 64 * kMiB, 0.25);
+  EXPECT_THAT(breaches(), IsEmpty());
+  add("poll", Traffic::kBursts, 64 * kMiB, 0.1);
+  EXPECT_THAT(breaches(), testing::ElementsAre(HasSubstr("one end")));
 }
 
 TEST_F(RingRules, DoNotExcuseABlockingReadersBurstsAfterIdleReads) {

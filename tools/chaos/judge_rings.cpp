@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include "chaos/judge.hpp"
@@ -13,7 +14,7 @@ namespace {
 constexpr Time kForEver = std::numeric_limits<Time>::max();
 constexpr double kMiB = 1 << 20;
 constexpr uint64_t kBulkMessage = 16 << 10;
-constexpr uint64_t kRingBytes = 1 << 20;
+constexpr double kRingBytes = kMiB;
 constexpr Time kPairing = 250 * kMillisecond;  // from a connect or a meeting
 constexpr Time kAgentRecovery = kSecond;
 constexpr Time kBetweenSamples = 1500 * kMillisecond;
@@ -124,24 +125,26 @@ bool rings_were_open(const Evidence& evidence, const End& end, const Stay& stay,
          !budget_was_spent(evidence.timeline(), stay.host, during);
 }
 
-// A reader that stops in the middle of its messages makes its writer spill, as it must. So does one that
-// leaves more unread than a ring holds, since TCP would take that much from the writer.
-bool reads_bulk_promptly(const Witness& witness) {
+// The share of an end's bytes that are due on rings while those are open. A reader that stops in the middle
+// of its messages makes its writer spill, as it must. So does a burst that is more than a ring holds, since
+// TCP would take it from the writer, but a ring's worth of each burst is still due.
+double share_due(const Witness& witness) {
   const Script script(witness.key());
   const uint64_t message = witness.end->role == Role::kCaller ? script.reply_bytes : script.request_bytes;
-  return message >= kBulkMessage && message * script.window <= kRingBytes && script.longest_delay == 0;
+  if (message < kBulkMessage || script.longest_delay != 0) return 0;
+  return std::min(1.0, kRingBytes / static_cast<double>(message * script.window));
 }
 
 Bytes bytes_of(const Evidence& evidence, const Witness& witness) {
   const End& end = *witness.end;
   Bytes bytes{.all = static_cast<double>(end.received.bytes)};
   bytes.ring = std::max(0.0, bytes.all - static_cast<double>(end.kernel_received));
-  const bool bulk = reads_bulk_promptly(witness);
+  const double share = share_due(witness);
   const std::vector<Slice> slices = slices_of(end);
   for (const Stay& stay : stays_together(evidence, end)) {
     for (const Slice& slice : slices) {
       bytes.together += slice.bytes * share_within(slice.during, stay.during);
-      if (bulk && rings_were_open(evidence, end, stay, slice.during)) bytes.due += slice.bytes;
+      if (share > 0 && rings_were_open(evidence, end, stay, slice.during)) bytes.due += share * slice.bytes;
     }
   }
   bytes.together = std::max(bytes.together, bytes.ring);
@@ -210,7 +213,7 @@ void judge_ring_use(const Evidence& evidence, const Limits& limits, Verdict& ver
   }
   const Bytes& all = groups["all"];
   judge.judge_share("all", share_of(all.ring, all.all), "bytes");
-  verdict.figures["bulk_bytes_due_on_rings"] = all.due;
+  verdict.figures["bulk_bytes_due_on_rings"] = std::round(all.due);
   verdict.figures["bulk_ring_share"] = share_of(all.due_on_rings, all.due);
 }
 
