@@ -11,7 +11,7 @@ they show each cause going away, and are not exact gains.
 | Summing two VMs' channels at each request, and searching a process's channels for each pair | Running sums and an index by ends. Only grown pools are looked at every second | 12,000 connections between 500 processes all get slots, and it then takes 0.014 |
 | Reading each process's `maps` for an io_uring | Deleted: the guest now sees every use | Not measured by itself |
 | One wake-up and about 60 µs for each of 24,000 offers whose peers were on another host | The agent says once that an address is far | From 0.11 to 0.33, down to 0.02 to 0.04 |
-| Hearing offers again that the budget had no room for | It keeps them, and tries 256 every quarter of a second | At 50,000 connections, from 1.06 down to 0.28, while channels were still being made |
+| Hearing offers again that the budget had no room for | It keeps them, and tries 256 every quarter of a second | At 50,000 connections, from 1.06 down to 0.04 |
 | The traffic meter asking `/proc` about every socket | [Cookies in the records](blocking-calls.md#a-wait-that-was-not-a-lock) | 35% of its samples at Larkspur's peak, down to none |
 
 ## Far addresses
@@ -32,11 +32,12 @@ guest knows the difference.
 descriptor, which allowed 3,500. Now the header and the first eight slots share a page, the pool can start as a one-page seed, and the agent keeps only
 a mapping. It punches holes with `MADV_REMOVE`, and marks the file through `/proc/self/map_files`.
 
-| `nearwire bench prefork`, one round | Against TCP | Bytes on rings |
-|---|---|---|
-| 12,000 connections | 1.47 times | 100% |
-| 50,000 connections, while channels were still being made | 0.84 times | 56% |
+| Connections, and time since they opened | Against TCP | Bytes on rings | The agent's share of a core |
+|---|---|---|---|
+| 12,000, after 15 s | 1.56 times | 100% | 0.02 |
+| 50,000, while channels were still being made | 0.84 times | 56% | 0.28 |
+| 50,000, after 50 s | 1.48 times | 81% | 0.04 |
 
 The goal of twice TCP is missed. At 12,000 connections, 35% of the samples are in waking and switching, as every message wakes a process. Another 16% are in
 the guest's wait, which reads a doorbell in each of 44 channels, each on a cold page of its own. At 50,000 there are 138 of those, and the default
-budget holds only some of the channels. The next thing to try is to scan only the channels that rang lately, and to hear the rest through their bells.
+budget holds only 27,000 of the channels. The next thing to try is to scan only the channels that rang lately, and to hear the rest through their bells.

@@ -12,6 +12,14 @@ import pytest
 from agent_helpers import ECHO_PEER, PORT, connections, host0, start_echo, wait_for_path
 from harness import PYTHON, TEST_BIN, wait_until
 
+TALK_ON_DESCRIPTOR_0 = """
+import os, socket, sys
+os.close(0)
+connection = socket.create_connection(sys.argv[1:])
+assert connection.fileno() == 0
+while connection.send(b"x"):
+    connection.recv(1)
+"""
 TALK_THEN_SLEEP = """
 import select, signal, socket, sys, threading, time
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
@@ -154,6 +162,12 @@ def test_ss_and_top_say_what_is_where(lab):
     assert "RING/S" in lab.cli("top", "-n", 1, "-d", 0.1).stdout
     for client in clients:
         client.finish()
+
+
+def test_ss_explains_a_socket_on_descriptor_0(lab):
+    lab.start("vm1", PYTHON, ECHO_PEER, PORT).wait_for_output("listening")
+    lab.start("vm0", PYTHON, "-c", TALK_ON_DESCRIPTOR_0, lab.addr("vm1"), PORT)
+    wait_for_path(lab, "vm0", "shm")
 
 
 def test_totals_are_exact_when_threads_start_writing_together(lab):

@@ -22,7 +22,7 @@ Explainer::Accounts Explainer::gather_accounts(const Vm& vm) const {
     records_left -= records;
     const auto of_process = static_cast<Reason>(session->mailbox().reason.load());
     for (const wire::SocketRecord& record : session->socket_records(records)) {
-      const int descriptor = record.descriptor.load();
+      const int descriptor = record.descriptor();
       auto reason = of_process != Reason::kNone ? of_process : static_cast<Reason>(record.reason.load());
       if (guests_.pairing().is_held_by_policy(*session, descriptor)) reason = Reason::kPolicy;
       const Account account{session->process().pid(), descriptor, cause_of(reason), record.ring_sent.load(),

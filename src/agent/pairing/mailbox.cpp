@@ -39,7 +39,7 @@ std::vector<wire::SocketRecord> read_socket_records(int memfd, uint32_t count) {
   if (pread(memfd, records.data(), records.size() * sizeof records[0], wire::Mailbox::kBytes) < 0) {
     return {};
   }
-  std::erase_if(records, [](const wire::SocketRecord& record) { return record.descriptor.load() == 0; });
+  std::erase_if(records, [](const wire::SocketRecord& record) { return record.descriptor() < 0; });
   return records;
 }
 

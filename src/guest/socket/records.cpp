@@ -10,9 +10,9 @@ void add_to_shared_totals(Thread& thread, size_t ring_bytes) {
 }
 
 void fill_record(const Socket& socket) {
-  const bool shown = !socket.is(State::kClosed) && !socket.is(State::kListening) && socket.descriptor >= 0;
+  const bool shown = !socket.is(State::kClosed) && !socket.is(State::kListening);
   wire::SocketRecord& record = open_record(socket.index());
-  record.descriptor.store_release(shown ? socket.descriptor : 0);
+  record.set_descriptor(shown ? socket.descriptor : wire::SocketRecord::kUnused);
   record.cookie.store_release(socket.offering.cookie);
   record.reason.store_release(static_cast<uint32_t>(reason_for_tcp(socket)));
 }

@@ -38,9 +38,16 @@ enum class Reason : uint32_t {
 
 // One TCP socket of the process.
 struct SocketRecord {
-  Atomic<int32_t> descriptor;  // 0 in an unused record
-  Atomic<uint32_t> reason;     // a Reason; kNone while it has a slot
-  Atomic<uint64_t> cookie;     // SO_COOKIE once it has been offered, and otherwise 0
+  static constexpr int kUnused = -1;
+
+  [[nodiscard]] int descriptor() const { return static_cast<int>(descriptor_plus_one.load() - 1); }
+  void set_descriptor(int descriptor) {
+    descriptor_plus_one.store_release(static_cast<uint32_t>(descriptor) + 1);
+  }
+
+  Atomic<uint32_t> descriptor_plus_one;  // so that a record of zeros is unused
+  Atomic<uint32_t> reason;               // a Reason; kNone while it has a slot
+  Atomic<uint64_t> cookie;               // SO_COOKIE once it has been offered, and otherwise 0
   Atomic<uint64_t> ring_sent;
   Atomic<uint64_t> ring_received;
 };

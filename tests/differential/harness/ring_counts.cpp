@@ -47,7 +47,7 @@ bool has_used_rings(int socket) {
   const auto* records = mapped_part<wire::SocketRecord, wire::Mailbox::kBytes>();
   if (mailbox == nullptr || records == nullptr) return false;
   return std::any_of(records, records + mailbox->socket_limit.load(), [&](const auto& record) {
-    return record.descriptor.load() == socket && record.ring_sent.load() + record.ring_received.load() > 0;
+    return record.descriptor() == socket && record.ring_sent.load() + record.ring_received.load() > 0;
   });
 }
 
