@@ -48,6 +48,19 @@ invariant that only holders map a live ring.
   hand-back's stamp first.
 - Closing one of two descriptors of a socket drops all of the process's locks on it. The process counts itself as unmarked until it has
   set its lock again.
+- A process's channels share one bell, so a child that let go of one channel lost its locks for the others. Its parent then threw
+  unread bytes away. Every closing of a bell now sets them again.
+- CRIU refuses to dump a process that has locks, even after a drain. A socket that is alone now loses its marks when it leaves its slot.
+- Generated sequences with children found five more. The worst: a spawn left a socket's sent bytes marked as safe for good, so that a
+  later reader's death read as a clean end.
+
+## What it costs
+
+System calls added to a connection that never moves to rings, by `strace`: one `getsockopt` at `socket` and at `accept`, and none at `close`.
+A `fork` adds one `fcntl` for each connection in the child, and one in the parent the first time.
+
+A server that forks for each connection still runs at about 0.8 of plain TCP. Its child takes 74 page faults in place of 55, on the guest's
+code and data, and libc's rewritten pages are private, so that each `fork` copies their page tables.
 
 ## Left as it is
 

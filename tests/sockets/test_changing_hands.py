@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import time
+from pathlib import Path
 from subprocess import PIPE
 
 import pytest
@@ -66,6 +67,15 @@ def test_an_idle_child_leaves_its_parents_records_alone(make_lab):
     time.sleep(0.3)  # the agent keeps what it has read for a moment
     listing = json.loads(lab.cli("ss", "--json", "--state-dir", lab.state_folder("host0")).stdout)
     assert {connection["path"] for connection in listing} == {"shm"}
+
+
+def test_a_drained_process_has_no_locks_to_stop_a_checkpoint(make_lab):
+    lab = make_lab(1, 2)
+    server = hold_unread(lab, "connection.recv(6)\nconnection.send(b'x')\nprint('read', flush=True)\ninput()")
+    lab.cli("agent", "drain")
+    print(file=server.stdin, flush=True)
+    server.wait_for_output("\nread")
+    assert not any("lock:" in path.read_text() for path in Path(f"/proc/{server.pid}/fdinfo").iterdir())
 
 
 def pause_agent(lab):

@@ -94,6 +94,13 @@ bool Holders::confirm_alone(int descriptor) {
   return true;
 }
 
+void Holders::unmark_if_alone(int descriptor) {
+  if (census(descriptor) != Census::kAlone) return;
+  is_origin_known_ = has_true_counts(descriptor);
+  remove_lasting_marks(descriptor, wire::mark_fields(wire::kRingsMark, wire::kOriginMark));
+  if (std::exchange(is_marked_, false)) change_lock(descriptor, F_SETLK, F_UNLCK, wire::kHolderMark);
+}
+
 void Holders::let_outside(int descriptor) {
   // With no mark of its own on the socket, this process has no relative that holds it.
   if (is_marked_) set_lasting_mark(descriptor, wire::kOutsideMark);

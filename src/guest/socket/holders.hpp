@@ -56,6 +56,9 @@ class Holders {
   // forgets all that was shared, and the socket may take the slot.
   bool confirm_alone(int descriptor);
 
+  // When the kernel's socket has all its bytes again. CRIU refuses to dump a process with locks.
+  void unmark_if_alone(int descriptor);
+
   // The census at an exec, when slots are held off.
   [[nodiscard]] bool is_alone_at_exec(int descriptor) const;
   // Tells the next holder that it may trust the byte counts, if this one does.
