@@ -21,8 +21,10 @@ constinit struct {
   Atomic<RingSleep*> lookout;
 } long_sleepers{};
 
+// A request for the bell must stay. A successor may make one before its predecessor gets here.
 void wake_all_on(channel::Ring& ring) {
-  if (ring.sleeping.exchange(0) != 0) sys(SYS_futex, &ring.sleeping, FUTEX_WAKE, INT32_MAX);
+  if ((ring.sleeping.fetch_and(~kSleepsOnFutex) & kSleepsOnFutex) != 0)
+    sys(SYS_futex, &ring.sleeping, FUTEX_WAKE, INT32_MAX);
 }
 
 }  // namespace
