@@ -23,6 +23,10 @@ offer is about a hundredth of the connection's cost. A listener's thresholds are
 that serves one connection can learn nothing. `tests/guest/payoff_test.cpp` checks that no length, and no memoryless mix of lengths, loses
 more than a hundredth under these costs.
 
+At first a threshold came down only when a connection paid. After one bad spell, such as a run of migrations, a service of middling connections
+then offered nothing for the rest of its life. The soak of sockets that change hands had 1% of its bytes on rings, against 26% in 0.2.0. So a
+threshold also halves about once a second, which costs a service of short connections a few wasted offers in that time.
+
 Until its offer a socket takes the direct path, from its first call. That path sees no sizes, so every sixteenth call is a slow one, and so
 is any write of 256 KiB or more. At first only a slow call that moved bytes counted the direct ones before it. Go reads, writes, and reads
 again to find nothing, and with every third call slow it could stay in step with that for ever.

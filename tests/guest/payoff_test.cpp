@@ -10,6 +10,7 @@ namespace nearwire::guest {
 namespace {
 
 constexpr uint8_t kService = 7;
+constexpr int64_t kNow = 1000 * Levels::kPeriod;
 
 // Runs connections one after another, each with the points that `life` gives. Returns the points that rings
 // have saved, less what pairing has cost, as a share of all points.
@@ -18,13 +19,13 @@ double gain_of(Levels& levels, const std::function<uint32_t()>& life, int connec
   double gained = 0;
   for (int count = 0; count < connections; ++count) {
     const uint32_t points = life();
-    const uint8_t level = levels.of(kService);
+    const uint8_t level = levels.of(kService, kNow);
     const uint32_t before_offer = Levels::points_to_offer(level, true);
     all += points;
     if (points < before_offer) continue;
     gained += static_cast<double>(points - before_offer) - kPointsForSlot;
-    points - before_offer >= kPointsForSlot ? levels.note_gain(kService, level)
-                                            : levels.note_loss(kService, level);
+    points - before_offer >= kPointsForSlot ? levels.note_gain(kService, level, kNow)
+                                            : levels.note_loss(kService, level, kNow);
   }
   return gained / all;
 }
@@ -56,18 +57,26 @@ TEST(Payoff, LongConnectionsGainAmongShortOnes) {
 
 TEST(Payoff, AServiceWhoseConnectionsGrowLongIsOfferedAtOnceAgain) {
   Levels levels;
-  for (uint8_t level = 0; level <= Levels::kHighest; ++level) levels.note_loss(kService, level);
-  EXPECT_EQ(levels.of(kService), Levels::kHighest);
+  for (uint8_t level = 0; level <= Levels::kHighest; ++level) levels.note_loss(kService, level, kNow);
+  EXPECT_EQ(levels.of(kService, kNow), Levels::kHighest);
   gain_of(
       levels, [] { return 2000; }, Levels::kHighest);
-  EXPECT_EQ(levels.of(kService), 0);
+  EXPECT_EQ(levels.of(kService, kNow), 0);
+}
+
+TEST(Payoff, ABadSpellIsForgotten) {
+  Levels levels;
+  levels.note_loss(kService, Levels::kHighest, kNow);
+  EXPECT_EQ(levels.of(kService, kNow + Levels::kPeriod), Levels::kHighest - 1);
+  EXPECT_EQ(levels.of(kService, kNow + Levels::kHighest * Levels::kPeriod), 0);
+  EXPECT_EQ(levels.of(kService, kNow + 1000 * Levels::kPeriod), 0);
 }
 
 TEST(Payoff, ConnectionsThatWereOpenAtOnceMoveItOneStep) {
   Levels levels;
-  for (int count = 0; count < 600; ++count) levels.note_loss(kService, 0);
-  EXPECT_EQ(levels.of(kService), 1);
-  EXPECT_EQ(levels.of(kService + 1), 0);
+  for (int count = 0; count < 600; ++count) levels.note_loss(kService, 0, kNow);
+  EXPECT_EQ(levels.of(kService, kNow), 1);
+  EXPECT_EQ(levels.of(kService + 1, kNow), 0);
 }
 
 }  // namespace

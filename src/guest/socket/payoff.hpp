@@ -4,7 +4,8 @@
 // knows how long a connection will last, but those of one service tend to be alike. So each service has a
 // level, and a connection is offered once it has shown the traffic that the level asks for. One that then
 // ends without having paid raises the level, which doubles that traffic. One that pays lowers it. Connections
-// of a few requests are soon never offered, and a long one always is.
+// of a few requests are soon never offered, and a long one always is. A level also sinks with time, since a
+// service that offers nothing could never learn that its connections would pay again.
 //
 // Traffic is counted in points: one for a call, and one more for each kBytesPerPoint.
 #pragma once
@@ -37,19 +38,30 @@ class Levels {
     return level == 0 && has_channels ? 3 : 6U << level;
   }
 
-  [[nodiscard]] uint8_t of(uint8_t service) const { return std::min(levels_[service].load(), kHighest); }
+  // A level sinks by one in each period of this many nanoseconds.
+  static constexpr int64_t kPeriod = int64_t{1} << 30;
+
+  [[nodiscard]] uint8_t of(uint8_t service, int64_t now) const {
+    const uint32_t periods_left = zero_at_[service].load() - period_of(now);
+    return periods_left <= kHighest ? periods_left : 0;
+  }
 
   // `level` is that at which the connection was offered, so many connections that were open at once move it
   // one step.
-  void note_loss(uint8_t service, uint8_t level) {
-    levels_[service].store_release(std::clamp<uint8_t>(level + 1, of(service), kHighest));
+  void note_loss(uint8_t service, uint8_t level, int64_t now) {
+    set(service, std::clamp<uint8_t>(level + 1, of(service, now), kHighest), now);
   }
-  void note_gain(uint8_t service, uint8_t level) {
-    levels_[service].store_release(std::min<uint8_t>(of(service), std::max<uint8_t>(level, 1) - 1));
+  void note_gain(uint8_t service, uint8_t level, int64_t now) {
+    set(service, std::min<uint8_t>(of(service, now), std::max<uint8_t>(level, 1) - 1), now);
   }
 
  private:
-  channel::Atomic<uint8_t> levels_[256];
+  static uint32_t period_of(int64_t time) { return static_cast<uint32_t>(time / kPeriod); }
+  void set(uint8_t service, uint8_t level, int64_t now) {
+    zero_at_[service].store_release(period_of(now) + level);
+  }
+
+  channel::Atomic<uint32_t> zero_at_[256];  // the period in which each level will have sunk to 0
 };
 
 }  // namespace nearwire::guest
