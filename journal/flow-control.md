@@ -44,4 +44,6 @@ Each burst that outruns its reader puts up to 3.5 MiB on TCP before it can be he
 A stream of under 32 MB/s that always has more than 1 MiB unread stays on TCP. The chaos checker found such streams, with three or four
 messages of 900 KB in flight. It and the two tests above now excuse those bytes, and keep their bars for the rest.
 
-A burst on a new channel spills too, since a writer never waits for the pool to grow. A spill counts towards growth by its size.
+A burst on a new channel spills too, since a writer never waits for the pool to grow. A spill counts towards growth by its size. A long write used
+to ask once it reached the pool's last quarter, before it knew what it would lack, and only one request stands at a time. Of messages of 1 MiB,
+the first five then spilled. It now asks when it runs out, and the first three do.

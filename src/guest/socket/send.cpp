@@ -155,8 +155,12 @@ class Transmission {
       if (wanted == 0) return true;
       channel::Writer::Draft draft = ring.reserve(wanted);
       pool_is_low_ = draft.bytes == nullptr || is_near_end_of_pool(*socket_.mapping->shared, draft.extent);
-      if (pool_is_low_) ask_for_more_room(*socket_.mapping, draft.bytes == nullptr ? transfer_.left() : 0);
-      if (draft.bytes == nullptr) return true;
+      if (draft.bytes == nullptr) {
+        ask_for_more_room(*socket_.mapping, transfer_.left());
+        return true;
+      }
+      // Only at the last record, or this request would stand in the way of one that says what was lacking.
+      if (pool_is_low_ && wanted == transfer_.left()) ask_for_more_room(*socket_.mapping);
       // If the source fails, the kernel is asked next, and gives the right error.
       const long length = transfer_.move(draft.bytes, wanted);
       if (length > 0) ring.trim(draft, length);
