@@ -39,3 +39,6 @@ queue outlives repair mode. Binding an IPv6 socket to its own address set `IPV6_
 
 These fail visibly: an IPv6 socket with no route, a VM with every link down, and an urgent byte with `lo` down. A reset that was
 restored without a packet reads as `ECONNABORTED`.
+
+CRIU can dump and restore a process whose VM has departed, and the stream is whole. The restored connection stays on TCP. It cannot dump a
+process that has a session, which a drain does not end.

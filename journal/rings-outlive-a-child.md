@@ -59,7 +59,7 @@ invariant that only holders map a live ring.
 System calls added to a connection that never moves to rings, by `strace`: one `getsockopt` at `socket` and at `accept`, and none at `close`.
 A `fork` adds one `fcntl` for each connection in the child, and one in the parent the first time.
 
-A server that forks for each connection still runs at about 0.8 of plain TCP. Its child takes 74 page faults in place of 55, on the guest's
+A server that forks for each connection still runs at 0.7 to 0.8 of plain TCP. Its child takes 74 page faults in place of 55, on the guest's
 code and data, and libc's rewritten pages are private, so that each `fork` copies their page tables.
 
 ## Left as it is
