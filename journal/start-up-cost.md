@@ -39,3 +39,16 @@ Until then the socket is marked as outside Nearwire, so the agent searches for o
 A fork and exit with one connection take 320 µs against 204, with 32 faults in the child against 18. A profile has no single cause. A sixth of the
 difference is copying the page tables of libc's code, which has private pages now. A tenth is copying a descriptor table that the guest's own descriptors
 have made long. The rest is faults: four on the library's code, and ten on its data.
+
+Sorting the variables by alignment put the small ones on the same pages, and took the child from 35 faults to 29. That did not show above the noise.
+
+## Result
+
+`nearwire bench short`, on 8 quiet cores, in requests for each CPU-second to plain TCP's. Each series has three rounds. The aim was 0.98, and both rows miss it.
+
+| Server | Rewriting at load | Put off in the child | And with sorted variables |
+|---|---|---|---|
+| Forks for each connection | 0.81 | 0.80 (0.76 to 0.84) | 0.80 (0.71 to 0.87) |
+| Executes a program for each | 0.70 | 0.88 (0.84 to 0.96) | 0.83 (0.74 to 0.90) |
+
+Loading any library at all costs the second about 5%. The first could only come near TCP if the parent were never rewritten, which is the third option above.
