@@ -51,4 +51,4 @@ Sorting the variables by alignment put the small ones on the same pages, and too
 | Forks for each connection | 0.81 | 0.80 (0.76 to 0.84) | 0.80 (0.71 to 0.87) |
 | Executes a program for each | 0.70 | 0.88 (0.84 to 0.96) | 0.83 (0.74 to 0.90) |
 
-Loading any library at all costs the second about 5%. The first could only come near TCP if the parent were never rewritten, which is the third option above.
+Loading even an empty library adds 5% to a small program's start, so the second cannot reach it. The first could only come near TCP if the parent were never rewritten, which is the third option above.

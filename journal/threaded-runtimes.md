@@ -25,7 +25,7 @@ We expected to find the guest's locks, since many threads share one epoll set. T
 
 | Program | To plain TCP | Nearwire's own code | Waking and switching threads |
 |---|---|---|---|
-| Go, framed RPC | 1.5x | About 7% of the busy samples | About 45% |
+| Go, framed RPC | 1.5x | At least 6% of the busy samples | About 45% |
 | Go, unary gRPC | 1.1x | 4% | Over 20%; half is the program's own code |
 | JVM 17, a thread for each of 32 connections (`Paced.java`) | 1.35x (1.29-1.37); 2.0 to 2.2x at peak | 14% | 50% |
 

@@ -47,8 +47,7 @@ long attentively(const Call& call) {
   handle_agent_notices();
   const CatchingFaults catching(thread);
   const long result = handle(call);
-  // For the news that the call has posted. But whatever made it pass must still hold when the program makes
-  // it.
+  // The call may have posted news. But whatever made it pass must still hold when the program makes it.
   if (result != kPass) handle_agent_notices();
   return result;
 }
