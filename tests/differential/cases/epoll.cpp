@@ -405,6 +405,19 @@ CASE(Epoll, ReusedDescriptorStartsUnregistered) {
   EXPECT_GIVES(events(epoll), EPOLLIN);
 }
 
+CASE(Epoll, AnEdgeOfBytesThatWereReadOutlivesTheRings) {
+  const int epoll = epoll_create1(EPOLL_CLOEXEC);
+  epoll_event event{EPOLLIN | EPOLLOUT | EPOLLET, {}};
+  must(epoll_ctl(epoll, EPOLL_CTL_ADD, b, &event), "epoll_ctl");
+  warm_up(a, b);
+  EXPECT_GIVES(epoll_wait(epoll, &event, 1, 0), 1);
+  put(a, "read");
+  EXPECT_TAKES(b, "read");
+  put(b, "unread");
+  set_option(b, SO_RCVLOWAT, 21);
+  EXPECT_GIVES(epoll_wait(epoll, &event, 1, 0), 1);
+}
+
 CASE(Epoll, ChildWaitsOnAnInheritedSet) {
   const int epoll = watching(b, EPOLLIN);
   put(a, "hello");
