@@ -24,6 +24,11 @@ A thread joins the long sleepers only after a sleep of 4 ms, or if its last one 
 the lookout's job round at every eighth message, and each hand-over is a wake-up. The successor is the newest sleeper: where connections
 take turns, the oldest is the next to be woken.
 
+**A lost wake-up.** The old lookout named its successor, and then cleared the successor's whole futex word to wake it. If it lost its core in
+between, the successor could already have asked for the bell, and that request was wiped. `nearwire bench scales --only threads=1000` hung in
+2 runs of 8, and in none of 25 since only the futex's bit is cleared. A test with 1,000 threads in one process did not provoke it, so that
+benchmark is still the only check. It serves about 440,000 requests a second, against TCP's 254,000.
+
 ## Several descriptors
 
 Such a thread must sleep in the kernel, so it needs a set of bells. A set for each thread would cost descriptors, and would not help:
