@@ -32,6 +32,17 @@ def new_threads_view():
     return cores
 
 
+def pin_a_thread_to_each_core():
+    """Returns their ids, in the order of the cores."""
+    ids = []
+    for core in sorted(os.sched_getaffinity(0)):
+        thread = threading.Thread(target=threading.Event().wait, daemon=True)
+        thread.start()
+        os.sched_setaffinity(thread.native_id, {core})
+        ids.append(thread.native_id)
+    return ids
+
+
 def compute_for_ever():
     while True:
         pass

@@ -111,6 +111,14 @@ def test_a_long_computation_is_released_without_making_a_call(server):
     await_release(server)
 
 
+def test_that_release_spares_a_thread_that_the_program_pinned_to_the_same_core(server):
+    threads = json.loads(ask(server, "pin_a_thread_to_each_core()"))
+    await_home(server)
+    print("compute_for_ever()", file=server.stdin, flush=True)
+    await_release(server)
+    holds_for(0.3, lambda: [os.sched_getaffinity(each) for each in threads] == [{core} for core in sorted(CORES)])
+
+
 def test_one_setting_turns_homes_off(make_lab):
     lab = make_lab(1, 2, up_args=["--set", "homes=false"])
     server = start_pair(lab)

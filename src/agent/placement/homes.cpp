@@ -38,10 +38,11 @@ void release_threads(pid_t process, const Cores& taken, const Cores& allowed) {
     const pid_t thread = std::stoi(task->path().filename());
     Cores present;
     sched_getaffinity(thread, sizeof present, reinterpret_cast<cpu_set_t*>(&present));
-    if (present != taken) continue;
+    // The program may have pinned another of its threads to the same core.
+    if (present != taken || sched_getscheduler(thread) != SCHED_BATCH) continue;
     sched_setaffinity(thread, sizeof allowed, reinterpret_cast<const cpu_set_t*>(&allowed));
     const sched_param no_priority{};
-    if (sched_getscheduler(thread) == SCHED_BATCH) sched_setscheduler(thread, SCHED_OTHER, &no_priority);
+    sched_setscheduler(thread, SCHED_OTHER, &no_priority);
   }
 }
 
