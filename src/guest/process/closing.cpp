@@ -5,11 +5,13 @@
 
 #include <algorithm>
 
+#include "guest/guest.hpp"
 #include "guest/process/confinement.hpp"
 #include "guest/process/following.hpp"
 #include "guest/process/hand_back.hpp"
 #include "guest/process/notices.hpp"
 #include "guest/process/opening.hpp"
+#include "guest/process/passing.hpp"
 #include "guest/process/vfork.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
@@ -70,18 +72,43 @@ long close_beside(Socket* remaining, const Call& call) {
   return remaining != nullptr ? remaining->holders.close_duplicate(call, remaining->descriptor) : make(call);
 }
 
+bool has_another_thread() {
+  for (const Thread* thread = newest_thread(); thread != nullptr; thread = thread->older) {
+    if (thread != &front::this_thread() && thread->is_taken) return true;
+  }
+  return false;
+}
+
+// Other threads may go on using a descriptor while dup2 replaces it. The descriptor and its word cannot
+// change at one instant, so a call of theirs could reach either file without the guest's knowledge. Both
+// therefore go to the kernel first, unless the old one is about to be closed. With no lock held.
+void before_replacing(int from, int onto) {
+  const File* old = file_at(onto);
+  if (old == file_at(from) || is_a(Kind::kPrivate, onto) || !has_another_thread() ||
+      sys(SYS_fcntl, onto, F_GETFD) < 0) {
+    return;
+  }
+  for (const int descriptor : {from, old != nullptr && old->descriptor_count > 1 ? onto : -1}) {
+    keep_on_tcp(descriptor, wire::Reason::kShared);
+    give_set_to_kernel(descriptor);
+  }
+  pay_hand_backs();
+}
+
 long copy_descriptor(const Call& call) {
   const int from = static_cast<int>(call.arg[0]);
   const int onto = static_cast<int>(call.arg[1]);
   const bool replaces = call.number == SYS_dup2 || call.number == SYS_dup3;
   // The kernel may take long to close another kind of file.
   if (file_at(from) == nullptr && !(replaces && file_at(onto) != nullptr)) return make(call);
+  if (replaces) before_replacing(from, onto);
   const Locked locked(process_lock);
   if (is_a(Kind::kPrivate, from)) return -EBADF;
   if (replaces && (from == onto || (call.number == SYS_dup3 && (call.arg[2] & ~O_CLOEXEC) != 0) ||
                    (file_at(onto) != nullptr && sys(SYS_fcntl, from, F_GETFD) < 0))) {
     return make(call);  // which changes nothing
   }
+  if (replaces && file_at(from) == file_at(onto)) return close_beside(socket_at(onto), call);
   if (replaces && is_a(Kind::kPrivate, onto)) give_up_descriptors(onto);
   if (replaces && is_a(Kind::kPrivate, onto)) return -EBUSY;  // another thread is closing the file behind it
   if (replaces) end_rings_that_would_stay_in_sight(onto, onto);
