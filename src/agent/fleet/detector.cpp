@@ -20,8 +20,9 @@ constexpr size_t kMostRepeats = 4;
 // Lengths of a host's silence. Each falls due in the nearest round.
 constexpr Time kAlarmAt = 800ms;  // and in each round until the verdict, against loss
 constexpr Time kFadingAt = 1000ms;
-// What is assumed of a host about which nothing is known. The rest of kPatience outlasts a cut of 1 s.
-constexpr Time kHeadStart = 300ms;
+// What is assumed of a host about which nothing is known. The rest of kPatience outlasts a cut of 1 s,
+// even when the rounds fall half a tick early.
+constexpr Time kHeadStart = 250ms;
 
 constexpr Time kStaleDoubt = 2s;     // a few probes missed so long ago say nothing of the host now
 constexpr Time kLongestQueue = 10s;  // after this, a link that only brings packets in counts as cut
@@ -63,6 +64,10 @@ bool Detector::heard(const Endpoint& host, Time time) {
   if (found == doubts_.end() || !found->second.asked || time < *found->second.asked) return false;
   doubts_.erase(found);
   const bool returned = !reachable_.contains(host);
+  // An agent that starts behind a queue has had no witness to ask until now.
+  if (returned && reachable_.empty()) {
+    for (auto& [other, state] : doubts_) state.pressing_rounds = std::min(state.pressing_rounds, 1);
+  }
   set_reachable(host, true);
   return returned;
 }
