@@ -87,7 +87,8 @@ void add_traffic(Offering& offering, uint64_t points) {
 
 // Once a connection has been offered, it is known to last.
 bool has_enough_traffic(const Socket& socket) {
-  return socket.offering.cookie != 0 || socket.offering.traffic >= points_to_offer(socket);
+  const Offering& offering = socket.offering;
+  return offering.cookie != 0 || offering.cost != 0 || offering.traffic >= points_to_offer(socket);
 }
 
 // A session begins with the first write, so that the agent can count the process's bytes. But it costs more
@@ -96,13 +97,19 @@ bool wants_session(const Socket& socket) {
   return !socket.holders.was_ever_shared() && session_is_due();
 }
 
-// A child may exit without closing its socket, so its offer counts as a loss until it has paid.
+// A child may exit without closing its socket, so its session counts as a loss until an offer has paid. That
+// is noted first, so that its siblings do not all try meanwhile.
+void note_cost_of_session(Socket& socket) {
+  Offering& offering = socket.offering;
+  offering.level = levels().of(offering.service, rough_now());
+  levels().note_loss(offering.service, offering.level, rough_now());
+  offering.cost = kPointsForChannel;
+}
+
 void open_account(Socket& socket) {
   Offering& offering = socket.offering;
   offering.level = levels().of(offering.service, rough_now());
   offering.cost = live_mappings.empty() ? kPointsForChannel : kPointsForSlot;
-  if (socket.holders.was_ever_shared() && live_mappings.empty())
-    levels().note_loss(offering.service, offering.level, rough_now());
 }
 
 void close_account_if_paid(Socket& socket) {
@@ -218,7 +225,7 @@ void offer(Socket& socket) {
   message.lane = socket.offering.lane + (generation << kLaneBits);
   if (!session_has_room_for_offer() || !send_to_agent(message))
     return back_off(socket, Reason::kLittleTraffic);
-  if (socket.offering.cookie == 0) open_account(socket);
+  if (socket.offering.cookie == 0 && socket.offering.cost == 0) open_account(socket);
   socket.offering.token = message.token;
   socket.offering.cookie = message.cookie;
   advance(socket, Event::kOffer);
@@ -372,6 +379,8 @@ void count_tcp_traffic(Socket& socket, size_t bytes, bool sent) {
   const bool due = has_enough_traffic(socket) && offer_is_due(socket);
   offering.has_tried = due;
   if (!due && !(sent && wants_session(socket))) return;
+  if (due && offering.cookie == 0 && offering.cost == 0 && is_in_process_of_its_own(socket))
+    note_cost_of_session(socket);
   const Locked locked(process_lock);
   if (begin_session() && due) offer(socket);
 }
