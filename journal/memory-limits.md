@@ -70,4 +70,8 @@ The first price cost no speed: 0.99 to 1.21 times the requests per CPU-second of
 Two more faults were found by other tests. A spill of 900 KB counted as one shortage, so a large write now counts by its size, and says how much
 it lacked. And one VM that hoarded memory raised the price for all the others, so what a VM holds beyond a sixteenth of the budget is left out.
 
+The chaos checker then found replies of 1 MiB with only 33 to 49% of their bytes on rings. Only the first spilled write of a reply was counted, since
+the ring is closed for the rest. The count was linear in size against a square price. And a reply was often over before the agent read the first
+request to grow. Now a whole burst counts, by its square, and writers leave its size in the channel.
+
 No grant can beat a burst on a new channel. 64 KiB is written in about 20 µs, and the agent needs several times that to wake. Such a burst spills.

@@ -24,7 +24,7 @@ class Adoption : public testing::Test {
 
   uint32_t grow() {
     memory().header.starved.store(1);
-    guest.send(wire::Grow{.lacking = 0, .channel = seat(connection.client).attach.channel});
+    guest.send(wire::Grow{.channel = seat(connection.client).attach.channel});
     EXPECT_TRUE(eventually([&] { return memory().header.starved.load() == 0; }));
     return memory().header.block_limit.load();
   }

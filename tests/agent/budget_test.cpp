@@ -20,7 +20,7 @@ class Budget : public TwoGuests {
   static uint32_t grow(ScriptedGuest& guest, const ScriptedGuest::Seat& seat) {
     channel::Header& header = seat.channel->header;
     header.starved.store(1);
-    guest.send(wire::Grow{.lacking = 0, .channel = seat.attach.channel});
+    guest.send(wire::Grow{.channel = seat.attach.channel});
     EXPECT_TRUE(eventually([&] { return header.starved.load() == 0; }));
     return header.block_limit.load();
   }
@@ -52,7 +52,7 @@ TEST_F(Budget, BusyChannelsLeaveRoomForNewOnes) {
     for (ScriptedGuest* guest : {&client, &server, &third}) {
       for (const auto& [token, seat] : guest->seats) {
         seat.channel->header.blocks_used.store(channel::kBlocks);
-        guest->send(wire::Grow{.lacking = 0, .channel = seat.attach.channel});
+        guest->send(wire::Grow{.channel = seat.attach.channel});
       }
     }
   }
@@ -85,13 +85,14 @@ TEST_F(Budget, GrowthHasAPriceOnceMemoryIsScarceAndAPoolWithNoShortagesShrinks) 
 }
 
 TEST_F(Budget, ALargeWriteThatLackedRoomGetsALargerStep) {
-  client.send(wire::Grow{.lacking = 1 << 20, .channel = client_seat().attach.channel});
+  client_seat().channel->demand.burst_blocks.store(34);
+  client.send(wire::Grow{.channel = client_seat().attach.channel});
   EXPECT_TRUE(eventually([&] { return client_seat().channel->header.block_limit.load() == 8; }));
 }
 
 TEST_F(Budget, AThirdVmCannotGrowAChannel) {
   ScriptedGuest third(host, 2);
-  third.send(wire::Grow{.lacking = 0, .channel = client_seat().attach.channel});
+  third.send(wire::Grow{.channel = client_seat().attach.channel});
   ASSERT_TRUE(pair(third, server, host.connect(2, 1)));
   EXPECT_EQ(client_seat().channel->header.block_limit.load(), 2);
 }

@@ -11,6 +11,32 @@ from harness import PYTHON, TEST_BIN, skip_for_want_of, wait_until
 
 MIB = 1 << 20
 
+# Answers an x with itself, and a question mark with 1 MiB in small writes.
+BURSTS = f"""
+import socket
+listener = socket.create_server(("", {PORT}))
+print("listening", flush=True)
+peer = listener.accept()[0]
+while request := peer.recv(1):
+    for piece in [bytes(16384)] * 64 if request == b"?" else [request]:
+        peer.sendall(piece)
+"""
+
+# Takes an address. Once it is on a ring it asks for three bursts, and reads each late.
+LATE_READER = f"""
+import socket, sys, time
+connection = socket.create_connection((sys.argv[1], {PORT}))
+while "nearwire-channel" not in open("/proc/self/maps").read():
+    connection.send(b"x"), connection.recv(1)
+for _ in range(100):
+    connection.send(b"x"), connection.recv(1), time.sleep(0.001)
+for _ in range(3):
+    connection.send(b"?"), time.sleep(0.2)
+    connection.recv(1 << 20, socket.MSG_WAITALL), time.sleep(0.1)
+print("read", flush=True)
+input()
+"""
+
 # Takes a number of peers, and echoes for each until a dot. Then waits for a line, and counts the rest.
 READER = f"""
 import socket, sys
@@ -162,3 +188,10 @@ def test_the_pools_of_a_memory_cgroup_stop_at_a_quarter_of_its_limit(lab):
             assert limit // 8 < status["granted_bytes"] - 4096 * status["channels"] <= limit // 4
         finally:
             server.kill_group()
+
+
+def test_a_pool_grows_to_hold_a_burst_of_small_writes(lab):
+    lab.start("vm1", PYTHON, "-c", BURSTS).wait_for_output("listening")
+    reader = lab.start("vm0", PYTHON, "-c", LATE_READER, lab.addr("vm1"), stdin=subprocess.PIPE)
+    reader.wait_for_output("read")
+    assert 0.75 * MIB <= host0(lab)["granted_bytes"] < 5 * MIB

@@ -171,7 +171,7 @@ void scribble_once(Granted& granted, wire::Mailbox& mailbox) {
     for (Granted& granted : guest.channels) {
       for (auto& word : granted.memory->free_chunks) word.store(0);
       granted.memory->header.mapped_blocks[granted.grant.side].store(channel::kBlocks);
-      guest.send(wire::Grow{.lacking = 0, .channel = granted.grant.channel});
+      guest.send(wire::Grow{.channel = granted.grant.channel});
     }
   }
 }

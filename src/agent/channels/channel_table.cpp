@@ -250,9 +250,8 @@ void ChannelTable::grow(Session& session, const wire::Grow& message) {
   HeldChannel* const channel = find(message.channel, session, side);
   if (channel == nullptr) return;
   const uint32_t blocks = channel->pool().blocks();
-  const auto more =
-      std::min<int64_t>(channel->pool().next_size(price_for(channel->pool()), message.lacking) - blocks,
-                        room_to_grow(*channel, session.vm()) / channel::kBlockBytes);
+  const auto more = std::min<int64_t>(channel->pool().next_size(price_for(channel->pool())) - blocks,
+                                      room_to_grow(*channel, session.vm()) / channel::kBlockBytes);
   // Otherwise Header::starved stays set until a tick, and keeps the writers from asking again at once.
   if (more <= 0) return;
   channel->grow_to(blocks + more, side);

@@ -145,10 +145,10 @@ void Pool::release() {
   errands_.add([file = file_, kept = granted_] { file->punch_all_but(kept); });
 }
 
-uint32_t Pool::next_size(uint32_t price, uint32_t lacking_bytes) const {
+uint32_t Pool::next_size(uint32_t price) const {
   const uint32_t step = std::max(price == 1 ? blocks() : blocks() / 4, std::min(blocks(), kSmallBlocks));
-  const uint32_t for_write = std::min(lacking_bytes / kBlockBytes + 1, 3 * std::max(blocks(), kFirstBlocks));
-  return blocks() + std::max(step, for_write);
+  const uint32_t burst = file_->memory().demand.burst_blocks.load();
+  return std::max(blocks() + std::max(step, 1U), std::min(burst, 4 * std::max(blocks(), kFirstBlocks)));
 }
 
 void Pool::set_price(uint32_t price) {
@@ -164,6 +164,7 @@ uint32_t Pool::blocks_worth_keeping(uint32_t peak, uint32_t price) {
   // The count fades, so that it takes several seconds of need, and not one burst, to reach the price.
   const uint32_t shortages = demand.shortages.load();
   if (shortages > 0) demand.shortages.fetch_sub(shortages / 4 + 1);
+  if (const uint32_t burst = demand.burst_blocks.load()) demand.burst_blocks.store(burst - burst / 4 - 1);
   const bool is_easy = shortages < price / kEasyPart;
   easy_ticks_ = is_easy ? easy_ticks_ + 1 : 0;
   if (easy_ticks_ < kEasyTicks || blocks() <= kSmallBlocks) return 2 * peak;

@@ -56,8 +56,8 @@ class Pool {
   // an earlier change is under way, since the end of that clears it too.
   void grow_to(uint32_t count, int payer);
   // The size after the next step of growth: double while that is free, and otherwise a quarter more. A large
-  // write that lacked room makes it up to four times as large.
-  [[nodiscard]] uint32_t next_size(uint32_t price, uint32_t lacking_bytes) const;
+  // burst that lacked room makes it up to four times as large.
+  [[nodiscard]] uint32_t next_size(uint32_t price) const;
   // Starts a new count of shortages.
   void set_price(uint32_t price);
   // Takes back and frees what has gone unused in the last `hold` ticks, up to kLongestHold, or is not worth

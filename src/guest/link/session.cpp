@@ -157,13 +157,12 @@ void forget_session() {
   expect_agent();
 }
 
-bool ask_for_blocks(const Mapping& mapping, uint32_t lacking) {
+bool ask_for_blocks(const Mapping& mapping) {
   if (front::this_thread().in_vfork || !process_lock.try_lock()) return false;
   begin_session();  // with the agent's successor, if the first try came too soon
   Atomic<uint32_t>& starved = mapping.shared->header.starved;
   // With no agent it stays set, and a successor clears it.
-  if (starved.exchange(1) == 0 && !send_to_agent(wire::Grow{.lacking = lacking, .channel = mapping.id}) &&
-      has_agent())
+  if (starved.exchange(1) == 0 && !send_to_agent(wire::Grow{.channel = mapping.id}) && has_agent())
     starved.store(0);
   process_lock.unlock();
   return true;

@@ -58,8 +58,14 @@ void note_spill(Socket& socket);
 // once that may matter.
 void widen_send_buffer(Socket& socket, size_t bytes);
 
-// Asks the agent for more of the pool, if that is due. `lacking` bytes of a write have found no room in it.
-// Never waits.
-void ask_for_more_room(Mapping& mapping, size_t lacking = 0);
+// Asks the agent for more of the pool, if that is due. `lacking` bytes of a burst have found no room in it,
+// of which earlier calls were told of `noted`. Never waits.
+void ask_for_more_room(Mapping& mapping, size_t lacking = 0, size_t noted = 0);
+
+// A write has found the pool empty, with `lacking` bytes to go.
+void note_empty_pool(Socket& socket, size_t lacking);
+// A write of `bytes` spills without trying the pool, because the ring is still closed. If an empty pool
+// closed it, these bytes are part of the burst that the pool should have held.
+void note_rest_of_burst(Socket& socket, size_t bytes);
 
 }  // namespace nearwire::guest

@@ -83,6 +83,7 @@ class Transmission {
     Next next = try_ring();
     const bool spills = next == Next::kWriteKernel;
     if (spills) {
+      if (!pool_is_low_) note_rest_of_burst(socket_, transfer_.left());
       widen_send_buffer(socket_, transfer_.left());
       next = turn_to_kernel();
     }
@@ -150,13 +151,14 @@ class Transmission {
   // True if it stopped for lack of room.
   bool fill_ring() {
     channel::Writer& ring = socket_.out.ring;
+    socket_.pacing.burst_blocks = 0;
     while (transfer_.left() > 0) {
       const uint32_t wanted = record_size();
       if (wanted == 0) return true;
       channel::Writer::Draft draft = ring.reserve(wanted);
       pool_is_low_ = draft.bytes == nullptr || is_near_end_of_pool(*socket_.mapping->shared, draft.extent);
       if (draft.bytes == nullptr) {
-        ask_for_more_room(*socket_.mapping, transfer_.left());
+        note_empty_pool(socket_, transfer_.left());
         return true;
       }
       // Only at the last record, or this request would stand in the way of one that says what was lacking.

@@ -63,7 +63,9 @@ struct Pacing {
   uint32_t reader_was_at;      // the reader's progress at the last spill, or at the start of the hold
   uint32_t ring_was_at;        // the bytes written to rings by the last spill
   uint32_t tcp_was_at;         // the bytes given to TCP by the last hold that failed
-  uint8_t failures;            // of holds, in a row
+  uint32_t burst_end;     // where a ring's worth of bytes on TCP ends, from when the pool was found empty
+  uint16_t burst_blocks;  // the pool's size then, or 0 if it has had room since
+  uint8_t failures;       // of holds, in a row
 };
 
 // See offers.hpp. Calls on TCP update the counts with no lock, since a lost count does no harm.

@@ -81,10 +81,21 @@ inline bool is_near_end_of_pool(const Channel& channel, Extent taken) {
   return block > 0 && 4 * (block + 1) > 3 * channel.header.block_limit.load();
 }
 
-// For a record that took from the pool's last quarter, or a write of which `lacking` bytes found no room.
-// Those count for as many records as they cost on TCP. True if the writer should send Grow.
-inline bool note_shortage(Channel& channel, uint32_t lacking) {
-  const uint32_t weight = 1 + lacking / 8192;
+// How many shortages a burst counts for if `lacking` of its bytes find no room. A pool's price rises with the
+// square of its size, so this does too: otherwise no burst could buy a pool as large as itself.
+inline uint32_t weight_of_burst(uint32_t lacking) {
+  const uint32_t records = lacking / 8192;
+  return records + records * records / 8;
+}
+
+// For a record that took from the pool's last quarter, or a burst of which `lacking` bytes found no room. Its
+// earlier writes have noted `noted` of those. True if the writer should send Grow.
+inline bool note_shortage(Channel& channel, uint32_t lacking, uint32_t noted) {
+  if (lacking > 0) {
+    const uint32_t blocks = channel.header.block_limit.load() + lacking / kBlockBytes + 1;
+    if (blocks > channel.demand.burst_blocks.load()) channel.demand.burst_blocks.store(blocks);
+  }
+  const uint32_t weight = 1 + weight_of_burst(lacking) - weight_of_burst(noted);
   return channel.demand.shortages.fetch_add(weight) + weight >= channel.demand.price.load() &&
          channel.header.starved.load() == 0 && channel.header.block_limit.load() < kBlocks;
 }

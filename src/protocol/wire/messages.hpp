@@ -140,7 +140,7 @@ struct Far {
 // sides have them mapped. Header::starved is cleared when it is worth asking again.
 struct Grow {
   Type type = Type::kGrow;
-  uint32_t lacking;  // the bytes of the write that found no room, if any
+  uint32_t unused = 0;
   uint64_t channel;
 };
 
