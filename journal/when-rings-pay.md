@@ -25,7 +25,8 @@ more than a hundredth under these costs.
 
 At first a threshold came down only when a connection paid. After one bad spell, such as a run of migrations, a service of middling connections
 then offered nothing for the rest of its life. The soak of sockets that change hands had 1% of its bytes on rings, against 26% in 0.2.0. So a
-threshold also halves about once a second, which costs a service of short connections a few wasted offers in that time.
+threshold also halves about once a second, which costs a service of short connections a few wasted offers in that time. The soak still has
+only 4%, and 17% with `NEARWIRE_EAGER=1`: most of its connections end or change hands before a new channel has paid.
 
 Until its offer a socket takes the direct path, from its first call. That path sees no sizes, so every sixteenth call is a slow one, and so
 is any write of 256 KiB or more. At first only a slow call that moved bytes counted the direct ones before it. Go reads, writes, and reads
@@ -43,7 +44,7 @@ and `eager`.
 | forks for each | 0.66 | 0.81 |
 | execs for each | 0.75 | 0.70 |
 
-In the last two nothing is offered any more, and the agent is idle. What remains is the cost of starting a process under Nearwire.
+With thresholds that sink, and other work on `fork` and `exec`, the four gave 0.98, 0.99, 0.79 and 0.81. In the last two hardly anything is offered, and the agent is idle. What remains is the cost of starting a process under Nearwire.
 
 ## NEARWIRE_EAGER
 
