@@ -73,6 +73,15 @@ bool break_after_fin(Socket& socket, int descriptor) {
   return true;
 }
 
+// Then the error has been in the kernel's socket, and another holder may have taken it. Nothing but a reset
+// closes a socket that has not shut down.
+bool was_reset_for_all_holders(const Socket& socket, int descriptor) {
+  if (!socket.holders.may_be_shared()) return false;
+  return find_mark(descriptor, wire::kResetMark) ||
+         ((own_tenancy(socket).state.load() & Tenancy::kShut) == 0 &&
+          tcp_state(descriptor) == TcpState::kClosed);
+}
+
 void keep_own_name(Socket& socket, int descriptor) {
   socklen_t size = sizeof socket.own_name;
   if (!socket.has(Fact::kKeepsOwnName) && sys(SYS_getsockname, descriptor, &socket.own_name, &size) == 0)
@@ -128,7 +137,7 @@ uint32_t events_of_loss(Socket& socket, uint32_t events) {
                           channel::Tail{incoming.tail.load()}.sealed();
   if (!may_be_fin || is_announced() || !has_ended(socket, socket.descriptor) || is_announced()) return 0;
   const bool lost = fate_of_sent(socket, socket.descriptor) == Fate::kLost &&
-                    !find_mark(socket.descriptor, wire::kResetMark);
+                    !was_reset_for_all_holders(socket, socket.descriptor);
   end_rings_at_next_call();
   return lost ? kReadable | kWritable | POLLRDHUP | kAlwaysReported : 0;
 }
@@ -168,7 +177,8 @@ void report_loss(Socket& socket, int descriptor) {
     return reset_connection(socket, descriptor);
   }
   socket.barrier = wire::Reason::kClosing;
-  if ((poll_now(descriptor, 0) & POLLERR) != 0 || find_mark(descriptor, wire::kResetMark)) return;
+  if ((poll_now(descriptor, 0) & POLLERR) != 0 || was_reset_for_all_holders(socket, descriptor)) return;
+  own_tenancy(socket).state.fetch_or(Tenancy::kShut);
   sys(SYS_shutdown, descriptor, SHUT_RDWR);
   hold_error(socket, ECONNRESET);
 }

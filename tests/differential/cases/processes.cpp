@@ -264,20 +264,32 @@ CASE(Death, LeavesOneErrorForAllHolders) {
   EXPECT_EQ(take_error(), 0);
 }
 
-CASE(Death, ItsErrorIsNotRepeatedToAnEarlierChild) {
+void expect_one_error_beside_an_earlier_child(void (*last)(int)) {
   const Pair gate = unix_pair();
   pid_t child = 0;
-  const int survivor = connection_to_child_that([](int) { pause(); }, &child);
+  const int survivor = connection_to_child_that(last, &child);
   const pid_t other_holder = in_child([&] {
     EXPECT_TAKES(gate.b, "x");
     EXPECT_GIVES(mask(survivor, 0), kHup);
     EXPECT_GIVES(send(survivor, "x", 1, MSG_NOSIGNAL), -EPIPE);
   });
+  usleep(20'000);  // for `last`
   kill(child, SIGKILL);
   exit_status(child);
   EXPECT_GIVES(read(survivor, scratch, 1), -ECONNRESET);
   put_at_once(gate.a, "x");
   EXPECT_EQ(exit_status(other_holder), 0);
+}
+
+CASE(Death, ItsErrorIsNotRepeatedToAnEarlierChild) {
+  expect_one_error_beside_an_earlier_child([](int) { pause(); });
+}
+
+CASE(Death, ItsKernelsResetIsNotRepeatedToAnEarlierChild) {
+  expect_one_error_beside_an_earlier_child([](int own) {
+    set_option(own, SO_LINGER, linger{1, 0});
+    pause();
+  });
 }
 
 CASE(Death, OnUnreadBytesResets) {
