@@ -14,6 +14,5 @@ add_executable(nearwire ${sources})
 target_link_libraries(nearwire PRIVATE nearwire_command_line nearwire_parts spdlog::spdlog nlohmann_json::nlohmann_json)
 target_precompile_headers(nearwire PRIVATE <CLI/CLI.hpp> <nlohmann/json.hpp>)
 # bin/nearwire (src/launch/main.cpp) becomes this.
-add_dependencies(nearwire nearwire_launcher)
 set_target_properties(nearwire PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY})
 install(TARGETS nearwire DESTINATION lib/nearwire)

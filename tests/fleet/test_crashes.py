@@ -202,6 +202,28 @@ def test_a_late_verdict_spares_the_next_owner_of_the_address(lab):
     new.assert_intact()
 
 
+@pytest.mark.parametrize("next_host", ["host0", "host1"])
+def test_files_that_a_full_disk_left_stale_spare_the_next_owner(lab, next_host):
+    time.sleep(0.5)  # The files are written in the background.
+    stale = {path: path.read_bytes() for path in lab.state_folder("host0").glob("fleet.re*")}
+    assert stale
+    act(lab, "stop", "vm0")
+    act(lab, "start", "vm0")
+    if next_host != "host0":
+        lab.migrate("vm0", next_host)
+    serve(lab, "vm0")
+    partners = [Partner(lab, vm, "vm0", "again") for vm in ("vm1", "vm2")]
+    for path, content in stale.items():
+        path.write_bytes(content)
+    act(lab, "partition", "host0")  # so that no other host corrects the files at once
+    act(lab, "kill-agent", "host0")
+    time.sleep(0.5)
+    act(lab, "heal", "host0")
+    time.sleep(PROMISE + 1)
+    for partner in partners:
+        partner.assert_intact()
+
+
 def test_a_host_that_restarts_at_once_still_fails_its_partners(lab):
     serve(lab, "vm0")
     serve(lab, "vm1")

@@ -54,6 +54,12 @@ std::string answer_with(const std::function<json()>& result) try {
   return text_of({{"error", error.what()}});
 }
 
+std::set<uint64_t> incarnations_in(const Records& records) {
+  std::set<uint64_t> incarnations;
+  for (const VmRecord& vm : records.vms) incarnations.insert(vm.spec.incarnation);
+  return incarnations;
+}
+
 }  // namespace
 
 Host::Host(asio::io_context& loop, Briefing briefing, int totals_file,
@@ -67,6 +73,7 @@ Host::Host(asio::io_context& loop, Briefing briefing, int totals_file,
       guests_(loop, quotas_, totals_, briefing_.invocation.state_folder,
               std::chrono::seconds(briefing_.settings.probe_seconds), records_.lease_key),
       crashes_(fleet_settings_of(briefing_.settings), briefing_.invocation.state_folder,
+               incarnations_in(records_),
                [this, &loop](const std::string& name, uint64_t incarnation) {
                  asio::post(loop, [this, name, incarnation] { on_crash(name, incarnation); });
                }),

@@ -40,7 +40,8 @@ uint64_t random_number() {
 // VM's sweeping thread. Nothing that is done under it can block.
 class CrashMonitor::Workings {
  public:
-  Workings(const FleetSettings& settings, const std::filesystem::path& state_folder, Crashed crashed)
+  Workings(const FleetSettings& settings, const std::filesystem::path& state_folder,
+           const std::set<uint64_t>& registered, Crashed crashed)
       : identity_(settings),
         crashed_(std::move(crashed)),
         node_(identity_.self, identity_.secret, identity_.seeds, random_number(), identity_.patience),
@@ -53,7 +54,13 @@ class CrashMonitor::Workings {
     for (const AddressRecord& record : store_.load_departures()) node_.resume_departure(record);
     for (const Detector::Suspect& suspect : store_.load_suspects()) node_.resume_doubt(suspect, now);
     for (const AddressRecord& record : node_.directory().hosted()) {
-      if (has_ended(record.anchor)) note_end(record.anchor);
+      if (!has_ended(record.anchor)) continue;
+      if (registered.contains(record.incarnation) || node_.directory().dossier(record.key)->departed) {
+        note_end(record.anchor);
+      } else {
+        // The files are stale, as a full disk leaves them. The address may have had a new owner for long.
+        node_.directory().give_up_for_dead({{record.key}, record.incarnation, record.anchor}, now);
+      }
     }
     commit();
     if (transport_) {
@@ -294,8 +301,8 @@ class CrashMonitor::Workings {
 };
 
 CrashMonitor::CrashMonitor(const FleetSettings& settings, const std::filesystem::path& state_folder,
-                           Crashed crashed)
-    : workings_(std::make_unique<Workings>(settings, state_folder, std::move(crashed))) {}
+                           const std::set<uint64_t>& registered, Crashed crashed)
+    : workings_(std::make_unique<Workings>(settings, state_folder, registered, std::move(crashed))) {}
 
 CrashMonitor::~CrashMonitor() = default;
 

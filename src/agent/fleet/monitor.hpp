@@ -13,6 +13,7 @@
 #include <functional>
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -42,8 +43,10 @@ class CrashMonitor {
   // Called on the CrashMonitor's thread when the process of a VM, resident or departed, has ended.
   using Crashed = std::function<void(const std::string& name, uint64_t incarnation)>;
 
-  // Throws if a setting is wrong or the port is taken.
-  CrashMonitor(const FleetSettings& settings, const std::filesystem::path& state_folder, Crashed crashed);
+  // `registered` has the incarnations of the VMs that the last agent had. Throws if a setting is wrong or the
+  // port is taken.
+  CrashMonitor(const FleetSettings& settings, const std::filesystem::path& state_folder,
+               const std::set<uint64_t>& registered, Crashed crashed);
   ~CrashMonitor();
 
   // The VM has started or arrived here, or its departure was rolled back.
