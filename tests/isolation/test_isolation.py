@@ -106,9 +106,14 @@ def test_another_user_can_open_neither_a_channel_nor_the_control_socket(lab, fol
     start_stream(lab, folder, "vm1", "--peer", f"{lab.addr('vm0')}:7100")
     lab.wait_for_ring_traffic()
     holders = [Path(f"/proc/{pid}") for pid in (server.pid, host_status(lab)["worker_pid"])]
-    links = [link for holder in holders for kind in ("fd", "map_files") for link in (holder / kind).iterdir()]
-    channels = [link for link in links if "nearwire-channel" in str(link.resolve())]
-    assert len(channels) >= 2
+
+    def paths_of_channels():
+        links = [link for each in holders for kind in ("fd", "map_files") for link in (each / kind).iterdir()]
+        found = [link for link in links if "nearwire-channel" in str(link.resolve())]
+        return len(found) >= 2 and found
+
+    # A mapping's name changes as it grows.
+    channels = wait_until(paths_of_channels, "the server and the agent to hold a channel")
     for path in (*channels, holders[0] / "mem"):
         attempt = lab.run("vm0", "head", "-c1", path, plain=True, user="nobody", check=False)
         assert "Permission denied" in attempt.stderr or "not permitted" in attempt.stderr
