@@ -325,7 +325,7 @@ void ChannelTable::tick_within(Clock::duration delay) {
 uint32_t ChannelTable::price_for(const Pool& pool) const {
   constexpr int64_t kHighest = 8192;
   const int64_t parts = 32 * (memory_->used - hoarded_) / std::max<int64_t>(memory_->capacity, 1);
-  const int64_t for_size = parts < 4 ? 1 : 3 * pool.blocks() * pool.blocks() / 2;
+  const int64_t for_size = parts < 4 ? 1 : 5 * pool.blocks() * pool.blocks() / 2;
   const int64_t for_scarcity = int64_t{1} << (parts < 16 ? 0 : std::min<int64_t>(parts - 14, 16));
   return std::min(std::max(for_size, for_scarcity), kHighest);
 }

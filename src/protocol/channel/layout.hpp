@@ -163,8 +163,9 @@ inline constexpr uint32_t blocks_to_map(uint32_t blocks_wanted) {
 struct Demand {
   Atomic<uint32_t> shortages;  // writers add to it when the pool is nearly empty; the agent resets it
   Atomic<uint32_t> price;      // agent: the count at which a writer sends Grow. It rises with use
-  // The blocks that would have held the largest recent burst. Writers raise it, and the agent lets it fade.
-  // It is not in Grow, because a burst is often over before the agent has read the Grow from its first write.
+  // The blocks that would have held the largest recent burst, if large. Writers raise it, and the agent lets
+  // it fade. It is not in Grow, because a burst is often over before the agent has read the Grow from its
+  // first write.
   Atomic<uint32_t> burst_blocks;
 };
 

@@ -81,17 +81,20 @@ inline bool is_near_end_of_pool(const Channel& channel, Extent taken) {
   return block > 0 && 4 * (block + 1) > 3 * channel.header.block_limit.load();
 }
 
+// A mesh has smaller bursts on every channel, and would take too much memory if each pool grew to hold them.
+inline constexpr uint32_t kLargeBurstBytes = 256 << 10;
+
 // How many shortages a burst counts for if `lacking` of its bytes find no room. A pool's price rises with the
-// square of its size, so this does too: otherwise no burst could buy a pool as large as itself.
+// square of its size, so a large burst's count does too. Otherwise none could buy a pool as large as itself.
 inline uint32_t weight_of_burst(uint32_t lacking) {
-  const uint32_t records = lacking / 8192;
-  return records + records * records / 8;
+  const uint32_t excess = lacking > kLargeBurstBytes ? (lacking - kLargeBurstBytes) / 8192 : 0;
+  return lacking / 8192 + excess * excess / 3;
 }
 
 // For a record that took from the pool's last quarter, or a burst of which `lacking` bytes found no room. Its
 // earlier writes have noted `noted` of those. True if the writer should send Grow.
 inline bool note_shortage(Channel& channel, uint32_t lacking, uint32_t noted) {
-  if (lacking > 0) {
+  if (lacking > kLargeBurstBytes) {
     const uint32_t blocks = channel.header.block_limit.load() + lacking / kBlockBytes + 1;
     if (blocks > channel.demand.burst_blocks.load()) channel.demand.burst_blocks.store(blocks);
   }
