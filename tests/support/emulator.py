@@ -36,6 +36,8 @@ mount -t devpts pts /dev/pts; mount -t tmpfs shm /dev/shm; mount -t tmpfs -o mod
 mount -t cgroup2 none /sys/fs/cgroup
 mkdir -p /lib/modules; ln -s {modules} /lib/modules/
 ip link set lo up
+# Before 6.4, a busy kernel leaves packets to ksoftirqd. They should still arrive before their sender goes on.
+for thread in $(grep -l ^ksoftirqd /proc/[0-9]*/comm | cut -d/ -f3); do chrt --fifo --pid 1 "$thread"; done
 # The limits of a login on Debian.
 ulimit -Hn 524288; ulimit -Sn 1024
 # The kernel patches its own code when a first netfilter hook comes or a last one goes. That can crash it
