@@ -83,7 +83,8 @@ so the usual wait's code was also gathered from 17 pages into about 5. That gain
 
 ## As many busy connections as cores
 
-Eight blocking connections on eight cores, with the server and the client in separate sessions, run at 0.65 to 0.8x TCP. Spinning
+Eight blocking connections on eight cores, with the server and the client in separate sessions, mostly run at 0.65 to 0.8x TCP, and
+seven at 0.6x. Spinning
 and homes make no difference, and in one session the figure is 1.1 to 1.2x. **This is not solved.**
 
 TCP's wake-up tells the scheduler that the waker is about to sleep, so each pair of threads comes to share a core: about 100 interrupts

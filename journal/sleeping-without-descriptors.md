@@ -38,3 +38,11 @@ each of the 15 lanes. A thread that gets none shuts its incoming rings for that 
 An idle thread gives its set up after 0.1 s if more than half are taken. **A fault on the way:** that time was measured by the time-stamp
 counter, which ran 3% slower than assumed. The sleep ended just short of it, a new 0.1 s began, and seven threads woke ten times a second for ever.
 The test that counts an idle process's context switches caught it.
+
+## What is left
+
+With 5,000 idle threads in `poll`, on one descriptor or two, a process wakes once in two seconds, as it does on TCP.
+
+But when those threads each poll two descriptors and one client visits them in turn, the server takes at least 2.5 times TCP's CPU.
+The likely cause, not yet confirmed, is that the threads which hold the sets share a channel, and so all wake for each message. A thread
+could give its set up after a few wake-ups for nothing.
