@@ -184,13 +184,35 @@ static long mapped_kibibytes(const char* field) {
 
 // Operand: a library with system calls of its own.
 static void reloaded_library(void) {
+  enum { kTaken = 20 };  // KiB
   long before = 0;
   connect_ends();
   for (int round = 0; round < 300; ++round) {
     EXPECT(dlclose(dlopen(operands[0], RTLD_NOW)) == 0);
+    // Every other time, other memory takes the library's addresses.
+    if (round % 2 == 0)
+      EXPECT(mmap(NULL, kTaken << 10, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED);
+    if (round % 2 == 0) before += kTaken;
     if (round == 10) before = mapped_kibibytes("VmSize:");
   }
   EXPECT(mapped_kibibytes("VmSize:") - before < 100);
+}
+
+static void* load_and_execute(void* unused) {
+  EXPECT((read_bytes = dlsym(dlopen(operands[0], RTLD_NOW), "receive")) != NULL);
+  EXPECT(execl("/etc/passwd", "no program", NULL) == -1 && errno == EACCES);
+  return unused;
+}
+
+// Operand: a library with system calls of its own.
+static void small_stack(void) {
+  pthread_attr_t attributes;
+  pthread_t thread;
+  connect_ends();
+  EXPECT(fcntl(ends[0], F_SETFD, FD_CLOEXEC) == 0 && fcntl(ends[1], F_SETFD, FD_CLOEXEC) == 0);
+  EXPECT(pthread_attr_init(&attributes) == 0 && pthread_attr_setstacksize(&attributes, 16 << 10) == 0);
+  EXPECT(pthread_create(&thread, &attributes, load_and_execute, NULL) == 0 &&
+         pthread_join(thread, NULL) == 0);
 }
 
 static void footprint(void) {
@@ -259,6 +281,7 @@ int main(int count, char** arguments) {
   SCENE(unknown_call);
   SCENE(deeply_bound);
   SCENE(reloaded_library);
+  SCENE(small_stack);
   SCENE(footprint);
   SCENE(replaced);
   SCENE(bequeath);

@@ -58,6 +58,10 @@ def test_reloading_a_library_takes_no_more_memory(lab):
     expect_rings(lab, DYNAMIC, "reloaded_library", TEST_BIN / "libraw_talker_plugin.so")
 
 
+def test_the_smallest_stack_is_enough_to_load_a_library_and_to_execute(lab):
+    expect_rings(lab, DYNAMIC, "small_stack", TEST_BIN / "libraw_talker_plugin.so")
+
+
 def test_a_thread_that_was_not_seen_keeps_the_process_on_tcp(lab):
     expect_tcp(lab, DYNAMIC, "unseen_thread")
 

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "front/common/system.hpp"
+#include "front/entry/big_stack.hpp"
 #include "front/entry/calls.hpp"
 #include "guest/link/home.hpp"
 #include "guest/sys/fault_signals.hpp"
@@ -16,9 +17,6 @@ namespace {
 
 using guest::Birth;
 using guest::Child;
-
-// Room for the guest, and for an exec's list of variables.
-constexpr size_t kSpareStack = 128UL << 10;
 
 char is_alone;  // the process has one thread
 bool uses_spare_stacks;
@@ -58,8 +56,8 @@ bool can_follow(const Request& request) {
 
 bool give_spare_stack(Thread& thread) {
   if (thread.spare_stack != nullptr) return true;
-  auto* bottom = static_cast<uint8_t*>(guest::map_private(kSpareStack));
-  if (bottom != nullptr) thread.spare_stack = bottom + kSpareStack;
+  auto* bottom = static_cast<uint8_t*>(guest::map_private(kBigStack));
+  if (bottom != nullptr) thread.spare_stack = bottom + kBigStack;
   return bottom != nullptr;
 }
 

@@ -390,6 +390,21 @@ symbol nearwire_delivered
 symbol nearwire_entries_end
   .cfi_endproc
 
+// void nearwire_call_on_stack(void* argument, void (*function)(void*), void* top)
+function nearwire_call_on_stack
+  .cfi_startproc
+  push %rbp
+  .cfi_def_cfa_offset 16
+  .cfi_offset %rbp, -16
+  mov %rsp, %rbp
+  .cfi_def_cfa_register %rbp
+  mov %rdx, %rsp
+  call *%rsi
+  leave
+  .cfi_def_cfa %rsp, 8
+  ret
+  .cfi_endproc
+
 // void nearwire_jump_to_handler(int signal, siginfo_t* info, ucontext_t* context, Handler handler)
 //
 // Starts the handler on the kernel's own signal frame, as the kernel would have.

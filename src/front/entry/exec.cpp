@@ -5,6 +5,7 @@
 
 #include "front/common/route.hpp"
 #include "front/common/system.hpp"
+#include "front/entry/big_stack.hpp"
 
 namespace nearwire::front {
 
@@ -17,19 +18,26 @@ const long* plain_arguments_of(const guest::Call& call) {
   return static_cast<int>(call.arg[0]) == AT_FDCWD && call.arg[4] == 0 ? call.arg + 1 : nullptr;
 }
 
-}  // namespace
-
-// A seccomp filter may kill the process for any call that the program would not have made itself, such as
-// those of a Route or of the loader.
-long execute(const guest::Call& call) {
+long route_and_execute(const guest::Call& call) {
   long result = 0;
-  if (const long* arg = plain_arguments_of(call); arg != nullptr && !guest::is_sandboxed()) {
+  if (const long* arg = plain_arguments_of(call)) {
     const Route route(guest::pointer<const char>(arg[0]), guest::pointer<char* const>(arg[2]));
     route.try_loader([&](const char* loader, char* const* environment) {
       return result = guest::dispatch(guest::call_of(SYS_execve, loader, arg[1], environment));
     });
   }
   return result == guest::kRestart ? result : guest::dispatch(call);
+}
+
+}  // namespace
+
+// A seccomp filter may kill the process for any call that the program would not have made itself, such as
+// those of a Route or of the loader.
+long execute(const guest::Call& call) {
+  if (guest::is_sandboxed()) return guest::dispatch(call);
+  long result = 0;
+  on_big_stack([&] { result = route_and_execute(call); });
+  return result;
 }
 
 bool runs_under_guest(const guest::Call& exec) {

@@ -10,6 +10,7 @@
 #include "front/common/route.hpp"
 #include "front/common/sandbox.hpp"
 #include "front/common/system.hpp"
+#include "front/entry/big_stack.hpp"
 #include "front/entry/calls.hpp"
 #include "front/library/objects.hpp"
 #include "front/rewriter/redirect.hpp"
@@ -98,9 +99,11 @@ bool redirect_everything() {
   routes_programs = false;
   start_catching_calls();
   bool all = true;
-  for_each_object([&all](const dl_phdr_info& object) {
-    all &= redirect_object(object);
-    return true;
+  on_big_stack([&all] {
+    for_each_object([&all](const dl_phdr_info& object) {
+      all &= redirect_object(object);
+      return true;
+    });
   });
   move_interrupted_contexts();
   guest::before_mask_change(SIG_SETMASK, &mask);

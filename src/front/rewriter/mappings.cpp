@@ -7,6 +7,7 @@
 
 #include "front/common/system.hpp"
 #include "front/common/text.hpp"
+#include "front/entry/big_stack.hpp"
 #include "front/rewriter/redirect.hpp"
 #include "front/rewriter/stubs.hpp"
 #include "guest/guest.hpp"
@@ -86,9 +87,9 @@ long map(const guest::Call& call) {
   forget_redirections_in(pages_at(mapping, size));
   if (is_code) {
     const FileRange range = {static_cast<uint64_t>(offset), static_cast<uint64_t>(size)};
-    redirect_or_stay_on_tcp(ElfFile(static_cast<int>(descriptor)),
-                            {guest::pointer<uint8_t>(mapping), range, static_cast<int>(protection)},
-                            is_private);
+    const MappedCode mapped{guest::pointer<uint8_t>(mapping), range, static_cast<int>(protection)};
+    const auto file = static_cast<int>(descriptor);
+    on_big_stack([&] { redirect_or_stay_on_tcp(ElfFile(file), mapped, is_private); });
   }
   return mapping;
 }
@@ -129,10 +130,7 @@ void redirect_before_it_runs(const MapsLine& line) {
   if (protection == 0) sys(SYS_mprotect, pages.data(), pages.size(), PROT_NONE);
 }
 
-long protect(const guest::Call& call) {
-  const auto begin = static_cast<uintptr_t>(call.arg[0]);
-  const uintptr_t end = begin + call.arg[1];
-  if ((call.arg[2] & PROT_EXEC) == 0 || fileless.hold(begin, end)) return kPass;
+void redirect_files_in(uintptr_t begin, uintptr_t end) {
   const uint64_t age = fileless.age();
   Lines lines("/proc/self/maps");
   uintptr_t file_below = 0;
@@ -145,6 +143,13 @@ long protect(const guest::Call& call) {
   }
   if (lines.failed()) guest::keep_process_on_tcp(wire::Reason::kRawSystemCalls);
   if (file_below <= begin) fileless.add(file_below, file_above, age);
+}
+
+long protect(const guest::Call& call) {
+  const auto begin = static_cast<uintptr_t>(call.arg[0]);
+  const uintptr_t end = begin + call.arg[1];
+  if ((call.arg[2] & PROT_EXEC) != 0 && !fileless.hold(begin, end))
+    on_big_stack([=] { redirect_files_in(begin, end); });
   return kPass;
 }
 

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <initializer_list>
 
+#include "front/common/elf_file.hpp"
 #include "front/common/instruction.hpp"
 #include "front/common/system.hpp"
 #include "front/rewriter/code_writer.hpp"
@@ -143,10 +144,27 @@ class ArenasLocked {
   static inline guest::Atomic<long> holder;
 };
 
+// A debugger's breakpoint may have replaced the jump's first byte, so only its distance is compared. Code
+// that the program has made unreadable for a while can still be read as a debugger would.
+bool has_jump(const Stub& stub) {
+  int32_t distance = 0;
+  if (!guest::copy_from_outside(&distance, stub.site + 1, sizeof distance)) {
+    const OpenFile memory("/proc/self/mem");
+    if (memory.descriptor() < 0) return true;
+    sys(SYS_pread64, memory.descriptor(), &distance, sizeof distance, stub.site + 1);
+  }
+  return stub.site + kJumpLength + distance == stub.code + stub.start;
+}
+
+// A library that has been unloaded leaves its addresses to other memory.
+bool is_in_use(const Arena& arena) {
+  return arena.count != 0 && (has_jump(arena.stubs().front()) || has_jump(arena.stubs().back()));
+}
+
 // A program that loads and unloads a library again and again gets the same one each time.
 const Arena* find_spare_arena(Code code, size_t stubs) {
   const Arena* arena = newest_arena.load();
-  while (arena != nullptr && (arena->count != 0 || arena->capacity < stubs || !is_near(arena, code)))
+  while (arena != nullptr && (arena->capacity < stubs || !is_near(arena, code) || is_in_use(*arena)))
     arena = arena->older;
   return arena;
 }
@@ -238,16 +256,6 @@ bool overlap(Code first, Code second) {
   return first.data() < second.data() + second.size() && second.data() < first.data() + first.size();
 }
 
-// A library that has been unloaded leaves its addresses to other memory. A debugger's breakpoint may have
-// replaced the jump's first byte, so only its distance is compared.
-bool is_in_use(const Arena& arena) {
-  if (arena.count == 0) return false;
-  const Stub& stub = arena.stubs().front();
-  int32_t distance = 0;
-  return guest::copy_from_outside(&distance, stub.site + 1, sizeof distance) &&
-         stub.site + kJumpLength + distance == stub.code + stub.start;
-}
-
 }  // namespace
 
 const Stub* Stub::for_address(const uint8_t* address) {
@@ -292,9 +300,11 @@ bool redirect_sites(Code code, std::span<const Site> sites, int protection, bool
   if (arena == nullptr) return false;
   bool all = true;
   Arena header = spare != nullptr ? *spare : Arena{kEntryAddresses, newest_arena.load(), wanted, 0, {}};
+  header.count = 0;
   {
     CodeWriter writer({reinterpret_cast<const uint8_t*>(arena), size_of_arena(wanted)},
                       PROT_READ | PROT_EXEC);
+    if (!writer.write(arena, &header, sizeof header)) return false;
     const Stub* places = arena->stubs().data();
     for (const Site& site : sites) {
       const Stub* place = places + header.count;
