@@ -262,6 +262,9 @@ static void label(void) {
   char text[256] = "";
   EXPECT(read(open("/proc/self/attr/current", O_RDONLY), text, sizeof text - 1) > 0 &&
          fputs(text, stdout) >= 0);
+  // It runs under emulation, where pairing takes longer than an eager call waits.
+  connect_ends();
+  for (int round = 0; round < 40; ++round, usleep(50000)) pass_a_byte();
 }
 
 static void plain(void) {}

@@ -10,7 +10,7 @@ import pytest
 from emulator import run_on_debians_kernel
 from harness import BUILD, TEST_BIN
 
-EAGER = {"NEARWIRE_EAGER": "1"}
+EAGER = {"NEARWIRE_EAGER": "wait"}
 DYNAMIC = TEST_BIN / "raw_surroundings_glibc"
 STATIC = TEST_BIN / "raw_surroundings_static"
 BOTH = pytest.mark.parametrize("program", [DYNAMIC, STATIC], ids=["dynamic", "static"])
