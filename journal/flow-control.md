@@ -23,7 +23,8 @@ stays shut until the reader has emptied that queue, and a fast writer never lets
 
 "Lately" is a level that rises with each write and drains at 32 MB/s. Above 4.5 MiB the stream is bulk. A hold begins at the end of a
 write, so a socket that looks writable always takes the next one. It lasts 20 ms at most. If the reader took under 256 KiB in that time,
-the stream stays on TCP for 256 KiB, and twice as much after each further failure.
+the stream stays on TCP for 256 KiB, and twice as much after each further failure. A blocking write that has over 4.5 MiB left would sleep on TCP too,
+and waits 200 ms. With 20 ms it never got back to its ring on an emulated processor, whose reader took 40 ms over each read.
 
 The ring holds 1 MiB. It holds a quarter of the send buffer if the program has set `SO_SNDBUF`, and no more than `TCP_NOTSENT_LOWAT`.
 

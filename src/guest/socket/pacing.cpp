@@ -135,7 +135,8 @@ bool begin_hold(Socket& socket, size_t still_to_write) {
   const uint32_t below = is_open ? std::bit_floor(std::min(ring.unread(), socket.out.limit) * 3 / 4) : 2;
   if (!ring.await_room(below, socket.out.tcp.bytes)) return false;
   pacing.reader_was_at = progress;
-  pacing.held_until.store(rough_now() + kLongestStall);
+  pacing.held_until.store(rough_now() +
+                          (still_to_write > kBulkBytes ? kLongestStallInLongWrite : kLongestStall));
   return true;
 }
 

@@ -22,6 +22,9 @@ namespace nearwire::guest {
 // others.
 inline constexpr uint32_t kRingBytes = 1U << 20;
 inline constexpr int64_t kLongestStall = 20 * kMillisecond;
+// A blocking write with more left than TCP's buffers hold would sleep there too. So it can wait for a reader
+// that takes large pieces with pauses between them.
+inline constexpr int64_t kLongestStallInLongWrite = 200 * kMillisecond;
 
 // These need no lock.
 
