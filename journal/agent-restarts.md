@@ -68,6 +68,9 @@ the fleet's first sweep of every VM.
   open: the doors, the sessions and the fleet's port. Moving such calls off the main thread had only moved the stall to the next
   restart. A second process now shares the table, and empties it when the main thread dies. The first test of this passed with
   no thread stuck at all, because its option was not copied under the lock. It now asserts that the old worker still exists.
+- **A mapping is opened by its range,** and mappings now grow. One that grew between the survey and the sweep was passed over,
+  so its reader's socket did not reset on close. We found this by reading, after one false reset in a chaos run, and could not prove
+  that it was the cause. The agent now looks again.
 - **A stop between two workers** would have left the channels open with no agent. The supervisor now starts one more to seal them.
 - **The supervisor of 0.2.0 says SIGTERM for a reload too,** and it outlives an upgrade. A worker that has just answered
   `reload` takes SIGTERM to mean that.

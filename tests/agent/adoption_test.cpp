@@ -1,7 +1,10 @@
 // What a worker does with its predecessor's channels. One scripted guest has both ends of the connection,
 // since a channel is adopted by process. test_agent_restarts.py has real guests in two VMs.
+#include <sys/mman.h>
+
 #include <csignal>
 
+#include "agent/vms/process.hpp"
 #include "protocol/channel/host.hpp"
 #include "two_guests.hpp"
 
@@ -33,6 +36,21 @@ class Adoption : public testing::Test {
   ScriptedGuest guest{host, 0};
   Connection connection = host.connect(0, 0);
 };
+
+// A channel that the agent fails to open is neither adopted nor sealed for that process.
+TEST_F(Adoption, AMappingThatChangesAfterItWasListedIsStillOpened) {
+  constexpr size_t kPage = 4096;
+  const base::Descriptor file(memfd_create("nearwire-changing", MFD_CLOEXEC));
+  void* start = mmap(nullptr, kPage, PROT_READ, MAP_SHARED, file.get(), 0);
+  const agent::Process self(getpid());
+  const auto listed = self.memfds();
+  const auto found = std::ranges::find(listed, "nearwire-changing", &agent::Process::Memfd::name);
+  ASSERT_NE(found, listed.end());
+  start = mremap(start, kPage, 2 * kPage, MREMAP_MAYMOVE);
+  EXPECT_TRUE(self.open(*found));
+  munmap(start, 2 * kPage);
+  EXPECT_FALSE(self.open(*found));
+}
 
 TEST_F(Adoption, AKillOrAReloadSealsNothing) {
   const auto granted = figure("granted_bytes");

@@ -7,6 +7,7 @@
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <sstream>
@@ -150,7 +151,22 @@ std::vector<Process::Memfd> Process::memfds() const {
 }
 
 base::Descriptor Process::open(const Memfd& memfd) const {
-  return open_at(folder_.get(), "map_files/" + memfd.range, O_RDWR | O_NONBLOCK);
+  // A mapping is opened by its range, which changes when it grows. An honest one grows only a few times.
+  constexpr int kTries = 8;
+  std::string range = memfd.range;
+  for (int tries = 0; tries < kTries; ++tries) {
+    base::Descriptor file = open_at(folder_.get(), "map_files/" + range, O_RDWR | O_NONBLOCK);
+    struct statx opened {};
+    if (file && statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &opened) == 0 &&
+        opened.stx_ino == memfd.inode) {
+      return file;
+    }
+    const std::vector<Memfd> now = memfds();
+    const auto same = std::ranges::find(now, memfd.inode, &Memfd::inode);
+    if (same == now.end() || same->range == range) break;
+    range = same->range;
+  }
+  return {};
 }
 
 base::Descriptor Process::pidfd() const {

@@ -60,6 +60,7 @@ class Process {
 
   // The memfds whose start it maps shared, and whose names begin with "nearwire-".
   [[nodiscard]] std::vector<Memfd> memfds() const;
+  // Nothing if it is no longer mapped.
   [[nodiscard]] base::Descriptor open(const Memfd& memfd) const;
 
   // A descriptor that stands for it, and becomes readable when it ends.
