@@ -39,6 +39,9 @@ void before_child(Child child);
 void after_child_in_parent(Child child, bool is_born);
 void after_fork_in_child();
 
+// Before the process, or a child that it is about to make, is cut off from its VM's network.
+void before_losing_agent();
+
 // Before the process ends or executes a program.
 void before_exit();
 

@@ -146,6 +146,7 @@ long before_child(Frame& frame, Thread& thread) {
   // The guest's tables are in memory and describe descriptors, so a child must share both or neither.
   if ((birth.kind == Child::kThread) != request.has(CLONE_FILES))
     guest::keep_process_on_tcp(wire::Reason::kShared);
+  if (request.has(CLONE_NEWNET) && !guest::is_sandboxed()) guest::before_losing_agent();
   if (!guest::block_handled_signals(thread, birth.mask)) return guest::kRestart;
   if (birth.kind == Child::kThread) {
     birth.thread = prepare_thread(request, birth);

@@ -19,6 +19,21 @@ namespace {
 
 using wire::Reason;
 
+bool changes_network(const Call& call) {
+  if (call.number == SYS_unshare) return (call.arg[0] & CLONE_NEWNET) != 0;
+  return call.number != SYS_setns || call.arg[1] == 0 || (call.arg[1] & CLONE_NEWNET) != 0;
+}
+
+// The guest's tables no longer describe every thread's descriptors, or it may make no more calls of its own.
+void stop_following() {
+  before_mask_is_inherited();
+  for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) forget_descriptor(descriptor);
+  const Locked locked(process_lock);
+  give_up_descriptors(-1);
+}
+
+}  // namespace
+
 // Afterwards the agent may be out of reach, and a migration may not find the process. So it leaves its
 // channels, and has its unread bytes handed back while that can be done. If no agent answers they stay saved,
 // since the guest still sees every call. Rings come back if a later session can begin.
@@ -39,21 +54,6 @@ void before_losing_agent() {
   end_session();
   allow_slots();
 }
-
-bool changes_network(const Call& call) {
-  if (call.number == SYS_unshare) return (call.arg[0] & CLONE_NEWNET) != 0;
-  return call.number != SYS_setns || call.arg[1] == 0 || (call.arg[1] & CLONE_NEWNET) != 0;
-}
-
-// The guest's tables no longer describe every thread's descriptors, or it may make no more calls of its own.
-void stop_following() {
-  before_mask_is_inherited();
-  for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) forget_descriptor(descriptor);
-  const Locked locked(process_lock);
-  give_up_descriptors(-1);
-}
-
-}  // namespace
 
 long confine(const Call& call) {
   if (call.number == SYS_unshare && (call.arg[0] & CLONE_FILES) != 0) before_table_parts();

@@ -208,6 +208,13 @@ CASE(Confinement, LeavingTheNetworkNamespace) {
   expect_bytes_reach_a_program_after(a, b, [] { must(unshare(CLONE_NEWNET), "unshare"); });
 }
 
+CASE(Confinement, AChildThatIsBornInANewNetworkNamespace) {
+  expect_bytes_reach_a_program_after(a, b, [] {
+    const long child = must(syscall(SYS_clone, CLONE_NEWNET | SIGCHLD, 0, 0, 0, 0), "clone");
+    if (child != 0) _exit(exit_status(static_cast<pid_t>(child)));
+  });
+}
+
 CASE(Confinement, LandlockThatForbidsAbstractSockets) {
   expect_bytes_reach_a_program_after(a, b, [] {
     const uint64_t rules[3] = {0, 0, 1};  // no files, no ports, and the scope of Linux 6.12
