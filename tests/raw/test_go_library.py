@@ -16,6 +16,12 @@ NO_READER_FOR_A_RING = {
     "TestWritevError",
     "TestWriteTimeoutFluctuation",
     "TestWriteTimeoutMustNotReturn",
+    # These send megabytes to a server that stops reading, and a socket takes as much of that as TCP's does.
+    "TestHandlerAbortRacesBodyRead",
+    "TestIssue3595",
+    "TestRequestBodyLimit",
+    "TestRequestBodyLimit_h1",
+    "TestServerGracefulClose",
 }
 # This one looks in strace's output for a sendfile of 1 KiB on a new connection. By default that goes to the
 # kernel. NEARWIRE_EAGER would put it on a ring, where there is no such call to see.
