@@ -95,6 +95,38 @@ void before_replacing(int from, int onto) {
   pay_hand_backs();
 }
 
+// Closing it may wait for its peer, which must not happen under process_lock.
+bool may_linger(int descriptor) {
+  linger on_close{};
+  return is_a(Kind::kSocket, descriptor) && has_another_thread() &&
+         get_option(descriptor, SOL_SOCKET, SO_LINGER, on_close) && on_close.l_onoff != 0 &&
+         on_close.l_linger != 0;
+}
+
+// Keeps a socket that may linger open until the lock is free again.
+class LateClose {
+ public:
+  explicit LateClose(int descriptor) {
+    if (!may_linger(descriptor)) return;
+    const Locked locked(process_lock);
+    const Socket* socket = socket_at(descriptor);
+    if (socket != nullptr && socket->descriptor_count == 1) copy_ = private_copy(descriptor);
+  }
+  ~LateClose() {
+    if (copy_ < 0) return;
+    {
+      const Locked locked(process_lock);
+      set_file_at(copy_, nullptr);
+    }
+    sys(SYS_close, copy_);
+  }
+  LateClose(const LateClose&) = delete;
+  LateClose& operator=(const LateClose&) = delete;
+
+ private:
+  int copy_ = -1;
+};
+
 long copy_descriptor(const Call& call) {
   const int from = static_cast<int>(call.arg[0]);
   const int onto = static_cast<int>(call.arg[1]);
@@ -102,6 +134,7 @@ long copy_descriptor(const Call& call) {
   // The kernel may take long to close another kind of file.
   if (file_at(from) == nullptr && !(replaces && file_at(onto) != nullptr)) return make(call);
   if (replaces) before_replacing(from, onto);
+  const LateClose replaced(replaces && from != onto && sys(SYS_fcntl, from, F_GETFD) >= 0 ? onto : -1);
   const Locked locked(process_lock);
   if (is_a(Kind::kPrivate, from)) return -EBADF;
   if (replaces && (from == onto || (call.number == SYS_dup3 && (call.arg[2] & ~O_CLOEXEC) != 0) ||
@@ -152,9 +185,13 @@ long close_descriptors(const Call& call) {
   if (first > last || (flags & ~(CLOSE_RANGE_UNSHARE | CLOSE_RANGE_CLOEXEC)) != 0) return make(call);
   if ((flags & CLOSE_RANGE_UNSHARE) != 0) before_table_parts();
   if ((flags & CLOSE_RANGE_CLOEXEC) != 0) return make(call);
-  if (!in_vfork_child(front::this_thread()) && first < static_cast<uint32_t>(descriptor_limit()))
-    hand_back_for_next_program(static_cast<int>(first),
-                               static_cast<int>(std::min<uint32_t>(last, descriptor_limit() - 1)));
+  if (!in_vfork_child(front::this_thread()) && first < static_cast<uint32_t>(descriptor_limit())) {
+    const auto last_followed = static_cast<int>(std::min<uint32_t>(last, descriptor_limit() - 1));
+    hand_back_for_next_program(static_cast<int>(first), last_followed);
+    for (auto descriptor = static_cast<int>(first); descriptor <= last_followed; ++descriptor) {
+      if (may_linger(descriptor)) close_descriptor(call_of(SYS_close, descriptor));
+    }
+  }
   const Locked locked(process_lock);
   if (!in_vfork_child(front::this_thread()) && first < static_cast<uint32_t>(descriptor_limit())) {
     const auto last_followed = static_cast<int>(std::min<uint32_t>(last, descriptor_limit() - 1));

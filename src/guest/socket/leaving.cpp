@@ -90,9 +90,10 @@ void give_up_tenancy(Socket& socket) {
       tenancy.state.fetch_or(Tenancy::kLeft);
     return;
   }
+  // Also for the epoll watches, which learn from it what has arrived.
+  const bool is_sound = socket.in.ring.collect();
   if (has_unread && others_may_read(socket))
     return static_cast<void>(tenancy.state.fetch_or(Tenancy::kBequeathed));
-  const bool is_sound = socket.in.ring.collect();
   // Whoever is copying the frozen bytes then knows not to trust the copy.
   if (channel::Ring& ring = incoming_of(socket); channel::is_frozen(ring))
     ring.consumed.store(channel::Ring::kFrozen | channel::Tail{ring.tail.load()}.written());

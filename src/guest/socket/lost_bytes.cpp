@@ -73,13 +73,30 @@ bool break_after_fin(Socket& socket, int descriptor) {
   return true;
 }
 
+// After a FIN the kernel answers reads with 0, ahead of any error that came later. This option shows the FIN,
+// and leaves the error alone. It cannot tell with a page or more unread.
+bool fin_hides_errors(const Socket& socket, int descriptor) {
+  constexpr int kZeroCopyReceive = 35;
+  struct {
+    uint64_t address;
+    uint32_t length;
+    uint32_t skip;
+    uint32_t unread_with_fin;
+  } probe{};
+  socklen_t size = offsetof(decltype(probe), unread_with_fin) + sizeof probe.unread_with_fin;
+  const long result = sys(SYS_getsockopt, descriptor, IPPROTO_TCP, kZeroCopyReceive, &probe, &size);
+  if (result == 0) return probe.unread_with_fin > static_cast<uint32_t>(queued_bytes(descriptor, FIONREAD));
+  // Another holder may have had an error handed back, which must stay where it is.
+  return result == -EIO || !socket.holders.may_be_shared() || !was_rebuilt(descriptor);
+}
+
 // Then the error has been in the kernel's socket, and another holder may have taken it. Nothing but a reset
 // closes a socket that has not shut down.
 bool was_reset_for_all_holders(const Socket& socket, int descriptor) {
   if (!socket.holders.may_be_shared()) return false;
   return find_mark(descriptor, wire::kResetMark) ||
          ((own_tenancy(socket).state.load() & Tenancy::kShut) == 0 &&
-          tcp_state(descriptor) == TcpState::kClosed);
+          tcp_state(descriptor) == TcpState::kClosed && !fin_hides_errors(socket, descriptor));
 }
 
 void keep_own_name(Socket& socket, int descriptor) {
@@ -177,10 +194,12 @@ void report_loss(Socket& socket, int descriptor) {
     return reset_connection(socket, descriptor);
   }
   socket.barrier = wire::Reason::kClosing;
-  if ((poll_now(descriptor, 0) & POLLERR) != 0 || was_reset_for_all_holders(socket, descriptor)) return;
+  const bool has_error = (poll_now(descriptor, 0) & POLLERR) != 0;
+  if (has_error ? !fin_hides_errors(socket, descriptor) : was_reset_for_all_holders(socket, descriptor))
+    return;
   own_tenancy(socket).state.fetch_or(Tenancy::kShut);
   sys(SYS_shutdown, descriptor, SHUT_RDWR);
-  hold_error(socket, ECONNRESET);
+  hold_reset(socket, descriptor);
 }
 
 void reset_connection(Socket& socket, int descriptor) {

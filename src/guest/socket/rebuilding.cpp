@@ -32,6 +32,11 @@ bool is_being_rebuilt(int descriptor) {
          wire::phase_of(stamp_on(descriptor)) == wire::Phase::kBusy;
 }
 
+bool was_rebuilt(int descriptor) {
+  struct stat inode {};
+  return sys(SYS_fstat, descriptor, &inode) == 0 && inode.st_mtim.tv_nsec == wire::rebased_tag(inode);
+}
+
 // Disconnecting a live connection leaves ECONNRESET pending, and the shutdown then makes the socket look as
 // it does after a peer's reset. Otherwise the socket is left unconnected, so that reads fail with ENOTCONN.
 void fail_visibly(int descriptor) {

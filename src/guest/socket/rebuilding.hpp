@@ -16,6 +16,7 @@ void end_turn(int descriptor);
 
 // Whether an agent is at work on the socket just now. Never waits.
 bool is_being_rebuilt(int descriptor);
+bool was_rebuilt(int descriptor);
 
 // Drops the connection so that even a program outside Nearwire reads an error, and never a clean end.
 void fail_visibly(int descriptor);

@@ -215,6 +215,22 @@ CASE(Child, ThatReadsLeavesItsParentsLaterRegistrationAlone) {
   EXPECT_GIVES(epoll_wait(epoll, &event, 1, 0), 0);
 }
 
+CASE(Child, ThatStandsByWhileAProgramReadsLeavesItsParentTheEdge) {
+  const int epoll = epoll_create1(EPOLL_CLOEXEC);
+  epoll_event event{EPOLLIN | EPOLLET, {}};
+  must(epoll_ctl(epoll, EPOLL_CTL_ADD, b, &event), "epoll_ctl");
+  warm_up(a, b);
+  EXPECT_GIVES(epoll_wait(epoll, &event, 1, 0), 0);
+  put(a, "one two");
+  const Bystander child;
+  const std::string number = std::to_string(b);
+  const pid_t reader = vfork();
+  if (reader == 0) _exit(execl(ECHO_PROGRAM, "echo", number.c_str(), "4", nullptr));
+  EXPECT_EQ(exit_status(reader), 0);
+  EXPECT_GIVES(epoll_wait(epoll, &event, 1, 0), 1);
+  child.go();
+}
+
 CASE(Child, WhoseProgramReadsEverythingLeavesItsParentACleanClose) {
   const Bystander child([&] { execl(ECHO_PROGRAM, "echo", std::to_string(b).c_str(), "6", nullptr); });
   put(a, "unread");

@@ -3,6 +3,8 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 
+#include <thread>
+
 #include "harness/suite.hpp"
 
 namespace nearwire::differential {
@@ -148,6 +150,31 @@ CASE(Descriptors, ProcessThatStartsWithALowLimit) {
               EXPECT_TAKES(5, std::string(20, 'x'));
             })),
             0);
+}
+
+// The peer reads only once another thread has made a socket, so a close that held that up would time out.
+void expect_lingering_to_stall_nobody(int a, int b, const std::function<void()>& close_a) {
+  const std::string bytes = pattern(1 << 16);
+  while (send(a, bytes.data(), bytes.size(), MSG_DONTWAIT) > 0 || mask(a, kOut, 50) != 0) {
+  }
+  set_option(a, SO_LINGER, linger{1, 20});
+  const auto began = std::chrono::steady_clock::now();
+  std::jthread reader([&] {
+    usleep(50'000);
+    close(new_socket());
+    for (std::string taken(1 << 16, 0); read(b, taken.data(), taken.size()) > 0;) {
+    }
+  });
+  close_a();
+  EXPECT_LT(std::chrono::steady_clock::now() - began, std::chrono::seconds(15));
+}
+
+HEAVY_CASE(Lingering, InDup2StallsNoOtherThread) {
+  expect_lingering_to_stall_nobody(a, b, [&] { must(dup2(unix_pair().a, a), "dup2"); });
+}
+
+HEAVY_CASE(Lingering, InCloseRangeStallsNoOtherThread) {
+  expect_lingering_to_stall_nobody(a, b, [&] { must(close_range(a, a, 0), "close_range"); });
 }
 
 }  // namespace
