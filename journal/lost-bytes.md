@@ -100,3 +100,10 @@ between its writer's visit and its own sent a FIN, and the writer believed it. W
 
 The sweep could set the other end's linger first, but it knows that process only from the memfd's name, which a guest can forge. It could make
 two passes, which would double a recovery. The writer now believes a seal only if the reader's linger is marked as set.
+
+## An error behind the FIN
+
+A writer that found a loss trusted any error that its kernel's socket already had. But after a FIN the kernel answers reads with 0, ahead of an
+error that came later: a keepalive probe's reset, or a crash verdict. Of 32 ways to meet that, 28 differed from TCP, and 24 as a clean EOF. The
+guest now takes such an error and holds `ECONNRESET`. It must leave any other where it is, for the socket's other holders. `TCP_ZEROCOPY_RECEIVE`
+with no buffer tells the two apart without clearing the error.
