@@ -104,3 +104,10 @@ A test was to look for missed calls with Syscall User Dispatch. That needs a han
 Any io_uring used to keep the whole process on TCP, and libuv was refused its ring by a guess from the caller's address. The guest now reads the
 submissions at `io_uring_enter`, and pins the sockets that they name. libuv submits `epoll_ctl`, which the guest must see, so the guest makes that call and
 turns the submission into a no-op. One that fails is left for the kernel to fail in the same way. Debian's MariaDB has 99% of its bytes on rings.
+
+## What a review found
+
+- `dlopen` killed a thread with a 16 KiB stack, since the search for sites took 10 KiB of it. The search and the routing of an exec now run on a stack that is mapped for the call.
+- Each `dlopen` and `dlclose` leaked a page of stubs if other memory took the library's addresses. Our own test reloaded it at the same place every time. Stubs are now
+  reused once their jumps are gone.
+- The direct path added its bytes to the mailbox's page while another thread replaced that page, and lost 20 of 20,000.
