@@ -90,9 +90,13 @@ long BellSet::drain(const MappingSet& needed, int64_t timeout) {
   return count;
 }
 
+bool BellSet::is_any_in_use() {
+  return std::ranges::any_of(bell_sets,
+                             [](const BellSet& set) { return set.is_taken_.load() && set.is_open_.load(); });
+}
+
 void BellSet::wake_all() {
-  const auto is_in_use = [](const BellSet& set) { return set.is_taken_.load() && set.is_open_.load(); };
-  if (std::ranges::none_of(bell_sets, is_in_use)) return;
+  if (!is_any_in_use()) return;
   const Locked locked(process_lock);
   wake_all_locked();
 }

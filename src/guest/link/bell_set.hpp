@@ -42,6 +42,8 @@ class BellSet {
   static BellSet* take_lookouts();
   // Whether so many are in use that an idle thread should do without.
   static bool are_scarce();
+  // Whether a thread may be asleep on one.
+  static bool is_any_in_use();
   void give_back() { is_taken_.store_release(false); }
 
   [[nodiscard]] int descriptor() const { return epoll_; }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "guest/link/bell_set.hpp"
 #include "guest/link/far_addresses.hpp"
 #include "guest/link/session.hpp"
 #include "guest/process/following.hpp"
@@ -118,10 +119,12 @@ void give_up_descriptors(int needed) {
   close_wait_descriptors();
   close_mailbox_file();
   close_private(program_file);
-  // The bell has just been used to wake other threads for unread bytes, and closing it would take that back.
+  // The bell has just been used to wake other threads, for unread bytes or because their BellSets now hear
+  // nothing else. Closing it would take that back.
   bool any_unread = false;
   for (const Socket& socket : sockets) any_unread |= socket.is(State::kDraining) || socket.is(State::kSaved);
-  if (!any_unread || !another_thread_is_in_a_call()) return close_process_bell();
+  const bool has_woken = BellSet::is_any_in_use() || (any_unread && another_thread_is_in_a_call());
+  if (!has_woken) return close_process_bell();
   if (process_bell() == needed) move_process_bell();
 }
 

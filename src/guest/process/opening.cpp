@@ -62,9 +62,15 @@ bool returns_descriptor(const Call& call) {
 }  // namespace
 
 long make_descriptors(const Call& call, long (*attempt)(const Call&)) {
-  for (;;) {
+  constexpr int kMostNaps = 1000;
+  for (int naps = 0;;) {
     const uint32_t attempts_before = private_attempts();
     const long result = attempt(call);
+    // A thread that sleeps on the guest's descriptor of that number has been woken, and is about to let go.
+    if (result == -EBUSY && (call.number == SYS_dup2 || call.number == SYS_dup3) && ++naps <= kMostNaps) {
+      nap(kMillisecond);
+      continue;
+    }
     if (result != -EMFILE) {
       if (result >= 0 && returns_descriptor(call)) note_programs_descriptor(result);
       return result;
