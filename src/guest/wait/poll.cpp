@@ -157,7 +157,11 @@ class Poll {
   pollfd question(size_t index) {
     const PollList::Entry& entry = list_.entries[index];
     const PollList::Finding& finding = list_.findings[index];
-    if (finding.told == Kind::kEpoll && finding.in_place >= 0) return {finding.in_place, POLLIN, 0};
+    if (finding.told == Kind::kEpoll && finding.in_place >= 0) {
+      // Another thread may give that descriptor up, and its number may then name a file that stays silent.
+      look_again_at_ = std::min(look_again_at_, rough_now() + kSecond);
+      return {finding.in_place, POLLIN, 0};
+    }
     Socket* socket = (entry.events & kWritable) != 0 ? socket_at(entry.descriptor) : nullptr;
     const uint32_t left_out = socket != nullptr && is_throttled(*socket) ? kWritable : 0;
     if (left_out != 0) look_again_at_ = std::min(look_again_at_, stall_at(*socket));
@@ -194,7 +198,9 @@ class Poll {
     if (finding.told == Kind::kEpoll) {
       finding.told = Kind::kFree;
       const bool has_events = end_polling(as_set(*finding.file), finding.in_place, (events & kReadable) != 0);
-      events = has_events ? entry.events & kReadable : file == nullptr ? POLLNVAL : 0;
+      events = has_events ? entry.events & kReadable : 0;
+      // The set has been closed meanwhile, or left to the kernel.
+      if (file == nullptr) events = poll_now(entry.descriptor, entry.events);
     }
     switch (file != nullptr && events != POLLNVAL ? file->kind : Kind::kFree) {
       case Kind::kSocket:

@@ -1,6 +1,7 @@
 // The program takes Nearwire's descriptors while another thread sleeps on them.
 #include <poll.h>
 #include <sched.h>
+#include <sys/epoll.h>
 #include <sys/resource.h>
 
 #include <thread>
@@ -55,6 +56,20 @@ HUGE_CASE(GivingUp, Dup2MayTakeTheNumberThatASleeperUses) {
       close(number);
     }
   });
+}
+
+HUGE_CASE(GivingUp, APolledSetStaysValidWhenItIsLeftToTheKernel) {
+  const int set = epoll_create1(0);
+  epoll_event event{EPOLLIN, {}};
+  EXPECT_GIVES(epoll_ctl(set, EPOLL_CTL_ADD, b, &event), 0);
+  const auto act = [&, sleeper = gettid()] {
+    std::thread([] { must(unshare(CLONE_FILES), "unshare"); }).join();
+    await_sleep(sleeper);
+    EXPECT_EQ(write(a, "x", 1), 1);
+  };
+  pollfd entry{set, POLLIN, 0};
+  EXPECT_EQ(meanwhile([&] { return poll(&entry, 1, -1); }, act), 1);
+  EXPECT_EQ(entry.revents, POLLIN);
 }
 
 }  // namespace
