@@ -116,7 +116,8 @@ def test_that_release_spares_a_thread_that_the_program_pinned_to_the_same_core(s
     await_home(server)
     print("compute_for_ever()", file=server.stdin, flush=True)
     await_release(server)
-    holds_for(0.3, lambda: [os.sched_getaffinity(each) for each in threads] == [{core} for core in sorted(CORES)])
+    pinned = [{core} for core in sorted(CORES)]
+    holds_for(0.3, lambda: [os.sched_getaffinity(each) for each in threads] == pinned)
 
 
 def test_one_setting_turns_homes_off(make_lab):
