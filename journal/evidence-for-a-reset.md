@@ -130,3 +130,14 @@ as a crash. The name's socket is opened beforehand, since the chaos run counted 
 A frozen file system needs a loop device, and a pipe for the log changes what the lab gives its agents. Instead, the run lets the kernel take a lock and then
 withholds a page with userfaultfd: a `write` holds a log's inode, `getdents` a folder's, and `send` a socket's. One mechanism gives three real stalls.
 Thinking about it beside `agent-kill` showed that a worker with one stuck thread can be neither reaped nor replaced, which the supervisor now handles.
+
+## Three faults that came to light afterwards
+
+All three concern an agent that has only just started or resumed, and so knows less than the design assumed.
+
+- **No witness yet.** The run of 10,000 schedules at 64 hosts had one false reset (seed 208217) and no missed death. An agent restarted behind a queue, and its three pressing rounds had
+  asked nobody, since no host had answered it yet. Those rounds now start over when the first host answers. That seed then passed, and so did 4,000 schedules at 8 hosts.
+- **Half a tick too soon.** A unit test with random seeds failed one run in seven: an agent that resumed at the start of a 990 ms cut judged at 1,050 ms, before it had sent a probe after the heal.
+  What is assumed of an unknown host went from 300 ms of silence to 250. Then 3,000 runs passed.
+- **Stale files.** With the state folder full, the fleet's files kept a VM that had stopped long ago. Each new worker dated its death at that moment, and reset the connections of the address's next owner. The supervisor's own record
+  says which VMs the last worker had, so any other is now only presumed dead, and is asked first. The first test for this passed without the fix, because another host corrected the files within 100 ms. It needed a short partition too.

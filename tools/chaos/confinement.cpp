@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <mutex>
 #include <regex>
 
 #include "base/error.hpp"
@@ -21,6 +22,9 @@ constexpr char kMemoryHierarchy[] = "/sys/fs/cgroup/memory";
 // The first group of `pattern` in a file of /proc/PID, or nothing if the process has ended.
 std::string from_proc(pid_t process, const char* file, const char* pattern) {
   const std::string text = lab::read_proc(process, file);
+  // libstdc++ fills a table of the locale's, with no lock, as it compiles a pattern.
+  static std::mutex compiling;
+  const std::lock_guard lock(compiling);
   std::smatch found;
   return std::regex_search(text, found, std::regex(pattern)) ? found.str(1) : "";
 }
