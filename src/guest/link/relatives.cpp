@@ -1,20 +1,31 @@
 #include "guest/link/relatives.hpp"
 
+#include <algorithm>
+
 #include "guest/sys/marks.hpp"
 
 namespace nearwire::guest {
 namespace {
 
-// Null until the first fork. The low half counts the relatives that are unmarked. One that is killed
-// meanwhile stays counted, and the others then depend on the agent's search. The high half counts how often
-// the low half has risen.
-Atomic<uint64_t>* unmarked;
+struct SharedReset {
+  Atomic<uint64_t> cookie;
+  Atomic<int> error;
+};
+
+struct SharedPage {
+  // The low half counts the relatives that are unmarked. One that is killed meanwhile stays counted, and the
+  // others then depend on the agent's search. The high half counts how often the low half has risen.
+  Atomic<uint64_t> unmarked;
+  SharedReset resets[250];
+};
+
+SharedPage* page;  // null until the first fork
 constexpr uint64_t kOneMoreUnmarked = (uint64_t{1} << 32) + 1;
-// There was no memory for that word, so any relative may be unmarked.
+// There was no memory for that page, so any relative may be unmarked.
 bool lacks_shared_word;
 
 uint64_t shared_word() {
-  return unmarked != nullptr ? unmarked->load() : 0;
+  return page != nullptr ? page->unmarked.load() : 0;
 }
 
 wire::MarkField heirs_field(const Mapping& mapping, uint32_t side) {
@@ -24,20 +35,40 @@ wire::MarkField heirs_field(const Mapping& mapping, uint32_t side) {
 }  // namespace
 
 void begin_unmarked() {
-  if (unmarked == nullptr)
-    unmarked = static_cast<Atomic<uint64_t>*>(map_memory(sizeof *unmarked, MAP_SHARED | MAP_ANONYMOUS));
-  if (unmarked == nullptr) lacks_shared_word = true;
-  if (!lacks_shared_word) unmarked->fetch_add(kOneMoreUnmarked);
+  if (page == nullptr) page = static_cast<SharedPage*>(map_memory(sizeof *page, MAP_SHARED | MAP_ANONYMOUS));
+  if (page == nullptr) lacks_shared_word = true;
+  if (!lacks_shared_word) page->unmarked.fetch_add(kOneMoreUnmarked);
 }
 
 void end_unmarked() {
-  if (!lacks_shared_word) unmarked->fetch_sub(1);
+  if (!lacks_shared_word) page->unmarked.fetch_sub(1);
 }
 
 MarkedSpell::MarkedSpell() : at_start_(shared_word()) {}
 
 bool MarkedSpell::has_lasted() const {
   return !lacks_shared_word && static_cast<uint32_t>(at_start_) == 0 && shared_word() == at_start_;
+}
+
+Atomic<int>* share_reset(uint64_t cookie) {
+  if (page == nullptr || cookie == 0) return nullptr;
+  for (SharedReset& reset : page->resets) {
+    uint64_t owner = reset.cookie.load();
+    if (owner == 0) {
+      // First, so that no relative takes the error for reported. At worst it is reported twice.
+      reset.error.store(ECONNRESET);
+      if (reset.cookie.compare_exchange(owner, cookie)) return &reset.error;
+    }
+    if (owner == cookie) return &reset.error;
+  }
+  return nullptr;
+}
+
+bool has_relative_reported_reset(uint64_t cookie) {
+  return page != nullptr && cookie != 0 &&
+         std::ranges::any_of(page->resets, [cookie](const SharedReset& reset) {
+           return reset.cookie.load() == cookie && reset.error.load() == 0;
+         });
 }
 
 // Of the channels that have ended, only inherited ones have bells.

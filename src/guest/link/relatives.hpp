@@ -24,6 +24,12 @@ class MarkedSpell {
   uint64_t at_start_;
 };
 
+// The word in which relatives keep the ECONNRESET that each of them may make up for a socket, so that only
+// one reports it. The first to ask finds the error there. Null once 250 sockets have had one. These need no
+// lock.
+Atomic<int>* share_reset(uint64_t cookie);
+bool has_relative_reported_reset(uint64_t cookie);
+
 // An heir is a forked child that still maps one of its parent's channels. It marks the channel's bell.
 void mark_as_heir();
 // For a channel that was mapped at a fork. If it has an heir, it must take no new connection, which the heir

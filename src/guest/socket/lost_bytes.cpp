@@ -94,7 +94,7 @@ bool fin_hides_errors(const Socket& socket, int descriptor) {
 // closes a socket that has not shut down.
 bool was_reset_for_all_holders(const Socket& socket, int descriptor) {
   if (!socket.holders.may_be_shared()) return false;
-  return find_mark(descriptor, wire::kResetMark) ||
+  return find_mark(descriptor, wire::kResetMark) || has_relative_reported_reset(socket.holders.cookie()) ||
          ((own_tenancy(socket).state.load() & Tenancy::kShut) == 0 &&
           tcp_state(descriptor) == TcpState::kClosed && !fin_hides_errors(socket, descriptor));
 }
@@ -200,6 +200,8 @@ void report_loss(Socket& socket, int descriptor) {
   own_tenancy(socket).state.fetch_or(Tenancy::kShut);
   sys(SYS_shutdown, descriptor, SHUT_RDWR);
   hold_reset(socket, descriptor);
+  if (!socket.holders.may_be_shared() || socket.error.load() == 0) return;
+  if (Atomic<int>* shared = share_reset(socket.holders.cookie())) socket.error.move_to(*shared);
 }
 
 void reset_connection(Socket& socket, int descriptor) {

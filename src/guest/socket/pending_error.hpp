@@ -21,6 +21,12 @@ class PendingError {
     own_.store_release(error);
   }
 
+  // The error is in that word from now on.
+  void move_to(Atomic<int>& shared) {
+    shared_.store(&shared);
+    own_.store(0);
+  }
+
   // Before a fork, with process_lock.
   void share_with_child();
 

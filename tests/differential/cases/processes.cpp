@@ -285,6 +285,30 @@ CASE(Death, ItsErrorIsNotRepeatedToAnEarlierChild) {
   expect_one_error_beside_an_earlier_child([](int) { pause(); });
 }
 
+CASE(Death, ItsErrorBehindBytesOnTcpIsTakenOnce) {
+  const Pair gate = unix_pair();
+  pid_t child = 0;
+  const int survivor = connection_to_child_that(
+      [&](int own) {
+        put(own, pattern(65'009));  // more than a new channel holds
+        put_at_once(gate.b, "x");
+        pause();
+      },
+      &child);
+  EXPECT_TAKES(gate.a, "x");
+  const pid_t other_holder = in_child([&] {
+    EXPECT_TAKES(gate.b, "x");
+    EXPECT_GIVES(send(survivor, "x", 1, MSG_NOSIGNAL), -ECONNRESET);
+  });
+  kill(child, SIGKILL);
+  exit_status(child);
+  EXPECT_TRUE(eventually([&] { return mask(survivor, 0) == (kHup | kErr); }));
+  put_at_once(gate.a, "x");
+  EXPECT_EQ(exit_status(other_holder), 0);
+  EXPECT_GIVES(mask(survivor, 0), kHup);
+  EXPECT_GIVES(send(survivor, "x", 1, MSG_NOSIGNAL), -EPIPE);
+}
+
 CASE(Death, ItsKernelsResetIsNotRepeatedToAnEarlierChild) {
   expect_one_error_beside_an_earlier_child([](int own) {
     set_option(own, SO_LINGER, linger{1, 0});
