@@ -84,11 +84,6 @@ inline void ring_bell(int bell) {
   sys(SYS_shutdown, bell, SHUT_RD);
 }
 
-// True if it made a system call.
-inline bool wake_sleepers(channel::Ring& ring) {
-  return channel::claim_sleepers(ring) && sys(SYS_futex, &ring.sleeping, FUTEX_WAKE, INT32_MAX) >= 0;
-}
-
 // The rest need process_lock.
 
 // Takes over the three descriptors of a Grant. Null if there is no room.
