@@ -5,6 +5,7 @@
 #include <span>
 
 #include "guest/link/home.hpp"
+#include "guest/link/mailbox.hpp"
 #include "guest/sys/descriptors.hpp"
 
 namespace nearwire::guest {
@@ -21,9 +22,21 @@ constinit struct {
   Atomic<RingSleep*> lookout;
 } long_sleepers{};
 
+// Each thread adds a bit of its own. Otherwise a second sleeper on the ring could restore the value that the
+// first expects, between a wake-up and the first one's futex call.
+uint32_t futex_request() {
+  constexpr uint32_t kSpareBits = 29;
+  return kSleepsOnFutex | kSleepsOnBell << (1 + thread_number() % kSpareBits);
+}
+
+// Returns the word's new value.
+uint32_t request(channel::Ring& ring, uint32_t bits) {
+  return ring.sleeping.fetch_or(bits) | bits;
+}
+
 // A request for the bell must stay. A successor may make one before its predecessor gets here.
 void wake_all_on(channel::Ring& ring) {
-  if ((ring.sleeping.fetch_and(~kSleepsOnFutex) & kSleepsOnFutex) != 0)
+  if ((ring.sleeping.fetch_and(kSleepsOnBell) & kSleepsOnFutex) != 0)
     sys(SYS_futex, &ring.sleeping, FUTEX_WAKE, INT32_MAX);
 }
 
@@ -120,13 +133,11 @@ RingSleep::~RingSleep() {
 
 // The lookout is read after the futex is set, since it is changed before the futex is cleared.
 void RingSleep::prepare() {
-  if (long_sleepers.lookout.load() != this)
-    expected_ = ring_.sleeping.fetch_or(kSleepsOnFutex) | kSleepsOnFutex;
+  if (long_sleepers.lookout.load() != this) expected_ = request(ring_, futex_request());
   if (long_sleepers.lookout.load() != this) return;
   if (bells_ == nullptr) bells_ = BellSet::take_lookouts();
   if (bells_ != nullptr && !bells_->add(mapping_)) std::exchange(bells_, nullptr)->give_back();
-  const uint32_t way = bells_ != nullptr ? kSleepsOnBell : kSleepsOnFutex;
-  expected_ = ring_.sleeping.fetch_or(way) | way;
+  expected_ = request(ring_, bells_ != nullptr ? kSleepsOnBell : futex_request());
 }
 
 bool RingSleep::sleep(Deadline& deadline) {
@@ -138,7 +149,7 @@ bool RingSleep::sleep(Deadline& deadline) {
     bells_->drain(own, whole == Deadline::kNever ? whole : whole / kMillisecond * kMillisecond);
     return !signal_is_held();
   }
-  if (bells_ != nullptr) expected_ = ring_.sleeping.fetch_or(kSleepsOnFutex) | kSleepsOnFutex;
+  if (bells_ != nullptr) expected_ = request(ring_, futex_request());
   const bool has_lookout = is_long_ && long_sleepers.lookout.load() != this;
   const int64_t timeout = has_lookout ? whole : std::min(whole, kHearing);
   const long result =

@@ -18,7 +18,7 @@
 
 namespace nearwire::guest {
 
-// The bits of Ring::sleeping.
+// The bits of Ring::sleeping. The others tell sleepers apart.
 inline constexpr uint32_t kSleepsOnFutex = 1;
 inline constexpr uint32_t kSleepsOnBell = 2;
 
