@@ -2,11 +2,12 @@
 
 import contextlib
 import os
+import signal
 import subprocess
 from pathlib import Path
 
 import pytest
-from agent_helpers import ECHO_PEER, PORT, host0
+from agent_helpers import ECHO_PEER, PORT, channels_of, host0
 from harness import PYTHON, TEST_BIN, skip_for_want_of, wait_until
 
 MIB = 1 << 20
@@ -35,6 +36,22 @@ for _ in range(3):
     connection.recv(1 << 20, socket.MSG_WAITALL), time.sleep(0.1)
 print("read", flush=True)
 input()
+"""
+
+# With an address it sends, and without one it receives. It makes 300 calls for each line of its input.
+ON_CUE = f"""
+import socket, sys, time
+if sys.argv[1:]:
+    connection = socket.create_connection((sys.argv[1], {PORT}))
+else:
+    listener = socket.create_server(("", {PORT}))
+    print("listening", flush=True)
+    connection = listener.accept()[0]
+for line in sys.stdin:
+    for _ in range(300):
+        connection.send(b"x") if sys.argv[1:] else connection.recv(1)
+        time.sleep(0.001)
+    print(line, flush=True)
 """
 
 # Takes a number of peers, and echoes for each until a dot. Then waits for a line, and counts the rest.
@@ -195,3 +212,22 @@ def test_a_pool_grows_to_hold_a_burst_of_small_writes(lab):
     reader = lab.start("vm0", PYTHON, "-c", LATE_READER, lab.addr("vm1"), stdin=subprocess.PIPE)
     reader.wait_for_output("read")
     assert 0.75 * MIB <= host0(lab)["granted_bytes"] < 5 * MIB
+
+
+def test_a_channel_that_is_sealed_before_its_grant_is_read_does_not_stay_mapped(lab):
+    def cue(process, word):
+        print(word, file=process.stdin, flush=True)
+        process.wait_for_output(word)
+
+    receiver = lab.start("vm1", PYTHON, "-c", ON_CUE, stdin=subprocess.PIPE)
+    receiver.wait_for_output("listening")
+    sender = lab.start("vm0", PYTHON, "-c", ON_CUE, lab.addr("vm1"), stdin=subprocess.PIPE)
+    cue(sender, "offered")
+    sender.send_signal(signal.SIGSTOP)
+    cue(receiver, "offered")
+    wait_until(lambda: host0(lab)["channels"] == 1, "a channel")
+    lab.cli("agent", "drain")
+    wait_until(lambda: host0(lab)["channels"] == 0, "the seal")
+    sender.send_signal(signal.SIGCONT)
+    cue(sender, "resumed")
+    assert not channels_of(sender.pid)
