@@ -40,6 +40,11 @@ target_compile_options(raw_surroundings_tsan PRIVATE -fsanitize=thread)
 add_library(raw_libc_plugin MODULE talker.c)
 set_target_properties(raw_libc_plugin PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 
+add_library(raw_early_reader SHARED early_reader.c)
+set_target_properties(raw_early_reader PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+raw_program(surroundings_early surroundings.c "-pie;LINKER:--no-as-needed")
+target_link_libraries(raw_surroundings_early raw_early_reader)
+
 # These keep their symbols, for debuggers.
 add_executable(raw_unwinding_dynamic unwinding.cpp)
 add_executable(raw_unwinding_static unwinding.cpp)

@@ -258,6 +258,14 @@ static void inherit(void) {
   EXPECT(is_redirected());
 }
 
+// Operand: a program, whose standard input gets a connection with bytes unread.
+static void leave_unread(void) {
+  connect_ends();
+  pass_bytes();
+  EXPECT(write(ends[1], "early", 5) == 5 && dup2(ends[0], 0) == 0 && close(ends[0]) == 0);
+  EXPECT(execl(operands[0], "heir", "plain", NULL) == 0);
+}
+
 static void label(void) {
   char text[256] = "";
   EXPECT(read(open("/proc/self/attr/current", O_RDONLY), text, sizeof text - 1) > 0 &&
@@ -289,6 +297,7 @@ int main(int count, char** arguments) {
   SCENE(replaced);
   SCENE(bequeath);
   SCENE(inherit);
+  SCENE(leave_unread);
   SCENE(label);
   EXPECT(scene != NULL);
   operands = arguments + 2;

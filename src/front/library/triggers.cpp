@@ -109,7 +109,7 @@ bool is_vfork_child() {
 extern "C" void* nearwire_on_trigger(Trigger& trigger, const long* arguments) {
   // Sanitizers read and write before libc has been set up, which the guest's start needs.
   const bool is_about_traffic = trigger.needs_guest == shows_traffic || trigger.needs_guest == sends_message;
-  if (!is_about_traffic) start_library();
+  if (!is_about_traffic || environ != nullptr) start_library();
   if (is_undecided() && trigger.needs_guest(arguments) && !is_vfork_child()) bring_in_guest();
   void* hidden = trigger.hidden->get();
   const bool may_matter =
