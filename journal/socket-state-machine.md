@@ -27,7 +27,8 @@ its own bytes are safe. The read position moved into the channel, and changes by
 With 90 MiB unread across a seal, the process's private memory peaked at 11 MiB.
 
 **The reader sets reset-on-close itself** at its next call, and the agent does for a reader that makes none. The writer keeps its slot
-until one of them has, and waits for neither.
+until one of them has, and waits for neither. It also leaves once the reader's kernel has acknowledged a later byte, since that kernel then resets
+the connection by itself. That rule is by argument: it is meant for a migration at which the agent could not reach the reader's socket.
 
 | Option | Verdict |
 |---|---|

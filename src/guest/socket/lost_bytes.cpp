@@ -1,5 +1,6 @@
 #include "guest/socket/lost_bytes.hpp"
 
+#include <linux/sockios.h>
 #include <sys/ioctl.h>
 
 #include "guest/link/relatives.hpp"
@@ -61,6 +62,15 @@ bool has_reset_on_close(uint32_t tenancy) {
   return (tenancy & (Tenancy::kLingerDone | Tenancy::kLingerFailed)) == Tenancy::kLingerDone;
 }
 
+// Whether the peer's kernel has acknowledged a byte that was sent after the ring's last. The peer cannot read
+// that byte before the ring's, so its kernel now resets the connection if it dies on any of them.
+bool is_followed_on_tcp(const Socket& socket, int descriptor) {
+  if (!socket.out.tcp.known || socket.has(Fact::kIsHeir) || may_be_rebuilt(socket)) return false;
+  const auto later = static_cast<int32_t>(socket.out.tcp.bytes - socket.out.ring.ring().tcp_taken.load());
+  int unacknowledged = 0;
+  return later > 0 && sys(SYS_ioctl, descriptor, SIOCOUTQ, &unacknowledged) == 0 && unacknowledged < later;
+}
+
 // If a dead peer had shut down and its FIN is here, its stream is whole. A reset then only breaks the pipe,
 // and does nothing once this end has shut down too. False if that is not so.
 bool break_after_fin(Socket& socket, int descriptor) {
@@ -110,6 +120,7 @@ void keep_own_name(Socket& socket, int descriptor) {
 Fate fate_of_sent(const Socket& socket, int descriptor) {
   if (socket.has(Fact::kHasFailed) || socket.has(Fact::kSentAreSettled) || !has_bytes_at_stake(socket))
     return Fate::kSafe;
+  if (socket.is(State::kDraining) && is_followed_on_tcp(socket, descriptor)) return Fate::kSafe;
   // Before the shared words, which a living peer sets before its FIN.
   const bool ended = has_ended(socket, descriptor);
   const uint32_t header = socket.mapping->shared->header.state.load();
