@@ -165,7 +165,7 @@ def test_a_writer_that_gives_up_its_channel_gets_the_true_end(make_lab, holder, 
         assert writer.finish().strip() == f"evicted\nend {outcome}\n0 channels"
 
 
-# Kills the reader as soon as a new worker has the channel mapped, which is before it has adopted or sealed it.
+# Kills the reader as soon as a new worker has the channel mapped, before it has adopted or sealed it.
 KILLER = "input()\n" + SEND_UNREAD + """
 reader, supervisor, old_worker = input().split()
 def new_worker_has_channel():

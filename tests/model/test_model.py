@@ -23,7 +23,9 @@ def search(folder, model, *defines, deadlocks=True):
     return subprocess.run(verifier, cwd=folder, capture_output=True, text=True).stdout
 
 
-@pytest.mark.parametrize("model", [["switch"], ["switch", "DOORBELL"], ["switch", "DIRECT"], ["pairing"]], ids="-".join)
+@pytest.mark.parametrize(
+    "model", [["switch"], ["switch", "DOORBELL"], ["switch", "DIRECT"], ["pairing"]], ids="-".join
+)
 def test_no_state_breaks_a_promise(tmp_path, model):
     output = search(tmp_path, *model)
     print(re.search(r"\d+ states, stored", output)[0])
