@@ -141,3 +141,11 @@ All three concern an agent that has only just started or resumed, and so knows l
   What is assumed of an unknown host went from 300 ms of silence to 250. Then 3,000 runs passed.
 - **Stale files.** With the state folder full, the fleet's files kept a VM that had stopped long ago. Each new worker dated its death at that moment, and reset the connections of the address's next owner. The supervisor's own record
   says which VMs the last worker had, so any other is now only presumed dead, and is asked first. The first test for this passed without the fix, because another host corrected the files within 100 ms. It needed a short partition too.
+
+After these fixes, 10,017 fresh schedules at 64 hosts had no missed death, but three still broke a promise. They are not fixed. `fleet_schedules 64 1 SEED` plays one.
+
+| Seed | What happened |
+|---|---|
+| 7022098 | 20% loss, a one-way partition with one bridge, the suspect's agent cut off and the judge's VM holding a socket's lock: two false resets |
+| 7055079 | An address was reused on a host whose agent was cut off and restarted, behind a queue: one false reset |
+| Among the 159 from 7051000 | Several hosts crashed and one was cut off: one error after 2,112 ms |

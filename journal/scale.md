@@ -99,3 +99,59 @@ We did not ask again, nor repeat the runs on fewer machines. So they predate the
 
 A pair of machines' gap could only be recorded as one machine being cut off from all, which would have excused resets on
 other links. A partition in the record can now name both sides.
+
+## Release 0.3.0: 15% of calls across 64 machines
+
+Earlier runs let 0.1% of calls leave a host, ran at peak with all services in one scheduling group, and showed 3.7 to 3.8 times TCP at 4, 14 and 56 machines. That says little
+about a real fleet. With 15% leaving, small messages and an open loop, the gain is 1.19 at 4 machines and 1.15 at 64 ([the table](../docs/scale.md)).
+
+The tunnels take about a core whichever path runs. Without them the lab's own CPU time falls from 1.57 cores to 1.02. The remote calls are probably most of what is left: each one wakes a service from a core that is
+not its home. That was not profiled, and nor was the worse p99. One suspect is that a thread at home has `SCHED_BATCH`, and so does not preempt the tunnel's daemon.
+
+The agents gave 121 verdicts of silence at 64 machines and 2 at 4. The links' gaps were not recorded in this run, and two machines were added to their network while it ran. Some requests took 13 s, so the gaps were probably real.
+
+## The fault runs of release 0.2.0
+
+### Faults on many machines
+
+    sudo tools/lab/fleet_faults.py run --machines ADDRESS,... --machine N --key-file fleet.key --mtu 59000 \
+        --start UNIX_TIME --folder record/N --doomed 3 4
+    tools/lab/fleet_faults.py timeline record/*/ --paused 2 --destroyed 3 4 > record/machines.timeline
+    build/lib/nearwire/chaos-check --clock-error-ms AS_PRINTED record
+
+Each machine is two hosts of 20 VMs, with 12,000 Larkspur connections and an offered 2.2 GB/s in all, and a stream
+program in each VM. A third of the streams' peers are anywhere in the fleet. Each machine causes its own migrations and
+crashes for 60 s, except the doomed ones, whose records are lost. Whole machines are cut off, frozen and destroyed from
+outside. Every machine pings every other 20 times a second, and those pings give the checker the times of these faults
+and the error of the clocks. A gap of 1 s or more excuses resets on that link alone.
+
+| | 53 machines of 6 cores (`6a9de72`) |
+|---|---|
+| Machines cut off for 5 s; frozen for 4 s; destroyed | 2; 1; 2 |
+| Migrations; VM crashes; VM stops; programs killed; agents killed | 510; 102; 51; 102; 51 |
+| Other gaps of 0.5 s or more in a link | 0 |
+| Stream connections; their bytes checked | 11,430; 123 GB |
+| Larkspur requests verified; failed; wrong | 17.0 million; 0.6 million; 0 |
+| From a crash to its error, over 494 partners: median, worst | 0.15 s, 1.41 s |
+| The clocks' error, at most | 80 ms |
+| [Rules](../docs/reliability.md) broken | None |
+
+A request fails when it needs a service that is down or cut off. Larkspur's connections are judged on their bytes alone.
+
+### The whole fleet on one machine
+
+64 hosts, 2,560 VMs and 900 Larkspur services, on one machine of 8 cores, at commit `4626b2b`. The load is light: 1,000
+connections and 5 requests a second a host, with a stream program in each VM.
+
+    sudo nearwire lab up --hosts 64 --vms 40
+    sudo nearwire lab chaos --existing-lab --seconds 60 --migration-rate M --programs 1 --calls 1 --pace 20 \
+        --larkspur-connections 1000 --larkspur-rate 5
+
+| | M = 10 | M = 600 |
+|---|---|---|
+| Migrations, with the long pauses | 14 | 604 |
+| VM crashes; host crashes; agent kills; partitions | 30; 2; 6; 3 | 29; 2; 6; 3 |
+| Stream bytes checked; Larkspur requests verified | 47 GB; 23,492 | 46 GB; 24,107 |
+| From a crash to its error: median, worst | 0.12 s, 1.54 s | 0.15 s, 1.48 s |
+| Bulk bytes due on rings; carried there | 9.3 GB; 99.4% | 9.3 GB; 99.2% |
+| Rules broken, leaks and hung agents included | None | None |
