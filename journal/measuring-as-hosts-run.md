@@ -79,3 +79,22 @@ have picked lucky ones.
   either path. That hid any cost of Nearwire's. The VMs now keep few sockets in TIME_WAIT.
 - Trials once shared a lab, so TCP paid for idle agents, and an agent kept what it had learnt in earlier rounds. A fresh lab
   takes under a second, and also lets each path come from another build.
+
+## How the figures moved
+
+The middle lines are of one or two rounds each, so their figures can be off by a fifth. p99 over TCP's is in brackets.
+
+| Commit | What had changed | 10% | 40% | Peak | Shared MiB | 1 to 20 requests, prefork |
+|---|---|---|---|---|---|---|
+| `76ab6bf` | Release 0.2.0 | 1.3 | 1.5 (0.6) | 4.2 | 50 | 0.77 |
+| `8c4e7ae` | The short path, held bells, pools that grow ahead of need | | 1.5 (0.8) | 4.3 | 178 to 222 | 0.37 |
+| `ba485ee` | Homes, a price on a pool's growth, learning when rings pay | 2.7 (2.1) | 2.7 (0.7) | 3.9 to 7.0 | 58 to 82 | 0.92, a little later |
+| `dc2b784` | Homes that hold through a stall | 3.1 (0.5) | 3.0 (0.6) | 4.6 | 65 to 100 | 1.00 |
+
+The second line is the argument for running every row while others are tuned: its headline had not moved, but memory had quadrupled and short
+connections had halved.
+
+**The final runs were disturbed.** Dozens of other guests ran beside them for a while, and the hosts stole up to 4.5 of a guest's 8 cores. The first five rounds at peak gave
+6.4, 4.6, 3.4, 3.2 and 1.8, with 0.1, 0.4, 1.2, 1.6 and 4.0 cores stolen from Nearwire. So we added six rounds at peak and two of the small mix, fixed those numbers
+beforehand, and kept every round. A fresh 32-core guest, of which the lab had 8, gave 5.7, 5.3 and 5.6 at peak where 0.2.0 gave 2.9, 3.1 and 3.1. Stolen time
+seems to cost rings more than TCP even after it is taken out of the count. We did not find out why.
