@@ -26,3 +26,4 @@ add_pytest(chaos test_chaos.py)
 set_tests_properties(chaos PROPERTIES RUN_SERIAL ON)
 
 add_pytest(chaos.hands test_hands.py)
+add_pytest(chaos.second_errors test_second_errors.py)
