@@ -259,7 +259,7 @@ Seeds 2 and 4 were lost, to a rebuild under the run and to a stuck `lab up`.
 
 ## Full soaks before the last
 
-The command and the machines are those of [the last soak](../docs/reliability.md#the-soak). Each seed ran once.
+The command and the machines are those of [the last soaks of 0.2.0](checking-0.3.0.md#the-last-soaks-of-020). Each seed ran once.
 
 | Commit | Seed | Seconds | Bytes checked | Worst crash to error | Breaches |
 |---|---|---|---|---|---|
@@ -373,7 +373,7 @@ Runs of host faults add `--host-crash-rate 6 --agent-pause-rate 12 --partition-r
 | f1414da | 63803 | 300 | The same, with pauses and VM crashes | 101 | 10.8 GB | None |
 | f1414da | 63802 | 300 | The usual mix | 22 | 19.4 GB | None |
 | f1414da | 63804 | 120 | The usual mix, `--plain` | | 8.2 GB | None |
-| f4fced7 | 64801, 64802, 64803, 64702 | 1,440 in all | [Four mixes](../docs/reliability.md#sockets-that-change-hands) | 1,015 | 89.1 GB | None |
+| f4fced7 | 64801, 64802, 64803, 64702 | 1,440 in all | [Four mixes](checking-0.3.0.md#the-last-soaks-of-020) | 1,015 | 89.1 GB | None |
 
 Seeds 61808 and 61809 used a trial script, which sent SIGTERM in a third of its kills. The first was that script's mistake: a single extra
 migration left the two VMs apart for the rest of the run.

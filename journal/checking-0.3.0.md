@@ -1,0 +1,123 @@
+# The independent check of 0.3.0
+
+The guest, the agent's restart and crash detection were all rebuilt for 0.3.0. The check was made by a model that wrote none of that
+code. It ran [both soaks](../docs/reliability.md) with fresh seeds, each seed once, on KVM guests with 8 AMD EPYC cores, 32 GiB and
+Linux 7.3. [The chaos checker](chaos-checker.md) tells how the soaks were built.
+
+## The runs
+
+A *full* run is the manual's command. A *stress* run has 3 hosts of 12 VMs, 64 MiB, and 90 agent kills a minute. No run of this soak had a wrong byte or a false EOF.
+
+| Seed | Commit | Run | Bytes | Worst crash to error | Breaches |
+|---|---|---|---|---|---|
+| 70001 | 07c3eef | Full, 120 s | 50 GB | 1.51 s | 2 resets; 2 of `rings-used` |
+| 70002 | 07c3eef | 4 hosts of 8 VMs, 120 s | 35 GB | 1.47 s | 2 of `rings-used` |
+| 70003 | 07c3eef | Full, 16 MiB, 180 s | 66 GB | 2.003 s | A hang of 11.5 s; 1 late error; 4 of `rings-used` |
+| 70004 | 07c3eef | Stress, 150 s, with more stalls, full disks and limits | 53 GB | 2.95 s | 8 resets; 5 late errors; 2 of `rings-used` |
+| 70005 | 07c3eef | Full, 180 s | 72 GB | 1.94 s | 1 `ECONNABORTED`; 14 of `rings-used` |
+| 70006 | b935e89 | Stress, 150 s, with no queues or disk faults | 48 GB | 1.92 s | 4 of `rings-used` |
+| 70007 | b935e89 | Full, 180 s | 74 GB | 1.48 s | A hang of 7.5 s; 22 of `rings-used` |
+| 70008 | dc2b784 | Full, 240 s. Its host stole a fifth of the CPU, and it took 436 s | 86 GB | 1.58 s | 1 reset; 1 `ECONNABORTED`; 21 s on TCP after a queue; 1 of `rings-used`; 577 faults found no free VM |
+| 70009 | dc2b784 | 2 hosts of 16 VMs, 16 MiB, 240 s, migrations alone | 118 GB | | None |
+| 70010 | 8ee19d0 | Full, 420 s, 9% idle | 141 GB | 1.65 s | 1 reset, not traced |
+| 70010 | 8ee19d0 | Full, 480 s, overloaded by other runs | 145 GB | 4.9 s | 1 late error; 1 `ECONNABORTED`; 8 waits, not traced; 2,008 faults found no free VM |
+| 70011 | 8ee19d0 | Stress, 300 s, beside that run | 67 GB | 2.89 s | 37 late errors; 1 reset. Its last four rules were not read |
+| 70012 | bf69a13 | Full, 210 s | 94 GB | 2.17 s | 1 late error, not traced |
+| 70013 | bf69a13 | As 70004, 210 s | 73 GB | 4.68 s | 18 late errors; 8 waits; 4 resets; 4 of `rings-used`. The two waits that were read followed a memory limit |
+| 70021 | 7e5a56f | Full, 480 s | 186 GB | 1.98 s | Waits of 6.8 s and 12.9 s, with bytes unsent in the kernel and none in flight |
+| 70022 | 7e5a56f | Full, 16 MiB, 480 s | 188 GB | 1.65 s | None |
+
+At 7e5a56f rings carried 82% of the bytes between co-resident VMs with 256 MiB, and 38% with 16 MiB. In 0.2.0 they carried 95% and 87%.
+
+The soak of sockets that change hands had 24 pairs. *Kills* means `--rest 0.5` and a mix with most faults aimed at the agent.
+
+| Seed | Commit | Run | `NEARWIRE_EAGER` | Bytes | On rings | Breaches |
+|---|---|---|---|---|---|---|
+| 70101 | 07c3eef | 100 s | | 6.2 GB | 1% | Too little on rings |
+| 70102 | 07c3eef | Kills, 100 s | | 7.3 GB | 1% | The same |
+| 70103 | 07c3eef | 90 s | `1` | 5.1 GB | 15% | None |
+| 70104 | 07c3eef | Kills, 120 s | `1` | 8.2 GB | 15% | None |
+| 70105 | 07c3eef | Kills, pauses and crashes, 150 s | `wait` | 5.0 GB | 12% | 1 reset |
+| 70106 | b935e89 | 100 s | | 4.6 GB | 2% | **A false EOF**; too little on rings |
+| 70107 | b935e89 | Kills, 100 s | `wait` | 5.7 GB | 16% | None |
+| 70108 | dc2b784 | 240 s | `1` | 13.9 GB | 12% | None |
+| 70109 | dc2b784 | Kills, pauses and drains, 240 s | `wait` | 15.4 GB | 10% | None |
+| 70110 | bf69a13 | 210 s | `1` | 10.1 GB | 15% | **A skipped byte** |
+| 70121 | 7e5a56f | 420 s | `1` | 23.7 GB | 12% | 1 reset |
+| 70122 | 7e5a56f | 420 s | | 24.6 GB | 2% | Too little on rings |
+| 70123 | 7e5a56f | Kills, 450 s, overloaded | `1` | | | A migration met an unsealed channel, so the run was not judged |
+| 70124 | 7e5a56f | Kills, pauses and crashes, 450 s, overloaded | `wait` | 6.9 GB | 10% | 4 resets |
+
+With default settings most of these connections are now judged too short to pay for rings, so the soak misses its bar of 5% and tests few hand-overs.
+The bar was left alone, and the soak is run with `NEARWIRE_EAGER` as well.
+
+## What they found
+
+| Breach | Cause | Outcome |
+|---|---|---|
+| A byte was skipped, with no error (70110) | A process that was passed a socket which it already held took the copy for another socket. Closing the copy dropped the process's holder mark unnoticed. A later child then counted as alone, took a slot, and exited on a ring byte. 0.2.0 kept the byte | **Open** at 7e5a56f, and reproduced with default settings |
+| A clean EOF after lost bytes (70106) | A reader died on unread bytes, and a second error reached its writer after the FIN. The guest trusted the kernel to report that error, but after a FIN a read returns 0 first. A keepalive was enough, and 28 of 32 ways of looking were wrong. 0.2.0 gave a reset | Fixed in a4aba25. `chaos.second_errors` compares all 32 with TCP |
+| A blocked reader slept on with bytes in its kernel queue (70003) | Probably a lookout's request for the bell, which its predecessor wiped. A benchmark found that race at the same time | Fixed in 4372e8f |
+| The same, after that fix (70007) | Unknown. It ended at a migration's seal. 1.8 million blocking rounds over 35 drains did not repeat it | **Open.** It did not recur at 7e5a56f |
+| Resets after a restart with a full state folder (70004) | The stale file listed an address's old owner, whose death each new worker dated afresh | Fixed in 260cddc |
+| `ECONNRESET` for EOF, after every byte was read (70004, 70008, 70105) | Unknown. Two followed a migration, and one a child's read. The suspects are a reset-on-close that stays, and a parted copy that lacks its mark | **Open.** e4eb292 aims at the second suspect, by argument alone |
+| Resets as a socket was passed (70121, 70124) | Not traced. Each came about a second or more into the call, which is when a socket is wrapped for want of an agent | **Open** |
+| A confirmed departure left a channel unsealed (70123) | Not traced. Agents were being killed and reloaded | **Open** |
+| Resets of a new owner's connections (70001) | From reading: a frozen agent woke to the news of a death, and a queue held up that of the next owner | A limit |
+| Errors after 2.7 s (70004) | A worker that starts in a stalled state folder serves nothing, and a departure waited for it with its VM frozen | A limit |
+| Errors after 2.003 s and 2.95 s (70003, 70004) | Both VMs died while migrating. In the first the whole lab stood still for a second. The second also had a reused address, an agent's kill, loss and a split | A limit |
+| `ECONNABORTED` for a crash (70005, 70008) | Both were read within 0.4 s of an agent's restart. The crash mark dies with the worker | A limit |
+| Messages of about 1 MiB, under half on rings | Pools grew by a quarter for each message | Much reduced by 36d6bba and 2df0db9 |
+| A service that never used rings again (70101) | Its level rose with each loss, and only an offer could lower it | Levels sink with time since e7ff43e |
+
+Some of the checker's own steps were wrong. It guessed at a missing fence for the second hang, and the code has that fence. It first blamed
+the skipped byte on a splice, because the soak's record names no step for its one-byte pings. A watcher for stuck readers took a
+quarter of the CPU in seeds 70008 and 70010, and caught nothing. Seed 70010 was also started on a second machine by mistake, beside 70011.
+
+## The tests that changed
+
+Every change to an existing test since 76ab6bf was read, except the simulated fleet's harness, the fuzzers and the text of the two models.
+No test file was deleted. These became less strict, or went.
+
+| Test | Change | Finding |
+|---|---|---|
+| `rings-used` | Ends whose bursts exceed 1 MiB were left out of the rule for bulk | Too wide, since such an end could stay wholly on TCP. It now owes a ring's worth of each burst. That is still less than 0.2.0 asked, because a socket must now take what TCP's would |
+| `crash-reported`, `no-hang`, `rings-used` | Excuses for queues, splits, cut agents, stalled VMs and limits | Sound. Each applies only to a new fault. One is generous: any host's queue excuses a late error after a host's crash |
+| scp, PostgreSQL and nginx in `programs` | 3.5 MiB of each burst may take TCP | It follows from the new flow control. For nginx it excuses up to 7 of every 96 MB, so the bar of 90% is in effect about 83% |
+| `chaos.hands` | It runs with `NEARWIRE_EAGER=1` | It now tests more hand-overs. But it no longer shows that default settings reach 5%, and they do not |
+| `Reading.WaitAllFindsItsWayBackToTheRing` | It is left out under emulation | It needs a reader of over 32 MB/s, and still runs natively |
+| Go's library tests | Five tests whose server stops reading no longer count towards the share on rings | It follows from the new flow control. Their results are still compared |
+| `SpuriousEdge`, three `LowWater` cases, the random sequences | One extra edge is allowed after a hand-back | A real loss of exactness, chosen and documented. The edge must be single and have the true mask |
+| The random sequences | A standing child is dismissed before a half-closed peer dies | It steers round a known difference, in steps that are new |
+| `test_a_hand_back_outlasts_the_agents_absence` | The agent is away for 2 s, not 7 s | It follows from the new limit of 5 s |
+| `test_children_and_agents_are_killed_in_the_same_hand_backs` | Every fourth successor may finish | The same |
+| `test_an_idle_epoll_loop_lets_go_of_a_channel…` | It may keep one page until its next call | Weaker, and bounded by a new assertion |
+| `test_totals_are_exact…` | Two pairings are expected, not four | Sound. Rings now outlive a restart |
+| `Budget.BusyChannelsLeaveRoomForNewOnes`, `GrowthDoubles…` | Up to 10,000 rounds; steps above 32 blocks are free | The bounds on the result are the same |
+| `Backlog`, `Budget.ASurvivor…`, `Recovery.FromAStale…` | They wait for work that moved to the background | Sound |
+| `Vectors.PositionedForms…`, the cases' 30 s alarm | They follow an old kernel, and an emulator | Sound |
+| Go's library tests | `NEARWIRE_EAGER=wait` replaces `1` | The same waiting as before, under a new name |
+| `transparency.c` | One check is skipped in the first pass on glibc before 2.25 | Such libcs were not tested before |
+| `AProcessWithAnIoUringIsRefused`, `KnowsWhichGoBuiltIt` | Deleted | Their mechanisms are gone. `raw.io_uring` covers the first |
+| `AgentsOfTheFirstVersion…`, `AReleasedAgentsNote…` | Deleted | They were for 0.1.0. Tests against 0.2.0 replace them |
+| `NoResetWaitsForAnotherVmsChallenges` | Replaced | The new test is stricter, since its VM holds a socket's lock. It is skipped before Linux 6.9 |
+| `APeerIsAskedAtOnceIfItsLastWords…` | Deleted | Its mechanism is gone, and every presumption now asks |
+
+## The last soaks of 0.2.0
+
+These were at f4fced7, and had no breach. They had none of the ten faults that 0.3.0 added, from queues to tight limits.
+
+| Seed | Run | CPU idle | Migrations | VM, host crashes | Agent kills | Bytes checked | Crash partners | Worst crash to error |
+|---|---|---|---|---|---|---|---|---|
+| 64501 | 1,080 s, 16 MiB | 21% | 10,872 | 533, 22 | 108 | 408 GB | 2,870 | 1.77 s |
+| 64601 | 1,080 s, 256 MiB | 28% | 10,872 | 536, 22 | 108 | 412 GB | 2,952 | 1.67 s |
+| 64701 | 600 s, 10 migrations a minute, beside four busy loops | 8% | 140 | 298, 12 | 60 | 227 GB | 1,569 | 1.94 s |
+
+Rings carried 87% of the bytes between co-resident VMs with 16 MiB, and 95% with 256 MiB. They carried all the bulk that was due on them.
+
+| Seed | Seconds | `--faults`, with `--rest 0.5` | Migrations | Kills in a hand-back | Other kills, reloads, freezes | VM crashes | Bytes checked | On rings |
+|---|---|---|---|---|---|---|---|---|
+| 64802 | 300 | Neither option | 264 | 15 | 24, 12, 37 | 14 | 17.4 GB | 26% |
+| 64801 | 420 | `kill-in-hand-back kill-successor-too` | 480 | 597 | 288, 0, 0 | 0 | 30.1 GB | 29% |
+| 64803 | 300 | The same, and `pause crash` | 232 | 73 | 37, 0, 44 | 38 | 10.9 GB | 17% |
+| 64702 | 420 | `kill-agent reload kill-successor-too` | 502 | 330 | 669, 301, 0 | 0 | 30.7 GB | 28% |
