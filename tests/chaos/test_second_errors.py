@@ -89,7 +89,8 @@ def test_the_writer_sees_a_reset(make_lab, cause):
     else:
         # The dead readers' sockets would answer keepalives for another minute.
         lab.run("vm1", "ss", "--kill", "--tcp", "state", "all", plain=True)
-    wait_until(lambda: not lab.run("vm0", "ss", "-Htn", "state", "close-wait", plain=True).stdout, "the errors")
+    half_closed = ("ss", "-Htn", "state", "close-wait")
+    wait_until(lambda: not lab.run("vm0", *half_closed, plain=True).stdout, "the errors")
 
     def seen_by(plain):
         for case in CASES:
