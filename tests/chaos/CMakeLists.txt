@@ -27,3 +27,4 @@ set_tests_properties(chaos PROPERTIES RUN_SERIAL ON)
 
 add_pytest(chaos.hands test_hands.py)
 add_pytest(chaos.second_errors test_second_errors.py)
+add_pytest(chaos.passed_copies test_passed_copies.py)
