@@ -3,6 +3,7 @@
 Each such program is started with an empty environment.
 """
 
+import contextlib
 import functools
 import json
 import os
@@ -28,6 +29,15 @@ os.execve("/usr/bin/head", ["head", "-c", "6"], {})
 CLIENT = SEND_UNREAD + """
 assert connection.recv(1) == b""
 """
+
+
+@contextlib.contextmanager
+def stopped(process):
+    os.kill(process, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(process, signal.SIGCONT)
 
 
 @pytest.mark.parametrize("fate", [signal.SIGKILL, signal.SIGSTOP], ids=["dead", "paused-then-killed"])
@@ -156,6 +166,37 @@ def test_the_agent_ends_in_the_middle_of_hand_backs(make_lab, blow):
         assert client.stdout.readline(), client.output()
     client.finish()
     wait_until(lambda: not any(lab.state_folder("host0").glob("hand-backs/*")), "the notes to go")
+
+
+# As SPAWNER, but passes the socket to itself.
+PASSER = SPAWNER.replace('subprocess.check_output(["head", "-c", "11"], stdin=connection, env={})', "take()")
+PASSER = """
+import socket
+ours, theirs = socket.socketpair()
+def take():
+    socket.send_fds(ours, [b"x"], [connection.fileno()])
+    with socket.socket(fileno=socket.recv_fds(theirs, 1, 1)[1][0]) as copy:
+        return copy.recv(11, socket.MSG_WAITALL)
+""" + PASSER
+
+
+def test_a_passed_socket_outlasts_a_pause_in_its_hand_back(make_lab):
+    lab = make_lab(1, 2)
+    lab.serve("vm0", PORT, PYTHON, "-c", GREETER, PORT)
+    client = lab.start("vm1", PYTHON, "-c", PASSER, lab.addr("vm0"), PORT, stdin=PIPE, stdout=PIPE)
+    agent = json.loads(lab.cli("status", "--json").stdout)["hosts"][0]
+    pauses, deadline = 0, time.monotonic() + 120
+    while pauses < 5:
+        assert time.monotonic() < deadline, f"only {pauses} hand-backs were caught under way"
+        print(file=client.stdin, flush=True)
+        while not select.select([client.stdout], [], [], 0)[0]:
+            if any(lab.state_folder("host0").glob("hand-backs/v*[0-9]")):
+                with stopped(agent["pid"]), stopped(agent["worker_pid"]):
+                    time.sleep(1.3)  # longer than a sender waits for a hand-back to begin
+                pauses += 1
+                break
+        assert client.stdout.readline(), client.output()
+    client.finish()
 
 
 def test_children_and_agents_are_killed_in_the_same_hand_backs(make_lab):

@@ -70,7 +70,9 @@ Rebuilding Rebuilding::ask(int descriptor, uint32_t request) {
 Rebuilding::Outcome Rebuilding::await_outcome(HandBackPatience& patience) const {
   remove_lasting_marks(descriptor_, wire::kWantedMark);
   long stamp = stamp_on(descriptor_);
-  while (stamp != stamp_before_ && wire::phase_of(stamp) == wire::Phase::kBusy && patience.nap()) {
+  while (stamp != stamp_before_ && wire::phase_of(stamp) == wire::Phase::kBusy) {
+    patience.extend();
+    if (!patience.nap()) break;
     stamp = stamp_on(descriptor_);
   }
   if (stamp == stamp_before_ || wire::phase_of(stamp) == wire::Phase::kDropped) return kUntouched;

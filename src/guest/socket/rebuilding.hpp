@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 
 #include "protocol/wire/positions.hpp"
 
@@ -25,18 +26,22 @@ void fail_visibly(int descriptor);
 // spends none.
 class HandBackPatience {
  public:
-  // A nap takes a little longer than asked.
   explicit HandBackPatience(int seconds = wire::kHandBackPatienceSeconds)
-      : naps_left_(seconds * 1000 / kNapMilliseconds * 9 / 10) {}
+      : naps_left_(naps_in(seconds)), withheld_(naps_in(wire::kHandBackPatienceSeconds) - naps_left_) {}
 
   // Each is false once the time is used up.
   bool nap();
   bool await_input(long descriptor);
+  // Makes a brief patience a whole one, for when giving up would drop the connection.
+  void extend() { naps_left_ += std::exchange(withheld_, 0); }
 
  private:
   static constexpr int kNapMilliseconds = 5;
+  // A nap takes a little longer than asked.
+  static constexpr int naps_in(int seconds) { return seconds * 1000 / kNapMilliseconds * 9 / 10; }
 
   int naps_left_;
+  int withheld_;
 };
 
 // One request. It needs the turn.
