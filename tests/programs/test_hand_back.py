@@ -132,6 +132,44 @@ def test_children_are_killed_at_every_moment_of_a_hand_back(make_lab, way):
     assert lab.totals()["shm_bytes"] > 0
 
 
+# Kills a child as it enters one system call of its first use of the socket, while the peer sleeps.
+STEPPER = """
+import ctypes, os, select, signal, socket, sys, time
+ptrace, TRACE_ME, RUN_TO_CALL = ctypes.CDLL(None).ptrace, 0, 24
+connection = socket.create_connection(sys.argv[1:3])
+for _ in range(200):
+    connection.send(b"x")
+    connection.recv(1)
+    time.sleep(0.0005)
+connection.send(b".")
+select.select([connection], [], [])
+time.sleep(0.1)
+if (child := os.fork()) == 0:
+    ptrace(TRACE_ME, 0, None, None)
+    signal.raise_signal(signal.SIGSTOP)
+    connection.recv(1, socket.MSG_PEEK)
+    while True:
+        os.getppid()
+for _ in range(2 * int(sys.argv[3]) + 1):
+    os.wait()
+    ptrace(RUN_TO_CALL, child, None, None)
+os.wait()
+os.kill(child, 9)
+os.wait()
+signal.alarm(20)
+connection.send(b"!")
+assert connection.recv(11, socket.MSG_WAITALL) == b"hello world"
+"""
+
+
+def test_a_child_is_killed_at_each_call_that_ends_its_rings(make_lab):
+    lab = make_lab(1, 2)
+    for calls in range(12):
+        lab.serve("vm0", PORT + calls, PYTHON, "-c", GREETER, PORT + calls)
+        lab.run("vm1", PYTHON, "-c", STEPPER, lab.addr("vm0"), PORT + calls, calls)
+    assert lab.totals()["shm_bytes"] > 0
+
+
 # For each line of input, has "hello" left unread, and gives the socket to `head`.
 SPAWNER = """
 import select, socket, subprocess, sys, time

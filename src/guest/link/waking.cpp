@@ -25,6 +25,14 @@ bool wake_futex(channel::Ring& ring) {
   return (sleeping & kSleepsOnBell) != 0;
 }
 
+// The same, but the request stays. The new bit stops a sleeper that is on its way into the kernel.
+bool nudge_futex(channel::Ring& ring) {
+  constexpr uint32_t kNudged = uint32_t{1} << 31;
+  const uint32_t sleeping = ring.sleeping.load() != 0 ? ring.sleeping.fetch_or(kNudged) : 0;
+  if ((sleeping & kSleepsOnFutex) != 0) sys(SYS_futex, &ring.sleeping, FUTEX_WAKE, INT32_MAX);
+  return (sleeping & kSleepsOnBell) != 0;
+}
+
 bool claim_bell(channel::Doorbell& doorbell) {
   return doorbell.wanted.load() != 0 && doorbell.wanted.exchange(0) != 0;
 }
@@ -57,6 +65,14 @@ bool hold_bell(Thread& thread, const Mapping& mapping) {
 void notify_own_side(Mapping& mapping, uint32_t slot, channel::Ring& incoming) {
   channel::mark_ready(mapping.doorbell(), slot);
   if (wake_futex(incoming) || claim_bell(mapping.doorbell())) ring_bell(mapping.bell);
+}
+
+void notify_without_claims(Mapping& mapping, uint32_t slot, channel::Ring& incoming,
+                           channel::Ring& outgoing) {
+  channel::mark_ready(mapping.their_doorbell(), slot);
+  channel::mark_ready(mapping.doorbell(), slot);
+  if (nudge_futex(outgoing) || mapping.their_doorbell().wanted.load() != 0) ring_their_bell(mapping);
+  if (nudge_futex(incoming) || mapping.doorbell().wanted.load() != 0) ring_bell(mapping.bell);
 }
 
 [[gnu::hot]] void flush_wakes(Thread& thread) {

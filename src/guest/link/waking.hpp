@@ -55,6 +55,10 @@ inline void notify(Mapping& mapping, uint32_t slot, channel::Ring& outgoing) {
 // The same for this side's own threads, whichever way they sleep, and for those of a process that shares it.
 void notify_own_side(Mapping& mapping, uint32_t slot, channel::Ring& incoming);
 
+// Wakes both sides of a sealed slot, and leaves their requests standing. No agent hears of a child's death,
+// so one that was killed between claiming a request and waking would leave that sleeper asleep for good.
+void notify_without_claims(Mapping& mapping, uint32_t slot, channel::Ring& incoming, channel::Ring& outgoing);
+
 // Rings the bells that the thread holds.
 void flush_wakes(Thread& thread);
 

@@ -69,6 +69,10 @@ void seal_rings(Socket& socket) {
 }
 
 void tell_both_sides(Socket& socket) {
+  if (socket.holders.may_be_shared()) {
+    return notify_without_claims(*socket.mapping, socket.slot_index, incoming_of(socket),
+                                 socket.outgoing(*socket.slot.load()));
+  }
   notify_peer(socket);
   notify_own_side(*socket.mapping, socket.slot_index, incoming_of(socket));
 }
