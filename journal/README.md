@@ -18,6 +18,6 @@ The middle column has the decisions of release 0.3.0. An earlier entry says at i
 | Memory | [Who pays for a ring](memory-limits.md) | [Pooled chunks](memory.md), [a ring for each connection](memory-per-connection.md), [the budget](memory-budget.md) |
 | Failure | [Rings that outlive the agent](agent-restarts.md), [what may block it](blocking-calls.md), [evidence for a reset](evidence-for-a-reset.md) | [The agent's death](agent-recovery.md), [the agent under load](agent-under-load.md), [crash detection](crash-detection.md), [lost bytes](lost-bytes.md) |
 | Measuring | [As hosts run](measuring-as-hosts-run.md), [counting TCP](counting-tcp.md) | [Parting memory](parting-memory.md), [scale](scale.md), [the workload](workload.md) |
-| Checking | | [Comparing with the kernel](differential-testing.md), [real programs](real-programs.md), [the protocol](checking-the-protocol.md), [the chaos checker](chaos-checker.md), [packages and upgrades](packaging.md), [tests that failed now and then](ci-flakes.md) |
+| Checking | [The soaks](checking-0.3.0.md) | [Comparing with the kernel](differential-testing.md), [real programs](real-programs.md), [the protocol](checking-the-protocol.md), [the chaos checker](chaos-checker.md), [packages and upgrades](packaging.md), [tests that failed now and then](ci-flakes.md) |
 
 The code of the designs that lost is in [alternatives/](alternatives).

@@ -51,17 +51,22 @@ The soak of sockets that change hands had 24 pairs. *Kills* means `--rest 0.5` a
 With default settings most of these connections are now judged too short to pay for rings, so the soak misses its bar of 5% and tests few hand-overs.
 The bar was left alone, and the soak is run with `NEARWIRE_EAGER` as well.
 
+The skipped byte came once in some 50,000 ends. With only forks, passes and reads of megabytes, it came three times in a minute.
+The child's `/proc/PID/fdinfo` then showed that its parent had no lock. We first suspected `splice`, then the removal of marks for CRIU,
+and then a reader that overtakes its ring. All three were wrong.
+
 ## What they found
 
 | Breach | Cause | Outcome |
 |---|---|---|
-| A byte was skipped, with no error (70110) | A process that was passed a socket which it already held took the copy for another socket. Closing the copy dropped the process's holder mark unnoticed. A later child then counted as alone, took a slot, and exited on a ring byte. 0.2.0 kept the byte | **Open** at 7e5a56f, and reproduced with default settings |
+| A byte was skipped, with no error (70110) | A process that was passed a socket which it already held took the copy for another socket. Closing the copy dropped the process's holder mark unnoticed. A later child then counted as alone, took a slot, and exited on a ring byte. 0.2.0 kept the byte | Fixed: a process sets its mark again whenever it takes a slot. `chaos.passed_copies` shows it with default settings |
 | A clean EOF after lost bytes (70106) | A reader died on unread bytes, and a second error reached its writer after the FIN. The guest trusted the kernel to report that error, but after a FIN a read returns 0 first. A keepalive was enough, and 28 of 32 ways of looking were wrong. 0.2.0 gave a reset | Fixed in a4aba25. `chaos.second_errors` compares all 32 with TCP |
 | A blocked reader slept on with bytes in its kernel queue (70003) | Probably a lookout's request for the bell, which its predecessor wiped. A benchmark found that race at the same time | Fixed in 4372e8f |
 | The same, after that fix (70007) | Unknown. It ended at a migration's seal. 1.8 million blocking rounds over 35 drains did not repeat it | **Open.** It did not recur at 7e5a56f |
 | Resets after a restart with a full state folder (70004) | The stale file listed an address's old owner, whose death each new worker dated afresh | Fixed in 260cddc |
 | `ECONNRESET` for EOF, after every byte was read (70004, 70008, 70105) | Unknown. Two followed a migration, and one a child's read. The suspects are a reset-on-close that stays, and a parted copy that lacks its mark | **Open.** e4eb292 aims at the second suspect, by argument alone |
-| Resets as a socket was passed (70121, 70124) | Not traced. Each came about a second or more into the call, which is when a socket is wrapped for want of an agent | **Open** |
+| Resets as a socket was passed (70121, 70124) | A sender waits a second for a hand-back before it wraps the socket instead. That second also bounded a hand-back that had begun, so an agent frozen in the middle cost the connection | Fixed: one that has begun gets the whole 5 s |
+| A sleeping peer never woke, in 9 of 40 labs on overloaded cores | A child that was ending its rings had cleared the peer's request to be woken, and was killed before it woke it. No agent hears of a child's death | Fixed: a socket that may be shared wakes without clearing. The test kills a traced child at each of its system calls |
 | A confirmed departure left a channel unsealed (70123) | Not traced. Agents were being killed and reloaded | **Open** |
 | Resets of a new owner's connections (70001) | From reading: a frozen agent woke to the news of a death, and a queue held up that of the next owner | A limit |
 | Errors after 2.7 s (70004) | A worker that starts in a stalled state folder serves nothing, and a departure waited for it with its VM frozen | A limit |
