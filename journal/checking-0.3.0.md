@@ -47,9 +47,16 @@ The soak of sockets that change hands had 24 pairs. *Kills* means `--rest 0.5` a
 | 70122 | 7e5a56f | 420 s | | 24.6 GB | 2% | Too little on rings |
 | 70123 | 7e5a56f | Kills, 450 s, overloaded | `1` | | | A migration met an unsealed channel, so the run was not judged |
 | 70124 | 7e5a56f | Kills, pauses and crashes, 450 s, overloaded | `wait` | 6.9 GB | 10% | 4 resets |
+| 110 to 116 | With the first two fixes below | Seven of 200 s, four with only forks, passes and large reads | `1` in five | 309 GB | 8% to 68% | None |
+| 120 to 123 | ff7d0e2 | Four of 240 s | `1` | 57 GB | 12% to 14% | 1 reset, in a child's read 0.1 s after a migration. Not traced |
+| 124, 125 | ff7d0e2 | Two of 240 s, with only forks, passes and large reads | `1` in one | 154 GB | 63% to 67% | None |
+| 126 | ff7d0e2 | 240 s | | 14 GB | 2% | Too little on rings |
 
 With default settings most of these connections are now judged too short to pay for rings, so the soak misses its bar of 5% and tests few hand-overs.
 The bar was left alone, and the soak is run with `NEARWIRE_EAGER` as well.
+
+Two last chaos runs of ff7d0e2, of 240 s each, broke a rule each. With seed 127 an error came 2.26 s after a host had crashed under 11% loss, while
+its VM migrated. With seed 128 a stream program died of `bad_alloc` under the `rlimits` fault, which reset its peer. Neither was traced.
 
 The skipped byte came once in some 50,000 ends. With only forks, passes and reads of megabytes, it came three times in a minute.
 The child's `/proc/PID/fdinfo` then showed that its parent had no lock. We first suspected `splice`, then the removal of marks for CRIU,
@@ -66,7 +73,7 @@ and then a reader that overtakes its ring. All three were wrong.
 | Resets after a restart with a full state folder (70004) | The stale file listed an address's old owner, whose death each new worker dated afresh | Fixed in 260cddc |
 | `ECONNRESET` for EOF, after every byte was read (70004, 70008, 70105) | Unknown. Two followed a migration, and one a child's read. The suspects are a reset-on-close that stays, and a parted copy that lacks its mark | **Open.** e4eb292 aims at the second suspect, by argument alone |
 | Resets as a socket was passed (70121, 70124) | A sender waits a second for a hand-back before it wraps the socket instead. That second also bounded a hand-back that had begun, so an agent frozen in the middle cost the connection | Fixed: one that has begun gets the whole 5 s |
-| A sleeping peer never woke, in 9 of 40 labs on overloaded cores | A child that was ending its rings had cleared the peer's request to be woken, and was killed before it woke it. No agent hears of a child's death | Fixed: a socket that may be shared wakes without clearing. The test kills a traced child at each of its system calls |
+| A sleeping peer never woke, in 9 of 40 labs on overloaded cores | A child that was ending its rings had cleared the peer's request to be woken, and was killed before it woke it. No agent hears of a child's death | Fixed: a socket that may be shared wakes without clearing. None of 40 hung then. The test kills a traced child at each of its first 12 system calls |
 | A confirmed departure left a channel unsealed (70123) | Not traced. Agents were being killed and reloaded | **Open** |
 | Resets of a new owner's connections (70001) | From reading: a frozen agent woke to the news of a death, and a queue held up that of the next owner | A limit |
 | Errors after 2.7 s (70004) | A worker that starts in a stalled state folder serves nothing, and a departure waited for it with its VM frozen | A limit |
