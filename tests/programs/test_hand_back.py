@@ -47,31 +47,34 @@ def test_a_hand_back_outlasts_the_agents_absence(make_lab, fate):
     client = lab.start("vm1", PYTHON, "-c", CLIENT, lab.addr("vm0"), PORT, stdin=PIPE)
     leave_unread(lab, server, client)
     agent = json.loads(lab.cli("status", "--json").stdout)["hosts"][0]
-    os.kill(agent["pid"], signal.SIGSTOP)
-    try:
+    with stopped(agent["pid"]):
         os.kill(agent["worker_pid"], fate)
         print(file=server.stdin, flush=True)
         time.sleep(2)
         server.assert_running()
         if fate == signal.SIGSTOP:
             os.kill(agent["worker_pid"], signal.SIGKILL)
-    finally:
-        os.kill(agent["pid"], signal.SIGCONT)
     assert server.finish().endswith("unread")
     client.finish()
 
 
-# Leaves "hello" unread, and kills a child that is giving the socket to another program after `delay`.
-KILLER = """
-import os, select, socket, subprocess, sys, time
+# The start of each client of GREETER. The exchanges move the connection to rings.
+GREETED = """
+import ctypes, os, select, signal, socket, subprocess, sys, time
 connection = socket.create_connection(sys.argv[1:3])
-for delay in map(float, sys.argv[4:]):
-    for _ in range(100):
+def leave_hello_unread(exchanges=100):
+    for _ in range(exchanges):
         connection.send(b"x")
         connection.recv(1)
         time.sleep(0.0005)
     connection.send(b".")
     select.select([connection], [], [])
+"""
+
+# Leaves "hello" unread, and kills a child that is giving the socket to another program after `delay`.
+KILLER = GREETED + """
+for delay in map(float, sys.argv[4:]):
+    leave_hello_unread()
     print("unread", flush=True)
     if delay > 0.1:
         input()
@@ -133,16 +136,9 @@ def test_children_are_killed_at_every_moment_of_a_hand_back(make_lab, way):
 
 
 # Kills a child as it enters one system call of its first use of the socket, while the peer sleeps.
-STEPPER = """
-import ctypes, os, select, signal, socket, sys, time
+STEPPER = GREETED + """
 ptrace, TRACE_ME, RUN_TO_CALL = ctypes.CDLL(None).ptrace, 0, 24
-connection = socket.create_connection(sys.argv[1:3])
-for _ in range(200):
-    connection.send(b"x")
-    connection.recv(1)
-    time.sleep(0.0005)
-connection.send(b".")
-select.select([connection], [], [])
+leave_hello_unread(exchanges=200)
 time.sleep(0.1)
 if (child := os.fork()) == 0:
     ptrace(TRACE_ME, 0, None, None)
@@ -171,16 +167,9 @@ def test_a_child_is_killed_at_each_call_that_ends_its_rings(make_lab):
 
 
 # For each line of input, has "hello" left unread, and gives the socket to `head`.
-SPAWNER = """
-import select, socket, subprocess, sys, time
-connection = socket.create_connection(sys.argv[1:3])
+SPAWNER = GREETED + """
 for line in sys.stdin:
-    for _ in range(100):
-        connection.send(b"x")
-        connection.recv(1)
-        time.sleep(0.0005)
-    connection.send(b".")
-    select.select([connection], [], [])
+    leave_hello_unread()
     connection.send(b"!")
     assert subprocess.check_output(["head", "-c", "11"], stdin=connection, env={}) == b"hello world"
     print(flush=True)
