@@ -76,18 +76,7 @@ The fault runs also sent only 0.1% of calls across, in frames of up to 59,000 by
 unplanned gap above 0.51 s. So they do not show how the new detector does on links as bad as the first run's; only the
 simulation and the lab's loss do.
 
-## Getting the machines
-
-| Machines held, and asked for | Answer |
-|---|---|
-| 3, and 61 more of 8 cores | "not every new node could be started": 55 came |
-| 58, and 6 more, 3 minutes later | "no nodes could be started right now" |
-| None, and 64 of 6 cores, 40 minutes later | "not every new node could be started": 42 came |
-| 42, and 22 more, 3 minutes later | "no nodes could be started right now" |
-| 40, and 24 more, 10 minutes later | "not every new node could be started": 13 came |
-| None, and 64 of 8 cores, later that day | "no nodes could be started right now" |
-
-We did not ask again, nor repeat the runs on fewer machines. So they predate the agent's later changes.
+We could not get 64 machines a second time, and did not repeat the runs on fewer. So they predate the agent's later changes.
 
 ## Three fault runs
 
