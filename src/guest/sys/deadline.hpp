@@ -100,8 +100,9 @@ inline long interrupted(const Deadline& deadline) {
 // Waits for the kernel's socket alone. False if the time ran out.
 inline bool sleep_in_kernel(int descriptor, short events, int64_t timeout) {
   pollfd entry{descriptor, events, 0};
-  if (front::block(call_of(SYS_ppoll, &entry, 1, TimeLimit(timeout).argument(), nullptr, 0)) == 0)
-    return false;
+  long result = front::block(call_of(SYS_ppoll, &entry, 1, TimeLimit(timeout).argument(), nullptr, 0));
+  if (result == -EINVAL) result = poll_by_select(&entry, 1, timeout, nullptr);
+  if (result == 0) return false;
   if (entry.revents != POLLERR) return true;
   // An error queue that nobody reads ends every poll at once, so the caller must try now and then.
   nap(std::min(timeout, kMillisecond));

@@ -96,9 +96,15 @@ inline uint32_t queued_bytes(int descriptor, unsigned long request) {
   return count;
 }
 
+// Does what ppoll would, for a list that the kernel has refused as longer than the descriptor limit. An error
+// on a descriptor shows as the events that were asked for, and never as POLLERR.
+[[gnu::cold]] long poll_by_select(pollfd* first, size_t count, int64_t timeout, const void* signal_mask);
+
 inline uint32_t poll_now(int descriptor, uint32_t events) {
   pollfd entry{descriptor, static_cast<short>(events), 0};
-  while (sys(SYS_poll, &entry, 1, 0) == -EINTR) {
+  for (long result = -EINTR; result == -EINTR;) {
+    result = sys(SYS_poll, &entry, 1, 0);
+    if (result == -EINVAL) result = poll_by_select(&entry, 1, 0, nullptr);
   }
   return static_cast<uint16_t>(entry.revents);
 }

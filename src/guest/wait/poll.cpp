@@ -182,9 +182,11 @@ class Poll {
     pollfd& own = list_.asked[count];
     own = {bells != nullptr ? bells->descriptor() : -1, POLLIN, 0};
     TimeLimit limit(timeout);
-    const Call call = call_of(SYS_ppoll, list_.asked, count + (bells != nullptr ? 1 : 0), limit.argument(),
-                              signal_mask_, sizeof(uint64_t));
+    count += bells != nullptr ? 1 : 0;
+    const Call call =
+        call_of(SYS_ppoll, list_.asked, count, limit.argument(), signal_mask_, sizeof(uint64_t));
     result = timeout == 0 ? make(call) : front::block(call);
+    if (result == -EINVAL && for_select_) result = poll_by_select(list_.asked, count, timeout, signal_mask_);
     if (own.revents != 0) bells->drain(needed_, 0);
     if (result == 0 && whole != 0 && timeout == whole) deadline_.expire();
     return result == kRestart ? -EINTR : result;

@@ -2,6 +2,8 @@
 #include <sys/resource.h>
 #include <sys/select.h>
 
+#include <thread>
+
 #include "harness/suite.hpp"
 
 namespace nearwire::differential {
@@ -199,6 +201,56 @@ CASE(Masks, SelectReachesPastTheUsualSetSize) {
     FD_SET(kHigh % FD_SETSIZE, &readable[kHigh / FD_SETSIZE]);
     EXPECT_GIVES(select(limit, readable, nullptr, nullptr, nullptr), 2);
   }
+}
+
+// Unlike poll, it takes more descriptors than the limit.
+void expect_select_works_at_limit(int a, int b, rlim_t limit) {
+  const Pair local = unix_pair();
+  const Pair idle = unix_pair();
+  const int closed = dup(STDOUT_FILENO);
+  close(closed);
+  fd_set readable;
+  const auto select_with = [&](int another, timeval* timeout) {
+    FD_ZERO(&readable);
+    for (const int each : {b, local.b, idle.a, idle.b, another}) FD_SET(each, &readable);
+    return select(FD_SETSIZE, &readable, nullptr, nullptr, timeout);
+  };
+  put(a, "hello");
+  // The other thread opens no file, as `meanwhile` would.
+  const auto expect_wakes = [&](int reader, const std::function<void()>& action) {
+    const std::jthread other([&] {
+      usleep(10'000);
+      action();
+    });
+    EXPECT_GIVES(select_with(b, nullptr), 1);
+    EXPECT_TRUE(FD_ISSET(reader, &readable));
+  };
+  rlimit before{};
+  must(getrlimit(RLIMIT_NOFILE, &before), "getrlimit");
+  set_descriptor_limit(limit);
+  EXPECT_GIVES(select_with(b, nullptr), 1);
+  EXPECT_GIVES(select_with(closed, nullptr), -EBADF);
+  EXPECT_TAKES(b, "hello");
+  timeval brief{0, 2000};
+  EXPECT_GIVES(select_with(b, &brief), 0);
+  expect_wakes(b, [&] { EXPECT_EQ(write(a, "x", 1), 1); });
+  EXPECT_TAKES(b, "x");
+  expect_wakes(local.b, [&] { EXPECT_EQ(write(local.a, "y", 1), 1); });
+  EXPECT_GIVES(read(local.b, scratch, 1), 1);
+  set_option(b, SO_RCVTIMEO, timeval{0, 2000});
+  EXPECT_GIVES(read(b, scratch, 1), -EAGAIN);
+  expect_wakes(b, [&] { shutdown(a, SHUT_WR); });
+  EXPECT_EQ(selected(b), kIn | kOut);
+  EXPECT_GIVES(read(b, scratch, 1), 0);
+  set_descriptor_limit(before.rlim_cur);
+}
+
+HEAVY_CASE(Masks, SelectTakesMoreDescriptorsThanTheLimit) {
+  expect_select_works_at_limit(a, b, 2);
+}
+
+HEAVY_CASE(Masks, SelectWorksWithADescriptorLimitOfZero) {
+  expect_select_works_at_limit(a, b, 0);
 }
 
 CASE(Masks, SelectRefusesAClosedDescriptor) {
