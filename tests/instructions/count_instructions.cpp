@@ -4,14 +4,16 @@
 //
 //   count_instructions [trace]    with `trace`, also prints the address of every instruction
 //
-// Stepping is thousands of times slower than running, and the guest does some things when they are due. So
-// the stepped program is shown a time-stamp counter that hardly moves.
+// The guest does some things when they are due, and remembers for a while that a turn was late. So the kernel
+// is made to trap each reading of the time-stamp counter, and the program is shown one that hardly moves. It
+// runs on that counter until the guest has forgotten the real one, and only then is it stepped.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <linux/futex.h>
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/epoll.h>
+#include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/syscall.h>
 #include <sys/user.h>
@@ -19,6 +21,7 @@
 #include <unistd.h>
 #include <x86intrin.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
@@ -77,6 +80,13 @@ void exchange(int from, int epoll, int to) {
   if (sent != kBytes || ready != 1 || received != kBytes || other != kBytes) _exit(1);
 }
 
+uint32_t tcp_segments(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  must(getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size), "getsockopt");
+  return info.tcpi_data_segs_in + info.tcpi_data_segs_out;
+}
+
 [[noreturn]] void be_stepped() {
   // Only this setting gives rings to two ends in one process.
   const int other_peers = getenv("NEARWIRE_EAGER") != nullptr ? 6 : 0;
@@ -93,8 +103,12 @@ void exchange(int from, int epoll, int to) {
   }
   std::thread(pause).detach();
   const int epoll = must(epoll_create1(0), "epoll_create1");
-  const auto warm_up = [epoll](int from, int to) {
-    for (int round = 0; round < 100; ++round, usleep(200)) exchange(from, epoll, to);
+  const auto warm_up = [&](int from, int to) {
+    uint32_t before = 0;
+    do {
+      before = tcp_segments(to);
+      for (int round = 0; round < 50; ++round, usleep(200)) exchange(from, epoll, to);
+    } while (other_peers > 0 && tcp_segments(to) != before);
   };
   for (int peer = 0; peer < other_peers; ++peer) {
     const int accepted = accept_into(epoll, listener);
@@ -104,6 +118,8 @@ void exchange(int from, int epoll, int to) {
   const int to = accept_into(epoll, listener);
   warm_up(from, to);
   must(ptrace(PTRACE_TRACEME), "ptrace");
+  must(prctl(PR_SET_TSC, PR_TSC_SIGSEGV), "prctl");
+  for (int round = 0; round < 100; ++round) exchange(from, epoll, to);
   (void)raise(SIGSTOP);
   for (int round = 0; round < 4; ++round) exchange(from, epoll, to);
   _exit(0);
@@ -112,6 +128,8 @@ void exchange(int from, int epoll, int to) {
 struct Cost {
   int instructions;
   int system_calls;
+
+  auto operator<=>(const Cost&) const = default;
 };
 
 // For addr2line. The stepped process is a fork of this one, and has the same files at the same places.
@@ -121,36 +139,42 @@ void print_address(uintptr_t address) {
   printf("@ %s %zx\n", file.dli_fname, address - reinterpret_cast<uintptr_t>(file.dli_fbase));
 }
 
-// The last call under each name.
+// The cheapest call under each name, since a notice from the agent makes any one call longer.
 std::map<std::string, Cost> step_through(pid_t child, bool traces) {
   constexpr uint16_t kReadsCounter = 0x310f;
   constexpr uint16_t kCallsKernel = 0x050f;
   std::map<std::string, Cost> costs;
-  Cost uncounted{};
-  Cost* cost = &uncounted;
+  const char* name = nullptr;
+  Cost cost{};
   uint64_t counter = 0;
-  uint16_t opcode = 0;
+  bool is_stepping = false;
   int status = 0;
   while (must(waitpid(child, &status, 0), "waitpid") == child && WIFSTOPPED(status)) {
-    if (counter == 0) counter = __rdtsc();
+    is_stepping |= WSTOPSIG(status) == SIGSTOP;
     user_regs_struct registers{};
     must(ptrace(PTRACE_GETREGS, child, 0, &registers), "ptrace");
-    if (opcode == kReadsCounter) {
-      registers.rax = static_cast<uint32_t>(counter += 16);
+    const auto opcode = [&] {
+      return static_cast<uint16_t>(ptrace(PTRACE_PEEKTEXT, child, registers.rip, 0));
+    };
+    if (WSTOPSIG(status) == SIGSEGV) {
+      if (opcode() != kReadsCounter) _exit(1);
+      counter = (counter != 0 ? counter : __rdtsc()) + 16;
+      registers.rax = static_cast<uint32_t>(counter);
       registers.rdx = counter >> 32;
+      registers.rip += sizeof kReadsCounter;
       must(ptrace(PTRACE_SETREGS, child, 0, &registers), "ptrace");
     }
-    if (registers.rip == reinterpret_cast<uintptr_t>(&count_as)) {
+    if (is_stepping && registers.rip == reinterpret_cast<uintptr_t>(&count_as)) {
+      if (name != nullptr) costs[name] = std::min(costs.try_emplace(name, cost).first->second, cost);
       // NOLINTNEXTLINE(performance-no-int-to-ptr): a string of this same program
-      const auto* name = reinterpret_cast<const char*>(registers.rdi);
-      cost = &(name != nullptr ? costs[name] = {} : uncounted);
+      name = reinterpret_cast<const char*>(registers.rdi);
+      cost = {};
       if (traces) printf("@ %s\n", name != nullptr ? name : "");
     }
-    if (traces) print_address(registers.rip);
-    opcode = static_cast<uint16_t>(ptrace(PTRACE_PEEKTEXT, child, registers.rip, 0));
-    ++cost->instructions;
-    cost->system_calls += opcode == kCallsKernel ? 1 : 0;
-    must(ptrace(PTRACE_SINGLESTEP, child, 0, 0), "ptrace");
+    if (is_stepping && traces) print_address(registers.rip);
+    ++cost.instructions;
+    cost.system_calls += opcode() == kCallsKernel ? 1 : 0;
+    must(ptrace(is_stepping ? PTRACE_SINGLESTEP : PTRACE_CONT, child, 0, 0), "ptrace");
   }
   if (status != 0) _exit(1);
   return costs;

@@ -1,7 +1,6 @@
 """What one warm call costs in instructions, above what it costs in libc alone.
 
 Each limit lies just above the present count, so that no call grows unnoticed.
-On a busy machine, epoll_wait has counted 23 more than on an idle one.
 """
 
 import pytest
@@ -20,7 +19,7 @@ UNRELATED = {"other_read": 20, "futex": 16}
 @pytest.mark.parametrize(
     ("env", "system_calls", "most_added"),
     [
-        pytest.param({"NEARWIRE_EAGER": "1"}, 0, {"send": 330, "recv": 280, "epoll_wait": 575}, id="rings"),
+        pytest.param({"NEARWIRE_EAGER": "1"}, 0, {"send": 330, "recv": 280, "epoll_wait": 550}, id="rings"),
         pytest.param({}, 1, {"send": 50, "recv": 50, "epoll_wait": 50}, id="direct"),
     ],
 )
