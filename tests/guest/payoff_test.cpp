@@ -10,22 +10,26 @@ namespace nearwire::guest {
 namespace {
 
 constexpr uint8_t kService = 7;
-constexpr int64_t kNow = 1000 * Levels::kPeriod;
 
 // Runs connections one after another, each with the points that `life` gives. Returns the points that rings
-// have saved, less what pairing has cost, as a share of all points.
-double gain_of(Levels& levels, const std::function<uint32_t()>& life, int connections = 10'000) {
+// have saved, less what pairing has cost, as a share of all points. `gap` is the time between two
+// connections.
+double gain_of(Levels& levels, const std::function<uint32_t()>& life, int connections = 10'000,
+               int64_t gap = 0) {
   double all = 0;
   double gained = 0;
   for (int count = 0; count < connections; ++count) {
     const uint32_t points = life();
-    const uint8_t level = levels.of(kService, kNow);
+    const uint8_t level = levels.of(kService);
     const uint32_t before_offer = Levels::points_to_offer(level, true);
     all += points;
-    if (points < before_offer) continue;
+    if (points < before_offer) {
+      levels.note_unoffered(kService, points, count * gap);
+      continue;
+    }
     gained += static_cast<double>(points - before_offer) - kPointsForSlot;
-    points - before_offer >= kPointsForSlot ? levels.note_gain(kService, level, kNow)
-                                            : levels.note_loss(kService, level, kNow);
+    points - before_offer >= kPointsForSlot ? levels.note_gain(kService, level)
+                                            : levels.note_loss(kService, level);
   }
   return gained / all;
 }
@@ -57,26 +61,48 @@ TEST(Payoff, LongConnectionsGainAmongShortOnes) {
 
 TEST(Payoff, AServiceWhoseConnectionsGrowLongIsOfferedAtOnceAgain) {
   Levels levels;
-  for (uint8_t level = 0; level <= Levels::kHighest; ++level) levels.note_loss(kService, level, kNow);
-  EXPECT_EQ(levels.of(kService, kNow), Levels::kHighest);
+  for (uint8_t level = 0; level <= Levels::kHighest; ++level) levels.note_loss(kService, level);
+  EXPECT_EQ(levels.of(kService), Levels::kHighest);
   gain_of(
       levels, [] { return 2000; }, Levels::kHighest);
-  EXPECT_EQ(levels.of(kService, kNow), 0);
+  EXPECT_EQ(levels.of(kService), 0);
+}
+
+TEST(Payoff, SlowConnectionsWasteNoMoreThanQuickOnes) {
+  for (const int64_t gap : {Levels::kPeriod / 100, Levels::kPeriod, 100 * Levels::kPeriod}) {
+    for (const uint32_t points : {12, 20, 30, 42}) {
+      Levels levels;
+      const double work = points + Levels::kPointsForConnection;
+      EXPECT_GT(gain_of(
+                    levels, [=] { return points; }, 10'000, gap) *
+                    points / work,
+                -0.011)
+          << points;
+    }
+  }
 }
 
 TEST(Payoff, ABadSpellIsForgotten) {
   Levels levels;
-  levels.note_loss(kService, Levels::kHighest, kNow);
-  EXPECT_EQ(levels.of(kService, kNow + Levels::kPeriod), Levels::kHighest - 1);
-  EXPECT_EQ(levels.of(kService, kNow + Levels::kHighest * Levels::kPeriod), 0);
-  EXPECT_EQ(levels.of(kService, kNow + 1000 * Levels::kPeriod), 0);
+  levels.note_loss(kService, Levels::kHighest);
+  gain_of(
+      levels, [] { return 500; }, 30, Levels::kPeriod);
+  EXPECT_EQ(levels.of(kService), 0);
+}
+
+TEST(Payoff, ABusyServiceTriesAgainOnlyOnceInAPeriod) {
+  Levels levels;
+  levels.note_loss(kService, Levels::kHighest);
+  gain_of(
+      levels, [] { return 2; }, 100'000, Levels::kPeriod / 40'000);
+  EXPECT_EQ(levels.of(kService), Levels::kHighest - 2);
 }
 
 TEST(Payoff, ConnectionsThatWereOpenAtOnceMoveItOneStep) {
   Levels levels;
-  for (int count = 0; count < 600; ++count) levels.note_loss(kService, 0, kNow);
-  EXPECT_EQ(levels.of(kService, kNow), 1);
-  EXPECT_EQ(levels.of(kService + 1, kNow), 0);
+  for (int count = 0; count < 600; ++count) levels.note_loss(kService, 0);
+  EXPECT_EQ(levels.of(kService), 1);
+  EXPECT_EQ(levels.of(kService + 1), 0);
 }
 
 }  // namespace

@@ -38,7 +38,8 @@ def test_short_connections_stop_being_paired_and_a_long_one_still_is(make_lab):
     lab = make_lab(1, 2)
     lab.serve("vm0", PORT, PYTHON, "-c", SERVER, PORT, 0)
     ask(lab, [10] * 200)
-    assert lab.totals()["paired_connections"] <= 5
+    # Two losses raise the threshold above these connections' 20 points. Their 5,600 points let it sink once.
+    assert lab.totals()["paired_connections"] <= 3
     with lab.on_rings():
         ask(lab, [3000])
 

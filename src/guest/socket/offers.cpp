@@ -70,7 +70,7 @@ bool is_in_process_of_its_own(const Socket& socket) {
 // nothing yet.
 uint32_t points_to_offer(const Socket& socket) {
   const uint32_t points =
-      Levels::points_to_offer(levels().of(socket.offering.service, rough_now()), !live_mappings.empty());
+      Levels::points_to_offer(levels().of(socket.offering.service), !live_mappings.empty());
   const bool is_untaught = socket.offering.service == 0 && is_in_process_of_its_own(socket);
   return is_untaught ? std::max(points, kTrafficToSearch) : points;
 }
@@ -101,14 +101,14 @@ bool wants_session(const Socket& socket) {
 // is noted first, so that its siblings do not all try meanwhile.
 void note_cost_of_session(Socket& socket) {
   Offering& offering = socket.offering;
-  offering.level = levels().of(offering.service, rough_now());
-  levels().note_loss(offering.service, offering.level, rough_now());
+  offering.level = levels().of(offering.service);
+  levels().note_loss(offering.service, offering.level);
   offering.cost = kPointsForChannel;
 }
 
 void open_account(Socket& socket) {
   Offering& offering = socket.offering;
-  offering.level = levels().of(offering.service, rough_now());
+  offering.level = levels().of(offering.service);
   offering.cost = live_mappings.empty() ? kPointsForChannel : kPointsForSlot;
 }
 
@@ -118,7 +118,7 @@ void close_account_if_paid(Socket& socket) {
                           (socket.in.ring_bytes + socket.out.ring_bytes) / kBytesPerPoint;
   if (offering.cost == 0 || points < offering.cost) return;
   offering.cost = 0;
-  levels().note_gain(offering.service, offering.level, rough_now());
+  levels().note_gain(offering.service, offering.level);
 }
 
 // NEARWIRE_EAGER must not slow a proxy that makes a connection for each request. So a process whose offers
@@ -459,8 +459,10 @@ void begin_service(Socket& listener) {
 void judge_offer(Socket& socket) {
   close_account_if_paid(socket);
   const Offering& offering = socket.offering;
+  if (offering.cost == 0 && offering.cookie == 0)
+    return levels().note_unoffered(offering.service, offering.traffic, rough_now());
   if (offering.cost == 0 || offering.traffic >= Levels::points_to_offer(Levels::kHighest, false)) return;
-  levels().note_loss(offering.service, offering.level, rough_now());
+  levels().note_loss(offering.service, offering.level);
   if (eager && !every_call_waits) eager_losses.add();
 }
 

@@ -4,8 +4,11 @@
 // knows how long a connection will last, but those of one service tend to be alike. So each service has a
 // level, and a connection is offered once it has shown the traffic that the level asks for. One that then
 // ends without having paid raises the level, which doubles that traffic. One that pays lowers it. Connections
-// of a few requests are soon never offered, and a long one always is. A level also sinks with time, since a
-// service that offers nothing could never learn that its connections would pay again.
+// of a few requests are soon never offered, and a long one always is.
+//
+// A service that offers nothing could never learn that its connections would pay again. So its level also
+// sinks, but only once its connections have carried a hundred times what a wasted offer costs. That bounds
+// the waste by the traffic, however slowly the traffic comes.
 //
 // Traffic is counted in points: one for a call, and one more for each kBytesPerPoint.
 #pragma once
@@ -38,30 +41,50 @@ class Levels {
     return level == 0 && has_channels ? 3 : 6U << level;
   }
 
-  // A level sinks by one in each period of this many nanoseconds.
+  // A level sinks after this much traffic, and at most once in each period of this many nanoseconds.
+  static constexpr uint32_t kPointsToSink = 100 * kPointsForSlot;
   static constexpr int64_t kPeriod = int64_t{1} << 30;
+  // Opening and closing a connection count as this much traffic.
+  static constexpr uint32_t kPointsForConnection = 8;
 
-  [[nodiscard]] uint8_t of(uint8_t service, int64_t now) const {
-    const uint32_t periods_left = zero_at_[service].load() - period_of(now);
-    return periods_left <= kHighest ? periods_left : 0;
-  }
+  [[nodiscard]] uint8_t of(uint8_t service) const { return services_[service].level.load(); }
 
   // `level` is that at which the connection was offered, so many connections that were open at once move it
   // one step.
-  void note_loss(uint8_t service, uint8_t level, int64_t now) {
-    set(service, std::clamp<uint8_t>(level + 1, of(service, now), kHighest), now);
+  void note_loss(uint8_t service, uint8_t level) {
+    set(service, std::clamp<uint8_t>(level + 1, of(service), kHighest));
   }
-  void note_gain(uint8_t service, uint8_t level, int64_t now) {
-    set(service, std::min<uint8_t>(of(service, now), std::max<uint8_t>(level, 1) - 1), now);
+  void note_gain(uint8_t service, uint8_t level) {
+    set(service, std::min<uint8_t>(of(service), std::max<uint8_t>(level, 1) - 1));
+  }
+  // For a connection that ends with no offer to judge.
+  void note_unoffered(uint8_t service, uint32_t points, int64_t now) {
+    Service& state = services_[service];
+    const uint8_t level = state.level.load();
+    if (level == 0) return;
+    const uint32_t earlier = state.points.load();
+    const auto period = static_cast<uint32_t>(now / kPeriod);
+    if (earlier < kPointsToSink) {
+      state.points.store_release(earlier + points + kPointsForConnection);
+    } else if (state.sank_in.load() != period) {
+      state.sank_in.store_release(period);
+      set(service, level - 1);
+    }
   }
 
  private:
-  static uint32_t period_of(int64_t time) { return static_cast<uint32_t>(time / kPeriod); }
-  void set(uint8_t service, uint8_t level, int64_t now) {
-    zero_at_[service].store_release(period_of(now) + level);
+  struct Service {
+    channel::Atomic<uint8_t> level;
+    channel::Atomic<uint32_t> points;   // of unoffered connections, since the level was last set
+    channel::Atomic<uint32_t> sank_in;  // the period in which the level last sank
+  };
+
+  void set(uint8_t service, uint8_t level) {
+    services_[service].points.store_release(0);
+    services_[service].level.store_release(level);
   }
 
-  channel::Atomic<uint32_t> zero_at_[256];  // the period in which each level will have sunk to 0
+  Service services_[256];
 };
 
 }  // namespace nearwire::guest
