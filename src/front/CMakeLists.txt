@@ -25,7 +25,7 @@ add_library(nearwire_preload SHARED)
 front_part(nearwire_preload library)
 set_target_properties(nearwire_preload PROPERTIES OUTPUT_NAME nearwire LINKER_LANGUAGE C)
 # Everything is bound at load, since a first call may come from a signal handler.
-target_link_options(nearwire_preload PRIVATE LINKER:-z,now,-z,nodelete,--exclude-libs,ALL,--hash-style=gnu
+target_link_options(nearwire_preload PRIVATE LINKER:-z,now,-z,nodelete,-z,initfirst,--exclude-libs,ALL,--hash-style=gnu
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/library/exports.map)
 
 add_executable(nearwire-loader)

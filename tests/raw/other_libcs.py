@@ -5,23 +5,23 @@ import subprocess
 from harness import BUILD, conda_program, sole_use_of
 
 
-def build_for_old_glibc(source, program):
+def build_for_old_glibc(source, program, *more):
     """glibc 2.17, from conda-forge, is that of CentOS 7."""
     prefix = conda_program("glibc-2.17", "sysroot_linux-64=2.17", "libgcc").parents[1]
     root = prefix / "x86_64-conda-linux-gnu/sysroot"
     places = [f"--sysroot={root}", f"-B{root}/usr/lib64", f"-L{root}/usr/lib64", "-static-libgcc"]
     places.append(f"-Wl,-rpath={prefix}/lib")
-    return _build(source, program, root / "lib64", places)
+    return _build(source, program, root / "lib64", [*places, *more])
 
 
-def build_for_new_glibc(source, program):
+def build_for_new_glibc(source, program, *more):
     """glibc 2.41, from Debian 13, cancels a thread only if a signal finds it in one small function."""
-    return _build(source, program, _unpacked_libc("trixie") / "usr/lib/x86_64-linux-gnu", [])
+    return _build(source, program, _unpacked_libc("trixie") / "usr/lib/x86_64-linux-gnu", more)
 
 
 def _build(source, program, libraries, options):
     linking = f"-Wl,--dynamic-linker={libraries}/ld-linux-x86-64.so.2,-rpath={libraries},--disable-new-dtags"
-    subprocess.run(["gcc", "-O2", "-pthread", *options, linking, source, "-o", program], check=True)
+    subprocess.run(["gcc", "-O2", "-pthread", linking, source, *options, "-o", program], check=True)
     return program
 
 

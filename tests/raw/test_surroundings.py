@@ -54,10 +54,6 @@ def test_an_inherited_connection_is_taken_up_only_once_it_is_busy(make_lab):
     assert server.finish() == "passed\n"
 
 
-def test_a_librarys_constructor_gets_the_bytes_that_were_unread_at_the_exec(lab):
-    expect_rings(lab, DYNAMIC, "leave_unread", TEST_BIN / "raw_surroundings_early")
-
-
 def test_reloading_a_library_takes_no_more_memory(lab):
     expect_rings(lab, DYNAMIC, "reloaded_library", TEST_BIN / "libraw_talker_plugin.so")
 

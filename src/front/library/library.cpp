@@ -56,7 +56,7 @@ bool redirect_segment(const dl_phdr_info& object, const Elf64_Phdr& segment) {
       address_of(object, segment), {segment.p_offset, segment.p_filesz}, protection_of(segment)};
   const CodeIdentity identity = identity_in_memory(object, mapped.range);
   if (const std::optional<bool> all = redirect_by_saved_list(identity, mapped)) return *all;
-  const OpenFile opened(holds(object, getauxval(AT_ENTRY)) ? "/proc/self/exe" : object.dlpi_name);
+  const OpenFile opened(holds(object, libc.getauxval(AT_ENTRY)) ? "/proc/self/exe" : object.dlpi_name);
   const ElfFile file(opened.descriptor());
   // The file may have been replaced since it was loaded.
   const bool is_same =
@@ -66,7 +66,7 @@ bool redirect_segment(const dl_phdr_info& object, const Elf64_Phdr& segment) {
 }
 
 bool redirect_object(const dl_phdr_info& object) {
-  if (is_this_library(object) || holds(object, getauxval(AT_SYSINFO_EHDR))) return true;
+  if (is_this_library(object) || holds(object, libc.getauxval(AT_SYSINFO_EHDR))) return true;
   bool all = true;
   for (const Elf64_Phdr& segment : segments_of(object)) {
     if (segment.p_type == PT_LOAD && (segment.p_flags & PF_X) != 0) all &= redirect_segment(object, segment);
@@ -85,7 +85,7 @@ void move_interrupted_contexts() {
   sys(SYS_sigaltstack, nullptr, &alternate);
   const long top = (alternate.ss_flags & SS_ONSTACK) != 0
                        ? guest::word(alternate.ss_sp) + guest::word(alternate.ss_size)
-                       : guest::word(getauxval(AT_RANDOM));
+                       : guest::word(libc.getauxval(AT_RANDOM));
   auto* slot = static_cast<greg_t*>(__builtin_frame_address(0));
   if (top - guest::word(slot) > kDeepestStack) return;  // a coroutine's stack, whose end is not known
   for (; guest::word(slot + kToSegments + 1) <= top; ++slot) {
@@ -123,22 +123,33 @@ bool is_under_valgrind() {
   return answer != 0;
 }
 
-[[gnu::constructor]] void at_load() {
-  start_library();
+void start_with(char** environment) {
+  if (std::exchange(has_started, true)) return;
+  if (!find_libc()) return stay_out();
+  find_hidden_functions();
+  if ((libc.getauxval(AT_FLAGS) & kLoaderFlag) != 0 || is_under_valgrind()) return stay_out();
+  stranger.note.descriptor = guest::Note::kNoDescriptor;
+  become(*guest::take_thread());
+  const guest::HoldingSignals holding(this_thread());
+  guest::start(environment);
+  if (sockets_are_waiting && !is_undecided()) bring_in_guest();
+}
+
+// glibc has not set `environ` yet, and musl gives a constructor no arguments.
+[[gnu::constructor]] void at_load(int /*count*/, char** /*arguments*/, char** environment) {
+  is_glibc() ? start_with(environment) : start_library();
 }
 
 }  // namespace
 
 void start_library() {
-  if (std::exchange(has_started, true)) return;
-  if (getauxval == nullptr) return stay_out();
-  find_hidden_functions();
-  if ((getauxval(AT_FLAGS) & kLoaderFlag) != 0 || is_under_valgrind()) return stay_out();
-  stranger.note.descriptor = guest::Note::kNoDescriptor;
-  become(*guest::take_thread());
-  const guest::HoldingSignals holding(this_thread());
-  guest::start(environ);
-  if (sockets_are_waiting && !is_undecided()) bring_in_guest();
+  start_with(&environ != nullptr ? environ : nullptr);
+}
+
+// Every library that was linked against glibc calls this hook for profilers before its own constructors.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming,cert-dcl37-c,cert-dcl51-cpp)
+extern "C" [[gnu::visibility("default")]] void __gmon_start__() {
+  if (&environ != nullptr && environ != nullptr) start_library();
 }
 
 bool has_library_started() {

@@ -4,6 +4,11 @@
 //
 // A trigger can be missed, for example by code that makes its own system calls. A socket that the guest has
 // not seen stays on TCP, and so does a process that already has threads.
+//
+// The guest must start before any code of the program's, since a socket may have come through exec with bytes
+// that only the guest can find. musl runs a preloaded library's constructor first. glibc runs it last, unless
+// it is linked with `-z initfirst`. Only one library can have that place, and before glibc 2.34 libpthread
+// takes it. The guest then starts from `__gmon_start__`.
 #pragma once
 
 namespace nearwire::front {

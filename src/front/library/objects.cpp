@@ -17,14 +17,10 @@ class Symbols {
  public:
   explicit Symbols(const dl_phdr_info& object) : base_(object.dlpi_addr) {
     const auto dynamic = std::ranges::find(segments_of(object), PT_DYNAMIC, &Elf64_Phdr::p_type);
-    if (dynamic == segments_of(object).end()) return;
-    for (const auto* entry = at<Elf64_Dyn>(dynamic->p_vaddr); entry->d_tag != DT_NULL; ++entry) {
-      if (entry->d_tag == DT_SYMTAB) symbols_ = at<Elf64_Sym>(entry->d_un.d_ptr);
-      if (entry->d_tag == DT_STRTAB) names_ = at<char>(entry->d_un.d_ptr);
-      if (entry->d_tag == DT_VERSYM) versions_ = at<uint16_t>(entry->d_un.d_ptr);
-      if (entry->d_tag == DT_GNU_HASH) gnu_table_ = at<uint32_t>(entry->d_un.d_ptr);
-      if (entry->d_tag == DT_HASH) old_table_ = at<uint32_t>(entry->d_un.d_ptr);
-    }
+    if (dynamic != segments_of(object).end()) find_tables(at<Elf64_Dyn>(dynamic->p_vaddr));
+  }
+  explicit Symbols(const link_map& object) : base_(object.l_addr) {
+    if (object.l_ld != nullptr) find_tables(object.l_ld);
   }
 
   // The default version of a function that the object defines, or null.
@@ -44,6 +40,16 @@ class Symbols {
   }
 
  private:
+  void find_tables(const Elf64_Dyn* entry) {
+    for (; entry->d_tag != DT_NULL; ++entry) {
+      if (entry->d_tag == DT_SYMTAB) symbols_ = at<Elf64_Sym>(entry->d_un.d_ptr);
+      if (entry->d_tag == DT_STRTAB) names_ = at<char>(entry->d_un.d_ptr);
+      if (entry->d_tag == DT_VERSYM) versions_ = at<uint16_t>(entry->d_un.d_ptr);
+      if (entry->d_tag == DT_GNU_HASH) gnu_table_ = at<uint32_t>(entry->d_un.d_ptr);
+      if (entry->d_tag == DT_HASH) old_table_ = at<uint32_t>(entry->d_un.d_ptr);
+    }
+  }
+
   // glibc adds the base to the addresses in a dynamic section, and musl does not.
   template <typename T>
   [[nodiscard]] const T* at(uintptr_t address) const {
@@ -96,6 +102,22 @@ long missing_function() {
 
 }  // namespace
 
+constinit Libc libc{};
+
+// Nothing replaces the function that gives glibc's version, so it shows which object is glibc.
+bool find_libc() {
+  libc = {dl_iterate_phdr, getauxval};
+  for (const link_map* object = is_glibc() ? _r_debug.r_map : nullptr; object != nullptr;
+       object = object->l_next) {
+    const Symbols symbols(*object);
+    if (symbols.find(Hidden("gnu_get_libc_version")) == nullptr) continue;
+    libc = {reinterpret_cast<decltype(&dl_iterate_phdr)>(symbols.find(Hidden("dl_iterate_phdr"))),
+            reinterpret_cast<decltype(&getauxval)>(symbols.find(Hidden("getauxval")))};
+    break;
+  }
+  return libc.dl_iterate_phdr != nullptr && libc.getauxval != nullptr;
+}
+
 bool holds(const dl_phdr_info& object, uintptr_t address) {
   return std::ranges::any_of(segments_of(object), [&](const Elf64_Phdr& segment) {
     return segment.p_type == PT_LOAD && address - object.dlpi_addr - segment.p_vaddr < segment.p_memsz;
@@ -107,7 +129,7 @@ bool is_this_library(const dl_phdr_info& object) {
 }
 
 void* Hidden::get() {
-  if (address == nullptr) look_up({this, 1});
+  if (address == nullptr && (libc.getauxval != nullptr || find_libc())) look_up({this, 1});
   return address != nullptr ? address : reinterpret_cast<void*>(missing_function);
 }
 

@@ -1,7 +1,9 @@
 // The programs and libraries that the dynamic linker has loaded.
 //
 // libnearwire.so is linked with no libc, so that it loads beside any. It imports four symbols that every libc
-// has, with no version, and finds the functions that it hides in the objects' own symbol tables.
+// has, with no version, and finds the functions that it hides in the objects' own symbol tables. It may start
+// before any other code has been set up, so it never calls a sanitizer's or a program's replacement for a
+// function of libc's.
 #pragma once
 
 #include <link.h>
@@ -17,15 +19,31 @@
 #pragma weak environ
 #pragma weak getauxval
 #pragma weak __errno_location
+// Only glibc has this one.
+#pragma weak _r_debug
 
 namespace nearwire::front {
+
+// The C library's own definitions of the functions that this library calls.
+struct Libc {
+  decltype(&::dl_iterate_phdr) dl_iterate_phdr;
+  decltype(&::getauxval) getauxval;
+};
+[[gnu::visibility("hidden")]] extern Libc libc;
+
+// Fills in `libc`, which `for_each_object` needs. False if the program has none.
+bool find_libc();
+
+inline bool is_glibc() {
+  return &_r_debug != nullptr;
+}
 
 // Calls `visit` with each object, in the order of the search for symbols, until it returns false.
 template <typename Visit>
 void for_each_object(Visit visit) {
-  dl_iterate_phdr([](dl_phdr_info* object, size_t /*size*/,
-                     void* context) { return (*static_cast<Visit*>(context))(*object) ? 0 : 1; },
-                  &visit);
+  libc.dl_iterate_phdr([](dl_phdr_info* object, size_t /*size*/,
+                          void* context) { return (*static_cast<Visit*>(context))(*object) ? 0 : 1; },
+                       &visit);
 }
 
 inline std::span<const Elf64_Phdr> segments_of(const dl_phdr_info& object) {
