@@ -9,7 +9,7 @@
 namespace nearwire::cli {
 namespace {
 
-// CLI11 hides what has no group.
+// The visible subcommands. In CLI11, an empty group marks a command or an option as hidden.
 std::vector<const CLI::App*> commands_of(const CLI::App& parent) {
   return parent.get_subcommands([](const CLI::App* command) { return !command->get_group().empty(); });
 }

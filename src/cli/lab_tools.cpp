@@ -1,5 +1,5 @@
-// Lists nearwire-lab's commands in the help and the manual. bin/nearwire sends them there before they get
-// here.
+// Lists nearwire-lab's commands in the help and the manual page. They never run here, since bin/nearwire
+// executes nearwire-lab's program for them.
 #include "launch/lab_tools.hpp"
 
 #include <fmt/format.h>

@@ -31,7 +31,7 @@ Row row_of(std::string name, std::string vms, const json& totals, std::string bu
           std::move(notes)};
 }
 
-// `ports` are in order.
+// Adds a note for each run of consecutive numbers in `ports`, which must be sorted.
 void note_ports(const std::vector<int>& ports, std::vector<std::string>& notes) {
   for (size_t first = 0, last = 0; first < ports.size(); first = ++last) {
     while (last + 1 < ports.size() && ports[last + 1] == ports[last] + 1) ++last;
@@ -51,7 +51,7 @@ std::string notes_on(const json& host) {
   return fmt::format("{}", fmt::join(notes, ", "));
 }
 
-// The largest first.
+// A table of the reasons for which local bytes used TCP, with the most bytes first.
 std::string reasons_text(const json& reasons) {
   std::multimap<double, Row, std::greater<>> ranked;
   for (const agent::CauseText& cause : agent::kCauses) {

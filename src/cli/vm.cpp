@@ -26,7 +26,8 @@ std::string without_prefix(const std::string& text) {
   return address.text();
 }
 
-// An address that is not there is no error, since a VM may be registered before its links are up.
+// Fills in the namespace's addresses if none were given. A given address that the namespace lacks gets only a
+// warning, since a VM may be registered before its links are up.
 void settle_addresses(control::VmSpec& vm) {
   for (std::string& address : vm.addresses) address = without_prefix(address);
   const base::Descriptor netns = sockets::open_netns(vm.netns);
@@ -99,7 +100,7 @@ CLI::App* add_hook(CLI::App& vm, const char* name, const char* description, Opti
   return hook;
 }
 
-// Returns --netns, which the others need.
+// Adds the options that describe a VM. Returns --netns, without which the others are refused.
 CLI::Option* add_description(CLI::App& hook, control::VmSpec& vm) {
   CLI::Option* netns = hook.add_option("--netns", vm.netns, "Its network namespace, such as /run/netns/NAME");
   hook.add_option("--address", vm.addresses, "Its IPv4 and IPv6 addresses (default: those of its links)")

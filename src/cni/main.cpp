@@ -15,7 +15,7 @@ namespace {
 
 using nlohmann::json;
 
-// Those whose results list their addresses as "ips".
+// The versions of CNI in which a result lists its addresses under "ips".
 constexpr std::array kVersions{"0.3.0", "0.3.1", "0.4.0", "1.0.0", "1.1.0"};
 
 // The specification's error codes. From 100 on they are a plugin's own.
@@ -46,7 +46,7 @@ const json& previous_result(const json& configuration) {
   return configuration["prevResult"];
 }
 
-// Leaves out those of interfaces on the host's side.
+// The container's addresses. A result may also list addresses of interfaces on the host's side.
 std::vector<std::string> addresses_in(const json& result) {
   std::vector<std::string> addresses;
   for (const json& ip : result.value("ips", json::array())) {
@@ -106,7 +106,8 @@ class Network {
     });
   }
 
-  // Its link goes next, so a partner that is still connected would wait for ever.
+  // The runtime deletes the container's link next, and no FIN can get out after that. So the connections that
+  // other VMs still have to it are reset.
   void remove(const std::string& attachment) const {
     attempt(false, [&] {
       control::Enrolments enrolments(state_folder_);

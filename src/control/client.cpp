@@ -16,6 +16,8 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
+constexpr char kHowToStart[] = "start one with `systemctl start nearwire` or `nearwire agent`";
+
 // Returns nothing if the agent is not listening, or went away or fell silent before it had answered.
 std::optional<std::string> exchange(const std::filesystem::path& path, const std::string& request,
                                     Clock::time_point deadline) {
@@ -44,8 +46,7 @@ std::optional<std::string> exchange(const std::filesystem::path& path, const std
 
 Client Client::if_running(const std::filesystem::path& state_folder) {
   if (!has_running_agent(state_folder)) {
-    base::fail("no agent is running in {}: start one with `nearwire agent`, or a lab with `nearwire lab up`",
-               state_folder.native());
+    base::fail("no agent is running in {}: {}", state_folder.native(), kHowToStart);
   }
   return Client(state_folder, std::chrono::seconds(5));
 }
@@ -64,7 +65,7 @@ nlohmann::json Client::call(const std::string& command, nlohmann::json arguments
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(2));
   } while (Clock::now() < deadline);
-  base::fail("no agent answers at {}: start one with `nearwire agent`", path.native());
+  base::fail("no agent answers at {}: {}", path.native(), kHowToStart);
 }
 
 uint64_t Client::add(const VmSpec& vm) const {

@@ -68,7 +68,8 @@ void Enrolments::erase_if(const std::function<bool(const Enrolment&)>& chosen) {
   });
 }
 
-// A runtime that was killed never says that its container has gone, and may give out the address again.
+// Removes dead containers that have the name or an address of `vm`. They are left behind by a runtime that
+// was killed before it could report their end.
 void Enrolments::clear_leftovers(const VmSpec& vm) {
   for (const Enrolment& old : std::vector(all_)) {
     const bool shares_address =
@@ -80,7 +81,7 @@ void Enrolments::clear_leftovers(const VmSpec& vm) {
   }
 }
 
-// The agent would take a VM with a name that it knows for a restart of the other.
+// Names must differ, since the agent takes a second VM of the same name for a restart of the first.
 std::string Enrolments::free_name(const std::string& wanted) const {
   std::set<std::string> taken;
   for (const Enrolment& each : all_) taken.insert(each.vm.name);

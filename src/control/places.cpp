@@ -25,7 +25,7 @@ std::vector<std::filesystem::path> state_folders() {
   if (!std::filesystem::exists(hosts)) return {kMachineStateFolder};
   std::vector<std::filesystem::path> folders;
   for (const auto& host : std::filesystem::directory_iterator(hosts)) {
-    // The socket is missing for a moment whenever one worker follows another.
+    // A running agent has no socket for a moment while its worker is being replaced.
     if (std::filesystem::exists(host.path() / kSocketName) || has_running_agent(host.path()))
       folders.push_back(host.path());
   }

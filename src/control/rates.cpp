@@ -76,7 +76,7 @@ json rates_between(const Sample& before, const Sample& after) {
     const auto owner = owners.find({tenants[from], remote});
     Traffic& pair = pairs[{from, owner != owners.end() ? owner->second : remote.text()}];
     pair.shm_connections += now.at("path") == "shm" ? 1 : 0;
-    // One that was not seen before may be old, and have arrived with its VM.
+    // A connection that the first sample lacks may have migrated here with its VM, so its bytes may be old.
     const auto earlier = by_cookie.find(now.at("cookie"));
     if (earlier == by_cookie.end()) continue;
     if (earlier->second->at("pid") == now.at("pid"))

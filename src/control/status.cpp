@@ -20,7 +20,8 @@ void add_to(json& sums, const json& figures) {
 
 }  // namespace
 
-// The programs' own count leaves out other programs, and the kernel's misses a moment at each migration.
+// There are two counts, and each can be too low. The library counts only the programs under Nearwire. The
+// kernel's count covers every program, but misses the bytes sent just around a migration.
 uint64_t all_tcp_bytes(const json& totals) {
   uint64_t by_kernel = 0;
   for (const char* part : {"local_tcp_bytes", "remote_tcp_bytes", "unseen_tcp_bytes"})
@@ -81,7 +82,10 @@ json combined_connections(const std::vector<std::filesystem::path>& state_folder
     if (host.contains("error"))
       base::fail("cannot tell where {} is: {}", *unseen.begin(), host.at("error").get<std::string>());
   }
-  base::fail("no VM named {} is registered", *unseen.begin());
+  base::fail(
+      "no VM named {} is registered: a container needs the runtime nearwire-runc or nearwire-crun, and a "
+      "namespace needs `nearwire vm add`",
+      *unseen.begin());
 }
 
 }  // namespace nearwire::control

@@ -20,7 +20,7 @@
 namespace nearwire::doctor {
 namespace {
 
-constexpr std::pair kOldestKernel{5, 14};  // SO_NETNS_COOKIE, SO_BUF_LOCK
+constexpr std::pair kOldestKernel{5, 15};  // the first with SO_BUF_LOCK
 constexpr uint64_t kEnoughDescriptors = 16384;
 constexpr uint64_t kEnoughMappings = 32768;
 
