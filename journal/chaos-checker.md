@@ -318,12 +318,12 @@ not repeat the old failures exactly.
 | 9273 | 16 MiB | 10,800 | 421 GB | 1.85 s | 0.05 GB; 100% |
 | 9404 | 256 MiB | 10,788 | 400 GB | 1.54 s | 80 GB; 99.9% |
 
-The usual 16 MiB is nearly always spent, which leaves the rule for bulk almost nothing to judge. The runs of [64 hosts](../docs/scale.md#the-whole-fleet-on-one-machine),
+The usual 16 MiB is nearly always spent, which leaves the rule for bulk almost nothing to judge. The runs of [64 hosts](scale.md#the-whole-fleet-on-one-machine),
 for which the 512 KiB had been excused, also kept it.
 
 ## The soaks before 0.2.0
 
-Each seed ran once, on a KVM guest with 8 AMD EPYC cores. [The last runs](../docs/reliability.md#the-soak) have the commands. No byte was wrong in any.
+Each seed ran once, on a KVM guest with 8 AMD EPYC cores. [The manual](../docs/reliability.md#the-soaks) has the commands. No byte was wrong in any.
 
 | Commit | Seed | Run | Bytes checked | Worst crash to error | Breaches |
 |---|---|---|---|---|---|

@@ -31,3 +31,14 @@ We expected to find the guest's locks, since many threads share one epoll set. T
 
 Rings remove TCP's work, and each request still wakes one or more threads on idle cores. In Go most of those wake-ups are the runtime's own, between goroutines. No
 change to the front end can reach them, short of running the program on fewer cores.
+
+## Go at the end of this work
+
+Requests per CPU-second over plain TCP's, each the median of three rounds of `nearwire bench go --load 40` or `grpc`, with Go 1.19 and 64 callers.
+
+| Protocol | At peak | At 40% of TCP's peak |
+|---|---|---|
+| RPC with length-prefixed frames | 3.2 | 1.5 |
+| `net/rpc` | 1.8 | 1.4 |
+| `net/http` | 1.6 | 1.2 |
+| Unary gRPC | 1.1 | 1.1 |

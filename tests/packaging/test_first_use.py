@@ -1,4 +1,4 @@
-"""A fresh Debian goes from the package to two unchanged containers on rings, by the manual's own commands."""
+"""The README's commands take a fresh Debian to two containers on rings, and the manual explains a third."""
 
 import re
 import shutil
@@ -10,7 +10,7 @@ from images import write_image
 from real_host import run
 from test_systemd import Machine
 
-MANUAL = Path(__file__).parents[2] / "docs/containers.md"
+SOURCE = Path(__file__).parents[2]
 # Stands in for the image of that name, which would need a registry.
 REDIS = "docker.io/library/redis:latest"
 # A test may not be allowed to raise its limits, and has no controllers to give to a nested systemd.
@@ -19,7 +19,7 @@ SETTINGS = """
 default_ulimits = ["nofile=1024:4096", "nproc=4096:4096"]
 cgroups = "disabled"
 [engine]
-runtime_supports_nocgroup = ["nearwire-crun"]
+runtime_supports_nocgroup = ["nearwire-crun", "crun"]
 """
 
 
@@ -31,23 +31,36 @@ def write_redis_image(folder):
     return write_image(folder / "redis.tar", REDIS, (folder / "layer.tar").read_bytes(), settings)
 
 
-def test_three_commands(package, folder):
-    commands = re.search(r"```sh\n(.*?)```", MANUAL.read_text(), re.DOTALL)[1].splitlines()
-    assert len(commands) == 3
+def check_third_container(machine, client_command):
+    """It is a second client, started without Nearwire's runtime."""
+    plain = client_command.replace("--runtime /usr/bin/nearwire-crun ", "")
+    machine.shell(plain.replace("--name client", "--name third"))
+    reason = "peer is on another host, or is not registered"
+    assert f"`{reason}`" in (SOURCE / "docs/operations.md").read_text()
+    wait_until(lambda: machine.shell("nearwire ss db").stdout.count(reason) == 50, "its 50 connections")
+    assert "third" not in machine.shell("nearwire vm list").stdout
+    assert "needs the runtime" in machine.shell("nearwire ss third", check=False).stderr
+
+
+def test_the_readmes_first_commands(package, folder):
+    commands = re.search(r"```sh\n(.*?)```", (SOURCE / "README.md").read_text(), re.DOTALL)[1].splitlines()
+    build, install, server, client, status = [command.removeprefix("sudo ") for command in commands]
+    assert build == "make deb"  # which `package` stands in for
     root = folder / "root"
     make_debian(root, package, "podman", "iptables")
-    (root / "nearwire.deb").rename(root / package.name)
+    (root / "build").mkdir()
+    (root / "nearwire.deb").rename(root / "build" / package.name)
     shutil.copy(write_redis_image(folder), root)
     (root / "etc/apt/apt.conf.d/quiet").write_text('APT::Get::Assume-Yes "1";APT::Install-Recommends "0";')
     with Machine(root, "--capability=all", "--system-call-filter=@keyring bpf") as machine:
-        install, *containers = [command.removeprefix("sudo ") for command in commands]
         machine.shell(install)
         (root / "etc/containers/containers.conf").write_text(SETTINGS)
         machine.shell("podman load --input /redis.tar")
-        for command in containers:
-            machine.shell(command)
+        machine.shell(server)
+        machine.shell(client)
         wait_until(lambda: machine.shell("nearwire ss db client").stdout.count(" shm ") == 100, "100 ends")
         machine.wait_for_ring_traffic()
-        print(machine.shell("nearwire status; nearwire vm list").stdout)
-        # The client would end by itself without its server, in the middle of its removal.
-        machine.shell("podman rm --force --time 0 client; podman rm --force --time 0 db")
+        print(machine.shell(status).stdout)
+        check_third_container(machine, client)
+        # A client would end by itself without its server, in the middle of its removal.
+        machine.shell("podman rm --force --time 0 third client; podman rm --force --time 0 db")
