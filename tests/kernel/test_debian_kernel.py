@@ -8,9 +8,6 @@ from harness import PYTHON
 
 TESTS = Path(__file__).resolve().parents[1]
 SETTINGS = ["NEARWIRE_SHARDS=4", "NEARWIRE_HANG_SECONDS=300"]
-# These cases need a reader of over 32 MB/s, since a slower stream is never held for its ring.
-TOO_FAST = ["Reading.WaitAllFindsItsWayBackToTheRing", "FlowControl.ABulkStreamComesBackToItsRing"]
-SETTINGS += ["NEARWIRE_CASES=*:-" + ":".join(TOO_FAST)]
 SELECTIONS = {
     "smoke": [TESTS / "kernel/smoke.py"],
     "cases": [TESTS / "differential/test_cases.py", "-k", "rings and not raw_front_end"],

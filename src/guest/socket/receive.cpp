@@ -228,6 +228,11 @@ class Reception {
     return false;
   }
 
+  void begin_waiting() {
+    if (!waited_) deadline_ = Deadline(socket_.options.receive_timeout);
+    waited_ = true;
+  }
+
   // False if the call is over.
   bool wait_for_ring() {
     channel::Ring& ring = socket_.incoming(*slot_);
@@ -237,8 +242,7 @@ class Reception {
       return tail.written() != seen_ || !tail.open() || ring.tcp_sent.load() != taken_ + 1 ||
              socket_.slot.load() != slot_ || socket_.kernel_news.is_set();
     };
-    if (!waited_) deadline_ = Deadline(socket_.options.receive_timeout);
-    waited_ = true;
+    begin_waiting();
     for (Spinner spinner(&deadline_); !has_news();) {
       if (spinner.again()) continue;
       if (signal_is_held()) return end_with(interrupted(deadline_));
@@ -253,7 +257,6 @@ class Reception {
   // A read stops there. The urgent data may be older than the slot.
   [[nodiscard]] bool is_at_urgent_mark() const { return queued_bytes(descriptor(), SIOCATMARK) != 0; }
 
-  // MSG_WAITALL in the kernel would keep the ring shut, and end with the reader behind its writer again.
   long take_queued(size_t queued) {
     span_ = 0;
     const long result = make(transfer_.kernel_step(descriptor(), queued, MSG_DONTWAIT).call);
@@ -278,8 +281,12 @@ class Reception {
         return kNothingAtHand;
     }
     const bool is_on_rings = slot_ != nullptr && socket_.is(State::kRing);
+    size_t limit = SIZE_MAX;
+    // MSG_WAITALL in the kernel would keep the ring shut, and hide the reader's progress from a writer that
+    // is held for it. So the call takes what is there, or waits for one byte.
     if (wait_all_ && !peek_ && is_on_rings && transfer_.takes_flags) {
       if (const size_t queued = queued_bytes(descriptor(), FIONREAD); queued > 0) return take_queued(queued);
+      if (may_block()) begin_waiting(), limit = 1;
     }
     int more_flags = 0;
     if (is_on_rings && may_block() && socket_.kernel_news.is_set() && !refresh_kernel_news())
@@ -289,7 +296,7 @@ class Reception {
       if (signal_is_held()) return -EINTR;
       more_flags = MSG_DONTWAIT;
     }
-    const Transfer::KernelStep step = transfer_.kernel_step(descriptor(), SIZE_MAX, more_flags);
+    const Transfer::KernelStep step = transfer_.kernel_step(descriptor(), limit, more_flags);
     span_ = more_flags == 0 ? step.span : 0;
     const long result = front::block(step.call);
     if (result == kRestart && waited_) return interrupted(deadline_);
@@ -361,7 +368,7 @@ class Reception {
   const bool peek_;
   const bool wait_all_;
   bool stopped_ = false;           // the destination took less than it was offered
-  bool waited_ = false;            // on the ring, so `deadline_` runs
+  bool waited_ = false;            // `deadline_` runs
   bool has_emptied_ = false;       // the saved bytes or a spent ring, so a transition is due
   bool has_heard_kernel_ = false;  // in this call
   bool has_judged_end_ = false;

@@ -19,6 +19,8 @@ namespace {
 
 // A peer that keeps changing the ring's words cannot keep a write from reaching TCP.
 constexpr int kMostRetries = 16;
+// A record that finds no room in the pool is halved, down to about this size.
+constexpr uint32_t kLeastPiece = 4096;
 
 class Transmission {
  public:
@@ -81,16 +83,22 @@ class Transmission {
     if (socket_.is(State::kRing) && !socket_.out.tcp.known) open_outgoing(socket_);
     if (!ring_may_open()) return turn_to_kernel();
     Next next = try_ring();
-    const bool spills = next == Next::kWriteKernel;
-    if (spills) {
-      if (!pool_is_low_) note_rest_of_burst(socket_, transfer_.left());
-      widen_send_buffer(socket_, transfer_.left());
-      next = turn_to_kernel();
-    }
+    if (next == Next::kWriteKernel) next = spill();
     if (next == Next::kReturn && transfer_.done > 0) hold_before_next_write();
-    if (spills && by_tcp_ > 0 && stall_at(socket_) == 0) note_spill(socket_);
     return next;
   }
+
+  Next spill() {
+    if (!pool_is_low_) note_rest_of_burst(socket_, transfer_.left());
+    widen_send_buffer(socket_, transfer_.left());
+    begin_spill(socket_, still_to_write());
+    const Next next = turn_to_kernel();
+    end_spill(socket_);
+    return next;
+  }
+
+  // What the call has left, if it is sure to write all of it.
+  [[nodiscard]] size_t still_to_write() const { return may_block() ? transfer_.left() : 0; }
 
   [[nodiscard]] bool ring_may_open() const {
     return socket_.is(State::kRing) && socket_.out.tcp.known && socket_.out.tcp.calls == 0 &&
@@ -117,22 +125,21 @@ class Transmission {
       if (was_open && !fill_ring())
         return transfer_.left() == 0 || failure_ != 0 ? Next::kReturn : Next::kWriteKernel;
       if (transfer_.done != before) retries = 0;
-      const uint32_t unread = ring.unread();
-      if (may_be_held() &&
-          (is_throttled(socket_) || begin_hold(socket_, may_block() ? transfer_.left() : 0))) {
+      if (may_be_held() && (review_hold(socket_) || begin_hold(socket_, still_to_write()))) {
         if (may_block()) return Next::kWaitForRoom;
         failure_ = -EAGAIN;
         was_refused_ = true;
         return Next::kReturn;
       }
-      if (ring.open(socket_.out.tcp.bytes) == was_open && ring.unread() == unread) break;
+      // The reader may have made room meanwhile.
+      if (ring.open(socket_.out.tcp.bytes) == was_open && (!was_open || ring.unread() == unread_)) break;
     }
     return Next::kWriteKernel;
   }
 
   void hold_before_next_write() {
     const channel::Writer& ring = socket_.out.ring;
-    if (stall_at(socket_) != 0) return;
+    if (stall_at(socket_) != 0 && review_hold(socket_)) return;
     if (pool_is_low_ || ring.unread() > socket_.out.limit / 3 * 2 || !ring.open(socket_.out.tcp.bytes))
       begin_hold(socket_, 0);
   }
@@ -140,7 +147,7 @@ class Transmission {
   // How much the next record may have. It is 0 if the ring is as good as full.
   [[nodiscard]] uint32_t record_size() const {
     const uint32_t limit = socket_.out.limit;
-    const uint32_t room = limit - std::min(limit, socket_.out.ring.unread());
+    const uint32_t room = limit - std::min(limit, unread_);
     // Bytes that have left their pipe must fit in the kernel's queue, in case the ring closes on them.
     const uint32_t most =
         std::min(transfer_.consumes ? socket_.options.sure_room : limit, channel::kMaxRecordBytes);
@@ -153,9 +160,14 @@ class Transmission {
     channel::Writer& ring = socket_.out.ring;
     socket_.pacing.burst_blocks = 0;
     while (transfer_.left() > 0) {
-      const uint32_t wanted = record_size();
+      unread_ = ring.unread();
+      uint32_t wanted = record_size();
       if (wanted == 0) return true;
       channel::Writer::Draft draft = ring.reserve(wanted);
+      while (draft.bytes == nullptr && wanted >= 2 * kLeastPiece - sizeof(channel::RecordHeader)) {
+        wanted = (wanted - sizeof(channel::RecordHeader)) / 2;
+        draft = ring.reserve(wanted);
+      }
       pool_is_low_ = draft.bytes == nullptr || is_near_end_of_pool(*socket_.mapping->shared, draft.extent);
       if (draft.bytes == nullptr) {
         note_empty_pool(socket_, transfer_.left());
@@ -360,6 +372,7 @@ class Transmission {
   Call call_{};                    // the kernel call that has been announced
   size_t span_ = 0;                // the most that it can send
   size_t by_tcp_ = 0;              // sent, and not yet counted as traffic
+  uint32_t unread_ = 0;            // in the ring, when the call last looked for room there
   long failure_ = 0;
   bool has_looked_ = false;        // at the ring
   bool looked_writable_ = false;   // the socket was not held when it first did

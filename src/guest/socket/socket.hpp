@@ -54,18 +54,30 @@ struct alignas(64) Sending {
   uint16_t slot_index;
 };
 
+// A time for which a writer waits for its reader. See pacing.hpp. It begins under the sending turn, and any
+// thread that finds its time up renews or ends it.
+struct Hold {
+  Atomic<int64_t> until;           // 0 if there is none. Negated once it has failed
+  Atomic<uint32_t> reader_was_at;  // the reader's progress when it began, or was last renewed
+  Atomic<uint32_t> patience;       // in nanoseconds: how long it lasts from then
+};
+
 // See pacing.hpp. Under the sending turn.
 struct Pacing {
-  Atomic<int64_t> held_until;  // when the writer stops waiting for its reader, or 0 if it is not waiting
-  int64_t measured_at;         // when `level` was last brought up to date
-  uint32_t measured_bytes;     // what had been written by then, on both paths
-  uint32_t level;              // bytes written lately
-  uint32_t reader_was_at;      // the reader's progress at the last spill, or at the start of the hold
-  uint32_t ring_was_at;        // the bytes written to rings by the last spill
-  uint32_t tcp_was_at;         // the bytes given to TCP by the last hold that failed
+  mutable Hold hold;
+  int64_t measured_at;      // when `level` was last brought up to date
+  uint32_t measured_bytes;  // what had been written by then, on both paths
+  uint32_t level;           // bytes written lately
+  uint32_t
+      reader_was_at;      // the reader's progress when it was last left behind. No hold begins until it moves
+  uint32_t ring_was_at;   // the bytes written to rings by the last spill
+  uint32_t tcp_was_at;    // the bytes given to TCP by the last hold that failed
   uint32_t burst_end;     // where a ring's worth of bytes on TCP ends, from when the pool was found empty
   uint16_t burst_blocks;  // the pool's size then, or 0 if it has had room since
   uint8_t failures;       // of holds, in a row
+  bool ring_was_shut;     // when the last hold began
+  bool kernel_was_full;   // after the last write
+  bool is_saturated;      // the stream has kept the kernel's buffers full while its reader was reading
 };
 
 // See offers.hpp. Calls on TCP update the counts with no lock, since a lost count does no harm.

@@ -27,17 +27,23 @@ std::jthread reader_of(int socket, size_t piece, std::atomic<size_t>& total,
 }
 
 // The same for zeros, which it does not check, so that it is fast.
-std::jthread sink_of(int socket, size_t piece) {
+std::jthread sink_of(int socket, size_t piece, std::chrono::milliseconds pause = 0ms, int flags = 0) {
   return std::jthread([=] {
     std::string bytes(piece, 0);
-    while (TEMP_FAILURE_RETRY(read(socket, bytes.data(), piece)) > 0) {
-    }
+    while (TEMP_FAILURE_RETRY(recv(socket, bytes.data(), piece, flags)) > 0)
+      std::this_thread::sleep_for(pause);
   });
 }
 
 void write_zeros(int socket, size_t total) {
   const std::string zeros(128 << 10, 0);
   for (size_t sent = 0; sent < total; sent += zeros.size()) put_at_once(socket, zeros);
+}
+
+void write_zeros_as_event_loop(int socket, size_t total) {
+  const std::string zeros(16 << 10, 0);
+  for (size_t sent = 0; sent < total && mask(socket, kOut, -1) == kOut;)
+    sent += must(send(socket, zeros.data(), zeros.size(), MSG_DONTWAIT), "send");
 }
 
 long times_asleep() {
@@ -114,22 +120,45 @@ HUGE_CASE(FlowControl, AReaderThatStopsAfterBulkLeavesTcpsRoom) {
     });
     write_zeros(a, 32 << 20);
   }
-  const size_t written = fill(a);
-  EXPECT_GT(written, 2'000'000U);
-  EXPECT_TAKES(b, pattern(written));
+  constexpr size_t kRoom = 2'100'000;
+  for (size_t sent = 0; sent < kRoom;) {
+    ASSERT_EQ(mask(a, kOut, 5000), kOut) << "after " << sent << " bytes";
+    const std::string piece = pattern(std::min<size_t>(kRoom - sent, 64 << 10), sent);
+    sent += must(send(a, piece.data(), piece.size(), MSG_DONTWAIT), "send");
+  }
+  EXPECT_TAKES(b, pattern(kRoom));
 }
 
-// The reader is the slower, so the stream spills at first.
-HUGE_CASE(FlowControl, ABulkStreamComesBackToItsRing) {
-  const std::jthread reader = sink_of(b, 4096);
+// The reader is the slower, so the stream spills at first. Then three quarters of `stretch` bytes in a row
+// must take the ring.
+void expect_return_to_ring(int socket, void (*write)(int, size_t), size_t stretch) {
   const auto most_went_by_ring = [&] {
     const uint64_t before = ring_bytes_written();
-    write_zeros(a, 32 << 20);
-    return ring_bytes_written() - before > 24 << 20;
+    write(socket, stretch);
+    return ring_bytes_written() - before > stretch / 4 * 3;
   };
-  if (run.state == State::kRings) EXPECT_TRUE(eventually(most_went_by_ring));
-  if (run.state != State::kRings) EXPECT_FALSE(most_went_by_ring());
-  shutdown(a, SHUT_WR);
+  const int tries = run.state == State::kRings ? 8 : 1;
+  bool has_returned = false;
+  for (int i = 0; i < tries && !has_returned; ++i) has_returned = most_went_by_ring();
+  EXPECT_EQ(has_returned, run.state == State::kRings);
+  shutdown(socket, SHUT_WR);
+}
+
+HUGE_CASE(FlowControl, ABulkStreamComesBackToItsRing) {
+  const std::jthread reader = sink_of(b, 4096);
+  expect_return_to_ring(a, write_zeros, 32 << 20);
+}
+
+// It reads 16 MB/s at most.
+HUGE_CASE(FlowControl, ABulkStreamComesBackForASlowReader) {
+  const std::jthread reader = sink_of(b, 128 << 10, 8ms);
+  expect_return_to_ring(a, write_zeros_as_event_loop, 8 << 20);
+}
+
+// As one does that shares its core with others.
+HUGE_CASE(FlowControl, ABulkStreamComesBackForAReaderThatStalls) {
+  const std::jthread reader = sink_of(b, 2 << 20, 40ms, MSG_WAITALL);
+  expect_return_to_ring(a, write_zeros, 16 << 20);
 }
 
 // The kernel doubles each size. Half as much again allows for its rounding to whole packets.
