@@ -321,6 +321,8 @@ constexpr Rule rule_for(long number) {
       return {When::kNotSandboxed, ask_about_cores};
     case SYS_rt_sigaction:
       return {When::kAlways, change_signal_action};
+    case SYS_rt_sigtimedwait:
+      return {When::kNotSandboxed, wait_for_signal};
     case SYS_execve:
     case SYS_execveat:
       return {When::kAlways, replace_program};

@@ -14,7 +14,9 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/auxv.h>
+#include <sys/epoll.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/wait.h>
@@ -238,6 +240,88 @@ static void real_time_signals_keep_their_order(void) {
   EXPECT(write(ends[1], "x", 1) == 1 && pthread_join(thread, NULL) == 0 && arrivals == 1000 && !out_of_order);
 }
 
+enum { kNumbers = 12, kQueued = 400 };
+static volatile int next_values[kNumbers];
+
+static void note_value(int signal, siginfo_t* info, void* context) {
+  (void)context;
+  out_of_order |= info->si_value.sival_int != next_values[signal - SIGRTMIN];
+  next_values[signal - SIGRTMIN] = next_values[signal - SIGRTMIN] + 1;
+  arrivals = arrivals + 1;
+}
+
+// Blocks some real-time signals, and queues the values from 0 up for each. Returns the mask from before.
+static sigset_t queue_signals(int numbers, int values) {
+  struct sigaction action = {.sa_sigaction = note_value, .sa_flags = SA_SIGINFO};
+  sigset_t before;
+  arrivals = 0;
+  for (int index = 0; index < numbers; ++index) sigaddset(&action.sa_mask, SIGRTMIN + index);
+  EXPECT(sigprocmask(SIG_BLOCK, &action.sa_mask, &before) == 0);
+  for (int index = 0; index < numbers; ++index) {
+    next_values[index] = 0;
+    EXPECT(sigaction(SIGRTMIN + index, &action, NULL) == 0);
+    for (int value = 0; value < values; ++value) {
+      siginfo_t info = {.si_code = SI_QUEUE};
+      info.si_value.sival_int = value;
+      EXPECT(syscall(SYS_rt_tgsigqueueinfo, syscall(SYS_getpid), syscall(SYS_gettid), SIGRTMIN + index,
+                     &info) == 0);
+    }
+  }
+  return before;
+}
+
+// Each wait lets one signal in.
+static void handle_queued_signals(int count, const sigset_t* mask) {
+  struct epoll_event event = {.events = EPOLLIN};
+  const int set = epoll_create1(0);
+  EXPECT(epoll_ctl(set, EPOLL_CTL_ADD, ends[0], &event) == 0);
+  for (const int last = arrivals + count; arrivals < last;)
+    EXPECT(epoll_pwait(set, &event, 1, 60000, mask) == -1 && errno == EINTR);
+  EXPECT(!out_of_order && close(set) == 0);
+}
+
+// Whether exactly these values of the first real-time signal are pending, in order.
+static int takes_values(int first, int end) {
+  const struct timespec at_once = {0, 0};
+  sigset_t wanted;
+  siginfo_t info;
+  sigemptyset(&wanted);
+  sigaddset(&wanted, SIGRTMIN);
+  while (sigtimedwait(&wanted, &info, &at_once) == SIGRTMIN) {
+    if (info.si_value.sival_int != first++) return 0;
+  }
+  return first == end;
+}
+
+static void many_queued_signals_keep_their_order(void) {
+  const sigset_t before = queue_signals(kNumbers, kQueued);
+  handle_queued_signals(kNumbers * kQueued, &before);
+  EXPECT(sigprocmask(SIG_SETMASK, &before, NULL) == 0 && arrivals == kNumbers * kQueued);
+}
+
+static void a_full_queue_loses_no_signal(void) {
+  const sigset_t before = queue_signals(1, 9);
+  struct rlimit limit;
+  EXPECT(getrlimit(RLIMIT_SIGPENDING, &limit) == 0);
+  EXPECT(setrlimit(RLIMIT_SIGPENDING, &(struct rlimit){0, limit.rlim_max}) == 0);
+  handle_queued_signals(7, &before);
+  EXPECT(takes_values(7, 9) && setrlimit(RLIMIT_SIGPENDING, &limit) == 0);
+  EXPECT(sigprocmask(SIG_SETMASK, &before, NULL) == 0 && arrivals == 7);
+}
+
+static void sigwait_and_the_next_program_get_the_other_signals(void) {
+  const sigset_t before = queue_signals(1, 30);
+  handle_queued_signals(10, &before);
+  EXPECT(takes_values(10, 30) && sigprocmask(SIG_SETMASK, &before, NULL) == 0 && arrivals == 10);
+  const pid_t child = fork();
+  if (child == 0) {
+    queue_signals(1, 30);
+    handle_queued_signals(10, &before);
+    execl(own_path, "again", "taking", NULL);
+  }
+  expect_seven(child);
+}
+
 static int ignores_faults(void) {
   return signal(SIGSEGV, SIG_DFL) == SIG_IGN && signal(SIGBUS, SIG_DFL) == SIG_DFL;
 }
@@ -301,6 +385,7 @@ enum { kCloneSpoilsPid = 0 };
 #define RUN(check) (check(), printf("%s\n", #check), fflush(stdout))
 
 int main(int count, char** arguments) {
+  if (count > 1 && strcmp(arguments[1], "taking") == 0) return takes_values(10, 30) ? 7 : 1;
   if (count > 1) return strcmp(arguments[1], "ignoring") != 0 || ignores_faults() ? 7 : 1;
   own_path = arguments[0];
   RUN(the_program_knows_itself);
@@ -312,6 +397,9 @@ int main(int count, char** arguments) {
     RUN(running_threads_can_be_cancelled);
     RUN(ended_threads_leave_nothing_behind);
     RUN(real_time_signals_keep_their_order);
+    RUN(many_queued_signals_keep_their_order);
+    RUN(a_full_queue_loses_no_signal);
+    RUN(sigwait_and_the_next_program_get_the_other_signals);
     RUN(ignored_signals_stay_ignored_across_exec);
     RUN(code_pages_can_be_dropped);
     RUN(a_bad_buffer_fails_after_a_context_ends);

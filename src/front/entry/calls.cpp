@@ -47,7 +47,6 @@ bool may_block(long number) {
     case SYS_waitid:
     case SYS_pause:
     case SYS_rt_sigsuspend:
-    case SYS_rt_sigtimedwait:
     case SYS_flock:
     case SYS_fsync:
     case SYS_fdatasync:

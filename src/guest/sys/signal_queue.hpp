@@ -2,78 +2,49 @@
 //
 // A held signal goes back to the kernel's queue, where it would come behind later ones of the same number. So
 // the thread keeps its details here, and what it queues is only a marked stand-in. From then on each arrival
-// of that number is exchanged for the oldest details that are kept, until the stand-in itself has come.
+// of that number is exchanged for the oldest details that are kept, until every stand-in has come. The true
+// order is always that of the kept details, followed by the kernel's queue without the stand-ins.
+//
+// There is one stand-in for each kept signal, so RLIMIT_SIGPENDING bounds what is kept.
 #pragma once
 
-#include <algorithm>
 #include <csignal>
 #include <cstdint>
 
 namespace nearwire::guest {
 
-// A signal handler may interrupt any of these functions, but only for another number.
+// Only its own thread uses it. A signal handler may interrupt any of these functions.
 class SignalQueue {
  public:
-  // Makes `info` the stand-in. If there is no room, it stays as it is and loses its place in the order.
-  void keep(siginfo_t& info) {
-    Details& details = details_of(info);
-    if (info.si_signo < kFirstRealTime || details.mark == kStandIn) return;
-    for (Entry& entry : entries_) {
-      if (int none = 0; !__atomic_compare_exchange_n(&entry.details.signal, &none, info.si_signo, false,
-                                                     __ATOMIC_RELAXED, __ATOMIC_RELAXED)) {
-        continue;
-      }
-      entry = {details, __atomic_add_fetch(&arrivals_, 1, __ATOMIC_RELAXED)};
-      details.mark = kStandIn;
-      return;
-    }
-  }
+  // For a signal of any number that has arrived too early. The caller has blocked it.
+  void queue_again(siginfo_t& info);
 
-  // Turns what has arrived into what the program's handler is to get.
-  void put_in_order(siginfo_t& info) {
-    if (info.si_signo < kFirstRealTime) return;
-    Details& arrived = details_of(info);
-    const auto age = [&](const Entry& entry) {
-      return entry.details.signal == info.si_signo ? entry.arrival : UINT64_MAX;
-    };
-    Entry& oldest = *std::ranges::min_element(entries_, {}, age);
-    if (age(oldest) != UINT64_MAX) {
-      std::swap(oldest.details, arrived);
-      oldest.arrival = __atomic_add_fetch(&arrivals_, 1, __ATOMIC_RELAXED);
-      if (oldest.details.mark == kStandIn) oldest.details.signal = 0;
-    }
-    arrived.mark = 0;
-  }
+  // Turns what has arrived into what the program is to get. False if it is to get nothing.
+  bool put_in_order(siginfo_t& info);
 
-  // The kernel has dropped the stand-ins of this signal.
-  void forget(int signal) {
-    for (Entry& entry : entries_) {
-      if (entry.details.signal == signal) entry.details.signal = 0;
-    }
-  }
+  // The signals of which some are kept, a bit each.
+  [[nodiscard]] uint64_t kept() const;
+
+  // Leaves the true signals in the kernel's queue, for when the guest will not see them arrive. One that is
+  // sent meanwhile may overtake them.
+  void return_to_kernel();
+
+  // The kernel has dropped this thread's stand-ins.
+  void clear();
+  // The kernel has dropped every thread's stand-ins of this signal, since it is now ignored.
+  static void forget_everywhere(int signal);
 
  private:
   static constexpr int kFirstRealTime = 32;
-  static constexpr uint32_t kStandIn = 0x6e77;
+  static constexpr int kRealTimeSignals = 33;
 
-  // The part of a siginfo_t that the kernel keeps.
-  struct [[gnu::may_alias]] Details {
-    int signal;  // 0 in an entry that is free
-    int error;
-    int code;
-    uint32_t mark;  // padding to everyone else
-    uint64_t fields[4];
-  };
+  struct Line;
 
-  struct Entry {
-    Details details;
-    uint64_t arrival;  // orders the entries
-  };
+  [[nodiscard]] Line* line_of(int signal) const;
+  bool keep(const siginfo_t& info);
 
-  static Details& details_of(siginfo_t& info) { return reinterpret_cast<Details&>(info); }
-
-  uint64_t arrivals_ = 0;
-  Entry entries_[6] = {};
+  // Each is mapped when it is first needed, and stays with the thread's record.
+  Line* lines_[kRealTimeSignals] = {};
 };
 
 }  // namespace nearwire::guest

@@ -96,8 +96,8 @@ void refuse_to_sleep(greg_t& next) {
 void hold(Thread& thread, siginfo_t* info, ucontext_t& context, bool interrupts_handler) {
   const int signal = info->si_signo;
   const uint64_t bit = signal_bit(signal);
-  thread.signals.queue.keep(*info);
-  queue_again(signal, info);
+  change_mask(SIG_BLOCK, bit);
+  thread.signals.queue.queue_again(*info);
   auto& blocked = context.uc_sigmask.__val[0];
   // One instruction each, because another signal may interrupt this handler.
   if (!interrupts_handler && (blocked & bit) == 0)
@@ -120,8 +120,8 @@ void end_holding(Thread& thread, int signal, ucontext_t& context) {
     thread.must_not_restart = false;
     thread.signals.came_under_wait_mask = false;
   } while (!__atomic_compare_exchange_n(&thread.held, &held, 0, false, __ATOMIC_RELAXED, __ATOMIC_RELAXED));
-  if (const uint64_t others = held & ~actions[signal].mask & ~signal_bit(signal))
-    change_mask(SIG_UNBLOCK, others);
+  const uint64_t own = (actions[signal].flags & SA_NODEFER) != 0 ? 0 : signal_bit(signal);
+  if (const uint64_t others = held & ~actions[signal].mask & ~own) change_mask(SIG_UNBLOCK, others);
 }
 
 void on_signal(int signal, siginfo_t* info, void* raw_context);
@@ -161,7 +161,7 @@ front::Handler sort_out(Thread& thread, siginfo_t* info, ucontext_t& context, bo
     if (faulted || handler == nullptr) act_by_default(signal, info, faulted);
   } else if (faulted || !thread.is_taken || front::is_delivering(context) ||
              (thread.note.descriptor == Note::kNone && thread.held == 0)) {
-    return reinterpret_cast<front::Handler>(handler);
+    if (thread.signals.queue.put_in_order(*info)) return reinterpret_cast<front::Handler>(handler);
   } else {
     hold(thread, info, context, interrupts_handler);
   }
@@ -178,7 +178,6 @@ void on_signal(int signal, siginfo_t* info, void* raw_context) {
   // The kernel may set up several handlers at once, and the last one runs first.
   const front::Handler handler = sort_out(thread, info, context, was_sorting || next == word(on_signal));
   if (handler != nullptr) {
-    thread.signals.queue.put_in_order(*info);
     if ((actions[signal].flags & SA_RESETHAND) != 0) {
       actions[signal].handler = nullptr;
       install(signal, actions[signal]);
@@ -226,6 +225,7 @@ void give_back_signals() {
   if (!taken_over) return;
   const Locked locked(lock);
   restore_fault_signals(front::this_thread());
+  front::this_thread().signals.queue.return_to_kernel();
   for (int signal = 1; signal <= kSignals; ++signal) {
     if ((handled & signal_bit(signal)) != 0 || reports_bad_memory(signal))
       set_kernels_action(signal, programs_action(signal));
@@ -251,9 +251,25 @@ long change_signal_action(const Call& call) {
     const Locked locked(lock);
     if (call.arg[2] != 0) old = programs_action(signal);
     if (call.arg[1] != 0) adopt_action(signal, wanted);
-    if (call.arg[1] != 0 && word(wanted.handler) == word(SIG_IGN)) thread.signals.queue.forget(signal);
+    if (call.arg[1] != 0 && word(wanted.handler) == word(SIG_IGN)) SignalQueue::forget_everywhere(signal);
   }
   return call.arg[2] == 0 || copy_from_outside(pointer<void>(call.arg[2]), &old, sizeof old) ? 0 : -EFAULT;
+}
+
+// A kept signal has a stand-in that is pending, so there is no need to sleep.
+long wait_for_signal(const Call& call) {
+  static constexpr timespec kAtOnce{};
+  Thread& thread = front::this_thread();
+  const uint64_t kept = thread.in_vfork ? 0 : thread.signals.queue.kept();
+  uint64_t wanted = 0;
+  if (kept == 0 || call.arg[3] != kMaskBytes ||
+      !copy_from_outside(&wanted, pointer<void>(call.arg[0]), sizeof wanted) || (wanted & kept) == 0)
+    return kPass;
+  siginfo_t info;
+  const long signal = sys(SYS_rt_sigtimedwait, &wanted, &info, &kAtOnce, kMaskBytes);
+  if (signal < 0 || !thread.signals.queue.put_in_order(info)) return kPass;
+  return call.arg[1] == 0 || copy_from_outside(pointer<void>(call.arg[1]), &info, sizeof info) ? signal
+                                                                                               : -EFAULT;
 }
 
 // exec keeps a signal ignored, but resets one that has a handler, as these two always have.
@@ -265,7 +281,9 @@ long execute_with_programs_signals(const Call& call) {
         apply(signal, actions[signal]);
     }
   };
-  restore_fault_signals(front::this_thread());
+  Thread& thread = front::this_thread();
+  restore_fault_signals(thread);
+  if (!thread.in_vfork) thread.signals.queue.return_to_kernel();
   for_ignored_faults(set_kernels_action);
   const long result = front::block(call);
   for_ignored_faults(install);
@@ -274,7 +292,7 @@ long execute_with_programs_signals(const Call& call) {
 
 void forget_parents_signals(Thread& thread, bool are_cleared) {
   lock.forget_holder();
-  thread.signals.queue = {};
+  thread.signals.queue.clear();
   if (are_cleared) wrap_every_handler();
 }
 
@@ -308,6 +326,16 @@ const Call& begin_delivery(Thread& thread) {
   signals.unblocking = __atomic_exchange_n(&signals.to_unblock, 0, __ATOMIC_RELAXED);
   return signals.delivery =
              call_of(SYS_rt_sigprocmask, SIG_UNBLOCK, &signals.unblocking, nullptr, kMaskBytes);
+}
+
+BlockingSignals::BlockingSignals(uint64_t signals) {
+  uint64_t old = 0;
+  change_mask(SIG_BLOCK, signals, &old);
+  added_ = signals & ~old;
+}
+
+BlockingSignals::~BlockingSignals() {
+  if (added_ != 0) change_mask(SIG_UNBLOCK, added_);
 }
 
 HoldingSignals::HoldingSignals(Thread& thread) : thread_(thread), outer_note_(thread.note.descriptor) {

@@ -40,6 +40,9 @@ bool signals_taken_over();
 // Stands in for rt_sigaction.
 long change_signal_action(const Call& call);
 
+// Stands in for rt_sigtimedwait.
+long wait_for_signal(const Call& call);
+
 // Makes an execve or execveat so that the next program inherits the dispositions that this one chose.
 long execute_with_programs_signals(const Call& call);
 
@@ -59,6 +62,18 @@ bool block_handled_signals(Thread& thread, uint64_t& old_mask);
 
 // Returns the system call that lets the held signals in. The thread may hold others again afterwards.
 const Call& begin_delivery(Thread& thread);
+
+// Blocks some signals for a while.
+class BlockingSignals {
+ public:
+  explicit BlockingSignals(uint64_t signals);
+  ~BlockingSignals();
+  BlockingSignals(const BlockingSignals&) = delete;
+  BlockingSignals& operator=(const BlockingSignals&) = delete;
+
+ private:
+  uint64_t added_;  // those that were not blocked before
+};
 
 // Gives the thread a note for a while, where the guest is called from outside the entry.
 class HoldingSignals {

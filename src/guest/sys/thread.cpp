@@ -30,6 +30,8 @@ Thread* renew(Thread& thread) {
   fresh.number = thread.number;
   fresh.spare_stack = thread.spare_stack;
   fresh.older = thread.older;
+  fresh.signals.queue = thread.signals.queue;
+  fresh.signals.queue.clear();
   return new (&thread) Thread(fresh);
 }
 

@@ -112,7 +112,7 @@ inline void owe_wakes(Thread& thread) {
 }
 
 // Returns a record with no note, or null if there is no memory. It is all zero, but for the number and the
-// spare stack that it had before. Records are never unmapped. A thread gives its own up as it exits, by
+// memory that it had before. Records are never unmapped. A thread gives its own up as it exits, by
 // clearing `is_taken`.
 Thread* take_thread();
 // In the child of a fork.
