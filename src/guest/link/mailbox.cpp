@@ -96,11 +96,6 @@ wire::SocketRecord& open_record(uint32_t index) {
   return socket_records.first[index];
 }
 
-bool has_uncounted_bytes() {
-  const wire::Totals owed = uncounted();
-  return owed.ring_bytes.load() + owed.tcp_bytes.load() > 0;
-}
-
 int share_mailbox() {
   if (mailbox_file >= 0) return mailbox_file;
   mailbox_file = make_private(sys(SYS_memfd_create, wire::kMailboxName, MFD_CLOEXEC | MFD_ALLOW_SEALING));

@@ -44,9 +44,6 @@ void add_tcp_bytes(size_t bytes);
 // Like `record_at`, but first makes room for the record, and tells the agent to read that far.
 wire::SocketRecord& open_record(uint32_t index);
 
-// Whether the process has written bytes that no agent has added to its own figures.
-bool has_uncounted_bytes();
-
 // Returns the mailbox's memfd, which is made if need be, or -1. A new one has no records, so it comes with
 // the notice kRecordsLost.
 int share_mailbox();

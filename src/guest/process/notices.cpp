@@ -83,9 +83,9 @@ void act_on(uint32_t notices) {
   if (has(Mailbox::kMessages | Mailbox::kHungUp | Mailbox::kAgentGone)) read_messages();
   // After the messages, which may say of the same address that it is far.
   if (has(Mailbox::kArrivals)) make_held_offers(Arrivals());
-  // The agent's successor gives out no slots in the process's channels until it has called. And a write that
-  // spanned a migration may be the last, with no later one to begin a session in which it is counted.
-  if (has(Mailbox::kHungUp) && (!live_mappings.empty() || has_uncounted_bytes())) begin_session();
+  // The agent's successor gives out no slots in the process's channels until it has called. And it counts the
+  // process's bytes only in a session, which a write on the direct path would never begin.
+  if (has(Mailbox::kHungUp)) begin_session();
   deliver_news();
 }
 
