@@ -9,13 +9,13 @@
 
 #include "base/error.hpp"
 #include "sockets/checksum.hpp"
+#include "sockets/datagrams.hpp"
 
 namespace nearwire::sockets {
 namespace {
 
 constexpr size_t kHeader = 8;
 constexpr size_t kLargestReply = 256;
-constexpr int kMostPerCall = 8192;
 
 }  // namespace
 
@@ -41,17 +41,11 @@ void EchoSocket::receive(const std::function<void(const Address&, std::string_vi
   const auto type = static_cast<char>(family_ == AF_INET ? ICMP_ECHOREPLY : ICMP6_ECHO_REPLY);
   const size_t skipped = family_ == AF_INET ? sizeof(iphdr) : 0;
   std::array<char, kLargestReply> bytes{};
-  for (int count = 0; count < kMostPerCall; ++count) {
-    sockaddr_storage source{};
-    socklen_t length = sizeof source;
-    const ssize_t size =
-        recvfrom(socket_.get(), bytes.data(), bytes.size(), 0, reinterpret_cast<sockaddr*>(&source), &length);
-    if (size < 0) return;
-    const std::string_view packet(bytes.data(), size);
+  receive_datagrams(socket_.get(), bytes, [&](std::string_view packet, const Endpoint& source) {
     // An error report quotes the echo too, but is of another type.
     if (packet.size() >= skipped + kHeader && packet[skipped] == type)
-      visit(Endpoint::from(source).address, packet.substr(skipped + kHeader));
-  }
+      visit(source.address, packet.substr(skipped + kHeader));
+  });
 }
 
 }  // namespace nearwire::sockets

@@ -5,12 +5,12 @@
 
 #include <cstring>
 
+#include "sockets/datagrams.hpp"
 #include "sockets/options.hpp"
 
 namespace nearwire::fleet {
 namespace {
 
-constexpr int kMostPerCall = 8192;
 // Holds an answer from every host at once, and the probes that wait for ARP in a partition.
 constexpr int kBufferBytes = 16 << 20;
 
@@ -67,14 +67,7 @@ void FleetSockets::echo(const Endpoint& host, Time now) const {
 
 void FleetSockets::receive(const std::function<void(std::string_view, const Endpoint&)>& visit) const {
   std::array<char, kLargestDatagram> bytes{};
-  for (int count = 0; count < kMostPerCall; ++count) {
-    sockaddr_storage source{};
-    socklen_t length = sizeof source;
-    const ssize_t size =
-        recvfrom(udp_.get(), bytes.data(), bytes.size(), 0, reinterpret_cast<sockaddr*>(&source), &length);
-    if (size < 0) return;
-    visit({bytes.data(), static_cast<size_t>(size)}, Endpoint::from(source));
-  }
+  sockets::receive_datagrams(udp_.get(), bytes, visit);
 }
 
 void FleetSockets::receive_echoes(const std::function<void(const Endpoint&, Time)>& visit) const {

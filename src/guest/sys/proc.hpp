@@ -22,12 +22,6 @@ inline bool is_alive(uint32_t process) {
   return alive;
 }
 
-// Living or not yet reaped.
-inline bool has_children() {
-  siginfo_t ended{};
-  return sys(SYS_waitid, P_ALL, 0, &ended, WEXITED | WNOHANG | WNOWAIT, nullptr) != -ECHILD;
-}
-
 // A short path under /proc, with a number in it.
 class NumberedPath {
  public:
