@@ -22,7 +22,7 @@ its stumbles.
 | `top` showed 19.7 MiB/s for the client and 0 B/s for its pair | The example's `redis-benchmark -l` reconnected several times a second, and a pair's rate covers only connections that last the interval. The example keeps its connections, and the manual states the rule again |
 | With the service stopped, the error advised starting an agent by hand, or a lab | It names `systemctl start nearwire` first |
 | Two pages and `doctor` said Linux 5.14, and the README 5.15 | `SO_BUF_LOCK` was reviewed in August 2021, after 5.14's merge window, so 5.15 is right. `doctor` had passed a kernel that is too old |
-| `nearwire/enabled=maybe` kept a container on TCP, and podman showed no warning | Podman hides a successful runtime's standard error. The manual lists the case |
+| `nearwire/enabled=maybe` kept a container on TCP, and `podman run` showed no warning | The warning is in `podman logs`. The manual lists the case, and points to the log |
 
 ## The cut
 

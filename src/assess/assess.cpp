@@ -38,7 +38,7 @@ void take_reading(const Place& place, sockets::TrafficReader& reader, Record& re
   record.unseen += traffic.unseen;
   for (const auto& connection : traffic.connections) {
     End& end = record.ends.try_emplace(connection.cookie, End{&place, connection, {}}).first->second;
-    // One that has been closed no longer leads to its program.
+    // A closed socket has no inode to find its program by, so the last record of it while open is kept.
     if (connection.inode != 0) end.latest = connection;
     end.sent += connection.recent;
   }

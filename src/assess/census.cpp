@@ -64,7 +64,7 @@ pid_t parent_of(const fs::path& process) {
   return 0;
 }
 
-// Empty if the process shares this one's.
+// The host name that a process sees. It is empty if that process is in this one's UTS namespace.
 std::string host_name_of(const fs::path& process) {
   if (inode_of(process / "ns/uts") == inode_of("/proc/self/ns/uts")) return "";
   const auto visit = [&]() -> std::string {
@@ -81,7 +81,7 @@ std::vector<Place> places_on_this_machine() {
   std::map<ino_t, std::string> mounted;
   for (const fs::path& path : entries_of("/run/netns")) {
     const std::string name = path.filename();
-    // Container runtimes mount theirs here too, under random names.
+    // Container runtimes also mount namespaces here, under random names that would tell an operator nothing.
     if (!name.starts_with("cni-") && !name.starts_with("netns-")) mounted[inode_of(path)] = name;
   }
   std::vector<Place> places;

@@ -24,11 +24,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Enrolment, holder, network, vm, 
 
 std::vector<Enrolment> read_enrolments(const std::filesystem::path& state_folder);
 
-// Whether its path still leads to its namespace.
+// Whether the VM's path still names the network namespace that was enrolled.
 bool is_alive(const Enrolment& enrolment);
 
-// Changes them, and tells the agent. One process at a time has this object. Each call makes its change to the
-// files first, and throws afterwards if the agent is not running or refuses.
+// Changes the enrolments, and tells the agent. The object holds a lock, so one process at a time has it. Each
+// call changes the files first, and throws afterwards if the agent is not running or refuses.
 class Enrolments {
  public:
   explicit Enrolments(std::filesystem::path state_folder);

@@ -8,11 +8,11 @@ namespace nearwire::control {
 
 inline constexpr char kMachineStateFolder[] = "/run/nearwire/agent";
 
-// Also true if the caller may not look.
+// Also true if the caller may not open the folder, so that its next step reports the lack of permission.
 bool has_running_agent(const std::filesystem::path& state_folder);
 
-// Those under /run/nearwire/labs/$NEARWIRE_LAB/hosts that have an agent or its control socket, in order, if
-// that lab is up. Otherwise the machine's own.
+// The state folders of the lab's hosts that have an agent, in order, if the lab $NEARWIRE_LAB is up.
+// Otherwise the machine's own state folder.
 std::vector<std::filesystem::path> state_folders();
 
 }  // namespace nearwire::control

@@ -15,7 +15,7 @@ inline constexpr int kVersion = 1;
 
 inline constexpr char kSocketName[] = "control.sock";
 
-// Of one VM, in an answer to `connections`.
+// The command `connections` lists at most this many for one VM.
 inline constexpr size_t kMostListedConnections = 32768;
 
 // How many VMs, and how many ports, the command `tcp` can keep on TCP.

@@ -61,7 +61,7 @@ json combined_connections(const std::vector<std::filesystem::path>& state_folder
   std::set<std::string> unseen(only_vms.begin(), only_vms.end());
   for (size_t i = 0; i < state_folders.size(); ++i) {
     const json& host = status.at("hosts").at(i);
-    // One request a VM keeps each of the agent's pauses short.
+    // The agent does nothing else while it answers, so each VM gets a short request of its own.
     for (const json& vm : host.value("vms", json::array())) {
       const std::string name = vm.at("name");
       if (!only_vms.empty() && std::ranges::count(only_vms, name) == 0) continue;

@@ -6,7 +6,8 @@
 namespace nearwire::runtime {
 namespace {
 
-// Those of runc(8) and crun(1) that come before the verb, or after one of the verbs that the wrapper acts on.
+// The options of runc(8) and crun(1) that take a value. Only those are listed that can come before the verb,
+// or after a verb that the wrapper acts on.
 bool takes_value(const std::string& name) {
   constexpr std::string_view kNames =
       " additional-gids apparmor b bundle c cap cgroup cgroup-manager config console-socket criu cwd e"

@@ -87,7 +87,7 @@ std::string Bundle::human_name(const std::string& id) const {
 std::string Bundle::tenant() const {
   if (is_in_pod()) return "kubernetes";
   if (!annotation(kTenant).empty()) return annotation(kTenant);
-  // The drop-in for services spells it the same, as host-%b.
+  // The systemd drop-in (packaging/nearwire.conf.in) gives the host this same tenant, as host-%b.
   std::string boot = base::read_file("/proc/sys/kernel/random/boot_id");
   std::erase_if(boot, [](unsigned char letter) { return std::isxdigit(letter) == 0; });
   return "host-" + boot;

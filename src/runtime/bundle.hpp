@@ -13,7 +13,8 @@ class Bundle {
  public:
   explicit Bundle(const std::filesystem::path& folder);
 
-  // What its annotation or variable asks for, if it has either. Throws unless that is true or false.
+  // Whether the container asks for Nearwire, by nearwire/enabled or NEARWIRE_ENABLED. It is empty if neither
+  // is set. Throws if the value is not true or false.
   [[nodiscard]] std::optional<bool> wish() const;
 
   // Rewrites the file, so that the container has Nearwire's files and starts its program through them.

@@ -159,7 +159,8 @@ nlohmann::json Lab::describe() const {
 void Lab::enter(Vm vm) const {
   running(vm);
   base::write_file(cgroup(vm.name()) / "cgroup.procs", "0");
-  // A crash or stop that this second look misses comes after the joining, and ends this process.
+  // The VM may have ended since the first check. If it ends after this one, this process is already in its
+  // cgroup and is killed with it.
   running(vm);
   base::check(setns(base::open_file(netns(vm.name()), O_RDONLY).get(), CLONE_NEWNET), "entering {}",
               vm.name());

@@ -31,7 +31,8 @@ struct Step {
 };
 static_assert(sizeof(Step) == 64);
 
-// What the steps point to. It follows the code's page, and they follow it.
+// The data that the steps' arguments point to. In the borrowed process's memory, the page of code comes
+// first, then this, and then the steps.
 struct Operands {
   sockaddr_un address;
   msghdr message;
