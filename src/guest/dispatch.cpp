@@ -363,10 +363,9 @@ bool intercepts_only_on_own_descriptors(long number) {
 
 long dispatch(const Call& call) {
   const Rule rule = rule_for(call.number);
-  if (!applies(rule.when, call)) return kPass;
-  const bool is_about_descriptors = rule.when <= When::kAnyDescriptors;
-  return is_about_descriptors && in_vfork_child(front::this_thread()) ? dispatch_in_vfork_child(call)
-                                                                      : rule.handle(call);
+  if (rule.when <= When::kAnyDescriptors && in_vfork_child(front::this_thread()))
+    return is_sandboxed() ? kPass : dispatch_in_vfork_child(call);
+  return applies(rule.when, call) ? rule.handle(call) : kPass;
 }
 
 // Libraries probe for seccomp with calls that must fail.

@@ -102,6 +102,29 @@ def test_a_program_under_nearwire_needs_no_agent(make_lab, way, remove_agent):
     assert server.finish().endswith("holding\nunread")
 
 
+# A fork gives the process its holder's mark, which the kernel drops whenever a copy of the socket is closed.
+PASS_TO_ITSELF = """
+def holders_marks():
+    return open(f"/proc/self/fdinfo/{connection.fileno()}").read().count(f" {1 << 62} ")
+os.wait() if os.fork() else os._exit(0)
+one, other = socket.socketpair()
+socket.send_fds(one, [b"x"], [connection.fileno()])
+copy = socket.recv_fds(other, 1, 1)[1][0]
+print(holders_marks(), os.read(copy, 2), connection.recv(2), os.read(copy, 1))
+os.close(copy)
+print(holders_marks(), connection.recv(9))
+"""
+
+
+@pytest.mark.parametrize("remove_agent", [lambda lab: None, pause_agent], ids=["handed-back", "wrapped"])
+def test_a_socket_that_a_process_passes_to_itself_is_a_duplicate(make_lab, remove_agent):
+    lab = make_lab(1, 2)
+    server = hold_unread(lab, PASS_TO_ITSELF)
+    remove_agent(lab)
+    go_on(server)
+    assert server.finish().endswith("1 b'un' b're' b'a'\n1 b'd'\n")
+
+
 def test_a_program_under_nearwire_gets_the_socket_as_it_is(make_lab):
     lab = make_lab(1, 2)
     heir = "import os; print(os.read(0, 6).decode(), os.fstat(0).st_atime_ns)"

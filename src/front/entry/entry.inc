@@ -220,9 +220,12 @@ symbol nearwire_enter_pass
   jmp *%rcx
 1:
   load_thread %r11
-  cmpb $0, THREAD_OWES_WAKES(%r11)
-  jne .Lflush
+  cmpw $0, THREAD_OWES_WAKES(%r11)
+  jne 2f
   jmp *%rcx
+2:
+  cmpb $0, THREAD_OWES_WAKES(%r11)
+  je nearwire_enter_slow  // the table does not describe a vfork child's descriptors
 .Lflush:
   begin_call $NOTE_NO_DESCRIPTOR
   jmp .Lflush_and_restart
@@ -345,8 +348,8 @@ symbol nearwire_enter_slow
   jmp .Lleave
 
 .Lnot_ours:
-  cmpb $0, THREAD_OWES_WAKES(%r11)
-  jne .Lflush_and_restart
+  cmpw $0, THREAD_OWES_WAKES(%r11)
+  jne .Ldetour
 .Lpass_with_frame:
   load rcx, FRAME_CALL_SITE
 .Lleave:

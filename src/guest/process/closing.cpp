@@ -67,11 +67,6 @@ Socket* unfollow_for_close(int descriptor) {
   return socket != nullptr && socket->kind == Kind::kSocket && socket->descriptor >= 0 ? socket : nullptr;
 }
 
-// Makes the call that closes it.
-long close_beside(Socket* remaining, const Call& call) {
-  return remaining != nullptr ? remaining->holders.close_duplicate(call, remaining->descriptor) : make(call);
-}
-
 bool has_another_thread() {
   for (const Thread* thread = newest_thread(); thread != nullptr; thread = thread->older) {
     if (thread != &front::this_thread() && thread->is_taken) return true;

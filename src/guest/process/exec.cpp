@@ -246,8 +246,7 @@ void adopt_bequests() {
   // What else came with those sockets may be a copy of one, or may watch them.
   for (int first = 0; first < end; first += kBlock) {
     for_each_open_in_block(first, [](int descriptor) {
-      if (file_at(descriptor) == nullptr)
-        is_socket(descriptor) ? adopt_duplicate(descriptor) : examine_foreign_file(descriptor);
+      if (file_at(descriptor) == nullptr && !adopt_duplicate(descriptor)) examine_foreign_file(descriptor);
     });
   }
 }

@@ -1,6 +1,7 @@
 #include "guest/process/following.hpp"
 
 #include "guest/link/session.hpp"
+#include "guest/process/cookie_index.hpp"
 #include "guest/process/hand_back.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
@@ -38,11 +39,18 @@ void count_short_call(File& file) {
   static_cast<Socket&>(file).note(Fact::kCloseIsPutOff);
 }
 
+// A socket that the program closed during a call may have been passed back since, and have a new record.
+Socket* passed_back(File& file) {
+  const Holders* holders = file.kind == Kind::kSocket ? &static_cast<Socket&>(file).holders : nullptr;
+  return holders != nullptr && holders->may_be_shared() ? socket_with_cookie(holders->cookie()) : nullptr;
+}
+
 // With process_lock, which the last user needs.
 void release_locked(File& file) {
-  if (int kept = file.descriptor; kept >= 0) {
+  if (const int kept = file.descriptor; kept >= 0) {
     finish(file);
-    close_private(kept);
+    set_file_at(kept, nullptr);
+    close_beside(passed_back(file), call_of(SYS_close, kept));
   }
   const Kind kind = file.kind;
   if (kind == Kind::kEpoll) return free_epoll_set(as_set(file));
@@ -74,6 +82,7 @@ void unfollow(int descriptor, bool is_open) {
     while (file_at(other) != file) ++other;
     return set_descriptor(*file, other);
   }
+  if (file->kind == Kind::kSocket) remove_from_cookie_index(static_cast<Socket&>(*file));
   count_short_call(*file);
   // The kernel keeps a file open for a call under way. The guest's may take several steps, and need a
   // descriptor.
@@ -109,16 +118,8 @@ void follow_duplicate(File& file, int descriptor) {
   set_file_at(descriptor, &file);
 }
 
-Socket* socket_with_cookie(uint64_t cookie, int likely) {
-  const auto has_it = [cookie](const Socket& socket) {
-    return socket.kind == Kind::kSocket && socket.descriptor_count > 0 && socket.holders.cookie() == cookie;
-  };
-  if (cookie == 0) return nullptr;
-  if (Socket* socket = socket_at(likely); socket != nullptr && has_it(*socket)) return socket;
-  for (Socket& socket : sockets) {
-    if (has_it(socket)) return &socket;
-  }
-  return nullptr;
+long close_beside(Socket* remaining, const Call& call) {
+  return remaining != nullptr ? remaining->holders.close_duplicate(call, remaining->descriptor) : make(call);
 }
 
 bool may_follow_descriptors() {
@@ -135,6 +136,7 @@ Socket* follow_socket(int descriptor, uint64_t cookie, Holders::Start start) {
       may_follow_descriptors() && make_room_in_table(descriptor) ? new_socket(cookie, start) : nullptr;
   if (socket == nullptr) return nullptr;
   follow(*socket, Kind::kSocket, descriptor);
+  add_to_cookie_index(*socket);
   advance(*socket, Event::kOpen);
   return socket;
 }

@@ -28,8 +28,9 @@ void follow(File& file, File::Kind kind, int descriptor);
 Socket* follow_socket(int descriptor, uint64_t cookie, Holders::Start start);
 // If the table has no room for it, a socket stays on TCP and is owed a hand-back (hand_back.hpp).
 void follow_duplicate(File& file, int descriptor);
-// The open socket with this SO_COOKIE, or null. It is found quickest if it is at the `likely` descriptor.
-Socket* socket_with_cookie(uint64_t cookie, int likely);
+// Makes a call that closes a descriptor. Unless it is null, `remaining` is the socket behind it, which the
+// process will still hold.
+long close_beside(Socket* remaining, const Call& call);
 // Before the descriptor is closed, or, if `is_open` is false, on finding that it was.
 void unfollow(int descriptor, bool is_open);
 void unfollow_everywhere(const File& file);

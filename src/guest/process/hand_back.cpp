@@ -82,7 +82,7 @@ Outcome submit(int descriptor, const Request& request, HandBackPatience& patienc
                                  .number = static_cast<uint32_t>(__builtin_ia32_rdtsc())};
     const Rebuilding rebuilding = Rebuilding::ask(descriptor, message.number);
     const int error = ask(agent, message, descriptor, file, patience);
-    outcome = rebuilding.await_outcome(patience);
+    outcome = rebuilding.await_outcome();
     if (outcome != Rebuilding::kUntouched) return 0;
     remove_lasting_marks(descriptor, wire::kAskedMark);
     return error != 0 ? error : kNoAnswer;
@@ -116,7 +116,7 @@ Outcome submit_in_child(int descriptor, const Request& request, HandBackPatience
   }
   if (WIFEXITED(status)) return static_cast<Outcome>(WEXITSTATUS(status));
   const auto asked = find_mark(descriptor, wire::kAskedMark);
-  return asked ? Rebuilding(descriptor, asked->number).await_outcome(patience) : Rebuilding::kUntouched;
+  return asked ? Rebuilding(descriptor, asked->number).await_outcome() : Rebuilding::kUntouched;
 }
 
 // A process that has never met an agent does not wait for one.

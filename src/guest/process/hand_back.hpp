@@ -2,7 +2,8 @@
 // error behind them, for code that can see neither.
 //
 // It is the last resort. A forked child reads the ring itself, and a program under Nearwire gets a parcel
-// (parcel.hpp). The thread that needs a hand-back waits with only that socket's turns, for 5 s at most.
+// (parcel.hpp). The thread that needs a hand-back waits with only that socket's turns: up to 5 s for
+// an agent to begin, and as long again for it to finish.
 #pragma once
 
 #include "guest/socket/rebuilding.hpp"

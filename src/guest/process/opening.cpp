@@ -5,6 +5,7 @@
 
 #include "guest/guest.hpp"
 #include "guest/link/session.hpp"
+#include "guest/process/cookie_index.hpp"
 #include "guest/process/following.hpp"
 #include "guest/process/notices.hpp"
 #include "guest/socket/joining.hpp"
@@ -52,6 +53,15 @@ uint8_t state_if_tcp(int descriptor) {
   int protocol = 0;
   const bool is_tcp = get_option(descriptor, SOL_SOCKET, SO_PROTOCOL, protocol) && protocol == IPPROTO_TCP;
   return is_tcp ? static_cast<uint8_t>(tcp_state(descriptor)) : 0;
+}
+
+// With process_lock. Null if the guest does not follow the socket yet.
+Socket* follow_if_known(int descriptor, uint64_t cookie) {
+  Socket* socket = socket_with_cookie(cookie);
+  if (socket == nullptr || socket_at(descriptor) == socket) return socket;
+  unfollow(descriptor, false);
+  follow_duplicate(*socket, descriptor);
+  return socket;
 }
 
 // Whether a result that is not negative is as a rule a descriptor.
@@ -158,11 +168,11 @@ Socket* adopt_socket(int descriptor, Origin origin) {
     return nullptr;
   }
   front::catch_all_calls();
+  const uint64_t cookie = cookie_of(descriptor);
   const Locked locked(process_lock);
-  if (state == kListening && socket_at(descriptor) != nullptr && socket_at(descriptor)->is(State::kListening))
-    return socket_at(descriptor);  // another thread that accepts has come first
+  if (Socket* known = follow_if_known(descriptor, cookie)) return known;
   Socket* socket =
-      follow_socket(descriptor, cookie_of(descriptor),
+      follow_socket(descriptor, cookie,
                     origin == Origin::kBequest ? Holders::Start::kBequeathed : Holders::Start::kFromOutside);
   if (socket == nullptr || state != kListening) return socket;
   load_read_options(*socket);
@@ -171,10 +181,10 @@ Socket* adopt_socket(int descriptor, Origin origin) {
   return socket;
 }
 
-void adopt_duplicate(int descriptor) {
+bool adopt_duplicate(int descriptor) {
   const uint64_t cookie = cookie_of(descriptor);
   const Locked locked(process_lock);
-  if (Socket* socket = socket_with_cookie(cookie, descriptor)) follow_duplicate(*socket, descriptor);
+  return follow_if_known(descriptor, cookie) != nullptr;
 }
 
 void examine_foreign_file(int descriptor) {

@@ -21,10 +21,10 @@ enum class Origin {
   kBequest,  // the last program's guest has left it to this one
   kOutside,  // its other holders may not run under Nearwire
 };
-// Follows a TCP socket. Null if it is none, or cannot be followed.
+// Follows a TCP socket, which the process may hold already. Null if it is none, or cannot be followed.
 Socket* adopt_socket(int descriptor, Origin origin);
-// Follows a descriptor if it is a copy of a socket that the guest follows already.
-void adopt_duplicate(int descriptor);
+// The same, but false unless the process holds it already.
+bool adopt_duplicate(int descriptor);
 // For any other kind of file from elsewhere. An epoll set or an io_uring can reach sockets unseen.
 void examine_foreign_file(int descriptor);
 

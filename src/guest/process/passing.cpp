@@ -115,9 +115,16 @@ void unwrap(int descriptor, bool closes_on_exec) {
   if (rights == nullptr) return;
   __builtin_memcpy(content, CMSG_DATA(rights), std::min(rights->cmsg_len - CMSG_LEN(0), sizeof content));
   sys(SYS_dup3, content[0], descriptor, closes_on_exec ? O_CLOEXEC : 0);
-  sys(SYS_close, content[0]);
-  Socket* socket = content[1] >= 0 ? adopt_socket(descriptor, Origin::kOutside) : nullptr;
-  socket != nullptr ? open_parcel(*socket, content[1]) : fail_visibly(descriptor);
+  // A process that holds the socket already has its own way to the bytes in the parcel.
+  const bool is_known = adopt_duplicate(descriptor);
+  {
+    const Locked locked(process_lock);
+    close_beside(is_known ? socket_at(descriptor) : nullptr, call_of(SYS_close, content[0]));
+  }
+  if (!is_known) {
+    Socket* socket = content[1] >= 0 ? adopt_socket(descriptor, Origin::kOutside) : nullptr;
+    socket != nullptr ? open_parcel(*socket, content[1]) : fail_visibly(descriptor);
+  }
   sys(SYS_close, content[1]);
 }
 
@@ -234,6 +241,7 @@ long receive_rights(const Call& call) {
   for (long index = 0; result >= 0 && index < (call.number == SYS_recvmsg ? 1 : result); ++index)
     for_each_passed(message_of(call, index),
                     [&](int descriptor, size_t /*offset*/) { adopt(descriptor, closes_on_exec); });
+  pay_hand_backs();
   return result;
 }
 

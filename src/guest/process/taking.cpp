@@ -94,8 +94,7 @@ long take_descriptor(const Call& call) {
     pay_hand_backs();
   }
   // This process may hold the socket already, and then it has all that it needs.
-  adopt_duplicate(descriptor);
-  if (socket_at(descriptor) != nullptr) return descriptor;
+  if (adopt_duplicate(descriptor)) return descriptor;
   Socket* socket = adopt_socket(descriptor, Origin::kOutside);
   if (socket == nullptr) examine_foreign_file(descriptor);
   if (socket == nullptr || socket->is(State::kListening) || get_unread_bytes(*socket, call))

@@ -1,10 +1,12 @@
 #include "guest/process/vfork.hpp"
 
 #include <fcntl.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 
 #include "guest/process/closing.hpp"
+#include "guest/process/cookie_index.hpp"
 #include "guest/process/following.hpp"
 #include "guest/process/hand_back.hpp"
 #include "guest/process/passing.hpp"
@@ -31,20 +33,92 @@ bool copies_descriptor(const Call& call) {
          (call.number == SYS_fcntl && (command == F_DUPFD || command == F_DUPFD_CLOEXEC));
 }
 
-bool uses_connection(long number) {
-  constexpr long kUses[] = {SYS_read,     SYS_readv,      SYS_recvfrom, SYS_recvmsg, SYS_recvmmsg,
-                            SYS_preadv2,  SYS_write,      SYS_writev,   SYS_sendto,  SYS_sendmsg,
-                            SYS_sendmmsg, SYS_pwritev2,   SYS_sendfile, SYS_splice,  SYS_connect,
-                            SYS_shutdown, SYS_setsockopt, SYS_fcntl};
-  return std::ranges::count(kUses, number) != 0;
+template <typename Visit>
+void for_each_polled(const Call& call, Visit visit) {
+  pollfd entry{};
+  for (uint32_t index = 0; index < static_cast<uint32_t>(call.arg[1]) &&
+                           copy(&entry, pointer<pollfd>(call.arg[0]) + index, sizeof entry);
+       ++index) {
+    visit(entry.fd);
+  }
 }
 
-// The guest will not see calls on the copy. If the copy replaces one of the guest's own descriptors, nothing
-// that needs those may be left for later.
+template <typename Visit>
+void for_each_selected(const Call& call, Visit visit) {
+  const int end = std::min(static_cast<int>(call.arg[0]), descriptor_limit());
+  for (const long set : {call.arg[1], call.arg[2], call.arg[3]}) {
+    uint8_t bits = 0;
+    for (int descriptor = 0;
+         set != 0 && descriptor < end && copy(&bits, pointer<uint8_t>(set) + descriptor / 8, 1);
+         ++descriptor) {
+      if ((bits >> descriptor % 8 & 1) != 0) visit(descriptor);
+    }
+  }
+}
+
+// Calls `visit` with each descriptor whose connection the call may read, write, change or ask about.
+template <typename Visit>
+void for_each_used(const Call& call, Visit visit) {
+  const auto command = static_cast<int>(call.arg[1]);
+  switch (call.number) {
+    case SYS_poll:
+    case SYS_ppoll:
+      return for_each_polled(call, visit);
+    case SYS_select:
+    case SYS_pselect6:
+      return for_each_selected(call, visit);
+    case SYS_sendfile:
+    case SYS_splice:
+      visit(call.arg[call.number == SYS_splice ? 2 : 1]);
+      return visit(call.arg[0]);
+    case SYS_fcntl:
+      return command == F_GETFD || command == F_SETFD ? void() : visit(call.arg[0]);
+    case SYS_ioctl:
+      return command == FIOCLEX || command == FIONCLEX ? void() : visit(call.arg[0]);
+    case SYS_read:
+    case SYS_readv:
+    case SYS_preadv2:
+    case SYS_recvfrom:
+    case SYS_recvmsg:
+    case SYS_recvmmsg:
+    case SYS_write:
+    case SYS_writev:
+    case SYS_pwritev2:
+    case SYS_sendto:
+    case SYS_sendmsg:
+    case SYS_sendmmsg:
+    case SYS_connect:
+    case SYS_shutdown:
+    case SYS_setsockopt:
+    case SYS_getsockopt:
+    case SYS_epoll_wait:
+    case SYS_epoll_pwait:
+    case SYS_epoll_pwait2:
+      return visit(call.arg[0]);
+    default:
+      return;
+  }
+}
+
+// The child makes its calls on the kernel's socket alone. For an epoll set, that goes for every socket that
+// it could watch.
+void before_use(long descriptor, HandBackPatience& patience) {
+  if (const SocketInUse used(static_cast<int>(descriptor)); used.get() != nullptr)
+    return hand_back(*used.get(), patience);
+  if (!is_a(File::Kind::kEpoll, descriptor)) return;
+  for (int other = 0; other < descriptor_limit(); ++other) {
+    const SocketInUse each(other);
+    if (each.get() != nullptr && each.get()->watches != nullptr) hand_back(*each.get(), patience);
+  }
+}
+
+// The copy has no word in the table, so from now on the entry must ask whose each call is. If the copy
+// replaces one of the guest's own descriptors, nothing that needs those may be left for later.
 void before_copy(const Call& call) {
   const auto from = static_cast<int>(call.arg[0]);
   if (is_a(File::Kind::kEpoll, from)) lend_set_in_vfork_child(as_set(*file_at(from)));
   if (is_a(File::Kind::kSocket, from)) {
+    nearwire_wakes_may_be_owed = true;
     const SocketInUse copied(from);
     if (copied.get() != nullptr) lock_and_end_rings(*copied.get(), Cause::kChoice);
   }
@@ -66,7 +140,7 @@ SocketInUse::SocketInUse(int descriptor) {
   const uint64_t cookie = cookie_of(descriptor);
   {
     const Locked locked(process_lock);
-    socket_ = socket_with_cookie(cookie, descriptor);
+    socket_ = socket_with_cookie(cookie);
     if (socket_ == nullptr) return;
     socket_->users.fetch_add(1);
     thread.vfork_loan.file = socket_;
@@ -108,15 +182,10 @@ long dispatch_in_vfork_child(const Call& call) {
     raise_descriptor_limit(static_cast<int>(result));
     return result;
   }
-  if (call.number == SYS_fcntl && (call.arg[1] == F_GETFD || call.arg[1] == F_SETFD)) return kPass;
-  if (uses_connection(call.number) && is_a(File::Kind::kSocket, first)) {
-    HandBackPatience patience;
-    if (const SocketInUse used(first); used.get() != nullptr) hand_back(*used.get(), patience);
-  } else if (call.number == SYS_sendmsg || call.number == SYS_sendmmsg) {
-    const CatchingFaults catching(front::this_thread());
-    return send_rights(call);
-  }
-  return kPass;
+  const CatchingFaults catching(front::this_thread());
+  HandBackPatience patience;
+  for_each_used(call, [&](long descriptor) { before_use(descriptor, patience); });
+  return call.number == SYS_sendmsg || call.number == SYS_sendmmsg ? send_rights(call) : kPass;
 }
 
 void end_vfork_loan(Thread& thread) {

@@ -88,8 +88,6 @@ bool Holders::confirm_alone(int descriptor) {
   const wire::MarkField first = found == Census::kUnknown ? wire::kOutsideMark : wire::kUnreadMark;
   remove_lasting_marks(descriptor, wire::mark_fields(first, wire::kAbandonedMark));
   vouch(descriptor);  // for a process that takes it
-  // A copy that was passed to this process has a record of its own, and closing it has removed the mark.
-  if (is_marked_) is_marked_ = set_process_mark(descriptor, wire::kHolderMark);
   was_shared_ = was_ever_shared();
   alone_at_ = children.load();
   is_outside_ = is_searched_ = false;

@@ -67,14 +67,12 @@ Rebuilding Rebuilding::ask(int descriptor, uint32_t request) {
 }
 
 // The agent stamps the socket and then looks for the mark. This removes the mark and then looks at the stamp.
-Rebuilding::Outcome Rebuilding::await_outcome(HandBackPatience& patience) const {
+Rebuilding::Outcome Rebuilding::await_outcome() const {
   remove_lasting_marks(descriptor_, wire::kWantedMark);
   long stamp = stamp_on(descriptor_);
-  while (stamp != stamp_before_ && wire::phase_of(stamp) == wire::Phase::kBusy) {
-    patience.extend();
-    if (!patience.nap()) break;
+  HandBackPatience patience;
+  while (stamp != stamp_before_ && wire::phase_of(stamp) == wire::Phase::kBusy && patience.nap())
     stamp = stamp_on(descriptor_);
-  }
   if (stamp == stamp_before_ || wire::phase_of(stamp) == wire::Phase::kDropped) return kUntouched;
   if (wire::phase_of(stamp) == wire::Phase::kDone) return kDone;
   if (wire::phase_of(stamp) == wire::Phase::kBusy) set_lasting_mark(descriptor_, wire::kAbandonedMark);

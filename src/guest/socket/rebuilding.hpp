@@ -5,7 +5,6 @@
 #pragma once
 
 #include <cstdint>
-#include <utility>
 
 #include "protocol/wire/positions.hpp"
 
@@ -26,14 +25,11 @@ void fail_visibly(int descriptor);
 // spends none.
 class HandBackPatience {
  public:
-  explicit HandBackPatience(int seconds = wire::kHandBackPatienceSeconds)
-      : naps_left_(naps_in(seconds)), withheld_(naps_in(wire::kHandBackPatienceSeconds) - naps_left_) {}
+  explicit HandBackPatience(int seconds = wire::kHandBackPatienceSeconds) : naps_left_(naps_in(seconds)) {}
 
   // Each is false once the time is used up.
   bool nap();
   bool await_input(long descriptor);
-  // Makes a brief patience a whole one, for when giving up would drop the connection.
-  void extend() { naps_left_ += std::exchange(withheld_, 0); }
 
  private:
   static constexpr int kNapMilliseconds = 5;
@@ -41,7 +37,6 @@ class HandBackPatience {
   static constexpr int naps_in(int seconds) { return seconds * 1000 / kNapMilliseconds * 9 / 10; }
 
   int naps_left_;
-  int withheld_;
 };
 
 // One request. It needs the turn.
@@ -59,8 +54,9 @@ class Rebuilding {
   // For a request that another holder made.
   Rebuilding(int descriptor, long stamp_before) : descriptor_(descriptor), stamp_before_(stamp_before) {}
 
-  // Withdraws the request. If an agent has begun, waits for it or its successor to finish.
-  [[nodiscard]] Outcome await_outcome(HandBackPatience& patience) const;
+  // Withdraws the request. If an agent has begun, waits for it or its successor to finish. Giving up
+  // then drops the connection, so this wait has a whole patience of its own.
+  [[nodiscard]] Outcome await_outcome() const;
 
  private:
   int descriptor_;

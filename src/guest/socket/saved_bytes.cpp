@@ -29,8 +29,7 @@ SavedBytes::Turn::Turn(SavedBytes* saved, int descriptor) : descriptor_(saved !=
   saved->unread_ = saved->unread_now(descriptor);
   // The holder that asked for a hand-back has died, or it would have removed the mark within its turn.
   if (const auto asked = find_mark(descriptor, wire::kAskedMark)) {
-    HandBackPatience patience;
-    if (Rebuilding(descriptor, asked->number).await_outcome(patience) != Rebuilding::kUntouched)
+    if (Rebuilding(descriptor, asked->number).await_outcome() != Rebuilding::kUntouched)
       saved->consume(saved->unread_, descriptor);
     remove_lasting_marks(descriptor, wire::kAskedMark);
   }

@@ -102,7 +102,8 @@ struct alignas(64) Thread {
   Birth births[3];  // a vfork child may make children of its own
 };
 
-// False until some thread has owed a wake-up, so that most processes' calls need not find their record.
+// False until some thread has owed a wake-up, or the child of a vfork has copied a socket. So most processes'
+// calls need not find their record.
 extern "C" [[gnu::visibility("hidden")]] bool nearwire_wakes_may_be_owed;
 
 // Has `flush_wakes` called before the thread's next call that may block.

@@ -231,6 +231,50 @@ CASE(Child, ThatStandsByWhileAProgramReadsLeavesItsParentTheEdge) {
   child.go();
 }
 
+// What `call` returns in the child of a vfork.
+long in_vfork_child(const std::function<long()>& call) {
+  static volatile long result;
+  const pid_t child = vfork();
+  if (child == 0) {
+    result = call();
+    _exit(0);
+  }
+  EXPECT_EQ(exit_status(child), 0);
+  return result;
+}
+
+HEAVY_CASE(VforkChild, SeesUnreadBytesInEveryWay) {
+  const int epoll = epoll_create1(EPOLL_CLOEXEC);
+  epoll_event event{EPOLLIN, {}};
+  must(epoll_ctl(epoll, EPOLL_CTL_ADD, b, &event), "epoll_ctl");
+  const std::function<long()> looks[] = {
+      [&] { return mask(b, kIn) == kIn; },
+      [&] { return ioctl_value(b, FIONREAD) == 5; },
+      [&] { return epoll_wait(epoll, &event, 1, 0); },
+      [&] {
+        fd_set readable{};
+        FD_SET(b, &readable);
+        timeval no_time{};
+        return select(b + 1, &readable, nullptr, nullptr, &no_time);
+      },
+      [&] { return mask(dup(b), kIn) == kIn; },
+      [&] { return recv(dup(dup(b)), scratch, 9, MSG_PEEK | MSG_DONTWAIT) == 5; },
+  };
+  for (const auto& look : looks) {
+    warm_up(a, b);
+    put_at_once(a, "hello");
+    EXPECT_EQ(in_vfork_child(look), 1) << "in way " << &look - looks;
+    EXPECT_TAKES(b, "hello");
+  }
+}
+
+CASE(VforkChild, ReadsACopyInOrder) {
+  put(a, "one two");
+  EXPECT_EQ(in_vfork_child([&] { return read(dup2(b, 70), scratch, 4); }), 4);
+  EXPECT_EQ(std::string_view(scratch, 4), "one ");
+  EXPECT_TAKES(b, "two");
+}
+
 CASE(Child, WhoseProgramReadsEverythingLeavesItsParentACleanClose) {
   const Bystander child([&] { execl(ECHO_PROGRAM, "echo", std::to_string(b).c_str(), "6", nullptr); });
   put(a, "unread");
