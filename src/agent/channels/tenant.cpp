@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 
 #include "agent/channels/lease.hpp"
+#include "agent/repair/hand_back.hpp"
 
 namespace nearwire::agent {
 namespace {
@@ -32,15 +33,24 @@ void with_loan(const Lender& lender, const Tenant& tenant, Use use) {
   end_loan(tenant);
 }
 
-// The reader may have drained its ring and put the program's value back just before this took effect. So this
-// undoes its own change then, and never one that someone else made.
+// A reader that has saved its ring's bytes leaves the slot, and counts them down in a mark on the socket.
+bool has_read_everything(int socket, const Tenant& reader) {
+  return (reader.state->load() & Tenancy::kDrained) != 0 ||
+         (sockets::has_mark(socket, wire::kUnreadMark, 0) &&
+          !sockets::has_mark(socket, wire::kUnreadMark, 1));
+}
+
+// The reader may have read its last byte and put the program's value back just before this took effect. So
+// this undoes its own change then, and never one that someone else made.
 template <typename Value, typename Equal>
 void hold_option(int socket, int name, const Value& held, Equal equal, const Tenant& reader) {
   Value before{};
   socklen_t size = sizeof before;
-  if (getsockopt(socket, SOL_SOCKET, name, &before, &size) != 0 || equal(before, held)) return;
+  if (getsockopt(socket, SOL_SOCKET, name, &before, &size) != 0 || equal(before, held) ||
+      has_read_everything(socket, reader))
+    return;
   setsockopt(socket, SOL_SOCKET, name, &held, sizeof held);
-  if ((reader.state->load() & Tenancy::kDrained) != 0) setsockopt(socket, SOL_SOCKET, name, &before, size);
+  if (has_read_everything(socket, reader)) setsockopt(socket, SOL_SOCKET, name, &before, size);
 }
 
 bool same_linger(const linger& one, const linger& other) {
