@@ -1,7 +1,8 @@
 find_package(GTest REQUIRED)
 
 add_executable(agent_test scripted_guest.cpp adoption_test.cpp backlog_test.cpp budget_test.cpp pairing_test.cpp
-                          recovery_test.cpp sealing_test.cpp settings_test.cpp)
+                          recovery_test.cpp sealing_test.cpp settings_test.cpp
+                          ${PROJECT_SOURCE_DIR}/tools/lab/hypervisor/copy.cpp)
 target_compile_definitions(agent_test PRIVATE SAMPLE_CONFIG="${PROJECT_SOURCE_DIR}/src/agent/agent.toml")
 target_link_libraries(agent_test PRIVATE nearwire_agent nearwire_lab GTest::gtest_main)
 add_dependencies(agent_test nearwire)

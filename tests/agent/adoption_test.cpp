@@ -4,7 +4,9 @@
 
 #include <csignal>
 
+#include "agent/channels/channel_file.hpp"
 #include "agent/vms/process.hpp"
+#include "lab/hypervisor/copy.hpp"
 #include "protocol/channel/host.hpp"
 #include "two_guests.hpp"
 
@@ -70,6 +72,40 @@ TEST_F(Adoption, ADepartureSealsTheChannelsOfAGuestThatHasNotCalled) {
   host.agent.depart("vm0");
   EXPECT_TRUE(seat(connection.client).sealed() && seat(connection.server).sealed());
   EXPECT_TRUE(resets_on_close(connection.client) && guest.bell_rang());
+}
+
+TEST_F(Adoption, AGuestWhoseBellCouldNotBeBorrowedIsPagedOnceItHasCalled) {
+  const int bell = guest.mailbox->bell_descriptor.exchange(-1);
+  host.replace_worker(SIGKILL);
+  guest.mailbox->bell_descriptor.store(bell);
+  guest.call_successor();
+  grow();
+  ASSERT_FALSE(guest.bell_rang());
+  host.agent.depart("vm0");
+  EXPECT_TRUE(guest.bell_rang());
+}
+
+// The guest can read a Grant long after its agent has died, and so after a departure has been confirmed.
+TEST_F(Adoption, AChannelThatWasStillInItsGrantIsFitToMigrate) {
+  const Connection second = host.connect(0, 0);
+  for (const auto* socket : {&second.client, &second.server}) guest.offer(*socket, wire::Offer::kWithinVm, 1);
+  ASSERT_TRUE(eventually([&] { return figure("channels") == 2; }));
+  host.replace_worker(SIGKILL);
+  host.agent.depart("vm0");
+  wire::Grant grant{};
+  std::vector<base::Descriptor> files;
+  ASSERT_GT(base::receive_message(guest.session.get(), std::as_writable_bytes(std::span(&grant, 1)), files),
+            0);
+  EXPECT_NO_THROW(lab::require_sealed(files.at(0).get(), "the channel"));
+}
+
+TEST_F(Adoption, AnEnabledChannelIsNotFitToMigrate) {
+  const agent::Process self(getpid());
+  const auto listed = self.memfds();
+  const auto found = std::ranges::find_if(
+      listed, [](const auto& each) { return agent::ChannelName::parse(each.name).has_value(); });
+  ASSERT_NE(found, listed.end());
+  EXPECT_THROW(lab::require_sealed(self.open(*found).get(), "the channel"), std::runtime_error);
 }
 
 TEST_F(Adoption, NewConnectionsShareTheAdoptedChannel) {

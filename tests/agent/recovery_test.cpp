@@ -5,7 +5,7 @@
 #include <csignal>
 #include <fstream>
 
-#include "agent/channels/channel_file.hpp"
+#include "agent/channels/sweep.hpp"
 #include "base/files.hpp"
 #include "two_guests.hpp"
 
@@ -120,6 +120,27 @@ TEST_F(Recovery, AChannelOfAnotherLayoutStopsADeparture) {
   EXPECT_THROW(host.agent.depart("vm0"), std::runtime_error);
   foreign.reset();
   EXPECT_NO_THROW(host.agent.depart("vm0"));
+}
+
+TEST_F(Recovery, AChannelThatIsLeftToAChildInTheMiddleOfASweepIsFound) {
+  const agent::ChannelName name{channel::kLayoutVersion, 1, {getpid(), getpid()}, {}, 0};
+  auto memory = agent::map_file<channel::Channel>(agent::make_channel_memfd(name).get());
+  asio::io_context loop;
+  const agent::Errands closings(loop);
+  const agent::LeaseSigner signer(agent::LeaseSigner::make_key());
+  const agent::Residents before_fork(agent::locate(getpid())->netns, agent::ProcessListing());
+  const agent::Survey stale = survey(before_fork, 0, closings);
+  const pid_t child = fork();
+  while (child == 0) pause();
+  memory.reset();
+
+  EXPECT_NE(sweep(stale, {}, signer), agent::Swept::kClean);
+  EXPECT_TRUE(std::ranges::any_of(survey(before_fork, 0, closings).guests, [&](const auto& guest) {
+    return guest.process->pid() == child &&
+           std::ranges::count(guest.channels, name.id, [](auto& each) { return each.name.id; }) == 1;
+  }));
+  kill(child, SIGKILL);
+  waitpid(child, nullptr, 0);
 }
 
 TEST_F(Recovery, AdjustmentsSurvive) {

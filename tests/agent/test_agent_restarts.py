@@ -1,7 +1,10 @@
 """Rings run on while the agent is killed, reloaded or missing, and a departure still seals them all."""
 
+import ctypes
+import errno
 import os
 import signal
+import struct
 import subprocess
 from pathlib import Path
 
@@ -9,6 +12,14 @@ import pytest
 from agent_helpers import ECHO_PEER, PORT, channels_of, host0, start_echo, wait_for_path
 from harness import NEARWIRE, PYTHON, Process, wait_until
 from unread import HOLD_UNREAD, SEND_UNREAD, leave_unread
+
+# It has no other thread that could act on a notice.
+ECHO_ALONE = f"""
+import socket
+peer = socket.create_server(("", {PORT})).accept()[0]
+while data := peer.recv(65536):
+    peer.sendall(data)
+"""
 
 
 def replace_worker(lab):
@@ -21,7 +32,19 @@ def reload_agent(lab):
     lab.cli("agent", "reload")
 
 
-def replace_both_processes(lab):
+def forbid_pidfd_getfd():
+    """Installs a seccomp filter like that of systemd-nspawn."""
+    load_number, jump_if_equal, give_back = 0x20, 0x15, 0x06
+    pidfd_getfd, fail, allow = 438, 0x50000 | errno.EPERM, 0x7FFF0000
+    steps = [(load_number, 0, 0, 0), (jump_if_equal, 0, 1, pidfd_getfd)]
+    steps += [(give_back, 0, 0, fail), (give_back, 0, 0, allow)]
+    program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+    set_seccomp, mode_filter = 22, 2
+    header = struct.pack("HP", len(steps), ctypes.addressof(program))
+    assert ctypes.CDLL(None).prctl(set_seccomp, mode_filter, header) == 0
+
+
+def replace_both_processes(lab, **options):
     status = host0(lab)
     command = Path(f"/proc/{status['pid']}/cmdline").read_text().split("\0")[1:-1]
     group = Path(f"/proc/{status['pid']}/cgroup").read_text().split("0::")[1].strip()
@@ -29,7 +52,8 @@ def replace_both_processes(lab):
     with open(f"/proc/{status['pid']}/ns/net") as netns:
         os.kill(status["pid"], signal.SIGKILL)
         enter = f"echo $$ > {tree}{group}/cgroup.procs && exec nsenter --net=/dev/stdin \"$@\""
-        Process(["sh", "-c", enter, "sh", NEARWIRE, *command], stdin=netns).wait_for_output("agent_ready")
+        agent = Process(["sh", "-c", enter, "sh", NEARWIRE, *command], stdin=netns, **options)
+        agent.wait_for_output("agent_ready")
 
 
 @pytest.mark.parametrize("disturb", [replace_worker, reload_agent, replace_both_processes])
@@ -74,3 +98,19 @@ def test_the_death_of_a_program_that_never_met_the_new_worker_ends_its_channel(l
     reader.kill()
     wait_until(lambda: host0(lab)["channels"] == 0, "the channel to end")
     assert "reset" in writer.finish()
+
+
+def test_a_seal_leaves_no_reader_asleep_whose_bell_the_agent_cannot_borrow(lab):
+    lab.serve("vm1", PORT, PYTHON, "-c", ECHO_ALONE)
+    client = lab.start("vm0", PYTHON, ECHO_PEER, PORT, lab.addr("vm1"), stdin=subprocess.PIPE)
+    wait_for_path(lab, "vm0", "shm")
+    server = wait_for_path(lab, "vm1", "shm")["pid"]
+    os.kill(client.pid, signal.SIGSTOP)
+    wait_until(lambda: "poll" in Path(f"/proc/{server}/wchan").read_text(), "a sleep on the bells")
+    replace_both_processes(lab, preexec_fn=forbid_pidfd_getfd)
+    lab.cli("agent", "drain")
+    os.kill(client.pid, signal.SIGCONT)
+    wait_for_path(lab, "vm0", "tcp")
+    lab.cli("agent", "undrain")
+    wait_for_path(lab, "vm0", "shm")
+    client.finish()

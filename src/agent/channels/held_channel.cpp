@@ -59,6 +59,7 @@ void HeldChannel::grant(base::Descriptor memfd, std::array<base::Descriptor, 2> 
   const std::array by_side{enclose(bells[0]), enclose(bells[1])};
   descriptors_.add(kFirstDescriptors);
   memory().header.layout_version = channel::kLayoutVersion;
+  memory().header.state.store(Header::kDisabled);
   memory().header.blocks_wanted.store(Pool::kFirstBlocks);
   pool_.found(floor);
   for (const uint32_t side : {0U, 1U})
@@ -120,6 +121,7 @@ void HeldChannel::note_mapped(int side) {
   if (std::exchange(mapped_[side], true)) return;
   settle_adopted_slots(side);
   if (!is_enabled()) return;
+  memory().header.state.fetch_and(~Header::kDisabled);
   descriptors_.add(-descriptors_.amount());
   for (const Pair& pair : std::exchange(waiting_, {})) attach(pair);
 }

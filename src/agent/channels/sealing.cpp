@@ -9,7 +9,7 @@
 namespace nearwire::agent {
 
 void wake_sleepers(channel::Atomic<uint32_t>& sleeping) {
-  if (sleeping.load() != 0) sleeping.store(0);
+  if (sleeping.load() != 0) sleeping.fetch_or(channel::Ring::kNudged);
   syscall(SYS_futex, &sleeping, FUTEX_WAKE, INT_MAX, nullptr, nullptr, 0);
 }
 

@@ -18,7 +18,9 @@
 
 namespace nearwire::agent {
 
-// Even if `sleeping` is clear: whoever cleared it may have been frozen or killed before it could wake anyone.
+// Wakes the futex sleepers of a sealed ring, even if `sleeping` is clear: whoever cleared it may have been
+// frozen or killed before it could wake anyone. It leaves every request standing. A sleeper may be waiting
+// for a bell that the agent does not have, and then the peer's next call must wake it.
 void wake_sleepers(channel::Atomic<uint32_t>& sleeping);
 
 // Wraps an errand that refers to slots of the channel, so that they are not given out again before it ends.

@@ -23,25 +23,35 @@ std::shared_ptr<ChannelFile> try_to_map(const Process& process, const Process::M
   return nullptr;  // so it will be sealed
 }
 
+FoundGuest look_into(pid_t task, uint32_t signer, const Errands& closings, const Effort& effort) {
+  FoundGuest guest{std::make_shared<Process>(task), {}, nullptr, {}};
+  for (const Process::Memfd& memfd : guest.process->memfds()) {
+    if (effort.is_spent()) break;
+    if (memfd.name == wire::kMailboxName && !guest.pager) find_mailbox(guest, memfd, closings);
+    const auto name = ChannelName::parse(memfd.name);
+    if (!name) continue;
+    const bool may_be_adopted = name->layout_version == channel::kLayoutVersion && signer != 0 &&
+                                name->signer == signer && name->pids[0] == task;
+    guest.channels.push_back({*name, memfd, may_be_adopted ? try_to_map(*guest.process, memfd) : nullptr});
+  }
+  return guest;
+}
+
 }  // namespace
 
-Survey survey(const std::vector<pid_t>& tasks, uint32_t signer, const Errands& closings) {
+Survey survey(Residents residents, uint32_t signer, const Errands& closings) {
+  constexpr int kMostRounds = 64;
   const Effort effort;
-  Survey found;
-  for (const pid_t task : tasks) {
-    FoundGuest guest{std::make_shared<Process>(task), {}, nullptr, {}};
-    for (const Process::Memfd& memfd : guest.process->memfds()) {
-      if (effort.is_spent()) break;
-      if (memfd.name == wire::kMailboxName && !guest.pager) find_mailbox(guest, memfd, closings);
-      const auto name = ChannelName::parse(memfd.name);
-      if (!name) continue;
-      const bool may_be_adopted = name->layout_version == channel::kLayoutVersion && signer != 0 &&
-                                  name->signer == signer && name->pids[0] == task;
-      guest.channels.push_back({*name, memfd, may_be_adopted ? try_to_map(*guest.process, memfd) : nullptr});
+  Survey found{{}, false};
+  std::set<pid_t> visited;
+  for (int round = 0; !found.is_whole && round < kMostRounds; ++round) {
+    for (const pid_t task : residents.tasks()) {
+      if (!visited.insert(task).second) continue;
+      FoundGuest guest = look_into(task, signer, closings, effort);
+      if (guest.pager || !guest.channels.empty()) found.guests.push_back(std::move(guest));
+      if (effort.is_spent()) return found;
     }
-    if (guest.pager || !guest.channels.empty()) found.guests.push_back(std::move(guest));
-    found.is_whole = !effort.is_spent();
-    if (!found.is_whole) break;
+    found.is_whole = !residents.update();
   }
   return found;
 }

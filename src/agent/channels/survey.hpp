@@ -7,7 +7,7 @@
 
 #include "agent/channels/channel_file.hpp"
 #include "agent/pairing/pager.hpp"
-#include "agent/vms/process.hpp"
+#include "agent/vms/residents.hpp"
 #include "agent/vms/scheduling.hpp"
 
 namespace nearwire::agent {
@@ -38,10 +38,11 @@ class Effort {
 
 struct Survey {
   std::vector<FoundGuest> guests;
-  bool is_whole = true;  // false if the VM had too many mappings to look at
+  bool is_whole = true;  // false if the VM had too many mappings or new processes to look at
 };
 
-// Maps the channels that bear the mark of `signer`, a LeaseSigner's id. Give 0 to map none.
-Survey survey(const std::vector<pid_t>& tasks, uint32_t signer, const Errands& closings);
+// Maps the channels that bear the mark of `signer`, a LeaseSigner's id. Give 0 to map none. A process
+// can leave a channel to a child and exit, so this goes on until no process has been born meanwhile.
+Survey survey(Residents residents, uint32_t signer, const Errands& closings);
 
 }  // namespace nearwire::agent

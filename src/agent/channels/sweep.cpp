@@ -41,8 +41,8 @@ bool seal_channel(const Process& process, const ChannelName& name, Layout& memor
 }
 
 template <typename Layout>
-bool open_and_seal(const Process& process, const FoundChannel& found, const LeaseSigner& signer) {
-  const base::Descriptor file = process.open(found.memfd);
+bool map_and_seal(const Process& process, const FoundChannel& found, const base::Descriptor& file,
+                  const LeaseSigner& signer) {
   const auto memory = map_foreign_memfd<Layout>(file.get());
   if (!memory) return false;
   // Without the key there is only the channel's own word for a cookie.
@@ -59,25 +59,30 @@ bool open_and_seal(const Process& process, const FoundChannel& found, const Leas
 
 }  // namespace
 
-bool sweep(const Survey& found, const std::unordered_set<ino_t>& adopted, const LeaseSigner& signer) {
+Swept sweep(const Survey& found, const std::unordered_set<ino_t>& adopted, const LeaseSigner& signer) {
   const Effort effort;
   bool knows_all = true;
+  bool has_opened_all = true;
   size_t sealed = 0;
   for (const FoundGuest& guest : found.guests) {
     for (const FoundChannel& each : guest.channels) {
       if (adopted.contains(each.memfd.inode)) continue;
-      if (effort.is_spent()) return false;
-      if (each.name.layout_version == channel::kLayoutVersion) {
-        sealed += open_and_seal<channel::Channel>(*guest.process, each, signer) ? 1 : 0;
+      if (effort.is_spent()) return Swept::kUnclean;
+      const base::Descriptor file = guest.process->open(each.memfd);
+      if (!file) {
+        has_opened_all = false;
+      } else if (each.name.layout_version == channel::kLayoutVersion) {
+        sealed += map_and_seal<channel::Channel>(*guest.process, each, file, signer) ? 1 : 0;
       } else if (each.name.layout_version == release_0_2::kVersion) {
-        sealed += open_and_seal<release_0_2::Layout>(*guest.process, each, signer) ? 1 : 0;
+        sealed += map_and_seal<release_0_2::Layout>(*guest.process, each, file, signer) ? 1 : 0;
       } else {
         knows_all = false;
       }
     }
   }
   if (sealed > 0) log::info("orphans_sealed", {{"channels", sealed}});
-  return found.is_whole && knows_all;
+  if (!found.is_whole || !knows_all) return Swept::kUnclean;
+  return has_opened_all ? Swept::kClean : Swept::kUncertain;
 }
 
 }  // namespace nearwire::agent

@@ -9,9 +9,14 @@
 
 namespace nearwire::agent {
 
+enum class Swept {
+  kClean,
+  kUncertain,  // a channel went from its process, perhaps to a child, so another survey is needed
+  kUnclean,    // the VM may have an open channel: one of an unknown layout, or one of too many
+};
+
 // On the VM's errand. `adopted` are the inodes to leave alone. Every step can be repeated, so it does not
-// matter where an earlier agent was killed. Paging the guests is left to the caller. False if the VM may
-// still have an open channel: one of an unknown layout, or one of too many.
-bool sweep(const Survey& found, const std::unordered_set<ino_t>& adopted, const LeaseSigner& signer);
+// matter where an earlier agent was killed. Paging the guests is left to the caller.
+Swept sweep(const Survey& found, const std::unordered_set<ino_t>& adopted, const LeaseSigner& signer);
 
 }  // namespace nearwire::agent

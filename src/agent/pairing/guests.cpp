@@ -51,7 +51,7 @@ void Guests::greet(Vm& vm, Session::Greeting greeting) {
   if (auto absent = absent_.extract({&vm, greeting.process->pid()})) {
     Session& session = *absent.mapped();
     if (session.is_continued_by(greeting)) {
-      session.resume(std::move(greeting.socket));
+      session.resume(std::move(greeting));
       return channels_.resume(session);
     }
     end(session);

@@ -28,6 +28,8 @@ class Pager {
     post(notices);
     ring_bell(bell_.get());
   }
+  // For two pagers of one process.
+  void swap_bells(Pager& other) { std::swap(bell_, other.bell_); }
 
  private:
   MappedFile<wire::Mailbox> mailbox_;

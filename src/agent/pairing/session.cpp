@@ -50,10 +50,11 @@ bool Session::is_continued_by(const Greeting& greeting) const {
   return greeting.keeps_channels && inode_of(greeting.mailbox_file) == inode_of(mailbox_file_);
 }
 
-void Session::resume(base::Descriptor socket) {
+void Session::resume(Greeting greeting) {
   is_absent_ = false;
   socket_.close();
-  socket_.assign(socket.release());
+  socket_.assign(greeting.socket.release());
+  pager_->swap_bells(*greeting.pager);
   if (!outbox_.empty()) flush();
   await_request();
 }

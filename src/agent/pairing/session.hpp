@@ -51,7 +51,8 @@ class Session : public std::enable_shared_from_this<Session> {
   void start();
   // Whether the greeting is from this absent session's guest, and it still has its channels.
   [[nodiscard]] bool is_continued_by(const Greeting& greeting) const;
-  void resume(base::Descriptor socket);
+  // Takes the greeting's socket, and its bell too, since the survey may have failed to borrow that.
+  void resume(Greeting greeting);
   // Tells the guest that the session is over, and lets go of its memory. Only `is_open` may follow.
   void close();
   [[nodiscard]] bool is_open() const { return pager_ != nullptr; }

@@ -30,12 +30,16 @@ fleet::MonitoredVm monitored(const Vm& vm) {
           vm.spec.pid};
 }
 
-std::vector<pid_t> tasks_in(ino_t netns, const std::vector<Located>& processes) {
-  std::vector<pid_t> tasks;
-  for (const Located& process : processes) {
-    if (process.netns == netns) tasks.push_back(process.task);
+// Seals all that the namespace's processes have mapped, and leaves the last survey in `found`. True if
+// nothing can be open any more.
+bool sweep_namespace(ino_t netns, const LeaseSigner& signer, const Errands& closings, Survey& found) {
+  constexpr int kMostSurveys = 16;
+  Swept swept = Swept::kUncertain;
+  for (int surveys = 0; swept == Swept::kUncertain && surveys < kMostSurveys; ++surveys) {
+    found = survey(Residents(netns, ProcessListing()), 0, closings);
+    swept = sweep(found, {}, signer);
   }
-  return tasks;
+  return swept == Swept::kClean;
 }
 
 // Passes `take` each result that is ready within a time that a healthy VM never needs.
@@ -91,8 +95,8 @@ std::vector<VmRecord> Registry::records() const {
 }
 
 void Registry::restore(const std::vector<VmRecord>& records) {
-  const std::vector<Located> processes = live_processes();
-  for (const Located& process : processes) older_namespaces_.insert(process.netns);
+  const ProcessListing listing;
+  for (const Located& process : listing.processes) older_namespaces_.insert(process.netns);
   std::vector<Member*> present;
   for (const VmRecord& record : records) {
     try {
@@ -132,12 +136,12 @@ void Registry::restore(const std::vector<VmRecord>& records) {
                    : base::Descriptor(fcntl(found->second.vm->netns.descriptor.get(), F_DUPFD_CLOEXEC, 0));
       },
       borrow_from_any_holder);
-  recover(present, processes);
+  recover(present, listing);
 }
 
 // Each step waits for all VMs, since a channel has two ends, but not for long: one that is too slow loses its
 // channels, and is swept like a newcomer.
-void Registry::recover(const std::vector<Member*>& members, const std::vector<Located>& processes) {
+void Registry::recover(const std::vector<Member*>& members, const ProcessListing& listing) {
   const LeaseSigner signer = guests_.channels().signer();
   // One thread as a rule. The programs are running, and a thread for each VM would take all their cores.
   Errands errands(rota_.loop(), kMostVms);
@@ -145,7 +149,7 @@ void Registry::recover(const std::vector<Member*>& members, const std::vector<Lo
   for (Member* member : members) {
     Vm& vm = *member->vm;
     surveying[member] =
-        errands.start(std::bind(survey, tasks_in(vm.netns.inode, processes), signer.id(), vm.closings));
+        errands.start(std::bind(survey, Residents(vm.netns.inode, listing), signer.id(), vm.closings));
   }
   std::map<Vm*, std::shared_ptr<Survey>> surveys;
   take_results(errands, std::move(surveying), [&](Member& member, Survey found) {
@@ -153,15 +157,15 @@ void Registry::recover(const std::vector<Member*>& members, const std::vector<Lo
   });
 
   const auto adopted = std::make_shared<const std::unordered_set<ino_t>>(guests_.adopt(surveys));
-  std::map<Member*, std::future<bool>> sweeping;
+  std::map<Member*, std::future<Swept>> sweeping;
   for (const auto& [vm, found] : surveys) {
     sweeping[&members_.at(vm->spec.name)] =
         errands.start([found = found, adopted, signer] { return sweep(*found, *adopted, signer); });
   }
   std::set<Member*> late(members.begin(), members.end());
-  take_results(errands, std::move(sweeping), [&](Member& member, bool is_clean) {
+  take_results(errands, std::move(sweeping), [&](Member& member, Swept swept) {
     late.erase(&member);
-    member.swept = is_clean;
+    member.swept = swept == Swept::kClean;  // otherwise its departure sweeps it again
     guests_.invite(*surveys.at(member.vm.get()), member.vm->spec.name);
     if (member.door) member.door->open();
   });
@@ -301,8 +305,7 @@ void Registry::start_sweep(Member& member, std::function<void(Member&)> then) {
   const auto found = std::make_shared<Survey>();
   vm.errands.add(
       [found, netns = vm.netns.inode, closings = vm.closings, signer = guests_.channels().signer()] {
-        *found = survey(tasks_in(netns, live_processes()), 0, closings);
-        return sweep(*found, {}, signer);
+        return sweep_namespace(netns, signer, closings, *found);
       },
       [this, found, name = vm.spec.name, same = std::weak_ptr(vm.turns), barrier = vm.seals_under_way(),
        then = std::move(then)](std::future<bool> is_clean) {

@@ -62,7 +62,7 @@ class Registry {
   void make_way(const control::VmSpec& spec, const Netns& netns);
   void settle_addresses();
   void publish_addresses();
-  void recover(const std::vector<Member*>& members, const std::vector<Located>& processes);
+  void recover(const std::vector<Member*>& members, const ProcessListing& listing);
   void open_after_sweep(Member& member);
   // Seals whatever the VM's processes have mapped. The VM must have no sessions.
   void start_sweep(Member& member, std::function<void(Member&)> then = {});

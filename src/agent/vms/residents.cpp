@@ -8,8 +8,6 @@
 #include <unordered_map>
 #include <utility>
 
-#include "agent/vms/process.hpp"
-
 namespace nearwire::agent {
 namespace {
 
@@ -53,6 +51,12 @@ ino_t netns_of(pid_t pid) {
 }
 
 }  // namespace
+
+Residents::Residents(ino_t netns, const ProcessListing& listing) : netns_(netns), newest_(listing.newest) {
+  for (const Located& process : listing.processes) {
+    if (process.netns == netns) tasks_.insert(process.task);
+  }
+}
 
 bool Residents::update() {
   const pid_t before = std::exchange(newest_, newest_task());

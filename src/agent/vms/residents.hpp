@@ -5,8 +5,17 @@
 
 #include <limits>
 #include <set>
+#include <vector>
+
+#include "agent/vms/process.hpp"
 
 namespace nearwire::agent {
+
+// All the machine's processes. Any that it lacks has an id that was given out after `newest`.
+struct ProcessListing {
+  pid_t newest = newest_task();
+  std::vector<Located> processes = live_processes();
+};
 
 // The whole machine is listed once, and after that only the ids that have been given out since. A process
 // that earlier searches have found in one other VM for over a second is taken to stay there, and not asked
@@ -14,6 +23,8 @@ namespace nearwire::agent {
 class Residents {
  public:
   explicit Residents(ino_t netns) : netns_(netns) {}
+  // Starts from a listing, which may serve many namespaces.
+  Residents(ino_t netns, const ProcessListing& listing);
 
   [[nodiscard]] const std::set<pid_t>& tasks() const { return tasks_; }
   [[nodiscard]] size_t tasks_asked() const { return tasks_asked_; }

@@ -25,10 +25,9 @@ bool wake_futex(channel::Ring& ring) {
   return (sleeping & kSleepsOnBell) != 0;
 }
 
-// The same, but the request stays. The new bit stops a sleeper that is on its way into the kernel.
+// The same, but the request stays.
 bool nudge_futex(channel::Ring& ring) {
-  constexpr uint32_t kNudged = uint32_t{1} << 31;
-  const uint32_t sleeping = ring.sleeping.load() != 0 ? ring.sleeping.fetch_or(kNudged) : 0;
+  const uint32_t sleeping = ring.sleeping.load() != 0 ? ring.sleeping.fetch_or(channel::Ring::kNudged) : 0;
   if ((sleeping & kSleepsOnFutex) != 0) sys(SYS_futex, &ring.sleeping, FUTEX_WAKE, INT32_MAX);
   return (sleeping & kSleepsOnBell) != 0;
 }

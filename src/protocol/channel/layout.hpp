@@ -73,6 +73,9 @@ struct RecordHeader {
 struct Ring {
   // In `consumed`: the position never moves again, because a holder has copied the unread bytes elsewhere.
   static constexpr uint32_t kFrozen = kPositionMask + 1;
+  // In `sleeping`: set instead of clearing the word once the ring is sealed. It stops a sleeper that is on
+  // its way into the kernel, and leaves the sleeper's request standing for anyone else who can wake it.
+  static constexpr uint32_t kNudged = uint32_t{1} << 31;
 
   Atomic<uint64_t> tail;       // a Tail
   Atomic<uint64_t> stamp;      // writer: the time-stamp counter at the last write that found the ring empty
@@ -144,6 +147,9 @@ struct Header {
   static constexpr uint32_t kSealed = 1;  // agent: every ring is sealed, and no slot is given out again
   // Agent, before or with kSealed: that side's process is dead, so what it has not read it never will.
   static constexpr uint32_t died(int side) { return 2U << side; }
+  // Agent: set until both sides have mapped the channel, and so before it gives out any slot. No successor
+  // adopts such a channel. A guest may still meet one in a dead agent's Grant, where it carries nothing.
+  static constexpr uint32_t kDisabled = 8;
 
   uint32_t layout_version;
   Atomic<uint32_t> state;

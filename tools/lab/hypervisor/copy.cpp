@@ -56,7 +56,9 @@ void copy_range(int from, int to, off_t start, off_t end) {
 void require_sealed(int channel, std::string_view name) {
   // The other side can scribble over the header, so the agent also marks the file's mode.
   if ((examine(channel).st_mode & S_ISVTX) != 0) return;
-  if ((read_at<uint32_t>(channel, offsetof(channel::Header, state)) & channel::Header::kSealed) == 0) {
+  // One that was never enabled has no connection, and no agent that confirmed the departure will give it one.
+  constexpr uint32_t kHarmless = channel::Header::kSealed | channel::Header::kDisabled;
+  if ((read_at<uint32_t>(channel, offsetof(channel::Header, state)) & kHarmless) == 0) {
     base::fail("{} is not sealed, so a copy could lose bytes", name);
   }
 }
