@@ -10,6 +10,7 @@
 #include <system_error>
 
 #include "front/common/route.hpp"
+#include "front/common/sandbox.hpp"
 #include "launch/library.hpp"
 
 namespace nearwire::launch {
@@ -37,6 +38,7 @@ void remove_from_preload() {
 void exec(const std::vector<std::string>& command) {
   if (command.empty()) throw std::invalid_argument("no command to run");
   add_to_preload(library_path());
+  front::note_assurance(environ);
   std::vector<char*> arguments;
   arguments.reserve(command.size() + 1);
   for (const auto& word : command) arguments.push_back(const_cast<char*>(word.c_str()));

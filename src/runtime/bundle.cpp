@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "base/paths.hpp"
+#include "front/common/sandbox.hpp"
 #include "runtime/conmon.hpp"
 #include "sockets/namespaces.hpp"
 
@@ -34,10 +35,19 @@ void rewrite(const fs::path& file, const json& document) {
   base::replace_file(file, {document.dump()}, static_cast<mode_t>(fs::status(file).permissions()));
 }
 
-void put_before(json& process, const std::vector<std::string>& words) {
-  auto command = process.at("args").get<std::vector<std::string>>();
-  command.insert(command.begin(), words.begin(), words.end());
-  process["args"] = command;
+bool is_deadly(const std::string& action) {
+  return action.starts_with("SCMP_ACT_KILL") || action == "SCMP_ACT_TRAP";
+}
+
+// A rule with conditions on the arguments may or may not apply.
+bool may_kill_for(const json& profile, std::string_view call) {
+  bool has_rule = false;
+  for (const json& rule : profile.value("syscalls", json::array())) {
+    if (std::ranges::count(rule.at("names").get<std::vector<std::string>>(), call) == 0) continue;
+    if (is_deadly(rule.at("action"))) return true;
+    has_rule |= rule.value("args", json::array()).empty();
+  }
+  return !has_rule && is_deadly(profile.at("defaultAction"));
 }
 
 }  // namespace
@@ -108,12 +118,23 @@ void Bundle::mount_nearwire() {
   }
 }
 
+void Bundle::put_under_nearwire(json& process) const {
+  std::vector<std::string> command = launcher();
+  for (const std::string word : process.at("args")) command.push_back(word);
+  process["args"] = command;
+  const json profile = config_.value("/linux/seccomp"_json_pointer, json());
+  if (profile.is_null()) return;
+  const bool may_kill = std::ranges::any_of(
+      front::kCallsBeforeTrial, [&](std::string_view call) { return may_kill_for(profile, call); });
+  process["env"].push_back(std::string(front::kTrialVariable) + (may_kill ? "no" : "yes"));
+}
+
 void Bundle::adopt(const std::string& id) {
   config_["annotations"][kName] = human_name(id);
   if (launcher().empty()) {
     mount_nearwire();
     // A pod's sandbox only holds its namespaces.
-    if (!is_pods_sandbox()) put_before(config_.at("process"), launcher());
+    if (!is_pods_sandbox()) put_under_nearwire(config_.at("process"));
   }
   rewrite(file_, config_);
 }
@@ -142,9 +163,9 @@ std::optional<control::VmSpec> Bundle::vm(int pid) const {
   return vm.addresses.empty() ? std::nullopt : std::optional(vm);
 }
 
-void put_before_command(const fs::path& process_file, const std::vector<std::string>& words) {
+void Bundle::adopt_command(const fs::path& process_file) const {
   json process = json::parse(base::read_file(process_file));
-  put_before(process, words);
+  put_under_nearwire(process);
   rewrite(process_file, process);
 }
 

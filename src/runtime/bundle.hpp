@@ -19,6 +19,8 @@ class Bundle {
 
   // Rewrites the file, so that the container has Nearwire's files and starts its program through them.
   void adopt(const std::string& id);
+  // Rewrites the file that describes the process of an `exec` in an adopted container.
+  void adopt_command(const std::filesystem::path& process_file) const;
 
   // The words that put a command in the container under Nearwire. There are none unless it was adopted.
   [[nodiscard]] std::vector<std::string> launcher() const;
@@ -33,12 +35,10 @@ class Bundle {
   [[nodiscard]] std::string human_name(const std::string& id) const;
   [[nodiscard]] std::string tenant() const;
   void mount_nearwire();
+  void put_under_nearwire(nlohmann::json& process) const;
 
   std::filesystem::path file_;
   nlohmann::json config_;
 };
-
-// Rewrites the file that describes the process of an `exec`.
-void put_before_command(const std::filesystem::path& process_file, const std::vector<std::string>& words);
 
 }  // namespace nearwire::runtime

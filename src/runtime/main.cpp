@@ -90,10 +90,10 @@ void before_start(const Arguments& call, const json& state) {
 }
 
 void before_exec(Arguments& call, const json& state) {
-  const std::vector<std::string> launcher = Bundle(state.at("bundle").get<std::string>()).launcher();
+  const Bundle bundle(state.at("bundle").get<std::string>());
+  const std::vector<std::string> launcher = bundle.launcher();
   if (launcher.empty()) return;
-  if (const std::string file = call.option("process", "p"); !file.empty())
-    return put_before_command(file, launcher);
+  if (const std::string file = call.option("process", "p"); !file.empty()) return bundle.adopt_command(file);
   if (call.after_container < call.words.size())
     call.words.insert(call.words.begin() + static_cast<ptrdiff_t>(call.after_container), launcher.begin(),
                       launcher.end());

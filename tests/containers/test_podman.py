@@ -72,6 +72,15 @@ def test_go_musl_and_glibc_images_and_exec_commands_use_rings(host, podman):
     assert [event for event in events if event["level"] != "info" or event.get("crashed")] == []
 
 
+def test_a_profile_that_kills_for_making_a_child_leaves_the_program_on_tcp(host, podman):
+    host.start_agent()
+    podman.start_server()
+    rule = {"names": ["wait4"], "action": "SCMP_ACT_KILL_PROCESS"}
+    host.write("/etc/deadly.json", json.dumps({"defaultAction": "SCMP_ACT_ALLOW", "syscalls": [rule]}))
+    podman.start("client", "musl", SERVER, 1000, options=["--security-opt", "seccomp=/etc/deadly.json"])
+    assert podman("wait", "client").stdout == "0\n" and podman("logs", "client").stdout == "checked\n"
+
+
 def test_containers_start_without_an_agent_and_move_to_rings_when_one_comes(host, podman):
     podman.start_server()
     podman.start("client", "glibc", SERVER)

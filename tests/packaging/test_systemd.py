@@ -107,6 +107,7 @@ def check_drop_in(machine):
     """Two services of another user talk on the loopback link."""
     for name, program in ("echo", ECHO), ("ask", ASK.replace("[0], [], []", "[], [], []")):
         unit = f"[Service]\nUser=nobody\nExecStart={PYTHON} /{name}.py 127.0.0.1\n"
+        unit += {"echo": "SystemCallFilter=@system-service\n", "ask": "SystemCallFilter=~@mount\n"}[name]
         for path, text in (f"/{name}.py", program), (f"/etc/systemd/system/{name}.service", unit):
             run(*machine.inside("tee", path), input=text)
         drop_ins = f"/etc/systemd/system/{name}.service.d"
@@ -115,6 +116,11 @@ def check_drop_in(machine):
     machine.shell("systemctl daemon-reload; systemctl restart echo ask")
     wait_until(lambda: machine.shell("nearwire ss host").stdout.count(" shm ") == 2, "the services' rings")
     machine.shell("systemctl is-active ask; systemctl stop ask echo")
+    # Under a filter that kills for making a child, the same program runs on TCP.
+    machine.shell("echo SystemCallFilter=~clone >> /etc/systemd/system/echo.service")
+    machine.shell("systemctl daemon-reload; systemctl start echo")
+    wait_until(lambda: machine.shell("ss -Htln sport = 7000").stdout, "the filtered service")
+    machine.shell("systemctl is-active echo; systemctl stop echo")
 
 
 def test_the_unit_survives_kills_hangs_upgrades_and_removal_without_dropping_a_connection(machine):

@@ -51,6 +51,19 @@ static void filter(void) {
   if (operands[2] != NULL) EXPECT(execv(operands[2], operands + 2) == 0);
 }
 
+// Operands: the numbers of the only calls that do not kill, with commas between them, and then a command.
+static void allow_only(void) {
+  struct sock_filter steps[256] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr))};
+  unsigned short count = 1;
+  for (const char* number = strtok(operands[0], ","); number != NULL; number = strtok(NULL, ",")) {
+    steps[count++] = (struct sock_filter)BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, atoi(number), 0, 1);
+    steps[count++] = (struct sock_filter)BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
+  }
+  steps[count++] = (struct sock_filter)BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS);
+  install(steps, count);
+  EXPECT(execv(operands[1], operands + 1) == 0);
+}
+
 // The filter of systemd's MemoryDenyWriteExecute, for the command that follows.
 static void deny_write_execute(void) {
   struct sock_filter steps[] = {
@@ -282,6 +295,7 @@ int main(int count, char** arguments) {
   EXPECT(count > 1);
   SCENE(plain);
   SCENE(filter);
+  SCENE(allow_only);
   SCENE(deny_write_execute);
   SCENE(first_socket_in_handler);
   SCENE(first_socket_in_vfork_child);

@@ -1,6 +1,7 @@
 """Programs in surroundings that could upset the redirection of their calls. See surroundings.c."""
 
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -14,7 +15,7 @@ EAGER = {"NEARWIRE_EAGER": "wait"}
 DYNAMIC = TEST_BIN / "raw_surroundings_glibc"
 STATIC = TEST_BIN / "raw_surroundings_static"
 BOTH = pytest.mark.parametrize("program", [DYNAMIC, STATIC], ids=["dynamic", "static"])
-FACCESSAT2, MEMFD_CREATE, REBOOT, SCHED_SETAFFINITY = 439, 319, 169, 203
+CLONE, WAIT4, FACCESSAT2, MEMFD_CREATE, REBOOT, SCHED_SETAFFINITY = 56, 61, 439, 319, 169, 203
 
 
 @pytest.fixture
@@ -90,9 +91,9 @@ def test_memory_that_may_not_be_both_written_and_executed(lab, program):
     expect_rings(lab, *without_nearwire(DYNAMIC, "deny_write_execute"), program, "plain", plain=True)
 
 
-def without_nearwire(*command):
+def without_nearwire(*command, trial="yes"):
     """As a service manager or a container runtime would, it sets something up and then starts Nearwire."""
-    return [*command, BUILD / "bin/nearwire", "run", "--"]
+    return ["env", f"NEARWIRE_SECCOMP_TRIAL={trial}", *command, BUILD / "bin/nearwire", "run", "--"]
 
 
 @BOTH
@@ -109,6 +110,35 @@ def test_an_inherited_filter_against_a_call_of_nearwires(lab, program, action):
     command = [*without_nearwire(DYNAMIC, "filter", MEMFD_CREATE, action), program, "plain"]
     assert lab.run("vm0", *command, plain=True, env=EAGER).stdout == "passed\n"
     assert lab.totals()["shm_bytes"] == 0
+
+
+IN_A_CONTAINER = ["unshare", "--pid", "--fork", "--mount-proc"]
+
+
+@BOTH
+def test_a_filter_that_covers_a_container_needs_no_other_assurance(lab, program):
+    start = without_nearwire(*IN_A_CONTAINER, DYNAMIC, "filter", REBOOT, "refuse", trial="")
+    expect_rings(lab, *start, "sh", "-c", '"$0" plain; exit', program, plain=True)
+
+
+@BOTH
+@pytest.mark.parametrize("number", [CLONE, WAIT4])
+@pytest.mark.parametrize("where", ["on the host", "in a container", "after an assurance"])
+def test_an_inherited_filter_that_kills_for_making_a_child(lab, program, number, where):
+    deadly = [DYNAMIC, "filter", number, "kill"]
+    start = {
+        "on the host": without_nearwire(*deadly, trial=""),
+        "in a container": without_nearwire(*IN_A_CONTAINER, *deadly, trial="no"),
+        "after an assurance": [*without_nearwire(DYNAMIC, "filter", REBOOT, "kill"), *deadly],
+    }[where]
+    assert lab.run("vm0", *start, program, "plain", plain=True, env=EAGER).stdout == "passed\n"
+
+
+def test_an_inherited_filter_that_allows_only_the_programs_own_calls(lab):
+    trace = lab.run("vm0", "strace", "--syscall-number", DYNAMIC, "plain", plain=True).stderr
+    numbers = set(re.findall(r"^\[ *(\d+)\]", trace, re.M))
+    assert 10 < len(numbers) < 40
+    expect_tcp(lab, DYNAMIC, "allow_only", ",".join(numbers), DYNAMIC, "plain")
 
 
 @BOTH

@@ -144,7 +144,7 @@ FoundInPath::FoundInPath(const char* name, const char* folders) {
 bool starts_guest(const char* path, char* const* environment) {
   constexpr int kNestedScripts = 2;
   const Settings settings = read_settings(environment);
-  if (settings.folder.empty() || settings.under_valgrind) return false;
+  if (settings.folder.empty() || settings.under_valgrind || !may_start_guest(environment)) return false;
   if (std::string_view(path).ends_with(kLoaderName)) return is_plain_executable(path);
   return has_only_own_ids() &&
          OpenFile((Text<PATH_MAX>() << settings.folder << kLibraryName).text()).descriptor() >= 0 &&

@@ -27,18 +27,48 @@ constexpr short kUntriedCalls[] = {SYS_clone, SYS_exit, SYS_exit_group, SYS_exec
 enum class Verdict : uint8_t { kUnknown, kKills, kKillsForAffinity, kAllows };
 Verdict verdict;
 
-// The parts of /proc/self/status that matter here.
+int number_in(std::string_view digits) {
+  int number = 0;
+  std::from_chars(digits.begin(), digits.end(), number);
+  return number;
+}
+
+// The parts of a process's status file that matter here.
 struct Status {
   bool has_one_thread = false;
-  bool may_have_filter = true;
+  bool is_first = false;  // of its namespace of processes
+  int filters = -1;       // if it cannot be told
 
-  Status() {
-    for (Lines lines("/proc/self/status"); lines.next();) {
-      has_one_thread |= lines.text() == "Threads:\t1";
-      may_have_filter &= lines.text() != "Seccomp:\t0";
+  explicit Status(const char* path = "/proc/self/status") {
+    for (Lines lines(path); lines.next();) {
+      std::string_view value = lines.text();
+      const std::string_view name = take_until(value, "\t");
+      if (name == "Name:") filters = 0;  // for a kernel that was built without seccomp
+      if (name == "Pid:") is_first = value == "1";
+      if (name == "Threads:") has_one_thread = value == "1";
+      if (name == "Seccomp_filters:") filters = number_in(value);
     }
   }
 };
+
+// What kTrialVariable says.
+struct Assurance {
+  bool is_refused = false;
+  int filters = 0;  // how many it covers
+
+  static Assurance in(char* const* environment) {
+    const char* value = value_in(environment, kTrialVariable);
+    return value != nullptr ? Assurance{value == std::string_view("no"), number_in(value)} : Assurance{};
+  }
+
+  // A container's first process has one filter from its runtime. It may have added others itself.
+  [[nodiscard]] bool covers(const Status& own) const {
+    if (own.filters <= 0 || is_refused) return own.filters == 0;
+    return own.filters == filters || own.filters == (own.is_first ? 1 : Status("/proc/1/status").filters);
+  }
+};
+
+constinit Assurance assurance;
 
 // With arguments that the kernel rejects, since a filter acts first.
 void try_calls(bool with_affinity) {
@@ -100,15 +130,37 @@ Label label_after_executing(const char* program) {
 
 Verdict judge_filter() {
   if (verdict != Verdict::kUnknown) return verdict;
-  if (!Status().may_have_filter || child_survives(true)) return verdict = Verdict::kAllows;
+  const Status status;
+  if (status.filters == 0) return verdict = Verdict::kAllows;
+  if (!assurance.covers(status)) return verdict = Verdict::kKills;
+  if (child_survives(true)) return verdict = Verdict::kAllows;
   return verdict = child_survives(false) ? Verdict::kKillsForAffinity : Verdict::kKills;
 }
 
 }  // namespace
 
+void note_assurance(char* const* environment) {
+  constexpr std::string_view kYes = "yes";
+  if (auto* value = const_cast<char*>(value_in(environment, kTrialVariable));
+      value != nullptr && value == kYes) {
+    int filters = std::max(Status().filters, 0);
+    for (size_t place = kYes.size(); place-- > 0; filters /= 10)
+      value[place] = static_cast<char>('0' + filters % 10);
+  }
+  assurance = Assurance::in(environment);
+}
+
+bool may_start_guest() {
+  return assurance.covers(Status());
+}
+
+bool may_start_guest(char* const* environment) {
+  return Assurance::in(environment).covers(Status());
+}
+
 bool has_one_thread() {
   const Status status;
-  if (!status.may_have_filter) verdict = Verdict::kAllows;
+  if (status.filters == 0) verdict = Verdict::kAllows;
   return status.has_one_thread;
 }
 

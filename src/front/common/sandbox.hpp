@@ -1,9 +1,32 @@
 // What the process's surroundings allow. A seccomp filter that it has inherited may kill it for a call that
 // the program would never have made, and a process cannot read its own filter. So a child tries the calls
-// first.
+// first. The filter may also kill for one of kCallsBeforeTrial, so those need one of two assurances:
+//
+// - Whoever installed the filter has set kTrialVariable to "yes". The drop-in for systemd and the wrappers
+// for
+//   container runtimes set it from the unit or the profile.
+// - The filter covers a whole container, and the variable does not say "no".
+//
+// Without one the process stays on TCP, having made only calls that a dynamic linker makes too.
 #pragma once
 
+#include <string_view>
+
 namespace nearwire::front {
+
+inline constexpr std::string_view kTrialVariable = "NEARWIRE_SECCOMP_TRIAL=";
+// These start the guest, follow a vfork, and make the child. packaging/read-service-filter has the same list.
+inline constexpr std::string_view kCallsBeforeTrial[] = {
+    "clock_gettime", "poll", "fstat", "fcntl", "getpid", "getppid", "rt_sigprocmask", "clone", "wait4"};
+
+// Reads kTrialVariable as a program starts. A "yes" is overwritten with the number of the process's filters,
+// so that its descendants do not take it to cover a filter that was added later.
+void note_assurance(char* const* environment);
+
+// Whether the process has no filter, or an assurance.
+bool may_start_guest();
+// The same, for a program that this process would execute with this environment.
+bool may_start_guest(char* const* environment);
 
 // False also if that cannot be told.
 bool has_one_thread();

@@ -128,6 +128,8 @@ void start_with(char** environment) {
   if (!find_libc()) return stay_out();
   find_hidden_functions();
   if ((libc.getauxval(AT_FLAGS) & kLoaderFlag) != 0 || is_under_valgrind()) return stay_out();
+  note_assurance(environment);
+  if (!may_start_guest()) return stay_out();
   stranger.note.descriptor = guest::Note::kNoDescriptor;
   become(*guest::take_thread());
   const guest::HoldingSignals holding(this_thread());

@@ -192,6 +192,7 @@ extern "C" uintptr_t nearwire_load(long* first_stack) {
   thread.self = &thread;
   sys(SYS_arch_prctl, ARCH_SET_GS, &thread);
   const guest::HoldingSignals holding(thread);
+  note_assurance(stack.environment());
   start_catching_calls();
   const char* path = stack.take(kProgramVariable);
   const char* script = value_in(stack.environment(), kScriptVariable);
