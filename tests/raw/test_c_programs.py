@@ -18,6 +18,10 @@ def talker(kind):
     return TEST_BIN / f"raw_talker_{kind}"
 
 
+def talk_on_rings(lab):
+    return lab.on_rings(at_least=36_000_000, network_mbit=8)
+
+
 def ask(lab):
     return ["ask", lab.addr("vm0"), PORT]
 
@@ -26,13 +30,13 @@ def ask(lab):
 def test_static_and_musl_programs_use_rings_without_root(lab, folder, kind):
     program = shutil.copy(talker(kind), folder)
     lab.serve("vm0", PORT, program, "serve", PORT, user="nobody")
-    with lab.on_rings(at_least=36_000_000):
+    with talk_on_rings(lab):
         assert lab.run("vm1", program, *ask(lab), user="nobody").stdout == "verified\n"
 
 
 def test_a_program_gets_the_executable_stack_that_it_asks_for(lab):
     server = lab.serve("vm0", PORT, talker("execstack"), "serve", PORT)
-    with lab.on_rings(at_least=36_000_000):
+    with talk_on_rings(lab):
         lab.run("vm1", talker("execstack"), *ask(lab))
     mappings = [line.split() for line in Path(f"/proc/{server.pid}/maps").read_text().splitlines()]
     assert [mapping[1] for mapping in mappings if mapping[-1] == "[stack]"] == ["rwxp"]
@@ -40,7 +44,7 @@ def test_a_program_gets_the_executable_stack_that_it_asks_for(lab):
 
 def test_a_program_in_dev_shm_uses_rings(lab):
     lab.serve("vm0", PORT, talker("dynamic"), "serve", PORT)
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder, lab.on_rings(at_least=36_000_000):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder, talk_on_rings(lab):
         lab.run("vm1", shutil.copy(talker("musl"), folder), *ask(lab))
 
 
@@ -51,7 +55,7 @@ def test_a_scripts_static_interpreter_keeps_its_children_on_rings(lab, folder):
     script.chmod(0o755)
     lab.serve("vm0", PORT, talker("dynamic"), "serve", PORT)
     for parent in [[], [talker("dynamic"), "spawn"], [talker("musl"), "vfork"]]:
-        with lab.on_rings(at_least=36_000_000):
+        with talk_on_rings(lab):
             lab.run("vm1", *parent, script, *ask(lab))
 
 
@@ -70,7 +74,7 @@ def test_children_get_the_right_front_end(lab, parent):
     lab.serve("vm0", PORT, talker("dynamic"), "serve", PORT)
     for way in ["fork", "vfork", "spawn"]:
         for child in ["musl", "dynamic"]:
-            with lab.on_rings(at_least=36_000_000):
+            with talk_on_rings(lab):
                 lab.run("vm1", talker(parent), way, talker(child), *ask(lab))
 
 
@@ -88,13 +92,13 @@ def test_a_call_that_cannot_be_redirected_keeps_a_program_on_tcp(lab):
 def test_calls_outside_libc_use_rings(lab, kind):
     """The program, or a library that it loads half-way through, reads with an instruction of its own."""
     lab.serve("vm0", PORT, talker("dynamic"), "serve", PORT)
-    with lab.on_rings(at_least=36_000_000):
+    with talk_on_rings(lab):
         assert lab.run("vm1", talker(kind), *ask(lab)).stdout == "verified\n"
 
 
 def test_the_loader_can_be_chosen_for_a_dynamic_program(lab):
     lab.serve("vm0", PORT, talker("inline"), "serve", PORT, env=RAW_FOR_ALL)
-    with lab.on_rings(at_least=36_000_000):
+    with talk_on_rings(lab):
         lab.run("vm1", talker("inline"), *ask(lab), env=RAW_FOR_ALL)
 
 

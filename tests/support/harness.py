@@ -165,10 +165,24 @@ class Lab:
         wait_until(lambda: self.totals()["shm_bytes"] > before, "bytes to flow on rings", timeout)
 
     @contextlib.contextmanager
-    def on_rings(self, share=0.9, at_least=1, since_start=False, bound_to_tcp=lambda: 0):
+    def _network_of(self, mbit):
+        vms = list(self.host_of) if mbit else []
+        limit = f"tc qdisc add dev eth0 root tbf rate {mbit}mbit burst 128k limit 64m"
+        for vm in vms:
+            self.run(vm, *limit.split(), plain=True)
+        yield
+        for vm in vms:
+            self.run(vm, *"tc qdisc del dev eth0 root".split(), plain=True)
+
+    @contextlib.contextmanager
+    def on_rings(self, share=0.9, at_least=1, since_start=False, bound_to_tcp=lambda: 0, network_mbit=None):
         """Asserts that over `share` of the bytes written in the block, and `at_least` bytes, used rings.
 
         `bound_to_tcp` gives a running count of bytes that no ring may carry, which are left out.
+
+        A new connection uses TCP for as long as its ends and the agent wait for a core. `network_mbit` slows
+        the VMs' links, so that few bytes pass in that time. It is for a transfer of a fixed size, which has
+        as much on TCP as ever if it fails to move to rings.
         """
 
         def counts():
@@ -176,7 +190,8 @@ class Lab:
             return totals["shm_bytes"], totals["tcp_bytes"] - bound_to_tcp()
 
         before = (0, 0) if since_start else counts()
-        yield
+        with self._network_of(network_mbit):
+            yield
         ring, tcp = (now - then for now, then in zip(counts(), before))
         print(f"{ring} bytes on rings, {tcp} on TCP")
         assert ring >= at_least and ring > share * (ring + tcp), f"{ring} bytes on rings, {tcp} on TCP"
