@@ -11,7 +11,8 @@ from pathlib import Path
 import pytest
 from harness import BUILD, NEARWIRE
 
-SMALL = ["--vms", 4, "--connections", 60, "--concurrency", 8, "--warmup", 0.3]
+# A connection moves to rings after a few calls, so a warm-up is counted in requests.
+SMALL = ["--vms", 4, "--connections", 60, "--concurrency", 8, "--warmup", 0.3, "--warmup-requests", 300]
 BRIEF = ["--rounds", 1, "--seconds", 0.3, "--settle", 0.1]
 
 
@@ -30,7 +31,8 @@ def rows(*args):
 
 def test_full_size_larkspur_has_no_wrong_reply_while_vms_migrate():
     """Two hosts of 40 VMs and 12,000 connections. A wrong byte or a lost call would fail the command."""
-    (row,) = rows("--migrations", 120, "--paths", "nearwire", "--rounds", 1, "--warmup", 10, "--seconds", 15)
+    times = ["--warmup", 5, "--warmup-requests", 20_000, "--seconds", 15]
+    (row,) = rows("--migrations", 120, "--paths", "nearwire", "--rounds", 1, *times)
     assert row["nearwire"]["migrations"] >= 10
     assert row["nearwire"]["requests_per_second"] > 0
     assert 60 < row["nearwire"]["ring_percent"] < 88  # 85% of calls are local
@@ -80,7 +82,8 @@ def test_larkspur_scenario_runs(scenario):
     ids=lambda scenario: " ".join(map(str, scenario[::2])),
 )
 def test_pair_scenario_runs_on_rings(scenario):
-    for row in rows(*scenario, *BRIEF, "--paths", "nearwire"):
+    warmup = {"stream": 20, "sweep": 8000}.get(scenario[0], 1000)
+    for row in rows(*scenario, *BRIEF, "--warmup-requests", warmup, "--paths", "nearwire"):
         assert row["nearwire"]["requests_per_second"] > 0
         assert row["nearwire"]["ring_percent"] > 50
 
@@ -92,7 +95,7 @@ def test_work_that_rings_do_not_help_gets_right_answers(scenario):
 
 
 def test_an_open_loop_keeps_its_share_of_the_peak_and_a_quota_is_set_from_tcp():
-    light, heavy = rows("quota", *BRIEF, "--paths", "tcp", "--load", "2,8")
+    light, heavy = rows("quota", "--rounds", 1, "--seconds", 2, "--paths", "tcp", "--load", "2,8")
     assert 2 < heavy["tcp"]["requests_per_second"] / light["tcp"]["requests_per_second"] < 8
     assert light["tcp"]["quota_cores"] > 0
 
@@ -153,7 +156,7 @@ def test_many_rounds_give_a_median_ratio():
 
 
 def test_a_splicing_proxy_has_one_leg_on_rings_and_a_copying_one_both():
-    splicing, copying = rows("stream", "--only", "HAProxy", *BRIEF, "--paths", "nearwire")
+    splicing, copying = rows("stream", "--only", "HAProxy", "--rounds", 1, "--seconds", 3, "--paths", "nearwire")
     assert 40 < splicing["nearwire"]["ring_percent"] < 60
     assert copying["nearwire"]["ring_percent"] > 90
 

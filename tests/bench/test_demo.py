@@ -5,7 +5,7 @@ import re
 import signal
 from pathlib import Path
 
-from harness import NEARWIRE, Process
+from harness import NEARWIRE, Process, wait_until
 
 
 def start_demo():
@@ -39,7 +39,8 @@ def test_the_demo_shows_each_path_and_leaves_nothing():
 def test_ctrl_c_leaves_nothing():
     demo = start_demo()
     demo.wait_for_output("Plain TCP")
-    assert len(leftovers(demo)) == 2
+    # Each path has a fresh lab, and the first is taken down just after that line.
+    wait_until(lambda: len(leftovers(demo)) == 2, "a lab")
     os.killpg(demo.pid, signal.SIGINT)
     assert demo.wait(30) == 1
     assert "interrupted" in demo.output()

@@ -22,6 +22,7 @@ struct Settings {
   std::optional<uint64_t> seed;
   std::optional<double> seconds;
   double warmup = 3;
+  uint64_t warmup_requests = 1;
   double settle = 1;
   int mtu = RigShape{}.mtu;
   std::vector<double> loads;  // in percent of TCP's peak

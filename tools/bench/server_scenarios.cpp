@@ -148,7 +148,7 @@ Cases pgbench(const Settings& settings) {
                                           "--jobs=4",
                                           "--file=" + script,
                                           fmt::format("--random-seed={}", seed),
-                                          fmt::format("--time={}", std::ceil(seconds))};
+                                          fmt::format("--transactions={:.0f}", 5000 * seconds)};
   };
   return {stock_case({"pgbench, checked", serve, command, R"(actually processed: (\d+))"}, settings)};
 }

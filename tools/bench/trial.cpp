@@ -25,6 +25,7 @@ Trial::Trial(const Rig& on, const Settings& settings, const Subject& subject, co
     : rig(on), round(of), workload(subject.start(on, of.seed)), settings_(settings) {
   workload.set_load({.concurrency = subject.concurrency});
   pause_for(Seconds(settings.warmup));
+  workload.await_requests(settings.warmup_requests);
 }
 
 void Trial::go_to_rate(double rate) {

@@ -8,6 +8,7 @@ namespace nearwire::bench {
 namespace {
 
 constexpr Seconds kPatience{120};
+constexpr Seconds kBetweenReports{0.02};
 
 }  // namespace
 
@@ -26,12 +27,23 @@ void Workload::set_load(const larkspur::Load& load) {
 larkspur::Report Workload::drain() {
   set_load({});
   larkspur::Report total;
-  for (const auto start = Clock::now();; pause_for(Seconds(0.02))) {
+  for (const auto start = Clock::now();; pause_for(kBetweenReports)) {
     ask_for_reports();
     const larkspur::Report report = read_reports();
     total += report;
     if (report.in_flight == 0) return total;
     if (Clock::now() - start > kPatience) base::fail("{} requests are never answered", report.in_flight);
+  }
+}
+
+larkspur::Report Workload::await_requests(uint64_t count) {
+  larkspur::Report total;
+  for (const auto start = Clock::now();; pause_for(kBetweenReports)) {
+    ask_for_reports();
+    total += read_reports();
+    if (total.requests >= count) return total;
+    if (Clock::now() - start > kPatience)
+      base::fail("only {} of {} requests are answered", total.requests, count);
   }
 }
 
@@ -60,7 +72,12 @@ std::pair<Meter, larkspur::Report> Workload::watch(const std::function<void()>& 
   meter.stop();
   ask_for_reports();
   read_reports();  // those from before the start
-  return {meter, read_reports()};
+  larkspur::Report report = read_reports();
+  if (report.requests == 0) {
+    report += await_requests(1);
+    meter.stop();
+  }
+  return {meter, report};
 }
 
 void Workload::finish() {

@@ -25,7 +25,10 @@ class Workload {
   // Stops the load, and returns when every request has been answered, with the counts since the last
   // measurement.
   larkspur::Report drain();
-  // Measures the load that is running. `meanwhile` takes the place of a pause.
+  // Returns when so many requests have been answered since the last measurement, with their counts.
+  larkspur::Report await_requests(uint64_t count);
+  // Measures the load that is running, and goes on until a request is answered if none was. `meanwhile` takes
+  // the place of a pause.
   Figures measure(Seconds time);
   Figures measure(const std::function<void()>& meanwhile);
   // Measures the next stretch and stops the load. Requests that are answered later count in the latencies.

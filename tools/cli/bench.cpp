@@ -115,6 +115,8 @@ const Command command([](CLI::App& nearwire) {
       ->check(CLI::Range(1, 1024));
   bench.add_option("--warmup", settings.warmup, "Seconds at peak before measuring")
       ->check(CLI::Range(0.0, 3600.0));
+  bench.add_option("--warmup-requests", settings.warmup_requests,
+                   "The warm-up also lasts until so many requests are answered");
   bench.add_option("--settle", settings.settle, "Seconds at each load before measuring")
       ->check(CLI::Range(0.0, 3600.0));
   bench.add_option("--cpus", settings.cpus, "CPUs to choose from, such as 8-15");

@@ -22,7 +22,8 @@ constexpr int kVms = 10;
 constexpr size_t kConnections = 1000;
 constexpr size_t kConcurrency = 32;
 constexpr Seconds kStep{2};
-constexpr lab::Vm kBusyService{3};  // the most popular of the middle tier
+constexpr uint64_t kWarmupRequests = 2000;  // enough to use nearly every connection a few times
+constexpr lab::Vm kBusyService{3};          // the most popular of the middle tier
 constexpr lab::Host kHome{0};
 constexpr lab::Host kAway{1};
 
@@ -72,6 +73,7 @@ uint64_t show_redis(Rig& rig, uint64_t seed) {
     bench::Workload client = redis.start(rig, seed);
     client.set_load({.concurrency = redis.concurrency});
     bench::pause_for(kStep / 4);
+    client.await_requests(kWarmupRequests);
     if (rig.uses(bench::Carrier::kTcp)) {
       steps.add("Plain TCP", client.measure(kStep));
     } else {
@@ -109,6 +111,7 @@ uint64_t show_larkspur(Rig& rig, uint64_t seed) {
         rig, {.seed = seed, .connections = kConnections, .local_share = 1, .mix = larkspur::Mix::kTypical});
     shop.set_load({.concurrency = kConcurrency});
     bench::pause_for(kStep / 2);
+    shop.await_requests(kWarmupRequests);
     if (rig.uses(bench::Carrier::kTcp)) {
       steps.add("Plain TCP", shop.measure(kStep));
     } else {
