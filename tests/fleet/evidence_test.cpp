@@ -35,12 +35,14 @@ class Evidence : public testing::Test {
 
 TEST_F(Evidence, BulkTrafficThatFillsAQueueResetsNoIdleConnection) {
   for (const auto queue : {&Simulation::Machine::queue_out, &Simulation::Machine::queue_in}) {
-    Simulation& fleet = start(64);
-    for (size_t vm = 1; vm < 64; ++vm) fleet.connect(vm, 64);
-    fleet.connect(0, 30, Traffic::kBulk);
-    fleet.machines[0].*queue = 2400ms;
-    fleet.run(10s);
-    EXPECT_EQ(ended_sockets(), 0);
+    for (const Traffic bulk : {Traffic::kBulk, Traffic::kDatagrams}) {
+      Simulation& fleet = start(64);
+      for (size_t vm = 1; vm < 64; ++vm) fleet.connect(vm, 64);
+      fleet.connect(0, 30, bulk);
+      fleet.machines[0].*queue = 2400ms;
+      fleet.run(10s);
+      EXPECT_EQ(ended_sockets(), 0);
+    }
   }
 }
 

@@ -8,6 +8,8 @@ namespace {
 
 constexpr Time kStep = 50ms;
 constexpr Time kPromise = 2s;
+constexpr Time kAlarmBy = 900ms;  // after a host's crash
+constexpr size_t kWatchers = 4;
 
 }  // namespace
 
@@ -105,7 +107,7 @@ void Referee::take_moment() {
     if (end.open() && fleet_.sockets[socket ^ 1].open() && own.audible && own.announced && !own.stalled &&
         far.audible && far.announced && own.host != far.host && moment.is_open(own.host, far.host) &&
         knows_where(own.host, fleet_.sockets[socket ^ 1].run))
-      moment.conversations.push_back({own.host, far.host, end.traffic == Simulation::Traffic::kBulk});
+      moment.conversations.push_back({own.host, far.host, end.is_bulk()});
   }
   fleet_.at(fleet_.now + kStep, [this] { take_moment(); });
 }
@@ -259,8 +261,30 @@ bool Referee::is_hindered(const Moment& moment, size_t partner, size_t victim) c
   return false;
 }
 
+// The first moment, before a dead host's watchers could raise their alarm, at which the partner's host had
+// lost them all. Its own count begins then. kNever if there was none.
+Time Referee::lost_the_watchers(size_t partner, size_t victim) const {
+  const Simulation::Run& dead = fleet_.runs[victim];
+  if (!dead.died_with_host) return kNever;
+  for (const Moment& moment : moments(dead.died, dead.died + kAlarmBy)) {
+    if (partner >= moment.runs.size()) continue;
+    const size_t hosts = moment.hosts.size();
+    size_t watchers = 0;
+    bool meets_one = false;
+    for (size_t back = 1; back < hosts && watchers < kWatchers; ++back) {
+      const size_t host = (dead.host + hosts - back) % hosts;
+      if (!moment.hosts[host].working) continue;
+      ++watchers;
+      meets_one |= moment.agents_meet(moment.runs[partner].host, host);
+    }
+    if (!meets_one) return moment.time;
+  }
+  return kNever;
+}
+
 void Referee::check_death(size_t socket) {
   const Simulation::TcpEnd& end = fleet_.sockets[socket];
+  if (end.traffic == Simulation::Traffic::kDatagrams) return;
   const size_t victim = fleet_.sockets[socket ^ 1].run;
   const Time died = fleet_.runs[victim].died;
   const Time ended = std::min(end.ended, fleet_.runs[end.run].died);
@@ -274,9 +298,9 @@ void Referee::check_death(size_t socket) {
       std::any_of(fleet_.runs.begin() + static_cast<ptrdiff_t>(victim) + 1, fleet_.runs.end(), is_successor))
     return;
   if (ended == kForever) return findings_.missed_deaths.push_back(describe(socket));
-  Time clear = died;
+  Time clear = std::max(died, lost_the_watchers(end.run, victim));
   for (const Moment& moment : moments(died - kStep, ended)) {
-    if (is_hindered(moment, end.run, victim)) clear = moment.time + kStep;
+    if (is_hindered(moment, end.run, victim)) clear = std::max(clear, moment.time + kStep);
   }
   // Where nobody can vouch for the death, the socket is challenged, and each lost challenge costs time.
   const Simulation::Run& dead = fleet_.runs[victim];

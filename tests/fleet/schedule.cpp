@@ -168,13 +168,14 @@ class Schedule {
   // The delay comes all at once, as when a hundred uploads start together.
   void fill_queue() {
     const size_t vm = cast_vm();
-    const auto bulk = connect(vm, any_vm(), Traffic::kBulk);
+    const auto bulk = connect(vm, any_vm(), chance(2) ? Traffic::kBulk : Traffic::kDatagrams);
     if (!bulk || run(vm).host == fleet_.runs[fleet_.sockets[*bulk + 1].run].host) return;
     const size_t host = run(vm).host;
     const bool outward = chance(2);
     const Time depth = up_to(3s);
     const Time span = duration();
-    tell("bulk traffic between vm {} and host {} queues {} ms {} host {} for {} ms", vm,
+    tell("bulk {} between vm {} and host {} queues {} ms {} host {} for {} ms",
+         fleet_.sockets[*bulk].traffic == Traffic::kBulk ? "TCP" : "UDP", vm,
          fleet_.runs[fleet_.sockets[*bulk + 1].run].host, depth.count(), outward ? "out of" : "into", host,
          span.count());
     Time& queue = outward ? fleet_.machines[host].queue_out : fleet_.machines[host].queue_in;

@@ -74,7 +74,7 @@ size_t Simulation::connect(size_t client_vm, size_t server_vm, Traffic traffic) 
     sockets.push_back({run_of(vm), traffic, now});
   }
   if (traffic == Traffic::kConnecting) sockets.back().ended = now;
-  if (traffic == Traffic::kBusy || traffic == Traffic::kBulk) {
+  if (traffic == Traffic::kBusy || sockets.back().is_bulk()) {
     keep_talking(client);
     keep_talking(client + 1);
   }
@@ -133,7 +133,7 @@ void Simulation::sweep(size_t host, const AddressKey& vm) {
   SocketListing listing{local, 0ms, {}, std::exchange(registration.ping_answers, {})};
   registration.last_sweep = local;
   for (const size_t socket : run.sockets) {
-    if (!sockets[socket].open()) continue;
+    if (!sockets[socket].open() || sockets[socket].traffic == Traffic::kDatagrams) continue;
     const bool connecting = sockets[socket].traffic == Traffic::kConnecting;
     listing.sockets.push_back(
         {{},
@@ -169,10 +169,22 @@ void Simulation::send_to_address(size_t from_run, const Address& to, std::functi
   const size_t to_host = runs[owners_.at(to)].host;
   const auto time = arrival(runs[from_run].host, to_host);
   if (!time) return;
-  at(*time, [this, to, to_host, deliver = std::move(deliver)] {
+  at(*time, [this, from_run, to, to_host, deliver = std::move(deliver)] {
     const size_t owner = owners_.at(to);
-    if (runs[owner].audible() && runs[owner].host == to_host) deliver(owner);
+    if (!runs[owner].audible() || runs[owner].host != to_host) return;
+    overhear(from_run, owner);
+    deliver(owner);
   });
+}
+
+void Simulation::overhear(size_t from_run, size_t to_run) {
+  const Run& run = runs[to_run];
+  Machine& machine = machines[run.host];
+  if (!machine.overhears(now)) return;
+  const auto found = machine.vms.find(run.resident.keys[0]);
+  if (found == machine.vms.end() || found->second.run != to_run) return;
+  machine.agent->overheard_by({run.resident, found->second.silence_from, found->second.departed},
+                              {runs[from_run].resident.keys[0].address}, now + machine.clock - kTapDelay);
 }
 
 void Simulation::send_segment(size_t socket, bool is_stray_syn) {
@@ -219,10 +231,11 @@ void Simulation::keep_talking(size_t socket) {
   if (!end.open() || !runs[end.run].alive()) return;
   const Run& own = runs[end.run];
   TcpEnd& far = sockets[socket ^ 1];
-  if (end.traffic == Traffic::kBulk && own.audible() && runs[far.run].audible() && far.open() &&
+  if (end.is_bulk() && own.audible() && runs[far.run].audible() && far.open() &&
       is_open(own.host, runs[far.run].host)) {
     far.heard = now;
-  } else {
+    overhear(end.run, far.run);
+  } else if (end.traffic != Traffic::kDatagrams) {
     send_segment(socket, false);
   }
   at(now + kTalkEvery, [this, socket] { keep_talking(socket); });

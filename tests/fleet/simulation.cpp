@@ -69,6 +69,7 @@ void Simulation::restart_agent(size_t host, bool with_files) {
     seeds.push_back(machines[seed].host.endpoint);
   machine.agent.emplace(machine.host, secret_, seeds, random_(), options_.patience);
   machine.echo_replies.clear();
+  machine.overhears_until = kNever;
   machine.tick_at = kForever;
   step(host, [&](Node& node, Time local) {
     for (const AddressRecord& record : machine.files.records) node.learn(record, local);
@@ -198,6 +199,7 @@ void Simulation::take_effects(size_t host, Node::Effects effects) {
   Machine& machine = machines[host];
   machine.packets += effects.datagrams.size() + effects.echoes.size();
   machine.full_sweeps += effects.suspect_all ? 1 : 0;
+  if (effects.overhear_until) machine.overhears_until = *effects.overhear_until - machine.clock;
   for (Node::Datagram& datagram : effects.datagrams) {
     if (tap) tap(datagram, machine.host.endpoint);
     const size_t to = index_of(datagram.to);
@@ -243,6 +245,8 @@ void Simulation::echo(size_t from, size_t to) {
   if (icmp_filtered) return;
   carry(from, to, [this, from, to, boot = machines[from].host.boot, asked = now + machines[from].clock] {
     machines[to].packets += 2;
+    if (const Time local = now + machines[to].clock; machines[to].overhears(now))
+      machines[to].agent->overheard({machines[from].host.endpoint.address}, local - kTapDelay, local);
     carry(to, from, [this, from, to, boot, asked] {
       if (machines[from].host.boot != boot) return;
       ++machines[from].packets;

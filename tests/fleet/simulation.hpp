@@ -56,10 +56,12 @@ class Simulation {
     size_t packets = 0;  // sent and received
     std::chrono::nanoseconds work{};
     Time tick_at = kForever;
+    Time overhears_until = kNever;
     Time sent_until{};  // a queue keeps its order, also as it drains
     Time received_until{};
 
     [[nodiscard]] bool working() const { return agent && !paused; }
+    [[nodiscard]] bool overhears(Time time) const { return working() && time < overhears_until; }
   };
 
   // One incarnation of a VM.
@@ -82,6 +84,7 @@ class Simulation {
     kBusy,
     kBulk,        // it is what fills a queue, so it never pauses
     kConnecting,  // the peer does not accept it
+    kDatagrams,   // bulk that no TCP socket takes, and no sweep lists
   };
 
   // Sockets 2n and 2n + 1 are the ends of one connection.
@@ -94,6 +97,7 @@ class Simulation {
     Time last_stray_answer = kNever;
 
     [[nodiscard]] bool open() const { return ended == kForever; }
+    [[nodiscard]] bool is_bulk() const { return traffic == Traffic::kBulk || traffic == Traffic::kDatagrams; }
   };
 
   struct Options {
@@ -157,6 +161,8 @@ class Simulation {
  private:
   using Action = std::function<void(Node&, Time local)>;
 
+  static constexpr Time kTapDelay = 25ms;  // an overheard packet is dated from the reading before it
+
   static size_t index_of(const Endpoint& endpoint) { return endpoint.port - 1U; }
 
   // Nothing if the packet is lost.
@@ -174,6 +180,7 @@ class Simulation {
   void schedule_sweep(size_t host, const AddressKey& vm);
   void sweep(size_t host, const AddressKey& vm);
   void send_to_address(size_t from_run, const Address& to, std::function<void(size_t run)> deliver);
+  void overhear(size_t from_run, size_t to_run);
   void send_segment(size_t socket, bool is_stray_syn);
   void send_reset(size_t from_run, size_t to_socket);
   void answer_stray_syn(size_t socket);

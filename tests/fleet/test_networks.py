@@ -28,10 +28,22 @@ listener = socket.create_server(("", 7100), backlog=128)
 while True:
     threading.Thread(target=drain, args=(listener.accept()[0],)).start()
 """
+BURST = """
+import socket, sys
+SO_SNDBUFFORCE = 32
+sender = socket.socket(type=socket.SOCK_DGRAM)
+sender.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, 8 << 20)
+for _ in range(360):
+    sender.sendto(bytes(1000), (sys.argv[1], 7100))
+"""
+
+
+def in_namespace(lab, name, *command):
+    subprocess.run(["nsenter", f"--net=/run/nearwire/labs/{lab.name}/netns/{name}", *command], check=True)
 
 
 def in_fabric(lab, *command):
-    subprocess.run(["nsenter", f"--net=/run/nearwire/labs/{lab.name}/netns/fabric", *command], check=True)
+    in_namespace(lab, "fabric", *command)
 
 
 @pytest.mark.parametrize("link, sender, receiver", [("up-host0", "vm0", "vm2"), ("to-host0", "vm2", "vm0")])
@@ -45,6 +57,22 @@ def test_bulk_traffic_in_a_deep_queue_costs_no_idle_connection(make_lab, link, s
     in_fabric(lab, *f"tc qdisc add dev {link} root tbf rate 5mbit burst 32k limit 1514000".split())
     print(file=upload.stdin, flush=True)
     time.sleep(3 * PROMISE)
+    in_fabric(lab, "tc", "qdisc", "del", "dev", link, "root")
+    for partner in partners:
+        partner.assert_intact()
+
+
+@pytest.mark.parametrize("link, sender, receiver", [("up-host0", "vm0", "vm2"), ("to-host0", "vm2", "vm0"),
+                                                    ("up-host0", "host0", "host1"), ("to-host0", "host1", "host0")])
+def test_neither_does_a_burst_that_no_tcp_socket_takes(make_lab, link, sender, receiver):
+    """The burst waits ahead of every probe for 3 s."""
+    lab = make_lab(3, 2)
+    serve(lab, "vm1")
+    partners = [Partner(lab, vm, "vm1", "again") for vm in ("vm3", "vm4")]
+    hosts = {"host0": "10.2.0.1", "host1": "10.2.0.2"}
+    in_fabric(lab, *f"tc qdisc add dev {link} root tbf rate 1mbit burst 4k limit 1000000".split())
+    in_namespace(lab, sender, PYTHON, "-c", BURST, hosts.get(receiver) or lab.addr(receiver))
+    time.sleep(2 * PROMISE)
     in_fabric(lab, "tc", "qdisc", "del", "dev", link, "root")
     for partner in partners:
         partner.assert_intact()

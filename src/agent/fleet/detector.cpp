@@ -138,6 +138,10 @@ void Detector::recommend(const Endpoint& host, const Endpoint& witness) {
   if (const auto found = doubts_.find(host); found != doubts_.end()) found->second.witness = witness;
 }
 
+void Detector::review(const Endpoint& host, Time until) {
+  if (const auto found = doubts_.find(host); found != doubts_.end()) found->second.review_until = until;
+}
+
 void Detector::set_mute(const Endpoint& host, bool mute) {
   if (mute) {
     mute_.insert(host);
@@ -169,11 +173,13 @@ Detector::ProbeRound Detector::tick(Time now) {
     if (state.unanswered >= state.stale_until) state.confirmed = state.unanswered;
     if (alarm && reaches(state.silence, kAlarmAt) && reachable_.contains(host)) round.accused.push_back(host);
     if (!state.silent) press(host, state, now, round);
+    const bool is_reviewed = state.silent && now < state.review_until;
+    state.wide_rounds = state.pressing_rounds > 0 || is_reviewed ? state.wide_rounds + 1 : 0;
     probe(host, state, now, round);
   }
-  const bool is_judging =
-      std::ranges::any_of(doubts_, [](const auto& entry) { return entry.second.pressing_rounds > 0; });
-  if (is_judging && now - round_trip_ > 2 * kHeartbeat && traffic_ < now - kHeartbeat &&
+  round.is_judging =
+      std::ranges::any_of(doubts_, [](const auto& entry) { return entry.second.wide_rounds > 0; });
+  if (round.is_judging && now - round_trip_ > 2 * kHeartbeat && traffic_ < now - kHeartbeat &&
       now - listened_ >= kPressingAt) {
     listened_ = now;
     round.listen_to_all = true;
@@ -211,7 +217,8 @@ bool Detector::would_watch(const Endpoint& host) const {
 std::optional<Detector::Silence> Detector::silence_of(const Endpoint& host) const {
   const auto found = doubts_.find(host);
   if (found == doubts_.end() || !found->second.silent) return std::nullopt;
-  return Silence{last_alive(host, found->second), found->second.confirmed};
+  return Silence{last_alive(host, found->second), found->second.confirmed,
+                 found->second.wide_rounds > kLeastRounds};
 }
 
 bool Detector::failing(const Endpoint& host) const {
@@ -267,7 +274,7 @@ void Detector::doubt(const Endpoint& host, Time since) {
 void Detector::discount(Time lost, Time now) {
   for (const Endpoint& host : reachable_) doubts_.try_emplace(host);
   for (auto& [host, state] : doubts_) {
-    state.rounds = state.pressing_rounds = 0;
+    state.rounds = state.pressing_rounds = state.wide_rounds = 0;
     if (state.silent) {
       state.stale_until = now + kPatience - kHeadStart;
       hurry(state.stale_until + kTick);
@@ -308,6 +315,7 @@ void Detector::press(const Endpoint& host, Doubt& doubt, Time now, ProbeRound& r
       is_congested(std::max(doubt.pressed_at, now - doubt.silence + kFadingAt), now))
     return;
   doubt.silent = true;
+  doubt.review_until = std::max(doubt.review_until, now + kTick / 2);
   doubt.on_watch = false;
   doubt.pressing_rounds = 0;
   doubt.bridge.reset();
@@ -317,7 +325,7 @@ void Detector::press(const Endpoint& host, Doubt& doubt, Time now, ProbeRound& r
 }
 
 void Detector::probe(const Endpoint& host, Doubt& doubt, Time now, ProbeRound& round) const {
-  const bool hurried = now <= hurried_;
+  const bool hurried = now <= hurried_ || doubt.wide_rounds > 0;
   if (doubt.silent && !hurried && ticks_ % kSilentProbeTicks != 0) return;
   doubt.probed = now;
   ++doubt.rounds;
@@ -329,7 +337,7 @@ void Detector::probe(const Endpoint& host, Doubt& doubt, Time now, ProbeRound& r
 
 // Each host that has missed a probe is asked about in each round: of the witnesses that last knew something,
 // and of one more. That is in turn each of the nearest before it in the ring, or for a silent host each host
-// there is. A pressed host is also asked about everywhere.
+// there is. A host that is pressed or under review is also asked about everywhere.
 void Detector::inquire(ProbeRound& round) {
   // While no answers come in time, a host that misses probes is as good a witness as any.
   const bool all_are_late = last_tick_ > round_trip_ + 2 * kHeartbeat;
@@ -345,7 +353,7 @@ void Detector::inquire(ProbeRound& round) {
   std::vector<Endpoint> pressed;
   for (const Endpoint& host : round.hail) {
     const Doubt& state = doubts_.at(host);
-    if (state.pressing_rounds > 0) pressed.push_back(host);
+    if (state.wide_rounds > 0) pressed.push_back(host);
     const size_t place = std::ranges::lower_bound(witnesses, host) - witnesses.begin();
     const size_t turn =
         state.silent ? rotation_ % count : place + count - 1 - ticks_ % std::min(kWatchers, count);

@@ -13,6 +13,9 @@
 //                         its own alarm.
 //   kPatience             The host is silent. The verdict always ends with a few rounds of the judge's own.
 //
+// A verdict goes stale, as a silent host is asked about only now and then. So if connections are still at
+// stake later, everybody is asked again for a few rounds before they are reset. That is a review.
+//
 // Two things put a verdict off. Time in which the agent was held up does not count unless a witness says so.
 // And while the judge hears other hosts but its own packets draw no answers, they are waiting in a queue.
 #pragma once
@@ -44,6 +47,7 @@ class Detector {
     std::vector<Endpoint> accused;                                      // tell every reachable host
     std::vector<Endpoint> pressed;                                      // listen for these hosts' VMs
     std::vector<Endpoint> judged;                                       // newly silent
+    bool is_judging = false;                                            // a host is pressed or under review
     bool listen_to_all =
         false;  // no host answers, so look for any traffic that shows this host's link to work
   };
@@ -61,6 +65,7 @@ class Detector {
   struct Silence {
     Time began;
     Time confirmed;  // the last probe that is known to have gone unanswered
+    bool is_fresh;   // everybody has been asked about it in each of the last few rounds
   };
 
   explicit Detector(const Endpoint& self);
@@ -94,6 +99,9 @@ class Detector {
   void set_mute(const Endpoint& host, bool mute);
   // Until then, silent hosts are probed in every round and not now and then.
   void hurry(Time until) { hurried_ = std::max(hurried_, until); }
+
+  // Connections to `host` are in doubt, so a verdict on it is to be under review until then.
+  void review(const Endpoint& host, Time until);
 
   ProbeRound tick(Time now);
   // Nothing is in doubt, so the next round may wait for kHeartbeat.
@@ -132,8 +140,10 @@ class Detector {
     int rounds = 0;               // in which it was probed
     int pressing_rounds = 0;      // in a row, since the agent was last held up
     Time pressed_at = kNever;     // the first of those
-    bool on_watch = false;        // it falls to this host to raise the alarm
-    Time relieved = kNever;       // unless another has done so since the host was last alive
+    int wide_rounds = 0;          // the same, with the rounds of a review
+    Time review_until = kNever;
+    bool on_watch = false;   // it falls to this host to raise the alarm
+    Time relieved = kNever;  // unless another has done so since the host was last alive
     bool silent = false;
     Time probed = kNever;
     Time unanswered = kNever;   // the last probe that has had a whole round for its answer

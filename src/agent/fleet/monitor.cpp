@@ -13,6 +13,7 @@
 #include "agent/fleet/anchors.hpp"
 #include "agent/fleet/identity.hpp"
 #include "agent/fleet/node.hpp"
+#include "agent/fleet/overhearer.hpp"
 #include "agent/fleet/store.hpp"
 #include "agent/fleet/sweeper.hpp"
 #include "agent/fleet/transport.hpp"
@@ -36,8 +37,8 @@ uint64_t random_number() {
 
 }  // namespace
 
-// Whoever holds the mutex works on the node and then commits: the agent's main loop, the probing thread, or a
-// VM's sweeping thread. Nothing that is done under it can block.
+// Whoever holds the mutex works on the node and then commits: the agent's main loop, the probing thread, the
+// overhearing thread, or a VM's sweeping thread. Nothing that is done under it can block.
 class CrashMonitor::Workings {
  public:
   Workings(const FleetSettings& settings, const std::filesystem::path& state_folder,
@@ -85,6 +86,7 @@ class CrashMonitor::Workings {
       return;
     }
     sweeper_.add(vm.name, tenant, vm.netns, node_.last_loss());
+    overhearer_.add(vm.name, vm.netns);
     if (const auto old = vms_.find(vm.name); old != vms_.end()) {
       Resident given_up = old->second.resident;
       std::erase_if(given_up.keys,
@@ -118,6 +120,7 @@ class CrashMonitor::Workings {
     if (!removed) return;
     const LocalVm& vm = removed.mapped();
     sweeper_.remove(name);
+    overhearer_.remove(name);
     if (vm.departed && !crashed && !identity_.alone) {
       after(kUnclaimed, [this, resident = vm.resident] { give_up(resident); });
     } else {
@@ -181,6 +184,7 @@ class CrashMonitor::Workings {
     sweeper_.suspect(effects.changes.suspect, Sweeper::Translations::kReadAnew);
     sweeper_.suspect(effects.overdue, Sweeper::Translations::kAsRead);
     if (effects.suspect_all) sweeper_.suspect_all();
+    if (effects.overhear_until) overhearer_.listen_until(*effects.overhear_until);
     store_.save(effects.changes.records, node_.directory());
     store_.save_departures(node_.departures());
     for (const Endpoint& host : effects.fell_silent) log::warning("host_silent", {{"peer", host.text()}});
@@ -281,6 +285,15 @@ class CrashMonitor::Workings {
     return node_.consult(peer, heard, vm, steady_now());
   }
 
+  void overheard(const std::string& name, const std::set<Address>& senders, Time time) {
+    const std::lock_guard lock(mutex_);
+    if (name.empty()) {
+      node_.overheard(senders, time, steady_now());
+    } else if (const auto found = vms_.find(name); found != vms_.end()) {
+      node_.overheard_by(found->second, senders, time);
+    }
+  }
+
   const FleetIdentity identity_;
   const Crashed crashed_;
   std::optional<FleetSockets> transport_;
@@ -297,6 +310,7 @@ class CrashMonitor::Workings {
   asio::posix::stream_descriptor readable_{loop_};
   Anchors anchors_{loop_, [this](const Anchor& anchor) { anchor_ended(anchor); }};
   Sweeper sweeper_{std::bind_front(&Workings::rule, this)};
+  Overhearer overhearer_{identity_.self.endpoint.address, std::bind_front(&Workings::overheard, this)};
   std::jthread thread_;
 };
 

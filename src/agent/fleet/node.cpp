@@ -18,6 +18,7 @@ constexpr Time kForgetting = 1min;
 constexpr Time kLongestChallenging = 3min;
 constexpr Time kGapMemory = 30s;
 constexpr Time kStrangerSweep = 500ms;
+constexpr Time kOverhearing = 1s;  // outlasts the pause in pressing that follows each sign of life
 constexpr Time kLeastRevisit = 1s;
 constexpr Time kMostRevisit = 1min;
 
@@ -180,12 +181,36 @@ void Node::echoed(const Endpoint& host, Time asked, Time now) {
 void Node::sighted(const AddressKey& peer, Time time) {
   const Directory::Dossier* vm = directory_.dossier(peer);
   if (vm == nullptr || time == kNever) return;
-  if (note_sighting(peer, time)) detector_.note_traffic(time);
+  note_sighting(peer, time);
+  // Even a dead VM's packets, as they come out of a queue, show that this host's link works.
+  if (vm->record.host.endpoint != self_.endpoint && !vm->departed) detector_.note_traffic(time);
   // No host answers for such a VM, so nobody is asked about it. Whoever hears it tells the others.
   if (vm->is_adrift()) {
     Time& last = adrift_heard_.try_emplace(peer, time).first->second;
     last = std::max(last, time);
   }
+}
+
+void Node::overheard(const std::set<Address>& senders, Time time, Time now) {
+  for (const auto& [host, unused] : peers_) {
+    if (!senders.contains(host.address) || host.address == self_.endpoint.address) continue;
+    detector_.note_traffic(time);
+    if (detector_.heard_of(host, time, now)) note_return(host, now);
+  }
+  // A packet does not name its tenant, so an address that several use says nothing.
+  std::multimap<Address, AddressKey> keys;
+  const auto has_sent = [&](const AddressRecord& record) { return senders.contains(record.key.address); };
+  for (const AddressRecord& record : directory_.select(has_sent))
+    keys.emplace(record.key.address, record.key);
+  for (const auto& [address, key] : keys) {
+    if (keys.count(address) == 1) sighted(key, time);
+  }
+}
+
+// What a VM hears after it has left says nothing of what this host can reach.
+void Node::overheard_by(const LocalVm& vm, const std::set<Address>& senders, Time time) {
+  if (vm.departed || vm.resident.keys.empty()) return;
+  for (const Address& sender : senders) sighted({vm.resident.keys[0].tenant, sender}, time);
 }
 
 void Node::tick(Time now) {
@@ -209,6 +234,7 @@ void Node::tick(Time now) {
     send_hosts(DatagramKind::kInquiry, witness, hosts, now);
   if (!round.pressed.empty()) last_gap_ = now;
   effects_.suspect_all |= round.listen_to_all;
+  if (round.is_judging) effects_.overhear_until = now + kOverhearing;
   add_vms_of(round.pressed, effects_.changes.suspect);
   if (!round.judged.empty()) judge(round.judged, watched, now);
   if (now >= next_revisit_) revisit_silent_hosts(now);

@@ -42,8 +42,9 @@ class Node {
     std::vector<Datagram> datagrams;
     std::vector<Endpoint> echoes;  // report each reply with `echoed`
     Directory::Changes changes;
-    std::set<AddressKey> overdue;  // these were suspect before, and their rulings have now changed
-    bool suspect_all = false;      // any socket may have lost its peer
+    std::set<AddressKey> overdue;        // these were suspect before, and their rulings have now changed
+    bool suspect_all = false;            // any socket may have lost its peer
+    std::optional<Time> overhear_until;  // report who sends to this host and its VMs, with `overheard`
     std::vector<Endpoint> fell_silent;
     std::vector<Endpoint> returned;
   };
@@ -86,8 +87,12 @@ class Node {
   void receive(std::string_view datagram, const Endpoint& source, Time now);
   // `host` has answered the echo that was sent at `asked`.
   void echoed(const Endpoint& host, Time asked, Time now);
-  // A connection of one of this host's VMs last heard from `peer` at `time`.
+  // One of this host's VMs has heard from `peer` at `time`.
   void sighted(const AddressKey& peer, Time time);
+  // Packets from `senders` have come at `time` or later: to the host's own interface, or to one of its VMs.
+  // The next tick acts on them.
+  void overheard(const std::set<Address>& senders, Time time, Time now);
+  void overheard_by(const LocalVm& vm, const std::set<Address>& senders, Time time);
   // Call after reporting all that has arrived.
   void tick(Time now);
   // When to tick next. Any call above can bring that forward.
@@ -172,6 +177,7 @@ class Node {
   void send(DatagramKind kind, const Endpoint& to, Time now, Message message = {},
             const std::optional<Endpoint>& through = {});
 
+  Ruling reviewed_ruling(const AddressKey& peer, Time now, Time silence_from);
   void presume(Ruling& ruling, const Directory::Dossier& peer, Time doubted_from, Time due, Time now) const;
   void rule_on_silence(Ruling& ruling, const Directory::Dossier& peer, Time silence_from, Time now) const;
 

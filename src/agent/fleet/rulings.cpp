@@ -20,6 +20,10 @@ constexpr Time kAwaitingOwner = 1000ms;
 constexpr Time kAwaitingOwnerAtMost = 1600ms;
 constexpr Time kRepeats = 500ms;
 constexpr Time kLeastAsking = 200ms;
+// A review has to last until the next sweep of a VM with very many sockets. Once one VM's have been reset,
+// those of the others soon follow.
+constexpr Time kReview = 2s;
+constexpr Time kReviewAfterReset = 400ms;
 constexpr Time kOwnReport = 10s;          // by then a rebooted host has reported each VM that it had
 constexpr Time kPartitionMemory = 10min;  // far longer than a VM stays in transit
 
@@ -42,7 +46,9 @@ Ruling Node::ruling(const AddressKey& peer, Time now, Time silence_from) const {
     presume(ruling, *known, since + kSettling, since + patience_, now);
   } else if (known->reboot.by != kNever &&
              (record.fate == VmFate::kDead || now < known->reboot.learned + kOwnReport)) {
-    presume(ruling, *known, known->reboot.by, known->reboot.learned + kLeastAsking, now);
+    // What was heard just before the news may have come from a VM that runs elsewhere, unannounced.
+    const Time doubted_from = std::min(known->reboot.by, now - Detector::kPatience + Detector::kTick);
+    presume(ruling, *known, doubted_from, known->reboot.learned + kLeastAsking, now);
   } else if (record.fate == VmFate::kDead) {
     ruling.settled_at = known->learned + kSettling;
     ruling.reset_before = record.since + kClockGrain;
@@ -60,7 +66,7 @@ Ruling Node::ruling(const AddressKey& peer, Time now, Time silence_from) const {
 Ruling Node::consult(const AddressKey& peer, Time heard, const LocalVm& vm, Time now) {
   if (!vm.departed) {
     sighted(peer, heard);
-    return ruling(peer, now, vm.silence_from);
+    return reviewed_ruling(peer, now, vm.silence_from);
   }
   // What a VM hears after it has left says nothing of what this host can reach. The reverse holds too, once
   // another host has announced the VM, or if this host is the one that is cut off.
@@ -69,12 +75,27 @@ Ruling Node::consult(const AddressKey& peer, Time heard, const LocalVm& vm, Time
         const AddressRecord* known = directory_.find(key);
         return known != nullptr && known->host.boot != self_.boot;
       });
-  Ruling result = ruling(peer, now, out_of_sight ? kForever : vm.silence_from);
+  Ruling result = reviewed_ruling(peer, now, out_of_sight ? kForever : vm.silence_from);
   // It may be frozen, and so unable to ask whether a dead VM's address has a next owner. Its new host will
   // ask.
   if (result.presumption == Presumption::kLost && directory_.find(peer)->fate == VmFate::kDead)
     result.presumption = Presumption::kInDoubt;
   return result;
+}
+
+// Sockets are at stake, so a verdict on the peer's host counts only while it is fresh, and is kept so.
+Ruling Node::reviewed_ruling(const AddressKey& peer, Time now, Time silence_from) {
+  const Ruling result = ruling(peer, now, silence_from);
+  const Directory::Dossier* known = directory_.dossier(peer);
+  if (result.presumption == Presumption::kNone || known->record.fate != VmFate::kRunning) return result;
+  const Endpoint& host = known->record.host.endpoint;
+  const auto silence = detector_.silence_of(host);
+  const bool is_stale = silence && !silence->is_fresh;
+  if (known->heard < now - Detector::kPressingAt && silence_from != kForever) {
+    const bool is_settled = result.presumption == Presumption::kLost && !is_stale;
+    detector_.review(host, now + (is_settled ? kReviewAfterReset : kReview));
+  }
+  return is_stale ? ruling(peer, now, kForever) : result;
 }
 
 // The peer is lost from `due` on, unless it has been heard since `doubted_from` and lately.
