@@ -91,4 +91,13 @@ void Injector::send(const Flow& flow, const Segment& segment) const {
               "cannot send a segment to {}", flow.remote.text());
 }
 
+void Injectors::try_to_send(const Flow& flow, const Segment& segment) {
+  const int family = flow.remote.address.family();
+  const Injector& injector = by_family_.try_emplace(family, family).first->second;
+  try {
+    injector.send(flow, segment);
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
+  }
+}
+
 }  // namespace nearwire::sockets

@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 
 #include <cstdint>
+#include <map>
 
 #include "base/descriptor.hpp"
 #include "sockets/flow.hpp"
@@ -41,6 +42,17 @@ class Injector {
 
  private:
   base::Descriptor socket_;
+};
+
+// An Injector for each address family, made in the calling thread's network namespace when it is first
+// needed.
+class Injectors {
+ public:
+  // A segment that cannot be sent is as good as lost: the VM may be between two links.
+  void try_to_send(const Flow& flow, const Segment& segment);
+
+ private:
+  std::map<int, Injector> by_family_;
 };
 
 }  // namespace nearwire::sockets

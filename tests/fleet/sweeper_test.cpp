@@ -1,13 +1,6 @@
 // Sweeps of real sockets, in namespaces of the test's own.
-#include "agent/fleet/sweeper.hpp"
-
 #include <fcntl.h>
 #include <linux/filter.h>
-#include <linux/userfaultfd.h>
-#include <sys/ioctl.h>
-#include <sys/mman.h>
-#include <sys/syscall.h>
-#include <sys/utsname.h>
 
 #include <deque>
 #include <sstream>
@@ -211,41 +204,6 @@ TEST_F(Sweeps, OrByAnsweringAPing) {
       EXPECT_EQ(reset == 0, answers);
     }
   }
-}
-
-// The kernel holds a socket's lock while a `send` waits for its page.
-TEST(Sweeper, AVmThatHoldsASocketsLockDelaysNoOtherVmsResets) {
-  constexpr size_t kPage = 4096;
-  utsname kernel{};
-  ASSERT_EQ(uname(&kernel), 0);
-  if (strverscmp(kernel.release, "6.9") < 0) GTEST_SKIP() << "this kernel lists all sockets under one lock";
-  Sweeper sweeper([](const std::string& vm, const AddressKey&, Time) {
-    return Ruling{.reset_before = vm == "partner" ? kForever : kNever};
-  });
-  sockets::enter_fresh_namespace();
-  const sockets::Connection stuck(sockets::kFamilies[0]);
-  void* page = mmap(nullptr, kPage, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  base::Descriptor pager(static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC)));
-  uffdio_api api{UFFD_API, 0, 0};
-  uffdio_register range{{reinterpret_cast<uintptr_t>(page), kPage}, UFFDIO_REGISTER_MODE_MISSING, 0};
-  ASSERT_EQ(ioctl(pager.get(), UFFDIO_API, &api), 0);
-  ASSERT_EQ(ioctl(pager.get(), UFFDIO_REGISTER, &range), 0);
-  std::jthread sender([&] { send(stuck.client, page, kPage, 0); });
-  uffd_msg fault{};
-  ASSERT_EQ(read(pager.get(), &fault, sizeof fault), sizeof fault);
-  sweeper.add("stuck", 0, base::current_netns().get(), kNever);
-  sweeper.suspect_all("stuck");
-  std::this_thread::sleep_for(100ms);
-
-  sockets::enter_fresh_namespace();
-  const sockets::Connection partner(sockets::kFamilies[0]);
-  sweeper.add("partner", 0, base::current_netns().get(), kNever);
-  sweeper.suspect_all("partner");
-  for (const Time limit = steady_now() + 5s; sweeper.sockets_reset() == 0 && steady_now() < limit;)
-    std::this_thread::sleep_for(10ms);
-  EXPECT_GT(sweeper.sockets_reset(), 0);
-  sweeper.remove("stuck");
-  pager.reset();
 }
 
 TEST(Ipvs, ItsTableGivesEachConnectionsBackend) {

@@ -38,7 +38,10 @@ void print_text(const Verdict& verdict, size_t shown) {
 }
 
 void print_json(const Verdict& verdict) {
-  nlohmann::json report{{"version", 1}, {"figures", verdict.figures}, {"breaches", nlohmann::json::array()}};
+  nlohmann::json report{{"version", 1},
+                        {"figures", verdict.figures},
+                        {"slowest_error", verdict.slowest_error},
+                        {"breaches", nlohmann::json::array()}};
   for (const Breach& breach : verdict.breaches) {
     report["breaches"].push_back(
         {{"promise", name_of(breach.promise)}, {"what", breach.what}, {"details", breach.details}});

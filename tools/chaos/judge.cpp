@@ -27,9 +27,14 @@ std::vector<EndJudge> judge_each_end(const Evidence& evidence, const Limits& lim
 void judge_ends(const Evidence& evidence, const Limits& limits, Verdict& verdict) {
   std::vector<Time> delays;
   Time longest_stall = 0;
+  Time slowest = -1;
   for (const EndJudge& judge : judge_each_end(evidence, limits)) {
     verdict.breaches.insert(verdict.breaches.end(), judge.breaches.begin(), judge.breaches.end());
     if (judge.crash_to_error >= 0) delays.push_back(judge.crash_to_error);
+    if (judge.crash_to_error > slowest) {
+      slowest = judge.crash_to_error;
+      verdict.slowest_error = judge.describe_crash();
+    }
     longest_stall = std::max(longest_stall, judge.longest_quiet_stall);
   }
   verdict.figures["longest_unexplained_wait_s"] = in_seconds(longest_stall);

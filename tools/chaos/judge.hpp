@@ -54,6 +54,7 @@ struct Breach {
 struct Verdict {
   std::vector<Breach> breaches;
   std::map<std::string, double> figures;
+  std::string slowest_error;  // describes the end that waited longest after its peer's crash
 };
 
 Verdict judge(const Evidence& evidence, const Limits& limits);
@@ -68,6 +69,9 @@ class EndJudge {
       : evidence_(evidence), limits_(limits), witness_(witness), end_(*witness.end) {}
 
   void apply_rules();
+  [[nodiscard]] std::string describe_crash() const {
+    return evidence_.describe(witness_, witness_.peer_death->at);
+  }
 
   std::vector<Breach> breaches;
   Time crash_to_error = -1;      // if it was the partner of a VM that crashed

@@ -18,6 +18,8 @@
 namespace nearwire::fleet {
 namespace {
 
+using sockets::Tap;
+
 constexpr int kNiceness = -15;  // a verdict does not wait for this thread
 constexpr Time kBetweenReadings = 50ms;
 
@@ -40,7 +42,7 @@ unsigned interface_with(const Address& address) {
 
 struct Overhearer::OpenTap {
   std::shared_ptr<const base::Descriptor> netns;
-  std::optional<sockets::Tap> tap;  // nothing if it could not be opened
+  std::optional<Tap> tap;  // nothing if it could not be opened
   Time last_read;
 };
 
@@ -95,7 +97,7 @@ void Overhearer::run(const std::stop_token& stop) {
     for (auto& [vm, open] : taps) {
       const Time since = std::exchange(open.last_read, steady_now());
       std::set<Address> senders;
-      if (open.tap) open.tap->receive([&](const Address& from, const Address&) { senders.insert(from); });
+      if (open.tap) open.tap->receive([&](const Tap::Packet& packet) { senders.insert(packet.from); });
       if (!senders.empty()) heard_(vm, senders, since);
     }
   }
@@ -105,9 +107,9 @@ Overhearer::OpenTap Overhearer::open_tap(const Places::value_type& place) const 
   const auto& [vm, netns] = place;
   OpenTap open{netns, std::nullopt, steady_now()};
   try {
-    open.tap = netns
-                   ? base::in_netns(netns->get(), [] { return sockets::Tap(sockets::Tap::kEveryInterface); })
-                   : sockets::Tap(interface_with(host_));
+    open.tap = netns ? base::in_netns(netns->get(),
+                                      [] { return Tap(Tap::kEveryInterface, Tap::Direction::kArriving); })
+                     : Tap(interface_with(host_), Tap::Direction::kArriving);
   } catch (const std::exception& error) {
     log::warning("traffic_not_overheard", {{"vm", vm}, {"error", error.what()}});
   }

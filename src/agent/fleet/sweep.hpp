@@ -29,8 +29,8 @@ struct ListedSocket {
   uint64_t cookie = 0;
   uint32_t interface = 0;  // the one that it is bound to, or 0
   Address peer;            // behind any service address
-  // When it last heard from its peer, at the earliest. Nothing if it is still connecting, or if a hand-back
-  // has restarted its clocks.
+  // When it last heard from its peer, at the earliest. Nothing if it is still connecting, if a hand-back
+  // has restarted its clocks, or if the kernel could not be asked.
   std::optional<Time> heard;
   bool connecting = false;
 };

@@ -18,7 +18,7 @@ namespace nearwire::fleet {
 namespace {
 
 constexpr int kNiceness = -10;       // ahead of the VMs, and well behind the thread that probes
-constexpr Time kRetryDelay = 200ms;  // after a sweep that failed
+constexpr Time kRetryDelay = 200ms;  // after a sweep that failed, or took the detour
 constexpr Time kLongestRetryDelay = 10s;
 
 }  // namespace
@@ -83,9 +83,13 @@ class Sweeper::SweepingThread {
     Time retry_delay = kRetryDelay;
     for (Time wake = steady_now(); take_inbox(wake);) {
       try {
+        // What the detour could not see or reset is made up for as soon as sock_diag works again.
+        const SocketTable& table = territory_.table();
+        if (table.took_detour() && !table.is_jammed()) planner_.suspect_all(steady_now());
         if (planner_.next_sweep() <= steady_now()) sweep();
         if (planner_.next_sweep() == kForever) territory_.rest();
         wake = std::min(planner_.next_sweep(), crash_mark().tend());
+        if (table.took_detour()) wake = std::min(wake, steady_now() + kRetryDelay);
         retry_delay = kRetryDelay;
       } catch (const std::exception& error) {
         log::warning("connections_not_checked", {{"vm", name_}, {"error", error.what()}});

@@ -1,5 +1,5 @@
-// Runs the sweeps of this host's VMs. Each VM has a thread of its own for them, so one that holds a socket's
-// lock, or has very many sockets, delays no other. No call here waits for a sweep, and any thread may call.
+// Runs the sweeps of this host's VMs. Each VM has a thread of its own for them, so one that has very many
+// sockets delays no other. No call here waits for a sweep, and any thread may call.
 #pragma once
 
 #include <functional>

@@ -1,21 +1,15 @@
 // A VM's network namespace, as sweeps see it and act on it.
 //
-// The kernel takes each socket's lock to list or reset it, and the VM can hold that lock for as long as it
-// likes, with a slow page fault in a `send`. So `list` and `carry_out` belong on a thread of that VM's own.
+// `list` and `carry_out` take as long as the VM has sockets, so they belong on a thread of that VM's own.
 #pragma once
 
 #include <map>
-#include <memory>
 
 #include "agent/fleet/crash_mark.hpp"
-#include "agent/fleet/sweep.hpp"
+#include "agent/fleet/socket_table.hpp"
 #include "base/descriptor.hpp"
 #include "sockets/echo.hpp"
 #include "sockets/services.hpp"
-
-namespace nearwire::sockets {
-class Diag;  // its <linux/tcp.h> clashes with the <netinet/tcp.h> that Asio includes
-}
 
 namespace nearwire::fleet {
 
@@ -23,7 +17,6 @@ class Territory {
  public:
   // Keeps a copy of the descriptor.
   explicit Territory(int netns);
-  ~Territory();
 
   // `by_host` are the translations that the VM's host makes.
   SocketListing list(const SweepPlanner::SweepScope& scope, const sockets::Redirections& by_host);
@@ -31,13 +24,14 @@ class Territory {
   size_t carry_out(const SweepOrders& orders);
   // Closes what only sweeps need.
   void rest() { pingers_.clear(); }
+  [[nodiscard]] const SocketTable& table() const { return table_; }
   CrashMark& crash_mark() { return crash_mark_; }
 
  private:
   void send_packets(const SweepOrders& orders);
 
   base::Descriptor netns_;
-  std::unique_ptr<sockets::Diag> diag_;
+  SocketTable table_;
   sockets::Services services_;
   std::map<int, sockets::EchoSocket> pingers_;  // by address family
   Time pings_read_ = kNever;

@@ -1,0 +1,115 @@
+#include "agent/fleet/socket_table.hpp"
+
+#include <pthread.h>
+
+#include <thread>
+
+#include "agent/fleet/message.hpp"
+#include "base/netns.hpp"
+#include "sockets/detour.hpp"
+#include "sockets/diag.hpp"
+
+namespace nearwire::fleet {
+namespace {
+
+using sockets::Diag;
+
+// A thread stands still if it has had no processor time for so long.
+constexpr Time kStandstill = 100ms;
+
+// A hand-back restarts a socket's counters and clocks, may give it one made-up segment, and then probes its
+// peer. Any other socket has had a segment for its handshake, and one for each FIN received or acknowledged.
+// An urgent byte takes one more. A true peer that sent bytes in so few segments has acknowledged a SYN.
+bool is_rebuilt_and_unanswered(const sockets::TcpSocket& socket) {
+  using enum sockets::State;
+  if (socket.state == kSynSent || socket.state == kSynReceived) return false;
+  const uint32_t for_fin = socket.state == kEstablished || socket.state == kFinWait1 ? 0 : 1;
+  const bool has_no_syn = socket.info.tcpi_bytes_acked == (socket.state == kFinWait2 ? 1 : 0);
+  const uint32_t for_urgent = socket.info.tcpi_data_segs_in == 1 && has_no_syn ? 1 : 0;
+  return socket.info.tcpi_segs_in <= for_fin + for_urgent;
+}
+
+std::vector<ListedSocket> list_by_diag(Diag& diag, const std::set<Address>& peers, Time began) {
+  std::vector<Address> filter;
+  if (peers.size() <= Diag::kMostPeers) filter.assign(peers.begin(), peers.end());
+  std::vector<ListedSocket> listed;
+  diag.visit(true, filter, [&](const sockets::TcpSocket& socket) {
+    if (socket.info.tcpi_state == 0) return;  // the stub of one that was closed, and awaits its peer's FIN
+    const bool connecting = socket.state == sockets::State::kSynSent;
+    const Time silence(std::min(socket.info.tcpi_last_ack_recv, socket.info.tcpi_last_data_recv));
+    listed.push_back(
+        {socket.flow, socket.cookie, socket.interface, socket.flow.remote.address,
+         connecting || is_rebuilt_and_unanswered(socket) ? std::nullopt : std::optional(began - silence),
+         connecting});
+  });
+  return listed;
+}
+
+// Zero once the thread has ended.
+std::chrono::nanoseconds processor_time_of(std::thread& thread) {
+  clockid_t clock{};
+  timespec used{};
+  if (pthread_getcpuclockid(thread.native_handle(), &clock) == 0) clock_gettime(clock, &used);
+  return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
+}
+
+}  // namespace
+
+SocketTable::SocketTable(int netns)
+    : netns_(netns), diag_(base::in_netns(netns, [] { return std::make_shared<Diag>(); })) {}
+
+std::vector<ListedSocket> SocketTable::list(const std::set<Address>& peers, Time began) {
+  auto by_diag = try_diag<std::vector<ListedSocket>>(
+      [peers, began](Diag& diag) { return list_by_diag(diag, peers, began); });
+  took_detour_ = !by_diag;
+  if (by_diag) return std::move(*by_diag);
+  std::vector<ListedSocket> listed;
+  for (const auto& [flow, connecting] : base::in_netns(netns_, sockets::read_tcp_table)) {
+    // The table has no cookies, and the flow tells sockets apart nearly as well.
+    const uint64_t stand_in = hash_of({reinterpret_cast<const char*>(&flow), sizeof flow});
+    listed.push_back({flow, stand_in, 0, flow.remote.address, std::nullopt, connecting});
+  }
+  return listed;
+}
+
+size_t SocketTable::reset(const std::vector<const ListedSocket*>& sockets) {
+  if (sockets.empty()) return 0;
+  if (!took_detour_) {
+    std::vector<sockets::SocketName> names;
+    names.reserve(sockets.size());
+    for (const ListedSocket* socket : sockets)
+      names.push_back({socket->flow, socket->cookie, socket->interface});
+    if (const auto count =
+            try_diag<size_t>([names = std::move(names)](Diag& diag) { return diag.destroy(names); }))
+      return *count;
+  }
+  took_detour_ = true;
+  std::set<sockets::Flow> flows;
+  for (const ListedSocket* socket : sockets) flows.insert(socket->flow);
+  return base::in_netns(netns_, [&] { return sockets::reset_with_packets(std::move(flows)); });
+}
+
+bool SocketTable::is_jammed() const {
+  return last_call_.valid() && last_call_.wait_for(0s) != std::future_status::ready;
+}
+
+template <typename Result>
+std::optional<Result> SocketTable::try_diag(std::function<Result(Diag&)> call) {
+  if (is_jammed()) return std::nullopt;
+  const auto result = std::make_shared<Result>();
+  std::packaged_task<void()> task([result, diag = diag_, call = std::move(call)] { *result = call(*diag); });
+  last_call_ = task.get_future();
+  std::thread caller(std::move(task));
+  for (std::chrono::nanoseconds used{}; last_call_.wait_for(kStandstill) != std::future_status::ready;) {
+    // One that has not run at all is waiting for a core.
+    if (const auto before = std::exchange(used, processor_time_of(caller)); before != used || used == 0ns)
+      continue;
+    caller.detach();
+    return std::nullopt;
+  }
+  caller.join();
+  last_call_.get();
+  return std::move(*result);
+}
+
+}  // namespace nearwire::fleet

@@ -1,0 +1,47 @@
+// Lists and resets one VM's TCP sockets, and waits long for no lock.
+//
+// sock_diag is quick and tells most, but a program can stop it for any time: see sockets/detour.hpp. Nothing
+// can interrupt a call that it has stopped. So each call is made on a thread of its own, and is left behind
+// if that thread stands still. Until that call ends, the table takes the detour.
+#pragma once
+
+#include <functional>
+#include <future>
+#include <memory>
+
+#include "agent/fleet/sweep.hpp"
+
+namespace nearwire::sockets {
+class Diag;  // its <linux/tcp.h> clashes with the <netinet/tcp.h> that Asio includes
+}
+
+namespace nearwire::fleet {
+
+class SocketTable {
+ public:
+  // `netns` must outlive it.
+  explicit SocketTable(int netns);
+
+  // The sockets that are connected to `peers`, and perhaps others. With no peers, all of them. Each has its
+  // remote address for its peer, and its silence is counted back from `began`.
+  std::vector<ListedSocket> list(const std::set<Address>& peers, Time began);
+  // Takes sockets of the last listing, and returns how many it has reset.
+  size_t reset(const std::vector<const ListedSocket*>& sockets);
+
+  // True while a call to sock_diag stands still.
+  [[nodiscard]] bool is_jammed() const;
+  // Since the last listing began, some of the work has gone by the detour.
+  [[nodiscard]] bool took_detour() const { return took_detour_; }
+
+ private:
+  // Returns nothing if the call was left behind. It may then run on, so it must own what it uses.
+  template <typename Result>
+  std::optional<Result> try_diag(std::function<Result(sockets::Diag&)> call);
+
+  const int netns_;
+  std::shared_ptr<sockets::Diag> diag_;
+  std::future<void> last_call_;
+  bool took_detour_ = false;
+};
+
+}  // namespace nearwire::fleet
