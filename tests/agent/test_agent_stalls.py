@@ -46,6 +46,36 @@ print("stuck", flush=True)
 signal.pause()
 """
 
+# Lists a folder into a page that never comes, which holds the folder's lock. Behind a writer that waits for
+# that lock, even looking for a name waits.
+STALL_FOLDER = """
+import ctypes, fcntl, mmap, os, select, signal, struct, sys, threading, time
+GETDENTS64, USERFAULTFD, UFFDIO_API, UFFDIO_REGISTER = 217, 323, 0xC018AA3F, 0xC020AA00
+syscall = ctypes.CDLL(None).syscall
+page = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE)
+pager = syscall(USERFAULTFD, os.O_NONBLOCK)
+fcntl.ioctl(pager, UFFDIO_API, struct.pack("3Q", 0xAA, 0, 0))
+address = ctypes.addressof(ctypes.c_char.from_buffer(page))
+fcntl.ioctl(pager, UFFDIO_REGISTER, struct.pack("4Q", address, 4096, 1, 0))
+listing = [GETDENTS64, os.open(sys.argv[1], os.O_RDONLY), ctypes.c_void_p(address), 4096]
+threading.Thread(target=syscall, args=listing).start()
+select.select([pager], [], [])
+threading.Thread(target=os.mkdir, args=[sys.argv[1] + "/waiting"]).start()
+time.sleep(0.1)
+print("stuck", flush=True)
+signal.pause()
+"""
+
+AWAIT_ERROR = """
+import socket, sys
+connection = socket.create_connection((sys.argv[1], sys.argv[2]))
+print("connected", flush=True)
+try:
+    connection.recv(1)
+except OSError as error:
+    print(repr(error), flush=True)
+"""
+
 
 def has_stuck_thread(pid):
     return "D" in subprocess.check_output(["ps", "-Lo", "state=", str(pid)], text=True)
@@ -119,6 +149,28 @@ def test_a_stalled_disk_loses_nothing_that_the_next_worker_needs(lab):
     assert host0(lab)["tcp_ports"] == [1] and host0(lab)["channels"] == 1
     lab.migrate("vm0", "host1")
     client.finish()
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGHUP])
+def test_a_worker_that_starts_in_a_stalled_folder_does_all_its_work(lab, signal_number):
+    client = start_echo(lab)
+    wait_for_path(lab, "vm0", "shm")
+    stall = Process([PYTHON, "-c", STALL_FOLDER, lab.state_folder("host0")])
+    try:
+        stall.wait_for_output("stuck")
+        os.kill(host0(lab)["worker_pid"], signal_number)
+        wait_until(lambda: host0(lab)["restarts"] == 1, "another worker")
+        lab.migrate("vm0", "host1")
+        lab.migrate("vm0", "host0")
+        wait_for_path(lab, "vm0", "shm")
+        client.finish()
+        partner = lab.start("vm0", PYTHON, "-c", AWAIT_ERROR, lab.addr("vm1"), PORT)
+        partner.wait_for_output("connected")
+        lab.cli("lab", "crash", "vm1")
+        partner.wait_for_output("ConnectionResetError")
+        assert host0(lab)["restarts"] == 1
+    finally:
+        stall.kill_group()
 
 
 def test_a_full_state_folder_is_written_once_it_has_room(folder):

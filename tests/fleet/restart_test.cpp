@@ -28,7 +28,7 @@ class Restart : public testing::Test {
     Store store(folder_, 1);
     Detector detector(Endpoint::parse("[2001:db8::1]:7946"));
     detector.admit(other);
-    for (const Detector::Suspect& suspect : store.load_suspects()) detector.resume(suspect, kCut + from);
+    for (const Detector::Suspect& suspect : store.load().suspects) detector.resume(suspect, kCut + from);
     for (Time time = from; time < until; time += Detector::kTick) {
       const Detector::ProbeRound round = detector.tick(kCut + time);
       store.save_suspects(detector.suspects());

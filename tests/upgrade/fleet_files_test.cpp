@@ -12,7 +12,7 @@ constexpr uint64_t kBoot = 0x0510c389976194af;
 
 TEST(ReleasedFleetFiles, GiveEveryVmsHostAndFate) {
   std::map<Address, AddressRecord> latest;
-  for (const AddressRecord& record : Store(RELEASED_STATE, kBoot).load()) {
+  for (const AddressRecord& record : Store(RELEASED_STATE, kBoot).load().records) {
     const auto [entry, is_new] = latest.emplace(record.key.address, record);
     if (record.supersedes(entry->second)) entry->second = record;
   }
@@ -35,7 +35,7 @@ TEST(ReleasedFleetFiles, GiveEveryVmsHostAndFate) {
 }
 
 TEST(ReleasedFleetFiles, GiveTheHostThatHadStoppedAnswering) {
-  const auto suspects = Store(RELEASED_STATE, kBoot).load_suspects();
+  const auto suspects = Store(RELEASED_STATE, kBoot).load().suspects;
   ASSERT_EQ(suspects.size(), 1U);
   EXPECT_EQ(suspects[0].host, Endpoint::parse("10.2.0.2:7946"));
   EXPECT_EQ(suspects[0].asked, Time(12'773'274));

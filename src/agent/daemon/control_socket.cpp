@@ -24,28 +24,40 @@ base::Descriptor listen_at(const std::filesystem::path& path) {
   return listener;
 }
 
+bool has_listener(const std::filesystem::path& path) {
+  const base::UnixAddress address(path.native());
+  const base::Descriptor caller(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  return connect(caller.get(), address.get(), address.size()) == 0;
+}
+
 }  // namespace
 
-ControlSocket::ControlSocket(asio::io_context& loop, std::filesystem::path path, Server::Protocol protocol,
-                             std::function<void()> folder_was_emptied)
+ControlSocket::ControlSocket(asio::io_context& loop, std::filesystem::path path, base::Descriptor inherited,
+                             Server::Protocol protocol, std::function<void()> renewed)
     : loop_(loop),
       path_(std::move(path)),
       protocol_(std::move(protocol)),
-      folder_was_emptied_(std::move(folder_was_emptied)),
-      disk_(loop),
-      is_checking_(true) {
-  std::packaged_task<base::Descriptor()> job([path = path_] { return listen_at(path); });
+      renewed_(std::move(renewed)),
+      disk_(loop) {
+  serve(std::move(inherited));
+  is_checking_ = true;
+  std::packaged_task<base::Descriptor()> job([path = path_, may_be_its_own = server_.has_value()] {
+    return may_be_its_own && has_listener(path) ? base::Descriptor() : listen_at(path);
+  });
   const auto listener = std::make_shared<std::future<base::Descriptor>>(job.get_future());
-  const auto take = [this, listener] {
-    if (listener->valid()) serve(listener->get());
-  };
-  disk_.add(std::move(job), [take](const auto&) { take(); });
-  if (listener->wait_for(kPatienceWithDisk) == std::future_status::ready) take();
+  disk_.add(std::move(job), [this, listener](const auto&) {
+    if (!listener->valid()) return;
+    serve(listener->get());
+    renewed_();
+  });
+  if (listener->wait_for(kPatienceWithDisk) == std::future_status::ready) serve(listener->get());
 }
 
 void ControlSocket::serve(base::Descriptor listener) {
   is_checking_ = false;
-  if (listener && !is_closed_) server_.emplace(loop_, std::move(listener), protocol_);
+  if (!listener || is_closed_) return;
+  descriptor_ = listener.get();
+  server_.emplace(loop_, std::move(listener), protocol_);
 }
 
 void ControlSocket::check() {
@@ -57,14 +69,14 @@ void ControlSocket::check() {
               serve(std::move(listener));
               if (!is_new) return;
               log::warning("state_folder_emptied");
-              folder_was_emptied_();
+              renewed_();
             });
 }
 
-void ControlSocket::close() {
+void ControlSocket::close(bool has_successor) {
   is_closed_ = true;
   server_.reset();
-  disk_.start([path = path_] { unlink(path.c_str()); }).wait_for(kPatienceWithDisk);
+  if (!has_successor) disk_.start([path = path_] { unlink(path.c_str()); }).wait_for(kPatienceWithDisk);
 }
 
 }  // namespace nearwire::agent

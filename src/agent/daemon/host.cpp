@@ -10,7 +10,7 @@
 #include "agent/daemon/reports.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
-#include "control/enrolments.hpp"
+#include "base/standstill.hpp"
 
 namespace nearwire::agent {
 namespace {
@@ -94,6 +94,8 @@ Host::Host(asio::io_context& loop, Briefing briefing, int totals_file,
   }
   meter_.follow_registry();
   apply_adjustments();
+  enrolments_ = base::try_without_stalling(
+      [folder = briefing_.invocation.state_folder] { return control::read_enrolments(folder); });
   admit_waiting_containers();
   if (settings.discovery_enabled) {
     discovery_.emplace(loop, registry_, settings.discovery_folder, settings.discovery_tenant);
@@ -102,7 +104,8 @@ Host::Host(asio::io_context& loop, Briefing briefing, int totals_file,
 
 // These have started while no agent ran.
 void Host::admit_waiting_containers() {
-  for (const control::Enrolment& each : control::read_enrolments(briefing_.invocation.state_folder)) {
+  if (!base::is_ready(enrolments_)) return;
+  for (const control::Enrolment& each : enrolments_.get()) {
     if (registry_.members().contains(each.vm.name) || !control::is_alive(each)) continue;
     try {
       registry_.admit(each.vm, Registry::Entrance::kAdded);
@@ -110,6 +113,11 @@ void Host::admit_waiting_containers() {
       log::warning("container_skipped", {{"name", each.vm.name}, {"error", error.what()}});
     }
   }
+}
+
+void Host::catch_up_with_disk() {
+  admit_waiting_containers();
+  guests_.hand_backs().act_on_notes();
 }
 
 void Host::flush() {

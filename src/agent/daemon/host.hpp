@@ -9,6 +9,7 @@
 #include "agent/daemon/tether.hpp"
 #include "agent/vms/discovery.hpp"
 #include "agent/vms/registry.hpp"
+#include "control/enrolments.hpp"
 
 namespace nearwire::agent {
 
@@ -26,6 +27,8 @@ class Host {
   uint64_t take_command_count() { return std::exchange(commands_, 0); }
 
   void save();
+  // Takes in what the state folder was too slow to give when the worker started.
+  void catch_up_with_disk();
   void count_bytes() { guests_.count(); }
   // Has the running totals written to the state folder, for the next supervisor.
   void copy_totals();
@@ -64,6 +67,7 @@ class Host {
   Registry registry_;
   TrafficMeter meter_;
   std::optional<Discovery> discovery_;
+  std::future<std::vector<control::Enrolment>> enrolments_;  // until they have been read and admitted
   uint64_t commands_ = 0;
   Clock::time_point reload_expected_until_;
 };

@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "base/log.hpp"
+#include "base/standstill.hpp"
 
 namespace nearwire::agent {
 namespace {
@@ -34,10 +35,13 @@ std::string save_records(const Records& records, const std::filesystem::path& st
 }
 
 Records load_records(const std::string& supervisors_copy, const std::filesystem::path& state_folder) {
-  const auto file = state_folder / kFileName;
+  auto folders_copy = base::try_without_stalling(
+      [file = state_folder / kFileName] { return exists(file) ? base::read_file(file) : ""; });
+  // A stalled disk is awaited only if it has the only copy.
+  const bool takes_both = supervisors_copy.empty() || base::is_ready(folders_copy);
   Records newest;
   int64_t newest_saved = 0;
-  for (const std::string& text : {supervisors_copy, exists(file) ? base::read_file(file) : ""}) {
+  for (const std::string& text : {supervisors_copy, takes_both ? folders_copy.get() : ""}) {
     if (text.empty()) continue;
     try {
       const auto document = nlohmann::json::parse(text);

@@ -125,9 +125,9 @@ class Supervisor {
     if (records_) briefing_.records = text_in(records_);
     const base::Descriptor briefing = file_of(nlohmann::json(briefing_).dump());
     const std::byte beat{};
-    base::check(
-        base::send_message(tether_.get(), {&beat, 1}, std::array{briefing.get(), totals_.get(), lock_.get()}),
-        "cannot brief the worker");
+    std::vector files{briefing.get(), totals_.get(), lock_.get()};
+    if (control_socket_) files.push_back(control_socket_.get());
+    base::check(base::send_message(tether_.get(), {&beat, 1}, files), "cannot brief the worker");
     worker_settings_ = briefing_.settings;
     worker_ready_ = worker_was_reloaded_ = false;
 
@@ -183,11 +183,12 @@ class Supervisor {
     bool heard = false;
     while (tether_) {
       std::byte beat{};
-      std::vector<base::Descriptor> records;
-      const ssize_t size = base::receive_message(tether_.get(), {&beat, 1}, records, MSG_DONTWAIT);
+      std::vector<base::Descriptor> files;
+      const ssize_t size = base::receive_message(tether_.get(), {&beat, 1}, files, MSG_DONTWAIT);
       if (size == 0) tether_.reset();
       if (size <= 0) break;
-      if (!records.empty()) records_ = std::move(records.front());
+      if (!files.empty()) records_ = std::move(files[0]);
+      if (files.size() > 1) control_socket_ = std::move(files[1]);
       heard = true;
     }
     if (!heard) return false;
@@ -229,6 +230,7 @@ class Supervisor {
   base::Descriptor signals_;
   base::Descriptor tether_;
   base::Descriptor records_;
+  base::Descriptor control_socket_;  // kept for the next worker, which may find the disk stalled
   pid_t worker_ = 0;
   bool worker_ready_ = false;
   bool worker_was_reloaded_ = false;

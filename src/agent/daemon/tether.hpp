@@ -1,5 +1,6 @@
 // What passes between the supervisor and its worker, over a SOCK_SEQPACKET socket that is the worker's
-// standard input. The supervisor sends one Briefing. The worker sends heartbeats, some with its records.
+// standard input. The supervisor sends one Briefing. The worker sends heartbeats, some with its records
+// and its control socket.
 #pragma once
 
 #include <chrono>

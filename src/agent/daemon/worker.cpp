@@ -27,9 +27,9 @@ constexpr int kBeatsBetweenCopies = 10;
 constexpr int kBeatsBetweenTrims = 60;
 constexpr std::chrono::seconds kLongestEnd{1};
 
-void send_beat(std::span<const int> records = {}) {
+void send_beat(std::span<const int> files = {}) {
   const std::byte beat{};
-  base::send_message(kTether, {&beat, 1}, records, MSG_DONTWAIT);
+  base::send_message(kTether, {&beat, 1}, files, MSG_DONTWAIT);
 }
 
 std::string http_response(const char* status, const std::string& body) {
@@ -41,15 +41,12 @@ std::string http_response(const char* status, const std::string& body) {
 
 class Worker {
  public:
-  Worker(const Briefing& briefing, int totals_file)
-      : host_(
-            loop_, briefing, totals_file,
-            [this](const std::string& records) {
-              if (beats_ > 0) send_beat(std::array{file_of(records).get()});
-            },
-            std::bind_front(&Precedence::note_delay, &precedence_)) {
+  Worker(const Briefing& briefing, int totals_file, base::Descriptor control_socket)
+      : host_(loop_, briefing, totals_file, std::bind_front(&Worker::leave_to_successor, this),
+              std::bind_front(&Precedence::note_delay, &precedence_)) {
     if (!briefing.settings.metrics_listen.empty()) serve_metrics(briefing.settings.metrics_listen);
     control_.emplace(loop_, std::filesystem::path(briefing.invocation.state_folder) / control::kSocketName,
+                     std::move(control_socket),
                      Server::Protocol{"\n", true, std::bind_front(&Host::answer, &host_)},
                      [this] { host_.save(); });
   }
@@ -75,8 +72,16 @@ class Worker {
   }
 
  private:
+  void leave_to_successor(const std::string& records) {
+    if (beats_ == 0) return;
+    const base::Descriptor file = file_of(records);
+    std::vector files{file.get()};
+    if (control_->descriptor() >= 0) files.push_back(control_->descriptor());
+    send_beat(files);
+  }
+
   void end(bool has_successor) {
-    control_->close();
+    control_->close(has_successor);
     host_.close(has_successor, [this] { loop_.stop(); });
     last_moment_.expires_after(kLongestEnd);
     last_moment_.async_wait([this](std::error_code) { loop_.stop(); });
@@ -102,6 +107,7 @@ class Worker {
     precedence_.review(beats_ == 0 ? Clock::duration() : Clock::now() - heart_.expiry(),
                        host_.take_command_count());
     ++beats_;
+    host_.catch_up_with_disk();
     if (beats_ % kBeatsBetweenCounts == 0) host_.count_bytes();
     if (beats_ % kBeatsBetweenTrims == 0) malloc_trim(0);
     if (beats_ % kBeatsBetweenChecks == 0) control_->check();
@@ -124,7 +130,8 @@ class Worker {
 
 void work() {
   std::byte beat{};
-  std::vector<base::Descriptor> files;  // the briefing, the totals and the folder's lock
+  // The briefing, the totals, the folder's lock, and the control socket if an earlier worker has left one.
+  std::vector<base::Descriptor> files;
   if (base::receive_message(kTether, {&beat, 1}, files, MSG_DONTWAIT) != 1 || files.size() < 3) {
     base::fail("--worker is for the agent's own use");
   }
@@ -134,7 +141,7 @@ void work() {
   log::start(briefing.settings.name, briefing.settings.log_level);
   std::optional<Worker> worker;
   try {
-    worker.emplace(briefing, files[1].get());
+    worker.emplace(briefing, files[1].get(), files.size() > 3 ? std::move(files[3]) : base::Descriptor());
     worker->run();
   } catch (const std::exception& error) {
     log::error("agent_failed", {{"error", error.what()}});

@@ -48,12 +48,13 @@ class CrashMonitor::Workings {
         node_(identity_.self, identity_.secret, identity_.seeds, random_number(), identity_.patience),
         store_(state_folder, identity_.self.boot) {
     if (!identity_.alone) transport_.emplace(identity_.self.endpoint, identity_.secret);
+    const Store::Contents stored = store_.load();
     const Time now = steady_now();
-    for (const AddressRecord& record : store_.load()) {
+    for (const AddressRecord& record : stored.records) {
       if (!identity_.alone || record.host.boot == identity_.self.boot) node_.learn(record, now);
     }
-    for (const AddressRecord& record : store_.load_departures()) node_.resume_departure(record);
-    for (const Detector::Suspect& suspect : store_.load_suspects()) node_.resume_doubt(suspect, now);
+    for (const AddressRecord& record : stored.departures) node_.resume_departure(record);
+    for (const Detector::Suspect& suspect : stored.suspects) node_.resume_doubt(suspect, now);
     for (const AddressRecord& record : node_.directory().hosted()) {
       if (!has_ended(record.anchor)) continue;
       if (registered.contains(record.incarnation) || node_.directory().dossier(record.key)->departed) {

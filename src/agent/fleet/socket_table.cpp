@@ -1,11 +1,8 @@
 #include "agent/fleet/socket_table.hpp"
 
-#include <pthread.h>
-
-#include <thread>
-
 #include "agent/fleet/message.hpp"
 #include "base/netns.hpp"
+#include "base/standstill.hpp"
 #include "sockets/detour.hpp"
 #include "sockets/diag.hpp"
 
@@ -13,9 +10,6 @@ namespace nearwire::fleet {
 namespace {
 
 using sockets::Diag;
-
-// A thread stands still if it has had no processor time for so long.
-constexpr Time kStandstill = 100ms;
 
 // A hand-back restarts a socket's counters and clocks, may give it one made-up segment, and then probes its
 // peer. Any other socket has had a segment for its handshake, and one for each FIN received or acknowledged.
@@ -43,14 +37,6 @@ std::vector<ListedSocket> list_by_diag(Diag& diag, const std::set<Address>& peer
          connecting});
   });
   return listed;
-}
-
-// Zero once the thread has ended.
-std::chrono::nanoseconds processor_time_of(std::thread& thread) {
-  clockid_t clock{};
-  timespec used{};
-  if (pthread_getcpuclockid(thread.native_handle(), &clock) == 0) clock_gettime(clock, &used);
-  return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
 }
 
 }  // namespace
@@ -90,24 +76,16 @@ size_t SocketTable::reset(const std::vector<const ListedSocket*>& sockets) {
 }
 
 bool SocketTable::is_jammed() const {
-  return last_call_.valid() && last_call_.wait_for(0s) != std::future_status::ready;
+  return last_call_.valid() && !base::is_ready(last_call_);
 }
 
 template <typename Result>
 std::optional<Result> SocketTable::try_diag(std::function<Result(Diag&)> call) {
   if (is_jammed()) return std::nullopt;
   const auto result = std::make_shared<Result>();
-  std::packaged_task<void()> task([result, diag = diag_, call = std::move(call)] { *result = call(*diag); });
-  last_call_ = task.get_future();
-  std::thread caller(std::move(task));
-  for (std::chrono::nanoseconds used{}; last_call_.wait_for(kStandstill) != std::future_status::ready;) {
-    // One that has not run at all is waiting for a core.
-    if (const auto before = std::exchange(used, processor_time_of(caller)); before != used || used == 0ns)
-      continue;
-    caller.detach();
-    return std::nullopt;
-  }
-  caller.join();
+  last_call_ =
+      base::try_without_stalling([result, diag = diag_, call = std::move(call)] { *result = call(*diag); });
+  if (!base::is_ready(last_call_)) return std::nullopt;
   last_call_.get();
   return std::move(*result);
 }

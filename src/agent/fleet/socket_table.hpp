@@ -1,8 +1,7 @@
 // Lists and resets one VM's TCP sockets, and waits long for no lock.
 //
-// sock_diag is quick and tells most, but a program can stop it for any time: see sockets/detour.hpp. Nothing
-// can interrupt a call that it has stopped. So each call is made on a thread of its own, and is left behind
-// if that thread stands still. Until that call ends, the table takes the detour.
+// sock_diag is quick and tells most, but a program can stop it for any time: see sockets/detour.hpp. A call
+// that comes to a standstill is left behind, and until it ends the table takes the detour.
 #pragma once
 
 #include <functional>

@@ -6,6 +6,7 @@
 
 #include "base/files.hpp"
 #include "base/log.hpp"
+#include "base/standstill.hpp"
 
 namespace nearwire::fleet {
 namespace {
@@ -20,20 +21,40 @@ constexpr size_t kChangesBetweenWholes = 256;
 constexpr size_t kMostRecent = 2 * kChangesBetweenWholes;
 constexpr Time kOrigin{};  // of the steady clock, which lasts as long as the boot
 
+std::vector<Detector::Suspect> parse_suspects(const std::string& text) try {
+  std::istringstream lines(text);
+  std::vector<Detector::Suspect> suspects;
+  std::string host;
+  Time::rep asked = 0;
+  for (bool nearly = false; lines >> host >> asked >> nearly;) {
+    suspects.push_back({Endpoint::parse(host), Time(asked), nearly});
+  }
+  return suspects;
+} catch (const std::exception& error) {
+  log::warning("fleet_suspects_not_read", {{"error", error.what()}});
+  return {};
+}
+
 }  // namespace
 
 Store::Store(std::filesystem::path folder, uint64_t boot)
     : folder_(std::move(folder)), header_(fmt::format("nearwire-fleet {} {:016x}\n", kFormat, boot)) {}
 
-std::string Store::read(const char* name) const {
-  const std::string bytes = std::filesystem::exists(folder_ / name) ? base::read_file(folder_ / name) : "";
-  return bytes.starts_with(header_) ? bytes.substr(header_.size()) : "";
-}
-
-std::vector<AddressRecord> Store::load() const {
-  std::vector<AddressRecord> records = decode_records(read(kWhole), kOrigin);
-  std::ranges::copy(decode_records(read(kRecent), kOrigin), std::back_inserter(records));
-  return records;
+Store::Contents Store::load() const {
+  auto contents = base::try_without_stalling([folder = folder_, header = header_] {
+    // What follows the header, or nothing if the file is not of this boot and format.
+    const auto read = [&](const char* name) {
+      const std::string bytes = std::filesystem::exists(folder / name) ? base::read_file(folder / name) : "";
+      return bytes.starts_with(header) ? bytes.substr(header.size()) : "";
+    };
+    Contents all{decode_records(read(kWhole), kOrigin), decode_records(read(kDepartures), kOrigin),
+                 parse_suspects(read(kDoubts))};
+    std::ranges::copy(decode_records(read(kRecent), kOrigin), std::back_inserter(all.records));
+    return all;
+  });
+  if (base::is_ready(contents)) return contents.get();
+  log::warning("state_ignored", {{"error", "the fleet's files are on a disk that has stalled"}});
+  return {};
 }
 
 void Store::save(const std::vector<AddressRecord>& changed, const Directory& directory) {
@@ -50,28 +71,10 @@ void Store::save(const std::vector<AddressRecord>& changed, const Directory& dir
                        header_ + encode_records({recent_.begin(), recent_.end()}, kOrigin));
 }
 
-std::vector<AddressRecord> Store::load_departures() const {
-  return decode_records(read(kDepartures), kOrigin);
-}
-
 void Store::save_departures(const std::vector<AddressRecord>& records) {
   const std::string bytes = encode_records(records, kOrigin);
   if (std::exchange(departures_, bytes) != bytes)
     writer_.replace_file(folder_ / kDepartures, header_ + bytes);
-}
-
-std::vector<Detector::Suspect> Store::load_suspects() const try {
-  std::istringstream lines(read(kDoubts));
-  std::vector<Detector::Suspect> suspects;
-  std::string host;
-  Time::rep asked = 0;
-  for (bool nearly = false; lines >> host >> asked >> nearly;) {
-    suspects.push_back({Endpoint::parse(host), Time(asked), nearly});
-  }
-  return suspects;
-} catch (const std::exception& error) {
-  log::warning("fleet_suspects_not_read", {{"error", error.what()}});
-  return {};
 }
 
 void Store::save_suspects(const std::vector<Detector::Suspect>& hosts) {

@@ -2,9 +2,8 @@
 // cannot say which VMs it had. Losing the files costs nothing while other hosts are up.
 //
 // fleet.records has the whole directory, and is written now and then. fleet.recent has the last changes, and
-// is written at each. fleet.doubts has the hosts that have stopped answering, and fleet.departures the
-// VMs in transit. Each begins with a line that
-// gives the format and the boot. No call that saves waits for the disk.
+// is written at each. fleet.doubts has the hosts that have stopped answering, and fleet.departures the VMs
+// in transit. Each begins with a line that gives the format and the boot. No call waits for a stalled disk.
 #pragma once
 
 #include <deque>
@@ -18,26 +17,24 @@ namespace nearwire::fleet {
 
 class Store {
  public:
+  struct Contents {
+    std::vector<AddressRecord> records;
+    std::vector<AddressRecord> departures;    // the records of the VMs that are leaving this host
+    std::vector<Detector::Suspect> suspects;  // so that a restart does not put their verdicts off
+  };
+
   Store(std::filesystem::path folder, uint64_t boot);
 
-  [[nodiscard]] std::vector<AddressRecord> load() const;
+  // Gives nothing if the disk has stalled.
+  [[nodiscard]] Contents load() const;
   void save(const std::vector<AddressRecord>& changed, const Directory& directory);
-
-  // The hosts that have stopped answering, so that a restart does not put their verdicts off.
-  [[nodiscard]] std::vector<Detector::Suspect> load_suspects() const;
   void save_suspects(const std::vector<Detector::Suspect>& hosts);
-
-  // The records of the VMs that are leaving this host.
-  [[nodiscard]] std::vector<AddressRecord> load_departures() const;
   void save_departures(const std::vector<AddressRecord>& records);
 
   // Waits until all that was saved has been written. False if that takes longer than `limit`.
   bool flush(Time limit) { return writer_.await_idle(limit); }
 
  private:
-  // What follows the header, or nothing if the file is not of this boot and format.
-  [[nodiscard]] std::string read(const char* name) const;
-
   std::filesystem::path folder_;
   std::string header_;
   base::BackgroundWriter writer_;

@@ -17,6 +17,7 @@
 #include "agent/repair/hand_back.hpp"
 #include "agent/repair/note.hpp"
 #include "base/log.hpp"
+#include "base/standstill.hpp"
 #include "sockets/options.hpp"
 
 namespace nearwire::sockets {
@@ -206,22 +207,32 @@ std::vector<base::Descriptor> HandBackService::submit(Request request) {
     return [vm, request = std::move(request), notes = notes_]() mutable { serve(vm, request, notes); };
   };
   std::vector<base::Descriptor> refused;
-  if (queues_->add(vm, kWaitingPerVm, make_job)) return refused;
+  if (!old_notes_.valid() && queues_->add(vm, kWaitingPerVm, make_job)) return refused;
   answer(request.connection, EAGAIN);
   for (base::Descriptor* each : {&request.connection, &request.socket, &request.memfd})
     refused.push_back(std::move(*each));
   return refused;
 }
 
-void HandBackService::take_over_notes(const NamespaceFinder& find_namespace,
-                                      const SocketFinder& find_socket) {
-  std::error_code no_folder;
-  const std::vector<std::filesystem::path> paths(std::filesystem::directory_iterator(notes_, no_folder), {});
-  for (const auto& path : paths) {
+void HandBackService::take_over_notes(NamespaceFinder find_namespace, SocketFinder find_socket) {
+  find_namespace_ = std::move(find_namespace);
+  find_socket_ = std::move(find_socket);
+  old_notes_ = base::try_without_stalling([folder = notes_] {
+    std::error_code no_folder;
+    return std::vector<std::filesystem::path>(std::filesystem::directory_iterator(folder, no_folder), {});
+  });
+  act_on_notes();
+}
+
+void HandBackService::act_on_notes() {
+  if (!base::is_ready(old_notes_)) return;
+  for (const auto& path : old_notes_.get()) {
     const uint64_t vm = NoteFile::vm_of(path);
-    base::Descriptor netns = vm != 0 ? find_namespace(vm) : base::Descriptor();
-    queues_->add(vm, SIZE_MAX,
-                 [&] { return [=, netns = std::move(netns)] { finish(path, netns, find_socket); }; });
+    base::Descriptor netns = vm != 0 ? find_namespace_(vm) : base::Descriptor();
+    queues_->add(vm, SIZE_MAX, [&] {
+      return
+          [path, netns = std::move(netns), find_socket = find_socket_] { finish(path, netns, find_socket); };
+    });
   }
 }
 

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <future>
 #include <memory>
 #include <vector>
 
@@ -41,7 +42,9 @@ class HandBackService {
   [[nodiscard]] std::vector<base::Descriptor> submit(Request request);
 
   // Sets about the hand-backs that an earlier agent died in the middle of. Call it before the first `submit`.
-  void take_over_notes(const NamespaceFinder& find_namespace, const SocketFinder& find_socket);
+  // If the disk has stalled, requests are refused with EAGAIN until a later `act_on_notes` finds it working.
+  void take_over_notes(NamespaceFinder find_namespace, SocketFinder find_socket);
+  void act_on_notes();
 
   void await_idle(std::chrono::milliseconds limit);
 
@@ -50,6 +53,10 @@ class HandBackService {
 
   std::filesystem::path notes_;
   std::shared_ptr<Queues> queues_;
+  // The earlier agent's notes until they are acted on, and what that needs.
+  std::future<std::vector<std::filesystem::path>> old_notes_;
+  NamespaceFinder find_namespace_;
+  SocketFinder find_socket_;
 };
 
 }  // namespace nearwire::sockets

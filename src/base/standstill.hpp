@@ -1,0 +1,29 @@
+// Calls that a stalled disk or somebody's lock can stop for any time, and that nothing can interrupt.
+//
+// Such a call is made on a thread of its own, and the caller waits while that thread works or waits for a
+// core. A time limit could not tell a busy machine from a stall.
+#pragma once
+
+#include <future>
+#include <type_traits>
+
+namespace nearwire::base {
+
+// Returns when `task` has ended, or has slept for 100 ms without waking. It then runs on by itself.
+void run_until_standstill(std::packaged_task<void()> task);
+
+// The result is ready unless `job` has come to a standstill. So the job must own what it uses.
+template <typename Job>
+auto try_without_stalling(Job job) {
+  std::packaged_task<std::invoke_result_t<Job&>()> task(std::move(job));
+  auto result = task.get_future();
+  run_until_standstill(std::packaged_task<void()>([task = std::move(task)]() mutable { task(); }));
+  return result;
+}
+
+template <typename Result>
+bool is_ready(const std::future<Result>& result) {
+  return result.valid() && result.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+}
+
+}  // namespace nearwire::base
