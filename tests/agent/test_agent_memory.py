@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import resource
 import signal
 import subprocess
 from pathlib import Path
@@ -36,6 +37,29 @@ for _ in range(3):
     connection.recv(1 << 20, socket.MSG_WAITALL), time.sleep(0.1)
 print("read", flush=True)
 input()
+"""
+
+# Takes an address and a system call. Once it has a channel, it sets its limit to its present size. Then it
+# asks for less than the channel's pool takes, which on TCP it would have had to spare.
+AT_ITS_LIMIT = f"""
+import ctypes, mmap, resource, socket, sys
+page, wanted, sbrk = mmap.mmap(-1, 4096), 128 << 10, ctypes.CDLL(None).sbrk
+sbrk.restype = ctypes.c_long
+connection = socket.create_connection((sys.argv[1], {PORT}))
+def exchange():
+    connection.send(b"x")
+    assert connection.recv(1) == b"x"
+while "nearwire-channel" not in open("/proc/self/maps").read():
+    exchange()
+with open("/proc/self/statm", "rb", buffering=0) as sizes:
+    resource.setrlimit(resource.RLIMIT_AS, (int(sizes.read(100).split()[0]) * 4096, -1))
+if sys.argv[2] == "mmap": kept = mmap.mmap(-1, wanted)
+if sys.argv[2] == "mremap": page.resize(wanted)
+if sys.argv[2] == "brk": assert sbrk(wanted) != -1
+resource.setrlimit(resource.RLIMIT_AS, (-1, -1))
+while "nearwire-channel" not in open("/proc/self/maps").read():
+    exchange()
+print("allocated")
 """
 
 # With an address it sends, and without one it receives. It makes 300 calls for each line of its input.
@@ -148,6 +172,30 @@ def test_channels_take_a_sixteenth_of_a_limited_address_space(lab):
     unread = fill(lab, reader, 12, 100)
     assert 0 < sum(mapping["Size"] for mapping in channel_mappings(reader.pid)) <= limit // 16
     migrate_and_read(lab, reader, unread)
+
+
+def limit_address_space(pid, spare):
+    size = int(Path(f"/proc/{pid}/statm").read_text().split()[0]) * 4096
+    resource.prlimit(pid, resource.RLIMIT_AS, (size + spare, resource.RLIM_INFINITY))
+
+
+@pytest.mark.parametrize("call", ["mmap", "mremap", "brk"])
+def test_channels_give_way_to_a_program_that_needs_their_address_space(lab, call):
+    lab.start("vm1", PYTHON, ECHO_PEER, PORT).wait_for_output("listening")
+    program = lab.start("vm0", PYTHON, "-c", AT_ITS_LIMIT, lab.addr("vm1"), call)
+    assert program.finish() == "allocated\n"
+
+
+def test_channels_leave_most_of_what_a_program_has_not_used_of_its_limit(lab):
+    lab.start("vm1", PYTHON, "-c", BURSTS).wait_for_output("listening")
+    large = f"import mmap; unused = mmap.mmap(-1, {256 * MIB}); print('large', flush=True); input()"
+    reader = lab.start("vm0", PYTHON, "-c", large + LATE_READER, lab.addr("vm1"), stdin=subprocess.PIPE)
+    reader.wait_for_output("large")
+    spare = 12 * MIB
+    limit_address_space(reader.pid, spare)
+    print(file=reader.stdin, flush=True)
+    reader.wait_for_output("read")
+    assert 0 < sum(mapping["Size"] for mapping in channel_mappings(reader.pid)) <= spare // 4
 
 
 @contextlib.contextmanager

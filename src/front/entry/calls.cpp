@@ -5,6 +5,7 @@
 #include "front/entry/exec.hpp"
 #include "front/rewriter/mappings.hpp"
 #include "guest/link/home.hpp"
+#include "guest/process/address_space.hpp"
 #include "guest/sys/fault_signals.hpp"
 #include "guest/sys/signals.hpp"
 
@@ -70,6 +71,17 @@ bool may_block(long number) {
     default:
       return false;
   }
+}
+
+bool changes_mappings(long number) {
+  return may_change_code(number) || guest::takes_address_space(number);
+}
+
+long change_mappings(const guest::Call& call) {
+  const auto attempt = [](const guest::Call& each) {
+    return may_change_code(each.number) ? follow_code(each) : guest::kPass;
+  };
+  return guest::takes_address_space(call.number) ? guest::take_address_space(call, attempt) : attempt(call);
 }
 
 bool executes(long number) {
@@ -154,7 +166,7 @@ Entry common_entry_for(long number) {
       break;
   }
   if (guest::intercepts_only_on_own_descriptors(number)) return Entry::kOnDescriptor;
-  if (guest::intercepts(number) || creates_child(number) || may_change_code(number)) return Entry::kSlow;
+  if (guest::intercepts(number) || creates_child(number) || changes_mappings(number)) return Entry::kSlow;
   return may_block(number) ? Entry::kMayBlock : Entry::kPass;
 }
 
@@ -167,7 +179,7 @@ long handle_common_call(Frame& frame, Thread& thread) {
     return guest::kPass;
   }
   if (creates_child(call.number)) return before_child(frame, thread);
-  if (may_change_code(call.number)) return guest::is_sandboxed() ? guest::kPass : follow_code(call);
+  if (changes_mappings(call.number)) return guest::is_sandboxed() ? guest::kPass : change_mappings(call);
   return executes(call.number) ? execute(call) : guest::dispatch(call);
 }
 

@@ -1,6 +1,9 @@
 #include "guest/link/mapping.hpp"
 
+#include <fcntl.h>
+
 #include <algorithm>
+#include <charconv>
 
 #include "guest/link/growable.hpp"
 #include "guest/link/relatives.hpp"
@@ -18,8 +21,11 @@ using channel::Channel;
 
 constexpr size_t kControlBytes = offsetof(Channel, pool);
 static_assert(sizeof(Channel) <= kMostGrowableBytes);
-// Channels may take this part of the address space that RLIMIT_AS allows.
+// Channels may take this part of the address space that RLIMIT_AS allows, and this part of what the program
+// leaves unused. They give way when it needs more (process/address_space.hpp), but a growing stack cannot
+// ask, and unread bytes stay where they are.
 constexpr size_t kPartOfAddressSpace = 16;
+constexpr size_t kPartOfUnusedSpace = 4;
 
 size_t address_space;  // what all of `mappings` take
 
@@ -27,11 +33,24 @@ size_t bytes_with(uint32_t blocks) {
   return kControlBytes + size_t{blocks} * channel::kBlockBytes;
 }
 
-// Growth leaves a quarter of that for new channels.
+// What the whole process has mapped, or 0 if /proc does not tell.
+size_t size_of_process() {
+  char text[24] = {};
+  int file = make_private(sys(SYS_open, "/proc/self/statm", O_RDONLY | O_CLOEXEC));
+  sys(SYS_read, file, text, sizeof text);
+  close_private(file);
+  size_t pages = 0;
+  std::from_chars(text, text + sizeof text, pages);
+  return pages * kPageBytes;
+}
+
+// Growth leaves a quarter of the allowance for new channels.
 bool may_take(size_t bytes, bool is_growth = false) {
-  rlimit limit{};
-  return sys(SYS_prlimit64, 0, RLIMIT_AS, nullptr, &limit) == 0 &&
-         address_space + bytes <= limit.rlim_cur / kPartOfAddressSpace / 4 * (is_growth ? 3 : 4);
+  const size_t limit = address_space_limit();
+  if (limit == RLIM_INFINITY) return true;
+  const size_t unused = limit - std::min(limit, size_of_process()) + address_space;
+  const size_t allowance = std::min(limit / kPartOfAddressSpace, unused / kPartOfUnusedSpace);
+  return address_space + bytes <= allowance / 4 * (is_growth ? 3 : 4);
 }
 
 bool map_blocks(Mapping& mapping, uint32_t blocks) {
@@ -105,6 +124,12 @@ bool map_shared(Mapping& mapping, int memory) {
 }
 
 }  // namespace
+
+size_t address_space_limit() {
+  rlimit limit{};
+  sys(SYS_prlimit64, 0, RLIMIT_AS, nullptr, &limit);
+  return limit.rlim_cur;
+}
 
 Mapping* map_channel(uint64_t id, uint32_t side, const int (&descriptors)[3]) {
   const KeepingHeirsMarks keeping;

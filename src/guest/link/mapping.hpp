@@ -84,6 +84,9 @@ inline void ring_bell(int bell) {
   sys(SYS_shutdown, bell, SHUT_RD);
 }
 
+// RLIMIT_AS, which anyone may change at any time.
+size_t address_space_limit();
+
 // The rest need process_lock.
 
 // Takes over the three descriptors of a Grant. Null if there is no room.

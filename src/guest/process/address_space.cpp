@@ -1,0 +1,32 @@
+#include "guest/process/address_space.hpp"
+
+#include "guest/link/mapping.hpp"
+#include "guest/process/notices.hpp"
+#include "guest/sys/table.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+// brk reports its failure by returning the old end.
+bool lacked_room(const Call& call, long result) {
+  return call.number == SYS_brk ? result < call.arg[0] : result == -ENOMEM;
+}
+
+}  // namespace
+
+long take_address_space(const Call& call, long (*attempt)(const Call&)) {
+  if (live_mappings.empty() || front::this_thread().in_vfork) return attempt(call);
+  const auto try_once = [&] {
+    const long result = attempt(call);
+    return result == kPass ? make(call) : result;
+  };
+  const long result = try_once();
+  if (!lacked_room(call, result) || address_space_limit() == RLIM_INFINITY) return result;
+  {
+    const Locked locked(process_lock);
+    end_session();
+  }
+  return try_once();
+}
+
+}  // namespace nearwire::guest
