@@ -16,6 +16,7 @@
 #include "base/passing.hpp"
 #include "mock_guest.hpp"
 #include "protocol/channel/host.hpp"
+#include "protocol/channel/waking.hpp"
 
 namespace {
 
@@ -101,7 +102,8 @@ void scribble_once(Granted& granted, wire::Mailbox& mailbox) {
       ring.tail.store(channel::Tail::kArmed | (chunk << channel::Tail::kNewestShift) | written);
     }
   }
-  channel::announce(memory.doorbell[peer], draw() % 2 == 0 ? 0 : draw() % channel::kSlots);
+  channel::announce(memory.doorbell[peer], draw() % 2 == 0 ? 0 : draw() % channel::kSlots, ring);
+  channel::bell_is_wanted(memory.doorbell[peer], channel::Requests::kClaim);
   shutdown(granted.descriptors[2].get(), SHUT_RD);
   syscall(SYS_futex, &ring.sleeping, FUTEX_WAKE, INT_MAX, nullptr, nullptr, 0);
 }

@@ -163,6 +163,7 @@ class Run {
 
   void agent() {
     if (!killed_ && !scenario_.tight_pool && deviate()) return world_->reclaim_and_grant_again();
+    if (!killed_ && scenario_.heir && deviate()) return world_->kill_heir_as_it_seals(0);
     world_->seal_and_wake();
     if (!killed_) scenario_.heir ? world_->read_as_heir(0, scenario_.flows[0]) : part_memory();
   }
@@ -282,12 +283,12 @@ int main(int argc, char** argv) {
   const Flow in_step{{3, 5, 2}, 100, 0};
   const Flow streaming{{4, 510, 3, 6}, 400, 1000};
   const Flow brief{{3, 510}, 1000, 1000};
-  const std::vector<Scenario> scenarios{{"requests, blocking", {in_step, {}}, false, false},
+  const std::vector<Scenario> scenarios{{"stream, with an heir", {streaming, {}}, false, true, true},
+                                        {"requests, blocking", {in_step, {}}, false, false},
                                         {"requests, event loop", {in_step, {}}, true, false},
                                         {"stream, blocking", {streaming, {}}, false, false},
                                         {"stream, event loop, tight pool", {streaming, {}}, true, true},
-                                        {"both ways, tight pool", {brief, brief}, false, true},
-                                        {"stream, with an heir", {streaming, {}}, false, true, true}};
+                                        {"both ways, tight pool", {brief, brief}, false, true}};
   for (const char* bound : std::span(argv + 1, argc - 1)) {
     for (const Scenario& scenario : scenarios)
       Run(scenario, static_cast<int>(std::strtol(bound, nullptr, 10))).explore();

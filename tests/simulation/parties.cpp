@@ -58,10 +58,25 @@ void World::expect(int side, const Flow& flow) {
   directions_.at(side).tcp.resize(std::reduce(flow.writes.begin(), flow.writes.end(), size_t{0}));
 }
 
-void World::wake_sleepers(int side) {
-  if (!channel::claim_sleepers(ring(side))) return;
-  step();
-  if (!parted_) ++directions_.at(side).futex_wakes;
+void World::notify(int side, channel::Requests requests, bool is_killed) {
+  // A wake-up does not reach a side that has been parted from this one.
+  struct Waker {
+    void wake_futex(channel::Ring& /*ring*/) const {
+      if (gets_through()) ++direction.futex_wakes;
+    }
+    void ring_bell() const {
+      if (gets_through()) direction.bell = true;
+    }
+    static bool hold_bell() { return false; }
+    [[nodiscard]] bool gets_through() const { return step(), !is_killed && !world.parted_; }
+
+    World& world;
+    Direction& direction;
+    bool is_killed;
+  };
+  channel::Doorbell& doorbell = channel_.doorbell[side];
+  if (channel::announce(doorbell, 0, ring(side)))
+    channel::wake(doorbell, ring(side), requests, Waker{*this, directions_.at(side), is_killed});
 }
 
 bool World::write_to_ring(int side, channel::Writer& writer, uint32_t size, uint64_t sent) {
@@ -78,28 +93,20 @@ bool World::write_to_ring(int side, channel::Writer& writer, uint32_t size, uint
     return false;
   }
   direction.ring_bytes += size;
-  wake_sleepers(side);
-  if (channel::announce(channel_.doorbell[side], 0)) {
-    step();
-    if (!parted_) direction.bell = true;
-  }
+  notify(side, channel::Requests::kClaim);
   return true;
 }
 
 void World::write(int side, const Flow& flow) {
   Direction& direction = directions_.at(side);
   channel::Writer writer(views_.at(1 - side), ring(side));
-  const auto notify_of_tcp = [&] {
-    wake_sleepers(side);
-    step();
-  };
   uint64_t sent = 0;
   writer.publish_sent(sent);
   for (const uint32_t size : flow.writes) {
     direction.offered += size;
     if (deviate() || !write_to_ring(side, writer, size, sent)) {
       writer.publish_sent(sent + size);
-      notify_of_tcp();
+      notify(side, channel::Requests::kClaim);
       fill(&direction.tcp.at(sent), size, side, direction.wrote);
       sent += size;
       direction.tcp_end = sent;
@@ -109,23 +116,25 @@ void World::write(int side, const Flow& flow) {
     block_until([&] { return direction.read + flow.ahead >= direction.wrote || direction.reader_is_dead; });
   }
   channel::seal(ring(side));
-  notify_of_tcp();
+  notify(side, channel::Requests::kLeave);
+  step();
   direction.fin = true;
 }
 
 void World::sleep_on_futex(int side, const channel::Reader& reader, uint64_t taken) {
   Direction& direction = directions_.at(side);
-  ring(side).sleeping.store(1);
+  const uint32_t expected = channel::request_wake(ring(side), channel::kSleepsOnFutex);
   if (channel::Tail{ring(side).tail.load()}.written() != reader.collected() || !reader.tcp_is_quiet(taken))
     return;
   const uint32_t wakes = direction.futex_wakes;
-  if (ring(side).sleeping.load() == 1) block_until([&] { return direction.futex_wakes != wakes; });
+  if (ring(side).sleeping.load() == expected) block_until([&] { return direction.futex_wakes != wakes; });
 }
 
 void World::sleep_in_event_loop(int side, uint64_t taken) {
   Direction& direction = directions_.at(side);
   channel::Doorbell& doorbell = channel_.doorbell[side];
-  doorbell.wanted.store(1);
+  channel::want(doorbell, channel::Asker::kFirstSet, channel::Want::kBellAtOnce);
+  channel::fence();
   if (doorbell.ready[0].load() == 0) {
     block_until([&] { return direction.bell || direction.fin || direction.tcp_end > taken; });
     direction.bell = false;
@@ -206,11 +215,16 @@ void World::seal_and_wake() {
       fail("a seal missed unread bytes");
   }
   for (const int side : {0, 1}) {
-    ring(side).sleeping.store(0);
+    channel::find_sleepers(ring(side).sleeping, channel::Requests::kLeave);
     step();
     ++directions_.at(side).futex_wakes;
     directions_.at(side).bell = true;
   }
+}
+
+void World::kill_heir_as_it_seals(int side) {
+  channel::seal(ring(side));
+  notify(side, channel::Requests::kLeave, true);
 }
 
 void World::reclaim_and_grant_again() {

@@ -9,6 +9,7 @@
 
 #include "protocol/channel/heir.hpp"
 #include "protocol/channel/host.hpp"
+#include "protocol/channel/waking.hpp"
 #include "protocol/channel/writer.hpp"
 
 namespace nearwire::simulation {
@@ -55,6 +56,8 @@ class World {
 
   // A forked child of `side` makes one read from its sealed ring.
   void read_as_heir(int side, const Flow& flow);
+  // Such a child seals the ring, and is killed before it has woken anybody. No agent hears of that.
+  void kill_heir_as_it_seals(int side);
 
   void seal_and_wake();
   void reclaim_and_grant_again();
@@ -72,7 +75,8 @@ class World {
   channel::Ring& ring(int side) { return channel_.slots[0].ring[side]; }
   bool write_to_ring(int side, channel::Writer& writer, uint32_t size, uint64_t sent);
   bool read_only_record(int side, channel::Reader& reader, const Flow& flow, size_t offset);
-  void wake_sleepers(int side);
+  // If `is_killed`, the caller dies before its system calls.
+  void notify(int side, channel::Requests requests, bool is_killed = false);
   void sleep_on_futex(int side, const channel::Reader& reader, uint64_t taken);
   void sleep_in_event_loop(int side, uint64_t taken);
 

@@ -51,7 +51,9 @@ BUGS = {
         "return channel.free_chunks[block].compare_exchange(granted, 0);",
         "return (channel.free_chunks[block].exchange(0) & granted) != 0;",
     ),
-    "no ready bit": ("host.hpp", "if ((word.load() & bit) == 0) word.fetch_or(bit);", ""),
+    "no ready bit": ("waking.hpp", "if ((word.load() & bit) == 0) word.fetch_or(bit);", ""),
+    "a request claimed by a child": ("waking.hpp", "fetch_or(Ring::kNudged)", "exchange(0)"),
+    "a nudge that leaves the futex alone": ("waking.hpp", "fetch_or(Ring::kNudged)", "load()"),
     "sleeping with bytes on TCP": ("reader.hpp", "ring_->tcp_sent.load() == taken + 1", "true"),
 }
 

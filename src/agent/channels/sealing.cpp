@@ -6,10 +6,12 @@
 #include <algorithm>
 #include <climits>
 
+#include "protocol/channel/waking.hpp"
+
 namespace nearwire::agent {
 
 void wake_sleepers(channel::Atomic<uint32_t>& sleeping) {
-  if (sleeping.load() != 0) sleeping.fetch_or(channel::Ring::kNudged);
+  channel::find_sleepers(sleeping, channel::Requests::kLeave);
   syscall(SYS_futex, &sleeping, FUTEX_WAKE, INT_MAX, nullptr, nullptr, 0);
 }
 

@@ -11,6 +11,9 @@
 namespace nearwire::guest {
 namespace {
 
+using channel::kSleepsOnBell;
+using channel::kSleepsOnFutex;
+
 // The lock keeps the ear open while it is read. It is taken last of all.
 Lock ear_lock;
 int ear = -1;
@@ -29,15 +32,9 @@ uint32_t futex_request() {
   return kSleepsOnFutex | kSleepsOnBell << (1 + thread_number() % kSpareBits);
 }
 
-// Returns the word's new value.
-uint32_t request(channel::Ring& ring, uint32_t bits) {
-  return ring.sleeping.fetch_or(bits) | bits;
-}
-
 // A request for the bell must stay. A successor may make one before its predecessor gets here.
 void wake_all_on(channel::Ring& ring) {
-  if ((ring.sleeping.fetch_and(kSleepsOnBell) & kSleepsOnFutex) != 0)
-    sys(SYS_futex, &ring.sleeping, FUTEX_WAKE, INT32_MAX);
+  if ((ring.sleeping.fetch_and(kSleepsOnBell) & kSleepsOnFutex) != 0) wake_futex(ring);
 }
 
 }  // namespace
@@ -133,11 +130,11 @@ RingSleep::~RingSleep() {
 
 // The lookout is read after the futex is set, since it is changed before the futex is cleared.
 void RingSleep::prepare() {
-  if (long_sleepers.lookout.load() != this) expected_ = request(ring_, futex_request());
+  if (long_sleepers.lookout.load() != this) expected_ = request_wake(ring_, futex_request());
   if (long_sleepers.lookout.load() != this) return;
   if (bells_ == nullptr) bells_ = BellSet::take_lookouts();
   if (bells_ != nullptr && !bells_->add(mapping_)) std::exchange(bells_, nullptr)->give_back();
-  expected_ = request(ring_, bells_ != nullptr ? kSleepsOnBell : futex_request());
+  expected_ = request_wake(ring_, bells_ != nullptr ? kSleepsOnBell : futex_request());
 }
 
 bool RingSleep::sleep(Deadline& deadline) {
@@ -149,7 +146,7 @@ bool RingSleep::sleep(Deadline& deadline) {
     bells_->drain(own, whole == Deadline::kNever ? whole : whole / kMillisecond * kMillisecond);
     return !signal_is_held();
   }
-  if (bells_ != nullptr) expected_ = request(ring_, futex_request());
+  if (bells_ != nullptr) expected_ = request_wake(ring_, futex_request());
   const bool has_lookout = is_long_ && long_sleepers.lookout.load() != this;
   const int64_t timeout = has_lookout ? whole : std::min(whole, kHearing);
   const long result =

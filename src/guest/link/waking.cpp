@@ -18,24 +18,6 @@ constexpr int64_t kOverrun = 5 * kUsualHold;
   ring_bell(mapping.their_bell);
 }
 
-// Returns true if the sleeper wants the bell.
-bool wake_futex(channel::Ring& ring) {
-  const uint32_t sleeping = ring.sleeping.load() != 0 ? ring.sleeping.exchange(0) : 0;
-  if ((sleeping & kSleepsOnFutex) != 0) sys(SYS_futex, &ring.sleeping, FUTEX_WAKE, INT32_MAX);
-  return (sleeping & kSleepsOnBell) != 0;
-}
-
-// The same, but the request stays.
-bool nudge_futex(channel::Ring& ring) {
-  const uint32_t sleeping = ring.sleeping.load() != 0 ? ring.sleeping.fetch_or(channel::Ring::kNudged) : 0;
-  if ((sleeping & kSleepsOnFutex) != 0) sys(SYS_futex, &ring.sleeping, FUTEX_WAKE, INT32_MAX);
-  return (sleeping & kSleepsOnBell) != 0;
-}
-
-bool claim_bell(channel::Doorbell& doorbell) {
-  return doorbell.wanted.load() != 0 && doorbell.wanted.exchange(0) != 0;
-}
-
 bool hold_bell(Thread& thread, const Mapping& mapping) {
   HeldBells& held = thread.waits.held;
   if (!held.is_event_loop || mapping.their_doorbell().wanted.load() != static_cast<uint8_t>(Want::kBellSoon))
@@ -52,26 +34,36 @@ bool hold_bell(Thread& thread, const Mapping& mapping) {
   return true;
 }
 
+// What channel::wake does to one side of a channel.
+struct Waker {
+  static void wake_futex(channel::Ring& ring) { guest::wake_futex(ring); }
+  void ring_bell() const { is_for_peer ? ring_their_bell(mapping) : guest::ring_bell(mapping.bell); }
+  [[nodiscard]] bool hold_bell() const { return holder != nullptr && guest::hold_bell(*holder, mapping); }
+
+  Mapping& mapping;
+  bool is_for_peer;
+  Thread* holder;  // the thread that may hold the bell, or null
+};
+
 }  // namespace
+
+void wake_futex(channel::Ring& ring) {
+  sys(SYS_futex, &ring.sleeping, FUTEX_WAKE, INT32_MAX);
+}
 
 [[gnu::hot]] void wake_peer(Mapping& mapping, channel::Ring& outgoing) {
   Thread& thread = front::this_thread();
   thread.waits.has_woken_peer = true;
-  if (wake_futex(outgoing) || (!hold_bell(thread, mapping) && claim_bell(mapping.their_doorbell())))
-    ring_their_bell(mapping);
+  channel::wake(mapping.their_doorbell(), outgoing, channel::Requests::kClaim, Waker{mapping, true, &thread});
 }
 
-void notify_own_side(Mapping& mapping, uint32_t slot, channel::Ring& incoming) {
-  channel::mark_ready(mapping.doorbell(), slot);
-  if (wake_futex(incoming) || claim_bell(mapping.doorbell())) ring_bell(mapping.bell);
-}
-
-void notify_without_claims(Mapping& mapping, uint32_t slot, channel::Ring& incoming,
-                           channel::Ring& outgoing) {
-  channel::mark_ready(mapping.their_doorbell(), slot);
-  channel::mark_ready(mapping.doorbell(), slot);
-  if (nudge_futex(outgoing) || mapping.their_doorbell().wanted.load() != 0) ring_their_bell(mapping);
-  if (nudge_futex(incoming) || mapping.doorbell().wanted.load() != 0) ring_bell(mapping.bell);
+void notify_both_sides(Mapping& mapping, uint32_t slot, channel::Requests requests) {
+  for (const bool is_peer : {true, false}) {
+    channel::Doorbell& doorbell = is_peer ? mapping.their_doorbell() : mapping.doorbell();
+    channel::Ring& ring = mapping.shared->slots[slot].ring[is_peer ? 1 - mapping.side : mapping.side];
+    if (channel::announce(doorbell, slot, ring))
+      channel::wake(doorbell, ring, requests, Waker{mapping, is_peer, nullptr});
+  }
 }
 
 [[gnu::hot]] void flush_wakes(Thread& thread) {
@@ -81,7 +73,8 @@ void notify_without_claims(Mapping& mapping, uint32_t slot, channel::Ring& incom
   const int64_t now = rough_now();
   held.overruns.record(now - held.since < kOverrun, now);
   for (const uint16_t index : std::span(held.mappings, std::exchange(held.count, 0))) {
-    if (claim_bell(mappings[index].their_doorbell())) ring_their_bell(mappings[index]);
+    if (channel::bell_is_wanted(mappings[index].their_doorbell(), channel::Requests::kClaim))
+      ring_their_bell(mappings[index]);
   }
 }
 

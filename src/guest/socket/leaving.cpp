@@ -69,12 +69,7 @@ void seal_rings(Socket& socket) {
 }
 
 void tell_both_sides(Socket& socket) {
-  if (socket.holders.may_be_shared()) {
-    return notify_without_claims(*socket.mapping, socket.slot_index, incoming_of(socket),
-                                 socket.outgoing(*socket.slot.load()));
-  }
-  notify_peer(socket);
-  notify_own_side(*socket.mapping, socket.slot_index, incoming_of(socket));
+  notify_both_sides(*socket.mapping, socket.slot_index, channel::Requests::kLeave);
 }
 
 // A process that has just taken the socket with pidfd_getfd may still need the ring too.

@@ -280,10 +280,9 @@ long shut_down(Socket& socket, const Call& call) {
   if (result == 0 && socket.barrier == Reason::kNone) socket.barrier = Reason::kClosing;
   if (how != SHUT_WR) socket.note(Fact::kShutForReading);
   advance(socket, Event::kBar);
-  if (channel::Slot* slot = socket.slot.load()) {
+  if (socket.slot.load() != nullptr) {
     seal_for_shutdown(socket, how);
-    notify_peer(socket);
-    notify_own_side(*socket.mapping, socket.slot_index, socket.incoming(*slot));
+    notify_both_sides(*socket.mapping, socket.slot_index, channel::Requests::kClaim);
   }
   // The kernel has woken its watchers, but may have nothing to tell them.
   if (!kernel_tells_all(socket)) post_news(socket, SocketNews::kHasBytes);

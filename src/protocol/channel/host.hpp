@@ -50,23 +50,4 @@ inline uint32_t seal(Ring& ring) {
   return distance(ring.consumed.load(), tail.written());
 }
 
-// True if the caller must now wake every futex waiter on `ring.sleeping`.
-inline bool claim_sleepers(Ring& ring) {
-  return ring.sleeping.load() != 0 && ring.sleeping.exchange(0) != 0;
-}
-
-// Tells the side that reads `slot` to look at it.
-inline void mark_ready(Doorbell& doorbell, uint32_t slot) {
-  Atomic<uint64_t>& word = doorbell.ready[slot / 64];
-  const uint64_t bit = uint64_t{1} << (slot % 64);
-  if ((word.load() & bit) == 0) word.fetch_or(bit);
-}
-
-// The same, and true if the caller must now ring that side's bell. The sleeper sets `wanted` and then reads
-// `ready`; this sets `ready` and then reads `wanted`.
-inline bool announce(Doorbell& doorbell, uint32_t slot) {
-  mark_ready(doorbell, slot);
-  return doorbell.wanted.load() != 0 && doorbell.wanted.exchange(0) != 0;
-}
-
 }  // namespace nearwire::channel
