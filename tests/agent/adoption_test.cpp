@@ -74,6 +74,18 @@ TEST_F(Adoption, ADepartureSealsTheChannelsOfAGuestThatHasNotCalled) {
   EXPECT_TRUE(resets_on_close(connection.client) && guest.bell_rang());
 }
 
+// A door that closes shuts each waiting call in this direction, and then hears it.
+TEST_F(Adoption, AGuestWhoseCallWasCutShortIsNotTakenForDead) {
+  host.replace_worker(SIGKILL);
+  seat(connection.client).incoming().tail.fetch_add(5);
+  guest.call_successor();
+  shutdown(guest.session.get(), SHUT_WR);
+  host.agent.depart("vm0");
+  ASSERT_TRUE(eventually([&] { return memory().header.state.load() != 0; }));
+  EXPECT_EQ(memory().header.state.load(), channel::Header::kSealed);
+  EXPECT_TRUE(resets_on_close(connection.client));
+}
+
 TEST_F(Adoption, AGuestWhoseBellCouldNotBeBorrowedIsPagedOnceItHasCalled) {
   const int bell = guest.mailbox->bell_descriptor.exchange(-1);
   host.replace_worker(SIGKILL);

@@ -71,8 +71,9 @@ void Session::close() {
   if (socket_.is_open()) vm_.discard(base::Descriptor(socket_.release()));
 }
 
+// Not POLLRDHUP, which a living guest's socket has too if a closing door has shut it for reading.
 bool Session::has_ended() {
-  pollfd end{socket_.native_handle(), static_cast<short>(is_absent_ ? POLLIN : POLLRDHUP), 0};
+  pollfd end{socket_.native_handle(), static_cast<short>(is_absent_ ? POLLIN : POLLHUP), 0};
   return !socket_.is_open() || poll(&end, 1, 0) > 0;
 }
 
