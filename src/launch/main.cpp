@@ -37,7 +37,8 @@ std::span<char*> command_to_run(std::span<char*> words) {
   return words[2][0] == '-' ? std::span<char*>() : words.subspan(2);
 }
 
-// Its dynamic linker would complain of the library at every start. A script is judged by the shell.
+// A program that is not x86-64 must run without the library, or its dynamic linker would complain at every
+// start. For a script, /bin/sh is examined in its place.
 bool is_for_another_processor(const char* program) {
   const front::FoundInPath found(program, secure_getenv("PATH"));
   for (const char* path : {found.path(), "/bin/sh"}) {

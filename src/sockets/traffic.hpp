@@ -56,7 +56,7 @@ class TrafficReader {
     kAll,
   };
 
-  // It keeps a descriptor of its own.
+  // The reader does not use `netns` after this call, so the caller may close it.
   explicit TrafficReader(int netns);
 
   // The first reading has nothing recent or unseen.

@@ -52,7 +52,7 @@ const Account* Explainer::account_of(const Vm& vm, const Name& socket) {
   return found == accounts.by_inode.end() ? nullptr : &found->second;
 }
 
-// Of several VMs with the address, it returns the tenant's own.
+// The VM that has the address. If several have it, the one in `tenant` is chosen.
 Vm* Explainer::owner_of(const sockets::Address& address, const std::string& tenant) {
   if (!owners_) {
     owners_.emplace();
@@ -70,7 +70,7 @@ Vm* Explainer::owner_of(const sockets::Address& address, const std::string& tena
 Cause Explainer::cause_at(const Vm& vm, const Name& socket, bool established, bool used) {
   if (vm.departed) return Cause::kMigrating;
   if (const Account* account = account_of(vm, socket)) return account->cause;
-  // What kept it on TCP can no longer be told.
+  // No guest reports a connection that has closed, so the reason that it was on TCP is lost.
   if (!established) return used ? Cause::kUnseen : Cause::kClosing;
   if (socket.inode == 0) return Cause::kNotAccepted;
   return used ? Cause::kNotUnderNearwire : Cause::kUnused;

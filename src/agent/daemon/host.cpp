@@ -26,7 +26,7 @@ int64_t descriptors_for_vms() {
   base::check(getrlimit(RLIMIT_NOFILE, &limit), "cannot read the limit on descriptors");
   limit.rlim_cur = std::min(limit.rlim_max, kEnough);
   base::check(setrlimit(RLIMIT_NOFILE, &limit), "cannot raise the limit on descriptors");
-  // Once there are threads, each doubling of the table waits for a grace period of the kernel's.
+  // Grows the table of descriptors now. Once there are threads, each doubling waits for an RCU grace period.
   constexpr rlim_t kUsual = 4096;
   const base::Descriptor high(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kUsual) - 1));
   return static_cast<int64_t>(limit.rlim_cur / 4 * 3);
@@ -40,7 +40,7 @@ json parse_command(const std::string& line) {
   constexpr int kDeepest = 8;  // copying and printing JSON recurse
   return json::parse(line, [](int depth, json::parse_event_t, json& value) {
     if (depth > kDeepest) base::fail("bad request: nested too deeply");
-    // The library would cast it to an integer, whatever its size.
+    // The JSON library would cast a fraction or an oversized number to an integer, with no error.
     if (value.is_number_float()) base::fail("bad request: a number is not a 64-bit integer");
     return true;
   });
@@ -102,7 +102,7 @@ Host::Host(asio::io_context& loop, Briefing briefing, int totals_file,
   }
 }
 
-// These have started while no agent ran.
+// Registers the containers that started while no agent ran.
 void Host::admit_waiting_containers() {
   if (!base::is_ready(enrolments_)) return;
   for (const control::Enrolment& each : enrolments_.get()) {
@@ -121,7 +121,7 @@ void Host::catch_up_with_disk() {
 }
 
 void Host::flush() {
-  // There may be no successor to finish them.
+  // There may be no next worker to finish the hand-backs that are under way.
   guests_.hand_backs().await_idle(std::chrono::seconds(1));
   crashes_.flush();
   count_bytes();

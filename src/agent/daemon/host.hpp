@@ -23,7 +23,7 @@ class Host {
   // One line of the control protocol. A change is made even if its answer is not `awaited`; a report is not.
   void answer(const std::string& line, bool awaited, Server::Reply reply);
   nlohmann::json status();
-  // Those since the last call, but for reports and new VMs.
+  // How many commands have come since the last call, not counting `status`, `connections` and `add`.
   uint64_t take_command_count() { return std::exchange(commands_, 0); }
 
   void save();

@@ -12,7 +12,7 @@
 
 namespace nearwire::agent {
 
-// With `fleet.listen` as an address, and without the peers that have names.
+// The fleet's settings, with `fleet.listen` resolved. Peers that are given by name are left to PeerFinder.
 fleet::FleetSettings fleet_settings_of(const Settings& settings);
 
 class PeerFinder {

@@ -96,7 +96,7 @@ void Server::accept(const std::shared_ptr<State>& state) {
       state->pause.expires_after(kPauseAfterError);
       return state->pause.async_wait([state](std::error_code) { accept(state); });
     }
-    // All who wait: taking one in each pass of the loop would let a queue grow whenever passes are slow.
+    // Accepts every waiting client. With one in each pass of the loop, slow passes would let a queue grow.
     for (size_t taken = 0; !error; ++taken) {
       if (state->clients < kMostClients) std::make_shared<Client>(state, std::move(socket))->read();
       if (taken == kMostClients) break;

@@ -45,7 +45,8 @@ class Errands {
     add(std::move(task));
     return result;
   }
-  // For a caller that keeps the loop from running, whose timers otherwise notice a job that is stuck.
+  // Waits for a result while the loop is not running. It does the work of the loop's timer meanwhile, which
+  // is to notice a job that is stuck.
   template <typename Result>
   bool await(const std::future<Result>& result, std::chrono::steady_clock::time_point deadline) {
     for (uint64_t started = 0; result.wait_for(kStuck) != std::future_status::ready;) {

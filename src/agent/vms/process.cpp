@@ -171,7 +171,7 @@ base::Descriptor Process::open(const Memfd& memfd) const {
 
 base::Descriptor Process::pidfd() const {
   base::Descriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)));
-  // If the folder is dead, the id may have gone to another process.
+  // If the process's folder in /proc has gone, the pidfd may be of another process with the same id.
   return faccessat(folder_.get(), "stat", F_OK, 0) == 0 ? std::move(pidfd) : base::Descriptor();
 }
 

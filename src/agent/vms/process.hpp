@@ -80,8 +80,8 @@ class Lender {
  public:
   explicit Lender(const Process& process) : pidfd_(process.pidfd()) {}
 
-  // A duplicate. The number may have been reused, even for another kind of file, so the caller checks what it
-  // got.
+  // Duplicates one of the process's descriptors. The number may have been reused, even for another kind of
+  // file, so the caller checks what it got.
   [[nodiscard]] base::Descriptor borrow(int descriptor) const;
 
  private:

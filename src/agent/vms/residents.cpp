@@ -38,7 +38,8 @@ void keep_sightings(std::shared_ptr<const Sightings> sightings) {
   last_sightings.swap(sightings);
 }
 
-// They hold no descriptors, and are most of an idle machine's processes. None show in a PID namespace.
+// A search skips kernel threads, which hold no descriptors and are most of an idle machine's processes. The
+// result is empty in a PID namespace.
 std::set<pid_t> kernel_threads() {
   const Process maker(2);
   if (maker.read("status").find("\nKthread:\t1") == std::string::npos) return {};

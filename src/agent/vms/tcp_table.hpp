@@ -1,4 +1,4 @@
-// sockets::Diag behind a wall, because its <linux/tcp.h> clashes with the <netinet/tcp.h> that Asio includes.
+// Wraps sockets::Diag and hides its header, whose <linux/tcp.h> clashes with Asio's <netinet/tcp.h>.
 #pragma once
 
 #include <cstdint>

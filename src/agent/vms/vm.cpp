@@ -12,7 +12,8 @@
 namespace nearwire::agent {
 namespace {
 
-// The namespace, the listener and netlink sockets, here, in the meter and in crash detection.
+// The agent's descriptors for each VM: its namespace, its listener, and the netlink sockets that this file,
+// the meter and crash detection open in it.
 constexpr int kOwnDescriptors = 11;
 // One slow socket must not hold up the errands that concern the others.
 constexpr size_t kMostErrandThreads = 16;

@@ -55,7 +55,8 @@ struct Vm {
   TcpTable tcp;
   Conntrack conntrack;
 
-  // Apart, so that a VM whose channels have grown can still get a new one.
+  // Memory for new channels and for growth is counted apart, so that a VM whose channels have grown can still
+  // get a new one.
   std::shared_ptr<Share> founding_memory;
   std::shared_ptr<Share> growth_memory;
   std::shared_ptr<Share> descriptors;

@@ -38,7 +38,7 @@ constexpr auto kLongJumps = [](const uint8_t* at) {
   return equal(load(at, 1), 0xe9) | (equal(load(at, 0), 0x0f) & equal(load(at, 1) & repeat(0xf0), 0x80));
 };
 
-// Those whose displacement does not end in 0000 or FFFF.
+// The long jumps that go 64 KiB or more, so that their displacement's high bytes are not 0000 or FFFF.
 constexpr auto kFarJumps = [](const uint8_t* at) {
   const __m128i sign = _mm_cmplt_epi8(load(at, 5), _mm_setzero_si128());
   return _mm_andnot_si128(_mm_cmpeq_epi8(load(at, 4), sign) & _mm_cmpeq_epi8(load(at, 5), sign),

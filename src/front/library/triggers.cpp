@@ -93,7 +93,7 @@ bool shows_traffic(const long* /*arguments*/) {
   return has_waiting_sockets() && ++calls >= kCalls;
 }
 
-// It may pass one on.
+// A message may pass an inherited connection to another process.
 bool sends_message(const long* /*arguments*/) {
   return has_waiting_sockets();
 }
