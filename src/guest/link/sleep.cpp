@@ -32,9 +32,11 @@ uint32_t futex_request() {
   return kSleepsOnFutex | kSleepsOnBell << (1 + thread_number() % kSpareBits);
 }
 
-// A request for the bell must stay. A successor may make one before its predecessor gets here.
+// A request for the bell must stay. A successor may make one before its predecessor gets here. There may be
+// sleepers with no request: a writer can be frozen between claiming it and waking them.
 void wake_all_on(channel::Ring& ring) {
-  if ((ring.sleeping.fetch_and(kSleepsOnBell) & kSleepsOnFutex) != 0) wake_futex(ring);
+  ring.sleeping.fetch_and(kSleepsOnBell);
+  wake_futex(ring);
 }
 
 }  // namespace
