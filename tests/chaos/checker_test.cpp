@@ -218,6 +218,27 @@ TEST_F(Checker, ExcusesNoResetWhileSomeHostHearsThePeers) {
   EXPECT_THAT(broken(), ElementsAre(Promise::kNoNeedlessReset));
 }
 
+TEST_F(Checker, ExcusesAResetBehindAQueueOnlyIfThatLetNoSignOfLifeThrough) {
+  constexpr uint32_t kBystander = 0x0a000003;
+  converse(false);
+  fail_at(caller, last_call + 2 * kSecond);
+  fail_at(answerer, last_call + 3 * kSecond);
+  timeline.places = {{kCaller.address, {{0, 1}}}, {kAnswerer.address, {{0, 0}}}, {kBystander, {{0, 0}}}};
+  const auto judge_queue = [&](Time between_packets) {
+    add_fault(FaultKind::kQueue, kAnswerer, last_call, 5 * kSecond);
+    QueueLog& log = timeline.faults.back().queue.emplace(QueueLog{0, true, 2 * kSecond});
+    for (Time at = last_call; at < last_call + 5 * kSecond; at += between_packets)
+      log.crossings.push_back({at, kBystander, kCaller.address});
+    const auto found = broken();
+    timeline.faults.clear();
+    return found;
+  };
+  EXPECT_THAT(judge_queue(600 * kMillisecond), ElementsAre(Promise::kNoNeedlessReset));
+  EXPECT_THAT(judge_queue(800 * kMillisecond), IsEmpty());
+  add_fault(FaultKind::kVmCrash, {kBystander, 0}, last_call);
+  EXPECT_THAT(judge_queue(100 * kMillisecond), IsEmpty());
+}
+
 TEST_F(Checker, ExcusesALateErrorOnlyByAFaultThatMustHoldItUp) {
   converse(false);
   fail_at(caller, last_call + 4 * kSecond);

@@ -58,7 +58,7 @@ class HeldLocks : public testing::Test {
   }
 
   void sweep(const std::string& vm) {
-    sweeper_.add(vm, 0, base::current_netns().get(), kNever);
+    sweeper_.add(vm, 0, base::current_netns().get());
     sweeper_.suspect_all(vm);
   }
 

@@ -31,6 +31,16 @@ TEST(MissingVm, IsCondemnedInTimeWhoeverIsCutOffBeforeItsBurial) {
   }
 }
 
+TEST(MissingVm, ARestartOfEveryAgentDoesNotBeginTheCountAgain) {
+  Simulation fleet(kHosts, 2, kSeed);
+  const Time crashed = fleet.now;
+  fleet.lose_in_transit(kVm, kOldHost);
+  fleet.run(450ms);
+  for (size_t host = 0; host < kHosts; ++host) fleet.restart_agent(host, true);
+  fleet.run(5s);
+  EXPECT_LE(fleet.slowest(kVm, crashed), kLatest);
+}
+
 TEST(MissingVm, ALostReportIsRepeated) {
   Simulation fleet(kHosts, 2, kSeed);
   const Time crashed = fleet.now;

@@ -74,7 +74,7 @@ void Simulation::restart_agent(size_t host, bool with_files) {
   step(host, [&](Node& node, Time local) {
     for (const AddressRecord& record : machine.files.records) node.learn(record, local);
     for (const AddressRecord& record : machine.files.departures) node.resume_departure(record);
-    for (const Detector::Suspect& suspect : machine.files.suspects) node.resume_doubt(suspect, local);
+    for (const Detector::Suspect& suspect : machine.files.suspects) node.detector().resume(suspect, local);
     for (const auto& [key, vm] : std::exchange(machine.vms, {})) {
       register_vm(host, vm.run, Arrival::kRestored, node, local);
       machine.vms.at(key).departed = vm.departed;

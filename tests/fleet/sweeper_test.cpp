@@ -12,7 +12,8 @@
 #include "agent/repair/hand_back.hpp"
 #include "base/files.hpp"
 #include "base/netns.hpp"
-#include "base/passing.hpp"
+#include "protocol/wire/crash_mark.hpp"
+#include "sockets/options.hpp"
 
 namespace nearwire::fleet {
 namespace {
@@ -30,9 +31,7 @@ Ruling lost_since(Time time) {
 }
 
 bool has_crash_mark() {
-  const base::Descriptor asker(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  const base::UnixAddress name({"\0nearwire-crash-swept", 21});
-  return connect(asker.get(), name.get(), name.size()) == 0;
+  return base::read_file(wire::kCrashMarkFile).find(wire::kCrashMarkCounter) != std::string::npos;
 }
 
 // One VM, whose sweeps the test runs one at a time.
@@ -127,6 +126,22 @@ TEST_F(Sweeps, SocketsThatADeadVmStillAnswersOnAreResetUnlessANextOwnerIsAnnounc
     EXPECT_EQ(reset > 0, !announced);
     EXPECT_EQ(has_crash_mark(), !announced);
     EXPECT_EQ(write(later.client, "x", 1), 1);
+  }
+}
+
+TEST_F(Sweeps, AWaitingConnectIsResetOnlyIfItBeganBeforeTheDeath) {
+  for (const bool before : {true, false}) {
+    start_vm(1);
+    const int listener = connections[0].listener;
+    deafen(listener);
+    const sockaddr_storage name = sockets::name_of(listener).name(AF_INET);
+    const base::Descriptor caller(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0));
+    const Time earlier = steady_now() - 10s;
+    ASSERT_EQ(connect(caller.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name), -1);
+    ruling = lost_since(kForever);
+    ruling.doomed_before = before ? steady_now() + 50ms : earlier;
+    while (reset == 0) ASSERT_TRUE(sweep());
+    EXPECT_EQ(sockets::get_option(caller.get(), SOL_SOCKET, SO_ERROR) != 0, before);
   }
 }
 

@@ -67,6 +67,19 @@ def test_a_partner_behind_a_service_address_gets_its_error(lab):
     bystander.assert_intact()
 
 
+def test_an_error_that_is_read_after_the_agent_has_let_go_is_still_a_reset(lab):
+    serve(lab, "vm0")
+    call = "import socket, sys; s = socket.create_connection(sys.argv[1:]); input('connected'); s.recv(1)"
+    partner = lab.start("vm2", PYTHON, "-uc", call, lab.addr("vm0"), PORT, stdin=subprocess.PIPE)
+    partner.wait_for_output("connected")
+    act(lab, "crash", "vm0")
+    wait_until(lambda: fleets(lab)[1]["sockets_reset"] > 0, "the reset")
+    lab.cli("agent", "leave", "--state-dir", lab.state_folder("host1"))
+    print(file=partner.stdin, flush=True)
+    partner.wait(20)
+    assert "ConnectionResetError" in partner.output()
+
+
 def test_a_crashed_host_fails_its_partners(make_lab):
     lab = make_lab(8, 1)
     serve(lab, "vm0")

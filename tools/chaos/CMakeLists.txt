@@ -7,7 +7,7 @@ add_library(nearwire_chaos_record STATIC conversation.cpp ledger.cpp record.cpp 
 target_link_libraries(nearwire_chaos_record PUBLIC nearwire_base nlohmann_json::nlohmann_json Threads::Threads
                                             PRIVATE CLI11::CLI11 PkgConfig::deflate)
 
-add_library(nearwire_chaos_judge STATIC evidence.cpp judge.cpp judge_end.cpp judge_rings.cpp)
+add_library(nearwire_chaos_judge STATIC evidence.cpp judge.cpp judge_end.cpp judge_rings.cpp silences.cpp)
 target_link_libraries(nearwire_chaos_judge PUBLIC nearwire_chaos_record)
 
 add_executable(chaos-stream stream.cpp stream_events.cpp stream_main.cpp stream_threads.cpp)

@@ -107,7 +107,12 @@ void AgentWatch::sample() {
     } catch (const std::exception&) {
       continue;
     }
-    peak_memory_ = std::max(peak_memory_, status.at("totals").at("shm_memory_bytes").get<int64_t>());
+    const MemoryUse use{status.at("totals").at("shm_memory_bytes"), status.at("budget_bytes")};
+    peak_memory_ = std::max(peak_memory_, use.bytes);
+    const auto share = [](MemoryUse each) {
+      return static_cast<double>(each.bytes) / static_cast<double>(each.budget);
+    };
+    fullest_ = std::ranges::max(fullest_, use, {}, share);
     timeline_.add({{"granted",
                     {{"host", host.number},
                      {"at", now()},

@@ -27,18 +27,26 @@ void examine_stalls(const lab::Lab& lab, const std::vector<End>& ends, TimelineW
 // What the agents were seen to do during a run.
 class AgentWatch {
  public:
+  struct MemoryUse {
+    int64_t bytes = 0;
+    int64_t budget = 1;
+  };
+
   AgentWatch(const lab::Lab& lab, TimelineWriter& timeline) : lab_(lab), timeline_(timeline) {}
 
   // Passes over an agent that does not answer.
   void sample();
 
   [[nodiscard]] int64_t peak_memory() const { return peak_memory_; }
+  // The sample with the greatest share of its budget.
+  [[nodiscard]] MemoryUse fullest() const { return fullest_; }
   [[nodiscard]] int restarts(lab::Host host) { return static_cast<int>(workers_[host.number].size()) - 1; }
 
  private:
   const lab::Lab& lab_;
   TimelineWriter& timeline_;
   int64_t peak_memory_ = 0;
+  MemoryUse fullest_;
   std::map<int, std::set<pid_t>> workers_;
 };
 

@@ -41,6 +41,9 @@ class Evidence {
   // The faults that hit either end's VM and overlap `during`, in order of their beginnings.
   [[nodiscard]] std::vector<const Fault*> faults_around(const End& end, Interval during) const;
 
+  // The longest time within `during` for which the queue of `fault` let no sign of life through.
+  [[nodiscard]] Time longest_silence(const Fault& fault, Interval during) const;
+
   // What the kernel said of either end's socket within `during`.
   [[nodiscard]] std::vector<SocketState> socket_states(const End& end, Interval during) const;
 

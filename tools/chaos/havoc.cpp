@@ -131,7 +131,8 @@ int Havoc::agent_deaths(lab::Host host) {
 void Havoc::report_missing_programs(VmState& state) {
   const std::vector<std::string> names = workload_.missing(state.vm);
   const Guard guard(mutex_);
-  if (names.empty() || state.dead || state.mourned || lab_.record(state.vm).state != lab::State::kRunning)
+  if (names.empty() || state.dead || state.endangered != 0 || state.mourned ||
+      lab_.record(state.vm).state != lab::State::kRunning)
     return;
   state.mourned = true;
   timeline_.trouble(fmt::format("in {}, {} ended unbidden", state.vm.name(), fmt::join(names, " and ")));
@@ -142,7 +143,7 @@ void Havoc::migrate(Dice& dice, bool long_pause) {
   Guard guard(mutex_);
   const auto home = [&](const VmState& state) { return workload_.home_of(state.vm); };
   const auto movable = [&](const VmState& state) {
-    return state.use == VmState::Use::kFree && !state.dead && !state_of(state.host).closed &&
+    return state.is_resting() && !state_of(state.host).closed &&
            std::ranges::count(hosts_, false, &HostState::closed) > 1;
   };
   const auto homesick = [&](const VmState& state) {
@@ -204,9 +205,8 @@ void Havoc::migrate(Dice& dice, bool long_pause) {
 
 Havoc::VmState& Havoc::hold_vm(Dice& dice) {
   Guard guard(mutex_);
-  VmState& state = pick(guard, vms_, dice, [&](const VmState& vm) {
-    return vm.use == VmState::Use::kFree && !vm.dead && !state_of(vm.host).closed;
-  });
+  VmState& state = pick(guard, vms_, dice,
+                        [&](const VmState& vm) { return vm.is_resting() && !state_of(vm.host).closed; });
   state.use = VmState::Use::kHeld;
   ++state_of(state.host).starts;
   guard.unlock();
@@ -243,7 +243,7 @@ void Havoc::revive(VmState& state) {
 void Havoc::crash_vm(Dice& dice) {
   Guard guard(mutex_);
   const auto moving = [](const VmState& vm) { return vm.use == VmState::Use::kMoving && !vm.dead; };
-  const auto resting = [](const VmState& vm) { return vm.use == VmState::Use::kFree && !vm.dead; };
+  const auto resting = [](const VmState& vm) { return vm.is_resting(); };
   const bool in_transit = dice.chance(20) && std::ranges::any_of(vms_, moving);
   VmState& state = in_transit ? pick(guard, vms_, dice, moving) : pick(guard, vms_, dice, resting);
   state.dead = true;

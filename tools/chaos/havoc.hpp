@@ -36,7 +36,10 @@ class Havoc {
     lab::Host heading_for{};  // while it moves
     Use use = Use::kFree;
     bool dead = false;     // set before a crash begins, and cleared when the VM runs again
+    int endangered = 0;    // by crashes of hosts that are under way, and may yet turn out to have hit it
     bool mourned = false;  // a program of this life was reported missing
+
+    [[nodiscard]] bool is_resting() const { return use == Use::kFree && !dead && endangered == 0; }
   };
 
   struct HostState {
@@ -78,7 +81,7 @@ class Havoc {
   void confine_program(Dice& dice, FaultKind kind);
   // These two run `action`, and enter it in the timeline.
   void disturb(FaultKind kind, const std::vector<HostState*>& hosts, std::string note,
-               const std::function<void()>& action);
+               const std::function<void()>& action, const QueueLog* queue = nullptr);
   void hinder_vm(Dice& dice, FaultKind kind, const std::function<void(lab::Vm)>& action);
   void revive(VmState& state);
 

@@ -33,6 +33,11 @@ void Havoc::crash_host(Dice& dice) {
   changed_.wait(guard, [&] { return host.starts == 0; });
   ++host.crashes;
   ++host.agent_deaths;
+  std::vector<VmState*> endangered;
+  for (VmState& vm : vms_) {
+    if (vm.host == host.host || (vm.use == VmState::Use::kMoving && vm.heading_for == host.host))
+      ++endangered.emplace_back(&vm)->endangered;
+  }
   guard.unlock();
 
   std::vector<VmState*> victims;
@@ -49,6 +54,7 @@ void Havoc::crash_host(Dice& dice) {
         VmState& state = vms_.at(vm.number - vms_.front().vm.number);
         if (!std::exchange(state.dead, true)) victims.push_back(&state);
       }
+      for (VmState* vm : std::exchange(endangered, {})) --vm->endangered;
     });
     no_vm_crash.unlock();
     timeline_.add(fault);

@@ -1,5 +1,7 @@
 // The faults that end nothing and cut no VM off: of the network's quality, of what an agent depends on, and
 // of a program's limits. Each can meet any other fault.
+#include <future>
+
 #include "chaos/confinement.hpp"
 #include "chaos/havoc.hpp"
 #include "chaos/stalls.hpp"
@@ -13,15 +15,33 @@ constexpr int64_t kBytesPerMbit = 125'000;
 constexpr int64_t kLongestClockStep = 400 * 86'400;  // seconds
 constexpr int kStalledSockets = 8;
 
+Time a_while(Dice& dice) {
+  return dice.between(1000, 5000) * kMillisecond;
+}
+
 void wait_a_while(Dice& dice) {
-  sleep_until(now() + dice.between(1000, 5000) * kMillisecond);
+  sleep_until(now() + a_while(dice));
+}
+
+// Goes on until `end`, and for one reading at least.
+void note_crossings(const sockets::Tap& tap, Time end, QueueLog& log) {
+  constexpr Time kBetweenReadings = 20 * kMillisecond;
+  do {
+    sleep_until(now() + kBetweenReadings);
+    std::set<std::pair<sockets::Address, sockets::Address>> pairs;
+    tap.receive([&](const sockets::Tap::Packet& packet) {
+      if (packet.from.is_v4()) pairs.emplace(packet.from, packet.to);
+    });
+    for (const auto& [from, to] : pairs)
+      log.crossings.push_back({now(), parse_address(from.text()), parse_address(to.text())});
+  } while (now() < end);
 }
 
 }  // namespace
 
 // VMs come and go meanwhile, and each that is on one of the hosts at some time counts as hit.
 void Havoc::disturb(FaultKind kind, const std::vector<HostState*>& hosts, std::string note,
-                    const std::function<void()>& action) {
+                    const std::function<void()>& action, const QueueLog* queue) {
   std::set<uint32_t> hit;
   update([&] {
     for (HostState* host : hosts) {
@@ -46,6 +66,7 @@ void Havoc::disturb(FaultKind kind, const std::vector<HostState*>& hosts, std::s
       host->disturbances.erase(kind);
     }
   });
+  if (queue != nullptr) fault.queue = *queue;
   fault.addresses.assign(hit.begin(), hit.end());
   timeline_.add(fault);
 }
@@ -76,11 +97,18 @@ void Havoc::slow_link(Dice& dice) {
   const std::string note =
       fmt::format("{} Mbit/s and {} ms {} {}", slow.bytes_per_second / kBytesPerMbit,
                   slow.longest_wait.count(), slow.outward ? "out of" : "into", host.host.name());
-  disturb(FaultKind::kQueue, {&host}, note, [&] {
+  QueueLog log{host.host.number, slow.outward, slow.longest_wait.count() * kMillisecond};
+  const auto slow_down = [&] {
+    const sockets::Tap tap = lab::tap_slow_link(lab_, host.host, slow);
     lab::set_slow_link(lab_, host.host, slow, true);
-    wait_a_while(dice);
-    lab::set_slow_link(lab_, host.host, slow, false);
-  });
+    note_crossings(tap, now() + a_while(dice), log);
+    // Removing the queue can wait for the machine's other changes of links.
+    auto removal = std::async(std::launch::async, [&] { lab::set_slow_link(lab_, host.host, slow, false); });
+    while (removal.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
+      note_crossings(tap, now(), log);
+    removal.get();
+  };
+  disturb(FaultKind::kQueue, {&host}, note, slow_down, &log);
 }
 
 // A third host is kept from all faults that would stop it from hearing both, so no reset has an excuse.

@@ -30,6 +30,7 @@ void judge_ends(const Evidence& evidence, const Limits& limits, Verdict& verdict
   Time slowest = -1;
   for (const EndJudge& judge : judge_each_end(evidence, limits)) {
     verdict.breaches.insert(verdict.breaches.end(), judge.breaches.begin(), judge.breaches.end());
+    verdict.figures["resets_behind_a_silent_queue"] += judge.lost_to_a_silent_queue ? 1 : 0;
     if (judge.crash_to_error >= 0) delays.push_back(judge.crash_to_error);
     if (judge.crash_to_error > slowest) {
       slowest = judge.crash_to_error;

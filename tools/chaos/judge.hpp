@@ -31,6 +31,8 @@ struct Limits {
   static constexpr Time kHang = 5 * kSecond;
   // A shorter partition must not cost a connection.
   static constexpr Time kFatalPartition = kSecond;
+  // Agents listen to all traffic for the last 0.8 s before a verdict, so a queue must be silent for as long.
+  static constexpr Time kFatalSilence = 700 * kMillisecond;
   // Partitions with less time between them are one: a host that is in doubt is probed only this often.
   static constexpr Time kLeastRespite = 100 * kMillisecond;
   // A host counts as reachable again this long after a partition.
@@ -74,7 +76,8 @@ class EndJudge {
   }
 
   std::vector<Breach> breaches;
-  Time crash_to_error = -1;      // if it was the partner of a VM that crashed
+  Time crash_to_error = -1;  // if it was the partner of a VM that crashed
+  bool lost_to_a_silent_queue = false;
   Time longest_quiet_stall = 0;  // among those with no pause, partition, loss or death nearby
 
  private:

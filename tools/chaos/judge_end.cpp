@@ -193,7 +193,7 @@ bool EndJudge::peer_was_down() const {
 }
 
 // A reset is needless unless the peer died, or no host within reach heard the peer's host. Of the faults that
-// leave the peer alive, only a partition does that.
+// leave the peer alive, only a partition does that, or a queue that lets no sign of life through.
 void EndJudge::check_reset() {
   const bool connecting = end_.established == 0;
   if (connecting && !is_reset(end_.error)) return;  // refused or unreachable: there was no connection
@@ -203,9 +203,12 @@ void EndJudge::check_reset() {
   const End* peer = witness_.peer != nullptr ? witness_.peer->end : nullptr;
   if (peer != nullptr && peer->failed != 0 && peer->failed < end_.failed) return;
   const Time opened = peer != nullptr ? std::min(end_.opened, peer->opened) : end_.opened;
-  if (longest_separation({opened - Limits::kRecovery, end_.failed + limits_.clock_error}) >=
-      Limits::kFatalPartition)
-    return;
+  const Interval life{opened - Limits::kRecovery, end_.failed + limits_.clock_error};
+  if (longest_separation(life) >= Limits::kFatalPartition) return;
+  lost_to_a_silent_queue = std::ranges::any_of(evidence_.faults_around(end_, life), [&](const Fault* fault) {
+    return evidence_.longest_silence(*fault, life) >= Limits::kFatalSilence;
+  });
+  if (lost_to_a_silent_queue) return;
   breach(Promise::kNoNeedlessReset, end_.failed,
          fmt::format("{} while both ends were healthy and reachable", strerrorname_np(end_.error)));
 }

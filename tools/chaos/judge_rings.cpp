@@ -18,8 +18,8 @@ constexpr double kRingBytes = kMiB;
 constexpr Time kPairing = 250 * kMillisecond;  // from a connect or a meeting
 constexpr Time kAgentRecovery = kSecond;
 constexpr Time kBetweenSamples = 1500 * kMillisecond;
-// One VM may have no more than it leaves free, so from here on a channel can be refused room.
-constexpr double kSpentBudget = 0.5;
+// From here on a channel has to earn its growth, which a stream of occasional bursts never does.
+constexpr double kSpentBudget = 1.0 / 8;
 
 // A time for which a VM, or two, ran on one host.
 struct Stay {

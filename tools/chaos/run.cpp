@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "chaos/census.hpp"
 #include "chaos/havoc.hpp"
+#include "control/client.hpp"
 #include "lab/build.hpp"
 #include "lab/cgroup.hpp"
 #include "lab/wait.hpp"
@@ -20,6 +21,7 @@ constexpr Time kDrainPatience = 90 * kSecond;  // only a wait for the record: th
 // Idle memory is to be given back within 30 s.
 constexpr auto kSettlePatience = 40s;
 constexpr int64_t kMiB = 1 << 20;
+constexpr int64_t kAmpleBudget = 256 * kMiB;
 
 std::atomic<bool> interrupted;
 
@@ -43,6 +45,16 @@ std::jthread every(std::chrono::seconds period, std::function<void()> action) {
       action();
     } while (!lab::wait_until(period, [&] { return stop.stop_requested(); }));
   });
+}
+
+// With a spent budget rings may be refused, and only with an ample one can their use be judged. So the hosts
+// take turns. One that reboots is back at the tight one.
+void widen_every_other_budget(const lab::Lab& lab, const Settings& settings) {
+  for (const lab::Host host : lab.hosts()) {
+    if (host.number % 2 != 0) continue;
+    control::Client(lab.agent_folder(host))
+        .call("budget", {{"bytes", std::max(kAmpleBudget, settings.budget_mib * kMiB)}});
+  }
 }
 
 // The agents are sampled for as long as there is traffic, since the checker judges all of it.
@@ -71,7 +83,7 @@ void run_traffic(const lab::Lab& lab, const Settings& settings, Workload& worklo
   }
   if (settings.existing_lab)
     return timeline.add({{"observed", {{"peak_shm_memory_bytes", watch.peak_memory()}}}});
-  timeline.add({{"memory", {{"peak", watch.peak_memory()}, {"budget", settings.budget_mib * kMiB}}}});
+  timeline.add({{"memory", {{"peak", watch.fullest().bytes}, {"budget", watch.fullest().budget}}}});
 }
 
 void run_in(const lab::Lab& lab, const Settings& settings) {
@@ -85,6 +97,7 @@ void run_in(const lab::Lab& lab, const Settings& settings) {
   start.merge(count_programs({}));
   timeline.add({{"census", "start"}, {"figures", start}});
 
+  if (!settings.existing_lab) widen_every_other_budget(lab, settings);
   Workload workload(lab, settings, timeline);
   run_traffic(lab, settings, workload, timeline);
   sleep_until(now() + static_cast<Time>(settings.linger_seconds * kSecond));

@@ -33,6 +33,7 @@ Fault parse_fault(const json& line) {
   fault.at = line.value("at", fault.during.begin);
   fault.port = line.value("port", 0U);
   fault.note = line.value("note", "");
+  if (line.contains("queue")) fault.queue = line["queue"].get<QueueLog>();
   return fault;
 }
 
@@ -115,6 +116,7 @@ void TimelineWriter::add(const Fault& fault) {
   for (const uint32_t address : fault.addresses) line["addresses"].push_back(to_string(address));
   if (fault.at != 0) line["at"] = fault.at;
   if (fault.port != 0) line["port"] = fault.port;
+  if (fault.queue) line["queue"] = *fault.queue;
   add(line);
 }
 

@@ -1,14 +1,14 @@
 // What was done to the lab, and what was measured from outside the programs. A timeline is a file with one
 // JSON object a line, so that other tools can add the faults that they cause. Times are Unix nanoseconds.
 //
-//   {"fault": KIND, "begin": T, "end": T, "addresses": [...]}     with "at", "port", "note", "others"
+//   {"fault": KIND, "begin": T, "end": T, "addresses": [...]}   with "at", "port", "note", "others", "queue"
 //   {"census": "start" | "end", "figures": {NAME: N, ...}}        each must end no higher than it started
 //   {"placed": {"address", "host", "at"}}                         a VM runs there, until it moves again
 //   {"granted": {"host", "at", "bytes", "budget"}}                a sample of a host's shared memory
 //   {"larkspur": {"verified": N, "wrong": N, "failed": N}}
 //   {"unanswered": {"address", "requests", "oldest_ms", "waiting_for": [...]}}   by Larkspur, after the
 //   faults
-//   {"memory": {"peak": N, "budget": N}}                          the fullest host's shared memory
+//   {"memory": {"peak": N, "budget": N}}                          a host's shared memory, when it was fullest
 //   {"observed": {NAME: N, ...}}                                  reported, and not judged
 //   {"socket": {"local", "remote", "at", "unread", "unacked", "retry"}}   of a stalled connection
 //   {"trouble": TEXT, "at": T}                                    a command failed, or a program died
@@ -18,6 +18,7 @@
 #include <filesystem>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -55,6 +56,23 @@ enum class FaultKind {
 
 const char* name_of(FaultKind kind);
 
+// Packets between two addresses came out of a queue at about this time.
+struct Crossing {
+  Time at = 0;
+  uint32_t from = 0;
+  uint32_t to = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Crossing, at, from, to)
+
+// What passed through a host's slow link.
+struct QueueLog {
+  int host = 0;
+  bool outward = false;
+  Time longest_wait = 0;
+  std::vector<Crossing> crossings{};  // in order
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueueLog, host, outward, longest_wait, crossings)
+
 struct Fault {
   FaultKind kind = FaultKind::kMigration;
   Interval during;                  // it took effect wholly within this
@@ -63,6 +81,7 @@ struct Fault {
   uint32_t port = 0;                // of a killed program's listener
   std::string note{};
   std::vector<uint32_t> others{};
+  std::optional<QueueLog> queue{};
 
   [[nodiscard]] bool hits(uint32_t address) const;
   [[nodiscard]] bool parts(uint32_t one, uint32_t other) const;

@@ -75,7 +75,8 @@ const Command command([](CLI::App& nearwire) {
   chaos.add_option("--vms", settings.vms, "How many VMs on each host")
       ->check(CLI::Range(4, 1000))
       ->excludes(existing);
-  chaos.add_option("--budget-mib", settings.budget_mib, "Shared memory of each host")
+  chaos
+      .add_option("--budget-mib", settings.budget_mib, "Shared memory of every other host; the rest get 256")
       ->check(CLI::Range(1, 1 << 20))
       ->excludes(existing);
   chaos

@@ -75,6 +75,10 @@ void set_slow_link(const Lab& lab, Host host, const SlowLink& link, bool slow) {
   network::set_slow_link(lab, host, link, slow);
 }
 
+sockets::Tap tap_slow_link(const Lab& lab, Host host, const SlowLink& link) {
+  return network::tap_slow_link(lab, host, link);
+}
+
 void shift_clock(const Lab& lab, Host host, std::chrono::seconds shift) {
   const int64_t seconds = shift.count();
   base::write_file(lab.clock_file(host), {reinterpret_cast<const char*>(&seconds), sizeof seconds});

@@ -4,6 +4,7 @@
 #include <chrono>
 
 #include "lab/lab.hpp"
+#include "sockets/tap.hpp"
 
 namespace nearwire::lab {
 
@@ -30,6 +31,8 @@ struct SlowLink {
   std::chrono::milliseconds longest_wait;  // in its queue, when that is full
 };
 void set_slow_link(const Lab& lab, Host host, const SlowLink& link, bool slow);
+// Shows the packets as they come out of that link's queue.
+sockets::Tap tap_slow_link(const Lab& lab, Host host, const SlowLink& link);
 
 // These two need a rigged lab. The machine's own clock and disks stay as they are.
 void shift_clock(const Lab& lab, Host host, std::chrono::seconds shift);

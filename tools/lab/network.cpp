@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/nsfs.h>
+#include <net/if.h>
 #include <nftables/libnftables.h>
 #include <sched.h>
 #include <sys/ioctl.h>
@@ -57,6 +58,10 @@ std::string uplink_of(Host host) {
 // The end that is on the core bridge.
 std::string downlink_to(Host host) {
   return "to-" + host.name();
+}
+
+std::string end_with_queue(Host host, const SlowLink& link) {
+  return link.outward ? uplink_of(host) : downlink_to(host);
 }
 
 Links fabric_of(const Site& site) {
@@ -246,10 +251,18 @@ void set_loss(const Lab& lab, Host host, double percent) {
 }
 
 void set_slow_link(const Lab& lab, Host host, const SlowLink& link, bool slow) {
-  const std::string name = link.outward ? uplink_of(host) : downlink_to(host);
+  const std::string name = end_with_queue(host, link);
   if (!slow) return fabric_of(lab).remove_queue(name);
   fabric_of(lab).add_queue(name, link.bytes_per_second,
                            link.bytes_per_second * link.longest_wait.count() / 1000);
+}
+
+sockets::Tap tap_slow_link(const Lab& lab, Host host, const SlowLink& link) {
+  return base::in_netns(base::open_file(lab.netns(Site::kFabric), O_RDONLY).get(), [&] {
+    const unsigned interface = if_nametoindex(end_with_queue(host, link).c_str());
+    if (interface == 0) base::fail_errno("finding the link of {}", host.name());
+    return sockets::Tap(interface, sockets::Tap::Direction::kLeaving);
+  });
 }
 
 void set_parted(const Lab& lab, Host one, Host other, bool parted) {

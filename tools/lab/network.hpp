@@ -21,6 +21,7 @@ void set_uplink(const Lab& lab, Host host, bool up);
 // Drops this share of the frames that enter or leave a host.
 void set_loss(const Lab& lab, Host host, double percent);
 void set_slow_link(const Lab& lab, Host host, const SlowLink& link, bool slow);
+sockets::Tap tap_slow_link(const Lab& lab, Host host, const SlowLink& link);
 void set_parted(const Lab& lab, Host one, Host other, bool parted);
 void set_agents_link(const Lab& lab, Host host, bool up);
 void remove_host(const Lab& lab, Host host);

@@ -54,7 +54,7 @@ class CrashMonitor::Workings {
       if (!identity_.alone || record.host.boot == identity_.self.boot) node_.learn(record, now);
     }
     for (const AddressRecord& record : stored.departures) node_.resume_departure(record);
-    for (const Detector::Suspect& suspect : stored.suspects) node_.resume_doubt(suspect, now);
+    for (const Detector::Suspect& suspect : stored.suspects) node_.detector().resume(suspect, now);
     for (const AddressRecord& record : node_.directory().hosted()) {
       if (!has_ended(record.anchor)) continue;
       if (registered.contains(record.incarnation) || node_.directory().dossier(record.key)->departed) {
@@ -86,7 +86,7 @@ class CrashMonitor::Workings {
       asio::post(loop_, [this, vm] { crashed_(vm.name, vm.incarnation); });
       return;
     }
-    sweeper_.add(vm.name, tenant, vm.netns, node_.last_loss());
+    sweeper_.add(vm.name, tenant, vm.netns);
     overhearer_.add(vm.name, vm.netns);
     if (const auto old = vms_.find(vm.name); old != vms_.end()) {
       Resident given_up = old->second.resident;
@@ -110,7 +110,6 @@ class CrashMonitor::Workings {
     const auto found = vms_.find(name);
     if (found == vms_.end()) return;
     found->second.departed = true;
-    sweeper_.depart(name);
     node_.depart(found->second.resident, steady_now());
     commit();
   }

@@ -101,21 +101,21 @@ void Node::depart(const Resident& vm, Time now) {
   }
 }
 
-void Node::resume_doubt(const Detector::Suspect& suspect, Time now) {
-  detector_.resume(suspect, now);
-  if (suspect.nearly_silent) last_loss_ = std::max(last_loss_, suspect.asked);
-}
-
 void Node::resume_departure(const AddressRecord& record) {
-  directory_.note_departed(record);
+  AddressRecord running = record;
+  running.fate = VmFate::kRunning;
+  directory_.note_departed(running);
+  if (record.fate == VmFate::kDead) directory_.note_missing(running, record.since);
   departures_[record.key] = 0;
 }
 
 std::vector<AddressRecord> Node::departures() const {
   std::vector<AddressRecord> records;
   for (const auto& [key, ticks] : departures_) {
-    if (const Directory::Dossier* vm = directory_.dossier(key); vm != nullptr && vm->departed)
-      records.push_back(vm->record);
+    const Directory::Dossier* vm = directory_.dossier(key);
+    if (vm == nullptr || !vm->departed) continue;
+    AddressRecord& record = records.emplace_back(vm->record);
+    if (vm->missing_since) std::tie(record.fate, record.since) = std::pair(VmFate::kDead, *vm->missing_since);
   }
   return records;
 }
@@ -264,9 +264,6 @@ Node::Effects Node::take_effects(Time now) {
   }
   tick_due_ = next_tick();
   Directory::Changes changes = directory_.take_changes();
-  for (const AddressRecord& record : changes.records) {
-    if (record.fate == VmFate::kDead) last_loss_ = std::max(last_loss_, record.since);
-  }
   changes.suspect.merge(effects_.changes.suspect);
   effects_.changes = std::move(changes);
   return std::exchange(effects_, {});
@@ -484,7 +481,7 @@ void Node::weigh_sightings(Time now) {
 }
 
 void Node::judge(const std::vector<Endpoint>& hosts, const std::vector<Endpoint>& watched, Time now) {
-  partitioned_ = last_loss_ = now;
+  partitioned_ = now;
   next_revisit_ = now;
   for (const Endpoint& host : hosts) {
     OtherHost& state = peers_.at(host);

@@ -72,8 +72,6 @@ class Node {
   Time welcome(const Resident& vm, Arrival arrival, Time now);
   // The VM is leaving. Every host is told, since its traffic soon says nothing of this host's life.
   void depart(const Resident& vm, Time now);
-  // Goes on with a doubt that an earlier agent stored.
-  void resume_doubt(const Detector::Suspect& suspect, Time now);
   // Goes on with a departure that an earlier agent stored.
   void resume_departure(const AddressRecord& record);
   // The process of the VM with this record has ended. If the VM was here, it has crashed. If it had left, it
@@ -107,10 +105,8 @@ class Node {
   Ruling consult(const AddressKey& peer, Time heard, const LocalVm& vm, Time now);
   // Those whose connections an earlier agent may not have finished with. Any other news brings its own sweep.
   [[nodiscard]] std::set<AddressKey> unsettled_addresses(Time now) const;
-  // The records of the VMs that are leaving this host.
+  // The records of the VMs that are leaving this host. One that is missing is given as dead since then.
   [[nodiscard]] std::vector<AddressRecord> departures() const;
-  // The last time that this agent knows of at which a VM died or a host fell silent.
-  [[nodiscard]] Time last_loss() const { return last_loss_; }
   [[nodiscard]] Directory& directory() { return directory_; }
   [[nodiscard]] Detector& detector() { return detector_; }
   [[nodiscard]] const Counters& counters() const { return counters_; }
@@ -203,10 +199,9 @@ class Node {
   Time next_roll_call_ = kNever;
   Time next_revisit_ = kNever;
   Time next_forgetting_ = kNever;
-  Endpoint synced_;            // the last in the rotation of syncs
-  Time partitioned_ = kNever;  // the last sign of a partition, which can leave a connection with one end
-  Time returned_ = kNever;     // the last time that a silent host did
-  Time last_loss_ = kNever;
+  Endpoint synced_;             // the last in the rotation of syncs
+  Time partitioned_ = kNever;   // the last sign of a partition, which can leave a connection with one end
+  Time returned_ = kNever;      // the last time that a silent host did
   Time last_held_up_ = kNever;  // when the agent last began to run, or to run again
   Time last_gap_ = kNever;      // the last time that this agent may have missed news
   bool strangers_ = false;      // addresses have become known since then, and no sweep has followed yet

@@ -23,6 +23,14 @@ bool is_rebuilt_and_unanswered(const sockets::TcpSocket& socket) {
   return socket.info.tcpi_segs_in <= for_fin + for_urgent;
 }
 
+// A SYN is repeated after 1 s, and then after twice as long each time at most.
+Time longest_wait_so_far(const sockets::TcpSocket& connecting) {
+  constexpr int kMostDoublings = 20;
+  const Time until_next_repeat =
+      2s * (1 << std::min<int>(connecting.info.tcpi_retransmits, kMostDoublings)) - 1s;
+  return until_next_repeat - Time(connecting.resend_in_ms);
+}
+
 std::vector<ListedSocket> list_by_diag(Diag& diag, const std::set<Address>& peers, Time began) {
   std::vector<Address> filter;
   if (peers.size() <= Diag::kMostPeers) filter.assign(peers.begin(), peers.end());
@@ -34,7 +42,7 @@ std::vector<ListedSocket> list_by_diag(Diag& diag, const std::set<Address>& peer
     listed.push_back(
         {socket.flow, socket.cookie, socket.interface, socket.flow.remote.address,
          connecting || is_rebuilt_and_unanswered(socket) ? std::nullopt : std::optional(began - silence),
-         connecting});
+         connecting, connecting ? began - longest_wait_so_far(socket) : kNever});
   });
   return listed;
 }

@@ -148,6 +148,8 @@ void SweepPlanner::sample(const Address& peer, Hearing& hearing, SweepOrders& or
 
 SocketVerdict SweepPlanner::verdict_on(const ListedSocket& socket, const Hearing& hearing) {
   const Ruling& ruling = hearing.ruling;
+  // It never called the dead VM, and the answer of a next owner may be waiting behind its announcement.
+  if (ruling.doomed_before != kNever && socket.dialled > ruling.doomed_before) return SocketVerdict::kKeep;
   if (hearing.lost) return SocketVerdict::kReset;
   if (ruling.presumption == Presumption::kLost && hearing.open.doomed.contains(socket.cookie))
     return SocketVerdict::kReset;

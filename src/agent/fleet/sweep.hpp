@@ -33,6 +33,7 @@ struct ListedSocket {
   // has restarted its clocks, or if the kernel could not be asked.
   std::optional<Time> heard;
   bool connecting = false;
+  Time dialled = kNever;  // if it is connecting, when it began at the earliest
 };
 
 struct SocketListing {

@@ -68,8 +68,6 @@ class Sweeper::SweepingThread {
 
   [[nodiscard]] uint64_t tenant() const { return tenant_; }
 
-  CrashMark& crash_mark() { return territory_.crash_mark(); }
-
   void post(const std::function<void(Inbox&)>& fill) {
     const std::lock_guard lock(mutex_);
     if (!inbox_) inbox_ = Inbox();
@@ -88,7 +86,7 @@ class Sweeper::SweepingThread {
         if (table.took_detour() && !table.is_jammed()) planner_.suspect_all(steady_now());
         if (planner_.next_sweep() <= steady_now()) sweep();
         if (planner_.next_sweep() == kForever) territory_.rest();
-        wake = std::min(planner_.next_sweep(), crash_mark().tend());
+        wake = planner_.next_sweep();
         if (table.took_detour()) wake = std::min(wake, steady_now() + kRetryDelay);
         retry_delay = kRetryDelay;
       } catch (const std::exception& error) {
@@ -151,20 +149,14 @@ Sweeper::~Sweeper() {
   common_->consult = nullptr;
 }
 
-void Sweeper::add(const std::string& name, uint64_t tenant, int netns, Time last_loss) {
+void Sweeper::add(const std::string& name, uint64_t tenant, int netns) {
   auto sweeping = std::make_shared<SweepingThread>(common_, name, tenant, netns);
   remove(name);
-  sweeping->crash_mark().note_loss(last_loss);
   std::thread([sweeping] { sweeping->run(); }).detach();
   threads_.emplace(name, std::move(sweeping));
 }
 
-void Sweeper::depart(const std::string& name) {
-  if (const auto found = threads_.find(name); found != threads_.end()) found->second->crash_mark().give_up();
-}
-
 void Sweeper::remove(const std::string& name) {
-  depart(name);
   if (const auto removed = threads_.extract(name))
     removed.mapped()->post([](SweepingThread::Inbox& inbox) { inbox.removed = true; });
 }

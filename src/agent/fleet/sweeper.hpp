@@ -29,12 +29,8 @@ class Sweeper {
   Sweeper(const Sweeper&) = delete;
   Sweeper& operator=(const Sweeper&) = delete;
 
-  // The caller keeps these five from running at the same time.
-  //
-  // Another agent may have reset the VM's sockets at `last_loss`.
-  void add(const std::string& name, uint64_t tenant, int netns, Time last_loss);
-  // The VM is still swept until it is removed.
-  void depart(const std::string& name);
+  // The caller keeps these four from running at the same time.
+  void add(const std::string& name, uint64_t tenant, int netns);
   void remove(const std::string& name);
   // These two have every VM swept, or `only` the one of that name.
   void suspect(const std::set<AddressKey>& peers, Translations translations, const std::string& only = {});

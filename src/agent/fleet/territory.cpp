@@ -1,11 +1,13 @@
 #include "agent/fleet/territory.hpp"
 
 #include <fcntl.h>
+#include <netinet/in.h>
 #include <sodium.h>
 
 #include "agent/fleet/transport.hpp"
 #include "base/error.hpp"
 #include "base/netns.hpp"
+#include "protocol/wire/crash_mark.hpp"
 #include "sockets/segment.hpp"
 
 namespace nearwire::fleet {
@@ -33,8 +35,7 @@ Territory::Territory(int netns)
     : netns_(base::check(fcntl(netns, F_DUPFD_CLOEXEC, 0), "cannot hold a VM's namespace")),
       table_(netns_.get()),
       services_(netns_.get()),
-      ping_payload_(kPingBytes, '\0'),
-      crash_mark_(netns_.get()) {
+      ping_payload_(kPingBytes, '\0') {
   randombytes_buf(ping_payload_.data(), ping_payload_.size());
 }
 
@@ -60,10 +61,21 @@ SocketListing Territory::list(const SweepPlanner::SweepScope& scope, const Redir
 }
 
 size_t Territory::carry_out(const SweepOrders& orders) {
-  if (!orders.resets.empty()) crash_mark_.note_loss(steady_now());
+  if (!orders.resets.empty() && !is_marked_) set_crash_mark();
   const size_t reset = table_.reset(orders.resets);
   if (!orders.questions.empty() || !orders.pings.empty() || !orders.challenges.empty()) send_packets(orders);
   return reset;
+}
+
+// Without the mark a program still gets an error, so no failure here holds up a reset.
+void Territory::set_crash_mark() {
+  const base::Descriptor sender(base::in_netns(
+      netns_.get(), [] { return socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_ICMP); }));
+  constexpr uint8_t kType = wire::kCrashMarkType;
+  const std::array<uint8_t, 8> message{kType, 0, static_cast<uint8_t>(~kType), 0xff};  // with its checksum
+  const sockaddr_storage loopback = Endpoint{Address::parse("127.0.0.1"), 0}.name(AF_INET);
+  is_marked_ = sendto(sender.get(), message.data(), message.size(), 0,
+                      reinterpret_cast<const sockaddr*>(&loopback), sizeof loopback) > 0;
 }
 
 void Territory::send_packets(const SweepOrders& orders) {

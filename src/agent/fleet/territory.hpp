@@ -5,7 +5,6 @@
 
 #include <map>
 
-#include "agent/fleet/crash_mark.hpp"
 #include "agent/fleet/socket_table.hpp"
 #include "base/descriptor.hpp"
 #include "sockets/echo.hpp"
@@ -25,9 +24,9 @@ class Territory {
   // Closes what only sweeps need.
   void rest() { pingers_.clear(); }
   [[nodiscard]] const SocketTable& table() const { return table_; }
-  CrashMark& crash_mark() { return crash_mark_; }
 
  private:
+  void set_crash_mark();
   void send_packets(const SweepOrders& orders);
 
   base::Descriptor netns_;
@@ -36,7 +35,7 @@ class Territory {
   std::map<int, sockets::EchoSocket> pingers_;  // by address family
   Time pings_read_ = kNever;
   std::string ping_payload_;  // random, so that the answers to the VM's own pings are not mistaken for these
-  CrashMark crash_mark_;
+  bool is_marked_ = false;
 };
 
 }  // namespace nearwire::fleet

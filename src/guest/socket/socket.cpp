@@ -1,12 +1,12 @@
 #include "guest/socket/socket.hpp"
 
-#include <sys/un.h>
+#include <fcntl.h>
 
-#include "guest/link/dialing.hpp"
 #include "guest/link/session.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/records.hpp"
+#include "protocol/wire/crash_mark.hpp"
 
 namespace nearwire::guest {
 
@@ -14,26 +14,22 @@ constinit Sockets sockets;
 
 namespace {
 
-// The process has had an agent, and has none now: that is restarting, or the VM is between two hosts.
-bool agent_is_away() {
-  if (process_bell() < 0) return false;
-  const long call = dial_agent(SOCK_NONBLOCK);
-  if (call >= 0) sys(SYS_close, call);
-  return call < 0;
-}
-
-// The agent ends the connections to a crashed VM in the way that `ss -K` does, which leaves ECONNABORTED. For
-// some minutes afterwards it keeps this abstract name bound in the VM, but cannot while it is away.
-bool agent_has_swept_lately() {
-  if (agent_is_away()) return true;
-  constexpr char kName[] = "\0nearwire-crash-swept";
-  sockaddr_un address{AF_UNIX, {}};
-  __builtin_memcpy(address.sun_path, kName, sizeof kName - 1);
-  const long probe = sys(SYS_socket, AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
-  if (probe < 0) return true;
-  const long result = sys(SYS_connect, probe, &address, offsetof(sockaddr_un, sun_path) + sizeof kName - 1);
-  sys(SYS_close, probe);
-  return result != -ECONNREFUSED;
+// See wire/crash_mark.hpp. A process that cannot look takes the mark to be there.
+bool has_crash_mark() {
+  static constinit Atomic<uint32_t> seen;  // a mark stays, and thousands of sockets may fail at once
+  if (seen.load() != 0) return true;
+  const long file = sys(SYS_open, wire::kCrashMarkFile, O_RDONLY | O_CLOEXEC);
+  if (file < 0) return true;
+  const char* const name = wire::kCrashMarkCounter;
+  const char* unmatched = name;
+  char text[256];
+  for (long size = 0; *unmatched != 0 && (size = sys(SYS_read, file, text, sizeof text)) > 0;) {
+    for (long index = 0; index < size && *unmatched != 0; ++index)
+      unmatched = text[index] == *unmatched ? unmatched + 1 : name;
+  }
+  sys(SYS_close, file);
+  if (*unmatched == 0) seen.store(1);
+  return *unmatched == 0;
 }
 
 }  // namespace
@@ -96,7 +92,7 @@ long take_held_error(Socket& socket) {
 long as_reported(Socket& socket, long result) {
   if (result != -ECONNABORTED && result != -ECONNRESET && result != -ETIMEDOUT) return result;
   socket.note(Fact::kHasFailed);
-  return result == -ECONNABORTED && agent_has_swept_lately() ? -ECONNRESET : result;
+  return result == -ECONNABORTED && has_crash_mark() ? -ECONNRESET : result;
 }
 
 long after_direct_error(const Call& call, long result) {
