@@ -125,6 +125,77 @@ def test_a_socket_that_a_process_passes_to_itself_is_a_duplicate(make_lab, remov
     assert server.finish().endswith("1 b'un' b're' b'a'\n1 b'd'\n")
 
 
+# The parent is killed, and leaves the unread bytes to a child that has never used the socket.
+ORPHAN = """
+if os.fork():
+    os.kill(os.getpid(), 9)
+print("orphan", flush=True)
+if input() == "read":
+    assert connection.recv(9) == b"unread"
+    connection.close()
+os.kill(os.getpid(), 9)
+"""
+REPORT_END = """
+try:
+    print(connection.recv(1))
+except OSError as error:
+    print(type(error).__name__)
+"""
+
+
+@pytest.mark.parametrize("orphan_does, end", [("read", "b''"), ("die", "ConnectionResetError")])
+@pytest.mark.parametrize("mover", ["vm0", "vm1"])
+def test_an_orphan_gives_the_true_end_after_a_migration(make_lab, mover, orphan_does, end):
+    lab = make_lab(2, 2)
+    server = lab.serve("vm0", PORT, PYTHON, "-c", HOLD_UNREAD + PRELUDE + ORPHAN, PORT, stdin=PIPE)
+    client = lab.start("vm1", PYTHON, "-c", SEND_UNREAD + REPORT_END, lab.addr("vm0"), PORT, stdin=PIPE)
+    leave_unread(lab, server, client)
+    go_on(server)
+    server.wait()
+    wait_until(lambda: "orphan" in server.output(), "the child")
+    lab.migrate(mover, "host1")
+    print(orphan_does, file=server.stdin, flush=True)
+    assert client.finish().strip() == end
+
+
+ORPHAN_THAT_ECHOES = """
+if os.fork():
+    os.kill(os.getpid(), 9)
+input()
+assert connection.recv(6) == b"unread"
+while connection.send(connection.recv(1)):
+    pass
+"""
+FORK_AND_GO_ON = """
+os.wait() if os.fork() else os._exit(0)
+print("forked", flush=True)
+while connection.send(b"x"):
+    connection.recv(1)
+"""
+
+
+def test_a_writer_that_has_forked_returns_to_rings_after_a_seal_that_told_it_nothing(make_lab):
+    lab = make_lab(2, 2)
+    program = HOLD_UNREAD + PRELUDE + ORPHAN_THAT_ECHOES
+    server = lab.serve("vm0", PORT, PYTHON, "-c", program, PORT, stdin=PIPE)
+    client = lab.start("vm1", PYTHON, "-c", SEND_UNREAD + FORK_AND_GO_ON, lab.addr("vm0"), PORT, stdin=PIPE)
+    leave_unread(lab, server, client)
+    # The agent that would have seen to the orphan's socket never hears of the death.
+    agent = json.loads(lab.cli("status", "--json").stdout)["hosts"][0]
+    for process in (agent["pid"], agent["worker_pid"]):
+        os.kill(process, signal.SIGSTOP)
+    go_on(server)
+    server.wait()
+    os.kill(agent["worker_pid"], signal.SIGKILL)
+    os.kill(agent["pid"], signal.SIGCONT)
+    for host in ("host1", "host0"):
+        lab.migrate("vm0", host)
+    go_on(client)
+    client.wait_for_output("forked")
+    go_on(server)
+    lab.wait_for_ring_traffic()
+
+
 def test_a_program_under_nearwire_gets_the_socket_as_it_is(make_lab):
     lab = make_lab(1, 2)
     heir = "import os; print(os.read(0, 6).decode(), os.fstat(0).st_atime_ns)"

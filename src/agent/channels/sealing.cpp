@@ -19,12 +19,16 @@ void Sealing::add_side(int side, Session& session, const std::shared_ptr<ResetOn
   sides_[side] = {session.pager(), nullptr, session.vm().seals_under_way()};
   if (unread->empty()) return;
   sides_[side].unread = unread;
-  session.vm().errands.add(
-      with_slots_kept(file_, [unread, process = session.shared_process()] { unread->apply(*process); }),
-      [self = shared_from_this(), side](const auto&) {
-        self->sides_[side].unread.reset();
-        self->review();
-      });
+  session.vm().errands.add(with_slots_kept(file_,
+                                           [unread, process = session.shared_process(),
+                                            is_dead = session.has_ended(), netns = session.vm().netns.inode] {
+                                             is_dead ? unread->apply_to_orphans(netns)
+                                                     : unread->apply(*process);
+                                           }),
+                           [self = shared_from_this(), side](const auto&) {
+                             self->sides_[side].unread.reset();
+                             self->review();
+                           });
 }
 
 void Sealing::start(Errands& file_errands) {

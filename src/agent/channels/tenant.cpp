@@ -73,9 +73,26 @@ void ResetOnClose::add(const Tenant& reader) {
 void ResetOnClose::apply(const Process& process) {
   const Lender lender(process);
   std::vector<base::Descriptor> sockets;
-  for (const Tenant& reader : readers_) {
-    if (!sockets.emplace_back(borrow(lender, reader)))
-      reader.state->fetch_or(Tenancy::kLingerDone | Tenancy::kLingerFailed);
+  sockets.reserve(readers_.size());
+  for (const Tenant& reader : readers_) sockets.push_back(borrow(lender, reader));
+  hold_options(std::move(sockets));
+}
+
+void ResetOnClose::apply_to_orphans(ino_t netns) {
+  std::vector<base::Descriptor> sockets(readers_.size());
+  for (const Located& located : live_processes()) {
+    if (located.netns != netns) continue;
+    const Lender lender((Process(located.task)));
+    for (size_t index = 0; index < sockets.size(); ++index) {
+      if (!sockets[index]) sockets[index] = borrow(lender, readers_[index]);
+    }
+  }
+  hold_options(std::move(sockets));
+}
+
+void ResetOnClose::hold_options(std::vector<base::Descriptor> sockets) {
+  for (size_t index = 0; index < sockets.size(); ++index) {
+    if (!sockets[index]) readers_[index].state->fetch_or(Tenancy::kLingerDone | Tenancy::kLingerFailed);
   }
   has_borrowed_all_ = true;
   for (size_t index = 0; index < sockets.size(); ++index) {

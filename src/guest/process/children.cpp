@@ -33,7 +33,9 @@ void prepare_fork() {
     if (!std::exchange(child_has_marks_to_set, true)) begin_unmarked();
     socket.holders.before_fork(socket.descriptor);
     socket.error.share_with_child();
-    if (socket.slot.load() != nullptr) let_children_inherit(*socket.mapping);
+    if (socket.slot.load() == nullptr || socket.mapping->was_inherited) continue;
+    socket.mapping->shared->was_inherited[socket.side].store(1);
+    let_children_inherit(*socket.mapping);
   }
   sets_before_fork();
 }

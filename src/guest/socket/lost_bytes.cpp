@@ -64,11 +64,16 @@ bool has_reset_on_close(uint32_t tenancy) {
 
 // Whether the peer's kernel has acknowledged a byte that was sent after the ring's last. The peer cannot read
 // that byte before the ring's, so its kernel now resets the connection if it dies on any of them.
+// Other holders' writes only add to the bytes that this one has counted. Their hand-backs empty the queue for
+// a moment.
 bool is_followed_on_tcp(const Socket& socket, int descriptor) {
-  if (!socket.out.tcp.known || socket.has(Fact::kIsHeir) || may_be_rebuilt(socket)) return false;
+  if (!socket.out.tcp.known) return false;
   const auto later = static_cast<int32_t>(socket.out.tcp.bytes - socket.out.ring.ring().tcp_taken.load());
+  if (later <= 0) return false;
+  const long stamp = stamp_on(descriptor);
   int unacknowledged = 0;
-  return later > 0 && sys(SYS_ioctl, descriptor, SIOCOUTQ, &unacknowledged) == 0 && unacknowledged < later;
+  return sys(SYS_ioctl, descriptor, SIOCOUTQ, &unacknowledged) == 0 && unacknowledged < later &&
+         !is_being_rebuilt(descriptor) && stamp_on(descriptor) == stamp;
 }
 
 // If a dead peer had shut down and its FIN is here, its stream is whole. A reset then only breaks the pipe,
@@ -126,15 +131,15 @@ Fate fate_of_sent(const Socket& socket, int descriptor) {
   const uint32_t header = socket.mapping->shared->header.state.load();
   const uint32_t peer = peer_state(socket);
   if (!has_bytes_at_stake(socket)) return Fate::kSafe;
+  // After a seal the memory may have been parted, and then says nothing of what the peer did next. A seal
+  // alone proves nothing: a new agent may have sealed this end, and not yet have come to the peer's socket.
+  if ((header & Header::kSealed) != 0 && has_reset_on_close(peer)) return Fate::kSafe;
   // A forked child may hold the dead process's socket, and read the bytes. Then the connection goes on.
   if ((header & Header::died(1 - socket.side)) != 0) {
     const bool is_alive = !ended || ((peer & Tenancy::kShut) != 0 && peer_has_heirs(*socket.mapping));
     return is_alive ? Fate::kUnknown : Fate::kLost;
   }
   if ((peer & Tenancy::kShut) != 0) return Fate::kSafe;  // its FIN is true, whatever follows
-  // After a seal the memory may have been parted, and then says nothing of what the peer did next. A seal
-  // alone proves nothing: a new agent may have sealed this end, and not yet have come to the peer's socket.
-  if ((header & Header::kSealed) != 0 && has_reset_on_close(peer)) return Fate::kSafe;
   if (ended) return Fate::kLost;
   return has_reset_on_close(peer) ? Fate::kSafe : Fate::kUnknown;
 }

@@ -3,15 +3,12 @@
 #include "guest/sys/marks.hpp"
 
 namespace nearwire::guest {
-namespace {
 
 long stamp_on(int descriptor) {
   struct stat inode {};
   sys(SYS_fstat, descriptor, &inode);
   return wire::hand_back_stamp(inode);
 }
-
-}  // namespace
 
 // The kernel takes two threads' waits for different sockets for one process's, and may see a deadlock in
 // them.

@@ -14,6 +14,8 @@ namespace nearwire::guest {
 void take_turn(int descriptor);
 void end_turn(int descriptor);
 
+// It changes as each hand-back begins and ends.
+long stamp_on(int descriptor);
 // Whether an agent is at work on the socket just now. Never waits.
 bool is_being_rebuilt(int descriptor);
 bool was_rebuilt(int descriptor);

@@ -191,6 +191,7 @@ struct Channel {
   Header header;
   // A bit a chunk, set while it is free. A block that the agent has not granted is all zero.
   Atomic<uint64_t> free_chunks[kBlocks];
+  Atomic<uint32_t> was_inherited[2];  // each side: not 0 once a forked child has got the channel
   Doorbell doorbell[2];
   Demand demand;
   Grants grants;
