@@ -66,12 +66,12 @@ void require_in_pool(const unsigned char* bytes, size_t size) {
 void write(Writer& writer) {
   const auto length = input->ConsumeIntegralInRange<uint32_t>(1, kMaxRecordBytes);
   Writer::Draft draft = writer.reserve(length);
-  if (draft.bytes == nullptr) return;
-  require_in_pool(draft.bytes - sizeof(RecordHeader), length + sizeof(RecordHeader));
-  scribbled_chunks.push_back(draft.extent.first);
+  if (!draft) return;
+  require_in_pool(writer.bytes_of(draft) - sizeof(RecordHeader), length + sizeof(RecordHeader));
+  scribbled_chunks.push_back(draft.chunk);
   const auto filled = input->ConsumeIntegralInRange<uint32_t>(1, length);
   writer.trim(draft, filled);
-  if (!writer.commit(draft, filled, 0)) writer.discard(draft);
+  if (!writer.commit(draft, 0)) writer.discard(draft);
 }
 
 uint32_t take(const unsigned char* bytes, uint32_t size) {
@@ -107,7 +107,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   for (const uint32_t chunk : std::exchange(scribbled_chunks, {}))
     std::memset(record_at(*channel, chunk), 0, sizeof(RecordHeader));
   channel->header.block_limit.store(kBlocksInUse);
-  for (uint32_t block = 0; block < kBlocksInUse; ++block) grant_block(*channel, block);
+  for (uint32_t block = 0; block < kBlocksInUse; ++block) grant_chunks(*channel, block, kWholeBlock);
 
   Ring& ring = channel->slots[0].ring[0];
   Reader reader(view, ring);

@@ -19,7 +19,7 @@ UNRELATED = {"other_read": 20, "futex": 16}
 @pytest.mark.parametrize(
     ("env", "system_calls", "most_added"),
     [
-        pytest.param({"NEARWIRE_EAGER": "1"}, 0, {"send": 330, "recv": 280, "epoll_wait": 550}, id="rings"),
+        pytest.param({"NEARWIRE_EAGER": "1"}, 0, {"send": 298, "recv": 267, "epoll_wait": 550}, id="rings"),
         pytest.param({}, 1, {"send": 50, "recv": 50, "epoll_wait": 50}, id="direct"),
     ],
 )

@@ -50,7 +50,7 @@ World::World(channel::Channel& channel, bool event_loops, bool tight)
     view.mapped_blocks.store(1);
   }
   channel.header.block_limit.store(1);
-  channel::grant_block(channel, 0);
+  channel::grant_chunks(channel, 0, channel::kWholeBlock);
   if (tight) channel.free_chunks[0].fetch_and(~kWithheld);
 }
 
@@ -82,13 +82,13 @@ void World::notify(int side, channel::Requests requests, bool is_killed) {
 bool World::write_to_ring(int side, channel::Writer& writer, uint32_t size, uint64_t sent) {
   Direction& direction = directions_.at(side);
   if (!writer.open(sent)) return false;
-  channel::Writer::Draft draft = writer.reserve(size);
-  if (draft.bytes == nullptr) {
+  const channel::Writer::Draft draft = writer.reserve(size);
+  if (!draft) {
     static_cast<void>(writer.await_room(2, sent));
     return false;
   }
-  fill(draft.bytes, size, side, direction.wrote);
-  if (!writer.commit(draft, size, sent)) {
+  fill(writer.bytes_of(draft), size, side, direction.wrote);
+  if (!writer.commit(draft, sent)) {
     writer.discard(draft);
     return false;
   }
@@ -228,10 +228,10 @@ void World::kill_heir_as_it_seals(int side) {
 }
 
 void World::reclaim_and_grant_again() {
-  if (!channel::reclaim_block(channel_, 0)) return;
+  if (!channel::reclaim_chunks(channel_, 0, channel::kWholeBlock)) return;
   step();
   std::memset(channel_.pool, 0, channel::kBlockBytes);
-  channel::grant_block(channel_, 0);
+  channel::grant_chunks(channel_, 0, channel::kWholeBlock);
 }
 
 }  // namespace nearwire::simulation

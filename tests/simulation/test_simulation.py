@@ -18,7 +18,7 @@ BUGS = {
     "no check of the TCP count": ("writer.hpp", "ring_->tcp_taken.load() == sent", "true"),
     "a store for the swap": (
         "writer.hpp",
-        "if (!ring_->tail.compare_exchange(tail.word, (tail.word & kKept) | position)) return false;",
+        "if (!ring_->tail.replace(tail.word, (tail.word & kKept) | position)) return false;",
         "ring_->tail.store((tail.word & kKept) | position);",
     ),
     "disarming over unseen records": (
@@ -33,7 +33,7 @@ BUGS = {
     ),
     "an owner's read without a swap": (
         "reader.hpp",
-        "!ring_->consumed.compare_exchange(expected, (consumed_ + done) & kPositionMask)",
+        "!ring_->consumed.replace(consumed_, (consumed_ + done) & kPositionMask)",
         "ring_->consumed.store(consumed_ + done), false",
     ),
     "an heir's read without a swap": (
@@ -43,15 +43,15 @@ BUGS = {
     ),
     "a chunk taken without a swap": (
         "pool.hpp",
-        "if (!channel.free_chunks[block].compare_exchange(free, free ^ extent.bits())) return {};",
-        "channel.free_chunks[block].store(free ^ extent.bits());",
+        "if (!channel.free_chunks[block].replace(free, rest)) return kNoChunk;",
+        "channel.free_chunks[block].store(rest);",
     ),
     "a block reclaimed while in use": (
         "host.hpp",
         "return channel.free_chunks[block].compare_exchange(granted, 0);",
         "return (channel.free_chunks[block].exchange(0) & granted) != 0;",
     ),
-    "no ready bit": ("waking.hpp", "if ((word.load() & bit) == 0) word.fetch_or(bit);", ""),
+    "no ready bit": ("waking.hpp", "word.fetch_or(uint64_t{1} << slot % 64);", "{}"),
     "a request claimed by a child": ("waking.hpp", "fetch_or(Ring::kNudged)", "exchange(0)"),
     "a nudge that leaves the futex alone": ("waking.hpp", "fetch_or(Ring::kNudged)", "load()"),
     "sleeping with bytes on TCP": ("reader.hpp", "ring_->tcp_sent.load() == taken + 1", "true"),

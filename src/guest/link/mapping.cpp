@@ -117,6 +117,7 @@ bool map_shared(Mapping& mapping, int memory) {
   if (mapping.shared == nullptr) address_space += kControlBytes;
   mapping.shared = static_cast<Channel*>(shared);
   mapping.view = {mapping.shared, {}};
+  mapping.peers_doorbell = &mapping.shared->doorbell[1 - mapping.side];
   // A child, which may become another user, must not see the connections that its parent makes later.
   sys(SYS_madvise, shared, kControlBytes, MADV_DONTFORK);
   return mapping.shared->header.layout_version == channel::kLayoutVersion && !mapping.sealed() &&

@@ -19,6 +19,7 @@ inline constexpr uint32_t kMaxMappings = wire::kMostChannels;
 struct Mapping {
   channel::Channel* shared;
   channel::View view;
+  channel::Doorbell* peers_doorbell;  // in `shared`. Every write needs it
   bool in_use;
   uint32_t side;
   uint64_t id;  // the agent's
@@ -33,7 +34,7 @@ struct Mapping {
   std::span<Atomic<Socket*>> sockets;  // by slot. Mapped for its first channel, and never unmapped
 
   [[nodiscard]] channel::Doorbell& doorbell() const { return shared->doorbell[side]; }
-  [[nodiscard]] channel::Doorbell& their_doorbell() const { return shared->doorbell[1 - side]; }
+  [[nodiscard]] channel::Doorbell& their_doorbell() const { return *peers_doorbell; }
   [[nodiscard]] bool sealed() const { return (shared->header.state.load() & channel::Header::kSealed) != 0; }
 };
 

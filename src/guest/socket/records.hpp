@@ -19,16 +19,22 @@ inline void add_ring_bytes(Thread& thread, size_t count) {
   own.ring_bytes.store_release(own.ring_bytes.load() + count);
 }
 
+// Does nothing if the record is not mapped.
+inline void publish_count(uint32_t record, Atomic<uint64_t> wire::SocketRecord::*figure, uint64_t count) {
+  if (record < socket_records.count.load()) [[likely]]
+    (socket_records.first[record].*figure).store_release(count);
+}
+
 // With the receiving turn.
 inline void count_ring_bytes_read(Socket& socket, size_t count) {
   ++socket.in.ring_calls;
-  record_at(socket.in.record).ring_received.store_release(socket.in.ring_bytes += count);
+  publish_count(socket.in.record, &wire::SocketRecord::ring_received, socket.in.ring_bytes += count);
 }
 
 // With the sending turn.
 inline void count_ring_bytes_written(Socket& socket, size_t count, Thread& thread) {
   ++socket.out.ring_calls;
-  record_at(socket.out.record).ring_sent.store_release(socket.out.ring_bytes += count);
+  publish_count(socket.out.record, &wire::SocketRecord::ring_sent, socket.out.ring_bytes += count);
   add_ring_bytes(thread, count);
 }
 

@@ -164,23 +164,23 @@ class Transmission {
       uint32_t wanted = record_size();
       if (wanted == 0) return true;
       channel::Writer::Draft draft = ring.reserve(wanted);
-      while (draft.bytes == nullptr && wanted >= 2 * kLeastPiece - sizeof(channel::RecordHeader)) {
+      while (!draft && wanted >= 2 * kLeastPiece - sizeof(channel::RecordHeader)) {
         wanted = (wanted - sizeof(channel::RecordHeader)) / 2;
         draft = ring.reserve(wanted);
       }
-      pool_is_low_ = draft.bytes == nullptr || is_near_end_of_pool(*socket_.mapping->shared, draft.extent);
-      if (draft.bytes == nullptr) {
+      pool_is_low_ = !draft || is_near_end_of_pool(*socket_.mapping->shared, draft.chunk);
+      if (!draft) {
         note_empty_pool(socket_, transfer_.left());
         return true;
       }
       // Only at the last record, or this request would stand in the way of one that says what was lacking.
       if (pool_is_low_ && wanted == transfer_.left()) ask_for_more_room(*socket_.mapping);
       // If the source fails, the kernel is asked next, and gives the right error.
-      const long length = transfer_.move(draft.bytes, wanted);
+      const long length = transfer_.move(ring.bytes_of(draft), wanted);
       if (length > 0) ring.trim(draft, length);
       if (length > 0) stamp_write(socket_, ring.unread(), __builtin_ia32_rdtsc());
-      if (length <= 0 || !ring.commit(draft, length, socket_.out.tcp.bytes)) {
-        if (length > 0 && transfer_.consumes) rescue(draft.bytes, length);
+      if (length <= 0 || !ring.commit(draft, socket_.out.tcp.bytes)) {
+        if (length > 0 && transfer_.consumes) rescue(ring.bytes_of(draft), length);
         if (length == 0) transfer_.size = transfer_.done;
         ring.discard(draft);
         break;

@@ -91,20 +91,24 @@ long in_turn(const Call& call, const Thread& thread, Work&& work) {
   const Atomic<uintptr_t>& place = nearwire_descriptor_table.words.load()[static_cast<uint32_t>(call.arg[0])];
   const uintptr_t found = place.load();
   const uintptr_t address = found - static_cast<uintptr_t>(Path::kRing);
-  if ((address & Word::kPathBits) != 0 || thread.in_vfork || thread.faults.state < FaultSignals::kOpen ||
-      mailbox->notices.load() != 0) [[unlikely]] {
+  if (((address & Word::kPathBits) | mailbox->notices.load()) != 0 || thread.in_vfork ||
+      thread.faults.state < FaultSignals::kOpen) [[unlikely]] {
     return kSlowPath;
   }
   Socket& socket = *pointer<Socket>(static_cast<long>(address));
   TurnLock& turn = (socket.*direction).turn;
   if (!turn.try_take()) [[unlikely]]
     return kSlowPath;
-  const long result = place.load() == found ? work(socket) : kSlowPath;
-  return turn.end() ? finish_for_others(socket, turn, result) : result;
+  long result = kSlowPath;
+  if (place.load() == found) [[likely]]
+    result = work(socket);
+  if (turn.end()) [[unlikely]]
+    return finish_for_others(socket, turn, result);
+  return result;
 }
 
-[[gnu::cold, gnu::noinline]] long abandon(channel::Writer& ring, channel::Writer::Draft draft) {
-  ring.discard(draft);
+[[gnu::cold, gnu::noinline]] long abandon(channel::Writer& ring, uint32_t chunk, uint32_t length) {
+  ring.discard({chunk, length});
   return kSlowPath;
 }
 
@@ -128,13 +132,15 @@ long send_record(Socket& socket, const Source& source, Thread& thread) {
     return kSlowPath;
   stamp_write(socket, unread, now);
   const channel::Writer::Draft draft = ring.reserve(size);
-  if (draft.extent.chunks == 0) [[unlikely]]
+  if (!draft) [[unlikely]]
     return kSlowPath;
-  if (!source.gather(draft.bytes) || !ring.commit_once(draft, size, tail)) [[unlikely]]
-    return abandon(ring, draft);
+  unsigned char* const bytes = ring.bytes_of(draft);
+  ring.write_header(draft);
+  if (!source.gather(bytes) || !ring.commit_once(draft, tail)) [[unlikely]]
+    return abandon(ring, draft.chunk, size);
   notify(*socket.mapping, out.slot_index, ring.ring());
   count_ring_bytes_written(socket, size, thread);  // last, so that no locked instruction waits for its lines
-  if (is_near_end_of_pool(*ring.view().channel, draft.extent)) [[unlikely]]
+  if (is_near_end_of_pool(*ring.view().channel, draft.chunk)) [[unlikely]]
     ask_for_more_room(*socket.mapping);
   return size;
 }
@@ -179,7 +185,8 @@ long receive_records(Socket& socket, Target& target, bool dont_wait) {
         has_begun = true;
         return target.scatter(bytes, length);
       });
-  if (!has_begun) count = read_records(socket, target);
+  if (!has_begun) [[unlikely]]
+    count = read_records(socket, target);
   if (count == 0) [[unlikely]]
     return kSlowPath;
   in.was_empty = false;

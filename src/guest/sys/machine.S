@@ -7,14 +7,20 @@
 // bool nearwire_copy(void* to, const void* from, size_t count)
 // A fault resumes at the next label that ends in `failed`. The vector registers are left as they were found.
         .p2align 5
+.macro move32 offset
+        movups  xmm0, [rsi + \offset]
+        movups  [rdi + \offset], xmm0
+        movups  xmm0, [rsi + \offset + 16]
+        movups  [rdi + \offset + 16], xmm0
+.endm
         .type nearwire_copy, @function
 symbol  nearwire_copy
         .cfi_startproc
         mov     eax, 1
-        cmp     rdx, 16
-        jb      .Lunder16
         cmp     rdx, 32
         ja      .Lover32
+        cmp     edx, 16
+        jb      .Lunder16
         mov     rcx, [rsi]
         mov     r8, [rsi + 8]
         mov     r9, [rsi + rdx - 16]
@@ -57,23 +63,19 @@ symbol  nearwire_copy_failed
         cmp     rdx, 2048
         jae     .Lstring
         movups  [rsp - 16], xmm0
-        movups  [rsp - 32], xmm1
-        sub     rdx, 32
-        xor     ecx, ecx
-1:      movups  xmm0, [rsi + rcx]
-        movups  xmm1, [rsi + rcx + 16]
-        movups  [rdi + rcx], xmm0
-        movups  [rdi + rcx + 16], xmm1
-        add     rcx, 32
-        cmp     rcx, rdx
-        jb      1b
-        movups  xmm0, [rsi + rdx]
-        movups  xmm1, [rsi + rdx + 16]
-        movups  [rdi + rdx], xmm0
-        movups  [rdi + rdx + 16], xmm1
+        move32  0
+        cmp     edx, 64
+        ja      .Lover64
+1:      move32  rdx-32
 2:      movups  xmm0, [rsp - 16]
-        movups  xmm1, [rsp - 32]
         ret
+.Lover64:
+        mov     ecx, 64
+3:      move32  rcx-32
+        add     ecx, 32
+        cmp     ecx, edx
+        jb      3b
+        jmp     1b
 symbol  nearwire_vector_copy_failed
         xor     eax, eax
         jmp     2b

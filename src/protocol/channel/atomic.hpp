@@ -41,6 +41,11 @@ class Atomic {
     return __atomic_compare_exchange_n(&value_, &expected, desired, false, __ATOMIC_SEQ_CST,
                                        __ATOMIC_SEQ_CST);
   }
+  // The same, for a caller that has no use for the current value.
+  bool replace(T expected, T desired) {
+    step();
+    return __sync_bool_compare_and_swap(&value_, expected, desired);
+  }
   T fetch_or(T bits) {
     step();
     return __atomic_fetch_or(&value_, bits, __ATOMIC_SEQ_CST);

@@ -12,17 +12,9 @@ inline void grant_chunks(Channel& channel, uint32_t block, uint64_t chunks) {
   channel.free_chunks[block].fetch_or(chunks);
 }
 
-inline void grant_block(Channel& channel, uint32_t block) {
-  grant_chunks(channel, block, kWholeBlock);
-}
-
 // Takes all of a block's granted chunks back if none of them is in use. Its pages may then be punched out.
 inline bool reclaim_chunks(Channel& channel, uint32_t block, uint64_t granted) {
   return channel.free_chunks[block].compare_exchange(granted, 0);
-}
-
-inline bool reclaim_block(Channel& channel, uint32_t block) {
-  return reclaim_chunks(channel, block, kWholeBlock);
 }
 
 // Slots are given out from the lowest, and each keeps a cookie for good.

@@ -8,17 +8,19 @@ namespace nearwire::channel {
 
 inline constexpr uint32_t kMaxRecordBytes = kBlockBytes - sizeof(RecordHeader);
 
+inline constexpr uint32_t kNoChunk = ~0U;
+
 // Consecutive chunks of one block.
 struct Extent {
-  uint32_t first = 0;
-  uint32_t chunks = 0;
+  uint32_t first;
+  uint32_t chunks;
 
   // NOLINTNEXTLINE(clang-analyzer-core.UndefinedBinaryOperatorResult): a record takes 1 to 64 chunks
   [[nodiscard]] uint64_t bits() const { return (~uint64_t{0} >> (64 - chunks)) << (first % kChunksPerBlock); }
 };
 
 inline uint32_t chunks_for(uint32_t record_length) {
-  return (record_length + sizeof(RecordHeader) + kChunkBytes - 1) / kChunkBytes;
+  return (record_length + uint32_t{sizeof(RecordHeader)} + kChunkBytes - 1) / kChunkBytes;
 }
 
 inline unsigned char* record_at(Channel& channel, uint32_t chunk) {
@@ -39,29 +41,31 @@ inline uint64_t record_starts(uint64_t free, uint32_t chunks) {
   return chunks > kChunksPerPage && chunks < kChunksPerBlock ? free & ~kPageStarts : free;
 }
 
-// One try. Returns an empty extent if the block has no room, or if another writer or a reader got in between.
-inline Extent take_from_block(Channel& channel, uint32_t block, uint32_t chunks) {
-  uint64_t free = channel.free_chunks[block].load();
+// One try. Returns the first chunk taken, or kNoChunk if the block has no room, or if another writer or a
+// reader got in between.
+inline uint32_t take_from_block(Channel& channel, uint32_t block, uint32_t chunks) {
+  const uint64_t free = channel.free_chunks[block].load();
   const uint64_t starts = record_starts(free, chunks);
-  if (starts == 0) return {};
-  const Extent extent{block * kChunksPerBlock + __builtin_ctzll(starts), chunks};
-  if (!channel.free_chunks[block].compare_exchange(free, free ^ extent.bits())) return {};
+  if (starts == 0) return kNoChunk;
+  const uint32_t first = __builtin_ctzll(starts);
+  const uint64_t rest = chunks == 1 ? free & (free - 1) : free ^ Extent { first, chunks }.bits();
+  if (!channel.free_chunks[block].replace(free, rest)) return kNoChunk;
   if (channel.header.blocks_used.load() <= block) channel.header.blocks_used.store_release(block + 1);
-  return extent;
+  return block * kChunksPerBlock + first;
 }
 
-// Returns an empty extent if the first `blocks` have no room. Gives up on a word that keeps changing, so that
-// the other side cannot keep it here.
-[[gnu::noinline]] inline Extent take_chunks(Channel& channel, uint32_t chunks, uint32_t blocks) {
+// The same for the first `blocks`. Gives up on a word that keeps changing, so that the other side cannot keep
+// it here.
+[[gnu::noinline]] inline uint32_t take_chunks(Channel& channel, uint32_t chunks, uint32_t blocks) {
   constexpr int kTries = 8;
   const uint32_t limit = channel.header.block_limit.load();
   for (uint32_t block = 0; block < limit && block < blocks; ++block) {
     for (int tries = 0; tries < kTries && record_starts(channel.free_chunks[block].load(), chunks) != 0;
          ++tries) {
-      if (const Extent extent = take_from_block(channel, block, chunks); extent.chunks != 0) return extent;
+      if (const uint32_t first = take_from_block(channel, block, chunks); first != kNoChunk) return first;
     }
   }
-  return {};
+  return kNoChunk;
 }
 
 inline void give_back(Channel& channel, Extent extent) {
@@ -76,8 +80,8 @@ struct View {
 };
 
 // A pool that has had to give out its last quarter should grow before a writer finds it empty.
-inline bool is_near_end_of_pool(const Channel& channel, Extent taken) {
-  const uint32_t block = taken.first / kChunksPerBlock;
+inline bool is_near_end_of_pool(const Channel& channel, uint32_t chunk) {
+  const uint32_t block = chunk / kChunksPerBlock;
   return block > 0 && 4 * (block + 1) > 3 * channel.header.block_limit.load();
 }
 

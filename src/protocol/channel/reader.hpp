@@ -24,7 +24,9 @@ inline RecordHeader checked_header(const View& view, uint32_t chunk) {
   step();
   const uint64_t word = *reinterpret_cast<const volatile uint64_t*>(record_at(*view.channel, chunk));
   const auto header = __builtin_bit_cast(RecordHeader, word);
-  return chunk % kChunksPerBlock + chunks_for(header.length) <= kChunksPerBlock ? header : RecordHeader{};
+  if (chunk * kChunkBytes % kBlockBytes + header.length > kMaxRecordBytes) [[unlikely]]
+    return {};
+  return header;
 }
 
 // Both lines at once, before the header gives the length.
@@ -71,10 +73,9 @@ class Reader {
       at = after(at);
       if (at.length == 0) return kNonsense;
     }
-    uint32_t expected = consumed_;
-    if (peek || done == 0) return ring_->consumed.load() == expected ? done : kOvertaken;
+    if (peek || done == 0) return ring_->consumed.load() == consumed_ ? done : kOvertaken;
     // Pairs with Writer::await_room: this moves the position, and `claim_waiting_writer` then reads the tail.
-    if (!ring_->consumed.compare_exchange(expected, (consumed_ + done) & kPositionMask)) return kOvertaken;
+    if (!ring_->consumed.replace(consumed_, (consumed_ + done) & kPositionMask)) return kOvertaken;
     return pass(done) ? done : kNonsense;
   }
 
@@ -85,11 +86,10 @@ class Reader {
   uint32_t read_only_record(Tail tail, size_t limit, Take&& take) {
     const uint32_t length = distance(consumed_, tail.written());
     const uint32_t chunk = tail.newest();
-    if (length > limit || checked_header(*view_, chunk).length != length || collected_ != consumed_) return 0;
     Channel& channel = *view_->channel;
-    uint32_t expected = consumed_;
+    if (length > limit || collected_ != consumed_ || checked_header(*view_, chunk).length != length) return 0;
     if (!take(record_at(channel, chunk) + sizeof(RecordHeader), length) ||
-        !ring_->consumed.compare_exchange(expected, tail.written())) {
+        !ring_->consumed.replace(consumed_, tail.written())) {
       return 0;
     }
     collected_ = consumed_ = tail.written();

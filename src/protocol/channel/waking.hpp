@@ -45,8 +45,8 @@ inline uint32_t request_wake(Ring& ring, uint32_t bits) {
 // Tells the side that reads `ring` to look at its slot. True if the caller must go on to `wake` that side.
 inline bool announce(Doorbell& doorbell, uint32_t slot, const Ring& ring) {
   Atomic<uint64_t>& word = doorbell.ready[slot / 64];
-  const uint64_t bit = uint64_t{1} << (slot % 64);
-  if ((word.load() & bit) == 0) word.fetch_or(bit);
+  if ((word.load() >> slot % 64 & 1) == 0) [[likely]]
+    word.fetch_or(uint64_t{1} << slot % 64);
   return (ring.sleeping.load() | doorbell.wanted.load()) != 0;
 }
 

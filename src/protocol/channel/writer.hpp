@@ -21,8 +21,10 @@ class Writer {
  public:
   // A record that is being filled, and that the reader cannot see yet.
   struct Draft {
-    Extent extent;
-    unsigned char* bytes = nullptr;  // null if there was no room
+    uint32_t chunk;   // its first, or kNoChunk if there was no room
+    uint32_t length;  // of its bytes
+
+    explicit operator bool() const { return chunk != kNoChunk; }
   };
 
   Writer() = default;
@@ -44,47 +46,54 @@ class Writer {
   // For 1 to kMaxRecordBytes bytes.
   Draft reserve(uint32_t length) {
     Channel& channel = *view_->channel;
-    Extent extent = take_from_block(channel, 0, chunks_for(length));
-    if (extent.chunks == 0) [[unlikely]]
-      extent = take_chunks(channel, chunks_for(length), view_->mapped_blocks.load());
-    if (extent.chunks == 0) return {};
-    return {extent, record_at(channel, extent.first) + sizeof(RecordHeader)};
+    const uint32_t chunks = chunks_for(length);
+    uint32_t chunk = take_from_block(channel, 0, chunks);
+    if (chunk == kNoChunk) [[unlikely]]
+      chunk = take_chunks(channel, chunks, view_->mapped_blocks.load());
+    return {chunk, length};
+  }
+
+  // Where the draft's bytes go.
+  [[nodiscard]] unsigned char* bytes_of(Draft draft) const {
+    return record_at(*view_->channel, draft.chunk) + sizeof(RecordHeader);
   }
 
   // Before a commit, if fewer bytes were put in the draft than it was reserved for.
   void trim(Draft& draft, uint32_t length) {
     const uint32_t needed = chunks_for(length);
-    if (needed == draft.extent.chunks) return;
-    give_back(*view_->channel, {draft.extent.first + needed, draft.extent.chunks - needed});
-    draft.extent.chunks = needed;
+    const uint32_t spare = chunks_for(std::exchange(draft.length, length)) - needed;
+    if (spare != 0) give_back(*view_->channel, {draft.chunk + needed, spare});
   }
 
-  // Makes the draft's `length` bytes count, unless the ring has closed. Then the caller discards it.
-  bool commit(const Draft& draft, uint32_t length, uint32_t sent) {
+  // Makes the draft's bytes count, unless the ring has closed. Then the caller discards it.
+  bool commit(Draft draft, uint32_t sent) {
+    write_header(draft);
     // A second try, for a reader that has just woken this writer or armed again.
     for (int tries = 0; tries < 2; ++tries) {
       const Tail tail{ring_->tail.load()};
       if (!open(tail, sent)) return false;
-      if (commit_once(draft, length, tail)) return true;
+      if (commit_once(draft, tail)) return true;
     }
     return false;
   }
 
-  // The same, if the tail is still one that was found open.
-  bool commit_once(const Draft& draft, uint32_t length, Tail tail) {
-    const uint64_t header = length | newest_ << 16;
+  // The two halves of that. The second succeeds if the tail is still one that was found open.
+  void write_header(Draft draft) {
+    const uint64_t header = draft.length | newest_ << 16;
     static_assert(offsetof(RecordHeader, previous) == 2 && sizeof(RecordHeader) == sizeof header);
-    __builtin_memcpy(draft.bytes - sizeof header, &header, sizeof header);
-    const uint32_t written = (written_ + length) & kPositionMask;
-    const uint64_t position = (uint64_t{draft.extent.first} << Tail::kNewestShift) | written;
+    __builtin_memcpy(bytes_of(draft) - sizeof header, &header, sizeof header);
+  }
+  bool commit_once(Draft draft, Tail tail) {
+    const uint32_t written = (written_ + draft.length) & kPositionMask;
+    const uint64_t position = (uint64_t{draft.chunk} << Tail::kNewestShift) | written;
     constexpr uint64_t kKept = Tail::kRunMask | Tail::kArmed | Tail::kWakeMask;
-    if (!ring_->tail.compare_exchange(tail.word, (tail.word & kKept) | position)) return false;
+    if (!ring_->tail.replace(tail.word, (tail.word & kKept) | position)) return false;
     written_ = written;
-    newest_ = draft.extent.first;
+    newest_ = draft.chunk;
     return true;
   }
 
-  void discard(const Draft& draft) { give_back(*view_->channel, draft.extent); }
+  void discard(Draft draft) { give_back(*view_->channel, {draft.chunk, chunks_for(draft.length)}); }
 
   // Lets the reader know, without a system call, whether the kernel can have bytes for it. Call before a
   // kernel write, with that write counted in full, and again after it.
