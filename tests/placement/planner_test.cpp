@@ -20,10 +20,12 @@ struct Machine {
   }
 
   // Uneven services, as a mesh has.
-  void set_load(double total, int processes = 40) {
+  void set_load(double total, int processes = 40, double turn = 30e-6) {
     dwellers.resize(processes);
-    for (int index = 0; index < processes; ++index)
+    for (int index = 0; index < processes; ++index) {
       dwellers[index].load = total * (1 + index % 4) / 2.5 / processes;
+      dwellers[index].turn_rate = dwellers[index].load / turn;
+    }
   }
 
   [[nodiscard]] std::map<uint32_t, double> homes() const {
@@ -63,15 +65,36 @@ TEST(Planner, GrowsAtOnceAndEvenly) {
   Machine machine(8);
   machine.set_load(0.2);
   machine.plan();
-  machine.set_load(2.9);
-  machine.plan(2);
+  machine.set_load(2.7);
+  machine.plan();
   ASSERT_EQ(machine.homes().size(), 4);
-  for (const auto& [core, load] : machine.homes()) EXPECT_NEAR(load, 2.9 / 4, 0.15);
+  for (const auto& [core, load] : machine.homes()) EXPECT_NEAR(load, 2.7 / 4, 0.15);
+}
+
+TEST(Planner, GrowsForASmallExcessOnlyIfItLasts) {
+  Machine machine(8);
+  machine.set_load(1.4);
+  machine.plan(2);
+  machine.set_load(1.55);
+  machine.plan(2);
+  EXPECT_EQ(machine.homes().size(), 2);
+  machine.plan();
+  EXPECT_EQ(machine.homes().size(), 3);
+}
+
+TEST(Planner, ShrinksWhenTheCheaperWorkWouldFit) {
+  Machine machine(8);
+  machine.set_load(2);
+  machine.plan(2);
+  ASSERT_EQ(machine.homes().size(), 3);
+  machine.set_load(1.55);
+  machine.plan(10);
+  EXPECT_EQ(machine.homes().size(), 2);
 }
 
 TEST(Planner, ShrinksOnlyAfterTheLoadHasStayedLow) {
   Machine machine(8);
-  machine.set_load(2.9);
+  machine.set_load(2.7);
   machine.plan(2);
   machine.set_load(0.2);
   machine.plan();
@@ -92,16 +115,57 @@ TEST(Planner, ASteadyLoadMovesNobody) {
   }
 }
 
-TEST(Planner, NobodyHasAHomeWhenNoCoreWouldBeIdle) {
-  for (const auto& [ours, others] : {std::pair{7.0, 0.0}, std::pair{1.5, 1.0}}) {
+TEST(Planner, NobodyHasAHomeWhenOtherWorkLeavesNoCoreIdle) {
+  Machine machine(8);
+  machine.set_load(1.5);
+  machine.plan();
+  ASSERT_FALSE(machine.homes().empty());
+  std::ranges::fill(machine.other_work, 1);
+  machine.plan();
+  EXPECT_TRUE(machine.homes().empty());
+}
+
+TEST(Planner, LongerTurnsGetMoreCoresToSpare) {
+  for (const auto& [turn, cores] : {std::pair{20e-6, 3}, {60e-6, 4}, {1.0, 7}}) {
     Machine machine(8);
-    machine.set_load(1.5);
-    machine.plan();
-    ASSERT_FALSE(machine.homes().empty());
-    machine.set_load(ours);
-    std::ranges::fill(machine.other_work, others);
-    machine.plan();
-    EXPECT_TRUE(machine.homes().empty());
+    machine.set_load(2.1, 40, turn);
+    machine.plan(10);
+    EXPECT_EQ(machine.homes().size(), cores);
+  }
+}
+
+TEST(Planner, ASmallProcessCannotResizeTheHearthByItsCountOfTurns) {
+  for (const double turn_rate : {0.0, 4e10}) {
+    Machine machine(8);
+    machine.set_load(1.9);
+    machine.dwellers.push_back({0.02, {}, turn_rate});
+    machine.plan(10);
+    EXPECT_EQ(machine.homes().size(), 3);
+  }
+}
+
+TEST(Planner, AMeshThatFillsTheMachineKeepsHomesOnAllCoresButOne) {
+  Machine machine(8);
+  machine.set_load(7);
+  machine.plan(10);
+  ASSERT_EQ(machine.homes().size(), 7);
+  for (const auto& [core, load] : machine.homes()) EXPECT_NEAR(load, 1, 0.15);
+  machine.set_load(1);
+  machine.plan(30);
+  EXPECT_EQ(machine.homes().size(), 2);
+}
+
+TEST(Planner, FewOrLargeOrSlowProcessesThatFillTheMachineHaveNoHomes) {
+  Machine few(8);
+  few.set_load(7, 12);
+  Machine large(8);
+  large.set_load(3);
+  large.dwellers.push_back({4, {}, 1e5});
+  Machine slow(8);
+  slow.set_load(7, 40, 1e-3);
+  for (Machine* machine : {&few, &large, &slow}) {
+    machine->plan(10);
+    EXPECT_TRUE(machine->homes().empty());
   }
 }
 
@@ -114,14 +178,14 @@ TEST(Planner, OneCoreIsNoChoice) {
 
 TEST(Planner, ProcessesTooLargeToShareGetCoresApart) {
   Machine machine(8);
-  machine.dwellers = {{0.48, {}}, {0.48, {}}, {0.48, {}}};
+  machine.dwellers = std::vector<Dweller>(3, {0.48, {}, 1e5});
   machine.plan(10);
   EXPECT_EQ(machine.homes().size(), 3);
 }
 
 TEST(Planner, AProcessThatNeedsSeveralCoresGetsThem) {
   Machine machine(8);
-  machine.dwellers = {{1.9, {}}, {0.1, {}}};
+  machine.dwellers = {{1.9, {}, 1e5}, {0.1, {}, 1e4}};
   machine.plan();
   EXPECT_EQ(machine.dwellers[0].home.size(), 3);
   EXPECT_EQ(machine.dwellers[1].home.size(), 1);

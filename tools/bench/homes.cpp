@@ -20,7 +20,7 @@ void give_homes(const Rig& rig, const std::vector<Seconds>& weights, size_t coun
   std::map<int, Seconds> burdens;  // by CPU
   for (const lab::Vm vm : vms) {
     Cpus cpus = rig.cpus_of(vm);
-    if (count < cpus.size()) {
+    if (count > 0) {
       cpus.resize(count);
       cpus = {std::ranges::min(cpus, {}, [&](int cpu) { return burdens[cpu]; })};
       burdens[cpus[0]] += weights[vm.number];

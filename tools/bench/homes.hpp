@@ -8,8 +8,8 @@ namespace nearwire::bench {
 // The CPU time that each VM has used so far, by number.
 std::vector<Seconds> cpu_times(const Rig& rig);
 
-// Pins each VM to one of the first `count` cores of its host, so that their weights spread evenly. With all
-// the host's cores, the VMs are left to the kernel.
+// Pins each VM to one of the first `count` cores of its host, so that their weights spread evenly. With a
+// count of 0, the VMs are left to the kernel.
 void give_homes(const Rig& rig, const std::vector<Seconds>& weights, size_t count);
 
 }  // namespace nearwire::bench

@@ -48,7 +48,7 @@ Figures measure_while_moving(Trial& trial, const Settings& settings, Moves moves
 Case peak_of(const Settings& settings, const std::string& detail, const Moves& moves = {}) {
   const std::string when = settings.rate > 0 ? "" : " at peak";
   return plain_case(larkspur_subject(settings, when + detail), settings, [=](Trial& trial) {
-    if (settings.rate > 0) trial.go_to_rate(settings.rate);
+    settings.rate > 0 ? trial.go_to_rate(settings.rate) : trial.spread_homes();
     return Rows{{"", measure_while_moving(trial, settings, moves)}};
   });
 }

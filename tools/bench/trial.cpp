@@ -28,9 +28,21 @@ Trial::Trial(const Rig& on, const Settings& settings, const Subject& subject, co
   workload.await_requests(settings.warmup_requests);
 }
 
+// The first homes change the services' costs, so they are dealt out a second time.
+void Trial::spread_homes() {
+  if (!rig.path().homes) return;
+  homes_ = std::min(settings_.homes.value_or(SIZE_MAX), rig.cpus_of(rig.lab().vms().front()).size());
+  for (int deal = 0; deal < 2; ++deal) {
+    std::vector<Seconds> weights = cpu_times(rig);
+    pause_for(window() / 8);
+    std::ranges::transform(cpu_times(rig), weights, weights.begin(), std::minus());
+    give_homes(rig, weights, homes_);
+  }
+}
+
 void Trial::go_to_rate(double rate) {
   workload.drain();
-  if (std::exchange(homes_, 0) > 0) give_homes(rig, cpu_times(rig), rig.cpus().size());
+  if (std::exchange(homes_, 0) > 0) give_homes(rig, cpu_times(rig), 0);
   rate_ = rate;
   const Seconds ramp = std::min(kRamp, Seconds(settings_.settle));
   workload.set_load({.rate = rate, .ramp = ramp.count()});

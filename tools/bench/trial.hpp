@@ -21,6 +21,8 @@ class Trial {
   // Returns after the warm-up, with the closed loop still running.
   Trial(const Rig& on, const Settings& settings, const Subject& subject, const Round& of);
 
+  // For the closed loop. On a path with homes, makes every core the home of some services.
+  void spread_homes();
   // Ramps an open loop up to so many requests a second on each host, and lets it settle.
   void go_to_rate(double rate);
   // The same for a share of TCP's peak. A path with homes gets them if the yardstick has a p99 for that

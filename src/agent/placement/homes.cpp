@@ -60,7 +60,7 @@ std::vector<uint32_t> in_order_of_preference(const Cores& allowed) {
 
 void Homes::add(wire::Home& shared, pid_t process, Aside aside) {
   if (households_.empty() && is_enabled_) await_plan();
-  Household& household = households_[&shared] = {&shared, process, std::move(aside), {}, 0};
+  Household& household = households_[&shared] = {&shared, process, std::move(aside), {}, 0, 0};
   // An earlier agent may have left it one.
   shared.plan.store(0);
   evict(household);
@@ -126,13 +126,17 @@ bool Homes::measure(Household& household, double seconds) const {
   const double used = unseen <= kMostUnseenPlans ? cpu_seconds_of(household.process) : 0;
   const double before = std::exchange(household.cpu_seconds, used);
   const double load = (used - before) / seconds;
+  const uint32_t turns = household.shared->turns.load();
+  const double turn_rate = (turns - std::exchange(household.turns, turns)) / seconds;
   if (before == 0) return false;
   if (used == 0 || (unseen > 0 && load > kComputing)) {
     evict(household);
     return false;
   }
-  if (household.dweller.load == 0) household.dweller.load = load;
-  smooth(household.dweller.load, load);
+  Dweller& dweller = household.dweller;
+  if (dweller.load == 0) dweller = {.load = load, .home = {}, .turn_rate = turn_rate};
+  smooth(dweller.load, load);
+  smooth(dweller.turn_rate, turn_rate);
   return true;
 }
 

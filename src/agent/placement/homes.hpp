@@ -38,6 +38,7 @@ class Homes {
     Aside aside;
     Dweller dweller;
     double cpu_seconds = 0;  // at the last plan, or 0 if it was not measured then
+    uint32_t turns = 0;      // the guest's count at the last plan
   };
 
   void await_plan();

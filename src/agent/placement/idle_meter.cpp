@@ -24,10 +24,12 @@ const std::vector<double>& IdleMeter::measure() {
     unsigned core = 0;
     double idle = 0;
     double waiting_for_disk = 0;
+    double stolen = 0;
+    constexpr const char* kFormat = "cpu%u %*s %*s %*s %lf %lf %*s %*s %lf";
     // NOLINTNEXTLINE(cert-err34-c): the kernel wrote these numbers
-    if (std::sscanf(line.c_str(), "cpu%u %*s %*s %*s %lf %lf", &core, &idle, &waiting_for_disk) != 3) break;
+    if (std::sscanf(line.c_str(), kFormat, &core, &idle, &waiting_for_disk, &stolen) != 4) break;
     if (core >= wire::Cores::kMost) break;
-    const double seconds = (idle + waiting_for_disk) / static_cast<double>(sysconf(_SC_CLK_TCK));
+    const double seconds = (idle + waiting_for_disk + stolen) / static_cast<double>(sysconf(_SC_CLK_TCK));
     const double before = std::exchange(idle_seconds_[core], seconds);
     if (before > 0) smooth(shares_[core], (seconds - before) / elapsed.count());
   }

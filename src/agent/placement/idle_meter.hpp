@@ -6,7 +6,8 @@
 namespace nearwire::agent {
 
 // How idle each core has been, from /proc/stat. A tickless kernel times its idle periods exactly, though it
-// reports them in hundredths of a second.
+// reports them in hundredths of a second. Time that a hypervisor steals counts as idle. It is not other work
+// of this machine's, and most of it is the wait for an idle core to be woken.
 class IdleMeter {
  public:
   // Each core's share of idle time lately, by core number. The first call only starts the meter, and gives 0.

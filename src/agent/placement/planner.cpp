@@ -8,15 +8,31 @@
 namespace nearwire::agent {
 namespace {
 
-// A hearth of n cores takes a load of n * kFull - kSlack. A small one needs a larger share to spare for the
-// same tail, as any queue with few servers does.
-constexpr double kFull = 0.95;
-constexpr double kSlack = 0.4;
-// A single core also runs a request's parallel calls one after another, so it takes still less.
+// The hearth is sized so that a turn waits this many seconds for its core on average.
+constexpr double kMeanWait = 90e-6;
+// No process's turns count as shorter or longer than these, which bounds how full a core is planned to be.
+constexpr double kShortestTurn = 15e-6;
+constexpr double kLongestTurn = 200e-6;
+// A single core also runs a request's parallel calls one after another, so it takes less.
 constexpr double kMostOnOneCore = 0.3;
-// A smaller hearth must have this much more to spare, for this many plans in a row.
+// A core with more load than this cannot wait for the plans that a change otherwise needs.
+constexpr double kFull = 0.9;
+// A process gets a further core when it comes within this much of filling those that it has.
+constexpr double kSlack = 0.45;
+// The same work costs less on fewer cores: this share less on one than on two, half of that less on two than
+// on three, and so on.
+constexpr double kSaving = 0.2;
+// A smaller hearth must have this much more to spare.
 constexpr double kMargin = 0.05;
+// The hearth changes when so many plans in a row have called for it.
 constexpr int kPatience = 3;
+// A mesh has this many processes for each core, none with more than this load, and leaves other work at most
+// this share of the cores.
+constexpr size_t kFewestInMesh = 2;
+constexpr double kLargestInMesh = 1.2;
+constexpr double kMostOtherWork = 1.0 / 6;
+// On a smaller host, the core that stays out is too large a part for a mesh to do without.
+constexpr size_t kSmallestToOverfill = 5;
 // Cores whose loads or idle shares differ by less than this count as equal.
 constexpr double kEven = 0.12;
 // Other work that takes this much of a core has not made way for the hearth.
@@ -29,12 +45,31 @@ double total_load(const std::vector<Dweller>& dwellers) {
                          [](double sum, const Dweller& dweller) { return sum + dweller.load; });
 }
 
-size_t cores_for(double load) {
-  return static_cast<size_t>(std::ceil((load + kSlack) / kFull));
+size_t cores_for(const Dweller& dweller) {
+  return static_cast<size_t>(std::ceil(dweller.load + kSlack));
 }
 
-size_t hearth_size_for(double load) {
-  return std::max<size_t>(cores_for(load), load > kMostOnOneCore ? 2 : 1);
+// The length of the turn that a waiting one finds ahead of it. A process counts in step with its load.
+double typical_turn(const std::vector<Dweller>& dwellers) {
+  double sum = 0;
+  for (const Dweller& dweller : dwellers) {
+    const double turn = dweller.load / std::max(dweller.turn_rate, 1.0);
+    sum += dweller.load * std::clamp(turn, kShortestTurn, kLongestTurn);
+  }
+  return sum > 0 ? sum / total_load(dwellers) : kShortestTurn;
+}
+
+// At a core that is busy for the share b of the time, a turn waits for b / (1 - b) others.
+size_t hearth_size_for(double load, double turn) {
+  if (load <= kMostOnOneCore) return 1;
+  const double busy = kMeanWait / (kMeanWait + turn);
+  return static_cast<size_t>(std::max(2.0, std::ceil(load / busy)));
+}
+
+bool is_mesh(const std::vector<Dweller>& dwellers, size_t cores, double free_cores) {
+  return dwellers.size() >= kFewestInMesh * cores && typical_turn(dwellers) <= kMeanWait &&
+         free_cores >= (1 - kMostOtherWork) * static_cast<double>(cores) &&
+         std::ranges::all_of(dwellers, [](const Dweller& dweller) { return dweller.load <= kLargestInMesh; });
 }
 
 void add_load(Loads& loads, const Dweller& dweller) {
@@ -68,7 +103,7 @@ double settle(std::vector<Dweller>& dwellers, std::span<const uint32_t> hearth) 
   Loads loads;
   for (const uint32_t core : hearth) loads[core] = 0;
   std::vector<Dweller*> homeless;
-  const auto width = [&](const Dweller& dweller) { return std::min(cores_for(dweller.load), hearth.size()); };
+  const auto width = [&](const Dweller& dweller) { return std::min(cores_for(dweller), hearth.size()); };
   for (Dweller& dweller : dwellers) {
     const bool keeps = dweller.home.size() == width(dweller) &&
                        std::ranges::all_of(dweller.home, [&](uint32_t core) { return loads.contains(core); });
@@ -93,17 +128,23 @@ void Planner::plan(std::vector<Dweller>& dwellers, std::span<const double> idle)
   const double load = total_load(dwellers);
   const double free_cores = std::accumulate(cores_.begin(), cores_.end(), load,
                                             [&](double sum, uint32_t core) { return sum + idle[core]; });
-  // At least one core must stay idle, or gathering saves nothing.
   const size_t most = std::clamp<size_t>(std::lround(free_cores), 1, cores_.size()) - 1;
-  const size_t needed = hearth_size_for(load);
+  const size_t needed = hearth_size_for(load, typical_turn(dwellers));
+  const bool may_overfill = most >= kSmallestToOverfill && is_mesh(dwellers, cores_.size(), free_cores);
 
   leave_occupied_core(dwellers, idle);
   if (hearth_.size() > most) hearth_.resize(most);
-  while (hearth_.size() < std::min(needed, most)) add_core(idle);
-  bool fits = needed <= hearth_.size();
+  tight_plans_ = needed > hearth_.size() ? tight_plans_ + 1 : 0;
+  if (tight_plans_ >= kPatience || hearth_.empty() || load > kFull * static_cast<double>(hearth_.size())) {
+    while (hearth_.size() < std::min(needed, most)) add_core(idle);
+  }
+  bool fits = may_overfill || needed <= most;
   while (fits && settle(dwellers, hearth_) > kFull) {
-    fits = hearth_.size() < most;
-    if (fits) add_core(idle);
+    if (hearth_.size() == most) {
+      fits = may_overfill;
+      break;
+    }
+    add_core(idle);
   }
   if (fits) return shrink_if_roomy(dwellers);
   hearth_.clear();
@@ -131,17 +172,24 @@ void Planner::add_core(std::span<const double> idle) {
     best_idle = idle[core];
   }
   hearth_.push_back(best);
-  roomy_plans_ = 0;
+  roomy_plans_ = tight_plans_ = 0;
 }
 
 void Planner::shrink_if_roomy(std::vector<Dweller>& dwellers) {
   const std::span<const uint32_t> smaller(hearth_.data(), hearth_.size() - 1);
-  roomy_plans_ = hearth_size_for(total_load(dwellers) + kMargin) <= smaller.size() ? roomy_plans_ + 1 : 0;
+  if (smaller.empty()) return;
+  const double cheaper = 1 - kSaving / static_cast<double>(smaller.size());
+  const bool is_roomy =
+      hearth_size_for(cheaper * total_load(dwellers) + kMargin, typical_turn(dwellers)) <= smaller.size();
+  roomy_plans_ = is_roomy ? roomy_plans_ + 1 : 0;
   if (roomy_plans_ < kPatience) return;
   std::vector<Dweller> gathered = dwellers;
-  if (settle(gathered, smaller) > kFull - kMargin) return;
+  if (cheaper * settle(gathered, smaller) > kFull - kMargin) return;
   dwellers = std::move(gathered);
   hearth_.pop_back();
+  roomy_plans_ = 0;
+  // The loads are smoothed, so they would show the saving only after the next plan had judged them.
+  for (Dweller& dweller : dwellers) dweller.load *= cheaper;
 }
 
 }  // namespace nearwire::agent

@@ -4,14 +4,19 @@
 // time waking idle cores and refilling their caches. The same work costs far less on a few busy cores. So the
 // planner gathers processes on as few cores as their measured load needs, and leaves the rest idle:
 //
-// - The cores in use are the hearth. It grows at once when the load outgrows it, and shrinks by one core at a
-//   time once the load has stayed low.
+// - The cores in use are the hearth. It grows at once when a core is full, and otherwise grows or shrinks
+// once
+//   the load has stayed high or low.
 // - Each process gets one core of the hearth, or several if it needs more than one.
 // - A process keeps its home unless a move evens out the load, since a move empties its caches.
-// - When the hearth would need every core that other work leaves free, nobody has a home.
+// - The longer the processes' turns, the less of each core they may fill. A turn then waits about as long for
+//   its core whatever the work is.
+// - One core always stays out of the hearth, for the host's other work.
+// - When the load outgrows the other free cores, nobody has a home. The exception is a mesh of many small
+//   processes with short turns, which gets more done at home than on all the cores.
 //
-// Its inputs are CPU times that the kernel measured, so no process can steer another except by really
-// working. journal/home-cores.md has the measurements behind the constants.
+// A process's weight in every choice is the CPU time that the kernel measured, so none can steer another
+// except by really working. journal/sizing-the-hearth.md has the measurements behind the constants.
 #pragma once
 
 #include <cstdint>
@@ -24,6 +29,7 @@ namespace nearwire::agent {
 struct Dweller {
   double load = 0;
   std::vector<uint32_t> home;  // the planner reads and changes this
+  double turn_rate = 0;        // turns a second. A turn is the work between two waits
 };
 
 // Plans for processes that may all run on the same cores.
@@ -43,6 +49,7 @@ class Planner {
   std::vector<uint32_t> cores_;
   std::vector<uint32_t> hearth_;  // oldest first
   int roomy_plans_ = 0;           // plans in a row at which a smaller hearth would have done
+  int tight_plans_ = 0;           // plans in a row at which the hearth was too small
   int occupied_plans_ = 0;        // plans in a row at which other work took much of a core of the hearth
 };
 

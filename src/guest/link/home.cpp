@@ -46,6 +46,10 @@ constexpr Cores kEveryCore = [] {
   return cores;
 }();
 
+bool is_resident(const Thread& thread) {
+  return thread.waits.home.stay == household.stay + 1;
+}
+
 // Empty if the kernel refuses.
 Cores affinity_of(int thread) {
   Cores cores;
@@ -133,20 +137,21 @@ void follow_plan(Thread& thread, int64_t now) {
   household.plan = plan;
   if (plan == 0 || now - household.plan_seen_at > kAgentsSilence) return release_all();
   if (!front::filter_allows_affinity() || process_barrier() == wire::Reason::kSeccomp) return;
-  const auto is_resident = [&] { return thread.waits.home.stay == household.stay + 1; };
   const bool is_new = std::exchange(thread.waits.home.plan, plan) != plan;
-  if (!is_new && is_resident()) return;
+  if (!is_new && is_resident(thread)) return;
 
   // Someone else may have changed the thread's affinity. It is enough to look now and then.
   const bool looks = is_new && plan % kPlansBetweenLooks == 0;
   const Cores home = shared.cores;
   if (home != household.taken || shared.taken != household.taken ||
-      (looks && is_resident() && affinity_of(0) != home)) {
+      (looks && is_resident(thread) && affinity_of(0) != home)) {
     release_all();
   }
-  if (!is_resident() && now >= household.away_until && (looks || !home.empty() || household.allowed.empty()))
+  if (!is_resident(thread) && now >= household.away_until &&
+      (looks || !home.empty() || household.allowed.empty()))
     move_in(thread, home, now);
   shared.allowed = household.allowed;
+  shared.turns.store_release(shared.turns.load() + std::exchange(thread.waits.home.turns, 0));
   shared.plan_seen.store_release(plan);
 }
 
@@ -158,7 +163,9 @@ void review_home(Thread& thread, uint64_t delay) {
     own.review_at = own.turn_began_at + word(to_ticks(kFirstReview));
     return;
   }
-  if (delay >= kLateTurn) {
+  // A late turn elsewhere says nothing about the home. Counting it would keep a process away from a machine
+  // that is slow to wake its cores, which is where a home gains most.
+  if (delay >= kLateTurn && is_resident(thread)) {
     own.lateness += kLatenessOfATurn * std::min<uint64_t>(delay / kLateTurn, 2);
   } else if (own.lateness > 0) {
     --own.lateness;

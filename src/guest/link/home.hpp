@@ -32,6 +32,7 @@ inline void begin_turn(Thread& thread, int64_t entered_at, uint64_t ready_at, in
   const int64_t waited = now - std::max<int64_t>(std::min<uint64_t>(ready_at, now), entered_at);
   const auto delay = std::max<int64_t>({waited, (entered_at - own.turn_began_at) / 4, 0});
   own.turn_began_at = now;
+  ++own.turns;
   if (static_cast<uint64_t>(delay) >= kLateTurn || own.lateness > 0 || now >= own.review_at)
     review_home(thread, delay);
 }

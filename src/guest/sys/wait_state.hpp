@@ -98,6 +98,7 @@ struct HomeState {
   uint32_t lateness;  // rises with each late turn, and falls with each other one
   uint32_t stay;      // the thread is at home if this is 1 more than the process's count of stays
   uint32_t plan;      // the last that it has seen
+  uint32_t turns;     // since it last told the agent
 };
 
 struct WaitState {

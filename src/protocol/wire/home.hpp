@@ -2,7 +2,8 @@
 //
 // The agent chooses homes (agent/placement/planner.hpp) and the guest's threads move themselves
 // (guest/link/home.hpp). This part of the mailbox is all that passes between them. A home is only advice, so
-// a torn or forged value can cost that one process some speed and nothing else.
+// a torn or forged value can cost that one process some speed. A count of turns weighs only as much as the
+// CPU time that the process has really used.
 #pragma once
 
 #include <array>
@@ -40,6 +41,7 @@ struct Home {
   // places the process. A guest that sees it stand still for a second takes the agent for dead.
   channel::Atomic<uint32_t> plan;
   channel::Atomic<uint32_t> plan_seen;  // guest: the last `plan` that a thread met as it waited for rings
+  channel::Atomic<uint32_t> turns;      // guest: counts its threads' turns, and wraps
   Cores cores;                          // agent: the home. It is empty if the process has none
   Cores allowed;                        // guest: the affinity that its threads have without a home
   Cores taken;                          // guest: the affinity that it has given some threads, or empty
