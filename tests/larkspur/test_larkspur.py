@@ -4,6 +4,7 @@ import collections
 import contextlib
 import functools
 import json
+import os
 import random
 import signal
 import socket
@@ -143,7 +144,7 @@ def test_a_killed_service_makes_errors_not_wrong_replies_and_is_found_again(shop
 
 
 def test_sigurg_stops_the_load_and_names_the_vm_that_does_not_answer(shop):
-    processes = [shop.start(vm, "--concurrency", 8) for vm in range(4)]
+    processes = {vm: shop.start(vm) for vm in (FRONT, MIDDLE, STORE)}
 
     def backlog(vm):
         def answers():
@@ -153,9 +154,12 @@ def test_sigurg_stops_the_load_and_names_the_vm_that_does_not_answer(shop):
         processes[vm].send_signal(signal.SIGURG)
         return wait_until(lambda: answers()[before:], "an answer to SIGURG")[0]
 
-    for process in processes:
+    for process in processes.values():
         process.wait_for_output("ready")
+    # The load starts only once the store has stopped, so that no answer can be on its way back.
     processes[STORE].send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, processes[STORE].pid, os.WSTOPPED)
+    processes[GATEWAY] = shop.start(GATEWAY, "--concurrency", 8)
     wait_until(lambda: backlog(MIDDLE)["waiting_for"] == [STORE], "a call to the stopped store")
     stuck = backlog(GATEWAY)
     assert stuck["unanswered"] == 8 and stuck["waiting_for"] == [FRONT]
