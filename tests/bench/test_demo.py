@@ -23,7 +23,7 @@ def leftovers(demo):
 
 def test_the_demo_shows_each_path_and_leaves_nothing():
     demo = start_demo()
-    output = demo.finish(timeout=120)
+    output = demo.finish(timeout=300)
     print(output)
     shares = [int(share) for share in re.findall(r"(\d+)%$", output, re.MULTILINE)]
     redis, larkspur = shares[:4], shares[4:]

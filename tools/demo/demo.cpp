@@ -54,13 +54,19 @@ class Steps {
   double tcp_rate_ = 0;
 };
 
+Figures measure_when_warm(bench::Workload& workload) {
+  workload.await_requests(kWarmupRequests);
+  return workload.measure(kStep);
+}
+
 // Takes three measurements of one running load, and moves a VM away and back between them.
-void show_migration(const Rig& rig, lab::Vm vm, Steps& steps, const std::function<Figures()>& measure) {
-  steps.add("Nearwire", measure());
+void show_migration(const Rig& rig, lab::Vm vm, Steps& steps, bench::Workload& workload) {
+  steps.add("Nearwire", measure_when_warm(workload));
   for (const lab::Host host : {kAway, kHome}) {
     const double pause = rig.migrate(vm, host).pause_ms;
     const char* where = host == kHome ? "back" : "away";
-    steps.add(fmt::format("Nearwire, {} moved {} ({:.0f} ms pause)", vm.name(), where, pause), measure());
+    steps.add(fmt::format("Nearwire, {} moved {} ({:.0f} ms pause)", vm.name(), where, pause),
+              measure_when_warm(workload));
   }
 }
 
@@ -73,11 +79,10 @@ uint64_t show_redis(Rig& rig, uint64_t seed) {
     bench::Workload client = redis.start(rig, seed);
     client.set_load({.concurrency = redis.concurrency});
     bench::pause_for(kStep / 4);
-    client.await_requests(kWarmupRequests);
     if (rig.uses(bench::Carrier::kTcp)) {
-      steps.add("Plain TCP", client.measure(kStep));
+      steps.add("Plain TCP", measure_when_warm(client));
     } else {
-      show_migration(rig, bench::kServerVm, steps, [&] { return client.measure(kStep); });
+      show_migration(rig, bench::kServerVm, steps, client);
     }
     verified += client.verified_bytes();
   }
@@ -111,11 +116,10 @@ uint64_t show_larkspur(Rig& rig, uint64_t seed) {
         rig, {.seed = seed, .connections = kConnections, .local_share = 1, .mix = larkspur::Mix::kTypical});
     shop.set_load({.concurrency = kConcurrency});
     bench::pause_for(kStep / 2);
-    shop.await_requests(kWarmupRequests);
     if (rig.uses(bench::Carrier::kTcp)) {
-      steps.add("Plain TCP", shop.measure(kStep));
+      steps.add("Plain TCP", measure_when_warm(shop));
     } else {
-      show_migration(rig, kBusyService, steps, [&] { return shop.measure(kStep); });
+      show_migration(rig, kBusyService, steps, shop);
     }
     shop.set_load({.rate = kUsualShare * steps.tcp_rate() / kHosts});
     bench::pause_for(kStep / 2);
