@@ -144,15 +144,17 @@ TEST(Planner, ASmallProcessCannotResizeTheHearthByItsCountOfTurns) {
   }
 }
 
-TEST(Planner, AMeshThatFillsTheMachineKeepsHomesOnAllCoresButOne) {
+TEST(Planner, AMeshKeepsItsHomesOnAFullMachineAndHasTheLastCoreOnlyWhileItMust) {
   Machine machine(8);
-  machine.set_load(7);
-  machine.plan(10);
-  ASSERT_EQ(machine.homes().size(), 7);
-  for (const auto& [core, load] : machine.homes()) EXPECT_NEAR(load, 1, 0.15);
-  machine.set_load(1);
-  machine.plan(30);
-  EXPECT_EQ(machine.homes().size(), 2);
+  for (const auto& [load, cores] : {std::pair{5.8, 7}, {7.6, 8}, {5.8, 7}, {1.0, 2}}) {
+    for (int plan = 0; plan < 30; ++plan) {
+      machine.set_load(load);
+      machine.plan();
+    }
+    ASSERT_EQ(machine.homes().size(), cores);
+    EXPECT_EQ(machine.planner.is_overfull(), cores > 2);
+    for (const auto& [core, own] : machine.homes()) EXPECT_NEAR(own, load / cores, 0.15);
+  }
 }
 
 TEST(Planner, FewOrLargeOrSlowProcessesThatFillTheMachineHaveNoHomes) {

@@ -18,6 +18,14 @@ Carried carried(const Rig& rig) {
   return Carried::from(nlohmann::json::parse(rig.nearwire({"status", "--json"})).at("totals"));
 }
 
+// Asking for the status keeps a core busy for a while. Requests that it delays are not the path's to answer
+// for.
+Carried carried_before_start(const Rig& rig) {
+  const Carried counts = carried(rig);
+  if (rig.uses(Carrier::kNearwire)) pause_for(Seconds(0.1));
+  return counts;
+}
+
 }  // namespace
 
 Carried Carried::from(const nlohmann::json& totals) {
@@ -41,7 +49,7 @@ Meter::Reading::Reading(const Rig& rig) {
   time = Clock::now();
 }
 
-Meter::Meter(const Rig& rig) : rig_(rig), carried_(carried(rig)), start_(rig), end_(start_) {}
+Meter::Meter(const Rig& rig) : rig_(rig), carried_(carried_before_start(rig)), start_(rig), end_(start_) {}
 
 void Meter::stop() {
   end_ = Reading(rig_);

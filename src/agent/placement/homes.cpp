@@ -108,11 +108,13 @@ void Homes::plan() {
     std::vector<Dweller> dwellers;
     for (Household* member : members) dwellers.push_back(std::move(member->dweller));
     if (!planners_.contains(allowed)) planners_.emplace(allowed, in_order_of_preference({allowed}));
-    planners_.at(allowed).plan(dwellers, idle);
+    Planner& planner = planners_.at(allowed);
+    planner.plan(dwellers, idle);
     for (size_t index = 0; index < members.size(); ++index) {
       Cores home;
       for (const uint32_t core : dwellers[index].home) home.add(core);
       if (members[index]->shared->cores != home) members[index]->shared->cores = home;
+      members[index]->shared->is_overfull.store_release(planner.is_overfull() ? 1 : 0);
       members[index]->dweller = std::move(dwellers[index]);
     }
   }

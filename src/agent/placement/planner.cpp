@@ -31,8 +31,8 @@ constexpr int kPatience = 3;
 constexpr size_t kFewestInMesh = 2;
 constexpr double kLargestInMesh = 1.2;
 constexpr double kMostOtherWork = 1.0 / 6;
-// On a smaller host, the core that stays out is too large a part for a mesh to do without.
-constexpr size_t kSmallestToOverfill = 5;
+// With longer turns than this, homes save a mesh too little to make up for its queues.
+constexpr double kLongestTurnInMesh = 130e-6;
 // Cores whose loads or idle shares differ by less than this count as equal.
 constexpr double kEven = 0.12;
 // Other work that takes this much of a core has not made way for the hearth.
@@ -67,7 +67,7 @@ size_t hearth_size_for(double load, double turn) {
 }
 
 bool is_mesh(const std::vector<Dweller>& dwellers, size_t cores, double free_cores) {
-  return dwellers.size() >= kFewestInMesh * cores && typical_turn(dwellers) <= kMeanWait &&
+  return dwellers.size() >= kFewestInMesh * cores && typical_turn(dwellers) <= kLongestTurnInMesh &&
          free_cores >= (1 - kMostOtherWork) * static_cast<double>(cores) &&
          std::ranges::all_of(dwellers, [](const Dweller& dweller) { return dweller.load <= kLargestInMesh; });
 }
@@ -128,9 +128,12 @@ void Planner::plan(std::vector<Dweller>& dwellers, std::span<const double> idle)
   const double load = total_load(dwellers);
   const double free_cores = std::accumulate(cores_.begin(), cores_.end(), load,
                                             [&](double sum, uint32_t core) { return sum + idle[core]; });
-  const size_t most = std::clamp<size_t>(std::lround(free_cores), 1, cores_.size()) - 1;
+  const size_t spare = std::clamp<size_t>(std::lround(free_cores), 1, cores_.size()) - 1;
   const size_t needed = hearth_size_for(load, typical_turn(dwellers));
-  const bool may_overfill = most >= kSmallestToOverfill && is_mesh(dwellers, cores_.size(), free_cores);
+  const bool may_overfill = spare > 0 && is_mesh(dwellers, cores_.size(), free_cores);
+  const bool takes_last_core =
+      may_overfill && (hearth_.size() > spare || load > kFull * static_cast<double>(spare));
+  const size_t most = takes_last_core ? spare + 1 : spare;
 
   leave_occupied_core(dwellers, idle);
   if (hearth_.size() > most) hearth_.resize(most);
@@ -146,7 +149,8 @@ void Planner::plan(std::vector<Dweller>& dwellers, std::span<const double> idle)
     }
     add_core(idle);
   }
-  if (fits) return shrink_if_roomy(dwellers);
+  is_overfull_ = may_overfill && needed > spare && hearth_.size() >= spare;
+  if (fits) return shrink_if_roomy(dwellers, hearth_.size() > spare);
   hearth_.clear();
   for (Dweller& dweller : dwellers) dweller.home.clear();
 }
@@ -175,16 +179,18 @@ void Planner::add_core(std::span<const double> idle) {
   roomy_plans_ = tight_plans_ = 0;
 }
 
-void Planner::shrink_if_roomy(std::vector<Dweller>& dwellers) {
+void Planner::shrink_if_roomy(std::vector<Dweller>& dwellers, bool has_last_core) {
   const std::span<const uint32_t> smaller(hearth_.data(), hearth_.size() - 1);
   if (smaller.empty()) return;
   const double cheaper = 1 - kSaving / static_cast<double>(smaller.size());
-  const bool is_roomy =
-      hearth_size_for(cheaper * total_load(dwellers) + kMargin, typical_turn(dwellers)) <= smaller.size();
+  const double load = cheaper * total_load(dwellers);
+  const bool is_roomy = has_last_core
+                            ? load <= (kFull - kMargin) * static_cast<double>(smaller.size())
+                            : hearth_size_for(load + kMargin, typical_turn(dwellers)) <= smaller.size();
   roomy_plans_ = is_roomy ? roomy_plans_ + 1 : 0;
   if (roomy_plans_ < kPatience) return;
   std::vector<Dweller> gathered = dwellers;
-  if (cheaper * settle(gathered, smaller) > kFull - kMargin) return;
+  if (cheaper * settle(gathered, smaller) > kFull - kMargin && !has_last_core) return;
   dwellers = std::move(gathered);
   hearth_.pop_back();
   roomy_plans_ = 0;

@@ -11,9 +11,10 @@
 // - A process keeps its home unless a move evens out the load, since a move empties its caches.
 // - The longer the processes' turns, the less of each core they may fill. A turn then waits about as long for
 //   its core whatever the work is.
-// - One core always stays out of the hearth, for the host's other work.
-// - When the load outgrows the other free cores, nobody has a home. The exception is a mesh of many small
-//   processes with short turns, which gets more done at home than on all the cores.
+// - One free core stays out of the hearth, for the host's other work. When the load outgrows the rest, nobody
+//   has a home.
+// - The exception is a mesh of many small processes with short turns, which gets far more done at home even
+//   on a full host. Its hearth is then overfull, and takes that last core too once the others are full.
 //
 // A process's weight in every choice is the CPU time that the kernel measured, so none can steer another
 // except by really working. journal/sizing-the-hearth.md has the measurements behind the constants.
@@ -41,16 +42,19 @@ class Planner {
   // `idle` gives each core's share of idle time, by core number, over the time that the loads cover.
   void plan(std::vector<Dweller>& dwellers, std::span<const double> idle);
 
+  [[nodiscard]] bool is_overfull() const { return is_overfull_; }
+
  private:
   void leave_occupied_core(const std::vector<Dweller>& dwellers, std::span<const double> idle);
   void add_core(std::span<const double> idle);
-  void shrink_if_roomy(std::vector<Dweller>& dwellers);
+  void shrink_if_roomy(std::vector<Dweller>& dwellers, bool has_last_core);
 
   std::vector<uint32_t> cores_;
   std::vector<uint32_t> hearth_;  // oldest first
   int roomy_plans_ = 0;           // plans in a row at which a smaller hearth would have done
   int tight_plans_ = 0;           // plans in a row at which the hearth was too small
   int occupied_plans_ = 0;        // plans in a row at which other work took much of a core of the hearth
+  bool is_overfull_ = false;      // as of the last plan
 };
 
 }  // namespace nearwire::agent

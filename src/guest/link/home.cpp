@@ -163,9 +163,9 @@ void review_home(Thread& thread, uint64_t delay) {
     own.review_at = own.turn_began_at + word(to_ticks(kFirstReview));
     return;
   }
-  // A late turn elsewhere says nothing about the home. Counting it would keep a process away from a machine
-  // that is slow to wake its cores, which is where a home gains most.
-  if (delay >= kLateTurn && is_resident(thread)) {
+  // A late turn counts only if leaving could help. Otherwise the process would stay away from a machine that
+  // is full, or slow to wake its cores, which is where a home gains most.
+  if (delay >= kLateTurn && is_resident(thread) && mailbox->home.is_overfull.load() == 0) {
     own.lateness += kLatenessOfATurn * std::min<uint64_t>(delay / kLateTurn, 2);
   } else if (own.lateness > 0) {
     --own.lateness;

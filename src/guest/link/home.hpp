@@ -6,7 +6,8 @@
 // A thread moves only itself in, between two turns. Any thread can release them all, which is called leaving.
 // The process leaves
 //
-// - when a thread's turns keep starting late or running long, so a rise in load needs no agent;
+// - when a thread's turns keep starting late or running long, so a rise in load needs no agent, unless the
+//   host is too full for that to help;
 // - when its home changes, or its agent falls silent; and
 // - before any call that could see an affinity or a policy, or pass them on, so the program never meets a
 // home.

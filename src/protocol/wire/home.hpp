@@ -40,11 +40,12 @@ struct Home {
   // The agent raises this each time that it plans, whether or not `cores` changed. It is 0 while no agent
   // places the process. A guest that sees it stand still for a second takes the agent for dead.
   channel::Atomic<uint32_t> plan;
-  channel::Atomic<uint32_t> plan_seen;  // guest: the last `plan` that a thread met as it waited for rings
-  channel::Atomic<uint32_t> turns;      // guest: counts its threads' turns, and wraps
-  Cores cores;                          // agent: the home. It is empty if the process has none
-  Cores allowed;                        // guest: the affinity that its threads have without a home
-  Cores taken;                          // guest: the affinity that it has given some threads, or empty
+  channel::Atomic<uint32_t> plan_seen;    // guest: the last `plan` that a thread met as it waited for rings
+  channel::Atomic<uint32_t> turns;        // guest: counts its threads' turns, and wraps
+  channel::Atomic<uint32_t> is_overfull;  // agent: the host has no cores to spare, so leaving gains nothing
+  Cores cores;                            // agent: the home. It is empty if the process has none
+  Cores allowed;                          // guest: the affinity that its threads have without a home
+  Cores taken;                            // guest: the affinity that it has given some threads, or empty
 };
 
 }  // namespace nearwire::wire
