@@ -1,6 +1,7 @@
 # How much a socket takes
 
 This supersedes "Spilling" in [moving up and spilling](moving-up-and-spilling.md).
+The lengths of a hold, and "lately", are superseded by [holding for a slow reader](holding-for-a-slow-reader.md).
 
 ## The problem
 

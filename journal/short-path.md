@@ -71,3 +71,17 @@ took up to a core away.
 
 So the aim is met for the typical mix alone. With the heavy mix, 3% of the bytes spill into TCP, since the budget bounds the pools, and the floor's
 memory has no bound.
+
+## A second pass
+
+| Above libc's | `send` | `recv` |
+|---|---|---|
+| Before | 308 | 262 |
+| A copy with one vector register, and no loop up to 64 bytes | 301 | 255 |
+| A pointer to the peer's doorbell; a draft of two numbers; the header written before the copy | 288 | 255 |
+| A swap that returns no old value; no stand-in for the counters; a cheaper check of a record's end | 278 | 252 |
+| Checks reordered, and the likely branches marked | 276 | 249 |
+
+A second copy of the send, compiled for records of one chunk, took off about ten more. We dropped it: larger messages paid as much, and a cold
+turn would fetch both copies. What is left of the send is the entry's 57, the checks of the thread and the turn, five atomic steps and the
+counters. None of this was timed, since the profile above puts the time in cache misses.
