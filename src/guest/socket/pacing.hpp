@@ -21,13 +21,9 @@
 
 #include <cstdlib>
 
-#include "guest/socket/socket.hpp"
+#include "guest/socket/room.hpp"
 
 namespace nearwire::guest {
-
-// How far a writer may be ahead of its reader on the ring, so that one slow connection leaves chunks for the
-// others.
-inline constexpr uint32_t kRingBytes = 1U << 20;
 
 // These need no lock.
 
@@ -49,8 +45,6 @@ inline bool is_throttled(const Socket& socket) {
 
 // The rest need the sending turn, and a slot.
 
-// Sets `Sending::limit` from the socket's options.
-void load_ring_limit(Socket& socket);
 // The count of bytes given to TCP has been read from the kernel, and has risen by this much.
 void note_recount(Socket& socket, uint32_t rise);
 
@@ -63,20 +57,5 @@ bool begin_hold(Socket& socket, size_t still_to_write);
 // Before bytes go to TCP that the ring would have taken if it could, and after it.
 void begin_spill(Socket& socket, size_t still_to_write);
 void end_spill(Socket& socket);
-
-// Before a spill of `bytes`. The kernel grows a send buffer with the traffic that it carries, so after
-// traffic on a ring the buffer may be smaller than TCP's would be by now. This gives it its greatest size,
-// once that may matter.
-void widen_send_buffer(Socket& socket, size_t bytes);
-
-// Asks the agent for more of the pool, if that is due. `lacking` bytes of a burst have found no room in it,
-// of which earlier calls were told of `noted`. Never waits.
-void ask_for_more_room(Mapping& mapping, size_t lacking = 0, size_t noted = 0);
-
-// A write has found the pool empty, with `lacking` bytes to go.
-void note_empty_pool(Socket& socket, size_t lacking);
-// A write of `bytes` spills without trying the pool, because the ring is still closed. If an empty pool
-// closed it, these bytes are part of the burst that the pool should have held.
-void note_rest_of_burst(Socket& socket, size_t bytes);
 
 }  // namespace nearwire::guest

@@ -1,0 +1,36 @@
+// The room that a writer has: in its ring, in its channel's pool, and in the kernel's send buffer. pacing.hpp
+// says what it does when that runs out. The functions that take a socket need its sending turn, and a slot.
+#pragma once
+
+#include "guest/socket/socket.hpp"
+
+namespace nearwire::guest {
+
+// How far a writer may be ahead of its reader on the ring, so that one slow connection leaves chunks for the
+// others.
+inline constexpr uint32_t kRingBytes = 1U << 20;
+
+// Sets `Sending::limit` from the socket's options.
+void load_ring_limit(Socket& socket);
+
+// The bytes that it has given to TCP, and that its reader had not taken when it last armed the ring.
+inline uint32_t unread_on_tcp(const Socket& socket) {
+  return socket.out.tcp.bytes - socket.out.ring.ring().tcp_taken.load();
+}
+
+// Before a spill of `bytes`. The kernel grows a send buffer with the traffic that it carries, so after
+// traffic on a ring the buffer may be smaller than TCP's would be by now. This gives it its greatest size,
+// once that may matter.
+void widen_send_buffer(Socket& socket, size_t bytes);
+
+// Asks the agent for more of the pool, if that is due. `lacking` bytes of a burst have found no room in it,
+// of which earlier calls were told of `noted`. Never waits.
+void ask_for_more_room(Mapping& mapping, size_t lacking = 0, size_t noted = 0);
+
+// A write has found the pool empty, with `lacking` bytes to go.
+void note_empty_pool(Socket& socket, size_t lacking);
+// A write of `bytes` spills without trying the pool, because the ring is still closed. If an empty pool
+// closed it, these bytes are part of the burst that the pool should have held.
+void note_rest_of_burst(Socket& socket, size_t bytes);
+
+}  // namespace nearwire::guest
