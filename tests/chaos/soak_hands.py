@@ -103,7 +103,7 @@ class Soak:
             agent(*(["undrain"] if fault == "drain" else ["budget", "default"]))
 
     def ends(self):
-        lines = map(json.loads, self.record.read_text().splitlines())
+        lines = map(json.loads, self.record.read_text().split("\n")[:-1])  # the last may be half written
         ends = {(line["key"], line["calls"], line["opened"]): line for line in lines}.values()
         # A connection can be accepted after its caller has crashed.
         called = {end["key"]: end["opened"] for end in ends if end["calls"] and end["key"]}

@@ -41,7 +41,10 @@ def run_driver(lab, shard, seed, count, mix):
     parameters = f"seed={seed} max_success={count} max_size=80 {os.environ.get('RC_PARAMS', '')}"
     env = os.environ | {"RC_PARAMS": parameters}
     start = functools.partial(Process, command, env=env, pass_fds=numbers)
-    return serve_migrations(lab, start, vms.__getitem__)
+    driver = serve_migrations(lab, start, vms.__getitem__)
+    if driver.returncode != 0:
+        print(lab.cli("ss", *vms).stdout)
+    return driver
 
 
 @pytest.mark.parametrize(

@@ -50,9 +50,10 @@ class Driver {
   }
 
   void check(bool ipv6, const std::vector<Step>& steps) {
-    log_.str("");
+    log_ << "(the next sequence begins)\n";
     connect(ipv6);
-    rejoin();
+    // Only earlier sequences can be the cause, so there is nothing to shrink.
+    if (!rejoin()) give_up("a new connection did not move to rings");
     log_.str("");
     for (const Step& step : steps) perform(step);
     // Whatever is left must come out the same, up to the end of the stream.
@@ -124,10 +125,16 @@ class Driver {
     Answer answer;
     if (send(end, &step, sizeof step, MSG_NOSIGNAL) < 0 || mask(end, kIn, kAnswerLimitMs) == 0 ||
         read(end, &answer, sizeof answer) != sizeof answer) {
-      std::cout << log_.str() << step << ": the end died or hangs" << std::endl;
-      _exit(1);
+      log_ << step << ": ";
+      give_up("the end died or hangs");
     }
     return answer;
+  }
+
+  // The connections stay as they are, for the runner to look at.
+  [[noreturn]] void give_up(const char* reason) {
+    std::cout << log_.str() << reason << std::endl;
+    _exit(1);
   }
 
   // The first is printed at once, since one that depends on timing is lost in shrinking.
@@ -158,7 +165,9 @@ class Driver {
       case Action::kMigrate:
         return migrate(step.end);
       case Action::kRejoin:
-        return rejoin();
+        if (rejoin()) return;
+        log_ << "the connection did not move to rings";
+        return fail();
       case Action::kChildSend:
       case Action::kSend:
         step.size =
@@ -257,9 +266,10 @@ class Driver {
     ++totals_.migrations;
   }
 
-  void rejoin() {
+  // False if the connection should have moved to rings, and has not.
+  bool rejoin() {
     if (apart_) migrate(0);
-    if (!undisturbed_) return;
+    if (!undisturbed_) return true;
     for (uint8_t end = 0; end < 2; ++end) compare({Action::kDismiss, end});
     drain(0);
     drain(1);
@@ -274,10 +284,9 @@ class Driver {
       }
       log_.str(before);
       log_ << "(exchanges of one byte)\n";
-      if (on_rings == 2) return;
+      if (on_rings == 2) return true;
     }
-    log_ << "the connection did not move to rings";
-    fail();
+    return false;
   }
 
   int ends_[2][2]{};  // plain, then under Nearwire; each a client and a server
