@@ -91,7 +91,9 @@ void Simulation::register_vm(size_t host, size_t run, Arrival arrival, Node& nod
   if (arrival == Arrival::kNew) {
     vm.planner.suspect_all(local);
   } else {
-    for (const AddressKey& peer : node.unsettled_addresses(local)) vm.planner.suspect(peer.address, local);
+    for (const AddressKey& peer : node.young_addresses(local))
+      vm.planner.suspect(peer.address, local + kLongestStagger);
+    for (const AddressKey& peer : node.unsettled_addresses()) vm.planner.suspect(peer.address, local);
   }
   machines[host].vms.insert_or_assign(resident.keys[0], std::move(vm));
   schedule_sweep(host, resident.keys[0]);

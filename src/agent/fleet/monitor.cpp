@@ -99,7 +99,9 @@ class CrashMonitor::Workings {
     if (arrival == Arrival::kNew) {
       sweeper_.suspect_all(vm.name);
     } else {
-      sweeper_.suspect(node_.unsettled_addresses(steady_now()), Sweeper::Translations::kAsRead, vm.name);
+      const Time stagger = kStaggerStep * std::ssize(vms_) % kLongestStagger;
+      sweeper_.suspect(node_.young_addresses(steady_now()), Sweeper::Translations::kAsRead, vm.name, stagger);
+      sweeper_.suspect(node_.unsettled_addresses(), Sweeper::Translations::kAsRead, vm.name);
     }
     commit();
     asio::post(loop_, [this] { watch_anchors(); });

@@ -269,14 +269,23 @@ Node::Effects Node::take_effects(Time now) {
   return std::exchange(effects_, {});
 }
 
-std::set<AddressKey> Node::unsettled_addresses(Time now) const {
+std::set<AddressKey> Node::unsettled_addresses() const {
   std::set<AddressKey> keys;
   const auto is_unsettled = [&](const AddressRecord& record) {
     const Directory::Dossier& known = *directory_.dossier(record.key);
     return record.fate == VmFate::kDead || known.predecessor_died != kNever || known.is_adrift() ||
-           now - known.born < kLongestChallenging || detector_.failing(record.host.endpoint);
+           detector_.failing(record.host.endpoint);
   };
   for (const AddressRecord& record : directory_.select(is_unsettled)) keys.insert(record.key);
+  return keys;
+}
+
+std::set<AddressKey> Node::young_addresses(Time now) const {
+  std::set<AddressKey> keys;
+  const auto is_young = [&](const AddressRecord& record) {
+    return now - directory_.dossier(record.key)->born < kLongestChallenging;
+  };
+  for (const AddressRecord& record : directory_.select(is_young)) keys.insert(record.key);
   return keys;
 }
 

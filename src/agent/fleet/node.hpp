@@ -16,6 +16,11 @@
 
 namespace nearwire::fleet {
 
+// A new agent looks at its VMs' connections to young addresses one VM after the other. All at once, those
+// sweeps would take every core from the VMs' programs.
+inline constexpr Time kStaggerStep = 6ms;
+inline constexpr Time kLongestStagger = 250ms;
+
 // A VM that an agent has registered.
 struct LocalVm {
   Resident resident;
@@ -104,7 +109,9 @@ class Node {
   // ruling.
   Ruling consult(const AddressKey& peer, Time heard, const LocalVm& vm, Time now);
   // Those whose connections an earlier agent may not have finished with. Any other news brings its own sweep.
-  [[nodiscard]] std::set<AddressKey> unsettled_addresses(Time now) const;
+  [[nodiscard]] std::set<AddressKey> unsettled_addresses() const;
+  // Those of which nothing is known to be wrong, but whose connections it may still have been challenging.
+  [[nodiscard]] std::set<AddressKey> young_addresses(Time now) const;
   // The records of the VMs that are leaving this host. One that is missing is given as dead since then.
   [[nodiscard]] std::vector<AddressRecord> departures() const;
   [[nodiscard]] Directory& directory() { return directory_; }

@@ -58,7 +58,7 @@ class Sweeper::SweepingThread {
  public:
   // What the thread has yet to take in. Its size is bounded by the number of addresses in the fleet.
   struct Inbox {
-    std::set<Address> peers;
+    std::map<Address, Time> peers;  // each with the time that its sweep may wait
     bool everything = false;
     bool removed = false;
   };
@@ -108,7 +108,7 @@ class Sweeper::SweepingThread {
     const Inbox news = std::exchange(inbox_, std::nullopt).value_or(Inbox());
     lock.unlock();
     const Time now = steady_now();
-    for (const Address& peer : news.peers) planner_.suspect(peer, now);
+    for (const auto& [peer, delay] : news.peers) planner_.suspect(peer, now + delay);
     if (news.everything) planner_.suspect_all(now);
     return !news.removed;
   }
@@ -161,7 +161,8 @@ void Sweeper::remove(const std::string& name) {
     removed.mapped()->post([](SweepingThread::Inbox& inbox) { inbox.removed = true; });
 }
 
-void Sweeper::suspect(const std::set<AddressKey>& peers, Translations translations, const std::string& only) {
+void Sweeper::suspect(const std::set<AddressKey>& peers, Translations translations, const std::string& only,
+                      Time delay) {
   if (peers.empty()) return;
   if (translations == Translations::kReadAnew) ++common_->redirections_wanted;
   for (const auto& [name, sweeping] : threads_) {
@@ -170,7 +171,7 @@ void Sweeper::suspect(const std::set<AddressKey>& peers, Translations translatio
     if (first == peers.end() || first->tenant != tenant || (!only.empty() && name != only)) continue;
     sweeping->post([&](SweepingThread::Inbox& inbox) {
       for (auto next = first; next != peers.end() && next->tenant == tenant; ++next)
-        inbox.peers.insert(next->address);
+        inbox.peers[next->address] = delay;
     });
   }
 }

@@ -33,7 +33,8 @@ class Sweeper {
   void add(const std::string& name, uint64_t tenant, int netns);
   void remove(const std::string& name);
   // These two have every VM swept, or `only` the one of that name.
-  void suspect(const std::set<AddressKey>& peers, Translations translations, const std::string& only = {});
+  void suspect(const std::set<AddressKey>& peers, Translations translations, const std::string& only = {},
+               Time delay = {});
   void suspect_all(const std::string& only = {});
 
   [[nodiscard]] uint64_t sockets_reset() const;
