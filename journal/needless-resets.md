@@ -1,0 +1,57 @@
+# Needless resets after a clean end
+
+## The problem
+
+[The check of 0.3.0](checking-0.3.0.md) left a few resets untraced. Each came in place of an EOF, after every byte had been read, about once in 18,000
+conversations of the soak of sockets that change hands. Reading the code had produced three guesses and no cause.
+
+## How they were found
+
+The soak spends its time on megabytes, and the faults lie at a conversation's end. A copy with messages under 300 KB, at most four rounds and a
+migration every 0.3 s gave 25,000 ends a minute, in eight labs on 8 overloaded cores. A throw-away build logged the tenancy and header words whenever a writer
+judged bytes lost, and every seal, sweep and copy of a channel. Each end also recorded its socket's linger. The first reset came within two minutes, and
+those words named each cause.
+
+| What the record showed | Cause | Fix | Test |
+|---|---|---|---|
+| The reader still had linger {1,0} as it exited | It had saved its bytes for a splice, left its slot and read them. The agent came later, and undid its change only for a ring that was marked as drained | The agent also reads the socket's count of unread saved bytes | `LateResetOnClose` |
+| The header said that the reader had died, and it was alive | A departure closes the VM's door, which shuts each waiting call for reading and then hears it. A guest that had just called a restarted agent thus had `POLLRDHUP`, which counted as its death. So nobody set its reset-on-close | Only `POLLHUP` counts | `Adoption.AGuestWhoseCallWasCutShort…` |
+| A generated sequence: send, the reader's parent is killed, migrate, the child shuts down | The agent set nothing for a dead process, though its child held the socket. After the migration the writer could not see the child read | If the channel was ever inherited, the agent looks for the socket in the VM's other processes | `test_an_orphan_gives_the_true_end…` |
+
+The second was the commonest: 5 in 139,000 ends with an agent restart every 0.2 s. The first came once in 77,000.
+
+The same sequences found a writer that never returned to rings. A later byte that TCP has acknowledged proves the ring's bytes safe, but a writer that had ever
+forked did not use that proof, since a hand-back by another holder empties the send queue for a moment. It now checks the hand-back's stamp instead.
+
+## Options for the orphan
+
+| Option | Verdict |
+|---|---|
+| The writer trusts a FIN if the dead peer has an heir | Wrong. An heir that is killed sends the same FIN |
+| Every child sets the linger at its birth | Costs each `fork` a call for each socket, and makes a clean exit a reset |
+| Search the VM at every death on unread bytes | A killed server with 250 channels would cost 250 walks of `/proc` |
+| **Search only if a child has inherited the channel** | One word in the channel, written at the first such `fork` |
+
+A successor's sweep makes no such search. So a death while the agent is away, followed by a migration, can still end in a needless reset.
+
+## Wrong guesses
+
+For the second cause we suspected, in turn, a sweep that missed a process, a slot without a lease, and a bell rung on a reused descriptor. One log line
+of `dead true` beside `departed true` ended that.
+
+## A socket that is passed back
+
+A process that was passed a socket which it held used to get a second record, and repaired its holder's mark later. It now finds the first record by `SO_COOKIE`.
+A search of all sockets would cost a server with 12,000 of them that much for each passed descriptor. A hash table that is always kept would dirty more pages at
+each `accept` of a forking server. So the table is built at the first search.
+
+## The child of a vfork
+
+Its `poll`, `select`, `epoll_wait` and `FIONREAD` did not see ring bytes. Reading the entry code showed worse: a `read` of a descriptor that the child had
+copied went straight to the kernel, past the ring's bytes, because the copy has no word in the parent's table.
+
+| Option | Verdict |
+|---|---|
+| Hand the bytes back at the copy | Every `posix_spawn` with a socket as its input would need an agent again |
+| Put a placeholder in the parent's table | Other threads would meet it, and two children at once would clear each other's |
+| **The entry tests for a vfork child where it already tests for owed wake-ups** | The two flags are adjacent bytes, so it adds no instruction |
