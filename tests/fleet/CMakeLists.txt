@@ -27,3 +27,8 @@ add_test(NAME fleet_ipvs
          COMMAND /usr/bin/python3 -B ${PROJECT_SOURCE_DIR}/tests/support/emulator.py
                  /usr/bin/python3 -B -m pytest ${CMAKE_CURRENT_SOURCE_DIR}/test_ipvs.py)
 set_tests_properties(fleet_ipvs PROPERTIES PROCESSORS 2 TIMEOUT 900 ENVIRONMENT NEARWIRE_BUILD=${CMAKE_BINARY_DIR})
+# And it has one lock for all of sock_diag.
+add_test(NAME fleet_held_locks
+         COMMAND /usr/bin/python3 -B ${PROJECT_SOURCE_DIR}/tests/support/emulator.py
+                 $<TARGET_FILE:fleet_test> --gtest_filter=HeldLocks.*)
+set_tests_properties(fleet_held_locks PROPERTIES PROCESSORS 2 TIMEOUT 900 ENVIRONMENT NEARWIRE_BUILD=${CMAKE_BINARY_DIR})

@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "lab/cgroup.hpp"
 #include "lab/process.hpp"
 
 namespace nearwire::chaos {
@@ -61,9 +62,9 @@ void TightRlimits::lower(__rlimit_resource resource, rlim_t limit) {
 TightMemory::TightMemory(pid_t process, const std::filesystem::path& vm_cgroup)
     : process_(process), is_v1_(std::filesystem::exists(kMemoryHierarchy)), cgroup_(vm_cgroup) {
   if (!is_v1_) {
-    base::write_file(vm_cgroup.parent_path() / "cgroup.subtree_control", "+memory");
-    const rlim_t used = std::stoull(base::read_file(cgroup_ / "memory.current"));
-    base::write_file(cgroup_ / "memory.max", std::to_string(used + 4 * kSpareMemory));
+    for (const std::filesystem::path& above : {lab::Cgroup::root(), vm_cgroup.parent_path()})
+      base::write_file(above / "cgroup.subtree_control", "+memory");
+    std::ofstream(cgroup_ / "memory.max") << charged() + 4 * kSpareMemory;
     return;
   }
   // Pages that the program has already stay charged to where it was.
@@ -72,6 +73,12 @@ TightMemory::TightMemory(pid_t process, const std::filesystem::path& vm_cgroup)
   create_directory(cgroup_);
   base::write_file(cgroup_ / "memory.limit_in_bytes", std::to_string(kSpareMemory));
   std::ofstream(cgroup_ / "cgroup.procs") << process;
+}
+
+int64_t TightMemory::charged() const {
+  int64_t bytes = 0;
+  std::ifstream(cgroup_ / (is_v1_ ? "memory.usage_in_bytes" : "memory.current")) >> bytes;
+  return bytes;
 }
 
 TightMemory::~TightMemory() {

@@ -18,6 +18,9 @@ class TightRlimits {
   TightRlimits(const TightRlimits&) = delete;
   TightRlimits& operator=(const TightRlimits&) = delete;
 
+  // How many limits it has lowered. It is 0 if the program had ended.
+  [[nodiscard]] size_t count() const { return before_.size(); }
+
  private:
   void lower(__rlimit_resource resource, rlim_t limit);
 
@@ -32,6 +35,9 @@ class TightMemory {
   ~TightMemory();
   TightMemory(const TightMemory&) = delete;
   TightMemory& operator=(const TightMemory&) = delete;
+
+  // The bytes that count against the limit. It is 0 if the limit has gone with its VM.
+  [[nodiscard]] int64_t charged() const;
 
  private:
   pid_t process_;

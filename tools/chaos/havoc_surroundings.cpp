@@ -184,11 +184,15 @@ void Havoc::confine_program(Dice& dice, FaultKind kind) {
   hinder_vm(dice, kind, [&](lab::Vm vm) {
     const pid_t process = workload_.stream_process(vm, static_cast<int>(dice.below(settings_.programs)));
     if (process == 0) return;
-    std::optional<TightRlimits> rlimits;
-    std::optional<TightMemory> memory;
-    if (kind == FaultKind::kRlimits) rlimits.emplace(process);
-    if (kind == FaultKind::kMemoryLimit) memory.emplace(process, lab_.cgroup(vm.name()));
-    wait_a_while(dice);
+    if (kind == FaultKind::kRlimits) {
+      const TightRlimits limits(process);
+      wait_a_while(dice);
+      timeline_.add({{"observed", {{"most_rlimits_lowered", limits.count()}}}});
+    } else {
+      const TightMemory limit(process, lab_.cgroup(vm.name()));
+      wait_a_while(dice);
+      timeline_.add({{"observed", {{"most_bytes_under_a_memory_limit", limit.charged()}}}});
+    }
   });
 }
 
