@@ -142,6 +142,10 @@ func main() {
 	go func() {
 		<-terminated
 		windingUp.Store(1)
+		// A program lets go of a dropped channel at its next call, and the event loops make one as often.
+		for {
+			time.Sleep(15 * time.Second)
+		}
 	}()
 
 	var arguments []*C.char
