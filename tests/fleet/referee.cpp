@@ -18,6 +18,7 @@ void Findings::add(const Findings& other) {
   excused_as_late += other.excused_as_late;
   partition_resets += other.partition_resets;
   kept += other.kept;
+  forgotten += other.forgotten;
   slowest = std::max(slowest, other.slowest);
   std::ranges::copy(other.false_resets, std::back_inserter(false_resets));
   std::ranges::copy(other.missed_deaths, std::back_inserter(missed_deaths));
@@ -87,14 +88,19 @@ Findings Referee::conclude() {
 void Referee::take_moment() {
   Moment& moment = moments_.emplace_back(Moment{fleet_.now});
   for (const Simulation::Run& run : fleet_.runs)
-    moment.runs.push_back({run.host, run.audible(), run.stalled, false, {}});
+    moment.runs.push_back({run.host, run.audible(), run.stalled, false, {}, {}});
   for (size_t host = 0; host < fleet_.machines.size(); ++host) {
-    const Simulation::Machine& machine = fleet_.machines[host];
+    Simulation::Machine& machine = fleet_.machines[host];
     const bool slow = machine.queue_in + machine.queue_out > 0ms ||
                       std::max(machine.sent_until, machine.received_until) > fleet_.now;
     moment.hosts.push_back({machine.working(), machine.agent_cut_off, slow,
                             machine.queue_in + machine.queue_out, machine.host.boot});
     for (size_t to = 0; to < fleet_.machines.size(); ++to) moment.open.push_back(fleet_.is_open(host, to));
+    for (size_t run = 0; run < fleet_.runs.size() && machine.agent; ++run) {
+      const Simulation::Run& each = fleet_.runs[run];
+      if (!each.alive() && machine.agent->directory().find(each.resident.keys[0]) != nullptr)
+        moment.runs[run].remembered_by.push_back(host);
+    }
     for (const auto& [key, vm] : machine.vms) {
       moment.runs[vm.run].registered_at.push_back(host);
       moment.runs[vm.run].announced |= host == fleet_.runs[vm.run].host && !vm.departed;
@@ -219,6 +225,11 @@ bool Referee::is_hindered(const Moment& moment, size_t partner, size_t victim) c
   const auto meets_judge = [&](size_t host) {
     return moment.hosts[host].working && !moment.hosts[host].slow && moment.agents_meet(own.host, host);
   };
+  // Its agent has lost its files, and meets nobody who can tell it of the victim.
+  if (fleet_.machines[own.host].lost_files > began_ && moment.time > fleet_.runs[victim].died &&
+      std::ranges::none_of(moment.runs[victim].remembered_by,
+                           [&](size_t host) { return host == own.host || meets_judge(host); }))
+    return true;
   // The judge hears others, and its own packets reach nobody.
   bool hears_others = false;
   bool is_answered = false;
@@ -297,6 +308,10 @@ void Referee::check_death(size_t socket) {
   if (end.traffic == Simulation::Traffic::kConnecting &&
       std::any_of(fleet_.runs.begin() + static_cast<ptrdiff_t>(victim) + 1, fleet_.runs.end(), is_successor))
     return;
+  if (ended == kForever && moments_.back().runs[victim].remembered_by.empty()) {
+    ++findings_.forgotten;
+    return;
+  }
   if (ended == kForever) return findings_.missed_deaths.push_back(describe(socket));
   Time clear = std::max(died, lost_the_watchers(end.run, victim));
   for (const Moment& moment : moments(died - kStep, ended)) {

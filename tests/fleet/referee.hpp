@@ -16,6 +16,7 @@ struct Findings {
   size_t excused_as_late = 0;   // of those: after 2 s, behind a second fault
   size_t partition_resets = 0;  // of living connections, rightly
   size_t kept = 0;              // sockets that were open at the end, rightly
+  size_t forgotten = 0;         // partners of a dead VM of which every agent has lost its record
   Time slowest{};               // of the errors that had no second fault
   std::vector<std::string> false_resets;
   std::vector<std::string> missed_deaths;
@@ -50,6 +51,7 @@ class Referee {
     bool stalled;
     bool announced;  // its host's agent has been told of it
     std::vector<size_t> registered_at;
+    std::vector<size_t> remembered_by;  // if it is dead: the hosts whose agents have a record of its address
   };
   struct Conversation {
     size_t listener;  // a host whose agent can see that its VM hears the other's

@@ -44,8 +44,10 @@ int main(int argc, char** argv) {
       "{} late "
       "errors.\n{} sockets heard of a death: the slowest after {} ms, and {} after 2 s behind a second "
       "fault.\n"
-      "{} were rightly reset in a partition, and {} rightly kept.\n",
+      "{} were rightly reset in a partition, and {} rightly kept. {} had a dead peer that no agent "
+      "remembered.\n",
       count, hosts, first, broken, all.false_resets.size(), all.missed_deaths.size(), all.late_errors.size(),
-      all.deaths_heard, all.slowest.count(), all.excused_as_late, all.partition_resets, all.kept);
+      all.deaths_heard, all.slowest.count(), all.excused_as_late, all.partition_resets, all.kept,
+      all.forgotten);
   return broken == 0 ? 0 : 1;
 }

@@ -176,7 +176,13 @@ std::optional<Time> Simulation::arrival(size_t from, size_t to) {
 // Between the hosts themselves, and not their VMs.
 void Simulation::carry(size_t from, size_t to, std::function<void()> deliver) {
   if (machines[from].agent_cut_off || machines[to].agent_cut_off) return;
-  if (const auto time = arrival(from, to)) at(*time, std::move(deliver));
+  const auto time = arrival(from, to);
+  if (!time) return;
+  at(*time, [this, from, to, deliver = std::move(deliver)] {
+    if (const Time local = now + machines[to].clock; machines[to].overhears(now))
+      machines[to].agent->overheard({machines[from].host.endpoint.address}, local - kTapDelay, local);
+    deliver();
+  });
 }
 
 void Simulation::step(size_t host, const Action& action) {
@@ -245,8 +251,6 @@ void Simulation::echo(size_t from, size_t to) {
   if (icmp_filtered) return;
   carry(from, to, [this, from, to, boot = machines[from].host.boot, asked = now + machines[from].clock] {
     machines[to].packets += 2;
-    if (const Time local = now + machines[to].clock; machines[to].overhears(now))
-      machines[to].agent->overheard({machines[from].host.endpoint.address}, local - kTapDelay, local);
     carry(to, from, [this, from, to, boot, asked] {
       if (machines[from].host.boot != boot) return;
       ++machines[from].packets;

@@ -55,6 +55,8 @@ class Havoc {
     std::vector<std::set<uint32_t>*> visited_by{};  // for each, the VMs that have been here since it began
   };
 
+  // No other fault takes the VM until this returns, or calls `let_go`.
+  using Hindrance = std::function<void(lab::Vm, const std::function<void()>& let_go)>;
   using Guard = std::unique_lock<std::mutex>;
 
   static constexpr std::chrono::seconds kPatience{120};  // for a VM or host to become free
@@ -82,7 +84,7 @@ class Havoc {
   // These two run `action`, and enter it in the timeline.
   void disturb(FaultKind kind, const std::vector<HostState*>& hosts, std::string note,
                const std::function<void()>& action, const QueueLog* queue = nullptr);
-  void hinder_vm(Dice& dice, FaultKind kind, const std::function<void(lab::Vm)>& action);
+  void hinder_vm(Dice& dice, FaultKind kind, const Hindrance& action);
   void revive(VmState& state);
 
   // These wait until something suits.

@@ -173,46 +173,48 @@ void Havoc::stall_vm(Dice& dice) {
   std::vector<sockets::Address> peers;
   while (peers.size() < kStalledSockets)
     peers.push_back(sockets::Address::parse(dice.one_of(vms_).vm.ipv4()));
-  hinder_vm(dice, FaultKind::kVmStall, [&](lab::Vm vm) {
+  hinder_vm(dice, FaultKind::kVmStall, [&](lab::Vm vm, const auto&) {
     Stalls stalls;
     for (const sockets::Address& peer : peers) stalls.stall_socket(lab_.netns(vm.name()), peer);
     wait_a_while(dice);
   });
 }
 
+// Once it has its limits the VM goes on migrating, which is when its programs need most.
 void Havoc::confine_program(Dice& dice, FaultKind kind) {
-  hinder_vm(dice, kind, [&](lab::Vm vm) {
+  hinder_vm(dice, kind, [&](lab::Vm vm, const auto& let_go) {
     const pid_t process = workload_.stream_process(vm, static_cast<int>(dice.below(settings_.programs)));
     if (process == 0) return;
     if (kind == FaultKind::kRlimits) {
       const TightRlimits limits(process);
+      let_go();
       wait_a_while(dice);
       timeline_.add({{"observed", {{"most_rlimits_lowered", limits.count()}}}});
     } else {
       const TightMemory limit(process, lab_.cgroup(vm.name()));
+      let_go();
       wait_a_while(dice);
       timeline_.add({{"observed", {{"most_bytes_under_a_memory_limit", limit.charged()}}}});
     }
   });
 }
 
-// A VM with limits goes on migrating, which is when its programs need most. One that stalls is kept where it
-// is.
-void Havoc::hinder_vm(Dice& dice, FaultKind kind, const std::function<void(lab::Vm)>& action) {
+void Havoc::hinder_vm(Dice& dice, FaultKind kind, const Hindrance& action) {
   VmState& state = hold_vm(dice);
   HostState& host = state_of(state.host);
+  bool is_held = true;
   const auto let_go = [&] {
+    if (!std::exchange(is_held, false)) return;
     update([&] {
       state.use = VmState::Use::kFree;
       --host.starts;
     });
   };
-  if (kind != FaultKind::kVmStall) let_go();
   Fault fault{kind, {now()}, {address_of(state.vm)}};
-  attempt([&] { action(state.vm); });
+  attempt([&] { action(state.vm, let_go); });
   fault.during.end = now();
   timeline_.add(fault);
-  if (kind == FaultKind::kVmStall) let_go();
+  let_go();
 }
 
 }  // namespace nearwire::chaos

@@ -71,7 +71,10 @@ void run_traffic(const lab::Lab& lab, const Settings& settings, Workload& worklo
       for (const lab::Vm vm : lab.vms()) std::ranges::copy(workload.open_ends(vm), std::back_inserter(ends));
       examine_stalls(lab, ends, timeline);
     });
-    havoc.wreak(interrupted);
+    {
+      const std::jthread reports = every(5s, [&] { workload.have_larkspur_report(); });
+      havoc.wreak(interrupted);
+    }
     auto shop = std::async(std::launch::async, [&] { workload.wind_up_larkspur(kDrainPatience); });
     workload.wind_up_streams(kDrainPatience);
     shop.get();

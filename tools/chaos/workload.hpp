@@ -35,6 +35,8 @@ class Workload {
   [[nodiscard]] std::vector<pid_t> stream_processes() const;
   // Larkspur makes no more requests. Those that are still unanswered after `patience` go in the timeline.
   void wind_up_larkspur(Time patience);
+  // Has each Larkspur that runs log its counts so far.
+  void have_larkspur_report() const;
   // Ends Larkspur, and enters its counts in the timeline.
   void finish_larkspur();
 

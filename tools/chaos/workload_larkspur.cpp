@@ -1,4 +1,4 @@
-// The end of Larkspur's part in a run.
+// Larkspur's reports, and the end of its part in a run.
 #include <csignal>
 #include <fstream>
 
@@ -64,8 +64,16 @@ void Workload::wind_up_larkspur(Time patience) {
   }
 }
 
-// A wrong message is logged at once. The other counts come at the end, so those of a life that crashed are
-// lost.
+void Workload::have_larkspur_report() const {
+  for (const lab::Vm vm : lab_.vms()) {
+    try {
+      if (const pid_t process = find(vm, topology())) kill(process, SIGWINCH);
+    } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the VM is down
+    }
+  }
+}
+
+// A wrong message is logged at once. A life that crashes loses the other counts since its last report.
 void Workload::finish_larkspur() {
   if (settings_.larkspur_connections == 0) return;
   for (const lab::Vm vm : lab_.vms()) {

@@ -23,7 +23,8 @@ using base::check;
 constexpr const char* kFooter =
     R"(Run one process for each line of the topology, all with the same options but --index.
 Each prints {{"ready":true}} once its connections are made, and a JSON report when it ends:
-after --seconds, on SIGTERM or SIGINT, or at the end of --control's input. Reports add up.
+after --seconds, on SIGTERM or SIGINT, or at the end of --control's input. SIGWINCH has one printed early.
+Reports add up.
 SIGURG stops the load for good, and prints how many requests are unanswered and whom they wait for.
 
 {}
@@ -83,7 +84,7 @@ void define_options(CLI::App& app, Options& options) {
 base::Descriptor catch_signals() {
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int signal : {SIGINT, SIGTERM, SIGURG}) sigaddset(&signals, signal);
+  for (const int signal : {SIGINT, SIGTERM, SIGURG, SIGWINCH}) sigaddset(&signals, signal);
   check(sigprocmask(SIG_BLOCK, &signals, nullptr), "sigprocmask");
   return base::Descriptor(check(signalfd(-1, &signals, SFD_CLOEXEC), "signalfd"));
 }
@@ -155,10 +156,11 @@ class Driver {
     std::cout << nlohmann::json(report) << std::endl;
   }
 
-  // False if it is to end. Unlike SIGUSR1, SIGURG does not kill a process that is still starting.
+  // False if it is to end. Unlike SIGUSR1, the two others do not kill a process that is still starting.
   bool obey_signal() {
     signalfd_siginfo signal{};
     check(read(signals_.get(), &signal, sizeof signal), "read a signal");
+    if (signal.ssi_signo == SIGWINCH) return print_report(), true;
     if (signal.ssi_signo != SIGURG) return false;
     stopped_ = true;
     service_.set_load({});

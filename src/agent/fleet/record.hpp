@@ -104,6 +104,9 @@ struct Ruling {
   // A dead container's kernel answers until its link is removed. So while the address has no next owner, a
   // socket that is listed before this time is reset once the peer is presumed lost, even if it answers.
   Time doomed_before = kNever;
+  // What is heard from this time on comes from a next owner that has not been announced. That one is lost
+  // only if it stays silent for as long as a host may.
+  Time successor_from = kForever;
 };
 
 }  // namespace nearwire::fleet

@@ -53,6 +53,7 @@ Ruling Node::ruling(const AddressKey& peer, Time now, Time silence_from) const {
     ruling.settled_at = known->learned + kSettling;
     ruling.reset_before = record.since + kClockGrain;
     ruling.doomed_before = record.since + kDoomedWithin;
+    ruling.successor_from = record.since + kLastWords;
     const Time due = std::clamp(known->learned + kRepeats, record.since + kAwaitingOwner,
                                 record.since + kAwaitingOwnerAtMost);
     ruling.doubted_from = std::max({record.since + kLastWords, known->learned + kSettling, now - patience_});

@@ -13,6 +13,7 @@ constexpr Time kSocketRest = 550ms;   // a socket answers one stray SYN in 500 m
 // Where a listing takes long, the looks for answers come less often.
 constexpr int kRestPerWork = 8;
 constexpr Time kLongestAnswerDelay = 400ms;
+constexpr Time kAskingASuccessor = 1100ms;  // outlasts a partition of 1 s
 constexpr Time kStaleQuestion = 1s;
 // Each sweep shares these among the peers that it asks. Any VM's answer speaks for its whole host, so many
 // peers need no more than one of each.
@@ -111,8 +112,9 @@ bool SweepPlanner::needs_asking(Hearing& hearing) {
   // Questions from before the agent stood still say nothing of the sockets that there are now.
   if (!open.asked_since || now - open.last_asked > kStaleQuestion) open.asked_since = now;
   open.last_asked = now;
+  const Time least_asking = heard >= ruling.successor_from ? kAskingASuccessor : kAnswerDelay;
   hearing.lost = ruling.presumption == Presumption::kLost && !answered &&
-                 listing.began + kGrain >= *open.asked_since + kAnswerDelay;
+                 listing.began + kGrain >= *open.asked_since + least_asking;
   if (lost) {
     open.second_look = now + kSocketRest;
     hearing.look_again(open.second_look);
