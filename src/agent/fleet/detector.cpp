@@ -89,6 +89,7 @@ void Detector::set_vms_heard(const Endpoint& host, Time time) {
 
 void Detector::note_round_trip(Time asked, Time answered) {
   if (asked < round_trip_) return;
+  if (round_trip_ != kNever && asked - round_trip_ > kPressingAt) reconnected_ = asked;
   const Time lag = std::max(0ms, answered - asked);
   lag_ = std::exchange(round_trip_, asked) == asked ? std::min(lag_, lag) : lag;
 }
@@ -114,9 +115,13 @@ WitnessReport Detector::testify(const Endpoint& host, const Endpoint& inquirer, 
   // The inquirer has been counting for longer, and may be the only one within reach that has.
   if (!state.witness) state.witness = inquirer;
   report.heard_ago = std::min(report.heard_ago, now - state.vouched);
-  // Only what its own probes have shown, or a guess would go round and harden.
-  if (state.asked && state.unanswered >= *state.asked)
-    report.silent_for = std::max(1ms, now - std::max(*state.asked - kHeartbeat, last_alive(host, state)));
+  // Only what its own probes have shown, or a guess would go round and harden. They show nothing while no
+  // host at all answers them.
+  const Time counted_from = now - round_trip_ > kPressingAt ? now : reconnected_;
+  if (state.asked && state.unanswered >= *state.asked) {
+    report.silent_for =
+        std::max(1ms, now - std::max({*state.asked - kHeartbeat, last_alive(host, state), counted_from}));
+  }
   return report;
 }
 

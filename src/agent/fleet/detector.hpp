@@ -175,8 +175,9 @@ class Detector {
   Time hurried_ = kNever;
   Time listened_ = kNever;  // to all
   Time traffic_ = kNever;
-  Time round_trip_ = kNever;  // when the last packet that has had an answer was sent
-  Time lag_{};                // how long that answer took
+  Time round_trip_ = kNever;   // when the last packet that has had an answer was sent
+  Time reconnected_ = kNever;  // when answers last began again, after a time with none
+  Time lag_{};                 // how long that answer took
 };
 
 }  // namespace nearwire::fleet
