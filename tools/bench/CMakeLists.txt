@@ -5,7 +5,7 @@ find_program(BPF_COMPILER clang REQUIRED)
 add_library(nearwire_bench STATIC
   awkward_scenarios.cpp cpu_groups.cpp cpus.cpp homes.cpp interrupt.cpp mesh_event_scenarios.cpp mesh_scenarios.cpp meter.cpp
   mover.cpp neighbours.cpp path.cpp process.cpp programs.cpp rig.cpp run.cpp server_scenarios.cpp socket_scenarios.cpp
-  sockmap.cpp table.cpp trial.cpp workload.cpp)
+  sockmap.cpp table.cpp trial.cpp turns.cpp workload.cpp)
 target_link_libraries(nearwire_bench PUBLIC nearwire_lab larkspur_parts PkgConfig::libbpf)
 target_precompile_headers(nearwire_bench PRIVATE <nlohmann/json.hpp> <fmt/format.h>)
 target_link_libraries(nearwire_lab_parts INTERFACE nearwire_bench)

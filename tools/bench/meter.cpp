@@ -55,6 +55,18 @@ void Meter::stop() {
   end_ = Reading(rig_);
 }
 
+void Meter::resume() {
+  const Reading now(rig_);
+  start_.agents += now.agents - end_.agents;
+  start_.batch += now.batch - end_.batch;
+  start_.first_vm += now.first_vm - end_.first_vm;
+  start_.cgroup += now.cgroup - end_.cgroup;
+  start_.kernel.idle += now.kernel.idle - end_.kernel.idle;
+  start_.kernel.stolen += now.kernel.stolen - end_.kernel.stolen;
+  start_.kernel.switches += now.kernel.switches - end_.kernel.switches;
+  start_.time += now.time - end_.time;
+}
+
 Figures Meter::figures(const larkspur::Report& report) const {
   const double seconds = Seconds(end_.time - start_.time).count();
   const double cgroup = (end_.cgroup - start_.cgroup).count();

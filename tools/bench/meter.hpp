@@ -39,6 +39,8 @@ class Meter {
 
   // Ends the stretch, ahead of the work of collecting its counts.
   void stop();
+  // Goes on after a stop, and leaves out what happened since.
+  void resume();
   Figures figures(const larkspur::Report& report) const;
   double first_vm_cores() const;
 

@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "bench/turns.hpp"
 #include "larkspur/sockets.hpp"
 
 namespace nearwire::bench {
@@ -70,8 +71,31 @@ auto on_path(Rig& rig, const Path& path, const Case& tried, uint64_t seed, const
   base::fail("{}, on {} with seed {}: {}{}", tried.name, path.name, seed, error.what(), rig.logs());
 }
 
+using RowsByPath = std::map<std::string, Rows>;
+
+RowsByPath try_in_order(Rig& rig, const Case& tried, const std::vector<Path>& order, const Round& round) {
+  RowsByPath found;
+  for (const Path& path : order)
+    found[path.name] = on_path(rig, path, tried, round.seed, [&] { return tried.trial(rig, round); });
+  return found;
+}
+
+RowsByPath try_in_turns(const Cpus& cpus, const Case& tried, const std::vector<Path>& paths,
+                        const Round& round) {
+  std::vector<Job> jobs;
+  for (const Path& path : paths) {
+    jobs.emplace_back([&] {
+      Rig rig(tried.rig, cpus);
+      return Json(try_in_order(rig, tried, {path}, round));
+    });
+  }
+  RowsByPath found;
+  for (const Json& result : take_turns(jobs, round.seed)) found.merge(result.get<RowsByPath>());
+  return found;
+}
+
 Json run_case(const Case& tried, const std::vector<Path>& paths, const Cpus& cpus,
-              const std::vector<uint64_t>& seeds) {
+              const std::vector<uint64_t>& seeds, bool in_turns) {
   Rig rig(tried.rig, cpus);
   Json rows = Json::object();
   for (const uint64_t seed : seeds) {
@@ -83,10 +107,8 @@ Json run_case(const Case& tried, const std::vector<Path>& paths, const Cpus& cpu
     }
     std::vector<Path> order = paths;
     std::ranges::shuffle(order, std::mt19937_64(seed));
-    std::map<std::string, Rows> found;  // by path
-    for (const Path& path : order) {
-      found[path.name] = on_path(rig, path, tried, seed, [&] { return tried.trial(rig, round); });
-    }
+    RowsByPath found =
+        in_turns ? try_in_turns(cpus, tried, order, round) : try_in_order(rig, tried, order, round);
     for (const Path& path : paths) {
       for (auto& [label, figures] : found[path.name]) {
         const std::string name = label.empty() ? tried.name : tried.name + " " + label;
@@ -123,7 +145,7 @@ Json run(const Settings& settings, const std::function<void(const Json&)>& on_ro
                {"machine", describe_machine()},
                {"seeds", seeds}};
   for (const Case& each : cases) {
-    for (const Json& row : run_case(each, choose_paths(each, settings), cpus, seeds)) {
+    for (const Json& row : run_case(each, choose_paths(each, settings), cpus, seeds, settings.turns > 0)) {
       on_row(row);
       results["rows"].push_back(row);
     }

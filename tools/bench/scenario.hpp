@@ -19,6 +19,7 @@ struct Settings {
   std::string cpus;
   std::optional<size_t> cores;
   int rounds = 3;
+  int turns = 0;
   std::optional<uint64_t> seed;
   std::optional<double> seconds;
   double warmup = 3;

@@ -16,8 +16,8 @@ using Values = std::vector<double>;
 
 // These get a line of ratios to TCP. The first also gets one for each rival.
 constexpr std::array kComparedFigures{
-    "requests_per_cpu_second", "requests_per_second", "gb_per_cpu_second", "p50_us", "p99_us",
-    "batch_units_per_second"};
+    "requests_per_cpu_second", "requests_per_second",   "gb_per_cpu_second", "p50_us", "p99_us",
+    "median_turns_p99_us",     "batch_units_per_second"};
 
 bool is_rival(const std::string& path) {
   const bool is_variant = std::ranges::count(known_paths(), path, &Path::name) == 0;

@@ -87,7 +87,8 @@ Seconds Trial::window() const {
 }
 
 Figures Trial::measure() {
-  Figures figures = workload.measure(window());
+  Figures figures =
+      settings_.turns > 0 ? workload.measure_in_turns(window(), settings_.turns) : workload.measure(window());
   if (homes_ > 0) figures["homes"] = homes_;
   if (!settings_.observe.empty()) {
     Process observer("--observe", {"env", "BENCH_PATH=" + rig.path().name, "sh", "-c", settings_.observe});

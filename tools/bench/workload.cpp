@@ -3,6 +3,7 @@
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "base/paths.hpp"
+#include "bench/turns.hpp"
 
 namespace nearwire::bench {
 namespace {
@@ -18,6 +19,7 @@ Workload::Workload(const Rig& rig, Processes servers, Processes clients, Sharing
 }
 
 void Workload::set_load(const larkspur::Load& load) {
+  load_ = load;
   for (size_t index = 0; index < clients_.size(); ++index) {
     clients_[index]->write_line(
         control_line(sharing_ == Sharing::kEvenly ? load.part(index, clients_.size()) : load));
@@ -59,6 +61,31 @@ Figures Workload::measure(const std::function<void()>& meanwhile) {
   return figures;
 }
 
+// One turn's stall would decide the tail of them all, so the median of the turns' tails is given too.
+Figures Workload::measure_in_turns(Seconds time, int turns) {
+  constexpr Seconds kToWarmCaches{0.05};
+  larkspur::Load load = load_;
+  load.ramp = 0;
+  Meter meter(rig_);
+  meter.stop();
+  larkspur::Report total;
+  std::vector<double> tails;
+  for (int turn = 0; turn < turns; ++turn) {
+    drain();
+    end_turn();
+    set_load(load);
+    pause_for(kToWarmCaches);
+    meter.resume();
+    const larkspur::Report report = watch(meter, [&] { pause_for(time / turns); });
+    total += report;
+    if (report.latency.count() > 0) tails.push_back(report.latency.microseconds_at(0.99));
+  }
+  Figures figures = meter.figures(total);
+  std::ranges::sort(tails);
+  if (!tails.empty()) figures["median_turns_p99_us"] = tails[tails.size() / 2];
+  return figures;
+}
+
 Figures Workload::measure_to_the_end(const std::function<void()>& meanwhile) {
   auto [meter, report] = watch(meanwhile);
   report.latency += drain().latency;
@@ -67,6 +94,11 @@ Figures Workload::measure_to_the_end(const std::function<void()>& meanwhile) {
 
 std::pair<Meter, larkspur::Report> Workload::watch(const std::function<void()>& meanwhile) {
   Meter meter(rig_);
+  const larkspur::Report report = watch(meter, meanwhile);
+  return {meter, report};
+}
+
+larkspur::Report Workload::watch(Meter& meter, const std::function<void()>& meanwhile) {
   ask_for_reports();
   meanwhile();
   meter.stop();
@@ -77,7 +109,7 @@ std::pair<Meter, larkspur::Report> Workload::watch(const std::function<void()>& 
     report += await_requests(1);
     meter.stop();
   }
-  return {meter, report};
+  return report;
 }
 
 void Workload::finish() {

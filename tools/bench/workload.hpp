@@ -31,6 +31,8 @@ class Workload {
   // the place of a pause.
   Figures measure(Seconds time);
   Figures measure(const std::function<void()>& meanwhile);
+  // The same in so many parts, with the load stopped while other paths have their turns (turns.hpp).
+  Figures measure_in_turns(Seconds time, int turns);
   // Measures the next stretch and stops the load. Requests that are answered later count in the latencies.
   Figures measure_to_the_end(const std::function<void()>& meanwhile);
   // Drains, then ends every client.
@@ -40,6 +42,7 @@ class Workload {
 
  private:
   std::pair<Meter, larkspur::Report> watch(const std::function<void()>& meanwhile);
+  larkspur::Report watch(Meter& meter, const std::function<void()>& meanwhile);
   void ask_for_reports();
   larkspur::Report read_reports();
 
@@ -47,6 +50,7 @@ class Workload {
   Processes servers_;
   Processes clients_;
   Sharing sharing_;
+  larkspur::Load load_;
   uint64_t verified_bytes_ = 0;
 };
 

@@ -119,6 +119,12 @@ const Command command([](CLI::App& nearwire) {
                    "The warm-up also lasts until so many requests are answered");
   bench.add_option("--settle", settings.settle, "Seconds at each load before measuring")
       ->check(CLI::Range(0.0, 3600.0));
+  bench
+      .add_option("--turns", settings.turns,
+                  "Keep every path's lab up, and split each measurement into this many parts that the paths "
+                  "take in turn. "
+                  "That cancels the machine's drift, to show differences of a percent")
+      ->check(CLI::Range(0, 10'000));
   bench.add_option("--cpus", settings.cpus, "CPUs to choose from, such as 8-15");
   bench.add_option("--rounds", settings.rounds, "Runs on each path, in shuffled order")
       ->check(CLI::Range(1, 1000));
