@@ -30,8 +30,9 @@ uint64_t word_at(pid_t thread, uint64_t address) {
 
 // A stub has `lea SYSCALL(%rip), %rcx`, and then jumps to the entry.
 bool enters_at(pid_t thread, uint64_t address) {
+  const uint64_t jump = word_at(thread, address + 7);
   return (word_at(thread, address) & 0xffffff) == 0x0d8d48 &&
-         (word_at(thread, address + 7) & 0xffff) == 0x25ff;
+         ((jump & 0xffff) == 0x25ff || (jump & 0xff00000000ff) == 0xcc00000000e9);
 }
 
 // Both of a stub's own `syscall` instructions lie beside such a pair.

@@ -66,11 +66,11 @@
   add nearwire_descriptor_table + TABLE_WORDS(%rip), \register
 .endm
 
-.macro check_word otherwise
-  check_bounds \otherwise
-  find_word %r11, %r11d
-  cmpb $0, (%r11)
-  je \otherwise
+// Goes to `otherwise` unless all of rdi lies within the table, so that it can serve as an index. The kernel
+// ignores its upper half, which a program need not clear.
+.macro check_index otherwise
+  cmp nearwire_descriptor_table + TABLE_SIZE(%rip), %rdi
+  jae \otherwise
 .endm
 
 .macro build_frame
@@ -78,10 +78,9 @@
   .cfi_def_cfa_offset FRAME_SIZE
   save rcx, FRAME_CALL_SITE
   unwind_through_frame
-  save rax, FRAME_RAX
 .endm
 
-// Writes the note and builds the Frame, with the thread in r11. A thread that has a note already is in a handler
+// Writes the note and builds the Frame, all but its rax, with the thread in r11. A thread that has a note already is in a handler
 // for a fault inside the guest, or is one whose start was not seen.
 .macro begin_call descriptor, use=0
   load_thread %r11
@@ -92,17 +91,6 @@
   .endif
   movl \descriptor, THREAD_NOTE(%r11)
   build_frame
-.endm
-
-// Goes to `otherwise`, with the word less one in rcx, unless the socket may make one more direct call.
-.macro check_direct otherwise, slowly
-  find_word %rcx, %ecx
-  mov (%rcx), %rcx
-  sub $PATH_DIRECT, %rcx
-  test $PATH_BITS, %cl
-  jnz \otherwise
-  subl $1, (%rcx)
-  js \slowly
 .endm
 
 // The `syscall` of a direct path, unless there is a notice from the agent or a reason in the thread's record. The
@@ -145,33 +133,61 @@
   jmp .Lcall
 .endm
 
-// Where a descriptor's word is not "direct". An empty word leads to `not_ours`.
-.macro try_short_path name, not_ours
-  add $PATH_DIRECT, %rcx
-  jz \not_ours
-  call_with \name
+// The start of an entry for reads or writes. Only a call that may take the direct path gets to its end.
+.macro begin_transfer name, use
+function \name
+  check_index .Lwide_\name
+.Lindexed_\name:
+  begin_call %edi, \use
+  mov nearwire_descriptor_table + TABLE_WORDS(%rip), %rcx
+  mov (%rcx, %rdi, 8), %rcx
+.Lsort_\name:
+  test $WORD_UNCOUNTED, %cl
+  jz .Lcounted_\name
+.Ldirect_\name:
 .endm
 
-.macro read_path not_ours
-  begin_call %edi, USE_READS
-  check_direct 1f, .Lslow
+// That entry's other cases. A descriptor that is past the table goes to `beyond`, and one with an empty word to
+// `not_ours`.
+.macro end_transfer name, use, beyond, short_path, not_ours
+.Lcounted_\name:
+  save rax, FRAME_RAX
+  sub $PATH_DIRECT, %rcx
+  test $PATH_BITS, %cl
+  jnz 1f
+  subl $1, (%rcx)
+  jns .Ldirect_\name
+  jmp .Lslow
+1:
+  add $PATH_DIRECT, %rcx
+  jz \not_ours
+  call_with \short_path
+  unwind_without_frame
+.Lwide_\name:
+  check_bounds \beyond
+  begin_call %edi, \use
+  find_word %rcx, %ecx
+  mov (%rcx), %rcx
+  jmp .Lsort_\name
+  unwind_without_frame
+.endm
+
+.macro read_entry name, beyond, not_ours
+  begin_transfer \name, USE_READS
   direct_syscall
   test %rax, %rax
   js .Ldirect_error
   load_thread %r11
   finish_call
-1:
-  try_short_path nearwire_try_short_read, \not_ours
-  unwind_without_frame
+  end_transfer \name, USE_READS, \beyond, nearwire_try_short_read, \not_ours
 .endm
 
 // A long write takes the slow path, where it can move up to a ring on its way. For writev and sendmsg, rdx is a
 // count or flags, and as a rule small.
-.macro write_path not_ours
-  begin_call %edi, USE_WRITES
-  check_direct 1f, .Lslow
+.macro write_entry name, beyond, not_ours
+  begin_transfer \name, USE_WRITES
   cmp $LONG_WRITE, %rdx
-  jae .Lslow
+  jae .Ldetour
   direct_syscall
   test %rax, %rax
   js .Ldirect_error
@@ -180,11 +196,20 @@
   jrcxz 2f
   add %rax, (%rcx)
   finish_call
-1:
-  try_short_path SHORT_WRITE, \not_ours
 2:
   jmp .Lafter_direct_transfer
-  unwind_without_frame
+  end_transfer \name, USE_WRITES, \beyond, SHORT_WRITE, \not_ours
+.endm
+
+// read and write are mostly made on files, so they look at the word before they write the note. The calls that
+// only sockets take do not.
+.macro file_entry name, for_sockets
+function \name
+  check_index .Lwide_\for_sockets
+  mov nearwire_descriptor_table + TABLE_WORDS(%rip), %r11
+  cmpb $0, (%r11, %rdi, 8)
+  jne .Lindexed_\for_sockets
+  jmp nearwire_enter_may_block
 .endm
 
   .section .text.hot, "ax", @progbits
@@ -228,36 +253,22 @@ symbol nearwire_enter_pass
   je nearwire_enter_slow  // the table does not describe a vfork child's descriptors
 .Lflush:
   begin_call $NOTE_NO_DESCRIPTOR
-  jmp .Lflush_and_restart
+  jmp .Lrestart
   unwind_without_frame
 
-// read and write are mostly made on files, so they look at the word before they write the note. The calls that
-// only sockets take do not.
-function nearwire_enter_read
-  check_word nearwire_enter_may_block
-symbol nearwire_enter_receive
-  check_bounds nearwire_enter_may_block
-  read_path .Lnot_ours
-
-function nearwire_enter_write
-  check_word nearwire_enter_may_block
-symbol nearwire_enter_send
-  check_bounds nearwire_enter_may_block
-  write_path .Lnot_ours
-
+  file_entry nearwire_enter_read, nearwire_enter_receive
+  read_entry nearwire_enter_receive, nearwire_enter_may_block, .Lnot_ours
+  file_entry nearwire_enter_write, nearwire_enter_send
+  write_entry nearwire_enter_send, nearwire_enter_may_block, .Lnot_ours
 // On other sockets, these two may carry descriptors.
-function nearwire_enter_receive_message
-  check_bounds nearwire_enter_slow
-  read_path .Lslow
-
-function nearwire_enter_send_message
-  check_bounds nearwire_enter_slow
-  write_path .Lslow
+  read_entry nearwire_enter_receive_message, nearwire_enter_slow, .Lslow
+  write_entry nearwire_enter_send_message, nearwire_enter_slow, .Lslow
 
 // A set whose word is empty may take the direct path as well.
 function nearwire_enter_wait
   check_bounds nearwire_enter_may_block
   begin_call %edi, USE_WAITS
+  save rax, FRAME_RAX
   find_word %rcx, %ecx
   testb $PATH_BITS - PATH_DIRECT, (%rcx)
   jnz 2f
@@ -299,17 +310,22 @@ function nearwire_enter_after_child
 2:
   movl $NOTE_NO_DESCRIPTOR, THREAD_NOTE(%r11)
   build_frame
+  save rax, FRAME_RAX
   call_with nearwire_after_child
   unwind_without_frame
 
 function nearwire_enter_on_descriptor
-  check_word nearwire_enter_may_block
+  check_bounds nearwire_enter_may_block
+  find_word %r11, %r11d
+  cmpb $0, (%r11)
+  je nearwire_enter_may_block
 symbol nearwire_enter_slow
   cmpb $0, nearwire_stands_aside(%rip)
   jne .Lpass
   begin_call $NOTE_NO_DESCRIPTOR
+  save rax, FRAME_RAX
 
-// From here on there is a Frame, and the thread is in r11.
+// From here on there is a whole Frame, and the thread is in r11.
 .Lslow:
   lea nearwire_handle(%rip), %rax
 
@@ -343,7 +359,7 @@ symbol nearwire_enter_slow
   cmp $OUTCOME_PASS, %rax
   je .Lpass_with_frame
   cmp $OUTCOME_RESTART, %rax
-  je .Lrestart
+  je .Lflush_and_restart
   load rcx, FRAME_SPARE  // OUTCOME_ELSEWHERE
   jmp .Lleave
 
@@ -365,11 +381,14 @@ symbol nearwire_enter_slow
   save rax, FRAME_SPARE
   call_with nearwire_after_direct_transfer
 
+// These two come with the call's number still in rax.
 .Ldetour:
+  save rax, FRAME_RAX
   cmpb $0, THREAD_OWES_WAKES(%r11)
   je .Lslow
   jmp .Lflush_and_restart
 .Lrestart:
+  save rax, FRAME_RAX
   load_thread %r11
 .Lflush_and_restart:
   call_with nearwire_restart
@@ -380,6 +399,7 @@ symbol nearwire_enter_slow
 .Ldeliver:
   movl $NOTE_NO_DESCRIPTOR, THREAD_NOTE(%r11)
   build_frame
+  save rax, FRAME_RAX
   for_arguments save
   mov %r11, %rdi
   call nearwire_begin_delivery

@@ -42,7 +42,7 @@ static_assert(guest::Note::kNone == NOTE_NONE && guest::Note::kNoDescriptor == N
 static_assert(offsetof(guest::DescriptorTable, words) == TABLE_WORDS &&
               offsetof(guest::DescriptorTable, size) == TABLE_SIZE &&
               guest::Path::kDirect == guest::Path{PATH_DIRECT} && guest::Word::kPathBits == PATH_BITS &&
-              offsetof(guest::File, direct_calls_left) == 0 &&
+              guest::Word::kUncounted == WORD_UNCOUNTED && offsetof(guest::File, direct_calls_left) == 0 &&
               offsetof(wire::Mailbox, notices) == MAILBOX_NOTICES);
 static_assert(guest::kRestart == OUTCOME_RESTART && guest::kPass == OUTCOME_PASS &&
               kElsewhere == OUTCOME_ELSEWHERE && guest::kSlowPath == OUTCOME_SLOW_PATH);

@@ -24,6 +24,7 @@
 #define LONG_WRITE 0x40000
 #define PATH_DIRECT 1
 #define PATH_BITS 7
+#define WORD_UNCOUNTED 8
 #define MAILBOX_NOTICES 4
 
 #define FRAME_RAX 0

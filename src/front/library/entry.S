@@ -1,6 +1,6 @@
 // The library keeps a pointer to each thread's record in the thread's own storage.
 .macro load_thread register
-  mov nearwire_thread@gottpoff(%rip), \register
+  mov nearwire_thread_offset(%rip), \register
   mov %fs:(\register), \register
 .endm
 

@@ -28,6 +28,8 @@ constinit Thread stranger{};
 
 extern "C" {
 [[gnu::tls_model("initial-exec")]] constinit thread_local Thread* nearwire_thread = &stranger;
+// From the thread pointer to that. The linker's own copy lies on a page that the entry has no other use for.
+[[gnu::visibility("hidden")]] long nearwire_thread_offset;
 }
 
 namespace {
@@ -97,6 +99,7 @@ void move_interrupted_contexts() {
 bool redirect_everything() {
   const uint64_t mask = guest::set_signal_mask(~(guest::signal_bit(SIGSEGV) | guest::signal_bit(SIGBUS)));
   routes_programs = false;
+  nearwire_thread_offset = guest::word(&nearwire_thread) - guest::word(__builtin_thread_pointer());
   start_catching_calls();
   bool all = true;
   on_big_stack([&all] {
@@ -206,10 +209,9 @@ void become(Thread& thread) {
 
 // Only storage that libc has laid out holds this library's variable, with its first value.
 bool can_follow_thread(long storage) {
-  const long offset = guest::word(&nearwire_thread) - guest::word(__builtin_thread_pointer());
   const Thread* found = nullptr;
   return storage != 0 &&
-         guest::copy_from_outside(static_cast<void*>(&found), guest::pointer<void>(storage + offset),
+         guest::copy_from_outside(static_cast<void*>(&found), guest::pointer<void>(storage + nearwire_thread_offset),
                                   sizeof(void*)) &&
          found == &stranger;
 }

@@ -120,7 +120,7 @@ extern "C" void* nearwire_on_trigger(Trigger& trigger, const long* arguments) {
 
 asm(R"(
 .macro export_trigger name
-  .pushsection .text
+  .pushsection .text.hot.triggers, "ax", @progbits
   .globl \name
   .type \name, @function
 \name:

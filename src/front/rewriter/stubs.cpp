@@ -214,7 +214,13 @@ bool assemble(Stub& stub, const Stub* place, const Arena& arena, Code code, cons
           .key = has_key ? ~reinterpret_cast<uint64_t>(place) : 0};
   const auto go_to = [&](Assembler& assembler, Entry entry) {
     assembler.relative({0x48, 0x8d, 0x0d}, stub.call);
-    assembler.relative({0xff, 0x25}, &arena.entries[static_cast<size_t>(entry)]);
+    const auto& address = arena.entries[static_cast<size_t>(entry)];
+    if (const auto* target = reinterpret_cast<const void*>(address); is_near(target, place->code)) {
+      assembler.relative({0xe9}, target);
+      assembler.bytes({kTrap});
+    } else {
+      assembler.relative({0xff, 0x25}, &address);
+    }
   };
   Assembler body(stub.code + start, place->code + start);
   if (has_key) {

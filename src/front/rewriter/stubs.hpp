@@ -7,13 +7,13 @@
 //           je   resume
 //           ...                       what came before the `syscall`
 //   enter:  lea  SYSCALL(%rip), %rcx
-//           jmp  *entry(%rip)         see entry.inc
+//           jmp  ENTRY                see entry.inc. Through a table, if it is out of reach
 //   call:   syscall                   only if it had to move too, for lack of room
 //           ...                       then what came after it
 //           jmp  back
 //   watch:  syscall                   for a call that makes a child
 //           lea  SYSCALL(%rip), %rcx
-//           jmp  *after_child(%rip)
+//           jmp  AFTER_CHILD
 //
 // Nearly always the `syscall` itself stays. A call that is not the guest's business is then made there, where
 // debuggers and profilers expect to find it.

@@ -78,6 +78,7 @@ TurnsIfFree::~TurnsIfFree() {
 void hold_error(Socket& socket, int error) {
   socket.error.store(error);
   socket.direct_calls_left = 0;
+  count_direct_calls(socket.descriptor);
   post_news(socket, SocketNews::kUnsettled);
 }
 
@@ -136,7 +137,9 @@ void advance(Socket& socket, Event event) {
 
 void refresh_path(Socket& socket) {
   const Path path = socket.error.load() != 0 ? Path::kSlow : path_in(socket.state.load());
-  if (path != socket.path) set_path(socket, path);
+  // While its peer is on another host, nothing depends on how many calls it makes.
+  const bool is_uncounted = socket.is(State::kOffered) && socket.offering.token == 0;
+  if (std::exchange(socket.is_uncounted, is_uncounted) != is_uncounted || path != socket.path) set_path(socket, path);
 }
 
 void change_descriptor(Socket& socket, int descriptor) {

@@ -25,9 +25,14 @@ constexpr uint32_t kLeastWords = 512;  // one page
   return nullptr;
 }
 
+void count_direct_calls(int descriptor) {
+  if ((word_at(descriptor).value & Word::kUncounted) != 0)
+    nearwire_descriptor_table.words.load()[descriptor].fetch_and(~Word::kUncounted);
+}
+
 bool make_room_in_table(int descriptor) {
   DescriptorTable& table = nearwire_descriptor_table;
-  const uint32_t old_size = table.size.load();
+  const auto old_size = static_cast<uint32_t>(table.size.load());
   if (descriptor < 0 || descriptor >= kMaxDescriptors) return false;
   if (static_cast<uint32_t>(descriptor) < old_size) return true;
   const uint32_t size = std::max(std::bit_ceil(static_cast<uint32_t>(descriptor) + 1), kLeastWords);
@@ -53,6 +58,7 @@ void set_file_at(int descriptor, File* file) {
   if (file != nullptr) {
     const bool has_path = file->descriptor == descriptor && file->path != Path::kNotOurs;
     value = word(file) | static_cast<uintptr_t>(has_path ? file->path : Path::kSlow);
+    if (has_path && file->path == Path::kDirect && file->is_uncounted) value |= Word::kUncounted;
   }
   table.words.load()[descriptor].store(value);
 }

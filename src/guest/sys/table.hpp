@@ -25,7 +25,7 @@ enum class Path : uint8_t {
 struct Watch;
 
 // An open file description. All descriptors that dup has made from one another point to the same File.
-struct alignas(8) File {
+struct alignas(16) File {
   enum class Kind : uint8_t { kFree, kSocket, kEpoll, kPrivate };
 
   // A socket's direct path takes 1 from this for each call, with no atomic, and goes the slow path instead
@@ -33,6 +33,7 @@ struct alignas(8) File {
   int32_t direct_calls_left;
   Kind kind;
   Path path;  // of `descriptor`. Calls on its other descriptors take the slow path
+  bool is_uncounted;  // its direct calls take nothing from `direct_calls_left`, and so do not touch this object
   // Any one that names it, for the guest's own calls; -1 once it is closed. Changes only under every lock of
   // the file, and before that descriptor is closed.
   int descriptor;
@@ -44,17 +45,18 @@ struct alignas(8) File {
 
 struct Word {
   static constexpr uintptr_t kPathBits = 7;
+  static constexpr uintptr_t kUncounted = 8;  // with Path::kDirect, for File::is_uncounted
 
   uintptr_t value;
 
   [[nodiscard]] Path path() const { return static_cast<Path>(value & kPathBits); }
-  [[nodiscard]] File* file() const { return pointer<File>(static_cast<long>(value & ~kPathBits)); }
+  [[nodiscard]] File* file() const { return pointer<File>(static_cast<long>(value & ~(kPathBits | kUncounted))); }
 };
 
 // A reader must load `size` before `words`.
 struct DescriptorTable {
   Atomic<Atomic<uintptr_t>*> words;
-  Atomic<uint32_t> size;
+  Atomic<uint64_t> size;
 };
 
 extern "C" [[gnu::visibility("hidden")]] DescriptorTable nearwire_descriptor_table;
@@ -90,6 +92,9 @@ inline void (*after_last_user)(File&);
 inline void release(File& file) {
   if (file.users.fetch_sub(1) == 1) after_last_user(file);
 }
+
+// Makes the descriptor's direct calls count again until its word is next set, with no need for the lock.
+void count_direct_calls(int descriptor);
 
 // The rest need process_lock.
 
