@@ -4,6 +4,8 @@
 //
 //   count_instructions [trace]    with `trace`, also prints the address of every instruction
 //
+// If ECHO_PORT is in the environment, the bytes go to a server at that port and back.
+//
 // The guest does some things when they are due, and remembers for a while that a turn was late. So the kernel
 // is made to trap each reading of the time-stamp counter, and the program is shown one that hardly moves. It
 // runs on that counter until the guest has forgotten the real one, and only then is it stepped.
@@ -44,10 +46,11 @@ int must(long result, const char* what) {
   asm volatile("" : : "D"(name) : "memory");
 }
 
-int connect_to(int listener) {
+int connect_to(int listener, const char* other_port = nullptr) {
   sockaddr_in address{};
   socklen_t size = sizeof address;
   must(getsockname(listener, reinterpret_cast<sockaddr*>(&address), &size), "getsockname");
+  if (other_port != nullptr) address.sin_port = htons(std::stoi(other_port));
   const int made = must(socket(AF_INET, SOCK_STREAM, 0), "socket");
   const int on = 1;
   must(setsockopt(made, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on), "setsockopt");
@@ -55,11 +58,14 @@ int connect_to(int listener) {
   return made;
 }
 
+int watch(int epoll, int socket) {
+  epoll_event event{EPOLLIN, {.fd = socket}};
+  must(epoll_ctl(epoll, EPOLL_CTL_ADD, socket, &event), "epoll_ctl");
+  return socket;
+}
+
 int accept_into(int epoll, int listener) {
-  const int accepted = must(accept(listener, nullptr, nullptr), "accept");
-  epoll_event event{EPOLLIN, {.fd = accepted}};
-  must(epoll_ctl(epoll, EPOLL_CTL_ADD, accepted, &event), "epoll_ctl");
-  return accepted;
+  return watch(epoll, must(accept(listener, nullptr, nullptr), "accept"));
 }
 
 void exchange(int from, int epoll, int to) {
@@ -114,8 +120,9 @@ uint32_t tcp_segments(int socket) {
     const int accepted = accept_into(epoll, listener);
     warm_up(accepted, accepted);
   }
-  const int from = connect_to(listener);
-  const int to = accept_into(epoll, listener);
+  const char* echo_port = getenv("ECHO_PORT");
+  const int from = connect_to(listener, echo_port);
+  const int to = echo_port != nullptr ? watch(epoll, from) : accept_into(epoll, listener);
   warm_up(from, to);
   must(ptrace(PTRACE_TRACEME), "ptrace");
   must(prctl(PR_SET_TSC, PR_TSC_SIGSEGV), "prctl");

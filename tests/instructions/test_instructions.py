@@ -21,10 +21,13 @@ UNRELATED = {"other_read": 20, "futex": 16}
     [
         pytest.param({"NEARWIRE_EAGER": "1"}, 0, {"send": 298, "recv": 267, "epoll_wait": 550}, id="rings"),
         pytest.param({}, 1, {"send": 50, "recv": 50, "epoll_wait": 50}, id="direct"),
+        pytest.param({"ECHO_PORT": "7000"}, 1, {"send": 42, "recv": 36, "epoll_wait": 46}, id="offered"),
     ],
 )
 def test_a_call_stays_short(make_lab, env, system_calls, most_added):
     lab = make_lab(1, 1)
+    if "ECHO_PORT" in env:
+        lab.serve("vm0", 7000, "socat", "TCP-LISTEN:7000,fork,nodelay", "PIPE", plain=True)
     plain, ours = costs(lab, plain=True), costs(lab, env=env)
     added = {name: ours[name][0] - plain[name][0] for name in ours}
     print(added)

@@ -1,6 +1,7 @@
 #include "guest/socket/offers.hpp"
 
 #include <fcntl.h>
+#include <linux/tcp.h>
 
 #include <algorithm>
 #include <bit>
@@ -461,7 +462,13 @@ void judge_offer(Socket& socket) {
   const Offering& offering = socket.offering;
   if (offering.cost == 0 && offering.cookie == 0)
     return levels().note_unoffered(offering.service, offering.traffic, rough_now());
-  if (offering.cost == 0 || offering.traffic >= Levels::points_to_offer(Levels::kHighest, false)) return;
+  if (offering.cost == 0) return;
+  // The calls that it made while the offer stood were not counted.
+  tcp_info kernels{};
+  get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, kernels);
+  const uint64_t segments = uint64_t{kernels.tcpi_data_segs_in} + kernels.tcpi_data_segs_out;
+  if (std::max<uint64_t>(offering.traffic, segments) >= Levels::points_to_offer(Levels::kHighest, false))
+    return;
   levels().note_loss(offering.service, offering.level);
   if (eager && !every_call_waits) eager_losses.add();
 }

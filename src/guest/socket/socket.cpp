@@ -137,9 +137,10 @@ void advance(Socket& socket, Event event) {
 
 void refresh_path(Socket& socket) {
   const Path path = socket.error.load() != 0 ? Path::kSlow : path_in(socket.state.load());
-  // While its peer is on another host, nothing depends on how many calls it makes.
-  const bool is_uncounted = socket.is(State::kOffered) && socket.offering.token == 0;
-  if (std::exchange(socket.is_uncounted, is_uncounted) != is_uncounted || path != socket.path) set_path(socket, path);
+  // While an offer stands, nothing depends on how many calls the socket makes.
+  const bool is_uncounted = socket.is(State::kOffered) && (!eager || socket.offering.was_awaited);
+  if (std::exchange(socket.is_uncounted, is_uncounted) != is_uncounted || path != socket.path)
+    set_path(socket, path);
 }
 
 void change_descriptor(Socket& socket, int descriptor) {

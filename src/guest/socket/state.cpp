@@ -5,10 +5,10 @@
 //   State         Path    Meaning
 //   kClosed       -       The object is free, or its last descriptor has been closed.
 //   kFresh        direct  On TCP. Some calls are counted, and enough of them lead to an offer (offers.hpp).
-//   kOffered      direct  On TCP. The agent has the offer, and keeps it for as long as the peer is elsewhere.
-//   kPinned       direct  On TCP for good. `Socket::barrier` says why.
-//   kListening    direct  A listener, which carries no bytes.
-//   kRing         ring    It has a slot. Each direction alternates between its ring and TCP by itself
+//   kOffered      direct  On TCP, with no call counted. The offer stands for as long as the peer is
+//   elsewhere. kPinned       direct  On TCP for good. `Socket::barrier` says why. kListening    direct  A
+//   listener, which carries no bytes. kRing         ring    It has a slot. Each direction alternates between
+//   its ring and TCP by itself
 //                         (protocol/channel/writer.hpp), and `shutdown` may have sealed one of the rings.
 //   kInherited    slow    In a forked child, which has not used it. The parent goes on using the rings.
 //   kDraining     slow    Both rings are sealed. It keeps the slot until it has read its ring, in place, and
