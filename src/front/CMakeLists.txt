@@ -34,9 +34,10 @@ target_link_options(nearwire-loader PRIVATE -static-pie)
 set_target_properties(nearwire-loader PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}
                       LINKER_LANGUAGE C)
 
-# Sorting puts the small variables on the same few pages, which are all that a forked child has to copy.
 foreach(way_in nearwire_preload nearwire-loader)
   target_link_libraries(${way_in} PRIVATE nearwire_front nearwire_front_common nearwire_guest gcc)
-  target_link_options(${way_in} PRIVATE -nostdlib LINKER:--gc-sections,--sort-section=alignment)
+  target_link_options(${way_in} PRIVATE -nostdlib LINKER:--gc-sections,--sort-section=alignment
+                      LINKER:-T,${CMAKE_CURRENT_SOURCE_DIR}/layout.ld)
+  set_target_properties(${way_in} PROPERTIES LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/layout.ld)
   install(TARGETS ${way_in} DESTINATION lib/nearwire)
 endforeach()
