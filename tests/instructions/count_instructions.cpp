@@ -4,7 +4,8 @@
 //
 //   count_instructions [trace]    with `trace`, also prints the address of every instruction
 //
-// If ECHO_PORT is in the environment, the bytes go to a server at that port and back.
+// If ECHO_PORT is in the environment, the bytes go to a server at that port and back, and the warm-up lasts
+// until the standard input ends.
 //
 // The guest does some things when they are due, and remembers for a while that a turn was late. So the kernel
 // is made to trap each reading of the time-stamp counter, and the program is shown one that hardly moves. It
@@ -14,6 +15,7 @@
 #include <linux/futex.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
@@ -123,7 +125,10 @@ uint32_t tcp_segments(int socket) {
   const char* echo_port = getenv("ECHO_PORT");
   const int from = connect_to(listener, echo_port);
   const int to = echo_port != nullptr ? watch(epoll, from) : accept_into(epoll, listener);
-  warm_up(from, to);
+  pollfd input{STDIN_FILENO, POLLIN, 0};
+  do {
+    warm_up(from, to);
+  } while (echo_port != nullptr && poll(&input, 1, 0) == 0);
   must(ptrace(PTRACE_TRACEME), "ptrace");
   must(prctl(PR_SET_TSC, PR_TSC_SIGSEGV), "prctl");
   for (int round = 0; round < 100; ++round) exchange(from, epoll, to);

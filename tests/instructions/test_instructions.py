@@ -3,12 +3,18 @@
 Each limit lies just above the present count, so that no call grows unnoticed.
 """
 
+import json
+import subprocess
+
 import pytest
-from harness import TEST_BIN
+from harness import TEST_BIN, wait_until
 
 
-def costs(lab, **options):
-    lines = lab.run("vm0", TEST_BIN / "count_instructions", **options).stdout.splitlines()
+def costs(lab, has_offer=False, **options):
+    program = lab.start("vm0", TEST_BIN / "count_instructions", stdin=subprocess.PIPE, **options)
+    if has_offer:
+        wait_until(lambda: json.loads(lab.cli("status", "--json").stdout)["hosts"][0]["offers"], "the offer")
+    lines = program.finish().splitlines()
     return {name: (int(instructions), int(calls)) for name, instructions, calls in map(str.split, lines)}
 
 
@@ -28,7 +34,7 @@ def test_a_call_stays_short(make_lab, env, system_calls, most_added):
     lab = make_lab(1, 1)
     if "ECHO_PORT" in env:
         lab.serve("vm0", 7000, "socat", "TCP-LISTEN:7000,fork,nodelay", "PIPE", plain=True)
-    plain, ours = costs(lab, plain=True), costs(lab, env=env)
+    plain, ours = costs(lab, plain=True), costs(lab, "ECHO_PORT" in env, env=env)
     added = {name: ours[name][0] - plain[name][0] for name in ours}
     print(added)
     assert [ours[name][1] for name in most_added] == [system_calls] * len(most_added)

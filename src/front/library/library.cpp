@@ -211,8 +211,8 @@ void become(Thread& thread) {
 bool can_follow_thread(long storage) {
   const Thread* found = nullptr;
   return storage != 0 &&
-         guest::copy_from_outside(static_cast<void*>(&found), guest::pointer<void>(storage + nearwire_thread_offset),
-                                  sizeof(void*)) &&
+         guest::copy_from_outside(static_cast<void*>(&found),
+                                  guest::pointer<void>(storage + nearwire_thread_offset), sizeof(void*)) &&
          found == &stranger;
 }
 

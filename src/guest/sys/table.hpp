@@ -32,8 +32,9 @@ struct alignas(16) File {
   // when the result is negative. It must stay the first field.
   int32_t direct_calls_left;
   Kind kind;
-  Path path;  // of `descriptor`. Calls on its other descriptors take the slow path
-  bool is_uncounted;  // its direct calls take nothing from `direct_calls_left`, and so do not touch this object
+  Path path;          // of `descriptor`. Calls on its other descriptors take the slow path
+  bool is_uncounted;  // its direct calls take nothing from `direct_calls_left`, and so do not touch this
+                      // object
   // Any one that names it, for the guest's own calls; -1 once it is closed. Changes only under every lock of
   // the file, and before that descriptor is closed.
   int descriptor;
@@ -50,7 +51,9 @@ struct Word {
   uintptr_t value;
 
   [[nodiscard]] Path path() const { return static_cast<Path>(value & kPathBits); }
-  [[nodiscard]] File* file() const { return pointer<File>(static_cast<long>(value & ~(kPathBits | kUncounted))); }
+  [[nodiscard]] File* file() const {
+    return pointer<File>(static_cast<long>(value & ~(kPathBits | kUncounted)));
+  }
 };
 
 // A reader must load `size` before `words`.
