@@ -48,6 +48,20 @@ TEST(SpinAccount, SleepsThroughSteadyGapsThatAreLongerThanASleep) {
   EXPECT_GT(waiter.slept, kWaits * 99 / 100);
 }
 
+// The gap is the same, and is how long the peer takes over the batch.
+TEST(SpinAccount, SpinsThroughALongGapOnlyAfterALargeBatch) {
+  const auto sleeps_with_batches_of = [](int events) {
+    Waiter waiter;
+    for (int waits = 0; waits < kWaits; ++waits) {
+      waiter.account.count_events(events);
+      waiter.wait(5 * kSleep, false);
+    }
+    return waiter.slept;
+  };
+  EXPECT_GT(sleeps_with_batches_of(2), kWaits * 98 / 100);
+  EXPECT_LT(sleeps_with_batches_of(50), kWaits * 2 / 100);
+}
+
 TEST(SpinAccount, SpinsThroughShortGapsThoughSomeAreLong) {
   Waiter waiter;
   for (int waits = 0; waits < kWaits; ++waits) waiter.wait(waits % 100 == 0 ? 1'000'000 : 500, true);

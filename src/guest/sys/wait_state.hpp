@@ -3,20 +3,26 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <utility>
 
 namespace nearwire::guest {
 
 // The rule for spinning: a thread spins only with CPU time that spinning has saved.
 //
-// A spin that ends in news has saved a sleep and its wake-up, and earns their cost as credit. Every spin pays
-// for the time that it took. Each wait also earns a small allowance, so that a thread tries again now and
-// then. So a thread never uses more CPU than one that always sleeps, but for that allowance. All times are in
-// nanoseconds. The measurements are in journal/one-rule-for-waiting.md.
+// A spin that ends in news has saved a sleep and its wake-up, and earns their cost as credit. It also earns a
+// little for each event that the thread has handled since it last had to wait, because two busy loops that
+// sleep fall into taking turns with whole batches, and each then waits for as long as the other works. Every
+// spin pays for the time that it took. Each wait also earns a small allowance, so that a thread tries again
+// now and then. So a thread never uses more CPU than one that always sleeps, but for those two small amounts.
+// All times are in nanoseconds. The measurements are in journal/one-rule-for-waiting.md and
+// journal/busy-loops-in-step.md.
 class SpinAccount {
  public:
   // The least CPU time that a sleep and its wake-up were measured to take, both sides counted.
   static constexpr int32_t kSleepCost = 5'000;
   static constexpr int32_t kAllowance = kSleepCost / 40;
+  // About a tenth of what a request and its reply cost a server on TCP.
+  static constexpr int32_t kForAnEvent = 500;
   // Long enough for the answer of a peer that has to be woken first.
   static constexpr int32_t kLongestSpin = 12 * kSleepCost;
   static constexpr int32_t kMostCredit = 8 * kLongestSpin;
@@ -29,11 +35,17 @@ class SpinAccount {
 
   // Once for each wait that found nothing at first, whether or not it spun.
   void settle(int32_t spun, bool saved_a_sleep) {
-    credit_ = std::clamp(credit_ + kAllowance - spun + (saved_a_sleep ? kSleepCost : 0), 0, kMostCredit);
+    const uint32_t events = std::min<uint32_t>(std::exchange(events_, 0), kLongestSpin / kForAnEvent);
+    const int32_t earned = saved_a_sleep ? kSleepCost + static_cast<int32_t>(events) * kForAnEvent : 0;
+    credit_ = std::clamp(credit_ + kAllowance - spun + earned, 0, kMostCredit);
   }
+
+  // For each wait that reports some.
+  void count_events(long count) { events_ += count; }
 
  private:
   int32_t credit_ = 0;
+  uint32_t events_ = 0;  // since the last `settle`
 };
 
 // The same rule for yielding. A yield that ends in news has saved a sleep and its wake-up. One that does not

@@ -48,6 +48,8 @@ class Wait {
       if (deadline_.is_immediate() && !may_have_more && !has_reportable(set_)) break;
     }
     if (set_.sleepers > 0) hand_over(set_);
+    // The spinner has settled by now, so these count towards the next spin.
+    if (result > 0) thread_.waits.spin.count_events(result);
     if (set_.scanned_count > 0) begin_turn(thread_, entered_at, oldest_at_, set_.scanned_at);
     return result;
   }
@@ -188,6 +190,7 @@ void leave_short_path(const Call& call, Thread& thread) {
     if (count > 0 && set.sleepers > 0 && set.first_ready != nullptr) wake_a_sleeper(set);
   }
   if (count == 0) return wait_with_kernel(call, thread, Deadline(timeout), 0);
+  thread.waits.spin.count_events(count);
   begin_turn(thread, now, now, now);
   return count;
 }
