@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <charconv>
 #include <string_view>
 
 #include "front/common/system.hpp"
@@ -52,6 +53,25 @@ bool ElfFile::has_section(std::initializer_list<std::string_view> choices) const
 
 bool ElfFile::is_go() const {
   return has_section({".go.buildinfo", ".gopclntab"});
+}
+
+int ElfFile::go_release() const {
+  constexpr std::string_view kMagic = "\xff Go buildinf:";
+  constexpr std::string_view kPrefix = "go1.";
+  constexpr size_t kVersionAt = 33;
+  Elf64_Shdr section = {};
+  for (size_t index = 0; read_section(index, section); ++index) {
+    char start[64];
+    if ((section.sh_flags & SHF_WRITE) == 0 || !read(start, sizeof(start), section.sh_offset) ||
+        !std::string_view(start, sizeof(start)).starts_with(kMagic))
+      continue;
+    const std::string_view version(start + kVersionAt, std::end(start));
+    int release = 0;
+    if (const size_t at = version.find(kPrefix); at != std::string_view::npos)
+      std::from_chars(version.data() + at + kPrefix.size(), std::end(start), release);
+    return release;
+  }
+  return 0;
 }
 
 bool ElfFile::is_nearwire() const {

@@ -40,6 +40,8 @@ class ElfFile {
   // Copies the path of its dynamic linker. False if it has none, or the path does not fit.
   bool read_interpreter(std::span<char> path) const;
   [[nodiscard]] bool is_go() const;
+  // The 19 of "go1.19.8", from a Go program's build information. 0 if that has none, as before Go 1.18.
+  [[nodiscard]] int go_release() const;
   // Whether it is libnearwire.so, whose own calls are never redirected.
   [[nodiscard]] bool is_nearwire() const;
   // The part of `mapped` that holds instructions. Some linkers put constants in the executable segment too.

@@ -4,6 +4,7 @@
 
 #include "front/entry/frame.hpp"
 #include "front/loader/held_wakes.hpp"
+#include "guest/link/spin.hpp"
 #include "guest/socket/short_path.hpp"
 
 namespace nearwire::front {
@@ -20,7 +21,12 @@ constexpr int64_t kShortNap = 20 * guest::kMicrosecond;
 // A program that has written nothing for this long is idle or computing, and gets its threads at once.
 constexpr int64_t kLately = 100 * guest::kMicrosecond;
 
+// From this release on, other threads skip their polls while one is under way, so a yield there would send
+// them all to sleep.
+constexpr int kFirstToPollAlone = 25;
+
 bool is_go_program;
+bool yields_in_polls;
 HeldWakes wakes;
 alignas(64) guest::Atomic<int64_t> wrote_at;  // to a ring, give or take a quarter of kLately
 
@@ -31,6 +37,26 @@ std::optional<long> take_nap(const guest::Call& call) {
   long result = 0;
   wakes.watch_during([&] { result = guest::make(call); });
   return result;
+}
+
+// Go's libraries give a program epoll_wait, and only the runtime calls epoll_pwait with this array.
+bool is_runtimes_poll(const guest::Call& call) {
+  constexpr int kRuntimesArray = 128;
+  return call.number == SYS_epoll_pwait && static_cast<int>(call.arg[2]) == kRuntimesArray &&
+         call.arg[4] == 0;
+}
+
+// Whatever this misses, the runtime finds in the blocking poll that it makes before it goes idle.
+long poll_before_parking(const guest::Call& call, Thread& thread) {
+  guest::WaitState& state = thread.waits;
+  state.polls_loosely = true;
+  long count = guest::try_short_wait(call, thread);
+  if (count == 0 && yields_in_polls && state.yields.allows_yield() && guest::give_way()) {
+    count = guest::try_short_wait(call, thread);
+    state.yields.settle(count > 0);
+  }
+  state.polls_loosely = false;
+  return count;
 }
 
 }  // namespace
@@ -50,8 +76,9 @@ std::optional<long> take_scheduler_call(const guest::Call& call) {
   return {};
 }
 
-void follow_go_scheduler() {
+void follow_go_scheduler(int release) {
   is_go_program = true;
+  yields_in_polls = release < kFirstToPollAlone;
 }
 
 extern "C" long nearwire_watch_short_write(const guest::Call& call, Thread& thread) {
@@ -63,7 +90,11 @@ extern "C" long nearwire_watch_short_write(const guest::Call& call, Thread& thre
 }
 
 extern "C" long nearwire_watch_short_wait(const guest::Call& call, Thread& thread) {
-  if (is_go_program && static_cast<int>(call.arg[3]) != 0) wakes.release();
+  if (is_go_program && static_cast<int>(call.arg[3]) != 0) {
+    wakes.release();
+  } else if (is_go_program && is_runtimes_poll(call)) {
+    return poll_before_parking(call, thread);
+  }
   return guest::try_short_wait(call, thread);
 }
 

@@ -5,6 +5,10 @@
 // the wake-up is held, until a thread goes to sleep or the runtime's next short nap is over. Go's monitor
 // thread takes such naps, of 20 us and the timer's slack. Go counts the thread as running meanwhile, and
 // wakes no other in its place.
+//
+// A thread that has run out of work polls once without waiting, and then parks. That poll looks at the rings,
+// and asks the kernel only as often as a busy event loop does. If it finds nothing, the thread may yield and
+// look again. The measurements are in journal/go-below-its-peak.md.
 #pragma once
 
 #include <optional>
@@ -21,7 +25,7 @@ bool leads_to_scheduler_call(Code code);
 // For a call from one of those. Returns nothing if the call is still to be made.
 std::optional<long> take_scheduler_call(const guest::Call& call);
 
-// Once, in a Go program, before its code is redirected.
-void follow_go_scheduler();
+// Once, in a Go program, before its code is redirected. A wrong `release` costs only speed.
+void follow_go_scheduler(int release);
 
 }  // namespace nearwire::front

@@ -134,7 +134,7 @@ Loaded load(const char* path, const char* executed, FirstStack& stack) {
   Image image;
   Image interpreter;
   if ((stack.auxiliary(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0 || !keeps_security_label(executed)) return {};
-  if (program.is_go()) follow_go_scheduler();
+  if (program.is_go()) follow_go_scheduler(program.go_release());
   if (!load_image(program, image)) return {};
   if (dynamic && !load_interpreter(program, interpreter)) return {};
   if (!suit_stack_to(program, stack.arguments())) return {};

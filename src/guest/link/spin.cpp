@@ -17,7 +17,23 @@ constexpr int64_t kLostSlice = 1500 * kMicrosecond;
 // record.
 constinit Backoff lost_slices;
 
+// Returns false if nobody else ran.
+[[gnu::hot]] bool yield_core(int64_t now) {
+  sys(SYS_sched_yield);
+  const int64_t after = rough_now();
+  if (after - now < kEmptyYield) return false;
+  lost_slices.record(after - now < kLostSlice, after);
+  return true;
+}
+
 }  // namespace
+
+bool give_way() {
+  const int64_t now = rough_now();
+  if (!spinning_is_allowed || !lost_slices.allows(now)) return false;
+  yield_core(now);
+  return true;
+}
 
 [[gnu::hot]] void Spinner::begin() {
   WaitState& state = thread_.waits;
@@ -50,14 +66,7 @@ bool Spinner::spin() {
       (deadline_ != nullptr && deadline_->remaining() < kLostSlice)) {
     return settle(false), false;
   }
-  ++yields_;
-  sys(SYS_sched_yield);
-  const int64_t after = rough_now();
-  if (after - before < kEmptyYield) {
-    yields_ = kMostYields;
-  } else {
-    lost_slices.record(after - before < kLostSlice, after);
-  }
+  yields_ = yield_core(before) ? yields_ + 1 : kMostYields;
   return true;
 }
 

@@ -18,6 +18,9 @@ inline bool is_busy(const WaitState& state) {
   return state.last_sleep < to_ticks(500 * kMicrosecond);
 }
 
+// Yields the core once, outside a wait. False if yields are barred for now.
+bool give_way();
+
 // One wait's spin. It has saved a sleep if it goes out of scope before `again` has said no.
 class Spinner {
  public:

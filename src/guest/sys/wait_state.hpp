@@ -117,6 +117,7 @@ struct WaitState {
   SpinAccount spin;
   YieldAccount yields;
   bool has_woken_peer;  // since its last wait
+  bool polls_loosely;   // its epoll_wait with no timeout may leave the kernel's events until they are due
   uint64_t last_sleep;  // in ticks of the time-stamp counter
   HeldBells held;
   HomeState home;

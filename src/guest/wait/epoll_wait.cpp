@@ -185,8 +185,12 @@ void leave_short_path(const Call& call, Thread& thread) {
   {
     const Locked locked(set.lock);
     scan_doorbells(set, now);
-    if (set.first_ready != nullptr && timeout != 0 && !kernel_is_due(set, now))
-      count = report_ready_list(set, {pointer<epoll_event>(call.arg[1]), static_cast<uint32_t>(call.arg[2])});
+    if ((timeout != 0 || thread.waits.polls_loosely) && !kernel_is_due(set, now)) {
+      if (set.first_ready == nullptr && timeout == 0) return 0;
+      if (set.first_ready != nullptr)
+        count =
+            report_ready_list(set, {pointer<epoll_event>(call.arg[1]), static_cast<uint32_t>(call.arg[2])});
+    }
     if (count > 0 && set.sleepers > 0 && set.first_ready != nullptr) wake_a_sleeper(set);
   }
   if (count == 0) return wait_with_kernel(call, thread, Deadline(timeout), 0);
