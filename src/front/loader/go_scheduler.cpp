@@ -17,9 +17,11 @@ constexpr auto kBeforeFutex = "\x44\x8b\x4c\x24\x28\xb8\xca\0\0\0"sv;
 // mov %rsp, %rdi; mov $0, %esi; mov $SYS_nanosleep, %eax
 constexpr auto kBeforeNap = "\x48\x89\xe7\xbe\0\0\0\0\xb8\x23\0\0\0"sv;
 
+// The monitor thread's shortest nap. A thread that is about to steal a goroutine takes a shorter one.
 constexpr int64_t kShortNap = 20 * guest::kMicrosecond;
+constexpr int64_t kStretchedNap = 200 * guest::kMicrosecond;
 // A program that has written nothing for this long is idle or computing, and gets its threads at once.
-constexpr int64_t kLately = 100 * guest::kMicrosecond;
+constexpr int64_t kLately = guest::kMillisecond;
 
 // From this release on, other threads skip their polls while one is under way, so a yield there would send
 // them all to sleep.
@@ -30,13 +32,19 @@ bool yields_in_polls;
 HeldWakes wakes;
 alignas(64) guest::Atomic<int64_t> wrote_at;  // to a ring, give or take a quarter of kLately
 
+// The monitor takes processors from threads that are blocked in calls, and wakes other threads to use them.
+// A program that needs this would be slowed by longer naps.
+alignas(64) guest::Atomic<Thread*> monitor;
+guest::Atomic<int64_t> monitor_woke_one_at;
+
 std::optional<long> take_nap(const guest::Call& call) {
   const timespec& length = *guest::pointer<timespec>(call.arg[0]);
-  if (length.tv_sec != 0 || length.tv_nsec > kShortNap || guest::rough_now() - wrote_at.load() > kLately)
-    return {};
-  long result = 0;
-  wakes.watch_during([&] { result = guest::make(call); });
-  return result;
+  const int64_t now = guest::rough_now();
+  if (length.tv_sec != 0 || length.tv_nsec > kShortNap || now - wrote_at.load() > kLately) return {};
+  if (length.tv_nsec == kShortNap && monitor.load() == nullptr) monitor.store(&this_thread());
+  const bool stretches = now - monitor_woke_one_at.load() > kLately;
+  wakes.watch_during([&] { guest::nap(stretches ? kStretchedNap : length.tv_nsec); });
+  return 0;
 }
 
 // Go's libraries give a program epoll_wait, and only the runtime calls epoll_pwait with this array.
@@ -69,7 +77,11 @@ bool leads_to_scheduler_call(Code code) {
 std::optional<long> take_scheduler_call(const guest::Call& call) {
   if (call.number == SYS_nanosleep) return take_nap(call);
   if (call.arg[1] == FUTEX_WAKE_PRIVATE && call.arg[2] == 1) {
-    if (wakes.hold(call.arg[0])) return 1;
+    if (&this_thread() == monitor.load()) {
+      monitor_woke_one_at.store_release(guest::rough_now());
+    } else if (wakes.hold(call.arg[0])) {
+      return 1;
+    }
   } else {
     wakes.release();
   }

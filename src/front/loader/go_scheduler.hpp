@@ -2,9 +2,11 @@
 //
 // Go wakes a parked thread whenever a goroutine becomes ready and a processor is idle. That costs the waker
 // more than a request does on rings, and spreads a few connections over every core. So while rings are busy
-// the wake-up is held, until a thread goes to sleep or the runtime's next short nap is over. Go's monitor
-// thread takes such naps, of 20 us and the timer's slack. Go counts the thread as running meanwhile, and
-// wakes no other in its place.
+// the wake-up is held, until a thread goes to sleep or the runtime's next short nap is over. Go counts the
+// thread as running meanwhile, and wakes no other in its place.
+//
+// Go's monitor thread takes such naps, and so does a thread that waits to steal a goroutine. Each ends by
+// rousing a core, most often to find nothing to do. So while rings are busy they are stretched to 200 us.
 //
 // A thread that has run out of work polls once without waiting, and then parks. That poll looks at the rings,
 // and asks the kernel only as often as a busy event loop does. If it finds nothing, the thread may yield and
