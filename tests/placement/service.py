@@ -1,6 +1,6 @@
 """service.py PORT [ADDRESS]: a lightly loaded event loop that echoes, or with an address asks.
 
-Between two turns it evaluates each line of its input, and prints the result.
+With BLOCKING in its environment it is a busy blocking thread instead. Between two turns it evaluates each line of its input, and prints the result.
 """
 
 import os
@@ -54,6 +54,13 @@ if address:
     peer.send(b"x")
 else:
     peer = socket.create_server(("", int(port))).accept()[0]
+if "BLOCKING" in os.environ:
+    os.set_blocking(sys.stdin.fileno(), False)
+    while byte := peer.recv(1):
+        if line := sys.stdin.readline():
+            print(eval(line), flush=True)
+        sum(range(2000))
+        peer.send(byte)
 watched = select.epoll()
 watched.register(peer, select.EPOLLIN)
 watched.register(sys.stdin, select.EPOLLIN)

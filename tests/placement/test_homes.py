@@ -14,6 +14,7 @@ SERVICE = Path(__file__).with_name("service.py")
 PORT = 7000
 CORES = os.sched_getaffinity(0)
 AS_STARTED = (CORES, os.SCHED_OTHER)
+BLOCKING = {"BLOCKING": "1"}
 
 
 def seen_from_outside(process):
@@ -40,11 +41,13 @@ def ask(server, expression):
     return server.stdout.readline().strip()
 
 
-def start_pair(lab):
-    server = lab.serve("vm0", PORT, PYTHON, SERVICE, PORT, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-    lab.start("vm1", PYTHON, SERVICE, PORT, lab.addr("vm0"), stdin=subprocess.PIPE)
+def start_pair(lab, env=None):
+    """Returns the server, and its client."""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    server = lab.serve("vm0", PORT, PYTHON, SERVICE, PORT, env=env, **pipes)
+    client = lab.start("vm1", PYTHON, SERVICE, PORT, lab.addr("vm0"), env=env, **pipes)
     lab.wait_for_ring_traffic()
-    return server
+    return server, client
 
 
 def agent_status(lab):
@@ -54,7 +57,7 @@ def agent_status(lab):
 
 @pytest.fixture
 def server(lab):
-    server = start_pair(lab)
+    server, _ = start_pair(lab)
     await_home(server)
     return server
 
@@ -120,7 +123,50 @@ def test_that_release_spares_a_thread_that_the_program_pinned_to_the_same_core(s
     holds_for(0.3, lambda: [os.sched_getaffinity(each) for each in threads] == pinned)
 
 
-def test_one_setting_turns_homes_off(make_lab):
+@pytest.mark.parametrize("env", [None, BLOCKING], ids=["loop", "blocking"])
+def test_one_setting_turns_homes_off(make_lab, env):
     lab = make_lab(1, 2, up_args=["--set", "homes=false"])
-    server = start_pair(lab)
+    server, _ = start_pair(lab, env)
     holds_for(1.5, lambda: seen_from_outside(server) == AS_STARTED)
+
+
+def await_seat(server, client):
+    """A home is not in the way of this: the agent would list its core, and give the two a core each."""
+
+    def shared_core():
+        cores = os.sched_getaffinity(server.pid)
+        return len(cores) == 1 and cores == os.sched_getaffinity(client.pid) and cores
+
+    return wait_until(shared_core, "a seat")
+
+
+@pytest.fixture
+def seated(lab):
+    pair = start_pair(lab, BLOCKING)
+    await_seat(*pair)
+    return pair
+
+
+def test_blocking_threads_that_take_turns_share_a_core_and_never_meet_it(seated):
+    for view in "own_view", "childs_view":
+        await_seat(*seated)
+        assert ask(seated[0], f"{view}()") == str((sorted(CORES), os.SCHED_OTHER))
+
+
+def test_a_seat_yields_to_an_operator(seated):
+    chosen = {min(CORES - await_seat(*seated))}
+    os.sched_setaffinity(seated[0].pid, chosen)
+    wait_until(lambda: seen_from_outside(seated[0]) == (chosen, os.SCHED_OTHER), "the seat to end")
+    assert ask(seated[0], "own_view()") == str((sorted(chosen), os.SCHED_OTHER))
+
+
+def test_a_seat_ends_for_a_thread_that_computes_and_for_its_idle_peer(seated):
+    print("compute_for_ever()", file=seated[0].stdin, flush=True)
+    for process in seated:
+        await_release(process)
+
+
+def test_a_seat_ends_when_the_vm_leaves(lab, seated):
+    lab.migrate("vm0", "host1")
+    for process in seated:
+        await_release(process)

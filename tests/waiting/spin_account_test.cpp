@@ -103,6 +103,44 @@ TEST(YieldAccount, YieldsWhileHalfOfThemEndInNewsAndSeldomOtherwise) {
   EXPECT_LT(share_that_yields(10), 0.1);
 }
 
+// A blocking thread's exchange, in which a wake-up takes `apart` without a seat and `seated` with one.
+struct Exchange {
+  int64_t work = 50'000;
+  int64_t apart = 30'000;
+  int64_t seated = 3'000;
+  int rings = 1;  // that it sleeps for in turn
+
+  // The share of its turns that it takes in a seat.
+  [[nodiscard]] double share_seated() const {
+    constexpr int kTurns = 500'000;
+    SeatAccount account;
+    bool is_seated = false;
+    int count = 0;
+    int64_t now = 0;
+    for (int turn = 0; turn < kTurns; ++turn) {
+      const int64_t delay = is_seated ? seated : apart;
+      now += work + 2 * delay;
+      is_seated = account.record(&"ab"[turn % rings], delay, now, is_seated);
+      count += is_seated ? 1 : 0;
+    }
+    return static_cast<double>(count) / kTurns;
+  }
+};
+
+TEST(SeatAccount, KeepsASeatThatShortensItsWakeUps) {
+  EXPECT_GT(Exchange{}.share_seated(), 0.99);
+}
+
+TEST(SeatAccount, SeldomTriesASeatThatDoesNot) {
+  EXPECT_LT(Exchange{.seated = 20'000}.share_seated(), 0.001);
+}
+
+TEST(SeatAccount, LeavesAloneQuickExchangesSlowOnesAndThreadsWithSeveralPeers) {
+  EXPECT_LT(Exchange{.work = 500}.share_seated(), 0.001);
+  EXPECT_EQ(Exchange{.work = 2'000'000}.share_seated(), 0);
+  EXPECT_EQ(Exchange{.rings = 2}.share_seated(), 0);
+}
+
 // The share of a minute for which a shortcut is in use, if it is tried every 0.1 ms and fails once in
 // `period` tries.
 double share_in_use(int period) {

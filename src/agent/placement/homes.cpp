@@ -29,17 +29,18 @@ double cpu_seconds_of(pid_t process) {
   return static_cast<double>(used.tv_sec) + static_cast<double>(used.tv_nsec) / 1e9;
 }
 
-// Does what the guest would at its next wait. Both sets come from the guest, which could make these changes
+// Does what the guest would at its next wait. The sets come from the guest, which could make these changes
 // for itself.
-void release_threads(pid_t process, const Cores& taken, const Cores& allowed) {
+void release_threads(pid_t process, const Cores& taken, const Cores& seats, const Cores& allowed) {
   std::error_code ended;
   for (std::filesystem::directory_iterator task(fmt::format("/proc/{}/task", process), ended), end;
        !ended && task != end; task.increment(ended)) {
     const pid_t thread = std::stoi(task->path().filename());
     Cores present;
     sched_getaffinity(thread, sizeof present, reinterpret_cast<cpu_set_t*>(&present));
+    const bool is_seat = CPU_COUNT(reinterpret_cast<cpu_set_t*>(&present)) == 1 && present.lies_within(seats);
     // The program may have pinned another of its threads to the same core.
-    if (present != taken || sched_getscheduler(thread) != SCHED_BATCH) continue;
+    if ((present != taken && !is_seat) || sched_getscheduler(thread) != SCHED_BATCH) continue;
     sched_setaffinity(thread, sizeof allowed, reinterpret_cast<const cpu_set_t*>(&allowed));
     const sched_param no_priority{};
     sched_setscheduler(thread, SCHED_OTHER, &no_priority);
@@ -146,9 +147,10 @@ void Homes::evict(Household& household) {
   household.dweller = {};
   household.shared->cores = {};
   const Cores taken = std::exchange(household.shared->taken, {});
-  if (taken.empty()) return;
-  household.aside([process = household.process, taken, allowed = household.shared->allowed] {
-    release_threads(process, taken, allowed);
+  const Cores seats = std::exchange(household.shared->seats, {});
+  if (taken.empty() && seats.empty()) return;
+  household.aside([process = household.process, taken, seats, allowed = household.shared->allowed] {
+    release_threads(process, taken, seats, allowed);
   });
 }
 

@@ -2,11 +2,24 @@
 
 #include <sched.h>
 
+#include <bit>
+
 #include "guest/link/session.hpp"
 #include "guest/sys/front.hpp"
 #include "guest/sys/lock.hpp"
 
 namespace nearwire::guest {
+
+// A thread whose affinity the guest has narrowed.
+struct Resident {
+  static constexpr int kNoSeat = -1;
+
+  const HomeState* owner;  // null while the entry is free
+  int thread;
+  int seat;         // a core, or kNoSeat if it is at the process's home
+  int64_t seen_at;  // when it last woke from a sleep for one ring, as of its last review
+};
+
 namespace {
 
 using wire::Cores;
@@ -25,11 +38,12 @@ constexpr int64_t kShortestAbsence = 20 * kMillisecond;
 constexpr int64_t kLongestAbsence = 2 * kSecond;
 // Further threads run wherever the kernel puts them.
 constexpr uint32_t kMostResidents = 64;
+// A seated thread that has not slept for its ring during this time is idle or computing.
+constexpr int64_t kLongestVacancy = 3 * kReviewInterval;
 
 constinit struct {
   Lock lock;
-  uint32_t stay;            // counts the times that the process has left
-  uint32_t resident_count;  // threads that are at home
+  uint32_t resident_count;  // entries of `residents` that are in use
   uint32_t plan;            // the agent's, as last seen
   int64_t plan_seen_at;     // when that last changed
   int64_t away_until;
@@ -37,7 +51,7 @@ constinit struct {
   bool is_unconfined;  // `allowed` is the whole cpuset, and so must follow the cpuset's changes
   Cores allowed;       // the threads' affinity when they are away
   Cores taken;         // their affinity at home
-  int residents[kMostResidents];
+  Resident residents[kMostResidents];
 } household{};
 
 constexpr Cores kEveryCore = [] {
@@ -45,10 +59,6 @@ constexpr Cores kEveryCore = [] {
   cores.words.fill(~uint64_t{0});
   return cores;
 }();
-
-bool is_resident(const Thread& thread) {
-  return thread.waits.home.stay == household.stay + 1;
-}
 
 // Empty if the kernel refuses.
 Cores affinity_of(int thread) {
@@ -73,29 +83,59 @@ Cores widen_to_cpuset(int thread) {
   return affinity_of(thread);
 }
 
-void release(int thread) {
+void release(int thread, const Cores& taken) {
   change_policy(thread, SCHED_BATCH, SCHED_OTHER);
   const Cores present = affinity_of(thread);
   if (present == household.allowed && !household.is_unconfined) return;
-  if (present != household.taken) {
+  if (present != taken) {
     // Either an operator has set this affinity, or a new cpuset has cut the home down to it.
     const Cores cpuset = widen_to_cpuset(thread);
     if (present == cpuset) return;
-    if (present != (household.taken & cpuset)) return static_cast<void>(set_affinity(thread, present));
+    if (present != (taken & cpuset)) return static_cast<void>(set_affinity(thread, present));
   }
   set_affinity(thread, household.is_unconfined ? kEveryCore : household.allowed);
 }
 
-void release_all() {
+// It may be called without the lock.
+bool is_resident(const HomeState& own) {
+  return own.resident != nullptr && __atomic_load_n(&own.resident->owner, __ATOMIC_RELAXED) == &own;
+}
+
+bool has_seat(const Resident& resident) {
+  return resident.seat != Resident::kNoSeat;
+}
+
+Cores cores_of(const Resident& resident) {
+  return has_seat(resident) ? Cores::only(resident.seat) : household.taken;
+}
+
+template <typename IsChosen>
+void release_if(IsChosen is_chosen) {
   if (household.resident_count == 0) return;
-  const long process = sys(SYS_getpid);
-  for (; household.resident_count > 0; --household.resident_count) {
-    const int thread = household.residents[household.resident_count - 1];
+  Cores seats;
+  bool has_home = false;
+  for (Resident& resident : household.residents) {
+    if (resident.owner == nullptr) continue;
+    if (!is_chosen(resident)) {
+      has_seat(resident) ? seats.add(resident.seat) : static_cast<void>(has_home = true);
+      continue;
+    }
     // If it has exited, its id may be another process's by now.
-    if (sys(SYS_tgkill, process, thread, 0) == 0) release(thread);
+    if (sys(SYS_tgkill, sys(SYS_getpid), resident.thread, 0) == 0)
+      release(resident.thread, cores_of(resident));
+    resident.owner = nullptr;
+    --household.resident_count;
   }
-  ++household.stay;
-  mailbox->home.taken = household.taken = {};
+  mailbox->home.seats = seats;
+  if (!has_home) mailbox->home.taken = household.taken = {};
+}
+
+void release_all() {
+  release_if([](const Resident& /*resident*/) { return true; });
+}
+
+void release_self(const HomeState& own) {
+  release_if([&own](const Resident& resident) { return resident.owner == &own; });
 }
 
 void stay_away(int64_t now) {
@@ -114,45 +154,65 @@ void adopt(const Cores& present) {
   household.allowed = present;
 }
 
-void move_in(Thread& thread, const Cores& home, int64_t now) {
+// To `cores`, which are the process's home or just the seat.
+void move_in(HomeState& own, const Cores& cores, int seat, int64_t now) {
   const Cores present = affinity_of(0);
   if (present != household.allowed) {
     if (household.resident_count > 0 || present.empty()) return;
     adopt(present);
     return stay_away(now);
   }
-  if (home.empty() || !home.lies_within(present) || household.resident_count == kMostResidents) return;
+  if (cores.empty() || !cores.lies_within(present) || household.resident_count == kMostResidents) return;
   if (sys(SYS_sched_getscheduler, 0) != SCHED_OTHER) return stay_away(now);
-  mailbox->home.taken = household.taken = home;
-  if (!set_affinity(0, home)) return stay_away(now);
+  own.resident = std::ranges::find(household.residents, nullptr, &Resident::owner);
+  *own.resident = {&own, static_cast<int>(sys(SYS_gettid)), seat, now};
+  ++household.resident_count;
+  if (has_seat(*own.resident)) {
+    mailbox->home.seats.add(seat);
+  } else {
+    mailbox->home.taken = household.taken = cores;
+  }
+  if (!set_affinity(0, cores)) return stay_away(now);
   change_policy(0, SCHED_OTHER, SCHED_BATCH);
-  household.residents[household.resident_count++] = static_cast<int>(sys(SYS_gettid));
-  thread.waits.home.stay = household.stay + 1;
+}
+
+// Whether an agent places the process, and the process may follow it. If not, it has left.
+bool may_be_placed(int64_t now) {
+  const uint32_t plan = mailbox->home.plan.load();
+  if (plan != household.plan) household.plan_seen_at = now;
+  household.plan = plan;
+  if (plan == 0 || now - household.plan_seen_at > kAgentsSilence) return release_all(), false;
+  return front::filter_allows_affinity() && process_barrier() != wire::Reason::kSeccomp;
 }
 
 void follow_plan(Thread& thread, int64_t now) {
+  HomeState& own = thread.waits.home;
+  if (!may_be_placed(now)) return;
   wire::Home& shared = mailbox->home;
-  const uint32_t plan = shared.plan.load();
-  if (plan != household.plan) household.plan_seen_at = now;
-  household.plan = plan;
-  if (plan == 0 || now - household.plan_seen_at > kAgentsSilence) return release_all();
-  if (!front::filter_allows_affinity() || process_barrier() == wire::Reason::kSeccomp) return;
-  const bool is_new = std::exchange(thread.waits.home.plan, plan) != plan;
-  if (!is_new && is_resident(thread)) return;
+  const uint32_t plan = household.plan;
+  const bool is_new = std::exchange(own.plan, plan) != plan;
+  if (is_resident(own)) own.resident->seen_at = thread.waits.seat.woke_at();
+  if (!shared.seats.empty())
+    release_if(
+        [now](const Resident& each) { return has_seat(each) && now - each.seen_at > kLongestVacancy; });
+  if (!is_new && is_resident(own)) return;
 
   // Someone else may have changed the thread's affinity. It is enough to look now and then.
   const bool looks = is_new && plan % kPlansBetweenLooks == 0;
   const Cores home = shared.cores;
-  if (home != household.taken || shared.taken != household.taken ||
-      (looks && is_resident(thread) && affinity_of(0) != home)) {
-    release_all();
-  }
-  if (!is_resident(thread) && now >= household.away_until &&
+  if (looks && is_resident(own) && affinity_of(0) != cores_of(*own.resident)) release_all();
+  if (home != household.taken || shared.taken != household.taken)
+    release_if([](const Resident& each) { return !has_seat(each); });
+  if (!is_resident(own) && now >= household.away_until &&
       (looks || !home.empty() || household.allowed.empty()))
-    move_in(thread, home, now);
+    move_in(own, home, Resident::kNoSeat, now);
   shared.allowed = household.allowed;
-  shared.turns.store_release(shared.turns.load() + std::exchange(thread.waits.home.turns, 0));
+  shared.turns.store_release(shared.turns.load() + std::exchange(own.turns, 0));
   shared.plan_seen.store_release(plan);
+}
+
+void note_seat(HomeState& own) {
+  own.is_seated = is_resident(own) && has_seat(*own.resident);
 }
 
 }  // namespace
@@ -165,7 +225,7 @@ void review_home(Thread& thread, uint64_t delay) {
   }
   // A late turn counts only if leaving could help. Otherwise the process would stay away from a machine that
   // is full, or slow to wake its cores, which is where a home gains most.
-  if (delay >= kLateTurn && is_resident(thread) && mailbox->home.is_overfull.load() == 0) {
+  if (delay >= kLateTurn && is_resident(own) && !own.is_seated && mailbox->home.is_overfull.load() == 0) {
     own.lateness += kLatenessOfATurn * std::min<uint64_t>(delay / kLateTurn, 2);
   } else if (own.lateness > 0) {
     --own.lateness;
@@ -179,7 +239,29 @@ void review_home(Thread& thread, uint64_t delay) {
     stay_away(now);
   }
   follow_plan(thread, now);
+  note_seat(own);
   household.lock.unlock();
+}
+
+void take_seat(Thread& thread, uint64_t number) {
+  HomeState& own = thread.waits.home;
+  const Locked locked(household.lock);
+  const int64_t now = rough_now();
+  if (household.allowed.empty()) follow_plan(thread, now);  // an exchange need not wait for the first review
+  uint32_t count = 0;
+  for (const uint64_t word : household.allowed.words) count += std::popcount(word);
+  if (count < 2 || now < household.away_until || !may_be_placed(now)) return;
+  uint32_t seat = 0;
+  for (number %= count; !household.allowed.has(seat) || number-- > 0;) ++seat;
+  release_self(own);
+  move_in(own, Cores::only(seat), static_cast<int>(seat), now);
+  note_seat(own);
+}
+
+void leave_seat(Thread& thread) {
+  const Locked locked(household.lock);
+  release_self(thread.waits.home);
+  thread.waits.home.is_seated = false;
 }
 
 void leave_home() {
@@ -194,7 +276,7 @@ void forget_home() {
   household.lock.forget_holder();
   household.resident_count = household.plan = 0;
   household.taken = {};
-  ++household.stay;
+  std::ranges::fill(household.residents, Resident{});
 }
 
 }  // namespace nearwire::guest

@@ -12,6 +12,12 @@
 // - before any call that could see an affinity or a policy, or pass them on, so the program never meets a
 // home.
 //
+// A blocking thread that takes turns with one peer may take a seat instead: one core, which the numbers of
+// its channel and slot pick from those that it may use. Its peer picks the same, so the two share a core as
+// TCP's wake-ups would have them do. The agent gave out those numbers, so neither VM chooses the other's
+// core. A seat ends as a home does, and also when it stops paying (SeatAccount) or its thread stops waiting
+// for rings.
+//
 // A thread whose affinity someone else has changed keeps that affinity.
 #pragma once
 
@@ -37,6 +43,10 @@ inline void begin_turn(Thread& thread, int64_t entered_at, uint64_t ready_at, in
   if (static_cast<uint64_t>(delay) >= kLateTurn || own.lateness > 0 || now >= own.review_at)
     review_home(thread, delay);
 }
+
+// For the calling thread. Both ends of a connection give the same `number`.
+void take_seat(Thread& thread, uint64_t number);
+void leave_seat(Thread& thread);
 
 // Before a call that reads or sets an affinity or a policy, or starts a thread, a child or a program.
 void leave_home();

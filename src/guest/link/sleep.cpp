@@ -115,7 +115,14 @@ RingSleep::~RingSleep() {
   Thread& thread = front::this_thread();
   const uint64_t now = __builtin_ia32_rdtsc();
   thread.waits.last_sleep = now - began_at_;
-  begin_turn(thread, began_at_, channel::has_unread(ring_) ? ring_.stamp.load() : now, now);
+  const uint64_t ready_at = channel::has_unread(ring_) ? ring_.stamp.load() : now;
+  begin_turn(thread, began_at_, ready_at, now);
+  const bool is_seated = thread.waits.home.is_seated;
+  const int64_t delay = rough_time_of(now - std::clamp(ready_at, began_at_, std::max(now, began_at_)));
+  if (thread.waits.seat.record(&ring_, delay, rough_time_of(now), is_seated) != is_seated) {
+    const size_t slot = (word(&ring_) - word(mapping_.shared->slots)) / sizeof(channel::Slot);
+    is_seated ? leave_seat(thread) : take_seat(thread, mapping_.id + slot);
+  }
   if (bells_ != nullptr) bells_->give_back();
   if (!is_long_) return;
   channel::Ring* successors = nullptr;

@@ -39,7 +39,7 @@ bool give_way() {
   WaitState& state = thread_.waits;
   if (thread_.owes_wakes) flush_wakes(thread_);
   state_ = State::kOver;
-  if (!spinning_is_allowed) return;
+  if (!spinning_is_allowed || state.home.is_seated) return;
   budget_ = state.spin.budget(!std::exchange(state.has_woken_peer, false));
   if (budget_ == 0) {
     state.spin.settle(0, false);

@@ -103,14 +103,74 @@ struct HeldBells {
   Backoff overruns;
 };
 
+// When a blocking thread takes a seat, and when it gives that up (link/home.hpp).
+//
+// Two threads that take turns on one connection need only one core between them. Each wake-up there is a
+// switch, where on two cores it has to rouse an idle one or queue behind a stranger. So a thread tries a seat
+// once it keeps sleeping briefly for the same ring, and stays while its wake-ups take under half as long as
+// they did before. They do not if the peer sits elsewhere or works on after its write, or if others need the
+// core. Times are in nanoseconds. The measurements are in journal/seats.md.
+class SeatAccount {
+ public:
+  // Tries begin only as an epoch does. Both ends read one clock, so they try together.
+  static constexpr int kEpochShift = 23;
+  static constexpr int kMostFailures = 9;  // each doubles the epochs between tries
+  // A quicker exchange does better to spin on two cores, and a slower one has little to gain.
+  static constexpr int64_t kShortestRound = 15'000;
+  static constexpr int64_t kLongestRound = 1'000'000;
+
+  // For each sleep that ended at `now`, when the ring's bytes had waited for `delay`.
+  // Returns whether the thread should be seated from now on.
+  bool record(const void* ring, int64_t delay, int64_t now, bool is_seated) {
+    const int64_t before = std::exchange(woke_at_, now);
+    const bool takes_turns =
+        std::exchange(ring_, ring) == ring && now - before >= kShortestRound && now - before < kLongestRound;
+    if (is_seated) return keeps_seat(takes_turns && delay < usual_delay_ / 2, delay);
+    usual_delay_ += (std::min(delay, kLongestRound / 8) - usual_delay_) / kStreak;
+    streak_ = takes_turns ? std::min(streak_ + 1, kStreak) : streak_ / 2;
+    const int shift = kEpochShift + failures_;
+    if (streak_ < kStreak || now >> shift == before >> shift) return false;
+    credit_ = kFirstCredit;
+    return true;
+  }
+
+  [[nodiscard]] int64_t woke_at() const { return woke_at_; }
+
+ private:
+  static constexpr int kStreak = 16;
+  // A newcomer has less credit than a pair that has sat for a while, so it is the one that leaves.
+  static constexpr int kFirstCredit = 24;
+  static constexpr int kMostCredit = 128;
+
+  bool keeps_seat(bool was_quick, int64_t delay) {
+    const int loss = delay < kLongestRound / 2 ? 3 : 12;
+    credit_ = std::min(credit_ + (was_quick ? 1 : -loss), kMostCredit);
+    if (credit_ >= kMostCredit) failures_ = 0;
+    if (credit_ >= 0) return true;
+    failures_ = std::min(failures_ + 1, kMostFailures);
+    streak_ = 0;
+    return false;
+  }
+
+  const void* ring_ = nullptr;  // that it last slept for
+  int64_t woke_at_ = 0;
+  int64_t usual_delay_ = 0;  // a moving mean, from while it had no seat
+  int streak_ = 0;           // of sleeps that were turns of one exchange
+  int credit_ = 0;
+  int failures_ = 0;  // tries since it last sat for long
+};
+
+struct Resident;
+
 // A thread's part in its process's home. See link/home.hpp.
 struct HomeState {
   int64_t turn_began_at;
-  int64_t review_at;  // when to look at the agent's plan again
-  uint32_t lateness;  // rises with each late turn, and falls with each other one
-  uint32_t stay;      // the thread is at home if this is 1 more than the process's count of stays
-  uint32_t plan;      // the last that it has seen
-  uint32_t turns;     // since it last told the agent
+  int64_t review_at;   // when to look at the agent's plan again
+  uint32_t lateness;   // rises with each late turn, and falls with each other one
+  uint32_t plan;       // the last that it has seen
+  Resident* resident;  // its entry among the threads that are placed, unless that has another owner by now
+  bool is_seated;      // as far as it knows. Another thread may have released it since its last review
+  uint32_t turns;      // since it last told the agent
 };
 
 struct WaitState {
@@ -121,6 +181,7 @@ struct WaitState {
   uint64_t last_sleep;  // in ticks of the time-stamp counter
   HeldBells held;
   HomeState home;
+  SeatAccount seat;
 };
 
 }  // namespace nearwire::guest

@@ -22,6 +22,12 @@ struct Cores {
   [[nodiscard]] bool has(uint32_t core) const { return (words[core / 64] >> core % 64 & 1) != 0; }
   void add(uint32_t core) { words[core / 64] |= uint64_t{1} << core % 64; }
 
+  static Cores only(uint32_t core) {
+    Cores cores;
+    cores.add(core);
+    return cores;
+  }
+
   Cores operator&(const Cores& other) const {
     Cores both;
     for (size_t word = 0; word < words.size(); ++word) both.words[word] = words[word] & other.words[word];
@@ -46,6 +52,7 @@ struct Home {
   Cores cores;                            // agent: the home. It is empty if the process has none
   Cores allowed;                          // guest: the affinity that its threads have without a home
   Cores taken;                            // guest: the affinity that it has given some threads, or empty
+  Cores seats;                            // guest: the cores that are each the whole affinity of some thread
 };
 
 }  // namespace nearwire::wire
