@@ -10,7 +10,7 @@ that stops for 40 ms after each 2 MiB. Reading the code then gave six ways in wh
 
 | Cause | Change |
 |---|---|
-| The level drained at 32 MB/s even while the writer was kept waiting. So a slow reader made its writer look slow | Time in a hold, or behind full kernel buffers, does not drain it |
+| The level drained at 32 MB/s even while the writer was kept waiting. So a slow reader made its writer look slow | Time in a hold, in a spill or behind full kernel buffers does not drain it |
 | A hold ended after 20 ms whatever the reader had done, and the next write had to spill | Whoever finds its time up renews it, if the reader has taken 256 KiB |
 | Each spill barred holds until the reader had moved again. A reader with no core got the whole send buffer | Only a failed hold does that, or a spill before the stream is bulk |
 | Each stall of over 20 ms cost 4 MB, and doubled a pause on TCP | A saturated stream has no pause, and puts up with 200 ms |

@@ -145,13 +145,14 @@ bool begin_hold(Socket& socket, size_t still_to_write) {
   return true;
 }
 
-// So a program that fills a socket with nobody reading is never held.
 void begin_spill(Socket& socket, size_t still_to_write) {
-  if (unread_on_tcp(socket) == 0 && !is_bulk(socket, still_to_write)) wait_for_reader_to_move(socket);
+  // So a program that fills a socket with nobody reading is never held.
+  if (!is_bulk(socket, still_to_write) && unread_on_tcp(socket) == 0) wait_for_reader_to_move(socket);
   socket.pacing.ring_was_at = static_cast<uint32_t>(socket.out.ring_bytes);
 }
 
 void end_spill(Socket& socket) {
+  excuse_time(socket.pacing, Deadline::kNever);
   socket.pacing.kernel_was_full =
       unread_on_tcp(socket) > socket.out.limit && poll_now(socket.descriptor, POLLOUT) == 0;
 }

@@ -7,8 +7,8 @@
 // But a stream that is faster than its reader would then never come back to the ring. So a bulk stream is
 // held for its reader: it looks unwritable, and a write gets EAGAIN or sleeps, as if the send buffer were
 // full. A stream is bulk once it has lately written more than TCP's buffers hold, so a burst that TCP would
-// take is never held. Time for which the writer is kept waiting does not count in "lately". So whether a
-// stream is bulk depends on its writer alone, however slow its reader is.
+// take is never held. Time for which the writer is kept waiting, or is spilling, does not count in "lately".
+// So whether a stream is bulk depends on its writer alone, however slow its reader or the kernel is.
 //
 // A hold goes on for as long as the reader keeps reading, and fails if the reader stalls. The stream then
 // spills. If that does not fill the kernel's buffers, the hold has delayed a writer that TCP would have let

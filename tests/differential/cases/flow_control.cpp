@@ -41,7 +41,7 @@ void write_zeros(int socket, size_t total) {
 }
 
 void write_zeros_as_event_loop(int socket, size_t total) {
-  const std::string zeros(16 << 10, 0);
+  const std::string zeros(100'000, 0);
   for (size_t sent = 0; sent < total && mask(socket, kOut, -1) == kOut;)
     sent += must(send(socket, zeros.data(), zeros.size(), MSG_DONTWAIT), "send");
 }
