@@ -236,6 +236,7 @@ void Node::tick(Time now) {
   effects_.suspect_all |= round.listen_to_all;
   if (round.is_judging) effects_.overhear_until = now + kOverhearing;
   add_vms_of(round.pressed, effects_.changes.suspect);
+  if (!round.pressed.empty()) suspect_vacant_addresses(now);
   if (!round.judged.empty()) judge(round.judged, watched, now);
   if (now >= next_revisit_) revisit_silent_hosts(now);
   repeat_departures(now);
@@ -517,6 +518,15 @@ void Node::revisit_silent_hosts(Time now) {
   // Translated addresses were read as the doubt began, and a fresh verdict does not wait to read them again.
   add_vms_of(hosts, effects_.fell_silent.empty() ? effects_.changes.suspect : effects_.overdue);
   next_revisit_ = now + wait;
+}
+
+// A failing host may have started a VM at one of them, and been unable to say so.
+void Node::suspect_vacant_addresses(Time now) {
+  const auto is_vacant = [&](const AddressRecord& record) {
+    return record.fate == VmFate::kDead && now - record.since < kLongestChallenging;
+  };
+  for (const AddressRecord& record : directory_.select(is_vacant))
+    effects_.changes.suspect.insert(record.key);
 }
 
 void Node::add_vms_of(const std::vector<Endpoint>& hosts, std::set<AddressKey>& keys) const {

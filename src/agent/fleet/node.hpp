@@ -161,6 +161,7 @@ class Node {
   void weigh_sightings(Time now);
   void judge(const std::vector<Endpoint>& hosts, const std::vector<Endpoint>& watched, Time now);
   void revisit_silent_hosts(Time now);
+  void suspect_vacant_addresses(Time now);
   void add_vms_of(const std::vector<Endpoint>& hosts, std::set<AddressKey>& keys) const;
   void catch_up(const Endpoint& host, Time now);
   void send_lacking(const Endpoint& host, Time now, const std::optional<Endpoint>& through = {});
