@@ -1,6 +1,7 @@
 // A host learns of a crash that it does not watch for, although alarms are lost.
 #include <gtest/gtest.h>
 
+#include "seed.hpp"
 #include "simulation.hpp"
 
 namespace nearwire::fleet {
@@ -11,7 +12,7 @@ constexpr Time kPromise = 2s;
 
 // HostBoot 20 watches neither the host that crashes nor any of its watchers.
 Time time_to_notice_with_alarms_lost(uint64_t lost) {
-  Simulation fleet(64, kVmsPerHost, std::random_device()());
+  Simulation fleet(64, kVmsPerHost, test_seed());
   const Time crashed = fleet.now;
   fleet.cut = [&](size_t from, size_t to) {
     const uint64_t alarms = fleet.machines[from].agent->counters().alarms;

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "schedule.hpp"
+#include "seed.hpp"
 
 namespace nearwire::fleet {
 namespace {
@@ -27,7 +28,7 @@ class Evidence : public testing::Test {
     return std::ranges::count(fleet_->sockets, false, &Simulation::TcpEnd::open);
   }
 
-  const uint64_t seed = std::random_device()();
+  const uint64_t seed = test_seed();
 
  private:
   std::optional<Simulation> fleet_;
@@ -148,6 +149,42 @@ TEST_F(Evidence, AWaitingConnectFailsHoweverLateTheNews) {
     fleet.run(std::max<Time>(kPromise - late, 400ms));
     EXPECT_FALSE(fleet.sockets[socket].open()) << late.count();
   }
+}
+
+TEST_F(Evidence, AVerdictThatIsAppliedLateIsCheckedAgainFirst) {
+  Simulation& fleet = start(64);
+  fleet.connect(0, 30);
+  fleet.runs[fleet.run_of(0)].stalled = true;
+  fleet.machines[30].side = 1;
+  fleet.runs[fleet.run_of(30)].stalled = true;
+  fleet.run(3s);
+  fleet.machines[30].side = 0;
+  fleet.machines[30].paused = true;
+  fleet.cut = [](size_t from, size_t to) { return (from == 30 && to != 45) || (to == 30 && from != 45); };
+  fleet.run(600ms);
+  fleet.end_stall(fleet.run_of(0));
+  fleet.run(5s);
+  EXPECT_EQ(ended_sockets(), 0);
+}
+
+TEST_F(Evidence, AnUnannouncedNextOwnerOutlivesAShortPartitionAndDiesWithItsHost) {
+  Simulation& fleet = start(4);
+  fleet.machines[1].agent_cut_off = true;
+  fleet.connect(6, 5, Traffic::kBusy);
+  fleet.crash_vm(2, 2);
+  fleet.run(3s);
+  fleet.start_vm(2, 1);
+  const size_t socket = fleet.connect(0, 2);
+  fleet.run(3s);
+  fleet.machines[1].side = 1;
+  fleet.restart_agent(0, true);
+  fleet.run(700ms);
+  fleet.machines[1].side = 0;
+  fleet.run(3s);
+  ASSERT_TRUE(fleet.sockets[socket].open());
+  fleet.crash_host(1);
+  fleet.run(kPromise);
+  EXPECT_FALSE(fleet.sockets[socket].open());
 }
 
 TEST_F(Evidence, NewsThatWaitedInAQueueKeepsItsAge) {

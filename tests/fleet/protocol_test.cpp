@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "seed.hpp"
 #include "simulation.hpp"
 
 namespace nearwire::fleet {
@@ -32,7 +33,7 @@ class Fleet : public testing::TestWithParam<size_t> {
 
   const size_t hosts = GetParam();
   const size_t last = hosts - 1;
-  const uint64_t seed = std::random_device()();
+  const uint64_t seed = test_seed();
   Simulation fleet{hosts, kVmsPerHost, seed};
 };
 
@@ -265,7 +266,7 @@ TEST_P(Fleet, ReplayedAndAlteredDatagramsChangeNothing) {
 INSTANTIATE_TEST_SUITE_P(Sizes, Fleet, testing::Values(2, 6, 64));
 
 TEST(LargeFleet, ACrashIsNoticedThoughItsWatchersAgentsAreDown) {
-  Simulation fleet(30, 1, std::random_device()());
+  Simulation fleet(30, 1, test_seed());
   for (size_t host = 10; host < 18; ++host) fleet.machines[host].agent.reset();
   fleet.migrate(0, 0, 1);
   fleet.run(15s);
@@ -276,7 +277,7 @@ TEST(LargeFleet, ACrashIsNoticedThoughItsWatchersAgentsAreDown) {
 }
 
 TEST(LargeFleet, AHostThatOthersCanHearIsNotSilent) {
-  Simulation fleet(30, 1, std::random_device()());
+  Simulation fleet(30, 1, test_seed());
   fleet.cut = [](size_t from, size_t to) { return std::minmax(from, to) == std::minmax<size_t>(7, 8); };
   fleet.run(10s);
   EXPECT_EQ(fleet.condemnations(), 0);
@@ -289,7 +290,7 @@ TEST(LargeFleet, AHostThatOthersCanHearIsNotSilent) {
 // HostBoot 7 watches host 8, and host 20 does not. Its gap begins with the alarm.
 TEST(LargeFleet, ShortGapsOnTwoLinksDoNotAddUp) {
   for (Time second = 300ms; second <= 900ms; second += 100ms) {
-    Simulation fleet(30, 1, std::random_device()());
+    Simulation fleet(30, 1, test_seed());
     const Time start = fleet.now;
     fleet.cut = [&](size_t from, size_t to) {
       if (from != 8 && to != 8) return false;
@@ -304,7 +305,7 @@ TEST(LargeFleet, ShortGapsOnTwoLinksDoNotAddUp) {
 
 TEST(LargeFleet, AShortCutJustAfterAnotherHostsCrashIsNoVerdict) {
   for (Time later = 200ms; later <= 800ms; later += 100ms) {
-    Simulation fleet(30, 1, std::random_device()());
+    Simulation fleet(30, 1, test_seed());
     fleet.crash_host(8);
     fleet.run(later);
     fleet.machines[20].side = 1;
@@ -317,7 +318,7 @@ TEST(LargeFleet, AShortCutJustAfterAnotherHostsCrashIsNoVerdict) {
 
 // HostBoot 2 still places VM 1 on host 1, as it was cut off when that VM moved to host 0.
 TEST(SmallFleet, AVmThatArrivesJustAfterAHealIsNotTakenToHaveCrossed) {
-  Simulation fleet(3, 1, std::random_device()());
+  Simulation fleet(3, 1, test_seed());
   fleet.machines[2].side = 1;
   fleet.run(3s);
   fleet.migrate(1, 1, 0);
@@ -332,7 +333,7 @@ TEST(SmallFleet, AVmThatArrivesJustAfterAHealIsNotTakenToHaveCrossed) {
 // HostBoot 3 judges host 2, and sleeps through its reboot and VM 0's move to it.
 TEST(SmallFleet, AVerdictFromBeforeAPauseDoesNotTurnAShortCutIntoALongOne) {
   for (const Time cut : {990ms, 5000ms}) {
-    Simulation fleet(4, 1, std::random_device()());
+    Simulation fleet(4, 1, test_seed());
     fleet.crash_host(2);
     fleet.run(3s);
     fleet.machines[3].paused = true;
@@ -356,7 +357,7 @@ TEST(SmallFleet, AVerdictFromBeforeAPauseDoesNotTurnAShortCutIntoALongOne) {
 }
 
 TEST(LargeFleet, AnAgentWithNoStateLearnsOfAHostThatDiedMeanwhile) {
-  Simulation fleet(30, 1, std::random_device()());
+  Simulation fleet(30, 1, test_seed());
   fleet.machines[5].agent.reset();
   fleet.crash_host(20);
   fleet.run(5s);
@@ -367,7 +368,7 @@ TEST(LargeFleet, AnAgentWithNoStateLearnsOfAHostThatDiedMeanwhile) {
 }
 
 TEST(SmallFleet, ForgetsTheDeadAndTakesAForgottenHostBack) {
-  Simulation fleet(5, 1, std::random_device()());
+  Simulation fleet(5, 1, test_seed());
   fleet.crash_vm(0, 0);
   fleet.machines[4].side = 1;
   fleet.run(Node::kMemory + 2min);

@@ -5,7 +5,8 @@
 // other host until that host has acknowledged it. Where that takes several tries, copies go through a third
 // host, which forwards them unchanged. Each host decides for itself which others are silent.
 //
-// node.cpp handles the datagrams, and rulings.cpp says what follows for connections.
+// node.cpp has the rounds and the verdicts, and rulings.cpp says what follows for connections. The rest is in
+// receiving.cpp, sending.cpp, sightings.cpp and departures.cpp.
 #pragma once
 
 #include <random>
@@ -123,6 +124,9 @@ class Node {
   [[nodiscard]] size_t reachable_hosts() const { return detector_.reachable().size(); }
 
  private:
+  static constexpr int kDirectTries = 2;    // after them, copies also go through another host
+  static constexpr int kEagerRetries = 20;  // one a tick. After them the peer's agent counts as down
+
   struct OtherHost {
     PeerLink link;
     bool seed = false;

@@ -1,0 +1,156 @@
+// How a Node admits the datagrams of other hosts, and acts on them.
+#include <algorithm>
+
+#include "agent/fleet/node.hpp"
+
+namespace nearwire::fleet {
+
+void Node::receive(std::string_view datagram, const Endpoint& source, Time now) {
+  ++counters_.received;
+  const auto bytes = secret_.open(datagram);
+  auto message = bytes ? decode(*bytes, 0ms) : std::nullopt;
+  // Only what comes straight from its sender is forwarded, so nothing goes round in circles.
+  if (message && message->from == source && detector_.reachable().contains(message->to)) {
+    ++counters_.forwarded;
+    return effects_.datagrams.push_back({message->to, std::string(datagram)});
+  }
+  if (!message || message->to != self_.endpoint || message->from == self_.endpoint) {
+    ++counters_.rejected;
+    return;
+  }
+  const Endpoint from = message->from;
+  const auto through = source != from && peers_.contains(source) ? std::optional(source) : std::nullopt;
+  OtherHost& sender = peer(from);
+  const PeerLink::Admission admission = sender.link.admit(*message);
+  if (through) sender.bridge = through;
+  if (admission == PeerLink::Admission::kRepeated) {
+    ++counters_.repeated;
+    // The direct copy came first, but the sender does not seem to hear the direct answers.
+    if (through && message->kind == DatagramKind::kUpdate)
+      send(DatagramKind::kAnswer, from, now, {}, through);
+    return;
+  }
+  if (admission == PeerLink::Admission::kUnproven)
+    return send(DatagramKind::kHail, from, now, {.response = message->challenge}, through);
+
+  const Time sent = sender.link.sent_at(*message, now).value_or(earliest_arrival(now));
+  for (AddressRecord& record : message->records) record.since += sent;
+  // However long it was queued on its way, it shows that the network is still bringing this host's packets.
+  const Time heard = std::max(sent, earliest_arrival(now));
+  if (through ? detector_.heard_of(from, heard, now) : detector_.heard(from, heard)) note_return(from, now);
+  if (through && detector_.heard(*through, heard)) note_return(*through, now);
+  if (admission == PeerLink::Admission::kNewSession) begin_session(from, sender);
+  read_header(*message, sender, now);
+  act_on({*message, through, sent}, sender, now);
+  if (admission == PeerLink::Admission::kNewSession && sender.seed) send(DatagramKind::kSync, from, now);
+  catch_up(from, now);
+}
+
+// A datagram is read as it arrives, unless the agent has been standing still.
+Time Node::earliest_arrival(Time now) const {
+  return last_tick_ != kNever && now >= tick_due_ + Detector::kTick && now - last_tick_ >= Detector::kHeldUp
+             ? last_tick_
+             : now;
+}
+
+void Node::begin_session(const Endpoint& host, OtherHost& peer) {
+  peer.received = 0;
+  peer.acknowledged = 0;
+  peer.verdicts_suffered = 0;
+  peer.answer_due = true;  // its answer shows that it trusts this session too
+  awaited_.erase(host);
+  if (detector_.would_watch(host)) directory_.remind(host);
+}
+
+void Node::read_header(const Message& message, OtherHost& peer, Time now) {
+  const uint64_t acknowledged = message.your_session == session_ ? message.received : 0;
+  const bool is_answer = message.kind == DatagramKind::kAnswer;
+  const bool progress = acknowledged != peer.acknowledged || (peer.answer_due && is_answer);
+  peer.acknowledged = acknowledged;
+  if (is_answer) peer.answer_due = false;
+  if (progress) awaited_.erase(message.from);
+  if (peer.unanswered > kEagerRetries) detector_.set_mute(message.from, false);
+  // Its agent runs. If it still does not get what it lacks, the way there is at fault.
+  peer.unanswered = progress ? 0 : std::min(peer.unanswered, kDirectTries);
+  if (std::exchange(peer.verdicts_suffered, message.verdicts) != message.verdicts) {
+    partitioned_ = now;
+    effects_.suspect_all = true;
+  }
+}
+
+void Node::act_on(const Incoming& incoming, OtherHost& peer, Time now) {
+  const Message& message = incoming.message;
+  switch (message.kind) {
+    using enum DatagramKind;
+    case kAnswer:
+      return;
+    case kRoster:
+      return take_roster(message);
+    case kAlarm:
+      for (const Endpoint& host : message.hosts) detector_.accuse(host, incoming.sent);
+      return;
+    case kInquiry:
+      return answer_inquiry(incoming, now);
+    case kReport:
+    case kSightings:
+      return take_answers(incoming, now);
+    case kDeparted:
+    case kMissing:
+      for (const AddressRecord& record : message.records) {
+        learn(record, now);
+        directory_.note_departed(record);
+        if (message.kind == kMissing) directory_.note_missing(record, incoming.sent);
+      }
+      return;
+    case kSync:
+      if (message.digest != detector_.digest()) {
+        const auto& hosts = detector_.reachable();
+        send_hosts(kRoster, message.from, {hosts.begin(), hosts.end()}, now);
+      }
+      break;
+    case kUpdate:
+      take_update(incoming, peer, now);
+      break;
+    case kHail:
+      break;
+  }
+  send(DatagramKind::kAnswer, message.from, now, {}, incoming.through);
+}
+
+void Node::take_roster(const Message& roster) {
+  for (const Endpoint& host : roster.hosts) {
+    if (host == self_.endpoint) continue;
+    peer(host);
+    if (!detector_.reachable().contains(host)) detector_.recommend(host, roster.from);
+  }
+  // This host may have missed every alarm about one that the sender cannot reach.
+  for (const Endpoint& host : detector_.reachable()) {
+    if (host != roster.from && !std::ranges::binary_search(roster.hosts, host)) detector_.admit(host);
+  }
+}
+
+// A host that speaks of its own VM with too low a version is sent the record that outranks it. Its update
+// stays unacknowledged, and so is repeated, until it has either defended the VM or given way.
+void Node::take_update(const Incoming& update, OtherHost& peer, Time now) {
+  const Message& message = update.message;
+  std::map<AddressKey, const AddressRecord*> last_words;
+  for (const AddressRecord& record : message.records) {
+    learn(record, now);
+    last_words[record.key] = &record;
+  }
+  Message corrections;
+  for (const auto& [key, record] : last_words) {
+    const AddressRecord& known = *directory_.find(key);
+    if (record->host.endpoint == message.from && known.supersedes(*record))
+      corrections.records.push_back(known);
+  }
+  if (!corrections.records.empty()) {
+    // A correction is not itself corrected: it is the one update that covers nothing of its sender's log.
+    if (message.through != 0)
+      send(DatagramKind::kUpdate, message.from, now, std::move(corrections), update.through);
+  } else if (message.after <= peer.received) {
+    peer.received = std::max(peer.received, message.through);
+  }
+}
+
+}  // namespace nearwire::fleet

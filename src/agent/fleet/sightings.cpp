@@ -1,0 +1,129 @@
+// What a Node makes of the traffic that it and its VMs hear, and how it shares that as a witness.
+#include <algorithm>
+
+#include "agent/fleet/node.hpp"
+
+namespace nearwire::fleet {
+
+void Node::sighted(const AddressKey& peer, Time time) {
+  const Directory::Dossier* vm = directory_.dossier(peer);
+  if (vm == nullptr || time == kNever) return;
+  note_sighting(peer, time);
+  // Even a dead VM's packets, as they come out of a queue, show that this host's link works.
+  if (vm->record.host.endpoint != self_.endpoint && !vm->departed) detector_.note_traffic(time);
+  // No host answers for such a VM, so nobody is asked about it. Whoever hears it tells the others.
+  if (vm->is_adrift()) {
+    Time& last = adrift_heard_.try_emplace(peer, time).first->second;
+    last = std::max(last, time);
+  }
+}
+
+void Node::overheard(const std::set<Address>& senders, Time time, Time now) {
+  for (const auto& [host, unused] : peers_) {
+    if (!senders.contains(host.address) || host.address == self_.endpoint.address) continue;
+    detector_.note_traffic(time);
+    if (detector_.heard_of(host, time, now)) note_return(host, now);
+  }
+  // A packet does not name its tenant, so an address that several use says nothing.
+  std::multimap<Address, AddressKey> keys;
+  const auto has_sent = [&](const AddressRecord& record) { return senders.contains(record.key.address); };
+  for (const AddressRecord& record : directory_.select(has_sent))
+    keys.emplace(record.key.address, record.key);
+  for (const auto& [address, key] : keys) {
+    if (keys.count(address) == 1) sighted(key, time);
+  }
+}
+
+// What a VM hears after it has left says nothing of what this host can reach.
+void Node::overheard_by(const LocalVm& vm, const std::set<Address>& senders, Time time) {
+  if (vm.departed || vm.resident.keys.empty()) return;
+  for (const Address& sender : senders) sighted({vm.resident.keys[0].tenant, sender}, time);
+}
+
+void Node::answer_inquiry(const Incoming& inquiry, Time now) {
+  const Message& message = inquiry.message;
+  Message reports{.after = message.after};
+  Message sightings = reports;
+  for (const Endpoint& host : message.hosts) {
+    if (host == self_.endpoint) continue;
+    reports.reports.push_back(detector_.testify(host, message.from, now));
+    if (const Directory::Dossier* vm = last_sighted_on(host))
+      sightings.sightings.push_back({vm->record.key, vm->record.version, now - vm->heard});
+    if (sightings.sightings.size() == kSightingsPerMessage)
+      send(DatagramKind::kSightings, message.from, now, std::exchange(sightings, {.after = message.after}));
+  }
+  if (!sightings.sightings.empty()) send(DatagramKind::kSightings, message.from, now, std::move(sightings));
+  send(DatagramKind::kReport, message.from, now, std::move(reports));
+}
+
+void Node::take_answers(const Incoming& answers, Time now) {
+  const Message& message = answers.message;
+  // An answer that was meant for an earlier boot would bring that one's clock.
+  if (message.your_session != session_ || message.after > static_cast<uint64_t>(now.count())) return;
+  // What comes unasked is known at first hand.
+  const Time inquired = message.after == 0 ? answers.sent : Time(message.after);
+  if (message.after != 0) detector_.note_round_trip(inquired, earliest_arrival(now));
+  for (const WitnessReport& report : message.reports) {
+    if (detector_.weigh(report, message.from, inquired, answers.sent)) note_return(report.host, now);
+  }
+  for (const VmSighting& sighting : message.sightings) {
+    const Directory::Dossier* vm = directory_.dossier(sighting.key);
+    const Time heard = inquired - sighting.heard_ago;
+    if (vm == nullptr || heard <= vm->heard) continue;
+    // Giving a VM up takes one step of its version, and any other change takes two.
+    const auto [lower, higher] = std::minmax(vm->record.version, sighting.version);
+    if (higher - lower > (vm->is_adrift() ? 1U : 0U)) continue;
+    if (note_sighting(sighting.key, heard)) detector_.recommend(vm->record.host.endpoint, message.from);
+  }
+}
+
+// True if the VM is on another host.
+bool Node::note_sighting(const AddressKey& key, Time time) {
+  directory_.note_heard(key, time);
+  const Directory::Dossier* vm = directory_.dossier(key);
+  if (vm == nullptr || vm->record.fate != VmFate::kRunning || vm->record.host.endpoint == self_.endpoint ||
+      vm->departed || time == kNever)
+    return false;
+  sighted_vms_[vm->record.host.endpoint].insert(key);
+  const Endpoint& host = vm->record.host.endpoint;
+  detector_.set_vms_heard(host, last_sighted_on(host)->heard);
+  return true;
+}
+
+// The VM that was heard last, of those that the records still place on `host`.
+const Directory::Dossier* Node::last_sighted_on(const Endpoint& host) const {
+  const auto found = sighted_vms_.find(host);
+  if (found == sighted_vms_.end()) return nullptr;
+  const Directory::Dossier* last = nullptr;
+  for (const AddressKey& key : found->second) {
+    const Directory::Dossier* vm = directory_.dossier(key);
+    if (vm == nullptr || vm->record.host.endpoint != host || vm->record.fate != VmFate::kRunning ||
+        vm->departed || vm->heard == kNever)
+      continue;
+    if (last == nullptr || vm->heard > last->heard) last = vm;
+  }
+  return last;
+}
+
+// A sighting stops counting for a host as soon as the VM turns out to have left it, or to have a successor.
+void Node::weigh_sightings(Time now) {
+  std::erase_if(sighted_vms_, [&](const auto& entry) {
+    const Directory::Dossier* vm = last_sighted_on(entry.first);
+    detector_.set_vms_heard(entry.first, vm == nullptr ? kNever : vm->heard);
+    return vm == nullptr || now - vm->heard > 2 * Detector::kPatience;
+  });
+}
+
+void Node::tell_of_adrift_vms(Time now) {
+  std::erase_if(adrift_heard_, [&](const auto& entry) {
+    const Directory::Dossier* vm = directory_.dossier(entry.first);
+    return vm == nullptr || !vm->is_adrift() || now - entry.second > Detector::kPressingAt;
+  });
+  for (const auto& [key, heard] : adrift_heard_) {
+    const Message message{.sightings = {{key, directory_.find(key)->version, now - heard}}};
+    for (const Endpoint& host : detector_.reachable())
+      send(DatagramKind::kSightings, host, now, message, bridge_to(host, now));
+  }
+}
+
+}  // namespace nearwire::fleet
