@@ -123,7 +123,15 @@ CASE(Signals, DoNotRestartRecvWithATimeout) {
 
 CASE(Signals, CutWaitallShortEvenWithRestart) {
   put(a, "abc");
-  EXPECT_GIVES(interrupted([&] { return recv(b, scratch, 9, MSG_WAITALL); }, SA_RESTART), 3);
+  on_signal(
+      SIGUSR1, [](int) {}, SA_RESTART);
+  // A signal that came before the first bytes, which may be on their way, would rightly restart the call.
+  const auto interrupt = [caller = gettid()] {
+    EXPECT_TRUE(eventually([] { return std::atomic_ref(scratch[2]).load() == 'c'; }));
+    await_sleep(caller);
+    tgkill(getpid(), caller, SIGUSR1);
+  };
+  EXPECT_GIVES(meanwhile([&] { return recv(b, scratch, 9, MSG_WAITALL); }, interrupt), 3);
 }
 
 CASE(Signals, RestartAcceptUnlessItHasATimeout) {
