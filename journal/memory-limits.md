@@ -76,3 +76,18 @@ request to grow. Now a whole burst counts, its part past 256 KiB by the square, 
 peak to 105 to 110 MiB in two rounds, so the price went up by two thirds. [Performance](../docs/performance.md) has later figures.
 
 No grant can beat a burst on a new channel. 64 KiB is written in about 20 µs, and the agent needs several times that to wake. Such a burst spills.
+
+## A sixteenth of the limit was more than the program had to spare
+
+A chaos run set a program's `RLIMIT_AS` to 2 MiB above its size, and the program died of `bad_alloc`. Channels could take a sixteenth of the
+whole limit, however little of it was left. In a test with 12 MiB to spare, one channel took 8 MiB. That run's record does not show
+which allocation failed, so this cause is inferred.
+
+| Option | What became of it |
+|---|---|
+| No rings under any limit | Not built. Services often have a generous one |
+| **A quarter of what the program leaves unused** | Chosen. It reads `/proc/self/statm`, and only under a limit. By itself it fails a program that grows later |
+| **Leave the channels when `mmap`, `mremap` or `brk` fails, and make the call again** | Chosen too. Descriptors are given back in the same way. The connections pair again if there is room |
+
+A growing stack makes no call, and a channel with unread bytes stays mapped until they are read. Each channel's first 52 KiB are never unmapped,
+since threads read them with no lock. The first rule is what bounds those three.
