@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "agent/channels/channel_file.hpp"
+#include "agent/placement/homes.hpp"
 #include "agent/vms/process.hpp"
 #include "lab/hypervisor/copy.hpp"
 #include "protocol/channel/host.hpp"
@@ -176,6 +177,25 @@ TEST_F(Adoption, AForgedLeaseCannotAimAResetAtAnotherSocket) {
   seat(connection.client).incoming().tail.fetch_add(5);
   host.agent.depart("vm0");
   EXPECT_FALSE(resets_on_close(other.client));
+}
+
+TEST_F(Adoption, AProcessKeepsItsHomeAndThePlannerStartsFromThere) {
+  constexpr uint32_t kHome = 2;
+  wire::Home shared{};
+  for (uint32_t core = 0; core < 4; ++core) shared.allowed.add(core);
+  shared.cores.add(kHome);
+  shared.taken = shared.cores;
+  shared.plan.store(7);
+  asio::io_context loop;
+  agent::Homes homes(loop);
+  homes.set_enabled(true);
+  homes.add(shared, getpid(), [](const auto&) { ADD_FAILURE() << "its threads were released"; });
+  EXPECT_TRUE(shared.plan.load() != 0 && shared.cores.has(kHome));
+  EXPECT_EQ(homes.cores_in_use(), std::vector{kHome});
+
+  std::vector<agent::Dweller> dwellers{{.load = 0.1, .home = {kHome}}};
+  agent::Planner({0, 1, 2, 3}, dwellers).plan(dwellers, std::array{1.0, 1.0, 0.9, 1.0});
+  EXPECT_EQ(dwellers[0].home, std::vector{kHome});
 }
 
 TEST_F(Adoption, ASwitchStillKnowsItsPorts) {

@@ -60,12 +60,31 @@ std::vector<uint32_t> in_order_of_preference(const Cores& allowed) {
 }  // namespace
 
 void Homes::add(wire::Home& shared, pid_t process, Aside aside) {
-  if (households_.empty() && is_enabled_) await_plan();
+  if (households_.empty() && is_enabled_) begin_planning();
   Household& household = households_[&shared] = {&shared, process, std::move(aside), {}, 0, 0};
-  // An earlier agent may have left it one.
+  // An earlier agent may have left it a home.
+  if (is_enabled_ && shared.plan.load() != 0 && !shared.taken.empty()) return keep_home(household);
   shared.plan.store(0);
   evict(household);
   shared.plan_seen.store(plan_ - kMostUnseenPlans - 1);
+}
+
+// The first plan needs a starting point for each figure, or it would end the homes that `add` has kept.
+void Homes::begin_planning() {
+  planned_at_ = Clock::now();
+  idle_ = {};
+  idle_.measure();
+  await_plan();
+}
+
+void Homes::keep_home(Household& household) const {
+  wire::Home& shared = *household.shared;
+  const Cores home = shared.cores & shared.allowed;
+  if (!home.empty()) household.dweller.home = in_order_of_preference(home);
+  household.cpu_seconds = cpu_seconds_of(household.process);
+  household.turns = shared.turns.load();
+  shared.plan.store(plan_);
+  shared.plan_seen.store(plan_);
 }
 
 void Homes::remove(wire::Home& shared) {
@@ -108,7 +127,8 @@ void Homes::plan() {
   for (const auto& [allowed, members] : groups) {
     std::vector<Dweller> dwellers;
     for (Household* member : members) dwellers.push_back(std::move(member->dweller));
-    if (!planners_.contains(allowed)) planners_.emplace(allowed, in_order_of_preference({allowed}));
+    if (!planners_.contains(allowed))
+      planners_.try_emplace(allowed, in_order_of_preference({allowed}), dwellers);
     Planner& planner = planners_.at(allowed);
     planner.plan(dwellers, idle);
     for (size_t index = 0; index < members.size(); ++index) {
@@ -137,7 +157,10 @@ bool Homes::measure(Household& household, double seconds) const {
     return false;
   }
   Dweller& dweller = household.dweller;
-  if (dweller.load == 0) dweller = {.load = load, .home = {}, .turn_rate = turn_rate};
+  if (dweller.load == 0) {
+    dweller.load = load;
+    dweller.turn_rate = turn_rate;
+  }
   smooth(dweller.load, load);
   smooth(dweller.turn_rate, turn_rate);
   return true;

@@ -41,6 +41,8 @@ class Homes {
     uint32_t turns = 0;      // the guest's count at the last plan
   };
 
+  void begin_planning();
+  void keep_home(Household& household) const;
   void await_plan();
   void plan();
   [[nodiscard]] bool measure(Household& household, double seconds) const;

@@ -31,8 +31,12 @@ const std::vector<double>& IdleMeter::measure() {
     if (core >= wire::Cores::kMost) break;
     const double seconds = (idle + waiting_for_disk + stolen) / static_cast<double>(sysconf(_SC_CLK_TCK));
     const double before = std::exchange(idle_seconds_[core], seconds);
-    if (before > 0) smooth(shares_[core], (seconds - before) / elapsed.count());
+    if (before == 0) continue;
+    const double share = (seconds - before) / elapsed.count();
+    if (readings_ == 1) shares_[core] = share;
+    smooth(shares_[core], share);
   }
+  ++readings_;
   return shares_;
 }
 

@@ -15,6 +15,7 @@ class IdleMeter {
 
  private:
   std::chrono::steady_clock::time_point measured_at_;
+  uint64_t readings_ = 0;
   std::vector<double> idle_seconds_;
   std::vector<double> shares_;
 };

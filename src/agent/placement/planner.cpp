@@ -124,6 +124,13 @@ double settle(std::vector<Dweller>& dwellers, std::span<const uint32_t> hearth) 
 
 }  // namespace
 
+Planner::Planner(std::vector<uint32_t> cores, std::span<const Dweller> settled) : cores_(std::move(cores)) {
+  std::ranges::copy_if(cores_, std::back_inserter(hearth_), [&](uint32_t core) {
+    return std::ranges::any_of(
+        settled, [core](const Dweller& each) { return std::ranges::count(each.home, core) > 0; });
+  });
+}
+
 void Planner::plan(std::vector<Dweller>& dwellers, std::span<const double> idle) {
   const double load = total_load(dwellers);
   const double free_cores = std::accumulate(cores_.begin(), cores_.end(), load,

@@ -37,7 +37,8 @@ struct Dweller {
 class Planner {
  public:
   // Of two cores that are about as idle, the planner takes the earlier in `cores`.
-  explicit Planner(std::vector<uint32_t> cores) : cores_(std::move(cores)) {}
+  // The hearth begins as the homes that the `settled` have already, from an earlier agent.
+  explicit Planner(std::vector<uint32_t> cores, std::span<const Dweller> settled = {});
 
   // `idle` gives each core's share of idle time, by core number, over the time that the loads cover.
   void plan(std::vector<Dweller>& dwellers, std::span<const double> idle);
