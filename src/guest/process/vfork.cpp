@@ -106,6 +106,7 @@ void before_use(long descriptor, HandBackPatience& patience) {
   if (const SocketInUse used(static_cast<int>(descriptor)); used.get() != nullptr)
     return hand_back(*used.get(), patience);
   if (!is_a(File::Kind::kEpoll, descriptor)) return;
+  lend_set_in_vfork_child(as_set(*file_at(descriptor)));
   for (int other = 0; other < descriptor_limit(); ++other) {
     const SocketInUse each(other);
     if (each.get() != nullptr && each.get()->watches != nullptr) hand_back(*each.get(), patience);

@@ -114,6 +114,8 @@ inline void note_caller(EpollSet& set, const Thread& caller) {
 void review_watches_locked(Socket& socket);
 // Something other than the guest's own epoll_wait is about to look at the kernel's set.
 void expose(EpollSet& set);
+// With the set's lock. Brings the kernel's registrations up to date, for now.
+void end_all_lag(EpollSet& set);
 void forget_watches_holder();
 
 // ---- set_bells.cpp

@@ -355,9 +355,6 @@ bool align_kernel(Watch& watch) {
          tell_kernel(watch, watch.shot == Shot::kRemoved ? EPOLL_CTL_DEL : EPOLL_CTL_MOD) == 0;
 }
 
-namespace {
-
-// With the set's lock.
 void end_all_lag(EpollSet& set) {
   if (set.guests_watches == 0) return;
   set.by_data.for_each([](Watch& watch) {
@@ -366,8 +363,6 @@ void end_all_lag(EpollSet& set) {
     align_kernel(watch);
   });
 }
-
-}  // namespace
 
 void note_other_thread(EpollSet& set, uint32_t thread) {
   if (thread == 0) thread = thread_number();

@@ -268,6 +268,16 @@ HEAVY_CASE(VforkChild, SeesUnreadBytesInEveryWay) {
   }
 }
 
+CASE(VforkChild, HearsNothingOfAOneShotThatHasFired) {
+  const int epoll = epoll_create1(EPOLL_CLOEXEC);
+  epoll_event event{EPOLLIN | EPOLLONESHOT, {}};
+  must(epoll_ctl(epoll, EPOLL_CTL_ADD, b, &event), "epoll_ctl");
+  put(a, "hello");
+  EXPECT_GIVES(epoll_wait(epoll, &event, 1, 0), 1);
+  EXPECT_EQ(in_vfork_child([&] { return epoll_wait(epoll, &event, 1, 0); }), 0);
+  EXPECT_TAKES(b, "hello");
+}
+
 CASE(VforkChild, ReadsACopyInOrder) {
   put(a, "one two");
   EXPECT_EQ(in_vfork_child([&] { return read(dup2(b, 70), scratch, 4); }), 4);
