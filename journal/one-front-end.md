@@ -74,7 +74,7 @@ The note that a direct call writes is also what holds signals, for slow calls to
 list of things to undo on cancellation is gone. Held signals are unblocked by one system call at a known address. A handler that starts there is shown the
 program's own registers. That replaced a guess from the depth of the stack.
 
-A held signal is queued again, which put a real-time one behind later ones: 2, 3, 1, in 200 of 200 tries.
+[Real-time signals](real-time-signals.md) supersedes the limits in this table. A held signal is queued again, which put a real-time one behind later ones: 2, 3, 1, in 200 of 200 tries.
 
 | Option | Verdict |
 |---|---|
@@ -88,7 +88,7 @@ Every change of mask is now seen, `setcontext`'s included, so the two "witness" 
 
 | Neighbour | What was tried | What is done |
 |---|---|---|
-| An inherited seccomp filter that kills | A process cannot read its filter. Treating every filter as deadly would take all containers off rings | A child tries each call with bad arguments. The build collects the calls from the source, after a list kept by hand fell behind twice in ten minutes |
+| An inherited seccomp filter that kills ([superseded](inherited-filters.md)) | A process cannot read its filter. Treating every filter as deadly would take all containers off rings | A child tries each call with bad arguments. The build collects the calls from the source, after a list kept by hand fell behind twice in ten minutes |
 | AppArmor and SELinux | Reading the policy: AppArmor need not tell a profile's pattern. Making the trial exec fail by a memory limit logs a crash | The loader executes the program under `ptrace`, reads its label before its first instruction, and kills it. Tested with AppArmor on Debian's kernel; SELinux takes the same path, untested |
 | `MemoryDenyWriteExecute` | `mprotect` fails | Writes go through `/proc/self/mem` |
 | AddressSanitizer | It refuses to start unless it is loaded first | The library exports its default options |

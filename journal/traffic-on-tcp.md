@@ -1,5 +1,7 @@
 # What traffic on TCP pays
 
+[The last few percent](the-last-few-percent.md) supersedes this.
+
 ## The problem
 
 With no local peer, Larkspur served 0.74 to 1.01 times plain TCP's requests per CPU-second in separate runs, and the goal is 0.97. The

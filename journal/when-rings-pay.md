@@ -28,6 +28,18 @@ then offered nothing for the rest of its life. The soak of sockets that change h
 threshold also halves about once a second, which costs a service of short connections a few wasted offers in that time. The soak still has
 only 4%, and 17% with `NEARWIRE_EAGER=1`: most of its connections end or change hands before a new channel has paid.
 
+Sinking with time alone was wrong. A service with one short connection a second wasted an offer on every one, and a test that allowed 5
+pairings for 200 short connections got 6 on a slow machine: two to learn, and one for each second that the run took.
+
+| Option | Verdict |
+|---|---|
+| Allow the test one pairing for each second | It leaves the waste unbounded for a quiet service |
+| Sink after so many connections | A service of a few middling connections would need hundreds of them to recover |
+| Sink with traffic alone | A busy service would waste a hundred offers a second, where it had wasted one |
+| **Sink after 4,000 points of unoffered traffic, and at most once a second** | Chosen. The waste is at most a hundredth of the traffic at any pace |
+
+The test's bound is now 3, and follows from its 5,600 points. It passed 48 of 48 runs, six at once beside 16 busy loops on 8 cores.
+
 Until its offer a socket takes the direct path, from its first call. That path sees no sizes, so every sixteenth call is a slow one, and so
 is any write of 256 KiB or more. At first only a slow call that moved bytes counted the direct ones before it. Go reads, writes, and reads
 again to find nothing, and with every third call slow it could stay in step with that for ever.
