@@ -75,7 +75,7 @@ TEST(Planner, GrowsForASmallExcessOnlyIfItLasts) {
   Machine machine(8);
   machine.set_load(1.4);
   machine.plan(2);
-  machine.set_load(1.55);
+  machine.set_load(1.62);
   machine.plan(2);
   EXPECT_EQ(machine.homes().size(), 2);
   machine.plan();
@@ -87,7 +87,7 @@ TEST(Planner, ShrinksWhenTheCheaperWorkWouldFit) {
   machine.set_load(2);
   machine.plan(2);
   ASSERT_EQ(machine.homes().size(), 3);
-  machine.set_load(1.55);
+  machine.set_load(1.62);
   machine.plan(10);
   EXPECT_EQ(machine.homes().size(), 2);
 }
@@ -126,7 +126,7 @@ TEST(Planner, NobodyHasAHomeWhenOtherWorkLeavesNoCoreIdle) {
 }
 
 TEST(Planner, LongerTurnsGetMoreCoresToSpare) {
-  for (const auto& [turn, cores] : {std::pair{20e-6, 3}, {60e-6, 4}, {1.0, 7}}) {
+  for (const auto& [turn, cores] : {std::pair{20e-6, 3}, {60e-6, 4}, {1.0, 6}}) {
     Machine machine(8);
     machine.set_load(2.1, 40, turn);
     machine.plan(10);

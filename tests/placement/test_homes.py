@@ -85,10 +85,23 @@ def test_an_affinity_that_someone_sets_stands(lab, server, who):
 
 
 def test_a_home_lies_within_the_operators_cores(server):
-    chosen = set(sorted(CORES)[-2:])
+    # Nobody gets a home among cores that are all busy, so the operator leaves as many as can be.
+    chosen = CORES - await_home(server) if len(CORES) > 2 else CORES
     os.sched_setaffinity(server.pid, chosen)
     assert await_home(server) < chosen
     assert ask(server, "own_view()") == str((sorted(chosen), os.SCHED_OTHER))
+
+
+def test_the_agent_keeps_off_the_homes_while_that_leaves_it_two_cores(lab, server):
+    worker = agent_status(lab)["worker_pid"]
+
+    def keeps_off():
+        others = CORES - set(agent_status(lab)["home_cores"])
+        return others < CORES and os.sched_getaffinity(worker) == (others if len(others) >= 2 else CORES)
+
+    wait_until(keeps_off, "the agent to move")
+    lab.migrate("vm0", "host1")
+    wait_until(lambda: os.sched_getaffinity(worker) == CORES, "the agent to come back")
 
 
 def test_a_home_ends_when_the_vm_leaves(lab, server):

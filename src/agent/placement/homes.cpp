@@ -93,7 +93,9 @@ void Homes::remove(wire::Home& shared) {
   shared.plan.store(0);
   evict(found->second);
   households_.erase(found);
-  if (households_.empty()) timer_.cancel();
+  if (!households_.empty()) return;
+  timer_.cancel();
+  bystander_.avoid({});
 }
 
 std::vector<uint32_t> Homes::cores_in_use() const {
@@ -139,6 +141,7 @@ void Homes::plan() {
       members[index]->dweller = std::move(dwellers[index]);
     }
   }
+  bystander_.avoid(cores_in_use());
   plan_ = std::max(plan_ + 1, 1U);
   for (auto& [shared, household] : households_) shared->plan.store_release(plan_);
 }

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 
+#include "agent/placement/bystander.hpp"
 #include "agent/placement/idle_meter.hpp"
 #include "agent/placement/planner.hpp"
 #include "protocol/wire/home.hpp"
@@ -52,6 +53,7 @@ class Homes {
   std::map<wire::Home*, Household> households_;
   std::map<decltype(wire::Cores::words), Planner> planners_;  // by the cores that their processes may use
   IdleMeter idle_;
+  Bystander bystander_;
   bool is_enabled_ = false;
   uint32_t plan_ = 1;
   Clock::time_point planned_at_;

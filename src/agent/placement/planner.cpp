@@ -9,7 +9,7 @@ namespace nearwire::agent {
 namespace {
 
 // The hearth is sized so that a turn waits this many seconds for its core on average.
-constexpr double kMeanWait = 90e-6;
+constexpr double kMeanWait = 110e-6;
 // No process's turns count as shorter or longer than these, which bounds how full a core is planned to be.
 constexpr double kShortestTurn = 15e-6;
 constexpr double kLongestTurn = 200e-6;
