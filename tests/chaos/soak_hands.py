@@ -134,13 +134,13 @@ class Soak:
         self.record.with_suffix(".stop").touch()
         for _ in range(LAST_WAIT):
             time.sleep(1)
-            if "it never finished" not in map(self.breach_of, self.ends()):
+            # The record is judged as it is now. A call whose SYN was lost may yet begin a conversation.
+            if "it never finished" not in map(self.breach_of, ends := self.ends()):
                 break
         (self.options.folder / "faults").write_text("".join(json.dumps(each) + "\n" for each in self.faults))
-        return self.judge()
+        return self.judge(ends)
 
-    def judge(self):
-        ends = self.ends()
+    def judge(self, ends):
         breaches = [f"{breach}: {json.dumps(end)}" for end in ends if (breach := self.breach_of(end))]
         breaches += [output for program in self.programs if (output := program.output())]
         whole = [end for end in ends if end["outcome"] == "as planned"]
