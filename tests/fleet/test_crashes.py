@@ -1,5 +1,6 @@
 """Crash detection with real agents. vm0 and vm1 are on host0, vm2 and vm3 on host1, and so on."""
 
+import contextlib
 import fcntl
 import json
 import os
@@ -34,6 +35,18 @@ def freeze_once_logged(lab, host, event):
     log = Path(f"/run/nearwire/labs/{lab.name}/logs/{host}.log")
     wait_until(lambda: event in log.read_text(), event)
     act(lab, "pause", host)
+
+
+def forget_supervisors_copy(lab):
+    """As if host0's supervisor had been restarted too. The fleet's memfd is its only sparse one."""
+    worker = json.loads(lab.cli("status", "--json").stdout)["hosts"][0]["worker_pid"]
+    [copy] = [each for each in Path(f"/proc/{worker}/fd").iterdir() if is_sparse(each)]
+    os.truncate(copy, 0)
+
+
+def is_sparse(descriptor):
+    with contextlib.suppress(FileNotFoundError):
+        return "agent-records" in os.readlink(descriptor) and descriptor.stat().st_size > 1 << 28
 
 
 def every_way(lab, vm, server, on_rings=False):
@@ -229,12 +242,25 @@ def test_files_that_a_full_disk_left_stale_spare_the_next_owner(lab, next_host):
     for path, content in stale.items():
         path.write_bytes(content)
     act(lab, "partition", "host0")  # so that no other host corrects the files at once
+    forget_supervisors_copy(lab)
     act(lab, "kill-agent", "host0")
     time.sleep(0.5)
     act(lab, "heal", "host0")
     time.sleep(PROMISE + 1)
     for partner in partners:
         partner.assert_intact()
+
+
+def test_a_worker_on_a_disk_that_takes_nothing_knows_what_the_last_one_knew(lab):
+    for name in "fleet.records", "fleet.recent", "fleet.departures", "fleet.doubts":
+        blocker = lab.state_folder("host1") / f"{name}.new"
+        wait_until(lambda: subprocess.run(["mkdir", blocker]).returncode == 0, name)
+        (lab.state_folder("host1") / name).unlink(missing_ok=True)
+    serve(lab, "vm0")
+    partner = Partner(lab, "vm2", "vm0")
+    crashed = act(lab, "crash", "host0")
+    act(lab, "kill-agent", "host1")
+    partner.assert_failed(crashed)
 
 
 def test_a_host_that_restarts_at_once_still_fails_its_partners(lab):

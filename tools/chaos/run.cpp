@@ -1,14 +1,17 @@
 #include "chaos/run.hpp"
 
 #include <csignal>
+#include <fstream>
 #include <future>
 
 #include "base/error.hpp"
 #include "chaos/census.hpp"
 #include "chaos/havoc.hpp"
 #include "control/client.hpp"
+#include "lab/agents.hpp"
 #include "lab/build.hpp"
 #include "lab/cgroup.hpp"
+#include "lab/process.hpp"
 #include "lab/wait.hpp"
 
 namespace nearwire::chaos {
@@ -123,7 +126,12 @@ void run_in(const lab::Lab& lab, const Settings& settings) {
 
 void keep_agent_logs(const lab::Lab& lab, const std::filesystem::path& folder) {
   if (!lab.plan().agents) return;
-  for (const lab::Host host : lab.hosts()) copy(lab.log(host), folder / "logs");
+  for (const lab::Host host : lab.hosts()) {
+    copy(lab.log(host), folder / "logs");
+    std::ofstream descriptors(folder / "logs" / (host.name() + ".descriptors"));
+    for (const lab::OpenFile& file : lab::open_files_of(lab::agent_pid(lab, host)))
+      descriptors << file.path << '\n';
+  }
 }
 
 }  // namespace

@@ -62,7 +62,7 @@ std::set<uint64_t> incarnations_in(const Records& records) {
 
 }  // namespace
 
-Host::Host(asio::io_context& loop, Briefing briefing, int totals_file,
+Host::Host(asio::io_context& loop, Briefing briefing, int totals_file, int fleet_file,
            std::function<void(const std::string&)> saved, Rota::Delayed delayed)
     : briefing_(std::move(briefing)),
       saved_(std::move(saved)),
@@ -72,7 +72,7 @@ Host::Host(asio::io_context& loop, Briefing briefing, int totals_file,
       totals_(totals_file),
       guests_(loop, quotas_, totals_, briefing_.invocation.state_folder,
               std::chrono::seconds(briefing_.settings.probe_seconds), records_.lease_key),
-      crashes_(fleet_settings_of(briefing_.settings), briefing_.invocation.state_folder,
+      crashes_(fleet_settings_of(briefing_.settings), briefing_.invocation.state_folder, fleet_file,
                incarnations_in(records_),
                [this, &loop](const std::string& name, uint64_t incarnation) {
                  asio::post(loop, [this, name, incarnation] { on_crash(name, incarnation); });

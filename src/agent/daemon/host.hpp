@@ -17,7 +17,7 @@ namespace nearwire::agent {
 class Host {
  public:
   // Recovers from whatever an earlier worker left. `saved` gets the records' text after each change.
-  Host(asio::io_context& loop, Briefing briefing, int totals_file,
+  Host(asio::io_context& loop, Briefing briefing, int totals_file, int fleet_file,
        std::function<void(const std::string&)> saved, Rota::Delayed delayed);
 
   // One line of the control protocol. A change is made even if its answer is not `awaited`; a report is not.

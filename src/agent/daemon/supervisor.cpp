@@ -125,7 +125,7 @@ class Supervisor {
     if (records_) briefing_.records = text_in(records_);
     const base::Descriptor briefing = file_of(nlohmann::json(briefing_).dump());
     const std::byte beat{};
-    std::vector files{briefing.get(), totals_.get(), lock_.get()};
+    std::vector files{briefing.get(), totals_.get(), lock_.get(), fleet_.get()};
     if (control_socket_) files.push_back(control_socket_.get());
     base::check(base::send_message(tether_.get(), {&beat, 1}, files), "cannot brief the worker");
     worker_settings_ = briefing_.settings;
@@ -227,6 +227,7 @@ class Supervisor {
   Settings proven_settings_;  // the last with which a worker became ready
   base::Descriptor lock_;
   base::Descriptor totals_;
+  base::Descriptor fleet_ = file_of("");  // the workers' copy of the fleet's files
   base::Descriptor signals_;
   base::Descriptor tether_;
   base::Descriptor records_;

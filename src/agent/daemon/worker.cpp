@@ -41,8 +41,8 @@ std::string http_response(const char* status, const std::string& body) {
 
 class Worker {
  public:
-  Worker(const Briefing& briefing, int totals_file, base::Descriptor control_socket)
-      : host_(loop_, briefing, totals_file, std::bind_front(&Worker::leave_to_successor, this),
+  Worker(const Briefing& briefing, int totals_file, int fleet_file, base::Descriptor control_socket)
+      : host_(loop_, briefing, totals_file, fleet_file, std::bind_front(&Worker::leave_to_successor, this),
               std::bind_front(&Precedence::note_delay, &precedence_)) {
     if (!briefing.settings.metrics_listen.empty()) serve_metrics(briefing.settings.metrics_listen);
     control_.emplace(loop_, std::filesystem::path(briefing.invocation.state_folder) / control::kSocketName,
@@ -130,18 +130,20 @@ class Worker {
 
 void work() {
   std::byte beat{};
-  // The briefing, the totals, the folder's lock, and the control socket if an earlier worker has left one.
+  // The briefing, the totals, the folder's lock, the fleet's memfd, and the control socket if an earlier
+  // worker has left one. A supervisor of release 0.2.0 gives only the first three.
   std::vector<base::Descriptor> files;
   if (base::receive_message(kTether, {&beat, 1}, files, MSG_DONTWAIT) != 1 || files.size() < 3) {
     base::fail("--worker is for the agent's own use");
   }
+  files.resize(5);
   const auto briefing = nlohmann::json::parse(text_in(files[0])).get<Briefing>();
   base::take_precedence(kWorkersNiceness);
   start_closer(files[1].get(), files[2].get());
   log::start(briefing.settings.name, briefing.settings.log_level);
   std::optional<Worker> worker;
   try {
-    worker.emplace(briefing, files[1].get(), files.size() > 3 ? std::move(files[3]) : base::Descriptor());
+    worker.emplace(briefing, files[1].get(), files[3].get(), std::move(files[4]));
     worker->run();
   } catch (const std::exception& error) {
     log::error("agent_failed", {{"error", error.what()}});

@@ -41,12 +41,12 @@ uint64_t random_number() {
 // overhearing thread, or a VM's sweeping thread. Nothing that is done under it can block.
 class CrashMonitor::Workings {
  public:
-  Workings(const FleetSettings& settings, const std::filesystem::path& state_folder,
+  Workings(const FleetSettings& settings, const std::filesystem::path& state_folder, int memfd,
            const std::set<uint64_t>& registered, Crashed crashed)
       : identity_(settings),
         crashed_(std::move(crashed)),
         node_(identity_.self, identity_.secret, identity_.seeds, random_number(), identity_.patience),
-        store_(state_folder, identity_.self.boot) {
+        store_(state_folder, identity_.self.boot, memfd) {
     if (!identity_.alone) transport_.emplace(identity_.self.endpoint, identity_.secret);
     const Store::Contents stored = store_.load();
     const Time now = steady_now();
@@ -317,8 +317,8 @@ class CrashMonitor::Workings {
 };
 
 CrashMonitor::CrashMonitor(const FleetSettings& settings, const std::filesystem::path& state_folder,
-                           const std::set<uint64_t>& registered, Crashed crashed)
-    : workings_(std::make_unique<Workings>(settings, state_folder, registered, std::move(crashed))) {}
+                           int memfd, const std::set<uint64_t>& registered, Crashed crashed)
+    : workings_(std::make_unique<Workings>(settings, state_folder, memfd, registered, std::move(crashed))) {}
 
 CrashMonitor::~CrashMonitor() = default;
 

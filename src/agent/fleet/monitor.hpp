@@ -43,9 +43,9 @@ class CrashMonitor {
   // Called on the CrashMonitor's thread when the process of a VM, resident or departed, has ended.
   using Crashed = std::function<void(const std::string& name, uint64_t incarnation)>;
 
-  // `registered` has the incarnations of the VMs that the last agent had. Throws if a setting is wrong or the
-  // port is taken.
-  CrashMonitor(const FleetSettings& settings, const std::filesystem::path& state_folder,
+  // `memfd` passes from each worker to the next, or is -1. `registered` has the incarnations of the VMs that
+  // the last agent had. Throws if a setting is wrong or the port is taken.
+  CrashMonitor(const FleetSettings& settings, const std::filesystem::path& state_folder, int memfd,
                const std::set<uint64_t>& registered, Crashed crashed);
   ~CrashMonitor();
 

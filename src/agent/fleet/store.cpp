@@ -12,10 +12,8 @@ namespace nearwire::fleet {
 namespace {
 
 constexpr int kFormat = 1;
-constexpr char kWhole[] = "fleet.records";
-constexpr char kRecent[] = "fleet.recent";
-constexpr char kDepartures[] = "fleet.departures";
-constexpr char kDoubts[] = "fleet.doubts";
+enum File : size_t { kWhole, kRecent, kDepartures, kDoubts };
+constexpr std::array kNames{"fleet.records", "fleet.recent", "fleet.departures", "fleet.doubts"};
 // The recent changes reach back past the last whole directory, which may not have been written yet.
 constexpr size_t kChangesBetweenWholes = 256;
 constexpr size_t kMostRecent = 2 * kChangesBetweenWholes;
@@ -37,24 +35,32 @@ std::vector<Detector::Suspect> parse_suspects(const std::string& text) try {
 
 }  // namespace
 
-Store::Store(std::filesystem::path folder, uint64_t boot)
-    : folder_(std::move(folder)), header_(fmt::format("nearwire-fleet {} {:016x}\n", kFormat, boot)) {}
+Store::Store(std::filesystem::path folder, uint64_t boot, int memfd)
+    : folder_(std::move(folder)),
+      header_(fmt::format("nearwire-fleet {} {:016x}\n", kFormat, boot)),
+      memory_(memfd) {}
 
 Store::Contents Store::load() const {
-  auto contents = base::try_without_stalling([folder = folder_, header = header_] {
-    // What follows the header, or nothing if the file is not of this boot and format.
-    const auto read = [&](const char* name) {
-      const std::string bytes = std::filesystem::exists(folder / name) ? base::read_file(folder / name) : "";
-      return bytes.starts_with(header) ? bytes.substr(header.size()) : "";
-    };
-    Contents all{decode_records(read(kWhole), kOrigin), decode_records(read(kDepartures), kOrigin),
-                 parse_suspects(read(kDoubts))};
-    std::ranges::copy(decode_records(read(kRecent), kOrigin), std::back_inserter(all.records));
-    return all;
-  });
-  if (base::is_ready(contents)) return contents.get();
-  log::warning("state_ignored", {{"error", "the fleet's files are on a disk that has stalled"}});
-  return {};
+  Contents all{decode_records(read(kWhole), kOrigin), decode_records(read(kDepartures), kOrigin),
+               parse_suspects(read(kDoubts))};
+  std::ranges::copy(decode_records(read(kRecent), kOrigin), std::back_inserter(all.records));
+  return all;
+}
+
+std::string Store::read(size_t file) const {
+  std::optional<std::string> bytes = memory_.read(file);
+  if (!bytes) {
+    auto on_disk = base::try_without_stalling(
+        [path = folder_ / kNames.at(file)] { return exists(path) ? base::read_file(path) : ""; });
+    bytes = base::is_ready(on_disk) ? on_disk.get() : "";
+  }
+  return bytes->starts_with(header_) ? bytes->substr(header_.size()) : "";
+}
+
+void Store::write(size_t file, const std::string& body) {
+  std::string bytes = header_ + body;
+  memory_.write(file, bytes);
+  writer_.replace_file(folder_ / kNames.at(file), std::move(bytes));
 }
 
 void Store::save(const std::vector<AddressRecord>& changed, const Directory& directory) {
@@ -65,24 +71,22 @@ void Store::save(const std::vector<AddressRecord>& changed, const Directory& dir
     changes_until_whole_ -= changed.size();
   } else {
     changes_until_whole_ = kChangesBetweenWholes;
-    writer_.replace_file(folder_ / kWhole, header_ + encode_records(directory.everything(), kOrigin));
+    write(kWhole, encode_records(directory.everything(), kOrigin));
   }
-  writer_.replace_file(folder_ / kRecent,
-                       header_ + encode_records({recent_.begin(), recent_.end()}, kOrigin));
+  write(kRecent, encode_records({recent_.begin(), recent_.end()}, kOrigin));
 }
 
 void Store::save_departures(const std::vector<AddressRecord>& records) {
   const std::string bytes = encode_records(records, kOrigin);
-  if (std::exchange(departures_, bytes) != bytes)
-    writer_.replace_file(folder_ / kDepartures, header_ + bytes);
+  if (std::exchange(departures_, bytes) != bytes) write(kDepartures, bytes);
 }
 
 void Store::save_suspects(const std::vector<Detector::Suspect>& hosts) {
   if (std::exchange(suspects_, hosts) == hosts) return;
-  std::string lines = header_;
+  std::string lines;
   for (const auto& [host, asked, nearly] : hosts)
     lines += fmt::format("{} {} {:d}\n", host.text(), asked.count(), nearly);
-  writer_.replace_file(folder_ / kDoubts, std::move(lines));
+  write(kDoubts, lines);
 }
 
 }  // namespace nearwire::fleet

@@ -11,6 +11,7 @@
 
 #include "agent/fleet/detector.hpp"
 #include "agent/fleet/directory.hpp"
+#include "agent/fleet/memory_copy.hpp"
 #include "base/background_writer.hpp"
 
 namespace nearwire::fleet {
@@ -23,9 +24,10 @@ class Store {
     std::vector<Detector::Suspect> suspects;  // so that a restart does not put their verdicts off
   };
 
-  Store(std::filesystem::path folder, uint64_t boot);
+  // `memfd` is for a MemoryCopy, which is believed before the files.
+  Store(std::filesystem::path folder, uint64_t boot, int memfd = -1);
 
-  // Gives nothing if the disk has stalled.
+  // A file that is only on a stalled disk counts as empty.
   [[nodiscard]] Contents load() const;
   void save(const std::vector<AddressRecord>& changed, const Directory& directory);
   void save_suspects(const std::vector<Detector::Suspect>& hosts);
@@ -35,8 +37,13 @@ class Store {
   bool flush(Time limit) { return writer_.await_idle(limit); }
 
  private:
+  // What follows the header, or nothing if the file is not of this boot and format.
+  [[nodiscard]] std::string read(size_t file) const;
+  void write(size_t file, const std::string& body);
+
   std::filesystem::path folder_;
   std::string header_;
+  MemoryCopy memory_;
   base::BackgroundWriter writer_;
   std::deque<AddressRecord> recent_;
   size_t changes_until_whole_ = 0;
