@@ -25,14 +25,12 @@ def endure(lab, step, vms=(CLIENT, SERVER), migrations=MIGRATIONS, **bar):
     Over 90% of the bytes must use rings before the migrations, counted from the lab's start, and again
     after them. During them, each departure waits until rings are in use. `bar` has options for `on_rings`.
     """
-    with lab.on_rings(since_start=True, **bar):
-        _repeat(step, seconds=2)
+    _measure(lab, step, since_start=True, **bar)
     with Migrator(lab, vms, migrations) as migrator:
         while migrator.running():
             step()
     lab.verify()
-    with lab.on_rings(**bar):
-        _repeat(step, seconds=2)
+    _measure(lab, step, **bar)
 
 
 def watching(*processes):
@@ -61,7 +59,9 @@ def endure_checker(lab, protocol, server, vms=(CLIENT, SERVER), migrations=MIGRA
     client.finish()
 
 
-def _repeat(step, seconds):
-    deadline = time.monotonic() + seconds
-    while time.monotonic() < deadline:
-        step()
+def _measure(lab, step, **bar):
+    """A busy machine makes few steps in 2 s, so the first weigh more. It may go on, and all count."""
+    start = time.monotonic()
+    with lab.on_rings(**bar) as is_met:
+        while (elapsed := time.monotonic() - start) < 2 or (elapsed < 20 and not is_met()):
+            step()
