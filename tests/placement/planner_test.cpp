@@ -99,7 +99,7 @@ TEST(Planner, ShrinksOnlyAfterTheLoadHasStayedLow) {
   machine.set_load(0.2);
   machine.plan();
   EXPECT_EQ(machine.homes().size(), 4);
-  machine.plan(10);
+  machine.plan(2);
   EXPECT_EQ(machine.homes().size(), 1);
 }
 

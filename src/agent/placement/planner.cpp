@@ -144,22 +144,26 @@ void Planner::plan(std::vector<Dweller>& dwellers, std::span<const double> idle)
 
   leave_occupied_core(dwellers, idle);
   if (hearth_.size() > most) hearth_.resize(most);
-  tight_plans_ = needed > hearth_.size() ? tight_plans_ + 1 : 0;
-  if (tight_plans_ >= kPatience || hearth_.empty() || load > kFull * static_cast<double>(hearth_.size())) {
-    while (hearth_.size() < std::min(needed, most)) add_core(idle);
-  }
-  bool fits = may_overfill || needed <= most;
-  while (fits && settle(dwellers, hearth_) > kFull) {
-    if (hearth_.size() == most) {
-      fits = may_overfill;
-      break;
-    }
-    add_core(idle);
-  }
+  const bool has_room =
+      (may_overfill || needed <= most) && grow_and_settle(dwellers, idle, std::min(needed, most), most);
   is_overfull_ = may_overfill && needed > spare && hearth_.size() >= spare;
-  if (fits) return shrink_if_roomy(dwellers, hearth_.size() > spare);
+  if (has_room || may_overfill) return shrink_if_roomy(dwellers, hearth_.size() > spare);
   hearth_.clear();
   for (Dweller& dweller : dwellers) dweller.home.clear();
+}
+
+// False if a core is still full when the hearth has `most`.
+bool Planner::grow_and_settle(std::vector<Dweller>& dwellers, std::span<const double> idle, size_t wanted,
+                              size_t most) {
+  tight_plans_ = wanted > hearth_.size() ? tight_plans_ + 1 : 0;
+  if (tight_plans_ >= kPatience || total_load(dwellers) >= kFull * static_cast<double>(hearth_.size())) {
+    while (hearth_.size() < wanted) add_core(idle);
+  }
+  while (settle(dwellers, hearth_) > kFull) {
+    if (hearth_.size() == most) return false;
+    add_core(idle);
+  }
+  return true;
 }
 
 // The kernel moves other work off a busy core by itself, unless that work is pinned there too.
@@ -187,22 +191,27 @@ void Planner::add_core(std::span<const double> idle) {
 }
 
 void Planner::shrink_if_roomy(std::vector<Dweller>& dwellers, bool has_last_core) {
-  const std::span<const uint32_t> smaller(hearth_.data(), hearth_.size() - 1);
-  if (smaller.empty()) return;
-  const double cheaper = 1 - kSaving / static_cast<double>(smaller.size());
+  const size_t smaller = hearth_.size() - 1;
+  if (smaller == 0) return;
+  const double cheaper = 1 - kSaving / static_cast<double>(smaller);
   const double load = cheaper * total_load(dwellers);
-  const bool is_roomy = has_last_core
-                            ? load <= (kFull - kMargin) * static_cast<double>(smaller.size())
-                            : hearth_size_for(load + kMargin, typical_turn(dwellers)) <= smaller.size();
-  roomy_plans_ = is_roomy ? roomy_plans_ + 1 : 0;
+  size_t size = hearth_size_for(load + kMargin, typical_turn(dwellers));
+  const bool gives_up_last_core = has_last_core && load <= (kFull - kMargin) * static_cast<double>(smaller);
+  if (gives_up_last_core) size = std::min(size, smaller);
+  roomy_plans_ = size <= smaller ? roomy_plans_ + 1 : 0;
   if (roomy_plans_ < kPatience) return;
-  std::vector<Dweller> gathered = dwellers;
-  if (cheaper * settle(gathered, smaller) > kFull - kMargin && !has_last_core) return;
-  dwellers = std::move(gathered);
-  hearth_.pop_back();
   roomy_plans_ = 0;
-  // The loads are smoothed, so they would show the saving only after the next plan had judged them.
-  for (Dweller& dweller : dwellers) dweller.load *= cheaper;
+  // A few large processes may need more cores than their total load does.
+  for (; size <= smaller; ++size) {
+    std::vector<Dweller> gathered = dwellers;
+    const bool fits = cheaper * settle(gathered, {hearth_.data(), size}) <= kFull - kMargin;
+    if (!fits && !(gives_up_last_core && size == smaller)) continue;
+    dwellers = std::move(gathered);
+    hearth_.resize(size);
+    // The loads are smoothed, so they would show the saving only after the next plan had judged them.
+    for (Dweller& dweller : dwellers) dweller.load *= cheaper;
+    return;
+  }
 }
 
 }  // namespace nearwire::agent

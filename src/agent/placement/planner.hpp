@@ -46,6 +46,8 @@ class Planner {
   [[nodiscard]] bool is_overfull() const { return is_overfull_; }
 
  private:
+  bool grow_and_settle(std::vector<Dweller>& dwellers, std::span<const double> idle, size_t wanted,
+                       size_t most);
   void leave_occupied_core(const std::vector<Dweller>& dwellers, std::span<const double> idle);
   void add_core(std::span<const double> idle);
   void shrink_if_roomy(std::vector<Dweller>& dwellers, bool has_last_core);
