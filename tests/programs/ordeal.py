@@ -25,12 +25,12 @@ def endure(lab, step, vms=(CLIENT, SERVER), migrations=MIGRATIONS, **bar):
     Over 90% of the bytes must use rings before the migrations, counted from the lab's start, and again
     after them. During them, each departure waits until rings are in use. `bar` has options for `on_rings`.
     """
-    _measure(lab, step, since_start=True, **bar)
+    measure(lab, step, since_start=True, **bar)
     with Migrator(lab, vms, migrations) as migrator:
         while migrator.running():
             step()
     lab.verify()
-    _measure(lab, step, **bar)
+    measure(lab, step, **bar)
 
 
 def watching(*processes):
@@ -59,7 +59,7 @@ def endure_checker(lab, protocol, server, vms=(CLIENT, SERVER), migrations=MIGRA
     client.finish()
 
 
-def _measure(lab, step, **bar):
+def measure(lab, step, **bar):
     """A busy machine makes few steps in 2 s, so the first weigh more. It may go on, and all count."""
     start = time.monotonic()
     with lab.on_rings(**bar) as is_met:

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from harness import wait_until
-from ordeal import CLIENT, HTTP_ECHO, PORT, SERVER, endure, watching
+from ordeal import BURST_ON_TCP, CLIENT, HTTP_ECHO, PORT, SERVER, endure, measure, watching
 
 
 @pytest.fixture
@@ -83,15 +83,18 @@ def test_sshd_with_scp(lab, folder, original):
     """)
     settings = ("-F", folder / "ssh_config")
     address = lab.addr(SERVER)
+    copies = 0
 
     def copy_there_and_back():
+        nonlocal copies
+        copies += 2
         lab.run(CLIENT, "scp", *settings, original, f"{address}:{folder}/uploaded")
         lab.run(CLIENT, "scp", *settings, f"{address}:{folder}/uploaded", folder / "copy")
         check_and_remove(folder / "uploaded", original)
         check_and_remove(folder / "copy", original)
 
-    with lab.on_rings():
-        copy_there_and_back()
+    # Each of these copies has a login, and so a new connection, of its own.
+    measure(lab, copy_there_and_back, bound_to_tcp=lambda: copies * BURST_ON_TCP)
 
     # Under migration the copies share one login. The lab's freezer makes a sleeping process call
     # restart_syscall, for which the sandbox of a login in progress kills it, with or without Nearwire.
