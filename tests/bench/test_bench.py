@@ -126,6 +126,12 @@ def test_rounds_shuffle_the_paths_and_a_variant_gets_its_own_settings():
     assert all(each["ring_percent"] > 50 for each in paths["nearwire"])
 
 
+def test_paths_that_take_turns_each_get_their_figures():
+    [paths] = rows(*SMALL, *BRIEF, "--paths", "tcp,nearwire", "--turns", 3)
+    assert all(each["requests_per_cpu_second"] > 0 < each["median_turns_p99_us"] for each in paths.values())
+    assert set(paths) == {"tcp", "nearwire"} and paths["nearwire"]["ring_percent"] > 0
+
+
 def test_batch_jobs_report_progress_and_their_time_is_not_the_services():
     (row,) = rows("batch", *SMALL, *BRIEF, "--paths", "tcp", "--cores", 2, "--load", 5)
     assert row["tcp"]["batch_units_per_second"] > 0
@@ -156,7 +162,8 @@ def test_many_rounds_give_a_median_ratio():
 
 
 def test_a_splicing_proxy_has_one_leg_on_rings_and_a_copying_one_both():
-    splicing, copying = rows("stream", "--only", "HAProxy", "--rounds", 1, "--seconds", 3, "--paths", "nearwire")
+    options = ["--rounds", 1, "--seconds", 3, "--paths", "nearwire"]
+    splicing, copying = rows("stream", "--only", "HAProxy", *options)
     assert 40 < splicing["nearwire"]["ring_percent"] < 60
     assert copying["nearwire"]["ring_percent"] > 90
 

@@ -34,8 +34,8 @@ RACE_THE_SCHEDULER = {
     "TestCancelRequestWhenSharingConnection",
 }
 
-# Nearly all of net's bytes are these tests', and half are one connection's. A connection that waits too long for
-# its slot stays on TCP, so they are repeated until no single one decides the share.
+# Nearly all of net's bytes are these tests', and half are one connection's. A connection that waits too long
+# for its slot stays on TCP, so they are repeated until no single one decides the share.
 MOST_BYTES = {"net": {"TestSendfile", "TestTCPReadWriteAllocs", "TestTCPStress"}, "net/http": set()}
 REPEATS = 30
 

@@ -83,6 +83,7 @@ RowsByPath try_in_order(Rig& rig, const Case& tried, const std::vector<Path>& or
 RowsByPath try_in_turns(const Cpus& cpus, const Case& tried, const std::vector<Path>& paths,
                         const Round& round) {
   std::vector<Job> jobs;
+  jobs.reserve(paths.size());
   for (const Path& path : paths) {
     jobs.emplace_back([&] {
       Rig rig(tried.rig, cpus);

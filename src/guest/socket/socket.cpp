@@ -22,7 +22,7 @@ bool has_crash_mark() {
   if (file < 0) return true;
   const char* const name = wire::kCrashMarkCounter;
   const char* unmatched = name;
-  char text[256];
+  char text[256] = {};
   for (long size = 0; *unmatched != 0 && (size = sys(SYS_read, file, text, sizeof text)) > 0;) {
     for (long index = 0; index < size && *unmatched != 0; ++index)
       unmatched = text[index] == *unmatched ? unmatched + 1 : name;

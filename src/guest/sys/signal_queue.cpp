@@ -34,7 +34,7 @@ bool send_to_this_thread(const Details& details) {
 
 // The kept signals of one number, oldest first, in a circle that follows this header.
 struct SignalQueue::Line {
-  uint32_t capacity;
+  uint32_t capacity;  // a power of two
   uint32_t first;
   uint32_t count;
   uint32_t stand_ins;  // in the kernel's queue
@@ -42,11 +42,13 @@ struct SignalQueue::Line {
   bool may_come_bare;  // the next arrival may be a stand-in that has lost its mark
 
   static size_t size_for(uint32_t capacity) { return sizeof(Line) + capacity * sizeof(Details); }
-  Details& at(uint32_t index) { return reinterpret_cast<Details*>(this + 1)[(first + index) % capacity]; }
+  Details& at(uint32_t index) {
+    return reinterpret_cast<Details*>(this + 1)[(first + index) & (capacity - 1)];
+  }
 
   Details take_oldest() {
     const Details oldest = at(0);
-    first = (first + 1) % capacity;
+    first = (first + 1) & (capacity - 1);
     --count;
     return oldest;
   }
@@ -93,11 +95,14 @@ bool SignalQueue::keep(const siginfo_t& info) {
     const uint32_t capacity = line != nullptr ? 2 * line->capacity : kFirstCapacity;
     auto* larger = static_cast<Line*>(map_private(Line::size_for(capacity)));
     if (larger == nullptr) return false;
-    if (line != nullptr) *larger = *line;
+    Line* old = std::exchange(line, larger);
+    if (old != nullptr) *larger = *old;
     larger->capacity = capacity;
     larger->ignorings = times_ignored[info.si_signo];
-    for (uint32_t index = 0; index < larger->count; ++index) larger->at(index) = line->at(index);
-    if (Line* old = std::exchange(line, larger)) sys(SYS_munmap, old, Line::size_for(old->capacity));
+    if (old != nullptr) {
+      for (uint32_t index = 0; index < old->count; ++index) larger->at(index) = old->at(index);
+      sys(SYS_munmap, old, Line::size_for(old->capacity));
+    }
   }
   line->at(line->count++) = reinterpret_cast<const Details&>(info);
   return true;
@@ -145,7 +150,7 @@ void SignalQueue::return_to_kernel() {
     const int signal = __builtin_ctzll(signals) + 1;
     const uint64_t bit = signal_bit(signal);
     const BlockingSignals blocking(bit);
-    for (siginfo_t info; sys(SYS_rt_sigtimedwait, &bit, &info, &kAtOnce, sizeof bit) == signal;) {
+    for (siginfo_t info{}; sys(SYS_rt_sigtimedwait, &bit, &info, &kAtOnce, sizeof bit) == signal;) {
       if (line_of(signal)->note_arrival(info) || keep(info)) continue;
       send_to_this_thread(details_of(info));
       break;
