@@ -259,6 +259,14 @@ TEST(Schedules, KeepEveryPromise) {
   EXPECT_GT(all.partition_resets, 100);
 }
 
+// Each of these once broke a promise.
+TEST(Schedules, WithRareMeetingsOfFaultsKeepThemToo) {
+  for (const auto& [hosts, seed] : {std::pair(64, 9003182), {5, 300863}, {5, 303370}, {5, 306081}}) {
+    const Played played = play_schedule(hosts, seed);
+    EXPECT_TRUE(played.findings.clean()) << played.story << played.findings.breaches();
+  }
+}
+
 TEST(Referee, FindsAFalseResetAndAMissedDeath) {
   Simulation fleet(3, 1, 1, {.note_condemned = false});
   const size_t living = fleet.connect(0, 1);

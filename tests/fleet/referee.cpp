@@ -86,7 +86,9 @@ Findings Referee::conclude() {
 }
 
 void Referee::take_moment() {
-  Moment& moment = moments_.emplace_back(Moment{fleet_.now});
+  const Moment first{};
+  const Moment& last = moments_.empty() ? first : moments_.back();
+  Moment& moment = moments_.emplace_back(Moment{fleet_.now, last.last_queue, last.deepest_queue});
   for (const Simulation::Run& run : fleet_.runs)
     moment.runs.push_back({run.host, run.audible(), run.stalled, false, {}, {}});
   for (size_t host = 0; host < fleet_.machines.size(); ++host) {
@@ -95,6 +97,8 @@ void Referee::take_moment() {
                       std::max(machine.sent_until, machine.received_until) > fleet_.now;
     moment.hosts.push_back({machine.working(), machine.agent_cut_off, slow,
                             machine.queue_in + machine.queue_out, machine.host.boot});
+    if (slow) moment.last_queue = fleet_.now;
+    moment.deepest_queue = std::max(moment.deepest_queue, moment.hosts.back().queue);
     for (size_t to = 0; to < fleet_.machines.size(); ++to) moment.open.push_back(fleet_.is_open(host, to));
     for (size_t run = 0; run < fleet_.runs.size() && machine.agent; ++run) {
       const Simulation::Run& each = fleet_.runs[run];
@@ -238,6 +242,8 @@ bool Referee::is_hindered(const Moment& moment, size_t partner, size_t victim) c
     is_answered |= host != own.host && meets_judge(host);
   }
   if (hears_others && !is_answered) return true;
+  // It reaches nobody, and its last answers came out of a queue, in which more may be waiting.
+  if (!is_answered && moment.time < moment.last_queue + moment.deepest_queue) return true;
 
   const Simulation::Run& dead = fleet_.runs[victim];
   const HostState& reporter = moment.hosts[dead.host];

@@ -59,7 +59,9 @@ class Referee {
     bool is_bulk;
   };
   struct Moment {
-    Time time;
+    Time time{};
+    Time last_queue = kNever;  // when any host last had one
+    Time deepest_queue{};      // so far
     std::vector<HostState> hosts{};
     std::vector<bool> open{};  // for each pair of hosts
     std::vector<RunState> runs{};

@@ -24,8 +24,7 @@ constexpr Time kFadingAt = 1000ms;
 // even when the rounds fall half a tick early.
 constexpr Time kHeadStart = 250ms;
 
-constexpr Time kStaleDoubt = 2s;     // a few probes missed so long ago say nothing of the host now
-constexpr Time kLongestQueue = 10s;  // after this, a link that only brings packets in counts as cut
+constexpr Time kStaleDoubt = 2s;  // a few probes missed so long ago say nothing of the host now
 
 bool reaches(Time silence, Time threshold) {
   return silence >= threshold - Detector::kTick / 2;
@@ -244,7 +243,8 @@ std::optional<Endpoint> Detector::bridge_to(const Endpoint& host) const {
 
 // A cut stops what comes in and the answers together. A queue on the way out stops only the answers, and one
 // on the way in lets through the traffic that fills it. Queues keep their order, so once a late packet has
-// had its answer, the probes before it have had their chance.
+// had its answer, the probes before it have had their chance. After kLongestQueue, a link that only brings
+// packets in counts as cut.
 bool Detector::is_congested(Time asked, Time now) const {
   if (lag_ >= kTick && now < asked + kLeastRounds * kTick + lag_) return true;
   return traffic_ > round_trip_ + 2 * kHeartbeat && now - traffic_ < kAlarmAt &&

@@ -129,8 +129,14 @@ void Directory::note_heard(const AddressKey& key, Time time) {
 
 void Directory::note_silent(const Endpoint& host, Time since, Time now) {
   for (auto& [key, known] : dossiers_) {
-    if (known.displaced && known.displaced->host.endpoint == host && known.born >= since)
+    if (!known.displaced || known.displaced->host.endpoint != host) continue;
+    if (known.born >= since) {
       note_displaced_died(known, now);
+    } else if (since - known.born < kLongestQueue) {
+      // The host may have died before, if the last that was heard of it and its VM came out of a queue.
+      known.changed_hands = now;
+      changes_.suspect.insert(key);
+    }
   }
 }
 

@@ -18,6 +18,7 @@ using namespace std::chrono_literals;
 using Time = std::chrono::milliseconds;
 inline constexpr Time kNever = Time::min() / 4;    // earlier than everything
 inline constexpr Time kForever = Time::max() / 4;  // later than everything
+inline constexpr Time kLongestQueue = 10s;         // no packet is taken to wait longer than this
 inline constexpr Time kGreatestAge = 100 * 365 * 24h;
 
 struct AddressKey {
