@@ -50,3 +50,33 @@ def test_no_rhythm_of_calls_hides_a_connection(make_lab, empty_reads):
     lab.serve("vm0", PORT, PYTHON, "-c", SERVER, PORT, empty_reads)
     with lab.on_rings():
         ask(lab, [1500, 1500])
+
+
+# Serves two connections, and after each waits often with none. It prints whether its set had bells in it,
+# and how many registrations are left after those waits.
+EPOLL_SERVER = """
+import select, socket, sys
+listener = socket.create_server(("", int(sys.argv[1])))
+epoll = select.epoll()
+def registrations():
+    return open(f"/proc/self/fdinfo/{epoll.fileno()}").read().count("tfd:")
+for _ in range(2):
+    most = 0
+    with listener.accept()[0] as connection:
+        epoll.register(connection, select.EPOLLIN)
+        while epoll.poll() and (request := connection.recv(100)):
+            connection.send(request)
+            most = max(most, registrations())
+    for _ in range(150):
+        epoll.poll(0.001)
+    print("bells" if most > 1 else "no bells", registrations(), flush=True)
+"""
+
+
+def test_a_set_without_ring_sockets_goes_back_to_the_kernel_until_it_has_one_again(make_lab):
+    lab = make_lab(1, 2)
+    server = lab.serve("vm0", PORT, PYTHON, "-c", EPOLL_SERVER, PORT)
+    # One client makes both connections, so their channel outlives the server's waits between them.
+    ask(lab, [1500, 1500])
+    assert server.finish() == "bells 0\nbells 0\n"
+    assert lab.totals()["shm_bytes"] > 300_000, "more than one connection carries"

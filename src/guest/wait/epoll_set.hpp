@@ -54,6 +54,7 @@ struct alignas(64) EpollSet : File {
   bool is_evicting;          // see set_bells.cpp
   bool is_seen_outside;      // * it is polled, nested in another set or shared. For good
   bool has_one_shots;        // * or has had, as the guest's
+  uint16_t ringless_waits;   // waits in a row that ended with none of the guest's watches in it
   uint16_t word_count;       // * of `words`
   ScannedChannel scanned[kMostScanned];  // *
 
@@ -127,6 +128,8 @@ bool make_mixed(EpollSet& set);
 // Takes every bell out of the kernel's set, and closes the private one. `touch_kernel` is false in the child
 // of a fork, where they are the parent's.
 void stop_listening(EpollSet& set, bool touch_kernel);
+// With no lock held. Lets a set that has had no ring sockets for many waits go back to the direct path.
+void rest_from_rings(EpollSet& set);
 
 // With the set's lock.
 // The set listens to the channel, and must now look at this slot's mark too.

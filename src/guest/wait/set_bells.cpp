@@ -89,6 +89,11 @@ void drop_channel(EpollSet& set, uint32_t index) {
   });
 }
 
+void stop_hearing(EpollSet& set, const Mapping& mapping) {
+  remove_bell(home_of_bells(set), mapping.bell);
+  drop_channel(set, index_of(mapping));
+}
+
 // Its bell fires as it is added, so a sleeper wakes and asks the channel to ring.
 bool add_channel(EpollSet& set, Mapping& mapping) {
   const uint32_t index = index_of(mapping);
@@ -196,12 +201,27 @@ void forget_channel(Mapping& mapping) {
     if (!set.mappings.has(index_of(mapping))) return;
     {
       const Locked locked(set.lock);
-      remove_bell(home_of_bells(set), mapping.bell);
-      drop_channel(set, index_of(mapping));
+      stop_hearing(set, mapping);
       wake_a_sleeper(set);  // which may have been looking at the doorbells in their old order
     }
     choose_path(set);
   });
+}
+
+// A channel outlives its connections, and a server of short ones keeps it alive by trying a slot now and
+// then. Only the simplest sets do this: those that one thread uses and nothing else looks into.
+[[gnu::cold]] void rest_from_rings(EpollSet& set) {
+  const Locked process_locked(process_lock);
+  {
+    const Locked locked(set.lock);
+    set.ringless_waits = 0;
+    if (set.guests_watches > 0 || set.thread == EpollSet::kManyThreads || set.is_seen_outside ||
+        set.shared != nullptr || set.descriptor < 0) {
+      return;
+    }
+    set.mappings.for_each([&](Mapping& mapping) { stop_hearing(set, mapping); });
+  }
+  choose_path(set);
 }
 
 void close_wait_descriptors() {
