@@ -196,6 +196,34 @@ def test_a_writer_that_has_forked_returns_to_rings_after_a_seal_that_told_it_not
     lab.wait_for_ring_traffic()
 
 
+SPAWN_MANY = """
+connection.recv(6)
+for _ in range(20):
+    subprocess.run("true", stdin=connection)
+    print(open(f"/proc/self/fdinfo/{connection.fileno()}").read().count("lock:"))
+"""
+
+
+def test_programs_that_ignore_an_inherited_socket_pile_up_no_marks(make_lab):
+    server = hold_unread(make_lab(1, 2), SPAWN_MANY)
+    go_on(server)
+    assert len(set(server.finish().split()[-20:])) == 1
+
+
+# As a process with the same id left it, if it was killed in the middle of an exec. It names descriptor 1.
+STALE_BEQUEST = """
+import fcntl, struct
+place = (1 << 62) + 22 * (1 << 40) + (os.getpid() << 17) + 2
+fcntl.fcntl(connection, fcntl.F_OFD_SETLK, struct.pack("hhqqi4x", fcntl.F_RDLCK, 0, place, 1, 0))
+"""
+
+
+def test_a_dead_processs_bequest_costs_no_byte(make_lab):
+    server = hold_unread(make_lab(1, 2), STALE_BEQUEST + WAYS["exec"])
+    go_on(server)
+    assert server.finish().endswith("holding\nunread")
+
+
 def test_a_program_under_nearwire_gets_the_socket_as_it_is(make_lab):
     lab = make_lab(1, 2)
     heir = "import os; print(os.read(0, 6).decode(), os.fstat(0).st_atime_ns)"

@@ -18,25 +18,24 @@
 namespace nearwire::guest {
 namespace {
 
-// A program that has found a bequest looks on at its descriptors for as long as each block of so many has a
-// socket.
+// A program that has found a socket to adopt looks on at its descriptors for as long as each block of so many
+// has a socket.
 constexpr int kBlock = 1024;
 
-// The number of a kBequestMark has the heir's process id, and 1 more than its parcel's descriptor. It is
-// even, so that no two marks touch.
+// The number of a kBequestMark has the heir's process id, and its parcel's descriptor. It is even, so that no
+// two marks touch. A process that is killed as it executes leaves its mark to the next that has its id.
 class Bequest {
  public:
-  static constexpr int kMostParcel = (1 << 16) - 2;
+  static constexpr int kMostParcel = (1 << 16) - 1;
 
   explicit Bequest(int socket) : socket_(socket) {}
 
-  // -1 for no parcel.
   [[nodiscard]] bool make(int parcel) const {
-    return set_lasting_mark(socket_, own_part(), 2 * (parcel + 1));
+    return set_lasting_mark(socket_, own_part(), int64_t{2} * parcel);
   }
   [[nodiscard]] std::optional<int> find() const {
     const auto mark = find_mark(socket_, own_part());
-    return mark && mark->length == 1 ? std::optional(static_cast<int>(mark->number / 2 - 1)) : std::nullopt;
+    return mark && mark->length == 1 ? std::optional(static_cast<int>(mark->number / 2)) : std::nullopt;
   }
   void remove() const { remove_lasting_marks(socket_, own_part()); }
 
@@ -86,12 +85,12 @@ class Departure {
   }
 
   void undo() const {
-    if (!has_guest_) return;
+    if (!has_bequeathed_) return;
     for_each_survivor([](int descriptor) {
       const Bequest bequest(descriptor);
       if (const auto parcel = bequest.find()) {
         bequest.remove();
-        if (*parcel >= 0) sys(SYS_close, *parcel);
+        if (is_parcel_of(descriptor, *parcel)) sys(SYS_close, *parcel);
       }
     });
   }
@@ -99,10 +98,14 @@ class Departure {
  private:
   // Only an exec that has a survivor pays for this.
   bool may_succeed() {
-    if (call_ == nullptr || std::exchange(has_looked_, true)) return true;
-    error_ = error_of_missing_program(*call_);
-    has_guest_ = error_ == 0 && front::runs_under_guest(*call_);
+    if (call_ != nullptr && !std::exchange(has_looked_, true)) error_ = error_of_missing_program(*call_);
     return error_ == 0;
+  }
+
+  // It takes some thirty system calls to find out, so only an exec that needs a parcel does.
+  bool next_program_has_guest() {
+    if (!has_guest_) has_guest_ = call_ != nullptr && front::runs_under_guest(*call_);
+    return *has_guest_;
   }
 
   void lend(int descriptor) {
@@ -121,10 +124,14 @@ class Departure {
     const SocketInUse used(descriptor);
     Socket* socket = used.get();
     if (socket == nullptr || socket->is(State::kListening) || !may_succeed()) return;
-    const bool is_found = has_guest_ && descriptor < end_of_search_;
-    // It is another descriptor of a socket that has been dealt with.
-    if (is_found && Bequest(descriptor).find()) return note_found(descriptor);
+    if (const Bequest bequest(descriptor); const auto parcel = bequest.find()) {
+      // It is another descriptor of a socket that has been dealt with, or else the mark is a dead process's.
+      if (is_parcel_of(descriptor, *parcel)) return note_found(descriptor);
+      bequest.remove();
+    }
     do_without_slot(*socket, patience_);
+    const bool is_whole = !needs_parcel(*socket);
+    const bool is_found = !is_whole && descriptor < end_of_search_ && next_program_has_guest();
     bool is_alone = false;
     {
       const Locked locked(process_lock);
@@ -133,6 +140,7 @@ class Departure {
       is_alone ? socket->holders.vouch(descriptor) : expect_new_holder(*socket);
       if (!is_alone) set_lasting_mark(descriptor, wire::kOutsideMark);
     }
+    if (is_whole) return;
     // A held error is reported once, so it can go in a parcel only if no holder stays behind.
     if (!is_found || (!is_alone && socket->error.load() != 0)) hand_back(*socket, patience_);
     if (!is_found) return;
@@ -143,11 +151,10 @@ class Departure {
 
   void note_found(int descriptor) { end_of_search_ = (descriptor / kBlock + 2) * kBlock; }
 
-  static bool bequeath(Socket& socket, int descriptor) {
-    if (!needs_parcel(socket)) return Bequest(descriptor).make(-1);
+  bool bequeath(Socket& socket, int descriptor) {
     const int parcel = make_parcel(socket);
     if (parcel < 0) return false;
-    if (parcel <= Bequest::kMostParcel && Bequest(descriptor).make(parcel)) return true;
+    if (parcel <= Bequest::kMostParcel && Bequest(descriptor).make(parcel)) return has_bequeathed_ = true;
     sys(SYS_close, parcel);
     return false;
   }
@@ -157,7 +164,8 @@ class Departure {
   long error_ = 0;
   int end_of_search_ = kBlock;  // the next program will find no descriptor from here on
   bool has_looked_ = false;
-  bool has_guest_ = false;
+  bool has_bequeathed_ = false;
+  std::optional<bool> has_guest_;  // once it has been found out
 };
 
 bool is_socket(int descriptor) {
@@ -165,22 +173,20 @@ bool is_socket(int descriptor) {
   return sys(SYS_fstat, descriptor, &inode) == 0 && S_ISSOCK(inode.st_mode);
 }
 
-// False if it has none. One with no parcel may wait, as a socket outside Nearwire, until the program has used
-// it.
-bool adopt_bequest(int descriptor) {
+// False if no guest has had the socket. One with no parcel may wait, as a socket outside Nearwire, until the
+// program has used it.
+bool adopt_inherited(int descriptor) {
+  if (!find_mark(descriptor, wire::mark_fields(wire::kOriginMark, wire::kBequestMark))) return false;
   const Bequest bequest(descriptor);
-  const auto parcel = find_mark(descriptor, wire::kBequestMark) ? bequest.find() : std::nullopt;
-  if (!parcel) return false;
-  if (*parcel < 0 && !eager && front::will_adopt_later()) {
-    set_lasting_mark(descriptor, wire::kOutsideMark);
-    return true;
-  }
-  bequest.remove();
+  const auto parcel = bequest.find();
+  if (!parcel && !eager && front::will_adopt_later()) return true;
   const bool sees_all_calls = front::catch_all_calls();
-  Socket* socket = adopt_socket(descriptor, Origin::kBequest);
-  if (*parcel >= 0) {
-    socket != nullptr ? open_parcel(*socket, *parcel) : fail_visibly(descriptor);
-    sys(SYS_close, *parcel);
+  Socket* socket = adopt_socket(descriptor, parcel ? Origin::kBequest : Origin::kOutside);
+  if (parcel) {
+    bequest.remove();
+    const bool is_there = is_parcel_of(descriptor, *parcel);
+    socket != nullptr&& is_there ? open_parcel(*socket, *parcel) : fail_visibly(descriptor);
+    if (is_there) sys(SYS_close, *parcel);
   }
   if (socket == nullptr || !sees_all_calls) set_lasting_mark(descriptor, wire::kOutsideMark);
   if (socket != nullptr && !sees_all_calls) pin_to_kernel(*socket, wire::Reason::kRawSystemCalls);
@@ -233,13 +239,13 @@ void hand_back_survivors() {
 
 void adopt_bequests() {
   int end = 0;
-  bool has_bequests = false;
+  bool has_any = false;
   for (bool has_found = true; has_found; end += kBlock) {
     has_found = false;
     for_each_open_in_block(end, [&](int descriptor) {
       if (!is_socket(descriptor)) return;
-      has_bequests |= adopt_bequest(descriptor);
-      has_found = has_bequests;
+      has_any |= adopt_inherited(descriptor);
+      has_found = has_any;
     });
   }
   if (sockets.count() == 0) return;

@@ -1,9 +1,12 @@
 // Sockets that go through exec.
 //
 // A socket that closes on exec keeps its rings, if another process runs them. One that survives leaves its
-// slot, since no channel goes to the next program. If that program is sure to run under Nearwire, the socket
-// gets a kBequestMark, which names its parcel if it needs one. The next program's guest finds the mark as it
-// starts. Otherwise the socket's unread bytes are handed back.
+// slot, since no channel goes to the next program. As a rule the kernel's socket then has all that there is
+// to know. It goes on as a socket outside Nearwire, which the next program's guest knows by its kOriginMark.
+//
+// If the guest knows more, and the next program is sure to run under Nearwire, the socket gets a
+// kBequestMark, which names a parcel. The next program's guest finds the mark as it starts. Otherwise the
+// socket's unread bytes are handed back.
 #pragma once
 
 #include "guest/sys/call.hpp"
@@ -18,7 +21,7 @@ long execute(const Call& call);
 // survive.
 void hand_back_survivors();
 
-// As the program starts. It makes no call but poll, fstat and fcntl unless it finds a bequest.
+// As the program starts. It makes no call but poll, fstat and fcntl unless it adopts a socket.
 void adopt_bequests();
 
 }  // namespace nearwire::guest

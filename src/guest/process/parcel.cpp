@@ -13,6 +13,7 @@ namespace {
 struct ParcelHeader {
   uint32_t size = sizeof(ParcelHeader);
   int32_t error = 0;
+  uint64_t cookie = 0;  // of the socket
   wire::Reason barrier = wire::Reason::kNone;
   bool has_failed = false;
   bool keeps_own_name = false;
@@ -52,7 +53,14 @@ void load_saved_bytes(Socket& socket, int file, size_t offset, const HeldOptions
 }  // namespace
 
 bool needs_parcel(Socket& socket) {
-  return knows_more_than_kernel(socket) || socket.barrier == wire::Reason::kClosing;
+  return knows_more_than_kernel(socket) || socket.barrier == wire::Reason::kClosing ||
+         find_mark(socket.descriptor, wire::kTlsMark);
+}
+
+bool is_parcel_of(int socket, int file) {
+  ParcelHeader header;
+  return sys(SYS_pread64, file, &header, sizeof header, 0) == sizeof header &&
+         header.cookie == cookie_of(socket);
 }
 
 int make_parcel(Socket& socket) {
@@ -63,6 +71,7 @@ int make_parcel(Socket& socket) {
   const SavedBytes::Turn turn(saved, socket.descriptor);
   const ParcelHeader header{
       .error = socket.error.load(),
+      .cookie = socket.holders.cookie(),
       .barrier = socket.barrier == wire::Reason::kClosing ? socket.barrier : wire::Reason::kNone,
       .has_failed = socket.has(Fact::kHasFailed),
       .keeps_own_name = socket.has(Fact::kKeepsOwnName),

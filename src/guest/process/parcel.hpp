@@ -11,8 +11,10 @@ namespace nearwire::guest {
 
 // With no lock held.
 
-// Whether a parcel would hold anything. The socket must do without its slot (hand_back.hpp).
+// Whether a program with no guest would miss anything. The socket must do without its slot (hand_back.hpp).
 bool needs_parcel(Socket& socket);
+// Both are descriptors. The second may be of any file, or closed.
+bool is_parcel_of(int socket, int file);
 // Returns a new descriptor that does not close on exec, or -1. The socket stays as it is.
 int make_parcel(Socket& socket);
 // For a socket that the guest has just begun to follow. If there is no memory, the connection fails visibly.
