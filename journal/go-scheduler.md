@@ -1,6 +1,6 @@
 # Go's scheduler on rings
 
-Superseded by [threaded-runtimes.md](threaded-runtimes.md): the yields are gone.
+Superseded by [Go's naps and polls](go-below-its-peak.md): only the yield after an empty poll remains.
 
 ## The problem
 

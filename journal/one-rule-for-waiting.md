@@ -1,6 +1,7 @@
 # One rule for waiting
 
 This supersedes [waiting.md](waiting.md), and "How often to ask the kernel" in [readiness.md](readiness.md).
+[Two busy loops](busy-loops-in-step.md) amends its rule, and [seats](seats.md) solve what it left unsolved.
 
 ## The problem
 
@@ -75,6 +76,21 @@ and dropping the holds alone gave 0.92. **Wrong guess:** holding was first measu
 
 The goal of 400 was missed, partly by choice: the prefetches cost 60 instructions and gain 5% at peak. A turn starts with cold caches,
 so the usual wait's code was also gathered from 17 pages into about 5. That gain was not measured alone.
+
+A second try went on from 529. The count is spread thin: 56 in the entry, 24 in dispatch, 81 in the wait itself, 69 to scan eight doorbells, about 150 to
+list the marked socket, about 130 to report it, and 17 for the home.
+
+| Design, each on top of the last | Instructions |
+|---|---|
+| Unroll the scan | 528 |
+| Store the event by a routine of its own, with no general copy | 518 |
+| Compile the scan, the listing and the report as one function | 502 |
+| List each marked socket at once, with no batch and no prefetch | 446 |
+
+Even all four miss 400, and the last would give up the 5% at peak. The other three save about 10 ns a call for a second copy of the code, so none was kept.
+
+The count used to vary by 23 on a busy machine. A late turn during the warm-up left the thread reviewing its home for up to twenty waits, and only four were stepped.
+The test now shows the program a counter that hardly moves for a hundred waits first.
 
 | Also tried, at peak | Ratio |
 |---|---|

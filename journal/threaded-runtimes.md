@@ -1,5 +1,7 @@
 # Go, gRPC and the JVM below their peak
 
+[Go's naps and polls](go-below-its-peak.md) supersedes what this says of the yield, and of reaching Go's own wake-ups.
+
 The loader had two devices for Go's scheduler: [a yield before a thread parks](go-scheduler.md), and [holding the runtime's wake-ups](go-wake-ups.md) while rings
 are busy. Both were tuned at peak, against the old way of waiting. Hosts run far below that, so we measured them again after the guest was rebuilt.
 

@@ -1,0 +1,47 @@
+# Two busy loops that fall into step
+
+This amends the rule for spinning in [one rule for waiting](one-rule-for-waiting.md).
+
+## The problem
+
+At peak, Redis served 0.86 of the requests per CPU-second that it had on 0.2.0, and Go's servers 0.77 to 0.91. That figure hid a worse one.
+Redis served **a third as many requests a second**: 306,000 against 827,000.
+
+Both the server and its client slept once in every 25 requests. A loop that sleeps wakes to a whole batch, works through it, and writes its
+replies, while its peer sleeps in turn. So the two never run together. Each wait lasts as long as the peer's batch and a wake-up, which is 30 µs or more.
+A spin earned 5 µs for the sleep that it saved, so none could pay, and the loops never got out of step. Once both do stay awake, their batches overlap, and the
+waits are short enough to pay for themselves.
+
+## How it was measured
+
+[ab.py](alternatives/peak-waiting/ab.py) keeps each design's programs alive, and lets the designs take shuffled turns of a quarter of a second.
+[switches.patch](alternatives/peak-waiting/switches.patch) applies to commit `683eddc`. A figure is the median ratio of requests per CPU-second to 0.2.0's in the same
+turn, over 6 to 14 turns, in a KVM guest with 8 cores of an AMD EPYC. Redis's ratios vary by a quarter from turn to turn, so trust its requests a second more.
+
+## Options
+
+| Design | Switch | Redis | Thousands a second | Go, framed RPC |
+|---|---|---|---|---|
+| 0.2.0 | | 1 | 699 to 941 | 1 |
+| The rule as it was | | 0.85 to 0.93 | 306 to 341 | 0.70 to 0.80 |
+| No homes | `8=1` | 0.73 | 277 | 0.89 |
+| No held bells | `2=1` | 0.86 | 347 | 0.84 |
+| No spinning or yielding | `7=1` | 0.84 | 369 | 0.85 |
+| A saved sleep earns 10 µs; 15 µs | `0=` | 0.93; 1.03 | 325; 385 | |
+| It earns 20 µs | `0=20000` | 1.14 to 1.34 | 876 to 1,009 | 0.82 |
+| A spin that ends in news gains 6 µs at least, as in 0.2.0 | `1=6000` | 1.06 to 1.22 | 831 to 889 | |
+| The allowance grows with the batch, whether or not a spin succeeds | `20=500` | 1.20 | 1,056 | |
+| **A spin that ends in news also earns 0.5 µs for each event of the last batch** | `19=500` | **1.21** | **1,113** | **1.11** |
+| 1 µs for each | `19=1000` | 1.21 | 1,139 | |
+
+A larger flat credit would bring back what the rule was made to stop: with steady gaps under 20 µs, a service would spin a whole core. Credit for each event
+is given only to a loop that is really busy. At a steady low rate a batch is one event, so the credit rises from 5 to 5.5 µs. A growing allowance would be
+spent by every service of a mesh, on spins that fail.
+
+**Wrong guesses.** That homes or held bells were the cause, since they were the new parts. And that Go had a cause of its own, in the yields that had been deleted.
+Those account for only [the last tenth](go-below-its-peak.md), and only before Go 1.25.
+
+**A trap.** In one series the unchanged rule gave Go 1.10. The designs shared their processes, and the threads had kept credit that another design had earned.
+Designs that change an account need processes of their own.
+
+RESULTS
