@@ -24,12 +24,12 @@ Only the third row needs trust.
 
 | Option | What became of it |
 |---|---|
-| The supervisor, or systemd, keeps the memfds, the sessions and a trusted record | Not built. It is lost with the supervisor, so the search of `/proc` is needed as well. It costs a message for each channel and session, and a descriptor for each of up to 34,000 channels. The supervisor would close sockets that guests have filled, which can block it. And the supervisor outlives upgrades, so every new worker would have to work with every old one |
-| Old channels run on, closed to new connections, until they are replaced | Not built. They still need to grow, to be probed, to have their readers' sockets reset on close and to be sealed when a process dies. That is all of adoption but the giving of slots. Each restart would add a generation of channels for an epoll loop to scan |
+| The supervisor, or systemd, keeps the memfds, the sessions and a trusted record | Built later, and measured below. It is lost with the supervisor, so the search of `/proc` is needed as well. It costs a message for each channel and session, and a descriptor for each of up to 34,000 channels. The supervisor would close sockets that guests have filled, which can block it. And the supervisor outlives upgrades, so every new worker would have to work with every old one |
+| Old channels run on, closed to new connections, until they are replaced | Built later, and measured below. They still need to grow, to be probed, to have their readers' sockets reset on close and to be sealed when a process dies. That is all of adoption but the giving of slots. Each restart would add a generation of channels for an epoll loop to scan |
 | Check each slot against the kernel at adoption | Not built. It is a second pairing of every connection, with up to four conntrack lookups each, and fails for one that has closed at one end |
 | **Adopt what both processes map, and sign each lease** | Chosen. A tenancy carries a 32-bit SipHash of its channel, slot, side, cookie and ports. The key is in the agent's records. A guest gets one guess for each restart, and can replay only an earlier connection of its own |
 
-The first two were compared on paper and not measured. Each needs the chosen design's search and sealing as its fallback, so
+Each of the first two needs the chosen design's search and sealing as its fallback, so
 neither could have been smaller.
 
 The signature also closed a hole that 0.2.0's documents admitted: its sweep believed the cookies that it found.
@@ -58,9 +58,43 @@ The guest became simpler. It no longer tells a hang-up from a death: it leaves w
 | 99th percentile | 0.35 to 8.7 s | 9.9 to 12.8 ms | 7.0 to 8.3 ms |
 | The same, over its undisturbed value | 209 to 1,641 | 1.5 to 2.7 | 3.5 to 3.7 |
 
-The last column is a later run. The goal of twice the usual value is missed there, because the usual value fell to about
-2 ms. What is left is a new worker's start: it takes a quarter of a core over the run, and about half of that is
+The last column is a later run. The goal of twice the usual value was missed there, because the usual value fell to about
+2 ms. A new worker's start took a quarter of a core over the run, and about half of that is
 the fleet's first sweep of every VM.
+
+## The tail during a restart
+
+We had blamed the new worker's CPU time. It still takes a quarter of a core over that run, and the tail is gone. What mattered was where the
+programs ran meanwhile, and how many of the agent's threads ran at once. Each row adds to the one above. They are from three 8-core guests, and
+other changes to homes landed between them. Where the undisturbed p99 was itself noisy the ratio says little, so the milliseconds are given too.
+
+| Change | Rounds | Undisturbed p99, ms | Through the kills, ms | Ratio |
+|---|---|---|---|---|
+| None | 2 | 1.7 to 2.1 | 6.8 to 10.2 | 3.2 to 5.9 |
+| None, on a noisier guest | 3 | 6.0 to 6.5 | 16.4 to 27.1 | 2.7 to 4.3 |
+| On that guest, sweeps for young addresses start 6 ms apart, and the hearth is sized by turns | 3 | 2.6 to 10.6 | 9.8 to 16.9 | 1.3 to 3.8 |
+| A new worker keeps the homes that it finds | 3 | 1.5 to 2.7 | 1.9 to 3.0 | 1.0 to 1.6 |
+| The same on another guest | 3 | 1.7 to 1.9 | 1.8 to 4.6 | 1.1 to 2.4 |
+| The agent's threads keep off the homes | 5 | 2.6 to 4.1 | 1.8 to 4.5 | 0.7 to 1.4 |
+
+A new worker used to release every process from its home, and needed about three plans to gather them again. Each of the 40 VMs' sweeps takes 2 ms,
+and all began together, above the programs' priority. An address counts as young for three minutes, so a host that has run for longer has few such sweeps.
+An address of which something is known to be wrong is still swept at once.
+
+## The three designs, measured
+
+[Both other designs](alternatives/restarts) were built on 055418f and run against it: three shuffled rounds on one guest.
+
+| Through ten kills and a reload | Adopt from `/proc` | The supervisor keeps everything | Old channels retire |
+|---|---|---|---|
+| p99, ms | 1.8 to 4.6 | 2.2 to 3.2 | 2.6 to 6.7 |
+| Over the undisturbed p99 | 1.09 to 2.43 | 1.13 to 1.66 | 1.31 to 2.27 |
+| The agent's cores | 0.29 to 0.32 | 0.25 to 0.26 | 0.29 to 0.31 |
+| Bytes on rings | 99.3 to 99.5% | 99.3 to 99.4% | 99.3 to 99.4% |
+
+The tails do not differ by more than the noise. A supervisor that keeps the sessions and memfds saves the survey and the guests' new calls, which
+is a sixth of the agent's time in a restart. It would be a second way to recover, beside the one that a dead supervisor still needs, so we kept one.
+Retiring channels saves nothing, since it must adopt them first.
 
 ## What went wrong
 
