@@ -43,5 +43,3 @@ Those account for only [the last tenth](go-below-its-peak.md), and only before G
 
 **A trap.** In one series the unchanged rule gave Go 1.10. The designs shared their processes, and the threads had kept credit that another design had earned.
 Designs that change an account need processes of their own.
-
-RESULTS

@@ -38,7 +38,7 @@ threads from outside doubles the tail, since the collector and the holders of lo
 | gRPC at 73% | 1.06 | 1.35 | 0.87 |
 
 [Holding Go's wake-ups](go-wake-ups.md) had declined to stretch naps, because the monitor also takes processors from threads that are blocked in calls. It wakes a thread
-when it does that. So for a millisecond after any wake-up by the monitor, naps keep their length. BLOCKING
+when it does that. So for a millisecond after any wake-up by the monitor, naps keep their length.
 
 What remains is that a goroutine can wait about 0.25 ms for a second thread, where it waited 0.07 ms.
 
@@ -58,5 +58,3 @@ Over 0.2.0, with 64 connections and [the credit for batches](busy-loops-in-step.
 
 **Wrong guess,** in the earlier entry: that the yield gained nothing. It was measured while no thread could earn credit to spin. It is back, with the reading of Go's release
 that it needs, and now pays from the thread's account for yields.
-
-RESULTS

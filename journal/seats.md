@@ -48,7 +48,8 @@ The server computes for 40 µs a request and the client for 8, in separate sessi
 | 4, with 5 µs of work on each side | 1.77 | 4.70 | 2.09 | 3.76 | 0.23 |
 | 6, with 300 and 20 µs | 0.88 | 1.15 | 1.00 | 1.12 | 0.82 |
 
-In this series the eight pairs had found each other without seats, as they sometimes do. CASE A ping-pong with no work still spins: its rounds are too short for a seat.
+In this series the eight pairs had found each other without seats, as they sometimes do. With a fresh client each second, where they do not, seats took
+the rate from between 0.65 and 0.8 of TCP's to 1.06; the first tenth of a second passes before the agent places a process. A ping-pong with no work still spins: its rounds are too short for a seat.
 
 ## Why it is not 1.3 from seven connections up
 
@@ -64,6 +65,7 @@ in two switches a request. 1.3 would need those last two parts to shrink by over
 
 ## Left open
 
-- Two busy connections can draw the same core. The later pair then runs as it did before, and draws that core again at each try.
+- Two busy connections can draw the same core. The later pair then runs as it did before, and draws that core again at each try. With the cores drawn at random,
+  six to eight connections still ran at 1.09 to 1.23 of TCP's rate. Drawing anew at each try gave 0.95 to 1.56, and would spoil a pool's even spread.
 - Ends with different affinities pick different cores, and get no seat.
 - Only a thread that sleeps for one socket takes a seat. PostgreSQL's backends wait by epoll, and do not.

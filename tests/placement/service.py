@@ -1,6 +1,7 @@
 """service.py PORT [ADDRESS]: a lightly loaded event loop that echoes, or with an address asks.
 
-With BLOCKING in its environment it is a busy blocking thread instead. Between two turns it evaluates each line of its input, and prints the result.
+With BLOCKING in its environment it is a busy blocking thread instead.
+Between two turns it evaluates each line of its input, and prints the result.
 """
 
 import os

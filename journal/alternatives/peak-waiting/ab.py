@@ -19,6 +19,7 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
 BUILD = Path(os.environ["NEARWIRE_BUILD"])
 FOLDER = Path(tempfile.mkdtemp())
@@ -40,7 +41,8 @@ def commands(workload: str) -> tuple[list[str], list[str]]:
     sources = Path(__file__).resolve().parents[3] / "tools/bench/go"
     files = ["main.go", "protocols.go"] + ["grpc.go"] * (workload == "grpc")
     go = {"CGO_ENABLED": "0", "GO111MODULE": "off", "GOPATH": "/usr/share/gocode", "HOME": "/root"}
-    subprocess.run(["go", "build", "-o", FOLDER / "gopher", *files], cwd=sources, env=os.environ | go, check=True)
+    build = ["go", "build", "-o", str(FOLDER / "gopher"), *files]
+    subprocess.run(build, cwd=sources, env=os.environ | go, check=True)
     client = [str(FOLDER / "gopher"), f"--protocol={workload}", "--address=10.1.0.1:7000"]
     return [*client, "--serve"], client
 
@@ -59,11 +61,12 @@ class Pair:
         for vm in "vm0", "vm1":
             self.run("exec", "--plain", vm, "--", "sysctl", "-qw", "net.ipv4.tcp_congestion_control=reno")
         start = [*self.env.get("PREFIX", "").split(), *self.lab, "exec"] + ["--plain"] * (key[0] == "tcp")
-        options = {"env": self.env, "start_new_session": True, "text": True}
-        self.server = subprocess.Popen([*start, "vm0", "--", *programs[0]], stdout=subprocess.DEVNULL, **options)
+        options: dict[str, Any] = {"env": self.env, "start_new_session": True, "text": True}
+        serve = [*start, "vm0", "--", *programs[0]]
+        self.server = subprocess.Popen(serve, stdout=subprocess.DEVNULL, **options)
         time.sleep(0.4)
-        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-        self.client = subprocess.Popen([*start, "vm1", "--", *programs[1]], **pipes, **options)
+        options |= {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        self.client: Any = subprocess.Popen([*start, "vm1", "--", *programs[1]], **options)
         self.client.stdout.readline()
 
     def run(self, *words: str) -> None:
@@ -72,7 +75,7 @@ class Pair:
     def tell(self, line: str) -> None:
         print(line, file=self.client.stdin, flush=True)
 
-    def sample(self) -> tuple[dict, float, float]:
+    def sample(self) -> tuple[dict[str, Any], float, float]:
         self.tell("report")
         report = json.loads(self.client.stdout.readline())
         cpu = sum(time.clock_gettime(~each.pid << 3 | 2) for each in (self.server, self.client))
@@ -117,9 +120,10 @@ def main() -> None:
                 pair.tell(order)
                 time.sleep(0.4 * (key[0] != "tcp"))
                 for design in random.sample(own, len(own)):
-                    values = dict(map(int, part.split("=")) for part in design.split(",") if part[:1].isdigit())
+                    values = dict(part.split("=") for part in design.split(",")[1:])
+                    numbers = [int(values.get(str(index), 0)) for index in range(64)]
                     with pair.switches.open("r+b") as file:
-                        file.write(struct.pack("64i", *(values.get(index, 0) for index in range(64))))
+                        file.write(struct.pack("64i", *numbers))
                     time.sleep(SETTLE)
                     found[design].append(measure(pair))
                     if len(found[design]) == int(turns) and "OBSERVE" in os.environ:
@@ -128,11 +132,13 @@ def main() -> None:
     finally:
         for pair in pairs.values():
             pair.run("down")
-    print(f"== {workload} {load}: per CPU-second (quartiles of the ratio), per second, p50 and p99 us, switches a request")
+    print(f"== {workload} {load}: per CPU-second, its ratio (quartiles), per second, p50, p99, switches")
     for design, rows in found.items():
-        low, middle, high = statistics.quantiles(row[0] / first[0] for row, first in zip(rows, found[designs[0]]))
+        ratios = [row[0] / first[0] for row, first in zip(rows, found[designs[0]])]
+        low, middle, high = statistics.quantiles(ratios)
         cpu, rate, p50, p99, switches = map(statistics.median, zip(*rows))
-        print(f"{design:32} {cpu:8.0f} {middle:5.2f} ({low:.2f}-{high:.2f}) {rate:8.0f} {p50:6.0f} {p99:7.0f} {switches:6.3f}")
+        print(f"{design:32} {cpu:8.0f} {middle:5.2f} ({low:.2f}-{high:.2f})", end=" ")
+        print(f"{rate:8.0f} {p50:6.0f} {p99:7.0f} {switches:6.3f}")
 
 
 main()
