@@ -1,8 +1,14 @@
 // The faults of whole hosts.
 #include "chaos/havoc.hpp"
+#include "control/client.hpp"
 #include "lab/faults.hpp"
 
 namespace nearwire::chaos {
+namespace {
+
+constexpr std::chrono::seconds kLongestRestart{1};
+
+}  // namespace
 
 // With `close`, it also waits for migrations to end, so that the host's VMs stay the same.
 Havoc::HostState& Havoc::hold_host(Dice& dice, bool close) {
@@ -67,15 +73,20 @@ void Havoc::crash_host(Dice& dice) {
   for (VmState* victim : victims) revivals.emplace_back([this, victim] { revive(*victim); });
 }
 
+// The fault lasts until the next worker answers, and that one may be killed before it does.
 void Havoc::kill_agent(Dice& dice) {
   HostState& host = hold_host(dice, false);
   update([&] { ++host.agent_deaths; });
   Fault fault{FaultKind::kAgentKill, {now()}, addresses_on(host.host)};
   attempt([&] { lab::kill_agent(lab_, host.host); });
+  update([&] { host.held = false; });
+  try {
+    std::ignore = control::Client(lab_.agent_folder(host.host), kLongestRestart).status();
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): another fault has come in between
+  }
   fault.during.end = now();
   fault.note = host.host.name();
   timeline_.add(fault);
-  update([&] { host.held = false; });
 }
 
 // A partition, or an agent that is frozen or cut off: either too short to be taken for a crash, or long

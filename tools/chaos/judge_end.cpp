@@ -110,12 +110,13 @@ bool EndJudge::separates(const Fault& fault) const {
 }
 
 // These are the second faults that docs/fleet.md lists. An ordinary migration's blackout is not among them,
-// nor is an agent's restart, loss, a split, a clock's step, or any trouble with a disk or a log.
+// nor is loss, a split, a clock's step, or any trouble with a disk or a log.
 bool EndJudge::holds_up_an_error(const Fault& fault) const {
   switch (fault.kind) {
     case FaultKind::kPause:
     case FaultKind::kVmStall:
       return fault.hits(end_.local.address);
+    case FaultKind::kAgentKill:
     case FaultKind::kAgentPause:
     case FaultKind::kAgentCut:
       return fault.hits(end_.local.address) || fault.hits(end_.remote.address);
@@ -133,9 +134,12 @@ Time EndJudge::awake_and_reachable(Interval during) const {
   for (const Fault& fault : evidence_.timeline().faults) {
     if (fault.during.end < during.begin || fault.during.begin > during.end || !holds_up_an_error(fault))
       continue;
-    const Interval overlap{std::max(counted, fault.during.begin), std::min(during.end, fault.during.end)};
-    excused += std::max<Time>(overlap.length(), 0);
-    counted = std::max(counted, overlap.end);
+    const Time allowed = fault.kind == FaultKind::kAgentKill ? Limits::kUsualRestart : 0;
+    const Interval overlap{std::max(counted, fault.during.begin + allowed),
+                           std::min(during.end, fault.during.end)};
+    if (overlap.length() <= 0) continue;
+    excused += overlap.length();
+    counted = overlap.end;
   }
   return during.length() - excused;
 }
