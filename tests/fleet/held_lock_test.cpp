@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "../sockets/connection.hpp"
+#include "agent/fleet/sweep.hpp"
 #include "agent/fleet/sweeper.hpp"
 #include "base/files.hpp"
 #include "base/netns.hpp"
@@ -125,6 +126,29 @@ TEST_F(HeldLocks, DelayTheLockedSocketsResetOnlyWhileTheyLast) {
     std::this_thread::sleep_for(1s);
   }
   EXPECT_TRUE(fails_soon(partner.client));
+}
+
+// On the detour no socket says when it last heard its peer.
+TEST(Detour, ANewSocketToALostAddressIsNotResetUnasked) {
+  const Address peer = Address::parse("192.0.2.1");
+  SweepPlanner planner;
+  SocketListing listing{1000s, 0ms, {{{}, 1, 0, peer, std::nullopt}}, {}};
+  const auto sweep = [&] {
+    listing.began += 100ms;
+    planner.suspect(peer, listing.began);
+    const auto lost = [](const Address&, Time) {
+      return Ruling{.presumption = Presumption::kLost, .doubted_from = 900s};
+    };
+    return planner.sweep(planner.due(listing.began), listing, lost, listing.began);
+  };
+  EXPECT_TRUE(sweep().resets.empty());
+  listing.sockets.push_back({{}, 2, 0, peer, std::nullopt});
+  const auto orders = sweep();
+  ASSERT_EQ(orders.resets.size(), 1);
+  EXPECT_EQ(orders.resets[0]->cookie, 1);
+  EXPECT_FALSE(orders.pings.empty());
+  listing.ping_answers[peer] = listing.began;
+  EXPECT_TRUE(sweep().resets.empty());
 }
 
 }  // namespace

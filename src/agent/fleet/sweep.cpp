@@ -89,6 +89,10 @@ SweepOrders SweepPlanner::sweep(const SweepScope& scope, const SocketListing& li
   return orders;
 }
 
+bool SweepPlanner::Hearing::awaits_answer(const ListedSocket& socket) const {
+  return !socket.heard && listing.began + kGrain < open.first_asked.at(socket.cookie) + kAnswerDelay;
+}
+
 void SweepPlanner::note_doomed(Hearing& hearing) {
   OpenCase& open = hearing.open;
   if (std::exchange(open.doomed_for, hearing.ruling.doomed_before) == open.doomed_for) return;
@@ -104,6 +108,7 @@ bool SweepPlanner::needs_asking(Hearing& hearing) {
   const bool lately = answered && heard > listing.began - kLately;
   if (ruling.presumption == Presumption::kNone || lately) {
     open.asked_since.reset();
+    open.first_asked.clear();
     if (ruling.presumption != Presumption::kNone)
       hearing.look_again(open.doomed.empty() ? std::max(now, heard + kLately) + kAnswerDelay / 2
                                              : now + kAnswerDelay);
@@ -112,13 +117,20 @@ bool SweepPlanner::needs_asking(Hearing& hearing) {
   // Questions from before the agent stood still say nothing of the sockets that there are now.
   if (!open.asked_since || now - open.last_asked > kStaleQuestion) open.asked_since = now;
   open.last_asked = now;
+  const std::map<uint64_t, Time> earlier = std::exchange(open.first_asked, {});
+  for (const ListedSocket* socket : sockets) {
+    if (socket->heard) continue;
+    const auto found = earlier.find(socket->cookie);
+    open.first_asked[socket->cookie] = found != earlier.end() ? found->second : now;
+  }
   const Time least_asking = heard >= ruling.successor_from ? kAskingASuccessor : kAnswerDelay;
   hearing.lost = ruling.presumption == Presumption::kLost && !answered &&
                  listing.began + kGrain >= *open.asked_since + least_asking;
   if (lost) {
     open.second_look = now + kSocketRest;
     hearing.look_again(open.second_look);
-    return false;
+    if (std::ranges::none_of(sockets, [&](const ListedSocket* each) { return hearing.awaits_answer(*each); }))
+      return false;
   }
   // A verdict brings a sweep of its own, which should not find the cores busy with these.
   hearing.look_again(now + (ruling.presumption == Presumption::kLost
@@ -152,7 +164,7 @@ SocketVerdict SweepPlanner::verdict_on(const ListedSocket& socket, const Hearing
   const Ruling& ruling = hearing.ruling;
   // It never called the dead VM, and the answer of a next owner may be waiting behind its announcement.
   if (ruling.doomed_before != kNever && socket.dialled > ruling.doomed_before) return SocketVerdict::kKeep;
-  if (hearing.lost) return SocketVerdict::kReset;
+  if (hearing.lost && !hearing.awaits_answer(socket)) return SocketVerdict::kReset;
   if (ruling.presumption == Presumption::kLost && hearing.open.doomed.contains(socket.cookie))
     return SocketVerdict::kReset;
   // The kernel measured the silence at some moment of the listing, and a close case is spared.

@@ -83,6 +83,9 @@ class SweepPlanner {
     Time second_look = kNever;  // a socket is not listed in the moment in which a hand-back rebuilds it
     std::optional<Time> asked_since{};  // without an answer
     Time last_asked = kNever;
+    // By cookie, the sockets that do not say when they last heard it. Each may be a new one to a next owner,
+    // so it is reset only after a question that was asked while it existed. These are the times of the first.
+    std::map<uint64_t, Time> first_asked{};
     Time pinged = kNever;         // its last answer to a ping
     std::set<uint64_t> doomed{};  // by cookie: see Ruling::doomed_before
     Time doomed_for = kNever;     // the ruling under which they were noted
@@ -109,6 +112,7 @@ class SweepPlanner {
     Time now;
     bool lost = false;  // it is presumed lost, and has not answered
 
+    [[nodiscard]] bool awaits_answer(const ListedSocket& socket) const;
     void look_again(Time at) { open.due = std::min(open.due, at); }
   };
 
