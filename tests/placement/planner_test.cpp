@@ -144,9 +144,9 @@ TEST(Planner, ASmallProcessCannotResizeTheHearthByItsCountOfTurns) {
   }
 }
 
-TEST(Planner, AMeshKeepsItsHomesOnAFullMachineAndHasTheLastCoreOnlyWhileItMust) {
+TEST(Planner, AMeshThatFillsTheMachineKeepsHomesOnAllCoresButOne) {
   Machine machine(8);
-  for (const auto& [load, cores] : {std::pair{5.8, 7}, {7.6, 8}, {5.8, 7}, {1.0, 2}}) {
+  for (const auto& [load, cores] : {std::pair{5.8, 7}, {7.0, 7}, {1.0, 2}}) {
     for (int plan = 0; plan < 30; ++plan) {
       machine.set_load(load);
       machine.plan();

@@ -33,6 +33,10 @@ constexpr double kLargestInMesh = 1.2;
 constexpr double kMostOtherWork = 1.0 / 6;
 // With longer turns than this, homes save a mesh too little to make up for its queues.
 constexpr double kLongestTurnInMesh = 130e-6;
+// The core that stays out is a large part of a small host. So a hearth must have this many cores to be
+// overfilled, and this many before its processes may no longer leave for that core.
+constexpr size_t kSmallestToOverfill = 3;
+constexpr size_t kSmallestToConfine = 6;
 // Cores whose loads or idle shares differ by less than this count as equal.
 constexpr double kEven = 0.12;
 // Other work that takes this much of a core has not made way for the hearth.
@@ -135,19 +139,16 @@ void Planner::plan(std::vector<Dweller>& dwellers, std::span<const double> idle)
   const double load = total_load(dwellers);
   const double free_cores = std::accumulate(cores_.begin(), cores_.end(), load,
                                             [&](double sum, uint32_t core) { return sum + idle[core]; });
-  const size_t spare = std::clamp<size_t>(std::lround(free_cores), 1, cores_.size()) - 1;
+  const size_t most = std::clamp<size_t>(std::lround(free_cores), 1, cores_.size()) - 1;
   const size_t needed = hearth_size_for(load, typical_turn(dwellers));
-  const bool may_overfill = spare > 0 && is_mesh(dwellers, cores_.size(), free_cores);
-  const bool takes_last_core =
-      may_overfill && (hearth_.size() > spare || load > kFull * static_cast<double>(spare));
-  const size_t most = takes_last_core ? spare + 1 : spare;
+  const bool may_overfill = most >= kSmallestToOverfill && is_mesh(dwellers, cores_.size(), free_cores);
 
   leave_occupied_core(dwellers, idle);
   if (hearth_.size() > most) hearth_.resize(most);
   const bool has_room =
       (may_overfill || needed <= most) && grow_and_settle(dwellers, idle, std::min(needed, most), most);
-  is_overfull_ = may_overfill && needed > spare && hearth_.size() >= spare;
-  if (has_room || may_overfill) return shrink_if_roomy(dwellers, hearth_.size() > spare);
+  is_overfull_ = may_overfill && needed > most && hearth_.size() >= kSmallestToConfine;
+  if (has_room || may_overfill) return shrink_if_roomy(dwellers);
   hearth_.clear();
   for (Dweller& dweller : dwellers) dweller.home.clear();
 }
@@ -190,22 +191,19 @@ void Planner::add_core(std::span<const double> idle) {
   roomy_plans_ = tight_plans_ = 0;
 }
 
-void Planner::shrink_if_roomy(std::vector<Dweller>& dwellers, bool has_last_core) {
+void Planner::shrink_if_roomy(std::vector<Dweller>& dwellers) {
   const size_t smaller = hearth_.size() - 1;
   if (smaller == 0) return;
   const double cheaper = 1 - kSaving / static_cast<double>(smaller);
   const double load = cheaper * total_load(dwellers);
   size_t size = hearth_size_for(load + kMargin, typical_turn(dwellers));
-  const bool gives_up_last_core = has_last_core && load <= (kFull - kMargin) * static_cast<double>(smaller);
-  if (gives_up_last_core) size = std::min(size, smaller);
   roomy_plans_ = size <= smaller ? roomy_plans_ + 1 : 0;
   if (roomy_plans_ < kPatience) return;
   roomy_plans_ = 0;
   // A few large processes may need more cores than their total load does.
   for (; size <= smaller; ++size) {
     std::vector<Dweller> gathered = dwellers;
-    const bool fits = cheaper * settle(gathered, {hearth_.data(), size}) <= kFull - kMargin;
-    if (!fits && !(gives_up_last_core && size == smaller)) continue;
+    if (cheaper * settle(gathered, {hearth_.data(), size}) > kFull - kMargin) continue;
     dwellers = std::move(gathered);
     hearth_.resize(size);
     // The loads are smoothed, so they would show the saving only after the next plan had judged them.

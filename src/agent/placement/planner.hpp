@@ -4,8 +4,7 @@
 // time waking idle cores and refilling their caches. The same work costs far less on a few busy cores. So the
 // planner gathers processes on as few cores as their measured load needs, and leaves the rest idle:
 //
-// - The cores in use are the hearth. It grows at once when a core is full, and otherwise grows or shrinks
-// once
+// - The cores in use are the hearth. It grows at once when a core is full. Otherwise it changes only after
 //   the load has stayed high or low.
 // - Each process gets one core of the hearth, or several if it needs more than one.
 // - A process keeps its home unless a move evens out the load, since a move empties its caches.
@@ -14,7 +13,7 @@
 // - One free core stays out of the hearth, for the host's other work. When the load outgrows the rest, nobody
 //   has a home.
 // - The exception is a mesh of many small processes with short turns, which gets far more done at home even
-//   on a full host. Its hearth is then overfull, and takes that last core too once the others are full.
+//   on a full host. Its hearth is then overfull.
 //
 // A process's weight in every choice is the CPU time that the kernel measured, so none can steer another
 // except by really working. journal/sizing-the-hearth.md has the measurements behind the constants.
@@ -50,7 +49,7 @@ class Planner {
                        size_t most);
   void leave_occupied_core(const std::vector<Dweller>& dwellers, std::span<const double> idle);
   void add_core(std::span<const double> idle);
-  void shrink_if_roomy(std::vector<Dweller>& dwellers, bool has_last_core);
+  void shrink_if_roomy(std::vector<Dweller>& dwellers);
 
   std::vector<uint32_t> cores_;
   std::vector<uint32_t> hearth_;  // oldest first
