@@ -194,7 +194,7 @@ bool choose_reporter(Watch& watch, Socket& socket, bool may_hear) {
   // already.
   const bool hides_errors = (watch.shot == Shot::kFired && watch.kernel_events != 0) || watch.has_shown_reset;
   const bool was_guests = watch.is_guests;
-  watch.has_edge |= was_guests && !socket.is(State::kRing) && has_missed_arrivals(watch, socket);
+  watch.has_edge |= was_guests && !(hears && socket.is(State::kRing)) && has_missed_arrivals(watch, socket);
   make_guests(watch, (hears || knows_more || hides_errors) && watch.shot != Shot::kUnknown);
   if (!watch.is_guests) {
     if ((watch.events & EPOLLONESHOT) != 0 && watch.shot == Shot::kArmed) watch.shot = Shot::kUnknown;

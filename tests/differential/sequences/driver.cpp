@@ -311,7 +311,10 @@ int main(int argc, char** argv) {
       {"traffic", Mix::kTraffic}, {"endings", Mix::kEndings}, {"focused", Mix::kFocused}};
   const Mix mix = mixes.at(argv[7]);
   Driver driver(argv + 1);
+  auto rare = rare_sequences();
   const bool same = rc::check("Nearwire answers as the kernel does", [&] {
+    // As part of the first case. A difference there is printed, and is not shrunk.
+    for (const auto& steps : std::exchange(rare, {})) driver.check(false, steps);
     const bool ipv6 = *rc::gen::arbitrary<bool>();
     driver.check(ipv6, *sequences(mix));
   });

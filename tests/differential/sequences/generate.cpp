@@ -87,6 +87,25 @@ rc::Gen<std::vector<Step>> sequences(Mix mix) {
   return sequences_of(kinds_of_step(mix == Mix::kEndings ? 12 : 1));
 }
 
+std::vector<std::vector<Step>> rare_sequences() {
+  using enum Action;
+  constexpr uint8_t kEdge = 1;  // of kWatchModes
+  constexpr uint8_t kKill = 3;  // of kSuccessions
+  return {
+      // A child takes the bytes that raised an edge, while the parent's own are unread.
+      {{kWatch, 1, kEdge},
+       {kEvents, 1},
+       {kSend, 1, 0, 1},
+       {kStandBy, 1},
+       {kSend, 0, 0, 1},
+       {kChildRecv, 1, 0, 1},
+       {kEvents, 1}},
+      // An orphan is left with unread bytes, and its VM is parted from the writer's.
+      {{kSend, 0, 0, 1}, {kSucceed, 1, kKill}, {kMigrate, 0}, {kShutdown, 1, SHUT_WR}},
+      {{kSend, 1, 0, 1}, {kSucceed, 0, kKill}, {kFork, 1}, {kMigrate, 0}, {kRejoin, 0}},
+  };
+}
+
 std::ostream& operator<<(std::ostream& out, const Step& step) {
   out << (step.end == 0 ? "client " : "server ") << kActionNames[static_cast<int>(step.action)];
   if (step.action == Action::kSend) out << " by " << kSendWays[step.variant];

@@ -18,6 +18,9 @@ enum class Mix {
 // Random steps for both ends. They shrink towards fewer steps, fewer bytes and the plainest call.
 rc::Gen<std::vector<Step>> sequences(Mix mix);
 
+// Sequences that once showed a difference, and that chance makes only once in tens of thousands.
+std::vector<std::vector<Step>> rare_sequences();
+
 std::ostream& operator<<(std::ostream& out, const Step& step);
 
 }  // namespace nearwire::differential
