@@ -1,5 +1,7 @@
 # Home cores
 
+[Sizing the hearth](sizing-the-hearth.md) supersedes the planner's constants here, and the rule that a full host has no homes.
+
 ## The problem
 
 At 40% of TCP's peak, rings alone gave 1.6 times TCP's requests per CPU-second, and a bare ring with no checks gave

@@ -6,5 +6,5 @@ add_test(NAME placement.planner COMMAND planner_test)
 
 include(../support/pytest.cmake)
 add_pytest(placement.homes test_homes.py)
-# Nobody gets a home while no core is idle.
+# Nobody gets a home while other work leaves no core idle.
 set_tests_properties(placement.homes PROPERTIES RUN_SERIAL ON)

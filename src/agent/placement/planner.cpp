@@ -32,7 +32,7 @@ constexpr size_t kFewestInMesh = 2;
 constexpr double kLargestInMesh = 1.2;
 constexpr double kMostOtherWork = 1.0 / 6;
 // With longer turns than this, homes save a mesh too little to make up for its queues.
-constexpr double kLongestTurnInMesh = 130e-6;
+constexpr double kLongestTurnInMesh = 100e-6;
 // The core that stays out is a large part of a small host. So a hearth must have this many cores to be
 // overfilled, and this many before its processes may no longer leave for that core.
 constexpr size_t kSmallestToOverfill = 3;
