@@ -36,6 +36,7 @@ alignas(64) guest::Atomic<int64_t> wrote_at;  // to a ring, give or take a quart
 // A program that needs this would be slowed by longer naps.
 alignas(64) guest::Atomic<Thread*> monitor;
 guest::Atomic<int64_t> monitor_woke_one_at;
+uint32_t nappers;  // a futex that is always 0, so that naps can be ended early
 
 std::optional<long> take_nap(const guest::Call& call) {
   const timespec& length = *guest::pointer<timespec>(call.arg[0]);
@@ -43,8 +44,16 @@ std::optional<long> take_nap(const guest::Call& call) {
   if (length.tv_sec != 0 || length.tv_nsec > kShortNap || now - wrote_at.load() > kLately) return {};
   if (length.tv_nsec == kShortNap && monitor.load() == nullptr) monitor.store(&this_thread());
   const bool stretches = now - monitor_woke_one_at.load() > kLately;
-  wakes.watch_during([&] { guest::nap(stretches ? kStretchedNap : length.tv_nsec); });
+  const timespec time{0, stretches ? kStretchedNap : length.tv_nsec};
+  wakes.watch_during([&] { guest::sys(SYS_futex, &nappers, FUTEX_WAIT_PRIVATE, 0, &time); });
   return 0;
+}
+
+// The collector waits in steps of this length for every processor to stop, and a stealer naps with one.
+bool waits_for_all_processors(const guest::Call& call) {
+  constexpr int64_t kStep = 100 * guest::kMicrosecond;
+  const timespec* time = guest::pointer<timespec>(call.arg[3]);
+  return call.arg[1] == FUTEX_WAIT_PRIVATE && time != nullptr && time->tv_sec == 0 && time->tv_nsec == kStep;
 }
 
 // Go's libraries give a program epoll_wait, and only the runtime calls epoll_pwait with this array.
@@ -59,10 +68,7 @@ long poll_before_parking(const guest::Call& call, Thread& thread) {
   guest::WaitState& state = thread.waits;
   state.polls_loosely = true;
   long count = guest::try_short_wait(call, thread);
-  if (count == 0 && yields_in_polls && state.yields.allows_yield() && guest::give_way()) {
-    count = guest::try_short_wait(call, thread);
-    state.yields.settle(count > 0);
-  }
+  if (count == 0 && yields_in_polls && guest::give_way()) count = guest::try_short_wait(call, thread);
   state.polls_loosely = false;
   return count;
 }
@@ -84,6 +90,7 @@ std::optional<long> take_scheduler_call(const guest::Call& call) {
     }
   } else {
     wakes.release();
+    if (waits_for_all_processors(call)) guest::sys(SYS_futex, &nappers, FUTEX_WAKE_PRIVATE, INT32_MAX);
   }
   return {};
 }
