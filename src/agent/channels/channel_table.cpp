@@ -320,12 +320,17 @@ void ChannelTable::tick_within(Clock::duration delay) {
 }
 
 // Growth is free up to an eighth of the budget. After that a pool pays by the square of its size, so that a
-// mesh takes memory in proportion to its channels. From half of the budget on, every pool pays a price that
-// doubles with each 32nd of it.
+// mesh takes memory in proportion to its channels. That price doubles for each 16th by which a busy
+// mesh exceeds its usual memory. From half of the budget on, every pool pays a price that doubles with each
+// 32nd of it.
 uint32_t ChannelTable::price_for(const Pool& pool) const {
   constexpr int64_t kHighest = 8192;
-  const int64_t parts = 32 * (memory_->used - hoarded_) / std::max<int64_t>(memory_->capacity, 1);
-  const int64_t for_size = parts < 4 ? 1 : 5 * pool.blocks() * pool.blocks() / 2;
+  constexpr int64_t kUsualChannelBytes = 560 << 10;
+  const int64_t used = memory_->used - hoarded_;
+  const int64_t usual = std::max(std::ssize(channels_) * kUsualChannelBytes, memory_->capacity * 5 / 16 + 1);
+  const int64_t excess = std::clamp<int64_t>(16 * used / usual - 15, 0, 16);
+  const int64_t parts = 32 * used / std::max<int64_t>(memory_->capacity, 1);
+  const int64_t for_size = parts < 4 ? 1 : int64_t{5} * pool.blocks() * pool.blocks() / 2 << excess;
   const int64_t for_scarcity = int64_t{1} << (parts < 16 ? 0 : std::min<int64_t>(parts - 14, 16));
   return std::min(std::max(for_size, for_scarcity), kHighest);
 }
