@@ -45,6 +45,8 @@ Sixteen copies of the cases ran beside 32 busy loops on 8 cores.
 | `WaitAllFindsItsWayBackToTheRing` | 160 of 160, in 422 ms | 96 of 96, in 294 ms |
 | The slow reader, and the one that stalls | 0 of 8 each, beside 4 loops on 2 cores | 96 of 96 each |
 
+The four then passed 160 of 160 each beside 48 loops. They pass under emulation too, so no case is left out there.
+
 By `nearwire bench sendfile`, in three rounds, a file of 64 MiB went from 0.98 times TCP's requests per CPU-second (0.98 to 1.10) to 1.15
 (0.90 to 1.21). nginx with files of 1 MiB went from 0.95 (0.94 to 1.09) to 1.04 (1.01 to 1.05), but its p99 from 1.16 times TCP's to 1.39.
 The ranges overlap.
@@ -53,8 +55,13 @@ The ranges overlap.
 
 We logged each spill of curl and socat, beside three busy loops for each core. Nearly all bytes on TCP were written before the pairing, or
 within the first 4.5 MiB. The first kind measures how long the agent waits for a core. The second is the rule that a socket takes what TCP's
-would, so the allowance in the tests of scp, nginx and PostgreSQL has to stay.
+would, so nginx's test keeps its allowance for each new connection. PostgreSQL's is now the size of its one burst. scp has none over a lasting
+login. Its copies that each log in keep theirs: without it, three of nine runs had 87 to 90% on rings.
 
 Tests of a fixed size can take the wait for a pairing out by slowing the VMs' links. The talker had lost 2,400 of its 20,000 rounds that way,
 and now loses about a dozen. **Wrong guess:** that this would do for scp too. Its window keeps the stream at the link's pace, which is hardly
 bulk, and 30 MB of 128 took TCP. So the tests of curl, socat, scp and nginx's reload still run alone.
+
+Those tests, and the others of real programs, judged the share of 2 s of work. Beside busy loops that was one or two steps, and PostgreSQL once had
+89%. They now go on for up to 20 s while the share of all their steps is under the bar. Beside 12 busy loops on 8 cores, each of the five then passed
+10 of 10, where curl and socat had failed three of four beside 16. socat's share was as low as 91%, since a starved writer is not bulk.

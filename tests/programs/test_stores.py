@@ -10,7 +10,7 @@ import socket
 from pathlib import Path
 
 from harness import wait_until
-from ordeal import BURST_ON_TCP, CLIENT, PORT, SERVER, endure, endure_checker
+from ordeal import CLIENT, PORT, SERVER, endure, endure_checker
 
 FOREVER = 2_000_000_000
 AUDIT = "select count(*), sum(delta) = (select sum(abalance) from pgbench_accounts) from pgbench_history"
@@ -129,8 +129,8 @@ def test_postgresql_with_pgbench(lab, folder):
         assert lab.run(CLIENT, programs / "psql", "-XAtc", AUDIT, env=env).stdout == f"{next(total)}|t\n"
         reader.assert_running()
 
-    # The tables were loaded in one burst.
-    endure(lab, step, bound_to_tcp=lambda: BURST_ON_TCP)
+    # The tables were loaded in one burst of that size, which a new channel's pool has no room for.
+    endure(lab, step, bound_to_tcp=lambda: 1_600_000)
     assert "LOG:  could not" not in server.output()
     server.send_signal(signal.SIGINT)  # A clean stop, which frees its System V and POSIX shared memory.
     server.finish()

@@ -50,7 +50,7 @@ def test_a_library_that_binds_to_libc_directly(lab):
 def test_an_inherited_connection_is_taken_up_only_once_it_is_busy(make_lab):
     lab = make_lab(1, 2)
     server = lab.serve("vm0", 7300, DYNAMIC, "bequeath", 7300)
-    with lab.on_rings(at_least=30_000_000):
+    with lab.on_rings(at_least=30_000_000, network_mbit=8):
         lab.run("vm1", TEST_BIN / "raw_talker_dynamic", "ask", lab.addr("vm0"), 7300)
     assert server.finish() == "passed\n"
 
