@@ -1,0 +1,78 @@
+# Overhearing, and what else a reset must wait for
+
+This follows [evidence for a reset](evidence-for-a-reset.md), and supersedes its sections "The crash mark" and "Three faults that came to light afterwards".
+
+## The problem, and how we knew
+
+The test `chaos` failed 3 of 10 runs with a reset of a healthy connection. Each time, a queue of 2 Mbit/s led into one host, and that host judged another.
+
+**Wrong guess:** that the cut of the agents' link just before the queue mattered, as the first report said. The queue alone is enough. A burst of 400 KB
+waits ahead of every probe for 1.6 s, and the only sign of life is the burst itself. The agent looked for it in `tcp_info`, so it missed every packet
+that no open TCP socket took. In the chaos run those were for closed connections and for VMs that had left. In a real fleet they are UDP, or the host's
+own traffic, such as the stream of a live migration. A test with 360 UDP datagrams reset idle connections in all four directions.
+
+## Options
+
+| Option | What became of it |
+|---|---|
+| A host that hears nobody at all gives no verdict | Not built. In a fleet of two, or when a rack dies, every crash would be late |
+| The interfaces' counters of received packets | Not built. They count local traffic too, and do not say who was heard |
+| The firewall's connection table | Not built. It is often off, and has no time of the last packet |
+| **A packet socket in each VM and on the host's own link, while some host is in doubt** | Chosen. The four UDP tests pass, and an idle agent opens none |
+
+The host's tap is bound to the interface that has its fleet address. On any other, a local VM could send under a dead host's name.
+Closing a packet socket waits for a grace period, so the taps have a thread of their own, and are closed on yet another.
+
+## What stays inaudible
+
+A queue can hold only the packets of a VM that has since left the host. Those must not count, or a moved VM would keep its dead host alive. The host is then
+as silent as in a partition, and the rule allows a reset. So the chaos run now records who sent what comes out of each queue, and the checker excuses a reset
+if no sign of life came through for 0.7 s. That happened in 2 of the first 67 runs with the taps. The figure `resets_behind_a_silent_queue` counts them.
+
+## What the schedules found
+
+| What happened | Cause | Fix |
+|---|---|---|
+| A VM's sweep was held up, and then reset a host that had come back behind one bridge | A silent host is asked about twice a second, of one witness | A verdict counts only if everybody was asked in the last three rounds: a review |
+| An unannounced VM was reset 0.2 s after its address's old host had rebooted | What was heard before the news of the reboot was thrown away | It counts for the usual 1.4 s |
+| An unannounced next owner was reset in a partition of 0.9 s | One unanswered question was enough at a dead VM's address | A socket that has heard since the death is asked for 1.1 s |
+| A restarted agent judged after 0.8 s of partition | Its witness had been cut off from everybody, and passed that silence on | Time with no answer from any host is left out of a testimony |
+| A death was missed | The VM had reused an address on a host whose agent was cut off, and died with it | Recently vacated addresses are swept when any host fails |
+| A death was missed | The dead VM's last packets left a queue after its successor's announcement, so the socket seemed to be the successor's | The verdict on the old host has such sockets challenged |
+
+The referee gained three excuses for lateness, each for a case in which two histories look alike to the judge. `docs/fleet.md` lists them.
+
+- The partner's host is cut off before the alarm reaches it. Its own count begins then, and must outlast a partition of 1 s. Probing every host that a VM talks to would
+  cure it, at 64 times the idle traffic. This was the error after 2.11 s in the last run of 10,000.
+- The partner's host is cut off just after its answers came out of a queue. It cannot know that the queue has gone.
+- An agent has lost both copies of its records, and reaches nobody who has them.
+
+## What the chaos runs found
+
+They ran six to ten at a time on 8 cores, some with 90 agent kills a minute.
+
+| What happened | Cause | Fix |
+|---|---|---|
+| `ECONNABORTED` for a crash, in 5 of 45 runs | The mark that turns it into `ECONNRESET` was a socket of the agent's. It was missing while a worker started, and between two hosts | The mark is a counter of the VM's own kernel |
+| A `connect` to a restarted VM was reset | Its announcement and its SYN-ACK waited in one queue | A `connect` that began after a death is left alone |
+| Errors after 2.4 to 3.6 s | A worker started on a full disk. It began its counts again, and a stale file made a resident VM's crash one in transit | The supervisor keeps a copy of the fleet's files in a memfd |
+| An error after 2.1 s | A restart dated a VM's disappearance anew | That time is stored |
+
+For the mark we weighed an alternative name for the loopback interface, which `ip link` shows and which outlasts Nearwire, and a socket in TIME_WAIT, which lasts a minute and
+takes a port. The counter of an experimental ICMP type is invisible and needs no cleaning up. Its price is that it never expires, so `ss -K` gives `ECONNRESET` in a VM that has ever lost a peer.
+
+The other failures were the test's own.
+
+| What happened | Cause | Change |
+|---|---|---|
+| Too few bulk bytes on rings, in 3 of 32 runs | The rule took a budget for spent at one half. Pools pay for growth from one eighth on, which with 8 MiB is always. With 128 MiB, 28 runs had 91 to 100% | Every other host gets 256 MiB, and the rule says one eighth |
+| A Go program kept a channel mapped, in 2 of 44 | It never took a slot there, so it slept without a bell. The pool had been freed, and one page stays until its next call | It makes a call every 15 s when idle, as the others do |
+| "Larkspur completed no request", in 3 of 150 | Every gateway had crashed late, and its counts with it | Larkspur reports every 5 s |
+| A fault picked a VM that a host's crash was still taking apart | | Such VMs are left alone |
+| An error after 1.92 s under TSan | The worker took 0.6 s to start | A restart is excused beyond its first 0.2 s |
+
+## A frozen supervisor
+
+When the supervisor is frozen too, two cases stay late. With the partner on the same host, nothing that could reset its socket runs. With a VM that dies in transit, whose old
+host is cut off 1 s later, the others see a paused VM and a partition that is 1 s old when the 2 s are up. They see just the same when nothing has died. So the error comes after 2.3 s,
+and the alternative is a false reset. A process outside the agent's cgroup would cure both, but an operator who freezes a service means all of it.
