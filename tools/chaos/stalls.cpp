@@ -73,12 +73,10 @@ void Stalls::withhold_page_from(std::function<void(void*)> call) {
   pages_.push_back(page);
   uffdio_register range{{reinterpret_cast<uintptr_t>(page), kPage}, UFFDIO_REGISTER_MODE_MISSING, 0};
   base::check(ioctl(pager_.get(), UFFDIO_REGISTER, &range), "cannot withhold a page");
-  // A large page of a neighbouring mapping may have covered it by now.
-  madvise(page, kPage, MADV_DONTNEED);
   // A call that fails early, as on a socket that was reset, still reports here by touching the page.
   callers_.emplace_back([call = std::move(call), page] {
     call(page);
-    std::ignore = *static_cast<const volatile char*>(page);
+    [[maybe_unused]] const char touched = *static_cast<const volatile char*>(page);
   });
   pollfd faulted{pager_.get(), POLLIN, 0};
   uffd_msg fault{};
