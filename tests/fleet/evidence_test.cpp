@@ -187,6 +187,28 @@ TEST_F(Evidence, AnUnannouncedNextOwnerOutlivesAShortPartitionAndDiesWithItsHost
   EXPECT_FALSE(fleet.sockets[socket].open());
 }
 
+// Its two arrivals get the same version, and the one on the host that reboots outranks the other.
+TEST_F(Evidence, ARebootedHostCannotBuryAVmThatHadJustLeftIt) {
+  Simulation& fleet = start(3);
+  fleet.connect(4, 1);
+  fleet.connect(0, 1);
+  fleet.cut = [](size_t, size_t to) { return to == 1; };
+  fleet.migrate(1, 1, 2);
+  fleet.run(100ms);
+  fleet.migrate(1, 2, 1);
+  fleet.crash_host(2);
+  fleet.run(100ms);
+  fleet.reboot(2);
+  fleet.run(500ms);
+  fleet.cut = nullptr;
+  fleet.run(5s);
+  EXPECT_EQ(fleet.machines[0].agent->directory().find(Simulation::key(1))->fate, VmFate::kRunning);
+  EXPECT_EQ(ended_sockets(), 0);
+  fleet.crash_vm(1, 1);
+  fleet.run(kPromise);
+  EXPECT_EQ(ended_sockets(), 2);
+}
+
 TEST_F(Evidence, NewsThatWaitedInAQueueKeepsItsAge) {
   Simulation& fleet = start(2);
   const Time crashed = fleet.now;
@@ -261,7 +283,8 @@ TEST(Schedules, KeepEveryPromise) {
 
 // Each of these once broke a promise.
 TEST(Schedules, WithRareMeetingsOfFaultsKeepThemToo) {
-  for (const auto& [hosts, seed] : {std::pair(64, 9003182), {5, 300863}, {5, 303370}, {5, 306081}}) {
+  for (const auto& [hosts, seed] :
+       {std::pair(64, 9003182), {64, 9007727}, {5, 300863}, {5, 303370}, {5, 306081}}) {
     const Played played = play_schedule(hosts, seed);
     EXPECT_TRUE(played.findings.clean()) << played.story << played.findings.breaches();
   }

@@ -95,7 +95,8 @@ void Directory::merge(const AddressRecord& record, Time now) {
     ++kept.version;
     kept.fate = VmFate::kDead;
     kept.since = now;
-    kept.host = self_;  // which tells everyone that the death is only presumed
+    kept.host = self_;
+    kept.anchor = kRebooted;
     if (const auto own = claims_.find(record.key); own != claims_.end()) {
       // The address is in use again, so its last owner had died by the time that this one began.
       if (own->second.born != kNever) kept.since = own->second.born;
@@ -270,7 +271,7 @@ void Directory::conclude(const Resident& vm, VmFate fate, Time since, const std:
 
 // Takes in a record that has been outranked, if it is news of the death of an earlier owner.
 void Directory::keep_death(Dossier& dossier, const AddressRecord& death, Time now) {
-  if (!death.is_seen_death() || death.incarnation == dossier.record.incarnation) return;
+  if (!death.is_death_on_a_host() || death.incarnation == dossier.record.incarnation) return;
   if (dossier.death &&
       (dossier.death->incarnation == death.incarnation || dossier.death->since > death.since))
     return;
@@ -292,7 +293,7 @@ void Directory::store(const AddressRecord& record, bool pass_on, Time now) {
   if (fresh) known.changed_hands = now - record.since < kUnknownAge / 2 ? record.since : now;
   if (reused) note_next_owner(known, record, now);
   if (record.fate == VmFate::kRunning) known.born = std::min(known.born, record.since);
-  const bool presumed = !reused && record.fate == VmFate::kDead && rebooted;
+  const bool presumed = !reused && record.fate == VmFate::kDead && (rebooted || record.anchor == kRebooted);
   if (rebooted && last.fate == VmFate::kRunning && (reused || presumed))
     presume_ended(last.host, record.since, now);
   // The VM's own record must not begin the wait again, and a VM that has been announced since is in no doubt.
@@ -321,7 +322,7 @@ void Directory::note_next_owner(Dossier& dossier, const AddressRecord& next, Tim
     dossier.death.reset();
     dossier.predecessor_died = kNever;
   }
-  if (last.is_seen_death()) {
+  if (last.is_death_on_a_host()) {
     dossier.death = last;
     dossier.predecessor_died = last.since;
   } else if (last.fate == VmFate::kRunning && !dossier.departed && next.since >= last.since) {

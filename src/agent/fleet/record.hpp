@@ -48,6 +48,9 @@ struct Anchor {
 // Stands in the record of a death that nobody saw: the VM left its host, its process there ended, and no
 // other host announced it. It may be running on a host that cannot say so yet.
 inline constexpr Anchor kVanished{-1, 0};
+// Stands in the record of a death that a host concludes from its own reboot. The VM may have left it just
+// before.
+inline constexpr Anchor kRebooted{-2, 0};
 
 enum class VmFate : uint8_t {
   kRunning,
@@ -69,7 +72,8 @@ struct AddressRecord {
     return std::tie(version, fate, incarnation, host) >
            std::tie(other.version, other.fate, other.incarnation, other.host);
   }
-  [[nodiscard]] bool is_seen_death() const { return fate == VmFate::kDead && anchor != kVanished; }
+  [[nodiscard]] bool is_death_on_a_host() const { return fate == VmFate::kDead && anchor != kVanished; }
+  [[nodiscard]] bool is_seen_death() const { return is_death_on_a_host() && anchor != kRebooted; }
 };
 
 // What a witness knows of another host.

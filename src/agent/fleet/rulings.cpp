@@ -52,6 +52,8 @@ Ruling Node::ruling(const AddressKey& peer, Time now, Time silence_from) const {
   } else if (record.fate == VmFate::kDead) {
     ruling.settled_at = known->learned + kSettling;
     ruling.reset_before = record.since + kClockGrain;
+    // Its last packets may have come with the news, and a next owner may be answering the pings by now.
+    ruling.challenge_before = ruling.settled_at;
     ruling.doomed_before = record.since + kDoomedWithin;
     ruling.successor_from = record.since + kLastWords;
     const Time due = std::clamp(known->learned + kRepeats, record.since + kAwaitingOwner,
