@@ -23,6 +23,8 @@ The second was the commonest: 5 in 139,000 ends with an agent restart every 0.2 
 The same sequences found a writer that never returned to rings. A later byte that TCP has acknowledged proves the ring's bytes safe, but a writer that had ever
 forked did not use that proof, since a hand-back by another holder empties the send queue for a moment. It now checks the hand-back's stamp instead.
 
+After the first two fixes, the same narrow soak ran 190,000 ends with an agent restart every 0.2 s and no reset.
+
 ## Options for the orphan
 
 | Option | Verdict |
@@ -38,6 +40,21 @@ A successor's sweep makes no such search. So a death while the agent is away, fo
 
 For the second cause we suspected, in turn, a sweep that missed a process, a slot without a lease, and a bell rung on a reused descriptor. One log line
 of `dead true` beside `departed true` ended that.
+
+## Two hangs that were not
+
+Twice an end "never finished". Both had begun 1.0 s after the run's last migration, which had lost their SYN. The soak read its record once to see that all was
+over, and again to judge it, and they began in between. It now judges the record that it saw.
+
+The blocked reader of chaos seed 70007 is still not explained. Reading found one way to lose a wake-up: a writer that is frozen after it has claimed the reader's
+request kept the reader's own process from waking it for the kernel's news. That is fixed, and `chaos.claimed_wakes` hung without the fix. But in that run nothing was frozen.
+
+## Other differences that load and chance found
+
+| Found by | Cause |
+|---|---|
+| `SharedEpoll.ChildArmsAOneShotAgain`, in 16 of 150 runs on two busy cores | A one-shot watch that only the guest had fired stayed armed in the kernel until a spawning parent ran again. The child now tells the kernel. None of 144 runs failed then |
+| A generated sequence, 1 in 62,000 | A watch went back to the kernel when a child joined its set, and forgot an edge for bytes that the child had read. Two hand-written cases did not repeat it, so the driver now begins with the sequences themselves |
 
 ## A socket that is passed back
 

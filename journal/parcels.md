@@ -38,6 +38,20 @@ While saved bytes are unread, the kernel's socket has reset-on-close. A holder t
   goes on for as long as a block has a socket. A socket beyond that is handed back.
 - An heir with `RLIMIT_FSIZE` of 0 could have no session, and so could not ask for the bytes. That request now needs none.
 
+## A bequest only with a parcel
+
+At first every socket that went through `exec` got a lock with the heir's process id, parcel or not. A profile of a server that executes a program for
+each connection showed some thirty system calls before each `exec`, all to learn whether the next program would have a guest. Asking why a socket with no
+unread bytes needed that answer led to two faults.
+
+- A program that never used the socket never removed its lock. After 50 spawns of `true` the socket had 52 locks.
+- Once process ids had wrapped, a child took such a lock for its own, believed the socket dealt with, and made no parcel. The next program missed the ring's bytes.
+
+A socket with nothing to carry now goes on as one outside Nearwire, and the next guest knows it by the mark that vouches for its byte counts. A parcel names
+its socket, so a lock left by a killed process cannot mislead. The server went from 0.82 (0.79 to 0.82) of TCP's requests per CPU-second to 0.83 (0.82 to 0.86),
+in five rounds of `nearwire bench short --turns 10` on 8 cores. The rest is the loading of the library and the `fork` of a rewritten parent.
+The search of 2,048 descriptor numbers at the start is 1%. One `select` could skip most of it, but a seccomp filter that allows `poll` may kill for that.
+
 ## Left as it is
 
 An agent that is stopped in order does not hand back for its guests first. It would have to rebuild a socket under a reader that may be

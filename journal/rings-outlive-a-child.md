@@ -64,9 +64,7 @@ code and data, and libc's rewritten pages are private, so that each `fork` copie
 
 ## Left as it is
 
-- A socket that is passed to a process which already holds it gets a second record, since finding the first means a search of all sockets.
-  Closing either drops the process's lock. The socket counts as outside until the agent's search clears it, and the lock is set again then.
 - A child that closes its sockets one by one ends their rings. They are paired again in a new channel. Pausing each ring in place of
   sealing it was weighed, and would have put a wait on the child in the parent's writes.
-- If the peer is killed while an idle child holds its socket, nobody can set that socket's reset-on-close. The writer's own check for
-  [lost bytes](lost-bytes.md) remains.
+- If the peer is killed while an idle child holds its socket and the agent is away, nobody sets that socket's reset-on-close. The writer's own check for
+  [lost bytes](lost-bytes.md) remains. [Needless resets](needless-resets.md) has the rest.

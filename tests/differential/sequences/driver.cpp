@@ -236,14 +236,12 @@ class Driver {
   void await_news(uint8_t end, long before) {
     const Step poll{Action::kPoll, end};
     std::set<long> shown;
-    eventually(
-        [&] {
-          const long kernel = ask(0, poll).result;
-          const long nearwire = ask(1, poll).result;
-          shown.insert({kernel, nearwire});
-          return kernel == nearwire;
-        },
-        std::chrono::seconds(2));
+    eventually([&] {
+      const long kernel = ask(0, poll).result;
+      const long nearwire = ask(1, poll).result;
+      shown.insert({kernel, nearwire});
+      return kernel == nearwire;
+    });
     shown.erase(before);
     shown.erase(compare(poll).result);
     if (shown.empty()) return;

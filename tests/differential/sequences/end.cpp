@@ -354,7 +354,7 @@ class End {
 
   // As a rule a packet arrives before the call returns, but one can be late or lost. No step may race it.
   void await_acknowledgement() {
-    eventually([own = socket_.get()] { return ioctl_value(own, SIOCOUTQ) == 0 || mask(own, 0) != 0; });
+    eventually([own = socket_.get()] { return ioctl_value(own, SIOCOUTQ) <= 0 || mask(own, 0) != 0; });
   }
 
   Descriptor listener_;
