@@ -17,8 +17,9 @@ that stops for 40 ms after each 2 MiB. Reading the code then gave six ways in wh
 | The writer counted its unread bytes after it had found the pool empty. If the reader had just emptied the ring, that looked like a pool which others had taken | It counts them first, and tries again if they have changed. A record that finds no room is halved, down to 4 KiB |
 | A reader could sleep in the kernel with `MSG_WAITALL`, where it neither armed its ring nor showed progress | It waits there for one byte. And no hold begins for a reader that is in the kernel with nothing to read |
 
-The failed run took 134 ms, so no hold of 200 ms had failed in it. That points to the third and fifth causes, but we could not repeat that
-very failure: the old code passed 160 of 160 runs on overloaded cores. The changes were not measured one by one.
+The failed run took 134 ms, so no hold of 200 ms had failed in it. That points to the third and fifth causes. **Wrong guess:** that
+overloaded cores would repeat it, for the old code passed 160 of 160 runs there. The sanitizers slow the agent, so the pool stays small. With a budget
+of 300 or 600 KiB the old code failed 6 of 40 runs, and the new none. The changes were not measured one by one.
 
 ## Why a saturated stream may wait longer
 

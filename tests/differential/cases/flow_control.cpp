@@ -137,9 +137,12 @@ void expect_return_to_ring(int socket, void (*write)(int, size_t), size_t stretc
     write(socket, stretch);
     return ring_bytes_written() - before > stretch / 4 * 3;
   };
-  const int tries = run.state == State::kRings ? 8 : 1;
-  bool has_returned = false;
-  for (int i = 0; i < tries && !has_returned; ++i) has_returned = most_went_by_ring();
+  // A slow machine gets eight stretches. A fast one gets time for the agent to grow the pool.
+  bool has_returned = most_went_by_ring();
+  if (run.state == State::kRings) {
+    for (int i = 1; i < 8 && !has_returned; ++i) has_returned = most_went_by_ring();
+    has_returned = has_returned || eventually(most_went_by_ring);
+  }
   EXPECT_EQ(has_returned, run.state == State::kRings);
   shutdown(socket, SHUT_WR);
 }
