@@ -12,7 +12,7 @@ MAIN = '#include <stdio.h>\nint main(void) { puts("passed"); }\n'
 
 
 def build_with(*compiler):
-    return lambda source, program, *more: subprocess.run([*compiler, source, *more, "-o", program], check=True)
+    return lambda source, output, *more: subprocess.run([*compiler, source, *more, "-o", output], check=True)
 
 
 BUILDERS = {
