@@ -57,7 +57,7 @@ void close_ear() {
   KernelNews::ears_closed.store((KernelNews::ears_closed.load() + 1) % UINT16_MAX);
 }
 
-// The registration goes when the socket does. Until then a stale one can only set news that is not there.
+// A stale registration can only set news that is not there.
 bool KernelNews::join_ear(int descriptor, channel::Ring& incoming) {
   const Locked locked(process_lock);
   incoming_.store(&incoming);
@@ -70,6 +70,11 @@ bool KernelNews::join_ear(int descriptor, channel::Ring& incoming) {
   ear_number_.store(ears_closed.load() + 1);
   kernel_heard_at.store(0);  // it may have had news already
   return true;
+}
+
+void KernelNews::leave_ear(int descriptor) {
+  if (ear_number_.exchange(0) == ears_closed.load() + 1)
+    sys(SYS_epoll_ctl, ear, EPOLL_CTL_DEL, descriptor, nullptr);
 }
 
 bool hear_kernel() {

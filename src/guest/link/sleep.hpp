@@ -38,6 +38,9 @@ class KernelNews {
   bool listen(int descriptor, channel::Ring& incoming) {
     return ear_number_.load() == ears_closed.load() + 1 || join_ear(descriptor, incoming);
   }
+  // Once the socket has left its slot, with process_lock. The kernel stirs the ear for every segment that
+  // arrives, since that might be urgent, and so wakes each thread that sleeps on a BellSet.
+  void leave_ear(int descriptor);
 
  private:
   friend bool hear_kernel();

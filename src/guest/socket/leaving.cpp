@@ -140,6 +140,7 @@ void drain(Socket& socket) {
   }
   if (needs_ring) return;
   leave_slot(socket);
+  socket.kernel_news.leave_ear(socket.descriptor);
   if (socket.saved.load() == nullptr && socket.error.load() == 0)
     socket.holders.unmark_if_alone(socket.descriptor);
   advance(socket, socket.saved.load() != nullptr ? Event::kSave : Event::kEmptied);

@@ -178,6 +178,7 @@ struct WaitState {
   YieldAccount yields;
   bool has_woken_peer;  // since its last wait
   bool polls_loosely;   // its epoll_wait with no timeout may leave the kernel's events until they are due
+  uint8_t deaf_sleeps;  // in a row, in poll, for want of a free BellSet
   uint64_t last_sleep;  // in ticks of the time-stamp counter
   HeldBells held;
   HomeState home;

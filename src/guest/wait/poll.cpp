@@ -5,7 +5,9 @@
 //
 //   On the ring's futex, if it waits for that one socket.
 //   On a borrowed BellSet, beside the other descriptors.
-//   On the kernel alone, with its sockets' incoming rings shut. Their next bytes then come over TCP.
+//   On the kernel alone, with its sockets' incoming rings shut. Their next bytes then come over TCP. That
+//   costs more than plain TCP, so a thread that keeps having to do it takes its sockets off their rings for a
+//   while.
 //
 // So no number of threads needs a timer or a descriptor for each.
 #include "guest/wait/poll.hpp"
@@ -28,6 +30,10 @@ using Source = PollList::Finding::Source;
 
 // After this long, a thread leaves its BellSet to busier ones, if they are scarce.
 constexpr int64_t kIdle = 100 * kMillisecond;
+
+// After so many sleeps in a row for which no BellSet was free, a thread's sockets stay on TCP for so long.
+constexpr uint8_t kMostDeafSleeps = 4;
+constexpr int64_t kStayOnTcp = 20 * kSecond;
 
 // Memory for long lists, in powers of two. It is kept for the next call.
 class PollMemory {
@@ -234,9 +240,14 @@ class Poll {
     if (thread.owes_wakes) flush_wakes(thread);
     thread.waits.held.is_event_loop = false;
     if (deadline_.remaining() == 0) return deadline_.expire(), ask_kernel(0, nullptr);
+    if (!std::exchange(has_checked_news_, true) && drop_stale_news()) return 0;
     if (list_.count == 1 && list_.findings[0].source == Source::kRings && signal_mask_ == nullptr)
       return sleep_on_futex();
-    BellSet* bells = has_ring_sockets() && !does_without_bells_ ? BellSet::take(lane()) : nullptr;
+    const bool wants_bells = has_ring_sockets() && !does_without_bells_;
+    BellSet* bells = wants_bells ? BellSet::take(lane()) : nullptr;
+    uint8_t& deaf_sleeps = thread.waits.deaf_sleeps;
+    deaf_sleeps = wants_bells && bells == nullptr ? deaf_sleeps + 1 : 0;
+    if (deaf_sleeps == kMostDeafSleeps) return leave_rings(), 0;
     is_deaf_ = bells == nullptr;
     const bool may_idle = bells != nullptr && BellSet::are_scarce();
     if (may_idle && idle_at_ == 0) idle_at_ = rough_now() + kIdle;
@@ -258,6 +269,34 @@ class Poll {
     // one.
     does_without_bells_ |= result == -EINVAL || (may_idle && rough_now() >= idle_at_);
     return result == -EINVAL ? 0 : result;
+  }
+
+  // A program that polls and then reads just what came over TCP leaves that news set. It would keep the
+  // thread off its futex, and so bring the next bytes over TCP too. True if there was such news.
+  bool drop_stale_news() {
+    bool has_dropped = false;
+    for (size_t index = 0; has_rings_ && index < list_.count; ++index) {
+      const int descriptor = list_.entries[index].descriptor;
+      Socket* socket = list_.findings[index].source == Source::kKernel ? socket_at(descriptor) : nullptr;
+      channel::Slot* slot = socket != nullptr ? socket->slot.load() : nullptr;
+      if (slot == nullptr || !socket->kernel_news.is_set() || !is_running(socket->incoming(*slot))) continue;
+      socket->kernel_news.clear();
+      const bool is_stale = poll_now(descriptor, POLLIN | POLLPRI | POLLRDHUP) == 0;
+      if (!is_stale) socket->kernel_news.set();
+      has_dropped |= is_stale;
+    }
+    return has_dropped;
+  }
+
+  void leave_rings() {
+    front::this_thread().waits.deaf_sleeps = 0;
+    const Locked locked(process_lock);
+    for (const PollList::Entry& entry : std::span(list_.entries, list_.count)) {
+      Socket* socket = socket_at(entry.descriptor);
+      if (socket == nullptr || !socket->is(State::kRing)) continue;
+      socket->offering.not_before = rough_now() + kStayOnTcp;
+      end_rings(*socket);
+    }
   }
 
   long sleep_on_futex() {
@@ -341,6 +380,7 @@ class Poll {
   bool for_select_;
   bool has_rings_ = false;
   bool has_asked_ = false;           // the kernel, since it began to spin
+  bool has_checked_news_ = false;    // for being stale, in this call
   bool is_deaf_ = false;             // it is about to sleep on the kernel alone
   bool does_without_bells_ = false;  // for the rest of the call
   size_t for_kernel_ = 0;            // how many entries the kernel must be asked about
