@@ -38,7 +38,11 @@ threads from outside doubles the tail, since the collector and the holders of lo
 | gRPC at 73% | 1.06 | 1.35 | 0.87 |
 
 [Holding Go's wake-ups](go-wake-ups.md) had declined to stretch naps, because the monitor also takes processors from threads that are blocked in calls. It wakes a thread
-when it does that. So for a millisecond after any wake-up by the monitor, naps keep their length.
+when it does that. So for a millisecond after any wake-up by the monitor, naps keep their length. With a handler that blocks for 1 ms and `GOMAXPROCS=2`, the peak was then 1.14 to 1.24 of
+TCP's rate over ten turns, as 0.2.0's was; a series of four turns had given 0.53, and 0.68 with no stretching. With eight processors it was 1.05, and 0.86 without that guard.
+
+A stealer naps with its processor, and so held up the collector's stops: gRPC's p99 at 40% rose to 1.24 of TCP's. The collector's wait has a timeout of its own, and now ends
+all naps. That took gRPC's p99 from 3.1 to 2.7 ms, against TCP's 2.9, at no cost in CPU. Also leaving naps unstretched for a time after each stop gained nothing more.
 
 What remains is that a goroutine can wait about 0.25 ms for a second thread, where it waited 0.07 ms.
 
@@ -57,4 +61,4 @@ Over 0.2.0, with 64 connections and [the credit for batches](busy-loops-in-step.
 | An empty poll spins (`3=2`) | 1.05, with twice the p99 | | | | |
 
 **Wrong guess,** in the earlier entry: that the yield gained nothing. It was measured while no thread could earn credit to spin. It is back, with the reading of Go's release
-that it needs, and now pays from the thread's account for yields.
+that it needs. Making it pay from the thread's account for yields lost 3 to 8%.
