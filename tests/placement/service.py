@@ -60,7 +60,9 @@ if "BLOCKING" in os.environ:
     while byte := peer.recv(1):
         if line := sys.stdin.readline():
             print(eval(line), flush=True)
-        sum(range(2000))
+        done_at = time.perf_counter() + 80e-6  # too long for its peer to spin
+        while time.perf_counter() < done_at:
+            pass
         peer.send(byte)
 watched = select.epoll()
 watched.register(peer, select.EPOLLIN)

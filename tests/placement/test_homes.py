@@ -144,7 +144,7 @@ def test_one_setting_turns_homes_off(make_lab, env):
 
 
 def await_seat(server, client):
-    """A home is not in the way of this: the agent would list its core, and give the two a core each."""
+    """Homes would give two such busy processes a core each."""
 
     def shared_core():
         cores = os.sched_getaffinity(server.pid)

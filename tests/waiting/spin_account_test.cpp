@@ -18,7 +18,7 @@ struct Waiter {
     const int32_t budget = account.budget(peer_is_awake);
     const bool sleeps = length >= budget;
     const auto spun = static_cast<int32_t>(std::min<int64_t>(length, budget));
-    account.settle(spun, !sleeps);
+    account.settle(spun, sleeps ? 0 : kSleep);
     cpu += spun + (sleeps ? kSleep : 0);
     slept += sleeps ? 1 : 0;
     return sleeps;
@@ -54,11 +54,11 @@ TEST(SpinAccount, SpinsThroughALongGapOnlyAfterALargeBatch) {
     Waiter waiter;
     for (int waits = 0; waits < kWaits; ++waits) {
       waiter.account.count_events(events);
-      waiter.wait(5 * kSleep, false);
+      waiter.wait(8 * kSleep, false);
     }
     return waiter.slept;
   };
-  EXPECT_GT(sleeps_with_batches_of(2), kWaits * 98 / 100);
+  EXPECT_GT(sleeps_with_batches_of(8), kWaits * 98 / 100);
   EXPECT_LT(sleeps_with_batches_of(50), kWaits * 2 / 100);
 }
 

@@ -26,6 +26,11 @@ constinit Backoff lost_slices;
   return true;
 }
 
+// No core would go idle, and a spin would keep one from other work.
+bool is_host_full() {
+  return mailbox->home.is_overfull.load() != 0;
+}
+
 }  // namespace
 
 bool give_way() {
@@ -40,9 +45,10 @@ bool give_way() {
   if (thread_.owes_wakes) flush_wakes(thread_);
   state_ = State::kOver;
   if (!spinning_is_allowed || state.home.is_seated) return;
+  if (state.spin.has_large_batch() && is_host_full()) state.spin.forget_batch();
   budget_ = state.spin.budget(!std::exchange(state.has_woken_peer, false));
   if (budget_ == 0) {
-    state.spin.settle(0, false);
+    state.spin.settle(0, 0);
     if (is_busy(state) && state.yields.allows_yield()) state_ = State::kYielding;
     return;
   }
@@ -76,7 +82,10 @@ bool Spinner::spin() {
     if (yields_ > 0) state.yields.settle(saved_a_sleep);
     return;
   }
-  state.spin.settle(spun_, saved_a_sleep);
+  // A seat saves the same idle core, and at less cost than a spin.
+  const bool saves_idling = has_few_connections_ && !state.seat.is_promising() && !is_host_full();
+  const int32_t cost = saves_idling ? SpinAccount::kIdleSleepCost : SpinAccount::kSleepCost;
+  state.spin.settle(spun_, saved_a_sleep ? cost : 0);
   if (spun_ != 0) totals().spin_nanoseconds.fetch_add(spun_);
 }
 

@@ -24,9 +24,12 @@ bool give_way();
 // One wait's spin. It has saved a sleep if it goes out of scope before `again` has said no.
 class Spinner {
  public:
-  // The spin ends with the deadline, if there is one.
-  explicit Spinner(Deadline* deadline = nullptr, Thread& thread = front::this_thread())
-      : deadline_(deadline), thread_(thread) {}
+  // The spin ends with the deadline, if there is one. `connections` is how many it awaits bytes from.
+  explicit Spinner(Deadline* deadline = nullptr, size_t connections = SIZE_MAX,
+                   Thread& thread = front::this_thread())
+      : deadline_(deadline),
+        thread_(thread),
+        has_few_connections_(connections <= SpinAccount::kFewConnections) {}
   ~Spinner() {
     if (state_ == State::kSpinning || state_ == State::kYielding) settle(true);
   }
@@ -53,6 +56,7 @@ class Spinner {
 
   Deadline* deadline_;
   Thread& thread_;
+  bool has_few_connections_;
   State state_ = State::kUnused;
   uint8_t yields_ = 0;
   int32_t budget_ = 0;

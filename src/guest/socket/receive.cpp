@@ -243,7 +243,7 @@ class Reception {
              socket_.slot.load() != slot_ || socket_.kernel_news.is_set();
     };
     begin_waiting();
-    for (Spinner spinner(&deadline_); !has_news();) {
+    for (Spinner spinner(&deadline_, 1); !has_news();) {
       if (spinner.again()) continue;
       if (signal_is_held()) return end_with(interrupted(deadline_));
       if (!sleep_on_ring(mapping, ring, socket_.kernel_news, descriptor(), deadline_, has_news))

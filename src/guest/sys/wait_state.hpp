@@ -9,41 +9,53 @@ namespace nearwire::guest {
 
 // The rule for spinning: a thread spins only with CPU time that spinning has saved.
 //
-// A spin that ends in news has saved a sleep and its wake-up, and earns their cost as credit. It also earns a
-// little for each event that the thread has handled since it last had to wait, because two busy loops that
-// sleep fall into taking turns with whole batches, and each then waits for as long as the other works. Every
-// spin pays for the time that it took. Each wait also earns a small allowance, so that a thread tries again
-// now and then. So a thread never uses more CPU than one that always sleeps, but for those two small amounts.
-// All times are in nanoseconds. The measurements are in journal/one-rule-for-waiting.md and
-// journal/busy-loops-in-step.md.
+// A spin that ends in news has saved a sleep and its wake-up, and earns their cost as credit. Every spin pays
+// for the time that it took. Each wait also earns a small allowance, so that a thread tries again now and
+// then. The allowance grows after a large batch of events, because two busy loops that sleep fall into taking
+// turns with whole batches, and each then waits for as long as the other works. So a thread never uses more
+// CPU than one that always sleeps, but for that allowance. All times are in nanoseconds. The measurements are
+// in journal/one-rule-for-waiting.md and journal/busy-loops-in-step.md.
 class SpinAccount {
  public:
   // The least CPU time that a sleep and its wake-up were measured to take, both sides counted.
   static constexpr int32_t kSleepCost = 5'000;
+  // What they take if the core goes idle meanwhile. Only a wait for a few connections earns this much: their
+  // peers wait for each answer, whereas a steady stream of requests on many would keep a core spinning.
+  static constexpr int32_t kIdleSleepCost = 20'000;
+  static constexpr uint32_t kFewConnections = 4;
   static constexpr int32_t kAllowance = kSleepCost / 40;
-  // About a tenth of what a request and its reply cost a server on TCP.
-  static constexpr int32_t kForAnEvent = 500;
-  // Long enough for the answer of a peer that has to be woken first.
+  // Each event past a small batch adds about a fifth of what a request and its reply cost a server on TCP.
+  static constexpr uint32_t kSmallBatch = 8;
+  static constexpr int32_t kForAnEvent = 1'000;
+  // Long enough for the answer of a peer that has to be woken first. A large batch can double it.
   static constexpr int32_t kLongestSpin = 12 * kSleepCost;
   static constexpr int32_t kMostCredit = 8 * kLongestSpin;
 
   // For how long this wait may spin. With little credit it tries only if its peer is awake, as it is when it
   // spins too. That is how two threads that have been sleeping find their way back to spinning.
   [[nodiscard]] int32_t budget(bool peer_is_awake) const {
-    return credit_ >= (peer_is_awake ? kSleepCost : kLongestSpin) ? std::min(credit_, kLongestSpin) : 0;
+    if (credit_ < (peer_is_awake ? kSleepCost : kLongestSpin)) return 0;
+    return std::min(credit_, kLongestSpin + for_batch());
   }
 
-  // Once for each wait that found nothing at first, whether or not it spun.
-  void settle(int32_t spun, bool saved_a_sleep) {
-    const uint32_t events = std::min<uint32_t>(std::exchange(events_, 0), kLongestSpin / kForAnEvent);
-    const int32_t earned = saved_a_sleep ? kSleepCost + static_cast<int32_t>(events) * kForAnEvent : 0;
-    credit_ = std::clamp(credit_ + kAllowance - spun + earned, 0, kMostCredit);
+  // Once for each wait that found nothing at first, whether or not it spun. `saved` is the cost of a sleep,
+  // or 0.
+  void settle(int32_t spun, int32_t saved) {
+    credit_ = std::clamp(credit_ + kAllowance + for_batch() - spun + saved, 0, kMostCredit);
+    forget_batch();
   }
 
   // For each wait that reports some.
   void count_events(long count) { events_ += count; }
+  [[nodiscard]] bool has_large_batch() const { return events_ > kSmallBatch; }
+  void forget_batch() { events_ = 0; }
 
  private:
+  [[nodiscard]] int32_t for_batch() const {
+    constexpr uint32_t kLargestBatch = kSmallBatch + kLongestSpin / kForAnEvent;
+    return static_cast<int32_t>(std::clamp(events_, kSmallBatch, kLargestBatch) - kSmallBatch) * kForAnEvent;
+  }
+
   int32_t credit_ = 0;
   uint32_t events_ = 0;  // since the last `settle`
 };
@@ -134,6 +146,8 @@ class SeatAccount {
     return true;
   }
 
+  // The thread sleeps for single rings, and has not yet tried seats often enough to rule them out.
+  [[nodiscard]] bool is_promising() const { return ring_ != nullptr && failures_ < kMostFailures / 2; }
   [[nodiscard]] int64_t woke_at() const { return woke_at_; }
 
  private:

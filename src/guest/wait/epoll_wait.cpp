@@ -37,7 +37,7 @@ class Wait {
     if (received > 0) kernel_.sift(received);
     long result = 0;
     uint32_t rounds_cut_short = 0;
-    for (Spinner spinner(&deadline_, thread_);; received = 0) {
+    for (Spinner spinner(&deadline_, set_.guests_watches, thread_);; received = 0) {
       if (received == 0 && (result = await_news(spinner)) < 0) break;
       if ((result = report()) != 0) break;
       // Events that came to nothing may have kept others out of the array.

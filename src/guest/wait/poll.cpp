@@ -68,7 +68,7 @@ class Poll {
       : list_(list), deadline_(deadline), signal_mask_(signal_mask), for_select_(for_select) {}
 
   long run() {
-    for (Spinner spinner(&deadline_);;) {
+    for (Spinner spinner(&deadline_, list_.count);;) {
       handle_agent_notices();
       long ready = survey();
       if (ready == 0 && !deadline_.is_immediate()) {
