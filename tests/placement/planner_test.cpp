@@ -87,8 +87,8 @@ TEST(Planner, ShrinksWhenTheCheaperWorkWouldFit) {
   machine.set_load(2);
   machine.plan(2);
   ASSERT_EQ(machine.homes().size(), 3);
-  machine.set_load(1.62);
-  machine.plan(10);
+  machine.set_load(1.7);
+  machine.plan(3);
   EXPECT_EQ(machine.homes().size(), 2);
 }
 
@@ -129,7 +129,7 @@ TEST(Planner, LongerTurnsGetMoreCoresToSpare) {
   for (const auto& [turn, cores] : {std::pair{20e-6, 3}, {60e-6, 4}, {1.0, 6}}) {
     Machine machine(8);
     machine.set_load(2.1, 40, turn);
-    machine.plan(10);
+    machine.plan(2);
     EXPECT_EQ(machine.homes().size(), cores);
   }
 }

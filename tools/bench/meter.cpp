@@ -13,16 +13,16 @@ namespace {
 
 constexpr double kMib = 1 << 20;
 
-Carried carried(const Rig& rig) {
-  if (!rig.uses(Carrier::kNearwire)) return {};
-  return Carried::from(nlohmann::json::parse(rig.nearwire({"status", "--json"})).at("totals"));
+nlohmann::json status_of(const Rig& rig) {
+  return nlohmann::json::parse(rig.nearwire({"status", "--json"}));
 }
 
 // Asking for the status keeps a core busy for a while. Requests that it delays are not the path's to answer
 // for.
 Carried carried_before_start(const Rig& rig) {
-  const Carried counts = carried(rig);
-  if (rig.uses(Carrier::kNearwire)) pause_for(Seconds(0.1));
+  if (!rig.uses(Carrier::kNearwire)) return {};
+  const Carried counts = Carried::from(status_of(rig).at("totals"));
+  pause_for(Seconds(0.1));
   return counts;
 }
 
@@ -95,7 +95,10 @@ Figures Meter::figures(const larkspur::Report& report) const {
   }
   if (rig_.uses(Carrier::kNearwire)) {
     figures["agent_cores"] = (end_.agents - start_.agents).count() / seconds;
-    figures["ring_percent"] = 100 * carried(rig_).ring_share_since(carried_);
+    const nlohmann::json status = status_of(rig_);
+    figures["ring_percent"] = 100 * Carried::from(status.at("totals")).ring_share_since(carried_);
+    // At the end, on the first host. An older build has none.
+    figures["homes"] = status.at("hosts").at(0).value("home_cores", nlohmann::json::array()).size();
   }
   return figures;
 }

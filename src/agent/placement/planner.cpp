@@ -21,7 +21,7 @@ constexpr double kFull = 0.9;
 constexpr double kSlack = 0.45;
 // The same work costs less on fewer cores: this share less on one than on two, half of that less on two than
 // on three, and so on.
-constexpr double kSaving = 0.2;
+constexpr double kSaving = 0.3;
 // A smaller hearth must have this much more to spare.
 constexpr double kMargin = 0.05;
 // The hearth changes when so many plans in a row have called for it.
@@ -200,10 +200,11 @@ void Planner::shrink_if_roomy(std::vector<Dweller>& dwellers) {
   roomy_plans_ = size <= smaller ? roomy_plans_ + 1 : 0;
   if (roomy_plans_ < kPatience) return;
   roomy_plans_ = 0;
-  // A few large processes may need more cores than their total load does.
+  // A few large processes may need more cores than their total load does, and they save little by sharing
+  // one.
   for (; size <= smaller; ++size) {
     std::vector<Dweller> gathered = dwellers;
-    if (cheaper * settle(gathered, {hearth_.data(), size}) > kFull - kMargin) continue;
+    if (settle(gathered, {hearth_.data(), size}) > kFull + kMargin) continue;
     dwellers = std::move(gathered);
     hearth_.resize(size);
     // The loads are smoothed, so they would show the saving only after the next plan had judged them.

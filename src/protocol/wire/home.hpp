@@ -1,4 +1,4 @@
-// A process's home: the few cores on which its ring-serving threads run while the host has cores to spare.
+// A process's home: the few cores on which its ring-serving threads run.
 //
 // The agent chooses homes (agent/placement/planner.hpp) and the guest's threads move themselves
 // (guest/link/home.hpp). This part of the mailbox is all that passes between them. A home is only advice, so
