@@ -41,3 +41,6 @@ We cannot say which one the soak met. The first needs only one program to be slo
 
 For the first we also considered having the guest check that its agent lives before it maps a channel. That narrows the window and does not close it.
 The new bit closes a second race as well: a survey could find a channel in the moment before its guest dropped it, and adopt it for good.
+
+Afterwards three soaks of sockets that change hands ran together for 400 s, beside a busy loop on each of 8 cores (seeds 71301 to 71303, `NEARWIRE_EAGER=1`).
+They had 1,627 agent kills, 1,552 reloads and 1,158 migrations, checked 59 GB, and broke no rule.

@@ -74,7 +74,7 @@ and then a reader that overtakes its ring. All three were wrong.
 | `ECONNRESET` for EOF, after every byte was read (70004, 70008, 70105) | Unknown. Two followed a migration, and one a child's read. The suspects are a reset-on-close that stays, and a parted copy that lacks its mark | **Open.** e4eb292 aims at the second suspect, by argument alone |
 | Resets as a socket was passed (70121, 70124) | A sender waits a second for a hand-back before it wraps the socket instead. That second also bounded a hand-back that had begun, so an agent frozen in the middle cost the connection | Fixed: one that has begun gets the whole 5 s |
 | A sleeping peer never woke, in 9 of 40 labs on overloaded cores | A child that was ending its rings had cleared the peer's request to be woken, and was killed before it woke it. No agent hears of a child's death | Fixed: a socket that may be shared wakes without clearing. None of 40 hung then. The test kills a traced child at each of its first 12 system calls |
-| A confirmed departure left a channel unsealed (70123) | Not traced. Agents were being killed and reloaded | **Open** |
+| A confirmed departure left a channel unsealed (70123) | Agents were being killed and reloaded. Reading found [three ways](a-sleeper-without-a-bell.md#a-confirmed-departure-with-an-open-channel) | All three are closed |
 | Resets of a new owner's connections (70001) | From reading: a frozen agent woke to the news of a death, and a queue held up that of the next owner | A limit |
 | Errors after 2.7 s (70004) | A worker that starts in a stalled state folder serves nothing, and a departure waited for it with its VM frozen | A limit |
 | Errors after 2.003 s and 2.95 s (70003, 70004) | Both VMs died while migrating. In the first the whole lab stood still for a second. The second also had a reused address, an agent's kill, loss and a split | A limit |

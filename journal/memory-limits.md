@@ -91,3 +91,5 @@ which allocation failed, so this cause is inferred.
 
 A growing stack makes no call, and a channel with unread bytes stays mapped until they are read. Each channel's first 52 KiB are never unmapped,
 since threads read them with no lock. The first rule is what bounds those three.
+
+The two tests of memory cgroups also pass with cgroup v2, on Debian's Linux 6.1 under emulation. That was one run by hand.

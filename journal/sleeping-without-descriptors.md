@@ -39,10 +39,35 @@ An idle thread gives its set up after 0.1 s if more than half are taken. **A fau
 counter, which ran 3% slower than assumed. The sleep ended just short of it, a new 0.1 s began, and seven threads woke ten times a second for ever.
 The test that counts an idle process's context switches caught it.
 
-## What is left
+## Idle threads
 
 With 5,000 idle threads in `poll`, on one descriptor or two, a process wakes once in two seconds, as it does on TCP.
 
-But when those threads each poll two descriptors and one client visits them in turn, the server takes at least 2.5 times TCP's CPU.
-The likely cause, not yet confirmed, is that the threads which hold the sets share a channel, and so all wake for each message. A thread
-could give its set up after a few wake-ups for nothing.
+## Two thousand busy threads
+
+Nobody had measured busy threads that `poll` and then read. They were up to seven times slower than on TCP. The server has a thread for each
+connection, which polls it alone or beside a pipe. One epoll client sends 64 bytes, on all connections at once or on each in turn. The figures are
+requests per CPU-second over TCP's, from one run of 3 s each on an 8-core KVM guest, and two runs in the first column where they differ.
+
+| Threads, what each polls, and the client | Before | Stale news dropped, and deaf threads leave their rings | Also out of the ear |
+|---|---|---|---|
+| 2,000, one socket, all at once | 0.34 and 0.95 | 2.04 | 2.05 |
+| 2,000, one socket, in turn | 0.19 | 2.48 | 2.01 |
+| 2,000, with a pipe, all at once | 0.15 | 0.23 | 1.15 |
+| 2,000, with a pipe, in turn | 0.23 | 0.17 | 0.63 |
+| 200, with a pipe, all at once | 0.15 | 0.18 | 0.84 |
+| 20, with a pipe, all at once | | 0.72 | 1.55 |
+
+1. **Stale news.** A `poll` that reports TCP bytes sets the socket's news, and a read of just those bytes leaves it set. The next `poll` then could not
+   use the futex, found no set of bells free, and shut its ring. So the next bytes came over TCP too, for ever. A `poll` now checks such news once
+   before it sleeps. This alone explains the first two rows.
+2. **Deaf threads.** A ring that is shut and opened for each message costs more than no ring. After four such sleeps in a row, a thread's sockets stay
+   on TCP for 20 s. About 15 threads keep their rings.
+3. **The ear.** That second change gained almost nothing, which showed the real cause. We had guessed that the holders of the sets shared a channel.
+   But the ear asks for `EPOLLPRI`, and the kernel's wake-up for any segment includes that bit. So each TCP message woke all 15 sleepers, even
+   on a socket that had left its rings. A socket now leaves the ear with its slot.
+
+Three later rounds gave 2.1 to 3.6 for the first row and 0.89 to 1.8 for the second. The next three rows ran in two of them, and gave 1.03 to 1.06,
+0.54 to 0.95, and 0.99 to 1.12. So threads that poll several descriptors gain nothing in such numbers, and lose if they are mostly idle.
+Sleeping on the futex while the lookout watches the other descriptors might cure that. It was not built, since it
+needs an `epoll_ctl` for each descriptor in each sleep. [The program](alternatives/pollers.c) is kept.

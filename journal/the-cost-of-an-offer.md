@@ -41,3 +41,28 @@ a mapping. It punches holes with `MADV_REMOVE`, and marks the file through `/pro
 The goal of twice TCP is missed. At 12,000 connections, 35% of the samples are in waking and switching, as every message wakes a process. Another 16% are in
 the guest's wait, which reads a doorbell in each of 44 channels, each on a cold page of its own. At 50,000 there are 138 of those, and the default
 budget holds only 27,000 of the channels. The next thing to try is to scan only the channels that rang lately, and to hear the rest through their bells.
+
+## Later work on the same rows
+
+**Hearing every channel by its bell** was tried for the mesh of 12,000 connections, by scanning one doorbell and not 32. It gave 0.98 and 1.08 times the
+requests per CPU-second in two rounds, which is within the noise, and was dropped. Nearly every message there wakes a process either way.
+
+**Measuring each process at every fourth plan** was meant to bring the agent under 2% of a core there, since about a third of its samples are in
+planning homes. It went from 3.1-3.5% to 2.7-3.1%, and the mesh lost 5 to 12% in each of three rounds, presumably from staler loads. It was dropped.
+The mesh gave 1.46 to 1.67 times TCP in those rounds, and 1.26 to 2.05 in four others on two guests.
+
+**A set with no ring sockets stayed on the mixed path** for as long as its process had a channel. A proxy of short connections tries a slot now and then,
+so that was for ever. Its waits spun, and its threads were given homes, all for traffic on TCP. Such a set now goes direct after 128 waits.
+
+| Over TCP, medians of four and three rounds in turns | Before | After |
+|---|---|---|
+| HAProxy with `NEARWIRE_EAGER=1`: requests per CPU-second | 0.93 | 0.92 |
+| Its requests a second | 0.79 | 0.88 |
+| Its p99 | 2.46 | 1.19 |
+| Connections of 1 to 20 requests: requests per CPU-second | 0.97 | 0.97 |
+| Their p99 | 1.08 | 1.02 |
+
+The proxy's CPU time did not move. The library has 5% of the samples there, and no function of it has more than 0.4%.
+
+**With 85% of calls local and 60 migrations a minute,** two agents took 0.12 cores of 2.26, in one run that gave 1.88 times TCP. A quarter of their samples
+were netlink lookups for pairing, and a seventh filled pools. Halving their time would add under 3% to that gain, so nothing was changed.
