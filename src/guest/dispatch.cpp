@@ -93,6 +93,11 @@ long set_option_or_repair(Socket& socket, const Call& call) {
   return set_socket_option(socket, call);
 }
 
+long shut_down_with_edge(Socket& socket, const Call& call) {
+  expect_new_edge(socket);
+  return shut_down(socket, call);
+}
+
 long epoll_control(const Call& call) {
   const File* target = file_at(call.arg[2]);
   const Kind kind = target != nullptr ? target->kind : Kind::kFree;
@@ -239,7 +244,7 @@ constexpr Rule rule_for(long number) {
     case SYS_ioctl:
       return {When::kFirstHasWord, on_socket<control_socket>};
     case SYS_shutdown:
-      return {When::kFirstHasWord, on_socket<shut_down>};
+      return {When::kFirstHasWord, on_socket<shut_down_with_edge>};
     case SYS_listen:
       return {When::kFirstHasWord, on_socket<listen_on>};
     case SYS_connect:

@@ -53,6 +53,9 @@ Controlled control_epoll(EpollSet& set, File* target, const Call& call);
 void repeat_edge(Socket& socket);
 // It has begun to look unwritable, though the kernel finds it writable.
 void watch_for_room(Socket& socket);
+// The program is about to have the kernel raise an edge, which must not pass for a reset that was shown
+// early.
+void expect_new_edge(Socket& socket);
 
 // With process_lock alone.
 

@@ -431,6 +431,15 @@ void watch_for_room(Socket& socket) {
   spread(socket, News::kNoRoom);
 }
 
+void expect_new_edge(Socket& socket) {
+  if (socket.watches == nullptr) return;
+  const Locked watched(socket.watches_lock);
+  for (Watch* watch = socket.watches; watch != nullptr; watch = watch->next_of_target) {
+    const Locked locked(watch->set->lock);
+    watch->has_shown_reset = false;
+  }
+}
+
 void align_watches(File& file) {
   if (file.watches == nullptr) return;
   const Locked watched(file.watches_lock);

@@ -90,6 +90,7 @@ rc::Gen<std::vector<Step>> sequences(Mix mix) {
 std::vector<std::vector<Step>> rare_sequences() {
   using enum Action;
   constexpr uint8_t kEdge = 1;  // of kWatchModes
+  constexpr uint8_t kEdgeOut = 5;
   constexpr uint8_t kKill = 3;  // of kSuccessions
   return {
       // A child takes the bytes that raised an edge, while the parent's own are unread.
@@ -100,6 +101,15 @@ std::vector<std::vector<Step>> rare_sequences() {
        {kSend, 0, 0, 1},
        {kChildRecv, 1, 0, 1},
        {kEvents, 1}},
+      // A shutdown raises an edge just after a wait has shown the reset for a peer's death.
+      {{kWatch, 0, kEdgeOut},
+       {kSend, 0, 0, 1},
+       {kSend, 1, 0, 1},
+       {kShutdown, 0, SHUT_WR},
+       {kDie, 1},
+       {kEvents, 0},
+       {kShutdown, 0, SHUT_RD},
+       {kEvents, 0}},
       // An orphan is left with unread bytes, and its VM is parted from the writer's.
       {{kSend, 0, 0, 1}, {kSucceed, 1, kKill}, {kMigrate, 0}, {kShutdown, 1, SHUT_WR}},
       {{kSend, 1, 0, 1}, {kSucceed, 0, kKill}, {kFork, 1}, {kMigrate, 0}, {kRejoin, 0}},
