@@ -57,6 +57,9 @@ These keep their limits and workloads, and no longer share the machine. That add
 A bulk writer could wait for its slot, and the shares would rise. We did not build that: TCP moves those bytes meanwhile, and a
 writer whose peer is on another host would wait for nothing.
 
+Later, `raw.go_library` passed 46 of 46 runs beside busy loops. But half of the `net` package's bytes were one connection's, which had once missed its slot. The tests
+that make the bytes now run 30 more times under the same bar. In 20 further loaded runs the share was 0.98 once, and otherwise 1.00.
+
 ## What remains
 
 - When the agent takes over 10 ms to grow a pool, a write spills. At a load average of 135 that hit `TestSendfile` in 23 of 400

@@ -20,8 +20,8 @@ Rounds then agree to within 1 or 2%. What is left differs from lab to lab, and n
 | Go between hosts | 0.96 and 1.11 | 0.996 and 0.994 |
 | A connection for each request | 0.94 and 0.93 | 0.94 and 0.96 |
 
-The method has two blind spots. The load is drained between turns, so a queue that takes seconds to grow is not seen on either path. And the idle labs'
-agents count in every path's busy cores, though not in its cgroup. The two counts agree to within 0.5%.
+The load is drained between turns, so a queue that takes seconds to grow is not seen on either path. And the idle labs' agents keep the cores busy in every
+path's turn. That changes a busy host's figure by 0.5% at most, but it turned 0.91 into 1.11 on a nearly idle core. So in turns only the cgroup's time counts.
 
 ## Parts switched off
 
@@ -57,11 +57,36 @@ thread's flags, which would not show in any time.
 ## A connection for each request
 
 Its 14 calls add 6,400 instructions in 330 cache lines, and no function has more than a third of a percent. `socket` adds 790, `connect` 600, `accept` 1,100,
-`epoll_ctl` 850 and each `close` 900. About 160 of each are the way from the entry to the handler. Trimming might save a quarter, which is 0.7%. To reach
-0.98 the guest would have to leave a socket unfollowed until it shows traffic, and then learn its options and epoll registrations afterwards. That was not built.
+`epoll_ctl` 850 and each `close` 900. About 160 of each are the way from the entry to the handler. Trimming might save a quarter, which is 0.7%.
+
+A throwaway build that follows no socket at all gave 0.985 and 0.997, against 0.944 and 0.962 in the same six rounds. So the goal can be met only by leaving a
+socket unfollowed until it shows traffic, and learning its options, holders and epoll registrations afterwards. That was not built.
+
+## A nearly idle host
+
+At 2% load one core does 25 requests a second, for 0.03 cores on TCP. The services then need about half of that on rings, but the agent takes 0.02. Its profile
+is flat: connections that are still being paired after half a minute, about a third; the traffic meter; freeing pools' pages, a tenth; and planning homes,
+which one core has no use for. Nothing was changed.
 
 ## A fork for each connection
 
 **Wrong guess:** that the cost was the child's page faults. It took 66 against TCP's 53, eight of them on the library's own file. A fork copies the page tables
 only of mappings that have a private page, so we gave each of the library's mappings one. That left 60 faults, and five rounds gave 0.739 against 0.746. The
 forking parent is the bottleneck, and copying tables is its work.
+
+## Result
+
+Each is the median of six shuffled rounds in turns at `8fddf00`, or five for the small hosts, by the cgroup's time. p99 is over all turns. The goal is 0.98, with p99 within 1.05.
+
+| Work | Over TCP | p99 | Verdict |
+|---|---|---|---|
+| No local peer, at 20% | 0.98 | 1.15, and 1.03 in the median turn | p99 missed |
+| At 75% | 1.00 | 0.87 | met |
+| At peak | 0.99 | 1.00 | met |
+| Go between hosts: frames, `net/http` | 0.98, 1.01 | 0.99, 1.03 | met |
+| A connection for each request: nginx, prefork | 0.935, 0.96 | 1.05, 1.05 | missed |
+| 1 to 20 requests: prefork, passing | 0.96, 0.96 | 1.06, 1.09 | missed |
+| Fork, exec | 0.80, 0.83 | 1.35, 1.23 | missed |
+| An eager proxy, half of whose calls are `splice`, which has no direct path | 0.92 | 2.4, and 1.21 in the median turn | missed |
+| One core at 2%, at 10% | 0.91, 1.31 | 0.85, 0.59 | missed at 2% |
+| Two cores at 2%, at 10% | 1.40, 2.11 | 0.68, 0.66 | met |

@@ -57,6 +57,7 @@ void Meter::stop() {
 
 void Meter::resume() {
   const Reading now(rig_);
+  has_resumed_ = true;
   start_.agents += now.agents - end_.agents;
   start_.batch += now.batch - end_.batch;
   start_.first_vm += now.first_vm - end_.first_vm;
@@ -73,7 +74,7 @@ Figures Meter::figures(const larkspur::Report& report) const {
   const Seconds stolen = end_.kernel.stolen - start_.kernel.stolen;
   const Seconds not_ours = end_.kernel.idle - start_.kernel.idle + stolen + end_.batch - start_.batch;
   const double busy = std::max(0.0, seconds * static_cast<double>(rig_.cpus().size()) - not_ours.count());
-  const double cpu = std::max(cgroup, busy);
+  const double cpu = has_resumed_ ? cgroup : std::max(cgroup, busy);
   const auto requests = static_cast<double>(report.requests);
   Figures figures = Figures::object();
   if (requests > 0) {

@@ -39,7 +39,8 @@ class Meter {
 
   // Ends the stretch, ahead of the work of collecting its counts.
   void stop();
-  // Goes on after a stop, and leaves out what happened since.
+  // Goes on after a stop, and leaves out what happened since. That is for a lab that takes turns with others,
+  // whose idle agents are in `busy`, so only `cgroup` counts from then on.
   void resume();
   Figures figures(const larkspur::Report& report) const;
   double first_vm_cores() const;
@@ -61,6 +62,7 @@ class Meter {
   Carried carried_;
   Reading start_;
   Reading end_;
+  bool has_resumed_ = false;
 };
 
 // The pages that the kernel holds for the memfds mapped in the lab.
