@@ -42,7 +42,8 @@ TightRlimits::TightRlimits(pid_t process) : process_(process) {
            (file.path.starts_with('/') && lab::memfd_name(file.path).empty());
   });
   lower(RLIMIT_NOFILE, own + kSpareDescriptors);
-  const bool has_threads = lab::threads_of(process).size() > 1;
+  // By its style, since one that has just started may have made none yet.
+  const bool has_threads = !from_proc(process, "cmdline", R"(--style[^a-z](blocking|go))").empty();
   lower(RLIMIT_AS, std::stoull(size_kib) * 1024 + (has_threads ? kSpareAddressSpaceForThreads : 2 * kMiB));
   lower(RLIMIT_MEMLOCK, 0);
   lower(RLIMIT_SIGPENDING, 0);
