@@ -229,7 +229,7 @@ TEST_F(Checker, ExcusesAResetBehindAQueueOnlyIfThatLetNoSignOfLifeThrough) {
     QueueLog& log = timeline.faults.back().queue.emplace(QueueLog{0, true, 2 * kSecond});
     for (Time at = last_call; at < last_call + 5 * kSecond; at += between_packets)
       log.crossings.push_back({at, kBystander, kCaller.address});
-    const auto found = broken();
+    auto found = broken();
     timeline.faults.clear();
     return found;
   };

@@ -62,13 +62,14 @@ def test_bulk_traffic_in_a_deep_queue_costs_no_idle_connection(make_lab, link, s
         partner.assert_intact()
 
 
-@pytest.mark.parametrize("link, sender, receiver", [("up-host0", "vm0", "vm2"), ("to-host0", "vm2", "vm0"),
-                                                    ("up-host0", "host0", "host1"), ("to-host0", "host1", "host0")])
-def test_neither_does_a_burst_that_no_tcp_socket_takes(make_lab, link, sender, receiver):
+@pytest.mark.parametrize("inside, outside", [("vm0", "vm2"), ("host0", "host1")])
+@pytest.mark.parametrize("link", ["up-host0", "to-host0"])
+def test_neither_does_a_burst_that_no_tcp_socket_takes(make_lab, link, inside, outside):
     """The burst waits ahead of every probe for 3 s."""
     lab = make_lab(3, 2)
     serve(lab, "vm1")
     partners = [Partner(lab, vm, "vm1", "again") for vm in ("vm3", "vm4")]
+    sender, receiver = (inside, outside) if link == "up-host0" else (outside, inside)
     hosts = {"host0": "10.2.0.1", "host1": "10.2.0.2"}
     in_fabric(lab, *f"tc qdisc add dev {link} root tbf rate 1mbit burst 4k limit 1000000".split())
     in_namespace(lab, sender, PYTHON, "-c", BURST, hosts.get(receiver) or lab.addr(receiver))
