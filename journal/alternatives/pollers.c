@@ -78,6 +78,7 @@ static void ask(const struct sockaddr_in* address, int count, int in_flight) {
   }
   printf("%.0f a second, %.0f a CPU-second\n", (sent - sent_before) / (now() - measured_from),
          (sent - sent_before) / (busy_seconds() - busy_before));
+  free(connections);
 }
 
 int main(int count, char** words) {
