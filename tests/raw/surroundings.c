@@ -279,6 +279,16 @@ static void leave_unread(void) {
   EXPECT(execl(operands[0], "heir", "plain", NULL) == 0);
 }
 
+// Nearwire drops unchanged pages of code from a process that keeps forking, and must keep its own changes.
+static void many_forks(void) {
+  connect_ends();
+  for (int count = 0; count < 20; ++count) {
+    const pid_t child = fork();
+    if (child == 0) _exit(0);
+    EXPECT(waitpid(child, NULL, 0) == child);
+  }
+}
+
 static void label(void) {
   char text[256] = "";
   EXPECT(read(open("/proc/self/attr/current", O_RDONLY), text, sizeof text - 1) > 0 &&
@@ -312,6 +322,7 @@ int main(int count, char** arguments) {
   SCENE(bequeath);
   SCENE(inherit);
   SCENE(leave_unread);
+  SCENE(many_forks);
   SCENE(label);
   EXPECT(scene != NULL);
   operands = arguments + 2;

@@ -33,7 +33,7 @@ def expect_tcp(lab, *command):
     assert lab.totals()["shm_bytes"] == 0
 
 
-@pytest.mark.parametrize("scene", ["first_socket_in_vfork_child", "code_by_mprotect"])
+@pytest.mark.parametrize("scene", ["first_socket_in_vfork_child", "code_by_mprotect", "many_forks"])
 @BOTH
 def test_awkward_moments(lab, program, scene):
     expect_rings(lab, program, scene)

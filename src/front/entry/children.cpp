@@ -8,6 +8,7 @@
 #include "front/common/system.hpp"
 #include "front/entry/big_stack.hpp"
 #include "front/entry/calls.hpp"
+#include "front/rewriter/mappings.hpp"
 #include "guest/link/home.hpp"
 #include "guest/sys/fault_signals.hpp"
 #include "guest/sys/signals.hpp"
@@ -20,6 +21,10 @@ using guest::Child;
 
 char is_alone;  // the process has one thread
 bool uses_spare_stacks;
+
+// Dropping pages costs about what it saves in so many forks.
+constexpr uint32_t kForksBeforeDropping = 8;
+uint32_t forks;
 
 // What the call asks for.
 struct Request {
@@ -147,6 +152,9 @@ long before_child(Frame& frame, Thread& thread) {
   if ((birth.kind == Child::kThread) != request.has(CLONE_FILES))
     guest::keep_process_on_tcp(wire::Reason::kShared);
   if (request.has(CLONE_NEWNET) && !guest::is_sandboxed()) guest::before_losing_agent();
+  if (birth.kind == Child::kFork && is_alone != 0 && !guest::is_sandboxed() &&
+      ++forks == kForksBeforeDropping)
+    drop_unchanged_code();
   if (!guest::block_handled_signals(thread, birth.mask)) return guest::kRestart;
   if (birth.kind == Child::kThread) {
     birth.thread = prepare_thread(request, birth);

@@ -174,7 +174,40 @@ long advise(const guest::Call& call) {
   return result;
 }
 
+// Only the kernel knows which pages a debugger or another tool has changed.
+void drop_unchanged_in(Code pages, int page_map) {
+  constexpr uint64_t kPresentAndFromFile = uint64_t{1} << 63 | uint64_t{1} << 61;
+  const auto is_unchanged = [](uint64_t entry) {
+    return (entry & kPresentAndFromFile) == kPresentAndFromFile;
+  };
+  uint64_t entries[64] = {};
+  const long end = guest::word(pages.data() + pages.size()) / kPage;
+  for (long first = guest::word(pages.data()) / kPage; first < end; first += std::ssize(entries)) {
+    const long count = std::min(std::ssize(entries), end - first);
+    const long size = count * guest::word(sizeof *entries);
+    if (sys(SYS_pread64, page_map, entries, size, first * sizeof *entries) != size) return;
+    for (uint64_t* run = entries;
+         (run = std::find_if(run, entries + count, is_unchanged)) != entries + count;) {
+      uint64_t* after = std::find_if_not(run, entries + count, is_unchanged);
+      sys(SYS_madvise, (first + (run - entries)) * kPage, (after - run) * kPage, MADV_DONTNEED);
+      run = after;
+    }
+  }
+}
+
 }  // namespace
+
+void drop_unchanged_code() {
+  constexpr long kAddressSpace = 1L << 47;
+  const OpenFile page_map("/proc/self/pagemap");
+  for (long from = 0;;) {
+    const Code pages =
+        redirected_pages_in({guest::pointer<const uint8_t>(from), static_cast<size_t>(kAddressSpace - from)});
+    if (pages.empty()) return;
+    drop_unchanged_in(pages, page_map.descriptor());
+    from = guest::word(pages.data() + pages.size());
+  }
+}
 
 long follow_code(const guest::Call& call) {
   if (call.number == SYS_mmap) return map(call);

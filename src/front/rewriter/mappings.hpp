@@ -16,4 +16,9 @@ inline bool may_change_code(long number) {
 // For one of those calls. Returns its result, or kPass.
 long follow_code(const guest::Call& call);
 
+// A fork leaves a file's pages for the child to fault in, unless their mapping has private copies too. So it
+// copies and later frees the page tables of all redirected code. This takes the unchanged pages out of them.
+// The process must have one thread.
+void drop_unchanged_code();
+
 }  // namespace nearwire::front
