@@ -12,7 +12,7 @@ The middle column has the decisions of release 0.3.0. An earlier entry says at i
 |---|---|---|
 | Getting in | [One front end](one-front-end.md), [the cost of a start](start-up-cost.md), [starting first](starting-first.md), [inherited filters](inherited-filters.md), [real-time signals](real-time-signals.md), [containers](containers.md), [private descriptors](private-descriptors.md) | [Where to intercept](where-to-intercept.md), [the raw front end](raw-front-end.md), [signals](signals.md) |
 | Sockets | [The state machine](socket-state-machine.md), [flow control](flow-control.md), [holding for a slow reader](holding-for-a-slow-reader.md), [options](socket-options.md), [when rings pay](when-rings-pay.md) | [The switch protocol](switch-protocol.md), [discovery](discovery.md), [firewalls](firewalls.md), [after a migration](reunion.md), [moving up, spilling and copying](moving-up-and-spilling.md), [streams](streams.md), [splice](splice.md), [short connections](short-connections.md) |
-| Changing hands | [Rings that outlive a child](rings-outlive-a-child.md), [parcels](parcels.md), [needless resets](needless-resets.md), [a hand-back's surroundings](hand-back-surroundings.md) | [Hand-back](hand-back.md), [its take-over](hand-back-take-over.md), [after a fork](after-a-fork.md) |
+| Changing hands | [Rings that outlive a child](rings-outlive-a-child.md), [parcels](parcels.md), [needless resets](needless-resets.md), [a server that forks](forking-server.md), [a hand-back's surroundings](hand-back-surroundings.md) | [Hand-back](hand-back.md), [its take-over](hand-back-take-over.md), [after a fork](after-a-fork.md) |
 | Waiting | [One rule](one-rule-for-waiting.md), [busy loops](busy-loops-in-step.md), [seats](seats.md), [one waking protocol](one-waking-protocol.md), [who reports a socket](watches-and-the-kernels-set.md), [thousands of sleepers](sleeping-without-descriptors.md) | [Waiting](waiting.md), [readiness](readiness.md), [epoll_ctl](epoll-ctl.md), [echoes](echoes.md), [shared epoll sets](shared-epoll-sets.md) |
 | Speed | [Home cores](home-cores.md), [sizing the hearth](sizing-the-hearth.md), [the short path](short-path.md), [threaded runtimes](threaded-runtimes.md), [Go's naps](go-below-its-peak.md), [the cost of an offer](the-cost-of-an-offer.md), [the last few percent](the-last-few-percent.md) | [Cache misses](cache-misses.md), [traffic on TCP](traffic-on-tcp.md), [Go's scheduler](go-scheduler.md), [Go's wake-ups](go-wake-ups.md) |
 | Memory | [Who pays for a ring](memory-limits.md), [the sizes of pools and rings](pool-and-ring-sizes.md) | [Pooled chunks](memory.md), [a ring for each connection](memory-per-connection.md), [the budget](memory-budget.md) |

@@ -71,7 +71,7 @@ and then a reader that overtakes its ring. All three were wrong.
 | A blocked reader slept on with bytes in its kernel queue (70003) | Probably a lookout's request for the bell, which its predecessor wiped. A benchmark found that race at the same time | Fixed in 4372e8f |
 | The same, after that fix (70007) | Unknown. It ended at a migration's seal. 1.8 million blocking rounds over 35 drains did not repeat it | **Open.** It did not recur at 7e5a56f |
 | Resets after a restart with a full state folder (70004) | The stale file listed an address's old owner, whose death each new worker dated afresh | Fixed in 260cddc |
-| `ECONNRESET` for EOF, after every byte was read (70004, 70008, 70105) | Unknown. Two followed a migration, and one a child's read. The suspects are a reset-on-close that stays, and a parted copy that lacks its mark | **Open.** e4eb292 aims at the second suspect, by argument alone |
+| `ECONNRESET` for EOF, after every byte was read (70004, 70008, 70105) | Unknown. Two followed a migration, and one a child's read. The suspects are a reset-on-close that stays, and a parted copy that lacks its mark | Fixed later: [three causes](needless-resets.md) |
 | Resets as a socket was passed (70121, 70124) | A sender waits a second for a hand-back before it wraps the socket instead. That second also bounded a hand-back that had begun, so an agent frozen in the middle cost the connection | Fixed: one that has begun gets the whole 5 s |
 | A sleeping peer never woke, in 9 of 40 labs on overloaded cores | A child that was ending its rings had cleared the peer's request to be woken, and was killed before it woke it. No agent hears of a child's death | Fixed: a socket that may be shared wakes without clearing. None of 40 hung then. The test kills a traced child at each of its first 12 system calls |
 | A confirmed departure left a channel unsealed (70123) | Agents were being killed and reloaded. Reading found [three ways](a-sleeper-without-a-bell.md#a-confirmed-departure-with-an-open-channel) | All three are closed |
