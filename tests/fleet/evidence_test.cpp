@@ -284,7 +284,7 @@ TEST(Schedules, KeepEveryPromise) {
 // Each of these once broke a promise.
 TEST(Schedules, WithRareMeetingsOfFaultsKeepThemToo) {
   for (const auto& [hosts, seed] :
-       {std::pair(64, 9003182), {64, 9007727}, {5, 300863}, {5, 303370}, {5, 306081}}) {
+       {std::pair(64, 9003182), {64, 9007727}, {64, 11001357}, {5, 300863}, {5, 303370}, {5, 306081}}) {
     const Played played = play_schedule(hosts, seed);
     EXPECT_TRUE(played.findings.clean()) << played.story << played.findings.breaches();
   }

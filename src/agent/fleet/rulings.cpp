@@ -44,6 +44,8 @@ Ruling Node::ruling(const AddressKey& peer, Time now, Time silence_from) const {
   if (known->missing_since || record.anchor == kVanished) {
     const Time since = known->missing_since.value_or(record.since);
     presume(ruling, *known, since + kSettling, since + patience_, now);
+    // What answers the pings may be a next owner.
+    if (record.anchor == kVanished) ruling.challenge_before = since + kSettling;
   } else if (known->reboot.by != kNever &&
              (record.fate == VmFate::kDead || now < known->reboot.learned + kOwnReport)) {
     // What was heard just before the news may have come from a VM that runs elsewhere, unannounced.
