@@ -257,17 +257,19 @@ TEST_F(Checker, ExcusesALateErrorOnlyByAFaultThatMustHoldItUp) {
     EXPECT_THAT(judge_beside(kind, kCaller), IsEmpty()) << name_of(kind);
 }
 
-TEST_F(Checker, ExcusesOnlyTheUnusualPartOfAnAgentsRestart) {
+TEST_F(Checker, ExcusesOnlyTheUnusualPartOfARestartOrAMigration) {
   converse(false);
   fail_at(caller, last_call + 2100 * kMillisecond);
-  const auto judge_restart = [&](Time length) {
+  const auto judge_beside = [&](FaultKind kind, Time length) {
     timeline.faults.clear();
     add_fault(FaultKind::kVmCrash, kAnswerer, last_call);
-    add_fault(FaultKind::kAgentKill, kCaller, last_call + kSecond, length);
+    add_fault(kind, kCaller, last_call + kSecond, length);
     return broken();
   };
-  EXPECT_THAT(judge_restart(250 * kMillisecond), ElementsAre(Promise::kCrashReported));
-  EXPECT_THAT(judge_restart(350 * kMillisecond), IsEmpty());
+  for (const FaultKind kind : {FaultKind::kAgentKill, FaultKind::kMigration}) {
+    EXPECT_THAT(judge_beside(kind, 250 * kMillisecond), ElementsAre(Promise::kCrashReported));
+    EXPECT_THAT(judge_beside(kind, 350 * kMillisecond), IsEmpty());
+  }
 }
 
 TEST_F(Checker, JoinsPartitionsOnlyIfNoProbeFitsBetweenThem) {

@@ -27,8 +27,9 @@ const char* name_of(Promise promise);
 struct Limits {
   // From a VM's crash to its partner's error, less the time of the second faults that hold an error up.
   static constexpr Time kCrashToError = 2 * kSecond;
-  // So much of an agent's restart must fit into that. The rest, on a slow machine, is a second fault.
-  static constexpr Time kUsualRestart = 200 * kMillisecond;
+  // So much of an agent's restart, or of the partner's migration, must fit into that. The rest is a second
+  // fault.
+  static constexpr Time kUsualInterruption = 200 * kMillisecond;
   // A wait with no cause in the timeline.
   static constexpr Time kHang = 5 * kSecond;
   // A shorter partition must not cost a connection.

@@ -109,10 +109,12 @@ bool EndJudge::separates(const Fault& fault) const {
   return fault.parts(end_.local.address, end_.remote.address);
 }
 
-// These are the second faults that docs/fleet.md lists. An ordinary migration's blackout is not among them,
-// nor is loss, a split, a clock's step, or any trouble with a disk or a log.
+// These are the second faults that docs/fleet.md lists. Loss is not among them, nor is a split, a clock's
+// step, or any trouble with a disk or a log.
 bool EndJudge::holds_up_an_error(const Fault& fault) const {
   switch (fault.kind) {
+    case FaultKind::kMigration:
+    case FaultKind::kBrokenMigration:
     case FaultKind::kPause:
     case FaultKind::kVmStall:
       return fault.hits(end_.local.address);
@@ -134,7 +136,9 @@ Time EndJudge::awake_and_reachable(Interval during) const {
   for (const Fault& fault : evidence_.timeline().faults) {
     if (fault.during.end < during.begin || fault.during.begin > during.end || !holds_up_an_error(fault))
       continue;
-    const Time allowed = fault.kind == FaultKind::kAgentKill ? Limits::kUsualRestart : 0;
+    const bool is_routine =
+        fault.kind == FaultKind::kAgentKill || (fault.is_move() && fault.kind != FaultKind::kPause);
+    const Time allowed = is_routine ? Limits::kUsualInterruption : 0;
     const Interval overlap{std::max(counted, fault.during.begin + allowed),
                            std::min(during.end, fault.during.end)};
     if (overlap.length() <= 0) continue;
