@@ -18,10 +18,10 @@ gives libc's code some 40 private pages, and its faults map nearly all 300 other
 | **The same, once, at a process's eighth `fork`** | 0.84 (0.81 to 0.89) against 0.79 (0.73 to 0.86) |
 
 Each comparison is the median and range of seven rounds of `nearwire bench short --only "that forks" --turns 10`, with both builds in one run, on a KVM guest with 8 AMD EPYC cores.
-The parent's resident part of libc's code fell from about 1,260 KiB to 250. Eight is an estimate of where the drop has paid for itself, and was not tuned.
+The parent then has 250 KiB of libc's 1,370 KiB of code in its page tables. Eight is an estimate of where the drop has paid for itself, and was not tuned.
 
 A process with several threads is left alone, since another thread could change a page between the look and the drop.
 
 ## What is left
 
-The aim is still missed. The child takes about ten more page faults than on TCP and the parent three. Each `fork` also copies about a dozen more mappings, and the two make seven more system calls.
+The aim is still missed. The child takes about ten more page faults than on TCP and the parent three. Each `fork` also copies about a dozen more mappings, and the two make six more system calls.
