@@ -69,10 +69,24 @@ often. In the usual mix the change was within the noise. Dropping `SCHED_BATCH` 
 
 The benchmark was in the tail too: it asked for the agent's status just before each measurement. It now lets 0.1 s pass after that.
 
+## The tail at light load
+
+On calm hosts TCP's p99 at 10% load is under 2 ms, and two homes had 1.35 times that. A request's calls run one after another there, where TCP runs
+them side by side. These are medians over 4 to 8 guests:
+
+| At 10% | No homes | Two | **Three** | Four | Two, shared by all | Two, without `SCHED_BATCH` |
+|---|---|---|---|---|---|---|
+| Gain | 1.57 | 2.40 | 2.59 | 2.31 | 2.32 | 2.45 |
+| p99 | 0.82 | 1.35 | 1.02 | 1.03 | 1.30 | 1.71 |
+
+The third core is free, since nearly every message wakes an idle core either way. So a light load gets three homes, though a heavier one gets two. At 2% load, one, two and three homes
+could not be told apart.
+
 ## Two stable sizes
 
 At 40%, the load is 1.42 cores on two homes and 1.68 on three, and gives 3.04 against 2.59. A smaller hearth had to fit the load as measured, so
 one burst left the host on three for good. The planner now expects the saving, grows for a small excess only if that lasts, and shrinks in one step.
+An expected saving of 10% still left 4 of 22 rounds on three cores, and 15% left one. Their median gains were the same.
 
 ## Widening still takes 3 to 4 ms
 
@@ -101,3 +115,20 @@ Of the busy samples, waking a reader has 18%, switching 15% and the library 30%,
 | Time slices of 50 ms, so that no timer is set for a slice's end | 2.92 against 3.04 |
 | One home for the upper tiers and one for the lower, split in three places | 2.27 to 2.76 against 2.76, with longer tails |
 | The middle tier on one home and the rest on the other | 2.62 against 2.76 |
+
+## With 15% of calls remote
+
+Here each of two hosts has four cores. With no migrations, these were tried:
+
+| Homes on each host | None | One | **Two** | Two, shared by all | Three |
+|---|---|---|---|---|---|
+| At 40% | 1.42 (0.55) | 2.35 (10.3) | 1.93 (0.62) | 1.74 (1.09) | 1.72 (0.93) |
+
+| At peak | None | **Three** | Four | Four that nobody leaves, on another guest |
+|---|---|---|---|---|
+| | 2.20 (0.51) | 2.32 (0.59) | 2.37 (0.66) | 1.97 (1.02), against 1.99 with none |
+
+So placement brings the row close to its goal of 2, and migrations take it to about 1.55. The floor does not migrate. In a profile at 40% under migration, the services'
+kernel time is 62% of the busy samples, and the library 19%. The agents have 5%, for pairing the moved VMs' connections again, and the lab's hypervisor 1%. Each moved VM also
+takes its local calls to TCP while it is away, so 81% of bytes are on rings and not 85%. A message on TCP costs several times one on a ring, which is why those few points matter.
+At peak with no migrations, the kernel has 67% and the library 20%, where the floor's kernel has 77%.

@@ -61,6 +61,18 @@ TEST(Planner, ALightLoadSharesOneCore) {
   for (const Dweller& dweller : machine.dwellers) EXPECT_EQ(dweller.home.size(), 1);
 }
 
+TEST(Planner, AThirdCoreIsTakenWhileItCostsNothingAndCanBeSpared) {
+  for (const auto& [cores, homes] : {std::pair{8, 3}, {3, 2}}) {
+    Machine machine(cores);
+    machine.set_load(0.6);
+    machine.plan(10);
+    EXPECT_EQ(machine.homes().size(), homes);
+    machine.set_load(1.3);
+    machine.plan(3);
+    EXPECT_EQ(machine.homes().size(), 2);
+  }
+}
+
 TEST(Planner, GrowsAtOnceAndEvenly) {
   Machine machine(8);
   machine.set_load(0.2);
@@ -146,7 +158,7 @@ TEST(Planner, ASmallProcessCannotResizeTheHearthByItsCountOfTurns) {
 
 TEST(Planner, AMeshThatFillsTheMachineKeepsHomesOnAllCoresButOne) {
   Machine machine(8);
-  for (const auto& [load, cores] : {std::pair{5.8, 7}, {7.0, 7}, {1.0, 2}}) {
+  for (const auto& [load, cores] : {std::pair{5.8, 7}, {7.0, 7}, {1.3, 2}}) {
     for (int plan = 0; plan < 30; ++plan) {
       machine.set_load(load);
       machine.plan();

@@ -15,6 +15,10 @@ constexpr double kShortestTurn = 15e-6;
 constexpr double kLongestTurn = 200e-6;
 // A single core also runs a request's parallel calls one after another, so it takes less.
 constexpr double kMostOnOneCore = 0.3;
+// Under this load nearly every message wakes an idle core anyway. So a third core costs nothing, if the host
+// has one to spare, and it lets a request's calls run side by side.
+constexpr double kLightLoad = 0.8;
+constexpr size_t kCoresAtLightLoad = 3;
 // A core with more load than this cannot wait for the plans that a change otherwise needs.
 constexpr double kFull = 0.9;
 // A process gets a further core when it comes within this much of filling those that it has.
@@ -64,10 +68,11 @@ double typical_turn(const std::vector<Dweller>& dwellers) {
 }
 
 // At a core that is busy for the share b of the time, a turn waits for b / (1 - b) others.
-size_t hearth_size_for(double load, double turn) {
+size_t hearth_size_for(double load, double turn, size_t available) {
   if (load <= kMostOnOneCore) return 1;
   const double busy = kMeanWait / (kMeanWait + turn);
-  return static_cast<size_t>(std::max(2.0, std::ceil(load / busy)));
+  const size_t fewest = load < kLightLoad && available >= kCoresAtLightLoad ? kCoresAtLightLoad : 2;
+  return std::max(fewest, static_cast<size_t>(std::ceil(load / busy)));
 }
 
 bool is_mesh(const std::vector<Dweller>& dwellers, size_t cores, double free_cores) {
@@ -140,7 +145,7 @@ void Planner::plan(std::vector<Dweller>& dwellers, std::span<const double> idle)
   const double free_cores = std::accumulate(cores_.begin(), cores_.end(), load,
                                             [&](double sum, uint32_t core) { return sum + idle[core]; });
   const size_t most = std::clamp<size_t>(std::lround(free_cores), 1, cores_.size()) - 1;
-  const size_t needed = hearth_size_for(load, typical_turn(dwellers));
+  const size_t needed = hearth_size_for(load, typical_turn(dwellers), most);
   const bool may_overfill = most >= kSmallestToOverfill && is_mesh(dwellers, cores_.size(), free_cores);
 
   leave_occupied_core(dwellers, idle);
@@ -196,7 +201,7 @@ void Planner::shrink_if_roomy(std::vector<Dweller>& dwellers) {
   if (smaller == 0) return;
   const double cheaper = 1 - kSaving / static_cast<double>(smaller);
   const double load = cheaper * total_load(dwellers);
-  size_t size = hearth_size_for(load + kMargin, typical_turn(dwellers));
+  size_t size = hearth_size_for(load + kMargin, typical_turn(dwellers), hearth_.size());
   roomy_plans_ = size <= smaller ? roomy_plans_ + 1 : 0;
   if (roomy_plans_ < kPatience) return;
   roomy_plans_ = 0;
