@@ -76,6 +76,7 @@ other changes to homes landed between them. Where the undisturbed p99 was itself
 | A new worker keeps the homes that it finds | 3 | 1.5 to 2.7 | 1.9 to 3.0 | 1.0 to 1.6 |
 | The same on another guest | 3 | 1.7 to 1.9 | 1.8 to 4.6 | 1.1 to 2.4 |
 | The agent's threads keep off the homes | 5 | 2.6 to 4.1 | 1.8 to 4.5 | 0.7 to 1.4 |
+| The same, at 1ff218d | 6 | 1.7 to 3.1 | 1.7 to 3.5 | 0.97 to 1.22 |
 
 A new worker used to release every process from its home, and needed about three plans to gather them again. Each of the 40 VMs' sweeps takes 2 ms,
 and all began together, above the programs' priority. An address counts as young for three minutes, so a host that has run for longer has few such sweeps.
