@@ -55,6 +55,8 @@ request kept the reader's own process from waking it for the kernel's news. That
 |---|---|
 | `SharedEpoll.ChildArmsAOneShotAgain`, in 16 of 150 runs on two busy cores | A one-shot watch that only the guest had fired stayed armed in the kernel until a spawning parent ran again. The child now tells the kernel. None of 144 runs failed then |
 | A generated sequence, 1 in 62,000 | A watch went back to the kernel when a child joined its set, and forgot an edge for bytes that the child had read. Two hand-written cases did not repeat it, so the driver now begins with the sequences themselves |
+| Another, 1 in 124,000 | A wait had shown the reset for a peer's death before the kernel had it, and so swallowed the kernel's next edge. That edge also stood for the program's `shutdown` |
+| Two of 194,000 | A child that saved its ring's bytes for a splice got an extra edge. Having left its slot, it compared its watch with the count that it had at its birth |
 
 ## A socket that is passed back
 

@@ -201,8 +201,10 @@ bool choose_reporter(Watch& watch, Socket& socket, bool may_hear) {
     return false;
   }
   if (!hears && !watch.awaits_room) align_kernel(watch);
-  const bool has_news =
-      (!was_guests || watch.awaits_room || watch.arrivals != ring_arrivals(socket)) && catch_up(watch);
+  // A child that has left its slot knows the count only as of its birth, which may be behind the watch's.
+  const bool has_moved = socket.slot.load() != nullptr ? watch.arrivals != ring_arrivals(socket)
+                                                       : has_missed_arrivals(watch, socket);
+  const bool has_news = (!was_guests || watch.awaits_room || has_moved) && catch_up(watch);
   if (hears) keep_ring_shut(watch, false);
   return has_news;
 }

@@ -89,12 +89,13 @@ rc::Gen<std::vector<Step>> sequences(Mix mix) {
 
 std::vector<std::vector<Step>> rare_sequences() {
   using enum Action;
-  constexpr uint8_t kEdge = 1;  // of kWatchModes
-  constexpr uint8_t kEdgeOut = 5;
-  constexpr uint8_t kKill = 3;  // of kSuccessions
+  const auto way = [](const auto& ways, std::string_view name) {
+    return static_cast<uint8_t>(std::find(std::begin(ways), std::end(ways), name) - std::begin(ways));
+  };
+  const uint8_t edge = way(kWatchModes, "edge");
   return {
       // A child takes the bytes that raised an edge, while the parent's own are unread.
-      {{kWatch, 1, kEdge},
+      {{kWatch, 1, edge},
        {kEvents, 1},
        {kSend, 1, 0, 1},
        {kStandBy, 1},
@@ -102,7 +103,7 @@ std::vector<std::vector<Step>> rare_sequences() {
        {kChildRecv, 1, 0, 1},
        {kEvents, 1}},
       // A shutdown raises an edge just after a wait has shown the reset for a peer's death.
-      {{kWatch, 0, kEdgeOut},
+      {{kWatch, 0, way(kWatchModes, "edge-out")},
        {kSend, 0, 0, 1},
        {kSend, 1, 0, 1},
        {kShutdown, 0, SHUT_WR},
@@ -110,9 +111,16 @@ std::vector<std::vector<Step>> rare_sequences() {
        {kEvents, 0},
        {kShutdown, 0, SHUT_RD},
        {kEvents, 0}},
+      // A child saves its ring's bytes for a splice, which is no news.
+      {{kSend, 1, 0, 2},
+       {kSucceed, 0, way(kSuccessions, "exit")},
+       {kWatch, 0, edge},
+       {kEvents, 0},
+       {kRecv, 0, way(kRecvWays, "splice"), 1},
+       {kEvents, 0}},
       // An orphan is left with unread bytes, and its VM is parted from the writer's.
-      {{kSend, 0, 0, 1}, {kSucceed, 1, kKill}, {kMigrate, 0}, {kShutdown, 1, SHUT_WR}},
-      {{kSend, 1, 0, 1}, {kSucceed, 0, kKill}, {kFork, 1}, {kMigrate, 0}, {kRejoin, 0}},
+      {{kSend, 0, 0, 1}, {kSucceed, 1, way(kSuccessions, "kill")}, {kMigrate, 0}, {kShutdown, 1, SHUT_WR}},
+      {{kSend, 1, 0, 1}, {kSucceed, 0, way(kSuccessions, "kill")}, {kFork, 1}, {kMigrate, 0}, {kRejoin, 0}},
   };
 }
 
