@@ -146,6 +146,15 @@ TEST(Planner, LongerTurnsGetMoreCoresToSpare) {
   }
 }
 
+TEST(Planner, ALargerHostSparesMoreCores) {
+  for (const auto& [cores, homes] : {std::pair{8, 6}, {32, 9}, {256, 10}}) {
+    Machine machine(cores);
+    machine.set_load(4, 160);
+    machine.plan(2);
+    EXPECT_EQ(machine.homes().size(), homes);
+  }
+}
+
 TEST(Planner, ASmallProcessCannotResizeTheHearthByItsCountOfTurns) {
   for (const double turn_rate : {0.0, 4e10}) {
     Machine machine(8);

@@ -10,6 +10,10 @@ namespace {
 
 // The hearth is sized so that a turn waits this many seconds for its core on average.
 constexpr double kMeanWait = 110e-6;
+// Without homes, the more cores a host has, the more rarely a turn waits at all. So on a host with more cores
+// than this, the mean wait shrinks in proportion, down to the next.
+constexpr double kCoresForMeanWait = 8;
+constexpr double kLeastMeanWait = 22e-6;
 // No process's turns count as shorter or longer than these, which bounds how full a core is planned to be.
 constexpr double kShortestTurn = 15e-6;
 constexpr double kLongestTurn = 200e-6;
@@ -67,10 +71,15 @@ double typical_turn(const std::vector<Dweller>& dwellers) {
   return sum > 0 ? sum / total_load(dwellers) : kShortestTurn;
 }
 
-// At a core that is busy for the share b of the time, a turn waits for b / (1 - b) others.
-size_t hearth_size_for(double load, double turn, size_t available) {
+// The share of each core that may be filled. At a share of b, a turn waits for b / (1 - b) others.
+double busy_share(const std::vector<Dweller>& dwellers, size_t host_cores) {
+  const double wait =
+      std::clamp(kMeanWait * kCoresForMeanWait / static_cast<double>(host_cores), kLeastMeanWait, kMeanWait);
+  return wait / (wait + typical_turn(dwellers));
+}
+
+size_t hearth_size_for(double load, double busy, size_t available) {
   if (load <= kMostOnOneCore) return 1;
-  const double busy = kMeanWait / (kMeanWait + turn);
   const size_t fewest = load < kLightLoad && available >= kCoresAtLightLoad ? kCoresAtLightLoad : 2;
   return std::max(fewest, static_cast<size_t>(std::ceil(load / busy)));
 }
@@ -145,7 +154,7 @@ void Planner::plan(std::vector<Dweller>& dwellers, std::span<const double> idle)
   const double free_cores = std::accumulate(cores_.begin(), cores_.end(), load,
                                             [&](double sum, uint32_t core) { return sum + idle[core]; });
   const size_t most = std::clamp<size_t>(std::lround(free_cores), 1, cores_.size()) - 1;
-  const size_t needed = hearth_size_for(load, typical_turn(dwellers), most);
+  const size_t needed = hearth_size_for(load, busy_share(dwellers, cores_.size()), most);
   const bool may_overfill = most >= kSmallestToOverfill && is_mesh(dwellers, cores_.size(), free_cores);
 
   leave_occupied_core(dwellers, idle);
@@ -201,7 +210,7 @@ void Planner::shrink_if_roomy(std::vector<Dweller>& dwellers) {
   if (smaller == 0) return;
   const double cheaper = 1 - kSaving / static_cast<double>(smaller);
   const double load = cheaper * total_load(dwellers);
-  size_t size = hearth_size_for(load + kMargin, typical_turn(dwellers), hearth_.size());
+  size_t size = hearth_size_for(load + kMargin, busy_share(dwellers, cores_.size()), hearth_.size());
   roomy_plans_ = size <= smaller ? roomy_plans_ + 1 : 0;
   if (roomy_plans_ < kPatience) return;
   roomy_plans_ = 0;
