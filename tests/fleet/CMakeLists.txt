@@ -6,8 +6,12 @@ target_link_libraries(fleet_simulation PUBLIC nearwire_fleet nearwire_repair)
 add_executable(fleet_test alarm_test.cpp evidence_test.cpp held_lock_test.cpp missing_test.cpp protocol_test.cpp
                restart_test.cpp successor_test.cpp sweeper_test.cpp twin_test.cpp)
 target_link_libraries(fleet_test PRIVATE fleet_simulation GTest::gtest_main)
-add_test(NAME fleet_protocol COMMAND fleet_test --gtest_random_seed=1)
-set_tests_properties(fleet_protocol PROPERTIES TIMEOUT 300)
+# In shards, which run side by side. With a sanitizer all of them together take five minutes.
+foreach(shard RANGE 3)
+  add_test(NAME fleet_protocol.${shard} COMMAND fleet_test --gtest_random_seed=1)
+  set_tests_properties(fleet_protocol.${shard} PROPERTIES
+    TIMEOUT 900 COST 900 ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${shard}")
+endforeach()
 
 add_executable(fleet_schedules schedules.cpp)
 target_link_libraries(fleet_schedules PRIVATE fleet_simulation)

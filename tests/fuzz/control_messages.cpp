@@ -28,7 +28,8 @@ struct Fixture {
     std::filesystem::create_directories(briefing.invocation.state_folder);
     host.emplace(
         loop, briefing, base::open_file("state/totals", O_RDWR | O_CREAT).release(),
-        [](const std::string&) {}, [](agent::Clock::duration) {});
+        base::open_file("state/fleet", O_RDWR | O_CREAT).release(), [](const std::string&) {},
+        [](agent::Clock::duration) {});
   }
 
   base::Descriptor vm_netns;
