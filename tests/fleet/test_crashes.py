@@ -68,6 +68,13 @@ def test_a_crashed_vm_fails_its_partners_on_rings_and_on_tcp(lab):
     bystander.assert_intact()
 
 
+def test_a_partner_whose_loopback_is_down_is_told_of_a_reset(lab):
+    serve(lab, "vm0")
+    lab.run("vm2", "sh", "-c", "ip address flush dev lo && ip link set lo down", plain=True)
+    partner = Partner(lab, "vm2", "vm0", "idle")
+    partner.assert_failed(act(lab, "crash", "vm0"))
+
+
 def test_a_partner_behind_a_service_address_gets_its_error(lab):
     serve(lab, "vm0")
     serve(lab, "vm1")

@@ -73,7 +73,8 @@ void Territory::set_crash_mark() {
       netns_.get(), [] { return socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_ICMP); }));
   constexpr uint8_t kType = wire::kCrashMarkType;
   const std::array<uint8_t, 8> message{kType, 0, static_cast<uint8_t>(~kType), 0xff};  // with its checksum
-  const sockaddr_storage loopback = Endpoint{Address::parse("127.0.0.1"), 0}.name(AF_INET);
+  // Unlike 127.0.0.1, this address needs no route. So the message is counted even if the loopback is down.
+  const sockaddr_storage loopback = Endpoint{Address::parse("0.0.0.0"), 0}.name(AF_INET);
   is_marked_ = sendto(sender.get(), message.data(), message.size(), 0,
                       reinterpret_cast<const sockaddr*>(&loopback), sizeof loopback) > 0;
 }
