@@ -70,13 +70,22 @@ still get a seat is left out too, since spinning took two connections from 3.2 t
 
 ## The result
 
-Requests per CPU-second over 0.2.0's, by `nearwire bench --variant`: the median and the range of three or four rounds.
+Requests per CPU-second over 0.2.0's, by `nearwire bench --variant`: the median and the range of four or five rounds.
 
 | Server at peak | Before | After |
 |---|---|---|
 | Redis | 0.86 | 1.13 (1.08 to 1.96) |
 | memcached | | 1.15 (1.01 to 1.22) |
 | nginx | | 1.07 (0.93 to 1.28) |
-| PostgreSQL | 0.63 | **0.95** (0.83 to 1.15) |
+| Go: framed RPC | 0.77 | 1.11 (1.07 to 1.19) |
+| `net/rpc` | 0.91 | 1.07 (1.01 to 1.13) |
+| `net/http` | 0.89 | 1.06 (1.04 to 1.11) |
+| gRPC | | 1.15 (1.08 to 1.17) |
+| PostgreSQL, in runs of 6 s | | 1.12 (1.00 to 1.24) |
+| In runs of 2 s | 0.63 | 0.95 (0.83 to 1.15) |
 
-PostgreSQL still falls short. 2% of its bytes go over TCP before its connections are paired, against 0.3% on 0.2.0, and its run is only two seconds long.
+Go's rows include [its own changes](go-below-its-peak.md). In a short run, 2% of PostgreSQL's bytes go over TCP before its connections are paired, against 0.3% on 0.2.0.
+It still serves about 0.85 as many requests a second as 0.2.0, which spun for longer.
+
+Against the same build without the two credits, Larkspur gave 1.07 (0.94 to 1.11) at peak and 0.99 (0.79 to 1.34) at 40%, in six rounds. Under a quota, Redis takes
+0.4 to 0.75 of TCP's CPU at loads from 5% to 75%, and is never throttled.

@@ -62,3 +62,16 @@ Over 0.2.0, with 64 connections and [the credit for batches](busy-loops-in-step.
 
 **Wrong guess,** in the earlier entry: that the yield gained nothing. It was measured while no thread could earn credit to spin. It is back, with the reading of Go's release
 that it needs. Making it pay from the thread's account for yields lost 3 to 8%.
+
+## The result
+
+By `nearwire bench go` and `grpc` with `--turns 6`, at 40%, with Go 1.19: the median and the range of four rounds, over TCP.
+
+| | 0.2.0 | Now | Its p99 | Goal |
+|---|---|---|---|---|
+| `net/http` | 1.18 | 1.41 (1.28 to 1.42) | 0.86 | 1.5, missed |
+| gRPC | 1.11 | 1.34 (1.28 to 1.40) | 1.14 (0.99 to 1.43) | 1.3, met but for p99 |
+
+`net/http` still makes 3.3 switches a request, to TCP's 4.2. Before these changes its own code had 58% of the samples, waking and switching 22% and Nearwire 5%, so
+only the runtime's switches are left to save. Longer naps reach 1.5 in some series, and lengthen the tail. Leaving the stealers' naps alone gave 1.30 and 1.32, with
+a p99 under TCP's for both programs. We kept the stretch, since with it gRPC's p99 was as short in that same series, but these last rounds do not confirm that.
