@@ -62,8 +62,8 @@ print([events for _ in range(3) for number, events in epoll.poll(0) if number ==
 
 
 @contextlib.contextmanager
-def unread_bytes_and_no_agent(lab, program, *arguments):
-    reader = lab.serve("vm0", PORT, PYTHON, "-c", READER, PORT, stdin=PIPE)
+def unread_bytes_and_no_agent(lab, program, *arguments, reads=READER):
+    reader = lab.serve("vm0", PORT, PYTHON, "-c", reads, PORT, stdin=PIPE)
     writer = lab.start("vm1", PYTHON, "-c", program, lab.addr("vm0"), PORT, *arguments, stdin=PIPE)
     leave_unread(lab, reader, writer)
     agent = json.loads(lab.cli("status", "--json").stdout)["hosts"][0]
@@ -83,6 +83,32 @@ def test_a_write_after_the_death_fails(make_lab):
         reader.wait()
         print(file=writer.stdin, flush=True)
         assert writer.finish().strip() == "ConnectionResetError"
+
+
+# An option that only the kernel can honour ends the rings.
+LEAVER = SEND_UNREAD + """
+assert connection.recv(1) == b""
+connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 2)
+print("left", flush=True)
+input()
+poller = select.poll()
+poller.register(connection, 0)
+print(poller.poll(20_000)[0][1])
+"""
+
+
+def test_a_half_closed_readers_death_breaks_the_pipe_of_a_writer_that_has_left_its_rings(make_lab):
+    lab = make_lab(1, 2)
+    program = HOLD_UNREAD + "input()\nconnection.shutdown(socket.SHUT_WR)\ninput()"
+    with unread_bytes_and_no_agent(lab, LEAVER, reads=program) as (reader, writer):
+        for end in (reader, writer):
+            print(file=end.stdin, flush=True)
+        writer.wait_for_output("left")
+        reader.kill()
+        reader.wait()
+    wait_until(lambda: lab.totals()["shm_connections"] == 0, "the agent to seal the channel")
+    print(file=writer.stdin, flush=True)
+    assert int(writer.finish().split()[-1]) == select.POLLERR | select.POLLHUP
 
 
 def test_the_death_is_one_edge_in_a_busy_set(make_lab):

@@ -162,13 +162,17 @@ void drop_connection(Socket& socket) {
 
 // The next holder would take a FIN at its word, so the reader's socket must have reset-on-close by then. If
 // the reader has died and its socket lives on in a child, no agent can set that, and the child does at its
-// first use.
+// first use. If the reader has shut down, only an early EPIPE is at stake, which is not worth the connection.
 bool await_safety_of_sent(Socket& socket, HandBackPatience& patience) {
   constexpr int kNapsBetweenRequests = 50;
+  constexpr int kNapsForEarlyError = 400;
   for (int naps = 0;; ++naps) {
     const Fate fate = fate_of_sent(socket, socket.descriptor);
     if (fate == Fate::kSafe ||
         (fate == Fate::kUnknown && naps > kNapsBetweenRequests && peer_has_died(socket)))
+      return true;
+    if (fate == Fate::kUnknown && naps > kNapsForEarlyError &&
+        (peer_state(socket) & channel::Tenancy::kShut) != 0)
       return true;
     if (naps % kNapsBetweenRequests == 0 || fate == Fate::kLost) {
       const Locked locked(process_lock);

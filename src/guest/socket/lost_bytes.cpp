@@ -139,8 +139,8 @@ Fate fate_of_sent(const Socket& socket, int descriptor) {
     const bool is_alive = !ended || ((peer & Tenancy::kShut) != 0 && peer_has_heirs(*socket.mapping));
     return is_alive ? Fate::kUnknown : Fate::kLost;
   }
-  if ((peer & Tenancy::kShut) != 0) return Fate::kSafe;  // its FIN is true, whatever follows
-  if (ended) return Fate::kLost;
+  // The FIN of a peer that has shut down is true, but its death must still break the pipe.
+  if (ended && (peer & Tenancy::kShut) == 0) return Fate::kLost;
   return has_reset_on_close(peer) ? Fate::kSafe : Fate::kUnknown;
 }
 
