@@ -352,9 +352,9 @@ void Registry::finish_departure(const std::string& name, Clock::time_point began
       log::warning("vm_stays_on_tcp", {{"vm", name}, {"error", error.what()}});
     }
     return done(
-        fmt::format("{} has channels that this agent cannot seal, of a later version of Nearwire or far too "
-                    "many: run the "
-                    "agent that made them once, or restart the VM's programs",
+        fmt::format("{} may have channels that this agent cannot seal. If it starts thousands of processes a "
+                    "second, try again. Otherwise they are of a later version of Nearwire, or far too many: "
+                    "run the agent that made them once, or restart the VM's programs",
                     name));
   }
   // Recorded only now. An agent killed before this finds the VM present, and seals what is left.
