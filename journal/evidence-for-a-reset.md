@@ -1,5 +1,8 @@
 # Evidence for a reset
 
+The crash mark and the open faults at the end are superseded by [overhearing](overhearing.md), and the remark on Linux 6.1 by
+[round a stalled call](round-a-stalled-call.md).
+
 ## The problem, and how we knew
 
 An independent check of 0.2.0 on 8 and 16 machines found no wrong byte, but it found resets of connections that plain TCP kept, and

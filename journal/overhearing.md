@@ -27,7 +27,7 @@ Closing a packet socket waits for a grace period, so the taps have a thread of t
 
 A queue can hold only the packets of a VM that has since left the host. Those must not count, or a moved VM would keep its dead host alive. The host is then
 as silent as in a partition, and the rule allows a reset. So the chaos run now records who sent what comes out of each queue, and the checker excuses a reset
-if no sign of life came through for 0.7 s. That happened in 2 of the first 67 runs with the taps. The figure `resets_behind_a_silent_queue` counts them.
+if no sign of life came through for 0.7 s. That happened in 2 of 67 runs with the taps. The figure `resets_behind_a_silent_queue` counts them.
 
 ## What the schedules found
 
@@ -39,11 +39,12 @@ if no sign of life came through for 0.7 s. That happened in 2 of the first 67 ru
 | A restarted agent judged after 0.8 s of partition | Its witness had been cut off from everybody, and passed that silence on | Time with no answer from any host is left out of a testimony |
 | A death was missed | The VM had reused an address on a host whose agent was cut off, and died with it | Recently vacated addresses are swept when any host fails |
 | A death was missed | The dead VM's last packets left a queue after its successor's announcement, so the socket seemed to be the successor's | The verdict on the old host has such sockets challenged |
+| Errors after 2.7 and 4 s | An unannounced next owner answered the pings, and the old sockets waited for its announcement | Sockets that have not heard since the news are challenged at once |
 
 The referee gained three excuses for lateness, each for a case in which two histories look alike to the judge. `docs/fleet.md` lists them.
 
 - The partner's host is cut off before the alarm reaches it. Its own count begins then, and must outlast a partition of 1 s. Probing every host that a VM talks to would
-  cure it, at 64 times the idle traffic. This was the error after 2.11 s in the last run of 10,000.
+  cure it, at up to 16 times the idle traffic of 64 hosts. This was the error after 2.11 s in the last run of 10,000.
 - The partner's host is cut off just after its answers came out of a queue. It cannot know that the queue has gone.
 - An agent has lost both copies of its records, and reaches nobody who has them.
 
@@ -57,6 +58,7 @@ They ran six to ten at a time on 8 cores, some with 90 agent kills a minute.
 | A `connect` to a restarted VM was reset | Its announcement and its SYN-ACK waited in one queue | A `connect` that began after a death is left alone |
 | Errors after 2.4 to 3.6 s | A worker started on a full disk. It began its counts again, and a stale file made a resident VM's crash one in transit | The supervisor keeps a copy of the fleet's files in a memfd |
 | An error after 2.1 s | A restart dated a VM's disappearance anew | That time is stored |
+| A host reset connections between two of its own VMs | Behind a queue, a VM's return had got the same version as its stay elsewhere. That other host rebooted and reported the VM dead, which passed for a death that it had seen | Such a record says that it is only concluded, and the VM's host overrules it |
 
 For the mark we weighed an alternative name for the loopback interface, which `ip link` shows and which outlasts Nearwire, and a socket in TIME_WAIT, which lasts a minute and
 takes a port. The counter of an experimental ICMP type is invisible and needs no cleaning up. Its price is that it never expires, so `ss -K` gives `ECONNRESET` in a VM that has ever lost a peer.
@@ -65,11 +67,14 @@ The other failures were the test's own.
 
 | What happened | Cause | Change |
 |---|---|---|
-| Too few bulk bytes on rings, in 3 of 32 runs | The rule took a budget for spent at one half. Pools pay for growth from one eighth on, which with 8 MiB is always. With 128 MiB, 28 runs had 91 to 100% | Every other host gets 256 MiB, and the rule says one eighth |
+| Too few bulk bytes on rings, in 3 of 31 runs | The rule took a budget for spent at one half. Pools pay for growth from one eighth on, which with 8 MiB is always. With 128 MiB, 28 runs had 91 to 100% | Every other host gets 256 MiB, and the rule says one eighth |
+| 2.5 of 5 MiB on rings under TSan | A writer never waits for a pool, so its first three bursts spill | The first 3 MiB are excused |
+| "A stall did not begin", five times | `std::ignore = *page` reads nothing. **Wrong guess:** that a large page had covered it | It is read into a variable |
+| A program could not start a thread | It was limited just after its start, when it still had one | Its style decides the limit |
 | A Go program kept a channel mapped, in 2 of 44 | It never took a slot there, so it slept without a bell. The pool had been freed, and one page stays until its next call | It makes a call every 15 s when idle, as the others do |
-| "Larkspur completed no request", in 3 of 150 | Every gateway had crashed late, and its counts with it | Larkspur reports every 5 s |
+| "Larkspur completed no request", in 3 of about 150 | Every gateway had crashed late, and its counts with it | Larkspur reports every 5 s |
 | A fault picked a VM that a host's crash was still taking apart | | Such VMs are left alone |
-| An error after 1.92 s under TSan | The worker took 0.6 s to start | A restart is excused beyond its first 0.2 s |
+| Errors after 1.9 s with a sanitizer | The worker took 0.6 s to start, or the partner's migrations 0.9 s | Each is excused beyond its first 0.2 s |
 
 ## A frozen supervisor
 
