@@ -70,6 +70,7 @@ The other failures were the test's own.
 | Too few bulk bytes on rings, in 3 of 31 runs | The rule took a budget for spent at one half. Pools pay for growth from one eighth on, which with 8 MiB is always. With 128 MiB, 28 runs had 91 to 100% | Every other host gets 256 MiB, and the rule says one eighth |
 | 2.5 of 5 MiB on rings under TSan | A writer never waits for a pool, so its first three bursts spill | The first 3 MiB are excused |
 | "A stall did not begin", five times | `std::ignore = *page` reads nothing. **Wrong guess:** that a large page had covered it | It is read into a variable |
+| The lab could not map a page in a limited program, twice | Probably the program grew between the look at its size and the limit | The limit is set again if so, and the lab eases it for its own page |
 | A program could not start a thread | It was limited just after its start, when it still had one | Its style decides the limit |
 | A Go program kept a channel mapped, in 2 of 44 | It never took a slot there, so it slept without a bell. The pool had been freed, and one page stays until its next call | It makes a call every 15 s when idle, as the others do |
 | "Larkspur completed no request", in 3 of about 150 | Every gateway had crashed late, and its counts with it | Larkspur reports every 5 s |

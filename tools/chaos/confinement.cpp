@@ -30,10 +30,14 @@ std::string from_proc(pid_t process, const char* file, const char* pattern) {
   return std::regex_search(text, found, std::regex(pattern)) ? found.str(1) : "";
 }
 
+std::string size_in_kib(pid_t process) {
+  return from_proc(process, "status", R"(VmSize:\s*(\d+))");
+}
+
 }  // namespace
 
 TightRlimits::TightRlimits(pid_t process) : process_(process) {
-  const std::string size_kib = from_proc(process, "status", R"(VmSize:\s*(\d+))");
+  std::string size_kib = size_in_kib(process);
   if (size_kib.empty()) return;
   // The limit is on a descriptor's number. The library's own count for nothing, since it must give them up.
   const auto files = lab::open_files_of(process);
@@ -44,7 +48,12 @@ TightRlimits::TightRlimits(pid_t process) : process_(process) {
   lower(RLIMIT_NOFILE, own + kSpareDescriptors);
   // By its style, since one that has just started may have made none yet.
   const bool has_threads = !from_proc(process, "cmdline", R"(--style[^a-z](blocking|go))").empty();
-  lower(RLIMIT_AS, std::stoull(size_kib) * 1024 + (has_threads ? kSpareAddressSpaceForThreads : 2 * kMiB));
+  // The program may grow between a look at its size and the limit, which is then set again.
+  for (rlim_t limited = 0; !size_kib.empty() && std::stoull(size_kib) > limited;
+       size_kib = size_in_kib(process)) {
+    limited = std::stoull(size_kib);
+    lower(RLIMIT_AS, limited * 1024 + (has_threads ? kSpareAddressSpaceForThreads : 2 * kMiB));
+  }
   lower(RLIMIT_MEMLOCK, 0);
   lower(RLIMIT_SIGPENDING, 0);
 }
@@ -56,6 +65,7 @@ TightRlimits::~TightRlimits() {
 void TightRlimits::lower(__rlimit_resource resource, rlim_t limit) {
   rlimit before{};
   if (prlimit(process_, resource, nullptr, &before) != 0) return;
+  if (const auto first = before_.find(resource); first != before_.end()) before = first->second;
   const rlimit lowered{std::min(limit, before.rlim_cur), before.rlim_max};
   if (prlimit(process_, resource, &lowered, nullptr) == 0) before_[resource] = before;
 }

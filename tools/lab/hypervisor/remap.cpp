@@ -9,6 +9,7 @@
 #include <poll.h>
 #include <sys/mman.h>
 #include <sys/ptrace.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include <cstring>
@@ -46,15 +47,30 @@ constexpr Call kSocketCall{SYS_socket, {AF_UNIX, SOCK_SEQPACKET}};
 constexpr uint64_t kOperandsAt = 4096;
 constexpr uint64_t kStepsAt = kOperandsAt + sizeof(Operands);
 
+// A real hypervisor needs nothing of a program's address space, so the program's limit on that is eased
+// meanwhile.
+uint64_t map_past_limit(Borrowed& thread, uint64_t size, int protection) {
+  constexpr rlim_t kEasing = 64 << 20;
+  rlimit own{RLIM_INFINITY, RLIM_INFINITY};
+  prlimit(thread.id(), RLIMIT_AS, nullptr, &own);
+  const bool is_limited = own.rlim_cur != own.rlim_max;
+  const rlimit eased{std::min(own.rlim_cur + kEasing, own.rlim_max), own.rlim_max};
+  if (is_limited) prlimit(thread.id(), RLIMIT_AS, &eased, nullptr);
+  const uint64_t address = thread.call(
+      "mapping scratch memory",
+      {SYS_mmap, {0, size, static_cast<uint64_t>(protection), MAP_PRIVATE | MAP_ANONYMOUS, ~uint64_t{0}}});
+  // Somebody may have set another limit by now.
+  rlimit found{};
+  if (is_limited && prlimit(thread.id(), RLIMIT_AS, &own, &found) == 0 && found.rlim_cur != eased.rlim_cur)
+    prlimit(thread.id(), RLIMIT_AS, &found, nullptr);
+  return address;
+}
+
 // Memory in the borrowed thread's process, for as long as this lives.
 class Scratch {
  public:
   Scratch(Borrowed& thread, uint64_t size, int protection)
-      : thread_(thread),
-        size_(size),
-        address_(thread.call("mapping scratch memory", {SYS_mmap,
-                                                        {0, size, static_cast<uint64_t>(protection),
-                                                         MAP_PRIVATE | MAP_ANONYMOUS, ~uint64_t{0}}})) {}
+      : thread_(thread), size_(size), address_(map_past_limit(thread, size, protection)) {}
   Scratch(const Scratch&) = delete;
   Scratch& operator=(const Scratch&) = delete;
   ~Scratch() {
