@@ -58,6 +58,7 @@ request kept the reader's own process from waking it for the kernel's news. That
 | Another, 1 in 124,000 | A wait had shown the reset for a peer's death before the kernel had it, and so swallowed the kernel's next edge. That edge also stood for the program's `shutdown` |
 | Two of 194,000 | A child that saved its ring's bytes for a splice got an extra edge. Having left its slot, it compared its watch with the count that it had at its birth |
 | The first run with a fixed seed, on a busy machine | A writer left its slot at once if its reader had shut down, without waiting for the agent to set reset-on-close. A death just then broke no pipe. It now keeps the slot as for any other reader. A hand-over waits 2 s for that, and then goes on without a reset |
+| Another, 1 in 122,000 | An orphan kept `SO_OOBINLINE`. From reading: the agent's search for it ended after it had read its saved bytes and taken a new slot, which removes their mark. The agent now leaves alone a reader that has set the options itself |
 
 Fresh sequences thus went on finding a difference in every 100,000 or so, each of a new kind. A test run has 4,500, so one in twenty or thirty would have failed for a fault
 that its change had not made. Under `ctest` the seed is now 1, the first that was tried. Long runs with fresh seeds are made by hand.

@@ -66,5 +66,10 @@ TEST_F(LateResetOnClose, IsNotLeftOnceTheSavedBytesHaveBeenRead) {
   EXPECT_FALSE(errand_changes_options());
 }
 
+TEST_F(LateResetOnClose, IsLeftToAReaderThatHasSeenToItself) {
+  tenancy_.state.fetch_or(Tenancy::kAnswersForUnread | Tenancy::kLeft);
+  EXPECT_FALSE(errand_changes_options());
+}
+
 }  // namespace
 }  // namespace nearwire::sockets

@@ -44,6 +44,8 @@ bool has_read_everything(int socket, const Tenant& reader) {
 // this undoes its own change then, and never one that someone else made.
 template <typename Value, typename Equal>
 void hold_option(int socket, int name, const Value& held, Equal equal, const Tenant& reader) {
+  // Such a reader may be on rings again by now, and have taken its marks off the socket.
+  if ((reader.state->load() & Tenancy::kAnswersForUnread) != 0) return;
   Value before{};
   socklen_t size = sizeof before;
   if (getsockopt(socket, SOL_SOCKET, name, &before, &size) != 0 || equal(before, held) ||
