@@ -41,4 +41,5 @@ These fail visibly: an IPv6 socket with no route, a VM with every link down, and
 restored without a packet reads as `ECONNABORTED`.
 
 CRIU can dump and restore a process whose VM has departed, and the stream is whole. The restored connection stays on TCP. It cannot dump a
-process that has a session, which a drain does not end.
+process that has a session, which a drain does not end. On Debian's 6.1 a dump on rings and one after a drain both fail with an error, and the stream goes on unharmed.
+That refusal is the safe result on rings, where CRIU would copy a channel while the peer still writes to it.

@@ -25,6 +25,9 @@ forked did not use that proof, since a hand-back by another holder empties the s
 
 After the first two fixes, the same narrow soak ran 190,000 ends with an agent restart every 0.2 s and no reset.
 
+The manual's second soak, of 240 s with 24 pairs and every fault, then ran three times. With `NEARWIRE_EAGER=1`, seeds 911001 and 911002 checked 29 GB with no breach.
+With default settings, seed 921001 checked 15 GB with no wrong result, but rings carried 3% of it where 5% is required.
+
 ## Options for the orphan
 
 | Option | Verdict |
@@ -48,6 +51,7 @@ over, and again to judge it, and they began in between. It now judges the record
 
 The blocked reader of chaos seed 70007 is still not explained. Reading found one way to lose a wake-up: a writer that is frozen after it has claimed the reader's
 request kept the reader's own process from waking it for the kernel's news. That is fixed, and `chaos.claimed_wakes` hung without the fix. But in that run nothing was frozen.
+Twelve chaos runs of 120 s, with 2,160 migrations and 765 GB, did not repeat it.
 
 ## Other differences that load and chance found
 
