@@ -87,7 +87,7 @@ TEST_F(RingRules, PassBulkOnRings) {
 
 TEST_F(RingRules, CatchOneBulkConnectionOnTcpAmongManyOnRings) {
   for (int count = 0; count < 20; ++count) add("go", Traffic::kBulk, 64 * kMiB, 1);
-  add("go", Traffic::kBulk, 8 * kMiB, 0.25);
+  add("go", Traffic::kBulk, 8 * kMiB, 0.1);
   EXPECT_THAT(breaches(), testing::ElementsAre(HasSubstr("one end")));
 }
 
@@ -138,7 +138,7 @@ TEST_F(RingRules, LetASlowReadersWriterSpill) {
 TEST_F(RingRules, WantARingsWorthOfEachLargerBurst) {
   add("poll", Traffic::kBursts, 64 * kMiB, 0.25);
   EXPECT_THAT(breaches(), IsEmpty());
-  add("poll", Traffic::kBursts, 64 * kMiB, 0.07);
+  add("poll", Traffic::kBursts, 64 * kMiB, 0.05);
   EXPECT_THAT(breaches(), testing::ElementsAre(HasSubstr("one end")));
 }
 

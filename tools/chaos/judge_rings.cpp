@@ -15,12 +15,12 @@ constexpr Time kForEver = std::numeric_limits<Time>::max();
 constexpr double kMiB = 1 << 20;
 constexpr uint64_t kBulkMessage = 16 << 10;
 constexpr double kRingBytes = kMiB;
-constexpr double kFirstBursts = 3 * kRingBytes;
+constexpr double kFirstBursts = 5 * kRingBytes;
 constexpr Time kPairing = 250 * kMillisecond;  // from a connect or a meeting
 constexpr Time kAgentRecovery = kSecond;
 constexpr Time kBetweenSamples = 1500 * kMillisecond;
-// From here on a channel has to earn its growth, which a stream of occasional bursts never does.
-constexpr double kSpentBudget = 1.0 / 8;
+// One VM may have no more than it leaves free, so from here on a channel can be refused room.
+constexpr double kSpentBudget = 0.5;
 
 // A time for which a VM, or two, ran on one host.
 struct Stay {
