@@ -67,6 +67,9 @@ Twelve chaos runs of 120 s, with 2,160 migrations and 765 GB, did not repeat it.
 Fresh sequences thus went on finding a difference in every 100,000 or so, each of a new kind. A test run has 4,500, so one in twenty or thirty would have failed for a fault
 that its change had not made. Under `ctest` the seed is now 1, the first that was tried. Long runs with fresh seeds are made by hand.
 
+At 81929a1, one run of 108,288 sequences with fresh seeds, a third of each mix, showed no difference. Its size was fixed beforehand. Given the earlier rate, that does
+not show that none is left.
+
 ## A socket that is passed back
 
 A process that was passed a socket which it held used to get a second record, and repaired its holder's mark later. It now finds the first record by `SO_COOKIE`.
