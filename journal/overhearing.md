@@ -67,8 +67,8 @@ The other failures were the test's own.
 
 | What happened | Cause | Change |
 |---|---|---|
-| Too few bulk bytes on rings, in 3 of 31 runs | The rule took a budget for spent at one half. Pools pay for growth from one eighth on, which with 8 MiB is always. With 128 MiB, 28 runs had 91 to 100% | Every other host gets 256 MiB, and the rule says one eighth |
-| 2.5 of 5 MiB on rings under TSan | A writer never waits for a pool, so its first three bursts spill | The first 3 MiB are excused |
+| Too few bulk bytes on rings, in 3 of 31 runs | The rule took a budget for spent at one half. Pools pay for growth from one eighth on, which with 8 MiB is always. With 128 MiB, 28 runs had 91 to 100% | Every other host gets 256 MiB, and the rule keeps 3 MiB in reserve. One eighth was tried first, and left 0.3 of 21 GB to judge at full size |
+| 2.5 and 0.9 of 5 MiB on rings, with sanitizers | A writer never waits for a pool, so its first bursts spill. Why five did in the second case was not traced | The first 5 MiB are excused |
 | "A stall did not begin", five times | `std::ignore = *page` reads nothing. **Wrong guess:** that a large page had covered it | It is read into a variable |
 | The lab could not map a page in a limited program, twice | Probably the program grew between the look at its size and the limit | The limit is set again if so, and the lab eases it for its own page |
 | A program could not start a thread | It was limited just after its start, when it still had one | Its style decides the limit |
@@ -77,8 +77,23 @@ The other failures were the test's own.
 | A fault picked a VM that a host's crash was still taking apart | | Such VMs are left alone |
 | Errors after 1.9 s with a sanitizer | The worker took 0.6 s to start, or the partner's migrations 0.9 s | Each is excused beyond its first 0.2 s |
 
+## Results
+
+| Run | Result |
+|---|---|
+| 10,000 schedules of 64 hosts, from seed 9000000 | 1 missed death and 2 schedules with late errors. Two were fixed, and one is an excuse above |
+| From 11000000 | 1 schedule with late errors, since fixed |
+| From 13000000, on the final protocol | None broke a promise. 67,807 sockets heard of a death, and 1,403 of them after 2 s behind a second fault |
+| The test's own chaos run, six at a time on 8 cores, a third each plain, with ASan and with TSan | 87 of the last 89 passed. The other two are the last rows on bursts and on the lab's page, changed afterwards |
+| 4 hosts of 8 VMs for 300 s | Every rule held over 82 GB, and the slowest of 1,758 errors came after 1.45 s |
+| The same for 210 s with 90 agent kills a minute | No reset and no wrong byte, but 16 of about 1,450 errors came after 2.0 to 2.7 s, in 2 of 11 host crashes. In the one that we read, the partners' worker was killed four times in 1.2 s |
+| On Debian's 6.1 with cgroup v2, under emulation: 60 memory limits, 30 rlimits and 4 full disks in 60 s, without crashes | Every rule held over 818 MB. No program came near its memory limit |
+
+Three things were seen once with 90 agent kills a minute, and not traced: an agent with one descriptor more at the end, a bulk stream that never paired, and a `connect` that was reset
+1.6 s after its peer's address had got a new owner. A record now lists each agent's descriptors.
+
 ## A frozen supervisor
 
 When the supervisor is frozen too, two cases stay late. With the partner on the same host, nothing that could reset its socket runs. With a VM that dies in transit, whose old
-host is cut off 1 s later, the others see a paused VM and a partition that is 1 s old when the 2 s are up. They see just the same when nothing has died. So the error comes after 2.3 s,
+host is cut off 1 s later, the others see a paused VM and a partition that is 1 s old when the 2 s are up. They see just the same when nothing has died. So the error comes after 2.3 to 2.5 s,
 and the alternative is a false reset. A process outside the agent's cgroup would cure both, but an operator who freezes a service means all of it.
