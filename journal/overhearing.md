@@ -87,6 +87,7 @@ The other failures were the test's own.
 | The test's own chaos run, six at a time on 8 cores, a third each plain, with ASan and with TSan | 87 of the last 89 passed. The other two are the last rows on bursts and on the lab's page, changed afterwards |
 | 4 hosts of 8 VMs for 300 s | Every rule held over 82 GB, and the slowest of 1,758 errors came after 1.45 s |
 | The same for 210 s with 90 agent kills a minute | No reset and no wrong byte, but 16 of about 1,450 errors came after 2.0 to 2.7 s, in 2 of 11 host crashes. In the one that we read, the partners' worker was killed four times in 1.2 s |
+| 4 hosts of 40 VMs for 480 s, seed 273027155 | **Failed**, with no wrong byte or needless reset in 153 GB. Six errors were late, by up to 2.4 s, 11 ends waited too long, one had too few bytes on rings, and 110 faults found nothing free. A quarter of the migrations took over 0.6 s, and one worker 6 s to start. The machine had lost 3,400 s of CPU time to its hypervisor since its boot, but we did not record when. It was not run again |
 | On Debian's 6.1 with cgroup v2, under emulation: 60 memory limits, 30 rlimits and 4 full disks in 60 s, without crashes | Every rule held over 818 MB. No program came near its memory limit |
 
 Three things were seen once with 90 agent kills a minute, and not traced: an agent with one descriptor more at the end, a bulk stream that never paired, and a `connect` that was reset
