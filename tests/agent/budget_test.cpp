@@ -107,6 +107,16 @@ TEST_F(Budget, AHoarderOfChannelsGetsHalfAndItsServerStillServesOthers) {
   EXPECT_TRUE(pair(client, server, connection, 0, 1));
 }
 
+TEST_F(Budget, SlotsInAnOldChannelDoNotPassIt) {
+  const int64_t spent = granted();
+  host.agent.call("budget", {{"bytes", spent}});
+  std::vector<Connection> more;
+  uint32_t paired = 1;
+  while (paired < 64 && pair(client, server, more.emplace_back(host.connect(0, 1)))) ++paired;
+  EXPECT_EQ(paired, channel::Channel::kEarlySlots) << "those that lie in the channel's first page";
+  EXPECT_EQ(granted(), spent);
+}
+
 TEST_F(Budget, IdleMemoryIsGivenBackButNotBlocksInUse) {
   channel::Channel& memory = *client_seat().channel;
   while (grow(client, client_seat()) < 32) {

@@ -93,7 +93,15 @@ std::vector<uint32_t> HeldChannel::live_slots() const {
 
 void HeldChannel::add_lease(const Lease& lease) {
   leases_.push_back(lease);
-  control_.add(control_bytes(leases_.size()) - control_.amount());
+  control_.add(cost_of_slots(leases_.size()));
+}
+
+int64_t HeldChannel::cost_of_slots(size_t slots) const {
+  return std::max<int64_t>(control_bytes(slots) - control_.amount(), 0);
+}
+
+bool HeldChannel::may_have_slots(size_t slots) const {
+  return slots <= channel::kSlots && cost_of_slots(slots) <= control_.share().quota->free();
 }
 
 // Guests write those cache lines, so reading them all for each connection would cost more than its pairing.
@@ -101,7 +109,7 @@ bool HeldChannel::make_room() {
   constexpr size_t kSlotsReadForEach = 16;
   if ((memory().header.state.load() & Header::kSealed) != 0) return false;  // by a late sweep, or by a guest
   size_t used = waiting_.size();
-  if (++unreaped_ * kSlotsReadForEach < leases_.size() && used + leases_.size() < channel::kSlots)
+  if (++unreaped_ * kSlotsReadForEach < leases_.size() && may_have_slots(used + leases_.size() + 1))
     return true;
   unreaped_ = 0;
   const bool may_free = file_->slot_errands == 0;
@@ -110,11 +118,13 @@ bool HeldChannel::make_room() {
     is_live = is_live && !(may_free && channel::slot_is_vacated(memory(), slot));
     used += is_live ? 1 : 0;
   }
-  return used < channel::kSlots;
+  return may_have_slots(used + 1);
 }
 
 void HeldChannel::admit(const Pair& pair) {
-  is_enabled() ? attach(pair) : waiting_.push_back(pair);
+  if (is_enabled()) return attach(pair);
+  waiting_.push_back(pair);
+  control_.add(cost_of_slots(live_slots().size() + waiting_.size()));
 }
 
 void HeldChannel::note_mapped(int side) {

@@ -93,6 +93,9 @@ class HeldChannel {
   [[nodiscard]] Tenant tenant(uint32_t slot, int side) const;
   [[nodiscard]] std::vector<uint32_t> live_slots() const;
   void add_lease(const Lease& lease);
+  // The bytes that so many slots in all would add to what the channel has paid for.
+  [[nodiscard]] int64_t cost_of_slots(size_t slots) const;
+  [[nodiscard]] bool may_have_slots(size_t slots) const;
   void attach(const Pair& pair);
   // Makes the sockets of `side` reset on close, in those of the slots whose sealed rings have unread bytes.
   void see_to_unread(int side, const std::vector<uint32_t>& slots);
