@@ -12,6 +12,13 @@ import unittest
 from pathlib import Path
 from test import support
 
+LEFT_OUT = [
+    # Unlike the other families, VSOCK is not confined by a network namespace.
+    "VSOCK",
+    # It expects EBADF from a number that its server thread may have reused, so it can fail on plain TCP.
+    "SimpleBackgroundTests.test_makefile_close",
+]
+
 counts = {"sockets": 0, "sockets_on_rings": 0}
 
 
@@ -48,8 +55,7 @@ def main(library, module, report):
     support.use_resources = []  # no network beyond the VM's own loopback
     count_sockets(library)
     tests = each_test(unittest.defaultTestLoader.loadTestsFromName(module))
-    # Unlike the other families, VSOCK is not confined by a network namespace.
-    suite = unittest.TestSuite(test for test in tests if "VSOCK" not in test.id())
+    suite = unittest.TestSuite(test for test in tests if not any(name in test.id() for name in LEFT_OUT))
     outcomes = {test.id(): "passed" for test in suite}
     gc.freeze()  # the tests collect garbage thousands of times
     result = unittest.TextTestRunner(verbosity=2).run(suite)
