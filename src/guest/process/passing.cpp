@@ -52,16 +52,8 @@ bool leads_within_vm(int carrier) {
 // Only a guess, since that process may have given its end away.
 bool seems_to_lead_to_guest(int carrier) {
   constexpr std::string_view kName = "nearwire";
-  const long maps =
-      sys(SYS_open, NumberedPath("/proc/", maker_of_other_end(carrier), "/maps").text(), O_CLOEXEC);
-  char text[1024];
-  size_t matched = 0;
-  for (long size = 0; matched < kName.size() && (size = sys(SYS_read, maps, text, sizeof text)) > 0;) {
-    for (long at = 0; at < size && matched < kName.size(); ++at)
-      matched = text[at] == kName[matched] ? matched + 1 : 0;
-  }
-  if (maps >= 0) sys(SYS_close, maps);
-  return matched == kName.size();
+  return file_has_word(NumberedPath("/proc/", maker_of_other_end(carrier), "/maps").text(), kName)
+      .value_or(false);
 }
 
 // Calls `visit` with each descriptor that a message passes, and its offset in the control data.

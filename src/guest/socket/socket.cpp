@@ -6,6 +6,7 @@
 #include "guest/socket/joining.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/records.hpp"
+#include "guest/sys/proc.hpp"
 #include "protocol/wire/crash_mark.hpp"
 
 namespace nearwire::guest {
@@ -18,18 +19,10 @@ namespace {
 bool has_crash_mark() {
   static constinit Atomic<uint32_t> seen;  // a mark stays, and thousands of sockets may fail at once
   if (seen.load() != 0) return true;
-  const long file = sys(SYS_open, wire::kCrashMarkFile, O_RDONLY | O_CLOEXEC);
-  if (file < 0) return true;
-  const char* const name = wire::kCrashMarkCounter;
-  const char* unmatched = name;
-  char text[256] = {};
-  for (long size = 0; *unmatched != 0 && (size = sys(SYS_read, file, text, sizeof text)) > 0;) {
-    for (long index = 0; index < size && *unmatched != 0; ++index)
-      unmatched = text[index] == *unmatched ? unmatched + 1 : name;
-  }
-  sys(SYS_close, file);
-  if (*unmatched == 0) seen.store(1);
-  return *unmatched == 0;
+  constexpr std::string_view kCounter = wire::kCrashMarkCounter;
+  const std::optional<bool> has_mark = file_has_word(wire::kCrashMarkFile, kCounter);
+  if (has_mark == true) seen.store(1);
+  return has_mark.value_or(true);
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <optional>
 #include <string_view>
 
 #include "guest/sys/kernel.hpp"
@@ -35,6 +36,20 @@ class NumberedPath {
  private:
   char text_[64] = {};
 };
+
+// Whether the file holds `word`, whose first letter must not recur in it. Empty if the file cannot be opened.
+inline std::optional<bool> file_has_word(const char* path, std::string_view word) {
+  const long file = sys(SYS_open, path, O_RDONLY | O_CLOEXEC);
+  if (file < 0) return std::nullopt;
+  char text[1024] = {};
+  size_t matched = 0;
+  for (long size = 0; matched < word.size() && (size = sys(SYS_read, file, text, sizeof text)) > 0;) {
+    for (long at = 0; at < size && matched < word.size(); ++at)
+      matched = text[at] == word[matched] ? matched + 1 : text[at] == word[0] ? 1 : 0;
+  }
+  sys(SYS_close, file);
+  return matched == word.size();
+}
 
 // Such as an io_uring, an epoll set or an eventfd.
 inline bool is_anonymous(int descriptor) {
