@@ -24,6 +24,7 @@ constexpr Time kDrainPatience = 90 * kSecond;  // only a wait for the record: th
 // Idle memory is to be given back within 30 s.
 constexpr auto kSettlePatience = 40s;
 constexpr int64_t kMiB = 1 << 20;
+constexpr int64_t kTightBudgetMib = 8;
 constexpr int64_t kAmpleBudget = 256 * kMiB;
 
 std::atomic<bool> interrupted;
@@ -52,11 +53,10 @@ std::jthread every(std::chrono::seconds period, std::function<void()> action) {
 
 // With a spent budget rings may be refused, and only with an ample one can their use be judged. So the hosts
 // take turns. One that reboots is back at the tight one.
-void widen_every_other_budget(const lab::Lab& lab, const Settings& settings) {
+void widen_every_other_budget(const lab::Lab& lab) {
   for (const lab::Host host : lab.hosts()) {
     if (host.number % 2 != 0) continue;
-    control::Client(lab.agent_folder(host))
-        .call("budget", {{"bytes", std::max(kAmpleBudget, settings.budget_mib * kMiB)}});
+    control::Client(lab.agent_folder(host)).call("budget", {{"bytes", kAmpleBudget}});
   }
 }
 
@@ -103,7 +103,7 @@ void run_in(const lab::Lab& lab, const Settings& settings) {
   start.merge(count_programs({}));
   timeline.add({{"census", "start"}, {"figures", start}});
 
-  if (!settings.existing_lab) widen_every_other_budget(lab, settings);
+  if (!settings.existing_lab && !settings.budget_mib) widen_every_other_budget(lab);
   Workload workload(lab, settings, timeline);
   run_traffic(lab, settings, workload, timeline);
   sleep_until(now() + static_cast<Time>(settings.linger_seconds * kSecond));
@@ -149,7 +149,7 @@ void run(const Settings& settings) {
   plan.hosts = settings.hosts;
   plan.vms = settings.vms;
   plan.rigged = true;
-  plan.budget = fmt::format("{}MiB", settings.budget_mib);
+  plan.budget = fmt::format("{}MiB", settings.budget_mib.value_or(kTightBudgetMib));
   const lab::Lab lab = settings.existing_lab ? lab::Lab() : lab::up(plan);
   std::exception_ptr failure;
   try {

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "chaos/timeline.hpp"
@@ -16,9 +17,9 @@ struct Settings {
 
   bool existing_lab = false;  // use the lab that is up, and leave it up
   int hosts = 4;
-  int vms = 8;             // on each host
-  int64_t budget_mib = 8;  // of every other host
-  bool plain = false;      // run every program without Nearwire, as a control
+  int vms = 8;                        // on each host
+  std::optional<int64_t> budget_mib;  // of each host; without it, tight and ample ones take turns
+  bool plain = false;                 // run every program without Nearwire, as a control
 
   int programs = 2;  // stream programs in each VM
   int calls = 3;     // that each keeps going

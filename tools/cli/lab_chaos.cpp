@@ -76,7 +76,8 @@ const Command command([](CLI::App& nearwire) {
       ->check(CLI::Range(4, 1000))
       ->excludes(existing);
   chaos
-      .add_option("--budget-mib", settings.budget_mib, "Shared memory of every other host; the rest get 256")
+      .add_option("--budget-mib", settings.budget_mib,
+                  "Shared memory of each host; by default 256 and 8 in turn")
       ->check(CLI::Range(1, 1 << 20))
       ->excludes(existing);
   chaos
