@@ -69,6 +69,20 @@ often. In the usual mix the change was within the noise. Dropping `SCHED_BATCH` 
 
 The benchmark was in the tail too: it asked for the agent's status just before each measurement. It now lets 0.1 s pass after that.
 
+## The tail on 32 cores
+
+With 160 services at 40%, TCP's p99 is only about 2 ms, since a turn nearly always finds an idle core. So the mean wait that the planner allows now shrinks
+with the number of cores. Each line is three or four whole runs on one guest:
+
+| Planner | Homes | Gain | p99 |
+|---|---|---|---|
+| No homes | | 1.35 to 1.55 | 0.59 to 0.75 |
+| The old rule | | 2.50 to 3.17 | 1.66 to 2.62 |
+| A mean wait of 110 µs | 4 or 5 | 2.71 to 3.27 | 1.45 to 2.07 |
+| **A quarter of that** | 8 or 9 | 2.55 to 2.77 | 0.69 to 0.75 |
+
+The shorter tail costs a seventh of the gain. Hosts of 16 cores, or of more than 32, were not measured.
+
 ## The tail at light load
 
 On calm hosts TCP's p99 at 10% load is under 2 ms, and two homes had 1.35 times that. A request's calls run one after another there, where TCP runs
