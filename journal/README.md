@@ -17,7 +17,7 @@ The middle column has the decisions of release 0.3.0. An earlier entry says at i
 | Speed | [Home cores](home-cores.md), [sizing the hearth](sizing-the-hearth.md), [the short path](short-path.md), [threaded runtimes](threaded-runtimes.md), [Go's naps](go-below-its-peak.md), [the cost of an offer](the-cost-of-an-offer.md), [the last few percent](the-last-few-percent.md) | [Cache misses](cache-misses.md), [traffic on TCP](traffic-on-tcp.md), [Go's scheduler](go-scheduler.md), [Go's wake-ups](go-wake-ups.md) |
 | Memory | [Who pays for a ring](memory-limits.md), [the sizes of pools and rings](pool-and-ring-sizes.md) | [Pooled chunks](memory.md), [a ring for each connection](memory-per-connection.md), [the budget](memory-budget.md) |
 | Failure | [Rings that outlive the agent](agent-restarts.md), [what may block it](blocking-calls.md), [a sleeper without a bell](a-sleeper-without-a-bell.md), [evidence for a reset](evidence-for-a-reset.md), [overhearing](overhearing.md), [going round a stalled call](round-a-stalled-call.md) | [The agent's death](agent-recovery.md), [the agent under load](agent-under-load.md), [crash detection](crash-detection.md), [lost bytes](lost-bytes.md) |
-| Measuring | [As hosts run](measuring-as-hosts-run.md), [counting TCP](counting-tcp.md) | [Parting memory](parting-memory.md), [scale](scale.md), [the workload](workload.md) |
+| Measuring | [The figures of 0.3.0](figures-of-0.3.0.md), [as hosts run](measuring-as-hosts-run.md), [counting TCP](counting-tcp.md) | [Parting memory](parting-memory.md), [scale](scale.md), [the workload](workload.md) |
 | Checking | [The soaks](checking-0.3.0.md), [the manual](the-manual.md) | [Comparing with the kernel](differential-testing.md), [real programs](real-programs.md), [the protocol](checking-the-protocol.md), [the chaos checker](chaos-checker.md), [packages and upgrades](packaging.md), [tests that failed now and then](ci-flakes.md) |
 
 The code of the designs that lost is in [alternatives/](alternatives).

@@ -82,6 +82,8 @@ have picked lucky ones.
 
 ## How the figures moved
 
+[The figures of 0.3.0](figures-of-0.3.0.md) supersede the last line here, and [sizing the hearth](sizing-the-hearth.md) explains the disturbed rounds.
+
 The middle lines are of one or two rounds each, so their figures can be off by a fifth. p99 over TCP's is in brackets.
 
 | Commit | What had changed | 10% | 40% | Peak | Shared MiB | 1 to 20 requests, prefork |
