@@ -17,18 +17,24 @@ constexpr std::chrono::milliseconds kLongestFlush{500};
 std::shared_ptr<spdlog::details::thread_pool>& writer = *new std::shared_ptr<spdlog::details::thread_pool>;
 std::atomic<size_t> reported_drops;
 
+// Never destroyed either, unlike spdlog's own registry: a detached thread may log while the process exits.
+std::shared_ptr<spdlog::logger>& logger() {
+  static auto& kept = *new std::shared_ptr<spdlog::logger>(spdlog::default_logger());
+  return kept;
+}
+
 std::string text_of(const nlohmann::json& value) {
   return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
 void write(spdlog::level::level_enum level, const char* event, const nlohmann::json& fields) {
-  if (!spdlog::should_log(level)) return;
+  if (!logger()->should_log(level)) return;
   if (writer && writer->queue_size() < kMostWaitingLines / 2) {
     const size_t drops = writer->overrun_counter();
     if (const size_t before = reported_drops.exchange(drops); drops > before)
-      spdlog::warn(R"("event":"log_lines_dropped","lines":{}}})", drops - before);
+      logger()->warn(R"("event":"log_lines_dropped","lines":{}}})", drops - before);
   }
-  spdlog::log(level, R"("event":"{}"{})", event, fields.empty() ? "}" : "," + text_of(fields).substr(1));
+  logger()->log(level, R"("event":"{}"{})", event, fields.empty() ? "}" : "," + text_of(fields).substr(1));
 }
 
 }  // namespace
@@ -41,12 +47,13 @@ void start(const std::string& host, const std::string& level) {
   spdlog::set_pattern(R"({"time":"%Y-%m-%dT%H:%M:%S.%fZ","level":"%l","host":%n,%v)",
                       spdlog::pattern_time_type::utc);
   spdlog::set_level(spdlog::level::from_str(level));
+  logger() = spdlog::default_logger();
 }
 
 void flush() {
   if (!writer) return;
   // This only queues a request. But once the thread has taken that, it has written every line before it.
-  spdlog::default_logger()->flush();
+  logger()->flush();
   const auto deadline = std::chrono::steady_clock::now() + kLongestFlush;
   while (writer->queue_size() > 0 && std::chrono::steady_clock::now() < deadline)
     std::this_thread::sleep_for(std::chrono::microseconds(200));
