@@ -93,6 +93,37 @@ The other failures were the test's own.
 Three things were seen once with 90 agent kills a minute, and not traced: an agent with one descriptor more at the end, a bulk stream that never paired, and a `connect` that was reset
 1.6 s after its peer's address had got a new owner. A record now lists each agent's descriptors.
 
+## A move that one host missed
+
+A full soak with seed 81001 had 12 errors 3.3 to 3.4 s after a host's crash. The times are from its record, with the hosts' clock steps taken out.
+
+| Seconds | Event |
+|---|---|
+| -4.46 | The agent of host1 is cut off |
+| -1.16 | 10.1.0.21 arrives on host3 from host0. The agent of host3 is cut off 10 ms later |
+| 0 | host0 crashes |
+| 0.54 | The cut of host1 ends |
+| 1.38 | host2 judges host0 |
+| 3.03 | The cut of host3 ends |
+| 3.36 | host1 judges host0, three pressing rounds later |
+
+Only a VM's old and new hosts passed on its move, and neither could reach host1. So host1 still placed the VM on host0, and took its packets for signs of that host's life.
+host2 knew better, but as a watcher it took over only the records that still named the dead host. Of the four VMs that went from host0 to host3 in the cut and were still there, 10.1.0.21
+is the only one that had been on host0 when the cut began. The record does not hold its packets to host1: it had no stream there, and Larkspur's traffic is not recorded. That link rests on the simulation.
+
+Now a watcher also passes on the records of the addresses that have left the host that it judges. That sends only records which their own hosts made, and changes no rule for a reset.
+We also weighed correcting a witness that reports a sighting under an old version. It was not built, because an answer names one VM, and a silent host is asked about only twice a second.
+
+| Simulated, with 4 hosts | Error before | After |
+|---|---|---|
+| The faults above | 3.51 s | 1.81 s |
+| Without the move, or without either cut | 1.40 to 1.41 s | The same |
+| host3 is cut off before the VM arrives | 3.49 s | The same |
+| The agent of host2 restarts between the move and the crash | 3.51 s | The same |
+
+The last two are unfixed, and not unavoidable. A watcher would have to pass on departures too, and to store each address's last host. `docs/fleet.md` lists them.
+With the change, none of 5,000 schedules of 64 hosts from seed 21000000 broke a promise, and six short chaos runs passed. The full soak was not repeated for this entry.
+
 ## A frozen supervisor
 
 When the supervisor is frozen too, two cases stay late. With the partner on the same host, nothing that could reset its socket runs. With a VM that dies in transit, whose old

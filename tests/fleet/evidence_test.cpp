@@ -91,6 +91,34 @@ TEST_F(Evidence, AVmThatHasLeftIsNoSignOfItsOldHostsLife) {
   EXPECT_TRUE(fleet.sockets[to_the_moved].open());
 }
 
+// Host 1 misses the move. Then the old host dies and the new one cannot speak, so only the others can tell
+// it.
+TEST_F(Evidence, AHostThatMissedAMoveLearnsOfItWhenTheOldHostDies) {
+  for (const size_t hosts : {4, 16}) {
+    Simulation& fleet = start(hosts);
+    const size_t to_the_moved = fleet.connect(1, 0, Traffic::kBusy);
+    const size_t to_the_dead = fleet.connect(1, hosts, Traffic::kBusy);
+    for (const size_t vm : {2, 3}) fleet.connect(1, vm, Traffic::kBusy);
+    fleet.connect(2, 3, Traffic::kBusy);
+    fleet.machines[1].agent_cut_off = true;
+    fleet.run(3250ms);
+    fleet.migrate(0, 0, 3);
+    fleet.run(20ms);
+    fleet.machines[3].agent_cut_off = true;
+    fleet.run(1150ms);
+    fleet.crash_host(0);
+    fleet.run(540ms);
+    fleet.machines[1].agent_cut_off = false;
+    fleet.run(kPromise);
+    EXPECT_FALSE(fleet.sockets[to_the_dead].open()) << hosts;
+    fleet.run(490ms);
+    fleet.machines[3].agent_cut_off = false;
+    fleet.run(5s);
+    EXPECT_TRUE(fleet.sockets[to_the_moved].open()) << hosts;
+    EXPECT_EQ(ended_sockets(), 1) << hosts;
+  }
+}
+
 // The VM's last incarnation has moved often, so its version is high, and a fresh host knows nothing of it.
 TEST_F(Evidence, AHostThatBootsWithNoNetworkStillHasItsVmsBelieved) {
   for (const bool whole_host : {false, true}) {

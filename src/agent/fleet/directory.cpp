@@ -153,8 +153,8 @@ void Directory::note_displaced_died(Dossier& dossier, Time now) {
 void Directory::adopt(const Endpoint& host) {
   for (auto& [key, known] : dossiers_) {
     const bool passed_on = known.logged != 0 && !log_.at(known.logged).for_its_host;
-    const bool its =
-        known.record.host.endpoint == host || (known.death && known.death->host.endpoint == host);
+    const bool its = known.record.host.endpoint == host || known.last_host == host ||
+                     (known.death && known.death->host.endpoint == host);
     if (its && !passed_on) log(known, false);
   }
 }
@@ -302,6 +302,7 @@ void Directory::store(const AddressRecord& record, bool pass_on, Time now) {
   if (reused || record.fate == VmFate::kDead) changes_.suspect.insert(record.key);
   changes_.hosted |= record.host.boot == self_.boot || last.host.boot == self_.boot;
   changes_.records.push_back(record);
+  if (last.host.endpoint != record.host.endpoint) known.last_host = last.host.endpoint;
   known.record = record;
   known.learned = now;
   known.departed = false;

@@ -57,6 +57,7 @@ class Directory {
     Time predecessor_died = kNever;
     std::optional<AddressRecord> death{};      // the predecessor's, if a host has reported it
     std::optional<AddressRecord> displaced{};  // the predecessor's, if it was still running
+    std::optional<Endpoint> last_host{};       // where the address was before it came to its present host
     Reboot reboot{};                           // of the VM's host
     bool departed = false;                // the VM is leaving its host, so it is no sign of that host's life
     std::optional<Time> missing_since{};  // its process there has ended too
@@ -85,7 +86,8 @@ class Directory {
   void note_heard(const AddressKey& key, Time time);
   // `host` has been silent since `since`, so it has not handed over the addresses that were taken after that.
   void note_silent(const Endpoint& host, Time since, Time now);
-  // Takes over passing on the records of `host`, which has failed, perhaps half-way through doing so.
+  // Takes over passing on the records of `host`, which has failed, perhaps half-way through doing so. They
+  // include those of the VMs that have left it: a host that missed the move takes them for signs of its life.
   void adopt(const Endpoint& host);
   // Logs the records of `host` for it alone, which has restarted and may have lost them.
   void remind(const Endpoint& host);
