@@ -92,12 +92,17 @@ other links. A partition in the record can now name both sides.
 ## Release 0.3.0: 15% of calls across 64 machines
 
 Earlier runs let 0.1% of calls leave a host, ran at peak with all services in one scheduling group, and showed 3.7 to 3.8 times TCP at 4, 14 and 56 machines. That says little
-about a real fleet. With 15% leaving, small messages and an open loop, the gain is 1.19 at 4 machines and 1.15 at 64 ([the table](../docs/scale.md)).
+about a real fleet. With 15% leaving, small messages and an open loop, the first run gave 1.19 at 4 machines and 1.15 at 64, with p99s of 34 against TCP's 19 ms, and 173 against 142 ms.
 
 The tunnels take about a core whichever path runs. Without them the lab's own CPU time falls from 1.57 cores to 1.02. The remote calls are probably most of what is left: each one wakes a service from a core that is
 not its home. That was not profiled, and nor was the worse p99. One suspect is that a thread at home has `SCHED_BATCH`, and so does not preempt the tunnel's daemon.
 
 The agents gave 121 verdicts of silence at 64 machines and 2 at 4. The links' gaps were not recorded in this run, and two machines were added to their network while it ran. Some requests took 13 s, so the gaps were probably real.
+
+The run was repeated at `052d120`, after homes were sized by the length of a turn ([the table](../docs/scale.md)). The gain hardly moved, to 1.21 and 1.17, so the size of the hearth was not what held it down.
+The p99 at 4 machines drew level with TCP's. This time the 66 verdicts of silence all fell in the fleets of 4, and no call failed. They were not traced.
+In the seconds around the destroyed machine the p99 was higher after than before, but it also reached 885 ms twenty seconds later with no fault, so the tunnels' stalls hide any effect.
+The last 64 errors came in the report after the 2 s mark. Reports are a second apart, so that neither shows nor rules out a late error.
 
 ## The fault runs of release 0.2.0
 
