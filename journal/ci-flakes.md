@@ -68,3 +68,23 @@ that make the bytes now run 30 more times under the same bar. In 20 further load
 - nginx's reload has about 94% even on a calm machine, probably because a new connection's first 3 MB reply fits in the kernel's
   buffers before it is paired.
 - The tests install from Debian's and conda-forge's archives, and fail if those are out of reach.
+
+## Release 0.3.0 failed CI
+
+Its first submission failed three tests, each of which usually passed. No whole run had passed before it, and one whole run says little anyway:
+a hundred tests that each fail once in a hundred runs fail most runs together. So the suite was then run without pause for two hours, in shuffled
+shards, on machines of 8 and of 2 cores, with more jobs than cores, and on the sanitizer builds. Every failure was traced before the test was touched.
+
+| Test | Cause | Whose fault | Fix |
+|---|---|---|---|
+| `systemd` | The container forbids `pidfd_getfd`, so an adopted process had no bell, and a seal cleared its request without waking it. The message, "no bytes on rings", suggested a pairing race. It was a hang | Product | A seal leaves requests standing |
+| `Reading.WaitAllFindsItsWayBackToTheRing` | A bulk writer gave up holding for a slow reader, and never came back | Product | [A hold lasts while the reader reads](flow-control.md) |
+| `guest.offers` | The threshold for offers sank with time, so a slow run paired more | Product | [It needs traffic too](when-rings-pay.md) |
+| `chaos` | A queue of packets that no socket took hid a living host | Product | [Overhearing](overhearing.md) |
+| `SharedEpoll.ChildArmsAOneShotAgain`, on 2 cores | A spawned program waited before its parent had brought the kernel's set up to date | Product | That happens first |
+| `Signals.CutWaitallShortEvenWithRestart` | By reading: it signalled after 2 ms of sleep, when the bytes could still be on their way. The call then rightly restarts | Test | It signals once the bytes are in the buffer |
+| `outside.cpython` | `test_makefile_close` failed on plain TCP and passed under Nearwire. It reads a closed number, which its server thread can reuse | CPython's test | Left out |
+| `fleet_protocol` under ASan | It outgrew its 300 s | Test | Four shards |
+| `fleet_held_locks` | It crashed after its last test, when a detached sweep logged into spdlog's destroyed registry. The agent leaves by `_exit`, and was safe | Shared code | The logger is never destroyed |
+
+Five of the nine were faults of the product. Two cores found one that eight never showed.
