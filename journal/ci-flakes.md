@@ -86,5 +86,8 @@ shards, on machines of 8 and of 2 cores, with more jobs than cores, and on the s
 | `outside.cpython` | `test_makefile_close` failed on plain TCP and passed under Nearwire. It reads a closed number, which its server thread can reuse | CPython's test | Left out |
 | `fleet_protocol` under ASan | It outgrew its 300 s | Test | Four shards |
 | `fleet_held_locks` | It crashed after its last test, when a detached sweep logged into spdlog's destroyed registry. The agent leaves by `_exit`, and was safe | Shared code | The logger is never destroyed |
+| `agent_operations`, a channel that no socket used | In 9 of 200 loaded runs the socket did get its slot, and an unread byte rightly kept a page. The first guess, that freeing was merely late, still failed 5 times | Test | The server is stopped, so no slot is given. 400 of 400 passed |
 
-Five of the nine were faults of the product. Two cores found one that eight never showed.
+Five of the ten were faults of the product. Two cores found one that eight never showed.
+
+One failure is untraced. Under ASan, `chaos` once found a channel still mapped in an idle program, and its evidence was not kept. 300 more runs, five at a time on 8 cores, kept every rule.

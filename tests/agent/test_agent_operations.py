@@ -83,10 +83,13 @@ def test_totals_are_exact_through_migrations_reloads_and_kills(lab):
 def test_a_channel_that_no_socket_used_keeps_one_page_until_the_next_call(lab, sleeps):
     """An epoll set with no socket on rings sleeps in the kernel alone, so a seal does not wake it."""
     lab.cli("agent", "drain")
-    lab.start("vm1", PYTHON, ECHO_PEER, PORT).wait_for_output("listening")
+    server = lab.start("vm1", PYTHON, ECHO_PEER, PORT)
+    server.wait_for_output("listening")
     client = lab.start("vm0", PYTHON, "-c", TALK_THEN_SLEEP, lab.addr("vm1"), PORT, sleeps)
     client.wait_for_output("offered")
     wait_until(lambda: host0(lab)["offers"] == 2, "both offers")
+    # The server never maps the channel, so no slot is given. A byte left unread on a ring would keep a page.
+    os.kill(server.pid, signal.SIGSTOP)
     lab.cli("agent", "undrain")
     wait_until(lambda: host0(lab)["channels"] == 1, "the grants")
     os.kill(client.pid, signal.SIGUSR1)
