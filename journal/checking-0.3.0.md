@@ -2,7 +2,7 @@
 
 The guest, the agent's restart and crash detection were all rebuilt for 0.3.0. The check was made by a model that wrote none of that
 code. It ran [both soaks](../docs/reliability.md) with fresh seeds, each seed once, on KVM guests with 8 AMD EPYC cores, 32 GiB and
-Linux 7.3. [The chaos checker](chaos-checker.md) tells how the soaks were built.
+Linux 7.3. [The chaos checker](chaos-checker.md) tells how the soaks were built. [The second check](#the-second-check) has the latest results.
 
 ## The runs
 
@@ -114,6 +114,96 @@ No test file was deleted. These became less strict, or went.
 | `AgentsOfTheFirstVersion…`, `AReleasedAgentsNote…` | Deleted | They were for 0.1.0. Tests against 0.2.0 replace them |
 | `NoResetWaitsForAnotherVmsChallenges` | Replaced | The new test is stricter, since its VM holds a socket's lock. It is skipped before Linux 6.9 |
 | `APeerIsAskedAtOnceIfItsLastWords…` | Deleted | Its mechanism is gone, and every presumption now asks |
+
+## The second check
+
+Another model that wrote none of the code repeated the check after the next round of fixes, on the same kind of machine. Each seed ran once.
+The last change to the product was dccfb9c. **No run had a wrong byte or a false EOF, but only two of the eleven full runs under Nearwire broke no rule.**
+
+The first soak's checker had gained excuses since a184589, so each record was also judged by that commit's checker. Both leave out
+the time of the second faults that they know, so a program waited at least as long as either says.
+A `--plain` run has agents that report crashes, and programs outside Nearwire.
+
+| Seed | Commit | Run | CPU idle | Bytes | Worst crash to error | By the earlier checker | Breaches |
+|---|---|---|---|---|---|---|---|
+| 80001 | 9a21d1f | Full | | 186 GB | 1.77 s | 1.78 s | None |
+| 80002 | 9a21d1f | Full, 16 MiB on half of the hosts | | 179 GB | 1.54 s | 2.66 s | 24 KiB over the budget |
+| 80003 | 9a21d1f | Stress, 210 s | | 69 GB | 1.49 s | 1.60 s | 1 `connect` reset |
+| 81001 | 81929a1 | Full | 26% | 182 GB | 3.33 s | 3.36 s | 12 late errors; a wait of 6.8 s |
+| 81002 | 81929a1 | Full, 16 MiB on half | 20% | 178 GB | 1.56 s | 2.20 s | 44 KiB over the budget; waits of 6.2 s and 10.2 s |
+| 81003 | 81929a1 | Stress, 210 s | 63% | 66 GB | 1.65 s | 1.70 s | None |
+| 81004 | 81929a1 | Full | 25% | 188 GB | 2.10 s | 2.10 s | 1 late error |
+| 81005 | 81929a1 | Full, 16 MiB on half. No migration ended for 18 s | 13% | 165 GB | 1.76 s | 1.76 s | A wait of 26.8 s; 14 of `rings-used` |
+| 82001 | 627fd07 | Full, 16 MiB | 15% | 175 GB | 1.62 s | 1.62 s | A wait of 6.8 s |
+| 82002 | 627fd07 | Full, 16 MiB | 17% | 181 GB | 2.43 s | 2.43 s | 2 late errors; 1 `connect` reset; 2 of `rings-used` |
+| 81006 | 627fd07 | Full, `--plain`, 780 s | 8% | 260 GB | 2.20 s | 2.52 s | 3 late errors |
+| 83001 | dccfb9c | Full | 9% | 161 GB | 2.50 s | 3.14 s | 1 late error; 1 of `rings-used` |
+| 83002 | dccfb9c | Full, 16 MiB | 14% | 172 GB | 4.12 s | 5.93 s | 10 late errors; 5 of `rings-used` |
+| 83003 | dccfb9c | Full | 10% | 178 GB | 1.57 s | 2.21 s | None |
+| 83004 | dccfb9c | Stress, 210 s | 53% | 65 GB | 2.13 s | 2.26 s | 1 late error |
+| 83006 | dccfb9c | Full, `--plain`, 780 s | 6% | 252 GB | 2.77 s | 2.77 s | 1 late error; a wait of 6.5 s across a broken migration |
+
+The second soak ran four times at each of three commits, for 240 s with 24 pairs, and two runs at a time. One of each two had `NEARWIRE_EAGER=1`.
+The last two of each four had `--rest 0.5`, with most faults aimed at the agent. No end read a wrong byte, hung, or was reset without cause.
+
+| Seeds | Commit | Ends | Bytes | On rings by default | On rings when eager |
+|---|---|---|---|---|---|
+| 80101 to 80104 | 9a21d1f | 35,165 | 54 GB | 3%, 2% | 14%, 11% |
+| 81101 to 81104 | 81929a1 | 32,314 | 48 GB | 3%, 3% | 13%, 12% |
+| 83101 to 83104 | dccfb9c | 32,962 | 49 GB | 3%, 2% | 14%, 10% |
+
+So all six runs with default settings failed the soak's bar of 5%.
+
+### What it found
+
+| Breach | Evidence | Outcome |
+|---|---|---|
+| A host passed its budget (80002, 81002) | A new slot in an old channel took a page without asking the budget. We first suspected adoption, since four of five such samples followed a worker's kill | Fixed in f5553b7. The three later runs with 16 MiB stayed within it |
+| Errors 3.4 s after a host's crash (81001) | Two of the other three agents were cut off. One had missed a VM's move away from that host, and took its packets for the host's life | Fixed in dccfb9c. [Fleet](../docs/fleet.md#when-an-error-is-late) has the narrower cases that remain |
+| Seven errors up to 6.4 s after a host's crash (83002) | The partners' worker was killed at 1.4 s and again at 4.9 s. Its first successor reset some sockets, and left these alone for 2.3 s | **Open.** Not traced |
+| Errors of 2.1 to 2.4 s after a VM died in a migration (81006, 82002, 83002) | In the last two the lab had delayed the move's events by 0.8 s and 0.7 s. In the first the partners' worker was killed | **Open.** Not traced |
+| An error of 2.10 s (81004) | The partner migrated, with a pause of 30 ms, just before its host's verdict. Seed 127 was alike | **Open.** Not traced |
+| An error of 2.50 s (83001) | The workers of both hosts were killed, and one took 5.2 s to start. The lab took 4.5 s to crash the VM | **Open.** The machine was overloaded |
+| Errors of 2.13 s and 2.77 s (83004, 83006) | Each partner's host had an inward queue. In the first the two workers were killed five times, and the whole wait was 6.7 s. In the second the host rebooted after 1 s | **Open.** Not traced |
+| A `connect` to a living VM was reset (80003, 82002) | Each called the new owner of a dead VM's address. The caller's host had an inward queue of over 1.2 s, and its worker was killed | **Open.** Probably the news of the new owner waited in the queue |
+| Four waits of 6.2 to 10.2 s (81001, 81002, 82001) | Each followed loss or a queue. The sender's kernel held bytes with none in flight, and the receiver's held none | Probably the kernel's BBR, as in [an earlier run](chaos-checker.md). The two `--plain` runs were meant to confirm that, but had no such wait of over 5 s |
+| A wait of 26.8 s (81005) | In a pause of 7 s that followed loss and a queue, the sender had 513 KB unacknowledged and its next retry was 8 s away. A seal did not end the wait | It fits one more doubling of TCP's timeout. The sample that would show that is missing |
+| Bulk ends with too little on rings (81005, 82002, 83001, 83002) | 22 breaches in all. One end read 268 MB wholly on TCP, on a host with 16 MiB | **Open.** Not traced. With 256 MiB, rings carried 96% of the bulk that was due |
+
+### The tests that changed after a184589
+
+Every change to an existing test or to the first soak was read, up to 9652824. No test file was deleted. These became less strict.
+
+| Test | Change | Finding |
+|---|---|---|
+| `crash-reported` | An agent's restart, or the partner's migration, counts for only its first 0.2 s | Looser than the promise of 2 s. It excused 18 errors of up to 2.66 s in seed 80002, where a worker took 1.04 s to start, and 16 in seed 83003 |
+| `no-needless-reset` | A queue that lets no sign of life through for 0.7 s excuses a reset | Looser, since plain TCP keeps such a connection. No run here used the excuse |
+| `rings-used` | The first 5 MiB of an end's bulk are not judged, and a budget counts as spent 3 MiB earlier | Looser. An end with 8 MiB now needs 19% on rings, where it needed half. The earlier checker found up to six more short ends in a run |
+| `nothing-leaked` | The Go program makes a call every 15 s | It hides that a process which makes no call keeps a dropped channel mapped |
+| `chaos` | By default every other host has 256 MiB, where all had 8 | Fewer hosts spend their budget. In return the test asserts that every kind of fault took effect |
+| The `rlimits` fault | The lab raises the limit on address space while it maps its own scratch memory. The room for threads goes by a program's style | Sound. Both were failures of the lab or of the program itself |
+| The fleet's referee | A socket is no missed death if no agent remembers its peer. Three more second faults excuse a late error | Looser. Such a socket gets no error at all, and is only counted. [Fleet](../docs/fleet.md) lists each case |
+| `Twins.TheFirstReportOfAReboot…` | It looks after 1.4 s, not 1.2 s | It follows from a longer patience in the product |
+| `fleet_protocol`, `differential.sequences` | ctest gives them seed 1, where each run had a fresh one | CI no longer explores. `fleet_test` passed with 24 fresh seeds at 627fd07 |
+| The share on rings in `raw.c_programs`, and in one test each of `raw.go_programs`, `raw.surroundings` and `programs.bulk` | The links are slowed to 8 or 400 Mbit/s | Looser in time. A connection may now take 2 to 4 s to reach rings. One that never does still fails |
+| `endure` in `programs`, and scp's first copies | A measurement that is under its bar after 2 s may go on for 20 s | Looser, since it stops as soon as it passes. Every byte still counts |
+| Go's `net` tests | The three with most bytes run 30 more times inside the measurement | Looser. The bar of 90% now says little about the other tests. Their results are still compared |
+| `FlowControl.AReaderThatStops…` | The writer may wait 5 s for room, and writes 2.1 MB, not 2.0 | It no longer shows that the room is there at once |
+| `FlowControl.ABulkStreamComesBack…` | It gets eight tries before its 10 s begin | Looser in time. Two slower readers were added |
+| The random sequences | News may take 10 s, not 2 s | Looser in time. Five sequences that once differed now always run |
+| `raw.surroundings` under inherited filters | It sets `NEARWIRE_SECCOMP_TRIAL=yes` | It follows from a new default, under which such a program stays on TCP. New tests cover the default |
+| `instructions` | It takes the cheapest of four calls, not the last | A cost that falls on only some calls is hidden. The limits on rings fell by 13 to 32 instructions |
+| `bench_scenarios`, `bench_larkspur_migrating`, `demo` | Warm-ups are counted in requests. Two runs are longer, and so are the time limits | The bars are the same, but a slow start no longer fails |
+| `Planner.NobodyHasAHome…` | A mesh that fills the machine now keeps its homes | It follows from the new design, which has its own tests |
+| `test_a_channel_that_no_socket_used…` | The server is stopped, so it never maps the channel | The assertions are the same, and the case is narrower |
+| CPython's `test_makefile_close` | It is left out | It can fail on plain TCP |
+
+These were replaced by tests that are as strict: the signal that cuts `MSG_WAITALL` short, Larkspur's `SIGURG`, the operator's cores, the demo's interrupt,
+`Payoff.ABadSpellIsForgotten`, and the second soak's reading of its record. These became stricter: the allowances of scp under migration and of PostgreSQL, the short
+connections that may be paired, a constructor's early read, a held socket lock, the simulation's planted bugs, and the first use. Debian's kernel runs two more cases.
+
+Two loosenings were taken back after this reading. `rings-used` had excused a host that granted an eighth of its budget. On the record of seed 80001 that left
+0.29 GB of bulk to be judged, where the earlier checker judged 20.9 GB. And `--budget-mib` had come to mean every other host.
 
 ## The last soaks of 0.2.0
 
