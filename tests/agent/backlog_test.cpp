@@ -73,11 +73,13 @@ TEST_F(Backlog, ACallerThatHasGoneIsToldFromOneThatHasOnlyStoppedWriting) {
 TEST_F(Backlog, ARepeatedArrivalOrDepartureChangesNothing) {
   const OneHost host;
   const auto saved = [&] { return base::read_file(host.lab.agent_folder(lab::Host{0}) / "state.json"); };
-  for (const auto& command : std::initializer_list<std::function<void()>>{
-           [&] { host.agent.depart("vm1", "elsewhere"); }, [&] { host.agent.arrive(host.spec(1)); }}) {
-    const std::string before = saved();
+  for (const bool departs : {true, false}) {
+    const auto command = [&] {
+      departs ? (void)host.agent.depart("vm1", "elsewhere") : (void)host.agent.arrive(host.spec(1));
+    };
     command();
-    ASSERT_TRUE(eventually([&] { return saved() != before; }));
+    // An earlier change may still be on its way to the file, so it is not enough that the file changes.
+    ASSERT_TRUE(eventually([&] { return (saved().find("elsewhere") != std::string::npos) == departs; }));
     const std::string after = saved();
     command();
     std::this_thread::sleep_for(std::chrono::milliseconds(100));  // the file is written in the background

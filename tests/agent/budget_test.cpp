@@ -129,7 +129,8 @@ TEST_F(Budget, IdleMemoryIsGivenBackButNotBlocksInUse) {
       eventually([&] { return host.total("shm_memory_bytes") < 2 * kBlockBytes; }, kLongerThanPromised));
   EXPECT_EQ(memory.pool[20 * channel::kChunksPerBlock][0], 'x');
   EXPECT_EQ(memory.header.block_limit.load(), 21);
-  EXPECT_EQ(memory.free_chunks[0].load(), ~uint64_t{0});
+  // The first blocks are granted again once their pages have been freed.
+  EXPECT_TRUE(eventually([&] { return memory.free_chunks[0].load() == ~uint64_t{0}; }));
   EXPECT_FALSE(client_seat().sealed());
 }
 
