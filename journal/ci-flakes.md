@@ -87,7 +87,10 @@ shards, on machines of 8 and of 2 cores, with more jobs than cores, and on the s
 | `fleet_protocol` under ASan | It outgrew its 300 s | Test | Four shards |
 | `fleet_held_locks` | It crashed after its last test, when a detached sweep logged into spdlog's destroyed registry. The agent leaves by `_exit`, and was safe | Shared code | The logger is never destroyed |
 | `agent_operations`, a channel that no socket used | In 9 of 200 loaded runs the socket did get its slot, and an unread byte rightly kept a page. The first guess, that freeing was merely late, still failed 5 times | Test | The server is stopped, so no slot is given. 400 of 400 passed |
+| `Budget.IdleMemoryIsGivenBackButNotBlocksInUse` | By reading: it looked between the freeing of the pages and the new grant of the floor | Test | It waits for the grant |
+| `Backlog.ARepeatedArrivalOrDepartureChangesNothing` | By reading: it took an earlier write of the state file for its own | Test | It waits for the content |
 
-Five of the ten were faults of the product. Two cores found one that eight never showed.
+Five of the twelve were faults of the product. Two cores found one that eight never showed.
 
-One failure is untraced. Under ASan, `chaos` once found a channel still mapped in an idle program, and its evidence was not kept. 300 more runs, five at a time on 8 cores, kept every rule.
+Three failures of `chaos` are untraced. Under ASan it once found a channel still mapped in an idle program, and the evidence was not kept. Of 359 more runs, five at a time on 8 cores
+beside other tests, one ended with 8 descriptors too many in the agents, and in one a stream program did not start.
