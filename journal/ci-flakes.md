@@ -89,8 +89,9 @@ shards, on machines of 8 and of 2 cores, with more jobs than cores, and on the s
 | `agent_operations`, a channel that no socket used | In 9 of 200 loaded runs the socket did get its slot, and an unread byte rightly kept a page. The first guess, that freeing was merely late, still failed 5 times | Test | The server is stopped, so no slot is given. 400 of 400 passed |
 | `Budget.IdleMemoryIsGivenBackButNotBlocksInUse` | By reading: it looked between the freeing of the pages and the new grant of the floor | Test | It waits for the grant |
 | `Backlog.ARepeatedArrivalOrDepartureChangesNothing` | By reading: it took an earlier write of the state file for its own | Test | It waits for the content |
+| `lab_parting`, a process killed at any point | The lab asked whether the process had ended after one of its threads had, and before the last | Lab | It waits up to a second. 3 of 360 loaded runs failed before, and none of 803 after |
 
-Five of the twelve were faults of the product. Two cores found one that eight never showed.
+Five of the thirteen were faults of the product. Two cores found one that eight never showed.
 
 Three failures of `chaos` are untraced. Under ASan it once found a channel still mapped in an idle program, and the evidence was not kept. Of 359 more runs, five at a time on 8 cores
 beside other tests, one ended with 8 descriptors too many in the agents, and in one a stream program did not start.

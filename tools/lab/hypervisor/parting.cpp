@@ -56,7 +56,8 @@ void on_living(const Process& process, const Work& work) {
     work();
   } catch (const ThreadEnded&) {  // NOLINT(bugprone-empty-catch): a killed process shares nothing
   } catch (const std::runtime_error&) {
-    if (!has_ended(process.viewer)) throw;
+    // Its threads end one by one, so the failure can come before the last has let go of its memory.
+    if (!wait_until(std::chrono::seconds(1), [&] { return has_ended(process.viewer); })) throw;
   }
 }
 
