@@ -333,6 +333,17 @@ Controlled control_inner_set(EpollSet& outer, EpollSet& inner, const Call& call,
   return controlled;
 }
 
+// Takes the file's lock, and each watch's set's lock around its visit.
+template <typename Visit>
+void for_each_watch(File& file, Visit visit) {
+  if (file.watches == nullptr) return;
+  const Locked watched(file.watches_lock);
+  for (Watch* watch = file.watches; watch != nullptr; watch = watch->next_of_target) {
+    const Locked locked(watch->set->lock);
+    visit(*watch);
+  }
+}
+
 }  // namespace
 
 // A registration outlives its descriptor, whose number may name another file by now.
@@ -434,22 +445,14 @@ void watch_for_room(Socket& socket) {
 }
 
 void expect_new_edge(Socket& socket) {
-  if (socket.watches == nullptr) return;
-  const Locked watched(socket.watches_lock);
-  for (Watch* watch = socket.watches; watch != nullptr; watch = watch->next_of_target) {
-    const Locked locked(watch->set->lock);
-    watch->has_shown_reset = false;
-  }
+  for_each_watch(socket, [](Watch& watch) { watch.has_shown_reset = false; });
 }
 
 void align_watches(File& file) {
-  if (file.watches == nullptr) return;
-  const Locked watched(file.watches_lock);
-  for (Watch* watch = file.watches; watch != nullptr; watch = watch->next_of_target) {
-    const Locked locked(watch->set->lock);
-    watch->is_muted = false;
-    if (watch->is_guests) align_kernel(*watch);
-  }
+  for_each_watch(file, [](Watch& watch) {
+    watch.is_muted = false;
+    if (watch.is_guests) align_kernel(watch);
+  });
 }
 
 void drop_watches(File& file, bool may_live_on) {
