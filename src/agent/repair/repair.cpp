@@ -286,10 +286,17 @@ void rebuild(int socket, const Image& image) {
   set_option(socket, SOL_SOCKET, SO_RCVLOWAT, get_option(socket, SOL_SOCKET, SO_RCVLOWAT));
 }
 
-// Leaving repair mode sends the probe even if the socket is not in it.
-void resume(int socket) {
-  const Kept reuse(socket, SOL_SOCKET, SO_REUSEADDR);
-  set_tcp(socket, TCP_REPAIR, TCP_REPAIR_OFF);
+// A keepalive that the socket knows nothing of. The kernel's own probe is sent only while both directions are
+// open. It also counts as an announcement of the receive window, which the peer ignores in such a segment, so
+// a peer that waits for room would never hear of it.
+void probe_peer(const Image& image) {
+  if (image.closed) return;
+  const uint32_t next = image.received_end + (image.fin_received ? 1 : 0);
+  const int promised = std::max(static_cast<int32_t>(image.window.rcv_wup + image.window.rcv_wnd - next), 0);
+  const auto window = static_cast<uint16_t>(std::min(promised >> image.receive_scale, UINT16_MAX));
+  Injectors().try_to_send(
+      image.flow,
+      {.flags = Segment::kAck, .sequence = image.outgoing_start - 1, .acknowledged = next, .window = window});
 }
 
 void end_repair_mode(int socket, const Endpoint& local) {

@@ -14,8 +14,9 @@ void check_rebuildable(int socket, const Flow& flow, bool is_failing);
 // addresses.
 void rebuild(int socket, const Image& image);
 
-// Once the Guard is lifted, asks the peer for an acknowledgement, which sets the send queue moving.
-void resume(int socket);
+// Once the Guard is lifted, asks the peer for an acknowledgement, which sets the send queue moving. A peer
+// whose reset the Guard has dropped answers with another.
+void probe_peer(const Image& image);
 
 // After a failure, in whatever state the functions above, or a holder that meddled, left the socket. If it
 // has another address than `local`, it is made useless.
