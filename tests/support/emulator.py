@@ -87,16 +87,16 @@ def make_initrd(work, kernel, command):
     return work / "initrd"
 
 
-def run_on_debians_kernel(*command, timeout=3000):
+def run_on_debians_kernel(*command, timeout=3000, cores=4, boot_options=""):
     """Passes on what the command prints, and returns its exit status, or None if it gave none."""
     kernel = unpacked_kernel()
-    cores = min(4, len(os.sched_getaffinity(0)))
+    cores = min(cores, len(os.sched_getaffinity(0)))
     with tempfile.TemporaryDirectory(prefix="nearwire-emulator-") as work:
         qemu = ["timeout", "--foreground", str(timeout), "qemu-system-x86_64", "-accel", "tcg", "-cpu", "max"]
         qemu += ["-smp", str(cores), "-m", "4G", "-nic", "none", "-nodefaults", "-display", "none"]
         qemu += ["-serial", "stdio", "-no-reboot", "-kernel", *kernel.glob("boot/vmlinuz-*")]
         qemu += ["-initrd", make_initrd(Path(work), kernel, [str(word) for word in command])]
-        qemu += ["-append", "console=ttyS0 quiet loglevel=3 panic=-1 mitigations=off"]
+        qemu += ["-append", f"console=ttyS0 quiet loglevel=3 panic=-1 mitigations=off {boot_options}"]
         qemu += ["-virtfs", "local,path=/,mount_tag=outer,security_model=none,readonly=on,multidevs=remap"]
         status = None
         streams = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "errors": "replace"}

@@ -9,31 +9,14 @@ from pathlib import Path
 import harness
 import pytest
 from agent_helpers import PORT, channels_of, host0, start_echo, wait_for_path
-from harness import BUILD, PYTHON, Lab, skip_for_want_of, sole_use_of, wait_until
+from harness import BUILD, PYTHON, Lab, wait_until
+from releases import RELEASE_0_2_0, build_of
 from unread import HOLD_UNREAD, SEND_UNREAD, leave_unread
-
-RELEASE = "76ab6bf"
-REPOSITORY = Path(__file__).resolve().parents[2]
 
 
 @pytest.fixture(scope="module")
 def release():
-    """A build of the release. NEARWIRE_RELEASE_BUILD names one that exists already."""
-    if given := os.environ.get("NEARWIRE_RELEASE_BUILD"):
-        return Path(given)
-    source = BUILD / "tests" / f"release-{RELEASE}"
-    with sole_use_of("release"):
-        if not source.exists():
-            git = ["git", "-c", f"safe.directory={REPOSITORY}", "-C", REPOSITORY]
-            archive = subprocess.run([*git, "archive", RELEASE], capture_output=True)
-            if archive.returncode != 0:
-                skip_for_want_of(f"the repository's history, to build commit {RELEASE}")
-            source.mkdir()
-            subprocess.run(["tar", "-xC", source], input=archive.stdout, check=True)
-        options = ["-G", "Ninja", "-DNEARWIRE_TESTS=OFF", "-DCMAKE_BUILD_TYPE=None", "-DCMAKE_CXX_FLAGS=-O1"]
-        subprocess.run(["cmake", "-S", source, "-B", source / "build", *options], check=True)
-        subprocess.run(["cmake", "--build", source / "build", "--parallel", "4"], check=True)
-    return source / "build"
+    return build_of(RELEASE_0_2_0)
 
 
 def install(build, prefix):

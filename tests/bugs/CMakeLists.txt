@@ -1,0 +1,12 @@
+include(../support/pytest.cmake)
+
+# The executable files are the scripts, and the others are what they share.
+file(GLOB files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*.py */*.sh)
+foreach(file IN LISTS files)
+  file(STRINGS ${file} first_line LIMIT_COUNT 1)
+  if(first_line MATCHES "^#!")
+    get_filename_component(name ${file} NAME_WE)
+    add_pytest(bug.${name} test_bugs.py SELECT ${file} PROCESSORS 3 TIMEOUT 1500)
+    set_tests_properties(bug.${name} PROPERTIES COST 1)
+  endif()
+endforeach()

@@ -1,0 +1,62 @@
+#!/usr/bin/python3
+# Open: this test is expected to fail.
+"""`podman network reload`, which operators run after each reload of the firewall, keeps a container's
+address and its connections. With the CNI plugin chained, the connections to that running container are
+reset.
+
+`control` leaves the plugin out.
+"""
+
+import json
+import time
+from pathlib import Path
+
+from box import CONTROL, PYTHON, main, run
+
+
+ECHO = """
+import socket
+peer = socket.create_server(("", 7000)).accept()[0]
+while data := peer.recv(100):
+    peer.sendall(data)
+"""
+ASK = """
+import os, socket, time
+peer = socket.socket()
+while peer.connect_ex(("10.31.0.2", 7000)):
+    time.sleep(0.05)
+peer.sendall(b"one"); print("first:", peer.recv(100))
+while not os.path.exists("/shared/go"):
+    time.sleep(0.05)
+try:
+    peer.sendall(b"two"); print("second:", peer.recv(100))
+except OSError as error:
+    print("second:", error)
+"""
+
+
+def case(host):
+    ipam = {"type": "host-local", "ranges": [[{"subnet": "10.31.0.0/24"}]]}
+    plugins = [
+        {"type": "bridge", "bridge": "shop", "isGateway": True, "ipam": ipam, "capabilities": {"ips": True}}
+    ]
+    plugins += [{"type": "tuning"}] + [{"type": "nearwire"}] * (not CONTROL)
+    Path("/etc/cni/net.d/shop.conflist").write_text(
+        json.dumps({"cniVersion": "0.4.0", "name": "shop", "plugins": plugins})
+    )
+    host.use_podman("cni")
+    host.start_agent()
+    host.podman_run("-d", "--name=server", "--network=shop", command=[*PYTHON, ECHO])
+    host.podman_run("-d", "--name=client", "--network=shop", command=[*PYTHON, ASK])
+    host.await_log("client", "first")
+    run("podman", "network", "reload", "server")
+    time.sleep(2)
+    print("registered:", host.vms())
+    (host.shared / "go").touch()
+    host.await_log("client", "second")
+    answer = host.logs("client").splitlines()[-1]
+    print("expected: second: b'two'\ncame:    ", answer)
+    return answer == "second: b'two'"
+
+
+main(case)

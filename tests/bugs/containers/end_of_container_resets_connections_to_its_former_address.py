@@ -1,0 +1,55 @@
+#!/usr/bin/python3
+# Open: this test is expected to fail.
+"""`podman network disconnect` frees a container's address, and a second container is given it. When the
+first container later stops, the agent resets the healthy connections to the second one.
+
+`control` leaves the first container running.
+"""
+
+import time
+
+from box import CONTROL, PYTHON, main, run
+
+
+ECHO = """
+import socket
+listener = socket.create_server(("", 7000))
+print("listening")
+peer = listener.accept()[0]
+while data := peer.recv(100):
+    peer.sendall(data)
+"""
+ASK = """
+import os, socket, time
+peer = socket.create_connection(("10.88.0.10", 7000), 5)
+peer.sendall(b"one"); print("first:", peer.recv(100))
+while not os.path.exists("/shared/go"):
+    time.sleep(0.05)
+try:
+    peer.sendall(b"two"); print("second:", peer.recv(100))
+except OSError as error:
+    print("second:", error)
+"""
+
+
+def case(host):
+    host.use_podman()
+    host.start_agent()
+    host.podman_run("-d", "--name=old", "--ip=10.88.0.10", command=["sleep", "1000"])
+    run("podman", "network", "disconnect", "podman", "old")
+    host.podman_run("-d", "--name=new", "--ip=10.88.0.10", command=[*PYTHON, ECHO])
+    host.await_log("new", "listening")
+    host.podman_run("-d", "--name=client", command=[*PYTHON, ASK])
+    host.await_log("client", "first")
+    print("registered:", host.vms())
+    if not CONTROL:
+        run("podman", "stop", "--time=0", "old")
+    time.sleep(2)
+    (host.shared / "go").touch()
+    host.await_log("client", "second")
+    answer = host.logs("client").splitlines()[-1]
+    print("expected: second: b'two'\ncame:    ", answer)
+    return answer == "second: b'two'"
+
+
+main(case)

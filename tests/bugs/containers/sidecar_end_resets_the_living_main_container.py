@@ -1,0 +1,58 @@
+#!/usr/bin/python3
+# Open: this test is expected to fail.
+"""A container under Nearwire joins the network of one that is not (--network container:main). Main is
+restarted, and gets its address again in a new namespace. When the old sidecar is stopped, as it must be to
+rejoin, the agent takes main for dead and resets the healthy connections to it.
+
+`control` leaves the restart out.
+"""
+
+import time
+
+from box import CONTROL, PYTHON, main, run
+
+
+ECHO = """
+import socket
+listener = socket.create_server(("", 7000))
+peer = listener.accept()[0]
+while data := peer.recv(100):
+    peer.sendall(data)
+"""
+ASK = """
+import os, socket, time
+peer = socket.socket()
+while peer.connect_ex(("10.88.0.10", 7000)):
+    time.sleep(0.05)
+peer.sendall(b"one"); print("first:", peer.recv(100))
+while not os.path.exists("/shared/go"):
+    time.sleep(0.05)
+try:
+    peer.sendall(b"two"); print("second:", peer.recv(100))
+except OSError as error:
+    print("second:", error)
+"""
+
+
+def case(host):
+    host.use_podman()
+    host.start_agent()
+    host.podman_run(
+        "-d", "--name=main", "--ip=10.88.0.10", "--annotation=nearwire/enabled=false", command=[*PYTHON, ECHO]
+    )
+    host.podman_run("-d", "--name=sidecar", "--network=container:main", command=["sleep", "1000"])
+    if not CONTROL:
+        run("podman", "restart", "--time=0", "main")
+    host.podman_run("-d", "--name=client", command=[*PYTHON, ASK])
+    host.await_log("client", "first")
+    print("registered:", host.vms())
+    run("podman", "stop", "--time=0", "sidecar")
+    time.sleep(2)
+    (host.shared / "go").touch()
+    host.await_log("client", "second")
+    answer = host.logs("client").splitlines()[-1]
+    print("expected: second: b'two'\ncame:    ", answer)
+    return answer == "second: b'two'"
+
+
+main(case)

@@ -1,0 +1,85 @@
+#!/usr/bin/python3
+# Open: this test is expected to fail.
+"""Past the limit on the agent's open files, a connection is reset and its bytes are lost.
+
+The agent has a hard limit of 1,024 files. Six VMs, one after the other, each start 60 ordinary processes
+that use a socket. Those past the limit stay on TCP, as promised. Then a server in the first VM, whose
+connection was on rings before any of that, execs a program outside Nearwire. The agent is alive and idle,
+with hundreds of files to spare, yet the exec stalls for 5 s and the connection is reset. Higher limits need
+only more processes.
+
+Control: the other five VMs start no processes.
+"""
+
+import os
+import resource
+import socket
+import sys
+import time
+
+from in_lab import in_a_lab, lab, start, status, warm
+from talk import CONTROL, hear, tell
+
+
+MESSAGE = b"these bytes were confirmed\n"
+
+
+def server():
+    listener = socket.create_server(("", 7000))
+    print("listening")
+    s = warm(listener.accept()[0], False)
+    input()
+    os.dup2(s.fileno(), 0)
+    os.execve("/bin/sh", ["sh", "-c", "exec head -n 1 2>&1"], {"PATH": os.environ["PATH"]})
+
+
+def client(host):
+    s = warm(socket.create_connection((host, 7000)), True)
+    print("connected")
+    input()
+    s.sendall(MESSAGE)
+    print("sent")
+    input()
+
+
+def workers():
+    listener = socket.create_server(("127.0.0.1", 0))
+    for _ in range(60):
+        if os.fork() == 0:
+            (s := socket.create_connection(listener.getsockname())).send(b"x")
+            time.sleep(100)
+            os._exit(0)
+        with listener.accept()[0] as peer:
+            peer.recv(1)
+    print("started")
+    input()
+
+
+def main():
+    reader = start("vm0", server)
+    assert hear(reader) == "listening"
+    writer = start("vm6", client, lab("addr", "vm0"))
+    assert hear(writer) == "connected"
+    for index in range(1 if CONTROL else 6):
+        assert hear(start(f"vm{index}", workers)) == "started"
+    tell(writer)
+    assert hear(writer) == "sent"
+    figures = status()
+    assert figures["totals"]["shm_connections"] == 1
+    print(
+        "processes with a session, by VM:",
+        [vm["processes"] for vm in figures["vms"]],
+        "; the agent has",
+        len(os.listdir(f"/proc/{figures['worker_pid']}/fd")),
+        "of 1024 files open",
+    )
+    began = time.time()
+    tell(reader)
+    line = hear(reader)
+    print(f"expected: {MESSAGE.decode().strip()!r}\ncame: {line!r} after {time.time() - began:.1f} s")
+    return int(line != MESSAGE.decode().strip())
+
+
+if len(sys.argv) != 3:
+    resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))  # the lab's agents inherit it
+sys.exit(in_a_lab(main, "--hosts", 1, "--vms", 7))

@@ -1,0 +1,103 @@
+#!/usr/bin/python3
+# Open: this test is expected to fail.
+"""A migration on an agent with few spare files turns clean closes into resets.
+
+The agent has a hard limit of 1,024 files, and six other VMs have taken their shares with ordinary
+processes. A server has 440 connections on rings, each with an unread request, when it migrates. It then
+reads every request, answers, and shuts down its side. Every client should get the answer and a clean end.
+Some get ECONNRESET.
+
+Control: the agent's limit is 8,192 files.
+"""
+
+import collections
+import os
+import resource
+import socket
+import sys
+import time
+
+from in_lab import in_a_lab, lab, start, status
+from talk import CONTROL, hear, tell
+
+
+CONNECTIONS = 440
+
+
+def server():
+    listener = socket.create_server(("", 7000), backlog=1024)
+    print("listening")
+    held = [listener.accept()[0] for _ in range(CONNECTIONS)]
+    for _ in range(40):
+        for s in held:
+            s.send(s.recv(1))
+    input()
+    for s in held:
+        s.sendall(s.recv(100).upper())
+        s.shutdown(socket.SHUT_WR)
+    print("answered")
+    input()
+
+
+def client(host):
+    held = [socket.create_connection((host, 7000)) for _ in range(CONNECTIONS)]
+    for _ in range(40):
+        for s in held:
+            s.send(b"x"), s.recv(1)
+    print("connected")
+    input()
+    for s in held:
+        s.send(b"request")
+    print("sent")
+    input()
+    endings = collections.Counter()
+    for s in held:
+        got = b""
+        try:
+            while piece := s.recv(100):
+                got += piece
+            endings[f"{got.decode()}, EOF"] += 1
+        except OSError as error:
+            endings[f"{got.decode()}, {error.strerror}"] += 1
+    print(dict(endings))
+
+
+def workers():
+    listener = socket.create_server(("127.0.0.1", 0))
+    for _ in range(60):
+        if os.fork() == 0:
+            (s := socket.create_connection(listener.getsockname())).send(b"x")
+            time.sleep(100)
+            os._exit(0)
+        with listener.accept()[0] as peer:
+            peer.recv(1)
+    print("started")
+    input()
+
+
+def main():
+    reader = start("vm0", server)
+    assert hear(reader) == "listening"
+    writer = start("vm1", client, lab("addr", "vm0"))
+    assert hear(writer) == "connected"
+    for index in range(2, 8):
+        assert hear(start(f"vm{index}", workers)) == "started"
+    tell(writer)
+    assert hear(writer) == "sent"
+    figures = status()
+    assert figures["totals"]["shm_connections"] == CONNECTIONS
+    print("the agent has", len(os.listdir(f"/proc/{figures['worker_pid']}/fd")), "files open")
+    lab("migrate", "vm0", "host1")
+    tell(reader)
+    assert hear(reader) == "answered"
+    time.sleep(0.3)
+    tell(writer)
+    expected, came = str({"REQUEST, EOF": CONNECTIONS}), hear(writer)
+    print(f"expected: {expected}\ncame: {came}")
+    return int(came != expected)
+
+
+resource.setrlimit(resource.RLIMIT_NOFILE, (8192, 8192))
+sys.exit(
+    in_a_lab(main, "--hosts", 2, "--vms", 8, prefix=["prlimit", f"--nofile={8192 if CONTROL else 1024}"])
+)

@@ -1,0 +1,70 @@
+#!/usr/bin/python3
+# Open: this test is expected to fail.
+"""With the agent up, a sandbox that begins with a new user namespace stalls for 5 s and resets the
+connection.
+
+A server with 1,000 unread ring bytes calls unshare(CLONE_NEWUSER), and installs a seccomp filter that
+allows everything. It then reads ECONNRESET. An exec of a program outside Nearwire, in place of the filter,
+does the same. The control makes no namespace.
+"""
+
+import ctypes
+import socket
+import struct
+import time
+
+from roles import (
+    CONTROL,
+    accepted,
+    address,
+    connected,
+    expect,
+    in_ring,
+    need_ring,
+    read_to_end,
+    run,
+    start,
+    verdict,
+    wait_to_be_told,
+)
+
+
+def restrict():
+    return libc.unshare(0x10000000) == 0  # CLONE_NEWUSER
+
+
+libc = ctypes.CDLL(None, use_errno=True)
+
+
+def client(host):
+    s = connected(host)
+    s.sendall(b"A" * 1000)
+    s.shutdown(socket.SHUT_WR)
+    wait_to_be_told()
+
+
+def allow_all_by_seccomp():
+    allow = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0x7FFF0000))
+    program = ctypes.create_string_buffer(struct.pack("HP", 1, ctypes.addressof(allow)))
+    return libc.prctl(38, 1, 0, 0, 0) == 0 and libc.prctl(22, 2, program, 0, 0) == 0
+
+
+def server(control):
+    s = accepted()
+    time.sleep(0.2)
+    print("unread", max(in_ring(s), 0))
+    began = time.time()
+    if (control or restrict()) and allow_all_by_seccomp():
+        print(f"took {time.time() - began:.1f} s")
+        print("read", read_to_end(s.fileno()))
+
+
+def case():
+    expect(reader := start(0, server, CONTROL), "listening")
+    start(1, client, address(0))
+    need_ring(expect(reader, "unread"))
+    print("entering the sandbox took", expect(reader, "took"))
+    return verdict("1000 A, then EOF", expect(reader, "read"))
+
+
+run(case)

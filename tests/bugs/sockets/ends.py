@@ -1,0 +1,137 @@
+"""Runs a script's server() in vm0 and its client() in vm1, first on plain TCP and then under Nearwire."""
+
+import errno
+import os
+import select
+import socket
+import subprocess
+import sys
+import threading
+import time
+
+NW = os.environ["NEARWIRE"]
+os.environ.setdefault("NEARWIRE_LAB", "case")
+PORT = 7000
+if sys.argv[1:2] == ["end"]:
+    SIDE, HOST = (socket.socket(fileno=int(word)) for word in sys.argv[3:5])
+    ADDRESS, _TRIGGER, PLAIN = sys.argv[5], sys.argv[6] == "1", sys.argv[7] == "1"
+else:
+    SIDE = HOST = ADDRESS = _TRIGGER = PLAIN = None
+
+
+def attempt(call, *args):
+    try:
+        return call(*args)
+    except OSError as error:
+        return errno.errorcode.get(error.errno, "timeout")
+
+
+def within(seconds, call, *args):
+    result = ["HANG"]
+    thread = threading.Thread(target=lambda: result.__setitem__(0, attempt(call, *args)), daemon=True)
+    thread.start()
+    thread.join(seconds)
+    return result[0]
+
+
+def meet():
+    """Waits for the other end, outside the connection."""
+    SIDE.send(b".")
+    SIDE.recv(1)
+
+
+def outside(*words):
+    """Has the nearwire command run outside the VMs."""
+    HOST.send("\0".join(map(str, words)).encode())
+    return HOST.recv(65536).decode()
+
+
+def chat(s, first, rounds=300):
+    for index in range(rounds):
+        (s.send(b"x"), s.recv(1)) if first else (s.recv(1), s.send(b"x"))
+        if index % 30 == 0:
+            time.sleep(0.005)
+
+
+def end(role):
+    listener = socket.create_server(("", PORT)) if role == "server" else None
+    meet()
+    s = listener.accept()[0] if listener else socket.create_connection((ADDRESS, PORT))
+    s.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    chat(s, not listener)
+    if listener and not PLAIN and " shm " not in outside("ss"):
+        print("SETUP: the connection is not on rings")
+    meet()
+    result = vars(sys.modules["__main__"])[role](s, _TRIGGER)
+    if result is not None:
+        print(result, flush=True)
+    SIDE.settimeout(10)
+    attempt(meet)
+    os._exit(0)
+
+
+def nearwire(*words, check=True):
+    return subprocess.run([NW, *words], check=check, stdout=subprocess.PIPE, text=True, timeout=60).stdout
+
+
+def trial(plain, trigger):
+    address = nearwire("lab", "addr", "vm0").strip()
+    sides, (host, theirs) = socket.socketpair(), socket.socketpair(type=socket.SOCK_DGRAM)
+    ends = [
+        subprocess.Popen(
+            [
+                NW,
+                "lab",
+                "exec",
+                *["--plain"] * plain,
+                f"vm{vm}",
+                "--",
+                sys.executable,
+                os.path.abspath(sys.modules["__main__"].__file__),
+                "end",
+                role,
+                str(sides[vm].fileno()),
+                str(theirs.fileno()),
+                address,
+                str(int(trigger)),
+                str(plain),
+            ],
+            pass_fds=[sides[vm].fileno(), theirs.fileno()],
+            stdout=subprocess.PIPE,
+            text=True,
+        )
+        for vm, role in enumerate(("server", "client"))
+    ]
+    for side in sides:
+        side.close()
+    limit = time.time() + 75
+    while time.time() < limit and any(each.poll() is None for each in ends):
+        if select.select([host], [], [], 0.05)[0]:
+            host.send((nearwire(*host.recv(65536).decode().split("\0"), check=False) or ".").encode()[:60000])
+    for each in ends:
+        each.kill()
+    said = "; ".join(filter(None, (each.stdout.read().strip() for each in ends)))
+    if any(each.wait() for each in ends) or "SETUP" in said:
+        raise RuntimeError(f"an end failed: {said}")
+    return said
+
+
+def compare(is_right):
+    trigger = sys.argv[1:] != ["control"]
+    nearwire("lab", "up", "--hosts", "2", "--vms", "2")
+    try:
+        expected, came = trial(1, trigger), trial(0, trigger)
+    finally:
+        nearwire("lab", "down", check=False)
+    print(f"expected (plain TCP): {expected}\ncame (Nearwire):      {came}")
+    return 2 if not is_right(expected) else 0 if is_right(came) else 1
+
+
+def run(is_right):
+    if sys.argv[1:2] == ["end"]:
+        end(sys.argv[2])
+    try:
+        sys.exit(compare(is_right))
+    except Exception as error:
+        print(f"could not be set up: {error!r}")
+        sys.exit(2)

@@ -1,0 +1,27 @@
+"""Builds earlier releases from the repository's history."""
+
+import subprocess
+from pathlib import Path
+
+from harness import BUILD, skip_for_want_of, sole_use_of
+
+RELEASE_0_2_0 = "76ab6bf"
+RELEASE_0_3_0 = "113b47f"
+REPOSITORY = Path(__file__).resolve().parents[2]
+
+
+def build_of(commit):
+    """Returns the build folder of that commit, which is made once a build."""
+    source = BUILD / "tests" / f"release-{commit}"
+    with sole_use_of(source.name):
+        if not source.exists():
+            git = ["git", "-c", f"safe.directory={REPOSITORY}", "-C", REPOSITORY]
+            archive = subprocess.run([*git, "archive", commit], capture_output=True)
+            if archive.returncode != 0:
+                skip_for_want_of(f"the repository's history, to build commit {commit}")
+            source.mkdir()
+            subprocess.run(["tar", "-xC", source], input=archive.stdout, check=True)
+        options = ["-G", "Ninja", "-DNEARWIRE_TESTS=OFF", "-DCMAKE_BUILD_TYPE=None", "-DCMAKE_CXX_FLAGS=-O1"]
+        subprocess.run(["cmake", "-S", source, "-B", source / "build", *options], check=True)
+        subprocess.run(["cmake", "--build", source / "build", "--parallel", "4"], check=True)
+    return source / "build"
