@@ -4,9 +4,13 @@
 
 The caller sends a key, from which both ends know every byte and how the conversation ends. Each end appends
 a line of JSON to RECORD as it begins, and one as it ends.
+
+A socket that has changed hands stays on TCP. So with $HANDS_LATE set, each connection makes only plain calls
+until its last round, and changes hands while it is on rings.
 """
 
 import errno
+import fcntl
 import hashlib
 import json
 import os
@@ -17,6 +21,7 @@ import socket
 import struct
 import subprocess
 import sys
+import termios
 import time
 import traceback
 
@@ -24,6 +29,7 @@ PORT = 7400
 ENDINGS = ["shutdown", "close", "killed", "killed on unread bytes", "closed on unread bytes"]
 KERNELS_TCP_INFO = 0x4E57  # Only Nearwire knows it. See protocol/wire/own_options.hpp.
 TCP_BYTES_RECEIVED = struct.Struct("128xQ")  # in tcp_info
+IS_LATE = "HANDS_LATE" in os.environ
 dice = random.Random()
 
 
@@ -163,6 +169,17 @@ def write_epoll(link, data):
 
 READERS = [by_recv] * 12 + [by_waitall, by_epoll, by_splice] * 4 + [by_fork, by_fork, by_exec, by_passing]
 WRITERS = [socket.socket.sendall] * 3 + [write_file, write_pipe, write_epoll]
+HAND_OVERS = [by_splice, by_fork, by_exec, by_passing]
+
+
+def unread_in_ring(link):
+    """Waits for something to read, and returns how many of the unread bytes the kernel does not have."""
+    select.select([link], [], [])
+    unread = struct.unpack("i", fcntl.ioctl(link, termios.FIONREAD, bytes(4)))[0]
+    inode = str(os.fstat(link.fileno()).st_ino)
+    with open("/proc/net/tcp") as table:
+        queues = [row[4] for row in map(str.split, table) if row[9] == inode]
+    return unread - int(queues[0].split(":")[1], 16) if queues else 0
 
 
 class Over(Exception):
@@ -173,29 +190,34 @@ class End:
     def __init__(self, link, record, calls):
         self.link, self.record, self.calls = link, record, calls
         self.facts = {"calls": calls, "opened": time.time(), "read": 0, "key": None, "steps": []}
+        self.facts["hand_overs_on_rings"] = 0
+        self.is_plain = False
 
     def note(self, **facts):
         os.write(self.record, json.dumps(self.facts | facts | {"at": time.time()}).encode() + b"\n")
 
     def begin(self, step, count):
-        if dice.random() < 0.05:
+        if dice.random() < 0.05 and not self.is_plain:
             self.facts["steps"].append("have_a_child")
             have_a_child()
         rest()
-        if dice.random() < 0.02:
+        if dice.random() < 0.02 and not self.is_plain:
             self.facts["steps"].append("kill_a_child")
             kill_a_child(self.link)
         self.facts["steps"] = self.facts["steps"][-7:] + [f"{step.__name__} {count}"]
         self.facts["asked"] = time.time()
 
     def send(self, data):
-        writer = dice.choice(WRITERS)
+        writer = socket.socket.sendall if self.is_plain else dice.choice(WRITERS)
         self.begin(writer, len(data))
         writer(self.link, data)
 
     def expect(self, data, end="", reader=None):
-        reader = reader or dice.choice(READERS)
+        usual = [by_recv, by_waitall] if self.is_plain else HAND_OVERS if IS_LATE else READERS
+        reader = reader or dice.choice(usual)
         self.begin(reader, len(data))
+        if IS_LATE and data and reader in HAND_OVERS:
+            self.facts["hand_overs_on_rings"] += unread_in_ring(self.link) > 0
         got, ended = reader(self.link, len(data) + (end != ""))
         self.facts["read"] += len(got)
         if not data.startswith(got):
@@ -212,8 +234,10 @@ class End:
 
         self.facts["ending"] = ending = script.choice(ENDINGS)
         self.note(outcome=None)
-        for _ in range(scaled(script, 30)):
-            for _ in range(script.choice([0, 12])):  # chatter, which moves the connection to rings
+        for rounds_left in reversed(range(2 if IS_LATE else scaled(script, 30))):
+            # In half of the late conversations, the first hand-over is that of the ending.
+            self.is_plain = IS_LATE and (rounds_left > 0 or script.random() < 0.5)
+            for _ in range(script.choice([12 * IS_LATE, 12])):  # chatter, which moves the connection to rings
                 self.link.sendall(b".")
                 if (heard := by_recv(self.link, 1)) != (b".", ""):
                     raise Over(heard[1] or "wrong bytes")
@@ -221,6 +245,7 @@ class End:
             messages = script.sample([draw(16 << 10), draw(6 << 20)], 2)
             self.send(messages[self.calls])
             self.expect(messages[not self.calls])
+        self.is_plain = False
         leaves = script.random() < 0.5
         # The last message waits in a ring, at times for longer than its writer waits for an agent.
         last, delay = draw(16 << 10), script.choice([0, 0, 0, 0.01, 0.1, 1.5])

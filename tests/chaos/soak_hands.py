@@ -39,7 +39,8 @@ class Soak:
         peer = [self.lab.addr(ANSWERERS)] if vm == CALLERS else []
         seed = f"{self.options.seed}.{len(self.programs)}"
         command = [PYTHON, HANDS, self.record, seed, self.options.pairs, *peer]
-        self.programs.append(self.lab.start(vm, *command, plain=self.options.plain))
+        variables = {"HANDS_LATE": "1"} if self.options.late else {}
+        self.programs.append(self.lab.start(vm, *command, plain=self.options.plain, env=variables))
 
     def note(self, fault, began):
         self.faults.append({"fault": fault, "began": began, "ended": time.time()})
@@ -148,9 +149,14 @@ class Soak:
         share = on_rings / sum(end["read"] for end in whole)
         if share < 0.05 and not self.options.plain:
             breaches.append("rings were hardly used")
+        hand_overs = sum(end["hand_overs_on_rings"] for end in ends)
+        if self.options.late and hand_overs < 0.05 * len(ends) and not self.options.plain:
+            breaches.append("few sockets changed hands on unread ring bytes")
         print(*breaches, sep="\n")
         print(dict(collections.Counter(each["fault"].split()[0] for each in self.faults)))
         print(f"{len(ends)} ends read {sum(end['read'] for end in ends)} bytes, {share:.0%} of them on rings")
+        if self.options.late:
+            print(f"{hand_overs} hand-overs had unread ring bytes")
         print(f"{len(breaches)} breaches")
         return 1 if breaches else 0
 
@@ -163,6 +169,7 @@ def main(words=None):
     parser.add_argument("--pairs", type=int, default=8)
     parser.add_argument("--faults", nargs="+", choices=sorted({*FAULTS, *STRIKES}), default=FAULTS)
     parser.add_argument("--rest", type=float, default=3, help="the most seconds between faults")
+    parser.add_argument("--late", action="store_true", help="change hands only once a connection is on rings")
     parser.add_argument("--plain", action="store_true", help="without Nearwire, as a control")
     options = parser.parse_args(words)
     options.folder.mkdir()
