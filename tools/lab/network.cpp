@@ -291,12 +291,14 @@ void remove_host(const Lab& lab, Host host) {
 
 void add_vm(const Lab& lab, Vm vm, Host host) {
   const Links links = add_guest(lab, vm, host);
-  links.add_address(kGuestLink, vm.ipv6() + "/64");
+  const bool kernel_has_ipv6 = std::filesystem::exists("/proc/net/if_inet6");
+  if (kernel_has_ipv6) links.add_address(kGuestLink, vm.ipv6() + "/64");
   if (!lab.plan().fixes_neighbours()) return;
   std::vector<std::pair<std::string, Mac>> neighbours;
   for (Vm other{0}; other.number < lab.plan().fleet_hosts() * lab.plan().vms; ++other.number) {
-    if (other != vm)
-      neighbours.insert(neighbours.end(), {{other.ipv4(), other.mac()}, {other.ipv6(), other.mac()}});
+    if (other == vm) continue;
+    neighbours.emplace_back(other.ipv4(), other.mac());
+    if (kernel_has_ipv6) neighbours.emplace_back(other.ipv6(), other.mac());
   }
   links.add_neighbours(kGuestLink, neighbours);
 }

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """On a kernel booted with ipv6.disable=1, as hardening guides advise, `lab up` fails, though `doctor` says
 that the lab is ok.
 
