@@ -50,8 +50,6 @@ install(FILES nearwire.service DESTINATION lib/systemd/system)
 # The drop-in for services names the prefix, which is known only when installing.
 install(CODE "configure_file(\"${CMAKE_CURRENT_SOURCE_DIR}/nearwire.conf.in\" \"${CMAKE_CURRENT_BINARY_DIR}/nearwire.conf\" @ONLY)")
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/nearwire.conf DESTINATION share/nearwire)
-configure_file(read-service-filter ${PROJECT_BINARY_DIR}/lib/nearwire/read-service-filter COPYONLY)
-install(PROGRAMS read-service-filter DESTINATION lib/nearwire)
 install(FILES completion.bash DESTINATION share/bash-completion/completions RENAME nearwire)
 install(FILES completion.zsh DESTINATION share/zsh/vendor-completions RENAME _nearwire)
 install(FILES ${configuration} DESTINATION share/nearwire)

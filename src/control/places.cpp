@@ -7,15 +7,31 @@
 #include <cstdlib>
 #include <cstring>
 
-#include "base/descriptor.hpp"
+#include "base/error.hpp"
+#include "base/files.hpp"
+#include "base/passing.hpp"
 #include "control/protocol.hpp"
 
 namespace nearwire::control {
 
+std::string machines_tenant() {
+  std::string boot = base::read_file("/proc/sys/kernel/random/boot_id");
+  std::erase_if(boot, [](unsigned char letter) { return std::isxdigit(letter) == 0; });
+  return "host-" + boot;
+}
+
+bool has_listener(const std::filesystem::path& socket_file) {
+  const base::UnixAddress address(socket_file.native());
+  const base::Descriptor caller(
+      base::check(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), "cannot make a socket"));
+  return connect(caller.get(), address.get(), address.size()) == 0 || errno == EAGAIN;
+}
+
 bool has_running_agent(const std::filesystem::path& state_folder) {
-  // The supervisor holds a lock on the folder.
+  // The supervisor holds a lock on the folder, but not on one that its worker has made anew.
   const base::Descriptor folder(open(state_folder.c_str(), O_RDONLY | O_CLOEXEC));
-  return folder ? flock(folder.get(), LOCK_SH | LOCK_NB) != 0 : errno != ENOENT;
+  if (!folder) return errno != ENOENT;
+  return flock(folder.get(), LOCK_SH | LOCK_NB) != 0 || has_listener(state_folder / kSocketName);
 }
 
 std::vector<std::filesystem::path> state_folders() {

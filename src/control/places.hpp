@@ -2,11 +2,17 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
 #include <vector>
 
 namespace nearwire::control {
 
 inline constexpr char kMachineStateFolder[] = "/run/nearwire/agent";
+
+// The tenant of this machine's containers and services, unless they name one.
+std::string machines_tenant();
+
+bool has_listener(const std::filesystem::path& socket_file);
 
 // Also true if the caller may not open the folder, so that its next step reports the lack of permission.
 bool has_running_agent(const std::filesystem::path& state_folder);

@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "base/paths.hpp"
+#include "control/places.hpp"
 #include "front/common/sandbox.hpp"
 #include "runtime/conmon.hpp"
 #include "sockets/namespaces.hpp"
@@ -96,11 +97,7 @@ std::string Bundle::human_name(const std::string& id) const {
 // Pods have addresses that are unique in their cluster. Other containers have the same ones on every host.
 std::string Bundle::tenant() const {
   if (is_in_pod()) return "kubernetes";
-  if (!annotation(kTenant).empty()) return annotation(kTenant);
-  // The systemd drop-in (packaging/nearwire.conf.in) gives the host this same tenant, as host-%b.
-  std::string boot = base::read_file("/proc/sys/kernel/random/boot_id");
-  std::erase_if(boot, [](unsigned char letter) { return std::isxdigit(letter) == 0; });
-  return "host-" + boot;
+  return annotation(kTenant).empty() ? control::machines_tenant() : annotation(kTenant);
 }
 
 void Bundle::mount_nearwire() {

@@ -121,6 +121,13 @@ def check_drop_in(machine):
     machine.shell("systemctl daemon-reload; systemctl start echo")
     wait_until(lambda: machine.shell("ss -Htln sport = 7000").stdout, "the filtered service")
     machine.shell("systemctl is-active echo; systemctl stop echo")
+    # A name with escapes gets the library too, and a stop leaves nothing behind.
+    unit = "[Service]\nType=oneshot\nStandardOutput=file:/run/output\nExecStart=printenv LD_PRELOAD\n"
+    run(*machine.inside("tee", "/etc/systemd/system/show@.service"), input=unit)
+    machine.shell("cd /etc/systemd/system; cp -a echo.service.d show@.service.d")
+    shown = machine.shell("systemctl daemon-reload; systemctl start 'show@a\\x2db'; cat /run/output")
+    assert shown.stdout == "/usr/lib/nearwire/libnearwire.so\n"
+    assert not machine.shell("ls /run/nearwire-services").stdout
 
 
 def test_the_unit_survives_kills_hangs_upgrades_and_removal_without_dropping_a_connection(machine):

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A unit has Environment=LD_PRELOAD= of its own, as for jemalloc, libfaketime or nss_wrapper. With the
 drop-in that library is no longer loaded, and nothing says so. `nearwire run` and the runtimes keep it.
 

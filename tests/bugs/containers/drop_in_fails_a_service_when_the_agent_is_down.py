@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """The agent cannot start, here for a misspelt setting. Each start of a service with the drop-in then takes
 10 s longer, and a service whose TimeoutStartSec is under that fails, though it is promised to start even if
 the registration fails.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A socket-activated service (Accept=yes, StandardInput=socket, as inetd-style units have) gets the
 drop-in. Each client then receives a line with a 16-digit number before the service's own bytes. A service
 with StandardOutput=append:FILE gets the same line in its file.

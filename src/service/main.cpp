@@ -1,0 +1,121 @@
+// prepare-service start|stop UNIT
+//
+// The drop-in for systemd services runs this before each start and after each stop. It inherits the unit's
+// streams, which may be a client's connection, and the unit's environment. So it never writes to them, and it
+// is static, which keeps the dynamic linker from doing so or from loading the unit's libraries as root.
+#include <fcntl.h>
+#include <syslog.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <cstdlib>
+
+#include "base/error.hpp"
+#include "base/files.hpp"
+#include "base/paths.hpp"
+#include "control/client.hpp"
+#include "control/places.hpp"
+#include "front/common/sandbox.hpp"
+#include "sockets/namespaces.hpp"
+
+namespace nearwire::service {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr char kFolder[] = "/run/nearwire-services";
+constexpr char kHostsNetwork[] = "/proc/1/ns/net";
+// An agent that is restarting carries the request out later.
+constexpr std::chrono::seconds kPatience{1};
+
+// systemd reads EnvironmentFile= as a pattern, in which the backslashes of a unit's name vanish.
+fs::path file_of(std::string unit) {
+  std::erase(unit, '\\');
+  return fs::path(kFolder) / unit;
+}
+
+std::string inherited(const std::string& variable) {
+  const char* value = std::getenv(variable.c_str());
+  return value != nullptr ? value : "";
+}
+
+std::string property_of(const std::string& unit, const char* name) {
+  clearenv();
+  setenv("PATH", "/usr/bin:/bin", 1);
+  setenv("UNIT", unit.c_str(), 1);
+  const std::string command = fmt::format("systemctl show --value --property={} -- \"$UNIT\"", name);
+  FILE* output = popen(command.c_str(), "r");  // NOLINT(cert-env33-c)
+  if (output == nullptr) base::fail_errno("cannot run systemctl");
+  std::string value;
+  for (int letter = 0; (letter = std::fgetc(output)) != EOF && letter != '\n';)
+    value += static_cast<char>(letter);
+  if (pclose(output) != 0) base::fail("systemctl cannot show its {}", name);
+  return value;
+}
+
+// The filter lists the calls that are allowed, or after a tilde those that are not. A call may be followed by
+// a colon.
+bool allows_trial(const std::string& filter) {
+  const bool forbids = filter.starts_with('~');
+  const std::string list = fmt::format(" {} ", filter.substr(forbids ? 1 : 0));
+  return filter.empty() || std::ranges::all_of(front::kCallsBeforeTrial, [&](std::string_view call) {
+           return forbids != (list.find(fmt::format(" {} ", call)) != std::string::npos ||
+                              list.find(fmt::format(" {}:", call)) != std::string::npos);
+         });
+}
+
+std::string quoted_for_systemd(const std::string& text) {
+  std::string result = "\"";
+  for (const char letter : text) {
+    if (std::string_view("\"\\`$").find(letter) != std::string_view::npos) result += '\\';
+    result += letter;
+  }
+  return result + '"';
+}
+
+void write_environment(const std::string& unit) {
+  const std::string trial(front::kTrialVariable.substr(0, front::kTrialVariable.size() - 1));
+  const bool is_forbidden = inherited(trial) == "no";
+  std::string preload = inherited("LD_PRELOAD");
+
+  const fs::path library = base::installed_part("libnearwire.so");
+  // The dynamic linker would say so on the service's standard error.
+  if (!property_of(unit, "RootImage").empty() ||
+      !fs::exists(property_of(unit, "RootDirectory") + library.native()))
+    base::fail("its root folder lacks {}", library.native());
+  if (preload.find(library.native()) == std::string::npos)
+    preload += (preload.empty() ? "" : ":") + library.native();
+  const bool may_try = !is_forbidden && allows_trial(property_of(unit, "SystemCallFilter"));
+  fs::create_directories(kFolder);
+  base::replace_file(file_of(unit), fmt::format("LD_PRELOAD={}\n{}={}\n", quoted_for_systemd(preload), trial,
+                                                may_try ? "yes" : "no"));
+}
+
+void register_host() {
+  if (!control::has_running_agent(control::kMachineStateFolder)) base::fail("no agent is running");
+  control::Client(control::kMachineStateFolder, kPatience)
+      .add({"host", kHostsNetwork, sockets::addresses_of_netns(sockets::open_netns(kHostsNetwork).get()),
+            control::machines_tenant()});
+}
+
+}  // namespace
+}  // namespace nearwire::service
+
+int main(int argc, char** argv) {
+  using namespace nearwire::service;
+  const int nothing = open("/dev/null", O_RDWR);
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (dup2(nothing, stream) < 0) return EXIT_FAILURE;
+  }
+  if (argc != 3) return EXIT_FAILURE;
+  try {
+    std::filesystem::remove(file_of(argv[2]));
+    if (std::string_view(argv[1]) != "start") return EXIT_SUCCESS;
+    write_environment(argv[2]);
+    register_host();
+  } catch (const std::exception& error) {
+    syslog(LOG_DAEMON | LOG_WARNING, "nearwire: %s may stay on TCP: %s", argv[2], error.what());
+    return EXIT_FAILURE;
+  }
+}
