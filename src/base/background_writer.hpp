@@ -6,6 +6,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -21,6 +22,13 @@ class BackgroundWriter {
 
   // Like base::replace_file, but returns at once. Any thread may call it.
   void replace_file(const std::filesystem::path& path, std::string text, mode_t mode = 0644);
+  // The same for a text that blanks may follow. They keep room on the disk, so that the file can be
+  // overwritten in place once the disk is full.
+  void replace_padded_file(const std::filesystem::path& path, std::string text, mode_t mode);
+  // Returns a function for any thread. It waits until the file's newest text has been tried, and throws if
+  // that failed. It gives up in silence once the disk has been stalled for `limit`.
+  [[nodiscard]] std::function<void()> outcome(const std::filesystem::path& path,
+                                              std::chrono::milliseconds limit) const;
   // Waits until every write so far has been tried. False if that takes longer than `limit`.
   bool await_idle(std::chrono::milliseconds limit);
 

@@ -184,3 +184,20 @@ def test_a_full_state_folder_is_written_once_it_has_room(folder):
         assert [vm["name"] for vm in agent.status()["vms"]] == ["a"] and agent.status()["restarts"] == 1
         agent.run("rm", "/run/filler")
         wait_until(lambda: "10.0.0.1" in agent.run("cat", "/run/state/state.json", check=False).stdout, "it")
+
+
+def test_a_departure_is_confirmed_only_once_it_is_stored(folder):
+    with LoneAgent(folder, env={"NEARWIRE_STATE_DIR": "/run/state"}) as agent:
+        agent.run("mount", "-o", "remount,size=1m", "/run")
+        agent.run("ip", "netns", "add", "a")
+        agent.cli("vm", "add", "a", "--netns", "/run/netns/a", "--address", "10.0.0.1")
+        agent.cli("vm", "depart", "a", "--to", "first")
+        agent.run("dd", "if=/dev/zero", "of=/run/filler", check=False)
+        agent.cli("vm", "depart", "a", "--to", "second")
+        assert "second" in agent.run("cat", "/run/state/state.json").stdout
+        agent.run("mv", "/run/state/state.json", "/run/elsewhere")
+        refused = agent.run(NEARWIRE, "vm", "depart", "a", "--to", "third", check=False)
+        assert refused.returncode != 0 and "No space left" in refused.stderr
+        agent.run("rm", "/run/filler")
+        agent.cli("vm", "depart", "a", "--to", "third")
+        assert "third" in agent.run("cat", "/run/state/state.json").stdout

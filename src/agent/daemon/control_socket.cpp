@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "base/log.hpp"
 #include "base/passing.hpp"
+#include "control/places.hpp"
 
 namespace nearwire::agent {
 namespace {
@@ -24,12 +25,6 @@ base::Descriptor listen_at(const std::filesystem::path& path) {
   return listener;
 }
 
-bool has_listener(const std::filesystem::path& path) {
-  const base::UnixAddress address(path.native());
-  const base::Descriptor caller(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
-  return connect(caller.get(), address.get(), address.size()) == 0;
-}
-
 }  // namespace
 
 ControlSocket::ControlSocket(asio::io_context& loop, std::filesystem::path path, base::Descriptor inherited,
@@ -42,7 +37,7 @@ ControlSocket::ControlSocket(asio::io_context& loop, std::filesystem::path path,
   serve(std::move(inherited));
   is_checking_ = true;
   std::packaged_task<base::Descriptor()> job([path = path_, may_be_its_own = server_.has_value()] {
-    return may_be_its_own && has_listener(path) ? base::Descriptor() : listen_at(path);
+    return may_be_its_own && control::has_listener(path) ? base::Descriptor() : listen_at(path);
   });
   const auto listener = std::make_shared<std::future<base::Descriptor>>(job.get_future());
   disk_.add(std::move(job), [this, listener](const auto&) {
@@ -62,9 +57,14 @@ void ControlSocket::serve(base::Descriptor listener) {
 
 void ControlSocket::check() {
   if (is_closed_ || std::exchange(is_checking_, true)) return;
-  disk_.add([path = path_] { return exists(path) ? base::Descriptor() : listen_at(path); },
+  disk_.add([path = path_] { return control::has_listener(path) ? base::Descriptor() : listen_at(path); },
             [this](std::future<base::Descriptor> result) {
-              base::Descriptor listener = result.get();
+              base::Descriptor listener;
+              try {
+                listener = result.get();
+              } catch (const std::exception& error) {
+                log::warning("control_socket_not_renewed", {{"error", error.what()}});
+              }
               const bool is_new = static_cast<bool>(listener);
               serve(std::move(listener));
               if (!is_new) return;

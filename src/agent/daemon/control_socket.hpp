@@ -22,7 +22,7 @@ class ControlSocket {
   // -1 while there is no socket.
   [[nodiscard]] int descriptor() const { return server_ ? descriptor_ : -1; }
 
-  // Starts a look at whether the socket is still in the folder.
+  // Starts a look at whether callers can still reach the socket.
   void check();
   // Takes no more callers. The socket's name is removed, unless a successor will answer them.
   void close(bool has_successor);

@@ -67,6 +67,7 @@ Host::Host(asio::io_context& loop, Briefing briefing, int totals_file, int fleet
     : briefing_(std::move(briefing)),
       saved_(std::move(saved)),
       records_(load_records(std::exchange(briefing_.records, {}), briefing_.invocation.state_folder)),
+      saving_(loop),
       quotas_{std::make_shared<Quota>(budget()), std::make_shared<Quota>(descriptors_for_vms()),
               std::make_shared<Quota>(kMostOffers)},
       totals_(totals_file),
@@ -204,12 +205,35 @@ json Host::status() {
 }
 
 void Host::depart(const std::string& name, const std::string& destination, const Respond& respond) {
-  registry_.depart(name, destination, [this, name, respond](const std::string& error) {
-    respond([&]() -> json {
-      if (!error.empty()) base::fail("{}", error);
-      return {{"incarnation", registry_.vm(name).spec.incarnation}};
+  registry_.depart(name, destination, [=, this](const std::string& error) {
+    if (!error.empty()) return respond([&]() -> json { base::fail("{}", error); });
+    // An agent that forgot the departure would put the VM back on rings in the middle of its migration.
+    once_saved([this, name, respond](const std::string& unsaved) {
+      respond([&]() -> json {
+        if (!unsaved.empty()) {
+          base::fail("the departure of {0} is not stored: {1}. Try again, or run `nearwire vm arrive {0}`",
+                     name, unsaved);
+        }
+        if (!registry_.has_departed(name)) base::fail("{} has been taken back meanwhile", name);
+        return {{"incarnation", registry_.vm(name).spec.incarnation}};
+      });
     });
   });
+}
+
+void Host::once_saved(std::function<void(const std::string& error)> then) {
+  if (std::exchange(saving_failed_, false)) save();
+  saving_.add(outcome_of_saving(briefing_.invocation.state_folder, disk_),
+              [this, then = std::move(then)](std::future<void> outcome) {
+                std::string error;
+                try {
+                  outcome.get();
+                } catch (const std::runtime_error& failure) {
+                  error = failure.what();
+                  saving_failed_ = true;
+                }
+                then(error);
+              });
 }
 
 void Host::list_connections(const std::string& name, const Respond& respond) {
@@ -232,7 +256,12 @@ void Host::begin(const json& request, const Respond& respond) {
   if (command == "connections") return list_connections(request.at("name"), respond);
   if (command == "status" && request.value("fresh", false))
     return meter_.catch_up([this, respond] { respond([this] { return status(); }); });
-  respond([&] { return obey(command, request); });
+  const json result = obey(command, request);
+  const auto answer = [respond, result](const std::string& /*unsaved*/ = {}) {
+    respond([&] { return json(result); });
+  };
+  // These promise that nothing more is written to some rings. A full disk must not keep them from working.
+  command == "drain" || command == "tcp" || command == "leave" ? once_saved(answer) : answer();
 }
 
 json Host::obey(const std::string& command, const json& request) {

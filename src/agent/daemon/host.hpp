@@ -47,6 +47,7 @@ class Host {
   // The commands that wait for a VM answer later. The others are `obey`'s.
   void begin(const nlohmann::json& request, const Respond& respond);
   void depart(const std::string& name, const std::string& destination, const Respond& respond);
+  void once_saved(std::function<void(const std::string& error)> then);
   void list_connections(const std::string& name, const Respond& respond);
   nlohmann::json obey(const std::string& command, const nlohmann::json& request);
   void admit_waiting_containers();
@@ -59,6 +60,8 @@ class Host {
   std::function<void(const std::string&)> saved_;
   Records records_;  // its VMs are only those that the earlier worker knew
   base::BackgroundWriter disk_;
+  Errands saving_;
+  bool saving_failed_ = false;
   Quotas quotas_;
   RunningTotals totals_;
   Guests guests_;

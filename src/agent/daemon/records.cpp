@@ -30,8 +30,14 @@ std::string save_records(const Records& records, const std::filesystem::path& st
   document["boot"] = boot_id();
   document["saved"] = std::chrono::steady_clock::now().time_since_epoch().count();
   std::string text = document.dump();
-  disk.replace_file(state_folder / kFileName, text, S_IRUSR | S_IWUSR);
+  disk.replace_padded_file(state_folder / kFileName, text, S_IRUSR | S_IWUSR);
   return text;
+}
+
+std::function<void()> outcome_of_saving(const std::filesystem::path& state_folder,
+                                        const base::BackgroundWriter& disk) {
+  constexpr std::chrono::milliseconds kLongestStall{250};
+  return disk.outcome(state_folder / kFileName, kLongestStall);
 }
 
 Records load_records(const std::string& supervisors_copy, const std::filesystem::path& state_folder) {

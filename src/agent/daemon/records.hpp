@@ -40,6 +40,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Records, vms, adjustments, lease
 std::string save_records(const Records& records, const std::filesystem::path& state_folder,
                          base::BackgroundWriter& disk);
 
+// A job that waits for the folder's copy, and throws if it cannot be written. A stalled disk gets a quarter
+// of a second, after which the supervisor's copy has to do.
+std::function<void()> outcome_of_saving(const std::filesystem::path& state_folder,
+                                        const base::BackgroundWriter& disk);
+
 // Ignores a copy that is damaged, or is from another version or from before the machine started.
 Records load_records(const std::string& supervisors_copy, const std::filesystem::path& state_folder);
 

@@ -69,7 +69,7 @@ uint64_t new_incarnation() {
 }
 
 bool is_same_run(const Vm& vm, const control::VmSpec& spec, const Netns& netns) {
-  if (vm.netns.cookie != netns.cookie || vm.spec.tenant != spec.tenant) return false;
+  if (vm.netns.cookie != netns.cookie) return false;
   if (spec.incarnation != 0) return spec.incarnation == vm.spec.incarnation;
   return spec.pid == 0 || vm.spec.pid == 0 || spec.pid == vm.spec.pid;
 }
@@ -201,8 +201,18 @@ void Registry::check(const control::VmSpec& spec, const Netns& netns, bool disco
 }
 
 // Removes an earlier run of the same VM, and the namespace's registration by discovery.
-void Registry::make_way(const control::VmSpec& spec, const Netns& netns) {
-  if (members_.contains(spec.name) && !is_same_run(vm(spec.name), spec, netns)) {
+void Registry::make_way(const control::VmSpec& spec, const Netns& netns, bool arrives) {
+  for (const auto& [name, member] : members_) {
+    const Vm& leaving = *member.vm;
+    // Under another name or tenant, the same run would be present again.
+    if (!arrives && leaving.departed && is_same_run(leaving, spec, netns) &&
+        (name != spec.name || leaving.spec.tenant != spec.tenant)) {
+      base::fail("{} is departing as {}: run `nearwire vm arrive` or `nearwire vm remove` first", spec.netns,
+                 name);
+    }
+  }
+  if (members_.contains(spec.name) &&
+      (!is_same_run(vm(spec.name), spec, netns) || vm(spec.name).spec.tenant != spec.tenant)) {
     const Vm& earlier = vm(spec.name);
     if (spec.incarnation != 0 && spec.incarnation < earlier.spec.incarnation &&
         earlier.spec.incarnation < kLeastChosenIncarnation) {
@@ -218,21 +228,20 @@ void Registry::make_way(const control::VmSpec& spec, const Netns& netns) {
 }
 
 uint64_t Registry::roll_back_departure(const std::string& name) {
-  return admit(vm(name).spec, vm(name).discovered ? Entrance::kDiscovered : Entrance::kArrived);
+  return admit(vm(name).spec, vm(name).discovered, true);
 }
 
-uint64_t Registry::admit(control::VmSpec spec, Entrance entrance) {
-  const bool discovered = entrance == Entrance::kDiscovered;
+uint64_t Registry::admit(control::VmSpec spec, bool discovered, bool arrives) {
   Netns netns(spec.netns);
   check(spec, netns, discovered);
-  make_way(spec, netns);
+  make_way(spec, netns, arrives);
   const std::string name = spec.name;
   auto entry = members_.find(name);
   if (entry == members_.end()) {
     if (spec.incarnation == 0) spec.incarnation = new_incarnation();
     // A VM that arrives was sealed as it departed, unless it has been here all along and was forgotten.
     const bool is_older = older_namespaces_.erase(netns.inode) > 0;
-    const bool is_clean = !netns.has_unix_sockets || (entrance == Entrance::kArrived && !is_older);
+    const bool is_clean = !netns.has_unix_sockets || (arrives && !is_older);
     Member member{std::make_unique<Vm>(rota_, quotas_, spec, std::move(netns)), nullptr, is_clean};
     member.door = guests_.make_door(*member.vm);
     entry = members_.emplace(name, std::move(member)).first;
@@ -241,6 +250,13 @@ uint64_t Registry::admit(control::VmSpec spec, Entrance entrance) {
     Member& member = entry->second;
     spec.incarnation = member.vm->spec.incarnation;
     if (spec.pid == 0) spec.pid = member.vm->spec.pid;
+    if (member.vm->departed && !arrives) {
+      member.vm->spec = spec;
+      member.vm->discovered = discovered;
+      settle_addresses();
+      changed_();
+      return spec.incarnation;
+    }
     if (!member.door) {
       member.door = guests_.make_door(*member.vm);
       open_after_sweep(member);

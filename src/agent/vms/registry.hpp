@@ -43,8 +43,11 @@ class Registry {
   void restore(const std::vector<VmRecord>& records);
   [[nodiscard]] std::vector<VmRecord> records() const;
 
-  // For a VM that starts, arrives, stays after all, or has new addresses. Returns its incarnation.
-  uint64_t admit(control::VmSpec spec, Entrance entrance);
+  // For a VM that starts, arrives or has new addresses. Only an arrival ends a departure. Returns its
+  // incarnation.
+  uint64_t admit(control::VmSpec spec, Entrance entrance) {
+    return admit(std::move(spec), entrance == Entrance::kDiscovered, entrance == Entrance::kArrived);
+  }
   uint64_t roll_back_departure(const std::string& name);
   // `done` is called once nothing is left to seal, with an empty text or with what has gone wrong.
   using Departed = std::function<void(const std::string& error)>;
@@ -56,10 +59,14 @@ class Registry {
 
   [[nodiscard]] const std::map<std::string, Member>& members() const { return members_; }
   [[nodiscard]] Vm& vm(const std::string& name) const;
+  [[nodiscard]] bool has_departed(const std::string& name) const {
+    return vm(name).departed && !members_.at(name).is_sealing;
+  }
 
  private:
+  uint64_t admit(control::VmSpec spec, bool discovered, bool arrives);
   void check(const control::VmSpec& spec, const Netns& netns, bool discovered);
-  void make_way(const control::VmSpec& spec, const Netns& netns);
+  void make_way(const control::VmSpec& spec, const Netns& netns, bool arrives);
   void settle_addresses();
   void publish_addresses();
   void recover(const std::vector<Member*>& members, const ProcessListing& listing);

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """After `vm depart` has succeeded, a repeated `vm add` with the same options silently calls the departure
 off, and the VM's connections go back to rings while the hypervisor is copying it. docs/operations.md says
 that each command can be repeated, that `vm add` reports changed addresses, and that `vm arrive NAME` calls

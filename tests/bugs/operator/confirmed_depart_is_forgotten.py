@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """`vm depart` succeeds, and then the agent restarts. The new agent has the VM as present and puts it back
 on rings, in mid-migration, which the manual says loses a peer's writes. By default the state folder's file
 system is full and the restart is orderly. With the argument `kill` there is room, and supervisor and worker

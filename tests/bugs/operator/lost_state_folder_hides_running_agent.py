@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """The state folder is deleted under a running agent. The agent makes it again, with its socket and records,
 and `vm` commands work. But from then on `status`, `vm list`, `agent drain` and `agent reload` (and so
 `systemctl reload`) say "no agent is running". By reading, so do `ss`, `top`, `doctor`, the other `agent`

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """The state folder's contents are put back from a copy (`cp -a`) under a running agent. That puts a dead
 socket file in the place of control.sock. The agent never listens again: `status`, `vm depart` and `agent
 reload` all fail with "no agent answers", though the worker is healthy.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """The state folder's file system is full, so the agent cannot rewrite its files. A VM is restarted and
 registered again with its new --pid. Some time later the agent is restarted in good order (`systemctl
 restart`). The new agent believes the old files, takes the first run's ended process for a crash that

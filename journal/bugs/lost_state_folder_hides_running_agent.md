@@ -1,0 +1,10 @@
+# A deleted state folder hid the running agent
+
+A model found it, as an independent tester of release 0.3.0. After the state folder was deleted and the agent had made
+it again, `status`, `agent drain` and `agent reload` said that no agent was running.
+
+**Cause.** They looked for the supervisor's lock, which stayed on the deleted folder.
+
+**Fix.** An agent also counts as running if its socket takes a connection.
+
+**Test.** `tests/bugs/operator/lost_state_folder_hides_running_agent.py` shows it.
