@@ -12,8 +12,8 @@ CLIENT, SERVER = "vm0", "vm1"
 PORT = 7000
 MIGRATIONS = 100
 
-# A socket must take a burst of 4.5 MiB, as TCP's does, before it holds its writer back. A ring has room for
-# 1 MiB of that, so the rest may take TCP.
+# A socket must take a burst of 4.5 MiB, as TCP's does. A ring has room for 1 MiB of that, so the rest may
+# take TCP.
 BURST_ON_TCP = 3584 << 10
 
 HTTP_ECHO = (PYTHON, PEERS / "http_echo.py", PORT)

@@ -16,13 +16,12 @@ def send(writer, reader, count, size):
 
 
 @pytest.mark.parametrize("call", ["write", "writev", "sendfile"])
-def test_a_long_write_moves_up_before_it_returns(lab, folder, call):
+def test_a_long_write_arrives_whole(lab, folder, call):
     (folder / "original").write_bytes(random.randbytes(200_000_000))
     peer, where = (PYTHON, PEERS / "long_write.py"), (lab.addr(SERVER), PORT, folder / "original")
     receiver = lab.serve(SERVER, PORT, *peer, "receive", *where)
-    with lab.on_rings(share=0.5, network_mbit=400):
-        lab.run(CLIENT, *peer, call, *where)
-        receiver.finish()
+    lab.run(CLIENT, *peer, call, *where)
+    receiver.finish()
 
 
 def test_spliced_bulk_takes_tcp_and_messages_return_to_rings(lab):

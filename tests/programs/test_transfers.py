@@ -7,7 +7,11 @@ from pathlib import Path
 
 import pytest
 from harness import wait_until
-from ordeal import BURST_ON_TCP, CLIENT, HTTP_ECHO, PORT, SERVER, endure, measure, watching
+from migrator import Migrator
+from ordeal import CLIENT, HTTP_ECHO, MIGRATIONS, PORT, SERVER, endure, measure, watching
+
+# Such a stream has its ring only until that is full, and again whenever its reader has caught up.
+OUTRUNS_ITS_READER = {"share": 0, "at_least": 1 << 20}
 
 
 @pytest.fixture
@@ -22,11 +26,30 @@ def check_and_remove(copy, original):
     copy.unlink()
 
 
-@pytest.mark.parametrize("flags", [["--bidir"], ["--zerocopy", "--parallel=2"]], ids=["bidir", "sendfile"])
-def test_iperf3(lab, flags):
+IPERF_MODES = pytest.mark.parametrize("flags", [["--bidir"], ["--zerocopy", "--parallel=2"]],
+                                      ids=["bidir", "sendfile"])
+
+
+def start_iperf3(lab, *flags):
     server = lab.serve(SERVER, PORT, "iperf3", "--server", "--one-off", f"--port={PORT}")
     client = lab.start(CLIENT, "iperf3", "-c", lab.addr(SERVER), f"--port={PORT}", "--time=3600", *flags)
-    endure(lab, watching(client, server))
+    return watching(client, server)
+
+
+@IPERF_MODES
+def test_iperf3_at_a_rate_that_its_reader_keeps_up_with(lab, flags):
+    endure(lab, start_iperf3(lab, "--bitrate=100M", "--length=32K", *flags))
+
+
+@IPERF_MODES
+def test_iperf3_flat_out(lab, flags):
+    """It takes TCP whenever it has outrun its reader."""
+    step = start_iperf3(lab, *flags)
+    with Migrator(lab, (CLIENT, SERVER), MIGRATIONS, rings=False) as migrator:
+        while migrator.running():
+            step()
+    lab.verify()
+    step()
 
 
 @pytest.mark.short_lived
@@ -39,7 +62,7 @@ def test_curl(lab, folder, original):
                 "--data-binary", f"@{original}", "--output", folder / "copy", url)
         check_and_remove(folder / "copy", original)
 
-    endure(lab, step)
+    endure(lab, step, **OUTRUNS_ITS_READER)
 
 
 @pytest.mark.short_lived
@@ -52,7 +75,7 @@ def test_socat(lab, folder, original):
         lab.run(CLIENT, "socat", patience, f"OPEN:{original}!!CREATE:{folder / 'copy'}", address)
         check_and_remove(folder / "copy", original)
 
-    endure(lab, step)
+    endure(lab, step, **OUTRUNS_ITS_READER)
 
 
 @pytest.mark.short_lived
@@ -83,22 +106,19 @@ def test_sshd_with_scp(lab, folder, original):
     """)
     settings = ("-F", folder / "ssh_config")
     address = lab.addr(SERVER)
-    copies = 0
 
     def copy_there_and_back():
-        nonlocal copies
-        copies += 2
         lab.run(CLIENT, "scp", *settings, original, f"{address}:{folder}/uploaded")
         lab.run(CLIENT, "scp", *settings, f"{address}:{folder}/uploaded", folder / "copy")
         check_and_remove(folder / "uploaded", original)
         check_and_remove(folder / "copy", original)
 
     # Each of these copies has a login, and so a new connection, of its own.
-    measure(lab, copy_there_and_back, bound_to_tcp=lambda: copies * BURST_ON_TCP)
+    measure(lab, copy_there_and_back, **OUTRUNS_ITS_READER)
 
     # Under migration the copies share one login. The lab's freezer makes a sleeping process call
     # restart_syscall, for which the sandbox of a login in progress kills it, with or without Nearwire.
     master = lab.start(CLIENT, "ssh", *settings, "-M", "-N", address)
     wait_until((folder / "master").exists, "the login")
-    endure(lab, copy_there_and_back)
+    endure(lab, copy_there_and_back, **OUTRUNS_ITS_READER)
     master.assert_running()

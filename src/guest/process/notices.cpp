@@ -33,7 +33,6 @@ void deliver(Socket& socket, uint8_t bits) {
   if (has(SocketNews::kTookSlot | SocketNews::kRingsEnded | SocketNews::kLeftSlot) || socket.path != path)
     review_watches_locked(socket);
   if (has(SocketNews::kHasBytes)) repeat_edge(socket);
-  if (has(SocketNews::kThrottled)) watch_for_room(socket);
   if (has(SocketNews::kTookSlot)) open_rings(socket);
 }
 

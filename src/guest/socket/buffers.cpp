@@ -6,6 +6,7 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <span>
 
 #include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/offers.hpp"
@@ -40,6 +41,11 @@ class Buffers final : public Transfer {
     descriptor = static_cast<int>(call.arg[0]);
     takes_flags = true;
   }
+  ~Buffers() {
+    if (many_ != nullptr) sys(SYS_munmap, many_, kMostSegments * sizeof(iovec));
+  }
+  Buffers(const Buffers&) = delete;
+  Buffers& operator=(const Buffers&) = delete;
 
   // False if the kernel will refuse the call, or return at once, without moving a byte.
   bool parse() {
@@ -72,6 +78,7 @@ class Buffers final : public Transfer {
   long move(unsigned char* ring_bytes, size_t count) override {
     if (receiving_ && (flags & MSG_TRUNC) != 0) return static_cast<long>(count);
     if (!receiving_) count = in_fast_phase(ring_bytes, word(seek(done).iov_base), count);
+    if (!receiving_ && done == 0 && count < size && !is_start_readable()) return -EFAULT;
     for (size_t moved = 0; moved < count;) {
       const iovec rest = seek(done + moved);
       const size_t piece = std::min(rest.iov_len, count - moved);
@@ -90,20 +97,18 @@ class Buffers final : public Transfer {
       call_.arg[0] = through;
       return {call_, size};
     }
-    const int all_flags = flags | more_flags;
-    const iovec rest = left() > 0 ? seek(done) : iovec{};
-    if (rest.iov_len >= std::min(left(), limit) || done != segment_start_) {
-      const size_t span = std::min({rest.iov_len, left(), limit});
-      return {call_of(receiving_ ? SYS_recvfrom : SYS_sendto, through, rest.iov_base, span, all_flags, 0, 0),
-              span};
+    // The kernel counts a zero-copy send, or makes a connection, once for each of the program's calls.
+    const int all_flags = (flags | more_flags) & ~(done > 0 ? MSG_ZEROCOPY | MSG_FASTOPEN : 0);
+    const size_t wanted = std::min(left(), limit);
+    const std::span<iovec> room = room_for_segments(wanted);
+    size_t count = 0;
+    size_t span = 0;
+    while (span < wanted && count < room.size()) {
+      const iovec rest = seek(done + span);
+      room[count] = {rest.iov_base, std::min(rest.iov_len, wanted - span)};
+      span += room[count++].iov_len;
     }
-    size_t end = segment_count_;
-    size_t span = left();
-    if (limit < left()) {
-      for (end = segment_, span = 0; segments_[end].iov_len <= limit - span; ++end)
-        span += segments_[end].iov_len;
-    }
-    rest_ = {nullptr, 0, const_cast<iovec*>(segments_ + segment_), end - segment_, nullptr, 0, 0};
+    rest_ = {nullptr, 0, room.data(), count, nullptr, 0, 0};
     return {call_of(receiving_ ? SYS_recvmsg : SYS_sendmsg, through, &rest_, all_flags), span};
   }
 
@@ -158,12 +163,31 @@ class Buffers final : public Transfer {
     return {static_cast<char*>(segments_[segment_].iov_base) + offset, segments_[segment_].iov_len - offset};
   }
 
+  // For a list of the segments that hold the next `wanted` bytes. With no memory it takes only the first few.
+  std::span<iovec> room_for_segments(size_t wanted) {
+    if (wanted == 0 || segment_count_ <= std::size(few_) || seek(done).iov_len >= wanted) return few_;
+    if (many_ == nullptr) many_ = static_cast<iovec*>(map_private(kMostSegments * sizeof(iovec)));
+    return many_ != nullptr ? std::span(many_, kMostSegments) : few_;
+  }
+
+  // The kernel copies about a record's worth at a time, and sends nothing if its first copy fails.
+  bool is_start_readable() {
+    constexpr size_t kPage = 4096;
+    for (size_t position = 0; position < std::min<size_t>(size, channel::kMaxRecordBytes);) {
+      const iovec rest = seek(position);
+      if (char byte = 0; !copy(&byte, rest.iov_base, 1)) return false;
+      position += std::min(rest.iov_len, kPage - word(rest.iov_base) % kPage);
+    }
+    return true;
+  }
+
   // TCP_INQ. Returns the length of the control message.
   size_t report_queue(Socket& socket) {
     alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))] = {};
     if (message_.msg_controllen < CMSG_LEN(sizeof(int))) return message_.msg_flags |= MSG_CTRUNC, 0;
     int queued = static_cast<int>(buffered_bytes(socket) + queued_bytes(descriptor, FIONREAD));
-    if (queued == 0 && socket.slot.load() == nullptr && poll_now(descriptor, POLLRDHUP) != 0) queued = 1;
+    // After the end of the stream the kernel says 1, so that the program reads on.
+    if (queued == 0 && poll_now(descriptor, POLLRDHUP) != 0) queued = 1;
     const cmsghdr header{CMSG_LEN(sizeof queued), IPPROTO_TCP, TCP_CM_INQ};
     __builtin_memcpy(control, &header, sizeof header);
     __builtin_memcpy(control + CMSG_LEN(0), &queued, sizeof queued);
@@ -181,6 +205,8 @@ class Buffers final : public Transfer {
   size_t segment_start_ = 0;
   msghdr message_;  // the program's
   msghdr rest_;     // for a kernel call that goes on from the middle
+  iovec few_[32];   // its segments
+  iovec* many_ = nullptr;
 };
 
 // Calls `one` for each message until it returns false. As in the kernel, an error counts only for the first.
@@ -195,7 +221,8 @@ long for_each_message(Socket& socket, const Call& call, One&& one) {
     if (result >= 0 && !copy(&messages[finished].msg_len, &length, sizeof length)) result = -EFAULT;
     if (result >= 0) continue;
     if (finished == 0) return result;
-    if (result == -ECONNRESET && call.number == SYS_recvmmsg) hold_error(socket, ECONNRESET);
+    if (call.number == SYS_recvmmsg && has_taken_fatal_error(socket.descriptor, result))
+      hold_error(socket, static_cast<int>(-result));
     break;
   }
   return static_cast<long>(finished);

@@ -6,7 +6,7 @@
 #include <sys/time.h>
 
 #include "guest/socket/leaving.hpp"
-#include "guest/socket/pacing.hpp"
+#include "guest/socket/room.hpp"
 #include "protocol/wire/positions.hpp"
 
 namespace nearwire::guest {
@@ -59,11 +59,11 @@ void learn_taken(Socket& socket) {
     set_option(socket.descriptor, SOL_SOCKET, SO_OOBINLINE, socket.programs_options.urgent_in_line);
 }
 
-int64_t timeout_option(int descriptor, int name) {
+int64_t timeout_option(int descriptor, int name, bool is_past) {
   timeval value{};
   get_option(descriptor, SOL_SOCKET, name, value);
   const int64_t timeout = Deadline::duration(value.tv_sec, value.tv_usec * kMicrosecond);
-  return timeout == 0 ? Deadline::kNever : timeout;
+  return timeout == 0 && !is_past ? Deadline::kNever : timeout;
 }
 
 void load_blocking(Socket& socket) {
@@ -85,19 +85,14 @@ void open_incoming(Socket& socket) {
     return;
   if (socket.kernel_waiters.load() != 0) return post_news(socket, SocketNews::kTookSlot);
   if (!tcp.known) learn_taken(socket);
-  if (!tcp.known) return;
-  socket.in.ring.arm(tcp.bytes);
-  if (socket.in.ring.claim_waiting_writer(tcp.bytes)) notify_peer(socket);
+  if (tcp.known) socket.in.ring.arm(tcp.bytes);
 }
 
 void open_outgoing(Socket& socket) {
   TcpCount& tcp = socket.out.tcp;
   if (!socket.is(State::kRing)) return;
-  if (!tcp.known && tcp.calls == 0 && !may_have_direct_call(socket, Use::kWrites)) {
-    const uint32_t counted = tcp.bytes;
+  if (!tcp.known && tcp.calls == 0 && !may_have_direct_call(socket, Use::kWrites))
     learn_count(socket.descriptor, tcp, SIOCOUTQ, &tcp_info::tcpi_bytes_acked, wire::bytes_sent);
-    note_recount(socket, tcp.bytes - counted);
-  }
   // The reader compares the counts modulo 2^32.
   const bool can_tell = tcp.known && socket.tcp_under_way <= INT32_MAX;
   can_tell ? socket.out.ring.publish_sent(tcp.bytes + socket.tcp_under_way)
@@ -106,12 +101,14 @@ void open_outgoing(Socket& socket) {
 
 void load_read_options(Socket& socket) {
   load_blocking(socket);
-  socket.options.receive_timeout = timeout_option(socket.descriptor, SO_RCVTIMEO);
+  socket.options.receive_timeout =
+      timeout_option(socket.descriptor, SO_RCVTIMEO, socket.options.receive_timeout_is_past);
 }
 
 void load_write_options(Socket& socket) {
   load_blocking(socket);
-  socket.options.send_timeout = timeout_option(socket.descriptor, SO_SNDTIMEO);
+  socket.options.send_timeout =
+      timeout_option(socket.descriptor, SO_SNDTIMEO, socket.options.send_timeout_is_past);
 }
 
 // The count goes up before the slot is read. `take_slot` sets the slot before anything reads the count.
@@ -146,7 +143,8 @@ bool take_slot(Socket& socket, Mapping& mapping, uint32_t slot_index) {
   socket.in.tcp.known = socket.out.tcp.known = false;
   socket.kernel_news = {};
   load_read_options(socket);
-  socket.options.send_timeout = timeout_option(socket.descriptor, SO_SNDTIMEO);
+  socket.options.send_timeout =
+      timeout_option(socket.descriptor, SO_SNDTIMEO, socket.options.send_timeout_is_past);
   load_ring_limit(socket);
   socket.programs_options.load(socket.descriptor);
   own_tenancy(socket).descriptor.store(socket.descriptor);

@@ -111,7 +111,6 @@ void leave_slot(Socket& socket) {
   socket.slot.store(nullptr);
   mapping.sockets[socket.slot_index].store(nullptr);
   socket.in.tcp.known = socket.out.tcp.known = false;
-  socket.pacing.hold.until.store(0);
   let_go(mapping);
   for (const Fact fact : {Fact::kIsHeir, Fact::kKernelHasEnded, Fact::kRingIsNonsense, Fact::kSentAreSettled})
     socket.forget(fact);

@@ -17,10 +17,8 @@ struct SocketNews {
   static constexpr uint8_t kLeftSlot = 4;
   // Its unread bytes are to be reported again, as if they had just arrived.
   static constexpr uint8_t kHasBytes = 8;
-  // It looks unwritable until its reader makes room, or until `stall_at`.
-  static constexpr uint8_t kThrottled = 16;
   // A transition may be due. Call `settle` first.
-  static constexpr uint8_t kUnsettled = 32;
+  static constexpr uint8_t kUnsettled = 16;
 
   Socket* socket;  // null if there is no more news. It may have been closed since, or even be a new one
   uint8_t bits;

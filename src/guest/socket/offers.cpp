@@ -13,10 +13,10 @@
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/option_list.hpp"
-#include "guest/socket/pacing.hpp"
 #include "guest/socket/payoff.hpp"
 #include "guest/socket/readiness.hpp"
 #include "guest/socket/records.hpp"
+#include "guest/socket/room.hpp"
 
 namespace nearwire::guest {
 
@@ -326,11 +326,6 @@ void await_room_for_burst(Mapping& mapping) {
 
 }  // namespace
 
-bool is_worth_steps(const Socket& socket, size_t bytes) {
-  constexpr uint64_t kMostBytesInSteps = 64 << 20;
-  return bytes >= 2 * kStepBytes && socket.offering.tcp_bytes < kMostBytesInSteps && wants_slot(socket);
-}
-
 // The direct path sees no sizes, so a socket that has yet to be offered takes the slow path every so often.
 // Another thread may be changing the state, so no allowance is for ever.
 void allow_direct_calls(Socket& socket) {
@@ -364,6 +359,8 @@ void note_destination(Socket& socket, const void* address, size_t size) {
 
 void note_listener(Socket& socket, const Socket& listener) {
   socket.offering.service = listener.offering.service;
+  socket.options.receive_timeout_is_past = listener.options.receive_timeout_is_past;
+  socket.options.send_timeout_is_past = listener.options.send_timeout_is_past;
   allow_direct_calls(socket);
 }
 

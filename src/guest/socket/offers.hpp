@@ -12,14 +12,8 @@ namespace nearwire::guest {
 [[gnu::visibility("hidden")]] extern bool eager;
 [[gnu::visibility("hidden")]] extern bool every_call_waits;
 
-// Pairing takes three calls from each end, so a long write on TCP goes in steps of this size, and can move up
-// between them. The last step is never short, or Nagle's algorithm might hold it back.
-inline constexpr size_t kStepBytes = 128 << 10;
-
 // These need no lock.
 
-// False once so much has gone by TCP that the peer must be elsewhere.
-bool is_worth_steps(const Socket& socket, size_t bytes);
 // At the end of a slow call. Decides how many calls may take the direct path before the next slow one.
 void allow_direct_calls(Socket& socket);
 // Each says which service a new connection belongs to (payoff.hpp), and lets its first calls go direct.

@@ -12,6 +12,7 @@
 #include "guest/socket/offers.hpp"
 #include "guest/socket/option_list.hpp"
 #include "guest/socket/readiness.hpp"
+#include "guest/socket/room.hpp"
 #include "guest/socket/transfer.hpp"
 #include "protocol/channel/host.hpp"
 #include "protocol/wire/own_options.hpp"
@@ -65,9 +66,23 @@ long rewire(Socket& socket, const Call& call) {
   return trial == 0 || trial == -ENOTCONN ? bar_then_make(socket, call) : trial;
 }
 
+// After a setsockopt that succeeded. Both forms of a timeout begin with 64 bits of seconds.
+void note_past_timeout(KernelOptions& options, const Call& call) {
+  const auto note = [&](int old_name, int new_name, bool& is_past) {
+    int64_t seconds = 0;
+    if ((is_option(call, SOL_SOCKET, old_name) || is_option(call, SOL_SOCKET, new_name)) &&
+        copy(&seconds, pointer<void>(call.arg[3]), sizeof seconds)) {
+      is_past = seconds < 0;
+    }
+  };
+  note(SO_RCVTIMEO_OLD, SO_RCVTIMEO_NEW, options.receive_timeout_is_past);
+  note(SO_SNDTIMEO_OLD, SO_SNDTIMEO_NEW, options.send_timeout_is_past);
+}
+
 long change_and_reload(Socket& socket, const Call& call) {
   const InBothTurns turns(socket);
   const long result = make(call);
+  if (result == 0) note_past_timeout(socket.options, call);
   if (is_option(call, IPPROTO_TCP, TCP_INQ)) socket.options.reports_queue = reports_queue(socket.descriptor);
   if (result != 0 || (socket.slot.load() == nullptr && !socket.is(State::kListening))) return result;
   load_read_options(socket);

@@ -6,7 +6,6 @@
 
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
-#include "guest/socket/pacing.hpp"
 
 namespace nearwire::guest {
 
@@ -39,7 +38,7 @@ inline bool rings_tell_all(const Socket& socket, channel::Slot& slot, uint32_t w
 }
 
 inline uint32_t ring_events(Socket& socket, channel::Slot& slot) {
-  return (has_unread(socket.incoming(slot)) ? kReadable : 0) | (is_throttled(socket) ? 0 : kWritable);
+  return (has_unread(socket.incoming(slot)) ? kReadable : 0) | kWritable;
 }
 
 // The position after the last byte that has come by ring. It keeps its value when the slot has gone.

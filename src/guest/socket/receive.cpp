@@ -46,6 +46,7 @@ class Reception {
 
   long run() {
     while (step()) handle_agent_notices();
+    if (topped_up_ > 0) count_tcp_traffic(socket_, topped_up_, false);
     // The socket may have reset-on-close for the bytes just read, and the process may exit without another
     // call.
     if (has_emptied_) lock_and_settle(socket_);
@@ -53,7 +54,16 @@ class Reception {
   }
 
  private:
-  enum class Next { kReturn, kLookAgain, kWaitForRing, kHearKernel, kReadKernel, kSave, kEndForNonsense };
+  enum class Next {
+    kReturn,
+    kLookAgain,
+    kWaitForRing,
+    kHearKernel,
+    kReadKernel,
+    kPeekAgain,
+    kSave,
+    kEndForNonsense
+  };
 
   // False if the call is over.
   bool step() {
@@ -68,6 +78,8 @@ class Reception {
         return true;
       case Next::kReadKernel:
         return read_kernel();
+      case Next::kPeekAgain:
+        return wait_to_peek_again();
       case Next::kSave:
         lock_and_end_rings(socket_, Cause::kChoice);
         save_unread(socket_, descriptor()) ? lock_and_settle(socket_) : end_for_nonsense();
@@ -96,8 +108,8 @@ class Reception {
       failure_ = kRestart;
       return Next::kReturn;
     }
-    if (socket_.saved.load() != nullptr) return read_saved() ? Next::kReturn : begin_kernel_call();
-    if (slot_ == nullptr || slot_is_gone(socket_)) return begin_kernel_call();
+    if (socket_.saved.load() != nullptr) return read_saved();
+    if (slot_ == nullptr || slot_is_gone(socket_)) return turn_to_kernel();
     const channel::Ring& incoming = socket_.incoming(*slot_);
     const bool is_heir = socket_.has(Fact::kIsHeir);
     if (socket_.has(Fact::kRingIsNonsense) || (!is_heir && !socket_.in.ring.collect()))
@@ -112,7 +124,7 @@ class Reception {
         return Next::kReturn;
       }
     }
-    return is_heir ? begin_kernel_call() : after_ring();
+    return is_heir ? turn_to_kernel() : after_ring();
   }
 
   // A ring is read by copying its bytes and then claiming them, and a pipe cannot give back those that
@@ -125,7 +137,7 @@ class Reception {
   Next after_ring() {
     // Stale news must not disarm the ring. A quick writer would answer over TCP just then, and renew it.
     if (socket_.kernel_news.is_set() && counts_are_equal()) refresh_kernel_news();
-    if (!tcp_is_quiet()) return socket_.in.ring.disarm() ? begin_kernel_call() : Next::kLookAgain;
+    if (!tcp_is_quiet()) return socket_.in.ring.disarm() ? turn_to_kernel() : Next::kLookAgain;
     if (transfer_.done > 0 && !(wait_all_ && may_block())) return Next::kReturn;
     if (may_block()) {
       seen_ = socket_.in.ring.collected();
@@ -170,8 +182,7 @@ class Reception {
     return static_cast<uint32_t>(moved);
   }
 
-  // True if the call is over.
-  bool read_saved() {
+  Next read_saved() {
     SavedBytes& saved = *socket_.saved.load();
     const SavedBytes::Turn turn(&saved, descriptor());
     const bool had_bytes = saved.unread() > 0;
@@ -181,7 +192,7 @@ class Reception {
       count_ring_bytes_read(socket_, taken);
     }
     has_emptied_ = saved.unread() == 0;
-    return had_bytes && is_satisfied();
+    return had_bytes && is_satisfied() ? Next::kReturn : turn_to_kernel();
   }
 
   // Returns what Reader::read does.
@@ -203,7 +214,6 @@ class Reception {
     socket_.in.was_empty = false;
     if (peek_) return result;
     count_ring_bytes_read(socket_, result);
-    if (!is_heir && socket_.in.ring.claim_waiting_writer(socket_.in.tcp.bytes)) notify_peer(socket_);
     if (has_unread(incoming)) {
       socket_.read_at = rough_now();
     } else {
@@ -217,9 +227,46 @@ class Reception {
     if (socket_.has(Fact::kRingIsNonsense)) nap(kPause);
   }
 
-  Next begin_kernel_call() {
+  // A read that has bytes goes on into the kernel's queue within its turn, so that no other thread's read
+  // gets the bytes between. Only one that has to wait for more leaves the turn first, as it does the kernel's
+  // lock.
+  Next turn_to_kernel() {
+    if (transfer_.done > 0) {
+      const long result = top_up();
+      if (wait_all_ && !socket_.is(State::kRing)) load_read_options(socket_);
+      const bool waits =
+          wait_all_ && may_block() && transfer_.left() > 0 && (result > 0 || result == -EAGAIN);
+      if (!waits || peek_ || result > 0) {
+        note_kernels_answer(result);
+        return !waits ? Next::kReturn : peek_ ? Next::kPeekAgain : Next::kLookAgain;
+      }
+    }
     ++socket_.in.tcp.calls;
     return Next::kReadKernel;
+  }
+
+  // A short read tells an edge-triggered program that the queue is empty, so the read takes what the kernel
+  // has too. It asks for no more than that, which leaves an error for the next call.
+  long top_up() {
+    const size_t queued = queued_bytes(descriptor(), FIONREAD);
+    if ((queued > 0 || wait_all_) && is_at_urgent_mark()) return kNothingAtHand;
+    if (queued == 0) return -EAGAIN;
+    const long result = make(transfer_.kernel_step(descriptor(), queued, MSG_DONTWAIT).call);
+    if (has_taken_fatal_error(descriptor(), result))
+      hold_error(socket_, static_cast<int>(-as_reported(socket_, result)));
+    if (result > 0) transfer_.done += result;
+    if (result > 0 && !peek_) topped_up_ += result;
+    return result;
+  }
+
+  // The kernel cannot wait for a peek that has begun with other bytes. It looks once more after the end.
+  bool wait_to_peek_again() {
+    if (has_seen_end_) return false;
+    begin_waiting();
+    has_seen_end_ = (poll_now(descriptor(), POLLRDHUP | POLLPRI) & ~POLLERR) != 0;
+    if (has_seen_end_) return true;
+    nap(std::min(deadline_.remaining(), kMillisecond));
+    return !signal_is_held() && deadline_.remaining() > 0;
   }
 
   // For a step that ends the call.
@@ -263,27 +310,17 @@ class Reception {
     return result == -EAGAIN ? kTryAgain : result;
   }
 
-  // A short read tells an edge-triggered program that the queue is empty, so the read goes on into the
-  // kernel's. It asks for no more than is there, which leaves an error for the next call.
-  long top_up() {
-    const Transfer::KernelStep step =
-        transfer_.kernel_step(descriptor(), queued_bytes(descriptor(), FIONREAD), MSG_DONTWAIT);
-    span_ = step.span;
-    return step.span > 0 ? make(step.call) : kNothingAtHand;
-  }
-
   long call_kernel() {
     if (transfer_.done > 0) {
       if (is_at_urgent_mark()) return kNothingAtHand;
-      if (!wait_all_ || !transfer_.takes_flags) return top_up();
       // For MSG_WAITALL too, an error that is already there stays where every holder and call finds it.
       if ((poll_now(descriptor(), 0) & POLLHUP) != 0 && queued_bytes(descriptor(), FIONREAD) == 0)
         return kNothingAtHand;
     }
     const bool is_on_rings = slot_ != nullptr && socket_.is(State::kRing);
     size_t limit = SIZE_MAX;
-    // MSG_WAITALL in the kernel would keep the ring shut, and hide the reader's progress from a writer that
-    // is held for it. So the call takes what is there, or waits for one byte.
+    // MSG_WAITALL in the kernel would keep the ring shut. So the call takes what is there, or waits for one
+    // byte.
     if (wait_all_ && !peek_ && is_on_rings && transfer_.takes_flags) {
       if (const size_t queued = queued_bytes(descriptor(), FIONREAD); queued > 0) return take_queued(queued);
       if (may_block()) begin_waiting(), limit = 1;
@@ -305,9 +342,12 @@ class Reception {
 
   void end_kernel_call(long result) {
     const InTurn turn(socket_, socket_.in.turn);
-    TcpCount& tcp = socket_.in.tcp;
-    --tcp.calls;
-    if (result > 0 && !peek_) tcp.bytes += result;
+    --socket_.in.tcp.calls;
+    note_kernels_answer(result);
+  }
+
+  void note_kernels_answer(long result) {
+    if (result > 0 && !peek_) socket_.in.tcp.bytes += result;
     if (!socket_.is(State::kRing)) return;
     if ((result == -EAGAIN || result == kNothingAtHand) && socket_.kernel_news.is_set())
       refresh_kernel_news();
@@ -324,19 +364,20 @@ class Reception {
     long result = call_kernel();
     end_kernel_call(result);
     if (result == kTryAgain) return true;
-    const bool ended = (result == 0 && transfer_.size > 0) || result == -ECONNRESET || result == -ETIMEDOUT ||
-                       result == -ECONNABORTED;
+    const bool has_failed = has_taken_fatal_error(descriptor(), result);
+    const bool ended = has_failed || (result == 0 && transfer_.size > 0);
+    if (has_failed && slot_ != nullptr) socket_.note(Fact::kHasFailed);
     result = as_reported(socket_, result);
     if (ended && slot_ != nullptr && judge_end(result)) return true;
     if (!ended && slot_is_spent(socket_)) lock_and_settle(socket_);
     if (result > 0) {
       transfer_.done += result;
       count_tcp_traffic(socket_, result, false);
-      return transfer_.left() > 0 && !peek_ &&
-             (static_cast<size_t>(result) == span_ || (span_ == 0 && wait_all_));
+      return transfer_.left() > 0 && !peek_ && wait_all_ &&
+             (span_ == 0 || static_cast<size_t>(result) == span_);
     }
     if (transfer_.done == 0) failure_ = with_held_error(result, ended);
-    if (transfer_.done > 0 && ended && result < 0) hold_error(socket_, static_cast<int>(-result));
+    if (transfer_.done > 0 && has_failed) hold_error(socket_, static_cast<int>(-result));
     return false;
   }
 
@@ -372,6 +413,8 @@ class Reception {
   bool has_emptied_ = false;       // the saved bytes or a spent ring, so a transition is due
   bool has_heard_kernel_ = false;  // in this call
   bool has_judged_end_ = false;
+  bool has_seen_end_ = false;      // of what a peek waits for
+  size_t topped_up_ = 0;           // from the kernel, and not yet counted as traffic
   channel::Slot* slot_ = nullptr;  // as of the last look
   uint32_t seen_ = 0;              // the ring's position then
   uint32_t taken_ = 0;             // the count of TCP bytes then

@@ -88,17 +88,17 @@ void ask_for_more_room(Mapping& mapping, size_t lacking, size_t noted) {
 }
 
 void note_empty_pool(Socket& socket, size_t lacking) {
-  socket.pacing.burst_end = socket.out.tcp.bytes + kRingBytes;
-  socket.pacing.burst_blocks = socket.mapping->shared->header.block_limit.load();
+  socket.flow.burst_end = socket.out.tcp.bytes + kRingBytes;
+  socket.flow.burst_blocks = socket.mapping->shared->header.block_limit.load();
   ask_for_more_room(*socket.mapping, lacking);
 }
 
 void note_rest_of_burst(Socket& socket, size_t bytes) {
-  const Pacing& pacing = socket.pacing;
-  const uint32_t left = pacing.burst_end - socket.out.tcp.bytes;
-  if (pacing.burst_blocks == 0 || left > kRingBytes) return;
+  const Flow& flow = socket.flow;
+  const uint32_t left = flow.burst_end - socket.out.tcp.bytes;
+  if (flow.burst_blocks == 0 || left > kRingBytes) return;
   const int64_t blocks = socket.mapping->shared->header.block_limit.load();
-  const int64_t noted = kRingBytes - left - (blocks - pacing.burst_blocks) * channel::kBlockBytes;
+  const int64_t noted = kRingBytes - left - (blocks - flow.burst_blocks) * channel::kBlockBytes;
   const int64_t lacking = noted + static_cast<int64_t>(std::min<size_t>(bytes, left));
   if (lacking > 0) ask_for_more_room(*socket.mapping, lacking, std::max<int64_t>(noted, 0));
 }

@@ -1,5 +1,10 @@
-// The room that a writer has: in its ring, in its channel's pool, and in the kernel's send buffer. pacing.hpp
-// says what it does when that runs out. The functions that take a socket need its sending turn, and a slot.
+// The room that a writer has: in its ring, in its channel's pool, and in the kernel's send buffer.
+//
+// A writer whose ring is full, or is shut because its reader is behind on TCP, spills into TCP. So only the
+// kernel ever refuses a write or calls a socket unwritable, and a socket takes all that TCP's would. A stream
+// that is faster than its reader stays on TCP until the reader has caught up.
+//
+// The functions that take a socket need its sending turn, and a slot.
 #pragma once
 
 #include "guest/socket/socket.hpp"

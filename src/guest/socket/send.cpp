@@ -5,20 +5,17 @@
 #include <utility>
 
 #include "guest/link/notices.hpp"
-#include "guest/link/spin.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/offers.hpp"
-#include "guest/socket/pacing.hpp"
 #include "guest/socket/records.hpp"
+#include "guest/socket/room.hpp"
 #include "guest/socket/transfer.hpp"
 
 namespace nearwire::guest {
 namespace {
 
-// A peer that keeps changing the ring's words cannot keep a write from reaching TCP.
-constexpr int kMostRetries = 16;
 // A record that finds no room in the pool is halved, down to about this size.
 constexpr uint32_t kLeastPiece = 4096;
 
@@ -32,24 +29,20 @@ class Transmission {
       handle_agent_notices();
     }
     account();
-    if ((was_refused_ || stall_at(socket_) != 0) && socket_.watches != nullptr)
-      post_news(socket_, SocketNews::kThrottled);
     return transfer_.done > 0 ? static_cast<long>(transfer_.done) : failure_;
   }
 
  private:
-  enum class Next { kReturn, kLookAgain, kWaitForRoom, kWriteKernel, kWaitForKernel };
+  enum class Next { kReturn, kLookAgain, kWriteKernel, kWaitForKernel };
 
   // False if the call is over.
   bool step() {
     switch (look()) {
       case Next::kReturn:
         return false;
-      case Next::kWaitForRoom:
-        wait_for_room();
-        return true;
       case Next::kWriteKernel:
-        return write_kernel();
+        write_kernel();
+        return false;
       case Next::kWaitForKernel:
         return wait_for_kernel();
       default:
@@ -60,9 +53,8 @@ class Transmission {
   [[nodiscard]] int descriptor() const { return descriptor_for(socket_, transfer_.descriptor); }
   // A call that has begun to block goes on blocking, though another thread sets O_NONBLOCK.
   [[nodiscard]] bool may_block() const {
-    return waited_ || is_blocking_ || (!socket_.in.nonblocking && (transfer_.flags & MSG_DONTWAIT) == 0);
+    return waited_ || (!socket_.in.nonblocking && (transfer_.flags & MSG_DONTWAIT) == 0);
   }
-  [[nodiscard]] bool has_timeout() const { return socket_.options.send_timeout != Deadline::kNever; }
 
   void account() {
     if (socket_.is(State::kRing) && slot_is_spent(socket_)) lock_and_settle(socket_);
@@ -82,72 +74,22 @@ class Transmission {
     }
     if (socket_.is(State::kRing) && !socket_.out.tcp.known) open_outgoing(socket_);
     if (!ring_may_open()) return turn_to_kernel();
-    Next next = try_ring();
-    if (next == Next::kWriteKernel) next = spill();
-    if (next == Next::kReturn && transfer_.done > 0) hold_before_next_write();
-    return next;
-  }
-
-  Next spill() {
+    if (socket_.out.ring.open(socket_.out.tcp.bytes)) fill_ring();
+    if (transfer_.left() == 0) return Next::kReturn;
     if (!pool_is_low_) note_rest_of_burst(socket_, transfer_.left());
     widen_send_buffer(socket_, transfer_.left());
-    begin_spill(socket_, still_to_write());
-    const Next next = turn_to_kernel();
-    end_spill(socket_);
-    return next;
+    return turn_to_kernel();
   }
-
-  // What the call has left, if it is sure to write all of it.
-  [[nodiscard]] size_t still_to_write() const { return may_block() ? transfer_.left() : 0; }
 
   [[nodiscard]] bool ring_may_open() const {
     return socket_.is(State::kRing) && socket_.out.tcp.known && socket_.out.tcp.calls == 0 &&
            !transfer_.kernel_only;
   }
 
-  // A socket that looked writable must take some of the next write. A blocking write that is no larger than
-  // what TCP promises then must not sleep, or two programs that poll and then write could each wait for the
-  // other to read.
-  [[nodiscard]] bool may_be_held() const {
-    if (!may_block()) return !looked_writable_ || transfer_.done > 0;
-    if (looked_writable_ && transfer_.size <= socket_.out.limit / 3) return false;
-    return !channel::Tail{socket_.incoming(*slot_).tail.load()}.writer_waits();
-  }
-
-  // kWriteKernel if the rest is to spill.
-  Next try_ring() {
-    channel::Writer& ring = socket_.out.ring;
-    const bool is_held = review_hold(socket_);
-    if (!std::exchange(has_looked_, true)) looked_writable_ = !is_held;
-    for (int retries = 0; retries < kMostRetries; ++retries) {
-      const bool was_open = ring.open(socket_.out.tcp.bytes);
-      const size_t before = transfer_.done;
-      if (was_open && !fill_ring())
-        return transfer_.left() == 0 || failure_ != 0 ? Next::kReturn : Next::kWriteKernel;
-      if (transfer_.done != before) retries = 0;
-      if (may_be_held() && (review_hold(socket_) || begin_hold(socket_, still_to_write()))) {
-        if (may_block()) return Next::kWaitForRoom;
-        failure_ = -EAGAIN;
-        was_refused_ = true;
-        return Next::kReturn;
-      }
-      // The reader may have made room meanwhile.
-      if (ring.open(socket_.out.tcp.bytes) == was_open && (!was_open || ring.unread() == unread_)) break;
-    }
-    return Next::kWriteKernel;
-  }
-
-  void hold_before_next_write() {
-    const channel::Writer& ring = socket_.out.ring;
-    if (stall_at(socket_) != 0 && review_hold(socket_)) return;
-    if (pool_is_low_ || ring.unread() > socket_.out.limit / 3 * 2 || !ring.open(socket_.out.tcp.bytes))
-      begin_hold(socket_, 0);
-  }
-
   // How much the next record may have. It is 0 if the ring is as good as full.
   [[nodiscard]] uint32_t record_size() const {
     const uint32_t limit = socket_.out.limit;
-    const uint32_t room = limit - std::min(limit, unread_);
+    const uint32_t room = limit - std::min(limit, socket_.out.ring.unread());
     // Bytes that have left their pipe must fit in the kernel's queue, in case the ring closes on them.
     const uint32_t most =
         std::min(transfer_.consumes ? socket_.options.sure_room : limit, channel::kMaxRecordBytes);
@@ -155,24 +97,19 @@ class Transmission {
     return wanted <= room ? wanted : room >= limit / 4 ? room : 0;
   }
 
-  // True if it stopped for lack of room.
-  bool fill_ring() {
+  void fill_ring() {
     channel::Writer& ring = socket_.out.ring;
-    socket_.pacing.burst_blocks = 0;
+    socket_.flow.burst_blocks = 0;
     while (transfer_.left() > 0) {
-      unread_ = ring.unread();
       uint32_t wanted = record_size();
-      if (wanted == 0) return true;
+      if (wanted == 0) return;
       channel::Writer::Draft draft = ring.reserve(wanted);
       while (!draft && wanted >= 2 * kLeastPiece - sizeof(channel::RecordHeader)) {
         wanted = (wanted - sizeof(channel::RecordHeader)) / 2;
         draft = ring.reserve(wanted);
       }
       pool_is_low_ = !draft || is_near_end_of_pool(*socket_.mapping->shared, draft.chunk);
-      if (!draft) {
-        note_empty_pool(socket_, transfer_.left());
-        return true;
-      }
+      if (!draft) return note_empty_pool(socket_, transfer_.left());
       // Only at the last record, or this request would stand in the way of one that says what was lacking.
       if (pool_is_low_ && wanted == transfer_.left()) ask_for_more_room(*socket_.mapping);
       // If the source fails, the kernel is asked next, and gives the right error.
@@ -182,14 +119,12 @@ class Transmission {
       if (length <= 0 || !ring.commit(draft, socket_.out.tcp.bytes)) {
         if (length > 0 && transfer_.consumes) rescue(ring.bytes_of(draft), length);
         if (length == 0) transfer_.size = transfer_.done;
-        ring.discard(draft);
-        break;
+        return ring.discard(draft);
       }
       transfer_.done += length;
       notify_peer(socket_);
       count_ring_bytes_written(socket_, length, front::this_thread());
     }
-    return false;
   }
 
   // The ring closed on bytes that have left their pipe. It was open, so the peer has read all that the
@@ -213,41 +148,15 @@ class Transmission {
     const SavedBytes* saved = socket_.saved.load();
     if (waited_ || socket_.is(State::kDraining) || saved != nullptr) load_write_options(socket_);
     const bool must_not_sleep = slot_ != nullptr || saved != nullptr;
-    const bool in_steps = !must_not_sleep && goes_in_steps();
     const bool need_not_sleep = (waited_ || transfer_.done > 0) && (transfer_.takes_flags || !may_block());
-    if (must_not_sleep || (need_not_sleep && !in_steps)) {
+    if (must_not_sleep || need_not_sleep) {
       std::optional<NoRebuilding> guard;
       if (needs_both_turns_) guard.emplace(socket_, descriptor());
-      const bool is_long = transfer_.left() >= 2 * kStepBytes && ring_may_open() && transfer_.takes_flags;
-      return write_kernel_at_once(is_long ? kStepBytes : SIZE_MAX);
+      return write_kernel_at_once();
     }
     socket_.sleeping_writes.fetch_add(1);
-    begin_kernel_call(0, in_steps && is_worth_steps(socket_, transfer_.left()) ? kStepBytes : SIZE_MAX);
+    begin_kernel_call(0);
     return Next::kWriteKernel;
-  }
-
-  // Whether to make the next kernel call as one step of a long write, which can move up to a ring between
-  // steps. Not with a send timeout, since each step would get the whole of it.
-  bool goes_in_steps() {
-    if (waited_ || !transfer_.takes_flags || transfer_.kernel_only) return false;
-    if (stepped_) return !signal_is_held();
-    if (!is_worth_steps(socket_, transfer_.left())) return false;
-    load_write_options(socket_);
-    stepped_ = !has_timeout();
-    is_blocking_ |= stepped_ && may_block();
-    return stepped_;
-  }
-
-  // Whether a write goes on after a step with this result. A signal between two steps ends it only if it has
-  // to wait.
-  bool outlasts_step(long result) {
-    if (result == kRestart) return transfer_.done > 0;
-    if (transfer_.left() == 0 || (result <= 0 && result != -EAGAIN)) return false;
-    if (result == static_cast<long>(span_)) return true;
-    if (!is_blocking_) return false;
-    const InTurn turn(socket_, socket_.out.turn);
-    load_write_options(socket_);
-    return waited_ = socket_.in.nonblocking || has_timeout();
   }
 
   void announce_tcp(size_t span) {
@@ -260,9 +169,9 @@ class Transmission {
   }
 
   // SIGPIPE is for a call that has sent nothing.
-  void begin_kernel_call(int more_flags, size_t limit) {
+  void begin_kernel_call(int more_flags) {
     const Transfer::KernelStep step =
-        transfer_.kernel_step(descriptor(), limit, more_flags | (transfer_.done > 0 ? MSG_NOSIGNAL : 0));
+        transfer_.kernel_step(descriptor(), SIZE_MAX, more_flags | (transfer_.done > 0 ? MSG_NOSIGNAL : 0));
     call_ = step.call;
     announce_tcp(step.span);
   }
@@ -282,9 +191,9 @@ class Transmission {
   // An error after some bytes belongs to the next call.
   void fail(long result) {
     failure_ = as_reported(socket_, result);
-    if (transfer_.done > 0 &&
-        (failure_ == -ECONNRESET || failure_ == -ETIMEDOUT || failure_ == -ECONNABORTED))
-      hold_error(socket_, static_cast<int>(-failure_));
+    if (!has_taken_fatal_error(descriptor(), result)) return;
+    if (slot_ != nullptr) socket_.note(Fact::kHasFailed);
+    if (transfer_.done > 0) hold_error(socket_, static_cast<int>(-failure_));
   }
 
   // splice cannot be told not to sleep on a blocking socket, so it gets the shortest timeout: one tick.
@@ -297,14 +206,12 @@ class Transmission {
     return result == -EINTR ? -EAGAIN : result;
   }
 
-  // A long write tries its ring again after each step.
-  Next write_kernel_at_once(size_t step) {
+  Next write_kernel_at_once() {
     long result = 0;
     do {
-      begin_kernel_call(MSG_DONTWAIT, step);
+      begin_kernel_call(MSG_DONTWAIT);
       result = transfer_.takes_flags || socket_.in.nonblocking ? make(call_) : make_briefly();
       end_kernel_call(result);
-      if (step != SIZE_MAX && result == static_cast<long>(span_)) return Next::kLookAgain;
     } while (result == static_cast<long>(span_) && transfer_.left() > 0);
     if (result < 0) fail(result);
     const bool source_ran_dry =
@@ -314,18 +221,14 @@ class Transmission {
     return waits ? Next::kWaitForKernel : Next::kReturn;
   }
 
-  // These two return false if the call is over.
-
-  bool write_kernel() {
+  void write_kernel() {
     const long result = front::block(call_);
     {
       const InTurn turn(socket_, socket_.out.turn);
       end_kernel_call(result);
       socket_.sleeping_writes.fetch_sub(1);
     }
-    if (stepped_ && !waited_ && outlasts_step(result)) return true;
     if (result < 0) fail(result == kRestart && waited_ ? interrupted(deadline_) : result);
-    return false;
   }
 
   // For a step that ends the call.
@@ -334,36 +237,14 @@ class Transmission {
     return false;
   }
 
+  // False if the call is over.
   bool wait_for_kernel() {
-    begin_waiting();
+    if (!std::exchange(waited_, true)) deadline_ = Deadline(socket_.options.send_timeout);
     handle_agent_notices();
     if (!sleep_in_kernel(descriptor(), POLLOUT, deadline_.remaining())) return end_with(-EAGAIN);
     if (signal_is_held()) return end_with(interrupted(deadline_));
     failure_ = 0;
     return true;
-  }
-
-  // A send timeout or a signal cannot end a write that TCP might have taken at once. They end the hold, and
-  // the rest of the write is the kernel's.
-  void wait_for_room() {
-    is_blocking_ = true;
-    if (has_timeout()) begin_waiting();
-    const auto is_over = [&] { return !is_throttled(socket_); };
-    Deadline stall(
-        std::clamp<int64_t>(stall_at(socket_) - rough_now(), 1, std::max<int64_t>(deadline_.remaining(), 1)));
-    for (Spinner spinner; !is_over();) {
-      if (spinner.again()) continue;
-      if (signal_is_held() || deadline_.remaining() == 0) transfer_.kernel_only = true;
-      if (transfer_.kernel_only || !sleep_on_ring(*socket_.mapping, socket_.incoming(*slot_),
-                                                  socket_.kernel_news, descriptor(), stall, is_over)) {
-        return;
-      }
-    }
-  }
-
-  void begin_waiting() {
-    if (!waited_) deadline_ = Deadline(socket_.options.send_timeout);
-    waited_ = true;
   }
 
   Socket& socket_;
@@ -372,16 +253,10 @@ class Transmission {
   Call call_{};                    // the kernel call that has been announced
   size_t span_ = 0;                // the most that it can send
   size_t by_tcp_ = 0;              // sent, and not yet counted as traffic
-  uint32_t unread_ = 0;            // in the ring, when the call last looked for room there
   long failure_ = 0;
-  bool has_looked_ = false;        // at the ring
-  bool looked_writable_ = false;   // the socket was not held when it first did
   bool needs_both_turns_ = false;  // to keep other holders from having the socket rebuilt
-  bool was_refused_ = false;       // by a hold, so an edge is owed even if the hold is over by now
   bool pool_is_low_ = false;
-  bool is_blocking_ = false;  // it has done something that only a blocking call may
-  bool waited_ = false;       // `deadline_` runs
-  bool stepped_ = false;      // it goes in steps on TCP
+  bool waited_ = false;  // `deadline_` runs
   Deadline deadline_{Deadline::kNever};
 };
 

@@ -6,8 +6,8 @@
 
 #include "guest/link/notices.hpp"
 #include "guest/socket/lost_bytes.hpp"
-#include "guest/socket/pacing.hpp"
 #include "guest/socket/records.hpp"
+#include "guest/socket/room.hpp"
 #include "guest/socket/transfer.hpp"
 
 namespace nearwire::guest {
@@ -145,12 +145,6 @@ long send_record(Socket& socket, const Source& source, Thread& thread) {
   return size;
 }
 
-[[gnu::cold, gnu::noinline]] void after_unusual_read(Socket& socket) {
-  if (socket.in.ring.claim_waiting_writer(socket.in.tcp.bytes)) notify_peer(socket);
-  // The agent may have set reset-on-close for the bytes just read.
-  if (channel::Tail{socket.in.ring.ring().tail.load()}.sealed()) socket.in.turn.leave_chore();
-}
-
 // Returns 0 if it has read nothing.
 template <typename Target>
 [[gnu::noinline]] uint32_t read_records(Socket& socket, Target target) {
@@ -190,8 +184,9 @@ long receive_records(Socket& socket, Target& target, bool dont_wait) {
   if (count == 0) [[unlikely]]
     return kSlowPath;
   in.was_empty = false;
-  if ((ring.ring().tail.load() & (channel::Tail::kWakeMask | channel::Tail::kSealed)) != 0) [[unlikely]]
-    after_unusual_read(socket);
+  // The agent may have set reset-on-close for the bytes just read.
+  if (channel::Tail{ring.ring().tail.load()}.sealed()) [[unlikely]]
+    in.turn.leave_chore();
   count_ring_bytes_read(socket, count);
   return count;
 }

@@ -108,8 +108,7 @@ Socket* new_socket(uint64_t cookie, Holders::Start start) {
   socket->barrier = wire::Reason::kNone;
   socket->error.store(0);
   socket->options = {};
-  socket->pacing = {};
-  socket->pacing.measured_at = rough_now();
+  socket->flow = {};
   socket->offering = {};
   socket->holders.begin(cookie, start);
   open_record(socket->index()) = {};

@@ -10,6 +10,7 @@
 #include <bit>
 
 #include "guest/link/sleep.hpp"
+#include "guest/socket/flow.hpp"
 #include "guest/socket/held_options.hpp"
 #include "guest/socket/holders.hpp"
 #include "guest/socket/news.hpp"
@@ -54,32 +55,6 @@ struct alignas(64) Sending {
   uint16_t slot_index;
 };
 
-// A time for which a writer waits for its reader. See pacing.hpp. It begins under the sending turn, and any
-// thread that finds its time up renews or ends it.
-struct Hold {
-  Atomic<int64_t> until;           // 0 if there is none. Negated once it has failed
-  Atomic<uint32_t> reader_was_at;  // the reader's progress when it began, or was last renewed
-  Atomic<uint32_t> patience;       // in nanoseconds: how long it lasts from then
-};
-
-// See pacing.hpp. Under the sending turn.
-struct Pacing {
-  mutable Hold hold;
-  int64_t measured_at;      // when `level` was last brought up to date
-  uint32_t measured_bytes;  // what had been written by then, on both paths
-  uint32_t level;           // bytes written lately
-  uint32_t
-      reader_was_at;      // the reader's progress when it was last left behind. No hold begins until it moves
-  uint32_t ring_was_at;   // the bytes written to rings by the last spill
-  uint32_t tcp_was_at;    // the bytes given to TCP by the last hold that failed
-  uint32_t burst_end;     // where a ring's worth of bytes on TCP ends, from when the pool was found empty
-  uint16_t burst_blocks;  // the pool's size then, or 0 if it has had room since
-  uint8_t failures;       // of holds, in a row
-  bool ring_was_shut;     // when the last hold began
-  bool kernel_was_full;   // after the last write
-  bool is_saturated;      // the stream has kept the kernel's buffers full while its reader was reading
-};
-
 // See offers.hpp. Calls on TCP update the counts with no lock, since a lost count does no harm.
 struct Offering {
   uint32_t traffic;       // in points
@@ -111,6 +86,10 @@ struct KernelOptions {
   int64_t send_timeout;
   uint32_t sure_room;  // bytes that an empty send queue takes at once
   bool reports_queue;  // TCP_INQ
+  // The timeout was set below zero. The kernel then never waits, but shows the option as 0, which means
+  // never.
+  bool receive_timeout_is_past;
+  bool send_timeout_is_past;
 };
 
 // Facts about a socket that hold until it leaves its slot or is connected anew. Any thread may add one.
@@ -157,7 +136,7 @@ struct alignas(64) Socket : File {
   KernelOptions options;
   // As of taking the slot, or of this process's last change. Under process_lock.
   HeldOptions programs_options;
-  Pacing pacing;
+  Flow flow;
   Offering offering;
   Holders holders;
   sockaddr_in6 own_name;

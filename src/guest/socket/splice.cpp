@@ -68,9 +68,7 @@ class FileSource final : public Transfer {
 
   // Negative if the call is the kernel's alone.
   static off_t find_start(const Socket& socket, const Call& call) {
-    if (is_kernels_alone(socket) && !eager && !is_worth_steps(socket, call.arg[3])) {
-      return -1;
-    }
+    if (is_kernels_alone(socket) && !eager) return -1;
     if (call.arg[2] == 0) return sys(SYS_lseek, call.arg[1], 0, SEEK_CUR);
     off_t start = -1;
     return copy(&start, pointer<void>(call.arg[2]), sizeof start) ? start : -1;

@@ -1,7 +1,7 @@
 // The program's side of one call that moves bytes: its buffers, or a file or a pipe.
 #pragma once
 
-#include "guest/socket/socket.hpp"
+#include "guest/socket/joining.hpp"
 
 namespace nearwire::guest {
 
@@ -64,6 +64,16 @@ inline constexpr int kRingSendFlags =
 inline void stamp_write(Socket& socket, uint32_t unread, uint64_t now) {
   if (unread == 0) return socket.out.ring.ring().stamp.store_release(now);
   socket.written_at = rough_time_of(now);
+}
+
+// Whether a kernel call has taken the error that ended the connection. The kernel gives that only once, and
+// keeps it for the next call if this one has moved bytes. Its number proves nothing: a timeout has that of
+// the last routing or ICMP error.
+inline bool has_taken_fatal_error(int descriptor, long result) {
+  if (result == -ECONNRESET || result == -ETIMEDOUT || result == -ECONNABORTED) return true;
+  const bool is_about_call = result >= 0 || result <= kRestart || result == -EAGAIN || result == -EINTR ||
+                             result == -EFAULT || result == -EPIPE || result == -ENOTCONN;
+  return !is_about_call && tcp_state(descriptor) == TcpState::kClosed;
 }
 
 // Each returns what the system call would, or kRestart. With no lock held.

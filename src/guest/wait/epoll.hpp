@@ -51,8 +51,6 @@ Controlled control_epoll(EpollSet& set, File* target, const Call& call);
 
 // The socket's unread bytes are to be reported again, as if they had just arrived.
 void repeat_edge(Socket& socket);
-// It has begun to look unwritable, though the kernel finds it writable.
-void watch_for_room(Socket& socket);
 // The program is about to have the kernel raise an edge, which must not pass for a reset that was shown
 // early.
 void expect_new_edge(Socket& socket);

@@ -37,7 +37,6 @@ struct alignas(64) EpollSet : File {
   Watch* last_ready;
   uint64_t scanned_at;       // the tick at which the doorbells were last looked at
   uint64_t kernel_asked_at;  // likewise
-  int64_t look_again_at;     // when time alone may make a listed watch ready
   SetUsers* shared;          // * null until another process may hold it
   uint32_t turns;            // how often the program's set has been asked
   uint32_t batches;          // of the kernel's events
@@ -153,9 +152,8 @@ void serve_other_users(Socket& socket);
 
 // ---- set_sleep.cpp, for poll. With no lock held
 
-// Whether a wait would report something that the kernel does not know of. Lowers `look_again_at` if time
-// alone can change that.
-bool has_ring_events(EpollSet& set, int64_t& look_again_at);
+// Whether a wait would report something that the kernel does not know of.
+bool has_ring_events(EpollSet& set);
 // Around a sleep. The first returns a descriptor to poll in place of the set's, or -1. The second returns
 // whether the kernel's set has events, given whether what was polled was readable.
 int begin_polling(EpollSet& set);

@@ -68,8 +68,7 @@ class Wait {
     long result = 0;
     if (!sleeps || (!has_reportable(set_) && apart == set_.bells_apart)) {
       const int64_t whole = sleeps ? deadline_.remaining() : 0;
-      const int64_t timeout =
-          until_next_look(promises ? std::min(whole, kLongestHold) : whole, set_.look_again_at);
+      const int64_t timeout = promises ? std::min(whole, kLongestHold) : whole;
       const uint64_t asked_at = __builtin_ia32_rdtsc();
       result = kernel_.ask(timeout);
       if (sleeps) state.last_sleep = set_.kernel_asked_at - asked_at;

@@ -109,7 +109,7 @@ class KernelEvents {
   [[nodiscard]] uint32_t count_listed(uint32_t most) const {
     uint32_t count = 0;
     for (Watch* watch = set_.first_ready; watch != nullptr && count < most; watch = watch->next_ready)
-      count += watch->awaits_room && !watch->has_edge ? 0 : 1;
+      ++count;
     return count;
   }
 

@@ -116,7 +116,7 @@ class Poll {
     if (file == nullptr || file->kind == Kind::kPrivate) return 0;
     if (file->kind == Kind::kEpoll) {
       has_rings_ |= !as_set(*file).mappings.empty();
-      return has_ring_events(as_set(*file), look_again_at_) ? kReadable : 0;
+      return has_ring_events(as_set(*file)) ? kReadable : 0;
     }
     auto& socket = static_cast<Socket&>(*file);
     begin_poll(socket);
@@ -126,8 +126,6 @@ class Poll {
       return has_buffered(socket) ? kReadable : 0;
     }
     has_rings_ = true;
-    if ((entry.events & kWritable) != 0 && is_throttled(socket))
-      look_again_at_ = std::min(look_again_at_, stall_at(socket));
     // In this order, since another thread may seal the ring and then move its bytes elsewhere.
     const uint32_t events = ring_events(socket, *slot);
     if (is_deaf_ || !socket.kernel_news.listen(entry.descriptor, socket.incoming(*slot)) ||
@@ -159,7 +157,6 @@ class Poll {
     return ready == 0 && result < 0 ? -EINTR : ready;
   }
 
-  // The kernel finds a throttled socket writable.
   pollfd question(size_t index) {
     const PollList::Entry& entry = list_.entries[index];
     const PollList::Finding& finding = list_.findings[index];
@@ -168,10 +165,7 @@ class Poll {
       look_again_at_ = std::min(look_again_at_, rough_now() + kSecond);
       return {finding.in_place, POLLIN, 0};
     }
-    Socket* socket = (entry.events & kWritable) != 0 ? socket_at(entry.descriptor) : nullptr;
-    const uint32_t left_out = socket != nullptr && is_throttled(*socket) ? kWritable : 0;
-    if (left_out != 0) look_again_at_ = std::min(look_again_at_, stall_at(*socket));
-    return {entry.descriptor, static_cast<short>(entry.events & ~left_out), 0};
+    return {entry.descriptor, static_cast<short>(entry.events), 0};
   }
 
   // Returns less than 0 only for an error or a signal.
@@ -217,7 +211,7 @@ class Poll {
                      : amend_events(static_cast<Socket&>(*file), events, entry.events);
         break;
       case Kind::kEpoll:
-        events |= has_ring_events(as_set(*file), look_again_at_) ? kReadable & entry.events : 0;
+        events |= has_ring_events(as_set(*file)) ? kReadable & entry.events : 0;
         break;
       case Kind::kPrivate:
         events = POLLNVAL;
@@ -308,10 +302,8 @@ class Poll {
       return (ring_events(*socket, *slot) & wanted) != 0 || !rings_tell_all(*socket, *slot, wanted) ||
              socket->slot.load() != slot;
     };
-    Deadline sooner(until_next_look(Deadline::kNever, look_again_at_));
-    Deadline& deadline = sooner.remaining() < deadline_.remaining() ? sooner : deadline_;
     sleep_on_ring(*socket->mapping, socket->incoming(*slot), socket->kernel_news, list_.entries[0].descriptor,
-                  deadline, is_over);
+                  deadline_, is_over);
     const long ready = survey_once() > 0 && for_kernel_ == 0 ? 1
                        : for_kernel_ > 0                     ? ask_kernel(0, nullptr)
                                                              : 0;

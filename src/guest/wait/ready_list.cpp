@@ -12,14 +12,13 @@ void move_to_back(Watch& watch, uint64_t ready_at) {
   append(watch, ready_at);
 }
 
-// Lists the watch if bytes have come since it last had any, or if it awaits room. True if it did.
+// Lists the watch if bytes have come since it last had any. True if it did.
 //
 // The peer's stamp is kept between the last look at the doorbells and just after `now`, so a false one gains
 // little. A watch that is still listed for bytes that have since been read takes its new place.
 bool note_arrivals(Watch& watch, const channel::Ring& incoming, uint64_t now) {
   const uint32_t arrivals = channel::Tail{incoming.tail.load()}.written();
-  if (std::exchange(watch.arrivals, arrivals) == arrivals || (watch.events & kReadable) == 0)
-    return watch.awaits_room;
+  if (std::exchange(watch.arrivals, arrivals) == arrivals || (watch.events & kReadable) == 0) return false;
   watch.has_edge = true;
   const uint64_t stamp = incoming.stamp.load();
   if (watch.is_listed && (stamp <= watch.ready_at || watch.ready_at > watch.set->scanned_at)) return true;
@@ -102,33 +101,25 @@ void list_marked(EpollSet& set, std::span<const Marked> batch, uint64_t now) {
 uint32_t events_of_inner_set(Watch& watch) {
   auto& inner = static_cast<EpollSet&>(*watch.target);
   const Locked locked(inner.lock);
-  const bool is_reportable = has_reportable(inner);
-  watch.awaits_room = !is_reportable && inner.first_ready != nullptr;
-  if (watch.awaits_room) watch.set->look_again_at = std::min(watch.set->look_again_at, inner.look_again_at);
   if (!watch.has_edge && (watch.events & EPOLLET) != 0) return 0;
-  if (is_reportable) return watch.events & kReadable;
+  if (has_reportable(inner)) return watch.events & kReadable;
   return watch.has_edge ? poll_now(inner.descriptor, watch.events & kReadable) : 0;
 }
 
 // While the outgoing ring runs, a muted level-triggered watch stays listed and speaks for the kernel. The
 // program usually changes it soon.
-void review_room(Watch& watch, Socket& socket) {
-  if (is_throttled(socket)) {
-    watch.set->look_again_at = std::min(watch.set->look_again_at, stall_at(socket));
-    return;
-  }
+void review_muting(Watch& watch, const Socket& socket) {
   watch.has_edge = true;
-  watch.awaits_room = watch.is_muted && may_lag(watch) && writes_to_ring(socket);
-  if (watch.awaits_room || !std::exchange(watch.is_muted, false)) return;
-  align_kernel(watch);
+  watch.is_muted = may_lag(watch) && writes_to_ring(socket);
+  if (!watch.is_muted) align_kernel(watch);
 }
 
 // The rare half of `events_of`.
 [[gnu::noinline]] uint32_t work_out_events(Watch& watch) {
-  if (watch.shot != Watch::Shot::kArmed) return watch.awaits_room = false, 0;
+  if (watch.shot != Watch::Shot::kArmed) return 0;
   if (watch.target->kind == File::Kind::kEpoll) return events_of_inner_set(watch);
   auto& socket = static_cast<Socket&>(*watch.target);
-  if (watch.awaits_room) review_room(watch, socket);
+  if (watch.is_muted) review_muting(watch, socket);
   const uint32_t wanted = watch.events & kEventBits;
   const bool is_level = (watch.events & EPOLLET) == 0 && (wanted & kReadable) != 0;
   if (!watch.has_edge && !(is_level && has_buffered(socket))) return 0;
@@ -139,16 +130,12 @@ void review_room(Watch& watch, Socket& socket) {
   if ((events & POLLERR) != 0 && (watch.events & (EPOLLET | EPOLLONESHOT)) == EPOLLET &&
       socket.slot.load() != nullptr)
     watch.has_shown_reset |= (poll_now(socket.descriptor, 0) & POLLERR) == 0;
-  // The kernel would go on finding it writable, and cannot be told to stop.
-  if (watch.awaits_room && !watch.is_muted && (watch.events & EPOLLET) == 0)
-    return events | (heard & kWritable);
   return events;
 }
 
 // What a listed watch would report now. The usual one wants bytes, and has a ring that is running.
 uint32_t events_of(Watch& watch) {
-  if (watch.shot != Watch::Shot::kArmed || watch.awaits_room || watch.target->path != Path::kRing)
-      [[unlikely]]
+  if (watch.shot != Watch::Shot::kArmed || watch.is_muted || watch.target->path != Path::kRing) [[unlikely]]
     return work_out_events(watch);
   const auto& socket = static_cast<const Socket&>(*watch.target);
   // Whether it runs is read last, since another thread may seal the ring and then leave the slot.
@@ -158,7 +145,7 @@ uint32_t events_of(Watch& watch) {
       [[unlikely]]
     return work_out_events(watch);
   if ((watch.events & kWritable) != 0) {
-    if (!is_running(socket.out.ring.ring()) || is_throttled(socket)) return work_out_events(watch);
+    if (!is_running(socket.out.ring.ring())) return work_out_events(watch);
     events |= kWritable;
   }
   const bool has_news =
@@ -169,14 +156,14 @@ uint32_t events_of(Watch& watch) {
 // The watch has nothing more to report for now.
 void retire(Watch& watch) {
   watch.has_edge = false;
-  if (!watch.awaits_room) unlist(watch);
+  if (!watch.is_muted) unlist(watch);
   if (watch.kernel_events == 0 && watch.shot == Watch::Shot::kArmed) align_kernel(watch);
 }
 
 // The kernel's registration may stay armed only if whatever it reports is sure to be absorbed.
 void fire(Watch& watch) {
   watch.shot = Watch::Shot::kFired;
-  watch.awaits_room = watch.is_muted = false;
+  watch.is_muted = false;
   if (watch.has_twin || watch.set->is_seen_outside || watch.set->bells_apart < 0) align_kernel(watch);
 }
 
@@ -281,16 +268,10 @@ bool absorb(EpollSet& set, const epoll_event& event) {
     watch.kernel_events = 0;
     if (set.shared != nullptr) count_change(set);
   }
-  if (watch.target->kind == File::Kind::kSocket) {
-    auto& socket = static_cast<Socket&>(*watch.target);
-    if ((event.events & ~kWritable) != 0) socket.kernel_news.set();
-    if ((event.events & watch.events & kWritable) != 0 && is_throttled(socket)) {
-      watch.awaits_room = true;
-      watch.is_muted = (watch.events & (EPOLLET | EPOLLONESHOT)) != EPOLLET;
-    }
-  }
+  if (watch.target->kind == File::Kind::kSocket && (event.events & ~kWritable) != 0)
+    static_cast<Socket&>(*watch.target).kernel_news.set();
   // A one-shot is armed again only if it turns out to have nothing to report.
-  if ((watch.events & EPOLLONESHOT) == 0 && !align_kernel(watch)) watch.is_muted = false;
+  if ((watch.events & EPOLLONESHOT) == 0) align_kernel(watch);
   watch.has_edge = true;
   list(watch);
   return true;
@@ -301,8 +282,6 @@ void spread(File& file, News news, const EpollSet* awake, uint64_t now) {
     EpollSet& set = *watch->set;
     {
       const Locked locked(set.lock);
-      if (!watch->is_guests && news == News::kNoRoom && (watch->events & kWritable) != 0)
-        have_kernel_raise_edge(*watch);
       if (!watch->is_guests || watch->shot != Watch::Shot::kArmed) continue;
       if (news == News::kArrivals) {
         // The watches' lock keeps the socket from taking another slot meanwhile.
@@ -310,8 +289,8 @@ void spread(File& file, News news, const EpollSet* awake, uint64_t now) {
         channel::Slot* slot = socket.slot.load();
         if (slot == nullptr || !note_arrivals(*watch, socket.incoming(*slot), now)) continue;
       } else {
-        if ((watch->events & (news == News::kEdge ? kReadable : kWritable)) == 0) continue;
-        (news == News::kEdge ? watch->has_edge : watch->awaits_room) = true;
+        if ((watch->events & kReadable) == 0) continue;
+        watch->has_edge = true;
       }
       list(*watch);
       if (&set != awake) wake_a_sleeper(set);

@@ -59,7 +59,6 @@ long report_ready_list(EpollSet& set, std::span<epoll_event> array);
 // Whether any listed watch has something to report. It drops those before the first that has.
 bool has_reportable_watch(EpollSet& set);
 inline bool has_reportable(EpollSet& set) {
-  set.look_again_at = Deadline::kNever;
   if (set.first_ready != nullptr && has_reportable_watch(set)) return true;
   set.has_news.store_release(false);
   return false;
@@ -71,9 +70,8 @@ bool absorb(EpollSet& set, const epoll_event& event);
 // With the file's watches_lock, and no set's.
 
 enum class News : uint8_t {
-  kArrivals,  // its ring may have new bytes, or room
+  kArrivals,  // its ring may have new bytes
   kEdge,      // what it has counts as new
-  kNoRoom,
 };
 // Lists the file's watches, in every set and in the sets around those. `awake` needs no waking. `now` is for
 // kArrivals.

@@ -30,7 +30,7 @@ bool FiredApart::hear(EpollSet& set, long count) const {
   return has_events;
 }
 
-bool has_ring_events(EpollSet& set, int64_t& look_again_at) {
+bool has_ring_events(EpollSet& set) {
   if (!set.is_seen_outside) {
     const Locked locked(process_lock);
     expose(set);
@@ -44,9 +44,7 @@ bool has_ring_events(EpollSet& set, int64_t& look_again_at) {
   const uint64_t now = __builtin_ia32_rdtsc();
   set.unscanned.for_each([&](Mapping& mapping) { take_marks(set, mapping, now); });
   scan_doorbells(set, now);
-  const bool is_reportable = has_reportable(set);
-  look_again_at = std::min(look_again_at, set.look_again_at);
-  return is_reportable;
+  return has_reportable(set);
 }
 
 int begin_polling(EpollSet& set) {

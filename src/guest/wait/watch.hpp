@@ -37,8 +37,7 @@ struct alignas(128) Watch {
   bool keeps_ring_shut;  // it is counted among the socket's kernel waiters
   bool is_listed;        // on the ready list
   bool has_edge;         // something has happened since it was last reported
-  bool awaits_room;      // it stays listed, because the guest is to say when the socket is writable
-  bool is_muted;         // and the kernel is not to
+  bool is_muted;  // it stays listed, because the guest and not the kernel is to say that it is writable
   bool has_shown_reset;  // for lost bytes, which the kernel's socket has yet to get
   bool has_twin;         // another registration in the set may have the same data
   enum class Shot : uint8_t {

@@ -50,7 +50,7 @@ void add_by_data(Watch& watch) {
     if (other->data != watch.data) continue;
     watch.has_twin = other->has_twin = true;
     if (!other->is_guests) break;
-    if (!other->awaits_room) align_kernel(*other);
+    if (!other->is_muted) align_kernel(*other);
   }
   set.by_data.add(watch);
 }
@@ -72,8 +72,8 @@ void make_guests(Watch& watch, bool is_guests) {
   add_by_data(watch);
   is_guests ? ++set.guests_watches : --set.guests_watches;
   if (is_guests) return;
-  const bool is_owed_edge = watch.awaits_room || watch.has_edge;
-  watch.is_muted = watch.awaits_room = watch.has_edge = false;
+  const bool is_owed_edge = watch.has_edge;
+  watch.is_muted = watch.has_edge = false;
   align_kernel(watch);
   if (is_owed_edge) have_kernel_raise_edge(watch);
   unlist(watch);
@@ -128,11 +128,10 @@ bool catch_up(Watch& watch) {
   if (Socket* socket = socket_of(watch)) {
     watch.arrivals = ring_arrivals(*socket);
     watch.has_edge |= (watch.events & kReadable) != 0 && has_buffered(*socket);
-    watch.awaits_room |= watch.is_muted || ((watch.events & kWritable) != 0 && is_throttled(*socket));
   } else {
     watch.has_edge = true;
   }
-  if (!watch.has_edge && !watch.awaits_room) return false;
+  if (!watch.has_edge && !watch.is_muted) return false;
   list(watch);
   wake_a_sleeper(*watch.set);
   return true;
@@ -157,7 +156,7 @@ bool change_alone(Watch& watch, int operation, const epoll_event& wanted) {
   unlist(watch);
   watch.events = events;
   watch.shot = is_removal ? Shot::kRemoved : Shot::kArmed;
-  watch.has_edge = watch.awaits_room = false;
+  watch.has_edge = false;
   watch.is_muted = !is_same_shot && (events & EPOLLOUT) != 0;
   if (!is_removal) catch_up(watch);
   return true;
@@ -200,11 +199,11 @@ bool choose_reporter(Watch& watch, Socket& socket, bool may_hear) {
     if ((watch.events & EPOLLONESHOT) != 0 && watch.shot == Shot::kArmed) watch.shot = Shot::kUnknown;
     return false;
   }
-  if (!hears && !watch.awaits_room) align_kernel(watch);
+  if (!hears && !watch.is_muted) align_kernel(watch);
   // A child that has left its slot knows the count only as of its birth, which may be behind the watch's.
   const bool has_moved = socket.slot.load() != nullptr ? watch.arrivals != ring_arrivals(socket)
                                                        : has_missed_arrivals(watch, socket);
-  const bool has_news = (!was_guests || watch.awaits_room || has_moved) && catch_up(watch);
+  const bool has_news = (!was_guests || watch.is_muted || has_moved) && catch_up(watch);
   if (hears) keep_ring_shut(watch, false);
   return has_news;
 }
@@ -436,12 +435,6 @@ void repeat_edge(Socket& socket) {
   if (socket.watches == nullptr || !has_buffered(socket)) return;
   const Locked watched(socket.watches_lock);
   spread(socket, News::kEdge);
-}
-
-void watch_for_room(Socket& socket) {
-  if (socket.watches == nullptr) return;
-  const Locked watched(socket.watches_lock);
-  spread(socket, News::kNoRoom);
 }
 
 void expect_new_edge(Socket& socket) {

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
 #
 # A graceful reload of uWSGI (SIGHUP) cuts off 3 MB responses on kept-alive connections under Nearwire, and
 # none on plain TCP. The client sees the cut, since the body is shorter than its Content-Length. uWSGI gives

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A socket is registered with EPOLLOUT | EPOLLET, and the program goes on with a dup of it and closes the
 first descriptor. The registration lives on, as on Linux. But the edge after EAGAIN is lost if the
 connection goes to TCP meanwhile (here by a migration).

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A writer that waits with EPOLLOUT | EPOLLET | EPOLLEXCLUSIVE after EAGAIN is never woken if the
 connection goes to TCP meanwhile (here by a migration). Its socket is writable, and its peer has read
 everything.

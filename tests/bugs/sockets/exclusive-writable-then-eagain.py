@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """With a level-triggered EPOLLOUT | EPOLLEXCLUSIVE registration, epoll says that a held socket is writable
 and the write gives EAGAIN, so the loop spins for as long as each hold lasts.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """With a negative SO_RCVTIMEO, which a program gets from a deadline that has just passed, recv blocks for
 ever.
 

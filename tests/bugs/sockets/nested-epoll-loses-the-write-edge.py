@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A loop whose epoll set is nested, edge-triggered, in another set never hears that its socket is writable
 again, if its reader pauses for a moment during a bulk transfer. No fault is needed. The transfer stands
 still for ever.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """recvmsg(MSG_PEEK | MSG_WAITALL) with several buffers returns short, with no signal, error or end of file,
 although all the bytes have arrived. It happens when the bytes lie partly in the ring and partly on TCP, as
 when a write spills.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """With several threads reading one socket, a single read returns bytes that are not consecutive in the
 stream. So workers that each take whole fixed-size records get torn ones. On TCP a read holds the socket's
 lock, and its bytes are consecutive.

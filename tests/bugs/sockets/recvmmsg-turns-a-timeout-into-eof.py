@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A connection that times out (here by keepalive, while its peer is paused) during recvmmsg ends with a
 clean end of file. No call ever gives the error, so the truncated stream looks complete.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """TCP_INQ says 0 although the peer's FIN has arrived, so an edge-triggered loop never sees the end of file.
 
 The kernel gives 1 there, "so that the program reads on". A loop that trusts it, as gRPC's does, waits for

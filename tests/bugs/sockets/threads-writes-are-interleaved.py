@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """Blocking sends of 256 KiB or more from several threads are mixed into each other, although the send
 buffer has room for all of them. TCP holds the socket's lock throughout a send that need not wait, so each
 message arrives whole. It also happens to a peer on another host, where no ring is ever used.

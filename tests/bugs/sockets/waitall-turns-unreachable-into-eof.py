@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """recv(MSG_WAITALL) has part of a message from the ring when the peer migrates. The peer then goes silent
 and its route is withdrawn, so the connection times out with EHOSTUNREACH. The program gets the part and
 then a clean end of file, and never an error.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A blocking send(MSG_ZEROCOPY) that has to wait for room is reported complete while the kernel still needs
 its pages. The program reuses the buffer, as it may, and the peer silently receives the new contents in
 place of the old. No fault is needed.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
 #
 # With a small SO_SNDBUF, a send of 4,097 bytes whose last byte is unreadable gives EFAULT on TCP, and sends
 # nothing. On rings it sends the first part and succeeds. gVisor's PartialBadBufferTest.SendMsgTCP shows it.

@@ -129,21 +129,16 @@ HUGE_CASE(FlowControl, AReaderThatStopsAfterBulkLeavesTcpsRoom) {
   EXPECT_TAKES(b, pattern(kRoom));
 }
 
-// The reader is the slower, so the stream spills at first. Then three quarters of `stretch` bytes in a row
-// must take the ring.
+// The reader is the slower, so the stream spills. Once the reader has caught up, a write must take the ring.
 void expect_return_to_ring(int socket, void (*write)(int, size_t), size_t stretch) {
-  const auto most_went_by_ring = [&] {
+  write(socket, stretch);
+  const auto takes_ring = [&] {
+    usleep(100'000);
     const uint64_t before = ring_bytes_written();
-    write(socket, stretch);
-    return ring_bytes_written() - before > stretch / 4 * 3;
+    put_at_once(socket, std::string(4096, 0));
+    return ring_bytes_written() - before == 4096;
   };
-  // A slow machine gets eight stretches. A fast one gets time for the agent to grow the pool.
-  bool has_returned = most_went_by_ring();
-  if (run.state == State::kRings) {
-    for (int i = 1; i < 8 && !has_returned; ++i) has_returned = most_went_by_ring();
-    has_returned = has_returned || eventually(most_went_by_ring);
-  }
-  EXPECT_EQ(has_returned, run.state == State::kRings);
+  EXPECT_EQ(run.state == State::kRings ? eventually(takes_ring) : takes_ring(), run.state == State::kRings);
   shutdown(socket, SHUT_WR);
 }
 

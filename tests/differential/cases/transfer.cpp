@@ -7,6 +7,9 @@
 
 #include "harness/suite.hpp"
 
+// It needs timespec.
+#include <linux/errqueue.h>
+
 namespace nearwire::differential {
 namespace {
 
@@ -57,6 +60,47 @@ CASE(Reading, WaitallWithPeekWaitsForTheFullLength) {
                11);
   EXPECT_STREQ(scratch, "hello world");
   EXPECT_TAKES(b, "hello world");
+}
+
+CASE(Reading, APeekFillsEverySegment) {
+  constexpr size_t kSegments = 100;
+  set_option(a, SO_SNDBUF, 65'536);  // so that the ring takes about half
+  put(a, pattern(600));
+  put(a, pattern(59'400, 600));
+  EXPECT_TRUE(eventually([&] { return ioctl_value(b, FIONREAD) == 60'000; }));
+  for (const int flags : {+MSG_PEEK, MSG_PEEK | MSG_WAITALL, 0}) {
+    std::string bytes(60'000, 0);
+    iovec segments[kSegments];
+    for (size_t index = 0; index < kSegments; ++index) segments[index] = {&bytes[index * 600], 600};
+    msghdr message{nullptr, 0, segments, kSegments, nullptr, 0, 0};
+    EXPECT_GIVES(recvmsg(b, &message, flags), 60'000);
+    EXPECT_TRUE(same_bytes(bytes, pattern(60'000)));
+  }
+}
+
+CASE(Reading, WaitallWithPeekEndsAtATimeoutOrTheEnd) {
+  put(a, "hello");
+  EXPECT_GIVES(send(a, "!", 1, MSG_ZEROCOPY), 1);  // over TCP
+  set_option(b, SO_RCVTIMEO, timeval{0, 30'000});
+  EXPECT_EQ(take(b, 9, MSG_WAITALL | MSG_PEEK), "hello!");
+  set_option(b, SO_RCVTIMEO, timeval{});
+  EXPECT_GIVES(
+      meanwhile([&] { return recv(b, scratch, 9, MSG_WAITALL | MSG_PEEK); }, [&] { shutdown(a, SHUT_WR); }),
+      6);
+}
+
+CASE(Reading, ANegativeTimeoutMeansNoWaitUntilItIsChanged) {
+  put(a, "hello");
+  set_option(b, SO_RCVTIMEO, timeval{-1, 999'000});
+  EXPECT_EQ(take(b, 9, MSG_WAITALL), "hello");
+  EXPECT_GIVES(read(b, scratch, 1), -EAGAIN);
+  set_option(b, SO_RCVTIMEO, timeval{});
+  EXPECT_GIVES(meanwhile([&] { return read(b, scratch, 1); }, [&] { put_at_once(a, "x"); }), 1);
+  set_option(a, SO_SNDTIMEO, timeval{-1, 0});
+  const std::string bytes = pattern(32 << 20);
+  const int written = must(write(a, bytes.data(), bytes.size()), "write");
+  EXPECT_LT(written, std::ssize(bytes));
+  EXPECT_TAKES(b, pattern(written));
 }
 
 CASE(Reading, WaitallIsShortWithDontwaitOrAtTheEnd) {
@@ -302,6 +346,21 @@ CASE(Writing, ZeroCopyIsAcknowledgedOnTheErrorQueue) {
   EXPECT_GT(message.msg_controllen, 0U);
 }
 
+HEAVY_CASE(Writing, AZeroCopySendThatWaitsHasOneNumber) {
+  const std::string bytes = pattern(16 << 20);
+  put(b, "unread");
+  set_option(a, SO_ZEROCOPY, 1);
+  EXPECT_GIVES(meanwhile([&] { return send(a, bytes.data(), bytes.size(), MSG_ZEROCOPY); },
+                         [&] { EXPECT_TAKES(b, bytes); }),
+               bytes.size());
+  EXPECT_GIVES(mask(a, 0, 5000), kErr);
+  alignas(cmsghdr) char control[128]{};
+  msghdr message{nullptr, 0, nullptr, 0, control, sizeof control, 0};
+  EXPECT_GIVES(recvmsg(a, &message, MSG_ERRQUEUE), 0);
+  EXPECT_EQ(reinterpret_cast<sock_extended_err*>(CMSG_DATA(CMSG_FIRSTHDR(&message)))->ee_data, 0U);
+  EXPECT_GIVES(mask(a, 0, 50), 0);
+}
+
 CASE(Writing, AddressIsIgnoredWhenConnected) {
   const sockaddr_in6 elsewhere{AF_INET6, 9, 0, IN6ADDR_LOOPBACK_INIT, 0};
   EXPECT_GIVES(sendto(a, "hello", 5, 0, reinterpret_cast<const sockaddr*>(&elsewhere), sizeof elsewhere), 5);
@@ -327,14 +386,20 @@ HEAVY_CASE(Reading, SleepingCallsOutlastAChangeToNonBlocking) {
   meanwhile(write_and_end, change_and_then(a, [&] { EXPECT_TAKES(b, bytes); }));
 }
 
-// No read ends where a write does, so the reader is never level with the writer between its calls.
+// No read ends where a write does, so the reader is level with the writer only in the middle of a call.
 HEAVY_CASE(Reading, WaitAllFindsItsWayBackToTheRing) {
   constexpr size_t kTotal = 64 << 20;
   constexpr size_t kRead = 1'000'003;
+  constexpr size_t kWrite = 32 << 10;
   const std::string bytes = pattern(kTotal);
   const RingWatch watch;
   EXPECT_GIVES(send(a, bytes.data(), 1, MSG_ZEROCOPY), 1);  // over TCP
-  const std::jthread writer([&] { put_at_once(a, std::string_view(bytes).substr(1)); });
+  const std::jthread writer([&] {
+    for (size_t at = 1; at < kTotal; at += kWrite) {
+      while (ioctl_value(b, FIONREAD) > 0) usleep(50);
+      put_at_once(a, std::string_view(bytes).substr(at, kWrite));
+    }
+  });
   for (size_t at = 0; at < kTotal; at += kRead) EXPECT_TAKES(b, std::string_view(bytes).substr(at, kRead));
   EXPECT_TRUE(watch.carried(kTotal / 4));
 }

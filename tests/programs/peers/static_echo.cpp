@@ -12,7 +12,11 @@ namespace {
 void echo(int client) {
   char buffer[1 << 16];
   while (const ssize_t size = read(client, buffer, sizeof buffer)) {
-    if (size < 0 || write(client, buffer, size) != size) err(1, "echo");
+    if (size < 0) err(1, "read");
+    // On plain TCP too, the freeze of a migration cuts short a write that is waiting for room.
+    for (ssize_t done = 0, written = 0; done < size; done += written) {
+      if ((written = write(client, buffer + done, size - done)) <= 0) err(1, "write");
+    }
   }
 }
 
