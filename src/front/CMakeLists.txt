@@ -9,7 +9,7 @@ endfunction()
 # What the command shares: the choice between library and loader, and the search for system calls.
 add_library(nearwire_front_common STATIC)
 front_part(nearwire_front_common common)
-set_source_files_properties(common/sites.cpp PROPERTIES COMPILE_OPTIONS -msse2)
+set_source_files_properties(common/sites.cpp common/landings.cpp PROPERTIES COMPILE_OPTIONS -msse2)
 file(GLOB_RECURSE callers CONFIGURE_DEPENDS *pp ../guest/*pp ../protocol/*pp)
 add_custom_command(OUTPUT own_calls.inc DEPENDS list_calls.cmake ${callers} VERBATIM
   COMMAND ${CMAKE_COMMAND} -DOUTPUT=own_calls.inc "-DSOURCES=${callers}" -P ${CMAKE_CURRENT_SOURCE_DIR}/list_calls.cmake)

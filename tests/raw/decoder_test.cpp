@@ -43,6 +43,24 @@ struct Reference {
   ZydisDecodedOperand operands[ZYDIS_MAX_OPERAND_COUNT];
 };
 
+void expect_agreement_on_flags(const Instruction& own, const ZydisDecodedInstruction& reference,
+                               const auto& shown) {
+  constexpr ZydisAccessedFlagsMask kOthers =
+      ZYDIS_CPUFLAG_PF | ZYDIS_CPUFLAG_AF | ZYDIS_CPUFLAG_ZF | ZYDIS_CPUFLAG_SF | ZYDIS_CPUFLAG_OF;
+  const auto mask_of = [](uint8_t groups) {
+    return ((groups & kCarry) != 0 ? ZYDIS_CPUFLAG_CF : 0) | ((groups & kOtherFlags) != 0 ? kOthers : 0);
+  };
+  // What these do to the flags is the kernel's affair, or the calling convention's.
+  const std::set leaving = {ZYDIS_CATEGORY_CALL,      ZYDIS_CATEGORY_RET,     ZYDIS_CATEGORY_UNCOND_BR,
+                            ZYDIS_CATEGORY_INTERRUPT, ZYDIS_CATEGORY_SYSCALL, ZYDIS_CATEGORY_SYSRET,
+                            ZYDIS_CATEGORY_SYSTEM};
+  if (leaving.contains(reference.meta.category) || reference.mnemonic == ZYDIS_MNEMONIC_UD2) return;
+  const ZydisAccessedFlags& flags = *reference.cpu_flags;
+  ASSERT_EQ(flags.tested & mask_of(kAllFlags) & ~mask_of(own.flags_read), 0U) << shown();
+  ASSERT_EQ(mask_of(own.flags_ended) & ~(flags.modified | flags.set_0 | flags.set_1 | flags.undefined), 0U)
+      << shown();
+}
+
 void expect_agreement(Code code, const Reference& reference) {
   const Instruction own = decode(code.data(), code.data() + code.size());
   const auto shown = [&] {
@@ -54,6 +72,7 @@ void expect_agreement(Code code, const Reference& reference) {
     if (own.effect != Effect::kNone) written.erase(own.destination);
     ASSERT_TRUE(written.empty()) << shown();
   }
+  expect_agreement_on_flags(own, reference.instruction, shown);
   if (own.movable) {
     const bool relative = (reference.instruction.attributes & ZYDIS_ATTRIB_IS_RELATIVE) != 0;
     ASSERT_EQ(own.relative, relative ? reference.instruction.raw.disp.offset : 0) << shown();
@@ -161,6 +180,39 @@ TEST(Sites, AdmitWhenThereIsNoRoom) {
   const auto sites = sites_in({0xeb, 0x00, 0x0f, 0x05, 0xeb, 0x00});
   ASSERT_EQ(sites.size(), 1U);
   EXPECT_FALSE(sites[0].redirectable());
+}
+
+TEST(Sites, AreLeftAloneIfTheFlagsAreReadAfterTheCall) {
+  const auto is_redirectable = [](const Bytes& rest) {
+    Bytes code = {0xb8, 1, 0, 0, 0, 0x0f, 0x05};
+    code.insert(code.end(), rest.begin(), rest.end());
+    code.push_back(0xc3);
+    return sites_in(code).at(0).redirectable();
+  };
+  EXPECT_FALSE(is_redirectable({0x76, 0x00}));                          // jbe
+  EXPECT_FALSE(is_redirectable({0xeb, 0x01, 0xc3, 0x0f, 0x96, 0xc0}));  // jmp over a ret, setbe
+  EXPECT_FALSE(is_redirectable({0xff, 0xc9, 0x72, 0x00}));              // dec, which keeps the carry, jb
+  EXPECT_FALSE(is_redirectable({0xff, 0xc9, 0x75, 0x01, 0xc3, 0x11, 0xc0}));  // dec, jne to an adc
+  EXPECT_FALSE(is_redirectable({0xd3, 0xe0, 0x74, 0x00}));  // a shift by cl, which may be 0, je
+  EXPECT_FALSE(is_redirectable({0xff, 0xe2}));              // jmp *%rdx
+  EXPECT_TRUE(is_redirectable({0xff, 0xc9, 0x75, 0x00}));   // dec, jne
+  EXPECT_TRUE(is_redirectable({0x85, 0xc0, 0x76, 0x00}));   // test, jbe
+}
+
+TEST(Sites, LeaveAFunctionsFirstInstructionInPlace) {
+  // A call of: cmp %ecx, %eax; je; xor %eax, %eax; syscall; ret; and five bytes of padding.
+  const Bytes function = {0xe8, 1,    0,    0,    0,    0xc3, 0x39, 0xc8, 0x74, 4,
+                          0x31, 0xc0, 0x0f, 0x05, 0xc3, 0x0f, 0x1f, 0x44, 0,    0};
+  const Site site = sites_in(function).at(0);
+  EXPECT_EQ(site.before, 2);
+  EXPECT_EQ(site.padding, site.offset + 3);
+}
+
+TEST(Sites, TellOfInstructionsThatSetASegmentsBase) {
+  const auto bases_set_by = [](const Bytes& code) { return Sites(code).bases_set(); };
+  EXPECT_EQ(bases_set_by({0xf3, 0x48, 0x0f, 0xae, 0xd7, 0xc3}), kFsBase);
+  EXPECT_EQ(bases_set_by({0xf3, 0x0f, 0xae, 0xdf, 0xc3}), kGsBase);
+  EXPECT_EQ(bases_set_by({0xb8, 0xf3, 0x0f, 0xae, 0xd7, 0xc3}), 0);  // inside a mov
 }
 
 TEST(Sites, StayInStepAfterAnOddNumberOfZeros) {

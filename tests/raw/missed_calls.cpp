@@ -48,11 +48,17 @@ bool is_stub_of(pid_t thread, uint64_t start, uint64_t call) {
   return false;
 }
 
-// Only traps may lie between the jump and the call.
+bool jumps_to_stub(pid_t thread, uint64_t jump, uint64_t call) {
+  const uint64_t bytes = word_at(thread, jump);
+  return (bytes & 0xff) == 0xe9 && is_stub_of(thread, jump + 5 + static_cast<int32_t>(bytes >> 8), call);
+}
+
+// Only traps may lie between the jump, or a short one that leads to it, and the call.
 bool follows_jump_to_stub(pid_t thread, uint64_t call) {
   for (uint64_t end = call; end > call - 20; --end) {
     const uint64_t bytes = word_at(thread, end - 5);
-    if ((bytes & 0xff) == 0xe9 && is_stub_of(thread, end + static_cast<int32_t>(bytes >> 8), call))
+    if (jumps_to_stub(thread, end - 5, call) ||
+        ((bytes >> 24 & 0xff) == 0xeb && jumps_to_stub(thread, end + (bytes >> 32 & 0xff), call)))
       return true;
     if ((bytes >> 32 & 0xff) != 0xcc) break;
   }

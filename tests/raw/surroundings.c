@@ -84,17 +84,18 @@ static void deny_write_execute(void) {
 
 // A read whose `syscall` has so little room that the jump replaces the instruction before it too.
 ssize_t own_read(int descriptor, void* bytes, size_t count);
-extern const char own_read_middle[];
 __asm__(
-    ".pushsection .text; own_read: nop; xor %eax, %eax; own_read_middle: mov %rdx, %rdx; syscall; ret;"
+    ".pushsection .text; own_read: nop; xor %eax, %eax; mov %rdx, %rdx; syscall; ret;"
     ".popsection");
 
+// Bytes from own_read. An instruction whose address the file holds would stay in place.
+static volatile const int to_the_middle = 3;
 static volatile int connected;
 
 static void connect_if_in_the_middle(int signal, siginfo_t* info, void* context) {
   greg_t* registers = ((ucontext_t*)context)->uc_mcontext.gregs;
   (void)signal, (void)info;
-  if (registers[REG_RIP] != (greg_t)own_read_middle) return;
+  if (registers[REG_RIP] != (greg_t)own_read + to_the_middle) return;
   registers[REG_EFL] &= ~0x100;
   connect_ends();
   connected = 1;

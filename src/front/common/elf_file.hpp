@@ -36,6 +36,8 @@ class ElfFile {
   [[nodiscard]] const Elf64_Phdr* segment(uint32_t type) const;
 
   bool read(void* into, uint64_t size, uint64_t offset) const;
+  // False past the last one.
+  bool read_section(size_t index, Elf64_Shdr& section) const;
 
   // Copies the path of its dynamic linker. False if it has none, or the path does not fit.
   bool read_interpreter(std::span<char> path) const;
@@ -45,13 +47,13 @@ class ElfFile {
   // Whether it is libnearwire.so, whose own calls are never redirected.
   [[nodiscard]] bool is_nearwire() const;
   // The part of `mapped` that holds instructions. Some linkers put constants in the executable segment too.
+  // All of it, if the file has no section headers to tell them apart.
   [[nodiscard]] FileRange code_in(FileRange mapped) const;
 
  private:
   static constexpr int kMostSegments = 24;
 
   [[nodiscard]] bool has_section(std::initializer_list<std::string_view> choices) const;
-  bool read_section(size_t index, Elf64_Shdr& section) const;
 
   int descriptor_;
   bool has_our_format_;

@@ -68,6 +68,7 @@ constexpr uint8_t kRexR = 4;
 constexpr uint8_t kRexW = 8;
 constexpr unsigned kEscaped = 0x100;  // added to an opcode that follows 0F
 constexpr unsigned kOtherMap = 0x200;
+constexpr unsigned kAddsWithFlag = 0x201;  // adcx and adox, the only ones of those that read flags
 
 class Decoder {
  public:
@@ -83,8 +84,12 @@ class Decoder {
     classify_flow();
     classify_effect();
     out_.compares = is_comparison();
-    // adc and sbb read the flags, which a stub changes.
-    if (opcode_ >= 0x80 && opcode_ <= 0x83 && (group() == 2 || group() == 3)) out_.movable = false;
+    out_.flags_read = flags_read();
+    out_.flags_ended = flags_ended();
+    if (out_.flags_read != 0) out_.movable = false;  // a stub changes them
+    out_.pads = opcode_ == kEscaped + 0x1f || (opcode_ == 0x90 && rex_ == 0 && !repeats_);
+    if (opcode_ == kEscaped + 0xae && repeats_ && !in_memory() && (group() == 2 || group() == 3))
+      out_.sets_base = group() == 2 ? kFsBase : kGsBase;
     return out_;
   }
 
@@ -101,6 +106,7 @@ class Decoder {
       rex_ = (opcode_ & 0xf0) == 0x40 ? opcode_ : 0;
       narrow_ |= opcode_ == 0x66;
       short_address_ |= opcode_ == 0x67;
+      repeats_ |= opcode_ == 0xf3;
     }
     switch (opcode_) {
       case 0x0f:
@@ -123,8 +129,8 @@ class Decoder {
 
   char read_vector_opcode(int map, int prefix_bytes_left) {
     at_ += prefix_bytes_left;
-    opcode_ = kOtherMap;
     const uint8_t opcode = next();
+    opcode_ = map == 2 && opcode == 0xf6 ? kAddsWithFlag : kOtherMap;
     if (map == 1) {
       const char operands = kEscapedOperands[opcode];
       return operands == 'm' || operands == 'B' || opcode == 0x77 ? operands : 'x';
@@ -212,6 +218,69 @@ class Decoder {
     constexpr int kCompare = 7;
     return (opcode_ >= 0x38 && opcode_ <= 0x3d) || opcode_ == 0x84 || opcode_ == 0x85 ||
            (opcode_ >= 0x80 && opcode_ <= 0x83 && group() == kCompare);
+  }
+
+  [[nodiscard]] uint8_t flags_read() const {
+    switch (opcode_) {
+      case 0x70 ... 0x7f:  // jcc, cmovcc and setcc
+      case kEscaped + 0x40 ... kEscaped + 0x4f:
+      case kEscaped + 0x80 ... kEscaped + 0x9f:
+        return (opcode_ & 0x0e) == 2 ? kCarry : (opcode_ & 0x0e) == 6 ? kAllFlags : kOtherFlags;
+      case 0x10 ... 0x1d:  // adc, sbb and cmc
+      case 0xf5:
+        return kCarry;
+      case 0x80 ... 0x83:  // adc and sbb, or rcl and rcr
+      case 0xc0 ... 0xc1:
+      case 0xd0 ... 0xd3:
+        return group() == 2 || group() == 3 ? kCarry : 0;
+      case 0x9c:  // pushf, lahf, cmps, scas, fcmovcc and loopcc
+      case 0x9f:
+      case 0xa6 ... 0xa7:
+      case 0xae ... 0xaf:
+      case 0xda ... 0xdb:
+      case 0xe0 ... 0xe1:
+      case kAddsWithFlag:
+        return kAllFlags;
+      case 0xff:  // an indirect jump
+        return (group() == 4 || group() == 5) && !is_tail_call() ? kAllFlags : 0;
+      default:
+        return 0;
+    }
+  }
+
+  [[nodiscard]] bool is_tail_call() const { return opcode_ == 0xff && group() == 4 && out_.relative != 0; }
+
+  // The calling convention keeps no flag across a call or a return.
+  [[nodiscard]] uint8_t flags_ended() const {
+    switch (opcode_) {
+      case 0x00 ... 0x3d:  // arithmetic, logic, test, imul, comisd, cmpxchg and xadd
+      case 0x69:
+      case 0x6b:
+      case 0x80 ... 0x85:
+      case 0xa8 ... 0xa9:
+      case kEscaped + 0x2e ... kEscaped + 0x2f:
+      case kEscaped + 0xaf ... kEscaped + 0xb1:
+      case kEscaped + 0xc0 ... kEscaped + 0xc1:
+      case 0xc2 ... 0xc3:  // ret, call, and those that trap
+      case 0xe8:
+      case 0xcc ... 0xcd:
+      case 0xf4:
+      case kEscaped + 0x0b:
+        return kAllFlags;
+      case 0xc0 ... 0xc1:  // shifts, unless by nothing
+        return group() >= 4 && (out_.immediate & 0x1f) != 0 ? kAllFlags : 0;
+      case 0xd0 ... 0xd1:
+        return group() >= 4 ? kAllFlags : 0;
+      case 0xf6 ... 0xf7:  // all but not
+        return group() != 2 ? kAllFlags : 0;
+      case 0xfe ... 0xff:  // inc and dec, or a call
+        return group() < 2 ? kOtherFlags : group() == 2 || is_tail_call() ? kAllFlags : 0;
+      case kEscaped + 0xa3:  // bt
+      case kEscaped + 0xba:
+        return kCarry;
+      default:
+        return 0;
+    }
   }
 
   void set(Effect effect, uint8_t destination = 0, uint8_t source = 0) {
@@ -310,6 +379,7 @@ class Decoder {
   uint8_t modrm_ = 0;
   bool narrow_ = false;
   bool short_address_ = false;
+  bool repeats_ = false;
   Instruction out_;
 };
 

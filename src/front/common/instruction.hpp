@@ -14,6 +14,15 @@ inline constexpr uint8_t kRcx = 1;
 inline constexpr uint8_t kRsp = 4;
 inline constexpr uint8_t kR11 = 11;
 
+// The bases of the two segment registers, a bit each.
+inline constexpr uint8_t kFsBase = 1;
+inline constexpr uint8_t kGsBase = 2;
+
+// The arithmetic flags, in two groups of a bit each.
+inline constexpr uint8_t kCarry = 1;
+inline constexpr uint8_t kOtherFlags = 2;
+inline constexpr uint8_t kAllFlags = kCarry | kOtherFlags;
+
 struct Instruction {
   // What it does to the general registers, as far as the search for a system call's number needs to know.
   enum class Effect : uint8_t {
@@ -35,7 +44,12 @@ struct Instruction {
   bool compares = false;  // sets the flags, and nothing else
   bool odd = false;       // compilers hardly ever emit it, so several in a row suggest data
   bool movable = false;   // does the same at any address, once `relative` is adjusted
-  int32_t immediate = 0;  // of kConstant, or the distance of a direct jump from the instruction's end
+  bool pads = false;      // does nothing
+  uint8_t sets_base = 0;
+  // The groups of flags that it, or the code that it leads to in a way that cannot be followed, may read.
+  uint8_t flags_read = 0;
+  uint8_t flags_ended = 0;  // those whose earlier values no code can use after it
+  int32_t immediate = 0;    // of kConstant, or the distance of a direct jump from the instruction's end
 };
 
 // Reads nothing at or past `end`.

@@ -1,5 +1,7 @@
 #include "front/common/listing.hpp"
 
+#include <sys/syscall.h>
+
 #include <algorithm>
 
 namespace nearwire::front {
@@ -14,6 +16,35 @@ constexpr int32_t kHighestNumber = 1023;
 constexpr int kSample = 32;
 constexpr int kMostOdditiesInCode = 2;
 constexpr int kFewestOdditiesInData = 5;
+
+// Whether every path from `offset` sets the flags anew before it reads them. The kernel keeps the flags
+// across a system call, and compilers know that, but a stub does not keep them.
+bool flags_are_dead(Code code, uint64_t offset) {
+  struct Path {
+    uint64_t offset;
+    uint8_t live;  // the flags that are still those of before the call
+    bool operator==(const Path&) const = default;
+  };
+  Path paths[32];
+  size_t count = 0;
+  paths[count++] = {offset, kAllFlags};
+  for (size_t done = 0; done < count; ++done) {
+    for (auto [at, live] = paths[done]; live != 0;) {
+      const Instruction next =
+          at < code.size() ? decode(&code[at], code.data() + code.size()) : Instruction{};
+      if (next.length == 0 || (next.flags_read & live) != 0) return false;
+      at += next.length;
+      live &= ~next.flags_ended;
+      if (next.flow != Flow::kJump && next.flow != Flow::kConditional) continue;
+      if (const Path taken{at + next.immediate, live}; std::count(paths, paths + count, taken) == 0) {
+        if (count == std::size(paths)) return false;
+        paths[count++] = taken;
+      }
+      if (next.flow == Flow::kJump) break;
+    }
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -37,7 +68,7 @@ void Listing::list(uint32_t position, uint32_t until) {
     if (position + kReach >= offset_) lines_[count_++] = {position, instruction};
     position += instruction.length;
     if (instruction.flow == Flow::kConditional || instruction.flow == Flow::kJump) {
-      mark_target(long{position} + instruction.immediate);
+      targets_.add(long{position} + instruction.immediate - offset_);
     }
     if (instruction.flow == Flow::kJump || instruction.flow == Flow::kReturn) {
       // Some linkers pad with zeros, and an odd number of them would put the listing out of step.
@@ -46,11 +77,13 @@ void Listing::list(uint32_t position, uint32_t until) {
   }
 }
 
-Listing::Verdict Listing::read(Code code, uint32_t offset) {
+// False if there is no instruction to list.
+bool Listing::list_up_to(Code code, uint32_t offset) {
   code_ = code;
   offset_ = offset;
   count_ = 0;
-  targets_[0] = targets_[1] = 0;
+  targets_ = {};
+  landings_ = {};
   uint32_t start = 0;
   for (uint32_t margin = 64; offset > kReach + margin; margin *= 8) {
     start = offset - kReach - margin;
@@ -59,7 +92,17 @@ Listing::Verdict Listing::read(Code code, uint32_t offset) {
   }
   list(start, offset + kSystemCallLength);
   call_ = count_ - 1;
-  if (call_ < 0 || lines_[call_].instruction.flow != Flow::kSystemCall) return Verdict::kNotSystemCall;
+  return call_ >= 0;
+}
+
+uint8_t Listing::base_set_at(Code code, uint32_t offset) {
+  return list_up_to(code, offset) && oddities() < kFewestOdditiesInData ? lines_[call_].instruction.sets_base
+                                                                        : 0;
+}
+
+Listing::Verdict Listing::read(Code code, uint32_t offset) {
+  if (!list_up_to(code, offset) || lines_[call_].instruction.flow != Flow::kSystemCall)
+    return Verdict::kNotSystemCall;
   const int odd = oddities();
   const bool plausible = odd <= kMostOdditiesInCode || number() > 0;
   if (!plausible) return odd >= kFewestOdditiesInData ? Verdict::kNotSystemCall : Verdict::kDoubtful;
@@ -71,16 +114,14 @@ int Listing::oddities() const {
                                         [](const Line& line) { return line.instruction.odd; }));
 }
 
-void Listing::mark_target(long offset) {
-  const auto bit = static_cast<uint64_t>(offset - offset_ + kLookBack);
-  if (bit < kLookAround) targets_[bit / 64] |= 1UL << (bit % 64);
+bool Listing::is_target(int line) const {
+  return targets_.has(distance_of(line)) || landings_.all.has(distance_of(line));
 }
 
-bool Listing::is_target(int line) const {
-  const uint32_t offset = lines_[line].offset;
-  if (landings_ != nullptr && (landings_[offset / 8] >> (offset % 8) & 1) != 0) return true;
-  const uint32_t bit = offset - offset_ + kLookBack;
-  return bit >= kLookAround || (targets_[bit / 64] >> (bit % 64) & 1) != 0;
+// A uprobe runs a function's first instruction as it is in the file, and puts its first byte back afterwards.
+bool Listing::can_move(int line, uint32_t free_from) const {
+  return lines_[line].instruction.movable && lines_[line].offset >= free_from &&
+         !landings_.functions.has(distance_of(line));
 }
 
 // Follows the value of rax backwards, for as long as there is only one way to arrive.
@@ -109,13 +150,13 @@ int Listing::room_before(int wanted, uint32_t free_from) const {
     // The stub changes the flags first, so a branch can move only with the comparison that it depends on.
     if (const Instruction& branch = lines_[line - 1].instruction; branch.flow == Flow::kConditional) {
       if (branch.odd || line < 2 || is_target(line - 1)) break;
-      const auto& [offset, comparison] = lines_[line - 2];
-      if (comparison.compares && comparison.movable && offset >= free_from)
+      if (const Instruction& comparison = lines_[line - 2].instruction;
+          comparison.compares && can_move(line - 2, free_from))
         room += branch.length + comparison.length;
       break;
     }
-    const auto& [offset, earlier] = lines_[line - 1];
-    if (!earlier.movable || earlier.effect == Effect::kUnknown || offset < free_from) break;
+    const Instruction& earlier = lines_[line - 1].instruction;
+    if (!can_move(line - 1, free_from) || earlier.effect == Effect::kUnknown) break;
     // Signal handlers are shown the start of the room, and must find the stack as it is there.
     if (earlier.effect != Effect::kNone && earlier.destination == kRsp) break;
     room += earlier.length;
@@ -127,28 +168,46 @@ int Listing::room_after(int wanted) const {
   int room = 0;
   for (int line = call_ + 1; room < wanted && line < count_ && !is_target(line); ++line) {
     const Instruction& later = lines_[line].instruction;
+    if (lines_[line - 1].instruction.flow == Flow::kReturn)
+      return room + (is_unused_padding(line) ? later.length : 0);
     if (!later.movable) break;
     room += later.length;
-    if (later.flow != Flow::kNext) break;
   }
   return room;
 }
 
-void Listing::plan(Site& site, uint32_t free_from, const uint8_t* landings) {
-  list(offset_ + kSystemCallLength, offset_ + kReach - kLookBack + kLongestInstruction);
+bool Listing::is_unused_padding(int line) const {
+  const auto& [offset, earlier] = lines_[line - 1];
+  return (earlier.flow == Flow::kReturn || earlier.flow == Flow::kJump) &&
+         offset + earlier.length == lines_[line].offset && lines_[line].instruction.pads && !is_target(line);
+}
+
+// Gives 0 if there is none before the next site.
+uint32_t Listing::padding_for_jump() const {
+  for (int line = call_ + 1; line < count_ && lines_[line].instruction.flow != Flow::kSystemCall; ++line) {
+    if (is_unused_padding(line) && lines_[line].instruction.length >= kJumpLength) return lines_[line].offset;
+  }
+  return 0;
+}
+
+void Listing::plan(Site& site, uint32_t free_from, const Landings& landings) {
+  list(offset_ + kSystemCallLength, offset_ + kReach);
   landings_ = landings;
   site.number = static_cast<int16_t>(number());
-  // What comes before sets up the call, so it is less likely than what follows to be a case of a switch,
-  // whose jumps cannot be seen.
-  constexpr int kWanted = kJumpLength - kSystemCallLength;
+  const bool returns = site.number != SYS_exit && site.number != SYS_exit_group;
+  if (offset_ < free_from || landings_.functions.has(0) ||
+      (returns && !flags_are_dead(code_, offset_ + kSystemCallLength)))
+    return;
+  // Best is a `syscall` that stays, where debuggers and profilers can find its caller.
   int before = room_before(kJumpLength, free_from);
-  if (before < kJumpLength) before = room_before(kWanted, free_from);
   int after = 0;
-  if (before < kWanted) {
-    after = room_after(kWanted);
+  if (before >= kShortJumpLength && before < kJumpLength) site.padding = padding_for_jump();
+  if (before < kJumpLength && site.padding == 0) {
+    constexpr int kWanted = kJumpLength - kSystemCallLength;
+    after = before < kWanted ? room_after(kWanted) : 0;
     before = room_before(kWanted - after, free_from);
+    if (before + after < kWanted) return;
   }
-  if (before + after < kWanted) return;
   site.before = static_cast<uint8_t>(before);
   site.after = static_cast<uint8_t>(after);
 }

@@ -1,6 +1,8 @@
 // The instructions around one occurrence of the bytes 0F 05. sites.hpp explains the method.
 #pragma once
 
+#include <algorithm>
+
 #include "front/common/instruction.hpp"
 #include "front/common/sites.hpp"
 
@@ -10,20 +12,20 @@ class Listing {
  public:
   enum class Verdict { kNotSystemCall, kSystemCall, kDoubtful };
 
-  // The addresses that are looked at: so many, from so far before the site.
-  static constexpr uint32_t kLookAround = 128;
-  static constexpr uint32_t kLookBack = 96;
-
   // Decodes around `offset`, and says what is there.
   Verdict read(Code code, uint32_t offset);
 
+  // The same for the bytes 0F AE. Gives kFsBase, kGsBase or 0.
+  uint8_t base_set_at(Code code, uint32_t offset);
+
   // After kSystemCall: fills in the site's number and room. `free_from` is the end of the last site's room.
-  // `landings` has a bit for each byte of the code that a long jump may lead to.
-  void plan(Site& site, uint32_t free_from, const uint8_t* landings);
+  // `landings` need not have those of short branches.
+  void plan(Site& site, uint32_t free_from, const Landings& landings);
 
  private:
-  // Far enough to see every short branch that can land in the looked-at addresses.
-  static constexpr uint32_t kReach = kLookBack + 128 + kLongestInstruction;
+  // Far enough to see every short branch that can land in the range of Landings.
+  static constexpr uint32_t kReach =
+      std::max(Landings::kBehind, Landings::kAhead) + 128 + kLongestInstruction;
 
   struct Line {
     uint32_t offset;
@@ -32,20 +34,24 @@ class Listing {
 
   bool converge(uint32_t& position, uint32_t limit) const;
   void list(uint32_t position, uint32_t until);
+  bool list_up_to(Code code, uint32_t offset);
+  [[nodiscard]] long distance_of(int line) const { return long{lines_[line].offset} - offset_; }
   [[nodiscard]] bool is_target(int line) const;
-  void mark_target(long offset);
+  [[nodiscard]] bool can_move(int line, uint32_t free_from) const;
   [[nodiscard]] int32_t number() const;
   [[nodiscard]] int oddities() const;
   [[nodiscard]] int room_before(int wanted, uint32_t free_from) const;
   [[nodiscard]] int room_after(int wanted) const;
+  [[nodiscard]] bool is_unused_padding(int line) const;
+  [[nodiscard]] uint32_t padding_for_jump() const;
 
   Code code_;
   uint32_t offset_ = 0;
-  uint64_t targets_[2] = {};  // of the listing's own jumps
-  const uint8_t* landings_ = nullptr;
+  Landings::Set targets_;  // of the listing's own jumps
+  Landings landings_;
   int call_ = 0;  // the line at `offset_`
   int count_ = 0;
-  Line lines_[2 * kReach];
+  Line lines_[2 * kReach + kLongestInstruction];
 };
 
 }  // namespace nearwire::front

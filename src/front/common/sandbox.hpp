@@ -15,7 +15,7 @@
 namespace nearwire::front {
 
 inline constexpr std::string_view kTrialVariable = "NEARWIRE_SECCOMP_TRIAL=";
-// These start the guest, follow a vfork, and make the child. packaging/read-service-filter has the same list.
+// These start the guest, follow a vfork, and make the child.
 inline constexpr std::string_view kCallsBeforeTrial[] = {
     "clock_gettime", "poll", "fstat", "fcntl", "getpid", "getppid", "rt_sigprocmask", "clone", "wait4"};
 

@@ -12,7 +12,7 @@ namespace nearwire::front {
 namespace {
 
 // To be changed with the layout of a list, or with what the search finds.
-constexpr uint64_t kFormat = 2;
+constexpr uint64_t kFormat = 3;
 
 constexpr const char* kRootsCache = "/var/cache/nearwire";
 constexpr const char* kRootsFolder = "/var/cache/nearwire/sites";
@@ -47,22 +47,27 @@ bool is_trusted(long descriptor, long user) {
          (status.st_mode & (S_IWGRP | S_IWOTH)) == 0;
 }
 
-// Returns a descriptor of the folder, which is made if need be, or a negative number.
+// Returns a descriptor of the folder, or a negative number.
 long open_folder(const char* path, long user) {
-  constexpr mode_t kMode = 0755;
-  const bool is_new = sys(SYS_mkdir, path, kMode) == 0;
   const long folder = sys(SYS_openat, AT_FDCWD, path, O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
-  if (folder < 0) return folder;
-  if (is_new) sys(SYS_fchmod, folder, kMode);  // whatever the umask
-  if (is_trusted(folder, user)) return folder;
+  if (folder < 0 || is_trusted(folder, user)) return folder;
   sys(SYS_close, folder);
   return -1;
+}
+
+// The same, for one that is made if need be.
+long make_folder(const char* path, long user) {
+  constexpr mode_t kMode = 0755;
+  const bool is_new = sys(SYS_mkdir, path, kMode) == 0;
+  const long folder = open_folder(path, user);
+  if (is_new && folder >= 0) sys(SYS_fchmod, folder, kMode);  // whatever the umask
+  return folder;
 }
 
 // By way of a rename, since others may be reading the old one.
 bool write_in(const char* path, long user, long name, const void* bytes, long size) {
   constexpr mode_t kMode = 0644;
-  const OpenFile folder(open_folder(path, user));
+  const OpenFile folder(make_folder(path, user));
   const ShortText draft = ShortText() << name << "." << sys(SYS_gettid);
   const OpenFile file(
       sys(SYS_openat, folder.descriptor(), draft.text(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, kMode));
@@ -114,7 +119,7 @@ CodeIdentity identity_of(const ElfFile& file, FileRange mapped) {
 }
 
 bool SiteList::fill(CodeIdentity identity, const uint8_t* mapping, Code code, std::span<const Site> sites,
-                    bool is_go) {
+                    uint32_t traits) {
   if (sites.size() > kMostSites) return false;
   std::ranges::copy(sites, sites_);
   header_ = {.identity = identity,
@@ -122,49 +127,46 @@ bool SiteList::fill(CodeIdentity identity, const uint8_t* mapping, Code code, st
              .code_offset = static_cast<uint32_t>(code.data() - mapping),
              .code_size = static_cast<uint32_t>(code.size()),
              .count = static_cast<uint32_t>(sites.size()),
-             .is_go = is_go ? 1U : 0U};
+             .traits = traits};
   header_.digest = digest_with(code);
   return true;
 }
 
 uint64_t SiteList::digest_with(Code code) const {
   Digest digest;
-  digest << header_.code_offset << header_.code_size << header_.is_go << std::as_bytes(sites());
-  for (const Site& site : sites())
-    digest << std::as_bytes(
-        code.subspan(site.offset - site.before, site.before + kSystemCallLength + site.after));
+  digest << header_.code_offset << header_.code_size << header_.traits << std::as_bytes(sites());
+  for (const Site& site : sites()) digest << std::as_bytes(site.bytes_in(code));
   return digest.value();
 }
 
 bool SiteList::fits(Code mapping) const {
   const auto is_inside = [this](const Site& site) {
-    return site.before <= site.offset &&
-           uint64_t{site.offset} + kSystemCallLength + site.after <= header_.code_size;
+    return site.begin() <= site.offset && site.offset < site.end() && site.end() <= header_.code_size;
   };
   return uint64_t{header_.code_offset} + header_.code_size <= mapping.size() &&
          std::ranges::all_of(sites(), is_inside) && digest_with(code_in(mapping)) == header_.digest;
 }
 
-bool SiteList::load_from(const char* path, long user) {
-  const OpenFile file(path);
+bool SiteList::load_from(const char* folder, long user, CodeIdentity identity) {
+  const OpenFile file(sys(SYS_openat, OpenFile(open_folder(folder, user)).descriptor(),
+                          (ShortText() << name_of(identity)).text(),
+                          O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
   if (file.descriptor() < 0 || !is_trusted(file.descriptor(), user)) return false;
   const long got = sys(SYS_read, file.descriptor(), this, sizeof *this);
-  return header_.count <= kMostSites && got == size();
+  return header_.count <= kMostSites && got == size() && header_.identity == identity;
 }
 
 bool SiteList::load(CodeIdentity identity) {
-  const long name = name_of(identity);
-  if (load_from((ShortText() << kRootsFolder << "/" << name).text(), 0) && header_.identity == identity)
-    return true;
+  if (load_from(kRootsFolder, 0, identity)) return true;
   const long user = sys(SYS_geteuid);
-  return load_from((users_folder(user) << "/" << name).text(), user) && header_.identity == identity;
+  return load_from(users_folder(user).text(), user, identity);
 }
 
 void SiteList::save() const {
   const long user = sys(SYS_geteuid);
   const long name = name_of(header_.identity);
   if (!guest::file_may_hold(size())) return;
-  if (user == 0 && OpenFile(open_folder(kRootsCache, user)).descriptor() >= 0 &&
+  if (user == 0 && OpenFile(make_folder(kRootsCache, user)).descriptor() >= 0 &&
       write_in(kRootsFolder, user, name, this, size()))
     return;
   write_in(users_folder(user).text(), user, name, this, size());

@@ -2,8 +2,8 @@
 // of a file's code, which takes far longer than the rest of a start.
 //
 // A list is found by its file's build id, and used only if the code's bytes at its sites are those that it
-// was made from. It is trusted only if root or the user wrote it. Root's lists serve every user. Any list may
-// be deleted at any time.
+// was made from. It is trusted only if root or the user wrote it, and its folder too. Root's lists serve
+// every user. Any list may be deleted at any time.
 #pragma once
 
 #include <span>
@@ -20,11 +20,18 @@ using CodeIdentity = uint64_t;
 CodeIdentity identity_of(std::span<const uint8_t> notes, FileRange mapped);
 CodeIdentity identity_of(const ElfFile& file, FileRange mapped);
 
+// What the search learns of a file besides its sites, a bit each.
+enum Trait : uint32_t {
+  kIsGo = 1,
+  kSetsFsBase = 2,
+  kSetsGsBase = 4,
+};
+
 class SiteList {
  public:
   // False if there are too many sites to save.
   bool fill(CodeIdentity identity, const uint8_t* mapping, Code code, std::span<const Site> sites,
-            bool is_go);
+            uint32_t traits);
   // False if no trusted list has been saved.
   bool load(CodeIdentity identity);
   void save() const;
@@ -36,7 +43,7 @@ class SiteList {
     return mapping.subspan(header_.code_offset, header_.code_size);
   }
   [[nodiscard]] std::span<const Site> sites() const { return {sites_, header_.count}; }
-  [[nodiscard]] bool is_go() const { return header_.is_go != 0; }
+  [[nodiscard]] uint32_t traits() const { return header_.traits; }
 
  private:
   static constexpr size_t kMostSites = 768;
@@ -47,12 +54,12 @@ class SiteList {
     uint32_t code_offset;  // in the mapping
     uint32_t code_size;
     uint32_t count;
-    uint32_t is_go;
+    uint32_t traits;
   };
 
   [[nodiscard]] uint64_t digest_with(Code code) const;
   [[nodiscard]] long size() const { return static_cast<long>(sizeof header_ + sites().size_bytes()); }
-  bool load_from(const char* path, long user);
+  bool load_from(const char* folder, long user, CodeIdentity identity);
 
   // A list's file holds these, as far as they are in use.
   Header header_ = {};

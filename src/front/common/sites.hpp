@@ -11,12 +11,15 @@
 #include <cstdint>
 #include <span>
 
+#include "front/common/elf_file.hpp"
+
 namespace nearwire::front {
 
 using Code = std::span<const uint8_t>;
 
 inline constexpr int kSystemCallLength = 2;
 inline constexpr int kJumpLength = 5;
+inline constexpr int kShortJumpLength = 2;
 
 // It has no default values, since lists of these are read from files.
 struct Site {
@@ -24,20 +27,68 @@ struct Site {
 
   uint32_t offset;  // of the `syscall`, in the code
   int16_t number;   // of the call, if every path to it sets the same
-  // The instructions that can move away, to make room for a jump: their bytes on each side. No
-  // direct branch lands among them. Both are 0 if there is not enough room, or this may not be code at all.
+  // The instructions that can move away, to make room for a jump: their bytes on each side. Nothing lands
+  // among them, and no function begins with them. Both are 0 if there is not enough room, if the flags are
+  // read after the call, or if this may not be code at all.
   uint8_t before;
   uint8_t after;
+  // If not 0, the room holds only a short jump to this offset, where unused padding takes the long one.
+  uint32_t padding;
 
-  // Whether the jump fits before the `syscall`, which can then stay where it is.
-  [[nodiscard]] bool keeps_call() const { return before >= kJumpLength; }
+  // Whether a jump fits before the `syscall`, which can then stay where it is.
+  [[nodiscard]] bool keeps_call() const { return before >= kJumpLength || padding != 0; }
   [[nodiscard]] bool redirectable() const { return before + after > 0; }
+  // The bytes that its redirection may change lie from `begin` to `end`.
+  [[nodiscard]] uint32_t begin() const { return offset - before; }
+  [[nodiscard]] uint32_t end() const {
+    return padding != 0 ? padding + kJumpLength : offset + kSystemCallLength + after;
+  }
+  [[nodiscard]] Code bytes_in(Code code) const { return code.subspan(begin(), end() - begin()); }
+};
+
+// The addresses around a site that a thread can reach other than from the instruction before.
+struct Landings {
+  static constexpr long kBehind = 64;
+  static constexpr long kAhead = 64;
+
+  // Of distances from the site. It takes any that is out of range to be a member.
+  class Set {
+   public:
+    void add(long distance) {
+      if (const uint64_t bit = distance + kBehind; bit < kBehind + kAhead) bits_[bit / 64] |= 1UL << bit % 64;
+    }
+    [[nodiscard]] bool has(long distance) const {
+      const uint64_t bit = distance + kBehind;
+      return bit >= kBehind + kAhead || (bits_[bit / 64] >> bit % 64 & 1) != 0;
+    }
+
+   private:
+    uint64_t bits_[2] = {};
+  };
+
+  Set all;
+  Set functions;  // those that may be a function's first instruction, where tracers put their probes
+};
+
+// An ELF file, mapped from its first byte to the end of its last loaded segment.
+struct FileImage {
+  Code bytes;
+  const ElfFile* headers = nullptr;
+
+  [[nodiscard]] std::span<const Elf64_Phdr> segments() const {
+    return headers != nullptr ? headers->segments() : std::span<Elf64_Phdr>();
+  }
+  // As the file itself gives addresses.
+  [[nodiscard]] uint64_t address_of(const uint8_t* byte) const;
+  // The rest of the segment that holds this address, or nothing.
+  [[nodiscard]] Code loaded_from(uint64_t address) const;
 };
 
 // The sites of one stretch of code, in order of address.
 class Sites {
  public:
-  explicit Sites(Code code);
+  // The sites' numbers and rooms can be trusted only if `file` is given, and `code` lies in it.
+  explicit Sites(Code code, const FileImage& file = {});
   ~Sites();
   Sites(const Sites&) = delete;
   Sites& operator=(const Sites&) = delete;
@@ -45,26 +96,24 @@ class Sites {
   // False if there were too many to list, or no memory for the list.
   [[nodiscard]] bool complete() const { return complete_; }
   [[nodiscard]] std::span<const Site> all() const;
+  // Which of kFsBase and kGsBase the code has an instruction to set.
+  [[nodiscard]] uint8_t bases_set() const { return bases_set_; }
 
  private:
   struct Workspace;
 
-  [[nodiscard]] size_t workspace_size() const;
-  // Real code has one in a thousand bytes, and a table of jumps one in 16.
-  [[nodiscard]] size_t most_matches() const { return code_.size() / 8 + 16; }
-  [[nodiscard]] uint32_t* matches() const;
-  // A bit for each byte of the code near a site, set if a long jump may land there.
-  [[nodiscard]] uint8_t* landings() const;
-  void mark_landing(size_t offset);
-  std::span<const uint32_t> survey();
   void consider(uint32_t offset);
-  void find_long_jumps(uint32_t site);
+  // landings.cpp has these four. The last gives false for an offset outside the code.
+  void mark_landings(const FileImage& file);
+  void mark_stored_addresses(const FileImage& file);
+  void mark_cases(Code table, uint64_t offset);
+  bool mark_landing(uint64_t offset, bool may_begin_function);
 
   Code code_;
-  Workspace* work_;
+  Workspace* work_ = nullptr;
+  Landings* landings_ = nullptr;  // for each site
   size_t count_ = 0;
-  uint32_t free_from_ = 0;  // the end of the last site's room
-  uint32_t searched_ = 0;   // for long jumps that stay near, up to here
+  uint8_t bases_set_ = 0;
   bool complete_;
 };
 

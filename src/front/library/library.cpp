@@ -53,11 +53,11 @@ CodeIdentity identity_in_memory(const dl_phdr_info& object, FileRange mapped) {
   return 0;
 }
 
-bool redirect_segment(const dl_phdr_info& object, const Elf64_Phdr& segment) {
+Coverage redirect_segment(const dl_phdr_info& object, const Elf64_Phdr& segment) {
   const MappedCode mapped{
       address_of(object, segment), {segment.p_offset, segment.p_filesz}, protection_of(segment)};
   const CodeIdentity identity = identity_in_memory(object, mapped.range);
-  if (const std::optional<bool> all = redirect_by_saved_list(identity, mapped)) return *all;
+  if (const std::optional<Coverage> coverage = redirect_by_saved_list(identity, mapped)) return *coverage;
   const OpenFile opened(holds(object, libc.getauxval(AT_ENTRY)) ? "/proc/self/exe" : object.dlpi_name);
   const ElfFile file(opened.descriptor());
   // The file may have been replaced since it was loaded.
@@ -67,13 +67,14 @@ bool redirect_segment(const dl_phdr_info& object, const Elf64_Phdr& segment) {
   return redirect_by_search(is_same ? file : ElfFile(-1), mapped);
 }
 
-bool redirect_object(const dl_phdr_info& object) {
-  if (is_this_library(object) || holds(object, libc.getauxval(AT_SYSINFO_EHDR))) return true;
-  bool all = true;
+Coverage redirect_object(const dl_phdr_info& object) {
+  if (is_this_library(object) || holds(object, libc.getauxval(AT_SYSINFO_EHDR))) return Coverage::kAll;
+  Coverage coverage = Coverage::kAll;
   for (const Elf64_Phdr& segment : segments_of(object)) {
-    if (segment.p_type == PT_LOAD && (segment.p_flags & PF_X) != 0) all &= redirect_segment(object, segment);
+    if (segment.p_type == PT_LOAD && (segment.p_flags & PF_X) != 0)
+      coverage = std::max(coverage, redirect_segment(object, segment));
   }
-  return all;
+  return coverage;
 }
 
 // A trigger may come from a signal handler, which may have interrupted an instruction that has now moved.
@@ -96,22 +97,22 @@ void move_interrupted_contexts() {
   }
 }
 
-bool redirect_everything() {
+Coverage redirect_everything() {
   const uint64_t mask = guest::set_signal_mask(~(guest::signal_bit(SIGSEGV) | guest::signal_bit(SIGBUS)));
   routes_programs = false;
   nearwire_thread_offset = guest::word(&nearwire_thread) - guest::word(__builtin_thread_pointer());
   start_catching_calls();
-  bool all = true;
-  on_big_stack([&all] {
-    for_each_object([&all](const dl_phdr_info& object) {
-      all &= redirect_object(object);
+  Coverage coverage = Coverage::kAll;
+  on_big_stack([&coverage] {
+    for_each_object([&coverage](const dl_phdr_info& object) {
+      coverage = std::max(coverage, redirect_object(object));
       return true;
     });
   });
   move_interrupted_contexts();
   guest::before_mask_change(SIG_SETMASK, &mask);
   guest::set_signal_mask(mask);
-  return all;
+  return coverage;
 }
 
 // Valgrind runs a program on a processor of its own, and reports the guest's probes as the program's errors.
@@ -192,12 +193,15 @@ void stay_out() {
 bool catch_all_calls() {
   if (is_decided.load() || is_decided.exchange(true)) return catches_all_calls;
   if (!has_one_thread() || !filter_allows_guest()) return false;
-  catches_all_calls = redirect_everything();
+  const Coverage coverage = redirect_everything();
+  catches_all_calls = coverage == Coverage::kAll;
   if (catches_all_calls) return true;
   const guest::HoldingSignals holding(this_thread());
-  guest::keep_process_on_tcp(wire::Reason::kRawSystemCalls);
+  settle_for(coverage);
   return false;
 }
+
+const Trait kSetsThreadRegister = kSetsFsBase;
 
 Thread& this_thread() {
   return *nearwire_thread;

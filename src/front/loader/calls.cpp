@@ -5,6 +5,7 @@
 
 #include "front/loader/disguise.hpp"
 #include "front/loader/go_scheduler.hpp"
+#include "front/rewriter/redirect.hpp"
 
 namespace nearwire::front {
 
@@ -16,6 +17,8 @@ bool catch_all_calls() {
 bool will_adopt_later() {
   return false;
 }
+
+const Trait kSetsThreadRegister = kSetsGsBase;
 
 Thread& this_thread() {
   Thread* thread = nullptr;

@@ -67,11 +67,11 @@ bool load_image(const ElfFile& file, Image& image) {
     const uint64_t headers = file.header().e_phoff - segment.p_offset;
     if (headers < segment.p_filesz) image.headers = address + headers;
     if ((segment.p_flags & PF_X) == 0) continue;
-    image.redirected &= redirect(
-        file,
-        {reinterpret_cast<uint8_t*>(address), {segment.p_offset, segment.p_filesz}, protection_of(segment)});
+    const MappedCode code{
+        reinterpret_cast<uint8_t*>(address), {segment.p_offset, segment.p_filesz}, protection_of(segment)};
+    image.coverage = std::max(image.coverage, redirect(file, code));
   }
-  return true;
+  return image.coverage != Coverage::kNone;
 }
 
 }  // namespace nearwire::front

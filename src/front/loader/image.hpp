@@ -4,17 +4,18 @@
 #include <cstdint>
 
 #include "front/common/elf_file.hpp"
+#include "front/rewriter/redirect.hpp"
 
 namespace nearwire::front {
 
 struct Image {
   uintptr_t bias = 0;  // added to the file's addresses
   uintptr_t entry = 0;
-  uintptr_t headers = 0;   // the program headers, in memory
-  bool redirected = true;  // every system call that matters
+  uintptr_t headers = 0;  // the program headers, in memory
+  Coverage coverage = Coverage::kAll;
 };
 
-// False if it cannot be mapped, which leaves the process fit only for another exec.
+// False if it cannot be mapped or run here, which leaves the process fit only for another exec.
 bool load_image(const ElfFile& file, Image& image);
 
 }  // namespace nearwire::front

@@ -123,7 +123,7 @@ void show_to_debuggers(const char* path, const Image& image) {
 
 struct Loaded {
   uintptr_t entry = 0;  // 0 if it failed
-  bool redirected = false;
+  Coverage coverage = Coverage::kAll;
 };
 
 // `executed` is the file that the caller of exec named: the program, or its script.
@@ -148,7 +148,7 @@ Loaded load(const char* path, const char* executed, FirstStack& stack) {
   stack.auxiliary(AT_ENTRY) = image.entry;
   stack.auxiliary(AT_BASE) = interpreter.bias;
   sys(SYS_prctl, PR_SET_NAME, executed + (std::string_view(executed).rfind('/') + 1));
-  return {dynamic ? interpreter.entry : image.entry, image.redirected && interpreter.redirected};
+  return {dynamic ? interpreter.entry : image.entry, std::max(image.coverage, interpreter.coverage)};
 }
 
 // The program runs on plain TCP, if the kernel can run it. It may have been left unread bytes in a form that
@@ -202,7 +202,7 @@ extern "C" uintptr_t nearwire_load(long* first_stack) {
   const Loaded loaded = load(path, script != nullptr ? script : path, stack);
   if (loaded.entry == 0) execute_plainly(path, stack);
   guest::start(stack.environment());
-  if (!loaded.redirected) guest::keep_process_on_tcp(wire::Reason::kRawSystemCalls);
+  settle_for(loaded.coverage);
   return loaded.entry;
 }
 

@@ -71,7 +71,7 @@ void redirect_or_stay_on_tcp(const ElfFile& file, MappedCode mapped, bool is_pri
   const auto file_size = static_cast<uint64_t>(status.st_size);
   if (mapped.range.offset >= file_size) return;
   mapped.range.size = std::min(mapped.range.size, file_size - mapped.range.offset);
-  if (!is_private || !redirect(file, mapped)) guest::keep_process_on_tcp(wire::Reason::kRawSystemCalls);
+  settle_for(is_private ? redirect(file, mapped) : Coverage::kPart);
 }
 
 // The dynamic linker first maps a library's whole extent, and then its code over that.

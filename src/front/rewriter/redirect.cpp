@@ -1,7 +1,13 @@
 #include "front/rewriter/redirect.hpp"
 
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "front/common/instruction.hpp"
 #include "front/common/sites.hpp"
 #include "front/common/system.hpp"
+#include "front/entry/calls.hpp"
 #include "front/entry/children.hpp"
 #include "front/rewriter/stubs.hpp"
 
@@ -23,70 +29,102 @@ class KeptVectors {
 // Less code than this is searched faster than its list is saved and found.
 constexpr size_t kWorthSaving = 16UL << 10;
 
-Code code_of(const ElfFile& file, const MappedCode& mapped) {
-  const FileRange in_file = file.code_in(mapped.range);
-  return mapped.bytes().subspan(in_file.offset - mapped.range.offset, in_file.size);
+// A mapping of a file's own, which no debugger has changed, and which does not stay in memory.
+class CleanCopy {
+ public:
+  explicit CleanCopy(const ElfFile& file) : image_{{}, &file} {
+    struct stat status = {};
+    if (file.header().e_shnum == 0 || sys(SYS_fstat, file.descriptor(), &status) != 0) return;
+    uint64_t size = 0;
+    for (const Elf64_Phdr& segment : file.segments()) {
+      if (segment.p_type == PT_LOAD) size = std::max(size, segment.p_offset + segment.p_filesz);
+    }
+    size = std::min<uint64_t>(size, status.st_size);
+    const long address = sys(SYS_mmap, 0, size, PROT_READ, MAP_PRIVATE, file.descriptor(), 0);
+    if (address >= 0) image_.bytes = {guest::pointer<const uint8_t>(address), size};
+  }
+  ~CleanCopy() {
+    if (!image_.bytes.empty()) sys(SYS_munmap, image_.bytes.data(), image_.bytes.size());
+  }
+  CleanCopy(const CleanCopy&) = delete;
+  CleanCopy& operator=(const CleanCopy&) = delete;
+
+  // It has no bytes if the file cannot be searched.
+  [[nodiscard]] const FileImage& image() const { return image_; }
+
+ private:
+  FileImage image_;
+};
+
+uint32_t traits_of(const Sites& sites) {
+  return ((sites.bases_set() & kFsBase) != 0 ? kSetsFsBase : 0U) |
+         ((sites.bases_set() & kGsBase) != 0 ? kSetsGsBase : 0U);
 }
 
 // Go's profiler takes the first code in /proc/PID/maps for the program, so its stubs go above it.
-bool redirect_found(Code code, std::span<const Site> sites, int protection, bool is_go) {
-  return sites.empty() || ((!is_go || use_spare_stacks()) && redirect_sites(code, sites, protection, is_go));
-}
-
-// This searches a mapping of its own, which no debugger has changed, and which does not stay in memory.
-bool search_file(const ElfFile& file, FileRange range, CodeIdentity identity, SiteList& list) {
-  const uint64_t skipped = range.offset % kPage;
-  const long copy = sys(SYS_mmap, 0, skipped + range.size, PROT_READ, MAP_PRIVATE, file.descriptor(),
-                        range.offset - skipped);
-  if (copy < 0) return false;
-  const uint8_t* address = guest::pointer<const uint8_t>(copy) + skipped;
-  const Code code = code_of(file, {address, range, PROT_READ});
-  const Sites sites(code);
-  const bool is_filled = sites.complete() && list.fill(identity, address, code, sites.all(), file.is_go());
-  sys(SYS_munmap, copy, skipped + range.size);
-  return is_filled;
+Coverage redirect_found(Code code, std::span<const Site> sites, int protection, uint32_t traits) {
+  if ((traits & kSetsThreadRegister) != 0) return Coverage::kNone;
+  const bool is_go = (traits & kIsGo) != 0;
+  return (!is_go || use_spare_stacks()) && redirect_sites(code, sites, protection, is_go) ? Coverage::kAll
+                                                                                          : Coverage::kPart;
 }
 
 bool may_have_list(CodeIdentity identity, const MappedCode& mapped) {
   return identity != 0 && mapped.range.size >= kWorthSaving && (mapped.protection & PROT_READ) != 0;
 }
 
-std::optional<bool> redirect_by(const SiteList& list, const MappedCode& mapped) {
-  if (!list.fits(mapped.bytes())) return {};
-  return redirect_found(list.code_in(mapped.bytes()), list.sites(), mapped.protection, list.is_go());
-}
-
-// Code that differs from its file has a breakpoint or another tool's patch in it, and is left alone.
-[[gnu::noinline]] std::optional<bool> redirect_by_new_list(const ElfFile& file, const MappedCode& mapped) {
-  const CodeIdentity identity = identity_of(file, mapped.range);
-  SiteList list;
-  if (!file.valid() || !search_file(file, mapped.range, identity, list)) return {};
-  const std::optional<bool> all = redirect_by(list, mapped);
-  if (all && may_have_list(identity, mapped)) list.save();
-  return all.value_or(false);
+[[gnu::noinline]] void save_list(CodeIdentity identity, const uint8_t* mapping, Code code, const Sites& sites,
+                                 uint32_t traits) {
+  if (SiteList list; list.fill(identity, mapping, code, sites.all(), traits)) list.save();
 }
 
 }  // namespace
 
-[[gnu::noinline]] std::optional<bool> redirect_by_saved_list(CodeIdentity identity,
-                                                             const MappedCode& mapped) {
-  SiteList list;
-  return may_have_list(identity, mapped) && list.load(identity) ? redirect_by(list, mapped) : std::nullopt;
+void settle_for(Coverage coverage) {
+  if (coverage == Coverage::kPart) guest::keep_process_on_tcp(wire::Reason::kRawSystemCalls);
+  if (coverage == Coverage::kNone) stand_aside();
 }
 
-bool redirect_by_search(const ElfFile& file, const MappedCode& mapped) {
-  if ((mapped.protection & PROT_READ) == 0) return false;
+[[gnu::noinline]] Coverage coverage_if_unchanged(Code code) {
   const KeptVectors kept;
-  if (const std::optional<bool> all = redirect_by_new_list(file, mapped)) return *all;
-  const Code code = code_of(file, mapped);
   const Sites sites(code);
-  return redirect_found(code, sites.all(), mapped.protection, !sites.all().empty() && file.is_go()) &&
-         sites.complete();
+  if ((traits_of(sites) & kSetsThreadRegister) != 0) return Coverage::kNone;
+  return sites.complete() && sites.all().empty() ? Coverage::kAll : Coverage::kPart;
 }
 
-bool redirect(const ElfFile& file, const MappedCode& mapped) {
-  const std::optional<bool> all = redirect_by_saved_list(identity_of(file, mapped.range), mapped);
-  return all ? *all : redirect_by_search(file, mapped);
+[[gnu::noinline]] std::optional<Coverage> redirect_by_saved_list(CodeIdentity identity,
+                                                                 const MappedCode& mapped) {
+  SiteList list;
+  if (!may_have_list(identity, mapped) || !list.load(identity) || !list.fits(mapped.bytes())) return {};
+  return redirect_found(list.code_in(mapped.bytes()), list.sites(), mapped.protection, list.traits());
+}
+
+Coverage redirect_by_search(const ElfFile& file, const MappedCode& mapped) {
+  if ((mapped.protection & PROT_READ) == 0) return Coverage::kPart;
+  const FileRange range = file.code_in(mapped.range);
+  const Code code = mapped.bytes().subspan(range.offset - mapped.range.offset, range.size);
+  const CleanCopy copy(file);
+  if (copy.image().bytes.size() < range.offset + range.size || copy.image().bytes.empty())
+    return coverage_if_unchanged(code);
+
+  const KeptVectors kept;
+  const Code clean = copy.image().bytes.subspan(range.offset, range.size);
+  const Sites sites(clean, copy.image());
+  const uint32_t traits = traits_of(sites) | (file.is_go() ? kIsGo : 0U);
+  // Code that differs from its file has a breakpoint or another tool's patch in it, and is left alone.
+  const auto is_unchanged = [&](const Site& site) {
+    return std::ranges::equal(site.bytes_in(code), site.bytes_in(clean));
+  };
+  if (!sites.complete() || !std::ranges::all_of(sites.all(), is_unchanged))
+    return (traits & kSetsThreadRegister) != 0 ? Coverage::kNone : Coverage::kPart;
+  if (const CodeIdentity identity = identity_of(file, mapped.range); may_have_list(identity, mapped))
+    save_list(identity, mapped.address, code, sites, traits);
+  return redirect_found(code, sites.all(), mapped.protection, traits);
+}
+
+Coverage redirect(const ElfFile& file, const MappedCode& mapped) {
+  const std::optional<Coverage> coverage = redirect_by_saved_list(identity_of(file, mapped.range), mapped);
+  return coverage ? *coverage : redirect_by_search(file, mapped);
 }
 
 }  // namespace nearwire::front

@@ -144,16 +144,26 @@ class ArenasLocked {
   static inline guest::Atomic<long> holder;
 };
 
+Code pages_of(std::span<const Stub> stubs) {
+  const Stub& last = stubs.back();
+  const uintptr_t begin = page_down(reinterpret_cast<uintptr_t>(stubs.front().site));
+  const uintptr_t end = page_up(
+      reinterpret_cast<uintptr_t>(std::max(last.return_address + last.after, last.jump + kJumpLength)));
+  return {guest::pointer<const uint8_t>(guest::word(begin)), end - begin};
+}
+
 // A debugger's breakpoint may have replaced the jump's first byte, so only its distance is compared. Code
 // that the program has made unreadable for a while can still be read as a debugger would.
 bool has_jump(const Stub& stub) {
   int32_t distance = 0;
-  if (!guest::copy_from_outside(&distance, stub.site + 1, sizeof distance)) {
+  if (!guest::copy_from_outside(&distance, stub.jump + 1, sizeof distance)) {
+    const Code pages = pages_of({&stub, 1});
+    if (sys(SYS_msync, pages.data(), pages.size(), MS_ASYNC) == -ENOMEM) return false;  // not mapped
     const OpenFile memory("/proc/self/mem");
     if (memory.descriptor() < 0) return true;
-    sys(SYS_pread64, memory.descriptor(), &distance, sizeof distance, stub.site + 1);
+    sys(SYS_pread64, memory.descriptor(), &distance, sizeof distance, stub.jump + 1);
   }
-  return stub.site + kJumpLength + distance == stub.code + stub.start;
+  return stub.jump + kJumpLength + distance == stub.code + stub.start;
 }
 
 // A library that has been unloaded leaves its addresses to other memory.
@@ -211,6 +221,7 @@ bool assemble(Stub& stub, const Stub* place, const Arena& arena, Code code, cons
           .call = site.keeps_call() ? call : own_call,
           .return_address = after,
           .site = call - site.before,
+          .jump = site.padding != 0 ? &code[site.padding] : call - site.before,
           .key = has_key ? ~reinterpret_cast<uint64_t>(place) : 0};
   const auto go_to = [&](Assembler& assembler, Entry entry) {
     assembler.relative({0x48, 0x8d, 0x0d}, stub.call);
@@ -247,15 +258,15 @@ bool write_jump(CodeWriter& writer, const Stub& stub) {
   uint8_t room[Stub::kWatch];
   const size_t size = stub.return_address - stub.site + (keeps_call(stub) ? -kSystemCallLength : stub.after);
   std::fill_n(room, size, kTrap);
-  Assembler(room, stub.site).relative({0xe9}, stub.code + stub.start);
+  uint8_t jump[kJumpLength];
+  Assembler(jump, stub.jump).relative({0xe9}, stub.code + stub.start);
+  if (stub.jump == stub.site) {
+    std::ranges::copy(jump, room);
+  } else {
+    if (!writer.write(stub.jump, jump, sizeof jump)) return false;
+    Assembler(room, stub.site).bytes({0xeb, static_cast<uint8_t>(stub.jump - stub.site - kShortJumpLength)});
+  }
   return writer.write(stub.site, room, size);
-}
-
-Code pages_of(std::span<const Stub> stubs) {
-  const uintptr_t first = page_down(reinterpret_cast<uintptr_t>(stubs.front().site));
-  const uintptr_t last =
-      page_up(reinterpret_cast<uintptr_t>(stubs.back().return_address + stubs.back().after));
-  return {guest::pointer<const uint8_t>(guest::word(first)), last - first};
 }
 
 bool overlap(Code first, Code second) {
@@ -273,6 +284,7 @@ const Stub* Stub::for_address(const uint8_t* address) {
     if (!overlap(arena->pages, {address, 1})) continue;
     const auto next = std::ranges::upper_bound(stubs, address, {}, &Stub::return_address);
     if (next != stubs.end() && next->call == address) return &*next;
+    if (next != stubs.begin() && next[-1].jump == address) return &next[-1];
   }
   return nullptr;
 }
@@ -284,7 +296,7 @@ Stub::View Stub::view_from(const uint8_t* address, const uint8_t* rcx) const {
   const uint8_t* after_call = code + kCall + kSystemCallLength;
   if (address == call || (address >= enter && address < code + kCall))
     return {site, key != 0 ? enter : nullptr};
-  if (key == 0 && address < enter) return {site, nullptr};
+  if (address == jump || (key == 0 && address < enter)) return {site, nullptr};
   if (address < code + kResumeLength) return {site, rcx};
   if (address < enter) {
     if (all_instructions(first_moved, address, changes_only_flags)) return {site, nullptr};
@@ -359,8 +371,9 @@ Code redirected_pages_in(Code pages) {
 
 void forget_redirections_in(Code pages) {
   for (const Arena* arena = newest_arena.load(); arena != nullptr; arena = arena->older) {
-    if (arena->count == 0 || !overlap(arena->pages, pages) || is_in_use(*arena)) continue;
-    const ArenasLocked locked;
+    if (arena->count == 0 || !overlap(arena->pages, pages)) continue;
+    const ArenasLocked locked;  // another thread may be taking the arena for new code
+    if (is_in_use(*arena)) continue;
     const size_t none = 0;
     CodeWriter({reinterpret_cast<const uint8_t*>(arena), kPage}, PROT_READ | PROT_EXEC)
         .write(&arena->count, &none, sizeof none);

@@ -68,13 +68,14 @@ struct Stub {
   uint8_t after;                  // as in Site
   const uint8_t* call;            // the `syscall` that makes the call as the program would have
   const uint8_t* return_address;  // just past the original `syscall`
-  const uint8_t* site;            // the jump that leads here
+  const uint8_t* site;            // the start of the room
+  const uint8_t* jump;  // the one that leads here: at `site`, or in padding to which a short one leads
   // A thread that comes from `site` with this in r11 goes on at rcx. So a thread that is interrupted at the
   // `syscall`, where both registers are free, can be shown to be at `site`, and still resume. A stub whose
   // instructions can simply be made again has no key, and starts with them.
   uint64_t key;
 
-  // The stub that holds `address`, or whose original `syscall` is there. Otherwise null.
+  // The stub that holds `address`, or whose original `syscall` or jump in padding is there. Otherwise null.
   static const Stub* for_address(const uint8_t* address);
 
   [[nodiscard]] View view_from(const uint8_t* address, const uint8_t* rcx) const;

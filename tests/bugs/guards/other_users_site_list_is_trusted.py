@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A site list that another user wrote is trusted, and decides how a program's code is patched.
 
 site_lists.hpp says that a list "is trusted only if root or the user wrote it". Here uid 61002 makes the

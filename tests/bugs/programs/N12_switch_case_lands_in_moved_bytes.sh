@@ -1,5 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
 #
 # A C function whose switch picks the arguments for one inline `syscall` dies with SIGTRAP when it is built
 # by clang -O2.

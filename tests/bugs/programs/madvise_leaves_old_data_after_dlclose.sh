@@ -1,5 +1,4 @@
 #!/bin/bash
-# Open, now and then: this test is expected to fail.
 #
 # In a daemon that has dropped root, and has unloaded a library that holds system calls (libgomp here),
 # madvise(MADV_DONTNEED) on ordinary memory returns 0 and leaves the old data in it. Allocators such as
@@ -10,6 +9,7 @@
 . "$(dirname "$0")/lab.sh"
 
 cat >daemon.c <<'END'
+#define _GNU_SOURCE
 #include <dlfcn.h>
 #include <stdio.h>
 #include <string.h>
@@ -20,8 +20,18 @@ int main(void) {
   socket(AF_INET, SOCK_STREAM, 0);
   if (!CONTROL && setuid(65534)) return 2;
   void *library = dlopen("libgomp.so.1", RTLD_NOW);
-  if (!library || dlclose(library)) return 2;
+  Dl_info found;
+  if (!library || !dladdr(dlsym(library, "GOMP_barrier"), &found) || dlclose(library)) return 2;
   long stale = 0, size = 32 << 10;
+  for (int page = 0; page < 64; ++page) {  // each page that the library had, alone
+    char *memory = mmap((char *)found.dli_fbase + page * 4096, 4096, PROT_READ | PROT_WRITE,
+                        MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
+    if (memory == MAP_FAILED) continue;
+    *memory = 'x';
+    if (madvise(memory, 4096, MADV_DONTNEED)) return 2;
+    stale += *memory != 0;
+    munmap(memory, 4096);
+  }
   for (int i = 0; i < 64; ++i) {  // the kernel chooses the addresses
     char *memory = mmap(0, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     memset(memory, 'x', size);

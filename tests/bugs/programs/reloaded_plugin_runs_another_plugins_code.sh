@@ -1,5 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
 #
 # A program loads and unloads plug-ins that hold a `syscall` of their own (as any built with rustix,
 # liburing or libgomp do), while other threads map ordinary files. Within seconds a plug-in jumps into the

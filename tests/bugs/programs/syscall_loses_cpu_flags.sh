@@ -1,5 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
 #
 # A Rust program that writes through rustix sends only the first 512 bytes of each message, reports success,
 # and closes cleanly: a silent gap in the stream. It happens on TCP as on rings, and for files too. The

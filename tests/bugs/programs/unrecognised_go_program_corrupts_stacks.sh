@@ -1,5 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
 #
 # A Go server with cgo (the default for package net) dies within seconds with a wild jump or "unexpected
 # return pc", if its file is unreadable to its user (mode 711) or has no section table (llvm-objcopy

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
 #
 # Attaching a uprobe (as bpftrace, bcc, `perf probe` and tracing agents do) to libc's read() in a running
 # server kills it with SIGTRAP on Debian 12's kernel (6.1). On Linux 7.3 the server lives, but the probe is
