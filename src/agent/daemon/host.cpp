@@ -56,7 +56,7 @@ std::string answer_with(const std::function<json()>& result) try {
 
 std::set<uint64_t> incarnations_in(const Records& records) {
   std::set<uint64_t> incarnations;
-  for (const VmRecord& vm : records.vms) incarnations.insert(vm.spec.incarnation);
+  for (const VmRecord& vm : records.vms) incarnations.insert(vm.run_in_fleet());
   return incarnations;
 }
 
@@ -75,8 +75,8 @@ Host::Host(asio::io_context& loop, Briefing briefing, int totals_file, int fleet
               std::chrono::seconds(briefing_.settings.probe_seconds), records_.lease_key),
       crashes_(fleet_settings_of(briefing_.settings), briefing_.invocation.state_folder, fleet_file,
                incarnations_in(records_),
-               [this, &loop](const std::string& name, uint64_t incarnation) {
-                 asio::post(loop, [this, name, incarnation] { on_crash(name, incarnation); });
+               [this, &loop](const std::string& name, uint64_t admission) {
+                 asio::post(loop, [this, name, admission] { registry_.note_gone(name, admission); });
                }),
       peer_finder_(loop, briefing_.settings, crashes_),
       registry_(
@@ -140,12 +140,6 @@ void Host::copy_totals() {
 void Host::save() {
   saved_(save_records({registry_.records(), records_.adjustments, records_.lease_key},
                       briefing_.invocation.state_folder, disk_));
-}
-
-void Host::on_crash(const std::string& name, uint64_t incarnation) {
-  if (registry_.members().contains(name) && registry_.vm(name).spec.incarnation == incarnation) {
-    registry_.remove(name, Registry::Exit::kEnded);
-  }
 }
 
 void Host::apply_adjustments() {
@@ -276,7 +270,7 @@ json Host::obey(const std::string& command, const json& request) {
     return {{"incarnation", registry_.admit(request.get<control::VmSpec>(), entrance)}};
   }
   if (command == "remove") {
-    using enum Registry::Exit;
+    using enum fleet::Exit;
     registry_.remove(name(), request.value("ended", false)     ? kEnded
                              : request.value("crashed", false) ? kCrashed
                                                                : kStopped);

@@ -29,6 +29,7 @@ class Host {
   void save();
   // Takes in what the state folder was too slow to give when the worker started.
   void catch_up_with_disk();
+  void open_missing_doors() { registry_.open_missing_doors(); }
   void count_bytes() { guests_.count(); }
   // Has the running totals written to the state folder, for the next supervisor.
   void copy_totals();
@@ -51,7 +52,6 @@ class Host {
   void list_connections(const std::string& name, const Respond& respond);
   nlohmann::json obey(const std::string& command, const nlohmann::json& request);
   void admit_waiting_containers();
-  void on_crash(const std::string& name, uint64_t incarnation);
   void switch_to_tcp(const nlohmann::json& request);
   void apply_adjustments();
   [[nodiscard]] int64_t budget() const;

@@ -18,9 +18,13 @@ struct VmRecord {
   bool discovered = false;
   bool departed = false;
   std::string destination;
+  uint64_t run =
+      0;  // what the fleet calls this run of the VM. Release 0.3.0 has none, and used the incarnation
+
+  [[nodiscard]] uint64_t run_in_fleet() const { return run != 0 ? run : spec.incarnation; }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VmRecord, spec, netns_cookie, discovered, departed,
-                                                destination)
+                                                destination, run)
 
 // Changes made by command, on top of the configuration.
 struct Adjustments {

@@ -112,6 +112,7 @@ class Worker {
     if (beats_ % kBeatsBetweenTrims == 0) malloc_trim(0);
     if (beats_ % kBeatsBetweenChecks == 0) control_->check();
     if (beats_ % kBeatsBetweenCopies == 0) host_.copy_totals();
+    if (beats_ % kBeatsBetweenChecks == 0) host_.open_missing_doors();
     heart_.expires_after(kHeartbeat);
     heart_.async_wait([this](std::error_code) { beat(); });
   }

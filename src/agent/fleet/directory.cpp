@@ -367,6 +367,7 @@ void Directory::announce(const AddressKey& key, const OwnClaim& claim, Time now)
 bool Directory::outweighs(OwnClaim& claim, const AddressRecord& known) const {
   const bool same = known.incarnation == claim.vm.incarnation;
   const bool own = known.host.boot == self_.boot;
+  if (known.fate == VmFate::kRemoved) claim.yielded = false;
   if (claim.yielded || (claim.departed && same && !own && !of_another_boot(known))) return false;
   if (known.fate != VmFate::kRunning) {
     if (claim.died) return same && !known.is_seen_death();

@@ -122,7 +122,7 @@ class Directory {
     std::optional<Time> died{};  // while it was here
     int defences = 0;            // against other hosts that say the VM is theirs
     bool departed = false;       // so any host that announces the VM is right
-    bool yielded = false;        // to a younger VM
+    bool yielded = false;        // to a younger VM, until that withdraws
   };
   struct KeyHash {
     size_t operator()(const AddressKey& key) const noexcept {

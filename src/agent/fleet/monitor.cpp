@@ -35,6 +35,17 @@ uint64_t random_number() {
   return number;
 }
 
+std::vector<AddressKey> keys_of(const MonitoredVm& vm) {
+  std::vector<AddressKey> keys;
+  keys.reserve(vm.addresses.size());
+  for (const Address& address : vm.addresses) keys.push_back({hash_of(vm.tenant), address});
+  return keys;
+}
+
+struct WatchedVm : LocalVm {
+  uint64_t admission;
+};
+
 }  // namespace
 
 // Whoever holds the mutex works on the node and then commits: the agent's main loop, the probing thread, the
@@ -42,15 +53,17 @@ uint64_t random_number() {
 class CrashMonitor::Workings {
  public:
   Workings(const FleetSettings& settings, const std::filesystem::path& state_folder, int memfd,
-           const std::set<uint64_t>& registered, Crashed crashed)
+           const std::set<uint64_t>& registered, Gone gone)
       : identity_(settings),
-        crashed_(std::move(crashed)),
+        gone_(std::move(gone)),
         node_(identity_.self, identity_.secret, identity_.seeds, random_number(), identity_.patience),
         store_(state_folder, identity_.self.boot, memfd) {
     if (!identity_.alone) transport_.emplace(identity_.self.endpoint, identity_.secret);
     const Store::Contents stored = store_.load();
     const Time now = steady_now();
-    for (const AddressRecord& record : stored.records) {
+    for (AddressRecord record : stored.records) {
+      // A host that was alone had no address. Passed on, that would be a host that nobody can reach.
+      if (record.host == HostBoot{Endpoint(), identity_.self.boot}) record.host = identity_.self;
       if (!identity_.alone || record.host.boot == identity_.self.boot) node_.learn(record, now);
     }
     for (const AddressRecord& record : stored.departures) node_.resume_departure(record);
@@ -78,12 +91,11 @@ class CrashMonitor::Workings {
 
   void add(const MonitoredVm& vm, Arrival arrival) {
     const uint64_t tenant = hash_of(vm.tenant);
-    Resident resident{{}, vm.incarnation, anchor_of(vm.pid)};
-    for (const Address& address : vm.addresses) resident.keys.push_back({tenant, address});
+    const Resident resident{keys_of(vm), vm.incarnation, anchor_of(vm.pid)};
 
     const std::lock_guard lock(mutex_);
     if (arrival == Arrival::kRestored && node_.directory().is_dead(resident)) {
-      asio::post(loop_, [this, vm] { crashed_(vm.name, vm.incarnation); });
+      asio::post(loop_, [this, vm] { gone_(vm.name, vm.admission); });
       return;
     }
     sweeper_.add(vm.name, tenant, vm.netns);
@@ -94,7 +106,8 @@ class CrashMonitor::Workings {
                     [&](const AddressKey& key) { return std::ranges::count(resident.keys, key) != 0; });
       node_.directory().end(given_up, VmFate::kRemoved, steady_now());
     }
-    vms_[vm.name] = {resident, node_.welcome(resident, arrival, steady_now())};
+    vms_[vm.name] = {{resident, node_.welcome(resident, arrival, steady_now())}, vm.admission};
+    ended_.erase(vm.name);
     // It may have missed rulings on its way here, or while no agent ran.
     if (arrival == Arrival::kNew) {
       sweeper_.suspect_all(vm.name);
@@ -104,7 +117,11 @@ class CrashMonitor::Workings {
       sweeper_.suspect(node_.unsettled_addresses(), Sweeper::Translations::kAsRead, vm.name);
     }
     commit();
-    asio::post(loop_, [this] { watch_anchors(); });
+    asio::post(loop_, [this, arrival, anchor = resident.anchor] {
+      watch_anchors();
+      // Its end may have been reported already, for an earlier registration.
+      if (arrival == Arrival::kNew && has_ended(anchor)) anchor_ended(anchor);
+    });
   }
 
   void depart(const std::string& name) {
@@ -116,21 +133,44 @@ class CrashMonitor::Workings {
     commit();
   }
 
-  void remove(const std::string& name, bool crashed) {
+  void remove(const std::string& name, Exit exit) {
     const std::lock_guard lock(mutex_);
     const auto removed = vms_.extract(name);
     if (!removed) return;
     const LocalVm& vm = removed.mapped();
+    ended_.erase(name);
     sweeper_.remove(name);
     overhearer_.remove(name);
-    if (vm.departed && !crashed && !identity_.alone) {
-      after(kUnclaimed, [this, resident = vm.resident] { give_up(resident); });
-    } else {
-      const bool dead = crashed || (!vm.departed && has_ended(vm.resident.anchor));
-      node_.directory().end(vm.resident, dead ? VmFate::kDead : VmFate::kRemoved, steady_now());
-      commit();
+    if (exit == Exit::kCrashed || (!vm.departed && (exit == Exit::kEnded || has_ended(vm.resident.anchor)))) {
+      node_.directory().end(vm.resident, VmFate::kDead, steady_now());
+    } else if (exit == Exit::kEnded) {
+      for (const AddressRecord& record : hosted(vm.resident)) node_.process_ended(record, steady_now());
+    } else if (!vm.departed || identity_.alone) {
+      node_.directory().end(vm.resident, VmFate::kRemoved, steady_now());
     }
+    commit();
     asio::post(loop_, [this] { watch_anchors(); });
+  }
+
+  void lose(const MonitoredVm& vm, Exit exit) {
+    const std::lock_guard lock(mutex_);
+    for (const AddressRecord& record : hosted({keys_of(vm), vm.incarnation, {}})) {
+      if (exit == Exit::kStopped) {
+        node_.directory().end({{record.key}, record.incarnation, {}}, VmFate::kRemoved, steady_now());
+      } else if (record.anchor.pid == 0) {
+        node_.process_ended(record, steady_now());
+      }
+    }
+    commit();
+  }
+
+  bool is_on_record(const MonitoredVm& vm) {
+    const std::lock_guard lock(mutex_);
+    return std::ranges::all_of(keys_of(vm), [&](const AddressKey& key) {
+      const AddressRecord* known = node_.directory().find(key);
+      return known != nullptr && known->incarnation == vm.incarnation &&
+             (known->fate == VmFate::kRunning || known->anchor == kVanished);
+    });
   }
 
   void introduce(const std::vector<Endpoint>& hosts) {
@@ -172,9 +212,17 @@ class CrashMonitor::Workings {
     }
   }
 
-  void after(Time delay, std::function<void()> action) {
-    auto timer = std::make_shared<asio::steady_timer>(loop_, delay);
-    timer->async_wait([timer, action = std::move(action)](std::error_code) { action(); });
+  // Those of its records that still have it running here.
+  std::vector<AddressRecord> hosted(const Resident& vm) {
+    std::vector<AddressRecord> records;
+    for (const AddressKey& key : vm.keys) {
+      const AddressRecord* known = node_.directory().find(key);
+      if (known != nullptr && known->incarnation == vm.incarnation && known->fate == VmFate::kRunning &&
+          known->host.boot == identity_.self.boot) {
+        records.push_back(*known);
+      }
+    }
+    return records;
   }
 
   // With the mutex held, after any change to the node. The datagrams leave before the caller has its answer,
@@ -194,6 +242,12 @@ class CrashMonitor::Workings {
     if (effects.changes.twin)
       log::error("fleet_address_in_use", {{"listen", identity_.self.endpoint.text()}});
     if (effects.changes.hosted) asio::post(loop_, [this] { watch_anchors(); });
+    std::erase_if(ended_, [this](const std::string& name) {
+      const WatchedVm& vm = vms_.at(name);
+      if (!hosted(vm.resident).empty()) return false;
+      asio::post(loop_, [this, name, admission = vm.admission] { gone_(name, admission); });
+      return true;
+    });
     if (const Time due = node_.next_tick(); std::exchange(next_tick_, due) != due)
       asio::dispatch(loop_, [this, due] { await_tick(due); });
   }
@@ -233,6 +287,7 @@ class CrashMonitor::Workings {
       transport_->receive_echoes(
           [this](const Endpoint& host, Time asked) { node_.echoed(host, asked, steady_now()); });
     }
+    give_up_unclaimed(steady_now());
     node_.tick(steady_now());
     await_tick(node_.next_tick());
     store_.save_suspects(node_.detector().suspects());
@@ -255,8 +310,7 @@ class CrashMonitor::Workings {
     for (const auto& [name, vm] : vms_) {
       if (vm.resident.anchor != anchor) continue;
       if (!vm.departed) node_.directory().end(vm.resident, VmFate::kDead, steady_now());
-      after(vm.departed ? Node::kDepartureGrace : 0ms,
-            [this, name = name, incarnation = vm.resident.incarnation] { crashed_(name, incarnation); });
+      ended_.insert(name);
     }
     commit();
   }
@@ -270,13 +324,19 @@ class CrashMonitor::Workings {
     }
   }
 
-  void give_up(const Resident& resident) {
-    const std::lock_guard lock(mutex_);
-    const bool back = std::ranges::any_of(
-        vms_, [&](const auto& entry) { return entry.second.resident.keys == resident.keys; });
-    if (back) return;
-    node_.directory().end(resident, VmFate::kRemoved, steady_now());
-    commit();
+  void give_up_unclaimed(Time now) {
+    const auto earlier = std::exchange(unclaimed_, {});
+    for (const AddressRecord& record : node_.departures()) {
+      const bool is_registered = std::ranges::any_of(vms_, [&](const auto& entry) {
+        return entry.second.resident.incarnation == record.incarnation &&
+               std::ranges::count(entry.second.resident.keys, record.key) > 0;
+      });
+      if (is_registered) continue;
+      const std::pair which(record.key, record.version);
+      const Time since = unclaimed_[which] = earlier.contains(which) ? earlier.at(which) : now;
+      if (now - since >= kUnclaimed)
+        node_.directory().end({{record.key}, record.incarnation, {}}, VmFate::kRemoved, now);
+    }
   }
 
   Ruling rule(const std::string& name, const AddressKey& peer, Time heard) {
@@ -297,13 +357,16 @@ class CrashMonitor::Workings {
   }
 
   const FleetIdentity identity_;
-  const Crashed crashed_;
+  const Gone gone_;
   std::optional<FleetSockets> transport_;
 
-  std::mutex mutex_;  // over the next four, and the calls that change the sweeper
+  std::mutex mutex_;  // over the next six, and the calls that change the sweeper
   Node node_;
   Store store_;
-  std::map<std::string, LocalVm> vms_;
+  std::map<std::string, WatchedVm> vms_;
+  std::set<std::string> ended_;  // those whose processes have, until they are reported
+  // Since when each record has been of a departed VM that is not registered, by its key and version.
+  std::map<std::pair<AddressKey, uint64_t>, Time> unclaimed_;
   Time next_tick_ = kForever;  // as last given to the timer
 
   asio::io_context loop_;
@@ -317,8 +380,8 @@ class CrashMonitor::Workings {
 };
 
 CrashMonitor::CrashMonitor(const FleetSettings& settings, const std::filesystem::path& state_folder,
-                           int memfd, const std::set<uint64_t>& registered, Crashed crashed)
-    : workings_(std::make_unique<Workings>(settings, state_folder, memfd, registered, std::move(crashed))) {}
+                           int memfd, const std::set<uint64_t>& registered, Gone gone)
+    : workings_(std::make_unique<Workings>(settings, state_folder, memfd, registered, std::move(gone))) {}
 
 CrashMonitor::~CrashMonitor() = default;
 
@@ -334,8 +397,16 @@ void CrashMonitor::depart(const std::string& name) {
   workings_->depart(name);
 }
 
-void CrashMonitor::remove(const std::string& name, bool crashed) {
-  workings_->remove(name, crashed);
+void CrashMonitor::remove(const std::string& name, Exit exit) {
+  workings_->remove(name, exit);
+}
+
+void CrashMonitor::lose(const MonitoredVm& vm, Exit exit) {
+  workings_->lose(vm, exit);
+}
+
+bool CrashMonitor::is_on_record(const MonitoredVm& vm) const {
+  return workings_->is_on_record(vm);
 }
 
 void CrashMonitor::introduce(const std::vector<Endpoint>& hosts) {

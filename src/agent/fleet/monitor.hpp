@@ -34,19 +34,28 @@ struct MonitoredVm {
   std::string tenant;
   uint64_t incarnation = 0;
   std::vector<sockets::Address> addresses;
-  int netns = -1;  // a descriptor, which the CrashMonitor duplicates
-  pid_t pid = 0;   // the VM has crashed when this process ends. 0: only `remove` can say so
+  int netns = -1;          // a descriptor, which the CrashMonitor duplicates
+  pid_t pid = 0;           // the VM has crashed when this process ends. 0: only `remove` can say so
+  uint64_t admission = 0;  // tells this registration from an earlier one of the same run
+};
+
+enum class Exit {
+  kStopped,  // or moved away. Its partners keep their connections
+  kEnded,    // its process, link or namespace is gone, perhaps by a clean exit. If it had departed, it is
+             // missing
+  kCrashed,  // its host has said so
 };
 
 class CrashMonitor {
  public:
-  // Called on the CrashMonitor's thread when the process of a VM, resident or departed, has ended.
-  using Crashed = std::function<void(const std::string& name, uint64_t incarnation)>;
+  // Called on the CrashMonitor's thread once a VM's process has ended and the fleet has its verdict: it has
+  // crashed, or has departed and been announced elsewhere or given up.
+  using Gone = std::function<void(const std::string& name, uint64_t admission)>;
 
   // `memfd` passes from each worker to the next, or is -1. `registered` has the incarnations of the VMs that
   // the last agent had. Throws if a setting is wrong or the port is taken.
   CrashMonitor(const FleetSettings& settings, const std::filesystem::path& state_folder, int memfd,
-               const std::set<uint64_t>& registered, Crashed crashed);
+               const std::set<uint64_t>& registered, Gone gone);
   ~CrashMonitor();
 
   // The VM has started or arrived here, or its departure was rolled back.
@@ -56,8 +65,13 @@ class CrashMonitor {
   // This host still answers for the VM until another announces its arrival, and resets its sockets until
   // `remove`.
   void depart(const std::string& name);
-  // Partners get errors if `crashed`, or if the VM's process has ended. Otherwise their connections stay.
-  void remove(const std::string& name, bool crashed);
+  // A VM whose process has ended here has crashed, whatever `exit` says.
+  void remove(const std::string& name, Exit exit);
+  // The VM was here before the agent restarted, and its namespace is not. If its process lives, that is
+  // awaited.
+  void lose(const MonitoredVm& vm, Exit exit);
+  // Whether the fleet has each of the VM's addresses as this incarnation's, and has not seen it end.
+  [[nodiscard]] bool is_on_record(const MonitoredVm& vm) const;
 
   // More hosts to ask for the fleet, like `peers`. Each call replaces the last one's.
   void introduce(const std::vector<sockets::Endpoint>& hosts);

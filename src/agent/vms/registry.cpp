@@ -1,10 +1,14 @@
 #include "agent/vms/registry.hpp"
 
 #include <fcntl.h>
+#include <linux/nsfs.h>
+#include <sched.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 
 #include "agent/channels/sweep.hpp"
+#include "agent/fleet/message.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
 
@@ -21,13 +25,29 @@ std::set<Address> addresses_of(const control::VmSpec& spec) {
   return addresses;
 }
 
-fleet::MonitoredVm monitored(const Vm& vm) {
+fleet::MonitoredVm monitored(const control::VmSpec& spec, uint64_t run) {
+  const std::set<Address> addresses = addresses_of(spec);
+  return {spec.name, spec.tenant, run, {addresses.begin(), addresses.end()}};
+}
+
+fleet::MonitoredVm monitored(const Registry::Member& member) {
+  const Vm& vm = *member.vm;
   return {vm.spec.name,
           vm.spec.tenant,
-          vm.spec.incarnation,
+          member.run,
           {vm.addresses.begin(), vm.addresses.end()},
           vm.netns.descriptor.get(),
-          vm.spec.pid};
+          vm.spec.pid,
+          member.admission};
+}
+
+// Nothing if the path no longer names it. Any other failure throws, since it says nothing of the VM.
+std::optional<Netns> reopen(const VmRecord& record) {
+  base::Descriptor file(open(record.spec.netns.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (file ? ioctl(file.get(), NS_GET_NSTYPE) != CLONE_NEWNET : errno == ENOENT || errno == ESRCH) return {};
+  Netns netns(record.spec.netns);
+  if (netns.cookie != record.netns_cookie) return {};
+  return netns;
 }
 
 // Seals all that the namespace's processes have mapped, and leaves the last survey in `found`. True if
@@ -88,8 +108,8 @@ std::vector<VmRecord> Registry::records() const {
   records.reserve(members_.size());
   for (const auto& [name, member] : members_) {
     const Vm& vm = *member.vm;
-    records.push_back(
-        {vm.spec, vm.netns.cookie, vm.discovered, vm.departed && !member.is_sealing, vm.destination});
+    records.push_back({vm.spec, vm.netns.cookie, vm.discovered, vm.departed && !member.is_sealing,
+                       vm.destination, member.run});
   }
   return records;
 }
@@ -97,35 +117,25 @@ std::vector<VmRecord> Registry::records() const {
 void Registry::restore(const std::vector<VmRecord>& records) {
   const ProcessListing listing;
   for (const Located& process : listing.processes) older_namespaces_.insert(process.netns);
-  std::vector<Member*> present;
   for (const VmRecord& record : records) {
     try {
-      Netns netns(record.spec.netns);
-      if (netns.cookie != record.netns_cookie) base::fail("{} is another namespace now", record.spec.netns);
-      check(record.spec, netns, record.discovered || record.departed);
-      Member member{std::make_unique<Vm>(rota_, quotas_, record.spec, std::move(netns)), nullptr,
-                    record.departed};
-      member.vm->discovered = record.discovered;
-      member.vm->departed = record.departed;
-      member.vm->destination = record.destination;
-      try {
-        if (!record.departed) member.door = guests_.make_door(*member.vm);
-      } catch (const Door::Taken& taken) {
-        // A program in the VM that took the address meanwhile must not stop the VM from being sealed.
-        if (taken.by_root) throw;
-        log::warning("vm_stays_on_tcp", {{"vm", record.spec.name}, {"error", taken.what()}});
+      std::optional<Netns> netns = reopen(record);
+      if (!netns) {
+        crashes_.lose(monitored(record.spec, record.run_in_fleet()),
+                      record.discovered ? Exit::kStopped : Exit::kEnded);
+        base::fail("its namespace has gone from {}", record.spec.netns);
       }
-      older_namespaces_.erase(member.vm->netns.inode);
-      const auto [entry, is_new] = members_.emplace(record.spec.name, std::move(member));
-      if (is_new && !record.departed) present.push_back(&entry->second);
+      restore(record, std::move(*netns));
     } catch (const std::exception& error) {
       log::warning("vm_not_restored", {{"vm", record.spec.name}, {"error", error.what()}});
     }
   }
   settle_addresses();
-  for (const auto& [name, member] : members_) {
-    crashes_.restore(monitored(*member.vm));
-    if (member.vm->departed) crashes_.depart(name);
+  std::vector<Member*> present;
+  for (auto& [name, member] : members_) {
+    member.admission = ++admissions_;
+    crashes_.restore(monitored(member));
+    member.vm->departed ? crashes_.depart(name) : present.push_back(&member);
   }
   guests_.hand_backs().take_over_notes(
       [this](uint64_t cookie) {
@@ -137,6 +147,39 @@ void Registry::restore(const std::vector<VmRecord>& records) {
       },
       borrow_from_any_holder);
   recover(present, listing);
+}
+
+void Registry::restore(const VmRecord& record, Netns netns) {
+  check(record.spec, netns, record.discovered || record.departed);
+  Member member{std::make_unique<Vm>(rota_, quotas_, record.spec, std::move(netns)), nullptr,
+                record.departed};
+  member.run = record.run_in_fleet();
+  member.vm->discovered = record.discovered;
+  member.vm->departed = record.departed;
+  member.vm->destination = record.destination;
+  if (!record.departed) member.door = try_door(*member.vm);
+  older_namespaces_.erase(member.vm->netns.inode);
+  members_.emplace(record.spec.name, std::move(member));
+}
+
+std::shared_ptr<Door> Registry::try_door(Vm& vm) try {
+  return guests_.make_door(vm);
+} catch (const Door::Taken& taken) {
+  if (taken.by_root) throw;
+  log::warning("vm_stays_on_tcp", {{"vm", vm.spec.name}, {"error", taken.what()}});
+  return nullptr;
+}
+
+void Registry::open_missing_doors() {
+  for (auto& [name, member] : members_) {
+    if (member.door || member.vm->departed || is_closed_) continue;
+    try {
+      member.door = guests_.make_door(*member.vm);
+      open_after_sweep(member);
+    } catch (const std::runtime_error& error) {
+      log::debug("vm_stays_on_tcp", {{"vm", name}, {"error", error.what()}});
+    }
+  }
 }
 
 // Each step waits for all VMs, since a channel has two ends, but not for long: one that is too slow loses its
@@ -227,6 +270,14 @@ void Registry::make_way(const control::VmSpec& spec, const Netns& netns, bool ar
   if (twin != members_.end()) remove(std::string(twin->first));
 }
 
+// The fleet tells an address's owners apart by this alone, and an orchestrator may number each VM's runs
+// from 1.
+uint64_t Registry::name_run(const control::VmSpec& spec, bool arrives) const {
+  const bool keeps_number = spec.incarnation >= kLeastChosenIncarnation ||
+                            (arrives && crashes_.is_on_record(monitored(spec, spec.incarnation)));
+  return keeps_number ? spec.incarnation : fleet::hash_of(fmt::format("{} {}", spec.incarnation, spec.name));
+}
+
 uint64_t Registry::roll_back_departure(const std::string& name) {
   return admit(vm(name).spec, vm(name).discovered, true);
 }
@@ -243,7 +294,8 @@ uint64_t Registry::admit(control::VmSpec spec, bool discovered, bool arrives) {
     const bool is_older = older_namespaces_.erase(netns.inode) > 0;
     const bool is_clean = !netns.has_unix_sockets || (arrives && !is_older);
     Member member{std::make_unique<Vm>(rota_, quotas_, spec, std::move(netns)), nullptr, is_clean};
-    member.door = guests_.make_door(*member.vm);
+    member.run = name_run(spec, arrives);
+    member.door = try_door(*member.vm);
     entry = members_.emplace(name, std::move(member)).first;
     open_after_sweep(entry->second);
   } else {
@@ -258,11 +310,12 @@ uint64_t Registry::admit(control::VmSpec spec, bool discovered, bool arrives) {
       return spec.incarnation;
     }
     if (!member.door) {
-      member.door = guests_.make_door(*member.vm);
+      member.door = try_door(*member.vm);
       open_after_sweep(member);
-    } else if (member.announced && member.vm->spec == spec && member.vm->discovered == discovered) {
-      return spec
-          .incarnation;  // a caller that is kept waiting repeats itself, which must not add to the wait
+    } else if (member.announced && member.vm->spec == spec && member.vm->discovered == discovered &&
+               crashes_.is_on_record(monitored(member))) {
+      // A caller that is kept waiting repeats itself, which must not add to the wait.
+      return spec.incarnation;
     }
   }
   Vm& admitted = *entry->second.vm;
@@ -272,7 +325,8 @@ uint64_t Registry::admit(control::VmSpec spec, bool discovered, bool arrives) {
   admitted.destination.clear();
   settle_addresses();
   changed_();
-  crashes_.add(monitored(admitted));
+  entry->second.admission = ++admissions_;
+  crashes_.add(monitored(entry->second));
   entry->second.announced = true;
   log::info("vm_admitted", admitted.spec);
   return admitted.spec.incarnation;
@@ -310,6 +364,7 @@ void Registry::publish_addresses() {
 }
 
 void Registry::open_after_sweep(Member& member) {
+  if (!member.door) return;
   if (member.swept) return member.door->open();
   start_sweep(member, [door = std::weak_ptr(member.door)](const Member& swept) {
     if (swept.door && swept.door == door.lock()) swept.door->open();
@@ -385,19 +440,23 @@ void Registry::finish_departure(const std::string& name, Clock::time_point began
 void Registry::remove(const std::string& name, Exit exit) {
   const auto entry = members_.find(name);
   if (entry == members_.end()) return;
-  crashes_.remove(name, exit != Exit::kStopped);
+  crashes_.remove(name, exit);
   Member& member = entry->second;
   close(member);
   if (!member.swept) start_sweep(member);
+  const bool resets = exit == Exit::kCrashed || (exit == Exit::kEnded && !has_departed(name));
   members_.erase(entry);
   settle_addresses();
   changed_();
-  log::info(
-      "vm_removed",
-      {{"name", name}, {"crashed", exit == Exit::kCrashed}, {"partners_reset", exit != Exit::kStopped}});
+  log::info("vm_removed", {{"name", name}, {"crashed", exit == Exit::kCrashed}, {"partners_reset", resets}});
+}
+
+void Registry::note_gone(const std::string& name, uint64_t admission) {
+  if (members_.contains(name) && members_.at(name).admission == admission) remove(name, Exit::kEnded);
 }
 
 void Registry::close_all(bool has_successor, std::function<void()> done) {
+  is_closed_ = true;
   const auto all = std::make_shared<Barrier>(rota_.loop());
   all->then(std::move(done));
   for (auto& [name, member] : members_) {

@@ -17,17 +17,15 @@ class Registry {
   static constexpr size_t kMostVms = 1024;
 
   enum class Entrance { kAdded, kArrived, kDiscovered };
-  enum class Exit {
-    kStopped,  // or moved away. Its partners keep their connections
-    kEnded,  // its process or its link is gone, perhaps by a clean exit. Its partners' connections are reset
-    kCrashed,  // likewise, and its host has said that it crashed
-  };
+  using Exit = fleet::Exit;
 
   struct Member {
     std::unique_ptr<Vm> vm;
-    std::shared_ptr<Door> door;  // null while departed
+    std::shared_ptr<Door> door;  // null while departed, or while a program has taken its address
     bool swept = false;          // it is known to have no channel that an earlier agent left unsealed
     bool is_sealing = false;     // it has begun to depart, and its errands have not finished
+    uint64_t run = 0;            // see VmRecord
+    uint64_t admission = 0;      // differs each time that the fleet is told that the VM is here
     bool announced = false;      // this worker has told the fleet that the VM is here
   };
 
@@ -53,6 +51,9 @@ class Registry {
   using Departed = std::function<void(const std::string& error)>;
   void depart(const std::string& name, const std::string& destination, const Departed& done);
   void remove(const std::string& name, Exit exit = Exit::kStopped);
+  // Removes the VM, unless it has been admitted again since.
+  void note_gone(const std::string& name, uint64_t admission);
+  void open_missing_doors();
   // Before the agent ends. Sends every connection back to TCP, unless a successor is to adopt the channels.
   // Calls `done` when no seal is under way.
   void close_all(bool has_successor, std::function<void()> done);
@@ -67,6 +68,10 @@ class Registry {
   uint64_t admit(control::VmSpec spec, bool discovered, bool arrives);
   void check(const control::VmSpec& spec, const Netns& netns, bool discovered);
   void make_way(const control::VmSpec& spec, const Netns& netns, bool arrives);
+  void restore(const VmRecord& record, Netns netns);
+  [[nodiscard]] uint64_t name_run(const control::VmSpec& spec, bool arrives) const;
+  // Null if a program in the VM has taken the address. Throws if another agent has.
+  std::shared_ptr<Door> try_door(Vm& vm);
   void settle_addresses();
   void publish_addresses();
   void recover(const std::vector<Member*>& members, const ProcessListing& listing);
@@ -82,6 +87,8 @@ class Registry {
   fleet::CrashMonitor& crashes_;
   std::function<void()> changed_;
   std::map<std::string, Member> members_;
+  uint64_t admissions_ = 0;
+  bool is_closed_ = false;
   std::set<ino_t> older_namespaces_;  // those that had processes when this worker started
 };
 

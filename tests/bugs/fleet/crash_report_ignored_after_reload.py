@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A VM without --pid crashes and its namespace is deleted. The agent is reloaded (or its worker dies)
 before the orchestrator's `vm remove --crashed`. That command then succeeds and does nothing, and the
 partners never get an error.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A primary VM is paused for a second. A standby on another host takes its floating address and gives it
 back, with a `vm add` each time. The primary runs on, is registered with the address, and repeats its own
 `vm add`. When it crashes later, connections to the floating address never get an error.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A VM migrates, and its process at the source (--pid) ends. If neither `vm arrive` at the target nor `vm
 remove` at the source comes within 0.5 s, its connections are reset, although it runs and answers.
 docs/fleet.md gives 1.4 s, and says that even then it keeps them while it answers.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A VM migrates and comes straight back, within 0.5 s of the end of its first process. Half a second after
 that end its host declares it crashed, resets its connections on every host, and unregisters it, although it
 has a new, living --pid.

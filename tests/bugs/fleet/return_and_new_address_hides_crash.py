@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A VM migrates away and back, and gains an address (`vm add`) within a minute of first leaving. At the end
 of that minute its host silently withdraws its old addresses from the fleet, while `vm list` still shows
 them. When the VM crashes later, its partners never get an error.

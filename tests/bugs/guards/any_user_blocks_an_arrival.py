@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """Any unprivileged user keeps its VM's migration from ever ending.
 
 `vm depart` frees the abstract address @nearwire-agent in the VM. A process of the user `nobody` binds it.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A migration as the manual tells it: `vm depart`, the source's --pid process ends as a hypervisor's does,
 `vm arrive` on the target 0.8 s later, then `vm remove` on the source. The VM lives and answers throughout.
 Yet 0.6 s after the process's end every quiet connection to it is reset, on every host, with no challenge.
