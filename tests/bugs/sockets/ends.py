@@ -17,6 +17,7 @@ if sys.argv[1:2] == ["end"]:
     ADDRESS, _TRIGGER, PLAIN = sys.argv[5], sys.argv[6] == "1", sys.argv[7] == "1"
 else:
     SIDE = HOST = ADDRESS = _TRIGGER = PLAIN = None
+LISTENER = socket.create_server(("", PORT)) if sys.argv[1:3] == ["end", "server"] else None
 
 
 def attempt(call, *args):
@@ -54,15 +55,16 @@ def chat(s, first, rounds=300):
 
 
 def end(role):
-    listener = socket.create_server(("", PORT)) if role == "server" else None
+    """A script may have a `dial` and a `warm` of its own."""
+    script = vars(sys.modules["__main__"])
     meet()
-    s = listener.accept()[0] if listener else socket.create_connection((ADDRESS, PORT))
+    s = LISTENER.accept()[0] if LISTENER else script.get("dial", socket.create_connection)((ADDRESS, PORT))
     s.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    chat(s, not listener)
-    if listener and not PLAIN and " shm " not in outside("ss"):
+    script.get("warm", chat)(s, not LISTENER)
+    if LISTENER and not PLAIN and " shm " not in outside("ss"):
         print("SETUP: the connection is not on rings")
     meet()
-    result = vars(sys.modules["__main__"])[role](s, _TRIGGER)
+    result = script[role](s, _TRIGGER)
     if result is not None:
         print(result, flush=True)
     SIDE.settimeout(10)

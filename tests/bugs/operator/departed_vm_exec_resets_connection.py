@@ -1,0 +1,44 @@
+#!/usr/bin/python3
+# Open: this test is expected to fail.
+"""No fault, and the agent is up and idle. `vm depart` has succeeded and the VM goes on running, as it does
+for the whole pre-copy, since the manual says to depart before a migration starts. A program in it has bytes
+that the seal left unread in a ring, and executes a program outside Nearwire on that socket. The exec stalls
+for 5 s, the bytes are lost, and both ends get ECONNRESET. The same follows `agent leave` (argument
+`leave`), which "drops no connection", and plain `vm remove` (argument `remove`).
+
+Control: `agent drain` seals the same rings, and leaves the door open.
+"""
+
+import sys
+import time
+
+from rig import NEARWIRE, main, until
+
+
+WAYS = {
+    "depart": ("vm", "depart", "db"),
+    "leave": ("agent", "leave"),
+    "remove": ("vm", "remove", "db"),
+    "control": ("agent", "drain"),
+}
+
+
+def case(rig):
+    host = rig.host().start()
+    web, db = rig.vm("web", "10.77.0.11"), rig.vm("db", "10.77.0.12")
+    web.add(host), db.add(host)
+    hold, feed = rig.leave_unread(host, web, db, NEARWIRE, "env", "-u", "LD_PRELOAD", "cat")
+    host.ask(*WAYS[(sys.argv[1:] or ["depart"])[0]])
+    time.sleep(2)
+    began = time.monotonic()
+    hold.tell()
+    time.sleep(0.3)
+    feed.tell()
+    until(lambda: hold.process.poll() is not None, 15)
+    time.sleep(0.2)
+    print("expected: cat prints first;second; at once")
+    print(f"came:     {hold.lines[2:]} after {time.monotonic() - began:.1f} s, and the writer {feed.lines}")
+    return hold.lines[2:] == ["first;second;"]
+
+
+main(case)

@@ -1,0 +1,132 @@
+"""Programs in a lab's VMs that run the lines which a script gives them. `plain` puts them on plain TCP."""
+
+import errno
+import importlib
+import json
+import os
+import select
+import signal
+import socket  # noqa: F401 (for the lines that are run)
+import subprocess
+import sys
+import threading
+import time
+
+NW = os.environ["NEARWIRE"]
+CONTROL = "control" in sys.argv
+PLAIN = "plain" in sys.argv
+os.environ.setdefault("NEARWIRE_LAB", f"case{os.getpid()}")
+
+
+class SetUp(Exception):
+    pass
+
+
+def nw(*words):
+    r = subprocess.run([NW, *map(str, words)], capture_output=True, text=True, timeout=40)
+    if r.returncode:
+        raise SetUp("%s: %s" % (" ".join(map(str, words)), r.stderr.strip()))
+    return r.stdout.strip()
+
+
+class End:
+    """A program in a VM. It runs the lines that it is given, and answers with the value of the last."""
+
+    def __init__(self, vm):
+        self.p = subprocess.Popen(
+            [
+                NW,
+                "lab",
+                "exec",
+                *["--plain"] * PLAIN,
+                vm,
+                "--",
+                sys.executable,
+                "-u",
+                os.path.abspath(sys.argv[0]),
+                "role",
+            ],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            bufsize=0,
+        )
+
+    def tell(self, code):
+        self.p.stdin.write(json.dumps(code).encode() + b"\n")
+
+    def hear(self):
+        if not select.select([self.p.stdout], [], [], 20)[0] or not (line := self.p.stdout.readline()):
+            raise SetUp("a program did not answer")
+        return json.loads(line)
+
+    def __call__(self, code):
+        self.tell(code)
+        return self.hear()
+
+    def kill(self):
+        self.p.kill()
+        self.p.wait()
+
+
+def connect(a, b, vm="vm1"):
+    """Gives both a connection `c` that has carried enough to be on rings."""
+    port = b("l = socket.create_server(('', 0))\nl.getsockname()[1]")
+    a("c = socket.create_connection((%r, %d))\n0" % (nw("lab", "addr", vm), port))
+    b.tell("c = l.accept()[0]; l.close()\nfor _ in range(300): c.send(c.recv(1))\n0")
+    a("for _ in range(300): c.send(b'x'); c.recv(1); time.sleep(.0002)\n0")
+    b.hear()
+
+
+def outcome(call):
+    try:
+        r = call()
+    except OSError as e:
+        return errno.errorcode[e.errno]
+    return (len(r) or "EOF") if isinstance(r, bytes) else r
+
+
+def background(call):
+    r = []
+    t = threading.Thread(target=lambda: r.append(outcome(call)), daemon=True)
+    t.start()
+    return lambda seconds=3: (t.join(seconds), r[0] if r else "BLOCKED")[1]
+
+
+def drain(c):
+    while isinstance(r := outcome(lambda: c.recv(1 << 20)), int):
+        pass
+    return r
+
+
+def fill(c):
+    for _ in range(3):
+        while outcome(lambda: c.send(bytes(65536), socket.MSG_DONTWAIT)) != "EAGAIN":
+            pass
+        time.sleep(0.1)
+
+
+def obey():
+    names = globals() | {name: importlib.import_module(name) for name in ("fcntl", "struct", "termios")}
+    script = vars(sys.modules["__main__"])
+    script |= names | script
+    for line in sys.stdin:
+        *lines, last = json.loads(line).split("\n")
+        exec("\n".join(lines), script)
+        print(json.dumps(outcome(lambda: eval(last, script))))
+    os._exit(0)
+
+
+def run(main):
+    """`main` returns whether the bug showed."""
+    if "role" in sys.argv:
+        obey()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    try:
+        nw("lab", "up", "--hosts", 2, "--vms", 2)
+        code = int(main())
+    except Exception as error:
+        print("could not set up:", repr(error))
+        code = 2
+    finally:
+        subprocess.run([NW, "lab", "down"])
+    sys.exit(code)
