@@ -103,6 +103,21 @@ std::string check_agents(const std::vector<std::filesystem::path>& folders) {
   return fmt::format("{} running, with {} VMs", folders.size(), vms);
 }
 
+// An agent may run under a filter that this command does not.
+std::string check_bpf(const std::vector<std::filesystem::path>& folders) {
+  for (const auto& folder : folders) {
+    nlohmann::json status;
+    try {
+      status = control::Client::if_running(folder).status();
+    } catch (const std::exception&) {
+      continue;  // check_agents reports that
+    }
+    if (const std::string refusal = status.value("bpf_refusal", ""); !refusal.empty())
+      base::fail("BPF is refused to the agent of {}: {}", status.value("host", ""), refusal);
+  }
+  return probe_bpf();
+}
+
 std::string check_fleet(const std::vector<std::filesystem::path>& folders) {
   int hosts = 0;
   for (const auto& folder : folders) {
@@ -134,6 +149,9 @@ std::vector<Check> checks(const std::string& config_file, const std::vector<std:
        "filter."},
       {"socket-reset", kFailed, true, probe_socket_reset,
        "Run modprobe tcp_diag, on a kernel with CONFIG_INET_TCP_DIAG and CONFIG_INET_DIAG_DESTROY."},
+      {"bpf", kFailed, true, [=] { return check_bpf(folders); },
+       "Use a kernel with CONFIG_BPF_SYSCALL, and let the agent's bpf calls through any seccomp filter or "
+       "security module. Until then all connections use TCP."},
       {"hand-back", kFailed, true, probe_hand_back,
        "Run modprobe -a nf_tables nft_ct, on a kernel with CONFIG_NF_TABLES_IPV4, CONFIG_NF_TABLES_IPV6 and "
        "CONFIG_NFT_CT."},

@@ -14,6 +14,7 @@
 #include "base/files.hpp"
 #include "sockets/diag.hpp"
 #include "sockets/options.hpp"
+#include "sockets/sequences.hpp"
 
 namespace nearwire::doctor {
 namespace {
@@ -76,6 +77,15 @@ std::string probe_socket_reset() {
     if (!diag.destroy(*found)) base::fail("sock_diag cannot reset a TCP socket");
   });
   return "sock_diag finds and resets TCP sockets";
+}
+
+std::string probe_bpf() {
+  if (const int refusal = sockets::bpf_refusal())
+    base::fail("BPF is refused: {}", std::generic_category().message(refusal));
+  in_scratch_namespace([](int socket) {
+    if (!sockets::read_sequences(sockets::flow_of(socket), 0)) base::fail("BPF does not find TCP sockets");
+  });
+  return "BPF reads the sequence numbers that prove a pair";
 }
 
 std::string probe_hand_back() {

@@ -18,7 +18,10 @@ int show(const nlmsghdr* message, void* visitor) {
 }  // namespace
 
 Netlink::Netlink(int protocol) : socket_(mnl_socket_open2(protocol, SOCK_CLOEXEC), mnl_socket_close) {
-  if (!socket_ || mnl_socket_bind(socket_.get(), 0, MNL_SOCKET_AUTOPID) != 0) {
+  // Connected to the kernel, it takes no message from the namespace's own programs.
+  const sockaddr_nl kernel{.nl_family = AF_NETLINK, .nl_pad = 0, .nl_pid = 0, .nl_groups = 0};
+  if (!socket_ || connect(mnl_socket_get_fd(socket_.get()), reinterpret_cast<const sockaddr*>(&kernel),
+                          sizeof kernel) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot open a netlink socket");
   }
 }

@@ -1,6 +1,7 @@
 find_package(GTest REQUIRED)
 
-add_executable(sockets_test diag_test.cpp hand_back_test.cpp reset_on_close_test.cpp surroundings_test.cpp)
+add_executable(sockets_test diag_test.cpp hand_back_test.cpp reset_on_close_test.cpp sequences_test.cpp
+  surroundings_test.cpp)
 target_link_libraries(sockets_test PRIVATE nearwire_agent GTest::gtest_main)
 add_test(NAME sockets COMMAND sockets_test)
 set_tests_properties(sockets PROPERTIES TIMEOUT 120 PROCESSORS 2)

@@ -35,6 +35,7 @@ enum class Cause : size_t {
   kUnverified,
   kSpliced,
   kUnknown,
+  kNoBpf,
 };
 
 struct CauseText {
@@ -69,6 +70,7 @@ inline constexpr std::array kCauses{
     CauseText{Cause::kUnverified, "unverified", "the agent could not confirm the offer"},
     CauseText{Cause::kSpliced, "spliced", "spliced in bulk"},
     CauseText{Cause::kUnknown, "unknown", "unknown"},
+    CauseText{Cause::kNoBpf, "bpf", "BPF is refused to the agent"},
 };
 
 static_assert([] {

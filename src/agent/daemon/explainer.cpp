@@ -1,5 +1,7 @@
 #include "agent/daemon/explainer.hpp"
 
+#include "sockets/sequences.hpp"
+
 namespace nearwire::agent {
 
 void Explainer::forget_vms() {
@@ -99,6 +101,8 @@ Explanation Explainer::explain(const control::VmSpec& vm, const sockets::Traffic
     return {peer->tcp.find(flow.reversed()) ? Cause::kOtherTenant : Cause::kRemote};
   const Cause cause = cause_at(*own, {connection.cookie, connection.inode}, connection.established,
                                connection.sent + connection.received > 0);
+  if ((cause == Cause::kUnverified || cause == Cause::kPairing) && sockets::bpf_refusal() != 0)
+    return {Cause::kNoBpf};
   if (cause == Cause::kUnverified && !stays_inside && !own->owns(connection.flow.local.address))
     return {Cause::kUnregistered};
   return cause == Cause::kPairing ? ask_peer(*peer, flow.reversed()) : Explanation{cause};

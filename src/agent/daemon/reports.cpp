@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "sockets/sequences.hpp"
+
 namespace nearwire::agent {
 namespace {
 
@@ -72,6 +74,7 @@ json report_figures(const Registry& registry, Guests& guests, const RunningTotal
     vm_totals[name] = totals_of(own, current[name]);
     vm_reasons[name] = reasons_of(own);
   }
+  const int refusal = sockets::bpf_refusal();
   return {{"totals", totals_of(totals.host(), host)},
           {"vm_totals", std::move(vm_totals)},
           {"tcp_reasons", reasons_of(totals.host())},
@@ -79,6 +82,7 @@ json report_figures(const Registry& registry, Guests& guests, const RunningTotal
           {"vms", std::move(vms)},
           {"channels", guests.channels().all().size()},
           {"offers", guests.pairing().size()},
+          {"bpf_refusal", refusal == 0 ? "" : std::generic_category().message(refusal)},
           {"processes", processes}};
 }
 

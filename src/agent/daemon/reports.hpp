@@ -7,7 +7,8 @@
 
 namespace nearwire::agent {
 
-// {"totals", "vm_totals", "tcp_reasons", "vm_tcp_reasons", "vms", "channels", "offers", "processes"}.
+// {"totals", "vm_totals", "tcp_reasons", "vm_tcp_reasons", "vms", "channels", "offers", "bpf_refusal",
+// "processes"}.
 nlohmann::json report_figures(const Registry& registry, Guests& guests, const RunningTotals& totals);
 
 // Each of the VM's connections, with its path, its bytes on each path, and the reason if it is on TCP.

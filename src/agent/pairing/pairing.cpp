@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <climits>
 
+#include "base/log.hpp"
+#include "sockets/sequences.hpp"
+
 namespace nearwire::agent {
 namespace {
 
@@ -11,6 +14,8 @@ using wire::Reason;
 
 // Few connections share a local address and port, but a VM could offer many that seem to.
 constexpr int kMostGuesses = 8;
+// A proof that fails is tried again after 1 ms, and then after four times as long each time.
+constexpr int kMostProofs = 7;
 
 Flow flow_of(const wire::Offer& offer) {
   return {sockets::Endpoint::from(offer.local), sockets::Endpoint::from(offer.remote)};
@@ -18,6 +23,10 @@ Flow flow_of(const wire::Offer& offer) {
 
 std::optional<TcpTable::Socket> socket_of(const Session& session, const wire::Offer& offer) {
   return session.vm().tcp.find(flow_of(offer), offer.cookie, offer.interface);
+}
+
+sockets::SocketPlace place_of(const Session& session, const wire::Offer& offer) {
+  return {session.vm().netns.descriptor.get(), flow_of(offer), static_cast<uint32_t>(offer.interface)};
 }
 
 // Whether the VM has that very connection now, and the process holds it.
@@ -28,6 +37,13 @@ bool is_true(const Session& session, const wire::Offer& offer) {
 }
 
 }  // namespace
+
+Pairing::Pairing(asio::io_context& loop, ChannelTable& channels, const Policy& policy,
+                 Conntrack& host_conntrack)
+    : channels_(channels), policy_(policy), host_conntrack_(host_conntrack), retry_timer_(loop) {
+  if (const int refusal = sockets::bpf_refusal())
+    log::warning("bpf_refused", {{"error", std::generic_category().message(refusal)}});
+}
 
 // Every offer is translated, not only those to unknown addresses: to avoid a clash with a translated
 // connection, the firewall can give a plain one the ports that a third believes it has.
@@ -49,7 +65,7 @@ std::optional<Pairing::Key> Pairing::key_for(Vm& vm, const wire::Offer& message)
 std::optional<Pairing::Offer> Pairing::keep(Session& session, const wire::Offer& message) {
   Vm& vm = session.vm();
   const bool has_room = vm.offers->room() > 0;
-  auto key = has_room ? key_for(vm, message) : std::nullopt;
+  auto key = has_room && sockets::bpf_refusal() == 0 ? key_for(vm, message) : std::nullopt;
   if (!key) {
     refuse(session, message, has_room ? Reason::kUnverified : Reason::kBudget);
     return std::nullopt;
@@ -240,6 +256,7 @@ void Pairing::try_to_pair(Offer offer) {
   const Key& key = offer->first;
   const Entry& ours = offer->second;
   if (!is_allowed(ours) || key.flow.local == key.flow.remote) return;
+  bool lacks_proof = false;
   auto [other, end] = offers_.equal_range({key.flow.reversed(), key.inside, key.tenant});
   for (; other != end; ++other) {
     const Entry& theirs = other->second;
@@ -252,17 +269,36 @@ void Pairing::try_to_pair(Offer offer) {
       return postpone(offer, other);
     const bool ours_passed = inspect(offer);
     if (!inspect(other) || !ours_passed) continue;
+    // This comes first, so that the checks of the cookies show whose numbers were read.
+    const bool is_proved = sockets::are_one_connection(place_of(*ours.session, ours.message),
+                                                       place_of(*theirs.session, theirs.message));
     if (!is_true(*ours.session, ours.message)) return reject(offer, Reason::kUnverified);
     if (!is_true(*theirs.session, theirs.message)) {
       reject(other, Reason::kUnverified);
       return try_to_pair_later(offer);
     }
+    lacks_proof = !is_proved;
+    if (lacks_proof) continue;
     const std::array sessions{ours.session, theirs.session};
     const Pair pair{ours.message, theirs.message};
     erase(offer);
     erase(other);
     return channels_.place(sessions, pair);
   }
+  if (lacks_proof) prove_later(offer);
+}
+
+// The other offer may be an end of another connection, or its program may be in the middle of sending.
+void Pairing::prove_later(Offer offer) {
+  Entry& entry = offer->second;
+  if (++entry.failed_proofs == kMostProofs) return reject(offer, Reason::kUnverified);
+  entry.next_proof.emplace(retry_timer_.get_executor(),
+                           std::chrono::milliseconds(1 << 2 * (entry.failed_proofs - 1)));
+  entry.next_proof->async_wait(
+      [this, session = entry.session, descriptor = entry.message.descriptor](std::error_code cancelled) {
+        if (cancelled) return;
+        if (const auto still = find(session, descriptor)) try_to_pair_later(*still);
+      });
 }
 
 }  // namespace nearwire::agent

@@ -11,11 +11,12 @@
 
 namespace nearwire::agent {
 
-// The offers that wait for their other end, and the decision that two of them are one connection.
+// The offers that wait for their other end, and the decision that two of them are one connection. Their
+// addresses only propose that, since translation can give two connections the same. Sequence numbers prove
+// it.
 class Pairing {
  public:
-  Pairing(asio::io_context& loop, ChannelTable& channels, const Policy& policy, Conntrack& host_conntrack)
-      : channels_(channels), policy_(policy), host_conntrack_(host_conntrack), retry_timer_(loop) {}
+  Pairing(asio::io_context& loop, ChannelTable& channels, const Policy& policy, Conntrack& host_conntrack);
 
   // Replaces the session's earlier offer of that descriptor.
   void offer(Session& session, const wire::Offer& message);
@@ -54,6 +55,8 @@ class Pairing {
     uint64_t serial;
     Inspection inspection = Inspection::kNotDone;
     bool was_postponed = false;  // its guest has been told that there is no room
+    int failed_proofs = 0;
+    std::optional<asio::steady_timer> next_proof{};
   };
   // A false offer must not displace the true one, so a key may have several.
   using Offers = std::multimap<Key, Entry>;
@@ -72,6 +75,7 @@ class Pairing {
   [[nodiscard]] bool is_allowed(const Entry& entry) const;
   void try_to_pair(Offer offer);
   void try_to_pair_later(Offer offer);
+  void prove_later(Offer offer);
   bool inspect(Offer offer);
   void postpone(Offer one, Offer other);
   void retry_postponed_later();

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """Two users' connections are crossed, and one reads the other's answers with no error.
 
 The host's own network is registered as the VM `host`, as the systemd drop-in does, and a container's port

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """One tenant's NAT on the host crosses the connections of another tenant that has the same addresses.
 
 Tenant A is routed by the host, which also has a service address for it. A's client uses both that and the

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """root in one VM ends the host's agent with one 36-byte message.
 
 The agent keeps netlink sockets inside each VM's network namespace, where the VM's root may send to them. It
@@ -10,6 +9,7 @@ the next has started. It can be repeated at will; this does it three times.
 Control: the message is not sent.
 """
 
+import contextlib
 import socket
 import struct
 import sys
@@ -35,7 +35,8 @@ def root_in_vm(host, sends):
     ]
     with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, SOCK_DIAG) as stray:
         for port in filter(None, ports if sends else []):
-            stray.sendto(struct.pack("IHHIIi16x", 36, NLMSG_ERROR, 0, 0, 0, -EPERM), (port, 0))
+            with contextlib.suppress(ConnectionRefusedError):
+                stray.sendto(struct.pack("IHHIIi16x", 36, NLMSG_ERROR, 0, 0, 0, -EPERM), (port, 0))
     warm(socket.create_connection((host, 7000)), True)
     print("done")
 

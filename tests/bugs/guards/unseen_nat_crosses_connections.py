@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """NAT that the agent cannot see makes it pair ends of two different connections.
 
 A gateway (a namespace that is no VM, standing for a router or load balancer) joins two subnets and has a
