@@ -24,19 +24,15 @@ def test_a_long_write_arrives_whole(lab, folder, call):
     receiver.finish()
 
 
-def test_spliced_bulk_takes_tcp_and_messages_return_to_rings(lab):
+def test_a_spliced_socket_takes_tcp(lab):
     peer, where = (PYTHON, PEERS / "splicer.py"), (lab.addr(SERVER), PORT)
     splicer = lab.serve(SERVER, PORT, *peer, "splice", *where)
     writer = lab.start(CLIENT, *peer, "write", *where, stdin=PIPE, stdout=PIPE)
-    for _ in range(2):
-        send(writer, splicer, 2000, 100)
-        with lab.on_rings():
-            send(writer, splicer, 300, 100_000)
-        before = lab.totals()["tcp_bytes"]
-        send(writer, splicer, 1, 50_000_000)
-        assert lab.totals()["tcp_bytes"] - before > 40_000_000
-        assert "spliced in bulk" in lab.cli("ss").stdout
-        time.sleep(0.5)
+    send(writer, splicer, 2000, 100)
+    send(writer, splicer, 300, 100_000)
+    send(writer, splicer, 1, 50_000_000)
+    assert lab.totals()["shm_bytes"] == 0
+    assert "spliced" in lab.cli("ss").stdout
     writer.stdin.close()
     splicer.finish()
 

@@ -7,7 +7,11 @@ import subprocess
 
 import pytest
 from harness import wait_until
-from ordeal import BURST_ON_TCP, CLIENT, HTTP_ECHO, PEERS, PORT, SERVER, endure, endure_checker, watching
+from migrator import Migrator
+from ordeal import (
+    BURST_ON_TCP, CLIENT, HTTP_ECHO, MIGRATIONS, PEERS, PORT, SERVER, endure, endure_checker,
+    start_checker, watching,
+)
 
 NGINX = """
 daemon off;
@@ -115,4 +119,15 @@ def test_haproxy(make_lab, folder, mode, options):
     settings = folder / "haproxy.cfg"
     settings.write_text(HAPROXY.format(mode=mode, options=options, port=PORT, backend=lab.addr(backend)))
     proxy = lab.serve(SERVER, PORT, "/usr/sbin/haproxy", "-db", "-f", settings)
-    endure_checker(lab, "http", proxy, vms=(CLIENT, SERVER, backend))
+    vms = (CLIENT, SERVER, backend)
+    if mode == "http":
+        endure_checker(lab, "http", proxy, vms)
+        return
+    # Spliced sockets stay on TCP.
+    client = start_checker(lab, "http")
+    step = watching(client, proxy)
+    with Migrator(lab, vms, MIGRATIONS, rings=False) as migrator:
+        while migrator.running():
+            step()
+    lab.verify()
+    client.finish()

@@ -39,7 +39,6 @@ class Buffers final : public Transfer {
  public:
   Buffers(const Call& call, bool receiving) : call_(call), receiving_(receiving) {
     descriptor = static_cast<int>(call.arg[0]);
-    takes_flags = true;
   }
   ~Buffers() {
     if (many_ != nullptr) sys(SYS_munmap, many_, kMostSegments * sizeof(iovec));
@@ -110,6 +109,10 @@ class Buffers final : public Transfer {
     }
     rest_ = {nullptr, 0, room.data(), count, nullptr, 0, 0};
     return {call_of(receiving_ ? SYS_recvmsg : SYS_sendmsg, through, &rest_, all_flags), span};
+  }
+
+  [[nodiscard]] bool has_control_messages() const {
+    return call_.number == SYS_sendmsg && message_.msg_controllen != 0;
   }
 
   // Fills in what the kernel would have, beside the bytes.
@@ -241,6 +244,11 @@ void bar_if_urgent(Socket& socket, int flags) {
 long send_buffers(Socket& socket, const Call& call, Buffers& buffers) {
   if (!buffers.parse()) return front::block(call);
   bar_if_urgent(socket, buffers.flags);
+  // They bear on the call as a whole, and a socket with a slot makes a write that must wait in pieces.
+  if (buffers.has_control_messages() && socket.barrier != wire::Reason::kSocketOption) {
+    const Locked locked(process_lock);
+    bar_from_rings(socket, wire::Reason::kSocketOption);
+  }
   if ((buffers.flags & ~kRingSendFlags) != 0) buffers.kernel_only = true;
   return send(socket, buffers);
 }

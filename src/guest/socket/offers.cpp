@@ -491,8 +491,6 @@ Reason reason_for_tcp(const Socket& socket) {
   if (socket.is(State::kRing)) return Reason::kNone;
   if (socket.barrier != Reason::kNone) return socket.barrier;
   if (socket.is(State::kInherited)) return Reason::kShared;
-  if (socket.offering.splicing.bytes != 0 && rough_now() < socket.offering.not_before)
-    return Reason::kSpliced;
   return socket.is(State::kOffered) ? Reason::kOffered : Reason::kLittleTraffic;
 }
 

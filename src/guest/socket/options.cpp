@@ -239,10 +239,6 @@ long set_socket_option(Socket& socket, const Call& call) {
 long get_socket_option(Socket& socket, const Call& call) {
   if (needs_tls_attached(call)) return kHandBackFirst;
   if (is_option(call, IPPROTO_TCP, TCP_ZEROCOPY_RECEIVE)) return bar_then_make(socket, call);
-  if (is_option(call, SOL_SOCKET, SO_SNDTIMEO_OLD) || is_option(call, SOL_SOCKET, SO_SNDTIMEO_NEW)) {
-    const InTurn turn(socket, socket.out.turn);  // a splice sets it for a moment
-    return make(call);
-  }
   if (is_option(call, IPPROTO_TCP, wire::kKernelsTcpInfo))
     return sys(SYS_getsockopt, call.arg[0], IPPROTO_TCP, TCP_INFO, call.arg[3], call.arg[4]);
   const bool asks_error = is_option(call, SOL_SOCKET, SO_ERROR);

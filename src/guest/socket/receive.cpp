@@ -104,10 +104,6 @@ class Reception {
     const InTurn turn(socket_, socket_.in.turn);
     if (peek_) transfer_.done = 0;
     slot_ = socket_.slot.load();
-    if (transfer_.is_unchecked && !is_kernels_alone(socket_)) {
-      failure_ = kRestart;
-      return Next::kReturn;
-    }
     if (socket_.saved.load() != nullptr) return read_saved();
     if (slot_ == nullptr || slot_is_gone(socket_)) return turn_to_kernel();
     const channel::Ring& incoming = socket_.incoming(*slot_);
@@ -115,7 +111,9 @@ class Reception {
     if (socket_.has(Fact::kRingIsNonsense) || (!is_heir && !socket_.in.ring.collect()))
       return Next::kEndForNonsense;
     if (is_heir ? has_unread(incoming) : socket_.in.ring.unread() > 0) {
-      if (channel::is_frozen(incoming) || must_take_turns_with_holders(is_heir)) return Next::kSave;
+      // A ring is read by copying its bytes and then claiming them, and a pipe cannot give back those that
+      // another holder has claimed first. Saved bytes are read by one holder at a time.
+      if (channel::is_frozen(incoming) || transfer_.consumes) return Next::kSave;
       const long result = read_ring(is_heir);
       if (result < 0) return result == channel::kOvertaken ? Next::kLookAgain : Next::kEndForNonsense;
       if (is_satisfied()) {
@@ -125,12 +123,6 @@ class Reception {
       }
     }
     return is_heir ? turn_to_kernel() : after_ring();
-  }
-
-  // A ring is read by copying its bytes and then claiming them, and a pipe cannot give back those that
-  // another holder has claimed first. Saved bytes are read by one holder at a time.
-  [[nodiscard]] bool must_take_turns_with_holders(bool is_heir) const {
-    return transfer_.consumes && (is_heir || socket_.holders.may_be_shared());
   }
 
   // The ring has no more for now.
@@ -204,9 +196,6 @@ class Reception {
                             ? read_as_heir(socket_.mapping->view, incoming, transfer_.left(), peek_, copy_out)
                             : socket_.in.ring.read(transfer_.left(), peek_, copy_out);
     if (result < 0) {
-      // A holder has come during the copy, and has the same bytes. That must not pass unseen.
-      const bool is_repeated = transfer_.consumes && transfer_.done > before;
-      if (is_repeated) socket_.note(Fact::kRingIsNonsense);
       transfer_.done = before;
       stopped_ = false;
       return result;
@@ -321,7 +310,7 @@ class Reception {
     size_t limit = SIZE_MAX;
     // MSG_WAITALL in the kernel would keep the ring shut. So the call takes what is there, or waits for one
     // byte.
-    if (wait_all_ && !peek_ && is_on_rings && transfer_.takes_flags) {
+    if (wait_all_ && !peek_ && is_on_rings) {
       if (const size_t queued = queued_bytes(descriptor(), FIONREAD); queued > 0) return take_queued(queued);
       if (may_block()) begin_waiting(), limit = 1;
     }

@@ -68,10 +68,6 @@ class Transmission {
     if (needs_both_turns_) receiving.emplace(socket_, socket_.in.turn);
     const InTurn turn(socket_, socket_.out.turn);
     slot_ = socket_.slot.load();
-    if (transfer_.is_unchecked && !is_kernels_alone(socket_)) {
-      failure_ = kRestart;
-      return Next::kReturn;
-    }
     if (socket_.is(State::kRing) && !socket_.out.tcp.known) open_outgoing(socket_);
     if (!ring_may_open()) return turn_to_kernel();
     if (socket_.out.ring.open(socket_.out.tcp.bytes)) fill_ring();
@@ -90,9 +86,7 @@ class Transmission {
   [[nodiscard]] uint32_t record_size() const {
     const uint32_t limit = socket_.out.limit;
     const uint32_t room = limit - std::min(limit, socket_.out.ring.unread());
-    // Bytes that have left their pipe must fit in the kernel's queue, in case the ring closes on them.
-    const uint32_t most =
-        std::min(transfer_.consumes ? socket_.options.sure_room : limit, channel::kMaxRecordBytes);
+    const uint32_t most = std::min(limit, channel::kMaxRecordBytes);
     const auto wanted = static_cast<uint32_t>(std::min<size_t>(transfer_.left(), most));
     return wanted <= room ? wanted : room >= limit / 4 ? room : 0;
   }
@@ -117,7 +111,6 @@ class Transmission {
       if (length > 0) ring.trim(draft, length);
       if (length > 0) stamp_write(socket_, ring.unread(), __builtin_ia32_rdtsc());
       if (length <= 0 || !ring.commit(draft, socket_.out.tcp.bytes)) {
-        if (length > 0 && transfer_.consumes) rescue(ring.bytes_of(draft), length);
         if (length == 0) transfer_.size = transfer_.done;
         return ring.discard(draft);
       }
@@ -127,29 +120,13 @@ class Transmission {
     }
   }
 
-  // The ring closed on bytes that have left their pipe. It was open, so the peer has read all that the
-  // kernel's queue ever had, and the queue takes them at once or as soon as the acknowledgement is here.
-  void rescue(const unsigned char* bytes, size_t count) {
-    while (count > 0) {
-      announce_tcp(count);
-      const long result =
-          sys(SYS_sendto, descriptor(), bytes, count, MSG_DONTWAIT | MSG_NOSIGNAL, nullptr, 0);
-      end_kernel_call(result);
-      if (result < 0 && result != -EAGAIN) return fail(result);
-      if (result < 0) nap(100 * kMicrosecond);
-      bytes += std::max(result, 0L);
-      count -= std::max(result, 0L);
-    }
-  }
-
   // While the guest may have bytes to hand back, no call may sleep in the kernel's socket.
   Next turn_to_kernel() {
     if (may_be_rebuilt(socket_) && !std::exchange(needs_both_turns_, true)) return Next::kLookAgain;
     const SavedBytes* saved = socket_.saved.load();
     if (waited_ || socket_.is(State::kDraining) || saved != nullptr) load_write_options(socket_);
     const bool must_not_sleep = slot_ != nullptr || saved != nullptr;
-    const bool need_not_sleep = (waited_ || transfer_.done > 0) && (transfer_.takes_flags || !may_block());
-    if (must_not_sleep || need_not_sleep) {
+    if (must_not_sleep || waited_ || transfer_.done > 0) {
       std::optional<NoRebuilding> guard;
       if (needs_both_turns_) guard.emplace(socket_, descriptor());
       return write_kernel_at_once();
@@ -196,26 +173,15 @@ class Transmission {
     if (transfer_.done > 0) hold_error(socket_, static_cast<int>(-failure_));
   }
 
-  // splice cannot be told not to sleep on a blocking socket, so it gets the shortest timeout: one tick.
-  long make_briefly() {
-    timeval programs{};
-    get_option(descriptor(), SOL_SOCKET, SO_SNDTIMEO, programs);
-    set_option(descriptor(), SOL_SOCKET, SO_SNDTIMEO, timeval{0, 1});
-    const long result = make(call_);
-    set_option(descriptor(), SOL_SOCKET, SO_SNDTIMEO, programs);
-    return result == -EINTR ? -EAGAIN : result;
-  }
-
   Next write_kernel_at_once() {
     long result = 0;
     do {
       begin_kernel_call(MSG_DONTWAIT);
-      result = transfer_.takes_flags || socket_.in.nonblocking ? make(call_) : make_briefly();
+      result = span_ > 0 || transfer_.left() == 0 ? make(call_) : -EAGAIN;
       end_kernel_call(result);
     } while (result == static_cast<long>(span_) && transfer_.left() > 0);
     if (result < 0) fail(result);
-    const bool source_ran_dry =
-        transfer_.consumes && transfer_.done > 0 && result == -EAGAIN && poll_now(descriptor(), POLLOUT) != 0;
+    const bool source_ran_dry = transfer_.consumes && transfer_.done > 0 && result == -EAGAIN && span_ > 0;
     const bool waits =
         may_block() && transfer_.left() > 0 && (result > 0 || result == -EAGAIN) && !source_ran_dry;
     return waits ? Next::kWaitForKernel : Next::kReturn;
@@ -228,7 +194,7 @@ class Transmission {
       end_kernel_call(result);
       socket_.sleeping_writes.fetch_sub(1);
     }
-    if (result < 0) fail(result == kRestart && waited_ ? interrupted(deadline_) : result);
+    if (result < 0) fail(result);
   }
 
   // For a step that ends the call.

@@ -12,7 +12,7 @@ class Transfer {
 
   struct KernelStep {
     Call call;
-    size_t span;  // the most that it can move; 0 if there is no such call
+    size_t span;  // the most that it can move; 0 if it would have to sleep
   };
 
   // Moves up to `count` bytes between the ring and position `done`. Returns how many, or -errno. The caller
@@ -20,7 +20,7 @@ class Transfer {
   virtual long move(unsigned char* ring_bytes, size_t count) = 0;
 
   // A call that goes on from `done` through the kernel's socket, for at most `limit` bytes. It is the
-  // program's own wherever that will do. MSG_DONTWAIT among `more_flags` is honoured only if `takes_flags`.
+  // program's own wherever that will do. With MSG_DONTWAIT among `more_flags` it does not sleep.
   virtual KernelStep kernel_step(int descriptor, size_t limit, int more_flags) = 0;
 
   [[nodiscard]] size_t left() const { return size - done; }
@@ -29,11 +29,8 @@ class Transfer {
   int flags = 0;        // MSG_*
   size_t size = 0;
   size_t done = 0;
-  bool takes_flags = false;
   bool kernel_only = false;  // the call has something that only the kernel can honour
   bool consumes = false;     // `move` cannot be undone, as with a pipe
-  bool is_unchecked =
-      false;  // `move` must not be used. If the guest turns out to have bytes, the call restarts
 
  protected:
   // How much of `count` to copy to the ring from `source`, an address or a file offset. On AMD processors

@@ -32,7 +32,7 @@ enum class Reason : uint32_t {
   kBudget,          // no memory or channel to spare
   kPolicy,          // an operator's switch
   kUnverified,      // the agent could not confirm the offer
-  kSpliced,         // the program splices bulk from it, which TCP does without a copy
+  kSpliced,         // the program has spliced to it or from it
   kOneProcess,      // both ends are in this process
 };
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A holder that arrives while another is splicing from the ring makes the connection reset, and its unread
 bytes are lost.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """splice(pipe -> socket) takes bytes from the pipe that it neither sends nor counts, if a shutdown races
 it.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A thread that waits in select() for room on a half-closed connection is never woken, not even by
 shutdown().
 

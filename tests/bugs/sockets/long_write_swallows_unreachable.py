@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A long blocking send is under way when its peer migrates, goes silent and loses its route. The connection
 times out with EHOSTUNREACH. The send returns short, and the next recv gives a clean end of file: the error
 is never seen.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A request that fits a pipe on TCP does not fit on rings, so a program that splices it whole hangs for
 ever.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """splice(socket -> pipe, SPLICE_F_NONBLOCK) sleeps for ever in write() to the program's own pipe.
 
 A relay splices what a client uploads into an empty blocking pipe and then drains the pipe, as HAProxy does.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """Bytes that are spliced from a ring into a pipe with O_DIRECT are dropped by short reads, with no error.
 
 Control: a pipe without O_DIRECT.

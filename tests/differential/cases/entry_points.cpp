@@ -204,8 +204,8 @@ CASE(Splice, FromAPipe) {
   const Pipe pipe;
   EXPECT_GIVES(splice(pipe.out, nullptr, a, nullptr, 100, SPLICE_F_NONBLOCK), -EAGAIN);
   must(write(pipe.in, "hello world", 11), "write");
-  EXPECT_SENDS(splice(pipe.out, nullptr, a, nullptr, 5, 0), 5);
-  EXPECT_SENDS(splice(pipe.out, nullptr, a, nullptr, 100, 0), 6);
+  EXPECT_GIVES(splice(pipe.out, nullptr, a, nullptr, 5, 0), 5);
+  EXPECT_GIVES(splice(pipe.out, nullptr, a, nullptr, 100, 0), 6);
   close(pipe.in);
   EXPECT_GIVES(splice(pipe.out, nullptr, a, nullptr, 100, 0), 0);
   EXPECT_GIVES(splice(file_with("no pipe"), nullptr, a, nullptr, 100, 0), -EINVAL);
@@ -224,7 +224,45 @@ CASE(Splice, ToAPipe) {
   EXPECT_STREQ(scratch, "hello world!");
   set_nonblocking(b);
   EXPECT_GIVES(splice(b, nullptr, pipe.in, nullptr, 100, 0), -EAGAIN);
-  warm_up(a, b);
+}
+
+CASE(Splice, ToAPipeThatHasNoReaderFailsWithNoWait) {
+  const Pipe pipe;
+  close(pipe.out);
+  EXPECT_GIVES(splice(b, nullptr, pipe.in, nullptr, 100, 0), -EPIPE);
+  EXPECT_EQ(sigpipes(), 1);
+}
+
+CASE(Splice, ToAFullPipeWaitsForRoom) {
+  const Pipe pipe;
+  put(a, "hello");
+  must(fcntl(pipe.in, F_SETPIPE_SZ, sizeof scratch), "F_SETPIPE_SZ");
+  must(write(pipe.in, scratch, sizeof scratch), "write");
+  EXPECT_GIVES(meanwhile([&] { return splice(b, nullptr, pipe.in, nullptr, 2, 0); },
+                         [&] { must(read(pipe.out, scratch, sizeof scratch), "read"); }),
+               2);
+  EXPECT_TAKES(b, "llo");
+}
+
+HEAVY_CASE(Splice, ToASlowSocketWithUnreadBytesLeavesItsTimeoutAlone) {
+  const Pipe pipe;
+  const std::string bytes = pattern(1 << 20);
+  put(b, "unread");
+  set_option(a, SO_SNDBUF, 16'384);
+  must(fcntl(pipe.in, F_SETPIPE_SZ, bytes.size()), "F_SETPIPE_SZ");
+  must(write(pipe.in, bytes.data(), bytes.size()), "write");
+  const auto look_and_read = [&] {
+    for (size_t at = 0; at < bytes.size(); at += 4096) {
+      timeval timeout{1, 1};
+      socklen_t size = sizeof timeout;
+      must(getsockopt(a, SOL_SOCKET, SO_SNDTIMEO, &timeout, &size), "getsockopt");
+      ASSERT_EQ(timeout.tv_sec + timeout.tv_usec, 0);
+      ASSERT_TRUE(takes(b, std::string_view(bytes).substr(at, 4096)));
+    }
+  };
+  EXPECT_GIVES(meanwhile([&] { return splice(pipe.out, nullptr, a, nullptr, 2 << 20, 0); }, look_and_read),
+               bytes.size());
+  EXPECT_TAKES(a, "unread");
 }
 
 CASE(Splice, ToAFullOrBrokenPipeKeepsTheBytes) {

@@ -161,6 +161,10 @@ class Driver {
 
   void perform(Step step) {
     Direction& out = from_[step.end];
+    if ((step.action == Action::kSend && kSendWays[step.variant] == std::string_view("splice")) ||
+        (step.action == Action::kRecv && kRecvWays[step.variant] == std::string_view("splice"))) {
+      undisturbed_ = false;
+    }
     switch (step.action) {
       case Action::kMigrate:
         return migrate(step.end);

@@ -1,0 +1,37 @@
+# A spliced socket stays on TCP
+
+This replaces [splice.md](splice.md).
+
+## The problem
+
+The guest imitated `splice` with `write`, `read` and `vmsplice`. Testers found five ways in which that differs from the
+kernel: packets, the number of slots that bytes take, a sleep on the program's own pipe, bytes that two holders both got,
+and bytes that left the pipe and were then not sent.
+
+## What we chose
+
+The first valid splice pins the socket. Once the kernel has all its bytes, the program's call is made unchanged. Unread
+ring bytes must still reach the pipe:
+
+| Way | Outcome |
+|---|---|
+| A hand-back | A trial reset the connection when the agent was frozen. It is now used only if no descriptor is free |
+| `vmsplice` of the saved bytes | Not built. Each page takes a slot, so 64 KiB may not fit an empty pipe |
+| **A Unix socket pair, and the kernel's splice from that** | It makes no packets, uses large slots, and gives the kernel's own errors |
+
+`recvmmsg`, `sendmmsg`, `MSG_ZEROCOPY`, `TCP_INQ`, negative timeouts and `MSG_PEEK | MSG_WAITALL` were to be pinned too.
+But a pin must work with no agent, so each needed right code for unread ring bytes in any case. With that code, a pin
+would have added nothing, and gRPC keeps its rings. A send with a control message does pin.
+
+## What it costs
+
+HAProxy with its `splice` options, and Go's `io.Copy` between two sockets, use TCP. Small spliced messages had run at 10
+times TCP's speed.
+
+## Tests that changed
+
+All still check every byte and error.
+
+- `Splice.FromAPipe` and `Splice.ToAPipe` no longer ask for rings afterwards.
+- `test_haproxy[splice]`, the benchmark's two splicing rows and `test_a_spliced_socket_takes_tcp` expect TCP.
+- Generated sequences count a splice among the rare steps that end a connection's time on rings.
