@@ -28,6 +28,7 @@ constexpr uint32_t kReadableSetups = IORING_SETUP_IOPOLL | IORING_SETUP_CQSIZE |
 // An io_uring's submission queue.
 struct Queue {
   int descriptor;  // that it was first given
+  bool drains;     // a submission has made later ones wait for it
   dev_t device;
   uint32_t flags;
   uint32_t size;  // in submissions, a power of two
@@ -40,7 +41,7 @@ struct Queue {
 };
 
 struct KnownQueue {
-  Atomic<ino_t> inode;  // each io_uring has its own. 0 while `queue` is being written
+  Atomic<ino_t> inode;  // 0 while `queue` is being written
   Queue queue;
 };
 
@@ -59,13 +60,19 @@ struct stat status_of(long descriptor) {
   return status;
 }
 
-Queue* find_queue(long descriptor) {
+Queue* queue_with_inode_of(long descriptor) {
   if (known().empty()) return nullptr;
   const struct stat status = status_of(descriptor);
   for (KnownQueue& each : known()) {
     if (each.inode.load() == status.st_ino && each.queue.device == status.st_dev) return &each.queue;
   }
   return nullptr;
+}
+
+// Before Linux 5.16 all io_urings have one inode, those that the guest has not seen included.
+Queue* find_queue(long descriptor) {
+  Queue* queue = queue_with_inode_of(descriptor);
+  return queue != nullptr && queue->descriptor == static_cast<int>(descriptor) ? queue : nullptr;
 }
 
 // A new io_uring takes the place of an earlier one with the same descriptor, which has been closed.
@@ -79,11 +86,13 @@ KnownQueue* claim_place(int descriptor) {
   return index < std::size(known_queues) ? &known_queues[index] : nullptr;
 }
 
-void remember(int descriptor, const io_uring_params& made) {
+// False if it could not be told from the others.
+bool remember(int descriptor, const io_uring_params& made) {
   KnownQueue* place = claim_place(descriptor);
-  if (place == nullptr) return;
+  if (place == nullptr || queue_with_inode_of(descriptor) != nullptr) return false;
   const struct stat status = status_of(descriptor);
   place->queue = {descriptor,
+                  false,
                   status.st_dev,
                   made.flags,
                   made.sq_entries,
@@ -93,6 +102,7 @@ void remember(int descriptor, const io_uring_params& made) {
                   0,
                   0};
   place->inode.store(status.st_ino);
+  return true;
 }
 
 long pin_every_socket() {
@@ -119,34 +129,54 @@ io_uring_sqe* submission_at(const Queue& queue, uint32_t position) {
              : nullptr;
 }
 
+// Only a Unix socket carries descriptors, which are the guest's business whatever message they are in.
+bool may_pass_descriptors(const io_uring_sqe& submission) {
+  int domain = AF_UNIX;
+  if ((submission.flags & IOSQE_FIXED_FILE) == 0) get_option(submission.fd, SOL_SOCKET, SO_DOMAIN, domain);
+  return domain == AF_UNIX;
+}
+
+// Whether it can reach no socket but by the descriptors in its own fields.
+bool names_all_that_it_touches(const io_uring_sqe& submission) {
+  switch (submission.opcode) {
+    case IORING_OP_SENDMSG:
+    case IORING_OP_SENDMSG_ZC:
+    case IORING_OP_RECVMSG:
+      return !may_pass_descriptors(submission);
+    // These ranges leave out those three, FILES_UPDATE, MADVISE, which may drop redirected code, and
+    // EPOLL_CTL.
+    case IORING_OP_NOP ... IORING_OP_SYNC_FILE_RANGE:
+    case IORING_OP_TIMEOUT ... IORING_OP_CLOSE:
+    case IORING_OP_STATX ... IORING_OP_FADVISE:
+    case IORING_OP_SEND ... IORING_OP_OPENAT2:
+    case IORING_OP_SPLICE ... IORING_OP_SEND_ZC:
+      return true;
+    default:
+      return false;
+  }
+}
+
 // One look at the submissions that an io_uring_enter may take.
 class Review {
  public:
+  explicit Review(Queue& queue) : queue_(queue) {}
+
   // False if the guest cannot tell what it touches. `will_be_taken` if this call is to submit it.
   bool add(io_uring_sqe* place, bool will_be_taken) {
     io_uring_sqe submission{};
     if (place == nullptr || !copy(&submission, place, sizeof submission)) return false;
-    switch (submission.opcode) {
-      case IORING_OP_NOP:
-        return true;
-      case IORING_OP_EPOLL_CTL:
-        return will_be_taken && change_epoll_set(submission, *place);
-      case IORING_OP_FILES_UPDATE:
-        return false;
-      case IORING_OP_CLOSE:
-        pin(submission.fd);
-        if (submission.file_index == 0) forget_descriptor(submission.fd);
-        return true;
-      case IORING_OP_SPLICE:
-      case IORING_OP_TEE:
-        pin(submission.splice_fd_in);
-        break;
-      default:
-        break;
-    }
+    // The guest makes a change at once, so nothing may have to come before it.
+    if (submission.opcode == IORING_OP_EPOLL_CTL)
+      return will_be_taken && has_only_changes_ && !queue_.drains && change_epoll_set(submission, *place);
+    has_only_changes_ &= submission.opcode == IORING_OP_NOP && submission.flags == 0;
+    queue_.drains |= (submission.flags & IOSQE_IO_DRAIN) != 0;
+    if (!names_all_that_it_touches(submission)) return false;
+    if (submission.opcode == IORING_OP_SPLICE || submission.opcode == IORING_OP_TEE)
+      pin(submission.splice_fd_in);
     // A registered file was pinned when it was registered.
-    if ((submission.flags & IOSQE_FIXED_FILE) == 0) pin(submission.fd);
-    return submission.opcode <= IORING_OP_SENDMSG_ZC;
+    if (submission.opcode != IORING_OP_NOP && (submission.flags & IOSQE_FIXED_FILE) == 0) pin(submission.fd);
+    if (submission.opcode == IORING_OP_CLOSE && submission.file_index == 0) forget_descriptor(submission.fd);
+    return true;
   }
 
  private:
@@ -169,10 +199,12 @@ class Review {
     return copy(&place, &nothing, sizeof nothing);
   }
 
-  uint64_t failed_[256] = {};  // a bit for each descriptor, or for several
+  Queue& queue_;
+  bool has_only_changes_ = true;  // to epoll sets, so far
+  uint64_t failed_[256] = {};     // a bit for each descriptor, or for several
 };
 
-bool review_submissions(const Queue& queue, uint32_t to_submit) {
+bool review_submissions(Queue& queue, uint32_t to_submit) {
   const CatchingFaults catching(front::this_thread());
   uint32_t head = 0;
   uint32_t tail = 0;
@@ -180,7 +212,7 @@ bool review_submissions(const Queue& queue, uint32_t to_submit) {
       !copy(&tail, pointer<void>(queue.indexes + queue.tail), sizeof tail) || tail - head > queue.size) {
     return false;
   }
-  Review review;
+  Review review(queue);
   for (uint32_t index = 0; index < tail - head; ++index) {
     if (!review.add(submission_at(queue, head + index), index < to_submit)) return false;
   }
@@ -210,12 +242,9 @@ long set_up_io_uring(const Call& call) {
   const long descriptor = make(call);
   io_uring_params made{};
   if (descriptor < 0) return descriptor;
-  if (copy_from_outside(&made, pointer<void>(call.arg[1]), sizeof made) &&
-      (made.flags & ~kReadableSetups) == 0) {
-    remember(static_cast<int>(descriptor), made);
-  } else {
+  if (!copy_from_outside(&made, pointer<void>(call.arg[1]), sizeof made) ||
+      (made.flags & ~kReadableSetups) != 0 || !remember(static_cast<int>(descriptor), made))
     pin_every_socket();
-  }
   return descriptor;
 }
 
@@ -230,7 +259,7 @@ long enter_io_uring(const Call& call) {
   const auto flags = static_cast<uint32_t>(call.arg[3]);
   if ((to_submit == 0 && (flags & IORING_ENTER_SQ_WAKEUP) == 0) || pins_every_socket) return kPass;
   if ((flags & IORING_ENTER_REGISTERED_RING) != 0) return pin_every_socket();
-  const Queue* queue = find_queue(call.arg[0]);
+  Queue* queue = find_queue(call.arg[0]);
   // Libraries probe for io_uring with any descriptor.
   if (queue == nullptr && !is_anonymous(static_cast<int>(call.arg[0]))) return kPass;
   return queue != nullptr && review_submissions(*queue, to_submit) ? kPass : pin_every_socket();

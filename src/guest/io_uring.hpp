@@ -5,7 +5,8 @@
 // epoll set is made by the guest, and the submission is turned into one that does nothing.
 //
 // Every socket of the process is pinned if the guest cannot tell what is named: for an io_uring that it did
-// not see being set up, one that a kernel thread polls, or an operation that it does not know.
+// not see being set up, one that a kernel thread polls, a message on a Unix socket, or an operation that is
+// not listed as harmless.
 #pragma once
 
 #include "guest/sys/call.hpp"

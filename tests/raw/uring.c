@@ -2,6 +2,7 @@
 //
 // Each scene uses an io_uring beside a busy connection to itself, and then prints "passed".
 #define _GNU_SOURCE
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <linux/io_uring.h>
 #include <stdint.h>
@@ -140,10 +141,36 @@ static void change_after_failure(void) {
   expect_events(set, 1);
 }
 
+// Where all io_urings have one inode, only the descriptor tells them apart.
+static void by_another_descriptor(void) {
+  ring = dup(ring);
+  file();
+}
+
+static void message_on_other_socket(void) {
+  char bytes[8] = "";
+  struct msghdr message = {.msg_iov = &(struct iovec){bytes, 4}, .msg_iovlen = 1};
+  queue((struct io_uring_sqe){
+      .opcode = IORING_OP_RECVMSG, .fd = socket_with_bytes(), .addr = (uintptr_t)&message});
+  expect_results(1, (int[]){4});
+  EXPECT(strcmp(bytes, "kept") == 0);
+}
+
+// It drops the page of code that has libc's `read`.
+static void dropped_code(void) {
+  const uintptr_t in_libc = (uintptr_t)dlsym(dlopen("libc.so.6", RTLD_NOW), "read") & -4096;
+  queue((struct io_uring_sqe){
+      .opcode = IORING_OP_MADVISE, .fd = -1, .addr = in_libc, .len = 4096, .fadvise_advice = MADV_DONTNEED});
+  expect_results(1, (int[]){0});
+}
+
 int main(int count, char** arguments) {
   void (*scene)(void) = NULL;
   EXPECT(count == 2);
   SCENE(file);
+  SCENE(by_another_descriptor);
+  SCENE(message_on_other_socket);
+  SCENE(dropped_code);
   SCENE(other_socket);
   SCENE(registered_socket);
   SCENE(polled_by_kernel);

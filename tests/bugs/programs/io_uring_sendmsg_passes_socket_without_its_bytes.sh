@@ -1,5 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
 #
 # A server passes an accepted connection to a worker with SCM_RIGHTS, and makes that sendmsg through
 # io_uring. The worker, under Nearwire too, never gets the bytes that were waiting in the ring. It reads
