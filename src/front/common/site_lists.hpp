@@ -25,6 +25,8 @@ enum Trait : uint32_t {
   kIsGo = 1,
   kSetsFsBase = 2,
   kSetsGsBase = 4,
+  kIsRuntime = 8,  // rewriter/generated_code.hpp explains these two
+  kIsGenerator = 16,
 };
 
 class SiteList {

@@ -3,6 +3,7 @@
 #include "front/common/system.hpp"
 #include "front/entry/children.hpp"
 #include "front/entry/exec.hpp"
+#include "front/rewriter/generated_code.hpp"
 #include "front/rewriter/mappings.hpp"
 #include "guest/link/home.hpp"
 #include "guest/process/address_space.hpp"
@@ -77,7 +78,9 @@ bool changes_mappings(long number) {
   return may_change_code(number) || guest::takes_address_space(number);
 }
 
-long change_mappings(const guest::Call& call) {
+long change_mappings(const Frame& frame) {
+  const guest::Call& call = frame.call;
+  before_writable_code(call, &frame + 1);
   const auto attempt = [](const guest::Call& each) {
     return may_change_code(each.number) ? follow_code(each) : guest::kPass;
   };
@@ -179,7 +182,7 @@ long handle_common_call(Frame& frame, Thread& thread) {
     return guest::kPass;
   }
   if (creates_child(call.number)) return before_child(frame, thread);
-  if (changes_mappings(call.number)) return guest::is_sandboxed() ? guest::kPass : change_mappings(call);
+  if (changes_mappings(call.number)) return guest::is_sandboxed() ? guest::kPass : change_mappings(frame);
   return executes(call.number) ? execute(call) : guest::dispatch(call);
 }
 

@@ -13,6 +13,8 @@
 #include "front/entry/big_stack.hpp"
 #include "front/entry/calls.hpp"
 #include "front/library/objects.hpp"
+#include "front/rewriter/generated_code.hpp"
+#include "front/rewriter/maps_line.hpp"
 #include "front/rewriter/redirect.hpp"
 #include "guest/process/exec.hpp"
 #include "guest/sys/fault_signals.hpp"
@@ -77,6 +79,36 @@ Coverage redirect_object(const dl_phdr_info& object) {
   return coverage;
 }
 
+bool is_loaded_code(const MapsLine& line) {
+  bool is_found = false;
+  for_each_object([&](const dl_phdr_info& object) {
+    is_found = std::ranges::any_of(segments_of(object), [&](const Elf64_Phdr& segment) {
+      const uintptr_t begin = object.dlpi_addr + segment.p_vaddr;
+      return segment.p_type == PT_LOAD && (segment.p_flags & PF_X) != 0 && page_down(begin) <= line.begin &&
+             line.end <= page_up(begin + segment.p_memsz);
+    });
+    return !is_found;
+  });
+  return is_found;
+}
+
+Coverage redirect_objects() {
+  EarlierCode earlier;
+  Lines lines("/proc/self/maps");
+  while (lines.next()) {
+    const MapsLine line(lines.text());
+    if ((line.protection & PROT_EXEC) == 0 || line.is_kernels) continue;
+    if ((line.protection & PROT_WRITE) != 0 || !is_loaded_code(line))
+      earlier.add(line.pages(), line.protection, line.is_shared);
+  }
+  Coverage coverage = lines.failed() ? Coverage::kPart : Coverage::kAll;
+  for_each_object([&coverage](const dl_phdr_info& object) {
+    coverage = std::max(coverage, redirect_object(object));
+    return true;
+  });
+  return std::max(coverage, earlier.coverage());
+}
+
 // A trigger may come from a signal handler, which may have interrupted an instruction that has now moved.
 // Then the kernel's record of that context, somewhere above on this stack, must name the instruction's new
 // place. To change a record that is no longer in use does no harm.
@@ -103,12 +135,7 @@ Coverage redirect_everything() {
   nearwire_thread_offset = guest::word(&nearwire_thread) - guest::word(__builtin_thread_pointer());
   start_catching_calls();
   Coverage coverage = Coverage::kAll;
-  on_big_stack([&coverage] {
-    for_each_object([&coverage](const dl_phdr_info& object) {
-      coverage = std::max(coverage, redirect_object(object));
-      return true;
-    });
-  });
+  on_big_stack([&coverage] { coverage = redirect_objects(); });
   move_interrupted_contexts();
   guest::before_mask_change(SIG_SETMASK, &mask);
   guest::set_signal_mask(mask);

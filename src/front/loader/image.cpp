@@ -70,6 +70,7 @@ bool load_image(const ElfFile& file, Image& image) {
     const MappedCode code{
         reinterpret_cast<uint8_t*>(address), {segment.p_offset, segment.p_filesz}, protection_of(segment)};
     image.coverage = std::max(image.coverage, redirect(file, code));
+    if ((segment.p_flags & PF_W) != 0) image.coverage = std::max(image.coverage, Coverage::kPart);
   }
   return image.coverage != Coverage::kNone;
 }

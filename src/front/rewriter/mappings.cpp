@@ -3,11 +3,12 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <charconv>
 
 #include "front/common/system.hpp"
 #include "front/common/text.hpp"
 #include "front/entry/big_stack.hpp"
+#include "front/rewriter/generated_code.hpp"
+#include "front/rewriter/maps_line.hpp"
 #include "front/rewriter/redirect.hpp"
 #include "front/rewriter/stubs.hpp"
 #include "guest/guest.hpp"
@@ -23,8 +24,9 @@ Code pages_at(long address, long size) {
   return {guest::pointer<const uint8_t>(address), page_up(size)};
 }
 
-// The stretches of addresses that were lately found to hold no file. Compilers that work at run time change
-// the protection of their memory all the time, and /proc/self/maps is too slow to read for each change.
+// The stretches of addresses that were lately found to hold no file and no shared memory. Compilers that work
+// at run time change the protection of their memory all the time, and /proc/self/maps is too slow to read for
+// each change.
 class FilelessRanges {
  public:
   bool hold(uintptr_t begin, uintptr_t end) {
@@ -47,7 +49,7 @@ class FilelessRanges {
     lock_.unlock();
   }
 
-  // After a file has been mapped.
+  // After either has been mapped.
   void forget() { files_mapped_.fetch_add(1); }
 
  private:
@@ -67,23 +69,26 @@ FilelessRanges fileless;
 
 void redirect_or_stay_on_tcp(const ElfFile& file, MappedCode mapped, bool is_private) {
   struct stat status = {};
-  if (!file.has_our_format() || file.is_nearwire() || sys(SYS_fstat, file.descriptor(), &status) != 0) return;
+  if (file.is_nearwire() || sys(SYS_fstat, file.descriptor(), &status) != 0) return;
   const auto file_size = static_cast<uint64_t>(status.st_size);
   if (mapped.range.offset >= file_size) return;
   mapped.range.size = std::min(mapped.range.size, file_size - mapped.range.offset);
-  settle_for(is_private ? redirect(file, mapped) : Coverage::kPart);
+  if (file.has_our_format()) return settle_for(is_private ? redirect(file, mapped) : Coverage::kPart);
+  (mapped.protection & PROT_READ) != 0 ? meet_generated_code(mapped.bytes()) : meet_unsearchable_code();
 }
 
 // The dynamic linker first maps a library's whole extent, and then its code over that.
 long map(const guest::Call& call) {
   const auto [address, size, protection, flags, descriptor, offset] = call.arg;
-  if ((flags & MAP_ANONYMOUS) != 0) return kPass;
   const bool is_private = (flags & MAP_TYPE) == MAP_PRIVATE;
+  if ((flags & MAP_ANONYMOUS) != 0 && is_private) return kPass;
   const bool is_code = (protection & PROT_EXEC) != 0;
   const long mapping = sys(SYS_mmap, address, size, protection,
                            flags | (is_code && is_private ? kKeepWhole : 0), descriptor, offset);
   if (mapping < 0) return mapping;
-  is_private ? fileless.forget() : guest::note_shared_mapping(static_cast<int>(descriptor), offset, mapping);
+  if (is_private || minds_generated_code()) fileless.forget();
+  if ((flags & MAP_ANONYMOUS) != 0) return mapping;
+  if (!is_private) guest::note_shared_mapping(static_cast<int>(descriptor), offset, mapping);
   forget_redirections_in(pages_at(mapping, size));
   if (is_code) {
     const FileRange range = {static_cast<uint64_t>(offset), static_cast<uint64_t>(size)};
@@ -94,63 +99,58 @@ long map(const guest::Call& call) {
   return mapping;
 }
 
-// One line of /proc/self/maps.
-struct MapsLine {
-  uintptr_t begin = 0;
-  uintptr_t end = 0;
-  uint64_t offset = 0;
-  std::string_view permissions;
-  std::string_view path;  // of a privately mapped file, or empty. A zero follows it
-
-  explicit MapsLine(std::string_view line) {
-    constexpr int kHexadecimal = 16;
-    const auto read_number = [&line](uint64_t& number, std::string_view separators) {
-      const std::string_view digits = take_until(line, separators);
-      std::from_chars(digits.begin(), digits.end(), number, kHexadecimal);
-    };
-    read_number(begin, "-");
-    read_number(end, " ");
-    permissions = take_until(line, " ");
-    read_number(offset, " ");
-    line.remove_prefix(std::min(line.find('/'), line.size()));
-    if (permissions.ends_with('p') && line != "/dev/zero" && !line.starts_with("/anon_hugepage")) path = line;
-  }
-};
-
 void redirect_before_it_runs(const MapsLine& line) {
-  const Code pages = pages_at(guest::word(line.begin), guest::word(line.end - line.begin));
-  if (line.permissions[2] == 'x' || !redirected_pages_in(pages).empty()) return;
-  const int protection =
-      (line.permissions[0] == 'r' ? PROT_READ : 0) | (line.permissions[1] == 'w' ? PROT_WRITE : 0);
+  const Code pages = line.pages();
+  if ((line.protection & PROT_EXEC) != 0 || !redirected_pages_in(pages).empty()) return;
   const OpenFile file(line.path.data());
   if (file.descriptor() < 0) return guest::keep_process_on_tcp(wire::Reason::kRawSystemCalls);
-  if (protection == 0) sys(SYS_mprotect, pages.data(), pages.size(), PROT_READ);
-  redirect_or_stay_on_tcp(ElfFile(file.descriptor()),
-                          {pages.data(), {line.offset, pages.size()}, protection | PROT_READ}, true);
-  if (protection == 0) sys(SYS_mprotect, pages.data(), pages.size(), PROT_NONE);
+  if (line.protection == 0) sys(SYS_mprotect, pages.data(), pages.size(), PROT_READ);
+  const ElfFile program(file.descriptor());
+  redirect_or_stay_on_tcp(program, {pages.data(), {line.offset, pages.size()}, line.protection | PROT_READ},
+                          true);
+  // The program may have written code over its variables.
+  if ((line.protection & PROT_WRITE) != 0 && program.has_our_format() &&
+      program.code_in({line.offset, pages.size()}).size == 0)
+    meet_unsearchable_code();
+  if (line.protection == 0) sys(SYS_mprotect, pages.data(), pages.size(), PROT_NONE);
 }
 
-void redirect_files_in(uintptr_t begin, uintptr_t end) {
+// Returns whether these addresses hold only anonymous private memory, which is then still to be searched.
+bool prepare_to_run(uintptr_t begin, uintptr_t end) {
   const uint64_t age = fileless.age();
   Lines lines("/proc/self/maps");
   uintptr_t file_below = 0;
   uintptr_t file_above = UINTPTR_MAX;
+  bool has_anonymous = false;
   while (lines.next() && file_above == UINTPTR_MAX) {
     const MapsLine line(lines.text());
-    if (line.path.empty()) continue;
+    const bool is_inside = line.begin < end && line.end > begin;
+    if (line.path.empty() && !(line.is_shared && minds_generated_code())) {
+      has_anonymous |= is_inside;
+      continue;
+    }
     (line.begin < end ? file_below : file_above) = line.begin < end ? line.end : line.begin;
-    if (line.begin < end && line.end > begin) redirect_before_it_runs(line);
+    if (is_inside) line.is_shared ? meet_unsearchable_code() : redirect_before_it_runs(line);
   }
   if (lines.failed()) guest::keep_process_on_tcp(wire::Reason::kRawSystemCalls);
   if (file_below <= begin) fileless.add(file_below, file_above, age);
+  if (file_below > begin && has_anonymous) meet_unsearchable_code();
+  return file_below <= begin;
 }
 
 long protect(const guest::Call& call) {
   const auto begin = static_cast<uintptr_t>(call.arg[0]);
   const uintptr_t end = begin + call.arg[1];
-  if ((call.arg[2] & PROT_EXEC) != 0 && !fileless.hold(begin, end))
-    on_big_stack([=] { redirect_files_in(begin, end); });
-  return kPass;
+  if ((call.arg[2] & PROT_EXEC) == 0 || (call.arg[2] & PROT_GROWSDOWN) != 0) return kPass;
+  bool is_anonymous = fileless.hold(begin, end);
+  if (!is_anonymous) on_big_stack([&] { is_anonymous = prepare_to_run(begin, end); });
+  if (!is_anonymous || !minds_generated_code()) return kPass;
+  const long result = guest::make(call);
+  // A protection key may forbid reading it.
+  const bool is_readable = (call.arg[2] & PROT_READ) != 0 && call.number == SYS_mprotect;
+  if (result == 0)
+    is_readable ? meet_generated_code(pages_at(call.arg[0], call.arg[1])) : meet_unsearchable_code();
+  return result;
 }
 
 long advise(const guest::Call& call) {
@@ -211,6 +211,11 @@ void drop_unchanged_code() {
 
 long follow_code(const guest::Call& call) {
   if (call.number == SYS_mmap) return map(call);
+  if (call.number == SYS_shmat) {
+    const long result = guest::make(call);
+    fileless.forget();
+    return result;
+  }
   return call.number == SYS_madvise ? advise(call) : protect(call);
 }
 

@@ -2,7 +2,7 @@
 //
 // A file is redirected as it becomes executable, by mmap or by mprotect, before any thread can run it. The
 // redirections live in private copies of its pages, so those pages are spared when the program drops memory
-// with madvise. Code in anonymous memory is generated at run time, and is not examined.
+// with madvise. All other code counts as generated at run time.
 #pragma once
 
 #include "guest/sys/kernel.hpp"
@@ -10,7 +10,8 @@
 namespace nearwire::front {
 
 inline bool may_change_code(long number) {
-  return number == SYS_mmap || number == SYS_mprotect || number == SYS_pkey_mprotect || number == SYS_madvise;
+  return number == SYS_mmap || number == SYS_mprotect || number == SYS_pkey_mprotect ||
+         number == SYS_madvise || number == SYS_shmat;
 }
 
 // For one of those calls. Returns its result, or kPass.

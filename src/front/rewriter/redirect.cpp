@@ -9,6 +9,7 @@
 #include "front/common/system.hpp"
 #include "front/entry/calls.hpp"
 #include "front/entry/children.hpp"
+#include "front/rewriter/generated_code.hpp"
 #include "front/rewriter/stubs.hpp"
 
 namespace nearwire::front {
@@ -64,6 +65,7 @@ uint32_t traits_of(const Sites& sites) {
 // Go's profiler takes the first code in /proc/PID/maps for the program, so its stubs go above it.
 Coverage redirect_found(Code code, std::span<const Site> sites, int protection, uint32_t traits) {
   if ((traits & kSetsThreadRegister) != 0) return Coverage::kNone;
+  note_generator(traits, code);
   const bool is_go = (traits & kIsGo) != 0;
   return (!is_go || use_spare_stacks()) && redirect_sites(code, sites, protection, is_go) ? Coverage::kAll
                                                                                           : Coverage::kPart;
@@ -110,7 +112,7 @@ Coverage redirect_by_search(const ElfFile& file, const MappedCode& mapped) {
   const KeptVectors kept;
   const Code clean = copy.image().bytes.subspan(range.offset, range.size);
   const Sites sites(clean, copy.image());
-  const uint32_t traits = traits_of(sites) | (file.is_go() ? kIsGo : 0U);
+  const uint32_t traits = traits_of(sites) | generator_traits_of(copy.image()) | (file.is_go() ? kIsGo : 0U);
   // Code that differs from its file has a breakpoint or another tool's patch in it, and is left alone.
   const auto is_unchanged = [&](const Site& site) {
     return std::ranges::equal(site.bytes_in(code), site.bytes_in(clean));

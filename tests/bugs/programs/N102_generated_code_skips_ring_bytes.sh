@@ -1,5 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
 #
 # A read() made by code that was generated at run time goes past the bytes in the ring, and reports a clean
 # end of file.
