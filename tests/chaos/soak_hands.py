@@ -147,7 +147,9 @@ class Soak:
         whole = [end for end in ends if end["outcome"] == "as planned"]
         on_rings = sum(max(end["read"] - end["read_from_kernel"], 0) for end in whole)
         share = on_rings / sum(end["read"] for end in whole)
-        if share < 0.05 and not self.options.plain:
+        # Most bytes are in a few messages that no ring can hold, so it is the ends that are counted.
+        users = sum(end["read"] > end["read_from_kernel"] for end in whole)
+        if users < 0.25 * len(whole) and not self.options.plain:
             breaches.append("rings were hardly used")
         hand_overs = sum(end["hand_overs_on_rings"] for end in ends)
         if self.options.late and hand_overs < 0.05 * len(ends) and not self.options.plain:
@@ -155,6 +157,7 @@ class Soak:
         print(*breaches, sep="\n")
         print(dict(collections.Counter(each["fault"].split()[0] for each in self.faults)))
         print(f"{len(ends)} ends read {sum(end['read'] for end in ends)} bytes, {share:.0%} of them on rings")
+        print(f"{users} of {len(whole)} ends that finished as planned read from rings")
         if self.options.late:
             print(f"{hand_overs} hand-overs had unread ring bytes")
         print(f"{len(breaches)} breaches")
