@@ -27,7 +27,10 @@ rests on what we know of their assemblers, and for the JVM, Node and Python on `
 ## What it costs
 
 The first trigger reads `/proc/self/maps`. Runtimes that are not listed and keep writable code, such as .NET and PyPy, stay on TCP. So does
-a program with text relocations, or with threads and an executable stack.
+a program with text relocations.
+
+Our first rule spared only the first thread's executable stack, and an existing test with threads failed. A mapping with `MAP_STACK`, and the
+`mprotect` that follows it, are spared too.
 
 ## What remains
 

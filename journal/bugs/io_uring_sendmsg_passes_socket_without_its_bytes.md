@@ -12,4 +12,4 @@ process to TCP. So does `IORING_OP_MADVISE`, which had the same mistake: it coul
 round the rings.
 
 **Test.** `tests/bugs/programs/io_uring_sendmsg_passes_socket_without_its_bytes.sh`, and the scenes `dropped_code` and
-`message_on_other_socket` in `tests/raw/uring.c`.
+`other_message` in `tests/raw/uring.c`.

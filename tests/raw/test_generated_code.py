@@ -1,9 +1,10 @@
-"""Code that is made at run time misses no byte, and the usual generators keep their rings. See generated.c."""
+"""Code that is made at run time misses no byte, and the usual generators keep rings. See generated.c."""
 
 import pytest
 from harness import PYTHON, TEST_BIN
 
 EAGER = {"NEARWIRE_EAGER": "wait"}
+WAYS = ["writable", "protected", "in_variable", "in_file", "mapped_twice", "attached"]
 WHEN = pytest.mark.parametrize("when", ["before", "after"])
 
 
@@ -20,7 +21,7 @@ def ring_bytes(make_lab):
 
 
 @WHEN
-@pytest.mark.parametrize("how", ["writable", "protected", "in_variable", "in_file", "mapped_twice", "attached"])
+@pytest.mark.parametrize("how", WAYS)
 def test_a_generated_call_moves_the_process_to_tcp(ring_bytes, how, when):
     used = ring_bytes(TEST_BIN / "raw_generated", how, "call", when)
     assert used == 0 if when == "before" else 50 < used <= 101

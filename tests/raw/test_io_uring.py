@@ -13,12 +13,15 @@ def run_scene(make_lab, scene):
 
 
 @pytest.mark.parametrize(
-    "scene", ["file", "other_socket", "message_on_other_socket", "registered_socket", "closed_socket", "epoll_changes"]
+    "scene",
+    ["file", "other_socket", "other_message", "registered_socket", "closed_socket", "epoll_changes"],
 )
 def test_other_sockets_keep_their_rings(make_lab, scene):
     assert run_scene(make_lab, scene) > 2000
 
 
-@pytest.mark.parametrize("scene", ["polled_by_kernel", "change_after_failure", "by_another_descriptor", "dropped_code"])
+@pytest.mark.parametrize(
+    "scene", ["polled_by_kernel", "change_after_failure", "by_another_descriptor", "dropped_code"]
+)
 def test_what_cannot_be_followed_moves_every_socket_to_tcp(make_lab, scene):
     assert 50 < run_scene(make_lab, scene) <= 100

@@ -147,7 +147,7 @@ static void by_another_descriptor(void) {
   file();
 }
 
-static void message_on_other_socket(void) {
+static void other_message(void) {
   char bytes[8] = "";
   struct msghdr message = {.msg_iov = &(struct iovec){bytes, 4}, .msg_iovlen = 1};
   queue((struct io_uring_sqe){
@@ -169,7 +169,7 @@ int main(int count, char** arguments) {
   EXPECT(count == 2);
   SCENE(file);
   SCENE(by_another_descriptor);
-  SCENE(message_on_other_socket);
+  SCENE(other_message);
   SCENE(dropped_code);
   SCENE(other_socket);
   SCENE(registered_socket);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <string_view>
+#include <utility>
 
 #include "front/common/system.hpp"
 #include "front/entry/big_stack.hpp"
@@ -48,10 +49,18 @@ bool asks_for_writable_code(const guest::Call& call) {
   if (call.number == SYS_shmat) return (call.arg[2] & SHM_EXEC) != 0;
   if (call.number != SYS_mmap && call.number != SYS_mprotect && call.number != SYS_pkey_mprotect)
     return false;
-  // The first thread's stack holds only the trampolines of nested functions.
-  if ((protection & PROT_EXEC) == 0 || (protection & PROT_GROWSDOWN) != 0) return false;
+  if ((protection & PROT_EXEC) == 0) return false;
   return (protection & PROT_WRITE) != 0 ||
          (call.number == SYS_mmap && (call.arg[3] & MAP_TYPE) != MAP_PRIVATE);
+}
+
+// A stack's only code is the trampolines of nested functions. glibc maps a thread's stack, and at once
+// protects it.
+bool is_for_stack(const guest::Call& call) {
+  const bool maps_stack = call.number == SYS_mmap && (call.arg[3] & MAP_STACK) != 0;
+  const bool follows_mapping = std::exchange(this_thread().has_mapped_stack, maps_stack);
+  return maps_stack ||
+         (call.number == SYS_mprotect && (follows_mapping || (call.arg[2] & PROT_GROWSDOWN) != 0));
 }
 
 // The return address of libc's wrapper lies above the few registers that it has saved. libffi also calls any
@@ -108,7 +117,8 @@ bool minds_generated_code() {
 }
 
 void before_writable_code(const guest::Call& call, const void* stack) {
-  if (!is_settled && asks_for_writable_code(call) && !is_called_by_generator(stack)) settle(Coverage::kPart);
+  if (!is_settled && !is_for_stack(call) && asks_for_writable_code(call) && !is_called_by_generator(stack))
+    settle(Coverage::kPart);
 }
 
 void meet_unsearchable_code() {

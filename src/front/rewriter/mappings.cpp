@@ -144,7 +144,8 @@ long protect(const guest::Call& call) {
   if ((call.arg[2] & PROT_EXEC) == 0 || (call.arg[2] & PROT_GROWSDOWN) != 0) return kPass;
   bool is_anonymous = fileless.hold(begin, end);
   if (!is_anonymous) on_big_stack([&] { is_anonymous = prepare_to_run(begin, end); });
-  if (!is_anonymous || !minds_generated_code()) return kPass;
+  // `before_writable_code` has judged memory that can be written too.
+  if (!is_anonymous || !minds_generated_code() || (call.arg[2] & PROT_WRITE) != 0) return kPass;
   const long result = guest::make(call);
   // A protection key may forbid reading it.
   const bool is_readable = (call.arg[2] & PROT_READ) != 0 && call.number == SYS_mprotect;

@@ -94,6 +94,7 @@ struct alignas(64) Thread {
   const void* wait_mask;          // the signal mask that the current call asked for, if any
   bool starting_child;            // between before_child and its counterpart, with something to undo
   bool vfork_child_stands_aside;  // its calls go to the kernel untouched
+  bool has_mapped_stack;          // by its last call that changed a mapping
   VforkLoan vfork_loan;
   int64_t looked_for_death_at;
   WaitState waits;
