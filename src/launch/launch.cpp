@@ -44,10 +44,11 @@ void exec(const std::vector<std::string>& command) {
   for (const auto& word : command) arguments.push_back(const_cast<char*>(word.c_str()));
   arguments.push_back(nullptr);
   const front::FoundInPath program(arguments[0], std::getenv("PATH"));
-  front::Route(program.path(), environ).try_loader([&](const char* loader, char* const* environment) {
-    return execve(loader, arguments.data(), environment);
-  });
-  execvp(arguments[0], arguments.data());
+  const front::Route route(program.path(), environ);
+  route.try_loader(
+      [&](const char* loader, char* const* environment) { execve(loader, arguments.data(), environment); });
+  route.without_loader(
+      [&](char* const* environment) { execvpe(arguments[0], arguments.data(), environment); });
   throw std::system_error(errno, std::generic_category(), "cannot run " + command[0]);
 }
 

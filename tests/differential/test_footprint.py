@@ -39,7 +39,7 @@ def test_exports_only_triggers():
 
 def test_needs_no_library():
     headers = subprocess.check_output(["objdump", "-p", LIBRARY], text=True)
-    assert "NEEDED" not in headers and "GLIBC" not in headers
+    assert "NEEDED" not in headers and "Version References" not in headers
 
 
 def test_program_without_tcp_gains_no_thread_descriptor_or_shared_memory(lab):

@@ -11,9 +11,8 @@
 namespace nearwire::front {
 
 ElfFile::ElfFile(int descriptor) : descriptor_(descriptor) {
-  has_our_format_ = read(&header_, sizeof(header_), 0) &&
-                    __builtin_memcmp(header_.e_ident, ELFMAG, SELFMAG) == 0 &&
-                    header_.e_ident[EI_CLASS] == ELFCLASS64 && header_.e_machine == EM_X86_64;
+  is_elf_ = read(&header_, sizeof(header_), 0) && __builtin_memcmp(header_.e_ident, ELFMAG, SELFMAG) == 0;
+  has_our_format_ = is_elf_ && header_.e_ident[EI_CLASS] == ELFCLASS64 && header_.e_machine == EM_X86_64;
   valid_ = has_our_format_ && (header_.e_type == ET_EXEC || header_.e_type == ET_DYN) &&
            header_.e_phentsize == sizeof(Elf64_Phdr) && header_.e_phnum <= kMostSegments &&
            read(segments_, header_.e_phnum * sizeof(Elf64_Phdr), header_.e_phoff);

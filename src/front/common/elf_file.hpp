@@ -28,6 +28,8 @@ class ElfFile {
 
   // Whether it is an x86-64 ELF file at all. It is valid only if its segments could be read too.
   [[nodiscard]] bool has_our_format() const { return has_our_format_; }
+  // Whether it is an ELF file for another architecture.
+  [[nodiscard]] bool is_foreign() const { return is_elf_ && !has_our_format_; }
   [[nodiscard]] bool valid() const { return valid_; }
   [[nodiscard]] int descriptor() const { return descriptor_; }
   [[nodiscard]] const Elf64_Ehdr& header() const { return header_; }
@@ -56,6 +58,7 @@ class ElfFile {
   [[nodiscard]] bool has_section(std::initializer_list<std::string_view> choices) const;
 
   int descriptor_;
+  bool is_elf_;
   bool has_our_format_;
   bool valid_;
   Elf64_Ehdr header_ = {};

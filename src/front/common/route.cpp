@@ -18,8 +18,10 @@ namespace {
 
 // The detour copies the list of variables to the stack.
 constexpr size_t kMostVariables = 8192;
+constexpr std::string_view kPreload = "LD_PRELOAD=";
 
 struct Settings {
+  std::string_view preloads;
   std::string_view folder;
   bool all_programs = false;
   bool no_programs = false;
@@ -38,7 +40,6 @@ std::string_view folder_of_library(std::string_view preloads) {
 }
 
 Settings read_settings(char* const* environment) {
-  constexpr std::string_view kPreload = "LD_PRELOAD=";
   Settings settings;
   for (; environment != nullptr && *environment != nullptr; ++environment, ++settings.variables) {
     std::string_view variable = *environment;
@@ -47,9 +48,16 @@ Settings read_settings(char* const* environment) {
     settings.under_valgrind |= variable.starts_with("VALGRIND_LAUNCHER=");
     if (!variable.starts_with(kPreload)) continue;
     variable.remove_prefix(kPreload.size());
+    settings.preloads = variable;
     settings.folder = folder_of_library(variable);
   }
   return settings;
+}
+
+char* join(char* into, std::string_view first, std::string_view second) {
+  into = std::ranges::copy(second, std::ranges::copy(first, into).out).out;
+  *into = 0;
+  return into + 1;
 }
 
 bool is_regular(const char* path, struct stat& status) {
@@ -67,7 +75,7 @@ bool is_plain_executable(const char* path) {
          sys(SYS_getxattr, path, "security.capability", 0, 0) < 0;
 }
 
-// The loader opens the file after exec, when these name something else.
+// The loader gives the program its path, and after exec these name something else.
 bool changes_with_exec(std::string_view path) {
   return path.starts_with("/proc/") || (path.starts_with("/dev/") && !path.starts_with("/dev/shm/"));
 }
@@ -82,20 +90,23 @@ bool wants_loader(const char* path, const ElfFile& program, bool all_programs) {
   return (all_programs || program.is_go()) && is_plain_executable(linker);
 }
 
-bool interpreter_wants_loader(const char* script, bool all_programs) {
-  const Script header(script);
-  const char* path = header.interpreter();
-  struct stat status = {};
-  return path != nullptr && !changes_with_exec(path) && is_regular(path, status) &&
-         wants_loader(path, ElfFile(OpenFile(path).descriptor()), all_programs) && is_plain_executable(path);
+enum class Need { kNothing, kLoader, kNoLibrary };
+
+Need need_of(const char* path, const ElfFile& program, const Settings& settings) {
+  if (program.is_foreign()) return Need::kNoLibrary;
+  return !settings.no_programs && !settings.under_valgrind && !changes_with_exec(path) &&
+                 wants_loader(path, program, settings.all_programs) && is_plain_executable(path)
+             ? Need::kLoader
+             : Need::kNothing;
 }
 
-// The variable that names the file to the loader, or nothing if it does not need the loader.
-std::string_view variable_for(const char* path, bool all_programs) {
-  const OpenFile file(path);
-  if (const ElfFile program(file.descriptor()); program.valid())
-    return wants_loader(path, program, all_programs) ? kProgramVariable : "";
-  return interpreter_wants_loader(path, all_programs) ? kScriptVariable : "";
+Need need_of_script(const char* script, const Settings& settings) {
+  const Script header(script);
+  const char* path = header.interpreter();
+  if (struct stat status = {}; path == nullptr || !is_regular(path, status)) return Need::kNothing;
+  const Need need = need_of(path, ElfFile(OpenFile(path).descriptor()), settings);
+  return need == Need::kLoader && (changes_with_exec(script) || !is_plain_executable(script)) ? Need::kNothing
+                                                                                              : need;
 }
 
 // Whether the kernel will run this with a dynamic linker. A Go program may have one and no libc.
@@ -109,15 +120,30 @@ bool has_libc(const char* path, int scripts_left) {
          has_libc(script.interpreter(), scripts_left - 1);
 }
 
+// Gives the result, and closes it again. Not inlined, since a Route is made on the program's own stack too.
+[[gnu::noinline]] int open_library(std::string_view folder) {
+  const size_t size = std::min<size_t>(folder.size(), PATH_MAX);
+  auto* path = static_cast<char*>(__builtin_alloca(size + kLibraryName.size() + 1));
+  join(path, {folder.data(), size}, kLibraryName);
+  return OpenFile(path).descriptor();
+}
+
+// Only the dynamic linker can expand a name such as $LIB, and exec may free a descriptor for it.
+bool is_out_of_reach(std::string_view folder) {
+  if (folder.find('$') != std::string_view::npos) return false;
+  const int result = open_library(folder);
+  return result < 0 && result != -EMFILE && result != -ENFILE;
+}
+
 // Otherwise the dynamic linker ignores a preloaded library that is named by its path.
 bool has_only_own_ids() {
   return sys(SYS_getuid) == sys(SYS_geteuid) && sys(SYS_getgid) == sys(SYS_getegid);
 }
 
-char* join(char* into, std::string_view first, std::string_view second) {
-  into = std::ranges::copy(second, std::ranges::copy(first, into).out).out;
-  *into = 0;
-  return into + 1;
+char** copy_all_but(std::string_view name, std::span<char* const> variables, char** into) {
+  return std::ranges::remove_copy_if(variables, into,
+                                     [name](std::string_view text) { return text.starts_with(name); })
+      .out;
 }
 
 }  // namespace
@@ -146,37 +172,62 @@ bool starts_guest(const char* path, char* const* environment) {
   const Settings settings = read_settings(environment);
   if (settings.folder.empty() || settings.under_valgrind || !may_start_guest(environment)) return false;
   if (std::string_view(path).ends_with(kLoaderName)) return is_plain_executable(path);
-  return has_only_own_ids() &&
-         OpenFile((Text<PATH_MAX>() << settings.folder << kLibraryName).text()).descriptor() >= 0 &&
-         has_libc(path, kNestedScripts) && keeps_security_label(path);
+  return has_only_own_ids() && open_library(settings.folder) >= 0 && has_libc(path, kNestedScripts) &&
+         keeps_security_label(path);
 }
 
 Route::Route(const char* path, char* const* environment) : path_(path), environment_(environment) {
-  if (struct stat status = {}; !is_regular(path, status)) return;
+  if (struct stat status = {}; path != nullptr && !is_regular(path, status)) return;
   const Settings settings = read_settings(environment);
-  if (settings.folder.empty() || settings.no_programs || settings.under_valgrind ||
-      settings.variables > kMostVariables)
+  if (settings.folder.empty() || settings.variables > kMostVariables || settings.preloads.size() > PATH_MAX)
     return;
-  if (changes_with_exec(path)) return;
-  added_variable_ = variable_for(path, settings.all_programs);
-  if (added_variable_.empty() || !is_plain_executable(path)) return;
   variables_ = settings.variables;
-  folder_ = settings.folder;
+  Need need = is_out_of_reach(settings.folder) ? Need::kNoLibrary : Need::kNothing;
+  if (need == Need::kNothing && path != nullptr) {
+    const ElfFile program(file_.emplace(path).descriptor());
+    is_script_ = !program.has_our_format() && !program.is_foreign();
+    need = is_script_ ? need_of_script(path, settings) : need_of(path, program, settings);
+  }
+  if (need == Need::kNoLibrary) preloads_ = settings.preloads;
+  if (need == Need::kLoader) folder_ = settings.folder;
+  if (need != Need::kLoader || is_script_) file_.reset();
 }
 
-size_t Route::detour_size() const {
-  return (variables_ + 2) * sizeof(char*) + added_variable_.size() + std::string_view(path_).size() + 1 +
-         folder_.size() + kLoaderName.size() + 1;
+size_t Route::space_needed() const {
+  constexpr size_t kNamesAndNumber = 128;
+  return (variables_ + 3) * sizeof(char*) + kNamesAndNumber + preloads_.size() +
+         (folder_.empty() ? 0 : folder_.size() + std::string_view(path_).size());
 }
 
-Route::Detour Route::write_detour(void* space) const {
+// The file may be removed or replaced as soon as exec has succeeded, so the loader gets it open.
+Route::Detour Route::prepare_detour(void* space) const {
   auto** environment = static_cast<char**>(space);
-  char** added = std::copy_n(environment_, variables_, environment);
-  added[0] = reinterpret_cast<char*>(added + 2);
-  added[1] = nullptr;
-  char* loader = join(added[0], added_variable_, path_);
-  join(loader, folder_, kLoaderName);
+  char* loader = reinterpret_cast<char*>(environment + variables_ + 3);
+  char* text = join(loader, folder_, kLoaderName);
+  char** next = copy_all_but(kDescriptorVariable, {environment_, variables_}, environment);
+  *next++ = text;
+  text = join(text, is_script_ ? kScriptVariable : kProgramVariable, path_);
+  if (file_ && sys(SYS_fcntl, file_->descriptor(), F_SETFD, 0) == 0) {
+    *next++ = text;
+    join(text, kDescriptorVariable, (Text<16>() << file_->descriptor()).view());
+  }
+  *next = nullptr;
   return {loader, environment};
+}
+
+char* const* Route::leave_out_library(void* space) const {
+  auto** environment = static_cast<char**>(space);
+  char** next = copy_all_but(kPreload, {environment_, variables_}, environment);
+  char* const variable = reinterpret_cast<char*>(environment + variables_ + 1);
+  char* end = variable;
+  for (std::string_view rest = preloads_; !rest.empty();) {
+    const std::string_view library = take_until(rest, " :");
+    if (!library.empty() && folder_of_library(library).empty())
+      end = join(end, end == variable ? kPreload : ":", library) - 1;
+  }
+  if (end != variable) *next++ = variable;
+  *next = nullptr;
+  return environment;
 }
 
 }  // namespace nearwire::front

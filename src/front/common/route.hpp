@@ -2,35 +2,52 @@
 //
 // A program is under Nearwire while LD_PRELOAD names libnearwire.so, which is all that an ordinary dynamic
 // program needs. A Go or static program is started through the loader beside that library instead, with
-// the same arguments and one more variable, which names the program. The loader removes the variable again. A
-// script that such a program interprets is named by another variable.
+// the same arguments and two more variables: the program's path, and a descriptor of its file. The loader
+// removes them again. A script that such a program interprets is named by a third.
+//
+// A dynamic linker complains of a library that it cannot load, on a descriptor that may be a connection. So
+// the library is left out of LD_PRELOAD where it is out of reach, and for a program of another architecture.
 //
 // Nothing here uses libc or allocates, so it is safe after vfork.
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <string_view>
+
+#include "front/common/elf_file.hpp"
 
 namespace nearwire::front {
 
 inline constexpr std::string_view kLibraryName = "libnearwire.so";
 inline constexpr std::string_view kLoaderName = "nearwire-loader";
 inline constexpr std::string_view kProgramVariable = "NEARWIRE_PROGRAM=";
+inline constexpr std::string_view kDescriptorVariable = "NEARWIRE_PROGRAM_FD=";
 inline constexpr std::string_view kScriptVariable = "NEARWIRE_SCRIPT=";
 // The loader sets this in the program's AT_FLAGS, so that libnearwire.so does not start a second guest.
 inline constexpr unsigned long kLoaderFlag = 1UL << 46;
 
+// It must be made in the process that executes, just before it does so.
 class Route {
  public:
+  // `path` is null for a program that has none.
   Route(const char* path, char* const* environment);
 
-  // If the program needs the loader, calls `execute(loader, environment)`, which returns 0 if it has started
-  // a child. After false, the caller executes the program itself.
+  // Whether the program can be executed just as its caller asked.
+  [[nodiscard]] bool is_direct() const { return folder_.empty() && preloads_.empty(); }
+
+  // If the program needs the loader, calls `execute(loader, environment)`, which returns only if it fails.
   template <typename Execute>
-  bool try_loader(Execute execute) const {
-    if (folder_.empty()) return false;
-    const Detour detour = write_detour(__builtin_alloca(detour_size()));
-    return execute(detour.loader, detour.environment) == 0;
+  void try_loader(Execute execute) const {
+    if (folder_.empty()) return;
+    const Detour detour = prepare_detour(__builtin_alloca(space_needed()));
+    execute(detour.loader, detour.environment);
+  }
+
+  // Returns `execute(environment)`, for the program itself.
+  template <typename Execute>
+  auto without_loader(Execute execute) const {
+    return execute(preloads_.empty() ? environment_ : leave_out_library(__builtin_alloca(space_needed())));
   }
 
  private:
@@ -39,14 +56,17 @@ class Route {
     char* const* environment;
   };
 
-  [[nodiscard]] size_t detour_size() const;
-  Detour write_detour(void* space) const;
+  [[nodiscard]] size_t space_needed() const;
+  Detour prepare_detour(void* space) const;
+  char* const* leave_out_library(void* space) const;
 
   const char* path_;
   char* const* environment_;
-  std::string_view added_variable_;
+  std::optional<OpenFile> file_;
+  bool is_script_ = false;
   size_t variables_ = 0;
-  std::string_view folder_;  // of the loader, with its last slash; empty if the program does not need it
+  std::string_view folder_;    // of the loader, with its last slash; empty if the program does not need it
+  std::string_view preloads_;  // the value of LD_PRELOAD, if the library must be left out of it
 };
 
 // Whether executing exactly this is sure to start a guest, by the library or because it is the loader.

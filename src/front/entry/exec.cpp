@@ -18,15 +18,20 @@ const long* plain_arguments_of(const guest::Call& call) {
   return static_cast<int>(call.arg[0]) == AT_FDCWD && call.arg[4] == 0 ? call.arg + 1 : nullptr;
 }
 
-long route_and_execute(const guest::Call& call) {
+long route_and_execute(guest::Call call) {
+  const long* arg = plain_arguments_of(call);
+  long& variables = call.arg[call.number == SYS_execve ? 2 : 3];
+  const Route route(arg != nullptr ? guest::pointer<const char>(arg[0]) : nullptr,
+                    guest::pointer<char* const>(variables));
   long result = 0;
-  if (const long* arg = plain_arguments_of(call)) {
-    const Route route(guest::pointer<const char>(arg[0]), guest::pointer<char* const>(arg[2]));
-    route.try_loader([&](const char* loader, char* const* environment) {
-      return result = guest::dispatch(guest::call_of(SYS_execve, loader, arg[1], environment));
-    });
-  }
-  return result == guest::kRestart ? result : guest::dispatch(call);
+  route.try_loader([&](const char* loader, char* const* environment) {
+    result = guest::dispatch(guest::call_of(SYS_execve, loader, arg[1], environment));
+  });
+  if (result == guest::kRestart) return result;
+  return route.without_loader([&](char* const* environment) {
+    variables = guest::word(environment);
+    return guest::dispatch(call);
+  });
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
-// Starts Go and static programs through the loader, from a process whose calls are not redirected. A shell or
+// Gives programs their Route, from a process whose calls are not redirected. A shell or
 // a build tool would otherwise pay for the redirection only to execute something.
 #include <alloca.h>
-#include <spawn.h>
 #include <unistd.h>
 
 #include <cstdarg>
@@ -22,38 +21,22 @@ namespace {
 
 NEARWIRE_HIDDEN hidden_execve{"execve"};
 NEARWIRE_HIDDEN hidden_execvpe{"execvpe"};
-NEARWIRE_HIDDEN hidden_posix_spawn{"posix_spawn"};
-NEARWIRE_HIDDEN hidden_posix_spawnp{"posix_spawnp"};
 
 enum class Lookup { kPath, kName };
 
-// `start` gets a path and an environment.
-template <typename Start>
-int routed(Lookup lookup, const char* program, char* const* environment, Start start) {
-  start_library();
-  if (program != nullptr && must_route_programs()) {
-    const char* path = program;
-    std::optional<FoundInPath> found;
-    if (lookup == Lookup::kName) path = found.emplace(program, value_in(environ, "PATH=")).path();
-    if (Route(path, environment).try_loader(start)) return 0;
-  }
-  return start(program, environment);
-}
-
 int execute(Hidden& hidden, Lookup lookup, const char* program, char* const* arguments,
             char* const* environment) {
-  return routed(lookup, program, environment, [&](const char* path, char* const* variables) {
+  start_library();
+  const auto start = [&](const char* path, char* const* variables) {
     return reinterpret_cast<decltype(&execve)>(hidden.get())(path, arguments, variables);
-  });
-}
-
-int spawn(Hidden& hidden, Lookup lookup, pid_t* child, const char* program,
-          const posix_spawn_file_actions_t* actions, const posix_spawnattr_t* attributes,
-          char* const* arguments, char* const* environment) {
-  return routed(lookup, program, environment, [&](const char* path, char* const* variables) {
-    return reinterpret_cast<decltype(&posix_spawn)>(hidden.get())(child, path, actions, attributes, arguments,
-                                                                  variables);
-  });
+  };
+  if (program == nullptr || !must_route_programs()) return start(program, environment);
+  std::optional<FoundInPath> found;
+  const Route route(
+      lookup == Lookup::kName ? found.emplace(program, value_in(environ, "PATH=")).path() : program,
+      environment);
+  route.try_loader(start);
+  return route.without_loader([&](char* const* variables) { return start(program, variables); });
 }
 
 // For execl and its like. The environment follows the arguments if `has_environment`.
@@ -71,18 +54,6 @@ int execute_list(Hidden& hidden, Lookup lookup, const char* program, const char*
 }
 
 }  // namespace
-
-NEARWIRE_EXPORT(posix_spawn,
-                (pid_t * child, const char* path, const posix_spawn_file_actions_t* actions,
-                 const posix_spawnattr_t* attributes, char* const* arguments, char* const* environment)) {
-  return spawn(hidden_posix_spawn, Lookup::kPath, child, path, actions, attributes, arguments, environment);
-}
-
-NEARWIRE_EXPORT(posix_spawnp,
-                (pid_t * child, const char* name, const posix_spawn_file_actions_t* actions,
-                 const posix_spawnattr_t* attributes, char* const* arguments, char* const* environment)) {
-  return spawn(hidden_posix_spawnp, Lookup::kName, child, name, actions, attributes, arguments, environment);
-}
 
 NEARWIRE_EXPORT(execve, (const char* path, char* const* arguments, char* const* environment)) {
   return execute(hidden_execve, Lookup::kPath, path, arguments, environment);

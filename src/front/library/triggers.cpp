@@ -6,7 +6,9 @@
 
 #include <csignal>
 
+#include "front/common/route.hpp"
 #include "front/common/system.hpp"
+#include "front/common/text.hpp"
 #include "front/library/library.hpp"
 #include "front/library/objects.hpp"
 #include "guest/guest.hpp"
@@ -73,6 +75,18 @@ bool call_needs_guest(const long* arguments) {
 bool prctl_needs_guest(const long* arguments) {
   const long call[] = {SYS_prctl, arguments[0], arguments[1], arguments[2]};
   return call_needs_guest(call);
+}
+
+// Only the child can choose the Route, once it has carried out its file actions.
+bool spawns_by_path(const long* arguments) {
+  return !Route(guest::pointer<const char>(arguments[1]), guest::pointer<char* const>(arguments[5]))
+              .is_direct();
+}
+
+bool spawns_by_name(const long* arguments) {
+  if (arguments[1] == 0) return false;
+  const FoundInPath found(guest::pointer<const char>(arguments[1]), value_in(environ, "PATH="));
+  return !Route(found.path(), guest::pointer<char* const>(arguments[5])).is_direct();
 }
 
 bool note_vfork(const long* /*arguments*/) {
@@ -147,6 +161,12 @@ NEARWIRE_TRIGGER(pthread_create, always);
 NEARWIRE_TRIGGER(thrd_create, always);
 NEARWIRE_TRIGGER(clone, always);
 NEARWIRE_TRIGGER(timer_create, notifies_by_thread);
+asm(".symver timer_create, timer_create@GLIBC_2.3.3");
+asm(".symver timer_create, timer_create@@GLIBC_2.34, remove");
+
+// Programs that must not be executed just as they are.
+NEARWIRE_TRIGGER(posix_spawn, spawns_by_path);
+NEARWIRE_TRIGGER(posix_spawnp, spawns_by_name);
 
 // Sockets, and the sets that may come to watch them.
 NEARWIRE_TRIGGER(socket, makes_tcp_socket);

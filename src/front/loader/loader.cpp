@@ -3,6 +3,7 @@
 // the kernel would have built for the program itself.
 #include <asm/hwcap2.h>
 #include <asm/prctl.h>
+#include <fcntl.h>
 #include <link.h>
 #include <linux/prctl.h>
 
@@ -121,14 +122,23 @@ void show_to_debuggers(const char* path, const Image& image) {
   }
 }
 
+// A running program of an earlier release gives only the path.
+long open_program(const char* path, const char* descriptor) {
+  if (descriptor == nullptr) return sys(SYS_openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC);
+  const std::string_view digits = descriptor;
+  int number = -1;
+  std::from_chars(digits.begin(), digits.end(), number);
+  sys(SYS_fcntl, number, F_SETFD, FD_CLOEXEC);
+  return number;
+}
+
 struct Loaded {
   uintptr_t entry = 0;  // 0 if it failed
   Coverage coverage = Coverage::kAll;
 };
 
 // `executed` is the file that the caller of exec named: the program, or its script.
-Loaded load(const char* path, const char* executed, FirstStack& stack) {
-  const OpenFile file(path);
+Loaded load(const OpenFile& file, const char* path, const char* executed, FirstStack& stack) {
   const ElfFile program(file.descriptor());
   const bool dynamic = program.segment(PT_INTERP) != nullptr;
   Image image;
@@ -153,10 +163,12 @@ Loaded load(const char* path, const char* executed, FirstStack& stack) {
 
 // The program runs on plain TCP, if the kernel can run it. It may have been left unread bytes in a form that
 // only a guest can read, so one is started to hand them back.
-[[noreturn]] void execute_plainly(const char* path, const FirstStack& stack) {
-  const guest::Call call = guest::call_of(SYS_execve, path, stack.arguments(), stack.environment());
+[[noreturn]] void execute_plainly(const char* path, int file, const FirstStack& stack) {
   guest::start(stack.environment());
-  guest::dispatch(call);
+  guest::dispatch(guest::call_of(SYS_execve, path, stack.arguments(), stack.environment()));
+  guest::dispatch({SYS_execveat,
+                   {file, guest::word(""), guest::word(stack.arguments()), guest::word(stack.environment()),
+                    AT_EMPTY_PATH}});
   fail({"nearwire: cannot execute ", path, "\n"});
 }
 
@@ -169,17 +181,16 @@ Loaded load(const char* path, const char* executed, FirstStack& stack) {
     auto** const arguments = static_cast<const char**>(guest::map_private(size));
     Route(script.interpreter(), stack.environment())
         .try_loader([&](const char* loader, char* const* variables) {
-          if (arguments == nullptr) return -1L;
+          if (arguments == nullptr) return;
           const char** next = arguments;
           *next++ = script.interpreter();
           if (script.argument() != nullptr) *next++ = script.argument();
           *next++ = path;
           std::ranges::copy(rest, next);
-          return guest::execute_with_programs_signals(
-              guest::call_of(SYS_execve, loader, arguments, variables));
+          guest::execute_with_programs_signals(guest::call_of(SYS_execve, loader, arguments, variables));
         });
   }
-  execute_plainly(stack.take(kScriptVariable), stack);
+  execute_plainly(stack.take(kScriptVariable), -1, stack);
 }
 
 }  // namespace
@@ -199,8 +210,9 @@ extern "C" uintptr_t nearwire_load(long* first_stack) {
   if (path == nullptr && script != nullptr) execute_script(script, stack);
   if (path == nullptr) fail({"nearwire-loader is not run by hand: use nearwire run -- PROGRAM\n"});
   stack.take(kScriptVariable);
-  const Loaded loaded = load(path, script != nullptr ? script : path, stack);
-  if (loaded.entry == 0) execute_plainly(path, stack);
+  const OpenFile file(open_program(path, stack.take(kDescriptorVariable)));
+  const Loaded loaded = load(file, path, script != nullptr ? script : path, stack);
+  if (loaded.entry == 0) execute_plainly(path, file.descriptor(), stack);
   guest::start(stack.environment());
   settle_for(loaded.coverage);
   return loaded.entry;

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """Nearwire is uninstalled as documented (leave, stop, remove the files) under a running inetd-style server,
 which gives each connection to a new program as its input, output and error. From then on every client gets
 "ERROR: ld.so: object '.../libnearwire.so' from LD_PRELOAD cannot be preloaded ..." in front of its answer,

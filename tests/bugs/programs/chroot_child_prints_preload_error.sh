@@ -1,5 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
 #
 # A glibc program that is executed after chroot prints "ERROR: ld.so: object ... cannot be preloaded". Under
 # an inetd, where standard error is the connection, those bytes go into the TCP stream ahead of the

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
 #
 # A program that was linked against an older glibc gets the newest version of each function that the library
 # exports, not the one that it asked for. posix_spawn@GLIBC_2.2.5 (any build on glibc before 2.15) then

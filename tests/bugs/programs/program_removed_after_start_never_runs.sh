@@ -1,5 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
 #
 # A parent starts a Go or static program and then removes its file, as programs do that unpack a helper into
 # a temporary folder. That is safe on Linux once Start() or posix_spawn has returned. Under Nearwire the

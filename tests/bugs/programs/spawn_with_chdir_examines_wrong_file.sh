@@ -1,5 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
 #
 # posix_spawn with a chdir action and a relative path examines the file in the PARENT's folder. If that one
 # is static or Go, the loader is started for whatever the child's folder holds. Where that is nothing,
