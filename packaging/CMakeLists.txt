@@ -54,6 +54,9 @@ install(FILES completion.bash DESTINATION share/bash-completion/completions RENA
 install(FILES completion.zsh DESTINATION share/zsh/vendor-completions RENAME _nearwire)
 install(FILES ${configuration} DESTINATION share/nearwire)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/nearwire OPTIONAL)
+install(CODE "
+  execute_process(COMMAND \"${CMAKE_CURRENT_SOURCE_DIR}/put-in-place\" \"\${stage}\" \"\${real_destdir}\" COMMAND_ERROR_IS_FATAL ANY)
+  set(ENV{DESTDIR} \"\${real_destdir}\")" ALL_COMPONENTS)
 # Only a system-wide installation writes to /etc, and never over an operator's file.
 install(CODE "
   if(CMAKE_INSTALL_PREFIX MATCHES \"^/usr(/local)?/?$\" AND NOT EXISTS \"\$ENV{DESTDIR}/etc/nearwire/agent.toml\")

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "agent/daemon/succession.hpp"
 #include "base/error.hpp"
 #include "cli/agent_options.hpp"
 #include "cli/command.hpp"
@@ -17,10 +18,13 @@ CLI::App* add_operation(CLI::App& agent, const std::string& name, const std::str
                         std::function<void(const control::Client&)> act) {
   CLI::App* command = agent.add_subcommand(name, description);
   command->callback([&agent, agents = AgentChoice(*command), act = std::move(act)] {
-    const CLI::Option* earlier = agent.get_option("--state-dir");
+    // The option may also come before the subcommand. The environment sets it in both places.
+    const auto earlier = agent.get_option("--state-dir")->results();
+    const char* variable = std::getenv("NEARWIRE_STATE_DIR");
+    const bool came_earlier = !earlier.empty() && (variable == nullptr || earlier.back() != variable);
     std::vector<std::string> errors;
     for (const auto& folder :
-         *earlier ? std::vector<std::filesystem::path>{earlier->as<std::string>()} : agents.folders()) {
+         came_earlier ? std::vector<std::filesystem::path>{earlier.back()} : agents.folders()) {
       try {
         act(control::Client::if_running(folder));
       } catch (const std::runtime_error& error) {
@@ -34,7 +38,11 @@ CLI::App* add_operation(CLI::App& agent, const std::string& name, const std::str
 
 void reload(const control::Client& agent) {
   const json answer = agent.call("reload");
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(20);
   while (agent.status().at("worker_pid") == answer.at("worker_pid")) {
+    if (std::chrono::steady_clock::now() > deadline)
+      base::fail(
+          "the agent has not taken up the reload: see its log, or restart it, which drops no connection");
     std::this_thread::sleep_for(std::chrono::milliseconds(5));
   }
   // A new version may have more settings, or fewer.
@@ -62,8 +70,12 @@ void add_operations(CLI::App& agent) {
                 [](const auto& client) { client.call("drain"); });
   add_operation(agent, "undrain", "Let connections use shared memory again",
                 [](const auto& client) { client.call("undrain"); });
+  const auto returns = std::make_shared<bool>();
   add_operation(agent, "leave", "Remove every VM, with no connection dropped, before uninstalling",
-                [](const auto& client) { client.call("leave"); });
+                [returns](const auto& client) {
+                  client.call("leave", {{"on", !*returns}});
+                })
+      ->add_flag("--undo", *returns, "Register containers and discovered namespaces again");
   add_operation(agent, "reload", "Take up a new configuration or a new version, with no connection dropped",
                 reload);
 
@@ -117,6 +129,7 @@ const Command kAgent([](CLI::App& nearwire) {
   command->add_option("--set", invocation->overrides, "Override a setting")
       ->type_name("KEY=VALUE")
       ->allow_extra_args(false);
+  const CLI::Option* check = command->add_flag("--check")->group("");
   const CLI::Option* worker = command->add_flag("--worker")->group("");
   command->require_subcommand(0, 1);
   add_operations(*command);
@@ -125,6 +138,9 @@ const Command kAgent([](CLI::App& nearwire) {
     if (*worker) agent::work();
     if (*name) invocation->overrides.push_back("name=" + name->as<std::string>());
     if (*budget) invocation->overrides.push_back("budget=" + budget->as<std::string>());
+    if (*check) return fmt::print("{}\n", agent::check_configuration(*invocation).dump());
+    if (!invocation->config_file.empty())
+      invocation->config_file = std::filesystem::absolute(invocation->config_file);
     invocation->state_folder = std::filesystem::absolute(invocation->state_folder);
     agent::supervise(*invocation);
   });

@@ -82,12 +82,15 @@ struct Options {
   bool crashed = false;
 
   [[nodiscard]] control::Client agent() const { return control::Client(state_folder); }
-  [[nodiscard]] control::VmSpec spec() const {
+  [[nodiscard]] json request() const {
+    if (vm.netns.empty()) return vm;
     control::VmSpec spec = vm;
-    if (spec.netns.empty()) return spec;
     spec.netns = std::filesystem::absolute(spec.netns);
     settle_addresses(spec);
-    return spec;
+    json request = spec;
+    // A path such as /proc/self/ns/net means something else to the agent.
+    request["netns_cookie"] = sockets::cookie_of_netns(sockets::open_netns(spec.netns).get());
+    return request;
   }
 };
 
@@ -126,7 +129,8 @@ const Command kVm([](CLI::App& nearwire) {
 
   CLI::App* add = add_hook(*vm, "add", "A VM has started here. Prints its incarnation", *options);
   add_description(*add, options->vm)->required();
-  add->callback([options] { std::cout << options->agent().add(options->spec()) << '\n'; });
+  add->callback(
+      [options] { std::cout << options->agent().call("add", options->request()).at("incarnation") << '\n'; });
 
   CLI::App* depart =
       add_hook(*vm, "depart", "A VM is about to migrate. It may leave once this succeeds", *options);
@@ -136,7 +140,7 @@ const Command kVm([](CLI::App& nearwire) {
   CLI::App* arrive =
       add_hook(*vm, "arrive", "A VM has migrated here. With its name alone, it stays after all", *options);
   add_description(*arrive, options->vm);
-  arrive->callback([options] { options->agent().arrive(options->spec()); });
+  arrive->callback([options] { options->agent().call("arrive", options->request()); });
 
   CLI::App* remove = add_hook(*vm, "remove", "A VM has stopped, or has finished leaving", *options);
   remove->add_flag("--crashed", options->crashed, "Reset its partners' connections, on every host");

@@ -7,8 +7,8 @@
 
 #include <sstream>
 
+#include "agent/daemon/configuration.hpp"
 #include "agent/daemon/host_names.hpp"
-#include "agent/daemon/peer_finder.hpp"
 #include "agent/fleet/identity.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
@@ -86,7 +86,7 @@ std::string check_descriptors() {
 
 std::string check_configuration(const std::string& file) {
   const agent::Settings settings = agent::load_settings({"", file, {}});
-  const fleet::FleetIdentity identity(agent::fleet_settings_of(settings));
+  const fleet::FleetIdentity identity(agent::configure(settings).fleet());
   if (identity.alone) return "valid; with no fleet.listen, crashes on other hosts go unnoticed";
   const bool v4 = identity.self.endpoint.address.is_v4();
   for (const std::string& peer : settings.fleet_peers)

@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <regex>
+
 #include "agent/daemon/tether.hpp"
+#include "base/files.hpp"
 
 namespace nearwire::agent {
 namespace {
@@ -21,6 +24,10 @@ std::string complaint(const std::string& toml, std::vector<std::string> override
 
 TEST(Settings, TheShippedFileHoldsTheDefaults) {
   EXPECT_EQ(nlohmann::json(load_settings({{}, SAMPLE_CONFIG, {}})), nlohmann::json(load("")));
+  const std::string uncommented =
+      std::regex_replace(base::read_file(SAMPLE_CONFIG), std::regex("\n#(\\w)"), "\n$1");
+  EXPECT_NE(uncommented.find("\nbudget = "), std::string::npos);
+  EXPECT_EQ(nlohmann::json(load(uncommented)), nlohmann::json(load("")));
 }
 
 TEST(Settings, OverridesComeAfterTheFile) {

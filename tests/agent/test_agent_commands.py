@@ -103,6 +103,37 @@ def test_reload_takes_a_new_program_and_only_a_good_configuration(folder):
         assert os.path.samefile(f"/proc/{agent.status()['worker_pid']}/exe", program)
 
 
+def test_a_reload_ends_nothing_for_a_program_that_does_not_work(folder):
+    program = folder / "nearwire"
+    shutil.copy(BUILD / "lib/nearwire/nearwire", program)
+    with LoneAgent(folder, program=program) as agent:
+        program.unlink()
+        assert "cannot run" in agent.cli("agent", "reload", check=False).stderr
+        shutil.copy("/usr/bin/false", program)
+        assert "does not work" in agent.cli("agent", "reload", check=False).stderr
+        agent.process.send_signal(signal.SIGHUP)
+        wait_until(lambda: agent.process.output().count("reload_refused") == 3, "the third refusal")
+        assert agent.status()["restarts"] == 0
+
+
+def test_a_worker_that_replaces_a_dead_one_needs_neither_the_files_nor_the_metrics_address(folder):
+    config, key = folder / "agent.toml", folder / "key"
+    key.write_bytes(b"k" * 32)
+    key.chmod(0o600)
+    fleet = f'fleet.listen = "127.0.0.1:7946"\nfleet.key_file = "{key}"\n'
+    config.write_text(fleet)
+    with LoneAgent(folder, "--config", config) as agent:
+        agent.run("ip", "address", "add", "192.0.2.1/32", "dev", "lo")
+        config.write_text(fleet + 'metrics.listen = "192.0.2.1:9740"\nbudget = "2MiB"')
+        agent.cli("agent", "reload")
+        agent.run("ip", "address", "delete", "192.0.2.1/32", "dev", "lo")
+        config.write_text(fleet + 'budget = "3MiB"')
+        key.unlink()
+        os.kill(agent.status()["worker_pid"], signal.SIGKILL)
+        agent.process.wait_for_output("metrics_not_served")
+        assert agent.status()["budget_bytes"] == 2 << 20
+
+
 def test_the_service_manager_hears_of_readiness_health_and_stopping(folder):
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
         manager.bind(str(folder / "notify"))

@@ -26,10 +26,10 @@ struct Fixture {
     agent::Briefing briefing;
     briefing.invocation.state_folder = std::filesystem::current_path() / "state";
     std::filesystem::create_directories(briefing.invocation.state_folder);
-    host.emplace(
-        loop, briefing, base::open_file("state/totals", O_RDWR | O_CREAT).release(),
-        base::open_file("state/fleet", O_RDWR | O_CREAT).release(), [](const std::string&) {},
-        [](agent::Clock::duration) {});
+    host.emplace(loop, briefing, agent::Configuration(),
+                 base::open_file("state/totals", O_RDWR | O_CREAT).release(),
+                 base::open_file("state/fleet", O_RDWR | O_CREAT).release(),
+                 agent::Host::Handlers{[](const std::string&) {}, nullptr, [](agent::Clock::duration) {}});
   }
 
   base::Descriptor vm_netns;

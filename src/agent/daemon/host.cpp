@@ -5,12 +5,12 @@
 #include <sys/stat.h>
 
 #include <asio/post.hpp>
-#include <csignal>
 
 #include "agent/daemon/reports.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
 #include "base/standstill.hpp"
+#include "sockets/namespaces.hpp"
 
 namespace nearwire::agent {
 namespace {
@@ -46,6 +46,22 @@ json parse_command(const std::string& line) {
   });
 }
 
+// The JSON library would cast a number to its field's type, with no error.
+template <typename Field>
+void check_range(const json& request, const char* key) {
+  constexpr uint64_t kMost = std::numeric_limits<Field>::max();
+  const json value = request.value(key, json());
+  if (!value.is_null() && (!value.is_number_unsigned() || value.get<uint64_t>() > kMost))
+    base::fail("bad request: {} must be a whole number from 0 to {}", key, kMost);
+}
+
+void check_namespace(const json& request) {
+  if (!request.contains("netns_cookie")) return;
+  const std::string path = request.at("netns");
+  if (request.at("netns_cookie") != sockets::cookie_of_netns(sockets::open_netns(path).get()))
+    base::fail("{} names another namespace for the agent: give a path such as /proc/PID/ns/net", path);
+}
+
 std::string answer_with(const std::function<json()>& result) try {
   return text_of({{"result", result()}});
 } catch (const json::exception& error) {
@@ -62,44 +78,63 @@ std::set<uint64_t> incarnations_in(const Records& records) {
 
 }  // namespace
 
-Host::Host(asio::io_context& loop, Briefing briefing, int totals_file, int fleet_file,
-           std::function<void(const std::string&)> saved, Rota::Delayed delayed)
-    : briefing_(std::move(briefing)),
-      saved_(std::move(saved)),
-      records_(load_records(std::exchange(briefing_.records, {}), briefing_.invocation.state_folder)),
+Host::Host(asio::io_context& loop, const Briefing& briefing, const Configuration& configuration,
+           int totals_file, int fleet_file, Handlers handlers)
+    : loop_(loop),
+      state_folder_(briefing.invocation.state_folder),
+      settings_(configuration.settings),
+      restarts_(briefing.restarts),
+      handlers_(std::move(handlers)),
+      records_(load_records(briefing.records, state_folder_)),
       saving_(loop),
       quotas_{std::make_shared<Quota>(budget()), std::make_shared<Quota>(descriptors_for_vms()),
               std::make_shared<Quota>(kMostOffers)},
       totals_(totals_file),
-      guests_(loop, quotas_, totals_, briefing_.invocation.state_folder,
-              std::chrono::seconds(briefing_.settings.probe_seconds), records_.lease_key),
-      crashes_(fleet_settings_of(briefing_.settings), briefing_.invocation.state_folder, fleet_file,
-               incarnations_in(records_),
+      guests_(loop, quotas_, totals_, state_folder_, std::chrono::seconds(settings_.probe_seconds),
+              records_.lease_key),
+      crashes_(configuration.fleet(), state_folder_, fleet_file, incarnations_in(records_),
                [this, &loop](const std::string& name, uint64_t admission) {
                  asio::post(loop, [this, name, admission] { registry_.note_gone(name, admission); });
                }),
-      peer_finder_(loop, briefing_.settings, crashes_),
+      peer_finder_(loop, settings_, crashes_),
       registry_(
           loop, quotas_, guests_, crashes_,
           [this] {
             meter_.follow_registry();
             save();
           },
-          std::move(delayed)),
-      meter_(loop, registry_, guests_, totals_, !briefing_.settings.metrics_listen.empty()) {
-  const Settings& settings = briefing_.settings;
-  guests_.homes().set_enabled(settings.homes);
+          handlers_.delayed),
+      meter_(loop, registry_, guests_, totals_, !settings_.metrics_listen.empty()) {
+  guests_.homes().set_enabled(settings_.homes);
   registry_.restore(records_.vms);
   for (const VmRecord& vm : std::exchange(records_.vms, {})) {
-    if (vm.discovered && !settings.discovery_enabled) registry_.remove(vm.spec.name);
+    // Discovery would find a departed VM again, as a present one.
+    if (!vm.discovered || vm.departed) continue;
+    if (!settings_.discovery_enabled || vm.spec.tenant != settings_.discovery_tenant)
+      registry_.remove(vm.spec.name);
   }
   meter_.follow_registry();
   apply_adjustments();
-  enrolments_ = base::try_without_stalling(
-      [folder = briefing_.invocation.state_folder] { return control::read_enrolments(folder); });
+  disk_.replace_file(state_folder_ / kInvocationFileName,
+                     json(briefing.invocation).dump(-1, ' ', false, json::error_handler_t::replace));
+  if (!records_.adjustments.has_left) find_vms();
+}
+
+void Host::find_vms() {
+  enrolments_ =
+      base::try_without_stalling([folder = state_folder_] { return control::read_enrolments(folder); });
   admit_waiting_containers();
-  if (settings.discovery_enabled) {
-    discovery_.emplace(loop, registry_, settings.discovery_folder, settings.discovery_tenant);
+  if (settings_.discovery_enabled && !discovery_)
+    discovery_.emplace(loop_, registry_, settings_.discovery_folder, settings_.discovery_tenant);
+}
+
+void Host::leave(bool on) {
+  records_.adjustments.has_left = on;
+  if (!on) return find_vms();
+  discovery_.reset();
+  enrolments_ = {};
+  for (const VmRecord& vm : registry_.records()) {
+    if (!registry_.vm(vm.spec.name).departed) registry_.remove(vm.spec.name);
   }
 }
 
@@ -132,21 +167,19 @@ void Host::flush() {
 
 void Host::copy_totals() {
   if (auto copy = totals_.take_copy()) {
-    const std::filesystem::path folder = briefing_.invocation.state_folder;
-    disk_.replace_file(folder / kTotalsFileName, std::move(*copy), S_IRUSR | S_IWUSR);
+    disk_.replace_file(state_folder_ / kTotalsFileName, std::move(*copy), S_IRUSR | S_IWUSR);
   }
 }
 
 void Host::save() {
-  saved_(save_records({registry_.records(), records_.adjustments, records_.lease_key},
-                      briefing_.invocation.state_folder, disk_));
+  handlers_.saved(
+      save_records({registry_.records(), records_.adjustments, records_.lease_key}, state_folder_, disk_));
 }
 
 void Host::apply_adjustments() {
-  const Settings& settings = briefing_.settings;
   Policy policy = records_.adjustments.policy;
-  policy.vms.insert(settings.tcp_vms.begin(), settings.tcp_vms.end());
-  policy.ports.insert(settings.tcp_ports.begin(), settings.tcp_ports.end());
+  policy.vms.insert(settings_.tcp_vms.begin(), settings_.tcp_vms.end());
+  policy.ports.insert(settings_.tcp_ports.begin(), settings_.tcp_ports.end());
   save();
   guests_.enforce(std::move(policy));
   guests_.channels().set_budget(budget());
@@ -154,7 +187,7 @@ void Host::apply_adjustments() {
 
 int64_t Host::budget() const {
   return records_.adjustments.budget >= 0 ? records_.adjustments.budget
-                                          : static_cast<int64_t>(briefing_.settings.budget);
+                                          : static_cast<int64_t>(settings_.budget);
 }
 
 void Host::switch_to_tcp(const json& request) {
@@ -172,22 +205,22 @@ void Host::switch_to_tcp(const json& request) {
       base::fail("up to {} VMs, and as many ports, can be kept on TCP", control::kMostSwitches);
   };
   for (const auto& vm : request.value("vms", std::vector<std::string>{})) {
-    change(policy.vms, vm, briefing_.settings.tcp_vms);
+    change(policy.vms, vm, settings_.tcp_vms);
   }
   for (const int64_t port : request.value("ports", std::vector<int64_t>{})) {
     if (port < 1 || port > UINT16_MAX) base::fail("{} is not a port", port);
-    change(policy.ports, static_cast<uint16_t>(port), briefing_.settings.tcp_ports);
+    change(policy.ports, static_cast<uint16_t>(port), settings_.tcp_ports);
   }
   records_.adjustments.policy = std::move(policy);
 }
 
 json Host::status() {
   json status = report_figures(registry_, guests_, totals_);
-  status.update({{"host", briefing_.settings.name},
+  status.update({{"host", settings_.name},
                  {"version", NEARWIRE_VERSION},
                  {"pid", getppid()},
                  {"worker_pid", getpid()},
-                 {"restarts", briefing_.restarts},
+                 {"restarts", restarts_},
                  {"home_cores", guests_.homes().cores_in_use()},
                  {"budget_bytes", quotas_.memory->capacity},
                  {"granted_bytes", quotas_.memory->used.load()},
@@ -217,7 +250,7 @@ void Host::depart(const std::string& name, const std::string& destination, const
 
 void Host::once_saved(std::function<void(const std::string& error)> then) {
   if (std::exchange(saving_failed_, false)) save();
-  saving_.add(outcome_of_saving(briefing_.invocation.state_folder, disk_),
+  saving_.add(outcome_of_saving(state_folder_, disk_),
               [this, then = std::move(then)](std::future<void> outcome) {
                 std::string error;
                 try {
@@ -247,6 +280,7 @@ void Host::begin(const json& request, const Respond& respond) {
   }
   const std::string command = request.at("command");
   if (command == "depart") return depart(request.at("name"), request.value("to", ""), respond);
+  if (command == "reload") return handlers_.reload(respond);
   if (command == "connections") return list_connections(request.at("name"), respond);
   if (command == "status" && request.value("fresh", false))
     return meter_.catch_up([this, respond] { respond([this] { return status(); }); });
@@ -261,12 +295,15 @@ void Host::begin(const json& request, const Respond& respond) {
 json Host::obey(const std::string& command, const json& request) {
   const auto name = [&] { return request.at("name").get<std::string>(); };
   if (command == "status") return status();
-  if (command == "settings") return briefing_.settings;
+  if (command == "settings") return settings_;
   if (command == "add" || command == "arrive") {
     if (command == "arrive" && request.value("netns", "").empty()) {
       return {{"incarnation", registry_.roll_back_departure(name())}};
     }
     const auto entrance = command == "add" ? Registry::Entrance::kAdded : Registry::Entrance::kArrived;
+    check_namespace(request);
+    check_range<int>(request, "pid");
+    check_range<uint64_t>(request, "incarnation");
     return {{"incarnation", registry_.admit(request.get<control::VmSpec>(), entrance)}};
   }
   if (command == "remove") {
@@ -276,20 +313,12 @@ json Host::obey(const std::string& command, const json& request) {
                                                                : kStopped);
     return json::object();
   }
-  if (command == "reload") {
-    const Settings settings = load_settings(briefing_.invocation);
-    reload_expected_until_ = Clock::now() + std::chrono::seconds(2);
-    kill(getppid(), SIGHUP);
-    return {{"worker_pid", getpid()}, {"settings", settings}};
-  }
   if (command == "leave") {
-    discovery_.reset();
-    for (const VmRecord& vm : registry_.records()) registry_.remove(vm.spec.name);
-    return json::object();
-  }
-  if (command == "drain" || command == "undrain") {
+    leave(request.value("on", true));
+  } else if (command == "drain" || command == "undrain") {
     records_.adjustments.policy.drained = command == "drain";
   } else if (command == "budget") {
+    check_range<int64_t>(request, "bytes");
     records_.adjustments.budget = request.at("bytes").is_null() ? -1 : request.at("bytes").get<int64_t>();
   } else if (command == "tcp") {
     switch_to_tcp(request);
@@ -307,7 +336,7 @@ void Host::answer(const std::string& line, bool awaited, Server::Reply reply) {
     const json request = parse_command(line);
     const json& command = request.at("command");
     const bool is_report = command == "status" || command == "connections";
-    if (is_report && !awaited) return;
+    if ((is_report || command == "depart") && !awaited) return;
     if (!is_report && command != "add") ++commands_;
     begin(request, respond);
   } catch (const std::exception&) {

@@ -3,6 +3,7 @@
 #include <optional>
 #include <utility>
 
+#include "agent/daemon/configuration.hpp"
 #include "agent/daemon/meter.hpp"
 #include "agent/daemon/peer_finder.hpp"
 #include "agent/daemon/server.hpp"
@@ -16,11 +17,21 @@ namespace nearwire::agent {
 // The worker's parts put together, and the commands of src/control that act on them.
 class Host {
  public:
-  // Recovers from whatever an earlier worker left. `saved` gets the records' text after each change.
-  Host(asio::io_context& loop, Briefing briefing, int totals_file, int fleet_file,
-       std::function<void(const std::string&)> saved, Rota::Delayed delayed);
+  // Answers with what the function returns, or with the error that it throws.
+  using Respond = std::function<void(const std::function<nlohmann::json()>&)>;
 
-  // One line of the control protocol. A change is made even if its answer is not `awaited`; a report is not.
+  struct Handlers {
+    std::function<void(const std::string&)> saved;  // gets the records' text after each change
+    std::function<void(const Respond&)> reload;
+    Rota::Delayed delayed;
+  };
+
+  // Recovers from whatever an earlier worker left. The briefing's own settings play no part.
+  Host(asio::io_context& loop, const Briefing& briefing, const Configuration& configuration, int totals_file,
+       int fleet_file, Handlers handlers);
+
+  // One line of the control protocol. A change is made even if its answer is not `awaited`, but for a
+  // departure, which its caller has taken to have failed.
   void answer(const std::string& line, bool awaited, Server::Reply reply);
   nlohmann::json status();
   // How many commands have come since the last call, not counting `status`, `connections` and `add`.
@@ -33,31 +44,31 @@ class Host {
   void count_bytes() { guests_.count(); }
   // Has the running totals written to the state folder, for the next supervisor.
   void copy_totals();
-  // Whether the command `reload` has just been given.
-  [[nodiscard]] bool expects_reload() const { return Clock::now() < reload_expected_until_; }
   // Begins the worker's end, and calls `done` when no seal is under way. `flush` follows that.
-  void close(bool has_successor, std::function<void()> done) {
-    registry_.close_all(has_successor, std::move(done));
+  void close(bool leaves_channels, std::function<void()> done) {
+    registry_.close_all(leaves_channels, std::move(done));
   }
   void flush();
 
  private:
-  // Answers with what the function returns, or with the error that it throws.
-  using Respond = std::function<void(const std::function<nlohmann::json()>&)>;
-
   // The commands that wait for a VM answer later. The others are `obey`'s.
   void begin(const nlohmann::json& request, const Respond& respond);
   void depart(const std::string& name, const std::string& destination, const Respond& respond);
   void once_saved(std::function<void(const std::string& error)> then);
   void list_connections(const std::string& name, const Respond& respond);
   nlohmann::json obey(const std::string& command, const nlohmann::json& request);
+  void find_vms();
   void admit_waiting_containers();
+  void leave(bool on);
   void switch_to_tcp(const nlohmann::json& request);
   void apply_adjustments();
   [[nodiscard]] int64_t budget() const;
 
-  Briefing briefing_;
-  std::function<void(const std::string&)> saved_;
+  asio::io_context& loop_;
+  std::filesystem::path state_folder_;
+  Settings settings_;
+  uint64_t restarts_;
+  Handlers handlers_;
   Records records_;  // its VMs are only those that the earlier worker knew
   base::BackgroundWriter disk_;
   Errands saving_;
@@ -72,7 +83,6 @@ class Host {
   std::optional<Discovery> discovery_;
   std::future<std::vector<control::Enrolment>> enrolments_;  // until they have been read and admitted
   uint64_t commands_ = 0;
-  Clock::time_point reload_expected_until_;
 };
 
 }  // namespace nearwire::agent

@@ -36,4 +36,15 @@ std::vector<sockets::Endpoint> resolve(const std::string& host_and_port, int fam
   return endpoints;
 }
 
+// Debian gives a machine's own name the address 127.0.1.1, which no other host could reach.
+std::string address_to_listen_at(const std::string& listen) try {
+  if (listen.empty() || is_numeric(listen)) return listen;
+  for (const sockets::Endpoint& endpoint : resolve(listen)) {
+    if (!endpoint.address.is_loopback()) return endpoint.text();
+  }
+  base::fail("{} stands only for a loopback address: give one that other hosts can reach", listen);
+} catch (const std::runtime_error& error) {
+  base::fail("fleet.listen: {}", error.what());
+}
+
 }  // namespace nearwire::agent

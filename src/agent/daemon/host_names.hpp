@@ -12,6 +12,9 @@ namespace nearwire::agent {
 // Every address that `HOST:PORT` stands for now. It may wait for a name server, and throws if there is none.
 std::vector<sockets::Endpoint> resolve(const std::string& host_and_port, int family = AF_UNSPEC);
 
+// The one address for the setting `fleet.listen`.
+std::string address_to_listen_at(const std::string& listen);
+
 // Whether `HOST:PORT` has an address for its host.
 bool is_numeric(const std::string& host_and_port);
 

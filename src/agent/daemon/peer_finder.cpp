@@ -1,7 +1,6 @@
 #include "agent/daemon/peer_finder.hpp"
 
 #include "agent/daemon/host_names.hpp"
-#include "base/error.hpp"
 #include "base/log.hpp"
 
 namespace nearwire::agent {
@@ -10,27 +9,7 @@ namespace {
 constexpr std::chrono::seconds kBetweenLookups{30};
 constexpr std::chrono::seconds kAfterFailure{2};
 
-// Debian gives a machine's own name the address 127.0.1.1, which no other host could reach.
-std::string address_to_listen_at(const std::string& listen) try {
-  if (listen.empty() || is_numeric(listen)) return listen;
-  for (const sockets::Endpoint& endpoint : resolve(listen)) {
-    if (!endpoint.address.is_loopback()) return endpoint.text();
-  }
-  base::fail("{} stands only for a loopback address: give one that other hosts can reach", listen);
-} catch (const std::runtime_error& error) {
-  base::fail("fleet.listen: {}", error.what());
-}
-
 }  // namespace
-
-fleet::FleetSettings fleet_settings_of(const Settings& settings) {
-  if (settings.fleet_listen.empty() && !settings.fleet_peers.empty())
-    base::fail("fleet.peers is set, so fleet.listen must be too");
-  fleet::FleetSettings fleet{address_to_listen_at(settings.fleet_listen), settings.fleet_peers,
-                             settings.fleet_key_file, settings.fleet_partition_ms};
-  std::erase_if(fleet.peers, std::not_fn(is_numeric));
-  return fleet;
-}
 
 PeerFinder::PeerFinder(asio::io_context& loop, const Settings& settings, fleet::CrashMonitor& monitor)
     : monitor_(monitor),

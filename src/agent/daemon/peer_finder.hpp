@@ -12,9 +12,6 @@
 
 namespace nearwire::agent {
 
-// The fleet's settings, with `fleet.listen` resolved. Peers that are given by name are left to PeerFinder.
-fleet::FleetSettings fleet_settings_of(const Settings& settings);
-
 class PeerFinder {
  public:
   PeerFinder(asio::io_context& loop, const Settings& settings, fleet::CrashMonitor& monitor);

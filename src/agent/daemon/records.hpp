@@ -29,9 +29,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VmRecord, spec, netns_cookie, di
 // Changes made by command, on top of the configuration.
 struct Adjustments {
   Policy policy;
-  int64_t budget = -1;  // negative: as configured
+  int64_t budget = -1;    // negative: as configured
+  bool has_left = false;  // the agent registers no VM by itself
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Adjustments, policy, budget)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Adjustments, policy, budget, has_left)
 
 struct Records {
   std::vector<VmRecord> vms;

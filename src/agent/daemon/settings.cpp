@@ -196,18 +196,23 @@ void apply_file(Settings& settings, const std::string& file) {
   }
 }
 
+// The value may be written as in the file, or bare, with commas in a list.
+Words words_in(const std::string& value, bool is_list) {
+  static const std::regex as_in_file(R"(^(["']|\[(?![\da-fA-F.]*:)))");  // and not an IPv6 address
+  if (std::regex_search(value, as_in_file))
+    return words_of(*toml::parse("value = " + value).get("value"), is_list);
+  if (!is_list) return {value};
+  Words words;
+  std::istringstream items(value);
+  for (std::string item; std::getline(items, item, ',');) words.push_back(trimmed(item));
+  return words;
+}
+
 void apply_override(Settings& settings, const std::string& assignment) try {
   const size_t equals = assignment.find('=');
   if (equals == std::string::npos) base::fail("expected KEY=VALUE");
   const Key& key = key_named(trimmed(assignment.substr(0, equals)));
-  Words words;
-  if (key.is_list) {
-    std::istringstream items(assignment.substr(equals + 1));
-    for (std::string item; std::getline(items, item, ',');) words.push_back(trimmed(item));
-  } else {
-    words.push_back(trimmed(assignment.substr(equals + 1)));
-  }
-  key.assign(settings, words);
+  key.assign(settings, words_in(trimmed(assignment.substr(equals + 1)), key.is_list));
 } catch (const std::exception& error) {
   base::fail("{}: {}", assignment, error.what());
 }

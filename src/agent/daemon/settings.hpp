@@ -35,6 +35,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, name, budget, probe_se
                                                 log_level, fleet_listen, fleet_peers, fleet_key_file,
                                                 fleet_partition_ms)
 
+// In the state folder, for the container runtimes, which have a setting of their own.
+inline constexpr char kInvocationFileName[] = "invocation.json";
+
 // What `nearwire agent` was told.
 struct Invocation {
   std::string state_folder;

@@ -9,6 +9,7 @@
 
 #include <array>
 #include <csignal>
+#include <optional>
 #include <thread>
 
 #include "agent/agent.hpp"
@@ -25,6 +26,7 @@ namespace nearwire::agent {
 namespace {
 
 using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
 
 // Counted in waits that timed out, not by the clock, so that a pause of the whole host kills nobody.
 constexpr int kMostMissedBeats = 4;
@@ -32,6 +34,7 @@ constexpr int kMostMissedBeats = 4;
 // time.
 constexpr int kMostMissedAsleep = 2;
 constexpr int kMostMissedAtStart = 30;
+constexpr auto kLongestReload = 7s;
 constexpr auto kLongestExit = 100ms;
 constexpr auto kPauseAfterFailedStart = 200ms;
 // A dead worker's replacement should not queue behind busy guests.
@@ -64,6 +67,15 @@ bool has_changed(pid_t worker, int& status) {
 
 bool is_runnable(pid_t process) {
   return Process(process).read("status").find("\nState:\tR") != std::string::npos;
+}
+
+// A worker of release 0.2.0 does not.
+bool catches_sighup(pid_t process) {
+  constexpr std::string_view kHeading = "\nSigCgt:\t";
+  const std::string status = Process(process).read("status");
+  const size_t at = status.find(kHeading);
+  return at == std::string::npos ||
+         (std::stoull(status.substr(at + kHeading.size()), nullptr, 16) & 1U << (SIGHUP - 1)) != 0;
 }
 
 base::Descriptor catch_signals() {
@@ -100,7 +112,7 @@ class Supervisor {
       start_worker();
       if (is_last) kill(worker_, SIGTERM);
       const int status = watch_worker();
-      if (stopping_ && status == 0 && !worker_was_reloaded_) break;
+      if (stopping_ && status == 0 && !reloaded_at_) break;
       if (!worker_ready_ && briefing_.restarts == 0 && WIFEXITED(status))
         base::fail("the agent could not start");
       if (status != 0) {
@@ -129,7 +141,8 @@ class Supervisor {
     if (control_socket_) files.push_back(control_socket_.get());
     base::check(base::send_message(tether_.get(), {&beat, 1}, files), "cannot brief the worker");
     worker_settings_ = briefing_.settings;
-    worker_ready_ = worker_was_reloaded_ = false;
+    worker_ready_ = false;
+    reloaded_at_.reset();
 
     const std::string program = base::own_program();
     const pid_t parent = getpid();
@@ -176,7 +189,9 @@ class Supervisor {
     }
   }
 
-  [[nodiscard]] bool is_ending() const { return stopping_ || worker_was_reloaded_; }
+  [[nodiscard]] bool is_ending() const {
+    return stopping_ || (reloaded_at_ && Clock::now() - *reloaded_at_ < kLongestReload);
+  }
 
   // True if there was a heartbeat.
   bool hear_worker() {
@@ -207,19 +222,22 @@ class Supervisor {
         stopping_ = true;
         sd_notify(0, "STOPPING=1");
         kill(worker_, SIGTERM);
-      } else if (!stopping_ && reload()) {
-        worker_was_reloaded_ = true;
-        kill(worker_, SIGHUP);
+      } else {
+        reloaded_at_ = Clock::now();
+        if (!stopping_) reload();
       }
     }
   }
 
-  bool reload() try {
-    briefing_.settings = load_settings(briefing_.invocation);
-    return true;
-  } catch (const std::exception& error) {
-    log::error("reload_refused", {{"error", error.what()}});
-    return false;
+  // The worker decides, since the program on disk may have settings that this one lacks. Those that this one
+  // reads are for a worker of an earlier release, and for the first that follows such a one.
+  void reload() {
+    try {
+      briefing_.settings = load_settings(briefing_.invocation);
+    } catch (const std::exception& error) {
+      log::debug("settings_not_read", {{"error", error.what()}});
+    }
+    kill(worker_, worker_ready_ && !catches_sighup(worker_) ? SIGTERM : SIGHUP);
   }
 
   Briefing briefing_;
@@ -234,7 +252,7 @@ class Supervisor {
   base::Descriptor control_socket_;  // kept for the next worker, which may find the disk stalled
   pid_t worker_ = 0;
   bool worker_ready_ = false;
-  bool worker_was_reloaded_ = false;
+  std::optional<Clock::time_point> reloaded_at_;  // of this worker, which may have refused
   bool stopping_ = false;
 };
 

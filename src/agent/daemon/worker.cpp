@@ -6,9 +6,9 @@
 #include "agent/daemon/closer.hpp"
 #include "agent/daemon/control_socket.hpp"
 #include "agent/daemon/host.hpp"
-#include "agent/daemon/host_names.hpp"
 #include "agent/daemon/precedence.hpp"
 #include "agent/daemon/server.hpp"
+#include "agent/daemon/succession.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
 #include "base/passing.hpp"
@@ -41,10 +41,15 @@ std::string http_response(const char* status, const std::string& body) {
 
 class Worker {
  public:
-  Worker(const Briefing& briefing, int totals_file, int fleet_file, base::Descriptor control_socket)
-      : host_(loop_, briefing, totals_file, fleet_file, std::bind_front(&Worker::leave_to_successor, this),
-              std::bind_front(&Precedence::note_delay, &precedence_)) {
-    if (!briefing.settings.metrics_listen.empty()) serve_metrics(briefing.settings.metrics_listen);
+  Worker(const Briefing& briefing, Succession succession, int totals_file, int fleet_file,
+         base::Descriptor control_socket)
+      : invocation_(briefing.invocation),
+        succession_(std::move(succession)),
+        has_old_supervisor_(fleet_file < 0),
+        metrics_(serve_metrics(succession_->configuration().metrics_address)),
+        host_(loop_, briefing, succession_->configuration(), totals_file, fleet_file,
+              {std::bind_front(&Worker::leave_to_successor, this), std::bind_front(&Worker::reload, this),
+               std::bind_front(&Precedence::note_delay, &precedence_)}) {
     control_.emplace(loop_, std::filesystem::path(briefing.invocation.state_folder) / control::kSocketName,
                      std::move(control_socket),
                      Server::Protocol{"\n", true, std::bind_front(&Host::answer, &host_)},
@@ -52,10 +57,7 @@ class Worker {
   }
 
   [[noreturn]] void run() {
-    asio::signal_set endings(loop_, SIGTERM, SIGHUP);
-    // A supervisor of release 0.2.0, which outlives an upgrade, says SIGTERM for a reload too.
-    endings.async_wait(
-        [this](std::error_code, int number) { end(number == SIGHUP || host_.expects_reload()); });
+    await_signal();
     sigset_t both;
     sigemptyset(&both);
     for (const int number : {SIGTERM, SIGHUP}) sigaddset(&both, number);
@@ -74,21 +76,59 @@ class Worker {
  private:
   void leave_to_successor(const std::string& records) {
     if (beats_ == 0) return;
-    const base::Descriptor file = file_of(records);
+    const base::Descriptor file = file_of(succession_ ? succession_->added_to(records) : records);
     std::vector files{file.get()};
     if (control_->descriptor() >= 0) files.push_back(control_->descriptor());
     send_beat(files);
   }
 
-  void end(bool has_successor) {
+  void await_signal() {
+    signals_.async_wait([this](std::error_code, int number) {
+      if (is_ending_) return;
+      await_signal();
+      if (number == SIGHUP) return reload(nullptr);
+      // A supervisor of release 0.2.0 passes SIGHUP on as SIGTERM, with the new settings for the next worker.
+      if (has_old_supervisor_) {
+        succession_.reset();
+        host_.save();
+      }
+      end(false, false);
+    });
+  }
+
+  // There is nobody to `respond` to if the supervisor has asked for it.
+  void reload(const Host::Respond& respond) {
+    checks_.add(std::bind(examine_successor, invocation_), [this, respond](
+                                                               const std::shared_future<Successor>& checked) {
+      if (is_ending_) return;  // the caller asks the next worker
+      if (respond) {
+        respond([&]() -> nlohmann::json {
+          return {{"worker_pid", getpid()}, {"settings", checked.get().configuration.at("settings")}};
+        });
+      }
+      try {
+        succession_->propose(checked.get().configuration);
+      } catch (const std::exception& error) {
+        return log::error("reload_refused", {{"error", error.what()}});
+      }
+      host_.save();
+      // A successor of an earlier release takes its settings from the supervisor.
+      if (respond) kill(getppid(), SIGHUP);
+      end(true, checked.get().adopts_channels);
+    });
+  }
+
+  void end(bool has_successor, bool leaves_channels) {
+    is_ending_ = true;
     control_->close(has_successor);
-    host_.close(has_successor, [this] { loop_.stop(); });
+    host_.close(leaves_channels, [this] { loop_.stop(); });
     last_moment_.expires_after(kLongestEnd);
     last_moment_.async_wait([this](std::error_code) { loop_.stop(); });
   }
 
-  void serve_metrics(const std::string& listen) try {
-    const sockets::Endpoint endpoint = resolve(listen).front();
+  std::unique_ptr<Server> serve_metrics(const std::string& listen) try {
+    if (listen.empty()) return nullptr;
+    const sockets::Endpoint endpoint = sockets::Endpoint::parse(listen);
     const sockaddr_storage address = endpoint.name(endpoint.address.family());
     const auto answer = [this](const std::string& head, bool /*awaited*/, const Server::Reply& reply) {
       if (!head.starts_with("GET /metrics ") && !head.starts_with("GET /metrics?")) {
@@ -96,10 +136,14 @@ class Worker {
       }
       reply(http_response("200 OK", control::prometheus_text({host_.status()})));
     };
-    metrics_.emplace(loop_, asio::generic::stream_protocol::endpoint(&address, sizeof address),
-                     Server::Protocol{"\r\n\r\n", false, answer});
+    return std::make_unique<Server>(loop_, asio::generic::stream_protocol::endpoint(&address, sizeof address),
+                                    Server::Protocol{"\r\n\r\n", false, answer});
   } catch (const std::system_error& error) {
-    base::fail("cannot serve metrics at {}: {}", listen, error.code().message());
+    const std::string complaint =
+        fmt::format("cannot serve metrics at {}: {}", listen, error.code().message());
+    if (!succession_->is_proven()) base::fail("{}", complaint);
+    log::error("metrics_not_served", {{"error", complaint}});
+    return nullptr;
   }
 
   void beat() {
@@ -120,11 +164,17 @@ class Worker {
   asio::io_context loop_{1};
   asio::steady_timer heart_{loop_};
   asio::steady_timer last_moment_{loop_};
+  asio::signal_set signals_{loop_, SIGTERM, SIGHUP};
+  Errands checks_{loop_};
   uint64_t beats_ = 0;
+  bool is_ending_ = false;
+  Invocation invocation_;
+  std::optional<Succession> succession_;
+  bool has_old_supervisor_;
+  std::unique_ptr<Server> metrics_;  // before the host, which must not act on settings that then fail
   Precedence precedence_;
   Host host_;
   std::optional<ControlSocket> control_;
-  std::optional<Server> metrics_;
 };
 
 }  // namespace
@@ -141,10 +191,12 @@ void work() {
   const auto briefing = nlohmann::json::parse(text_in(files[0])).get<Briefing>();
   base::take_precedence(kWorkersNiceness);
   start_closer(files[1].get(), files[2].get());
-  log::start(briefing.settings.name, briefing.settings.log_level);
   std::optional<Worker> worker;
   try {
-    worker.emplace(briefing, files[1].get(), files[3].get(), std::move(files[4]));
+    Succession succession(briefing);
+    const Settings& settings = succession.configuration().settings;
+    log::start(settings.name, settings.log_level);
+    worker.emplace(briefing, std::move(succession), files[1].get(), files[3].get(), std::move(files[4]));
     worker->run();
   } catch (const std::exception& error) {
     log::error("agent_failed", {{"error", error.what()}});

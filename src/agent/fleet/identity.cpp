@@ -16,7 +16,17 @@ Endpoint host_endpoint(const char* setting, const std::string& text) try {
   base::fail("{}: {}", setting, error.what());
 }
 
-std::string key_material(const std::filesystem::path& file) {
+// A host is a kernel's network namespace, of which one machine may have several.
+uint64_t this_boot() {
+  const base::Descriptor any(
+      base::check(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot open a socket"));
+  const auto netns = sockets::get_option<uint64_t>(any.get(), SOL_SOCKET, SO_NETNS_COOKIE);
+  return hash_of(base::read_file("/proc/sys/kernel/random/boot_id") + std::to_string(netns));
+}
+
+}  // namespace
+
+std::string read_key(const std::filesystem::path& file) {
   using std::filesystem::perms;
   if (!std::filesystem::is_regular_file(file)) {
     base::fail(
@@ -35,20 +45,10 @@ std::string key_material(const std::filesystem::path& file) {
   return material;
 }
 
-// A host is a kernel's network namespace, of which one machine may have several.
-uint64_t this_boot() {
-  const base::Descriptor any(
-      base::check(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot open a socket"));
-  const auto netns = sockets::get_option<uint64_t>(any.get(), SOL_SOCKET, SO_NETNS_COOKIE);
-  return hash_of(base::read_file("/proc/sys/kernel/random/boot_id") + std::to_string(netns));
-}
-
-}  // namespace
-
 FleetIdentity::FleetIdentity(const FleetSettings& settings)
     : alone(settings.listen.empty()),
       self{alone ? Endpoint() : host_endpoint("fleet.listen", settings.listen), this_boot()},
-      secret(alone ? "" : key_material(settings.key_file)),
+      secret(settings.key),
       patience(settings.partition_ms == "never" ? kGreatestAge : Time(std::stoul(settings.partition_ms))) {
   if (alone && !settings.peers.empty()) base::fail("fleet.peers is set, so fleet.listen must be too");
   for (const std::string& peer : settings.peers) {

@@ -5,6 +5,9 @@
 
 namespace nearwire::fleet {
 
+// Throws unless the file is private and long enough.
+std::string read_key(const std::filesystem::path& file);
+
 // Who this host is in the fleet.
 struct FleetIdentity {
   // Throws an error that names the setting at fault.

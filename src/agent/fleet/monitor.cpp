@@ -89,15 +89,20 @@ class CrashMonitor::Workings {
   Workings& operator=(const Workings&) = delete;
   ~Workings() { loop_.stop(); }
 
-  void add(const MonitoredVm& vm, Arrival arrival) {
+  void add(const MonitoredVm& vm, Arrival arrival, bool departed) {
     const uint64_t tenant = hash_of(vm.tenant);
-    const Resident resident{keys_of(vm), vm.incarnation, anchor_of(vm.pid)};
+    Resident resident{keys_of(vm), vm.incarnation, anchor_of(vm.pid)};
 
     const std::lock_guard lock(mutex_);
     if (arrival == Arrival::kRestored && node_.directory().is_dead(resident)) {
       asio::post(loop_, [this, vm] { gone_(vm.name, vm.admission); });
       return;
     }
+    // Another VM may have taken an address over since this one departed.
+    std::erase_if(resident.keys, [&](const AddressKey& key) {
+      const AddressRecord* known = node_.directory().find(key);
+      return departed && known != nullptr && known->incarnation != vm.incarnation;
+    });
     sweeper_.add(vm.name, tenant, vm.netns);
     overhearer_.add(vm.name, vm.netns);
     if (const auto old = vms_.find(vm.name); old != vms_.end()) {
@@ -106,7 +111,8 @@ class CrashMonitor::Workings {
                     [&](const AddressKey& key) { return std::ranges::count(resident.keys, key) != 0; });
       node_.directory().end(given_up, VmFate::kRemoved, steady_now());
     }
-    vms_[vm.name] = {{resident, node_.welcome(resident, arrival, steady_now())}, vm.admission};
+    vms_[vm.name] = {{resident, node_.welcome(resident, arrival, steady_now()), departed}, vm.admission};
+    if (departed) node_.depart(resident, steady_now());
     ended_.erase(vm.name);
     // It may have missed rulings on its way here, or while no agent ran.
     if (arrival == Arrival::kNew) {
@@ -386,11 +392,11 @@ CrashMonitor::CrashMonitor(const FleetSettings& settings, const std::filesystem:
 CrashMonitor::~CrashMonitor() = default;
 
 void CrashMonitor::add(const MonitoredVm& vm) {
-  workings_->add(vm, Arrival::kNew);
+  workings_->add(vm, Arrival::kNew, false);
 }
 
-void CrashMonitor::restore(const MonitoredVm& vm) {
-  workings_->add(vm, Arrival::kRestored);
+void CrashMonitor::restore(const MonitoredVm& vm, bool departed) {
+  workings_->add(vm, Arrival::kRestored, departed);
 }
 
 void CrashMonitor::depart(const std::string& name) {

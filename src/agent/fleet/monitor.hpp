@@ -24,7 +24,7 @@ namespace nearwire::fleet {
 struct FleetSettings {
   std::string listen;              // ADDRESS:PORT at which other hosts reach this one. Empty: no other hosts
   std::vector<std::string> peers;  // some other hosts' `listen`; the rest are learnt from them
-  std::filesystem::path key_file;  // the fleet's shared secret, at least 32 bytes
+  std::string key;                 // the fleet's shared secret, at least 32 bytes
   std::string partition_ms =
       "1400";  // how long a host may be silent before connections are reset, or "never"
 };
@@ -61,7 +61,7 @@ class CrashMonitor {
   // The VM has started or arrived here, or its departure was rolled back.
   void add(const MonitoredVm& vm);
   // The VM was here before the agent restarted. Unlike `add`, this yields to news that it has moved since.
-  void restore(const MonitoredVm& vm);
+  void restore(const MonitoredVm& vm, bool departed);
   // This host still answers for the VM until another announces its arrival, and resets its sockets until
   // `remove`.
   void depart(const std::string& name);

@@ -106,8 +106,7 @@ void Discovery::register_addresses(const std::string& name) {
   try {
     control::VmSpec spec = vm->spec;
     spec.addresses = sockets::addresses_of_netns(vm->netns.descriptor.get());
-    if (!vm->departed && spec.addresses != vm->spec.addresses)
-      registry_.admit(spec, Registry::Entrance::kDiscovered);
+    if (spec.addresses != vm->spec.addresses) registry_.admit(spec, Registry::Entrance::kDiscovered);
   } catch (const std::exception& error) {
     log::warning("addresses_not_updated", {{"name", name}, {"error", error.what()}});
   }

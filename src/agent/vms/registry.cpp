@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "agent/channels/sweep.hpp"
+#include "agent/fleet/anchors.hpp"
 #include "agent/fleet/message.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
@@ -22,6 +23,8 @@ constexpr size_t kMostAddresses = 256;
 std::set<Address> addresses_of(const control::VmSpec& spec) {
   std::set<Address> addresses;
   for (const auto& text : spec.addresses) addresses.insert(Address::parse(text));
+  // Every VM has these, and no packet leaves a VM for them.
+  std::erase_if(addresses, [](const Address& address) { return address.is_loopback(); });
   return addresses;
 }
 
@@ -76,6 +79,10 @@ void check_name(const char* what, const std::string& name) {
       std::ranges::any_of(name, [](unsigned char c) { return std::iscntrl(c); })) {
     base::fail("a {}'s name may have up to {} bytes, and no control characters", what, kLongestName);
   }
+  using Handling = nlohmann::json::error_handler_t;
+  const nlohmann::json text = name;
+  if (text.dump(-1, ' ', false, Handling::ignore) != text.dump(-1, ' ', false, Handling::replace))
+    base::fail("a {}'s name must be UTF-8", what);
 }
 
 // The agent's own numbers are at least this. They come from the wall clock only so that they differ, and
@@ -134,8 +141,8 @@ void Registry::restore(const std::vector<VmRecord>& records) {
   std::vector<Member*> present;
   for (auto& [name, member] : members_) {
     member.admission = ++admissions_;
-    crashes_.restore(monitored(member));
-    member.vm->departed ? crashes_.depart(name) : present.push_back(&member);
+    crashes_.restore(monitored(member), member.vm->departed);
+    if (!member.vm->departed) present.push_back(&member);
   }
   guests_.hand_backs().take_over_notes(
       [this](uint64_t cookie) {
@@ -285,6 +292,10 @@ uint64_t Registry::roll_back_departure(const std::string& name) {
 uint64_t Registry::admit(control::VmSpec spec, bool discovered, bool arrives) {
   Netns netns(spec.netns);
   check(spec, netns, discovered);
+  // Only a VM that arrives can be news though its process has ended: its partners are then owed an error.
+  const bool replaces = members_.contains(spec.name) && vm(spec.name).spec.pid != spec.pid;
+  if ((!arrives || replaces) && fleet::has_ended(fleet::anchor_of(spec.pid)))
+    base::fail("there is no process {}, so that run of {} has ended", spec.pid, spec.name);
   make_way(spec, netns, arrives);
   const std::string name = spec.name;
   auto entry = members_.find(name);
@@ -323,13 +334,18 @@ uint64_t Registry::admit(control::VmSpec spec, bool discovered, bool arrives) {
   admitted.discovered = discovered;
   admitted.departed = entry->second.is_sealing = false;
   admitted.destination.clear();
+  entry->second.admission = 0;
   settle_addresses();
   changed_();
-  entry->second.admission = ++admissions_;
-  crashes_.add(monitored(entry->second));
-  entry->second.announced = true;
+  announce(entry->second);
   log::info("vm_admitted", admitted.spec);
   return admitted.spec.incarnation;
+}
+
+void Registry::announce(Member& member) {
+  member.admission = ++admissions_;
+  crashes_.add(monitored(member));
+  member.announced = true;
 }
 
 // A discovered VM chooses its own addresses, so it loses any that another VM of its tenant has too.
@@ -340,7 +356,7 @@ void Registry::settle_addresses() {
     for (const Address& address : addresses_of(member.vm->spec))
       ++claimants[{member.vm->spec.tenant, address}];
   }
-  for (const auto& [name, member] : members_) {
+  for (auto& [name, member] : members_) {
     Vm& each = *member.vm;
     auto addresses = addresses_of(each.spec);
     if (each.discovered) {
@@ -349,7 +365,9 @@ void Registry::settle_addresses() {
       });
     }
     if (!std::ranges::includes(addresses, each.addresses)) guests_.dismiss(each);
+    if (each.addresses == addresses) continue;
     each.addresses = std::move(addresses);
+    if (member.admission != 0 && !each.departed) announce(member);
   }
   publish_addresses();
 }
@@ -455,13 +473,13 @@ void Registry::note_gone(const std::string& name, uint64_t admission) {
   if (members_.contains(name) && members_.at(name).admission == admission) remove(name, Exit::kEnded);
 }
 
-void Registry::close_all(bool has_successor, std::function<void()> done) {
+void Registry::close_all(bool leaves_channels, std::function<void()> done) {
   is_closed_ = true;
   const auto all = std::make_shared<Barrier>(rota_.loop());
   all->then(std::move(done));
   for (auto& [name, member] : members_) {
     if (member.door) std::exchange(member.door, nullptr)->close();
-    if (!has_successor) guests_.dismiss(*member.vm);
+    if (!leaves_channels) guests_.dismiss(*member.vm);
   }
   for (auto& [name, member] : members_) member.vm->seals_under_way()->then([all] {});
 }

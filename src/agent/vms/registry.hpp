@@ -25,8 +25,9 @@ class Registry {
     bool swept = false;          // it is known to have no channel that an earlier agent left unsealed
     bool is_sealing = false;     // it has begun to depart, and its errands have not finished
     uint64_t run = 0;            // see VmRecord
-    uint64_t admission = 0;      // differs each time that the fleet is told that the VM is here
-    bool announced = false;      // this worker has told the fleet that the VM is here
+    uint64_t admission =
+        0;  // differs each time that the fleet is told that the VM is here. 0: it is about to be
+    bool announced = false;  // this worker has told the fleet that the VM is here
   };
 
   // `changed` is called when `records` would answer differently.
@@ -56,7 +57,7 @@ class Registry {
   void open_missing_doors();
   // Before the agent ends. Sends every connection back to TCP, unless a successor is to adopt the channels.
   // Calls `done` when no seal is under way.
-  void close_all(bool has_successor, std::function<void()> done);
+  void close_all(bool leaves_channels, std::function<void()> done);
 
   [[nodiscard]] const std::map<std::string, Member>& members() const { return members_; }
   [[nodiscard]] Vm& vm(const std::string& name) const;
@@ -72,6 +73,7 @@ class Registry {
   [[nodiscard]] uint64_t name_run(const control::VmSpec& spec, bool arrives) const;
   // Null if a program in the VM has taken the address. Throws if another agent has.
   std::shared_ptr<Door> try_door(Vm& vm);
+  void announce(Member& member);
   void settle_addresses();
   void publish_addresses();
   void recover(const std::vector<Member*>& members, const ProcessListing& listing);

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """`nearwire agent leave` removes every VM, and is promised to last until it is undone or the machine
 restarts. After a reload, or any replacement of the worker, each running container is registered again.
 

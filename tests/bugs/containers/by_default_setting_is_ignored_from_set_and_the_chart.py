@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """The agent runs with --set containers.by_default=false, which is what the chart makes of `settings:
 {containers.by_default: false}`. It is accepted, and containers that did not ask are still put under
 Nearwire.

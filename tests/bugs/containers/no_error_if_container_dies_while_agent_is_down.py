@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A container is killed while the agent is stopped, as during `systemctl restart nearwire` or a rollout of
 the chart. It had bytes left to send, so its FIN never leaves before the engine removes its link. The agent
 comes back, and the partner still gets no error: its blocked read never ends.

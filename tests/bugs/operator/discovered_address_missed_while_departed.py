@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A discovered VM gains an address while it is departed, and `vm arrive NAME` then calls the migration off.
 The address is never registered, so connections to it stay on TCP, and are not covered by a crash report.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """With discovery on, a namespace is replaced: the new one is given the address a moment before the old one
 is deleted. `vm list` shows the address, and connections use rings. But when the new VM crashes, `vm remove
 --crashed` succeeds and resets nothing, so its partner waits for ever.

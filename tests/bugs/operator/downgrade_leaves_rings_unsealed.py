@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """The host goes back from 0.3.0 to 0.2.0 (install, then reload). The outgoing worker leaves its channels
 open for a successor that can neither adopt nor seal them. From then on no command governs them: `agent
 drain` returns while bytes go on over the rings, `status` says that there are none, and `vm depart` fails.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """The agent is frozen for 11 s, so `vm depart` fails and the VM stays put, as the manual says ("If it
 fails, do not move the VM"). When the agent runs again it obeys the abandoned request. The VM is then
 "departed" for good: it never gets rings again, `ss` omits it, and its hand-backs fail

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A discovered VM has departed. A reload is tried with a file that turns discovery off and has a metrics
 address that cannot be bound. The command says that the agent "has kept the old" settings. But the VM is now
 present again, with a new incarnation, and its connections go back to rings in mid-migration.

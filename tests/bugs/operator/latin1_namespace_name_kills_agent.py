@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """With discovery on, somebody makes a namespace whose name is not UTF-8 (Latin-1 "cafe" with an accent).
 The log says that it was skipped. From then on `vm add` and `agent drain` fail with "bad request", the next
 `vm depart` of any VM kills the worker, and each new worker dies as it starts, 15 times a second, while that

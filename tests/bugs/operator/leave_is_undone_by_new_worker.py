@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """"A change lasts until it is undone or the machine restarts." With discovery on, `agent leave` lasts only
 until the worker is next replaced, by a reload or a crash: every VM is then registered again, and rings
 return.

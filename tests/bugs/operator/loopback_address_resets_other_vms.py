@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """An orchestrator gives `vm add --address` all that `ip address` lists in the VM, 127.0.0.1 included. That
 is accepted with no warning. When this VM crashes, the loopback connections inside the other VMs of its
 tenant are reset.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A host is upgraded from 0.2.0 as documented (install, then reload), and `status` says 0.3.0. The operator
 then writes a setting of 0.3.0, such as `homes = false` or `fleet.partition_ms`, and runs `nearwire agent
 reload`. The command does not return, and the setting is not taken up.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """Upgrading the package from 0.2.0 on a host with the default configuration does not upgrade the agent.
 dpkg replaces the unedited /etc/nearwire/agent.toml with 0.3.0's, which spells out `homes`,
 `containers.by_default` and `fleet.partition_ms`. The postinst's reload is answered by the running 0.2.0

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A primary VM departs, and a standby on the same host takes over its floating address, which `vm add`
 accepts. A client connects to the standby. The agent is reloaded. When the primary's process then ends, the
 client's healthy, busy connection to the standby is reset. It depends on the names: the departed VM must

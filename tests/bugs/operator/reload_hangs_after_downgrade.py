@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """After going back from 0.3.0 to 0.2.0 (install, then reload), no later reload works. Installing 0.3.0
 again and running `nearwire agent reload`, as the package does, never returns, and the agent stays at 0.2.0.
 

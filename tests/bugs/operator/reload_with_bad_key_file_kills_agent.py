@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """The operator copies a new fleet key into place with the usual mode 644, and runs `nearwire agent reload`.
 The manual says that a reload "keeps the old settings if the new ones fail", and drops no connection.
 Instead the working worker is ended, and no other starts until the file is mended: commands say "no agent

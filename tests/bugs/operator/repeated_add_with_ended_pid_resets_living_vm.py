@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A VM is restarted and registered with its new --pid. The first run's `vm add` is then repeated (a late
 retry; "each can be repeated"). Its pid no longer exists, yet the command succeeds, the living VM is
 unregistered, and its connections are reset. Any --pid that names no process does the same, such as a living

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """Two hosts with no fleet (the default). VMs migrate as the manual says: `vm depart`, `vm arrive` at the
 target, and then the source's --pid ends and `vm remove` follows at once. The source's agent restarts just
 then, and `vm remove` waits for it. The new agent sometimes takes such a VM for crashed within a

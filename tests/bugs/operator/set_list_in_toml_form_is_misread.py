@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """`--set 'tcp.vms=["db"]'`, the value as the manual and agent.toml write it, is accepted with no warning,
 and keeps a VM named ["db"] on TCP. So db, which must never use shared memory, does. Likewise `--set
 'discovery.tenant="a"'` keeps the quotes.

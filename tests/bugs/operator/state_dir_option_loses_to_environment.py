@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """NEARWIRE_STATE_DIR names agent A, and the operator runs `nearwire agent drain --state-dir B`. The command
 succeeds, but A is drained and B's rings run on. So too `leave` (which removes all of A's VMs), `tcp`,
 `budget` and `reload`. `status` and `vm ...` rightly prefer the option.

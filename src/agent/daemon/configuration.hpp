@@ -1,0 +1,26 @@
+// Settings together with all that they name: the fleet's key, and the addresses of the names at which the
+// agent listens. Each worker leaves its own to the next, which can thus start whatever has become of those.
+#pragma once
+
+#include "agent/daemon/settings.hpp"
+#include "agent/fleet/monitor.hpp"
+
+namespace nearwire::agent {
+
+// It passes between releases, so fields are only ever added.
+struct Configuration {
+  Settings settings;
+  std::string fleet_address;
+  std::vector<uint8_t> fleet_key;
+  std::string metrics_address;
+
+  // Peers that are given by name are left to PeerFinder.
+  [[nodiscard]] fleet::FleetSettings fleet() const;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Configuration, settings, fleet_address, fleet_key,
+                                                metrics_address)
+
+// Throws an error that names the setting at fault. It may wait for a disk or for DNS.
+Configuration configure(const Settings& settings);
+
+}  // namespace nearwire::agent
