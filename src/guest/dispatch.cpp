@@ -21,6 +21,8 @@
 #include "guest/process/taking.hpp"
 #include "guest/process/vfork.hpp"
 #include "guest/socket/buffers.hpp"
+#include "guest/socket/leaving.hpp"
+#include "guest/socket/locks.hpp"
 #include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/options.hpp"
 #include "guest/socket/splice.hpp"
@@ -88,8 +90,10 @@ long wait_on_set(const Call& call) {
 }
 
 long set_option_or_repair(Socket& socket, const Call& call) {
-  if (static_cast<int>(call.arg[1]) == IPPROTO_TCP && static_cast<int>(call.arg[2]) == TCP_REPAIR)
+  if (static_cast<int>(call.arg[1]) == IPPROTO_TCP && static_cast<int>(call.arg[2]) == TCP_REPAIR) {
+    const Locked locked(process_lock);
     socket.holders.disown(socket.descriptor);
+  }
   return set_socket_option(socket, call);
 }
 
@@ -122,6 +126,7 @@ long epoll_control(const Call& call) {
 long file_control(const Call& call) {
   const int command = static_cast<int>(call.arg[1]);
   if (command == F_DUPFD || command == F_DUPFD_CLOEXEC) return attentively<duplicate>(call);
+  if (is_lock_command(command)) return on_socket<lock_below_marks>(call);
   if (command == F_SETFL) return on_socket<set_socket_flags>(call);
   return is_a(Kind::kPrivate, call.arg[0]) ? -EBADF : kPass;
 }
@@ -239,6 +244,8 @@ constexpr Rule rule_for(long number) {
       return {When::kFirstHasWord, on_socket<set_option_or_repair>};
     case SYS_getsockopt:
       return {When::kFirstHasWord, on_socket<get_socket_option>};
+    case SYS_getpeername:
+      return {When::kFirstHasWord, on_socket<make_intact>};
     case SYS_getsockname:
       return {When::kFirstHasWord, on_socket<get_own_name>};
     case SYS_ioctl:

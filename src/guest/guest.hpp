@@ -34,9 +34,9 @@ long after_direct_wait(const Call& call, long result, Thread& thread);
 void pay_wakes(Thread& thread);
 
 // The front end makes fork, vfork and clone itself, between these. They are not called for a thread. The
-// child of a kVfork uses its parent's Thread.
-void before_child(Child child);
-void after_child_in_parent(Child child, bool is_born);
+// child of a kVfork uses its parent's Thread. If the first is false, the call must fail with ENOMEM.
+[[nodiscard]] bool before_child(Child child);
+void after_child_in_parent(Child child, long result);
 void after_fork_in_child();
 
 // Before the process, or a child that it is about to make, is cut off from its VM's network.

@@ -22,6 +22,7 @@ in_child(lambda: None)
 one, other = socket.socketpair()
 socket.send_fds(one, [b"x"], [connection.fileno()])
 os.close(socket.recv_fds(other, 1, 1)[1][0])
+print("passed", flush=True)
 echo_until(b"1")
 in_child(lambda: (echo_until(b"2"), time.sleep(0.2)))
 print("then", connection.recv(1), flush=True)
@@ -53,6 +54,6 @@ def test_a_later_child_leaves_its_unread_byte_to_the_parent(make_lab):
     lab = make_lab(1, 2)
     reader = lab.start("vm1", PYTHON, "-c", READER)
     writer = lab.start("vm0", PYTHON, "-c", WRITER, lab.addr("vm1"), stdin=PIPE)
-    lab.wait_for_ring_traffic()
+    reader.wait_for_output("passed")
     print(file=writer.stdin, flush=True)
-    assert reader.finish() == "then b'a'\n"
+    assert reader.finish() == "passed\nthen b'a'\n"

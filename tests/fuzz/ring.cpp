@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "protocol/channel/heir.hpp"
+#include "protocol/channel/freezing.hpp"
 #include "protocol/channel/host.hpp"
 #include "protocol/channel/writer.hpp"
 #include "require.hpp"
@@ -131,8 +131,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
         if (reader.disarm()) reader.arm(0);
         break;
       case 4:
-        require(read_as_heir(view, ring, kBlockBytes, provider.ConsumeBool(), take) <= kBlockBytes,
-                "an heir reads no more than was asked for");
+        require(copy_frozen(view, ring, kBlockBytes, take) <= kBlockBytes,
+                "a copy takes no more than was asked for");
         break;
       case 5:
         if (const Tail tail{ring.tail.load()}; tail.written() != reader.consumed())

@@ -38,7 +38,7 @@ std::set<State> reachable_from(State start, const std::set<Event>& without = {})
 }
 
 bool has_slot(State state) {
-  return state == kRing || state == kInherited || state == kDraining;
+  return state == kRing || state == kDraining;
 }
 
 TEST(State, AConnectionMovesUpAndComesBack) {
@@ -73,14 +73,12 @@ TEST(State, OnlyAStandingOfferTakesASlot) {
 }
 
 TEST(State, ASlotIsLeftOnlyOnceItsRingsAreSealed) {
-  for (const State start : {kRing, kInherited}) {
-    for (const State state : reachable_from(start, {Event::kSeal, Event::kClose}))
-      EXPECT_TRUE(has_slot(state));
-  }
+  for (const State state : reachable_from(kRing, {Event::kSeal, Event::kBirth, Event::kClose}))
+    EXPECT_TRUE(has_slot(state));
 }
 
 TEST(State, NoCallGoesDirectWhileTheGuestMayHaveBytes) {
-  for (const State start : {kRing, kInherited, kDraining, kSaved, kHandingBack}) {
+  for (const State start : {kRing, kDraining, kSaved, kHandingBack}) {
     for (const State state : reachable_from(start, {Event::kEmptied, Event::kClose}))
       EXPECT_NE(path_in(state), Path::kDirect) << static_cast<int>(state);
   }
@@ -89,7 +87,7 @@ TEST(State, NoCallGoesDirectWhileTheGuestMayHaveBytes) {
 
 TEST(State, AForkedChildNeverTakesTheShortPathOnItsParentsSlot) {
   for (const State state : kStates) EXPECT_NE(path_in(successor(state, Event::kBirth)), Path::kRing);
-  EXPECT_FALSE(reachable_from(kInherited, {Event::kOffer}).contains(kRing));
+  EXPECT_FALSE(reachable_from(successor(kRing, Event::kBirth), {Event::kOffer}).contains(kRing));
 }
 
 TEST(State, APinnedSocketIsOfferedOnlyAfterItHasBeenConnectedAnew) {

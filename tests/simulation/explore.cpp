@@ -24,7 +24,8 @@ struct Scenario {
   std::array<Flow, 2> flows;  // by the reader's side
   bool event_loops;
   bool tight_pool;
-  bool heir = false;  // after the seal, a forked child of side 0 reads instead of the memory being parted
+  bool freezes =
+      false;  // after the seal, side 0's unread bytes are copied instead of the memory being parted
 };
 
 constexpr int kAgent = 2;  // in place of a side
@@ -155,17 +156,17 @@ class Run {
     }
     ++schedules_;
     const Direction& direction = world_->direction(0);
-    if (direction.heir_read > 0) ++parted_with_unread_;
-    if (!killed_ && direction.ring_read + direction.heir_read != direction.ring_bytes)
+    if (direction.copied > 0) ++parted_with_unread_;
+    if (!killed_ && direction.ring_read + direction.copied != direction.ring_bytes)
       fail("a ring's bytes were not each read once");
     if (direction.ring_bytes > 0 && direction.tcp_end > 0) ++on_both_paths_;
   }
 
   void agent() {
     if (!killed_ && !scenario_.tight_pool && deviate()) return world_->reclaim_and_grant_again();
-    if (!killed_ && scenario_.heir && deviate()) return world_->kill_heir_as_it_seals(0);
+    if (!killed_ && scenario_.freezes && deviate()) return world_->kill_sealer(0);
     world_->seal_and_wake();
-    if (!killed_) scenario_.heir ? world_->read_as_heir(0, scenario_.flows[0]) : part_memory();
+    if (!killed_) scenario_.freezes ? world_->freeze_and_copy(0) : part_memory();
   }
 
   void part_memory() {
@@ -283,7 +284,7 @@ int main(int argc, char** argv) {
   const Flow in_step{{3, 5, 2}, 100, 0};
   const Flow streaming{{4, 510, 3, 6}, 400, 1000};
   const Flow brief{{3, 510}, 1000, 1000};
-  const std::vector<Scenario> scenarios{{"stream, with an heir", {streaming, {}}, false, true, true},
+  const std::vector<Scenario> scenarios{{"stream, with a copy", {streaming, {}}, false, true, true},
                                         {"requests, blocking", {in_step, {}}, false, false},
                                         {"requests, event loop", {in_step, {}}, true, false},
                                         {"stream, blocking", {streaming, {}}, false, false},

@@ -160,17 +160,19 @@ void World::read(int side, const Flow& flow) {
   Direction& direction = directions_.at(side);
   channel::Reader reader(views_.at(side), ring(side));
   uint64_t taken = 0;
-  const auto offset = [&] { return taken + reader.collected() - reader.unread(); };
+  bool is_frozen = false;  // the rest of the ring is then read from its copy
+  const auto offset = [&] { return taken + reader.collected() - (is_frozen ? 0 : reader.unread()); };
   reader.arm(taken);
   for (;; direction.read = offset()) {
     if (read_only_record(side, reader, flow, offset())) continue;
     if (!reader.collect()) fail("an honest ring was taken for nonsense");
-    if (reader.unread() > 0) {
+    if (reader.unread() > 0 && !is_frozen) {
       Copy copy;
       const size_t first = offset();
       direction.being_read = std::min(reader.unread(), flow.read_size);
       const long count = reader.read(flow.read_size, false, copy);
-      if (count == channel::kOvertaken) continue;
+      is_frozen = count == channel::kOvertaken;
+      if (is_frozen) continue;
       if (count <= 0) fail("unread bytes could not be read");
       compare(copy.bytes.data(), count, side, first);
       direction.ring_read += count;
@@ -192,19 +194,14 @@ void World::read(int side, const Flow& flow) {
   if (offset() > direction.offered) fail("more was read than was written");
 }
 
-void World::read_as_heir(int side, const Flow& flow) {
-  Direction& direction = directions_.at(side);
-  for (long count = channel::kOvertaken; count == channel::kOvertaken;) {
-    Copy copy;
-    const uint32_t position = ring(side).consumed.load();
-    const uint32_t offset = ring(side).tcp_taken.load() + position;
-    count = channel::read_as_heir(views_.at(side), ring(side), flow.read_size / 2, false, copy);
-    if (count == channel::kNonsense) fail("an honest ring was taken for nonsense");
-    if (count <= 0) continue;
-    direction.heir_read += count;
-    // Otherwise the owner has read too, and this does not know where its own bytes lay.
-    if (ring(side).consumed.load() == position + count) compare(copy.bytes.data(), count, side, offset);
-  }
+void World::freeze_and_copy(int side) {
+  Copy copy;
+  channel::freeze(ring(side));
+  const uint32_t position = ring(side).consumed.load() & channel::kPositionMask;
+  const long count = channel::copy_frozen(views_.at(side), ring(side), SIZE_MAX, copy);
+  if (count < 0) fail("an honest ring could not be copied");
+  if (count > 0) compare(copy.bytes.data(), count, side, ring(side).tcp_taken.load() + position);
+  directions_.at(side).copied += count;
 }
 
 void World::seal_and_wake() {
@@ -222,7 +219,7 @@ void World::seal_and_wake() {
   }
 }
 
-void World::kill_heir_as_it_seals(int side) {
+void World::kill_sealer(int side) {
   channel::seal(ring(side));
   notify(side, channel::Requests::kLeave, true);
 }

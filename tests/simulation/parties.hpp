@@ -7,7 +7,7 @@
 #include <functional>
 #include <vector>
 
-#include "protocol/channel/heir.hpp"
+#include "protocol/channel/freezing.hpp"
 #include "protocol/channel/host.hpp"
 #include "protocol/channel/waking.hpp"
 #include "protocol/channel/writer.hpp"
@@ -41,7 +41,7 @@ struct Direction {
   std::atomic<size_t> ring_bytes = 0;
   std::atomic<size_t> ring_read = 0;
   std::atomic<size_t> being_read = 0;  // copied by a read that has not returned
-  std::atomic<size_t> heir_read = 0;
+  std::atomic<size_t> copied = 0;
 };
 
 class World {
@@ -54,10 +54,10 @@ class World {
   void write(int side, const Flow& flow);
   void read(int side, const Flow& flow);
 
-  // A forked child of `side` makes one read from its sealed ring.
-  void read_as_heir(int side, const Flow& flow);
-  // Such a child seals the ring, and is killed before it has woken anybody. No agent hears of that.
-  void kill_heir_as_it_seals(int side);
+  // As at a fork, while another thread reads the sealed ring.
+  void freeze_and_copy(int side);
+  // Someone seals the ring, and is killed before waking anybody. No agent hears of that.
+  void kill_sealer(int side);
 
   void seal_and_wake();
   void reclaim_and_grant_again();

@@ -36,10 +36,10 @@ BUGS = {
         "!ring_->consumed.replace(consumed_, (consumed_ + done) & kPositionMask)",
         "ring_->consumed.store(consumed_ + done), false",
     ),
-    "an heir's read without a swap": (
-        "heir.hpp",
-        "ring.consumed.compare_exchange(consumed, (consumed + done) & kPositionMask) ?",
-        "(ring.consumed.store(consumed + done), true) ?",
+    "a copy of a ring that is not frozen": (
+        "freezing.hpp",
+        "ring.consumed.fetch_or(Ring::kFrozen);",
+        "ring.consumed.load();",
     ),
     "a chunk taken without a swap": (
         "pool.hpp",

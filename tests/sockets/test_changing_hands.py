@@ -66,7 +66,7 @@ def test_an_idle_child_leaves_its_parents_records_alone(make_lab):
     server.wait_for_output("born")
     time.sleep(0.3)  # the agent keeps what it has read for a moment
     listing = json.loads(lab.cli("ss", "--json", "--state-dir", lab.state_folder("host0")).stdout)
-    assert {connection["path"] for connection in listing} == {"shm"}
+    assert {connection["pid"] for connection in listing if connection["vm"] == "vm0"} == {server.pid}
 
 
 def test_a_drained_process_has_no_locks_to_stop_a_checkpoint(make_lab):
@@ -102,17 +102,14 @@ def test_a_program_under_nearwire_needs_no_agent(make_lab, way, remove_agent):
     assert server.finish().endswith("holding\nunread")
 
 
-# A fork gives the process its holder's mark, which the kernel drops whenever a copy of the socket is closed.
 PASS_TO_ITSELF = """
-def holders_marks():
-    return open(f"/proc/self/fdinfo/{connection.fileno()}").read().count(f" {1 << 62} ")
 os.wait() if os.fork() else os._exit(0)
 one, other = socket.socketpair()
 socket.send_fds(one, [b"x"], [connection.fileno()])
 copy = socket.recv_fds(other, 1, 1)[1][0]
-print(holders_marks(), os.read(copy, 2), connection.recv(2), os.read(copy, 1))
+print(os.read(copy, 2), connection.recv(2), os.read(copy, 1))
 os.close(copy)
-print(holders_marks(), connection.recv(9))
+print(connection.recv(9))
 """
 
 
@@ -122,7 +119,7 @@ def test_a_socket_that_a_process_passes_to_itself_is_a_duplicate(make_lab, remov
     server = hold_unread(lab, PASS_TO_ITSELF)
     remove_agent(lab)
     go_on(server)
-    assert server.finish().endswith("1 b'un' b're' b'a'\n1 b'd'\n")
+    assert server.finish().endswith("\nb'un' b're' b'a'\nb'd'\n")
 
 
 # The parent is killed, and leaves the unread bytes to a child that has never used the socket.

@@ -226,8 +226,7 @@ std::vector<Pair> HeldChannel::seal() {
   }
   for (const uint32_t slot : slots) {
     for (const int side : {0, 1}) {
-      const bool may_be_held = !is_dead[side] || memory().was_inherited[side].load() != 0;
-      if (channel::seal(memory().slots[slot].ring[side]) != 0 && may_be_held)
+      if (channel::seal(memory().slots[slot].ring[side]) != 0 && !is_dead[side])
         unread[side]->add(tenant(slot, side));
     }
   }

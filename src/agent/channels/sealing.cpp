@@ -16,24 +16,25 @@ void wake_sleepers(channel::Atomic<uint32_t>& sleeping) {
 }
 
 void Sealing::add_side(int side, Session& session, const std::shared_ptr<ResetOnClose>& unread) {
-  sides_[side] = {session.pager(), nullptr, session.vm().seals_under_way()};
+  sides_[side] = {session.pager(), !unread->empty(), session.vm().seals_under_way()};
   if (unread->empty()) return;
-  sides_[side].unread = unread;
-  session.vm().errands.add(with_slots_kept(file_,
-                                           [unread, process = session.shared_process(),
-                                            is_dead = session.has_ended(), netns = session.vm().netns.inode] {
-                                             is_dead ? unread->apply_to_orphans(netns)
-                                                     : unread->apply(*process);
-                                           }),
-                           [self = shared_from_this(), side](const auto&) {
-                             self->sides_[side].unread.reset();
-                             self->review();
-                           });
+  session.vm().errands.add(
+      with_slots_kept(file_, [unread, process = session.shared_process()] { unread->apply(*process); }),
+      [self = shared_from_this(), side](const auto&) {
+        self->sides_[side].is_at_first_step = false;
+        self->review();
+      });
 }
 
 void Sealing::start(Errands& file_errands) {
   review();
-  review_later();
+  timer_.expires_after(kLongest);
+  timer_.async_wait([weak = weak_from_this()](std::error_code) {
+    if (const auto self = weak.lock()) {
+      self->is_overdue_ = true;
+      self->review();
+    }
+  });
   file_errands.add([file = file_] { file->mark_sealed(); },
                    [self = shared_from_this()](const auto&) {
                      self->is_marked_ = true;
@@ -42,26 +43,11 @@ void Sealing::start(Errands& file_errands) {
 }
 
 void Sealing::review() {
-  const auto age = Clock::now() - began_;
-  const auto is_ready = [age](const Side& side) {
-    return !side.unread || (age >= kPatience && side.unread->promise()) || age >= kLongest;
-  };
-  if (!is_announced_ && std::ranges::all_of(sides_, is_ready)) announce();
-  if (!is_announced_ || (!is_marked_ && age < kLongest)) return;
+  if (!is_announced_ && (is_overdue_ || std::ranges::none_of(sides_, &Side::is_at_first_step))) announce();
+  if (!is_announced_ || (!is_marked_ && !is_overdue_)) return;
   for (Side& side : sides_) {
-    if (!side.unread) side.departure.reset();
+    if (!side.is_at_first_step) side.departure.reset();
   }
-}
-
-void Sealing::review_later() {
-  if (Clock::now() - began_ >= kLongest) return;
-  timer_.expires_after(kPatience);
-  timer_.async_wait([weak = weak_from_this()](std::error_code) {
-    if (const auto self = weak.lock()) {
-      self->review_later();
-      self->review();
-    }
-  });
 }
 
 void Sealing::announce() {

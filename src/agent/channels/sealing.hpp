@@ -5,8 +5,8 @@
 //   3. Meanwhile another errand marks the memfd as sealed, for the hypervisor.
 //
 // A VM's departure is confirmed only after all three, since its guest can learn nothing through the channel
-// afterwards. But a VM may not hold up its peer. If step 1 is slow on one side, the other waits kPatience,
-// and goes on with a promise in its place (ResetOnClose::promise). It never waits beyond kLongest.
+// afterwards. But a VM may not hold up its peer. If step 1 is slow on one side, the other goes on after
+// kLongest. Its writers then have no proof that their bytes are safe, and take a FIN for a reset.
 #pragma once
 
 #include <asio/steady_timer.hpp>
@@ -35,7 +35,6 @@ auto with_slots_kept(const std::shared_ptr<ChannelFile>& file, Job job) {
 
 class Sealing : public std::enable_shared_from_this<Sealing> {
  public:
-  static constexpr std::chrono::milliseconds kPatience{50};
   static constexpr std::chrono::milliseconds kLongest{1000};
 
   // `slots` are those that have sleepers to wake.
@@ -49,12 +48,11 @@ class Sealing : public std::enable_shared_from_this<Sealing> {
  private:
   struct Side {
     std::shared_ptr<Pager> pager;
-    std::shared_ptr<ResetOnClose> unread;  // null once step 1 is done
-    std::shared_ptr<Barrier> departure;    // null once its VM need not wait
+    bool is_at_first_step = false;
+    std::shared_ptr<Barrier> departure;  // null once its VM need not wait
   };
 
   void review();
-  void review_later();
   void announce();
 
   std::shared_ptr<ChannelFile> file_;
@@ -62,7 +60,7 @@ class Sealing : public std::enable_shared_from_this<Sealing> {
   std::array<Side, 2> sides_;
   bool is_announced_ = false;
   bool is_marked_ = false;
-  Clock::time_point began_ = Clock::now();
+  bool is_overdue_ = false;
   asio::steady_timer timer_;
 };
 

@@ -72,44 +72,18 @@ void ResetOnClose::add(const Tenant& reader) {
   }
 }
 
-void ResetOnClose::apply(const Process& process) {
+// One socket at a time, so that a seal needs only one spare descriptor.
+void ResetOnClose::apply(const Process& process) const {
   const Lender lender(process);
-  std::vector<base::Descriptor> sockets;
-  sockets.reserve(readers_.size());
-  for (const Tenant& reader : readers_) sockets.push_back(borrow(lender, reader));
-  hold_options(std::move(sockets));
-}
-
-void ResetOnClose::apply_to_orphans(ino_t netns) {
-  std::vector<base::Descriptor> sockets(readers_.size());
-  for (const Located& located : live_processes()) {
-    if (located.netns != netns) continue;
-    const Lender lender((Process(located.task)));
-    for (size_t index = 0; index < sockets.size(); ++index) {
-      if (!sockets[index]) sockets[index] = borrow(lender, readers_[index]);
+  for (const Tenant& reader : readers_) {
+    uint32_t outcome = Tenancy::kLingerDone | Tenancy::kLingerFailed;
+    if (const base::Descriptor socket = borrow(lender, reader)) {
+      hold_option(socket.get(), SO_OOBINLINE, 1, std::equal_to(), reader);
+      hold_option(socket.get(), SO_LINGER, linger{1, 0}, same_linger, reader);
+      outcome = Tenancy::kLingerDone;
     }
+    reader.state->fetch_or(outcome);
   }
-  hold_options(std::move(sockets));
-}
-
-void ResetOnClose::hold_options(std::vector<base::Descriptor> sockets) {
-  for (size_t index = 0; index < sockets.size(); ++index) {
-    if (!sockets[index]) readers_[index].state->fetch_or(Tenancy::kLingerDone | Tenancy::kLingerFailed);
-  }
-  has_borrowed_all_ = true;
-  for (size_t index = 0; index < sockets.size(); ++index) {
-    if (!sockets[index]) continue;
-    hold_option(sockets[index].get(), SO_OOBINLINE, 1, std::equal_to(), readers_[index]);
-    hold_option(sockets[index].get(), SO_LINGER, linger{1, 0}, same_linger, readers_[index]);
-    sockets[index].reset();
-    readers_[index].state->fetch_or(Tenancy::kLingerDone);
-  }
-}
-
-bool ResetOnClose::promise() {
-  if (!has_borrowed_all_) return false;
-  for (const Tenant& reader : readers_) reader.state->fetch_or(Tenancy::kLingerDone);
-  return true;
 }
 
 void send_loans(const Process& process, const std::vector<Tenant>& senders) {

@@ -5,7 +5,6 @@
 // program's own close.
 #pragma once
 
-#include <atomic>
 #include <vector>
 
 #include "agent/vms/process.hpp"
@@ -29,20 +28,10 @@ class ResetOnClose {
   [[nodiscard]] bool empty() const { return readers_.empty(); }
 
   // On an errand. It may run twice for one tenant, even at once.
-  void apply(const Process& process);
-  // The same once that process has died. Its children may hold the sockets, somewhere in this namespace.
-  void apply_to_orphans(ino_t netns);
-
-  // On any thread while `apply` waits for a socket's lock. Once it has borrowed the sockets, none can send a
-  // FIN before its option is set, so the writers may be told that this is as good as done. False until then.
-  bool promise();
+  void apply(const Process& process) const;
 
  private:
-  // There is one for each of `readers_`, which is empty if it was not to be had.
-  void hold_options(std::vector<base::Descriptor> sockets);
-
   std::vector<Tenant> readers_;
-  std::atomic<bool> has_borrowed_all_ = false;
 };
 
 // Sends a window probe on each kernel connection, so that firewalls on its way keep their state.

@@ -15,7 +15,7 @@
 #include "base/files.hpp"
 #include "base/log.hpp"
 #include "base/passing.hpp"
-#include "protocol/channel/heir.hpp"
+#include "protocol/channel/freezing.hpp"
 #include "protocol/channel/host.hpp"
 #include "protocol/wire/messages.hpp"
 #include "protocol/wire/registration.hpp"
@@ -52,7 +52,7 @@ std::string copy_out(Channel& memory, uint32_t slot, uint32_t side) {
     bytes.append(reinterpret_cast<const char*>(piece), size);
     return size;
   };
-  const long result = channel::read_as_heir(view, ring, SIZE_MAX, true, keep);
+  const long result = channel::copy_frozen(view, ring, SIZE_MAX, keep);
   if (result == channel::kNonsense) base::fail("the ring holds nonsense");
   // Otherwise the holder has saved the bytes and freed them meanwhile.
   return result >= 0 ? bytes : "";

@@ -33,7 +33,7 @@ bool is_valid(const wire::Unread& unread) {
 }
 
 bool is_valid(const wire::HandBack& hand_back) {
-  return hand_back.wire_version == wire::kVersion;
+  return hand_back.wire_version == wire::HandBack::kVersion;
 }
 
 bool is_valid(const wire::Taken& taken) {
@@ -55,7 +55,7 @@ bool parse_older_hand_back(std::span<const std::byte> bytes, wire::HandBack& mes
   if (bytes.size() != offsetof(wire::HandBack, error) && bytes.size() != offsetof(wire::HandBack, number))
     return false;
   std::memcpy(&message, bytes.data(), bytes.size());
-  return message.wire_version < wire::kVersion;
+  return message.wire_version < wire::HandBack::kVersion;
 }
 
 template <typename Message>

@@ -109,8 +109,7 @@ void serve(uint64_t vm, HandBackService::Request& request, const std::filesystem
       return reply(0);
     }
     const auto is_wanted = [&] {
-      // A guest of release 0.2.0 sets no mark, and waits on its connection.
-      if (request.message.wire_version < wire::kVersion) return !has_hung_up(request.connection);
+      if (request.message.number == wire::HandBack::kUnmarked) return !has_hung_up(request.connection);
       return has_mark(socket, wire::kWantedMark, request.message.number);
     };
     hand_back(socket, content_of(memfd), request.message.error, {notes, is_wanted, [&] { reply(0); }});

@@ -115,7 +115,7 @@ void in_parent(Thread& thread, const Birth& birth, long result) {
     thread.vfork_child_stands_aside = false;
     thread.spare_stack = birth.spare_stack;
   }
-  guest::after_child_in_parent(birth.kind, result > 0);
+  guest::after_child_in_parent(birth.kind, result);
 }
 
 }  // namespace
@@ -162,8 +162,9 @@ long before_child(Frame& frame, Thread& thread) {
       guest::set_signal_mask(birth.mask);
       return -ENOMEM;
     }
-  } else {
-    guest::before_child(birth.kind);
+  } else if (!guest::before_child(birth.kind)) {
+    guest::set_signal_mask(birth.mask);
+    return -ENOMEM;
   }
   if (birth.kind == Child::kVfork) lend_to_vfork_child(thread, request, frame);
   thread.births[thread.birth_count++] = birth;

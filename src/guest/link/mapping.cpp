@@ -6,7 +6,6 @@
 #include <charconv>
 
 #include "guest/link/growable.hpp"
-#include "guest/link/relatives.hpp"
 #include "guest/sys/descriptors.hpp"
 
 namespace nearwire::guest {
@@ -118,7 +117,7 @@ bool map_shared(Mapping& mapping, int memory) {
   mapping.shared = static_cast<Channel*>(shared);
   mapping.view = {mapping.shared, {}};
   mapping.peers_doorbell = &mapping.shared->doorbell[1 - mapping.side];
-  // A child, which may become another user, must not see the connections that its parent makes later.
+  // A child, which may become another user, must not see its parent's other connections.
   sys(SYS_madvise, shared, kControlBytes, MADV_DONTFORK);
   return mapping.shared->header.layout_version == channel::kLayoutVersion && !mapping.sealed() &&
          map_ahead(mapping);
@@ -133,14 +132,12 @@ size_t address_space_limit() {
 }
 
 Mapping* map_channel(uint64_t id, uint32_t side, const int (&descriptors)[3]) {
-  const KeepingHeirsMarks keeping;
   Mapping* mapping = unused_mapping();
   if (mapping != nullptr) {
     mapping->id = id;
     mapping->side = side;
     mapping->naps_since = 0;
     mapping->onlookers = 0;
-    mapping->was_inherited = mapping->has_had_heirs = false;
     mapping->bell = private_copy(descriptors[1]);
     mapping->their_bell = private_copy(descriptors[2]);
     mapping->in_use = mapping->bell >= 0 && mapping->their_bell >= 0 && map_shared(*mapping, descriptors[0]);
@@ -169,45 +166,28 @@ void map_ahead_of_growth() {
   });
 }
 
-void map_as_much_as_owner(Mapping& mapping) {
-  map_blocks(mapping, std::min(mapping.shared->header.mapped_blocks[mapping.side].load(), channel::kBlocks));
-}
-
 void end_mapping(Mapping& mapping) {
-  const KeepingHeirsMarks keeping;
   if (mapping.onlookers == 0) return clear(mapping);
   live_mappings.remove(index_of(mapping));
   ended_mappings.add(index_of(mapping));
-  // A dead peer's bell still tells whether it has left an heir.
-  const bool peer_is_dead =
-      (mapping.shared->header.state.load() & channel::Header::died(1 - mapping.side)) != 0;
-  peer_is_dead ? close_private(mapping.bell) : close_bells(mapping);
-}
-
-void close_bells_of_ended_channels() {
-  ended_mappings.for_each(close_bells);
-}
-
-void let_children_inherit(Mapping& mapping) {
-  if (!std::exchange(mapping.was_inherited, true))
-    sys(SYS_madvise, mapping.shared, bytes_with(mapping.view.mapped_blocks.load()), MADV_DOFORK);
+  close_bells(mapping);
 }
 
 void forget_mappings() {
   for (MappingSet* set : {&ended_mappings, &live_mappings}) {
     set->for_each([](Mapping& mapping) {
       mapping.their_bell_lock.forget_holder();
-      if (mapping.onlookers == 0) return clear(mapping);
-      live_mappings.remove(index_of(mapping));
-      ended_mappings.add(index_of(mapping));
+      mapping.onlookers = 0;
+      for (Atomic<Socket*>& socket : mapping.sockets) {
+        if (socket.load() != nullptr) socket.store(nullptr);
+      }
+      clear(mapping);
     });
   }
 }
 
 void let_go(Mapping& mapping) {
-  if (--mapping.onlookers > 0 || !ended_mappings.has(index_of(mapping))) return;
-  const KeepingHeirsMarks keeping;
-  clear(mapping);
+  if (--mapping.onlookers == 0 && ended_mappings.has(index_of(mapping))) clear(mapping);
 }
 
 }  // namespace nearwire::guest

@@ -26,8 +26,6 @@ struct Mapping {
   int bell;     // the other side rings it
   int their_bell;
   Lock their_bell_lock;  // keeps that open while it is rung. It is taken last of all
-  bool was_inherited;    // it was mapped at a fork, so a child may still map it
-  bool has_had_heirs;    // a child was seen to, so it takes no more connections
   uint32_t naps;         // spent waiting for the agent to see to a linger, since `naps_since`
   int64_t naps_since;
   uint32_t onlookers;                  // the sockets that have a slot in it
@@ -96,16 +94,10 @@ Mapping* find_mapping(uint64_t id, uint32_t side);
 // For the notice kGrowth. Only the start of a pool is mapped, and the agent grants no more than both sides
 // have.
 void map_ahead_of_growth();
-// In a forked child, once a ring that it inherited is sealed. The pool may have grown since the fork.
-void map_as_much_as_owner(Mapping& mapping);
 // Closes the channel's bells. Its memory stays mapped for as long as any socket holds it. The folders above
 // call this through `leave_channel`, once their sockets and sleepers are done with the bells.
 void end_mapping(Mapping& mapping);
-// `end_mapping` leaves a dead peer's bell open, until this.
-void close_bells_of_ended_channels();
-// Before a fork, for a channel in which a socket has a slot.
-void let_children_inherit(Mapping& mapping);
-// In the child of a fork. The channels that its sockets hold count as ended, and keep their bells.
+// In the child of a fork, which inherits no channel.
 void forget_mappings();
 
 // A socket that still reads the channel's memory keeps it mapped, even after `end_mapping`.

@@ -1,8 +1,10 @@
 #include "guest/link/relatives.hpp"
 
+#include <fcntl.h>
+
 #include <algorithm>
 
-#include "guest/sys/marks.hpp"
+#include "guest/sys/proc.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -12,42 +14,95 @@ struct SharedReset {
   Atomic<int> error;
 };
 
-struct SharedPage {
-  // The low half counts the relatives that are unmarked. One that is killed meanwhile stays counted, and the
-  // others then depend on the agent's search. The high half counts how often the low half has risen.
+struct alignas(4096) SharedPage {
+  // The low half counts the relatives that are unmarked. If one that is killed meanwhile stays counted, the
+  // sockets that the others share stay on TCP. The high half counts how often the low half has risen.
   Atomic<uint64_t> unmarked;
+  Atomic<uint32_t> newborns[20];  // the number of a birth whose child is still counted, or 0
   SharedReset resets[250];
 };
 
-SharedPage* page;  // null until the first fork
+static_assert(sizeof(SharedPage) == 4096);
+
+// Shared memory is mapped over this, so that a fork takes no address that the program has left free.
+SharedPage family_page;
+SharedPage* page;  // null until the first fork, or if there was no memory. Any relative may be unmarked then
 constexpr uint64_t kOneMoreUnmarked = (uint64_t{1} << 32) + 1;
-// There was no memory for that page, so any relative may be unmarked.
-bool lacks_shared_word;
 
 uint64_t shared_word() {
-  return page != nullptr ? page->unmarked.load() : 0;
+  return page != nullptr ? page->unmarked.load() : kOneMoreUnmarked;
 }
 
-wire::MarkField heirs_field(const Mapping& mapping, uint32_t side) {
-  return {wire::kHolderMark.start + static_cast<int64_t>((mapping.id * 2 + side) % wire::kMarkValues), 1};
+// This process's latest child in each place of `newborns`. Only a parent can trust a process id.
+struct Newborn {
+  uint32_t number;
+  uint32_t process;
+};
+Newborn births[sizeof(SharedPage::newborns) / sizeof(uint32_t)];
+Newborn* birth_under_way;  // null if it has no place
+
+void end_birth(Newborn& birth) {
+  uint32_t number = std::exchange(birth.number, 0);
+  if (page->newborns[&birth - births].compare_exchange(number, 0)) end_unmarked();
+}
+
+void forget_dead_newborns() {
+  for (Newborn& birth : births) {
+    if (birth.number != 0 && page->newborns[&birth - births].load() == birth.number &&
+        !is_alive(birth.process))
+      end_birth(birth);
+  }
 }
 
 }  // namespace
 
+// A page that is in good order serves as well as a new one.
+void found_family() {
+  if (static_cast<uint32_t>(shared_word()) == 0) return;
+  std::ranges::fill(births, Newborn{});
+  page = static_cast<SharedPage*>(map_memory(sizeof *page, MAP_SHARED | MAP_ANONYMOUS, -1, &family_page));
+}
+
 void begin_unmarked() {
-  if (page == nullptr) page = static_cast<SharedPage*>(map_memory(sizeof *page, MAP_SHARED | MAP_ANONYMOUS));
-  if (page == nullptr) lacks_shared_word = true;
-  if (!lacks_shared_word) page->unmarked.fetch_add(kOneMoreUnmarked);
+  if (page != nullptr) page->unmarked.fetch_add(kOneMoreUnmarked);
 }
 
 void end_unmarked() {
-  if (!lacks_shared_word) page->unmarked.fetch_sub(1);
+  if (page != nullptr) page->unmarked.fetch_sub(1);
 }
 
-MarkedSpell::MarkedSpell() : at_start_(shared_word()) {}
+void expect_newborn() {
+  birth_under_way = nullptr;
+  if (page == nullptr) return;
+  const auto number = static_cast<uint32_t>(page->unmarked.fetch_add(kOneMoreUnmarked) >> 32) * 2 + 1;
+  for (int round = 0; round < 2; ++round, forget_dead_newborns()) {
+    for (Newborn& birth : births) {
+      uint32_t free = 0;
+      if (!page->newborns[&birth - births].compare_exchange(free, number)) continue;
+      birth.number = number;
+      birth_under_way = &birth;
+      return;
+    }
+  }
+}
+
+void note_newborn(long process) {
+  if (process < 0) return birth_under_way != nullptr ? end_birth(*birth_under_way) : end_unmarked();
+  if (birth_under_way != nullptr) birth_under_way->process = static_cast<uint32_t>(process);
+}
+
+void newborn_is_marked() {
+  birth_under_way != nullptr ? end_birth(*birth_under_way) : end_unmarked();
+  std::ranges::fill(births, Newborn{});
+}
+
+MarkedSpell::MarkedSpell() {
+  if (page != nullptr && static_cast<uint32_t>(shared_word()) != 0) forget_dead_newborns();
+  at_start_ = shared_word();
+}
 
 bool MarkedSpell::has_lasted() const {
-  return !lacks_shared_word && static_cast<uint32_t>(at_start_) == 0 && shared_word() == at_start_;
+  return static_cast<uint32_t>(at_start_) == 0 && shared_word() == at_start_;
 }
 
 Atomic<int>* share_reset(uint64_t cookie) {
@@ -69,37 +124,6 @@ bool has_relative_reported_reset(uint64_t cookie) {
          std::ranges::any_of(page->resets, [cookie](const SharedReset& reset) {
            return reset.cookie.load() == cookie && reset.error.load() == 0;
          });
-}
-
-// Of the channels that have ended, only inherited ones have bells.
-void mark_as_heir() {
-  ended_mappings.for_each([](Mapping& mapping) {
-    if (mapping.bell >= 0 && !set_process_mark(mapping.bell, heirs_field(mapping, mapping.side)))
-      begin_unmarked();
-  });
-}
-
-// A channel that has lost its bells cannot tell, and counts as having heirs.
-bool has_heirs(const Mapping& mapping) {
-  const MarkedSpell spell;
-  return mapping.bell < 0 || find_mark(mapping.bell, heirs_field(mapping, mapping.side)) ||
-         !spell.has_lasted();
-}
-
-bool peer_has_heirs(Mapping& mapping) {
-  const Locked locked(mapping.their_bell_lock);
-  return mapping.their_bell >= 0 && find_mark(mapping.their_bell, heirs_field(mapping, 1 - mapping.side));
-}
-
-KeepingHeirsMarks::KeepingHeirsMarks() {
-  ended_mappings.for_each([&](const Mapping& mapping) { is_heir_ |= mapping.bell >= 0; });
-  if (is_heir_) begin_unmarked();
-}
-
-KeepingHeirsMarks::~KeepingHeirsMarks() {
-  if (!is_heir_) return;
-  mark_as_heir();
-  end_unmarked();
 }
 
 }  // namespace nearwire::guest

@@ -5,14 +5,23 @@
 // Its relatives count such processes in a page that they share, and conclude nothing while there is one.
 #pragma once
 
-#include "guest/link/mapping.hpp"
+#include "guest/sys/lock.hpp"
 
 namespace nearwire::guest {
 
-// Before a fork, `end_unmarked` follows in the child once it has set its marks, or in the parent if the fork
-// fails.
+// Before a fork by a process none of whose sockets has relatives. It and its later children get a page of
+// their own, so that an earlier relative which was killed while unmarked holds up none of them.
+void found_family();
+
 void begin_unmarked();
 void end_unmarked();
+
+// The same for a child. The first is for before the fork. The parent then calls the second with the fork's
+// result, and the child the third once it has set its marks. If it is killed first, its parent makes up for
+// it.
+void expect_newborn();
+void note_newborn(long process);
+void newborn_is_marked();
 
 // Tells whether every relative has had its marks for as long as this object has existed.
 class MarkedSpell {
@@ -29,25 +38,5 @@ class MarkedSpell {
 // lock.
 Atomic<int>* share_reset(uint64_t cookie);
 bool has_relative_reported_reset(uint64_t cookie);
-
-// An heir is a forked child that still maps one of its parent's channels. It marks the channel's bell.
-void mark_as_heir();
-// For a channel that was mapped at a fork. If it has an heir, it must take no new connection, which the heir
-// could read, and must keep its unread bytes.
-bool has_heirs(const Mapping& mapping);
-// Whether the process on the other side has an heir, which may outlive it. Needs no lock.
-bool peer_has_heirs(Mapping& mapping);
-
-// Around the closing of any bell. Channels share bells, so it may be one that this process has marked.
-class KeepingHeirsMarks {
- public:
-  KeepingHeirsMarks();
-  ~KeepingHeirsMarks();
-  KeepingHeirsMarks(const KeepingHeirsMarks&) = delete;
-  KeepingHeirsMarks& operator=(const KeepingHeirsMarks&) = delete;
-
- private:
-  bool is_heir_ = false;
-};
 
 }  // namespace nearwire::guest

@@ -1,18 +1,20 @@
-// fork and vfork. Neither takes a socket off its rings.
+// fork and vfork.
 //
-// The child of a fork inherits each channel that carries one of its sockets, and is that channel's heir. It
-// ends a socket's rings at its first use of that socket, and then reads what is left in place
-// (socket/leaving.hpp). It can see no other connection's later bytes: its parent puts no new connection on
-// the channel, and a socket that the child closes leaves the channel (closing.cpp). socket/holders.hpp tells
-// how relatives learn that they are alone.
+// No child maps a pool, in which it could read other connections' bytes. So a fork ends the rings of all
+// the process's connections, and parent and child each get a copy of the unread bytes
+// (socket/saved_bytes.hpp). A socket returns to rings once it has one holder again (socket/holders.hpp). A
+// vfork ends no rings by itself (vfork.hpp).
 #include "guest/guest.hpp"
 #include "guest/link/relatives.hpp"
 #include "guest/link/session.hpp"
+#include "guest/process/exec.hpp"
 #include "guest/process/following.hpp"
 #include "guest/process/hand_back.hpp"
 #include "guest/process/notices.hpp"
 #include "guest/process/vfork.hpp"
 #include "guest/socket/leaving.hpp"
+#include "guest/socket/lost_bytes.hpp"
+#include "guest/socket/offers.hpp"
 #include "guest/sys/signals.hpp"
 #include "guest/wait/sharing.hpp"
 
@@ -26,18 +28,75 @@ bool is_connection(const Socket& socket) {
          !socket.is(State::kListening);
 }
 
+// With process_lock. All are sealed first, so that the peers and the agent work on them side by side.
+bool seal_and_save_all() {
+  for (Socket& socket : sockets) {
+    if (is_connection(socket)) end_rings(socket);
+  }
+  bool has_saved_all = true;
+  for (Socket& socket : sockets) {
+    if (is_connection(socket)) has_saved_all = has_saved_all && save_unread(socket);
+  }
+  return has_saved_all;
+}
+
+// With no lock held. False if some socket has bytes that a child could not get.
+bool do_without_slots() {
+  HandBackPatience patience;
+  bool can_share_all = true;
+  for (Socket& each : sockets) {
+    if (is_kernels_alone(each)) continue;
+    const SocketInUse used(each.descriptor);
+    Socket* socket = used.get();
+    if (socket == nullptr) continue;
+    do_without_slot(*socket, patience);
+    can_share_all = can_share_all && (can_be_shared(*socket) || try_hand_back(*socket, patience));
+  }
+  return can_share_all;
+}
+
+// Takes process_lock, and keeps it in any case.
+bool leave_channels() {
+  process_lock.lock();
+  child_is_starting();
+  if (!seal_and_save_all()) return false;
+  process_lock.unlock();
+  const bool can_share_all = do_without_slots();
+  handle_agent_notices();
+  process_lock.lock();
+  return can_share_all;
+}
+
 void prepare_fork() {
   child_has_marks_to_set = false;
+  bool has_family = false;
+  for (Socket& socket : sockets) {
+    child_has_marks_to_set |= is_connection(socket);
+    has_family |= socket.kind == File::Kind::kSocket && socket.holders.has_relatives();
+  }
+  if (child_has_marks_to_set && !has_family) found_family();
+  if (child_has_marks_to_set) expect_newborn();
   for (Socket& socket : sockets) {
     if (!is_connection(socket)) continue;
-    if (!std::exchange(child_has_marks_to_set, true)) begin_unmarked();
     socket.holders.before_fork(socket.descriptor);
     socket.error.share_with_child();
-    if (socket.slot.load() == nullptr || socket.mapping->was_inherited) continue;
-    socket.mapping->shared->was_inherited[socket.side].store(1);
-    let_children_inherit(*socket.mapping);
+    cover_write_under_way(socket);
+    open_peephole(socket);
   }
   sets_before_fork();
+}
+
+// The child of a vfork cannot mark the sockets for a family, since the guest's table is not its own.
+void before_fork_in_vfork_child() {
+  hand_back_survivors();
+  HandBackPatience patience;
+  for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) {
+    const SocketInUse used(descriptor);
+    if (used.get() == nullptr || used.get()->is(State::kListening)) continue;
+    do_without_slot(*used.get(), patience);
+    const Locked locked(process_lock);
+    expect_new_holder(*used.get());
+  }
 }
 
 // It writes only what differs, so that a fork dirties few pages.
@@ -51,34 +110,45 @@ void forget_other_threads(Socket& socket) {
 // The program had closed it, and a call in another thread kept it open.
 void close_if_only_a_call_had_it(Socket& socket) {
   if (socket.kind == File::Kind::kFree || socket.descriptor_count > 0) return;
-  if (socket.slot.load() != nullptr) {
-    socket.slot.store(nullptr);
-    socket.mapping->sockets[socket.slot_index].store(nullptr);
-    --socket.mapping->onlookers;
-  }
   close_private(socket.descriptor);
   advance(socket, Event::kClose);
 }
 
 }  // namespace
 
-void before_child(Child child) {
+bool before_child(Child child) {
   Thread& thread = front::this_thread();
-  if (in_vfork_child(thread)) return;
+  if (in_vfork_child(thread)) {
+    if (child == Child::kFork && follows_descriptors()) before_fork_in_vfork_child();
+    return true;
+  }
   before_mask_is_inherited();
   thread.starting_child = follows_descriptors();
-  if (!thread.starting_child) return;
-  process_lock.lock();
-  child_is_starting();
-  child == Child::kFork ? prepare_fork() : process_lock.unlock();
+  if (!thread.starting_child) return true;
+  if (child != Child::kFork) {
+    const Locked locked(process_lock);
+    child_is_starting();
+    return true;
+  }
+  thread.starting_child = leave_channels();
+  if (thread.starting_child) {
+    prepare_fork();
+    return true;
+  }
+  child_has_started();
+  process_lock.unlock();
+  return false;
 }
 
-void after_child_in_parent(Child child, bool is_born) {
+void after_child_in_parent(Child child, long result) {
   Thread& thread = front::this_thread();
   if (in_vfork_child(thread) || !std::exchange(thread.starting_child, false)) return;
   if (child == Child::kFork) {
     sets_after_fork_in_parent();
-    if (child_has_marks_to_set && !is_born) end_unmarked();
+    for (Socket& socket : sockets) {
+      if (socket.slot.load() != nullptr) close_peephole(socket);
+    }
+    if (child_has_marks_to_set) note_newborn(result);
   } else {
     end_vfork_loan(thread);
     process_lock.lock();
@@ -104,17 +174,16 @@ void after_fork_in_child() {
   }
   sets_after_fork_in_child();
   forget_session();
-  mark_as_heir();
-  if (child_has_marks_to_set) end_unmarked();
+  if (child_has_marks_to_set) newborn_is_marked();
 }
 
 void before_exit() {
   if (!follows_descriptors() || in_vfork_child(front::this_thread())) return;
   const Locked locked(process_lock);
-  // The agent sets reset-on-close through the owner's descriptors, which are about to go.
-  live_mappings.for_each([](Mapping& mapping) {
-    if (mapping.was_inherited && has_heirs(mapping)) end_all_rings(mapping);
-  });
+  // The other holders get no proof once this one has gone.
+  for (Socket& socket : sockets) {
+    if (socket.doubt.load() != 0 && socket.kind == File::Kind::kSocket) settle(socket);
+  }
 }
 
 }  // namespace nearwire::guest

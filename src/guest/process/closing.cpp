@@ -22,39 +22,17 @@ namespace {
 
 using Kind = File::Kind;
 
-// A forked child must not be able to read the later bytes of a socket that it has closed. If it closes all
-// that it has on a channel, the channel is unmapped, and the parent loses nothing. Otherwise those sockets'
-// rings end, and the parent moves them to another channel.
-void end_rings_that_would_stay_in_sight(int first, int last) {
-  const auto for_each_closing = [=](auto visit) {
-    for (int descriptor = first; descriptor <= last; ++descriptor) {
-      Socket* socket = socket_at(descriptor);
-      if (socket != nullptr && socket->is(State::kInherited)) visit(*socket);
-    }
-  };
-  if (ended_mappings.empty()) return;
-  uint16_t closing[kMaxMappings] = {};
-  for_each_closing(
-      [&](Socket& socket) { closing[index_of(*socket.mapping)] += socket.descriptor_count == 1 ? 1 : 0; });
-  bool stays_mapped[kMaxMappings] = {};
-  ended_mappings.for_each([&](const Mapping& mapping) {
-    stays_mapped[index_of(mapping)] = mapping.onlookers > closing[index_of(mapping)];
-  });
-  for_each_closing([&](Socket& socket) {
-    const bool is_closing = socket.descriptor_count == 1 || first != last;
-    if (is_closing && stays_mapped[index_of(*socket.mapping)]) end_rings(socket);
-  });
-}
-
 // A forked child often closes the sockets of a set that it goes on to take through exec. The next program
 // would not hear of the bytes that they have unread. With no lock held.
 void hand_back_for_next_program(int first, int last) {
-  for (int descriptor = first; descriptor <= last && !ended_mappings.empty(); ++descriptor) {
+  for (int descriptor = first; descriptor <= last; ++descriptor) {
     const Socket* socket = socket_at(descriptor);
-    if (socket == nullptr || !socket->is(State::kInherited) || socket->watches == nullptr) continue;
+    if (socket == nullptr || !socket->is(State::kSaved) || socket->watches == nullptr ||
+        !socket->holders.may_be_shared())
+      continue;
     const SocketInUse closing(descriptor);
     HandBackPatience patience;
-    if (closing.get() != nullptr && has_unread_in_ring(*closing.get()) &&
+    if (closing.get() != nullptr && knows_more_than_kernel(*closing.get()) &&
         is_in_set_that_survives_exec(*closing.get()))
       try_hand_back(*closing.get(), patience);
   }
@@ -139,7 +117,6 @@ long copy_descriptor(const Call& call) {
   if (replaces && file_at(from) == file_at(onto)) return close_beside(socket_at(onto), call);
   if (replaces && is_a(Kind::kPrivate, onto)) give_up_descriptors(onto);
   if (replaces && is_a(Kind::kPrivate, onto)) return -EBUSY;  // another thread is closing the file behind it
-  if (replaces) end_rings_that_would_stay_in_sight(onto, onto);
   const long result = close_beside(replaces ? unfollow_for_close(onto) : nullptr, call);
   if (result < 0) return result;
   unfollow(static_cast<int>(result), false);
@@ -161,7 +138,6 @@ long close_descriptor(const Call& call) {
   {
     const Locked locked(process_lock);
     if (is_a(Kind::kPrivate, descriptor)) return -EBADF;
-    end_rings_that_would_stay_in_sight(descriptor, descriptor);
     if (Socket* remaining = unfollow_for_close(descriptor)) return close_beside(remaining, call);
   }
   return make(call);  // may linger
@@ -190,7 +166,6 @@ long close_descriptors(const Call& call) {
   const Locked locked(process_lock);
   if (!in_vfork_child(front::this_thread()) && first < static_cast<uint32_t>(descriptor_limit())) {
     const auto last_followed = static_cast<int>(std::min<uint32_t>(last, descriptor_limit() - 1));
-    end_rings_that_would_stay_in_sight(static_cast<int>(first), last_followed);
     for (auto descriptor = static_cast<int>(first); descriptor <= last_followed; ++descriptor) {
       if (Socket* remaining = unfollow_for_close(descriptor))
         close_beside(remaining, call_of(SYS_close, descriptor));

@@ -130,6 +130,7 @@ class Departure {
       bequest.remove();
     }
     do_without_slot(*socket, patience_);
+    await_end_of_doubt(*socket, patience_);
     const bool is_whole = !needs_parcel(*socket);
     const bool is_found = !is_whole && descriptor < end_of_search_ && next_program_has_guest();
     bool is_alone = false;
@@ -137,15 +138,14 @@ class Departure {
       const Locked locked(process_lock);
       is_alone =
           is_found && !in_vfork_child(front::this_thread()) && socket->holders.is_alone_at_exec(descriptor);
-      is_alone ? socket->holders.vouch(descriptor) : expect_new_holder(*socket);
-      if (!is_alone) set_lasting_mark(descriptor, wire::kOutsideMark);
+      expect_new_holder(*socket);
+      set_lasting_mark(descriptor, wire::kOutsideMark);
     }
     if (is_whole) return;
     // A held error is reported once, so it can go in a parcel only if no holder stays behind.
     if (!is_found || (!is_alone && socket->error.load() != 0)) hand_back(*socket, patience_);
     if (!is_found) return;
     if (bequeath(*socket, descriptor)) return note_found(descriptor);
-    set_lasting_mark(descriptor, wire::kOutsideMark);
     hand_back(*socket, patience_);
   }
 
@@ -176,19 +176,18 @@ bool is_socket(int descriptor) {
 // False if no guest has had the socket. One with no parcel may wait, as a socket outside Nearwire, until the
 // program has used it.
 bool adopt_inherited(int descriptor) {
-  if (!find_mark(descriptor, wire::mark_fields(wire::kOriginMark, wire::kBequestMark))) return false;
+  if (!find_mark(descriptor, wire::kOutsideMark) && !find_mark(descriptor, wire::kBequestMark)) return false;
   const Bequest bequest(descriptor);
   const auto parcel = bequest.find();
   if (!parcel && !eager && front::will_adopt_later()) return true;
   const bool sees_all_calls = front::catch_all_calls();
-  Socket* socket = adopt_socket(descriptor, parcel ? Origin::kBequest : Origin::kOutside);
+  Socket* socket = adopt_socket(descriptor);
   if (parcel) {
     bequest.remove();
     const bool is_there = is_parcel_of(descriptor, *parcel);
     socket != nullptr&& is_there ? open_parcel(*socket, *parcel) : fail_visibly(descriptor);
     if (is_there) sys(SYS_close, *parcel);
   }
-  if (socket == nullptr || !sees_all_calls) set_lasting_mark(descriptor, wire::kOutsideMark);
   if (socket != nullptr && !sees_all_calls) pin_to_kernel(*socket, wire::Reason::kRawSystemCalls);
   return true;
 }

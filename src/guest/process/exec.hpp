@@ -2,7 +2,7 @@
 //
 // A socket that closes on exec keeps its rings, if another process runs them. One that survives leaves its
 // slot, since no channel goes to the next program. As a rule the kernel's socket then has all that there is
-// to know. It goes on as a socket outside Nearwire, which the next program's guest knows by its kOriginMark.
+// to know. It stays on TCP from then on, and the next program's guest knows it by its kOutsideMark.
 //
 // If the guest knows more, and the next program is sure to run under Nearwire, the socket gets a
 // kBequestMark, which names a parcel. The next program's guest finds the mark as it starts. Otherwise the

@@ -108,12 +108,11 @@ void follow_duplicate(File& file, int descriptor) {
   auto* socket = file.kind == Kind::kSocket ? static_cast<Socket*>(&file) : nullptr;
   if (!make_room_in_table(descriptor)) {
     if (socket == nullptr) return;
-    bar_from_rings(*socket, Reason::kDescriptors);
     expect_new_holder(*socket);
+    bar_from_rings(*socket, Reason::kDescriptors);
     return owe_hand_back(file);
   }
   ++file.descriptor_count;
-  if (socket != nullptr) advance(*socket, Event::kOfferEnds);  // an offer gives the count
   raise_descriptor_limit(descriptor);
   set_file_at(descriptor, &file);
 }

@@ -58,7 +58,7 @@ bool try_with_agent(HandBackPatience& patience, Attempt attempt) {
 
 // RLIMIT_FSIZE limits growing a file and writing to it, but not shrinking it or storing to its mapping.
 bool fill_file(int descriptor, int file, const Request& request, HandBackPatience& patience) {
-  const wire::HandBack grow{.wire_version = wire::kVersion, .error = wire::HandBack::kGrowFile};
+  const wire::HandBack grow{.error = wire::HandBack::kGrowFile};
   if (!file_may_hold(request.count) &&
       !try_with_agent(patience, [&](long agent) { return ask(agent, grow, descriptor, file, patience); })) {
     return false;
@@ -77,11 +77,12 @@ Outcome submit(int descriptor, const Request& request, HandBackPatience& patienc
   if (file < 0) return Rebuilding::kUntouched;
   Outcome outcome = Rebuilding::kUntouched;
   const auto attempt = [&](long agent) {
-    const wire::HandBack message{.wire_version = wire::kVersion,
-                                 .error = request.error,
-                                 .number = static_cast<uint32_t>(__builtin_ia32_rdtsc())};
-    const Rebuilding rebuilding = Rebuilding::ask(descriptor, message.number);
-    const int error = ask(agent, message, descriptor, file, patience);
+    const Rebuilding rebuilding = Rebuilding::ask(descriptor);
+    const auto number = rebuilding.announce(patience);
+    const int error =
+        number ? ask(agent, {.error = request.error, .number = *number}, descriptor, file, patience)
+               : kNoAnswer;
+    sys(SYS_shutdown, agent, SHUT_RDWR);  // which withdraws a request that has no mark
     outcome = rebuilding.await_outcome();
     if (outcome != Rebuilding::kUntouched) return 0;
     remove_lasting_marks(descriptor, wire::kAskedMark);
@@ -156,36 +157,43 @@ void drop_connection(Socket& socket) {
   }
   socket.note(Fact::kSentAreSettled);
   const Locked locked(process_lock);
+  forget_doubt(socket);
   bar_from_rings(socket, wire::Reason::kClosing);
   settle(socket);
 }
 
-// The next holder would take a FIN at its word, so the reader's socket must have reset-on-close by then. If
-// the reader has died and its socket lives on in a child, no agent can set that, and the child does at its
-// first use. If the reader has shut down, only an early EPIPE is at stake, which is not worth the connection.
-bool await_safety_of_sent(Socket& socket, HandBackPatience& patience) {
+// Naps by `nap` until `is_over`, which is false if that gives up. As a rule the reader or the agent takes
+// some tens of microseconds.
+template <typename IsOver, typename Nap>
+bool await_proof(Socket& socket, IsOver is_over, Nap nap_on) {
   constexpr int kNapsBetweenRequests = 50;
-  constexpr int kNapsForEarlyError = 400;
-  for (int naps = 0;; ++naps) {
-    const Fate fate = fate_of_sent(socket, socket.descriptor);
-    if (fate == Fate::kSafe ||
-        (fate == Fate::kUnknown && naps > kNapsBetweenRequests && peer_has_died(socket)))
-      return true;
-    if (fate == Fate::kUnknown && naps > kNapsForEarlyError &&
-        (peer_state(socket) & channel::Tenancy::kShut) != 0)
-      return true;
-    if (naps % kNapsBetweenRequests == 0 || fate == Fate::kLost) {
-      const Locked locked(process_lock);
-      ask_for_reset_on_close(socket);
-      settle(socket);
-    }
-    // As a rule the reader or the agent takes some tens of microseconds.
+  for (int naps = 0; !is_over(); ++naps) {
     if (naps < kNapsBetweenRequests / 2) {
       nap(40 * kMicrosecond);
-    } else if (!patience.nap()) {
+    } else if (!nap_on()) {
       return false;
     }
+    const Locked locked(process_lock);
+    if (naps % kNapsBetweenRequests == kNapsBetweenRequests - 1) ask_for_reset_on_close(socket);
+    settle(socket);
   }
+  return true;
+}
+
+// A socket that is in doubt already has had its wait. If the reader has shut down, its FIN is true, and only
+// an early EPIPE is at stake.
+void settle_sent_or_doubt(Socket& socket, HandBackPatience& patience) {
+  if (socket.doubt.load() != 0) return lock_and_settle(socket);
+  const auto is_safe = [&] { return fate_of_sent(socket, socket.descriptor) == Fate::kSafe; };
+  bool is_settled = is_safe();
+  if (!is_settled && (is_settled = await_proof(socket, is_safe, [&] { return patience.nap_briefly(); })))
+    patience.renew_brief_naps();
+  const Locked locked(process_lock);
+  if (!socket.is(State::kDraining)) return;
+  // The fact is about this slot, and goes when the socket leaves it.
+  is_settled || (peer_state(socket) & channel::Tenancy::kShut) != 0 ? socket.note(Fact::kSentAreSettled)
+                                                                    : begin_doubt(socket);
+  settle(socket);
 }
 
 Outcome rebuild(Socket& socket, HandBackPatience& patience) {
@@ -194,9 +202,12 @@ Outcome rebuild(Socket& socket, HandBackPatience& patience) {
   const Request request{saved != nullptr ? saved->front() : nullptr, saved != nullptr ? saved->unread() : 0,
                         error_to_hand_back(socket)};
   if (request.count == 0 && request.error == 0) return Rebuilding::kDone;
+  remove_process_marks(socket.descriptor, wire::kIntactMark);  // see `cover_write_under_way`
   const Outcome outcome = has_two_free_descriptors() ? submit(socket.descriptor, request, patience)
                                                      : submit_in_child(socket.descriptor, request, patience);
-  if (outcome != Rebuilding::kUntouched) forget_what_kernel_lacked(socket);
+  if (outcome == Rebuilding::kUntouched) return outcome;
+  forget_what_kernel_lacked(socket);
+  patience.renew();
   return outcome;
 }
 
@@ -229,17 +240,18 @@ long connect_to_agent(HandBackPatience& patience) {
 
 void do_without_slot(Socket& socket, HandBackPatience& patience) {
   if (socket.slot.load() == nullptr) return;
-  lock_and_end_rings(socket, Cause::kChoice);
-  if (!save_unread(socket, socket.descriptor)) lock_and_end_rings(socket, Cause::kNonsense);
-  if (!await_safety_of_sent(socket, patience)) return drop_connection(socket);
-  const Locked locked(process_lock);
-  // The fact is about this slot, and goes when the socket leaves it.
-  if (socket.is(State::kDraining)) socket.note(Fact::kSentAreSettled);
-  settle(socket);
+  end_rings_and_save(socket);
+  settle_sent_or_doubt(socket, patience);
 }
 
 bool knows_more_than_kernel(Socket& socket) {
-  return error_to_hand_back(socket) != 0 || (socket.saved.load() != nullptr && buffered_bytes(socket) > 0);
+  return error_to_hand_back(socket) != 0 || (socket.saved.load() != nullptr && buffered_bytes(socket) > 0) ||
+         is_in_doubt(socket);
+}
+
+bool await_end_of_doubt(Socket& socket, HandBackPatience& patience) {
+  return await_proof(
+      socket, [&] { return !is_in_doubt(socket); }, [&] { return patience.nap(); });
 }
 
 bool is_agent_there() {
@@ -250,7 +262,7 @@ bool is_agent_there() {
 
 bool try_hand_back(Socket& socket, HandBackPatience& patience) {
   do_without_slot(socket, patience);
-  if (!give_kernel_what_it_lacks(socket, patience)) return false;
+  if (!await_end_of_doubt(socket, patience) || !give_kernel_what_it_lacks(socket, patience)) return false;
   attach_tls(socket.descriptor);
   return true;
 }

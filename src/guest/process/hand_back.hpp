@@ -1,7 +1,7 @@
 // Hand-back: the agent puts a socket's unread bytes at the front of the kernel's receive queue, and its held
 // error behind them, for code that can see neither.
 //
-// It is the last resort. A forked child reads the ring itself, and a program under Nearwire gets a parcel
+// It is the last resort. A forked child gets saved bytes, and a program under Nearwire gets a parcel
 // (parcel.hpp). The thread that needs a hand-back waits with only that socket's turns: up to 5 s for
 // an agent to begin, and as long again for it to finish.
 #pragma once
@@ -16,11 +16,14 @@ long connect_to_agent(HandBackPatience& patience);
 
 // With no lock held, and a reference to the socket.
 
-// Ends the socket's rings, and makes sure that nothing depends on its slot any more. Its unread bytes are
-// then saved bytes, and those that it wrote are safe. If that cannot be done, the connection fails visibly.
+// Ends the socket's rings, and makes sure that another holder will need no slot. Its unread bytes are then
+// saved bytes, or the connection fails visibly. Those that it wrote are safe, or else it is in doubt
+// (socket/lost_bytes.hpp) and keeps the slot to look for proof.
 void do_without_slot(Socket& socket, HandBackPatience& patience);
-// Whether a socket that does without its slot has bytes or an error that the kernel lacks.
+// Whether a socket that does without its slot has bytes, an error or a doubt that the kernel lacks.
 bool knows_more_than_kernel(Socket& socket);
+// For a holder that will have no view of the ring. False if the patience runs out.
+bool await_end_of_doubt(Socket& socket, HandBackPatience& patience);
 
 // Whether an agent listens, though it may be stopped.
 bool is_agent_there();

@@ -110,11 +110,6 @@ void end_session() {
 
 void give_up_descriptors(int needed) {
   end_session();
-  // The channels that a forked child has inherited.
-  ended_mappings.for_each([](Mapping& mapping) {
-    if (mapping.bell >= 0) leave_channel(mapping);
-  });
-  close_bells_of_ended_channels();
   close_wait_descriptors();
   close_mailbox_file();
   close_private(program_file);

@@ -119,7 +119,7 @@ long accept_socket(const Call& call) {
   const long descriptor = make_descriptors(call);
   if (descriptor < 0) return descriptor;
   const auto listening = static_cast<int>(call.arg[0]);
-  if (file_at(listening) == nullptr) adopt_socket(listening, Origin::kOutside);
+  if (file_at(listening) == nullptr) adopt_socket(listening);
   const Socket* listener = socket_at(listening);
   // Another thread may have closed the listener meanwhile.
   if (listener == nullptr && state_if_tcp(static_cast<int>(descriptor)) == 0) return not_followed(descriptor);
@@ -152,6 +152,7 @@ long connect_socket(const Call& call) {
     return make(call);
   }
   const long result = front::block(call);
+  if (result == -ECONNABORTED) return after_direct_error(call, result);
   if (result != 0 && result != -EINPROGRESS) return result;
   if (Socket* socket = socket_at(call.arg[0]))
     note_destination(*socket, &address,
@@ -160,7 +161,7 @@ long connect_socket(const Call& call) {
   return result;
 }
 
-Socket* adopt_socket(int descriptor, Origin origin) {
+Socket* adopt_socket(int descriptor) {
   constexpr uint8_t kListening = 10;
   const uint8_t state = state_if_tcp(descriptor);
   if (state == 0) {
@@ -171,10 +172,10 @@ Socket* adopt_socket(int descriptor, Origin origin) {
   const uint64_t cookie = cookie_of(descriptor);
   const Locked locked(process_lock);
   if (Socket* known = follow_if_known(descriptor, cookie)) return known;
-  Socket* socket =
-      follow_socket(descriptor, cookie,
-                    origin == Origin::kBequest ? Holders::Start::kBequeathed : Holders::Start::kFromOutside);
-  if (socket == nullptr || state != kListening) return socket;
+  Socket* socket = follow_socket(descriptor, cookie, Holders::Start::kFromOutside);
+  if (socket == nullptr) return nullptr;
+  expect_new_holder(*socket);
+  if (state != kListening) return socket;
   load_read_options(*socket);
   advance(*socket, Event::kListen);
   begin_service(*socket);

@@ -17,12 +17,8 @@ long make_descriptors(const Call& call, long (*attempt)(const Call&));
 // Before a call that would drop descriptors, and not fail, if there were no room for `count`.
 void make_room_for_descriptors(size_t count);
 
-enum class Origin {
-  kBequest,  // the last program's guest has left it to this one
-  kOutside,  // its other holders may not run under Nearwire
-};
 // Follows a TCP socket, which the process may hold already. Null if it is none, or cannot be followed.
-Socket* adopt_socket(int descriptor, Origin origin);
+Socket* adopt_socket(int descriptor);
 // The same, but false unless the process holds it already.
 bool adopt_duplicate(int descriptor);
 // For any other kind of file from elsewhere. An epoll set or an io_uring can reach sockets unseen.

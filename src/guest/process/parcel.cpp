@@ -18,12 +18,22 @@ struct ParcelHeader {
   bool has_failed = false;
   bool keeps_own_name = false;
   sockaddr_in6 own_name{};
+  uint64_t doubt = 0;
 };
 
 size_t size_of(int file) {
   struct stat inode {};
   sys(SYS_fstat, file, &inode);
   return inode.st_size;
+}
+
+// An earlier release's is shorter.
+std::optional<ParcelHeader> header_of(int file) {
+  ParcelHeader header;
+  if (sys(SYS_pread64, file, &header, sizeof header, 0) < word(offsetof(ParcelHeader, doubt)))
+    return std::nullopt;
+  if (header.size < sizeof header) header.doubt = 0;
+  return header;
 }
 
 bool write_parcel(int file, const ParcelHeader& header, const unsigned char* bytes, size_t count) {
@@ -42,10 +52,7 @@ void load_saved_bytes(Socket& socket, int file, size_t offset, const HeldOptions
     if (saved != nullptr) saved->unmap();
     return fail_visibly(socket.descriptor);
   }
-  if (programs != nullptr) {
-    const SavedBytes::Turn turn(saved, socket.descriptor);
-    saved->publish(socket.descriptor, *programs);
-  }
+  if (programs != nullptr) saved->publish(socket.descriptor, *programs);
   const Locked locked(process_lock);
   take_saved(socket, *saved);
 }
@@ -58,12 +65,12 @@ bool needs_parcel(Socket& socket) {
 }
 
 bool is_parcel_of(int socket, int file) {
-  ParcelHeader header;
-  return sys(SYS_pread64, file, &header, sizeof header, 0) == sizeof header &&
-         header.cookie == cookie_of(socket);
+  const auto header = header_of(file);
+  return header && header->cookie == cookie_of(socket);
 }
 
 int make_parcel(Socket& socket) {
+  if (!can_be_shared(socket)) return -1;
   const auto file = static_cast<int>(sys(SYS_memfd_create, "nearwire-parcel", 0));
   if (file < 0) return -1;
   const InTurn receiving(socket, socket.in.turn);
@@ -75,7 +82,8 @@ int make_parcel(Socket& socket) {
       .barrier = socket.barrier == wire::Reason::kClosing ? socket.barrier : wire::Reason::kNone,
       .has_failed = socket.has(Fact::kHasFailed),
       .keeps_own_name = socket.has(Fact::kKeepsOwnName),
-      .own_name = socket.own_name};
+      .own_name = socket.own_name,
+      .doubt = socket.doubt.load()};
   if (write_parcel(file, header, saved != nullptr ? saved->front() : nullptr,
                    saved != nullptr ? saved->unread() : 0))
     return file;
@@ -84,9 +92,10 @@ int make_parcel(Socket& socket) {
 }
 
 void open_parcel(Socket& socket, int parcel) {
-  ParcelHeader header;
-  if (sys(SYS_pread64, parcel, &header, sizeof header, 0) != sizeof header)
-    return fail_visibly(socket.descriptor);
+  const auto found = header_of(parcel);
+  if (!found) return fail_visibly(socket.descriptor);
+  const ParcelHeader& header = *found;
+  socket.doubt.store(header.doubt);
   socket.own_name = header.own_name;
   // It has met an agent, so an error of its own may have to be handed back.
   socket.offering.cookie = socket.holders.cookie();

@@ -1,7 +1,6 @@
 #include "guest/process/passing.hpp"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -27,26 +26,11 @@ namespace {
 constexpr size_t kMostPassed = 253;
 constexpr size_t kMostControlBytes = CMSG_SPACE(kMostPassed * sizeof(int)) + 128;
 
-// Each namespace has its own files under /proc/PID/net, and unlike /proc/PID/ns they are open to every user.
-ino_t namespace_mark(long process) {
-  struct stat file {};
-  return sys(SYS_stat, NumberedPath("/proc/", process, "/net/unix").text(), &file) == 0 ? file.st_ino : 0;
-}
-
 // The process that made the other end of a Unix socket, or 0.
 long maker_of_other_end(int carrier) {
   ucred peer{};
   get_option(carrier, SOL_SOCKET, SO_PEERCRED, peer);
   return peer.pid;
-}
-
-bool leads_within_vm(int carrier) {
-  const long other = maker_of_other_end(carrier);
-  const long self = sys(SYS_getpid);
-  if (other == 0) return false;
-  if (other == self || other == sys(SYS_getppid)) return true;  // the agent also looks among relatives
-  const ino_t ours = namespace_mark(self);
-  return ours != 0 && ours == namespace_mark(other);
 }
 
 // Only a guess, since that process may have given its end away.
@@ -114,7 +98,7 @@ void unwrap(int descriptor, bool closes_on_exec) {
     close_beside(is_known ? socket_at(descriptor) : nullptr, call_of(SYS_close, content[0]));
   }
   if (!is_known) {
-    Socket* socket = content[1] >= 0 ? adopt_socket(descriptor, Origin::kOutside) : nullptr;
+    Socket* socket = content[1] >= 0 ? adopt_socket(descriptor) : nullptr;
     socket != nullptr ? open_parcel(*socket, content[1]) : fail_visibly(descriptor);
   }
   sys(SYS_close, content[1]);
@@ -122,7 +106,7 @@ void unwrap(int descriptor, bool closes_on_exec) {
 
 void adopt(int descriptor, bool closes_on_exec) {
   note_programs_descriptor(descriptor);
-  if (adopt_socket(descriptor, Origin::kOutside) != nullptr) return;
+  if (adopt_socket(descriptor) != nullptr) return;
   const auto mark = find_mark(descriptor, wire::kWrapperMark);
   mark && mark->length == 1 ? unwrap(descriptor, closes_on_exec) : examine_foreign_file(descriptor);
 }
@@ -156,14 +140,8 @@ class Passing {
     const SocketInUse used(descriptor);
     Socket* socket = used.get();
     if (socket == nullptr || socket->is(State::kListening)) return;
-    // The agent looks for a socket's other holders in its VM alone.
-    const bool stays_in_vm = leads_within_vm(carrier_);
     {
       const Locked locked(process_lock);
-      if (!stays_in_vm) {
-        bar_from_rings(*socket, wire::Reason::kShared);
-        socket->holders.disown(socket->descriptor);
-      }
       expect_new_holder(*socket);
     }
     do_without_slot(*socket, patience_);

@@ -44,6 +44,19 @@ HeldOptions programs_options_of(int descriptor) {
   return HeldOptions::published(descriptor).value_or(are_held ? HeldOptions{} : now);
 }
 
+// False if the agent does not answer.
+bool copy_ring(Socket& socket, const Call& call, HandBackPatience patience) {
+  const HeldOptions programs = programs_options_of(socket.descriptor);
+  int file = -1;
+  while ((file = ask_agent_once(socket.descriptor, call.arg[0], call.arg[1], patience)) < 0 &&
+         patience.nap()) {
+  }
+  if (file < 0) return false;
+  take_unread_from(socket, file, programs);
+  sys(SYS_close, file);
+  return true;
+}
+
 // Saved bytes are in some holder's own memory, which a taker has the right to read.
 bool copy_saved_bytes(Socket& socket) {
   SavedBytes* saved = SavedBytes::copy_from_holder(socket.descriptor);
@@ -56,16 +69,12 @@ bool copy_saved_bytes(Socket& socket) {
 bool get_unread_bytes(Socket& socket, const Call& call) {
   const int descriptor = socket.descriptor;
   // A holder marks the socket before it looks for other holders, and this does the two the other way round.
-  set_lasting_mark(descriptor, wire::kOutsideMark);
-  if (!find_mark(descriptor, wire::kRingsMark)) return true;
-  const HeldOptions programs = programs_options_of(descriptor);
-  HandBackPatience patience;
-  int file = -1;
-  while ((file = ask_agent_once(descriptor, call.arg[0], call.arg[1], patience)) < 0 && patience.nap()) {
+  if (!set_lasting_mark(descriptor, wire::kOutsideMark)) return false;
+  if (find_mark(descriptor, wire::kRingsMark)) {
+    if (!copy_ring(socket, call, HandBackPatience())) return false;
+  } else if (is_agent_there()) {
+    copy_ring(socket, call, HandBackPatience(1));  // the holder's marks may have been refused
   }
-  if (file < 0) return false;
-  take_unread_from(socket, file, programs);
-  sys(SYS_close, file);
   return socket.saved.load() != nullptr || SavedBytes::published_unread(descriptor).value_or(0) == 0 ||
          copy_saved_bytes(socket);
 }
@@ -95,7 +104,7 @@ long take_descriptor(const Call& call) {
   }
   // This process may hold the socket already, and then it has all that it needs.
   if (adopt_duplicate(descriptor)) return descriptor;
-  Socket* socket = adopt_socket(descriptor, Origin::kOutside);
+  Socket* socket = adopt_socket(descriptor);
   if (socket == nullptr) examine_foreign_file(descriptor);
   if (socket == nullptr || socket->is(State::kListening) || get_unread_bytes(*socket, call))
     return descriptor;

@@ -231,19 +231,19 @@ long for_each_message(Socket& socket, const Call& call, One&& one) {
   return static_cast<long>(finished);
 }
 
-// Urgent data is outside the byte counts that the two ends compare.
-void bar_if_urgent(Socket& socket, int flags) {
-  if ((flags & MSG_OOB) == 0) return;
+// Urgent data is outside the byte counts that the two ends compare. False if it cannot be sent now.
+bool bar_if_urgent(Socket& socket, int flags) {
+  if ((flags & MSG_OOB) == 0) return true;
   {
     const Locked locked(process_lock);
     bar_from_rings(socket, wire::Reason::kSocketOption);
   }
-  await_fate(socket, socket.descriptor);  // the reader's socket must have its HeldOptions first
+  return may_send_urgent(socket);
 }
 
 long send_buffers(Socket& socket, const Call& call, Buffers& buffers) {
   if (!buffers.parse()) return front::block(call);
-  bar_if_urgent(socket, buffers.flags);
+  if (!bar_if_urgent(socket, buffers.flags)) return -ENOBUFS;
   // They bear on the call as a whole, and a socket with a slot makes a write that must wait in pieces.
   if (buffers.has_control_messages() && socket.barrier != wire::Reason::kSocketOption) {
     const Locked locked(process_lock);

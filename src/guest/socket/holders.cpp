@@ -10,10 +10,6 @@ namespace {
 Atomic<uint32_t> children;
 uint32_t slots_held_off;  // by children that are starting, and by execs
 
-int64_t number_of(uint64_t cookie) {
-  return static_cast<int64_t>(cookie % wire::kMarkValues);
-}
-
 }  // namespace
 
 uint64_t cookie_of(int descriptor) {
@@ -26,99 +22,79 @@ void Holders::begin(uint64_t cookie, Start start) {
   *this = {};
   cookie_ = cookie;
   alone_at_ = children.load();
-  is_outside_ = start == Start::kFromOutside;
-  is_origin_known_ = start == Start::kMadeHere;
-  // It may have other holders, and the marks tell.
-  if (start == Start::kBequeathed) --alone_at_;
+  has_changed_hands_ = start == Start::kFromOutside;
 }
 
 bool Holders::may_be_shared() const {
-  return is_outside_ || alone_at_ != children.load();
+  return has_changed_hands_ || alone_at_ != children.load();
 }
 
 Census Holders::census(int descriptor) const {
-  return slots_held_off != 0 ? Census::kShared : count_others(descriptor);
+  const Census found = count_others(descriptor);
+  return found == Census::kAlone && slots_held_off != 0 ? Census::kShared : found;
 }
 
+// A socket that is restored from a checkpoint has a new cookie. One that this process has never shared may
+// have been taken with pidfd_getfd.
 Census Holders::count_others(int descriptor) const {
+  if (has_changed_hands_ || cookie_ == 0 || cookie_of(descriptor) != cookie_ ||
+      find_mark(descriptor, wire::kOutsideMark))
+    return Census::kChangedHands;
+  if (!has_relatives_) return Census::kAlone;
+  // In this order, because a relative removes the kFamilyMark before it loses its own mark.
   const MarkedSpell spell;
-  // Even a socket that this process has never shared may have been taken with pidfd_getfd.
-  if (find_mark(descriptor, wire::mark_fields(wire::kHolderMark, wire::kOutsideMark))) {
-    // In this order, because a holder sets the second mark before it loses the first.
-    if (find_mark(descriptor, wire::kHolderMark)) return Census::kShared;
-    if (find_mark(descriptor, wire::kOutsideMark)) return Census::kUnknown;
-  }
-  return is_outside_ || (may_be_shared() && !spell.has_lasted()) ? Census::kUnknown : Census::kAlone;
+  const bool is_shared = find_mark(descriptor, wire::kHolderMark) || !spell.has_lasted();
+  if (!surely_has_lasting_mark(descriptor, wire::kFamilyMark)) return Census::kChangedHands;
+  return is_shared ? Census::kShared : Census::kAlone;
 }
 
 bool Holders::is_alone_at_exec(int descriptor) const {
   return slots_held_off == 1 && count_others(descriptor) == Census::kAlone;
 }
 
-bool Holders::has_true_counts(int descriptor) const {
-  if (cookie_ == 0 || cookie_of(descriptor) != cookie_) return false;
-  if (is_origin_known_) return true;
-  const auto mark = find_mark(descriptor, wire::kOriginMark);
-  return mark && mark->length == 1 && mark->number == number_of(cookie_);
+void Holders::forget_relatives(int descriptor) {
+  if (!std::exchange(has_relatives_, false)) return;
+  remove_lasting_marks(descriptor, wire::kFamilyMark);
+  remove_process_marks(descriptor, wire::kHolderMark);
 }
 
-void Holders::vouch(int descriptor) const {
-  if (is_origin_known_) set_lasting_mark(descriptor, wire::kOriginMark, number_of(cookie_));
-}
-
-void Holders::disown(int descriptor) {
-  is_origin_known_ = false;
-  remove_lasting_marks(descriptor, wire::kOriginMark);
-}
-
-Census Holders::census_for_offer(int descriptor) {
-  if (!has_true_counts(descriptor)) return Census::kForeign;
-  const Census found = census(descriptor);
-  is_searched_ = found == Census::kUnknown;
-  searched_at_ = children.load();
-  return found;
-}
-
+// A taker sets its mark and then looks for this one.
 bool Holders::confirm_alone(int descriptor) {
-  if (!set_lasting_mark(descriptor, wire::kRingsMark)) return false;
-  const Census found = census(descriptor);
-  const bool search_stands = is_searched_ && searched_at_ == children.load();
-  if (found == Census::kShared || (found == Census::kUnknown && !search_stands)) return false;
-  // Not kOutsideMark unless it was seen, since a taker may be setting that just now.
-  const wire::MarkField first = found == Census::kUnknown ? wire::kOutsideMark : wire::kUnreadMark;
-  remove_lasting_marks(descriptor, wire::mark_fields(first, wire::kAbandonedMark));
-  vouch(descriptor);  // for a process that takes it
+  set_lasting_mark(descriptor, wire::kRingsMark);
+  if (census(descriptor) != Census::kAlone) {
+    remove_lasting_marks(descriptor, wire::kRingsMark);
+    return false;
+  }
+  remove_lasting_marks(descriptor, wire::mark_fields(wire::kUnreadMark, wire::kAbandonedMark));
+  if (may_be_shared()) remove_lasting_marks(descriptor, wire::kProofMark);
+  forget_relatives(descriptor);
   was_shared_ = was_ever_shared();
   alone_at_ = children.load();
-  is_outside_ = is_searched_ = false;
   return true;
 }
 
-void Holders::unmark_if_alone(int descriptor) {
-  if (census(descriptor) != Census::kAlone) return;
-  is_origin_known_ = has_true_counts(descriptor);
-  remove_lasting_marks(descriptor, wire::mark_fields(wire::kRingsMark, wire::kOriginMark));
-  if (std::exchange(is_marked_, false)) change_lock(descriptor, F_SETLK, F_UNLCK, wire::kHolderMark);
+void Holders::unmark(int descriptor) {
+  remove_lasting_marks(descriptor, wire::kRingsMark);
+  if (has_relatives_ && census(descriptor) == Census::kAlone) forget_relatives(descriptor);
 }
 
-void Holders::let_outside(int descriptor) {
-  // With no mark of its own on the socket, this process has no relative that holds it.
-  if (is_marked_) set_lasting_mark(descriptor, wire::kOutsideMark);
-  is_outside_ = true;
-  is_searched_ = false;
+void Holders::disown(int descriptor) {
+  has_changed_hands_ = true;
+  forget_relatives(descriptor);
 }
 
 void Holders::before_fork(int descriptor) {
-  if (!is_marked_) is_marked_ = set_process_mark(descriptor, wire::kHolderMark);
-  if (!is_marked_) is_outside_ = true;
+  if (has_changed_hands_ || std::exchange(has_relatives_, true)) return;
+  if (!set_process_mark(descriptor, wire::kHolderMark) || !set_lasting_mark(descriptor, wire::kFamilyMark))
+    disown(descriptor);
 }
 
 void Holders::after_birth(int descriptor) {
-  if (!set_process_mark(descriptor, wire::kHolderMark)) begin_unmarked();
+  if (has_relatives_ && !set_process_mark(descriptor, wire::kHolderMark)) begin_unmarked();
 }
 
 long Holders::close_duplicate(const Call& call, int remaining) {
-  if (!is_marked_) return make(call);
+  if (!has_relatives_) return make(call);
   begin_unmarked();
   const long result = make(call);
   if (set_process_mark(remaining, wire::kHolderMark)) end_unmarked();

@@ -6,6 +6,7 @@
 #include <sys/time.h>
 
 #include "guest/socket/leaving.hpp"
+#include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/room.hpp"
 #include "protocol/wire/positions.hpp"
 
@@ -142,6 +143,7 @@ bool take_slot(Socket& socket, Mapping& mapping, uint32_t slot_index) {
   socket.out.ring = {mapping.view, socket.outgoing(slot)};
   socket.in.tcp.known = socket.out.tcp.known = false;
   socket.kernel_news = {};
+  forget_doubt(socket);  // the peer offers only once it has read its last ring
   load_read_options(socket);
   socket.options.send_timeout =
       timeout_option(socket.descriptor, SO_SNDTIMEO, socket.options.send_timeout_is_past);

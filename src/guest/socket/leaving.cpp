@@ -1,11 +1,8 @@
 #include "guest/socket/leaving.hpp"
 
-#include "guest/link/relatives.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/offers.hpp"
-#include "guest/socket/rebuilding.hpp"
-#include "protocol/channel/heir.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -54,7 +51,6 @@ void release_options(Socket& socket) {
 // With the sending turn, since a write that waits for a page in the kernel holds the lock that setsockopt
 // needs.
 void match_options_to_ring(Socket& socket) {
-  if (slot_is_gone(socket)) return;
   if (!has_unread_in_ring(socket)) return release_options(socket);
   // The saved bytes see to the options of a frozen ring.
   if (!channel::is_frozen(incoming_of(socket))) hold_options(socket);
@@ -62,42 +58,40 @@ void match_options_to_ring(Socket& socket) {
 
 void seal_rings(Socket& socket) {
   channel::Slot& slot = *socket.slot.load();
-  if (slot_is_gone(socket)) return;
   channel::seal(socket.incoming(slot));
   channel::seal(socket.outgoing(slot));
-  if (socket.has(Fact::kIsHeir)) map_as_much_as_owner(*socket.mapping);
 }
 
 void tell_both_sides(Socket& socket) {
   notify_both_sides(*socket.mapping, socket.slot_index, channel::Requests::kLeave);
 }
 
-// A process that has just taken the socket with pidfd_getfd may still need the ring too.
-bool others_may_read(const Socket& socket) {
-  if (socket.saved.load() == nullptr && find_mark(socket.descriptor, wire::kOutsideMark)) return true;
-  return socket.mapping->was_inherited && socket.holders.may_be_shared() && has_heirs(*socket.mapping);
-}
-
-// An heir cannot free chunks, and may not give up a slot that its parent is still looking at. So an owner
-// that leaves unread bytes to its heirs says so, and the heir that reads the last of them gives up the slot.
+// A process that has just taken the socket with pidfd_getfd may still need the ring, and then the slot stays
+// taken until the channel ends.
 void give_up_tenancy(Socket& socket) {
-  if (slot_is_gone(socket)) return;
-  Tenancy& tenancy = own_tenancy(socket);
-  const bool has_unread = has_unread_in_ring(socket) && !socket.has(Fact::kRingIsNonsense);
-  if (socket.has(Fact::kIsHeir)) {
-    if (!has_unread && (tenancy.state.load() & Tenancy::kBequeathed) != 0)
-      tenancy.state.fetch_or(Tenancy::kLeft);
-    return;
-  }
   // Also for the epoll watches, which learn from it what has arrived.
   const bool is_sound = socket.in.ring.collect();
-  if (has_unread && others_may_read(socket))
-    return static_cast<void>(tenancy.state.fetch_or(Tenancy::kBequeathed));
+  if (has_unread_in_ring(socket) && !socket.has(Fact::kRingIsNonsense) && socket.saved.load() == nullptr &&
+      find_mark(socket.descriptor, wire::kOutsideMark))
+    return;
   // Whoever is copying the frozen bytes then knows not to trust the copy.
   if (channel::Ring& ring = incoming_of(socket); channel::is_frozen(ring))
     ring.consumed.store(channel::Ring::kFrozen | channel::Tail{ring.tail.load()}.written());
   if (is_sound) socket.in.ring.discard();
-  await_agents_loan(socket, tenancy.state.fetch_or(Tenancy::kLeft));
+  await_agents_loan(socket, own_tenancy(socket).state.fetch_or(Tenancy::kLeft));
+}
+
+void forget_slot(Socket& socket) {
+  socket.slot.store(nullptr);
+  socket.in.tcp.known = socket.out.tcp.known = false;
+  for (const Fact fact :
+       {Fact::kUrgentIsExposed, Fact::kKernelHasEnded, Fact::kRingIsNonsense, Fact::kSentAreSettled})
+    socket.forget(fact);
+}
+
+void go_on_without_slot(Socket& socket) {
+  advance(socket, socket.saved.load() != nullptr ? Event::kSave : Event::kEmptied);
+  post_news(socket, SocketNews::kLeftSlot);
 }
 
 // With both turns.
@@ -108,12 +102,9 @@ void leave_slot(Socket& socket) {
   socket.read_at = std::max(socket.read_at, rough_time_of(incoming_of(socket).stamp.load()));
   socket.written_at =
       std::max(socket.written_at, rough_time_of(socket.outgoing(*socket.slot.load()).stamp.load()));
-  socket.slot.store(nullptr);
+  forget_slot(socket);
   mapping.sockets[socket.slot_index].store(nullptr);
-  socket.in.tcp.known = socket.out.tcp.known = false;
   let_go(mapping);
-  for (const Fact fact : {Fact::kIsHeir, Fact::kKernelHasEnded, Fact::kRingIsNonsense, Fact::kSentAreSettled})
-    socket.forget(fact);
 }
 
 // With both turns.
@@ -126,8 +117,10 @@ void drain(Socket& socket) {
   const bool is_empty = !has_unread_in_ring(socket);
   if (!socket.out.turn.take_or_leave_chore()) return;
   is_nonsense ? release_options(socket) : match_options_to_ring(socket);
+  if (socket.saved.load() != nullptr) remove_process_marks(socket.descriptor, wire::kIntactMark);
   end_turn(socket, socket.out.turn);
   const Fate fate = is_nonsense ? Fate::kLost : fate_of_sent(socket, socket.descriptor);
+  if (fate != Fate::kUnknown) end_doubt(socket, fate);
   if (fate == Fate::kSafe) socket.note(Fact::kSentAreSettled);
   const bool needs_ring = !is_empty && !is_nonsense && socket.saved.load() == nullptr;
   if (fate == Fate::kUnknown || (fate == Fate::kSafe && needs_ring)) return;
@@ -140,10 +133,8 @@ void drain(Socket& socket) {
   if (needs_ring) return;
   leave_slot(socket);
   socket.kernel_news.leave_ear(socket.descriptor);
-  if (socket.saved.load() == nullptr && socket.error.load() == 0)
-    socket.holders.unmark_if_alone(socket.descriptor);
-  advance(socket, socket.saved.load() != nullptr ? Event::kSave : Event::kEmptied);
-  post_news(socket, SocketNews::kLeftSlot);
+  socket.holders.unmark(socket.descriptor);
+  go_on_without_slot(socket);
 }
 
 void drop_saved_if_read(Socket& socket) {
@@ -170,13 +161,9 @@ bool slot_is_spent(const Socket& socket) {
   return slot != nullptr && channel::Tail{slot->ring[0].tail.load() & slot->ring[1].tail.load()}.sealed();
 }
 
-bool slot_is_gone(const Socket& socket) {
-  return socket.has(Fact::kIsHeir) && own_tenancy(socket).cookie != socket.offering.cookie;
-}
-
 bool has_unread_in_ring(const Socket& socket) {
   channel::Slot* slot = socket.slot.load();
-  return slot != nullptr && has_unread(socket.incoming(*slot)) && !slot_is_gone(socket);
+  return slot != nullptr && has_unread(socket.incoming(*slot));
 }
 
 size_t unread_by_any_holder(const Socket& socket) {
@@ -194,13 +181,17 @@ HeldOptions programs_options(const Socket& socket) {
              : socket.programs_options;
 }
 
-NoRebuilding::NoRebuilding(const Socket& socket, int descriptor)
-    : descriptor_(socket.saved.load() == nullptr ? descriptor : -1), turn_(socket.saved.load(), descriptor) {
-  if (descriptor_ >= 0) take_turn(descriptor_);
+long make_intact(Socket& socket, const Call& call) {
+  if (!may_be_rebuilt(socket)) return make(call);
+  const InTurn turn(socket, socket.out.turn);
+  const KeptIntact intact(socket.descriptor);
+  return make(call);
 }
 
-NoRebuilding::~NoRebuilding() {
-  if (descriptor_ >= 0) end_turn(descriptor_);
+bool can_be_shared(Socket& socket) {
+  const Locked locked(process_lock);
+  const SavedBytes* saved = socket.saved.load();
+  return saved == nullptr || saved->can_be_shared();
 }
 
 void lock_and_end_rings(Socket& socket, Cause cause) {
@@ -213,36 +204,57 @@ void lock_and_settle(Socket& socket) {
   settle(socket);
 }
 
-bool save_unread(Socket& socket, int descriptor) {
-  if (!has_unread_in_ring(socket) || socket.saved.load() != nullptr) return true;
-  const InTurn turn(socket, socket.in.turn);
-  if (!has_unread_in_ring(socket) || socket.saved.load() != nullptr) return true;
+// A thread that is reading the ring finds it frozen, and reads the copy instead. So this needs no turn.
+bool save_unread(Socket& socket) {
+  if (!has_unread_in_ring(socket) || socket.saved.load() != nullptr || socket.has(Fact::kRingIsNonsense))
+    return true;
   channel::Ring& ring = incoming_of(socket);
-  channel::freeze(ring);
-  const uint32_t count = channel::unread_in(ring);
-  if (count == 0) return true;
-  SavedBytes* saved = count <= sizeof(channel::Channel::pool) ? SavedBytes::create(count) : nullptr;
+  const size_t room = std::min<size_t>(channel::unread_in(ring), sizeof(channel::Channel::pool));
+  SavedBytes* saved = SavedBytes::create(room);
   if (saved == nullptr) return false;
+  channel::freeze(ring);
+  saved->keep_last(std::min<size_t>(channel::unread_in(ring), room));
   unsigned char* next = saved->front();
   const auto keep = [&](const unsigned char* bytes, uint32_t size) {
     __builtin_memcpy(std::exchange(next, next + size), bytes, size);
     return size;
   };
-  if (channel::read_as_heir(socket.mapping->view, ring, count, true, keep) != count) {
+  const bool is_whole = channel::copy_frozen(socket.mapping->view, ring, saved->unread(), keep) ==
+                        word(channel::unread_in(ring));
+  if (!is_whole || saved->unread() == 0) {
     saved->unmap();
-    return false;
+    if (!is_whole) end_rings(socket, Cause::kNonsense);
+    return true;
   }
-  const SavedBytes::Turn shared_turn(saved, descriptor);
-  saved->publish(descriptor, HeldOptions::published(descriptor).value_or(socket.programs_options));
-  saved->show_to_takers(descriptor);
+  saved->publish(socket.descriptor,
+                 HeldOptions::published(socket.descriptor).value_or(socket.programs_options));
+  saved->show_to_takers(socket.descriptor);
+  own_tenancy(socket).state.fetch_or(Tenancy::kAnswersForUnread);
   socket.saved.store(saved);
   return true;
 }
 
+void end_rings_and_save(Socket& socket) {
+  const Locked locked(process_lock);
+  end_rings(socket);
+  save_unread(socket) ? settle(socket) : end_rings(socket, Cause::kNonsense);
+}
+
 void join_in_saving(Socket& socket) {
   channel::Slot* slot = socket.slot.load();
-  if (slot == nullptr || !channel::is_frozen(socket.incoming(*slot))) return;
-  lock_and_end_rings(socket, save_unread(socket, socket.descriptor) ? Cause::kChoice : Cause::kNonsense);
+  if (slot != nullptr && channel::is_frozen(socket.incoming(*slot))) end_rings_and_save(socket);
+}
+
+// The chore brings the socket to `drain`, which removes the mark.
+void cover_write_under_way(Socket& socket) {
+  if (socket.slot.load() == nullptr || socket.saved.load() == nullptr) return;
+  if (socket.out.turn.take_or_leave_chore()) return end_turn(socket, socket.out.turn);
+  set_process_mark(socket.descriptor, wire::kIntactMark);
+}
+
+void forget_parents_slot(Socket& socket) {
+  forget_slot(socket);
+  go_on_without_slot(socket);
 }
 
 void end_rings(Socket& socket, Cause cause) {
@@ -305,7 +317,7 @@ void forget_connection(Socket& socket) {
     const InBothTurns turns(socket);
     if (socket.slot.load() != nullptr) {
       channel::Ring& ring = incoming_of(socket);
-      if (!slot_is_gone(socket) && !channel::is_frozen(ring)) {
+      if (!channel::is_frozen(ring)) {
         ring.consumed.store(channel::Tail{ring.tail.load()}.written());
         release_options(socket);
       }
@@ -318,6 +330,7 @@ void forget_connection(Socket& socket) {
   if (socket.barrier == wire::Reason::kClosing) socket.barrier = wire::Reason::kNone;
   socket.facts.store(0);
   socket.error.store(0);
+  forget_doubt(socket);
   socket.offering = {};
   advance(socket, Event::kEmptied);
   advance(socket, Event::kDisconnect);
@@ -329,7 +342,6 @@ bool is_in_short_call(Socket& socket) {
 
 void close_socket(Socket& socket) {
   const InBothTurns turns(socket);
-  // A child that has not used the socket leaves its parent's rings alone.
   if (socket.is(State::kRing)) {
     seal_rings(socket);
     match_options_to_ring(socket);
@@ -337,9 +349,11 @@ void close_socket(Socket& socket) {
     tell_both_sides(socket);
   } else if (socket.is(State::kDraining)) {
     match_options_to_ring(socket);
+    if (socket.doubt.load() != 0) end_doubt(socket, fate_of_sent(socket, socket.descriptor));
   }
   if (socket.slot.load() != nullptr) leave_slot(socket);
   drop_saved(socket);
+  forget_doubt(socket);
   judge_offer(socket);
   advance(socket, Event::kClose);
 }

@@ -9,7 +9,9 @@
 // has the options kWhileUnread from the seal until the last of them is read.
 #pragma once
 
+#include "guest/socket/rebuilding.hpp"
 #include "guest/socket/socket.hpp"
+#include "protocol/channel/freezing.hpp"
 
 namespace nearwire::guest {
 
@@ -23,9 +25,6 @@ enum class Cause {
 
 // For a socket with a slot: whether neither of its rings will ever take a byte again.
 bool slot_is_spent(const Socket& socket);
-// For a socket with a slot. An heir may find that its parent has left the slot, and that the agent has given
-// it out again. Then the slot says nothing about this connection, and none of its ring bytes is unread.
-bool slot_is_gone(const Socket& socket);
 // Whether the socket has a slot, and bytes are unread in its ring.
 bool has_unread_in_ring(const Socket& socket);
 // The same, less the bytes that holders have read from their copies of a frozen ring.
@@ -33,41 +32,32 @@ size_t unread_by_any_holder(const Socket& socket);
 // The program's own values of the held options, while the socket has a slot.
 HeldOptions programs_options(const Socket& socket);
 
-// Whether another holder could have the kernel's socket rebuilt, to hand unread bytes back.
+// Whether another holder could have the kernel's socket rebuilt, to hand unread bytes back. A process that
+// has taken the socket has had its ring frozen.
 inline bool may_be_rebuilt(const Socket& socket) {
-  return socket.saved.load() != nullptr || (socket.slot.load() != nullptr && socket.holders.may_be_shared());
+  channel::Slot* slot = socket.slot.load();
+  return socket.saved.load() != nullptr || (slot != nullptr && channel::is_frozen(socket.incoming(*slot)));
 }
 
-// Waits until no other holder is doing that, and keeps them from it. With the receiving turn.
-class NoRebuilding {
- public:
-  NoRebuilding(const Socket& socket, int descriptor);
-  ~NoRebuilding();
-  NoRebuilding(const NoRebuilding&) = delete;
-  NoRebuilding& operator=(const NoRebuilding&) = delete;
+// Makes a call that does not sleep on the kernel's socket, through the gate (rebuilding.hpp) if need be. With
+// no turn or lock held.
+long make_intact(Socket& socket, const Call& call);
 
- private:
-  int descriptor_;  // -1 if the turn of the saved bytes does it
-  SavedBytes::Turn turn_;
-};
+// False if the socket has saved bytes that no other holder could share. With no turn or lock held.
+bool can_be_shared(Socket& socket);
 
 // These take process_lock, so no lock may be held.
 
 void lock_and_end_rings(Socket& socket, Cause cause);
 void lock_and_settle(Socket& socket);
 
-// Before a call that reads, writes or changes the connection. In a forked child, the first ends the rings.
+// Before a call that reads, writes or changes the connection.
 inline void begin_use(Socket& socket) {
-  const State state = socket.state.load();
-  if (state == State::kInherited || (state == State::kRing && slot_is_spent(socket)))
-    lock_and_end_rings(socket, Cause::kChoice);
+  if (socket.is(State::kRing) && slot_is_spent(socket)) lock_and_end_rings(socket, Cause::kChoice);
 }
 
-// For a socket in State::kDraining whose bytes must outlive the channel's mapping. Copies them to SavedBytes,
-// and freezes the ring so that every other holder does the same. `settle` then gives up the slot. False if
-// there is no memory. It waits for the receiving turn, so no lock should be held. The child of a vfork may
-// call it with a descriptor of its own.
-bool save_unread(Socket& socket, int descriptor);
+// With no memory for the unread bytes, the connection fails visibly.
+void end_rings_and_save(Socket& socket);
 // Saves them if another holder has, since what the holders share is then in the saved bytes' marks.
 void join_in_saving(Socket& socket);
 
@@ -76,6 +66,14 @@ void join_in_saving(Socket& socket);
 // Does nothing without a slot.
 void end_rings(Socket& socket, Cause cause = Cause::kChoice);
 void end_all_rings(Mapping& mapping);
+// For a socket whose rings have ended. Copies its unread bytes to SavedBytes, and freezes the ring. `settle`
+// then gives up the slot. False if there is no memory, and nothing has changed then.
+bool save_unread(Socket& socket);
+// Just before a fork. A write that began before the bytes were saved has not gone through the gate, so this
+// does that for it.
+void cover_write_under_way(Socket& socket);
+// In the child of a fork, which has no channel.
+void forget_parents_slot(Socket& socket);
 // Makes whatever transition is due.
 void settle(Socket& socket);
 void settle_all(Mapping& mapping);

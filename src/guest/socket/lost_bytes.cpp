@@ -17,33 +17,11 @@ namespace {
 using channel::Header;
 using channel::Tenancy;
 
-// Lets the process wait a second in every ten, in all. Threads may lose each other's counts, which does no
-// harm.
-class Patience {
- public:
-  // False if it is used up.
-  bool wait_a_moment() {
-    const int64_t now = rough_now();
-    if (now - period_began_ > 10 * kSecond) {
-      period_began_ = now;
-      waited_ = 0;
-    }
-    if (waited_ >= kSecond) return false;
-    nap(50 * kMicrosecond);
-    waited_ += rough_now() - now;
-    return true;
-  }
-
- private:
-  int64_t period_began_ = 0;
-  int64_t waited_ = 0;
-};
-
-constinit Patience with_doubt;
+constexpr size_t kPeepholeBytes = offsetof(channel::Channel, pool);
 
 bool has_bytes_at_stake(const Socket& socket) {
   channel::Slot* slot = socket.slot.load();
-  return slot != nullptr && has_unread(socket.outgoing(*slot)) && !slot_is_gone(socket) &&
+  return slot != nullptr && has_unread(socket.outgoing(*slot)) &&
          (peer_state(socket) & (Tenancy::kLeft | Tenancy::kAnswersForUnread)) == 0;
 }
 
@@ -67,7 +45,7 @@ bool has_reset_on_close(uint32_t tenancy) {
 // Other holders' writes only add to the bytes that this one has counted. Their hand-backs empty the queue for
 // a moment.
 bool is_followed_on_tcp(const Socket& socket, int descriptor) {
-  if (!socket.out.tcp.known) return false;
+  if (!socket.out.tcp.known || socket.has(Fact::kUrgentIsExposed)) return false;
   const auto later = static_cast<int32_t>(socket.out.tcp.bytes - socket.out.ring.ring().tcp_taken.load());
   if (later <= 0) return false;
   const long stamp = stamp_on(descriptor);
@@ -89,8 +67,8 @@ bool break_after_fin(Socket& socket, int descriptor) {
 }
 
 // After a FIN the kernel answers reads with 0, ahead of any error that came later. This option shows the FIN,
-// and leaves the error alone. It cannot tell with a page or more unread.
-bool fin_hides_errors(const Socket& socket, int descriptor) {
+// and leaves the error alone. It cannot tell with a page or more unread, and the answer is then yes.
+bool fin_hides_errors(int descriptor) {
   constexpr int kZeroCopyReceive = 35;
   struct {
     uint64_t address;
@@ -100,9 +78,7 @@ bool fin_hides_errors(const Socket& socket, int descriptor) {
   } probe{};
   socklen_t size = offsetof(decltype(probe), unread_with_fin) + sizeof probe.unread_with_fin;
   const long result = sys(SYS_getsockopt, descriptor, IPPROTO_TCP, kZeroCopyReceive, &probe, &size);
-  if (result == 0) return probe.unread_with_fin > static_cast<uint32_t>(queued_bytes(descriptor, FIONREAD));
-  // Another holder may have had an error handed back, which must stay where it is.
-  return result == -EIO || !socket.holders.may_be_shared() || !was_rebuilt(descriptor);
+  return result != 0 || probe.unread_with_fin > static_cast<uint32_t>(queued_bytes(descriptor, FIONREAD));
 }
 
 // Then the error has been in the kernel's socket, and another holder may have taken it. Nothing but a reset
@@ -111,7 +87,38 @@ bool was_reset_for_all_holders(const Socket& socket, int descriptor) {
   if (!socket.holders.may_be_shared()) return false;
   return find_mark(descriptor, wire::kResetMark) || has_relative_reported_reset(socket.holders.cookie()) ||
          ((own_tenancy(socket).state.load() & Tenancy::kShut) == 0 &&
-          tcp_state(descriptor) == TcpState::kClosed && !fin_hides_errors(socket, descriptor));
+          tcp_state(descriptor) == TcpState::kClosed && !fin_hides_errors(descriptor));
+}
+
+// Has each holder report the reset, unless another has.
+void hold_shared_reset(Socket& socket, int descriptor) {
+  hold_reset(socket, descriptor);
+  if (!socket.holders.may_be_shared() || socket.error.load() == 0) return;
+  if (Atomic<int>* shared = share_reset(socket.holders.cookie())) socket.error.move_to(*shared);
+}
+
+tcp_info info_of(int descriptor) {
+  tcp_info info{};
+  get_option(descriptor, IPPROTO_TCP, TCP_INFO, info);
+  return info;
+}
+
+// As `is_followed_on_tcp`, for a holder with no slot. The count includes this end's FIN.
+bool is_later_byte_acknowledged(const Socket& socket) {
+  const tcp_info info = info_of(socket.descriptor);
+  const auto state = static_cast<TcpState>(info.tcpi_state);
+  const bool may_count_fin = state != TcpState::kEstablished && state != TcpState::kCloseWait;
+  return info.tcpi_bytes_acked >= socket.doubt.load() + (may_count_fin ? 1 : 0);
+}
+
+// The slot is given out again only once the reader has left it.
+bool is_safe_through_peephole(const Socket& socket) {
+  const channel::Channel* shared = socket.peephole;
+  if (shared == nullptr) return false;
+  const uint32_t peer = shared->tenancy(socket.slot_index, 1 - socket.side).state.load();
+  return (peer & (Tenancy::kLeft | Tenancy::kAnswersForUnread | Tenancy::kShut)) != 0 ||
+         has_reset_on_close(peer) || !has_unread(shared->slots[socket.slot_index].ring[1 - socket.side]) ||
+         shared->tenancy(socket.slot_index, socket.side).cookie != socket.holders.cookie();
 }
 
 void keep_own_name(Socket& socket, int descriptor) {
@@ -134,18 +141,11 @@ Fate fate_of_sent(const Socket& socket, int descriptor) {
   // After a seal the memory may have been parted, and then says nothing of what the peer did next. A seal
   // alone proves nothing: a new agent may have sealed this end, and not yet have come to the peer's socket.
   if ((header & Header::kSealed) != 0 && has_reset_on_close(peer)) return Fate::kSafe;
-  // A forked child may hold the dead process's socket, and read the bytes. Then the connection goes on.
-  if ((header & Header::died(1 - socket.side)) != 0) {
-    const bool is_alive = !ended || ((peer & Tenancy::kShut) != 0 && peer_has_heirs(*socket.mapping));
-    return is_alive ? Fate::kUnknown : Fate::kLost;
-  }
+  // A process that has taken the dead one's socket may yet read the bytes. Then the connection goes on.
+  if ((header & Header::died(1 - socket.side)) != 0) return ended ? Fate::kLost : Fate::kUnknown;
   // The FIN of a peer that has shut down is true, but its death must still break the pipe.
   if (ended && (peer & Tenancy::kShut) == 0) return Fate::kLost;
   return has_reset_on_close(peer) ? Fate::kSafe : Fate::kUnknown;
-}
-
-bool peer_has_died(const Socket& socket) {
-  return (socket.mapping->shared->header.state.load() & Header::died(1 - socket.side)) != 0;
 }
 
 uint32_t events_of_loss(Socket& socket, uint32_t events) {
@@ -182,10 +182,71 @@ void look_for_death(Socket& socket) {
   handle_agent_notices();
 }
 
-Fate await_fate(const Socket& socket, int descriptor) {
-  Fate fate = fate_of_sent(socket, descriptor);
-  while (fate == Fate::kUnknown && with_doubt.wait_a_moment()) fate = fate_of_sent(socket, descriptor);
-  return fate;
+bool may_send_urgent(Socket& socket) {
+  constexpr int64_t kNap = 100 * kMicrosecond;
+  for (int64_t waited = 0; fate_of_sent(socket, socket.descriptor) == Fate::kUnknown;
+       waited += waited + kNap) {
+    if (waited >= kSecond / 2) {
+      const bool is_first = !socket.has(Fact::kUrgentIsExposed);
+      socket.note(Fact::kUrgentIsExposed);
+      return is_first;
+    }
+    nap(waited + kNap);
+  }
+  return true;
+}
+
+// The queue is read first, so that the sum errs high.
+void begin_doubt(Socket& socket) {
+  if (socket.doubt.load() != 0) return;
+  const uint64_t queued = queued_bytes(socket.descriptor, SIOCOUTQ);
+  socket.doubt.store(info_of(socket.descriptor).tcpi_bytes_acked + queued + 1);
+}
+
+bool is_in_doubt(Socket& socket) {
+  if (socket.doubt.load() == 0) return false;
+  const Locked locked(process_lock);
+  if (socket.slot.load() != nullptr ||
+      !(socket.has(Fact::kHasFailed) || is_safe_through_peephole(socket) ||
+        surely_has_lasting_mark(socket.descriptor, wire::kProofMark) ||
+        surely_has_lasting_mark(socket.descriptor, wire::kResetMark) || is_later_byte_acknowledged(socket)))
+    return true;
+  forget_doubt(socket);
+  post_news(socket, SocketNews::kUnsettled);
+  return false;
+}
+
+// A shutdown for reading gives 0 too.
+void judge_fin_in_doubt(Socket& socket, int descriptor) {
+  if (socket.slot.load() != nullptr || !is_in_doubt(socket) || !peers_stream_has_ended(tcp_state(descriptor)))
+    return;
+  const Locked locked(process_lock);
+  if (socket.doubt.load() != 0) hold_shared_reset(socket, descriptor);
+  forget_doubt(socket);
+}
+
+// With no old size, mremap makes a second mapping of the same pages.
+void open_peephole(Socket& socket) {
+  if (socket.doubt.load() == 0 || socket.slot.load() == nullptr) return;
+  const long copy = sys(SYS_mremap, socket.mapping->shared, 0, kPeepholeBytes, MREMAP_MAYMOVE);
+  if (copy < 0) return;
+  sys(SYS_mprotect, copy, kPeepholeBytes, PROT_READ);
+  sys(SYS_madvise, copy, kPeepholeBytes, MADV_DOFORK);
+  socket.peephole = pointer<channel::Channel>(copy);
+}
+
+void close_peephole(Socket& socket) {
+  if (socket.peephole != nullptr) sys(SYS_munmap, std::exchange(socket.peephole, nullptr), kPeepholeBytes);
+}
+
+void forget_doubt(Socket& socket) {
+  socket.doubt.store(0);
+  close_peephole(socket);
+}
+
+void end_doubt(Socket& socket, Fate fate) {
+  if (socket.doubt.exchange(0) != 0 && fate == Fate::kSafe && !socket.has(Fact::kHasFailed))
+    set_lasting_mark(socket.descriptor, wire::kProofMark);
 }
 
 void ask_for_reset_on_close(const Socket& socket) {
@@ -194,7 +255,7 @@ void ask_for_reset_on_close(const Socket& socket) {
     return;
   const wire::Unread message{.side = socket.side, .slot = socket.slot_index, .channel = socket.mapping->id};
   if (send_to_agent(message)) return;
-  // An heir may have no session. It needs none for this, and an impostor would learn nothing.
+  // The session may be over, or its queue full. This needs none, and an impostor would learn nothing.
   if (const long agent = dial_agent(SOCK_NONBLOCK); agent >= 0) {
     sys(SYS_sendto, agent, &message, sizeof message, MSG_DONTWAIT | MSG_NOSIGNAL, nullptr, 0);
     sys(SYS_close, agent);
@@ -211,13 +272,10 @@ void report_loss(Socket& socket, int descriptor) {
   }
   socket.barrier = wire::Reason::kClosing;
   const bool has_error = (poll_now(descriptor, 0) & POLLERR) != 0;
-  if (has_error ? !fin_hides_errors(socket, descriptor) : was_reset_for_all_holders(socket, descriptor))
-    return;
+  if (has_error ? !fin_hides_errors(descriptor) : was_reset_for_all_holders(socket, descriptor)) return;
   own_tenancy(socket).state.fetch_or(Tenancy::kShut);
   sys(SYS_shutdown, descriptor, SHUT_RDWR);
-  hold_reset(socket, descriptor);
-  if (!socket.holders.may_be_shared() || socket.error.load() == 0) return;
-  if (Atomic<int>* shared = share_reset(socket.holders.cookie())) socket.error.move_to(*shared);
+  hold_shared_reset(socket, descriptor);
 }
 
 void reset_connection(Socket& socket, int descriptor) {
@@ -245,7 +303,7 @@ long get_own_name(Socket& socket, const Call& call) {
   const auto* size = pointer<socklen_t>(call.arg[2]);
   socklen_t room = 0;
   copy(&room, size, sizeof room);
-  const long result = make(call);
+  const long result = make_intact(socket, call);
   if (result == 0 && socket.has(Fact::kKeepsOwnName))
     copy(pointer<void>(call.arg[1]), &socket.own_name, std::min(room, *size));
   return result;

@@ -3,8 +3,14 @@
 //
 // While the writer has its slot, it sees the unread bytes itself. So it keeps the slot, in State::kDraining,
 // until the bytes are read or the reader's socket has reset-on-close (a linger of {1,0}). The reader's guest
-// sets that at its next call, and the agent sets it when the writer asks. The writer waits for neither. Its
-// children inherit the slot, and the channel stays mapped whatever becomes of the session.
+// sets that at its next call, and the agent sets it when the writer asks. The writer waits for neither,
+// and the channel stays mapped whatever becomes of the session.
+//
+// Another holder never sees the ring. So before the socket gains one, the writer waits a moment for proof
+// that the bytes are safe. If none comes, the socket is "in doubt", and a holder with no slot reads a FIN as
+// a reset. The doubt ends when the peer acknowledges a later byte, or the writer leaves a kProofMark. A
+// forked child, whose parent may never call again, also gets a "peephole": a read-only mapping of the
+// channel's words, without its pool.
 #pragma once
 
 #include "guest/socket/socket.hpp"
@@ -22,8 +28,6 @@ enum class Fate {
 
 // kSafe for a socket with no slot.
 Fate fate_of_sent(const Socket& socket, int descriptor);
-// For a socket with a slot.
-bool peer_has_died(const Socket& socket);
 // For `events` that the kernel has just reported on a socket with a slot. If they show an error, or a FIN
 // that the peer's guest did not announce, the next call ends the rings first. Returns the events that this
 // will add.
@@ -39,14 +43,30 @@ inline bool is_time_to_look_for_death(const channel::Ring& outgoing, int64_t now
 // With no lock held.
 void look_for_death(Socket& socket);
 
-// For a socket in State::kDraining that is about to reach code which cannot judge a FIN. Waits up to a second
-// for the fate to be known, and returns it. The process spends one second in ten on such waits at most.
-Fate await_fate(const Socket& socket, int descriptor);
+// Before the socket, whose rings have ended, sends an urgent byte. False if that could make the reader's
+// kernel drop an earlier one (held_options.hpp). It waits up to a second for the reader to get its options.
+bool may_send_urgent(Socket& socket);
+
+// These two take process_lock if the socket is in doubt.
+
+// Looks for proof, unless the socket has a slot, which tells more.
+bool is_in_doubt(Socket& socket);
+// When the kernel has answered a read with 0. Holds an error if that cannot be believed.
+void judge_fin_in_doubt(Socket& socket, int descriptor);
 
 // The rest need process_lock.
 
 // Once the outgoing ring is sealed. Does nothing unless bytes are at stake.
 void ask_for_reset_on_close(const Socket& socket);
+// For a socket in State::kDraining whose fate is not known to be safe.
+void begin_doubt(Socket& socket);
+// In the parent, around a fork.
+void open_peephole(Socket& socket);
+void close_peephole(Socket& socket);
+// The connection is over, or has proof of its own.
+void forget_doubt(Socket& socket);
+// For a socket with a slot, whose fate has become known. The other holders are told only of a safe one.
+void end_doubt(Socket& socket, Fate fate);
 
 // These two need both turns too.
 

@@ -8,7 +8,6 @@
 #include <new>
 #include <span>
 
-#include "guest/link/relatives.hpp"
 #include "guest/link/session.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
@@ -27,25 +26,16 @@ namespace {
 
 using wire::Reason;
 
-// The agent's search of the VM's descriptor tables takes milliseconds.
-constexpr uint32_t kTrafficToSearch = 200;
-
 constexpr int64_t kFirstRetry = 2 * kMillisecond;
 constexpr uint32_t kRefusalsPerDoubling = 4;
 constexpr uint32_t kMostDoublings = 10;
 constexpr int64_t kEagerWait = 30 * kMillisecond;
-
-// For a descriptor to get from the guest's last sight of it to where the agent's search for holders finds it.
-constexpr int64_t kHandOver = 20 * kMillisecond;
 
 constexpr int kTokenIndexBits = 16;
 static_assert(wire::Mailbox::kSockets == 1U << kTokenIndexBits);
 
 Atomic<bool> has_foreign_epoll_set;
 uint64_t offers_made;
-// Offers of different generations get different channels, since the generation is the top of the lane.
-constexpr int kLaneBits = 8;
-uint32_t generation;
 
 // A listener moves the levels to memory that its children share.
 Levels own_levels;
@@ -67,13 +57,8 @@ bool is_in_process_of_its_own(const Socket& socket) {
   return socket.holders.was_ever_shared() && !has_agent();
 }
 
-// Service 0 is that of connections that came by exec or were passed. A program that gets one has learnt
-// nothing yet.
 uint32_t points_to_offer(const Socket& socket) {
-  const uint32_t points =
-      Levels::points_to_offer(levels().of(socket.offering.service), !live_mappings.empty());
-  const bool is_untaught = socket.offering.service == 0 && is_in_process_of_its_own(socket);
-  return is_untaught ? std::max(points, kTrafficToSearch) : points;
+  return Levels::points_to_offer(levels().of(socket.offering.service), !live_mappings.empty());
 }
 
 // How many have been made since the last slow call.
@@ -209,21 +194,18 @@ void offer(Socket& socket) {
     advance(socket, Event::kOffer);
     return;
   }
-  const Census census = socket.holders.census_for_offer(socket.descriptor);
-  if (census == Census::kForeign) return bar_from_rings(socket, Reason::kUnverified);
+  const Census census = socket.holders.census(socket.descriptor);
+  if (census == Census::kChangedHands) return bar_from_rings(socket, Reason::kShared);
   if (census == Census::kShared) return back_off(socket, Reason::kShared);
-  if (census == Census::kUnknown && socket.offering.traffic < kTrafficToSearch && !eager) return;
   if (!read_endpoint(SYS_getsockname, socket.descriptor, message.local) ||
       !get_option(socket.descriptor, SOL_SOCKET, SO_COOKIE, message.cookie)) {
     return;
   }
   get_option(socket.descriptor, SOL_SOCKET, SO_BINDTOIFINDEX, message.interface);
-  message.flags =
-      (census == Census::kUnknown ? wire::Offer::kMayBeShared : 0) | (eager ? wire::Offer::kWithinVm : 0);
+  message.flags = eager ? wire::Offer::kWithinVm : 0;
   message.token = (++offers_made << kTokenIndexBits) | socket.index();
   message.descriptor = socket.descriptor;
-  message.descriptor_count = socket.descriptor_count;
-  message.lane = socket.offering.lane + (generation << kLaneBits);
+  message.lane = socket.offering.lane;
   if (!session_has_room_for_offer() || !send_to_agent(message))
     return back_off(socket, Reason::kLittleTraffic);
   if (socket.offering.cookie == 0 && socket.offering.cost == 0) open_account(socket);
@@ -286,17 +268,7 @@ Socket* offered_socket(uint64_t token) {
                                                                                              : nullptr;
 }
 
-// A forked child that maps the channel could read a new connection's bytes there.
-bool takes_newcomers(Mapping& mapping) {
-  if (mapping.has_had_heirs) return false;
-  if (!mapping.was_inherited || !has_heirs(mapping)) return true;
-  mapping.has_had_heirs = true;
-  ++generation;
-  return false;
-}
-
 bool tries_slot(Socket& socket, Mapping& mapping, uint32_t slot) {
-  if (!takes_newcomers(mapping)) return false;
   if (needs_kernel(socket.descriptor)) bar_from_rings(socket, Reason::kSocketOption);
   socket.options.reports_queue = reports_queue(socket.descriptor);
   if (!wants_slot(socket) || !socket.holders.confirm_alone(socket.descriptor) ||
@@ -475,10 +447,8 @@ void note_leaving(Socket& socket) {
 }
 
 void expect_new_holder(Socket& socket) {
-  socket.holders.let_outside(socket.descriptor);
-  socket.holders.vouch(socket.descriptor);
-  socket.offering.not_before = rough_now() + kHandOver;
-  advance(socket, Event::kOfferEnds);
+  socket.holders.disown(socket.descriptor);
+  bar_from_rings(socket, socket.barrier != Reason::kNone ? socket.barrier : Reason::kShared);
 }
 
 void bar_from_rings(Socket& socket, Reason reason) {
@@ -490,7 +460,6 @@ void bar_from_rings(Socket& socket, Reason reason) {
 Reason reason_for_tcp(const Socket& socket) {
   if (socket.is(State::kRing)) return Reason::kNone;
   if (socket.barrier != Reason::kNone) return socket.barrier;
-  if (socket.is(State::kInherited)) return Reason::kShared;
   return socket.is(State::kOffered) ? Reason::kOffered : Reason::kLittleTraffic;
 }
 

@@ -44,7 +44,7 @@ void begin_service(Socket& listener);
 void judge_offer(Socket& socket);
 // Just before the socket leaves its slot.
 void note_leaving(Socket& socket);
-// The socket, which has no running rings, is about to be passed on.
+// The socket changes hands (holders.hpp), and so stays on TCP for good.
 void expect_new_holder(Socket& socket);
 // The socket's rings end, and it takes no other slot.
 void bar_from_rings(Socket& socket, wire::Reason reason);

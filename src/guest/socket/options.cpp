@@ -114,8 +114,8 @@ long set_held_option(Socket& socket, const Call& call) {
     const SavedBytes::Turn shared_turn(saved, socket.descriptor);
     const long result = make(call);
     if (result != 0 || saved == nullptr || saved->unread() == 0) return result;
-    SavedBytes::hold_options(socket.descriptor, with_change(SavedBytes::programs_options(socket.descriptor),
-                                                            call, socket.descriptor));
+    saved->hold_options(socket.descriptor,
+                        with_change(saved->programs_options(socket.descriptor), call, socket.descriptor));
     return 0;
   }
   // The value is copied first, so that no page is waited for under process_lock.
@@ -145,8 +145,11 @@ void overwrite_value(const Call& call, const T& value) {
 void show_held_option(Socket& socket, const Call& call) {
   const bool is_saved = socket.saved.load() != nullptr;
   if (!has_buffered(socket) && (is_saved || !socket.is(State::kRing))) return;
-  const HeldOptions programs =
-      is_saved ? SavedBytes::programs_options(socket.descriptor) : programs_options(socket);
+  const HeldOptions programs = [&] {
+    const Locked locked(process_lock);
+    const SavedBytes* saved = socket.saved.load();
+    return saved != nullptr ? saved->programs_options(socket.descriptor) : programs_options(socket);
+  }();
   is_option(call, SOL_SOCKET, SO_LINGER) ? overwrite_value(call, programs.on_close)
                                          : overwrite_value(call, programs.urgent_in_line);
 }
@@ -188,7 +191,7 @@ void add_rings_to_info(Socket& socket, const Call& call) {
 // Each direction that is shut down goes back to the kernel. The other keeps its ring. With process_lock.
 void seal_for_shutdown(Socket& socket, int how) {
   channel::Slot* slot = socket.slot.load();
-  if (slot == nullptr || slot_is_gone(socket)) return;
+  if (slot == nullptr) return;
   if (how != SHUT_RD) {
     own_tenancy(socket).state.fetch_or(Tenancy::kShut);
     channel::seal(socket.outgoing(*slot));
@@ -198,7 +201,7 @@ void seal_for_shutdown(Socket& socket, int how) {
 
 long count_unread(Socket& socket, const Call& call, uint32_t request) {
   const size_t buffered = buffered_bytes(socket);
-  const long result = make(call);
+  const long result = make_intact(socket, call);
   if (result != 0 || buffered == 0) return result;
   int value = 0;
   copy(&value, pointer<void>(call.arg[2]), sizeof value);
@@ -229,7 +232,7 @@ long set_socket_option(Socket& socket, const Call& call) {
     case OptionKind::kRewires:
       return rewire(socket, call);
     default:
-      const long result = make(call);
+      const long result = make_intact(socket, call);
       // The kernel raises an edge for what it has.
       if (result == 0 && is_option(call, SOL_SOCKET, SO_RCVLOWAT)) post_news(socket, SocketNews::kHasBytes);
       return result;
@@ -243,7 +246,7 @@ long get_socket_option(Socket& socket, const Call& call) {
     return sys(SYS_getsockopt, call.arg[0], IPPROTO_TCP, TCP_INFO, call.arg[3], call.arg[4]);
   const bool asks_error = is_option(call, SOL_SOCKET, SO_ERROR);
   if (asks_error && socket.is(State::kDraining)) lock_and_settle(socket);
-  const long result = make(call);
+  const long result = make_intact(socket, call);
   if (result != 0) return result;
   if (is_option(call, SOL_SOCKET, SO_LINGER) || is_option(call, SOL_SOCKET, SO_OOBINLINE))
     show_held_option(socket, call);
@@ -279,14 +282,7 @@ long shut_down(Socket& socket, const Call& call) {
     const Locked locked(process_lock);
     seal_for_shutdown(socket, how);
   }
-  long result = 0;
-  if (!may_be_rebuilt(socket)) {
-    result = make(call);
-  } else {
-    const InTurn turn(socket, socket.in.turn);
-    const NoRebuilding guard(socket, socket.descriptor);
-    result = make(call);
-  }
+  const long result = make_intact(socket, call);
   const Locked locked(process_lock);
   if (result == 0 && socket.barrier == Reason::kNone) socket.barrier = Reason::kClosing;
   if (how != SHUT_WR) socket.note(Fact::kShutForReading);

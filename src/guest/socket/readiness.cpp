@@ -8,14 +8,14 @@
 namespace nearwire::guest {
 namespace {
 
-// Longer than a thread keeps the receiving turn, unless it is reading bytes or handing them back.
+// Longer than a thread keeps a turn, unless it is moving bytes or handing them back.
 constexpr int64_t kPatience = 100 * kMicrosecond;
 
 // Another holder's hand-back makes the kernel's socket look closed for a moment.
 uint32_t ask_again_after_rebuilding(Socket& socket, uint32_t wanted) {
-  if (!socket.in.turn.try_for(kPatience)) return kReadable;
-  const OnExit ended([&] { end_turn(socket, socket.in.turn); });
-  const NoRebuilding guard(socket, socket.descriptor);
+  if (!socket.out.turn.try_for(kPatience)) return kReadable;
+  const OnExit ended([&] { end_turn(socket, socket.out.turn); });
+  const KeptIntact intact(socket.descriptor);
   return poll_now(socket.descriptor, wanted);
 }
 
@@ -45,10 +45,10 @@ uint32_t amend_events(Socket& socket, uint32_t from_kernel, uint32_t wanted) {
   if (socket.is(State::kHandingBack)) return kReadable & wanted;
   const bool is_buffered = has_buffered(socket);
   uint32_t events = from_kernel;
-  const bool may_look_closed = is_buffered && (events & kAlwaysReported) != 0;
-  const bool may_have_moved = !is_buffered && socket.saved.load() != nullptr;
-  if (may_be_rebuilt(socket) && (may_look_closed || may_have_moved))
+  if (is_buffered && (events & kAlwaysReported) != 0 && may_be_rebuilt(socket))
     events = ask_again_after_rebuilding(socket, wanted);
+  // Another holder may have handed the bytes back since the kernel was asked.
+  if (!is_buffered && socket.saved.load() != nullptr) events = poll_now(socket.descriptor, wanted);
   // A closing peer wakes this end before its reset arrives, so the kernel may be half-way through that. The
   // ioctl waits for the socket's lock.
   if ((events & POLLERR) != 0) {

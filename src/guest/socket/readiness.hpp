@@ -1,7 +1,6 @@
 // What a socket's ring and saved bytes add to the kernel's answer to poll, select and epoll.
 //
-// Nothing here waits for a turn or takes a lock, so the caller may hold any. A socket in State::kInherited
-// must have had `begin_use` first.
+// Nothing here waits for a turn or takes a lock, so the caller may hold any.
 #pragma once
 
 #include "guest/socket/joining.hpp"
@@ -17,11 +16,6 @@ inline constexpr uint32_t kAlwaysReported = POLLERR | POLLHUP;
 
 inline bool kernel_tells_all(const Socket& socket) {
   return socket.path == Path::kDirect;
-}
-
-// Before a wait looks at the socket. With no lock held.
-inline void begin_poll(Socket& socket) {
-  if (socket.is(State::kInherited)) begin_use(socket);
 }
 
 inline bool writes_to_ring(const Socket& socket) {

@@ -1,6 +1,7 @@
 #include "guest/socket/rebuilding.hpp"
 
 #include "guest/sys/marks.hpp"
+#include "protocol/wire/messages.hpp"
 
 namespace nearwire::guest {
 
@@ -21,7 +22,7 @@ void take_turn(int descriptor) {
 }
 
 void end_turn(int descriptor) {
-  change_lock(descriptor, F_SETLK, F_UNLCK, wire::kTurnMark);
+  remove_process_marks(descriptor, wire::kTurnMark);
 }
 
 bool is_being_rebuilt(int descriptor) {
@@ -29,9 +30,25 @@ bool is_being_rebuilt(int descriptor) {
          wire::phase_of(stamp_on(descriptor)) == wire::Phase::kBusy;
 }
 
-bool was_rebuilt(int descriptor) {
-  struct stat inode {};
-  return sys(SYS_fstat, descriptor, &inode) == 0 && inode.st_mtim.tv_nsec == wire::rebased_tag(inode);
+// This sets its mark and then looks for a request. `announce` does the two the other way round. A request is
+// given some time first, or a busy writer would call off every one.
+KeptIntact::KeptIntact(int descriptor) : descriptor_(descriptor) {
+  constexpr int kMostNaps = 500;
+  for (int naps = 0;; ++naps) {
+    set_process_mark(descriptor, wire::kIntactMark);
+    const auto asked = find_mark(descriptor, wire::kAskedMark);
+    if (!asked) return;
+    if (naps == kMostNaps || !find_mark(descriptor, wire::kWantedMark)) {
+      static_cast<void>(Rebuilding(descriptor, asked->number).await_outcome());
+      return;
+    }
+    remove_process_marks(descriptor, wire::kIntactMark);
+    nap(kMillisecond);
+  }
+}
+
+KeptIntact::~KeptIntact() {
+  remove_process_marks(descriptor_, wire::kIntactMark);
 }
 
 // Disconnecting a live connection leaves ECONNRESET pending, and the shutdown then makes the socket look as
@@ -49,6 +66,13 @@ bool HandBackPatience::nap() {
   return true;
 }
 
+bool HandBackPatience::nap_briefly() {
+  if (brief_naps_left_ == 0) return false;
+  --brief_naps_left_;
+  guest::nap(kNapMilliseconds * kMillisecond);
+  return true;
+}
+
 bool HandBackPatience::await_input(long descriptor) {
   for (pollfd entry{static_cast<int>(descriptor), POLLIN, 0}; naps_left_ > 0; --naps_left_) {
     if (sys(SYS_poll, &entry, 1, kNapMilliseconds) > 0) return true;
@@ -56,11 +80,19 @@ bool HandBackPatience::await_input(long descriptor) {
   return false;
 }
 
-Rebuilding Rebuilding::ask(int descriptor, uint32_t request) {
+Rebuilding Rebuilding::ask(int descriptor) {
   const Rebuilding rebuilding(descriptor, stamp_on(descriptor));
   set_lasting_mark(descriptor, wire::kAskedMark, rebuilding.stamp_before_);
-  set_lasting_mark(descriptor, wire::kWantedMark, request);
   return rebuilding;
+}
+
+std::optional<uint32_t> Rebuilding::announce(HandBackPatience& patience) const {
+  const uint32_t number = static_cast<uint32_t>(__builtin_ia32_rdtsc()) | 1;
+  if (!set_lasting_mark(descriptor_, wire::kWantedMark, number)) return wire::HandBack::kUnmarked;
+  while (find_mark(descriptor_, wire::kIntactMark)) {
+    if (!patience.nap()) return std::nullopt;
+  }
+  return number;
 }
 
 // The agent stamps the socket and then looks for the mark. This removes the mark and then looks at the stamp.

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "protocol/wire/positions.hpp"
 
@@ -18,7 +19,20 @@ void end_turn(int descriptor);
 long stamp_on(int descriptor);
 // Whether an agent is at work on the socket just now. Never waits.
 bool is_being_rebuilt(int descriptor);
-bool was_rebuilt(int descriptor);
+
+// The gate for a call on a kernel socket that another holder could have rebuilt (leaving.hpp). It lets a
+// hand-back that is under way finish, and none begins while this exists. It never waits for the holder that
+// asked, which may be stopped or dead. The caller has the sending turn, since threads share their marks.
+class KeptIntact {
+ public:
+  explicit KeptIntact(int descriptor);
+  ~KeptIntact();
+  KeptIntact(const KeptIntact&) = delete;
+  KeptIntact& operator=(const KeptIntact&) = delete;
+
+ private:
+  int descriptor_;
+};
 
 // Drops the connection so that even a program outside Nearwire reads an error, and never a clean end.
 void fail_visibly(int descriptor);
@@ -27,10 +41,16 @@ void fail_visibly(int descriptor);
 // spends none.
 class HandBackPatience {
  public:
-  explicit HandBackPatience(int seconds = wire::kHandBackPatienceSeconds) : naps_left_(naps_in(seconds)) {}
+  explicit HandBackPatience(int seconds = wire::kHandBackPatienceSeconds) : naps_(naps_in(seconds)) {}
+
+  // After a success. Time runs out only on an agent that gets nothing done.
+  void renew() { naps_left_ = naps_; }
 
   // Each is false once the time is used up.
   bool nap();
+  // For a wait that can do without its answer. Those have a second of their own.
+  bool nap_briefly();
+  void renew_brief_naps() { brief_naps_left_ = naps_in(1); }
   bool await_input(long descriptor);
 
  private:
@@ -38,7 +58,9 @@ class HandBackPatience {
   // A nap takes a little longer than asked.
   static constexpr int naps_in(int seconds) { return seconds * 1000 / kNapMilliseconds * 9 / 10; }
 
-  int naps_left_;
+  int naps_;
+  int naps_left_ = naps_;
+  int brief_naps_left_ = naps_in(1);
 };
 
 // One request. It needs the turn.
@@ -50,11 +72,14 @@ class Rebuilding {
     kFailed,  // the connection has been dropped
   };
 
-  // Marks the socket for a request with this number. The caller removes the kAskedMark once it has acted on
-  // the outcome.
-  static Rebuilding ask(int descriptor, uint32_t request);
+  // The caller removes the kAskedMark once it has acted on the outcome.
+  static Rebuilding ask(int descriptor);
   // For a request that another holder made.
   Rebuilding(int descriptor, long stamp_before) : descriptor_(descriptor), stamp_before_(stamp_before) {}
+
+  // Marks the socket for the agent, and waits for the calls that other holders have begun. Returns the number
+  // for the request's message, or nothing if such a call outlasts the patience.
+  [[nodiscard]] std::optional<uint32_t> announce(HandBackPatience& patience) const;
 
   // Withdraws the request. If an agent has begun, waits for it or its successor to finish. Giving up
   // then drops the connection, so this wait has a whole patience of its own.

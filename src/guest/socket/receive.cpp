@@ -13,7 +13,6 @@
 #include "guest/socket/readiness.hpp"
 #include "guest/socket/records.hpp"
 #include "guest/socket/transfer.hpp"
-#include "protocol/channel/heir.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -81,8 +80,7 @@ class Reception {
       case Next::kPeekAgain:
         return wait_to_peek_again();
       case Next::kSave:
-        lock_and_end_rings(socket_, Cause::kChoice);
-        save_unread(socket_, descriptor()) ? lock_and_settle(socket_) : end_for_nonsense();
+        end_rings_and_save(socket_);
         return true;
       case Next::kEndForNonsense:
         end_for_nonsense();
@@ -105,16 +103,14 @@ class Reception {
     if (peek_) transfer_.done = 0;
     slot_ = socket_.slot.load();
     if (socket_.saved.load() != nullptr) return read_saved();
-    if (slot_ == nullptr || slot_is_gone(socket_)) return turn_to_kernel();
+    if (slot_ == nullptr) return turn_to_kernel();
     const channel::Ring& incoming = socket_.incoming(*slot_);
-    const bool is_heir = socket_.has(Fact::kIsHeir);
-    if (socket_.has(Fact::kRingIsNonsense) || (!is_heir && !socket_.in.ring.collect()))
-      return Next::kEndForNonsense;
-    if (is_heir ? has_unread(incoming) : socket_.in.ring.unread() > 0) {
-      // A ring is read by copying its bytes and then claiming them, and a pipe cannot give back those that
-      // another holder has claimed first. Saved bytes are read by one holder at a time.
+    if (socket_.has(Fact::kRingIsNonsense) || !socket_.in.ring.collect()) return Next::kEndForNonsense;
+    if (socket_.in.ring.unread() > 0) {
+      // A ring is read by copying its bytes and then claiming them, and a pipe could not give back those that
+      // are frozen in between.
       if (channel::is_frozen(incoming) || transfer_.consumes) return Next::kSave;
-      const long result = read_ring(is_heir);
+      const long result = read_ring();
       if (result < 0) return result == channel::kOvertaken ? Next::kLookAgain : Next::kEndForNonsense;
       if (is_satisfied()) {
         // A program that reads just what it expects would otherwise keep stale news for ever.
@@ -122,7 +118,7 @@ class Reception {
         return Next::kReturn;
       }
     }
-    return is_heir ? turn_to_kernel() : after_ring();
+    return after_ring();
   }
 
   // The ring has no more for now.
@@ -188,13 +184,11 @@ class Reception {
   }
 
   // Returns what Reader::read does.
-  long read_ring(bool is_heir) {
+  long read_ring() {
     channel::Ring& incoming = socket_.incoming(*slot_);
     const size_t before = transfer_.done;
     const auto copy_out = [this](const unsigned char* bytes, uint32_t count) { return take(bytes, count); };
-    const long result = is_heir
-                            ? read_as_heir(socket_.mapping->view, incoming, transfer_.left(), peek_, copy_out)
-                            : socket_.in.ring.read(transfer_.left(), peek_, copy_out);
+    const long result = socket_.in.ring.read(transfer_.left(), peek_, copy_out);
     if (result < 0) {
       transfer_.done = before;
       stopped_ = false;
@@ -357,6 +351,7 @@ class Reception {
     const bool ended = has_failed || (result == 0 && transfer_.size > 0);
     if (has_failed && slot_ != nullptr) socket_.note(Fact::kHasFailed);
     result = as_reported(socket_, result);
+    if (is_in_doubt(socket_) && ended && result == 0) judge_fin_in_doubt(socket_, descriptor());
     if (ended && slot_ != nullptr && judge_end(result)) return true;
     if (!ended && slot_is_spent(socket_)) lock_and_settle(socket_);
     if (result > 0) {
@@ -435,8 +430,7 @@ size_t buffered_bytes(Socket& socket) {
   const InTurn turn(socket, socket.in.turn);
   if (const SavedBytes* saved = socket.saved.load()) return saved->unread_now(socket.descriptor);
   if (!has_unread_in_ring(socket)) return 0;
-  if (socket.has(Fact::kIsHeir) || channel::is_frozen(socket.incoming(*socket.slot.load())))
-    return unread_by_any_holder(socket);
+  if (channel::is_frozen(socket.incoming(*socket.slot.load()))) return unread_by_any_holder(socket);
   return socket.in.ring.collect() ? socket.in.ring.unread() : 0;
 }
 

@@ -23,8 +23,9 @@ SavedBytes* SavedBytes::create(size_t count) {
   return saved;
 }
 
-SavedBytes::Turn::Turn(SavedBytes* saved, int descriptor) : descriptor_(saved != nullptr ? descriptor : -1) {
-  if (saved == nullptr) return;
+SavedBytes::Turn::Turn(SavedBytes* saved, int descriptor)
+    : descriptor_(saved != nullptr && saved->can_be_shared() ? descriptor : -1) {
+  if (descriptor_ < 0) return;
   take_turn(descriptor);
   saved->unread_ = saved->unread_now(descriptor);
   // The holder that asked for a hand-back has died, or it would have removed the mark within its turn.
@@ -45,11 +46,11 @@ std::optional<size_t> SavedBytes::published_unread(int descriptor) {
 }
 
 size_t SavedBytes::unread_now(int descriptor) const {
-  return std::min(published_unread(descriptor).value_or(size_), size_);
+  return is_private_ ? unread_ : std::min(published_unread(descriptor).value_or(size_), size_);
 }
 
 void SavedBytes::show_to_takers(int descriptor) const {
-  change_lock(descriptor, F_SETLK, F_UNLCK, wire::kCopyMark);
+  remove_process_marks(descriptor, wire::kCopyMark);
   set_process_mark(descriptor, wire::kCopyMark, word(this) / kPage);
 }
 
@@ -73,9 +74,15 @@ SavedBytes* SavedBytes::copy_from_holder(int descriptor) {
 }
 
 void SavedBytes::publish(int descriptor, const HeldOptions& programs) {
+  programs_ = programs;
+  // Another holder may keep the turn for long, but only once it has published.
   if (find_mark(descriptor, wire::kUnreadMark)) return;
-  if (size_ > 0) hold_options(descriptor, programs);
-  set_lasting_mark(descriptor, wire::kUnreadMark, 0, static_cast<int64_t>(size_) + 1);
+  take_turn(descriptor);
+  if (!find_mark(descriptor, wire::kUnreadMark)) {
+    if (unread_ > 0) hold_options(descriptor, programs);
+    is_private_ = !set_lasting_mark(descriptor, wire::kUnreadMark, 0, static_cast<int64_t>(unread_) + 1);
+  }
+  end_turn(descriptor);
 }
 
 void SavedBytes::consume(size_t count, int descriptor) {
@@ -87,12 +94,13 @@ void SavedBytes::consume(size_t count, int descriptor) {
 }
 
 void SavedBytes::hold_options(int descriptor, const HeldOptions& programs) {
+  programs_ = programs;
   programs.publish(descriptor);
   kWhileUnread.apply(descriptor);
 }
 
-HeldOptions SavedBytes::programs_options(int descriptor) {
-  return HeldOptions::published(descriptor).value_or(HeldOptions{});
+HeldOptions SavedBytes::programs_options(int descriptor) const {
+  return HeldOptions::published(descriptor).value_or(programs_);
 }
 
 }  // namespace nearwire::guest

@@ -5,6 +5,9 @@
 // kernel's socket (protocol/wire/marks.hpp): how many of the bytes are unread, whose turn it is, and the
 // program's own values of the held options. So they need no memory in common, and a death leaves nothing
 // locked. While any byte is unread, the socket has the options kWhileUnread.
+//
+// Where marks are refused, the one holder keeps all that itself, and must hand the bytes back before the
+// socket gains another.
 #pragma once
 
 #include "guest/socket/held_options.hpp"
@@ -19,9 +22,8 @@ class SavedBytes {
   static SavedBytes* copy_from_holder(int descriptor);
   void unmap() { sys(SYS_munmap, this, sizeof(SavedBytes) + size_); }
 
-  // Keeps the other processes away from the saved bytes, and from the kernel's socket, which one of them may
-  // be having rebuilt. It may wait for that, for wire::kHandBackPatienceSeconds at most. The caller holds the
-  // socket's receiving lock, which does the same for threads, and no lock that other sockets need.
+  // Keeps the other processes away from the saved bytes. It waits for one that reads them, or hands them
+  // back. The caller holds the socket's receiving turn, which does the same for threads.
   class Turn {
    public:
     // Does nothing with null.
@@ -42,10 +44,16 @@ class SavedBytes {
   // Tells a process that takes the socket where this copy is.
   void show_to_takers(int descriptor) const;
 
-  // The rest need the turn.
+  // False where marks are refused.
+  [[nodiscard]] bool can_be_shared() const { return !is_private_; }
 
-  // Once the bytes are in. The first holder to save them tells the socket their number and `programs`.
+  // Once the bytes are in, and before any other thread can see them. The first holder to save them tells the
+  // socket their number and `programs`.
   void publish(int descriptor, const HeldOptions& programs);
+  // For room that turns out too large, before the bytes are in.
+  void keep_last(size_t count) { unread_ = count; }
+
+  // The rest need the turn.
 
   [[nodiscard]] unsigned char* front() {
     return reinterpret_cast<unsigned char*>(this + 1) + size_ - unread_;
@@ -55,12 +63,14 @@ class SavedBytes {
   void consume(size_t count, int descriptor);
 
   // These two only while a byte is unread.
-  static void hold_options(int descriptor, const HeldOptions& programs);
-  static HeldOptions programs_options(int descriptor);
+  void hold_options(int descriptor, const HeldOptions& programs);
+  [[nodiscard]] HeldOptions programs_options(int descriptor) const;
 
  private:
   size_t size_;
-  size_t unread_;  // the last so many, as of this process's latest turn
+  size_t unread_;         // the last so many, as of this process's latest turn
+  HeldOptions programs_;  // as this process last knew them
+  bool is_private_;
 };
 
 }  // namespace nearwire::guest

@@ -33,20 +33,18 @@ class Transmission {
   }
 
  private:
-  enum class Next { kReturn, kLookAgain, kWriteKernel, kWaitForKernel };
+  enum class Next { kReturn, kWriteKernel, kWaitForKernel };
 
   // False if the call is over.
   bool step() {
     switch (look()) {
-      case Next::kReturn:
-        return false;
       case Next::kWriteKernel:
         write_kernel();
         return false;
       case Next::kWaitForKernel:
         return wait_for_kernel();
       default:
-        return true;
+        return false;
     }
   }
 
@@ -64,8 +62,6 @@ class Transmission {
   // Does all that can be done without sleeping in one turn, so that threads' writes do not interleave where
   // TCP's would not. kWriteKernel leaves a kernel call counted.
   Next look() {
-    std::optional<InTurn> receiving;
-    if (needs_both_turns_) receiving.emplace(socket_, socket_.in.turn);
     const InTurn turn(socket_, socket_.out.turn);
     slot_ = socket_.slot.load();
     if (socket_.is(State::kRing) && !socket_.out.tcp.known) open_outgoing(socket_);
@@ -122,13 +118,12 @@ class Transmission {
 
   // While the guest may have bytes to hand back, no call may sleep in the kernel's socket.
   Next turn_to_kernel() {
-    if (may_be_rebuilt(socket_) && !std::exchange(needs_both_turns_, true)) return Next::kLookAgain;
     const SavedBytes* saved = socket_.saved.load();
     if (waited_ || socket_.is(State::kDraining) || saved != nullptr) load_write_options(socket_);
     const bool must_not_sleep = slot_ != nullptr || saved != nullptr;
     if (must_not_sleep || waited_ || transfer_.done > 0) {
-      std::optional<NoRebuilding> guard;
-      if (needs_both_turns_) guard.emplace(socket_, descriptor());
+      std::optional<KeptIntact> intact;
+      if (may_be_rebuilt(socket_)) intact.emplace(descriptor());
       return write_kernel_at_once();
     }
     socket_.sleeping_writes.fetch_add(1);
@@ -220,7 +215,6 @@ class Transmission {
   size_t span_ = 0;                // the most that it can send
   size_t by_tcp_ = 0;              // sent, and not yet counted as traffic
   long failure_ = 0;
-  bool needs_both_turns_ = false;  // to keep other holders from having the socket rebuilt
   bool pool_is_low_ = false;
   bool waited_ = false;  // `deadline_` runs
   Deadline deadline_{Deadline::kNever};

@@ -4,6 +4,7 @@
 
 #include "guest/link/session.hpp"
 #include "guest/socket/joining.hpp"
+#include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/records.hpp"
 #include "guest/sys/proc.hpp"
@@ -107,6 +108,7 @@ Socket* new_socket(uint64_t cookie, Holders::Start start) {
   socket->facts.store_release(0);
   socket->barrier = wire::Reason::kNone;
   socket->error.store(0);
+  socket->doubt.store(0);
   socket->options = {};
   socket->flow = {};
   socket->offering = {};
@@ -128,7 +130,8 @@ void advance(Socket& socket, Event event) {
 }
 
 void refresh_path(Socket& socket) {
-  const Path path = socket.error.load() != 0 ? Path::kSlow : path_in(socket.state.load());
+  const bool knows_more = socket.error.load() != 0 || socket.doubt.load() != 0;
+  const Path path = knows_more ? Path::kSlow : path_in(socket.state.load());
   // While an offer stands, nothing depends on how many calls the socket makes.
   const bool is_uncounted = socket.is(State::kOffered) && (!eager || socket.offering.was_awaited);
   if (std::exchange(socket.is_uncounted, is_uncounted) != is_uncounted || path != socket.path)
@@ -146,8 +149,7 @@ void change_descriptor(Socket& socket, int descriptor) {
   }
   const TurnsIfFree turns(socket, kPatience);
   socket.descriptor = descriptor;
-  if (socket.slot.load() != nullptr && !socket.has(Fact::kIsHeir))
-    own_tenancy(socket).descriptor.store(descriptor);
+  if (socket.slot.load() != nullptr) own_tenancy(socket).descriptor.store(descriptor);
   set_path(socket, socket.path);
   advance(socket, Event::kOfferEnds);  // the agent knows an offer by its descriptor
 }
@@ -163,8 +165,9 @@ void inherit(Socket& socket) {
     socket.sleeping_writes.store(0);
   }
   if (socket.offering.cost != 0) socket.offering.cost = 0;  // the parent judges its own offer
-  if (socket.slot.load() != nullptr) socket.note(Fact::kIsHeir);
+  if (const SavedBytes* saved = socket.saved.load()) saved->show_to_takers(socket.descriptor);
   if (successor(socket.state.load(), Event::kBirth) != socket.state.load()) advance(socket, Event::kBirth);
+  if (socket.slot.load() != nullptr) forget_parents_slot(socket);
 }
 
 }  // namespace nearwire::guest

@@ -73,10 +73,6 @@ struct Offering {
   bool has_tried;    // the slow call that is under way has tried to offer it
   bool was_awaited;  // NEARWIRE_EAGER has done all that it will for it
   bool was_parted;   // a sealed channel took it off rings that it had used
-  struct {
-    uint64_t bytes;  // spliced in large pieces, less an allowance for each reply
-    uint64_t other;  // the bytes that the other direction had moved at the last look
-  } splicing;
 };
 
 // What the guest must know of the kernel's socket. It is kept current only in State::kRing, when no other
@@ -94,7 +90,7 @@ struct KernelOptions {
 
 // Facts about a socket that hold until it leaves its slot or is connected anew. Any thread may add one.
 enum class Fact : uint16_t {
-  kIsHeir = 1,           // the slot is a forebear's, so this process has no Reader or Writer for it
+  kUrgentIsExposed = 1,  // an urgent byte follows its ring, and the reader may lack the options to keep it
   kKernelHasEnded = 2,   // the kernel has reported an error, or a FIN that the peer's guest did not announce
   kRingIsNonsense = 4,   // the peer has broken the protocol
   kSentAreSettled = 8,   // nothing more is to be learnt of the bytes that it wrote
@@ -131,7 +127,10 @@ struct alignas(64) Socket : File {
   uint64_t tcp_under_way;       // bytes that slow calls may yet send. Under the sending turn
   int64_t read_at;              // rough_now at the last read that left ring bytes behind
   int64_t written_at;  // the same for a write behind unread bytes, which the ring's stamp does not show
-  Atomic<SavedBytes*> saved;  // set under the receiving turn, and dropped under both
+  Atomic<SavedBytes*> saved;  // set under process_lock, and dropped under both turns too
+  // 0 unless it is in doubt (lost_bytes.hpp). Then 1 more than tcpi_bytes_acked can be with no later byte.
+  Atomic<uint64_t> doubt;
+  const channel::Channel* peephole;  // in a child that is in doubt, or null. Under process_lock
   PendingError error;
   KernelOptions options;
   // As of taking the slot, or of this process's last change. Under process_lock.
@@ -289,7 +288,7 @@ void refresh_path(Socket& socket);
 void change_descriptor(Socket& socket, int descriptor);
 
 // In the child of a fork. Forgets what other threads were doing. The slot, if there is one, stays the
-// parent's.
+// parent's alone.
 void inherit(Socket& socket);
 
 }  // namespace nearwire::guest

@@ -5,12 +5,11 @@
 //   State         Path    Meaning
 //   kClosed       -       The object is free, or its last descriptor has been closed.
 //   kFresh        direct  On TCP. Some calls are counted, and enough of them lead to an offer (offers.hpp).
-//   kOffered      direct  On TCP, with no call counted. The offer stands for as long as the peer is
-//   elsewhere. kPinned       direct  On TCP for good. `Socket::barrier` says why. kListening    direct  A
-//   listener, which carries no bytes. kRing         ring    It has a slot. Each direction alternates between
-//   its ring and TCP by itself
+//   kOffered      direct  On TCP, with no call counted. The offer stands while the peer is elsewhere.
+//   kPinned       direct  On TCP for good. `Socket::barrier` says why.
+//   kListening    direct  A listener, which carries no bytes.
+//   kRing         ring    It has a slot. Each direction alternates between its ring and TCP by itself
 //                         (protocol/channel/writer.hpp), and `shutdown` may have sealed one of the rings.
-//   kInherited    slow    In a forked child, which has not used it. The parent goes on using the rings.
 //   kDraining     slow    Both rings are sealed. It keeps the slot until it has read its ring, in place, and
 //                         until the bytes that it wrote are known to be safe (lost_bytes.hpp).
 //   kSaved        slow    It has no slot, and its saved bytes come before the kernel's queue.
@@ -24,10 +23,10 @@
 //   kBar          kFresh, kOffered      kPinned       the socket has a barrier
 //   kDisconnect   kOffered, kPinned     kFresh        connect with AF_UNSPEC
 //   kTakeSlot     kOffered              kRing         the agent has paired it
-//   kBirth        kRing                 kInherited    in the child of a fork
+//   kBirth        kRing                 kDraining     in the child of a fork, which then forgets the slot
 //                 kOffered              kFresh
 //                 kHandingBack          kSaved
-//   kSeal         kRing, kInherited     kDraining     anything that ends the rings, at either end
+//   kSeal         kRing                 kDraining     anything that ends the rings, at either end
 //   kSave         kDraining, kFresh,    kSaved        it has saved bytes, and has left any slot
 //                 kOffered, kPinned
 //   kAskHandBack  kSaved, kFresh,       kHandingBack  its bytes or its error must go to the kernel
@@ -75,10 +74,10 @@ constexpr Transition kTransitions[] = {
     {Event::kBar, any_of(kFresh, kOffered), kPinned},
     {Event::kDisconnect, any_of(kOffered, kPinned), kFresh},
     {Event::kTakeSlot, any_of(kOffered), kRing},
-    {Event::kBirth, any_of(kRing), kInherited},
+    {Event::kBirth, any_of(kRing), kDraining},
     {Event::kBirth, any_of(kOffered), kFresh},
     {Event::kBirth, any_of(kHandingBack), kSaved},
-    {Event::kSeal, any_of(kRing, kInherited), kDraining},
+    {Event::kSeal, any_of(kRing), kDraining},
     {Event::kSave, kOnTcp | any_of(kDraining), kSaved},
     {Event::kAskHandBack, kOnTcp | any_of(kSaved), kHandingBack},
     {Event::kHandedBack, any_of(kHandingBack), kSaved},

@@ -14,7 +14,6 @@ enum class State : uint8_t {
   kPinned,
   kListening,
   kRing,
-  kInherited,
   kDraining,
   kSaved,
   kHandingBack,

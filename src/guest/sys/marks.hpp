@@ -23,6 +23,10 @@ inline bool set_lasting_mark(int descriptor, wire::MarkField field, int64_t numb
   return change_lock(descriptor, F_OFD_SETLK, F_RDLCK, {field.start + number, length}) == 0;
 }
 
+inline void remove_process_marks(int descriptor, wire::MarkField field) {
+  change_lock(descriptor, F_SETLK, F_UNLCK, field);
+}
+
 inline void remove_lasting_marks(int descriptor, wire::MarkField field) {
   change_lock(descriptor, F_OFD_SETLK, F_UNLCK, field);
 }
@@ -34,7 +38,7 @@ struct Mark {
 };
 
 // Finds any one mark in the field, other than this process's own. If the kernel refuses to tell, as under
-// some security modules, the answer is a mark: every caller is then on the safe side.
+// some security modules, the answer is a mark. That is the safe side for one that forbids something.
 inline std::optional<Mark> find_mark(int descriptor, wire::MarkField field) {
   struct flock lock {
     F_WRLCK, SEEK_SET, field.start, field.length, 0
@@ -42,6 +46,12 @@ inline std::optional<Mark> find_mark(int descriptor, wire::MarkField field) {
   sys(SYS_fcntl, descriptor, F_GETLK, &lock);
   if (lock.l_type == F_UNLCK) return std::nullopt;
   return Mark{lock.l_start - field.start, lock.l_len, lock.l_pid};
+}
+
+// For a mark that permits something.
+inline bool surely_has_lasting_mark(int descriptor, wire::MarkField field) {
+  const auto mark = find_mark(descriptor, field);
+  return mark && mark->process == -1 && mark->length == 1;
 }
 
 }  // namespace nearwire::guest

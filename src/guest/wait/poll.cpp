@@ -119,7 +119,6 @@ class Poll {
       return has_ring_events(as_set(*file)) ? kReadable : 0;
     }
     auto& socket = static_cast<Socket&>(*file);
-    begin_poll(socket);
     channel::Slot* slot = socket.slot.load();
     if (slot == nullptr) {
       if (list_.count > 1 && socket.watches == nullptr) socket.offering.lane = lane();

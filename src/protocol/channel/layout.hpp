@@ -125,8 +125,7 @@ struct Tenancy {
   static constexpr uint32_t kDrained = 64;
   // Guest: it has set that linger itself, and keeps it until its ring has been read.
   static constexpr uint32_t kAnswersForUnread = 128;
-  // Guest: it has gone, and a forked child may still read its ring. That child sets kLeft.
-  static constexpr uint32_t kBequeathed = 256;
+  // Programs of release 0.3.0 also set 256.
   // Agent, with kLingerBegun. Without it, the agent has borrowed the socket for something else.
   static constexpr uint32_t kLingerWanted = 1 << 15;
 
@@ -191,7 +190,7 @@ struct Channel {
   Header header;
   // A bit a chunk, set while it is free. A block that the agent has not granted is all zero.
   Atomic<uint64_t> free_chunks[kBlocks];
-  Atomic<uint32_t> was_inherited[2];  // each side: not 0 once a forked child has got the channel
+  uint32_t reserved[2];
   Doorbell doorbell[2];
   Demand demand;
   Grants grants;

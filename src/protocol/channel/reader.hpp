@@ -4,8 +4,8 @@
 // reader can free each as soon as it is read. `collect` walks the new ones and chains them the other way.
 //
 // A read counts when a compare-and-swap moves `Ring::consumed`, after its bytes have been copied. So once the
-// ring is sealed, other processes that hold the socket can read it too (heir.hpp). Only the process that owns
-// the slot has a Reader. It alone frees chunks, and only those that lie before `consumed`.
+// ring is sealed, anyone can stop it there and copy the rest (freezing.hpp). The Reader alone frees chunks,
+// and only those that lie before `consumed`.
 #pragma once
 
 #include <algorithm>

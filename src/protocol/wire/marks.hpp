@@ -7,8 +7,11 @@
 //   It survives exec, and a child does not inherit it.
 //   A lasting mark (F_OFD_SETLK) belongs to the socket, and stays until some holder removes it.
 //
-// Each field below is a range of bytes, far from any that a program would lock. A mark carries a number by
-// where in its field it lies. Fields do not touch, since the kernel merges locks that do.
+// Each field below is a range of bytes from kFirstMark on, where the guest lets no lock of the program's
+// reach. A mark carries a number by where in its field it lies. Fields do not touch, since the kernel merges
+// locks that do. Programs of release 0.3.0 also use the fields 10 and 12.
+//
+// A security module may refuse to set marks. A socket with one holder needs none.
 #pragma once
 
 #include <cstdint>
@@ -20,17 +23,18 @@ struct MarkField {
   int64_t length;
 };
 
+inline constexpr int64_t kFirstMark = int64_t{1} << 62;
 inline constexpr int64_t kMarkValues = int64_t{1} << 40;
 
 constexpr MarkField mark_field(int index) {
-  return {(int64_t{1} << 62) + 2 * kMarkValues * index, kMarkValues};
+  return {kFirstMark + 2 * kMarkValues * index, kMarkValues};
 }
 
 // A process's: it holds the socket, which another process may hold too.
 inline constexpr MarkField kHolderMark = mark_field(0);
-// Lasting: the socket may have a holder that has no kHolderMark.
+// Lasting: the socket has gone through exec, or been taken with pidfd_getfd. It never takes a slot again.
 inline constexpr MarkField kOutsideMark = mark_field(1);
-// A process's, exclusive: it alone may read the saved bytes, or have the socket rebuilt.
+// A process's, exclusive: it alone may read the saved bytes, or ask for a hand-back.
 inline constexpr MarkField kTurnMark = mark_field(2);
 // Lasting: its length, less 1, is how many of the saved bytes are unread.
 inline constexpr MarkField kUnreadMark = mark_field(3);
@@ -46,18 +50,21 @@ inline constexpr MarkField kResetMark = mark_field(7);
 inline constexpr MarkField kAbandonedMark = mark_field(8);
 // Lasting: the socket has taken a slot, so a process that takes it with pidfd_getfd must ask the agent.
 inline constexpr MarkField kRingsMark = mark_field(9);
-// Lasting: a guest saw the socket made, so the kernel's byte counts began at its handshake. The number is its
-// SO_COOKIE, which a socket that is restored from a checkpoint does not keep.
-inline constexpr MarkField kOriginMark = mark_field(10);
 // Lasting: a process has left the socket to its next program (guest/process/exec.hpp).
 inline constexpr MarkField kBequestMark = mark_field(11);
-// A process's: the number is the page at which it has the saved bytes.
-inline constexpr MarkField kCopyMark = mark_field(12);
 // Lasting, on a Unix socket: it holds a TCP socket and its parcel (guest/process/passing.hpp).
 inline constexpr MarkField kWrapperMark = mark_field(13);
 // Lasting: the program has asked for kernel TLS, and the kernel has yet to be told
 // (guest/socket/kernel_tls.hpp).
 inline constexpr MarkField kTlsMark = mark_field(14);
+// Lasting: every holder is a forked relative of the socket's maker, and so has a kHolderMark.
+inline constexpr MarkField kFamilyMark = mark_field(15);
+// A process's: it is making a call on the kernel's socket, so no hand-back may begin.
+inline constexpr MarkField kIntactMark = mark_field(16);
+// Lasting: the bytes that this end wrote to its last ring are safe (guest/socket/lost_bytes.hpp).
+inline constexpr MarkField kProofMark = mark_field(17);
+// A process's: the number is the page at which it has the saved bytes.
+inline constexpr MarkField kCopyMark = mark_field(18);
 
 // From the start of one field to the end of a later one.
 constexpr MarkField mark_fields(MarkField first, MarkField last) {

@@ -28,7 +28,7 @@
 namespace nearwire::wire {
 
 // Raise on any change to the structures in this folder or their meaning.
-inline constexpr uint32_t kVersion = 3;
+inline constexpr uint32_t kVersion = 4;
 
 // The abstract address, without its leading zero byte and with no trailing one.
 inline constexpr char kAgentAddress[] = "nearwire-agent";
@@ -159,7 +159,7 @@ struct Widen {
 };
 
 // The guest has sealed and left a slot, and keeps the socket, while the other end has bytes unread. The agent
-// sees to that end's linger (channel::Tenancy). `side` is the sender's. A forked child with no
+// sees to that end's linger (channel::Tenancy). `side` is the sender's. A guest with no
 // session sends it as the only message on a connection of its own.
 struct Unread {
   Type type = Type::kUnread;
@@ -176,12 +176,16 @@ struct Unread {
 struct HandBack {
   // As `error`: only make the memfd large, which the guest's RLIMIT_FSIZE forbids it to do.
   static constexpr int32_t kGrowFile = -1;
+  // As `number`, where marks are refused: the agent begins only while the connection is open.
+  static constexpr uint32_t kUnmarked = 0;
+  // This message has a version of its own, since guests and agents of different releases must agree on it.
+  static constexpr uint32_t kVersion = 3;
 
   Type type = Type::kHandBack;
-  uint32_t wire_version;
+  uint32_t wire_version = kVersion;
   int32_t error = 0;  // if not 0, the connection is over, and the socket is to report this errno
-  uint32_t number =
-      0;  // the agent begins only while the socket has a kWantedMark (marks.hpp) with this number
+  // The agent begins only while the socket has a kWantedMark (marks.hpp) with this number.
+  uint32_t number = kUnmarked;
 };
 
 // From a process that has taken a socket with pidfd_getfd: the only message on a connection of its own.

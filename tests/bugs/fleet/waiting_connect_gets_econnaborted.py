@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A program under Nearwire waits in a blocking `connect` to a VM that crashes. It gets ECONNABORTED, which
 is promised only outside Nearwire, and which connect(2) does not list. A non-blocking connect gets
 ECONNRESET.

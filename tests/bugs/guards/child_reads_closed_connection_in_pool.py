@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A child that has dropped privilege reads the bytes of a connection that it never held.
 
 A root server has two connections from one proxy. It discards the first one's request without ever copying
@@ -27,6 +26,7 @@ def server():
     first.send(b"?")
     first.recv_into(bytearray(4000), 4000, socket.MSG_TRUNC | socket.MSG_WAITALL)
     first.close(), listener.close()
+    print(sum("nearwire-channel" in line for line in open("/proc/self/maps")))
     if os.fork() == 0:
         os.setgid(65534), os.setuid(65534)
         ranges = [line.split()[0] for line in open("/proc/self/maps") if "nearwire-channel" in line]
@@ -52,9 +52,10 @@ def main():
     parent = start("vm0", server)
     assert hear(parent) == "listening"
     start("vm1", proxy, lab("addr", "vm0"), CONTROL)
+    parents_channels = int(hear(parent))
     channels, count = map(int, hear(parent).split())
     print(f"expected: the child finds no marker\ncame: {count} markers, in {channels} channel")
-    return 1 if count else 0 if channels else 2
+    return 1 if count else 0 if parents_channels else 2
 
 
 sys.exit(in_a_lab(main, "--hosts", 1, "--vms", 2))

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A forked child that once gets EMFILE loses its unread ring bytes.
 
 A server forks a child for a connection that has 1,000 unread bytes in its ring. The child opens files until

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A detached helper in a network namespace of its own loses bytes, because its parent's copy of the socket
 goes back to rings.
 

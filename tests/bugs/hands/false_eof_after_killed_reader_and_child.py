@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """The peer gets a clean EOF although its bytes were never read.
 
 A server with 1,000 unread ring bytes forks an idle child, and is killed. The client executes its next

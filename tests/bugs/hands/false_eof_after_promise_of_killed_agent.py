@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """After a migration that was confirmed on the agent's promise, a peer's death on unread bytes reads as a
 clean EOF.
 

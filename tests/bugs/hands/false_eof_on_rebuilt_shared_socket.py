@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A client whose socket was once handed back, and that has forked, reads a clean EOF after its peer died on
 its bytes.
 
@@ -35,6 +34,7 @@ from roles import (
 def client(host, control):
     s = connected(host)
     time.sleep(0.2)
+    print("unread", in_ring(s))
     if not control:
         one, other = socket.socketpair()
         socket.send_fds(one, [b"."], [s.fileno()]), s.close()
@@ -67,7 +67,8 @@ def server():
 def case():
     expect(dying := start(0, server), "listening")
     survivor = start(1, client, address(0), CONTROL)
-    need_ring(expect(dying, "unread"))
+    need_ring(expect(survivor, "unread"))
+    expect(dying, "unread")  # by now the connection may be on TCP
     dying.kill(), time.sleep(5)
     tell(survivor)
     return verdict("30000 B, then ECONNRESET", expect(survivor, "read"))

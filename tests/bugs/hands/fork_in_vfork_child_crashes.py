@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A process that is forked by the child of a vfork dies of SIGSEGV if it executes a program with a ring
 socket open.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """While one process passes a socket on, another holder's getpeername gives ENOTCONN on a healthy
 connection.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A socket that is passed to a sibling in another network namespace goes back to rings, and the sibling
 loses bytes.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A process that enters a VM after living in another is not found as a socket's holder, and loses bytes.
 
 A worker lives in vm2 while the agent makes two searches over a second apart. It then enters vm0 with setns,

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """If a process is killed during its hand-back, bytes that its forked child writes just then vanish from the
 stream.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """lockf, or fcntl's F_SETLKW, on a connection that is on rings blocks for ever.
 
 Processes that share a connection, or a standard output that may be one, take lockf(fd, F_LOCK, 0) around

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """With the agent up and idle, starting a helper resets most of a server's connections, if many have unread
 bytes.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """If a VM migrates while its peer's killed parent is still dying, the connection that the child took over
 is reset.
 

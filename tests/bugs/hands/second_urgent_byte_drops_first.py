@@ -1,12 +1,12 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """With the agent frozen and the reader busy, a second urgent byte makes the first vanish.
 
 The writer sends 1,000 A's by ring, then X and Y with MSG_OOB, then 500 B's. TCP turns X into an ordinary
 byte, since the reader has not reached it. Here X is dropped, with no error. The control leaves the agent
-running.
+running. Refusing Y until the agent is back loses nothing, and counts as right.
 """
 
+import errno
 import socket
 import time
 
@@ -32,8 +32,15 @@ def client(host):
     s = connected(host)
     s.sendall(b"A" * 1000)
     wait_to_be_told()
-    for byte in b"X", b"Y":
-        s.send(byte, socket.MSG_OOB), time.sleep(0.1)
+    s.send(b"X", socket.MSG_OOB), time.sleep(0.1)
+    try:
+        s.send(b"Y", socket.MSG_OOB)
+        print("tried")
+    except OSError as error:
+        assert error.errno == errno.ENOBUFS
+        print("tried, and was refused"), wait_to_be_told()
+        s.send(b"Y", socket.MSG_OOB)
+    time.sleep(0.1)
     s.sendall(b"B" * 500)
     s.shutdown(socket.SHUT_WR)
     print("sent")
@@ -53,9 +60,13 @@ def case():
     writer = start(1, client, address(0))
     need_ring(expect(reader, "unread"))
     CONTROL or lab("pause", "host0")
-    tell(writer), expect(writer, "sent")
+    tell(writer)
+    was_refused = expect(writer, "tried")
     CONTROL or lab("resume", "host0")
     time.sleep(1)
+    if was_refused:
+        tell(writer)
+    expect(writer, "sent")
     tell(reader)
     return verdict("1000 A, 1 X, 500 B, then EOF", expect(reader, "read"))
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A socket goes on rings although a process under Nearwire has just taken it with pidfd_getfd, and the
 taker loses bytes.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A socket that waits in the Unix queue of a parent outside the VM goes back to rings, and the parent then
 loses bytes.
 

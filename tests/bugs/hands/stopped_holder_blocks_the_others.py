@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A process that is stopped while it reads a shared socket makes the other holders' non-blocking calls
 sleep until it runs again.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """With the agent frozen, a writer's system("true") stalls for 5 s and resets a healthy connection.
 
 The writer has no unread bytes, and its child never touches the socket. The reader is merely busy. The

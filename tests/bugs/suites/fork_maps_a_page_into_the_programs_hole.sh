@@ -1,5 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
 #
 # A single-threaded program reserves addresses, frees a page in the middle, forks, and then frees or remaps
 # the whole range, as it may on Linux, where fork maps nothing. Under Nearwire its next fork dies of

@@ -1,4 +1,4 @@
-// A child holds its parent's sockets. Until it uses one, that socket stays on its rings.
+// A child holds its parent's sockets and their unread bytes. They return to rings once it has let go of them.
 #include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -59,34 +59,40 @@ bool can_see(std::string_view secret) {
   return false;
 }
 
-CASE(Child, ThatNeverUsesTheSocketLeavesItOnRings) {
-  const Bystander first;
-  const Bystander second;
-  expect_on_rings(a, b);
-  first.go();
-  expect_on_rings(a, b);
-  second.go();
+void expect_back_on_rings(int a, int b) {
+  warm_up(a, b);
   expect_on_rings(a, b);
 }
 
-CASE(Child, ThatBecomesAProgramWithoutTheSocketLeavesItOnRings) {
+CASE(Child, ThatNeverUsesTheSocketLetsItReturnToRings) {
+  const Bystander first;
+  const Bystander second;
+  put(a, "one ");
+  first.go();
+  put(a, "two");
+  second.go();
+  EXPECT_TAKES(b, "one two");
+  expect_back_on_rings(a, b);
+}
+
+CASE(Child, ThatBecomesAProgramWithoutTheSocketLetsItReturnToRings) {
   for (const int socket : {a, b}) fcntl(socket, F_SETFD, FD_CLOEXEC);
   EXPECT_EQ(exit_status(in_child([] { execl("/bin/true", "true", nullptr); })), 0);
-  expect_on_rings(a, b);
+  expect_back_on_rings(a, b);
   EXPECT_GIVES(system("true"), 0);
   expect_on_rings(a, b);
 }
 
-CASE(Child, ThatClosesEverythingAtOnceLeavesItOnRings) {
+CASE(Child, ThatClosesEverythingAtOnceLetsItReturnToRings) {
   EXPECT_EQ(exit_status(in_child([] { closefrom(STDERR_FILENO + 1); })), 0);
-  expect_on_rings(a, b);
+  expect_back_on_rings(a, b);
 }
 
-CASE(Child, ThatUsesOneConnectionLeavesAnotherOnRings) {
+CASE(Child, ThatUsesOneConnectionLetsAnotherReturnToRings) {
   const Pair other = new_pair();
   put_at_once(other.a, "hello");
   Bystander([&] { EXPECT_TAKES(other.b, "hello"); }).go();
-  expect_on_rings(a, b);
+  expect_back_on_rings(a, b);
 }
 
 CASE(Child, ReadsWhatCameAfterItsBirthWhileItsParentMakesNoCall) {
@@ -187,7 +193,7 @@ CASE(Child, AndItsProgramAndItsSiblingShareOnePosition) {
   sibling.go();
   EXPECT_TAKES(a, "two ");
   EXPECT_EQ(take(b, 100), "four");
-  warm_up(a, b);
+  expect_both_ways(a, b);
 }
 
 CASE(Child, ThatReadsEverythingLeavesItsParentTheEdge) {
@@ -326,7 +332,7 @@ HEAVY_CASE(Child, ThatIsKilledAtBirthCostsNoByteAndRingsReturn) {
   new_pair();
 }
 
-// The child keeps another connection of the same channel.
+// The child keeps another connection to the same peer.
 HEAVY_CASE(Child, ThatHasClosedASocketCannotSeeItsLaterBytes) {
   const Pair kept = new_pair();
   const Bystander child(
@@ -337,12 +343,11 @@ HEAVY_CASE(Child, ThatHasClosedASocketCannotSeeItsLaterBytes) {
       [&] { EXPECT_EQ(close(a) + close(b), 0); });
   warm_up(a, b);
   EXPECT_SENDS(write(a, "a later secret", 14), 14);
-  EXPECT_SENDS(write(kept.a, "for the child", 13), 13);
+  put_at_once(kept.a, "for the child");
   EXPECT_EQ(can_see("a later secret"), run.state != State::kKernel && run.state != State::kTcp);
   child.go();
 }
 
-// The child's new channel has its parent's bell too.
 HEAVY_CASE(Child, ThatConnectsToItsParentStillReadsWhatItsParentClosedOn) {
   const int listener = new_listener();
   const Pair gate = unix_pair();
@@ -371,8 +376,105 @@ HEAVY_CASE(Child, CannotSeeTheConnectionsThatItsParentMakesLater) {
   const Bystander child([] { EXPECT_FALSE(can_see("a later secret")); });
   const Pair later = new_pair();
   EXPECT_SENDS(write(later.a, "a later secret", 14), 14);
-  expect_on_rings(a, b);
   child.go();
+  expect_back_on_rings(a, b);
+}
+
+CASE(Child, CannotSeeItsParentsChannel) {
+  put(a, "a secret");
+  Bystander([] { EXPECT_FALSE(can_see("a secret")); }).go();
+  EXPECT_TAKES(b, "a secret");
+}
+
+// Its release would remove the mark by which its parent knows of it.
+HEAVY_CASE(Child, ThatLocksAndUnlocksTheWholeSocketStillGetsItsBytes) {
+  const Bystander child([&] { EXPECT_TAKES(b, "hello"); },
+                        [&] {
+                          EXPECT_GIVES(lockf(b, F_LOCK, 0), 0);
+                          EXPECT_GIVES(lockf(b, F_ULOCK, 0), 0);
+                        });
+  keep_busy(a, b);
+  put_at_once(a, "hello");
+  child.go();
+}
+
+CASE(Child, SeesItsParentsLockOnTheSocketAsItWasSet) {
+  put(a, "unread");
+  const auto conflict_from = [&](off_t start) {
+    struct flock lock {
+      F_WRLCK, SEEK_SET, start, 0, 0
+    };
+    must(fcntl(b, F_GETLK, &lock), "fcntl");
+    return std::tuple(lock.l_type, lock.l_start, lock.l_len);
+  };
+  Bystander([&] { EXPECT_EQ(conflict_from(3), std::tuple(F_UNLCK, 3, 0)); }).go();
+  const struct flock to_the_end { F_WRLCK, SEEK_SET, 7, 0, 0 };
+  EXPECT_GIVES(fcntl(b, F_SETLKW, &to_the_end), 0);
+  Bystander([&] { EXPECT_EQ(conflict_from(3), std::tuple(F_WRLCK, 7, 0)); }).go();
+  EXPECT_TAKES(b, "unread");
+}
+
+// These are born while their bytes lie in a ring.
+
+CASE(ChildOfUnread, SeesUnreadBytesByPollAndFionread) {
+  put(a, "unread");
+  const Bystander polling([&] { EXPECT_EQ(mask(b), kIn | kOut); });
+  const Bystander counting([&] { EXPECT_EQ(ioctl_value(b, FIONREAD), 6); });
+  polling.go();
+  counting.go();
+  EXPECT_TAKES(b, "unread");
+}
+
+CASE(ChildOfUnread, WritesBehindItsParentsUnreadBytes) {
+  put(a, "one ");
+  const Bystander child([&] { put(a, "two "); });
+  child.go();
+  put(a, "three");
+  EXPECT_TAKES(b, "one two three");
+}
+
+CASE(ChildOfUnread, ReadsWhatItsParentClosedOn) {
+  put(a, "unread");
+  const Bystander child([&] {
+    EXPECT_TAKES(b, "unread and more");
+    put(b, "reply");
+  });
+  EXPECT_GIVES(close(b), 0);
+  put(a, " and more");
+  EXPECT_GIVES(mask(a), kOut);
+  child.go();
+  EXPECT_EQ(take(a, 100, MSG_WAITALL), "reply");
+  EXPECT_GIVES(read(a, scratch, 1), 0);
+}
+
+CASE(ChildOfUnread, ThatIsTheLastToCloseOnUnreadBytesResets) {
+  put(a, "unread");
+  const Bystander child;
+  EXPECT_GIVES(close(b), 0);
+  child.go();
+  EXPECT_GIVES(read(a, scratch, 1), -ECONNRESET);
+}
+
+CASE(ChildOfUnread, AndItsProgramAndItsSiblingShareOnePosition) {
+  put(a, "one two three four");
+  const Bystander sibling([&] { EXPECT_TAKES(b, "three "); });
+  const Bystander child([&] { execl(ECHO_PROGRAM, "echo", std::to_string(b).c_str(), "4", nullptr); });
+  EXPECT_TAKES(b, "one ");
+  child.go();
+  sibling.go();
+  EXPECT_TAKES(a, "two ");
+  EXPECT_EQ(take(b, 100), "four");
+  expect_both_ways(a, b);
+}
+
+CASE(ChildOfUnread, WhoseProgramReadsEverythingLeavesItsParentACleanClose) {
+  put(a, "unread");
+  const Bystander child([&] { execl(ECHO_PROGRAM, "echo", std::to_string(b).c_str(), "6", nullptr); });
+  child.go();
+  set_option(b, SO_OOBINLINE, 1);
+  EXPECT_GIVES(close(b), 0);
+  EXPECT_TAKES(a, "unread");
+  EXPECT_GIVES(read(a, scratch, 1), 0);
 }
 
 }  // namespace

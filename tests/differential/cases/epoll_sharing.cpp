@@ -87,8 +87,8 @@ CASE(SharedEpoll, AnotherProgramGetsTheDataAndNothingElse) {
   EXPECT_EQ(run_epoll_user(epoll, "only 7"), 0);
   EXPECT_TAKES(b, "hello");
   EXPECT_EQ(run_epoll_user(epoll, "none"), 0);
-  warm_up(a, b);
-  EXPECT_SENDS(write(a, "x", 1), 1);
+  expect_both_ways(a, b);
+  EXPECT_GIVES(write(a, "x", 1), 1);
   EXPECT_EQ(wait_for(epoll), readable(7));
 }
 
@@ -191,13 +191,13 @@ HEAVY_CASE(SharedEpoll, ChildHearsOfOldBytesOnASocketThatItLacks) {
   EXPECT_TAKES(late.b, "old");
 }
 
-HEAVY_CASE(SharedEpoll, ChildThatOnlyHoldsTheSetLeavesItsRingsAlone) {
+HEAVY_CASE(SharedEpoll, ChildThatOnlyHoldsTheSetLetsNewSocketsUseRings) {
   const int epoll = set_with(b, EPOLLIN, 7);
   const Pair gate = unix_pair();
   const pid_t child = in_child([&] { EXPECT_TAKES(gate.b, "x"); });
   const Pair late = new_pair();
   EXPECT_GIVES(control(epoll, EPOLL_CTL_ADD, late.b, EPOLLIN, 8), 0);
-  EXPECT_SENDS(write(a, "x", 1), 1);
+  put_at_once(a, "x");
   EXPECT_SENDS(write(late.a, "x", 1), 1);
   EXPECT_EQ(wait_for(epoll), (Found{{7, EPOLLIN}, {8, EPOLLIN}}));
   put(gate.a, "x");

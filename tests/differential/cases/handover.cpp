@@ -31,24 +31,22 @@ int receive_descriptor(int unix_socket) {
 }
 
 // The new holder knows nothing of the urgent data, and takes the connection back to rings.
-HEAVY_CASE(Passing, LeavesAnUrgentMarkThatStopsAReadOnRings) {
+HEAVY_CASE(Passing, LeavesAnUrgentMarkThatStopsARead) {
   EXPECT_GIVES(send(a, "abc", 3, MSG_OOB), 3);
   EXPECT_GIVES(write(a, "de", 2), 2);
   const Pair path = unix_pair();
   send_descriptor(path.a, a);
   close(a);
   const int copy = receive_descriptor(path.b);
-  EXPECT_TRUE(eventually([&] {
-    const RingWatch watch;
+  for (int round = 0; round < 100; ++round) {
     put_at_once(b, "x");
-    must(read(copy, scratch, 1), "read");
-    return static_cast<bool>(watch.carried(1));
-  }));
+    EXPECT_TAKES(copy, "x");
+  }
   EXPECT_EQ(take(b, 100, MSG_WAITALL | MSG_DONTWAIT), "ab");
   EXPECT_EQ(take(b, 100), "de");
 }
 
-CASE(Passing, ToAnotherProcessAndBackToRings) {
+CASE(Passing, ToAnotherProcess) {
   put(a, "hello world");
   const Pair path = unix_pair();
   const pid_t child = in_child([&] {
@@ -61,7 +59,7 @@ CASE(Passing, ToAnotherProcessAndBackToRings) {
   EXPECT_EQ(exit_status(child), 0);
   EXPECT_TAKES(a, "hello");
   EXPECT_EQ(take(b, 100), " world");
-  warm_up(a, b);
+  expect_both_ways(a, b);
 }
 
 CASE(Passing, SocketLivesOnInTheMessage) {
@@ -72,7 +70,7 @@ CASE(Passing, SocketLivesOnInTheMessage) {
   put(a, "!");
   const int received = receive_descriptor(path.b);
   EXPECT_EQ(take(received, 100), "hello world!");
-  warm_up(a, received);
+  expect_both_ways(a, received);
 }
 
 HEAVY_CASE(Passing, ToItselfAfterALongTimeMakesADuplicate) {

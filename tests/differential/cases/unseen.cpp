@@ -123,7 +123,7 @@ HEAVY_CASE(Taking, FromAnotherProcessWithUnreadBytes) {
   EXPECT_EQ(take(far, 100), "unread, and more");
   put(gate.a, "x");
   EXPECT_EQ(exit_status(child), 0);
-  warm_up(near, far);
+  expect_both_ways(near, far);
 }
 
 HEAVY_CASE(Taking, BeforeItsHolderHasUsedIt) {

@@ -154,6 +154,13 @@ void warm_up_with_echo(int socket) {
   repeat_until_on_rings([&] { return send_one_byte(socket, socket); });
 }
 
+void expect_both_ways(int one, int other) {
+  for (int i = 0; i < 8; ++i) {
+    EXPECT_FALSE(send_one_byte(one, other));
+    EXPECT_FALSE(send_one_byte(other, one));
+  }
+}
+
 void keep_busy(int a, int b) {
   for (int i = 0; i < 200; ++i) {
     put_at_once(a, "x");

@@ -92,6 +92,9 @@ void warm_up(int one, int other);
 // The same with a peer in another process, which sends each byte back.
 void warm_up_with_echo(int socket);
 
+// The same exchange, for a connection that has changed hands and so stays on TCP.
+void expect_both_ways(int one, int other);
+
 // Traffic for long enough that the connection would be back on rings, if it were allowed to be.
 void keep_busy(int a, int b);
 

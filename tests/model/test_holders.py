@@ -1,4 +1,4 @@
-"""Checks heirs.pml exhaustively with spin, and that each planted bug is found."""
+"""Checks holders.pml exhaustively with spin, and that each planted bug is found."""
 
 import subprocess
 from pathlib import Path
@@ -11,7 +11,7 @@ THREE_PROCESSES = ["PROCESSES=3", "BYTES=1", "SLOTS=1"]
 
 def search(folder, *defines):
     """Returns the verifier's output."""
-    model = Path(__file__).with_name("heirs.pml")
+    model = Path(__file__).with_name("holders.pml")
     subprocess.run(["spin", "-a", *(f"-D{define}" for define in defines), model], cwd=folder, check=True)
     subprocess.check_call(["cc", "-O1", "-w", "-DSAFETY", "-DCOLLAPSE", "-o", "pan", "pan.c"], cwd=folder)
     return subprocess.run(["./pan", "-m100000"], cwd=folder, capture_output=True, text=True).stdout
@@ -23,20 +23,19 @@ def test_no_state_breaks_a_promise(tmp_path, size):
     assert "errors: 0" in output and "not completed" not in output and "too small" not in output, output
 
 
-def test_a_ring_runs_beside_a_child_that_holds_the_socket(tmp_path):
-    assert "pan:1: assertion violated (state[1]!=" in search(tmp_path, "SHOW_RING_BESIDE_CHILD")
+def test_a_child_comes_back_to_rings(tmp_path):
+    assert "pan:1: assertion violated (owner==0)" in search(tmp_path, "SHOW_RING_IN_CHILD")
 
 
 @pytest.mark.parametrize(
     "bug, size",
     [
-        ("USE_WITHOUT_SEAL", TWO_PROCESSES),
+        ("SAVE_WITHOUT_SEAL", TWO_PROCESSES),
         ("SAVE_WITHOUT_FREEZE", TWO_PROCESSES),
-        ("EVERY_HOLDER_PUBLISHES", TWO_PROCESSES),
         ("STORE_NOT_SWAP", TWO_PROCESSES),
         ("IGNORE_UNMARKED", TWO_PROCESSES),
-        ("NO_OUTSIDE_MARK", TWO_PROCESSES),
-        ("CLOSE_KEEPS_RING", TWO_PROCESSES),
+        ("FAMILY_MARK_STAYS", TWO_PROCESSES),
+        ("FAMILY_MARK_FIRST", TWO_PROCESSES),
         ("NO_SECOND_LOOK", THREE_PROCESSES),
     ],
 )

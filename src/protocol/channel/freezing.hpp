@@ -1,4 +1,4 @@
-// Reading a sealed ring with no private state, as a forked child must, whose parent has the Reader.
+// Copying the unread bytes out of a sealed ring with no private state, while its Reader may be in use.
 //
 // The owner frees a record once `Ring::consumed` has passed it. So whatever was walked or copied while that
 // word stood still is good, and anything else is thrown away.
@@ -8,7 +8,7 @@
 
 namespace nearwire::channel {
 
-// Fixes a sealed ring's position for good. Every later read gets kOvertaken, and a peek by `read_as_heir`
+// Fixes a sealed ring's position for good. Every later read gets kOvertaken, and `copy_frozen`
 // gets the bytes that were unread.
 inline void freeze(Ring& ring) {
   ring.consumed.fetch_or(Ring::kFrozen);
@@ -66,13 +66,12 @@ class OldestRecords {
   uint32_t found_ = 0;
 };
 
-// As Reader::read, for a ring that is sealed.
+// As a peek by Reader::read.
 template <typename Take>
-long read_as_heir(const View& view, Ring& ring, size_t limit, bool peek, Take&& take) {
-  uint32_t consumed = ring.consumed.load();
+long copy_frozen(const View& view, Ring& ring, size_t limit, Take&& take) {
+  const uint32_t consumed = ring.consumed.load();
   const Tail tail{ring.tail.load()};
   const uint32_t unread = distance(consumed, tail.written());
-  if (!peek && (consumed & Ring::kFrozen) != 0) return kOvertaken;
   const auto wanted = static_cast<uint32_t>(std::min<size_t>(limit, unread));
   bool believed = unread <= sizeof(Channel::pool);
   uint32_t done = 0;
@@ -83,8 +82,7 @@ long read_as_heir(const View& view, Ring& ring, size_t limit, bool peek, Take&& 
     if (believed && !records.give(view, wanted - done, done, take)) break;
   }
   if (!believed) return kNonsense;
-  if (peek) return ring.consumed.load() == consumed ? done : kOvertaken;
-  return ring.consumed.compare_exchange(consumed, (consumed + done) & kPositionMask) ? done : kOvertaken;
+  return ring.consumed.load() == consumed ? done : kOvertaken;
 }
 
 }  // namespace nearwire::channel

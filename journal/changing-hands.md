@@ -1,0 +1,65 @@
+# A socket leaves its slot before it gains a holder
+
+This replaces [rings that outlive a child](rings-outlive-a-child.md), and the search for holders in [discovery](discovery.md).
+
+## The problem
+
+Testers found about twenty ways in which 0.3.0 lost bytes, or gave a clean end of file after lost ones, when a socket was forked, executed,
+passed or taken. Each had a small cause of its own, and each cause was a conclusion drawn from the absence of evidence: no lock on a bell,
+so no child needs the ring; no descriptor found in `/proc`, so no other holder; no answer in 50 naps, so the bytes are safe.
+
+## What is done
+
+**A fork ends rings.** The parent seals them and saves the unread bytes, and the child inherits the copy and no channel. Saving needs no
+turn: a thread that is reading the ring finds it frozen and reads the copy. Room is mapped before the ring is frozen, so with no memory
+the fork fails with `ENOMEM` and the connection is as it was.
+
+**A socket that has changed hands stays on TCP.** Only forked relatives return to rings, by their marks and a permit that a hand-over
+removes. A socket that was never shared needs no mark, so it runs on rings where AppArmor refuses locks. If such a socket forks with unread
+bytes, they are handed back first.
+
+**A FIN is clean only on proof.** A writer whose reader has neither read its ring nor got reset-on-close waits a second at most, and its
+socket is then in doubt. The doubt is in memory and in parcels, and the *proof* is the mark, so a lost or refused mark is on the safe side.
+
+That alone failed five older tests, in which a parent forks with the agent frozen and then only waits for its child. Nobody brought the child
+proof, so a clean close read as a reset. A child that is born in doubt therefore gets a read-only mapping of the channel's control pages.
+A hostile child could grow that with `mremap` and read the pool, but only after a fork that met an absent agent. A pipe filled by `vmsplice`
+would show just the words, but some container profiles refuse that call. An `exec` has no such view, so it waits 5 s for proof.
+
+**One gate** keeps calls out of a hand-back. A caller sets a shared mark and then looks for a request, and the holder that asks does the two the
+other way round. A caller gives a request half a second to begin, and then withdraws it.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Mend the search for holders | A descriptor can lie in any namespace or Unix queue, so no search is complete |
+| Clear freed chunks, and let children keep the channel | A child could still read its parent's open connections |
+| Give a child only the control pages | `mremap` grows a mapping |
+| Reset-on-close for a slot's whole life | A process that was killed after writing 2 MiB delivered 128 KB, where TCP delivers all |
+| A shared lock for calls, and an exclusive one for the holder that asks | Simpler, but a stopped holder then blocks the others, and a frozen agent blocks them for 5 s |
+| A mark of doubt, removed on proof | Where marks are refused, a child would believe every FIN |
+| `SO_OOBINLINE` for a slot's whole life | It keeps the first of two urgent bytes when the ring has unread bytes, as TCP does. But it also keeps it when the ring is empty and the reader idle, where TCP drops it. Programs that probe a connection with an urgent byte would then put stray bytes in the stream, with no fault at all. This is from the kernel's `tcp_check_urg`, and was not run |
+
+## What it costs
+
+- A process uses TCP for a connection while a forked child holds it. Redis fell from 683,000 requests a second to 41,000 during a
+  snapshot when this rule was first tried. Programs that start helpers by `vfork` or `posix_spawn` lose nothing.
+- Servers that are executed for each connection, and workers that are passed connections, get no rings. Nor does a connection that was
+  inheritable when its process executed a helper.
+- While the agent is away, one fork can wait a second, and one `exec` 5 s. If the next program then sends nothing, the peer's clean close
+  can read as `ECONNRESET`.
+- A reader that holds its socket's lock can delay a seal by a second, where it was 50 ms.
+- The messages' version is now 4. A running program of 0.3.0 keeps its bytes and can migrate, but gets no new rings.
+
+## Tests that changed
+
+| Test | Change | Reason |
+|---|---|---|
+| `Child.*LeavesItOnRings`, `Child.ThatUsesOneConnectionLeavesAnotherOnRings`, `Child.CannotSeeTheConnections*` | They demand rings once the child has gone, and the first four were renamed | A fork ends rings |
+| `Child.ThatHasClosedASocket*`, `SharedEpoll.ChildThatOnlyHoldsTheSet*` | No rings are demanded of a socket that the child still holds | The same |
+| `Exec.Into*`, `Exec.WithAnEmptyEnvironment`, `Spawn.*`, `Heir.*`, `Passing.*`, `Taking.FromAnotherProcess*`, `Child.AndItsProgram*`, `SharedEpoll.AnotherProgramGets*` | The closing exchange demands TCP, where it demanded rings | The socket has changed hands |
+| `Exec.AgainAndAgainWithTheStreamsInherited`, `Death.OnUnreadBytesResetsAWriterThatOnceSpawnedAProgram`, `Passing.LeavesAnUrgentMark*`, `test_passed_copies.py` | They do not wait for a return to rings | The same |
+| `test_an_idle_child_leaves_its_parents_records_alone` | It looks for the parent's record, and not for rings | A fork ends rings |
+| `test_a_socket_that_a_process_passes_to_itself_is_a_duplicate` | It no longer counts the holder's marks | A socket that has changed hands has none |
+| `heirs.pml`, the simulation's heir, `state_test.cpp`, the ring's fuzzer | They model freezing and the permit in place of heirs. The model is now `holders.pml` | Heirs are gone |
