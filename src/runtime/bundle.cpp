@@ -8,8 +8,11 @@
 #include "base/files.hpp"
 #include "base/paths.hpp"
 #include "control/places.hpp"
+#include "front/common/route.hpp"
 #include "front/common/sandbox.hpp"
 #include "runtime/conmon.hpp"
+#include "runtime/process.hpp"
+#include "runtime/profiles.hpp"
 #include "sockets/namespaces.hpp"
 
 namespace nearwire::runtime {
@@ -20,6 +23,8 @@ using nlohmann::json;
 
 constexpr char kEnabled[] = "nearwire/enabled";
 constexpr std::string_view kEnabledVariable = "NEARWIRE_ENABLED=";
+constexpr std::string_view kPreload = "LD_PRELOAD=";
+constexpr char kAdopted[] = "nearwire/adopted";
 constexpr char kName[] = "nearwire/name";
 constexpr char kTenant[] = "nearwire/tenant";
 constexpr char kKindInPod[] = "io.kubernetes.cri.container-type";
@@ -36,19 +41,13 @@ void rewrite(const fs::path& file, const json& document) {
   base::replace_file(file, {document.dump()}, static_cast<mode_t>(fs::status(file).permissions()));
 }
 
-bool is_deadly(const std::string& action) {
-  return action.starts_with("SCMP_ACT_KILL") || action == "SCMP_ACT_TRAP";
+FileTree files_of(int pid) {
+  return FileTree(fmt::format("/proc/{}/root", pid));
 }
 
-// A rule with conditions on the arguments may or may not apply.
-bool may_kill_for(const json& profile, std::string_view call) {
-  bool has_rule = false;
-  for (const json& rule : profile.value("syscalls", json::array())) {
-    if (std::ranges::count(rule.at("names").get<std::vector<std::string>>(), call) == 0) continue;
-    if (is_deadly(rule.at("action"))) return true;
-    has_rule |= rule.value("args", json::array()).empty();
-  }
-  return !has_rule && is_deadly(profile.at("defaultAction"));
+bool has_option(const json& mount, const char* option) {
+  const json options = mount.value("options", json::array());
+  return std::count(options.begin(), options.end(), option) > 0;
 }
 
 }  // namespace
@@ -70,10 +69,7 @@ bool Bundle::is_pods_sandbox() const {
 
 std::optional<bool> Bundle::wish() const {
   std::string word = annotation(kEnabled);
-  for (const std::string variable : config_.at("process").value("env", json::array())) {
-    if (word.empty() && variable.starts_with(kEnabledVariable))
-      word = variable.substr(kEnabledVariable.size());
-  }
+  if (word.empty()) word = variable_of(config_.at("process"), kEnabledVariable).value_or("");
   if (word.empty()) return std::nullopt;
   std::ranges::transform(word, word.begin(), [](unsigned char letter) { return std::tolower(letter); });
   if (word != "true" && word != "false")
@@ -100,53 +96,97 @@ std::string Bundle::tenant() const {
   return annotation(kTenant).empty() ? control::machines_tenant() : annotation(kTenant);
 }
 
-void Bundle::mount_nearwire() {
-  json& mounts = config_["mounts"];
-  std::string prefix = kOtherPrefix;
-  for (const json& mount : mounts) {
-    if (mount.at("destination") == "/dev")
-      prefix = mount.value("type", "") == "tmpfs" ? kUsualPrefix : kOtherPrefix;
+fs::path Bundle::root() const {
+  return file_.parent_path() / config_.at("root").at("path").get<std::string>();
+}
+
+FileTree Bundle::files_to_be() const {
+  FileTree files(root());
+  for (const json& mount : config_.value("mounts", json::array())) {
+    const bool binds =
+        mount.value("type", "") == "bind" || has_option(mount, "bind") || has_option(mount, "rbind");
+    files.mount(mount.at("destination").get<std::string>(),
+                binds ? file_.parent_path() / mount.value("source", "") : "", has_option(mount, "noexec"));
   }
+  return files;
+}
+
+// Null if there is none.
+json Bundle::last_mount_at(const fs::path& destination) const {
+  json last;
+  for (const json& mount : config_.value("mounts", json::array())) {
+    if (fs::path(mount.at("destination").get<std::string>()) / "" == destination / "") last = mount;
+  }
+  return last;
+}
+
+std::string Bundle::mounted_prefix() const {
+  for (std::string prefix : {kUsualPrefix, kOtherPrefix}) {
+    if (!last_mount_at(prefix + kLauncher).is_null()) return prefix;
+  }
+  return "";
+}
+
+// Empty if no mount point can be made. In a namespace of users, the runtime makes it as the container's root.
+std::string Bundle::free_prefix() const {
+  if (const json dev = last_mount_at("/dev"); !dev.is_null() && dev.value("type", "") == "tmpfs")
+    return kUsualPrefix;
+  return access(root().c_str(), W_OK) == 0 && !config_.contains("/linux/uidMappings"_json_pointer)
+             ? kOtherPrefix
+             : "";
+}
+
+void Bundle::mount_nearwire(const std::string& prefix) {
   for (const char* part : {kLauncher, kParts}) {
-    mounts.push_back({{"destination", prefix + part},
-                      {"type", "bind"},
-                      {"source", fs::canonical(base::install_prefix().native() + part)},
-                      {"options", {"bind", "ro", "nosuid", "nodev"}}});
+    config_["mounts"].push_back({{"destination", prefix + part},
+                                 {"type", "bind"},
+                                 {"source", fs::canonical(base::install_prefix().native() + part)},
+                                 {"options", {"bind", "ro", "nosuid", "nodev"}}});
   }
 }
 
-void Bundle::put_under_nearwire(json& process) const {
-  std::vector<std::string> command = launcher();
-  for (const std::string word : process.at("args")) command.push_back(word);
-  process["args"] = command;
-  const json profile = config_.value("/linux/seccomp"_json_pointer, json());
-  if (profile.is_null()) return;
-  const bool may_kill = std::ranges::any_of(
-      front::kCallsBeforeTrial, [&](std::string_view call) { return may_kill_for(profile, call); });
-  process["env"].push_back(std::string(front::kTrialVariable) + (may_kill ? "no" : "yes"));
+json Bundle::seccomp() const {
+  return config_.value("/linux/seccomp"_json_pointer, json());
+}
+
+bool Bundle::has_room_for_nearwire(const json& process) const {
+  return !last_mount_at("/proc").is_null() && is_usual_apparmor(process.value("apparmorProfile", "")) &&
+         (seccomp().is_null() || allows_trial(seccomp()));
+}
+
+json Bundle::under_nearwire(json process, const FileTree& files) const {
+  const std::string prefix = mounted_prefix();
+  if (prefix.empty() || !has_room_for_nearwire(process)) return process;
+  if (!seccomp().is_null() && variable_of(process, front::kTrialVariable) != "no")
+    set_variable(process, front::kTrialVariable, "yes");
+  const WayIn way = way_in(process, files, config_.value("linux", json::object()));
+  if (way == WayIn::kNone) return process;
+  // The container's own libraries come first, so that their calls to the next definition reach ours.
+  const std::string library = fmt::format("{}{}/{}", prefix, kParts, front::kLibraryName);
+  if (const std::string own = variable_of(process, kPreload).value_or("");
+      own.find(library) == std::string::npos)
+    set_variable(process, kPreload, own.empty() ? library : own + ":" + library);
+  if (json& words = process.at("args"); way == WayIn::kLauncher)
+    words.insert(words.begin(), {prefix + kLauncher, "run", "--"});
+  return process;
 }
 
 void Bundle::adopt(const std::string& id) {
   config_["annotations"][kName] = human_name(id);
-  if (launcher().empty()) {
-    mount_nearwire();
-    // A pod's sandbox only holds its namespaces.
-    if (!is_pods_sandbox()) put_under_nearwire(config_.at("process"));
+  config_["annotations"][kAdopted] = "true";
+  // A pod's sandbox only holds its namespaces.
+  if (const std::string prefix = free_prefix(); !prefix.empty() && mounted_prefix().empty() &&
+                                                !is_pods_sandbox() &&
+                                                has_room_for_nearwire(config_.at("process"))) {
+    mount_nearwire(prefix);
+    config_["process"] = under_nearwire(config_.at("process"), files_to_be());
   }
   rewrite(file_, config_);
 }
 
-std::vector<std::string> Bundle::launcher() const {
-  for (const json& mount : config_.value("mounts", json::array())) {
-    for (const std::string prefix : {kUsualPrefix, kOtherPrefix}) {
-      if (mount.at("destination") == prefix + kLauncher) return {prefix + kLauncher, "run", "--"};
-    }
-  }
-  return {};
-}
-
 std::optional<control::VmSpec> Bundle::vm(int pid) const {
-  if (launcher().empty() || (is_in_pod() && !is_pods_sandbox())) return std::nullopt;
+  const bool is_adopted = !annotation(kAdopted).empty() || !mounted_prefix().empty();
+  if (!is_adopted || (is_in_pod() && !is_pods_sandbox())) return std::nullopt;
   const json& namespaces = config_.at("linux").at("namespaces");
   const auto network = std::find_if(namespaces.begin(), namespaces.end(),
                                     [](const json& each) { return each.at("type") == "network"; });
@@ -160,10 +200,16 @@ std::optional<control::VmSpec> Bundle::vm(int pid) const {
   return vm.addresses.empty() ? std::nullopt : std::optional(vm);
 }
 
-void Bundle::adopt_command(const fs::path& process_file) const {
-  json process = json::parse(base::read_file(process_file));
-  put_under_nearwire(process);
-  rewrite(process_file, process);
+void Bundle::adopt_command(const fs::path& process_file, int pid) const {
+  if (mounted_prefix().empty()) return;
+  rewrite(process_file, under_nearwire(json::parse(base::read_file(process_file)), files_of(pid)));
+}
+
+// The runtime gives such a command the first process's variables, and so the library.
+std::vector<std::string> Bundle::adopt_command(const std::vector<std::string>& words, int pid) const {
+  json process = config_.at("process");
+  process["args"] = words;
+  return under_nearwire(process, files_of(pid)).at("args");
 }
 
 }  // namespace nearwire::runtime

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "control/protocol.hpp"
+#include "runtime/file_tree.hpp"
 
 namespace nearwire::runtime {
 
@@ -17,13 +18,13 @@ class Bundle {
   // is set. Throws if the value is not true or false.
   [[nodiscard]] std::optional<bool> wish() const;
 
-  // Rewrites the file, so that the container has Nearwire's files and starts its program through them.
+  // Rewrites the file, so that the container is registered when it starts. Where that cannot harm it, it also
+  // gets Nearwire's files, and its program is put under Nearwire.
   void adopt(const std::string& id);
-  // Rewrites the file that describes the process of an `exec` in an adopted container.
-  void adopt_command(const std::filesystem::path& process_file) const;
-
-  // The words that put a command in the container under Nearwire. There are none unless it was adopted.
-  [[nodiscard]] std::vector<std::string> launcher() const;
+  // These do the same for an `exec` in the container whose first process is `pid`. One rewrites the file that
+  // describes the new process, and the other returns the words to run in place of `words`.
+  void adopt_command(const std::filesystem::path& process_file, int pid) const;
+  [[nodiscard]] std::vector<std::string> adopt_command(const std::vector<std::string>& words, int pid) const;
 
   // The VM that an adopted container makes or joins, unless it has no address or no network of its own.
   [[nodiscard]] std::optional<control::VmSpec> vm(int pid) const;
@@ -34,8 +35,16 @@ class Bundle {
   [[nodiscard]] bool is_pods_sandbox() const;
   [[nodiscard]] std::string human_name(const std::string& id) const;
   [[nodiscard]] std::string tenant() const;
-  void mount_nearwire();
-  void put_under_nearwire(nlohmann::json& process) const;
+  [[nodiscard]] std::filesystem::path root() const;
+  [[nodiscard]] FileTree files_to_be() const;
+  [[nodiscard]] nlohmann::json last_mount_at(const std::filesystem::path& destination) const;
+  // Where the container has Nearwire's files, or nothing.
+  [[nodiscard]] std::string mounted_prefix() const;
+  [[nodiscard]] std::string free_prefix() const;
+  void mount_nearwire(const std::string& prefix);
+  [[nodiscard]] nlohmann::json seccomp() const;
+  [[nodiscard]] bool has_room_for_nearwire(const nlohmann::json& process) const;
+  [[nodiscard]] nlohmann::json under_nearwire(nlohmann::json process, const FileTree& files) const;
 
   std::filesystem::path file_;
   nlohmann::json config_;

@@ -1,9 +1,9 @@
 // nearwire-runc and nearwire-crun: an OCI runtime that puts containers under Nearwire, and leaves all the
 // real work to the runtime that it is named after. It does one small thing before some verbs:
 //
-//   create   adds Nearwire's files to the container, and `nearwire run --` to its command
+//   create   adds Nearwire's files to the container, and puts its command under Nearwire
 //   start    registers the container with the agent. Only now does it surely have its addresses
-//   exec     adds `nearwire run --` to the command
+//   exec     puts the command under Nearwire
 //   delete   removes the container from the agent
 //
 // Whatever goes wrong there, the real runtime is still called, and the container runs on plain TCP.
@@ -100,12 +100,17 @@ void before_start(const Arguments& call, const json& state) {
 
 void before_exec(Arguments& call, const json& state) {
   const Bundle bundle(state.at("bundle").get<std::string>());
-  const std::vector<std::string> launcher = bundle.launcher();
-  if (launcher.empty()) return;
-  if (const std::string file = call.option("process", "p"); !file.empty()) return bundle.adopt_command(file);
-  if (call.after_container < call.words.size())
-    call.words.insert(call.words.begin() + static_cast<ptrdiff_t>(call.after_container), launcher.begin(),
-                      launcher.end());
+  if (const std::string file = call.option("process", "p"); !file.empty())
+    return bundle.adopt_command(fs::path(file), state.at("pid"));
+  // With one of these options, the process is not the one that the bundle describes.
+  for (const char* option : {"additional-gids", "apparmor", "cwd", "e", "env", "g", "u", "user"}) {
+    if (call.options.contains(option)) return;
+  }
+  const auto command = call.words.begin() + static_cast<ptrdiff_t>(call.after_container);
+  if (command == call.words.end()) return;
+  const auto adopted = bundle.adopt_command(std::vector(command, call.words.end()), state.at("pid"));
+  call.words.erase(command, call.words.end());
+  call.words.insert(call.words.end(), adopted.begin(), adopted.end());
 }
 
 // A delete without --force is refused while the container runs.

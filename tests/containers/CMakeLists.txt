@@ -12,5 +12,6 @@ add_custom_command(OUTPUT ${programs}/container_echo
 add_custom_target(container_programs ALL DEPENDS ${programs}/container_ask_musl ${programs}/container_echo)
 
 add_pytest(containers.podman test_podman.py)
+add_pytest(containers.entry_points test_entry_points.py)
 add_pytest(containers.containerd test_containerd.py)
 add_pytest(containers.kubernetes test_kubernetes.py PROCESSORS 4 TIMEOUT 900)

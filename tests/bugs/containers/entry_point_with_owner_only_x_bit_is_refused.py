@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """An image has a non-root USER and an entry point of mode 0744 that root owns (`chmod u+x`). Under
 containerd it starts, because runc still has the container's CAP_DAC_OVERRIDE when it executes it. Under
 nearwire-runc it fails with 126.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """With runc, `podman run -d` and `podman exec -d` of a command that the image lacks fail with 127 or 125
 and a message. With nearwire-runc both exit with 0, as if it had started, so a deployment script goes on. A
 script with no #! line, which runc refuses, is run by /bin/sh.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A container whose root is on a read-only file system, and which has a folder bound at /dev, runs under
 runc. Under nearwire-runc it is not created: "mkdir .../.nearwire: read-only file system". It should run on
 TCP.

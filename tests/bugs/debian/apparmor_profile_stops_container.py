@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A container with an AppArmor profile that was written for its program does not start under nearwire-crun.
 
 Control: the same with plain crun.
