@@ -146,7 +146,9 @@ long submit_io(const Call& call) {
       break;
     }
     keep_on_tcp(static_cast<int>(descriptor), Reason::kRawSystemCalls);
+    give_set_to_kernel(static_cast<int>(descriptor));
   }
+  pay_hand_backs();
   return kPass;
 }
 

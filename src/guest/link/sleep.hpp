@@ -33,6 +33,12 @@ class KernelNews {
   [[nodiscard]] bool is_set_for_waits() const { return is_set() || has_error_queue_.load(); }
   void note_error_queue(bool has_entries) { has_error_queue_.store_release(has_entries); }
 
+  // See socket/upkeep.hpp. `now` is the time-stamp counter.
+  [[nodiscard]] bool was_upkept_lately(uint64_t now) const {
+    return static_cast<uint32_t>(now >> kStampShift) - upkept_at_.load() < to_ticks(kHearing) >> kStampShift;
+  }
+  void note_upkeep(uint64_t now) { upkept_at_.store_release(static_cast<uint32_t>(now >> kStampShift)); }
+
   // Puts the socket in the ear, unless it is there. False if that fails, and then the caller must ask the
   // kernel itself. With no lock held.
   bool listen(int descriptor, channel::Ring& incoming) {
@@ -48,11 +54,13 @@ class KernelNews {
 
   bool join_ear(int descriptor, channel::Ring& incoming);
 
+  static constexpr int kStampShift = 20;
   [[gnu::visibility("hidden")]] static Atomic<uint16_t> ears_closed;
 
   Atomic<bool> is_set_;
   Atomic<bool> has_error_queue_;
-  Atomic<uint16_t> ear_number_;      // of the ear that it is in, from 1
+  Atomic<uint16_t> ear_number_;  // of the ear that it is in, from 1
+  Atomic<uint32_t> upkept_at_;
   Atomic<channel::Ring*> incoming_;  // whose sleepers to wake
 };
 

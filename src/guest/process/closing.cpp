@@ -41,6 +41,7 @@ void hand_back_for_next_program(int first, int last) {
 // Forgets a descriptor that is about to be closed. Returns its socket if the process will still hold that.
 Socket* unfollow_for_close(int descriptor) {
   Socket* socket = socket_at(descriptor);
+  remove_fired_one_shots(descriptor);
   unfollow(descriptor, true);
   return socket != nullptr && socket->kind == Kind::kSocket && socket->descriptor >= 0 ? socket : nullptr;
 }
@@ -135,10 +136,20 @@ long duplicate(const Call& call) {
 long close_descriptor(const Call& call) {
   const auto descriptor = static_cast<int>(call.arg[0]);
   hand_back_for_next_program(descriptor, descriptor);
+  Socket* busy = nullptr;
+  uint64_t cookie = 0;
   {
     const Locked locked(process_lock);
     if (is_a(Kind::kPrivate, descriptor)) return -EBADF;
-    if (Socket* remaining = unfollow_for_close(descriptor)) return close_beside(remaining, call);
+    busy = unfollow_for_close(descriptor);
+    if (busy != nullptr && TurnsIfFree(*busy, 0)) return close_beside(busy, call);
+    cookie = busy != nullptr ? busy->holders.cookie() : 0;
+  }
+  // Calls go on with another descriptor, but one that has a turn may be about to use this number.
+  if (busy != nullptr) {
+    static_cast<void>(TurnsIfFree(*busy, kSecond));
+    const Locked locked(process_lock);
+    if (busy->descriptor >= 0 && busy->holders.cookie() == cookie) return close_beside(busy, call);
   }
   return make(call);  // may linger
 }

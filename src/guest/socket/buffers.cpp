@@ -75,6 +75,7 @@ class Buffers final : public Transfer {
   }
 
   long move(unsigned char* ring_bytes, size_t count) override {
+    made_own_call_ = false;
     if (receiving_ && (flags & MSG_TRUNC) != 0) return static_cast<long>(count);
     if (!receiving_) count = in_fast_phase(ring_bytes, word(seek(done).iov_base), count);
     if (!receiving_ && done == 0 && count < size && !is_start_readable()) return -EFAULT;
@@ -91,10 +92,13 @@ class Buffers final : public Transfer {
   }
 
   KernelStep kernel_step(int through, size_t limit, int more_flags) override {
-    if (done == 0 && limit >= size && (more_flags == 0 || add_flags(more_flags))) {
-      made_own_call_ = true;
-      call_.arg[0] = through;
-      return {call_, size};
+    const int flags_at = place_of_flags();
+    made_own_call_ = done == 0 && limit >= size && (more_flags == 0 || flags_at != 0);
+    if (made_own_call_) {
+      Call own = call_;
+      own.arg[0] = through;
+      if (more_flags != 0) own.arg[flags_at] |= more_flags;
+      return {own, size};
     }
     // The kernel counts a zero-copy send, or makes a connection, once for each of the program's calls.
     const int all_flags = (flags | more_flags) & ~(done > 0 ? MSG_ZEROCOPY | MSG_FASTOPEN : 0);
@@ -150,11 +154,10 @@ class Buffers final : public Transfer {
     return true;
   }
 
-  // Keeps the program's own call where it has anything more than buffers and flags.
-  bool add_flags(int more_flags) {
-    if (call_.number != SYS_sendmsg && call_.number != SYS_sendto) return false;
-    call_.arg[call_.number == SYS_sendmsg ? 2 : 3] = flags | more_flags;
-    return true;
+  // Which argument has the flags, or 0.
+  [[nodiscard]] int place_of_flags() const {
+    if (call_.number == SYS_sendmsg || call_.number == SYS_recvmsg) return 2;
+    return call_.number == SYS_sendto || call_.number == SYS_recvfrom ? 3 : 0;
   }
 
   // What is left of the segment that holds `position`, which is under `size`.
@@ -200,7 +203,7 @@ class Buffers final : public Transfer {
 
   Call call_;
   const bool receiving_;
-  bool made_own_call_ = false;
+  bool made_own_call_ = false;  // as its last step
   iovec only_;
   const iovec* segments_ = &only_;
   size_t segment_count_ = 1;

@@ -60,6 +60,18 @@ void learn_taken(Socket& socket) {
     set_option(socket.descriptor, SOL_SOCKET, SO_OOBINLINE, socket.programs_options.urgent_in_line);
 }
 
+// Each try fails if a record arrives during it. A thread that keeps the turn for long is reading the ring,
+// and waits for a page.
+bool disarm_incoming(Socket& socket) {
+  constexpr int kTries = 16;
+  if (!socket.in.turn.try_for(20 * kMillisecond)) return false;
+  bool is_disarmed = !socket.is(State::kRing);
+  for (int tries = 0; tries < kTries && !is_disarmed; ++tries)
+    is_disarmed = socket.in.ring.collect() && socket.in.ring.disarm();
+  end_turn(socket, socket.in.turn);
+  return is_disarmed;
+}
+
 int64_t timeout_option(int descriptor, int name, bool is_past) {
   timeval value{};
   get_option(descriptor, SOL_SOCKET, name, value);
@@ -115,12 +127,14 @@ void load_write_options(Socket& socket) {
 // The count goes up before the slot is read. `take_slot` sets the slot before anything reads the count.
 bool begin_kernel_wait(Socket& socket) {
   socket.kernel_waiters.fetch_add(1);
-  if (socket.slot.load() == nullptr) return true;
-  // A thread that keeps the turn for longer is reading the ring, and waits for a page.
-  if (!socket.in.turn.try_for(20 * kMillisecond)) return false;
-  const bool is_disarmed = !socket.is(State::kRing) || (socket.in.ring.collect() && socket.in.ring.disarm());
-  end_turn(socket, socket.in.turn);
-  return is_disarmed && !has_unread_in_ring(socket);
+  channel::Slot* slot = socket.slot.load();
+  if (slot == nullptr) return true;
+  if (!disarm_incoming(socket)) {
+    // A seal needs no turn, and cannot fail.
+    for (channel::Ring& ring : slot->ring) channel::seal(ring);
+    post_news(socket, SocketNews::kUnsettled);
+  }
+  return !has_unread_in_ring(socket);
 }
 
 // If another thread has the turn, its read or the next arms the ring.

@@ -5,6 +5,7 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "guest/socket/joining.hpp"
 #include "guest/socket/kernel_tls.hpp"
@@ -36,9 +37,17 @@ bool bar_for_option(Socket& socket) {
   return has_buffered(socket);
 }
 
+// That changes SO_RCVLOWAT and SO_KEEPALIVE for a moment.
+long make_outside_upkeep(Socket& socket, const Call& call) {
+  std::optional<InTurn> turn;
+  if (is_option(call, SOL_SOCKET, SO_RCVLOWAT) || is_option(call, SOL_SOCKET, SO_KEEPALIVE))
+    turn.emplace(socket, socket.in.turn);
+  return make_intact(socket, call);
+}
+
 // A call that fails leaves the socket on rings. One that succeeds is made again after the hand-back.
 long make_then_bar(Socket& socket, const Call& call) {
-  const long result = make(call);
+  const long result = make_outside_upkeep(socket, call);
   return result >= 0 && bar_for_option(socket) ? kHandBackFirst : result;
 }
 
@@ -82,6 +91,7 @@ void note_past_timeout(KernelOptions& options, const Call& call) {
 long change_and_reload(Socket& socket, const Call& call) {
   const InBothTurns turns(socket);
   const long result = make(call);
+  socket.flow.keepalive_at = 0;
   if (result == 0) note_past_timeout(socket.options, call);
   if (is_option(call, IPPROTO_TCP, TCP_INQ)) socket.options.reports_queue = reports_queue(socket.descriptor);
   if (result != 0 || (socket.slot.load() == nullptr && !socket.is(State::kListening))) return result;
@@ -246,7 +256,7 @@ long get_socket_option(Socket& socket, const Call& call) {
     return sys(SYS_getsockopt, call.arg[0], IPPROTO_TCP, TCP_INFO, call.arg[3], call.arg[4]);
   const bool asks_error = is_option(call, SOL_SOCKET, SO_ERROR);
   if (asks_error && socket.is(State::kDraining)) lock_and_settle(socket);
-  const long result = make_intact(socket, call);
+  const long result = make_outside_upkeep(socket, call);
   if (result != 0) return result;
   if (is_option(call, SOL_SOCKET, SO_LINGER) || is_option(call, SOL_SOCKET, SO_OOBINLINE))
     show_held_option(socket, call);

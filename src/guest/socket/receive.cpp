@@ -13,6 +13,7 @@
 #include "guest/socket/readiness.hpp"
 #include "guest/socket/records.hpp"
 #include "guest/socket/transfer.hpp"
+#include "guest/socket/upkeep.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -287,40 +288,29 @@ class Reception {
   // A read stops there. The urgent data may be older than the slot.
   [[nodiscard]] bool is_at_urgent_mark() const { return queued_bytes(descriptor(), SIOCATMARK) != 0; }
 
-  long take_queued(size_t queued) {
-    span_ = 0;
-    const long result = make(transfer_.kernel_step(descriptor(), queued, MSG_DONTWAIT).call);
-    return result == -EAGAIN ? kTryAgain : result;
+  long call_kernel() {
+    const bool is_on_rings = slot_ != nullptr && socket_.is(State::kRing);
+    // MSG_WAITALL in the kernel would keep the ring shut.
+    if (transfer_.done > 0 || (wait_all_ && !peek_ && is_on_rings && may_block())) begin_waiting();
+    if (is_on_rings && may_block() && socket_.kernel_news.is_set() && !refresh_kernel_news())
+      return kTryAgain;  // the news was stale, so the place to wait is the ring
+    if (!waited_) return front::block(transfer_.kernel_step(descriptor(), SIZE_MAX, 0).call);
+    if (const long result = take_queued(); result != -EAGAIN) return result;
+    if (!await_kernel(descriptor(), POLLIN, deadline_)) return -EAGAIN;
+    return signal_is_held() ? interrupted(deadline_) : kTryAgain;
   }
 
-  long call_kernel() {
+  // Once a call has waited, another thread may rightly close its descriptor, and the number may then name
+  // another file. A close waits for the turn, so such a call reads only within that.
+  long take_queued() {
+    const InTurn turn(socket_, socket_.in.turn);
     if (transfer_.done > 0) {
       if (is_at_urgent_mark()) return kNothingAtHand;
-      // For MSG_WAITALL too, an error that is already there stays where every holder and call finds it.
+      // An error that is already there stays where every holder and call finds it.
       if ((poll_now(descriptor(), 0) & POLLHUP) != 0 && queued_bytes(descriptor(), FIONREAD) == 0)
         return kNothingAtHand;
     }
-    const bool is_on_rings = slot_ != nullptr && socket_.is(State::kRing);
-    size_t limit = SIZE_MAX;
-    // MSG_WAITALL in the kernel would keep the ring shut. So the call takes what is there, or waits for one
-    // byte.
-    if (wait_all_ && !peek_ && is_on_rings) {
-      if (const size_t queued = queued_bytes(descriptor(), FIONREAD); queued > 0) return take_queued(queued);
-      if (may_block()) begin_waiting(), limit = 1;
-    }
-    int more_flags = 0;
-    if (is_on_rings && may_block() && socket_.kernel_news.is_set() && !refresh_kernel_news())
-      return kTryAgain;  // the news was stale, so the place to wait is the ring
-    if (waited_ && (!deadline_.is_never() || socket_.in.nonblocking) && !(peek_ && wait_all_)) {
-      if (!sleep_in_kernel(descriptor(), POLLIN, deadline_.remaining())) return -EAGAIN;
-      if (signal_is_held()) return -EINTR;
-      more_flags = MSG_DONTWAIT;
-    }
-    const Transfer::KernelStep step = transfer_.kernel_step(descriptor(), limit, more_flags);
-    span_ = more_flags == 0 ? step.span : 0;
-    const long result = front::block(step.call);
-    if (result == kRestart && waited_) return interrupted(deadline_);
-    return result == -EAGAIN && more_flags != 0 ? kTryAgain : result;
+    return make(transfer_.kernel_step(descriptor(), SIZE_MAX, MSG_DONTWAIT).call);
   }
 
   void end_kernel_call(long result) {
@@ -357,8 +347,7 @@ class Reception {
     if (result > 0) {
       transfer_.done += result;
       count_tcp_traffic(socket_, result, false);
-      return transfer_.left() > 0 && !peek_ && wait_all_ &&
-             (span_ == 0 || static_cast<size_t>(result) == span_);
+      return transfer_.left() > 0 && wait_all_ && waited_ && (!peek_ || wait_to_peek_again());
     }
     if (transfer_.done == 0) failure_ = with_held_error(result, ended);
     if (transfer_.done > 0 && has_failed) hold_error(socket_, static_cast<int>(-result));
@@ -402,7 +391,6 @@ class Reception {
   channel::Slot* slot_ = nullptr;  // as of the last look
   uint32_t seen_ = 0;              // the ring's position then
   uint32_t taken_ = 0;             // the count of TCP bytes then
-  size_t span_ = 0;  // the most that the last kernel step could move, or 0 if it stopped short on purpose
   long failure_ = 0;
   Deadline deadline_{Deadline::kNever};
 };
@@ -419,6 +407,7 @@ long after_eager_wait(Socket& socket, int flags) {
 
 long receive(Socket& socket, Transfer& transfer) {
   begin_use(socket);
+  keep_up_if_due(socket, socket.in.turn);
   const bool is_eager = eager && !socket.offering.was_awaited;
   if (is_eager) offer_eagerly(socket, transfer.flags);
   const long result = Reception(socket, transfer).run();

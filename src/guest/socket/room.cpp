@@ -4,6 +4,7 @@
 #include <linux/tcp.h>
 
 #include <algorithm>
+#include <bit>
 #include <charconv>
 #include <string_view>
 
@@ -59,27 +60,37 @@ void load_ring_limit(Socket& socket) {
   uint32_t limit = (locks & kSendBufferLocked) != 0 ? size / 4 : kRingBytes;
   if (unsent != 0) limit = std::min(limit, unsent);
   socket.out.limit = std::clamp(limit, kLeastLimit, kRingBytes);
-  socket.options.sure_room = std::clamp(size / 2, kLeastLimit, socket.out.limit);
+  socket.flow.send_buffer = (locks & kSendBufferLocked) != 0 ? UINT32_MAX : size;
 }
 
+// The kernel's own size is about four times its congestion window, with the overhead of packets.
 void widen_send_buffer(Socket& socket, size_t bytes) {
-  if (socket.has(Fact::kBufferIsWide)) return;
-  if (unread_on_tcp(socket) + bytes <= socket.options.sure_room) return;
-  const wire::Widen request{.side = socket.side,
-                            .slot = socket.slot_index,
-                            .channel = socket.mapping->id,
-                            .bytes = static_cast<uint32_t>(greatest_automatic_buffer())};
+  constexpr int64_t kBetweenRequests = 100 * kMillisecond;
+  Flow& flow = socket.flow;
+  flow.sent.note(read_by_peer(socket));
+  const uint64_t earned = std::bit_floor(4 * flow.sent.most);
+  if (earned <= flow.send_buffer || unread_on_tcp(socket) + bytes <= flow.send_buffer / 2 ||
+      rough_now() < flow.widen_at) {
+    return;
+  }
+  const uint32_t greatest = greatest_automatic_buffer();
+  const auto wanted = static_cast<uint32_t>(std::min<uint64_t>(earned, greatest));
   int locks = kSendBufferLocked;
   uint32_t size = 0;
   get_option(socket.descriptor, SOL_SOCKET, SO_BUF_LOCK, locks);
   get_option(socket.descriptor, SOL_SOCKET, SO_SNDBUF, size);
   const bool is_automatic = (locks & kSendBufferLocked) == 0;
-  if (is_automatic && size < widest_buffer()) {
-    set_send_buffer(socket.descriptor, widest_buffer());
+  if (const uint32_t own = std::min(wanted, widest_buffer()); is_automatic && size < own) {
+    set_send_buffer(socket.descriptor, own);
     set_option(socket.descriptor, SOL_SOCKET, SO_BUF_LOCK, locks);
+    size = own;
   }
-  const bool needs_agent = is_automatic && std::max(size, widest_buffer()) < request.bytes;
-  if (!needs_agent || ask_to_widen(request)) socket.note(Fact::kBufferIsWide);
+  flow.send_buffer = is_automatic && size + 1 < greatest ? size : UINT32_MAX;
+  if (flow.send_buffer >= wanted) return;
+  // It asks until it sees the size, since the agent may be away.
+  flow.widen_at = rough_now() + kBetweenRequests;
+  ask_to_widen(
+      {.side = socket.side, .slot = socket.slot_index, .channel = socket.mapping->id, .bytes = wanted});
 }
 
 void ask_for_more_room(Mapping& mapping, size_t lacking, size_t noted) {

@@ -23,9 +23,14 @@ inline uint32_t unread_on_tcp(const Socket& socket) {
   return socket.out.tcp.bytes - socket.out.ring.ring().tcp_taken.load();
 }
 
-// Before a spill of `bytes`. The kernel grows a send buffer with the traffic that it carries, so after
-// traffic on a ring the buffer may be smaller than TCP's would be by now. This gives it its greatest size,
-// once that may matter.
+// Of all that the socket has written to rings.
+inline uint64_t read_by_peer(const Socket& socket) {
+  return socket.out.ring_bytes - std::min<uint64_t>(socket.out.ring.unread(), socket.out.ring_bytes);
+}
+
+// Before a spill of `bytes`. The kernel grows a send buffer with the bursts that it has delivered, so after
+// traffic on a ring the buffer may be smaller than TCP's would be by now. This grows it with the ring's
+// bursts, once that may matter.
 void widen_send_buffer(Socket& socket, size_t bytes);
 
 // Asks the agent for more of the pool, if that is due. `lacking` bytes of a burst have found no room in it,

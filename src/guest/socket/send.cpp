@@ -1,5 +1,7 @@
 // Writing a socket on the slow path: to its ring while that is open and has room, and otherwise to the
 // kernel.
+#include <linux/tcp.h>
+
 #include <algorithm>
 #include <optional>
 #include <utility>
@@ -12,6 +14,7 @@
 #include "guest/socket/records.hpp"
 #include "guest/socket/room.hpp"
 #include "guest/socket/transfer.hpp"
+#include "guest/socket/upkeep.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -28,6 +31,7 @@ class Transmission {
       account();
       handle_agent_notices();
     }
+    if (has_shut_ring_) end_kernel_wait(socket_);
     account();
     return transfer_.done > 0 ? static_cast<long>(transfer_.done) : failure_;
   }
@@ -120,8 +124,8 @@ class Transmission {
   Next turn_to_kernel() {
     const SavedBytes* saved = socket_.saved.load();
     if (waited_ || socket_.is(State::kDraining) || saved != nullptr) load_write_options(socket_);
-    const bool must_not_sleep = slot_ != nullptr || saved != nullptr;
-    if (must_not_sleep || waited_ || transfer_.done > 0) {
+    const bool has_bytes = saved != nullptr || has_unread_in_ring(socket_);
+    if (has_bytes || waited_ || (!has_shut_ring_ && (socket_.is(State::kRing) || transfer_.done > 0))) {
       std::optional<KeptIntact> intact;
       if (may_be_rebuilt(socket_)) intact.emplace(descriptor());
       return write_kernel_at_once();
@@ -192,6 +196,16 @@ class Transmission {
     if (result < 0) fail(result);
   }
 
+  // With no unread bytes, and none to come by ring, the rest of the write can be one call of the kernel's.
+  // That keeps its socket and its file, whatever other threads close.
+  bool shut_incoming_ring() {
+    if (waited_ || has_shut_ring_ || socket_.saved.load() != nullptr || has_unread_in_ring(socket_))
+      return false;
+    has_shut_ring_ = begin_kernel_wait(socket_);
+    if (!has_shut_ring_) end_kernel_wait(socket_);
+    return has_shut_ring_;
+  }
+
   // For a step that ends the call.
   bool end_with(long failure) {
     failure_ = failure;
@@ -200,12 +214,12 @@ class Transmission {
 
   // False if the call is over.
   bool wait_for_kernel() {
+    failure_ = 0;
+    if (shut_incoming_ring()) return true;
     if (!std::exchange(waited_, true)) deadline_ = Deadline(socket_.options.send_timeout);
     handle_agent_notices();
-    if (!sleep_in_kernel(descriptor(), POLLOUT, deadline_.remaining())) return end_with(-EAGAIN);
-    if (signal_is_held()) return end_with(interrupted(deadline_));
-    failure_ = 0;
-    return true;
+    if (!await_kernel(descriptor(), POLLOUT, deadline_)) return end_with(-EAGAIN);
+    return !signal_is_held() || end_with(interrupted(deadline_));
   }
 
   Socket& socket_;
@@ -216,7 +230,8 @@ class Transmission {
   size_t by_tcp_ = 0;              // sent, and not yet counted as traffic
   long failure_ = 0;
   bool pool_is_low_ = false;
-  bool waited_ = false;  // `deadline_` runs
+  bool has_shut_ring_ = false;  // the incoming one
+  bool waited_ = false;         // `deadline_` runs
   Deadline deadline_{Deadline::kNever};
 };
 
@@ -229,15 +244,28 @@ void catch_up_on_failure(Socket& socket) {
   if (has_unread(outgoing) && is_time_to_look_for_death(outgoing, rough_now())) look_for_death(socket);
 }
 
+// Ring bytes count as acknowledged, so TCP_USER_TIMEOUT would never notice a peer that is paused.
+bool needs_kernels_timer(const Socket& socket) {
+  constexpr int64_t kOverdue = 100 * kMillisecond;
+  channel::Slot* slot = socket.slot.load();
+  if (slot == nullptr) return false;
+  const channel::Ring& outgoing = socket.outgoing(*slot);
+  int timeout = 0;
+  return is_running(outgoing) && has_unread(outgoing) &&
+         rough_now() - rough_time_of(outgoing.stamp.load()) > kOverdue &&
+         get_option(socket.descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, timeout) && timeout != 0;
+}
+
 }  // namespace
 
 long send(Socket& socket, Transfer& transfer) {
   begin_use(socket);
   if (eager) offer_eagerly(socket, transfer.flags);
+  keep_up_if_due(socket, socket.out.turn);
   catch_up_on_failure(socket);
   // The kernel gives EPIPE itself, with its signal.
   if (const long error = take_held_error(socket); error != 0 && error != -EPIPE) return error;
-  if (transfer.size == 0) transfer.kernel_only = true;
+  if (transfer.size == 0 || needs_kernels_timer(socket)) transfer.kernel_only = true;
   const long result = Transmission(socket, transfer).run();
   allow_direct_calls(socket);
   return result;

@@ -9,6 +9,7 @@
 #include "guest/socket/records.hpp"
 #include "guest/socket/room.hpp"
 #include "guest/socket/transfer.hpp"
+#include "guest/socket/upkeep.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -128,6 +129,8 @@ long send_record(Socket& socket, const Source& source, Thread& thread) {
       unread + size > out.limit / 2) [[unlikely]]
     return kSlowPath;
   const uint64_t now = __builtin_ia32_rdtsc();
+  if (is_upkeep_due(socket, now) && keep_up(socket, out.turn)) [[unlikely]]
+    return kSlowPath;
   if (unread != 0 && is_time_to_look_for_death(ring.ring(), rough_time_of(now))) [[unlikely]]
     return kSlowPath;
   stamp_write(socket, unread, now);
@@ -163,6 +166,8 @@ template <typename Target>
 long receive_records(Socket& socket, Target& target, bool dont_wait) {
   Receiving& in = socket.in;
   channel::Reader& ring = in.ring;
+  if (is_upkeep_due(socket, __builtin_ia32_rdtsc()) && keep_up(socket, in.turn)) [[unlikely]]
+    return kSlowPath;
   const channel::Tail tail{ring.ring().tail.load()};
   if (!in.tcp.known || socket.kernel_news.is_set() || !ring.tcp_is_quiet(tail, in.tcp.bytes)) [[unlikely]]
     return kSlowPath;

@@ -80,7 +80,6 @@ struct Offering {
 struct KernelOptions {
   int64_t receive_timeout;
   int64_t send_timeout;
-  uint32_t sure_room;  // bytes that an empty send queue takes at once
   bool reports_queue;  // TCP_INQ
   // The timeout was set below zero. The kernel then never waits, but shows the option as 0, which means
   // never.
@@ -99,7 +98,6 @@ enum class Fact : uint16_t {
   kKeepsOwnName = 64,    // the guest has disconnected it, and answers getsockname from `own_name`
   kCloseIsPutOff = 128,  // a short call had a turn at the last close, and counts as a user until it is over
   kOwesHandBack = 256,   // a thread that held process_lock has left its hand-back for later
-  kBufferIsWide = 512,   // its send buffer has been given its greatest size, or has the program's
 };
 
 struct alignas(64) Socket : File {

@@ -3,10 +3,12 @@
 #include <fcntl.h>
 #include <linux/tcp.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "guest/link/session.hpp"
 #include "guest/socket/offers.hpp"
@@ -24,29 +26,29 @@ class FileSource final : public Transfer {
   }
 
   long move(unsigned char* ring_bytes, size_t count) override {
-    return sys(SYS_pread64, call_.arg[1], ring_bytes, in_fast_phase(ring_bytes, start() + done, count),
-               start() + done);
+    return read_file(ring_bytes, in_fast_phase(ring_bytes, start() + done, count));
   }
 
-  KernelStep kernel_step(int through, size_t limit, int more_flags) override {
-    call_.arg[0] = through;
-    // sendfile cannot be told not to sleep, so a blocking socket gets a copy. If the file fails, sendfile
-    // gives the error.
+  // sendfile cannot be told not to sleep, so a blocking socket then gets a copy. If the file fails, sendfile
+  // gives the error.
+  KernelStep kernel_step(int through, size_t /*limit*/, int more_flags) override {
     const bool needs_copy = (more_flags & MSG_DONTWAIT) != 0 && !socket_.in.nonblocking;
-    if ((!start_ && !needs_copy) || start() < 0) return {call_, size};
-    position_ = start() + static_cast<off_t>(done);
     const long staged = needs_copy ? stage() : -1;
     if (staged > 0)
       return {call_of(SYS_sendto, through, staging_, staged, more_flags, 0, 0), static_cast<size_t>(staged)};
-    const size_t count = staged == 0 ? 0 : std::min<size_t>(call_.arg[3] - done, limit);
-    return {call_of(SYS_sendfile, through, call_.arg[1], &position_, count), std::min(left(), limit)};
+    advance();
+    return {call_of(SYS_sendfile, through, is_same_file() ? call_.arg[1] : -1, call_.arg[2],
+                    staged == 0 ? 0 : left()),
+            left()};
   }
 
+  // Brings the program's offset up to date. The kernel's own calls then keep it so.
   bool advance() {
-    if (start_.value_or(-1) < 0 || done == 0) return true;
-    const off_t end = start() + static_cast<off_t>(done);
+    const off_t start = std::exchange(start_, std::nullopt).value_or(-1);
+    if (start < 0 || done == 0) return true;
+    const off_t end = start + static_cast<off_t>(done);
     if (call_.arg[2] != 0) return copy(pointer<void>(call_.arg[2]), &end, sizeof end);
-    return sys(SYS_lseek, call_.arg[1], end, SEEK_SET) >= 0;
+    return !is_same_file() || sys(SYS_lseek, call_.arg[1], end, SEEK_SET) >= 0;
   }
 
   void unmap_staging() {
@@ -58,21 +60,34 @@ class FileSource final : public Transfer {
 
   long stage() {
     if (staging_ == nullptr) staging_ = map_private(kStagingBytes);
-    return sys(SYS_pread64, call_.arg[1], staging_, std::min(left(), kStagingBytes), position_);
+    if (inode_.st_ino == 0) sys(SYS_fstat, call_.arg[1], &inode_);
+    return read_file(staging_, std::min(left(), kStagingBytes));
+  }
+
+  long read_file(void* to, size_t count) {
+    const long result = start() < 0 ? -EINVAL : sys(SYS_pread64, call_.arg[1], to, count, start() + done);
+    return is_same_file() ? result : -EBADF;
+  }
+
+  // Another thread may close the file while the call waits between its copies, and open another.
+  [[nodiscard]] bool is_same_file() const {
+    struct stat now {};
+    return inode_.st_ino == 0 || (sys(SYS_fstat, call_.arg[1], &now) == 0 && now.st_ino == inode_.st_ino &&
+                                  now.st_dev == inode_.st_dev);
   }
 
   // Negative if the kernel will refuse the call.
   off_t start() {
     if (start_) return *start_;
-    if (call_.arg[2] == 0) return start_.emplace(sys(SYS_lseek, call_.arg[1], 0, SEEK_CUR));
-    off_t given = -1;
-    return start_.emplace(copy(&given, pointer<void>(call_.arg[2]), sizeof given) ? given : -1);
+    off_t now = call_.arg[2] == 0 ? sys(SYS_lseek, call_.arg[1], 0, SEEK_CUR) : -1;
+    if (call_.arg[2] != 0 && !copy(&now, pointer<void>(call_.arg[2]), sizeof now)) now = -1;
+    return start_.emplace(now - static_cast<off_t>(done));
   }
 
   const Socket& socket_;
   Call call_;
-  std::optional<off_t> start_;  // the program's own call needs none
-  off_t position_ = 0;
+  std::optional<off_t> start_;  // empty while the program's offset is up to date
+  struct stat inode_ {};        // from the first copy on
   void* staging_ = nullptr;
 };
 

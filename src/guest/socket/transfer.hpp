@@ -73,6 +73,15 @@ inline bool has_taken_fatal_error(int descriptor, long result) {
   return !is_about_call && tcp_state(descriptor) == TcpState::kClosed;
 }
 
+// Waits for the kernel's socket, and may return early. False once the deadline has passed. The kernel looks
+// the number up again when it wakes, and would sleep on if another thread had closed it and opened another
+// file.
+inline bool await_kernel(int descriptor, short events, Deadline& deadline) {
+  const int64_t whole = deadline.remaining();
+  const int64_t timeout = *channel::single_threaded != 0 ? whole : std::min(whole, kSecond);
+  return sleep_in_kernel(descriptor, events, timeout) || timeout < whole;
+}
+
 // Each returns what the system call would, or kRestart. With no lock held.
 long receive(Socket& socket, Transfer& transfer);
 long send(Socket& socket, Transfer& transfer);

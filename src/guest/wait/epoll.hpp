@@ -65,6 +65,9 @@ void change_descriptor(EpollSet& set, int descriptor);
 // Once nothing names or uses it.
 void free_epoll_set(EpollSet& set);
 
+// Before the program closes the descriptor. A one-shot that only a ring has fired is still armed in the
+// kernel, and would fire again once its watch has gone.
+void remove_fired_one_shots(int descriptor);
 // Before any one of the file's descriptors is closed.
 void align_watches(File& file);
 // The file is closing. If another process may hold it, the kernel's registrations can outlive it.

@@ -53,7 +53,6 @@ struct alignas(64) EpollSet : File {
   bool is_evicting;          // see set_bells.cpp
   bool is_seen_outside;      // * it is polled, nested in another set or shared. For good
   bool has_one_shots;        // * or has had, as the guest's
-  uint16_t ringless_waits;   // waits in a row that ended with none of the guest's watches in it
   uint16_t word_count;       // * of `words`
   ScannedChannel scanned[kMostScanned];  // *
 
@@ -102,6 +101,8 @@ void have_kernel_raise_edge(Watch& watch);
 inline bool may_lag(const Watch& watch) {
   return !watch.set->is_seen_outside && !watch.has_twin && watch.set->thread != EpollSet::kManyThreads;
 }
+// Whether another registration with the watch's data is really in the set. It forgets those that are not.
+bool confirm_twin(Watch& watch);
 void note_other_thread(EpollSet& set, uint32_t thread);
 // At the start of each call on the set.
 inline void note_caller(EpollSet& set, const Thread& caller) {
@@ -127,8 +128,6 @@ bool make_mixed(EpollSet& set);
 // Takes every bell out of the kernel's set, and closes the private one. `touch_kernel` is false in the child
 // of a fork, where they are the parent's.
 void stop_listening(EpollSet& set, bool touch_kernel);
-// With no lock held. Lets a set that has had no ring sockets for many waits go back to the direct path.
-void rest_from_rings(EpollSet& set);
 
 // With the set's lock.
 // The set listens to the channel, and must now look at this slot's mark too.
@@ -144,6 +143,8 @@ void use_shared_set(EpollSet& set);
 // With the set's lock.
 void count_change(EpollSet& set);
 bool has_changed_elsewhere(const EpollSet& set);
+// False only if the kernel's list is sure to lack the watch's registration. It takes as long as that list is.
+bool may_be_registered(const Watch& watch);
 // With process_lock. Whether another process may wait on the set, and so would miss ring bytes.
 bool has_other_user(EpollSet& set);
 void stop_sharing(EpollSet& set);

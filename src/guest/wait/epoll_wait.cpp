@@ -15,8 +15,6 @@ namespace {
 
 // While rings keep a loop busy, the kernel's events wait no longer than this.
 constexpr uint64_t kKernelInterval = to_ticks(100 * kMicrosecond);
-// So many waits on the mixed path cost about as much as leaving it and coming back.
-constexpr uint16_t kMostRinglessWaits = 128;
 // Of the sockets whose bytes lie in another process's rings, a wait reports this many.
 constexpr size_t kMostOthersUnread = 256;
 
@@ -140,14 +138,9 @@ void leave_short_path(const Call& call, Thread& thread) {
   if (file == nullptr) return kPass;
   const OnExit released([file] { release(*file); });
   EpollSet& set = as_set(*file);
-  set.lock.lock();
+  const Locked locked(set.lock);
   note_caller(set, thread);
-  const long result = Wait(set, call, thread, deadline).run(received);
-  set.ringless_waits = set.guests_watches == 0 ? set.ringless_waits + 1 : 0;
-  const bool may_rest = set.ringless_waits == kMostRinglessWaits;
-  set.lock.unlock();
-  if (may_rest) rest_from_rings(set);
-  return result;
+  return Wait(set, call, thread, deadline).run(received);
 }
 
 // The first waits of a process on a set in which another has had rings. See sharing.hpp.

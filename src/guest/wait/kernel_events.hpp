@@ -1,6 +1,7 @@
 // The kernel's part in one wait on a mixed set.
 #pragma once
 
+#include "guest/wait/masked_sleep.hpp"
 #include "guest/wait/set_sleep.hpp"
 
 namespace nearwire::guest {
@@ -69,8 +70,11 @@ class KernelEvents {
     TimeLimit exact(timeout);
     const long limit = call_.number == SYS_epoll_pwait2 ? word(exact.argument()) : to_milliseconds(timeout);
     const Call call = call_of(call_.number, epoll, into, room, limit, call_.arg[4], call_.arg[5]);
-    const long result = timeout == 0 ? make(call) : block(call, thread_);
-    return result == kRestart ? -EINTR : result;
+    const long result = timeout == 0 ? make(call) : block_under_mask(call, thread_);
+    if (result != kRestart) return result;
+    // A signal ends only a wait that has nothing to report.
+    const long ready = sys(SYS_epoll_wait, epoll, into, room, 0);
+    return ready != 0 ? ready : -EINTR;
   }
 
   // The program's set is asked under the lock, so that no ring fires a one-shot that the kernel has just

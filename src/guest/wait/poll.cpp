@@ -21,6 +21,7 @@
 #include "guest/link/spin.hpp"
 #include "guest/socket/readiness.hpp"
 #include "guest/wait/epoll_set.hpp"
+#include "guest/wait/masked_sleep.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -184,7 +185,9 @@ class Poll {
     count += bells != nullptr ? 1 : 0;
     const Call call =
         call_of(SYS_ppoll, list_.asked, count, limit.argument(), signal_mask_, sizeof(uint64_t));
-    result = timeout == 0 ? make(call) : front::block(call);
+    result = timeout == 0 ? make(call) : block_under_mask(call, front::this_thread());
+    // A signal ends only a wait that has nothing to report.
+    if (result == kRestart && sys(SYS_poll, list_.asked, count, 0) > 0) result = 1;
     if (result == -EINVAL && for_select_) result = poll_by_select(list_.asked, count, timeout, signal_mask_);
     if (own.revents != 0) bells->drain(needed_, 0);
     if (result == 0 && whole != 0 && timeout == whole) deadline_.expire();
@@ -293,7 +296,8 @@ class Poll {
   }
 
   long sleep_on_futex() {
-    Socket* socket = socket_at(list_.entries[0].descriptor);
+    Socket* socket = keep_open(0);
+    const OnExit released([this] { untell_files(); });
     channel::Slot* slot = socket != nullptr ? socket->slot.load() : nullptr;
     if (slot == nullptr) return 0;
     const uint32_t wanted = list_.entries[0].events;
@@ -328,6 +332,18 @@ class Poll {
            });
   }
 
+  // As the kernel does for a file under a call, though another thread closes it. Null if it is closed
+  // already.
+  Socket* keep_open(size_t index) {
+    PollList::Finding& finding = list_.findings[index];
+    const int descriptor = list_.entries[index].descriptor;
+    if (*channel::single_threaded != 0) return socket_at(descriptor);
+    finding.file = acquire(Kind::kSocket, descriptor);
+    finding.is_kept = finding.file != nullptr;
+    finding.was_kept |= finding.is_kept;
+    return static_cast<Socket*>(finding.file);
+  }
+
   // Sees to it that any ring bytes wake the sleeper. False if the bells have failed.
   bool tell_files(BellSet* bells) {
     needed_ = {};
@@ -339,7 +355,7 @@ class Poll {
         finding.in_place = begin_polling(as_set(*finding.file));
         finding.told = kind;
       }
-      if (kind != Kind::kSocket) continue;
+      if (kind != Kind::kSocket || keep_open(index) == nullptr) continue;
       auto& socket = static_cast<Socket&>(*finding.file);
       if (bells != nullptr && socket.slot.load() != nullptr) {
         needed_.add(index_of(*socket.mapping));
@@ -356,12 +372,13 @@ class Poll {
     return bells == nullptr || !does_without_bells_;
   }
 
-  // A file may have been closed meanwhile. Its memory still holds one of its kind.
+  // A set may have been closed meanwhile. Its memory still holds one of its kind.
   void untell_files() {
     for (PollList::Finding& finding : std::span(list_.findings, list_.count)) {
       const Kind told = std::exchange(finding.told, Kind::kFree);
       if (told == Kind::kSocket) end_kernel_wait(static_cast<Socket&>(*finding.file));
       if (told == Kind::kEpoll) end_polling(as_set(*finding.file), finding.in_place, false);
+      if (std::exchange(finding.is_kept, false)) release(*finding.file);
     }
   }
 
@@ -419,7 +436,11 @@ bool PollList::is_kernels_alone(int64_t timeout) const {
 
 long PollList::wait(Deadline& deadline, const void* signal_mask, bool for_select) {
   for (size_t index = 0; index < count; ++index)
-    findings[index] = {entries[index].descriptor < 0 ? Source::kNone : Source::kKernel, Kind::kFree, -1,
+    findings[index] = {entries[index].descriptor < 0 ? Source::kNone : Source::kKernel,
+                       Kind::kFree,
+                       false,
+                       false,
+                       -1,
                        nullptr};
   front::this_thread().wait_mask = signal_mask;
   return Poll(*this, deadline, signal_mask, for_select).run();

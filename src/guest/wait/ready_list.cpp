@@ -176,6 +176,11 @@ bool is_origin(Watch& watch, uint32_t events) {
   return (watch.events & EPOLLONESHOT) != 0 ? (events & ~now) == 0 : events == now;
 }
 
+// The same, where a twin that has gone must not take the event.
+bool claims(Watch& watch, uint32_t events) {
+  return is_origin(watch, events) || (watch.has_twin && !confirm_twin(watch) && is_origin(watch, events));
+}
+
 }  // namespace
 
 [[gnu::hot, gnu::flatten]] void take_marks(EpollSet& set, std::span<const ScannedWord> words, uint64_t now) {
@@ -256,7 +261,7 @@ void take_marks(EpollSet& set, Mapping& mapping, uint64_t now) {
 bool absorb(EpollSet& set, const epoll_event& event) {
   Watch* found = set.by_data.chain_of(event.data.u64);
   for (; found != nullptr && found->is_guests; found = found->by_data.next) {
-    if (found->data == event.data.u64 && is_origin(*found, event.events)) break;
+    if (found->data == event.data.u64 && claims(*found, event.events)) break;
   }
   if (found == nullptr || !found->is_guests) return false;
   Watch& watch = *found;

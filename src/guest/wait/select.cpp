@@ -127,9 +127,14 @@ long select_descriptors(const Call& call) {
     copy(pointer<void>(call.arg[4]), &remaining, sizeof remaining);
   }
   if (result < 0) return result;
-  const auto is_closed = [](const PollList::Entry& entry) { return entry.revents == POLLNVAL; };
-  return std::any_of(list.entries, list.entries + list.count, is_closed) ? -EBADF
-                                                                         : write_sets(call, limit, list);
+  for (size_t index = 0; index < list.count; ++index) {
+    PollList::Entry& entry = list.entries[index];
+    if (entry.revents != POLLNVAL) continue;
+    // One that was closed during the sleep counts as ready.
+    if (!list.findings[index].was_kept) return -EBADF;
+    entry.revents = entry.events;
+  }
+  return write_sets(call, limit, list);
 }
 
 }  // namespace nearwire::guest

@@ -208,22 +208,6 @@ void forget_channel(Mapping& mapping) {
   });
 }
 
-// A channel outlives its connections, and a server of short ones keeps it alive by trying a slot now and
-// then. Only the simplest sets do this: those that one thread uses and nothing else looks into.
-[[gnu::cold]] void rest_from_rings(EpollSet& set) {
-  const Locked process_locked(process_lock);
-  {
-    const Locked locked(set.lock);
-    set.ringless_waits = 0;
-    if (set.guests_watches > 0 || set.thread == EpollSet::kManyThreads || set.is_seen_outside ||
-        set.shared != nullptr || set.descriptor < 0) {
-      return;
-    }
-    set.mappings.for_each([&](Mapping& mapping) { stop_hearing(set, mapping); });
-  }
-  choose_path(set);
-}
-
 void close_wait_descriptors() {
   // A set that still has unread bytes to report keeps its means of waking a sleeper for them.
   for_each_set([](EpollSet& set) {

@@ -105,10 +105,11 @@ void make_users(EpollSet& set) {
 }
 
 template <typename Visit>
-bool for_each_line(const char* path, Visit&& visit) {
-  const long file = sys(SYS_open, path, O_RDONLY | O_CLOEXEC);
+bool for_each_registration(const EpollSet& set, Visit&& visit) {
+  const long file = sys(SYS_open, NumberedPath("/proc/thread-self/fdinfo/", set.descriptor, "").text(),
+                        O_RDONLY | O_CLOEXEC);
   if (file < 0) return false;
-  char text[2048];
+  char text[2048] = {};
   long kept = 0;
   long count = 0;
   while ((count = sys(SYS_read, file, text + kept, sizeof text - kept)) > 0) {
@@ -145,8 +146,7 @@ bool matches_kernels_list(EpollSet& set) {
                         : ((listed->events ^ watch->kernel_events) & kCompared) == 0);
     --unmatched;
   };
-  return for_each_line(NumberedPath("/proc/thread-self/fdinfo/", set.descriptor, "").text(), match) &&
-         agrees && unmatched == 0;
+  return for_each_registration(set, match) && agrees && unmatched == 0;
 }
 
 bool is_used_elsewhere(File& file) {
@@ -200,6 +200,15 @@ void count_change(EpollSet& set) {
 bool has_changed_elsewhere(const EpollSet& set) {
   return set.shared == &unknown_users ||
          (set.shared != nullptr && set.shared->changes.load() != set.sharing.own_changes);
+}
+
+bool may_be_registered(const Watch& watch) {
+  bool is_listed = false;
+  const auto match = [&](std::string_view line) {
+    const auto listed = wire::parse_registration(line);
+    is_listed |= listed && listed->descriptor == watch.descriptor && listed->data == watch.data;
+  };
+  return !for_each_registration(*watch.set, match) || is_listed;
 }
 
 // A user that lets a ring run says so and then looks for others. One that joins does the two the other way

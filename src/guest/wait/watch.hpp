@@ -24,14 +24,17 @@ struct IndexLink {
 // under the set's lock.
 struct alignas(128) Watch {
   EpollSet* set;  // null while it is free
-  File* target;   // null if the guest does not follow the file. Only `data` and `descriptor` matter then
+  File* target;   // null if the guest does not follow the file. It then only tells of a twin
   Watch* next_of_target;
   uint64_t data;
   Watch* next_ready;
   Watch* previous_ready;
   uint64_t ready_at;  // the tick by which the ready list is ordered
   uint32_t events;    // as the program last gave them
-  uint32_t arrivals;  // the incoming ring's count of bytes, when that last raised an edge
+  union {
+    uint32_t arrivals;  // the incoming ring's count of bytes, when that last raised an edge
+    uint32_t inode;     // of a file that is no target, or 0
+  };
 
   bool is_guests;
   bool keeps_ring_shut;  // it is counted among the socket's kernel waiters

@@ -4,6 +4,8 @@
 // While its rings run, the kernel has nothing to say about it but that it is writable. So the kernel's
 // registration may lag: it stays as it was, and only the watch changes. The kernel is told when it reports
 // the socket, when a descriptor closes, and before anyone but the set's one thread can look at the set.
+#include <sys/stat.h>
+
 #include "guest/link/mailbox.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/wait/ready_list.hpp"
@@ -29,12 +31,35 @@ Socket* socket_of(const Watch& watch) {
 
 // ---- With the set's lock
 
+// A registration outlives its descriptor, whose number may name another file by now.
+bool is_named(const Watch& watch) {
+  return file_at(watch.descriptor) == watch.target || watch.descriptor == watch.target->descriptor;
+}
+
+bool is_edge_triggered(const Watch& watch) {
+  return (watch.events & (EPOLLET | EPOLLONESHOT)) == EPOLLET;
+}
+
+// 0 if the descriptor is closed.
+uint32_t inode_of(int descriptor) {
+  struct stat status {};
+  sys(SYS_fstat, descriptor, &status);
+  return static_cast<uint32_t>(status.st_ino);
+}
+
 uint32_t events_for_kernel(const Watch& watch) {
   if (watch.shot == Shot::kFired) return (watch.events & ~kEventBits) | kAlwaysReported;
   return (watch.events & ~(watch.is_muted ? kWritable : 0)) | kAlwaysReported;
 }
 
+// Whether the set's waits hear the kernel for the watch's socket, which then need not ask it.
+void note_hearing(const Watch& watch, bool hears) {
+  if (Socket* socket = socket_of(watch))
+    socket->flow.set_asked_at.store_release(hears ? &watch.set->kernel_asked_at : nullptr);
+}
+
 long tell_kernel(Watch& watch, int operation) {
+  if (operation == EPOLL_CTL_DEL) note_hearing(watch, false);
   epoll_event event{events_for_kernel(watch), {.u64 = watch.data}};
   const long result = sys(SYS_epoll_ctl, watch.set->descriptor, operation, watch.descriptor, &event);
   if (result == 0) watch.kernel_events = operation == EPOLL_CTL_DEL ? 0 : event.events;
@@ -92,6 +117,7 @@ void part_from_target(Watch& watch) {
   *link = watch.next_of_target;
   unlist(watch);
   keep_ring_shut(watch, false);
+  note_hearing(watch, false);
   watch.set->by_data.remove(watch);
   if (std::exchange(watch.is_guests, false)) --watch.set->guests_watches;
   watch.target = nullptr;
@@ -109,7 +135,8 @@ void free_watch(Watch& watch) {
   watches.give_back(watch);
 }
 
-// The closing of such a file is not seen, so its watch lasts until the number is used in the set again.
+// The closing of such a file is not seen, so its watch lasts until the number is used in the set again,
+// or until it is in the way as a twin.
 void free_watch_without_target(EpollSet& set, int descriptor) {
   Watch* watch = set.by_descriptor.chain_of(descriptor);
   while (watch != nullptr && watch->descriptor != descriptor) watch = watch->by_descriptor.next;
@@ -194,7 +221,11 @@ bool choose_reporter(Watch& watch, Socket& socket, bool may_hear) {
   const bool hides_errors = (watch.shot == Shot::kFired && watch.kernel_events != 0) || watch.has_shown_reset;
   const bool was_guests = watch.is_guests;
   watch.has_edge |= was_guests && !(hears && socket.is(State::kRing)) && has_missed_arrivals(watch, socket);
-  make_guests(watch, (hears || knows_more || hides_errors) && watch.shot != Shot::kUnknown);
+  // The kernel cannot be made to raise the edge for such a registration.
+  const bool owes_edge = was_guests && watch.has_edge && is_edge_triggered(watch) &&
+                         ((watch.events & EPOLLEXCLUSIVE) != 0 || !is_named(watch));
+  make_guests(watch, (hears || knows_more || hides_errors || owes_edge) && watch.shot != Shot::kUnknown);
+  note_hearing(watch, hears && (watch.events & EPOLLONESHOT) == 0 && watch.kernel_events != 0);
   if (!watch.is_guests) {
     if ((watch.events & EPOLLONESHOT) != 0 && watch.shot == Shot::kArmed) watch.shot = Shot::kUnknown;
     return false;
@@ -262,7 +293,10 @@ class Control {
     watch.kernel_events = wanted_.events | kAlwaysReported;
     watch.descriptor = descriptor_;
     add_by_data(watch);
-    if (target_ == nullptr) return set_.by_descriptor.add(watch);
+    if (target_ == nullptr) {
+      watch.inode = inode_of(descriptor_);
+      return set_.by_descriptor.add(watch);
+    }
     watch.next_of_target = std::exchange(target_->watches, &watch);
     if (Socket* socket = socket_of(watch)) {
       socket->offering.lane = 1 + set_.slab.index % kSleepersLanes;
@@ -344,15 +378,9 @@ void for_each_watch(File& file, Visit visit) {
 
 }  // namespace
 
-// A registration outlives its descriptor, whose number may name another file by now.
-static bool is_named(const Watch& watch) {
-  return file_at(watch.descriptor) == watch.target || watch.descriptor == watch.target->descriptor;
-}
-
 // Not if another process may have changed the registration, which this would undo.
 void have_kernel_raise_edge(Watch& watch) {
-  if ((watch.events & (EPOLLET | EPOLLONESHOT)) == EPOLLET && is_named(watch) &&
-      !has_changed_elsewhere(*watch.set))
+  if (is_edge_triggered(watch) && is_named(watch) && !has_changed_elsewhere(*watch.set))
     tell_kernel(watch, EPOLL_CTL_MOD);
 }
 
@@ -364,6 +392,23 @@ bool align_kernel(Watch& watch) {
     return true;
   return is_named(watch) &&
          tell_kernel(watch, watch.shot == Shot::kRemoved ? EPOLL_CTL_DEL : EPOLL_CTL_MOD) == 0;
+}
+
+// Many kinds of file share one inode, so a descriptor stands for its registration only while it has events.
+bool confirm_twin(Watch& watch) {
+  const auto is_there = [](const Watch& other) {
+    return other.target != nullptr ||
+           (other.inode != 0 && inode_of(other.descriptor) == other.inode &&
+            poll_now(other.descriptor, other.events & kEventBits) != 0) ||
+           may_be_registered(other);
+  };
+  for (Watch* next = watch.set->by_data.chain_of(watch.data); next != nullptr;) {
+    Watch& other = *std::exchange(next, next->by_data.next);
+    if (&other == &watch || other.data != watch.data) continue;
+    if (is_there(other)) return true;
+    free_watch(other);
+  }
+  return watch.has_twin = false;
 }
 
 void end_all_lag(EpollSet& set) {
@@ -447,6 +492,23 @@ void align_watches(File& file) {
   });
 }
 
+// A process that only holds a shared set may have an old copy of the watch, and another user may arm it
+// again.
+void remove_fired_one_shots(int descriptor) {
+  File* file = file_at(descriptor);
+  if (file == nullptr || file->watches == nullptr) return;
+  const Locked watched(file->watches_lock);
+  for (Watch* watch = file->watches; watch != nullptr; watch = watch->next_of_target) {
+    EpollSet& set = *watch->set;
+    if (!set.has_one_shots || watch->descriptor != descriptor) continue;
+    if (set.shared != nullptr && (set.sharing.joined_as == 0 || has_other_user(set))) continue;
+    const Locked locked(set.lock);
+    if (watch->shot != Shot::kFired || watch->kernel_events == 0) continue;
+    watch->shot = Shot::kRemoved;
+    align_kernel(*watch);
+  }
+}
+
 void drop_watches(File& file, bool may_live_on) {
   if (file.watches == nullptr) return;
   const Locked watched(file.watches_lock);
@@ -457,6 +519,7 @@ void drop_watches(File& file, bool may_live_on) {
       const Locked locked(set.lock);
       if (may_live_on && watch->shot != Shot::kRemoved) {
         part_from_target(*watch);
+        watch->inode = 0;
         free_watch_without_target(set, watch->descriptor);
         add_by_data(*watch);
         set.by_descriptor.add(*watch);

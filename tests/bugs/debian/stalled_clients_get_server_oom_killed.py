@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """Under cgroup v2, a server that fits its memory limit on TCP is OOM-killed when some clients stop reading.
 
 Control: both programs outside Nearwire.

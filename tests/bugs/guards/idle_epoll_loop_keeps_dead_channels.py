@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """An idle epoll server keeps its dead peers' channels mapped, with two descriptors each, for good.
 
 Twenty clients use rings and close their connections. The server's loop then handles 200 events that are not

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
 #
 # With a ring connection and a busy signal handler (a profiler's timer), epoll_wait and poll return EINTR
 # although a descriptor has been ready since before the call. The kernel never does: it reports the

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A pause of one second ends a busy ring connection with ETIMEDOUT, seconds later, while its messages are
 flowing.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A loop that waits for its epoll set with Linux AIO (IOCB_CMD_POLL) is never woken by ring bytes.
 
 Control: the request polls the socket itself.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """One epoll_wait returns the same registration twice. A loop that frees a connection at the first entry
 then uses it again.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """After bulk traffic a connection on rings takes about 5 MiB unread, where TCP's takes far more. So two
 programs that both write before they read, and work on TCP, wait for each other for ever.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """ppoll (or pselect) with a mask that blocks every signal fails with EINTR on a ring connection, which
 Linux never does.
 

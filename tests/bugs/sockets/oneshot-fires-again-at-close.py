@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """An EPOLLONESHOT registration that has fired, and was never armed again, gives a second event (EPOLLHUP)
 to another thread while the first thread closes the socket. In a thread pool that is a use after free. No
 fault is needed.

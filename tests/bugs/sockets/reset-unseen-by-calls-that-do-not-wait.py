@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A second after `ss -K` has reset a connection, a check by recv(MSG_PEEK | MSG_DONTWAIT) finds it alive,
 writes on the destroyed socket succeed, and the peer receives them.
 

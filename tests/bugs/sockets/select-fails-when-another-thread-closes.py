@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A select that is asleep on a socket fails with EBADF as soon as another thread closes that socket, and
 the peer gets its FIN at once. Linux keeps the socket open under the call, which sleeps on until the peer's
 bytes come and then returns normally.

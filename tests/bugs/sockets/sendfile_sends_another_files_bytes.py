@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A thread is blocked in sendfile to a slow peer. Another thread closes the FILE, as a cache of open files
 does at an eviction, and opens a different one. The kernel holds the file for the whole call. Nearwire sends
 the rest from the other file, and reports success.

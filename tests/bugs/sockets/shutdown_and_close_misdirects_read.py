@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """The usual way to stop a reader thread is shutdown and then close. On TCP its read, which was asleep,
 returns 0. On rings it now and then fails with EBADF, or reads the bytes of ANOTHER socket that has just
 been given the same number, which loses them.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A thread is blocked in a write to a slow peer. Another thread closes the descriptor, and the number is
 reused (here by a pipe). On TCP the write finishes when the peer reads, and the peer gets everything and an
 end of file. On rings the write never returns, and the peer waits for ever for the rest.

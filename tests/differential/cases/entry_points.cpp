@@ -192,6 +192,27 @@ HEAVY_CASE(Sendfile, AsleepInOneThreadWhileAnotherRunsACommand) {
   EXPECT_TAKES(b, "unread");
 }
 
+HEAVY_CASE(Sendfile, NeverSendsAFileThatTookItsFilesNumber) {
+  const std::string bytes = pattern(16 << 20);
+  const int file = file_with(bytes);
+  const int other = file_with(std::string(bytes.size(), 'S'));
+  put(b, "unread");
+  std::string got;
+  const auto send_and_end = [&] {
+    const long sent = sendfile(a, file, nullptr, bytes.size());
+    shutdown(a, SHUT_WR);
+    return sent;
+  };
+  const long sent = meanwhile(send_and_end, [&] {
+    must(dup2(other, file), "dup2");
+    Outcome end{};
+    got = take_rest(b, &end);
+  });
+  EXPECT_GT(sent, 0);
+  EXPECT_TRUE(same_bytes(got, std::string_view(bytes).substr(0, sent)));
+  EXPECT_GIVES(lseek(other, 0, SEEK_CUR), 0);
+}
+
 CASE(Sendfile, FromASocketToAPipe) {
   put(a, "hello");
   const Pipe pipe;

@@ -432,5 +432,24 @@ CASE(Epoll, ChildWaitsOnAnInheritedSet) {
   EXPECT_GIVES(events(epoll), EPOLLIN);
 }
 
+CASE(Epoll, AFiredOneShotStaysSilentWhileAChildHoldsTheSocket) {
+  const int epoll = watching(b, EPOLLIN | EPOLLONESHOT);
+  const Pair gate = unix_pair();
+  put(a, "hello");
+  EXPECT_GIVES(events(epoll), EPOLLIN);
+  EXPECT_TAKES(b, "hello");
+  const pid_t child = in_child([&] {
+    close(a);
+    must(write(gate.b, "x", 1), "write");
+    must(read(gate.b, scratch, 1), "read");
+  });
+  must(read(gate.a, scratch, 1), "read");
+  close(b);
+  close_with_reset(a);
+  EXPECT_GIVES(events(epoll, 50), 0);
+  must(write(gate.a, "x", 1), "write");
+  EXPECT_EQ(exit_status(child), 0);
+}
+
 }  // namespace
 }  // namespace nearwire::differential

@@ -1,4 +1,5 @@
 // Reading and writing: flags, counts, bad buffers and back-pressure.
+#include <linux/net_tstamp.h>
 #include <linux/sockios.h>
 #include <sys/uio.h>
 
@@ -359,6 +360,39 @@ HEAVY_CASE(Writing, AZeroCopySendThatWaitsHasOneNumber) {
   EXPECT_GIVES(recvmsg(a, &message, MSG_ERRQUEUE), 0);
   EXPECT_EQ(reinterpret_cast<sock_extended_err*>(CMSG_DATA(CMSG_FIRSTHDR(&message)))->ee_data, 0U);
   EXPECT_GIVES(mask(a, 0, 50), 0);
+}
+
+HEAVY_CASE(Writing, ASendThatWaitsIsStampedAtItsLastByte) {
+  const std::string bytes = pattern(16 << 20);
+  iovec piece{const_cast<char*>(bytes.data()), bytes.size()};
+  alignas(cmsghdr) char control[256]{};
+  msghdr message{nullptr, 0, &piece, 1, control, CMSG_SPACE(sizeof(int)), 0};
+  *CMSG_FIRSTHDR(&message) = {CMSG_LEN(sizeof(int)), SOL_SOCKET, SO_TIMESTAMPING};
+  *reinterpret_cast<int*>(CMSG_DATA(CMSG_FIRSTHDR(&message))) = SOF_TIMESTAMPING_TX_ACK;
+  const auto expect_no_stamp_and_read = [&] {
+    EXPECT_GIVES(mask(a, 0, 50), 0);
+    EXPECT_TAKES(b, std::string_view(bytes).substr(0, 6 << 20));
+    EXPECT_GIVES(mask(a, 0, 50), 0);
+    EXPECT_TAKES(b, std::string_view(bytes).substr(6 << 20));
+  };
+  set_option(b, SO_RCVBUF, 256 << 10);
+  EXPECT_GIVES(meanwhile([&] { return sendmsg(a, &message, 0); }, expect_no_stamp_and_read), bytes.size());
+  EXPECT_GIVES(mask(a, 0, 5000), kErr);
+}
+
+HEAVY_CASE(Writing, AWriteThatWaitsOnUnreadBytesOutlastsTheReuseOfItsNumber) {
+  const std::string bytes = pattern(16 << 20);
+  put(b, "unread");
+  const auto replace_and_read = [&] {
+    int ends[2];
+    const int copy = must(dup(a), "dup");  // or the close would reset the connection
+    close(a);
+    must(pipe(ends), "pipe");
+    EXPECT_TAKES(b, bytes);
+    EXPECT_TAKES(copy, "unread");
+  };
+  EXPECT_GIVES(meanwhile([&] { return write(a, bytes.data(), bytes.size()); }, replace_and_read),
+               bytes.size());
 }
 
 CASE(Writing, AddressIsIgnoredWhenConnected) {

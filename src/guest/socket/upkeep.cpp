@@ -1,0 +1,94 @@
+#include "guest/socket/upkeep.hpp"
+
+#include <linux/tcp.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "guest/link/notices.hpp"
+#include "guest/socket/lost_bytes.hpp"
+#include "guest/socket/room.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+// The kernel makes room for twice what is read in a round trip. Raising SO_RCVLOWAT has it do so with no
+// privilege, leaves its own tuning on, and respects a size that the program has chosen. A read in the kernel
+// would take the raised mark for its own.
+void grow_receive_buffer(Socket& socket) {
+  constexpr uint64_t kUsualRoom = 128 << 10;
+  Flow& flow = socket.flow;
+  const uint64_t wanted = std::min<uint64_t>(2 * flow.received.most, INT32_MAX);
+  if (wanted <= std::max(kUsualRoom, flow.receive_room) || !socket.in.tcp.known || socket.in.tcp.calls != 0 ||
+      !is_running(socket.in.ring.ring())) {
+    return;
+  }
+  int programs = 0;
+  if (!get_option(socket.descriptor, SOL_SOCKET, SO_RCVLOWAT, programs) || programs > 1) return;
+  set_option(socket.descriptor, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(wanted));
+  set_option(socket.descriptor, SOL_SOCKET, SO_RCVLOWAT, programs);
+  flow.receive_room = wanted;
+}
+
+// The peer has just shown that it lives. Otherwise the kernel would probe a busy connection, and with
+// TCP_USER_TIMEOUT it ends one after a single probe is lost. Turning keepalive on starts its timer afresh.
+void put_keepalive_back(Socket& socket, int64_t now) {
+  if (now < socket.flow.keepalive_at) return;
+  socket.flow.keepalive_at = Deadline::kNever;
+  int is_on = 0;
+  int idle_seconds = 0;
+  if (!get_option(socket.descriptor, SOL_SOCKET, SO_KEEPALIVE, is_on) || is_on == 0) return;
+  get_option(socket.descriptor, IPPROTO_TCP, TCP_KEEPIDLE, idle_seconds);
+  set_option(socket.descriptor, SOL_SOCKET, SO_KEEPALIVE, 0);
+  set_option(socket.descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
+  socket.flow.keepalive_at = now + idle_seconds * kSecond / 4;
+}
+
+// With both turns.
+void follow_traffic(Socket& socket, int64_t now) {
+  const auto has_moved = [](Peak& peak, uint64_t total) {
+    peak.note(total);
+    return std::exchange(peak.counted, total) != total;
+  };
+  const bool has_received = has_moved(socket.flow.received, socket.in.ring_bytes);
+  const bool has_sent = has_moved(socket.flow.sent, read_by_peer(socket));
+  if (has_received) grow_receive_buffer(socket);
+  if (has_received || has_sent) put_keepalive_back(socket, now);
+}
+
+bool has_kernel_news(Socket& socket, uint64_t now) {
+  const uint64_t* asked_at = socket.flow.set_asked_at.load();
+  if (asked_at != nullptr && __atomic_load_n(asked_at, __ATOMIC_RELAXED) + to_ticks(kHearing) > now &&
+      !socket.kernel_news.is_set()) {
+    return false;
+  }
+  const uint32_t events = poll_now(socket.descriptor, POLLRDHUP);
+  if (events == 0) return false;
+  socket.kernel_news.set();
+  events_of_loss(socket, events);
+  return true;
+}
+
+}  // namespace
+
+bool keep_up(Socket& socket, const TurnLock& held) {
+  const uint64_t now = __builtin_ia32_rdtsc();
+  socket.kernel_news.note_upkeep(now);
+  TurnLock& other = &held == &socket.in.turn ? socket.out.turn : socket.in.turn;
+  if (other.try_take()) {
+    follow_traffic(socket, rough_time_of(now));
+    end_turn(socket, other);
+  }
+  return has_kernel_news(socket, now);
+}
+
+void keep_up_if_due(Socket& socket, TurnLock& turn) {
+  if (!socket.is(State::kRing) || !is_upkeep_due(socket, __builtin_ia32_rdtsc())) return;
+  {
+    const InTurn held(socket, turn);
+    if (socket.is(State::kRing)) keep_up(socket, turn);
+  }
+  handle_agent_notices();
+}
+
+}  // namespace nearwire::guest

@@ -1,0 +1,22 @@
+// Ring bytes pass the kernel's socket by. So nothing would ask it for an error, its buffers would not grow,
+// and it would take the connection for idle. A read or write on rings makes up for that, if none has for
+// kHearing.
+#pragma once
+
+#include "guest/socket/socket.hpp"
+
+namespace nearwire::guest {
+
+// `now` is the time-stamp counter.
+inline bool is_upkeep_due(const Socket& socket, uint64_t now) {
+  return !socket.kernel_news.was_upkept_lately(now);
+}
+
+// With a slot and the turn `held`. True if the kernel has news, and then the caller must handle the notices
+// before it uses a ring.
+[[gnu::cold]] bool keep_up(Socket& socket, const TurnLock& held);
+
+// The same if it is due, with no lock held.
+void keep_up_if_due(Socket& socket, TurnLock& turn);
+
+}  // namespace nearwire::guest
