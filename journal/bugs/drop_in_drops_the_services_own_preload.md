@@ -6,9 +6,10 @@ had the drop-in, and nothing said so.
 **Cause.** The drop-in assigned `LD_PRELOAD`, and systemd keeps only the last assignment.
 
 **Fix.** `prepare-service` inherits the unit's value, appends Nearwire's library, and writes the result to the unit's
-environment file. It removes the file at the stop, so that the next start sees the unit's value again. A unit's own
+environment file. An earlier command removes the last start's file, so
+that it sees the unit's value again. A unit's own
 `NEARWIRE_SECCOMP_TRIAL=no` now wins too. systemd treats the file's name as a pattern, so the backslashes of an escaped
 unit name are left out of it.
 
 **Test.** `tests/bugs/containers/drop_in_drops_the_services_own_preload.py` shows it, and
-`tests/packaging/test_systemd.py` covers the escaped name and the stop.
+`tests/packaging/test_systemd.py` covers the escaped name and a change of the value.

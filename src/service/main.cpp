@@ -1,6 +1,10 @@
-// prepare-service start|stop UNIT
+// prepare-service clear|start UNIT
 //
-// The drop-in for systemd services runs this before each start and after each stop. It inherits the unit's
+// The drop-in for systemd services runs this twice before each start: `clear` removes the last start's
+// variables, so that `start` sees the unit's own. A command after the stop would truncate the unit's output
+// file again.
+//
+// It inherits the unit's
 // streams, which may be a client's connection, and the unit's environment. So it never writes to them, and it
 // is static, which keeps the dynamic linker from doing so or from loading the unit's libraries as root.
 #include <fcntl.h>
@@ -10,6 +14,7 @@
 #include <algorithm>
 #include <cstdio>
 #include <cstdlib>
+#include <set>
 
 #include "base/error.hpp"
 #include "base/files.hpp"
@@ -33,6 +38,20 @@ constexpr std::chrono::seconds kPatience{1};
 fs::path file_of(std::string unit) {
   std::erase(unit, '\\');
   return fs::path(kFolder) / unit;
+}
+
+// A socket's service has a new name for each connection.
+void remove_files_of_stopped_units() {
+  constexpr std::string_view kRunning = "invocation:";
+  std::set<fs::path> stale(fs::directory_iterator(kFolder), {});
+  for (const auto& link : fs::directory_iterator("/run/systemd/units")) {
+    const std::string name = link.path().filename();
+    if (!name.starts_with(kRunning)) continue;
+    const fs::path file = file_of(name.substr(kRunning.size()));
+    stale.erase(file);
+    stale.erase(file.native() + ".new");
+  }
+  for (const fs::path& file : stale) fs::remove(file);
 }
 
 std::string inherited(const std::string& variable) {
@@ -87,7 +106,6 @@ void write_environment(const std::string& unit) {
   if (preload.find(library.native()) == std::string::npos)
     preload += (preload.empty() ? "" : ":") + library.native();
   const bool may_try = !is_forbidden && allows_trial(property_of(unit, "SystemCallFilter"));
-  fs::create_directories(kFolder);
   base::replace_file(file_of(unit), fmt::format("LD_PRELOAD={}\n{}={}\n", quoted_for_systemd(preload), trial,
                                                 may_try ? "yes" : "no"));
 }
@@ -110,10 +128,14 @@ int main(int argc, char** argv) {
   }
   if (argc != 3) return EXIT_FAILURE;
   try {
+    std::filesystem::create_directories(kFolder);
     std::filesystem::remove(file_of(argv[2]));
-    if (std::string_view(argv[1]) != "start") return EXIT_SUCCESS;
-    write_environment(argv[2]);
-    register_host();
+    if (std::string_view(argv[1]) == "start") {
+      write_environment(argv[2]);
+      register_host();
+    } else {
+      remove_files_of_stopped_units();
+    }
   } catch (const std::exception& error) {
     syslog(LOG_DAEMON | LOG_WARNING, "nearwire: %s may stay on TCP: %s", argv[2], error.what());
     return EXIT_FAILURE;

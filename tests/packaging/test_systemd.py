@@ -99,7 +99,7 @@ class Machine:
 def machine(package, folder):
     root = folder / "root"
     make_debian(root, package)
-    with Machine(root) as made:
+    with Machine(root, "--system-call-filter=bpf") as made:
         yield made
 
 
@@ -121,13 +121,17 @@ def check_drop_in(machine):
     machine.shell("systemctl daemon-reload; systemctl start echo")
     wait_until(lambda: machine.shell("ss -Htln sport = 7000").stdout, "the filtered service")
     machine.shell("systemctl is-active echo; systemctl stop echo")
-    # A name with escapes gets the library too, and a stop leaves nothing behind.
+    # A name with escapes gets the library too, and the stopped services leave nothing behind.
     unit = "[Service]\nType=oneshot\nStandardOutput=file:/run/output\nExecStart=printenv LD_PRELOAD\n"
     run(*machine.inside("tee", "/etc/systemd/system/show@.service"), input=unit)
     machine.shell("cd /etc/systemd/system; cp -a echo.service.d show@.service.d")
     shown = machine.shell("systemctl daemon-reload; systemctl start 'show@a\\x2db'; cat /run/output")
     assert shown.stdout == "/usr/lib/nearwire/libnearwire.so\n"
-    assert not machine.shell("ls /run/nearwire-services").stdout
+    assert machine.shell("ls /run/nearwire-services").stdout == "show@ax2db.service\n"
+    # A change to the unit's own list is taken up.
+    machine.shell("echo Environment=LD_PRELOAD=libm.so.6 >> /etc/systemd/system/show@.service")
+    shown = machine.shell("systemctl daemon-reload; systemctl start 'show@a\\x2db'; cat /run/output")
+    assert shown.stdout == "libm.so.6:/usr/lib/nearwire/libnearwire.so\n"
 
 
 def test_the_unit_survives_kills_hangs_upgrades_and_removal_without_dropping_a_connection(machine):
