@@ -11,7 +11,6 @@
 namespace nearwire::base {
 namespace {
 
-constexpr std::chrono::milliseconds kBetweenLooks{25};
 constexpr int kLooksAtAStandstill = 4;
 
 // A line that changes each time that the thread goes to sleep. It is empty unless the thread is asleep.
@@ -25,6 +24,12 @@ std::string sleep_of(pid_t thread) {
 
 }  // namespace
 
+bool Standstill::look_at(pid_t thread) {
+  const std::string before = std::exchange(sleep_, sleep_of(thread));
+  looks_ = !sleep_.empty() && sleep_ == before ? looks_ + 1 : 0;
+  return looks_ >= kLooksAtAStandstill;
+}
+
 void run_until_standstill(std::packaged_task<void()> task) {
   const std::future<void> ended = task.get_future();
   std::promise<pid_t> started;
@@ -34,11 +39,8 @@ void run_until_standstill(std::packaged_task<void()> task) {
     task();
   });
   const pid_t thread = id.get();
-  std::string sleep;
-  for (int looks = 0; ended.wait_for(kBetweenLooks) != std::future_status::ready;) {
-    const std::string before = std::exchange(sleep, sleep_of(thread));
-    looks = !sleep.empty() && sleep == before ? looks + 1 : 0;
-    if (looks == kLooksAtAStandstill) return runner.detach();
+  for (Standstill standstill; ended.wait_for(Standstill::kBetweenLooks) != std::future_status::ready;) {
+    if (standstill.look_at(thread)) return runner.detach();
   }
   runner.join();
 }

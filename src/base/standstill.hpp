@@ -4,10 +4,25 @@
 // core. A time limit could not tell a busy machine from a stall.
 #pragma once
 
+#include <sys/types.h>
+
 #include <future>
+#include <string>
 #include <type_traits>
 
 namespace nearwire::base {
+
+class Standstill {
+ public:
+  static constexpr std::chrono::milliseconds kBetweenLooks{25};
+
+  // True once the thread has slept for 100 ms of such looks without waking.
+  bool look_at(pid_t thread);
+
+ private:
+  std::string sleep_;
+  int looks_ = 0;
+};
 
 // Returns when `task` has ended, or has slept for 100 ms without waking. It then runs on by itself.
 void run_until_standstill(std::packaged_task<void()> task);

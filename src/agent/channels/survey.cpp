@@ -9,7 +9,7 @@ namespace {
 void find_mailbox(FoundGuest& guest, const Process::Memfd& memfd, const Errands& closings) {
   base::Descriptor file = guest.process->open(memfd);
   auto mailbox = map_foreign_memfd<wire::Mailbox>(file.get());
-  if (!mailbox || (mailbox->wire_version != wire::kVersion && mailbox->wire_version != release_0_2::kVersion))
+  if (!mailbox || mailbox->wire_version < release_0_2::kVersion || mailbox->wire_version > wire::kVersion)
     return;
   base::Descriptor bell = guest.process->borrow(mailbox->bell_descriptor.load());
   if (!is_bell(bell.get())) bell.reset();

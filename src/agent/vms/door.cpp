@@ -36,8 +36,8 @@ void prove_identity(int socket) {
   sendmsg(socket, &header, MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
-base::Descriptor listen_in(const Vm& vm) {
-  const base::UnixAddress address(std::string(1, '\0') + wire::kAgentAddress);
+base::Descriptor listen_in(const Vm& vm, const char* name) {
+  const base::UnixAddress address(std::string(1, '\0') + name);
   base::Descriptor listener = base::in_netns(vm.netns.descriptor.get(), [] {
     return base::Descriptor(base::check(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0),
                                         "cannot make a socket"));
@@ -47,7 +47,7 @@ base::Descriptor listen_in(const Vm& vm) {
     const bool answers = connect(listener.get(), address.get(), address.size()) == 0;
     throw Door::Taken(fmt::format("another agent, or some program, listens on @{} in {}: is {} still "
                                   "registered on another host?",
-                                  wire::kAgentAddress, vm.spec.netns, vm.spec.name),
+                                  name, vm.spec.netns, vm.spec.name),
                       answers && credentials_of_peer(listener.get()).uid == 0);
   }
   base::check(listen(listener.get(), kBacklog), "cannot listen in {}", vm.spec.netns);
@@ -63,8 +63,11 @@ bool holds_bell(const Process& process, const wire::Mailbox& mailbox, int bell) 
 
 }  // namespace
 
-Door::Door(asio::io_context& loop, Vm& vm, Handlers handlers)
-    : vm_(vm), handlers_(std::move(handlers)), listener_(loop, listen_in(vm).release()), pause_(loop) {}
+Door::Door(asio::io_context& loop, Vm& vm, Handlers handlers, const char* address)
+    : vm_(vm),
+      handlers_(std::move(handlers)),
+      listener_(loop, listen_in(vm, address).release()),
+      pause_(loop) {}
 
 auto Door::in_turn(std::function<void()> task) {
   return [self = shared_from_this(), task = std::move(task)](std::error_code) {
@@ -112,7 +115,7 @@ void Door::hear(Callers::iterator caller) {
     return vm_.discard(handlers_.hand_back(
         {*hand_back, std::move(socket), std::move(descriptors[0]), std::move(descriptors[1])}));
   }
-  if (const auto* taken = std::get_if<wire::Taken>(&request)) {
+  if (const auto* taken = std::get_if<wire::Taken>(&request); taken != nullptr && handlers_.taken) {
     handlers_.taken(descriptors[0].get(), *taken);
     Claim claim(vm_.descriptors, std::ssize(descriptors) + 1);
     return vm_.errands.add(
@@ -120,8 +123,10 @@ void Door::hear(Callers::iterator caller) {
           answer_taker(socket.get(), descriptors[0].get(), descriptors[1].get());
         });
   }
-  if (const auto* unread = std::get_if<wire::Unread>(&request)) handlers_.unread(*unread);
-  if (const auto* hello = std::get_if<wire::Hello>(&request)) greet(*hello, socket, descriptors);
+  if (const auto* unread = std::get_if<wire::Unread>(&request); unread != nullptr && handlers_.unread)
+    handlers_.unread(*unread);
+  if (const auto* hello = std::get_if<wire::Hello>(&request); hello != nullptr && handlers_.greet)
+    greet(*hello, socket, descriptors);
   descriptors.push_back(std::move(socket));
   std::erase_if(descriptors, [](const base::Descriptor& descriptor) { return !descriptor; });
   vm_.discard(std::move(descriptors));

@@ -13,6 +13,7 @@ namespace nearwire::agent {
 // The listener inside one VM's namespace. It follows each caller up to its first message.
 class Door : public std::enable_shared_from_this<Door> {
  public:
+  // Any but `hand_back` may be empty.
   struct Handlers {
     std::function<void(Session::Greeting)> greet;
     // Returns the descriptors that it does not keep.
@@ -28,7 +29,7 @@ class Door : public std::enable_shared_from_this<Door> {
   };
 
   // Callers queue up until `open`.
-  Door(asio::io_context& loop, Vm& vm, Handlers handlers);
+  Door(asio::io_context& loop, Vm& vm, Handlers handlers, const char* address = wire::kAgentAddress);
 
   void open() { await_caller(); }
   // Hands on every first message that has been sent. Any later one fails, and the address is free on return.

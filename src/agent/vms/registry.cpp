@@ -6,12 +6,15 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <list>
+#include <mutex>
 
 #include "agent/channels/sweep.hpp"
 #include "agent/fleet/anchors.hpp"
 #include "agent/fleet/message.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
+#include "base/standstill.hpp"
 
 namespace nearwire::agent {
 namespace {
@@ -65,13 +68,41 @@ bool sweep_namespace(ino_t netns, const LeaseSigner& signer, const Errands& clos
   return swept == Swept::kClean;
 }
 
-// Passes `take` each result that is ready within a time that a healthy VM never needs.
+// Runs each VM's job, and passes `take` the results. It gives up on one that has come to a standstill, and on
+// all after a time that healthy VMs never need.
 template <typename Result, typename Take>
-void take_results(Errands& errands, std::map<Registry::Member*, std::future<Result>> started, Take take) {
-  const auto deadline = Clock::now() + std::chrono::seconds(3);
-  for (auto& [member, result] : started) {
-    if (errands.await(result, deadline)) take(*member, result.get());
+void run_for_each(Errands& errands, const std::map<Registry::Member*, std::function<Result()>>& jobs,
+                  Take take) {
+  struct Started {
+    Registry::Member* member;
+    std::shared_ptr<std::atomic<pid_t>> thread = std::make_shared<std::atomic<pid_t>>();
+    std::future<Result> result{};
+    base::Standstill standstill{};
+  };
+  std::list<Started> awaited;
+  for (const auto& [member, job] : jobs) {
+    Started& started = awaited.emplace_back(Started{member});
+    started.result =
+        errands.start([job = job, thread = started.thread] { return *thread = gettid(), job(); });
   }
+  const auto deadline = Clock::now() + std::chrono::seconds(3);
+  while (!awaited.empty() && Clock::now() < deadline) {
+    if (errands.await(awaited.front().result, Clock::now() + base::Standstill::kBetweenLooks)) {
+      take(*awaited.front().member, awaited.front().result.get());
+      awaited.pop_front();
+    } else {
+      awaited.remove_if([](Started& each) {
+        return *each.thread != 0 && each.standstill.look_at(*each.thread) && !base::is_ready(each.result);
+      });
+    }
+  }
+  for (Started& each : awaited) {
+    if (base::is_ready(each.result)) take(*each.member, each.result.get());
+  }
+}
+
+void shut(std::shared_ptr<Door>& door) {
+  if (door) std::exchange(door, nullptr)->close();
 }
 
 void check_name(const char* what, const std::string& name) {
@@ -122,7 +153,7 @@ std::vector<VmRecord> Registry::records() const {
 }
 
 void Registry::restore(const std::vector<VmRecord>& records) {
-  const ProcessListing listing;
+  ProcessListing listing;
   for (const Located& process : listing.processes) older_namespaces_.insert(process.netns);
   for (const VmRecord& record : records) {
     try {
@@ -142,7 +173,7 @@ void Registry::restore(const std::vector<VmRecord>& records) {
   for (auto& [name, member] : members_) {
     member.admission = ++admissions_;
     crashes_.restore(monitored(member), member.vm->departed);
-    if (!member.vm->departed) present.push_back(&member);
+    member.vm->departed ? open_parting_door(member) : present.push_back(&member);
   }
   guests_.hand_backs().take_over_notes(
       [this](uint64_t cookie) {
@@ -153,7 +184,7 @@ void Registry::restore(const std::vector<VmRecord>& records) {
                    : base::Descriptor(fcntl(found->second.vm->netns.descriptor.get(), F_DUPFD_CLOEXEC, 0));
       },
       borrow_from_any_holder);
-  recover(present, listing);
+  recover(present, std::move(listing));
 }
 
 void Registry::restore(const VmRecord& record, Netns netns) {
@@ -177,8 +208,20 @@ std::shared_ptr<Door> Registry::try_door(Vm& vm) try {
   return nullptr;
 }
 
+void Registry::open_parting_door(Member& member) try {
+  if (member.parting_door || is_closed_) return;
+  const auto hand_back = std::bind_front(&sockets::HandBackService::submit, &guests_.hand_backs());
+  member.parting_door = std::make_shared<Door>(rota_.loop(), *member.vm,
+                                               Door::Handlers{{}, hand_back, {}, {}}, wire::kPartingAddress);
+  member.parting_door->open();
+} catch (const std::runtime_error& error) {
+  // As a rule an earlier host of the VM still has the address, and does the same work.
+  log::debug("no_parting_door", {{"vm", member.vm->spec.name}, {"error", error.what()}});
+}
+
 void Registry::open_missing_doors() {
   for (auto& [name, member] : members_) {
+    if (member.vm->departed) open_parting_door(member);
     if (member.door || member.vm->departed || is_closed_) continue;
     try {
       member.door = guests_.make_door(*member.vm);
@@ -191,29 +234,37 @@ void Registry::open_missing_doors() {
 
 // Each step waits for all VMs, since a channel has two ends, but not for long: one that is too slow loses its
 // channels, and is swept like a newcomer.
-void Registry::recover(const std::vector<Member*>& members, const ProcessListing& listing) {
+void Registry::recover(const std::vector<Member*>& members, ProcessListing listing) {
   const LeaseSigner signer = guests_.channels().signer();
   // One thread as a rule. The programs are running, and a thread for each VM would take all their cores.
   Errands errands(rota_.loop(), kMostVms);
-  std::map<Member*, std::future<Survey>> surveying;
+  // The VMs share the work of asking after the processes that start meanwhile.
+  const auto residents_of = [listing = std::make_shared<ProcessListing>(std::move(listing)),
+                             mutex = std::make_shared<std::mutex>()](ino_t netns) {
+    const std::lock_guard lock(*mutex);
+    listing->update();
+    return Residents(netns, *listing);
+  };
+  std::map<Member*, std::function<Survey()>> surveying;
   for (Member* member : members) {
-    Vm& vm = *member->vm;
-    surveying[member] =
-        errands.start(std::bind(survey, Residents(vm.netns.inode, listing), signer.id(), vm.closings));
+    surveying[member] = [=, netns = member->vm->netns.inode, closings = member->vm->closings] {
+      return survey(residents_of(netns), signer.id(), closings);
+    };
   }
   std::map<Vm*, std::shared_ptr<Survey>> surveys;
-  take_results(errands, std::move(surveying), [&](Member& member, Survey found) {
+  run_for_each(errands, surveying, [&](Member& member, Survey found) {
     surveys[member.vm.get()] = std::make_shared<Survey>(std::move(found));
   });
 
   const auto adopted = std::make_shared<const std::unordered_set<ino_t>>(guests_.adopt(surveys));
-  std::map<Member*, std::future<Swept>> sweeping;
+  std::map<Member*, std::function<Swept()>> sweeping;
   for (const auto& [vm, found] : surveys) {
-    sweeping[&members_.at(vm->spec.name)] =
-        errands.start([found = found, adopted, signer] { return sweep(*found, *adopted, signer); });
+    sweeping[&members_.at(vm->spec.name)] = [found = found, adopted, signer] {
+      return sweep(*found, *adopted, signer);
+    };
   }
   std::set<Member*> late(members.begin(), members.end());
-  take_results(errands, std::move(sweeping), [&](Member& member, Swept swept) {
+  run_for_each(errands, sweeping, [&](Member& member, Swept swept) {
     late.erase(&member);
     member.swept = swept == Swept::kClean;  // otherwise its departure sweeps it again
     guests_.invite(*surveys.at(member.vm.get()), member.vm->spec.name);
@@ -334,6 +385,7 @@ uint64_t Registry::admit(control::VmSpec spec, bool discovered, bool arrives) {
   admitted.discovered = discovered;
   admitted.departed = entry->second.is_sealing = false;
   admitted.destination.clear();
+  shut(entry->second.parting_door);
   entry->second.admission = 0;
   settle_addresses();
   changed_();
@@ -407,7 +459,8 @@ void Registry::start_sweep(Member& member, std::function<void(Member&)> then) {
 }
 
 void Registry::close(Member& member) {
-  if (member.door) std::exchange(member.door, nullptr)->close();
+  shut(member.door);
+  shut(member.parting_door);
   guests_.dismiss(*member.vm);
 }
 
@@ -450,6 +503,7 @@ void Registry::finish_departure(const std::string& name, Clock::time_point began
   member.is_sealing = false;
   changed_();
   crashes_.depart(name);
+  open_parting_door(member);
   const auto took = std::chrono::duration_cast<std::chrono::microseconds>(Clock::now() - began);
   log::info("vm_departed", {{"name", name}, {"to", member.vm->destination}, {"microseconds", took.count()}});
   done({});
@@ -478,7 +532,8 @@ void Registry::close_all(bool leaves_channels, std::function<void()> done) {
   const auto all = std::make_shared<Barrier>(rota_.loop());
   all->then(std::move(done));
   for (auto& [name, member] : members_) {
-    if (member.door) std::exchange(member.door, nullptr)->close();
+    shut(member.door);
+    shut(member.parting_door);
     if (!leaves_channels) guests_.dismiss(*member.vm);
   }
   for (auto& [name, member] : members_) member.vm->seals_under_way()->then([all] {});

@@ -27,7 +27,8 @@ class Registry {
     uint64_t run = 0;            // see VmRecord
     uint64_t admission =
         0;  // differs each time that the fleet is told that the VM is here. 0: it is about to be
-    bool announced = false;  // this worker has told the fleet that the VM is here
+    std::shared_ptr<Door> parting_door{};  // for hand-backs, while it runs here as a departed VM
+    bool announced = false;                // this worker has told the fleet that the VM is here
   };
 
   // `changed` is called when `records` would answer differently.
@@ -73,10 +74,11 @@ class Registry {
   [[nodiscard]] uint64_t name_run(const control::VmSpec& spec, bool arrives) const;
   // Null if a program in the VM has taken the address. Throws if another agent has.
   std::shared_ptr<Door> try_door(Vm& vm);
+  void open_parting_door(Member& member);
   void announce(Member& member);
   void settle_addresses();
   void publish_addresses();
-  void recover(const std::vector<Member*>& members, const ProcessListing& listing);
+  void recover(const std::vector<Member*>& members, ProcessListing listing);
   void open_after_sweep(Member& member);
   // Seals whatever the VM's processes have mapped. The VM must have no sessions.
   void start_sweep(Member& member, std::function<void(Member&)> then = {});

@@ -53,6 +53,20 @@ ino_t netns_of(pid_t pid) {
 
 }  // namespace
 
+void ProcessListing::update() {
+  pid_t before = std::exchange(newest, newest_task());
+  if (newest < before) {
+    processes = live_processes();
+    return;
+  }
+  while (before < newest) {
+    const auto located = locate(++before);
+    if (!located) continue;
+    if (const auto process = locate(Process(located->task).thread_group()))
+      processes.push_back({process->task, located->netns});
+  }
+}
+
 Residents::Residents(ino_t netns, const ProcessListing& listing) : netns_(netns), newest_(listing.newest) {
   for (const Located& process : listing.processes) {
     if (process.netns == netns) tasks_.insert(process.task);

@@ -15,6 +15,8 @@ namespace nearwire::agent {
 struct ProcessListing {
   pid_t newest = newest_task();
   std::vector<Located> processes = live_processes();
+
+  void update();
 };
 
 // The whole machine is listed once, and after that only the ids that have been given out since. A process

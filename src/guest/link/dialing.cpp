@@ -2,6 +2,8 @@
 
 #include <sys/un.h>
 
+#include <string_view>
+
 #include "guest/sys/kernel.hpp"
 #include "protocol/wire/messages.hpp"
 
@@ -32,15 +34,12 @@ Identity read_proof(int socket) {
   return sender.pid == sys(SYS_getpid) ? Identity::kAgent : Identity::kImpostor;
 }
 
-}  // namespace
-
-long dial_agent(int flags) {
+long dial(std::string_view name, int flags) {
   const long socket = sys(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | flags, 0);
   if (socket < 0) return socket;
   sockaddr_un address{AF_UNIX, {}};
-  __builtin_memcpy(address.sun_path + 1, wire::kAgentAddress, sizeof wire::kAgentAddress - 1);
-  const long result =
-      sys(SYS_connect, socket, &address, offsetof(sockaddr_un, sun_path) + sizeof wire::kAgentAddress);
+  __builtin_memcpy(address.sun_path + 1, name.data(), name.size());
+  const long result = sys(SYS_connect, socket, &address, offsetof(sockaddr_un, sun_path) + 1 + name.size());
   if (result != 0) {
     sys(SYS_close, socket);
     return result;
@@ -50,6 +49,17 @@ long dial_agent(int flags) {
     sys(SYS_sendto, socket, &challenge, sizeof challenge, MSG_DONTWAIT | MSG_NOSIGNAL, nullptr, 0);
   }
   return socket;
+}
+
+}  // namespace
+
+long dial_agent(int flags) {
+  return dial(wire::kAgentAddress, flags);
+}
+
+long dial_for_hand_back(int flags) {
+  const long socket = dial_agent(flags);
+  return socket == -ECONNREFUSED ? dial(wire::kPartingAddress, flags) : socket;
 }
 
 Identity identify(int socket) {

@@ -14,6 +14,8 @@ enum class Identity { kAgent, kImpostor, kNotYetKnown };
 // Returns a new socket connected to whoever has the agent's address, or -errno. Until `identify` says kAgent,
 // the caller sends nothing on it, and reads nothing.
 long dial_agent(int flags);
+// The same, and it also reaches the agent of a VM that has departed.
+long dial_for_hand_back(int flags);
 // Never waits.
 Identity identify(int socket);
 

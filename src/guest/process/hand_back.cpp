@@ -229,7 +229,7 @@ bool give_kernel_what_it_lacks(Socket& socket, HandBackPatience& patience) {
 }  // namespace
 
 long connect_to_agent(HandBackPatience& patience) {
-  const auto agent = static_cast<int>(dial_agent(SOCK_NONBLOCK));
+  const auto agent = static_cast<int>(dial_for_hand_back(SOCK_NONBLOCK));
   if (agent < 0) return -1;
   Identity identity = identify(agent);
   if (identity == Identity::kNotYetKnown && patience.await_input(agent)) identity = identify(agent);
@@ -255,7 +255,7 @@ bool await_end_of_doubt(Socket& socket, HandBackPatience& patience) {
 }
 
 bool is_agent_there() {
-  const long agent = dial_agent(SOCK_NONBLOCK);
+  const long agent = dial_for_hand_back(SOCK_NONBLOCK);
   if (agent >= 0) sys(SYS_close, agent);
   return agent >= 0 || agent == -EAGAIN || agent == -EMFILE;
 }

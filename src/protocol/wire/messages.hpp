@@ -32,6 +32,8 @@ inline constexpr uint32_t kVersion = 4;
 
 // The abstract address, without its leading zero byte and with no trailing one.
 inline constexpr char kAgentAddress[] = "nearwire-agent";
+// Where the agent takes hand-backs from a VM that has departed. The first address is then for its next host.
+inline constexpr char kPartingAddress[] = "nearwire-parting";
 
 // A process with more peers than this reaches the rest over TCP.
 inline constexpr uint32_t kMostChannels = 256;

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """After the worker's death, one busy process keeps every VM of the host without an agent for 3 s.
 
 A process in vm0 prefaults a large region, as a database does with its heap, while another of its threads

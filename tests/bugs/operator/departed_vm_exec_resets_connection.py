@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """No fault, and the agent is up and idle. `vm depart` has succeeded and the VM goes on running, as it does
 for the whole pre-copy, since the manual says to depart before a migration starts. A program in it has bytes
 that the seal left unread in a ring, and executes a program outside Nearwire on that socket. The exec stalls
