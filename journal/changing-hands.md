@@ -63,3 +63,4 @@ other way round. A caller gives a request half a second to begin, and then withd
 | `test_an_idle_child_leaves_its_parents_records_alone` | It looks for the parent's record, and not for rings | A fork ends rings |
 | `test_a_socket_that_a_process_passes_to_itself_is_a_duplicate` | It no longer counts the holder's marks | A socket that has changed hands has none |
 | `heirs.pml`, the simulation's heir, `state_test.cpp`, the ring's fuzzer | They model freezing and the permit in place of heirs. The model is now `holders.pml` | Heirs are gone |
+| Four cases of `pairing_test.cpp`, and one of `backlog_test.cpp` | Deleted. `Heir.*` and `Passing.*` check the bytes of such sockets | They tested the search, which is gone |

@@ -6,7 +6,6 @@
 
 #include "agent/daemon/precedence.hpp"
 #include "agent/daemon/server.hpp"
-#include "agent/pairing/inspector.hpp"
 #include "agent/vms/scheduling.hpp"
 #include "base/files.hpp"
 #include "base/precedence.hpp"
@@ -94,17 +93,6 @@ TEST_F(Backlog, ATurnThatIsHeldUpIsReported) {
   vm->add([] {});
   std::this_thread::sleep_for(kHoldUp);
   loop.run_one();
-  EXPECT_GE(longest_delay, kHoldUp);
-}
-
-// Its own thread has nothing to do meanwhile, so no turn shows that the worker is starved.
-TEST_F(Backlog, SoIsAWorkerThatIsHeldUpDuringAnInspection) {
-  const auto inspector = std::make_shared<agent::Inspector>(loop, 0, std::make_shared<agent::Turns>(rota));
-  bool judged = false;
-  inspector->ask({getpid(), 0, 1}, [&](wire::Reason) { judged = true; });
-  loop.run_one();
-  std::this_thread::sleep_for(2 * kHoldUp);
-  while (!judged) loop.run_one();
   EXPECT_GE(longest_delay, kHoldUp);
 }
 

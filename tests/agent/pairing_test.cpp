@@ -3,7 +3,6 @@
 #include <csignal>
 
 #include "agent/vms/process.hpp"
-#include "agent/vms/residents.hpp"
 #include "agent/vms/vm.hpp"
 #include "two_guests.hpp"
 
@@ -130,80 +129,6 @@ TEST_F(Pairing, ALaterOfferReplacesThatOfTheSameDescriptor) {
   EXPECT_EQ(host.agent.status().at("offers"), 1);
   server.offer(connection.server);
   EXPECT_TRUE(attend_until(client, server, [&] { return client.seats.contains(offer.token); }));
-}
-
-TEST_F(Pairing, ASocketIsSharedUntilTheChildHasGone) {
-  const pid_t child = fork();
-  if (child == 0) _exit(pause());
-  EXPECT_FALSE(pair(client, server, connection, Offer::kMayBeShared));
-  EXPECT_TRUE(
-      attend_until(client, server, [&] { return client.refusals.size() + server.refusals.size() == 2; }));
-  EXPECT_EQ(client.refusals[connection.client.get()], Reason::kShared);
-  kill(child, SIGKILL);
-  waitpid(child, nullptr, 0);
-  EXPECT_TRUE(pair(client, server, connection, Offer::kMayBeShared));
-}
-
-TEST_F(Pairing, ASocketIsSharedWhileItHopsFromOrphanToOrphan) {
-  std::array<int, 2> ends{};
-  ASSERT_EQ(pipe2(ends.data(), O_NONBLOCK), 0);
-  const base::Descriptor watched(ends[0]);
-  base::Descriptor keep_going(ends[1]);
-  const pid_t child = fork();
-  if (child == 0) {
-    keep_going.reset();
-    for (char byte = 0; read(watched.get(), &byte, 1) != 0;) {
-      usleep(1000);
-      if (fork() > 0) break;
-    }
-    _exit(0);
-  }
-  waitpid(child, nullptr, 0);
-  server.offer(connection.server);
-  for (int round = 0; round < 50; ++round) {
-    client.refusals.clear();
-    client.offer(connection.client, Offer::kMayBeShared);
-    ASSERT_TRUE(attend_until(client, server, [&] { return client.has_answer(connection.client); }));
-    ASSERT_EQ(client.refusals[connection.client.get()], Reason::kShared);
-  }
-}
-
-TEST_F(Pairing, TheSearchForResidentsSkipsThoseSettledInOtherVmsAndFindsNewcomers) {
-  constexpr size_t kStrangers = 300;
-  const auto inode_of = [&](int vm) { return agent::Netns(host.spec(vm).netns).inode; };
-  std::vector<pid_t> children;
-  const auto start_in = [&](int vm) {
-    const base::NetnsVisit visit(host.netns(vm).get());
-    if (children.emplace_back(fork()) == 0) _exit(pause());
-  };
-  const auto search = [&](int vm) {
-    agent::Residents residents(inode_of(vm));
-    residents.update();
-    return residents;
-  };
-  while (children.size() < kStrangers) start_in(2);
-  const size_t at_first = search(1).tasks_asked();
-  EXPECT_TRUE(eventually([&] { return search(1).tasks_asked() + kStrangers / 2 < at_first; }));
-  start_in(1);
-  EXPECT_EQ(search(1).tasks(), std::set{children.back()});
-  EXPECT_EQ(search(2).tasks().size(), kStrangers);
-  for (const pid_t child : children) kill(child, SIGKILL);
-  for (const pid_t child : children) waitpid(child, nullptr, 0);
-}
-
-TEST_F(Pairing, ASocketIsSharedWhileItIsInFlight) {
-  std::array<int, 2> ends{};
-  ASSERT_EQ(socketpair(AF_UNIX, SOCK_DGRAM, 0, ends.data()), 0);
-  const base::Descriptor sender(ends[0]);
-  base::Descriptor receiver(ends[1]);
-  ASSERT_EQ(base::send_message(sender.get(), {}, std::array{connection.client.get()}), 0);
-  client.offer(connection.client, Offer::kMayBeShared);
-  server.offer(connection.server);
-  ASSERT_TRUE(attend_until(client, server, [&] { return client.has_answer(connection.client); }));
-  EXPECT_EQ(client.refusals[connection.client.get()], Reason::kShared);
-  receiver.reset();
-  client.offer(connection.client, Offer::kMayBeShared);
-  EXPECT_TRUE(attend_until(client, server, [&] { return client.seats.size() == 1; }));
 }
 
 TEST_F(Pairing, ASendBufferIsWidenedUnlessTheProgramChoseItsSize) {

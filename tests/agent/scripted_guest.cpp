@@ -132,7 +132,6 @@ wire::Offer ScriptedGuest::offer_of(const Descriptor& socket, uint32_t flags, ui
   offer.flags = flags;
   offer.token = offer.descriptor = socket.get();
   offer.cookie = agent::socket_option<uint64_t>(socket.get(), SO_COOKIE);
-  offer.descriptor_count = 1;
   offer.lane = lane;
   offer.local = on_the_wire(name_of(getsockname, socket));
   offer.remote = on_the_wire(name_of(getpeername, socket));

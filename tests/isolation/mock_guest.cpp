@@ -45,7 +45,6 @@ wire::Offer offer_of(int socket) {
   socklen_t size = sizeof offer.cookie;
   check(getsockopt(socket, SOL_SOCKET, SO_COOKIE, &offer.cookie, &size), "cannot read a cookie");
   offer.token = offer.descriptor = socket;
-  offer.descriptor_count = 1;
   offer.local = endpoint_of(socket, getsockname);
   offer.remote = endpoint_of(socket, getpeername);
   return offer;

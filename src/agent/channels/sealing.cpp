@@ -45,9 +45,7 @@ void Sealing::start(Errands& file_errands) {
 void Sealing::review() {
   if (!is_announced_ && (is_overdue_ || std::ranges::none_of(sides_, &Side::is_at_first_step))) announce();
   if (!is_announced_ || (!is_marked_ && !is_overdue_)) return;
-  for (Side& side : sides_) {
-    if (!side.is_at_first_step) side.departure.reset();
-  }
+  for (Side& side : sides_) side.departure.reset();
 }
 
 void Sealing::announce() {

@@ -5,8 +5,8 @@
 //   3. Meanwhile another errand marks the memfd as sealed, for the hypervisor.
 //
 // A VM's departure is confirmed only after all three, since its guest can learn nothing through the channel
-// afterwards. But a VM may not hold up its peer. If step 1 is slow on one side, the other goes on after
-// kLongest. Its writers then have no proof that their bytes are safe, and take a FIN for a reset.
+// afterwards. But a VM may not hold up its peer. If step 1 is slow, the seal goes on after
+// kLongest. The writers then have no proof that their bytes are safe, and take a FIN for a reset.
 #pragma once
 
 #include <asio/steady_timer.hpp>

@@ -208,8 +208,6 @@ void Pairing::try_to_pair_later(Offer offer) {
 // If these were refused, a host with a spent budget would do nothing but hear them again.
 void Pairing::postpone(Offer one, Offer other) {
   for (Entry* entry : {&one->second, &other->second}) {
-    if (entry->inspection == Inspection::kPassed)
-      entry->inspection = Inspection::kNotDone;  // it would grow stale
     if (std::exchange(entry->was_postponed, true)) continue;
     entry->session->send(wire::Refuse{
         .reason = static_cast<uint32_t>(Reason::kBudget), .token = entry->message.token, .is_kept = 1});
@@ -232,26 +230,6 @@ void Pairing::retry_postponed_later() {
   });
 }
 
-// True if the offer needs no inspection, or no more. Otherwise pairing goes on when there is a verdict.
-bool Pairing::inspect(Offer offer) {
-  Entry& entry = offer->second;
-  const bool may_be_shared = (entry.message.flags & wire::Offer::kMayBeShared) != 0;
-  if (entry.inspection != Inspection::kNotDone) return entry.inspection == Inspection::kPassed;
-  if (!may_be_shared) return true;
-  entry.inspection = Inspection::kUnderWay;
-  const int descriptor = entry.message.descriptor;
-  entry.session->vm().inspector->ask(
-      {entry.session->process().pid(), descriptor, entry.message.descriptor_count},
-      [this, session = entry.session, descriptor, serial = entry.serial](Reason verdict) {
-        const auto still = find(session, descriptor);
-        if (!still || (*still)->second.serial != serial) return;
-        if (verdict != Reason::kNone) return reject(*still, verdict);
-        (*still)->second.inspection = Inspection::kPassed;
-        try_to_pair(*still);
-      });
-  return false;
-}
-
 void Pairing::try_to_pair(Offer offer) {
   const Key& key = offer->first;
   const Entry& ours = offer->second;
@@ -267,8 +245,6 @@ void Pairing::try_to_pair(Offer offer) {
     }
     if (!channels_.has_room_for({ours.session, ours.message.lane}, {theirs.session, theirs.message.lane}))
       return postpone(offer, other);
-    const bool ours_passed = inspect(offer);
-    if (!inspect(other) || !ours_passed) continue;
     // This comes first, so that the checks of the cookies show whose numbers were read.
     const bool is_proved = sockets::are_one_connection(place_of(*ours.session, ours.message),
                                                        place_of(*theirs.session, theirs.message));

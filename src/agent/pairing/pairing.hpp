@@ -47,13 +47,11 @@ class Pairing {
              std::tie(other.flow.remote, other.flow.local, other.inside, other.tenant);
     }
   };
-  enum class Inspection { kNotDone, kUnderWay, kPassed };
   struct Entry {
     Session* session;
     wire::Offer message;
     Claim claim;
     uint64_t serial;
-    Inspection inspection = Inspection::kNotDone;
     bool was_postponed = false;  // its guest has been told that there is no room
     int failed_proofs = 0;
     std::optional<asio::steady_timer> next_proof{};
@@ -76,7 +74,6 @@ class Pairing {
   void try_to_pair(Offer offer);
   void try_to_pair_later(Offer offer);
   void prove_later(Offer offer);
-  bool inspect(Offer offer);
   void postpone(Offer one, Offer other);
   void retry_postponed_later();
 

@@ -54,7 +54,6 @@ class Process {
   // `visit` gets each descriptor and its link's text, such as "socket:[17]".
   void each_descriptor(const std::function<void(int, std::string_view)>& visit) const;
   // These are 0 if it has ended.
-  [[nodiscard]] pid_t parent() const { return status_field("PPid"); }
   [[nodiscard]] pid_t thread_group() const { return status_field("Tgid"); }
   [[nodiscard]] std::vector<pid_t> children() const;
 

@@ -29,7 +29,7 @@ void Rota::join(std::function<void()> turn) {
 void Rota::serve_next() {
   asio::post(loop_, [this, posted = Clock::now()] {
     waiting_.front()();
-    note_delay(Clock::now() - posted);
+    delayed_(Clock::now() - posted);
     waiting_.pop_front();
     if (!waiting_.empty()) serve_next();
   });

@@ -43,7 +43,6 @@ class Rota {
   Rota(asio::io_context& loop, Delayed delayed) : loop_(loop), delayed_(std::move(delayed)) {}
 
   void join(std::function<void()> turn);
-  void note_delay(Clock::duration delay) const { delayed_(delay); }
   [[nodiscard]] asio::io_context& loop() const { return loop_; }
 
  private:

@@ -42,7 +42,6 @@ Vm::Vm(Rota& rota, const Quotas& quotas, control::VmSpec description, Netns open
       offers(std::make_shared<Share>(quotas.offers)),
       own_descriptors(descriptors, kOwnDescriptors),
       turns(std::make_shared<Turns>(rota)),
-      inspector(std::make_shared<Inspector>(rota.loop(), netns.inode, turns)),
       errands(rota.loop(), kMostErrandThreads),
       closings(rota.loop()) {}
 

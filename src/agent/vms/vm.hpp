@@ -4,8 +4,8 @@
 #include <set>
 #include <vector>
 
-#include "agent/pairing/inspector.hpp"
 #include "agent/vms/barrier.hpp"
+#include "agent/vms/errands.hpp"
 #include "agent/vms/quota.hpp"
 #include "agent/vms/scheduling.hpp"
 #include "agent/vms/tcp_table.hpp"
@@ -63,7 +63,6 @@ struct Vm {
   std::shared_ptr<Share> offers;
   Claim own_descriptors;
   std::shared_ptr<Turns> turns;
-  std::shared_ptr<Inspector> inspector;
   std::weak_ptr<Barrier> seals;  // expired if none is under way
   Errands errands;               // calls that take its sockets' locks, or look into its processes
   Errands closings;  // apart, since a departure waits for the others, and a socket can linger for hours

@@ -79,10 +79,8 @@ struct Endpoint {
   uint16_t unused;
 };
 
+// Only from the one process that holds the socket (guest/socket/holders.hpp).
 struct Offer {
-  // The socket was open across a fork, or was inherited or passed. Before pairing, the agent must find that
-  // this process's `descriptor_count` descriptors are the only ones to it; otherwise it refuses with kShared.
-  static constexpr uint32_t kMayBeShared = 1;
   // NEARWIRE_EAGER: the other end may be in this same process, or at an address of the VM that is not
   // registered.
   static constexpr uint32_t kWithinVm = 2;
@@ -92,7 +90,7 @@ struct Offer {
   uint64_t token;   // the guest's own, returned in Attach or Refuse
   uint64_t cookie;  // SO_COOKIE
   int32_t descriptor;
-  uint32_t descriptor_count;
+  uint32_t unused;
   uint32_t lane;      // connections of different lanes get different channels, so that threads share little
   int32_t interface;  // SO_BINDTOIFINDEX, without which the kernel does not find a socket that has one
   Endpoint local;
