@@ -8,17 +8,20 @@
 #include <limits.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <poll.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stddef.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/wait.h>
+#include <ucontext.h>
 
 #include "checks.h"
 
@@ -301,6 +304,45 @@ static void label(void) {
 
 static void plain(void) {}
 
+static void wait_and_pass_bytes(void) {
+  connect_ends();
+  pass_bytes();
+  const int set = epoll_create1(0);
+  struct epoll_event event = {EPOLLIN, {0}};
+  EXPECT(epoll_ctl(set, EPOLL_CTL_ADD, ends[0], &event) == 0 && epoll_wait(set, &event, 1, 1) == 0);
+  EXPECT(poll(&(struct pollfd){ends[0], POLLIN, 0}, 1, 1) == 0);
+  EXPECT(close(set) == 0 && close(ends[0]) == 0 && close(ends[1]) == 0);
+}
+
+// The first run binds the functions, and has the process's calls redirected.
+static void coroutine(void) {
+  enum { kStack = 2048, kBelow = 64 << 10 };
+  static char memory[kBelow + kStack];
+  static ucontext_t caller, callee;
+  wait_and_pass_bytes();
+  memset(memory, 'm', kBelow);
+  EXPECT(getcontext(&callee) == 0);
+  callee.uc_stack = (stack_t){memory + kBelow, 0, kStack};
+  callee.uc_link = &caller;
+  makecontext(&callee, wait_and_pass_bytes, 0);
+  EXPECT(swapcontext(&caller, &callee) == 0);
+  for (int at = 0; at < kBelow; ++at) EXPECT(memory[at] == 'm');
+  connect_ends();
+}
+
+// The kernel would choose the hole for any mapping that fits, once the older gaps have been filled.
+static void holes(void) {
+  enum { kPage = 4096, kSize = 64 << 20 };
+  for (int filled = 0; filled < 1000; ++filled)
+    (void)mmap(NULL, kPage, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  char* range = mmap(NULL, kSize, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  EXPECT(range != MAP_FAILED && munmap(range + kPage, kSize - 2 * kPage) == 0);
+  wait_and_pass_bytes();
+  connect_ends();
+  EXPECT(mmap(range + kPage, kSize - 2 * kPage, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE,
+              -1, 0) == range + kPage);
+}
+
 int main(int count, char** arguments) {
   void (*scene)(void) = NULL;
   EXPECT(count > 1);
@@ -325,6 +367,8 @@ int main(int count, char** arguments) {
   SCENE(leave_unread);
   SCENE(many_forks);
   SCENE(label);
+  SCENE(coroutine);
+  SCENE(holes);
   EXPECT(scene != NULL);
   operands = arguments + 2;
   scene();

@@ -63,6 +63,22 @@ def test_the_smallest_stack_is_enough_to_load_a_library_and_to_execute(lab):
     expect_rings(lab, DYNAMIC, "small_stack", TEST_BIN / "libraw_talker_plugin.so")
 
 
+@BOTH
+def test_a_coroutine_with_a_small_stack_has_nothing_below_it_overwritten(lab, program):
+    expect_rings(lab, program, "coroutine")
+
+
+def test_nothing_is_mapped_in_a_hole_that_the_program_has_made(lab):
+    expect_rings(lab, DYNAMIC, "holes")
+
+
+def test_a_program_with_a_filter_of_its_own_can_still_execute_itself(lab, folder):
+    program = shutil.copy(STATIC, folder)
+    for user in [None, "nobody"]:
+        command = [program, "filter", MEMFD_CREATE, "kill", "/proc/self/exe", "plain"]
+        assert lab.run("vm0", *command, user=user).stdout == "passed\n"
+
+
 def test_a_thread_that_was_not_seen_keeps_the_process_on_tcp(lab):
     expect_tcp(lab, DYNAMIC, "unseen_thread")
 
@@ -116,9 +132,14 @@ IN_A_CONTAINER = ["unshare", "--pid", "--fork", "--mount-proc"]
 
 
 @BOTH
-def test_a_filter_that_covers_a_container_needs_no_other_assurance(lab, program):
-    start = without_nearwire(*IN_A_CONTAINER, DYNAMIC, "filter", REBOOT, "refuse", trial="")
-    expect_rings(lab, *start, "sh", "-c", '"$0" plain; exit', program, plain=True)
+def test_a_filter_that_covers_a_container_needs_an_assurance_too(lab, program):
+    def command(trial):
+        start = without_nearwire(*IN_A_CONTAINER, DYNAMIC, "filter", REBOOT, "refuse", trial=trial)
+        return [*start, "sh", "-c", '"$0" plain; exit', program]
+
+    assert lab.run("vm0", *command(""), plain=True, env=EAGER).stdout == "passed\n"
+    assert lab.totals()["shm_bytes"] == 0
+    expect_rings(lab, *command("yes"), plain=True)
 
 
 @BOTH

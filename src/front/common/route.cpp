@@ -188,6 +188,7 @@ Route::Route(const char* path, char* const* environment) : path_(path), environm
     is_script_ = !program.has_our_format() && !program.is_foreign();
     need = is_script_ ? need_of_script(path, settings) : need_of(path, program, settings);
   }
+  if (need == Need::kLoader && !keeps_security_label(path)) need = Need::kNothing;
   if (need == Need::kNoLibrary) preloads_ = settings.preloads;
   if (need == Need::kLoader) folder_ = settings.folder;
   if (need != Need::kLoader || is_script_) file_.reset();

@@ -1,5 +1,7 @@
 #include "front/common/sandbox.hpp"
 
+#include <linux/futex.h>
+#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/wait.h>
@@ -21,10 +23,13 @@ constexpr short kOwnCalls[] = {
 // Home cores need these, and nothing else does.
 constexpr short kAffinityCalls[] = {SYS_sched_getaffinity, SYS_sched_setaffinity, SYS_sched_getscheduler,
                                     SYS_sched_setscheduler, SYS_tgkill};
+// The guest does without these if they are refused, or makes them only where the program has asked for the
+// same.
+constexpr short kOptionalCalls[] = {SYS_kcmp, SYS_process_vm_readv, SYS_close_range};
 // These are made by the trial itself, only for the program, or only in a child that may die.
 constexpr short kUntriedCalls[] = {SYS_clone, SYS_exit, SYS_exit_group, SYS_execve, SYS_ptrace};
 
-enum class Verdict : uint8_t { kUnknown, kKills, kKillsForAffinity, kAllows };
+enum class Verdict : uint8_t { kUnknown, kForbids, kForbidsAffinity, kAllows };
 Verdict verdict;
 
 int number_in(std::string_view digits) {
@@ -36,69 +41,83 @@ int number_in(std::string_view digits) {
 // The parts of a process's status file that matter here.
 struct Status {
   bool has_one_thread = false;
-  bool is_first = false;  // of its namespace of processes
-  int filters = -1;       // if it cannot be told
+  int filters = -1;  // if it cannot be told
 
-  explicit Status(const char* path = "/proc/self/status") {
-    for (Lines lines(path); lines.next();) {
+  Status() {
+    for (Lines lines("/proc/self/status"); lines.next();) {
       std::string_view value = lines.text();
       const std::string_view name = take_until(value, "\t");
       if (name == "Name:") filters = 0;  // for a kernel that was built without seccomp
-      if (name == "Pid:") is_first = value == "1";
       if (name == "Threads:") has_one_thread = value == "1";
       if (name == "Seccomp_filters:") filters = number_in(value);
     }
   }
 };
 
-// What kTrialVariable says.
-struct Assurance {
-  bool is_refused = false;
-  int filters = 0;  // how many it covers
+// How many filters kTrialVariable covers.
+int assurance_in(char* const* environment) {
+  const char* value = value_in(environment, kTrialVariable);
+  return value != nullptr ? number_in(value) : 0;
+}
 
-  static Assurance in(char* const* environment) {
-    const char* value = value_in(environment, kTrialVariable);
-    return value != nullptr ? Assurance{value == std::string_view("no"), number_in(value)} : Assurance{};
-  }
+bool covers(int assured, const Status& own) {
+  return own.filters == 0 || (own.filters > 0 && own.filters == assured);
+}
 
-  // A container's first process has one filter from its runtime. It may have added others itself.
-  [[nodiscard]] bool covers(const Status& own) const {
-    if (own.filters <= 0 || is_refused) return own.filters == 0;
-    return own.filters == filters || own.filters == (own.is_first ? 1 : Status("/proc/1/status").filters);
-  }
-};
+int assurance;
 
-constinit Assurance assurance;
+// With arguments that the kernel rejects, since a filter acts first. Any error but the kernel's for those is
+// the filter's.
+bool passes_filter(long number) {
+  // systemd refuses these for a protection or a mode that Nearwire never asks for.
+  constexpr short kTakeModes[] = {SYS_mmap, SYS_mprotect, SYS_open, SYS_openat, SYS_mkdir, SYS_fchmod};
+  const long rest = std::ranges::count(kTakeModes, number) != 0 ? 0 : -1;
+  const long result = sys(number, number == SYS_socket ? AF_UNIX : -1,
+                          number == SYS_futex ? FUTEX_WAKE : rest, rest, rest, rest, rest);
+  return result >= 0 || result == -EBADF || result == -EINVAL || result == -EFAULT || result == -ESRCH;
+}
 
-// With arguments that the kernel rejects, since a filter acts first.
-void try_calls(bool with_affinity) {
-  for (const long number : kOwnCalls) {
-    if (std::ranges::count(kUntriedCalls, number) == 0 &&
-        (with_affinity || std::ranges::count(kAffinityCalls, number) == 0))
-      sys(number, number == SYS_socket ? AF_UNIX : -1, -1, -1, -1, -1, -1);
-  }
+bool calls_pass(bool with_affinity) {
+  return std::ranges::all_of(kOwnCalls, [with_affinity](long number) {
+    const bool is_for_affinity = std::ranges::count(kAffinityCalls, number) != 0;
+    if (std::ranges::count(kUntriedCalls, number) != 0 || (is_for_affinity && !with_affinity)) return true;
+    return passes_filter(number) || is_for_affinity || std::ranges::count(kOptionalCalls, number) != 0;
+  });
+}
+
+// Returns the id of a child that exits with `work()`, or an error. With CLONE_VM it runs on this stack, so
+// the flags must then have CLONE_VFORK too.
+template <typename Work>
+long start_child(long flags, Work work) {
+  void (*run)(Work*) = [](Work* given) { sys(SYS_exit_group, (*given)()); };
+  long result = SYS_clone;
+  asm volatile(
+      "syscall; test %%rax, %%rax; jnz 1f; sub $128, %%rsp; and $-16, %%rsp; mov %[work], %%rdi; call "
+      "*%[run]; ud2; 1:"
+      : "+a"(result)
+      : "D"(flags), "S"(0L), [work] "d"(&work), [run] "b"(run)
+      : "rcx", "r11", "memory", "cc");
+  return result;
 }
 
 // Whether `test` returns true in a child process. The child sends no signal when it ends, and runs no
 // handler.
 template <typename Test>
-bool holds_in_child(Test test) {
+bool holds_in_child(long flags, Test test) {
   const uint64_t all = ~uint64_t{0};
   uint64_t mask = 0;
   sys(SYS_rt_sigprocmask, SIG_SETMASK, &all, &mask, sizeof mask);
-  const long child = sys(SYS_clone, 0, 0, 0, 0, 0);
-  if (child == 0) sys(SYS_exit_group, test() ? 0 : 1);
+  const long child = start_child(flags, [&] { return test() ? 0 : 1; });
   int status = -1;
   if (child > 0) sys(SYS_wait4, child, &status, __WCLONE, nullptr);
   sys(SYS_rt_sigprocmask, SIG_SETMASK, &mask, nullptr, sizeof mask);
   return status == 0;
 }
 
-bool child_survives(bool with_affinity) {
-  return holds_in_child([with_affinity] {
+bool calls_pass_in_child(bool with_affinity) {
+  return holds_in_child(0, [with_affinity] {
     sys(SYS_prctl, PR_SET_DUMPABLE, 0, 0, 0, 0);  // so that it leaves no core file
-    try_calls(with_affinity);
-    return true;
+    return calls_pass(with_affinity);
   });
 }
 
@@ -110,16 +129,15 @@ Label label_of(std::string_view process) {
 
 // A traced child stops after its exec and before the program's first instruction, and is killed there. It is
 // also killed if this process should die first.
-Label label_after_executing(const char* program) {
-  const long child = sys(SYS_clone, SIGCHLD, 0, 0, 0, 0);
-  if (child == 0) {
+Label label_after_executing(const char* program, long flags) {
+  const long child = start_child(flags | SIGCHLD, [program] {
     const char* const arguments[] = {program, nullptr};
     const uint64_t trap = uint64_t{1} << (SIGTRAP - 1);
     sys(SYS_rt_sigprocmask, SIG_UNBLOCK, &trap, nullptr, sizeof trap);
     sys(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL, 0, 0, 0);
     if (sys(SYS_ptrace, PTRACE_TRACEME, 0, 0, 0) == 0) sys(SYS_execve, program, arguments, arguments + 1);
-    sys(SYS_exit_group, 1);
-  }
+    return 1;
+  });
   int status = 0;
   if (child < 0 || sys(SYS_wait4, child, &status, 0, nullptr) != child || !WIFSTOPPED(status)) return {};
   const Label label = label_of((Text<32>() << child).view());
@@ -132,9 +150,9 @@ Verdict judge_filter() {
   if (verdict != Verdict::kUnknown) return verdict;
   const Status status;
   if (status.filters == 0) return verdict = Verdict::kAllows;
-  if (!assurance.covers(status)) return verdict = Verdict::kKills;
-  if (child_survives(true)) return verdict = Verdict::kAllows;
-  return verdict = child_survives(false) ? Verdict::kKillsForAffinity : Verdict::kKills;
+  if (!covers(assurance, status)) return verdict = Verdict::kForbids;
+  if (calls_pass_in_child(true)) return verdict = Verdict::kAllows;
+  return verdict = calls_pass_in_child(false) ? Verdict::kForbidsAffinity : Verdict::kForbids;
 }
 
 }  // namespace
@@ -147,15 +165,15 @@ void note_assurance(char* const* environment) {
     for (size_t place = kYes.size(); place-- > 0; filters /= 10)
       value[place] = static_cast<char>('0' + filters % 10);
   }
-  assurance = Assurance::in(environment);
+  assurance = assurance_in(environment);
 }
 
 bool may_start_guest() {
-  return assurance.covers(Status());
+  return covers(assurance, Status());
 }
 
 bool may_start_guest(char* const* environment) {
-  return Assurance::in(environment).covers(Status());
+  return covers(assurance_in(environment), Status());
 }
 
 bool has_one_thread() {
@@ -165,15 +183,18 @@ bool has_one_thread() {
 }
 
 bool filter_allows_guest() {
-  return judge_filter() != Verdict::kKills;
+  return judge_filter() != Verdict::kForbids;
 }
 
 // A profile may forbid reading the label. SELinux says "kernel" until a policy has been loaded.
 bool keeps_security_label(const char* program) {
   if (OpenFile("/proc/thread-self/attr/current").descriptor() == -EACCES) return false;
   const Label own = label_of("thread-self");
-  return own.view().empty() || own.view().starts_with("kernel") ||
-         holds_in_child([&] { return label_after_executing(program).view() == own.view(); });
+  if (own.view().empty() || own.view().starts_with("kernel")) return true;
+  // A large process is slow to copy. But before Linux 5.16, a filter that kills a child kills all that share
+  // its memory.
+  const long flags = Status().filters == 0 ? CLONE_VM | CLONE_VFORK : 0;
+  return holds_in_child(flags, [&] { return label_after_executing(program, flags).view() == own.view(); });
 }
 
 bool filter_allows_affinity() {

@@ -1,11 +1,8 @@
-// What the process's surroundings allow. A seccomp filter that it has inherited may kill it for a call that
-// the program would never have made, and a process cannot read its own filter. So a child tries the calls
-// first. The filter may also kill for one of kCallsBeforeTrial, so those need one of two assurances:
-//
-// - Whoever installed the filter has set kTrialVariable to "yes". The drop-in for systemd and the wrappers
-// for
-//   container runtimes set it from the unit or the profile.
-// - The filter covers a whole container, and the variable does not say "no".
+// What the process's surroundings allow. A seccomp filter that it has inherited may refuse a call that the
+// program would never have made, or kill for it, and a process cannot read its own filter. So a child tries
+// the calls first. The filter may also kill for one of kCallsBeforeTrial, so those need an assurance: whoever
+// installed the filter sets kTrialVariable to "yes". The drop-in for systemd and the wrappers for container
+// runtimes set it from the unit or the profile.
 //
 // Without one the process stays on TCP, having made only calls that a dynamic linker makes too.
 #pragma once
@@ -31,8 +28,8 @@ bool may_start_guest(char* const* environment);
 // False also if that cannot be told.
 bool has_one_thread();
 
-// Whether the process survives every system call that Nearwire makes on its own account. A filter that only
-// refuses calls, as those of container runtimes do, passes. The answer is kept.
+// Whether the filter lets through every system call that Nearwire needs to make on its own account. The
+// answer is kept.
 bool filter_allows_guest();
 
 // Whether executing this file would leave the process under the same AppArmor profile or SELinux label. The

@@ -7,6 +7,7 @@
 #include "front/rewriter/mappings.hpp"
 #include "guest/link/home.hpp"
 #include "guest/process/address_space.hpp"
+#include "guest/sys/descriptor_listing.hpp"
 #include "guest/sys/fault_signals.hpp"
 #include "guest/sys/signals.hpp"
 
@@ -17,7 +18,7 @@ using EntryFunction = void();
 EntryFunction nearwire_enter_pass, nearwire_enter_may_block, nearwire_enter_on_descriptor,
     nearwire_enter_read, nearwire_enter_write, nearwire_enter_receive, nearwire_enter_send,
     nearwire_enter_receive_message, nearwire_enter_send_message, nearwire_enter_wait, nearwire_enter_slow,
-    nearwire_enter_exit, nearwire_enter_any, nearwire_enter_after_child;
+    nearwire_enter_path, nearwire_enter_exit, nearwire_enter_any, nearwire_enter_after_child;
 
 // For nearwire_enter_any, by the call's number.
 void (*nearwire_entries[SYSTEM_CALLS])();
@@ -30,7 +31,7 @@ const EntryAddresses kEntryAddresses = {
     nearwire_enter_write,         nearwire_enter_receive,
     nearwire_enter_send,          nearwire_enter_receive_message,
     nearwire_enter_send_message,  nearwire_enter_wait,
-    nearwire_enter_slow,          nearwire_enter_exit,
+    nearwire_enter_slow, nearwire_enter_path, nearwire_enter_exit,
     nearwire_enter_any,           nearwire_enter_after_child,
 };
 
@@ -118,11 +119,12 @@ long nearwire_handle(Frame& frame, Thread& thread) {
 }
 }
 
-void start_catching_calls() {
+bool start_catching_calls() {
+  if (!start_following_threads()) return false;
   for (long number = 0; number < SYSTEM_CALLS; ++number)
     nearwire_entries[number] = kEntryAddresses[static_cast<size_t>(entry_for(number))];
-  start_counting_threads();
   guest::take_over_signals();
+  return true;
 }
 
 void stand_aside() {
@@ -164,6 +166,7 @@ Entry common_entry_for(long number) {
       return Entry::kExit;
     case SYS_rt_sigprocmask:
     case SYS_arch_prctl:
+    case SYS_getdents64:
       return Entry::kSlow;
     default:
       break;
@@ -175,12 +178,17 @@ Entry common_entry_for(long number) {
 
 long handle_common_call(Frame& frame, Thread& thread) {
   const guest::Call& call = frame.call;
-  if (thread.in_vfork && guest::installs_filter(call)) stand_aside();
   if (thread.vfork_child_stands_aside) return guest::kPass;
+  if (guest::installs_filter(call)) {
+    stand_aside();
+    return guest::kPass;
+  }
   if (call.number == SYS_rt_sigprocmask) {
     guest::before_mask_change(static_cast<int>(call.arg[0]), guest::pointer<void>(call.arg[1]));
     return guest::kPass;
   }
+  if (call.number == SYS_close) guest::before_program_closes(static_cast<int>(call.arg[0]));
+  if (call.number == SYS_getdents64) return guest::list_folder(call);
   if (creates_child(call.number)) return before_child(frame, thread);
   if (changes_mappings(call.number)) return guest::is_sandboxed() ? guest::kPass : change_mappings(frame);
   return executes(call.number) ? execute(call) : guest::dispatch(call);

@@ -6,8 +6,8 @@
 
 namespace nearwire::front {
 
-// Once, while the process has one thread, and before any code is redirected.
-void start_catching_calls();
+// Once, while the process has one thread, and before any code is redirected. False if there is no memory.
+bool start_catching_calls();
 
 // For good: every call goes to the kernel untouched, and nothing here reads a thread's record again.
 void stand_aside();
@@ -17,6 +17,8 @@ Entry common_entry_for(long number);
 
 // The slow path, apart from what only the loader does. Returns a result, kRestart, kPass or kElsewhere.
 long handle_common_call(Frame& frame, Thread& thread);
+
+extern "C" void nearwire_call_on_stack(void* argument, void (*function)(void*), void* top);
 
 // The library and the loader each define the rest.
 

@@ -6,7 +6,6 @@
 #include <csignal>
 
 #include "front/common/system.hpp"
-#include "front/entry/big_stack.hpp"
 #include "front/entry/calls.hpp"
 #include "front/rewriter/mappings.hpp"
 #include "guest/link/home.hpp"
@@ -20,7 +19,10 @@ using guest::Birth;
 using guest::Child;
 
 char is_alone;  // the process has one thread
-bool uses_spare_stacks;
+bool has_tiny_stacks;
+
+// Room for the guest, the search for sites, and an exec's list of variables.
+constexpr size_t kSpareStack = 128UL << 10;
 
 // Dropping pages costs about what it saves in so many forks.
 constexpr uint32_t kForksBeforeDropping = 8;
@@ -55,15 +57,21 @@ Child kind_of(const Request& request) {
 }
 
 bool can_follow(const Request& request) {
-  if (kind_of(request) == Child::kThread) return request.stack != 0 && can_follow_thread(request.storage);
+  // The guest keeps the signals' handlers in memory, so a child that runs beside its parent must share both.
+  if (kind_of(request) == Child::kThread)
+    return request.has(CLONE_SIGHAND) && request.stack != 0 && can_follow_thread(request.storage);
   return request.storage == 0 || can_follow_thread(0);
 }
 
 bool give_spare_stack(Thread& thread) {
-  if (thread.spare_stack != nullptr) return true;
-  auto* bottom = static_cast<uint8_t*>(guest::map_private(kBigStack));
-  if (bottom != nullptr) thread.spare_stack = bottom + kBigStack;
-  return bottom != nullptr;
+  if (thread.spare_stack == nullptr) {
+    auto* bottom = static_cast<uint8_t*>(guest::map_private(kSpareStack));
+    if (bottom == nullptr) return false;
+    sys(SYS_madvise, bottom, kSpareStack, MADV_NOHUGEPAGE);  // it merges with its neighbours
+    thread.spare_stack = bottom + kSpareStack;
+  }
+  if (has_tiny_stacks) thread.short_path_stack = thread.spare_stack;
+  return true;
 }
 
 // Makes the record of a new thread, and leaves its address where nearwire_enter_after_child looks.
@@ -71,7 +79,7 @@ Thread* prepare_thread(const Request& request, const Birth& birth) {
   Thread* child = guest::take_thread();
   if (child == nullptr) return nullptr;
   const long marked[] = {guest::word(child) ^ NEWBORN_MARK, guest::word(child)};
-  if ((uses_spare_stacks && !give_spare_stack(*child)) ||
+  if (!give_spare_stack(*child) ||
       !guest::copy_from_outside(guest::pointer<void>(request.stack - guest::word(sizeof marked)), marked,
                                 sizeof marked)) {
     child->is_taken = false;
@@ -81,14 +89,6 @@ Thread* prepare_thread(const Request& request, const Birth& birth) {
   child->births[child->birth_count++] = birth;
   is_alone = 0;
   return child;
-}
-
-// posix_spawn gives its child a stack of a few kilobytes. The parent's has room, below the part in use.
-void lend_to_vfork_child(Thread& thread, const Request& request, const Frame& frame) {
-  constexpr long kParentsFrames = 512;
-  thread.in_vfork = true;
-  if (request.stack != 0 && thread.spare_stack == nullptr)
-    thread.spare_stack = guest::pointer<uint8_t>(guest::word(&frame) - kParentsFrames);
 }
 
 void in_child(Thread& thread, const Birth& birth) {
@@ -113,24 +113,23 @@ void in_parent(Thread& thread, const Birth& birth, long result) {
     thread.signals.to_unblock = 0;
     thread.in_vfork = birth.was_in_vfork;
     thread.vfork_child_stands_aside = false;
-    thread.spare_stack = birth.spare_stack;
   }
   guest::after_child_in_parent(birth.kind, result);
 }
 
 }  // namespace
 
-void start_counting_threads() {
+bool start_following_threads() {
+  if (!give_spare_stack(this_thread())) return false;
   is_alone = 1;
   channel::single_threaded = &is_alone;
+  return true;
 }
 
-bool use_spare_stacks() {
-  uses_spare_stacks = true;
-  for (Thread* thread = guest::newest_thread(); thread != nullptr; thread = thread->older) {
-    if (thread->is_taken && !give_spare_stack(*thread)) return false;
-  }
-  return true;
+void expect_tiny_stacks() {
+  has_tiny_stacks = true;
+  for (Thread* thread = guest::newest_thread(); thread != nullptr; thread = thread->older)
+    thread->short_path_stack = thread->spare_stack;
 }
 
 long before_child(Frame& frame, Thread& thread) {
@@ -140,7 +139,6 @@ long before_child(Frame& frame, Thread& thread) {
               .clears_handlers = request.has(CLONE_CLEAR_SIGHAND),
               .was_in_vfork = thread.in_vfork,
               .mask = 0,
-              .spare_stack = thread.spare_stack,
               .thread = nullptr};
   if (!can_follow(request)) {
     is_alone = 0;
@@ -166,7 +164,7 @@ long before_child(Frame& frame, Thread& thread) {
     guest::set_signal_mask(birth.mask);
     return -ENOMEM;
   }
-  if (birth.kind == Child::kVfork) lend_to_vfork_child(thread, request, frame);
+  if (birth.kind == Child::kVfork) thread.in_vfork = true;
   thread.births[thread.birth_count++] = birth;
   frame.destination = Stub::for_address(frame.call_site)->code + Stub::kWatch;
   return kElsewhere;

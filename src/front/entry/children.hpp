@@ -10,12 +10,13 @@
 
 namespace nearwire::front {
 
-// While the process has one thread. From then on the guest knows whether it has more.
-void start_counting_threads();
+// While the process has one thread. From then on the guest knows whether it has more, and each has a spare
+// stack for the guest, since its own may be a small coroutine's. False if there is no memory.
+bool start_following_threads();
 
-// Makes every thread, now and later, switch to a stack of its own inside the guest. Goroutines' stacks are
-// too small for the guest. False if there is no memory.
-bool use_spare_stacks();
+// Short reads and writes take little stack, and stay on the program's, where profilers find their callers.
+// From now on they leave it too, as goroutines need.
+void expect_tiny_stacks();
 
 // Returns kElsewhere, or kRestart, kPass or an error if there is to be no second visit.
 long before_child(Frame& frame, Thread& thread);

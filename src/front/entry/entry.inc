@@ -128,8 +128,9 @@
   leave_guest
 .endm
 
-.macro call_with name
+.macro call_with name, stack=THREAD_SPARE_STACK
   lea \name(%rip), %rax
+  mov \stack(%r11), %rcx
   jmp .Lcall
 .endm
 
@@ -161,7 +162,7 @@ function \name
 1:
   add $PATH_DIRECT, %rcx
   jz \not_ours
-  call_with \short_path
+  call_with \short_path, THREAD_SHORT_PATH_STACK
   unwind_without_frame
 .Lwide_\name:
   check_bounds \beyond
@@ -314,6 +315,14 @@ function nearwire_enter_after_child
   call_with nearwire_after_child
   unwind_without_frame
 
+// For a call that takes a path, which only the loader looks at.
+function nearwire_enter_path
+#ifdef PATH_ENTRY_ASIDE
+  cmpb $0, nearwire_stands_aside(%rip)
+  jne PATH_ENTRY_ASIDE
+#endif
+  jmp nearwire_enter_slow
+
 function nearwire_enter_on_descriptor
   check_bounds nearwire_enter_may_block
   find_word %r11, %r11d
@@ -328,8 +337,9 @@ symbol nearwire_enter_slow
 // From here on there is a whole Frame, and the thread is in r11.
 .Lslow:
   lea nearwire_handle(%rip), %rax
+  mov THREAD_SPARE_STACK(%r11), %rcx
 
-// Calls the function in rax with the Frame and the thread, on the thread's spare stack if it has one.
+// Calls the function in rax with the Frame and the thread, on the stack in rcx unless that is null.
 .Lcall:
   for_arguments save
   save rbp, FRAME_RBP
@@ -338,7 +348,6 @@ symbol nearwire_enter_slow
   .cfi_def_cfa %rbp, FRAME_SIZE - FRAME_RBP
   .cfi_offset %rbp, FRAME_RBP - FRAME_SIZE
   mov %r11, %rsi
-  mov THREAD_SPARE_STACK(%r11), %rcx
   test %rcx, %rcx
   cmovnz %rcx, %rsp
   and $-16, %rsp

@@ -5,7 +5,6 @@
 
 #include "front/common/route.hpp"
 #include "front/common/system.hpp"
-#include "front/entry/big_stack.hpp"
 
 namespace nearwire::front {
 
@@ -39,10 +38,7 @@ long route_and_execute(guest::Call call) {
 // A seccomp filter may kill the process for any call that the program would not have made itself, such as
 // those of a Route or of the loader.
 long execute(const guest::Call& call) {
-  if (guest::is_sandboxed()) return guest::dispatch(call);
-  long result = 0;
-  on_big_stack([&] { result = route_and_execute(call); });
-  return result;
+  return guest::is_sandboxed() ? guest::dispatch(call) : route_and_execute(call);
 }
 
 bool runs_under_guest(const guest::Call& exec) {

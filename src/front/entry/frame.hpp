@@ -34,6 +34,7 @@ static_assert(offsetof(Thread, note.descriptor) == THREAD_NOTE && offsetof(Threa
               offsetof(Thread, in_vfork) == THREAD_IN_VFORK &&
               offsetof(Thread, is_taken) == THREAD_IS_TAKEN && offsetof(Thread, held) == THREAD_HELD &&
               offsetof(Thread, self) == THREAD_SELF && offsetof(Thread, spare_stack) == THREAD_SPARE_STACK &&
+              offsetof(Thread, short_path_stack) == THREAD_SHORT_PATH_STACK &&
               offsetof(Thread, tcp_bytes_at) == THREAD_TCP_BYTES_AT &&
               offsetof(Thread, direct_wait_began) == THREAD_DIRECT_WAIT_BEGAN);
 static_assert(guest::Note::kNone == NOTE_NONE && guest::Note::kNoDescriptor == NOTE_NO_DESCRIPTOR &&

@@ -10,7 +10,6 @@
 #include "front/common/route.hpp"
 #include "front/common/sandbox.hpp"
 #include "front/common/system.hpp"
-#include "front/entry/big_stack.hpp"
 #include "front/entry/calls.hpp"
 #include "front/library/objects.hpp"
 #include "front/rewriter/generated_code.hpp"
@@ -33,6 +32,15 @@ extern "C" {
 // From the thread pointer to that. The linker's own copy lies on a page that the entry has no other use for.
 [[gnu::visibility("hidden")]] long nearwire_thread_offset;
 }
+
+// AddressSanitizer refuses to start unless it is the first library, in case another hides its interceptors.
+// The triggers only pass their calls on.
+extern "C" const char* nearwire_asan_options() {
+  return "verify_asan_link_order=0";
+}
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming,cert-dcl37-c,cert-dcl51-cpp)
+extern "C" [[gnu::visibility("default"), gnu::weak, gnu::alias("nearwire_asan_options")]] const char*
+__asan_default_options();
 
 namespace {
 
@@ -131,12 +139,14 @@ void move_interrupted_contexts() {
 
 Coverage redirect_everything() {
   const uint64_t mask = guest::set_signal_mask(~(guest::signal_bit(SIGSEGV) | guest::signal_bit(SIGBUS)));
-  routes_programs = false;
   nearwire_thread_offset = guest::word(&nearwire_thread) - guest::word(__builtin_thread_pointer());
-  start_catching_calls();
-  Coverage coverage = Coverage::kAll;
-  on_big_stack([&coverage] { coverage = redirect_objects(); });
-  move_interrupted_contexts();
+  Coverage coverage = Coverage::kPart;
+  if (start_catching_calls()) {
+    routes_programs = false;
+    const auto work = [](void* result) { *static_cast<Coverage*>(result) = redirect_objects(); };
+    nearwire_call_on_stack(&coverage, work, this_thread().spare_stack);
+    move_interrupted_contexts();
+  }
   guest::before_mask_change(SIG_SETMASK, &mask);
   guest::set_signal_mask(mask);
   return coverage;
@@ -154,8 +164,19 @@ bool is_under_valgrind() {
   return answer != 0;
 }
 
+// A program's own options for AddressSanitizer hide this library's. But the sanitizer overlooks a library
+// with no name.
+void make_way_for_sanitizer() {
+  const auto* volatile chosen = reinterpret_cast<const void*>(&__asan_default_options);
+  if (!is_glibc() || chosen == reinterpret_cast<const void*>(&nearwire_asan_options)) return;
+  for (link_map* object = _r_debug.r_map; object != nullptr; object = object->l_next) {
+    if (object->l_ld == _DYNAMIC) object->l_name = const_cast<char*>("");
+  }
+}
+
 void start_with(char** environment) {
   if (std::exchange(has_started, true)) return;
+  make_way_for_sanitizer();
   if (!find_libc()) return stay_out();
   find_hidden_functions();
   if ((libc.getauxval(AT_FLAGS) & kLoaderFlag) != 0 || is_under_valgrind()) return stay_out();
@@ -258,16 +279,9 @@ Entry entry_for(Code /*code*/, const Site& site) {
 long handle_call(Frame& frame, Thread& thread) {
   const guest::Call& call = frame.call;
   const bool moves_storage = call.number == SYS_arch_prctl && static_cast<int>(call.arg[0]) == ARCH_SET_FS;
-  if (!moves_storage && !guest::installs_filter(call)) return handle_common_call(frame, thread);
+  if (!moves_storage) return handle_common_call(frame, thread);
   stand_aside();
   return guest::kPass;
-}
-
-// AddressSanitizer refuses to start unless it is the first library, in case another hides its interceptors.
-// The triggers only pass their calls on.
-// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming,cert-dcl37-c,cert-dcl51-cpp)
-extern "C" [[gnu::visibility("default")]] const char* __asan_default_options() {
-  return "verify_asan_link_order=0";
 }
 
 }  // namespace nearwire::front

@@ -37,7 +37,7 @@ bool can_follow_thread(long /*storage*/) {
 }
 
 Entry entry_for(long number) {
-  return takes_path(number) ? Entry::kSlow : common_entry_for(number);
+  return takes_path(number) ? Entry::kPath : common_entry_for(number);
 }
 
 Entry entry_for(Code code, const Site& site) {
@@ -51,8 +51,10 @@ long handle_call(Frame& frame, Thread& thread) {
   if (call.number == SYS_futex || call.number == SYS_nanosleep)
     return take_scheduler_call(call).value_or(guest::kPass);
   if (call.number == SYS_arch_prctl && static_cast<int>(call.arg[0]) == ARCH_SET_GS) stand_aside();
-  return takes_path(call.number) && names_own_file(call) ? make_on_own_file(call)
-                                                         : handle_common_call(frame, thread);
+  if (thread.vfork_child_stands_aside)
+    return takes_path(call.number) ? disguise_without_calls(call) : guest::kPass;
+  const std::optional<long> result = disguise(call);
+  return result ? *result : handle_common_call(frame, thread);
 }
 
 }  // namespace nearwire::front

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <array>
 #include <climits>
 #include <string_view>
 
@@ -17,35 +19,24 @@ namespace {
 
 using ShortPath = Text<64>;
 
+constexpr int kGetAuxiliaryVector = 0x41555856;  // PR_GET_AUXV, which is newer than the headers
+
 // The kernel's link for a page of the program's file, which is mapped for no other purpose. Like
-// /proc/self/exe, it follows the file when that is renamed or deleted. Anyone may read it, but few may follow
-// it, so the others also keep a descriptor.
+// /proc/self/exe, it follows the file when that is renamed or deleted. Anyone may read it, but only root may
+// follow it, and root may be given up. So a descriptor is kept too, until a seccomp filter takes it.
 ShortPath link_to_program;
 struct stat program_status;
+Text<PATH_MAX> first_path;
+std::span<const std::byte> programs_vector;
 
-bool readable(const char* address) {
-  char byte = 0;
-  return guest::copy_from_outside(&byte, address, 1);
-}
-
-// Where `path` goes on after `prefix`, or null. Its first byte is known to be readable.
-const char* after(const char* path, std::string_view prefix) {
-  for (const char expected : prefix) {
-    if (*path++ != expected) return nullptr;
-    if (expected != 0 && reinterpret_cast<uintptr_t>(path) % kPage == 0 && !readable(path)) return nullptr;
+// Empty if it cannot be read.
+std::string_view text_at(const char* path) {
+  for (size_t size = 0; size < PATH_MAX; ++size) {
+    const bool begins_page = size == 0 || reinterpret_cast<uintptr_t>(path + size) % kPage == 0;
+    if (char byte = 0; begins_page && !guest::copy_from_outside(&byte, path + size, 1)) break;
+    if (path[size] == 0) return {path, size};
   }
-  return path;
-}
-
-bool equals(const char* path, const char* text) {
-  return after(path, {text, std::string_view(text).size() + 1}) != nullptr;
-}
-
-bool names_program(const char* path) {
-  const char* rest = after(path, "/proc/");
-  if (rest == nullptr) return false;
-  return equals(rest, "self/exe") || equals(rest, "thread-self/exe") ||
-         (*rest >= '1' && *rest <= '9' && equals(rest, (ShortPath() << sys(SYS_getpid) << "/exe").text()));
+  return {};
 }
 
 int path_argument(long number) {
@@ -85,21 +76,76 @@ bool reads_link(const guest::Call& call) {
   return call.number == SYS_readlink || call.number == SYS_readlinkat;
 }
 
+bool is_same_file(const struct stat& first, const struct stat& second) {
+  return first.st_dev == second.st_dev && first.st_ino == second.st_ino;
+}
+
 bool leads_to_program(const char* path) {
   struct stat status = {};
-  return sys(SYS_newfstatat, AT_FDCWD, path, &status, 0) == 0 && status.st_dev == program_status.st_dev &&
-         status.st_ino == program_status.st_ino;
+  return sys(SYS_newfstatat, AT_FDCWD, path, &status, 0) == 0 && is_same_file(status, program_status);
+}
+
+// Whether the call's `path` is, by any spelling, the entry of this name in the process's own folder of /proc.
+bool names_own(std::string_view name, std::string_view path, const guest::Call& call) {
+  const long folder = path_argument(call.number) == 0 ? AT_FDCWD : call.arg[0];
+  struct stat named = {};
+  if (!path.ends_with(name) || sys(SYS_newfstatat, folder, path.data(), &named, AT_SYMLINK_NOFOLLOW) != 0)
+    return false;
+  return std::ranges::any_of(std::array{"/proc/self/", "/proc/thread-self/"}, [&](const char* own) {
+    struct stat status = {};
+    return sys(SYS_newfstatat, AT_FDCWD, (ShortPath() << own << name).text(), &status, AT_SYMLINK_NOFOLLOW) ==
+               0 &&
+           is_same_file(status, named);
+  });
+}
+
+guest::Call with_path(guest::Call call, const char* path) {
+  call.arg[path_argument(call.number)] = guest::word(path);
+  return call;
+}
+
+// The file's own name is best, since a program that is executed by it gets the loader again.
+long make_on_own_file(const guest::Call& call) {
+  Text<PATH_MAX> path;
+  if (reads_link(call) || !leads_to_program(path.read_link(link_to_program.text()).text())) {
+    path = {};
+    const int kept = reads_link(call) ? -1 : guest::program_file;
+    kept >= 0 ? path << "/proc/self/fd/" << kept : path << link_to_program.view();
+  }
+  const guest::Call changed = with_path(call, path.text());
+  return call.number == SYS_execve || call.number == SYS_execveat ? execute(changed) : guest::make(changed);
+}
+
+// The kernel's own copy stays the loader's, since debuggers find the program through that.
+long open_own_vector(const guest::Call& call) {
+  const long opened = guest::make(call);
+  const OpenFile copy(opened >= 0 && guest::file_may_hold(programs_vector.size())
+                          ? sys(SYS_memfd_create, "auxv", MFD_CLOEXEC)
+                          : -1);
+  if (sys(SYS_pwrite64, copy.descriptor(), programs_vector.data(), programs_vector.size(), 0) ==
+      std::ssize(programs_vector))
+    sys(SYS_dup3, copy.descriptor(), opened, call.arg[path_argument(call.number) + 1] & O_CLOEXEC);
+  return opened;
+}
+
+long get_own_vector(const guest::Call& call) {
+  const long result = guest::make(call);
+  if (result > 0)
+    guest::copy_from_outside(guest::pointer<void>(call.arg[1]), programs_vector.data(),
+                             std::min<size_t>(call.arg[2], programs_vector.size()));
+  return result;
 }
 
 }  // namespace
 
-void start_disguise(int program) {
+void start_disguise(int program, std::span<const std::byte> auxiliary_vector) {
   constexpr int kHexadecimal = 16;
   const long page = sys(SYS_mmap, 0, kPage, PROT_NONE, MAP_SHARED, program, 0);
   link_to_program << "/proc/self/map_files/";
   (link_to_program.add_number(page, kHexadecimal) << "-").add_number(page + guest::word(kPage), kHexadecimal);
+  first_path.read_link(link_to_program.text());
   sys(SYS_fstat, program, &program_status);
-  if (leads_to_program(link_to_program.text())) return;
+  programs_vector = auxiliary_vector;
   const guest::Locked locked(guest::process_lock);
   guest::program_file = guest::private_copy(program);
 }
@@ -108,21 +154,28 @@ bool takes_path(long number) {
   return path_argument(number) >= 0;
 }
 
-bool names_own_file(const guest::Call& call) {
-  const auto* path = guest::pointer<const char>(call.arg[path_argument(call.number)]);
-  return path != nullptr && readable(path) && names_program(path) && follows_link(call);
+std::optional<long> disguise(const guest::Call& call) {
+  if (call.number == SYS_prctl && static_cast<int>(call.arg[0]) == kGetAuxiliaryVector)
+    return get_own_vector(call);
+  if (!takes_path(call.number)) return {};
+  const std::string_view path = text_at(guest::pointer<const char>(call.arg[path_argument(call.number)]));
+  if (follows_link(call) && names_own("exe", path, call)) return make_on_own_file(call);
+  if ((call.number == SYS_open || call.number == SYS_openat) && names_own("auxv", path, call))
+    return open_own_vector(call);
+  return {};
 }
 
-// The file's own name is best, since a program that is executed by it gets the loader again.
-long make_on_own_file(guest::Call call) {
-  Text<PATH_MAX> path;
-  if (reads_link(call) || !leads_to_program(path.read_link(link_to_program.text()).text())) {
-    path = {};
-    const int kept = reads_link(call) ? -1 : guest::program_file;
-    kept >= 0 ? path << "/proc/self/fd/" << kept : path << link_to_program.view();
-  }
-  call.arg[path_argument(call.number)] = guest::word(path.text());
-  return call.number == SYS_execve || call.number == SYS_execveat ? execute(call) : guest::make(call);
+long disguise_without_calls(const guest::Call& call) {
+  constexpr char kOwnFile[] = "/proc/self/exe";
+  guest::Call made = call;
+  made.number = static_cast<uint32_t>(call.number);
+  const long path = call.arg[path_argument(made.number)];
+  if (path < guest::word(kPage) || !follows_link(made) ||
+      std::mismatch(kOwnFile, std::end(kOwnFile), guest::pointer<const char>(path)).first !=
+          std::end(kOwnFile))
+    return guest::kPass;
+  const long result = guest::make(with_path(made, link_to_program.text()));
+  return result == -EPERM ? guest::make(with_path(made, first_path.text())) : result;
 }
 
 }  // namespace nearwire::front

@@ -1,18 +1,24 @@
 // Keeps the loader out of the program's sight. The kernel takes the loader for the program, so calls that
-// name /proc/self/exe are pointed at the program's file.
+// name the process's own `exe` or `auxv` in /proc are given the program's.
 #pragma once
+
+#include <optional>
+#include <span>
 
 #include "guest/guest.hpp"
 
 namespace nearwire::front {
 
 // `program` is an open descriptor.
-void start_disguise(int program);
+void start_disguise(int program, std::span<const std::byte> auxiliary_vector);
 
 bool takes_path(long number);
 
-// For a call that takes a path: whether that is /proc/self/exe, or another name for it.
-bool names_own_file(const guest::Call& call);
-long make_on_own_file(guest::Call call);
+// Gives the result of a call that would have shown the loader, and nothing for any other.
+std::optional<long> disguise(const guest::Call& call);
+
+// For a call that takes a path, under a seccomp filter of the program's. It knows only /proc/self/exe, and
+// makes no call but the program's own. Gives kPass for any other path.
+long disguise_without_calls(const guest::Call& call) asm("nearwire_disguise_without_calls");
 
 }  // namespace nearwire::front

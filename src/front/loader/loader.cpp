@@ -68,6 +68,10 @@ class FirstStack {
   [[nodiscard]] char** arguments() const { return arguments_; }
   [[nodiscard]] char** environment() const { return environment_; }
 
+  std::span<const std::byte> auxiliary_vector() {
+    return {reinterpret_cast<std::byte*>(end_ + 1), reinterpret_cast<std::byte*>(&auxiliary(AT_NULL) + 1)};
+  }
+
   uint64_t& auxiliary(uint64_t type) {
     auto* entry = reinterpret_cast<Elf64_auxv_t*>(end_ + 1);
     while (entry->a_type != type && entry->a_type != AT_NULL) ++entry;
@@ -143,13 +147,13 @@ Loaded load(const OpenFile& file, const char* path, const char* executed, FirstS
   const bool dynamic = program.segment(PT_INTERP) != nullptr;
   Image image;
   Image interpreter;
-  if ((stack.auxiliary(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0 || !keeps_security_label(executed)) return {};
+  if ((stack.auxiliary(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0) return {};
   if (program.is_go()) follow_go_scheduler(program.go_release());
   if (!load_image(program, image)) return {};
   if (dynamic && !load_interpreter(program, interpreter)) return {};
   if (!suit_stack_to(program, stack.arguments())) return {};
 
-  start_disguise(file.descriptor());
+  start_disguise(file.descriptor(), stack.auxiliary_vector());
   show_to_debuggers(path, image);
   stack.auxiliary(AT_FLAGS) |= kLoaderFlag;
   stack.auxiliary(AT_EXECFN) = reinterpret_cast<uint64_t>(executed);
@@ -204,14 +208,19 @@ extern "C" uintptr_t nearwire_load(long* first_stack) {
   sys(SYS_arch_prctl, ARCH_SET_GS, &thread);
   const guest::HoldingSignals holding(thread);
   note_assurance(stack.environment());
-  start_catching_calls();
+  const bool catches_calls = start_catching_calls();
   const char* path = stack.take(kProgramVariable);
   const char* script = value_in(stack.environment(), kScriptVariable);
   if (path == nullptr && script != nullptr) execute_script(script, stack);
   if (path == nullptr) fail({"nearwire-loader is not run by hand: use nearwire run -- PROGRAM\n"});
   stack.take(kScriptVariable);
-  const OpenFile file(open_program(path, stack.take(kDescriptorVariable)));
-  const Loaded loaded = load(file, path, script != nullptr ? script : path, stack);
+  const char* descriptor = stack.take(kDescriptorVariable);
+  const OpenFile file(open_program(path, descriptor));
+  const char* executed = script != nullptr ? script : path;
+  // The Route that gave a descriptor has tried that file's label.
+  const bool may_load =
+      catches_calls && ((descriptor != nullptr && script == nullptr) || keeps_security_label(executed));
+  const Loaded loaded = may_load ? load(file, path, executed, stack) : Loaded{};
   if (loaded.entry == 0) execute_plainly(path, file.descriptor(), stack);
   guest::start(stack.environment());
   settle_for(loaded.coverage);

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "front/common/system.hpp"
-#include "front/entry/big_stack.hpp"
 #include "guest/sys/fault_signals.hpp"
 #include "guest/sys/lock.hpp"
 
@@ -126,7 +125,7 @@ void meet_unsearchable_code() {
 }
 
 void meet_generated_code(Code code) {
-  if (!is_settled) on_big_stack([code] { settle(search(code)); });
+  if (!is_settled) settle(search(code));
 }
 
 void EarlierCode::add(Code code, int protection, bool is_shared) {

@@ -6,7 +6,6 @@
 
 #include "front/common/system.hpp"
 #include "front/common/text.hpp"
-#include "front/entry/big_stack.hpp"
 #include "front/rewriter/generated_code.hpp"
 #include "front/rewriter/maps_line.hpp"
 #include "front/rewriter/redirect.hpp"
@@ -93,8 +92,7 @@ long map(const guest::Call& call) {
   if (is_code) {
     const FileRange range = {static_cast<uint64_t>(offset), static_cast<uint64_t>(size)};
     const MappedCode mapped{guest::pointer<uint8_t>(mapping), range, static_cast<int>(protection)};
-    const auto file = static_cast<int>(descriptor);
-    on_big_stack([&] { redirect_or_stay_on_tcp(ElfFile(file), mapped, is_private); });
+    redirect_or_stay_on_tcp(ElfFile(static_cast<int>(descriptor)), mapped, is_private);
   }
   return mapping;
 }
@@ -142,8 +140,7 @@ long protect(const guest::Call& call) {
   const auto begin = static_cast<uintptr_t>(call.arg[0]);
   const uintptr_t end = begin + call.arg[1];
   if ((call.arg[2] & PROT_EXEC) == 0 || (call.arg[2] & PROT_GROWSDOWN) != 0) return kPass;
-  bool is_anonymous = fileless.hold(begin, end);
-  if (!is_anonymous) on_big_stack([&] { is_anonymous = prepare_to_run(begin, end); });
+  const bool is_anonymous = fileless.hold(begin, end) || prepare_to_run(begin, end);
   // `before_writable_code` has judged memory that can be written too.
   if (!is_anonymous || !minds_generated_code() || (call.arg[2] & PROT_WRITE) != 0) return kPass;
   const long result = guest::make(call);

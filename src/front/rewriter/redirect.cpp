@@ -67,8 +67,8 @@ Coverage redirect_found(Code code, std::span<const Site> sites, int protection, 
   if ((traits & kSetsThreadRegister) != 0) return Coverage::kNone;
   note_generator(traits, code);
   const bool is_go = (traits & kIsGo) != 0;
-  return (!is_go || use_spare_stacks()) && redirect_sites(code, sites, protection, is_go) ? Coverage::kAll
-                                                                                          : Coverage::kPart;
+  if (is_go) expect_tiny_stacks();
+  return redirect_sites(code, sites, protection, is_go) ? Coverage::kAll : Coverage::kPart;
 }
 
 bool may_have_list(CodeIdentity identity, const MappedCode& mapped) {

@@ -109,16 +109,20 @@ bool is_near(const void* address, Code code) {
   return distance > -kNear && distance < kNear;
 }
 
-// The kernel's own choice is usually beside the libraries. Otherwise the stubs go below the code if possible,
-// since the heap or the stack grows into the space above.
+// The first choice is well below the code, since the kernel's own may be a hole that the program has made and
+// will unmap. That is usually beside the libraries. Otherwise the stubs go below the code if possible, since
+// the heap or the stack grows into the space above.
 const Arena* allocate_near(Code code, size_t size, bool prefers_above) {
   constexpr uintptr_t kReach = 512UL << 20;
   constexpr uintptr_t kLowest = 64UL << 10;
+  const uintptr_t start = page_down(reinterpret_cast<uintptr_t>(code.data()));
+  for (uintptr_t gap = kReach; gap > kReach / 2 && gap < start && !prefers_above; gap -= kReach / 16) {
+    if (const Arena* arena = allocate_at(start - gap, size)) return arena;
+  }
   if (const Arena* arena = allocate_at(0, size, 0)) {
     if (is_near(arena, code)) return arena;
     sys(SYS_munmap, arena, size);
   }
-  const uintptr_t start = page_down(reinterpret_cast<uintptr_t>(code.data()));
   const uintptr_t above = page_up(start + code.size()) + kReach;
   if (const Arena* arena = prefers_above ? allocate_at(above, size) : nullptr) return arena;
   for (uintptr_t gap = size; gap < kReach && gap + kLowest <= start;

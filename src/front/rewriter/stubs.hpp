@@ -40,6 +40,7 @@ enum class Entry : uint8_t {
   kSendMessage,
   kWait,  // like kRead, for an epoll set
   kSlow,
+  kPath,  // kSlow, but the loader looks at it even once it has stood aside
   kExit,
   kAny,  // the site's number is not known, so the entry looks it up
   kAfterChild,

@@ -61,10 +61,21 @@ inline bool in_vfork_child(const Thread& thread) {
   return thread.in_vfork;
 }
 
+// An address to ask for. The kernel's own choice would be any hole that the program has made, and the program
+// may unmap or replace its whole range later. These lie far below the libraries, but where sanitizers still
+// allow them.
+inline uintptr_t quiet_address(size_t bytes) {
+  constexpr uintptr_t kArea = uintptr_t{128} << 30;
+  constexpr uintptr_t kPageMask = ~uintptr_t{4095};
+  static uintptr_t used;
+  const uintptr_t offset = __atomic_fetch_add(&used, (bytes + ~kPageMask) & kPageMask, __ATOMIC_RELAXED);
+  return (word(&used) & kPageMask) - 2 * kArea + offset % kArea;
+}
+
 // Returns null on failure. With `at`, replaces whatever is there.
 inline void* map_memory(size_t bytes, int flags, int descriptor = -1, void* at = nullptr) {
-  const long result =
-      sys(SYS_mmap, at, bytes, PROT_READ | PROT_WRITE, flags | (at ? MAP_FIXED : 0), descriptor, 0);
+  const long result = sys(SYS_mmap, at ? word(at) : word(quiet_address(bytes)), bytes, PROT_READ | PROT_WRITE,
+                          flags | (at ? MAP_FIXED : 0), descriptor, 0);
   return result < 0 ? nullptr : pointer<void>(result);
 }
 

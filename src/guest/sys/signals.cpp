@@ -77,9 +77,16 @@ void queue_again(int signal, siginfo_t* info) {
 }
 
 // For a signal that came only because the guest had unblocked it. Any thread may take one that was sent to
-// the process, and only the first thread may vouch for its sender.
-void leave_pending(Thread& thread, int signal, siginfo_t* info, ucontext_t& context) {
-  restore_fault_signals(thread, context);
+// the process, and only the first thread may vouch for its sender. A handler that this one has interrupted
+// may be for the other fault signal, and must still find that it was opened.
+void leave_pending(Thread& thread, siginfo_t* info, ucontext_t& context, bool interrupts_handler) {
+  const int signal = info->si_signo;
+  if (interrupts_handler) {
+    change_mask(SIG_BLOCK, signal_bit(signal));
+    context.uc_sigmask.__val[0] |= signal_bit(signal);
+  } else {
+    restore_fault_signals(thread, context);
+  }
   if (info->si_code == SI_TKILL) return queue_again(signal, info);
   const long process = sys(SYS_getpid);
   if (sys(SYS_rt_sigqueueinfo, process, signal, info) != 0) sys(SYS_kill, process, signal);
@@ -139,9 +146,10 @@ void install(int signal, const SignalAction& action) {
   set_kernels_action(signal, installed);
 }
 
-void act_by_default(int signal, siginfo_t* info, bool faulted) {
+// What looks like a fault may not repeat by itself: crash handlers send a fault's own siginfo again.
+void act_by_default(int signal, siginfo_t* info) {
   if (reports_bad_memory(signal)) set_kernels_action(signal, {});
-  if (!faulted) queue_again(signal, info);  // a fault repeats by itself
+  queue_again(signal, info);
 }
 
 bool fail_copy(greg_t& next) {
@@ -156,9 +164,9 @@ front::Handler sort_out(Thread& thread, siginfo_t* info, ucontext_t& context, bo
   const bool faulted = caused_by_instruction(signal, *info);
   void* handler = __atomic_load_n(&actions[signal].handler, __ATOMIC_RELAXED);
   if (is_opened_by_guest(thread, signal)) {
-    faulted ? act_by_default(signal, info, true) : leave_pending(thread, signal, info, context);
+    faulted ? act_by_default(signal, info) : leave_pending(thread, info, context, interrupts_handler);
   } else if (!is_handler(handler)) {
-    if (faulted || handler == nullptr) act_by_default(signal, info, faulted);
+    if (faulted || handler == nullptr) act_by_default(signal, info);
   } else if (faulted || !thread.is_taken || front::is_delivering(context) ||
              (thread.note.descriptor == Note::kNone && thread.held == 0)) {
     if (thread.signals.queue.put_in_order(*info)) return reinterpret_cast<front::Handler>(handler);

@@ -69,10 +69,9 @@ struct VforkLoan {
 struct Birth {
   Child kind;
   bool clears_handlers;  // the child starts with none
-  bool was_in_vfork;     // this field and `spare_stack` are the thread's own, as they were before
+  bool was_in_vfork;     // the thread's own field, as it was before
   uint64_t mask;         // of signals, to go back to
-  uint8_t* spare_stack;
-  Thread* thread;  // the record of a new thread
+  Thread* thread;        // the record of a new thread
 };
 
 // The entry knows the fields of the first cache line by their offsets.
@@ -85,11 +84,12 @@ struct alignas(64) Thread {
   uint32_t number;                 // from 1, in order of first use. It stays with the record
   volatile uint64_t held;          // signals held, a bit each
   Thread* self;
-  uint8_t* spare_stack;  // its top, if the thread's own stack may be too small for the guest
-  void* tcp_bytes_at;    // the 64-bit count of the bytes that it writes directly, if it has one to itself
+  uint8_t* short_path_stack;  // `spare_stack`, or null if short reads and writes stay on the program's
+  void* tcp_bytes_at;  // the 64-bit count of the bytes that it writes directly, if it has one to itself
   uint64_t direct_wait_began;  // the time-stamp counter before its last direct epoll wait
   Thread* older;               // in the list of all records, which only grows
 
+  uint8_t* spare_stack;  // the top of the stack that the guest runs on. It stays with the record
   FaultSignals faults;
   const void* wait_mask;          // the signal mask that the current call asked for, if any
   bool starting_child;            // between before_child and its counterpart, with something to undo

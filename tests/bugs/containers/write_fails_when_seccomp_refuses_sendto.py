@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A container's seccomp profile answers sendto(2) with an error, and its program only ever calls read and
 write. Under runc it works. Under nearwire-runc a large write fails with EPERM, though the connection is on
 TCP. In the same way `poll` gives EPERM under a profile that refuses only ppoll.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A static or Go program that gets its AppArmor profile at its exec (aa-exec, aa_change_onexec) does not
 start.
 

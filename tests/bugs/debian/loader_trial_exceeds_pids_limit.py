@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """Where AppArmor is active, as on Debian 12, starting Go or static programs near a pids limit makes fork
 fail.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """If one thread forks while another is in posix_spawn, system or popen, a thread that the child starts can
 die of SIGSEGV.
 

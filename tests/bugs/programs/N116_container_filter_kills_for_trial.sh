@@ -1,5 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
 #
 # In a container that was started without the wrapper, whose one seccomp filter kills for clone, a
 # single-threaded program dies with SIGSYS at its first TCP socket.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
 #
 # These run on plain TCP and die under Nearwire: a GCC AddressSanitizer build that defines
 # __asan_default_options; a static program that sets GS by `wrgsbase`; and a dynamic program that points FS

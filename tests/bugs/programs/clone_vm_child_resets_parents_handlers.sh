@@ -1,5 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
 #
 # A static program starts a helper with clone(CLONE_VM | SIGCHLD). The helper resets its own signal handlers
 # and executes something, as spawn routines do. At the parent's next SIGTERM its handler does not run: it

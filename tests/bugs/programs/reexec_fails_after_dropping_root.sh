@@ -1,5 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
 #
 # A Go daemon that runs as root starts an unprivileged worker by executing /proc/self/exe. That fails with
 # EPERM once its file has been upgraded (replaced by a rename, as the manual advises), or if it lies in a

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
 #
 # A SIGSEGV or SIGBUS that carries a kernel's si_code, but does not come from an instruction that will run
 # again, is swallowed, where it would kill the program. Crash handlers send just that: they restore SIG_DFL

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
 #
 # A static program installs a seccomp allow-list of the calls that it makes, and is then killed with SIGSYS
 # for calls that Nearwire makes: when a handled signal arrives during one of its calls, when it forks, and

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
 #
 # A static or Go program that asks the kernel about ITSELF is told about nearwire-loader: by
 # prctl(PR_GET_AUXV) and /proc/self/auxv (how rustix reads AT_EXECFN and AT_PHDR), and by readlinkat() of

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
 #
 # Where an inherited seccomp filter refuses close_range with an error, as profiles older than that call do,
 # glibc's closefrom() never returns in a program that has used rings: it spins at 100% of a core. The same
@@ -84,7 +83,7 @@ run() { timeout --foreground -s KILL 8 "$nw" lab exec --plain vm0 -- "$@" 2>&1; 
 for way in self spawn loop; do
   [ $way = loop ] && [ $control = 1 ] && continue
   # Like a container, it has one filter and its own process ids.
-  inside=(unshare --pid --fork --mount-proc --kill-child ./filter sh -c '"$@"; :' sh)
+  inside=(env NEARWIRE_SECCOMP_TRIAL=yes unshare --pid --fork --mount-proc --kill-child ./filter sh -c '"$@"; :' sh)
   [ $way = loop ] && inside=()
   expected=$(run "${inside[@]}" ./server $way)
   came=$(run "${inside[@]}" "$nw" run -- ./server $way)

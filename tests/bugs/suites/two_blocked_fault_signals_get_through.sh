@@ -1,5 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
 #
 # A program has SIGSEGV and SIGBUS blocked, and both are sent to it with kill. On Linux they stay pending.
 # Under Nearwire they get through at the next socket call: both handlers run while blocked, or, with no
