@@ -118,18 +118,23 @@ std::optional<Conntrack::Entry> Conntrack::find(const Flow& flow) {
 
 std::map<Flow, Flow> Conntrack::redirections() {
   if (is_empty()) return {};
-  Buffer buffer{};
-  nlmsghdr* request = begin_request(buffer, NLM_F_DUMP, AF_UNSPEC);
-  mnl_attr_put_u32(request, CTA_STATUS, htonl(IPS_DST_NAT));
   std::map<Flow, Flow> found;
-  netlink_.ask(request, request->nlmsg_len, [&](const nlmsghdr& answer) {
+  const auto note = [&](const nlmsghdr& answer) {
     const int family = static_cast<const nfgenmsg*>(mnl_nlmsg_get_payload(&answer))->nfgen_family;
     const Attributes attributes(answer, sizeof(nfgenmsg));
     if (!is_tcp(attributes[CTA_TUPLE_ORIG])) return;
-    const Flow asked = get_tuple(attributes[CTA_TUPLE_ORIG], family);
-    const Flow given = get_tuple(attributes[CTA_TUPLE_REPLY], family).reversed();
-    if (asked.remote.address != given.remote.address) found.emplace(asked, given);
-  });
+    const Flow clients = get_tuple(attributes[CTA_TUPLE_ORIG], family);
+    const Flow servers = get_tuple(attributes[CTA_TUPLE_REPLY], family);
+    if (clients.remote.address != servers.local.address) found.emplace(clients, servers.reversed());
+    if (servers.remote.address != clients.local.address) found.emplace(servers, clients.reversed());
+  };
+  // The kernel's filter cannot ask for either of two bits.
+  for (const uint32_t status : {IPS_DST_NAT, IPS_SRC_NAT}) {
+    Buffer buffer{};
+    nlmsghdr* request = begin_request(buffer, NLM_F_DUMP, AF_UNSPEC);
+    mnl_attr_put_u32(request, CTA_STATUS, htonl(status));
+    netlink_.ask(request, request->nlmsg_len, note);
+  }
   return found;
 }
 

@@ -22,8 +22,8 @@ class Conntrack {
 
   std::optional<Entry> find(const Flow& flow);
 
-  // The TCP connections that are sent to another address than they asked for, each with what it becomes. It
-  // walks the kernel's whole table, unless the namespace has no entry in it.
+  // The ends of TCP connections whose peers have another address than they see, each with the connection as
+  // its peer has it. It walks the kernel's whole table, unless the namespace has no entry in it.
   std::map<Flow, Flow> redirections();
 
   // How long it remembers a silent connection, if it tracks any.

@@ -46,10 +46,15 @@ std::vector<TableEntry> read_tcp_table() {
       fields >> skipped;
       const Flow flow{read_endpoint(fields), read_endpoint(fields)};
       int state = 0;
+      uint32_t unacknowledged = 0;
       int timer = 0;
-      fields >> std::hex >> state >> skipped >> timer;
-      if (state != TCP_LISTEN && state != TCP_SYN_RECV && timer != kStubsTimer)
-        entries.push_back({flow, state == TCP_SYN_SENT});
+      uint64_t inode = 0;
+      // `skipped` takes the unread bytes, the timer's time, the repeats, the user and the probes.
+      fields >> std::hex >> state >> unacknowledged >> skipped >> timer >> skipped >> skipped >> skipped >>
+          skipped >> std::dec >> inode;
+      if (state == TCP_LISTEN || state == TCP_SYN_RECV || timer == kStubsTimer) continue;
+      entries.push_back({flow, state == TCP_SYN_SENT, state == TCP_CLOSE_WAIT && unacknowledged == 0,
+                         inode != 0 || state == TCP_ESTABLISHED || state == TCP_CLOSE_WAIT});
     }
   }
   return entries;

@@ -15,6 +15,8 @@ namespace nearwire::sockets {
 struct TableEntry {
   Flow flow;
   bool connecting = false;
+  bool finished = false;  // it has its peer's FIN, and no byte to send
+  bool held = true;       // by a program or a listener
 };
 
 // Every socket with a peer, from /proc.

@@ -43,10 +43,15 @@ DiagRequest<inet_diag_req_v2> request_for(uint16_t type, const Flow& flow, uint6
   return request;
 }
 
-int copy_info(const nlattr* attribute, void* info) {
+int read_attribute(const nlattr* attribute, void* data) {
+  auto& socket = *static_cast<TcpSocket*>(data);
   if (mnl_attr_get_type(attribute) == INET_DIAG_INFO) {
     const size_t size = std::min<size_t>(mnl_attr_get_payload_len(attribute), sizeof(tcp_info));
-    std::memcpy(info, mnl_attr_get_payload(attribute), size);
+    std::memcpy(&socket.info, mnl_attr_get_payload(attribute), size);
+  } else if (mnl_attr_get_type(attribute) == INET_DIAG_ULP_INFO) {
+    const auto* name = static_cast<const nlattr*>(mnl_attr_get_payload(attribute));
+    socket.is_subflow =
+        mnl_attr_get_type(name) == INET_ULP_INFO_NAME && std::strcmp(mnl_attr_get_str(name), "mptcp") == 0;
   }
   return MNL_CB_OK;
 }
@@ -65,7 +70,7 @@ TcpSocket decode(const nlmsghdr& message) {
   socket.unread = record.idiag_rqueue;
   socket.unacknowledged = record.idiag_wqueue;
   socket.resend_in_ms = record.idiag_timer == kRetransmissionTimer ? record.idiag_expires : 0;
-  mnl_attr_parse(&message, sizeof record, copy_info, &socket.info);
+  mnl_attr_parse(&message, sizeof record, read_attribute, &socket);
   return socket;
 }
 

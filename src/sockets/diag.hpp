@@ -38,6 +38,7 @@ struct TcpSocket {
   uint32_t unread;          // bytes in the receive queue
   uint32_t unacknowledged;  // bytes in the send queue
   uint32_t resend_in_ms;    // by its retransmission timer; 0 if that is not running
+  bool is_subflow;          // of an MPTCP socket, whose inode it has
   tcp_info info;            // all zero unless asked for
 };
 

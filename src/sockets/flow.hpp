@@ -21,6 +21,7 @@ struct Address {
 
   [[nodiscard]] bool is_v4() const;
   [[nodiscard]] bool is_loopback() const;
+  [[nodiscard]] bool is_link_local() const { return bytes[0] == 0xfe && (bytes[1] & 0xc0) == 0x80; }  // IPv6
   [[nodiscard]] int family() const { return is_v4() ? AF_INET : AF_INET6; }
   // The in_addr or in6_addr, by family().
   [[nodiscard]] const uint8_t* raw() const { return bytes.data() + bytes.size() - raw_size(); }

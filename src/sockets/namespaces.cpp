@@ -8,6 +8,8 @@
 #include <sched.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
+#include <fstream>
 #include <memory>
 
 #include "base/error.hpp"
@@ -48,6 +50,23 @@ std::vector<std::string> addresses_of_netns(int netns, Reach reach) {
     if (is_private && reach == Reach::kOtherNamespaces) continue;
     if (is_v6) addresses.push_back(Address::from(AF_INET6, &v6->sin6_addr).text());
     if (v4->sin_family == AF_INET) addresses.push_back(Address::from(AF_INET, &v4->sin_addr).text());
+  }
+  return addresses;
+}
+
+std::vector<Address> link_local_addresses(int netns) {
+  constexpr size_t kMostLinkLocal = 8;  // a VM chooses these itself, and each is a record on every host
+  std::vector<Address> addresses;
+  const base::NetnsVisit visit(netns);
+  // Unlike netlink, this file waits for no lock. Each line begins with an address in 32 hexadecimal digits.
+  std::ifstream table("/proc/thread-self/net/if_inet6");
+  for (std::string line; std::getline(table, line);) {
+    Address address;
+    for (size_t index = 0; index < address.bytes.size(); ++index)
+      address.bytes.at(index) = std::stoul(line.substr(2 * index, 2), nullptr, 16);
+    if (address.is_link_local() && addresses.size() < kMostLinkLocal &&
+        std::ranges::count(addresses, address) == 0)
+      addresses.push_back(address);
   }
   return addresses;
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/descriptor.hpp"
+#include "sockets/flow.hpp"
 
 namespace nearwire::sockets {
 
@@ -23,5 +24,7 @@ enum class Reach {
 
 // The addresses of the namespace's links, as text.
 std::vector<std::string> addresses_of_netns(int netns, Reach reach = Reach::kOtherNamespaces);
+// Those of IPv6. They need not be unique, so they serve for news of a crash and never for pairing.
+std::vector<Address> link_local_addresses(int netns);
 
 }  // namespace nearwire::sockets

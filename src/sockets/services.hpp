@@ -1,5 +1,5 @@
 // Service addresses: those that a network namespace replaces by the address of a backend, with its firewall's
-// DNAT or with IPVS.
+// DNAT or with IPVS. A masquerade hides a client from its server in the same way.
 #pragma once
 
 #include <istream>
@@ -8,7 +8,7 @@
 
 namespace nearwire::sockets {
 
-// TCP connections that are sent to another address than they asked for, each with what it becomes.
+// The ends of TCP connections whose peers have another address than they see, each with the true one.
 using Redirections = std::map<Flow, Flow>;
 
 // Reads a table in the form of /proc/net/ip_vs_conn.

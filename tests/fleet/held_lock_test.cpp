@@ -60,7 +60,7 @@ class HeldLocks : public testing::Test {
 
   void sweep(const std::string& vm) {
     sweeper_.add(vm, 0, base::current_netns().get());
-    sweeper_.suspect_all(vm);
+    sweeper_.note_arrival(vm);
   }
 
  private:

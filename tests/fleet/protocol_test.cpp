@@ -214,13 +214,31 @@ TEST_P(Fleet, SoDoesAPromptOneWhileTheNextOwnersAnnouncementIsLost) {
 }
 
 // A container's kernel answers until its link is removed.
-TEST_P(Fleet, WithNoNextOwnerWhatTheDeadVmSaidLastCountsForASecondOnly) {
+TEST_P(Fleet, ADeadVmThatStillAnswersLosesItsConnectionsWithinASecond) {
   const size_t socket = fleet.connect(0, last, Simulation::Traffic::kBusy);
   const Time crashed = fleet.now;
-  fleet.leave(fleet.run_of(last), last, true);
+  fleet.report_crash(last, last);
   fleet.run(3s);
-  EXPECT_GT(fleet.sockets[socket].ended, crashed + 900ms);
   EXPECT_LT(fleet.sockets[socket].ended, crashed + 1150ms);
+}
+
+// As when an agent comes back to an old process id, or a closed socket is still delivering.
+TEST_P(Fleet, ADeathThatIsMistakenResetsNothing) {
+  std::vector<size_t> sockets{fleet.connect(0, last, Simulation::Traffic::kBusy)};
+  while (sockets.size() < 30) sockets.push_back(fleet.connect(0, last));
+  fleet.run(3s);
+  fleet.leave(fleet.run_of(last), last, true);
+  fleet.run(10s);
+  for (const size_t socket : sockets) EXPECT_TRUE(fleet.sockets[socket].open());
+}
+
+TEST_P(Fleet, AnArrivalLearnsOfAResetThatItMissed) {
+  const size_t socket = fleet.connect(0, last);
+  fleet.run(3s);
+  fleet.sockets[socket ^ 1].ended = fleet.now;
+  fleet.migrate(0, 0, last);
+  fleet.run(100ms);
+  EXPECT_FALSE(fleet.sockets[socket].open());
 }
 
 TEST_P(Fleet, ALateVerdictCoversWhatTheDeadVmSaidLast) {

@@ -328,7 +328,7 @@ void Referee::check_death(size_t socket) {
   const bool came_back = dead.died_with_host && fleet_.machines[dead.host].booted > died;
   const bool unvouched = dead.died_in_transit || came_back || end.heard > died + 20ms ||
                          fleet_.machines[fleet_.runs[end.run].host].lost_files > began_;
-  if (unvouched && end.challenges > 1) clear = std::max(clear, end.last_stray_answer);
+  if (unvouched && end.challenges > 1) clear = std::max(clear, end.last_challenge);
   ++findings_.deaths_heard;
   if (clear == died) findings_.slowest = std::max(findings_.slowest, ended - died);
   if (ended - clear > kPromise) {

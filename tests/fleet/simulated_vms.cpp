@@ -1,4 +1,4 @@
-// The simulation's VMs. A socket knows when it last heard its peer, answers one stray SYN in 500 ms, and is
+// The simulation's VMs. A socket knows when it last heard its peer, answers one keepalive in 500 ms, and is
 // ended by the reset that a stranger at its peer's address sends back.
 #include "simulation.hpp"
 
@@ -6,7 +6,7 @@ namespace nearwire::fleet {
 namespace {
 
 constexpr Time kTalkEvery = 50ms;
-constexpr Time kStrayAnswerRest = 500ms;  // net.ipv4.tcp_invalid_ratelimit
+constexpr Time kAnswerRest = 500ms;  // net.ipv4.tcp_invalid_ratelimit
 
 }  // namespace
 
@@ -21,6 +21,15 @@ void Simulation::start_vm(size_t vm, size_t host) {
 void Simulation::crash_vm(size_t vm, size_t host) {
   runs[run_of(vm)].died = now;
   note_end(host, run_of(vm));
+}
+
+void Simulation::report_crash(size_t vm, size_t host) {
+  leave(run_of(vm), host, true);
+  for (const size_t socket : runs[run_of(vm)].sockets) {
+    if (!sockets[socket].open()) continue;
+    sockets[socket].ended = now;
+    send_reset(run_of(vm), socket ^ 1);
+  }
 }
 
 void Simulation::depart(size_t vm, size_t from) {
@@ -89,7 +98,7 @@ void Simulation::register_vm(size_t host, size_t run, Arrival arrival, Node& nod
   const Resident& resident = runs[run].resident;
   Registration vm{run, node.welcome(resident, arrival, local)};
   if (arrival == Arrival::kNew) {
-    vm.planner.suspect_all(local);
+    vm.planner.note_arrival(local);
   } else {
     for (const AddressKey& peer : node.young_addresses(local))
       vm.planner.suspect(peer.address, local + kLongestStagger);
@@ -161,7 +170,8 @@ void Simulation::sweep(size_t host, const AddressKey& vm) {
   for (const Address& peer : orders.pings) ping(host, registration.run, peer);
   for (const ListedSocket* socket : orders.challenges) {
     ++sockets[socket->cookie].challenges;
-    answer_stray_syn(socket->cookie);
+    sockets[socket->cookie].last_challenge = now;
+    send_segment(socket->cookie, true);
   }
   schedule_sweep(host, vm);
 }
@@ -189,15 +199,14 @@ void Simulation::overhear(size_t from_run, size_t to_run) {
                               {runs[from_run].resident.keys[0].address}, now + machine.clock - kTapDelay);
 }
 
-void Simulation::send_segment(size_t socket, bool is_stray_syn) {
+void Simulation::send_segment(size_t socket, bool is_keepalive) {
   const Address& peer = runs[sockets[socket ^ 1].run].resident.keys[0].address;
-  send_to_address(sockets[socket].run, peer, [this, socket, is_stray_syn](size_t owner) {
+  send_to_address(sockets[socket].run, peer, [this, socket, is_keepalive](size_t owner) {
     TcpEnd& far = sockets[socket ^ 1];
     if (owner != far.run || !far.open()) {
-      // A stranger's answer to a SYN is outside the window, and so resets nothing.
-      if (!is_stray_syn) send_reset(owner, socket);
-    } else if (is_stray_syn) {
-      answer_stray_syn(socket ^ 1);
+      send_reset(owner, socket);
+    } else if (is_keepalive) {
+      answer_keepalive(socket ^ 1);
     } else {
       far.heard = now;
     }
@@ -212,9 +221,9 @@ void Simulation::send_reset(size_t from_run, size_t to_socket) {
                   });
 }
 
-void Simulation::answer_stray_syn(size_t socket) {
-  if (now - sockets[socket].last_stray_answer < kStrayAnswerRest) return;
-  sockets[socket].last_stray_answer = now;
+void Simulation::answer_keepalive(size_t socket) {
+  if (now - sockets[socket].last_answer < kAnswerRest) return;
+  sockets[socket].last_answer = now;
   send_segment(socket, false);
 }
 

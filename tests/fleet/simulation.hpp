@@ -94,7 +94,8 @@ class Simulation {
     Time heard;
     Time ended = kForever;
     int challenges = 0;
-    Time last_stray_answer = kNever;
+    Time last_challenge = kNever;
+    Time last_answer = kNever;  // to a keepalive
 
     [[nodiscard]] bool open() const { return ended == kForever; }
     [[nodiscard]] bool is_bulk() const { return traffic == Traffic::kBulk || traffic == Traffic::kDatagrams; }
@@ -127,6 +128,8 @@ class Simulation {
   // VMs. An agent that is paused or down hears of these when it is back.
   void start_vm(size_t vm, size_t host);
   void crash_vm(size_t vm, size_t host);
+  // Its kernel goes on answering, so its host resets the sockets that it holds.
+  void report_crash(size_t vm, size_t host);
   // The steps of a migration, and all of them at once. That returns what Node::welcome does.
   void depart(size_t vm, size_t from);
   void arrive(size_t run, size_t to);
@@ -181,9 +184,9 @@ class Simulation {
   void sweep(size_t host, const AddressKey& vm);
   void send_to_address(size_t from_run, const Address& to, std::function<void(size_t run)> deliver);
   void overhear(size_t from_run, size_t to_run);
-  void send_segment(size_t socket, bool is_stray_syn);
+  void send_segment(size_t socket, bool is_keepalive);
   void send_reset(size_t from_run, size_t to_socket);
-  void answer_stray_syn(size_t socket);
+  void answer_keepalive(size_t socket);
   void ping(size_t host, size_t run, const Address& peer);
   void keep_talking(size_t socket);
 

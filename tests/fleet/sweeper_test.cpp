@@ -30,6 +30,10 @@ Ruling lost_since(Time time) {
   return {.presumption = Presumption::kLost, .doubted_from = time};
 }
 
+Ruling dead_since(Time time) {
+  return {.reset_before = time, .vacant_since = time};
+}
+
 bool has_crash_mark() {
   return base::read_file(wire::kCrashMarkFile).find(wire::kCrashMarkCounter) != std::string::npos;
 }
@@ -72,6 +76,8 @@ class Sweeps : public testing::Test {
     }
   }
 
+  Territory& territory() { return territory_.value(); }
+
   Ruling ruling;
   SweepPlanner planner;
   std::deque<sockets::Connection> connections;
@@ -113,19 +119,50 @@ TEST_F(Sweeps, AClosedConnectionIsNoSignOfLife) {
   EXPECT_TRUE(has_crash_mark());
 }
 
-TEST_F(Sweeps, SocketsThatADeadVmStillAnswersOnAreResetUnlessANextOwnerIsAnnounced) {
-  for (const bool announced : {true, false}) {
+TEST_F(Sweeps, ACrashedVmLosesItsConnectionsToOthersAndNoOther) {
+  const sockets::Family far{AF_INET, "192.0.2.1"};
+  start_vm(0);
+  ASSERT_EQ(system("ip address add 192.0.2.1/32 dev lo && ip address add 192.0.2.2/32 dev lo && "  // NOLINT
+                   "ip route replace local 192.0.2.1 dev lo src 192.0.2.2"),
+            0);
+  const sockets::Connection held(far);
+  const sockets::Connection inside(sockets::kFamilies[0]);
+  territory().silence();
+  EXPECT_EQ(send(held.server, "x", 1, MSG_NOSIGNAL), -1);
+  EXPECT_EQ(send(inside.server, "x", 1, MSG_NOSIGNAL), 1);
+}
+
+TEST_F(Sweeps, AfterADeathOnlyTheConnectionsThatStaySilentAreReset) {
+  for (const bool answers_pings : {true, false}) {
+    start_vm(20, sockets::kFamilies[0], answers_pings);
+    for (const int socket : {connections[0].client, connections[0].server}) deafen(socket);
+    std::this_thread::sleep_for(100ms);
+    ruling = dead_since(steady_now());
+    sweep_for(3s);
+    EXPECT_GT(reset, 0);
+    EXPECT_TRUE(has_crash_mark());
+    for (const sockets::Connection& connection : connections)
+      EXPECT_EQ(send(connection.client, "x", 1, MSG_NOSIGNAL), &connection == &connections.front() ? -1 : 1);
+  }
+}
+
+TEST_F(Sweeps, AfterAnExitAFinishedSocketIsResetOnlyOnceItIsWrittenTo) {
+  for (const bool exited : {true, false}) {
     start_vm(1);
-    ruling = {.presumption = Presumption::kInDoubt, .doomed_before = steady_now() + 10s};
-    ASSERT_TRUE(sweep());
-    EXPECT_EQ(reset, 0);
-    const sockets::Connection later(sockets::kFamilies[0]);
-    ruling.presumption = Presumption::kLost;
-    if (announced) ruling = {};
-    sweep_for(500ms);
-    EXPECT_EQ(reset > 0, !announced);
-    EXPECT_EQ(has_crash_mark(), !announced);
-    EXPECT_EQ(write(later.client, "x", 1), 1);
+    const sockets::Connection& connection = connections[0];
+    ASSERT_EQ(write(connection.server, "result", 6), 6);
+    shutdown(connection.server, SHUT_WR);
+    std::this_thread::sleep_for(300ms);
+    deafen(connection.client);
+    deafen(connection.server);
+    ruling = dead_since(steady_now());
+    ruling.exited = exited;
+    sweep_for(1500ms);
+    EXPECT_EQ(sockets::get_option(connection.client, SOL_SOCKET, SO_ERROR) == 0, exited);
+    if (!exited) continue;
+    ASSERT_EQ(write(connection.client, "x", 1), 1);
+    sweep_for(3s);
+    EXPECT_EQ(sockets::get_option(connection.client, SOL_SOCKET, SO_ERROR), ECONNABORTED);
   }
 }
 
@@ -139,7 +176,7 @@ TEST_F(Sweeps, AWaitingConnectIsResetOnlyIfItBeganBeforeTheDeath) {
     const Time earlier = steady_now() - 10s;
     ASSERT_EQ(connect(caller.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name), -1);
     ruling = lost_since(kForever);
-    ruling.doomed_before = before ? steady_now() + 50ms : earlier;
+    ruling.vacant_since = before ? steady_now() + 50ms : earlier;
     while (reset == 0) ASSERT_TRUE(sweep());
     EXPECT_EQ(sockets::get_option(caller.get(), SOL_SOCKET, SO_ERROR) != 0, before);
   }
@@ -148,10 +185,11 @@ TEST_F(Sweeps, AWaitingConnectIsResetOnlyIfItBeganBeforeTheDeath) {
 TEST_F(Sweeps, ASocketThatOneListingMissesIsFoundByTheNext) {
   start_vm(0);
   sweep_for(5s);
-  ruling = {.reset_before = kForever};
   planner.suspect(kLoopback, steady_now());
   ASSERT_TRUE(sweep());
   const sockets::Connection late(sockets::kFamilies[0]);
+  for (const int socket : {late.client, late.server}) deafen(socket);
+  ruling = dead_since(steady_now() + 100ms);
   sweep_for(5s);
   EXPECT_GT(reset, 0);
 }

@@ -6,6 +6,7 @@
 #include <asio/post.hpp>
 #include <sstream>
 
+#include "agent/fleet/transport.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
 
@@ -13,6 +14,9 @@ namespace nearwire::fleet {
 namespace {
 
 constexpr int kFieldsBeforeStart = 19;  // in /proc/PID/stat, after the name
+constexpr Time kPulse = 250ms;
+constexpr Time kStandstill = 2 * kPulse;
+constexpr Time kBacklog = 50ms;  // after a standstill, all that was waiting is reported within this
 
 bool means_gone(int error) {
   return error == ESRCH || error == ENOENT;
@@ -57,16 +61,28 @@ void Anchors::watch(const std::set<Anchor>& anchors) {
     if (anchor.pid == 0 || watched_.contains(anchor)) continue;
     base::Descriptor process = open_process(anchor);
     auto& stream = watched_.emplace(anchor, loop_).first->second;
-    const auto report = [this, anchor](std::error_code cancelled = {}) {
-      if (!cancelled) ended_(anchor);
-    };
     if (process) {
       stream.assign(process.release());
-      stream.async_wait(asio::posix::stream_descriptor::wait_read, report);
+      stream.async_wait(asio::posix::stream_descriptor::wait_read, [this, anchor](std::error_code cancelled) {
+        const Time now = steady_now();
+        if (!cancelled) ended_(anchor, now - last_pulse_ < kStandstill && now - resumed_ > kBacklog);
+      });
     } else {
-      asio::post(loop_, report);
+      asio::post(loop_, [this, anchor] { ended_(anchor, false); });
     }
   }
+  if (last_pulse_ == kNever) keep_watch();
+}
+
+void Anchors::keep_watch() {
+  const Time now = steady_now();
+  if (last_pulse_ != kNever && now - last_pulse_ >= kStandstill) resumed_ = now;
+  last_pulse_ = watched_.empty() ? kNever : now;
+  if (watched_.empty()) return;
+  pulse_.expires_after(kPulse);
+  pulse_.async_wait([this](std::error_code cancelled) {
+    if (!cancelled) keep_watch();
+  });
 }
 
 }  // namespace nearwire::fleet

@@ -2,6 +2,7 @@
 
 #include <asio/io_context.hpp>
 #include <asio/posix/stream_descriptor.hpp>
+#include <asio/steady_timer.hpp>
 #include <functional>
 #include <map>
 #include <set>
@@ -17,7 +18,8 @@ bool has_ended(const Anchor& anchor);
 // Reports the end of processes. Use it on its loop's thread.
 class Anchors {
  public:
-  using Ended = std::function<void(const Anchor&)>;
+  // `is_fresh` unless the end may be long past, since nobody watched or the loop stood still.
+  using Ended = std::function<void(const Anchor&, bool is_fresh)>;
 
   Anchors(asio::io_context& loop, Ended ended) : loop_(loop), ended_(std::move(ended)) {}
 
@@ -25,9 +27,14 @@ class Anchors {
   void watch(const std::set<Anchor>& anchors);
 
  private:
+  void keep_watch();
+
   asio::io_context& loop_;
   Ended ended_;
   std::map<Anchor, asio::posix::stream_descriptor> watched_;
+  asio::steady_timer pulse_{loop_};
+  Time last_pulse_ = kNever;
+  Time resumed_ = kNever;  // after standing still
 };
 
 }  // namespace nearwire::fleet

@@ -46,11 +46,13 @@ void Directory::release(const Resident& vm) {
 }
 
 void Directory::end(const Resident& vm, VmFate fate, Time since) {
+  const auto mark = vm.anchor == kExited ? std::optional(kExited) : std::nullopt;
   for (const AddressKey& key : vm.keys) {
     const auto found = claims_.find(key);
     if (fate != VmFate::kDead || found == claims_.end() || found->second.vm.incarnation != vm.incarnation)
       continue;
     if (found->second.departed) continue;
+    if (!found->second.died && mark) found->second.vm.anchor = *mark;
     found->second.died = found->second.died.value_or(since);
     Dossier& known = dossiers_.at(key);
     if (known.record.incarnation == vm.incarnation) continue;
@@ -59,7 +61,7 @@ void Directory::end(const Resident& vm, VmFate fate, Time since) {
     keep_death(known, {key, 0, vm.incarnation, fate, since, self_, vm.anchor}, since);
     log(known, false);
   }
-  conclude(vm, fate, since, std::nullopt);
+  conclude(vm, fate, since, mark);
 }
 
 void Directory::give_up_for_dead(const Resident& vm, Time since) {
@@ -326,6 +328,8 @@ void Directory::note_next_owner(Dossier& dossier, const AddressRecord& next, Tim
   if (last.is_death_on_a_host()) {
     dossier.death = last;
     dossier.predecessor_died = last.since;
+  } else if (dossier.missing_since || last.anchor == kVanished) {
+    dossier.predecessor_died = dossier.missing_since.value_or(last.since);
   } else if (last.fate == VmFate::kRunning && !dossier.departed && next.since >= last.since) {
     // Unless its host has failed, the last owner may be the same VM, which has been registered anew.
     dossier.displaced = last;

@@ -76,6 +76,7 @@ class Directory {
   // The VM is no longer here, but its records stand until another host's replace them.
   void release(const Resident& vm);
   // These two only change records that still place this incarnation here. `since` is the time of the event.
+  // An anchor of kExited goes into the record.
   void end(const Resident& vm, VmFate fate, Time since);
   void give_up_for_dead(const Resident& vm, Time since);
 

@@ -19,6 +19,7 @@
 #include "agent/fleet/transport.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
+#include "sockets/namespaces.hpp"
 
 namespace nearwire::fleet {
 namespace {
@@ -92,6 +93,9 @@ class CrashMonitor::Workings {
   void add(const MonitoredVm& vm, Arrival arrival, bool departed) {
     const uint64_t tenant = hash_of(vm.tenant);
     Resident resident{keys_of(vm), vm.incarnation, anchor_of(vm.pid)};
+    for (const Address& address : sockets::link_local_addresses(vm.netns)) {
+      if (std::ranges::count(vm.addresses, address) == 0) resident.keys.push_back({tenant, address});
+    }
 
     const std::lock_guard lock(mutex_);
     if (arrival == Arrival::kRestored && node_.directory().is_dead(resident)) {
@@ -116,7 +120,7 @@ class CrashMonitor::Workings {
     ended_.erase(vm.name);
     // It may have missed rulings on its way here, or while no agent ran.
     if (arrival == Arrival::kNew) {
-      sweeper_.suspect_all(vm.name);
+      sweeper_.note_arrival(vm.name);
     } else {
       const Time stagger = kStaggerStep * std::ssize(vms_) % kLongestStagger;
       sweeper_.suspect(node_.young_addresses(steady_now()), Sweeper::Translations::kAsRead, vm.name, stagger);
@@ -126,7 +130,7 @@ class CrashMonitor::Workings {
     asio::post(loop_, [this, arrival, anchor = resident.anchor] {
       watch_anchors();
       // Its end may have been reported already, for an earlier registration.
-      if (arrival == Arrival::kNew && has_ended(anchor)) anchor_ended(anchor);
+      if (arrival == Arrival::kNew && has_ended(anchor)) anchor_ended(anchor, false);
     });
   }
 
@@ -143,8 +147,10 @@ class CrashMonitor::Workings {
     const std::lock_guard lock(mutex_);
     const auto removed = vms_.extract(name);
     if (!removed) return;
-    const LocalVm& vm = removed.mapped();
+    LocalVm& vm = removed.mapped();
     ended_.erase(name);
+    if (exit == Exit::kCrashed && !vm.departed) sweeper_.note_crash(name);
+    if (exit == Exit::kEnded && vm.resident.anchor.pid == 0) vm.resident.anchor = kExited;
     sweeper_.remove(name);
     overhearer_.remove(name);
     if (exit == Exit::kCrashed || (!vm.departed && (exit == Exit::kEnded || has_ended(vm.resident.anchor)))) {
@@ -160,10 +166,17 @@ class CrashMonitor::Workings {
 
   void lose(const MonitoredVm& vm, Exit exit) {
     const std::lock_guard lock(mutex_);
-    for (const AddressRecord& record : hosted({keys_of(vm), vm.incarnation, {}})) {
+    const std::vector<AddressKey> keys = keys_of(vm);
+    for (AddressRecord record : node_.directory().hosted()) {
+      const bool is_link_local =
+          record.key.tenant == hash_of(vm.tenant) && record.key.address.is_link_local();
+      if (record.incarnation != vm.incarnation ||
+          (!is_link_local && std::ranges::count(keys, record.key) == 0))
+        continue;
       if (exit == Exit::kStopped) {
         node_.directory().end({{record.key}, record.incarnation, {}}, VmFate::kRemoved, steady_now());
       } else if (record.anchor.pid == 0) {
+        record.anchor = kExited;
         node_.process_ended(record, steady_now());
       }
     }
@@ -310,12 +323,14 @@ class CrashMonitor::Workings {
     anchors_.watch(anchors);
   }
 
-  void anchor_ended(const Anchor& anchor) {
+  // After an end that is long past, the namespace's sockets may be those of the VM's next run.
+  void anchor_ended(const Anchor& anchor, bool is_fresh) {
     const std::lock_guard lock(mutex_);
     note_end(anchor);
     for (const auto& [name, vm] : vms_) {
       if (vm.resident.anchor != anchor) continue;
       if (!vm.departed) node_.directory().end(vm.resident, VmFate::kDead, steady_now());
+      if (!vm.departed && is_fresh) sweeper_.note_crash(name);
       ended_.insert(name);
     }
     commit();
@@ -379,7 +394,7 @@ class CrashMonitor::Workings {
   asio::steady_timer tick_timer_{loop_};
   bool tick_awaited_ = false;
   asio::posix::stream_descriptor readable_{loop_};
-  Anchors anchors_{loop_, [this](const Anchor& anchor) { anchor_ended(anchor); }};
+  Anchors anchors_{loop_, std::bind_front(&Workings::anchor_ended, this)};
   Sweeper sweeper_{std::bind_front(&Workings::rule, this)};
   Overhearer overhearer_{identity_.self.endpoint.address, std::bind_front(&Workings::overheard, this)};
   std::jthread thread_;

@@ -100,7 +100,6 @@ void Node::tick(Time now) {
   last_tick_due_ = std::clamp(tick_due_, now - Detector::kTick / 2, now);
   last_tick_ = now;
   weigh_sightings(now);
-  const std::vector<Endpoint> watched = detector_.watched();
   Detector::ProbeRound round = detector_.tick(now);
   counters_.echoes += round.echo.size();
   effects_.echoes = std::move(round.echo);
@@ -119,7 +118,7 @@ void Node::tick(Time now) {
   if (round.is_judging) effects_.overhear_until = now + kOverhearing;
   add_vms_of(round.pressed, effects_.changes.suspect);
   if (!round.pressed.empty()) suspect_vacant_addresses(now);
-  if (!round.judged.empty()) judge(round.judged, watched, now);
+  if (!round.judged.empty()) judge(round.judged, now);
   if (now >= next_revisit_) revisit_silent_hosts(now);
   repeat_departures(now);
   tell_of_adrift_vms(now);
@@ -191,7 +190,7 @@ void Node::note_return(const Endpoint& host, Time now) {
   catch_up(host, now);
 }
 
-void Node::judge(const std::vector<Endpoint>& hosts, const std::vector<Endpoint>& watched, Time now) {
+void Node::judge(const std::vector<Endpoint>& hosts, Time now) {
   partitioned_ = now;
   next_revisit_ = now;
   for (const Endpoint& host : hosts) {
@@ -202,7 +201,8 @@ void Node::judge(const std::vector<Endpoint>& hosts, const std::vector<Endpoint>
     ++counters_.verdicts;
     effects_.fell_silent.push_back(host);
     directory_.note_silent(host, detector_.silence_of(host)->began, now);
-    if (std::ranges::find(watched, host) != watched.end()) directory_.adopt(host);
+    // Its watchers may have restarted since, or have missed its last news.
+    directory_.adopt(host);
   }
 }
 

@@ -51,6 +51,8 @@ inline constexpr Anchor kVanished{-1, 0};
 // Stands in the record of a death that a host concludes from its own reboot. The VM may have left it just
 // before.
 inline constexpr Anchor kRebooted{-2, 0};
+// Stands in the record of a VM that has ended and may not have crashed, such as a container.
+inline constexpr Anchor kExited{-3, 0};
 
 enum class VmFate : uint8_t {
   kRunning,
@@ -97,18 +99,18 @@ enum class Presumption : uint8_t {
   kLost,     // ask, and reset its connections if it does not answer
 };
 
-// What becomes of the sockets whose peer has some address, by when each last heard from it. One that has
-// heard since a death belongs to the address's next owner, so a ruling can be applied any time later.
+// What becomes of the sockets whose peer has some address. Dates only choose whom to ask: a death's is often
+// a guess, and the address may have a next owner that no agent knows.
 struct Ruling {
   Time settled_at = kNever;        // nothing is reset before this, so that a dead VM's last bytes can arrive
-  Time reset_before = kNever;      // a socket last heard before this was connected to a VM that has died
+  Time reset_before = kNever;      // a socket last heard before this is reset if it stays silent when asked
+  bool exited = false;             // that death may have been a clean exit
   Time challenge_before = kNever;  // such a socket may have lost its peer, and a challenge finds out
   Time parted_before = kNever;     // the same, if a verdict in a partition has reset the peer's ends
   Presumption presumption = Presumption::kNone;
   Time doubted_from = kNever;  // only what is heard from this time on answers the presumption
-  // A dead container's kernel answers until its link is removed. So while the address has no next owner, a
-  // socket that is listed before this time is reset once the peer is presumed lost, even if it answers.
-  Time doomed_before = kNever;
+  // Set while the address has no next owner. A `connect` that began later never called the dead VM.
+  Time vacant_since = kNever;
   // What is heard from this time on comes from a next owner that has not been announced. That one is lost
   // only if it stays silent for as long as a host may.
   Time successor_from = kForever;

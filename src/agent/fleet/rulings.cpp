@@ -1,8 +1,8 @@
 // What a host's knowledge of an address means for the connections to it.
 //
-// A death that a host saw resets every socket that has heard nothing since. Everything else is a presumption:
-// a silent host, a host that has rebooted, a VM that went missing between two hosts, and whatever still
-// answers at a dead VM's address. The VM is then asked itself, and keeps its connections while it answers.
+// After a death that a host saw, each socket that has heard nothing since must answer for itself. Everything
+// else is a presumption: a silent host, a host that has rebooted, a VM that went missing between two hosts,
+// and whatever still answers at a dead VM's address. Its connections are kept while the address answers.
 #include "agent/fleet/node.hpp"
 
 namespace nearwire::fleet {
@@ -12,8 +12,8 @@ constexpr Time kClockGrain = 20ms;  // the kernel times a socket in ticks of up 
 // So soon after a death, what comes from the address may be from the dead VM's kernel: a container's answers
 // until its link is removed.
 constexpr Time kLastWords = 500ms;
-// A socket that exists so soon after a death is the dead VM's, unless a next owner is announced.
-constexpr Time kDoomedWithin = 50ms;
+// A `connect` that began so soon after a death is the dead VM's, unless a next owner is announced.
+constexpr Time kLastCalls = 50ms;
 // A next owner's announcement may be lost, and is awaited until this long after the death. If the news of the
 // death was late too, the wait lasts for kRepeats after it, as far as the promise of 2 s allows.
 constexpr Time kAwaitingOwner = 1000ms;
@@ -35,6 +35,7 @@ Ruling Node::ruling(const AddressKey& peer, Time now, Time silence_from) const {
   const AddressRecord& record = known->record;
   Ruling ruling{.reset_before = std::min(known->predecessor_died + kClockGrain, known->born - kClockGrain)};
   if (known->predecessor_died == kNever) ruling.reset_before = kNever;
+  ruling.exited = known->death && known->death->anchor == kExited;
   if (record.fate == VmFate::kRemoved) return ruling;
   if (record.fate == VmFate::kRunning) {
     ruling.challenge_before = known->changed_hands + kClockGrain;
@@ -56,7 +57,8 @@ Ruling Node::ruling(const AddressKey& peer, Time now, Time silence_from) const {
     ruling.reset_before = record.since + kClockGrain;
     // Its last packets may have come with the news, and a next owner may be answering the pings by now.
     ruling.challenge_before = ruling.settled_at;
-    ruling.doomed_before = record.since + kDoomedWithin;
+    ruling.vacant_since = record.since + kLastCalls;
+    ruling.exited = record.anchor == kExited;
     ruling.successor_from = record.since + kLastWords;
     const Time due = std::clamp(known->learned + kRepeats, record.since + kAwaitingOwner,
                                 record.since + kAwaitingOwnerAtMost);

@@ -84,6 +84,7 @@ bool Node::note_sighting(const AddressKey& key, Time time) {
   if (vm == nullptr || vm->record.fate != VmFate::kRunning || vm->record.host.endpoint == self_.endpoint ||
       vm->departed || time == kNever)
     return false;
+  if (key.address.is_link_local()) return false;  // any router may have the same
   sighted_vms_[vm->record.host.endpoint].insert(key);
   const Endpoint& host = vm->record.host.endpoint;
   detector_.set_vms_heard(host, last_sighted_on(host)->heard);

@@ -23,12 +23,24 @@ bool is_rebuilt_and_unanswered(const sockets::TcpSocket& socket) {
   return socket.info.tcpi_segs_in <= for_fin + for_urgent;
 }
 
-// A SYN is repeated after 1 s, and then after twice as long each time at most.
-Time longest_wait_so_far(const sockets::TcpSocket& connecting) {
-  constexpr int kMostDoublings = 20;
-  const Time until_next_repeat =
-      2s * (1 << std::min<int>(connecting.info.tcpi_retransmits, kMostDoublings)) - 1s;
-  return until_next_repeat - Time(connecting.resend_in_ms);
+// Each repeat of a SYN has taken at least 1 s.
+Time least_wait_so_far(const sockets::TcpSocket& connecting) {
+  const std::chrono::microseconds this_wait(connecting.info.tcpi_rto);
+  return 1s * connecting.info.tcpi_retransmits + duration_cast<Time>(this_wait) -
+         Time(connecting.resend_in_ms);
+}
+
+// Its own FIN counts as one byte in the queue.
+bool is_finished(const sockets::TcpSocket& socket) {
+  using enum sockets::State;
+  if (socket.state == kCloseWait) return socket.unacknowledged == 0;
+  return (socket.state == kLastAck || socket.state == kClosing) && socket.unacknowledged <= 1;
+}
+
+// One that waits to be accepted has no inode either.
+bool is_held(const sockets::TcpSocket& socket) {
+  using enum sockets::State;
+  return socket.inode != 0 || socket.state == kEstablished || socket.state == kCloseWait;
 }
 
 std::vector<ListedSocket> list_by_diag(Diag& diag, const std::set<Address>& peers, Time began) {
@@ -42,7 +54,8 @@ std::vector<ListedSocket> list_by_diag(Diag& diag, const std::set<Address>& peer
     listed.push_back(
         {socket.flow, socket.cookie, socket.interface, socket.flow.remote.address,
          connecting || is_rebuilt_and_unanswered(socket) ? std::nullopt : std::optional(began - silence),
-         connecting, connecting ? began - longest_wait_so_far(socket) : kNever});
+         connecting, connecting ? began - least_wait_so_far(socket) : kNever, is_finished(socket),
+         is_held(socket), socket.is_subflow ? socket.inode : 0});
   });
   return listed;
 }
@@ -58,10 +71,11 @@ std::vector<ListedSocket> SocketTable::list(const std::set<Address>& peers, Time
   took_detour_ = !by_diag;
   if (by_diag) return std::move(*by_diag);
   std::vector<ListedSocket> listed;
-  for (const auto& [flow, connecting] : base::in_netns(netns_, sockets::read_tcp_table)) {
+  for (const auto& [flow, connecting, finished, held] : base::in_netns(netns_, sockets::read_tcp_table)) {
     // The table has no cookies, and the flow tells sockets apart nearly as well.
     const uint64_t stand_in = hash_of({reinterpret_cast<const char*>(&flow), sizeof flow});
-    listed.push_back({flow, stand_in, 0, flow.remote.address, std::nullopt, connecting});
+    listed.push_back(
+        {flow, stand_in, 0, flow.remote.address, std::nullopt, connecting, kNever, finished, held});
   }
   return listed;
 }

@@ -2,14 +2,13 @@
 // the sockets and carries out the orders, in a real network namespace or in a simulated one.
 //
 // A sweep is one look at the connections to some peers. Each connection gets a verdict from its peer's
-// Ruling and from when it last heard that peer. Three kinds of packet settle what is in doubt:
+// Ruling and from when it last heard that peer. Two kinds of packet settle what is in doubt:
 //
-//   question   A stray SYN to the peer's socket. One that still has the connection acknowledges it (RFC
-//   5961). ping       An ICMP echo to the peer's address. A socket answers one question in 500 ms, which is
-//   too few
-//              under loss, and a kernel answers every ping.
-//   challenge  A stray SYN to the VM's own socket, which then sends an acknowledgement. A living peer ignores
-//              that, and any other owner of the address answers it with a reset.
+//   question  A keepalive on the connection. A living peer answers one in 500 ms, and any other owner of the
+//             address answers with a reset or not at all.
+//   ping      An ICMP echo to the peer's address. A kernel answers each, which matters under loss.
+//
+// A challenge is a question whose silence has no consequence: only the reset that it draws ends a socket.
 #pragma once
 
 #include <functional>
@@ -33,7 +32,10 @@ struct ListedSocket {
   // has restarted its clocks, or if the kernel could not be asked.
   std::optional<Time> heard;
   bool connecting = false;
-  Time dialled = kNever;  // if it is connecting, when it began at the earliest
+  Time dialled = kNever;   // if it is connecting, when it began at the latest
+  bool finished = false;   // it has its peer's FIN, and no byte to send
+  bool held = true;        // by a program or a listener. A closed socket only delivers what is left
+  uint32_t multipath = 0;  // the inode of the MPTCP socket that it is a subflow of
 };
 
 struct SocketListing {
@@ -66,6 +68,8 @@ class SweepPlanner {
 
   void suspect(const Address& peer, Time now);
   void suspect_all(Time now) { full_sweep_ = std::min(full_sweep_, now); }
+  // The VM has come here, and a reset may have been lost while it was on its way.
+  void note_arrival(Time now) { suspect_all(arrived_ = now); }
 
   // kForever if there is nothing to look at.
   [[nodiscard]] Time next_sweep() const;
@@ -75,6 +79,11 @@ class SweepPlanner {
 
  private:
   using Sockets = std::span<const ListedSocket* const>;
+
+  struct Questioning {
+    Time began;
+    int questions = 0;
+  };
 
   // A peer whose connections have to be looked at again.
   struct OpenCase {
@@ -86,9 +95,11 @@ class SweepPlanner {
     // By cookie, the sockets that do not say when they last heard it. Each may be a new one to a next owner,
     // so it is reset only after a question that was asked while it existed. These are the times of the first.
     std::map<uint64_t, Time> first_asked{};
-    Time pinged = kNever;         // its last answer to a ping
-    std::set<uint64_t> doomed{};  // by cookie: see Ruling::doomed_before
-    Time doomed_for = kNever;     // the ruling under which they were noted
+    Time pinged = kNever;                    // its last answer to a ping
+    Time doubted_since = kForever;           // the first question of this case
+    std::optional<Time> unanswered_since{};  // the first question since anything came from the address
+    Time last_question = kNever;
+    std::map<uint64_t, Questioning> asked{};  // by cookie, those that must answer for themselves
     int challenges = 0;
     Time next_challenge = kNever;
   };
@@ -110,14 +121,20 @@ class SweepPlanner {
     Ruling ruling;
     OpenCase& open;
     Time now;
-    bool lost = false;  // it is presumed lost, and has not answered
+    bool lost = false;    // it is presumed lost, and has not answered
+    bool vacant = false;  // since a death, nothing at the address has answered
 
+    [[nodiscard]] bool predates_death(const ListedSocket& socket) const;
     [[nodiscard]] bool awaits_answer(const ListedSocket& socket) const;
     void look_again(Time at) { open.due = std::min(open.due, at); }
   };
 
-  static void note_doomed(Hearing& hearing);
+  // Returns whether a sample of the sockets is to be asked.
+  bool hear(const Address& peer, std::vector<const ListedSocket*>& sockets, Hearing& hearing,
+            SweepOrders& orders);
+  static void spare_finished(std::vector<const ListedSocket*>& sockets, Hearing& hearing);
   static bool needs_asking(Hearing& hearing);
+  static bool ask_after_death(Hearing& hearing, SweepOrders& orders);
   void sample(const Address& peer, Hearing& hearing, SweepOrders& orders);
   static SocketVerdict verdict_on(const ListedSocket& socket, const Hearing& hearing);
   static void give_verdicts(Hearing& hearing, SweepOrders& orders);
@@ -125,6 +142,7 @@ class SweepPlanner {
 
   std::map<Address, OpenCase> cases_;
   std::map<Address, PartitionSample> samples_;
+  Time arrived_ = kNever;
   Time full_sweep_ = kForever;  // when one is due
 };
 

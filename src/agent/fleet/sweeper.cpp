@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 #include <atomic>
 #include <condition_variable>
@@ -11,6 +12,7 @@
 
 #include "agent/fleet/territory.hpp"
 #include "agent/fleet/transport.hpp"
+#include "base/error.hpp"
 #include "base/files.hpp"
 #include "base/log.hpp"
 
@@ -20,6 +22,12 @@ namespace {
 constexpr int kNiceness = -10;       // ahead of the VMs, and well behind the thread that probes
 constexpr Time kRetryDelay = 200ms;  // after a sweep that failed, or took the detour
 constexpr Time kLongestRetryDelay = 10s;
+
+bool is_same_file(int one, int other) {
+  std::array<struct stat, 2> files{};
+  base::check(fstat(one, &files.at(0)) | fstat(other, &files.at(1)), "cannot compare two namespaces");
+  return files[0].st_ino == files[1].st_ino;
+}
 
 }  // namespace
 
@@ -60,11 +68,17 @@ class Sweeper::SweepingThread {
   struct Inbox {
     std::map<Address, Time> peers;  // each with the time that its sweep may wait
     bool everything = false;
+    bool arrived = false;
+    bool crashed = false;
     bool removed = false;
   };
 
   SweepingThread(std::shared_ptr<CommonGround> common, std::string name, uint64_t tenant, int netns)
-      : common_(std::move(common)), name_(std::move(name)), tenant_(tenant), territory_(netns) {}
+      : common_(std::move(common)),
+        name_(std::move(name)),
+        tenant_(tenant),
+        is_hosts_(is_same_file(netns, common_->host_netns.get())),
+        territory_(netns) {}
 
   [[nodiscard]] uint64_t tenant() const { return tenant_; }
 
@@ -110,7 +124,16 @@ class Sweeper::SweepingThread {
     const Time now = steady_now();
     for (const auto& [peer, delay] : news.peers) planner_.suspect(peer, now + delay);
     if (news.everything) planner_.suspect_all(now);
+    if (news.arrived) planner_.note_arrival(now);
+    if (news.crashed) silence();
     return !news.removed;
+  }
+
+  // The host's own namespace outlives any process.
+  void silence() try {
+    if (!is_hosts_) territory_.silence();
+  } catch (const std::exception& error) {
+    log::warning("connections_not_reset", {{"vm", name_}, {"error", error.what()}});
   }
 
   void sweep() {
@@ -129,6 +152,7 @@ class Sweeper::SweepingThread {
   const std::shared_ptr<CommonGround> common_;
   const std::string name_;
   const uint64_t tenant_;
+  const bool is_hosts_;
 
   std::mutex mutex_;  // over the inbox, and never held during a sweep
   std::condition_variable posted_;
@@ -176,12 +200,19 @@ void Sweeper::suspect(const std::set<AddressKey>& peers, Translations translatio
   }
 }
 
-void Sweeper::suspect_all(const std::string& only) {
+void Sweeper::suspect_all() {
   ++common_->redirections_wanted;
-  for (const auto& [name, sweeping] : threads_) {
-    if (only.empty() || name == only)
-      sweeping->post([](SweepingThread::Inbox& inbox) { inbox.everything = true; });
-  }
+  for (const auto& [name, sweeping] : threads_)
+    sweeping->post([](SweepingThread::Inbox& inbox) { inbox.everything = true; });
+}
+
+void Sweeper::note_arrival(const std::string& name) {
+  ++common_->redirections_wanted;
+  threads_.at(name)->post([](SweepingThread::Inbox& inbox) { inbox.arrived = true; });
+}
+
+void Sweeper::note_crash(const std::string& name) {
+  threads_.at(name)->post([](SweepingThread::Inbox& inbox) { inbox.crashed = true; });
 }
 
 uint64_t Sweeper::sockets_reset() const {

@@ -29,13 +29,17 @@ class Sweeper {
   Sweeper(const Sweeper&) = delete;
   Sweeper& operator=(const Sweeper&) = delete;
 
-  // The caller keeps these four from running at the same time.
+  // The caller keeps these from running at the same time.
   void add(const std::string& name, uint64_t tenant, int netns);
   void remove(const std::string& name);
-  // These two have every VM swept, or `only` the one of that name.
+  // Has every VM swept, or `only` the one of that name.
   void suspect(const std::set<AddressKey>& peers, Translations translations, const std::string& only = {},
                Time delay = {});
-  void suspect_all(const std::string& only = {});
+  void suspect_all();
+  // Has each of the VM's connections asked.
+  void note_arrival(const std::string& name);
+  // Has the connections that the VM's programs still hold reset, even if the VM is removed next.
+  void note_crash(const std::string& name);
 
   [[nodiscard]] uint64_t sockets_reset() const;
   [[nodiscard]] uint64_t sockets_challenged() const;

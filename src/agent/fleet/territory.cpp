@@ -4,19 +4,23 @@
 #include <netinet/in.h>
 #include <sodium.h>
 
+#include "agent/fleet/multipath.hpp"
 #include "agent/fleet/transport.hpp"
 #include "base/error.hpp"
 #include "base/netns.hpp"
 #include "protocol/wire/crash_mark.hpp"
 #include "sockets/segment.hpp"
+#include "sockets/sequences.hpp"
 
 namespace nearwire::fleet {
 namespace {
 
 using sockets::Flow;
 using sockets::Redirections;
+using sockets::Segment;
 
 constexpr size_t kPingBytes = 8;
+constexpr Segment kStraySyn{.flags = Segment::kSyn};
 
 Flow through(const Redirections& translations, const Flow& flow) {
   const auto found = translations.find(flow);
@@ -63,8 +67,24 @@ SocketListing Territory::list(const SweepPlanner::SweepScope& scope, const Redir
 size_t Territory::carry_out(const SweepOrders& orders) {
   if (!orders.resets.empty() && !is_marked_) set_crash_mark();
   const size_t reset = table_.reset(orders.resets);
+  std::set<uint32_t> multipath;
+  for (const ListedSocket* socket : orders.resets) {
+    if (socket->multipath != 0) multipath.insert(socket->multipath);
+  }
+  if (!multipath.empty()) end_multipath_sockets(netns_.get(), std::move(multipath));
   if (!orders.questions.empty() || !orders.pings.empty() || !orders.challenges.empty()) send_packets(orders);
   return reset;
+}
+
+void Territory::silence() {
+  const std::vector<ListedSocket> all = table_.list({}, steady_now());
+  std::vector<const ListedSocket*> held;
+  for (const ListedSocket& socket : all) {
+    const auto& [local, remote] = socket.flow;
+    if (socket.held && !remote.address.is_loopback() && remote.address != local.address)
+      held.push_back(&socket);
+  }
+  table_.reset(held);
 }
 
 // Without the mark a program still gets an error, so no failure here holds up a reset.
@@ -82,13 +102,21 @@ void Territory::set_crash_mark() {
 void Territory::send_packets(const SweepOrders& orders) {
   const base::NetnsVisit visit(netns_.get());
   sockets::Injectors injectors;
-  const auto send_stray_syn = [&](const Flow& flow) {
-    injectors.try_to_send(flow, {.flags = sockets::Segment::kSyn});
+  // Without BPF the question is a stray SYN, which a stateful firewall may drop.
+  const bool has_numbers = sockets::bpf_refusal() == 0;
+  const auto ask = [&](const ListedSocket& socket) {
+    if (!has_numbers) return injectors.try_to_send(socket.flow, kStraySyn);
+    if (const auto numbers = sockets::read_sequences(socket.flow, socket.interface))
+      injectors.try_to_send(socket.flow, {Segment::kAck, numbers->unacknowledged - 1, numbers->expected, 1});
   };
-  for (const ListedSocket* socket : orders.questions) send_stray_syn(socket->flow);
+  for (const ListedSocket* socket : orders.questions) ask(*socket);
   for (const Address& peer : orders.pings)
     pingers_.try_emplace(peer.family(), peer.family()).first->second.send(peer, ping_payload_);
-  for (const ListedSocket* socket : orders.challenges) send_stray_syn(socket->flow.reversed());
+  for (const ListedSocket* socket : orders.challenges) {
+    ask(*socket);
+    // The VM's own socket then sends the acknowledgement that draws a reset.
+    if (!has_numbers) injectors.try_to_send(socket->flow.reversed(), kStraySyn);
+  }
 }
 
 }  // namespace nearwire::fleet

@@ -21,6 +21,9 @@ class Territory {
   SocketListing list(const SweepPlanner::SweepScope& scope, const sockets::Redirections& by_host);
   // Returns how many sockets were reset.
   size_t carry_out(const SweepOrders& orders);
+  // Resets the connections that a crashed VM's programs still hold, on which its kernel would go on
+  // answering.
+  void silence();
   // Closes what only sweeps need.
   void rest() { pingers_.clear(); }
   [[nodiscard]] const SocketTable& table() const { return table_; }

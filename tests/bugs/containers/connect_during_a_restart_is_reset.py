@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A server's container is stopped and started again, which takes two seconds. A client dials in the gap,
 half a second after the stop. Under runc its SYN is repeated and it connects. Under nearwire-runc its
 `connect` fails with ECONNABORTED or ECONNRESET, although it never called the container that ended. This

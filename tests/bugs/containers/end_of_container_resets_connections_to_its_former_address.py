@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """`podman network disconnect` frees a container's address, and a second container is given it. When the
 first container later stops, the agent resets the healthy connections to the second one.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A container under Nearwire joins the network of one that is not (--network container:main). Main is
 restarted, and gets its address again in a new namespace. When the old sidecar is stopped, as it must be to
 rejoin, the agent takes main for dead and resets the healthy connections to it.

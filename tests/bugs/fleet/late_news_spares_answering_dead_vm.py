@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A hung VM, whose kernel still answers, is reported with `vm remove --crashed`. A partner that keeps
 writing is normally reset after 1 s. If the partner's worker restarts within that second, it is never reset.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A connection to a VM's IPv6 link-local address never gets an error when that VM crashes. `vm add --help`
 says that the default addresses are "those of its links", and no document has an exception.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """If both ends use MPTCP (Go's listeners do by default), the partner of a crashed VM waits 60 s, and then
 gets ENOTCONN.
 

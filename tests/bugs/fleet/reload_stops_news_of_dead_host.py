@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """Host 1's agent is stopped while a VM starts on host 2, and host 2 then crashes. Host 3's agent runs and
 knows the VM, and normally tells host 1 on its return. If host 3's agent was reloaded in between, it still
 knows the VM but never passes it on, so the partner on host 1 never gets an error. docs/fleet.md admits this

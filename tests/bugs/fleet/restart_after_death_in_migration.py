@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A VM crashes after `vm depart`, and the orchestrator restarts it within 1.4 s. Its partners then get no
 error until the new VM has booted and answers a challenge with a reset. If it has a stateful firewall,
 connections that the old VM had opened never get one.

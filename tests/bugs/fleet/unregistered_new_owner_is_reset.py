@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A VM crashes, and later a machine without Nearwire gets its address. That machine has an ordinary
 stateful firewall that drops pings, and keeps an idle connection to a VM. A reload of that VM's agent resets
 the healthy connection.

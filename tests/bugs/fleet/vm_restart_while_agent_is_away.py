@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A VM crashes and restarts while its host's agent is stopped for 2 s, and its `vm add` waits for the
 agent. Idle connections that clients made to the restarted VM meanwhile are reset when the agent returns.
 

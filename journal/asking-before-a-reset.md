@@ -1,0 +1,59 @@
+# A socket is reset only when its own connection stays silent
+
+Release 0.3.0 reset, unasked, whatever had last been heard before a death. But a death's date is often a guess, the address
+may have a next owner that no agent knows, and a process that exits cleanly leaves a kernel that is still delivering.
+Fifteen of the testers' scripts came from that.
+
+## The rule
+
+A date only chooses whom to ask.
+
+| At the address | Who is asked | Reset after |
+|---|---|---|
+| Nothing has answered since the death, and no next owner is announced | A sample, with pings | 0.1 s of silence, so 0.13 s after the death |
+| Nothing answers, but a next owner is announced, or something has answered before | The same | 1.1 s of silence |
+| Something answers | Each old socket, every 100 ms | Three questions of its own, and 1.1 s since the first doubt |
+
+The question is an empty keepalive at `snd_una - 1`, with the numbers that [prove a pair](proving-a-pair.md). A living peer
+acknowledges it, a closed socket does so while it drains, and a next owner answers with a reset. So it also does the work of
+the old challenge. The stray SYN stays only for agents without BPF: a stateful firewall dropped it, and afterwards dropped a
+living half-closed connection's packets.
+
+A VM that is reported crashed can go on answering, and would now keep its connections for ever. So its own host resets the
+sockets that its programs still hold. That replaces the set of "doomed" sockets at each partner, which a new worker forgot.
+It is done for `--crashed`, and for an end of `--pid` that the agent saw as it happened. A pulse of 250 ms tells it whether it
+has been standing still, because after that the namespace may hold the VM's next run.
+
+A container's end is marked as an exit in its record, in a field that 0.3.0 ignores. A socket that has its peer's FIN is then
+left alone, since HAProxy drops unread bytes at `POLLERR`. It is looked at once a second, in case it is written to.
+
+Every host now passes on a silent host's records, and not only its watchers, which may have restarted since.
+
+A VM that arrives has all its connections asked, so a reset that was lost in its blackout is sent again.
+
+## What was tried, or thought and dropped
+
+- Asking every socket took 2.0 to 2.3 s for 120,000 connections, against 1.5 to 1.6 s with a sample.
+- Counting the 1.1 s from the next owner's announcement gave an error after 2.17 s.
+- We took a keepalive to be free of the kernel's limit of one answer in 500 ms. Only one with a byte is, and that byte could enter
+  the stream of a socket that is being rebuilt. So the first question waits until 30 ms after the death. Otherwise its answer would
+  look like the dead VM's last words, and the second would get none.
+- The sample was the sockets that had been silent longest, which are the old owner's. It now includes the one heard last.
+- A `connect` has no numbers to ask with. Its age was taken at the most, which since Linux 6.5's linear repeats made new calls look
+  old. It is now taken at the least.
+
+## Costs
+
+A crash's error comes 30 ms later, and up to 1.2 s after the death if the address's next owner drops stray packets. A migration
+sends one keepalive for each connection. A next owner that is paused for the whole of the asking can still lose its first connections.
+If `--pid` ends while no agent watches and the VM's other programs go on answering, their connections are kept.
+
+## Tests that changed
+
+- `Fleet.WithNoNextOwnerWhatTheDeadVmSaidLastCountsForASecondOnly` is now `ADeadVmThatStillAnswersLosesItsConnectionsWithinASecond`.
+  It keeps its upper bound. The lower one was the wait of the deleted set.
+- `Sweeps.SocketsThatADeadVmStillAnswersOnAreResetUnlessANextOwnerIsAnnounced` tested that set, and three new tests replace it.
+- `Sweeps.ASocketThatOneListingMissesIsFoundByTheNext` had a living peer condemned by a date alone. Its peer is now deaf.
+- Two tests of the CNI plugin left the link up after DEL and GC, so the server went on answering and now keeps its connection.
+  They delete the link, as the rest of the chain does.
+- The simulation's question is a keepalive, which a stranger answers with a reset. The referee's excuses are the same.
