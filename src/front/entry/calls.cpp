@@ -31,8 +31,9 @@ const EntryAddresses kEntryAddresses = {
     nearwire_enter_write,         nearwire_enter_receive,
     nearwire_enter_send,          nearwire_enter_receive_message,
     nearwire_enter_send_message,  nearwire_enter_wait,
-    nearwire_enter_slow, nearwire_enter_path, nearwire_enter_exit,
-    nearwire_enter_any,           nearwire_enter_after_child,
+    nearwire_enter_slow,          nearwire_enter_path,
+    nearwire_enter_exit,          nearwire_enter_any,
+    nearwire_enter_after_child,
 };
 
 namespace {
