@@ -15,7 +15,7 @@ also pays a reading of the time-stamp counter. Both stay within the limits of `t
 |---|---|
 | Errors | One `poll`, unless an epoll set that has the socket asked the kernel within 4 ms |
 | Receive buffer | Twice the largest burst, by raising `SO_RCVLOWAT` and putting it back |
-| Send buffer | Four times the largest burst that the peer has read, at a spill |
+| Send buffer | Four times the largest burst that the peer has read, at a spill. It is at least what a small pool has kept out of the ring |
 | Keepalive | Turned off and on, four times in each idle period, if the peer has read or written |
 
 A burst is what is read between two upkeeps.
@@ -28,6 +28,10 @@ A burst is what is read between two upkeeps.
   hours would then take megabytes when it stalls, where TCP's takes little.
 - **A message over TCP now and then, for keepalive.** An end that only reads cannot send one.
 - **Pinning sockets that have `TCP_USER_TIMEOUT`.** gRPC's servers set it by default.
+
+**Wrong guess:** that with no bursts behind it, a socket could be left to the kernel's tuning. A new connection's pool is
+small, and on rings Redis published 1.8 MB before the kernel had grown anything, so it cut off a subscriber that TCP
+keeps. With the floor, the server behind 40 stalled clients peaks at 30 MiB, against 15 MiB without it.
 
 The kernel's tuning cannot be matched exactly. These sizes err on the large side, since a socket that takes too little
 can hang its program.

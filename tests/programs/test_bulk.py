@@ -37,6 +37,15 @@ def test_a_spliced_socket_takes_tcp(lab):
     splicer.finish()
 
 
+def test_a_new_connection_takes_a_rings_worth_with_nobody_reading(lab):
+    """Its pool is still small, and the kernel has had no reason to grow its send buffer."""
+    peer, where = (PYTHON, PEERS / "first_burst.py"), (lab.addr(SERVER), PORT)
+    lab.serve(SERVER, PORT, *peer, "answer", *where)
+    with lab.on_rings(share=0):
+        taken = int(lab.run(CLIENT, *peer, "write", *where).stdout)
+    assert 800_000 < taken < 3_000_000
+
+
 def test_a_burst_after_a_rest_takes_the_ring(lab):
     """A blocking reader that has waited half a second sleeps in the kernel."""
     peer, where = (PYTHON, PEERS / "splicer.py"), (lab.addr(SERVER), PORT)

@@ -28,6 +28,7 @@ struct Flow {
   // Under the sending turn.
   Peak sent;
   uint32_t send_buffer;   // its size at the last look, or UINT32_MAX if it is not to be widened
+  uint32_t kept_out;      // the room that the ring lacked when it last spilled, for want of a pool
   uint32_t burst_end;     // where a ring's worth of bytes on TCP ends, from when the pool was found empty
   uint16_t burst_blocks;  // the pool's size then, or 0 if it has had room since
   int64_t widen_at;       // when the agent may next be asked to

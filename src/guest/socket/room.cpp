@@ -63,12 +63,17 @@ void load_ring_limit(Socket& socket) {
   socket.flow.send_buffer = (locks & kSendBufferLocked) != 0 ? UINT32_MAX : size;
 }
 
-// The kernel's own size is about four times its congestion window, with the overhead of packets.
+// The kernel's own size is about four times its congestion window, with the overhead of packets. A writer
+// is faster on rings than the kernel's tuning, so the buffer also takes what a small pool has kept out of the
+// ring.
 void widen_send_buffer(Socket& socket, size_t bytes) {
   constexpr int64_t kBetweenRequests = 100 * kMillisecond;
   Flow& flow = socket.flow;
   flow.sent.note(read_by_peer(socket));
-  const uint64_t earned = std::bit_floor(4 * flow.sent.most);
+  constexpr uint32_t kStep = kRingBytes / 8;
+  const uint32_t kept_out = socket.out.limit - std::min(socket.out.limit, socket.out.ring.unread());
+  if (socket.out.ring.open(socket.out.tcp.bytes)) flow.kept_out = (kept_out + kStep / 2) / kStep * kStep;
+  const uint64_t earned = std::max<uint64_t>(std::bit_floor(4 * flow.sent.most), flow.kept_out);
   if (earned <= flow.send_buffer || unread_on_tcp(socket) + bytes <= flow.send_buffer / 2 ||
       rough_now() < flow.widen_at) {
     return;
