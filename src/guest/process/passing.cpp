@@ -12,6 +12,7 @@
 #include "guest/process/opening.hpp"
 #include "guest/process/parcel.hpp"
 #include "guest/process/vfork.hpp"
+#include "guest/socket/kernel_tls.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/sys/fault_signals.hpp"
 #include "guest/sys/marks.hpp"
@@ -145,7 +146,7 @@ class Passing {
       expect_new_holder(*socket);
     }
     do_without_slot(*socket, patience_);
-    if (!knows_more_than_kernel(*socket)) return;
+    if (!knows_more_than_kernel(*socket)) return attach_tls(socket->descriptor);
     if (may_wrap(*socket)) {
       // This is longer than an agent takes to be replaced.
       HandBackPatience brief(kSecondsBeforeWrapping);

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """Kernel TLS that a program has attached is not there when it passes the socket to a program outside
 Nearwire.
 
