@@ -1,0 +1,16 @@
+# A grandchild on an inherited epoll set hears nothing
+
+A model found it while reviewing release 0.3.0.
+
+**How it showed.** A set goes through `exec` to a program outside Nearwire, which leaves a child behind and exits. That
+child waits on the set, and hears nothing of ring bytes on a socket that it does not hold.
+
+**Cause.** The guest knows only the process that it gave the set to. Once that has gone or has closed the set, the
+sockets return to rings.
+
+**Fix.** None, and the bug is open. The kernel does not say who holds an epoll set, and a lock on it belongs to all
+holders alike. The one exact rule is that a set which has gone through `exec` never has rings again. Erlang gives its
+set to a helper at every start, so that would keep all of Erlang on TCP, and every server that calls `system` with an
+inheritable set.
+
+**Test.** `tests/bugs/sockets/grandchild_on_inherited_epoll_set_hears_nothing.py`.
