@@ -31,6 +31,7 @@ run each on four busy cores. With the hold, each was over 90%.
 | iperf3 in both directions | 25% |
 | iperf3 with `sendfile` | 79% |
 | scp | 88% |
+| nginx, with bodies of 3 MB to curl | 34% |
 | socat | 32% |
 | curl, with a Python server that echoes 64 MB | 8% |
 | One write of 200 MB on a new connection | 0% |

@@ -116,7 +116,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   FuzzedDataProvider provider(data, size);
   input = &provider;
   for (bool believed = true; believed && provider.remaining_bytes() > 0;) {
-    switch (provider.ConsumeIntegralInRange(0, 6)) {
+    switch (provider.ConsumeIntegralInRange(0, 5)) {
       case 0:
         write(writer);
         break;
@@ -134,12 +134,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
         require(copy_frozen(view, ring, kBlockBytes, take) <= kBlockBytes,
                 "a copy takes no more than was asked for");
         break;
-      case 5:
+      default:
         if (const Tail tail{ring.tail.load()}; tail.written() != reader.consumed())
           require(reader.read_only_record(tail, kBlockBytes, take) <= kBlockBytes, "a record fits its block");
-        break;
-      default:
-        static_cast<void>(reader.claim_waiting_writer(0));
     }
   }
   input = nullptr;

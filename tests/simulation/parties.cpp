@@ -83,10 +83,7 @@ bool World::write_to_ring(int side, channel::Writer& writer, uint32_t size, uint
   Direction& direction = directions_.at(side);
   if (!writer.open(sent)) return false;
   const channel::Writer::Draft draft = writer.reserve(size);
-  if (!draft) {
-    static_cast<void>(writer.await_room(2, sent));
-    return false;
-  }
+  if (!draft) return false;
   fill(writer.bytes_of(draft), size, side, direction.wrote);
   if (!writer.commit(draft, sent)) {
     writer.discard(draft);
@@ -177,7 +174,6 @@ void World::read(int side, const Flow& flow) {
       compare(copy.bytes.data(), count, side, first);
       direction.ring_read += count;
       direction.being_read = 0;
-      static_cast<void>(reader.claim_waiting_writer(taken));
     } else if (reader.tcp_is_quiet(taken) && !(event_loops_ && direction.fin) && !deviate()) {
       event_loops_ ? sleep_in_event_loop(side, taken) : sleep_on_futex(side, reader, taken);
     } else if (reader.disarm()) {

@@ -68,7 +68,7 @@ inline constexpr std::array kCauses{
     CauseText{Cause::kBudget, "budget", "budget is spent"},
     CauseText{Cause::kPolicy, "switch", "operator's switch"},
     CauseText{Cause::kUnverified, "unverified", "the agent could not confirm the offer"},
-    CauseText{Cause::kSpliced, "spliced", "spliced in bulk"},
+    CauseText{Cause::kSpliced, "spliced", "spliced by its program"},
     CauseText{Cause::kUnknown, "unknown", "unknown"},
     CauseText{Cause::kNoBpf, "bpf", "BPF is refused to the agent"},
 };

@@ -74,7 +74,6 @@ class Reader {
       if (at.length == 0) return kNonsense;
     }
     if (peek || done == 0) return ring_->consumed.load() == consumed_ ? done : kOvertaken;
-    // Pairs with Writer::await_room: this moves the position, and `claim_waiting_writer` then reads the tail.
     if (!ring_->consumed.replace(consumed_, (consumed_ + done) & kPositionMask)) return kOvertaken;
     return pass(done) ? done : kNonsense;
   }
@@ -108,7 +107,7 @@ class Reader {
     uint64_t word = ring_->tail.load();
     if ((word & (Tail::kArmed | Tail::kSealed)) != 0) return;
     ring_->tcp_taken.store(taken);
-    // Only a writer that begins to wait, or a seal, can intervene.
+    // Only a seal can intervene, unless the peer breaks the protocol.
     for (int tries = 0; tries < 3; ++tries) {
       const uint64_t run = (word + (uint64_t{1} << Tail::kRunShift)) & Tail::kRunMask;
       if (ring_->tail.compare_exchange(word, (word & ~Tail::kRunMask) | run | Tail::kArmed)) return;
@@ -129,16 +128,6 @@ class Reader {
   }
   [[nodiscard]] bool tcp_is_quiet(Tail tail, uint32_t taken) const {
     return tail.open() && taken + 1 != 0 && ring_->tcp_sent.load() == taken + 1;
-  }
-
-  // After a read, or arming. True if the writer waits and now has room; the caller must tell it.
-  [[nodiscard]] bool claim_waiting_writer(uint32_t taken) {
-    const Tail tail{ring_->tail.load()};
-    if (!tail.writer_waits() || distance(consumed_, tail.written()) >= tail.wake_below() ||
-        !tcp_is_quiet(taken))
-      return false;
-    ring_->tail.fetch_and(~Tail::kWakeMask);
-    return true;
   }
 
  private:

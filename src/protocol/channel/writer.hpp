@@ -10,8 +10,6 @@
 // bytes are in place. So a write is wholly before a disarm or a seal, or it fails and is made again over TCP.
 #pragma once
 
-#include <bit>
-
 #include "protocol/channel/pool.hpp"
 
 namespace nearwire::channel {
@@ -68,7 +66,7 @@ class Writer {
   // Makes the draft's bytes count, unless the ring has closed. Then the caller discards it.
   bool commit(Draft draft, uint32_t sent) {
     write_header(draft);
-    // A second try, for a reader that has just woken this writer or armed again.
+    // A second try, for a reader that has just armed again.
     for (int tries = 0; tries < 2; ++tries) {
       const Tail tail{ring_->tail.load()};
       if (!open(tail, sent)) return false;
@@ -86,7 +84,7 @@ class Writer {
   bool commit_once(Draft draft, Tail tail) {
     const uint32_t written = (written_ + draft.length) & kPositionMask;
     const uint64_t position = (uint64_t{draft.chunk} << Tail::kNewestShift) | written;
-    constexpr uint64_t kKept = Tail::kRunMask | Tail::kArmed | Tail::kWakeMask;
+    constexpr uint64_t kKept = Tail::kRunMask | Tail::kArmed;
     if (!ring_->tail.replace(tail.word, (tail.word & kKept) | position)) return false;
     written_ = written;
     newest_ = draft.chunk;
@@ -99,19 +97,6 @@ class Writer {
   // kernel write, with that write counted in full, and again after it.
   void publish_sent(uint32_t sent) { ring_->tcp_sent.store(sent + 1); }
   void publish_unknown() { ring_->tcp_sent.store(0); }
-
-  // Asks to be told once the reader has nothing left on TCP and fewer than `below` bytes in the ring, which
-  // must be a power of two and at least 2. False if that is so already.
-  [[nodiscard]] bool await_room(uint32_t below, uint32_t sent) {
-    const uint64_t wake = uint64_t(std::countr_zero(below)) << Tail::kWakeShift;
-    uint64_t word = ring_->tail.load();
-    // Pairs with Reader::read, which moves `consumed` and then reads the tail.
-    for (int tries = 0; tries < 4; ++tries) {
-      if (ring_->tail.compare_exchange(word, (word & ~Tail::kWakeMask) | wake))
-        return unread() >= below || !open(sent);
-    }
-    return false;
-  }
 
  private:
   View* view_ = nullptr;
