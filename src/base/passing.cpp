@@ -10,6 +10,30 @@ namespace {
 
 struct alignas(cmsghdr) ControlBuffer : std::array<char, CMSG_SPACE(kMostDescriptors * sizeof(int))> {};
 
+// `is_cut` is set if some descriptors did not come.
+ssize_t receive(int socket, std::span<std::byte> message, std::vector<Descriptor>& descriptors, int flags,
+                size_t most, bool& is_cut) {
+  iovec data{message.data(), message.size()};
+  ControlBuffer control;
+  msghdr header{};
+  header.msg_iov = &data;
+  header.msg_iovlen = 1;
+  header.msg_control = control.data();
+  header.msg_controllen = CMSG_LEN(most * sizeof(int));
+  const ssize_t size = recvmsg(socket, &header, flags | MSG_CMSG_CLOEXEC);
+  if (size < 0) return size;
+  is_cut = (header.msg_flags & MSG_CTRUNC) != 0;
+  for (cmsghdr* part = CMSG_FIRSTHDR(&header); part != nullptr; part = CMSG_NXTHDR(&header, part)) {
+    if (part->cmsg_level != SOL_SOCKET || part->cmsg_type != SCM_RIGHTS) continue;
+    for (size_t offset = 0; offset < part->cmsg_len - CMSG_LEN(0); offset += sizeof(int)) {
+      int number = -1;
+      std::memcpy(&number, CMSG_DATA(part) + offset, sizeof number);
+      descriptors.emplace_back(number);
+    }
+  }
+  return size;
+}
+
 }  // namespace
 
 UnixAddress::UnixAddress(std::string_view name) : size_(offsetof(sockaddr_un, sun_path) + name.size()) {
@@ -45,22 +69,22 @@ ssize_t send_message(int socket, std::span<const std::byte> message, std::span<c
 
 ssize_t receive_message(int socket, std::span<std::byte> message, std::vector<Descriptor>& descriptors,
                         int flags) {
-  iovec data{message.data(), message.size()};
-  ControlBuffer control;
-  msghdr header{};
-  header.msg_iov = &data;
-  header.msg_iovlen = 1;
-  header.msg_control = control.data();
-  header.msg_controllen = control.size();
-  const ssize_t size = recvmsg(socket, &header, flags | MSG_CMSG_CLOEXEC);
+  bool is_cut = false;
+  return receive(socket, message, descriptors, flags, kMostDescriptors, is_cut);
+}
+
+// A peek gives copies of the descriptors. So when the message is taken, the kernel drops no last reference.
+ssize_t receive_untrusted(int socket, std::span<std::byte> message, std::vector<Descriptor>& descriptors,
+                          size_t most) {
+  bool is_cut = false;
+  const ssize_t size = receive(socket, message, descriptors, MSG_PEEK | MSG_DONTWAIT, most, is_cut);
   if (size < 0) return size;
-  for (cmsghdr* part = CMSG_FIRSTHDR(&header); part != nullptr; part = CMSG_NXTHDR(&header, part)) {
-    if (part->cmsg_level != SOL_SOCKET || part->cmsg_type != SCM_RIGHTS) continue;
-    for (size_t offset = 0; offset < part->cmsg_len - CMSG_LEN(0); offset += sizeof(int)) {
-      int number = -1;
-      std::memcpy(&number, CMSG_DATA(part) + offset, sizeof number);
-      descriptors.emplace_back(number);
-    }
+  if (is_cut) {
+    errno = ETOOMANYREFS;
+    return -1;
+  }
+  // If the sender has just closed with mail unread, that is reported first.
+  while (recv(socket, nullptr, 0, MSG_DONTWAIT) < 0 && errno == ECONNRESET) {
   }
   return size;
 }

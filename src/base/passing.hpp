@@ -37,4 +37,10 @@ ssize_t send_message(int socket, std::span<const std::byte> message, std::span<c
 ssize_t receive_message(int socket, std::span<std::byte> message, std::vector<Descriptor>& descriptors,
                         int flags = 0);
 
+// The same for a socket of datagrams or packets, without waiting. A message with more than `most` descriptors
+// fails with ETOOMANYREFS and stays in the socket, since closing a stranger's descriptor can block for ever.
+// Up to `most` of them are appended even then.
+ssize_t receive_untrusted(int socket, std::span<std::byte> message, std::vector<Descriptor>& descriptors,
+                          size_t most);
+
 }  // namespace nearwire::base

@@ -168,10 +168,10 @@ HeldChannel* ChannelTable::make(const HeldChannel::Ends& ends) try {
 
 HeldChannel& ChannelTable::enter(uint64_t id, const HeldChannel::Ends& ends,
                                  std::shared_ptr<ChannelFile> file, int founder) {
-  std::shared_ptr<Share>& between = between_vms_[vms_of(ends)];
-  if (!between) between = std::make_shared<Share>(std::make_shared<Quota>(0));
+  Between& between = between_vms_[vms_of(ends)];
+  ++between.channels;
   auto& channel = channels_[id] = std::make_unique<HeldChannel>(commons_, id, ends, std::move(file),
-                                                                HeldChannel::Funding{founder, between});
+                                                                HeldChannel::Funding{founder, between.share});
   by_ends_.emplace(ends, channel.get());
   for (const int side : {0, 1}) {
     OfSession& own = by_session_[ends[side].session];
@@ -221,7 +221,8 @@ HeldChannel* ChannelTable::find(uint64_t id, const Session& session, int side) c
 void ChannelTable::mapped(Session& session, const wire::Mapped& message) {
   HeldChannel* channel = find(message.channel, session, message.side);
   if (channel == nullptr) return;
-  message.accepted != 0 ? channel->note_mapped(message.side) : drop(*channel, Reason::kDescriptors);
+  if (message.accepted != 0) return channel->note_mapped(message.side);
+  drop(*channel, Reason::kDescriptors);
 }
 
 // It may come from a forked child, which has no part in the channel's sessions.
@@ -260,7 +261,7 @@ void ChannelTable::grow(Session& session, const wire::Grow& message) {
   tick_within(kTick);
 }
 
-void ChannelTable::drop(HeldChannel& channel, Reason refusal) {
+std::unique_ptr<HeldChannel> ChannelTable::drop(HeldChannel& channel, Reason refusal) {
   const std::vector<Pair> waiting = channel.seal();
   // A guest that makes no call keeps its mapping. A departure has no time for this.
   if (!channel.vm(0).departed && !channel.vm(1).departed) channel.pool().release();
@@ -276,18 +277,43 @@ void ChannelTable::drop(HeldChannel& channel, Reason refusal) {
   while (same_ends->second != &channel) ++same_ends;
   by_ends_.erase(same_ends);
   grown_.erase(&channel);
-  channels_.erase(channel.id());
-  if (between_vms_.at(vms_of(ends)).use_count() == 1) between_vms_.erase(vms_of(ends));
+  std::unique_ptr<HeldChannel> dropped = std::move(channels_.extract(channel.id()).mapped());
+  if (--between_vms_.at(vms_of(ends)).channels == 0) between_vms_.erase(vms_of(ends));
   for (const Pair& pair : waiting) {
     for (const int side : {0, 1}) {
       Session& session = *ends[side].session;
       refusal == Reason::kNone ? unplaced_(session, pair[side]) : refuse(session, pair[side], refusal);
     }
   }
+  return dropped;
 }
 
 void ChannelTable::seal_all_of(const Session& session) {
-  while (by_session_.contains(&session)) drop(**by_session_.at(&session).channels.begin());
+  ended_.erase(&session);
+  while (by_session_.contains(&session)) {
+    std::unique_ptr<HeldChannel> channel = drop(**by_session_.at(&session).channels.begin());
+    const int reader = channel->ends()[0].session == &session ? 1 : 0;
+    // The agent may map nothing of a VM that has departed.
+    if (session.vm().departed || channel->vm(reader).departed || !channel->has_unread(reader)) continue;
+    const Session* const key = channel->ends()[reader].session;
+    ended_.emplace(key, Ended{std::move(channel), reader});
+    tick_within(kTick);
+  }
+}
+
+void ChannelTable::free_ended() {
+  std::erase_if(ended_, [](const auto& entry) {
+    const auto& [channel, reader] = entry.second;
+    if (!channel->is_left_by(reader)) return false;
+    channel->pool().release();
+    return true;
+  });
+}
+
+int64_t ChannelTable::resident_bytes_of_ended() const {
+  int64_t bytes = 0;
+  for (const auto& [session, ended] : ended_) bytes += ended.channel->resident_bytes();
+  return bytes;
 }
 
 void ChannelTable::seal_if(const std::function<bool(const HeldChannel&)>& doomed) {
@@ -299,6 +325,7 @@ void ChannelTable::seal_if(const std::function<bool(const HeldChannel&)>& doomed
 
 void ChannelTable::set_budget(int64_t bytes) {
   memory_->capacity = bytes;
+  free_ended();
   if (memory_->used <= bytes) return;
   std::vector<HeldChannel*> by_size;
   for (const auto& [id, channel] : channels_) {
@@ -348,6 +375,7 @@ int64_t ChannelTable::count_hoarded() const {
 
 void ChannelTable::tick() {
   timer_.expires_at(Clock::time_point::max());
+  free_ended();
   hoarded_ = count_hoarded();
   if (Clock::now() >= next_tick_of_all_) tick_all();
   std::erase_if(grown_, [this](HeldChannel* channel) {
@@ -355,6 +383,7 @@ void ChannelTable::tick() {
     return channel->pool().blocks() <= Pool::kFirstBlocks;
   });
   probe();
+  if (!ended_.empty()) tick_within(kTick);
   if (!channels_.empty()) tick_within(grown_.empty() ? shortest_probe_interval_ : kTick);
 }
 

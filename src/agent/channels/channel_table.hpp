@@ -41,6 +41,7 @@ class ChannelTable {
   // The session's process has called, and still has the channels that were adopted for it.
   void resume(Session& session);
 
+  // A channel in which the other process has bytes to read stays in the budget until that has left it.
   void seal_all_of(const Session& session);
   void seal_if(const std::function<bool(const HeldChannel&)>& doomed);
 
@@ -48,6 +49,7 @@ class ChannelTable {
   void set_budget(int64_t bytes);
 
   [[nodiscard]] const Channels& all() const { return channels_; }
+  [[nodiscard]] int64_t resident_bytes_of_ended() const;
   [[nodiscard]] const LeaseSigner& signer() const { return commons_.signer; }
 
  private:
@@ -57,6 +59,15 @@ class ChannelTable {
     std::map<const Vm*, size_t> count_by_peer;
   };
   using TwoVms = std::pair<const Vm*, const Vm*>;
+  struct Between {
+    std::shared_ptr<Share> share = std::make_shared<Share>(std::make_shared<Quota>(0));
+    size_t channels = 0;
+  };
+  // A sealed channel whose pages hold bytes for one side. The other's session and VM may be gone.
+  struct Ended {
+    std::unique_ptr<HeldChannel> channel;
+    int reader;
+  };
 
   // Null unless the session is that side of the channel.
   [[nodiscard]] HeldChannel* find(uint64_t id, const Session& session, int side) const;
@@ -65,7 +76,8 @@ class ChannelTable {
   HeldChannel& enter(uint64_t id, const HeldChannel::Ends& ends, std::shared_ptr<ChannelFile> file,
                      int founder);
   // Pairs that were waiting are refused if there is a `refusal`, and otherwise offered again.
-  void drop(HeldChannel& channel, wire::Reason refusal = wire::Reason::kNone);
+  std::unique_ptr<HeldChannel> drop(HeldChannel& channel, wire::Reason refusal = wire::Reason::kNone);
+  void free_ended();
 
   [[nodiscard]] bool may_have_another(const Session& session, const Vm& peer) const;
   [[nodiscard]] int founder_of(const HeldChannel::Ends& ends) const;
@@ -89,9 +101,10 @@ class ChannelTable {
   Channels channels_;
   std::multimap<HeldChannel::Ends, HeldChannel*> by_ends_;  // oldest first
   std::unordered_map<const Session*, OfSession> by_session_;
-  std::map<TwoVms, std::shared_ptr<Share>> between_vms_;
-  std::unordered_set<HeldChannel*> grown_;  // those whose pools are above their floor
-  int64_t hoarded_ = 0;                     // as of the last tick
+  std::map<TwoVms, Between> between_vms_;
+  std::unordered_multimap<const Session*, Ended> ended_;  // by the reader
+  std::unordered_set<HeldChannel*> grown_;                // those whose pools are above their floor
+  int64_t hoarded_ = 0;                                   // as of the last tick
   uint64_t next_id_;
   uint64_t next_to_audit_ = 0;  // an id
   asio::steady_timer timer_;

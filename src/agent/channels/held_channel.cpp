@@ -285,6 +285,19 @@ bool HeldChannel::carries_any_of(const std::set<uint16_t>& ports) const {
          std::ranges::any_of(waiting_, [&](const Pair& pair) { return std::ranges::any_of(pair, in_offer); });
 }
 
+bool HeldChannel::has_unread(int side) const {
+  return std::ranges::any_of(live_slots(), [&](uint32_t slot) {
+    return (memory().tenancy(slot, side).state.load() & Tenancy::kLeft) == 0 &&
+           channel::has_unread(memory().slots[slot].ring[side]);
+  });
+}
+
+bool HeldChannel::is_left_by(int side) const {
+  return std::ranges::all_of(live_slots(), [&](uint32_t slot) {
+    return (memory().tenancy(slot, side).state.load() & Tenancy::kLeft) != 0;
+  });
+}
+
 size_t HeldChannel::connections() const {
   const auto in_use = [this](uint32_t slot, int side) {
     return (memory().tenancy(slot, side).state.load() & (Tenancy::kAttached | Tenancy::kLeft)) ==

@@ -84,6 +84,8 @@ class HeldChannel {
   void audit();
 
   [[nodiscard]] bool carries_any_of(const std::set<uint16_t>& ports) const;
+  [[nodiscard]] bool has_unread(int side) const;
+  [[nodiscard]] bool is_left_by(int side) const;
   [[nodiscard]] size_t connections() const;
   [[nodiscard]] int64_t charged_bytes() const { return control_.amount() + pool_.bytes(); }
   [[nodiscard]] int64_t resident_bytes() const;

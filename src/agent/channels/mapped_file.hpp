@@ -22,6 +22,8 @@ using MappedFile = std::unique_ptr<T, Unmap<T>>;
 template <typename T>
 MappedFile<T> map_file(int file) {
   void* memory = mmap(nullptr, sizeof(T), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+  // The budget counts small pages.
+  if (memory != MAP_FAILED) madvise(memory, sizeof(T), MADV_NOHUGEPAGE);
   return MappedFile<T>(memory == MAP_FAILED ? nullptr : static_cast<T*>(memory));
 }
 

@@ -46,7 +46,7 @@ json reasons_of(const Figures& figures) {
 
 json report_figures(const Registry& registry, Guests& guests, const RunningTotals& totals) {
   guests.count();
-  Current host;
+  Current host{0, static_cast<uint64_t>(guests.channels().resident_bytes_of_ended())};
   std::map<std::string, Current> current;
   for (const auto& [id, link] : guests.channels().all()) {
     const Current own{link->connections(), static_cast<uint64_t>(link->resident_bytes())};

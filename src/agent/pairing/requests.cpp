@@ -11,6 +11,8 @@
 namespace nearwire::agent {
 namespace {
 
+constexpr size_t kMostDescriptors = 2;  // in any request
+
 bool is_valid(const wire::Hello& hello) {
   return hello.wire_version == wire::kVersion && hello.layout_version == channel::kLayoutVersion;
 }
@@ -100,8 +102,9 @@ Request parse_request(std::span<const std::byte> bytes, size_t descriptors) {
 Request receive_request(int socket, std::vector<base::Descriptor>& descriptors) {
   std::array<std::byte, sizeof(Request)>
       buffer;  // longer than any message, so that a cut one has a wrong size
-  const ssize_t size = base::receive_message(socket, buffer, descriptors, MSG_DONTWAIT);
+  const ssize_t size = base::receive_untrusted(socket, buffer, descriptors, kMostDescriptors);
   if (size < 0 && errno == EAGAIN) return Nothing{};
+  if (size < 0 && errno == ETOOMANYREFS) return Malformed{};
   if (size <= 0) return Ended{};
   return parse_request(std::span(buffer).first(size), descriptors.size());
 }

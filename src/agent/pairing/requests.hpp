@@ -22,7 +22,8 @@ using Request = std::variant<Malformed, Ended, Nothing, wire::Hello, wire::Offer
 // Malformed.
 Request parse_request(std::span<const std::byte> bytes, size_t descriptors);
 
-// Takes the next message from a guest's socket without waiting, and appends its descriptors.
+// Takes the next message from a guest's socket without waiting, and appends its descriptors. Nothing
+// more may be read after a Malformed one.
 Request receive_request(int socket, std::vector<base::Descriptor>& descriptors);
 
 }  // namespace nearwire::agent

@@ -28,6 +28,7 @@ class HandBackService {
     base::Descriptor connection;
     base::Descriptor socket;
     base::Descriptor memfd;
+    std::shared_ptr<void> token{};  // the caller's, which is kept as long as those are
   };
 
   // Each gives no descriptor if there is no such thing. The second is called on the service's threads.

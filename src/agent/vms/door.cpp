@@ -3,7 +3,6 @@
 #include <cstring>
 
 #include "agent/channels/unread.hpp"
-#include "agent/pairing/requests.hpp"
 #include "base/error.hpp"
 #include "base/netns.hpp"
 #include "base/passing.hpp"
@@ -12,7 +11,10 @@ namespace nearwire::agent {
 namespace {
 
 constexpr int kBacklog = 1024;
-constexpr std::chrono::milliseconds kPauseWhenFull{50};
+constexpr std::chrono::milliseconds kPauseWhenFull{10};
+// So many callers at a time are heard even if their VM has no descriptors to spare. A hand-back is for a
+// connection that exists, and would otherwise lose its bytes.
+constexpr long kReservedCallers = 8;
 constexpr auto kReadable = asio::posix::descriptor_base::wait_read;
 
 ucred credentials_of_peer(int socket) {
@@ -83,8 +85,10 @@ void Door::await_caller() {
 }
 
 void Door::admit() {
-  if (vm_.descriptors->room() > 0) {
+  const bool has_room = vm_.descriptors->room() > 0;
+  if (has_room || reserve_.use_count() <= kReservedCallers) {
     if (accept_one()) {
+      if (!has_room) callers_.back().reserve = reserve_;
       hear(std::prev(callers_.end()));
       return await_caller();
     }
@@ -97,7 +101,7 @@ void Door::admit() {
 bool Door::accept_one() {
   const int socket = accept4(listener_.native_handle(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK);
   if (socket < 0) return false;
-  callers_.push_back({{listener_.get_executor(), socket}, Claim(vm_.descriptors, 1)});
+  callers_.push_back({{listener_.get_executor(), socket}, Claim(vm_.descriptors, 1), nullptr});
   return true;
 }
 
@@ -110,18 +114,25 @@ void Door::hear(Callers::iterator caller) {
     return caller->socket.async_wait(kReadable, in_turn([this, caller] { hear(caller); }));
   }
   base::Descriptor socket(caller->socket.release());
+  const std::shared_ptr<void> reserve = std::move(caller->reserve);
   callers_.erase(caller);
+  serve(request, std::move(socket), std::move(descriptors), reserve);
+  // Behind whatever of the caller's is waiting to be closed.
+  if (reserve) vm_.closings.add([reserve] {});
+}
+
+void Door::serve(const Request& request, base::Descriptor socket, std::vector<base::Descriptor> descriptors,
+                 const std::shared_ptr<void>& reserve) {
   if (const auto* hand_back = std::get_if<wire::HandBack>(&request)) {
     return vm_.discard(handlers_.hand_back(
-        {*hand_back, std::move(socket), std::move(descriptors[0]), std::move(descriptors[1])}));
+        {*hand_back, std::move(socket), std::move(descriptors[0]), std::move(descriptors[1]), reserve}));
   }
   if (const auto* taken = std::get_if<wire::Taken>(&request); taken != nullptr && handlers_.taken) {
     handlers_.taken(descriptors[0].get(), *taken);
     Claim claim(vm_.descriptors, std::ssize(descriptors) + 1);
     return vm_.errands.add(
-        [socket = std::move(socket), descriptors = std::move(descriptors), claim = std::move(claim)] {
-          answer_taker(socket.get(), descriptors[0].get(), descriptors[1].get());
-        });
+        [socket = std::move(socket), descriptors = std::move(descriptors), claim = std::move(claim),
+         reserve] { answer_taker(socket.get(), descriptors[0].get(), descriptors[1].get()); });
   }
   if (const auto* unread = std::get_if<wire::Unread>(&request); unread != nullptr && handlers_.unread)
     handlers_.unread(*unread);

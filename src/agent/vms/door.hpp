@@ -5,6 +5,7 @@
 #include <list>
 #include <memory>
 
+#include "agent/pairing/requests.hpp"
 #include "agent/pairing/session.hpp"
 #include "agent/repair/hand_back_service.hpp"
 
@@ -39,6 +40,7 @@ class Door : public std::enable_shared_from_this<Door> {
   struct Caller {
     asio::posix::stream_descriptor socket;
     Claim descriptor;
+    std::shared_ptr<void> reserve;  // a copy of `reserve_`, if it came beyond its VM's share
   };
   using Callers = std::list<Caller>;
 
@@ -48,6 +50,8 @@ class Door : public std::enable_shared_from_this<Door> {
   void admit();
   bool accept_one();
   void hear(Callers::iterator caller);
+  void serve(const Request& request, base::Descriptor socket, std::vector<base::Descriptor> descriptors,
+             const std::shared_ptr<void>& reserve);
   void greet(const wire::Hello& hello, base::Descriptor& socket, std::vector<base::Descriptor>& descriptors);
 
   Vm& vm_;
@@ -55,6 +59,7 @@ class Door : public std::enable_shared_from_this<Door> {
   asio::posix::stream_descriptor listener_;
   asio::steady_timer pause_;
   Callers callers_;
+  std::shared_ptr<void> reserve_ = std::make_shared<char>();  // only its copies count
 };
 
 }  // namespace nearwire::agent

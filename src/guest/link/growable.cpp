@@ -36,7 +36,8 @@ void* map_growable(int file, size_t offset, size_t bytes, uint32_t place, void* 
   const long page = at != nullptr ? map_page(0, file, offset) : map_page_in_place(place, file, offset);
   if (page < 0) return nullptr;
   sys(SYS_munlock, page, kPageBytes);
-  sys(SYS_madvise, page, kPageBytes, MADV_DONTDUMP);  // a core file must not hold the peers' bytes
+  sys(SYS_madvise, page, kPageBytes, MADV_DONTDUMP);    // a core file must not hold the peers' bytes
+  sys(SYS_madvise, page, kPageBytes, MADV_NOHUGEPAGE);  // the host's budget counts small pages
   const long start =
       sys(SYS_mremap, page, kPageBytes, bytes, MREMAP_MAYMOVE | (at != nullptr ? MREMAP_FIXED : 0), at);
   if (start < 0) sys(SYS_munmap, page, kPageBytes);

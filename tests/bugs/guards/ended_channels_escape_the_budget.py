@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """The host's shared memory grows to many times `budget`, while `status` shows next to none.
 
 A collector accepts uploads, and is slow to read the last part of each. Each uploader is a process of its

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """Past the limit on the agent's open files, a connection is reset and its bytes are lost.
 
 The agent has a hard limit of 1,024 files. Six VMs, one after the other, each start 60 ordinary processes

@@ -35,7 +35,7 @@ def guest(is_control):
     bell = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
     session = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     session.connect("\0nearwire-agent")
-    socket.send_fds(session, [struct.pack("4I", 1, 3, 3, 0)], [mailbox, bell.fileno()])  # Hello
+    socket.send_fds(session, [struct.pack("4I", 1, 4, 3, 0)], [mailbox, bell.fileno()])  # Hello
     time.sleep(0.3)
     held = [mmap.mmap(punched, SIZE, mmap.MAP_SHARED | mmap.MAP_POPULATE) for _ in range(MAPPINGS)]
     print("ready")
@@ -50,6 +50,7 @@ def guest(is_control):
 def main():
     rogue = start("vm0", guest, CONTROL, plain=True)
     assert hear(rogue, 60) == "ready"
+    assert status()["vms"][0]["processes"] == 1, "the agent refused the Hello"
     tell(rogue)
     time.sleep(0.25)
     began = time.time()

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """One unprivileged process takes all of the agent's open files, far beyond its VM's half.
 
 It opens 40 sessions, and sends each a malformed message with 253 descriptors. The agent refuses them, and
@@ -31,7 +30,7 @@ def user(lingers):
 
     def session(bell):
         (s := socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)).connect("\0nearwire-agent")
-        socket.send_fds(s, [struct.pack("4I", 1, 3, 3, 0)], [mailbox, bell.fileno()])  # Hello
+        socket.send_fds(s, [struct.pack("4I", 1, 4, 3, 0)], [mailbox, bell.fileno()])  # Hello
         return s
 
     plain_bell = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
