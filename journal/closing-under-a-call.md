@@ -25,5 +25,5 @@ took a stranger's bytes, a write hung, and `sendfile` sent the wrong file.
 
 While a write is blocked, the other direction uses TCP. A freeze or a `SIGSTOP` cuts such a write short, as on TCP.
 
-A socket with unread ring bytes may not sleep in the kernel. So there a `sendfile` whose file is closed returns short, and a
-`splice` that has waited still names its pipe by number.
+A socket with unread ring bytes may not sleep in the kernel. So there a `sendfile` or a `splice` checks its file's inode
+at each step, and returns short or gives `EBADF` if another thread has closed that.

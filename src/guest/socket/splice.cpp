@@ -17,10 +17,34 @@
 namespace nearwire::guest {
 namespace {
 
+// The other end of a transfer. While the call waits between its steps, another thread may close that, and
+// open another file with the same number.
+class OtherFile {
+ public:
+  explicit OtherFile(long descriptor) : descriptor_(static_cast<int>(descriptor)) {}
+
+  // Before the first wait.
+  void remember() {
+    if (known_.st_ino == 0) sys(SYS_fstat, descriptor_, &known_);
+  }
+
+  // -1 if it has been replaced.
+  [[nodiscard]] int descriptor() const {
+    struct stat now {};
+    const bool is_same = known_.st_ino == 0 || (sys(SYS_fstat, descriptor_, &now) == 0 &&
+                                                now.st_ino == known_.st_ino && now.st_dev == known_.st_dev);
+    return is_same ? descriptor_ : -1;
+  }
+
+ private:
+  int descriptor_;
+  struct stat known_ {};
+};
+
 // Reads at an offset of its own, so the file is consumed only as far as the socket took it.
 class FileSource final : public Transfer {
  public:
-  FileSource(const Socket& socket, const Call& call) : socket_(socket), call_(call) {
+  FileSource(const Socket& socket, const Call& call) : socket_(socket), call_(call), file_(call.arg[1]) {
     descriptor = static_cast<int>(call.arg[0]);
     size = std::min<size_t>(call.arg[3], kMostBytes);
   }
@@ -37,8 +61,7 @@ class FileSource final : public Transfer {
     if (staged > 0)
       return {call_of(SYS_sendto, through, staging_, staged, more_flags, 0, 0), static_cast<size_t>(staged)};
     advance();
-    return {call_of(SYS_sendfile, through, is_same_file() ? call_.arg[1] : -1, call_.arg[2],
-                    staged == 0 ? 0 : left()),
+    return {call_of(SYS_sendfile, through, file_.descriptor(), call_.arg[2], staged == 0 ? 0 : left()),
             left()};
   }
 
@@ -48,7 +71,7 @@ class FileSource final : public Transfer {
     if (start < 0 || done == 0) return true;
     const off_t end = start + static_cast<off_t>(done);
     if (call_.arg[2] != 0) return copy(pointer<void>(call_.arg[2]), &end, sizeof end);
-    return !is_same_file() || sys(SYS_lseek, call_.arg[1], end, SEEK_SET) >= 0;
+    return file_.descriptor() < 0 || sys(SYS_lseek, call_.arg[1], end, SEEK_SET) >= 0;
   }
 
   void unmap_staging() {
@@ -60,20 +83,13 @@ class FileSource final : public Transfer {
 
   long stage() {
     if (staging_ == nullptr) staging_ = map_private(kStagingBytes);
-    if (inode_.st_ino == 0) sys(SYS_fstat, call_.arg[1], &inode_);
+    file_.remember();
     return read_file(staging_, std::min(left(), kStagingBytes));
   }
 
   long read_file(void* to, size_t count) {
     const long result = start() < 0 ? -EINVAL : sys(SYS_pread64, call_.arg[1], to, count, start() + done);
-    return is_same_file() ? result : -EBADF;
-  }
-
-  // Another thread may close the file while the call waits between its copies, and open another.
-  [[nodiscard]] bool is_same_file() const {
-    struct stat now {};
-    return inode_.st_ino == 0 || (sys(SYS_fstat, call_.arg[1], &now) == 0 && now.st_ino == inode_.st_ino &&
-                                  now.st_dev == inode_.st_dev);
+    return file_.descriptor() >= 0 ? result : -EBADF;
   }
 
   // Negative if the kernel will refuse the call.
@@ -86,8 +102,8 @@ class FileSource final : public Transfer {
 
   const Socket& socket_;
   Call call_;
+  OtherFile file_;
   std::optional<off_t> start_;  // empty while the program's offset is up to date
-  struct stat inode_ {};        // from the first copy on
   void* staging_ = nullptr;
 };
 
@@ -126,7 +142,7 @@ class Pipe final : public Transfer {
     long result = 0;
     for (long sent = 0; moved < count && result == sent; moved += std::max(result, 0L)) {
       sent = sys(SYS_sendto, ends[0], bytes + moved, count - moved, MSG_DONTWAIT, nullptr, 0);
-      result = sent < 0 ? sent : sys(SYS_splice, ends[1], 0, pipe_, 0, sent, SPLICE_F_NONBLOCK);
+      result = sent < 0 ? sent : sys(SYS_splice, ends[1], 0, pipe_.descriptor(), 0, sent, SPLICE_F_NONBLOCK);
       if (result < 0) break;
     }
     for (const int end : ends) sys(SYS_close, end);
@@ -138,7 +154,8 @@ class Pipe final : public Transfer {
     const bool must_not_sleep = (more_flags & MSG_DONTWAIT) != 0;
     if (must_not_sleep && !receiving_ && !socket_.in.nonblocking) limit = sure_room(through);
     const size_t span = std::min(left(), limit);
-    return {call_of(SYS_splice, receiving_ ? through : pipe_, 0, receiving_ ? pipe_ : through, 0, span,
+    const int pipe = pipe_.descriptor();
+    return {call_of(SYS_splice, receiving_ ? through : pipe, 0, receiving_ ? pipe : through, 0, span,
                     splice_flags_ | (must_not_sleep ? SPLICE_F_NONBLOCK : 0)),
             span};
   }
@@ -147,8 +164,8 @@ class Pipe final : public Transfer {
   // False if the kernel will refuse the call.
   bool is_valid() {
     constexpr unsigned kKnown = SPLICE_F_MOVE | SPLICE_F_NONBLOCK | SPLICE_F_MORE | SPLICE_F_GIFT;
-    if ((splice_flags_ & ~kKnown) != 0 || sys(SYS_fcntl, pipe_, F_GETPIPE_SZ) <= 0) return false;
-    mode_ = sys(SYS_fcntl, pipe_, F_GETFL);
+    if ((splice_flags_ & ~kKnown) != 0 || sys(SYS_fcntl, pipe_.descriptor(), F_GETPIPE_SZ) <= 0) return false;
+    mode_ = sys(SYS_fcntl, pipe_.descriptor(), F_GETFL);
     return (mode_ & O_ACCMODE) != (receiving_ ? O_RDONLY : O_WRONLY);
   }
 
@@ -159,12 +176,14 @@ class Pipe final : public Transfer {
   // Returns 0 once the pipe is ready, or the call's result.
   long await() {
     const short events = receiving_ ? POLLOUT : POLLIN;
-    while (poll_now(pipe_, events) == 0) {
+    pipe_.remember();
+    for (Deadline never(Deadline::kNever);
+         pipe_.descriptor() >= 0 && poll_now(pipe_.descriptor(), events) == 0;) {
       if (!may_wait()) return -EAGAIN;
-      sleep_in_kernel(pipe_, events, Deadline::kNever);
-      if (signal_is_held()) return interrupted(Deadline(Deadline::kNever));
+      await_kernel(pipe_.descriptor(), events, never);
+      if (signal_is_held()) return interrupted(never);
     }
-    if (const size_t queued = receiving_ ? 0 : queued_bytes(pipe_, FIONREAD); queued > 0)
+    if (const size_t queued = receiving_ ? 0 : queued_bytes(pipe_.descriptor(), FIONREAD); queued > 0)
       size = std::min(size, queued);
     return 0;
   }
@@ -181,7 +200,7 @@ class Pipe final : public Transfer {
   }
 
   Socket& socket_;
-  int pipe_;
+  OtherFile pipe_;
   long mode_ = 0;
   unsigned splice_flags_;
   bool receiving_;

@@ -286,6 +286,32 @@ HEAVY_CASE(Splice, ToASlowSocketWithUnreadBytesLeavesItsTimeoutAlone) {
   EXPECT_TAKES(a, "unread");
 }
 
+HEAVY_CASE(Splice, NeverEmptiesAPipeThatTookItsPipesNumber) {
+  const Pipe pipe;
+  const Pipe other;
+  const std::string bytes = pattern(1 << 20);
+  put(b, "unread");
+  set_option(a, SO_SNDBUF, 16'384);
+  set_option(b, SO_RCVBUF, 65'536);
+  must(fcntl(pipe.in, F_SETPIPE_SZ, bytes.size()), "F_SETPIPE_SZ");
+  must(write(pipe.in, bytes.data(), bytes.size()), "write");
+  must(write(other.in, "secret", 6), "write");
+  std::string got;
+  const auto send_and_end = [&] {
+    const long sent = splice(pipe.out, nullptr, a, nullptr, bytes.size(), 0);
+    shutdown(a, SHUT_WR);
+    return sent;
+  };
+  const long sent = meanwhile(send_and_end, [&] {
+    must(dup2(other.out, pipe.out), "dup2");
+    Outcome end{};
+    got = take_rest(b, &end);
+  });
+  EXPECT_GT(sent, 0);
+  EXPECT_TRUE(same_bytes(got, std::string_view(bytes).substr(0, sent)));
+  EXPECT_GIVES(ioctl_value(other.out, FIONREAD), 6);
+}
+
 CASE(Splice, ToAFullOrBrokenPipeKeepsTheBytes) {
   const Pipe pipe;
   put(a, "hello");
