@@ -247,7 +247,7 @@ constexpr Rule rule_for(long number) {
     case SYS_getsockopt:
       return {When::kFirstHasWord, on_socket<get_socket_option>};
     case SYS_getpeername:
-      return {When::kFirstHasWord, on_socket<make_intact>};
+      return {When::kFirstHasWord, on_socket<get_peer_name>};
     case SYS_getsockname:
       return {When::kFirstHasWord, on_socket<get_own_name>};
     case SYS_ioctl:
@@ -413,6 +413,13 @@ long after_direct_transfer(const Call& call, long result) {
   if (result < 0) return after_direct_error(call, result);
   add_tcp_bytes(result);
   return result;
+}
+
+long after_direct_end(const Call& call) {
+  const Socket* socket = socket_at(call.arg[0]);
+  if (socket == nullptr || !socket->has(Fact::kHadEarlyCall)) return 0;
+  const long result = on_socket<judge_early_read>(call);
+  return result == kPass ? 0 : result;
 }
 
 long after_direct_wait(const Call& call, long result, Thread& thread) {

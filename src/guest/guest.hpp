@@ -28,6 +28,7 @@ long try_short_wait(const Call& call, Thread& thread) asm("nearwire_try_short_wa
 
 // Each gives the result of a direct call that the entry could not finish by itself.
 long after_direct_transfer(const Call& call, long result);
+long after_direct_end(const Call& call);  // a read that gave 0
 long after_direct_wait(const Call& call, long result, Thread& thread);
 
 // Sends the wake-ups that the thread owes, if any.

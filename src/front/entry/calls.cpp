@@ -102,6 +102,10 @@ long nearwire_after_direct_transfer(Frame& frame, Thread& /*thread*/) {
   return guest::after_direct_transfer(frame.call, frame.direct_result);
 }
 
+long nearwire_after_direct_end(Frame& frame, Thread& /*thread*/) {
+  return guest::after_direct_end(frame.call);
+}
+
 long nearwire_after_direct_wait(Frame& frame, Thread& thread) {
   return guest::after_direct_wait(frame.call, frame.direct_result, thread);
 }

@@ -177,7 +177,7 @@ function \name
   begin_transfer \name, USE_READS
   direct_syscall
   test %rax, %rax
-  js .Ldirect_error
+  jle .Ldirect_read_of_nothing
   load_thread %r11
   finish_call
   end_transfer \name, USE_READS, \beyond, nearwire_try_short_read, \not_ours
@@ -381,6 +381,10 @@ symbol nearwire_enter_slow
   load rax, FRAME_RAX
   leave_guest
 
+.Ldirect_read_of_nothing:
+  js .Ldirect_error
+  load_thread %r11
+  call_with nearwire_after_direct_end
 .Ldirect_error:
   load_thread %r11
   cmp $-EAGAIN, %rax

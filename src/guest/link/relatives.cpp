@@ -9,17 +9,11 @@
 namespace nearwire::guest {
 namespace {
 
-struct SharedReset {
-  Atomic<uint64_t> cookie;
-  Atomic<int> error;
-};
-
 struct alignas(4096) SharedPage {
   // The low half counts the relatives that are unmarked. If one that is killed meanwhile stays counted, the
   // sockets that the others share stay on TCP. The high half counts how often the low half has risen.
   Atomic<uint64_t> unmarked;
   Atomic<uint32_t> newborns[20];  // the number of a birth whose child is still counted, or 0
-  SharedReset resets[250];
 };
 
 static_assert(sizeof(SharedPage) == 4096);
@@ -103,27 +97,6 @@ MarkedSpell::MarkedSpell() {
 
 bool MarkedSpell::has_lasted() const {
   return static_cast<uint32_t>(at_start_) == 0 && shared_word() == at_start_;
-}
-
-Atomic<int>* share_reset(uint64_t cookie) {
-  if (page == nullptr || cookie == 0) return nullptr;
-  for (SharedReset& reset : page->resets) {
-    uint64_t owner = reset.cookie.load();
-    if (owner == 0) {
-      // First, so that no relative takes the error for reported. At worst it is reported twice.
-      reset.error.store(ECONNRESET);
-      if (reset.cookie.compare_exchange(owner, cookie)) return &reset.error;
-    }
-    if (owner == cookie) return &reset.error;
-  }
-  return nullptr;
-}
-
-bool has_relative_reported_reset(uint64_t cookie) {
-  return page != nullptr && cookie != 0 &&
-         std::ranges::any_of(page->resets, [cookie](const SharedReset& reset) {
-           return reset.cookie.load() == cookie && reset.error.load() == 0;
-         });
 }
 
 }  // namespace nearwire::guest

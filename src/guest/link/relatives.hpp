@@ -33,10 +33,4 @@ class MarkedSpell {
   uint64_t at_start_;
 };
 
-// The word in which relatives keep the ECONNRESET that each of them may make up for a socket, so that only
-// one reports it. The first to ask finds the error there. Null once 250 sockets have had one. These need no
-// lock.
-Atomic<int>* share_reset(uint64_t cookie);
-bool has_relative_reported_reset(uint64_t cookie);
-
 }  // namespace nearwire::guest

@@ -79,7 +79,6 @@ void prepare_fork() {
   for (Socket& socket : sockets) {
     if (!is_connection(socket)) continue;
     socket.holders.before_fork(socket.descriptor);
-    socket.error.share_with_child();
     cover_write_under_way(socket);
     open_peephole(socket);
   }
@@ -180,9 +179,10 @@ void after_fork_in_child() {
 void before_exit() {
   if (!follows_descriptors() || in_vfork_child(front::this_thread())) return;
   const Locked locked(process_lock);
-  // The other holders get no proof once this one has gone.
+  // A peer's later bytes then meet the kernel's FIN, and are not taken for bytes that this process died on.
+  // The other holders get their last chance of proof.
   for (Socket& socket : sockets) {
-    if (socket.doubt.load() != 0 && socket.kind == File::Kind::kSocket) settle(socket);
+    if (is_connection(socket)) end_rings(socket);
   }
 }
 

@@ -122,7 +122,7 @@ Outcome submit_in_child(int descriptor, const Request& request, HandBackPatience
 
 // A process that has never met an agent does not wait for one.
 int error_to_hand_back(const Socket& socket) {
-  return socket.offering.cookie != 0 ? socket.error.load() : 0;
+  return socket.offering.cookie != 0 ? held_error(socket) : 0;
 }
 
 // Both of the socket's turns, and its turn among processes. If the child of a vfork is killed with them, its
@@ -144,7 +144,7 @@ class EveryTurn {
 // With every turn, once the kernel has all that there is to tell.
 void forget_what_kernel_lacked(Socket& socket) {
   if (SavedBytes* saved = socket.saved.load()) saved->consume(saved->unread(), socket.descriptor);
-  socket.error.exchange(0);
+  take_held_error(socket);
   remove_lasting_marks(socket.descriptor, wire::kAskedMark);
 }
 
@@ -180,8 +180,7 @@ bool await_proof(Socket& socket, IsOver is_over, Nap nap_on) {
   return true;
 }
 
-// A socket that is in doubt already has had its wait. If the reader has shut down, its FIN is true, and only
-// an early EPIPE is at stake.
+// A socket that is in doubt already has had its wait.
 void settle_sent_or_doubt(Socket& socket, HandBackPatience& patience) {
   if (socket.doubt.load() != 0) return lock_and_settle(socket);
   const auto is_safe = [&] { return fate_of_sent(socket, socket.descriptor) == Fate::kSafe; };
@@ -191,8 +190,7 @@ void settle_sent_or_doubt(Socket& socket, HandBackPatience& patience) {
   const Locked locked(process_lock);
   if (!socket.is(State::kDraining)) return;
   // The fact is about this slot, and goes when the socket leaves it.
-  is_settled || (peer_state(socket) & channel::Tenancy::kShut) != 0 ? socket.note(Fact::kSentAreSettled)
-                                                                    : begin_doubt(socket);
+  is_settled ? socket.note(Fact::kSentAreSettled) : begin_doubt(socket);
   settle(socket);
 }
 

@@ -8,6 +8,7 @@
 #include "guest/process/cookie_index.hpp"
 #include "guest/process/following.hpp"
 #include "guest/process/notices.hpp"
+#include "guest/process/redial.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
@@ -145,12 +146,9 @@ long connect_socket(const Call& call) {
   const auto size = static_cast<size_t>(std::clamp<int>(static_cast<int>(call.arg[2]), 0, sizeof address));
   if (size >= sizeof(sa_family_t) && copy_from_outside(&address, pointer<void>(call.arg[1]), size) &&
       address.sin6_family == AF_UNSPEC) {
-    // The wait for another thread's hand-back comes first, and without the lock.
-    if (Socket* socket = socket_at(call.arg[0])) InBothTurns{*socket};
-    const Locked locked(process_lock);
-    if (Socket* socket = socket_at(call.arg[0])) forget_connection(*socket);
-    return make(call);
+    return disconnect(call);
   }
+  if (const long error = end_connection_before_redial(static_cast<int>(call.arg[0]))) return error;
   const long result = front::block(call);
   if (result == -ECONNABORTED) return after_direct_error(call, result);
   if (result != 0 && result != -EINPROGRESS) return result;

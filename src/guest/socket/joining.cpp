@@ -104,8 +104,10 @@ void open_incoming(Socket& socket) {
 void open_outgoing(Socket& socket) {
   TcpCount& tcp = socket.out.tcp;
   if (!socket.is(State::kRing)) return;
-  if (!tcp.known && tcp.calls == 0 && !may_have_direct_call(socket, Use::kWrites))
+  if (!tcp.known && tcp.calls == 0 && !may_have_direct_call(socket, Use::kWrites)) {
+    if (may_have_direct_call(socket, Use::kAny)) socket.note(Fact::kHadEarlyCall);
     learn_count(socket.descriptor, tcp, SIOCOUTQ, &tcp_info::tcpi_bytes_acked, wire::bytes_sent);
+  }
   // The reader compares the counts modulo 2^32.
   const bool can_tell = tcp.known && socket.tcp_under_way <= INT32_MAX;
   can_tell ? socket.out.ring.publish_sent(tcp.bytes + socket.tcp_under_way)

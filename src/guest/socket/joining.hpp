@@ -8,6 +8,13 @@ namespace nearwire::guest {
 enum class TcpState : uint8_t { kEstablished = 1, kFinWait1 = 4, kFinWait2 = 5, kClosed = 7, kCloseWait = 8 };
 TcpState tcp_state(int descriptor);
 
+// Dials nothing, and gives EISCONN if a call has told the program that the socket is connected. Otherwise it
+// ends a pending connect as any other address would, so a socket that has been reset is disconnected.
+inline long connect_to_nothing(int descriptor) {
+  const sockaddr nothing{AF_UNIX, {}};
+  return sys(SYS_connect, descriptor, &nothing, sizeof nothing);
+}
+
 inline bool peers_stream_has_ended(TcpState state) {
   return state > TcpState::kFinWait2;
 }

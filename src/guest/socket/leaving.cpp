@@ -58,6 +58,7 @@ void match_options_to_ring(Socket& socket) {
 
 void seal_rings(Socket& socket) {
   channel::Slot& slot = *socket.slot.load();
+  own_tenancy(socket).state.fetch_or(Tenancy::kOutlivedRings);
   channel::seal(socket.incoming(slot));
   channel::seal(socket.outgoing(slot));
 }
@@ -240,6 +241,16 @@ void end_rings_and_save(Socket& socket) {
   save_unread(socket) ? settle(socket) : end_rings(socket, Cause::kNonsense);
 }
 
+// The wait for a write that lacks a page comes first, and without the lock.
+void end_rings_before_shutdown(Socket& socket) {
+  if (socket.slot.load() != nullptr) InTurn{socket, socket.out.turn};
+  const Locked locked(process_lock);
+  bar_from_rings(socket, socket.barrier != wire::Reason::kNone ? socket.barrier : wire::Reason::kClosing);
+  if (!has_unread_in_ring(socket)) return;
+  const InTurn turn(socket, socket.out.turn);
+  match_options_to_ring(socket);
+}
+
 void join_in_saving(Socket& socket) {
   channel::Slot* slot = socket.slot.load();
   if (slot != nullptr && channel::is_frozen(socket.incoming(*slot))) end_rings_and_save(socket);
@@ -328,6 +339,12 @@ void forget_connection(Socket& socket) {
     drop_saved(socket);
   }
   if (socket.barrier == wire::Reason::kClosing) socket.barrier = wire::Reason::kNone;
+  // The kernel's counts begin again, and a hand-back's corrections to them would not (positions.hpp).
+  if (struct stat inode{};
+      sys(SYS_fstat, socket.descriptor, &inode) == 0 && inode.st_mtim.tv_nsec == wire::rebased_tag(inode))
+    socket.holders.disown(socket.descriptor);
+  remove_lasting_marks(socket.descriptor, wire::kResetMark);
+  remove_lasting_marks(socket.descriptor, wire::mark_fields(wire::kLossMark, wire::kToldMark));
   socket.facts.store(0);
   socket.error.store(0);
   forget_doubt(socket);

@@ -56,6 +56,10 @@ inline void begin_use(Socket& socket) {
   if (socket.is(State::kRing) && slot_is_spent(socket)) lock_and_end_rings(socket, Cause::kChoice);
 }
 
+// The connection stays on TCP from then on, and unread bytes turn a death into a reset before the FIN is
+// sent. So a FIN from a socket that does not answer for its unread bytes always means that they are lost.
+void end_rings_before_shutdown(Socket& socket);
+
 // With no memory for the unread bytes, the connection fails visibly.
 void end_rings_and_save(Socket& socket);
 // Saves them if another holder has, since what the holders share is then in the saved bytes' marks.

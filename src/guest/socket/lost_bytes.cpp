@@ -3,7 +3,6 @@
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
 
-#include "guest/link/relatives.hpp"
 #include "guest/link/session.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
@@ -54,18 +53,6 @@ bool is_followed_on_tcp(const Socket& socket, int descriptor) {
          !is_being_rebuilt(descriptor) && stamp_on(descriptor) == stamp;
 }
 
-// If a dead peer had shut down and its FIN is here, its stream is whole. A reset then only breaks the pipe,
-// and does nothing once this end has shut down too. False if that is not so.
-bool break_after_fin(Socket& socket, int descriptor) {
-  const TcpState state = tcp_state(descriptor);
-  if ((peer_state(socket) & Tenancy::kShut) == 0 || !peers_stream_has_ended(state)) return false;
-  if (state == TcpState::kCloseWait) {
-    sys(SYS_shutdown, descriptor, SHUT_RDWR);
-    hold_error(socket, EPIPE);
-  }
-  return true;
-}
-
 // After a FIN the kernel answers reads with 0, ahead of any error that came later. This option shows the FIN,
 // and leaves the error alone. It cannot tell with a page or more unread, and the answer is then yes.
 bool fin_hides_errors(int descriptor) {
@@ -85,16 +72,9 @@ bool fin_hides_errors(int descriptor) {
 // closes a socket that has not shut down.
 bool was_reset_for_all_holders(const Socket& socket, int descriptor) {
   if (!socket.holders.may_be_shared()) return false;
-  return find_mark(descriptor, wire::kResetMark) || has_relative_reported_reset(socket.holders.cookie()) ||
-         ((own_tenancy(socket).state.load() & Tenancy::kShut) == 0 &&
-          tcp_state(descriptor) == TcpState::kClosed && !fin_hides_errors(descriptor));
-}
-
-// Has each holder report the reset, unless another has.
-void hold_shared_reset(Socket& socket, int descriptor) {
-  hold_reset(socket, descriptor);
-  if (!socket.holders.may_be_shared() || socket.error.load() == 0) return;
-  if (Atomic<int>* shared = share_reset(socket.holders.cookie())) socket.error.move_to(*shared);
+  return find_mark(descriptor, wire::kResetMark) || was_error_told(socket) ||
+         (!socket.has(Fact::kShutForWriting) && tcp_state(descriptor) == TcpState::kClosed &&
+          !fin_hides_errors(descriptor));
 }
 
 tcp_info info_of(int descriptor) {
@@ -116,8 +96,8 @@ bool is_safe_through_peephole(const Socket& socket) {
   const channel::Channel* shared = socket.peephole;
   if (shared == nullptr) return false;
   const uint32_t peer = shared->tenancy(socket.slot_index, 1 - socket.side).state.load();
-  return (peer & (Tenancy::kLeft | Tenancy::kAnswersForUnread | Tenancy::kShut)) != 0 ||
-         has_reset_on_close(peer) || !has_unread(shared->slots[socket.slot_index].ring[1 - socket.side]) ||
+  return (peer & (Tenancy::kLeft | Tenancy::kAnswersForUnread)) != 0 || has_reset_on_close(peer) ||
+         !has_unread(shared->slots[socket.slot_index].ring[1 - socket.side]) ||
          shared->tenancy(socket.slot_index, socket.side).cookie != socket.holders.cookie();
 }
 
@@ -125,6 +105,13 @@ void keep_own_name(Socket& socket, int descriptor) {
   socklen_t size = sizeof socket.own_name;
   if (!socket.has(Fact::kKeepsOwnName) && sys(SYS_getsockname, descriptor, &socket.own_name, &size) == 0)
     socket.note(Fact::kKeepsOwnName);
+}
+
+// Before the guest shuts the socket down or disconnects it, which changes what connect would say.
+void note_reset(Socket& socket, int descriptor) {
+  if (tcp_state(descriptor) == TcpState::kClosed || connect_to_nothing(descriptor) == -EISCONN)
+    socket.note(Fact::kCannotRedial);
+  socket.note(Fact::kWasReset);
 }
 
 }  // namespace
@@ -141,10 +128,9 @@ Fate fate_of_sent(const Socket& socket, int descriptor) {
   // After a seal the memory may have been parted, and then says nothing of what the peer did next. A seal
   // alone proves nothing: a new agent may have sealed this end, and not yet have come to the peer's socket.
   if ((header & Header::kSealed) != 0 && has_reset_on_close(peer)) return Fate::kSafe;
-  // A process that has taken the dead one's socket may yet read the bytes. Then the connection goes on.
-  if ((header & Header::died(1 - socket.side)) != 0) return ended ? Fate::kLost : Fate::kUnknown;
-  // The FIN of a peer that has shut down is true, but its death must still break the pipe.
-  if (ended && (peer & Tenancy::kShut) == 0) return Fate::kLost;
+  // A dead process's FIN may wait for ever behind bytes that this end has no room for.
+  if (ended || ((header & Header::died(1 - socket.side)) != 0 && (peer & Tenancy::kOutlivedRings) == 0))
+    return Fate::kLost;
   return has_reset_on_close(peer) ? Fate::kSafe : Fate::kUnknown;
 }
 
@@ -161,7 +147,7 @@ uint32_t events_of_loss(Socket& socket, uint32_t events) {
     return 0;
   }
   const auto is_announced = [&] {
-    return socket.is(State::kRing) && (peer_state(socket) & (Tenancy::kShut | Tenancy::kLeft)) != 0;
+    return socket.is(State::kRing) && (peer_state(socket) & Tenancy::kLeft) != 0;
   };
   // Otherwise the kernel may just have bytes. The agent seals a dead peer's rings a moment before it posts
   // the notice.
@@ -180,6 +166,29 @@ void look_for_death(Socket& socket) {
   if (const uint32_t events = poll_now(socket.descriptor, POLLRDHUP); events != 0)
     events_of_loss(socket, events);
   handle_agent_notices();
+}
+
+void catch_up_on_loss(Socket& socket) {
+  if (socket.is(State::kRing) && has_bytes_at_stake(socket)) look_for_death(socket);
+  if (socket.is(State::kDraining)) lock_and_settle(socket);
+}
+
+void settle_at_end(Socket& socket, int descriptor) {
+  lock_and_end_rings(socket, Cause::kKernelEnd);
+  while (fate_of_sent(socket, descriptor) == Fate::kLost) {
+    nap(100 * kMicrosecond);  // for the socket's turns
+    lock_and_settle(socket);
+  }
+}
+
+// The call cannot be made again, and a peek takes an error as it would.
+long judge_early_read(Socket& socket, const Call& /*call*/) {
+  settle_at_end(socket, socket.descriptor);
+  char byte = 0;
+  const long result =
+      sys(SYS_recvfrom, socket.descriptor, &byte, 1, MSG_PEEK | MSG_DONTWAIT, nullptr, nullptr);
+  if (const long held = take_held_error(socket)) return held;
+  return result == -ECONNRESET ? as_reported(socket, result) : 0;
 }
 
 bool may_send_urgent(Socket& socket) {
@@ -218,10 +227,12 @@ bool is_in_doubt(Socket& socket) {
 
 // A shutdown for reading gives 0 too.
 void judge_fin_in_doubt(Socket& socket, int descriptor) {
-  if (socket.slot.load() != nullptr || !is_in_doubt(socket) || !peers_stream_has_ended(tcp_state(descriptor)))
+  if (socket.slot.load() != nullptr || !is_in_doubt(socket) ||
+      !(peers_stream_has_ended(tcp_state(descriptor)) ||
+        surely_has_lasting_mark(descriptor, wire::kLossMark)))
     return;
   const Locked locked(process_lock);
-  if (socket.doubt.load() != 0) hold_shared_reset(socket, descriptor);
+  if (socket.doubt.load() != 0) hold_reset(socket, descriptor);
   forget_doubt(socket);
 }
 
@@ -265,7 +276,6 @@ void ask_for_reset_on_close(const Socket& socket) {
 // A disconnect leaves the error in the kernel's socket, where every holder finds it. But it empties the
 // kernel's queue, and would clear an error that another holder has had handed back.
 void report_loss(Socket& socket, int descriptor) {
-  if (break_after_fin(socket, descriptor)) return;
   if (queued_bytes(descriptor, FIONREAD) == 0 && tcp_state(descriptor) != TcpState::kClosed) {
     set_lasting_mark(descriptor, wire::kResetMark);
     return reset_connection(socket, descriptor);
@@ -273,15 +283,18 @@ void report_loss(Socket& socket, int descriptor) {
   socket.barrier = wire::Reason::kClosing;
   const bool has_error = (poll_now(descriptor, 0) & POLLERR) != 0;
   if (has_error ? !fin_hides_errors(descriptor) : was_reset_for_all_holders(socket, descriptor)) return;
-  own_tenancy(socket).state.fetch_or(Tenancy::kShut);
+  note_reset(socket, descriptor);
+  socket.note(Fact::kShutForWriting);
+  if (socket.holders.may_be_shared()) set_lasting_mark(descriptor, wire::kLossMark);
   sys(SYS_shutdown, descriptor, SHUT_RDWR);
-  hold_shared_reset(socket, descriptor);
+  hold_reset(socket, descriptor);
 }
 
 void reset_connection(Socket& socket, int descriptor) {
   socket.barrier = wire::Reason::kClosing;
   const TcpState state = tcp_state(descriptor);
   keep_own_name(socket, descriptor);
+  note_reset(socket, descriptor);
   const sockaddr nowhere{AF_UNSPEC, {}};
   const bool disconnected = sys(SYS_connect, descriptor, &nowhere, sizeof nowhere) == 0;
   sys(SYS_shutdown, descriptor, SHUT_RDWR);  // fails, but sets the flags that a reset sets
@@ -296,6 +309,11 @@ void hold_reset(Socket& socket, int descriptor) {
   int stale = 0;
   get_option(descriptor, SOL_SOCKET, SO_ERROR, stale);
   if (!socket.has(Fact::kHasFailed)) hold_error(socket, ECONNRESET);
+}
+
+long get_peer_name(Socket& socket, const Call& call) {
+  catch_up_on_loss(socket);
+  return socket.has(Fact::kWasReset) ? -ENOTCONN : make_intact(socket, call);
 }
 
 // The fact is read last, since another thread may be making the reset.

@@ -42,6 +42,13 @@ inline bool is_time_to_look_for_death(const channel::Ring& outgoing, int64_t now
 }
 // With no lock held.
 void look_for_death(Socket& socket);
+// Before a call that asks how the connection is. With no lock held.
+void catch_up_on_loss(Socket& socket);
+// When a read has met a FIN or an error. On return a loss has become an error, in the kernel's socket or
+// held. With no lock held.
+void settle_at_end(Socket& socket, int descriptor);
+// The result of a read that began on the direct path before the socket had a slot, and has given 0.
+long judge_early_read(Socket& socket, const Call& call);
 
 // Before the socket, whose rings have ended, sends an urgent byte. False if that could make the reader's
 // kernel drop an earlier one (held_options.hpp). It waits up to a second for the reader to get its options.
@@ -81,5 +88,7 @@ void hold_reset(Socket& socket, int descriptor);
 // getsockname. The guest can reset a connection only by disconnecting it, which clears an address that the
 // program did not bind. A reset from the peer does not, so the guest answers from then on. With no lock held.
 long get_own_name(Socket& socket, const Call& call);
+// getpeername, with no lock held.
+long get_peer_name(Socket& socket, const Call& call);
 
 }  // namespace nearwire::guest

@@ -10,12 +10,12 @@
 #include "guest/socket/joining.hpp"
 #include "guest/socket/kernel_tls.hpp"
 #include "guest/socket/leaving.hpp"
+#include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/option_list.hpp"
 #include "guest/socket/readiness.hpp"
 #include "guest/socket/room.hpp"
 #include "guest/socket/transfer.hpp"
-#include "protocol/channel/host.hpp"
 #include "protocol/wire/own_options.hpp"
 
 namespace nearwire::guest {
@@ -185,6 +185,7 @@ void add_rings_to_info(Socket& socket, const Call& call) {
   if ((slot == nullptr && socket.in.ring_bytes + socket.out.ring_bytes == 0) ||
       !copy(&info, pointer<void>(call.arg[3]), size))
     return;
+  if (socket.has(Fact::kWasReset)) info.tcpi_state = static_cast<uint8_t>(TcpState::kClosed);
   info.tcpi_bytes_sent += socket.out.ring_bytes;
   info.tcpi_bytes_acked += socket.out.ring_bytes;
   info.tcpi_bytes_received += socket.in.ring_bytes + buffered_bytes(socket);
@@ -196,17 +197,6 @@ void add_rings_to_info(Socket& socket, const Call& call) {
   bring_forward(info.tcpi_last_data_sent, written_at);
   bring_forward(info.tcpi_last_ack_recv, std::max(arrived_at, written_at));
   copy(pointer<void>(call.arg[3]), &info, size);
-}
-
-// Each direction that is shut down goes back to the kernel. The other keeps its ring. With process_lock.
-void seal_for_shutdown(Socket& socket, int how) {
-  channel::Slot* slot = socket.slot.load();
-  if (slot == nullptr) return;
-  if (how != SHUT_RD) {
-    own_tenancy(socket).state.fetch_or(Tenancy::kShut);
-    channel::seal(socket.outgoing(*slot));
-  }
-  if (how != SHUT_WR) channel::seal(socket.incoming(*slot));
 }
 
 long count_unread(Socket& socket, const Call& call, uint32_t request) {
@@ -255,7 +245,7 @@ long get_socket_option(Socket& socket, const Call& call) {
   if (is_option(call, IPPROTO_TCP, wire::kKernelsTcpInfo))
     return sys(SYS_getsockopt, call.arg[0], IPPROTO_TCP, TCP_INFO, call.arg[3], call.arg[4]);
   const bool asks_error = is_option(call, SOL_SOCKET, SO_ERROR);
-  if (asks_error && socket.is(State::kDraining)) lock_and_settle(socket);
+  if (asks_error || is_option(call, IPPROTO_TCP, TCP_INFO)) catch_up_on_loss(socket);
   const long result = make_outside_upkeep(socket, call);
   if (result != 0) return result;
   if (is_option(call, SOL_SOCKET, SO_LINGER) || is_option(call, SOL_SOCKET, SO_OOBINLINE))
@@ -282,28 +272,15 @@ long set_socket_flags(Socket& socket, const Call& call) {
   return change_blocking(socket, call, (call.arg[2] & O_NONBLOCK) != 0);
 }
 
-// The kernel's call is made outside process_lock, and the socket may take a slot meanwhile. So it seals
-// twice.
 long shut_down(Socket& socket, const Call& call) {
   const int how = static_cast<int>(call.arg[1]);
   if (socket.is(State::kListening) || how < SHUT_RD || how > SHUT_RDWR) return kPass;
-  begin_use(socket);
-  if (socket.slot.load() != nullptr) {
-    const Locked locked(process_lock);
-    seal_for_shutdown(socket, how);
-  }
+  end_rings_before_shutdown(socket);
+  if (how != SHUT_RD) socket.note(Fact::kShutForWriting);
   const long result = make_intact(socket, call);
-  const Locked locked(process_lock);
-  if (result == 0 && socket.barrier == Reason::kNone) socket.barrier = Reason::kClosing;
-  if (how != SHUT_WR) socket.note(Fact::kShutForReading);
-  advance(socket, Event::kBar);
-  if (socket.slot.load() != nullptr) {
-    seal_for_shutdown(socket, how);
-    notify_both_sides(*socket.mapping, socket.slot_index, channel::Requests::kClaim);
-  }
   // The kernel has woken its watchers, but may have nothing to tell them.
   if (!kernel_tells_all(socket)) post_news(socket, SocketNews::kHasBytes);
-  return result;
+  return socket.has(Fact::kWasReset) ? -ENOTCONN : result;
 }
 
 }  // namespace nearwire::guest

@@ -1,34 +1,45 @@
 #include "guest/socket/pending_error.hpp"
 
-#include <iterator>
+#include "guest/socket/socket.hpp"
+#include "guest/sys/marks.hpp"
 
 namespace nearwire::guest {
 namespace {
 
-// Inherited over fork. A full one stays mapped: a page for each thousand forks that met an unreported error.
-struct SharedErrors {
-  Atomic<uint32_t> used;
-  Atomic<int> errors[1023];
-};
-
-SharedErrors* page;
-
-Atomic<int>* take_shared_word() {
-  if (page != nullptr) {
-    if (const uint32_t index = page->used.fetch_add(1); index < std::size(page->errors))
-      return &page->errors[index];
-  }
-  page = static_cast<SharedErrors*>(map_memory(sizeof *page, MAP_SHARED | MAP_ANONYMOUS));
-  return page != nullptr ? &page->errors[page->used.fetch_add(1)] : nullptr;
+// Where marks are refused, every holder is the first.
+bool is_first_to_tell(const Socket& socket) {
+  if (!socket.holders.may_be_shared()) return true;
+  await_exclusive_mark(socket.descriptor, wire::kTellingMark);
+  const bool is_first = !was_error_told(socket);
+  set_lasting_mark(socket.descriptor, wire::kToldMark);
+  remove_process_marks(socket.descriptor, wire::kTellingMark);
+  return is_first;
 }
 
 }  // namespace
 
-void PendingError::share_with_child() {
-  Atomic<int>* shared = own_.load() != 0 ? take_shared_word() : nullptr;
-  if (shared == nullptr) return;
-  shared->store(own_.exchange(0));
-  shared_.store(shared);
+void hold_error(Socket& socket, int error) {
+  socket.error.store(error);
+  socket.direct_calls_left = 0;
+  count_direct_calls(socket.descriptor);
+  post_news(socket, SocketNews::kUnsettled);
+}
+
+int held_error(const Socket& socket) {
+  const int error = socket.error.load();
+  return error != 0 && was_error_told(socket) ? 0 : error;
+}
+
+long take_held_error(Socket& socket) {
+  const int error = socket.error.load() != 0 ? socket.error.exchange(0) : 0;
+  if (error == 0) return 0;
+  socket.note(Fact::kHasFailed);
+  post_news(socket, SocketNews::kUnsettled);
+  return is_first_to_tell(socket) ? -error : 0;
+}
+
+bool was_error_told(const Socket& socket) {
+  return socket.holders.may_be_shared() && surely_has_lasting_mark(socket.descriptor, wire::kToldMark);
 }
 
 }  // namespace nearwire::guest

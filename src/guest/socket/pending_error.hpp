@@ -1,38 +1,18 @@
+// A held error is one that the kernel's socket does not have, because the guest took it too early or made it
+// up. The next call reports it, once, whichever holder of the socket makes that call. Each holder that knows
+// of it has a copy, and the first to report it leaves a kToldMark. None of this needs a lock.
 #pragma once
-
-#include "guest/sys/lock.hpp"
 
 namespace nearwire::guest {
 
-// An error that the kernel's socket does not have, because the guest took it too early or made it up. The
-// next call reports it, once, whichever holder of the socket makes that call.
-class PendingError {
- public:
-  [[nodiscard]] int load() const {
-    const Atomic<int>* shared = shared_.load();
-    return shared != nullptr ? shared->load() : own_.load();
-  }
-  int exchange(int error) {
-    Atomic<int>* shared = shared_.load();
-    return shared != nullptr ? shared->exchange(error) : own_.exchange(error);
-  }
-  void store(int error) {
-    shared_.store_release(nullptr);
-    own_.store_release(error);
-  }
+struct Socket;
 
-  // The error is in that word from now on.
-  void move_to(Atomic<int>& shared) {
-    shared_.store(&shared);
-    own_.store(0);
-  }
-
-  // Before a fork, with process_lock.
-  void share_with_child();
-
- private:
-  Atomic<int> own_;
-  Atomic<Atomic<int>*> shared_;
-};
+void hold_error(Socket& socket, int error);
+// 0 if there is none.
+int held_error(const Socket& socket);
+// Returns that error, negated, or 0.
+long take_held_error(Socket& socket);
+// Whether a holder of a shared socket has reported one.
+bool was_error_told(const Socket& socket);
 
 }  // namespace nearwire::guest

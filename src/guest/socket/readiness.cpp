@@ -63,7 +63,7 @@ uint32_t amend_events(Socket& socket, uint32_t from_kernel, uint32_t wanted) {
     events |= events_of_loss(socket, events);
   }
   if (is_buffered) events |= kReadable;
-  if (socket.error.load() != 0) events |= POLLERR;
+  if (held_error(socket) != 0) events |= POLLERR;
   return events & (wanted | kAlwaysReported);
 }
 

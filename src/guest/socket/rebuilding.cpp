@@ -11,14 +11,8 @@ long stamp_on(int descriptor) {
   return wire::hand_back_stamp(inode);
 }
 
-// The kernel takes two threads' waits for different sockets for one process's, and may see a deadlock in
-// them.
 void take_turn(int descriptor) {
-  for (;;) {
-    const long result = change_lock(descriptor, F_SETLKW, F_WRLCK, wire::kTurnMark);
-    if (result == -EDEADLK) nap(100 * kMicrosecond);
-    if (result != -EDEADLK && result != -EINTR) return;
-  }
+  await_exclusive_mark(descriptor, wire::kTurnMark);
 }
 
 void end_turn(int descriptor) {

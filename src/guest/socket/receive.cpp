@@ -339,10 +339,13 @@ class Reception {
     if (result == kTryAgain) return true;
     const bool has_failed = has_taken_fatal_error(descriptor(), result);
     const bool ended = has_failed || (result == 0 && transfer_.size > 0);
-    if (has_failed && slot_ != nullptr) socket_.note(Fact::kHasFailed);
+    // It may have taken a slot during the call, and even left it again.
+    const bool knows_rings =
+        slot_ != nullptr || socket_.slot.load() != nullptr || socket_.out.ring_bytes != 0;
+    if (has_failed && knows_rings) socket_.note(Fact::kHasFailed);
     result = as_reported(socket_, result);
     if (is_in_doubt(socket_) && ended && result == 0) judge_fin_in_doubt(socket_, descriptor());
-    if (ended && slot_ != nullptr && judge_end(result)) return true;
+    if (ended && knows_rings && judge_end(result)) return true;
     if (!ended && slot_is_spent(socket_)) lock_and_settle(socket_);
     if (result > 0) {
       transfer_.done += result;
@@ -356,25 +359,16 @@ class Reception {
 
   // True if the kernel is to be asked again, since its FIN may have become a reset.
   bool judge_end(long result) {
-    // After a shutdown the other direction goes on using its ring.
-    if (result == 0 && socket_.is(State::kRing) && !slot_is_spent(socket_) &&
-        ((peer_state(socket_) & channel::Tenancy::kShut) != 0 || socket_.has(Fact::kShutForReading))) {
-      return false;
-    }
-    lock_and_end_rings(socket_, Cause::kKernelEnd);
-    while (fate_of_sent(socket_, descriptor()) == Fate::kLost) {
-      nap(kPause);
-      lock_and_settle(socket_);
-    }
+    settle_at_end(socket_, descriptor());
     return result == 0 && !std::exchange(has_judged_end_, true);
   }
 
-  // EPIPE follows a FIN, and is left for a write. A receive of no bytes takes an error from an empty socket.
+  // A receive of no bytes takes an error from an empty socket.
   long with_held_error(long result, bool ended) {
-    const int error = socket_.error.load();
     const bool takes_error =
-        error != 0 && error != EPIPE && (ended || (result == 0 && queued_bytes(descriptor(), FIONREAD) == 0));
-    return takes_error ? take_held_error(socket_) : result;
+        socket_.error.load() != 0 && (ended || (result == 0 && queued_bytes(descriptor(), FIONREAD) == 0));
+    const long held = takes_error ? take_held_error(socket_) : 0;
+    return held != 0 ? held : result;
   }
 
   Socket& socket_;

@@ -46,7 +46,8 @@ class Transmission {
         write_kernel();
         return false;
       case Next::kWaitForKernel:
-        return wait_for_kernel();
+        // Another step would take an error that belongs to the next call, which any holder may make.
+        return wait_for_kernel() && (transfer_.done == 0 || (poll_now(descriptor(), 0) & POLLHUP) == 0);
       default:
         return false;
     }
@@ -263,8 +264,7 @@ long send(Socket& socket, Transfer& transfer) {
   if (eager) offer_eagerly(socket, transfer.flags);
   keep_up_if_due(socket, socket.out.turn);
   catch_up_on_failure(socket);
-  // The kernel gives EPIPE itself, with its signal.
-  if (const long error = take_held_error(socket); error != 0 && error != -EPIPE) return error;
+  if (const long error = take_held_error(socket)) return error;
   if (transfer.size == 0 || needs_kernels_timer(socket)) transfer.kernel_only = true;
   const long result = Transmission(socket, transfer).run();
   allow_direct_calls(socket);

@@ -69,21 +69,6 @@ TurnsIfFree::~TurnsIfFree() {
   if (has_in_) end_turn(socket_, socket_.in.turn);
 }
 
-void hold_error(Socket& socket, int error) {
-  socket.error.store(error);
-  socket.direct_calls_left = 0;
-  count_direct_calls(socket.descriptor);
-  post_news(socket, SocketNews::kUnsettled);
-}
-
-long take_held_error(Socket& socket) {
-  const int error = socket.error.load() != 0 ? socket.error.exchange(0) : 0;
-  if (error == 0) return 0;
-  if (error != EPIPE) socket.note(Fact::kHasFailed);
-  post_news(socket, SocketNews::kUnsettled);
-  return -error;
-}
-
 long as_reported(Socket& socket, long result) {
   if (result != -ECONNABORTED && result != -ECONNRESET && result != -ETIMEDOUT) return result;
   socket.note(Fact::kHasFailed);

@@ -93,11 +93,14 @@ enum class Fact : uint16_t {
   kKernelHasEnded = 2,   // the kernel has reported an error, or a FIN that the peer's guest did not announce
   kRingIsNonsense = 4,   // the peer has broken the protocol
   kSentAreSettled = 8,   // nothing more is to be learnt of the bytes that it wrote
-  kShutForReading = 16,  // by the program
+  kShutForWriting = 16,  // by this process
   kHasFailed = 32,       // the program has been given a fatal error
   kKeepsOwnName = 64,    // the guest has disconnected it, and answers getsockname from `own_name`
   kCloseIsPutOff = 128,  // a short call had a turn at the last close, and counts as a user until it is over
   kOwesHandBack = 256,   // a thread that held process_lock has left its hand-back for later
+  kWasReset = 512,       // by the guest, for lost bytes. The kernel's socket may not look it
+  kCannotRedial = 1024,  // with kWasReset: after a real reset, connect would give EISCONN
+  kHadEarlyCall = 2048,  // its outgoing ring opened beside a direct call, which may be a read
 };
 
 struct alignas(64) Socket : File {
@@ -129,7 +132,7 @@ struct alignas(64) Socket : File {
   // 0 unless it is in doubt (lost_bytes.hpp). Then 1 more than tcpi_bytes_acked can be with no later byte.
   Atomic<uint64_t> doubt;
   const channel::Channel* peephole;  // in a child that is in doubt, or null. Under process_lock
-  PendingError error;
+  Atomic<int> error;                 // this process's copy of a held error (pending_error.hpp)
   KernelOptions options;
   // As of taking the slot, or of this process's last change. Under process_lock.
   HeldOptions programs_options;
@@ -258,12 +261,6 @@ class TurnsIfFree {
 inline void notify_peer(Socket& socket) {
   notify(*socket.mapping, socket.slot_index, socket.outgoing(*socket.slot.load()));
 }
-
-// Has the next call report this error, which the kernel's socket does not have. Needs no lock.
-void hold_error(Socket& socket, int error);
-
-// Returns that error, negated, or 0 if there is none. Needs no lock.
-long take_held_error(Socket& socket);
 
 // What the program is told of a kernel call's result. Needs no lock.
 long as_reported(Socket& socket, long result);

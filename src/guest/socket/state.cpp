@@ -9,7 +9,7 @@
 //   kPinned       direct  On TCP for good. `Socket::barrier` says why.
 //   kListening    direct  A listener, which carries no bytes.
 //   kRing         ring    It has a slot. Each direction alternates between its ring and TCP by itself
-//                         (protocol/channel/writer.hpp), and `shutdown` may have sealed one of the rings.
+//                         (protocol/channel/writer.hpp).
 //   kDraining     slow    Both rings are sealed. It keeps the slot until it has read its ring, in place, and
 //                         until the bytes that it wrote are known to be safe (lost_bytes.hpp).
 //   kSaved        slow    It has no slot, and its saved bytes come before the kernel's queue.

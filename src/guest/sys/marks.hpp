@@ -1,4 +1,4 @@
-// Sets, finds and removes marks (protocol/wire/marks.hpp). Each function is one system call.
+// Sets, finds and removes marks (protocol/wire/marks.hpp).
 #pragma once
 
 #include <fcntl.h>
@@ -21,6 +21,16 @@ inline bool set_process_mark(int descriptor, wire::MarkField field, int64_t numb
 
 inline bool set_lasting_mark(int descriptor, wire::MarkField field, int64_t number = 0, int64_t length = 1) {
   return change_lock(descriptor, F_OFD_SETLK, F_RDLCK, {field.start + number, length}) == 0;
+}
+
+// The kernel takes two threads' waits for different sockets for one process's, and may see a deadlock in
+// them.
+inline void await_exclusive_mark(int descriptor, wire::MarkField field) {
+  for (;;) {
+    const long result = change_lock(descriptor, F_SETLKW, F_WRLCK, field);
+    if (result == -EDEADLK) nap(100 * kMicrosecond);
+    if (result != -EDEADLK && result != -EINTR) return;
+  }
 }
 
 inline void remove_process_marks(int descriptor, wire::MarkField field) {

@@ -118,14 +118,15 @@ struct Tenancy {
   // kLingerDone, and puts the program's values back.
   static constexpr uint32_t kLingerBegun = 4;
   static constexpr uint32_t kLingerDone = 8;
-  static constexpr uint32_t kShut = 16;          // guest: its FIN comes from shutdown, not from its death
   static constexpr uint32_t kLingerFailed = 32;  // agent, with kLingerDone: the socket was not to be had
   // Guest: it has read its sealed ring. It waits for kLingerDone only so long, so an agent that is late
   // undoes its own change.
   static constexpr uint32_t kDrained = 64;
   // Guest: it has set that linger itself, and keeps it until its ring has been read.
   static constexpr uint32_t kAnswersForUnread = 128;
-  // Programs of release 0.3.0 also set 256.
+  // Programs of release 0.3.0 also set 16 and 256.
+  // Guest: it has sealed the rings itself, so the end of its session does not show that it is dead.
+  static constexpr uint32_t kOutlivedRings = 512;
   // Agent, with kLingerBegun. Without it, the agent has borrowed the socket for something else.
   static constexpr uint32_t kLingerWanted = 1 << 15;
 

@@ -65,6 +65,12 @@ inline constexpr MarkField kIntactMark = mark_field(16);
 inline constexpr MarkField kProofMark = mark_field(17);
 // A process's: the number is the page at which it has the saved bytes.
 inline constexpr MarkField kCopyMark = mark_field(18);
+// Lasting: a holder has shut the socket down for lost bytes, and holds the error.
+inline constexpr MarkField kLossMark = mark_field(24);
+// Lasting: a holder has reported the held error (guest/socket/pending_error.hpp).
+inline constexpr MarkField kToldMark = mark_field(25);
+// A process's, exclusive: it alone may test and set the kToldMark.
+inline constexpr MarkField kTellingMark = mark_field(26);
 
 // From the start of one field to the end of a later one.
 constexpr MarkField mark_fields(MarkField first, MarkField last) {

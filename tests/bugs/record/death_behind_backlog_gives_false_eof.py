@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A peer is killed in mid-answer, on unread ring bytes, and its partner reads the cut answer and a clean
 end of file.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A peer dies on unread ring bytes while its own bytes are backed up, and its partner hears nothing.
 
 The partner is applying back-pressure, as a proxy does: it does not read, and polls only for a hang-up. On

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A stateful firewall forgets a half-closed connection that is busy on its ring, and the reader then hangs
 for ever.
 

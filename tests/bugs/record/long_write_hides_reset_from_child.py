@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A process reads a clean end of file on a connection that was reset, and no call of any process reports an
 error.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """An agent's reload makes a later clean exit a reset, and megabytes that were written are lost.
 
 A client sends its request and calls shutdown(SHUT_WR). The agent is reloaded (or its worker dies) before

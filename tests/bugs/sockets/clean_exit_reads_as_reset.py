@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """With no fault at all, a server reads everything, answers, and exits without calling close. Its client,
 whose kernel already has the FIN (TCP_INFO says CLOSE_WAIT), sends a QUIT, reads the answer, and now and
 then gets ECONNRESET in place of the end of file.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """While the agent is frozen, a server reads everything, answers, and exits without calling close. Half a
 second later its client sends a QUIT (or a TLS close_notify), reads the answer, and gets ECONNRESET in place
 of the end of file. Nobody has forked or migrated.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """half a second after its peer has died on unread ring bytes, getpeername, which pools use as a check,
 still says that the socket is connected. On TCP it gives ENOTCONN.
 

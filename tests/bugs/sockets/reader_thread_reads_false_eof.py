@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A client has the usual two threads: one waits in recv from the start, and the other uploads. The server
 is killed (or exits) with part of the upload unread. The client's recv gives a clean end of file, and no
 call ever fails, so the loss is silent. TCP gives ECONNRESET. No fault is needed but the server's death.

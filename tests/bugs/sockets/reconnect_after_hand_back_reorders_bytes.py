@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A client reconnects on its descriptor (connect with AF_UNSPEC, then connect), and the new connection's
 bytes arrive out of order, with no error. It takes only that the OLD connection once had a hand-back: here a
 helper outside Nearwire inherited it with a byte unread.

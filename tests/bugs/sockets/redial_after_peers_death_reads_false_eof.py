@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A server restarts (by exec) on an unread request, and its client gets ECONNRESET and dials again on the
 same descriptor. The connect succeeds, but the healthy new connection reads a clean end of file in place of
 the server's answer, and writes give EPIPE.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """After a reset, a client dials again on the same descriptor, and reads the OLD connection's unread bytes
 as the new one's answer.
 

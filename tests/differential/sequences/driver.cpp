@@ -77,8 +77,6 @@ class Driver {
     uint64_t sent = 0;
     uint64_t taken = 0;
     bool refused = false;  // the reader may answer data with a reset
-    bool writer_shut_down = false;
-    bool reader_died_silently = false;  // its FIN had gone before
   };
 
   struct Watching {
@@ -157,14 +155,24 @@ class Driver {
     from_[0] = from_[1] = {};
     watches_[0] = watches_[1] = {};
     undisturbed_ = true;
+    has_changed_hands_ = false;
+  }
+
+  static bool is_splice(const Step& step) {
+    return (step.action == Action::kSend && kSendWays[step.variant] == std::string_view("splice")) ||
+           (step.action == Action::kRecv && kRecvWays[step.variant] == std::string_view("splice"));
+  }
+
+  static bool changes_hands(const Step& step) {
+    return step.action == Action::kPass ||
+           (step.action == Action::kFork && kReaderWays[step.variant] != std::string_view("fork")) ||
+           (step.action == Action::kSucceed && kSuccessions[step.variant] == std::string_view("exec"));
   }
 
   void perform(Step step) {
     Direction& out = from_[step.end];
-    if ((step.action == Action::kSend && kSendWays[step.variant] == std::string_view("splice")) ||
-        (step.action == Action::kRecv && kRecvWays[step.variant] == std::string_view("splice"))) {
-      undisturbed_ = false;
-    }
+    has_changed_hands_ |= changes_hands(step);
+    if (is_splice(step) || has_changed_hands_) undisturbed_ = false;
     switch (step.action) {
       case Action::kMigrate:
         return migrate(step.end);
@@ -190,25 +198,17 @@ class Driver {
       default:
         break;
     }
-    // The EPIPE that stands for a half-closed peer's reset is known only to the holder that finds the loss,
-    // and to its later children.
-    if (step.action == Action::kDie && out.writer_shut_down)
-      perform({Action::kDismiss, static_cast<uint8_t>(1 - step.end)});
     // A child that stands by may be the socket's last holder.
     const bool ends = step.action == Action::kDie || step.action == Action::kClose ||
                       step.action == Action::kReset || step.action == Action::kDismiss ||
                       step.action == Action::kSucceed;
-    const bool sends = step.action == Action::kSend || step.action == Action::kChildSend;
-    const auto watcher = static_cast<uint8_t>(ends ? 1 - step.end : step.end);
-    // Only the reset that a write provokes tells of a silent death. An end waits for its packet's answer, and
-    // a write on a ring has no packet to wait for.
-    const bool makes_news = ends || (sends && out.reader_died_silently);
-    const long before = makes_news ? compare({Action::kPoll, watcher}).result : 0;
+    const bool sends =
+        !has_changed_hands_ && (step.action == Action::kSend || step.action == Action::kChildSend);
+    const auto watcher = static_cast<uint8_t>(1 - step.end);
+    const long before = ends ? compare({Action::kPoll, watcher}).result : 0;
     const Answer answer = compare(step);
     note_watching(step);
-    if (makes_news) await_news(watcher, before);
-    out.writer_shut_down |= step.action == Action::kShutdown && step.variant != SHUT_RD;
-    from_[1 - step.end].reader_died_silently |= step.action == Action::kDie && out.writer_shut_down;
+    if (ends) await_news(watcher, before);
     totals_.sends += sends ? 1 : 0;
     totals_.sends_on_rings += sends && answer.ring_bytes > 0 ? 1 : 0;
   }
@@ -297,6 +297,7 @@ class Driver {
   bool has_failed_ = false;
   bool apart_ = false;
   bool undisturbed_ = true;  // no step so far may keep the connection on TCP for good
+  bool has_changed_hands_ = false;
   Direction from_[2];
   Watching watches_[2];
   std::ostringstream log_{std::ios::ate};
