@@ -1,13 +1,15 @@
-// prepare-service clear|start UNIT
+// The drop-in for systemd services runs this three times before each start. A command after the stop would
+// truncate the unit's output file again.
 //
-// The drop-in for systemd services runs this twice before each start: `clear` removes the last start's
-// variables, so that `start` sees the unit's own. A command after the stop would truncate the unit's output
-// file again.
+//   clear UNIT      removes the last start's variables, so that `start` sees the unit's own
+//   probe LIBRARY   runs in the unit's sandbox, and tells whether the library can be loaded there
+//   start UNIT      writes the variables, and registers the host
 //
-// It inherits the unit's
-// streams, which may be a client's connection, and the unit's environment. So it never writes to them, and it
-// is static, which keeps the dynamic linker from doing so or from loading the unit's libraries as root.
+// It inherits the unit's streams, which may be a client's connection, and the unit's environment. So it never
+// writes to them, and it is static, which keeps the dynamic linker from doing so or from loading the unit's
+// libraries as root.
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <syslog.h>
 #include <unistd.h>
 
@@ -15,6 +17,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <set>
+#include <sstream>
 
 #include "base/error.hpp"
 #include "base/files.hpp"
@@ -31,6 +34,8 @@ namespace fs = std::filesystem;
 
 constexpr char kFolder[] = "/run/nearwire-services";
 constexpr char kHostsNetwork[] = "/proc/1/ns/net";
+// The probe's exit status. systemd gives 0 for a command that it has skipped, being unable to execute it.
+constexpr int kCanLoad = 100;
 // An agent that is restarting carries the request out later.
 constexpr std::chrono::seconds kPatience{1};
 
@@ -67,10 +72,24 @@ std::string property_of(const std::string& unit, const char* name) {
   FILE* output = popen(command.c_str(), "r");  // NOLINT(cert-env33-c)
   if (output == nullptr) base::fail_errno("cannot run systemctl");
   std::string value;
-  for (int letter = 0; (letter = std::fgetc(output)) != EOF && letter != '\n';)
-    value += static_cast<char>(letter);
+  for (int letter = 0; (letter = std::fgetc(output)) != EOF;) value += static_cast<char>(letter);
   if (pclose(output) != 0) base::fail("systemctl cannot show its {}", name);
+  if (value.ends_with('\n')) value.pop_back();
   return value;
+}
+
+bool can_load(const char* library) {
+  return mmap(nullptr, 1, PROT_READ | PROT_EXEC, MAP_PRIVATE, open(library, O_RDONLY | O_CLOEXEC), 0) !=
+         MAP_FAILED;
+}
+
+bool probe_has_passed(const std::string& unit) {
+  std::istringstream commands(property_of(unit, "ExecStartPre"));
+  for (std::string line; std::getline(commands, line);) {
+    if (line.find("/prepare-service probe ") != std::string::npos)
+      return line.ends_with(fmt::format("code=exited ; status={} }}", kCanLoad));
+  }
+  return false;
 }
 
 // The filter lists the calls that are allowed, or after a tilde those that are not. A call may be followed by
@@ -100,9 +119,7 @@ void write_environment(const std::string& unit) {
 
   const fs::path library = base::installed_part("libnearwire.so");
   // The dynamic linker would say so on the service's standard error.
-  if (!property_of(unit, "RootImage").empty() ||
-      !fs::exists(property_of(unit, "RootDirectory") + library.native()))
-    base::fail("its root folder lacks {}", library.native());
+  if (!probe_has_passed(unit)) base::fail("its sandbox cannot load {}", library.native());
   if (preload.find(library.native()) == std::string::npos)
     preload += (preload.empty() ? "" : ":") + library.native();
   const bool may_try = !is_forbidden && allows_trial(property_of(unit, "SystemCallFilter"));
@@ -122,11 +139,12 @@ void register_host() {
 
 int main(int argc, char** argv) {
   using namespace nearwire::service;
+  if (argc != 3) return EXIT_FAILURE;
+  if (std::string_view(argv[1]) == "probe") return can_load(argv[2]) ? kCanLoad : EXIT_FAILURE;
   const int nothing = open("/dev/null", O_RDWR);
   for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
     if (dup2(nothing, stream) < 0) return EXIT_FAILURE;
   }
-  if (argc != 3) return EXIT_FAILURE;
   try {
     std::filesystem::create_directories(kFolder);
     std::filesystem::remove(file_of(argv[2]));
