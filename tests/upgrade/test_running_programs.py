@@ -1,4 +1,4 @@
-"""An upgrade from release 0.2.0 under its running programs loses no byte, and leaves no channel open."""
+"""An upgrade from an earlier release under its running programs loses no byte, and leaves no channel open."""
 
 import os
 import shutil
@@ -8,15 +8,22 @@ from pathlib import Path
 
 import harness
 import pytest
-from agent_helpers import PORT, channels_of, host0, start_echo, wait_for_path
+from agent_helpers import ECHO_PEER, PORT, channels_of, connections, host0, start_echo, wait_for_path
 from harness import BUILD, PYTHON, Lab, wait_until
-from releases import RELEASE_0_2_0, build_of
+from releases import RELEASE_0_2_0, RELEASE_0_3_0, build_of
 from unread import HOLD_UNREAD, SEND_UNREAD, leave_unread
 
+ECHO_IN_POLL = """
+import select, socket, sys
+peer = socket.create_server(("", int(sys.argv[1]))).accept()[0]
+while select.select([peer], [], []) and (data := peer.recv(65536)):
+    peer.sendall(data)
+"""
 
-@pytest.fixture(scope="module")
-def release():
-    return build_of(RELEASE_0_2_0)
+
+@pytest.fixture(scope="module", params=[RELEASE_0_2_0, RELEASE_0_3_0])
+def release(request):
+    return build_of(request.param)
 
 
 def install(build, prefix):
@@ -41,12 +48,14 @@ def old_lab(release, folder, monkeypatch):
 
 
 def upgrade(lab, folder, how):
+    worker = host0(lab)["worker_pid"]
     install(BUILD, folder)
     if how == "reload":
         lab.cli("agent", "reload")
     else:
-        os.kill(host0(lab)["worker_pid"], signal.SIGKILL)
-    wait_until(lambda: host0(lab)["version"] != "0.2.0", "the new worker")
+        os.kill(worker, signal.SIGKILL)
+    wait_until(lambda: host0(lab)["worker_pid"] != worker, "the new worker")
+    assert os.path.samefile(f"/proc/{host0(lab)['worker_pid']}/exe", folder / "lib/nearwire/nearwire")
 
 
 @pytest.mark.parametrize("how", ["reload", "kill"])
@@ -92,3 +101,34 @@ def test_new_programs_keep_their_rings_in_a_reload_by_the_old_supervisor(old_lab
     wait_for_path(old_lab, "vm0", "shm")
     assert channels_of(client.pid) == channels
     client.finish()
+
+
+@pytest.mark.parametrize("how", ["reload", "kill"])
+def test_an_idle_program_leaves_its_channel_and_hears_what_comes_later(old_lab, folder, how):
+    lab = old_lab
+    server = lab.serve("vm1", PORT, PYTHON, "-c", ECHO_IN_POLL, PORT)
+    client = lab.start("vm0", PYTHON, ECHO_PEER, PORT, lab.addr("vm1"), stdin=subprocess.PIPE)
+    wait_for_path(lab, "vm0", "shm")
+    os.kill(client.pid, signal.SIGSTOP)
+    upgrade(lab, folder, how)
+    wait_until(lambda: not channels_of(server.pid), "the sleeping guest to leave its channel")
+    os.kill(client.pid, signal.SIGCONT)
+    wait_until(lambda: any(each["tcp_received"] > 100_000 for each in connections(lab, "vm0")), "the echoes")
+    client.finish()
+
+
+def test_what_the_release_stored_opens_whole_and_again_after_going_back(old_lab, release, folder):
+    def stored():
+        status = host0(old_lab)
+        vms = [[vm[key] for key in ("name", "state", "incarnation", "addresses")] for vm in status["vms"]]
+        return vms, status["tcp_ports"], status["budget_bytes"]
+
+    old_lab.cli("agent", "tcp", "--port", 1)
+    old_lab.cli("agent", "budget", "64MiB")
+    old_lab.cli("vm", "depart", "vm1", "--state-dir", old_lab.state_folder("host0"))
+    before = stored()
+    upgrade(old_lab, folder, "reload")
+    assert stored() == before
+    install(release, folder)
+    old_lab.cli("agent", "reload")
+    assert stored() == before
