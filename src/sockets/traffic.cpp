@@ -102,6 +102,13 @@ void TrafficReader::translate(std::vector<Traffic::Connection>& connections) {
   }
 }
 
+TrafficReader::Counts TrafficReader::progress() const {
+  Counts counts = counts_.value_or(Counts());
+  counts.payload_bytes += bytes_ahead_;
+  counts.tcp_segments += segments_ahead_;
+  return counts;
+}
+
 Traffic TrafficReader::read(Scope scope) {
   const Counts now = read_counts();
   // Listing connections walks a table that is large even when it is empty.

@@ -56,13 +56,6 @@ class TrafficReader {
     kAll,
   };
 
-  // The reader does not use `netns` after this call, so the caller may close it.
-  explicit TrafficReader(int netns);
-
-  // The first reading has nothing recent or unseen.
-  Traffic read(Scope scope);
-
- private:
   // The namespace's counts.
   struct Counts {
     int64_t payload_bytes = 0;  // of TCP and UDP together
@@ -70,6 +63,18 @@ class TrafficReader {
     int64_t udp_datagrams = 0;
     int64_t opened = 0;  // TCP connections
   };
+
+  // The reader does not use `netns` after this call, so the caller may close it.
+  explicit TrafficReader(int netns);
+
+  // The first reading has nothing recent, and nothing unseen unless it resumes.
+  Traffic read(Scope scope);
+
+  // How far the readings have got, after at least one, for another reader to resume from.
+  [[nodiscard]] Counts progress() const;
+  void resume(const Counts& progress) { counts_ = progress; }
+
+ private:
   struct Known {
     Amount sent;
     uint64_t resent_bytes = 0;

@@ -156,6 +156,14 @@ void Host::catch_up_with_disk() {
   guests_.hand_backs().act_on_notes();
 }
 
+void Host::close(bool has_successor, bool leaves_channels, std::function<void()> done) {
+  const auto both = std::make_shared<Barrier>(loop_);
+  both->then(std::move(done));
+  registry_.close_all(leaves_channels, [both] {});
+  // A successor goes on from the last readings.
+  if (!has_successor) meter_.catch_up([both] {}, false);
+}
+
 void Host::flush() {
   // There may be no next worker to finish the hand-backs that are under way.
   guests_.hand_backs().await_idle(std::chrono::seconds(1));

@@ -45,9 +45,7 @@ class Host {
   // Has the running totals written to the state folder, for the next supervisor.
   void copy_totals();
   // Begins the worker's end, and calls `done` when no seal is under way. `flush` follows that.
-  void close(bool leaves_channels, std::function<void()> done) {
-    registry_.close_all(leaves_channels, std::move(done));
-  }
+  void close(bool has_successor, bool leaves_channels, std::function<void()> done);
   void flush();
 
  private:

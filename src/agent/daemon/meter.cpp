@@ -17,6 +17,12 @@ constexpr std::chrono::seconds kPatience{1};
 // A VM can hold up its own reading for ever, and with it one thread.
 constexpr size_t kMostThreads = Registry::kMostVms;
 constexpr size_t kMostListeners = 256;
+static_assert(RunningTotals::kMostProgress >= Registry::kMostVms);
+
+Progress* find_progress(RunningTotals& totals, uint64_t netns_cookie) {
+  const auto found = std::ranges::find(totals.progress(), netns_cookie, &Progress::netns_cookie);
+  return found == totals.progress().end() ? nullptr : &*found;
+}
 
 }  // namespace
 
@@ -67,6 +73,9 @@ void TrafficMeter::match_registry() {
       const auto gauge = std::make_shared<Gauge>(
           Gauge{vm.spec, vm.netns.cookie, sockets::TrafficReader(vm.netns.descriptor.get())});
       gauges_.emplace(name, gauge);
+      if (const Progress* earlier = find_progress(totals_, vm.netns.cookie);
+          earlier != nullptr && is_first_match)
+        gauge->reader.resume(earlier->counts);
       // The VMs that a new worker finds wait for their turns, so that a restart costs the host little.
       if (!is_first_match || unasked_ == Scope::kNone) request(gauge, unasked_);
     } catch (const std::system_error& error) {
@@ -74,16 +83,22 @@ void TrafficMeter::match_registry() {
     }
   }
   for (const auto& [name, gauge] : former) request(gauge, unasked_);
+  if (former.empty() && !is_first_match) return;
+  std::set<uint64_t> here;
+  for (const auto& [name, gauge] : gauges_) here.insert(gauge->netns_cookie);
+  for (Progress& each : totals_.progress()) {
+    if (!here.contains(each.netns_cookie)) each.netns_cookie = 0;
+  }
 }
 
-void TrafficMeter::catch_up(std::function<void()> done) {
+void TrafficMeter::catch_up(std::function<void()> done, bool is_asked) {
   match_registry();
   // Each reading holds the timer, and the last to let go of it ends the wait.
   const auto patience = std::make_shared<asio::steady_timer>(loop_, kPatience);
   patience->async_wait([done = std::move(done)](std::error_code) { done(); });
   for (const auto& [name, gauge] : gauges_) {
     if (gauge->listeners.size() < kMostListeners)
-      request(gauge, Scope::kSenders, [patience](const Reading&) {});
+      request(gauge, is_asked ? Scope::kSenders : unasked_, [patience](const Reading&) {});
   }
 }
 
@@ -122,10 +137,19 @@ void TrafficMeter::begin_reading(const std::shared_ptr<Gauge>& gauge) {
     gauge->busy = false;
     explainer_.refresh(gauge->vm.name, listeners.empty() ? kPeriod : kFreshEnough);
     gauge->rests_until = count(gauge->vm, reading) > 0 ? Clock::time_point() : Clock::now() + kRest;
+    note_progress(gauge);
     if (listeners.empty()) allowance_.spend(gauge->cost + (cpu_time() - began));
     for (const Listener& listener : listeners) listener(reading);
     begin_reading(gauge);
   });
+}
+
+void TrafficMeter::note_progress(const std::shared_ptr<Gauge>& gauge) {
+  const auto current = gauges_.find(gauge->vm.name);
+  if (current == gauges_.end() || current->second != gauge) return;
+  Progress* entry = find_progress(totals_, gauge->netns_cookie);
+  if (entry == nullptr) entry = find_progress(totals_, 0);
+  if (entry != nullptr) *entry = {gauge->netns_cookie, gauge->reader.progress()};
 }
 
 uint64_t TrafficMeter::count(const control::VmSpec& vm, const Reading& reading) try {

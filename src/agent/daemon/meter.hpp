@@ -21,7 +21,7 @@ class TrafficMeter {
   // Call it whenever the registry has changed.
   void follow_registry();
   // Calls `done` when the totals are up to date, or after a moment if some VM is slow to be read.
-  void catch_up(std::function<void()> done);
+  void catch_up(std::function<void()> done, bool is_asked = true);
   // Shows `listener` all the VM's connections, or none if it is not here. Throws if too many wait already.
   void list(const std::string& vm, Listener listener);
 
@@ -45,6 +45,7 @@ class TrafficMeter {
   void request(const std::shared_ptr<Gauge>& gauge, sockets::TrafficReader::Scope scope,
                Listener listener = {});
   void begin_reading(const std::shared_ptr<Gauge>& gauge);
+  void note_progress(const std::shared_ptr<Gauge>& gauge);
   // Returns the bytes that it has added.
   uint64_t count(const control::VmSpec& vm, const Reading& reading);
 

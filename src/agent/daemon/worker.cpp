@@ -121,7 +121,7 @@ class Worker {
   void end(bool has_successor, bool leaves_channels) {
     is_ending_ = true;
     control_->close(has_successor);
-    host_.close(leaves_channels, [this] { loop_.stop(); });
+    host_.close(has_successor, leaves_channels, [this] { loop_.stop(); });
     last_moment_.expires_after(kLongestEnd);
     last_moment_.async_wait([this](std::error_code) { loop_.stop(); });
   }

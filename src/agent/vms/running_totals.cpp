@@ -97,7 +97,7 @@ std::map<std::string, Figures> RunningTotals::vms() const {
 std::optional<std::string> RunningTotals::take_copy() {
   if (std::exchange(uses_at_copy_, book_->uses) == book_->uses) return std::nullopt;
   return std::string(reinterpret_cast<const char*>(book_.get()),
-                     offsetof(Book, accounts) + index_.size() * sizeof(Account));
+                     offsetof(Layout<Figures>, accounts) + index_.size() * sizeof(Account));
 }
 
 }  // namespace nearwire::agent

@@ -7,9 +7,11 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "agent/channels/mapped_file.hpp"
+#include "sockets/traffic.hpp"
 
 namespace nearwire::agent {
 
@@ -27,8 +29,16 @@ struct Figures {
   std::array<uint64_t, kMostCauses> tcp_bytes_by_cause{};  // of all programs, by the kernel's count
 };
 
+// How much of a namespace's TCP traffic is in the totals. It is not in their copy.
+struct Progress {
+  uint64_t netns_cookie = 0;  // 0: the entry is free
+  sockets::TrafficReader::Counts counts;
+};
+
 class RunningTotals {
  public:
+  static constexpr size_t kMostProgress = 1024;
+
   // Starts from zero unless the file holds totals of this version or of version 1.
   explicit RunningTotals(int file);
 
@@ -39,6 +49,7 @@ class RunningTotals {
 
   [[nodiscard]] const Figures& host() const { return book_->host; }
   [[nodiscard]] std::map<std::string, Figures> vms() const;
+  std::span<Progress> progress() { return book_->progress; }
   // The content of the copy, if it has changed since the last call.
   std::optional<std::string> take_copy();
 
@@ -56,7 +67,9 @@ class RunningTotals {
     Counts host;
     std::array<Account, 4096> accounts;
   };
-  using Book = Layout<Figures>;
+  struct Book : Layout<Figures> {
+    std::array<Progress, kMostProgress> progress;
+  };
   using Account = Book::Account;
   using FirstBook = Layout<std::array<uint64_t, 3>>;
 
