@@ -21,7 +21,7 @@ for any script too, through a register.
 Memory that becomes executable and is not writable is searched then. Some compilers protect their whole area again after each change, so a
 stretch of over 4 MiB means TCP.
 
-Generators are known by a symbol that they export, and that is saved in their site lists, whose format is now 4. That they emit no `syscall`
+Generators are known by a symbol that they export, and that is saved in their site lists. That they emit no `syscall`
 rests on what we know of their assemblers, and for the JVM, Node and Python on `test_no_call_of_a_runtime_is_missed`.
 
 ## What it costs

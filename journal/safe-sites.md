@@ -27,7 +27,7 @@ We compared the old search with the new on 3,701 programs and libraries, which h
 
 ## What it costs
 
-A first search takes 6 ms for glibc, against 2.3, and 29 ms for Caddy, against 3.8. Later starts read the saved list, whose format is now 3.
+A first search takes 6 ms for glibc, against 2.3, and 29 ms for Caddy, against 3.8. Later starts read the saved list.
 About 40 short calls of glibc 2.36, such as `shutdown` and `listen`, are now made in a stub, so a profiler does not see their callers. A
 libc that begins functions with `endbr64` has no such cost.
 
@@ -36,10 +36,11 @@ unreadable, replaced since its start, or without section headers; and one with `
 
 ## What is still unseen
 
-Addresses that hand-written assembly computes in its own way, tables of over 16,384 cases, and probes in the middle of a function.
+Addresses that hand-written assembly or code with no unwind table computes in its own way, tables of over 16,384 cases, and probes in the middle of a function.
 
 ## Tests that changed
 
 - `first_socket_in_handler` in `tests/raw/surroundings.c` took the address of an instruction that it wants moved. That now keeps it in place, so the test adds an offset at run time instead.
 - `tests/raw/missed_calls.cpp` recognises the short jump to padding as a redirection.
+- `test_an_inherited_connection_is_taken_up_only_once_it_is_busy` expects TCP, since a socket that has changed hands stays there.
 - `madvise_leaves_old_data_after_dlclose.sh` gained a loop that makes it fail every time on 0.3.0.

@@ -8,8 +8,8 @@ its greeting.
 **Cause.** `LD_PRELOAD` was passed on wherever the library might be.
 
 **Fix.** A `Route` leaves the library out of the variable if it cannot be opened, or if the program or its interpreter is of another
-architecture, which printed a like error. The user's own preloads stay. A process that has installed a seccomp filter, or inherited one with
-no assurance, makes no call of Nearwire's, and so still passes the variable on.
+architecture, which printed a like error. The user's own preloads stay.
+[A seccomp filter](sandboxed_chroot_child_prints_preload_error.md) needed more.
 
 **Test.** `tests/bugs/programs/chroot_child_prints_preload_error.sh`, `tests/bugs/operator/uninstall_puts_linker_error_in_streams.py` and
 `tests/raw/test_routes.py`

@@ -50,9 +50,10 @@ def test_a_library_that_binds_to_libc_directly(lab):
 def test_an_inherited_connection_is_taken_up_only_once_it_is_busy(make_lab):
     lab = make_lab(1, 2)
     server = lab.serve("vm0", 7300, DYNAMIC, "bequeath", 7300)
-    with lab.on_rings(at_least=30_000_000, network_mbit=8):
-        lab.run("vm1", TEST_BIN / "raw_talker_dynamic", "ask", lab.addr("vm0"), 7300)
+    asked = lab.run("vm1", TEST_BIN / "raw_talker_dynamic", "ask", lab.addr("vm0"), 7300)
+    assert asked.stdout == "verified\n"
     assert server.finish() == "passed\n"
+    assert lab.totals()["shm_bytes"] == 0  # it has changed hands
 
 
 def test_reloading_a_library_takes_no_more_memory(lab):

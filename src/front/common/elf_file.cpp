@@ -28,6 +28,18 @@ bool ElfFile::read_section(size_t index, Elf64_Shdr& section) const {
          read(&section, sizeof(section), header_.e_shoff + index * sizeof(section));
 }
 
+bool ElfFile::find_section(std::string_view name, Elf64_Shdr& section) const {
+  Elf64_Shdr names = {};
+  char found[32];
+  if (name.size() >= sizeof found || !read_section(header_.e_shstrndx, names)) return false;
+  for (size_t index = 0; read_section(index, section); ++index) {
+    if (read(found, name.size() + 1, names.sh_offset + section.sh_name) && found[name.size()] == 0 &&
+        name == found)
+      return true;
+  }
+  return false;
+}
+
 const Elf64_Phdr* ElfFile::segment(uint32_t type) const {
   const auto found = std::ranges::find(segments(), type, &Elf64_Phdr::p_type);
   return found == segments().end() ? nullptr : &*found;

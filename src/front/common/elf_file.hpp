@@ -41,6 +41,9 @@ class ElfFile {
   // False past the last one.
   bool read_section(size_t index, Elf64_Shdr& section) const;
 
+  // False if it has none of that name.
+  bool find_section(std::string_view name, Elf64_Shdr& section) const;
+
   // Copies the path of its dynamic linker. False if it has none, or the path does not fit.
   bool read_interpreter(std::span<char> path) const;
   [[nodiscard]] bool is_go() const;

@@ -24,6 +24,21 @@ T value_at(Code bytes, size_t offset) {
   return value;
 }
 
+// Whether it has an address within itself, and an indirect jump. `address` is its own, or 0 if that can vary.
+bool may_compute_jumps(Code function, uint64_t address) {
+  const auto is_label = [function](uint64_t offset) { return offset > 0 && offset < function.size(); };
+  bool has_label = false;
+  bool has_jump = false;
+  for (size_t at = 2; at <= function.size(); ++at) {
+    has_jump |= function[at - 2] == 0xff && (function[at - 1] & 0x38) == 0x20;
+    if (at + sizeof(int32_t) > function.size()) continue;
+    const auto value = value_at<int32_t>(function, at);
+    const bool is_lea = function[at - 2] == 0x8d && (function[at - 1] & 0xc7) == 0x05;
+    has_label |= is_lea ? is_label(at + sizeof value + value) : address != 0 && is_label(value - address);
+  }
+  return has_label && has_jump;
+}
+
 }  // namespace
 
 uint64_t FileImage::address_of(const uint8_t* byte) const {
@@ -81,7 +96,33 @@ void Sites::mark_landings(const FileImage& file) {
     if (opcode == 0x8d && (base + target) % sizeof(int32_t) == 0)
       mark_cases(file.loaded_from(base + target), target);
   });
-  if (file.headers != nullptr) mark_stored_addresses(file);
+  if (file.headers == nullptr) return;
+  mark_stored_addresses(file);
+  mark_computed_jumps(file);
+}
+
+// A function that takes the address of one of its labels may add anything to it, and jump there. The unwind
+// table gives each function's bounds: a record has its length, a zero if it is no function's, a distance and
+// a size.
+void Sites::mark_computed_jumps(const FileImage& file) {
+  Elf64_Shdr section = {};
+  if (!file.headers->find_section(".eh_frame", section)) return;
+  const Code table = file.loaded_from(section.sh_addr);
+  const uint64_t base = file.address_of(code_.data());
+  const bool is_fixed = file.headers->header().e_type == ET_EXEC;
+  const std::span sites = all();
+  for (uint64_t at = 0; at + 16 <= std::min(table.size(), section.sh_size);
+       at += 4UL + value_at<uint32_t>(table, at)) {
+    const uint64_t begin = section.sh_addr + at + 8 + value_at<int32_t>(table, at + 8) - base;
+    const uint64_t end = begin + value_at<uint32_t>(table, at + 12);
+    if (value_at<uint32_t>(table, at + 4) == 0 || begin >= end || end > code_.size()) continue;
+    auto site = std::ranges::lower_bound(sites, begin, {}, &Site::offset);
+    if (site == sites.end() || site->offset >= end ||
+        !may_compute_jumps(code_.subspan(begin, end - begin), is_fixed ? base + begin : 0))
+      continue;
+    for (; site != sites.end() && site->offset < end; ++site)
+      landings_[site - sites.begin()].are_computed = true;
+  }
 }
 
 // Symbols, pointers and the other tables of jumps. A file that can be loaded anywhere has a relocation for

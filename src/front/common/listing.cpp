@@ -101,12 +101,29 @@ uint8_t Listing::base_set_at(Code code, uint32_t offset) {
 }
 
 Listing::Verdict Listing::read(Code code, uint32_t offset) {
-  if (!list_up_to(code, offset) || lines_[call_].instruction.flow != Flow::kSystemCall)
-    return Verdict::kNotSystemCall;
+  if (!list_up_to(code, offset)) return Verdict::kNotSystemCall;
+  const bool is_listed = lines_[call_].instruction.flow == Flow::kSystemCall;
   const int odd = oddities();
-  const bool plausible = odd <= kMostOdditiesInCode || number() > 0;
-  if (!plausible) return odd >= kFewestOdditiesInData ? Verdict::kNotSystemCall : Verdict::kDoubtful;
-  return lines_[call_].offset == offset ? Verdict::kSystemCall : Verdict::kDoubtful;
+  if (is_listed && (odd <= kMostOdditiesInCode || number() > 0))
+    return lines_[call_].offset == offset ? Verdict::kSystemCall : Verdict::kDoubtful;
+  if (is_listed && odd < kFewestOdditiesInData) return Verdict::kDoubtful;
+  return odd > kMostOdditiesInCode && follows_its_number() ? Verdict::kDoubtful : Verdict::kNotSystemCall;
+}
+
+// A short function that comes after a table or zeros is listed as more of those, and perhaps out of step.
+bool Listing::follows_its_number() const {
+  for (uint32_t start = offset_ - std::min<uint32_t>(offset_, Landings::kBehind); start < offset_; ++start) {
+    Instruction next = decode(&code_[start], &code_[offset_]);
+    const bool is_number =
+        next.effect == Effect::kConstant && next.immediate >= 0 && next.immediate <= kHighestNumber;
+    if (next.destination != kRax || (!is_number && next.effect != Effect::kCopy)) continue;
+    for (uint32_t at = start; next.effect != Effect::kUnknown && !next.odd;
+         next = decode(&code_[at], &code_[offset_])) {
+      at += next.length;
+      if (at == offset_) return true;
+    }
+  }
+  return false;
 }
 
 int Listing::oddities() const {
@@ -194,6 +211,11 @@ void Listing::plan(Site& site, uint32_t free_from, const Landings& landings) {
   list(offset_ + kSystemCallLength, offset_ + kReach);
   landings_ = landings;
   site.number = static_cast<int16_t>(number());
+  if (landings_.are_computed) {
+    // Some builds of glibc take a lock inside printf, which has computed jumps.
+    if (site.number != SYS_futex) site.number = Site::kAnyNumber;
+    return;
+  }
   const bool returns = site.number != SYS_exit && site.number != SYS_exit_group;
   if (offset_ < free_from || landings_.functions.has(0) ||
       (returns && !flags_are_dead(code_, offset_ + kSystemCallLength)))

@@ -40,6 +40,7 @@ class Listing {
   [[nodiscard]] bool can_move(int line, uint32_t free_from) const;
   [[nodiscard]] int32_t number() const;
   [[nodiscard]] int oddities() const;
+  [[nodiscard]] bool follows_its_number() const;
   [[nodiscard]] int room_before(int wanted, uint32_t free_from) const;
   [[nodiscard]] int room_after(int wanted) const;
   [[nodiscard]] bool is_unused_padding(int line) const;

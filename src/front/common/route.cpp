@@ -27,6 +27,10 @@ struct Settings {
   bool no_programs = false;
   bool under_valgrind = false;  // its tools are static programs that load another program in their own way
   size_t variables = 0;
+
+  [[nodiscard]] bool can_be_changed() const {
+    return !folder.empty() && variables <= kMostVariables && preloads.size() <= PATH_MAX;
+  }
 };
 
 std::string_view folder_of_library(std::string_view preloads) {
@@ -176,11 +180,15 @@ bool starts_guest(const char* path, char* const* environment) {
          keeps_security_label(path);
 }
 
+bool library_is_out_of_reach(char* const* environment) {
+  const Settings settings = read_settings(environment);
+  return !settings.folder.empty() && is_out_of_reach(settings.folder);
+}
+
 Route::Route(const char* path, char* const* environment) : path_(path), environment_(environment) {
   if (struct stat status = {}; path != nullptr && !is_regular(path, status)) return;
   const Settings settings = read_settings(environment);
-  if (settings.folder.empty() || settings.variables > kMostVariables || settings.preloads.size() > PATH_MAX)
-    return;
+  if (!settings.can_be_changed()) return;
   variables_ = settings.variables;
   Need need = is_out_of_reach(settings.folder) ? Need::kNoLibrary : Need::kNothing;
   if (need == Need::kNothing && path != nullptr) {
@@ -192,6 +200,16 @@ Route::Route(const char* path, char* const* environment) : path_(path), environm
   if (need == Need::kNoLibrary) preloads_ = settings.preloads;
   if (need == Need::kLoader) folder_ = settings.folder;
   if (need != Need::kLoader || is_script_) file_.reset();
+}
+
+Route::Route(char* const* environment) : path_(nullptr), environment_(environment) {
+  const Settings settings = read_settings(environment);
+  variables_ = settings.variables;
+  if (settings.can_be_changed()) preloads_ = settings.preloads;
+}
+
+Route Route::without_library(char* const* environment) {
+  return Route(environment);
 }
 
 size_t Route::space_needed() const {

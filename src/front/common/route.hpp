@@ -33,6 +33,9 @@ class Route {
   // `path` is null for a program that has none.
   Route(const char* path, char* const* environment);
 
+  // For a process that may make no call of its own, and whose child might not find the library.
+  static Route without_library(char* const* environment);
+
   // Whether the program can be executed just as its caller asked.
   [[nodiscard]] bool is_direct() const { return folder_.empty() && preloads_.empty(); }
 
@@ -51,6 +54,8 @@ class Route {
   }
 
  private:
+  explicit Route(char* const* environment);
+
   struct Detour {
     const char* loader;
     char* const* environment;
@@ -68,6 +73,9 @@ class Route {
   std::string_view folder_;    // of the loader, with its last slash; empty if the program does not need it
   std::string_view preloads_;  // the value of LD_PRELOAD, if the library must be left out of it
 };
+
+// Whether the environment names a library that the dynamic linker could not open.
+bool library_is_out_of_reach(char* const* environment);
 
 // Whether executing exactly this is sure to start a guest, by the library or because it is the loader.
 bool starts_guest(const char* path, char* const* environment);

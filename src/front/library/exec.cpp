@@ -30,13 +30,15 @@ int execute(Hidden& hidden, Lookup lookup, const char* program, char* const* arg
   const auto start = [&](const char* path, char* const* variables) {
     return reinterpret_cast<decltype(&execve)>(hidden.get())(path, arguments, variables);
   };
+  const auto start_program = [&](char* const* variables) { return start(program, variables); };
+  if (may_be_out_of_reach()) return Route::without_library(environment).without_loader(start_program);
   if (program == nullptr || !must_route_programs()) return start(program, environment);
   std::optional<FoundInPath> found;
   const Route route(
       lookup == Lookup::kName ? found.emplace(program, value_in(environ, "PATH=")).path() : program,
       environment);
   route.try_loader(start);
-  return route.without_loader([&](char* const* variables) { return start(program, variables); });
+  return route.without_loader(start_program);
 }
 
 // For execl and its like. The environment follows the arguments if `has_environment`.

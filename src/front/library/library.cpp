@@ -47,6 +47,8 @@ namespace {
 guest::Atomic<bool> is_decided;
 bool catches_all_calls;
 bool has_started;
+bool has_filter;
+bool is_lost;
 bool sockets_are_waiting;
 bool routes_programs = true;  // see must_route_programs
 
@@ -181,7 +183,8 @@ void start_with(char** environment) {
   find_hidden_functions();
   if ((libc.getauxval(AT_FLAGS) & kLoaderFlag) != 0 || is_under_valgrind()) return stay_out();
   note_assurance(environment);
-  if (!may_start_guest()) return stay_out();
+  has_filter = !may_start_guest();
+  if (has_filter) return stay_out();
   stranger.note.descriptor = guest::Note::kNoDescriptor;
   become(*guest::take_thread());
   const guest::HoldingSignals holding(this_thread());
@@ -233,6 +236,18 @@ bool must_route_programs() {
   return routes_programs;
 }
 
+void before_filter() {
+  if (!std::exchange(has_filter, true)) is_lost = &environ != nullptr && library_is_out_of_reach(environ);
+}
+
+void before_chroot() {
+  is_lost |= has_filter;
+}
+
+bool may_be_out_of_reach() {
+  return is_lost;
+}
+
 void stay_out() {
   routes_programs = false;
   is_decided.store(true);
@@ -278,6 +293,7 @@ Entry entry_for(Code /*code*/, const Site& site) {
 
 long handle_call(Frame& frame, Thread& thread) {
   const guest::Call& call = frame.call;
+  if (!thread.in_vfork && guest::installs_filter(call)) before_filter();
   const bool moves_storage = call.number == SYS_arch_prctl && static_cast<int>(call.arg[0]) == ARCH_SET_FS;
   if (!moves_storage) return handle_common_call(frame, thread);
   stand_aside();

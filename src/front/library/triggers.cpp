@@ -34,6 +34,11 @@ bool always(const long* /*arguments*/) {
   return true;
 }
 
+bool changes_root(const long* /*arguments*/) {
+  before_chroot();
+  return true;
+}
+
 bool makes_tcp_socket(const long* arguments) {
   const int domain = static_cast<int>(arguments[0]);
   return (domain == AF_INET || domain == AF_INET6) &&
@@ -51,7 +56,10 @@ bool notifies_by_thread(const long* arguments) {
 
 bool call_needs_guest(const long* arguments) {
   const long number = arguments[0];
-  if (guest::installs_filter({number, {arguments[1], arguments[2], arguments[3]}})) stay_out();
+  if (guest::installs_filter({number, {arguments[1], arguments[2], arguments[3]}})) {
+    before_filter();
+    stay_out();
+  }
   switch (number) {
     case SYS_socket:
       return makes_tcp_socket(arguments + 1);
@@ -124,11 +132,14 @@ extern "C" void* nearwire_on_trigger(Trigger& trigger, const long* arguments) {
   // Sanitizers read and write before libc has been set up, which the guest's start needs.
   const bool is_about_traffic = trigger.needs_guest == shows_traffic || trigger.needs_guest == sends_message;
   if (!is_about_traffic || environ != nullptr) start_library();
-  if (is_undecided() && trigger.needs_guest(arguments) && !is_vfork_child()) bring_in_guest();
+  const bool always_matters = trigger.needs_guest == changes_root;
+  if ((is_undecided() || always_matters) && trigger.needs_guest(arguments) && is_undecided() &&
+      !is_vfork_child())
+    bring_in_guest();
   void* hidden = trigger.hidden->get();
   const bool may_matter =
       is_undecided() && (!is_about_traffic || !has_library_started() || has_waiting_sockets());
-  if (!may_matter && hidden == trigger.hidden->address) trigger.next = hidden;
+  if (!may_matter && !always_matters && hidden == trigger.hidden->address) trigger.next = hidden;
   return hidden;
 }
 
@@ -195,7 +206,7 @@ NEARWIRE_TRIGGER(dlmopen, always);
 NEARWIRE_TRIGGER(syscall, call_needs_guest);
 
 // After this, /proc and the libraries' files may be out of reach.
-NEARWIRE_TRIGGER(chroot, always);
+NEARWIRE_TRIGGER(chroot, changes_root);
 
 // What makes redirecting unsafe.
 NEARWIRE_TRIGGER(prctl, prctl_needs_guest);

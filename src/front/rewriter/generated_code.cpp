@@ -33,8 +33,13 @@ volatile bool is_settled;
 Code generators[8];
 guest::Atomic<size_t> generator_count;
 
+// A file's mapping may reach past its end, where it has no bytes yet.
 Coverage search(Code code) {
-  return code.size() <= kMostSearched ? coverage_if_unchanged(code) : Coverage::kPart;
+  if (code.size() > kMostSearched) return Coverage::kPart;
+  for (size_t at = 0; at < code.size(); at += kPage) {
+    if (uint8_t byte = 0; !guest::copy_from_outside(&byte, &code[at], 1)) return Coverage::kPart;
+  }
+  return coverage_if_unchanged(code);
 }
 
 void settle(Coverage coverage) {

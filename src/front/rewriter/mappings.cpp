@@ -67,13 +67,15 @@ class FilelessRanges {
 FilelessRanges fileless;
 
 void redirect_or_stay_on_tcp(const ElfFile& file, MappedCode mapped, bool is_private) {
+  if (!file.has_our_format())
+    return (mapped.protection & PROT_READ) != 0 ? meet_generated_code(mapped.bytes())
+                                                : meet_unsearchable_code();
   struct stat status = {};
   if (file.is_nearwire() || sys(SYS_fstat, file.descriptor(), &status) != 0) return;
   const auto file_size = static_cast<uint64_t>(status.st_size);
   if (mapped.range.offset >= file_size) return;
   mapped.range.size = std::min(mapped.range.size, file_size - mapped.range.offset);
-  if (file.has_our_format()) return settle_for(is_private ? redirect(file, mapped) : Coverage::kPart);
-  (mapped.protection & PROT_READ) != 0 ? meet_generated_code(mapped.bytes()) : meet_unsearchable_code();
+  settle_for(is_private ? redirect(file, mapped) : Coverage::kPart);
 }
 
 // The dynamic linker first maps a library's whole extent, and then its code over that.

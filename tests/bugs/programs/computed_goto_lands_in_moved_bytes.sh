@@ -1,0 +1,59 @@
+#!/bin/bash
+# A computed goto takes its labels from a table of differences, as GCC's manual advises for shared libraries.
+# The rewriter does not see those landings, and redirects a `syscall` that one of them leads to. A read then
+# misses 1000 bytes that are in the ring, and reports a clean end of file.
+#
+# `control` keeps the labels' addresses in the table.
+# shellcheck source=lab.sh
+. "$(dirname "$0")/lab.sh"
+
+cat >server.py <<'END'
+import socket
+listener = socket.create_server(("", 7000)); listener.settimeout(20)
+open("up", "w").close()
+for _ in range(2):
+    s = listener.accept()[0]
+    for _ in range(3000): s.sendall(s.recv(1))
+    s.sendall(b"x" * 1000)
+    s.close()
+END
+cat >client.c <<'END'
+#include <arpa/inet.h>
+#include <stdio.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+enum { READ_STDIN, READ_HEADER, READ_BODY, READ, WRITE };
+__attribute__((noinline)) long transfer(long file, char *bytes, long size, int kind) {
+  long number = SYS_read, result;
+#if CONTROL
+  static void *const steps[] = {&&input, &&header, &&body, &&call, &&output};
+  goto *steps[kind];
+#else
+  static const int steps[] = {&&input - &&output, &&header - &&output, &&body - &&output, &&call - &&output, 0};
+  goto *(&&output + steps[kind]);
+#endif
+output: number = SYS_write;
+input: file = 0;
+header: size = 16;
+body: bytes += 1024;
+call:
+  asm volatile("syscall" : "=a"(result) : "a"(number), "D"(file), "S"(bytes), "d"(size) : "rcx", "r11", "memory");
+  return result;
+}
+int main(int count, char **arguments) {
+  struct sockaddr_in to = {AF_INET, htons(7000), {inet_addr(arguments[1])}};
+  int s = socket(AF_INET, SOCK_STREAM, 0);
+  if (connect(s, (void *)&to, sizeof to)) return 2;
+  char bytes[4096] = "";
+  for (int i = 0; i < 3000; ++i) write(s, bytes, 1), read(s, bytes, 1);
+  volatile int kind = READ;
+  long total = 0, got;
+  while ((got = transfer(s, bytes, sizeof bytes, kind)) > 0) total += got;
+  printf("%ld bytes, then %s\n", total, got ? "an error" : "a clean EOF");
+}
+END
+gcc -w -O2 -DCONTROL=$control client.c -o client || exit 2
+("$nw" lab exec vm0 -- python3 server.py &) 2>/dev/null
+for _ in $(seq 100); do [ -e up ] && break; sleep 0.1; done
+compare ./client "$("$nw" lab addr vm0)"
+exit $result
