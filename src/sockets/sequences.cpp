@@ -30,8 +30,8 @@ using Code = std::vector<bpf_insn>;
 // A call takes its arguments from register 1 on, returns in register 0, and keeps those from 6 on.
 enum Register : uint8_t { kResult, kFirst, kSecond, kThird, kFourth, kFifth, kPacket, kSocket };
 
-bpf_insn load(Register to, Register from, int16_t at) {
-  return {BPF_LDX | BPF_MEM | BPF_W, to, from, at, 0};
+bpf_insn load(Register to, Register from, int16_t at, uint8_t width = BPF_W) {
+  return {static_cast<uint8_t>(BPF_LDX | BPF_MEM | width), to, from, at, 0};
 }
 
 bpf_insn answer(int16_t at, Register from) {
@@ -65,11 +65,13 @@ Code lookup_code(int32_t tuple_size) {
                     load(kFirst, kSocket, offsetof(bpf_sock, bound_dev_if)),
                     answer(offsetof(Packet, interface), kFirst),
                     load(kFirst, kResult, offsetof(bpf_tcp_sock, snd_una)),
+                    load(kSecond, kResult, offsetof(bpf_tcp_sock, bytes_acked), BPF_DW),
+                    load(kThird, kResult, offsetof(bpf_tcp_sock, rcv_nxt)),
+                    load(kFourth, kResult, offsetof(bpf_tcp_sock, bytes_received), BPF_DW),
                     answer(offsetof(Packet, sequences.unacknowledged), kFirst),
-                    load(kFirst, kResult, offsetof(bpf_tcp_sock, snd_nxt)),
-                    answer(offsetof(Packet, sequences.sent), kFirst),
-                    load(kFirst, kResult, offsetof(bpf_tcp_sock, rcv_nxt)),
-                    answer(offsetof(Packet, sequences.expected), kFirst)};
+                    answer(offsetof(Packet, sequences.acknowledged), kSecond),
+                    answer(offsetof(Packet, sequences.expected), kThird),
+                    answer(offsetof(Packet, sequences.received), kFourth)};
   const Code examine =
       around({copy(kSocket, kResult), copy(kFirst, kSocket), call(BPF_FUNC_tcp_sock), kIfNull}, report,
              {copy(kFirst, kSocket), call(BPF_FUNC_sk_release)});
@@ -142,9 +144,9 @@ std::optional<Sequences> read_at(const SocketPlace& place) {
   return read_sequences(place.flow, place.interface);
 }
 
-bool lies_between(uint32_t first, uint32_t number, uint32_t last) {
-  // In half of the circle, two readings are not of one socket.
-  return number - first <= last - first && static_cast<int32_t>(last - first) >= 0;
+// The end that called counts its SYN among what has been acknowledged, and no reader counts one.
+bool began_alike(const Sequences& writer, const Sequences& reader) {
+  return (reader.expected - reader.received) - (writer.unacknowledged - writer.acknowledged) <= 1;
 }
 
 }  // namespace
@@ -170,20 +172,12 @@ std::optional<Sequences> read_sequences(const Flow& flow, uint32_t interface) {
   return is_connected && packet.interface == interface ? std::optional(packet.sequences) : std::nullopt;
 }
 
-// The numbers only grow. So each `expected` is set between an earlier `unacknowledged` and a later `sent`,
-// unless the first readings agree, as those of a quiet connection do.
+// Nearness proves nothing. A first number is a hash of the addresses plus a clock, so two connections with
+// the same addresses begin only as far apart as they were opened.
 bool are_one_connection(const SocketPlace& one, const SocketPlace& other) {
-  const auto one_before = read_at(one);
-  const auto other_before = read_at(other);
-  if (!one_before || !other_before) return false;
-  const auto agree = [&](const Sequences& one_after, const Sequences& other_after) {
-    return lies_between(one_before->unacknowledged, other_before->expected, one_after.sent) &&
-           lies_between(other_before->unacknowledged, one_after.expected, other_after.sent);
-  };
-  if (agree(*one_before, *other_before)) return true;
-  const auto one_after = read_at(one);
-  const auto other_after = read_at(other);
-  return one_after && other_after && agree(*one_after, *other_after);
+  const auto ones = read_at(one);
+  const auto others = read_at(other);
+  return ones && others && began_alike(*ones, *others) && began_alike(*others, *ones);
 }
 
 }  // namespace nearwire::sockets

@@ -11,8 +11,9 @@ namespace nearwire::sockets {
 
 struct Sequences {
   uint32_t expected;        // rcv_nxt
-  uint32_t sent;            // snd_nxt
+  uint32_t received;        // how far that has moved
   uint32_t unacknowledged;  // snd_una
+  uint32_t acknowledged;    // how far that has moved
 };
 
 struct SocketPlace {
@@ -27,9 +28,8 @@ int bpf_refusal();
 // Looks in the calling thread's network namespace. Nothing if there is no such connection, or BPF is refused.
 std::optional<Sequences> read_sequences(const Flow& flow, uint32_t interface);
 
-// True if what each socket expects lies between what the other has had acknowledged and what it has sent.
-// A sender counts a segment only after it has delivered it, so a true pair can fail while one end is in a
-// call.
+// True if the two sockets' streams began at the same numbers, in both directions. A true pair fails if a
+// packet is being counted at that very moment, and always once TCP_REPAIR has rebuilt either socket.
 bool are_one_connection(const SocketPlace& one, const SocketPlace& other);
 
 }  // namespace nearwire::sockets

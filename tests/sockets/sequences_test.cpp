@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/files.hpp"
 #include "base/netns.hpp"
 #include "connection.hpp"
 
@@ -42,6 +43,26 @@ TEST_P(Proof, HoldsWhileBothWindowsAreFull) {
     while (send(socket, block.data(), block.size(), MSG_DONTWAIT) > 0) {
     }
   }
+  EXPECT_TRUE(are_one_connection(place_of(connection.client), place_of(connection.server)));
+}
+
+TEST_P(Proof, HoldsAfterFastOpen) {
+  constexpr int kWithoutCookies = 0x607;
+  base::write_file("/proc/sys/net/ipv4/tcp_fastopen", std::to_string(kWithoutCookies));
+  const Connection first(GetParam());
+  const sockaddr_storage name = name_of(first.listener).name(GetParam().domain);
+  const base::Descriptor client(socket(GetParam().domain, SOCK_STREAM, 0));
+  ASSERT_EQ(
+      sendto(client.get(), "early", 5, MSG_FASTOPEN, reinterpret_cast<const sockaddr*>(&name), sizeof name),
+      5);
+  const base::Descriptor server(accept(first.listener, nullptr, nullptr));
+  ASSERT_EQ(write(server.get(), "late", 4), 4);
+  EXPECT_TRUE(are_one_connection(place_of(client.get()), place_of(server.get())));
+}
+
+TEST_P(Proof, HoldsAfterASynCookie) {
+  base::write_file("/proc/sys/net/ipv4/tcp_syncookies", "2");
+  const Connection connection(GetParam());
   EXPECT_TRUE(are_one_connection(place_of(connection.client), place_of(connection.server)));
 }
 

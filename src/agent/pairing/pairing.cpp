@@ -15,7 +15,7 @@ using wire::Reason;
 // Few connections share a local address and port, but a VM could offer many that seem to.
 constexpr int kMostGuesses = 8;
 // A proof that fails is tried again after 1 ms, and then after four times as long each time.
-constexpr int kMostProofs = 7;
+constexpr int kMostProofs = 4;
 
 Flow flow_of(const wire::Offer& offer) {
   return {sockets::Endpoint::from(offer.local), sockets::Endpoint::from(offer.remote)};
@@ -264,7 +264,7 @@ void Pairing::try_to_pair(Offer offer) {
   if (lacks_proof) prove_later(offer);
 }
 
-// The other offer may be an end of another connection, or its program may be in the middle of sending.
+// The other offer may be an end of another connection, or the kernel may have been counting a packet.
 void Pairing::prove_later(Offer offer) {
   Entry& entry = offer->second;
   if (++entry.failed_proofs == kMostProofs) return reject(offer, Reason::kUnverified);
