@@ -18,6 +18,10 @@ the fork fails with `ENOMEM` and the connection is as it was.
 removes. A socket that was never shared needs no mark, so it runs on rings where AppArmor refuses locks. If such a socket forks with unread
 bytes, they are handed back first.
 
+**Nothing depends on a forecast of the next holder.** `exec` and passing always hand unread bytes back. If no agent does that, a
+wrapper takes the socket's place: a guest opens it, any other code gets `ECONNRESET`, and the other holders keep the connection. The forecast
+that chose between [a parcel](parcels.md) and a hand-back now only shortens the wait. Parcels that 0.3.0 leaves at an `exec` are still opened.
+
 **A FIN is clean only on proof.** A writer whose reader has neither read its ring nor got reset-on-close waits a second at most, and its
 socket is then in doubt. The doubt is in memory and in parcels, and the *proof* is the mark, so a lost or refused mark is on the safe side.
 
@@ -47,6 +51,8 @@ other way round. A caller gives a request half a second to begin, and then withd
   snapshot when this rule was first tried. Programs that start helpers by `vfork` or `posix_spawn` lose nothing.
 - Servers that are executed for each connection, and workers that are passed connections, get no rings. Nor does a connection that was
   inheritable when its process executed a helper.
+- An `exec` takes about 10 ms for each inheritable socket with unread ring bytes, even if the next program has a guest. With the agent
+  frozen it takes a second.
 - While the agent is away, one fork can wait a second, and one `exec` 5 s. If the next program then sends nothing, the peer's clean close
   can read as `ECONNRESET`.
 - A reader that holds its socket's lock can delay a seal by a second, where it was 50 ms.
@@ -64,3 +70,6 @@ other way round. A caller gives a request half a second to begin, and then withd
 | `test_a_socket_that_a_process_passes_to_itself_is_a_duplicate` | It no longer counts the holder's marks | A socket that has changed hands has none |
 | `heirs.pml`, the simulation's heir, `state_test.cpp`, the ring's fuzzer | They model freezing and the permit in place of heirs. The model is now `holders.pml` | Heirs are gone |
 | Four cases of `pairing_test.cpp`, and one of `backlog_test.cpp` | Deleted. `Heir.*` and `Passing.*` check the bytes of such sockets | They tested the search, which is gone |
+| `test_hand_back.py` | Each round makes a new connection | A socket that has changed hands has no ring bytes to hand back a second time |
+| `test_a_program_under_nearwire_gets_the_socket_as_it_is` | It runs with the agent paused | With an agent, the bytes are now handed back |
+| `test_an_inherited_connection_is_taken_up_only_once_it_is_busy` | Renamed. It demands that the heir is redirected at once, and no rings | An inherited connection stays on TCP, and its errors need the guest |

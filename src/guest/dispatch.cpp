@@ -323,6 +323,9 @@ constexpr Rule rule_for(long number) {
     case SYS_setns:
     case SYS_landlock_restrict_self:
       return {When::kNotSandboxed, confine};
+    case SYS_setrlimit:
+    case SYS_prlimit64:
+      return {When::kNotSandboxed, limit_resource};
     case SYS_prctl:
     case SYS_seccomp:
       return {When::kNotSandboxed, enter_sandbox};

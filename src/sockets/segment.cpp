@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "sockets/checksum.hpp"
+#include "sockets/options.hpp"
 
 namespace nearwire::sockets {
 namespace {
@@ -88,6 +89,23 @@ void Injector::send(const Flow& flow, const Segment& segment) const {
   const sockaddr_storage name = Endpoint{flow.remote.address, 0}.name(flow.remote.address.family());
   base::check(sendto(socket_.get(), packet.data(), packet.size(), MSG_DONTWAIT,
                      reinterpret_cast<const sockaddr*>(&name), sizeof name),
+              "cannot send a segment to {}", flow.remote.text());
+}
+
+void deliver_from_peer(const Flow& flow, const Segment& segment, int device) {
+  if (flow.local.address.is_v4()) return Injector(AF_INET).send(flow, segment);
+  const base::Descriptor raw(
+      base::check(socket(AF_INET6, SOCK_RAW | SOCK_CLOEXEC, IPPROTO_TCP), "cannot open a raw socket"));
+  set_option(raw.get(), SOL_SOCKET, SO_MARK, Injector::kMark);
+  set_option(raw.get(), SOL_SOCKET, SO_BINDTOIFINDEX, device);
+  set_option(raw.get(), IPPROTO_IPV6, IPV6_TRANSPARENT, 1);
+  const sockaddr_storage from = Endpoint{flow.local.address, 0}.name(AF_INET6);
+  const sockaddr_storage to = Endpoint{flow.remote.address, 0}.name(AF_INET6);
+  base::check(bind(raw.get(), reinterpret_cast<const sockaddr*>(&from), sizeof from),
+              "cannot stand in for {}", flow.local.text());
+  const Bytes tcp = tcp_part(flow, segment);
+  base::check(sendto(raw.get(), tcp.data(), tcp.size(), MSG_DONTWAIT, reinterpret_cast<const sockaddr*>(&to),
+                     sizeof to),
               "cannot send a segment to {}", flow.remote.text());
 }
 

@@ -44,6 +44,12 @@ class Injector {
   base::Descriptor socket_;
 };
 
+// As Injector::send, for a segment that a socket of the calling thread's namespace is to take as its peer's.
+// That socket keeps the segment's route. The route of an IPv6 packet that has a header of its sender's making
+// would keep the address's link from being deleted, so here the kernel makes the header. `device` is the
+// socket's SO_BINDTOIFINDEX.
+void deliver_from_peer(const Flow& flow, const Segment& segment, int device);
+
 // An Injector for each address family, made in the calling thread's network namespace when it is first
 // needed.
 class Injectors {

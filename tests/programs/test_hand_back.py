@@ -58,11 +58,13 @@ def test_a_hand_back_outlasts_the_agents_absence(make_lab, fate):
     client.finish()
 
 
-# The start of each client of GREETER. The exchanges move the connection to rings.
+# The start of each client of GREETER. The exchanges move a connection to rings, and each round needs a
+# new one, since a socket that has changed hands stays on TCP.
 GREETED = """
 import ctypes, os, select, signal, socket, subprocess, sys, time
-connection = socket.create_connection(sys.argv[1:3])
 def leave_hello_unread(exchanges=100):
+    global connection
+    connection = socket.create_connection(sys.argv[1:3])
     for _ in range(exchanges):
         connection.send(b"x")
         connection.recv(1)
@@ -100,9 +102,11 @@ for delay in map(float, sys.argv[4:]):
 
 GREETER = """
 import socket, sys
-connection, _ = socket.create_server(("", int(sys.argv[1]))).accept()
-while byte := connection.recv(1):
-    connection.send({b".": b"hello", b"!": b" world"}.get(byte, byte))
+listener = socket.create_server(("", int(sys.argv[1])))
+while True:
+    with listener.accept()[0] as connection:
+        while byte := connection.recv(1):
+            connection.send({b".": b"hello", b"!": b" world"}.get(byte, byte))
 """
 
 

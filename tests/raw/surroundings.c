@@ -268,11 +268,8 @@ static void bequeath(void) {
 
 static void inherit(void) {
   char bytes[1000];
-  int echoes = 0;
-  for (ssize_t count; (count = read(0, bytes, sizeof bytes)) > 0; ++echoes) {
-    EXPECT(write(0, bytes, count) == count && (echoes != 20 || !is_redirected()));
-  }
   EXPECT(is_redirected());
+  for (ssize_t count; (count = read(0, bytes, sizeof bytes)) > 0;) EXPECT(write(0, bytes, count) == count);
 }
 
 // Operand: a program, whose standard input gets a connection with bytes unread.

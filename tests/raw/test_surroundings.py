@@ -47,7 +47,7 @@ def test_a_library_that_binds_to_libc_directly(lab):
     expect_rings(lab, DYNAMIC, "deeply_bound", TEST_BIN / "libraw_libc_plugin.so", "receive")
 
 
-def test_an_inherited_connection_is_taken_up_only_once_it_is_busy(make_lab):
+def test_an_inherited_connection_is_followed_from_the_start(make_lab):
     lab = make_lab(1, 2)
     server = lab.serve("vm0", 7300, DYNAMIC, "bequeath", 7300)
     asked = lab.run("vm1", TEST_BIN / "raw_talker_dynamic", "ask", lab.addr("vm0"), 7300)

@@ -215,6 +215,40 @@ fcntl.fcntl(connection, fcntl.F_OFD_SETLK, struct.pack("hhqqi4x", fcntl.F_RDLCK,
 """
 
 
+# Both descriptors have a wrapper in their place when the exec fails.
+FAILING_EXEC = """
+connection.set_inheritable(True)
+copy = os.dup2(connection.fileno(), 300)
+try:
+    os.execv("/etc/passwd", ["passwd"])
+except PermissionError:
+    os.write(1, os.read(copy, 2) + connection.recv(4))
+print(connection.send(b"x"), connection.getpeername() == socket.socket(fileno=copy).getpeername())
+"""
+
+
+def test_an_exec_that_fails_with_no_agent_leaves_the_socket_as_it_was(make_lab):
+    lab = make_lab(1, 2)
+    server = hold_unread(lab, FAILING_EXEC)
+    stop_agent(lab)
+    go_on(server)
+    assert server.finish().endswith("holding\nunread1 True\n")
+
+
+IDLE_OUTSIDER = """
+subprocess.run(["/bin/true"], stdin=connection, env={}, check=True)
+os.write(1, connection.recv(6))
+"""
+
+
+def test_a_helper_outside_nearwire_costs_its_parent_nothing_with_no_agent(make_lab):
+    lab = make_lab(1, 2)
+    server = hold_unread(lab, IDLE_OUTSIDER)
+    stop_agent(lab)
+    go_on(server)
+    assert server.finish().endswith("holding\nunread")
+
+
 def test_a_dead_processs_bequest_costs_no_byte(make_lab):
     server = hold_unread(make_lab(1, 2), STALE_BEQUEST + WAYS["exec"])
     go_on(server)
@@ -230,6 +264,7 @@ os.dup2(connection.fileno(), 0)
 os.execv(sys.executable, [sys.executable, "-c", {heir!r}])
 """
     server = hold_unread(lab, program)
+    pause_agent(lab)
     go_on(server)
     stamp_before, read, stamp_after = server.finish().split()[-3:]
     assert (read, stamp_after) == ("unread", stamp_before), "a hand-back would have stamped the socket"

@@ -198,7 +198,7 @@ class Builder {
   void inject(Segment segment, const Condition& arrived) {
     segment.window = std::min<uint32_t>(image_.window.snd_wnd >> image_.send_scale, UINT16_MAX);
     try {
-      Injector(flow_.local.address.family()).send(flow_.reversed(), segment);
+      deliver_from_peer(flow_.reversed(), segment, get_option(socket_, SOL_SOCKET, SO_BINDTOIFINDEX));
     } catch (const std::system_error&) {
       throw SegmentLost();
     }

@@ -149,7 +149,7 @@ long before_child(Frame& frame, Thread& thread) {
   // The guest's tables are in memory and describe descriptors, so a child must share both or neither.
   if ((birth.kind == Child::kThread) != request.has(CLONE_FILES))
     guest::keep_process_on_tcp(wire::Reason::kShared);
-  if (request.has(CLONE_NEWNET) && !guest::is_sandboxed()) guest::before_losing_agent();
+  if (request.has(CLONE_NEWNET | CLONE_NEWUSER) && !guest::is_sandboxed()) guest::before_losing_agent();
   if (birth.kind == Child::kFork && is_alone != 0 && !guest::is_sandboxed() &&
       ++forks == kForksBeforeDropping)
     drop_unchanged_code();

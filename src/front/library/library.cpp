@@ -49,7 +49,6 @@ bool catches_all_calls;
 bool has_started;
 bool has_filter;
 bool is_lost;
-bool sockets_are_waiting;
 bool routes_programs = true;  // see must_route_programs
 
 const uint8_t* address_of(const dl_phdr_info& object, const Elf64_Phdr& segment) {
@@ -189,7 +188,6 @@ void start_with(char** environment) {
   become(*guest::take_thread());
   const guest::HoldingSignals holding(this_thread());
   guest::start(environment);
-  if (sockets_are_waiting && !is_undecided()) bring_in_guest();
 }
 
 // glibc has not set `environ` yet, and musl gives a constructor no arguments.
@@ -207,25 +205,6 @@ void start_library() {
 // NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming,cert-dcl37-c,cert-dcl51-cpp)
 extern "C" [[gnu::visibility("default")]] void __gmon_start__() {
   if (&environ != nullptr && environ != nullptr) start_library();
-}
-
-bool has_library_started() {
-  return has_started;
-}
-
-void bring_in_guest() {
-  if (!catch_all_calls() || !std::exchange(sockets_are_waiting, false)) return;
-  const guest::HoldingSignals holding(this_thread());
-  guest::adopt_bequests();
-}
-
-bool has_waiting_sockets() {
-  return sockets_are_waiting;
-}
-
-bool will_adopt_later() {
-  sockets_are_waiting |= is_undecided();
-  return is_undecided();
 }
 
 bool is_undecided() {

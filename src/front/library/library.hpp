@@ -15,14 +15,6 @@ namespace nearwire::front {
 
 // Starts the guest, if a trigger has come before the library's constructor.
 void start_library();
-bool has_library_started();
-
-// Redirects the process's calls if that is possible, and gives the guest the sockets that have been waiting.
-void bring_in_guest();
-
-// Whether the program has inherited connections that the guest has left on TCP for now. A program that is
-// started for one short connection would take longer to redirect than to run.
-bool has_waiting_sockets();
 
 // Whether it is still open if the process's calls will be redirected.
 bool is_undecided();

@@ -102,22 +102,9 @@ bool note_vfork(const long* /*arguments*/) {
   return false;
 }
 
-// The guest must see an inherited socket reach another process, if it is ever to take it.
 bool note_fork(const long* /*arguments*/) {
   vfork_parent = 0;
-  return has_waiting_sockets();
-}
-
-// Redirecting takes about as long as rings save in twice this many calls.
-bool shows_traffic(const long* /*arguments*/) {
-  constexpr int kCalls = 64;
-  static int calls;
-  return has_waiting_sockets() && ++calls >= kCalls;
-}
-
-// A message may pass an inherited connection to another process.
-bool sends_message(const long* /*arguments*/) {
-  return has_waiting_sockets();
+  return false;
 }
 
 // The code is its parent's too, and the signal handlers are not.
@@ -129,17 +116,11 @@ bool is_vfork_child() {
 
 // Returns the function to go on to.
 extern "C" void* nearwire_on_trigger(Trigger& trigger, const long* arguments) {
-  // Sanitizers read and write before libc has been set up, which the guest's start needs.
-  const bool is_about_traffic = trigger.needs_guest == shows_traffic || trigger.needs_guest == sends_message;
-  if (!is_about_traffic || environ != nullptr) start_library();
-  const bool always_matters = trigger.needs_guest == changes_root;
-  if ((is_undecided() || always_matters) && trigger.needs_guest(arguments) && is_undecided() &&
-      !is_vfork_child())
-    bring_in_guest();
+  start_library();
+  const auto matters = [&] { return is_undecided() || trigger.needs_guest == changes_root; };
+  if (matters() && trigger.needs_guest(arguments) && is_undecided() && !is_vfork_child()) catch_all_calls();
   void* hidden = trigger.hidden->get();
-  const bool may_matter =
-      is_undecided() && (!is_about_traffic || !has_library_started() || has_waiting_sockets());
-  if (!may_matter && !always_matters && hidden == trigger.hidden->address) trigger.next = hidden;
+  if (!matters() && hidden == trigger.hidden->address) trigger.next = hidden;
   return hidden;
 }
 
@@ -188,17 +169,6 @@ NEARWIRE_TRIGGER(recvmmsg, always);
 NEARWIRE_TRIGGER(pidfd_getfd, always);
 NEARWIRE_TRIGGER(epoll_create, always);
 NEARWIRE_TRIGGER(epoll_create1, always);
-
-// The use of a socket that the program has inherited.
-NEARWIRE_TRIGGER(read, shows_traffic);
-NEARWIRE_TRIGGER(readv, shows_traffic);
-NEARWIRE_TRIGGER(recv, shows_traffic);
-NEARWIRE_TRIGGER(recvfrom, shows_traffic);
-NEARWIRE_TRIGGER(write, shows_traffic);
-NEARWIRE_TRIGGER(writev, shows_traffic);
-NEARWIRE_TRIGGER(send, shows_traffic);
-NEARWIRE_TRIGGER(sendto, shows_traffic);
-NEARWIRE_TRIGGER(sendmsg, sends_message);
 
 // Code that would miss the triggers.
 NEARWIRE_TRIGGER(dlopen, binds_deeply);

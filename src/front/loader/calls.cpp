@@ -14,10 +14,6 @@ bool catch_all_calls() {
   return true;
 }
 
-bool will_adopt_later() {
-  return false;
-}
-
 const Trait kSetsThreadRegister = kSetsGsBase;
 
 Thread& this_thread() {

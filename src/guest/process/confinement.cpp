@@ -12,6 +12,7 @@
 #include "guest/process/passing.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/sys/fault_signals.hpp"
 #include "guest/sys/signals.hpp"
 
 namespace nearwire::guest {
@@ -19,9 +20,11 @@ namespace {
 
 using wire::Reason;
 
-bool changes_network(const Call& call) {
-  if (call.number == SYS_unshare) return (call.arg[0] & CLONE_NEWNET) != 0;
-  return call.number != SYS_setns || call.arg[1] == 0 || (call.arg[1] & CLONE_NEWNET) != 0;
+// In another user namespace the guest cannot tell that the agent is root.
+bool hides_agent(const Call& call) {
+  constexpr long kNamespaces = CLONE_NEWNET | CLONE_NEWUSER;
+  if (call.number == SYS_unshare) return (call.arg[0] & kNamespaces) != 0;
+  return call.number != SYS_setns || call.arg[1] == 0 || (call.arg[1] & kNamespaces) != 0;
 }
 
 // The guest's tables no longer describe every thread's descriptors, or it may make no more calls of its own.
@@ -57,7 +60,19 @@ void before_losing_agent() {
 
 long confine(const Call& call) {
   if (call.number == SYS_unshare && (call.arg[0] & CLONE_FILES) != 0) before_table_parts();
-  if (changes_network(call)) before_losing_agent();
+  if (hides_agent(call)) before_losing_agent();
+  return kPass;
+}
+
+// A hand-back needs two numbers, which a child of the process can free among the first three.
+long limit_resource(const Call& call) {
+  constexpr rlim_t kFewestDescriptors = 4;
+  const long* arg = call.number == SYS_prlimit64 ? call.arg + 1 : call.arg;
+  if (rlimit limit{}; static_cast<int>(arg[0]) == RLIMIT_NOFILE && arg[1] != 0 && sockets.count() != 0 &&
+                      copy_from_outside(&limit, pointer<void>(arg[1]), sizeof limit) &&
+                      limit.rlim_cur < kFewestDescriptors) {
+    before_losing_agent();
+  }
   return kPass;
 }
 

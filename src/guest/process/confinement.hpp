@@ -8,6 +8,8 @@ namespace nearwire::guest {
 
 // unshare, setns and landlock_restrict_self.
 long confine(const Call& call);
+// setrlimit and prlimit.
+long limit_resource(const Call& call);
 
 // The calling thread is about to get a descriptor table of its own.
 void before_table_parts();

@@ -10,6 +10,7 @@
 #include "guest/process/opening.hpp"
 #include "guest/process/parcel.hpp"
 #include "guest/process/vfork.hpp"
+#include "guest/process/wrapper.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/sys/marks.hpp"
 #include "guest/sys/signals.hpp"
@@ -21,32 +22,6 @@ namespace {
 // A program that has found a socket to adopt looks on at its descriptors for as long as each block of so many
 // has a socket.
 constexpr int kBlock = 1024;
-
-// The number of a kBequestMark has the heir's process id, and its parcel's descriptor. It is even, so that no
-// two marks touch. A process that is killed as it executes leaves its mark to the next that has its id.
-class Bequest {
- public:
-  static constexpr int kMostParcel = (1 << 16) - 1;
-
-  explicit Bequest(int socket) : socket_(socket) {}
-
-  [[nodiscard]] bool make(int parcel) const {
-    return set_lasting_mark(socket_, own_part(), int64_t{2} * parcel);
-  }
-  [[nodiscard]] std::optional<int> find() const {
-    const auto mark = find_mark(socket_, own_part());
-    return mark && mark->length == 1 ? std::optional(static_cast<int>(mark->number / 2)) : std::nullopt;
-  }
-  void remove() const { remove_lasting_marks(socket_, own_part()); }
-
- private:
-  static wire::MarkField own_part() {
-    constexpr int64_t kPart = 1 << 17;
-    return {wire::kBequestMark.start + sys(SYS_getpid) * kPart, kPart};
-  }
-
-  int socket_;
-};
 
 template <typename Visit>
 void for_each_survivor(Visit visit) {
@@ -69,6 +44,27 @@ long error_of_missing_program(const Call& call) {
   return result == -ENOENT || result == -ENOTDIR ? result : 0;
 }
 
+// Returns -1 if the socket needs none. Other threads must not reach a wrapper, so the socket's turns are kept
+// until the exec is over.
+int make_wrapper(int descriptor, HandOver& hand_over) {
+  const SocketInUse used(descriptor);
+  Socket* socket = used.get();
+  const int wrapper = socket != nullptr && knows_more_than_kernel(*socket) ? hand_over.wrap(*socket) : -1;
+  if (wrapper < 0 || in_vfork_child(front::this_thread())) return wrapper;
+  socket->in.turn.take();
+  socket->out.turn.take();
+  return wrapper;
+}
+
+void replace_survivors_from(int first, int replacement) {
+  const bool is_table_true = !in_vfork_child(front::this_thread());
+  const uint64_t cookie = cookie_of(first);
+  for (int copy = first; copy < descriptor_limit(); ++copy) {
+    const bool is_copy = is_table_true ? file_at(copy) == file_at(first) : cookie_of(copy) == cookie;
+    if (is_copy && sys(SYS_fcntl, copy, F_GETFD) == 0) sys(SYS_dup3, replacement, copy, 0);
+  }
+}
+
 // What one exec does with the sockets that survive it.
 class Departure {
  public:
@@ -84,14 +80,28 @@ class Departure {
     return error_;
   }
 
+  // All of a socket's descriptors get one wrapper.
+  void put_wrappers_in_place() {
+    if (!needs_wrappers_) return;
+    for_each_survivor([&](int descriptor) {
+      const int wrapper = is_wrapper(descriptor) ? -1 : make_wrapper(descriptor, hand_over_);
+      if (wrapper < 0) return;
+      replace_survivors_from(descriptor, wrapper);
+      sys(SYS_close, wrapper);
+    });
+  }
+
   void undo() const {
-    if (!has_bequeathed_) return;
+    if (!needs_wrappers_) return;
     for_each_survivor([](int descriptor) {
-      const Bequest bequest(descriptor);
-      if (const auto parcel = bequest.find()) {
-        bequest.remove();
-        if (is_parcel_of(descriptor, *parcel)) sys(SYS_close, *parcel);
-      }
+      const int content = is_wrapper(descriptor) ? socket_in(descriptor) : -1;
+      if (content < 0) return;
+      replace_survivors_from(descriptor, content);
+      sys(SYS_close, content);
+      Socket* socket = in_vfork_child(front::this_thread()) ? nullptr : socket_at(descriptor);
+      if (socket == nullptr) return;
+      end_turn(*socket, socket->out.turn);
+      end_turn(*socket, socket->in.turn);
     });
   }
 
@@ -102,8 +112,8 @@ class Departure {
     return error_ == 0;
   }
 
-  // It takes some thirty system calls to find out, so only an exec that needs a parcel does.
-  bool next_program_has_guest() {
+  // It takes some thirty system calls to find out.
+  bool next_program_seems_to_have_guest() {
     if (!has_guest_) has_guest_ = call_ != nullptr && front::runs_under_guest(*call_);
     return *has_guest_;
   }
@@ -124,47 +134,18 @@ class Departure {
     const SocketInUse used(descriptor);
     Socket* socket = used.get();
     if (socket == nullptr || socket->is(State::kListening) || !may_succeed()) return;
-    if (const Bequest bequest(descriptor); const auto parcel = bequest.find()) {
-      // It is another descriptor of a socket that has been dealt with, or else the mark is a dead process's.
-      if (is_parcel_of(descriptor, *parcel)) return note_found(descriptor);
-      bequest.remove();
-    }
-    do_without_slot(*socket, patience_);
-    await_end_of_doubt(*socket, patience_);
-    const bool is_whole = !needs_parcel(*socket);
-    const bool is_found = !is_whole && descriptor < end_of_search_ && next_program_has_guest();
-    bool is_alone = false;
-    {
-      const Locked locked(process_lock);
-      is_alone =
-          is_found && !in_vfork_child(front::this_thread()) && socket->holders.is_alone_at_exec(descriptor);
-      expect_new_holder(*socket);
-      set_lasting_mark(descriptor, wire::kOutsideMark);
-    }
-    if (is_whole) return;
-    // A held error is reported once, so it can go in a parcel only if no holder stays behind.
-    if (!is_found || (!is_alone && socket->error.load() != 0)) hand_back(*socket, patience_);
-    if (!is_found) return;
-    if (bequeath(*socket, descriptor)) return note_found(descriptor);
-    hand_back(*socket, patience_);
-  }
-
-  void note_found(int descriptor) { end_of_search_ = (descriptor / kBlock + 2) * kBlock; }
-
-  bool bequeath(Socket& socket, int descriptor) {
-    const int parcel = make_parcel(socket);
-    if (parcel < 0) return false;
-    if (parcel <= Bequest::kMostParcel && Bequest(descriptor).make(parcel)) return has_bequeathed_ = true;
-    sys(SYS_close, parcel);
-    return false;
+    const bool has_guest = next_program_seems_to_have_guest();
+    needs_wrappers_ |= !hand_over_.make_whole(*socket, [=] { return has_guest; });
+    // A program with no guest would wait for this mark if it locked the socket.
+    has_guest ? static_cast<void>(set_lasting_mark(descriptor, wire::kInheritedMark))
+              : remove_lasting_marks(descriptor, wire::kInheritedMark);
   }
 
   const Call* call_;
-  HandBackPatience patience_;
+  HandOver hand_over_;
   long error_ = 0;
-  int end_of_search_ = kBlock;  // the next program will find no descriptor from here on
   bool has_looked_ = false;
-  bool has_bequeathed_ = false;
+  bool needs_wrappers_ = false;
   std::optional<bool> has_guest_;  // once it has been found out
 };
 
@@ -173,21 +154,28 @@ bool is_socket(int descriptor) {
   return sys(SYS_fstat, descriptor, &inode) == 0 && S_ISSOCK(inode.st_mode);
 }
 
-// False if no guest has had the socket. One with no parcel may wait, as a socket outside Nearwire, until the
-// program has used it.
+// A program of release 0.3.0 leaves a parcel open, and a kBequestMark whose number has the heir's process id
+// and twice the parcel's descriptor. A process that was killed as it executed leaves its mark to the next
+// that has its id.
+void open_bequest(Socket* socket, int descriptor) {
+  constexpr int64_t kPart = 1 << 17;
+  const wire::MarkField own_part{wire::kBequestMark.start + sys(SYS_getpid) * kPart, kPart};
+  const auto mark = find_mark(descriptor, own_part);
+  if (!mark || mark->length != 1) return;
+  remove_lasting_marks(descriptor, own_part);
+  const auto parcel = static_cast<int>(mark->number / 2);
+  if (!is_parcel_of(descriptor, parcel)) return;
+  socket != nullptr ? open_parcel(*socket, parcel) : fail_visibly(descriptor);
+  sys(SYS_close, parcel);
+}
+
+// False if no guest has left the socket to this one.
 bool adopt_inherited(int descriptor) {
-  if (!find_mark(descriptor, wire::kOutsideMark) && !find_mark(descriptor, wire::kBequestMark)) return false;
-  const Bequest bequest(descriptor);
-  const auto parcel = bequest.find();
-  if (!parcel && !eager && front::will_adopt_later()) return true;
+  if (!find_mark(descriptor, wire::mark_fields(wire::kInheritedMark, wire::kWrapperMark))) return false;
   const bool sees_all_calls = front::catch_all_calls();
+  if (is_wrapper(descriptor)) unwrap(descriptor, false);
   Socket* socket = adopt_socket(descriptor);
-  if (parcel) {
-    bequest.remove();
-    const bool is_there = is_parcel_of(descriptor, *parcel);
-    socket != nullptr&& is_there ? open_parcel(*socket, *parcel) : fail_visibly(descriptor);
-    if (is_there) sys(SYS_close, *parcel);
-  }
+  open_bequest(socket, descriptor);
   if (socket != nullptr && !sees_all_calls) pin_to_kernel(*socket, wire::Reason::kRawSystemCalls);
   return true;
 }
@@ -224,6 +212,7 @@ long execute(const Call& call) {
   long result = departure.prepare();
   if (result == 0) {
     before_exit();
+    departure.put_wrappers_in_place();
     result = execute_with_programs_signals(call);
     departure.undo();
   }
@@ -233,10 +222,12 @@ long execute(const Call& call) {
 }
 
 void hand_back_survivors() {
-  Departure(nullptr).prepare();
+  Departure departure(nullptr);
+  departure.prepare();
+  departure.put_wrappers_in_place();
 }
 
-void adopt_bequests() {
+void adopt_inherited_sockets() {
   int end = 0;
   bool has_any = false;
   for (bool has_found = true; has_found; end += kBlock) {

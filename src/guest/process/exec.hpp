@@ -1,12 +1,8 @@
 // Sockets that go through exec.
 //
-// A socket that closes on exec keeps its rings, if another process runs them. One that survives leaves its
-// slot, since no channel goes to the next program. As a rule the kernel's socket then has all that there is
-// to know. It stays on TCP from then on, and the next program's guest knows it by its kOutsideMark.
-//
-// If the guest knows more, and the next program is sure to run under Nearwire, the socket gets a
-// kBequestMark, which names a parcel. The next program's guest finds the mark as it starts. Otherwise the
-// socket's unread bytes are handed back.
+// A socket that closes on exec keeps its rings, if another process runs them. One that survives changes hands
+// (socket/holders.hpp). Nothing can tell for sure what code will read it first, so its unread bytes are
+// handed back. If no agent does that, a wrapper takes its place (wrapper.hpp).
 #pragma once
 
 #include "guest/sys/call.hpp"
@@ -22,6 +18,6 @@ long execute(const Call& call);
 void hand_back_survivors();
 
 // As the program starts. It makes no call but poll, fstat and fcntl unless it adopts a socket.
-void adopt_bequests();
+void adopt_inherited_sockets();
 
 }  // namespace nearwire::guest

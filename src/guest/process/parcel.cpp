@@ -59,11 +59,6 @@ void load_saved_bytes(Socket& socket, int file, size_t offset, const HeldOptions
 
 }  // namespace
 
-bool needs_parcel(Socket& socket) {
-  return knows_more_than_kernel(socket) || socket.barrier == wire::Reason::kClosing ||
-         find_mark(socket.descriptor, wire::kTlsMark);
-}
-
 bool is_parcel_of(int socket, int file) {
   const auto header = header_of(file);
   return header && header->cookie == cookie_of(socket);
@@ -71,7 +66,7 @@ bool is_parcel_of(int socket, int file) {
 
 int make_parcel(Socket& socket) {
   if (!can_be_shared(socket)) return -1;
-  const auto file = static_cast<int>(sys(SYS_memfd_create, "nearwire-parcel", 0));
+  const auto file = static_cast<int>(sys(SYS_memfd_create, "nearwire-parcel", MFD_CLOEXEC));
   if (file < 0) return -1;
   const InTurn receiving(socket, socket.in.turn);
   SavedBytes* saved = socket.saved.load();

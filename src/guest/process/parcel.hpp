@@ -1,5 +1,5 @@
 // A parcel is a memfd with all that the guest knows of a socket and the kernel does not: its saved bytes, a
-// held error, and why it must stay on TCP. It carries them to another program under Nearwire, with no agent.
+// held error, and why it must stay on TCP. It carries them to another program in a wrapper (wrapper.hpp).
 //
 // The reader may be a later release than the writer, if the library was upgraded meanwhile. So a release may
 // only add to the end of the header.
@@ -11,11 +11,9 @@ namespace nearwire::guest {
 
 // With no lock held.
 
-// Whether a program with no guest would miss anything. The socket must do without its slot (hand_back.hpp).
-bool needs_parcel(Socket& socket);
 // Both are descriptors. The second may be of any file, or closed.
 bool is_parcel_of(int socket, int file);
-// Returns a new descriptor that does not close on exec, or -1. The socket stays as it is.
+// Returns a new descriptor that closes on exec, or -1. The socket stays as it is.
 int make_parcel(Socket& socket);
 // For a socket that the guest has just begun to follow. If there is no memory, the connection fails visibly.
 void open_parcel(Socket& socket, int parcel);

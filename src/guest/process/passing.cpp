@@ -10,12 +10,10 @@
 #include "guest/process/following.hpp"
 #include "guest/process/hand_back.hpp"
 #include "guest/process/opening.hpp"
-#include "guest/process/parcel.hpp"
 #include "guest/process/vfork.hpp"
-#include "guest/socket/kernel_tls.hpp"
+#include "guest/process/wrapper.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/sys/fault_signals.hpp"
-#include "guest/sys/marks.hpp"
 #include "guest/sys/proc.hpp"
 #include "guest/sys/signals.hpp"
 #include "guest/wait/sharing.hpp"
@@ -67,49 +65,10 @@ const msghdr* message_of(const Call& call, long index) {
   return &pointer<mmsghdr>(call.arg[1])[index].msg_hdr;
 }
 
-// Returns a wrapper for the socket, or -1. A Unix socket that is closed on unread data resets its other end.
-int wrap(Socket& socket) {
-  int ends[2] = {-1, -1};
-  if (sys(SYS_socketpair, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) != 0) return -1;
-  const int parcel = make_parcel(socket);
-  const bool is_whole = parcel >= 0 && send_with_descriptors(ends[0], "", 0, socket.descriptor, parcel);
-  const bool is_marked = is_whole && sys(SYS_sendto, ends[1], "", 1, MSG_DONTWAIT, nullptr, 0) == 1 &&
-                         set_lasting_mark(ends[1], wire::kWrapperMark);
-  for (const int unneeded : {ends[0], parcel, is_marked ? -1 : ends[1]}) sys(SYS_close, unneeded);
-  return is_marked ? ends[1] : -1;
-}
-
-// The message is only peeked at, because the program's own call may have been a peek.
-void unwrap(int descriptor, bool closes_on_exec) {
-  int error = 0;
-  get_option(descriptor, SOL_SOCKET, SO_ERROR, error);
-  int content[2] = {-1, -1};
-  alignas(cmsghdr) char control[CMSG_SPACE(sizeof content)] = {};
-  msghdr message{nullptr, 0, nullptr, 0, control, sizeof control, 0};
-  make_room_for_descriptors(std::size(content));
-  if (sys(SYS_recvmsg, descriptor, &message, MSG_PEEK | MSG_DONTWAIT | MSG_CMSG_CLOEXEC) < 0) return;
-  const cmsghdr* rights = CMSG_FIRSTHDR(&message);
-  if (rights == nullptr) return;
-  __builtin_memcpy(content, CMSG_DATA(rights), std::min(rights->cmsg_len - CMSG_LEN(0), sizeof content));
-  sys(SYS_dup3, content[0], descriptor, closes_on_exec ? O_CLOEXEC : 0);
-  // A process that holds the socket already has its own way to the bytes in the parcel.
-  const bool is_known = adopt_duplicate(descriptor);
-  {
-    const Locked locked(process_lock);
-    close_beside(is_known ? socket_at(descriptor) : nullptr, call_of(SYS_close, content[0]));
-  }
-  if (!is_known) {
-    Socket* socket = content[1] >= 0 ? adopt_socket(descriptor) : nullptr;
-    socket != nullptr ? open_parcel(*socket, content[1]) : fail_visibly(descriptor);
-  }
-  sys(SYS_close, content[1]);
-}
-
 void adopt(int descriptor, bool closes_on_exec) {
   note_programs_descriptor(descriptor);
   if (adopt_socket(descriptor) != nullptr) return;
-  const auto mark = find_mark(descriptor, wire::kWrapperMark);
-  mark && mark->length == 1 ? unwrap(descriptor, closes_on_exec) : examine_foreign_file(descriptor);
+  is_wrapper(descriptor) ? unwrap(descriptor, closes_on_exec) : examine_foreign_file(descriptor);
 }
 
 // One call that sends descriptors.
@@ -126,8 +85,7 @@ class Passing {
     if (!has_wrappers_) return kPass;
     const long result = front::block(call_of(SYS_sendmsg, carrier_, &message_, call_.arg[2]));
     for_each_passed(&message_, [](int descriptor, size_t /*offset*/) {
-      if (file_at(descriptor) == nullptr && find_mark(descriptor, wire::kWrapperMark))
-        sys(SYS_close, descriptor);
+      if (file_at(descriptor) == nullptr && is_wrapper(descriptor)) sys(SYS_close, descriptor);
     });
     return result;
   }
@@ -141,45 +99,25 @@ class Passing {
     const SocketInUse used(descriptor);
     Socket* socket = used.get();
     if (socket == nullptr || socket->is(State::kListening)) return;
-    {
-      const Locked locked(process_lock);
-      expect_new_holder(*socket);
-    }
-    do_without_slot(*socket, patience_);
-    if (!knows_more_than_kernel(*socket)) return attach_tls(socket->descriptor);
-    if (may_wrap(*socket)) {
-      // This is longer than an agent takes to be replaced.
-      HandBackPatience brief(kSecondsBeforeWrapping);
-      if (try_hand_back(*socket, brief) || put_in_wrapper(*socket, offset)) return;
-    }
-    hand_back(*socket, patience_);
+    const bool can_wrap = call_.number == SYS_sendmsg;
+    if (hand_over_.make_whole(*socket, [&] { return can_wrap && seems_to_lead_to_guest(carrier_); })) return;
+    if (!can_wrap || !copy_message()) return hand_over_.insist(*socket);
+    const int wrapper = hand_over_.wrap(*socket);
+    if (wrapper >= 0) __builtin_memcpy(control_ + offset, &wrapper, sizeof wrapper);
   }
 
-  // A held error is reported once, so it cannot be both here and in a parcel.
-  [[nodiscard]] bool may_wrap(const Socket& socket) const {
-    return call_.number == SYS_sendmsg && socket.error.load() == 0 && seems_to_lead_to_guest(carrier_);
+  bool copy_message() {
+    if (has_wrappers_) return true;
+    has_wrappers_ = copy(&message_, pointer<msghdr>(call_.arg[1]), sizeof message_) &&
+                    message_.msg_controllen <= sizeof control_ &&
+                    copy(control_, message_.msg_control, message_.msg_controllen);
+    message_.msg_control = control_;
+    return has_wrappers_;
   }
-
-  bool put_in_wrapper(Socket& socket, size_t offset) {
-    if (!has_wrappers_) {
-      if (!copy(&message_, pointer<msghdr>(call_.arg[1]), sizeof message_) ||
-          message_.msg_controllen > sizeof control_ ||
-          !copy(control_, message_.msg_control, message_.msg_controllen)) {
-        return false;
-      }
-      message_.msg_control = control_;
-    }
-    const int wrapper = wrap(socket);
-    if (wrapper < 0) return false;
-    __builtin_memcpy(control_ + offset, &wrapper, sizeof wrapper);
-    return has_wrappers_ = true;
-  }
-
-  static constexpr int kSecondsBeforeWrapping = 1;
 
   const Call& call_;
   int carrier_;
-  HandBackPatience patience_;
+  HandOver hand_over_;
   bool has_wrappers_ = false;
   msghdr message_;  // with wrappers, the program's message and a copy of its control data
   alignas(cmsghdr) char control_[kMostControlBytes];

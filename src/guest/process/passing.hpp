@@ -1,9 +1,7 @@
 // Descriptors that go through Unix sockets, with SCM_RIGHTS. With no lock held.
 //
-// The sender cannot know who will receive a socket, so its unread bytes are handed back if an agent will do
-// that. If none will, and the other end seems to run under Nearwire, the socket travels in a wrapper: a Unix
-// socket whose queue holds it and its parcel. A guest that receives a wrapper puts the socket in its place.
-// To any other receiver it is a socket whose first read fails with ECONNRESET.
+// The sender cannot know who will receive a socket, so its unread bytes are handed back. If no agent does
+// that, it travels in a wrapper (wrapper.hpp).
 #pragma once
 
 #include "guest/sys/call.hpp"

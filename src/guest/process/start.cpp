@@ -35,7 +35,7 @@ void start(char** environment) {
   }
   start_clock();
   set_help = {hand_back_for_set, end_holders_rings_in_set};
-  adopt_bequests();
+  adopt_inherited_sockets();
 }
 
 }  // namespace nearwire::guest

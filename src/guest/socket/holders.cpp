@@ -48,10 +48,6 @@ Census Holders::count_others(int descriptor) const {
   return is_shared ? Census::kShared : Census::kAlone;
 }
 
-bool Holders::is_alone_at_exec(int descriptor) const {
-  return slots_held_off == 1 && count_others(descriptor) == Census::kAlone;
-}
-
 void Holders::forget_relatives(int descriptor) {
   if (!std::exchange(has_relatives_, false)) return;
   remove_lasting_marks(descriptor, wire::kFamilyMark);

@@ -52,8 +52,6 @@ class Holders {
   // When the kernel's socket has all its bytes again. CRIU refuses to dump a process with locks.
   void unmark(int descriptor);
 
-  // The census at an exec, when slots are held off.
-  [[nodiscard]] bool is_alone_at_exec(int descriptor) const;
   // Before the socket changes hands.
   void disown(int descriptor);
   // In the parent before a fork, and in the child after it. Listeners need neither.

@@ -62,8 +62,7 @@ constexpr uint8_t kHarmlessOfTcp[] = {TCP_NODELAY,          TCP_MAXSEG,       TC
                                       TCP_QUICKACK,         TCP_CONGESTION,   TCP_THIN_LINEAR_TIMEOUTS,
                                       TCP_THIN_DUPACK,      TCP_USER_TIMEOUT, TCP_FASTOPEN,
                                       TCP_FASTOPEN_CONNECT, TCP_FASTOPEN_KEY, TCP_FASTOPEN_NO_COOKIE,
-                                      TCP_SAVE_SYN,         kTcpMostRto,      kTcpLeastRto,
-                                      kTcpMostDelayedAck};
+                                      kTcpMostRto,          kTcpLeastRto,     kTcpMostDelayedAck};
 constexpr uint8_t kHarmlessOfIp[] = {IP_TOS,
                                      IP_TTL,
                                      IP_OPTIONS,

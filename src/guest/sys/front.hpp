@@ -20,11 +20,8 @@ guest::Thread& this_thread();
 // missed, and then no socket may use a ring. With no lock held.
 bool catch_all_calls();
 
-// For an inherited connection that can wait. True if the process's calls are not redirected yet, and then the
-// front end calls `adopt_bequests` again once they are.
-bool will_adopt_later();
-
-// Whether the program of this execve or execveat is sure to call `guest::start`. It takes many system calls.
+// Whether the program of this execve or execveat seems bound to call `guest::start`. It takes many system
+// calls.
 bool runs_under_guest(const guest::Call& exec);
 
 // Whether the process's seccomp filter, if it has one, lets it ask for and change its cores.

@@ -9,7 +9,7 @@
 //
 // Each field below is a range of bytes from kFirstMark on, where the guest lets no lock of the program's
 // reach. A mark carries a number by where in its field it lies. Fields do not touch, since the kernel merges
-// locks that do. Programs of release 0.3.0 also use the fields 10 and 12.
+// locks that do. Programs of release 0.3.0 also use the field 12.
 //
 // A security module may refuse to set marks. A socket with one holder needs none.
 #pragma once
@@ -32,7 +32,7 @@ constexpr MarkField mark_field(int index) {
 
 // A process's: it holds the socket, which another process may hold too.
 inline constexpr MarkField kHolderMark = mark_field(0);
-// Lasting: the socket has gone through exec, or been taken with pidfd_getfd. It never takes a slot again.
+// Lasting: the socket has been taken with pidfd_getfd. It never takes a slot again.
 inline constexpr MarkField kOutsideMark = mark_field(1);
 // A process's, exclusive: it alone may read the saved bytes, or ask for a hand-back.
 inline constexpr MarkField kTurnMark = mark_field(2);
@@ -50,9 +50,11 @@ inline constexpr MarkField kResetMark = mark_field(7);
 inline constexpr MarkField kAbandonedMark = mark_field(8);
 // Lasting: the socket has taken a slot, so a process that takes it with pidfd_getfd must ask the agent.
 inline constexpr MarkField kRingsMark = mark_field(9);
-// Lasting: a process has left the socket to its next program (guest/process/exec.hpp).
+// Lasting: a guest has left the socket to a program that seems to have one too, and should follow it.
+inline constexpr MarkField kInheritedMark = mark_field(10);
+// Lasting: a program of release 0.3.0 has left its next program a parcel (guest/process/exec.cpp).
 inline constexpr MarkField kBequestMark = mark_field(11);
-// Lasting, on a Unix socket: it holds a TCP socket and its parcel (guest/process/passing.hpp).
+// Lasting, on a Unix socket: it holds a TCP socket and its parcel (guest/process/wrapper.hpp).
 inline constexpr MarkField kWrapperMark = mark_field(13);
 // Lasting: the program has asked for kernel TLS, and the kernel has yet to be told
 // (guest/socket/kernel_tls.hpp).

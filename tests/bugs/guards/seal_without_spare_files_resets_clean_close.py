@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A migration on an agent with few spare files turns clean closes into resets.
 
 The agent has a hard limit of 1,024 files, and six other VMs have taken their shares with ordinary

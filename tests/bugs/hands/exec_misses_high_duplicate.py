@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """After exec, a socket's descriptor above 2,047 reads past the unread ring bytes, if it has a low one too.
 
 A server has a connection at descriptor 3000, with 1,000 unread bytes in its ring. It copies that to

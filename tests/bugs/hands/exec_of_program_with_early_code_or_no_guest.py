@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """After exec, the next program reads past the unread ring bytes, with no error.
 
 Part 1: the program reads in an ifunc resolver, before the library has started. Part 2: the program is

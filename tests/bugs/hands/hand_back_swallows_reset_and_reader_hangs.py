@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A peer's reset that arrives during the hand-back of a half-closed socket is lost, and the reader waits
 for ever.
 
@@ -40,8 +39,10 @@ def client(host, signals, control):
     for _ in range(60):
         [s.send(b"x") for s in every], [s.recv(1) for s in every]
     for s in every:
-        s.sendall(b"request"), s.shutdown(socket.SHUT_WR)
+        s.sendall(b"request")
     time.sleep(0.5)
+    for s in every:
+        s.shutdown(socket.SHUT_WR)
     print("unread", min(map(in_ring, every[::20])))
     (one, other), passed = socket.socketpair(), []
     for s in every:

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """With the agent up, a sandbox that lowers RLIMIT_NOFILE before its seccomp filter resets the connection.
 
 A server with 1,000 unread ring bytes sets RLIMIT_NOFILE to 1, so that it can open nothing more, and

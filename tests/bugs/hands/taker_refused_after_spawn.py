@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """With the agent up, pidfd_getfd fails with EBUSY on a socket whose holder has called system() with bytes
 unread.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """With the agent up, a sandbox that begins with a new user namespace stalls for 5 s and resets the
 connection.
 

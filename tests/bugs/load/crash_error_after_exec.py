@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A program under Nearwire that got its socket across exec (inetd style) gets ECONNABORTED, not ECONNRESET
 or EPIPE, when its peer's VM crashes. Here the program is `cat`, and the connection was on rings before the
 exec.

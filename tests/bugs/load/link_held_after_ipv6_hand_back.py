@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """An IPv6 socket that has unread ring bytes and its peer's FIN is passed over a Unix socket. From then on,
 as long as the socket is open, its VM's network link cannot be deleted: the kernel waits
 ("unregister_netdevice: waiting for eth0 to become free"). So `nearwire lab crash` of that VM never returns,

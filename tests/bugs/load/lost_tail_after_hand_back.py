@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A writer sends 600 KB and closes, with no error. The reader is slow to start, passes its socket to a
 worker over a Unix socket, and the worker reads. It gets the first 200 KB or so, and then blocks for ever:
 no more bytes, no EOF and no error. No fault is involved. On plain TCP, or without the pass, all bytes and

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A socket with a backlog (its ring is full, and so is its TCP window) is passed to another process over a
 Unix socket. The new holder reads the backlog, and then blocks for seconds to minutes although the writer
 has megabytes queued. No fault is involved. The stall lasts until the writer's next zero-window probe, so it

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """The host goes back from 0.3.0 to 0.2.0 (install, then reload), as the changelog allows. A program that
 was started under 0.3.0 has unread ring bytes, and executes another program on its socket, as inetd or a
 shell does. The next program silently misses those bytes: it reads the later ones and then a clean end of

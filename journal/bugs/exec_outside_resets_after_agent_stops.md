@@ -1,0 +1,14 @@
+# With no agent, a program outside Nearwire cannot get unread ring bytes
+
+**Found by.** A model, as an independent tester of release 0.3.0.
+
+**How it showed.** After the agent had stopped, a program with unread ring bytes executed one with an empty environment, which read
+`ECONNRESET` after 5 s.
+
+**Cause.** Only repair mode can put bytes in front of a socket's receive queue, and that needs the agent's privilege. The writer cannot send
+them again, since it may be idle, dead or past its FIN.
+
+**Fix.** None was found. The failure is visible and has no gap, and it no longer ends the connection for its other holders: the program gets
+a wrapper. An agent that handed everything back as it stopped would need each idle holder to take part.
+
+**Test.** `tests/bugs/hands/exec_outside_resets_after_agent_stops.py`. It is expected to fail.

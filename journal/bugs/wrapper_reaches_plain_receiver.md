@@ -1,0 +1,13 @@
+# With the agent frozen, a receiver outside Nearwire gets a Unix socket
+
+**Found by.** A model, as an independent tester of release 0.3.0.
+
+**How it showed.** A socket with unread ring bytes was passed while the agent was frozen. The receiver had no guest, and got a Unix socket
+whose first read failed.
+
+**Cause.** The bytes can reach the kernel's socket only through the agent, and the sender cannot know who will receive.
+
+**Fix.** None was found. The other choice is to reset the connection for every holder. The wrapper fails as visibly, and costs the others
+nothing.
+
+**Test.** `tests/bugs/hands/wrapper_reaches_plain_receiver.py`. It is expected to fail.

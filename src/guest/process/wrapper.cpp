@@ -1,0 +1,108 @@
+#include "guest/process/wrapper.hpp"
+
+#include <algorithm>
+
+#include "guest/link/session.hpp"
+#include "guest/process/following.hpp"
+#include "guest/process/hand_back.hpp"
+#include "guest/process/opening.hpp"
+#include "guest/process/parcel.hpp"
+#include "guest/socket/offers.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+struct Content {
+  int socket = -1;
+  int parcel = -1;
+};
+
+// The message is only peeked at, because the program's own call may have been a peek.
+Content look_inside(int wrapper) {
+  int error = 0;
+  get_option(wrapper, SOL_SOCKET, SO_ERROR, error);
+  Content content;
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof content)] = {};
+  msghdr message{nullptr, 0, nullptr, 0, control, sizeof control, 0};
+  if (sys(SYS_recvmsg, wrapper, &message, MSG_PEEK | MSG_DONTWAIT | MSG_CMSG_CLOEXEC) < 0) return content;
+  if (const cmsghdr* rights = CMSG_FIRSTHDR(&message)) {
+    __builtin_memcpy(static_cast<void*>(&content), CMSG_DATA(rights),
+                     std::min(rights->cmsg_len - CMSG_LEN(0), sizeof content));
+  }
+  return content;
+}
+
+// A wrapper that has lost its error would read as a clean end. An unconnected socket fails every call.
+void spoil(int descriptor, bool closes_on_exec) {
+  sys(SYS_close, descriptor);
+  const long spoilt = sys(SYS_socket, AF_INET, SOCK_STREAM | (closes_on_exec ? SOCK_CLOEXEC : 0), 0);
+  if (spoilt < 0 || spoilt == descriptor) return;
+  sys(SYS_dup3, spoilt, descriptor, closes_on_exec ? O_CLOEXEC : 0);
+  sys(SYS_close, spoilt);
+}
+
+}  // namespace
+
+// The next holder will have no view of the ring, so a doubt gets the whole patience.
+bool HandOver::let_go(Socket& socket) {
+  {
+    const Locked locked(process_lock);
+    expect_new_holder(socket);
+  }
+  do_without_slot(socket, patience_);
+  await_end_of_doubt(socket, patience_);
+  return knows_more_than_kernel(socket);
+}
+
+bool HandOver::hand_back_within(Socket& socket, bool is_brief) {
+  return (!is_brief || is_agent_there()) && try_hand_back(socket, is_brief ? brief_patience_ : patience_);
+}
+
+// A Unix socket that is closed on unread data resets its other end.
+int HandOver::wrap(Socket& socket) {
+  int ends[2] = {-1, -1};
+  const int parcel = make_parcel(socket);
+  const bool is_whole = parcel >= 0 &&
+                        sys(SYS_socketpair, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) == 0 &&
+                        send_with_descriptors(ends[0], "", 0, socket.descriptor, parcel) &&
+                        sys(SYS_sendto, ends[1], "", 1, MSG_DONTWAIT, nullptr, 0) == 1 &&
+                        set_lasting_mark(ends[1], wire::kWrapperMark);
+  for (const int unneeded : {ends[0], parcel, is_whole ? -1 : ends[1]}) sys(SYS_close, unneeded);
+  if (is_whole) return ends[1];
+  insist(socket);
+  return -1;
+}
+
+void HandOver::insist(Socket& socket) {
+  hand_back(socket, patience_);
+}
+
+bool is_wrapper(int descriptor) {
+  return surely_has_lasting_mark(descriptor, wire::kWrapperMark);
+}
+
+void unwrap(int descriptor, bool closes_on_exec) {
+  make_room_for_descriptors(2);
+  const Content content = look_inside(descriptor);
+  if (content.socket < 0) return spoil(descriptor, closes_on_exec);
+  sys(SYS_dup3, content.socket, descriptor, closes_on_exec ? O_CLOEXEC : 0);
+  // A process that holds the socket already has its own way to the bytes in the parcel.
+  const bool is_known = adopt_duplicate(descriptor);
+  {
+    const Locked locked(process_lock);
+    close_beside(is_known ? socket_at(descriptor) : nullptr, call_of(SYS_close, content.socket));
+  }
+  if (!is_known) {
+    Socket* socket = content.parcel >= 0 ? adopt_socket(descriptor) : nullptr;
+    socket != nullptr ? open_parcel(*socket, content.parcel) : fail_visibly(descriptor);
+  }
+  sys(SYS_close, content.parcel);
+}
+
+int socket_in(int wrapper) {
+  const Content content = look_inside(wrapper);
+  sys(SYS_close, content.parcel);
+  return content.socket;
+}
+
+}  // namespace nearwire::guest

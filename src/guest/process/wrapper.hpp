@@ -1,0 +1,42 @@
+// A wrapper stands in for a socket that changes hands when no agent will hand its bytes back. It is a Unix
+// socket whose queue holds the TCP socket and its parcel (parcel.hpp). A guest puts the socket back in its
+// place. To any other code it is a socket whose first read fails with ECONNRESET, and the connection's other
+// holders lose nothing. With no lock held.
+#pragma once
+
+#include "guest/socket/rebuilding.hpp"
+#include "guest/socket/socket.hpp"
+
+namespace nearwire::guest {
+
+// One call by which sockets change hands.
+class HandOver {
+ public:
+  // True if the kernel's socket then has all that the guest knows. `seems_to_reach_guest` is asked only if it
+  // lacks something, and decides only how long to wait for the agent.
+  template <typename Guess>
+  bool make_whole(Socket& socket, Guess seems_to_reach_guest) {
+    return hand_back_within(socket, let_go(socket) && seems_to_reach_guest());
+  }
+  // For one that is not whole. Returns a new descriptor that closes on exec. If there is no room for that, it
+  // does as `insist`, and returns -1.
+  int wrap(Socket& socket);
+  // For one that can have no wrapper. Its bytes are handed back, or else the connection fails visibly.
+  void insist(Socket& socket);
+
+ private:
+  // True if the kernel lacks something.
+  bool let_go(Socket& socket);
+  bool hand_back_within(Socket& socket, bool is_brief);
+
+  HandBackPatience patience_;
+  HandBackPatience brief_patience_{1};  // longer than an agent takes to be replaced
+};
+
+bool is_wrapper(int descriptor);
+// Puts the socket in the wrapper's place, and follows it.
+void unwrap(int descriptor, bool closes_on_exec);
+// Returns a new descriptor of the socket, for the process that has wrapped it, or -1.
+int socket_in(int wrapper);
+
+}  // namespace nearwire::guest
