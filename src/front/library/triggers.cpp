@@ -153,8 +153,6 @@ NEARWIRE_TRIGGER(pthread_create, always);
 NEARWIRE_TRIGGER(thrd_create, always);
 NEARWIRE_TRIGGER(clone, always);
 NEARWIRE_TRIGGER(timer_create, notifies_by_thread);
-asm(".symver timer_create, timer_create@GLIBC_2.3.3");
-asm(".symver timer_create, timer_create@@GLIBC_2.34, remove");
 
 // Programs that must not be executed just as they are.
 NEARWIRE_TRIGGER(posix_spawn, spawns_by_path);
