@@ -18,8 +18,8 @@ Setting `TCP_REPAIR` to off sends that probe even on a socket that was never in 
 is to clear `SO_REUSEADDR`, which the agent puts back. The socket is borrowed under the same handshake as for
 linger, so that the loan does not outlast the program's `close`.
 
-Only connections that have used their rings since the last probe get one. An idle connection would have been
-forgotten on plain TCP too.
+Every connection on rings gets one. At first only those that had used their rings since the last probe did, which
+[lost connections with a slow heartbeat](bugs/firewall_forgets_slow_heartbeat.md).
 
 ## What failed
 

@@ -1,6 +1,7 @@
 """Address translation, firewalls, tenants and namespaces that the lab did not make."""
 
 import json
+import signal
 import subprocess
 import time
 
@@ -94,6 +95,27 @@ def test_a_stateful_firewall_remembers_a_connection_on_rings(folder, probe_secon
         else:
             wait_until(lambda: any("ConnectionResetError" in end.output() for end in agent.processes),
                        "the firewall to reset whichever end sends first")
+
+
+def test_a_firewall_remembers_a_connection_that_rests_on_rings(agent):
+    """A probe that waited for the next heartbeat would come after the firewall's timeout."""
+    two_vms(agent)
+    agent.run("nft", """table inet firewall { chain forward {
+        type filter hook forward priority 0
+        ct state established accept
+        tcp flags syn accept
+        meta l4proto tcp reject with tcp reset
+    }; }""")
+    agent.run("sysctl", "net.netfilter.nf_conntrack_tcp_loose=0",
+              "net.netfilter.nf_conntrack_tcp_timeout_established=6")
+    client = start_echo(agent, "10.0.2.2")
+    wait_for_path(agent, "a", "shm")
+    client.send_signal(signal.SIGSTOP)
+    time.sleep(10)
+    client.send_signal(signal.SIGCONT)
+    agent.cli("agent", "drain")
+    wait_for_path(agent, "a", "tcp")
+    client.finish()
 
 
 def test_tenants_with_the_same_addresses_and_ports_keep_their_own_streams(agent):

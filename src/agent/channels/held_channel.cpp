@@ -245,12 +245,7 @@ void HeldChannel::probe(Clock::duration interval) {
   probed_ = now;
   was_probed_ = true;
   std::vector<Tenant> senders;
-  for (const uint32_t slot : live_slots()) {
-    uint32_t written = 0;
-    for (const channel::Ring& ring : memory().slots[slot].ring)
-      written += channel::Tail{ring.tail.load()}.written();
-    if (std::exchange(leases_[slot].written_at_probe, written) != written) senders.push_back(tenant(slot, 0));
-  }
+  for (const uint32_t slot : live_slots()) senders.push_back(tenant(slot, 0));
   if (senders.empty()) return;
   vm(0).errands.add(
       with_slots_kept(file_, [senders = std::move(senders), process = ends_[0].session->shared_process()] {

@@ -76,7 +76,7 @@ class HeldChannel {
   // Seals every ring at once, and starts the rest (sealing.hpp). Returns the pairs that never got their slot.
   std::vector<Pair> seal();
 
-  // Probes each connection that has used its rings since the last time, if that is about `interval` ago.
+  // Probes each connection, if the last time is about `interval` ago.
   void probe(Clock::duration interval);
   // Counts the calls in a row at which the channel has carried no connection.
   uint32_t tick_unused();

@@ -22,7 +22,6 @@ struct Lease {
 
   bool is_live = false;  // at least one end may still use the slot
   std::array<End, 2> ends;
-  uint32_t written_at_probe = 0;  // by both ends together
 };
 
 class LeaseSigner {

@@ -14,7 +14,7 @@ inline constexpr char kDefaultConfigFile[] = "/etc/nearwire/agent.toml";
 struct Settings {
   std::string name;  // of the host
   uint64_t budget = uint64_t{256} << 20;
-  uint32_t probe_seconds = 60;
+  uint32_t probe_seconds = 30;
   bool homes = true;
   std::vector<std::string> tcp_vms;
   std::vector<uint16_t> tcp_ports;
