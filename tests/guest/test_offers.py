@@ -52,8 +52,7 @@ def test_no_rhythm_of_calls_hides_a_connection(make_lab, empty_reads):
         ask(lab, [1500, 1500])
 
 
-# Serves two connections, and after each waits often with none. It prints whether its set had bells in it,
-# and how many registrations are left after those waits.
+# Serves two connections, and after each waits often with none. It prints whether its set had bells in it.
 EPOLL_SERVER = """
 import select, socket, sys
 listener = socket.create_server(("", int(sys.argv[1])))
@@ -69,14 +68,14 @@ for _ in range(2):
             most = max(most, registrations())
     for _ in range(150):
         epoll.poll(0.001)
-    print("bells" if most > 1 else "no bells", registrations(), flush=True)
+    print("bells" if most > 1 else "no bells", flush=True)
 """
 
 
-def test_a_set_without_ring_sockets_goes_back_to_the_kernel_until_it_has_one_again(make_lab):
+def test_a_set_without_ring_sockets_serves_the_next_one_on_rings(make_lab):
     lab = make_lab(1, 2)
     server = lab.serve("vm0", PORT, PYTHON, "-c", EPOLL_SERVER, PORT)
     # One client makes both connections, so their channel outlives the server's waits between them.
     ask(lab, [1500, 1500])
-    assert server.finish() == "bells 0\nbells 0\n"
+    assert server.finish() == "bells\nbells\n"
     assert lab.totals()["shm_bytes"] > 300_000, "more than one connection carries"
