@@ -39,13 +39,10 @@ inline uint32_t distance(uint32_t from, uint32_t to) {
 struct Tail {
   static constexpr int kNewestShift = 32;
   static constexpr int kRunShift = 46;
-  static constexpr int kWakeShift = 57;
+  static constexpr int kReservedShift = 57;  // of five bits that release 0.3.0 uses
   static constexpr uint64_t kNewestMask = uint64_t{kChunks - 1} << kNewestShift;
   // The number of the run, which changes each time that the reader arms the ring.
   static constexpr uint64_t kRunMask = uint64_t{0x7ff} << kRunShift;
-  // If this field is N and not 0, the writer waits until fewer than 2^N bytes are unread. The reader clears
-  // it.
-  static constexpr uint64_t kWakeMask = uint64_t{0x1f} << kWakeShift;
   static constexpr uint64_t kArmed = uint64_t{1} << 62;   // the reader takes ring bytes
   static constexpr uint64_t kSealed = uint64_t{1} << 63;  // no write ever counts again
 
@@ -55,8 +52,6 @@ struct Tail {
   [[nodiscard]] uint32_t written() const { return word & kPositionMask; }
   // The first chunk of the last record written.
   [[nodiscard]] uint32_t newest() const { return (word & kNewestMask) >> kNewestShift; }
-  [[nodiscard]] bool writer_waits() const { return (word & kWakeMask) != 0; }
-  [[nodiscard]] uint32_t wake_below() const { return 1U << ((word & kWakeMask) >> kWakeShift); }
   [[nodiscard]] bool sealed() const { return (word & kSealed) != 0; }
   [[nodiscard]] bool open() const { return word >> 62 == kArmed >> 62; }
 };
@@ -210,6 +205,6 @@ struct Channel {
 
 static_assert(sizeof(Slot) == 64 && sizeof(Doorbell) == 64);
 static_assert(offsetof(Channel, slots) + Channel::kEarlySlots * sizeof(Slot) <= 4096);
-static_assert(Tail::kNewestMask >> Tail::kRunShift == 0 && Tail::kRunMask >> Tail::kWakeShift == 0);
+static_assert(Tail::kNewestMask >> Tail::kRunShift == 0 && Tail::kRunMask >> Tail::kReservedShift == 0);
 
 }  // namespace nearwire::channel
