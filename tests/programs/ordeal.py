@@ -15,6 +15,7 @@ MIGRATIONS = 100
 # A socket must take a burst of 4.5 MiB, as TCP's does. A ring has room for 1 MiB of that, so the rest may
 # take TCP.
 BURST_ON_TCP = 3584 << 10
+RING_BYTES = 1 << 20
 
 HTTP_ECHO = (PYTHON, PEERS / "http_echo.py", PORT)
 

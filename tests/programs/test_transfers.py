@@ -49,7 +49,7 @@ def test_iperf3_flat_out(lab, flags):
         while migrator.running():
             step()
     lab.verify()
-    step()
+    measure(lab, step, since_start=True, **OUTRUNS_ITS_READER)
 
 
 @pytest.mark.short_lived

@@ -9,7 +9,7 @@ import pytest
 from harness import wait_until
 from migrator import Migrator
 from ordeal import (
-    BURST_ON_TCP, CLIENT, HTTP_ECHO, MIGRATIONS, PEERS, PORT, SERVER, endure, endure_checker,
+    BURST_ON_TCP, CLIENT, HTTP_ECHO, MIGRATIONS, PEERS, PORT, RING_BYTES, SERVER, endure, endure_checker,
     start_checker, watching,
 )
 
@@ -106,7 +106,11 @@ def test_nginx_reloaded_under_load(lab, folder, tls):
             assert intact, f"download {number} differs"
             copy.unlink()
 
-    endure(lab, step, bound_to_tcp=lambda: connections * BURST_ON_TCP)
+    def bound_to_tcp():
+        """nginx writes a body at once, so what does not fit its ring spills."""
+        return connections * BURST_ON_TCP + connections // 2 * downloads * (len(body) - RING_BYTES)
+
+    endure(lab, step, bound_to_tcp=bound_to_tcp)
     assert_no_complaint(nginx)
 
 
