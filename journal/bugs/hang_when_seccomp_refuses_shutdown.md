@@ -10,4 +10,7 @@
 `close_range` and the affinity calls may be refused. Calls that take a mode or a protection are tried with 0, since systemd refuses some
 bits of those. A filter that refuses a call only for certain arguments, or with one of those four errors, still escapes the trial.
 
+`munlock` and the calls that save site lists may be refused too. We had missed that, and the test of the drop-in lost its rings under
+`systemd-nspawn`, which refuses `munlock`.
+
 **Test.** `tests/bugs/containers/hang_when_seccomp_refuses_shutdown.py`

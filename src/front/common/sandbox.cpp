@@ -25,7 +25,8 @@ constexpr short kAffinityCalls[] = {SYS_sched_getaffinity, SYS_sched_setaffinity
                                     SYS_sched_setscheduler, SYS_tgkill};
 // The guest does without these if they are refused, or makes them only where the program has asked for the
 // same.
-constexpr short kOptionalCalls[] = {SYS_kcmp, SYS_process_vm_readv, SYS_close_range};
+constexpr short kOptionalCalls[] = {SYS_kcmp,  SYS_process_vm_readv, SYS_close_range, SYS_munlock,
+                                    SYS_mkdir, SYS_fchmod,           SYS_renameat,    SYS_unlinkat};
 // These are made by the trial itself, only for the program, or only in a child that may die.
 constexpr short kUntriedCalls[] = {SYS_clone, SYS_exit, SYS_exit_group, SYS_execve, SYS_ptrace};
 
@@ -70,7 +71,7 @@ int assurance;
 // the filter's.
 bool passes_filter(long number) {
   // systemd refuses these for a protection or a mode that Nearwire never asks for.
-  constexpr short kTakeModes[] = {SYS_mmap, SYS_mprotect, SYS_open, SYS_openat, SYS_mkdir, SYS_fchmod};
+  constexpr short kTakeModes[] = {SYS_mmap, SYS_mprotect, SYS_open, SYS_openat};
   const long rest = std::ranges::count(kTakeModes, number) != 0 ? 0 : -1;
   const long result = sys(number, number == SYS_socket ? AF_UNIX : -1,
                           number == SYS_futex ? FUTEX_WAKE : rest, rest, rest, rest, rest);
