@@ -62,19 +62,25 @@ print([events for _ in range(3) for number, events in epoll.poll(0) if number ==
 
 
 @contextlib.contextmanager
-def unread_bytes_and_no_agent(lab, program, *arguments, reads=READER):
-    reader = lab.serve("vm0", PORT, PYTHON, "-c", reads, PORT, stdin=PIPE)
-    writer = lab.start("vm1", PYTHON, "-c", program, lab.addr("vm0"), PORT, *arguments, stdin=PIPE)
-    leave_unread(lab, reader, writer)
+def paused_agent(lab):
     agent = json.loads(lab.cli("status", "--json").stdout)["hosts"][0]
     paused = [agent["pid"], agent["worker_pid"]]
     try:
         for process in paused:
             os.kill(process, signal.SIGSTOP)
-        yield reader, writer
+        yield
     finally:
         for process in reversed(paused):
             os.kill(process, signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def unread_bytes_and_no_agent(lab, program, *arguments, reads=READER):
+    reader = lab.serve("vm0", PORT, PYTHON, "-c", reads, PORT, stdin=PIPE)
+    writer = lab.start("vm1", PYTHON, "-c", program, lab.addr("vm0"), PORT, *arguments, stdin=PIPE)
+    leave_unread(lab, reader, writer)
+    with paused_agent(lab):
+        yield reader, writer
 
 
 def test_a_write_after_the_death_fails(make_lab):
@@ -221,4 +227,99 @@ def test_a_reader_dies_while_a_new_agent_is_between_the_two_ends(make_lab):
     print(f"\n{reader.pid}", agent["pid"], agent["worker_pid"], file=writer.stdin, flush=True)
     writer.wait_for_output("watching")
     lab.cli("lab", "kill-agent", "host0")
+    assert writer.finish().split()[-1] == "ConnectionResetError"
+
+
+CROWD = 260
+
+CROWDED_READER = f"""
+import socket, sys
+listener = socket.create_server(("", int(sys.argv[1])), backlog={CROWD})
+connections = [listener.accept()[0] for _ in range({CROWD})]
+while connections[0].recv(1, socket.MSG_PEEK) != b".":
+    [each.send(each.recv(1)) for each in connections]
+input()
+"""
+
+# The holder that is named reads every connection, and then the other does.
+CROWDED_FORKER = f"""
+import collections, os, select, socket, sys
+connections = [socket.create_connection(sys.argv[1:3]) for _ in range({CROWD})]
+while not select.select([sys.stdin], [], [], 0.001)[0]:
+    [each.send(b"x") for each in connections], [each.recv(1) for each in connections]
+input()
+[each.send(b".") for each in connections]
+turn, give_turn = os.pipe()
+child = os.fork()
+if (child == 0) == (sys.argv[3] == "child"):
+    print("forked", flush=True)
+    input()
+else:
+    os.read(turn, 1)
+def end_of(connection):
+    try:
+        return connection.recv(1)
+    except OSError as error:
+        return type(error).__name__
+print(dict(collections.Counter(map(end_of, connections))), flush=True)
+os.write(give_turn, b"x")
+os._exit(child and os.wait()[1])
+"""
+
+
+@pytest.mark.parametrize("first", ["parent", "child"])
+def test_each_of_many_resets_goes_to_one_holder(make_lab, first):
+    lab = make_lab(1, 2)
+    reader = lab.serve("vm0", PORT, PYTHON, "-c", CROWDED_READER, PORT, stdin=PIPE)
+    writer = lab.start("vm1", PYTHON, "-c", CROWDED_FORKER, lab.addr("vm0"), PORT, first, stdin=PIPE)
+    wait_until(lambda: lab.totals()["shm_connections"] == CROWD, "every connection to take a slot")
+    with paused_agent(lab):
+        print(file=writer.stdin, flush=True)
+        writer.wait_for_output("forked")
+        reader.kill()
+        reader.wait()
+        print(file=writer.stdin, flush=True)
+        assert writer.finish().splitlines()[-2:] == [str({"ConnectionResetError": CROWD}), str({b"": CROWD})]
+
+
+BACKED_UP_READER = HOLD_UNREAD + """
+input()
+connection.setblocking(False)
+try:
+    while True:
+        connection.send(bytes(65536))
+except BlockingIOError:
+    print("full", flush=True)
+input()
+"""
+
+# The parent finds the loss and says nothing. The child then reads to the end.
+WATCHING_FORKER = SEND_UNREAD + """
+turn, give_turn = os.pipe()
+if os.fork():
+    print("forked", flush=True)
+    poller = select.poll()
+    poller.register(connection, 0)
+    poller.poll()
+    os.write(give_turn, b"x")
+    os._exit(os.wait()[1])
+os.read(turn, 1)
+try:
+    while connection.recv(1 << 20):
+        pass
+    print("clean")
+except OSError as error:
+    print(type(error).__name__)
+"""
+
+
+def test_a_child_in_doubt_hears_of_a_death_behind_a_backlog(make_lab):
+    lab = make_lab(1, 2)
+    with unread_bytes_and_no_agent(lab, WATCHING_FORKER, reads=BACKED_UP_READER) as (reader, writer):
+        print(file=reader.stdin, flush=True)
+        reader.wait_for_output("full")
+        print(file=writer.stdin, flush=True)
+        writer.wait_for_output("forked")
+        reader.kill()
+        reader.wait()
     assert writer.finish().split()[-1] == "ConnectionResetError"

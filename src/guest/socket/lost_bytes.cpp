@@ -278,7 +278,10 @@ void ask_for_reset_on_close(const Socket& socket) {
 void report_loss(Socket& socket, int descriptor) {
   if (queued_bytes(descriptor, FIONREAD) == 0 && tcp_state(descriptor) != TcpState::kClosed) {
     set_lasting_mark(descriptor, wire::kResetMark);
-    return reset_connection(socket, descriptor);
+    reset_connection(socket, descriptor);
+    // A holder in doubt may have met the FIN first.
+    if (int again = 0; was_error_told(socket)) get_option(descriptor, SOL_SOCKET, SO_ERROR, again);
+    return;
   }
   socket.barrier = wire::Reason::kClosing;
   const bool has_error = (poll_now(descriptor, 0) & POLLERR) != 0;
