@@ -76,6 +76,8 @@ inline uintptr_t quiet_address(size_t bytes) {
 inline void* map_memory(size_t bytes, int flags, int descriptor = -1, void* at = nullptr) {
   const long result = sys(SYS_mmap, at ? word(at) : word(quiet_address(bytes)), bytes, PROT_READ | PROT_WRITE,
                           flags | (at ? MAP_FIXED : 0), descriptor, 0);
+  // A host may give huge pages to all shared memory, however little is mapped.
+  if (result >= 0 && (flags & MAP_SHARED) != 0) sys(SYS_madvise, result, bytes, MADV_NOHUGEPAGE);
   return result < 0 ? nullptr : pointer<void>(result);
 }
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """With transparent_hugepage/shmem_enabled=always, the host's shared memory goes far past `budget`.
 
 Control: shmem_enabled=never, which is Debian's default.
