@@ -1,5 +1,6 @@
 #include "assess/assess.hpp"
 
+#include <array>
 #include <map>
 #include <thread>
 
@@ -12,7 +13,7 @@ using nlohmann::json;
 using sockets::Amount;
 using Clock = std::chrono::steady_clock;
 
-// A connection that lives for less than this may close unseen, and then counts as short.
+// A connection that lives for less than this may close unseen.
 constexpr std::chrono::milliseconds kBetweenReadings{100};
 constexpr std::chrono::seconds kBetweenSearches{1};
 // About as much as a connection carries before the guest offers it.
@@ -23,23 +24,33 @@ constexpr uint64_t kWorthwhileBytes = 65536;
 struct End {
   const Place* place;
   sockets::Traffic::Connection latest;
-  Amount sent;  // while it was watched
+  Amount sent;          // while it was watched
+  double open_at = -1;  // the time of the last reading that found it open
+};
+
+// What a place has sent on connections that closed before they were read again.
+struct Unseen {
+  Amount sent;
+  uint64_t connections = 0;
 };
 
 struct Record {
   std::map<uint64_t, End> ends;  // by cookie
-  Amount unseen;
+  std::map<const Place*, Unseen> unseen;
   std::unordered_map<uint64_t, std::string> programs;  // by inode
   double seconds = 0;
+
+  [[nodiscard]] bool has_closed(const End& end) const { return end.open_at < seconds; }
 };
 
 void take_reading(const Place& place, sockets::TrafficReader& reader, Record& record) {
   const sockets::Traffic traffic = reader.read(sockets::TrafficReader::Scope::kAll);
-  record.unseen += traffic.unseen;
+  record.unseen[&place].sent += traffic.unseen;
+  record.unseen[&place].connections += traffic.opened;
   for (const auto& connection : traffic.connections) {
     End& end = record.ends.try_emplace(connection.cookie, End{&place, connection, {}}).first->second;
     // A closed socket has no inode to find its program by, so the last record of it while open is kept.
-    if (connection.inode != 0) end.latest = connection;
+    if (connection.inode != 0) std::tie(end.latest, end.open_at) = std::pair(connection, record.seconds);
     end.sent += connection.recent;
   }
 }
@@ -66,20 +77,57 @@ Record watch(const std::vector<Place>& places, std::chrono::duration<double> len
   return record;
 }
 
+// A connection's first messages go by TCP. Whatever a place has sent unseen beyond those is taken to be like
+// the traffic of its connections that a reading did catch before they closed, and is moved to them.
+void attribute_unseen(Record& record) {
+  const auto is_sample = [&](const End& end) {
+    return record.has_closed(end) && end.sent.segments >= kWorthwhileSegments / 2;
+  };
+  std::map<const Place*, uint64_t> sampled;  // segments
+  for (const auto& [cookie, end] : record.ends) sampled[end.place] += is_sample(end) ? end.sent.segments : 0;
+  const auto before = record.unseen;
+  for (auto& [cookie, end] : record.ends) {
+    const auto& [sent, connections] = before.at(end.place);
+    const uint64_t first = connections * kWorthwhileSegments / 2;
+    if (!is_sample(end) || sent.segments <= first) continue;
+    const double share = static_cast<double>(sent.segments - first) / static_cast<double>(sent.segments) *
+                         static_cast<double>(end.sent.segments) / static_cast<double>(sampled.at(end.place));
+    const Amount moved{static_cast<uint64_t>(share * static_cast<double>(sent.bytes)),
+                       static_cast<uint64_t>(share * static_cast<double>(sent.segments))};
+    end.sent += moved;
+    Amount& rest = record.unseen.at(end.place).sent;
+    rest = {rest.bytes - moved.bytes, rest.segments - moved.segments};
+  }
+}
+
 // Finds the other end of each connection that has both on this host.
 class Peers {
  public:
-  explicit Peers(const Record& record) {
-    for (const auto& [cookie, end] : record.ends) by_flow_.emplace(key_of(end, end.latest.flow), &end);
+  explicit Peers(const Record& record) : record_(record) {
+    for (const auto& [cookie, end] : record.ends) {
+      for (const sockets::Flow& flow : ever_vaguer(end.latest.flow))
+        by_flow_.emplace(key_of(end, flow), &end);
+    }
   }
 
+  // A connection may close between the readings of its two places. Another end at the peer's port, or else at
+  // its address, then stands for the peer.
   [[nodiscard]] const End* of(const End& end) const {
-    const auto found = by_flow_.find(key_of(end, end.latest.translated.reversed()));
-    return found == by_flow_.end() ? nullptr : found->second;
+    for (const sockets::Flow& flow : ever_vaguer(end.latest.translated.reversed())) {
+      if (const auto found = by_flow_.find(key_of(end, flow)); found != by_flow_.end()) return found->second;
+      if (!record_.has_closed(end)) break;
+    }
+    return nullptr;
   }
 
  private:
   using Key = std::pair<sockets::Flow, const Place*>;
+
+  static std::array<sockets::Flow, 3> ever_vaguer(const sockets::Flow& flow) {
+    std::array flows{flow, flow, flow};
+    flows[1].remote.port = flows[2].remote.port = flows[2].local.port = 0;
+    return flows;
+  }
 
   // Every namespace has the same loopback addresses.
   static Key key_of(const End& end, const sockets::Flow& flow) {
@@ -87,6 +135,7 @@ class Peers {
             flow.local.address.is_loopback() || flow.remote.address.is_loopback() ? end.place : nullptr};
   }
 
+  const Record& record_;
   std::map<Key, const End*> by_flow_;
 };
 
@@ -131,15 +180,16 @@ json ranked(const Pairs& pairs, const Amount& whole) {
 }  // namespace
 
 json assess(const std::vector<Place>& places, std::chrono::duration<double> length) {
-  const Record record = watch(places, length);
+  Record record = watch(places, length);
+  attribute_unseen(record);
   const Peers peers(record);
   const auto party_of = [&](const End& end) {
     const auto program = record.programs.find(end.latest.inode);
     return Party{end.place->name, program == record.programs.end() ? "?" : program->second};
   };
-  std::map<std::string, Amount> classes{
-      {"rings", {}}, {"remote", {}}, {"host", {}}, {"short", record.unseen}};
-  Amount whole = record.unseen;
+  Amount whole;
+  for (const auto& [place, unseen] : record.unseen) whole += unseen.sent;
+  std::map<std::string, Amount> classes{{"rings", {}}, {"remote", {}}, {"host", {}}, {"short", whole}};
   Pairs pairs;
   for (const auto& [cookie, end] : record.ends) {
     const End* peer = peers.of(end);

@@ -145,6 +145,7 @@ Traffic TrafficReader::read(Scope scope) {
   knows_connections_ = true;
   translate(traffic.connections);
   if (counts_) traffic.unseen = estimate_unseen(now, seen);
+  if (counts_) traffic.opened = now.opened - counts_->opened;
   counts_ = now;
   return traffic;
 }

@@ -41,7 +41,8 @@ struct Traffic {
   };
 
   std::vector<Connection> connections;
-  Amount unseen;  // sent since the last reading by connections that have closed
+  Amount unseen;        // sent since the last reading by connections that have closed
+  uint64_t opened = 0;  // connections, since the last reading, if this one lists any
 };
 
 // Use it on one thread at a time, in the host's namespace. A reading takes each socket's lock, which the

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A client makes 300 requests on each connection, which takes some milliseconds, and then opens the next.
 `assess` says that about 10% of the bytes would use rings. Under Nearwire the same load has about 98% on
 rings.
