@@ -26,6 +26,21 @@ fs::path file_of(const fs::path& state_folder, std::string holder) {
   return state_folder / kFolderName / (holder + ".json");
 }
 
+using Addresses = std::vector<std::string>;
+
+Addresses without(Addresses all, const Addresses& some) {
+  std::erase_if(all, [&](const std::string& each) { return std::ranges::count(some, each) > 0; });
+  return all;
+}
+
+bool has_processes(const fs::path& netns) {
+  std::error_code ended;
+  for (fs::directory_iterator process("/proc"), end; process != end; process.increment(ended)) {
+    if (fs::equivalent(process->path() / "ns/net", netns, ended)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 std::vector<Enrolment> read_enrolments(const fs::path& state_folder) {
@@ -34,7 +49,8 @@ std::vector<Enrolment> read_enrolments(const fs::path& state_folder) {
   for (const auto& entry : fs::directory_iterator(state_folder / kFolderName, absent)) {
     if (entry.path().extension() != ".json") continue;
     try {
-      all.push_back(nlohmann::json::parse(base::read_file(entry.path())));
+      Enrolment& read = all.emplace_back(nlohmann::json::parse(base::read_file(entry.path())));
+      if (!read.joined && read.addresses.empty()) read.addresses = read.vm.addresses;
     } catch (const std::exception&) {
       // It has just been withdrawn, or is damaged. That must not keep the others from working.
     }
@@ -46,6 +62,12 @@ bool is_alive(const Enrolment& enrolment) try {
   return sockets::cookie_of_netns(sockets::open_netns(enrolment.vm.netns).get()) == enrolment.netns_cookie;
 } catch (const std::runtime_error&) {
   return false;
+}
+
+std::string free_name(const std::string& wanted, const std::function<bool(const std::string&)>& is_taken) {
+  std::string name = wanted;
+  for (int number = 2; is_taken(name); ++number) name = fmt::format("{}-{}", wanted, number);
+  return name;
 }
 
 Enrolments::Enrolments(fs::path state_folder) : state_folder_(std::move(state_folder)) {
@@ -68,6 +90,36 @@ void Enrolments::erase_if(const std::function<bool(const Enrolment&)>& chosen) {
   });
 }
 
+void Enrolments::store(const Enrolment& enrolment) const {
+  base::replace_file(file_of(state_folder_, enrolment.holder), nlohmann::json(enrolment).dump());
+}
+
+void Enrolments::set_addresses(uint64_t cookie, const Addresses& addresses) {
+  for (Enrolment& each : all_) {
+    if (each.netns_cookie != cookie || each.vm.addresses == addresses) continue;
+    each.vm.addresses = addresses;
+    store(each);
+  }
+}
+
+void Enrolments::tell(const std::string& command, const Enrolment& enrolment,
+                      const nlohmann::json& more) const {
+  nlohmann::json request = enrolment.vm;
+  request["container"] = enrolment.netns_cookie;
+  request.update(more);
+  Client::if_running(state_folder_).call(command, request);
+}
+
+// The end of a VM that has departed is in doubt, so its partners wait a while for its address to answer.
+void Enrolments::end(const Enrolment& enrolment, bool may_return) const {
+  try {
+    if (may_return) tell("depart", enrolment);
+  } catch (const std::runtime_error&) {
+    // It is not registered, or cannot depart. Then it ends at once.
+  }
+  tell("remove", enrolment, {{"crashed", true}, {"ended", true}});
+}
+
 // Removes dead containers that have the name or an address of `vm`. They are left behind by a runtime that
 // was killed before it could report their end.
 void Enrolments::clear_leftovers(const VmSpec& vm) {
@@ -77,58 +129,87 @@ void Enrolments::clear_leftovers(const VmSpec& vm) {
         std::ranges::find_first_of(old.vm.addresses, vm.addresses) != old.vm.addresses.end();
     if ((old.vm.name != vm.name && !shares_address) || is_alive(old)) continue;
     erase_if([&](const Enrolment& each) { return each.holder == old.holder; });
-    if (has_running_agent(state_folder_)) Client::if_running(state_folder_).end(old.vm.name);
+    if (has_running_agent(state_folder_)) end(old);
   }
 }
 
 // Names must differ, since the agent takes a second VM of the same name for a restart of the first.
-std::string Enrolments::free_name(const std::string& wanted) const {
+std::string Enrolments::name_for(const std::string& wanted) const {
   std::set<std::string> taken;
   for (const Enrolment& each : all_) taken.insert(each.vm.name);
   if (has_running_agent(state_folder_)) {
     const nlohmann::json status = Client::if_running(state_folder_).status();
     for (const auto& vm : status.at("vms")) taken.insert(vm.at("name").get<std::string>());
   }
-  const std::string stem = wanted.substr(0, kLongestStem);
-  std::string name = stem;
-  for (int number = 2; taken.contains(name); ++number) name = fmt::format("{}-{}", stem, number);
-  return name;
+  return free_name(wanted.substr(0, kLongestStem),
+                   [&](const std::string& name) { return taken.contains(name); });
 }
 
-void Enrolments::enrol(const std::string& holder, const std::string& network, VmSpec vm) {
+void Enrolments::enrol(const std::string& holder, const std::string& network, const VmSpec& vm) {
   const uint64_t cookie = sockets::cookie_of_netns(sockets::open_netns(vm.netns).get());
   if (const auto earlier = find(holder); earlier && earlier->netns_cookie != cookie) {
     if (has_running_agent(state_folder_)) withdraw(holder);
     erase_if([&](const Enrolment& each) { return each.holder == holder; });
   }
-  std::optional<Enrolment> enrolment = find(holder);
-  if (!enrolment) {
-    const auto first = std::ranges::find(all_, cookie, &Enrolment::netns_cookie);
-    const bool joined = first != all_.end();
-    if (joined) {
-      vm = first->vm;
-    } else {
-      clear_leftovers(vm);
-      vm.name = free_name(vm.name);
+  if (const auto repeated = find(holder); repeated && !repeated->addresses.empty())
+    return tell("add", *repeated);
+  Enrolment enrolment{holder, network, vm, cookie, false, vm.addresses};
+  erase_if([&](const Enrolment& each) { return each.holder == holder; });
+  if (const auto first = std::ranges::find(all_, cookie, &Enrolment::netns_cookie); first != all_.end()) {
+    enrolment.joined = true;
+    enrolment.vm = first->vm;
+    enrolment.vm.netns = vm.netns;
+    enrolment.addresses = network.empty() ? Addresses() : without(vm.addresses, first->vm.addresses);
+    if (!enrolment.addresses.empty() && vm.tenant != first->vm.tenant) {
+      base::fail(
+          "{} is in the tenant {}, so its connections on the network {} stay on TCP: give both the same "
+          "tenant",
+          first->vm.name, first->vm.tenant, network);
     }
-    enrolment = all_.emplace_back(Enrolment{holder, network, vm, cookie, joined});
-    base::replace_file(file_of(state_folder_, holder), nlohmann::json(*enrolment).dump());
+    std::ranges::copy(enrolment.addresses, std::back_inserter(enrolment.vm.addresses));
+  } else {
+    clear_leftovers(vm);
+    enrolment.vm.name = name_for(vm.name);
   }
-  if (!enrolment->joined) Client::if_running(state_folder_).add(enrolment->vm);
+  store(all_.emplace_back(enrolment));
+  set_addresses(cookie, enrolment.vm.addresses);
+  if (!enrolment.joined || !enrolment.addresses.empty()) tell("add", enrolment);
 }
 
 void Enrolments::withdraw(const std::string& holder) {
   const std::optional<Enrolment> leaving = find(holder);
   if (!leaving) return;
-  const bool takes_link = !leaving->network.empty() && !leaving->joined;
-  erase_if([&](const Enrolment& each) {
-    return each.holder == holder || (takes_link && each.netns_cookie == leaving->netns_cookie);
-  });
-  if (std::ranges::count(all_, leaving->netns_cookie, &Enrolment::netns_cookie) > 0) return;
-  const Client agent = Client::if_running(state_folder_);
-  // A namespace that someone else made may have other programs in it, whose connections must go on.
-  if (takes_link || !is_alive(*leaving)) return agent.end(leaving->vm.name);
-  agent.remove(leaving->vm.name);
+  const uint64_t cookie = leaving->netns_cookie;
+  const bool takes_link = !leaving->network.empty() && !leaving->addresses.empty();
+  // A runtime that reloads its network takes the link from a running container, and gives it back.
+  const bool may_return = takes_link && is_alive(*leaving) && has_processes(leaving->vm.netns);
+  const auto shares_namespace = [cookie](const Enrolment& each) { return each.netns_cookie == cookie; };
+  erase_if([&](const Enrolment& each) { return each.holder == holder; });
+  const auto found = std::ranges::find_if(
+      all_, [&](const Enrolment& each) { return shares_namespace(each) && is_alive(each); });
+  if (found == all_.end()) {
+    erase_if(shares_namespace);
+    // A namespace that someone else made may have other programs in it, whose connections must go on.
+    return takes_link || !is_alive(*leaving) ? end(*leaving, may_return) : tell("remove", *leaving);
+  }
+  // The agent must have a path to the namespace that it can open again when it restarts.
+  if (!leaving->joined) {
+    found->joined = false;
+    store(*found);
+  }
+  Enrolment heir = *found;
+  const Addresses lost =
+      takes_link
+          ? leaving->addresses
+          : without(heir.vm.addresses, sockets::addresses_of_netns(sockets::open_netns(heir.vm.netns).get()));
+  heir.vm.addresses = without(heir.vm.addresses, lost);
+  heir.vm.addresses.empty() ? erase_if(shares_namespace) : set_addresses(cookie, heir.vm.addresses);
+  if (!lost.empty()) {
+    // A VM ends with all its addresses, so the others go on as its next run.
+    if (!heir.vm.addresses.empty()) tell("add", heir, {{"addresses", lost}});
+    end(heir, may_return);
+  }
+  if (!heir.vm.addresses.empty() && (!lost.empty() || !leaving->joined)) tell("add", heir);
 }
 
 }  // namespace nearwire::control

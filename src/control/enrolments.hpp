@@ -1,11 +1,12 @@
 // The containers that the CNI plugin and the runtime wrapper have registered. Each has a file in the agent's
 // state folder, so that an agent which starts after a container still learns of it.
 //
-// Several may share a network namespace, as a pod's containers do. The first gives the VM its name, tenant
-// and addresses, and the others join it.
+// Several may share a network namespace, as a pod's containers do. The first gives the VM its name and
+// tenant, and the others join it. Each CNI attachment brings its addresses.
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 
 #include "base/descriptor.hpp"
@@ -16,16 +17,21 @@ namespace nearwire::control {
 struct Enrolment {
   std::string holder;   // what its runtime calls the container or the attachment
   std::string network;  // the CNI network that it is attached to, or empty
-  VmSpec vm;
+  VmSpec vm;            // the same in all of one namespace, but for the path
   uint64_t netns_cookie = 0;
-  bool joined = false;  // the VM was there before it
+  bool joined = false;                 // the agent has another one's path to the namespace
+  std::vector<std::string> addresses;  // those of the VM's that came with it
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Enrolment, holder, network, vm, netns_cookie, joined)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Enrolment, holder, network, vm, netns_cookie, joined,
+                                                addresses)
 
 std::vector<Enrolment> read_enrolments(const std::filesystem::path& state_folder);
 
 // Whether the VM's path still names the network namespace that was enrolled.
 bool is_alive(const Enrolment& enrolment);
+
+// `wanted`, with a number after it if that is taken.
+std::string free_name(const std::string& wanted, const std::function<bool(const std::string&)>& is_taken);
 
 // Changes the enrolments, and tells the agent. The object holds a lock, so one process at a time has it. Each
 // call changes the files first, and throws afterwards if the agent is not running or refuses.
@@ -36,15 +42,21 @@ class Enrolments {
   [[nodiscard]] const std::vector<Enrolment>& all() const { return all_; }
   [[nodiscard]] std::optional<Enrolment> find(const std::string& holder) const;
 
-  // A name that is taken gets a number after it.
-  void enrol(const std::string& holder, const std::string& network, VmSpec vm);
-  // The VM is removed with its last enrolment, or with the CNI attachment that gave it its addresses. If its
-  // link or namespace is gone then, the connections that other VMs still have to it are reset.
+  // A name that is taken gets a number after it. Throws if an attachment's tenant is not that of its VM.
+  void enrol(const std::string& holder, const std::string& network, const VmSpec& vm);
+  // The VM is removed with its last enrolment or address. The connections that other VMs still have to an
+  // address are reset if it has gone from the namespace, or is the withdrawn CNI attachment's.
   void withdraw(const std::string& holder);
 
  private:
   void clear_leftovers(const VmSpec& vm);
-  [[nodiscard]] std::string free_name(const std::string& wanted) const;
+  [[nodiscard]] std::string name_for(const std::string& wanted) const;
+  void set_addresses(uint64_t cookie, const std::vector<std::string>& addresses);
+  void store(const Enrolment& enrolment) const;
+  // Gives the agent a command about the enrolment's VM, and about no other of that name.
+  void tell(const std::string& command, const Enrolment& enrolment,
+            const nlohmann::json& more = nlohmann::json::object()) const;
+  void end(const Enrolment& enrolment, bool may_return = false) const;
   void erase_if(const std::function<bool(const Enrolment&)>& chosen);
 
   std::filesystem::path state_folder_;

@@ -193,7 +193,9 @@ std::optional<control::VmSpec> Bundle::vm(int pid) const {
   if (network == namespaces.end()) return std::nullopt;
   control::VmSpec vm{annotation(kName), network->value("path", ""), {}, tenant()};
   // An agent that runs in a pod sees the host's processes, but not its mounts.
-  if (vm.netns.empty() || is_pods_sandbox()) vm.netns = fmt::format("/proc/{}/ns/net", pid);
+  // The process whose namespace this container joins may end before it.
+  if (vm.netns.empty() || vm.netns.starts_with("/proc/") || is_pods_sandbox())
+    vm.netns = fmt::format("/proc/{}/ns/net", pid);
   if (fs::equivalent(vm.netns, "/proc/self/ns/net")) return std::nullopt;
   // No code of the container's has run yet, so these are the addresses that its runtime gave it.
   vm.addresses = sockets::addresses_of_netns(sockets::open_netns(vm.netns).get());

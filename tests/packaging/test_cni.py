@@ -44,6 +44,52 @@ def test_del_fails_a_partner_that_the_host_redirected(host):
     assert asker.wait(10) != 0 and "ConnectionAbortedError" in asker.output()
 
 
+def attach_again(host, netns, **options):
+    """Gives the namespace eth1 on a second network, and returns the plugin's answer."""
+    ipam = {"type": "host-local", "subnet": "10.23.0.0/24", "dataDir": str(host.folder / "ipam")}
+    bridge = {"type": "bridge", "name": "back", "bridge": "back0", "ipam": ipam}
+    result = host.plugin("ADD", netns, bridge, IFNAME="eth1")
+    chained = host.chained(result, name="back", required=True, **options)
+    return host.plugin("ADD", netns, chained, check=False, IFNAME="eth1")
+
+
+def addresses_of(host, netns):
+    vms = host.status()["hosts"][0]["vms"]
+    return [address for vm in vms if vm["netns"] == str(netns) for address in vm["addresses"]]
+
+
+@pytest.mark.parametrize("lost, kept", [("eth0", "eth1"), ("eth1", "eth0")])
+def test_del_of_one_network_fails_only_the_partners_on_that_one(host, lost, kept):
+    host.start_agent()
+    (server, _), (client, _) = host.attach("server"), host.attach("client")
+    for netns in server, client:
+        assert "ips" in attach_again(host, netns, tenant="shop")
+    addresses = dict(zip(["eth0", "eth1"], addresses_of(host, server), strict=True))
+    askers = {}
+    for link, address in addresses.items():
+        echo = ECHO.replace('""', repr(address))
+        host.start("nsenter", f"--net={server}", host.nearwire, "run", PYTHON, "-c", echo)
+        ask = ["nsenter", f"--net={client}", host.nearwire, "run", PYTHON, "-c", ASK, address]
+        askers[link] = host.start(*ask, stdin=subprocess.PIPE)
+    wait_until(lambda: host.status()["totals"]["shm_connections"] == 2, "both networks to use rings")
+    host.plugin("DEL", server, host.chained(), IFNAME=lost)
+    run("ip", "-n", server.name, "link", "delete", lost)
+    assert askers[lost].wait(10) != 0
+    assert addresses_of(host, server) == [addresses[kept]]
+    host.wait_for_ring_traffic()
+    askers[kept].finish()
+    host.plugin("DEL", server, host.chained(), IFNAME=kept)
+    assert addresses_of(host, server) == []
+
+
+def test_a_second_network_of_another_tenant_is_refused_with_its_cause(host):
+    host.start_agent()
+    netns, address = host.attach("pod")
+    assert "give both the same tenant" in attach_again(host, netns)["msg"]
+    host.plugin("DEL", netns, host.chained(name="back"), IFNAME="eth1")
+    assert addresses_of(host, netns) == [address]
+
+
 def test_containers_use_rings(host):
     def enter(netns, command):
         bundle = host.folder / netns.name

@@ -138,13 +138,26 @@ void Host::leave(bool on) {
   }
 }
 
+// A container that started while no agent ran may have chosen the name of another VM. This gives the name
+// that its own VM has, or would get.
+std::string Host::name_of_container(const std::string& chosen, uint64_t netns_cookie) const {
+  const auto& members = registry_.members();
+  for (const auto& [name, member] : members) {
+    if (member.vm->netns.cookie == netns_cookie && (name == chosen || name.starts_with(chosen + "-")))
+      return name;
+  }
+  return control::free_name(chosen, [&](const std::string& name) { return members.contains(name); });
+}
+
 // Registers the containers that started while no agent ran.
 void Host::admit_waiting_containers() {
   if (!base::is_ready(enrolments_)) return;
   for (const control::Enrolment& each : enrolments_.get()) {
-    if (registry_.members().contains(each.vm.name) || !control::is_alive(each)) continue;
+    control::VmSpec spec = each.vm;
+    spec.name = name_of_container(spec.name, each.netns_cookie);
+    if (registry_.members().contains(spec.name) || !control::is_alive(each)) continue;
     try {
-      registry_.admit(each.vm, Registry::Entrance::kAdded);
+      registry_.admit(spec, Registry::Entrance::kAdded);
     } catch (const std::exception& error) {
       log::warning("container_skipped", {{"name", each.vm.name}, {"error", error.what()}});
     }
@@ -341,7 +354,9 @@ json Host::obey(const std::string& command, const json& request) {
 void Host::answer(const std::string& line, bool awaited, Server::Reply reply) {
   const Respond respond = [reply = std::move(reply)](const auto& result) { reply(answer_with(result)); };
   try {
-    const json request = parse_command(line);
+    json request = parse_command(line);
+    if (request.contains("container"))
+      request["name"] = name_of_container(request.at("name"), request["container"]);
     const json& command = request.at("command");
     const bool is_report = command == "status" || command == "connections";
     if ((is_report || command == "depart") && !awaited) return;

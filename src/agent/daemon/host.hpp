@@ -56,6 +56,7 @@ class Host {
   void list_connections(const std::string& name, const Respond& respond);
   nlohmann::json obey(const std::string& command, const nlohmann::json& request);
   void find_vms();
+  [[nodiscard]] std::string name_of_container(const std::string& chosen, uint64_t netns_cookie) const;
   void admit_waiting_containers();
   void leave(bool on);
   void switch_to_tcp(const nlohmann::json& request);

@@ -7,6 +7,7 @@ mounted in it, read-only. Needs root, podman, netavark, iptables, runc, containe
 containernetworking-plugins and python3.
 """
 
+import contextlib
 import hashlib
 import io
 import json
@@ -231,8 +232,11 @@ def _remove_cgroup(cgroup):
 def _thaw(cgroup):
     for mount in _cgroup_mounts():
         for name, word in ("freezer.state", "THAWED"), ("cgroup.freeze", "0"):
-            for file in Path(f"{mount}{cgroup}").rglob(name):
-                file.write_text(word)
+            # A container that has ended may lose its cgroup meanwhile.
+            for folder, _, files in os.walk(f"{mount}{cgroup}"):
+                with contextlib.suppress(OSError):
+                    if name in files:
+                        Path(folder, name).write_text(word)
 
 
 def _inside(case, folder, cgroup):

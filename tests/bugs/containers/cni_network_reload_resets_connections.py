@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """`podman network reload`, which operators run after each reload of the firewall, keeps a container's
 address and its connections. With the CNI plugin chained, the connections to that running container are
 reset.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A container is on two CNI networks, each with the plugin chained. ADD succeeds for both, even with
 `required`, but only one address is registered. On the other network its connections stay on TCP, and when
 the container is killed its partner there gets no error.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A container is killed while a second one shares its network (--network container:sender). Podman removes
 the link with the first, before its last bytes and its FIN have left. The partner's blocked read gets no
 error for as long as the sidecar runs, and the dead container stays in `vm list`.
