@@ -6,6 +6,18 @@
 #include "guest/socket/lost_bytes.hpp"
 
 namespace nearwire::guest {
+namespace {
+
+// A hand-back makes the socket look so for a moment.
+bool has_ended(Socket& socket) {
+  const InTurn turn(socket, socket.out.turn);
+  std::optional<KeptIntact> intact;
+  if (may_be_rebuilt(socket)) intact.emplace(socket.descriptor);
+  return tcp_state(socket.descriptor) == TcpState::kClosed &&
+         (poll_now(socket.descriptor, POLLRDHUP) & POLLRDHUP) != 0;
+}
+
+}  // namespace
 
 long disconnect(const Call& call) {
   // The wait for another thread's hand-back comes first, and without the lock.
@@ -25,8 +37,7 @@ long end_connection_before_redial(int descriptor) {
   if (socket->has(Fact::kCannotRedial)) return -EISCONN;
   long error = 0;
   if (!socket->has(Fact::kWasReset)) {
-    if (tcp_state(descriptor) != TcpState::kClosed || (poll_now(descriptor, POLLRDHUP) & POLLRDHUP) == 0)
-      return 0;
+    if (!has_ended(*socket)) return 0;
     error = connect_to_nothing(descriptor);
     if (error == -EISCONN) return error;
   }
