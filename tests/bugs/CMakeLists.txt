@@ -10,3 +10,6 @@ foreach(file IN LISTS files)
     set_tests_properties(bug.${name} PROPERTIES COST 1)
   endif()
 endforeach()
+
+# It times a worker's start, and its thousand namespaces hold up the kernel for other tests.
+set_tests_properties(bug.full_host_worker_takes_long_to_return PROPERTIES RUN_SERIAL ON)

@@ -29,6 +29,8 @@ constexpr int kNiceness = -20;
 // How long a host answers for a VM that has left it, if no other announces the arrival.
 constexpr Time kUnclaimed = 60s;
 constexpr Time kLongestFlush = 200ms;
+// Of VMs and addresses. Past it, listing all of each VM's sockets costs less than naming the addresses.
+constexpr size_t kMostSuspectedPairs = 50000;
 
 uint64_t random_number() {
   uint64_t number = 0;
@@ -118,20 +120,32 @@ class CrashMonitor::Workings {
     vms_[vm.name] = {{resident, node_.welcome(resident, arrival, steady_now()), departed}, vm.admission};
     if (departed) node_.depart(resident, steady_now());
     ended_.erase(vm.name);
-    // It may have missed rulings on its way here, or while no agent ran.
-    if (arrival == Arrival::kNew) {
-      sweeper_.note_arrival(vm.name);
-    } else {
-      const Time stagger = kStaggerStep * std::ssize(vms_) % kLongestStagger;
-      sweeper_.suspect(node_.young_addresses(steady_now()), Sweeper::Translations::kAsRead, vm.name, stagger);
-      sweeper_.suspect(node_.unsettled_addresses(), Sweeper::Translations::kAsRead, vm.name);
-    }
+    if (arrival == Arrival::kRestored) return;
+    sweeper_.note_arrival(vm.name);  // it may have missed rulings on its way here
     commit();
-    asio::post(loop_, [this, arrival, anchor = resident.anchor] {
+    asio::post(loop_, [this, anchor = resident.anchor] {
       watch_anchors();
       // Its end may have been reported already, for an earlier registration.
-      if (arrival == Arrival::kNew && has_ended(anchor)) anchor_ended(anchor, false);
+      if (has_ended(anchor)) anchor_ended(anchor, false);
     });
+  }
+
+  void resume() {
+    const std::lock_guard lock(mutex_);
+    const std::set<AddressKey> young = node_.young_addresses(steady_now());
+    const std::set<AddressKey> unsettled = node_.unsettled_addresses();
+    if ((young.size() + unsettled.size()) * vms_.size() > kMostSuspectedPairs) {
+      sweeper_.suspect_all();
+    } else {
+      Time stagger{};
+      for (const auto& [name, vm] : vms_) {
+        stagger = (stagger + kStaggerStep) % kLongestStagger;
+        sweeper_.suspect(young, Sweeper::Translations::kAsRead, name, stagger);
+      }
+      sweeper_.suspect(unsettled, Sweeper::Translations::kAsRead);
+    }
+    commit();
+    asio::post(loop_, [this] { watch_anchors(); });
   }
 
   void depart(const std::string& name) {
@@ -412,6 +426,10 @@ void CrashMonitor::add(const MonitoredVm& vm) {
 
 void CrashMonitor::restore(const MonitoredVm& vm, bool departed) {
   workings_->add(vm, Arrival::kRestored, departed);
+}
+
+void CrashMonitor::resume() {
+  workings_->resume();
 }
 
 void CrashMonitor::depart(const std::string& name) {

@@ -62,6 +62,8 @@ class CrashMonitor {
   void add(const MonitoredVm& vm);
   // The VM was here before the agent restarted. Unlike `add`, this yields to news that it has moved since.
   void restore(const MonitoredVm& vm, bool departed);
+  // Call it once all are restored. It looks at the connections that may have missed a ruling meanwhile.
+  void resume();
   // This host still answers for the VM until another announces its arrival, and resets its sockets until
   // `remove`.
   void depart(const std::string& name);

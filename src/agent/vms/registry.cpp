@@ -175,6 +175,7 @@ void Registry::restore(const std::vector<VmRecord>& records) {
     crashes_.restore(monitored(member), member.vm->departed);
     member.vm->departed ? open_parting_door(member) : present.push_back(&member);
   }
+  crashes_.resume();
   guests_.hand_backs().take_over_notes(
       [this](uint64_t cookie) {
         const auto found = std::ranges::find(members_, cookie,

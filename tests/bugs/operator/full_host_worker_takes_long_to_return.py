@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A host has 1,000 idle VMs, within the stated limit of 1,024. `agent reload` (or a worker's death) then
 leaves it with no agent for many seconds, and the reload fails with "no agent answers". If the start takes
 over 16.5 s, the supervisor kills the worker as hung and begins again. Meanwhile commands fail, and a
