@@ -35,4 +35,6 @@ Our first rule spared only the first thread's executable stack, and an existing 
 ## What remains
 
 - A program that brings its own `syscall` into a process with one of the four runtimes.
-- A process with PCRE or libffi that maps private writable code before its first thread or socket, and writes the `syscall` only afterwards. Nothing shows who asked for that memory. Closing it would need `mmap` as a trigger, which allocators and sanitizers call before libc is ready.
+- Writable code that was mapped before the first thread or socket is known only by its contents. It is excused if PCRE or libffi is loaded, and
+  it begins with their allocators' header. A program's own mapping escapes if the kernel has merged it with one of theirs. Closing that would need
+  `mmap` as a trigger, which allocators and sanitizers call before libc is ready.

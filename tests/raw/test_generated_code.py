@@ -63,6 +63,7 @@ def test_libffi_and_pcre_keep_rings(ring_bytes, use, when):
     assert ring_bytes(PYTHON, "-c", SCRIPT, use, when) > 2000
 
 
+@WHEN
 @pytest.mark.parametrize("use", ["own_memory", "memory_through_libffi"])
-def test_libffi_excuses_only_its_own_memory(ring_bytes, use):
-    assert ring_bytes(PYTHON, "-c", SCRIPT, use, "after") == 0
+def test_libffi_excuses_only_its_own_memory(ring_bytes, use, when):
+    assert ring_bytes(PYTHON, "-c", SCRIPT, use, when) == 0

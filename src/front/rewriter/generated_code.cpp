@@ -42,6 +42,15 @@ Coverage search(Code code) {
   return coverage_if_unchanged(code);
 }
 
+// Only its contents show who asked for memory before the calls were redirected. The allocators of PCRE and
+// libffi both begin theirs with a header of two sizes, and neither leaves it blank.
+bool may_be_generators(Code code) {
+  uint64_t words[5];
+  __builtin_memcpy(words, code.data(), sizeof words);
+  return words[0] <= code.size() && words[1] <= code.size() &&
+         std::ranges::count(words, 0) != std::ssize(words);
+}
+
 void settle(Coverage coverage) {
   if (coverage == Coverage::kAll || is_settled) return;
   settle_for(coverage);
@@ -136,9 +145,10 @@ void meet_generated_code(Code code) {
 void EarlierCode::add(Code code, int protection, bool is_shared) {
   is_writable_ |= (protection & PROT_WRITE) != 0;
   found_ = std::max(found_, is_shared || (protection & PROT_READ) == 0 ? Coverage::kPart : search(code));
+  if (found_ == Coverage::kAll && (protection & PROT_WRITE) != 0 && !may_be_generators(code))
+    found_ = Coverage::kPart;
 }
 
-// Nothing shows who asked for writable code before the calls were redirected.
 Coverage EarlierCode::coverage() const {
   if (is_settled) return Coverage::kAll;
   return is_writable_ && generator_count.load() == 0 ? std::max(found_, Coverage::kPart) : found_;
