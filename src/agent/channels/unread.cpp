@@ -75,12 +75,18 @@ void for_each_tenant(const Process& holder, Visit visit) {
   }
 }
 
-std::string unread_bytes_of(const Process& holder, uint64_t cookie) {
-  std::optional<std::string> bytes;
+struct Findings {
+  std::string content;
+  bool are_sent_safe = true;
+};
+
+Findings unread_bytes_of(const Process& holder, uint64_t cookie) {
+  std::optional<Findings> found;
   for_each_tenant(holder, [&](Channel& memory, uint32_t slot, uint32_t side) {
-    if (!bytes && memory.tenancy(slot, side).cookie == cookie) bytes = copy_out(memory, slot, side);
+    if (found || memory.tenancy(slot, side).cookie != cookie) return;
+    found = {copy_out(memory, slot, side), channel::are_sent_bytes_safe(memory, slot, side)};
   });
-  return bytes.value_or("");
+  return found.value_or(Findings{});
 }
 
 // By the inodes of their files.
@@ -130,13 +136,14 @@ void answer(int connection, int error, std::span<const int> descriptors) {
 void answer_taker(int connection, int socket, int holder) try {
   const auto cookie = socket_option<uint64_t>(socket, SO_COOKIE);
   const Process process(process_behind(holder));
-  const std::string bytes =
-      cookie != UINT64_MAX ? unread_bytes_of(process, cookie) : unread_registrations_of(process, socket);
+  const auto [bytes, are_sent_safe] = cookie != UINT64_MAX
+                                          ? unread_bytes_of(process, cookie)
+                                          : Findings{unread_registrations_of(process, socket)};
   const base::Descriptor file(
       base::check(memfd_create("nearwire-unread", MFD_CLOEXEC), "cannot make a memfd"));
   if (write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes))
     base::fail_errno("cannot fill a memfd");
-  answer(connection, 0, std::array{file.get()});
+  answer(connection, are_sent_safe ? 0 : wire::HandedBack::kSentAreInDoubt, std::array{file.get()});
 } catch (const std::exception& error) {
   log::warning("taking_failed", {{"error", error.what()}});
   answer(connection, EIO, {});

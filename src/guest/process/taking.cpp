@@ -10,16 +10,22 @@
 #include "guest/process/parcel.hpp"
 #include "guest/process/passing.hpp"
 #include "guest/socket/leaving.hpp"
+#include "guest/socket/lost_bytes.hpp"
 #include "guest/sys/marks.hpp"
 #include "guest/sys/proc.hpp"
 
 namespace nearwire::guest {
 namespace {
 
-// Returns a memfd with the bytes that are unread in the holder's ring, or -1. `holder` is a pidfd.
-int ask_agent_once(int descriptor, long holder, long holders_descriptor, HandBackPatience& patience) {
+struct Answer {
+  int file = -1;  // a memfd with the bytes that are unread in the holder's ring
+  bool is_in_doubt = false;
+};
+
+// `holder` is a pidfd.
+Answer ask_agent_once(int descriptor, long holder, long holders_descriptor, HandBackPatience& patience) {
   const long agent = connect_to_agent(patience);
-  if (agent < 0) return -1;
+  if (agent < 0) return {};
   const wire::Taken request{.descriptor = static_cast<int>(holders_descriptor)};
   wire::HandedBack reply{};
   int file = -1;
@@ -32,7 +38,7 @@ int ask_agent_once(int descriptor, long holder, long holders_descriptor, HandBac
     __builtin_memcpy(&file, CMSG_DATA(CMSG_FIRSTHDR(&message)), sizeof file);
   }
   sys(SYS_close, agent);
-  return file;
+  return {file, reply.error == wire::HandedBack::kSentAreInDoubt};
 }
 
 // A socket whose rings have ended has the options kWhileUnread already. The program's own are then known only
@@ -47,13 +53,19 @@ HeldOptions programs_options_of(int descriptor) {
 // False if the agent does not answer.
 bool copy_ring(Socket& socket, const Call& call, HandBackPatience patience) {
   const HeldOptions programs = programs_options_of(socket.descriptor);
-  int file = -1;
-  while ((file = ask_agent_once(socket.descriptor, call.arg[0], call.arg[1], patience)) < 0 &&
-         patience.nap()) {
+  const auto ask = [&] { return ask_agent_once(socket.descriptor, call.arg[0], call.arg[1], patience); };
+  Answer answer = ask();
+  // The first request has the agent set reset-on-close for the peer, which takes a moment.
+  while (answer.file < 0 ? patience.nap() : answer.is_in_doubt && patience.nap_briefly()) {
+    sys(SYS_close, answer.file);
+    answer = ask();
   }
-  if (file < 0) return false;
-  take_unread_from(socket, file, programs);
-  sys(SYS_close, file);
+  if (answer.file < 0) return false;
+  take_unread_from(socket, answer.file, programs);
+  sys(SYS_close, answer.file);
+  const Locked locked(process_lock);
+  if (answer.is_in_doubt) begin_doubt(socket);
+  refresh_path(socket);
   return true;
 }
 
@@ -86,7 +98,7 @@ int end_holders_rings_in_set(int set, uint32_t holder) {
   if (handle < 0) return -1;
   HandBackPatience patience;
   int file = -1;
-  while ((file = ask_agent_once(set, handle, set, patience)) < 0 && is_alive(holder) && patience.nap()) {
+  while ((file = ask_agent_once(set, handle, set, patience).file) < 0 && is_alive(holder) && patience.nap()) {
   }
   sys(SYS_close, handle);
   return file;

@@ -65,7 +65,7 @@ void judge_fin_in_doubt(Socket& socket, int descriptor);
 
 // Once the outgoing ring is sealed. Does nothing unless bytes are at stake.
 void ask_for_reset_on_close(const Socket& socket);
-// For a socket in State::kDraining whose fate is not known to be safe.
+// For a socket whose rings have ended, if their fate is not known to be safe.
 void begin_doubt(Socket& socket);
 // In the parent, around a fork.
 void open_peephole(Socket& socket);

@@ -47,7 +47,7 @@ class Transmission {
         return false;
       case Next::kWaitForKernel:
         // Another step would take an error that belongs to the next call, which any holder may make.
-        return wait_for_kernel() && (transfer_.done == 0 || (poll_now(descriptor(), 0) & POLLHUP) == 0);
+        return wait_for_kernel() && (transfer_.done == 0 || !has_hung_up());
       default:
         return false;
     }
@@ -57,6 +57,13 @@ class Transmission {
   // A call that has begun to block goes on blocking, though another thread sets O_NONBLOCK.
   [[nodiscard]] bool may_block() const {
     return waited_ || (!socket_.in.nonblocking && (transfer_.flags & MSG_DONTWAIT) == 0);
+  }
+
+  // Through the gate, since a socket looks closed while another holder has it rebuilt.
+  bool has_hung_up() {
+    pollfd entry{descriptor(), 0, 0};
+    make_intact(socket_, call_of(SYS_poll, &entry, 1, 0));
+    return (entry.revents & POLLHUP) != 0;
   }
 
   void account() {

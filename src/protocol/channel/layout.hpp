@@ -203,6 +203,17 @@ struct Channel {
   }
 };
 
+inline bool has_reset_on_close(uint32_t tenancy) {
+  return (tenancy & (Tenancy::kLingerDone | Tenancy::kLingerFailed)) == Tenancy::kLingerDone;
+}
+
+// Whether the bytes that `side` wrote to its sealed ring are read, or their loss would bring a reset.
+inline bool are_sent_bytes_safe(const Channel& channel, uint32_t slot, uint32_t side) {
+  const uint32_t reader = channel.tenancy(slot, 1 - side).state.load();
+  return (reader & (Tenancy::kLeft | Tenancy::kAnswersForUnread)) != 0 || has_reset_on_close(reader) ||
+         !has_unread(channel.slots[slot].ring[1 - side]);
+}
+
 static_assert(sizeof(Slot) == 64 && sizeof(Doorbell) == 64);
 static_assert(offsetof(Channel, slots) + Channel::kEarlySlots * sizeof(Slot) <= 4096);
 static_assert(Tail::kNewestMask >> Tail::kRunShift == 0 && Tail::kRunMask >> Tail::kReservedShift == 0);

@@ -203,6 +203,9 @@ struct Taken {
 
 // `error` is 0 or an errno.
 struct HandedBack {
+  // As `error`, with a taker's memfd: nothing shows yet that the bytes which that end has sent are safe.
+  static constexpr int32_t kSentAreInDoubt = -1;
+
   Type type = Type::kHandedBack;
   int32_t error;
 };
