@@ -189,8 +189,10 @@ void Enrolments::withdraw(const std::string& holder) {
       all_, [&](const Enrolment& each) { return shares_namespace(each) && is_alive(each); });
   if (found == all_.end()) {
     erase_if(shares_namespace);
-    // A namespace that someone else made may have other programs in it, whose connections must go on.
-    return takes_link || !is_alive(*leaving) ? end(*leaving, may_return) : tell("remove", *leaving);
+    // A namespace that someone else made may have other programs in it, whose connections must go on. One
+    // that is named by a process is the container's own, which a forced delete is about to kill.
+    const bool is_own = leaving->vm.netns.starts_with("/proc/");
+    return takes_link || is_own || !is_alive(*leaving) ? end(*leaving, may_return) : tell("remove", *leaving);
   }
   // The agent must have a path to the namespace that it can open again when it restarts.
   if (!leaving->joined) {

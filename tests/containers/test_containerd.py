@@ -4,7 +4,7 @@ import json
 
 import pytest
 from container_host import RUNTIME
-from harness import BUILD, wait_until
+from harness import BUILD, NEARWIRE, wait_until
 from images import image, write_test_images
 
 CONNECTION_LOST = 3
@@ -46,3 +46,17 @@ def test_go_musl_and_glibc_images_and_exec_commands_use_rings(host, with_plugin)
     host.run("ctr", "task", "kill", "--signal", "KILL", "server")
     assert [client.wait(30) for client in clients] == [CONNECTION_LOST] * 2
     wait_until(lambda: list(host.vms()) == [vm("idle")], "the ended containers to be removed")
+
+
+def test_a_forced_delete_of_a_running_container_fails_a_partner_that_gets_no_fin(host):
+    """containerd deletes so when the container's shim has been killed."""
+    host.start_agent()
+    start_containerd(host, [BRIDGE])
+    start(host, "server", "go").wait_for_output("listening")
+    [server] = host.ask("vm", "list")
+    client = start(host, "client", "glibc", server["addresses"][0])
+    host.expect_rings("client")
+    host.run("nsenter", f"--net={server['netns']}", "ip", "link", "set", "eth0", "down")
+    host.run(NEARWIRE, "agent", "drain")
+    host.run(RUNTIME, "--root", "/run/containerd/runc/default", "delete", "--force", "server")
+    assert client.wait(30) == CONNECTION_LOST
