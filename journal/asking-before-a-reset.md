@@ -35,6 +35,8 @@ A VM that arrives has all its connections asked, so a reset that was lost in its
 
 - Asking every socket took 2.0 to 2.3 s for 120,000 connections, against 1.5 to 1.6 s with a sample.
 - Counting the 1.1 s from the next owner's announcement gave an error after 2.17 s.
+- So did counting from the verdict on a dead host, where its VM had been restarted behind a firewall. The challenges that follow
+  the announcement now begin the count.
 - We took a keepalive to be free of the kernel's limit of one answer in 500 ms. Only one with a byte is, and that byte could enter
   the stream of a socket that is being rebuilt. So the first question waits until 30 ms after the death. Otherwise its answer would
   look like the dead VM's last words, and the second would get none.

@@ -47,6 +47,27 @@ TEST_F(Evidence, BulkTrafficThatFillsAQueueResetsNoIdleConnection) {
   }
 }
 
+TEST_F(Evidence, ANextOwnerThatDropsStrayPacketsHidesNoDeath) {
+  for (const bool host_dies : {false, true}) {
+    for (Time down = 50ms; down < 1900ms; down += 100ms) {
+      Simulation& fleet = start(3);
+      std::vector<size_t> old;
+      while (old.size() < 40) old.push_back(fleet.connect(0, 1));
+      fleet.run(1s);
+      host_dies ? fleet.crash_host(1) : fleet.crash_vm(1, 1);
+      fleet.run(down);
+      fleet.start_vm(1, 2);
+      fleet.runs[fleet.run_of(1)].has_firewall = true;
+      const size_t young = fleet.connect(0, 1);
+      fleet.run(kPromise - down);
+      for (const size_t socket : old)
+        ASSERT_FALSE(fleet.sockets[socket].open()) << host_dies << ' ' << down.count();
+      fleet.run(5s);
+      ASSERT_TRUE(fleet.sockets[young].open()) << host_dies << ' ' << down.count();
+    }
+  }
+}
+
 TEST_F(Evidence, OneHostThatHearsTwoRacksKeepsTheirConnectionsAndCarriesTheirNews) {
   Simulation& fleet = start(64);
   for (size_t vm = 0; vm < 31; ++vm) fleet.connect(vm, vm + 32);

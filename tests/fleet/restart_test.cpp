@@ -75,5 +75,13 @@ TEST_F(Restart, AnOldDoubtDoesNotAddToANewCut) {
   EXPECT_FALSE(verdict(500ms, 10s, [](Time time) { return time < 0ms || time >= 10500ms; }));
 }
 
+TEST_F(Restart, NorDoesOneThatHadNearlyBecomeAVerdict) {
+  EXPECT_FALSE(verdict(1100ms, 10s, [](Time time) { return time < 0ms || time >= 10900ms; }));
+}
+
+TEST_F(Restart, AHostThatIsStillSilentLongAfterwardsIsJudged) {
+  EXPECT_LE(verdict(1100ms, 10s, [](Time time) { return time < 0ms; }).value_or(1h), 11300ms);
+}
+
 }  // namespace
 }  // namespace nearwire::fleet

@@ -204,7 +204,7 @@ void Simulation::send_segment(size_t socket, bool is_keepalive) {
   send_to_address(sockets[socket].run, peer, [this, socket, is_keepalive](size_t owner) {
     TcpEnd& far = sockets[socket ^ 1];
     if (owner != far.run || !far.open()) {
-      send_reset(owner, socket);
+      if (!runs[owner].has_firewall) send_reset(owner, socket);
     } else if (is_keepalive) {
       answer_keepalive(socket ^ 1);
     } else {

@@ -71,8 +71,9 @@ class Simulation {
     Time died = kForever;
     bool died_with_host = false;
     bool died_in_transit = false;
-    bool frozen = false;   // so its kernel is silent
-    bool stalled = false;  // it holds a socket's lock, so no sweep of it ends
+    bool frozen = false;        // so its kernel is silent
+    bool stalled = false;       // it holds a socket's lock, so no sweep of it ends
+    bool has_firewall = false;  // so it answers no segment of a connection that it lacks
     std::vector<size_t> sockets{};
 
     [[nodiscard]] bool alive() const { return died == kForever; }

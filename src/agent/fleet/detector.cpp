@@ -24,7 +24,8 @@ constexpr Time kFadingAt = 1000ms;
 // even when the rounds fall half a tick early.
 constexpr Time kHeadStart = 250ms;
 
-constexpr Time kStaleDoubt = 2s;  // a few probes missed so long ago say nothing of the host now
+constexpr Time kStaleDoubt = 2s;    // a few probes missed so long ago say nothing of the host now
+constexpr Time kStaleVerdict = 3s;  // nor, by itself, does a silence that began so long ago
 
 bool reaches(Time silence, Time threshold) {
   return silence >= threshold - Detector::kTick / 2;
@@ -46,6 +47,9 @@ void Detector::admit(const Endpoint& host) {
 void Detector::resume(const Suspect& suspect, Time now) {
   if (doubts_.contains(suspect.host) && (suspect.nearly_silent || now - suspect.asked < kStaleDoubt))
     doubt(suspect.host, suspect.asked - kHeartbeat);
+  // The host may have come back meanwhile, and be in a short cut now.
+  if (doubts_.contains(suspect.host) && now - suspect.asked >= kStaleVerdict)
+    doubts_.at(suspect.host).verdict_from = now + kPatience - kHeadStart;
 }
 
 void Detector::forget(const Endpoint& host) {
@@ -317,6 +321,7 @@ void Detector::press(const Endpoint& host, Doubt& doubt, Time now, ProbeRound& r
     round.pressed.push_back(host);
   }
   if (doubt.pressing_rounds++ < kLeastRounds || !reaches(doubt.silence, kPatience) ||
+      now < doubt.verdict_from ||
       is_congested(std::max(doubt.pressed_at, now - doubt.silence + kFadingAt), now))
     return;
   doubt.silent = true;

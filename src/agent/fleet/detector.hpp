@@ -142,8 +142,9 @@ class Detector {
     Time pressed_at = kNever;     // the first of those
     int wide_rounds = 0;          // the same, with the rounds of a review
     Time review_until = kNever;
-    bool on_watch = false;   // it falls to this host to raise the alarm
-    Time relieved = kNever;  // unless another has done so since the host was last alive
+    bool on_watch = false;       // it falls to this host to raise the alarm
+    Time relieved = kNever;      // unless another has done so since the host was last alive
+    Time verdict_from = kNever;  // if an earlier agent's count is too old to rely on
     bool silent = false;
     Time probed = kNever;
     Time unanswered = kNever;   // the last probe that has had a whole round for its answer

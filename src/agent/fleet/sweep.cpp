@@ -267,6 +267,7 @@ void SweepPlanner::give_verdicts(Hearing& hearing, SweepOrders& orders) {
     if (may_challenge) orders.challenges.push_back(socket);
   }
   if (!in_doubt || open.challenges == kMostChallenges) return;
+  open.doubted_since = std::min(open.doubted_since, hearing.now);
   if (may_challenge)
     open.next_challenge =
         hearing.now + (++open.challenges < kEagerChallenges ? kSocketRest : kLazyChallengeDelay);
