@@ -9,7 +9,7 @@ through that socket.
 
 **Fix.** The source listens at a second name while the VM is departed, for hand-backs alone, and a guest tries it when
 the first is refused. Keeping the first name until the next host asks for it would have failed with a next host of an
-earlier release. After `vm remove` or `agent leave` the VM has no agent at all, and such a hand-back still ends in a
+earlier release. After `vm remove` the VM has no agent at all, and such a hand-back still ends in a
 reset.
 
 **Test.** `tests/bugs/operator/departed_vm_exec_resets_connection.py` shows it.

@@ -51,6 +51,31 @@ def test_mistakes_are_named_and_change_nothing(agent):
     assert agent.status()["vms"] == before
 
 
+def test_no_add_ends_a_departure(agent):
+    agent.cli("vm", "depart", "a")
+    agent.cli(*ADD, "/run/netns/a", "a", "--address", "10.0.0.9")
+    refused = agent.cli(*ADD, "/run/netns/a", "a", "--address", "10.0.0.9", "--tenant", "other", check=False)
+    assert "is departing" in refused.stderr
+    agent.cli("agent", "leave")
+    assert [(vm["state"], vm["addresses"]) for vm in agent.status()["vms"]] == [("departed", ["10.0.0.9"])]
+    agent.cli("vm", "arrive", "a")
+    assert [vm["state"] for vm in agent.status()["vms"]] == ["present"]
+
+
+def test_leave_holds_no_deleted_namespace_and_can_be_undone(folder):
+    with LoneAgent(folder, "--set", "discovery.enabled=true") as agent:
+        for name in "ab":
+            agent.run("ip", "netns", "add", name)
+        agent.run("ip", "link", "add", "outside", "type", "veth", "peer", "inside", "netns", "b")
+        wait_until(lambda: len(agent.status()["vms"]) == 2, "both VMs")
+        agent.cli("agent", "leave")
+        agent.run("ip", "netns", "delete", "b")
+        wait_until(lambda: "outside" not in agent.run("ip", "link").stdout, "the namespace to end")
+        assert not agent.status()["vms"]
+        agent.cli("agent", "leave", "--undo")
+        assert [vm["name"] for vm in agent.status()["vms"]] == ["a"]
+
+
 def test_a_switch_for_a_vm_that_is_not_here_holds_with_a_warning(agent):
     warning = agent.cli("agent", "tcp", "--vm", "a", "bb").stderr
     assert "no VM named bb" in warning and "no VM named a" not in warning

@@ -134,7 +134,7 @@ void Host::leave(bool on) {
   discovery_.reset();
   enrolments_ = {};
   for (const VmRecord& vm : registry_.records()) {
-    if (!registry_.vm(vm.spec.name).departed) registry_.remove(vm.spec.name);
+    if (!registry_.vm(vm.spec.name).departed) registry_.release(vm.spec.name);
   }
 }
 

@@ -42,7 +42,7 @@ Node::Node(const HostBoot& self, const Secret& secret, const std::vector<Endpoin
 void Node::set_seeds(const std::vector<Endpoint>& seeds) {
   for (auto& [host, state] : peers_) state.seed = false;
   for (const Endpoint& seed : seeds) {
-    if (seed != self_.endpoint) peer(seed).seed = true;
+    if (seed.address != self_.endpoint.address) peer(seed).seed = true;
   }
 }
 
@@ -247,11 +247,14 @@ void Node::forget_old(Time now) {
   for (const Endpoint& host : gone) {
     OtherHost& state = peers_.at(host);
     state.received = 0;
-    if (state.seed) continue;
-    detector_.forget(host);
-    awaited_.erase(host);
-    peers_.erase(host);
+    if (!state.seed) forget(host);
   }
+}
+
+void Node::forget(const Endpoint& host) {
+  detector_.forget(host);
+  awaited_.erase(host);
+  peers_.erase(host);
 }
 
 }  // namespace nearwire::fleet

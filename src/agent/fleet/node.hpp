@@ -179,6 +179,8 @@ class Node {
   Endpoint next_reachable(Endpoint& last) const;
   void sync_with_next(Time now);
   void forget_old(Time now);
+  void forget(const Endpoint& host);
+  [[nodiscard]] std::optional<Endpoint> other_port_of(const Endpoint& host) const;
   void send_hosts(DatagramKind kind, const Endpoint& to, const std::vector<Endpoint>& hosts, Time now,
                   const std::optional<Endpoint>& through = {});
   // Sends it directly, and also by way of `through`.

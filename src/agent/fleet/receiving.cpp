@@ -44,6 +44,16 @@ void Node::receive(std::string_view datagram, const Endpoint& source, Time now) 
   act_on({*message, through, sent}, sender, now);
   if (admission == PeerLink::Admission::kNewSession && sender.seed) send(DatagramKind::kSync, from, now);
   catch_up(from, now);
+  // The host has changed its port. Its kernel would answer the pings for the old one for ever.
+  while (const auto former = other_port_of(from)) forget(*former);
+}
+
+std::optional<Endpoint> Node::other_port_of(const Endpoint& host) const {
+  for (auto next = peers_.lower_bound({host.address, 0});
+       next != peers_.end() && next->first.address == host.address; ++next) {
+    if (next->first != host) return next->first;
+  }
+  return std::nullopt;
 }
 
 // A datagram is read as it arrives, unless the agent has been standing still.
@@ -119,7 +129,7 @@ void Node::act_on(const Incoming& incoming, OtherHost& peer, Time now) {
 
 void Node::take_roster(const Message& roster) {
   for (const Endpoint& host : roster.hosts) {
-    if (host == self_.endpoint) continue;
+    if (host.address == self_.endpoint.address || other_port_of(host)) continue;
     peer(host);
     if (!detector_.reachable().contains(host)) detector_.recommend(host, roster.from);
   }

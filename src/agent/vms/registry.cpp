@@ -4,6 +4,7 @@
 #include <linux/nsfs.h>
 #include <sched.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <list>
@@ -221,6 +222,10 @@ void Registry::open_parting_door(Member& member) try {
 }
 
 void Registry::open_missing_doors() {
+  forget_released([](const Vm& vm) {
+    struct stat file {};
+    return stat(vm.spec.netns.c_str(), &file) != 0 || file.st_ino != vm.netns.inode;
+  });
   for (auto& [name, member] : members_) {
     if (member.vm->departed) open_parting_door(member);
     if (member.door || member.vm->departed || is_closed_) continue;
@@ -349,6 +354,7 @@ uint64_t Registry::admit(control::VmSpec spec, bool discovered, bool arrives) {
   if ((!arrives || replaces) && fleet::has_ended(fleet::anchor_of(spec.pid)))
     base::fail("there is no process {}, so that run of {} has ended", spec.pid, spec.name);
   make_way(spec, netns, arrives);
+  forget_released([&](const Vm& vm) { return vm.netns.cookie == netns.cookie; });
   const std::string name = spec.name;
   auto entry = members_.find(name);
   if (entry == members_.end()) {
@@ -452,7 +458,8 @@ void Registry::start_sweep(Member& member, std::function<void(Member&)> then) {
       [this, found, name = vm.spec.name, same = std::weak_ptr(vm.turns), barrier = vm.seals_under_way(),
        then = std::move(then)](std::future<bool> is_clean) {
         guests_.invite(*found, name);
-        if (same.expired()) return;  // the VM has been removed
+        // The VM may have been removed.
+        if (!members_.contains(name) || members_.at(name).vm->turns != same.lock()) return;
         Member& swept = members_.at(name);
         swept.swept = is_clean.get();
         if (then) then(swept);
@@ -511,17 +518,32 @@ void Registry::finish_departure(const std::string& name, Clock::time_point began
 }
 
 void Registry::remove(const std::string& name, Exit exit) {
-  const auto entry = members_.find(name);
-  if (entry == members_.end()) return;
+  if (members_.contains(name)) take_out(name, exit);
+}
+
+void Registry::release(const std::string& name) {
+  open_parting_door(released_.emplace_back(take_out(name, Exit::kStopped)));
+}
+
+void Registry::forget_released(const std::function<bool(const Vm&)>& chosen) {
+  released_.remove_if([&](Member& member) {
+    if (!chosen(*member.vm)) return false;
+    shut(member.parting_door);
+    return true;
+  });
+}
+
+Registry::Member Registry::take_out(const std::string& name, Exit exit) {
   crashes_.remove(name, exit);
-  Member& member = entry->second;
+  Member& member = members_.at(name);
   close(member);
   if (!member.swept) start_sweep(member);
   const bool resets = exit == Exit::kCrashed || (exit == Exit::kEnded && !has_departed(name));
-  members_.erase(entry);
+  auto taken = members_.extract(name);
   settle_addresses();
   changed_();
   log::info("vm_removed", {{"name", name}, {"crashed", exit == Exit::kCrashed}, {"partners_reset", resets}});
+  return std::move(taken.mapped());
 }
 
 void Registry::note_gone(const std::string& name, uint64_t admission) {
@@ -530,6 +552,7 @@ void Registry::note_gone(const std::string& name, uint64_t admission) {
 
 void Registry::close_all(bool leaves_channels, std::function<void()> done) {
   is_closed_ = true;
+  forget_released([](const Vm&) { return true; });
   const auto all = std::make_shared<Barrier>(rota_.loop());
   all->then(std::move(done));
   for (auto& [name, member] : members_) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <map>
 #include <memory>
 
@@ -53,6 +54,8 @@ class Registry {
   using Departed = std::function<void(const std::string& error)>;
   void depart(const std::string& name, const std::string& destination, const Departed& done);
   void remove(const std::string& name, Exit exit = Exit::kStopped);
+  // Removes a VM that runs on. This worker still takes its hand-backs, while its namespace lasts.
+  void release(const std::string& name);
   // Removes the VM, unless it has been admitted again since.
   void note_gone(const std::string& name, uint64_t admission);
   void open_missing_doors();
@@ -74,6 +77,8 @@ class Registry {
   [[nodiscard]] uint64_t name_run(const control::VmSpec& spec, bool arrives) const;
   // Null if a program in the VM has taken the address. Throws if another agent has.
   std::shared_ptr<Door> try_door(Vm& vm);
+  Member take_out(const std::string& name, Exit exit);
+  void forget_released(const std::function<bool(const Vm&)>& chosen);
   void open_parting_door(Member& member);
   void announce(Member& member);
   void settle_addresses();
@@ -91,6 +96,7 @@ class Registry {
   fleet::CrashMonitor& crashes_;
   std::function<void()> changed_;
   std::map<std::string, Member> members_;
+  std::list<Member> released_;
   uint64_t admissions_ = 0;
   bool is_closed_ = false;
   std::set<ino_t> older_namespaces_;  // those that had processes when this worker started
