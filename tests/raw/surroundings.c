@@ -329,7 +329,7 @@ static void coroutine(void) {
 
 // The kernel would choose the hole for any mapping that fits, once the older gaps have been filled.
 static void holes(void) {
-  enum { kPage = 4096, kSize = 64 << 20 };
+  enum { kPage = 4096, kSize = (64 << 20) + kPage };  // not so round that the kernel aligns it
   for (int filled = 0; filled < 1000; ++filled)
     (void)mmap(NULL, kPage, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   char* range = mmap(NULL, kSize, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);

@@ -20,8 +20,10 @@ def test_other_sockets_keep_their_rings(make_lab, scene):
     assert run_scene(make_lab, scene) > 2000
 
 
-@pytest.mark.parametrize(
-    "scene", ["polled_by_kernel", "change_after_failure", "by_another_descriptor", "dropped_code"]
-)
+def test_dropping_redirected_code_loses_no_byte(make_lab):
+    assert 50 < run_scene(make_lab, "dropped_code") <= 104
+
+
+@pytest.mark.parametrize("scene", ["polled_by_kernel", "change_after_failure", "by_another_descriptor"])
 def test_what_cannot_be_followed_moves_every_socket_to_tcp(make_lab, scene):
     assert 50 < run_scene(make_lab, scene) <= 100

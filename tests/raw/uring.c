@@ -159,9 +159,13 @@ static void other_message(void) {
 // It drops the page of code that has libc's `read`.
 static void dropped_code(void) {
   const uintptr_t in_libc = (uintptr_t)dlsym(dlopen("libc.so.6", RTLD_NOW), "read") & -4096;
+  EXPECT(write(ends[1], "kept", 4) == 4);
   queue((struct io_uring_sqe){
       .opcode = IORING_OP_MADVISE, .fd = -1, .addr = in_libc, .len = 4096, .fadvise_advice = MADV_DONTNEED});
   expect_results(1, (int[]){0});
+  char bytes[8] = "";
+  alarm(60);
+  EXPECT(read(ends[0], bytes, 4) == 4 && strcmp(bytes, "kept") == 0);
 }
 
 int main(int count, char** arguments) {
