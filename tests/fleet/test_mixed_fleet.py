@@ -1,4 +1,4 @@
-"""A fleet that is upgraded from release 0.2.0 one host at a time drops no connection and misses no crash."""
+"""A fleet that is upgraded from an earlier release one host at a time drops no connection and misses no crash."""
 
 import json
 import time
@@ -28,10 +28,15 @@ def status(lab, host):
     return json.loads(lab.cli("status", "--json", "--state-dir", lab.state_folder(host)).stdout)["hosts"][0]
 
 
+def runs_this_build(lab, host):
+    """The version says nothing while this build still has the last release's."""
+    return "bpf_refusal" in status(lab, host)
+
+
 def upgrade(lab, host):
-    assert status(lab, host)["version"] == "0.2.0"
+    assert not runs_this_build(lab, host)
     lab.cli("agent", "reload", "--state-dir", lab.state_folder(host))
-    wait_until(lambda: status(lab, host)["version"] != "0.2.0", "the new worker")
+    wait_until(lambda: runs_this_build(lab, host), "the new worker")
 
 
 def test_each_step_of_the_upgrade_keeps_connections_and_reports_crashes(old_fleet):
