@@ -6,7 +6,7 @@ add_executable(agent_test scripted_guest.cpp adoption_test.cpp backlog_test.cpp 
 target_compile_definitions(agent_test PRIVATE SAMPLE_CONFIG="${PROJECT_SOURCE_DIR}/src/agent/agent.toml")
 target_link_libraries(agent_test PRIVATE nearwire_agent nearwire_lab GTest::gtest_main)
 add_dependencies(agent_test nearwire)
-foreach(suite Adoption Backlog Budget Pairing Recovery SealedMark Sealing Settings Worker)
+foreach(suite Adoption Backlog Budget EndedChannel Pairing Recovery SealedMark Sealing Settings Worker)
   string(TOLOWER agent_${suite} name)
   add_test(NAME ${name} COMMAND agent_test --gtest_filter=${suite}.*)
   set_tests_properties(${name} PROPERTIES TIMEOUT 300)

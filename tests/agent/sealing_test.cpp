@@ -101,6 +101,34 @@ TEST_F(Sealing, LingerIsUndoneForAReaderThatDrainedMeanwhile) {
   EXPECT_FALSE(resets_on_close(connection.client));
 }
 
+class EndedChannel : public Sealing {
+ protected:
+  void SetUp() override {
+    Sealing::SetUp();
+    leave_unread(5);
+    server.session.reset();
+    ASSERT_TRUE(eventually([&] { return client.bell_rang(); }));
+    ASSERT_GT(granted(), 0);
+  }
+
+  [[nodiscard]] int64_t granted() const { return host.agent.status().at("granted_bytes"); }
+};
+
+TEST_F(EndedChannel, StaysInTheBudgetUntilItsReaderLeaves) {
+  client_seat().tenancy().state.fetch_or(Tenancy::kLeft);
+  EXPECT_TRUE(eventually([&] { return granted() == 0; }));
+}
+
+TEST_F(EndedChannel, GoesWithItsReadersSession) {
+  client.session.reset();
+  EXPECT_TRUE(eventually([&] { return granted() == 0; }));
+}
+
+TEST_F(EndedChannel, GoesWhenItsWritersVmDeparts) {
+  host.agent.depart("vm1");
+  EXPECT_EQ(granted(), 0);
+}
+
 TEST_F(Sealing, TheEndOfASessionIsADeath) {
   server.session.reset();
   ASSERT_TRUE(eventually([&] { return client.bell_rang(); }));

@@ -293,17 +293,20 @@ void ChannelTable::seal_all_of(const Session& session) {
   while (by_session_.contains(&session)) {
     std::unique_ptr<HeldChannel> channel = drop(**by_session_.at(&session).channels.begin());
     const int reader = channel->ends()[0].session == &session ? 1 : 0;
-    // The agent may map nothing of a VM that has departed.
     if (session.vm().departed || channel->vm(reader).departed || !channel->has_unread(reader)) continue;
     const Session* const key = channel->ends()[reader].session;
-    ended_.emplace(key, Ended{std::move(channel), reader});
+    ended_.emplace(key, Ended{std::move(channel), reader, &session.vm()});
     tick_within(kTick);
   }
 }
 
+void ChannelTable::note_departure(const Vm& vm) {
+  std::erase_if(ended_, [&vm](const auto& entry) { return entry.second.writers_vm == &vm; });
+}
+
 void ChannelTable::free_ended() {
   std::erase_if(ended_, [](const auto& entry) {
-    const auto& [channel, reader] = entry.second;
+    const auto& [channel, reader, writers_vm] = entry.second;
     if (!channel->is_left_by(reader)) return false;
     channel->pool().release();
     return true;

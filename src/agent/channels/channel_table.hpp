@@ -43,6 +43,8 @@ class ChannelTable {
 
   // A channel in which the other process has bytes to read stays in the budget until that has left it.
   void seal_all_of(const Session& session);
+  // Unmaps the channels that the VM's ended sessions have left. The agent may map nothing of a departed VM.
+  void note_departure(const Vm& vm);
   void seal_if(const std::function<bool(const HeldChannel&)>& doomed);
 
   // Takes effect at once: if unused blocks are not enough, the largest channels are sealed.
@@ -67,6 +69,7 @@ class ChannelTable {
   struct Ended {
     std::unique_ptr<HeldChannel> channel;
     int reader;
+    const Vm* writers_vm;  // only to compare
   };
 
   // Null unless the session is that side of the channel.

@@ -149,6 +149,7 @@ void Guests::end(Session& session) {
 
 void Guests::dismiss(const Vm& vm) {
   while (!sessions_in(vm).empty()) end(**sessions_in(vm).begin());
+  if (vm.departed) channels_.note_departure(vm);
 }
 
 const Guests::Sessions& Guests::sessions_in(const Vm& vm) const {
