@@ -47,6 +47,14 @@ void catch_up_on_loss(Socket& socket);
 // When a read has met a FIN or an error. On return a loss has become an error, in the kernel's socket or
 // held. With no lock held.
 void settle_at_end(Socket& socket, int descriptor);
+// Makes a read or a write. A socket that the guest has shut down for lost bytes gets a real reset too, if
+// more of the dead peer's backlog arrives, and the program must not hear of it twice.
+template <typename Attempt>
+long past_second_reset(const Socket& socket, Attempt attempt) {
+  const bool has_heard = socket.has(Fact::kWasReset) && socket.has(Fact::kHasFailed);
+  const long result = attempt();
+  return has_heard && result == -ECONNRESET ? attempt() : result;
+}
 // The result of a read that began on the direct path before the socket had a slot, and has given 0.
 long judge_early_read(Socket& socket, const Call& call);
 

@@ -46,8 +46,7 @@ class Transmission {
         write_kernel();
         return false;
       case Next::kWaitForKernel:
-        // Another step would take an error that belongs to the next call, which any holder may make.
-        return wait_for_kernel() && (transfer_.done == 0 || !has_hung_up());
+        return wait_for_kernel();
       default:
         return false;
     }
@@ -57,13 +56,6 @@ class Transmission {
   // A call that has begun to block goes on blocking, though another thread sets O_NONBLOCK.
   [[nodiscard]] bool may_block() const {
     return waited_ || (!socket_.in.nonblocking && (transfer_.flags & MSG_DONTWAIT) == 0);
-  }
-
-  // Through the gate, since a socket looks closed while another holder has it rebuilt.
-  bool has_hung_up() {
-    pollfd entry{descriptor(), 0, 0};
-    make_intact(socket_, call_of(SYS_poll, &entry, 1, 0));
-    return (entry.revents & POLLHUP) != 0;
   }
 
   void account() {
@@ -136,11 +128,18 @@ class Transmission {
     if (has_bytes || waited_ || (!has_shut_ring_ && (socket_.is(State::kRing) || transfer_.done > 0))) {
       std::optional<KeptIntact> intact;
       if (may_be_rebuilt(socket_)) intact.emplace(descriptor());
-      return write_kernel_at_once();
+      return has_ended_in_mid_call() ? Next::kReturn : write_kernel_at_once();
     }
+    if (has_ended_in_mid_call()) return Next::kReturn;
     socket_.sleeping_writes.fetch_add(1);
     begin_kernel_call(0);
     return Next::kWriteKernel;
+  }
+
+  // Another step would then take an error that belongs to the next call, which any holder may make. Within
+  // the turn and the gate, since a hand-back makes the socket look closed for a moment.
+  [[nodiscard]] bool has_ended_in_mid_call() const {
+    return transfer_.done > 0 && (waited_ || has_shut_ring_) && (poll_now(descriptor(), 0) & POLLHUP) != 0;
   }
 
   void announce_tcp(size_t span) {
@@ -273,7 +272,7 @@ long send(Socket& socket, Transfer& transfer) {
   catch_up_on_failure(socket);
   if (const long error = take_held_error(socket)) return error;
   if (transfer.size == 0 || needs_kernels_timer(socket)) transfer.kernel_only = true;
-  const long result = Transmission(socket, transfer).run();
+  const long result = past_second_reset(socket, [&] { return Transmission(socket, transfer).run(); });
   allow_direct_calls(socket);
   return result;
 }

@@ -115,7 +115,7 @@ void advance(Socket& socket, Event event) {
 }
 
 void refresh_path(Socket& socket) {
-  const bool knows_more = socket.error.load() != 0 || socket.doubt.load() != 0;
+  const bool knows_more = socket.error.load() != 0 || socket.doubt.load() != 0 || socket.has(Fact::kWasReset);
   const Path path = knows_more ? Path::kSlow : path_in(socket.state.load());
   // While an offer stands, nothing depends on how many calls the socket makes.
   const bool is_uncounted = socket.is(State::kOffered) && (!eager || socket.offering.was_awaited);

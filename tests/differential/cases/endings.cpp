@@ -112,6 +112,22 @@ HEAVY_CASE(Ending, BehindABacklogIsAResetAtOnce) {
   }
 }
 
+// The dead socket's next probe of the window finds room, and brings more of the backlog.
+HUGE_CASE(Ending, BehindABacklogIsReportedOnce) {
+  for (const bool reads : {true, false}) {
+    const Server server([](int own) { fill(own); });
+    server.die_on_unread_bytes();
+    EXPECT_TRUE(eventually([&] { return (mask(server.client) & kErr) != 0; }));
+    EXPECT_GIVES(send(server.client, "x", 1, MSG_NOSIGNAL), -ECONNRESET);
+    Outcome end{};
+    take_rest(server.client, &end);
+    EXPECT_EQ(end, Outcome{0});
+    sleep(2);
+    if (reads) EXPECT_GIVES(read(server.client, scratch, 1), 0);
+    EXPECT_GIVES(send(server.client, "x", 1, MSG_NOSIGNAL), -EPIPE);
+  }
+}
+
 CASE(Ending, ByExitIsCleanThoughAWriteFollows) {
   const Server server([](int own) { must(write(own, "answer", 6), "write"); });
   server.warm();
