@@ -1,6 +1,6 @@
 # A taker read a clean EOF after the peer died on unread bytes
 
-**Found by.** A model, as an independent tester of release 0.3.0.
+**Found by.** A model, as an independent tester of the changes since 0.3.0. That release has it too.
 
 **How it showed.** A client wrote to its ring and made no further call, and the server was killed without reading. A process that then took
 the client's socket with `pidfd_getfd` read a clean EOF.

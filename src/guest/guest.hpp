@@ -45,6 +45,8 @@ void before_losing_agent();
 
 // Before the process ends or executes a program.
 void before_exit();
+// Before its main thread ends, which the others may outlive.
+void before_main_thread_exits();
 
 // Whether the call would give the process a seccomp filter.
 bool installs_filter(const Call& call);

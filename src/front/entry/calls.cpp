@@ -192,6 +192,11 @@ long handle_common_call(Frame& frame, Thread& thread) {
     guest::before_mask_change(static_cast<int>(call.arg[0]), guest::pointer<void>(call.arg[1]));
     return guest::kPass;
   }
+  if (call.number == SYS_exit) {
+    guest::before_main_thread_exits();
+    guest::nearwire_main_thread = nullptr;
+    return guest::kRestart;
+  }
   if (call.number == SYS_close) guest::before_program_closes(static_cast<int>(call.arg[0]));
   if (call.number == SYS_getdents64) return guest::list_folder(call);
   if (creates_child(call.number)) return before_child(frame, thread);

@@ -226,7 +226,7 @@ function nearwire_enter_any
   lea nearwire_entries(%rip), %r11
   jmp *(%r11, %rax, 8)
 
-// The thread may have no stack any more. A vfork child's record is its parent's.
+// The thread may have no stack any more, unless it is the main one. A vfork child's record is its parent's.
 function nearwire_enter_exit
   cmpb $0, nearwire_stands_aside(%rip)
   jne .Lpass
@@ -235,6 +235,8 @@ function nearwire_enter_exit
   jne .Lflush
   cmpb $0, THREAD_IN_VFORK(%r11)
   jne .Lpass
+  cmp nearwire_main_thread(%rip), %r11
+  je nearwire_enter_slow
   movb $0, THREAD_IS_TAKEN(%r11)
   jmp *%rcx
 

@@ -58,6 +58,18 @@ void before_losing_agent() {
   allow_slots();
 }
 
+// The agent borrows sockets through the main thread, and before Linux 6.9 through no other. A reader that
+// seals its own rings sets reset-on-close itself.
+void before_main_thread_exits() {
+  if (!follows_descriptors()) return;
+  {
+    const Locked locked(process_lock);
+    if (process_barrier() == Reason::kNone) set_process_barrier(Reason::kUnverified);
+    end_session();
+  }
+  handle_agent_notices();
+}
+
 long confine(const Call& call) {
   if (call.number == SYS_unshare && (call.arg[0] & CLONE_FILES) != 0) before_table_parts();
   if (hides_agent(call)) before_losing_agent();

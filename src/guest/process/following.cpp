@@ -117,8 +117,16 @@ void follow_duplicate(File& file, int descriptor) {
   set_file_at(descriptor, &file);
 }
 
+// The call takes all the process's marks off the socket, those of a thread that has a turn included.
 long close_beside(Socket* remaining, const Call& call) {
-  return remaining != nullptr ? remaining->holders.close_duplicate(call, remaining->descriptor) : make(call);
+  constexpr int64_t kPatience = 20 * kMillisecond;
+  if (remaining == nullptr) return make(call);
+  std::optional<TurnsIfFree> turns;
+  const SavedBytes* saved = remaining->saved.load();
+  if (saved != nullptr) turns.emplace(*remaining, kPatience);
+  const long result = remaining->holders.close_duplicate(call, remaining->descriptor);
+  if (saved != nullptr) saved->show_to_takers(remaining->descriptor);
+  return result;
 }
 
 bool may_follow_descriptors() {

@@ -65,6 +65,17 @@ Socket* follow_if_known(int descriptor, uint64_t cookie) {
   return socket;
 }
 
+// The first connect after one that gave EINPROGRESS gives 0, unless a hand-back has connected the socket
+// anew.
+long confirm_connection(Socket* socket, long result) {
+  if (socket == nullptr || result == -EALREADY) return result;
+  const bool was_connecting = socket->has(Fact::kIsConnecting);
+  result == -EINPROGRESS ? socket->note(Fact::kIsConnecting) : socket->forget(Fact::kIsConnecting);
+  const bool is_first = result == -EISCONN && was_connecting &&
+                        wire::phase_of(stamp_on(socket->descriptor)) == wire::Phase::kDone;
+  return is_first ? 0 : result;
+}
+
 // Whether a result that is not negative is as a rule a descriptor.
 bool returns_descriptor(const Call& call) {
   return call.number != SYS_ioctl && call.number != SYS_bpf;
@@ -149,7 +160,7 @@ long connect_socket(const Call& call) {
     return disconnect(call);
   }
   if (const long error = end_connection_before_redial(static_cast<int>(call.arg[0]))) return error;
-  const long result = front::block(call);
+  const long result = confirm_connection(socket_at(call.arg[0]), front::block(call));
   if (result == -ECONNABORTED) return after_direct_error(call, result);
   if (result != 0 && result != -EINPROGRESS) return result;
   if (Socket* socket = socket_at(call.arg[0]))

@@ -57,8 +57,7 @@ class Holders {
   // In the parent before a fork, and in the child after it. Listeners need neither.
   void before_fork(int descriptor);
   void after_birth(int descriptor);
-  // Makes a call that closes one of the socket's descriptors, while `remaining` stays open. With both of the
-  // socket's locks too.
+  // Makes a call that closes one of the socket's descriptors, while `remaining` stays open.
   long close_duplicate(const Call& call, int remaining);
 
  private:

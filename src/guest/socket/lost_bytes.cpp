@@ -13,6 +13,7 @@
 namespace nearwire::guest {
 namespace {
 
+using channel::has_reset_on_close;
 using channel::Header;
 using channel::Tenancy;
 
@@ -33,10 +34,6 @@ bool looks_ended(int descriptor) {
 bool has_ended(const Socket& socket, int descriptor) {
   return looks_ended(descriptor) &&
          (!may_be_rebuilt(socket) || (!is_being_rebuilt(descriptor) && looks_ended(descriptor)));
-}
-
-bool has_reset_on_close(uint32_t tenancy) {
-  return (tenancy & (Tenancy::kLingerDone | Tenancy::kLingerFailed)) == Tenancy::kLingerDone;
 }
 
 // Whether the peer's kernel has acknowledged a byte that was sent after the ring's last. The peer cannot read
@@ -94,11 +91,9 @@ bool is_later_byte_acknowledged(const Socket& socket) {
 // The slot is given out again only once the reader has left it.
 bool is_safe_through_peephole(const Socket& socket) {
   const channel::Channel* shared = socket.peephole;
-  if (shared == nullptr) return false;
-  const uint32_t peer = shared->tenancy(socket.slot_index, 1 - socket.side).state.load();
-  return (peer & (Tenancy::kLeft | Tenancy::kAnswersForUnread)) != 0 || has_reset_on_close(peer) ||
-         !has_unread(shared->slots[socket.slot_index].ring[1 - socket.side]) ||
-         shared->tenancy(socket.slot_index, socket.side).cookie != socket.holders.cookie();
+  return shared != nullptr &&
+         (are_sent_bytes_safe(*shared, socket.slot_index, socket.side) ||
+          shared->tenancy(socket.slot_index, socket.side).cookie != socket.holders.cookie());
 }
 
 void keep_own_name(Socket& socket, int descriptor) {

@@ -42,7 +42,9 @@ bool has_buffered(Socket& socket) {
 }
 
 uint32_t amend_events(Socket& socket, uint32_t from_kernel, uint32_t wanted) {
-  if (socket.is(State::kHandingBack)) return kReadable & wanted;
+  // The kernel's socket looks closed for part of that time. Otherwise it may have spent an edge on its room.
+  if (socket.is(State::kHandingBack))
+    return (kReadable | ((from_kernel & kAlwaysReported) == 0 ? from_kernel & kWritable : 0)) & wanted;
   const bool is_buffered = has_buffered(socket);
   uint32_t events = from_kernel;
   if (is_buffered && (events & kAlwaysReported) != 0 && may_be_rebuilt(socket))

@@ -101,6 +101,7 @@ enum class Fact : uint16_t {
   kWasReset = 512,       // by the guest, for lost bytes. The kernel's socket may not look it
   kCannotRedial = 1024,  // with kWasReset: after a real reset, connect would give EISCONN
   kHadEarlyCall = 2048,  // its outgoing ring opened beside a direct call, which may be a read
+  kIsConnecting = 4096,  // a connect has given EINPROGRESS, and no later one has told how it ended
 };
 
 struct alignas(64) Socket : File {

@@ -9,6 +9,7 @@
 namespace nearwire::guest {
 
 bool nearwire_wakes_may_be_owed;
+Thread* nearwire_main_thread;
 
 namespace {
 
@@ -52,7 +53,7 @@ Thread* add_to_list(Thread* block, size_t count) {
 }  // namespace
 
 Thread* take_thread() {
-  if (newest.load() == nullptr) return add_to_list(&first_record, 1);
+  if (newest.load() == nullptr) return nearwire_main_thread = add_to_list(&first_record, 1);
   for (Thread* thread = newest.load(); thread != nullptr; thread = thread->older) {
     if (try_to_take(*thread)) return renew(*thread);
   }
@@ -61,6 +62,7 @@ Thread* take_thread() {
 }
 
 void release_other_threads(Thread& survivor) {
+  if (nearwire_main_thread != &survivor) nearwire_main_thread = nullptr;
   for (Thread* thread = newest.load(); thread != nullptr; thread = thread->older) {
     if (thread == &survivor || !thread->is_taken) continue;
     thread->note.descriptor = Note::kNone;

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
 #
 # A program runs a helper outside Nearwire, which inherits its sockets while they have unread ring bytes.
 # After that, TCP_SAVED_SYN is empty, and the connect that confirms a non-blocking connect gives EISCONN in
