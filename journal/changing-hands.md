@@ -73,3 +73,5 @@ other way round. A caller gives a request half a second to begin, and then withd
 | `test_hand_back.py` | Each round makes a new connection | A socket that has changed hands has no ring bytes to hand back a second time |
 | `test_a_program_under_nearwire_gets_the_socket_as_it_is` | It runs with the agent paused | With an agent, the bytes are now handed back |
 | `test_an_inherited_connection_is_taken_up_only_once_it_is_busy` | Renamed. It demands that the heir is redirected at once, and no rings | An inherited connection stays on TCP, and its errors need the guest |
+| `Epoll.ChildWaitsOnAnInheritedSet`, `SharedEpoll.*ProgramHearsOfSocketsThatItLacks`, `Confinement.AThreadThatVisitsAnotherNamespace` | They exchange bytes after the hand-back, and demand no rings there | A rebuilt socket cannot be [proved a pair](proving-a-pair.md), so it stays on TCP |
+| `VforkChild.SeesUnreadBytesInEveryWay`, `Limits.NoneAtZeroCostsAChildAByte` | They go on with a new connection after a hand-back | The same |

@@ -218,6 +218,9 @@ bool give_kernel_what_it_lacks(Socket& socket, HandBackPatience& patience) {
   const Outcome outcome = rebuild(socket, patience);
   const Locked locked(process_lock);
   if (outcome == Rebuilding::kFailed) socket.barrier = wire::Reason::kClosing;
+  // The kernel's byte counts have begun anew, so no agent could prove that it and its peer are one
+  // connection.
+  if (outcome == Rebuilding::kDone) expect_new_holder(socket);
   end_handing_back(socket);
   // A wait that looked meanwhile has spent an edge, or missed the bytes that are still saved.
   if (outcome == Rebuilding::kUntouched) post_news(socket, SocketNews::kHasBytes);

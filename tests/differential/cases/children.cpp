@@ -252,7 +252,6 @@ long in_vfork_child(const std::function<long()>& call) {
 HEAVY_CASE(VforkChild, SeesUnreadBytesInEveryWay) {
   const int epoll = epoll_create1(EPOLL_CLOEXEC);
   epoll_event event{EPOLLIN, {}};
-  must(epoll_ctl(epoll, EPOLL_CTL_ADD, b, &event), "epoll_ctl");
   const std::function<long()> looks[] = {
       [&] { return mask(b, kIn) == kIn; },
       [&] { return ioctl_value(b, FIONREAD) == 5; },
@@ -267,6 +266,10 @@ HEAVY_CASE(VforkChild, SeesUnreadBytesInEveryWay) {
       [&] { return recv(dup(dup(b)), scratch, 9, MSG_PEEK | MSG_DONTWAIT) == 5; },
   };
   for (const auto& look : looks) {
+    // Each look has the bytes handed back, and that connection then stays on TCP.
+    const Pair next = new_pair();
+    std::tie(a, b) = std::tie(next.a, next.b);
+    must(epoll_ctl(epoll, EPOLL_CTL_ADD, b, &event), "epoll_ctl");
     warm_up(a, b);
     put_at_once(a, "hello");
     EXPECT_EQ(in_vfork_child(look), 1) << "in way " << &look - looks;

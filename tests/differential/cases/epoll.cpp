@@ -427,7 +427,7 @@ CASE(Epoll, ChildWaitsOnAnInheritedSet) {
             })),
             0);
   EXPECT_GIVES(events(epoll), 0);
-  warm_up(a, b);
+  keep_busy(a, b);
   put(a, "x");
   EXPECT_GIVES(events(epoll), EPOLLIN);
 }

@@ -113,14 +113,14 @@ void expect_program_hears(int a, int b, const std::function<pid_t(char* const*)>
   put(gate.a, "x");
   EXPECT_EQ(exit_status(start(const_cast<char* const*>(arguments))), 0);
   EXPECT_TAKES(b, "old");
-  warm_up(a, b);
+  keep_busy(a, b);
   const pid_t child = start(const_cast<char* const*>(arguments));
   keep_busy(a, b);
   put(a, "new");
   put(gate.a, "x");
   EXPECT_EQ(exit_status(child), 0);
   EXPECT_TAKES(b, "new");
-  warm_up(a, b);
+  keep_busy(a, b);
 }
 
 HEAVY_CASE(SharedEpoll, ForkedProgramHearsOfSocketsThatItLacks) {

@@ -143,7 +143,14 @@ HUGE_CASE(Limits, NoneAtZeroCostsAChildAByte) {
     EXPECT_EQ(exit_status(child), 10) << "limit " << resource;
     EXPECT_TAKES(a, "hello");
     EXPECT_TAKES(b, " world");
-    warm_up(a, b);
+    if (resource != RLIMIT_NOFILE) {
+      warm_up(a, b);
+      continue;
+    }
+    // That limit has had the bytes handed back, and so the connection stays on TCP.
+    keep_busy(a, b);
+    const Pair next = new_pair();
+    std::tie(a, b) = std::tie(next.a, next.b);
   }
 }
 
@@ -232,7 +239,8 @@ HEAVY_CASE(Confinement, AThreadThatVisitsAnotherNamespace) {
     keep_busy(a, b);
     must(setns(home, CLONE_NEWNET), "setns");
   }).join();
-  warm_up(a, b);
+  keep_busy(a, b);
+  new_pair();
 }
 
 }  // namespace
