@@ -167,9 +167,8 @@ def write_epoll(link, data):
             poller.modify(link, select.EPOLLIN)
 
 
-# A splice keeps its connection on TCP from then on, so it is among the rare ones.
-READERS = [by_recv] * 12 + [by_waitall, by_epoll] * 4 + [by_splice, by_fork, by_fork, by_exec, by_passing]
-WRITERS = [socket.socket.sendall] * 12 + [write_file, write_epoll] * 4 + [write_pipe]
+READERS = [by_recv] * 12 + [by_waitall, by_epoll, by_splice] * 4 + [by_fork, by_fork, by_exec, by_passing]
+WRITERS = [socket.socket.sendall] * 3 + [write_file, write_pipe, write_epoll]
 HAND_OVERS = [by_splice, by_fork, by_exec, by_passing]
 
 

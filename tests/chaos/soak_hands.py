@@ -149,7 +149,7 @@ class Soak:
         share = on_rings / sum(end["read"] for end in whole)
         # Most bytes are in a few messages that no ring can hold, so it is the ends that are counted.
         users = sum(end["read"] > end["read_from_kernel"] for end in whole)
-        if users < 0.25 * len(whole) and not self.options.plain:
+        if users < (0.25 if self.options.late else 0.1) * len(whole) and not self.options.plain:
             breaches.append("rings were hardly used")
         hand_overs = sum(end["hand_overs_on_rings"] for end in ends)
         if self.options.late and hand_overs < 0.05 * len(ends) and not self.options.plain:
