@@ -28,6 +28,8 @@ A container's end is marked as an exit in its record, in a field that 0.3.0 igno
 left alone, since HAProxy drops unread bytes at `POLLERR`. It is looked at once a second, in case it is written to.
 
 Every host now passes on a silent host's records, and not only its watchers, which may have restarted since.
+At 50 hosts that takes a crash from 1,372 packets a host to 1,567. It also took the healing of a partition from 1,005 to 2,646, which
+grows with the square of the fleet, so with over four silent hosts it is still left to the watchers.
 
 A VM that arrives has all its connections asked, so a reset that was lost in its blackout is sent again.
 

@@ -6,6 +6,6 @@ another knew it.
 **Cause.** Only a silent host's watchers passed its records on, and a new worker watches no host that it has never
 reached.
 
-**Fix.** Every host passes them on.
+**Fix.** Every host passes them on, unless over four hosts are silent.
 
 **Test.** `tests/bugs/fleet/reload_stops_news_of_dead_host.py` shows it.

@@ -1,4 +1,4 @@
-"""A fleet that is upgraded from an earlier release one host at a time drops no connection and misses no crash."""
+"""A fleet that is upgraded one host at a time drops no connection and misses no crash."""
 
 import json
 import time

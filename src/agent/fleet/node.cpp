@@ -17,6 +17,7 @@ constexpr Time kOverhearing = 1s;           // outlasts the pause in pressing th
 // Between two looks at the connections to a silent host.
 constexpr Time kLeastRevisit = 1s;
 constexpr Time kMostRevisit = 1min;
+constexpr size_t kFewSilent = 4;
 
 bool due(Time& next, Time period, Time now) {
   if (now < next) return false;
@@ -100,6 +101,7 @@ void Node::tick(Time now) {
   last_tick_due_ = std::clamp(tick_due_, now - Detector::kTick / 2, now);
   last_tick_ = now;
   weigh_sightings(now);
+  const std::vector<Endpoint> watched = detector_.watched();
   Detector::ProbeRound round = detector_.tick(now);
   counters_.echoes += round.echo.size();
   effects_.echoes = std::move(round.echo);
@@ -118,7 +120,7 @@ void Node::tick(Time now) {
   if (round.is_judging) effects_.overhear_until = now + kOverhearing;
   add_vms_of(round.pressed, effects_.changes.suspect);
   if (!round.pressed.empty()) suspect_vacant_addresses(now);
-  if (!round.judged.empty()) judge(round.judged, now);
+  if (!round.judged.empty()) judge(round.judged, watched, now);
   if (now >= next_revisit_) revisit_silent_hosts(now);
   repeat_departures(now);
   tell_of_adrift_vms(now);
@@ -190,7 +192,10 @@ void Node::note_return(const Endpoint& host, Time now) {
   catch_up(host, now);
 }
 
-void Node::judge(const std::vector<Endpoint>& hosts, Time now) {
+// Every host passes on a silent host's records, since its watchers may have restarted or missed its last
+// news. In a large partition that would hold up all other news, so it is left to the watchers then.
+void Node::judge(const std::vector<Endpoint>& hosts, const std::vector<Endpoint>& watched, Time now) {
+  const bool are_few = detector_.unheard_since(kForever).size() <= kFewSilent;
   partitioned_ = now;
   next_revisit_ = now;
   for (const Endpoint& host : hosts) {
@@ -201,8 +206,7 @@ void Node::judge(const std::vector<Endpoint>& hosts, Time now) {
     ++counters_.verdicts;
     effects_.fell_silent.push_back(host);
     directory_.note_silent(host, detector_.silence_of(host)->began, now);
-    // Its watchers may have restarted since, or have missed its last news.
-    directory_.adopt(host);
+    if (are_few || std::ranges::find(watched, host) != watched.end()) directory_.adopt(host);
   }
 }
 

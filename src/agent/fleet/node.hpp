@@ -163,7 +163,7 @@ class Node {
   bool note_sighting(const AddressKey& key, Time time);
   [[nodiscard]] const Directory::Dossier* last_sighted_on(const Endpoint& host) const;
   void weigh_sightings(Time now);
-  void judge(const std::vector<Endpoint>& hosts, Time now);
+  void judge(const std::vector<Endpoint>& hosts, const std::vector<Endpoint>& watched, Time now);
   void revisit_silent_hosts(Time now);
   void suspect_vacant_addresses(Time now);
   void add_vms_of(const std::vector<Endpoint>& hosts, std::set<AddressKey>& keys) const;
