@@ -52,3 +52,11 @@ steered round differences that are gone. They no longer expect rings on a connec
 and leave its later sends out of the share on rings.
 
 `hand_back_swallows_reset_and_reader_hangs.py` now shuts down after the answer has reached its ring, since none would reach it later.
+
+The test of a reader in a memory cgroup counted 12 connections on rings after their writers had shut down. It now requires 12
+mapped channels, and unread bytes that the kernel's queues do not have.
+
+## A wrong guess
+
+The first fix for a long write looked for a hang-up outside the turn, and [cut writes short](bugs/hand_back_cuts_blocking_write_short.md).
+An existing differential case hung on that before the fix landed. The hang was put down to another change, without a run to show it.

@@ -222,6 +222,12 @@ def memory_cgroup(limit):
         wait_until(lambda: subprocess.run(["rmdir", group]).returncode == 0, "the cgroup to be empty")
 
 
+def queued_in_kernel(lab, vm):
+    connections = lab.run(vm, "ss", "-Htn", plain=True).stdout.splitlines()
+    assert connections
+    return sum(int(count) for line in connections for count in line.split()[1:3])
+
+
 def test_a_reader_in_a_memory_cgroup_is_not_charged_for_its_unread_bytes(lab):
     limit = 32 * MIB
     with memory_cgroup(limit) as (group, usage_file):
@@ -230,7 +236,9 @@ def test_a_reader_in_a_memory_cgroup_is_not_charged_for_its_unread_bytes(lab):
             reader.wait_for_output("listening")
             (group / "cgroup.procs").write_text(str(reader.pid))
             unread = fill(lab, reader, 12, 128)
-            assert lab.totals()["shm_connections"] == 12
+            # The writers' shutdown has sealed the rings, which still hold what the kernel does not.
+            assert len(channel_mappings(reader.pid)) == 12
+            assert queued_in_kernel(lab, "vm0") + queued_in_kernel(lab, "vm1") < unread
             assert int((group / usage_file).read_text()) < limit // 2
             lab.cli("agent", "drain")
             print(file=reader.stdin, flush=True)
