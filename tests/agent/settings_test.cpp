@@ -71,6 +71,14 @@ TEST(Settings, PeersMayHaveNamesAndNeedNoPort) {
             std::string::npos);
 }
 
+// The chart puts a node's address in brackets, whatever its family.
+TEST(Settings, AnOverrideMayHaveAnyAddressInBrackets) {
+  for (const std::string address : {"[10.0.0.1]:7946", "[fd00::1]:7946"}) {
+    EXPECT_EQ(load("", {"fleet.listen=" + address}).fleet_listen,
+              load("fleet.listen = '" + address + "'").fleet_listen);
+  }
+}
+
 TEST(Settings, SizesNeedToBeUnambiguous) {
   EXPECT_EQ(parse_size("0"), 0);
   EXPECT_EQ(parse_size("1048576"), 1 << 20);

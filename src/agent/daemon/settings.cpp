@@ -198,7 +198,8 @@ void apply_file(Settings& settings, const std::string& file) {
 
 // The value may be written as in the file, or bare, with commas in a list.
 Words words_in(const std::string& value, bool is_list) {
-  static const std::regex as_in_file(R"(^(["']|\[(?![\da-fA-F.]*:)))");  // and not an IPv6 address
+  // A bracket may also begin an address, or a host that has its port after it.
+  static const std::regex as_in_file(R"(^(["']|\[(?![\da-fA-F.]*:|\d+\.\d+\.|[\w.-]+\]:)))");
   if (std::regex_search(value, as_in_file))
     return words_of(*toml::parse("value = " + value).get("value"), is_list);
   if (!is_list) return {value};
