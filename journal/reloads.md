@@ -16,6 +16,9 @@ Nothing that works is ended until the program on disk has passed a check.
 
 A program that has no `--check` is of an earlier release. The worker then checks the file itself, and seals everything.
 
+Defaults change between releases, as that of `probe_seconds` then did. So the command takes a difference in the settings
+for a failure only if a worker has failed too, and reloads a second time after a worker that made no check.
+
 ## Options that lost
 
 - **Each worker reads the file as it starts.** That needs no record, but a crash would take up an edit that nobody had

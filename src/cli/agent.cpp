@@ -36,7 +36,9 @@ CLI::App* add_operation(CLI::App& agent, const std::string& name, const std::str
   return command;
 }
 
-void reload(const control::Client& agent) {
+// True if the program on disk has read the settings itself. A worker of an earlier release does not ask it.
+bool replace_worker(const control::Client& agent) {
+  const uint64_t restarts = agent.status().at("restarts");
   const json answer = agent.call("reload");
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(20);
   while (agent.status().at("worker_pid") == answer.at("worker_pid")) {
@@ -45,13 +47,20 @@ void reload(const control::Client& agent) {
           "the agent has not taken up the reload: see its log, or restart it, which drops no connection");
     std::this_thread::sleep_for(std::chrono::milliseconds(5));
   }
-  // A new version may have more settings, or fewer.
+  // Another version may have other settings and defaults, so a difference counts only if a worker has failed.
+  const bool has_failed = agent.status().at("restarts") > restarts + 1;
   const json in_force = agent.call("settings");
   for (const auto& [key, wanted] : answer.at("settings").items()) {
-    if (in_force.value(key, wanted) != wanted) {
+    if (has_failed && in_force.value(key, wanted) != wanted) {
       base::fail("the agent could not start with the new configuration, and has kept the old: see its log");
     }
   }
+  return answer.value("checked", false);
+}
+
+void reload(const control::Client& agent) {
+  // The first worker after an upgrade has the earlier release's defaults.
+  if (!replace_worker(agent)) replace_worker(agent);
 }
 
 // Not an error, since a switch may be set before its VM arrives. But a misspelt name must not pass for done.

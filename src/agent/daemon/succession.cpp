@@ -77,8 +77,14 @@ json check_configuration(const Invocation& invocation) {
 
 Successor examine_successor(const Invocation& invocation) {
   const json answer = run_check(base::own_program(), invocation);
-  if (answer.is_null()) return {run_check("/proc/self/exe", invocation).at("configuration"), false};
-  return {answer.at("configuration"), answer.at("versions") == versions()};
+  if (!answer.is_null()) return {answer.at("configuration"), answer.at("versions") == versions()};
+  json configuration = run_check("/proc/self/exe", invocation).at("configuration");
+  // That release has defaults of its own, and its command takes any difference for a failure.
+  const json defaults = Settings();
+  for (const auto& [key, value] : defaults.items()) {
+    if (configuration.at("settings").at(key) == value) configuration.at("settings").erase(key);
+  }
+  return {configuration, false};
 }
 
 Succession::Succession(const Briefing& briefing) : restarts_(briefing.restarts) {

@@ -98,24 +98,26 @@ class Worker {
 
   // There is nobody to `respond` to if the supervisor has asked for it.
   void reload(const Host::Respond& respond) {
-    checks_.add(std::bind(examine_successor, invocation_), [this, respond](
-                                                               const std::shared_future<Successor>& checked) {
-      if (is_ending_) return;  // the caller asks the next worker
-      if (respond) {
-        respond([&]() -> nlohmann::json {
-          return {{"worker_pid", getpid()}, {"settings", checked.get().configuration.at("settings")}};
-        });
-      }
-      try {
-        succession_->propose(checked.get().configuration);
-      } catch (const std::exception& error) {
-        return log::error("reload_refused", {{"error", error.what()}});
-      }
-      host_.save();
-      // A successor of an earlier release takes its settings from the supervisor.
-      if (respond) kill(getppid(), SIGHUP);
-      end(true, checked.get().adopts_channels);
-    });
+    checks_.add(std::bind(examine_successor, invocation_),
+                [this, respond](const std::shared_future<Successor>& checked) {
+                  if (is_ending_) return;  // the caller asks the next worker
+                  if (respond) {
+                    respond([&]() -> nlohmann::json {
+                      return {{"worker_pid", getpid()},
+                              {"checked", true},
+                              {"settings", checked.get().configuration.at("settings")}};
+                    });
+                  }
+                  try {
+                    succession_->propose(checked.get().configuration);
+                  } catch (const std::exception& error) {
+                    return log::error("reload_refused", {{"error", error.what()}});
+                  }
+                  host_.save();
+                  // A successor of an earlier release takes its settings from the supervisor.
+                  if (respond) kill(getppid(), SIGHUP);
+                  end(true, checked.get().adopts_channels);
+                });
   }
 
   void end(bool has_successor, bool leaves_channels) {
