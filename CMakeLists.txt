@@ -33,14 +33,13 @@ endfunction()
 add_library(nearwire_parts INTERFACE)
 add_library(nearwire_lab_parts INTERFACE)
 
+# Each component becomes one Debian package.
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME lab)
 # CMake writes and strips a file under its final name. So all go to a stage, from which packaging/ moves them.
 install(CODE [[
   set(real_destdir "$ENV{DESTDIR}")
   execute_process(COMMAND mktemp -d OUTPUT_VARIABLE stage OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
   set(ENV{DESTDIR} "${stage}")]] ALL_COMPONENTS)
-
-# Each component becomes one Debian package.
-set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME lab)
 add_parts(tools)
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME product)
 add_parts(src)
