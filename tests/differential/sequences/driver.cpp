@@ -83,6 +83,7 @@ class Driver {
     int edge_events = 0;           // what an edge-triggered watch asks for, or 0
     std::optional<Step> one_shot;  // the step that armed it
     bool has_had_urgent = false;
+    bool is_shared = false;  // with a child that stands by
     bool was_woken = false;  // by the guest's or the agent's work on the kernel's socket, since the last wait
   };
 
@@ -169,10 +170,18 @@ class Driver {
            (step.action == Action::kSucceed && kSuccessions[step.variant] == std::string_view("exec"));
   }
 
+  // Whoever else waits on a shared set sees the kernel alone, so it must get the unread bytes.
+  bool may_hand_back(const Step& step) const {
+    const Direction& in = from_[1 - step.end];
+    return step.action == Action::kWatch && watches_[step.end].is_shared && in.sent != in.taken;
+  }
+
   void perform(Step step) {
     Direction& out = from_[step.end];
     has_changed_hands_ |= changes_hands(step);
-    if (is_splice(step) || has_changed_hands_) undisturbed_ = false;
+    if (is_splice(step) || has_changed_hands_ || may_hand_back(step)) undisturbed_ = false;
+    if (step.action == Action::kStandBy || step.action == Action::kDismiss)
+      watches_[step.end].is_shared = step.action == Action::kStandBy;
     switch (step.action) {
       case Action::kMigrate:
         return migrate(step.end);
