@@ -20,7 +20,7 @@ bytes, they are handed back first.
 
 **Nothing depends on a forecast of the next holder.** `exec` and passing always hand unread bytes back. If no agent does that, a
 wrapper takes the socket's place: a guest opens it, any other code gets `ECONNRESET`, and the other holders keep the connection. The forecast
-that chose between [a parcel](parcels.md) and a hand-back now only shortens the wait. Parcels that 0.3.0 leaves at an `exec` are still opened.
+that chose between [a parcel](parcels.md) and a hand-back now only shortens the wait at an `exec`. Parcels that 0.3.0 leaves at an `exec` are still opened.
 
 **A FIN is clean only on proof.** A writer whose reader has neither read its ring nor got reset-on-close waits a second at most, and its
 socket is then in doubt. The doubt is in memory and in parcels, and the *proof* is the mark, so a lost or refused mark is on the safe side.
@@ -52,7 +52,7 @@ other way round. A caller gives a request half a second to begin, and then withd
 - Servers that are executed for each connection, and workers that are passed connections, get no rings. Nor does a connection that was
   inheritable when its process executed a helper.
 - An `exec` takes about 10 ms for each inheritable socket with unread ring bytes, even if the next program has a guest. With the agent
-  frozen it takes a second.
+  frozen it takes a second. Passing such a socket takes 5 s while the agent is away.
 - While the agent is away, one fork can wait a second, and one `exec` 5 s. If the next program then sends nothing, the peer's clean close
   can read as `ECONNRESET`.
 - A reader that holds its socket's lock can delay a seal by a second, where it was 50 ms.

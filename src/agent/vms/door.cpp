@@ -35,7 +35,9 @@ void prove_identity(int socket) {
   part.cmsg_level = SOL_SOCKET;
   part.cmsg_type = SCM_CREDENTIALS;
   std::memcpy(CMSG_DATA(&part), &callers, sizeof callers);
-  sendmsg(socket, &header, MSG_DONTWAIT | MSG_NOSIGNAL);
+  // A caller that can see that the agent is root wants only a sign of life.
+  if (sendmsg(socket, &header, MSG_DONTWAIT | MSG_NOSIGNAL) < 0)
+    send(socket, &echo, sizeof echo, MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
 base::Descriptor listen_in(const Vm& vm, const char* name) {

@@ -135,7 +135,7 @@ class Departure {
     Socket* socket = used.get();
     if (socket == nullptr || socket->is(State::kListening) || !may_succeed()) return;
     const bool has_guest = next_program_seems_to_have_guest();
-    needs_wrappers_ |= !hand_over_.make_whole(*socket, [=] { return has_guest; });
+    needs_wrappers_ |= !hand_over_.make_whole(*socket, has_guest);
     // A program with no guest would wait for this mark if it locked the socket.
     has_guest ? static_cast<void>(set_lasting_mark(descriptor, wire::kInheritedMark))
               : remove_lasting_marks(descriptor, wire::kInheritedMark);

@@ -41,6 +41,14 @@ int ask(long agent, const wire::HandBack& message, int descriptor, int file, Han
                                                                                              : kNoAnswer;
 }
 
+// A socket that lies in a stopped agent's queue stays open after its last holder has closed it.
+bool is_awake(long agent, HandBackPatience& patience) {
+  wire::Challenge echo;
+  return sys(SYS_sendto, agent, &echo, sizeof echo, MSG_DONTWAIT | MSG_NOSIGNAL, nullptr, 0) == sizeof echo &&
+         patience.await_input(agent) &&
+         sys(SYS_recvfrom, agent, &echo, sizeof echo, 0, nullptr, nullptr) == sizeof echo;
+}
+
 // Calls `attempt` with one new connection after another, until it returns 0 or there is no hope.
 template <typename Attempt>
 bool try_with_agent(HandBackPatience& patience, Attempt attempt) {
@@ -233,7 +241,11 @@ long connect_to_agent(HandBackPatience& patience) {
   const auto agent = static_cast<int>(dial_for_hand_back(SOCK_NONBLOCK));
   if (agent < 0) return -1;
   Identity identity = identify(agent);
-  if (identity == Identity::kNotYetKnown && patience.await_input(agent)) identity = identify(agent);
+  if (identity == Identity::kNotYetKnown) {
+    identity = patience.await_input(agent) ? identify(agent) : identity;
+  } else if (identity == Identity::kAgent && !is_awake(agent, patience)) {
+    identity = Identity::kNotYetKnown;
+  }
   if (identity == Identity::kAgent) return agent;
   sys(SYS_close, agent);
   return -1;

@@ -11,7 +11,7 @@
 
 namespace nearwire::guest {
 
-// Returns a new connection to the agent, or -1.
+// Returns a new connection to an agent that has just answered, or -1.
 long connect_to_agent(HandBackPatience& patience);
 
 // With no lock held, and a reference to the socket.

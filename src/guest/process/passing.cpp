@@ -4,7 +4,6 @@
 #include <sys/uio.h>
 
 #include <algorithm>
-#include <string_view>
 
 #include "guest/link/session.hpp"
 #include "guest/process/following.hpp"
@@ -14,7 +13,6 @@
 #include "guest/process/wrapper.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/sys/fault_signals.hpp"
-#include "guest/sys/proc.hpp"
 #include "guest/sys/signals.hpp"
 #include "guest/wait/sharing.hpp"
 
@@ -24,20 +22,6 @@ namespace {
 // The kernel's limit for one message, and room for the other kinds of control data that a sender may add.
 constexpr size_t kMostPassed = 253;
 constexpr size_t kMostControlBytes = CMSG_SPACE(kMostPassed * sizeof(int)) + 128;
-
-// The process that made the other end of a Unix socket, or 0.
-long maker_of_other_end(int carrier) {
-  ucred peer{};
-  get_option(carrier, SOL_SOCKET, SO_PEERCRED, peer);
-  return peer.pid;
-}
-
-// Only a guess, since that process may have given its end away.
-bool seems_to_lead_to_guest(int carrier) {
-  constexpr std::string_view kName = "nearwire";
-  return file_has_word(NumberedPath("/proc/", maker_of_other_end(carrier), "/maps").text(), kName)
-      .value_or(false);
-}
 
 // Calls `visit` with each descriptor that a message passes, and its offset in the control data.
 template <typename Visit>
@@ -99,9 +83,8 @@ class Passing {
     const SocketInUse used(descriptor);
     Socket* socket = used.get();
     if (socket == nullptr || socket->is(State::kListening)) return;
-    const bool can_wrap = call_.number == SYS_sendmsg;
-    if (hand_over_.make_whole(*socket, [&] { return can_wrap && seems_to_lead_to_guest(carrier_); })) return;
-    if (!can_wrap || !copy_message()) return hand_over_.insist(*socket);
+    if (hand_over_.make_whole(*socket, false)) return;
+    if (call_.number != SYS_sendmsg || !copy_message()) return hand_over_.insist(*socket);
     const int wrapper = hand_over_.wrap(*socket);
     if (wrapper >= 0) __builtin_memcpy(control_ + offset, &wrapper, sizeof wrapper);
   }

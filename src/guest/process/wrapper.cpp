@@ -44,17 +44,14 @@ void spoil(int descriptor, bool closes_on_exec) {
 }  // namespace
 
 // The next holder will have no view of the ring, so a doubt gets the whole patience.
-bool HandOver::let_go(Socket& socket) {
+bool HandOver::make_whole(Socket& socket, bool seems_to_reach_guest) {
   {
     const Locked locked(process_lock);
     expect_new_holder(socket);
   }
   do_without_slot(socket, patience_);
   await_end_of_doubt(socket, patience_);
-  return knows_more_than_kernel(socket);
-}
-
-bool HandOver::hand_back_within(Socket& socket, bool is_brief) {
+  const bool is_brief = seems_to_reach_guest && knows_more_than_kernel(socket);
   return (!is_brief || is_agent_there()) && try_hand_back(socket, is_brief ? brief_patience_ : patience_);
 }
 

@@ -12,12 +12,9 @@ namespace nearwire::guest {
 // One call by which sockets change hands.
 class HandOver {
  public:
-  // True if the kernel's socket then has all that the guest knows. `seems_to_reach_guest` is asked only if it
-  // lacks something, and decides only how long to wait for the agent.
-  template <typename Guess>
-  bool make_whole(Socket& socket, Guess seems_to_reach_guest) {
-    return hand_back_within(socket, let_go(socket) && seems_to_reach_guest());
-  }
+  // True if the kernel's socket then has all that the guest knows. `seems_to_reach_guest` only shortens the
+  // wait for the agent.
+  bool make_whole(Socket& socket, bool seems_to_reach_guest);
   // For one that is not whole. Returns a new descriptor that closes on exec. If there is no room for that, it
   // does as `insist`, and returns -1.
   int wrap(Socket& socket);
@@ -25,12 +22,8 @@ class HandOver {
   void insist(Socket& socket);
 
  private:
-  // True if the kernel lacks something.
-  bool let_go(Socket& socket);
-  bool hand_back_within(Socket& socket, bool is_brief);
-
   HandBackPatience patience_;
-  HandBackPatience brief_patience_{1};  // longer than an agent takes to be replaced
+  HandBackPatience brief_patience_{1};
 };
 
 bool is_wrapper(int descriptor);

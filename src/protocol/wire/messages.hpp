@@ -55,9 +55,10 @@ enum class Type : uint32_t {
   kFar,
 };
 
-// Sent first, by a guest that cannot see that the other end is root. The agent sends it back with the guest's
-// own process id as its SCM_CREDENTIALS. The kernel allows that only to an administrator of a PID namespace
-// that contains the guest. What follows is then the connection's first message.
+// Sent first, by a guest that cannot see that the other end is root, or is about to send a socket. The agent
+// sends it back with the guest's own process id as its SCM_CREDENTIALS. The kernel allows that only to an
+// administrator of a PID namespace that contains the guest. What follows is then the connection's first
+// message.
 struct Challenge {
   Type type = Type::kChallenge;
 };

@@ -1,0 +1,26 @@
+# A program outside Nearwire that takes a socket reads past its ring bytes
+
+This bug is open.
+
+**Found by.** Release 0.3.0's manual admitted it. A model, as an independent tester, wrote the script.
+
+**How it showed.** A program with no guest took a socket with `pidfd_getfd` while 1,000 bytes were unread in its ring. It read a clean EOF.
+
+**Cause.** No code of Nearwire's runs in the taker or the holder, and the kernel's socket looks healthy.
+
+**Attempts.** Only TCP could give the taker the bytes, so the aim was an error in place of the gap. That needs a state of the socket, held for as
+long as a ring can have bytes, in which a read fails, and which the holder can leave with no agent. Each of these was run on Linux 7.3.
+
+| State | The taker's read | Why it fails |
+|---|---|---|
+| `SO_RCVLOWAT`, or an urgent byte at the head of the queue | Succeeds | It changes nothing |
+| A socket filter that drops everything | Blocks | A hang is no error. The owner's own later bytes and its peer's FIN are dropped too, and come only with a retransmission |
+| Repair mode, set by the agent | `EPERM` | The holder gets `EPERM` when it tries to leave that mode, so with no agent it could never use TCP again |
+| A decoy at the program's descriptor number, with the socket at another | `ENOTCONN` | The socket can still be taken at the other number, and reads a clean EOF there. Every call that the guest passes through would need translating: `epoll_ctl` gave `ENOENT`, and `fstat` another inode |
+
+A BPF security program on `file_receive` could refuse the taking. It would have to be attached for the whole machine, since a taker can be
+anywhere, and was not tried.
+
+**What users can do.** Run the taker under Nearwire, or send the VM's traffic to TCP first and let the holder read what it has.
+
+**Test.** `tests/bugs/hands/outside_taker_skips_ring_bytes.py`, which is expected to fail.
