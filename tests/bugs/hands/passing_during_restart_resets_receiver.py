@@ -61,7 +61,8 @@ def case():
     start(1, client, address(0))
     need_ring(expect(sender, "unread"))
     if not CONTROL:
-        agent = os.pidfd_open(agent_pid())
+        supervisor = agent_pid()
+        agent = os.pidfd_open(int(open(f"/proc/{supervisor}/task/{supervisor}/children").read()))
         signal.pidfd_send_signal(agent, signal.SIGKILL)
         select.select([agent], [], [], 5)
     tell(sender)
