@@ -14,3 +14,5 @@ set to a helper at every start, so that would keep all of Erlang on TCP, and eve
 inheritable set.
 
 **Test.** `tests/bugs/sockets/grandchild_on_inherited_epoll_set_hears_nothing.py`.
+It uses a connection that is made after the `exec`. A first version used an older one, and passed once a change
+to hand-overs kept that connection from the fault. The bug itself had not gone.
