@@ -71,7 +71,10 @@ other way round. A caller gives a request half a second to begin, and then withd
 | `heirs.pml`, the simulation's heir, `state_test.cpp`, the ring's fuzzer | They model freezing and the permit in place of heirs. The model is now `holders.pml` | Heirs are gone |
 | Four cases of `pairing_test.cpp`, and one of `backlog_test.cpp` | Deleted. `Heir.*` and `Passing.*` check the bytes of such sockets | They tested the search, which is gone |
 | `test_hand_back.py` | Each round makes a new connection | A socket that has changed hands has no ring bytes to hand back a second time |
-| `test_a_program_under_nearwire_gets_the_socket_as_it_is` | It runs with the agent paused | With an agent, the bytes are now handed back |
+| `test_a_program_under_nearwire_gets_the_socket_as_it_is` | It also runs with the agent paused, and only then demands an untouched socket | With an agent, the bytes are now handed back |
 | `test_an_inherited_connection_is_taken_up_only_once_it_is_busy` | Renamed. It demands that the heir is redirected at once, and no rings | An inherited connection stays on TCP, and its errors need the guest |
 | `Epoll.ChildWaitsOnAnInheritedSet`, `SharedEpoll.*ProgramHearsOfSocketsThatItLacks`, `Confinement.AThreadThatVisitsAnotherNamespace` | They exchange bytes after the hand-back, and demand no rings there | A rebuilt socket cannot be [proved a pair](proving-a-pair.md), so it stays on TCP |
 | `VforkChild.SeesUnreadBytesInEveryWay`, `Limits.NoneAtZeroCostsAChildAByte` | They go on with a new connection after a hand-back | The same |
+| In `tests/bugs`: `false_eof_on_rebuilt_shared_socket`, `taker_gets_old_bytes_again`, `child_reads_closed_connection_in_pool`, `main_thread_exit*` | Their checks of which path is in use follow the rules above | Those sockets are now on TCP |
+| `hand_back_swallows_reset*` | Its shutdown comes after its sleep | A shutdown now seals both rings |
+| `second_urgent_byte_drops_first.py` | It repeats a refused send | `second_urgent_byte_is_refused.py` still demands TCP's result, and is open |

@@ -57,3 +57,4 @@ def test_a_later_child_leaves_its_unread_byte_to_the_parent(make_lab):
     reader.wait_for_output("passed")
     print(file=writer.stdin, flush=True)
     assert reader.finish() == "passed\nthen b'a'\n"
+    assert lab.totals()["shm_bytes"] <= 1, "only the first ping can come before the passing"

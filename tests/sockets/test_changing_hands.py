@@ -255,7 +255,8 @@ def test_a_dead_processs_bequest_costs_no_byte(make_lab):
     assert server.finish().endswith("holding\nunread")
 
 
-def test_a_program_under_nearwire_gets_the_socket_as_it_is(make_lab):
+@pytest.mark.parametrize("is_agent_paused", [False, True])
+def test_a_program_under_nearwire_gets_the_socket_as_it_is(make_lab, is_agent_paused):
     lab = make_lab(1, 2)
     heir = "import os; print(os.read(0, 6).decode(), os.fstat(0).st_atime_ns)"
     program = f"""
@@ -264,10 +265,12 @@ os.dup2(connection.fileno(), 0)
 os.execv(sys.executable, [sys.executable, "-c", {heir!r}])
 """
     server = hold_unread(lab, program)
-    pause_agent(lab)
+    if is_agent_paused:
+        pause_agent(lab)
     go_on(server)
     stamp_before, read, stamp_after = server.finish().split()[-3:]
-    assert (read, stamp_after) == ("unread", stamp_before), "a hand-back would have stamped the socket"
+    assert read == "unread"
+    assert (stamp_after == stamp_before) == is_agent_paused, "a hand-back stamps the socket"
 
 
 BYSTANDER = """

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """On Debian 12 as it is installed, with AppArmor, the README's two Redis containers never use shared
 memory.
 
