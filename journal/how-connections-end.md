@@ -49,7 +49,8 @@ now keeps its own copy, and the first to report it leaves a mark on the socket. 
 
 The generated sequences no longer dismiss a child before a half-closed peer dies, nor wait after a write to such a peer. Both
 steered round differences that are gone. They no longer expect rings on a connection that has been passed or gone through `exec`,
-and leave its later sends out of the share on rings. Nor do they expect rings after unread bytes were handed back to a set that a child shares.
+and leave its later sends out of the share on rings. Nor do they expect rings on an end that has both forked on unread bytes and
+used its epoll set, which can bring a hand-back.
 
 `hand_back_swallows_reset_and_reader_hangs.py` now shuts down after the answer has reached its ring, since none would reach it later.
 

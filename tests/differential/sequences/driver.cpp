@@ -83,7 +83,8 @@ class Driver {
     int edge_events = 0;           // what an edge-triggered watch asks for, or 0
     std::optional<Step> one_shot;  // the step that armed it
     bool has_had_urgent = false;
-    bool is_shared = false;  // with a child that stands by
+    bool has_used_set = false;
+    bool has_forked_on_unread = false;
     bool was_woken = false;  // by the guest's or the agent's work on the kernel's socket, since the last wait
   };
 
@@ -170,18 +171,23 @@ class Driver {
            (step.action == Action::kSucceed && kSuccessions[step.variant] == std::string_view("exec"));
   }
 
-  // Whoever else waits on a shared set sees the kernel alone, so it must get the unread bytes.
-  bool may_hand_back(const Step& step) const {
+  // Bytes that were unread at a fork are handed back for the sake of a set that the child shares. A duplicate
+  // takes the socket out of the set.
+  bool may_hand_back(const Step& step) {
+    const Action action = step.action;
     const Direction& in = from_[1 - step.end];
-    return step.action == Action::kWatch && watches_[step.end].is_shared && in.sent != in.taken;
+    Watching& watch = watches_[step.end];
+    watch.has_used_set |= action == Action::kWatch || action == Action::kDuplicate;
+    watch.has_forked_on_unread |=
+        (action == Action::kStandBy || action == Action::kFork || action == Action::kSucceed) &&
+        in.sent != in.taken;
+    return watch.has_used_set && watch.has_forked_on_unread;
   }
 
   void perform(Step step) {
     Direction& out = from_[step.end];
     has_changed_hands_ |= changes_hands(step);
-    if (is_splice(step) || has_changed_hands_ || may_hand_back(step)) undisturbed_ = false;
-    if (step.action == Action::kStandBy || step.action == Action::kDismiss)
-      watches_[step.end].is_shared = step.action == Action::kStandBy;
+    if (may_hand_back(step) || is_splice(step) || has_changed_hands_) undisturbed_ = false;
     switch (step.action) {
       case Action::kMigrate:
         return migrate(step.end);
