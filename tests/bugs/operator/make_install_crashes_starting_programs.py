@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open, now and then: this test is expected to fail.
 """The documented upgrade from source, `make install`, is run while a server under Nearwire goes on starting
 a program for each connection. Programs that start at that moment die of SIGBUS or SIGSEGV, and their
 connections end with no answer.
