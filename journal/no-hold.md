@@ -48,6 +48,7 @@ All still check every byte.
 - `FlowControl.ABulkStreamComesBack*` asked for three quarters of a stream on the ring behind a slower reader. They now
   ask that a write takes the ring once the reader has caught up.
 - `Reading.WaitAllFindsItsWayBackToTheRing` has a writer that waits for its reader, and the same bar.
+  Its old workload is now `Reading.WaitAllBehindOneLongWrite`, which asks for no ring.
 - `test_a_long_write_moves_up_before_it_returns` is now `test_a_long_write_arrives_whole`, and asks for no ring.
 - `test_iperf3` keeps its bar of 90% at a rate that the reader keeps up with. Flat out, it asks for 1 MiB on rings.
 - The benchmark's stream through a copying HAProxy had 47% on rings. It asks for some, in place of 90%.

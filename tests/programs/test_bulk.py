@@ -28,11 +28,13 @@ def test_a_spliced_socket_takes_tcp(lab):
     peer, where = (PYTHON, PEERS / "splicer.py"), (lab.addr(SERVER), PORT)
     splicer = lab.serve(SERVER, PORT, *peer, "splice", *where)
     writer = lab.start(CLIENT, *peer, "write", *where, stdin=PIPE, stdout=PIPE)
-    send(writer, splicer, 2000, 100)
-    send(writer, splicer, 300, 100_000)
-    send(writer, splicer, 1, 50_000_000)
-    assert lab.totals()["shm_bytes"] == 0
-    assert "spliced" in lab.cli("ss").stdout
+    for _ in range(2):
+        send(writer, splicer, 2000, 100)
+        send(writer, splicer, 300, 100_000)
+        send(writer, splicer, 1, 50_000_000)
+        assert lab.totals()["shm_bytes"] == 0
+        assert "spliced" in lab.cli("ss").stdout
+        time.sleep(0.5)
     writer.stdin.close()
     splicer.finish()
 

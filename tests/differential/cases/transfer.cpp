@@ -438,6 +438,15 @@ HEAVY_CASE(Reading, WaitAllFindsItsWayBackToTheRing) {
   EXPECT_TRUE(watch.carried(kTotal / 4));
 }
 
+HEAVY_CASE(Reading, WaitAllBehindOneLongWrite) {
+  constexpr size_t kTotal = 64 << 20;
+  constexpr size_t kRead = 1'000'003;
+  const std::string bytes = pattern(kTotal);
+  EXPECT_GIVES(send(a, bytes.data(), 1, MSG_ZEROCOPY), 1);  // over TCP
+  const std::jthread writer([&] { put_at_once(a, std::string_view(bytes).substr(1)); });
+  for (size_t at = 0; at < kTotal; at += kRead) EXPECT_TAKES(b, std::string_view(bytes).substr(at, kRead));
+}
+
 // At this reader's pace, waiting for room in the ring would take ten minutes.
 HEAVY_CASE(Writing, SlowReaderDoesNotHoldUpWhatFitsInTheKernel) {
   const std::string bytes = pattern(1500 << 10);
