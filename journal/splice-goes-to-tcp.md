@@ -33,8 +33,10 @@ times TCP's speed.
 All still check every byte and error.
 
 - `Splice.FromAPipe` and `Splice.ToAPipe` no longer ask for rings afterwards.
-- `test_haproxy[splice]`, the benchmark's two splicing rows and `test_a_spliced_socket_takes_tcp` expect TCP.
-- Generated sequences count a splice among the rare steps that end a connection's time on rings.
+- `test_a_spliced_socket_takes_tcp` and the benchmark's stream through a splicing HAProxy expect TCP.
+  `test_haproxy[splice]` and the benchmark's sweep of splices no longer check the path.
+- Generated sequences ask for no return to rings after a splice, and leave later sends out of their share on rings. For a
+  while we made their splices rarer instead. That changed a fault test's workload, and was undone.
 - The soak of hand-overs asked for 5% of its bytes on rings. Its sockets are spliced or change hands early, and its 6 MiB
   messages spill, so it now has under 1%. It asks that a tenth of its ends have read from rings, and a quarter with `--late`.
   We measured 27% and 72%. For a while we also made its splices rarer. That changed a fault test's workload, and was undone.

@@ -157,7 +157,7 @@ class Driver {
     from_[0] = from_[1] = {};
     watches_[0] = watches_[1] = {};
     undisturbed_ = true;
-    has_changed_hands_ = false;
+    is_pinned_ = false;
   }
 
   static bool is_splice(const Step& step) {
@@ -186,8 +186,8 @@ class Driver {
 
   void perform(Step step) {
     Direction& out = from_[step.end];
-    has_changed_hands_ |= changes_hands(step);
-    if (may_hand_back(step) || is_splice(step) || has_changed_hands_) undisturbed_ = false;
+    is_pinned_ |= changes_hands(step) || is_splice(step);
+    if (may_hand_back(step) || is_pinned_) undisturbed_ = false;
     switch (step.action) {
       case Action::kMigrate:
         return migrate(step.end);
@@ -217,8 +217,7 @@ class Driver {
     const bool ends = step.action == Action::kDie || step.action == Action::kClose ||
                       step.action == Action::kReset || step.action == Action::kDismiss ||
                       step.action == Action::kSucceed;
-    const bool sends =
-        !has_changed_hands_ && (step.action == Action::kSend || step.action == Action::kChildSend);
+    const bool sends = !is_pinned_ && (step.action == Action::kSend || step.action == Action::kChildSend);
     const auto watcher = static_cast<uint8_t>(1 - step.end);
     const long before = ends ? compare({Action::kPoll, watcher}).result : 0;
     const Answer answer = compare(step);
@@ -312,7 +311,7 @@ class Driver {
   bool has_failed_ = false;
   bool apart_ = false;
   bool undisturbed_ = true;  // no step so far may keep the connection on TCP for good
-  bool has_changed_hands_ = false;
+  bool is_pinned_ = false;
   Direction from_[2];
   Watching watches_[2];
   std::ostringstream log_{std::ios::ate};

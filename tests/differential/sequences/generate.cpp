@@ -30,10 +30,8 @@ struct Kind {
 // Steps that end a connection's time on rings are `rare`, so that most of a sequence is spent there.
 std::vector<Kind> kinds_of_step(size_t rare) {
   return {
-      {90, steps_of(Action::kSend, std::size(kSendWays) - 1, sizes())},
-      {80, steps_of(Action::kRecv, std::size(kRecvWays) - 1, sizes())},
-      {15 * rare, steps_of(Action::kSend, std::size(kSendWays), sizes())},
-      {25 * rare, steps_of(Action::kRecv, std::size(kRecvWays), sizes())},
+      {90, steps_of(Action::kSend, std::size(kSendWays), sizes())},
+      {80, steps_of(Action::kRecv, std::size(kRecvWays), sizes())},
       {25, steps_of(Action::kPoll)},
       {15, steps_of(Action::kUnread)},
       {12 + 3 * rare, steps_of(Action::kWatch, std::size(kWatchModes))},
@@ -70,7 +68,7 @@ rc::Gen<std::vector<Step>> sequences_of(const std::vector<Kind>& kinds) {
 
 // Sends, waits and a few other kinds, all as likely. Both ends begin by choosing how they are watched.
 std::vector<Step> focused_sequence() {
-  std::vector<Kind> kinds{{2, steps_of(Action::kSend, std::size(kSendWays) - 1, below<uint32_t>(20))},
+  std::vector<Kind> kinds{{2, steps_of(Action::kSend, std::size(kSendWays), below<uint32_t>(20))},
                           {2, steps_of(Action::kEvents)}};
   for (const Kind& kind : kinds_of_step(1)) {
     if (*below<int>(4) == 3) kinds.push_back({1, kind.steps});

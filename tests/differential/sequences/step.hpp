@@ -49,10 +49,9 @@ inline constexpr const char* kActionNames[] = {
 inline constexpr const char* kReaderWays[] = {"fork", "exec", "exec-outside", "spawn", "spawn-outside"};
 inline constexpr const char* kDismissals[] = {"exit", "close", "kill"};
 inline constexpr const char* kSuccessions[] = {"exec", "exit", "close", "kill"};
-// The last of each keeps the connection on TCP for good.
 inline constexpr const char* kSendWays[] = {"write", "send", "writev", "sendmsg", "sendfile", "splice"};
-inline constexpr const char* kRecvWays[] = {"read",  "recv",    "readv", "recvmsg", "peek",
-                                            "trunc", "waitall", "oob",   "splice"};
+inline constexpr const char* kRecvWays[] = {"read",   "recv",  "readv",   "recvmsg", "peek",
+                                            "splice", "trunc", "waitall", "oob"};
 inline constexpr const char* kWatchModes[] = {"level", "edge", "oneshot", "none", "edge-in", "edge-out"};
 
 // Each socket's buffers are forced to hold this much many times over, so that no write is ever short.
