@@ -52,7 +52,8 @@ All still check every byte.
 - `test_a_long_write_moves_up_before_it_returns` is now `test_a_long_write_arrives_whole`, and asks for no ring.
 - `test_iperf3` keeps its bar of 90% at a rate that the reader keeps up with. Flat out, it asks for 1 MiB on rings.
 - The benchmark's stream through a copying HAProxy had 47% on rings. It asks for some, in place of 90%.
-- `test_curl`, `test_socat` and `test_sshd_with_scp` ask for 1 MiB on rings, in place of 90%.
+- `test_curl` and `test_socat` ask for 1 MiB on rings, in place of 90%. `test_sshd_with_scp` now expects TCP, for another
+  reason: sshd takes each connection through `exec`, which has since come to keep a socket on TCP.
 - `test_nginx_reloaded_under_load` keeps its bar of 90%, and leaves out what each body has beyond a ring's 1 MiB.
 - `static_echo` took a short write for a failure. The freezer cuts short a write that sleeps in the kernel, on plain TCP
   too, so it now writes the rest. That was seen once, on a busy machine.

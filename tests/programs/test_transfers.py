@@ -3,6 +3,7 @@
 import filecmp
 import random
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -113,12 +114,23 @@ def test_sshd_with_scp(lab, folder, original):
         check_and_remove(folder / "uploaded", original)
         check_and_remove(folder / "copy", original)
 
+    def copy_for_a_while():
+        until = time.monotonic() + 2
+        while time.monotonic() < until:
+            copy_there_and_back()
+
     # Each of these copies has a login, and so a new connection, of its own.
-    measure(lab, copy_there_and_back, **OUTRUNS_ITS_READER)
+    copy_for_a_while()
 
     # Under migration the copies share one login. The lab's freezer makes a sleeping process call
     # restart_syscall, for which the sandbox of a login in progress kills it, with or without Nearwire.
     master = lab.start(CLIENT, "ssh", *settings, "-M", "-N", address)
     wait_until((folder / "master").exists, "the login")
-    endure(lab, copy_there_and_back, **OUTRUNS_ITS_READER)
+    copy_for_a_while()
+    with Migrator(lab, (CLIENT, SERVER), MIGRATIONS, rings=False) as migrator:
+        while migrator.running():
+            copy_there_and_back()
+    lab.verify()
+    copy_for_a_while()
     master.assert_running()
+    assert lab.totals()["shm_bytes"] == 0, "sshd takes each connection through exec, which keeps it on TCP"
