@@ -6,6 +6,20 @@ the day of the decision. Current ones are in [docs/performance.md](../docs/perfo
 **The baseline** is commit `bfc806d5862ff4bab98e872423d7320cdf841bfd`, tagged `baseline`: the first that carried real
 programs through live migrations. Later versions are timed against it.
 
+## Release 0.4.0
+
+This release only fixes faults. [bugs/](bugs) has one entry for each, named after its script. These entries have the changes of design,
+and replace what the older ones below say on the same subjects.
+
+| Area | Entries |
+|---|---|
+| Getting in | [Safe sites](safe-sites.md), [generated code](generated-code.md), [spare stacks](spare-stacks.md), [containers' entry points](entry-points.md) |
+| Sockets | [No hold](no-hold.md), [splice goes to TCP](splice-goes-to-tcp.md), [upkeep](upkeep.md), [closing under a call](closing-under-a-call.md), [how connections end](how-connections-end.md), [changing hands](changing-hands.md) |
+| The agent | [Proving a pair](proving-a-pair.md), [asking before a reset](asking-before-a-reset.md), [a VM's life](a-vms-life.md), [containers' rows](containers-rows.md), [reloads](reloads.md) |
+| Checking | [A test for every bug](tests-for-every-bug.md), [the tests that changed](changed-tests-0.4.0.md), [what the fixes cost](cost-of-0.4.0.md) |
+
+## Earlier releases
+
 The middle column has the decisions of release 0.3.0. An earlier entry says at its top if a later one has replaced it.
 
 | Area | Release 0.3.0 | Earlier |
