@@ -15,14 +15,24 @@ def host(folder):
         yield made
 
 
-def test_chained_namespaces_use_rings_and_del_fails_the_partner(host):
+# The next plugin of a chain deletes the link.
+WITH_AND_WITHOUT_THE_LINK = pytest.mark.parametrize("link", [
+    "deleted",
+    pytest.param("kept", marks=pytest.mark.xfail(
+        reason="a VM that answers keeps its connections", strict=True, raises=subprocess.TimeoutExpired)),
+])
+
+
+@WITH_AND_WITHOUT_THE_LINK
+def test_chained_namespaces_use_rings_and_del_fails_the_partner(host, link):
     host.start_agent()
     client, server = host.talk()
     host.wait_for_ring_traffic()
     host.plugin("CHECK", server, host.chained(required=True))
     for _ in range(2):
         host.plugin("DEL", server, host.chained())
-    run("ip", "-n", server.name, "link", "delete", "eth0")  # as the next plugin of the chain does
+    if link == "deleted":
+        run("ip", "-n", server.name, "link", "delete", "eth0")
     assert client.wait(10) != 0
     assert "ConnectionResetError" in client.output() or "BrokenPipeError" in client.output()
     assert host.plugin("CHECK", server, host.chained(required=True), check=False)["code"] == 100
@@ -153,7 +163,8 @@ def test_status_fails_only_without_an_agent_that_is_required(host):
     assert status(required=True) is None
 
 
-def test_gc_removes_what_the_runtime_has_forgotten_in_that_network_alone(host):
+@WITH_AND_WITHOUT_THE_LINK
+def test_gc_removes_what_the_runtime_has_forgotten_in_that_network_alone(host, link):
     host.start_agent()
     client, server = host.talk()
     other = host.netns("other")
@@ -164,7 +175,8 @@ def test_gc_removes_what_the_runtime_has_forgotten_in_that_network_alone(host):
     valid = {"cni.dev/valid-attachments": [{"containerID": kept, "ifname": "eth0"}]}
     assert host.plugin("GC", host.host, host.chained(cniVersion="1.1.0", **valid)) is None
     assert names_of(host) == [f"{kept}/eth0", "shop/cart"]
-    run("ip", "-n", server.name, "link", "delete", "eth0")  # as the next plugin of the chain does
+    if link == "deleted":
+        run("ip", "-n", server.name, "link", "delete", "eth0")
     assert client.wait(10) != 0
     host.plugin("DEL", other, host.chained(name="elsewhere"))
     assert names_of(host) == [f"{kept}/eth0"]
