@@ -31,10 +31,16 @@ Every host now passes on a silent host's records, and not only its watchers, whi
 At 50 hosts that takes a crash from 1,372 packets a host to 1,567. It also took the healing of a partition from 1,005 to 2,646, which
 grows with the square of the fleet, so with over four silent hosts it is still left to the watchers.
 
-A VM that arrives has all its connections asked, so a reset that was lost in its blackout is sent again.
+A dead VM's kernel may deliver for long after the death. So the sockets that were there at the death must also answer for
+themselves once a next owner is announced. A new worker does not know which they were, and only challenges them.
+
+A question is not harmless: if it reaches the peer under another address, the answer is a reset that the socket believes. So it
+is routed by the socket's source address, device, mark and user, and is sent only when the peer is in doubt.
 
 ## What was tried, or thought and dropped
 
+- At first a VM that arrived had all its connections asked, to draw again a reset that was lost in its blackout. That
+  [reset sound connections](bugs/arrival_resets_server_behind_dnat.md), and was taken out.
 - Asking every socket took 2.0 to 2.3 s for 120,000 connections, against 1.5 to 1.6 s with a sample.
 - Counting the 1.1 s from the next owner's announcement gave an error after 2.17 s.
 - So did counting from the verdict on a dead host, where its VM had been restarted behind a firewall. The challenges that follow
@@ -48,8 +54,8 @@ A VM that arrives has all its connections asked, so a reset that was lost in its
 
 ## Costs
 
-A crash's error comes 30 ms later, and up to 1.2 s after the death if the address's next owner drops stray packets. A migration
-sends one keepalive for each connection. A next owner that is paused for the whole of the asking can still lose its first connections.
+A crash's error comes 30 ms later, and up to 1.2 s after the death if the address's next owner drops stray packets.
+A next owner that is paused for the whole of the asking can still lose its first connections.
 If `--pid` ends while no agent watches and the VM's other programs go on answering, their connections are kept.
 
 ## Tests that changed
@@ -61,3 +67,4 @@ If `--pid` ends while no agent watches and the VM's other programs go on answeri
 - Two tests of the CNI plugin left the link up after DEL and GC, so the server went on answering and now keeps its connection.
   They delete the link, as the rest of the chain does.
 - The simulation's question is a keepalive, which a stranger answers with a reset. The referee's excuses are the same.
+- `Fleet.AnArrivalLearnsOfAResetThatItMissed` went with the arrival's asking, and `lost_reset_hangs_reader.py` is open again.

@@ -5,7 +5,8 @@ had no keepalive. Plain TCP does the same.
 
 **Cause.** A reset is sent once.
 
-**Fix.** A VM that arrives has a keepalive sent on each connection, which draws the reset again. [A socket is reset
-only when its own connection stays silent](../asking-before-a-reset.md).
+**Not fixed.** For a while a VM that arrived had a keepalive sent on each connection, which drew the reset again. That
+[reset sound connections](arrival_resets_server_behind_dnat.md), which is worse, and was taken out. A cure should ask only
+where the peer is known to have reset the connection.
 
-**Test.** `tests/bugs/load/lost_reset_hangs_reader.py` shows it.
+**Test.** `tests/bugs/load/lost_reset_hangs_reader.py` shows it, and is marked as open.

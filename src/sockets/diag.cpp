@@ -48,6 +48,8 @@ int read_attribute(const nlattr* attribute, void* data) {
   if (mnl_attr_get_type(attribute) == INET_DIAG_INFO) {
     const size_t size = std::min<size_t>(mnl_attr_get_payload_len(attribute), sizeof(tcp_info));
     std::memcpy(&socket.info, mnl_attr_get_payload(attribute), size);
+  } else if (mnl_attr_get_type(attribute) == INET_DIAG_MARK) {
+    socket.mark = mnl_attr_get_u32(attribute);
   } else if (mnl_attr_get_type(attribute) == INET_DIAG_ULP_INFO) {
     const auto* name = static_cast<const nlattr*>(mnl_attr_get_payload(attribute));
     socket.is_subflow =

@@ -3,8 +3,10 @@
 #include <netinet/ip.h>
 #include <netinet/ip6.h>
 #include <netinet/tcp.h>
+#include <unistd.h>
 
 #include <cstring>
+#include <span>
 #include <vector>
 
 #include "base/error.hpp"
@@ -75,21 +77,61 @@ Bytes ip_header(const Flow& flow, size_t payload) {
   return bytes;
 }
 
+base::Descriptor open_raw(int family) {
+  return base::Descriptor(
+      base::check(socket(family, SOCK_RAW | SOCK_CLOEXEC, IPPROTO_RAW), "cannot open a raw socket"));
+}
+
+base::Descriptor open_steered(int family, const Steering& steering) {
+  base::Descriptor raw = open_raw(family);
+  set_option(raw.get(), SOL_SOCKET, SO_MARK, steering.mark);
+  set_option(raw.get(), SOL_SOCKET, SO_BINDTOIFINDEX, steering.interface);
+  base::check(fchown(raw.get(), steering.uid, -1), "cannot give a socket to its user");
+  // A transparent proxy's socket has an address that is not its namespace's.
+  if (family == AF_INET) set_option(raw.get(), IPPROTO_IP, IP_TRANSPARENT, 1);
+  if (family == AF_INET6) set_option(raw.get(), IPPROTO_IPV6, IPV6_TRANSPARENT, 1);
+  return raw;
+}
+
+void send_packet(int raw, const Flow& flow, const Segment& segment, std::span<uint8_t> control = {}) {
+  const Bytes tcp = tcp_part(flow, segment);
+  Bytes packet = ip_header(flow, tcp.size());
+  append(packet, tcp.data(), tcp.size());
+  sockaddr_storage name = Endpoint{flow.remote.address, 0}.name(flow.remote.address.family());
+  iovec whole{packet.data(), packet.size()};
+  const msghdr message{&name, sizeof name, &whole, 1, control.data(), control.size(), 0};
+  base::check(sendmsg(raw, &message, MSG_DONTWAIT), "cannot send a segment to {}", flow.remote.text());
+}
+
+template <typename Body>
+Bytes control_message(int level, int type, const Body& body) {
+  const cmsghdr header{CMSG_LEN(sizeof body), level, type};
+  Bytes bytes(CMSG_SPACE(sizeof body));
+  std::memcpy(bytes.data(), &header, sizeof header);
+  std::memcpy(bytes.data() + CMSG_LEN(0), &body, sizeof body);
+  return bytes;
+}
+
+// The kernel does not read a packet's own header to choose its route.
+Bytes route_from(const Address& source, uint32_t interface) {
+  if (source.is_v4()) {
+    in_pktinfo info{static_cast<int>(interface), {}, {}};
+    std::memcpy(&info.ipi_spec_dst, source.raw(), sizeof info.ipi_spec_dst);
+    return control_message(IPPROTO_IP, IP_PKTINFO, info);
+  }
+  in6_pktinfo info{{}, interface};
+  std::memcpy(&info.ipi6_addr, source.raw(), sizeof info.ipi6_addr);
+  return control_message(IPPROTO_IPV6, IPV6_PKTINFO, info);
+}
+
 }  // namespace
 
-Injector::Injector(int family)
-    : socket_(base::check(socket(family, SOCK_RAW | SOCK_CLOEXEC, IPPROTO_RAW), "cannot open a raw socket")) {
+Injector::Injector(int family) : socket_(open_raw(family)) {
   base::check(setsockopt(socket_.get(), SOL_SOCKET, SO_MARK, &kMark, sizeof kMark), "cannot mark packets");
 }
 
 void Injector::send(const Flow& flow, const Segment& segment) const {
-  const Bytes tcp = tcp_part(flow, segment);
-  Bytes packet = ip_header(flow, tcp.size());
-  append(packet, tcp.data(), tcp.size());
-  const sockaddr_storage name = Endpoint{flow.remote.address, 0}.name(flow.remote.address.family());
-  base::check(sendto(socket_.get(), packet.data(), packet.size(), MSG_DONTWAIT,
-                     reinterpret_cast<const sockaddr*>(&name), sizeof name),
-              "cannot send a segment to {}", flow.remote.text());
+  send_packet(socket_.get(), flow, segment);
 }
 
 void deliver_from_peer(const Flow& flow, const Segment& segment, int device) {
@@ -114,6 +156,17 @@ void Injectors::try_to_send(const Flow& flow, const Segment& segment) {
   const Injector& injector = by_family_.try_emplace(family, family).first->second;
   try {
     injector.send(flow, segment);
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
+  }
+}
+
+void Proxies::try_to_send(const Flow& flow, const Steering& steering, const Segment& segment) {
+  const std::pair wanted(flow.remote.address.family(), steering);
+  Bytes control = route_from(flow.local.address, steering.interface);
+  try {
+    if (wanted != made_for_) socket_ = open_steered(wanted.first, steering);
+    made_for_ = wanted;
+    send_packet(socket_.get(), flow, segment, control);
   } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
   }
 }

@@ -24,6 +24,15 @@ struct Segment {
   char urgent_byte = 0;  // the payload, with kUrgent; there is none without
 };
 
+// What chooses the route of a socket's packets, besides its addresses.
+struct Steering {
+  uint32_t interface = 0;  // the one that it is bound to
+  uint32_t mark = 0;
+  uint32_t uid = 0;
+
+  bool operator==(const Steering&) const = default;
+};
+
 // Sends made-up TCP segments inside the network namespace that the constructing thread is in.
 class Injector {
  public:
@@ -59,6 +68,18 @@ class Injectors {
 
  private:
   std::map<int, Injector> by_family_;
+};
+
+// Sends segments in the name of sockets of the calling thread's namespace, by those sockets' own routes. By
+// another route a segment may be translated differently, and the peer's reset would end a sound connection.
+class Proxies {
+ public:
+  // A segment that cannot be sent is as good as lost.
+  void try_to_send(const Flow& flow, const Steering& steering, const Segment& segment);
+
+ private:
+  base::Descriptor socket_;  // kept while the next segment's socket is steered alike
+  std::pair<int, Steering> made_for_{AF_UNSPEC, {}};
 };
 
 }  // namespace nearwire::sockets

@@ -232,15 +232,6 @@ TEST_P(Fleet, ADeathThatIsMistakenResetsNothing) {
   for (const size_t socket : sockets) EXPECT_TRUE(fleet.sockets[socket].open());
 }
 
-TEST_P(Fleet, AnArrivalLearnsOfAResetThatItMissed) {
-  const size_t socket = fleet.connect(0, last);
-  fleet.run(3s);
-  fleet.sockets[socket ^ 1].ended = fleet.now;
-  fleet.migrate(0, 0, last);
-  fleet.run(100ms);
-  EXPECT_FALSE(fleet.sockets[socket].open());
-}
-
 TEST_P(Fleet, ALateVerdictCoversWhatTheDeadVmSaidLast) {
   const size_t socket = fleet.connect(0, last, Simulation::Traffic::kBusy);
   fleet.machines[0].paused = true;

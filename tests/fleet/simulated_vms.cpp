@@ -98,7 +98,7 @@ void Simulation::register_vm(size_t host, size_t run, Arrival arrival, Node& nod
   const Resident& resident = runs[run].resident;
   Registration vm{run, node.welcome(resident, arrival, local)};
   if (arrival == Arrival::kNew) {
-    vm.planner.note_arrival(local);
+    vm.planner.suspect_all(local);
   } else {
     for (const AddressKey& peer : node.young_addresses(local))
       vm.planner.suspect(peer.address, local + kLongestStagger);

@@ -163,7 +163,9 @@ class CrashMonitor::Workings {
     if (!removed) return;
     LocalVm& vm = removed.mapped();
     ended_.erase(name);
-    if (exit == Exit::kCrashed && !vm.departed) sweeper_.note_crash(name);
+    // Once another host has announced a departed VM, its namespace may be running there.
+    if (exit == Exit::kCrashed && vm.departed && transport_) receive();
+    if (exit == Exit::kCrashed && (!vm.departed || !hosted(vm.resident).empty())) sweeper_.note_crash(name);
     if (exit == Exit::kEnded && vm.resident.anchor.pid == 0) vm.resident.anchor = kExited;
     sweeper_.remove(name);
     overhearer_.remove(name);

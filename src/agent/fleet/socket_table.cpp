@@ -55,7 +55,7 @@ std::vector<ListedSocket> list_by_diag(Diag& diag, const std::set<Address>& peer
         {socket.flow, socket.cookie, socket.interface, socket.flow.remote.address,
          connecting || is_rebuilt_and_unanswered(socket) ? std::nullopt : std::optional(began - silence),
          connecting, connecting ? began - least_wait_so_far(socket) : kNever, is_finished(socket),
-         is_held(socket), socket.is_subflow ? socket.inode : 0});
+         is_held(socket), socket.is_subflow ? socket.inode : 0, socket.mark, socket.uid});
   });
   return listed;
 }

@@ -100,13 +100,17 @@ bool SweepPlanner::Hearing::awaits_answer(const ListedSocket& socket) const {
 
 // The kernel measured the silence at some moment of the listing, and a close case is spared.
 bool SweepPlanner::Hearing::predates_death(const ListedSocket& socket) const {
-  return socket.heard && *socket.heard + listing.lag < ruling.reset_before;
+  if (!socket.heard) return false;
+  const Time heard_by = *socket.heard + listing.lag;
+  return heard_by < ruling.reset_before ||
+         (heard_by < succeeded && !socket.finished && open.elders.contains(socket.cookie));
 }
 
 bool SweepPlanner::hear(const Address& peer, std::vector<const ListedSocket*>& sockets, Hearing& hearing,
                         SweepOrders& orders) {
   Ruling& ruling = hearing.ruling;
   OpenCase& open = hearing.open;
+  note_elders(hearing);
   // An answer before this would look like the dead VM's last words, and the next would come 500 ms later.
   if (const Time first_question = ruling.reset_before + kGrain; hearing.now < first_question) {
     hearing.look_again(first_question);
@@ -128,10 +132,24 @@ bool SweepPlanner::hear(const Address& peer, std::vector<const ListedSocket*>& s
   // What answers at a doubted address may be a next owner.
   if (ruling.presumption != Presumption::kNone && hearing.heard >= open.doubted_since)
     ruling.challenge_before = std::max(ruling.challenge_before, open.doubted_since - kLately);
-  if (!peer.is_loopback()) ruling.challenge_before = std::max(ruling.challenge_before, arrived_);
   sample(peer, hearing, orders);
   give_verdicts(hearing, orders);
   return asks;
+}
+
+// A dead VM's kernel may go on delivering. A socket that was there at the death is no next owner's for having
+// heard that, so it has to answer for itself once there is one.
+void SweepPlanner::note_elders(Hearing& hearing) {
+  const Ruling& ruling = hearing.ruling;
+  OpenCase& open = hearing.open;
+  if (ruling.vacant_since == kNever) {
+    if (ruling.reset_before != kNever) hearing.succeeded = ruling.challenge_before;
+  } else if (std::exchange(open.death, ruling.vacant_since) != ruling.vacant_since) {
+    open.elders.clear();
+    for (const ListedSocket* socket : hearing.sockets) {
+      if (!socket->connecting) open.elders.insert(socket->cookie);
+    }
+  }
 }
 
 // No call waits on a finished socket, and an error would make its program drop what it has yet to read. So it
@@ -150,7 +168,7 @@ void SweepPlanner::spare_finished(std::vector<const ListedSocket*>& sockets, Hea
 // While nothing answers at the address, a sample speaks for all its sockets. Otherwise each is asked. Returns
 // whether any socket may be the dead VM's.
 bool SweepPlanner::ask_after_death(Hearing& hearing, SweepOrders& orders) {
-  const auto& [listing, sockets, heard, ruling, open, now, lost, vacant] = hearing;
+  const auto& [listing, sockets, heard, ruling, open, now, lost, vacant, succeeded] = hearing;
   const std::map<uint64_t, Questioning> earlier = std::exchange(open.asked, {});
   const auto is_old = [&](const ListedSocket* socket) { return hearing.predates_death(*socket); };
   if (std::ranges::none_of(sockets, is_old)) return false;
@@ -175,7 +193,7 @@ bool SweepPlanner::ask_after_death(Hearing& hearing, SweepOrders& orders) {
 
 // Also decides whether the peer is lost. That takes questions that have had the time for an answer.
 bool SweepPlanner::needs_asking(Hearing& hearing) {
-  const auto& [listing, sockets, heard, ruling, open, now, lost, vacant] = hearing;
+  const auto& [listing, sockets, heard, ruling, open, now, lost, vacant, succeeded] = hearing;
   const bool answered = heard + listing.lag >= ruling.doubted_from;
   const bool lately = answered && heard > listing.began - kLately;
   if (ruling.presumption == Presumption::kNone || lately) {

@@ -36,6 +36,8 @@ struct ListedSocket {
   bool finished = false;   // it has its peer's FIN, and no byte to send
   bool held = true;        // by a program or a listener. A closed socket only delivers what is left
   uint32_t multipath = 0;  // the inode of the MPTCP socket that it is a subflow of
+  uint32_t mark = 0;
+  uint32_t uid = 0;
 };
 
 struct SocketListing {
@@ -68,8 +70,6 @@ class SweepPlanner {
 
   void suspect(const Address& peer, Time now);
   void suspect_all(Time now) { full_sweep_ = std::min(full_sweep_, now); }
-  // The VM has come here, and a reset may have been lost while it was on its way.
-  void note_arrival(Time now) { suspect_all(arrived_ = now); }
 
   // kForever if there is nothing to look at.
   [[nodiscard]] Time next_sweep() const;
@@ -100,6 +100,8 @@ class SweepPlanner {
     std::optional<Time> unanswered_since{};  // the first question since anything came from the address
     Time last_question = kNever;
     std::map<uint64_t, Questioning> asked{};  // by cookie, those that must answer for themselves
+    Time death = kNever;                      // the last that left the address vacant
+    std::set<uint64_t> elders{};              // the cookies of the sockets that there were then
     int challenges = 0;
     Time next_challenge = kNever;
   };
@@ -121,8 +123,9 @@ class SweepPlanner {
     Ruling ruling;
     OpenCase& open;
     Time now;
-    bool lost = false;    // it is presumed lost, and has not answered
-    bool vacant = false;  // since a death, nothing at the address has answered
+    bool lost = false;        // it is presumed lost, and has not answered
+    bool vacant = false;      // since a death, nothing at the address has answered
+    Time succeeded = kNever;  // when a dead VM's address got its next owner
 
     [[nodiscard]] bool predates_death(const ListedSocket& socket) const;
     [[nodiscard]] bool awaits_answer(const ListedSocket& socket) const;
@@ -132,6 +135,7 @@ class SweepPlanner {
   // Returns whether a sample of the sockets is to be asked.
   bool hear(const Address& peer, std::vector<const ListedSocket*>& sockets, Hearing& hearing,
             SweepOrders& orders);
+  static void note_elders(Hearing& hearing);
   static void spare_finished(std::vector<const ListedSocket*>& sockets, Hearing& hearing);
   static bool needs_asking(Hearing& hearing);
   static bool ask_after_death(Hearing& hearing, SweepOrders& orders);
@@ -142,7 +146,6 @@ class SweepPlanner {
 
   std::map<Address, OpenCase> cases_;
   std::map<Address, PartitionSample> samples_;
-  Time arrived_ = kNever;
   Time full_sweep_ = kForever;  // when one is due
 };
 

@@ -68,7 +68,6 @@ class Sweeper::SweepingThread {
   struct Inbox {
     std::map<Address, Time> peers;  // each with the time that its sweep may wait
     bool everything = false;
-    bool arrived = false;
     bool crashed = false;
     bool removed = false;
   };
@@ -124,7 +123,6 @@ class Sweeper::SweepingThread {
     const Time now = steady_now();
     for (const auto& [peer, delay] : news.peers) planner_.suspect(peer, now + delay);
     if (news.everything) planner_.suspect_all(now);
-    if (news.arrived) planner_.note_arrival(now);
     if (news.crashed) silence();
     return !news.removed;
   }
@@ -208,7 +206,7 @@ void Sweeper::suspect_all() {
 
 void Sweeper::note_arrival(const std::string& name) {
   ++common_->redirections_wanted;
-  threads_.at(name)->post([](SweepingThread::Inbox& inbox) { inbox.arrived = true; });
+  threads_.at(name)->post([](SweepingThread::Inbox& inbox) { inbox.everything = true; });
 }
 
 void Sweeper::note_crash(const std::string& name) {

@@ -36,7 +36,7 @@ class Sweeper {
   void suspect(const std::set<AddressKey>& peers, Translations translations, const std::string& only = {},
                Time delay = {});
   void suspect_all();
-  // Has each of the VM's connections asked.
+  // Has all of the VM's connections swept.
   void note_arrival(const std::string& name);
   // Has the connections that the VM's programs still hold reset, even if the VM is removed next.
   void note_crash(const std::string& name);

@@ -102,12 +102,14 @@ void Territory::set_crash_mark() {
 void Territory::send_packets(const SweepOrders& orders) {
   const base::NetnsVisit visit(netns_.get());
   sockets::Injectors injectors;
+  sockets::Proxies proxies;
   // Without BPF the question is a stray SYN, which a stateful firewall may drop.
   const bool has_numbers = sockets::bpf_refusal() == 0;
   const auto ask = [&](const ListedSocket& socket) {
     if (!has_numbers) return injectors.try_to_send(socket.flow, kStraySyn);
     if (const auto numbers = sockets::read_sequences(socket.flow, socket.interface))
-      injectors.try_to_send(socket.flow, {Segment::kAck, numbers->unacknowledged - 1, numbers->expected, 1});
+      proxies.try_to_send(socket.flow, {socket.interface, socket.mark, socket.uid},
+                          {Segment::kAck, numbers->unacknowledged - 1, numbers->expected, 1});
   };
   for (const ListedSocket* socket : orders.questions) ask(*socket);
   for (const Address& peer : orders.pings)

@@ -152,7 +152,7 @@ class Attempt {
     if (has_mark(socket_, wire::kAbandonedMark)) base::fail("the socket's holders have stopped waiting");
     note_.later_settings->restore(socket_);
     guard_.lift();
-    probe_peer(note_.image);
+    probe_peer(socket_, note_.image);
     conclude(Phase::kDone);
   }
 

@@ -2,6 +2,7 @@
 
 #include <linux/filter.h>
 #include <linux/sockios.h>
+#include <sys/stat.h>
 
 #include <chrono>
 #include <thread>
@@ -289,13 +290,17 @@ void rebuild(int socket, const Image& image) {
 // A keepalive that the socket knows nothing of. The kernel's own probe is sent only while both directions are
 // open. It also counts as an announcement of the receive window, which the peer ignores in such a segment, so
 // a peer that waits for room would never hear of it.
-void probe_peer(const Image& image) {
+void probe_peer(int socket, const Image& image) {
   if (image.closed) return;
   const uint32_t next = image.received_end + (image.fin_received ? 1 : 0);
   const int promised = std::max(static_cast<int32_t>(image.window.rcv_wup + image.window.rcv_wnd - next), 0);
   const auto window = static_cast<uint16_t>(std::min(promised >> image.receive_scale, UINT16_MAX));
-  Injectors().try_to_send(
-      image.flow,
+  struct stat inode {};
+  base::check(fstat(socket, &inode), "cannot find a socket's user");
+  const Steering steering{get_option<uint32_t>(socket, SOL_SOCKET, SO_BINDTOIFINDEX),
+                          get_option<uint32_t>(socket, SOL_SOCKET, SO_MARK), inode.st_uid};
+  Proxies().try_to_send(
+      image.flow, steering,
       {.flags = Segment::kAck, .sequence = image.outgoing_start - 1, .acknowledged = next, .window = window});
 }
 

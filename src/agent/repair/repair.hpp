@@ -16,7 +16,7 @@ void rebuild(int socket, const Image& image);
 
 // Once the Guard is lifted, asks the peer for an acknowledgement, which sets the send queue moving. A peer
 // whose reset the Guard has dropped answers with another.
-void probe_peer(const Image& image);
+void probe_peer(int socket, const Image& image);
 
 // After a failure, in whatever state the functions above, or a holder that meddled, left the socket. If it
 // has another address than `local`, it is made useless.
