@@ -1,0 +1,35 @@
+# What the fixes of 0.4.0 cost
+
+Nothing was tuned. Each design's own entry has its smaller costs.
+
+## Larkspur
+
+Release 0.3.0 (113b47f) and 395bc91 took turns on a quiet KVM guest with 32 AMD EPYC cores, of which the benchmark uses 8. Each run was
+`nearwire bench load --load 40 --rounds 1 --paths tcp,nearwire`, and then the same for `peak`. No run is left out.
+
+| | 0.3.0 | 395bc91 |
+|---|---|---|
+| Gain at 40% load | 3.34, 3.21, 3.45 | 3.46, 3.62, 2.96 |
+| p99 over TCP's there | 0.80, 0.98, 0.87 | 0.80, 0.78, 1.28 |
+| Requests per CPU-second there | 3,962, 3,655, 3,595 | 3,719, 3,512, 3,175 |
+| Gain at peak | 9.09, 7.09, 8.61 | 9.94, 8.04, 7.40 |
+| Requests per CPU-second there | 14,300, 10,400, 13,200 | 16,300, 13,600, 11,300 |
+| Bytes on rings | 98.9% to 99.3% | 98.7% to 99.2% |
+
+The ranges overlap, so three runs show no cost for Larkspur. They cannot rule out one of about 10%. The worst run at 40% was the new code's,
+both in gain and in p99. The open loop's rate follows TCP's peak in that run, and was lower in the new code's three runs.
+
+**Wrong guess:** the sketches of these fixes had cost 15% at 40% load and a quarter at peak, and we expected as much. Most of that was a poll of
+each socket every 4 ms, which [the upkeep](upkeep.md) leaves out where an epoll set already asks the kernel.
+
+## Other work
+
+These are the real costs. None of the other benchmarks was run again.
+
+| Work | Cost |
+|---|---|
+| A stream that outruns its reader | From over 90% on rings to between 8% and 79%. [No hold](no-hold.md) has the figures |
+| Splicing proxies, sshd, servers that are started for each connection, workers that are passed connections | No rings |
+| Redis during a snapshot | TCP. On a sketch of the rule it fell from 683,000 requests a second to 41,000 |
+| A half-closed connection | TCP |
+| `exec` or passing with unread ring bytes | About 10 ms for each socket, and up to 5 s with no agent |
