@@ -22,7 +22,8 @@ living half-closed connection's packets.
 A VM that is reported crashed can go on answering, and would now keep its connections for ever. So its own host resets the
 sockets that its programs still hold. That replaces the set of "doomed" sockets at each partner, which a new worker forgot.
 It is done for `--crashed`, and for an end of `--pid` that the agent saw as it happened. A pulse of 250 ms tells it whether it
-has been standing still, because after that the namespace may hold the VM's next run.
+has been standing still, because after that the namespace may hold the VM's next run. The pulse is left in memory for the next
+worker, which takes an end as seen if it finds it within 2 s of that.
 
 A container's end is marked as an exit in its record, in a field that 0.3.0 ignores. A socket that has its peer's FIN is then
 left alone, since HAProxy drops unread bytes at `POLLERR`. It is looked at once a second, in case it is written to.

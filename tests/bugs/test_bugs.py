@@ -16,7 +16,7 @@ from pathlib import Path
 
 import pytest
 from harness import BUILD, NEARWIRE, Process, sole_use_of
-from releases import RELEASE_0_2_0, build_of
+from releases import RELEASE_0_2_0, RELEASE_0_3_0, build_of
 
 HERE = Path(__file__).resolve().parent
 SECONDS = 600
@@ -44,6 +44,8 @@ def test_bug(script, folder):
     }
     if "needs_old=True" in script.read_text():
         variables["OLD"] = str(build_of(RELEASE_0_2_0) / "bin/nearwire")
+    if "needs_0_3_0=True" in script.read_text():
+        variables["OLD"] = str(build_of(RELEASE_0_3_0) / "bin/nearwire")
     if "Systemd(" in script.read_text():
         with sole_use_of("install_manifest"):
             subprocess.run(["cmake", "--install", BUILD, "--prefix", folder / "usr"], check=True)

@@ -79,6 +79,7 @@ void Anchors::keep_watch() {
   if (last_pulse_ != kNever && now - last_pulse_ >= kStandstill) resumed_ = now;
   last_pulse_ = watched_.empty() ? kNever : now;
   if (watched_.empty()) return;
+  pulsed_(now);
   pulse_.expires_after(kPulse);
   pulse_.async_wait([this](std::error_code cancelled) {
     if (!cancelled) keep_watch();

@@ -21,7 +21,10 @@ class Anchors {
   // `is_fresh` unless the end may be long past, since nobody watched or the loop stood still.
   using Ended = std::function<void(const Anchor&, bool is_fresh)>;
 
-  Anchors(asio::io_context& loop, Ended ended) : loop_(loop), ended_(std::move(ended)) {}
+  using Pulsed = std::function<void(Time now)>;  // a few times a second, while any is watched
+
+  Anchors(asio::io_context& loop, Ended ended, Pulsed pulsed)
+      : loop_(loop), ended_(std::move(ended)), pulsed_(std::move(pulsed)) {}
 
   // Watches these and no others. Each is reported once, and never from within this call.
   void watch(const std::set<Anchor>& anchors);
@@ -31,6 +34,7 @@ class Anchors {
 
   asio::io_context& loop_;
   Ended ended_;
+  Pulsed pulsed_;
   std::map<Anchor, asio::posix::stream_descriptor> watched_;
   asio::steady_timer pulse_{loop_};
   Time last_pulse_ = kNever;

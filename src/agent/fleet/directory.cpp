@@ -329,7 +329,9 @@ void Directory::note_next_owner(Dossier& dossier, const AddressRecord& next, Tim
     dossier.death = last;
     dossier.predecessor_died = last.since;
   } else if (dossier.missing_since || last.anchor == kVanished) {
-    dossier.predecessor_died = dossier.missing_since.value_or(last.since);
+    // Release 0.3.0 announces an orchestrator's number unhashed, so this may be the missing VM itself.
+    if (next.incarnation >= kLeastChosenIncarnation || last.incarnation < kLeastChosenIncarnation)
+      dossier.predecessor_died = dossier.missing_since.value_or(last.since);
   } else if (last.fate == VmFate::kRunning && !dossier.departed && next.since >= last.since) {
     // Unless its host has failed, the last owner may be the same VM, which has been registered anew.
     dossier.displaced = last;

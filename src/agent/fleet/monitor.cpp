@@ -25,6 +25,7 @@ namespace nearwire::fleet {
 namespace {
 
 // The thread does little, and its deadlines must hold on a host whose VMs use every core.
+constexpr Time kChangeOfWatch = 2s;
 constexpr int kNiceness = -20;
 // How long a host answers for a VM that has left it, if no other announces the arrival.
 constexpr Time kUnclaimed = 60s;
@@ -74,6 +75,7 @@ class CrashMonitor::Workings {
     for (const AddressRecord& record : node_.directory().hosted()) {
       if (!has_ended(record.anchor)) continue;
       if (registered.contains(record.incarnation) || node_.directory().dossier(record.key)->departed) {
+        if (follows_a_watch()) just_ended_.insert(record.anchor);
         note_end(record.anchor);
       } else {
         // The files are stale, as a full disk leaves them. The address may have had a new owner for long.
@@ -101,6 +103,12 @@ class CrashMonitor::Workings {
 
     const std::lock_guard lock(mutex_);
     if (arrival == Arrival::kRestored && node_.directory().is_dead(resident)) {
+      const auto is_its_end = [&](const Anchor& anchor) { return anchor.pid == vm.pid; };
+      if (!departed && std::ranges::any_of(just_ended_, is_its_end)) {
+        sweeper_.add(vm.name, tenant, vm.netns);
+        sweeper_.note_crash(vm.name);
+        sweeper_.remove(vm.name);
+      }
       asio::post(loop_, [this, vm] { gone_(vm.name, vm.admission); });
       return;
     }
@@ -339,6 +347,9 @@ class CrashMonitor::Workings {
     anchors_.watch(anchors);
   }
 
+  // An end that this worker finds now is as good as seen, since the last one was watching a moment ago.
+  [[nodiscard]] bool follows_a_watch() const { return steady_now() < inherited_pulse_ + kChangeOfWatch; }
+
   // After an end that is long past, the namespace's sockets may be those of the VM's next run.
   void anchor_ended(const Anchor& anchor, bool is_fresh) {
     const std::lock_guard lock(mutex_);
@@ -346,7 +357,7 @@ class CrashMonitor::Workings {
     for (const auto& [name, vm] : vms_) {
       if (vm.resident.anchor != anchor) continue;
       if (!vm.departed) node_.directory().end(vm.resident, VmFate::kDead, steady_now());
-      if (!vm.departed && is_fresh) sweeper_.note_crash(name);
+      if (!vm.departed && (is_fresh || follows_a_watch())) sweeper_.note_crash(name);
       ended_.insert(name);
     }
     commit();
@@ -405,12 +416,15 @@ class CrashMonitor::Workings {
   // Since when each record has been of a departed VM that is not registered, by its key and version.
   std::map<std::pair<AddressKey, uint64_t>, Time> unclaimed_;
   Time next_tick_ = kForever;  // as last given to the timer
+  const Time inherited_pulse_ = store_.last_pulse();
+  std::set<Anchor> just_ended_;  // between the last worker's watch and this one's start
 
   asio::io_context loop_;
   asio::steady_timer tick_timer_{loop_};
   bool tick_awaited_ = false;
   asio::posix::stream_descriptor readable_{loop_};
-  Anchors anchors_{loop_, std::bind_front(&Workings::anchor_ended, this)};
+  Anchors anchors_{loop_, std::bind_front(&Workings::anchor_ended, this),
+                   std::bind_front(&Store::save_pulse, &store_)};
   Sweeper sweeper_{std::bind_front(&Workings::rule, this)};
   Overhearer overhearer_{identity_.self.endpoint.address, std::bind_front(&Workings::overheard, this)};
   std::jthread thread_;

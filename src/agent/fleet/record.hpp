@@ -45,6 +45,10 @@ struct Anchor {
   auto operator<=>(const Anchor&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
+// The agent's own numbers are at least this. They come from the wall clock only so that they differ, and
+// nothing may take one for newer than another. Microseconds stay exact in any JSON reader.
+inline constexpr uint64_t kLeastChosenIncarnation = uint64_t{1} << 50;
+
 // Stands in the record of a death that nobody saw: the VM left its host, its process there ended, and no
 // other host announced it. It may be running on a host that cannot say so yet.
 inline constexpr Anchor kVanished{-1, 0};

@@ -12,7 +12,7 @@ namespace nearwire::fleet {
 namespace {
 
 constexpr int kFormat = 1;
-enum File : size_t { kWhole, kRecent, kDepartures, kDoubts };
+enum File : size_t { kWhole, kRecent, kDepartures, kDoubts, kPulse };  // the last is only in memory
 constexpr std::array kNames{"fleet.records", "fleet.recent", "fleet.departures", "fleet.doubts"};
 // The recent changes reach back past the last whole directory, which may not have been written yet.
 constexpr size_t kChangesBetweenWholes = 256;
@@ -45,6 +45,15 @@ Store::Contents Store::load() const {
                parse_suspects(read(kDoubts))};
   std::ranges::copy(decode_records(read(kRecent), kOrigin), std::back_inserter(all.records));
   return all;
+}
+
+void Store::save_pulse(Time now) const {
+  memory_.write(kPulse, std::to_string(now.count()));
+}
+
+Time Store::last_pulse() const {
+  const std::optional<std::string> text = memory_.read(kPulse);
+  return text ? Time(std::stoll(*text)) : kNever;
 }
 
 std::string Store::read(size_t file) const {

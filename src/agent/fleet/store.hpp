@@ -32,6 +32,9 @@ class Store {
   void save(const std::vector<AddressRecord>& changed, const Directory& directory);
   void save_suspects(const std::vector<Detector::Suspect>& hosts);
   void save_departures(const std::vector<AddressRecord>& records);
+  // When the VMs' processes were last being watched, for the next worker. Any thread may call these two.
+  void save_pulse(Time now) const;
+  [[nodiscard]] Time last_pulse() const;
 
   // Waits until all that was saved has been written. False if that takes longer than `limit`.
   bool flush(Time limit) { return writer_.await_idle(limit); }

@@ -20,6 +20,7 @@
 namespace nearwire::agent {
 namespace {
 
+using fleet::kLeastChosenIncarnation;
 using sockets::Address;
 
 constexpr size_t kMostAddresses = 256;
@@ -116,10 +117,6 @@ void check_name(const char* what, const std::string& name) {
   if (text.dump(-1, ' ', false, Handling::ignore) != text.dump(-1, ' ', false, Handling::replace))
     base::fail("a {}'s name must be UTF-8", what);
 }
-
-// The agent's own numbers are at least this. They come from the wall clock only so that they differ, and
-// nothing may take one for newer than another. Microseconds stay exact in any JSON reader.
-constexpr uint64_t kLeastChosenIncarnation = uint64_t{1} << 50;
 
 uint64_t new_incarnation() {
   using namespace std::chrono;

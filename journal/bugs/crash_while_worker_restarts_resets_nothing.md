@@ -1,0 +1,11 @@
+# A crash during a worker's restart reset nothing
+
+A model found it, as an independent tester of the changes since release 0.3.0, which did not have it.
+A frozen VM's `--pid` was killed as the worker was replaced, and its partner never got an error.
+
+**Cause.** Only an end that the agent saw as it happened silenced the VM, whose kernel answered the keepalives.
+
+**Fix.** Each worker leaves its pulse in the supervisor's memfd. An end that the next one finds within 2 s of it counts as
+seen. After a longer absence the connections are still kept, and a late `vm remove --crashed` still finds no VM.
+
+**Test.** `tests/bugs/fleet/crash_while_worker_restarts_resets_nothing.py` shows it.
