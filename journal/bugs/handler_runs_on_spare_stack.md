@@ -1,0 +1,13 @@
+# A handler ran on the spare stack
+
+**Found by.** A model, as an independent tester of the changes since release 0.3.0, which does not have this fault.
+
+**How it showed.** After a program had installed a seccomp filter, a handler that needed over 128 KiB died of `SIGSEGV`. So did the Boehm
+collector.
+
+**Cause.** The guest gave the program its signals back while another thread still slept on its spare stack, so that thread's next handler
+ran there.
+
+**Fix.** None yet.
+
+**Test.** `tests/bugs/programs/handler_runs_on_spare_stack.sh`
