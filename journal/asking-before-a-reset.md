@@ -61,8 +61,9 @@ If `--pid` ends while no agent watches and the VM's other programs go on answeri
 
 ## Tests that changed
 
-- `Fleet.WithNoNextOwnerWhatTheDeadVmSaidLastCountsForASecondOnly` is now `ADeadVmThatStillAnswersLosesItsConnectionsWithinASecond`.
-  It keeps its upper bound. The lower one was the wait of the deleted set.
+- `Fleet.WithNoNextOwnerWhatTheDeadVmSaidLastCountsForASecondOnly` is deleted. Its replacement had the simulation send the resets
+  itself, so it could not fail. Scripts with real agents cover a dead VM that still answers, and
+  [one of them is open](bugs/crash_while_agent_is_stopped_resets_nothing.md).
 - `Sweeps.SocketsThatADeadVmStillAnswersOnAreResetUnlessANextOwnerIsAnnounced` tested that set, and three new tests replace it.
 - `Sweeps.ASocketThatOneListingMissesIsFoundByTheNext` had a living peer condemned by a date alone. Its peer is now deaf.
 - Two tests of the CNI plugin left the link up after DEL and GC, so the server went on answering and now keeps its connection.

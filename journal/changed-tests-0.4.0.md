@@ -14,14 +14,14 @@ Most of the checking was by reading. Where something was run, the finding says s
 - **Mechanism gone.** The code that was tested is deleted, and what a user sees is still checked.
 - **Loosened.** The change is against the rules.
 
-One loosening still stands, in the fleet's simulation. The two CNI tests have their old workload back, but as expected failures: the
+A loosened test of the fleet's simulation is deleted, and its case is an open bug. The two CNI tests have their old workload back, but as expected failures: the
 system was not fixed. The others were put right during the check. Those corrections were read, and not run.
 
 ## Changes that were against the rules
 
 | Test | Change | Finding |
 |---|---|---|
-| `Fleet.WithNoNextOwnerWhatTheDeadVmSaidLastCountsForASecondOnly` | It is now `ADeadVmThatStillAnswersLosesItsConnectionsWithinASecond`. It has no lower bound, and calls the simulation's new `report_crash`. | **Loosened, and it still stands.** `report_crash` sends the resets itself, so the test passes whatever the agent does about the death. Its old scenario now expects the opposite, in `ADeathThatIsMistakenResetsNothing`. A reported crash is checked elsewhere, by a test of the sweeper and by `late_news_spares_answering_dead_vm.py`. Nothing checks a VM whose `--pid` ends while its agent is away and whose other programs answer. It now keeps its connections, as the changelog says. The remedy is to delete this test and `report_crash`, and to keep that case as an open bug's script. |
+| `Fleet.WithNoNextOwnerWhatTheDeadVmSaidLastCountsForASecondOnly` | It is deleted, and so is its replacement, which called a `report_crash` of the simulation. | `report_crash` sent the resets itself, so the replacement passed whatever the agent did. The old scenario now expects the opposite, in `ADeathThatIsMistakenResetsNothing`. A dead VM that still answers is checked by a test of the sweeper, `late_news_spares_answering_dead_vm.py` and `crash_while_worker_restarts_resets_nothing.py`. **One case is weaker than in 0.3.0:** a VM whose `--pid` ends while its agent is stopped keeps its connections if its other programs answer. `crash_while_agent_is_stopped_resets_nothing.py` shows that, and is open. |
 | `test_cni.py`, the tests of DEL and GC | They deleted the server's link before waiting for the client's error. | **Loosened, and now kept as an open bug.** The check ran the originals, and both failed: the client had no error in 10 s. Each now runs with the link deleted and with it kept, and the second must fail until [the bug](bugs/cni_del_spares_answering_container.md) is fixed. |
 | The sequences' generator | Splices were made rare. | **Loosened, and put right.** Spliced sends had fallen from 4.7% of the steps of ordinary traffic to 0.7%. The added weights had also made deaths and migrations 39% rarer in the mix of endings. The generator is again that of 0.3.0. |
 | `Reading.WaitAllFindsItsWayBackToTheRing` | Its writer sends 32 KiB at a time and waits for the reader, in place of one write of 64 MiB. | **Loosened, and put right.** The old workload is back as `Reading.WaitAllBehindOneLongWrite`, without only its check of rings. The paced case keeps the old bar. |

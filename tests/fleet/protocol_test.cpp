@@ -213,15 +213,6 @@ TEST_P(Fleet, SoDoesAPromptOneWhileTheNextOwnersAnnouncementIsLost) {
   }
 }
 
-// A container's kernel answers until its link is removed.
-TEST_P(Fleet, ADeadVmThatStillAnswersLosesItsConnectionsWithinASecond) {
-  const size_t socket = fleet.connect(0, last, Simulation::Traffic::kBusy);
-  const Time crashed = fleet.now;
-  fleet.report_crash(last, last);
-  fleet.run(3s);
-  EXPECT_LT(fleet.sockets[socket].ended, crashed + 1150ms);
-}
-
 // As when an agent comes back to an old process id, or a closed socket is still delivering.
 TEST_P(Fleet, ADeathThatIsMistakenResetsNothing) {
   std::vector<size_t> sockets{fleet.connect(0, last, Simulation::Traffic::kBusy)};

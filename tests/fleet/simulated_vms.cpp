@@ -23,15 +23,6 @@ void Simulation::crash_vm(size_t vm, size_t host) {
   note_end(host, run_of(vm));
 }
 
-void Simulation::report_crash(size_t vm, size_t host) {
-  leave(run_of(vm), host, true);
-  for (const size_t socket : runs[run_of(vm)].sockets) {
-    if (!sockets[socket].open()) continue;
-    sockets[socket].ended = now;
-    send_reset(run_of(vm), socket ^ 1);
-  }
-}
-
 void Simulation::depart(size_t vm, size_t from) {
   machines[from].vms.at(key(vm)).departed = true;
   step(from, [&](Node& node, Time local) { node.depart(runs[run_of(vm)].resident, local); });

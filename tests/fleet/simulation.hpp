@@ -129,8 +129,6 @@ class Simulation {
   // VMs. An agent that is paused or down hears of these when it is back.
   void start_vm(size_t vm, size_t host);
   void crash_vm(size_t vm, size_t host);
-  // Its kernel goes on answering, so its host resets the sockets that it holds.
-  void report_crash(size_t vm, size_t host);
   // The steps of a migration, and all of them at once. That returns what Node::welcome does.
   void depart(size_t vm, size_t from);
   void arrive(size_t run, size_t to);
