@@ -90,7 +90,7 @@ The disconnect clears the socket's address unless the program bound it, and a re
 | Shut the socket down instead | Not built. It stays open until the dead peer's kernel answers, and then raises a second edge |
 | Bind it again | Not built. An accepted socket's port is its listener's, and binding the address alone clears the port |
 | Have the agent rebuild it | Not built. Handing a dead socket on would then wait for an agent, for the sake of a log line |
-| **Remember the address, and answer `getsockname`** | Exact in the process and its children. Code that gets the socket later still sees the wildcard |
+| **Remember the address, and answer `getsockname`** | Exact in the process and its children, and in guests that [get the socket later](bugs/new_holder_loses_own_address.md). Other holders still see the wildcard |
 
 ## A seal is not a linger
 

@@ -11,6 +11,7 @@
 #include "guest/process/redial.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
+#include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/sys/fault_signals.hpp"
 #include "guest/sys/proc.hpp"
@@ -184,6 +185,7 @@ Socket* adopt_socket(int descriptor) {
   Socket* socket = follow_socket(descriptor, cookie, Holders::Start::kFromOutside);
   if (socket == nullptr) return nullptr;
   expect_new_holder(*socket);
+  if (state == static_cast<uint8_t>(TcpState::kClosed)) learn_own_name(*socket, descriptor);
   if (state != kListening) return socket;
   load_read_options(*socket);
   advance(*socket, Event::kListen);

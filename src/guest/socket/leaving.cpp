@@ -345,6 +345,7 @@ void forget_connection(Socket& socket) {
     socket.holders.disown(socket.descriptor);
   remove_lasting_marks(socket.descriptor, wire::kResetMark);
   remove_lasting_marks(socket.descriptor, wire::mark_fields(wire::kLossMark, wire::kToldMark));
+  remove_name_marks(socket.descriptor);
   socket.facts.store(0);
   socket.error.store(0);
   forget_doubt(socket);

@@ -3,6 +3,9 @@
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
 
+#include <array>
+#include <bit>
+
 #include "guest/link/session.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/leaving.hpp"
@@ -96,10 +99,17 @@ bool is_safe_through_peephole(const Socket& socket) {
           shared->tenancy(socket.slot_index, socket.side).cookie != socket.holders.cookie());
 }
 
+using NameWords = std::array<uint32_t, wire::kNameWords>;
+
 void keep_own_name(Socket& socket, int descriptor) {
   socklen_t size = sizeof socket.own_name;
-  if (!socket.has(Fact::kKeepsOwnName) && sys(SYS_getsockname, descriptor, &socket.own_name, &size) == 0)
-    socket.note(Fact::kKeepsOwnName);
+  if (socket.has(Fact::kKeepsOwnName) || sys(SYS_getsockname, descriptor, &socket.own_name, &size) != 0)
+    return;
+  socket.note(Fact::kKeepsOwnName);
+  remove_name_marks(descriptor);
+  const auto words = std::bit_cast<NameWords>(socket.own_name);
+  for (int index = 0; index < wire::kNameWords; ++index)
+    set_lasting_mark(descriptor, wire::name_mark(index), words[index]);
 }
 
 // Before the guest shuts the socket down or disconnects it, which changes what connect would say.
@@ -312,6 +322,22 @@ void hold_reset(Socket& socket, int descriptor) {
 long get_peer_name(Socket& socket, const Call& call) {
   catch_up_on_loss(socket);
   return socket.has(Fact::kWasReset) ? -ENOTCONN : make_intact(socket, call);
+}
+
+void learn_own_name(Socket& socket, int descriptor) {
+  NameWords words{};
+  for (int index = 0; index < wire::kNameWords; ++index) {
+    const auto mark = find_mark(descriptor, wire::name_mark(index));
+    if (!mark || mark->process != -1 || mark->length != 1) return;
+    words[index] = static_cast<uint32_t>(mark->number);
+  }
+  socket.own_name = std::bit_cast<sockaddr_in6>(words);
+  socket.note(Fact::kKeepsOwnName);
+}
+
+void remove_name_marks(int descriptor) {
+  remove_lasting_marks(descriptor,
+                       wire::mark_fields(wire::name_mark(0), wire::name_mark(wire::kNameWords - 1)));
 }
 
 // The fact is read last, since another thread may be making the reset.

@@ -96,6 +96,9 @@ void hold_reset(Socket& socket, int descriptor);
 // getsockname. The guest can reset a connection only by disconnecting it, which clears an address that the
 // program did not bind. A reset from the peer does not, so the guest answers from then on. With no lock held.
 long get_own_name(Socket& socket, const Call& call);
+// For a closed socket that has changed hands. The holder that disconnected it has left the address in marks.
+void learn_own_name(Socket& socket, int descriptor);
+void remove_name_marks(int descriptor);
 // getpeername, with no lock held.
 long get_peer_name(Socket& socket, const Call& call);
 

@@ -73,6 +73,11 @@ inline constexpr MarkField kLossMark = mark_field(24);
 inline constexpr MarkField kToldMark = mark_field(25);
 // A process's, exclusive: it alone may test and set the kToldMark.
 inline constexpr MarkField kTellingMark = mark_field(26);
+// Lasting: the number is 32 bits of the address that the socket had before a guest disconnected it.
+inline constexpr int kNameWords = 7;
+constexpr MarkField name_mark(int word) {
+  return mark_field(27 + word);
+}
 
 // From the start of one field to the end of a later one.
 constexpr MarkField mark_fields(MarkField first, MarkField last) {
