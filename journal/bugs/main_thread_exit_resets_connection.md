@@ -9,7 +9,8 @@ close into `ECONNRESET`, and the client's `system()` reset the connection.
 that its bytes were safe.
 
 **Fix.** A process goes to TCP when its main thread exits, and guards its own unread bytes. Linux 6.9 could borrow through another thread,
-but Debian 12's kernel cannot. A forked child of another thread is not covered.
+but Debian 12's kernel cannot. A forked child of another thread was
+[missed at first](forked_main_thread_exit_resets_connection.md).
 
 **Test.** `tests/bugs/hands/main_thread_exit_resets_connection.py`. It demands rings only in its control now, and judges the same bytes and
 ends.

@@ -4,6 +4,8 @@
 // the process's connections, and parent and child each get a copy of the unread bytes
 // (socket/saved_bytes.hpp). A socket returns to rings once it has one holder again (socket/holders.hpp). A
 // vfork ends no rings by itself (vfork.hpp).
+#include <sys/prctl.h>
+
 #include "guest/guest.hpp"
 #include "guest/link/relatives.hpp"
 #include "guest/link/session.hpp"
@@ -20,6 +22,13 @@
 
 namespace nearwire::guest {
 namespace {
+
+// The guest needs a stack when the main thread exits. A thread of musl's may unmap its own first, and glibc's
+// never do. Only glibc's fork names a word for the kernel to clear.
+bool was_forked_by_glibc() {
+  int* word = nullptr;
+  return sys(SYS_prctl, PR_GET_TID_ADDRESS, &word, 0, 0, 0) == 0 && word != nullptr;
+}
 
 bool child_has_marks_to_set;  // during a fork, under process_lock
 
@@ -162,6 +171,8 @@ void after_child_in_parent(Child child, long result) {
 void after_fork_in_child() {
   Thread& thread = front::this_thread();
   process_lock.forget_holder();
+  if (nearwire_main_thread == nullptr && process_barrier() == wire::Reason::kNone && was_forked_by_glibc())
+    nearwire_main_thread = &thread;
   if (!std::exchange(thread.starting_child, false)) return;
   forget_starting_children();
   forget_news();

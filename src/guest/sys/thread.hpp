@@ -107,7 +107,8 @@ struct alignas(64) Thread {
 // calls need not find their record.
 extern "C" [[gnu::visibility("hidden")]] bool nearwire_wakes_may_be_owed;
 
-// The thread that the program began with, until it is about to end. Null in a child of another thread.
+// The thread that the program began with, until it is about to end. Null in a child of another thread, unless
+// glibc forked it.
 extern "C" [[gnu::visibility("hidden")]] Thread* nearwire_main_thread;
 
 // Has `flush_wakes` called before the thread's next call that may block.
