@@ -31,3 +31,10 @@ flake8 lets these scripts have long lines and unread variables, since they hold 
 Once a socket that has changed hands stays on TCP, a conversation of up to 30 rounds makes only its first hand-over on rings.
 `soak_hands.py --late` keeps a connection plain until its last round, and counts the hand-overs that found unread ring bytes.
 On 113b47f, 112 did among 228 ends. The test asks for one in twenty.
+
+## A hang that was bash's
+
+`test_a_program_under_nearwire_needs_no_agent[exec-through-a-shell]` hung once in about a hundred runs. We suspected a race in the wrapper, and
+read that code in vain. Fourteen copies side by side then all hung, and a backtrace showed bash still in `~/.bashrc`. With a socket for its input,
+bash takes itself for a remote shell and reads that file, where a version manager waited a minute for its own lock. The test now passes `--norc`,
+and 110 runs, ten at a time, passed.

@@ -34,7 +34,8 @@ os.execvp("head", HEAD)
 os.dup2(connection.fileno(), 700)
 os.dup2(connection.fileno(), 0)
 os.dup2(connection.fileno(), 300)
-os.execvp("bash", ["bash", "-c", "head -c 2; head -c 2 <&300; exec head -c 2 <&700"])
+# With a socket for its input, bash would read ~/.bashrc.
+os.execvp("bash", ["bash", "--norc", "-c", "head -c 2; head -c 2 <&300; exec head -c 2 <&700"])
 """,
     "spawn-that-leaves-some": """
 subprocess.run(["head", "-c", "2"], stdin=connection, check=True)
