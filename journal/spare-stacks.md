@@ -13,7 +13,11 @@ Each thread's record has 128 KiB, which the slow path and every wait use. The te
 Short reads and writes stay on the program's stack, except in Go. `perf` copies one stack with each sample, so on another it would lose the
 caller of most samples in the guest. A test runs them in a coroutine of 2 KiB.
 
+A wait goes back to the program's stack for its `syscall`, and the program's callee-saved registers are left there. Handlers and leak checkers
+need both.
+
 ## What it costs
 
-128 KiB of address space for each thread, of which it touches a few pages. So a program under `ulimit -v` gets fewer threads. `perf
+128 KiB of address space for each thread, of which it touches a few pages. So a program under `ulimit -v`, or one that calls `mlockall` under `ulimit -l`, gets
+fewer threads. `perf
 --call-graph dwarf` does not find the callers of waits and slow calls; frame pointers and debuggers do.

@@ -8,6 +8,8 @@ collector.
 **Cause.** The guest gave the program its signals back while another thread still slept on its spare stack, so that thread's next handler
 ran there.
 
-**Fix.** None yet.
+**Fix.** `guest::block` goes back to the program's stack for its `syscall`. Keeping the guest's handler was rejected, since it makes calls that
+the filter may kill for. A thread that is running in the guest when the signals are given back, or waits there for one of the guest's locks, can
+still get a handler on the spare stack.
 
 **Test.** `tests/bugs/programs/handler_runs_on_spare_stack.sh`

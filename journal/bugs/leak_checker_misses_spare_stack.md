@@ -6,6 +6,6 @@
 
 **Cause.** The guest saved the program's callee-saved registers on the spare stack, which LeakSanitizer does not scan.
 
-**Fix.** None yet.
+**Fix.** The entry pushes those five registers on the program's stack before it leaves it. That takes 40 bytes more there.
 
 **Test.** `tests/bugs/programs/leak_checker_misses_spare_stack.sh`

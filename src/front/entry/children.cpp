@@ -17,12 +17,10 @@ namespace {
 
 using guest::Birth;
 using guest::Child;
+using guest::kSpareStack;
 
 char is_alone;  // the process has one thread
 bool has_tiny_stacks;
-
-// Room for the guest, the search for sites, and an exec's list of variables.
-constexpr size_t kSpareStack = 128UL << 10;
 
 // Dropping pages costs about what it saves in so many forks.
 constexpr uint32_t kForksBeforeDropping = 8;

@@ -128,6 +128,12 @@
   leave_guest
 .endm
 
+// The new stack's first word is the old stack pointer, for guest::block.
+.macro switch_stack top
+  mov %rsp, -8(\top)
+  lea -16(\top), %rsp
+.endm
+
 .macro call_with name, stack=THREAD_SPARE_STACK
   lea \name(%rip), %rax
   mov \stack(%r11), %rcx
@@ -350,8 +356,13 @@ symbol nearwire_enter_slow
   .cfi_def_cfa %rbp, FRAME_SIZE - FRAME_RBP
   .cfi_offset %rbp, FRAME_RBP - FRAME_SIZE
   mov %r11, %rsi
-  test %rcx, %rcx
-  cmovnz %rcx, %rsp
+  jrcxz 3f
+  // Leak checkers and collectors look for the program's pointers on its own stack.
+  .irp register, rbx, r12, r13, r14, r15
+  push %\register
+  .endr
+  switch_stack %rcx
+3:
   and $-16, %rsp
   call *%rax
   lea -FRAME_RBP(%rbp), %rsp
@@ -436,7 +447,7 @@ function nearwire_call_on_stack
   .cfi_offset %rbp, -16
   mov %rsp, %rbp
   .cfi_def_cfa_register %rbp
-  mov %rdx, %rsp
+  switch_stack %rdx
   call *%rsi
   leave
   .cfi_def_cfa %rsp, 8

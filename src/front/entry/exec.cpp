@@ -5,6 +5,8 @@
 
 #include "front/common/route.hpp"
 #include "front/common/system.hpp"
+#include "guest/sys/fault_signals.hpp"
+#include "guest/sys/signals.hpp"
 
 namespace nearwire::front {
 
@@ -17,9 +19,28 @@ const long* plain_arguments_of(const guest::Call& call) {
   return static_cast<int>(call.arg[0]) == AT_FDCWD && call.arg[4] == 0 ? call.arg + 1 : nullptr;
 }
 
+bool can_read_text(const char* text) {
+  for (char letter = 0; guest::copy(&letter, text, 1); ++text) {
+    if (letter == 0) return true;
+  }
+  return false;
+}
+
+bool can_read_environment(char* const* environment) {
+  if (environment == nullptr) return true;
+  const guest::CatchingFaults catching(this_thread());
+  for (char* variable = nullptr; guest::copy(static_cast<void*>(&variable), environment, sizeof variable);
+       ++environment) {
+    if (variable == nullptr) return true;
+    if (!can_read_text(variable)) break;
+  }
+  return false;
+}
+
 long route_and_execute(guest::Call call) {
   const long* arg = plain_arguments_of(call);
   long& variables = call.arg[call.number == SYS_execve ? 2 : 3];
+  if (!can_read_environment(guest::pointer<char* const>(variables))) return guest::kPass;
   const Route route(arg != nullptr ? guest::pointer<const char>(arg[0]) : nullptr,
                     guest::pointer<char* const>(variables));
   long result = 0;

@@ -136,6 +136,32 @@ long get_own_vector(const guest::Call& call) {
   return result;
 }
 
+// Reads no further than the first difference. Gives what follows the prefix, or null.
+const char* after(std::string_view prefix, const char* text) {
+  const auto [in_prefix, in_text] = std::mismatch(prefix.begin(), prefix.end(), text);
+  return in_prefix == prefix.end() ? in_text : nullptr;
+}
+
+// A filter may kill for any call but the program's own. So only one that reads a link can tell the process's
+// id.
+bool spells_own_file(const char* path, const guest::Call& call) {
+  const auto is_link_in = [](std::string_view folder, const char* rest) {
+    rest = after(folder, rest);
+    if (rest != nullptr) rest = after("/exe", rest);
+    return rest != nullptr && *rest == 0;
+  };
+  const char* rest = after("/proc/", path);
+  if (rest == nullptr) return false;
+  if (is_link_in("self", rest) || is_link_in("thread-self", rest)) return true;
+  if (!reads_link(call) || *rest < '0' || *rest > '9') return false;
+  char process[16] = {};
+  guest::Call asking = with_path(call, "/proc/self");
+  asking.arg[path_argument(call.number) + 1] = guest::word(+process);
+  asking.arg[path_argument(call.number) + 2] = sizeof process;
+  const long size = guest::make(asking);
+  return size > 0 && is_link_in({process, static_cast<size_t>(size)}, rest);
+}
+
 }  // namespace
 
 void start_disguise(int program, std::span<const std::byte> auxiliary_vector) {
@@ -166,13 +192,11 @@ std::optional<long> disguise(const guest::Call& call) {
 }
 
 long disguise_without_calls(const guest::Call& call) {
-  constexpr char kOwnFile[] = "/proc/self/exe";
   guest::Call made = call;
   made.number = static_cast<uint32_t>(call.number);
   const long path = call.arg[path_argument(made.number)];
   if (path < guest::word(kPage) || !follows_link(made) ||
-      std::mismatch(kOwnFile, std::end(kOwnFile), guest::pointer<const char>(path)).first !=
-          std::end(kOwnFile))
+      !spells_own_file(guest::pointer<const char>(path), made))
     return guest::kPass;
   const long result = guest::make(with_path(made, link_to_program.text()));
   return result == -EPERM ? guest::make(with_path(made, first_path.text())) : result;

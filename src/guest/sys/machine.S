@@ -82,11 +82,18 @@ symbol  nearwire_vector_copy_failed
         .cfi_endproc
         .size nearwire_copy, . - nearwire_copy
 
-// long nearwire_interruptible(const Call* call, const uint64_t* held)
-// See Refusal.
+// long nearwire_interruptible(const Call* call, const uint64_t* held, long stack)
+// See Refusal. It makes the call on `stack` unless that is 0.
         .type nearwire_interruptible, @function
 symbol  nearwire_interruptible
         .cfi_startproc
+        push    rbp
+        .cfi_def_cfa_offset 16
+        .cfi_offset rbp, -16
+        mov     rbp, rsp
+        .cfi_def_cfa_register rbp
+        test    rdx, rdx
+        cmovnz  rsp, rdx
         mov     r11, rsi
         mov     rax, [rdi]
         mov     rsi, [rdi + 16]
@@ -98,13 +105,18 @@ symbol  nearwire_interruptible
 1:      cmp     qword ptr [r11], 0
         jne     3f
         syscall
-2:      ret
+2:      leave
+        .cfi_remember_state
+        .cfi_def_cfa rsp, 8
+        .cfi_same_value rbp
+        ret
+        .cfi_restore_state
         .pushsection nearwire_refusals, "a"
         .p2align 2
         .long   1b - ., 2b - ., 3f - .
         .popsection
 3:      mov     rax, -512               // kRestart
-        ret
+        jmp     2b
         .cfi_endproc
         .size nearwire_interruptible, . - nearwire_interruptible
 

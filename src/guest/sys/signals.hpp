@@ -12,7 +12,7 @@
 
 extern "C" {
 bool nearwire_copy(void* to, const void* from, size_t count);
-long nearwire_interruptible(const nearwire::guest::Call* call, const volatile uint64_t* held);
+long nearwire_interruptible(const nearwire::guest::Call* call, const volatile uint64_t* held, long stack);
 }
 
 namespace nearwire::guest {
@@ -26,9 +26,15 @@ inline bool copy(void* to, const void* from, size_t count) {
   return nearwire_copy(to, from, count);
 }
 
-// `front::block`, for a caller that has its Thread at hand.
+// Room for the guest, the search for sites, and an exec's list of variables.
+inline constexpr size_t kSpareStack = 128UL << 10;
+
+// `front::block`, for a caller that has its Thread at hand. It sleeps on the program's stack, since the guest
+// may give the signals back meanwhile, and handlers then run wherever the thread is.
 inline long block(const Call& call, Thread& thread) {
-  return nearwire_interruptible(&call, &thread.held);
+  const long top = word(thread.spare_stack);
+  const bool is_on_spare_stack = static_cast<size_t>(top - word(__builtin_frame_address(0))) < kSpareStack;
+  return nearwire_interruptible(&call, &thread.held, is_on_spare_stack ? pointer<long>(top)[-1] : 0);
 }
 
 // Puts the guest's handler in front of the program's. While the process has one thread.

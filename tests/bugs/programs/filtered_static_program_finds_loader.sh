@@ -1,6 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
-#
 # A static program installs a seccomp filter that allows everything, and then looks for its own file by
 # /proc/PID/exe or /proc/thread-self/exe. Both lead to the loader, and executing that ends the program with
 # "nearwire-loader is not run by hand". Once the loader has stood aside, it knows only /proc/self/exe.

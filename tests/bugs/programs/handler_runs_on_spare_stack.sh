@@ -1,6 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
-#
 # One thread waits in accept while another installs a seccomp filter that allows everything. The guest gives the
 # program its signals back, but the first thread still sleeps on the guest's spare stack, and its next handler
 # runs there. The Boehm collector (libgc1) stops threads by a signal and scans from that handler's frame, so it dies

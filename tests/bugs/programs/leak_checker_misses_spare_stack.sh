@@ -1,6 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
-#
 # A program that is built with AddressSanitizer ends while a thread waits in accept, with its buffer's address in a
 # register. The guest has saved that register on its spare stack, where the sanitizer does not look. So the buffer
 # is reported as leaked, and the program fails.
