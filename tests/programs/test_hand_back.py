@@ -170,6 +170,42 @@ def test_a_child_is_killed_at_each_call_that_ends_its_rings(make_lab):
     assert lab.totals()["shm_bytes"] > 0
 
 
+# Kills one child after another, each a system call further into its read of all the saved bytes. A close
+# that reset a connection would end GREETER.
+READ_STEPPER = GREETED + """
+ptrace, TRACE_ME, RUN_TO_CALL = ctypes.CDLL(None).ptrace, 0, 24
+for calls in range(30):
+    leave_hello_unread()
+    if (child := os.fork()) == 0:
+        ptrace(TRACE_ME, 0, None, None)
+        signal.raise_signal(signal.SIGSTOP)
+        connection.recv(5)
+        while True:
+            os.getppid()
+    for _ in range(2 * calls + 1):
+        os.wait()
+        ptrace(RUN_TO_CALL, child, None, None)
+    os.wait()
+    os.kill(child, 9)
+    os.wait()
+    connection.send(b"!")
+    came = b""
+    while not came.endswith(b"world"):
+        came += connection.recv(1) or sys.exit("an early end")
+    assert came in (b"hello world", b" world")
+    connection.close()
+assert came == b" world", "no child got to the end of its read"
+leave_hello_unread()
+"""
+
+
+def test_a_close_is_clean_after_a_child_is_killed_at_each_call_of_its_read(make_lab):
+    lab = make_lab(1, 2)
+    lab.serve("vm0", PORT, PYTHON, "-c", GREETER, PORT)
+    lab.run("vm1", PYTHON, "-c", READ_STEPPER, lab.addr("vm0"), PORT)
+    assert lab.totals()["shm_bytes"] > 0
+
+
 # For each line of input, has "hello" left unread, and gives the socket to `head`.
 SPAWNER = GREETED + """
 for line in sys.stdin:

@@ -88,9 +88,10 @@ void SavedBytes::publish(int descriptor, const HeldOptions& programs) {
 void SavedBytes::consume(size_t count, int descriptor) {
   if (count == 0) return;
   unread_ -= count;
+  // Before the mark: if this holder is killed after that, no other will take reset-on-close off.
+  if (unread_ == 0) programs_options(descriptor).apply(descriptor);
   const auto kept = static_cast<int64_t>(unread_) + 1;
   remove_lasting_marks(descriptor, {wire::kUnreadMark.start + kept, wire::kUnreadMark.length - kept});
-  if (unread_ == 0) programs_options(descriptor).apply(descriptor);
 }
 
 void SavedBytes::hold_options(int descriptor, const HeldOptions& programs) {
