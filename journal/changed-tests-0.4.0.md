@@ -118,3 +118,15 @@ system was not fixed. The others were put right during the check. Those correcti
 | `grandchild_on_inherited_epoll_set_hears_nothing.py` | It shows the bug on a new connection, and demands rings there. | **As strict.** The first connection now stays on TCP, which hid the bug. The bug is still open. |
 | `full_host_worker_takes_long_to_return` | It runs with no other test beside it. | **As strict.** Its limit and its workload are the same. |
 | `containers/box.py`, `operator/rig.py`, `sockets/ends.py` | Clean-up survives a vanished cgroup and a reaped process. An unused function is deleted, and a script may bring its own way to connect. | **As strict.** No verdict depends on these. |
+
+## Later changes
+
+Another model, which wrote none of them either, read the changes from 395bc91 to 8cf82f3.
+
+| Test | Change | Finding |
+|---|---|---|
+| `Fleet.ADeadVmThatStillAnswersLosesItsConnectionsWithinASecond` | It is deleted, together with the simulation's `report_crash`. | **Mechanism gone.** That helper sent the resets itself. A reported crash is still checked by `Sweeps.ACrashedVmLosesItsConnectionsToOthersAndNoOther` and `late_news_spares_answering_dead_vm.py`. The case that the product fails is the open bug `crash_while_agent_is_stopped_resets_nothing.py`, which allows 2 s where the simulated test allowed 1.15 s. |
+| `Fleet.AnArrivalLearnsOfAResetThatItMissed` | It is deleted. | **Mechanism gone.** An arrival no longer has all its connections asked, because that reset sound ones. The case is the open bug `lost_reset_hangs_reader.py`, with its workload and limits. |
+| `simulated_vms.cpp`, `register_vm` | A new VM's planner gets `suspect_all` in place of `note_arrival`. | **Mechanism gone.** The real sweeper does the same. No seed, schedule or limit changed. |
+| `test_changing_hands.py`, the case that executes `bash` | It starts `bash` with `--norc`. | **As strict.** The descriptors, the three reads and the checks are the same. |
+| `test_bugs.py` | A script can ask for release 0.3.0. | **As strict.** The time limit and the verdicts are the same for every script. |
