@@ -9,7 +9,7 @@
 #include <map>
 #include <thread>
 
-#include "agent/fleet/transport.hpp"
+#include "agent/fleet/record.hpp"
 #include "agent/vms/process.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
@@ -19,9 +19,9 @@
 namespace nearwire::fleet {
 namespace {
 
-// Disconnecting drops unread bytes, so a program gets this long to read them.
-constexpr Time kLastReads = 400ms;
-constexpr Time kBetweenLooks = 20ms;
+// Between two looks at the sockets that still have unread bytes.
+constexpr Time kShortestRest = 20ms;
+constexpr Time kLongestRest = 320ms;
 
 // Gives `use` each of the sockets in turn, so that any number takes one descriptor.
 void each_socket(int netns, const std::set<uint32_t>& inodes, const std::function<void(uint32_t, int)>& use) {
@@ -45,22 +45,37 @@ void each_socket(int netns, const std::set<uint32_t>& inodes, const std::functio
   }
 }
 
+// No call waits on such a socket. One that had fallen back to plain TCP has its subflow's error.
+bool has_ended(int socket) {
+  pollfd state{socket, 0, 0};
+  return poll(&state, 1, 0) > 0;
+}
+
+// Disconnecting drops unread bytes. So until they are read only the writers get their error, and this is
+// false.
+bool try_to_end(int socket) {
+  if (has_ended(socket)) return true;
+  shutdown(socket, SHUT_WR);
+  // That has waited for the socket's lock, and so for an error that was on its way. A peek would take it.
+  if (has_ended(socket)) return true;
+  // Unlike a poll, a peek also sees the bytes that a reader is just moving out of the subflow.
+  if (char byte = 0; recv(socket, &byte, 1, MSG_PEEK | MSG_DONTWAIT) < 0 && errno == EAGAIN) {
+    const sockaddr nowhere{AF_UNSPEC, {}};
+    return connect(socket, &nowhere, sizeof nowhere) == 0;
+  }
+  const int any = 1;  // a reader may be waiting for more than will ever come
+  setsockopt(socket, SOL_SOCKET, SO_RCVLOWAT, &any, sizeof any);
+  return false;
+}
+
 void disconnect_all(int netns, std::set<uint32_t> inodes) {
-  for (const Time deadline = steady_now() + kLastReads; !inodes.empty();) {
-    for (const sockets::TcpSocket& subflow : base::in_netns(netns, [] { return sockets::Diag().list(); }))
-      inodes.erase(subflow.inode);
-    const bool may_wait = steady_now() < deadline;
+  for (const sockets::TcpSocket& subflow : base::in_netns(netns, [] { return sockets::Diag().list(); }))
+    inodes.erase(subflow.inode);
+  for (Time rest = kShortestRest; !inodes.empty(); rest = std::min(2 * rest, kLongestRest)) {
     each_socket(netns, std::exchange(inodes, {}), [&](uint32_t inode, int socket) {
-      pollfd state{socket, POLLIN, 0};
-      poll(&state, 1, 0);
-      // One that had fallen back to plain TCP has its subflow's error.
-      if ((state.revents & (POLLERR | POLLHUP)) != 0) return;
-      const sockaddr nowhere{AF_UNSPEC, {}};
-      const bool is_done =
-          (state.revents == 0 || !may_wait) && connect(socket, &nowhere, sizeof nowhere) == 0;
-      if (!is_done && may_wait) inodes.insert(inode);
+      if (!try_to_end(socket)) inodes.insert(inode);
     });
-    if (!inodes.empty()) std::this_thread::sleep_for(kBetweenLooks);
+    if (!inodes.empty()) std::this_thread::sleep_for(rest);
   }
 }
 

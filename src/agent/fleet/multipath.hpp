@@ -1,5 +1,5 @@
 // An MPTCP socket outlives its last subflow by a minute, and sock_diag cannot reset it. So the agent borrows
-// the socket from its program and disconnects it.
+// the socket from its program, shuts it for writing, and disconnects it once all that had arrived is read.
 #pragma once
 
 #include <cstdint>
