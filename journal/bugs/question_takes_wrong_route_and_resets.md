@@ -7,7 +7,7 @@ A VM with two links routed by source address, and lost an idle connection at `vm
 masqueraded, so the peer answered with a reset.
 
 **Fix.** An arrival no longer asks. The questions that remain are routed by the socket's source address, device, mark and
-user. Routes that are chosen by port, type of service or cgroup are still not followed.
+user. [Other routes](question_ignores_ports_and_cgroups.md) were dealt with later.
 
 **Test.** `tests/bugs/fleet/question_takes_wrong_route_and_resets.py` shows it.
 `tests/bugs/fleet/question_ignores_routing_rules.py` shows it for a peer in doubt, with each kind of rule and both IP versions.

@@ -13,6 +13,7 @@ namespace nearwire::sockets {
 namespace {
 
 constexpr uint8_t kRetransmissionTimer = 1;  // as sock_diag(7) numbers the timers
+constexpr uint8_t kInfo = 1 << (INET_DIAG_INFO - 1) | 1 << (INET_DIAG_TOS - 1) | 1 << (INET_DIAG_TCLASS - 1);
 
 template <typename Body>
 struct DiagRequest {
@@ -50,6 +51,9 @@ int read_attribute(const nlattr* attribute, void* data) {
     std::memcpy(&socket.info, mnl_attr_get_payload(attribute), size);
   } else if (mnl_attr_get_type(attribute) == INET_DIAG_MARK) {
     socket.mark = mnl_attr_get_u32(attribute);
+  } else if (mnl_attr_get_type(attribute) ==
+             (socket.flow.remote.address.is_v4() ? INET_DIAG_TOS : INET_DIAG_TCLASS)) {
+    socket.service = mnl_attr_get_u8(attribute);
   } else if (mnl_attr_get_type(attribute) == INET_DIAG_ULP_INFO) {
     const auto* name = static_cast<const nlattr*>(mnl_attr_get_payload(attribute));
     socket.is_subflow =
@@ -130,7 +134,7 @@ void Diag::visit(bool with_info, std::span<const Address> peers,
                  const std::function<void(const TcpSocket&)>& show) {
   // The older request covers both families in one walk of the table.
   DiagRequest<inet_diag_req> request(TCPDIAG_GETSOCK, NLM_F_DUMP);
-  request.body.idiag_ext = with_info ? 1U << (INET_DIAG_INFO - 1) : 0;
+  request.body.idiag_ext = with_info ? kInfo : 0;
   request.body.idiag_states = bit(State::kEstablished) | bit(State::kSynSent) | bit(State::kFinWait1) |
                               bit(State::kFinWait2) | bit(State::kCloseWait) | bit(State::kLastAck) |
                               bit(State::kClosing);

@@ -36,6 +36,7 @@ struct TcpSocket {
   uint32_t inode;  // 0 before accept and after the last close
   uint32_t uid;
   uint32_t mark;            // SO_MARK
+  uint8_t service;          // as in Steering, if `info` was asked for
   uint32_t unread;          // bytes in the receive queue
   uint32_t unacknowledged;  // bytes in the send queue
   uint32_t resend_in_ms;    // by its retransmission timer; 0 if that is not running

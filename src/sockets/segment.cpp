@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/error.hpp"
+#include "base/netns.hpp"
 #include "sockets/checksum.hpp"
 #include "sockets/options.hpp"
 
@@ -19,6 +20,9 @@ namespace {
 using Bytes = std::vector<uint8_t>;
 
 constexpr uint8_t kHopLimit = 64;
+// A reset takes its sequence number from what was acknowledged. After a FIN, one that is behind by 1 still
+// counts.
+constexpr uint32_t kTooLittle = 2;
 
 void append(Bytes& bytes, const void* data, size_t size) {
   bytes.resize(bytes.size() + size);
@@ -53,12 +57,13 @@ Bytes tcp_part(const Flow& flow, const Segment& segment) {
   return bytes;
 }
 
-Bytes ip_header(const Flow& flow, size_t payload) {
+Bytes ip_header(const Flow& flow, size_t payload, uint8_t service) {
   Bytes bytes;
   if (flow.local.address.is_v4()) {
     iphdr header{};  // the kernel fills in the length and the checksum
     header.version = 4;
     header.ihl = sizeof header / 4;
+    header.tos = service;
     header.ttl = kHopLimit;
     header.protocol = IPPROTO_TCP;
     std::memcpy(&header.saddr, flow.local.address.raw(), sizeof header.saddr);
@@ -66,7 +71,7 @@ Bytes ip_header(const Flow& flow, size_t payload) {
     append(bytes, &header, sizeof header);
   } else {
     ip6_hdr header{};
-    header.ip6_vfc = 6 << 4;
+    header.ip6_flow = htonl(6U << 28 | service << 20);
     header.ip6_plen = htons(payload);
     header.ip6_nxt = IPPROTO_TCP;
     header.ip6_hlim = kHopLimit;
@@ -90,12 +95,15 @@ base::Descriptor open_steered(int family, const Steering& steering) {
   // A transparent proxy's socket has an address that is not its namespace's.
   if (family == AF_INET) set_option(raw.get(), IPPROTO_IP, IP_TRANSPARENT, 1);
   if (family == AF_INET6) set_option(raw.get(), IPPROTO_IPV6, IPV6_TRANSPARENT, 1);
+  if (family == AF_INET) set_option<int>(raw.get(), IPPROTO_IP, IP_TOS, steering.service);
+  if (family == AF_INET6) set_option<int>(raw.get(), IPPROTO_IPV6, IPV6_TCLASS, steering.service);
   return raw;
 }
 
-void send_packet(int raw, const Flow& flow, const Segment& segment, std::span<uint8_t> control = {}) {
+void send_packet(int raw, const Flow& flow, const Segment& segment, uint8_t service = 0,
+                 std::span<uint8_t> control = {}) {
   const Bytes tcp = tcp_part(flow, segment);
-  Bytes packet = ip_header(flow, tcp.size());
+  Bytes packet = ip_header(flow, tcp.size(), service & ~IPTOS_ECN_MASK);
   append(packet, tcp.data(), tcp.size());
   sockaddr_storage name = Endpoint{flow.remote.address, 0}.name(flow.remote.address.family());
   iovec whole{packet.data(), packet.size()};
@@ -160,15 +168,35 @@ void Injectors::try_to_send(const Flow& flow, const Segment& segment) {
   }
 }
 
-void Proxies::try_to_send(const Flow& flow, const Steering& steering, const Segment& segment) {
+void Proxies::try_to_send(const Flow& flow, const Steering& steering, const Segment& keepalive) {
   const std::pair wanted(flow.remote.address.family(), steering);
   Bytes control = route_from(flow.local.address, steering.interface);
   try {
     if (wanted != made_for_) socket_ = open_steered(wanted.first, steering);
     made_for_ = wanted;
-    send_packet(socket_.get(), flow, segment, control);
+    Segment sent = keepalive;
+    if (!routes_) routes_.emplace();
+    if (routes_->may_fork(flow.remote.address)) {
+      sent.acknowledged -= kTooLittle;
+      prompt(flow, steering.interface, keepalive);
+    }
+    send_packet(socket_.get(), flow, sent, steering.service, control);
   } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
   }
+}
+
+// With a keepalive in its peer's name, as the namespace's own firewall expects one. That acknowledges too
+// little as well, so the socket never takes it for news of its peer.
+void Proxies::prompt(const Flow& flow, uint32_t interface, const Segment& keepalive) try {
+  if (!firewall_) {
+    netns_ = base::current_netns();
+    firewall_.emplace(netns_.get());
+  }
+  const std::optional<Conntrack::Entry> entry = firewall_->find(flow);
+  deliver_from_peer((entry ? entry->beyond : flow).reversed(),
+                    {Segment::kAck, keepalive.acknowledged - 1, keepalive.sequence + 1 - kTooLittle, 1},
+                    static_cast<int>(interface));
+} catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
 }
 
 }  // namespace nearwire::sockets

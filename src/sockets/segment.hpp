@@ -6,7 +6,9 @@
 #include <map>
 
 #include "base/descriptor.hpp"
+#include "sockets/conntrack.hpp"
 #include "sockets/flow.hpp"
+#include "sockets/routes.hpp"
 
 namespace nearwire::sockets {
 
@@ -29,6 +31,7 @@ struct Steering {
   uint32_t interface = 0;  // the one that it is bound to
   uint32_t mark = 0;
   uint32_t uid = 0;
+  uint8_t service = 0;  // its IP_TOS, or its IPV6_TCLASS if its packets are IPv6
 
   bool operator==(const Steering&) const = default;
 };
@@ -70,14 +73,24 @@ class Injectors {
   std::map<int, Injector> by_family_;
 };
 
-// Sends segments in the name of sockets of the calling thread's namespace, by those sockets' own routes. By
-// another route a segment may be translated differently, and the peer's reset would end a sound connection.
+// Sends keepalives in the name of sockets of the constructing thread's namespace. A living peer answers one,
+// and a kernel that lacks the connection ends the socket with a reset.
+//
+// So does a living peer if the keepalive comes by another route than the socket's, and is translated
+// differently. The agent's packet cannot follow a route that depends on ports or on a cgroup. So where routes
+// fork, it acknowledges too little, and the socket ignores the reset that this draws. The socket is then
+// prompted to send an acknowledgement of its own, whose reset counts.
 class Proxies {
  public:
-  // A segment that cannot be sent is as good as lost.
-  void try_to_send(const Flow& flow, const Steering& steering, const Segment& segment);
+  // A keepalive that cannot be sent is as good as lost.
+  void try_to_send(const Flow& flow, const Steering& steering, const Segment& keepalive);
 
  private:
+  void prompt(const Flow& flow, uint32_t interface, const Segment& keepalive);
+
+  std::optional<Routes> routes_;
+  base::Descriptor netns_;
+  std::optional<Conntrack> firewall_;
   base::Descriptor socket_;  // kept while the next segment's socket is steered alike
   std::pair<int, Steering> made_for_{AF_UNSPEC, {}};
 };

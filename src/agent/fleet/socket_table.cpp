@@ -55,7 +55,8 @@ std::vector<ListedSocket> list_by_diag(Diag& diag, const std::set<Address>& peer
         {socket.flow, socket.cookie, socket.interface, socket.flow.remote.address,
          connecting || is_rebuilt_and_unanswered(socket) ? std::nullopt : std::optional(began - silence),
          connecting, connecting ? began - least_wait_so_far(socket) : kNever, is_finished(socket),
-         is_held(socket), socket.is_subflow ? socket.inode : 0, socket.mark, socket.uid});
+         is_held(socket), socket.is_subflow ? socket.inode : 0, socket.mark, socket.uid, socket.service,
+         socket.inode});
   });
   return listed;
 }

@@ -38,7 +38,12 @@ struct ListedSocket {
   uint32_t multipath = 0;  // the inode of the MPTCP socket that it is a subflow of
   uint32_t mark = 0;
   uint32_t uid = 0;
+  uint8_t service = 0;
+  uint32_t inode = 0;  // 0 if it has none, or the kernel could not be asked
 };
+
+// Takes out of `doomed` the sockets in `netns` that are not the crashed VM's.
+using Sparing = std::function<void(int netns, std::vector<const ListedSocket*>& doomed)>;
 
 struct SocketListing {
   Time began{};

@@ -68,7 +68,7 @@ class Sweeper::SweepingThread {
   struct Inbox {
     std::map<Address, Time> peers;  // each with the time that its sweep may wait
     bool everything = false;
-    bool crashed = false;
+    std::vector<Sparing> crashes;
     bool removed = false;
   };
 
@@ -123,13 +123,13 @@ class Sweeper::SweepingThread {
     const Time now = steady_now();
     for (const auto& [peer, delay] : news.peers) planner_.suspect(peer, now + delay);
     if (news.everything) planner_.suspect_all(now);
-    if (news.crashed) silence();
+    for (const Sparing& spare : news.crashes) silence(spare);
     return !news.removed;
   }
 
   // The host's own namespace outlives any process.
-  void silence() try {
-    if (!is_hosts_) territory_.silence();
+  void silence(const Sparing& spare) try {
+    if (!is_hosts_) territory_.silence(spare);
   } catch (const std::exception& error) {
     log::warning("connections_not_reset", {{"vm", name_}, {"error", error.what()}});
   }
@@ -209,8 +209,8 @@ void Sweeper::note_arrival(const std::string& name) {
   threads_.at(name)->post([](SweepingThread::Inbox& inbox) { inbox.everything = true; });
 }
 
-void Sweeper::note_crash(const std::string& name) {
-  threads_.at(name)->post([](SweepingThread::Inbox& inbox) { inbox.crashed = true; });
+void Sweeper::note_crash(const std::string& name, const Sparing& spare) {
+  threads_.at(name)->post([&](SweepingThread::Inbox& inbox) { inbox.crashes.push_back(spare); });
 }
 
 uint64_t Sweeper::sockets_reset() const {

@@ -8,7 +8,7 @@
 #include <set>
 #include <string>
 
-#include "agent/fleet/record.hpp"
+#include "agent/fleet/sweep.hpp"
 
 namespace nearwire::fleet {
 
@@ -39,7 +39,7 @@ class Sweeper {
   // Has all of the VM's connections swept.
   void note_arrival(const std::string& name);
   // Has the connections that the VM's programs still hold reset, even if the VM is removed next.
-  void note_crash(const std::string& name);
+  void note_crash(const std::string& name, const Sparing& spare = {});
 
   [[nodiscard]] uint64_t sockets_reset() const;
   [[nodiscard]] uint64_t sockets_challenged() const;

@@ -76,7 +76,7 @@ size_t Territory::carry_out(const SweepOrders& orders) {
   return reset;
 }
 
-void Territory::silence() {
+void Territory::silence(const Sparing& spare) {
   const std::vector<ListedSocket> all = table_.list({}, steady_now());
   std::vector<const ListedSocket*> held;
   for (const ListedSocket& socket : all) {
@@ -84,6 +84,7 @@ void Territory::silence() {
     if (socket.held && !remote.address.is_loopback() && remote.address != local.address)
       held.push_back(&socket);
   }
+  if (spare) spare(netns_.get(), held);
   table_.reset(held);
 }
 
@@ -108,7 +109,7 @@ void Territory::send_packets(const SweepOrders& orders) {
   const auto ask = [&](const ListedSocket& socket) {
     if (!has_numbers) return injectors.try_to_send(socket.flow, kStraySyn);
     if (const auto numbers = sockets::read_sequences(socket.flow, socket.interface))
-      proxies.try_to_send(socket.flow, {socket.interface, socket.mark, socket.uid},
+      proxies.try_to_send(socket.flow, {socket.interface, socket.mark, socket.uid, socket.service},
                           {Segment::kAck, numbers->unacknowledged - 1, numbers->expected, 1});
   };
   for (const ListedSocket* socket : orders.questions) ask(*socket);

@@ -23,7 +23,7 @@ class Territory {
   size_t carry_out(const SweepOrders& orders);
   // Resets the connections that a crashed VM's programs still hold, on which its kernel would go on
   // answering.
-  void silence();
+  void silence(const Sparing& spare = {});
   // Closes what only sweeps need.
   void rest() { pingers_.clear(); }
   [[nodiscard]] const SocketTable& table() const { return table_; }

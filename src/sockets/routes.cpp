@@ -1,0 +1,73 @@
+#include "sockets/routes.hpp"
+
+#include <linux/fib_rules.h>
+#include <linux/rtnetlink.h>
+
+#include <array>
+#include <cerrno>
+
+namespace nearwire::sockets {
+namespace {
+
+struct alignas(nlmsghdr) Buffer : std::array<char, 128> {};
+
+// A rule's header has the layout of a route's.
+nlmsghdr* begin_request(Buffer& buffer, uint16_t type, uint16_t flags, const rtmsg& body) {
+  nlmsghdr* request = mnl_nlmsg_put_header(buffer.data());
+  request->nlmsg_type = type;
+  request->nlmsg_flags = NLM_F_REQUEST | flags;
+  *static_cast<rtmsg*>(mnl_nlmsg_put_extra_header(request, sizeof body)) = body;
+  return request;
+}
+
+const nlattr* attribute_of(const nlmsghdr& message, uint16_t type) {
+  std::pair<uint16_t, const nlattr*> search(type, nullptr);
+  const auto keep = [](const nlattr* attribute, void* data) {
+    auto& [wanted, found] = *static_cast<decltype(search)*>(data);
+    if (mnl_attr_get_type(attribute) == wanted) found = attribute;
+    return MNL_CB_OK;
+  };
+  mnl_attr_parse(&message, sizeof(rtmsg), keep, &search);
+  return search.second;
+}
+
+}  // namespace
+
+bool Routes::may_fork(const Address& peer) {
+  if (!rules_.contains(peer.family())) rules_[peer.family()] = has_rules(peer.family());
+  if (rules_[peer.family()]) return true;
+  if (!hops_.contains(peer)) hops_[peer] = has_several_hops(peer);
+  return hops_[peer];
+}
+
+bool Routes::has_rules(int family) {
+  Buffer buffer{};
+  rtmsg body{};
+  body.rtm_family = family;
+  const nlmsghdr* request = begin_request(buffer, RTM_GETRULE, NLM_F_DUMP, body);
+  bool found = false;
+  const int error = netlink_.ask(request, request->nlmsg_len, [&](const nlmsghdr& rule) {
+    const nlattr* maker = attribute_of(rule, FRA_PROTOCOL);
+    found |= maker == nullptr || mnl_attr_get_u8(maker) != RTPROT_KERNEL;
+  });
+  // A kernel can be built with no rules at all.
+  return found || (error != 0 && error != EAFNOSUPPORT && error != EOPNOTSUPP);
+}
+
+// With no route, nothing leaves.
+bool Routes::has_several_hops(const Address& peer) {
+  Buffer buffer{};
+  rtmsg body{};
+  body.rtm_family = peer.family();
+  body.rtm_dst_len = 8 * peer.raw_size();
+  body.rtm_flags = RTM_F_FIB_MATCH;
+  nlmsghdr* request = begin_request(buffer, RTM_GETROUTE, NLM_F_ACK, body);
+  mnl_attr_put(request, RTA_DST, peer.raw_size(), peer.raw());
+  bool found = false;
+  netlink_.ask(request, request->nlmsg_len, [&](const nlmsghdr& route) {
+    found = attribute_of(route, RTA_MULTIPATH) != nullptr || attribute_of(route, RTA_NH_ID) != nullptr;
+  });
+  return found;
+}
+
+}  // namespace nearwire::sockets

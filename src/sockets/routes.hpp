@@ -1,0 +1,26 @@
+#pragma once
+
+#include <map>
+
+#include "sockets/flow.hpp"
+#include "sockets/netlink.hpp"
+
+namespace nearwire::sockets {
+
+// The routing tables of the network namespace that the constructing thread is in. It asks each thing once.
+class Routes {
+ public:
+  // True if two packets for `peer` may leave by different ways: there are rules of the operator's, or the
+  // route has several next hops. Also if the kernel does not say.
+  bool may_fork(const Address& peer);
+
+ private:
+  bool has_rules(int family);
+  bool has_several_hops(const Address& peer);
+
+  Netlink netlink_{NETLINK_ROUTE};
+  std::map<int, bool> rules_;  // by address family
+  std::map<Address, bool> hops_;
+};
+
+}  // namespace nearwire::sockets
