@@ -40,10 +40,12 @@ std::string copy_out(Channel& memory, uint32_t slot, uint32_t side) {
     channel::seal(ring);
     wake_sleepers(ring.sleeping);
   }
+  if ((memory.tenancy(slot, side).state.load() & Tenancy::kIsResending) != 0)
+    base::fail("the holder is in the middle of a write");
   channel::Ring& ring = memory.slots[slot].ring[side];
   if (!channel::has_unread(ring)) return {};
   channel::freeze(ring);
-  memory.tenancy(slot, side).state.fetch_or(Tenancy::kAnswersForUnread);
+  const uint32_t tenancy = memory.tenancy(slot, side).state.fetch_or(Tenancy::kAnswersForUnread);
   channel::View view;
   view.channel = &memory;
   view.mapped_blocks.store(channel::kBlocks);
@@ -52,7 +54,7 @@ std::string copy_out(Channel& memory, uint32_t slot, uint32_t side) {
     bytes.append(reinterpret_cast<const char*>(piece), size);
     return size;
   };
-  const long result = channel::copy_frozen(view, ring, SIZE_MAX, keep);
+  const long result = channel::copy_frozen(view, ring, channel::left_to_reader(ring, tenancy), keep);
   if (result == channel::kNonsense) base::fail("the ring holds nonsense");
   // Otherwise the holder has saved the bytes and freed them meanwhile.
   return result >= 0 ? bytes : "";

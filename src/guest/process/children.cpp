@@ -15,7 +15,6 @@
 #include "guest/process/notices.hpp"
 #include "guest/process/vfork.hpp"
 #include "guest/socket/leaving.hpp"
-#include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/sys/signals.hpp"
 #include "guest/wait/sharing.hpp"
@@ -89,7 +88,6 @@ void prepare_fork() {
     if (!is_connection(socket)) continue;
     socket.holders.before_fork(socket.descriptor);
     cover_write_under_way(socket);
-    open_peephole(socket);
   }
   sets_before_fork();
 }
@@ -153,9 +151,6 @@ void after_child_in_parent(Child child, long result) {
   if (in_vfork_child(thread) || !std::exchange(thread.starting_child, false)) return;
   if (child == Child::kFork) {
     sets_after_fork_in_parent();
-    for (Socket& socket : sockets) {
-      if (socket.slot.load() != nullptr) close_peephole(socket);
-    }
     if (child_has_marks_to_set) note_newborn(result);
   } else {
     end_vfork_loan(thread);

@@ -8,6 +8,7 @@
 #include "guest/process/following.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/kernel_tls.hpp"
+#include "guest/socket/last_byte.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/offers.hpp"
@@ -197,8 +198,12 @@ void settle_sent_or_doubt(Socket& socket, HandBackPatience& patience) {
     patience.renew_brief_naps();
   const Locked locked(process_lock);
   if (!socket.is(State::kDraining)) return;
-  // The fact is about this slot, and goes when the socket leaves it.
-  is_settled ? socket.note(Fact::kSentAreSettled) : begin_doubt(socket);
+  if (is_settled) {
+    socket.note(Fact::kSentAreSettled);  // which is about this slot, and goes when the socket leaves it
+  } else {
+    resend_last_byte(socket);
+    begin_doubt(socket);
+  }
   settle(socket);
 }
 
@@ -263,8 +268,11 @@ bool knows_more_than_kernel(Socket& socket) {
 }
 
 bool await_end_of_doubt(Socket& socket, HandBackPatience& patience) {
-  return await_proof(
-      socket, [&] { return !is_in_doubt(socket); }, [&] { return patience.nap(); });
+  const auto is_over = [&] { return !is_in_doubt(socket); };
+  if (is_over()) return true;
+  if (!await_proof(socket, is_over, [&] { return patience.nap(); })) return false;
+  patience.renew();
+  return true;
 }
 
 bool is_agent_there() {

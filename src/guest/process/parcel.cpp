@@ -19,6 +19,7 @@ struct ParcelHeader {
   bool keeps_own_name = false;
   sockaddr_in6 own_name{};
   uint64_t doubt = 0;
+  uint64_t answer_at = 0;
 };
 
 size_t size_of(int file) {
@@ -32,7 +33,7 @@ std::optional<ParcelHeader> header_of(int file) {
   ParcelHeader header;
   if (sys(SYS_pread64, file, &header, sizeof header, 0) < word(offsetof(ParcelHeader, doubt)))
     return std::nullopt;
-  if (header.size < sizeof header) header.doubt = 0;
+  if (header.size < sizeof header) header.doubt = header.answer_at = 0;
   return header;
 }
 
@@ -78,7 +79,8 @@ int make_parcel(Socket& socket) {
       .has_failed = socket.has(Fact::kHasFailed),
       .keeps_own_name = socket.has(Fact::kKeepsOwnName),
       .own_name = socket.own_name,
-      .doubt = socket.doubt.load()};
+      .doubt = socket.doubt.load(),
+      .answer_at = socket.answer_at};
   if (write_parcel(file, header, saved != nullptr ? saved->front() : nullptr,
                    saved != nullptr ? saved->unread() : 0))
     return file;
@@ -90,6 +92,7 @@ void open_parcel(Socket& socket, int parcel) {
   const auto found = header_of(parcel);
   if (!found) return fail_visibly(socket.descriptor);
   const ParcelHeader& header = *found;
+  socket.answer_at = header.answer_at;
   socket.doubt.store(header.doubt);
   socket.own_name = header.own_name;
   // It has met an agent, so an error of its own may have to be handed back.

@@ -35,7 +35,8 @@ void hold_options(Socket& socket) {
   kWhileUnread.apply(socket.descriptor);
   const uint32_t tenancy = own_tenancy(socket).state.fetch_or(Tenancy::kAnswersForUnread);
   // Another holder has read the last byte meanwhile, and will not look again.
-  if ((tenancy & Tenancy::kDrained) != 0) programs_options(socket).apply(socket.descriptor);
+  if ((tenancy & (Tenancy::kDrained | Tenancy::kAnswersForUnread)) != 0 && unread_by_any_holder(socket) == 0)
+    programs_options(socket).apply(socket.descriptor);
 }
 
 // Only the first holder to find the ring empty does this, since the program may change its options
@@ -51,9 +52,12 @@ void release_options(Socket& socket) {
 // With the sending turn, since a write that waits for a page in the kernel holds the lock that setsockopt
 // needs.
 void match_options_to_ring(Socket& socket) {
-  if (!has_unread_in_ring(socket)) return release_options(socket);
-  // The saved bytes see to the options of a frozen ring.
-  if (!channel::is_frozen(incoming_of(socket))) hold_options(socket);
+  has_unread_in_ring(socket) ? hold_options(socket) : release_options(socket);
+}
+
+// Whoever is copying the frozen bytes then knows not to trust the copy.
+void empty_frozen_ring(channel::Ring& ring) {
+  ring.consumed.store(channel::Ring::kFrozen | channel::Tail{ring.tail.load()}.written());
 }
 
 void seal_rings(Socket& socket) {
@@ -75,9 +79,7 @@ void give_up_tenancy(Socket& socket) {
   if (has_unread_in_ring(socket) && !socket.has(Fact::kRingIsNonsense) && socket.saved.load() == nullptr &&
       find_mark(socket.descriptor, wire::kOutsideMark))
     return;
-  // Whoever is copying the frozen bytes then knows not to trust the copy.
-  if (channel::Ring& ring = incoming_of(socket); channel::is_frozen(ring))
-    ring.consumed.store(channel::Ring::kFrozen | channel::Tail{ring.tail.load()}.written());
+  if (channel::is_frozen(incoming_of(socket))) empty_frozen_ring(incoming_of(socket));
   if (is_sound) socket.in.ring.discard();
   await_agents_loan(socket, own_tenancy(socket).state.fetch_or(Tenancy::kLeft));
 }
@@ -170,9 +172,14 @@ bool has_unread_in_ring(const Socket& socket) {
 size_t unread_by_any_holder(const Socket& socket) {
   channel::Slot* slot = socket.slot.load();
   if (slot == nullptr || !has_unread_in_ring(socket)) return 0;
-  const size_t in_ring = channel::unread_in(socket.incoming(*slot));
-  if (!channel::is_frozen(socket.incoming(*slot))) return in_ring;
-  return SavedBytes::published_unread(socket.descriptor).value_or(in_ring);
+  const channel::Ring& ring = socket.incoming(*slot);
+  if (!channel::is_frozen(ring)) return channel::unread_in(ring);
+  return SavedBytes::published_unread(socket.descriptor)
+      .value_or(channel::left_to_reader(ring, own_tenancy(socket).state.load()));
+}
+
+void answer_for_unread_before_write(Socket& socket) {
+  if (slot_is_spent(socket) && has_unread_in_ring(socket)) hold_options(socket);
 }
 
 // Another holder's change is in a mark on the kernel's socket.
@@ -214,23 +221,24 @@ bool save_unread(Socket& socket) {
   SavedBytes* saved = SavedBytes::create(room);
   if (saved == nullptr) return false;
   channel::freeze(ring);
-  saved->keep_last(std::min<size_t>(channel::unread_in(ring), room));
+  if (has_unread(ring)) hold_options(socket);
+  const size_t count =
+      channel::left_to_reader(ring, own_tenancy(socket).state.fetch_or(Tenancy::kAnswersForUnread));
+  saved->keep_last(std::min(count, room));
   unsigned char* next = saved->front();
   const auto keep = [&](const unsigned char* bytes, uint32_t size) {
     __builtin_memcpy(std::exchange(next, next + size), bytes, size);
     return size;
   };
-  const bool is_whole = channel::copy_frozen(socket.mapping->view, ring, saved->unread(), keep) ==
-                        word(channel::unread_in(ring));
-  if (!is_whole || saved->unread() == 0) {
+  const bool is_whole = channel::copy_frozen(socket.mapping->view, ring, saved->unread(), keep) == word(count);
+  if (!is_whole || count == 0) {
     saved->unmap();
-    if (!is_whole) end_rings(socket, Cause::kNonsense);
+    is_whole ? empty_frozen_ring(ring) : end_rings(socket, Cause::kNonsense);
     return true;
   }
   saved->publish(socket.descriptor,
                  HeldOptions::published(socket.descriptor).value_or(socket.programs_options));
   saved->show_to_takers(socket.descriptor);
-  own_tenancy(socket).state.fetch_or(Tenancy::kAnswersForUnread);
   socket.saved.store(saved);
   return true;
 }
@@ -324,6 +332,7 @@ void end_handing_back(Socket& socket) {
 
 void forget_connection(Socket& socket) {
   end_rings(socket);
+  if (socket.slot.load() != nullptr && channel::is_frozen(incoming_of(socket))) save_unread(socket);
   {
     const InBothTurns turns(socket);
     if (socket.slot.load() != nullptr) {
@@ -344,7 +353,7 @@ void forget_connection(Socket& socket) {
       sys(SYS_fstat, socket.descriptor, &inode) == 0 && inode.st_mtim.tv_nsec == wire::rebased_tag(inode))
     socket.holders.disown(socket.descriptor);
   remove_lasting_marks(socket.descriptor, wire::kResetMark);
-  remove_lasting_marks(socket.descriptor, wire::mark_fields(wire::kLossMark, wire::kToldMark));
+  remove_lasting_marks(socket.descriptor, wire::mark_fields(wire::kTakenMark, wire::kToldMark));
   remove_name_marks(socket.descriptor);
   socket.facts.store(0);
   socket.error.store(0);

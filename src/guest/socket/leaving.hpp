@@ -29,6 +29,9 @@ bool slot_is_spent(const Socket& socket);
 bool has_unread_in_ring(const Socket& socket);
 // The same, less the bytes that holders have read from their copies of a frozen ring.
 size_t unread_by_any_holder(const Socket& socket);
+// With the sending turn, after a write over TCP has been announced and before it is made. The peer may take
+// bytes that were announced after a seal as proof that its own are safe (lost_bytes.hpp).
+void answer_for_unread_before_write(Socket& socket);
 // The program's own values of the held options, while the socket has a slot.
 HeldOptions programs_options(const Socket& socket);
 

@@ -8,6 +8,7 @@
 
 #include "guest/link/session.hpp"
 #include "guest/socket/joining.hpp"
+#include "guest/socket/last_byte.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/readiness.hpp"
 #include "guest/socket/rebuilding.hpp"
@@ -19,8 +20,6 @@ namespace {
 using channel::has_reset_on_close;
 using channel::Header;
 using channel::Tenancy;
-
-constexpr size_t kPeepholeBytes = offsetof(channel::Channel, pool);
 
 bool has_bytes_at_stake(const Socket& socket) {
   channel::Slot* slot = socket.slot.load();
@@ -39,14 +38,19 @@ bool has_ended(const Socket& socket, int descriptor) {
          (!may_be_rebuilt(socket) || (!is_being_rebuilt(descriptor) && looks_ended(descriptor)));
 }
 
+// How many bytes this holder has sent over TCP since its ring's last, or 0 if they do not count.
+int32_t sent_after_ring(const Socket& socket) {
+  if (!socket.out.tcp.known || socket.has(Fact::kUrgentIsExposed)) return 0;
+  return std::max(static_cast<int32_t>(socket.out.tcp.bytes - socket.out.ring.ring().tcp_taken.load()), 0);
+}
+
 // Whether the peer's kernel has acknowledged a byte that was sent after the ring's last. The peer cannot read
 // that byte before the ring's, so its kernel now resets the connection if it dies on any of them.
 // Other holders' writes only add to the bytes that this one has counted. Their hand-backs empty the queue for
 // a moment.
 bool is_followed_on_tcp(const Socket& socket, int descriptor) {
-  if (!socket.out.tcp.known || socket.has(Fact::kUrgentIsExposed)) return false;
-  const auto later = static_cast<int32_t>(socket.out.tcp.bytes - socket.out.ring.ring().tcp_taken.load());
-  if (later <= 0) return false;
+  const int32_t later = sent_after_ring(socket);
+  if (later == 0) return false;
   const long stamp = stamp_on(descriptor);
   int unacknowledged = 0;
   return sys(SYS_ioctl, descriptor, SIOCOUTQ, &unacknowledged) == 0 && unacknowledged < later &&
@@ -91,12 +95,12 @@ bool is_later_byte_acknowledged(const Socket& socket) {
   return info.tcpi_bytes_acked >= socket.doubt.load() + (may_count_fin ? 1 : 0);
 }
 
-// The slot is given out again only once the reader has left it.
-bool is_safe_through_peephole(const Socket& socket) {
-  const channel::Channel* shared = socket.peephole;
-  return shared != nullptr &&
-         (are_sent_bytes_safe(*shared, socket.slot_index, socket.side) ||
-          shared->tenancy(socket.slot_index, socket.side).cookie != socket.holders.cookie());
+// The peer announces each write over TCP, and one that it announces after the seal is made with
+// reset-on-close set. The count includes the peer's FIN.
+bool has_peer_answered(const Socket& socket) {
+  const tcp_info info = info_of(socket.descriptor);
+  const bool may_count_fin = peers_stream_has_ended(static_cast<TcpState>(info.tcpi_state));
+  return socket.answer_at != 0 && info.tcpi_bytes_received >= socket.answer_at + (may_count_fin ? 1 : 0);
 }
 
 using NameWords = std::array<uint32_t, wire::kNameWords>;
@@ -178,9 +182,9 @@ void catch_up_on_loss(Socket& socket) {
   if (socket.is(State::kDraining)) lock_and_settle(socket);
 }
 
-void settle_at_end(Socket& socket, int descriptor) {
+void settle_at_end(Socket& socket, int /*unused*/) {
   lock_and_end_rings(socket, Cause::kKernelEnd);
-  while (fate_of_sent(socket, descriptor) == Fate::kLost) {
+  while (fate_of_sent(socket, socket.descriptor) == Fate::kLost) {
     nap(100 * kMicrosecond);  // for the socket's turns
     lock_and_settle(socket);
   }
@@ -188,7 +192,7 @@ void settle_at_end(Socket& socket, int descriptor) {
 
 // The call cannot be made again, and a peek takes an error as it would.
 long judge_early_read(Socket& socket, const Call& /*call*/) {
-  settle_at_end(socket, socket.descriptor);
+  settle_at_end(socket);
   char byte = 0;
   const long result =
       sys(SYS_recvfrom, socket.descriptor, &byte, 1, MSG_PEEK | MSG_DONTWAIT, nullptr, nullptr);
@@ -201,27 +205,35 @@ bool may_send_urgent(Socket& socket) {
   for (int64_t waited = 0; fate_of_sent(socket, socket.descriptor) == Fate::kUnknown;
        waited += waited + kNap) {
     if (waited >= kSecond / 2) {
-      const bool is_first = !socket.has(Fact::kUrgentIsExposed);
-      socket.note(Fact::kUrgentIsExposed);
-      return is_first;
+      if (socket.has(Fact::kUrgentIsExposed)) return false;
+      const Locked locked(process_lock);
+      resend_last_byte(socket);
+      if (socket.slot.load() != nullptr && sent_after_ring(socket) == 0) socket.note(Fact::kUrgentIsExposed);
+      return true;
     }
     nap(waited + kNap);
   }
   return true;
 }
 
-// The queue is read first, so that the sum errs high.
+// Each figure is read in the order that makes it err high.
 void begin_doubt(Socket& socket) {
   if (socket.doubt.load() != 0) return;
+  channel::Slot* slot = socket.slot.load();
+  const uint32_t later = slot != nullptr ? sent_after_ring(socket) : 0;
   const uint64_t queued = queued_bytes(socket.descriptor, SIOCOUTQ);
-  socket.doubt.store(info_of(socket.descriptor).tcpi_bytes_acked + queued + 1);
+  const tcp_info info = info_of(socket.descriptor);
+  const uint32_t announced = slot != nullptr ? socket.incoming(*slot).tcp_sent.load() : 0;
+  const auto to_come = static_cast<int32_t>(announced - 1 - static_cast<uint32_t>(info.tcpi_bytes_received));
+  socket.answer_at = announced != 0 ? info.tcpi_bytes_received + std::max(to_come, 0) + 1 : 0;
+  socket.doubt.store(info.tcpi_bytes_acked + queued - later + 1);
 }
 
 bool is_in_doubt(Socket& socket) {
   if (socket.doubt.load() == 0) return false;
   const Locked locked(process_lock);
   if (socket.slot.load() != nullptr ||
-      !(socket.has(Fact::kHasFailed) || is_safe_through_peephole(socket) ||
+      !(socket.has(Fact::kHasFailed) || has_peer_answered(socket) ||
         surely_has_lasting_mark(socket.descriptor, wire::kProofMark) ||
         surely_has_lasting_mark(socket.descriptor, wire::kResetMark) || is_later_byte_acknowledged(socket)))
     return true;
@@ -231,33 +243,19 @@ bool is_in_doubt(Socket& socket) {
 }
 
 // A shutdown for reading gives 0 too.
-void judge_fin_in_doubt(Socket& socket, int descriptor) {
-  if (socket.slot.load() != nullptr || !is_in_doubt(socket) ||
-      !(peers_stream_has_ended(tcp_state(descriptor)) ||
-        surely_has_lasting_mark(descriptor, wire::kLossMark)))
-    return;
+void judge_fin_in_doubt(Socket& socket, int /*unused*/) {
+  if (socket.slot.load() != nullptr || !is_in_doubt(socket)) return;
   const Locked locked(process_lock);
-  if (socket.doubt.load() != 0) hold_reset(socket, descriptor);
+  const int descriptor = socket.descriptor;
+  const bool is_lost = surely_has_lasting_mark(descriptor, wire::kLossMark);
+  if (socket.doubt.load() == 0 || !(is_lost || peers_stream_has_ended(tcp_state(descriptor)))) return;
+  if (is_lost || !was_reset_for_all_holders(socket, descriptor)) hold_reset(socket, descriptor);
   forget_doubt(socket);
-}
-
-// With no old size, mremap makes a second mapping of the same pages.
-void open_peephole(Socket& socket) {
-  if (socket.doubt.load() == 0 || socket.slot.load() == nullptr) return;
-  const long copy = sys(SYS_mremap, socket.mapping->shared, 0, kPeepholeBytes, MREMAP_MAYMOVE);
-  if (copy < 0) return;
-  sys(SYS_mprotect, copy, kPeepholeBytes, PROT_READ);
-  sys(SYS_madvise, copy, kPeepholeBytes, MADV_DOFORK);
-  socket.peephole = pointer<channel::Channel>(copy);
-}
-
-void close_peephole(Socket& socket) {
-  if (socket.peephole != nullptr) sys(SYS_munmap, std::exchange(socket.peephole, nullptr), kPeepholeBytes);
 }
 
 void forget_doubt(Socket& socket) {
   socket.doubt.store(0);
-  close_peephole(socket);
+  socket.answer_at = 0;
 }
 
 void end_doubt(Socket& socket, Fate fate) {

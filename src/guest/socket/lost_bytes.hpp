@@ -7,10 +7,9 @@
 // and the channel stays mapped whatever becomes of the session.
 //
 // Another holder never sees the ring. So before the socket gains one, the writer waits a moment for proof
-// that the bytes are safe. If none comes, the socket is "in doubt", and a holder with no slot reads a FIN as
-// a reset. The doubt ends when the peer acknowledges a later byte, or the writer leaves a kProofMark. A
-// forked child, whose parent may never call again, also gets a "peephole": a read-only mapping of the
-// channel's words, without its pool.
+// that the bytes are safe. If none comes, it sends their last over TCP (last_byte.hpp), unless it has shut
+// down. Until there is proof the socket is "in doubt", and a holder with no slot reads a FIN as a reset. The
+// doubt ends when the peer acknowledges a later byte or sends a new one, or the writer leaves a kProofMark.
 #pragma once
 
 #include "guest/socket/socket.hpp"
@@ -46,7 +45,7 @@ void look_for_death(Socket& socket);
 void catch_up_on_loss(Socket& socket);
 // When a read has met a FIN or an error. On return a loss has become an error, in the kernel's socket or
 // held. With no lock held.
-void settle_at_end(Socket& socket, int descriptor);
+void settle_at_end(Socket& socket, int unused = -1);
 // Makes a read or a write. A socket that the guest has shut down for lost bytes gets a real reset too, if
 // more of the dead peer's backlog arrives, and the program must not hear of it twice.
 template <typename Attempt>
@@ -59,7 +58,7 @@ long past_second_reset(const Socket& socket, Attempt attempt) {
 long judge_early_read(Socket& socket, const Call& call);
 
 // Before the socket, whose rings have ended, sends an urgent byte. False if that could make the reader's
-// kernel drop an earlier one (held_options.hpp). It waits up to a second for the reader to get its options.
+// kernel drop an earlier one (held_options.hpp). It may wait a second for the reader to get its options.
 bool may_send_urgent(Socket& socket);
 
 // These two take process_lock if the socket is in doubt.
@@ -67,7 +66,7 @@ bool may_send_urgent(Socket& socket);
 // Looks for proof, unless the socket has a slot, which tells more.
 bool is_in_doubt(Socket& socket);
 // When the kernel has answered a read with 0. Holds an error if that cannot be believed.
-void judge_fin_in_doubt(Socket& socket, int descriptor);
+void judge_fin_in_doubt(Socket& socket, int unused = -1);
 
 // The rest need process_lock.
 
@@ -75,9 +74,6 @@ void judge_fin_in_doubt(Socket& socket, int descriptor);
 void ask_for_reset_on_close(const Socket& socket);
 // For a socket whose rings have ended, if their fate is not known to be safe.
 void begin_doubt(Socket& socket);
-// In the parent, around a fork.
-void open_peephole(Socket& socket);
-void close_peephole(Socket& socket);
 // The connection is over, or has proof of its own.
 void forget_doubt(Socket& socket);
 // For a socket with a slot, whose fate has become known. The other holders are told only of a safe one.

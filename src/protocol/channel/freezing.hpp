@@ -4,6 +4,8 @@
 // word stood still is good, and anything else is thrown away.
 #pragma once
 
+#include <optional>
+
 #include "protocol/channel/reader.hpp"
 
 namespace nearwire::channel {
@@ -16,6 +18,29 @@ inline void freeze(Ring& ring) {
 
 inline bool is_frozen(const Ring& ring) {
   return (ring.consumed.load() & Ring::kFrozen) != 0;
+}
+
+// For the writer of a sealed ring, who must then send the byte over TCP. It gets none if the ring has been
+// read, or if the reader answers for its bytes.
+inline std::optional<unsigned char> take_last_byte(const View& view, Ring& ring, Tenancy& reader) {
+  constexpr int kTries = 8;  // honest parties set a few bits, once each
+  constexpr uint32_t kTooLate = Tenancy::kAnswersForUnread | Tenancy::kLeft | Tenancy::kLastByteIsTaken;
+  freeze(ring);
+  const uint32_t chunk = Tail{ring.tail.load()}.newest();
+  const uint32_t length = checked_header(view, chunk).length;
+  if (length == 0) return std::nullopt;
+  const unsigned char byte = record_at(*view.channel, chunk)[sizeof(RecordHeader) + length - 1];
+  uint32_t state = reader.state.load();
+  for (int tries = 0; tries < kTries && has_unread(ring) && (state & kTooLate) == 0; ++tries) {
+    if (reader.state.compare_exchange(state, state | Tenancy::kLastByteIsTaken)) return byte;
+  }
+  return std::nullopt;
+}
+
+// How many of a frozen ring's bytes are its reader's. That is final once `tenancy` has kAnswersForUnread.
+inline uint32_t left_to_reader(const Ring& ring, uint32_t tenancy) {
+  const uint32_t unread = unread_in(ring);
+  return unread > 0 && (tenancy & Tenancy::kLastByteIsTaken) != 0 ? unread - 1 : unread;
 }
 
 // The oldest few of the records that hold a ring's last bytes. They are chained from the newest, so finding

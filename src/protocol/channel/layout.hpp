@@ -122,6 +122,11 @@ struct Tenancy {
   // Programs of release 0.3.0 also set 16 and 256.
   // Guest: it has sealed the rings itself, so the end of its session does not show that it is dead.
   static constexpr uint32_t kOutlivedRings = 512;
+  // The other end's guest, never after kAnswersForUnread: the last byte of this end's frozen ring does not
+  // count, and comes over TCP instead (freezing.hpp).
+  static constexpr uint32_t kLastByteIsTaken = 1024;
+  // Guest: it may be taking the other end's last byte, and nobody else may write until it has sent that.
+  static constexpr uint32_t kIsResending = 2048;
   // Agent, with kLingerBegun. Without it, the agent has borrowed the socket for something else.
   static constexpr uint32_t kLingerWanted = 1 << 15;
 

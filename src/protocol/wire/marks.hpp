@@ -67,6 +67,10 @@ inline constexpr MarkField kIntactMark = mark_field(16);
 inline constexpr MarkField kProofMark = mark_field(17);
 // A process's: the number is the page at which it has the saved bytes.
 inline constexpr MarkField kCopyMark = mark_field(18);
+// A process's: it is making a later step of a write, which could take the socket's error.
+inline constexpr MarkField kTakingMark = mark_field(22);
+// Lasting: a holder has taken this error too early, and holds it.
+inline constexpr MarkField kTakenMark = mark_field(23);
 // Lasting: a holder has shut the socket down for lost bytes, and holds the error.
 inline constexpr MarkField kLossMark = mark_field(24);
 // Lasting: a holder has reported the held error (guest/socket/pending_error.hpp).
