@@ -29,6 +29,7 @@ That alone failed five older tests, in which a parent forks with the agent froze
 proof, so a clean close read as a reset. A child that is born in doubt therefore gets a read-only mapping of the channel's control pages.
 A hostile child could grow that with `mremap` and read the pool, but only after a fork that met an absent agent. A pipe filled by `vmsplice`
 would show just the words, but some container profiles refuse that call. An `exec` has no such view, so it waits 5 s for proof.
+[The last byte](the-last-byte.md) has since replaced that mapping.
 
 **One gate** keeps calls out of a hand-back. A caller sets a shared mark and then looks for a request, and the holder that asks does the two the
 other way round. A caller gives a request half a second to begin, and then withdraws it.

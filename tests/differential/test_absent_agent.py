@@ -1,11 +1,13 @@
 """A reader dies on unread ring bytes while its host's agent is paused or recovering."""
 
 import contextlib
+import ctypes
 import json
 import os
 import select
 import signal
 import time
+from pathlib import Path
 from subprocess import PIPE
 
 import pytest
@@ -323,3 +325,85 @@ def test_a_child_in_doubt_hears_of_a_death_behind_a_backlog(make_lab):
         reader.kill()
         reader.wait()
     assert writer.finish().split()[-1] == "ConnectionResetError"
+
+
+# Sends a backlog if asked, and then reads its request and answers, answers without reading, or does nothing.
+ANSWERER = HOLD_UNREAD + """
+if input() == "backlog":
+    connection.send(bytes(1 << 30), socket.MSG_DONTWAIT)
+print("ready", flush=True)
+steps = input().split()
+if "read" in steps:
+    assert connection.recv(100) == b"unread"
+if "answer" in steps:
+    connection.send(b"!")
+os.kill(os.getpid(), 9)
+"""
+
+HALF_CLOSER = SEND_UNREAD + """
+connection.shutdown(socket.SHUT_WR)
+if os.fork():
+    connection.close()
+    os._exit(os.wait()[1])
+print("forked", flush=True)
+input()
+try:
+    while connection.recv(1 << 20):
+        pass
+    print("clean")
+except OSError as error:
+    print(type(error).__name__)
+"""
+
+
+@pytest.mark.parametrize(
+    "before, steps, outcome",
+    [
+        ("", "read answer", "clean"),
+        ("", "answer", "ConnectionResetError"),
+        ("", "", "ConnectionResetError"),
+        ("backlog", "", "ConnectionResetError"),
+    ],
+)
+def test_only_a_new_answer_ends_the_doubt_of_a_half_closed_writers_child(make_lab, before, steps, outcome):
+    with unread_bytes_and_no_agent(make_lab(1, 2), HALF_CLOSER, reads=ANSWERER) as (reader, writer):
+        print(before, file=reader.stdin, flush=True)
+        reader.wait_for_output("ready")
+        print(file=writer.stdin, flush=True)
+        writer.wait_for_output("forked")
+        print(steps, file=reader.stdin, flush=True)
+        reader.wait()
+        print(file=writer.stdin, flush=True)
+        assert writer.finish().split()[-1] == outcome
+
+
+# When told to, reads to the end.
+LATE_READER = HOLD_UNREAD + """
+input()
+try:
+    while byte := connection.recv(1):
+        print(byte.decode(), end="")
+except OSError as error:
+    print("", type(error).__name__)
+"""
+
+
+def run_to_send_of_one_byte(process):
+    ptrace, attach, run_to_call, sendto = ctypes.CDLL(None).ptrace, 16, 24, "44"
+    assert ptrace(attach, process.pid, None, None) == 0
+    print(file=process.stdin, flush=True)
+    while os.WIFSTOPPED(os.waitpid(process.pid, 0)[1]):
+        call = Path(f"/proc/{process.pid}/syscall").read_text().split()
+        if call[0] == sendto and call[3] == "0x1":
+            return
+        ptrace(run_to_call, process.pid, None, None)
+    pytest.fail("the writer sent no byte")
+
+
+def test_a_writer_that_is_killed_with_its_last_byte_in_hand_leaves_a_reset(make_lab):
+    with unread_bytes_and_no_agent(make_lab(1, 2), FORKER, "child", reads=LATE_READER) as (reader, writer):
+        run_to_send_of_one_byte(writer)
+        writer.kill()
+        writer.wait()
+        print(file=reader.stdin, flush=True)
+        assert reader.finish().split()[1:] == ["unrea", "ConnectionResetError"]

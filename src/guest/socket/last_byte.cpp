@@ -43,7 +43,8 @@ void resend_last_byte(Socket& socket) {
   const TurnsIfFree turns(socket, kPatience);
   if (!turns) return;
   own_tenancy(socket).state.fetch_or(Tenancy::kIsResending);
-  if (linger before{}; is_next_on_tcp(socket) && get_option(socket.descriptor, SOL_SOCKET, SO_LINGER, before)) {
+  if (linger before{};
+      is_next_on_tcp(socket) && get_option(socket.descriptor, SOL_SOCKET, SO_LINGER, before)) {
     set_option(socket.descriptor, SOL_SOCKET, SO_LINGER, kWhileUnread.on_close);
     Tenancy& reader = socket.mapping->shared->tenancy(socket.slot_index, 1 - socket.side);
     if (const auto byte = channel::take_last_byte(socket.mapping->view, socket.out.ring.ring(), reader))

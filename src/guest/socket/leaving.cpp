@@ -230,7 +230,8 @@ bool save_unread(Socket& socket) {
     __builtin_memcpy(std::exchange(next, next + size), bytes, size);
     return size;
   };
-  const bool is_whole = channel::copy_frozen(socket.mapping->view, ring, saved->unread(), keep) == word(count);
+  const bool is_whole =
+      channel::copy_frozen(socket.mapping->view, ring, saved->unread(), keep) == word(count);
   if (!is_whole || count == 0) {
     saved->unmap();
     is_whole ? empty_frozen_ring(ring) : end_rings(socket, Cause::kNonsense);

@@ -1,9 +1,8 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """With the agent frozen and the reader busy, a second urgent byte is refused.
 
 The writer sends 1,000 A's by ring, then X and Y with MSG_OOB, then 500 B's. TCP turns X into an ordinary
-byte, since the reader has not reached it. Here the send of Y fails with ENOBUFS. The control leaves the
+byte, since the reader has not reached it. The send of Y failed with ENOBUFS. The control leaves the
 agent running.
 """
 
