@@ -87,7 +87,8 @@ class Exclusive {
   uint64_t cookie_;
 };
 
-void serve(uint64_t vm, HandBackService::Request& request, const std::filesystem::path& notes) {
+void serve(uint64_t vm, HandBackService::Request& request,
+           const std::function<std::filesystem::path()>& notes) {
   std::optional<Exclusive> exclusive;
   const auto reply = [&](int error) {
     exclusive.reset();
@@ -112,7 +113,7 @@ void serve(uint64_t vm, HandBackService::Request& request, const std::filesystem
       if (request.message.number == wire::HandBack::kUnmarked) return !has_hung_up(request.connection);
       return has_mark(socket, wire::kWantedMark, request.message.number);
     };
-    hand_back(socket, content_of(memfd), request.message.error, {notes, is_wanted, [&] { reply(0); }});
+    hand_back(socket, content_of(memfd), request.message.error, {notes(), is_wanted, [&] { reply(0); }});
   } catch (const std::exception& error) {
     log::warning("hand_back_failed", {{"error", error.what()}});
     const auto* system = dynamic_cast<const std::system_error*>(&error);
@@ -140,6 +141,30 @@ void finish(const std::filesystem::path& path, const base::Descriptor& netns,
 }
 
 }  // namespace
+
+// A note matters only if the agent dies, so a disk that has stalled must not hold up a hand-back.
+class HandBackService::Folder {
+ public:
+  explicit Folder(std::filesystem::path path) : path_(std::move(path)) {}
+
+  // Empty while the disk has stalled.
+  std::filesystem::path for_next_note() {
+    const std::lock_guard lock(mutex_);
+    if (trial_.valid() && !base::is_ready(trial_)) return {};
+    trial_ = base::try_without_stalling([file = path_ / "trial"] {
+      std::error_code left_to_the_note;
+      create_directories(file.parent_path(), left_to_the_note);
+      const base::Descriptor made(creat(file.c_str(), 0600));
+      unlink(file.c_str());
+    });
+    return base::is_ready(trial_) ? path_ : "";
+  }
+
+ private:
+  std::filesystem::path path_;
+  std::mutex mutex_;
+  std::future<void> trial_;
+};
 
 // The jobs that wait, by the cookie of their VM's namespace. The mutex is never held while a job runs or
 // goes.
@@ -198,15 +223,20 @@ class HandBackService::Queues : public std::enable_shared_from_this<Queues> {
 };
 
 HandBackService::HandBackService(const std::filesystem::path& state_folder)
-    : notes_(state_folder / "hand-backs"), queues_(std::make_shared<Queues>()) {}
+    : notes_(state_folder / "hand-backs"),
+      folder_(std::make_shared<Folder>(notes_)),
+      queues_(std::make_shared<Queues>()) {}
 
 std::vector<base::Descriptor> HandBackService::submit(Request request) {
   const uint64_t vm = namespace_of(request.connection.get());
   const auto make_job = [&] {
-    return [vm, request = std::move(request), notes = notes_]() mutable { serve(vm, request, notes); };
+    // A new note must not be taken for an earlier agent's.
+    return [vm, request = std::move(request), folder = old_notes_.valid() ? nullptr : folder_]() mutable {
+      serve(vm, request, [&] { return folder != nullptr ? folder->for_next_note() : ""; });
+    };
   };
   std::vector<base::Descriptor> refused;
-  if (!old_notes_.valid() && queues_->add(vm, kWaitingPerVm, make_job)) return refused;
+  if (queues_->add(vm, kWaitingPerVm, make_job)) return refused;
   answer(request.connection, EAGAIN);
   for (base::Descriptor* each : {&request.connection, &request.socket, &request.memfd})
     refused.push_back(std::move(*each));

@@ -43,16 +43,18 @@ class HandBackService {
   [[nodiscard]] std::vector<base::Descriptor> submit(Request request);
 
   // Sets about the hand-backs that an earlier agent died in the middle of. Call it before the first `submit`.
-  // If the disk has stalled, requests are refused with EAGAIN until a later `act_on_notes` finds it working.
+  // If the disk has stalled, requests are served with no note until a later `act_on_notes` finds it working.
   void take_over_notes(NamespaceFinder find_namespace, SocketFinder find_socket);
   void act_on_notes();
 
   void await_idle(std::chrono::milliseconds limit);
 
  private:
+  class Folder;
   class Queues;
 
   std::filesystem::path notes_;
+  std::shared_ptr<Folder> folder_;
   std::shared_ptr<Queues> queues_;
   // The earlier agent's notes until they are acted on, and what that needs.
   std::future<std::vector<std::filesystem::path>> old_notes_;

@@ -45,6 +45,13 @@ class SegmentLost : public std::runtime_error {
   SegmentLost() : runtime_error("the VM dropped a segment sent over its loopback interface") {}
 };
 
+// An old segment had passed the guard's hook before the guard was raised, and has been taken for a part of
+// the bytes that are put back. Its acknowledgement does not get out.
+class SegmentTaken : public std::runtime_error {
+ public:
+  SegmentTaken() : runtime_error("packets keep getting past the guard") {}
+};
+
 // How the events are restored that repair mode cannot set: a FIN, an acknowledgement, a reset, an urgent
 // byte.
 enum class Events {
@@ -150,8 +157,7 @@ class Builder {
       bytes.remove_prefix(image_.urgent->offset + 1);
     }
     write(bytes);
-    // An old segment that got past the guard could have been taken for a part of these bytes.
-    if (restore_windows() != received_end_) base::fail("a packet got past the guard");
+    if (restore_windows() != received_end_) throw SegmentTaken();
     if (image_.fin_received && by_segments_) receive_one({.flags = Segment::kFin | Segment::kAck});
   }
 
@@ -226,11 +232,17 @@ class Builder {
 };
 
 void build(int socket, const Image& image) {
-  try {
-    Builder(socket, image, Events::kBySegments).build();
-  } catch (const SegmentLost&) {
-    if (image.urgent) throw;
-    Builder(socket, image, Events::kByCalls).build();
+  constexpr int kMostTries = 8;
+  Events events = Events::kBySegments;
+  for (int tries = 1;; ++tries) {
+    try {
+      return Builder(socket, image, events).build();
+    } catch (const SegmentLost&) {
+      if (image.urgent) throw;
+      events = Events::kByCalls;
+    } catch (const SegmentTaken&) {
+      if (tries >= kMostTries) throw;
+    }
   }
 }
 
@@ -298,7 +310,10 @@ void probe_peer(int socket, const Image& image) {
   struct stat inode {};
   base::check(fstat(socket, &inode), "cannot find a socket's user");
   const Steering steering{get_option<uint32_t>(socket, SOL_SOCKET, SO_BINDTOIFINDEX),
-                          get_option<uint32_t>(socket, SOL_SOCKET, SO_MARK), inode.st_uid};
+                          get_option<uint32_t>(socket, SOL_SOCKET, SO_MARK), inode.st_uid,
+                          static_cast<uint8_t>(image.flow.remote.address.is_v4()
+                                                   ? get_option(socket, IPPROTO_IP, IP_TOS)
+                                                   : get_option(socket, IPPROTO_IPV6, IPV6_TCLASS))};
   Proxies().try_to_send(
       image.flow, steering,
       {.flags = Segment::kAck, .sequence = image.outgoing_start - 1, .acknowledged = next, .window = window});

@@ -11,6 +11,7 @@
 #include "guest/process/parcel.hpp"
 #include "guest/process/vfork.hpp"
 #include "guest/process/wrapper.hpp"
+#include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/sys/marks.hpp"
 #include "guest/sys/signals.hpp"
@@ -49,7 +50,9 @@ long error_of_missing_program(const Call& call) {
 int make_wrapper(int descriptor, HandOver& hand_over) {
   const SocketInUse used(descriptor);
   Socket* socket = used.get();
-  const int wrapper = socket != nullptr && knows_more_than_kernel(*socket) ? hand_over.wrap(*socket) : -1;
+  if (socket == nullptr || !knows_more_than_kernel(*socket)) return -1;
+  const int wrapper = wrap(*socket);
+  if (wrapper < 0) hand_over.insist(*socket);
   if (wrapper < 0 || in_vfork_child(front::this_thread())) return wrapper;
   socket->in.turn.take();
   socket->out.turn.take();
@@ -71,7 +74,7 @@ class Departure {
   // With no call, the next program counts as outside Nearwire.
   explicit Departure(const Call* call) : call_(call) {}
 
-  // Returns an error if the exec is sure to fail. Nothing has been done then.
+  // Returns an error if the exec must fail. No socket has lost anything then.
   long prepare() {
     for_each_survivor([&](int descriptor) {
       if (error_ == 0) is_a(File::Kind::kEpoll, descriptor) ? lend(descriptor) : part_with(descriptor);
@@ -134,6 +137,10 @@ class Departure {
     const SocketInUse used(descriptor);
     Socket* socket = used.get();
     if (socket == nullptr || socket->is(State::kListening) || !may_succeed()) return;
+    if (call_ != nullptr && !try_to_end_rings_and_save(*socket)) {
+      error_ = -ENOMEM;
+      return;
+    }
     const bool has_guest = next_program_seems_to_have_guest();
     needs_wrappers_ |= !hand_over_.make_whole(*socket, has_guest);
     // A program with no guest would wait for this mark if it locked the socket.
@@ -165,7 +172,7 @@ void open_bequest(Socket* socket, int descriptor) {
   remove_lasting_marks(descriptor, own_part);
   const auto parcel = static_cast<int>(mark->number / 2);
   if (!is_parcel_of(descriptor, parcel)) return;
-  socket != nullptr ? open_parcel(*socket, parcel) : fail_visibly(descriptor);
+  if (socket == nullptr || !open_parcel(*socket, parcel)) fail_visibly(descriptor);
   sys(SYS_close, parcel);
 }
 

@@ -171,6 +171,23 @@ void drop_connection(Socket& socket) {
   settle(socket);
 }
 
+// False if the connection must be dropped instead: no other process holds it, this one has an error that
+// the others would miss, or an epoll set would go on waiting for the socket.
+bool leave_to_other_holders(Socket& socket) {
+  const Locked locked(process_lock);
+  const bool is_own_table = !in_vfork_child(front::this_thread());
+  if (is_own_table && (socket.holders.census(socket.descriptor) == Census::kAlone ||
+                       held_error(socket) != 0 || socket.watches != nullptr))
+    return false;
+  const uint64_t cookie = socket.holders.cookie();
+  for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) {
+    if (is_own_table ? file_at(descriptor) != &socket : cookie_of(descriptor) != cookie) continue;
+    if (is_own_table) unfollow(descriptor, true);
+    spoil(descriptor);
+  }
+  return true;
+}
+
 // Naps by `nap` until `is_over`, which is false if that gives up. As a rule the reader or the agent takes
 // some tens of microseconds.
 template <typename IsOver, typename Nap>
@@ -289,7 +306,20 @@ bool try_hand_back(Socket& socket, HandBackPatience& patience) {
 }
 
 void hand_back(Socket& socket, HandBackPatience& patience) {
-  if (!try_hand_back(socket, patience)) drop_connection(socket);
+  if (!try_hand_back(socket, patience) && !leave_to_other_holders(socket)) drop_connection(socket);
+}
+
+// A peek at saved bytes knows of no offset, and the call that failed may have set one.
+bool try_to_pin_for_call(Socket& socket) {
+  {
+    const Locked locked(process_lock);
+    bar_from_rings(socket, wire::Reason::kSocketOption);
+  }
+  HandBackPatience patience;
+  if (try_to_end_rings_and_save(socket) && try_hand_back(socket, patience)) return true;
+  const Locked locked(process_lock);
+  set_option(socket.descriptor, SOL_SOCKET, SO_PEEK_OFF, -1);
+  return false;
 }
 
 void pin_to_kernel(Socket& socket, wire::Reason reason) {

@@ -29,11 +29,13 @@ bool await_end_of_doubt(Socket& socket, HandBackPatience& patience);
 bool is_agent_there();
 // False if the agent would not do it in time. The socket is then as it was, with its saved bytes.
 bool try_hand_back(Socket& socket, HandBackPatience& patience);
-// The same, but then the connection fails visibly.
+// The same, but then the socket fails visibly: in this process alone, if others hold it and can go on.
 void hand_back(Socket& socket, HandBackPatience& patience);
 
 // The socket stays on TCP for good, and the kernel has all its unread bytes.
 void pin_to_kernel(Socket& socket, wire::Reason reason);
+// The same for a call that has answered kHandBackFirst. If this is false, that call fails and nothing else.
+bool try_to_pin_for_call(Socket& socket);
 
 // For code that holds process_lock: the first ends the socket's rings, and the second, once the lock is free,
 // makes the hand-backs that are owed.

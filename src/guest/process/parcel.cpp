@@ -44,18 +44,19 @@ bool write_parcel(int file, const ParcelHeader& header, const unsigned char* byt
 }
 
 // With null `programs`, some holder has published the bytes already.
-void load_saved_bytes(Socket& socket, int file, size_t offset, const HeldOptions* programs) {
+bool load_saved_bytes(Socket& socket, int file, size_t offset, const HeldOptions* programs) {
   const size_t size = size_of(file);
-  if (size <= offset) return;
+  if (size <= offset) return true;
   SavedBytes* saved = SavedBytes::create(size - offset);
   if (saved == nullptr ||
       sys(SYS_pread64, file, saved->front(), saved->unread(), offset) != word(saved->unread())) {
     if (saved != nullptr) saved->unmap();
-    return fail_visibly(socket.descriptor);
+    return false;
   }
   if (programs != nullptr) saved->publish(socket.descriptor, *programs);
   const Locked locked(process_lock);
   take_saved(socket, *saved);
+  return true;
 }
 
 }  // namespace
@@ -88,9 +89,9 @@ int make_parcel(Socket& socket) {
   return -1;
 }
 
-void open_parcel(Socket& socket, int parcel) {
+bool open_parcel(Socket& socket, int parcel) {
   const auto found = header_of(parcel);
-  if (!found) return fail_visibly(socket.descriptor);
+  if (!found) return false;
   const ParcelHeader& header = *found;
   socket.answer_at = header.answer_at;
   socket.doubt.store(header.doubt);
@@ -100,14 +101,15 @@ void open_parcel(Socket& socket, int parcel) {
   if (header.keeps_own_name) socket.note(Fact::kKeepsOwnName);
   if (header.has_failed) socket.note(Fact::kHasFailed);
   if (header.error != 0) hold_error(socket, header.error);
-  load_saved_bytes(socket, parcel, header.size, nullptr);
+  if (!load_saved_bytes(socket, parcel, header.size, nullptr)) return false;
   const Locked locked(process_lock);
   if (header.barrier != wire::Reason::kNone) bar_from_rings(socket, header.barrier);
   refresh_path(socket);
+  return true;
 }
 
-void take_unread_from(Socket& socket, int file, const HeldOptions& programs) {
-  load_saved_bytes(socket, file, 0, &programs);
+bool take_unread_from(Socket& socket, int file, const HeldOptions& programs) {
+  return load_saved_bytes(socket, file, 0, &programs);
 }
 
 }  // namespace nearwire::guest

@@ -15,10 +15,11 @@ namespace nearwire::guest {
 bool is_parcel_of(int socket, int file);
 // Returns a new descriptor that closes on exec, or -1. The socket stays as it is.
 int make_parcel(Socket& socket);
-// For a socket that the guest has just begun to follow. If there is no memory, the connection fails visibly.
-void open_parcel(Socket& socket, int parcel);
+// For a socket that the guest has just begun to follow. False if there is no memory, and the caller must
+// then keep the program from the socket.
+[[nodiscard]] bool open_parcel(Socket& socket, int parcel);
 
 // The same for a file that holds only unread bytes, which no holder may have saved yet.
-void take_unread_from(Socket& socket, int file, const HeldOptions& programs);
+[[nodiscard]] bool take_unread_from(Socket& socket, int file, const HeldOptions& programs);
 
 }  // namespace nearwire::guest

@@ -11,6 +11,7 @@
 #include "guest/process/opening.hpp"
 #include "guest/process/vfork.hpp"
 #include "guest/process/wrapper.hpp"
+#include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/sys/fault_signals.hpp"
 #include "guest/sys/signals.hpp"
@@ -66,8 +67,9 @@ class Passing {
     for (long index = 0; index < count; ++index)
       for_each_passed(message_of(call_, index),
                       [this](int descriptor, size_t offset) { prepare(descriptor, offset); });
-    if (!has_wrappers_) return kPass;
-    const long result = front::block(call_of(SYS_sendmsg, carrier_, &message_, call_.arg[2]));
+    if (!has_wrappers_) return error_ != 0 ? error_ : kPass;
+    const long result =
+        error_ != 0 ? error_ : front::block(call_of(SYS_sendmsg, carrier_, &message_, call_.arg[2]));
     for_each_passed(&message_, [](int descriptor, size_t /*offset*/) {
       if (file_at(descriptor) == nullptr && is_wrapper(descriptor)) sys(SYS_close, descriptor);
     });
@@ -76,6 +78,7 @@ class Passing {
 
  private:
   void prepare(int descriptor, size_t offset) {
+    if (error_ != 0) return;
     if (is_a(File::Kind::kEpoll, descriptor) && !in_vfork_child(front::this_thread())) {
       give_set_to_kernel(descriptor);
       return pay_hand_backs();
@@ -83,10 +86,11 @@ class Passing {
     const SocketInUse used(descriptor);
     Socket* socket = used.get();
     if (socket == nullptr || socket->is(State::kListening)) return;
-    if (hand_over_.make_whole(*socket, false)) return;
-    if (call_.number != SYS_sendmsg || !copy_message()) return hand_over_.insist(*socket);
-    const int wrapper = hand_over_.wrap(*socket);
+    const bool is_saved = try_to_end_rings_and_save(*socket);
+    if (is_saved && hand_over_.make_whole(*socket, false)) return;
+    const int wrapper = is_saved && call_.number == SYS_sendmsg && copy_message() ? wrap(*socket) : -1;
     if (wrapper >= 0) __builtin_memcpy(control_ + offset, &wrapper, sizeof wrapper);
+    if (wrapper < 0) error_ = is_saved ? -ENOBUFS : -ENOMEM;
   }
 
   bool copy_message() {
@@ -101,6 +105,7 @@ class Passing {
   const Call& call_;
   int carrier_;
   HandOver hand_over_;
+  long error_ = 0;  // for a socket that cannot be passed whole
   bool has_wrappers_ = false;
   msghdr message_;  // with wrappers, the program's message and a copy of its control data
   alignas(cmsghdr) char control_[kMostControlBytes];

@@ -50,8 +50,9 @@ HeldOptions programs_options_of(int descriptor) {
   return HeldOptions::published(descriptor).value_or(are_held ? HeldOptions{} : now);
 }
 
-// False if the agent does not answer.
-bool copy_ring(Socket& socket, const Call& call, HandBackPatience patience) {
+enum class Copy { kMade, kNoAgent, kNoMemory };
+
+Copy copy_ring(Socket& socket, const Call& call, HandBackPatience patience) {
   const HeldOptions programs = programs_options_of(socket.descriptor);
   const auto ask = [&] { return ask_agent_once(socket.descriptor, call.arg[0], call.arg[1], patience); };
   Answer answer = ask();
@@ -60,13 +61,14 @@ bool copy_ring(Socket& socket, const Call& call, HandBackPatience patience) {
     sys(SYS_close, answer.file);
     answer = ask();
   }
-  if (answer.file < 0) return false;
-  take_unread_from(socket, answer.file, programs);
+  if (answer.file < 0) return Copy::kNoAgent;
+  const bool has_room = take_unread_from(socket, answer.file, programs);
   sys(SYS_close, answer.file);
+  if (!has_room) return Copy::kNoMemory;
   const Locked locked(process_lock);
   if (answer.is_in_doubt) begin_doubt(socket);
   refresh_path(socket);
-  return true;
+  return Copy::kMade;
 }
 
 // Saved bytes are in some holder's own memory, which a taker has the right to read.
@@ -83,9 +85,10 @@ bool get_unread_bytes(Socket& socket, const Call& call) {
   // A holder marks the socket before it looks for other holders, and this does the two the other way round.
   if (!set_lasting_mark(descriptor, wire::kOutsideMark)) return false;
   if (find_mark(descriptor, wire::kRingsMark)) {
-    if (!copy_ring(socket, call, HandBackPatience())) return false;
+    if (copy_ring(socket, call, HandBackPatience()) != Copy::kMade) return false;
   } else if (is_agent_there()) {
-    copy_ring(socket, call, HandBackPatience(1));  // the holder's marks may have been refused
+    // The holder's marks may have been refused.
+    if (copy_ring(socket, call, HandBackPatience(1)) == Copy::kNoMemory) return false;
   }
   return socket.saved.load() != nullptr || SavedBytes::published_unread(descriptor).value_or(0) == 0 ||
          copy_saved_bytes(socket);

@@ -101,16 +101,18 @@ void for_each_used(const Call& call, Visit visit) {
 }
 
 // The child makes its calls on the kernel's socket alone. For an epoll set, that goes for every socket that
-// it could watch.
-void before_use(long descriptor, HandBackPatience& patience) {
+// it could watch. False if the kernel still lacks something.
+bool before_use(long descriptor, HandBackPatience& patience) {
   if (const SocketInUse used(static_cast<int>(descriptor)); used.get() != nullptr)
-    return hand_back(*used.get(), patience);
-  if (!is_a(File::Kind::kEpoll, descriptor)) return;
+    return try_hand_back(*used.get(), patience);
+  if (!is_a(File::Kind::kEpoll, descriptor)) return true;
   lend_set_in_vfork_child(as_set(*file_at(descriptor)));
   for (int other = 0; other < descriptor_limit(); ++other) {
     const SocketInUse each(other);
-    if (each.get() != nullptr && each.get()->watches != nullptr) hand_back(*each.get(), patience);
+    if (each.get() != nullptr && each.get()->watches != nullptr && !try_hand_back(*each.get(), patience))
+      return false;
   }
+  return true;
 }
 
 // The copy has no word in the table, so from now on the entry must ask whose each call is. If the copy
@@ -155,7 +157,7 @@ SocketInUse::SocketInUse(int descriptor) {
     return;
   }
   // With no descriptor to spare, the next program must not read past bytes that it cannot get.
-  if (socket_->slot.load() != nullptr || socket_->saved.load() != nullptr) fail_visibly(descriptor);
+  if (socket_->slot.load() != nullptr || socket_->saved.load() != nullptr) spoil(descriptor);
   socket_ = nullptr;
 }
 
@@ -185,7 +187,9 @@ long dispatch_in_vfork_child(const Call& call) {
   }
   const CatchingFaults catching(front::this_thread());
   HandBackPatience patience;
-  for_each_used(call, [&](long descriptor) { before_use(descriptor, patience); });
+  bool is_served = true;
+  for_each_used(call, [&](long descriptor) { is_served = is_served && before_use(descriptor, patience); });
+  if (!is_served) return -ENOBUFS;
   return call.number == SYS_sendmsg || call.number == SYS_sendmmsg ? send_rights(call) : kPass;
 }
 

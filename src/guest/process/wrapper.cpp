@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "guest/link/session.hpp"
+#include "guest/process/closing.hpp"
 #include "guest/process/following.hpp"
 #include "guest/process/hand_back.hpp"
 #include "guest/process/opening.hpp"
@@ -32,15 +33,6 @@ Content look_inside(int wrapper) {
   return content;
 }
 
-// A wrapper that has lost its error would read as a clean end. An unconnected socket fails every call.
-void spoil(int descriptor, bool closes_on_exec) {
-  sys(SYS_close, descriptor);
-  const long spoilt = sys(SYS_socket, AF_INET, SOCK_STREAM | (closes_on_exec ? SOCK_CLOEXEC : 0), 0);
-  if (spoilt < 0 || spoilt == descriptor) return;
-  sys(SYS_dup3, spoilt, descriptor, closes_on_exec ? O_CLOEXEC : 0);
-  sys(SYS_close, spoilt);
-}
-
 }  // namespace
 
 // The next holder will have no view of the ring, so a doubt gets the whole patience.
@@ -56,7 +48,7 @@ bool HandOver::make_whole(Socket& socket, bool seems_to_reach_guest) {
 }
 
 // A Unix socket that is closed on unread data resets its other end.
-int HandOver::wrap(Socket& socket) {
+int wrap(Socket& socket) {
   int ends[2] = {-1, -1};
   const int parcel = make_parcel(socket);
   const bool is_whole = parcel >= 0 &&
@@ -65,9 +57,7 @@ int HandOver::wrap(Socket& socket) {
                         sys(SYS_sendto, ends[1], "", 1, MSG_DONTWAIT, nullptr, 0) == 1 &&
                         set_lasting_mark(ends[1], wire::kWrapperMark);
   for (const int unneeded : {ends[0], parcel, is_whole ? -1 : ends[1]}) sys(SYS_close, unneeded);
-  if (is_whole) return ends[1];
-  insist(socket);
-  return -1;
+  return is_whole ? ends[1] : -1;
 }
 
 void HandOver::insist(Socket& socket) {
@@ -81,7 +71,8 @@ bool is_wrapper(int descriptor) {
 void unwrap(int descriptor, bool closes_on_exec) {
   make_room_for_descriptors(2);
   const Content content = look_inside(descriptor);
-  if (content.socket < 0) return spoil(descriptor, closes_on_exec);
+  // A wrapper that has lost its error would read as a clean end.
+  if (content.socket < 0) return spoil(descriptor);
   sys(SYS_dup3, content.socket, descriptor, closes_on_exec ? O_CLOEXEC : 0);
   // A process that holds the socket already has its own way to the bytes in the parcel.
   const bool is_known = adopt_duplicate(descriptor);
@@ -91,7 +82,10 @@ void unwrap(int descriptor, bool closes_on_exec) {
   }
   if (!is_known) {
     Socket* socket = content.parcel >= 0 ? adopt_socket(descriptor) : nullptr;
-    socket != nullptr ? open_parcel(*socket, content.parcel) : fail_visibly(descriptor);
+    if (socket == nullptr || !open_parcel(*socket, content.parcel)) {
+      forget_descriptor(descriptor);
+      spoil(descriptor);
+    }
   }
   sys(SYS_close, content.parcel);
 }

@@ -15,10 +15,7 @@ class HandOver {
   // True if the kernel's socket then has all that the guest knows. `seems_to_reach_guest` only shortens the
   // wait for the agent.
   bool make_whole(Socket& socket, bool seems_to_reach_guest);
-  // For one that is not whole. Returns a new descriptor that closes on exec. If there is no room for that, it
-  // does as `insist`, and returns -1.
-  int wrap(Socket& socket);
-  // For one that can have no wrapper. Its bytes are handed back, or else the connection fails visibly.
+  // For one that is not whole, and can have no wrapper. It does as `hand_back`.
   void insist(Socket& socket);
 
  private:
@@ -26,6 +23,8 @@ class HandOver {
   HandBackPatience brief_patience_{1};
 };
 
+// For a socket that is not whole. Returns a new descriptor that closes on exec, or -1 if there is no room.
+int wrap(Socket& socket);
 bool is_wrapper(int descriptor);
 // Puts the socket in the wrapper's place, and follows it.
 void unwrap(int descriptor, bool closes_on_exec);

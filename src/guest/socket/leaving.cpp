@@ -189,6 +189,23 @@ HeldOptions programs_options(const Socket& socket) {
              : socket.programs_options;
 }
 
+// Whoever reads the last byte puts the options back before it says so.
+HeldOptions options_to_show(Socket& socket) {
+  const Locked locked(process_lock);
+  if (const SavedBytes* saved = socket.saved.load()) {
+    const HeldOptions programs = saved->programs_options(socket.descriptor);
+    if (saved->unread_now(socket.descriptor) > 0) return programs;
+  } else if (socket.slot.load() != nullptr) {
+    const bool is_drained = (own_tenancy(socket).state.load() & Tenancy::kDrained) != 0;
+    const bool others_may_set =
+        channel::is_frozen(incoming_of(socket)) || (is_drained && socket.holders.may_be_shared());
+    if (!others_may_set || unread_by_any_holder(socket) > 0) return programs_options(socket);
+  }
+  HeldOptions now{};
+  now.load(socket.descriptor);
+  return now;
+}
+
 long make_intact(Socket& socket, const Call& call) {
   if (!may_be_rebuilt(socket)) return make(call);
   const InTurn turn(socket, socket.out.turn);
@@ -244,10 +261,16 @@ bool save_unread(Socket& socket) {
   return true;
 }
 
-void end_rings_and_save(Socket& socket) {
+bool try_to_end_rings_and_save(Socket& socket) {
   const Locked locked(process_lock);
   end_rings(socket);
-  save_unread(socket) ? settle(socket) : end_rings(socket, Cause::kNonsense);
+  if (!save_unread(socket)) return false;
+  settle(socket);
+  return true;
+}
+
+void end_rings_and_save(Socket& socket) {
+  if (!try_to_end_rings_and_save(socket)) lock_and_end_rings(socket, Cause::kNonsense);
 }
 
 // The wait for a write that lacks a page comes first, and without the lock.

@@ -63,7 +63,12 @@ inline void begin_use(Socket& socket) {
 // sent. So a FIN from a socket that does not answer for its unread bytes always means that they are lost.
 void end_rings_before_shutdown(Socket& socket);
 
-// With no memory for the unread bytes, the connection fails visibly.
+// The held options as the program has set them, in any state.
+HeldOptions options_to_show(Socket& socket);
+
+// False if there is no memory for the unread bytes, which then stay in the ring.
+bool try_to_end_rings_and_save(Socket& socket);
+// The same, but then the connection fails visibly.
 void end_rings_and_save(Socket& socket);
 // Saves them if another holder has, since what the holders share is then in the saved bytes' marks.
 void join_in_saving(Socket& socket);

@@ -180,6 +180,15 @@ void look_for_death(Socket& socket) {
 void catch_up_on_loss(Socket& socket) {
   if (socket.is(State::kRing) && has_bytes_at_stake(socket)) look_for_death(socket);
   if (socket.is(State::kDraining)) lock_and_settle(socket);
+  drop_second_reset(socket);
+}
+
+// A hand-back puts the first in the kernel's socket.
+bool drop_second_reset(const Socket& socket) {
+  int error = 0;
+  return socket.has(Fact::kWasReset) && (socket.has(Fact::kHasFailed) || was_error_told(socket)) &&
+         wire::phase_of(stamp_on(socket.descriptor)) != wire::Phase::kDone &&
+         get_option(socket.descriptor, SOL_SOCKET, SO_ERROR, error);
 }
 
 void settle_at_end(Socket& socket, int /*unused*/) {

@@ -54,6 +54,8 @@ long past_second_reset(const Socket& socket, Attempt attempt) {
   const long result = attempt();
   return has_heard && result == -ECONNRESET ? attempt() : result;
 }
+// The same for a call that asks about errors. True if what the kernel has just said may be out of date.
+bool drop_second_reset(const Socket& socket);
 // The result of a read that began on the direct path before the socket had a slot, and has given 0.
 long judge_early_read(Socket& socket, const Call& call);
 

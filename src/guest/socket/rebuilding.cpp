@@ -15,6 +15,11 @@ void take_turn(int descriptor) {
   await_exclusive_mark(descriptor, wire::kTurnMark);
 }
 
+// Where the mark is refused, waiting for it would end at once too.
+bool try_to_take_turn(int descriptor) {
+  return change_lock(descriptor, F_SETLK, F_WRLCK, wire::kTurnMark) != -EAGAIN;
+}
+
 void end_turn(int descriptor) {
   remove_process_marks(descriptor, wire::kTurnMark);
 }
@@ -51,6 +56,19 @@ void fail_visibly(int descriptor) {
   const sockaddr nowhere{AF_UNSPEC, {}};
   sys(SYS_connect, descriptor, &nowhere, sizeof nowhere);
   if ((poll_now(descriptor, 0) & POLLERR) != 0) sys(SYS_shutdown, descriptor, SHUT_RDWR);
+}
+
+// With no number to spare, the descriptor's own is freed first.
+void spoil(int descriptor) {
+  const int flags = (sys(SYS_fcntl, descriptor, F_GETFD) & FD_CLOEXEC) != 0 ? O_CLOEXEC : 0;
+  long spoilt = sys(SYS_socket, AF_INET, SOCK_STREAM | flags, 0);
+  if (spoilt < 0) {
+    sys(SYS_close, descriptor);
+    spoilt = sys(SYS_socket, AF_INET, SOCK_STREAM | flags, 0);
+  }
+  if (spoilt < 0 || spoilt == descriptor) return;
+  sys(SYS_dup3, spoilt, descriptor, flags);
+  sys(SYS_close, spoilt);
 }
 
 bool HandBackPatience::nap() {

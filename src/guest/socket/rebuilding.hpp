@@ -11,8 +11,9 @@
 
 namespace nearwire::guest {
 
-// Between processes. Waits for the one that has the turn.
+// Between processes. The first waits for the one that has the turn.
 void take_turn(int descriptor);
+bool try_to_take_turn(int descriptor);
 void end_turn(int descriptor);
 
 // It changes as each hand-back begins and ends.
@@ -36,6 +37,10 @@ class KeptIntact {
 
 // Drops the connection so that even a program outside Nearwire reads an error, and never a clean end.
 void fail_visibly(int descriptor);
+
+// Puts an unconnected socket, which fails every call, in a descriptor's place. The connection's other holders
+// lose nothing. If there is none, the close is a reset for as long as saved bytes are unread.
+void spoil(int descriptor);
 
 // The time that one of the program's calls may wait for agents. It is counted in naps, so that a paused VM
 // spends none.

@@ -27,12 +27,37 @@ SavedBytes::Turn::Turn(SavedBytes* saved, int descriptor)
     : descriptor_(saved != nullptr && saved->can_be_shared() ? descriptor : -1) {
   if (descriptor_ < 0) return;
   take_turn(descriptor);
-  saved->unread_ = saved->unread_now(descriptor);
+  catch_up(*saved);
+}
+
+// Once every byte has been read, only a hand-back of an error still needs the turn.
+SavedBytes::Turn::Turn(SavedBytes& saved, int descriptor) {
+  constexpr int64_t kNap = 100 * kMicrosecond;
+  constexpr int kMostNaps = 1000;
+  if (!saved.can_be_shared()) return;
+  for (int naps = saved.was_kept_waiting_ ? kMostNaps - 1 : 0; !try_to_take_turn(descriptor); ++naps) {
+    if (saved.unread_now(descriptor) == 0 && !find_mark(descriptor, wire::kAskedMark)) {
+      saved.unread_ = 0;
+      return;
+    }
+    if (naps == kMostNaps) {
+      has_failed_ = saved.was_kept_waiting_ = true;
+      return;
+    }
+    nap(kNap);
+  }
+  saved.was_kept_waiting_ = false;
+  descriptor_ = descriptor;
+  catch_up(saved);
+}
+
+void SavedBytes::Turn::catch_up(SavedBytes& saved) const {
+  saved.unread_ = saved.unread_now(descriptor_);
   // The holder that asked for a hand-back has died, or it would have removed the mark within its turn.
-  if (const auto asked = find_mark(descriptor, wire::kAskedMark)) {
-    if (Rebuilding(descriptor, asked->number).await_outcome() != Rebuilding::kUntouched)
-      saved->consume(saved->unread_, descriptor);
-    remove_lasting_marks(descriptor, wire::kAskedMark);
+  if (const auto asked = find_mark(descriptor_, wire::kAskedMark)) {
+    if (Rebuilding(descriptor_, asked->number).await_outcome() != Rebuilding::kUntouched)
+      saved.consume(saved.unread_, descriptor_);
+    remove_lasting_marks(descriptor_, wire::kAskedMark);
   }
 }
 
@@ -87,9 +112,9 @@ void SavedBytes::publish(int descriptor, const HeldOptions& programs) {
 
 void SavedBytes::consume(size_t count, int descriptor) {
   if (count == 0) return;
-  unread_ -= count;
   // Before the mark: if this holder is killed after that, no other will take reset-on-close off.
-  if (unread_ == 0) programs_options(descriptor).apply(descriptor);
+  if (count == unread_) programs_options(descriptor).apply(descriptor);
+  unread_ -= count;
   const auto kept = static_cast<int64_t>(unread_) + 1;
   remove_lasting_marks(descriptor, {wire::kUnreadMark.start + kept, wire::kUnreadMark.length - kept});
 }

@@ -28,12 +28,20 @@ class SavedBytes {
    public:
     // Does nothing with null.
     Turn(SavedBytes* saved, int descriptor);
+    // For a read, which must not depend on a holder that is stopped. It waits only a little, and may fail.
+    static Turn briefly(SavedBytes& saved, int descriptor) { return {saved, descriptor}; }
     ~Turn();
     Turn(const Turn&) = delete;
     Turn& operator=(const Turn&) = delete;
 
+    explicit operator bool() const { return !has_failed_; }
+
    private:
-    int descriptor_;  // -1 if it does nothing
+    Turn(SavedBytes& saved, int descriptor);
+    void catch_up(SavedBytes& saved) const;
+
+    int descriptor_ = -1;  // unless it has taken the mark
+    bool has_failed_ = false;
   };
 
   // Needs no turn, and never waits. For readiness.
@@ -71,6 +79,7 @@ class SavedBytes {
   size_t unread_;         // the last so many, as of this process's latest turn
   HeldOptions programs_;  // as this process last knew them
   bool is_private_;
+  bool was_kept_waiting_;  // in vain, at this process's latest try for the turn
 };
 
 }  // namespace nearwire::guest
