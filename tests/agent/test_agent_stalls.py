@@ -14,6 +14,7 @@ import time
 import pytest
 from agent_helpers import ECHO_PEER, PORT, LoneAgent, host0, start_echo, wait_for_path
 from harness import NEARWIRE, PYTHON, Process, wait_until
+from unread import HOLD_UNREAD, SEND_UNREAD, leave_unread
 
 # Has bytes echoed until a line of input comes. Then leaves some unread, and prints its descriptor.
 LEAVE_UNREAD = """
@@ -169,6 +170,31 @@ def test_a_worker_that_starts_in_a_stalled_folder_does_all_its_work(lab, signal_
         lab.cli("lab", "crash", "vm1")
         partner.wait_for_output("ConnectionResetError")
         assert host0(lab)["restarts"] == 1
+    finally:
+        stall.kill_group()
+
+
+# When told to, leaves the unread bytes to a program outside Nearwire.
+HAND_OVER = HOLD_UNREAD + """
+input()
+os.dup2(connection.fileno(), 0)
+os.execve("/usr/bin/head", ["head", "-c", "6"], {})
+"""
+
+
+@pytest.mark.parametrize("is_worker_new", [False, True])
+def test_a_hand_back_needs_no_state_folder(lab, is_worker_new):
+    reader = lab.serve("vm0", PORT, PYTHON, "-c", HAND_OVER, PORT, stdin=subprocess.PIPE)
+    writer = lab.start("vm1", PYTHON, "-c", SEND_UNREAD, lab.addr("vm0"), PORT, stdin=subprocess.PIPE)
+    leave_unread(lab, reader, writer)
+    stall = Process([PYTHON, "-c", STALL_FOLDER, lab.state_folder("host0")])
+    try:
+        stall.wait_for_output("stuck")
+        if is_worker_new:
+            os.kill(host0(lab)["worker_pid"], signal.SIGKILL)
+            wait_until(lambda: host0(lab)["restarts"] == 1, "another worker")
+        print(file=reader.stdin, flush=True)
+        assert reader.finish().endswith("unread")
     finally:
         stall.kill_group()
 

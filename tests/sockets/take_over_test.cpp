@@ -1,5 +1,6 @@
 // A process that makes a hand-back is killed before each of its steps in turn, and another takes over.
 #include <fcntl.h>
+#include <linux/sockios.h>
 #include <sys/mount.h>
 #include <sys/ptrace.h>
 #include <sys/syscall.h>
@@ -16,6 +17,7 @@
 #include "base/netns.hpp"
 #include "connection.hpp"
 #include "sockets/diag.hpp"
+#include "sockets/segment.hpp"
 #include "streams.hpp"
 
 namespace nearwire::sockets {
@@ -237,6 +239,39 @@ TEST_F(TakeOver, AGuardThatWasRemovedMeanwhileResetsBothEnds) {
   last_agent(connection.server);
   EXPECT_EQ(wire::phase_of(stamp_on(connection.server)), Phase::kFailed);
   EXPECT_EQ(ending(connection.client), -ECONNRESET);
+}
+
+// The guard lets an Injector's segment through, as it does one that had passed its hook when it was raised.
+TEST_F(TakeOver, AnOldSegmentThatLandsInTheRefillCostsNoConnection) {
+  const Connection connection(kFamilies[0]);
+  const int socket = connection.server;
+  const Flow flow = flow_of(socket);
+  put(connection.client, "b");
+  bool has_landed = false;
+  const auto intrude = [&] {
+    if (has_landed || files().empty()) return false;
+    const Note note = NoteFile::read(files()[0]);
+    if (note.stage != Note::Stage::kImaged || query(socket, SIOCINQ) != 0 ||
+        static_cast<State>(info_of(socket).tcpi_state) != State::kEstablished)
+      return false;
+    Injector(AF_INET).send(flow.reversed(), {.flags = Segment::kUrgent | Segment::kAck,
+                                             .sequence = note.image.received_end - 2,
+                                             .acknowledged = note.image.outgoing_start,
+                                             .urgent_byte = 'x'});
+    has_landed = info_of(socket).tcpi_bytes_received != 0;
+    return false;
+  };
+  kill_when(intrude, [&] {
+    try {
+      first_agent(socket);
+    } catch (const std::exception&) {
+      _exit(1);
+    }
+  });
+  ASSERT_TRUE(has_landed);
+  ASSERT_EQ(wire::phase_of(stamp_on(socket)), Phase::kDone);
+  put(connection.client, "c");
+  EXPECT_EQ(take(socket, 3), "abc");
 }
 
 TEST_F(TakeOver, AGuardWithNoSuccessorLapses) {

@@ -20,10 +20,18 @@
 #include "guest/wait/sharing.hpp"
 
 namespace nearwire::guest {
+
+// Unless it is null, the entry takes the main thread's exit on the stack with this top.
+extern "C" {
+[[gnu::visibility("hidden")]] char* nearwire_exit_stack;
+}
+
 namespace {
 
-// The guest needs a stack when the main thread exits. A thread of musl's may unmap its own first, and glibc's
-// never do. Only glibc's fork names a word for the kernel to clear.
+// The guest needs a stack when the main thread exits. A thread of musl's may unmap its own first, with
+// signals blocked, and glibc's never do. Only glibc's fork names a word for the kernel to clear.
+alignas(16) char exit_stack[16384];
+
 bool was_forked_by_glibc() {
   int* word = nullptr;
   return sys(SYS_prctl, PR_GET_TID_ADDRESS, &word, 0, 0, 0) == 0 && word != nullptr;
@@ -166,8 +174,10 @@ void after_child_in_parent(Child child, long result) {
 void after_fork_in_child() {
   Thread& thread = front::this_thread();
   process_lock.forget_holder();
-  if (nearwire_main_thread == nullptr && process_barrier() == wire::Reason::kNone && was_forked_by_glibc())
+  if (nearwire_main_thread == nullptr && process_barrier() == wire::Reason::kNone) {
     nearwire_main_thread = &thread;
+    nearwire_exit_stack = was_forked_by_glibc() ? nullptr : std::end(exit_stack);
+  }
   if (!std::exchange(thread.starting_child, false)) return;
   forget_starting_children();
   forget_news();

@@ -373,9 +373,7 @@ void forget_connection(Socket& socket) {
   }
   if (socket.barrier == wire::Reason::kClosing) socket.barrier = wire::Reason::kNone;
   // The kernel's counts begin again, and a hand-back's corrections to them would not (positions.hpp).
-  if (struct stat inode{};
-      sys(SYS_fstat, socket.descriptor, &inode) == 0 && inode.st_mtim.tv_nsec == wire::rebased_tag(inode))
-    socket.holders.disown(socket.descriptor);
+  if (was_ever_rebuilt(socket.descriptor)) socket.holders.disown(socket.descriptor);
   remove_lasting_marks(socket.descriptor, wire::kResetMark);
   remove_lasting_marks(socket.descriptor, wire::mark_fields(wire::kTakenMark, wire::kToldMark));
   remove_name_marks(socket.descriptor);

@@ -187,8 +187,7 @@ void catch_up_on_loss(Socket& socket) {
 bool drop_second_reset(const Socket& socket) {
   int error = 0;
   return socket.has(Fact::kWasReset) && (socket.has(Fact::kHasFailed) || was_error_told(socket)) &&
-         wire::phase_of(stamp_on(socket.descriptor)) != wire::Phase::kDone &&
-         get_option(socket.descriptor, SOL_SOCKET, SO_ERROR, error);
+         !was_ever_rebuilt(socket.descriptor) && get_option(socket.descriptor, SOL_SOCKET, SO_ERROR, error);
 }
 
 void settle_at_end(Socket& socket, int /*unused*/) {

@@ -11,6 +11,11 @@ long stamp_on(int descriptor) {
   return wire::hand_back_stamp(inode);
 }
 
+bool was_ever_rebuilt(int descriptor) {
+  struct stat inode {};
+  return sys(SYS_fstat, descriptor, &inode) == 0 && inode.st_mtim.tv_nsec == wire::rebased_tag(inode);
+}
+
 void take_turn(int descriptor) {
   await_exclusive_mark(descriptor, wire::kTurnMark);
 }

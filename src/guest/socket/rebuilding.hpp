@@ -18,6 +18,8 @@ void end_turn(int descriptor);
 
 // It changes as each hand-back begins and ends.
 long stamp_on(int descriptor);
+// A stamp cannot tell, since the kernel recycles inodes with their times.
+bool was_ever_rebuilt(int descriptor);
 // Whether an agent is at work on the socket just now. Never waits.
 bool is_being_rebuilt(int descriptor);
 
