@@ -32,7 +32,7 @@ a guest has sealed its rings first, and says so in its tenancy.
 | Have the agent destroy the dead socket | It is exact, but needs a dump of the VM's sockets for each death |
 
 **What is left.** The guest shuts its socket down and holds the error, so that the received bytes stay readable. If more of the
-backlog then arrives, the kernel resets the connection too. Reads and writes pass over that second error, but `poll` and `SO_ERROR` show it.
+backlog then arrives, the kernel resets the connection too. Reads and writes pass over that second error, and [so now do the others](bugs/death_behind_backlog_shows_reset_twice.md).
 
 ## Some calls never asked
 

@@ -9,6 +9,11 @@
 them again, since it may be idle, dead or past its FIN.
 
 **Fix.** None was found. The failure is visible and has no gap, and it no longer ends the connection for its other holders: the program gets
-a wrapper. An agent that handed everything back as it stopped would need each idle holder to take part.
+a wrapper.
+
+An agent could hand every unread byte back as it stops, as a process that has taken the socket does. That was weighed and not built. It takes
+about 10 ms for each socket, and a busy host has thousands with a slow reader. A rebuilt socket stays on TCP for good, so each restart would
+cost those their rings. And a stop that is cut short in a rebuild, with no successor, resets a connection that needed no agent at all.
+A process that relays the bytes would give the program another socket, with the wrong addresses and options.
 
 **Test.** `tests/bugs/hands/exec_outside_resets_after_agent_stops.py`. It is expected to fail.

@@ -9,8 +9,6 @@ A migration then turned a clean close into `ECONNRESET`, and the peer's `system(
 
 **Fix.** The child of glibc's `fork` now watches the thread that forked.
 
-**What is left.** A child of musl's `fork` does not. A detached thread of musl's unmaps its stack before it exits, and the guest's entry
-needs a stack, so watching it would put a crash in place of the reset. This is from knowledge of musl's `pthread_exit`, and was not run.
-The cure is an entry for `exit` that leaves the program's stack alone.
+A child of musl's `fork` needed [a fix of its own](musl_child_of_thread_resets_clean_close.md).
 
 **Test.** `tests/bugs/hands/forked_main_thread_exit_resets_connection.py`.

@@ -21,6 +21,12 @@ long as a ring can have bytes, in which a read fails, and which the holder can l
 A BPF security program on `file_receive` could refuse the taking. It would have to be attached for the whole machine, since a taker can be
 anywhere, and was not tried.
 
+A second look, by argument from the kernel's receive path, found no other state. `tcp_recvmsg` gives queued bytes, and then the end of file,
+ahead of any pending error, so no error can stand in front of the gap. What else can fail it is repair mode or a replaced protocol, as with
+kernel TLS or a socket map, and an unprivileged holder can undo neither. The writer could hold back its later bytes and its FIN until the ring
+is read, but the taker would then hang, and so would a reader whose writer has migrated. A tracing program on `pidfd_getfd` could only tell
+the agent afterwards.
+
 **What users can do.** Run the taker under Nearwire, or send the VM's traffic to TCP first and let the holder read what it has.
 
 **Test.** `tests/bugs/hands/outside_taker_skips_ring_bytes.py`, which is expected to fail.

@@ -8,6 +8,6 @@ whose first read failed.
 **Cause.** The bytes can reach the kernel's socket only through the agent, and the sender cannot know who will receive.
 
 **Fix.** None was found. The other choice is to reset the connection for every holder. The wrapper fails as visibly, and costs the others
-nothing.
+nothing. A sender that waited for the agent without limit would hang in a VM that has none.
 
 **Test.** `tests/bugs/hands/wrapper_reaches_plain_receiver.py`. It is expected to fail.

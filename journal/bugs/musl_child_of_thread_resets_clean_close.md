@@ -1,0 +1,13 @@
+# With musl, the end of a forked child's first thread went unnoticed
+
+**Found by.** A model, as what was left of [the fix for glibc](forked_main_thread_exit_resets_connection.md).
+
+**How it showed.** A detached thread forked, and exited in the child while another had ring bytes unread. A migration then turned a clean close
+into `ECONNRESET`.
+
+**Cause.** Such a thread unmaps its stack before it exits. The guest's entry needs a stack, so it did not watch that thread.
+
+**Fix.** In the child of any fork but glibc's, the entry takes the first thread's exit on a small stack of the guest's own. musl has blocked the
+program's signals by then.
+
+**Test.** `tests/bugs/hands/musl_child_of_thread_resets_clean_close.py`.

@@ -1,0 +1,15 @@
+# A program outside Nearwire cannot lock a socket that has marks
+
+This bug is open.
+
+**Found by.** A model, as what was left of [the first fix](lockf_on_socket_hangs.md).
+
+**How it shows.** A helper with no guest inherits a connection that had unread ring bytes. Its `lockf` on the whole socket waits, or fails if it
+may not wait.
+
+**Cause.** Marks are locks, and a length of 0 covers every offset. Only a guest can clip that.
+
+**Why it stays.** The mark that says that no saved byte is left must stay until every other holder has seen it, and a socket that has changed
+hands cannot count its holders. Without it an idle holder would read its copy again. A lock on the first bytes alone works.
+
+**Test.** `tests/bugs/record/outside_lockf_waits_for_marks.py`, which is expected to fail.

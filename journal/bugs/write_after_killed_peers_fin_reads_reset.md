@@ -1,0 +1,16 @@
+# A write just after a killed peer's FIN turns the end of file into a reset
+
+This bug is open.
+
+**Found by.** A model, which read it in the code.
+
+**How it shows.** A peer is killed with nothing unread. A write within 8 ms of its FIN goes to the ring, and the next read gives `ECONNRESET`.
+TCP loses that write too, but its read gives the end of file. A running agent seals the ring sooner.
+
+**Cause.** The writer finds a FIN and unread bytes, and cannot tell which came first. Had the write come first, an end of file would be false.
+
+**Why there is no fix.** Only the kernel knows when the FIN came. A write could ask it, at the price of the system call that rings exist to save.
+`TCP_INFO` dates the FIN only to a tick of up to 10 ms, which is wider than the window. So the error is the safe answer, and a true one: the
+bytes were lost, and TCP gives the same if the peer dies a moment later.
+
+**Test.** `tests/bugs/record/write_after_killed_peers_fin_reads_reset.py`, which is expected to fail.
