@@ -78,15 +78,17 @@ class Checker : public testing::Test {
     end.failed = end.closed = end.shut_down = moment;
   }
 
-  std::vector<Promise> broken(double least_ring_share = 0) {
+  Verdict verdict(double least_ring_share = 0) {
     timeline.finish = last_call + 100 * kSecond;
     const Evidence evidence({{"caller", {.listener = {kCaller.address, kCaller.port}}, {caller}},
                              {"answerer", {.listener = kAnswerer}, {answerer}}},
                             timeline);
+    return judge(evidence, {.least_ring_share = least_ring_share});
+  }
+
+  std::vector<Promise> broken(double least_ring_share = 0) {
     std::vector<Promise> promises;
-    for (const Breach& breach : judge(evidence, {.least_ring_share = least_ring_share}).breaches) {
-      promises.push_back(breach.promise);
-    }
+    for (const Breach& breach : verdict(least_ring_share).breaches) promises.push_back(breach.promise);
     return promises;
   }
 
@@ -233,8 +235,8 @@ TEST_F(Checker, ExcusesAResetBehindAQueueOnlyIfThatLetNoSignOfLifeThrough) {
     timeline.faults.clear();
     return found;
   };
-  EXPECT_THAT(judge_queue(600 * kMillisecond), ElementsAre(Promise::kNoNeedlessReset));
-  EXPECT_THAT(judge_queue(800 * kMillisecond), IsEmpty());
+  EXPECT_THAT(judge_queue(900 * kMillisecond), ElementsAre(Promise::kNoNeedlessReset));
+  EXPECT_THAT(judge_queue(1100 * kMillisecond), IsEmpty());
   add_fault(FaultKind::kVmCrash, {kBystander, 0}, last_call);
   EXPECT_THAT(judge_queue(100 * kMillisecond), IsEmpty());
 }
@@ -257,19 +259,53 @@ TEST_F(Checker, ExcusesALateErrorOnlyByAFaultThatMustHoldItUp) {
     EXPECT_THAT(judge_beside(kind, kCaller), IsEmpty()) << name_of(kind);
 }
 
-TEST_F(Checker, ExcusesOnlyTheUnusualPartOfARestartOrAMigration) {
+TEST_F(Checker, ExcusesNoLateErrorByARestartOrAShortMigration) {
   converse(false);
   fail_at(caller, last_call + 2100 * kMillisecond);
-  const auto judge_beside = [&](FaultKind kind, Time length) {
+  for (const FaultKind kind : {FaultKind::kAgentKill, FaultKind::kMigration}) {
     timeline.faults.clear();
     add_fault(FaultKind::kVmCrash, kAnswerer, last_call);
-    add_fault(kind, kCaller, last_call + kSecond, length);
+    add_fault(kind, kCaller, last_call + kSecond, 500 * kMillisecond);
+    EXPECT_THAT(broken(), ElementsAre(Promise::kCrashReported)) << name_of(kind);
+  }
+}
+
+TEST_F(Checker, ReportsTheWholeWaitOfAnExcusedError) {
+  converse(false);
+  add_fault(FaultKind::kVmCrash, kAnswerer, last_call);
+  add_fault(FaultKind::kAgentPause, kCaller, last_call, 3 * kSecond);
+  fail_at(caller, last_call + 4 * kSecond);
+  EXPECT_THAT(broken(), IsEmpty());
+  EXPECT_THAT(verdict().late_errors,
+              ElementsAre(testing::ContainsRegex("waited 4.000 s .* 3.000 s of it .*agent-pause")));
+}
+
+TEST_F(Checker, ExcusesNoResetByAPartitionThatTheConnectionOutlived) {
+  converse(false);
+  add_fault(FaultKind::kPartition, kAnswerer, last_call, 2 * kSecond);
+  fail_at(caller, last_call + 5 * kSecond);
+  fail_at(answerer, last_call + 6 * kSecond);
+  EXPECT_THAT(broken(), IsEmpty());
+  caller.last_write = answerer.last_write = last_call + 4500 * kMillisecond;
+  EXPECT_THAT(broken(), ElementsAre(Promise::kNoNeedlessReset));
+}
+
+TEST_F(Checker, CatchesAFailedConnectToAProgramThatListens) {
+  // The answerer's end is of an earlier connection.
+  answerer.remote.port += 1;
+  answerer.opened = answerer.established = answerer.closed = (last_call = caller.opened) - kSecond;
+  caller.established = 0;
+  const auto judge_connect = [&](int error, std::optional<FaultKind> kind) {
+    timeline.faults.clear();
+    if (kind) add_fault(*kind, kAnswerer, last_call);
+    fail_at(caller, last_call + 3 * kSecond, error);
     return broken();
   };
-  for (const FaultKind kind : {FaultKind::kAgentKill, FaultKind::kMigration}) {
-    EXPECT_THAT(judge_beside(kind, 250 * kMillisecond), ElementsAre(Promise::kCrashReported));
-    EXPECT_THAT(judge_beside(kind, 350 * kMillisecond), IsEmpty());
-  }
+  EXPECT_THAT(judge_connect(ETIMEDOUT, std::nullopt), ElementsAre(Promise::kNoNeedlessReset));
+  EXPECT_THAT(judge_connect(ETIMEDOUT, FaultKind::kAgentKill), ElementsAre(Promise::kNoNeedlessReset));
+  EXPECT_THAT(judge_connect(ETIMEDOUT, FaultKind::kLoss), IsEmpty());
+  EXPECT_THAT(judge_connect(ECONNREFUSED, FaultKind::kLoss), ElementsAre(Promise::kNoNeedlessReset));
+  EXPECT_THAT(judge_connect(ECONNREFUSED, FaultKind::kProgramKill), IsEmpty());
 }
 
 TEST_F(Checker, JoinsPartitionsOnlyIfNoProbeFitsBetweenThem) {

@@ -23,7 +23,11 @@ std::span<std::byte> whole(void* buffer) {
 chaos_program chaos_start(int argc, char** argv) {
   const StreamSettings& settings = ledger.emplace(parse_stream_settings(argc, argv)).settings();
   const Endpoint listener = settings.program.listener;
-  return {{listener.address, listener.port}, settings.calls, kLargestCall, kRedialDelay};
+  return {{listener.address, listener.port},
+          settings.calls,
+          settings.program.default_sockets,
+          kLargestCall,
+          kRedialDelay};
 }
 
 void* chaos_call(uint32_t local_port, chaos_endpoint* remote) {

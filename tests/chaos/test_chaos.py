@@ -36,7 +36,7 @@ def test_every_promise_holds(folder):
     figures = figures_of_a_clean_run(folder, "--go-stream", TEST_BIN / "chaos-stream-go", *small, *faults)
     assert figures["faults.migration"] + figures["faults.pause"] >= 70 and figures["faults.vm-crash"] >= 8
     assert figures["crash_partners"] > 0 and figures["connections_completed"] > 50
-    assert figures["bulk_bytes_due_on_rings"] > 0
+    assert figures["bulk_bytes_due_on_rings"] > 0 and figures["hand_overs"] > 0
     assert [kind for kind in fault_kinds() if f"faults.{kind}" not in figures] == []
     assert figures["most_rlimits_lowered"] == 4 and figures["most_bytes_under_a_memory_limit"] > 0
     assert any("No space left" in log.read_text() for log in (folder / "logs").glob("host*.log"))

@@ -10,7 +10,7 @@ target_link_libraries(nearwire_chaos_record PUBLIC nearwire_base nlohmann_json::
 add_library(nearwire_chaos_judge STATIC evidence.cpp judge.cpp judge_end.cpp judge_rings.cpp silences.cpp)
 target_link_libraries(nearwire_chaos_judge PUBLIC nearwire_chaos_record)
 
-add_executable(chaos-stream stream.cpp stream_events.cpp stream_main.cpp stream_threads.cpp)
+add_executable(chaos-stream hand_overs.cpp stream.cpp stream_events.cpp stream_main.cpp stream_threads.cpp)
 target_link_libraries(chaos-stream PRIVATE nearwire_chaos_record)
 
 add_executable(chaos-check check_main.cpp)

@@ -35,12 +35,17 @@ void print_text(const Verdict& verdict, size_t shown) {
       fmt::print("  {}\n{}", breach->what, breach->details);
     }
   }
+  if (!verdict.late_errors.empty()) fmt::print("\nWaits of over 2 s, with the time of second faults:\n");
+  for (const std::string& wait :
+       std::span(verdict.late_errors).first(std::min(shown, verdict.late_errors.size())))
+    fmt::print("{}", wait);
 }
 
 void print_json(const Verdict& verdict) {
   nlohmann::json report{{"version", 1},
                         {"figures", verdict.figures},
                         {"slowest_error", verdict.slowest_error},
+                        {"late_errors", verdict.late_errors},
                         {"breaches", nlohmann::json::array()}};
   for (const Breach& breach : verdict.breaches) {
     report["breaches"].push_back(

@@ -47,7 +47,7 @@ TightRlimits::TightRlimits(pid_t process) : process_(process) {
   });
   lower(RLIMIT_NOFILE, own + kSpareDescriptors);
   // By its style, since one that has just started may have made none yet.
-  const bool has_threads = !from_proc(process, "cmdline", R"(--style[^a-z](blocking|go))").empty();
+  const bool has_threads = !from_proc(process, "cmdline", R"(--style[^a-z](blocking|hands|go))").empty();
   // The program may grow between a look at its size and the limit, which is then set again.
   for (rlim_t limited = 0; !size_kib.empty() && std::stoull(size_kib) > limited;
        size_kib = size_in_kib(process)) {
@@ -97,7 +97,10 @@ TightMemory::~TightMemory() {
     std::ofstream(cgroup_ / "memory.max") << "max";
     return;
   }
+  // The program may have children by now.
   std::ofstream(cgroup_.parent_path() / "cgroup.procs") << process_;
+  std::ifstream children(cgroup_ / "cgroup.procs");
+  for (pid_t child = 0; children >> child;) std::ofstream(cgroup_.parent_path() / "cgroup.procs") << child;
   rmdir(cgroup_.c_str());
 }
 

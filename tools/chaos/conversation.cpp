@@ -151,6 +151,11 @@ void Conversation::connected(int error) {
   note_failure(-error);
 }
 
+void Conversation::note_hand_over(bool on_unread_ring_bytes) {
+  ++end_->hand_overs;
+  if (on_unread_ring_bytes) ++end_->hand_overs_on_rings;
+}
+
 void Conversation::begin_shutdown() {
   end_->shut_down = now();
 }

@@ -30,6 +30,7 @@ class Conversation {
   void end_read(long result, std::span<const std::byte> buffer);
 
   void connected(int error);
+  void note_hand_over(bool on_unread_ring_bytes);
   void begin_shutdown();
   void begin_close(uint64_t kernel_received);
 

@@ -19,14 +19,15 @@ std::string describe_end(const Witness& witness) {
   const End& end = *witness.end;
   const Program& program = witness.record->program;
   return fmt::format(
-      "    {} {} in {} ({}{}): wrote {} (offered {}), read {} ({} by TCP), error {}\n"
+      "    {} {} in {} ({}{}{}): wrote {} (offered {}), read {} ({} by TCP), {} hand-overs, error {}\n"
       "      opened {}, last write {}, last progress {}, awake {}, shut down {}, EOF {}, failed {}, closed "
       "{}\n",
       end.role == Role::kCaller ? "caller" : "answerer", to_string(end.local), witness.record->name,
-      program.style.data(), program.plain != 0 ? ", plain" : "", end.wrote, end.offered, end.received.bytes,
-      end.kernel_received, end.error == 0 ? "none" : strerrorname_np(end.error), clock_time(end.opened),
-      clock_time(end.last_write), clock_time(end.progress), clock_time(end.awake), clock_time(end.shut_down),
-      clock_time(end.eof), clock_time(end.failed), clock_time(end.closed));
+      program.style.data(), program.plain != 0 ? ", plain" : "",
+      program.default_sockets != 0 ? ", no keepalive" : "", end.wrote, end.offered, end.received.bytes,
+      end.kernel_received, end.hand_overs, end.error == 0 ? "none" : strerrorname_np(end.error),
+      clock_time(end.opened), clock_time(end.last_write), clock_time(end.progress), clock_time(end.awake),
+      clock_time(end.shut_down), clock_time(end.eof), clock_time(end.failed), clock_time(end.closed));
 }
 
 }  // namespace
@@ -119,6 +120,15 @@ std::vector<const Fault*> Evidence::faults_around(const End& end, Interval durin
   return found;
 }
 
+bool Evidence::listened(Endpoint listener, Interval during) const {
+  return std::ranges::any_of(records_, [&](const Record& record) {
+    if (record.program.listener != listener || record.ends.empty()) return false;
+    const Time since = record.ends.front().opened;
+    const Fault* death = first_death(listener, since);
+    return since <= during.begin && (death == nullptr || death->during.begin > during.end);
+  });
+}
+
 std::vector<SocketState> Evidence::socket_states(const End& end, Interval during) const {
   std::vector<SocketState> found;
   for (const auto& flow : {std::pair(end.local, end.remote), std::pair(end.remote, end.local)}) {
@@ -133,7 +143,7 @@ std::vector<SocketState> Evidence::socket_states(const End& end, Interval during
 }
 
 std::string Evidence::describe(const Witness& witness, Time moment) const {
-  constexpr size_t kMostFaults = 12;
+  constexpr size_t kMostFaults = 24;
   const End& end = *witness.end;
   const Script script(witness.key());
   std::string text =
@@ -149,7 +159,7 @@ std::string Evidence::describe(const Witness& witness, Time moment) const {
         fmt::format("    at {} one end's kernel had {} bytes unread and {} unacknowledged; next retry {}\n",
                     clock_time(state.at), state.unread, state.unacked, clock_time(state.retry));
   }
-  const auto faults = faults_around(end, {moment - 4 * kSecond, moment + 2 * kSecond});
+  const auto faults = faults_around(end, {moment - 4 * kSecond, std::max(moment + 2 * kSecond, end.failed)});
   for (const Fault* fault : std::span(faults).first(std::min(faults.size(), kMostFaults))) {
     const bool own = fault->hits(end.local.address);
     text += fmt::format("    {} to {} {} of {}{} {}\n", clock_time(fault->during.begin),

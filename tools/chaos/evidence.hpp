@@ -41,6 +41,9 @@ class Evidence {
   // The faults that hit either end's VM and overlap `during`, in order of their beginnings.
   [[nodiscard]] std::vector<const Fault*> faults_around(const End& end, Interval during) const;
 
+  // Whether one program listened there for all of that time. It listens before its first connection.
+  [[nodiscard]] bool listened(Endpoint listener, Interval during) const;
+
   // The longest time within `during` for which the queue of `fault` let no sign of life through.
   [[nodiscard]] Time longest_silence(const Fault& fault, Interval during) const;
 

@@ -27,6 +27,7 @@ std::vector<EndJudge> judge_each_end(const Evidence& evidence, const Limits& lim
 void judge_ends(const Evidence& evidence, const Limits& limits, Verdict& verdict) {
   std::vector<Time> delays;
   Time longest_stall = 0;
+  Time longest_wait = 0;
   Time slowest = -1;
   for (const EndJudge& judge : judge_each_end(evidence, limits)) {
     verdict.breaches.insert(verdict.breaches.end(), judge.breaches.begin(), judge.breaches.end());
@@ -36,10 +37,15 @@ void judge_ends(const Evidence& evidence, const Limits& limits, Verdict& verdict
       slowest = judge.crash_to_error;
       verdict.slowest_error = judge.describe_crash();
     }
+    longest_wait = std::max(longest_wait, judge.whole_wait.length());
+    if (judge.whole_wait.length() >= Limits::kCrashToError + limits.clock_error)
+      verdict.late_errors.push_back(judge.describe_whole_wait());
     longest_stall = std::max(longest_stall, judge.longest_quiet_stall);
   }
   verdict.figures["longest_unexplained_wait_s"] = in_seconds(longest_stall);
   verdict.figures["crash_partners"] = static_cast<double>(delays.size());
+  verdict.figures["crash_waits_over_2_s"] = static_cast<double>(verdict.late_errors.size());
+  verdict.figures["crash_wait_with_second_faults_worst_s"] = in_seconds(longest_wait);
   if (delays.empty()) return;
   std::ranges::sort(delays);
   verdict.figures["crash_to_error_median_s"] = in_seconds(delays[delays.size() / 2]);
@@ -52,6 +58,8 @@ void count(const Evidence& evidence, Verdict& verdict) {
   for (const Witness& witness : evidence.witnesses()) {
     const End& end = *witness.end;
     verdict.figures["bytes_checked"] += end.received.bytes;
+    verdict.figures["hand_overs"] += end.hand_overs;
+    verdict.figures["hand_overs_on_unread_ring_bytes"] += end.hand_overs_on_rings;
     if (end.role != Role::kCaller) continue;
     ++verdict.figures[end.established != 0 ? "connections" : "connects_failed"];
     if (end.established != 0 && end.failed == 0 && end.eof != 0) ++verdict.figures["connections_completed"];

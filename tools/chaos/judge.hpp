@@ -27,15 +27,10 @@ const char* name_of(Promise promise);
 struct Limits {
   // From a VM's crash to its partner's error, less the time of the second faults that hold an error up.
   static constexpr Time kCrashToError = 2 * kSecond;
-  // So much of an agent's restart, or of the partner's migration, must fit into that. The rest is a second
-  // fault.
-  static constexpr Time kUsualInterruption = 200 * kMillisecond;
   // A wait with no cause in the timeline.
   static constexpr Time kHang = 5 * kSecond;
-  // A shorter partition must not cost a connection.
+  // A shorter partition, or silence behind a queue, must not cost a connection.
   static constexpr Time kFatalPartition = kSecond;
-  // Agents listen to all traffic for the last 0.8 s before a verdict, so a queue must be silent for as long.
-  static constexpr Time kFatalSilence = 700 * kMillisecond;
   // Partitions with less time between them are one: a host that is in doubt is probed only this often.
   static constexpr Time kLeastRespite = 100 * kMillisecond;
   // A host counts as reachable again this long after a partition.
@@ -59,7 +54,8 @@ struct Breach {
 struct Verdict {
   std::vector<Breach> breaches;
   std::map<std::string, double> figures;
-  std::string slowest_error;  // describes the end that waited longest after its peer's crash
+  std::vector<std::string> late_errors;  // describes each whole wait of over 2 s, excused or not
+  std::string slowest_error;             // describes the end that waited longest after its peer's crash
 };
 
 Verdict judge(const Evidence& evidence, const Limits& limits);
@@ -78,20 +74,29 @@ class EndJudge {
     return evidence_.describe(witness_, witness_.peer_death->at);
   }
 
+  [[nodiscard]] std::string describe_whole_wait() const;
+
   std::vector<Breach> breaches;
   Time crash_to_error = -1;  // if it was the partner of a VM that crashed
+  Interval whole_wait;       // with the time of second faults, and whether or not the error came
   bool lost_to_a_silent_queue = false;
   Time longest_quiet_stall = 0;  // among those with no pause, partition, loss or death nearby
 
  private:
+  using Excuses = std::map<std::string, Time>;  // by the fault's name
+
   void check_bytes();
   void check_eof();
   void check_crash_report();
   void check_reset();
+  void check_connect();
   void check_stall(Interval stall);
   [[nodiscard]] bool separates(const Fault& fault) const;
   [[nodiscard]] bool holds_up_an_error(const Fault& fault) const;
+  [[nodiscard]] Excuses second_faults(Interval during) const;
   [[nodiscard]] Time awake_and_reachable(Interval during) const;
+  [[nodiscard]] bool drops_packets(const Fault& fault) const;
+  [[nodiscard]] bool died_by(Time moment) const;
   [[nodiscard]] bool peer_died_by(Time moment) const;
   [[nodiscard]] Time longest_separation(Interval during) const;
   [[nodiscard]] bool peer_was_down() const;

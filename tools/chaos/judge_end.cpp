@@ -33,7 +33,7 @@ void EndJudge::apply_rules() {
   check_bytes();
   if (end_.eof != 0) check_eof();
   if (end_.established != 0) check_crash_report();
-  if (end_.failed != 0) check_reset();
+  if (end_.failed != 0) end_.established == 0 && !is_reset(end_.error) ? check_connect() : check_reset();
   for (const Interval& stall : end_.stalls) check_stall(stall);
   if (end_.established == 0 || end_.closed != 0) return;
   // An answerer may wait as long as its caller likes, so its wait counts from when the caller had gone.
@@ -78,6 +78,10 @@ std::string EndJudge::explain_difference() const {
                      first + (found - nearby.begin()));
 }
 
+bool EndJudge::died_by(Time moment) const {
+  return witness_.death != nullptr && witness_.death->during.begin <= moment + limits_.clock_error;
+}
+
 bool EndJudge::peer_died_by(Time moment) const {
   return witness_.peer_death != nullptr && witness_.peer_death->during.begin <= moment + limits_.clock_error;
 }
@@ -109,16 +113,14 @@ bool EndJudge::separates(const Fault& fault) const {
   return fault.parts(end_.local.address, end_.remote.address);
 }
 
-// These are the second faults that docs/fleet.md lists. Loss is not among them, nor is a split, a clock's
-// step, or any trouble with a disk or a log.
+// These are the second faults that docs/fleet.md lists. An agent's restart and a short migration must fit
+// into the 2 s. So must loss, a split, a clock's step, and any trouble with a disk or a log.
 bool EndJudge::holds_up_an_error(const Fault& fault) const {
   switch (fault.kind) {
-    case FaultKind::kMigration:
     case FaultKind::kBrokenMigration:
     case FaultKind::kPause:
     case FaultKind::kVmStall:
       return fault.hits(end_.local.address);
-    case FaultKind::kAgentKill:
     case FaultKind::kAgentPause:
     case FaultKind::kAgentCut:
       return fault.hits(end_.local.address) || fault.hits(end_.remote.address);
@@ -130,22 +132,30 @@ bool EndJudge::holds_up_an_error(const Fault& fault) const {
   }
 }
 
-Time EndJudge::awake_and_reachable(Interval during) const {
-  Time excused = 0;
+EndJudge::Excuses EndJudge::second_faults(Interval during) const {
+  Excuses excuses;
   Time counted = during.begin;
   for (const Fault& fault : evidence_.timeline().faults) {
-    if (fault.during.end < during.begin || fault.during.begin > during.end || !holds_up_an_error(fault))
-      continue;
-    const bool is_routine =
-        fault.kind == FaultKind::kAgentKill || (fault.is_move() && fault.kind != FaultKind::kPause);
-    const Time allowed = is_routine ? Limits::kUsualInterruption : 0;
-    const Interval overlap{std::max(counted, fault.during.begin + allowed),
-                           std::min(during.end, fault.during.end)};
-    if (overlap.length() <= 0) continue;
-    excused += overlap.length();
+    const Interval overlap{std::max(counted, fault.during.begin), std::min(during.end, fault.during.end)};
+    if (overlap.length() <= 0 || !holds_up_an_error(fault)) continue;
+    excuses[name_of(fault.kind)] += overlap.length();
     counted = overlap.end;
   }
-  return during.length() - excused;
+  return excuses;
+}
+
+Time EndJudge::awake_and_reachable(Interval during) const {
+  Time left = during.length();
+  for (const auto& [kind, length] : second_faults(during)) left -= length;
+  return left;
+}
+
+std::string EndJudge::describe_whole_wait() const {
+  std::string text =
+      fmt::format("an end waited {:.3f} s after its peer's crash", in_seconds(whole_wait.length()));
+  for (const auto& [kind, length] : second_faults(whole_wait))
+    text += fmt::format(", {:.3f} s of it in a second fault ({})", in_seconds(length), kind);
+  return fmt::format("  {}\n{}", text, describe_crash());
 }
 
 void EndJudge::check_crash_report() {
@@ -158,6 +168,7 @@ void EndJudge::check_crash_report() {
   const Time delay = std::max<Time>(awake_and_reachable({asked, learned}), 0);
   const bool reported = end_.failed == learned;
   if (reported) crash_to_error = delay;
+  whole_wait = {asked, learned};
   const Time limit = Limits::kCrashToError + limits_.clock_error;
   if (delay >= limit) {
     breach(Promise::kCrashReported, crash->at,
@@ -204,21 +215,45 @@ bool EndJudge::peer_was_down() const {
 // leave the peer alive, only a partition does that, or a queue that lets no sign of life through.
 void EndJudge::check_reset() {
   const bool connecting = end_.established == 0;
-  if (connecting && !is_reset(end_.error)) return;  // refused or unreachable: there was no connection
   if (peer_died_by(end_.failed) || (connecting && peer_was_down())) return;
-  if (witness_.death != nullptr && witness_.death->during.begin <= end_.failed + limits_.clock_error) return;
+  if (died_by(end_.failed)) return;
   // If both ends failed, the first is the one to answer for it.
   const End* peer = witness_.peer != nullptr ? witness_.peer->end : nullptr;
   if (peer != nullptr && peer->failed != 0 && peer->failed < end_.failed) return;
-  const Time opened = peer != nullptr ? std::min(end_.opened, peer->opened) : end_.opened;
-  const Interval life{opened - Limits::kRecovery, end_.failed + limits_.clock_error};
-  if (longest_separation(life) >= Limits::kFatalPartition) return;
-  lost_to_a_silent_queue = std::ranges::any_of(evidence_.faults_around(end_, life), [&](const Fault* fault) {
-    return evidence_.longest_silence(*fault, life) >= Limits::kFatalSilence;
+  // A socket that has been reset takes no write, so a fault before each end's last write explains nothing.
+  const auto last_whole = [](const End& end) { return std::max(end.opened, end.last_write); };
+  const Time whole = std::min(last_whole(end_), last_whole(peer != nullptr ? *peer : end_));
+  const Interval doubt{whole - Limits::kRecovery, end_.failed + limits_.clock_error};
+  if (longest_separation(doubt) >= Limits::kFatalPartition) return;
+  lost_to_a_silent_queue = std::ranges::any_of(evidence_.faults_around(end_, doubt), [&](const Fault* fault) {
+    return evidence_.longest_silence(*fault, doubt) >= Limits::kFatalPartition;
   });
   if (lost_to_a_silent_queue) return;
   breach(Promise::kNoNeedlessReset, end_.failed,
          fmt::format("{} while both ends were healthy and reachable", strerrorname_np(end_.error)));
+}
+
+bool EndJudge::drops_packets(const Fault& fault) const {
+  return fault.kind == FaultKind::kPause || fault.kind == FaultKind::kLoss ||
+         fault.kind == FaultKind::kQueue || separates(fault) ||
+         (fault.kind == FaultKind::kSplit && fault.hits(end_.local.address) &&
+          fault.hits(end_.remote.address));
+}
+
+// A program that listens refuses nobody. A call to it goes unanswered only if packets are lost, or if the
+// caller's kernel is about to give up a search for the address that began before the VM started.
+void EndJudge::check_connect() {
+  const Interval call{end_.opened, end_.failed + limits_.clock_error};
+  if (!evidence_.listened(end_.remote, call) || died_by(end_.failed)) return;
+  const auto explains = [&](const Fault* fault) {
+    return drops_packets(*fault) || fault->is_move() || fault->kind == FaultKind::kVmStart;
+  };
+  if ((end_.error == ETIMEDOUT || end_.error == EHOSTUNREACH) &&
+      std::ranges::any_of(evidence_.faults_around(end_, {call.begin - Limits::kRecovery, call.end}),
+                          explains))
+    return;
+  breach(Promise::kNoNeedlessReset, end_.opened,
+         fmt::format("a connect gave {} while its peer listened", strerrorname_np(end_.error)));
 }
 
 // TCP doubles its timeout at each loss, so after a disturbance it may be silent as long again.
@@ -227,13 +262,13 @@ void EndJudge::check_stall(Interval stall) {
   const End* peer = witness_.peer != nullptr ? witness_.peer->end : nullptr;
   const bool peer_gone =
       peer_died_by(stall.end) || (peer != nullptr && peer->failed != 0 && peer->failed < stall.end);
-  const Time patience = Limits::kHang + (peer_gone ? kTwoKeepalives : 0);
-  const auto disturbs = [&](const Fault* fault) {
-    return fault->kind == FaultKind::kPause || fault->kind == FaultKind::kLoss ||
-           fault->kind == FaultKind::kQueue || separates(*fault) ||
-           (fault->kind == FaultKind::kSplit && fault->hits(end_.local.address) &&
-            fault->hits(end_.remote.address));
-  };
+  const bool has_keepalive = witness_.record->program.default_sockets == 0;
+  const bool may_miss_a_reset =
+      peer_gone && std::ranges::any_of(evidence_.faults_around(end_, stall), [&](const Fault* fault) {
+        return drops_packets(*fault) || fault->is_move();
+      });
+  const Time patience = Limits::kHang + (has_keepalive && may_miss_a_reset ? kTwoKeepalives : 0);
+  const auto disturbs = [&](const Fault* fault) { return drops_packets(*fault); };
   Time excused = stall.begin;
   // A disturbance shortly before may have left TCP's timeout long.
   for (const Fault* fault : evidence_.faults_around(end_, {stall.begin - Limits::kRecovery, stall.end})) {

@@ -200,6 +200,8 @@ void judge_ring_use(const Evidence& evidence, const Limits& limits, Verdict& ver
     const End& end = *witness.end;
     if (end.closed == 0 || end.failed != 0 || witness.peer == nullptr) continue;
     if (witness.record->program.plain != 0 || witness.peer->record->program.plain != 0) continue;
+    // A fork sends all of a program's sockets to TCP for a moment, and other hand-overs send theirs for good.
+    if (witness.record->program.changes_hands() || witness.peer->record->program.changes_hands()) continue;
     const Bytes bytes = bytes_of(evidence, witness);
     if (bytes.due > 0) judge.judge_bulk("one end", bytes, evidence.describe(witness, end.opened));
     groups["all"] += bytes;

@@ -17,12 +17,16 @@ StreamSettings parse_stream_settings(int argc, char** argv) {
   app.add_option("--listen", listener, "ADDRESS:PORT, with this VM's own address")->required();
   app.add_option("--record", settings.record, "A new file, whose name ends in .ends")->required();
   app.add_option("--peer", peers, "ADDRESS:PORT of a stream program to call");
-  app.add_option("--style", style, "How it waits: blocking, poll, epoll or edge");
+  app.add_option("--style", style,
+                 "How it waits: blocking, poll, epoll or edge. With hands it blocks, and forks, lends and "
+                 "passes its sockets");
   app.add_option("--calls", settings.calls, "Calls to keep going")->check(CLI::Range(0, 10'000));
   app.add_option("--seed", settings.seed, "Different for each program");
   app.add_option("--pace", settings.pace, "Multiplies the rests between bursts")
       ->check(CLI::Range(0.0, 1000.0));
   app.add_flag("--plain", settings.program.plain, "Notes in the record that it runs without Nearwire");
+  app.add_flag("--default-sockets", settings.program.default_sockets,
+               "Sets no keepalive, and leaves Nagle's algorithm on");
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

@@ -44,8 +44,11 @@ struct Program {
 
   uint64_t format = kFormat;
   Endpoint listener;
-  uint64_t plain = 0;  // 1 if it runs without Nearwire
+  uint32_t plain = 0;            // 1 if it runs without Nearwire
+  uint32_t default_sockets = 0;  // 1 if its connections have no keepalive
   std::array<char, 16> style{};
+
+  [[nodiscard]] bool changes_hands() const { return std::string_view(style.data()) == "hands"; }
 };
 
 // Both halves change in one store, so a kill cannot part them.
@@ -86,7 +89,9 @@ struct End {
 
   // For diagnosis alone: where the bytes first differed from the script, and what came there.
   uint64_t odd_offset = 0;
-  uint64_t odd_count = 0;
+  uint32_t odd_count = 0;
+  uint16_t hand_overs = 0;
+  uint16_t hand_overs_on_rings = 0;  // those that met unread ring bytes
   std::array<std::byte, 32> odd_bytes{};
 
   [[nodiscard]] Time waiting_since() const { return std::max({established, progress, awake}); }

@@ -24,9 +24,11 @@ struct Settings {
   int programs = 2;  // stream programs in each VM
   int calls = 3;     // that each keeps going
   double pace = 1;
-  std::filesystem::path go_stream;  // if given, it is one stream program in five
-  int larkspur_connections = 1000;  // of each host; 0 leaves Larkspur out
-  double larkspur_rate = 200;       // requests a second on each host
+  int default_sockets_percent = 50;  // of the stream programs, which set no keepalive
+  std::string congestion;            // the VMs' congestion control, if not the machine's
+  std::filesystem::path go_stream;   // if given, it is one stream program in six
+  int larkspur_connections = 1000;   // of each host; 0 leaves Larkspur out
+  double larkspur_rate = 200;        // requests a second on each host
   double larkspur_local_share = 0.85;
   double linger_seconds = 0;  // for which programs go on answering other machines
 

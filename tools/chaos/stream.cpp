@@ -27,17 +27,19 @@ void set_option(int socket, int level, int name, int value) {
   base::check(setsockopt(socket, level, name, &value, sizeof value), "cannot set socket option {}", name);
 }
 
-// A reset is sent once, so on plain TCP too an end whose VM was moving at that moment hears of it only
-// through a keepalive. The first comes well after the 2 s in which a crash must be reported, so it hides
-// nothing.
-base::Descriptor bound_socket(Endpoint local, int flags) {
+// The first keepalive comes well after the 2 s in which a crash must be reported. A connect gives up soon
+// enough for the run to end.
+base::Descriptor bound_socket(const Program& program, uint32_t port, int flags) {
+  const Endpoint local{program.listener.address, port};
   base::Descriptor socket(base::check(::socket(AF_INET, SOCK_STREAM | flags, 0), "cannot make a socket"));
   if (local.port != 0) set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
-  set_option(socket.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(socket.get(), IPPROTO_TCP, TCP_KEEPIDLE, 4);
-  set_option(socket.get(), IPPROTO_TCP, TCP_KEEPINTVL, 2);
-  set_option(socket.get(), IPPROTO_TCP, TCP_KEEPCNT, 100);
-  set_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  if (program.default_sockets == 0) {
+    set_option(socket.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
+    set_option(socket.get(), IPPROTO_TCP, TCP_KEEPIDLE, 4);
+    set_option(socket.get(), IPPROTO_TCP, TCP_KEEPINTVL, 2);
+    set_option(socket.get(), IPPROTO_TCP, TCP_KEEPCNT, 100);
+    set_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  }
   if (local.port == 0) set_option(socket.get(), IPPROTO_TCP, TCP_SYNCNT, 1);
   const sockaddr_in address = to_address(local);
   base::check(bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
@@ -101,6 +103,11 @@ long Connection::read_some(std::span<std::byte> buffer, bool& drained) {
   return result;
 }
 
+void Connection::transfer_some(std::span<std::byte> buffer) {
+  bool drained = false;
+  conversation_.wants_write() ? write_some(buffer) : read_some(buffer, drained);
+}
+
 void Connection::shut_down() {
   conversation_.begin_shutdown();
   shutdown(socket(), SHUT_WR);  // fails only after a reset, which the next read reports
@@ -108,8 +115,8 @@ void Connection::shut_down() {
 
 Switchboard::Switchboard(const StreamSettings& settings, int socket_flags)
     : ledger_(settings),
-      socket_flags_(socket_flags),
-      listener_(bound_socket(settings.program.listener, socket_flags)) {
+      socket_flags_(socket_flags | SOCK_CLOEXEC),
+      listener_(bound_socket(settings.program, settings.program.listener.port, socket_flags_)) {
   base::check(listen(listener(), SOMAXCONN), "cannot listen");
   if (std::signal(SIGPIPE, SIG_IGN) == SIG_ERR ||
       std::signal(SIGTERM, [](int) { told_to_wind_up = true; }) == SIG_ERR) {
@@ -122,7 +129,7 @@ bool Switchboard::winding_up() {
 }
 
 std::unique_ptr<Connection> Switchboard::dial() {
-  base::Descriptor socket = bound_socket({ledger_.settings().program.listener.address, 0}, socket_flags_);
+  base::Descriptor socket = bound_socket(ledger_.settings().program, 0, socket_flags_);
   sockaddr_in local{};
   socklen_t size = sizeof local;
   base::check(getsockname(socket.get(), reinterpret_cast<sockaddr*>(&local), &size), "cannot name a socket");

@@ -27,7 +27,10 @@ class Connection {
   long write_some(std::span<std::byte> buffer);
   // Sets `drained` if the call returned less than it was asked for.
   long read_some(std::span<std::byte> buffer, bool& drained);
+  // Writes if a write is due, and reads if not.
+  void transfer_some(std::span<std::byte> buffer);
   void shut_down();
+  void replace_socket(base::Descriptor copy) { socket_ = std::move(copy); }
 
  private:
   base::Descriptor socket_;
@@ -58,7 +61,7 @@ class Switchboard {
 
 enum class Readiness { kPoll, kEpollLevel, kEpollEdge };
 
-[[noreturn]] void serve_with_threads(const StreamSettings& settings);
+[[noreturn]] void serve_with_threads(const StreamSettings& settings, bool changes_hands);
 [[noreturn]] void serve_with_events(const StreamSettings& settings, Readiness readiness);
 
 }  // namespace nearwire::chaos

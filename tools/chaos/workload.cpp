@@ -9,10 +9,12 @@
 
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "base/netns.hpp"
 #include "base/paths.hpp"
 #include "chaos/dice.hpp"
 #include "lab/cgroup.hpp"
 #include "lab/daemon.hpp"
+#include "lab/process.hpp"
 #include "lab/wait.hpp"
 
 namespace nearwire::chaos {
@@ -20,13 +22,20 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::array kStyles{"blocking", "poll", "epoll", "edge", "go"};
+constexpr std::array kStyles{"blocking", "poll", "epoll", "edge", "hands", "go"};
 constexpr int kOneInIsPlain = 7;
 constexpr int kPeersAtHome = 8;
 constexpr int kPeersAnywhere = 4;
 
 int fleet_vms(const lab::Plan& plan) {
   return plan.fleet_hosts() * plan.vms;
+}
+
+pid_t parent_of(pid_t process) {
+  constexpr std::string_view kField = "\nPPid:";
+  const std::string status = lab::read_proc(process, "status");
+  const size_t field = status.find(kField);
+  return field == std::string::npos ? 0 : std::stoi(status.substr(field + kField.size()));
 }
 
 }  // namespace
@@ -63,6 +72,11 @@ void Workload::launch(lab::Vm vm, bool plain, const std::vector<std::string>& co
 
 void Workload::start(lab::Vm vm) {
   timeline_.place(parse_address(vm.ipv4()), lab_.host_of(vm).number);
+  if (!settings_.congestion.empty()) {
+    base::in_netns(base::open_file(lab_.netns(vm.name()), O_RDONLY).get(), [&] {
+      base::write_file("/proc/sys/net/ipv4/tcp_congestion_control", settings_.congestion);
+    });
+  }
   if (settings_.larkspur_connections > 0) {
     launch(vm, settings_.plain,
            {base::installed_part("larkspur"), "--topology", topology(), "--index", std::to_string(vm.number),
@@ -100,6 +114,7 @@ void Workload::start_stream(lab::Vm vm, int program) {
       "--pace",
       std::to_string(settings_.pace)};
   if (plain) command.emplace_back("--plain");
+  if (Dice(index).chance(settings_.default_sockets_percent)) command.emplace_back("--default-sockets");
   const lab::Plan& plan = lab_.plan();
   for (int count = 0; count < kPeersAtHome + kPeersAnywhere; ++count) {
     const uint64_t peer = count < kPeersAtHome ? home_of(vm).number * plan.vms + dice.below(plan.vms)
@@ -116,7 +131,9 @@ void Workload::start_stream(lab::Vm vm, int program) {
 }
 
 pid_t Workload::find(lab::Vm vm, const std::string& word) const {
-  for (const pid_t process : lab::Cgroup(lab_.cgroup(vm.name())).processes()) {
+  const auto processes = lab::Cgroup(lab_.cgroup(vm.name())).processes();
+  for (const pid_t process : processes) {
+    if (std::ranges::count(processes, parent_of(process)) != 0) continue;
     std::ifstream words(fmt::format("/proc/{}/cmdline", process));
     for (std::string next; std::getline(words, next, '\0');) {
       if (next == word) return process;

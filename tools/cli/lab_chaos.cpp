@@ -48,6 +48,12 @@ void define_workload(CLI::App& command, chaos::Settings& settings) {
       ->check(CLI::Range(0, 200'000));
   command.add_option("--larkspur-rate", settings.larkspur_rate, "Requests a second on each host")
       ->check(CLI::Range(1.0, 1e7));
+  command
+      .add_option("--default-sockets", settings.default_sockets_percent,
+                  "Percent of the stream programs that set no keepalive")
+      ->check(CLI::Range(0, 100));
+  command.add_option("--congestion", settings.congestion,
+                     "The VMs' congestion control, if not the machine's");
   command.add_option("--go-stream", settings.go_stream, "The stream program in Go, which the tests build")
       ->check(CLI::ExistingFile);
   command

@@ -15,6 +15,7 @@ struct chaos_endpoint {
 struct chaos_program {
   struct chaos_endpoint listener;
   unsigned calls;
+  unsigned default_sockets;
   long largest_call;
   int64_t redial_delay;
 };

@@ -69,7 +69,7 @@ func kernelReceived(conn *net.TCPConn) C.uint64_t {
 }
 
 func converse(conversation unsafe.Pointer, conn *net.TCPConn) {
-	must(conn.SetKeepAlive(true))
+	must(conn.SetKeepAlive(program.default_sockets == 0))
 	control(conn, func(socket uintptr) {
 		for option, value := range map[int]int{syscall.TCP_KEEPIDLE: 4, syscall.TCP_KEEPINTVL: 2, syscall.TCP_KEEPCNT: 100} {
 			must(syscall.SetsockoptInt(int(socket), syscall.IPPROTO_TCP, option, value))
@@ -142,10 +142,6 @@ func main() {
 	go func() {
 		<-terminated
 		windingUp.Store(1)
-		// A program lets go of a dropped channel at its next call, and the event loops make one as often.
-		for {
-			time.Sleep(15 * time.Second)
-		}
 	}()
 
 	var arguments []*C.char
