@@ -11,5 +11,6 @@ foreach(file IN LISTS files)
   endif()
 endforeach()
 
-# It times a worker's start, and its thousand namespaces hold up the kernel for other tests.
-set_tests_properties(bug.full_host_worker_takes_long_to_return PROPERTIES RUN_SERIAL ON)
+# They time a worker's start, and their many namespaces hold up the kernel for other tests.
+set_tests_properties(bug.full_host_worker_takes_long_to_return bug.dead_workers_taps_delay_its_successor
+                     PROPERTIES RUN_SERIAL ON)

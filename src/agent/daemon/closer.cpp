@@ -3,11 +3,14 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 
 #include <algorithm>
 #include <csignal>
+#include <filesystem>
+#include <vector>
 
 #include "base/error.hpp"
 #include "base/files.hpp"
@@ -32,11 +35,36 @@ void keep_interrupting_self() {
   setitimer(ITIMER_REAL, &often, nullptr);
 }
 
-[[noreturn]] void close_after(pid_t worker, int highest_of_last) {
+// Closing one waits for a grace period of the kernel's, and no successor needs it closed. They are in order.
+std::vector<unsigned> find_taps() {
+  std::vector<unsigned> taps;
+  std::error_code error;
+  for (std::filesystem::directory_iterator file("/proc/self/fd", error), end; file != end;
+       file.increment(error)) {
+    const int number = std::stoi(file->path().filename());
+    int domain = 0;
+    socklen_t size = sizeof domain;
+    if (getsockopt(number, SOL_SOCKET, SO_DOMAIN, &domain, &size) == 0 && domain == AF_PACKET)
+      taps.push_back(number);
+  }
+  return taps;
+}
+
+void close_from(unsigned first, const std::vector<unsigned>& spared) {
+  for (const unsigned number : spared) {
+    if (number > first) close_range(first, number - 1, 0);
+    first = std::max(first, number + 1);
+  }
+  close_range(first, ~0U, 0);
+}
+
+[[noreturn]] void close_after(pid_t worker, int highest_of_last) noexcept {
   prctl(PR_SET_NAME, "nearwire-closer");
   await_death_of(worker);
+  const std::vector<unsigned> taps = find_taps();
   keep_interrupting_self();
-  close_range(highest_of_last + 1, ~0U, 0);
+  close_from(highest_of_last + 1, taps);
+  close_from(0, taps);
   close_range(0, ~0U, 0);
   _exit(EXIT_SUCCESS);
 }

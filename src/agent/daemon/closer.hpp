@@ -9,8 +9,8 @@
 namespace nearwire::agent {
 
 // Call it on the main thread, before there are others. It first waits until the previous worker's descriptors
-// are closed. `shared_file` is one that the supervisor gives to every worker, and `last` is closed after all
-// the others, as is standard input.
+// are closed, except its taps. `shared_file` is one that the supervisor gives to every worker, and `last` is
+// closed after all the others, as is standard input.
 void start_closer(int shared_file, int last);
 
 }  // namespace nearwire::agent
