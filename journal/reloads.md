@@ -29,4 +29,4 @@ for a failure only if a worker has failed too, and reloads a second time after a
 ## Costs and what is left
 
 A reload starts one more process, while the old worker still serves. The supervisor's memory now holds the fleet's key; no file gets it.
-If an earlier release is installed and the worker dies before the reload, 0.2.0 cannot seal what it finds.
+A worker that dies is followed by [its own program](bugs/worker_dies_between_downgrade_and_reload.md), whatever is on disk.

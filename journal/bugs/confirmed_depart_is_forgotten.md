@@ -9,8 +9,7 @@ times in a hundred.
 **Fix.** `depart` answers once state.json is written, and fails if it cannot be. `drain`, `tcp` and `leave` wait too. So
 that a full disk does not stop migrations, the file ends in blanks, and is overwritten in place when no new one can be
 made. A failed `depart` leaves the VM sealed, because an earlier one may have been confirmed. A stalled disk gets 250
-ms, after which the supervisor's copy has to do: a longer stall together with the supervisor's death can still forget a
-departure.
+ms, after which [a spare copy](stalled_disk_forgets_departure.md) is written.
 
 **Test.** `tests/bugs/operator/confirmed_depart_is_forgotten.py` shows it, and
 `test_a_departure_is_confirmed_only_once_it_is_stored` in `tests/agent/test_agent_stalls.py` covers the refusal.

@@ -107,14 +107,15 @@ void BackgroundWriter::replace_padded_file(const std::filesystem::path& path, st
   queue_->add(path, {std::move(text), mode, true});
 }
 
-std::function<void()> BackgroundWriter::outcome(const std::filesystem::path& path,
+std::function<bool()> BackgroundWriter::outcome(const std::filesystem::path& path,
                                                 std::chrono::milliseconds limit) const {
   const std::lock_guard lock(queue_->mutex);
   const auto deadline = (queue_->is_writing ? queue_->writing_since : Clock::now()) + limit;
   return [queue = queue_, given = queue_->given, path, deadline] {
     std::unique_lock waiting(queue->mutex);
-    queue->changed.wait_until(waiting, deadline, [&] { return queue->tried >= given; });
+    const bool is_tried = queue->changed.wait_until(waiting, deadline, [&] { return queue->tried >= given; });
     if (queue->errors.contains(path)) fail("{}", queue->errors.at(path));
+    return is_tried;
   };
 }
 

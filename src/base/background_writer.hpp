@@ -26,8 +26,8 @@ class BackgroundWriter {
   // overwritten in place once the disk is full.
   void replace_padded_file(const std::filesystem::path& path, std::string text, mode_t mode);
   // Returns a function for any thread. It waits until the file's newest text has been tried, and throws if
-  // that failed. It gives up in silence once the disk has been stalled for `limit`.
-  [[nodiscard]] std::function<void()> outcome(const std::filesystem::path& path,
+  // that failed. It returns false once the disk has been stalled for `limit`.
+  [[nodiscard]] std::function<bool()> outcome(const std::filesystem::path& path,
                                               std::chrono::milliseconds limit) const;
   // Waits until every write so far has been tried. False if that takes longer than `limit`.
   bool await_idle(std::chrono::milliseconds limit);

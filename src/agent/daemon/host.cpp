@@ -184,6 +184,7 @@ void Host::flush() {
   count_bytes();
   copy_totals();
   disk_.await_idle(std::chrono::milliseconds(500));
+  last_save_.wait_for(std::chrono::milliseconds(100));
 }
 
 void Host::copy_totals() {
@@ -193,8 +194,10 @@ void Host::copy_totals() {
 }
 
 void Host::save() {
-  handlers_.saved(
-      save_records({registry_.records(), records_.adjustments, records_.lease_key}, state_folder_, disk_));
+  const std::string text =
+      save_records({registry_.records(), records_.adjustments, records_.lease_key}, state_folder_, disk_);
+  last_save_ = saving_.start(make_lasting(text, state_folder_, disk_));
+  handlers_.saved(text);
 }
 
 void Host::apply_adjustments() {
@@ -271,7 +274,7 @@ void Host::depart(const std::string& name, const std::string& destination, const
 
 void Host::once_saved(std::function<void(const std::string& error)> then) {
   if (std::exchange(saving_failed_, false)) save();
-  saving_.add(outcome_of_saving(state_folder_, disk_),
+  saving_.add([last = last_save_] { last.get(); },
               [this, then = std::move(then)](std::future<void> outcome) {
                 std::string error;
                 try {
@@ -305,12 +308,16 @@ void Host::begin(const json& request, const Respond& respond) {
   if (command == "connections") return list_connections(request.at("name"), respond);
   if (command == "status" && request.value("fresh", false))
     return meter_.catch_up([this, respond] { respond([this] { return status(); }); });
+  const auto member = registry_.members().find(request.value("name", ""));
+  const bool returns =
+      command == "arrive" && member != registry_.members().end() && member->second.vm->departed;
   const json result = obey(command, request);
   const auto answer = [respond, result](const std::string& /*unsaved*/ = {}) {
     respond([&] { return json(result); });
   };
-  // These promise that nothing more is written to some rings. A full disk must not keep them from working.
-  command == "drain" || command == "tcp" || command == "leave" ? once_saved(answer) : answer();
+  // These promise that nothing more is written to some rings, and an agent that forgot a return would take
+  // the VM's new rings for sealed. A full disk must not keep them from working.
+  command == "drain" || command == "tcp" || command == "leave" || returns ? once_saved(answer) : answer();
 }
 
 json Host::obey(const std::string& command, const json& request) {

@@ -71,6 +71,7 @@ class Host {
   Records records_;  // its VMs are only those that the earlier worker knew
   base::BackgroundWriter disk_;
   Errands saving_;
+  std::shared_future<void> last_save_;
   bool saving_failed_ = false;
   Quotas quotas_;
   RunningTotals totals_;

@@ -1,5 +1,6 @@
 // What an agent must remember for its successor. One copy goes to the state folder and one to the supervisor,
 // and the newer is believed, so a worker recovers even if the folder was emptied or put back from a backup.
+// While the folder's disk is stalled, a spare copy under /run stands in for it.
 #pragma once
 
 #include <filesystem>
@@ -45,10 +46,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Records, vms, adjustments, lease
 std::string save_records(const Records& records, const std::filesystem::path& state_folder,
                          base::BackgroundWriter& disk);
 
-// A job that waits for the folder's copy, and throws if it cannot be written. A stalled disk gets a quarter
-// of a second, after which the supervisor's copy has to do.
-std::function<void()> outcome_of_saving(const std::filesystem::path& state_folder,
-                                        const base::BackgroundWriter& disk);
+// A job that ends once `text`, which was saved last, would outlive the supervisor, or else throws. A stalled
+// disk gets a quarter of a second before the spare copy is written. Run such jobs in order.
+std::function<void()> make_lasting(std::string text, const std::filesystem::path& state_folder,
+                                   const base::BackgroundWriter& disk);
 
 // Ignores a copy that is damaged, or is from another version or from before the machine started.
 Records load_records(const std::string& supervisors_copy, const std::filesystem::path& state_folder);

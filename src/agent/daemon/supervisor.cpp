@@ -109,12 +109,15 @@ class Supervisor {
     for (bool is_last = false; !is_last; ++briefing_.restarts) {
       // A worker that ended in any other way than by a stop has left its channels open, for one more to seal.
       is_last = stopping_;
+      const auto unfinished_reload = program_ && !is_last && is_ending() ? reloaded_at_ : std::nullopt;
       start_worker();
-      if (is_last) kill(worker_, SIGTERM);
+      reloaded_at_ = unfinished_reload;
+      if (is_last || reloaded_at_) kill(worker_, is_last ? SIGTERM : SIGHUP);
       const int status = watch_worker();
       if (stopping_ && status == 0 && !reloaded_at_) break;
       if (!worker_ready_ && briefing_.restarts == 0 && WIFEXITED(status))
         base::fail("the agent could not start");
+      if (status == 0 || (!worker_ready_ && WIFEXITED(status))) program_.reset();
       if (status != 0) {
         log::warning("worker_ended", {{"pid", worker_},
                                       {WIFSIGNALED(status) ? "signal" : "exit_status",
@@ -142,9 +145,9 @@ class Supervisor {
     base::check(base::send_message(tether_.get(), {&beat, 1}, files), "cannot brief the worker");
     worker_settings_ = briefing_.settings;
     worker_ready_ = false;
-    reloaded_at_.reset();
 
     const std::string program = base::own_program();
+    const std::string first_choice = program_ ? fmt::format("/proc/self/fd/{}", program_.get()) : program;
     const pid_t parent = getpid();
     worker_ = base::check(fork(), "cannot start a worker");
     if (worker_ != 0) return;
@@ -152,7 +155,7 @@ class Supervisor {
     if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent &&
         dup2(far_end.get(), STDIN_FILENO) == 0) {
       // While a package is being replaced or removed, the program that is running will do.
-      for (const char* path : {program.c_str(), "/proc/self/exe"}) {
+      for (const char* path : {first_choice.c_str(), "/proc/self/exe"}) {
         execl(path, program.c_str(), "agent", "--worker", "--state-dir",
               briefing_.invocation.state_folder.c_str(), nullptr);
       }
@@ -204,11 +207,14 @@ class Supervisor {
       if (size <= 0) break;
       if (!files.empty()) records_ = std::move(files[0]);
       if (files.size() > 1) control_socket_ = std::move(files[1]);
-      heard = true;
+      if (beat == kFarewell) program_.reset();
+      heard |= beat != kFarewell;
     }
     if (!heard) return false;
     if (!std::exchange(worker_ready_, true)) {
       proven_settings_ = worker_settings_;
+      if (base::Descriptor own(open(fmt::format("/proc/{}/exe", worker_).c_str(), O_PATH | O_CLOEXEC)); own)
+        program_ = std::move(own);
       sd_notify(0, "READY=1");
     }
     sd_notify(0, "WATCHDOG=1");
@@ -250,6 +256,8 @@ class Supervisor {
   base::Descriptor tether_;
   base::Descriptor records_;
   base::Descriptor control_socket_;  // kept for the next worker, which may find the disk stalled
+  // That of the last worker, unless it ended in order. The one on disk may be unable to seal its channels.
+  base::Descriptor program_;
   pid_t worker_ = 0;
   bool worker_ready_ = false;
   std::optional<Clock::time_point> reloaded_at_;  // of this worker, which may have refused

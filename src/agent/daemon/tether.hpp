@@ -12,6 +12,8 @@
 namespace nearwire::agent {
 
 inline constexpr std::chrono::milliseconds kHeartbeat{500};
+// The last heartbeat of a worker that ends in order. A thread that is stuck can keep its exit status away.
+inline constexpr std::byte kFarewell{1};
 
 // After an upgrade the worker is newer than its supervisor, so fields are only ever added.
 struct Briefing {

@@ -1,4 +1,5 @@
 #include <malloc.h>
+#include <sys/prctl.h>
 
 #include <asio/signal_set.hpp>
 
@@ -27,8 +28,7 @@ constexpr int kBeatsBetweenCopies = 10;
 constexpr int kBeatsBetweenTrims = 60;
 constexpr std::chrono::seconds kLongestEnd{1};
 
-void send_beat(std::span<const int> files = {}) {
-  const std::byte beat{};
+void send_beat(std::span<const int> files = {}, std::byte beat = {}) {
   base::send_message(kTether, {&beat, 1}, files, MSG_DONTWAIT);
 }
 
@@ -68,6 +68,7 @@ class Worker {
     host_.save();
     loop_.run();
     host_.flush();
+    send_beat({}, kFarewell);
     log::info("agent_stopped");
     log::flush();
     _exit(EXIT_SUCCESS);  // A VM can keep one of its errands from ever ending.
@@ -190,6 +191,7 @@ void work() {
     base::fail("--worker is for the agent's own use");
   }
   files.resize(5);
+  prctl(PR_SET_NAME, "nearwire");  // the supervisor may have named the program by a descriptor
   const auto briefing = nlohmann::json::parse(text_in(files[0])).get<Briefing>();
   base::take_precedence(kWorkersNiceness);
   start_closer(files[1].get(), files[2].get());

@@ -375,6 +375,8 @@ uint64_t Registry::admit(control::VmSpec spec, bool discovered, bool arrives) {
       changed_();
       return spec.incarnation;
     }
+    // An earlier agent may have taken it back, and died before that was stored.
+    if (member.vm->departed && !member.announced) member.swept = false;
     if (!member.door) {
       member.door = try_door(*member.vm);
       open_after_sweep(member);

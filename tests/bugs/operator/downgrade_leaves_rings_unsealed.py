@@ -8,12 +8,7 @@ Control: the agent is stopped before 0.2.0 is installed, and started afterwards.
 
 import time
 
-from rig import CONTROL, NEARWIRE, OLD, install, main, sh
-
-
-def packets_of(vm):
-    table = sh("nsenter", f"--net={vm.netns}", "cat", "/proc/self/net/dev").stdout
-    return next(int(line.split()[2]) for line in table.splitlines() if "eth0" in line)
+from rig import CONTROL, NEARWIRE, OLD, install, main
 
 
 def case(rig):
@@ -32,9 +27,9 @@ def case(rig):
     )  # a downgrade's reload may report a failure, and works
     host.ask("agent", "drain")
     time.sleep(2)
-    before = packets_of(db)
+    before = db.packets()
     assert client.is_talking()
-    packets = packets_of(db) - before
+    packets = db.packets() - before
     status = host.status()
     depart = host.ask("vm", "depart", "db", check=False)
     print("expected: after the drain, the exchanges go over the network; depart succeeds")

@@ -1,0 +1,39 @@
+#!/usr/bin/python3
+"""Release 0.2.0 is installed over this one, and the worker is killed before the reload. Its successor is of
+0.2.0, which can neither adopt nor seal the open channels. Bytes go on over the rings after `agent drain`, and
+`vm depart` fails.
+
+Control: the worker is not killed.
+"""
+
+import os
+import signal
+
+from rig import CONTROL, NEARWIRE, OLD, install, main, until
+
+
+def case(rig):
+    command = install(NEARWIRE, rig.folder / "usr")
+    host = rig.host(command=command).start()
+    web, db = rig.vm("web", "10.77.0.11"), rig.vm("db", "10.77.0.12")
+    web.add(host), db.add(host)
+    client, _ = rig.talk(web, db, command)
+    host.wait_for_rings()
+    worker = host.status()["worker_pid"]
+
+    install(OLD, rig.folder / "usr")
+    if not CONTROL:
+        os.kill(worker, signal.SIGKILL)
+        until(lambda: host.status()["worker_pid"] != worker, 10, "another worker")
+    host.ask("agent", "reload", check=False)  # a downgrade's reload may report a failure, and works
+    until(lambda: host.status()["version"] == "0.2.0", 10, "the earlier release")
+    host.ask("agent", "drain")
+    before = db.packets()
+    on_tcp = until(lambda: db.packets() > before + 200, 5)
+    depart = host.ask("vm", "depart", "db", check=False)
+    print("expected: after the drain, the exchanges go over the network; depart succeeds")
+    print(f"came:     {db.packets() - before} packets; depart: {depart.returncode} {depart.stderr.strip()}")
+    return on_tcp and depart.returncode == 0 and client.is_talking()
+
+
+main(case, needs_old=True)
