@@ -1,4 +1,4 @@
-add_executable(nearwire-cni main.cpp)
+add_executable(nearwire-cni main.cpp reload.cpp)
 target_link_libraries(nearwire-cni PRIVATE nearwire_control)
 # A runtime looks a plugin up by its type.
 set_target_properties(nearwire-cni PROPERTIES

@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "base/error.hpp"
+#include "cni/reload.hpp"
 #include "control/client.hpp"
 #include "control/enrolments.hpp"
 #include "control/places.hpp"
@@ -116,6 +117,18 @@ class Network {
     });
   }
 
+  // A link that comes back changes nothing. If it has not by the time that `reloader` ends, it is lost.
+  void await_return(const std::string& attachment, pid_t reloader) const {
+    attempt(false, [&] {
+      control::Enrolments(state_folder_).mark_for_reload(attachment, reloader);
+      after_end_of(reloader, [&] {
+        control::Enrolments enrolments(state_folder_);
+        const auto enrolment = enrolments.find(attachment);
+        if (enrolment && enrolment->reloader == reloader) enrolments.withdraw(attachment);
+      });
+    });
+  }
+
   void collect_garbage() const {
     std::set<std::string> valid;
     // The first edition of 1.1.0 had the second name for the list.
@@ -160,6 +173,8 @@ void act_on(const std::string& command, const json& configuration) {
   const Network network(configuration);
   if (command == "ADD") return network.add();
   if (command == "CHECK") return network.check();
+  if (const pid_t caller = getppid(); command == "DEL" && is_reloading_networks(caller))
+    return network.await_return(this_attachment(), caller);
   if (command == "DEL") return network.remove(this_attachment());
   if (command == "GC") return network.collect_garbage();
   if (command == "STATUS") return network.report_readiness();

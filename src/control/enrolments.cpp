@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "base/error.hpp"
 #include "base/files.hpp"
@@ -31,14 +32,6 @@ using Addresses = std::vector<std::string>;
 Addresses without(Addresses all, const Addresses& some) {
   std::erase_if(all, [&](const std::string& each) { return std::ranges::count(some, each) > 0; });
   return all;
-}
-
-bool has_processes(const fs::path& netns) {
-  std::error_code ended;
-  for (fs::directory_iterator process("/proc"), end; process != end; process.increment(ended)) {
-    if (fs::equivalent(process->path() / "ns/net", netns, ended)) return true;
-  }
-  return false;
 }
 
 }  // namespace
@@ -110,14 +103,8 @@ void Enrolments::tell(const std::string& command, const Enrolment& enrolment,
   Client::if_running(state_folder_).call(command, request);
 }
 
-// The end of a VM that has departed is in doubt, so its partners wait a while for its address to answer.
-void Enrolments::end(const Enrolment& enrolment, bool may_return) const {
-  try {
-    if (may_return) tell("depart", enrolment);
-  } catch (const std::runtime_error&) {
-    // It is not registered, or cannot depart. Then it ends at once.
-  }
-  tell("remove", enrolment, {{"crashed", true}, {"ended", true}});
+void Enrolments::end(const Enrolment& enrolment, bool loses_link) const {
+  tell("remove", enrolment, {{"crashed", true}, {"ended", true}, {"disconnected", loses_link}});
 }
 
 // Removes dead containers that have the name or an address of `vm`. They are left behind by a runtime that
@@ -147,10 +134,16 @@ std::string Enrolments::name_for(const std::string& wanted) const {
 
 void Enrolments::enrol(const std::string& holder, const std::string& network, const VmSpec& vm) {
   const uint64_t cookie = sockets::cookie_of_netns(sockets::open_netns(vm.netns).get());
-  if (const auto earlier = find(holder); earlier && earlier->netns_cookie != cookie) {
+  const auto is_replaced = [&](const Enrolment& earlier) {
+    return earlier.netns_cookie != cookie ||
+           (earlier.reloader != 0 && !(without(earlier.addresses, vm.addresses).empty() &&
+                                       without(vm.addresses, earlier.vm.addresses).empty()));
+  };
+  if (const auto earlier = find(holder); earlier && is_replaced(*earlier)) {
     if (has_running_agent(state_folder_)) withdraw(holder);
     erase_if([&](const Enrolment& each) { return each.holder == holder; });
   }
+  mark_for_reload(holder, 0);
   if (const auto repeated = find(holder); repeated && !repeated->addresses.empty())
     return tell("add", *repeated);
   Enrolment enrolment{holder, network, vm, cookie, false, vm.addresses};
@@ -176,13 +169,16 @@ void Enrolments::enrol(const std::string& holder, const std::string& network, co
   if (!enrolment.joined || !enrolment.addresses.empty()) tell("add", enrolment);
 }
 
+void Enrolments::mark_for_reload(const std::string& holder, int reloader) {
+  const auto found = std::ranges::find(all_, holder, &Enrolment::holder);
+  if (found != all_.end() && std::exchange(found->reloader, reloader) != reloader) store(*found);
+}
+
 void Enrolments::withdraw(const std::string& holder) {
   const std::optional<Enrolment> leaving = find(holder);
   if (!leaving) return;
   const uint64_t cookie = leaving->netns_cookie;
   const bool takes_link = !leaving->network.empty() && !leaving->addresses.empty();
-  // A runtime that reloads its network takes the link from a running container, and gives it back.
-  const bool may_return = takes_link && is_alive(*leaving) && has_processes(leaving->vm.netns);
   const auto shares_namespace = [cookie](const Enrolment& each) { return each.netns_cookie == cookie; };
   erase_if([&](const Enrolment& each) { return each.holder == holder; });
   const auto found = std::ranges::find_if(
@@ -192,7 +188,7 @@ void Enrolments::withdraw(const std::string& holder) {
     // A namespace that someone else made may have other programs in it, whose connections must go on. One
     // that is named by a process is the container's own, which a forced delete is about to kill.
     const bool is_own = leaving->vm.netns.starts_with("/proc/");
-    return takes_link || is_own || !is_alive(*leaving) ? end(*leaving, may_return) : tell("remove", *leaving);
+    return takes_link || is_own || !is_alive(*leaving) ? end(*leaving, takes_link) : tell("remove", *leaving);
   }
   // The agent must have a path to the namespace that it can open again when it restarts.
   if (!leaving->joined) {
@@ -209,7 +205,7 @@ void Enrolments::withdraw(const std::string& holder) {
   if (!lost.empty()) {
     // A VM ends with all its addresses, so the others go on as its next run.
     if (!heir.vm.addresses.empty()) tell("add", heir, {{"addresses", lost}});
-    end(heir, may_return);
+    end(heir, takes_link);
   }
   if (!heir.vm.addresses.empty() && (!lost.empty() || !leaving->joined)) tell("add", heir);
 }

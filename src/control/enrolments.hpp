@@ -21,9 +21,10 @@ struct Enrolment {
   uint64_t netns_cookie = 0;
   bool joined = false;                 // the agent has another one's path to the namespace
   std::vector<std::string> addresses;  // those of the VM's that came with it
+  int reloader = 0;                    // a process that has taken its link, and is about to give it back
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Enrolment, holder, network, vm, netns_cookie, joined,
-                                                addresses)
+                                                addresses, reloader)
 
 std::vector<Enrolment> read_enrolments(const std::filesystem::path& state_folder);
 
@@ -47,6 +48,8 @@ class Enrolments {
   // The VM is removed with its last enrolment or address. The connections that other VMs still have to an
   // address are reset if it has gone from the namespace, or is the withdrawn CNI attachment's.
   void withdraw(const std::string& holder);
+  // Instead of `withdraw`, for a link that `reloader` will make again. The next `enrol` takes the mark off.
+  void mark_for_reload(const std::string& holder, int reloader);
 
  private:
   void clear_leftovers(const VmSpec& vm);
@@ -56,7 +59,7 @@ class Enrolments {
   // Gives the agent a command about the enrolment's VM, and about no other of that name.
   void tell(const std::string& command, const Enrolment& enrolment,
             const nlohmann::json& more = nlohmann::json::object()) const;
-  void end(const Enrolment& enrolment, bool may_return = false) const;
+  void end(const Enrolment& enrolment, bool loses_link = false) const;
   void erase_if(const std::function<bool(const Enrolment&)>& chosen);
 
   std::filesystem::path state_folder_;

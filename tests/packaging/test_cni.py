@@ -16,11 +16,7 @@ def host(folder):
 
 
 # The next plugin of a chain deletes the link.
-WITH_AND_WITHOUT_THE_LINK = pytest.mark.parametrize("link", [
-    "deleted",
-    pytest.param("kept", marks=pytest.mark.xfail(
-        reason="a VM that answers keeps its connections", strict=True, raises=subprocess.TimeoutExpired)),
-])
+WITH_AND_WITHOUT_THE_LINK = pytest.mark.parametrize("link", ["deleted", "kept"])
 
 
 @WITH_AND_WITHOUT_THE_LINK
@@ -207,3 +203,24 @@ def test_bad_calls_get_the_specified_errors(host):
     )
     garbled = run(BUILD / "lib/cni/nearwire", input="{", env={"CNI_COMMAND": "ADD"}, check=False)
     assert (garbled.returncode, json.loads(garbled.stdout)["code"]) == (1, 6)
+
+
+def test_a_reload_that_never_gives_the_link_back_fails_the_partner_once_it_ends(host):
+    host.start_agent()
+    client, server = host.talk()
+    host.wait_for_ring_traffic()
+    (host.folder / "network").write_text('echo "$CONFIGURATION" | "$PLUGIN"; echo deleted; read -r _')
+    variables = {
+        "CNI_COMMAND": "DEL",
+        "CNI_CONTAINERID": server.name,
+        "CNI_IFNAME": "eth0",
+        "CONFIGURATION": json.dumps(host.chained(cniVersion="1.0.0", name="shop")),
+        "PLUGIN": str(BUILD / "lib/cni/nearwire"),
+    }
+    podman = host.start("bash", "-c", "exec -a podman sh network reload", env=os.environ | variables,
+                        cwd=host.folder, stdin=subprocess.PIPE)
+    podman.wait_for_output("deleted")
+    host.wait_for_ring_traffic()
+    podman.kill_group()
+    assert client.wait(10) != 0
+    assert names_of(host) == [server.name.replace("server", "client") + "/eth0"]

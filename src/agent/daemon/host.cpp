@@ -93,8 +93,8 @@ Host::Host(asio::io_context& loop, const Briefing& briefing, const Configuration
       guests_(loop, quotas_, totals_, state_folder_, std::chrono::seconds(settings_.probe_seconds),
               records_.lease_key),
       crashes_(configuration.fleet(), state_folder_, fleet_file, incarnations_in(records_),
-               [this, &loop](const std::string& name, uint64_t admission) {
-                 asio::post(loop, [this, name, admission] { registry_.note_gone(name, admission); });
+               [this, &loop](const std::string& name, uint64_t admission, bool unseen) {
+                 asio::post(loop, [=, this] { registry_.note_gone(name, admission, unseen); });
                }),
       peer_finder_(loop, settings_, crashes_),
       registry_(
@@ -106,7 +106,7 @@ Host::Host(asio::io_context& loop, const Briefing& briefing, const Configuration
           handlers_.delayed),
       meter_(loop, registry_, guests_, totals_, !settings_.metrics_listen.empty()) {
   guests_.homes().set_enabled(settings_.homes);
-  registry_.restore(records_.vms);
+  registry_.restore(records_.vms, std::move(records_.unseen_deaths));
   for (const VmRecord& vm : std::exchange(records_.vms, {})) {
     // Discovery would find a departed VM again, as a present one.
     if (!vm.discovered || vm.departed) continue;
@@ -195,7 +195,8 @@ void Host::copy_totals() {
 
 void Host::save() {
   const std::string text =
-      save_records({registry_.records(), records_.adjustments, records_.lease_key}, state_folder_, disk_);
+      save_records({registry_.records(), records_.adjustments, records_.lease_key, registry_.unseen_deaths()},
+                   state_folder_, disk_);
   last_save_ = saving_.start(make_lasting(text, state_folder_, disk_));
   handlers_.saved(text);
 }
@@ -336,9 +337,10 @@ json Host::obey(const std::string& command, const json& request) {
   }
   if (command == "remove") {
     using enum fleet::Exit;
-    registry_.remove(name(), request.value("ended", false)     ? kEnded
-                             : request.value("crashed", false) ? kCrashed
-                                                               : kStopped);
+    registry_.remove(name(), request.value("disconnected", false) ? kDisconnected
+                             : request.value("ended", false)      ? kEnded
+                             : request.value("crashed", false)    ? kCrashed
+                                                                  : kStopped);
     return json::object();
   }
   if (command == "leave") {

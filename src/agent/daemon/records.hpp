@@ -39,8 +39,9 @@ struct Records {
   std::vector<VmRecord> vms;
   Adjustments adjustments;
   std::string lease_key;  // see LeaseSigner
+  std::vector<VmRecord> unseen_deaths;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Records, vms, adjustments, lease_key)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Records, vms, adjustments, lease_key, unseen_deaths)
 
 // Has the folder's copy written, and returns the text for the supervisor.
 std::string save_records(const Records& records, const std::filesystem::path& state_folder,

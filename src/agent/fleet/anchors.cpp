@@ -64,11 +64,13 @@ void Anchors::watch(const std::set<Anchor>& anchors) {
     if (process) {
       stream.assign(process.release());
       stream.async_wait(asio::posix::stream_descriptor::wait_read, [this, anchor](std::error_code cancelled) {
+        if (cancelled) return;
         const Time now = steady_now();
-        if (!cancelled) ended_(anchor, now - last_pulse_ < kStandstill && now - resumed_ > kBacklog);
+        if (now - last_pulse_ >= kStandstill) return ended_(anchor, last_pulse_);
+        ended_(anchor, now - resumed_ > kBacklog ? kForever : halted_);
       });
     } else {
-      asio::post(loop_, [this, anchor] { ended_(anchor, false); });
+      asio::post(loop_, [this, anchor] { ended_(anchor, kNever); });
     }
   }
   if (last_pulse_ == kNever) keep_watch();
@@ -76,7 +78,8 @@ void Anchors::watch(const std::set<Anchor>& anchors) {
 
 void Anchors::keep_watch() {
   const Time now = steady_now();
-  if (last_pulse_ != kNever && now - last_pulse_ >= kStandstill) resumed_ = now;
+  if (last_pulse_ != kNever && now - last_pulse_ >= kStandstill)
+    std::tie(halted_, resumed_) = std::pair(last_pulse_, now);
   last_pulse_ = watched_.empty() ? kNever : now;
   if (watched_.empty()) return;
   pulsed_(now);

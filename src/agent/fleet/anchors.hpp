@@ -18,8 +18,9 @@ bool has_ended(const Anchor& anchor);
 // Reports the end of processes. Use it on its loop's thread.
 class Anchors {
  public:
-  // `is_fresh` unless the end may be long past, since nobody watched or the loop stood still.
-  using Ended = std::function<void(const Anchor&, bool is_fresh)>;
+  // `seen_alive` is kForever for an end that was seen as it happened. If nobody watched or the loop stood
+  // still, it is the time of the last pulse before that, or kNever.
+  using Ended = std::function<void(const Anchor&, Time seen_alive)>;
 
   using Pulsed = std::function<void(Time now)>;  // a few times a second, while any is watched
 
@@ -38,7 +39,8 @@ class Anchors {
   std::map<Anchor, asio::posix::stream_descriptor> watched_;
   asio::steady_timer pulse_{loop_};
   Time last_pulse_ = kNever;
-  Time resumed_ = kNever;  // after standing still
+  Time halted_ = kNever;   // the last pulse before it stood still
+  Time resumed_ = kNever;  // and the first afterwards
 };
 
 }  // namespace nearwire::fleet

@@ -14,6 +14,7 @@
 #include "agent/fleet/identity.hpp"
 #include "agent/fleet/node.hpp"
 #include "agent/fleet/overhearer.hpp"
+#include "agent/fleet/remains.hpp"
 #include "agent/fleet/store.hpp"
 #include "agent/fleet/sweeper.hpp"
 #include "agent/fleet/transport.hpp"
@@ -75,7 +76,7 @@ class CrashMonitor::Workings {
     for (const AddressRecord& record : node_.directory().hosted()) {
       if (!has_ended(record.anchor)) continue;
       if (registered.contains(record.incarnation) || node_.directory().dossier(record.key)->departed) {
-        if (follows_a_watch()) just_ended_.insert(record.anchor);
+        found_ended_.emplace(record.anchor.pid, follows_a_watch() ? kForever : inherited_watch_);
         note_end(record.anchor);
       } else {
         // The files are stale, as a full disk leaves them. The address may have had a new owner for long.
@@ -103,13 +104,10 @@ class CrashMonitor::Workings {
 
     const std::lock_guard lock(mutex_);
     if (arrival == Arrival::kRestored && node_.directory().is_dead(resident)) {
-      const auto is_its_end = [&](const Anchor& anchor) { return anchor.pid == vm.pid; };
-      if (!departed && std::ranges::any_of(just_ended_, is_its_end)) {
-        sweeper_.add(vm.name, tenant, vm.netns);
-        sweeper_.note_crash(vm.name);
-        sweeper_.remove(vm.name);
-      }
-      asio::post(loop_, [this, vm] { gone_(vm.name, vm.admission); });
+      const bool is_news = !departed && found_ended_.contains(vm.pid);
+      if (is_news) silence_unwatched(vm.name, vm.netns, found_ended_.at(vm.pid));
+      const bool unseen = is_news && found_ended_.at(vm.pid) != kForever;
+      asio::post(loop_, [this, vm, unseen] { gone_(vm.name, vm.admission, unseen); });
       return;
     }
     // Another VM may have taken an address over since this one departed.
@@ -134,7 +132,7 @@ class CrashMonitor::Workings {
     asio::post(loop_, [this, anchor = resident.anchor] {
       watch_anchors();
       // Its end may have been reported already, for an earlier registration.
-      if (has_ended(anchor)) anchor_ended(anchor, false);
+      if (has_ended(anchor)) anchor_ended(anchor, kNever);
     });
   }
 
@@ -165,12 +163,16 @@ class CrashMonitor::Workings {
     commit();
   }
 
-  void remove(const std::string& name, Exit exit) {
+  bool remove(const std::string& name, Exit exit) {
     const std::lock_guard lock(mutex_);
     const auto removed = vms_.extract(name);
-    if (!removed) return;
+    if (!removed) return false;
     LocalVm& vm = removed.mapped();
     ended_.erase(name);
+    if (exit == Exit::kDisconnected) {
+      if (!vm.departed) sweeper_.note_crash(name, spare_other_addresses(vm.resident.keys));
+      exit = Exit::kEnded;
+    }
     // Once another host has announced a departed VM, its namespace may be running there.
     if (exit == Exit::kCrashed && vm.departed && transport_) receive();
     if (exit == Exit::kCrashed && (!vm.departed || !hosted(vm.resident).empty())) sweeper_.note_crash(name);
@@ -186,6 +188,12 @@ class CrashMonitor::Workings {
     }
     commit();
     asio::post(loop_, [this] { watch_anchors(); });
+    return true;
+  }
+
+  void silence(const std::string& name, int netns) {
+    const std::lock_guard lock(mutex_);
+    silence_unwatched(name, netns, kForever);
   }
 
   void lose(const MonitoredVm& vm, Exit exit) {
@@ -285,10 +293,10 @@ class CrashMonitor::Workings {
     if (effects.changes.twin)
       log::error("fleet_address_in_use", {{"listen", identity_.self.endpoint.text()}});
     if (effects.changes.hosted) asio::post(loop_, [this] { watch_anchors(); });
-    std::erase_if(ended_, [this](const std::string& name) {
-      const WatchedVm& vm = vms_.at(name);
+    std::erase_if(ended_, [this](const auto& end) {
+      const WatchedVm& vm = vms_.at(end.first);
       if (!hosted(vm.resident).empty()) return false;
-      asio::post(loop_, [this, name, admission = vm.admission] { gone_(name, admission); });
+      asio::post(loop_, [this, end, admission = vm.admission] { gone_(end.first, admission, end.second); });
       return true;
     });
     if (const Time due = node_.next_tick(); std::exchange(next_tick_, due) != due)
@@ -350,15 +358,27 @@ class CrashMonitor::Workings {
   // An end that this worker finds now is as good as seen, since the last one was watching a moment ago.
   [[nodiscard]] bool follows_a_watch() const { return steady_now() < inherited_pulse_ + kChangeOfWatch; }
 
-  // After an end that is long past, the namespace's sockets may be those of the VM's next run.
-  void anchor_ended(const Anchor& anchor, bool is_fresh) {
+  // `seen_alive` is as in Anchors::Ended.
+  void note_crash(const std::string& name, Time seen_alive) {
+    if (seen_alive != kNever)
+      sweeper_.note_crash(name, seen_alive == kForever ? Sparing() : spare_next_run(seen_alive));
+  }
+
+  void silence_unwatched(const std::string& name, int netns, Time seen_alive) {
+    sweeper_.add(name, 0, netns);
+    note_crash(name, seen_alive);
+    sweeper_.remove(name);
+  }
+
+  void anchor_ended(const Anchor& anchor, Time seen_alive) {
     const std::lock_guard lock(mutex_);
+    if (follows_a_watch()) seen_alive = kForever;
     note_end(anchor);
     for (const auto& [name, vm] : vms_) {
       if (vm.resident.anchor != anchor) continue;
       if (!vm.departed) node_.directory().end(vm.resident, VmFate::kDead, steady_now());
-      if (!vm.departed && (is_fresh || follows_a_watch())) sweeper_.note_crash(name);
-      ended_.insert(name);
+      if (!vm.departed) note_crash(name, seen_alive);
+      ended_.emplace(name, !vm.departed && seen_alive != kForever);
     }
     commit();
   }
@@ -412,12 +432,13 @@ class CrashMonitor::Workings {
   Node node_;
   Store store_;
   std::map<std::string, WatchedVm> vms_;
-  std::set<std::string> ended_;  // those whose processes have, until they are reported
+  std::map<std::string, bool> ended_;  // those whose processes have, and whether unseen, until reported
   // Since when each record has been of a departed VM that is not registered, by its key and version.
   std::map<std::pair<AddressKey, uint64_t>, Time> unclaimed_;
   Time next_tick_ = kForever;  // as last given to the timer
   const Time inherited_pulse_ = store_.last_pulse();
-  std::set<Anchor> just_ended_;  // between the last worker's watch and this one's start
+  const Time inherited_watch_ = inherited_pulse_ != kNever ? inherited_pulse_ : store_.last_pulse_on_disk();
+  std::map<pid_t, Time> found_ended_;  // at this worker's start, with when each was last seen alive
 
   asio::io_context loop_;
   asio::steady_timer tick_timer_{loop_};
@@ -452,8 +473,12 @@ void CrashMonitor::depart(const std::string& name) {
   workings_->depart(name);
 }
 
-void CrashMonitor::remove(const std::string& name, Exit exit) {
-  workings_->remove(name, exit);
+bool CrashMonitor::remove(const std::string& name, Exit exit) {
+  return workings_->remove(name, exit);
+}
+
+void CrashMonitor::silence(const std::string& name, int netns) {
+  workings_->silence(name, netns);
 }
 
 void CrashMonitor::lose(const MonitoredVm& vm, Exit exit) {

@@ -43,14 +43,16 @@ enum class Exit {
   kStopped,  // or moved away. Its partners keep their connections
   kEnded,    // its process, link or namespace is gone, perhaps by a clean exit. If it had departed, it is
              // missing
-  kCrashed,  // its host has said so
+  kDisconnected,  // as kEnded, but its programs may live on, and its link is about to go
+  kCrashed,       // its host has said so
 };
 
 class CrashMonitor {
  public:
   // Called on the CrashMonitor's thread once a VM's process has ended and the fleet has its verdict: it has
-  // crashed, or has departed and been announced elsewhere or given up.
-  using Gone = std::function<void(const std::string& name, uint64_t admission)>;
+  // crashed, or has departed and been announced elsewhere or given up. `unseen` is for a crash that was found
+  // late, so that the sockets of the namespace's younger processes have been spared.
+  using Gone = std::function<void(const std::string& name, uint64_t admission, bool unseen)>;
 
   // `memfd` passes from each worker to the next, or is -1. `registered` has the incarnations of the VMs that
   // the last agent had. Throws if a setting is wrong or the port is taken.
@@ -67,8 +69,10 @@ class CrashMonitor {
   // This host still answers for the VM until another announces its arrival, and resets its sockets until
   // `remove`.
   void depart(const std::string& name);
-  // A VM whose process has ended here has crashed, whatever `exit` says.
-  void remove(const std::string& name, Exit exit);
+  // A VM whose process has ended here has crashed, whatever `exit` says. False if it was not being watched.
+  bool remove(const std::string& name, Exit exit);
+  // Resets the connections that programs hold in the namespace of a crashed VM that is no longer watched.
+  void silence(const std::string& name, int netns);
   // The VM was here before the agent restarted, and its namespace is not. If its process lives, that is
   // awaited.
   void lose(const MonitoredVm& vm, Exit exit);

@@ -1,9 +1,11 @@
 #include "agent/fleet/store.hpp"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <sstream>
 
+#include "agent/fleet/transport.hpp"
 #include "base/files.hpp"
 #include "base/log.hpp"
 #include "base/standstill.hpp"
@@ -12,8 +14,10 @@ namespace nearwire::fleet {
 namespace {
 
 constexpr int kFormat = 1;
-enum File : size_t { kWhole, kRecent, kDepartures, kDoubts, kPulse };  // the last is only in memory
-constexpr std::array kNames{"fleet.records", "fleet.recent", "fleet.departures", "fleet.doubts"};
+enum File : size_t { kWhole, kRecent, kDepartures, kDoubts, kPulse };
+constexpr std::array kNames{"fleet.records", "fleet.recent", "fleet.departures", "fleet.doubts",
+                            "fleet.pulse"};
+constexpr Time kBetweenWrittenPulses = 900ms;
 // The recent changes reach back past the last whole directory, which may not have been written yet.
 constexpr size_t kChangesBetweenWholes = 256;
 constexpr size_t kMostRecent = 2 * kChangesBetweenWholes;
@@ -47,8 +51,35 @@ Store::Contents Store::load() const {
   return all;
 }
 
-void Store::save_pulse(Time now) const {
+void Store::save_pulse(Time now) {
+  pulse_ = now;
   memory_.write(kPulse, std::to_string(now.count()));
+  if (now - written_pulse_.load() >= kBetweenWrittenPulses) write_pulse(now);
+}
+
+void Store::write_pulse(Time now) {
+  written_pulse_ = now;
+  writer_.replace_file(folder_ / kNames[kPulse],
+                       fmt::format("{}{} {}\n", header_, now.count(), time(nullptr)));
+}
+
+// The VMs that a backup names may have been registered anew since. A restored file has a later time of change
+// than it says.
+Time Store::last_pulse_on_disk() const {
+  auto pulse = base::try_without_stalling([path = folder_ / kNames[kPulse], header = header_] {
+    struct stat file {};
+    const std::string bytes = stat(path.c_str(), &file) == 0 ? base::read_file(path) : "";
+    std::istringstream fields(bytes.starts_with(header) ? bytes.substr(header.size()) : "");
+    Time::rep steady = 0;
+    time_t written = 0;
+    return fields >> steady >> written && file.st_ctime <= written + 1 ? Time(steady) : kNever;
+  });
+  return base::is_ready(pulse) ? pulse.get() : kNever;
+}
+
+bool Store::flush(Time limit) {
+  if (const Time now = steady_now(); now - pulse_.load() < kBetweenWrittenPulses) write_pulse(now);
+  return writer_.await_idle(limit);
 }
 
 Time Store::last_pulse() const {

@@ -3,9 +3,11 @@
 //
 // fleet.records has the whole directory, and is written now and then. fleet.recent has the last changes, and
 // is written at each. fleet.doubts has the hosts that have stopped answering, and fleet.departures the VMs
-// in transit. Each begins with a line that gives the format and the boot. No call waits for a stalled disk.
+// in transit. fleet.pulse says when the VMs' processes were last watched. Each begins with a line that gives
+// the format and the boot. No call waits for a stalled disk.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <filesystem>
 
@@ -32,22 +34,27 @@ class Store {
   void save(const std::vector<AddressRecord>& changed, const Directory& directory);
   void save_suspects(const std::vector<Detector::Suspect>& hosts);
   void save_departures(const std::vector<AddressRecord>& records);
-  // When the VMs' processes were last being watched, for the next worker. Any thread may call these two.
-  void save_pulse(Time now) const;
+  // When the VMs' processes were last being watched, for the next worker. Any thread may call these three.
+  void save_pulse(Time now);
   [[nodiscard]] Time last_pulse() const;
+  // The same for the next supervisor, and up to a second earlier unless the agent stopped in order.
+  [[nodiscard]] Time last_pulse_on_disk() const;
 
   // Waits until all that was saved has been written. False if that takes longer than `limit`.
-  bool flush(Time limit) { return writer_.await_idle(limit); }
+  bool flush(Time limit);
 
  private:
   // What follows the header, or nothing if the file is not of this boot and format.
   [[nodiscard]] std::string read(size_t file) const;
   void write(size_t file, const std::string& body);
+  void write_pulse(Time now);
 
   std::filesystem::path folder_;
   std::string header_;
   MemoryCopy memory_;
   base::BackgroundWriter writer_;
+  std::atomic<Time> pulse_ = kNever;
+  std::atomic<Time> written_pulse_ = kNever;
   std::deque<AddressRecord> recent_;
   size_t changes_until_whole_ = 0;
   std::optional<std::vector<Detector::Suspect>> suspects_;  // as last saved

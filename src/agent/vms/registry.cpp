@@ -49,6 +49,12 @@ fleet::MonitoredVm monitored(const Registry::Member& member) {
           member.admission};
 }
 
+VmRecord record_of(const Registry::Member& member) {
+  const Vm& vm = *member.vm;
+  return {vm.spec,        vm.netns.cookie, vm.discovered, vm.departed && !member.is_sealing,
+          vm.destination, member.run};
+}
+
 // Nothing if the path no longer names it. Any other failure throws, since it says nothing of the VM.
 std::optional<Netns> reopen(const VmRecord& record) {
   base::Descriptor file(open(record.spec.netns.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
@@ -142,15 +148,12 @@ Vm& Registry::vm(const std::string& name) const {
 std::vector<VmRecord> Registry::records() const {
   std::vector<VmRecord> records;
   records.reserve(members_.size());
-  for (const auto& [name, member] : members_) {
-    const Vm& vm = *member.vm;
-    records.push_back({vm.spec, vm.netns.cookie, vm.discovered, vm.departed && !member.is_sealing,
-                       vm.destination, member.run});
-  }
+  for (const auto& [name, member] : members_) records.push_back(record_of(member));
   return records;
 }
 
-void Registry::restore(const std::vector<VmRecord>& records) {
+void Registry::restore(const std::vector<VmRecord>& records, std::vector<VmRecord> unseen_deaths) {
+  unseen_deaths_ = std::move(unseen_deaths);
   ProcessListing listing;
   for (const Located& process : listing.processes) older_namespaces_.insert(process.netns);
   for (const VmRecord& record : records) {
@@ -223,6 +226,7 @@ void Registry::open_missing_doors() {
     struct stat file {};
     return stat(vm.spec.netns.c_str(), &file) != 0 || file.st_ino != vm.netns.inode;
   });
+  forget_unseen_deaths([](const VmRecord& dead) { return access(dead.spec.netns.c_str(), F_OK) != 0; });
   for (auto& [name, member] : members_) {
     if (member.vm->departed) open_parting_door(member);
     if (member.door || member.vm->departed || is_closed_) continue;
@@ -352,6 +356,8 @@ uint64_t Registry::admit(control::VmSpec spec, bool discovered, bool arrives) {
     base::fail("there is no process {}, so that run of {} has ended", spec.pid, spec.name);
   make_way(spec, netns, arrives);
   forget_released([&](const Vm& vm) { return vm.netns.cookie == netns.cookie; });
+  forget_unseen_deaths(
+      [&](const VmRecord& dead) { return dead.spec.name == spec.name || dead.netns_cookie == netns.cookie; });
   const std::string name = spec.name;
   auto entry = members_.find(name);
   if (entry == members_.end()) {
@@ -517,7 +523,17 @@ void Registry::finish_departure(const std::string& name, Clock::time_point began
 }
 
 void Registry::remove(const std::string& name, Exit exit) {
-  if (members_.contains(name)) take_out(name, exit);
+  if (members_.contains(name)) return void(take_out(name, exit));
+  const auto is_named = [&](const VmRecord& dead) { return dead.spec.name == name; };
+  const auto dead = std::ranges::find_if(unseen_deaths_, is_named);
+  if (dead != unseen_deaths_.end() && exit == Exit::kCrashed) {
+    if (const std::optional<Netns> netns = reopen(*dead)) crashes_.silence(name, netns->descriptor.get());
+  }
+  forget_unseen_deaths(is_named);
+}
+
+void Registry::forget_unseen_deaths(const std::function<bool(const VmRecord&)>& chosen) {
+  if (std::erase_if(unseen_deaths_, chosen) != 0) changed_();
 }
 
 void Registry::release(const std::string& name) {
@@ -533,11 +549,12 @@ void Registry::forget_released(const std::function<bool(const Vm&)>& chosen) {
 }
 
 Registry::Member Registry::take_out(const std::string& name, Exit exit) {
-  crashes_.remove(name, exit);
   Member& member = members_.at(name);
+  if (!crashes_.remove(name, exit) && exit == Exit::kCrashed && !member.vm->departed)
+    crashes_.silence(name, member.vm->netns.descriptor.get());
   close(member);
   if (!member.swept) start_sweep(member);
-  const bool resets = exit == Exit::kCrashed || (exit == Exit::kEnded && !has_departed(name));
+  const bool resets = exit == Exit::kCrashed || (exit != Exit::kStopped && !has_departed(name));
   auto taken = members_.extract(name);
   settle_addresses();
   changed_();
@@ -545,8 +562,10 @@ Registry::Member Registry::take_out(const std::string& name, Exit exit) {
   return std::move(taken.mapped());
 }
 
-void Registry::note_gone(const std::string& name, uint64_t admission) {
-  if (members_.contains(name) && members_.at(name).admission == admission) remove(name, Exit::kEnded);
+void Registry::note_gone(const std::string& name, uint64_t admission, bool unseen) {
+  if (!members_.contains(name) || members_.at(name).admission != admission) return;
+  if (unseen && unseen_deaths_.size() < kMostVms) unseen_deaths_.push_back(record_of(members_.at(name)));
+  remove(name, Exit::kEnded);
 }
 
 void Registry::close_all(bool leaves_channels, std::function<void()> done) {

@@ -41,8 +41,10 @@ class Registry {
         crashes_(crashes),
         changed_(std::move(changed)) {}
 
-  void restore(const std::vector<VmRecord>& records);
+  void restore(const std::vector<VmRecord>& records, std::vector<VmRecord> unseen_deaths);
   [[nodiscard]] std::vector<VmRecord> records() const;
+  // VMs whose crash was found late, until it is reported or their namespace is gone or registered again.
+  [[nodiscard]] const std::vector<VmRecord>& unseen_deaths() const { return unseen_deaths_; }
 
   // For a VM that starts, arrives or has new addresses. Only an arrival ends a departure. Returns its
   // incarnation.
@@ -57,7 +59,7 @@ class Registry {
   // Removes a VM that runs on. This worker still takes its hand-backs, while its namespace lasts.
   void release(const std::string& name);
   // Removes the VM, unless it has been admitted again since.
-  void note_gone(const std::string& name, uint64_t admission);
+  void note_gone(const std::string& name, uint64_t admission, bool unseen);
   void open_missing_doors();
   // Before the agent ends. Sends every connection back to TCP, unless a successor is to adopt the channels.
   // Calls `done` when no seal is under way.
@@ -79,6 +81,7 @@ class Registry {
   std::shared_ptr<Door> try_door(Vm& vm);
   Member take_out(const std::string& name, Exit exit);
   void forget_released(const std::function<bool(const Vm&)>& chosen);
+  void forget_unseen_deaths(const std::function<bool(const VmRecord&)>& chosen);
   void open_parting_door(Member& member);
   void announce(Member& member);
   void settle_addresses();
@@ -97,6 +100,7 @@ class Registry {
   std::function<void()> changed_;
   std::map<std::string, Member> members_;
   std::list<Member> released_;
+  std::vector<VmRecord> unseen_deaths_;
   uint64_t admissions_ = 0;
   bool is_closed_ = false;
   std::set<ino_t> older_namespaces_;  // those that had processes when this worker started

@@ -34,20 +34,21 @@ except OSError as error:
 """
 
 
-def case(host):
+def case(host, first_plugins=()):
     ipam = {"type": "host-local", "ranges": [[{"subnet": "10.31.0.0/24"}]]}
     plugins = [
         {"type": "bridge", "bridge": "shop", "isGateway": True, "ipam": ipam, "capabilities": {"ips": True}}
     ]
     plugins += [{"type": "tuning"}] + [{"type": "nearwire"}] * (not CONTROL)
     Path("/etc/cni/net.d/shop.conflist").write_text(
-        json.dumps({"cniVersion": "0.4.0", "name": "shop", "plugins": plugins})
+        json.dumps({"cniVersion": "0.4.0", "name": "shop", "plugins": [*first_plugins, *plugins]})
     )
     host.use_podman("cni")
     host.start_agent()
     host.podman_run("-d", "--name=server", "--network=shop", command=[*PYTHON, ECHO])
     host.podman_run("-d", "--name=client", "--network=shop", command=[*PYTHON, ASK])
     host.await_log("client", "first")
+    (host.shared / "reloading").touch()
     run("podman", "network", "reload", "server")
     time.sleep(2)
     print("registered:", host.vms())
@@ -58,4 +59,5 @@ def case(host):
     return answer == "second: b'two'"
 
 
-main(case)
+if __name__ == "__main__":
+    main(case)

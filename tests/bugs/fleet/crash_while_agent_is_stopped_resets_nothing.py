@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A VM is frozen, and its --pid process is killed while its agent is stopped. The next agent cannot date the
 death, so it does not silence the VM, whose kernel answers the keepalives. The partner gets no error, even
 after `vm remove --crashed`.
