@@ -28,4 +28,5 @@ that places it here, and tells the registry when it has none. That report carrie
   container's end may never be reported. The agent gives the verdict itself. If the namespace lives on under another
   path, its connections answer when they are asked, and stay.
 
-The cost is one more field in state.json, `run`.
+The cost is one more field in state.json, `run`. A row whose namespace is still there does leave
+[a tombstone after an unseen crash](bugs/crash_while_agent_is_stopped_resets_nothing.md).

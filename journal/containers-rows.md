@@ -16,9 +16,10 @@ command, but would have made the living ones look like a next owner's, whose par
 
 - **Naming rows by the cookie alone** would let a container's end remove a namespace that an operator had registered under another name.
 - **Letting the agent rewrite an enrolment** whose name was taken would put a lock and a disk on its main thread.
-- **Keeping the row through a reload's gap** needs a state and a timer of its own. A departure followed by an end is that state already.
+- **Keeping the row through a reload's gap** needs a state and a timer of its own. A departure followed by an end was that state already, but
+  [its timer reset a slow reload's connections](bugs/slow_network_reload_resets_connections.md).
 
 ## Costs
 
-After a DEL of a container that is still running, its partners get their error after 1.5 s, and not 0.1 s. A network that is added or
+A network that is added or
 deleted while no agent runs does not change a VM that the agent already had. An enrolment has one more field, `addresses`.

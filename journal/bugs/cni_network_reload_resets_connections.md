@@ -6,7 +6,7 @@
 
 **Cause.** A reload is a DEL and an ADD, and DEL declared the container dead at once.
 
-**Fix.** If the namespace still has processes, DEL lets the VM depart before it ends. It is then missing, and its partners keep their connections if
-the address answers within 1.4 s. A longer gap still resets them, since a DEL that is final must give an error within 2 s.
+**Fix.** At first, DEL of a running container gave its address 1.4 s to answer again. Now the plugin
+[knows a reload by its caller](slow_network_reload_resets_connections.md).
 
 **Test.** `tests/bugs/containers/cni_network_reload_resets_connections.py`

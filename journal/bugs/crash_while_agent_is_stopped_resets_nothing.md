@@ -1,11 +1,12 @@
-# A crash while the agent is stopped resets nothing, if the VM's kernel still answers
+# A crash while the agent was stopped reset nothing, if the VM's kernel still answered
 
-This is what remains of [a model's find as an independent tester](crash_while_worker_restarts_resets_nothing.md).
+This is what remained of [a model's find as an independent tester](crash_while_worker_restarts_resets_nothing.md).
 Release 0.3.0 did not have it.
 
-**Cause.** The next agent cannot date the death, and the namespace may hold the VM's next run, so it silences nothing. It also
-removes the VM, so a later `vm remove --crashed` finds none.
+**Cause.** The next agent could not date the death, and the namespace may hold the VM's next run, so it silenced nothing. It also
+removed the VM, so a later `vm remove --crashed` found none.
 
-**Not fixed.** A cure could keep the dead VM's namespace on record until such a report or the next `vm add`.
+**Fix.** The namespace of such a VM stays on record until that report, the next `vm add` or the end of its path. The report then resets all
+that its programs hold. [Without a report](unseen_crash_spares_frozen_programs.md), the processes' ages decide.
 
-**Test.** `tests/bugs/fleet/crash_while_agent_is_stopped_resets_nothing.py` shows it, and is marked as open.
+**Test.** `tests/bugs/fleet/crash_while_agent_is_stopped_resets_nothing.py`

@@ -5,7 +5,7 @@ A frozen VM's `--pid` was killed as the worker was replaced, and its partner nev
 
 **Cause.** Only an end that the agent saw as it happened silenced the VM, whose kernel answered the keepalives.
 
-**Fix.** Each worker leaves its pulse in the supervisor's memfd. An end that the next one finds within 2 s of it counts as
-seen. After a longer absence the connections are still kept, and a late `vm remove --crashed` still finds no VM.
+**Fix.** Each worker leaves its pulse in the supervisor's memfd. The next one silences
+[the processes that are older than that](unseen_crash_spares_frozen_programs.md).
 
 **Test.** `tests/bugs/fleet/crash_while_worker_restarts_resets_nothing.py` shows it.

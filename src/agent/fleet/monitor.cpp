@@ -26,7 +26,6 @@ namespace nearwire::fleet {
 namespace {
 
 // The thread does little, and its deadlines must hold on a host whose VMs use every core.
-constexpr Time kChangeOfWatch = 2s;
 constexpr int kNiceness = -20;
 // How long a host answers for a VM that has left it, if no other announces the arrival.
 constexpr Time kUnclaimed = 60s;
@@ -49,6 +48,7 @@ std::vector<AddressKey> keys_of(const MonitoredVm& vm) {
 
 struct WatchedVm : LocalVm {
   uint64_t admission;
+  Time seen_alive;  // before this worker began to watch its process
 };
 
 }  // namespace
@@ -76,7 +76,7 @@ class CrashMonitor::Workings {
     for (const AddressRecord& record : node_.directory().hosted()) {
       if (!has_ended(record.anchor)) continue;
       if (registered.contains(record.incarnation) || node_.directory().dossier(record.key)->departed) {
-        found_ended_.emplace(record.anchor.pid, follows_a_watch() ? kForever : inherited_watch_);
+        found_ended_.insert(record.anchor.pid);
         note_end(record.anchor);
       } else {
         // The files are stale, as a full disk leaves them. The address may have had a new owner for long.
@@ -104,9 +104,8 @@ class CrashMonitor::Workings {
 
     const std::lock_guard lock(mutex_);
     if (arrival == Arrival::kRestored && node_.directory().is_dead(resident)) {
-      const bool is_news = !departed && found_ended_.contains(vm.pid);
-      if (is_news) silence_unwatched(vm.name, vm.netns, found_ended_.at(vm.pid));
-      const bool unseen = is_news && found_ended_.at(vm.pid) != kForever;
+      const bool unseen = !departed && found_ended_.contains(vm.pid);
+      if (unseen) silence_unwatched(vm.name, vm.netns, inherited_watch_);
       asio::post(loop_, [this, vm, unseen] { gone_(vm.name, vm.admission, unseen); });
       return;
     }
@@ -123,7 +122,11 @@ class CrashMonitor::Workings {
                     [&](const AddressKey& key) { return std::ranges::count(resident.keys, key) != 0; });
       node_.directory().end(given_up, VmFate::kRemoved, steady_now());
     }
-    vms_[vm.name] = {{resident, node_.welcome(resident, arrival, steady_now()), departed}, vm.admission};
+    const Time seen_alive = arrival == Arrival::kRestored  ? inherited_watch_
+                            : resident.anchor.started != 0 ? steady_now()
+                                                           : kNever;
+    vms_[vm.name] = {
+        {resident, node_.welcome(resident, arrival, steady_now()), departed}, vm.admission, seen_alive};
     if (departed) node_.depart(resident, steady_now());
     ended_.erase(vm.name);
     if (arrival == Arrival::kRestored) return;
@@ -355,9 +358,6 @@ class CrashMonitor::Workings {
     anchors_.watch(anchors);
   }
 
-  // An end that this worker finds now is as good as seen, since the last one was watching a moment ago.
-  [[nodiscard]] bool follows_a_watch() const { return steady_now() < inherited_pulse_ + kChangeOfWatch; }
-
   // `seen_alive` is as in Anchors::Ended.
   void note_crash(const std::string& name, Time seen_alive) {
     if (seen_alive != kNever)
@@ -372,12 +372,11 @@ class CrashMonitor::Workings {
 
   void anchor_ended(const Anchor& anchor, Time seen_alive) {
     const std::lock_guard lock(mutex_);
-    if (follows_a_watch()) seen_alive = kForever;
     note_end(anchor);
     for (const auto& [name, vm] : vms_) {
       if (vm.resident.anchor != anchor) continue;
       if (!vm.departed) node_.directory().end(vm.resident, VmFate::kDead, steady_now());
-      if (!vm.departed) note_crash(name, seen_alive);
+      if (!vm.departed) note_crash(name, std::max(seen_alive, vm.seen_alive));
       ended_.emplace(name, !vm.departed && seen_alive != kForever);
     }
     commit();
@@ -436,9 +435,8 @@ class CrashMonitor::Workings {
   // Since when each record has been of a departed VM that is not registered, by its key and version.
   std::map<std::pair<AddressKey, uint64_t>, Time> unclaimed_;
   Time next_tick_ = kForever;  // as last given to the timer
-  const Time inherited_pulse_ = store_.last_pulse();
-  const Time inherited_watch_ = inherited_pulse_ != kNever ? inherited_pulse_ : store_.last_pulse_on_disk();
-  std::map<pid_t, Time> found_ended_;  // at this worker's start, with when each was last seen alive
+  const Time inherited_watch_ = store_.last_pulse();
+  std::set<pid_t> found_ended_;  // at this worker's start
 
   asio::io_context loop_;
   asio::steady_timer tick_timer_{loop_};

@@ -84,7 +84,7 @@ bool Store::flush(Time limit) {
 
 Time Store::last_pulse() const {
   const std::optional<std::string> text = memory_.read(kPulse);
-  return text ? Time(std::stoll(*text)) : kNever;
+  return text ? Time(std::stoll(*text)) : last_pulse_on_disk();
 }
 
 std::string Store::read(size_t file) const {

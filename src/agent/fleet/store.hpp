@@ -34,11 +34,10 @@ class Store {
   void save(const std::vector<AddressRecord>& changed, const Directory& directory);
   void save_suspects(const std::vector<Detector::Suspect>& hosts);
   void save_departures(const std::vector<AddressRecord>& records);
-  // When the VMs' processes were last being watched, for the next worker. Any thread may call these three.
+  // When the VMs' processes were last being watched, for the next worker. Any thread may call these two. A
+  // new supervisor's is told a time up to a second earlier, unless the agent stopped in order.
   void save_pulse(Time now);
   [[nodiscard]] Time last_pulse() const;
-  // The same for the next supervisor, and up to a second earlier unless the agent stopped in order.
-  [[nodiscard]] Time last_pulse_on_disk() const;
 
   // Waits until all that was saved has been written. False if that takes longer than `limit`.
   bool flush(Time limit);
@@ -48,6 +47,7 @@ class Store {
   [[nodiscard]] std::string read(size_t file) const;
   void write(size_t file, const std::string& body);
   void write_pulse(Time now);
+  [[nodiscard]] Time last_pulse_on_disk() const;
 
   std::filesystem::path folder_;
   std::string header_;
