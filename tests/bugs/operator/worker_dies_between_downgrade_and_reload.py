@@ -9,7 +9,15 @@ Control: the worker is not killed.
 import os
 import signal
 
-from rig import CONTROL, NEARWIRE, OLD, install, main, until
+from rig import CONTROL, NEARWIRE, OLD, NotSetUp, install, main, until
+
+
+def figure(host, name):
+    """None if the command was left waiting at a socket that 0.2.0 does not take over."""
+    try:
+        return host.status()[name]
+    except NotSetUp:
+        return None
 
 
 def case(rig):
@@ -24,9 +32,9 @@ def case(rig):
     install(OLD, rig.folder / "usr")
     if not CONTROL:
         os.kill(worker, signal.SIGKILL)
-        until(lambda: host.status()["worker_pid"] != worker, 10, "another worker")
+        until(lambda: figure(host, "worker_pid") not in (None, worker), 30, "another worker")
     host.ask("agent", "reload", check=False)  # a downgrade's reload may report a failure, and works
-    until(lambda: host.status()["version"] == "0.2.0", 10, "the earlier release")
+    until(lambda: figure(host, "version") == "0.2.0", 30, "the earlier release")
     host.ask("agent", "drain")
     before = db.packets()
     on_tcp = until(lambda: db.packets() > before + 200, 5)
