@@ -22,7 +22,7 @@ bool is_reloading_networks(pid_t process) {
   }
   constexpr std::array kCommand{"network", "reload"};
   return !words.empty() && std::filesystem::path(words[0]).filename().native().starts_with("podman") &&
-         !std::ranges::search(words, kCommand).empty();
+         std::search(words.begin(), words.end(), kCommand.begin(), kCommand.end()) != words.end();
 }
 
 void after_end_of(pid_t process, const std::function<void()>& act) {
