@@ -116,6 +116,36 @@ def test_a_vm_departs_and_a_worker_is_replaced_while_a_socket_is_locked(lab, sig
     wait_until(lambda: not os.path.exists(f"/proc/{worker}"), "the old worker to be reaped")
 
 
+FORK_LATER = SEND_UNREAD + """
+if os.fork() == 0:
+    os._exit(0)
+connection.send(b"!")
+print("forked", flush=True)
+input()
+"""
+
+READ_LATER = HOLD_UNREAD + """
+print(connection.fileno(), "is the socket", flush=True)
+input()
+print(connection.recv(7, socket.MSG_WAITALL).decode())
+"""
+
+
+def test_a_writer_that_forks_after_a_seal_without_proof_repeats_no_byte(lab):
+    reader = lab.serve("vm0", PORT, PYTHON, "-c", READ_LATER, PORT, stdin=subprocess.PIPE)
+    writer = lab.start("vm1", PYTHON, "-c", FORK_LATER, lab.addr("vm0"), PORT, stdin=subprocess.PIPE)
+    leave_unread(lab, reader, writer)
+    reader.wait_for_output("is the socket")
+    stuck = lab.start("vm0", PYTHON, "-c", SLOW_PAGE, reader.pid, reader.output().split()[1], plain=True)
+    stuck.wait_for_output("stuck")
+    lab.migrate("vm1", "host1")
+    print(file=writer.stdin, flush=True)
+    writer.wait_for_output("forked")
+    stuck.kill_group()
+    print(file=reader.stdin, flush=True)
+    assert reader.finish().endswith("unread!\n")
+
+
 def test_a_log_that_nobody_reads_loses_only_lines(folder):
     reader, writer = os.pipe()
     os.set_blocking(writer, False)

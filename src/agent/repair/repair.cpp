@@ -39,6 +39,19 @@ Flow flow_to_rebuild(const Flow& flow, bool closed) {
   return closed ? stand_in(flow) : flow;
 }
 
+// A disconnect frees a port that the program did not bind. `connect` never chooses one that another socket is
+// bound to, and repair mode lets this one share it.
+base::Descriptor reserve_port(int socket, const Image& image) {
+  base::Descriptor keeper(::socket(image.family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (!keeper) return keeper;
+  if (image.family == AF_INET6) set_option(keeper.get(), IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  set_tcp(keeper.get(), TCP_REPAIR, TCP_REPAIR_ON);
+  set_option(keeper.get(), SOL_SOCKET, SO_BINDTOIFINDEX, get_option(socket, SOL_SOCKET, SO_BINDTOIFINDEX));
+  const sockaddr_storage name = Endpoint{{}, image.flow.local.port}.name(image.family);
+  if (bind(keeper.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0) keeper.reset();
+  return keeper;
+}
+
 // The VM's loopback interface is down, or its firewall drops what it does not track.
 class SegmentLost : public std::runtime_error {
  public:
@@ -233,6 +246,7 @@ class Builder {
 
 void build(int socket, const Image& image) {
   constexpr int kMostTries = 8;
+  const base::Descriptor port = reserve_port(socket, image);
   Events events = Events::kBySegments;
   for (int tries = 1;; ++tries) {
     try {

@@ -20,8 +20,10 @@ bool is_next_on_tcp(const Socket& socket) {
          !find_mark(socket.descriptor, wire::kOutsideMark);
 }
 
+// Once the agent has sealed the channel its memory may be parted, and the reader may not see the byte go.
 void send_or_fail(Socket& socket, unsigned char byte) {
   const int descriptor = socket.descriptor;
+  if (socket.mapping->sealed()) return reset_connection(socket, descriptor);
   const long result = sys(SYS_sendto, descriptor, &byte, 1, MSG_DONTWAIT | MSG_NOSIGNAL, nullptr, 0);
   if (result == 1) {
     ++socket.out.tcp.bytes;
@@ -43,8 +45,8 @@ void resend_last_byte(Socket& socket) {
   const TurnsIfFree turns(socket, kPatience);
   if (!turns) return;
   own_tenancy(socket).state.fetch_or(Tenancy::kIsResending);
-  if (linger before{};
-      is_next_on_tcp(socket) && get_option(socket.descriptor, SOL_SOCKET, SO_LINGER, before)) {
+  if (linger before{}; is_next_on_tcp(socket) && !socket.mapping->sealed() &&
+                       get_option(socket.descriptor, SOL_SOCKET, SO_LINGER, before)) {
     set_option(socket.descriptor, SOL_SOCKET, SO_LINGER, kWhileUnread.on_close);
     Tenancy& reader = socket.mapping->shared->tenancy(socket.slot_index, 1 - socket.side);
     if (const auto byte = channel::take_last_byte(socket.mapping->view, socket.out.ring.ring(), reader))

@@ -8,7 +8,8 @@
 namespace nearwire::guest {
 
 // For a socket whose rings have ended, with process_lock. Does nothing if any byte or a FIN follows the ring
-// already, if the reader has seen to its bytes meanwhile, or once the socket is in doubt and may be shared.
+// already, if the reader has seen to its bytes or the agent has sealed the channel, or once the socket is in
+// doubt and may be shared.
 void resend_last_byte(Socket& socket);
 
 }  // namespace nearwire::guest

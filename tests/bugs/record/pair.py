@@ -72,7 +72,12 @@ def connect(a, b, vm="vm1"):
     """Gives both a connection `c` that has carried enough to be on rings."""
     port = b("l = socket.create_server(('', 0))\nl.getsockname()[1]")
     a("c = socket.create_connection((%r, %d))\n0" % (nw("lab", "addr", vm), port))
-    b.tell("c = l.accept()[0]; l.close()\nfor _ in range(300): c.send(c.recv(1))\n0")
+    b("c = l.accept()[0]; l.close()\n0")
+    warm(a, b)
+
+
+def warm(a, b):
+    b.tell("for _ in range(300): c.send(c.recv(1))\n0")
     a("for _ in range(300): c.send(b'x'); c.recv(1); time.sleep(.0002)\n0")
     b.hear()
 
