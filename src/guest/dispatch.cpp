@@ -65,10 +65,11 @@ long with(Kind kind, long descriptor, Handle&& handle) {
 template <long (*handle)(Socket&, const Call&), int kArgument>
 long with_socket(const Call& call) {
   return with<Socket>(Kind::kSocket, call.arg[kArgument], [&](Socket& socket) {
-    for (;;) {
-      const long result = handle(socket, call);
+    for (Call own = call;;) {
+      const long result = handle(socket, own);
       if (result != kHandBackFirst) return result;
       pin_to_kernel(socket, Reason::kSocketOption);
+      own.arg[kArgument] = descriptor_for(socket, static_cast<int>(call.arg[kArgument]));
     }
   });
 }
@@ -100,6 +101,11 @@ long set_option_or_repair(Socket& socket, const Call& call) {
 long shut_down_with_edge(Socket& socket, const Call& call) {
   expect_new_edge(socket);
   return shut_down(socket, call);
+}
+
+long judge_direct_end(Socket& socket, const Call& call) {
+  learn_of_taken_error(socket);
+  return socket.has(Fact::kHadEarlyCall) ? judge_early_read(socket, call) : take_held_error(socket);
 }
 
 long epoll_control(const Call& call) {
@@ -350,7 +356,7 @@ constexpr Rule rule_for(long number) {
 }
 
 bool applies(When when, const Call& call) {
-  const auto has_word = [&call](int argument) { return file_at(call.arg[argument]) != nullptr; };
+  const auto has_word = [&call](int argument) { return word_at(call.arg[argument]).value != 0; };
   switch (when) {
     case When::kFirstHasWord:
       return has_word(0);
@@ -420,8 +426,8 @@ long after_direct_transfer(const Call& call, long result) {
 
 long after_direct_end(const Call& call) {
   const Socket* socket = socket_at(call.arg[0]);
-  if (socket == nullptr || !socket->has(Fact::kHadEarlyCall)) return 0;
-  const long result = on_socket<judge_early_read>(call);
+  if (socket == nullptr || !(socket->has(Fact::kHadEarlyCall) || socket->holders.may_be_shared())) return 0;
+  const long result = on_socket<judge_direct_end>(call);
   return result == kPass ? 0 : result;
 }
 

@@ -58,7 +58,7 @@ void close_ear() {
 }
 
 // A stale registration can only set news that is not there.
-bool KernelNews::join_ear(int descriptor, channel::Ring& incoming) {
+bool KernelNews::join_ear(const int& descriptor, channel::Ring& incoming) {
   const Locked locked(process_lock);
   incoming_.store(&incoming);
   epoll_event event{EPOLLRDHUP | EPOLLPRI | EPOLLET, {.ptr = this}};
@@ -98,7 +98,7 @@ bool hear_kernel() {
   return has_heard;
 }
 
-RingSleep::RingSleep(Mapping& mapping, channel::Ring& incoming, KernelNews& news, int descriptor)
+RingSleep::RingSleep(Mapping& mapping, channel::Ring& incoming, KernelNews& news, const int& descriptor)
     : mapping_(mapping), ring_(incoming), news_(news), began_at_(__builtin_ia32_rdtsc()) {
   is_heard_ = news.listen(descriptor, incoming);
   Thread& thread = front::this_thread();

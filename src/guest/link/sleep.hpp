@@ -40,8 +40,8 @@ class KernelNews {
   void note_upkeep(uint64_t now) { upkept_at_.store_release(static_cast<uint32_t>(now >> kStampShift)); }
 
   // Puts the socket in the ear, unless it is there. False if that fails, and then the caller must ask the
-  // kernel itself. With no lock held.
-  bool listen(int descriptor, channel::Ring& incoming) {
+  // kernel itself. With no lock held: it reads `descriptor` under process_lock.
+  bool listen(const int& descriptor, channel::Ring& incoming) {
     return ear_number_.load() == ears_closed.load() + 1 || join_ear(descriptor, incoming);
   }
   // Once the socket has left its slot, with process_lock. The kernel stirs the ear for every segment that
@@ -52,7 +52,7 @@ class KernelNews {
   friend bool hear_kernel();
   friend void close_ear();
 
-  bool join_ear(int descriptor, channel::Ring& incoming);
+  bool join_ear(const int& descriptor, channel::Ring& incoming);
 
   static constexpr int kStampShift = 20;
   [[gnu::visibility("hidden")]] static Atomic<uint16_t> ears_closed;
@@ -78,7 +78,7 @@ inline bool hear_kernel_if_due(int64_t now) {
 // One sleep of one thread.
 class RingSleep {
  public:
-  RingSleep(Mapping& mapping, channel::Ring& incoming, KernelNews& news, int descriptor);
+  RingSleep(Mapping& mapping, channel::Ring& incoming, KernelNews& news, const int& descriptor);
   ~RingSleep();
   RingSleep(const RingSleep&) = delete;
   RingSleep& operator=(const RingSleep&) = delete;
@@ -107,7 +107,7 @@ class RingSleep {
 // wake the sleeper for whatever they do to the ring. It may also return for a held signal. False if the
 // deadline has passed. With no lock held.
 template <typename IsOver>
-bool sleep_on_ring(Mapping& mapping, channel::Ring& incoming, KernelNews& news, int descriptor,
+bool sleep_on_ring(Mapping& mapping, channel::Ring& incoming, KernelNews& news, const int& descriptor,
                    Deadline& deadline, IsOver&& is_over) {
   for (RingSleep sleep(mapping, incoming, news, descriptor);;) {
     sleep.prepare();

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "guest/guest.hpp"
+#include "guest/link/notices.hpp"
 #include "guest/process/confinement.hpp"
 #include "guest/process/following.hpp"
 #include "guest/process/hand_back.hpp"
@@ -69,19 +70,34 @@ void before_replacing(int from, int onto) {
   pay_hand_backs();
 }
 
-// Closing it may wait for its peer, which must not happen under process_lock.
-bool may_linger(int descriptor) {
-  linger on_close{};
-  return is_a(Kind::kSocket, descriptor) && has_another_thread() &&
-         get_option(descriptor, SOL_SOCKET, SO_LINGER, on_close) && on_close.l_onoff != 0 &&
-         on_close.l_linger != 0;
+bool may_hold_up_others(int descriptor) {
+  return is_a(Kind::kSocket, descriptor) && has_another_thread() && may_linger(descriptor);
+}
+
+// dup2 cannot park its descriptor, so it waits for the calls that may use that. Here it does so with no lock
+// held, and can still fail.
+bool is_ready_for_replacing(int onto) {
+  constexpr int64_t kPatience = 20 * kMillisecond;
+  Socket* socket = socket_at(onto);
+  if (socket == nullptr) return !is_parked(onto);
+  return socket->saved.load() != nullptr ? static_cast<bool>(TurnsIfFree(*socket, kPatience))
+                                         : await_fresh_descriptors(*socket, kPatience);
+}
+
+// Programs count on the next file to get the number, so the close gives a running call the time to finish.
+void await_unparking(int descriptor) {
+  for (int64_t waited = 0; is_parked(descriptor) && waited < kSecond; handle_agent_notices()) {
+    const int64_t pause = std::clamp(waited, 10 * kMicrosecond, kMillisecond);
+    nap(pause);
+    waited += pause;
+  }
 }
 
 // Keeps a socket that may linger open until the lock is free again.
 class LateClose {
  public:
   explicit LateClose(int descriptor) {
-    if (!may_linger(descriptor)) return;
+    if (!may_hold_up_others(descriptor)) return;
     const Locked locked(process_lock);
     const Socket* socket = socket_at(descriptor);
     if (socket != nullptr && socket->descriptor_count == 1) copy_ = private_copy(descriptor);
@@ -101,12 +117,23 @@ class LateClose {
   int copy_ = -1;
 };
 
+// The lowest private or parked descriptor in the range, or -1.
+int next_spared(uint32_t first, uint32_t last) {
+  const int own = next_private(first);
+  const uint32_t end = std::min<uint32_t>(own, descriptor_limit());
+  for (uint32_t descriptor = first; descriptor < end && descriptor <= last; ++descriptor) {
+    if (is_parked(static_cast<int>(descriptor))) return static_cast<int>(descriptor);
+  }
+  return static_cast<uint32_t>(own) <= last ? own : -1;
+}
+
 long copy_descriptor(const Call& call) {
   const int from = static_cast<int>(call.arg[0]);
   const int onto = static_cast<int>(call.arg[1]);
   const bool replaces = call.number == SYS_dup2 || call.number == SYS_dup3;
   // The kernel may take long to close another kind of file.
-  if (file_at(from) == nullptr && !(replaces && file_at(onto) != nullptr)) return make(call);
+  if (file_at(from) == nullptr && !(replaces && word_at(onto).value != 0)) return make(call);
+  if (replaces && from != onto && !is_ready_for_replacing(onto)) return handle_agent_notices(), -EBUSY;
   if (replaces) before_replacing(from, onto);
   const LateClose replaced(replaces && from != onto && sys(SYS_fcntl, from, F_GETFD) >= 0 ? onto : -1);
   const Locked locked(process_lock);
@@ -115,8 +142,9 @@ long copy_descriptor(const Call& call) {
                    (file_at(onto) != nullptr && sys(SYS_fcntl, from, F_GETFD) < 0))) {
     return make(call);  // which changes nothing
   }
-  if (replaces && file_at(from) == file_at(onto)) return close_beside(socket_at(onto), call);
-  if (replaces && is_a(Kind::kPrivate, onto)) give_up_descriptors(onto);
+  if (replaces && file_at(onto) != nullptr && file_at(from) == file_at(onto))
+    return close_beside(socket_at(onto), call);
+  if (replaces && is_a(Kind::kPrivate, onto) && !is_parked(onto)) give_up_descriptors(onto);
   if (replaces && is_a(Kind::kPrivate, onto)) return -EBUSY;  // another thread is closing the file behind it
   const long result = close_beside(replaces ? unfollow_for_close(onto) : nullptr, call);
   if (result < 0) return result;
@@ -136,22 +164,16 @@ long duplicate(const Call& call) {
 long close_descriptor(const Call& call) {
   const auto descriptor = static_cast<int>(call.arg[0]);
   hand_back_for_next_program(descriptor, descriptor);
-  Socket* busy = nullptr;
-  uint64_t cookie = 0;
+  Socket* remaining = nullptr;
   {
     const Locked locked(process_lock);
     if (is_a(Kind::kPrivate, descriptor)) return -EBADF;
-    busy = unfollow_for_close(descriptor);
-    if (busy != nullptr && TurnsIfFree(*busy, 0)) return close_beside(busy, call);
-    cookie = busy != nullptr ? busy->holders.cookie() : 0;
+    remaining = unfollow_for_close(descriptor);
+    if (remaining != nullptr) close_or_park(*remaining, descriptor);
   }
-  // Calls go on with another descriptor, but one that has a turn may be about to use this number.
-  if (busy != nullptr) {
-    static_cast<void>(TurnsIfFree(*busy, kSecond));
-    const Locked locked(process_lock);
-    if (busy->descriptor >= 0 && busy->holders.cookie() == cookie) return close_beside(busy, call);
-  }
-  return make(call);  // may linger
+  if (remaining == nullptr) return make(call);  // may linger
+  await_unparking(descriptor);
+  return 0;
 }
 
 void forget_descriptor(int descriptor) {
@@ -171,19 +193,17 @@ long close_descriptors(const Call& call) {
     const auto last_followed = static_cast<int>(std::min<uint32_t>(last, descriptor_limit() - 1));
     hand_back_for_next_program(static_cast<int>(first), last_followed);
     for (auto descriptor = static_cast<int>(first); descriptor <= last_followed; ++descriptor) {
-      if (may_linger(descriptor)) close_descriptor(call_of(SYS_close, descriptor));
+      if (may_hold_up_others(descriptor)) close_descriptor(call_of(SYS_close, descriptor));
     }
   }
   const Locked locked(process_lock);
   if (!in_vfork_child(front::this_thread()) && first < static_cast<uint32_t>(descriptor_limit())) {
     const auto last_followed = static_cast<int>(std::min<uint32_t>(last, descriptor_limit() - 1));
     for (auto descriptor = static_cast<int>(first); descriptor <= last_followed; ++descriptor) {
-      if (Socket* remaining = unfollow_for_close(descriptor))
-        close_beside(remaining, call_of(SYS_close, descriptor));
+      if (Socket* remaining = unfollow_for_close(descriptor)) close_or_park(*remaining, descriptor);
     }
   }
-  for (int own = next_private(first); own >= 0 && static_cast<uint32_t>(own) <= last;
-       own = next_private(first)) {
+  for (int own = next_spared(first, last); own >= 0; own = next_spared(first, last)) {
     if (first < static_cast<uint32_t>(own)) sys(SYS_close_range, first, own - 1, flags);
     first = own + 1;
   }

@@ -1,10 +1,13 @@
 #include "guest/process/following.hpp"
 
+#include <fcntl.h>
+
 #include "guest/link/session.hpp"
 #include "guest/process/cookie_index.hpp"
 #include "guest/process/hand_back.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/socket/other_file.hpp"
 #include "guest/sys/signals.hpp"
 #include "guest/wait/epoll.hpp"
 
@@ -13,6 +16,36 @@ namespace {
 
 using Kind = File::Kind;
 using wire::Reason;
+
+File parked_file{0, Kind::kPrivate, Path::kSlow, false, -1, 0, {}, {}, nullptr};
+
+template <typename Close>
+void unpark(Socket& socket, Close close) {
+  const uint64_t cookie = std::exchange(socket.parked_cookie, 0);
+  for (int descriptor = 0; cookie != 0 && descriptor < descriptor_limit(); ++descriptor) {
+    if (!is_parked(descriptor) || cookie_of(descriptor) != cookie) continue;
+    set_file_at(descriptor, nullptr);
+    close(call_of(SYS_close, descriptor));
+  }
+}
+
+// The call takes all the process's marks off the socket, those of a turn's holder included. So with saved
+// bytes it needs both turns.
+long close_and_mark_again(Socket& remaining, const Call& call) {
+  const long result = remaining.holders.close_duplicate(call, remaining.descriptor);
+  if (const SavedBytes* saved = remaining.saved.load()) saved->show_to_takers(remaining.descriptor);
+  return result;
+}
+
+// False if a turn's holder stands in the way, who then posts the socket as unsettled.
+template <typename Close>
+bool close_if_free(Socket& remaining, Close close) {
+  std::optional<TurnsIfFree> turns;
+  const bool is_free = remaining.saved.load() != nullptr ? static_cast<bool>(turns.emplace(remaining))
+                                                         : await_fresh_descriptors(remaining, 0);
+  if (is_free) close();
+  return is_free;
+}
 
 void set_descriptor(File& file, int descriptor) {
   if (file.kind == Kind::kSocket) return change_descriptor(static_cast<Socket&>(file), descriptor);
@@ -28,6 +61,7 @@ void finish(File& file) {
   }
   auto& socket = static_cast<Socket&>(file);
   close_socket(socket);
+  unpark(socket, make);
   drop_watches(file, socket.holders.may_be_shared());
   socket.descriptor = -1;
 }
@@ -45,25 +79,42 @@ Socket* passed_back(File& file) {
   return holders != nullptr && holders->may_be_shared() ? socket_with_cookie(holders->cookie()) : nullptr;
 }
 
-// With process_lock, which the last user needs.
-void release_locked(File& file) {
+// With process_lock, which the last user needs. Returns a descriptor that the caller must close, since that may
+// linger, or -1.
+int free_file(File& file) {
+  int lingering = -1;
   if (const int kept = file.descriptor; kept >= 0) {
     finish(file);
     set_file_at(kept, nullptr);
-    close_beside(passed_back(file), call_of(SYS_close, kept));
+    Socket* const remaining = passed_back(file);
+    if (remaining == nullptr && may_linger(kept)) lingering = kept;
+    if (lingering < 0) close_beside(remaining, call_of(SYS_close, kept));
   }
   const Kind kind = file.kind;
-  if (kind == Kind::kEpoll) return free_epoll_set(as_set(file));
+  if (kind == Kind::kEpoll) return free_epoll_set(as_set(file)), -1;
   file.kind = Kind::kFree;
   if (kind == Kind::kSocket) sockets.give_back(static_cast<Socket&>(file));
+  return lingering;
+}
+
+void release_locked(File& file) {
+  if (const int lingering = free_file(file); lingering >= 0) sys(SYS_close, lingering);
 }
 
 void lock_and_release(File& file) {
-  const Locked locked(process_lock);
-  release_locked(file);
+  process_lock.lock();
+  const int lingering = free_file(file);
+  process_lock.unlock();
+  if (lingering >= 0) sys(SYS_close, lingering);
 }
 
 }  // namespace
+
+bool may_linger(int descriptor) {
+  linger on_close{};
+  return get_option(descriptor, SOL_SOCKET, SO_LINGER, on_close) && on_close.l_onoff != 0 &&
+         on_close.l_linger != 0;
+}
 
 void release_if_call_is_over(Socket& socket) {
   if (!socket.has(Fact::kCloseIsPutOff) || is_in_short_call(socket)) return;
@@ -72,6 +123,7 @@ void release_if_call_is_over(Socket& socket) {
 }
 
 void unfollow(int descriptor, bool is_open) {
+  if (is_open) OtherFile::give_back_number(descriptor);
   File* file = file_at(descriptor);
   if (file == nullptr || file->kind == Kind::kPrivate) return;
   if (is_open) align_watches(*file);
@@ -117,16 +169,35 @@ void follow_duplicate(File& file, int descriptor) {
   set_file_at(descriptor, &file);
 }
 
-// The call takes all the process's marks off the socket, those of a thread that has a turn included.
 long close_beside(Socket* remaining, const Call& call) {
-  constexpr int64_t kPatience = 20 * kMillisecond;
   if (remaining == nullptr) return make(call);
-  std::optional<TurnsIfFree> turns;
-  const SavedBytes* saved = remaining->saved.load();
-  if (saved != nullptr) turns.emplace(*remaining, kPatience);
-  const long result = remaining->holders.close_duplicate(call, remaining->descriptor);
-  if (saved != nullptr) saved->show_to_takers(remaining->descriptor);
-  return result;
+  await_fresh_descriptors(*remaining, Deadline::kNever);
+  std::optional<InBothTurns> turns;
+  if (remaining->saved.load() != nullptr) turns.emplace(*remaining);
+  return close_and_mark_again(*remaining, call);
+}
+
+void close_or_park(Socket& remaining, int descriptor) {
+  if (close_if_free(remaining, [&] { close_and_mark_again(remaining, call_of(SYS_close, descriptor)); })) return;
+  sys(SYS_fcntl, descriptor, F_SETFD, FD_CLOEXEC);
+  set_file_at(descriptor, &parked_file);
+  remaining.parked_cookie = cookie_of(descriptor);
+}
+
+bool is_parked(int descriptor) {
+  return file_at(descriptor) == &parked_file;
+}
+
+void close_parked(Socket& socket) {
+  if (socket.parked_cookie == 0) return;
+  close_if_free(socket, [&] { unpark(socket, [&](const Call& call) { close_and_mark_again(socket, call); }); });
+}
+
+void forget_calls_under_way() {
+  OtherFile::forget_all();
+  for (Socket& socket : sockets) {
+    if (socket.parked_cookie != 0) unpark(socket, make);
+  }
 }
 
 bool may_follow_descriptors() {

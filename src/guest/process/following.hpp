@@ -11,6 +11,9 @@ bool may_follow_descriptors();
 // Whether it may, and sees the process's calls.
 bool follows_descriptors();
 
+// Closing it may wait for its peer, which must not happen under process_lock.
+bool may_linger(int descriptor);
+
 // With no lock held. Holds a reference to each socket while it is visited.
 template <typename Visit>
 void for_each_open_socket(Visit visit) {
@@ -29,8 +32,16 @@ Socket* follow_socket(int descriptor, uint64_t cookie, Holders::Start start);
 // If the table has no room for it, a socket stays on TCP and is owed a hand-back (hand_back.hpp).
 void follow_duplicate(File& file, int descriptor);
 // Makes a call that closes a descriptor. Unless it is null, `remaining` is the socket behind it, which the
-// process will still hold.
+// process will still hold. Waits for any turn whose holder may use that descriptor.
 long close_beside(Socket* remaining, const Call& call);
+// Closes a descriptor of such a socket, and never waits. While a turn's holder may use it, it is "parked": it
+// is private, and keeps its number from the next file.
+void close_or_park(Socket& remaining, int descriptor);
+bool is_parked(int descriptor);
+// Closes the socket's parked descriptors if it can. Otherwise the socket will be posted as unsettled.
+void close_parked(Socket& socket);
+// In the child of a fork.
+void forget_calls_under_way();
 // Before the descriptor is closed, or, if `is_open` is false, on finding that it was.
 void unfollow(int descriptor, bool is_open);
 void unfollow_everywhere(const File& file);

@@ -25,6 +25,7 @@ void deliver(Socket& socket, uint8_t bits) {
   const Path path = socket.path;
   if (has(SocketNews::kUnsettled)) {
     settle(socket);
+    close_parked(socket);
     release_if_call_is_over(socket);
   }
   if (socket.is(State::kClosed)) return;

@@ -61,7 +61,8 @@ class Buffers final : public Transfer {
       case SYS_sendmsg:
         flags = static_cast<int>(call_.arg[2]);
         if (!copy(&message_, pointer<void>(call_.arg[1]), sizeof message_)) return false;
-        kernel_only = !receiving_ && (message_.msg_controllen != 0 || message_.msg_namelen != 0);
+        has_control_messages = !receiving_ && message_.msg_controllen != 0;
+        kernel_only = has_control_messages || (!receiving_ && message_.msg_namelen != 0);
         return use_segments(message_.msg_iov, message_.msg_iovlen);
       case SYS_preadv2:
       case SYS_pwritev2:
@@ -91,6 +92,10 @@ class Buffers final : public Transfer {
     return static_cast<long>(count);
   }
 
+  long move_in(TurnLock& turn, unsigned char* ring_bytes, size_t count) override {
+    return turn.without_descriptors([&] { return move(ring_bytes, count); });
+  }
+
   KernelStep kernel_step(int through, size_t limit, int more_flags) override {
     const int flags_at = place_of_flags();
     made_own_call_ = done == 0 && limit >= size && (more_flags == 0 || flags_at != 0);
@@ -112,11 +117,11 @@ class Buffers final : public Transfer {
       span += room[count++].iov_len;
     }
     rest_ = {nullptr, 0, room.data(), count, nullptr, 0, 0};
+    if (has_control_messages && (span == 0 || span == left())) {
+      rest_.msg_control = message_.msg_control;
+      rest_.msg_controllen = message_.msg_controllen;
+    }
     return {call_of(receiving_ ? SYS_recvmsg : SYS_sendmsg, through, &rest_, all_flags), span};
-  }
-
-  [[nodiscard]] bool has_control_messages() const {
-    return call_.number == SYS_sendmsg && message_.msg_controllen != 0;
   }
 
   // Fills in what the kernel would have, beside the bytes.
@@ -191,9 +196,9 @@ class Buffers final : public Transfer {
   size_t report_queue(Socket& socket) {
     alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))] = {};
     if (message_.msg_controllen < CMSG_LEN(sizeof(int))) return message_.msg_flags |= MSG_CTRUNC, 0;
-    int queued = static_cast<int>(buffered_bytes(socket) + queued_bytes(descriptor, FIONREAD));
+    int queued = static_cast<int>(buffered_bytes(socket) + queued_bytes(socket.descriptor, FIONREAD));
     // After the end of the stream the kernel says 1, so that the program reads on.
-    if (queued == 0 && poll_now(descriptor, POLLRDHUP) != 0) queued = 1;
+    if (queued == 0 && poll_now(socket.descriptor, POLLRDHUP) != 0) queued = 1;
     const cmsghdr header{CMSG_LEN(sizeof queued), IPPROTO_TCP, TCP_CM_INQ};
     __builtin_memcpy(control, &header, sizeof header);
     __builtin_memcpy(control + CMSG_LEN(0), &queued, sizeof queued);
@@ -228,7 +233,7 @@ long for_each_message(Socket& socket, const Call& call, One&& one) {
     if (result >= 0) continue;
     if (finished == 0) return result;
     if (call.number == SYS_recvmmsg && has_taken_fatal_error(socket.descriptor, result))
-      hold_error(socket, static_cast<int>(-result));
+      hold_taken_error(socket, static_cast<int>(-result));
     break;
   }
   return static_cast<long>(finished);
@@ -248,7 +253,7 @@ long send_buffers(Socket& socket, const Call& call, Buffers& buffers) {
   if (!buffers.parse()) return front::block(call);
   if (!bar_if_urgent(socket, buffers.flags)) return -ENOBUFS;
   // They bear on the call as a whole, and a socket with a slot makes a write that must wait in pieces.
-  if (buffers.has_control_messages() && socket.barrier != wire::Reason::kSocketOption) {
+  if (buffers.has_control_messages && socket.barrier != wire::Reason::kSocketOption) {
     const Locked locked(process_lock);
     bar_from_rings(socket, wire::Reason::kSocketOption);
   }
@@ -256,16 +261,20 @@ long send_buffers(Socket& socket, const Call& call, Buffers& buffers) {
   return send(socket, buffers);
 }
 
-}  // namespace
-
-long receive_into_buffers(Socket& socket, const Call& call) {
-  Buffers buffers(call, true);
+long receive_buffers(Socket& socket, const Call& call, Buffers& buffers) {
   if (!buffers.parse() || (buffers.flags & (MSG_OOB | MSG_ERRQUEUE)) != 0) {
     return (buffers.flags & MSG_OOB) != 0 && bar_if_urgent_data_waits(socket) ? kHandBackFirst
                                                                               : front::block(call);
   }
   const long result = receive(socket, buffers);
   return result < 0 || buffers.describe(socket) ? result : -EFAULT;
+}
+
+}  // namespace
+
+long receive_into_buffers(Socket& socket, const Call& call) {
+  Buffers buffers(call, true);
+  return receive_buffers(socket, call, buffers);
 }
 
 long send_from_buffers(Socket& socket, const Call& call) {
@@ -282,8 +291,10 @@ long receive_messages(Socket& socket, const Call& call) {
   const int flags = static_cast<int>(call.arg[3]);
   return for_each_message(socket, call, [&](msghdr* message, size_t index, bool& more) {
     const int once = (flags & MSG_WAITFORONE) != 0 && index > 0 ? MSG_DONTWAIT : 0;
-    const long result = receive_into_buffers(
-        socket, call_of(SYS_recvmsg, call.arg[0], message, (flags & ~MSG_WAITFORONE) | once));
+    const Call one = call_of(SYS_recvmsg, call.arg[0], message, (flags & ~MSG_WAITFORONE) | once);
+    Buffers buffers(one, true);
+    buffers.is_under_way = index > 0;
+    const long result = receive_buffers(socket, one, buffers);
     if (result >= 0 && programs_timeout != nullptr) {
       const int64_t remaining = deadline.remaining();
       *programs_timeout = to_timespec(remaining);
@@ -294,9 +305,10 @@ long receive_messages(Socket& socket, const Call& call) {
 }
 
 long send_messages(Socket& socket, const Call& call) {
-  return for_each_message(socket, call, [&](msghdr* message, size_t /*index*/, bool& more) {
+  return for_each_message(socket, call, [&](msghdr* message, size_t index, bool& more) {
     const Call one = call_of(SYS_sendmsg, call.arg[0], message, call.arg[3]);
     Buffers buffers(one, false);
+    buffers.is_under_way = index > 0;
     const long result = send_buffers(socket, one, buffers);
     more = buffers.left() == 0;
     return result;

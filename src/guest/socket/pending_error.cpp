@@ -1,6 +1,6 @@
 #include "guest/socket/pending_error.hpp"
 
-#include "guest/socket/socket.hpp"
+#include "guest/socket/joining.hpp"
 #include "guest/sys/marks.hpp"
 
 namespace nearwire::guest {
@@ -23,6 +23,29 @@ void hold_error(Socket& socket, int error) {
   socket.direct_calls_left = 0;
   count_direct_calls(socket.descriptor);
   post_news(socket, SocketNews::kUnsettled);
+}
+
+void hold_taken_error(Socket& socket, int error) {
+  if (socket.holders.may_be_shared()) set_lasting_mark(socket.descriptor, wire::kTakenMark, error);
+  hold_error(socket, error);
+}
+
+// A holder that is stopped in its step cannot say which error it has.
+void learn_of_taken_error(Socket& socket) {
+  if (!socket.holders.may_be_shared() || socket.has(Fact::kHasFailed) || socket.error.load() != 0) return;
+  const auto mark = find_mark(socket.descriptor, wire::mark_fields(wire::kTakingMark, wire::kTakenMark));
+  if (!mark || mark->length != 1 || tcp_state(socket.descriptor) != TcpState::kClosed) return;
+  const auto taken = find_mark(socket.descriptor, wire::kTakenMark);
+  hold_error(socket, taken ? static_cast<int>(taken->number) : ECONNRESET);
+}
+
+TakingStep::TakingStep(const Socket& socket)
+    : descriptor_(socket.holders.may_be_shared() ? socket.descriptor : -1) {
+  if (descriptor_ >= 0) set_process_mark(descriptor_, wire::kTakingMark);
+}
+
+TakingStep::~TakingStep() {
+  if (descriptor_ >= 0) remove_process_marks(descriptor_, wire::kTakingMark);
 }
 
 int held_error(const Socket& socket) {

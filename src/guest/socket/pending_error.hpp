@@ -8,11 +8,27 @@ namespace nearwire::guest {
 struct Socket;
 
 void hold_error(Socket& socket, int error);
+// For an error that a step of the guest's has taken from the kernel's socket. The other holders can learn of it.
+void hold_taken_error(Socket& socket, int error);
+// When the kernel has answered a read with 0, as it does once the error has been taken.
+void learn_of_taken_error(Socket& socket);
 // 0 if there is none.
 int held_error(const Socket& socket);
 // Returns that error, negated, or 0.
 long take_held_error(Socket& socket);
 // Whether a holder of a shared socket has reported one.
 bool was_error_told(const Socket& socket);
+
+// Around a later step of a write, until any error that it takes is held. With the sending turn.
+class TakingStep {
+ public:
+  explicit TakingStep(const Socket& socket);
+  ~TakingStep();
+  TakingStep(const TakingStep&) = delete;
+  TakingStep& operator=(const TakingStep&) = delete;
+
+ private:
+  int descriptor_;  // -1 if the socket has no other holder
+};
 
 }  // namespace nearwire::guest

@@ -155,15 +155,15 @@ class Reception {
   }
 
   void hear_kernel_now_and_then() {
-    if (socket_.kernel_news.listen(descriptor(), socket_.incoming(*slot_))) {
+    if (socket_.kernel_news.listen(socket_.descriptor, socket_.incoming(*slot_))) {
       hear_kernel_if_due(rough_now());
     } else {
       refresh_kernel_news();
     }
   }
 
-  uint32_t take(const unsigned char* bytes, size_t count) {
-    const long moved = transfer_.move(const_cast<unsigned char*>(bytes), count);
+  // `moved` of `count` bytes have gone to the program.
+  uint32_t note_taken(long moved, size_t count) {
     if (moved < 0) failure_ = moved;
     if (moved < static_cast<long>(count)) stopped_ = true;
     if (moved <= 0) return 0;
@@ -175,7 +175,8 @@ class Reception {
     SavedBytes& saved = *socket_.saved.load();
     const SavedBytes::Turn turn(&saved, descriptor());
     const bool had_bytes = saved.unread() > 0;
-    const size_t taken = had_bytes ? take(saved.front(), std::min(saved.unread(), transfer_.left())) : 0;
+    const size_t count = std::min(saved.unread(), transfer_.left());
+    const size_t taken = had_bytes ? note_taken(transfer_.move(saved.front(), count), count) : 0;
     if (!peek_) {
       saved.consume(taken, descriptor());
       count_ring_bytes_read(socket_, taken);
@@ -188,7 +189,9 @@ class Reception {
   long read_ring() {
     channel::Ring& incoming = socket_.incoming(*slot_);
     const size_t before = transfer_.done;
-    const auto copy_out = [this](const unsigned char* bytes, uint32_t count) { return take(bytes, count); };
+    const auto copy_out = [this](const unsigned char* bytes, uint32_t count) {
+      return note_taken(transfer_.move_in(socket_.in.turn, const_cast<unsigned char*>(bytes), count), count);
+    };
     const long result = socket_.in.ring.read(transfer_.left(), peek_, copy_out);
     if (result < 0) {
       transfer_.done = before;
@@ -237,7 +240,7 @@ class Reception {
     if (queued == 0) return -EAGAIN;
     const long result = make(transfer_.kernel_step(descriptor(), queued, MSG_DONTWAIT).call);
     if (has_taken_fatal_error(descriptor(), result))
-      hold_error(socket_, static_cast<int>(-as_reported(socket_, result)));
+      hold_taken_error(socket_, static_cast<int>(-as_reported(socket_, result)));
     if (result > 0) transfer_.done += result;
     if (result > 0 && !peek_) topped_up_ += result;
     return result;
@@ -277,7 +280,7 @@ class Reception {
     for (Spinner spinner(&deadline_, 1); !has_news();) {
       if (spinner.again()) continue;
       if (signal_is_held()) return end_with(interrupted(deadline_));
-      if (!sleep_on_ring(mapping, ring, socket_.kernel_news, descriptor(), deadline_, has_news))
+      if (!sleep_on_ring(mapping, ring, socket_.kernel_news, socket_.descriptor, deadline_, has_news))
         return end_with(-EAGAIN);
       has_heard_kernel_ = true;
     }
@@ -294,21 +297,24 @@ class Reception {
     if (transfer_.done > 0 || (wait_all_ && !peek_ && is_on_rings && may_block())) begin_waiting();
     if (is_on_rings && may_block() && socket_.kernel_news.is_set() && !refresh_kernel_news())
       return kTryAgain;  // the news was stale, so the place to wait is the ring
-    if (!waited_) return front::block(transfer_.kernel_step(descriptor(), SIZE_MAX, 0).call);
-    if (const long result = take_queued(); result != -EAGAIN) return result;
+    if (!waited_ && !transfer_.must_step_in_turn())
+      return front::block(transfer_.kernel_step(descriptor(), SIZE_MAX, 0).call);
+    if (const long result = take_queued(); result != -EAGAIN || !may_block()) return result;
+    begin_waiting();
     if (!await_kernel(descriptor(), POLLIN, deadline_)) return -EAGAIN;
     return signal_is_held() ? interrupted(deadline_) : kTryAgain;
   }
 
-  // Once a call has waited, another thread may rightly close its descriptor, and the number may then name
-  // another file. A close waits for the turn, so such a call reads only within that.
+  // See Transfer::must_step_in_turn.
   long take_queued() {
     const InTurn turn(socket_, socket_.in.turn);
+    if (!waited_ && !socket_.is(State::kRing)) load_read_options(socket_);
     if (transfer_.done > 0) {
+      // A read of an empty queue would take an error that must stay where every holder and call finds it.
+      const bool has_ended = is_news_for_read(descriptor(), poll_now(descriptor(), POLLRDHUP));
+      const bool is_empty = queued_bytes(descriptor(), FIONREAD) == 0;
       if (is_at_urgent_mark()) return kNothingAtHand;
-      // An error that is already there stays where every holder and call finds it.
-      if ((poll_now(descriptor(), 0) & POLLHUP) != 0 && queued_bytes(descriptor(), FIONREAD) == 0)
-        return kNothingAtHand;
+      if (is_empty) return has_ended ? kNothingAtHand : -EAGAIN;
     }
     return make(transfer_.kernel_step(descriptor(), SIZE_MAX, MSG_DONTWAIT).call);
   }
@@ -353,7 +359,7 @@ class Reception {
       return transfer_.left() > 0 && wait_all_ && waited_ && (!peek_ || wait_to_peek_again());
     }
     if (transfer_.done == 0) failure_ = with_held_error(result, ended);
-    if (transfer_.done > 0 && has_failed) hold_error(socket_, static_cast<int>(-result));
+    if (transfer_.done > 0 && has_failed) hold_taken_error(socket_, static_cast<int>(-result));
     return false;
   }
 
@@ -365,6 +371,7 @@ class Reception {
 
   // A receive of no bytes takes an error from an empty socket.
   long with_held_error(long result, bool ended) {
+    if (ended && result == 0) learn_of_taken_error(socket_);
     const bool takes_error =
         socket_.error.load() != 0 && (ended || (result == 0 && queued_bytes(descriptor(), FIONREAD) == 0));
     const long held = takes_error ? take_held_error(socket_) : 0;

@@ -58,6 +58,8 @@ class Transmission {
     return waited_ || (!socket_.in.nonblocking && (transfer_.flags & MSG_DONTWAIT) == 0);
   }
 
+  [[nodiscard]] bool is_in_mid_call() const { return waited_ || transfer_.done > 0 || transfer_.is_under_way; }
+
   void account() {
     if (socket_.is(State::kRing) && slot_is_spent(socket_)) lock_and_settle(socket_);
     if (by_tcp_ > 0) count_tcp_traffic(socket_, std::exchange(by_tcp_, 0), true);
@@ -107,7 +109,7 @@ class Transmission {
       // Only at the last record, or this request would stand in the way of one that says what was lacking.
       if (pool_is_low_ && wanted == transfer_.left()) ask_for_more_room(*socket_.mapping);
       // If the source fails, the kernel is asked next, and gives the right error.
-      const long length = transfer_.move(ring.bytes_of(draft), wanted);
+      const long length = transfer_.move_in(socket_.out.turn, ring.bytes_of(draft), wanted);
       if (length > 0) ring.trim(draft, length);
       if (length > 0) stamp_write(socket_, ring.unread(), __builtin_ia32_rdtsc());
       if (length <= 0 || !ring.commit(draft, socket_.out.tcp.bytes)) {
@@ -123,16 +125,18 @@ class Transmission {
   // While the guest may have bytes to hand back, no call may sleep in the kernel's socket.
   Next turn_to_kernel() {
     const SavedBytes* saved = socket_.saved.load();
-    if (waited_ || socket_.is(State::kDraining) || saved != nullptr) load_write_options(socket_);
+    if (!socket_.is(State::kRing) ? slot_ != nullptr || saved != nullptr || is_in_mid_call() : waited_)
+      load_write_options(socket_);
     const bool has_bytes = saved != nullptr || has_unread_in_ring(socket_);
-    if (has_bytes || waited_ || (!has_shut_ring_ && (socket_.is(State::kRing) || transfer_.done > 0))) {
+    if (has_bytes || waited_ || transfer_.must_step_in_turn() ||
+        (!has_shut_ring_ && (socket_.is(State::kRing) || transfer_.done > 0))) {
       std::optional<KeptIntact> intact;
       if (may_be_rebuilt(socket_)) intact.emplace(descriptor());
       return has_ended_in_mid_call() ? Next::kReturn : write_kernel_at_once();
     }
     if (has_ended_in_mid_call()) return Next::kReturn;
     socket_.sleeping_writes.fetch_add(1);
-    begin_kernel_call(0);
+    begin_kernel_call(SIZE_MAX, 0);
     return Next::kWriteKernel;
   }
 
@@ -152,9 +156,9 @@ class Transmission {
   }
 
   // SIGPIPE is for a call that has sent nothing.
-  void begin_kernel_call(int more_flags) {
+  void begin_kernel_call(size_t limit, int more_flags) {
     const Transfer::KernelStep step =
-        transfer_.kernel_step(descriptor(), SIZE_MAX, more_flags | (transfer_.done > 0 ? MSG_NOSIGNAL : 0));
+        transfer_.kernel_step(descriptor(), limit, more_flags | (transfer_.done > 0 ? MSG_NOSIGNAL : 0));
     call_ = step.call;
     announce_tcp(step.span);
   }
@@ -176,14 +180,25 @@ class Transmission {
     failure_ = as_reported(socket_, result);
     if (!has_taken_fatal_error(descriptor(), result)) return;
     if (slot_ != nullptr) socket_.note(Fact::kHasFailed);
-    if (transfer_.done > 0) hold_error(socket_, static_cast<int>(-failure_));
+    if (transfer_.done > 0) hold_taken_error(socket_, static_cast<int>(-failure_));
+  }
+
+  // The kernel stamps the last byte of each call that asks for it. So where more steps may follow, the control
+  // messages go with no bytes first, to be checked, and then with the last byte alone.
+  size_t limit_of_step() {
+    if (!transfer_.has_control_messages || !may_block() || transfer_.left() <= 1 || (transfer_.flags & MSG_OOB) != 0)
+      return SIZE_MAX;
+    return std::exchange(has_checked_control_, true) ? transfer_.left() - 1 : 0;
   }
 
   Next write_kernel_at_once() {
+    std::optional<TakingStep> taking;
     long result = 0;
     do {
-      begin_kernel_call(MSG_DONTWAIT);
-      result = span_ > 0 || transfer_.left() == 0 ? make(call_) : -EAGAIN;
+      if (transfer_.done > 0 && !taking) taking.emplace(socket_);
+      const size_t limit = limit_of_step();
+      begin_kernel_call(limit, MSG_DONTWAIT | (limit < transfer_.left() ? MSG_MORE : 0));
+      result = span_ > 0 || limit == 0 || transfer_.left() == 0 ? make(call_) : -EAGAIN;
       end_kernel_call(result);
     } while (result == static_cast<long>(span_) && transfer_.left() > 0);
     if (result < 0) fail(result);
@@ -203,11 +218,13 @@ class Transmission {
     if (result < 0) fail(result);
   }
 
-  // With no unread bytes, and none to come by ring, the rest of the write can be one call of the kernel's.
-  // That keeps its socket and its file, whatever other threads close.
+  // With no unread bytes, and none to come by ring, the rest of the write can be one call of the kernel's. That
+  // could be no TakingStep, so it is not for a shared socket.
   bool shut_incoming_ring() {
-    if (waited_ || has_shut_ring_ || socket_.saved.load() != nullptr || has_unread_in_ring(socket_))
+    if (waited_ || has_shut_ring_ || transfer_.must_step_in_turn() || socket_.holders.may_be_shared() ||
+        socket_.saved.load() != nullptr || has_unread_in_ring(socket_)) {
       return false;
+    }
     has_shut_ring_ = begin_kernel_wait(socket_);
     if (!has_shut_ring_) end_kernel_wait(socket_);
     return has_shut_ring_;
@@ -237,6 +254,7 @@ class Transmission {
   size_t by_tcp_ = 0;              // sent, and not yet counted as traffic
   long failure_ = 0;
   bool pool_is_low_ = false;
+  bool has_checked_control_ = false;
   bool has_shut_ring_ = false;  // the incoming one
   bool waited_ = false;         // `deadline_` runs
   Deadline deadline_{Deadline::kNever};

@@ -98,7 +98,7 @@ long in_turn(const Call& call, const Thread& thread, Work&& work) {
   }
   Socket& socket = *pointer<Socket>(static_cast<long>(address));
   TurnLock& turn = (socket.*direction).turn;
-  if (!turn.try_take()) [[unlikely]]
+  if (!turn.try_take_to_copy()) [[unlikely]]
     return kSlowPath;
   long result = kSlowPath;
   if (place.load() == found) [[likely]]

@@ -124,15 +124,12 @@ void refresh_path(Socket& socket) {
 }
 
 void change_descriptor(Socket& socket, int descriptor) {
-  // A holder that keeps its turn for longer is waiting for a page, and reads the descriptor again afterwards.
-  constexpr int64_t kPatience = 20 * kMillisecond;
   // Notes are searched for the present descriptor alone, so a direct call on the old one would go unseen.
   const bool may_be_direct = socket.path == Path::kDirect || !socket.in.tcp.known;
   if (descriptor >= 0 && may_be_direct && !is_a(File::Kind::kPrivate, descriptor) &&
       (!sync_notes() || is_noted(socket.descriptor))) {
     bar_from_rings(socket, wire::Reason::kShared);
   }
-  const TurnsIfFree turns(socket, kPatience);
   socket.descriptor = descriptor;
   if (socket.slot.load() != nullptr) own_tenancy(socket).descriptor.store(descriptor);
   set_path(socket, socket.path);

@@ -134,6 +134,7 @@ struct alignas(64) Socket : File {
   Atomic<uint64_t> doubt;
   uint64_t answer_at;  // in doubt: the tcpi_bytes_received that is proof, or 0. Under process_lock
   const channel::Channel* peephole;  // in a child that is in doubt, or null. Under process_lock
+  uint64_t parked_cookie;  // its SO_COOKIE while it has parked descriptors, or 0. Under process_lock
   Atomic<int> error;                 // this process's copy of a held error (pending_error.hpp)
   KernelOptions options;
   // As of taking the slot, or of this process's last change. Under process_lock.
@@ -207,7 +208,8 @@ inline bool is_kernels_alone(const Socket& socket) {
   return socket.slot.load() == nullptr && socket.saved.load() == nullptr;
 }
 
-// The descriptor for a call that the program made on `given`, which another thread may have closed since.
+// The descriptor for a call that the program made on `given`, which another thread may have closed since. It
+// stays good only within a turn or process_lock.
 inline int descriptor_for(const Socket& socket, int given) {
   return file_at(given) == &socket ? given : socket.descriptor;
 }
@@ -259,6 +261,11 @@ class TurnsIfFree {
   bool has_out_;
 };
 
+// See TurnLock::await_fresh_descriptors.
+inline bool await_fresh_descriptors(Socket& socket, int64_t patience) {
+  return socket.in.turn.await_fresh_descriptors(patience) && socket.out.turn.await_fresh_descriptors(patience);
+}
+
 // Tells the other end that its ring or its kernel socket has news. With a slot, and a turn or process_lock.
 inline void notify_peer(Socket& socket) {
   notify(*socket.mapping, socket.slot_index, socket.outgoing(*socket.slot.load()));
@@ -280,8 +287,8 @@ void advance(Socket& socket, Event event);
 // The same with no transition.
 void refresh_path(Socket& socket);
 
-// The socket's own calls are to use another of its descriptors, or none with -1. Before the old one is
-// closed.
+// The socket's own calls are to use another of its descriptors, or none with -1. A turn's holder may still
+// use the old one.
 void change_descriptor(Socket& socket, int descriptor);
 
 // In the child of a fork. Forgets what other threads were doing. The slot, if there is one, stays the

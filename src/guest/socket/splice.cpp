@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <linux/tcp.h>
 #include <sys/ioctl.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -12,39 +11,17 @@
 
 #include "guest/link/session.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/socket/other_file.hpp"
 #include "guest/socket/transfer.hpp"
 
 namespace nearwire::guest {
 namespace {
 
-// The other end of a transfer. While the call waits between its steps, another thread may close that, and
-// open another file with the same number.
-class OtherFile {
- public:
-  explicit OtherFile(long descriptor) : descriptor_(static_cast<int>(descriptor)) {}
-
-  // Before the first wait.
-  void remember() {
-    if (known_.st_ino == 0) sys(SYS_fstat, descriptor_, &known_);
-  }
-
-  // -1 if it has been replaced.
-  [[nodiscard]] int descriptor() const {
-    struct stat now {};
-    const bool is_same = known_.st_ino == 0 || (sys(SYS_fstat, descriptor_, &now) == 0 &&
-                                                now.st_ino == known_.st_ino && now.st_dev == known_.st_dev);
-    return is_same ? descriptor_ : -1;
-  }
-
- private:
-  int descriptor_;
-  struct stat known_ {};
-};
-
 // Reads at an offset of its own, so the file is consumed only as far as the socket took it.
 class FileSource final : public Transfer {
  public:
-  FileSource(const Socket& socket, const Call& call) : socket_(socket), call_(call), file_(call.arg[1]) {
+  FileSource(Socket& socket, const Call& call)
+      : socket_(socket), call_(call), file_(socket, socket.out.turn, call.arg[1]) {
     descriptor = static_cast<int>(call.arg[0]);
     size = std::min<size_t>(call.arg[3], kMostBytes);
   }
@@ -65,42 +42,44 @@ class FileSource final : public Transfer {
             left()};
   }
 
+  // False if the program's offset is at a bad address.
+  bool finish() {
+    if (staging_ != nullptr) sys(SYS_munmap, staging_, kStagingBytes);
+    std::optional<InTurn> turn;
+    if (start_ && call_.arg[2] == 0) turn.emplace(socket_, socket_.out.turn);
+    return advance();
+  }
+
+ private:
+  static constexpr size_t kStagingBytes = 64 << 10;
+
   // Brings the program's offset up to date. The kernel's own calls then keep it so.
   bool advance() {
     const off_t start = std::exchange(start_, std::nullopt).value_or(-1);
     if (start < 0 || done == 0) return true;
     const off_t end = start + static_cast<off_t>(done);
     if (call_.arg[2] != 0) return copy(pointer<void>(call_.arg[2]), &end, sizeof end);
-    return file_.descriptor() < 0 || sys(SYS_lseek, call_.arg[1], end, SEEK_SET) >= 0;
+    return file_.descriptor() < 0 || sys(SYS_lseek, file_.descriptor(), end, SEEK_SET) >= 0;
   }
-
-  void unmap_staging() {
-    if (staging_ != nullptr) sys(SYS_munmap, staging_, kStagingBytes);
-  }
-
- private:
-  static constexpr size_t kStagingBytes = 64 << 10;
 
   long stage() {
     if (staging_ == nullptr) staging_ = map_private(kStagingBytes);
-    file_.remember();
     return read_file(staging_, std::min(left(), kStagingBytes));
   }
 
   long read_file(void* to, size_t count) {
-    const long result = start() < 0 ? -EINVAL : sys(SYS_pread64, call_.arg[1], to, count, start() + done);
-    return file_.descriptor() >= 0 ? result : -EBADF;
+    return start() < 0 ? -EINVAL : sys(SYS_pread64, file_.descriptor(), to, count, start() + done);
   }
 
   // Negative if the kernel will refuse the call.
   off_t start() {
     if (start_) return *start_;
-    off_t now = call_.arg[2] == 0 ? sys(SYS_lseek, call_.arg[1], 0, SEEK_CUR) : -1;
+    off_t now = call_.arg[2] == 0 ? sys(SYS_lseek, file_.descriptor(), 0, SEEK_CUR) : -1;
     if (call_.arg[2] != 0 && !copy(&now, pointer<void>(call_.arg[2]), sizeof now)) now = -1;
     return start_.emplace(now - static_cast<off_t>(done));
   }
 
-  const Socket& socket_;
+  Socket& socket_;
   Call call_;
   OtherFile file_;
   std::optional<off_t> start_;  // empty while the program's offset is up to date
@@ -113,7 +92,7 @@ class FileSource final : public Transfer {
 class Pipe final : public Transfer {
  public:
   Pipe(Socket& socket, int given, int pipe, size_t length, unsigned splice_flags, bool receiving)
-      : socket_(socket), pipe_(pipe), splice_flags_(splice_flags), receiving_(receiving) {
+      : socket_(socket), pipe_(socket, receiving ? socket.in.turn : socket.out.turn, pipe), splice_flags_(splice_flags), receiving_(receiving) {
     descriptor = given;
     size = std::min(length, kMostBytes);
     kernel_only = consumes = true;
@@ -176,10 +155,10 @@ class Pipe final : public Transfer {
   // Returns 0 once the pipe is ready, or the call's result.
   long await() {
     const short events = receiving_ ? POLLOUT : POLLIN;
-    pipe_.remember();
     for (Deadline never(Deadline::kNever);
          pipe_.descriptor() >= 0 && poll_now(pipe_.descriptor(), events) == 0;) {
       if (!may_wait()) return -EAGAIN;
+      is_under_way = true;
       await_kernel(pipe_.descriptor(), events, never);
       if (signal_is_held()) return interrupted(never);
     }
@@ -211,9 +190,8 @@ class Pipe final : public Transfer {
 long send_file(Socket& socket, const Call& call) {
   if (call.arg[3] <= 0) return kPass;  // which leaves a pending error alone
   FileSource source(socket, call);
-  const OnExit unmapped([&] { source.unmap_staging(); });
   const long result = send(socket, source);
-  return source.advance() ? result : -EFAULT;
+  return source.finish() ? result : -EFAULT;
 }
 
 long splice_into_socket(Socket& socket, const Call& call) {

@@ -18,6 +18,10 @@ class Transfer {
   // Moves up to `count` bytes between the ring and position `done`. Returns how many, or -errno. The caller
   // advances `done`, if they count.
   virtual long move(unsigned char* ring_bytes, size_t count) = 0;
+  // The same for a ring, in the turn that the caller has.
+  virtual long move_in(TurnLock& /*turn*/, unsigned char* ring_bytes, size_t count) {
+    return move(ring_bytes, count);
+  }
 
   // A call that goes on from `done` through the kernel's socket, for at most `limit` bytes. It is the
   // program's own wherever that will do. With MSG_DONTWAIT among `more_flags` it does not sleep.
@@ -25,11 +29,19 @@ class Transfer {
 
   [[nodiscard]] size_t left() const { return size - done; }
 
+  // Once the program can know that its call has begun, another thread may rightly close the descriptor and open
+  // another file. Only a turn keeps the number from that file, and no step sleeps within a turn.
+  [[nodiscard]] bool must_step_in_turn() const {
+    return *channel::single_threaded == 0 && (done > 0 || is_under_way);
+  }
+
   int descriptor = -1;  // the socket, as the program named it
   int flags = 0;        // MSG_*
   size_t size = 0;
   size_t done = 0;
   bool kernel_only = false;  // the call has something that only the kernel can honour
+  bool is_under_way = false;  // the program's call has waited, or has moved an earlier message
+  bool has_control_messages = false;  // of a send
   bool consumes = false;     // `move` cannot be undone, as with a pipe
 
  protected:

@@ -6,6 +6,9 @@
 //
 // Taking a turn costs one exchange, and ending it costs a plain store. The holder may therefore miss a flag
 // that is raised just as it finishes. Whoever raises one makes up for that.
+//
+// A descriptor that the holder reads within its turn names the same file until the turn ends, whatever other
+// threads close (process/closing.cpp). That does not hold across a copy to or from a ring.
 #pragma once
 
 #include "guest/sys/lock.hpp"
@@ -14,7 +17,7 @@ namespace nearwire::guest {
 
 class alignas(4) TurnLock {
  public:
-  bool try_take() { return taken_.exchange(1) == 0; }
+  bool try_take() { return try_take_to_copy() && (use_descriptors(), true); }
   void take() {
     if (!try_take()) wait();
   }
@@ -23,12 +26,30 @@ class alignas(4) TurnLock {
   // False if the turn is taken, and its holder is sure to find the chore.
   bool take_or_leave_chore();
 
+  // For a holder that calls `use_descriptors` before it reads one.
+  bool try_take_to_copy() { return taken_.exchange(1) == 0; }
+  // True once no holder can go on to use a descriptor that it read before this call. False if that takes longer
+  // than `patience`, and then the holder is sure to find the chore.
+  bool await_fresh_descriptors(int64_t patience);
+
   // For the holder itself.
   void leave_chore() { wanted_.fetch_or(kChore); }
+  void use_descriptors() {
+    uses_descriptors_.store_release(1);
+    asm volatile("" ::: "memory");
+  }
+  // Runs a copy that may wait for a page.
+  template <typename Copy>
+  long without_descriptors(Copy&& copy) {
+    uses_descriptors_.store_release(0);
+    const long result = copy();
+    use_descriptors();
+    return result;
+  }
 
   // True if the caller must now call `serve_others`.
   [[nodiscard]] bool end() {
-    taken_.store_release(0);
+    __atomic_store_n(reinterpret_cast<uint16_t*>(this), 0, __ATOMIC_RELEASE);  // the first two fields
     asm volatile("" ::: "memory");
     return wanted_.load() != 0;
   }
@@ -47,7 +68,8 @@ class alignas(4) TurnLock {
   void wait();
 
   // Together these are the futex word.
-  PrivateAtomic<uint16_t> taken_;
+  PrivateAtomic<uint8_t> taken_;
+  Atomic<uint8_t> uses_descriptors_;
   Atomic<uint16_t> wanted_;
 };
 

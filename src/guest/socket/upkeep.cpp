@@ -71,7 +71,8 @@ bool has_kernel_news(Socket& socket, uint64_t now) {
 
 }  // namespace
 
-bool keep_up(Socket& socket, const TurnLock& held) {
+bool keep_up(Socket& socket, TurnLock& held) {
+  held.use_descriptors();
   const uint64_t now = __builtin_ia32_rdtsc();
   socket.kernel_news.note_upkeep(now);
   TurnLock& other = &held == &socket.in.turn ? socket.out.turn : socket.in.turn;

@@ -14,7 +14,7 @@ inline bool is_upkeep_due(const Socket& socket, uint64_t now) {
 
 // With a slot and the turn `held`. True if the kernel has news, and then the caller must handle the notices
 // before it uses a ring.
-[[gnu::cold]] bool keep_up(Socket& socket, const TurnLock& held);
+[[gnu::cold]] bool keep_up(Socket& socket, TurnLock& held);
 
 // The same if it is due, with no lock held.
 void keep_up_if_due(Socket& socket, TurnLock& turn);

@@ -63,6 +63,10 @@ void set_file_at(int descriptor, File* file) {
   table.words.load()[descriptor].store(value);
 }
 
+void set_borrowed(int descriptor) {
+  nearwire_descriptor_table.words.load()[descriptor].store(static_cast<uintptr_t>(Path::kBorrowed));
+}
+
 void set_path(File& file, Path path) {
   file.path = path;
   if (file_at(file.descriptor) == &file) set_file_at(file.descriptor, &file);

@@ -20,6 +20,7 @@ enum class Path : uint8_t {
   kRing,    // a read or write tries the short ring path first
   kSet,     // a wait tries the short epoll path first
   kSlow,    // every call goes through `dispatch`
+  kBorrowed,  // likewise, but the word names no object. See socket/other_file.hpp
 };
 
 struct Watch;
@@ -105,6 +106,8 @@ void count_direct_calls(int descriptor);
 bool make_room_in_table(int descriptor);
 // Unless `file` is null, there must be room. The descriptor gets the file's path if it is `file->descriptor`.
 void set_file_at(int descriptor, File* file);
+// For a descriptor that names no object. There must be room.
+void set_borrowed(int descriptor);
 // Also to be called when `file.descriptor` has changed.
 void set_path(File& file, Path path);
 

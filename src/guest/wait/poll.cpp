@@ -128,7 +128,7 @@ class Poll {
     has_rings_ = true;
     // In this order, since another thread may seal the ring and then move its bytes elsewhere.
     const uint32_t events = ring_events(socket, *slot);
-    if (is_deaf_ || !socket.kernel_news.listen(entry.descriptor, socket.incoming(*slot)) ||
+    if (is_deaf_ || !socket.kernel_news.listen(socket.descriptor, socket.incoming(*slot)) ||
         !rings_tell_all(socket, *slot, entry.events)) {
       return has_buffered(socket) ? kReadable : 0;
     }
@@ -305,7 +305,7 @@ class Poll {
       return (ring_events(*socket, *slot) & wanted) != 0 || !rings_tell_all(*socket, *slot, wanted) ||
              socket->slot.load() != slot;
     };
-    sleep_on_ring(*socket->mapping, socket->incoming(*slot), socket->kernel_news, list_.entries[0].descriptor,
+    sleep_on_ring(*socket->mapping, socket->incoming(*slot), socket->kernel_news, socket->descriptor,
                   deadline_, is_over);
     const long ready = survey_once() > 0 && for_kernel_ == 0 ? 1
                        : for_kernel_ > 0                     ? ask_kernel(0, nullptr)

@@ -23,12 +23,6 @@ iovec piece(const char* text) {
   return {const_cast<char*>(text), strlen(text)};
 }
 
-int file_with(std::string_view bytes) {
-  const int file = must(memfd_create("source", 0), "memfd_create");
-  must(pwrite(file, bytes.data(), bytes.size(), 0), "pwrite");
-  return file;
-}
-
 struct Pipe {
   Pipe() { must(pipe(&out), "pipe"); }
   int out = -1;
@@ -213,6 +207,22 @@ HEAVY_CASE(Sendfile, NeverSendsAFileThatTookItsFilesNumber) {
   EXPECT_GIVES(lseek(other, 0, SEEK_CUR), 0);
 }
 
+HEAVY_CASE(Sendfile, WithUnreadBytesOutlastsTheCloseOfItsFile) {
+  const std::string bytes = pattern(16 << 20);
+  const int file = file_with(bytes);
+  const int copy = must(dup(file), "dup");
+  put(b, "unread");
+  const auto close_and_read = [&] {
+    EXPECT_GIVES(close(file), 0);
+    EXPECT_GIVES(file_with("other"), file);
+    EXPECT_TAKES(b, bytes);
+  };
+  set_option(b, SO_RCVTIMEO, timeval{10, 0});
+  EXPECT_GIVES(meanwhile([&] { return sendfile(a, file, nullptr, bytes.size()); }, close_and_read), bytes.size());
+  EXPECT_GIVES(lseek(copy, 0, SEEK_CUR), bytes.size());
+  EXPECT_GIVES(lseek(file, 0, SEEK_CUR), 0);
+}
+
 CASE(Sendfile, FromASocketToAPipe) {
   put(a, "hello");
   const Pipe pipe;
@@ -284,6 +294,18 @@ HEAVY_CASE(Splice, ToASlowSocketWithUnreadBytesLeavesItsTimeoutAlone) {
   EXPECT_GIVES(meanwhile([&] { return splice(pipe.out, nullptr, a, nullptr, 2 << 20, 0); }, look_and_read),
                bytes.size());
   EXPECT_TAKES(a, "unread");
+}
+
+HEAVY_CASE(Splice, WithUnreadBytesOutlastsTheCloseOfItsPipe) {
+  const Pipe pipe;
+  put(b, "unread");
+  const auto close_and_fill = [&] {
+    EXPECT_GIVES(close(pipe.out), 0);
+    EXPECT_GIVES(write(pipe.in, "hello", 5), 5);
+  };
+  ASSERT_EQ(meanwhile([&] { return splice(pipe.out, nullptr, a, nullptr, 100, 0); }, close_and_fill), 5);
+  EXPECT_TAKES(b, "hello");
+  EXPECT_GIVES(write(pipe.in, "!", 1), -EPIPE);
 }
 
 HEAVY_CASE(Splice, NeverEmptiesAPipeThatTookItsPipesNumber) {

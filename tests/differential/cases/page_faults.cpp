@@ -94,6 +94,17 @@ HUGE_CASE(PageFaults, AWriteOutlastsTheCloseOfItsSocket) {
   EXPECT_GIVES(mask(reuses_the_number.b, kIn), 0);
 }
 
+HUGE_CASE(PageFaults, InAWriteDoNotHoldUpDup2) {
+  const LatePage page;
+  std::jthread writer([&] { EXPECT_EQ(write(a, page.bytes, 5), 5); });
+  page.await_fault();
+  EXPECT_GIVES(dup2(unix_pair().a, a), a);
+  page.fill("hello");
+  writer.join();
+  EXPECT_TAKES(b, "hello");
+  EXPECT_GIVES(read(b, scratch, 1), 0);
+}
+
 // Whether a core file would have the text, other than in this function's own copy.
 bool is_in_dumped_memory(std::string_view text) {
   std::ifstream maps("/proc/self/smaps");

@@ -362,7 +362,7 @@ HEAVY_CASE(Writing, AZeroCopySendThatWaitsHasOneNumber) {
   EXPECT_GIVES(mask(a, 0, 50), 0);
 }
 
-HEAVY_CASE(Writing, ASendThatWaitsIsStampedAtItsLastByte) {
+void expect_stamp_at_last_byte(int a, int b) {
   const std::string bytes = pattern(16 << 20);
   iovec piece{const_cast<char*>(bytes.data()), bytes.size()};
   alignas(cmsghdr) char control[256]{};
@@ -378,6 +378,27 @@ HEAVY_CASE(Writing, ASendThatWaitsIsStampedAtItsLastByte) {
   set_option(b, SO_RCVBUF, 256 << 10);
   EXPECT_GIVES(meanwhile([&] { return sendmsg(a, &message, 0); }, expect_no_stamp_and_read), bytes.size());
   EXPECT_GIVES(mask(a, 0, 5000), kErr);
+}
+
+HEAVY_CASE(Writing, ASendThatWaitsIsStampedAtItsLastByte) {
+  expect_stamp_at_last_byte(a, b);
+}
+
+HEAVY_CASE(Writing, ASendThatWaitsOnUnreadBytesIsStampedAtItsLastByte) {
+  put(b, "unread");
+  expect_stamp_at_last_byte(a, b);
+  EXPECT_TAKES(a, "unread");
+}
+
+CASE(Writing, ABadControlMessageSendsNothingBesideUnreadBytes) {
+  put(b, "unread");
+  iovec piece{scratch, 100};
+  alignas(cmsghdr) char control[CMSG_SPACE(0)]{};
+  msghdr message{nullptr, 0, &piece, 1, control, sizeof control, 0};
+  *CMSG_FIRSTHDR(&message) = {CMSG_LEN(0), SOL_SOCKET, SO_TIMESTAMPING};
+  EXPECT_GIVES(sendmsg(a, &message, 0), -EINVAL);
+  put(a, "next");
+  EXPECT_EQ(take(b, 1000, 0), "next");
 }
 
 HEAVY_CASE(Writing, AWriteThatWaitsOnUnreadBytesOutlastsTheReuseOfItsNumber) {

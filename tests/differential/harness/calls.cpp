@@ -46,6 +46,12 @@ void close_with_reset(int socket) {
   must(close(socket), "close");
 }
 
+int file_with(std::string_view bytes) {
+  const int file = must(memfd_create("source", 0), "memfd_create");
+  must(pwrite(file, bytes.data(), bytes.size(), 0), "pwrite");
+  return file;
+}
+
 char* edge_of_memory() {
   constexpr size_t kPage = 4096;
   auto* pages = static_cast<char*>(

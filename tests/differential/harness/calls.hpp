@@ -44,6 +44,8 @@ void set_nonblocking(int socket, bool nonblocking = true);
 // Closes with linger {1,0}.
 void close_with_reset(int socket);
 
+int file_with(std::string_view bytes);
+
 // The end of a page that can be used, and the start of one that cannot.
 char* edge_of_memory();
 

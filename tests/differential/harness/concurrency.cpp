@@ -11,13 +11,13 @@ namespace {
 
 std::atomic<bool> handled = false;
 
+}  // namespace
+
 bool sleeps(pid_t thread) {
   std::string stat;
   std::getline(std::ifstream("/proc/" + std::to_string(thread) + "/stat"), stat);
   return stat.find(") S ") != std::string::npos;
 }
-
-}  // namespace
 
 void await_sleep(pid_t thread) {
   int in_a_row = 0;  // a short sleep on the way into the call is not the one meant

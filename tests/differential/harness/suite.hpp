@@ -104,7 +104,9 @@ long meanwhile(const std::function<long()>& call, const std::function<void()>& a
 // handler has run and the thread sleeps again, runs `action`.
 long interrupted(
     const std::function<long()>& call, int flags, const std::function<void()>& action = [] {});
-// Returns once the thread sleeps in the kernel.
+// Whether the thread sleeps in the kernel.
+bool sleeps(pid_t thread);
+// Returns once it does.
 void await_sleep(pid_t thread);
 
 void on_signal(int signal, void (*handler)(int), int flags = 0);

@@ -1,0 +1,42 @@
+// The file or pipe at the other end of a sendfile or a splice.
+//
+// The kernel keeps that until its call returns. The guest names it in each of several steps, so it borrows the
+// number: the program's close then comes to the guest, and the call goes on with a private copy. A copy for
+// every call would not do, since closing one drops the process's locks on the file.
+#pragma once
+
+#include "guest/socket/socket.hpp"
+
+namespace nearwire::guest {
+
+class OtherFile {
+ public:
+  // With no lock held. `turn` is the one in which the call makes its steps.
+  OtherFile(const Socket& socket, TurnLock& turn, long descriptor);
+  ~OtherFile();
+  OtherFile(const OtherFile&) = delete;
+  OtherFile& operator=(const OtherFile&) = delete;
+
+  // -1 if the program has closed it, and there was no room for a copy.
+  [[nodiscard]] int descriptor() const { return __atomic_load_n(&descriptor_, __ATOMIC_ACQUIRE); }
+
+  // These need process_lock.
+
+  // Before the program closes a descriptor. Waits for any step that has read its number.
+  static void give_back_number(int descriptor);
+  // In the child of a fork.
+  static void forget_all();
+
+ private:
+  void end_borrowing();
+
+  static OtherFile* newest_;
+
+  TurnLock& turn_;
+  int descriptor_;
+  bool is_listed_ = false;
+  bool is_copy_ = false;
+  OtherFile* older_ = nullptr;
+};
+
+}  // namespace nearwire::guest

@@ -1,0 +1,205 @@
+// The guest makes one call in several steps. Here a thread is stopped just before a later step, while another
+// closes its descriptor or the connection ends. The kernel has no such step, and stops nowhere.
+#include <sys/mman.h>
+#include <sys/ptrace.h>
+#include <sys/sendfile.h>
+#include <sys/syscall.h>
+#include <sys/user.h>
+#include <sys/wait.h>
+
+#include <future>
+#include <thread>
+
+#include "harness/run.hpp"
+
+namespace nearwire::differential {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Makes a call in a thread of its own, which a tracer stops as it enters a system call for the `nth` time. Since
+// a fork ends rings, make this before the connection.
+class StoppedCall {
+ public:
+  explicit StoppedCall(long number, int nth = 1) {
+    tracer_ = in_child([&] { trace(number, nth); });
+  }
+  ~StoppedCall() {
+    kill(tracer_, SIGKILL);
+    exit_status(tracer_);
+  }
+  StoppedCall(const StoppedCall&) = delete;
+  StoppedCall& operator=(const StoppedCall&) = delete;
+
+  void start(const std::function<long()>& call) {
+    result_ = std::async(std::launch::async, [this, call] {
+      shared_->thread = gettid();
+      eventually([this] { return shared_->is_traced.load(); });
+      shared_->is_calling = true;
+      return outcome_of(call());
+    });
+    EXPECT_TRUE(eventually([this] { return shared_->is_calling && (is_stopped() || sleeps(shared_->thread)); }));
+  }
+
+  [[nodiscard]] bool is_stopped() const { return shared_->is_stopped; }
+  void expect_stop() const {
+    if (run.state == State::kRings) EXPECT_TRUE(eventually([this] { return is_stopped(); }));
+  }
+  void resume() { shared_->may_go_on = true; }
+  Outcome result() { return resume(), result_.get(); }
+
+ private:
+  struct Shared {
+    std::atomic<pid_t> thread;
+    std::atomic<bool> is_traced;
+    std::atomic<bool> is_calling;
+    std::atomic<bool> is_stopped;
+    std::atomic<bool> may_go_on;
+  };
+
+  void trace(long number, int nth) {
+    closefrom(STDERR_FILENO + 1);
+    eventually([this] { return shared_->thread != 0; });
+    const pid_t thread = shared_->thread;
+    must(ptrace(PTRACE_SEIZE, thread, 0, PTRACE_O_TRACESYSGOOD), "PTRACE_SEIZE");
+    must(ptrace(PTRACE_INTERRUPT, thread, 0, 0), "PTRACE_INTERRUPT");
+    for (int status = 0; waitpid(thread, &status, __WALL) == thread && WIFSTOPPED(status);) {
+      shared_->is_traced = true;
+      user_regs_struct registers{};
+      ptrace(PTRACE_GETREGS, thread, 0, &registers);
+      const bool is_entry = static_cast<long>(registers.rax) == -ENOSYS;
+      if (is_entry && static_cast<long>(registers.orig_rax) == number && --nth == 0) break;
+      ptrace(PTRACE_SYSCALL, thread, 0, 0);
+    }
+    shared_->is_stopped = nth == 0;
+    eventually([this] { return shared_->may_go_on.load(); }, 30s);
+  }
+
+  Shared* shared_ = static_cast<Shared*>(
+      mmap(nullptr, sizeof(Shared), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+  pid_t tracer_;
+  std::future<Outcome> result_;
+};
+
+// Each closes `number`, and then has it name `other` if it can.
+using Replace = void (*)(int number, int other);
+void by_close(int number, int other) {
+  EXPECT_GIVES(close(number), 0);
+  must(fcntl(other, F_DUPFD, number), "F_DUPFD");
+}
+void by_close_range(int number, int other) {
+  EXPECT_GIVES(close_range(number, number, 0), 0);
+  must(fcntl(other, F_DUPFD, number), "F_DUPFD");
+}
+void by_dup2(int number, int other) {
+  EXPECT_GIVES(dup2(other, number), number);
+}
+
+// Only dup2 may wait for the stopped thread, and the close of a file.
+void replace_under(StoppedCall& call, Replace replace, int number, int other, bool may_wait) {
+  call.expect_stop();
+  auto replaced = std::async(std::launch::async, replace, number, other);
+  const bool has_returned = replaced.wait_for(may_wait ? 1500ms : 20s) == std::future_status::ready;
+  EXPECT_TRUE(has_returned || may_wait);
+  call.resume();
+}
+
+void expect_read_keeps_its_socket(Replace replace) {
+  StoppedCall reader(SYS_recvmsg);
+  const auto [a, b] = new_pair();
+  const Pair other = unix_pair();
+  must(write(other.b, "OTHER", 5), "write");
+  reader.start([a = a] { return read(a, scratch, 10); });
+  must(shutdown(b, SHUT_WR), "shutdown");
+  replace_under(reader, replace, a, other.a, replace == by_dup2);
+  EXPECT_EQ(reader.result(), Outcome{0});
+  EXPECT_EQ(take(other.a, 10), "OTHER");
+  EXPECT_GIVES(read(b, scratch, 1), 0);
+}
+
+void expect_write_keeps_its_socket(Replace replace) {
+  StoppedCall writer(SYS_sendmsg, 2);
+  const auto [a, b] = new_pair();
+  const Pair other = unix_pair();
+  const std::string bytes = pattern(16 << 20);
+  writer.start([&, a = a] { return write(a, bytes.data(), bytes.size()); });
+  auto got = std::async(std::launch::async, [b = b] {
+    Outcome end{};
+    return take_rest(b, &end);
+  });
+  replace_under(writer, replace, a, other.a, replace == by_dup2);
+  EXPECT_GIVES(mask(other.b, kIn, 200), 0);
+  close(other.b);
+  EXPECT_EQ(writer.result(), Outcome{std::ssize(bytes)});
+  EXPECT_TRUE(same_bytes(got.get(), bytes));
+}
+
+HUGE_CASE(StoppedRead, OutlastsClose) {
+  expect_read_keeps_its_socket(by_close);
+}
+HUGE_CASE(StoppedRead, OutlastsCloseRange) {
+  expect_read_keeps_its_socket(by_close_range);
+}
+HUGE_CASE(StoppedRead, OutlastsDup2) {
+  expect_read_keeps_its_socket(by_dup2);
+}
+HUGE_CASE(StoppedWrite, OutlastsClose) {
+  expect_write_keeps_its_socket(by_close);
+}
+HUGE_CASE(StoppedWrite, OutlastsDup2) {
+  expect_write_keeps_its_socket(by_dup2);
+}
+
+HUGE_CASE(StoppedRead, LeavesNoDescriptorToAChildForkedAfterTheClose) {
+  StoppedCall reader(SYS_recvmsg);
+  const auto [own, peer] = new_pair();
+  reader.start([own = own] { return read(own, scratch, 10); });
+  must(shutdown(peer, SHUT_WR), "shutdown");
+  reader.expect_stop();
+  EXPECT_GIVES(close(own), 0);
+  EXPECT_GIVES(close(own), -EBADF);
+  const pid_t child = in_child([peer = peer] { EXPECT_GIVES(read(peer, scratch, 1), 0); });
+  EXPECT_EQ(reader.result(), Outcome{0});
+  EXPECT_EQ(exit_status(child), 0);
+}
+
+HUGE_CASE(StoppedSendfile, OutlastsTheCloseOfItsFile) {
+  StoppedCall sender(SYS_pread64, 2);
+  const auto [own, peer] = new_pair();
+  const std::string bytes = pattern(16 << 20);
+  const int file = file_with(bytes);
+  const int other = file_with(std::string(bytes.size(), 'S'));
+  sender.start([&, own = own] { return sendfile(own, file, nullptr, bytes.size()); });
+  replace_under(sender, by_close, file, other, true);
+  EXPECT_TAKES(peer, bytes);
+  EXPECT_EQ(sender.result(), Outcome{std::ssize(bytes)});
+  EXPECT_GIVES(lseek(other, 0, SEEK_CUR), 0);
+}
+
+HUGE_CASE(StoppedWrite, LeavesAResetToAChildForkedEarlier) {
+  StoppedCall writer(SYS_sendmsg, 2);
+  const auto [own, peer] = new_pair();
+  const Pair signal = unix_pair();
+  put_at_once(peer, "unread");
+  const pid_t child = in_child([&, own = own, peer = peer] {
+    close(peer);
+    must(write(signal.b, "x", 1), "write");
+    must(read(signal.b, scratch, 1), "read");
+    EXPECT_TAKES(own, "unread");
+    EXPECT_GIVES(read(own, scratch, 1), -ECONNRESET);
+  });
+  must(read(signal.a, scratch, 1), "read");
+  const std::string bytes(64 << 20, 'x');
+  writer.start([&, own = own] { return write(own, bytes.data(), bytes.size()); });
+  for (size_t taken = 0; taken < bytes.size() / 4 && !writer.is_stopped();)
+    taken += std::max<long>(recv(peer, scratch, sizeof scratch, MSG_DONTWAIT), 0);
+  writer.expect_stop();
+  close_with_reset(peer);
+  EXPECT_GT(writer.result().value, 0);
+  must(write(signal.a, "x", 1), "write");
+  EXPECT_EQ(exit_status(child), 0);
+  EXPECT_GIVES(read(own, scratch, 1), 0);
+}
+
+}  // namespace
+}  // namespace nearwire::differential
