@@ -411,7 +411,7 @@ long receive(Socket& socket, Transfer& transfer) {
   keep_up_if_due(socket, socket.in.turn);
   const bool is_eager = eager && !socket.offering.was_awaited;
   if (is_eager) offer_eagerly(socket, transfer.flags);
-  const long result = past_second_reset(socket, [&] { return Reception(socket, transfer).run(); });
+  const long result = past_repeated_reset(socket, [&] { return Reception(socket, transfer).run(); });
   allow_direct_calls(socket);
   return is_eager && result == kRestart ? after_eager_wait(socket, transfer.flags) : result;
 }

@@ -290,7 +290,7 @@ long send(Socket& socket, Transfer& transfer) {
   catch_up_on_failure(socket);
   if (const long error = take_held_error(socket)) return error;
   if (transfer.size == 0 || needs_kernels_timer(socket)) transfer.kernel_only = true;
-  const long result = past_second_reset(socket, [&] { return Transmission(socket, transfer).run(); });
+  const long result = past_repeated_reset(socket, [&] { return Transmission(socket, transfer).run(); });
   allow_direct_calls(socket);
   return result;
 }

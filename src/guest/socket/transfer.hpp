@@ -2,6 +2,7 @@
 #pragma once
 
 #include "guest/socket/joining.hpp"
+#include "guest/socket/rebuilding.hpp"
 
 namespace nearwire::guest {
 
@@ -92,6 +93,18 @@ inline bool await_kernel(int descriptor, short events, Deadline& deadline) {
   const int64_t whole = deadline.remaining();
   const int64_t timeout = *channel::single_threaded != 0 ? whole : std::min(whole, kSecond);
   return sleep_in_kernel(descriptor, events, timeout) || timeout < whole;
+}
+
+// Makes a read or a write. A socket that the guest has shut down for lost bytes gets a real reset too, if
+// more of the dead peer's backlog arrives, and the program must not hear of it twice. After a hand-back the
+// kernel's error is the first one, which the guest has given up.
+template <typename Attempt>
+long past_repeated_reset(const Socket& socket, Attempt attempt) {
+  const bool has_heard = socket.has(Fact::kWasReset) && socket.has(Fact::kHasFailed);
+  const long result = attempt();
+  const bool is_repeated =
+      has_heard && result == -ECONNRESET && wire::phase_of(stamp_on(socket.descriptor)) != wire::Phase::kDone;
+  return is_repeated ? attempt() : result;
 }
 
 // Each returns what the system call would, or kRestart. With no lock held.

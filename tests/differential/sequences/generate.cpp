@@ -118,6 +118,9 @@ std::vector<std::vector<Step>> rare_sequences() {
        {kEvents, 0},
        {kRecv, 0, way(kRecvWays, "splice"), 1},
        {kEvents, 0}},
+      // The reset for a peer's death is handed back behind bytes that have spilled.
+      {{kSend, 0, 0, 1}, {kSend, 1, 0, 1'500'000}, {kDie, 1}, {kLowWater, 0, 0, 2}},
+      {{kSend, 0, 0, 1}, {kSend, 1, 0, 1'500'000}, {kDie, 1}, {kPass, 0}, {kSend, 0, 0, 1}},
       // An orphan is left with unread bytes, and its VM is parted from the writer's.
       {{kSend, 0, 0, 1}, {kSucceed, 1, way(kSuccessions, "kill")}, {kMigrate, 0}, {kShutdown, 1, SHUT_WR}},
       {{kSend, 1, 0, 1}, {kSucceed, 0, way(kSuccessions, "kill")}, {kFork, 1}, {kMigrate, 0}, {kRejoin, 0}},
