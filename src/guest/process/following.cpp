@@ -79,8 +79,8 @@ Socket* passed_back(File& file) {
   return holders != nullptr && holders->may_be_shared() ? socket_with_cookie(holders->cookie()) : nullptr;
 }
 
-// With process_lock, which the last user needs. Returns a descriptor that the caller must close, since that may
-// linger, or -1.
+// With process_lock, which the last user needs. Returns a descriptor that the caller must close, since that
+// may linger, or -1.
 int free_file(File& file) {
   int lingering = -1;
   if (const int kept = file.descriptor; kept >= 0) {
@@ -178,7 +178,8 @@ long close_beside(Socket* remaining, const Call& call) {
 }
 
 void close_or_park(Socket& remaining, int descriptor) {
-  if (close_if_free(remaining, [&] { close_and_mark_again(remaining, call_of(SYS_close, descriptor)); })) return;
+  if (close_if_free(remaining, [&] { close_and_mark_again(remaining, call_of(SYS_close, descriptor)); }))
+    return;
   sys(SYS_fcntl, descriptor, F_SETFD, FD_CLOEXEC);
   set_file_at(descriptor, &parked_file);
   remaining.parked_cookie = cookie_of(descriptor);
@@ -190,7 +191,8 @@ bool is_parked(int descriptor) {
 
 void close_parked(Socket& socket) {
   if (socket.parked_cookie == 0) return;
-  close_if_free(socket, [&] { unpark(socket, [&](const Call& call) { close_and_mark_again(socket, call); }); });
+  close_if_free(socket,
+                [&] { unpark(socket, [&](const Call& call) { close_and_mark_again(socket, call); }); });
 }
 
 void forget_calls_under_way() {

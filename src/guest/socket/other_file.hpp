@@ -1,8 +1,8 @@
 // The file or pipe at the other end of a sendfile or a splice.
 //
-// The kernel keeps that until its call returns. The guest names it in each of several steps, so it borrows the
-// number: the program's close then comes to the guest, and the call goes on with a private copy. A copy for
-// every call would not do, since closing one drops the process's locks on the file.
+// The kernel keeps that until its call returns. The guest names it in each of several steps, so it borrows
+// the number: the program's close then comes to the guest, and the call goes on with a private copy. A copy
+// for every call would not do, since closing one drops the process's locks on the file.
 #pragma once
 
 #include "guest/socket/socket.hpp"

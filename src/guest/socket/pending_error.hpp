@@ -8,7 +8,8 @@ namespace nearwire::guest {
 struct Socket;
 
 void hold_error(Socket& socket, int error);
-// For an error that a step of the guest's has taken from the kernel's socket. The other holders can learn of it.
+// For an error that a step of the guest's has taken from the kernel's socket. The other holders can learn of
+// it.
 void hold_taken_error(Socket& socket, int error);
 // When the kernel has answered a read with 0, as it does once the error has been taken.
 void learn_of_taken_error(Socket& socket);

@@ -350,7 +350,7 @@ class Reception {
         slot_ != nullptr || socket_.slot.load() != nullptr || socket_.out.ring_bytes != 0;
     if (has_failed && knows_rings) socket_.note(Fact::kHasFailed);
     result = as_reported(socket_, result);
-    if (is_in_doubt(socket_) && ended && result == 0) judge_fin_in_doubt(socket_, descriptor());
+    if (is_in_doubt(socket_) && ended && result == 0) judge_fin_in_doubt(socket_);
     if (ended && knows_rings && judge_end(result)) return true;
     if (!ended && slot_is_spent(socket_)) lock_and_settle(socket_);
     if (result > 0) {
@@ -365,7 +365,7 @@ class Reception {
 
   // True if the kernel is to be asked again, since its FIN may have become a reset.
   bool judge_end(long result) {
-    settle_at_end(socket_, descriptor());
+    settle_at_end(socket_);
     return result == 0 && !std::exchange(has_judged_end_, true);
   }
 

@@ -58,7 +58,9 @@ class Transmission {
     return waited_ || (!socket_.in.nonblocking && (transfer_.flags & MSG_DONTWAIT) == 0);
   }
 
-  [[nodiscard]] bool is_in_mid_call() const { return waited_ || transfer_.done > 0 || transfer_.is_under_way; }
+  [[nodiscard]] bool is_in_mid_call() const {
+    return waited_ || transfer_.done > 0 || transfer_.is_under_way;
+  }
 
   void account() {
     if (socket_.is(State::kRing) && slot_is_spent(socket_)) lock_and_settle(socket_);
@@ -183,10 +185,11 @@ class Transmission {
     if (transfer_.done > 0) hold_taken_error(socket_, static_cast<int>(-failure_));
   }
 
-  // The kernel stamps the last byte of each call that asks for it. So where more steps may follow, the control
-  // messages go with no bytes first, to be checked, and then with the last byte alone.
+  // The kernel stamps the last byte of each call that asks for it. So where more steps may follow, the
+  // control messages go with no bytes first, to be checked, and then with the last byte alone.
   size_t limit_of_step() {
-    if (!transfer_.has_control_messages || !may_block() || transfer_.left() <= 1 || (transfer_.flags & MSG_OOB) != 0)
+    if (!transfer_.has_control_messages || !may_block() || transfer_.left() <= 1 ||
+        (transfer_.flags & MSG_OOB) != 0)
       return SIZE_MAX;
     return std::exchange(has_checked_control_, true) ? transfer_.left() - 1 : 0;
   }
@@ -218,8 +221,8 @@ class Transmission {
     if (result < 0) fail(result);
   }
 
-  // With no unread bytes, and none to come by ring, the rest of the write can be one call of the kernel's. That
-  // could be no TakingStep, so it is not for a shared socket.
+  // With no unread bytes, and none to come by ring, the rest of the write can be one call of the kernel's.
+  // That could be no TakingStep, so it is not for a shared socket.
   bool shut_incoming_ring() {
     if (waited_ || has_shut_ring_ || transfer_.must_step_in_turn() || socket_.holders.may_be_shared() ||
         socket_.saved.load() != nullptr || has_unread_in_ring(socket_)) {

@@ -135,7 +135,7 @@ struct alignas(64) Socket : File {
   uint64_t answer_at;  // in doubt: the tcpi_bytes_received that is proof, or 0. Under process_lock
   const channel::Channel* peephole;  // in a child that is in doubt, or null. Under process_lock
   uint64_t parked_cookie;  // its SO_COOKIE while it has parked descriptors, or 0. Under process_lock
-  Atomic<int> error;                 // this process's copy of a held error (pending_error.hpp)
+  Atomic<int> error;       // this process's copy of a held error (pending_error.hpp)
   KernelOptions options;
   // As of taking the slot, or of this process's last change. Under process_lock.
   HeldOptions programs_options;
@@ -263,7 +263,8 @@ class TurnsIfFree {
 
 // See TurnLock::await_fresh_descriptors.
 inline bool await_fresh_descriptors(Socket& socket, int64_t patience) {
-  return socket.in.turn.await_fresh_descriptors(patience) && socket.out.turn.await_fresh_descriptors(patience);
+  return socket.in.turn.await_fresh_descriptors(patience) &&
+         socket.out.turn.await_fresh_descriptors(patience);
 }
 
 // Tells the other end that its ring or its kernel socket has news. With a slot, and a turn or process_lock.

@@ -92,7 +92,10 @@ class FileSource final : public Transfer {
 class Pipe final : public Transfer {
  public:
   Pipe(Socket& socket, int given, int pipe, size_t length, unsigned splice_flags, bool receiving)
-      : socket_(socket), pipe_(socket, receiving ? socket.in.turn : socket.out.turn, pipe), splice_flags_(splice_flags), receiving_(receiving) {
+      : socket_(socket),
+        pipe_(socket, receiving ? socket.in.turn : socket.out.turn, pipe),
+        splice_flags_(splice_flags),
+        receiving_(receiving) {
     descriptor = given;
     size = std::min(length, kMostBytes);
     kernel_only = consumes = true;

@@ -30,8 +30,8 @@ class Transfer {
 
   [[nodiscard]] size_t left() const { return size - done; }
 
-  // Once the program can know that its call has begun, another thread may rightly close the descriptor and open
-  // another file. Only a turn keeps the number from that file, and no step sleeps within a turn.
+  // Once the program can know that its call has begun, another thread may rightly close the descriptor and
+  // open another file. Only a turn keeps the number from that file, and no step sleeps within a turn.
   [[nodiscard]] bool must_step_in_turn() const {
     return *channel::single_threaded == 0 && (done > 0 || is_under_way);
   }
@@ -40,10 +40,10 @@ class Transfer {
   int flags = 0;        // MSG_*
   size_t size = 0;
   size_t done = 0;
-  bool kernel_only = false;  // the call has something that only the kernel can honour
-  bool is_under_way = false;  // the program's call has waited, or has moved an earlier message
+  bool kernel_only = false;           // the call has something that only the kernel can honour
+  bool is_under_way = false;          // the program's call has waited, or has moved an earlier message
   bool has_control_messages = false;  // of a send
-  bool consumes = false;     // `move` cannot be undone, as with a pipe
+  bool consumes = false;              // `move` cannot be undone, as with a pipe
 
  protected:
   // How much of `count` to copy to the ring from `source`, an address or a file offset. On AMD processors

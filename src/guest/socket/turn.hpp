@@ -28,8 +28,8 @@ class alignas(4) TurnLock {
 
   // For a holder that calls `use_descriptors` before it reads one.
   bool try_take_to_copy() { return taken_.exchange(1) == 0; }
-  // True once no holder can go on to use a descriptor that it read before this call. False if that takes longer
-  // than `patience`, and then the holder is sure to find the chore.
+  // True once no holder can go on to use a descriptor that it read before this call. False if that takes
+  // longer than `patience`, and then the holder is sure to find the chore.
   bool await_fresh_descriptors(int64_t patience);
 
   // For the holder itself.

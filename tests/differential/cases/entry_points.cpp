@@ -218,7 +218,8 @@ HEAVY_CASE(Sendfile, WithUnreadBytesOutlastsTheCloseOfItsFile) {
     EXPECT_TAKES(b, bytes);
   };
   set_option(b, SO_RCVTIMEO, timeval{10, 0});
-  EXPECT_GIVES(meanwhile([&] { return sendfile(a, file, nullptr, bytes.size()); }, close_and_read), bytes.size());
+  EXPECT_GIVES(meanwhile([&] { return sendfile(a, file, nullptr, bytes.size()); }, close_and_read),
+               bytes.size());
   EXPECT_GIVES(lseek(copy, 0, SEEK_CUR), bytes.size());
   EXPECT_GIVES(lseek(file, 0, SEEK_CUR), 0);
 }

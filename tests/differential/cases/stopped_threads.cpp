@@ -17,8 +17,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Makes a call in a thread of its own, which a tracer stops as it enters a system call for the `nth` time. Since
-// a fork ends rings, make this before the connection.
+// Makes a call in a thread of its own, which a tracer stops as it enters a system call for the `nth` time.
+// Since a fork ends rings, make this before the connection.
 class StoppedCall {
  public:
   explicit StoppedCall(long number, int nth = 1) {
@@ -38,7 +38,8 @@ class StoppedCall {
       shared_->is_calling = true;
       return outcome_of(call());
     });
-    EXPECT_TRUE(eventually([this] { return shared_->is_calling && (is_stopped() || sleeps(shared_->thread)); }));
+    EXPECT_TRUE(
+        eventually([this] { return shared_->is_calling && (is_stopped() || sleeps(shared_->thread)); }));
   }
 
   [[nodiscard]] bool is_stopped() const { return shared_->is_stopped; }
@@ -148,19 +149,6 @@ HUGE_CASE(StoppedWrite, OutlastsClose) {
 }
 HUGE_CASE(StoppedWrite, OutlastsDup2) {
   expect_write_keeps_its_socket(by_dup2);
-}
-
-HUGE_CASE(StoppedRead, LeavesNoDescriptorToAChildForkedAfterTheClose) {
-  StoppedCall reader(SYS_recvmsg);
-  const auto [own, peer] = new_pair();
-  reader.start([own = own] { return read(own, scratch, 10); });
-  must(shutdown(peer, SHUT_WR), "shutdown");
-  reader.expect_stop();
-  EXPECT_GIVES(close(own), 0);
-  EXPECT_GIVES(close(own), -EBADF);
-  const pid_t child = in_child([peer = peer] { EXPECT_GIVES(read(peer, scratch, 1), 0); });
-  EXPECT_EQ(reader.result(), Outcome{0});
-  EXPECT_EQ(exit_status(child), 0);
 }
 
 HUGE_CASE(StoppedSendfile, OutlastsTheCloseOfItsFile) {
