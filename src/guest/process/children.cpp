@@ -182,6 +182,7 @@ void after_fork_in_child() {
   forget_starting_children();
   forget_news();
   forget_mailbox();  // before a socket changes its state, and so its record
+  forget_calls_under_way();
   for (Socket& socket : sockets) {
     forget_other_threads(socket);
     close_if_only_a_call_had_it(socket);

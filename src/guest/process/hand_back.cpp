@@ -183,6 +183,7 @@ bool leave_to_other_holders(Socket& socket) {
   for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) {
     if (is_own_table ? file_at(descriptor) != &socket : cookie_of(descriptor) != cookie) continue;
     if (is_own_table) unfollow(descriptor, true);
+    if (is_own_table && socket.descriptor >= 0) await_fresh_descriptors(socket, Deadline::kNever);
     spoil(descriptor);
   }
   return true;

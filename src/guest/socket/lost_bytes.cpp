@@ -190,7 +190,7 @@ bool drop_second_reset(const Socket& socket) {
          !was_ever_rebuilt(socket.descriptor) && get_option(socket.descriptor, SOL_SOCKET, SO_ERROR, error);
 }
 
-void settle_at_end(Socket& socket, int /*unused*/) {
+void settle_at_end(Socket& socket) {
   lock_and_end_rings(socket, Cause::kKernelEnd);
   while (fate_of_sent(socket, socket.descriptor) == Fate::kLost) {
     nap(100 * kMicrosecond);  // for the socket's turns
@@ -251,7 +251,7 @@ bool is_in_doubt(Socket& socket) {
 }
 
 // A shutdown for reading gives 0 too.
-void judge_fin_in_doubt(Socket& socket, int /*unused*/) {
+void judge_fin_in_doubt(Socket& socket) {
   if (socket.slot.load() != nullptr || !is_in_doubt(socket)) return;
   const Locked locked(process_lock);
   const int descriptor = socket.descriptor;

@@ -45,16 +45,10 @@ void look_for_death(Socket& socket);
 void catch_up_on_loss(Socket& socket);
 // When a read has met a FIN or an error. On return a loss has become an error, in the kernel's socket or
 // held. With no lock held.
-void settle_at_end(Socket& socket, int unused = -1);
-// Makes a read or a write. A socket that the guest has shut down for lost bytes gets a real reset too, if
-// more of the dead peer's backlog arrives, and the program must not hear of it twice.
-template <typename Attempt>
-long past_second_reset(const Socket& socket, Attempt attempt) {
-  const bool has_heard = socket.has(Fact::kWasReset) && socket.has(Fact::kHasFailed);
-  const long result = attempt();
-  return has_heard && result == -ECONNRESET ? attempt() : result;
-}
-// The same for a call that asks about errors. True if what the kernel has just said may be out of date.
+void settle_at_end(Socket& socket);
+// A socket that the guest has shut down for lost bytes gets a real reset too, if more of the dead peer's
+// backlog arrives, and the program must not hear of it twice. True if what the kernel has just said may be
+// out of date.
 bool drop_second_reset(const Socket& socket);
 // The result of a read that began on the direct path before the socket had a slot, and has given 0.
 long judge_early_read(Socket& socket, const Call& call);
@@ -68,7 +62,7 @@ bool may_send_urgent(Socket& socket);
 // Looks for proof, unless the socket has a slot, which tells more.
 bool is_in_doubt(Socket& socket);
 // When the kernel has answered a read with 0. Holds an error if that cannot be believed.
-void judge_fin_in_doubt(Socket& socket, int unused = -1);
+void judge_fin_in_doubt(Socket& socket);
 
 // The rest need process_lock.
 

@@ -1,0 +1,16 @@
+# A hand-back with no note does not outlive its agent
+
+This bug is open.
+
+**Found by.** A model, which read it in the code.
+
+**How it shows.** The state folder is full or stalled, and the worker is killed in the few milliseconds of a hand-back. After 5 s the holders get
+`ECONNRESET`. The same follows if the VM's nftables are flushed between such a kill and the successor's start.
+
+**Cause.** The socket is in pieces, and only the dead worker's memory had its queues. After a flush, the socket may have acknowledged bytes that
+the note lacks.
+
+**Why it stays.** It takes two faults, and the failure is visible. Refusing a hand-back that can have no note would give an error after one.
+
+**Test.** `tests/bugs/record/agent_killed_in_hand_back_without_note.py`, which is expected to fail.
+`TakeOver.AGuardThatWasRemovedMeanwhileResetsBothEnds` shows the flush.

@@ -1,0 +1,16 @@
+# A new worker or a departure forgets the memory of ended channels
+
+This bug is open.
+
+**Found by.** A model, as what was left of [the first fix](ended_channels_escape_the_budget.md).
+
+**How it shows.** A writer has exited or departed, and its reader is slow. The channel's pages stay, but after a change of worker or a departure
+the budget no longer counts them. They go when the reader has read them, and no byte is at risk.
+
+**Cause.** The agent learns that a reader has left from the channel's own memory. A new worker maps only the channels that it adopts, and the
+agent may map nothing of a departed VM.
+
+**Why it stays.** The agent could keep the claim, and look each second whether the reader still maps the memfd. But a reader that makes no call
+keeps its mapping, so each migration would hold budget for an unknown time, and send other connections to TCP. That was not built.
+
+**Test.** `tests/bugs/record/new_worker_forgets_ended_channels.py`, which is expected to fail.
