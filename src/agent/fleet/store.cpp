@@ -124,8 +124,8 @@ void Store::save_departures(const std::vector<AddressRecord>& records) {
 void Store::save_suspects(const std::vector<Detector::Suspect>& hosts) {
   if (std::exchange(suspects_, hosts) == hosts) return;
   std::string lines;
-  for (const auto& [host, asked, nearly] : hosts)
-    lines += fmt::format("{} {} {:d}\n", host.text(), asked.count(), nearly);
+  for (const Detector::Suspect& each : hosts)
+    lines += fmt::format("{} {} {:d}\n", each.host.text(), each.asked.count(), each.nearly_silent);
   write(kDoubts, lines);
 }
 
