@@ -6,6 +6,6 @@ SECTIONS {
     *(.bss.nearwire_mailbox)
     *(.bss.nearwire_entries .bss.*stranger* .bss.*fileless* .bss.*known_queues* .bss.*household* .bss.*8mappingsE
       .bss.*own_levels* .bss.*7actionsE .bss.*poll_memory* .bss.*unknown_users* .bss.*bell_sets* .bss.*3farE
-      .bss.*first_path* .bss.*times_ignored* .bss.*_linksE)
+      .bss.*first_path* .bss.*known_code* .bss.*times_ignored* .bss.*_linksE)
   }
 } INSERT AFTER .bss;

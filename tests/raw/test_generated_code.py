@@ -67,3 +67,59 @@ def test_libffi_and_pcre_keep_rings(ring_bytes, use, when):
 @pytest.mark.parametrize("use", ["own_memory", "memory_through_libffi"])
 def test_libffi_excuses_only_its_own_memory(ring_bytes, use, when):
     assert ring_bytes(PYTHON, "-c", SCRIPT, use, when) == 0
+
+
+def test_many_earlier_patterns_and_callbacks_keep_rings(ring_bytes):
+    """Their mappings merge, and have free blocks and fences."""
+    many = "def many():\n    return [(callback(), pattern() if n % 4 else 0) for n in range(2000)][::3]\n"
+    assert ring_bytes(PYTHON, "-c", many + SCRIPT, "many", "before") > 2000
+
+
+JAVA = """import java.net.*;
+public class Talk {
+  static native int getpid();
+  public static void main(String[] words) throws Exception {
+    if (words.length > 0) com.sun.jna.Native.register("c");
+    var listener = new ServerSocket(0);
+    var client = new Socket("localhost", listener.getLocalPort());
+    var server = listener.accept();
+    for (int round = 0; round < 2100; ++round) {
+      client.getOutputStream().write(1);
+      server.getInputStream().read();
+    }
+    System.out.println("passed");
+  }
+}"""
+JNA = "/usr/share/java/jna.jar"
+EMBEDDER = """import ctypes, glob
+def java():
+    jvm = ctypes.CDLL(glob.glob("/usr/lib/jvm/*/lib/server/libjvm.so")[0])
+    assert jvm.JNI_CreateJavaVM(bytes(9), bytes(10), (ctypes.c_int * 6)(0x10008)) == 0
+"""
+PHP = """preg_match('/a+b/', 'aab');
+$listener = stream_socket_server('tcp://127.0.0.1:0');
+$client = stream_socket_client('tcp://' . stream_socket_get_name($listener, false));
+$server = stream_socket_accept($listener);
+for ($round = 0; $round < 2100; ++$round) fwrite($client, 'x') && fread($server, 1);
+if (opcache_get_status()['jit']['on']) echo "passed\\n";"""
+
+
+def test_jna_keeps_rings(ring_bytes, folder):
+    (folder / "Talk.java").write_text(JAVA)
+    assert ring_bytes("java", "-cp", JNA, folder / "Talk.java", "jna") > 2000
+
+
+def test_the_jvm_keeps_rings_behind_an_allocators_mmap(ring_bytes, folder):
+    (folder / "Talk.java").write_text(JAVA)
+    preloading = ["sh", "-c", 'LD_PRELOAD=$LD_PRELOAD:libtcmalloc.so.4 exec "$@"', "-"]
+    assert ring_bytes(*preloading, "java", "-cp", JNA, folder / "Talk.java") > 2000
+
+
+def test_a_jvm_that_starts_before_any_thread_keeps_rings(ring_bytes):
+    assert ring_bytes(PYTHON, "-c", EMBEDDER + SCRIPT, "java", "before") > 2000
+
+
+def test_phps_compiler_keeps_rings(ring_bytes, folder):
+    (folder / "talk.php").write_text("<?php " + PHP)
+    settings = ["-dzend_extension=opcache", "-dopcache.enable_cli=1", "-dopcache.jit_buffer_size=16M"]
+    assert ring_bytes("php", "-n", *settings, "-dopcache.jit=tracing", folder / "talk.php") > 2000

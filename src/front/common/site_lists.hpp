@@ -25,8 +25,8 @@ enum Trait : uint32_t {
   kIsGo = 1,
   kSetsFsBase = 2,
   kSetsGsBase = 4,
-  kIsRuntime = 8,  // rewriter/generated_code.hpp explains these two
-  kIsGenerator = 16,
+  kIsGenerator = 8,    // see rewriter/generators.hpp
+  kWrapsMapping = 16,  // it defines mmap, so it may stand between a generator and the kernel
 };
 
 class SiteList {

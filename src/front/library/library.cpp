@@ -33,6 +33,10 @@ extern "C" {
 [[gnu::visibility("hidden")]] long nearwire_thread_offset;
 }
 
+// The JVM's and PHP's compilers, if the program is linked with one. See `loads_unseen_code`.
+// NOLINTNEXTLINE(readability-identifier-naming)
+extern "C" [[gnu::weak, gnu::visibility("default")]] const char gHotSpotVMStructs, zend_jit_status;
+
 // AddressSanitizer refuses to start unless it is the first library, in case another hides its interceptors.
 // The triggers only pass their calls on.
 extern "C" const char* nearwire_asan_options() {
@@ -188,6 +192,7 @@ void start_with(char** environment) {
   become(*guest::take_thread());
   const guest::HoldingSignals holding(this_thread());
   guest::start(environment);
+  if (&gHotSpotVMStructs != nullptr || &zend_jit_status != nullptr) catch_all_calls();
 }
 
 // glibc has not set `environ` yet, and musl gives a constructor no arguments.

@@ -1,7 +1,7 @@
 // The programs and libraries that the dynamic linker has loaded.
 //
-// libnearwire.so is linked with no libc, so that it loads beside any. It imports four symbols that every libc
-// has, with no version, and finds the functions that it hides in the objects' own symbol tables. It may start
+// libnearwire.so is linked with no libc, so that it loads beside any. It imports a few symbols, all weak and
+// with no version, and finds the functions that it hides in the objects' own symbol tables. It may start
 // before any other code has been set up, so it never calls a sanitizer's or a program's replacement for a
 // function of libc's.
 #pragma once

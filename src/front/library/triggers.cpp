@@ -45,9 +45,11 @@ bool makes_tcp_socket(const long* arguments) {
          (static_cast<int>(arguments[1]) & ~(SOCK_NONBLOCK | SOCK_CLOEXEC)) == SOCK_STREAM;
 }
 
-// Such a library calls libc's own definitions, and so pulls no trigger.
-bool binds_deeply(const long* arguments) {
-  return (arguments[1] & RTLD_DEEPBIND) != 0;
+// A library that binds deeply calls libc's own definitions, and so pulls no trigger. The JVM and PHP's
+// compiler may map their code before they pull one, and it is known for theirs only if that is seen.
+bool loads_unseen_code(const long* arguments) {
+  const std::string_view path = arguments[0] != 0 ? guest::pointer<const char>(arguments[0]) : "";
+  return (arguments[1] & RTLD_DEEPBIND) != 0 || path.ends_with("libjvm.so") || path.ends_with("opcache.so");
 }
 
 bool notifies_by_thread(const long* arguments) {
@@ -169,7 +171,7 @@ NEARWIRE_TRIGGER(epoll_create, always);
 NEARWIRE_TRIGGER(epoll_create1, always);
 
 // Code that would miss the triggers.
-NEARWIRE_TRIGGER(dlopen, binds_deeply);
+NEARWIRE_TRIGGER(dlopen, loads_unseen_code);
 NEARWIRE_TRIGGER(dlmopen, always);
 NEARWIRE_TRIGGER(syscall, call_needs_guest);
 

@@ -9,7 +9,7 @@
 #include "front/common/system.hpp"
 #include "front/entry/calls.hpp"
 #include "front/entry/children.hpp"
-#include "front/rewriter/generated_code.hpp"
+#include "front/rewriter/generators.hpp"
 #include "front/rewriter/stubs.hpp"
 
 namespace nearwire::front {

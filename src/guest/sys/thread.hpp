@@ -95,6 +95,7 @@ struct alignas(64) Thread {
   bool starting_child;            // between before_child and its counterpart, with something to undo
   bool vfork_child_stands_aside;  // its calls go to the kernel untouched
   bool has_mapped_stack;          // by its last call that changed a mapping
+  bool maps_for_generator;        // in the current one
   VforkLoan vfork_loan;
   int64_t looked_for_death_at;
   WaitState waits;
