@@ -18,7 +18,6 @@ namespace {
 
 // The detour copies the list of variables to the stack.
 constexpr size_t kMostVariables = 8192;
-constexpr std::string_view kPreload = "LD_PRELOAD=";
 
 struct Settings {
   std::string_view preloads;
@@ -178,6 +177,15 @@ bool starts_guest(const char* path, char* const* environment) {
   if (std::string_view(path).ends_with(kLoaderName)) return is_plain_executable(path);
   return has_only_own_ids() && open_library(settings.folder) >= 0 && has_libc(path, kNestedScripts) &&
          keeps_security_label(path);
+}
+
+void blank_library_in(char* preloads, bool (*can_write)(void*)) {
+  for (std::string_view rest = preloads; !rest.empty();) {
+    const std::string_view library = take_until(rest, " :");
+    char* const name = preloads + (library.data() - preloads);
+    if (!folder_of_library(library).empty() && (can_write == nullptr || can_write(name)))
+      std::fill_n(name, library.size(), ' ');
+  }
 }
 
 bool library_is_out_of_reach(char* const* environment) {

@@ -21,6 +21,7 @@ namespace nearwire::front {
 
 inline constexpr std::string_view kLibraryName = "libnearwire.so";
 inline constexpr std::string_view kLoaderName = "nearwire-loader";
+inline constexpr std::string_view kPreload = "LD_PRELOAD=";
 inline constexpr std::string_view kProgramVariable = "NEARWIRE_PROGRAM=";
 inline constexpr std::string_view kDescriptorVariable = "NEARWIRE_PROGRAM_FD=";
 inline constexpr std::string_view kScriptVariable = "NEARWIRE_SCRIPT=";
@@ -73,6 +74,9 @@ class Route {
   std::string_view folder_;    // of the loader, with its last slash; empty if the program does not need it
   std::string_view preloads_;  // the value of LD_PRELOAD, if the library must be left out of it
 };
+
+// Puts spaces in the library's place in a value of LD_PRELOAD, where there is no room for a copy.
+void blank_library_in(char* preloads, bool (*can_write)(void*) = nullptr);
 
 // Whether the environment names a library that the dynamic linker could not open.
 bool library_is_out_of_reach(char* const* environment);

@@ -3,6 +3,7 @@
 #include "front/common/system.hpp"
 #include "front/entry/children.hpp"
 #include "front/entry/exec.hpp"
+#include "front/entry/reach.hpp"
 #include "front/rewriter/generated_code.hpp"
 #include "front/rewriter/mappings.hpp"
 #include "guest/link/home.hpp"
@@ -140,6 +141,7 @@ void stand_aside() {
     thread.vfork_child_stands_aside = true;
     return;
   }
+  look_for_library_once_more();
   guest::give_back_signals();
   // Each entry looks at one of these three before it looks for the thread's record.
   guest::nearwire_descriptor_table.size.store(0);

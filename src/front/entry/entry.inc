@@ -323,7 +323,7 @@ function nearwire_enter_after_child
   call_with nearwire_after_child
   unwind_without_frame
 
-// For a call that takes a path, which only the loader looks at.
+// For a call that takes a path or confines the process, which only the loader looks at.
 function nearwire_enter_path
 #ifdef PATH_ENTRY_ASIDE
   cmpb $0, nearwire_stands_aside(%rip)

@@ -8,6 +8,7 @@
 
 #include "front/common/route.hpp"
 #include "front/common/text.hpp"
+#include "front/entry/reach.hpp"
 #include "front/library/library.hpp"
 #include "front/library/objects.hpp"
 

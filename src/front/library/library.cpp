@@ -11,6 +11,7 @@
 #include "front/common/sandbox.hpp"
 #include "front/common/system.hpp"
 #include "front/entry/calls.hpp"
+#include "front/entry/reach.hpp"
 #include "front/library/objects.hpp"
 #include "front/rewriter/generated_code.hpp"
 #include "front/rewriter/maps_line.hpp"
@@ -51,8 +52,6 @@ namespace {
 guest::Atomic<bool> is_decided;
 bool catches_all_calls;
 bool has_started;
-bool has_filter;
-bool is_lost;
 bool routes_programs = true;  // see must_route_programs
 
 const uint8_t* address_of(const dl_phdr_info& object, const Elf64_Phdr& segment) {
@@ -186,8 +185,8 @@ void start_with(char** environment) {
   find_hidden_functions();
   if ((libc.getauxval(AT_FLAGS) & kLoaderFlag) != 0 || is_under_valgrind()) return stay_out();
   note_assurance(environment);
-  has_filter = !may_start_guest();
-  if (has_filter) return stay_out();
+  start_minding_reach(environment, may_start_guest());
+  if (!can_look_for_library()) return stay_out();
   stranger.note.descriptor = guest::Note::kNoDescriptor;
   become(*guest::take_thread());
   const guest::HoldingSignals holding(this_thread());
@@ -220,16 +219,8 @@ bool must_route_programs() {
   return routes_programs;
 }
 
-void before_filter() {
-  if (!std::exchange(has_filter, true)) is_lost = &environ != nullptr && library_is_out_of_reach(environ);
-}
-
-void before_chroot() {
-  is_lost |= has_filter;
-}
-
-bool may_be_out_of_reach() {
-  return is_lost;
+char* const* programs_environment() {
+  return &environ != nullptr ? environ : nullptr;
 }
 
 void stay_out() {
@@ -277,7 +268,6 @@ Entry entry_for(Code /*code*/, const Site& site) {
 
 long handle_call(Frame& frame, Thread& thread) {
   const guest::Call& call = frame.call;
-  if (!thread.in_vfork && guest::installs_filter(call)) before_filter();
   const bool moves_storage = call.number == SYS_arch_prctl && static_cast<int>(call.arg[0]) == ARCH_SET_FS;
   if (!moves_storage) return handle_common_call(frame, thread);
   stand_aside();

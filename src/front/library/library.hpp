@@ -22,12 +22,6 @@ bool is_undecided();
 // They never will be, and the library makes no system call of its own from now on.
 void stay_out();
 
-// Under a seccomp filter the library cannot look for itself at an exec. So it looks before the filter is
-// installed, and takes itself for lost after any later chroot.
-void before_filter();
-void before_chroot();
-bool may_be_out_of_reach();
-
 // Whether a Go or static program that is executed would miss the loader, unless the library sees to it.
 bool must_route_programs();
 

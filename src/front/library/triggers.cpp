@@ -2,6 +2,7 @@
 // name, may start the redirection, and goes on to the definition that it hides. None does anything else.
 #include <dlfcn.h>
 #include <netinet/in.h>
+#include <spawn.h>
 #include <sys/prctl.h>
 
 #include <csignal>
@@ -9,6 +10,7 @@
 #include "front/common/route.hpp"
 #include "front/common/system.hpp"
 #include "front/common/text.hpp"
+#include "front/entry/reach.hpp"
 #include "front/library/library.hpp"
 #include "front/library/objects.hpp"
 #include "guest/guest.hpp"
@@ -23,6 +25,8 @@ struct Trigger {
   void* next;
   Hidden* hidden;
   Meaning needs_guest;
+  // Sees every call, whatever has been decided. It may give another function to go on to, or null.
+  void* (*watch)(const long* arguments) = nullptr;
 };
 
 namespace {
@@ -31,11 +35,6 @@ namespace {
 long vfork_parent;
 
 bool always(const long* /*arguments*/) {
-  return true;
-}
-
-bool changes_root(const long* /*arguments*/) {
-  before_chroot();
   return true;
 }
 
@@ -59,7 +58,7 @@ bool notifies_by_thread(const long* arguments) {
 bool call_needs_guest(const long* arguments) {
   const long number = arguments[0];
   if (guest::installs_filter({number, {arguments[1], arguments[2], arguments[3]}})) {
-    before_filter();
+    look_for_library_once_more();
     stay_out();
   }
   switch (number) {
@@ -99,6 +98,34 @@ bool spawns_by_name(const long* arguments) {
   return !Route(found.path(), guest::pointer<char* const>(arguments[5])).is_direct();
 }
 
+template <long kNumber>
+void* watch_root(const long* arguments) {
+  if (changes_root({kNumber, {arguments[0], arguments[1]}})) before_root_changes();
+  return nullptr;
+}
+
+void* watch_call(const long* arguments) {
+  if (changes_root({arguments[0], {arguments[1], arguments[2]}})) before_root_changes();
+  return nullptr;
+}
+
+template <Hidden& hidden>
+void* watch_spawn(const long* /*arguments*/) {
+  constexpr decltype(&posix_spawn) kSpawnWithoutLibrary =
+      [](pid_t* child, const char* program, const posix_spawn_file_actions_t* actions,
+         const posix_spawnattr_t* attributes, char* const* arguments, char* const* environment) {
+        return Route::without_library(environment).without_loader([&](char* const* variables) {
+          return reinterpret_cast<decltype(&posix_spawn)>(hidden.get())(child, program, actions, attributes,
+                                                                        arguments, variables);
+        });
+      };
+  return may_be_out_of_reach() ? reinterpret_cast<void*>(kSpawnWithoutLibrary) : nullptr;
+}
+
+bool never(const long* /*arguments*/) {
+  return false;
+}
+
 bool note_vfork(const long* /*arguments*/) {
   vfork_parent = sys(SYS_getpid);
   return false;
@@ -119,10 +146,12 @@ bool is_vfork_child() {
 // Returns the function to go on to.
 extern "C" void* nearwire_on_trigger(Trigger& trigger, const long* arguments) {
   start_library();
-  const auto matters = [&] { return is_undecided() || trigger.needs_guest == changes_root; };
-  if (matters() && trigger.needs_guest(arguments) && is_undecided() && !is_vfork_child()) catch_all_calls();
+  if (is_undecided() && trigger.needs_guest(arguments) && is_undecided() && !is_vfork_child()) catch_all_calls();
+  if (void* other = trigger.watch != nullptr ? trigger.watch(arguments) : nullptr) return other;
   void* hidden = trigger.hidden->get();
-  if (!matters() && hidden == trigger.hidden->address) trigger.next = hidden;
+  // Some programs make all their futex calls through `syscall`.
+  const bool is_watched = trigger.watch == watch_call ? !can_look_for_library() : trigger.watch != nullptr;
+  if (!is_undecided() && !is_watched && hidden == trigger.hidden->address) trigger.next = hidden;
   return hidden;
 }
 
@@ -142,11 +171,11 @@ nearwire_pull_\name:
 .endm
 )");
 
-#define NEARWIRE_TRIGGER(name, needs_guest)                                           \
+#define NEARWIRE_TRIGGER(name, ...)                                           \
   NEARWIRE_HIDDEN hidden_##name{#name};                                               \
   extern "C" {                                                                        \
   [[gnu::visibility("hidden")]] extern char nearwire_pull_##name[];                   \
-  Trigger nearwire_trigger_##name{nearwire_pull_##name, &hidden_##name, needs_guest}; \
+  Trigger nearwire_trigger_##name{nearwire_pull_##name, &hidden_##name, __VA_ARGS__}; \
   }                                                                                   \
   asm("export_trigger " #name)
 
@@ -157,8 +186,8 @@ NEARWIRE_TRIGGER(clone, always);
 NEARWIRE_TRIGGER(timer_create, notifies_by_thread);
 
 // Programs that must not be executed just as they are.
-NEARWIRE_TRIGGER(posix_spawn, spawns_by_path);
-NEARWIRE_TRIGGER(posix_spawnp, spawns_by_name);
+NEARWIRE_TRIGGER(posix_spawn, spawns_by_path, watch_spawn<hidden_posix_spawn>);
+NEARWIRE_TRIGGER(posix_spawnp, spawns_by_name, watch_spawn<hidden_posix_spawnp>);
 
 // Sockets, and the sets that may come to watch them.
 NEARWIRE_TRIGGER(socket, makes_tcp_socket);
@@ -173,10 +202,11 @@ NEARWIRE_TRIGGER(epoll_create1, always);
 // Code that would miss the triggers.
 NEARWIRE_TRIGGER(dlopen, loads_unseen_code);
 NEARWIRE_TRIGGER(dlmopen, always);
-NEARWIRE_TRIGGER(syscall, call_needs_guest);
+NEARWIRE_TRIGGER(syscall, call_needs_guest, watch_call);
 
 // After this, /proc and the libraries' files may be out of reach.
-NEARWIRE_TRIGGER(chroot, changes_root);
+NEARWIRE_TRIGGER(chroot, always, watch_root<SYS_chroot>);
+NEARWIRE_TRIGGER(setns, never, watch_root<SYS_setns>);
 
 // What makes redirecting unsafe.
 NEARWIRE_TRIGGER(prctl, prctl_needs_guest);

@@ -3,8 +3,10 @@
 
 #include <asm/prctl.h>
 
+#include "front/entry/reach.hpp"
 #include "front/loader/disguise.hpp"
 #include "front/loader/go_scheduler.hpp"
+#include "front/loader/own_filter.hpp"
 #include "front/rewriter/redirect.hpp"
 
 namespace nearwire::front {
@@ -33,12 +35,21 @@ bool can_follow_thread(long /*storage*/) {
 }
 
 Entry entry_for(long number) {
-  return takes_path(number) ? Entry::kPath : common_entry_for(number);
+  const bool confines = number == SYS_prctl || number == SYS_seccomp || changes_root({number, {}});
+  return takes_path(number) || confines ? Entry::kPath : common_entry_for(number);
 }
 
 Entry entry_for(Code code, const Site& site) {
   if (site.number == Site::kAnyNumber) return Entry::kAny;
   return leads_to_scheduler_call(code.first(site.offset)) ? Entry::kSlow : entry_for(site.number);
+}
+
+// Called from entry.S.
+extern "C" long nearwire_handle_aside(guest::Call& call) {
+  call.number = static_cast<uint32_t>(call.number);
+  if (guest::installs_filter(call)) note_filter(call);
+  if (changes_root(call)) before_root_changes();
+  return takes_path(call.number) ? disguise_under_filter(call) : guest::kPass;
 }
 
 long handle_call(Frame& frame, Thread& thread) {
@@ -47,8 +58,9 @@ long handle_call(Frame& frame, Thread& thread) {
   if (call.number == SYS_futex || call.number == SYS_nanosleep)
     return take_scheduler_call(call).value_or(guest::kPass);
   if (call.number == SYS_arch_prctl && static_cast<int>(call.arg[0]) == ARCH_SET_GS) stand_aside();
+  if (guest::installs_filter(call)) note_filter(call);
   if (thread.vfork_child_stands_aside)
-    return takes_path(call.number) ? disguise_without_calls(call) : guest::kPass;
+    return takes_path(call.number) ? disguise_under_filter(call) : guest::kPass;
   const std::optional<long> result = disguise(call);
   return result ? *result : handle_common_call(frame, thread);
 }

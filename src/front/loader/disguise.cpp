@@ -8,9 +8,12 @@
 #include <climits>
 #include <string_view>
 
+#include "front/common/route.hpp"
 #include "front/common/system.hpp"
 #include "front/common/text.hpp"
 #include "front/entry/exec.hpp"
+#include "front/entry/reach.hpp"
+#include "front/loader/own_filter.hpp"
 #include "guest/sys/descriptors.hpp"
 #include "guest/sys/fault_signals.hpp"
 
@@ -29,11 +32,16 @@ struct stat program_status;
 Text<PATH_MAX> first_path;
 std::span<const std::byte> programs_vector;
 
+bool can_copy(const void* address) {
+  char byte = 0;
+  return guest::copy_from_outside(&byte, address, 1);
+}
+
 // Empty if it cannot be read.
-std::string_view text_at(const char* path) {
+std::string_view text_at(const char* path, bool (*can_read)(const void*)) {
   for (size_t size = 0; size < PATH_MAX; ++size) {
     const bool begins_page = size == 0 || reinterpret_cast<uintptr_t>(path + size) % kPage == 0;
-    if (char byte = 0; begins_page && !guest::copy_from_outside(&byte, path + size, 1)) break;
+    if (begins_page && !can_read(path + size)) break;
     if (path[size] == 0) return {path, size};
   }
   return {};
@@ -136,30 +144,19 @@ long get_own_vector(const guest::Call& call) {
   return result;
 }
 
-// Reads no further than the first difference. Gives what follows the prefix, or null.
-const char* after(std::string_view prefix, const char* text) {
-  const auto [in_prefix, in_text] = std::mismatch(prefix.begin(), prefix.end(), text);
-  return in_prefix == prefix.end() ? in_text : nullptr;
+bool spells_own_file(std::string_view path) {
+  if (!take_until(path, "/").empty() || take_until(path, "/") != "proc") return false;
+  const std::string_view process = take_until(path, "/");
+  if (path != "exe") return false;
+  return process == "self" || process == "thread-self" || process == (Text<16>() << own_process_id()).view();
 }
 
-// A filter may kill for any call but the program's own. So only one that reads a link can tell the process's
-// id.
-bool spells_own_file(const char* path, const guest::Call& call) {
-  const auto is_link_in = [](std::string_view folder, const char* rest) {
-    rest = after(folder, rest);
-    if (rest != nullptr) rest = after("/exe", rest);
-    return rest != nullptr && *rest == 0;
-  };
-  const char* rest = after("/proc/", path);
-  if (rest == nullptr) return false;
-  if (is_link_in("self", rest) || is_link_in("thread-self", rest)) return true;
-  if (!reads_link(call) || *rest < '0' || *rest > '9') return false;
-  char process[16] = {};
-  guest::Call asking = with_path(call, "/proc/self");
-  asking.arg[path_argument(call.number) + 1] = guest::word(+process);
-  asking.arg[path_argument(call.number) + 2] = sizeof process;
-  const long size = guest::make(asking);
-  return size > 0 && is_link_in({process, static_cast<size_t>(size)}, rest);
+// In place, since a goroutine's stack has no room for a copy.
+void leave_out_library(char* const* environment) {
+  for (; page_can_be_read(static_cast<const void*>(environment)) && *environment != nullptr; ++environment) {
+    if (text_at(*environment, page_can_be_read).starts_with(kPreload))
+      blank_library_in(*environment + kPreload.size(), try_to_overwrite);
+  }
 }
 
 }  // namespace
@@ -184,22 +181,20 @@ std::optional<long> disguise(const guest::Call& call) {
   if (call.number == SYS_prctl && static_cast<int>(call.arg[0]) == kGetAuxiliaryVector)
     return get_own_vector(call);
   if (!takes_path(call.number)) return {};
-  const std::string_view path = text_at(guest::pointer<const char>(call.arg[path_argument(call.number)]));
+  const std::string_view path = text_at(guest::pointer<const char>(call.arg[path_argument(call.number)]), can_copy);
   if (follows_link(call) && names_own("exe", path, call)) return make_on_own_file(call);
   if ((call.number == SYS_open || call.number == SYS_openat) && names_own("auxv", path, call))
     return open_own_vector(call);
   return {};
 }
 
-long disguise_without_calls(const guest::Call& call) {
-  guest::Call made = call;
-  made.number = static_cast<uint32_t>(call.number);
-  const long path = call.arg[path_argument(made.number)];
-  if (path < guest::word(kPage) || !follows_link(made) ||
-      !spells_own_file(guest::pointer<const char>(path), made))
-    return guest::kPass;
-  const long result = guest::make(with_path(made, link_to_program.text()));
-  return result == -EPERM ? guest::make(with_path(made, first_path.text())) : result;
+long disguise_under_filter(const guest::Call& call) {
+  if (may_be_out_of_reach() && (call.number == SYS_execve || call.number == SYS_execveat))
+    leave_out_library(guest::pointer<char* const>(call.arg[path_argument(call.number) + 2]));
+  const auto* path = guest::pointer<const char>(call.arg[path_argument(call.number)]);
+  if (!follows_link(call) || !spells_own_file(text_at(path, page_can_be_read))) return guest::kPass;
+  const long result = guest::make(with_path(call, link_to_program.text()));
+  return result == -EPERM ? guest::make(with_path(call, first_path.text())) : result;
 }
 
 }  // namespace nearwire::front

@@ -17,8 +17,8 @@ bool takes_path(long number);
 // Gives the result of a call that would have shown the loader, and nothing for any other.
 std::optional<long> disguise(const guest::Call& call);
 
-// For a call that takes a path, under a seccomp filter of the program's. It knows only /proc/self/exe, and
-// makes no call but the program's own. Gives kPass for any other path.
-long disguise_without_calls(const guest::Call& call) asm("nearwire_disguise_without_calls");
+// For a call that takes a path, once the loader has stood aside. It knows only the usual spellings of `exe`,
+// and makes no call but the program's own and those of own_filter.hpp. Gives kPass for any other path.
+long disguise_under_filter(const guest::Call& call);
 
 }  // namespace nearwire::front

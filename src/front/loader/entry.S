@@ -27,7 +27,7 @@ function nearwire_enter_path_aside
   .cfi_def_cfa %rbp, FRAME_SIZE - FRAME_RBP
   .cfi_offset %rbp, FRAME_RBP - FRAME_SIZE
   and $-16, %rsp
-  call nearwire_disguise_without_calls
+  call nearwire_handle_aside
   lea -FRAME_RBP(%rbp), %rsp
   .cfi_def_cfa %rsp, FRAME_SIZE
   load rbp, FRAME_RBP

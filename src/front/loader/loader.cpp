@@ -17,6 +17,7 @@
 #include "front/common/system.hpp"
 #include "front/common/text.hpp"
 #include "front/entry/calls.hpp"
+#include "front/entry/reach.hpp"
 #include "front/loader/disguise.hpp"
 #include "front/loader/go_scheduler.hpp"
 #include "front/loader/image.hpp"
@@ -33,6 +34,8 @@ namespace nearwire::front {
 namespace {
 
 constexpr int kCannotExecute = 126;
+
+char* const* first_environment;
 
 // The loader has only relative relocations, and no dynamic linker to apply them.
 void relocate_loader() {
@@ -199,6 +202,10 @@ Loaded load(const OpenFile& file, const char* path, const char* executed, FirstS
 
 }  // namespace
 
+char* const* programs_environment() {
+  return first_environment;
+}
+
 // Returns the address to jump to.
 extern "C" uintptr_t nearwire_load(long* first_stack) {
   relocate_loader();
@@ -208,6 +215,8 @@ extern "C" uintptr_t nearwire_load(long* first_stack) {
   sys(SYS_arch_prctl, ARCH_SET_GS, &thread);
   const guest::HoldingSignals holding(thread);
   note_assurance(stack.environment());
+  first_environment = stack.environment();
+  start_minding_reach(first_environment, true);
   const bool catches_calls = start_catching_calls();
   const char* path = stack.take(kProgramVariable);
   const char* script = value_in(stack.environment(), kScriptVariable);
