@@ -4,6 +4,7 @@
 #include "front/entry/children.hpp"
 #include "front/entry/exec.hpp"
 #include "front/entry/reach.hpp"
+#include "front/entry/spare_stacks.hpp"
 #include "front/rewriter/generated_code.hpp"
 #include "front/rewriter/mappings.hpp"
 #include "guest/link/home.hpp"
@@ -174,6 +175,7 @@ Entry common_entry_for(long number) {
     case SYS_rt_sigprocmask:
     case SYS_arch_prctl:
     case SYS_getdents64:
+    case SYS_mlockall:
       return Entry::kSlow;
     default:
       break;
@@ -201,6 +203,7 @@ long handle_common_call(Frame& frame, Thread& thread) {
   }
   if (call.number == SYS_close) guest::before_program_closes(static_cast<int>(call.arg[0]));
   if (call.number == SYS_getdents64) return guest::list_folder(call);
+  if (call.number == SYS_mlockall) return lock_programs_memory(call);
   if (creates_child(call.number)) return before_child(frame, thread);
   if (changes_mappings(call.number)) return guest::is_sandboxed() ? guest::kPass : change_mappings(frame);
   return executes(call.number) ? execute(call) : guest::dispatch(call);

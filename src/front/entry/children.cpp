@@ -7,6 +7,7 @@
 
 #include "front/common/system.hpp"
 #include "front/entry/calls.hpp"
+#include "front/entry/spare_stacks.hpp"
 #include "front/rewriter/mappings.hpp"
 #include "guest/link/home.hpp"
 #include "guest/sys/fault_signals.hpp"
@@ -17,7 +18,6 @@ namespace {
 
 using guest::Birth;
 using guest::Child;
-using guest::kSpareStack;
 
 char is_alone;  // the process has one thread
 bool has_tiny_stacks;
@@ -62,12 +62,8 @@ bool can_follow(const Request& request) {
 }
 
 bool give_spare_stack(Thread& thread) {
-  if (thread.spare_stack == nullptr) {
-    auto* bottom = static_cast<uint8_t*>(guest::map_private(kSpareStack));
-    if (bottom == nullptr) return false;
-    sys(SYS_madvise, bottom, kSpareStack, MADV_NOHUGEPAGE);  // it merges with its neighbours
-    thread.spare_stack = bottom + kSpareStack;
-  }
+  if (thread.spare_stack == nullptr) thread.spare_stack = map_spare_stack();
+  if (thread.spare_stack == nullptr) return false;
   if (has_tiny_stacks) thread.short_path_stack = thread.spare_stack;
   return true;
 }

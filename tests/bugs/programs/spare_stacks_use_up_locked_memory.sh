@@ -1,6 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
-#
 # An unprivileged program with 40 small threads locks its memory, well within the usual limit of 8 MiB. Each
 # thread's spare stack of 128 KiB counts against that limit too. So mlockall gives ENOMEM if it comes after the
 # threads, and pthread_create fails if it comes before them.
