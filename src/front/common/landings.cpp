@@ -1,8 +1,9 @@
 // Finds the addresses near each site that a thread can reach other than from the instruction before.
 //
 // Any bytes that look like a branch or an address are taken for one, since a mistake only costs a site some
-// room. An address that hand-written code computes in a way of its own is not found.
+// room. An address that code computes is suspected only where the sum is plain to see.
 #include "front/common/byte_search.hpp"
+#include "front/common/instruction.hpp"
 #include "front/common/sites.hpp"
 
 namespace nearwire::front {
@@ -13,6 +14,9 @@ constexpr auto kRelativeAddresses = [](const uint8_t* at) {
   return has_byte(at, 0, 0xe8, 0xfe) | (has_byte(at, 0, 0x0f) & has_byte(at, 1, 0x80, 0xf0)) |
          (has_byte(at, 0, 0x8d) & has_byte(at, 1, 0x05, 0xc7));
 };
+
+// To each side of a site that the unwind table lacks.
+constexpr uint32_t kGuessedFunction = 512;
 
 // Nothing shows where a table of jumps ends, so this bounds the time that is spent on those that follow it.
 constexpr size_t kMostCases = 16384;
@@ -37,6 +41,31 @@ bool may_compute_jumps(Code function, uint64_t address) {
     has_label |= is_lea ? is_label(at + sizeof value + value) : address != 0 && is_label(value - address);
   }
   return has_label && has_jump;
+}
+
+// Whether these instructions soon jump through a register that they have just added to. `begins_with_sum` if
+// the one before them may have done that. A compiler's switch first loads its distance from a table.
+bool jumps_to_sum(Code code, bool begins_with_sum) {
+  constexpr int kMostSteps = 8;
+  uint32_t sums = begins_with_sum ? ~0U : 0;  // a bit for each register
+  for (int step = 0; step < kMostSteps && code.size() >= kLongestInstruction; ++step) {
+    const Instruction next = decode(code.data(), code.data() + code.size());
+    const Code rest = code.subspan(code[0] == 0x3e ? 1 : 0);  // notrack
+    const uint8_t rex = (rest[0] & 0xf0) == 0x40 ? rest[0] : 0;
+    const uint8_t opcode = rest[rex != 0 ? 1 : 0];
+    const uint8_t operands = rest[rex != 0 ? 2 : 1];
+    if (opcode == 0xff && ((operands & 0xf8) == 0xe0 || (operands & 0xf8) == 0xd0))
+      return (sums >> ((operands & 7) | (rex & 1) << 3) & 1) != 0;
+    const bool loads_distance = opcode == 0x63 && operands < 0xc0;
+    if (next.length == 0 || loads_distance || opcode == 0xe8 || next.flow > Instruction::Flow::kConditional) break;
+    const bool adds_constant = opcode == 0x05 || ((opcode & 0xfd) == 0x81 && ((operands & 0x38) == 0 || (operands & 0x38) == 0x28));
+    const bool adds = adds_constant || (opcode & 0xfd) == 0x01 || (opcode & 0xfd) == 0x29 || (opcode == 0x8d && next.relative == 0);
+    const bool is_copy_of_sum = next.effect == Instruction::Effect::kCopy && (sums >> next.source & 1) != 0;
+    if (next.effect > Instruction::Effect::kNone || opcode == 0x05)
+      sums = adds || is_copy_of_sum ? sums | 1U << next.destination : sums & ~(1U << next.destination);
+    code = code.subspan(next.length);
+  }
+  return false;
 }
 
 }  // namespace
@@ -78,6 +107,30 @@ bool Sites::mark_landing(uint64_t offset, bool may_begin_function) {
   return true;
 }
 
+// The instruction that ends at `next` names the address `offset`.
+void Sites::mark_sum(uint64_t offset, uint64_t next, bool begins_with_sum) {
+  if (offset >= code_.size()) return;
+  const std::span sites = all();
+  auto site = std::ranges::lower_bound(sites, offset, {}, &Site::offset);
+  const auto landings_of = [&](auto each) -> Landings& { return landings_[each - sites.begin()]; };
+  while (site != sites.begin() && landings_of(site - 1).end > offset) --site;
+  for (; site != sites.end() && landings_of(site).begin <= offset; ++site)
+    landings_of(site).are_computed |= jumps_to_sum(code_.subspan(next), begins_with_sum);
+}
+
+// Code that is loaded at a fixed address may name its labels by constants.
+void Sites::mark_addresses_in_code(const FileImage& file) {
+  if (file.headers->header().e_type != ET_EXEC) return;
+  const uint64_t base = file.address_of(code_.data());
+  uint64_t at = 0;
+  for (const Landings& landings : std::span(landings_, count_)) {
+    for (at = std::max<uint64_t>(at, landings.begin); at < landings.end && at + 4 <= code_.size(); ++at) {
+      const uint64_t target = value_at<uint32_t>(code_, at) - base;
+      if (mark_landing(target, false)) mark_sum(target, at + 4, true);
+    }
+  }
+}
+
 // Position-independent code keeps the cases of a switch as distances from their table.
 void Sites::mark_cases(Code table, uint64_t offset) {
   for (size_t index = 0; index < std::min(table.size() / sizeof(int32_t), kMostCases); ++index) {
@@ -87,18 +140,25 @@ void Sites::mark_cases(Code table, uint64_t offset) {
 
 void Sites::mark_landings(const FileImage& file) {
   const uint64_t base = file.address_of(code_.data());
+  for (size_t index = 0; index < count_; ++index) {
+    const uint32_t offset = all()[index].offset;
+    landings_[index].begin = offset - std::min(offset, kGuessedFunction);
+    landings_[index].end = offset + kGuessedFunction;
+  }
+  if (file.headers != nullptr) mark_computed_jumps(file);
   for_each_match(code_, kRelativeAddresses, [&](uint32_t offset) {
     const uint8_t opcode = code_[offset];
     const uint64_t end = offset + ((opcode & 0xfe) == 0xe8 ? 1 : 2) + sizeof(int32_t);
     if (end > code_.size()) return;
     const uint64_t target = end + value_at<int32_t>(code_, end - sizeof(int32_t));
     mark_landing(target, opcode == 0xe8 || opcode == 0x8d);
+    if (opcode == 0x8d || (opcode == 0xe8 && target == end)) mark_sum(target, end, false);
     if (opcode == 0x8d && (base + target) % sizeof(int32_t) == 0)
       mark_cases(file.loaded_from(base + target), target);
   });
   if (file.headers == nullptr) return;
   mark_stored_addresses(file);
-  mark_computed_jumps(file);
+  mark_addresses_in_code(file);
 }
 
 // A function that takes the address of one of its labels may add anything to it, and jump there. The unwind
@@ -117,11 +177,14 @@ void Sites::mark_computed_jumps(const FileImage& file) {
     const uint64_t end = begin + value_at<uint32_t>(table, at + 12);
     if (value_at<uint32_t>(table, at + 4) == 0 || begin >= end || end > code_.size()) continue;
     auto site = std::ranges::lower_bound(sites, begin, {}, &Site::offset);
-    if (site == sites.end() || site->offset >= end ||
-        !may_compute_jumps(code_.subspan(begin, end - begin), is_fixed ? base + begin : 0))
-      continue;
-    for (; site != sites.end() && site->offset < end; ++site)
-      landings_[site - sites.begin()].are_computed = true;
+    if (site == sites.end() || site->offset >= end) continue;
+    const bool computes = may_compute_jumps(code_.subspan(begin, end - begin), is_fixed ? base + begin : 0);
+    for (; site != sites.end() && site->offset < end; ++site) {
+      Landings& landings = landings_[site - sites.begin()];
+      landings.begin = static_cast<uint32_t>(begin);
+      landings.end = static_cast<uint32_t>(end);
+      landings.are_computed |= computes;
+    }
   }
 }
 

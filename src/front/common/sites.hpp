@@ -69,6 +69,9 @@ struct Landings {
   Set all;
   Set functions;  // those that may be a function's first instruction, where tracers put their probes
   bool are_computed = false;  // so there may be any others
+  // The offsets of the site's function, or a guess at them.
+  uint32_t begin = 0;
+  uint32_t end = 0;
 };
 
 // An ELF file, mapped from its first byte to the end of its last loaded segment.
@@ -104,10 +107,12 @@ class Sites {
   struct Workspace;
 
   void consider(uint32_t offset);
-  // landings.cpp has these five. The last gives false for an offset outside the code.
+  // landings.cpp has these. The last gives false for an offset outside the code.
   void mark_landings(const FileImage& file);
   void mark_stored_addresses(const FileImage& file);
   void mark_computed_jumps(const FileImage& file);
+  void mark_addresses_in_code(const FileImage& file);
+  void mark_sum(uint64_t offset, uint64_t next, bool begins_with_sum);
   void mark_cases(Code table, uint64_t offset);
   bool mark_landing(uint64_t offset, bool may_begin_function);
 

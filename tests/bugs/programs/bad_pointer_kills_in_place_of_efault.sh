@@ -1,6 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
-#
 # Two calls read the program's pointers unguarded, and die of SIGSEGV where the kernel gives EFAULT: fexecve with a
 # bad environment, and open with a bad path in a static program that has installed a seccomp filter.
 #

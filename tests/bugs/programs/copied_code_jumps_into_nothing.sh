@@ -1,6 +1,4 @@
 #!/bin/bash
-# Open: this test is expected to fail.
-#
 # A program copies its own position-independent code to a scratch mapping and runs it there, as programs do
 # that move their text to huge pages (they must run from elsewhere while the text is unmapped). If that code
 # holds a `syscall`, the copy holds Nearwire's relative jump instead, and the program dies. No socket is

@@ -1,0 +1,29 @@
+#!/bin/bash
+# Open: the kernel sets a probe with no notice, and runs the instruction as it is in the file.
+#
+# A uprobe is set in the middle of a function, on the instruction that gives a `syscall` its number. Nearwire's jump
+# lies there, and is no longer taken. So the read skips the ring's bytes, and reports a clean end of file.
+#
+# `control` probes the function's first instruction.
+# shellcheck source=tail.sh
+. "$(dirname "$0")/tail.sh"
+
+cat >client.c <<'END'
+#include <linux/perf_event.h>
+#include <sys/syscall.h>
+#include "tail.h"
+extern char __executable_start[];
+ssize_t take(int, void *, size_t);
+asm("take: mov %rdx, %rdx; mov $0, %eax; syscall; ret");
+int main(int count, char **arguments) {
+  int s = warm_connection();
+  struct perf_event_attr event = {.size = sizeof event, .config1 = (long)arguments[0]};
+  event.config2 = (char *)take - __executable_start + atoi(arguments[1]);
+  if (fscanf(fopen("/sys/bus/event_source/devices/uprobe/type", "r"), "%u", &event.type) != 1) return 2;
+  if (syscall(SYS_perf_event_open, &event, 0, -1, -1, 0) < 0) return 2;
+  read_tail_and_exit(s, take);
+}
+END
+gcc -w client.c -o client || exit 2
+compare_tails "$work/client" $((control ? 0 : 3))
+exit $result
