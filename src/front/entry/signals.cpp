@@ -9,7 +9,8 @@
 #include <csignal>
 #include <utility>
 
-#include "front/entry/frame.hpp"
+#include "front/entry/calls.hpp"
+#include "front/rewriter/generated_code.hpp"
 #include "guest/sys/signals.hpp"
 
 namespace nearwire::front {
@@ -61,6 +62,28 @@ extern "C" const guest::Call* nearwire_begin_delivery(Thread& thread) {
 
 bool is_delivering(const ucontext_t& context) {
   return context.uc_mcontext.gregs[REG_RIP] == word(nearwire_delivered);
+}
+
+// The copy's `syscall` goes straight to the kernel. This handler may be on an alternate stack, which another
+// would overwrite once the thread has left it.
+bool mend_stray_jump(ucontext_t& context) {
+  Thread& thread = this_thread();
+  if (thread.note.descriptor != guest::Note::kNone) return false;
+  const guest::BlockingSignals blocking(~uint64_t{0});
+  const guest::HoldingSignals holding(thread);
+  const auto mend = [](void* argument) {
+    greg_t& next = *static_cast<greg_t*>(argument);
+    if (const uint8_t* site = restore_copy_that_led_to(guest::pointer<const uint8_t>(next))) {
+      meet_unsearchable_code();
+      next = word(site);
+    }
+  };
+  greg_t& next = context.uc_mcontext.gregs[REG_RIP];
+  const greg_t astray = next;
+  const guest::FaultSignals faults = thread.faults;  // they describe the mask that this handler returns to
+  nearwire_call_on_stack(&next, mend, thread.spare_stack);
+  thread.faults = faults;
+  return next != astray;
 }
 
 void run_handler(Handler handler, int signal, siginfo_t* info, ucontext_t& context) {

@@ -55,9 +55,14 @@ class Assembler {
     store(at_ - sizeof(int32_t), static_cast<const uint8_t*>(target) - (at_ + shift_));
   }
 
-  void move(const uint8_t* from, const uint8_t* until) {
+  void move(const uint8_t* from, const uint8_t* until, bool branches_are_short = false) {
     for (Instruction next; from < until; from += next.length) {
       next = decode(from, until);
+      if (next.flow == Flow::kConditional && branches_are_short) {
+        const long distance = from + next.length + next.immediate - (at_ + shift_ + kShortJumpLength);
+        bytes({static_cast<uint8_t>(0x70 | next.condition), static_cast<uint8_t>(distance)});
+        continue;
+      }
       if (next.flow == Flow::kConditional) {
         relative({0x0f, static_cast<uint8_t>(0x80 | next.condition)}, from + next.length + next.immediate);
         continue;
@@ -257,20 +262,53 @@ bool keeps_call(const Stub& stub) {
   return stub.call + kSystemCallLength == stub.return_address;
 }
 
-// The rest of the room traps, in case a jump that could not be seen lands there.
-bool write_jump(CodeWriter& writer, const Stub& stub) {
-  uint8_t room[Stub::kWatch];
+// Returns its size. The rest of the room traps, in case a jump that could not be seen lands there.
+size_t assemble_room(const Stub& stub, uint8_t* into) {
   const size_t size = stub.return_address - stub.site + (keeps_call(stub) ? -kSystemCallLength : stub.after);
-  std::fill_n(room, size, kTrap);
-  uint8_t jump[kJumpLength];
-  Assembler(jump, stub.jump).relative({0xe9}, stub.code + stub.start);
-  if (stub.jump == stub.site) {
-    std::ranges::copy(jump, room);
+  std::fill_n(into, size, kTrap);
+  if (Assembler room(into, stub.site); stub.jump == stub.site) {
+    room.relative({0xe9}, stub.code + stub.start);
   } else {
-    if (!writer.write(stub.jump, jump, sizeof jump)) return false;
-    Assembler(room, stub.site).bytes({0xeb, static_cast<uint8_t>(stub.jump - stub.site - kShortJumpLength)});
+    room.bytes({0xeb, static_cast<uint8_t>(stub.jump - stub.site - kShortJumpLength)});
   }
-  return writer.write(stub.site, room, size);
+  return size;
+}
+
+bool write_jump(CodeWriter& writer, const Stub& stub) {
+  uint8_t bytes[Stub::kWatch];
+  Assembler(bytes, stub.jump).relative({0xe9}, stub.code + stub.start);
+  if (stub.jump != stub.site && !writer.write(stub.jump, bytes, kJumpLength)) return false;
+  return writer.write(stub.site, bytes, assemble_room(stub, bytes));
+}
+
+// Undoes `assemble`. Returns the size of the room and the `syscall`.
+size_t assemble_original(const Stub& stub, uint8_t* into) {
+  const size_t size = stub.return_address - stub.site;
+  const uint8_t* enter = stub.code + Stub::kEnter;
+  const uint8_t* after = stub.code + Stub::kCall + kSystemCallLength;
+  Assembler original(into, stub.site);
+  original.move(enter - stub.moved, enter, stub.moved != size - kSystemCallLength);
+  original.bytes({0x0f, 0x05});
+  original.move(after, after + stub.after);
+  return size + stub.after;
+}
+
+// `memory` is /proc/self/mem. Another thread may have restored the copy already.
+bool restore_copy(const Stub& stub, long shift, int memory) {
+  uint8_t original[Stub::kWatch];
+  uint8_t jump[kJumpLength];
+  uint8_t found[Stub::kWatch];
+  const auto has = [&](const uint8_t* address, const uint8_t* bytes, long size) {
+    return sys(SYS_pread64, memory, found, size, address + shift) == size && std::equal(found, found + size, bytes);
+  };
+  const long size = guest::word(assemble_original(stub, original));
+  Assembler(jump, stub.jump).relative({0xe9}, stub.code + stub.start);
+  if (!has(stub.jump, jump, kJumpLength)) return has(stub.site, original, size);
+  // The copy may end at a `ret` in the room, and other bytes may follow it.
+  uint8_t room[Stub::kWatch];
+  long copied = static_cast<long>(assemble_room(stub, room));
+  while (copied > 0 && !has(stub.site, room, copied)) --copied;
+  return copied > 0 && sys(SYS_pwrite64, memory, original, copied, stub.site + shift) == copied;
 }
 
 bool overlap(Code first, Code second) {
@@ -359,6 +397,17 @@ const uint8_t* new_place_of(const uint8_t* address) {
     const uint8_t* first = stub.code + Stub::kEnter - stub.moved;
     const uint8_t* second = first + decode(first, stub.code + Stub::kEnter).length;
     return address - stub.site == second - first ? second : stub.code + Stub::kEnter + from_call;
+  }
+  return nullptr;
+}
+
+const uint8_t* restore_copy_that_led_to(const uint8_t* address) {
+  const OpenFile memory(sys(SYS_openat, AT_FDCWD, "/proc/self/mem", O_RDWR | O_CLOEXEC));
+  for (const Arena* arena = newest_arena.load(); arena != nullptr; arena = arena->older) {
+    for (const Stub& stub : arena->stubs()) {
+      const long shift = address - (stub.code + stub.start);
+      if (restore_copy(stub, shift, memory.descriptor())) return stub.site + shift;
+    }
   }
   return nullptr;
 }

@@ -89,6 +89,10 @@ bool redirect_sites(Code code, std::span<const Site> sites, int protection, bool
 // Where an instruction now is that the middle of a jump or a trap has replaced. Null for any other address.
 const uint8_t* new_place_of(const uint8_t* address);
 
+// A copy of a redirected site has a jump that is off by as much as the copy has moved. If one has led to
+// `address`, this gives the copy its first instructions back, and returns where they begin. Otherwise null.
+const uint8_t* restore_copy_that_led_to(const uint8_t* address);
+
 // The lowest stretch of pages with redirected sites that overlaps `pages`, or nothing.
 Code redirected_pages_in(Code pages);
 

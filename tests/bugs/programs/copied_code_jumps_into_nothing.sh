@@ -5,8 +5,8 @@
 # involved in the call.
 #
 # `control` runs the routine where it is.
-# shellcheck source=lab.sh
-. "$(dirname "$0")/lab.sh"
+# shellcheck source=tail.sh
+. "$(dirname "$0")/tail.sh"
 
 cat >remap.c <<'END'
 #include <stdio.h>
@@ -30,4 +30,33 @@ int main(void) {
 END
 gcc -O2 -DCONTROL=$control remap.c -o remap || exit 2
 compare ./remap
+
+# These have a room of each kind: before the call, around it, with a short branch or a relative operand, and with a
+# jump in padding. A thread copies each, and reads the tail of a connection with it.
+cat >rooms.c <<'END'
+#include <pthread.h>
+#include "tail.h"
+extern char rooms[], before[], around[], branch[], operand[], padding[], end[];
+asm("rooms: zero: .long 0; .fill 64, 1, 0x90\n"
+    "before: mov %rdx, %rdx; mov $0, %eax; syscall; ret\n"
+    "around: xor %eax, %eax; syscall; mov %rax, %rax; ret\n"
+    "branch: xor %eax, %eax; test %edi, %edi; js 1f; mov %edi, %edi; syscall; 1: ret\n"
+    "operand: mov %rdx, %rdx; mov zero(%rip), %eax; syscall; ret\n"
+    "padding: mov %rdx, %rdx; nop; xor %eax, %eax; syscall; ret; nopl 1(%rax, %rax, 1); end:");
+void *take_tail(void *routine) {
+  int s = warm_connection();
+  char *copy = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  mprotect(memcpy(copy, rooms, end - rooms), 4096, PROT_READ | PROT_EXEC);
+  read_tail_and_exit(s, CONTROL ? routine : copy + ((char *)routine - rooms));
+}
+int main(int count, char **arguments) {
+  pthread_t thread;
+  pthread_create(&thread, 0, take_tail, (void *[]){before, around, branch, operand, padding}[atoi(arguments[1])]);
+  pthread_join(thread, 0);
+}
+END
+for linking in -pie -static; do
+  gcc -w -pthread $linking -DCONTROL=$control rooms.c -o rooms || exit 2
+  for room in 0 1 2 3 4; do compare_tails ./rooms $room; done
+done
 exit $result
