@@ -57,9 +57,12 @@ bool jumps_to_sum(Code code, bool begins_with_sum) {
     if (opcode == 0xff && ((operands & 0xf8) == 0xe0 || (operands & 0xf8) == 0xd0))
       return (sums >> ((operands & 7) | (rex & 1) << 3) & 1) != 0;
     const bool loads_distance = opcode == 0x63 && operands < 0xc0;
-    if (next.length == 0 || loads_distance || opcode == 0xe8 || next.flow > Instruction::Flow::kConditional) break;
-    const bool adds_constant = opcode == 0x05 || ((opcode & 0xfd) == 0x81 && ((operands & 0x38) == 0 || (operands & 0x38) == 0x28));
-    const bool adds = adds_constant || (opcode & 0xfd) == 0x01 || (opcode & 0xfd) == 0x29 || (opcode == 0x8d && next.relative == 0);
+    if (next.length == 0 || loads_distance || opcode == 0xe8 || next.flow > Instruction::Flow::kConditional)
+      break;
+    const bool adds_constant =
+        opcode == 0x05 || ((opcode & 0xfd) == 0x81 && ((operands & 0x38) == 0 || (operands & 0x38) == 0x28));
+    const bool adds = adds_constant || (opcode & 0xfd) == 0x01 || (opcode & 0xfd) == 0x29 ||
+                      (opcode == 0x8d && next.relative == 0);
     const bool is_copy_of_sum = next.effect == Instruction::Effect::kCopy && (sums >> next.source & 1) != 0;
     if (next.effect > Instruction::Effect::kNone || opcode == 0x05)
       sums = adds || is_copy_of_sum ? sums | 1U << next.destination : sums & ~(1U << next.destination);
@@ -122,11 +125,18 @@ void Sites::mark_sum(uint64_t offset, uint64_t next, bool begins_with_sum) {
 void Sites::mark_addresses_in_code(const FileImage& file) {
   if (file.headers->header().e_type != ET_EXEC) return;
   const uint64_t base = file.address_of(code_.data());
-  uint64_t at = 0;
+  uint64_t at = 3;  // the bytes before it show the instruction
   for (const Landings& landings : std::span(landings_, count_)) {
     for (at = std::max<uint64_t>(at, landings.begin); at < landings.end && at + 4 <= code_.size(); ++at) {
       const uint64_t target = value_at<uint32_t>(code_, at) - base;
-      if (mark_landing(target, false)) mark_sum(target, at + 4, true);
+      if (target >= code_.size()) continue;
+      const uint8_t* before = &code_[at - 3];
+      const bool moves = (before[2] & 0xf8) == 0xb8 || (before[1] == 0xc7 && (before[2] & 0xf8) == 0xc0);
+      const bool adds = before[2] == 0x05 || (before[1] == 0x81 && (before[2] & 0xf8) == 0xc0) ||
+                        before[0] == 0x8d || before[1] == 0x8d;
+      if (!moves && !adds) continue;
+      mark_landing(target, false);
+      mark_sum(target, at + 4, adds);
     }
   }
 }

@@ -84,7 +84,8 @@ bool changes_mappings(long number) {
 
 long change_mappings(const Frame& frame) {
   const guest::Call& call = frame.call;
-  const JudgingMapping judging(call, {frame.call_site + kSystemCallLength, guest::word(&frame + 1), frame.rbp});
+  const JudgingMapping judging(call,
+                               {frame.call_site + kSystemCallLength, guest::word(&frame + 1), frame.rbp});
   const auto attempt = [](const guest::Call& each) {
     return may_change_code(each.number) ? follow_code(each) : guest::kPass;
   };

@@ -1,6 +1,6 @@
 // Whether the library is still within reach of a process that may make no call of its own, and so cannot look
-// for it at an exec (see common/route.hpp). It looks one last time before that, and takes the library for lost
-// after any later change of its root.
+// for it at an exec (see common/route.hpp). It looks one last time before that, and takes the library for
+// lost after any later change of its root.
 #pragma once
 
 #include "guest/sys/call.hpp"

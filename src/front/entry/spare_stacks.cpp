@@ -13,7 +13,8 @@ using guest::Thread;
 // Their flags keep them from merging with the program's mappings.
 bool holds_spare_stack(const MapsLine& line) {
   for (const Thread* thread = guest::newest_thread(); thread != nullptr; thread = thread->older) {
-    if (reinterpret_cast<uintptr_t>(thread->spare_stack) - 1 - line.begin < line.end - line.begin) return true;
+    if (reinterpret_cast<uintptr_t>(thread->spare_stack) - 1 - line.begin < line.end - line.begin)
+      return true;
   }
   return false;
 }

@@ -146,7 +146,8 @@ bool is_vfork_child() {
 // Returns the function to go on to.
 extern "C" void* nearwire_on_trigger(Trigger& trigger, const long* arguments) {
   start_library();
-  if (is_undecided() && trigger.needs_guest(arguments) && is_undecided() && !is_vfork_child()) catch_all_calls();
+  if (is_undecided() && trigger.needs_guest(arguments) && is_undecided() && !is_vfork_child())
+    catch_all_calls();
   if (void* other = trigger.watch != nullptr ? trigger.watch(arguments) : nullptr) return other;
   void* hidden = trigger.hidden->get();
   // Some programs make all their futex calls through `syscall`.
@@ -171,7 +172,7 @@ nearwire_pull_\name:
 .endm
 )");
 
-#define NEARWIRE_TRIGGER(name, ...)                                           \
+#define NEARWIRE_TRIGGER(name, ...)                                                   \
   NEARWIRE_HIDDEN hidden_##name{#name};                                               \
   extern "C" {                                                                        \
   [[gnu::visibility("hidden")]] extern char nearwire_pull_##name[];                   \

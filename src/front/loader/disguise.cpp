@@ -181,7 +181,8 @@ std::optional<long> disguise(const guest::Call& call) {
   if (call.number == SYS_prctl && static_cast<int>(call.arg[0]) == kGetAuxiliaryVector)
     return get_own_vector(call);
   if (!takes_path(call.number)) return {};
-  const std::string_view path = text_at(guest::pointer<const char>(call.arg[path_argument(call.number)]), can_copy);
+  const std::string_view path =
+      text_at(guest::pointer<const char>(call.arg[path_argument(call.number)]), can_copy);
   if (follows_link(call) && names_own("exe", path, call)) return make_on_own_file(call);
   if ((call.number == SYS_open || call.number == SYS_openat) && names_own("auxv", path, call))
     return open_own_vector(call);

@@ -57,8 +57,9 @@ bool allows(std::span<const sock_filter> filter, uint32_t number) {
 
 // Empty in strict mode, and if it is not known to be readable.
 std::span<const sock_filter> filter_of(const guest::Call& call) {
-  const bool is_strict = call.number == SYS_prctl ? call.arg[1] == SECCOMP_MODE_STRICT
-                                                  : static_cast<uint32_t>(call.arg[0]) == SECCOMP_SET_MODE_STRICT;
+  const bool is_strict = call.number == SYS_prctl
+                             ? call.arg[1] == SECCOMP_MODE_STRICT
+                             : static_cast<uint32_t>(call.arg[0]) == SECCOMP_SET_MODE_STRICT;
   const auto* program = guest::pointer<const sock_fprog>(call.arg[2]);
   if (is_strict || !can_read(program) || program->len == 0) return {};
   const std::span filter(program->filter, program->len);

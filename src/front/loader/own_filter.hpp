@@ -1,5 +1,6 @@
 // What the loader may still ask of the kernel once the program has installed a seccomp filter. Unlike an
-// inherited one, such a filter can be read as it is installed. These use little stack, and no thread's record.
+// inherited one, such a filter can be read as it is installed. These use little stack, and no thread's
+// record.
 #pragma once
 
 #include "guest/sys/call.hpp"

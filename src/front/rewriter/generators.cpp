@@ -38,11 +38,12 @@ struct KnownCode {
 };
 
 // A generator that finds no place here counts as unknown.
-KnownCode known_code[32];
+constinit KnownCode known_code[32] = {};
 guest::Atomic<size_t> known_count;
 
 uint32_t traits_at(const uint8_t* address) {
-  const auto* known = std::ranges::find_if(known_code, [=](const KnownCode& each) { return each.holds(address); });
+  const auto* known =
+      std::ranges::find_if(known_code, [=](const KnownCode& each) { return each.holds(address); });
   return known != std::end(known_code) ? known->traits : 0;
 }
 

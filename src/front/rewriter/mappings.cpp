@@ -141,7 +141,9 @@ bool prepare_to_run(uintptr_t begin, uintptr_t end) {
 long protect(const guest::Call& call) {
   const auto begin = static_cast<uintptr_t>(call.arg[0]);
   const uintptr_t end = begin + call.arg[1];
-  if ((call.arg[2] & PROT_EXEC) == 0 || (call.arg[2] & PROT_GROWSDOWN) != 0 || this_thread().maps_for_generator) return kPass;
+  if ((call.arg[2] & PROT_EXEC) == 0 || (call.arg[2] & PROT_GROWSDOWN) != 0 ||
+      this_thread().maps_for_generator)
+    return kPass;
   const bool is_anonymous = fileless.hold(begin, end) || prepare_to_run(begin, end);
   // `JudgingMapping` has judged memory that can be written too.
   if (!is_anonymous || !minds_generated_code() || (call.arg[2] & PROT_WRITE) != 0) return kPass;

@@ -299,7 +299,8 @@ bool restore_copy(const Stub& stub, long shift, int memory) {
   uint8_t jump[kJumpLength];
   uint8_t found[Stub::kWatch];
   const auto has = [&](const uint8_t* address, const uint8_t* bytes, long size) {
-    return sys(SYS_pread64, memory, found, size, address + shift) == size && std::equal(found, found + size, bytes);
+    return sys(SYS_pread64, memory, found, size, address + shift) == size &&
+           std::equal(found, found + size, bytes);
   };
   const long size = guest::word(assemble_original(stub, original));
   Assembler(jump, stub.jump).relative({0xe9}, stub.code + stub.start);

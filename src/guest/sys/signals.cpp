@@ -180,7 +180,9 @@ void on_signal(int signal, siginfo_t* info, void* raw_context) {
   auto& context = *static_cast<ucontext_t*>(raw_context);
   greg_t& next = context.uc_mcontext.gregs[REG_RIP];
   if (caused_by_instruction(signal, *info) && fail_copy(next)) return;
-  if (signal == SIGSEGV && info->si_code > 0 && word(info->si_addr) == next && front::mend_stray_jump(context)) return;
+  if (signal == SIGSEGV && info->si_code > 0 && word(info->si_addr) == next &&
+      front::mend_stray_jump(context))
+    return;
   Thread& thread = front::this_thread();
   const bool was_sorting = thread.signals.is_sorting;
   thread.signals.is_sorting = true;

@@ -1,25 +1,24 @@
 #!/bin/bash
 # Open: no search of a file can show where a program will jump.
 #
-# A program looks through libc's `read` for a `syscall`, and jumps straight to it with registers of its own. That
-# passes the jump which redirects it, so the read skips the ring's bytes and reports a clean end of file.
+# A program looks through libc for a `syscall`, and jumps straight to it with a number of its own. No jump
+# redirects that way, so the read skips the ring's bytes and reports a clean end of file.
 #
 # `control` calls `read`.
 # shellcheck source=tail.sh
 . "$(dirname "$0")/tail.sh"
 
 cat >client.c <<'END'
-#define _GNU_SOURCE
 #include "tail.h"
 void *found;
 ssize_t borrow(int, void *, size_t);
-asm("borrow: xor %eax, %eax; jmp *found(%rip)");
+asm(".text; borrow: xor %eax, %eax; jmp *found(%rip)");
 int main(void) {
   int s = warm_connection();
-  if (!(found = memmem(read, 32, "\x0f\x05", 2))) return 2;
+  if (!(found = memmem(getppid, 16, "\x0f\x05", 2))) return 2;
   read_tail_and_exit(s, CONTROL ? read : borrow);
 }
 END
-gcc -w -DCONTROL=$control client.c -o client || exit 2
+gcc -w -D_GNU_SOURCE -DCONTROL=$control client.c -o client || exit 2
 compare_tails ./client
 exit $result

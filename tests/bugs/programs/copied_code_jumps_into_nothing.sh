@@ -37,7 +37,7 @@ cat >rooms.c <<'END'
 #include <pthread.h>
 #include "tail.h"
 extern char rooms[], before[], around[], branch[], operand[], padding[], end[];
-asm("rooms: zero: .long 0; .fill 64, 1, 0x90\n"
+asm(".text; rooms: zero: .long 0; .fill 64, 1, 0x90\n"
     "before: mov %rdx, %rdx; mov $0, %eax; syscall; ret\n"
     "around: xor %eax, %eax; syscall; mov %rax, %rax; ret\n"
     "branch: xor %eax, %eax; test %edi, %edi; js 1f; mov %edi, %edi; syscall; 1: ret\n"

@@ -27,8 +27,8 @@ int main(int count, char **arguments) {
   for (char *step = arguments[1]; *step; ++step) switch (*step) {
     case 'n': socket(AF_INET, SOCK_STREAM, 0); break;
     case 'f': if (!CONTROL && prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter)) return 2; break;
-    case 'c': if (chroot("jail")) return 2; break;
-    case 'C': if (syscall(SYS_chroot, "jail")) return 2; break;
+    case 'c': if (chroot("jail") || chdir("/")) return 2; break;
+    case 'C': if (syscall(SYS_chroot, "jail") || chdir("/")) return 2; break;
     case 'p': posix_spawn(&count, *echo, 0, 0, echo, copy), wait(0); break;
     case 's': system("echo 220 ready"); break;
   }
