@@ -242,9 +242,13 @@ function nearwire_enter_exit
   cmpb $0, THREAD_IN_VFORK(%r11)
   jne .Lpass
   cmp nearwire_main_thread(%rip), %r11
-  je nearwire_enter_slow
+  je 1f
   movb $0, THREAD_IS_TAKEN(%r11)
   jmp *%rcx
+1:
+  cmpq $0, nearwire_exit_stack(%rip)
+  cmovne nearwire_exit_stack(%rip), %rsp
+  jmp nearwire_enter_slow
 
 function nearwire_enter_may_block
   cmpb $0, nearwire_wakes_may_be_owed(%rip)
