@@ -97,10 +97,10 @@ def java():
     assert jvm.JNI_CreateJavaVM(bytes(9), bytes(10), (ctypes.c_int * 6)(0x10008)) == 0
 """
 PHP = """preg_match('/a+b/', 'aab');
-$listener = stream_socket_server('tcp://127.0.0.1:0');
-$client = stream_socket_client('tcp://' . stream_socket_get_name($listener, false));
-$server = stream_socket_accept($listener);
-for ($round = 0; $round < 2100; ++$round) fwrite($client, 'x') && fread($server, 1);
+$listener = socket_create_listen(7000);
+socket_connect($client = socket_create(AF_INET, SOCK_STREAM, 0), '127.0.0.1', 7000);
+$server = socket_accept($listener);
+for ($round = 0; $round < 2100; ++$round) socket_write($client, 'x') && socket_read($server, 1);
 if (opcache_get_status()['jit']['on']) echo "passed\\n";"""
 
 
@@ -122,4 +122,4 @@ def test_a_jvm_that_starts_before_any_thread_keeps_rings(ring_bytes):
 def test_phps_compiler_keeps_rings(ring_bytes, folder):
     (folder / "talk.php").write_text("<?php " + PHP)
     settings = ["-dzend_extension=opcache", "-dopcache.enable_cli=1", "-dopcache.jit_buffer_size=16M"]
-    assert ring_bytes("php", "-n", *settings, "-dopcache.jit=tracing", folder / "talk.php") > 2000
+    assert ring_bytes("php", "-n", "-dextension=sockets", *settings, folder / "talk.php") > 2000
