@@ -9,10 +9,10 @@ A model that reviewed release 0.3.0 listed these from the code and the journal. 
 | A writer counts its bytes safe after 50 naps if its dead reader has a child | No wait ends in "safe", and no child has a ring | `false_eof_after_killed_reader_and_child` |
 | Nobody sets reset-on-close for a dead reader's idle child | The fork has set it, with no agent | The same, and `migration_during_kill_resets_childs_connection` |
 | The probe for an error behind a FIN guesses for a rebuilt socket | When it cannot tell, the guest reports the reset | `false_eof_on_rebuilt_shared_socket` |
-| A seal goes on after 1 s with no reset-on-close | It does, and the writer then takes a FIN for a reset. That is needless if the reader reads on in another host and sends nothing | `false_eof_after_promise_of_killed_agent`, and `test_a_writer_that_forks_after_a_seal_without_proof_repeats_no_byte` |
+| A seal goes on after 1 s with no reset-on-close | It does, and the writer then takes a FIN for a reset. An answer from the reader now counts as proof, so the reset is needless only if that reads on in another host and sends nothing | `false_eof_after_promise_of_killed_agent`, and `test_an_answer_makes_up_for_a_seal_without_proof` |
 | A splice and a new holder get the same bytes | A splice saves the bytes first | `splice_and_new_holder_resets` |
 | A writer's `exec` with no agent drops the connection | It [guards its own bytes](the-last-byte.md) | `writers_system_call_resets_with_agent_away` |
-| A hand-over beside a half-closed reader gives up without reset-on-close | A reader sets that before its own FIN | `half_closed_readers_death_is_late_or_unseen` |
+| A hand-over beside a half-closed reader gives up without reset-on-close | A reader sets that before its own FIN | Those of [its death](bugs/half_closed_readers_death_is_late_or_unseen.md) |
 | A clean close is a reset after a parent's death and a migration | No child has a ring | `migration_during_kill_resets_childs_connection` |
 | A hand-back that finds no agent resets the connection | [Only the call or the holder fails](bugs/failed_hand_back_resets_every_holder.md), as a rule | `failed_hand_back_resets_every_holder` |
 

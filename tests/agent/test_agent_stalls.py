@@ -14,6 +14,7 @@ import time
 import pytest
 from agent_helpers import ECHO_PEER, PORT, LoneAgent, host0, start_echo, wait_for_path
 from harness import NEARWIRE, PYTHON, Process, wait_until
+from test_agent_restarts import forbid_pidfd_getfd, replace_both_processes
 from unread import HOLD_UNREAD, SEND_UNREAD, leave_unread
 
 # Has bytes echoed until a line of input comes. Then leaves some unread, and prints its descriptor.
@@ -144,6 +145,30 @@ def test_a_writer_that_forks_after_a_seal_without_proof_repeats_no_byte(lab):
     stuck.kill_group()
     print(file=reader.stdin, flush=True)
     assert reader.finish().endswith("unread!\n")
+
+
+READ_TO_END = SEND_UNREAD + """
+try:
+    print(connection.recv(1), connection.recv(1))
+except OSError as error:
+    print(type(error).__name__)
+"""
+
+
+@pytest.mark.parametrize("answers, outcome", [(True, "b'!' b''"), (False, "ConnectionResetError")])
+def test_an_answer_makes_up_for_a_seal_without_proof(make_lab, answers, outcome):
+    """The agent can borrow no socket, so the reader's has no reset-on-close when the writer migrates."""
+    lab = make_lab(2, 2)
+    program = HOLD_UNREAD + "input()\nconnection.recv(6)\nconnection.send(b'!')"
+    reader = lab.serve("vm0", PORT, PYTHON, "-c", program, PORT, stdin=subprocess.PIPE)
+    writer = lab.start("vm1", PYTHON, "-c", READ_TO_END, lab.addr("vm0"), PORT, stdin=subprocess.PIPE)
+    leave_unread(lab, reader, writer)
+    replace_both_processes(lab, preexec_fn=forbid_pidfd_getfd)
+    lab.migrate("vm1", "host1")
+    print(file=reader.stdin, flush=True) if answers else reader.kill()
+    reader.wait()
+    print(file=writer.stdin, flush=True)
+    assert writer.finish().strip() == outcome
 
 
 def test_a_log_that_nobody_reads_loses_only_lines(folder):

@@ -96,11 +96,26 @@ bool is_later_byte_acknowledged(const Socket& socket) {
 }
 
 // The peer announces each write over TCP, and one that it announces after the seal is made with
-// reset-on-close set. The count includes the peer's FIN.
-bool has_peer_answered(const Socket& socket) {
-  const tcp_info info = info_of(socket.descriptor);
+// reset-on-close set. So a byte past those that it has announced by now is proof. Returns the
+// tcpi_bytes_received that shows one, or 0.
+uint64_t count_of_answer(const Socket& socket, const tcp_info& info) {
+  channel::Slot* slot = socket.slot.load();
+  const uint32_t announced = slot != nullptr ? socket.incoming(*slot).tcp_sent.load() : 0;
+  const auto to_come = static_cast<int32_t>(announced - 1 - static_cast<uint32_t>(info.tcpi_bytes_received));
+  return announced != 0 ? info.tcpi_bytes_received + to_come + 1 : 0;
+}
+
+// The kernel's count includes the peer's FIN.
+bool has_answer(const tcp_info& info, uint64_t count) {
   const bool may_count_fin = peers_stream_has_ended(static_cast<TcpState>(info.tcpi_state));
-  return socket.answer_at != 0 && info.tcpi_bytes_received >= socket.answer_at + (may_count_fin ? 1 : 0);
+  return count != 0 && info.tcpi_bytes_received >= count + (may_count_fin ? 1 : 0);
+}
+
+// For a sealed channel, whose memory may have been parted. A rebuild restarts the kernel's count.
+bool has_peer_answered(const Socket& socket, int descriptor) {
+  const tcp_info info = info_of(descriptor);
+  return has_answer(info, count_of_answer(socket, info)) && !is_being_rebuilt(descriptor) &&
+         !was_ever_rebuilt(descriptor);
 }
 
 using NameWords = std::array<uint32_t, wire::kNameWords>;
@@ -136,7 +151,8 @@ Fate fate_of_sent(const Socket& socket, int descriptor) {
   if (!has_bytes_at_stake(socket)) return Fate::kSafe;
   // After a seal the memory may have been parted, and then says nothing of what the peer did next. A seal
   // alone proves nothing: a new agent may have sealed this end, and not yet have come to the peer's socket.
-  if ((header & Header::kSealed) != 0 && has_reset_on_close(peer)) return Fate::kSafe;
+  if ((header & Header::kSealed) != 0 && (has_reset_on_close(peer) || has_peer_answered(socket, descriptor)))
+    return Fate::kSafe;
   // A dead process's FIN may wait for ever behind bytes that this end has no room for.
   if (ended || ((header & Header::died(1 - socket.side)) != 0 && (peer & Tenancy::kOutlivedRings) == 0))
     return Fate::kLost;
@@ -227,13 +243,10 @@ bool may_send_urgent(Socket& socket) {
 // Each figure is read in the order that makes it err high.
 void begin_doubt(Socket& socket) {
   if (socket.doubt.load() != 0) return;
-  channel::Slot* slot = socket.slot.load();
-  const uint32_t later = slot != nullptr ? sent_after_ring(socket) : 0;
+  const uint32_t later = socket.slot.load() != nullptr ? sent_after_ring(socket) : 0;
   const uint64_t queued = queued_bytes(socket.descriptor, SIOCOUTQ);
   const tcp_info info = info_of(socket.descriptor);
-  const uint32_t announced = slot != nullptr ? socket.incoming(*slot).tcp_sent.load() : 0;
-  const auto to_come = static_cast<int32_t>(announced - 1 - static_cast<uint32_t>(info.tcpi_bytes_received));
-  socket.answer_at = announced != 0 ? info.tcpi_bytes_received + std::max(to_come, 0) + 1 : 0;
+  socket.answer_at = count_of_answer(socket, info);
   socket.doubt.store(info.tcpi_bytes_acked + queued - later + 1);
 }
 
@@ -241,7 +254,7 @@ bool is_in_doubt(Socket& socket) {
   if (socket.doubt.load() == 0) return false;
   const Locked locked(process_lock);
   if (socket.slot.load() != nullptr ||
-      !(socket.has(Fact::kHasFailed) || has_peer_answered(socket) ||
+      !(socket.has(Fact::kHasFailed) || has_answer(info_of(socket.descriptor), socket.answer_at) ||
         surely_has_lasting_mark(socket.descriptor, wire::kProofMark) ||
         surely_has_lasting_mark(socket.descriptor, wire::kResetMark) || is_later_byte_acknowledged(socket)))
     return true;
