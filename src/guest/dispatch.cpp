@@ -29,6 +29,7 @@
 #include "guest/socket/transfer.hpp"
 #include "guest/sys/fault_signals.hpp"
 #include "guest/sys/proc.hpp"
+#include "guest/sys/standard_numbers.hpp"
 #include "guest/wait/epoll.hpp"
 #include "guest/wait/poll.hpp"
 #include "guest/wait/sharing.hpp"
@@ -68,7 +69,7 @@ long with_socket(const Call& call) {
     for (Call own = call;;) {
       const long result = handle(socket, own);
       if (result != kHandBackFirst) return result;
-      pin_to_kernel(socket, Reason::kSocketOption);
+      if (!try_to_pin_for_call(socket)) return static_cast<long>(-ENOBUFS);
       own.arg[kArgument] = descriptor_for(socket, static_cast<int>(call.arg[kArgument]));
     }
   });
@@ -280,10 +281,9 @@ constexpr Rule rule_for(long number) {
     case SYS_fcntl:
       return {When::kAnyDescriptors, file_control};
     case SYS_dup:
-      return {When::kAnyDescriptors, attentively<duplicate>};
     case SYS_dup2:
     case SYS_dup3:
-      return {When::kFirstOrSecondHasWord, attentively<duplicate>};
+      return {When::kAnyDescriptors, attentively<duplicate>};
     case SYS_close_range:
       return {When::kAnyDescriptors, attentively<close_descriptors>};
     case SYS_exit_group:

@@ -9,6 +9,7 @@
 #include "guest/link/session.hpp"
 #include "guest/link/sleep.hpp"
 #include "guest/sys/descriptors.hpp"
+#include "guest/sys/standard_numbers.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -33,7 +34,7 @@ bool BellSet::try_take() {
   const Locked locked(process_lock);
   close();
   const int ear = process_bell() >= 0 ? open_ear() : -1;
-  epoll_ = ear >= 0 ? make_private(sys(SYS_epoll_create1, EPOLL_CLOEXEC)) : -1;
+  epoll_ = ear >= 0 ? make_private(open_own(SYS_epoll_create1, EPOLL_CLOEXEC)) : -1;
   if (epoll_ >= 0 && register_tagged(epoll_, ear, EPOLLIN, Tag::kInnerSet) &&
       register_tagged(epoll_, process_bell(), kEdge, Tag::kProcessBell)) {
     is_open_.store(true);

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "guest/sys/kernel.hpp"
+#include "guest/sys/standard_numbers.hpp"
 #include "protocol/wire/messages.hpp"
 
 namespace nearwire::guest {
@@ -35,7 +36,7 @@ Identity read_proof(int socket) {
 }
 
 long dial(std::string_view name, int flags) {
-  const long socket = sys(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | flags, 0);
+  const long socket = open_own(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | flags, 0);
   if (socket < 0) return socket;
   sockaddr_un address{AF_UNIX, {}};
   __builtin_memcpy(address.sun_path + 1, name.data(), name.size());

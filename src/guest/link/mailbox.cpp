@@ -6,6 +6,7 @@
 #include "guest/link/mapping.hpp"
 #include "guest/link/notices.hpp"
 #include "guest/sys/descriptors.hpp"
+#include "guest/sys/standard_numbers.hpp"
 #include "protocol/wire/messages.hpp"
 
 namespace nearwire::guest {
@@ -98,7 +99,8 @@ wire::SocketRecord& open_record(uint32_t index) {
 
 int share_mailbox() {
   if (mailbox_file >= 0) return mailbox_file;
-  mailbox_file = make_private(sys(SYS_memfd_create, wire::kMailboxName, MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  mailbox_file =
+      make_private(open_own(SYS_memfd_create, wire::kMailboxName, MFD_CLOEXEC | MFD_ALLOW_SEALING));
   const wire::Totals carried = uncounted();
   const uint32_t reason = mailbox->reason.load();
   const uint32_t pending = mailbox->notices.load();

@@ -7,6 +7,7 @@
 
 #include "guest/link/growable.hpp"
 #include "guest/sys/descriptors.hpp"
+#include "guest/sys/standard_numbers.hpp"
 
 namespace nearwire::guest {
 
@@ -35,7 +36,7 @@ size_t bytes_with(uint32_t blocks) {
 // What the whole process has mapped, or 0 if /proc does not tell.
 size_t size_of_process() {
   char text[24] = {};
-  int file = make_private(sys(SYS_open, "/proc/self/statm", O_RDONLY | O_CLOEXEC));
+  int file = make_private(open_own(SYS_open, "/proc/self/statm", O_RDONLY | O_CLOEXEC));
   sys(SYS_read, file, text, sizeof text);
   close_private(file);
   size_t pages = 0;

@@ -6,6 +6,7 @@
 
 #include "guest/link/far_addresses.hpp"
 #include "guest/sys/descriptors.hpp"
+#include "guest/sys/standard_numbers.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -46,6 +47,17 @@ bool accept_grant(const wire::Grant& grant, const msghdr& header) {
   return mapping != nullptr && was_told;
 }
 
+long receive_with_descriptors(msghdr& header) {
+  const GuestTakesNumbers taking;
+  const long size = sys(SYS_recvmsg, agent, &header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  cmsghdr* control = size > 0 ? CMSG_FIRSTHDR(&header) : nullptr;
+  if (control == nullptr || control->cmsg_type != SCM_RIGHTS) return size;
+  const size_t count = (control->cmsg_len - CMSG_LEN(0)) / sizeof(int);
+  for (int& descriptor : std::span(reinterpret_cast<int*>(CMSG_DATA(control)), count))
+    descriptor = static_cast<int>(taking.move_aside(descriptor));
+  return size;
+}
+
 bool send_hello() {
   const int mailbox_file = make_process_bell() >= 0 ? share_mailbox() : -1;
   if (mailbox_file < 0) return false;
@@ -65,7 +77,7 @@ int process_bell() {
 
 int make_process_bell() {
   if (bell >= 0) return bell;
-  bell = make_private(sys(SYS_socket, AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  bell = make_private(open_own(SYS_socket, AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   if (bell >= 0) ring_bell(bell);
   return bell;
 }
@@ -125,7 +137,7 @@ std::optional<AgentMessage> receive_from_agent() {
     iovec body{&message, sizeof message};
     alignas(cmsghdr) char control[CMSG_LEN(3 * sizeof(int))]{};
     msghdr header{nullptr, 0, &body, 1, control, sizeof control, 0};
-    const long size = sys(SYS_recvmsg, agent, &header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+    const long size = receive_with_descriptors(header);
     // An agent that dies on unread requests leaves this error in front of the messages that it had sent.
     if (size == -ECONNRESET) continue;
     if (size == 0) close_session();

@@ -7,6 +7,7 @@
 #include "guest/link/home.hpp"
 #include "guest/link/mailbox.hpp"
 #include "guest/sys/descriptors.hpp"
+#include "guest/sys/standard_numbers.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -46,7 +47,7 @@ Atomic<int64_t> kernel_heard_at;
 
 int open_ear() {
   const Locked locked(ear_lock);
-  if (ear < 0) ear = make_private(sys(SYS_epoll_create1, EPOLL_CLOEXEC));
+  if (ear < 0) ear = make_private(open_own(SYS_epoll_create1, EPOLL_CLOEXEC));
   return ear;
 }
 

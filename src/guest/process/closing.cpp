@@ -16,6 +16,7 @@
 #include "guest/process/vfork.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/sys/standard_numbers.hpp"
 #include "guest/wait/sharing.hpp"
 
 namespace nearwire::guest {
@@ -132,7 +133,10 @@ long copy_descriptor(const Call& call) {
   const int onto = static_cast<int>(call.arg[1]);
   const bool replaces = call.number == SYS_dup2 || call.number == SYS_dup3;
   // The kernel may take long to close another kind of file.
-  if (file_at(from) == nullptr && !(replaces && word_at(onto).value != 0)) return make(call);
+  if (file_at(from) == nullptr && !(replaces && word_at(onto).value != 0)) {
+    const ProgramTakesNumber taking;
+    return make(call);
+  }
   if (replaces && from != onto && !is_ready_for_replacing(onto)) return handle_agent_notices(), -EBUSY;
   if (replaces) before_replacing(from, onto);
   const LateClose replaced(replaces && from != onto && sys(SYS_fcntl, from, F_GETFD) >= 0 ? onto : -1);
@@ -146,7 +150,9 @@ long copy_descriptor(const Call& call) {
     return close_beside(socket_at(onto), call);
   if (replaces && is_a(Kind::kPrivate, onto) && !is_parked(onto)) give_up_descriptors(onto);
   if (replaces && is_a(Kind::kPrivate, onto)) return -EBUSY;  // another thread is closing the file behind it
-  const long result = close_beside(replaces ? unfollow_for_close(onto) : nullptr, call);
+  Socket* const remaining = replaces ? unfollow_for_close(onto) : nullptr;
+  const ProgramTakesNumber taking;
+  const long result = close_beside(remaining, call);
   if (result < 0) return result;
   unfollow(static_cast<int>(result), false);
   if (File* file = file_at(from)) follow_duplicate(*file, static_cast<int>(result));

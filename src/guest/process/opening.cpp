@@ -15,6 +15,7 @@
 #include "guest/socket/offers.hpp"
 #include "guest/sys/fault_signals.hpp"
 #include "guest/sys/proc.hpp"
+#include "guest/sys/standard_numbers.hpp"
 #include "guest/wait/epoll.hpp"
 
 namespace nearwire::guest {
@@ -77,6 +78,12 @@ long confirm_connection(Socket* socket, long result) {
   return is_first ? 0 : result;
 }
 
+template <long (*attempt)(const Call&)>
+long in_programs_turn(const Call& call) {
+  const ProgramTakesNumber taking;
+  return attempt(call);
+}
+
 // Whether a result that is not negative is as a rule a descriptor.
 bool returns_descriptor(const Call& call) {
   return call.number != SYS_ioctl && call.number != SYS_bpf;
@@ -107,7 +114,7 @@ long make_descriptors(const Call& call, long (*attempt)(const Call&)) {
 }
 
 long make_descriptors(const Call& call) {
-  return make_descriptors(call, front::block);
+  return make_descriptors(call, in_programs_turn<front::block>);
 }
 
 void make_room_for_descriptors(size_t count) {
@@ -117,7 +124,7 @@ void make_room_for_descriptors(size_t count) {
 }
 
 long open_socket(const Call& call) {
-  const long descriptor = make_descriptors(call, make);
+  const long descriptor = make_descriptors(call, in_programs_turn<make>);
   const int domain = static_cast<int>(call.arg[0]);
   const int protocol = static_cast<int>(call.arg[2]);
   const bool tcp = (domain == AF_INET || domain == AF_INET6) && (protocol == 0 || protocol == IPPROTO_TCP) &&
@@ -129,7 +136,7 @@ long open_socket(const Call& call) {
 
 // A listener that came from another program is followed from its first connection on.
 long accept_socket(const Call& call) {
-  const long descriptor = make_descriptors(call);
+  const long descriptor = make_descriptors(call, front::block);
   if (descriptor < 0) return descriptor;
   const auto listening = static_cast<int>(call.arg[0]);
   if (file_at(listening) == nullptr) adopt_socket(listening);

@@ -13,6 +13,7 @@
 #include "guest/socket/options.hpp"
 #include "guest/socket/transfer.hpp"
 #include "guest/sys/signals.hpp"
+#include "guest/sys/standard_numbers.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -25,7 +26,7 @@ constexpr int kNoSignal = 0x100;  // RWF_NOSIGNAL, since Linux 6.18
 bool kernel_takes(int flags) {
   static Atomic<int> known_good;
   if (flags == 0 || flags == known_good.load()) return true;
-  const long probe = sys(SYS_socket, AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  const long probe = open_own(SYS_socket, AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
   if (probe < 0) return true;
   char byte = 0;
   const iovec buffer{&byte, 1};

@@ -16,6 +16,7 @@
 #include "guest/socket/readiness.hpp"
 #include "guest/socket/room.hpp"
 #include "guest/socket/transfer.hpp"
+#include "guest/sys/standard_numbers.hpp"
 #include "protocol/wire/own_options.hpp"
 
 namespace nearwire::guest {
@@ -60,7 +61,7 @@ long bar_then_make(Socket& socket, const Call& call) {
 // What setsockopt gives on a new socket that is not connected, or 0 if there is no room for one.
 long try_on_spare_socket(const Call& call) {
   Call trial = call;
-  trial.arg[0] = sys(SYS_socket, AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  trial.arg[0] = open_own(SYS_socket, AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
   if (trial.arg[0] < 0) return 0;
   const long result = make(trial);
   sys(SYS_close, trial.arg[0]);
@@ -153,13 +154,7 @@ void overwrite_value(const Call& call, const T& value) {
 }
 
 void show_held_option(Socket& socket, const Call& call) {
-  const bool is_saved = socket.saved.load() != nullptr;
-  if (!has_buffered(socket) && (is_saved || !socket.is(State::kRing))) return;
-  const HeldOptions programs = [&] {
-    const Locked locked(process_lock);
-    const SavedBytes* saved = socket.saved.load();
-    return saved != nullptr ? saved->programs_options(socket.descriptor) : programs_options(socket);
-  }();
+  const HeldOptions programs = options_to_show(socket);
   is_option(call, SOL_SOCKET, SO_LINGER) ? overwrite_value(call, programs.on_close)
                                          : overwrite_value(call, programs.urgent_in_line);
 }

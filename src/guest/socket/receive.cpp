@@ -61,6 +61,7 @@ class Reception {
     kHearKernel,
     kReadKernel,
     kPeekAgain,
+    kWaitForHolder,
     kSave,
     kEndForNonsense
   };
@@ -80,6 +81,8 @@ class Reception {
         return read_kernel();
       case Next::kPeekAgain:
         return wait_to_peek_again();
+      case Next::kWaitForHolder:
+        return wait_for_holder();
       case Next::kSave:
         end_rings_and_save(socket_);
         return true;
@@ -173,7 +176,8 @@ class Reception {
 
   Next read_saved() {
     SavedBytes& saved = *socket_.saved.load();
-    const SavedBytes::Turn turn(&saved, descriptor());
+    const auto turn = SavedBytes::Turn::briefly(saved, descriptor());
+    if (!turn) return load_read_options(socket_), Next::kWaitForHolder;
     const bool had_bytes = saved.unread() > 0;
     const size_t count = std::min(saved.unread(), transfer_.left());
     const size_t taken = had_bytes ? note_taken(transfer_.move(saved.front(), count), count) : 0;
@@ -254,6 +258,16 @@ class Reception {
     if (has_seen_end_) return true;
     nap(std::min(deadline_.remaining(), kMillisecond));
     return !signal_is_held() && deadline_.remaining() > 0;
+  }
+
+  // Another holder keeps the saved bytes' turn, and may be stopped. The bytes will raise no edge of their
+  // own.
+  bool wait_for_holder() {
+    if (may_block()) begin_waiting();
+    if (may_block() && signal_is_held()) return end_with(interrupted(deadline_));
+    if (may_block() && deadline_.remaining() > 0) return nap(kMillisecond), true;
+    post_news(socket_, SocketNews::kHasBytes);
+    return end_with(-EAGAIN);
   }
 
   // For a step that ends the call.

@@ -152,9 +152,9 @@ class Transmission {
     span_ = span;
     ++socket_.out.tcp.calls;
     socket_.tcp_under_way += span;
-    if (!socket_.is(State::kRing)) return;
     open_outgoing(socket_);
-    notify_peer(socket_);
+    if (socket_.is(State::kRing)) notify_peer(socket_);
+    answer_for_unread_before_write(socket_);
   }
 
   // SIGPIPE is for a call that has sent nothing.

@@ -140,7 +140,6 @@ void change_descriptor(Socket& socket, int descriptor) {
 void inherit(Socket& socket) {
   socket.in.turn.forget_holder();
   socket.out.turn.forget_holder();
-  if (socket.kernel_waiters.load() != 0) socket.kernel_waiters.store(0);
   if (socket.in.tcp.calls + socket.out.tcp.calls != 0) {
     socket.in.tcp = socket.out.tcp = {};
     socket.tcp_under_way = 0;

@@ -132,8 +132,7 @@ struct alignas(64) Socket : File {
   Atomic<SavedBytes*> saved;  // set under process_lock, and dropped under both turns too
   // 0 unless it is in doubt (lost_bytes.hpp). Then 1 more than tcpi_bytes_acked can be with no later byte.
   Atomic<uint64_t> doubt;
-  uint64_t answer_at;  // in doubt: the tcpi_bytes_received that is proof, or 0. Under process_lock
-  const channel::Channel* peephole;  // in a child that is in doubt, or null. Under process_lock
+  uint64_t answer_at;      // in doubt: the tcpi_bytes_received that is proof, or 0. Under process_lock
   uint64_t parked_cookie;  // its SO_COOKIE while it has parked descriptors, or 0. Under process_lock
   Atomic<int> error;       // this process's copy of a held error (pending_error.hpp)
   KernelOptions options;

@@ -13,6 +13,7 @@
 #include "guest/socket/offers.hpp"
 #include "guest/socket/other_file.hpp"
 #include "guest/socket/transfer.hpp"
+#include "guest/sys/standard_numbers.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -119,7 +120,11 @@ class Pipe final : public Transfer {
   // into each slot.
   long move(unsigned char* bytes, size_t count) override {
     int ends[2] = {-1, -1};
-    if (sys(SYS_socketpair, AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) return kHandBackFirst;
+    {
+      const GuestTakesNumbers taking;
+      if (sys(SYS_socketpair, AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) return kHandBackFirst;
+      for (int& end : ends) end = static_cast<int>(taking.move_aside(end));
+    }
     size_t moved = 0;
     long result = 0;
     for (long sent = 0; moved < count && result == sent; moved += std::max(result, 0L)) {

@@ -102,8 +102,7 @@ template <typename Attempt>
 long past_repeated_reset(const Socket& socket, Attempt attempt) {
   const bool has_heard = socket.has(Fact::kWasReset) && socket.has(Fact::kHasFailed);
   const long result = attempt();
-  const bool is_repeated =
-      has_heard && result == -ECONNRESET && wire::phase_of(stamp_on(socket.descriptor)) != wire::Phase::kDone;
+  const bool is_repeated = has_heard && result == -ECONNRESET && !was_ever_rebuilt(socket.descriptor);
   return is_repeated ? attempt() : result;
 }
 

@@ -11,12 +11,13 @@
 #include <string_view>
 
 #include "guest/sys/kernel.hpp"
+#include "guest/sys/standard_numbers.hpp"
 
 namespace nearwire::guest {
 
 // A zombie counts as dead: its parent may be the caller.
 inline bool is_alive(uint32_t process) {
-  const long handle = sys(SYS_pidfd_open, process, 0);
+  const long handle = open_own(SYS_pidfd_open, process, 0);
   if (handle < 0) return handle != -ESRCH;
   const bool alive = poll_now(static_cast<int>(handle), POLLIN) == 0;
   sys(SYS_close, handle);
@@ -39,7 +40,7 @@ class NumberedPath {
 
 // Whether the file holds `word`, whose first letter must not recur in it. Empty if the file cannot be opened.
 inline std::optional<bool> file_has_word(const char* path, std::string_view word) {
-  const long file = sys(SYS_open, path, O_RDONLY | O_CLOEXEC);
+  const long file = open_own(SYS_open, path, O_RDONLY | O_CLOEXEC);
   if (file < 0) return std::nullopt;
   char text[1024] = {};
   size_t matched = 0;

@@ -12,6 +12,7 @@
 #include "guest/link/session.hpp"
 #include "guest/link/sleep.hpp"
 #include "guest/sys/descriptors.hpp"
+#include "guest/sys/standard_numbers.hpp"
 #include "guest/wait/ready_list.hpp"
 
 namespace nearwire::guest {
@@ -41,7 +42,7 @@ void evict_sleepers(EpollSet& set) {
 }
 
 bool move_bells_apart(EpollSet& set) {
-  int apart = make_private(sys(SYS_epoll_create1, EPOLL_CLOEXEC));
+  int apart = make_private(open_own(SYS_epoll_create1, EPOLL_CLOEXEC));
   bool is_made = apart >= 0 && register_tagged(apart, set.descriptor, EPOLLIN, Tag::kInnerSet);
   set.mappings.for_each([&](Mapping& mapping) {
     is_made = is_made && register_tagged(apart, mapping.bell, kEdge, index_of(mapping));

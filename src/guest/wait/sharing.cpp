@@ -7,6 +7,7 @@
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/sys/proc.hpp"
+#include "guest/sys/standard_numbers.hpp"
 #include "guest/wait/poll.hpp"
 #include "guest/wait/ready_list.hpp"
 #include "protocol/wire/registration.hpp"
@@ -41,7 +42,8 @@ uint32_t own_id() {
 // True if that cannot be found out.
 bool has_an_epoll_descriptor(uint32_t process) {
   constexpr std::string_view kName = "anon_inode:[eventpoll]";
-  const long folder = sys(SYS_open, NumberedPath("/proc/", process, "/fd").text(), O_DIRECTORY | O_CLOEXEC);
+  const long folder =
+      open_own(SYS_open, NumberedPath("/proc/", process, "/fd").text(), O_DIRECTORY | O_CLOEXEC);
   if (folder < 0) return true;
   alignas(dirent64) char entries[1024]{};
   bool found = false;
@@ -106,8 +108,8 @@ void make_users(EpollSet& set) {
 
 template <typename Visit>
 bool for_each_registration(const EpollSet& set, Visit&& visit) {
-  const long file = sys(SYS_open, NumberedPath("/proc/thread-self/fdinfo/", set.descriptor, "").text(),
-                        O_RDONLY | O_CLOEXEC);
+  const long file = open_own(SYS_open, NumberedPath("/proc/thread-self/fdinfo/", set.descriptor, "").text(),
+                             O_RDONLY | O_CLOEXEC);
   if (file < 0) return false;
   char text[2048] = {};
   long kept = 0;
@@ -170,6 +172,14 @@ void close_rings(EpollSet& set, void (*visit)(File&)) {
   set.sharing.has_company_until = 0;
   socket_visitor = visit;
   visit_sockets(set);
+}
+
+// A child inherits the watches that keep the socket's ring shut, but not the threads.
+void forget_polling_threads(Socket& socket) {
+  uint32_t count = 0;
+  for (const Watch* watch = socket.watches; watch != nullptr; watch = watch->next_of_target)
+    count += watch->keeps_ring_shut ? 1 : 0;
+  if (socket.kernel_waiters.load() != count) socket.kernel_waiters.store(count);
 }
 
 // With no lock held.
@@ -339,6 +349,8 @@ void sets_after_fork_in_parent() {
 
 void sets_after_fork_in_child() {
   forget_watches_holder();
+  forget_number_takers();
+  for (Socket& socket : sockets) forget_polling_threads(socket);
   front::this_thread().waits.held.count = 0;
   live_mappings.for_each([](Mapping& mapping) { mapping.their_bell_lock.forget_holder(); });
   forget_long_sleepers();

@@ -3,6 +3,8 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 
+#include <array>
+#include <atomic>
 #include <thread>
 
 #include "harness/suite.hpp"
@@ -121,6 +123,35 @@ CASE(Descriptors, Dup2MayTakeAnyNumber) {
   EXPECT_GIVES(lseek(file, 0, SEEK_END), 0);
 }
 
+// The child has yet to make its session, its channel and its means of waiting.
+HUGE_CASE(Descriptors, AStandardOneIsReopenedBesideAThreadThatOnlyTalks) {
+  const auto reopen_beside_talker = [] {
+    const int listener = new_listener();
+    const int one = new_socket();
+    must(connect_to(one, listener), "connect");
+    const int other = accept(listener, nullptr, nullptr);
+    const int null = open("/dev/null", O_RDONLY);
+    std::atomic<bool> is_done = false;
+    const std::jthread talker([&] {
+      for (int round = 0; round < 100; ++round) {
+        put_at_once(one, "x");
+        EXPECT_GIVES(poll(std::array{pollfd{one, POLLIN, 0}, pollfd{null, 0, 0}}.data(), 2, round % 2), 0);
+        EXPECT_TAKES(other, "x");
+      }
+      is_done = true;
+    });
+    for (int round = 0; !is_done; ++round) {
+      ASSERT_EQ(close(STDIN_FILENO), 0);
+      ASSERT_EQ(round % 3 == 0   ? open("/dev/null", O_RDONLY)
+                : round % 3 == 1 ? dup(null)
+                                 : dup2(null, STDIN_FILENO),
+                STDIN_FILENO);
+    }
+  };
+  for (int child = 0; child < 10 && !testing::Test::HasFailure(); ++child)
+    EXPECT_EQ(exit_status(in_child(reopen_beside_talker)), 0);
+}
+
 CASE(Descriptors, LowLimitIsAllTheProgramsToUse) {
   put(a, "unread");
   limit_descriptors(24);
@@ -153,14 +184,14 @@ CASE(Descriptors, ProcessThatStartsWithALowLimit) {
 }
 
 // The peer reads only once another thread has made a socket, so a close that held that up would time out.
-void expect_lingering_to_stall_nobody(int a, int b, const std::function<void()>& close_a) {
+void expect_lingering_to_stall_nobody(int a, int b, const std::function<void()>& close_a, int delay_ms = 50) {
   const std::string bytes = pattern(1 << 16);
   while (send(a, bytes.data(), bytes.size(), MSG_DONTWAIT) > 0 || mask(a, kOut, 50) != 0) {
   }
   set_option(a, SO_LINGER, linger{1, 20});
   const auto began = std::chrono::steady_clock::now();
   std::jthread reader([&] {
-    usleep(50'000);
+    usleep(delay_ms * 1000);
     close(new_socket());
     for (std::string taken(1 << 16, 0); read(b, taken.data(), taken.size()) > 0;) {
     }
@@ -171,6 +202,19 @@ void expect_lingering_to_stall_nobody(int a, int b, const std::function<void()>&
 
 HEAVY_CASE(Lingering, InDup2StallsNoOtherThread) {
   expect_lingering_to_stall_nobody(a, b, [&] { must(dup2(unix_pair().a, a), "dup2"); });
+}
+
+HUGE_CASE(Lingering, AtTheEndOfACallStallsNoOtherThread) {
+  expect_lingering_to_stall_nobody(
+      a, b,
+      [&] {
+        meanwhile([&] { return read(a, scratch, 1); },
+                  [&] {
+                    close(a);
+                    put_at_once(b, "x");
+                  });
+      },
+      500);
 }
 
 HEAVY_CASE(Lingering, InCloseRangeStallsNoOtherThread) {

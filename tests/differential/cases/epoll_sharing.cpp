@@ -233,6 +233,46 @@ HEAVY_CASE(SharedEpoll, ChildGetsRingsInASetThatItsParentNoLongerUses) {
             0);
 }
 
+HEAVY_CASE(SharedEpoll, ChildThatHasClosedAWatchedSocketHearsItsNextOnes) {
+  const int epoll = set_with(b, EPOLLIN, 7);
+  EXPECT_EQ(exit_status(in_child([&] {
+              const int listener = new_listener();
+              for (const int inherited : {a, b, epoll}) close(inherited);
+              const int one = new_socket();
+              must(connect_to(one, listener), "connect");
+              const int other = accept(listener, nullptr, nullptr);
+              const int set = set_with(one, EPOLLONESHOT, one);
+              must(control(set, EPOLL_CTL_ADD, other, EPOLLONESHOT, other), "epoll_ctl");
+              for (int round = 0; round < 100; ++round) {
+                const auto [from, to] = round % 2 == 0 ? Pair{one, other} : Pair{other, one};
+                must(control(set, EPOLL_CTL_MOD, to, EPOLLIN | EPOLLONESHOT, to), "epoll_ctl");
+                put_at_once(from, "x");
+                ASSERT_EQ(wait_for(set, 5000), readable(to));
+                EXPECT_TAKES(to, "x");
+              }
+              warm_up(one, other);
+            })),
+            0);
+}
+
+// As a daemon does.
+HEAVY_CASE(SharedEpoll, ChildReturnsToRingsWithAWatchedSocketOnceItsParentHasGone) {
+  const Pair done = unix_pair();
+  EXPECT_EQ(exit_status(in_child([&] {
+              const Pair own = new_pair();
+              const int epoll = set_with(own.b, EPOLLIN, 8);
+              in_child([&] {
+                EXPECT_EQ(wait_for(epoll), Found{});
+                warm_up(own.a, own.b);
+                EXPECT_SENDS(write(own.a, "x", 1), 1);
+                EXPECT_EQ(wait_for(epoll, 5000), readable(8));
+                put_at_once(done.b, testing::Test::HasFailure() ? "n" : "y");
+              });
+            })),
+            0);
+  EXPECT_TAKES(done.a, "y");
+}
+
 CASE(SharedEpoll, SleeperOutlastsAFork) {
   const int epoll = set_with(b, EPOLLIN, 7);
   const auto fork_and_write = [&] {

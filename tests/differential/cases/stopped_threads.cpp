@@ -151,6 +151,19 @@ HUGE_CASE(StoppedWrite, OutlastsDup2) {
   expect_write_keeps_its_socket(by_dup2);
 }
 
+HUGE_CASE(StoppedRead, LeavesNoDescriptorToAChildForkedAfterTheClose) {
+  StoppedCall reader(SYS_recvmsg);
+  const auto [own, peer] = new_pair();
+  reader.start([own = own] { return read(own, scratch, 10); });
+  must(shutdown(peer, SHUT_WR), "shutdown");
+  reader.expect_stop();
+  EXPECT_GIVES(close(own), 0);
+  EXPECT_GIVES(close(own), -EBADF);
+  const pid_t child = in_child([peer = peer] { EXPECT_GIVES(read(peer, scratch, 1), 0); });
+  EXPECT_EQ(reader.result(), Outcome{0});
+  EXPECT_EQ(exit_status(child), 0);
+}
+
 HUGE_CASE(StoppedSendfile, OutlastsTheCloseOfItsFile) {
   StoppedCall sender(SYS_pread64, 2);
   const auto [own, peer] = new_pair();

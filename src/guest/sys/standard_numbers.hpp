@@ -1,0 +1,49 @@
+// Descriptors 0, 1 and 2. A program replaces one by closing it and opening a file, and counts on getting the
+// lowest free number. So does every descriptor that the guest makes, in any thread. The two therefore take
+// turns, and the guest moves its own out of the way before the program goes on.
+#pragma once
+
+#include "guest/sys/kernel.hpp"
+
+namespace nearwire::guest {
+
+inline constexpr int kStandardNumbers = 3;
+
+// Around a call of the program's that takes a number.
+class ProgramTakesNumber {
+ public:
+  ProgramTakesNumber();
+  ~ProgramTakesNumber();
+  ProgramTakesNumber(const ProgramTakesNumber&) = delete;
+  ProgramTakesNumber& operator=(const ProgramTakesNumber&) = delete;
+
+ private:
+  bool is_counted_;
+};
+
+// Around a call of the guest's that does, and `move_aside`. It must wait for nothing meanwhile.
+class GuestTakesNumbers {
+ public:
+  GuestTakesNumbers();
+  ~GuestTakesNumbers();
+  GuestTakesNumbers(const GuestTakesNumbers&) = delete;
+  GuestTakesNumbers& operator=(const GuestTakesNumbers&) = delete;
+
+  // Returns the descriptor's new number. With none to spare it keeps the old one. Passes an error on.
+  [[nodiscard]] long move_aside(long descriptor) const;
+
+ private:
+  bool is_counted_;
+};
+
+// `sys`, for a call that returns a close-on-exec descriptor.
+template <typename... Arguments>
+long open_own(long number, Arguments... arguments) {
+  const GuestTakesNumbers taking;
+  return taking.move_aside(sys(number, arguments...));
+}
+
+// In the child of a fork.
+void forget_number_takers();
+
+}  // namespace nearwire::guest
