@@ -52,10 +52,12 @@ void Pool::change(Job job) {
   });
 }
 
+// A seed is all that its pool has. So a pool that has kept a block, for the bytes in it, gets none.
 auto Pool::enter_floor(Floor floor) {
   const bool as_seed = floor == Floor::kSeed;
+  const uint32_t count = as_seed || is_seed_ ? (granted_.none() ? 1 : 0) : kFirstBlocks;
   std::bitset<kFirstBlocks> fresh;
-  for (uint32_t block = 0; block < (as_seed || is_seed_ ? 1 : kFirstBlocks); ++block) {
+  for (uint32_t block = 0; block < count; ++block) {
     if (granted_[block]) continue;
     granted_[block] = fresh[block] = true;
     payers_[block] = kFounder;

@@ -88,7 +88,7 @@ class Pool {
   Accounts accounts_;
   BlockSet granted_;
   std::array<uint8_t, channel::kBlocks> payers_{};  // of those that are granted
-  bool is_seed_ = false;                            // only the start of block 0 is granted
+  bool is_seed_ = false;                            // the start of block 0 is granted, and nothing else
   int64_t bytes_ = 0;
   std::array<uint16_t, kLongestHold> used_{};  // Header::blocks_used at recent ticks, the newest first
   uint32_t demanded_ = 0;                      // its size when a writer last asked for more, since that tick

@@ -19,6 +19,7 @@ constexpr uint32_t kLargestUserSegment = 32767;  // what TCP_MAXSEG accepts
 constexpr int kMostGrownBuffer = 4 << 20;
 constexpr int kReceiveBufferLocked = 2;
 constexpr int kSegmentMilliseconds = 250;
+constexpr int kStandInMilliseconds = 3000;
 
 // TCP option kinds.
 constexpr uint32_t kMaximumSegment = 2;
@@ -112,12 +113,25 @@ class Builder {
     const Kept device(socket_, SOL_SOCKET, SO_BINDTOIFINDEX);
     if (detour) take_detour(socket_, *detour);
     if (get_tcp(socket_, TCP_FASTOPEN_CONNECT) != 0) forget_fast_open_cookie(flow_.remote.address);
-    connect_once();
+    connect_when_free();
     if (!is_one_of(state_of(socket_), {State::kSynSent})) return;
     // Fast Open has put the connection off even so, as it does if it needs no cookie.
     disconnect(socket_);
     set_tcp(socket_, TCP_FASTOPEN_CONNECT, 0);
-    connect_once();
+    connect_when_free();
+  }
+
+  // Closed sockets with one listener and one client have the same stand-in, and so take turns on it.
+  void connect_when_free() {
+    for (int waited_ms = 0;; ++waited_ms) {
+      try {
+        return connect_once();
+      } catch (const std::system_error& error) {
+        if (!image_.closed || error.code().value() != EADDRNOTAVAIL || waited_ms == kStandInMilliseconds)
+          throw;
+      }
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
   }
 
   void connect_once() {
