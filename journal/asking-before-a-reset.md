@@ -1,5 +1,7 @@
 # A socket is reset only when its own connection stays silent
 
+[Asking the peer's agent](asking-the-peers-agent.md) came later, and changes what is said here of next owners and of arrivals.
+
 Release 0.3.0 reset, unasked, whatever had last been heard before a death. But a death's date is often a guess, the address
 may have a next owner that no agent knows, and a process that exits cleanly leaves a kernel that is still delivering.
 Fifteen of the testers' scripts came from that.

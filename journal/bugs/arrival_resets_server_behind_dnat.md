@@ -6,7 +6,7 @@ The client's next request would have been translated by the new host, but the ag
 **Cause.** An arrival sent a keepalive on every connection. The new host had no translation for it yet, so the client saw a
 stranger and answered with a reset.
 
-**Fix.** An arrival no longer asks, since no agent can see every translation on the way. That opens
-[a hang that plain TCP has too](lost_reset_hangs_reader.md) again.
+**Fix.** An arrival no longer asks, since no agent can see every translation on the way. [The hang that this opened again](lost_reset_hangs_reader.md)
+was cured another way.
 
 **Test.** `tests/bugs/fleet/arrival_resets_server_behind_dnat.py` shows it.

@@ -7,6 +7,7 @@ The server was killed in a download, and its kernel went on delivering until the
 challenged. The firewall dropped the challenges.
 
 **Fix.** The sockets that were there at the death are remembered. Once a next owner is announced, those that have heard
-nothing since are asked, and reset if they stay silent. A worker that starts between the two does not know them.
+nothing since are asked, and reset if they stay silent. A worker that starts between the two
+[asks the next owner's agent](new_worker_forgets_dead_writers_reader.md).
 
 **Test.** `tests/bugs/fleet/dead_writer_then_firewalled_owner_hangs_reader.py` shows it.

@@ -5,8 +5,11 @@ had no keepalive. Plain TCP does the same.
 
 **Cause.** A reset is sent once.
 
-**Not fixed.** For a while a VM that arrived had a keepalive sent on each connection, which drew the reset again. That
-[reset sound connections](arrival_resets_server_behind_dnat.md), which is worse, and was taken out. A cure should ask only
-where the peer is known to have reset the connection.
+**First try.** For a while a VM that arrived had a keepalive sent on each connection, which drew the reset again. That
+[reset sound connections](arrival_resets_server_behind_dnat.md), which is worse, and was taken out.
 
-**Test.** `tests/bugs/load/lost_reset_hangs_reader.py` shows it, and is marked as open.
+**Fix.** Half a second after an arrival, [the peers' agents are asked](../asking-the-peers-agent.md) about each silent connection. Only one
+whose other end is gone gets a keepalive, which draws the reset again. A peer outside the fleet cannot be asked, and there it stays as on plain TCP.
+
+**Test.** `tests/bugs/load/lost_reset_hangs_reader.py` shows it.
+[Another script](lost_reset_behind_firewall_hangs_reader.md) has a firewall and translations.

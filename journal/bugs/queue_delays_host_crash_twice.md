@@ -1,12 +1,18 @@
 # A queue delays a host's crash by twice its depth
 
-A model found it, as an independent tester of release 0.3.0. It is open, and no change was tried.
+A model found it, as an independent tester of release 0.3.0. It is open. Behind a queue of 0.98 s the error came after 3.30 s, and now comes after 2.78 s.
 
-**Cause.** The dead host's last packet leaves the queue after one depth, and only then does its silence begin to count. The
-answers to the pressing rounds need the depth again.
+**Cause.** The dead host's last packet leaves the queue after one depth, and only then does its silence show. The
+answers to the questions about it need the depth again.
 
-**Why it stays.** The 2 s that the script asks for cannot be had. Behind a queue of 1 s, a partition of 1 s is seen to end only
-after 2 s, and must cost no connection. Counting the depth once would give about 2.3 s. It needs the pressing to begin before anything
-is known to be missing, or another host's verdict to stand in for the judge's own, and both risk resets of living connections.
+**What was cured.** The judge also waited for answers to questions that were asked 1 s into the silence, so as to outlast a partition. Behind
+a standing queue the first questions are already that late.
 
-**Test.** `tests/bugs/fleet/queue_delays_host_crash_twice.py` shows it.
+**Why the rest stays.** Behind a queue of 1 s, a partition of 1 s is seen to end only after 2 s, and must cost no connection. So the script's 2 s cannot be had.
+There are two ways to count the depth only once, and neither is safe.
+
+- Another host's verdict could stand in for the judge's own. But if only the agents' network is cut and the suspect's agent is down, the judge's VMs
+  may be the only ones that can hear that host, and only by asking.
+- A host behind a queue could ask about every host all the time. At 64 hosts that adds 2,500 pings a second to a link that is already full.
+
+**Test.** `tests/bugs/fleet/queue_delays_host_crash_twice.py` shows it. `SecondFault.AHostsCrashBehindAStandingQueueTakesOneRoundTripMore` holds what was gained.

@@ -52,7 +52,7 @@ std::vector<TableEntry> read_tcp_table() {
       // `skipped` takes the unread bytes, the timer's time, the repeats, the user and the probes.
       fields >> std::hex >> state >> unacknowledged >> skipped >> timer >> skipped >> skipped >> skipped >>
           skipped >> std::dec >> inode;
-      if (state == TCP_LISTEN || state == TCP_SYN_RECV || timer == kStubsTimer) continue;
+      if (state == TCP_LISTEN || (state == TCP_SYN_RECV && inode == 0) || timer == kStubsTimer) continue;
       entries.push_back({flow, state == TCP_SYN_SENT, state == TCP_CLOSE_WAIT && unacknowledged == 0,
                          inode != 0 || state == TCP_ESTABLISHED || state == TCP_CLOSE_WAIT});
     }

@@ -137,7 +137,7 @@ void Diag::visit(bool with_info, std::span<const Address> peers,
   request.body.idiag_ext = with_info ? kInfo : 0;
   request.body.idiag_states = bit(State::kEstablished) | bit(State::kSynSent) | bit(State::kFinWait1) |
                               bit(State::kFinWait2) | bit(State::kCloseWait) | bit(State::kLastAck) |
-                              bit(State::kClosing);
+                              bit(State::kClosing) | bit(State::kSynReceived);
   alignas(nlmsghdr) std::array<char, sizeof request + MNL_ATTR_HDRLEN + kMostPeers * sizeof(Clause)> bytes{};
   auto* header = static_cast<nlmsghdr*>(std::memcpy(bytes.data(), &request, sizeof request));
   if (peers.size() > kMostPeers) throw std::length_error("too many peers for one filter");
@@ -146,8 +146,12 @@ void Diag::visit(bool with_info, std::span<const Address> peers,
     mnl_attr_put(header, INET_DIAG_REQ_BYTECODE, clauses.size() * sizeof(Clause) - sizeof(inet_diag_bc_op),
                  clauses.data());
   }
-  const int error =
-      netlink_.ask(header, header->nlmsg_len, [&](const nlmsghdr& message) { show(decode(message)); });
+  const int error = netlink_.ask(header, header->nlmsg_len, [&](const nlmsghdr& message) {
+    // A request that waits for the last ACK is no socket yet. One with Fast Open is, and may have been
+    // accepted.
+    const TcpSocket socket = decode(message);
+    if (socket.state != State::kSynReceived || socket.inode != 0 || socket.info.tcpi_state != 0) show(socket);
+  });
   if (error != 0) throw std::system_error(error, std::generic_category(), "cannot list TCP sockets");
 }
 

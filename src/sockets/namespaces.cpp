@@ -19,6 +19,18 @@
 #include "sockets/options.hpp"
 
 namespace nearwire::sockets {
+namespace {
+
+constexpr unsigned kHasCarrier = 1U << 16;  // IFF_LOWER_UP, whose header clashes with <net/if.h>
+
+std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> links_and_addresses(int netns) {
+  const base::NetnsVisit visit(netns);
+  ifaddrs* first = nullptr;
+  base::check(getifaddrs(&first), "cannot list addresses");
+  return {first, freeifaddrs};
+}
+
+}  // namespace
 
 base::Descriptor open_netns(const std::filesystem::path& path) {
   base::Descriptor netns = base::open_file(path, O_RDONLY | O_NONBLOCK);
@@ -35,12 +47,9 @@ uint64_t cookie_of_netns(int netns) {
 }
 
 std::vector<std::string> addresses_of_netns(int netns, Reach reach) {
-  const base::NetnsVisit visit(netns);
-  ifaddrs* first = nullptr;
-  base::check(getifaddrs(&first), "cannot list addresses");
-  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> list(first, freeifaddrs);
+  const auto list = links_and_addresses(netns);
   std::vector<std::string> addresses;
-  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
+  for (const ifaddrs* entry = list.get(); entry != nullptr; entry = entry->ifa_next) {
     if (entry->ifa_addr == nullptr) continue;
     const auto* v4 = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr);
     const auto* v6 = reinterpret_cast<const sockaddr_in6*>(entry->ifa_addr);
@@ -69,6 +78,17 @@ std::vector<Address> link_local_addresses(int netns) {
       addresses.push_back(address);
   }
   return addresses;
+}
+
+bool is_unplugged(int netns) {
+  const auto list = links_and_addresses(netns);
+  bool has_link = false;
+  for (const ifaddrs* entry = list.get(); entry != nullptr; entry = entry->ifa_next) {
+    if ((entry->ifa_flags & IFF_LOOPBACK) != 0) continue;
+    if ((entry->ifa_flags & kHasCarrier) != 0) return false;
+    has_link = true;
+  }
+  return has_link;
 }
 
 }  // namespace nearwire::sockets

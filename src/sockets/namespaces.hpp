@@ -26,5 +26,7 @@ enum class Reach {
 std::vector<std::string> addresses_of_netns(int netns, Reach reach = Reach::kOtherNamespaces);
 // Those of IPv6. They need not be unique, so they serve for news of a crash and never for pairing.
 std::vector<Address> link_local_addresses(int netns);
+// True if it has links besides the loopback, and none of them has a carrier.
+bool is_unplugged(int netns);
 
 }  // namespace nearwire::sockets

@@ -23,6 +23,7 @@ constexpr uint8_t kHopLimit = 64;
 // A reset takes its sequence number from what was acknowledged. After a FIN, one that is behind by 1 still
 // counts.
 constexpr uint32_t kTooLittle = 2;
+constexpr uint32_t kLongAgo = 1U << 30;  // far more than a hand-back ever winds a socket back
 
 void append(Bytes& bytes, const void* data, size_t size) {
   bytes.resize(bytes.size() + size);
@@ -51,7 +52,7 @@ Bytes tcp_part(const Flow& flow, const Segment& segment) {
   header.th_urp = htons(urgent ? 1 : 0);
   Bytes bytes;
   append(bytes, &header, sizeof header);
-  if (urgent) bytes.push_back(segment.urgent_byte);
+  if (urgent || segment.has_filler) bytes.push_back(segment.urgent_byte);
   header.th_sum = checksum(flow, bytes);
   std::memcpy(bytes.data(), &header, sizeof header);
   return bytes;
@@ -168,21 +169,31 @@ void Injectors::try_to_send(const Flow& flow, const Segment& segment) {
   }
 }
 
-void Proxies::try_to_send(const Flow& flow, const Steering& steering, const Segment& keepalive) {
-  const std::pair wanted(flow.remote.address.family(), steering);
-  Bytes control = route_from(flow.local.address, steering.interface);
-  try {
-    if (wanted != made_for_) socket_ = open_steered(wanted.first, steering);
-    made_for_ = wanted;
-    Segment sent = keepalive;
-    if (!routes_) routes_.emplace();
-    if (routes_->may_fork(flow.remote.address)) {
-      sent.acknowledged -= kTooLittle;
-      prompt(flow, steering.interface, keepalive);
-    }
-    send_packet(socket_.get(), flow, sent, steering.service, control);
-  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
+void Proxies::try_to_send(const Flow& flow, const Steering& steering, const Segment& keepalive) try {
+  Segment sent = keepalive;
+  if (!routes_) routes_.emplace();
+  if (routes_->may_fork(flow.remote.address)) {
+    sent.acknowledged -= kTooLittle;
+    prompt(flow, steering.interface, keepalive);
   }
+  send(flow, steering, sent);
+} catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
+}
+
+void Proxies::try_to_plead(const Flow& flow, const Steering& steering, Segment keepalive) try {
+  keepalive.sequence -= kLongAgo;
+  keepalive.acknowledged -= kTooLittle;
+  keepalive.has_filler = true;
+  send(flow, steering, keepalive);
+} catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
+}
+
+void Proxies::send(const Flow& flow, const Steering& steering, const Segment& segment) {
+  const std::pair wanted(flow.remote.address.family(), steering);
+  if (wanted != made_for_) socket_ = open_steered(wanted.first, steering);
+  made_for_ = wanted;
+  Bytes control = route_from(flow.local.address, steering.interface);
+  send_packet(socket_.get(), flow, segment, steering.service, control);
 }
 
 // With a keepalive in its peer's name, as the namespace's own firewall expects one. That acknowledges too

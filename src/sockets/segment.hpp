@@ -23,7 +23,8 @@ struct Segment {
   uint32_t sequence = 0;
   uint32_t acknowledged = 0;
   uint16_t window = 0;
-  char urgent_byte = 0;  // the payload, with kUrgent; there is none without
+  char urgent_byte = 0;     // the payload, with kUrgent; there is none without
+  bool has_filler = false;  // a payload of one byte that means nothing
 };
 
 // What chooses the route of a socket's packets, besides its addresses.
@@ -84,8 +85,12 @@ class Proxies {
  public:
   // A keepalive that cannot be sent is as good as lost.
   void try_to_send(const Flow& flow, const Steering& steering, const Segment& keepalive);
+  // A peer answers one keepalive in 500 ms, but any number that have a byte. This one's is so old that it
+  // enters no stream. A strict firewall drops it, and a reset that it draws does not count.
+  void try_to_plead(const Flow& flow, const Steering& steering, Segment keepalive);
 
  private:
+  void send(const Flow& flow, const Steering& steering, const Segment& segment);
   void prompt(const Flow& flow, uint32_t interface, const Segment& keepalive);
 
   std::optional<Routes> routes_;

@@ -196,6 +196,12 @@ void Referee::check_reset(size_t socket, size_t judge) {
     return !peer.audible || !asker.audible || asker.stalled || !moment.is_open(asker.host, peer.host) ||
            moment.hosts[asker.host].slow || moment.hosts[peer.host].slow;
   };
+  // Its own host has said that it is dead, so only its answers can keep it.
+  if (fleet_.runs[far.run].misreported &&
+      std::ranges::any_of(moments(fleet_.now - Detector::kPatience, fleet_.now), is_mute)) {
+    ++findings_.partition_resets;
+    return;
+  }
   if (std::ranges::count_if(moments(fleet_.now - Detector::kPatience, fleet_.now), is_mute) * kStep > 1s) {
     for (const Moment& moment : moments(fleet_.now - 2 * kPromise, fleet_.now)) {
       if (far.run < moment.runs.size())
@@ -225,7 +231,8 @@ bool Referee::is_hindered(const Moment& moment, size_t partner, size_t victim) c
   if (partner >= moment.runs.size()) return true;
   const RunState& own = moment.runs[partner];
   const HostState& judge = moment.hosts[own.host];
-  if (!judge.working || !own.announced || own.stalled || judge.slow || judge.agent_cut_off) return true;
+  if (!judge.working || !own.announced || !own.audible || own.stalled || judge.slow || judge.agent_cut_off)
+    return true;
   const auto meets_judge = [&](size_t host) {
     return moment.hosts[host].working && !moment.hosts[host].slow && moment.agents_meet(own.host, host);
   };
@@ -301,12 +308,15 @@ Time Referee::lost_the_watchers(size_t partner, size_t victim) const {
 
 void Referee::check_death(size_t socket) {
   const Simulation::TcpEnd& end = fleet_.sockets[socket];
-  if (end.traffic == Simulation::Traffic::kDatagrams) return;
+  // No agent watches the sockets of a VM that has been reported dead.
+  if (end.traffic == Simulation::Traffic::kDatagrams || fleet_.runs[end.run].misreported) return;
   const size_t victim = fleet_.sockets[socket ^ 1].run;
   const Time died = fleet_.runs[victim].died;
   const Time ended = std::min(end.ended, fleet_.runs[end.run].died);
+  if (end.is_owed_reset && ended == kForever && !fleet_.runs[victim].misreported)
+    return findings_.missed_deaths.push_back(describe(socket) + ", which aborted it");
   if (died == kForever) findings_.kept += ended == kForever ? 1 : 0;
-  if (ended <= died) return;
+  if (ended <= died || !fleet_.runs[victim].was_registered || fleet_.runs[victim].misreported) return;
   // A `connect` goes on to the address's next owner, as on plain TCP.
   const auto is_successor = [&](const Simulation::Run& run) {
     return run.resident.keys == fleet_.runs[victim].resident.keys;

@@ -25,7 +25,7 @@ class Schedule {
         random_(seed),
         fleet_(hosts, kVmsPerHost, random_(), {.clocks_differ = true, .note_condemned = false}) {}
 
-  Played play() {
+  Played play(Repertoire repertoire) {
     for (size_t chosen = 0; chosen < kCast; ++chosen) cast_.push_back(below(hosts_));
     for (size_t vm = 0; vm < hosts_ * kVmsPerHost; ++vm) connect(vm, any_vm(), Traffic::kIdle);
     for (size_t made = 0; made < 8 * kCast; ++made)
@@ -45,6 +45,15 @@ class Schedule {
         &Schedule::migrate,     &Schedule::close_busy};
     for (size_t count = 1 + below(kMostFaults); count > 0; --count)
       after(1s + up_to(kOnset), [this, fault = kFaults[below(kFaults.size())]] { (this->*fault)(); });
+    static constexpr std::array kLives{&Schedule::replace_vm,
+                                       &Schedule::replace_vm,
+                                       &Schedule::fail_over,
+                                       &Schedule::misreport_death,
+                                       &Schedule::move_and_return,
+                                       &Schedule::lose_resets,
+                                       &Schedule::restart_from_stale_files};
+    for (size_t count = repertoire == Repertoire::kLives ? 1 + below(2) : 0; count > 0; --count)
+      after(1s + up_to(kOnset), [this, event = kLives[below(kLives.size())]] { (this->*event)(); });
     fleet_.run(1s + kOnset);
     while (fleet_.now < quiet_at_ + kAftermath) fleet_.run(500ms);
     return {referee.conclude(), story_};
@@ -218,8 +227,9 @@ class Schedule {
     after(span, [this, stalled = fleet_.run_of(vm)] { fleet_.end_stall(stalled); });
   }
 
-  void freeze_vm() {
-    const size_t vm = cast_vm();
+  void freeze_vm() { freeze(cast_vm()); }
+
+  void freeze(size_t vm) {
     if (!run(vm).audible()) return;
     const Time span = duration();
     tell("vm {} is paused for {} ms", vm, span.count());
@@ -227,17 +237,20 @@ class Schedule {
     after(span, [this, frozen = fleet_.run_of(vm)] { fleet_.runs[frozen].frozen = false; });
   }
 
-  // As with a real hypervisor, the process at the source ends once the VM runs at the destination.
   void migrate() {
     const size_t vm = cast_vm();
+    move(vm, cast_host());
+  }
+
+  // As with a real hypervisor, the process at the source ends once the VM runs at the destination.
+  bool move(size_t vm, size_t to) {
     const size_t moved = fleet_.run_of(vm);
     const size_t from = run(vm).host;
-    const size_t to = cast_host();
     const auto registered = fleet_.machines[from].vms.find(Simulation::key(vm));
     if (from == to || !run(vm).audible() || !fleet_.machines[from].working() ||
         !fleet_.machines[to].powered || registered == fleet_.machines[from].vms.end() ||
         registered->second.departed)
-      return;
+      return false;
     const Time blackout = chance(4) ? duration() : 50ms;
     const Time unannounced = chance(4) ? duration() : 0ms;
     tell("vm {} moves from host {} to host {} in {} ms, and is announced {} ms later", vm, from, to,
@@ -252,6 +265,93 @@ class Schedule {
       run.host = to;
       fleet_.leave(moved, from, true);
       after(unannounced, [=, this] { fleet_.arrive(moved, to); });
+    });
+    return true;
+  }
+
+  void move_and_return() {
+    const size_t vm = cast_vm();
+    const size_t home = run(vm).host;
+    if (move(vm, cast_host())) after(60ms + up_to(500ms), [=, this] { move(vm, home); });
+  }
+
+  void lose_resets() {
+    const size_t vm = cast_vm();
+    if (!move(vm, cast_host())) return;
+    tell("the peers of vm {} abort their connections", vm);
+    for (const size_t socket : run(vm).sockets) {
+      Simulation::TcpEnd& end = fleet_.sockets[socket];
+      if (end.traffic != Traffic::kIdle || !end.open() || !fleet_.sockets[socket ^ 1].open() || chance(2))
+        continue;
+      end.is_owed_reset = true;
+      fleet_.abort(socket ^ 1);
+    }
+  }
+
+  // The next owner may have a firewall, be registered late, and be paused. Its partners connect at once.
+  void take_address(size_t vm) {
+    const size_t host = cast_host();
+    if (run(vm).alive() || !fleet_.machines[host].working()) return;
+    const size_t next = fleet_.start_unregistered_vm(vm, host);
+    run(vm).has_firewall = chance(2);
+    const Time unannounced = chance(3) ? duration() : 0ms;
+    tell("vm {} starts on host {}{}, and is announced {} ms later", vm, host,
+         run(vm).has_firewall ? " with a firewall" : "", unannounced.count());
+    after(unannounced, [=, this] { fleet_.arrive(next, host); });
+    for (int made = 0; made < 4; ++made)
+      after(up_to(100ms),
+            [this, vm] { connect(cast_vm(), vm, chance(3) ? Traffic::kBusy : Traffic::kIdle); });
+    if (chance(2)) after(100ms + up_to(1s), [this, vm] { freeze(vm); });
+  }
+
+  void replace_vm() {
+    const size_t vm = cast_vm();
+    if (!run(vm).alive()) return;
+    tell("vm {} crashes on host {}", vm, run(vm).host);
+    fleet_.crash_vm(vm, run(vm).host);
+    after(50ms + duration(), [this, vm] { take_address(vm); });
+  }
+
+  // A standby takes the address first, and the death is reported afterwards.
+  void fail_over() {
+    const size_t vm = cast_vm();
+    const size_t old = fleet_.run_of(vm);
+    const size_t host = run(vm).host;
+    const size_t standby = cast_host();
+    const auto registered = fleet_.machines[host].vms.find(Simulation::key(vm));
+    if (!run(vm).audible() || standby == host || !fleet_.machines[standby].working() ||
+        registered == fleet_.machines[host].vms.end() || registered->second.departed)
+      return;
+    const Time unreported = up_to(300ms);
+    tell("vm {} hangs on host {}, which reports that {} ms later", vm, host, unreported.count());
+    run(vm).died = fleet_.now;
+    restart_vm(vm, standby);
+    after(unreported, [=, this] { fleet_.leave(old, host, true); });
+  }
+
+  // As when a container ends, and its kernel goes on delivering.
+  void misreport_death() {
+    const size_t vm = cast_vm();
+    if (!run(vm).audible() || !fleet_.machines[run(vm).host].working()) return;
+    tell("vm {} is reported dead by host {}, and lives", vm, run(vm).host);
+    run(vm).misreported = true;
+    fleet_.leave(fleet_.run_of(vm), run(vm).host, true);
+  }
+
+  void restart_from_stale_files() {
+    const size_t host = cast_host();
+    Simulation::Machine& machine = fleet_.machines[host];
+    if (!machine.working()) return;
+    const Simulation::Files backup{machine.agent->directory().everything(), machine.agent->departures(),
+                                   machine.agent->detector().suspects()};
+    tell("host {}'s files are copied", host);
+    after(duration(), [=, this, &machine, boot = machine.host.boot] {
+      if (!machine.working() || machine.host.boot != boot) return;
+      tell("host {}'s agent restarts from that copy", host);
+      fleet_.kill_agent(host);
+      machine.files = backup;
+      machine.lost_files = fleet_.now;
+      fleet_.restart_agent(host, true);
     });
   }
 
@@ -274,8 +374,8 @@ class Schedule {
 
 }  // namespace
 
-Played play_schedule(size_t hosts, uint64_t seed) {
-  return Schedule(hosts, seed).play();
+Played play_schedule(size_t hosts, uint64_t seed, Repertoire repertoire) {
+  return Schedule(hosts, seed).play(repertoire);
 }
 
 }  // namespace nearwire::fleet

@@ -1,5 +1,5 @@
-// Plays random schedules of faults: fleet_schedules HOSTS COUNT [FIRST_SEED [THREADS]]. It prints each that
-// breaks a promise, with its seed, and exits with 1 if there was one.
+// Plays random schedules of faults: fleet_schedules [--lives] HOSTS COUNT [FIRST_SEED [THREADS]]. It prints
+// each that breaks a promise, with its seed, and exits with 1 if there was one.
 #include <fmt/format.h>
 
 #include <atomic>
@@ -10,6 +10,8 @@
 
 int main(int argc, char** argv) {
   using namespace nearwire::fleet;
+  const bool with_lives = argc > 1 && std::string_view(argv[1]) == "--lives";
+  if (with_lives) --argc, ++argv;
   const auto number = [&](int index, uint64_t otherwise) {
     return index < argc ? std::strtoull(argv[index], nullptr, 10) : otherwise;
   };
@@ -17,7 +19,8 @@ int main(int argc, char** argv) {
   const uint64_t count = number(2, 0);
   const uint64_t first = number(3, std::random_device()());
   if (hosts < 2 || hosts > 1000 || count == 0) {
-    fmt::print(stderr, "usage: fleet_schedules HOSTS COUNT [FIRST_SEED [THREADS]], with 2 to 1000 hosts\n");
+    fmt::print(stderr,
+               "usage: fleet_schedules [--lives] HOSTS COUNT [FIRST_SEED [THREADS]], with 2 to 1000 hosts\n");
     return 2;
   }
   std::atomic<uint64_t> next = first;
@@ -26,7 +29,7 @@ int main(int argc, char** argv) {
   size_t broken = 0;
   const auto work = [&] {
     for (uint64_t seed = next++; seed < first + count; seed = next++) {
-      const Played played = play_schedule(hosts, seed);
+      const Played played = play_schedule(hosts, seed, with_lives ? Repertoire::kLives : Repertoire::kFaults);
       const std::lock_guard lock(mutex);
       all.add(played.findings);
       if (played.findings.clean()) continue;

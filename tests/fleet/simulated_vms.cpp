@@ -10,17 +10,22 @@ constexpr Time kAnswerRest = 500ms;  // net.ipv4.tcp_invalid_ratelimit
 
 }  // namespace
 
-// Incarnations are in no order, as after any step of a wall clock.
 void Simulation::start_vm(size_t vm, size_t host) {
+  arrive(start_unregistered_vm(vm, host), host);
+}
+
+// Incarnations are in no order, as after any step of a wall clock.
+size_t Simulation::start_unregistered_vm(size_t vm, size_t host) {
   const size_t run = runs.size();
   runs.push_back({{{key(vm)}, random_(), {static_cast<int32_t>(run + 1), 0}}, host});
   owners_[key(vm).address] = run;
-  arrive(run, host);
+  return run;
 }
 
 void Simulation::crash_vm(size_t vm, size_t host) {
   runs[run_of(vm)].died = now;
   note_end(host, run_of(vm));
+  at(now + 5ms, [this, host, run = run_of(vm)] { silence(host, run); });
 }
 
 void Simulation::depart(size_t vm, size_t from) {
@@ -85,9 +90,16 @@ void Simulation::close(size_t socket) {
   for (const size_t end : {socket, socket ^ 1}) sockets[end].ended = std::min(sockets[end].ended, now);
 }
 
+void Simulation::abort(size_t socket) {
+  sockets[socket].ended = now;
+  send_reset(sockets[socket].run, socket ^ 1);
+}
+
 void Simulation::register_vm(size_t host, size_t run, Arrival arrival, Node& node, Time local) {
   const Resident& resident = runs[run].resident;
+  runs[run].was_registered = true;
   Registration vm{run, node.welcome(resident, arrival, local)};
+  vm.planner.query_all(local + kQueryAfterArrival + (arrival == Arrival::kNew ? 0ms : kQuerySpread / 2));
   if (arrival == Arrival::kNew) {
     vm.planner.suspect_all(local);
   } else {
@@ -133,6 +145,7 @@ void Simulation::sweep(size_t host, const AddressKey& vm) {
 
   const Time local = now + machine.clock;
   SocketListing listing{local, 0ms, {}, std::exchange(registration.ping_answers, {})};
+  listing.is_unplugged = [&] { return run.frozen; };
   registration.last_sweep = local;
   for (const size_t socket : run.sockets) {
     if (!sockets[socket].open() || sockets[socket].traffic == Traffic::kDatagrams) continue;
@@ -144,11 +157,15 @@ void Simulation::sweep(size_t host, const AddressKey& vm) {
          runs[sockets[socket ^ 1].run].resident.keys[0].address,
          connecting ? std::nullopt : std::optional(sockets[socket].heard + machine.clock),
          connecting});
+    // A busy socket's last bytes are acknowledged by what it has last heard.
+    const bool is_idle = sockets[socket].traffic == Traffic::kIdle;
+    listing.sockets.back().spoke = (is_idle ? sockets[socket].made : now) + machine.clock;
+    listing.sockets.back().has_bytes_to_send =
+        !is_idle && (!runs[sockets[socket ^ 1].run].alive() || now - sockets[socket].heard > kTalkEvery);
   }
   Node& node = *machine.agent;
   const auto consult = [&](const Address& peer, Time heard) {
-    return node.consult({0, peer}, heard, {run.resident, registration.silence_from, registration.departed},
-                        local);
+    return node.consult({0, peer}, heard, local_vm(registration), local);
   };
   const SweepOrders orders =
       registration.planner.sweep(registration.planner.due(local), listing, consult, local);
@@ -158,13 +175,55 @@ void Simulation::sweep(size_t host, const AddressKey& vm) {
     send_reset(registration.run, socket->cookie ^ 1);
   }
   for (const ListedSocket* socket : orders.questions) send_segment(socket->cookie, true);
+  for (const ListedSocket* socket : orders.pleas) plead(socket->cookie);
   for (const Address& peer : orders.pings) ping(host, registration.run, peer);
   for (const ListedSocket* socket : orders.challenges) {
     ++sockets[socket->cookie].challenges;
     sockets[socket->cookie].last_challenge = now;
     send_segment(socket->cookie, true);
   }
+  std::vector<SocketQuery> queries;
+  for (const ListedSocket* socket : orders.queries)
+    queries.emplace_back(query_about(socket->cookie)).asked = local;
+  const LocalVm asker = local_vm(registration);
+  if (!queries.empty()) step(host, [&](Node& agent, Time) { agent.relay(&asker, queries, local); });
   schedule_sweep(host, vm);
+}
+
+LocalVm Simulation::local_vm(const Registration& vm) const {
+  return {runs[vm.run].resident, vm.silence_from, vm.departed};
+}
+
+// A socket's cookie is its place in `sockets`.
+SocketQuery Simulation::query_about(size_t socket) const {
+  const auto end = [&](size_t which) {
+    return Endpoint{runs[sockets[which].run].resident.keys[0].address, 0};
+  };
+  return {.flow = {end(socket), end(socket ^ 1)}, .cookie = socket};
+}
+
+void Simulation::take_query(size_t host, SocketQuery query) {
+  Machine& machine = machines[host];
+  for (auto& [key, registration] : machine.vms) {
+    const LocalVm vm = local_vm(registration);
+    if (!machine.working() || runs[registration.run].stalled || !vm.is_addressed(query)) continue;
+    if (query.state != SocketQuery::State::kAsked) {
+      registration.planner.note_reply(query, now + machine.clock);
+      return schedule_sweep(host, key);
+    }
+    const TcpEnd& far = sockets[query.cookie ^ 1];
+    query.state =
+        far.run == registration.run && far.open() ? SocketQuery::State::kPresent : SocketQuery::State::kGone;
+    return step(host, [&](Node& node, Time local) { node.relay(&vm, {query}, local); });
+  }
+}
+
+void Simulation::silence(size_t host, size_t run) {
+  std::vector<SocketQuery> words;
+  for (const size_t socket : runs[run].sockets) {
+    if (sockets[socket].open()) words.emplace_back(query_about(socket)).state = SocketQuery::State::kSilenced;
+  }
+  step(host, [&](Node& node, Time local) { node.relay(nullptr, words, local); });
 }
 
 void Simulation::send_to_address(size_t from_run, const Address& to, std::function<void(size_t)> deliver) {
@@ -202,6 +261,14 @@ void Simulation::send_segment(size_t socket, bool is_keepalive) {
       far.heard = now;
     }
   });
+}
+
+void Simulation::plead(size_t socket) {
+  const TcpEnd& far = sockets[socket ^ 1];
+  send_to_address(sockets[socket].run, runs[far.run].resident.keys[0].address,
+                  [this, socket, &far](size_t owner) {
+                    if (owner == far.run && far.open()) send_segment(socket ^ 1, false);
+                  });
 }
 
 void Simulation::send_reset(size_t from_run, size_t to_socket) {

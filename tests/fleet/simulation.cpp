@@ -75,6 +75,13 @@ void Simulation::restart_agent(size_t host, bool with_files) {
     for (const AddressRecord& record : machine.files.records) node.learn(record, local);
     for (const AddressRecord& record : machine.files.departures) node.resume_departure(record);
     for (const Detector::Suspect& suspect : machine.files.suspects) node.detector().resume(suspect, local);
+    // Stale files may name VMs that have long been gone.
+    for (const AddressRecord& record : node.directory().hosted()) {
+      const auto found = machine.vms.find(record.key);
+      if ((found == machine.vms.end() || runs[found->second.run].resident.anchor != record.anchor) &&
+          !node.directory().dossier(record.key)->departed)
+        node.directory().give_up_for_dead({{record.key}, record.incarnation, record.anchor}, local);
+    }
     for (const auto& [key, vm] : std::exchange(machine.vms, {})) {
       register_vm(host, vm.run, Arrival::kRestored, node, local);
       machine.vms.at(key).departed = vm.departed;
@@ -213,6 +220,8 @@ void Simulation::take_effects(size_t host, Node::Effects effects) {
           [this, host, sent = std::move(datagram)] { deliver(sent, machines[host].host.endpoint); });
   }
   for (const Endpoint& target : effects.echoes) echo(host, index_of(target));
+  for (const SocketQuery& query : effects.queries)
+    at(now + 1ms, [this, host, query] { take_query(host, query); });
   schedule_tick(host);
   // An agent that is reminded of a VM watches its process.
   for (const AddressRecord& record : effects.changes.records) {

@@ -71,9 +71,11 @@ class Simulation {
     Time died = kForever;
     bool died_with_host = false;
     bool died_in_transit = false;
-    bool frozen = false;        // so its kernel is silent
-    bool stalled = false;       // it holds a socket's lock, so no sweep of it ends
-    bool has_firewall = false;  // so it answers no segment of a connection that it lacks
+    bool frozen = false;          // so its kernel is silent
+    bool stalled = false;         // it holds a socket's lock, so no sweep of it ends
+    bool has_firewall = false;    // so it answers no segment of a connection that it lacks
+    bool was_registered = false;  // or else it is a machine outside Nearwire
+    bool misreported = false;     // its host has reported its death, and it goes on answering
     std::vector<size_t> sockets{};
 
     [[nodiscard]] bool alive() const { return died == kForever; }
@@ -93,10 +95,12 @@ class Simulation {
     size_t run;
     Traffic traffic;
     Time heard;
+    Time made = heard;
     Time ended = kForever;
     int challenges = 0;
     Time last_challenge = kNever;
-    Time last_answer = kNever;  // to a keepalive
+    bool is_owed_reset = false;  // its peer sent one while it was migrating
+    Time last_answer = kNever;   // to a keepalive
 
     [[nodiscard]] bool open() const { return ended == kForever; }
     [[nodiscard]] bool is_bulk() const { return traffic == Traffic::kBulk || traffic == Traffic::kDatagrams; }
@@ -128,6 +132,8 @@ class Simulation {
 
   // VMs. An agent that is paused or down hears of these when it is back.
   void start_vm(size_t vm, size_t host);
+  // Its agent is told of it only by `arrive`. Returns its run.
+  size_t start_unregistered_vm(size_t vm, size_t host);
   void crash_vm(size_t vm, size_t host);
   // The steps of a migration, and all of them at once. That returns what Node::welcome does.
   void depart(size_t vm, size_t from);
@@ -141,6 +147,8 @@ class Simulation {
   // Returns the client's socket.
   size_t connect(size_t client_vm, size_t server_vm, Traffic traffic = Traffic::kIdle);
   void close(size_t socket);
+  // Its program closes it on unread bytes, which sends one reset.
+  void abort(size_t socket);
 
   // Whether a packet can get from one host to another, loss apart.
   [[nodiscard]] bool is_open(size_t from, size_t to) const;
@@ -181,9 +189,14 @@ class Simulation {
   void note_end(size_t host, size_t run);
   void schedule_sweep(size_t host, const AddressKey& vm);
   void sweep(size_t host, const AddressKey& vm);
+  [[nodiscard]] LocalVm local_vm(const Registration& vm) const;
+  [[nodiscard]] SocketQuery query_about(size_t socket) const;
+  void take_query(size_t host, SocketQuery query);
+  void silence(size_t host, size_t run);
   void send_to_address(size_t from_run, const Address& to, std::function<void(size_t run)> deliver);
   void overhear(size_t from_run, size_t to_run);
   void send_segment(size_t socket, bool is_keepalive);
+  void plead(size_t socket);
   void send_reset(size_t from_run, size_t to_socket);
   void answer_keepalive(size_t socket);
   void ping(size_t host, size_t run, const Address& peer);

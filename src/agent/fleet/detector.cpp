@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kWatchers = 4;      // so many neighbouring agents must be down together to leave a gap
 constexpr size_t kMostWatched = 16;  // counting those that are mute or pressed, and so watch nobody
+constexpr size_t kSlowRound = 3;     // heartbeats, in which every host is probed
 constexpr int kSilentProbeTicks = 5;
 constexpr int kLeastRounds = 3;  // of pressing, before a verdict
 // A pressing round makes this many inquiries, or more if that is needed to ask everyone in kLeastRounds. A
@@ -18,14 +19,16 @@ constexpr size_t kInquiriesARound = 32;
 constexpr size_t kMostRepeats = 4;
 
 // Lengths of a host's silence. Each falls due in the nearest round.
+constexpr Time kCanvassAt = 400ms;
 constexpr Time kAlarmAt = 800ms;  // and in each round until the verdict, against loss
 constexpr Time kFadingAt = 1000ms;
 // What is assumed of a host about which nothing is known. The rest of kPatience outlasts a cut of 1 s,
 // even when the rounds fall half a tick early.
 constexpr Time kHeadStart = 250ms;
 
-constexpr Time kStaleDoubt = 2s;    // a few probes missed so long ago say nothing of the host now
-constexpr Time kStaleVerdict = 3s;  // nor, by itself, does a silence that began so long ago
+constexpr Time kStaleDoubt = 2s;       // a few probes missed so long ago say nothing of the host now
+constexpr Time kStaleVerdict = 3s;     // nor, by itself, does a silence that began so long ago
+constexpr Time kShortRestart = 700ms;  // between two agents' probes. A longer gap is not taken for silence
 
 bool reaches(Time silence, Time threshold) {
   return silence >= threshold - Detector::kTick / 2;
@@ -48,7 +51,8 @@ void Detector::resume(const Suspect& suspect, Time now) {
   if (doubts_.contains(suspect.host) && (suspect.nearly_silent || now - suspect.asked < kStaleDoubt))
     doubt(suspect.host, suspect.asked - kHeartbeat);
   // The host may have come back meanwhile, and be in a short cut now.
-  if (doubts_.contains(suspect.host) && now - suspect.asked >= kStaleVerdict)
+  const bool had_gap = suspect.probed != kNever && now - suspect.probed > kShortRestart;
+  if (doubts_.contains(suspect.host) && (now - suspect.asked >= kStaleVerdict || had_gap))
     doubts_.at(suspect.host).verdict_from = now + kPatience - kHeadStart;
 }
 
@@ -56,6 +60,8 @@ void Detector::forget(const Endpoint& host) {
   set_reachable(host, false);
   mute_.erase(host);
   heard_.erase(host);
+  prompt_.erase(host);
+  witnesses_.erase(host);
   doubts_.erase(host);
 }
 
@@ -67,7 +73,6 @@ bool Detector::heard(const Endpoint& host, Time time) {
   if (found == doubts_.end() || !found->second.asked || time < *found->second.asked) return false;
   doubts_.erase(found);
   const bool returned = !reachable_.contains(host);
-  // An agent that starts behind a queue has had no witness to ask until now.
   if (returned && reachable_.empty()) {
     for (auto& [other, state] : doubts_) state.pressing_rounds = std::min(state.pressing_rounds, 1);
   }
@@ -95,6 +100,18 @@ void Detector::note_round_trip(Time asked, Time answered) {
   if (round_trip_ != kNever && asked - round_trip_ > kPressingAt) reconnected_ = asked;
   const Time lag = std::max(0ms, answered - asked);
   lag_ = std::exchange(round_trip_, asked) == asked ? std::min(lag_, lag) : lag;
+}
+
+void Detector::note_prompt(const Endpoint& host, Time time) {
+  if (const auto found = prompt_.find(host); found != prompt_.end())
+    found->second = std::max(found->second, time);
+}
+
+// An agent that starts behind a queue has had no witness to ask until now.
+void Detector::note_witness(const Endpoint& host) {
+  if (!witnesses_.insert(host).second || witnesses_.size() > 1) return;
+  for (auto& [other, state] : doubts_)
+    state.pressed_at = std::max(state.pressed_at, last_tick_.value_or(kNever));
 }
 
 void Detector::accuse(const Endpoint& host, Time time) {
@@ -139,6 +156,7 @@ bool Detector::weigh(const WitnessReport& report, const Endpoint& witness, Time 
   if (heard > state.vouched && !reaches(report.heard_ago, kPressingAt))
     state.witness = state.bridge == witness || !state.bridge ? witness : state.witness;
   if (report.silent_for > 0ms) doubt(report.host, sent - report.silent_for);
+  if (reaches(report.silent_for, kPatience)) state.verdict_from = kNever;
   return heard_of(report.host, heard, sent);
 }
 
@@ -147,7 +165,13 @@ void Detector::recommend(const Endpoint& host, const Endpoint& witness) {
 }
 
 void Detector::review(const Endpoint& host, Time until) {
-  if (const auto found = doubts_.find(host); found != doubts_.end()) found->second.review_until = until;
+  if (const auto found = doubts_.find(host); found != doubts_.end())
+    found->second.review_until = std::max(until, found->second.kept_fresh);
+}
+
+void Detector::keep_fresh(const Endpoint& host, Time until) {
+  doubts_.at(host).kept_fresh = until;
+  review(host, until);
 }
 
 void Detector::set_mute(const Endpoint& host, bool mute) {
@@ -164,12 +188,8 @@ Detector::ProbeRound Detector::tick(Time now) {
   ++ticks_;
   if (elapsed >= kHeldUp) discount(elapsed - kTick, now);
   for (auto& [host, state] : doubts_) state.since = state.since.value_or(now - kHeadStart);
-  if (reaches(now - last_heartbeat_, kHeartbeat)) {
-    last_heartbeat_ = now;
-    for (const Endpoint& host : watched())
-      doubts_.try_emplace(host, Doubt{.since = now - kHeartbeat}).first->second.on_watch = true;
-  }
-  if (watch_passes(kPressingAt, kPressingAt, now)) {
+  if (reaches(now - last_heartbeat_, kHeartbeat)) probe_routinely(now);
+  if (watch_passes(kCanvassAt, kCanvassAt, now)) {
     for (const Endpoint& host : reachable_) doubts_.try_emplace(host, Doubt{.since = now - kHeadStart});
   }
   const bool alarm = watch_passes(kAlarmAt, kPatience, now);
@@ -177,6 +197,8 @@ Detector::ProbeRound Detector::tick(Time now) {
   ProbeRound round;
   for (auto& [host, state] : doubts_) {
     state.silence = now - last_alive(host, state);
+    if (state.silence <= kHeartbeat + kTick) state.lag = lag_;
+    prompt_.try_emplace(host, now - kHeartbeat);
     state.unanswered = state.probed;
     if (state.unanswered >= state.stale_until) state.confirmed = state.unanswered;
     if (alarm && reaches(state.silence, kAlarmAt) && reachable_.contains(host)) round.accused.push_back(host);
@@ -199,7 +221,7 @@ Detector::ProbeRound Detector::tick(Time now) {
 bool Detector::calm() const {
   return std::ranges::all_of(doubts_, [](const auto& entry) {
     const Doubt& state = entry.second;
-    return state.on_watch && state.rounds == 1 && state.relieved == kNever &&
+    return state.is_routine && state.rounds == 1 && state.relieved == kNever &&
            !reaches(state.silence, kPressingAt);
   });
 }
@@ -235,6 +257,28 @@ bool Detector::failing(const Endpoint& host) const {
          (found->second.silent || reaches(found->second.silence, kPressingAt - kTick));
 }
 
+Presumption Detector::worst_presumption() const {
+  Presumption worst = Presumption::kNone;
+  for (const auto& [host, state] : doubts_) {
+    if (state.silent) return Presumption::kLost;
+    if (failing(host)) worst = Presumption::kInDoubt;
+  }
+  return worst;
+}
+
+bool Detector::is_out_of_reach(const Endpoint& host) const {
+  const auto found = doubts_.find(host);
+  return found != doubts_.end() && found->second.rounds > kLeastRounds && reachable_.contains(host);
+}
+
+Time Detector::last_heard(const Endpoint& host) const {
+  const auto last = heard_.find(host);
+  const auto found = doubts_.find(host);
+  // A host that is in no doubt answers whenever it is probed.
+  if (found == doubts_.end()) return kForever;
+  return std::max(found->second.vouched, last != heard_.end() ? last->second : kNever);
+}
+
 bool Detector::pressed(const Endpoint& host) const {
   const auto found = doubts_.find(host);
   return found != doubts_.end() && found->second.pressing_rounds > 0;
@@ -255,13 +299,27 @@ bool Detector::is_congested(Time asked, Time now) const {
          round_trip_ < asked + kLeastRounds * kTick && now - asked < kLongestQueue;
 }
 
+// One that a witness hears, and this agent does not, is behind a cut and not a queue.
+bool Detector::is_any_behind(Time asked, Time now) const {
+  return std::ranges::any_of(prompt_, [&](const auto& entry) {
+    const auto& [host, prompt] = entry;
+    if (prompt >= asked || now - prompt >= kLongestQueue || !reachable_.contains(host)) return false;
+    const auto last = heard_.find(host);
+    Time alive = last != heard_.end() ? last->second : kNever;
+    if (const auto found = doubts_.find(host); found != doubts_.end() && !found->second.bridge)
+      alive = std::max({alive, found->second.vouched, found->second.vms_heard});
+    return alive > std::max(asked, prompt + kPressingAt);
+  });
+}
+
 std::vector<Detector::Suspect> Detector::suspects() const {
   std::vector<Suspect> hosts;
   for (const auto& [host, state] : doubts_) {
     const bool fading = state.silent || reaches(state.silence, kFadingAt);
     const Time alive = last_alive(host, state);
     if (state.asked && (fading || state.unanswered > std::max(*state.asked, alive + kHeartbeat)))
-      hosts.push_back({host, alive + kHeartbeat, fading});
+      hosts.push_back(
+          {host, alive + kHeartbeat, fading, std::min(state.probed, alive + kHeartbeat + kStaleVerdict)});
   }
   return hosts;
 }
@@ -277,6 +335,19 @@ std::vector<Endpoint> Detector::unheard_since(Time time) const {
 void Detector::doubt(const Endpoint& host, Time since) {
   std::optional<Time>& counted = doubts_[host].since;
   counted = std::min(counted.value_or(since), since);
+}
+
+void Detector::probe_routinely(Time now) {
+  last_heartbeat_ = now;
+  ++heartbeats_;
+  for (const Endpoint& host : watched()) {
+    Doubt& state = doubts_.try_emplace(host, Doubt{.since = now - kHeartbeat}).first->second;
+    state.on_watch = state.is_routine = true;
+  }
+  for (const Endpoint& host : reachable_) {
+    if (hash_of_host(host) % kSlowRound == heartbeats_ % kSlowRound)
+      doubts_.try_emplace(host, Doubt{.since = now - kHeadStart, .is_routine = true});
+  }
 }
 
 // Nobody here was probing for so long, so any host may have failed, or come back for a while.
@@ -322,7 +393,8 @@ void Detector::press(const Endpoint& host, Doubt& doubt, Time now, ProbeRound& r
   }
   if (doubt.pressing_rounds++ < kLeastRounds || !reaches(doubt.silence, kPatience) ||
       now < doubt.verdict_from ||
-      is_congested(std::max(doubt.pressed_at, now - doubt.silence + kFadingAt), now))
+      is_congested(std::max(doubt.pressed_at, now - doubt.silence - std::min(doubt.lag, lag_) + kFadingAt),
+                   now))
     return;
   doubt.silent = true;
   doubt.review_until = std::max(doubt.review_until, now + kTick / 2);

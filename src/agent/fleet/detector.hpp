@@ -2,12 +2,13 @@
 //
 // A host lives while anything is heard from it or from its VMs, by any host. The usual evidence is its
 // kernel's answer to an ICMP echo, which comes whatever its agent is doing. Hosts stand in a ring, in the
-// order of their addresses, and each probes the next few. A doubt about a host then grows with its silence:
+// order of their addresses. Each watches the next few, and probes the rest in every third heartbeat, in case
+// it is cut off before an alarm comes. A doubt about a host then grows with its silence:
 //
 //   One probe is missed   The doubter probes in every round, and asks the host's other watchers as witnesses.
+//   Two are               A watcher probes the whole fleet once, since the cause may be a partition.
 //   kPressingAt           It sends bursts of probes, asks every host that it can reach, and has its own VMs'
-//                         connections searched for the silent host's VMs. A watcher also probes the whole
-//                         fleet once, since the cause may be a partition.
+//                         connections searched for the silent host's VMs.
 //   kAlarmAt              A watcher names those that do not answer in an alarm to every host, and each then
 //                         doubts them too. Any cut crosses the ring in both directions, so each side raises
 //                         its own alarm.
@@ -57,6 +58,7 @@ class Detector {
     Endpoint host;
     Time asked{};  // the first probe that went unanswered
     bool nearly_silent = false;
+    Time probed = kNever;  // the last, while that matters. Release 0.3.0 does not store it
 
     bool operator==(const Suspect&) const = default;
   };
@@ -87,6 +89,11 @@ class Detector {
   // The answer to a packet that was sent at `asked` has come from some host, at `answered`.
   void note_round_trip(Time asked, Time answered);
 
+  // No queue still holds what `host` sent at `time`, or the answer to what it was asked then.
+  void note_prompt(const Endpoint& host, Time time);
+  // The agent of `host` can be asked from now on.
+  void note_witness(const Endpoint& host);
+
   // Another host's alarm, which was sent at `time`, names `host`.
   void accuse(const Endpoint& host, Time time);
   // Answers an inquiry, and probes `host` so as to know more next time.
@@ -102,6 +109,8 @@ class Detector {
 
   // Connections to `host` are in doubt, so a verdict on it is to be under review until then.
   void review(const Endpoint& host, Time until);
+  // The same for a new verdict, whatever `review` says meanwhile.
+  void keep_fresh(const Endpoint& host, Time until);
 
   ProbeRound tick(Time now);
   // Nothing is in doubt, so the next round may wait for kHeartbeat.
@@ -118,12 +127,20 @@ class Detector {
   [[nodiscard]] std::optional<Silence> silence_of(const Endpoint& host) const;
   // It is silent, or on the way there.
   [[nodiscard]] bool failing(const Endpoint& host) const;
+  // Whether any host is silent, or else on the way there.
+  [[nodiscard]] Presumption worst_presumption() const;
+  // Others hear it, and this agent does not.
+  [[nodiscard]] bool is_out_of_reach(const Endpoint& host) const;
+  // Of the host itself and not of its VMs, by anybody.
+  [[nodiscard]] Time last_heard(const Endpoint& host) const;
   // It has not been judged, and has been silent since kPressingAt or longer.
   [[nodiscard]] bool pressed(const Endpoint& host) const;
   // A witness that hears `host` while this agent does not, and so can pass datagrams on.
   [[nodiscard]] std::optional<Endpoint> bridge_to(const Endpoint& host) const;
   // True if the questions asked from `asked` on, or their answers, may be in a queue on this host's own link.
   [[nodiscard]] bool is_congested(Time asked, Time now) const;
+  // True if a host shows signs of life, but nothing that it has sent since `asked` has come.
+  [[nodiscard]] bool is_any_behind(Time asked, Time now) const;
   // Those that have missed two of this agent's probes, or are near a verdict.
   [[nodiscard]] std::vector<Suspect> suspects() const;
   // The silent hosts that have not answered since before `time`.
@@ -142,6 +159,9 @@ class Detector {
     Time pressed_at = kNever;     // the first of those
     int wide_rounds = 0;          // the same, with the rounds of a review
     Time review_until = kNever;
+    Time kept_fresh = kNever;
+    Time lag{};                  // of this host's own link, when the host was last alive
+    bool is_routine = false;     // nothing spoke against the host when it was probed
     bool on_watch = false;       // it falls to this host to raise the alarm
     Time relieved = kNever;      // unless another has done so since the host was last alive
     Time verdict_from = kNever;  // if an earlier agent's count is too old to rely on
@@ -155,6 +175,7 @@ class Detector {
   };
 
   void doubt(const Endpoint& host, Time since);
+  void probe_routinely(Time now);
   void discount(Time lost, Time now);
   [[nodiscard]] Time last_alive(const Endpoint& host, const Doubt& doubt) const;
   [[nodiscard]] bool watch_passes(Time from, Time to, Time now) const;
@@ -166,13 +187,16 @@ class Detector {
   Endpoint self_;
   std::set<Endpoint> reachable_;
   std::set<Endpoint> mute_;
-  std::map<Endpoint, Time> heard_;  // by this agent itself, last
+  std::map<Endpoint, Time> heard_;   // by this agent itself, last
+  std::map<Endpoint, Time> prompt_;  // see note_prompt
+  std::set<Endpoint> witnesses_;     // whose agents have answered this one
   std::map<Endpoint, Doubt> doubts_;
   uint64_t digest_;
   uint64_t ticks_ = 0;
   uint64_t rotation_;  // where the next round's inquiries begin among the witnesses
   std::optional<Time> last_tick_;
   Time last_heartbeat_ = kNever;
+  uint64_t heartbeats_ = 0;
   Time hurried_ = kNever;
   Time listened_ = kNever;  // to all
   Time traffic_ = kNever;

@@ -130,6 +130,13 @@ void Directory::note_heard(const AddressKey& key, Time time) {
     found->second.heard = std::max(found->second.heard, time);
 }
 
+void Directory::note_silenced(const AddressKey& key, Time time) {
+  Dossier& known = dossiers_.at(key);
+  if (known.silenced != kNever || time <= known.record.since + kClearlyOlder) return;
+  known.silenced = time;
+  changes_.suspect.insert(key);
+}
+
 void Directory::note_silent(const Endpoint& host, Time since, Time now) {
   for (auto& [key, known] : dossiers_) {
     if (!known.displaced || known.displaced->host.endpoint != host) continue;
@@ -308,8 +315,9 @@ void Directory::store(const AddressRecord& record, bool pass_on, Time now) {
   known.record = record;
   known.learned = now;
   known.departed = false;
+  known.silenced = kNever;
   if (!presumed) known.missing_since.reset();
-  if (reused || record.anchor != kVanished) known.heard = kNever;
+  if (reused || (record.anchor != kVanished && !presumed)) known.heard = kNever;
   log_.erase(std::exchange(known.logged, 0));
   if (pass_on) log(known, false);
 }

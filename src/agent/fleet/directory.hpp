@@ -62,6 +62,7 @@ class Directory {
     bool departed = false;                // the VM is leaving its host, so it is no sign of that host's life
     std::optional<Time> missing_since{};  // its process there has ended too
     Time heard = kNever;                  // on any connection, since the record came
+    Time silenced = kNever;               // it is dead, and its last packet had come by then
     uint64_t logged = 0;                  // its place in the log, or 0
 
     // It may be running on a host that has not announced it.
@@ -85,6 +86,7 @@ class Directory {
   void note_departed(const AddressRecord& record);
   void note_missing(const AddressRecord& record, Time now);
   void note_heard(const AddressKey& key, Time time);
+  void note_silenced(const AddressKey& key, Time time);
   // `host` has been silent since `since`, so it has not handed over the addresses that were taken after that.
   void note_silent(const Endpoint& host, Time since, Time now);
   // Takes over passing on the records of `host`, which has failed, perhaps half-way through doing so. They

@@ -81,6 +81,14 @@ void sighting_fields(auto& stream, auto& sighting) {
   stream.age(sighting.heard_ago);
 }
 
+void query_fields(auto& stream, auto& query) {
+  stream(query.state, query.tenant, query.incarnation, query.peer_incarnation);
+  endpoint_fields(stream, query.flow.local);
+  endpoint_fields(stream, query.flow.remote);
+  stream(query.unacknowledged, query.expected, query.cookie);
+  stream.age(query.asked);
+}
+
 void header_fields(auto& stream, auto& message) {
   stream(message.kind);
   endpoint_fields(stream, message.from);
@@ -150,6 +158,7 @@ std::string encode(const Message& message, Time now) {
   for (const Endpoint& host : message.hosts) endpoint_fields(writer, host);
   for (const WitnessReport& report : message.reports) report_fields(writer, report);
   for (const VmSighting& sighting : message.sightings) sighting_fields(writer, sighting);
+  for (const SocketQuery& query : message.queries) query_fields(writer, query);
   for (const AddressRecord& record : message.records) record_fields(writer, record);
   return std::move(writer.bytes);
 }
@@ -168,6 +177,7 @@ std::optional<Message> decode(std::string_view bytes, Time now) {
     case kUpdate:
     case kMissing:
     case kDeparted:
+    case kRecords:
       message.records = read_records(reader);
       break;
     case kRoster:
@@ -180,7 +190,14 @@ std::optional<Message> decode(std::string_view bytes, Time now) {
       while (more()) report_fields(reader, message.reports.emplace_back());
       break;
     case kSightings:
+    case kPlacing:
       while (more()) sighting_fields(reader, message.sightings.emplace_back());
+      break;
+    case kQueries:
+      while (more()) {
+        query_fields(reader, message.queries.emplace_back());
+        reader.valid = reader.valid && message.queries.back().state <= SocketQuery::State::kSilenced;
+      }
       break;
     default:
       return std::nullopt;

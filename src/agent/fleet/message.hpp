@@ -21,6 +21,7 @@ inline constexpr size_t kRecordsPerMessage = 12;
 inline constexpr size_t kHostsPerMessage = 56;
 inline constexpr size_t kHostsPerInquiry = 32;  // as the answer is longer
 inline constexpr size_t kSightingsPerMessage = 27;
+inline constexpr size_t kQueriesPerMessage = 12;
 inline constexpr size_t kLargestDatagram = 1232;
 
 enum class DatagramKind : uint16_t {
@@ -35,7 +36,11 @@ enum class DatagramKind : uint16_t {
   kMissing = 0x0802,   // `records` of VMs that have left the sender, and whose processes there have ended
   kDeparted = 0x0903,  // `records` of VMs that are leaving the sender
   kSightings =
-      0x0a03,  // `sightings` of VMs on the hosts of an inquiry, with its `after`, or with 0 if unasked
+      0x0a03,         // `sightings` of VMs on the hosts of an inquiry, with its `after`, or with 0 if unasked
+  kQueries = 0x0b04,  // `queries` about single connections, or the replies
+  kPlacing =
+      0x0c04,  // `sightings` of VMs whose records the sender may have missed, with the versions that it has
+  kRecords = 0x0d04,  // `records` that the addressee may lack. They cover nothing of the sender's log
 };
 
 struct Message {
@@ -60,6 +65,7 @@ struct Message {
   std::vector<Endpoint> hosts{};
   std::vector<WitnessReport> reports{};
   std::vector<VmSighting> sightings{};
+  std::vector<SocketQuery> queries{};
 };
 
 // The counter for a datagram that is sent `now`, after one with `last`. Counters need only rise, and one with

@@ -10,7 +10,7 @@ constexpr Time kSync = 1s;                  // between two comparisons of roster
 constexpr Time kJoining = 2s;               // a new agent syncs at each tick for so long, in case of loss
 constexpr Time kRollCall = 2s;              // between two checks that the watched hosts have agents
 constexpr Time kForgetting = 1min;          // between two searches for records that are too old
-constexpr Time kLongestChallenging = 3min;  // a sweep gives up on an address that changed hands by then
+constexpr Time kLongestChallenging = 3min;  // a new agent looks into the changes of owner that are younger
 constexpr Time kGapMemory = 30s;            // after missed news, a new address may have had an earlier owner
 constexpr Time kStrangerSweep = 500ms;      // between two sweeps for such addresses
 constexpr Time kOverhearing = 1s;           // outlasts the pause in pressing that follows each sign of life
@@ -18,6 +18,7 @@ constexpr Time kOverhearing = 1s;           // outlasts the pause in pressing th
 constexpr Time kLeastRevisit = 1s;
 constexpr Time kMostRevisit = 1min;
 constexpr size_t kFewSilent = 4;
+constexpr Time kPromise = 2s;  // from a crash to its errors
 
 bool due(Time& next, Time period, Time now) {
   if (now < next) return false;
@@ -52,6 +53,7 @@ void Node::learn(const AddressRecord& record, Time now) {
   const bool is_news = known == nullptr || record.supersedes(*known);
   directory_.merge(record, now);
   if (!is_news) return;
+  if (detector_.is_out_of_reach(record.host.endpoint)) indirect_news_.emplace_back(now, record.key);
   // After a gap in what this agent has heard, an address that is new to it may have had an earlier owner.
   strangers_ |=
       known == nullptr && (last_tick_ == kNever || now - last_gap_ < kGapMemory) && counters_.received != 0;
@@ -90,6 +92,7 @@ Time Node::welcome(const Resident& vm, Arrival arrival, Time now) {
 // Replies are read at each tick, so this one has come since the last.
 void Node::echoed(const Endpoint& host, Time asked, Time now) {
   detector_.note_round_trip(asked, last_tick_);
+  detector_.note_prompt(host, asked);
   const auto found = peers_.find(host);
   if (found == peers_.end()) return;
   found->second.echoed = now;
@@ -115,6 +118,7 @@ void Node::tick(Time now) {
   }
   for (const auto& [witness, hosts] : round.inquiries)
     send_hosts(DatagramKind::kInquiry, witness, hosts, now);
+  check_placings(round, now);
   if (!round.pressed.empty()) last_gap_ = now;
   effects_.suspect_all |= round.listen_to_all;
   if (round.is_judging) effects_.overhear_until = now + kOverhearing;
@@ -206,6 +210,8 @@ void Node::judge(const std::vector<Endpoint>& hosts, const std::vector<Endpoint>
     ++counters_.verdicts;
     effects_.fell_silent.push_back(host);
     directory_.note_silent(host, detector_.silence_of(host)->began, now);
+    // A VM that arrives meanwhile then waits for no review.
+    if (are_few) detector_.keep_fresh(host, detector_.silence_of(host)->began + kPromise);
     if (are_few || std::ranges::find(watched, host) != watched.end()) directory_.adopt(host);
   }
 }

@@ -6,9 +6,10 @@
 // host, which forwards them unchanged. Each host decides for itself which others are silent.
 //
 // node.cpp has the rounds and the verdicts, and rulings.cpp says what follows for connections. The rest is in
-// receiving.cpp, sending.cpp, sightings.cpp and departures.cpp.
+// receiving.cpp, sending.cpp, sightings.cpp, placing.cpp, departures.cpp and relaying.cpp.
 #pragma once
 
+#include <deque>
 #include <random>
 
 #include "agent/fleet/detector.hpp"
@@ -27,6 +28,8 @@ struct LocalVm {
   Resident resident;
   Time silence_from;  // see Node::welcome
   bool departed = false;
+
+  [[nodiscard]] bool is_addressed(const SocketQuery& query) const;
 };
 
 class Node {
@@ -51,6 +54,7 @@ class Node {
     std::set<AddressKey> overdue;        // these were suspect before, and their rulings have now changed
     bool suspect_all = false;            // any socket may have lost its peer
     std::optional<Time> overhear_until;  // report who sends to this host and its VMs, with `overheard`
+    std::vector<SocketQuery> queries;    // each for the VM here that it is addressed to
     std::vector<Endpoint> fell_silent;
     std::vector<Endpoint> returned;
   };
@@ -97,6 +101,8 @@ class Node {
   // The next tick acts on them.
   void overheard(const std::set<Address>& senders, Time time, Time now);
   void overheard_by(const LocalVm& vm, const std::set<Address>& senders, Time time);
+  // Passes on what a VM of this host asks and replies. One that is no longer registered can only be silenced.
+  void relay(const LocalVm* vm, const std::vector<SocketQuery>& queries, Time now);
   // Call after reporting all that has arrived.
   void tick(Time now);
   // When to tick next. Any call above can bring that forward.
@@ -160,6 +166,12 @@ class Node {
   void take_update(const Incoming& update, OtherHost& peer, Time now);
   void answer_inquiry(const Incoming& inquiry, Time now);
   void take_answers(const Incoming& answers, Time now);
+  void take_queries(const Incoming& incoming, Time now);
+  void check_placings(const Detector::ProbeRound& round, Time now);
+  void correct_placings(const Incoming& placing, Time now);
+  void pass_on_late_news(const Incoming& inquiry, Time now);
+  void send_records(const std::vector<const Directory::Dossier*>& vms, const Endpoint& to, Time now);
+  [[nodiscard]] bool has_no_voice(const Directory::Dossier& vm) const;
   bool note_sighting(const AddressKey& key, Time time);
   [[nodiscard]] const Directory::Dossier* last_sighted_on(const Endpoint& host) const;
   void weigh_sightings(Time now);
@@ -188,7 +200,10 @@ class Node {
             const std::optional<Endpoint>& through = {});
 
   Ruling reviewed_ruling(const AddressKey& peer, Time now, Time silence_from);
+  void rule_on_death(Ruling& ruling, const Directory::Dossier& peer, Time now) const;
   void presume(Ruling& ruling, const Directory::Dossier& peer, Time doubted_from, Time due, Time now) const;
+  [[nodiscard]] bool may_be_queued(Time asked, Time now) const;
+  [[nodiscard]] bool may_be_elsewhere(const Directory::Dossier& peer) const;
   void rule_on_silence(Ruling& ruling, const Directory::Dossier& peer, Time silence_from, Time now) const;
 
   HostBoot self_;
@@ -204,7 +219,9 @@ class Node {
   std::map<AddressKey, int> departures_;  // from this host, with the ticks since each
   std::map<Endpoint, std::set<AddressKey>> sighted_vms_;  // lately, by their hosts
   std::map<AddressKey, Time> adrift_heard_;               // by this host's own VMs
-  uint64_t announced_ = 0;                                // the end of the log when peers were last caught up
+  std::deque<std::pair<Time, AddressKey>>
+      indirect_news_;       // lately learnt of hosts that are out of direct reach
+  uint64_t announced_ = 0;  // the end of the log when peers were last caught up
   Time started_ = kForever;
   Time last_tick_ = kNever;
   Time last_tick_due_ = kNever;  // when it should have been

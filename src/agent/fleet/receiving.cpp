@@ -37,6 +37,7 @@ void Node::receive(std::string_view datagram, const Endpoint& source, Time now) 
   for (AddressRecord& record : message->records) record.since += sent;
   // However long it was queued on its way, it shows that the network is still bringing this host's packets.
   const Time heard = std::max(sent, earliest_arrival(now));
+  detector_.note_prompt(from, sent);
   if (through ? detector_.heard_of(from, heard, now) : detector_.heard(from, heard)) note_return(from, now);
   if (through && detector_.heard(*through, heard)) note_return(*through, now);
   if (admission == PeerLink::Admission::kNewSession) begin_session(from, sender);
@@ -69,6 +70,7 @@ void Node::begin_session(const Endpoint& host, OtherHost& peer) {
   peer.verdicts_suffered = 0;
   peer.answer_due = true;  // its answer shows that it trusts this session too
   awaited_.erase(host);
+  detector_.note_witness(host);
   if (detector_.would_watch(host)) directory_.remind(host);
 }
 
@@ -99,7 +101,15 @@ void Node::act_on(const Incoming& incoming, OtherHost& peer, Time now) {
     case kAlarm:
       for (const Endpoint& host : message.hosts) detector_.accuse(host, incoming.sent);
       return;
+    case kQueries:
+      return take_queries(incoming, now);
+    case kPlacing:
+      return correct_placings(incoming, now);
+    case kRecords:
+      for (const AddressRecord& record : message.records) learn(record, now);
+      return;
     case kInquiry:
+      pass_on_late_news(incoming, now);
       return answer_inquiry(incoming, now);
     case kReport:
     case kSightings:

@@ -96,6 +96,27 @@ struct VmSighting {
   Time heard_ago{};
 };
 
+// A question to a peer's agent, whether its VM has the other end of a connection, or the reply to that.
+struct SocketQuery {
+  enum class State : uint8_t {
+    kAsked,
+    kPresent,
+    kGone,
+    kSilenced,  // needs no reply: the VM at `flow.local` is dead, and has nothing left to deliver
+  };
+
+  State state = State::kAsked;
+  uint64_t tenant = 0;
+  uint64_t incarnation = 0;  // of the VM that asks
+  uint64_t peer_incarnation = 0;
+  sockets::Flow flow{};  // as the asker has it, behind the translations that its host can see
+  uint32_t unacknowledged = 0;
+  uint32_t expected = 0;  // with the last, its sequence numbers
+  uint64_t cookie = 0;
+  Time asked{};     // by the asker's clock
+  Endpoint host{};  // that it came from. This is not sent
+};
+
 // How far silence counts against a peer.
 enum class Presumption : uint8_t {
   kNone,
@@ -115,9 +136,16 @@ struct Ruling {
   Time doubted_from = kNever;  // only what is heard from this time on answers the presumption
   // Set while the address has no next owner. A `connect` that began later never called the dead VM.
   Time vacant_since = kNever;
-  // What is heard from this time on comes from a next owner that has not been announced. That one is lost
+  // What is heard from this time on may come from a next owner that has not been announced. That one is lost
   // only if it stays silent for as long as a host may.
   Time successor_from = kForever;
+  // What answers at a dead VM's address may be a machine outside Nearwire, which may be paused for any time.
+  // So its silence counts only as far as that of some host, which may have had it unannounced.
+  Presumption on_strangers = Presumption::kLost;
+  // Only the peer's own silence speaks against it, which says nothing while the asker has no link.
+  bool rests_on_asking = false;
+  bool awaits_queue = false;  // a question on a closed socket's last bytes may still be in one
+  bool has_agent = false;     // which can be asked about single connections
 };
 
 }  // namespace nearwire::fleet

@@ -39,6 +39,7 @@ Ruling Node::ruling(const AddressKey& peer, Time now, Time silence_from) const {
   if (record.fate == VmFate::kRemoved) return ruling;
   if (record.fate == VmFate::kRunning) {
     ruling.challenge_before = known->changed_hands + kClockGrain;
+    ruling.has_agent = !peer.address.is_link_local();  // any router may have the same
     if (now - partitioned_ < kPartitionMemory) ruling.parted_before = partitioned_;
     rule_on_silence(ruling, *known, silence_from, now);
   }
@@ -53,21 +54,29 @@ Ruling Node::ruling(const AddressKey& peer, Time now, Time silence_from) const {
     const Time doubted_from = std::min(known->reboot.by, now - Detector::kPatience + Detector::kTick);
     presume(ruling, *known, doubted_from, known->reboot.learned + kLeastAsking, now);
   } else if (record.fate == VmFate::kDead) {
-    ruling.settled_at = known->learned + kSettling;
-    ruling.reset_before = record.since + kClockGrain;
-    // Its last packets may have come with the news, and a next owner may be answering the pings by now.
-    ruling.challenge_before = ruling.settled_at;
-    ruling.vacant_since = record.since + kLastCalls;
-    ruling.exited = record.anchor == kExited;
-    ruling.successor_from = record.since + kLastWords;
-    const Time due = std::clamp(known->learned + kRepeats, record.since + kAwaitingOwner,
-                                record.since + kAwaitingOwnerAtMost);
-    ruling.doubted_from = std::max({record.since + kLastWords, known->learned + kSettling, now - patience_});
-    const bool overdue = now >= std::max(due, ruling.settled_at + kLeastAsking) &&
-                         !detector_.is_congested(std::max(known->learned, last_held_up_), now);
-    ruling.presumption = overdue ? Presumption::kLost : Presumption::kInDoubt;
+    rule_on_death(ruling, *known, now);
   }
   return ruling;
+}
+
+void Node::rule_on_death(Ruling& ruling, const Directory::Dossier& peer, Time now) const {
+  const Time died = peer.record.since;
+  const Time fell_silent = std::max(died, peer.silenced);  // as seen from behind a queue
+  const bool is_congested = detector_.is_congested(std::max(peer.learned, last_held_up_), now);
+  ruling.settled_at = peer.learned + kSettling;
+  ruling.reset_before = fell_silent + kClockGrain;
+  // Its last packets may have come with the news, and a next owner may be answering the pings by now.
+  ruling.challenge_before = ruling.settled_at;
+  ruling.vacant_since = died + kLastCalls;
+  ruling.exited = peer.record.anchor == kExited;
+  ruling.awaits_queue = is_congested && ruling.exited && peer.silenced == kNever;
+  ruling.on_strangers = detector_.worst_presumption();
+  ruling.successor_from = fell_silent + kLastWords;
+  ruling.rests_on_asking = peer.heard >= ruling.successor_from;
+  const Time due = std::clamp(peer.learned + kRepeats, died + kAwaitingOwner, died + kAwaitingOwnerAtMost);
+  ruling.doubted_from = std::max({died + kLastWords, peer.learned + kSettling, now - patience_});
+  const bool overdue = now >= std::max(due, ruling.settled_at + kLeastAsking) && !is_congested;
+  ruling.presumption = overdue ? Presumption::kLost : Presumption::kInDoubt;
 }
 
 Ruling Node::consult(const AddressKey& peer, Time heard, const LocalVm& vm, Time now) {
@@ -110,10 +119,24 @@ void Node::presume(Ruling& ruling, const Directory::Dossier& peer, Time doubted_
                    Time now) const {
   if (ruling.presumption == Presumption::kLost) return;
   ruling.doubted_from = std::max(doubted_from, now - patience_ + Detector::kTick);
-  const bool lost = now >= due && peer.heard < ruling.doubted_from &&
-                    !detector_.is_congested(
-                        std::max({doubted_from, peer.heard + Detector::kPressingAt, peer.learned}), now);
+  ruling.rests_on_asking = may_be_elsewhere(peer);
+  const Time asked = std::max({doubted_from, peer.heard + Detector::kPressingAt, peer.learned});
+  const bool lost =
+      now >= due && peer.heard < ruling.doubted_from &&
+      !(ruling.rests_on_asking ? may_be_queued(asked, now) : detector_.is_congested(asked, now));
   ruling.presumption = lost ? Presumption::kLost : Presumption::kInDoubt;
+}
+
+// It may have left the host that its record names, or has been heard well after that host was.
+bool Node::may_be_elsewhere(const Directory::Dossier& peer) const {
+  return peer.departed || peer.is_adrift() ||
+         (peer.record.host.endpoint != self_.endpoint &&
+          peer.heard > detector_.last_heard(peer.record.host.endpoint) + Detector::kPressingAt);
+}
+
+// Of a VM that may be on any host: its answers, and the news of it, may be in a queue here or there.
+bool Node::may_be_queued(Time asked, Time now) const {
+  return detector_.is_congested(asked, now) || detector_.is_any_behind(asked, now);
 }
 
 void Node::rule_on_silence(Ruling& ruling, const Directory::Dossier& peer, Time silence_from,
@@ -123,7 +146,10 @@ void Node::rule_on_silence(Ruling& ruling, const Directory::Dossier& peer, Time 
     const Time due = silence->began + patience_ - Detector::kTick / 2;
     // With a long patience, the VMs are left alone until the end of it is near.
     if (now < due - Detector::kPatience && peer.heard < silence->began - patience_) return;
-    const bool confirmed = silence->confirmed >= std::max(silence_from, peers_.at(host).silence_from);
+    // If everybody has just been asked, the VM's own questions are enough to find a partition that has
+    // healed.
+    const Time needed = silence_from - (silence->is_fresh ? 2 * Detector::kTick : 0ms);
+    const bool confirmed = silence->confirmed >= std::max(needed, peers_.at(host).silence_from);
     presume(ruling, peer, kNever, confirmed ? due : kForever, now);
   } else if (detector_.pressed(host)) {
     presume(ruling, peer, kNever, kForever, now);

@@ -5,14 +5,18 @@
 
 namespace nearwire::fleet {
 
+// No host answers for such a VM, so nobody is asked about it. Whoever hears it tells the others.
+bool Node::has_no_voice(const Directory::Dossier& vm) const {
+  return vm.is_adrift() || (vm.departed && detector_.failing(vm.record.host.endpoint));
+}
+
 void Node::sighted(const AddressKey& peer, Time time) {
   const Directory::Dossier* vm = directory_.dossier(peer);
   if (vm == nullptr || time == kNever) return;
   note_sighting(peer, time);
   // Even a dead VM's packets, as they come out of a queue, show that this host's link works.
   if (vm->record.host.endpoint != self_.endpoint && !vm->departed) detector_.note_traffic(time);
-  // No host answers for such a VM, so nobody is asked about it. Whoever hears it tells the others.
-  if (vm->is_adrift()) {
+  if (has_no_voice(*vm)) {
     Time& last = adrift_heard_.try_emplace(peer, time).first->second;
     last = std::max(last, time);
   }
@@ -66,15 +70,21 @@ void Node::take_answers(const Incoming& answers, Time now) {
   for (const WitnessReport& report : message.reports) {
     if (detector_.weigh(report, message.from, inquired, answers.sent)) note_return(report.host, now);
   }
+  Message behind;
   for (const VmSighting& sighting : message.sightings) {
     const Directory::Dossier* vm = directory_.dossier(sighting.key);
     const Time heard = inquired - sighting.heard_ago;
+    // The news of that VM may be waiting behind its own traffic.
+    if (const uint64_t known = vm == nullptr ? 0 : vm->record.version;
+        known < sighting.version && behind.sightings.size() < kSightingsPerMessage)
+      behind.sightings.push_back({sighting.key, known});
     if (vm == nullptr || heard <= vm->heard) continue;
     // Giving a VM up takes one step of its version, and any other change takes two.
     const auto [lower, higher] = std::minmax(vm->record.version, sighting.version);
     if (higher - lower > (vm->is_adrift() ? 1U : 0U)) continue;
     if (note_sighting(sighting.key, heard)) detector_.recommend(vm->record.host.endpoint, message.from);
   }
+  if (!behind.sightings.empty()) send(DatagramKind::kPlacing, message.from, now, std::move(behind));
 }
 
 // True if the VM is on another host.
@@ -118,7 +128,7 @@ void Node::weigh_sightings(Time now) {
 void Node::tell_of_adrift_vms(Time now) {
   std::erase_if(adrift_heard_, [&](const auto& entry) {
     const Directory::Dossier* vm = directory_.dossier(entry.first);
-    return vm == nullptr || !vm->is_adrift() || now - entry.second > Detector::kPressingAt;
+    return vm == nullptr || !has_no_voice(*vm) || now - entry.second > Detector::kPressingAt;
   });
   for (const auto& [key, heard] : adrift_heard_) {
     const Message message{.sightings = {{key, directory_.find(key)->version, now - heard}}};

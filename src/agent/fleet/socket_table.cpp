@@ -40,7 +40,8 @@ bool is_finished(const sockets::TcpSocket& socket) {
 // One that waits to be accepted has no inode either.
 bool is_held(const sockets::TcpSocket& socket) {
   using enum sockets::State;
-  return socket.inode != 0 || socket.state == kEstablished || socket.state == kCloseWait;
+  return socket.inode != 0 || socket.state == kEstablished || socket.state == kCloseWait ||
+         socket.state == kSynReceived;
 }
 
 std::vector<ListedSocket> list_by_diag(Diag& diag, const std::set<Address>& peers, Time began) {
@@ -57,6 +58,9 @@ std::vector<ListedSocket> list_by_diag(Diag& diag, const std::set<Address>& peer
          connecting, connecting ? began - least_wait_so_far(socket) : kNever, is_finished(socket),
          is_held(socket), socket.is_subflow ? socket.inode : 0, socket.mark, socket.uid, socket.service,
          socket.inode});
+    listed.back().is_unconfirmed = socket.info.tcpi_segs_in == 1 && socket.info.tcpi_bytes_acked == 1;
+    listed.back().has_bytes_to_send = socket.unacknowledged > 1;
+    listed.back().spoke = began - Time(socket.info.tcpi_last_data_sent);
   });
   return listed;
 }

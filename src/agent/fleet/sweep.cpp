@@ -22,10 +22,16 @@ constexpr Time kWatchingFinished = 1s;  // between two looks at whether such a s
 constexpr size_t kQuestionsASweep = 16;
 constexpr size_t kMostQuestions = 4;
 constexpr size_t kPingsASweep = 12;
+constexpr size_t kPleasForAll = 8;  // of a dead VM's sockets, on one of them
+constexpr size_t kPleasForOne = 2;
 // Challenges go on until the socket hears its peer or is reset. The first few come at the socket's own pace.
 constexpr int kEagerChallenges = 20;
-constexpr int kMostChallenges = 80;
+constexpr int kLazyChallenges = 80;
 constexpr Time kLazyChallengeDelay = 2s;
+constexpr Time kLastChallengeDelay = 1min;
+constexpr Time kPromptNote = 100ms;   // after a death, too soon for a next owner to have connections
+constexpr Time kLongestDrain = 3min;  // what answers at a dead VM's address after that is not its kernel
+constexpr Time kUnpluggedLookFrom = 500ms;  // of asking. Most doubts end sooner, and the look takes a lock
 
 // A finished socket comes last, since its peer may have rightly forgotten it, and would answer with a reset.
 bool heard_earlier(const ListedSocket* one, const ListedSocket* other) {
@@ -43,17 +49,25 @@ void SweepPlanner::suspect(const Address& peer, Time now) {
   OpenCase& open = cases_[peer];
   open.due = now;
   open.looked = false;
-  open.challenges = 0;
+  if (std::exchange(open.challenges, 0) >= kLazyChallenges) open.next_challenge = kNever;
+}
+
+void SweepPlanner::note_reply(const SocketQuery& reply, Time now) {
+  const auto found = cases_.find(reply.flow.remote.address);
+  if (found == cases_.end()) return;
+  OpenCase& open = found->second;
+  open.queries.note(reply);
+  if (reply.state == SocketQuery::State::kGone) open.due = std::min(open.due, now + kGrain);
 }
 
 Time SweepPlanner::next_sweep() const {
-  Time next = full_sweep_;
+  Time next = std::min(full_sweep_, querying_);
   for (const auto& [peer, open] : cases_) next = std::min(next, open.due);
   return next;
 }
 
 SweepPlanner::SweepScope SweepPlanner::due(Time now) const {
-  SweepScope scope{.everything = full_sweep_ <= now, .peers = {}};
+  SweepScope scope{.everything = std::min(full_sweep_, querying_) <= now, .peers = {}};
   for (const auto& [peer, open] : cases_) {
     if (open.due <= now + kGrain) scope.peers.insert(peer);
   }
@@ -67,6 +81,8 @@ SweepOrders SweepPlanner::sweep(const SweepScope& scope, const SocketListing& li
   for (const ListedSocket& socket : listing.sockets) {
     if (scope.everything || scope.peers.contains(socket.peer)) by_peer[socket.peer].push_back(&socket);
   }
+  const bool is_querying = scope.everything && querying_ <= now;
+  if (is_querying) querying_ = kForever;
   if (scope.everything) {
     full_sweep_ = kForever;
     std::erase_if(samples_, [&](const auto& entry) { return !by_peer.contains(entry.first); });
@@ -82,26 +98,51 @@ SweepOrders SweepPlanner::sweep(const SweepScope& scope, const SocketListing& li
     OpenCase& open = cases_.try_emplace(peer, OpenCase{.looked = true}).first->second;
     if (!std::exchange(open.looked, true)) open.second_look = now + kSocketRest;
     open.due = open.second_look > now + kGrain ? open.second_look : kForever;
+    if (listing.began > open.planned + kLately) open.discount(listing.began - open.planned);
+    if (is_querying) open.query_before = now - kLately;
     if (!sockets.empty()) {
       Time heard = open.pinged;
-      for (const ListedSocket* socket : sockets) heard = std::max(heard, socket->heard.value_or(kNever));
+      for (const ListedSocket* socket : sockets) {
+        heard = std::max(heard, socket->heard.value_or(kNever));
+        open.queries.note_heard(socket->cookie, socket->heard.value_or(kNever));
+      }
       Hearing hearing{listing, sockets, heard, consult(peer, heard), open, now};
       if (hear(peer, sockets, hearing, orders)) to_ask.emplace_back(sockets);
     }
+    open.planned = open.due;
     if (open.due == kForever) cases_.erase(peer);
   }
   ask(to_ask, orders);
   return orders;
 }
 
+// Nothing was asked while the agent stood still.
+void SweepPlanner::OpenCase::discount(Time lost) {
+  if (asked_since) *asked_since += lost;
+  if (unanswered_since) *unanswered_since += lost;
+  for (auto& [cookie, questioning] : asked) questioning.began += lost;
+}
+
 bool SweepPlanner::Hearing::awaits_answer(const ListedSocket& socket) const {
   return !socket.heard && listing.began + kGrain < open.first_asked.at(socket.cookie) + kAnswerDelay;
+}
+
+std::optional<Time> SweepPlanner::Hearing::last_sign(const ListedSocket& socket) const {
+  const Time present = open.queries.finding(socket.cookie).present;
+  return present == kNever ? socket.heard : std::max(present, socket.heard.value_or(kNever));
+}
+
+// The peer's agent misses a socket for a moment while a hand-back rebuilds it.
+bool SweepPlanner::Hearing::is_disowned(const ListedSocket& socket) const {
+  const Queries::Finding finding = open.queries.finding(socket.cookie);
+  if (!ruling.has_agent || socket.finished || finding.misses < 2) return false;
+  return predates_death(socket) || finding.last_miss >= finding.first_miss + kAskingASuccessor;
 }
 
 // The kernel measured the silence at some moment of the listing, and a close case is spared.
 bool SweepPlanner::Hearing::predates_death(const ListedSocket& socket) const {
   if (!socket.heard) return false;
-  const Time heard_by = *socket.heard + listing.lag;
+  const Time heard_by = *last_sign(socket) + listing.lag;
   return heard_by < ruling.reset_before ||
          (heard_by < succeeded && !socket.finished && open.elders.contains(socket.cookie));
 }
@@ -117,6 +158,7 @@ bool SweepPlanner::hear(const Address& peer, std::vector<const ListedSocket*>& s
     return false;
   }
   spare_finished(sockets, hearing);
+  spare_strangers(sockets, hearing);
   if (sockets.empty()) return false;
   if (hearing.heard + hearing.listing.lag + kGrain >= open.unanswered_since ||
       hearing.listing.began - open.last_question > kStaleQuestion + hearing.listing.lag) {
@@ -138,14 +180,19 @@ bool SweepPlanner::hear(const Address& peer, std::vector<const ListedSocket*>& s
 }
 
 // A dead VM's kernel may go on delivering. A socket that was there at the death is no next owner's for having
-// heard that, so it has to answer for itself once there is one.
+// heard that, so it has to answer for itself once there is one. After late news, the elders may include a
+// next owner's.
 void SweepPlanner::note_elders(Hearing& hearing) {
   const Ruling& ruling = hearing.ruling;
   OpenCase& open = hearing.open;
   if (ruling.vacant_since == kNever) {
-    if (ruling.reset_before != kNever) hearing.succeeded = ruling.challenge_before;
+    if (ruling.reset_before != kNever && open.noted <= open.death + kPromptNote)
+      hearing.succeeded = ruling.challenge_before;
   } else if (std::exchange(open.death, ruling.vacant_since) != ruling.vacant_since) {
+    open.noted = hearing.listing.began;
+    open.was_vacant = false;
     open.elders.clear();
+    open.strangers.clear();
     for (const ListedSocket* socket : hearing.sockets) {
       if (!socket->connecting) open.elders.insert(socket->cookie);
     }
@@ -165,19 +212,50 @@ void SweepPlanner::spare_finished(std::vector<const ListedSocket*>& sockets, Hea
   hearing.sockets = sockets;
 }
 
+// A dead VM's kernel only delivers what is left. It takes no more bytes, and does not come back after a
+// silence.
+void SweepPlanner::spare_strangers(std::vector<const ListedSocket*>& sockets, Hearing& hearing) {
+  const Ruling& ruling = hearing.ruling;
+  OpenCase& open = hearing.open;
+  if (ruling.vacant_since == kNever) return;
+  for (const ListedSocket* socket : sockets) {
+    const bool is_elder = open.elders.contains(socket->cookie);
+    if (socket->heard < ruling.challenge_before || (is_elder && open.noted <= open.death + kPromptNote))
+      continue;
+    if ((socket->spoke >= ruling.successor_from && !socket->has_bytes_to_send) ||
+        (open.was_vacant && !is_elder) || open.noted > open.death + kLongestDrain)
+      open.strangers.insert(socket->cookie);
+  }
+  if (ruling.on_strangers != Presumption::kNone) return;
+  const auto is_strangers = [&](const ListedSocket* socket) {
+    return open.strangers.contains(socket->cookie);
+  };
+  // The case stays open, so that the next news still finds them known.
+  if (std::erase_if(sockets, is_strangers) != 0 && hearing.now + kGrain < open.death + kLongestDrain)
+    hearing.look_again(open.death + kLongestDrain);
+  if (sockets.empty()) open.asked_since.reset();
+  hearing.sockets = sockets;
+}
+
 // While nothing answers at the address, a sample speaks for all its sockets. Otherwise each is asked. Returns
 // whether any socket may be the dead VM's.
 bool SweepPlanner::ask_after_death(Hearing& hearing, SweepOrders& orders) {
   const auto& [listing, sockets, heard, ruling, open, now, lost, vacant, succeeded] = hearing;
-  const std::map<uint64_t, Questioning> earlier = std::exchange(open.asked, {});
+  std::map<uint64_t, Questioning> earlier = std::exchange(open.asked, {});
   const auto is_old = [&](const ListedSocket* socket) { return hearing.predates_death(*socket); };
   if (std::ranges::none_of(sockets, is_old)) return false;
   const bool has_spoken = heard >= ruling.reset_before;
   const Time wait = has_spoken || ruling.vacant_since == kNever ? kAskingASuccessor : kAnswerDelay;
-  hearing.vacant = open.unanswered_since && listing.began + kGrain >= *open.unanswered_since + wait;
+  hearing.vacant = open.unanswered_since && listing.began + kGrain >= *open.unanswered_since + wait &&
+                   !ruling.awaits_queue;
+  open.was_vacant |= hearing.vacant;
   if (hearing.vacant && now >= ruling.settled_at) return false;
   hearing.look_again(now + kAnswerDelay);
-  if (!has_spoken || heard + listing.lag < listing.began - kSocketRest - kAnswerDelay) return true;
+  if (!has_spoken || heard + listing.lag < listing.began - kSocketRest - kAnswerDelay) {
+    open.asked = std::move(earlier);
+    orders.pleas.insert(orders.pleas.end(), kPleasForAll, *std::ranges::find_if(sockets, is_old));
+    return true;
+  }
   for (const ListedSocket* socket : sockets) {
     if (!is_old(socket)) continue;
     const auto found = earlier.find(socket->cookie);
@@ -187,6 +265,7 @@ bool SweepPlanner::ask_after_death(Hearing& hearing, SweepOrders& orders) {
         found != earlier.end() ? found->second : Questioning{began};
     ++questioning.questions;
     orders.questions.push_back(socket);
+    orders.pleas.insert(orders.pleas.end(), kPleasForOne, socket);
   }
   return true;
 }
@@ -213,7 +292,15 @@ bool SweepPlanner::needs_asking(Hearing& hearing) {
     open.first_asked[socket->cookie] = found != earlier.end() ? found->second : now;
   }
   const Time least_asking = heard >= ruling.successor_from ? kAskingASuccessor : kAnswerDelay;
-  hearing.lost = ruling.presumption == Presumption::kLost && !answered &&
+  const bool is_lost = ruling.presumption == Presumption::kLost;
+  if (ruling.rests_on_asking && (is_lost || now - *open.asked_since >= kUnpluggedLookFrom) &&
+      listing.is_unplugged && listing.is_unplugged())
+    open.unplugged = now;
+  // A link that has just come back may first have to find its neighbours. What has answered just after a
+  // death may be a next owner too.
+  const bool has_spoken = ruling.vacant_since != kNever && heard >= ruling.reset_before;
+  const Time spared_from = std::max(open.unplugged, has_spoken ? heard + kLately : kNever);
+  hearing.lost = is_lost && !answered && listing.began >= spared_from + kAskingASuccessor &&
                  listing.began + kGrain >= *open.asked_since + least_asking;
   if (lost) {
     open.second_look = now + kSocketRest;
@@ -253,17 +340,23 @@ SocketVerdict SweepPlanner::verdict_on(const ListedSocket& socket, const Hearing
   const Ruling& ruling = hearing.ruling;
   // It never called the dead VM, and the answer of a next owner may be waiting behind its announcement.
   if (ruling.vacant_since != kNever && socket.dialled > ruling.vacant_since) return SocketVerdict::kKeep;
-  if (hearing.lost && !hearing.awaits_answer(socket)) return SocketVerdict::kReset;
+  const bool is_spared = ruling.vacant_since != kNever && ruling.on_strangers != Presumption::kLost &&
+                         hearing.open.strangers.contains(socket.cookie);
+  if (hearing.lost && !hearing.awaits_answer(socket) && !is_spared) return SocketVerdict::kReset;
+  if (hearing.is_disowned(socket)) return SocketVerdict::kReset;
   if (hearing.predates_death(socket)) {
     const auto asked = hearing.open.asked.find(socket.cookie);
     // The question of this sweep has had no time for an answer.
     const bool is_silent = asked != hearing.open.asked.end() && asked->second.questions > kLeastQuestions &&
                            hearing.listing.began + kGrain >= asked->second.began + kAskingASuccessor;
-    return hearing.vacant || is_silent ? SocketVerdict::kReset : SocketVerdict::kKeep;
+    return hearing.vacant || (is_silent && !ruling.awaits_queue) ? SocketVerdict::kReset
+                                                                 : SocketVerdict::kKeep;
   }
   if (socket.finished) return SocketVerdict::kKeep;
-  if (socket.heard) {
-    const bool may_be_older = *socket.heard < std::max(ruling.challenge_before, ruling.reset_before);
+  // A keepalive is safe now, since the connection has no other end to lose.
+  if (hearing.open.queries.finding(socket.cookie).misses > 0) return SocketVerdict::kChallenge;
+  if (const std::optional<Time> sign = hearing.last_sign(socket)) {
+    const bool may_be_older = *sign < std::max(ruling.challenge_before, ruling.reset_before);
     return may_be_older ? SocketVerdict::kChallenge : SocketVerdict::kKeep;
   }
   // Without BPF, a challenge would count as the first segment of a rebuilt socket, and so as an answer from
@@ -275,21 +368,40 @@ SocketVerdict SweepPlanner::verdict_on(const ListedSocket& socket, const Hearing
 void SweepPlanner::give_verdicts(Hearing& hearing, SweepOrders& orders) {
   if (hearing.now < hearing.ruling.settled_at) return hearing.look_again(hearing.ruling.settled_at);
   OpenCase& open = hearing.open;
-  const bool may_challenge = hearing.now + kGrain >= open.next_challenge && open.challenges < kMostChallenges;
+  const bool may_challenge = hearing.now + kGrain >= open.next_challenge;
   bool in_doubt = false;
   for (const ListedSocket* socket : hearing.sockets) {
     const SocketVerdict verdict = verdict_on(*socket, hearing);
     if (verdict == SocketVerdict::kReset) orders.resets.push_back(socket);
+    if (verdict != SocketVerdict::kReset)
+      query(*socket, verdict == SocketVerdict::kChallenge, hearing, orders);
     if (verdict != SocketVerdict::kChallenge) continue;
     in_doubt = true;
     if (may_challenge) orders.challenges.push_back(socket);
   }
-  if (!in_doubt || open.challenges == kMostChallenges) return;
+  if (!in_doubt) return;
   open.doubted_since = std::min(open.doubted_since, hearing.now);
-  if (may_challenge)
-    open.next_challenge =
-        hearing.now + (++open.challenges < kEagerChallenges ? kSocketRest : kLazyChallengeDelay);
+  if (may_challenge) {
+    ++open.challenges;
+    open.next_challenge = hearing.now + (open.challenges < kEagerChallenges  ? kSocketRest
+                                         : open.challenges < kLazyChallenges ? kLazyChallengeDelay
+                                                                             : kLastChallengeDelay);
+  }
   hearing.look_again(open.next_challenge);
+}
+
+// A socket that has been sent a keepalive first gets the time for an answer.
+void SweepPlanner::query(const ListedSocket& socket, bool is_challenged, Hearing& hearing,
+                         SweepOrders& orders) {
+  if (!hearing.ruling.has_agent || socket.connecting || socket.finished) return;
+  const bool is_asked = is_challenged || hearing.predates_death(socket);
+  const bool may_have_missed_reset = socket.held && !socket.is_unconfirmed &&
+                                     hearing.last_sign(socket).value_or(kNever) < hearing.open.query_before;
+  if (!is_asked && !may_have_missed_reset) return;
+  Queries& queries = hearing.open.queries;
+  if (queries.try_to_ask(socket.cookie, hearing.now + (is_asked ? kAnswerDelay : 0ms), hearing.now + kGrain))
+    orders.queries.push_back(&socket);
+  hearing.look_again(queries.next_try(socket.cookie));
 }
 
 void SweepPlanner::ask(const std::vector<Sockets>& peers, SweepOrders& orders) {

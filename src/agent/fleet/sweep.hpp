@@ -2,13 +2,15 @@
 // the sockets and carries out the orders, in a real network namespace or in a simulated one.
 //
 // A sweep is one look at the connections to some peers. Each connection gets a verdict from its peer's
-// Ruling and from when it last heard that peer. Two kinds of packet settle what is in doubt:
+// Ruling and from when it last heard that peer. Three kinds of packet settle what is in doubt:
 //
 //   question  A keepalive on the connection. A living peer answers one in 500 ms, and any other owner of the
 //             address answers with a reset or not at all.
+//   plea      A question that is answered every time, for a socket that silence is about to condemn.
 //   ping      An ICMP echo to the peer's address. A kernel answers each, which matters under loss.
 //
 // A challenge is a question whose silence has no consequence: only the reset that it draws ends a socket.
+// A query goes to the peer's agent, for a socket that has not answered those: see queries.hpp.
 #pragma once
 
 #include <functional>
@@ -18,9 +20,14 @@
 #include <span>
 #include <vector>
 
-#include "agent/fleet/record.hpp"
+#include "agent/fleet/queries.hpp"
 
 namespace nearwire::fleet {
+
+// Resets are lost until the network has learnt where a VM is. A new agent cannot tell which of its VMs have
+// just come, and spreads its queries.
+inline constexpr Time kQueryAfterArrival = 500ms;
+inline constexpr Time kQuerySpread = 2s;
 
 // One TCP socket, as a listing found it.
 struct ListedSocket {
@@ -39,7 +46,11 @@ struct ListedSocket {
   uint32_t mark = 0;
   uint32_t uid = 0;
   uint8_t service = 0;
-  uint32_t inode = 0;  // 0 if it has none, or the kernel could not be asked
+  uint32_t inode = 0;           // 0 if it has none, or the kernel could not be asked
+  sockets::Flow beyond{};       // as its peer has it, as far as this host can see
+  bool is_unconfirmed = false;  // it has had nothing but a SYN, so its peer may have no socket yet
+  bool has_bytes_to_send = true;
+  Time spoke = kNever;  // when it last sent bytes, or else when it was made
 };
 
 // Takes out of `doomed` the sockets in `netns` that are not the crashed VM's.
@@ -50,6 +61,7 @@ struct SocketListing {
   Time lag{};  // how long it took. A socket may have heard from its peer this much later than it says
   std::vector<ListedSocket> sockets;
   std::map<Address, Time> ping_answers;  // each peer that has answered a ping, and the earliest time of that
+  std::function<bool()> is_unplugged{};  // no link of the VM's has a carrier, as in a pause
 };
 
 enum class SocketVerdict { kKeep, kChallenge, kReset };
@@ -58,8 +70,10 @@ enum class SocketVerdict { kKeep, kChallenge, kReset };
 struct SweepOrders {
   std::vector<const ListedSocket*> resets;
   std::vector<const ListedSocket*> questions;
-  std::vector<Address> pings;  // one for each mention
+  std::vector<Address> pings;              // one for each mention
+  std::vector<const ListedSocket*> pleas;  // the same
   std::vector<const ListedSocket*> challenges;
+  std::vector<const ListedSocket*> queries;
 };
 
 class SweepPlanner {
@@ -75,6 +89,9 @@ class SweepPlanner {
 
   void suspect(const Address& peer, Time now);
   void suspect_all(Time now) { full_sweep_ = std::min(full_sweep_, now); }
+  // A reset that was sent to the VM before `at` may have been lost, as in a migration's blackout.
+  void query_all(Time at) { querying_ = std::min(querying_, at); }
+  void note_reply(const SocketQuery& reply, Time now);
 
   // kForever if there is nothing to look at.
   [[nodiscard]] Time next_sweep() const;
@@ -93,6 +110,7 @@ class SweepPlanner {
   // A peer whose connections have to be looked at again.
   struct OpenCase {
     Time due = kNever;
+    Time planned = kForever;    // by the last sweep
     bool looked = false;        // since it was last suspected
     Time second_look = kNever;  // a socket is not listed in the moment in which a hand-back rebuilds it
     std::optional<Time> asked_since{};  // without an answer
@@ -106,9 +124,17 @@ class SweepPlanner {
     Time last_question = kNever;
     std::map<uint64_t, Questioning> asked{};  // by cookie, those that must answer for themselves
     Time death = kNever;                      // the last that left the address vacant
+    Time noted = kNever;                      // when a sweep first knew of that
     std::set<uint64_t> elders{};              // the cookies of the sockets that there were then
+    std::set<uint64_t> strangers{};  // of those that have since shown that they are not the dead VM's
+    bool was_vacant = false;         // nothing answered for a while afterwards
+    Time unplugged = kNever;         // when the VM was last found with no link
+    Time query_before = kNever;      // a socket last heard before this may have missed its reset
+    Queries queries{};
     int challenges = 0;
     Time next_challenge = kNever;
+
+    void discount(Time lost);
   };
 
   // A verdict resets all of a VM's connections to a peer, or none. So after a partition the one that has been
@@ -132,6 +158,9 @@ class SweepPlanner {
     bool vacant = false;      // since a death, nothing at the address has answered
     Time succeeded = kNever;  // when a dead VM's address got its next owner
 
+    // When it last heard its peer, or the peer's agent vouched for it.
+    [[nodiscard]] std::optional<Time> last_sign(const ListedSocket& socket) const;
+    [[nodiscard]] bool is_disowned(const ListedSocket& socket) const;
     [[nodiscard]] bool predates_death(const ListedSocket& socket) const;
     [[nodiscard]] bool awaits_answer(const ListedSocket& socket) const;
     void look_again(Time at) { open.due = std::min(open.due, at); }
@@ -142,6 +171,8 @@ class SweepPlanner {
             SweepOrders& orders);
   static void note_elders(Hearing& hearing);
   static void spare_finished(std::vector<const ListedSocket*>& sockets, Hearing& hearing);
+  static void spare_strangers(std::vector<const ListedSocket*>& sockets, Hearing& hearing);
+  static void query(const ListedSocket& socket, bool is_challenged, Hearing& hearing, SweepOrders& orders);
   static bool needs_asking(Hearing& hearing);
   static bool ask_after_death(Hearing& hearing, SweepOrders& orders);
   void sample(const Address& peer, Hearing& hearing, SweepOrders& orders);
@@ -152,6 +183,7 @@ class SweepPlanner {
   std::map<Address, OpenCase> cases_;
   std::map<Address, PartitionSample> samples_;
   Time full_sweep_ = kForever;  // when one is due
+  Time querying_ = kForever;    // the same, for one that queries every silent socket
 };
 
 }  // namespace nearwire::fleet

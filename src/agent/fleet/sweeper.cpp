@@ -10,6 +10,7 @@
 #include <shared_mutex>
 #include <thread>
 
+#include "agent/fleet/message.hpp"
 #include "agent/fleet/territory.hpp"
 #include "agent/fleet/transport.hpp"
 #include "base/error.hpp"
@@ -22,6 +23,9 @@ namespace {
 constexpr int kNiceness = -10;       // ahead of the VMs, and well behind the thread that probes
 constexpr Time kRetryDelay = 200ms;  // after a sweep that failed, or took the detour
 constexpr Time kLongestRetryDelay = 10s;
+// Questions that took this long to send are given as long for their answers.
+constexpr Time kSlowSending = 50ms;
+constexpr size_t kMostWaitingQueries = 1 << 16;
 
 bool is_same_file(int one, int other) {
   std::array<struct stat, 2> files{};
@@ -48,8 +52,16 @@ struct Sweeper::CommonGround {
     return consult ? consult(vm, peer, heard) : Ruling();
   }
 
-  std::shared_mutex consulting;  // over the next
+  void pass_on(const std::string& vm, uint64_t tenant, std::vector<SocketQuery> queries) {
+    if (queries.empty()) return;
+    for (SocketQuery& query : queries) query.tenant = tenant;
+    const std::shared_lock lock(consulting);
+    if (relay) relay(vm, std::move(queries));
+  }
+
+  std::shared_mutex consulting;  // over the next two
   Consult consult;
+  Relay relay;
 
   base::Descriptor host_netns = base::open_file("/proc/thread-self/ns/net", O_RDONLY);
   std::atomic<uint64_t> redirections_wanted = 1;
@@ -66,8 +78,10 @@ class Sweeper::SweepingThread {
  public:
   // What the thread has yet to take in. Its size is bounded by the number of addresses in the fleet.
   struct Inbox {
-    std::map<Address, Time> peers;  // each with the time that its sweep may wait
+    std::map<Address, Time> peers;     // each with the time that its sweep may wait
+    std::vector<SocketQuery> queries;  // and replies, up to kMostWaitingQueries
     bool everything = false;
+    bool arrived = false;
     std::vector<Sparing> crashes;
     bool removed = false;
   };
@@ -92,12 +106,14 @@ class Sweeper::SweepingThread {
     pthread_setname_np(pthread_self(), "nearwire-sweep");
     setpriority(PRIO_PROCESS, gettid(), kNiceness);
     Time retry_delay = kRetryDelay;
+    planner_.query_all(steady_now() + kQueryAfterArrival + Time(hash_of(name_) % kQuerySpread.count()));
     for (Time wake = steady_now(); take_inbox(wake);) {
       try {
         // What the detour could not see or reset is made up for as soon as sock_diag works again.
         const SocketTable& table = territory_.table();
         if (table.took_detour() && !table.is_jammed()) planner_.suspect_all(steady_now());
         if (planner_.next_sweep() <= steady_now()) sweep();
+        common_->pass_on(name_, tenant_, territory_.replies_to(std::exchange(asked_, {})));
         if (planner_.next_sweep() == kForever) territory_.rest();
         wake = planner_.next_sweep();
         if (table.took_detour()) wake = std::min(wake, steady_now() + kRetryDelay);
@@ -123,13 +139,21 @@ class Sweeper::SweepingThread {
     const Time now = steady_now();
     for (const auto& [peer, delay] : news.peers) planner_.suspect(peer, now + delay);
     if (news.everything) planner_.suspect_all(now);
+    if (news.arrived) planner_.query_all(now + kQueryAfterArrival);
+    for (const SocketQuery& query : news.queries) {
+      if (query.state == SocketQuery::State::kAsked) {
+        asked_.push_back(query);
+      } else {
+        planner_.note_reply(query, now);
+      }
+    }
     for (const Sparing& spare : news.crashes) silence(spare);
     return !news.removed;
   }
 
   // The host's own namespace outlives any process.
   void silence(const Sparing& spare) try {
-    if (!is_hosts_) territory_.silence(spare);
+    if (!is_hosts_) common_->pass_on(name_, tenant_, territory_.silence(spare));
   } catch (const std::exception& error) {
     log::warning("connections_not_reset", {{"vm", name_}, {"error", error.what()}});
   }
@@ -140,11 +164,15 @@ class Sweeper::SweepingThread {
     const auto consult = [this](const Address& peer, Time heard) {
       return common_->rule(name_, {tenant_, peer}, heard);
     };
-    const SweepOrders orders = planner_.sweep(scope, listing, consult, steady_now());
+    const Time now = steady_now();
+    const SweepOrders orders = planner_.sweep(scope, listing, consult, now);
     const size_t reset = territory_.carry_out(orders);
+    const bool was_slow = steady_now() - now >= kSlowSending;
+    common_->pass_on(name_, tenant_, territory_.queries_about(orders.queries, now));
     common_->reset += reset;
     common_->challenged += orders.challenges.size();
     if (reset != 0) log::info("connections_reset", {{"vm", name_}, {"count", reset}});
+    if (was_slow && !orders.questions.empty()) std::this_thread::sleep_for(kSlowSending);
   }
 
   const std::shared_ptr<CommonGround> common_;
@@ -159,9 +187,11 @@ class Sweeper::SweepingThread {
   // The thread's own.
   Territory territory_;
   SweepPlanner planner_;
+  std::vector<SocketQuery> asked_;
 };
 
-Sweeper::Sweeper(Consult consult) : common_(std::make_shared<CommonGround>()) {
+Sweeper::Sweeper(Consult consult, Relay relay) : common_(std::make_shared<CommonGround>()) {
+  common_->relay = std::move(relay);
   common_->consult = std::move(consult);
 }
 
@@ -169,6 +199,7 @@ Sweeper::~Sweeper() {
   while (!threads_.empty()) remove(std::string(threads_.begin()->first));
   const std::lock_guard lock(common_->consulting);
   common_->consult = nullptr;
+  common_->relay = nullptr;
 }
 
 void Sweeper::add(const std::string& name, uint64_t tenant, int netns) {
@@ -204,9 +235,17 @@ void Sweeper::suspect_all() {
     sweeping->post([](SweepingThread::Inbox& inbox) { inbox.everything = true; });
 }
 
+void Sweeper::deliver(const std::string& name, const SocketQuery& query) {
+  const auto found = threads_.find(name);
+  if (found == threads_.end() || found->second->tenant() != query.tenant) return;
+  found->second->post([&](SweepingThread::Inbox& inbox) {
+    if (inbox.queries.size() < kMostWaitingQueries) inbox.queries.push_back(query);
+  });
+}
+
 void Sweeper::note_arrival(const std::string& name) {
   ++common_->redirections_wanted;
-  threads_.at(name)->post([](SweepingThread::Inbox& inbox) { inbox.everything = true; });
+  threads_.at(name)->post([](SweepingThread::Inbox& inbox) { inbox.everything = inbox.arrived = true; });
 }
 
 void Sweeper::note_crash(const std::string& name, const Sparing& spare) {

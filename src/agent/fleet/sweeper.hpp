@@ -18,13 +18,16 @@ class Sweeper {
   // threads, and never after the Sweeper's end.
   using Consult = std::function<Ruling(const std::string& vm, const AddressKey& peer, Time heard)>;
 
+  // Takes what a VM's thread asks of other agents or replies to them, on the same terms.
+  using Relay = std::function<void(const std::string& vm, std::vector<SocketQuery> queries)>;
+
   enum class Translations {
     kReadAnew,  // the host's service addresses may have new connections that matter
     kAsRead,
   };
 
   // Construct it in the host's network namespace.
-  explicit Sweeper(Consult consult);
+  explicit Sweeper(Consult consult, Relay relay = {});
   ~Sweeper();
   Sweeper(const Sweeper&) = delete;
   Sweeper& operator=(const Sweeper&) = delete;
@@ -36,6 +39,8 @@ class Sweeper {
   void suspect(const std::set<AddressKey>& peers, Translations translations, const std::string& only = {},
                Time delay = {});
   void suspect_all();
+  // Hands the VM's thread a query or a reply that is addressed to it.
+  void deliver(const std::string& name, const SocketQuery& query);
   // Has all of the VM's connections swept.
   void note_arrival(const std::string& name);
   // Has the connections that the VM's programs still hold reset, even if the VM is removed next.

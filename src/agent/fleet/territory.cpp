@@ -4,11 +4,14 @@
 #include <netinet/in.h>
 #include <sodium.h>
 
+#include <algorithm>
+
 #include "agent/fleet/multipath.hpp"
 #include "agent/fleet/transport.hpp"
 #include "base/error.hpp"
 #include "base/netns.hpp"
 #include "protocol/wire/crash_mark.hpp"
+#include "sockets/namespaces.hpp"
 #include "sockets/segment.hpp"
 #include "sockets/sequences.hpp"
 
@@ -21,6 +24,44 @@ using sockets::Segment;
 
 constexpr size_t kPingBytes = 8;
 constexpr Segment kStraySyn{.flags = Segment::kSyn};
+
+// A connection that is asked about has been silent, so its ends are at most one window apart.
+bool is_near(uint32_t one, uint32_t other) {
+  constexpr uint32_t kMostApart = 1 << 20;
+  return one - other + kMostApart <= 2 * kMostApart;
+}
+
+// A translation on the way may have changed either end. A socket that has kept one is known by its numbers.
+void find_translated(const std::vector<ListedSocket>& all, std::vector<SocketQuery>& queries) {
+  std::multimap<Endpoint, const ListedSocket*> by_end;
+  for (const ListedSocket& socket : all)
+    by_end.insert({{socket.flow.local, &socket}, {socket.flow.remote, &socket}});
+  std::map<const ListedSocket*, std::optional<sockets::Sequences>> known;
+  const auto is_other_end = [&](const ListedSocket* socket, const SocketQuery& query) {
+    if (socket->flow == query.flow.reversed()) return true;
+    const auto [place, fresh] = known.try_emplace(socket);
+    auto& numbers = place->second;
+    if (fresh) numbers = sockets::read_sequences(socket->flow, socket->interface);
+    return numbers && is_near(numbers->expected, query.unacknowledged) &&
+           is_near(numbers->unacknowledged, query.expected);
+  };
+  for (SocketQuery& query : queries) {
+    for (const Endpoint& end : {query.flow.local, query.flow.remote}) {
+      for (auto [next, last] = by_end.equal_range(end);
+           next != last && query.state == SocketQuery::State::kGone; ++next) {
+        if (is_other_end(next->second, query)) query.state = SocketQuery::State::kPresent;
+      }
+    }
+  }
+}
+
+sockets::Steering steering_of(const ListedSocket& socket) {
+  return {socket.interface, socket.mark, socket.uid, socket.service};
+}
+
+Segment keepalive_for(const sockets::Sequences& numbers) {
+  return {Segment::kAck, numbers.unacknowledged - 1, numbers.expected, 1};
+}
 
 Flow through(const Redirections& translations, const Flow& flow) {
   const auto found = translations.find(flow);
@@ -58,8 +99,14 @@ SocketListing Territory::list(const SweepPlanner::SweepScope& scope, const Redir
   }
   pings_read_ = listing.began;
   listing.sockets = table_.list(peers, listing.began);
-  for (ListedSocket& socket : listing.sockets)
-    socket.peer = through(by_host, through(by_vm, socket.flow)).remote.address;
+  for (ListedSocket& socket : listing.sockets) {
+    socket.beyond = through(by_host, through(by_vm, socket.flow));
+    socket.peer = socket.beyond.remote.address;
+  }
+  listing.is_unplugged = [this, known = std::optional<bool>()]() mutable {
+    if (!known) known = sockets::is_unplugged(netns_.get());
+    return *known;
+  };
   listing.lag = steady_now() - listing.began;
   return listing;
 }
@@ -76,7 +123,7 @@ size_t Territory::carry_out(const SweepOrders& orders) {
   return reset;
 }
 
-void Territory::silence(const Sparing& spare) {
+std::vector<SocketQuery> Territory::silence(const Sparing& spare) {
   const std::vector<ListedSocket> all = table_.list({}, steady_now());
   std::vector<const ListedSocket*> held;
   for (const ListedSocket& socket : all) {
@@ -86,6 +133,49 @@ void Territory::silence(const Sparing& spare) {
   }
   if (spare) spare(netns_.get(), held);
   table_.reset(held);
+  const auto delivers = [](const ListedSocket& socket) { return !socket.held && socket.has_bytes_to_send; };
+  if (spare || (std::ranges::any_of(all, delivers) && !sockets::is_unplugged(netns_.get()))) return {};
+  std::vector<SocketQuery> words;
+  std::set<std::pair<Address, Address>> told;
+  for (const ListedSocket& socket : all) {
+    if (told.emplace(socket.flow.local.address, socket.peer).second)
+      words.push_back({.state = SocketQuery::State::kSilenced, .flow = socket.flow});
+  }
+  return words;
+}
+
+std::vector<SocketQuery> Territory::queries_about(const std::vector<const ListedSocket*>& sockets, Time now) {
+  if (sockets.empty()) return {};
+  const base::NetnsVisit visit(netns_.get());
+  std::vector<SocketQuery> queries;
+  for (const ListedSocket* socket : sockets) {
+    if (const auto numbers = sockets::read_sequences(socket->flow, socket->interface))
+      queries.push_back({.flow = socket->beyond,
+                         .unacknowledged = numbers->unacknowledged,
+                         .expected = numbers->expected,
+                         .cookie = socket->cookie,
+                         .asked = now});
+  }
+  return queries;
+}
+
+std::vector<SocketQuery> Territory::replies_to(std::vector<SocketQuery> queries) {
+  using enum SocketQuery::State;
+  if (queries.empty() || sockets::bpf_refusal() != 0) return {};
+  base::in_netns(netns_.get(), [&] {
+    for (SocketQuery& query : queries)
+      query.state = sockets::read_sequences(query.flow.reversed(), 0) ? kPresent : kGone;
+  });
+  if (std::ranges::all_of(queries, [](const SocketQuery& query) { return query.state == kPresent; }))
+    return queries;
+  // The VM may be a gateway to the true peer.
+  const Redirections passed_on = services_.redirections();
+  std::erase_if(queries, [&](const SocketQuery& query) {
+    return query.state == kGone && passed_on.contains(query.flow);
+  });
+  const std::vector<ListedSocket> all = table_.list({}, steady_now());
+  base::in_netns(netns_.get(), [&] { find_translated(all, queries); });
+  return queries;
 }
 
 // Without the mark a program still gets an error, so no failure here holds up a reset.
@@ -109,10 +199,13 @@ void Territory::send_packets(const SweepOrders& orders) {
   const auto ask = [&](const ListedSocket& socket) {
     if (!has_numbers) return injectors.try_to_send(socket.flow, kStraySyn);
     if (const auto numbers = sockets::read_sequences(socket.flow, socket.interface))
-      proxies.try_to_send(socket.flow, {socket.interface, socket.mark, socket.uid, socket.service},
-                          {Segment::kAck, numbers->unacknowledged - 1, numbers->expected, 1});
+      proxies.try_to_send(socket.flow, steering_of(socket), keepalive_for(*numbers));
   };
   for (const ListedSocket* socket : orders.questions) ask(*socket);
+  for (const ListedSocket* socket : orders.pleas) {
+    if (const auto numbers = sockets::read_sequences(socket->flow, socket->interface))
+      proxies.try_to_plead(socket->flow, steering_of(*socket), keepalive_for(*numbers));
+  }
   for (const Address& peer : orders.pings)
     pingers_.try_emplace(peer.family(), peer.family()).first->second.send(peer, ping_payload_);
   for (const ListedSocket* socket : orders.challenges) {

@@ -22,8 +22,11 @@ class Territory {
   // Returns how many sockets were reset.
   size_t carry_out(const SweepOrders& orders);
   // Resets the connections that a crashed VM's programs still hold, on which its kernel would go on
-  // answering.
-  void silence(const Sparing& spare = {});
+  // answering. If it then has nothing left to deliver, returns one word of that for each peer.
+  std::vector<SocketQuery> silence(const Sparing& spare = {});
+  // Each of these leaves out what it cannot tell.
+  std::vector<SocketQuery> queries_about(const std::vector<const ListedSocket*>& sockets, Time now);
+  std::vector<SocketQuery> replies_to(std::vector<SocketQuery> queries);
   // Closes what only sweeps need.
   void rest() { pingers_.clear(); }
   [[nodiscard]] const SocketTable& table() const { return table_; }

@@ -118,8 +118,30 @@ class Host:
     def nw(self, words, check=True):
         return sh(f"NEARWIRE_STATE_DIR={self.state} {NW} {words}", check)
 
+    def signal(self, number):
+        """Sends it to the supervisor and the worker."""
+        for pid in self.agent.pid, self.worker():
+            os.kill(pid, number)
+
     def worker(self):
         return int(open(f"/proc/{self.agent.pid}/task/{self.agent.pid}/children").read().split()[-1])
+
+    def keep_queue(self, sink, source, depth):
+        """A flow with a fixed window keeps a queue of about `depth` seconds in front of this host, and loses nothing.
+        Returns its true depth."""
+        sh(f"tc qdisc add dev up{self.number} root tbf rate 8mbit burst 4kb limit 8mb")
+        sink(
+            "u = socket.socket(2, 2); u.bind(('', 9))\ndef sink():\n    while True: u.sendto(b'.', u.recvfrom(2000)[1])\nbackground('u', sink)"
+        )
+        source(
+            f"""u = socket.socket(2, 2); u.setsockopt(1, 32, 8 << 20); u.connect(('{sink.addresses[0]}', 9)); u.send(b'.'); u.recv(1)
+def source():
+    for _ in range({int(depth * 960)}): u.send(bytes(1000)), time.sleep(0.0002)
+    for _ in range(30000): u.recv(1), u.send(bytes(1000))
+background('u', source)"""
+        )
+        time.sleep(5)
+        return json.loads(sh(f"tc -s -j qdisc show dev up{self.number}"))[0]["backlog"] / 1e6
 
     def crash(self, *vms):
         sh(f"ip link set up{self.number} down")
@@ -142,6 +164,7 @@ class Vm:
             f"ip -n {host.ns} link set {self.link} master hub0 up; ip -n {self.ns} link set lo up; ip -n {self.ns} link set eth0 up;"
             f"ip netns exec {self.ns} sh -c 'echo 1 > /proc/sys/net/ipv4/conf/eth0/arp_notify'"
         )
+        self.addresses = addresses
         for address in addresses:
             self.gain(address)
         self.new_process()
@@ -187,6 +210,10 @@ class Vm:
 
     def arrive(self, options=""):
         return self.add(f"--incarnation {self.incarnation} {options}", verb="arrive")
+
+    def plug(self, up):
+        """With its link down, it is as good as paused."""
+        sh(f"ip -n {self.host.ns} link set {self.link} {'up' if up else 'down'}")
 
     def crash(self):
         sh(f"ip -n {self.host.ns} link set {self.link} nomaster")  # so that no FIN gets out

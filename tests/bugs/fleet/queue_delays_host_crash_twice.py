@@ -7,10 +7,7 @@ left the queue.
 `control`: the queue is empty.
 """
 
-import json
-import time
-
-from hosts import CONTROL, Host, Vm, in_time, need, now, run, sh, told
+from hosts import CONTROL, Host, Vm, in_time, need, now, run, told
 
 
 def case():
@@ -24,20 +21,7 @@ def case():
     server("serve()")
     need(client("dial('c', '10.0.0.2')") == "ok", "no connection")
     client("block('c')")
-    # A flow with a fixed window keeps a standing queue in front of the client's host, and loses nothing.
-    sh("tc qdisc add dev up1 root tbf rate 8mbit burst 4kb limit 8mb")
-    client(
-        "u = socket.socket(2, 2); u.bind(('', 9))\ndef sink():\n    while True: u.sendto(b'.', u.recvfrom(2000)[1])\nbackground('u', sink)"
-    )
-    bulk(
-        f"""u = socket.socket(2, 2); u.setsockopt(1, 32, 8 << 20); u.connect(('10.0.0.1', 9)); u.send(b'.'); u.recv(1)
-def source():
-    for _ in range({int(depth * 960)}): u.send(bytes(1000)), time.sleep(0.0002)
-    for _ in range(30000): u.recv(1), u.send(bytes(1000))
-background('u', source)"""
-    )
-    time.sleep(5)
-    backlog = json.loads(sh("tc -s -j qdisc show dev up1"))[0]["backlog"] / 1e6
+    backlog = one.keep_queue(client, bulk, depth)
     need(client("outcome('c', 0)") is None, "the connection ended before the crash")
     crashed = now()
     two.crash(server)

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A host crashes. The partner's worker is killed three times before its verdict, and the partner then
 migrates to a host that judged the dead one silent long ago. The error comes after over 2 s.
 

@@ -1,0 +1,71 @@
+// How a Node gets records from witnesses, when the hosts that made them cannot be reached.
+#include <algorithm>
+
+#include "agent/fleet/node.hpp"
+
+namespace nearwire::fleet {
+namespace {
+
+constexpr Time kFreshNews = 1s;
+
+}  // namespace
+
+// A host that is heard only through its VMs may be dead, and those VMs may have left it unbeknown to this
+// agent.
+void Node::check_placings(const Detector::ProbeRound& round, Time now) {
+  while (!indirect_news_.empty() && now - indirect_news_.front().first > kFreshNews)
+    indirect_news_.pop_front();
+  if (round.inquiries.empty()) return;
+  Message placing;
+  for (const auto& [host, keys] : sighted_vms_) {
+    for (const AddressKey& key : keys) {
+      const Directory::Dossier* vm = directory_.dossier(key);
+      if (vm != nullptr && vm->record.host.endpoint == host && !vm->departed && may_be_elsewhere(*vm))
+        placing.sightings.push_back({key, vm->record.version});
+    }
+  }
+  std::ranges::shuffle(placing.sightings, random_);
+  placing.sightings.resize(std::min(placing.sightings.size(), kSightingsPerMessage));
+  const Endpoint& witness = round.inquiries[random_() % round.inquiries.size()].first;
+  if (!placing.sightings.empty()) send(DatagramKind::kPlacing, witness, now, std::move(placing));
+}
+
+void Node::correct_placings(const Incoming& placing, Time now) {
+  std::vector<const Directory::Dossier*> newer;
+  Message departed;
+  for (const VmSighting& theirs : placing.message.sightings) {
+    const Directory::Dossier* vm = directory_.dossier(theirs.key);
+    if (vm == nullptr || vm->record.version < theirs.version) continue;
+    if (vm->record.version > theirs.version) newer.push_back(vm);
+    if (vm->departed && departed.records.size() < kRecordsPerMessage) departed.records.push_back(vm->record);
+  }
+  send_records(newer, placing.message.from, now);
+  if (!departed.records.empty())
+    send(DatagramKind::kDeparted, placing.message.from, now, std::move(departed));
+}
+
+// Datagrams are forwarded only once. A host that is further off asks its witness about their sender in each
+// round.
+void Node::pass_on_late_news(const Incoming& inquiry, Time now) {
+  std::vector<const Directory::Dossier*> news;
+  for (const auto& [learned, key] : indirect_news_) {
+    const Directory::Dossier* vm = directory_.dossier(key);
+    if (vm != nullptr && std::ranges::count(inquiry.message.hosts, vm->record.host.endpoint) != 0 &&
+        news.size() < kRecordsPerMessage)
+      news.push_back(vm);
+  }
+  send_records(news, inquiry.message.from, now);
+}
+
+void Node::send_records(const std::vector<const Directory::Dossier*>& vms, const Endpoint& to, Time now) {
+  Message message;
+  for (const Directory::Dossier* vm : vms) {
+    if (vm->death) message.records.push_back(*vm->death);
+    message.records.push_back(vm->record);
+    if (message.records.size() + 2 > kRecordsPerMessage)
+      send(DatagramKind::kRecords, to, now, std::exchange(message, {}));
+  }
+  if (!message.records.empty()) send(DatagramKind::kRecords, to, now, std::move(message));
+}
+
+}  // namespace nearwire::fleet

@@ -1,0 +1,47 @@
+#include "agent/fleet/queries.hpp"
+
+#include <algorithm>
+
+namespace nearwire::fleet {
+namespace {
+
+// The peer's agent may be away for long, or be of a release that does not reply.
+Time rest_after(int unanswered) {
+  return unanswered < 6 ? 190ms : unanswered < 30 ? 600ms : 30s;
+}
+
+}  // namespace
+
+bool Queries::try_to_ask(uint64_t cookie, Time first, Time now) {
+  Entry& entry = entries_.try_emplace(cookie, Entry{first}).first->second;
+  if (now < entry.due) return false;
+  entry.due = now + rest_after(entry.unanswered++);
+  return true;
+}
+
+void Queries::note(const SocketQuery& reply) {
+  const auto found = entries_.find(reply.cookie);
+  if (found == entries_.end()) return;
+  Finding& finding = found->second.finding;
+  if (reply.asked <= std::max(finding.present, finding.last_miss)) return;
+  found->second.unanswered = 0;
+  if (reply.state == SocketQuery::State::kPresent) {
+    finding = {.present = reply.asked};
+  } else {
+    finding = {finding.present, finding.misses + 1, std::min(finding.first_miss, reply.asked), reply.asked};
+  }
+}
+
+void Queries::note_heard(uint64_t cookie, Time time) {
+  const auto found = entries_.find(cookie);
+  if (found == entries_.end()) return;
+  Finding& finding = found->second.finding;
+  if (time >= finding.first_miss) finding = {.present = finding.present, .last_miss = time};
+}
+
+Queries::Finding Queries::finding(uint64_t cookie) const {
+  const auto found = entries_.find(cookie);
+  return found == entries_.end() ? Finding() : found->second.finding;
+}
+
+}  // namespace nearwire::fleet

@@ -1,0 +1,70 @@
+// How a Node carries what its VMs' sweeps have to say about single connections, to the peers' hosts and back.
+// Nothing here is repeated, since a sweep asks again.
+#include <algorithm>
+#include <span>
+
+#include "agent/fleet/node.hpp"
+
+namespace nearwire::fleet {
+namespace {
+
+using State = SocketQuery::State;
+
+// After so long, the last packets of a dead VM may be mixed with the first of a next owner.
+constexpr Time kPromptSilencing = 250ms;
+
+}  // namespace
+
+// A VM that has left is no longer its host's to speak for.
+bool LocalVm::is_addressed(const SocketQuery& query) const {
+  if (query.state != State::kAsked) return query.incarnation == resident.incarnation;
+  return !departed && query.peer_incarnation == resident.incarnation;
+}
+
+void Node::relay(const LocalVm* vm, const std::vector<SocketQuery>& queries, Time now) {
+  std::map<Endpoint, std::vector<SocketQuery>> by_host;
+  for (SocketQuery query : queries) {
+    if (query.state == State::kSilenced) {
+      const AddressRecord* dead = directory_.find({query.tenant, query.flow.local.address});
+      if (dead == nullptr || dead->fate != VmFate::kDead || dead->host != self_) continue;
+      query.incarnation = dead->incarnation;
+    } else if (vm == nullptr || (query.state != State::kAsked && vm->departed)) {
+      continue;
+    }
+    if (query.state == State::kAsked) query.incarnation = vm->resident.incarnation;
+    if (query.state == State::kAsked || query.state == State::kSilenced) {
+      const AddressRecord* peer = directory_.find({query.tenant, query.flow.remote.address});
+      if (peer == nullptr || peer->fate != VmFate::kRunning) continue;
+      query.peer_incarnation = peer->incarnation;
+      query.host = peer->host.endpoint;
+    }
+    if (query.host == self_.endpoint) {
+      if (query.state != State::kSilenced) effects_.queries.push_back(query);
+    } else if (detector_.reachable().contains(query.host)) {
+      by_host[query.host].push_back(query);
+    }
+  }
+  for (const auto& [host, all] : by_host) {
+    for (size_t start = 0; start < all.size(); start += kQueriesPerMessage) {
+      const auto part = std::span(all).subspan(start, std::min(kQueriesPerMessage, all.size() - start));
+      send(DatagramKind::kQueries, host, now, {.queries = {part.begin(), part.end()}}, bridge_to(host, now));
+    }
+  }
+}
+
+void Node::take_queries(const Incoming& incoming, Time now) {
+  for (SocketQuery query : incoming.message.queries) {
+    query.host = incoming.message.from;
+    if (query.state != State::kSilenced) {
+      effects_.queries.push_back(query);
+      continue;
+    }
+    // A queue keeps its order, so all that the VM sent has come before this.
+    const AddressRecord* dead = directory_.find({query.tenant, query.flow.local.address});
+    if (dead != nullptr && dead->fate == VmFate::kDead && dead->incarnation == query.incarnation &&
+        incoming.sent - dead->since < kPromptSilencing)
+      directory_.note_silenced(dead->key, earliest_arrival(now));
+  }
+}
+
+}  // namespace nearwire::fleet

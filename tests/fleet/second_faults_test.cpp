@@ -1,0 +1,190 @@
+// Simulated second faults that once made an error late, and simulated connections that have lost one end.
+#include <gtest/gtest.h>
+
+#include "schedule.hpp"
+#include "seed.hpp"
+
+namespace nearwire::fleet {
+namespace {
+
+using Traffic = Simulation::Traffic;
+
+constexpr Time kPromise = 2s;
+constexpr Simulation::Options kSockets{.clocks_differ = true, .note_condemned = false};
+
+// Host 20 watches neither the host that crashes nor any of its watchers.
+TEST(SecondFault, APartnersHostThatIsCutOffBeforeTheAlarmHasBegunItsOwnCount) {
+  for (Time later = 100ms; later <= 900ms; later += 100ms) {
+    Simulation fleet(30, 1, test_seed(), kSockets);
+    const size_t socket = fleet.connect(20, 8);
+    fleet.run(later);
+    fleet.crash_host(8);
+    fleet.run(later);
+    fleet.machines[20].side = 1;
+    fleet.run(kPromise - later);
+    EXPECT_FALSE(fleet.sockets[socket].open()) << later.count();
+  }
+}
+
+TEST(SecondFault, ARackThatDiesAtOnceLeavesTimeForTheSweeps) {
+  for (Time phase{}; phase < 600ms; phase += 100ms) {
+    Simulation fleet(30, 1, test_seed());
+    fleet.run(phase);
+    const Time crashed = fleet.now;
+    for (size_t host = 8; host < 20; ++host) fleet.crash_host(host);
+    fleet.run(3s);
+    for (size_t vm = 8; vm < 20; ++vm) EXPECT_LE(fleet.slowest(vm, crashed), 1650ms) << vm;
+  }
+}
+
+// The hosts stand in a row, and each reaches only its neighbours.
+TEST(SecondFault, NewsCrossesAnyNumberOfHosts) {
+  Simulation fleet(5, 1, test_seed(), kSockets);
+  const size_t socket = fleet.connect(3, 0);
+  fleet.cut = [](size_t from, size_t to) { return std::max(from, to) - std::min(from, to) > 1; };
+  fleet.run(5s);
+  ASSERT_TRUE(fleet.sockets[socket].open());
+  fleet.crash_vm(0, 0);
+  fleet.run(kPromise);
+  EXPECT_FALSE(fleet.sockets[socket].open());
+}
+
+// Host 1 misses the move, and takes the VM's packets for signs of its old host's life.
+TEST(SecondFault, AWitnessTellsOfAMoveThatNoHostPassesOn) {
+  for (const bool is_announced : {false, true}) {
+    Simulation fleet(4, 2, test_seed(), kSockets);
+    const size_t to_the_moved = fleet.connect(1, 0, Traffic::kBusy);
+    const size_t to_the_dead = fleet.connect(1, 4, Traffic::kBusy);
+    for (const size_t vm : {2, 3}) fleet.connect(1, vm, Traffic::kBusy);
+    fleet.connect(2, 7, Traffic::kBusy);
+    fleet.machines[1].agent_cut_off = true;
+    fleet.run(3s);
+    fleet.machines[3].agent_cut_off = !is_announced;
+    fleet.migrate(0, 0, 3);
+    fleet.run(20ms);
+    fleet.machines[3].agent_cut_off = true;
+    if (is_announced) fleet.restart_agent(2, true);
+    fleet.run(1s);
+    fleet.crash_host(0);
+    fleet.run(500ms);
+    fleet.machines[1].agent_cut_off = false;
+    fleet.run(kPromise);
+    EXPECT_FALSE(fleet.sockets[to_the_dead].open()) << is_announced;
+    fleet.run(5s);
+    EXPECT_TRUE(fleet.sockets[to_the_moved].open()) << is_announced;
+  }
+}
+
+// One round trip begins when the silence first shows. Nothing more is added to that.
+TEST(SecondFault, AHostsCrashBehindAStandingQueueTakesOneRoundTripMore) {
+  Simulation fleet(3, 1, test_seed(), kSockets);
+  const size_t socket = fleet.connect(0, 1);
+  fleet.connect(0, 2, Traffic::kDatagrams);
+  fleet.machines[0].queue_in = 900ms;
+  fleet.run(5s);
+  fleet.crash_host(1);
+  fleet.run(2 * 900ms + 1100ms);
+  EXPECT_FALSE(fleet.sockets[socket].open());
+}
+
+TEST(Queue, OneThatHoldsUpTheNewsOfAnArrivalCostsNoConnection) {
+  for (const Time head_start : {0ms, 5000ms}) {
+    Simulation fleet(4, 2, test_seed(), kSockets);
+    const size_t socket = fleet.connect(2, 0);
+    fleet.connect(1, 3, Traffic::kBulk);
+    fleet.machines[1].queue_out = 2500ms;
+    fleet.run(head_start);
+    fleet.migrate(0, 0, 1);
+    fleet.leave(fleet.run_of(0), 0, true);
+    fleet.run(10s);
+    EXPECT_TRUE(fleet.sockets[socket].open()) << head_start.count();
+  }
+}
+
+// The first datagrams of a session all wait, so the death and the next owner's start both seem later than
+// they were.
+TEST(Queue, AMisjudgedClockCostsAPausedNextOwnerNoConnection) {
+  Simulation fleet(2, 2, test_seed(), kSockets);
+  fleet.connect(2, 3, Traffic::kBulk);
+  fleet.kill_agent(0);
+  fleet.crash_vm(1, 1);
+  fleet.run(100ms);
+  fleet.start_vm(1, 1);
+  const size_t socket = fleet.connect(0, 1);
+  fleet.runs[fleet.run_of(1)].frozen = true;
+  fleet.machines[1].queue_out = 400ms;
+  fleet.restart_agent(0, true);
+  fleet.run(10s);
+  EXPECT_TRUE(fleet.sockets[socket].open());
+}
+
+TEST(Silence, AVmThatIsWronglyReportedDeadKeepsItsConnectionsUnderLoss) {
+  Simulation fleet(2, 1, test_seed(), kSockets);
+  for (int made = 0; made < 500; ++made) fleet.connect(0, 1);
+  fleet.loss = 0.2;
+  fleet.run(1s);
+  fleet.leave(fleet.run_of(1), 1, true);
+  fleet.run(5s);
+  EXPECT_TRUE(std::ranges::all_of(fleet.sockets, &Simulation::TcpEnd::open));
+}
+
+// The next owner drops stray packets. It is paused, and its agent is away for longer than challenges once
+// went on.
+TEST(Silence, ASocketThatNoChallengeReachesEndsOnceThePeersAgentCanSay) {
+  Simulation fleet(3, 1, test_seed(), kSockets);
+  const size_t socket = fleet.connect(0, 1);
+  fleet.run(1s);
+  fleet.machines[1].paused = true;
+  fleet.runs[fleet.run_of(1)].died = fleet.now;
+  fleet.start_vm(1, 2);
+  fleet.runs[fleet.run_of(1)].has_firewall = true;
+  fleet.run(50ms);
+  fleet.machines[2].paused = true;
+  fleet.run(5min);
+  ASSERT_TRUE(fleet.sockets[socket].open());
+  fleet.resume_agent(2);
+  fleet.run(35s);
+  EXPECT_FALSE(fleet.sockets[socket].open());
+}
+
+TEST(Silence, TwoShortCutsAroundAnAgentsAbsenceAreNoVerdict) {
+  Simulation fleet(2, 1, test_seed(), kSockets);
+  const size_t socket = fleet.connect(0, 1);
+  fleet.machines[1].side = 1;
+  fleet.run(700ms);
+  fleet.kill_agent(0);
+  fleet.machines[1].side = 0;
+  fleet.run(1s);
+  fleet.machines[1].side = 1;
+  fleet.restart_agent(0, true);
+  fleet.run(900ms);
+  fleet.machines[1].side = 0;
+  fleet.run(3s);
+  EXPECT_TRUE(fleet.sockets[socket].open());
+}
+
+TEST(Schedules, ThatOnceResetLivingConnectionsDoSoNoLonger) {
+  for (const auto& [hosts, seed] : {std::pair(64, 7055079),
+                                    {64, 7022098},
+                                    {3, 3674},
+                                    {3, 101868},
+                                    {3, 216183},
+                                    {3, 227587},
+                                    {5, 205412}}) {
+    const Played played = play_schedule(hosts, seed);
+    EXPECT_TRUE(played.findings.clean()) << played.story << played.findings.breaches();
+  }
+}
+
+TEST(Schedules, WithAwkwardLivesKeepEveryPromise) {
+  for (const auto& [hosts, count] : {std::pair(16, 20), std::pair(3, 300)}) {
+    for (int seed = 1; seed <= count; ++seed) {
+      const Played played = play_schedule(hosts, seed, Repertoire::kLives);
+      EXPECT_TRUE(played.findings.clean()) << hosts << " hosts, seed " << seed << '\n'
+                                           << played.story << played.findings.breaches();
+    }
+  }
+}
+
+}  // namespace
+}  // namespace nearwire::fleet
