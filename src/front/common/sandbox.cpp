@@ -184,7 +184,9 @@ bool has_one_thread() {
 }
 
 bool filter_allows_guest() {
-  return judge_filter() != Verdict::kForbids;
+  int counter = PR_TSC_ENABLE;
+  return judge_filter() != Verdict::kForbids &&
+         (sys(SYS_prctl, PR_GET_TSC, &counter, 0, 0, 0) != 0 || counter == PR_TSC_ENABLE);
 }
 
 // A profile may forbid reading the label. SELinux says "kernel" until a policy has been loaded.

@@ -29,7 +29,7 @@ bool may_start_guest(char* const* environment);
 bool has_one_thread();
 
 // Whether the filter lets through every system call that Nearwire needs to make on its own account. The
-// answer is kept.
+// answer is kept. False also while the thread may not read the time-stamp counter.
 bool filter_allows_guest();
 
 // Whether executing this file would leave the process under the same AppArmor profile or SELinux label. The

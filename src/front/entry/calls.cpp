@@ -1,5 +1,9 @@
 #include "front/entry/calls.hpp"
 
+#include <sys/prctl.h>
+
+#include <algorithm>
+
 #include "front/common/system.hpp"
 #include "front/entry/children.hpp"
 #include "front/entry/exec.hpp"
@@ -10,6 +14,7 @@
 #include "guest/link/home.hpp"
 #include "guest/process/address_space.hpp"
 #include "guest/sys/descriptor_listing.hpp"
+#include "guest/sys/eviction.hpp"
 #include "guest/sys/fault_signals.hpp"
 #include "guest/sys/signals.hpp"
 
@@ -39,6 +44,8 @@ const EntryAddresses kEntryAddresses = {
 };
 
 namespace {
+
+guest::Lock aside_lock;
 
 // The usual ways for a thread to wait in which the guest has no part. A wake-up that it owes is late by a few
 // milliseconds at most if it waits in another.
@@ -92,6 +99,12 @@ long change_mappings(const Frame& frame) {
   return guest::takes_address_space(call.number) ? guest::take_address_space(call, attempt) : attempt(call);
 }
 
+// The guest reads the time-stamp counter in most calls.
+bool forbids_counter(const guest::Call& call) {
+  return call.number == SYS_prctl && static_cast<int>(call.arg[0]) == PR_SET_TSC &&
+         static_cast<int>(call.arg[1]) == PR_TSC_SIGSEGV;
+}
+
 bool executes(long number) {
   return number == SYS_execve || number == SYS_execveat;
 }
@@ -123,7 +136,14 @@ long nearwire_handle(Frame& frame, Thread& thread) {
   thread.note.descriptor = guest::Note::kNoDescriptor;
   guest::pay_wakes(thread);
   frame.call.number = static_cast<uint32_t>(frame.call.number);
+  thread.note.use = guest::use_of(frame.call);
   return handle_call(frame, thread);
+}
+
+long nearwire_call_from_alternate_stack(Frame& frame, Thread& thread, long (*function)(Frame&, Thread&)) {
+  long result = 0;
+  guest::on_spare_stack(thread, [&] { result = function(frame, thread); });
+  return result;
 }
 }
 
@@ -139,16 +159,27 @@ void stand_aside() {
   guest::keep_process_on_tcp(wire::Reason::kSeccomp);
   guest::leave_home();
   // Its memory is its parent's, which carries on.
-  if (Thread& thread = this_thread(); thread.in_vfork) {
+  Thread& thread = this_thread();
+  if (thread.in_vfork) {
     thread.vfork_child_stands_aside = true;
     return;
   }
+  thread.is_asleep = true;  // so that another which has come here first does not wait for it
+  const guest::Locked locked(aside_lock);
+  thread.is_asleep = false;
+  if (nearwire_stands_aside) return;
   look_for_library_once_more();
-  guest::give_back_signals();
   // Each entry looks at one of these three before it looks for the thread's record.
   guest::nearwire_descriptor_table.size.store(0);
+  guest::evict_other_threads();
+  guest::give_back_signals();
   guest::nearwire_wakes_may_be_owed = false;
   nearwire_stands_aside = true;
+  guest::wait_for_other_threads();
+}
+
+void forget_standing_aside() {
+  aside_lock.forget_holder();
 }
 
 Entry common_entry_for(long number) {
@@ -186,10 +217,24 @@ Entry common_entry_for(long number) {
   return may_block(number) ? Entry::kMayBlock : Entry::kPass;
 }
 
+// A detached thread of musl's unmaps its stack and its storage, and then exits. For the guest it ends at the
+// first of those calls, while its record can still be found.
+Entry common_entry_for(Code code, const Site& site) {
+  constexpr uint8_t kUnmapsAndExits[] = {0x0f, 0x05, 0x48, 0x31, 0xff, 0xb8, SYS_exit, 0, 0, 0, 0x0f, 0x05};
+  constexpr size_t kBetween = sizeof kUnmapsAndExits - kSystemCallLength;
+  const auto begins_at = [&](size_t offset) {
+    return offset < code.size() && code.size() - offset >= sizeof kUnmapsAndExits &&
+           std::equal(std::begin(kUnmapsAndExits), std::end(kUnmapsAndExits), &code[offset]);
+  };
+  if (site.number == SYS_munmap && begins_at(site.offset)) return Entry::kExit;
+  if (site.number == SYS_exit && begins_at(site.offset - kBetween)) return Entry::kPass;
+  return site.number == Site::kAnyNumber ? Entry::kAny : entry_for(site.number);
+}
+
 long handle_common_call(Frame& frame, Thread& thread) {
   const guest::Call& call = frame.call;
   if (thread.vfork_child_stands_aside) return guest::kPass;
-  if (guest::installs_filter(call)) {
+  if (guest::installs_filter(call) || forbids_counter(call)) {
     stand_aside();
     return guest::kPass;
   }
@@ -197,7 +242,7 @@ long handle_common_call(Frame& frame, Thread& thread) {
     guest::before_mask_change(static_cast<int>(call.arg[0]), guest::pointer<void>(call.arg[1]));
     return guest::kPass;
   }
-  if (call.number == SYS_exit) {
+  if (call.number == SYS_exit || call.number == SYS_munmap) {  // only Entry::kExit brings either
     guest::before_main_thread_exits();
     guest::nearwire_main_thread = nullptr;
     return guest::kRestart;

@@ -11,14 +11,15 @@ bool start_catching_calls();
 
 // For good: every call goes to the kernel untouched, and nothing here reads a thread's record again.
 void stand_aside();
+// In the child of a fork, whose parent may have had a thread in the middle of that.
+void forget_standing_aside();
 
 // The entry that a call with this number needs, apart from what only the loader wants.
 Entry common_entry_for(long number);
+Entry common_entry_for(Code code, const Site& site);
 
 // The slow path, apart from what only the loader does. Returns a result, kRestart, kPass or kElsewhere.
 long handle_common_call(Frame& frame, Thread& thread);
-
-extern "C" void nearwire_call_on_stack(void* argument, void (*function)(void*), void* top);
 
 // The library and the loader each define the rest.
 

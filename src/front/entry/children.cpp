@@ -86,8 +86,13 @@ Thread* prepare_thread(const Request& request, const Birth& birth) {
 }
 
 void in_child(Thread& thread, const Birth& birth) {
-  if (birth.kind == Child::kThread) become(thread);
+  if (birth.kind == Child::kThread) {
+    become(thread);
+    thread.id = static_cast<int32_t>(sys(SYS_gettid));
+  }
   if (birth.kind == Child::kFork) {
+    thread.id = 0;
+    forget_standing_aside();
     guest::release_other_threads(thread);
     guest::forget_home();
     guest::forget_parents_signals(thread, birth.clears_handlers);
@@ -104,6 +109,7 @@ void in_parent(Thread& thread, const Birth& birth, long result) {
   if (birth.kind == Child::kVfork) {
     // The child may have died anywhere.
     thread.held = 0;
+    thread.is_asleep = false;
     thread.signals.to_unblock = 0;
     thread.in_vfork = birth.was_in_vfork;
     thread.vfork_child_stands_aside = false;

@@ -81,11 +81,13 @@
 .endm
 
 // Writes the note and builds the Frame, all but its rax, with the thread in r11. A thread that has a note already is in a handler
-// for a fault inside the guest, or is one whose start was not seen.
+// for a fault inside the guest, or is one whose start was not seen. If the stack overflows, it does so before there
+// is a note, since the program's handler may jump out.
 .macro begin_call descriptor, use=0
   load_thread %r11
   cmpl $NOTE_NONE, THREAD_NOTE(%r11)
   jne .Lpass
+  cmpb $0, -FRAME_SIZE - BELOW_FRAME(%rsp)
   .if \use
   movb $\use, THREAD_USE(%r11)
   .endif
@@ -126,12 +128,6 @@
   load rcx, FRAME_CALL_SITE
   add $2, %rcx
   leave_guest
-.endm
-
-// The new stack's first word is the old stack pointer, for guest::block.
-.macro switch_stack top
-  mov %rsp, -8(\top)
-  lea -16(\top), %rsp
 .endm
 
 .macro call_with name, stack=THREAD_SPARE_STACK
@@ -242,13 +238,9 @@ function nearwire_enter_exit
   cmpb $0, THREAD_IN_VFORK(%r11)
   jne .Lpass
   cmp nearwire_main_thread(%rip), %r11
-  je 1f
+  je nearwire_enter_slow
   movb $0, THREAD_IS_TAKEN(%r11)
   jmp *%rcx
-1:
-  cmpq $0, nearwire_exit_stack(%rip)
-  cmovne nearwire_exit_stack(%rip), %rsp
-  jmp nearwire_enter_slow
 
 function nearwire_enter_may_block
   cmpb $0, nearwire_wakes_may_be_owed(%rip)
@@ -360,26 +352,46 @@ symbol nearwire_enter_slow
   .cfi_def_cfa %rbp, FRAME_SIZE - FRAME_RBP
   .cfi_offset %rbp, FRAME_RBP - FRAME_SIZE
   mov %r11, %rsi
-  jrcxz 3f
+  jrcxz nearwire_stack_probe
+symbol nearwire_stack_switch
+  mov %rsp, %rdx
+  sub THREAD_ALTERNATE_STACK(%r11), %rdx
+  cmp THREAD_ALTERNATE_SIZE(%r11), %rdx
+  jb .Lfrom_alternate_stack
   // Leak checkers and collectors look for the program's pointers on its own stack.
   .irp register, rbx, r12, r13, r14, r15
   push %\register
   .endr
-  switch_stack %rcx
-3:
+  // The new stack's first word is the old stack pointer, for guest::block.
+  mov %rsp, -8(%rcx)
+  lea -16(%rcx), %rsp
+// A short path that faults here is sent to the spare stack after all.
+symbol nearwire_stack_probe
+  cmpb $0, FRAME_SIZE - SHORT_PATH_STACK(%rsp)
+.Lon_stack:
   and $-16, %rsp
   call *%rax
+  .cfi_remember_state
   lea -FRAME_RBP(%rbp), %rsp
   .cfi_def_cfa %rsp, FRAME_SIZE
   load rbp, FRAME_RBP
   unwind_through_frame
   for_arguments load
   load_thread %r11
-  lea -OUTCOME_LOWEST(%rax), %rcx
-  cmp $OUTCOME_RESTART - OUTCOME_LOWEST, %rcx
-  jbe 1f
+  cmp $OUTCOME_LOWEST, %rax
+  jae 1f
+2:
   finish_call
 1:
+  cmp $OUTCOME_RESTART, %rax
+  jbe 3f
+  cmp $-EINTR, %rax
+  jne 2b
+  movabs $HELD_BY_EVICTION, %rcx
+  cmp THREAD_HELD(%r11), %rcx
+  jne 2b
+  jmp .Lflush_and_restart
+3:
   cmp $OUTCOME_SLOW_PATH, %rax
   je .Lslow
   cmp $OUTCOME_PASS, %rax
@@ -388,6 +400,13 @@ symbol nearwire_enter_slow
   je .Lflush_and_restart
   load rcx, FRAME_SPARE  // OUTCOME_ELSEWHERE
   jmp .Lleave
+
+  .cfi_restore_state
+.Lfrom_alternate_stack:
+  mov %rax, %rdx
+  lea nearwire_call_from_alternate_stack(%rip), %rax
+  jmp .Lon_stack
+  unwind_through_frame
 
 .Lnot_ours:
   cmpw $0, THREAD_OWES_WAKES(%r11)
@@ -441,21 +460,6 @@ symbol nearwire_delivered
   load_thread %r11
   jmp .Lpass_with_frame
 symbol nearwire_entries_end
-  .cfi_endproc
-
-// void nearwire_call_on_stack(void* argument, void (*function)(void*), void* top)
-function nearwire_call_on_stack
-  .cfi_startproc
-  push %rbp
-  .cfi_def_cfa_offset 16
-  .cfi_offset %rbp, -16
-  mov %rsp, %rbp
-  .cfi_def_cfa_register %rbp
-  switch_stack %rdx
-  call *%rsi
-  leave
-  .cfi_def_cfa %rsp, 8
-  ret
   .cfi_endproc
 
 // void nearwire_jump_to_handler(int signal, siginfo_t* info, ucontext_t* context, Handler handler)

@@ -6,6 +6,7 @@
 #include "front/entry/layout.h"
 #include "front/rewriter/stubs.hpp"
 #include "guest/guest.hpp"
+#include "guest/sys/signals.hpp"
 #include "guest/sys/table.hpp"
 
 namespace nearwire::front {
@@ -37,6 +38,9 @@ static_assert(offsetof(Thread, note.descriptor) == THREAD_NOTE && offsetof(Threa
               offsetof(Thread, short_path_stack) == THREAD_SHORT_PATH_STACK &&
               offsetof(Thread, tcp_bytes_at) == THREAD_TCP_BYTES_AT &&
               offsetof(Thread, direct_wait_began) == THREAD_DIRECT_WAIT_BEGAN);
+static_assert(offsetof(Thread, alternate_stack) == THREAD_ALTERNATE_STACK &&
+              offsetof(Thread, alternate_size) == THREAD_ALTERNATE_SIZE &&
+              guest::Evicting::kHeld == HELD_BY_EVICTION);
 static_assert(guest::Note::kNone == NOTE_NONE && guest::Note::kNoDescriptor == NOTE_NO_DESCRIPTOR &&
               guest::Use::kReads == guest::Use{USE_READS} && guest::Use::kWrites == guest::Use{USE_WRITES} &&
               guest::Use::kWaits == guest::Use{USE_WAITS});

@@ -13,6 +13,9 @@
 #define THREAD_TCP_BYTES_AT 40
 #define THREAD_DIRECT_WAIT_BEGAN 48
 #define THREAD_SPARE_STACK 64
+#define THREAD_ALTERNATE_STACK 72
+#define THREAD_ALTERNATE_SIZE 80
+#define HELD_BY_EVICTION 0x100000100
 
 #define NOTE_NONE (-1)
 #define NOTE_NO_DESCRIPTOR (-2)
@@ -39,6 +42,8 @@
 #define FRAME_RBP 64
 #define FRAME_CALL_SITE 72
 #define FRAME_SIZE 208  // with the program's red zone
+#define BELOW_FRAME 64
+#define SHORT_PATH_STACK 2048
 
 #define OUTCOME_RESTART (-512)
 #define OUTCOME_PASS (-513)

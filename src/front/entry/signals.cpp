@@ -9,7 +9,7 @@
 #include <csignal>
 #include <utility>
 
-#include "front/entry/calls.hpp"
+#include "front/entry/frame.hpp"
 #include "front/rewriter/generated_code.hpp"
 #include "guest/sys/signals.hpp"
 
@@ -18,7 +18,7 @@ namespace nearwire::front {
 extern "C" [[noreturn]] void nearwire_jump_to_handler(int signal, siginfo_t* info, void* context,
                                                       Handler handler);
 extern "C" [[gnu::visibility("hidden")]] const uint8_t nearwire_entries_begin[], nearwire_entries_end[],
-    nearwire_delivered[];
+    nearwire_delivered[], nearwire_stack_probe[], nearwire_stack_switch[];
 
 namespace {
 
@@ -54,6 +54,22 @@ void leave_stub(greg_t* registers) {
   registers[REG_RCX] = word(view.resume);
 }
 
+// The copy's `syscall` goes straight to the kernel.
+bool mend_stray_jump(greg_t& next) {
+  Thread& thread = this_thread();
+  if (thread.note.descriptor != guest::Note::kNone) return false;
+  const guest::HoldingSignals holding(thread);
+  const guest::FaultSignals faults = thread.faults;  // they describe the mask that this handler returns to
+  const uint8_t* site = nullptr;
+  guest::on_spare_stack(thread, [&] {
+    site = restore_copy_that_led_to(guest::pointer<const uint8_t>(next));
+    if (site != nullptr) meet_unsearchable_code();
+  });
+  thread.faults = faults;
+  if (site != nullptr) next = word(site);
+  return site != nullptr;
+}
+
 }  // namespace
 
 extern "C" const guest::Call* nearwire_begin_delivery(Thread& thread) {
@@ -64,26 +80,13 @@ bool is_delivering(const ucontext_t& context) {
   return context.uc_mcontext.gregs[REG_RIP] == word(nearwire_delivered);
 }
 
-// The copy's `syscall` goes straight to the kernel. This handler may be on an alternate stack, which another
-// would overwrite once the thread has left it.
-bool mend_stray_jump(ucontext_t& context) {
-  Thread& thread = this_thread();
-  if (thread.note.descriptor != guest::Note::kNone) return false;
-  const guest::BlockingSignals blocking(~uint64_t{0});
-  const guest::HoldingSignals holding(thread);
-  const auto mend = [](void* argument) {
-    greg_t& next = *static_cast<greg_t*>(argument);
-    if (const uint8_t* site = restore_copy_that_led_to(guest::pointer<const uint8_t>(next))) {
-      meet_unsearchable_code();
-      next = word(site);
-    }
-  };
-  greg_t& next = context.uc_mcontext.gregs[REG_RIP];
-  const greg_t astray = next;
-  const guest::FaultSignals faults = thread.faults;  // they describe the mask that this handler returns to
-  nearwire_call_on_stack(&next, mend, thread.spare_stack);
-  thread.faults = faults;
-  return next != astray;
+bool mend_fault(const siginfo_t& info, ucontext_t& context) {
+  greg_t* registers = context.uc_mcontext.gregs;
+  if (registers[REG_RIP] != word(nearwire_stack_probe))
+    return registers[REG_RIP] == word(info.si_addr) && mend_stray_jump(registers[REG_RIP]);
+  registers[REG_RCX] = word(this_thread().spare_stack);
+  registers[REG_RIP] = word(nearwire_stack_switch);
+  return true;
 }
 
 void run_handler(Handler handler, int signal, siginfo_t* info, ucontext_t& context) {

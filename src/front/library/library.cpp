@@ -130,6 +130,8 @@ void move_interrupted_contexts() {
   constexpr int kToSegments = REG_CSGSFS - REG_RIP;
   stack_t alternate{};
   sys(SYS_sigaltstack, nullptr, &alternate);
+  this_thread().alternate_stack = guest::word(alternate.ss_sp);
+  this_thread().alternate_size = alternate.ss_size;
   const long top = (alternate.ss_flags & SS_ONSTACK) != 0
                        ? guest::word(alternate.ss_sp) + guest::word(alternate.ss_size)
                        : guest::word(libc.getauxval(AT_RANDOM));
@@ -147,8 +149,7 @@ Coverage redirect_everything() {
   Coverage coverage = Coverage::kPart;
   if (start_catching_calls()) {
     routes_programs = false;
-    const auto work = [](void* result) { *static_cast<Coverage*>(result) = redirect_objects(); };
-    nearwire_call_on_stack(&coverage, work, this_thread().spare_stack);
+    guest::on_spare_stack(this_thread(), [&coverage] { coverage = redirect_objects(); });
     move_interrupted_contexts();
   }
   guest::before_mask_change(SIG_SETMASK, &mask);
@@ -262,8 +263,8 @@ Entry entry_for(long number) {
   return common_entry_for(number);
 }
 
-Entry entry_for(Code /*code*/, const Site& site) {
-  return site.number == Site::kAnyNumber ? Entry::kAny : entry_for(site.number);
+Entry entry_for(Code code, const Site& site) {
+  return common_entry_for(code, site);
 }
 
 long handle_call(Frame& frame, Thread& thread) {

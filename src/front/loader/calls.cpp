@@ -40,8 +40,8 @@ Entry entry_for(long number) {
 }
 
 Entry entry_for(Code code, const Site& site) {
-  if (site.number == Site::kAnyNumber) return Entry::kAny;
-  return leads_to_scheduler_call(code.first(site.offset)) ? Entry::kSlow : entry_for(site.number);
+  const bool schedules = site.number != Site::kAnyNumber && leads_to_scheduler_call(code.first(site.offset));
+  return schedules ? Entry::kSlow : common_entry_for(code, site);
 }
 
 // Called from entry.S.

@@ -30,9 +30,8 @@ bool filter_allows_affinity();
 // Whether the signal came in by the call that `begin_delivery` asked for.
 bool is_delivering(const ucontext_t& context);
 
-// For a thread that has faulted in fetching an instruction. If a redirection sent it there, this mends the
-// cause and changes where it goes on.
-bool mend_stray_jump(ucontext_t& context);
+// For SIGSEGV. If a redirection or the entry has caused it, this changes where the thread goes on.
+bool mend_fault(const siginfo_t& info, ucontext_t& context);
 
 // Runs one of the program's signal handlers. It is the last thing that the guest's own handler does.
 using Handler = void (*)(int signal, siginfo_t* info, void* context);

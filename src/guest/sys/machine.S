@@ -120,6 +120,25 @@ symbol  nearwire_interruptible
         .cfi_endproc
         .size nearwire_interruptible, . - nearwire_interruptible
 
+// void nearwire_call_on_stack(void* argument, void (*function)(void*), void* top)
+// The new stack's first word is the old stack pointer, for `block`.
+        .type nearwire_call_on_stack, @function
+symbol  nearwire_call_on_stack
+        .cfi_startproc
+        push    rbp
+        .cfi_def_cfa_offset 16
+        .cfi_offset rbp, -16
+        mov     rbp, rsp
+        .cfi_def_cfa_register rbp
+        mov     [rdx - 8], rsp
+        lea     rsp, [rdx - 16]
+        call    rsi
+        leave
+        .cfi_def_cfa rsp, 8
+        ret
+        .cfi_endproc
+        .size nearwire_call_on_stack, . - nearwire_call_on_stack
+
 // Unwinders know a signal frame by these exact bytes, provided that no frame description covers them or the
 // byte before.
         nop

@@ -43,6 +43,7 @@ struct SignalAction {
 
 Lock lock;  // guards changes to the rest
 bool taken_over;
+bool given_back;
 SignalAction actions[kSignals + 1];  // as the program set them
 uint64_t handled;                    // the signals that have one of the program's handlers
 
@@ -133,6 +134,11 @@ void end_holding(Thread& thread, int signal, ucontext_t& context) {
 
 void on_signal(int signal, siginfo_t* info, void* raw_context);
 
+SignalAction guests_action() {
+  return {reinterpret_cast<void*>(on_signal), SA_SIGINFO | SA_ONSTACK | SA_RESTART | SignalAction::kRestorer,
+          nearwire_signal_return, 0};
+}
+
 // SA_RESETHAND is left to on_signal, since a held signal arrives twice.
 void install(int signal, const SignalAction& action) {
   SignalAction installed = action;
@@ -140,8 +146,7 @@ void install(int signal, const SignalAction& action) {
     installed.handler = reinterpret_cast<void*>(on_signal);
     installed.flags = (action.flags | SA_SIGINFO) & ~uint64_t{SA_RESETHAND};
   } else if (reports_bad_memory(signal)) {
-    installed = {reinterpret_cast<void*>(on_signal),
-                 SA_SIGINFO | SA_ONSTACK | SA_RESTART | SignalAction::kRestorer, nearwire_signal_return, 0};
+    installed = guests_action();
   }
   set_kernels_action(signal, installed);
 }
@@ -158,6 +163,35 @@ bool fail_copy(greg_t& next) {
   return true;
 }
 
+// The kernel raises this one where it finds no room for another signal's frame. No instruction has failed.
+bool reports_lost_frame(const siginfo_t& info, const ucontext_t& context) {
+  constexpr greg_t kProtectionFault = 13;
+  return info.si_signo == SIGSEGV && info.si_code == SI_KERNEL &&
+         context.uc_mcontext.gregs[REG_TRAPNO] != kProtectionFault;
+}
+
+// The entry makes sure of the stack that the guest should need. A handler that jumped out from deeper down
+// would leave the thread its note, and all its later calls would pass the rings by.
+bool is_overflow_in_guest(const Thread& thread, const siginfo_t& info, const ucontext_t& context) {
+  constexpr long kNear = 4096;
+  const long distance = word(info.si_addr) - context.uc_mcontext.gregs[REG_RSP];
+  return info.si_signo == SIGSEGV && thread.is_taken && thread.note.descriptor != Note::kNone &&
+         distance > -kNear && distance < kNear;
+}
+
+bool evicts(const siginfo_t& info, const Thread& thread) {
+  return info.si_signo == Evicting::kSignal && info.si_code == SI_QUEUE && info.si_value.sival_ptr == &thread;
+}
+
+void be_evicted(Thread& thread, greg_t& next) {
+  if (thread.note.descriptor != Note::kNone && thread.note.use == Use::kWaits) {
+    __atomic_fetch_or(&thread.held, Evicting::kHeld, __ATOMIC_RELAXED);
+    refuse_to_sleep(next);
+  }
+  thread.is_asleep = false;
+  thread.is_disturbed = false;
+}
+
 // Returns the program's handler if it is to run now, or null.
 front::Handler sort_out(Thread& thread, siginfo_t* info, ucontext_t& context, bool interrupts_handler) {
   const int signal = info->si_signo;
@@ -167,8 +201,10 @@ front::Handler sort_out(Thread& thread, siginfo_t* info, ucontext_t& context, bo
     faulted ? act_by_default(signal, info) : leave_pending(thread, info, context, interrupts_handler);
   } else if (!is_handler(handler)) {
     if (faulted || handler == nullptr) act_by_default(signal, info);
-  } else if (faulted || !thread.is_taken || front::is_delivering(context) ||
-             (thread.note.descriptor == Note::kNone && thread.held == 0)) {
+  } else if (faulted && is_overflow_in_guest(thread, *info, context)) {
+    act_by_default(signal, info);
+  } else if ((faulted && !reports_lost_frame(*info, context)) || !thread.is_taken ||
+             front::is_delivering(context) || (thread.note.descriptor == Note::kNone && thread.held == 0)) {
     if (thread.signals.queue.put_in_order(*info)) return reinterpret_cast<front::Handler>(handler);
   } else {
     hold(thread, info, context, interrupts_handler);
@@ -179,11 +215,15 @@ front::Handler sort_out(Thread& thread, siginfo_t* info, ucontext_t& context, bo
 void on_signal(int signal, siginfo_t* info, void* raw_context) {
   auto& context = *static_cast<ucontext_t*>(raw_context);
   greg_t& next = context.uc_mcontext.gregs[REG_RIP];
-  if (caused_by_instruction(signal, *info) && fail_copy(next)) return;
-  if (signal == SIGSEGV && info->si_code > 0 && word(info->si_addr) == next &&
-      front::mend_stray_jump(context))
-    return;
+  const bool has_failed = caused_by_instruction(signal, *info) && !reports_lost_frame(*info, context);
+  if (has_failed && fail_copy(next)) return;
   Thread& thread = front::this_thread();
+  if (context.uc_stack.ss_size != 0) {
+    thread.alternate_stack = word(context.uc_stack.ss_sp);
+    thread.alternate_size = context.uc_stack.ss_size;
+  }
+  if (evicts(*info, thread)) return be_evicted(thread, next);
+  if (has_failed && signal == SIGSEGV && front::mend_fault(*info, context)) return;
   const bool was_sorting = thread.signals.is_sorting;
   thread.signals.is_sorting = true;
   // The kernel may set up several handlers at once, and the last one runs first.
@@ -235,12 +275,17 @@ void take_over_signals() {
 void give_back_signals() {
   if (!taken_over) return;
   const Locked locked(lock);
+  given_back = true;
   restore_fault_signals(front::this_thread());
   front::this_thread().signals.queue.return_to_kernel();
   for (int signal = 1; signal <= kSignals; ++signal) {
     if ((handled & signal_bit(signal)) != 0 || reports_bad_memory(signal))
       set_kernels_action(signal, programs_action(signal));
   }
+}
+
+void note_unseen_handler(Thread& thread) {
+  if (given_back) thread.held = signal_bit(Evicting::kSignal);
 }
 
 bool signals_taken_over() {
@@ -337,6 +382,34 @@ const Call& begin_delivery(Thread& thread) {
   signals.unblocking = __atomic_exchange_n(&signals.to_unblock, 0, __ATOMIC_RELAXED);
   return signals.delivery =
              call_of(SYS_rt_sigprocmask, SIG_UNBLOCK, &signals.unblocking, nullptr, kMaskBytes);
+}
+
+Evicting::Evicting() {
+  const Locked locked(lock);
+  if (!is_handler(actions[kSignal].handler)) set_kernels_action(kSignal, guests_action());
+}
+
+// To ignore a signal drops it wherever it is pending.
+Evicting::~Evicting() {
+  const Locked locked(lock);
+  for (Thread* thread = newest_thread(); thread != nullptr; thread = thread->older) {
+    if (thread->is_taken && thread->is_disturbed)
+      set_kernels_action(kSignal, {reinterpret_cast<void*>(SIG_IGN), 0, nullptr, 0});
+  }
+  install(kSignal, actions[kSignal]);
+}
+
+bool Evicting::disturb(Thread& thread) {
+  if (thread.is_disturbed) return true;
+  siginfo_t info{};
+  info.si_code = SI_QUEUE;
+  info.si_value.sival_ptr = &thread;
+  const long process = sys(SYS_getpid);
+  thread.is_disturbed = true;
+  if (sys(SYS_rt_tgsigqueueinfo, process, thread.id != 0 ? thread.id : process, kSignal, &info) == 0)
+    return true;
+  thread.is_disturbed = false;
+  return false;
 }
 
 BlockingSignals::BlockingSignals(uint64_t signals) {

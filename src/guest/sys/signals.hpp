@@ -8,7 +8,7 @@
 // The same handler turns a fault in `copy` into a result, as the kernel does with EFAULT.
 #pragma once
 
-#include "guest/sys/kernel.hpp"
+#include "guest/sys/spare_stack.hpp"
 
 extern "C" {
 bool nearwire_copy(void* to, const void* from, size_t count);
@@ -26,15 +26,18 @@ inline bool copy(void* to, const void* from, size_t count) {
   return nearwire_copy(to, from, count);
 }
 
-// Room for the guest, the search for sites, and an exec's list of variables.
-inline constexpr size_t kSpareStack = 128UL << 10;
+// For a wait that has been interrupted. Once the signals have been given back, only that shows a handler.
+void note_unseen_handler(Thread& thread);
 
 // `front::block`, for a caller that has its Thread at hand. It sleeps on the program's stack, since the guest
 // may give the signals back meanwhile, and handlers then run wherever the thread is.
 inline long block(const Call& call, Thread& thread) {
-  const long top = word(thread.spare_stack);
-  const bool is_on_spare_stack = static_cast<size_t>(top - word(__builtin_frame_address(0))) < kSpareStack;
-  return nearwire_interruptible(&call, &thread.held, is_on_spare_stack ? pointer<long>(top)[-1] : 0);
+  const long stack = is_on_spare_stack(thread) ? pointer<long>(word(thread.spare_stack))[-1] : 0;
+  thread.is_asleep = true;
+  const long result = nearwire_interruptible(&call, &thread.held, stack);
+  thread.is_asleep = false;
+  if (result == -EINTR && call.number == SYS_ppoll) note_unseen_handler(thread);
+  return result;
 }
 
 // Puts the guest's handler in front of the program's. While the process has one thread.
@@ -68,6 +71,23 @@ bool block_handled_signals(Thread& thread, uint64_t& old_mask);
 
 // Returns the system call that lets the held signals in. The thread may hold others again afterwards.
 const Call& begin_delivery(Thread& thread);
+
+// While one exists, other threads can be woken by a signal that the program never sees. See eviction.hpp.
+class Evicting {
+ public:
+  // The C libraries keep this one for themselves, and let no program block it.
+  static constexpr int kSignal = 33;
+  // What a thread then holds. No real signal gives the second bit.
+  static constexpr uint64_t kHeld = signal_bit(kSignal) | signal_bit(SIGKILL);
+
+  Evicting();
+  ~Evicting();
+  Evicting(const Evicting&) = delete;
+  Evicting& operator=(const Evicting&) = delete;
+
+  // False if the signal cannot be sent.
+  static bool disturb(Thread& thread);
+};
 
 // Blocks some signals for a while.
 class BlockingSignals {

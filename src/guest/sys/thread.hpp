@@ -90,7 +90,13 @@ struct alignas(64) Thread {
   Thread* older;               // in the list of all records, which only grows
 
   uint8_t* spare_stack;  // the top of the stack that the guest runs on. It stays with the record
+  // The signals' alternate stack, as it was when one last came.
+  uintptr_t alternate_stack;
+  size_t alternate_size;
   FaultSignals faults;
+  int32_t id;                     // the kernel's, or 0 for the process's first thread
+  volatile bool is_asleep;        // in `block`
+  volatile bool is_disturbed;     // by `Evicting`, whose signal has yet to arrive
   const void* wait_mask;          // the signal mask that the current call asked for, if any
   bool starting_child;            // between before_child and its counterpart, with something to undo
   bool vfork_child_stands_aside;  // its calls go to the kernel untouched

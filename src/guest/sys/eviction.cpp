@@ -1,0 +1,72 @@
+#include "guest/sys/eviction.hpp"
+
+#include "guest/sys/lock.hpp"
+#include "guest/sys/signals.hpp"
+
+namespace nearwire::guest {
+namespace {
+
+bool can_be_evicted(const Thread& thread) {
+  return thread.is_taken && !thread.in_vfork && thread.is_asleep && thread.note.use == Use::kWaits;
+}
+
+// A note with a descriptor may be that of a direct call, which can last for ever.
+bool is_busy(const Thread& thread) {
+  return thread.note.descriptor == Note::kNoDescriptor && !thread.is_asleep;
+}
+
+template <typename Test>
+void wait_while(Test test) {
+  if (*channel::single_threaded != 0) return;
+  sync_notes();
+  const int64_t deadline = exact_now() + kSecond;
+  for (Thread* thread = newest_thread(); thread != nullptr; thread = thread->older) {
+    while (thread != &front::this_thread() && thread->is_taken && !thread->in_vfork && test(*thread) &&
+           exact_now() < deadline)
+      nap(100 * kMicrosecond);
+  }
+}
+
+}  // namespace
+
+Use use_of(const Call& call) {
+  switch (call.number) {
+    case SYS_recvfrom:
+      return (call.arg[3] & MSG_WAITALL) == 0 ? Use::kWaits : Use::kReads;
+    case SYS_recvmsg:
+      return (call.arg[2] & MSG_WAITALL) == 0 ? Use::kWaits : Use::kReads;
+    case SYS_read:
+    case SYS_readv:
+    case SYS_preadv2:
+    case SYS_accept:
+    case SYS_accept4:
+    case SYS_poll:
+    case SYS_ppoll:
+    case SYS_select:
+    case SYS_pselect6:
+    case SYS_epoll_wait:
+    case SYS_epoll_pwait:
+    case SYS_epoll_pwait2:
+      return Use::kWaits;
+    default:
+      return Use::kWrites;
+  }
+}
+
+// All are woken first, so that one which cannot be reached holds up no other.
+void evict_other_threads() {
+  if (*channel::single_threaded != 0) return;
+  const Evicting evicting;
+  const auto disturb = [](Thread& thread) { return can_be_evicted(thread) && Evicting::disturb(thread); };
+  for (Thread* thread = newest_thread(); thread != nullptr; thread = thread->older) disturb(*thread);
+  // One that was busy may have fallen asleep between the two looks.
+  wait_while([&](Thread& thread) {
+    return disturb(thread) || thread.is_disturbed || is_busy(thread) || disturb(thread);
+  });
+}
+
+void wait_for_other_threads() {
+  wait_while(is_busy);
+}
+
+}  // namespace nearwire::guest

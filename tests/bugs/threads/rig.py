@@ -1,0 +1,129 @@
+"""Runs a client (C, or any command) in vm1 against a small server in vm0, on plain TCP and then under Nearwire.
+
+The client gets ADDRESS and TRIGGER (0 or 1) as arguments. The server echoes, except for these single bytes:
+S stops reading for good, L is echoed 2.5 s late, and F is answered by 2,000,000 bytes and a close.
+"""
+
+import os
+import subprocess
+import sys
+import tempfile
+
+NW = os.environ["NEARWIRE"]
+os.environ.setdefault("NEARWIRE_LAB", "threads")
+COMPILER = "cc"
+SERVER = r"""
+import socket, threading, time
+def serve(c):
+    c.setsockopt(6, socket.TCP_NODELAY, 1)
+    try:
+        while data := c.recv(65536):
+            if data[:1] == b"S": time.sleep(1000)
+            if data[:1] == b"L": time.sleep(2.5)
+            if data[:1] == b"F": c.sendall(b"." * 2000000); break
+            c.sendall(data)
+    except OSError: pass
+    c.close()
+l = socket.create_server(("", 7000), backlog=1024)
+print("up", flush=True)
+while True: threading.Thread(target=serve, args=(l.accept()[0],), daemon=True).start()
+"""
+PRELUDE = r"""
+#define _GNU_SOURCE
+#include <arpa/inet.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <linux/tcp.h>
+#include <poll.h>
+#include <pthread.h>
+#include <setjmp.h>
+#include <signal.h>
+#include <stddef.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/epoll.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/sendfile.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/time.h>
+#include <sys/wait.h>
+#include <time.h>
+#include <unistd.h>
+static const char* address;
+static int trigger;
+static double now(void) { struct timespec t; clock_gettime(CLOCK_MONOTONIC, &t); return t.tv_sec + t.tv_nsec / 1e9; }
+static int dial(void) {
+  struct sockaddr_in to = {AF_INET, htons(7000), {inet_addr(address)}};
+  int s = socket(AF_INET, SOCK_STREAM, 0), on = 1;
+  if (connect(s, (void*)&to, sizeof to)) puts("SETUP: connect"), exit(2);
+  setsockopt(s, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  return s;
+}
+static unsigned segments(int s) { struct tcp_info i; socklen_t n = sizeof i; getsockopt(s, IPPROTO_TCP, TCP_INFO, &i, &n); return i.tcpi_data_segs_in; }
+// Under Nearwire, until 30 answers in a row have come with no TCP segment.
+static int warm(int s) {
+  for (int round = 0; round < 300; ++round) {
+    unsigned before = segments(s);
+    for (int i = 0; i < 30; ++i) { char c = 'x'; write(s, &c, 1); read(s, &c, 1); }
+    if (segments(s) == before || (!getenv("LD_PRELOAD") && round == 5)) return s;
+    usleep(5000);
+  }
+  puts("SETUP: not on rings"), exit(2);
+}
+static int test(void);
+int main(int n, char** v) { setbuf(stdout, 0); address = v[1]; trigger = atoi(v[2]); return test(); }
+"""
+
+
+def nearwire(*words, check=True):
+    return subprocess.run([NW, *words], check=check, stdout=subprocess.PIPE, text=True, timeout=60).stdout
+
+
+def trial(plain, command, trigger, seconds):
+    def start(vm, *words, **more):
+        return subprocess.Popen([NW, "lab", "exec", *["--plain"] * plain, vm, "--", *words], stdout=subprocess.PIPE, text=True, **more)
+
+    server = start("vm0", "/usr/bin/python3", "-c", SERVER)
+    try:
+        server.stdout.readline()
+        client = start("vm1", *command, nearwire("lab", "addr", "vm0").strip(), str(int(trigger)), stderr=subprocess.STDOUT)
+        try:
+            said = client.communicate(timeout=seconds)[0]
+        except subprocess.TimeoutExpired:
+            client.kill()
+            said = client.communicate()[0] + f"HANG for {seconds} s"
+    finally:
+        server.kill(), server.wait()
+    said = "; ".join(said.strip().splitlines())[:1500]
+    if "SETUP" in said:
+        raise RuntimeError(said)
+    return said + (f" (exit status {client.returncode})" if client.returncode else "")
+
+
+def run(source, is_right, suffix=".c", interpreter=(), seconds=25, flags=()):
+    try:
+        with tempfile.TemporaryDirectory() as work:
+            path = f"{work}/Client{suffix}"
+            with open(path, "w") as file:
+                file.write(PRELUDE * (suffix == ".c") + source)
+            command = [*interpreter, path]
+            if suffix == ".c":
+                command = [f"{work}/client"]
+                subprocess.run([COMPILER, "-O1", "-w", "-pthread", "-Wl,-z,now", path, "-o", command[0], *flags], check=True)
+            nearwire("lab", "up", "--hosts", "2", "--vms", "2")
+            try:
+                expected, came = (trial(plain, command, sys.argv[1:] != ["control"], seconds) for plain in (1, 0))
+            finally:
+                nearwire("lab", "down", check=False)
+    except Exception as error:
+        print(f"could not be set up: {error!r}")
+        sys.exit(2)
+    print(f"expected (plain TCP): {expected}\ncame (Nearwire):      {came}")
+    sys.exit(2 if not is_right(expected) else 0 if is_right(came) else 1)
