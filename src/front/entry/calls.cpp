@@ -99,10 +99,17 @@ long change_mappings(const Frame& frame) {
   return guest::takes_address_space(call.number) ? guest::take_address_space(call, attempt) : attempt(call);
 }
 
-// The guest reads the time-stamp counter in most calls.
-bool forbids_counter(const guest::Call& call) {
-  return call.number == SYS_prctl && static_cast<int>(call.arg[0]) == PR_SET_TSC &&
-         static_cast<int>(call.arg[1]) == PR_TSC_SIGSEGV;
+// The guest reads the time-stamp counter in most calls, and in standing aside. A tracer may trap it only to
+// supply its own.
+bool takes_counter_away(const guest::Call& call, Thread& thread) {
+  if (call.number != SYS_prctl || static_cast<int>(call.arg[0]) != PR_SET_TSC ||
+      static_cast<int>(call.arg[1]) != PR_TSC_SIGSEGV)
+    return false;
+  if (thread.in_vfork) return true;
+  const guest::CatchingFaults catching(thread);
+  if (guest::make(call) != 0 || nearwire_can_read_counter()) return false;
+  sys(SYS_prctl, PR_SET_TSC, PR_TSC_ENABLE, 0, 0, 0);
+  return true;
 }
 
 bool executes(long number) {
@@ -234,7 +241,7 @@ Entry common_entry_for(Code code, const Site& site) {
 long handle_common_call(Frame& frame, Thread& thread) {
   const guest::Call& call = frame.call;
   if (thread.vfork_child_stands_aside) return guest::kPass;
-  if (guest::installs_filter(call) || forbids_counter(call)) {
+  if (guest::installs_filter(call) || takes_counter_away(call, thread)) {
     stand_aside();
     return guest::kPass;
   }

@@ -56,6 +56,11 @@ symbol  nearwire_copy
         dec     rdx
         jns     1b
         ret
+// bool nearwire_can_read_counter()
+symbol  nearwire_can_read_counter
+        rdtsc
+        mov     eax, 1
+        ret
 symbol  nearwire_copy_failed
         xor     eax, eax
         ret

@@ -12,6 +12,7 @@
 
 extern "C" {
 bool nearwire_copy(void* to, const void* from, size_t count);
+bool nearwire_can_read_counter();  // the time-stamp counter. It survives a fault as that does
 long nearwire_interruptible(const nearwire::guest::Call* call, const volatile uint64_t* held, long stack);
 }
 
