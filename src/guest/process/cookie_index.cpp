@@ -5,26 +5,38 @@ namespace {
 
 // A hash table with chains. A link is 1 more than a socket's index, or 0 at the end of a chain.
 uint32_t first_links[4096];
-uint32_t next_links[wire::Mailbox::kSockets];  // by the socket's index
-bool is_built;
+uint32_t* next_links;  // by the socket's index. Null until the table is built
 
 // The kernel counts cookies up, so their low bits are spread well.
 uint32_t& chain_for(uint64_t cookie) {
   return first_links[cookie % std::size(first_links)];
 }
 
-void build() {
-  is_built = true;
+bool is_indexed(const Socket& socket) {
+  return socket.kind == File::Kind::kSocket && socket.descriptor_count > 0;
+}
+
+// False if there is no memory.
+bool build() {
+  next_links = static_cast<uint32_t*>(map_private(wire::Mailbox::kSockets * sizeof *next_links));
   for (const Socket& socket : sockets) {
-    if (socket.kind == File::Kind::kSocket && socket.descriptor_count > 0) add_to_cookie_index(socket);
+    if (is_indexed(socket)) add_to_cookie_index(socket);
   }
+  return next_links != nullptr;
+}
+
+Socket* search_all_for(uint64_t cookie) {
+  for (Socket& socket : sockets) {
+    if (is_indexed(socket) && socket.holders.cookie() == cookie) return &socket;
+  }
+  return nullptr;
 }
 
 }  // namespace
 
 Socket* socket_with_cookie(uint64_t cookie) {
   if (cookie == 0 || sockets.count() == 0) return nullptr;
-  if (!is_built) build();
+  if (next_links == nullptr && !build()) return search_all_for(cookie);
   for (uint32_t link = chain_for(cookie); link != 0; link = next_links[link - 1]) {
     if (Socket* socket = sockets.at(link - 1); socket->holders.cookie() == cookie) return socket;
   }
@@ -32,12 +44,12 @@ Socket* socket_with_cookie(uint64_t cookie) {
 }
 
 void add_to_cookie_index(const Socket& socket) {
-  if (is_built)
+  if (next_links != nullptr)
     next_links[socket.index()] = std::exchange(chain_for(socket.holders.cookie()), socket.index() + 1);
 }
 
 void remove_from_cookie_index(const Socket& socket) {
-  if (!is_built) return;
+  if (next_links == nullptr) return;
   uint32_t* link = &chain_for(socket.holders.cookie());
   while (*link != 0 && *link != socket.index() + 1) link = &next_links[*link - 1];
   if (*link != 0) *link = next_links[socket.index()];
