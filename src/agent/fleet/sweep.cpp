@@ -298,7 +298,8 @@ bool SweepPlanner::needs_asking(Hearing& hearing) {
     open.unplugged = now;
   // A link that has just come back may first have to find its neighbours. What has answered just after a
   // death may be a next owner too.
-  const bool has_spoken = ruling.vacant_since != kNever && heard >= ruling.reset_before;
+  const bool has_spoken =
+      ruling.vacant_since != kNever && ruling.reset_before != kNever && heard >= ruling.reset_before;
   const Time spared_from = std::max(open.unplugged, has_spoken ? heard + kLately : kNever);
   hearing.lost = is_lost && !answered && listing.began >= spared_from + kAskingASuccessor &&
                  listing.began + kGrain >= *open.asked_since + least_asking;
