@@ -21,5 +21,5 @@ command, but would have made the living ones look like a next owner's, whose par
 
 ## Costs
 
-A network that is added or
-deleted while no agent runs does not change a VM that the agent already had. An enrolment has one more field, `addresses`.
+An enrolment has two more fields, `addresses` and `reloader`, and state.json has
+[a copy of the enrolments](bugs/container_crash_unreported_after_state_folder_is_restored.md).

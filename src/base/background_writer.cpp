@@ -15,7 +15,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 void write_padded(const std::filesystem::path& path, std::string text, mode_t mode) try {
-  constexpr size_t kLeastPadding = 4096;
+  constexpr size_t kLeastPadding = 32768;
   replace_file(path, {text, std::string(kLeastPadding + text.size() / 4, ' ')}, mode);
 } catch (const std::system_error&) {
   std::error_code missing;

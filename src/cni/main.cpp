@@ -111,9 +111,8 @@ class Network {
   // other VMs still have to it are reset.
   void remove(const std::string& attachment) const {
     attempt(false, [&] {
-      control::Enrolments enrolments(state_folder_);
-      // The agent keeps its VMs even if the state folder is emptied.
-      enrolments.find(attachment) ? enrolments.withdraw(attachment) : agent().end(attachment);
+      // An agent of an earlier release knows the VM only by its name.
+      if (!control::Enrolments(state_folder_).withdraw(attachment)) agent().end(attachment);
     });
   }
 

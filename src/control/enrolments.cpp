@@ -29,12 +29,12 @@ fs::path file_of(const fs::path& state_folder, std::string holder) {
 
 using Addresses = std::vector<std::string>;
 
+}  // namespace
+
 Addresses without(Addresses all, const Addresses& some) {
   std::erase_if(all, [&](const std::string& each) { return std::ranges::count(some, each) > 0; });
   return all;
 }
-
-}  // namespace
 
 std::vector<Enrolment> read_enrolments(const fs::path& state_folder) {
   std::vector<Enrolment> all;
@@ -75,6 +75,26 @@ std::optional<Enrolment> Enrolments::find(const std::string& holder) const {
   return found == all_.end() ? std::nullopt : std::optional(*found);
 }
 
+// The agent keeps its VMs even if the state folder is emptied or put back from a backup.
+std::optional<Enrolment> Enrolments::find_or_recall(const std::string& holder) try {
+  if (!find(holder) && has_running_agent(state_folder_)) {
+    for (const Enrolment each :
+         Client::if_running(state_folder_).call("recall_enrolments", {{"holder", holder}})) {
+      if (!find(each.holder)) store(all_.emplace_back(each));
+    }
+  }
+  return find(holder);
+} catch (const std::runtime_error&) {
+  return find(holder);
+}
+
+// For a change that leaves the VM as it is. An agent that misses it reads the files when it starts.
+void Enrolments::note_with_agent(const Enrolment& enrolment) const try {
+  tell("note_enrolments", enrolment);
+} catch (const std::runtime_error&) {
+  // It is not running, or is of an earlier release.
+}
+
 void Enrolments::erase_if(const std::function<bool(const Enrolment&)>& chosen) {
   std::erase_if(all_, [&](const Enrolment& each) {
     if (!chosen(each)) return false;
@@ -99,6 +119,10 @@ void Enrolments::tell(const std::string& command, const Enrolment& enrolment,
                       const nlohmann::json& more) const {
   nlohmann::json request = enrolment.vm;
   request["container"] = enrolment.netns_cookie;
+  request["enrolments"] = nlohmann::json::array();
+  for (const Enrolment& each : all_) {
+    if (each.netns_cookie == enrolment.netns_cookie) request["enrolments"].push_back(each);
+  }
   request.update(more);
   Client::if_running(state_folder_).call(command, request);
 }
@@ -132,7 +156,8 @@ std::string Enrolments::name_for(const std::string& wanted) const {
                    [&](const std::string& name) { return taken.contains(name); });
 }
 
-void Enrolments::enrol(const std::string& holder, const std::string& network, const VmSpec& vm) {
+void Enrolments::enrol(const std::string& holder, const std::string& network, const VmSpec& vm,
+                       bool is_named) {
   const uint64_t cookie = sockets::cookie_of_netns(sockets::open_netns(vm.netns).get());
   const auto is_replaced = [&](const Enrolment& earlier) {
     return earlier.netns_cookie != cookie ||
@@ -148,6 +173,17 @@ void Enrolments::enrol(const std::string& holder, const std::string& network, co
     return tell("add", *repeated);
   Enrolment enrolment{holder, network, vm, cookie, false, vm.addresses};
   erase_if([&](const Enrolment& each) { return each.holder == holder; });
+  const auto is_others = [&](const Enrolment& each) {
+    return each.netns_cookie == cookie && each.network.empty();
+  };
+  bool changes_tenant = false;
+  if (is_named && std::ranges::none_of(all_, is_others)) {
+    for (Enrolment& each : all_) {
+      if (each.netns_cookie != cookie || std::exchange(each.vm.tenant, vm.tenant) == vm.tenant) continue;
+      store(each);
+      changes_tenant = true;
+    }
+  }
   if (const auto first = std::ranges::find(all_, cookie, &Enrolment::netns_cookie); first != all_.end()) {
     enrolment.joined = true;
     enrolment.vm = first->vm;
@@ -166,17 +202,35 @@ void Enrolments::enrol(const std::string& holder, const std::string& network, co
   }
   store(all_.emplace_back(enrolment));
   set_addresses(cookie, enrolment.vm.addresses);
-  if (!enrolment.joined || !enrolment.addresses.empty()) tell("add", enrolment);
+  if (!enrolment.joined || !enrolment.addresses.empty() || changes_tenant) return tell("add", enrolment);
+  note_with_agent(enrolment);
+  if (is_named && enrolment.vm.tenant != vm.tenant)
+    base::fail("it shares the network of {}, and so its tenant {}", enrolment.vm.name, enrolment.vm.tenant);
 }
 
 void Enrolments::mark_for_reload(const std::string& holder, int reloader) {
+  if (reloader != 0) find_or_recall(holder);
   const auto found = std::ranges::find(all_, holder, &Enrolment::holder);
   if (found != all_.end() && std::exchange(found->reloader, reloader) != reloader) store(*found);
 }
 
-void Enrolments::withdraw(const std::string& holder) {
-  const std::optional<Enrolment> leaving = find(holder);
+void Enrolments::suspend(const std::string& holder) {
+  const std::optional<Enrolment> leaving = find_or_recall(holder);
   if (!leaving) return;
+  const auto shares_namespace = [&](const Enrolment& each) {
+    return each.netns_cookie == leaving->netns_cookie;
+  };
+  const auto runs_on = [&](const Enrolment& each) {
+    return shares_namespace(each) && each.network.empty() && each.holder != holder && is_alive(each);
+  };
+  if (std::ranges::any_of(all_, runs_on)) return void(withdraw(holder));
+  erase_if(shares_namespace);
+  tell("remove", *leaving);
+}
+
+bool Enrolments::withdraw(const std::string& holder) {
+  const std::optional<Enrolment> leaving = find_or_recall(holder);
+  if (!leaving) return false;
   const uint64_t cookie = leaving->netns_cookie;
   const bool takes_link = !leaving->network.empty() && !leaving->addresses.empty();
   const auto shares_namespace = [cookie](const Enrolment& each) { return each.netns_cookie == cookie; };
@@ -188,7 +242,8 @@ void Enrolments::withdraw(const std::string& holder) {
     // A namespace that someone else made may have other programs in it, whose connections must go on. One
     // that is named by a process is the container's own, which a forced delete is about to kill.
     const bool is_own = leaving->vm.netns.starts_with("/proc/");
-    return takes_link || is_own || !is_alive(*leaving) ? end(*leaving, takes_link) : tell("remove", *leaving);
+    takes_link || is_own || !is_alive(*leaving) ? end(*leaving, takes_link) : tell("remove", *leaving);
+    return true;
   }
   // The agent must have a path to the namespace that it can open again when it restarts.
   if (!leaving->joined) {
@@ -207,7 +262,9 @@ void Enrolments::withdraw(const std::string& holder) {
     if (!heir.vm.addresses.empty()) tell("add", heir, {{"addresses", lost}});
     end(heir, takes_link);
   }
-  if (!heir.vm.addresses.empty() && (!lost.empty() || !leaving->joined)) tell("add", heir);
+  if (!heir.vm.addresses.empty())
+    !lost.empty() || !leaving->joined ? tell("add", heir) : note_with_agent(heir);
+  return true;
 }
 
 }  // namespace nearwire::control

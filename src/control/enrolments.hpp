@@ -22,6 +22,8 @@ struct Enrolment {
   bool joined = false;                 // the agent has another one's path to the namespace
   std::vector<std::string> addresses;  // those of the VM's that came with it
   int reloader = 0;                    // a process that has taken its link, and is about to give it back
+
+  bool operator==(const Enrolment&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Enrolment, holder, network, vm, netns_cookie, joined,
                                                 addresses, reloader)
@@ -30,6 +32,8 @@ std::vector<Enrolment> read_enrolments(const std::filesystem::path& state_folder
 
 // Whether the VM's path still names the network namespace that was enrolled.
 bool is_alive(const Enrolment& enrolment);
+
+std::vector<std::string> without(std::vector<std::string> all, const std::vector<std::string>& some);
 
 // `wanted`, with a number after it if that is taken.
 std::string free_name(const std::string& wanted, const std::function<bool(const std::string&)>& is_taken);
@@ -44,14 +48,20 @@ class Enrolments {
   [[nodiscard]] std::optional<Enrolment> find(const std::string& holder) const;
 
   // A name that is taken gets a number after it. Throws if an attachment's tenant is not that of its VM.
-  void enrol(const std::string& holder, const std::string& network, const VmSpec& vm);
+  // A container's tenant that `is_named` takes the place of its networks'.
+  void enrol(const std::string& holder, const std::string& network, const VmSpec& vm, bool is_named = false);
   // The VM is removed with its last enrolment or address. The connections that other VMs still have to an
   // address are reset if it has gone from the namespace, or is the withdrawn CNI attachment's.
-  void withdraw(const std::string& holder);
+  // False if neither the files nor the agent know the holder.
+  bool withdraw(const std::string& holder);
+  // Removes the holder's VM, whose connections are to go on elsewhere or later.
+  void suspend(const std::string& holder);
   // Instead of `withdraw`, for a link that `reloader` will make again. The next `enrol` takes the mark off.
   void mark_for_reload(const std::string& holder, int reloader);
 
  private:
+  std::optional<Enrolment> find_or_recall(const std::string& holder);
+  void note_with_agent(const Enrolment& enrolment) const;
   void clear_leftovers(const VmSpec& vm);
   [[nodiscard]] std::string name_for(const std::string& wanted) const;
   void set_addresses(uint64_t cookie, const std::vector<std::string>& addresses);

@@ -12,7 +12,8 @@ bool takes_value(const std::string& name) {
   constexpr std::string_view kNames =
       " additional-gids apparmor b bundle c cap cgroup cgroup-manager config console-socket criu cwd e"
       " empty-ns env g image-path log log-format log-level lsm-mount-context lsm-profile manage-cgroups-mode"
-      " p pid-file pidfd-socket preserve-fds process process-label root rootless u user work-path ";
+      " p page-server parent-path status-fd pid-file pidfd-socket preserve-fds process process-label root "
+      "rootless u user work-path ";
   return kNames.find(" " + name + " ") != std::string_view::npos;
 }
 

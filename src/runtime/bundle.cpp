@@ -45,6 +45,10 @@ FileTree files_of(int pid) {
   return FileTree(fmt::format("/proc/{}/root", pid));
 }
 
+std::string library_under(const std::string& prefix) {
+  return fmt::format("{}{}/{}", prefix, kParts, front::kLibraryName);
+}
+
 bool has_option(const json& mount, const char* option) {
   const json options = mount.value("options", json::array());
   return std::count(options.begin(), options.end(), option) > 0;
@@ -94,6 +98,10 @@ std::string Bundle::human_name(const std::string& id) const {
 std::string Bundle::tenant() const {
   if (is_in_pod()) return "kubernetes";
   return annotation(kTenant).empty() ? control::machines_tenant() : annotation(kTenant);
+}
+
+bool Bundle::names_tenant() const {
+  return !is_in_pod() && !annotation(kTenant).empty();
 }
 
 fs::path Bundle::root() const {
@@ -162,7 +170,7 @@ json Bundle::under_nearwire(json process, const FileTree& files) const {
   const WayIn way = way_in(process, files, config_.value("linux", json::object()));
   if (way == WayIn::kNone) return process;
   // The container's own libraries come first, so that their calls to the next definition reach ours.
-  const std::string library = fmt::format("{}{}/{}", prefix, kParts, front::kLibraryName);
+  const std::string library = library_under(prefix);
   if (const std::string own = variable_of(process, kPreload).value_or("");
       own.find(library) == std::string::npos)
     set_variable(process, kPreload, own.empty() ? library : own + ":" + library);
@@ -202,9 +210,21 @@ std::optional<control::VmSpec> Bundle::vm(int pid) const {
   return vm.addresses.empty() ? std::nullopt : std::optional(vm);
 }
 
+std::optional<std::string> Bundle::own_preload_if_hidden(const json& process, int pid) const {
+  const std::string prefix = mounted_prefix();
+  const std::string library = library_under(prefix);
+  if (prefix.empty() || files_of(pid).find(library).file) return std::nullopt;
+  std::string own = variable_of(process, kPreload).value_or("");
+  if (own.ends_with(library)) own.resize(own.size() - std::min(own.size(), library.size() + 1));
+  return own;
+}
+
 void Bundle::adopt_command(const fs::path& process_file, int pid) const {
   if (mounted_prefix().empty()) return;
-  rewrite(process_file, under_nearwire(json::parse(base::read_file(process_file)), files_of(pid)));
+  json process = json::parse(base::read_file(process_file));
+  const std::optional<std::string> own = own_preload_if_hidden(process, pid);
+  if (own && variable_of(process, kPreload)) set_variable(process, kPreload, *own);
+  rewrite(process_file, own ? process : under_nearwire(process, files_of(pid)));
 }
 
 // The runtime gives such a command the first process's variables, and so the library.

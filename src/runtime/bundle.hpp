@@ -28,6 +28,11 @@ class Bundle {
 
   // The VM that an adopted container makes or joins, unless it has no address or no network of its own.
   [[nodiscard]] std::optional<control::VmSpec> vm(int pid) const;
+  [[nodiscard]] bool names_tenant() const;
+  // If the running container has hidden Nearwire's files, the LD_PRELOAD that it would have had without them.
+  [[nodiscard]] std::optional<std::string> own_preload_if_hidden(const nlohmann::json& process,
+                                                                 int pid) const;
+  [[nodiscard]] const nlohmann::json& first_process() const { return config_.at("process"); }
 
  private:
   [[nodiscard]] std::string annotation(const std::string& key) const;

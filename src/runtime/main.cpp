@@ -6,6 +6,8 @@
 //   exec     puts the command under Nearwire
 //   delete   removes the container from the agent
 //
+// A `restore` stands for `create` and `start`. After a `checkpoint` the container is removed, with no resets.
+//
 // Whatever goes wrong there, the real runtime is still called, and the container runs on plain TCP.
 #include <fcntl.h>
 #include <spawn.h>
@@ -93,15 +95,21 @@ void before_create(const Arguments& call) {
   if (wish ? *wish : agents_settings().containers_by_default) bundle.adopt(call.container);
 }
 
-void before_start(const Arguments& call, const json& state) {
-  if (const auto vm = Bundle(state.at("bundle").get<std::string>()).vm(state.at("pid")))
-    control::Enrolments(state_folder()).enrol(holder_of(call), "", *vm);
+void enrol(const Arguments& call, const json& state) {
+  const Bundle bundle(state.at("bundle").get<std::string>());
+  if (const auto vm = bundle.vm(state.at("pid")))
+    control::Enrolments(state_folder()).enrol(holder_of(call), "", *vm, bundle.names_tenant());
 }
 
 void before_exec(Arguments& call, const json& state) {
   const Bundle bundle(state.at("bundle").get<std::string>());
   if (const std::string file = call.option("process", "p"); !file.empty())
     return bundle.adopt_command(fs::path(file), state.at("pid"));
+  if (const auto own = bundle.own_preload_if_hidden(bundle.first_process(), state.at("pid"))) {
+    // The caller's own --env comes later, and wins.
+    const auto options = call.words.begin() + std::ssize(call.before_verb) + 1;
+    return void(call.words.insert(options, {"--env", "LD_PRELOAD=" + *own}));
+  }
   // With one of these options, the process is not the one that the bundle describes.
   for (const char* option : {"additional-gids", "apparmor", "cwd", "e", "env", "g", "u", "user"}) {
     if (call.options.contains(option)) return;
@@ -113,25 +121,62 @@ void before_exec(Arguments& call, const json& state) {
   call.words.insert(call.words.end(), adopted.begin(), adopted.end());
 }
 
+bool has_flag(const Arguments& call, const char* flag) {
+  return std::ranges::count(call.words, flag) > 0;
+}
+
 // A delete without --force is refused while the container runs.
 void before_delete(const Arguments& call, const std::string& runtime) {
-  const bool forced = std::ranges::count(call.words, "--force") + std::ranges::count(call.words, "-f") > 0;
+  const bool forced = has_flag(call, "--force") || has_flag(call, "-f");
   const json state = forced ? json() : state_of(runtime, call);
   if (state.is_null() || state.at("status") == "stopped" || state.at("status") == "created")
     control::Enrolments(state_folder()).withdraw(holder_of(call));
 }
 
+// Rootless containers have no link to each other that the agent could know of.
+bool concerns_agent(const Arguments& call) {
+  return !call.container.empty() && geteuid() == 0 && variable("_CONTAINERS_ROOTLESS_UID", "0") == "0";
+}
+
+void complain(const Arguments& call, const std::exception& error) {
+  fmt::print(stderr, "nearwire: {} of {}: {}\n", call.verb, call.container, error.what());
+}
+
 void prepare(Arguments& call, const std::string& runtime) try {
-  // Rootless containers have no link to each other that the agent could know of.
-  if (call.container.empty() || geteuid() != 0 || variable("_CONTAINERS_ROOTLESS_UID", "0") != "0") return;
   if (call.verb == "create" || call.verb == "run" || call.verb == "restore") return before_create(call);
   if (call.verb == "delete") return before_delete(call, runtime);
   if (call.verb != "start" && call.verb != "exec") return;
   const json state = state_of(runtime, call);
   if (state.is_null()) return;
-  call.verb == "start" ? before_start(call, state) : before_exec(call, state);
+  call.verb == "start" ? enrol(call, state) : before_exec(call, state);
 } catch (const std::exception& error) {
-  fmt::print(stderr, "nearwire: {} of {}: {}\n", call.verb, call.container, error.what());
+  complain(call, error);
+}
+
+bool has_sequel(const Arguments& call) {
+  return call.verb == "checkpoint" ||
+         (call.verb == "restore" && (has_flag(call, "--detach") || has_flag(call, "-d")));
+}
+
+// Returns the runtime's exit status.
+int run_with_sequel(Arguments& call, std::string runtime) {
+  pid_t child = 0;
+  errno =
+      posix_spawn(&child, runtime.c_str(), nullptr, nullptr, as_argv(runtime, call.words).data(), environ);
+  if (errno != 0) base::fail_errno("cannot run {}", runtime);
+  int status = 0;
+  base::check(waitpid(child, &status, 0), "cannot wait for {}", runtime);
+  if (status != 0) return WIFEXITED(status) ? WEXITSTATUS(status) : EXIT_FAILURE;
+  try {
+    if (call.verb == "restore") {
+      if (const json state = state_of(runtime, call); !state.is_null()) enrol(call, state);
+    } else if (!has_flag(call, "--leave-running") && !has_flag(call, "--pre-dump")) {
+      control::Enrolments(state_folder()).suspend(holder_of(call));
+    }
+  } catch (const std::exception& error) {
+    complain(call, error);
+  }
+  return EXIT_SUCCESS;
 }
 
 }  // namespace
@@ -141,7 +186,10 @@ int main(int argc, char** argv) try {
   using namespace nearwire::runtime;
   std::string runtime = find_real_runtime(argv[0]);
   Arguments call({argv + 1, argv + argc});
-  prepare(call, runtime);
+  if (concerns_agent(call)) {
+    prepare(call, runtime);
+    if (has_sequel(call)) return run_with_sequel(call, runtime);
+  }
   execv(runtime.c_str(), as_argv(runtime, call.words).data());
   nearwire::base::fail_errno("cannot run {}", runtime);
 } catch (const std::exception& error) {

@@ -106,7 +106,7 @@ Host::Host(asio::io_context& loop, const Briefing& briefing, const Configuration
           handlers_.delayed),
       meter_(loop, registry_, guests_, totals_, !settings_.metrics_listen.empty()) {
   guests_.homes().set_enabled(settings_.homes);
-  registry_.restore(records_.vms, std::move(records_.unseen_deaths));
+  registry_.restore(records_);
   for (const VmRecord& vm : std::exchange(records_.vms, {})) {
     // Discovery would find a departed VM again, as a present one.
     if (!vm.discovered || vm.departed) continue;
@@ -138,30 +138,8 @@ void Host::leave(bool on) {
   }
 }
 
-// A container that started while no agent ran may have chosen the name of another VM. This gives the name
-// that its own VM has, or would get.
-std::string Host::name_of_container(const std::string& chosen, uint64_t netns_cookie) const {
-  const auto& members = registry_.members();
-  for (const auto& [name, member] : members) {
-    if (member.vm->netns.cookie == netns_cookie && (name == chosen || name.starts_with(chosen + "-")))
-      return name;
-  }
-  return control::free_name(chosen, [&](const std::string& name) { return members.contains(name); });
-}
-
-// Registers the containers that started while no agent ran.
 void Host::admit_waiting_containers() {
-  if (!base::is_ready(enrolments_)) return;
-  for (const control::Enrolment& each : enrolments_.get()) {
-    control::VmSpec spec = each.vm;
-    spec.name = name_of_container(spec.name, each.netns_cookie);
-    if (registry_.members().contains(spec.name) || !control::is_alive(each)) continue;
-    try {
-      registry_.admit(spec, Registry::Entrance::kAdded);
-    } catch (const std::exception& error) {
-      log::warning("container_skipped", {{"name", each.vm.name}, {"error", error.what()}});
-    }
-  }
+  if (base::is_ready(enrolments_)) containers_.catch_up(enrolments_.get());
 }
 
 void Host::catch_up_with_disk() {
@@ -178,6 +156,7 @@ void Host::close(bool has_successor, bool leaves_channels, std::function<void()>
 }
 
 void Host::flush() {
+  save();  // which removes a spare copy, if the disk has caught up
   // There may be no next worker to finish the hand-backs that are under way.
   guests_.hand_backs().await_idle(std::chrono::seconds(1));
   crashes_.flush();
@@ -194,9 +173,9 @@ void Host::copy_totals() {
 }
 
 void Host::save() {
-  const std::string text =
-      save_records({registry_.records(), records_.adjustments, records_.lease_key, registry_.unseen_deaths()},
-                   state_folder_, disk_);
+  const std::string text = save_records({registry_.records(), records_.adjustments, records_.lease_key,
+                                         registry_.unseen_deaths(), registry_.released()},
+                                        state_folder_, disk_);
   last_save_ = saving_.start(make_lasting(text, state_folder_, disk_));
   handlers_.saved(text);
 }
@@ -333,8 +312,15 @@ json Host::obey(const std::string& command, const json& request) {
     check_namespace(request);
     check_range<int>(request, "pid");
     check_range<uint64_t>(request, "incarnation");
-    return {{"incarnation", registry_.admit(request.get<control::VmSpec>(), entrance)}};
+    const auto spec = request.get<control::VmSpec>();
+    containers_.make_way_for(spec);
+    const uint64_t incarnation = registry_.admit(spec, entrance);
+    if (request.contains("enrolments")) registry_.note_enrolments(spec.name, request["enrolments"]);
+    return {{"incarnation", incarnation}};
   }
+  if (command == "note_enrolments")
+    return registry_.note_enrolments(name(), request.at("enrolments")), json::object();
+  if (command == "recall_enrolments") return containers_.enrolled_with(request.at("holder"));
   if (command == "remove") {
     using enum fleet::Exit;
     registry_.remove(name(), request.value("disconnected", false) ? kDisconnected
@@ -365,7 +351,7 @@ void Host::answer(const std::string& line, bool awaited, Server::Reply reply) {
   try {
     json request = parse_command(line);
     if (request.contains("container"))
-      request["name"] = name_of_container(request.at("name"), request["container"]);
+      request["name"] = containers_.name_of(request.at("name"), request["container"]);
     const json& command = request.at("command");
     const bool is_report = command == "status" || command == "connections";
     if ((is_report || command == "depart") && !awaited) return;

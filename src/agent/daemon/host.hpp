@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "agent/daemon/configuration.hpp"
+#include "agent/daemon/containers.hpp"
 #include "agent/daemon/meter.hpp"
 #include "agent/daemon/peer_finder.hpp"
 #include "agent/daemon/server.hpp"
@@ -56,7 +57,6 @@ class Host {
   void list_connections(const std::string& name, const Respond& respond);
   nlohmann::json obey(const std::string& command, const nlohmann::json& request);
   void find_vms();
-  [[nodiscard]] std::string name_of_container(const std::string& chosen, uint64_t netns_cookie) const;
   void admit_waiting_containers();
   void leave(bool on);
   void switch_to_tcp(const nlohmann::json& request);
@@ -79,6 +79,7 @@ class Host {
   fleet::CrashMonitor crashes_;
   PeerFinder peer_finder_;
   Registry registry_;
+  Containers containers_{registry_};
   TrafficMeter meter_;
   std::optional<Discovery> discovery_;
   std::future<std::vector<control::Enrolment>> enrolments_;  // until they have been read and admitted

@@ -53,7 +53,11 @@ std::function<void()> make_lasting(std::string text, const std::filesystem::path
   constexpr std::chrono::milliseconds kLongestStall{250};
   return [text = std::move(text), spare = spare_of(state_folder),
           is_written = disk.outcome(state_folder / kFileName, kLongestStall)] {
-    if (is_written()) return void(unlink(spare.c_str()));
+    try {
+      if (is_written()) return void(unlink(spare.c_str()));
+    } catch (const std::runtime_error&) {
+      // The writer has logged it.
+    }
     std::filesystem::create_directories(kSpareFolder);
     base::replace_file(spare, {text}, S_IRUSR | S_IWUSR);
   };
@@ -64,11 +68,9 @@ Records load_records(const std::string& supervisors_copy, const std::filesystem:
       base::try_without_stalling([file = state_folder / kFileName] { return read_if_there(file); });
   // A stalled disk is awaited only if it has the only copy.
   const std::string folders_copy = supervisors_copy.empty() || base::is_ready(on_disk) ? on_disk.get() : "";
-  // Whoever empties the folder means its spare copy too.
-  const std::string spare_copy = folders_copy.empty() ? "" : read_if_there(spare_of(state_folder));
   Records newest;
   int64_t newest_saved = 0;
-  for (const std::string& text : {supervisors_copy, folders_copy, spare_copy}) {
+  for (const std::string& text : {supervisors_copy, folders_copy, read_if_there(spare_of(state_folder))}) {
     if (text.empty()) continue;
     try {
       const auto document = nlohmann::json::parse(text);

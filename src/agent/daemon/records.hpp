@@ -1,6 +1,6 @@
 // What an agent must remember for its successor. One copy goes to the state folder and one to the supervisor,
 // and the newer is believed, so a worker recovers even if the folder was emptied or put back from a backup.
-// While the folder's disk is stalled, a spare copy under /run stands in for it.
+// While the folder's disk is stalled or full, a spare copy under /run stands in for it.
 #pragma once
 
 #include <filesystem>
@@ -9,7 +9,7 @@
 
 #include "agent/vms/policy.hpp"
 #include "base/background_writer.hpp"
-#include "control/protocol.hpp"
+#include "control/enrolments.hpp"
 
 namespace nearwire::agent {
 
@@ -21,11 +21,12 @@ struct VmRecord {
   std::string destination;
   uint64_t run =
       0;  // what the fleet calls this run of the VM. Release 0.3.0 has none, and used the incarnation
+  std::vector<control::Enrolment> enrolments{};  // of a container, in case the state folder loses them
 
   [[nodiscard]] uint64_t run_in_fleet() const { return run != 0 ? run : spec.incarnation; }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VmRecord, spec, netns_cookie, discovered, departed,
-                                                destination, run)
+                                                destination, run, enrolments)
 
 // Changes made by command, on top of the configuration.
 struct Adjustments {
@@ -40,8 +41,9 @@ struct Records {
   Adjustments adjustments;
   std::string lease_key;  // see LeaseSigner
   std::vector<VmRecord> unseen_deaths;
+  std::vector<VmRecord> released;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Records, vms, adjustments, lease_key, unseen_deaths)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Records, vms, adjustments, lease_key, unseen_deaths, released)
 
 // Has the folder's copy written, and returns the text for the supervisor.
 std::string save_records(const Records& records, const std::filesystem::path& state_folder,

@@ -51,8 +51,8 @@ fleet::MonitoredVm monitored(const Registry::Member& member) {
 
 VmRecord record_of(const Registry::Member& member) {
   const Vm& vm = *member.vm;
-  return {vm.spec,        vm.netns.cookie, vm.discovered, vm.departed && !member.is_sealing,
-          vm.destination, member.run};
+  return {vm.spec,        vm.netns.cookie, vm.discovered,    vm.departed && !member.is_sealing,
+          vm.destination, member.run,      member.enrolments};
 }
 
 // Nothing if the path no longer names it. Any other failure throws, since it says nothing of the VM.
@@ -152,11 +152,29 @@ std::vector<VmRecord> Registry::records() const {
   return records;
 }
 
-void Registry::restore(const std::vector<VmRecord>& records, std::vector<VmRecord> unseen_deaths) {
-  unseen_deaths_ = std::move(unseen_deaths);
+std::vector<VmRecord> Registry::released() const {
+  std::vector<VmRecord> records;
+  for (const Member& member : released_) {
+    if (!member.stragglers_end) records.push_back(record_of(member));
+  }
+  return records;
+}
+
+void Registry::restore(const Records& stored) {
+  unseen_deaths_ = stored.unseen_deaths;
+  for (const VmRecord& record : stored.released) {
+    try {
+      if (std::optional<Netns> netns = reopen(record)) {
+        open_parting_door(released_.emplace_back(
+            Member{std::make_unique<Vm>(rota_, quotas_, record.spec, std::move(*netns)), nullptr}));
+      }
+    } catch (const std::exception& error) {
+      log::warning("vm_not_restored", {{"vm", record.spec.name}, {"error", error.what()}});
+    }
+  }
   ProcessListing listing;
   for (const Located& process : listing.processes) older_namespaces_.insert(process.netns);
-  for (const VmRecord& record : records) {
+  for (const VmRecord& record : stored.vms) {
     try {
       std::optional<Netns> netns = reopen(record);
       if (!netns) {
@@ -194,6 +212,7 @@ void Registry::restore(const VmRecord& record, Netns netns) {
   Member member{std::make_unique<Vm>(rota_, quotas_, record.spec, std::move(netns)), nullptr,
                 record.departed};
   member.run = record.run_in_fleet();
+  member.enrolments = record.enrolments;
   member.vm->discovered = record.discovered;
   member.vm->departed = record.departed;
   member.vm->destination = record.destination;
@@ -523,7 +542,15 @@ void Registry::finish_departure(const std::string& name, Clock::time_point began
 }
 
 void Registry::remove(const std::string& name, Exit exit) {
-  if (members_.contains(name)) return void(take_out(name, exit));
+  if (members_.contains(name)) {
+    std::vector<std::shared_ptr<const Process>> guests;
+    for (const auto& session : guests_.sessions_in(vm(name))) guests.push_back(session->shared_process());
+    Member removed = take_out(name, exit);
+    if (exit != Exit::kStopped || guests.empty()) return;
+    removed.stragglers = std::move(guests);
+    open_parting_door(released_.emplace_back(std::move(removed)));
+    return await_stragglers(released_.back());
+  }
   const auto is_named = [&](const VmRecord& dead) { return dead.spec.name == name; };
   const auto dead = std::ranges::find_if(unseen_deaths_, is_named);
   if (dead != unseen_deaths_.end() && exit == Exit::kCrashed) {
@@ -538,6 +565,30 @@ void Registry::forget_unseen_deaths(const std::function<bool(const VmRecord&)>& 
 
 void Registry::release(const std::string& name) {
   open_parting_door(released_.emplace_back(take_out(name, Exit::kStopped)));
+  changed_();
+}
+
+// The door holds the namespace, and with it the link's name, which the VM's next run may want at once.
+void Registry::await_stragglers(Member& member) {
+  while (!member.stragglers.empty()) {
+    base::Descriptor end = member.stragglers.back()->pidfd();
+    member.stragglers.pop_back();
+    if (!end) continue;
+    member.stragglers_end = std::make_unique<asio::posix::stream_descriptor>(rota_.loop(), end.release());
+    return member.stragglers_end->async_wait(
+        asio::posix::descriptor_base::wait_read,
+        [this, &member, same = std::weak_ptr(member.vm->turns)](std::error_code cancelled) {
+          if (!cancelled && !same.expired()) await_stragglers(member);
+        });
+  }
+  forget_released([gone = member.vm.get()](const Vm& vm) { return &vm == gone; });
+}
+
+void Registry::note_enrolments(const std::string& name, std::vector<control::Enrolment> enrolments) {
+  const auto found = members_.find(name);
+  if (found == members_.end() || found->second.enrolments == enrolments) return;
+  found->second.enrolments = std::move(enrolments);
+  changed_();
 }
 
 void Registry::forget_released(const std::function<bool(const Vm&)>& chosen) {
@@ -570,7 +621,7 @@ void Registry::note_gone(const std::string& name, uint64_t admission, bool unsee
 
 void Registry::close_all(bool leaves_channels, std::function<void()> done) {
   is_closed_ = true;
-  forget_released([](const Vm&) { return true; });
+  for (Member& member : released_) shut(member.parting_door);
   const auto all = std::make_shared<Barrier>(rota_.loop());
   all->then(std::move(done));
   for (auto& [name, member] : members_) {

@@ -30,6 +30,10 @@ class Registry {
         0;  // differs each time that the fleet is told that the VM is here. 0: it is about to be
     std::shared_ptr<Door> parting_door{};  // for hand-backs, while it runs here as a departed VM
     bool announced = false;                // this worker has told the fleet that the VM is here
+    std::vector<control::Enrolment> enrolments{};
+    // Once it has been removed: the processes that may still need its parting door, and the end of the last.
+    std::vector<std::shared_ptr<const Process>> stragglers{};
+    std::unique_ptr<asio::posix::stream_descriptor> stragglers_end{};
   };
 
   // `changed` is called when `records` would answer differently.
@@ -41,10 +45,11 @@ class Registry {
         crashes_(crashes),
         changed_(std::move(changed)) {}
 
-  void restore(const std::vector<VmRecord>& records, std::vector<VmRecord> unseen_deaths);
+  void restore(const Records& stored);
   [[nodiscard]] std::vector<VmRecord> records() const;
   // VMs whose crash was found late, until it is reported or their namespace is gone or registered again.
   [[nodiscard]] const std::vector<VmRecord>& unseen_deaths() const { return unseen_deaths_; }
+  [[nodiscard]] std::vector<VmRecord> released() const;
 
   // For a VM that starts, arrives or has new addresses. Only an arrival ends a departure. Returns its
   // incarnation.
@@ -55,11 +60,13 @@ class Registry {
   // `done` is called once nothing is left to seal, with an empty text or with what has gone wrong.
   using Departed = std::function<void(const std::string& error)>;
   void depart(const std::string& name, const std::string& destination, const Departed& done);
+  // After a plain removal, this worker takes the VM's hand-backs for as long as its guests run.
   void remove(const std::string& name, Exit exit = Exit::kStopped);
-  // Removes a VM that runs on. This worker still takes its hand-backs, while its namespace lasts.
+  // Removes a VM that runs on. The agent still takes its hand-backs, while its namespace lasts.
   void release(const std::string& name);
   // Removes the VM, unless it has been admitted again since.
   void note_gone(const std::string& name, uint64_t admission, bool unseen);
+  void note_enrolments(const std::string& name, std::vector<control::Enrolment> enrolments);
   void open_missing_doors();
   // Before the agent ends. Sends every connection back to TCP, unless a successor is to adopt the channels.
   // Calls `done` when no seal is under way.
@@ -80,6 +87,7 @@ class Registry {
   // Null if a program in the VM has taken the address. Throws if another agent has.
   std::shared_ptr<Door> try_door(Vm& vm);
   Member take_out(const std::string& name, Exit exit);
+  void await_stragglers(Member& member);
   void forget_released(const std::function<bool(const Vm&)>& chosen);
   void forget_unseen_deaths(const std::function<bool(const VmRecord&)>& chosen);
   void open_parting_door(Member& member);

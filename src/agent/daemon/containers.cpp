@@ -1,0 +1,106 @@
+#include "agent/daemon/containers.hpp"
+
+#include "base/log.hpp"
+#include "sockets/namespaces.hpp"
+
+namespace nearwire::agent {
+namespace {
+
+using control::Enrolment;
+using control::without;
+using Addresses = std::vector<std::string>;
+
+Addresses present_in(const Vm& vm) {
+  return sockets::addresses_of_netns(vm.netns.descriptor.get(), sockets::Reach::kAny);
+}
+
+}  // namespace
+
+std::string Containers::name_of(const std::string& chosen, uint64_t netns_cookie) const {
+  const auto& members = registry_.members();
+  for (const auto& [name, member] : members) {
+    if (member.vm->netns.cookie == netns_cookie && (name == chosen || name.starts_with(chosen + "-")))
+      return name;
+  }
+  return control::free_name(chosen, [&](const std::string& name) { return members.contains(name); });
+}
+
+std::vector<Enrolment> Containers::enrolled_with(const std::string& holder) const {
+  for (const auto& [name, member] : registry_.members()) {
+    if (std::ranges::count(member.enrolments, holder, &Enrolment::holder) > 0) return member.enrolments;
+  }
+  return {};
+}
+
+void Containers::catch_up(const std::vector<Enrolment>& all) {
+  std::map<uint64_t, std::vector<Enrolment>> by_namespace;
+  for (const Enrolment& each : all) {
+    if (control::is_alive(each)) by_namespace[each.netns_cookie].push_back(each);
+  }
+  const auto attempt = [this](const std::string& name, const std::vector<Enrolment>& enrolments) {
+    try {
+      catch_up(name, enrolments);
+    } catch (const std::exception& error) {
+      log::warning("container_skipped", {{"name", name}, {"error", error.what()}});
+    }
+  };
+  for (const VmRecord& known : registry_.records()) {
+    if (!known.enrolments.empty() && !by_namespace.contains(known.netns_cookie)) attempt(known.spec.name, {});
+  }
+  for (const auto& [cookie, enrolments] : by_namespace)
+    attempt(name_of(enrolments[0].vm.name, cookie), enrolments);
+}
+
+// The files may be missing or from a backup, so they change only what the namespace bears out.
+void Containers::catch_up(const std::string& name, const std::vector<Enrolment>& enrolments) {
+  control::VmSpec enrolled = enrolments.empty() ? control::VmSpec() : enrolments[0].vm;
+  enrolled.name = name;
+  if (!registry_.members().contains(name)) {
+    make_way_for(enrolled);
+    registry_.admit(enrolled, Registry::Entrance::kAdded);
+  } else if (const Vm& vm = registry_.vm(name); !vm.departed) {
+    control::VmSpec spec = vm.spec;
+    const Addresses lost = without(without(spec.addresses, enrolled.addresses), present_in(vm));
+    Addresses gained = without(enrolled.addresses, spec.addresses);
+    gained = without(gained, without(gained, present_in(vm)));
+    if (!gained.empty()) {
+      std::ranges::copy(gained, std::back_inserter(spec.addresses));
+      make_way_for(spec);
+      registry_.admit(spec, Registry::Entrance::kAdded);
+    }
+    end_addresses(name, lost);
+  }
+  if (!enrolments.empty()) registry_.note_enrolments(name, enrolments);
+}
+
+void Containers::make_way_for(const control::VmSpec& newcomer) {
+  std::map<std::string, Addresses> lost;
+  for (const auto& [name, member] : registry_.members()) {
+    const Vm& vm = *member.vm;
+    if (member.enrolments.empty() || name == newcomer.name || vm.departed ||
+        vm.spec.tenant != newcomer.tenant ||
+        without(newcomer.addresses, vm.spec.addresses) == newcomer.addresses)
+      continue;
+    // The agent's own hold on a dead container's namespace can keep its link there.
+    const bool lives = std::ranges::any_of(member.enrolments, control::is_alive);
+    lost[name] = lives ? without(vm.spec.addresses, present_in(vm)) : vm.spec.addresses;
+  }
+  for (const auto& [name, addresses] : lost) end_addresses(name, addresses);
+}
+
+// A VM ends with all its addresses, so the others go on as its next run.
+void Containers::end_addresses(const std::string& name, const Addresses& lost) {
+  if (lost.empty()) return;
+  const std::vector<Enrolment> enrolments = registry_.members().at(name).enrolments;
+  control::VmSpec spec = registry_.vm(name).spec;
+  const Addresses kept = without(std::exchange(spec.addresses, lost), lost);
+  if (!kept.empty()) registry_.admit(spec, Registry::Entrance::kAdded);
+  registry_.remove(name, fleet::Exit::kEnded);
+  if (kept.empty()) return;
+  spec.addresses = kept;
+  spec.incarnation = 0;
+  registry_.admit(spec, Registry::Entrance::kAdded);
+  registry_.note_enrolments(name, enrolments);
+}
+
+}  // namespace nearwire::agent

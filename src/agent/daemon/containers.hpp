@@ -1,0 +1,31 @@
+// Keeps the containers' VMs true where their runtimes could not tell the agent of a change: it was not
+// running, or the engine changed a network without them.
+#pragma once
+
+#include "agent/vms/registry.hpp"
+
+namespace nearwire::agent {
+
+class Containers {
+ public:
+  explicit Containers(Registry& registry) : registry_(registry) {}
+
+  // A container that started while no agent ran may have chosen the name of another VM. This gives the name
+  // that its own VM has, or would get.
+  [[nodiscard]] std::string name_of(const std::string& chosen, uint64_t netns_cookie) const;
+  // The agent's copy of the enrolments of that holder's VM.
+  [[nodiscard]] std::vector<control::Enrolment> enrolled_with(const std::string& holder) const;
+
+  // Takes in the state folder's enrolments, as a worker starts.
+  void catch_up(const std::vector<control::Enrolment>& all);
+  // Takes the addresses of `newcomer` from any container that has lost them.
+  void make_way_for(const control::VmSpec& newcomer);
+
+ private:
+  void catch_up(const std::string& name, const std::vector<control::Enrolment>& enrolments);
+  void end_addresses(const std::string& name, const std::vector<std::string>& lost);
+
+  Registry& registry_;
+};
+
+}  // namespace nearwire::agent

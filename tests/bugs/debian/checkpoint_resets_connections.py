@@ -1,0 +1,29 @@
+#!/usr/bin/python3
+"""`podman container checkpoint --tcp-established` and `restore` keep a container's connections under runc. Under
+nearwire-runc, after the `vm depart` that the manual asks for before CRIU, the partner is reset (D2, M12, B6): podman
+calls the runtime's `delete` after the checkpoint, and the wrapper reports that as the container's end. Nor is the
+restored container registered again.
+
+`control` uses plain runc.
+"""
+
+import time
+
+import redis_pair
+from guest import CONTROL, NEARWIRE, emulate, sh, verdict
+
+emulate()
+redis_pair.start("/usr/sbin/runc" if CONTROL else f"{NEARWIRE}-runc")
+if not CONTROL:
+    sh(f"{NEARWIRE} vm depart db")
+time.sleep(1)
+sh("podman container checkpoint --tcp-established db; sleep 1; podman container restore --tcp-established db")
+time.sleep(15)
+before = sh("podman logs client 2>&1").splitlines()
+time.sleep(2)
+after = sh("podman logs client 2>&1").splitlines()
+print(sh("grep reset log", False))
+print(f"expected: the client counts on\ncame:     {before[-1]!r}, and 2 s later {after[-1]!r}")
+is_registered = CONTROL or '"db"' in sh(f"{NEARWIRE} vm list --json")
+print("db is registered again:", is_registered)
+verdict(is_registered and len(after) > len(before) and after == [str(n + 1) for n in range(len(after))])
