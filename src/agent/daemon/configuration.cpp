@@ -3,12 +3,16 @@
 #include "agent/daemon/host_names.hpp"
 #include "agent/fleet/identity.hpp"
 #include "base/error.hpp"
+#include "control/places.hpp"
 
 namespace nearwire::agent {
 
 fleet::FleetSettings Configuration::fleet() const {
-  fleet::FleetSettings fleet{
-      fleet_address, settings.fleet_peers, {fleet_key.begin(), fleet_key.end()}, settings.fleet_partition_ms};
+  fleet::FleetSettings fleet{fleet_address,
+                             settings.fleet_peers,
+                             {fleet_key.begin(), fleet_key.end()},
+                             settings.fleet_partition_ms,
+                             control::machines_tenant()};
   std::erase_if(fleet.peers, std::not_fn(is_numeric));
   return fleet;
 }

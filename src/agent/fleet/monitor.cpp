@@ -16,6 +16,7 @@
 #include "agent/fleet/overhearer.hpp"
 #include "agent/fleet/remains.hpp"
 #include "agent/fleet/store.hpp"
+#include "agent/fleet/strangers.hpp"
 #include "agent/fleet/sweeper.hpp"
 #include "agent/fleet/transport.hpp"
 #include "base/error.hpp"
@@ -49,6 +50,7 @@ std::vector<AddressKey> keys_of(const MonitoredVm& vm) {
 struct WatchedVm : LocalVm {
   uint64_t admission;
   Time seen_alive;  // before this worker began to watch its process
+  bool is_host;
 };
 
 }  // namespace
@@ -62,6 +64,7 @@ class CrashMonitor::Workings {
       : identity_(settings),
         gone_(std::move(gone)),
         node_(identity_.self, identity_.secret, identity_.seeds, random_number(), identity_.patience),
+        strangers_(node_, identity_.self, hash_of(settings.own_tenant), identity_.patience),
         store_(state_folder, identity_.self.boot, memfd) {
     if (!identity_.alone) transport_.emplace(identity_.self.endpoint, identity_.secret);
     const Store::Contents stored = store_.load();
@@ -102,6 +105,9 @@ class CrashMonitor::Workings {
       if (std::ranges::count(vm.addresses, address) == 0) resident.keys.push_back({tenant, address});
     }
 
+    const bool is_host =
+        std::filesystem::equivalent(fmt::format("/proc/self/fd/{}", vm.netns), "/proc/thread-self/ns/net");
+
     const std::lock_guard lock(mutex_);
     if (arrival == Arrival::kRestored && node_.directory().is_dead(resident)) {
       const bool unseen = !departed && found_ended_.contains(vm.pid);
@@ -125,8 +131,10 @@ class CrashMonitor::Workings {
     const Time seen_alive = arrival == Arrival::kRestored  ? inherited_watch_
                             : resident.anchor.started != 0 ? steady_now()
                                                            : kNever;
-    vms_[vm.name] = {
-        {resident, node_.welcome(resident, arrival, steady_now()), departed}, vm.admission, seen_alive};
+    vms_[vm.name] = {{resident, node_.welcome(resident, arrival, steady_now()), departed},
+                     vm.admission,
+                     seen_alive,
+                     is_host};
     if (departed) node_.depart(resident, steady_now());
     ended_.erase(vm.name);
     if (arrival == Arrival::kRestored) return;
@@ -142,7 +150,7 @@ class CrashMonitor::Workings {
   void resume() {
     const std::lock_guard lock(mutex_);
     const std::set<AddressKey> young = node_.young_addresses(steady_now());
-    const std::set<AddressKey> unsettled = node_.unsettled_addresses();
+    const std::set<AddressKey> unsettled = strangers_.with_aliases(node_.unsettled_addresses());
     if ((young.size() + unsettled.size()) * vms_.size() > kMostSuspectedPairs) {
       sweeper_.suspect_all();
     } else {
@@ -285,8 +293,9 @@ class CrashMonitor::Workings {
     const Node::Effects effects = node_.take_effects(steady_now());
     for (const Node::Datagram& datagram : effects.datagrams) transport_->send(datagram.to, datagram.bytes);
     for (const Endpoint& host : effects.echoes) transport_->echo(host, steady_now());
-    sweeper_.suspect(effects.changes.suspect, Sweeper::Translations::kReadAnew);
-    sweeper_.suspect(effects.overdue, Sweeper::Translations::kAsRead);
+    if (!effects.changes.records.empty()) strangers_.note_change();
+    sweeper_.suspect(strangers_.with_aliases(effects.changes.suspect), Sweeper::Translations::kReadAnew);
+    sweeper_.suspect(strangers_.with_aliases(effects.overdue), Sweeper::Translations::kAsRead);
     if (effects.suspect_all) sweeper_.suspect_all();
     if (effects.overhear_until) overhearer_.listen_until(*effects.overhear_until);
     store_.save(effects.changes.records, node_.directory());
@@ -410,7 +419,9 @@ class CrashMonitor::Workings {
     const std::lock_guard lock(mutex_);
     const auto found = vms_.find(name);
     if (found == vms_.end()) return {};
-    const LocalVm& vm = found->second;
+    const WatchedVm& vm = found->second;
+    // Most of the connections in the host's own namespace have nothing to do with Nearwire.
+    if (!vm.is_host && strangers_.covers(peer)) return strangers_.rule(peer.address, vm, steady_now());
     return node_.consult(peer, heard, vm, steady_now());
   }
 
@@ -427,8 +438,9 @@ class CrashMonitor::Workings {
   const Gone gone_;
   std::optional<FleetSockets> transport_;
 
-  std::mutex mutex_;  // over the next six, and the calls that change the sweeper
+  std::mutex mutex_;  // over the next seven, and the calls that change the sweeper
   Node node_;
+  Strangers strangers_;
   Store store_;
   std::map<std::string, WatchedVm> vms_;
   std::map<std::string, bool> ended_;  // those whose processes have, and whether unseen, until reported

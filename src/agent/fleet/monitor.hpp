@@ -26,7 +26,8 @@ struct FleetSettings {
   std::vector<std::string> peers;  // some other hosts' `listen`; the rest are learnt from them
   std::string key;                 // the fleet's shared secret, at least 32 bytes
   std::string partition_ms =
-      "1400";  // how long a host may be silent before connections are reset, or "never"
+      "1400";                // how long a host may be silent before connections are reset, or "never"
+  std::string own_tenant{};  // the one that this host's containers have by default: see strangers.hpp
 };
 
 struct MonitoredVm {

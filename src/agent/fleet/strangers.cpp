@@ -1,0 +1,65 @@
+#include "agent/fleet/strangers.hpp"
+
+namespace nearwire::fleet {
+namespace {
+
+// A doubt lasts for an hour, but a peer that has answered for this long is somebody else.
+constexpr Time kLongestDoubt = 10s;
+
+}  // namespace
+
+std::set<AddressKey> Strangers::with_aliases(std::set<AddressKey> peers) const {
+  std::set<AddressKey> aliases;
+  for (const AddressKey& key : peers) {
+    const AddressRecord* known = node_.directory().find(key);
+    if (known == nullptr || known->host.boot == self_.boot) continue;
+    for (const Address& address : {key.address, known->host.endpoint.address})
+      aliases.insert({own_tenant_, address});
+  }
+  peers.merge(aliases);
+  return peers;
+}
+
+bool Strangers::covers(const AddressKey& peer) const {
+  return peer.tenant == own_tenant_ && !peer.address.is_link_local() &&
+         node_.directory().find(peer) == nullptr;
+}
+
+bool Strangers::is_fresh_doubt(const Directory::Dossier& vm, Time now) const {
+  if (vm.is_adrift()) return now < vm.missing_since.value_or(vm.learned) + patience_ + kLongestDoubt;
+  if (vm.record.fate != VmFate::kRunning) return false;
+  const auto silence = node_.detector().silence_of(vm.record.host.endpoint);
+  return !silence || now < silence->began + patience_ + kLongestDoubt;
+}
+
+Ruling Strangers::rule(const Address& peer, const LocalVm& vm, Time now) {
+  if (!by_address_) {
+    by_address_.emplace();
+    const auto is_elsewhere = [this](const AddressRecord& record) { return record.host.boot != self_.boot; };
+    for (const AddressRecord& record : node_.directory().select(is_elsewhere)) {
+      by_address_->emplace(record.key.address, record.key);
+      by_address_->emplace(record.host.endpoint.address, record.key);
+    }
+  }
+  // With no `vacant_since`, a socket has to stay silent for longer than a short partition.
+  Ruling worst;
+  for (auto [next, end] = by_address_->equal_range(peer); next != end; ++next) {
+    const Directory::Dossier* known = node_.directory().dossier(next->second);
+    const bool is_its_own = next->second.address == peer;
+    if (known == nullptr || (!is_its_own && (known->departed || known->record.anchor == kVanished))) continue;
+    // What the container hears is no sign of that VM's life.
+    const Ruling ruling = node_.consult(next->second, kNever, vm, now);
+    if (is_its_own && ruling.reset_before > worst.reset_before) {
+      worst.reset_before = ruling.reset_before;
+      worst.settled_at = ruling.settled_at;
+      worst.exited = ruling.exited;
+    }
+    if (ruling.presumption > worst.presumption && is_fresh_doubt(*known, now)) {
+      worst.presumption = ruling.presumption;
+      worst.doubted_from = ruling.doubted_from;
+    }
+  }
+  return worst;
+}
+
+}  // namespace nearwire::fleet

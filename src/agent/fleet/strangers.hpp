@@ -1,0 +1,37 @@
+// What the fleet's news means for a container that has its host's own tenant.
+//
+// Such containers have the same addresses on every host, so no record says who is at the other end of their
+// connections to other hosts. But a VM of any tenant may be, if it has the peer's address, or is on the host
+// that has it and publishes a port. So that VM's death or silence has those connections asked, and only their
+// own silence ends them.
+#pragma once
+
+#include <map>
+
+#include "agent/fleet/node.hpp"
+
+namespace nearwire::fleet {
+
+class Strangers {
+ public:
+  Strangers(Node& node, const HostBoot& self, uint64_t own_tenant, Time patience)
+      : node_(node), self_(self), own_tenant_(own_tenant), patience_(patience) {}
+
+  void note_change() { by_address_.reset(); }
+  // Adds the keys by which the containers know these peers.
+  [[nodiscard]] std::set<AddressKey> with_aliases(std::set<AddressKey> peers) const;
+  // False if the peer is of another tenant, or its own tenant has a word on it.
+  [[nodiscard]] bool covers(const AddressKey& peer) const;
+  Ruling rule(const Address& peer, const LocalVm& vm, Time now);
+
+ private:
+  [[nodiscard]] bool is_fresh_doubt(const Directory::Dossier& vm, Time now) const;
+
+  Node& node_;
+  const HostBoot self_;
+  const uint64_t own_tenant_;
+  const Time patience_;
+  std::optional<std::multimap<Address, AddressKey>> by_address_;  // each VM, by its own and by its host's
+};
+
+}  // namespace nearwire::fleet
