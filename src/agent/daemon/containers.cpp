@@ -84,6 +84,10 @@ void Containers::make_way_for(const control::VmSpec& newcomer) {
     // The agent's own hold on a dead container's namespace can keep its link there.
     const bool lives = std::ranges::any_of(member.enrolments, control::is_alive);
     lost[name] = lives ? without(vm.spec.addresses, present_in(vm)) : vm.spec.addresses;
+    // The plugin says when its own addresses go.
+    for (const Enrolment& each : member.enrolments) {
+      if (lives && !each.network.empty()) lost[name] = without(lost[name], each.addresses);
+    }
   }
   for (const auto& [name, addresses] : lost) end_addresses(name, addresses);
 }
