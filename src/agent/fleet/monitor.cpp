@@ -297,6 +297,11 @@ class CrashMonitor::Workings {
     sweeper_.suspect(strangers_.with_aliases(effects.changes.suspect), Sweeper::Translations::kReadAnew);
     sweeper_.suspect(strangers_.with_aliases(effects.overdue), Sweeper::Translations::kAsRead);
     if (effects.suspect_all) sweeper_.suspect_all();
+    for (const SocketQuery& query : effects.queries) {
+      for (const auto& [name, vm] : vms_) {
+        if (vm.is_addressed(query)) sweeper_.deliver(name, query);
+      }
+    }
     if (effects.overhear_until) overhearer_.listen_until(*effects.overhear_until);
     store_.save(effects.changes.records, node_.directory());
     store_.save_departures(node_.departures());
@@ -425,6 +430,16 @@ class CrashMonitor::Workings {
     return node_.consult(peer, heard, vm, steady_now());
   }
 
+  // On the probing thread, which has ended before anything that `commit` uses is gone.
+  void relay(const std::string& name, std::vector<SocketQuery> queries) {
+    asio::post(loop_, [this, name, queries = std::move(queries)] {
+      const std::lock_guard lock(mutex_);
+      const auto found = vms_.find(name);
+      node_.relay(found == vms_.end() ? nullptr : &found->second, queries, steady_now());
+      commit();
+    });
+  }
+
   void overheard(const std::string& name, const std::set<Address>& senders, Time time) {
     const std::lock_guard lock(mutex_);
     if (name.empty()) {
@@ -456,7 +471,7 @@ class CrashMonitor::Workings {
   asio::posix::stream_descriptor readable_{loop_};
   Anchors anchors_{loop_, std::bind_front(&Workings::anchor_ended, this),
                    std::bind_front(&Store::save_pulse, &store_)};
-  Sweeper sweeper_{std::bind_front(&Workings::rule, this)};
+  Sweeper sweeper_{std::bind_front(&Workings::rule, this), std::bind_front(&Workings::relay, this)};
   Overhearer overhearer_{identity_.self.endpoint.address, std::bind_front(&Workings::overheard, this)};
   std::jthread thread_;
 };

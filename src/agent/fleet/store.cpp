@@ -21,6 +21,7 @@ constexpr Time kBetweenWrittenPulses = 900ms;
 // The recent changes reach back past the last whole directory, which may not have been written yet.
 constexpr size_t kChangesBetweenWholes = 256;
 constexpr size_t kMostRecent = 2 * kChangesBetweenWholes;
+constexpr std::string_view kProbed = "last probed";
 constexpr Time kOrigin{};  // of the steady clock, which lasts as long as the boot
 
 std::vector<Detector::Suspect> parse_suspects(const std::string& text) try {
@@ -30,6 +31,13 @@ std::vector<Detector::Suspect> parse_suspects(const std::string& text) try {
   Time::rep asked = 0;
   for (bool nearly = false; lines >> host >> asked >> nearly;) {
     suspects.push_back({Endpoint::parse(host), Time(asked), nearly});
+  }
+  // Release 0.3.0 stops reading at the last line, and writes none such.
+  if (const size_t last_line = text.find(kProbed); last_line != std::string::npos) {
+    std::istringstream times(text.substr(last_line + kProbed.size()));
+    for (Detector::Suspect& suspect : suspects) {
+      if (Time::rep probed = 0; times >> probed) suspect.probed = Time(probed);
+    }
   }
   return suspects;
 } catch (const std::exception& error) {
@@ -124,9 +132,12 @@ void Store::save_departures(const std::vector<AddressRecord>& records) {
 void Store::save_suspects(const std::vector<Detector::Suspect>& hosts) {
   if (std::exchange(suspects_, hosts) == hosts) return;
   std::string lines;
-  for (const Detector::Suspect& each : hosts)
-    lines += fmt::format("{} {} {:d}\n", each.host.text(), each.asked.count(), each.nearly_silent);
-  write(kDoubts, lines);
+  std::string last_line(kProbed);
+  for (const auto& [host, asked, nearly, probed] : hosts) {
+    lines += fmt::format("{} {} {:d}\n", host.text(), asked.count(), nearly);
+    last_line += fmt::format(" {}", probed.count());
+  }
+  write(kDoubts, hosts.empty() ? "" : lines + last_line + '\n');
 }
 
 }  // namespace nearwire::fleet

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A peer closes on unread ring bytes while its partner's VM is in a migration's blackout. The one reset is
 lost, and the partner's read, on a default socket with no keepalive, blocks for ever. Plain TCP does the
 same.
