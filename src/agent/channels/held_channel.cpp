@@ -244,13 +244,19 @@ void HeldChannel::probe(Clock::duration interval) {
   if (now - probed_ < interval - interval * phase / kPhases || file_->slot_errands != 0) return;
   probed_ = now;
   was_probed_ = true;
-  std::vector<Tenant> senders;
-  for (const uint32_t slot : live_slots()) senders.push_back(tenant(slot, 0));
-  if (senders.empty()) return;
-  vm(0).errands.add(
-      with_slots_kept(file_, [senders = std::move(senders), process = ends_[0].session->shared_process()] {
-        send_loans(*process, senders);
-      }));
+  // A firewall or a translation that has lost a connection picks it up again only from the end that dialled.
+  std::array<std::vector<Tenant>, 2> by_side;
+  for (const uint32_t slot : live_slots()) {
+    const int side = (memory().tenancy(slot, 1).state.load() & Tenancy::kHasDialled) != 0 ? 1 : 0;
+    by_side[side].push_back(tenant(slot, side));
+  }
+  for (const int side : {0, 1}) {
+    if (by_side[side].empty()) continue;
+    vm(side).errands.add(with_slots_kept(
+        file_, [senders = std::move(by_side[side]), process = ends_[side].session->shared_process()] {
+          send_loans(*process, senders);
+        }));
+  }
 }
 
 uint32_t HeldChannel::tick_unused() {

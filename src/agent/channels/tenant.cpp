@@ -27,8 +27,8 @@ base::Descriptor borrow(const Lender& lender, const Tenant& tenant) {
 // Only while nothing else is happening to the tenant.
 template <typename Use>
 void with_loan(const Lender& lender, const Tenant& tenant, Use use) {
-  uint32_t undisturbed = Tenancy::kAttached;
-  if (!tenant.state->compare_exchange(undisturbed, Tenancy::kAttached | Tenancy::kLingerBegun)) return;
+  uint32_t undisturbed = Tenancy::kAttached | (tenant.state->load() & Tenancy::kHasDialled);
+  if (!tenant.state->compare_exchange(undisturbed, undisturbed | Tenancy::kLingerBegun)) return;
   if (const base::Descriptor socket = borrow(lender, tenant)) use(socket.get());
   end_loan(tenant);
 }

@@ -22,6 +22,7 @@ void Holders::begin(uint64_t cookie, Start start) {
   *this = {};
   cookie_ = cookie;
   alone_at_ = children.load();
+  dials_ = start == Start::kMadeToDial;
   has_changed_hands_ = start == Start::kFromOutside;
 }
 

@@ -29,13 +29,17 @@ uint64_t cookie_of(int descriptor);
 class Holders {
  public:
   enum class Start {
-    kMadeHere,  // by socket or accept
+    kMadeToDial,  // by socket
+    kMadeHere,    // by accept
     kFromOutside,
   };
   void begin(uint64_t cookie, Start start);
 
   // SO_COOKIE, which tells the socket from any other. Needs no lock.
   [[nodiscard]] uint64_t cookie() const { return cookie_; }
+
+  // Whether any connection that it has is one that it began. Needs no lock.
+  [[nodiscard]] bool dials() const { return dials_; }
 
   // Whether another process may have got the socket since this one was last known to be alone with it. Costs
   // no system call, and needs no lock.
@@ -66,6 +70,7 @@ class Holders {
 
   uint64_t cookie_;
   uint32_t alone_at_;  // the process's count of children when it was last known to be the only holder
+  bool dials_;
   bool has_changed_hands_;
   bool was_shared_;     // before `alone_at_`
   bool has_relatives_;  // or may have. This process then has a kHolderMark on it

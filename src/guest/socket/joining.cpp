@@ -106,7 +106,10 @@ void open_outgoing(Socket& socket) {
   if (!socket.is(State::kRing)) return;
   if (!tcp.known && tcp.calls == 0 && !may_have_direct_call(socket, Use::kWrites)) {
     if (may_have_direct_call(socket, Use::kAny)) socket.note(Fact::kHadEarlyCall);
-    learn_count(socket.descriptor, tcp, SIOCOUTQ, &tcp_info::tcpi_bytes_acked, wire::bytes_sent);
+    learn_count(socket.descriptor, tcp, SIOCOUTQ, &tcp_info::tcpi_bytes_acked,
+                [&](const tcp_info& info, uint32_t queued, const struct stat& inode) {
+                  return wire::bytes_sent(info, queued, inode, socket.holders.dials());
+                });
   }
   // The reader compares the counts modulo 2^32.
   const bool can_tell = tcp.known && socket.tcp_under_way <= INT32_MAX;
@@ -166,7 +169,8 @@ bool take_slot(Socket& socket, Mapping& mapping, uint32_t slot_index) {
   load_ring_limit(socket);
   socket.programs_options.load(socket.descriptor);
   own_tenancy(socket).descriptor.store(socket.descriptor);
-  own_tenancy(socket).state.fetch_or(channel::Tenancy::kAttached);
+  own_tenancy(socket).state.fetch_or(channel::Tenancy::kAttached |
+                                     (socket.holders.dials() ? channel::Tenancy::kHasDialled : 0));
   mapping.sockets[slot_index].store(&socket);
   socket.slot.store(&slot);
   advance(socket, Event::kTakeSlot);

@@ -127,6 +127,7 @@ struct Tenancy {
   static constexpr uint32_t kLastByteIsTaken = 1024;
   // Guest: it may be taking the other end's last byte, and nobody else may write until it has sent that.
   static constexpr uint32_t kIsResending = 2048;
+  static constexpr uint32_t kHasDialled = 4096;  // guest, with kAttached: this end began the connection
   // Agent, with kLingerBegun. Without it, the agent has borrowed the socket for something else.
   static constexpr uint32_t kLingerWanted = 1 << 15;
 

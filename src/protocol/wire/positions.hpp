@@ -38,12 +38,14 @@ inline Phase phase_of(long stamp) {
 }
 
 // `queued` is SIOCOUTQ, read while `info.tcpi_bytes_acked` stood still, on an established socket.
-inline uint64_t bytes_sent(const tcp_info& info, uint32_t queued, const struct stat& inode) {
+inline uint64_t bytes_sent(const tcp_info& info, uint32_t queued, const struct stat& inode,
+                           bool surely_dialled = false) {
   const uint64_t sequence = info.tcpi_bytes_acked + queued;
   if (inode.st_mtim.tv_nsec == rebased_tag(inode)) return sequence + inode.st_mtim.tv_sec;
-  // The end that connected counts its SYN as acknowledged. The counters of data alone give that away.
+  // The end that connected counts its SYN as acknowledged. The counters of data alone give that away,
+  // unless a segment that the VM's own queue dropped has been counted twice.
   const uint64_t data = info.tcpi_bytes_sent - info.tcpi_bytes_retrans + info.tcpi_notsent_bytes;
-  return data + 1 == sequence ? data : sequence;
+  return surely_dialled || data + 1 == sequence ? sequence - 1 : sequence;
 }
 
 // `unread` is FIONREAD, read while `info.tcpi_bytes_received` stood still, on an established socket.
