@@ -7,7 +7,7 @@ into `ECONNRESET`.
 
 **Cause.** Such a thread unmaps its stack before it exits. The guest's entry needs a stack, so it did not watch that thread.
 
-**Fix.** In the child of any fork but glibc's, the entry takes the first thread's exit on a small stack of the guest's own. musl has blocked the
-program's signals by then.
+**Fix.** The guest now watches it. At first the entry took that exit on a stack of the guest's own. It now ends a musl thread at the `munmap`
+of its stack, which covers the library's thread storage too.
 
 **Test.** `tests/bugs/hands/musl_child_of_thread_resets_clean_close.py`.

@@ -4,8 +4,6 @@
 // the process's connections, and parent and child each get a copy of the unread bytes
 // (socket/saved_bytes.hpp). A socket returns to rings once it has one holder again (socket/holders.hpp). A
 // vfork ends no rings by itself (vfork.hpp).
-#include <sys/prctl.h>
-
 #include "guest/guest.hpp"
 #include "guest/link/relatives.hpp"
 #include "guest/link/session.hpp"
@@ -20,22 +18,7 @@
 #include "guest/wait/sharing.hpp"
 
 namespace nearwire::guest {
-
-// Unless it is null, the entry takes the main thread's exit on the stack with this top.
-extern "C" {
-[[gnu::visibility("hidden")]] char* nearwire_exit_stack;
-}
-
 namespace {
-
-// The guest needs a stack when the main thread exits. A thread of musl's may unmap its own first, with
-// signals blocked, and glibc's never do. Only glibc's fork names a word for the kernel to clear.
-alignas(16) char exit_stack[16384];
-
-bool was_forked_by_glibc() {
-  int* word = nullptr;
-  return sys(SYS_prctl, PR_GET_TID_ADDRESS, &word, 0, 0, 0) == 0 && word != nullptr;
-}
 
 bool child_has_marks_to_set;  // during a fork, under process_lock
 
@@ -174,10 +157,8 @@ void after_child_in_parent(Child child, long result) {
 void after_fork_in_child() {
   Thread& thread = front::this_thread();
   process_lock.forget_holder();
-  if (nearwire_main_thread == nullptr && process_barrier() == wire::Reason::kNone) {
+  if (nearwire_main_thread == nullptr && process_barrier() == wire::Reason::kNone)
     nearwire_main_thread = &thread;
-    nearwire_exit_stack = was_forked_by_glibc() ? nullptr : std::end(exit_stack);
-  }
   if (!std::exchange(thread.starting_child, false)) return;
   forget_starting_children();
   forget_news();
