@@ -7,6 +7,7 @@
 namespace nearwire::guest {
 namespace {
 
+constexpr int kFirstRealTime = 32;
 constexpr uint32_t kStandIn = 0x6e777369;
 
 // The part of a siginfo_t that the kernel keeps.
@@ -81,7 +82,7 @@ struct SignalQueue::Line {
 };
 
 SignalQueue::Line* SignalQueue::line_of(int signal) const {
-  Line* line = signal >= kFirstRealTime ? lines_[signal - kFirstRealTime] : nullptr;
+  Line* line = lines_[signal];
   if (line != nullptr && std::exchange(line->ignorings, times_ignored[signal]) != times_ignored[signal])
     line->clear();
   return line;
@@ -90,7 +91,7 @@ SignalQueue::Line* SignalQueue::line_of(int signal) const {
 // False if there is no memory.
 bool SignalQueue::keep(const siginfo_t& info) {
   constexpr uint32_t kFirstCapacity = 64;
-  Line*& line = lines_[info.si_signo - kFirstRealTime];
+  Line*& line = lines_[info.si_signo];
   if (line == nullptr || line->count == line->capacity) {
     const uint32_t capacity = line != nullptr ? 2 * line->capacity : kFirstCapacity;
     auto* larger = static_cast<Line*>(map_private(Line::size_for(capacity)));
@@ -112,20 +113,21 @@ void SignalQueue::queue_again(siginfo_t& info) {
   const int signal = info.si_signo;
   Line* line = line_of(signal);
   const bool is_stand_in = line != nullptr && line->note_arrival(info);
-  if (!is_stand_in && (signal < kFirstRealTime || !keep(info))) send_to_this_thread(details_of(info));
+  const bool is_queued = signal >= kFirstRealTime || info.si_code == SI_TIMER;
+  if (!is_stand_in && (!is_queued || !keep(info))) send_to_this_thread(details_of(info));
   if ((line = line_of(signal)) != nullptr) line->send_stand_ins();
 }
 
 bool SignalQueue::put_in_order(siginfo_t& info) {
   const int signal = info.si_signo;
-  if (signal < kFirstRealTime || lines_[signal - kFirstRealTime] == nullptr) return true;
+  if (lines_[signal] == nullptr) return true;
   const BlockingSignals blocking(signal_bit(signal));
   Line& line = *line_of(signal);
   const bool is_stand_in = line.note_arrival(info);
   if (line.count == 0) return !is_stand_in;
   const Details arrived = std::exchange(details_of(info), line.take_oldest());
   if (!is_stand_in) line.at(line.count++) = arrived;
-  // A signalfd may have taken the stand-ins.
+  // A signalfd may have taken the stand-ins, or the kernel dropped them.
   uint64_t pending = 0;
   if (line.count > 0 && sys(SYS_rt_sigpending, &pending, sizeof pending) == 0 &&
       (pending & signal_bit(signal)) == 0)
@@ -136,8 +138,8 @@ bool SignalQueue::put_in_order(siginfo_t& info) {
 
 uint64_t SignalQueue::kept() const {
   uint64_t signals = 0;
-  for (int signal = kFirstRealTime; signal < kFirstRealTime + kRealTimeSignals; ++signal) {
-    if (lines_[signal - kFirstRealTime] == nullptr) continue;
+  for (int signal = 1; signal < NSIG; ++signal) {
+    if (lines_[signal] == nullptr) continue;
     const BlockingSignals blocking(signal_bit(signal));
     if (line_of(signal)->count > 0) signals |= signal_bit(signal);
   }

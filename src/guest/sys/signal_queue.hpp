@@ -1,4 +1,4 @@
-// Keeps real-time signals in order while they are held.
+// Keeps queued signals in order while they are held.
 //
 // A held signal goes back to the kernel's queue, where it would come behind later ones of the same number. So
 // the thread keeps its details here, and what it queues is only a marked stand-in. From then on each arrival
@@ -6,6 +6,9 @@
 // order is always that of the kept details, followed by the kernel's queue without the stand-ins.
 //
 // There is one stand-in for each kept signal, so RLIMIT_SIGPENDING bounds what is kept.
+//
+// Each POSIX timer has a place of its own in that queue, whatever its signal, so its details are kept too.
+// The kernel drops a standard signal's stand-in while another is pending, and it is then sent again.
 #pragma once
 
 #include <csignal>
@@ -35,16 +38,13 @@ class SignalQueue {
   static void forget_everywhere(int signal);
 
  private:
-  static constexpr int kFirstRealTime = 32;
-  static constexpr int kRealTimeSignals = 33;
-
   struct Line;
 
   [[nodiscard]] Line* line_of(int signal) const;
   bool keep(const siginfo_t& info);
 
   // Each is mapped when it is first needed, and stays with the thread's record.
-  Line* lines_[kRealTimeSignals] = {};
+  Line* lines_[NSIG] = {};
 };
 
 }  // namespace nearwire::guest
