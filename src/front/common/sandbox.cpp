@@ -67,6 +67,10 @@ bool covers(int assured, const Status& own) {
 
 int assurance;
 
+bool is_kernels(long result) {
+  return result >= 0 || result == -EBADF || result == -EINVAL || result == -EFAULT || result == -ESRCH;
+}
+
 // With arguments that the kernel rejects, since a filter acts first. Any error but the kernel's for those is
 // the filter's.
 bool passes_filter(long number) {
@@ -75,15 +79,26 @@ bool passes_filter(long number) {
   const long rest = std::ranges::count(kTakeModes, number) != 0 ? 0 : -1;
   const long result = sys(number, number == SYS_socket ? AF_UNIX : -1,
                           number == SYS_futex ? FUTEX_WAKE : rest, rest, rest, rest, rest);
-  return result >= 0 || result == -EBADF || result == -EINVAL || result == -EFAULT || result == -ESRCH;
+  return is_kernels(result);
+}
+
+// A filter may refuse only some operations. Nothing else would show that a wake-up has failed.
+bool wake_ups_pass() {
+  constexpr int kOperations[] = {FUTEX_WAIT, FUTEX_WAIT_PRIVATE, FUTEX_WAKE, FUTEX_WAKE_PRIVATE};
+  return is_kernels(sys(SYS_shutdown, -1, SHUT_RD)) && is_kernels(sys(SYS_shutdown, -1, SHUT_RDWR)) &&
+         std::ranges::all_of(kOperations, [](int operation) {
+           return is_kernels(sys(SYS_futex, -1, operation, 1)) &&
+                  is_kernels(sys(SYS_futex, -1, operation, INT32_MAX));
+         });
 }
 
 bool calls_pass(bool with_affinity) {
-  return std::ranges::all_of(kOwnCalls, [with_affinity](long number) {
-    const bool is_for_affinity = std::ranges::count(kAffinityCalls, number) != 0;
-    if (std::ranges::count(kUntriedCalls, number) != 0 || (is_for_affinity && !with_affinity)) return true;
-    return passes_filter(number) || is_for_affinity || std::ranges::count(kOptionalCalls, number) != 0;
-  });
+  return wake_ups_pass() && std::ranges::all_of(kOwnCalls, [with_affinity](long number) {
+           const bool is_for_affinity = std::ranges::count(kAffinityCalls, number) != 0;
+           if (std::ranges::count(kUntriedCalls, number) != 0 || (is_for_affinity && !with_affinity))
+             return true;
+           return passes_filter(number) || is_for_affinity || std::ranges::count(kOptionalCalls, number) != 0;
+         });
 }
 
 // Returns the id of a child that exits with `work()`, or an error. With CLONE_VM it runs on this stack, so
