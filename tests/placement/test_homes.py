@@ -17,6 +17,10 @@ AS_STARTED = (CORES, os.SCHED_OTHER)
 BLOCKING = {"BLOCKING": "1"}
 
 
+class PolicyUndone(Exception):
+    pass
+
+
 def seen_from_outside(process):
     return os.sched_getaffinity(process.pid), os.sched_getscheduler(process.pid)
 
@@ -82,6 +86,14 @@ def test_an_affinity_that_someone_sets_stands(lab, server, who):
     holds_for(1.5, lambda: os.sched_getaffinity(server.pid) == chosen)
     lab.migrate("vm0", "host1")
     assert ask(server, "own_view()") == str((sorted(chosen), os.SCHED_OTHER))
+
+
+@pytest.mark.xfail(reason="the kernel does not say who set a policy", strict=True, raises=PolicyUndone)
+def test_an_operators_batch_policy_stands(lab, server):
+    wait_until(lambda: os.sched_getscheduler(server.pid) == os.SCHED_BATCH, "the home's policy")
+    os.sched_setscheduler(server.pid, os.SCHED_BATCH, os.sched_param(0))
+    if ask(server, "own_view()") != str((sorted(CORES), os.SCHED_BATCH)):
+        raise PolicyUndone
 
 
 def test_a_home_lies_within_the_operators_cores(server):
