@@ -116,6 +116,7 @@ void Havoc::cause(FaultKind kind, Dice dice) {
       case FaultKind::kRlimits:
         return confine_program(dice, kind);
       case FaultKind::kBrokenMigration:
+      case FaultKind::kLateAnnouncement:
       case FaultKind::kVmStart:
         return;  // they follow from others
     }
@@ -189,8 +190,10 @@ void Havoc::migrate(Dice& dice, bool long_pause) {
   }
   fault.during.end = now();
   // The VM was running while the agents waited to be told.
-  if (fault.kind == FaultKind::kPause && failure.empty())
-    fault.during.end -= options.delay_events_ms * kMillisecond;
+  const Interval untold{fault.during.end - options.delay_events_ms * kMillisecond, fault.during.end};
+  if (fault.kind == FaultKind::kPause && failure.empty()) fault.during.end = untold.begin;
+  if (fault.kind == FaultKind::kMigration && untold.length() > 0)
+    timeline_.add(Fault{FaultKind::kLateAnnouncement, untold, fault.addresses});
   timeline_.add(fault);
   timeline_.place(address_of(state.vm), lab_.host_of(state.vm).number);
   update([&] {

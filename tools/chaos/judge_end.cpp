@@ -118,6 +118,7 @@ bool EndJudge::separates(const Fault& fault) const {
 bool EndJudge::holds_up_an_error(const Fault& fault) const {
   switch (fault.kind) {
     case FaultKind::kBrokenMigration:
+    case FaultKind::kLateAnnouncement:
     case FaultKind::kPause:
     case FaultKind::kVmStall:
       return fault.hits(end_.local.address);
@@ -258,6 +259,8 @@ void EndJudge::check_connect() {
 
 // TCP doubles its timeout at each loss, so after a disturbance it may be silent as long again.
 void EndJudge::check_stall(Interval stall) {
+  // The wait for a crash's error has a rule of its own.
+  if (whole_wait.begin != 0) stall.end = std::min(stall.end, whole_wait.begin);
   if (stall.length() <= 0) return;
   const End* peer = witness_.peer != nullptr ? witness_.peer->end : nullptr;
   const bool peer_gone =

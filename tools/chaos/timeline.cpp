@@ -22,7 +22,7 @@ constexpr std::array kNames{
     "migration",    "broken-migration", "pause",       "vm-crash",   "host-crash", "vm-stop",  "vm-start",
     "program-kill", "agent-kill",       "agent-pause", "partition",  "loss",       "queue",    "split",
     "agent-cut",    "clock-step",       "log-stall",   "disk-stall", "full-disk",  "vm-stall", "memory-limit",
-    "rlimits"};
+    "rlimits",      "late-announcement"};
 
 Fault parse_fault(const json& line) {
   const std::string name = line.at("fault");

@@ -52,6 +52,7 @@ enum class FaultKind {
   kVmStall,  // a VM holds the locks of some sockets
   kMemoryLimit,
   kRlimits,
+  kLateAnnouncement,  // a VM runs after a migration, and the lab has yet to tell an agent of it
 };
 
 const char* name_of(FaultKind kind);
