@@ -8,8 +8,6 @@ namespace {
 
 constexpr Time kStep = 50ms;
 constexpr Time kPromise = 2s;
-constexpr Time kAlarmBy = 900ms;  // after a host's crash
-constexpr size_t kWatchers = 4;
 
 }  // namespace
 
@@ -213,7 +211,12 @@ void Referee::check_reset(size_t socket, size_t judge) {
       return moment.runs[far.run].announced && moment.hosts[host].working && !moment.hosts[host].slow &&
              !moment.hosts[judge].slow && moment.agents_meet(judge, host);
     };
+    const auto is_silenced = [&](const Moment& moment) {
+      return std::max(own, far.run) >= moment.runs.size() || !moment.runs[far.run].audible ||
+             !moment.is_open(moment.runs[own].host, moment.runs[far.run].host);
+    };
     if (!knows_where(judge, far.run) &&
+        std::ranges::any_of(moments(fleet_.now - Detector::kPatience, fleet_.now), is_silenced) &&
         !std::ranges::all_of(moments(fleet_.now - 1s, fleet_.now), could_learn)) {
       ++findings_.partition_resets;
       return;
@@ -256,16 +259,9 @@ bool Referee::is_hindered(const Moment& moment, size_t partner, size_t victim) c
   const HostState& reporter = moment.hosts[dead.host];
   const bool is_up = moment.is_open(dead.host, dead.host);
   if (reporter.slow || (is_up && (!reporter.working || reporter.agent_cut_off))) return true;
-  // The news has no way but through two other hosts in a row.
-  const auto reaches_reporter = [&](size_t host) {
-    return moment.hosts[host].working && moment.agents_meet(host, dead.host);
-  };
-  bool has_bridge = reaches_reporter(own.host);
-  for (size_t host = 0; host < moment.hosts.size(); ++host)
-    has_bridge |= meets_judge(host) && reaches_reporter(host);
-  for (size_t host = 0; host < moment.hosts.size() && is_up && !has_bridge; ++host) {
-    if (meets_judge(host) && moment.hears_by_anyone(host, dead.host)) return true;
-  }
+  // It may have gone to a host whose news is held up.
+  const auto is_held_up = [](const HostState& host) { return host.slow || host.agent_cut_off; };
+  if (dead.died_in_transit && std::ranges::any_of(moment.hosts, is_held_up)) return true;
   if (!dead.died_with_host) return false;
   // The host is back before its verdict, and has yet to get in touch.
   if ((is_up && !meets_judge(dead.host)) || reporter.boot != (&moment - 1)->hosts[dead.host].boot)
@@ -283,27 +279,6 @@ bool Referee::is_hindered(const Moment& moment, size_t partner, size_t victim) c
       return true;
   }
   return false;
-}
-
-// The first moment, before a dead host's watchers could raise their alarm, at which the partner's host had
-// lost them all. Its own count begins then. kNever if there was none.
-Time Referee::lost_the_watchers(size_t partner, size_t victim) const {
-  const Simulation::Run& dead = fleet_.runs[victim];
-  if (!dead.died_with_host) return kNever;
-  for (const Moment& moment : moments(dead.died, dead.died + kAlarmBy)) {
-    if (partner >= moment.runs.size()) continue;
-    const size_t hosts = moment.hosts.size();
-    size_t watchers = 0;
-    bool meets_one = false;
-    for (size_t back = 1; back < hosts && watchers < kWatchers; ++back) {
-      const size_t host = (dead.host + hosts - back) % hosts;
-      if (!moment.hosts[host].working) continue;
-      ++watchers;
-      meets_one |= moment.agents_meet(moment.runs[partner].host, host);
-    }
-    if (!meets_one) return moment.time;
-  }
-  return kNever;
 }
 
 void Referee::check_death(size_t socket) {
@@ -329,7 +304,7 @@ void Referee::check_death(size_t socket) {
     return;
   }
   if (ended == kForever) return findings_.missed_deaths.push_back(describe(socket));
-  Time clear = std::max(died, lost_the_watchers(end.run, victim));
+  Time clear = died;
   for (const Moment& moment : moments(died - kStep, ended)) {
     if (is_hindered(moment, end.run, victim)) clear = std::max(clear, moment.time + kStep);
   }

@@ -81,7 +81,6 @@ class Referee {
   [[nodiscard]] bool knows_where(size_t host, size_t run) const;
   void check_reset(size_t socket, size_t judge);
   [[nodiscard]] bool is_hindered(const Moment& moment, size_t partner, size_t victim) const;
-  [[nodiscard]] Time lost_the_watchers(size_t partner, size_t victim) const;
   void check_death(size_t socket);
   [[nodiscard]] std::string describe(size_t socket) const;
 

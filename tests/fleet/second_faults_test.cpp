@@ -170,6 +170,8 @@ TEST(Schedules, ThatOnceResetLivingConnectionsDoSoNoLonger) {
                                     {3, 101868},
                                     {3, 216183},
                                     {3, 227587},
+                                    {3, 514343},
+                                    {3, 721831},
                                     {5, 205412}}) {
     const Played played = play_schedule(hosts, seed);
     EXPECT_TRUE(played.findings.clean()) << played.story << played.findings.breaches();

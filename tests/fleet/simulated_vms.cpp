@@ -214,6 +214,7 @@ void Simulation::take_query(size_t host, SocketQuery query) {
     const TcpEnd& far = sockets[query.cookie ^ 1];
     query.state =
         far.run == registration.run && far.open() ? SocketQuery::State::kPresent : SocketQuery::State::kGone;
+    if (query.state == SocketQuery::State::kGone && runs[registration.run].frozen) return;
     return step(host, [&](Node& node, Time local) { node.relay(&vm, {query}, local); });
   }
 }

@@ -299,17 +299,27 @@ bool Detector::is_congested(Time asked, Time now) const {
          round_trip_ < asked + kLeastRounds * kTick && now - asked < kLongestQueue;
 }
 
-// One that a witness hears, and this agent does not, is behind a cut and not a queue.
 bool Detector::is_any_behind(Time asked, Time now) const {
-  return std::ranges::any_of(prompt_, [&](const auto& entry) {
-    const auto& [host, prompt] = entry;
-    if (prompt >= asked || now - prompt >= kLongestQueue || !reachable_.contains(host)) return false;
-    const auto last = heard_.find(host);
-    Time alive = last != heard_.end() ? last->second : kNever;
-    if (const auto found = doubts_.find(host); found != doubts_.end() && !found->second.bridge)
-      alive = std::max({alive, found->second.vouched, found->second.vms_heard});
-    return alive > std::max(asked, prompt + kPressingAt);
-  });
+  // A new agent takes so long to find out who hears such a host.
+  const auto is_unknown = [&](const auto& entry) {
+    const Doubt& state = entry.second;
+    return !heard_.contains(entry.first) && state.asked && !state.silent && state.rounds * kTick <= kAlarmAt;
+  };
+  return std::ranges::any_of(doubts_, is_unknown) ||
+         std::ranges::any_of(unanswered_since(asked), [&](const Endpoint& host) {
+           const Time prompt = prompt_.at(host);
+           const auto found = doubts_.find(host);
+           return now - prompt < kLongestQueue &&
+                  last_alive(host, found != doubts_.end() ? found->second : Doubt()) > prompt + kPressingAt;
+         });
+}
+
+std::vector<Endpoint> Detector::unanswered_since(Time asked) const {
+  std::vector<Endpoint> hosts;
+  for (const auto& [host, prompt] : prompt_) {
+    if (prompt < asked && reachable_.contains(host)) hosts.push_back(host);
+  }
+  return hosts;
 }
 
 std::vector<Detector::Suspect> Detector::suspects() const {

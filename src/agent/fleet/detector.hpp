@@ -89,7 +89,7 @@ class Detector {
   // The answer to a packet that was sent at `asked` has come from some host, at `answered`.
   void note_round_trip(Time asked, Time answered);
 
-  // No queue still holds what `host` sent at `time`, or the answer to what it was asked then.
+  // `host` has answered what it was asked at `time`.
   void note_prompt(const Endpoint& host, Time time);
   // The agent of `host` can be asked from now on.
   void note_witness(const Endpoint& host);
@@ -139,8 +139,10 @@ class Detector {
   [[nodiscard]] std::optional<Endpoint> bridge_to(const Endpoint& host) const;
   // True if the questions asked from `asked` on, or their answers, may be in a queue on this host's own link.
   [[nodiscard]] bool is_congested(Time asked, Time now) const;
-  // True if a host shows signs of life, but nothing that it has sent since `asked` has come.
+  // True if a host shows signs of life, but has answered nothing that was asked since `asked`.
   [[nodiscard]] bool is_any_behind(Time asked, Time now) const;
+  // The reachable hosts of which that is so, whatever they show.
+  [[nodiscard]] std::vector<Endpoint> unanswered_since(Time asked) const;
   // Those that have missed two of this agent's probes, or are near a verdict.
   [[nodiscard]] std::vector<Suspect> suspects() const;
   // The silent hosts that have not answered since before `time`.

@@ -106,6 +106,7 @@ void Node::tick(Time now) {
   weigh_sightings(now);
   const std::vector<Endpoint> watched = detector_.watched();
   Detector::ProbeRound round = detector_.tick(now);
+  if (now < seeking_until_) seek(round, now);
   counters_.echoes += round.echo.size();
   effects_.echoes = std::move(round.echo);
   for (const Endpoint& host : round.hail) send(DatagramKind::kHail, host, now);
@@ -140,8 +141,8 @@ void Node::tick(Time now) {
 // Lateness does not add up, but probes always get half a tick for their answers. A host that is alone only
 // has old records to forget.
 Time Node::next_tick() const {
-  const bool calm =
-      awaited_.empty() && departures_.empty() && adrift_heard_.empty() && !strangers_ && detector_.calm();
+  const bool calm = last_tick_ >= seeking_until_ && awaited_.empty() && departures_.empty() &&
+                    adrift_heard_.empty() && !strangers_ && detector_.calm();
   const Time rest = !calm ? Detector::kTick : peers_.empty() ? kForgetting : Detector::kHeartbeat;
   return std::max(last_tick_due_ + rest, last_tick_ + Detector::kTick / 2);
 }

@@ -167,6 +167,8 @@ class Node {
   void answer_inquiry(const Incoming& inquiry, Time now);
   void take_answers(const Incoming& answers, Time now);
   void take_queries(const Incoming& incoming, Time now);
+  void seek(Detector::ProbeRound& round, Time now);
+  void remind_of_adrift_vms(const Endpoint& host, Time now);
   void check_placings(const Detector::ProbeRound& round, Time now);
   void correct_placings(const Incoming& placing, Time now);
   void pass_on_late_news(const Incoming& inquiry, Time now);
@@ -230,12 +232,13 @@ class Node {
   Time next_roll_call_ = kNever;
   Time next_revisit_ = kNever;
   Time next_forgetting_ = kNever;
-  Endpoint synced_;             // the last in the rotation of syncs
-  Time partitioned_ = kNever;   // the last sign of a partition, which can leave a connection with one end
-  Time returned_ = kNever;      // the last time that a silent host did
-  Time last_held_up_ = kNever;  // when the agent last began to run, or to run again
-  Time last_gap_ = kNever;      // the last time that this agent may have missed news
-  bool strangers_ = false;      // addresses have become known since then, and no sweep has followed yet
+  Endpoint synced_;              // the last in the rotation of syncs
+  Time partitioned_ = kNever;    // the last sign of a partition, which can leave a connection with one end
+  Time returned_ = kNever;       // the last time that a silent host did
+  Time last_held_up_ = kNever;   // when the agent last began to run, or to run again
+  Time last_gap_ = kNever;       // the last time that this agent may have missed news
+  Time seeking_until_ = kNever;  // a VM that may be on any host, so each must show that no queue hides it
+  bool strangers_ = false;       // addresses have become known since then, and no sweep has followed yet
   Time next_stranger_sweep_ = kNever;
   Effects effects_;
   Counters counters_;

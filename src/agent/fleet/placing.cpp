@@ -1,4 +1,4 @@
-// How a Node gets records from witnesses, when the hosts that made them cannot be reached.
+// How a Node finds out where VMs are, when the hosts that have them cannot say.
 #include <algorithm>
 
 #include "agent/fleet/node.hpp"
@@ -28,6 +28,18 @@ void Node::check_placings(const Detector::ProbeRound& round, Time now) {
   placing.sightings.resize(std::min(placing.sightings.size(), kSightingsPerMessage));
   const Endpoint& witness = round.inquiries[random_() % round.inquiries.size()].first;
   if (!placing.sightings.empty()) send(DatagramKind::kPlacing, witness, now, std::move(placing));
+}
+
+// An inquiry about nobody is a round trip that a third host can carry.
+void Node::seek(Detector::ProbeRound& round, Time now) {
+  for (const Endpoint& host : detector_.unanswered_since(now - Detector::kHeldUp)) {
+    OtherHost& state = peers_.at(host);
+    std::optional<Endpoint> bridge = bridge_to(host, now);
+    if (!bridge && now - state.echoed > Detector::kPatience)
+      bridge = state.bridge && random_() % 2 == 0 ? *state.bridge : next_reachable(state.tried);
+    round.echo.push_back(host);
+    send(DatagramKind::kInquiry, host, now, {.after = static_cast<uint64_t>(now.count())}, bridge);
+  }
 }
 
 void Node::correct_placings(const Incoming& placing, Time now) {

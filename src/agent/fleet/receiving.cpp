@@ -28,6 +28,8 @@ void Node::receive(std::string_view datagram, const Endpoint& source, Time now) 
     // The direct copy came first, but the sender does not seem to hear the direct answers.
     if (through && message->kind == DatagramKind::kUpdate)
       send(DatagramKind::kAnswer, from, now, {}, through);
+    if (through && message->kind == DatagramKind::kInquiry)
+      send(DatagramKind::kReport, from, now, {.after = message->after}, through);
     return;
   }
   if (admission == PeerLink::Admission::kUnproven)
@@ -37,12 +39,12 @@ void Node::receive(std::string_view datagram, const Endpoint& source, Time now) 
   for (AddressRecord& record : message->records) record.since += sent;
   // However long it was queued on its way, it shows that the network is still bringing this host's packets.
   const Time heard = std::max(sent, earliest_arrival(now));
-  detector_.note_prompt(from, sent);
   if (through ? detector_.heard_of(from, heard, now) : detector_.heard(from, heard)) note_return(from, now);
   if (through && detector_.heard(*through, heard)) note_return(*through, now);
   if (admission == PeerLink::Admission::kNewSession) begin_session(from, sender);
   read_header(*message, sender, now);
   act_on({*message, through, sent}, sender, now);
+  if (admission == PeerLink::Admission::kNewSession) remind_of_adrift_vms(from, now);
   if (admission == PeerLink::Admission::kNewSession && sender.seed) send(DatagramKind::kSync, from, now);
   catch_up(from, now);
   // The host has changed its port. Its kernel would answer the pings for the old one for ever.

@@ -103,6 +103,8 @@ Ruling Node::consult(const AddressKey& peer, Time heard, const LocalVm& vm, Time
 Ruling Node::reviewed_ruling(const AddressKey& peer, Time now, Time silence_from) {
   const Ruling result = ruling(peer, now, silence_from);
   const Directory::Dossier* known = directory_.dossier(peer);
+  if (result.rests_on_asking && std::max(known->heard, result.doubted_from) < now - Detector::kHeldUp)
+    seeking_until_ = now + Detector::kPressingAt;
   if (result.presumption == Presumption::kNone || known->record.fate != VmFate::kRunning) return result;
   const Endpoint& host = known->record.host.endpoint;
   const auto silence = detector_.silence_of(host);

@@ -57,7 +57,7 @@ void Node::answer_inquiry(const Incoming& inquiry, Time now) {
       send(DatagramKind::kSightings, message.from, now, std::exchange(sightings, {.after = message.after}));
   }
   if (!sightings.sightings.empty()) send(DatagramKind::kSightings, message.from, now, std::move(sightings));
-  send(DatagramKind::kReport, message.from, now, std::move(reports));
+  send(DatagramKind::kReport, message.from, now, std::move(reports), inquiry.through);
 }
 
 void Node::take_answers(const Incoming& answers, Time now) {
@@ -66,7 +66,10 @@ void Node::take_answers(const Incoming& answers, Time now) {
   if (message.your_session != session_ || message.after > static_cast<uint64_t>(now.count())) return;
   // What comes unasked is known at first hand.
   const Time inquired = message.after == 0 ? answers.sent : Time(message.after);
-  if (message.after != 0) detector_.note_round_trip(inquired, earliest_arrival(now));
+  if (message.after != 0) {
+    detector_.note_round_trip(inquired, earliest_arrival(now));
+    detector_.note_prompt(message.from, inquired);
+  }
   for (const WitnessReport& report : message.reports) {
     if (detector_.weigh(report, message.from, inquired, answers.sent)) note_return(report.host, now);
   }
@@ -123,6 +126,20 @@ void Node::weigh_sightings(Time now) {
     detector_.set_vms_heard(entry.first, vm == nullptr ? kNever : vm->heard);
     return vm == nullptr || now - vm->heard > 2 * Detector::kPatience;
   });
+}
+
+// A new agent would count such a VM's silence from when it went missing.
+void Node::remind_of_adrift_vms(const Endpoint& host, Time now) {
+  Message message;
+  const auto was_heard = [&](const AddressRecord& record) {
+    const Directory::Dossier& vm = *directory_.dossier(record.key);
+    return vm.is_adrift() && now - vm.heard < patience_;
+  };
+  for (const AddressRecord& record : directory_.select(was_heard)) {
+    if (message.sightings.size() < kSightingsPerMessage)
+      message.sightings.push_back({record.key, record.version, now - directory_.dossier(record.key)->heard});
+  }
+  if (!message.sightings.empty()) send(DatagramKind::kSightings, host, now, std::move(message));
 }
 
 void Node::tell_of_adrift_vms(Time now) {

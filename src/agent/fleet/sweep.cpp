@@ -89,7 +89,8 @@ SweepOrders SweepPlanner::sweep(const SweepScope& scope, const SocketListing& li
   }
 
   for (const auto& [peer, time] : listing.ping_answers) {
-    if (const auto open = cases_.find(peer); open != cases_.end()) open->second.pinged = time;
+    if (const auto open = cases_.find(peer); open != cases_.end())
+      open->second.heard = std::max(open->second.heard, time);
   }
 
   SweepOrders orders;
@@ -101,12 +102,11 @@ SweepOrders SweepPlanner::sweep(const SweepScope& scope, const SocketListing& li
     if (listing.began > open.planned + kLately) open.discount(listing.began - open.planned);
     if (is_querying) open.query_before = now - kLately;
     if (!sockets.empty()) {
-      Time heard = open.pinged;
       for (const ListedSocket* socket : sockets) {
-        heard = std::max(heard, socket->heard.value_or(kNever));
+        open.heard = std::max(open.heard, socket->heard.value_or(kNever));
         open.queries.note_heard(socket->cookie, socket->heard.value_or(kNever));
       }
-      Hearing hearing{listing, sockets, heard, consult(peer, heard), open, now};
+      Hearing hearing{listing, sockets, open.heard, consult(peer, open.heard), open, now};
       if (hear(peer, sockets, hearing, orders)) to_ask.emplace_back(sockets);
     }
     open.planned = open.due;
@@ -123,6 +123,10 @@ void SweepPlanner::OpenCase::discount(Time lost) {
   for (auto& [cookie, questioning] : asked) questioning.began += lost;
 }
 
+void SweepPlanner::Hearing::look_for_link() {
+  if (listing.is_unplugged && listing.is_unplugged()) open.unplugged = now;
+}
+
 bool SweepPlanner::Hearing::awaits_answer(const ListedSocket& socket) const {
   return !socket.heard && listing.began + kGrain < open.first_asked.at(socket.cookie) + kAnswerDelay;
 }
@@ -132,11 +136,13 @@ std::optional<Time> SweepPlanner::Hearing::last_sign(const ListedSocket& socket)
   return present == kNever ? socket.heard : std::max(present, socket.heard.value_or(kNever));
 }
 
-// The peer's agent misses a socket for a moment while a hand-back rebuilds it.
+// The peer's agent misses a socket for a moment while a hand-back rebuilds it, and for good if the VM passes
+// the connection on unseen. So the socket must have been asked too.
 bool SweepPlanner::Hearing::is_disowned(const ListedSocket& socket) const {
   const Queries::Finding finding = open.queries.finding(socket.cookie);
   if (!ruling.has_agent || socket.finished || finding.misses < 2) return false;
-  return predates_death(socket) || finding.last_miss >= finding.first_miss + kAskingASuccessor;
+  return predates_death(socket) ||
+         finding.last_miss >= std::max(finding.first_miss, open.unplugged) + kAskingASuccessor;
 }
 
 // The kernel measured the silence at some moment of the listing, and a close case is spared.
@@ -220,10 +226,10 @@ void SweepPlanner::spare_strangers(std::vector<const ListedSocket*>& sockets, He
   if (ruling.vacant_since == kNever) return;
   for (const ListedSocket* socket : sockets) {
     const bool is_elder = open.elders.contains(socket->cookie);
-    if (socket->heard < ruling.challenge_before || (is_elder && open.noted <= open.death + kPromptNote))
-      continue;
+    const bool was_there = is_elder && open.noted <= open.death + kPromptNote;
+    if (socket->heard < ruling.reset_before || was_there) continue;
     if ((socket->spoke >= ruling.successor_from && !socket->has_bytes_to_send) ||
-        (open.was_vacant && !is_elder) || open.noted > open.death + kLongestDrain)
+        (open.was_vacant && !is_elder) || socket->heard > open.death + kLongestDrain)
       open.strangers.insert(socket->cookie);
   }
   if (ruling.on_strangers != Presumption::kNone) return;
@@ -293,14 +299,14 @@ bool SweepPlanner::needs_asking(Hearing& hearing) {
   }
   const Time least_asking = heard >= ruling.successor_from ? kAskingASuccessor : kAnswerDelay;
   const bool is_lost = ruling.presumption == Presumption::kLost;
-  if (ruling.rests_on_asking && (is_lost || now - *open.asked_since >= kUnpluggedLookFrom) &&
-      listing.is_unplugged && listing.is_unplugged())
-    open.unplugged = now;
+  if (ruling.rests_on_asking && (is_lost || now - *open.asked_since >= kUnpluggedLookFrom))
+    hearing.look_for_link();
   // A link that has just come back may first have to find its neighbours. What has answered just after a
   // death may be a next owner too.
   const bool has_spoken =
       ruling.vacant_since != kNever && ruling.reset_before != kNever && heard >= ruling.reset_before;
-  const Time spared_from = std::max(open.unplugged, has_spoken ? heard + kLately : kNever);
+  const Time spared_from =
+      std::max(ruling.rests_on_asking ? open.unplugged : kNever, has_spoken ? heard + kLately : kNever);
   hearing.lost = is_lost && !answered && listing.began >= spared_from + kAskingASuccessor &&
                  listing.began + kGrain >= *open.asked_since + least_asking;
   if (lost) {
@@ -372,6 +378,10 @@ void SweepPlanner::give_verdicts(Hearing& hearing, SweepOrders& orders) {
   const bool may_challenge = hearing.now + kGrain >= open.next_challenge;
   bool in_doubt = false;
   for (const ListedSocket* socket : hearing.sockets) {
+    if (open.queries.finding(socket->cookie).misses > 0 && !socket->finished) {
+      hearing.look_for_link();
+      orders.pleas.push_back(socket);
+    }
     const SocketVerdict verdict = verdict_on(*socket, hearing);
     if (verdict == SocketVerdict::kReset) orders.resets.push_back(socket);
     if (verdict != SocketVerdict::kReset)

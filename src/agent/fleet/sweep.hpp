@@ -118,7 +118,7 @@ class SweepPlanner {
     // By cookie, the sockets that do not say when they last heard it. Each may be a new one to a next owner,
     // so it is reset only after a question that was asked while it existed. These are the times of the first.
     std::map<uint64_t, Time> first_asked{};
-    Time pinged = kNever;                    // its last answer to a ping
+    Time heard = kNever;                     // last, on any socket that there has been or by a ping
     Time doubted_since = kForever;           // the first question of this case
     std::optional<Time> unanswered_since{};  // the first question since anything came from the address
     Time last_question = kNever;
@@ -163,6 +163,7 @@ class SweepPlanner {
     [[nodiscard]] bool is_disowned(const ListedSocket& socket) const;
     [[nodiscard]] bool predates_death(const ListedSocket& socket) const;
     [[nodiscard]] bool awaits_answer(const ListedSocket& socket) const;
+    void look_for_link();
     void look_again(Time at) { open.due = std::min(open.due, at); }
   };
 

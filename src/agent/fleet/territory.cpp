@@ -25,33 +25,34 @@ using sockets::Segment;
 constexpr size_t kPingBytes = 8;
 constexpr Segment kStraySyn{.flags = Segment::kSyn};
 
-// A connection that is asked about has been silent, so its ends are at most one window apart.
+// A connection that is asked about has been silent, so its ends' numbers are close.
+constexpr uint32_t kMostApart = 1 << 20;
+
 bool is_near(uint32_t one, uint32_t other) {
-  constexpr uint32_t kMostApart = 1 << 20;
   return one - other + kMostApart <= 2 * kMostApart;
 }
 
 // A translation on the way may have changed either end. A socket that has kept one is known by its numbers.
-void find_translated(const std::vector<ListedSocket>& all, std::vector<SocketQuery>& queries) {
-  std::multimap<Endpoint, const ListedSocket*> by_end;
-  for (const ListedSocket& socket : all)
-    by_end.insert({{socket.flow.local, &socket}, {socket.flow.remote, &socket}});
-  std::map<const ListedSocket*, std::optional<sockets::Sequences>> known;
-  const auto is_other_end = [&](const ListedSocket* socket, const SocketQuery& query) {
-    if (socket->flow == query.flow.reversed()) return true;
-    const auto [place, fresh] = known.try_emplace(socket);
-    auto& numbers = place->second;
-    if (fresh) numbers = sockets::read_sequences(socket->flow, socket->interface);
-    return numbers && is_near(numbers->expected, query.unacknowledged) &&
-           is_near(numbers->unacknowledged, query.expected);
-  };
-  for (SocketQuery& query : queries) {
-    for (const Endpoint& end : {query.flow.local, query.flow.remote}) {
-      for (auto [next, last] = by_end.equal_range(end);
-           next != last && query.state == SocketQuery::State::kGone; ++next) {
-        if (is_other_end(next->second, query)) query.state = SocketQuery::State::kPresent;
-      }
+void find_translated(const std::vector<ListedSocket>& all, const std::vector<SocketQuery*>& missing) {
+  std::set<Endpoint> ends;
+  for (const SocketQuery* query : missing) ends.insert({query->flow.local, query->flow.remote});
+  std::set<Flow> flows;
+  std::multimap<uint32_t, sockets::Sequences> by_stretch;  // of what each expects
+  for (const ListedSocket& socket : all) {
+    if (!ends.contains(socket.flow.local) && !ends.contains(socket.flow.remote)) continue;
+    flows.insert(socket.flow.reversed());
+    if (const auto numbers = sockets::read_sequences(socket.flow, socket.interface))
+      by_stretch.emplace(numbers->expected / kMostApart, *numbers);
+  }
+  for (SocketQuery* query : missing) {
+    bool found = flows.contains(query->flow);
+    for (const uint32_t shift : {0U, kMostApart, -kMostApart}) {
+      const auto [first, last] = by_stretch.equal_range((query->unacknowledged + shift) / kMostApart);
+      found |= std::any_of(first, last, [&](const auto& entry) {
+        return is_near(entry.second.unacknowledged, query->expected);
+      });
     }
+    if (found) query->state = SocketQuery::State::kPresent;
   }
 }
 
@@ -168,13 +169,21 @@ std::vector<SocketQuery> Territory::replies_to(std::vector<SocketQuery> queries)
   });
   if (std::ranges::all_of(queries, [](const SocketQuery& query) { return query.state == kPresent; }))
     return queries;
-  // The VM may be a gateway to the true peer.
+  // The true peer may be behind the VM, or have taken its address. In a pause, no keepalive would show that.
   const Redirections passed_on = services_.redirections();
+  const bool is_unplugged = sockets::is_unplugged(netns_.get());
+  const std::vector<std::string> own = sockets::addresses_of_netns(netns_.get(), sockets::Reach::kAny);
   std::erase_if(queries, [&](const SocketQuery& query) {
-    return query.state == kGone && passed_on.contains(query.flow);
+    return query.state == kGone && (is_unplugged || passed_on.contains(query.flow) ||
+                                    std::ranges::count(own, query.flow.remote.address.text()) == 0);
   });
+  std::vector<SocketQuery*> missing;
+  for (SocketQuery& query : queries) {
+    if (query.state == kGone) missing.push_back(&query);
+  }
+  if (missing.empty()) return queries;
   const std::vector<ListedSocket> all = table_.list({}, steady_now());
-  base::in_netns(netns_.get(), [&] { find_translated(all, queries); });
+  base::in_netns(netns_.get(), [&] { find_translated(all, missing); });
   return queries;
 }
 
