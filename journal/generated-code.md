@@ -12,29 +12,47 @@ limit, and it loses bytes with no error.
 | Syscall User Dispatch | It adds about 50 ns to every call, is not inherited by threads, and kills a thread that has SIGSYS blocked. It exempts one range of addresses, while libraries and generated code lie mixed |
 | A seccomp filter that traps by address | It needs `no_new_privs`, and outlives `exec` |
 | TCP for all executable memory that is no file's | It takes the JVM, Node, PHP, nginx with `pcre_jit` and PostgreSQL's LLVM off rings |
-| Exempt a process in which a known generator is loaded | Right for the large runtimes. Too wide for PCRE, which comes with libselinux, and for libffi: Python with `ctypes` and `mmap` is the usual way to run a hand-made `syscall` |
-| **Exempt those two only when they ask for the memory themselves** | Chosen, beside the rule for runtimes |
+| Exempt a process in which a known generator is loaded | Our first rule for the large runtimes, where any plugin could then lose bytes. It was always too wide for PCRE, which comes with libselinux, and for libffi: Python with `ctypes` and `mmap` is the usual way to run a hand-made `syscall` |
+| **Exempt a generator only when it asks for the memory itself** | Chosen |
 
-The caller is the first of twelve words on the stack that points into the generator. It must follow a direct call, since libffi calls `mmap`
-for any script too, through a register.
+The caller is found by reading the rest of libc's wrapper, up to its `ret`, and following what that does to the stack. The same passes through any
+other library that defines `mmap`, such as tcmalloc. The return address must follow a direct call, since libffi calls `mmap` for any script too,
+through a register. We first took the first of twelve words on the stack that points into a generator. That would not do for a runtime, whose
+old return addresses lie in any plugin's unset variables.
 
 Memory that becomes executable and is not writable is searched then. Some compilers protect their whole area again after each change, so a
 stretch of over 4 MiB means TCP.
 
-Generators are known by a symbol that they export, and that is saved in their site lists. That they emit no `syscall`
-rests on what we know of their assemblers, and for the JVM, Node and Python on `test_no_call_of_a_runtime_is_missed`.
+Generators are known by a symbol that they export, and that is saved in their site lists. A model searched their source for the instruction's
+name and bytes, and those of `sysenter` and `int 0x80`. It was a search, and no proof about bytes that a compiler copies from elsewhere.
+
+| Generator | Source | Found |
+|---|---|---|
+| HotSpot | OpenJDK 17.0.19, `cpu/x86` and `os_cpu` | Its assembler has no such instruction. JVMCI installs any bytes that Java code gives it |
+| V8 | Node 18.20.4: the x64 assembler, builtins, back end, regular expressions and WebAssembly | None. Later releases of V8 were not read |
+| Erlang | OTP 25.2.3, `beam/jit` | AsmJit has the instruction, and Erlang never asks for it |
+| PHP | 8.2.32's `opcache/jit`, and the IR library of later releases | Only in the disassembler's table |
+| PCRE | 8.39, 10.42 and a later SLJIT | None |
+| libffi | 3.4.4 | Its trampoline is a `lea` and a `jmp` |
+
+## Before the first trigger
+
+Nobody has seen who mapped such code. The JVM and PHP's compiler therefore pull the trigger as they are loaded. Node and Erlang make a thread or an
+epoll set first. PCRE's and libffi's memory is known by its allocator's chain of blocks, which must cover the whole mapping.
+
+We rejected `mmap` as a trigger. Allocators and sanitizers call it before libc is ready, newer musl has no `mmap64` to pass the call to, and
+some libraries patch its first bytes.
 
 ## What it costs
 
 The first trigger reads `/proc/self/maps`. Runtimes that are not listed and keep writable code, such as .NET and PyPy, stay on TCP. So does
-a program with text relocations.
+a program with text relocations. A runtime now goes to TCP if a plugin maps writable code or needs executable stacks. So does a JVM that
+is loaded as another library's dependency before the process has a thread or a socket.
 
 Our first rule spared only the first thread's executable stack, and an existing test with threads failed. A mapping with `MAP_STACK`, and the
 `mprotect` that follows it, are spared too.
 
 ## What remains
 
-- A program that brings its own `syscall` into a process with one of the four runtimes.
-- Writable code that was mapped before the first thread or socket is known only by its contents. It is excused if PCRE or libffi is loaded, and
-  it begins with their allocators' header. A program's own mapping escapes if the kernel has merged it with one of theirs. Closing that would need
-  `mmap` as a trigger, which allocators and sanitizers call before libc is ready.
+- A program that writes a `syscall` into a generator's memory or an executable stack. Nothing sees a store, short of the first two options above.
+- A private mapping of a file that is no program is searched once, and shows what is later written to that file. This was only read.

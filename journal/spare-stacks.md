@@ -16,8 +16,10 @@ caller of most samples in the guest. A test runs them in a coroutine of 2 KiB.
 A wait goes back to the program's stack for its `syscall`, and the program's callee-saved registers are left there. Handlers and leak checkers
 need both.
 
+Moving between stacks brought three faults of its own: [locked memory](bugs/spare_stacks_use_up_locked_memory.md), [an alternate stack that the
+kernel took for free](bugs/second_signal_overwrites_alternate_stack.md), and [handlers after a filter](standing-aside.md).
+
 ## What it costs
 
-128 KiB of address space for each thread, of which it touches a few pages. So a program under `ulimit -v`, or one that calls `mlockall` under `ulimit -l`, gets
-fewer threads. `perf
+128 KiB of address space for each thread, of which it touches a few pages. So a program under `ulimit -v` gets fewer threads. `perf
 --call-graph dwarf` does not find the callers of waits and slow calls; frame pointers and debuggers do.

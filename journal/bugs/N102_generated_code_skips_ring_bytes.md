@@ -7,6 +7,6 @@
 **Cause.** Only files were searched, and this code is written after its memory is mapped, so no search could see it.
 
 **Fix.** Writable or shared executable memory keeps the process on TCP, unless a known generator asks for it. Other generated code is
-searched. [The entry on generated code](../generated-code.md) has the rule, and the two holes that remain.
+searched. [The entry on generated code](../generated-code.md) has the rule, and what remains.
 
 **Test.** `tests/bugs/programs/N102_generated_code_skips_ring_bytes.sh` and `tests/raw/test_generated_code.py`

@@ -7,8 +7,7 @@ seccomp filter.
 
 **Cause.** `Route` read the environment unguarded, and `disguise_without_calls` read the path so.
 
-**Fix.** Half is fixed: an exec whose environment cannot be read goes to the kernel as it is. The path is still open. By then the guest has no
-handler for faults, and the filter may kill for any call that could test the address. Making the program's own call first would open or execute
-the loader. Neither was built.
+**Fix.** An exec whose environment cannot be read goes to the kernel as it is. For the path, the loader [reads the filter](../standing-aside.md), and
+has `rt_sigprocmask` test the address if that is allowed. Under a filter that forbids it, the program still dies.
 
 **Test.** `tests/bugs/programs/bad_pointer_kills_in_place_of_efault.sh`

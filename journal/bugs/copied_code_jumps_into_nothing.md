@@ -1,4 +1,4 @@
-# A copy of patched code jumps into nothing
+# A copy of patched code jumped into nothing
 
 **Found by.** A model, as an independent tester of release 0.3.0.
 
@@ -6,8 +6,9 @@
 
 **Cause.** The room holds a relative jump, which is right at only one address.
 
-**Not fixed.** Five bytes hold no other jump, and nothing shows beforehand that code will be copied. The copy is a plain load from memory,
-which the guest does not see. Undoing every patch when executable memory is mapped is not safe while other threads run. The manual names the
-limit.
+**Fix.** The copy cannot be foreseen, but its fault can be read. The jump misses its stub by as much as the copy has moved, so the guest's handler
+tries each stub, finds the copy, gives it the original instructions and moves the process to TCP. We rejected undoing all patches when writable code
+is mapped: that is unsafe with threads, and too late for a copy that is protected afterwards. It still crashes where no handler of the guest's runs or
+`/proc/self/mem` is refused, and goes astray if the jump lands in other code.
 
-**Test.** `tests/bugs/programs/copied_code_jumps_into_nothing.sh` is expected to fail.
+**Test.** `tests/bugs/programs/copied_code_jumps_into_nothing.sh`

@@ -7,8 +7,6 @@ Executing that ended it with status 126.
 
 **Cause.** Once the loader had stood aside, it knew only the spelling `/proc/self/exe`.
 
-**Fix.** It knows `/proc/thread-self/exe` too. For `readlink` it also knows `/proc/PID/exe`, and learns the id by making the program's own call on
-`/proc/self`. Opening or executing `/proc/PID/exe` directly still reaches the loader: the filter may kill for `getpid`, and a stored id would be
-wrong after a fork, which the loader no longer sees.
+**Fix.** It knows `/proc/thread-self/exe` too. [A later fix](filtered_static_program_runs_loader.md) has `/proc/PID/exe`.
 
 **Test.** `tests/bugs/programs/filtered_static_program_finds_loader.sh`

@@ -9,7 +9,6 @@ collector.
 ran there.
 
 **Fix.** `guest::block` goes back to the program's stack for its `syscall`. Keeping the guest's handler was rejected, since it makes calls that
-the filter may kill for. A thread that is running in the guest when the signals are given back, or waits there for one of the guest's locks, can
-still get a handler on the spare stack.
+the filter may kill for. Other threads are now also [got out of the guest](../standing-aside.md) before the signals are given back.
 
 **Test.** `tests/bugs/programs/handler_runs_on_spare_stack.sh`

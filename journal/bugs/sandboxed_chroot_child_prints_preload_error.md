@@ -7,6 +7,6 @@
 **Cause.** Under a filter the library makes no call of its own, so it could not look for itself.
 
 **Fix.** It looks just before the filter is installed, and takes itself for lost after any later `chroot`. Its `exec` functions then leave
-it out, with no call. That does not cover `posix_spawn`, or a Go or static launcher, under a filter.
+it out, with no call. [A later fix](sandboxed_spawn_prints_preload_error.md) has `posix_spawn`, and Go and static launchers.
 
 **Test.** `tests/bugs/programs/sandboxed_chroot_child_prints_preload_error.sh`

@@ -6,8 +6,8 @@
 
 **Cause.** Each thread's spare stack of 128 KiB counts against `RLIMIT_MEMLOCK`.
 
-**Fix.** None yet, and none was built. `mlockall` counts all address space, so `PROT_NONE` or `munlock` would not help a program that locks after it
-has started its threads. By the script's numbers, the stack must shrink to about 48 KiB. Then the search for sites and an exec would need a larger
-one of their own again.
+**Fix.** The stacks are never locked. Each is mapped as one page, unlocked and then extended. `mlockall` counts all address space, so when it refuses
+and the program's own mappings would fit, they are locked one by one. We rejected smaller stacks, which nested signal frames could overrun, and
+stacks that grow on demand, which kill at the limit. An `mlockall` under the program's own seccomp filter is not seen, and still counts them.
 
 **Test.** `tests/bugs/programs/spare_stacks_use_up_locked_memory.sh`

@@ -1,0 +1,13 @@
+# A program has less address space
+
+**Found by.** A model had read it in the code, and another showed it.
+
+**How it showed.** A program that had 256 KiB to spare under `ulimit -v` on plain TCP died as its stack grew.
+
+**Cause.** The library, the spare stacks and the channels count against that limit. Channels are [given back](../memory-limits.md) when a call fails,
+but a stack grows with no call.
+
+**Not fixed.** The library alone is larger than that margin, and is mapped before any of its code runs. An index of 256 KiB is now mapped only when it
+is needed.
+
+**Test.** `tests/bugs/programs/N14_less_address_space_for_the_program.sh` is expected to fail.

@@ -1,0 +1,13 @@
+# A signalfd sees a stand-in
+
+**Found by.** A model had read it in the code, and another showed it.
+
+**How it showed.** Three real-time signals waited for a thread. A handler took the first during a `ppoll`, and a signalfd then gave the third and the
+first, in place of the second and the third.
+
+**Cause.** The guest keeps the details of [held signals](../real-time-signals.md), and a signalfd is read without it.
+
+**Not fixed.** Following every read of a file would slow them all. Giving the kernel the true signals after each handler would let a sender overtake,
+as one still can across `exec`. Neither was built.
+
+**Test.** `tests/bugs/programs/N55_signalfd_sees_stand_in.sh` is expected to fail.

@@ -1,0 +1,12 @@
+# A call in a generator's memory reads past ring bytes
+
+**Found by.** A model, while fixing a related fault.
+
+**How it showed.** A program wrote its own `syscall` into memory from `ffi_closure_alloc`. It skipped 1,000 bytes, and gave a clean end of file.
+
+**Cause.** That memory is writable and executable, and is excused because libffi mapped it.
+
+**Not fixed.** A store makes no call. Only the kernel could stop that `syscall`, and [both of its ways](../generated-code.md) were rejected. The other
+cure is TCP for every JVM, Node and Python process with a callback.
+
+**Test.** `tests/bugs/programs/call_in_a_generators_memory_skips_ring_bytes.sh` is expected to fail.

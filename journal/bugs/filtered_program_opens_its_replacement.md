@@ -1,0 +1,12 @@
+# A program with a filter opens its replacement
+
+**Found by.** A model had read it in the code, and another showed it.
+
+**How it showed.** A static program that was not root's installed a filter, and its file was replaced. `/proc/self/exe` then opened the new file.
+
+**Cause.** The guest gives up its descriptors before a filter, and only root may follow `/proc/self/map_files`. So the loader falls back on the path.
+
+**Not fixed.** A descriptor that stayed could be closed or reused unseen, and would open a file to a sandbox that has closed all of its own. No
+attempt was built.
+
+**Test.** `tests/bugs/programs/filtered_program_opens_its_replacement.sh` is expected to fail.

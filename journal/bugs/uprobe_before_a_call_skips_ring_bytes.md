@@ -1,0 +1,13 @@
+# A uprobe just before a call is missed, or passes the redirection
+
+**Found by.** A model had read it in the code, and another showed it.
+
+**How it showed.** A probe lay in the middle of a function, on the instruction that sets a call's number. On Linux 7.3 it was never hit. On 6.1 the read
+skipped 1,000 bytes, and gave a clean end of file.
+
+**Cause.** The redirection's jump lies there. The kernel runs a probed instruction as it is in the file.
+
+**Not fixed.** A probe can be set at any byte and at any time, and the process is not told. Every way of redirecting by patches changes some byte.
+Probes on functions work, and so do static probes, whose `nop` is never moved.
+
+**Test.** `tests/bugs/programs/uprobe_before_a_call_skips_ring_bytes.sh` is expected to fail.
