@@ -15,15 +15,21 @@ hide itself, could neither test a pointer nor learn its id.
 | Wake them by `SIGBUS`, whose handler is always there | Workers often block every signal, and it would kill them later |
 | **Wake them by signal 33, and make their calls again** | Chosen. glibc and musl keep it for themselves, and let no program block it |
 
-The signal makes the thread hold a signal that does not exist, so every wait ends as it would for a real one. The entry turns that `EINTR` into a
-restart, which then goes straight to the kernel. The installing thread waits up to a second for the others to leave, and drops the signal where it
-has not arrived.
+The signal makes the thread hold a signal that does not exist, so every wait ends as it would for a real one. The installing thread waits up to a
+second for the others, and drops the signal where it has not arrived.
 
-A call that may have done part of its work is left alone, since it would return short with no signal. After the signals are given back, an
-interrupted `ppoll` ends it. Under a filter for all threads that forbids `ppoll`, it can still be killed. It can also meet a handler on its spare
-stack, in the moments when it is not asleep.
+At first we made every such call again, and left alone those that may have done part of their work. A tester then showed waits of 3 s that lasted
+5.5 s, and long writes that were still killed. Now each call is finished as the kernel would have finished it.
 
-A restarted wait gets its whole timeout again. We preferred that to an `EINTR` in a program that has no handler.
+| The call | How it goes on |
+|---|---|
+| It has done nothing, and has no timeout or has updated its own | It is made again, straight to the kernel |
+| `poll` or an epoll wait, with a timeout | The same call, with the time that is left |
+| A call on a socket with a timeout, a long write, or a read with `MSG_WAITALL` | A `ppoll` for the time that is left, and then the same call for the bytes that are left |
+
+That `ppoll` begins before the filter goes in. It also keeps a second part that would move no byte from taking the socket's error. A thread that
+loses its core in the few instructions before the `ppoll` can still make it under the filter. One that is finishing a call can meet a handler on
+its spare stack, in the moments when it is not asleep.
 
 ## What the loader may still ask
 

@@ -6,7 +6,7 @@
 
 **Cause.** A later step of the write took the error from the kernel, and held it for a call that the guest no longer saw.
 
-**Fix.** A write that has sent some bytes makes no further step once its socket has hung up, so the error stays with the kernel. That change was made
-for shared sockets, and cured this too.
+**Fix.** [The rest of the write](../standing-aside.md) now waits for room first, and makes no step once the socket has hung up. So the error stays
+with the kernel. The script had already stopped failing after other changes, and we did not trace which.
 
 **Test.** `tests/bugs/threads/sandbox_hides_reset_from_writer.py`

@@ -32,3 +32,9 @@ TEST(Deadline, RoundsUpToMilliseconds) {
 
 }  // namespace
 }  // namespace nearwire::guest
+
+// A Deadline notes its start in the thread's record.
+nearwire::guest::Thread& nearwire::front::this_thread() {
+  static guest::Thread thread{};
+  return thread;
+}

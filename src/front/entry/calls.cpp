@@ -14,6 +14,7 @@
 #include "guest/link/home.hpp"
 #include "guest/process/address_space.hpp"
 #include "guest/sys/descriptor_listing.hpp"
+#include "guest/sys/evicted_call.hpp"
 #include "guest/sys/eviction.hpp"
 #include "guest/sys/fault_signals.hpp"
 #include "guest/sys/signals.hpp"
@@ -144,7 +145,15 @@ long nearwire_handle(Frame& frame, Thread& thread) {
   guest::pay_wakes(thread);
   frame.call.number = static_cast<uint32_t>(frame.call.number);
   thread.note.use = guest::use_of(frame.call);
-  return handle_call(frame, thread);
+  if (thread.note.use != guest::Use::kWaits || thread.in_vfork) return handle_call(frame, thread);
+  thread.wait_began = __builtin_ia32_rdtsc();
+  const long result = handle_call(frame, thread);
+  return thread.held == guest::Evicting::kHeld ? guest::finish_evicted_call(frame.call, result, thread)
+                                               : result;
+}
+
+long nearwire_after_evicted_wait(Frame& frame, Thread& thread) {
+  return guest::finish_evicted_call(frame.call, -EINTR, thread);
 }
 
 long nearwire_call_from_alternate_stack(Frame& frame, Thread& thread, long (*function)(Frame&, Thread&)) {

@@ -390,7 +390,7 @@ symbol nearwire_stack_probe
   movabs $HELD_BY_EVICTION, %rcx
   cmp THREAD_HELD(%r11), %rcx
   jne 2b
-  jmp .Lflush_and_restart
+  call_with nearwire_after_evicted_wait
 3:
   cmp $OUTCOME_SLOW_PATH, %rax
   je .Lslow

@@ -43,7 +43,7 @@ class Deadline {
   int64_t remaining() {
     if (is_immediate() || is_never()) return timeout_;
     if (has_started()) return timeout_ - std::min(timeout_, time_since(start_));
-    start_ = __builtin_ia32_rdtsc();
+    front::this_thread().wait_began = start_ = __builtin_ia32_rdtsc();
     return timeout_;
   }
 

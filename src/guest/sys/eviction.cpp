@@ -29,30 +29,6 @@ void wait_while(Test test) {
 
 }  // namespace
 
-Use use_of(const Call& call) {
-  switch (call.number) {
-    case SYS_recvfrom:
-      return (call.arg[3] & MSG_WAITALL) == 0 ? Use::kWaits : Use::kReads;
-    case SYS_recvmsg:
-      return (call.arg[2] & MSG_WAITALL) == 0 ? Use::kWaits : Use::kReads;
-    case SYS_read:
-    case SYS_readv:
-    case SYS_preadv2:
-    case SYS_accept:
-    case SYS_accept4:
-    case SYS_poll:
-    case SYS_ppoll:
-    case SYS_select:
-    case SYS_pselect6:
-    case SYS_epoll_wait:
-    case SYS_epoll_pwait:
-    case SYS_epoll_pwait2:
-      return Use::kWaits;
-    default:
-      return Use::kWrites;
-  }
-}
-
 // All are woken first, so that one which cannot be reached holds up no other.
 void evict_other_threads() {
   if (*channel::single_threaded != 0) return;

@@ -94,8 +94,9 @@ struct alignas(64) Thread {
   uintptr_t alternate_stack;
   size_t alternate_size;
   FaultSignals faults;
-  int32_t id;                     // the kernel's, or 0 for the process's first thread
-  volatile bool is_asleep;        // in `block`
+  uint64_t wait_began;      // the time-stamp counter as its slow call, or the timeout of any call, last began
+  int32_t id;               // the kernel's, or 0 for the process's first thread
+  volatile bool is_asleep;  // in `block`
   volatile bool is_disturbed;     // by `Evicting`, whose signal has yet to arrive
   const void* wait_mask;          // the signal mask that the current call asked for, if any
   bool starting_child;            // between before_child and its counterpart, with something to undo

@@ -1,0 +1,11 @@
+# A filter restarted other threads' timeouts
+
+**Found by.** A model, as an independent tester of the fix for threads that sleep as a filter goes in.
+
+**How it showed.** Waits of 3 s lasted 5.5 s when another thread installed a filter. That fix had brought this.
+
+**Cause.** Each call was made again, with its whole timeout.
+
+**Fix.** It [goes on with the time that is left](../standing-aside.md).
+
+**Test.** `tests/bugs/threads/sandbox_restarts_timeouts.py`
