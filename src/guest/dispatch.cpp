@@ -15,6 +15,7 @@
 #include "guest/process/confinement.hpp"
 #include "guest/process/exec.hpp"
 #include "guest/process/hand_back.hpp"
+#include "guest/process/kernel_users.hpp"
 #include "guest/process/listening.hpp"
 #include "guest/process/opening.hpp"
 #include "guest/process/passing.hpp"
@@ -138,6 +139,21 @@ long file_control(const Call& call) {
   return is_a(Kind::kPrivate, call.arg[0]) ? -EBADF : kPass;
 }
 
+long control_other_file(const Call& call) {
+  pin_for_ioctl(call);
+  return is_a(Kind::kPrivate, call.arg[0]) ? -EBADF : kPass;
+}
+
+long send_other_message(const Call& call) {
+  pin_for_netlink(call);
+  return send_rights(call);
+}
+
+long use_bpf(const Call& call) {
+  pin_for_bpf(call);
+  return make_descriptors(call);
+}
+
 long accept_connection(const Call& call) {
   return may_sleep_past_notices(socket_at(call.arg[0])) ? on_socket<accept_attentively>(call)
                                                         : accept_socket(call);
@@ -226,7 +242,7 @@ constexpr Rule rule_for(long number) {
     case SYS_recvmmsg:
       return {When::kAnyDescriptors, on_socket_or<receive_messages, receive_rights>};
     case SYS_sendmsg:
-      return {When::kAnyDescriptors, on_socket_or<send_from_buffers, attentively<send_rights>>};
+      return {When::kAnyDescriptors, on_socket_or<send_from_buffers, attentively<send_other_message>>};
     case SYS_sendmmsg:
       return {When::kAnyDescriptors, on_socket_or<send_messages, attentively<send_rights>>};
     case SYS_sendfile:
@@ -258,7 +274,7 @@ constexpr Rule rule_for(long number) {
     case SYS_getsockname:
       return {When::kFirstHasWord, on_socket<get_own_name>};
     case SYS_ioctl:
-      return {When::kFirstHasWord, on_socket<control_socket>};
+      return {When::kAnyDescriptors, on_socket_or<control_socket, control_other_file>};
     case SYS_shutdown:
       return {When::kFirstHasWord, on_socket<shut_down_with_edge>};
     case SYS_listen:
@@ -314,10 +330,11 @@ constexpr Rule rule_for(long number) {
     case SYS_memfd_secret:
     case SYS_userfaultfd:
     case SYS_perf_event_open:
-    case SYS_bpf:
     case SYS_pidfd_open:
     case SYS_landlock_create_ruleset:
       return {When::kGuestMayHaveDescriptors, make_descriptors};
+    case SYS_bpf:
+      return {When::kGuestMayHaveDescriptors, use_bpf};
 
     case SYS_io_uring_setup:
       return {When::kNotSandboxed, set_up_io_uring};

@@ -180,13 +180,6 @@ bool ask_for_blocks(const Mapping& mapping) {
   return true;
 }
 
-bool ask_to_widen(const wire::Widen& request) {
-  if (front::this_thread().in_vfork || !process_lock.try_lock()) return false;
-  send_to_agent(request);
-  process_lock.unlock();
-  return true;
-}
-
 wire::Reason process_barrier() {
   return barrier;
 }

@@ -19,10 +19,9 @@
 
 namespace nearwire::guest {
 
-// These two are for a writer that holds its socket's lock, and so may not wait for process_lock. They are
-// false if that was taken, and the caller asks again at its next write.
+// For a writer that holds its socket's lock, and so may not wait for process_lock. False if that was taken,
+// and the caller asks again at its next write.
 bool ask_for_blocks(const Mapping& mapping);
-bool ask_to_widen(const wire::Widen& request);
 
 // Whether a session is lacking, and it is time to try for one.
 bool session_is_due();

@@ -26,11 +26,17 @@ constinit struct {
   Atomic<RingSleep*> lookout;
 } long_sleepers{};
 
-// Each thread adds a bit of its own. Otherwise a second sleeper on the ring could restore the value that the
-// first expects, between a wake-up and the first one's futex call.
-uint32_t futex_request() {
-  constexpr uint32_t kSpareBits = 29;
-  return kSleepsOnFutex | kSleepsOnBell << (1 + thread_number() % kSpareBits);
+// Returns the value to wait on, which no other thread can bring about, since it has this one's number.
+// Otherwise a second sleeper on the ring could restore it between a wake-up and this thread's futex call.
+uint32_t request_futex(channel::Ring& ring) {
+  constexpr int kMostTries = 16;  // against a peer that keeps changing the word
+  constexpr uint32_t kOthers = kSleepsOnBell | channel::Ring::kNudged;
+  const uint32_t own = kSleepsOnFutex | (thread_number() << 2 & ~kOthers);
+  uint32_t word = ring.sleeping.load();
+  for (int tries = 0; tries < kMostTries; ++tries) {
+    if (ring.sleeping.compare_exchange(word, (word & kOthers) | own)) return (word & kOthers) | own;
+  }
+  return request_wake(ring, own);
 }
 
 // A request for the bell must stay. A successor may make one before its predecessor gets here. There may be
@@ -145,11 +151,11 @@ RingSleep::~RingSleep() {
 
 // The lookout is read after the futex is set, since it is changed before the futex is cleared.
 void RingSleep::prepare() {
-  if (long_sleepers.lookout.load() != this) expected_ = request_wake(ring_, futex_request());
+  if (long_sleepers.lookout.load() != this) expected_ = request_futex(ring_);
   if (long_sleepers.lookout.load() != this) return;
   if (bells_ == nullptr) bells_ = BellSet::take_lookouts();
   if (bells_ != nullptr && !bells_->add(mapping_)) std::exchange(bells_, nullptr)->give_back();
-  expected_ = request_wake(ring_, bells_ != nullptr ? kSleepsOnBell : futex_request());
+  expected_ = bells_ != nullptr ? request_wake(ring_, kSleepsOnBell) : request_futex(ring_);
 }
 
 bool RingSleep::sleep(Deadline& deadline) {
@@ -161,7 +167,7 @@ bool RingSleep::sleep(Deadline& deadline) {
     bells_->drain(own, whole == Deadline::kNever ? whole : whole / kMillisecond * kMillisecond);
     return !signal_is_held();
   }
-  if (bells_ != nullptr) expected_ = request_wake(ring_, futex_request());
+  if (bells_ != nullptr) expected_ = request_futex(ring_);
   const bool has_lookout = is_long_ && long_sleepers.lookout.load() != this;
   const int64_t timeout = has_lookout ? whole : std::min(whole, kHearing);
   const long result =

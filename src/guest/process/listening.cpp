@@ -1,13 +1,17 @@
 #include "guest/process/listening.hpp"
 
+#include <fcntl.h>
+
 #include "guest/link/session.hpp"
 #include "guest/process/opening.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/sys/standard_numbers.hpp"
 
 namespace nearwire::guest {
 namespace {
 
+constexpr int64_t kFirstSleep = 10 * kMillisecond;
 constexpr int64_t kNoticeInterval = kSecond;
 
 bool waits_for_ever(Socket& listener) {
@@ -16,6 +20,25 @@ bool waits_for_ever(Socket& listener) {
     load_read_options(listener);
   }
   return !listener.in.nonblocking && listener.options.receive_timeout == Deadline::kNever;
+}
+
+bool has_free_number() {
+  const long spare = open_own(SYS_eventfd2, 0, O_CLOEXEC);
+  if (spare >= 0) sys(SYS_close, spare);
+  return spare != -EMFILE;
+}
+
+// A turn keeps the number from another listener, but no call may sleep in it. One would if another process
+// took the connection first.
+bool must_accept_in_turn(const Socket& listener) {
+  return *channel::single_threaded == 0 && !listener.holders.may_be_shared();
+}
+
+// kRestart if another thread has taken the connection.
+long accept_in_turn(Socket& listener, Call call) {
+  const InTurn turn(listener, listener.in.turn);
+  call.arg[0] = descriptor_for(listener, static_cast<int>(call.arg[0]));
+  return poll_now(static_cast<int>(call.arg[0]), POLLIN) != 0 ? front::block(call) : kRestart;
 }
 
 }  // namespace
@@ -33,16 +56,27 @@ long listen_on(Socket& socket, const Call& call) {
 
 long accept_attentively(Socket& listener, const Call& call) {
   const int given = static_cast<int>(call.arg[0]);
-  for (bool ready = !may_have_channels() || !waits_for_ever(listener); !ready && may_have_channels();
-       handle_agent_notices()) {
-    ready = sleep_in_kernel(descriptor_for(listener, given), POLLIN, kNoticeInterval);
+  const bool waits = may_have_channels() && waits_for_ever(listener);
+  for (int64_t timeout = kFirstSleep; waits && may_have_channels(); handle_agent_notices()) {
+    const bool is_ready = sleep_in_kernel(descriptor_for(listener, given), POLLIN, timeout);
     if (signal_is_held()) return interrupted(Deadline(Deadline::kNever));
+    if (!is_ready) {
+      // The kernel takes a number before it waits.
+      if (std::exchange(timeout, kNoticeInterval) == kFirstSleep && !has_free_number()) break;
+      continue;
+    }
+    const long result = must_accept_in_turn(listener) ? accept_in_turn(listener, call) : kPass;
+    if (result == kPass || result == -EMFILE) break;
+    if (result != kRestart) return follow_accepted(result, descriptor_for(listener, given));
   }
   // As in the kernel, the call outlives another thread's close.
   for (Call own = call;;) {
     own.arg[0] = descriptor_for(listener, given);
     const long result = accept_socket(own);
-    if (result != -EBADF || own.arg[0] == descriptor_for(listener, given)) return result;
+    if ((result != -EBADF && result != -ENOTSOCK && result != -EINVAL) ||
+        own.arg[0] == descriptor_for(listener, given)) {
+      return result;
+    }
   }
 }
 

@@ -10,6 +10,7 @@
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/records.hpp"
+#include "guest/socket/room.hpp"
 #include "guest/wait/epoll_set.hpp"
 #include "guest/wait/sharing.hpp"
 
@@ -25,6 +26,7 @@ void deliver(Socket& socket, uint8_t bits) {
   const Path path = socket.path;
   if (has(SocketNews::kUnsettled)) {
     settle(socket);
+    ask_to_widen(socket);
     close_parked(socket);
     release_if_call_is_over(socket);
   }
@@ -85,7 +87,9 @@ void act_on(uint32_t notices) {
   if (has(Mailbox::kArrivals)) make_held_offers(Arrivals());
   // The agent's successor gives out no slots in the process's channels until it has called. And it counts the
   // process's bytes only in a session, which a write on the direct path would never begin.
-  if (has(Mailbox::kHungUp)) begin_session();
+  if (has(Mailbox::kHungUp) && begin_session()) {
+    for (const Socket& socket : sockets) ask_to_widen(socket);
+  }
   deliver_news();
 }
 

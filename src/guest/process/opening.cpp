@@ -25,12 +25,12 @@ using Kind = File::Kind;
 using wire::Reason;
 
 // A socket has its listener's options.
-void follow_new_socket(long descriptor, const Socket* listener = nullptr) {
+void follow_new_socket(long descriptor, Holders::Start start, const Socket* listener = nullptr) {
   front::catch_all_calls();
   // Before the lock, which every thread that connects or closes needs.
   const uint64_t cookie = may_follow_descriptors() ? cookie_of(static_cast<int>(descriptor)) : 0;
   const Locked locked(process_lock);
-  Socket* socket = follow_socket(static_cast<int>(descriptor), cookie, Holders::Start::kMadeHere);
+  Socket* socket = follow_socket(static_cast<int>(descriptor), cookie, start);
   if (socket == nullptr || listener == nullptr) return;
   if (listener->barrier == Reason::kSocketOption) bar_from_rings(*socket, listener->barrier);
   note_listener(*socket, *listener);
@@ -130,20 +130,23 @@ long open_socket(const Call& call) {
   const bool tcp = (domain == AF_INET || domain == AF_INET6) && (protocol == 0 || protocol == IPPROTO_TCP) &&
                    (static_cast<int>(call.arg[1]) & ~(SOCK_NONBLOCK | SOCK_CLOEXEC)) == SOCK_STREAM;
   if (descriptor < 0 || !tcp) return not_followed(descriptor);
-  follow_new_socket(descriptor);
+  follow_new_socket(descriptor, Holders::Start::kMadeToDial);
   return descriptor;
 }
 
 // A listener that came from another program is followed from its first connection on.
 long accept_socket(const Call& call) {
-  const long descriptor = make_descriptors(call, front::block);
+  return follow_accepted(make_descriptors(call, front::block), static_cast<int>(call.arg[0]));
+}
+
+long follow_accepted(long descriptor, int listening) {
   if (descriptor < 0) return descriptor;
-  const auto listening = static_cast<int>(call.arg[0]);
+  note_programs_descriptor(descriptor);
   if (file_at(listening) == nullptr) adopt_socket(listening);
   const Socket* listener = socket_at(listening);
   // Another thread may have closed the listener meanwhile.
   if (listener == nullptr && state_if_tcp(static_cast<int>(descriptor)) == 0) return not_followed(descriptor);
-  follow_new_socket(descriptor, listener);
+  follow_new_socket(descriptor, Holders::Start::kMadeHere, listener);
   offer_if_eager(descriptor);
   return descriptor;
 }

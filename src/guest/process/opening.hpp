@@ -7,6 +7,8 @@ namespace nearwire::guest {
 
 long open_socket(const Call& call);
 long accept_socket(const Call& call);
+// The second half of that, for the result of an accept.
+long follow_accepted(long descriptor, int listening);
 long open_epoll_set(const Call& call);
 long connect_socket(const Call& call);
 

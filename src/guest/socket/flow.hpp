@@ -31,7 +31,8 @@ struct Flow {
   uint32_t kept_out;      // the room that the ring lacked when it last spilled, for want of a pool
   uint32_t burst_end;     // where a ring's worth of bytes on TCP ends, from when the pool was found empty
   uint16_t burst_blocks;  // the pool's size then, or 0 if it has had room since
-  int64_t widen_at;       // when the agent may next be asked to
+  Atomic<uint32_t> wanted_buffer;  // the size that the agent has yet to be seen to set, or 0
+  int64_t widen_at;                // when the agent may next be asked to
 
   // Under both.
   int64_t keepalive_at;  // when the kernel's keepalive timer is next to be put back

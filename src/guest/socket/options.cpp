@@ -194,6 +194,21 @@ void add_rings_to_info(Socket& socket, const Call& call) {
   copy(pointer<void>(call.arg[3]), &info, size);
 }
 
+// An option such as IP_TOS drops the socket's route, which the next packet would have found again.
+long show_path_size(const Socket& socket, const Call& call) {
+  tcp_info info{};
+  const bool is_asked = is_option(call, IPPROTO_IP, IP_MTU) || is_option(call, IPPROTO_IPV6, IPV6_MTU);
+  if (!is_asked || socket.in.ring_bytes + socket.out.ring_bytes == 0 ||
+      !get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info) ||
+      static_cast<TcpState>(info.tcpi_state) != TcpState::kEstablished) {
+    return -ENOTCONN;
+  }
+  // Any option of the same size has the kernel check and fill in the length.
+  const long result = sys(SYS_getsockopt, call.arg[0], SOL_SOCKET, SO_TYPE, call.arg[3], call.arg[4]);
+  if (result == 0) overwrite_value(call, info.tcpi_pmtu);
+  return result;
+}
+
 long count_unread(Socket& socket, const Call& call, uint32_t request) {
   const size_t buffered = buffered_bytes(socket);
   const long result = make_intact(socket, call);
@@ -242,7 +257,7 @@ long get_socket_option(Socket& socket, const Call& call) {
   const bool asks_error = is_option(call, SOL_SOCKET, SO_ERROR);
   if (asks_error || is_option(call, IPPROTO_TCP, TCP_INFO)) catch_up_on_loss(socket);
   const long result = make_outside_upkeep(socket, call);
-  if (result != 0) return result;
+  if (result != 0) return result == -ENOTCONN ? show_path_size(socket, call) : result;
   if (is_option(call, SOL_SOCKET, SO_LINGER) || is_option(call, SOL_SOCKET, SO_OOBINLINE))
     show_held_option(socket, call);
   if (asks_error && *pointer<socklen_t>(call.arg[4]) == sizeof(int)) show_error(socket, call);

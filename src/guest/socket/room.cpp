@@ -61,6 +61,7 @@ void load_ring_limit(Socket& socket) {
   uint32_t limit = (locks & kSendBufferLocked) != 0 ? size / 4 : kRingBytes;
   if (unsent != 0) limit = std::min(limit, unsent);
   socket.out.limit = std::clamp(limit, kLeastLimit, kRingBytes);
+  socket.flow.wanted_buffer.store(0);
   socket.flow.send_buffer = (locks & kSendBufferLocked) != 0 ? UINT32_MAX : size;
 }
 
@@ -92,11 +93,19 @@ void widen_send_buffer(Socket& socket, size_t bytes) {
     size = own;
   }
   flow.send_buffer = is_automatic && size + 1 < greatest ? size : UINT32_MAX;
+  flow.wanted_buffer.store(flow.send_buffer < wanted ? wanted : 0);
   if (flow.send_buffer >= wanted) return;
   // It asks until it sees the size, since the agent may be away.
   flow.widen_at = rough_now() + kBetweenRequests;
-  ask_to_widen(
-      {.side = socket.side, .slot = socket.slot_index, .channel = socket.mapping->id, .bytes = wanted});
+  post_news(socket, SocketNews::kUnsettled);
+}
+
+void ask_to_widen(const Socket& socket) {
+  if (!awaits_widening(socket) || !begin_session()) return;
+  send_to_agent(wire::Widen{.side = socket.side,
+                            .slot = socket.slot_index,
+                            .channel = socket.mapping->id,
+                            .bytes = socket.flow.wanted_buffer.load()});
 }
 
 void ask_for_more_room(Mapping& mapping, size_t lacking, size_t noted) {

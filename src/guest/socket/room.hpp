@@ -33,6 +33,13 @@ inline uint64_t read_by_peer(const Socket& socket) {
 // bursts, once that may matter.
 void widen_send_buffer(Socket& socket, size_t bytes);
 
+// Whether that needs the agent, whose work it has not yet seen. Needs no turn.
+inline bool awaits_widening(const Socket& socket) {
+  return socket.is(State::kRing) && socket.flow.wanted_buffer.load() != 0;
+}
+// Asks the agent if so. With process_lock, in place of the turn.
+void ask_to_widen(const Socket& socket);
+
 // Asks the agent for more of the pool, if that is due. `lacking` bytes of a burst have found no room in it,
 // of which earlier calls were told of `noted`. Never waits.
 void ask_for_more_room(Mapping& mapping, size_t lacking = 0, size_t noted = 0);

@@ -225,7 +225,7 @@ class Transmission {
   // That could be no TakingStep, so it is not for a shared socket.
   bool shut_incoming_ring() {
     if (waited_ || has_shut_ring_ || transfer_.must_step_in_turn() || socket_.holders.may_be_shared() ||
-        socket_.saved.load() != nullptr || has_unread_in_ring(socket_)) {
+        socket_.saved.load() != nullptr || has_unread_in_ring(socket_) || awaits_widening(socket_)) {
       return false;
     }
     has_shut_ring_ = begin_kernel_wait(socket_);
@@ -245,7 +245,7 @@ class Transmission {
     if (shut_incoming_ring()) return true;
     if (!std::exchange(waited_, true)) deadline_ = Deadline(socket_.options.send_timeout);
     handle_agent_notices();
-    if (!await_kernel(descriptor(), POLLOUT, deadline_)) return end_with(-EAGAIN);
+    if (!await_kernel(descriptor(), POLLOUT, deadline_, awaits_widening(socket_))) return end_with(-EAGAIN);
     return !signal_is_held() || end_with(interrupted(deadline_));
   }
 

@@ -10,6 +10,7 @@
 #include "guest/socket/room.hpp"
 #include "guest/socket/transfer.hpp"
 #include "guest/socket/upkeep.hpp"
+#include "guest/sys/spare_stack.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -80,9 +81,21 @@ class Segments {
 };
 
 [[gnu::cold, gnu::noinline]] long finish_for_others(Socket& socket, TurnLock& turn, long result) {
-  serve_others(socket, turn);
-  handle_agent_notices();
+  on_spare_stack(front::this_thread(), [&] {
+    serve_others(socket, turn);
+    handle_agent_notices();
+  });
   return result;
+}
+
+[[gnu::cold, gnu::noinline]] bool keep_up_aside(Socket& socket, TurnLock& turn) {
+  bool has_news = false;
+  on_spare_stack(front::this_thread(), [&] { has_news = keep_up(socket, turn); });
+  return has_news;
+}
+
+[[gnu::cold, gnu::noinline]] void ask_for_room_aside(Mapping& mapping) {
+  on_spare_stack(front::this_thread(), [&] { ask_for_more_room(mapping); });
 }
 
 // Runs `work(socket)` in the turn of `direction`, if the call's descriptor is on rings and nothing else is
@@ -129,7 +142,7 @@ long send_record(Socket& socket, const Source& source, Thread& thread) {
       unread + size > out.limit / 2) [[unlikely]]
     return kSlowPath;
   const uint64_t now = __builtin_ia32_rdtsc();
-  if (is_upkeep_due(socket, now) && keep_up(socket, out.turn)) [[unlikely]]
+  if (is_upkeep_due(socket, now) && keep_up_aside(socket, out.turn)) [[unlikely]]
     return kSlowPath;
   if (unread != 0 && is_time_to_look_for_death(ring.ring(), rough_time_of(now))) [[unlikely]]
     return kSlowPath;
@@ -144,7 +157,7 @@ long send_record(Socket& socket, const Source& source, Thread& thread) {
   notify(*socket.mapping, out.slot_index, ring.ring());
   count_ring_bytes_written(socket, size, thread);  // last, so that no locked instruction waits for its lines
   if (is_near_end_of_pool(*ring.view().channel, draft.chunk)) [[unlikely]]
-    ask_for_more_room(*socket.mapping);
+    ask_for_room_aside(*socket.mapping);
   return size;
 }
 
@@ -166,7 +179,7 @@ template <typename Target>
 long receive_records(Socket& socket, Target& target, bool dont_wait) {
   Receiving& in = socket.in;
   channel::Reader& ring = in.ring;
-  if (is_upkeep_due(socket, __builtin_ia32_rdtsc()) && keep_up(socket, in.turn)) [[unlikely]]
+  if (is_upkeep_due(socket, __builtin_ia32_rdtsc()) && keep_up_aside(socket, in.turn)) [[unlikely]]
     return kSlowPath;
   const channel::Tail tail{ring.ring().tail.load()};
   if (!in.tcp.known || socket.kernel_news.is_set() || !ring.tcp_is_quiet(tail, in.tcp.bytes)) [[unlikely]]

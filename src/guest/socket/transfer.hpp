@@ -88,10 +88,10 @@ inline bool has_taken_fatal_error(int descriptor, long result) {
 
 // Waits for the kernel's socket, and may return early. False once the deadline has passed. The kernel looks
 // the number up again when it wakes, and would sleep on if another thread had closed it and opened another
-// file.
-inline bool await_kernel(int descriptor, short events, Deadline& deadline) {
+// file. A caller that `has_chores` is woken each second too.
+inline bool await_kernel(int descriptor, short events, Deadline& deadline, bool has_chores = false) {
   const int64_t whole = deadline.remaining();
-  const int64_t timeout = *channel::single_threaded != 0 ? whole : std::min(whole, kSecond);
+  const int64_t timeout = *channel::single_threaded != 0 && !has_chores ? whole : std::min(whole, kSecond);
   return sleep_in_kernel(descriptor, events, timeout) || timeout < whole;
 }
 

@@ -175,6 +175,7 @@ class Poll {
     long result = 0;
     if (bells != nullptr && count == 0 && signal_mask_ == nullptr && timeout >= kMillisecond) {
       if (timeout != Deadline::kNever) timeout -= timeout % kMillisecond;
+      has_slept_ = true;
       result = bells->drain(needed_, timeout);
       return result < 0 && signal_is_held() ? -EINTR
                                             : 0;  // being stopped and continued ends only an epoll_wait
@@ -188,7 +189,10 @@ class Poll {
     result = timeout == 0 ? make(call) : block_under_mask(call, front::this_thread());
     // A signal ends only a wait that has nothing to report.
     if (result == kRestart && sys(SYS_poll, list_.asked, count, 0) > 0) result = 1;
-    if (result == -EINVAL && for_select_) result = poll_by_select(list_.asked, count, timeout, signal_mask_);
+    // The limit on descriptors binds only a poll that begins.
+    if (result == -EINVAL && (for_select_ || has_slept_))
+      result = poll_by_select(list_.asked, count, timeout, signal_mask_);
+    has_slept_ |= timeout != 0 && result != -EINVAL;
     if (own.revents != 0) bells->drain(needed_, 0);
     if (result == 0 && whole != 0 && timeout == whole) deadline_.expire();
     return result == kRestart ? -EINTR : result;
@@ -300,6 +304,7 @@ class Poll {
     const OnExit released([this] { untell_files(); });
     channel::Slot* slot = socket != nullptr ? socket->slot.load() : nullptr;
     if (slot == nullptr) return 0;
+    has_slept_ = true;
     const uint32_t wanted = list_.entries[0].events;
     const auto is_over = [&] {
       return (ring_events(*socket, *slot) & wanted) != 0 || !rings_tell_all(*socket, *slot, wanted) ||
@@ -387,6 +392,7 @@ class Poll {
   const void* signal_mask_;
   bool for_select_;
   bool has_rings_ = false;
+  bool has_slept_ = false;
   bool has_asked_ = false;           // the kernel, since it began to spin
   bool has_checked_news_ = false;    // for being stale, in this call
   bool is_deaf_ = false;             // it is about to sleep on the kernel alone

@@ -28,6 +28,8 @@ namespace {
 
 // In place of a dead user's id.
 constexpr uint32_t kGone = UINT32_MAX;
+// In place of one whose children nobody can find. It counts as a user for good.
+constexpr uint32_t kHeirs = kGone - 1;
 // Looking for a living user costs system calls, and each read of a socket that stays on TCP asks.
 constexpr int64_t kBetweenSearches = 20 * kMillisecond;
 
@@ -39,8 +41,8 @@ uint32_t own_id() {
   return static_cast<uint32_t>(sys(SYS_getpid));
 }
 
-// True if that cannot be found out.
-bool has_an_epoll_descriptor(uint32_t process) {
+// True if that cannot be found out, or if the process has ended.
+bool may_have_epoll_descriptor(uint32_t process) {
   constexpr std::string_view kName = "anon_inode:[eventpoll]";
   const long folder =
       open_own(SYS_open, NumberedPath("/proc/", process, "/fd").text(), O_DIRECTORY | O_CLOEXEC);
@@ -59,13 +61,20 @@ bool has_an_epoll_descriptor(uint32_t process) {
       at += entry.d_reclen;
     }
   }
+  // An ending process loses all its descriptors at once, and the first two entries are the folder's own.
+  constexpr long kTwoEntries = 48;
+  const bool has_any = size == 0 && sys(SYS_lseek, folder, 0, SEEK_SET) == 0 &&
+                       sys(SYS_getdents64, folder, entries, sizeof entries) > kTwoEntries;
   sys(SYS_close, folder);
-  return found || size < 0;
+  return found || !has_any;
 }
 
-bool may_still_use(uint32_t user) {
+// What is to stand in a user's entry. A program that has ended with the set may have left it to children.
+uint32_t review_user(uint32_t user) {
+  if (user == kHeirs) return kHeirs;
   const uint32_t process = user & ~SetUsers::kByExec;
-  return is_alive(process) && (process == user || has_an_epoll_descriptor(process));
+  if (!is_alive(process)) return process == user ? kGone : kHeirs;
+  return process == user || may_have_epoll_descriptor(process) ? user : kGone;
 }
 
 // If the list is full, every holder already sees another user in it.
@@ -233,12 +242,13 @@ bool has_other_user(EpollSet& set) {
     uint32_t user = entry.load();
     if (user == 0) break;
     if (user == kGone || user == set.sharing.joined_as) continue;
-    if (may_still_use(user)) {
+    const uint32_t reviewed = review_user(user);
+    if (reviewed != user) entry.compare_exchange(user, reviewed);
+    if (reviewed != kGone) {
       set.shared->ring_user.store(ring_user);
       set.sharing.has_company_until = rough_now() + kBetweenSearches;
       return true;
     }
-    entry.compare_exchange(user, kGone);
   }
   return false;
 }

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A server's epoll set goes through exec to a shell outside Nearwire, which leaves a child behind and exits.
 A new connection in the set takes rings, and that child, which waits on the set, never hears of its bytes.
 

@@ -152,6 +152,15 @@ HUGE_CASE(Descriptors, AStandardOneIsReopenedBesideAThreadThatOnlyTalks) {
     EXPECT_EQ(exit_status(in_child(reopen_beside_talker)), 0);
 }
 
+HEAVY_CASE(Descriptors, ABlockingAcceptFailsWithNoWaitWhenNoneIsLeft) {
+  const int listener = new_listener();
+  const std::jthread other([] {});
+  limit_descriptors(24);
+  while (dup(STDOUT_FILENO) >= 0) {
+  }
+  EXPECT_GIVES(accept(listener, nullptr, nullptr), -EMFILE);
+}
+
 CASE(Descriptors, LowLimitIsAllTheProgramsToUse) {
   put(a, "unread");
   limit_descriptors(24);

@@ -93,6 +93,22 @@ CASE(EpollLag, AChildMayAddARemovedSocketAgain) {
   EXPECT_GIVES(events(epoll), EPOLLIN);
 }
 
+HEAVY_CASE(EpollLag, AChildSeesWhatItsParentRemovesAfterTheFork) {
+  const int epoll = epoll_create1(0);
+  const Pair gate = unix_pair();
+  const pid_t child = in_child([&] {
+    EXPECT_TAKES(gate.b, "x");
+    EXPECT_GIVES(events(epoll), 0);
+  });
+  const Pair late = new_pair();
+  must(control(epoll, EPOLL_CTL_ADD, late.b, EPOLLIN), "epoll_ctl");
+  EXPECT_GIVES(events(epoll), 0);
+  must(control(epoll, EPOLL_CTL_DEL, late.b, 0), "epoll_ctl");
+  must(shutdown(late.a, SHUT_WR), "shutdown");
+  put_at_once(gate.a, "x");
+  EXPECT_EQ(exit_status(child), 0);
+}
+
 CASE(EpollLag, WhoeverElseLooksSeesTheChanges) {
   const std::function<long(int)> looks[] = {
       [](int epoll) { return mask(epoll, kIn); },

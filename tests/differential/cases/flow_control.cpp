@@ -112,14 +112,23 @@ HUGE_CASE(FlowControl, ANonBlockingWriteNeverSleeps) {
   EXPECT_LE(times_asleep() - before, 5);
 }
 
+void carry_bulk(int a, int b) {
+  const std::jthread reader([=] {
+    std::string bytes(32 << 20, 0);
+    EXPECT_EQ(recv(b, bytes.data(), bytes.size(), MSG_WAITALL), std::ssize(bytes));
+  });
+  write_zeros(a, 32 << 20);
+}
+
+HUGE_CASE(FlowControl, AReaderThatStopsAfterBulkLeavesTcpsRoomAtOnce) {
+  carry_bulk(a, b);
+  const size_t written = fill(a);
+  EXPECT_GT(written, 2'000'000U);
+  EXPECT_TAKES(b, pattern(written));
+}
+
 HUGE_CASE(FlowControl, AReaderThatStopsAfterBulkLeavesTcpsRoom) {
-  {
-    const std::jthread reader([=] {
-      std::string bytes(32 << 20, 0);
-      EXPECT_EQ(recv(b, bytes.data(), bytes.size(), MSG_WAITALL), std::ssize(bytes));
-    });
-    write_zeros(a, 32 << 20);
-  }
+  carry_bulk(a, b);
   constexpr size_t kRoom = 2'100'000;
   for (size_t sent = 0; sent < kRoom;) {
     ASSERT_EQ(mask(a, kOut, 5000), kOut) << "after " << sent << " bytes";

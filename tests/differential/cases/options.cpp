@@ -125,6 +125,19 @@ Info info_of(int socket) {
   return info;
 }
 
+CASE(KernelsSocket, ThePathsSizeIsKnownAgainAfterTheRouteWasDropped) {
+  const auto path_size = [&] {
+    return option(a, SO_DOMAIN) == AF_INET ? option(a, IP_MTU, IPPROTO_IP)
+                                           : option(a, IPV6_MTU, IPPROTO_IPV6);
+  };
+  const int before = path_size();
+  EXPECT_GT(before, 0);
+  set_option(a, IP_TOS, 0x10, IPPROTO_IP);
+  put(a, "hello");
+  EXPECT_TAKES(b, "hello");
+  EXPECT_GIVES(path_size(), before);
+}
+
 HUGE_CASE(KernelsSocket, InfoTellsWhenBytesLastMoved) {
   using Clock = std::chrono::steady_clock;
   constexpr uint32_t kTick = 10;

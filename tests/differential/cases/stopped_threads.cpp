@@ -9,6 +9,7 @@
 
 #include <future>
 #include <thread>
+#include <vector>
 
 #include "harness/run.hpp"
 
@@ -162,6 +163,47 @@ HUGE_CASE(StoppedRead, LeavesNoDescriptorToAChildForkedAfterTheClose) {
   const pid_t child = in_child([peer = peer] { EXPECT_GIVES(read(peer, scratch, 1), 0); });
   EXPECT_EQ(reader.result(), Outcome{0});
   EXPECT_EQ(exit_status(child), 0);
+}
+
+// A thread that has slept for long, beside another that has, sleeps on with no timer.
+HUGE_CASE(StoppedRead, IsWokenThoughOtherThreadsWaitOnItsSocket) {
+  StoppedCall reader(SYS_futex, 2);
+  const Pair idle = new_pair();
+  const auto [own, peer] = new_pair();
+  std::vector<std::jthread> others;
+  for (int index = 0; index < 32; ++index) {
+    std::atomic<pid_t> id = 0;
+    others.emplace_back([&id, socket = index == 0 ? idle.a : own] {
+      id = gettid();
+      mask(socket, kRdHup, -1);
+    });
+    while (id == 0) std::this_thread::yield();
+    await_sleep(id);
+    if (index == 0) usleep(50'000);
+  }
+  reader.start([own = own] { return read(own, scratch, 10); });
+  reader.expect_stop();
+  put_at_once(peer, "x");
+  usleep(200'000);
+  EXPECT_EQ(reader.result(), Outcome{1});
+  for (const int socket : {idle.b, peer}) close(socket);
+}
+
+// accept4 stops the kernel's own call too, before that has begun.
+HUGE_CASE(StoppedAccept, TakesNothingFromTheNextListener) {
+  if (run.state != State::kRings) return;
+  StoppedCall acceptor(SYS_accept4);
+  const int listener = new_listener();
+  const int next = new_listener();
+  const int client = new_socket();
+  must(connect_to(new_socket(), next), "connect");
+  acceptor.start([&] { return accept4(listener, nullptr, nullptr, 0); });
+  must(connect_to(client, listener), "connect");
+  replace_under(acceptor, by_close, listener, next, false);
+  const auto accepted = static_cast<int>(acceptor.result().value);
+  EXPECT_GIVES(mask(next, kIn), kIn);
+  put_at_once(client, "x");
+  EXPECT_GIVES(mask(accepted, kIn, 5000), kIn);
 }
 
 HUGE_CASE(StoppedSendfile, OutlastsTheCloseOfItsFile) {

@@ -1,5 +1,8 @@
-// Sockets that are used or taken with no call on them: through an io_uring, or with pidfd_getfd.
+// Sockets that are used or taken with no call on them: through an io_uring, by a driver, or with pidfd_getfd.
+#include <linux/bpf.h>
 #include <linux/io_uring.h>
+#include <linux/nbd.h>
+#include <linux/netlink.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
@@ -90,6 +93,57 @@ CASE(IoUring, ThatAnotherProcessHasSetUp) {
   expect_ring_continues(a, b, [&](io_uring_params* layout) { return *layout = made, take_from(child, 70); });
   put(path.a, "x");
   EXPECT_EQ(exit_status(child), 0);
+}
+
+// Whether or not the driver is there to take the socket, the kernel must have all its bytes from then on.
+void expect_kernel_has_all(int a, int b, const std::function<void()>& give_b) {
+  put(a, "unread");
+  give_b();
+  EXPECT_TAKES(b, "unread");
+  expect_both_ways(a, b);
+}
+
+long put_in_map(bpf_map_type type, int value) {
+  const int key = 0;
+  bpf_attr request{};
+  request.map_type = type;
+  request.key_size = request.value_size = sizeof(int);
+  request.max_entries = 1;
+  const int map = must(syscall(SYS_bpf, BPF_MAP_CREATE, &request, sizeof request), "BPF_MAP_CREATE");
+  request = {};
+  request.map_fd = map;
+  request.key = reinterpret_cast<uintptr_t>(&key);
+  request.value = reinterpret_cast<uintptr_t>(&value);
+  return syscall(SYS_bpf, BPF_MAP_UPDATE_ELEM, &request, sizeof request);
+}
+
+void send_number_by_netlink(int protocol, int number) {
+  struct {
+    nlmsghdr header{sizeof *this, NLMSG_NOOP, NLM_F_REQUEST, 0, 0};
+    int number;
+  } request{.number = number};
+  sockaddr_nl kernel{AF_NETLINK, 0, 0, 0};
+  iovec piece{&request, sizeof request};
+  const msghdr message{&kernel, sizeof kernel, &piece, 1, nullptr, 0, 0};
+  EXPECT_GIVES(sendmsg(socket(AF_NETLINK, SOCK_RAW, protocol), &message, 0), sizeof request);
+}
+
+HEAVY_CASE(Driver, ThatIsGivenASocketByIoctlGetsEveryByte) {
+  expect_kernel_has_all(a, b, [&] { EXPECT_GIVES(ioctl(file_with(""), NBD_SET_SOCK, b), -ENOTTY); });
+}
+
+HEAVY_CASE(Driver, ThatIsGivenASocketByNetlinkGetsEveryByte) {
+  expect_kernel_has_all(a, b, [&] { send_number_by_netlink(NETLINK_GENERIC, b); });
+}
+
+HEAVY_CASE(Driver, AMapOfSocketsGetsEveryByte) {
+  expect_kernel_has_all(a, b, [&] { EXPECT_GIVES(put_in_map(BPF_MAP_TYPE_SOCKMAP, b), 0); });
+}
+
+HEAVY_CASE(Driver, ASocketsNumberInOtherPlacesLeavesItsRings) {
+  EXPECT_GIVES(put_in_map(BPF_MAP_TYPE_ARRAY, b), 0);
+  send_number_by_netlink(NETLINK_ROUTE, b);
+  EXPECT_SENDS(write(a, "x", 1), 1);
 }
 
 CASE(Taking, FromItselfMakesADuplicate) {
