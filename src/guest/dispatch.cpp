@@ -26,6 +26,7 @@
 #include "guest/socket/locks.hpp"
 #include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/options.hpp"
+#include "guest/socket/other_file.hpp"
 #include "guest/socket/splice.hpp"
 #include "guest/socket/transfer.hpp"
 #include "guest/sys/fault_signals.hpp"
@@ -134,6 +135,7 @@ long epoll_control(const Call& call) {
 long file_control(const Call& call) {
   const int command = static_cast<int>(call.arg[1]);
   if (command == F_DUPFD || command == F_DUPFD_CLOEXEC) return attentively<duplicate>(call);
+  if (command == F_SETLK || command == F_SETLKW) OtherFile::note_lock();
   if (is_lock_command(command)) return on_socket<lock_below_marks>(call);
   if (command == F_SETFL) return on_socket<set_socket_flags>(call);
   return is_a(Kind::kPrivate, call.arg[0]) ? -EBADF : kPass;
@@ -403,8 +405,11 @@ bool intercepts_only_on_own_descriptors(long number) {
 
 long dispatch(const Call& call) {
   const Rule rule = rule_for(call.number);
-  if (rule.when <= When::kAnyDescriptors && in_vfork_child(front::this_thread()))
-    return is_sandboxed() ? kPass : dispatch_in_vfork_child(call);
+  if (rule.when <= When::kAnyDescriptors && in_vfork_child(front::this_thread())) {
+    if (is_sandboxed()) return kPass;
+    if (call.number == SYS_exit_group) leave_sets_in_vfork_child();
+    return dispatch_in_vfork_child(call);
+  }
   return applies(rule.when, call) ? rule.handle(call) : kPass;
 }
 

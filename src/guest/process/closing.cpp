@@ -16,6 +16,7 @@
 #include "guest/process/vfork.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/socket/other_file.hpp"
 #include "guest/sys/standard_numbers.hpp"
 #include "guest/wait/sharing.hpp"
 
@@ -81,8 +82,8 @@ bool is_ready_for_replacing(int onto) {
   constexpr int64_t kPatience = 20 * kMillisecond;
   Socket* socket = socket_at(onto);
   if (socket == nullptr) return !is_parked(onto);
-  return socket->saved.load() != nullptr ? static_cast<bool>(TurnsIfFree(*socket, kPatience))
-                                         : await_fresh_descriptors(*socket, kPatience);
+  return await_fresh_descriptors(*socket, kPatience) &&
+         (socket->saved.load() == nullptr || TurnsIfFree(*socket, kPatience));
 }
 
 // Programs count on the next file to get the number, so the close gives a running call the time to finish.
@@ -139,6 +140,7 @@ long copy_descriptor(const Call& call) {
   }
   if (replaces && from != onto && !is_ready_for_replacing(onto)) return handle_agent_notices(), -EBUSY;
   if (replaces) before_replacing(from, onto);
+  if (replaces && from != onto) OtherFile::give_back_number(onto);
   const LateClose replaced(replaces && from != onto && sys(SYS_fcntl, from, F_GETFD) >= 0 ? onto : -1);
   const Locked locked(process_lock);
   if (is_a(Kind::kPrivate, from)) return -EBADF;
@@ -170,6 +172,7 @@ long duplicate(const Call& call) {
 long close_descriptor(const Call& call) {
   const auto descriptor = static_cast<int>(call.arg[0]);
   hand_back_for_next_program(descriptor, descriptor);
+  OtherFile::give_back_number(descriptor);
   Socket* remaining = nullptr;
   {
     const Locked locked(process_lock);
@@ -199,6 +202,7 @@ long close_descriptors(const Call& call) {
     const auto last_followed = static_cast<int>(std::min<uint32_t>(last, descriptor_limit() - 1));
     hand_back_for_next_program(static_cast<int>(first), last_followed);
     for (auto descriptor = static_cast<int>(first); descriptor <= last_followed; ++descriptor) {
+      OtherFile::give_back_number(descriptor);
       if (may_hold_up_others(descriptor)) close_descriptor(call_of(SYS_close, descriptor));
     }
   }

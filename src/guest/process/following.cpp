@@ -123,7 +123,7 @@ void release_if_call_is_over(Socket& socket) {
 }
 
 void unfollow(int descriptor, bool is_open) {
-  if (is_open) OtherFile::give_back_number(descriptor);
+  if (is_open) OtherFile::try_to_give_back_number(descriptor, Deadline::kNever);
   File* file = file_at(descriptor);
   if (file == nullptr || file->kind == Kind::kPrivate) return;
   if (is_open) align_watches(*file);

@@ -1,8 +1,11 @@
 #include "guest/socket/other_file.hpp"
 
+#include <fcntl.h>
+
 namespace nearwire::guest {
 
 OtherFile* OtherFile::newest_;
+Atomic<uint32_t> OtherFile::locks_;
 
 // A pinned socket's call is made in one step.
 OtherFile::OtherFile(const Socket& socket, TurnLock& turn, long descriptor)
@@ -29,26 +32,51 @@ void OtherFile::end_borrowing() {
       *link = older_;
       continue;
     }
-    is_last &= (*link)->descriptor_ != descriptor_;
+    is_last &= (*link)->descriptor_ != descriptor_ && (*link)->old_number_ != descriptor_;
     link = &(*link)->older_;
   }
-  if (is_copy_) return close_private(descriptor_);
-  if (is_last && word_at(descriptor_).path() == Path::kBorrowed) set_file_at(descriptor_, nullptr);
+  if (is_copy_ && !may_hold_new_lock()) close_private(descriptor_);
+  if (!is_copy_ && is_last && word_at(descriptor_).path() == Path::kBorrowed) set_file_at(descriptor_, nullptr);
+}
+
+// The program may have opened the file again. Closing the copy would drop its lock, so that then stays open.
+bool OtherFile::may_hold_new_lock() const {
+  struct flock any {
+    F_WRLCK, SEEK_SET, 0, 0, 0
+  };
+  return locks_.load() != locks_before_ && sys(SYS_fcntl, descriptor_, F_OFD_GETLK, &any) == 0 &&
+         any.l_type != F_UNLCK;
 }
 
 void OtherFile::give_back_number(int descriptor) {
-  if (word_at(descriptor).path() != Path::kBorrowed) return;
-  set_file_at(descriptor, nullptr);
-  for (OtherFile* each = newest_; each != nullptr; each = each->older_) {
-    if (each->descriptor_ != descriptor) continue;
-    __atomic_store_n(&each->descriptor_, private_copy(descriptor), __ATOMIC_SEQ_CST);
-    each->is_copy_ = true;
-    each->turn_.await_fresh_descriptors(Deadline::kNever);
+  for (; word_at(descriptor).path() == Path::kBorrowed; nap(100 * kMicrosecond)) {
+    const Locked locked(process_lock);
+    if (try_to_give_back_number(descriptor, 0)) return;
   }
 }
 
+bool OtherFile::try_to_give_back_number(int descriptor, int64_t patience) {
+  if (word_at(descriptor).path() != Path::kBorrowed) return true;
+  for (OtherFile* each = newest_; each != nullptr; each = each->older_) {
+    if (each->descriptor_ == descriptor) {
+      each->locks_before_ = locks_.load();
+      __atomic_store_n(&each->descriptor_, private_copy(descriptor), __ATOMIC_SEQ_CST);
+      each->is_copy_ = true;
+      each->old_number_ = descriptor;
+    }
+    if (each->old_number_ != descriptor) continue;
+    if (!each->turn_.await_fresh_descriptors(patience)) return false;
+    each->old_number_ = -1;
+  }
+  set_file_at(descriptor, nullptr);
+  return true;
+}
+
+// A word that stays borrowed only sends calls the slow way.
 void OtherFile::forget_all() {
-  while (newest_ != nullptr) newest_->end_borrowing();
+  for (; newest_ != nullptr; newest_ = newest_->older_) {
+    if (newest_->is_copy_) close_private(newest_->descriptor_);
+  }
 }
 
 }  // namespace nearwire::guest

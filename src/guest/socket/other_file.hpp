@@ -20,20 +20,30 @@ class OtherFile {
   // -1 if the program has closed it, and there was no room for a copy.
   [[nodiscard]] int descriptor() const { return __atomic_load_n(&descriptor_, __ATOMIC_ACQUIRE); }
 
+  // Before the program closes a descriptor, with no lock held. Waits for any step that has read its number.
+  static void give_back_number(int descriptor);
+  // Before the program locks a file.
+  static void note_lock() { locks_.fetch_add(1); }
+
   // These need process_lock.
 
-  // Before the program closes a descriptor. Waits for any step that has read its number.
-  static void give_back_number(int descriptor);
+  // False if a step outlasts the patience.
+  static bool try_to_give_back_number(int descriptor, int64_t patience);
   // In the child of a fork.
   static void forget_all();
 
  private:
   void end_borrowing();
 
+  [[nodiscard]] bool may_hold_new_lock() const;
+
   static OtherFile* newest_;
+  static Atomic<uint32_t> locks_;
 
   TurnLock& turn_;
   int descriptor_;
+  int old_number_ = -1;        // that a step may still use
+  uint32_t locks_before_ = 0;  // the copy was made
   bool is_listed_ = false;
   bool is_copy_ = false;
   OtherFile* older_ = nullptr;

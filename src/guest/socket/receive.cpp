@@ -313,8 +313,9 @@ class Reception {
       return kTryAgain;  // the news was stale, so the place to wait is the ring
     if (!waited_ && !transfer_.must_step_in_turn())
       return front::block(transfer_.kernel_step(descriptor(), SIZE_MAX, 0).call);
-    if (const long result = take_queued(); result != -EAGAIN || !may_block()) return result;
-    begin_waiting();
+    const long result = take_queued();
+    if (may_block() && (result == -EAGAIN || wait_all_)) begin_waiting();
+    if (result != -EAGAIN || !may_block()) return result;
     if (!await_kernel(descriptor(), POLLIN, deadline_)) return -EAGAIN;
     return signal_is_held() ? interrupted(deadline_) : kTryAgain;
   }
@@ -330,6 +331,8 @@ class Reception {
       if (is_at_urgent_mark()) return kNothingAtHand;
       if (is_empty) return has_ended ? kNothingAtHand : -EAGAIN;
     }
+    // No flag keeps a splice from waiting for a blocking socket.
+    if (transfer_.consumes && !is_news_for_read(descriptor(), poll_now(descriptor(), POLLIN))) return -EAGAIN;
     return make(transfer_.kernel_step(descriptor(), SIZE_MAX, MSG_DONTWAIT).call);
   }
 

@@ -37,11 +37,13 @@ class Transmission {
   }
 
  private:
-  enum class Next { kReturn, kWriteKernel, kWaitForKernel };
+  enum class Next { kReturn, kLookAgain, kWriteKernel, kWaitForKernel };
 
   // False if the call is over.
   bool step() {
     switch (look()) {
+      case Next::kLookAgain:
+        return true;
       case Next::kWriteKernel:
         write_kernel();
         return false;
@@ -203,6 +205,9 @@ class Transmission {
       begin_kernel_call(limit, MSG_DONTWAIT | (limit < transfer_.left() ? MSG_MORE : 0));
       result = span_ > 0 || limit == 0 || transfer_.left() == 0 ? make(call_) : -EAGAIN;
       end_kernel_call(result);
+      // A long sendfile lets other threads have the turn between its steps, as the kernel does.
+      if (result > 0 && result == static_cast<long>(span_) && transfer_.left() > 0 && transfer_.lets_others_in)
+        return Next::kLookAgain;
     } while (result == static_cast<long>(span_) && transfer_.left() > 0);
     if (result < 0) fail(result);
     const bool source_ran_dry = transfer_.consumes && transfer_.done > 0 && result == -EAGAIN && span_ > 0;

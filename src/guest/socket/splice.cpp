@@ -25,6 +25,7 @@ class FileSource final : public Transfer {
       : socket_(socket), call_(call), file_(socket, socket.out.turn, call.arg[1]) {
     descriptor = static_cast<int>(call.arg[0]);
     size = std::min<size_t>(call.arg[3], kMostBytes);
+    lets_others_in = *channel::single_threaded == 0;
   }
 
   long move(unsigned char* ring_bytes, size_t count) override {

@@ -35,7 +35,7 @@ class alignas(4) TurnLock {
   // For the holder itself.
   void leave_chore() { wanted_.fetch_or(kChore); }
   void use_descriptors() {
-    uses_descriptors_.store_release(1);
+    uses_descriptors_.store_release(kUses);
     asm volatile("" ::: "memory");
   }
   // Runs a copy that may wait for a page.
@@ -62,6 +62,11 @@ class alignas(4) TurnLock {
   }
 
  private:
+  // The values of `uses_descriptors_`, beside 0. A waiter writes the second, and so sees the holder's next
+  // store however briefly the turn was free.
+  static constexpr uint8_t kUses = 1;
+  static constexpr uint8_t kUsesOld = 2;
+
   static constexpr uint16_t kSleepers = 1;
   static constexpr uint16_t kChore = 2;
 

@@ -404,6 +404,14 @@ void lend_set_in_vfork_child(EpollSet& set) {
   remove_user(*set.shared, own_id());
 }
 
+void leave_sets_in_vfork_child() {
+  if (!any_set_is_shared.load()) return;
+  const Locked locked(process_lock);
+  for_each_set([](EpollSet& set) {
+    if (set.shared != nullptr) remove_user(*set.shared, own_id() | SetUsers::kByExec);
+  });
+}
+
 void sets_after_vfork(void (*visit)(File&)) {
   if (!any_set_is_shared.load()) return;
   for_each_set([visit](EpollSet& set) {

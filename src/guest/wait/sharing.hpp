@@ -60,5 +60,7 @@ void give_up_set(EpollSet& set, void (*visit)(File& member));
 // In the child of a vfork, in place of `lend_set`. It makes no descriptor. The parent then calls the second.
 void lend_set_in_vfork_child(EpollSet& set);
 void sets_after_vfork(void (*visit)(File& socket));
+// In such a child that exits, and so has left the sets to nobody. With no lock held.
+void leave_sets_in_vfork_child();
 
 }  // namespace nearwire::guest
