@@ -285,7 +285,8 @@ long send_from_buffers(Socket& socket, const Call& call) {
 
 long receive_messages(Socket& socket, const Call& call) {
   // Steps would ignore SO_RCVLOWAT.
-  if (socket.is(State::kPinned) && socket.path == Path::kDirect) return as_reported(socket, front::block(call));
+  if (socket.is(State::kPinned) && socket.path == Path::kDirect)
+    return as_reported(socket, front::block(call));
   auto* programs_timeout = pointer<timespec>(call.arg[4]);
   const int64_t timeout = read_timeout(programs_timeout);
   if (timeout < 0) return timeout;

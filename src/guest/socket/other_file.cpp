@@ -36,7 +36,8 @@ void OtherFile::end_borrowing() {
     link = &(*link)->older_;
   }
   if (is_copy_ && !may_hold_new_lock()) close_private(descriptor_);
-  if (!is_copy_ && is_last && word_at(descriptor_).path() == Path::kBorrowed) set_file_at(descriptor_, nullptr);
+  if (!is_copy_ && is_last && word_at(descriptor_).path() == Path::kBorrowed)
+    set_file_at(descriptor_, nullptr);
 }
 
 // The program may have opened the file again. Closing the copy would drop its lock, so that then stays open.

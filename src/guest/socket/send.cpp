@@ -206,7 +206,8 @@ class Transmission {
       result = span_ > 0 || limit == 0 || transfer_.left() == 0 ? make(call_) : -EAGAIN;
       end_kernel_call(result);
       // A long sendfile lets other threads have the turn between its steps, as the kernel does.
-      if (result > 0 && result == static_cast<long>(span_) && transfer_.left() > 0 && transfer_.lets_others_in)
+      if (result > 0 && result == static_cast<long>(span_) && transfer_.left() > 0 &&
+          transfer_.lets_others_in)
         return Next::kLookAgain;
     } while (result == static_cast<long>(span_) && transfer_.left() > 0);
     if (result < 0) fail(result);

@@ -43,7 +43,7 @@ class Transfer {
   bool kernel_only = false;           // the call has something that only the kernel can honour
   bool is_under_way = false;          // the program's call has waited, or has moved an earlier message
   bool has_control_messages = false;  // of a send
-  bool lets_others_in = false;  // between its steps
+  bool lets_others_in = false;        // between its steps
   bool consumes = false;              // `move` cannot be undone, as with a pipe
 
  protected:

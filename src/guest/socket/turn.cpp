@@ -37,7 +37,8 @@ bool TurnLock::await_fresh_descriptors(int64_t patience) {
   const bool is_synced = sync_notes();
   if (!is_synced) nap(100 * kMicrosecond);
   uses_descriptors_.replace(kUses, kUsesOld);
-  for (const int64_t start = rough_now(); is_synced ? uses_descriptors_.load() == kUsesOld : taken_.load() != 0;) {
+  for (const int64_t start = rough_now();
+       is_synced ? uses_descriptors_.load() == kUsesOld : taken_.load() != 0;) {
     const int64_t waited = rough_now() - start;
     if (waited >= patience) return false;
     waited < kSpin ? __builtin_ia32_pause() : nap(std::min(waited, kMillisecond));
