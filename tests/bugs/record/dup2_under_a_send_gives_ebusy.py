@@ -8,7 +8,6 @@ import collections
 import os
 import socket
 import tempfile
-import threading
 import time
 
 from pair import CONTROL, End, background, connect, outcome, run
@@ -19,11 +18,11 @@ def stream(c, file):
         os.sendfile(c.fileno(), file.fileno(), 0, 1 << 30)
 
 
-def replace_under_call(c):
+def replace_under_call(c, is_control):
     file = tempfile.TemporaryFile()
     file.truncate(1 << 30)
     dead = socket.socketpair()[0]
-    sending = background(lambda: time.sleep(1) if IS_CONTROL else stream(c, file))
+    sending = background(lambda: time.sleep(1) if is_control else stream(c, file))
     time.sleep(0.5)
     result = outcome(lambda: os.dup2(dead.fileno(), c.fileno()) and "done")
     result == "done" or c.shutdown(socket.SHUT_RDWR)
@@ -33,12 +32,11 @@ def replace_under_call(c):
 
 def main():
     writer, reader = End("vm0"), End("vm1")
-    writer(f"IS_CONTROL = {CONTROL}\n0")
     results = collections.Counter()
     for _ in range(20):
         connect(writer, reader)
-        reader.tell("while c.recv_into(b, 1 << 20, socket.MSG_TRUNC): pass\n0".replace("while", "b = bytearray(1 << 20)\nwhile"))
-        results[writer("replace_under_call(c)")] += 1
+        reader.tell("b = bytearray(1 << 20)\nwhile c.recv_into(b, 1 << 20, socket.MSG_TRUNC): pass\n0")
+        results[writer(f"replace_under_call(c, {CONTROL})")] += 1
         reader.hear()
     print("dup2:", dict(results))
     return set(results) != {"done"}

@@ -8,9 +8,8 @@ guest closes its private copy, which silently drops that lock: a second process 
 import fcntl
 import os
 import tempfile
-import time
 
-from pair import CONTROL, End, background, connect, outcome, run
+from pair import CONTROL, End, connect, outcome, run
 
 
 def is_locked(path):
