@@ -11,6 +11,7 @@
 
 #include "front/entry/frame.hpp"
 #include "front/rewriter/generated_code.hpp"
+#include "guest/sys/fault_signals.hpp"
 #include "guest/sys/signals.hpp"
 
 namespace nearwire::front {
@@ -59,12 +60,15 @@ bool mend_stray_jump(greg_t& next) {
   Thread& thread = this_thread();
   if (thread.note.descriptor != guest::Note::kNone) return false;
   const guest::HoldingSignals holding(thread);
-  const guest::FaultSignals faults = thread.faults;  // they describe the mask that this handler returns to
+  // These describe the mask that this handler returns to, and not its own.
+  const guest::FaultSignals faults = thread.faults;
+  thread.faults.state = guest::FaultSignals::kUnknown;
   const uint8_t* site = nullptr;
   guest::on_spare_stack(thread, [&] {
     site = restore_copy_that_led_to(guest::pointer<const uint8_t>(next));
     if (site != nullptr) meet_unsearchable_code();
   });
+  guest::restore_fault_signals(thread);
   thread.faults = faults;
   if (site != nullptr) next = word(site);
   return site != nullptr;

@@ -293,14 +293,13 @@ size_t assemble_original(const Stub& stub, uint8_t* into) {
   return size + stub.after;
 }
 
-// `memory` is /proc/self/mem. Another thread may have restored the copy already.
-bool restore_copy(const Stub& stub, long shift, int memory) {
+// Another thread may have restored the copy already.
+bool restore_copy(const Stub& stub, long shift) {
   uint8_t original[Stub::kWatch];
   uint8_t jump[kJumpLength];
   uint8_t found[Stub::kWatch];
   const auto has = [&](const uint8_t* address, const uint8_t* bytes, long size) {
-    return sys(SYS_pread64, memory, found, size, address + shift) == size &&
-           std::equal(found, found + size, bytes);
+    return guest::copy_from_outside(found, address + shift, size) && std::equal(found, found + size, bytes);
   };
   const long size = guest::word(assemble_original(stub, original));
   Assembler(jump, stub.jump).relative({0xe9}, stub.code + stub.start);
@@ -309,7 +308,12 @@ bool restore_copy(const Stub& stub, long shift, int memory) {
   uint8_t room[Stub::kWatch];
   long copied = static_cast<long>(assemble_room(stub, room));
   while (copied > 0 && !has(stub.site, room, copied)) --copied;
-  return copied > 0 && sys(SYS_pwrite64, memory, original, copied, stub.site + shift) == copied;
+  auto* const copy = const_cast<uint8_t*>(stub.site + shift);
+  if (copied == 0 || guest::copy_from_outside(copy, original, copied)) return copied != 0;
+  const uintptr_t first = page_down(reinterpret_cast<uintptr_t>(copy));
+  const Code pages{guest::pointer<const uint8_t>(guest::word(first)),
+                   page_up(guest::word(copy + copied)) - first};
+  return CodeWriter(pages, PROT_READ | PROT_EXEC).write(copy, original, copied);
 }
 
 bool overlap(Code first, Code second) {
@@ -403,11 +407,10 @@ const uint8_t* new_place_of(const uint8_t* address) {
 }
 
 const uint8_t* restore_copy_that_led_to(const uint8_t* address) {
-  const OpenFile memory(sys(SYS_openat, AT_FDCWD, "/proc/self/mem", O_RDWR | O_CLOEXEC));
   for (const Arena* arena = newest_arena.load(); arena != nullptr; arena = arena->older) {
     for (const Stub& stub : arena->stubs()) {
       const long shift = address - (stub.code + stub.start);
-      if (restore_copy(stub, shift, memory.descriptor())) return stub.site + shift;
+      if (restore_copy(stub, shift)) return stub.site + shift;
     }
   }
   return nullptr;

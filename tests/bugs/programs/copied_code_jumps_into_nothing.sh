@@ -35,6 +35,7 @@ compare ./remap
 # jump in padding. A thread copies each, and reads the tail of a connection with it.
 cat >rooms.c <<'END'
 #include <pthread.h>
+#include <sys/prctl.h>
 #include "tail.h"
 extern char rooms[], before[], around[], branch[], operand[], padding[], end[];
 asm(".text; rooms: zero: .long 0; .fill 64, 1, 0x90\n"
@@ -45,6 +46,8 @@ asm(".text; rooms: zero: .long 0; .fill 64, 1, 0x90\n"
     "padding: mov %rdx, %rdx; nop; xor %eax, %eax; syscall; ret; nopl 1(%rax, %rax, 1); end:");
 void *take_tail(void *routine) {
   int s = warm_connection();
+  prctl(PR_SET_DUMPABLE, 0);  // as after dropping root, which closes /proc/self/mem
+  setfsuid(65534);
   char *copy = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   mprotect(memcpy(copy, rooms, end - rooms), 4096, PROT_READ | PROT_EXEC);
   read_tail_and_exit(s, CONTROL ? routine : copy + ((char *)routine - rooms));
