@@ -37,7 +37,7 @@ name and bytes, and those of `sysenter` and `int 0x80`. It was a search, and no 
 
 ## Before the first trigger
 
-Nobody has seen who mapped such code. The JVM and PHP's compiler therefore pull the trigger as they are loaded. Node and Erlang make a thread or an
+Nobody has seen who mapped such code. PHP's compiler therefore pulls the trigger as it is loaded, and a JVM by the first library that it loads. Node and Erlang make a thread or an
 epoll set first. PCRE's and libffi's memory is known by its allocator's chain of blocks, which must cover the whole mapping.
 
 We rejected `mmap` as a trigger. Allocators and sanitizers call it before libc is ready, newer musl has no `mmap64` to pass the call to, and
@@ -46,8 +46,7 @@ some libraries patch its first bytes.
 ## What it costs
 
 The first trigger reads `/proc/self/maps`. Runtimes that are not listed and keep writable code, such as .NET and PyPy, stay on TCP. So does
-a program with text relocations. A runtime now goes to TCP if a plugin maps writable code or needs executable stacks. So does a JVM that
-is loaded as another library's dependency before the process has a thread or a socket.
+a program with text relocations. A runtime now goes to TCP if a plugin maps writable code or needs executable stacks.
 
 Our first rule spared only the first thread's executable stack, and an existing test with threads failed. A mapping with `MAP_STACK`, and the
 `mprotect` that follows it, are spared too.

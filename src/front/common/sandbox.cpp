@@ -67,6 +67,12 @@ bool covers(int assured, const Status& own) {
 
 int assurance;
 
+bool may_read_counter() {
+  int state = PR_TSC_ENABLE;
+  sys(SYS_prctl, PR_GET_TSC, &state, 0, 0, 0);
+  return state == PR_TSC_ENABLE;
+}
+
 bool is_kernels(long result) {
   return result >= 0 || result == -EBADF || result == -EINVAL || result == -EFAULT || result == -ESRCH;
 }
@@ -185,7 +191,8 @@ void note_assurance(char* const* environment) {
 }
 
 bool may_start_guest() {
-  return covers(assurance, Status());
+  const Status status;
+  return status.filters == 0 ? may_read_counter() : covers(assurance, status);
 }
 
 bool may_start_guest(char* const* environment) {
@@ -199,9 +206,7 @@ bool has_one_thread() {
 }
 
 bool filter_allows_guest() {
-  int counter = PR_TSC_ENABLE;
-  return judge_filter() != Verdict::kForbids &&
-         (sys(SYS_prctl, PR_GET_TSC, &counter, 0, 0, 0) != 0 || counter == PR_TSC_ENABLE);
+  return judge_filter() != Verdict::kForbids && may_read_counter();
 }
 
 // A profile may forbid reading the label. SELinux says "kernel" until a policy has been loaded.

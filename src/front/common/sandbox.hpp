@@ -20,7 +20,7 @@ inline constexpr std::string_view kCallsBeforeTrial[] = {
 // so that its descendants do not take it to cover a filter that was added later.
 void note_assurance(char* const* environment);
 
-// Whether the process has no filter, or an assurance.
+// Whether the process has an assurance, or has no filter and may read the time-stamp counter.
 bool may_start_guest();
 // The same, for a program that this process would execute with this environment.
 bool may_start_guest(char* const* environment);

@@ -116,7 +116,7 @@
 .macro leave_guest
   lea FRAME_SIZE(%rsp), %rsp
   unwind_without_frame
-  movl $NOTE_NONE, THREAD_NOTE(%r11)
+  movq $NOTE_NONE, THREAD_NOTE(%r11)  // all of it
   cmpq $0, THREAD_HELD(%r11)
   jne .Ldeliver
   jmp *%rcx
@@ -345,6 +345,7 @@ symbol nearwire_enter_slow
 
 // Calls the function in rax with the Frame and the thread, on the stack in rcx unless that is null.
 .Lcall:
+  movb $0, THREAD_IS_IN_ENTRY(%r11)
   for_arguments save
   save rbp, FRAME_RBP
   mov %rsp, %rdi

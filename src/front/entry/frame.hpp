@@ -38,6 +38,8 @@ static_assert(offsetof(Thread, note.descriptor) == THREAD_NOTE && offsetof(Threa
               offsetof(Thread, short_path_stack) == THREAD_SHORT_PATH_STACK &&
               offsetof(Thread, tcp_bytes_at) == THREAD_TCP_BYTES_AT &&
               offsetof(Thread, direct_wait_began) == THREAD_DIRECT_WAIT_BEGAN);
+static_assert(offsetof(Thread, note.is_in_entry) == THREAD_IS_IN_ENTRY &&
+              sizeof(guest::Note) == sizeof(long));
 static_assert(offsetof(Thread, alternate_stack) == THREAD_ALTERNATE_STACK &&
               offsetof(Thread, alternate_size) == THREAD_ALTERNATE_SIZE &&
               guest::Evicting::kHeld == HELD_BY_EVICTION);

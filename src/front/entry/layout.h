@@ -4,6 +4,7 @@
 // NOLINTBEGIN(modernize-macro-to-enum,cppcoreguidelines-macro-usage)
 #define THREAD_NOTE 0
 #define THREAD_USE 4
+#define THREAD_IS_IN_ENTRY 5
 #define THREAD_OWES_WAKES 8  // and in the next byte, whether a vfork child is using the record
 #define THREAD_IN_VFORK 9
 #define THREAD_IS_TAKEN 10

@@ -34,9 +34,8 @@ extern "C" {
 [[gnu::visibility("hidden")]] long nearwire_thread_offset;
 }
 
-// The JVM's and PHP's compilers, if the program is linked with one. See `loads_unseen_code`.
-// NOLINTNEXTLINE(readability-identifier-naming)
-extern "C" [[gnu::weak, gnu::visibility("default")]] const char gHotSpotVMStructs, zend_jit_status;
+// PHP's compiler, if the program is linked with it. See `loads_unseen_code`.
+extern "C" [[gnu::weak, gnu::visibility("default")]] const char zend_jit_status;
 
 // AddressSanitizer refuses to start unless it is the first library, in case another hides its interceptors.
 // The triggers only pass their calls on.
@@ -192,7 +191,7 @@ void start_with(char** environment) {
   become(*guest::take_thread());
   const guest::HoldingSignals holding(this_thread());
   guest::start(environment);
-  if (&gHotSpotVMStructs != nullptr || &zend_jit_status != nullptr) catch_all_calls();
+  if (&zend_jit_status != nullptr) catch_all_calls();
 }
 
 // glibc has not set `environ` yet, and musl gives a constructor no arguments.

@@ -1,5 +1,6 @@
 #include "guest/sys/evicted_call.hpp"
 
+#include <fcntl.h>
 #include <sys/uio.h>
 
 #include <span>
@@ -19,6 +20,12 @@ long flags_of(const Call& call) {
 bool is_write(long number) {
   return number == SYS_write || number == SYS_writev || number == SYS_pwritev2 || number == SYS_sendto ||
          number == SYS_sendmsg || number == SYS_sendfile;
+}
+
+bool may_block(const Call& call) {
+  const bool takes_file_flags = call.number == SYS_preadv2 || call.number == SYS_pwritev2;
+  return (flags_of(call) & MSG_DONTWAIT) == 0 && !(takes_file_flags && (call.arg[5] & RWF_NOWAIT) != 0) &&
+         (sys(SYS_fcntl, call.arg[0], F_GETFL) & O_NONBLOCK) == 0;
 }
 
 // The same call, for the bytes after those that are done.
@@ -90,6 +97,7 @@ long wait_out(Call call, int argument, const Thread& thread) {
 // It waits until the socket is ready. A call that moved no byte would take an error that belongs to the next.
 long finish_on_socket(const Call& call, long done, const Thread& thread) {
   const bool writes = is_write(call.number);
+  if (!may_block(call)) return done > 0 ? done : kRestart;
   Rest rest;
   if (done > 0 && (!(writes || (flags_of(call) & MSG_WAITALL) != 0) || !rest.prepare(call, done)))
     return done;

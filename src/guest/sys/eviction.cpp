@@ -10,9 +10,10 @@ bool can_be_evicted(const Thread& thread) {
   return thread.is_taken && !thread.in_vfork && thread.is_asleep && thread.note.use == Use::kWaits;
 }
 
-// A note with a descriptor may be that of a direct call, which can last for ever.
 bool is_busy(const Thread& thread) {
-  return thread.note.descriptor == Note::kNoDescriptor && !thread.is_asleep;
+  const int32_t noted = thread.note.descriptor;
+  const bool may_be_direct = noted >= 0 && thread.note.is_in_entry != 0;
+  return noted != Note::kNone && !may_be_direct && !thread.is_asleep;
 }
 
 template <typename Test>

@@ -120,6 +120,7 @@ void hold(Thread& thread, siginfo_t* info, ucontext_t& context, bool interrupts_
 // as they would have if they had been pending together, unless the handler blocks them.
 void end_holding(Thread& thread, int signal, ucontext_t& context) {
   thread.note.descriptor = Note::kNone;
+  thread.note.is_in_entry = 1;
   uint64_t held = 0;
   do {
     held = thread.held;
@@ -236,6 +237,9 @@ void on_signal(int signal, siginfo_t* info, void* raw_context) {
   }
   thread.signals.is_sorting = was_sorting && handler == nullptr;
   if (handler == nullptr) return;
+  // An alternate stack may be too small for a short path, and no fault could then be delivered.
+  if (word(&context) - thread.alternate_stack < thread.alternate_size)
+    thread.short_path_stack = thread.spare_stack;
   if (front::is_delivering(context)) end_holding(thread, signal, context);
   front::run_handler(handler, signal, info, context);
 }

@@ -38,6 +38,8 @@ struct Note {
 
   volatile int32_t descriptor;
   volatile Use use;  // written before `descriptor`
+  volatile uint8_t
+      is_in_entry;  // 0 once the call has come to C++. Until then it may sleep on the direct path
 };
 
 // The rest of what signals.cpp keeps for a thread.

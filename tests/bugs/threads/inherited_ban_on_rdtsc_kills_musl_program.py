@@ -1,0 +1,22 @@
+#!/usr/bin/python3
+"""A launcher traps the time-stamp counter (PR_SET_TSC) and executes a dynamic musl program that never reads it. The library's constructor
+does, in guest::start -> start_clock, before anything has asked PR_GET_TSC. (glibc's own linker reads it, so only musl shows this.)
+
+Control: no ban.
+"""
+import subprocess
+import sys
+import tempfile
+
+from rig import run
+
+with tempfile.TemporaryDirectory() as work:
+    if subprocess.run(f"musl-gcc -xc - -o {work}/next", shell=True, input='int puts(const char*); int main() { puts("runs"); }', text=True).returncode:
+        sys.exit(2)
+    run(r"""
+static int test(void) {
+  setrlimit(RLIMIT_CORE, &(struct rlimit){});
+  if (trigger && prctl(PR_SET_TSC, PR_TSC_SIGSEGV, 0, 0, 0)) return puts("SETUP: prctl");
+  return execl(NEXT, NEXT, NULL);
+}
+""", lambda said: said == "runs", flags=(f'-DNEXT="{work}/next"',))
