@@ -25,10 +25,13 @@ At first we made every such call again, and left alone those that may have done 
 |---|---|
 | It has done nothing, and has no timeout or has updated its own | It is made again, straight to the kernel |
 | `poll` or an epoll wait, with a timeout | The same call, with the time that is left |
-| A call on a socket with a timeout, a long write, or a read with `MSG_WAITALL` | A `ppoll` for the time that is left, and then the same call for the bytes that are left |
+| A call on a socket with a timeout, a long write, or a read with `MSG_WAITALL` | A `poll` for the time that is left, and then the same call for the bytes that are left |
 
-That `ppoll` begins before the filter goes in. It also keeps a second part that would move no byte from taking the socket's error. A thread that
-loses its core in the few instructions before the `ppoll` can still make it under the filter. One that is finishing a call can meet a handler on
+A `splice`, `recvmmsg`, `sendmmsg` or read with `SO_RCVLOWAT` has no such rest. It is cut short only by a filter for all threads, and otherwise stays
+in the guest, where an interrupted wait counts as a signal.
+
+That `poll` begins before the filter goes in. It also keeps a second part that would move no byte from taking the socket's error. A thread that
+loses its core in the few instructions before the `poll` can still make it under the filter. One that is finishing a call can meet a handler on
 its spare stack, in the moments when it is not asleep.
 
 ## What the loader may still ask

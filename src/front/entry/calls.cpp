@@ -1,5 +1,6 @@
 #include "front/entry/calls.hpp"
 
+#include <linux/seccomp.h>
 #include <sys/prctl.h>
 
 #include <algorithm>
@@ -147,7 +148,9 @@ long nearwire_handle(Frame& frame, Thread& thread) {
   thread.note.use = guest::use_of(frame.call);
   if (thread.note.use != guest::Use::kWaits || thread.in_vfork) return handle_call(frame, thread);
   thread.wait_began = __builtin_ia32_rdtsc();
+  thread.slow_call = &frame.call;
   const long result = handle_call(frame, thread);
+  thread.slow_call = nullptr;
   return thread.held == guest::Evicting::kHeld ? guest::finish_evicted_call(frame.call, result, thread)
                                                : result;
 }
@@ -171,7 +174,7 @@ bool start_catching_calls() {
   return true;
 }
 
-void stand_aside() {
+void stand_aside(bool filters_all_threads) {
   guest::keep_process_on_tcp(wire::Reason::kSeccomp);
   guest::leave_home();
   // Its memory is its parent's, which carries on.
@@ -187,7 +190,7 @@ void stand_aside() {
   look_for_library_once_more();
   // Each entry looks at one of these three before it looks for the thread's record.
   guest::nearwire_descriptor_table.size.store(0);
-  guest::evict_other_threads();
+  guest::evict_other_threads(filters_all_threads);
   guest::give_back_signals();
   guest::nearwire_wakes_may_be_owed = false;
   nearwire_stands_aside = true;
@@ -251,7 +254,7 @@ long handle_common_call(Frame& frame, Thread& thread) {
   const guest::Call& call = frame.call;
   if (thread.vfork_child_stands_aside) return guest::kPass;
   if (guest::installs_filter(call) || takes_counter_away(call, thread)) {
-    stand_aside();
+    stand_aside(call.number == SYS_seccomp && (call.arg[1] & SECCOMP_FILTER_FLAG_TSYNC) != 0);
     return guest::kPass;
   }
   if (call.number == SYS_rt_sigprocmask) {

@@ -10,7 +10,7 @@ namespace nearwire::front {
 bool start_catching_calls();
 
 // For good: every call goes to the kernel untouched, and nothing here reads a thread's record again.
-void stand_aside();
+void stand_aside(bool filters_all_threads = false);
 // In the child of a fork, whose parent may have had a thread in the middle of that.
 void forget_standing_aside();
 

@@ -17,6 +17,11 @@ long flags_of(const Call& call) {
   return call.number == SYS_recvfrom || call.number == SYS_sendto ? call.arg[3] : 0;
 }
 
+bool is_read(long number) {
+  return number == SYS_read || number == SYS_readv || number == SYS_preadv2 || number == SYS_recvfrom ||
+         number == SYS_recvmsg;
+}
+
 bool is_write(long number) {
   return number == SYS_write || number == SYS_writev || number == SYS_pwritev2 || number == SYS_sendto ||
          number == SYS_sendmsg || number == SYS_sendfile;
@@ -106,8 +111,9 @@ long finish_on_socket(const Call& call, long done, const Thread& thread) {
   get_option(entry.fd, SOL_SOCKET, writes ? SO_SNDTIMEO : SO_RCVTIMEO, option);
   const int64_t timeout = Deadline::duration(option.tv_sec, option.tv_usec * kMicrosecond);
   if ((done == 0 && timeout == 0) || (flags_of(call) & MSG_PEEK) != 0) return kRestart;
-  TimeLimit limit(timeout == 0 ? Deadline::kNever : left_of(timeout, thread));
-  const long ready = sleep_in(call_of(SYS_ppoll, &entry, 1, limit.argument(), nullptr, 0));
+  // After a stop the kernel would make a ppoll again, under the filter. A poll goes on by restart_syscall.
+  const long ready =
+      sleep_in(call_of(SYS_poll, &entry, 1, timeout == 0 ? -1 : to_milliseconds(left_of(timeout, thread))));
   if (done == 0) return ready == 0 ? -EAGAIN : ready == -EINTR ? ready : kRestart;
   const bool has_failed = (entry.revents & POLLHUP) != 0 && (writes || (entry.revents & POLLERR) != 0);
   return ready <= 0 || has_failed ? done : done + std::max(sleep_in(rest.call), 0L);
@@ -152,6 +158,13 @@ Use use_of(const Call& call) {
   }
 }
 
+bool may_show_cut(const Call& call) {
+  if (call.number == SYS_splice || call.number == SYS_recvmmsg || call.number == SYS_sendmmsg) return true;
+  int low_mark = 1;
+  return is_read(call.number) &&
+         get_option(static_cast<int>(call.arg[0]), SOL_SOCKET, SO_RCVLOWAT, low_mark) && low_mark > 1;
+}
+
 long finish_evicted_call(const Call& call, long result, Thread& thread) {
   thread.note.use = Use::kWrites;
   const bool was_cut = result == -EINTR || result == kRestart;
@@ -168,14 +181,9 @@ long finish_evicted_call(const Call& call, long result, Thread& thread) {
       return was_cut ? wait_out(call, 3, thread) : result;
     case SYS_accept:
     case SYS_accept4:
-    case SYS_read:
-    case SYS_readv:
-    case SYS_preadv2:
-    case SYS_recvfrom:
-    case SYS_recvmsg:
       break;
     default:
-      if (!is_write(call.number)) return was_cut ? kRestart : result;
+      if (!is_read(call.number) && !is_write(call.number)) return was_cut ? kRestart : result;
   }
   return finish_on_socket(call, was_cut ? 0 : result, thread);
 }

@@ -9,6 +9,9 @@ namespace nearwire::guest {
 // What a call on the slow path puts in its note: kWaits if it can be evicted.
 Use use_of(const Call& call);
 
+// Whether it might then return short.
+bool may_show_cut(const Call& call);
+
 // For a thread that holds nothing but its eviction. Takes what the guest would have returned, and gives the
 // call's true result or kRestart.
 long finish_evicted_call(const Call& call, long result, Thread& thread);

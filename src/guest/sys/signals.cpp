@@ -43,6 +43,7 @@ struct SignalAction {
 
 Lock lock;  // guards changes to the rest
 bool taken_over;
+bool given_back;
 SignalAction actions[kSignals + 1];  // as the program set them
 uint64_t handled;                    // the signals that have one of the program's handlers
 
@@ -278,12 +279,17 @@ void take_over_signals() {
 void give_back_signals() {
   if (!taken_over) return;
   const Locked locked(lock);
+  given_back = true;
   restore_fault_signals(front::this_thread());
   front::this_thread().signals.queue.return_to_kernel();
   for (int signal = 1; signal <= kSignals; ++signal) {
     if ((handled & signal_bit(signal)) != 0 || reports_bad_memory(signal))
       set_kernels_action(signal, programs_action(signal));
   }
+}
+
+void note_unseen_handler(Thread& thread) {
+  if (given_back) thread.held = signal_bit(Evicting::kSignal);
 }
 
 bool signals_taken_over() {

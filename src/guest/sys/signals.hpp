@@ -27,6 +27,9 @@ inline bool copy(void* to, const void* from, size_t count) {
   return nearwire_copy(to, from, count);
 }
 
+// For a wait that has been interrupted. Once the signals have been given back, only that shows a handler.
+void note_unseen_handler(Thread& thread);
+
 // `front::block`, for a caller that has its Thread at hand. It sleeps on the program's stack, since the guest
 // may give the signals back meanwhile, and handlers then run wherever the thread is.
 inline long block(const Call& call, Thread& thread) {
@@ -34,6 +37,7 @@ inline long block(const Call& call, Thread& thread) {
   thread.is_asleep = true;
   const long result = nearwire_interruptible(&call, &thread.held, stack);
   thread.is_asleep = false;
+  if (result == -EINTR && call.number == SYS_ppoll) note_unseen_handler(thread);
   return result;
 }
 

@@ -96,6 +96,7 @@ struct alignas(64) Thread {
   uintptr_t alternate_stack;
   size_t alternate_size;
   FaultSignals faults;
+  const Call* volatile slow_call;  // the current one, if it can be evicted
   uint64_t wait_began;      // the time-stamp counter as its slow call, or the timeout of any call, last began
   int32_t id;               // the kernel's, or 0 for the process's first thread
   volatile bool is_asleep;  // in `block`
