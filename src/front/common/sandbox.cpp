@@ -28,7 +28,7 @@ constexpr short kAffinityCalls[] = {SYS_sched_getaffinity, SYS_sched_setaffinity
 constexpr short kOptionalCalls[] = {SYS_kcmp,  SYS_process_vm_readv, SYS_close_range, SYS_munlock, SYS_mlock2,
                                     SYS_mkdir, SYS_fchmod,           SYS_renameat,    SYS_unlinkat};
 // These are made by the trial itself, only for the program, or only in a child that may die.
-constexpr short kUntriedCalls[] = {SYS_clone, SYS_exit, SYS_exit_group, SYS_execve, SYS_ptrace};
+constexpr short kUntriedCalls[] = {SYS_clone, SYS_exit, SYS_exit_group, SYS_execve, SYS_ptrace, SYS_bpf};
 
 enum class Verdict : uint8_t { kUnknown, kForbids, kForbidsAffinity, kAllows };
 Verdict verdict;
