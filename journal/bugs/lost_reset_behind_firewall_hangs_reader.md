@@ -1,10 +1,11 @@
-# A firewall kept a lost reset from being drawn again
+# A firewall keeps a lost reset from being drawn again
 
-A model found it, by reading its own cure for [a lost reset](lost_reset_hangs_reader.md) before it was built.
+A model found it, by reading its own cure for [a lost reset](lost_reset_hangs_reader.md). It is open. Plain TCP does the same.
 
 **Cause.** A keepalive draws no reset from a VM that drops what belongs to no connection.
 
-**Fix.** A socket is reset once [the peer's agent](../asking-the-peers-agent.md) has missed its other end for 1.1 s, and it has
-heard nothing meanwhile. An end with a translated port or address is known by its sequence numbers.
+**Why it stays.** For a while a socket was reset once the peer's agent had missed its other end for 1.1 s. That
+[reset sound connections](query_resets_sandboxed_peer.md), since an agent cannot prove that it would see the other end. It is now done only where the
+address's last owner has died. A cure needs the peer's agent to have seen that very connection before the blackout.
 
-**Test.** `tests/bugs/fleet/lost_reset_behind_firewall_hangs_reader.py` shows it.
+**Test.** `tests/bugs/fleet/lost_reset_behind_firewall_hangs_reader.py` shows it, and is marked as open.

@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <fstream>
 #include <memory>
+#include <sstream>
 
 #include "base/error.hpp"
 #include "base/files.hpp"
@@ -28,6 +29,20 @@ std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> links_and_addresses(int netns) {
   ifaddrs* first = nullptr;
   base::check(getifaddrs(&first), "cannot list addresses");
   return {first, freeifaddrs};
+}
+
+// Reads pairs of lines such as "Tcp: InSegs OutSegs" and "Tcp: 4 5", as TcpInSegs and TcpOutSegs.
+void read_table(const char* path, Counters& counters) {
+  std::ifstream file(path);
+  for (std::string heading, figures; std::getline(file, heading) && std::getline(file, figures);) {
+    std::istringstream names(heading);
+    std::istringstream values(figures);
+    std::string group;
+    names >> group;
+    values >> group;
+    group.pop_back();
+    for (std::string name; names >> name;) values >> counters[group + name];
+  }
 }
 
 }  // namespace
@@ -89,6 +104,32 @@ bool is_unplugged(int netns) {
     has_link = true;
   }
   return has_link;
+}
+
+Counters counters_of_netns(int netns) {
+  const base::NetnsVisit visit(netns);
+  Counters of;
+  read_table("/proc/thread-self/net/snmp", of);
+  read_table("/proc/thread-self/net/netstat", of);
+  std::ifstream ipv6("/proc/thread-self/net/snmp6");
+  for (std::string name; ipv6 >> name;) ipv6 >> of[name];
+  return of;
+}
+
+bool passes_traffic_on(int netns) {
+  Counters of = counters_of_netns(netns);
+  if (of["IpForwDatagrams"] + of["Ip6OutForwDatagrams"] != 0) return true;
+  std::map<std::string, bool> has_address;
+  const auto list = links_and_addresses(netns);
+  for (const ifaddrs* entry = list.get(); entry != nullptr; entry = entry->ifa_next) {
+    if ((entry->ifa_flags & IFF_UP) == 0) continue;
+    const auto* v6 = reinterpret_cast<const sockaddr_in6*>(entry->ifa_addr);
+    const int family = v6 != nullptr ? v6->sin6_family : AF_UNSPEC;
+    const std::string_view label = entry->ifa_name;  // a second IPv4 address may have one like eth0:1
+    has_address[std::string(label.substr(0, label.find(':')))] |=
+        family == AF_INET || (family == AF_INET6 && !IN6_IS_ADDR_LINKLOCAL(&v6->sin6_addr));
+  }
+  return !std::ranges::all_of(has_address, [](const auto& link) { return link.second; });
 }
 
 }  // namespace nearwire::sockets

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -28,5 +29,13 @@ std::vector<std::string> addresses_of_netns(int netns, Reach reach = Reach::kOth
 std::vector<Address> link_local_addresses(int netns);
 // True if it has links besides the loopback, and none of them has a carrier.
 bool is_unplugged(int netns);
+
+// The kernel's counts of its packets, by names such as TcpInSegs.
+using Counters = std::map<std::string, int64_t>;
+Counters counters_of_netns(int netns);
+
+// True if connections to its addresses may end somewhere else: it has forwarded packets, or a link that is up
+// has no address, as a bridge's port or a sandbox's tap has none.
+bool passes_traffic_on(int netns);
 
 }  // namespace nearwire::sockets

@@ -2,7 +2,6 @@
 
 #include <arpa/inet.h>
 #include <linux/bpf.h>
-#include <linux/tcp.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -171,14 +170,6 @@ std::optional<Sequences> read_sequences(const Flow& flow, uint32_t interface) {
   const bool is_connected =
       packet.state != 0 && packet.state != BPF_TCP_LISTEN && packet.state != BPF_TCP_SYN_SENT;
   return is_connected && packet.interface == interface ? std::optional(packet.sequences) : std::nullopt;
-}
-
-bool was_accepted(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  // The end that called has had one more acknowledged, for its SYN.
-  return getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 && info.tcpi_unacked == 0 &&
-         info.tcpi_bytes_acked == info.tcpi_bytes_sent - info.tcpi_bytes_retrans;
 }
 
 // Nearness proves nothing. A first number is a hash of the addresses plus a clock, so two connections with

@@ -28,10 +28,6 @@ int bpf_refusal();
 // Looks in the calling thread's network namespace. Nothing if there is no such connection, or BPF is refused.
 std::optional<Sequences> read_sequences(const Flow& flow, uint32_t interface);
 
-// True if the socket's peer opened the connection. False also if that cannot be told, as with bytes in
-// flight.
-bool was_accepted(int socket);
-
 // True if the two sockets' streams began at the same numbers, in both directions. A true pair fails if a
 // packet is being counted at that very moment, and always once TCP_REPAIR has rebuilt either socket.
 bool are_one_connection(const SocketPlace& one, const SocketPlace& other);

@@ -3,14 +3,13 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <fstream>
 #include <map>
-#include <sstream>
 
 #include "base/error.hpp"
 #include "base/netns.hpp"
 #include "sockets/conntrack.hpp"
 #include "sockets/diag.hpp"
+#include "sockets/namespaces.hpp"
 
 namespace nearwire::sockets {
 namespace {
@@ -20,22 +19,6 @@ constexpr int64_t kIpv6Header = 40;
 constexpr int64_t kUdpHeader = 8;
 constexpr int64_t kTcpHeader = 32;  // with timestamps, which Linux uses by default
 constexpr int64_t kMoreInSyn = 8;
-
-using Counters = std::map<std::string, int64_t>;
-
-// Reads pairs of lines such as "Tcp: InSegs OutSegs" and "Tcp: 4 5", as TcpInSegs and TcpOutSegs.
-void read_table(const char* path, Counters& counters) {
-  std::ifstream file(path);
-  for (std::string heading, figures; std::getline(file, heading) && std::getline(file, figures);) {
-    std::istringstream names(heading);
-    std::istringstream values(figures);
-    std::string group;
-    names >> group;
-    values >> group;
-    group.pop_back();
-    for (std::string name; names >> name;) values >> counters[group + name];
-  }
-}
 
 // A hand-back rebuilds a socket, whose counters then start again.
 uint64_t rise(uint64_t before, uint64_t now) {
@@ -55,12 +38,7 @@ TrafficReader::TrafficReader(int netns)
     : netns_(base::check(fcntl(netns, F_DUPFD_CLOEXEC, 0), "cannot hold a network namespace")) {}
 
 TrafficReader::Counts TrafficReader::read_counts() const {
-  const base::NetnsVisit visit(netns_.get());
-  Counters of;
-  read_table("/proc/thread-self/net/snmp", of);
-  read_table("/proc/thread-self/net/netstat", of);
-  std::ifstream ipv6("/proc/thread-self/net/snmp6");
-  for (std::string name; ipv6 >> name;) ipv6 >> of[name];
+  Counters of = counters_of_netns(netns_.get());
 
   // These count a packet before segmentation offload splits it, and so with one header.
   const int64_t packets = of["IpOutRequests"] + of["Ip6OutRequests"];

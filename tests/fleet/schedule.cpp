@@ -283,7 +283,7 @@ class Schedule {
       Simulation::TcpEnd& end = fleet_.sockets[socket];
       if (end.traffic != Traffic::kIdle || !end.open() || !fleet_.sockets[socket ^ 1].open() || chance(2))
         continue;
-      end.is_owed_reset = true;
+      end.is_owed_reset = !fleet_.runs[fleet_.sockets[socket ^ 1].run].has_firewall;
       fleet_.abort(socket ^ 1);
     }
   }

@@ -128,18 +128,22 @@ TEST(Silence, AVmThatIsWronglyReportedDeadKeepsItsConnectionsUnderLoss) {
   EXPECT_TRUE(std::ranges::all_of(fleet.sockets, &Simulation::TcpEnd::open));
 }
 
-// The next owner drops stray packets. It is paused, and its agent is away for longer than challenges once
+// The next owner drops stray packets. Its agent is away for longer than challenges once
 // went on.
 TEST(Silence, ASocketThatNoChallengeReachesEndsOnceThePeersAgentCanSay) {
   Simulation fleet(3, 1, test_seed(), kSockets);
   const size_t socket = fleet.connect(0, 1);
   fleet.run(1s);
-  fleet.machines[1].paused = true;
-  fleet.runs[fleet.run_of(1)].died = fleet.now;
+  fleet.machines[0].paused = true;
+  fleet.crash_vm(1, 1);
+  fleet.run(200ms);
+  fleet.sockets[socket].heard = fleet.now;  // the dead VM's kernel was still delivering
+  fleet.run(200ms);
   fleet.start_vm(1, 2);
   fleet.runs[fleet.run_of(1)].has_firewall = true;
   fleet.run(50ms);
   fleet.machines[2].paused = true;
+  fleet.resume_agent(0);
   fleet.run(5min);
   ASSERT_TRUE(fleet.sockets[socket].open());
   fleet.resume_agent(2);
@@ -172,6 +176,7 @@ TEST(Schedules, ThatOnceResetLivingConnectionsDoSoNoLonger) {
                                     {3, 227587},
                                     {3, 514343},
                                     {3, 721831},
+                                    {3, 809655},
                                     {5, 205412}}) {
     const Played played = play_schedule(hosts, seed);
     EXPECT_TRUE(played.findings.clean()) << played.story << played.findings.breaches();

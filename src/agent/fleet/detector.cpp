@@ -401,10 +401,12 @@ void Detector::press(const Endpoint& host, Doubt& doubt, Time now, ProbeRound& r
     doubt.pressed_at = now;
     round.pressed.push_back(host);
   }
+  // What this agent heard itself had waited in its queue. Hearsay is dated from the asking.
+  const auto last = heard_.find(host);
+  const bool is_first_hand = last != heard_.end() && now - doubt.silence <= last->second + kHeartbeat + kTick;
+  const Time fell_silent = now - doubt.silence - (is_first_hand ? std::min(doubt.lag, lag_) : 0ms);
   if (doubt.pressing_rounds++ < kLeastRounds || !reaches(doubt.silence, kPatience) ||
-      now < doubt.verdict_from ||
-      is_congested(std::max(doubt.pressed_at, now - doubt.silence - std::min(doubt.lag, lag_) + kFadingAt),
-                   now))
+      now < doubt.verdict_from || is_congested(std::max(doubt.pressed_at, fell_silent + kFadingAt), now))
     return;
   doubt.silent = true;
   doubt.review_until = std::max(doubt.review_until, now + kTick / 2);

@@ -85,7 +85,7 @@ void query_fields(auto& stream, auto& query) {
   stream(query.state, query.tenant, query.incarnation, query.peer_incarnation);
   endpoint_fields(stream, query.flow.local);
   endpoint_fields(stream, query.flow.remote);
-  stream(query.unacknowledged, query.expected, query.cookie);
+  stream(query.unacknowledged, query.expected, query.is_unconfirmed, query.cookie);
   stream.age(query.asked);
 }
 

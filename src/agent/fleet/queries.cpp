@@ -5,6 +5,8 @@
 namespace nearwire::fleet {
 namespace {
 
+constexpr int kEagerMisses = 10;
+
 // The peer's agent may be away for long, or be of a release that does not reply.
 Time rest_after(int unanswered) {
   return unanswered < 6 ? 190ms : unanswered < 30 ? 600ms : 30s;
@@ -24,7 +26,12 @@ void Queries::note(const SocketQuery& reply) {
   if (found == entries_.end()) return;
   Finding& finding = found->second.finding;
   if (reply.asked <= std::max(finding.present, finding.last_miss)) return;
-  found->second.unanswered = 0;
+  if (reply.state == SocketQuery::State::kUnknown) {
+    finding = {.present = finding.present, .is_unknown = true};
+    return;
+  }
+  // A socket whose keepalives draw no reset may be missed for ever.
+  if (finding.misses < kEagerMisses) found->second.unanswered = 0;
   if (reply.state == SocketQuery::State::kPresent) {
     finding = {.present = reply.asked};
   } else {

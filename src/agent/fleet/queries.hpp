@@ -18,6 +18,7 @@ class Queries {
     int misses = 0;  // in a row
     Time first_miss = kForever;
     Time last_miss = kNever;
+    bool is_unknown = false;
   };
 
   // Whether to ask about the socket now. The first query is put off until `first`.

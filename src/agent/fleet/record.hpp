@@ -102,6 +102,7 @@ struct SocketQuery {
     kAsked,
     kPresent,
     kGone,
+    kUnknown,   // the other end may be somewhere that the agent cannot see
     kSilenced,  // needs no reply: the VM at `flow.local` is dead, and has nothing left to deliver
   };
 
@@ -111,7 +112,8 @@ struct SocketQuery {
   uint64_t peer_incarnation = 0;
   sockets::Flow flow{};  // as the asker has it, behind the translations that its host can see
   uint32_t unacknowledged = 0;
-  uint32_t expected = 0;  // with the last, its sequence numbers
+  uint32_t expected = 0;       // with the last, its sequence numbers
+  uint8_t is_unconfirmed = 0;  // it has had nothing but a SYN, so its peer may have no socket yet
   uint64_t cookie = 0;
   Time asked{};     // by the asker's clock
   Endpoint host{};  // that it came from. This is not sent

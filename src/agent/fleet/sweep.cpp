@@ -136,11 +136,12 @@ std::optional<Time> SweepPlanner::Hearing::last_sign(const ListedSocket& socket)
   return present == kNever ? socket.heard : std::max(present, socket.heard.value_or(kNever));
 }
 
-// The peer's agent misses a socket for a moment while a hand-back rebuilds it, and for good if the VM passes
-// the connection on unseen. So the socket must have been asked too.
+// A miss proves nothing by itself: a hand-back may be rebuilding the other end, or the address may lead
+// elsewhere. So the socket must also be older than the news of a death there, and have been asked.
 bool SweepPlanner::Hearing::is_disowned(const ListedSocket& socket) const {
   const Queries::Finding finding = open.queries.finding(socket.cookie);
-  if (!ruling.has_agent || socket.finished || finding.misses < 2) return false;
+  const bool may_be_dead_vms = ruling.reset_before != kNever && socket.heard < ruling.challenge_before;
+  if (!ruling.has_agent || socket.finished || finding.misses < 2 || !may_be_dead_vms) return false;
   return predates_death(socket) ||
          finding.last_miss >= std::max(finding.first_miss, open.unplugged) + kAskingASuccessor;
 }
@@ -360,7 +361,7 @@ SocketVerdict SweepPlanner::verdict_on(const ListedSocket& socket, const Hearing
                                                                  : SocketVerdict::kKeep;
   }
   if (socket.finished) return SocketVerdict::kKeep;
-  // A keepalive is safe now, since the connection has no other end to lose.
+  // The kernel that lacks the other end then has the last word.
   if (hearing.open.queries.finding(socket.cookie).misses > 0) return SocketVerdict::kChallenge;
   if (const std::optional<Time> sign = hearing.last_sign(socket)) {
     const bool may_be_older = *sign < std::max(ruling.challenge_before, ruling.reset_before);
@@ -378,7 +379,8 @@ void SweepPlanner::give_verdicts(Hearing& hearing, SweepOrders& orders) {
   const bool may_challenge = hearing.now + kGrain >= open.next_challenge;
   bool in_doubt = false;
   for (const ListedSocket* socket : hearing.sockets) {
-    if (open.queries.finding(socket->cookie).misses > 0 && !socket->finished) {
+    if (hearing.ruling.reset_before != kNever && open.queries.finding(socket->cookie).misses > 0 &&
+        !socket->finished) {
       hearing.look_for_link();
       orders.pleas.push_back(socket);
     }
@@ -406,7 +408,7 @@ void SweepPlanner::query(const ListedSocket& socket, bool is_challenged, Hearing
                          SweepOrders& orders) {
   if (!hearing.ruling.has_agent || socket.connecting || socket.finished) return;
   const bool is_asked = is_challenged || hearing.predates_death(socket);
-  const bool may_have_missed_reset = socket.held && !socket.is_unconfirmed &&
+  const bool may_have_missed_reset = socket.held && !hearing.open.queries.finding(socket.cookie).is_unknown &&
                                      hearing.last_sign(socket).value_or(kNever) < hearing.open.query_before;
   if (!is_asked && !may_have_missed_reset) return;
   Queries& queries = hearing.open.queries;

@@ -48,7 +48,7 @@ struct ListedSocket {
   uint8_t service = 0;
   uint32_t inode = 0;           // 0 if it has none, or the kernel could not be asked
   sockets::Flow beyond{};       // as its peer has it, as far as this host can see
-  bool is_unconfirmed = false;  // it has had nothing but a SYN, so its peer may have no socket yet
+  bool is_unconfirmed = false;  // see SocketQuery
   bool has_bytes_to_send = true;
   Time spoke = kNever;  // when it last sent bytes, or else when it was made
 };

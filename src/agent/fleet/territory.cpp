@@ -154,6 +154,7 @@ std::vector<SocketQuery> Territory::queries_about(const std::vector<const Listed
       queries.push_back({.flow = socket->beyond,
                          .unacknowledged = numbers->unacknowledged,
                          .expected = numbers->expected,
+                         .is_unconfirmed = socket->is_unconfirmed,
                          .cookie = socket->cookie,
                          .asked = now});
   }
@@ -169,17 +170,24 @@ std::vector<SocketQuery> Territory::replies_to(std::vector<SocketQuery> queries)
   });
   if (std::ranges::all_of(queries, [](const SocketQuery& query) { return query.state == kPresent; }))
     return queries;
-  // The true peer may be behind the VM, or have taken its address. In a pause, no keepalive would show that.
-  const Redirections passed_on = services_.redirections();
-  const bool is_unplugged = sockets::is_unplugged(netns_.get());
+  // In a pause, no keepalive could show that a miss is wrong.
+  if (sockets::is_unplugged(netns_.get())) {
+    std::erase_if(queries, [](const SocketQuery& query) { return query.state == kGone; });
+    return queries;
+  }
+  const bool is_gateway = sockets::passes_traffic_on(netns_.get());
+  const Redirections passed_on = is_gateway ? Redirections() : services_.redirections();
+  const bool has_sent_cookies = sockets::counters_of_netns(netns_.get())["TcpExtSyncookiesSent"] != 0;
   const std::vector<std::string> own = sockets::addresses_of_netns(netns_.get(), sockets::Reach::kAny);
-  std::erase_if(queries, [&](const SocketQuery& query) {
-    return query.state == kGone && (is_unplugged || passed_on.contains(query.flow) ||
-                                    std::ranges::count(own, query.flow.remote.address.text()) == 0);
-  });
   std::vector<SocketQuery*> missing;
   for (SocketQuery& query : queries) {
-    if (query.state == kGone) missing.push_back(&query);
+    if (query.state != kGone) continue;
+    if (is_gateway || passed_on.contains(query.flow) || (query.is_unconfirmed != 0 && has_sent_cookies) ||
+        std::ranges::count(own, query.flow.remote.address.text()) == 0) {
+      query.state = kUnknown;
+    } else {
+      missing.push_back(&query);
+    }
   }
   if (missing.empty()) return queries;
   const std::vector<ListedSocket> all = table_.list({}, steady_now());

@@ -24,7 +24,7 @@ class Territory {
   // Resets the connections that a crashed VM's programs still hold, on which its kernel would go on
   // answering. If it then has nothing left to deliver, returns one word of that for each peer.
   std::vector<SocketQuery> silence(const Sparing& spare = {});
-  // Each of these leaves out what it cannot tell.
+  // Each of these leaves out what it cannot tell now.
   std::vector<SocketQuery> queries_about(const std::vector<const ListedSocket*>& sockets, Time now);
   std::vector<SocketQuery> replies_to(std::vector<SocketQuery> queries);
   // Closes what only sweeps need.
