@@ -12,7 +12,7 @@
 #include <set>
 
 #include "base/error.hpp"
-#include "runtime/conmon.hpp"
+#include "runtime/engines.hpp"
 #include "sockets/namespaces.hpp"
 
 namespace nearwire::assess {

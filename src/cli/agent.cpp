@@ -24,7 +24,7 @@ CLI::App* add_operation(CLI::App& agent, const std::string& name, const std::str
     const bool came_earlier = !earlier.empty() && (variable == nullptr || earlier.back() != variable);
     std::vector<std::string> errors;
     for (const auto& folder :
-         came_earlier ? std::vector<std::filesystem::path>{earlier.back()} : agents.folders()) {
+         came_earlier ? std::vector<std::filesystem::path>{earlier.back()} : agents.certain_folders()) {
       try {
         act(control::Client::if_running(folder));
       } catch (const std::runtime_error& error) {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/error.hpp"
 #include "control/places.hpp"
 
 namespace nearwire::cli {
@@ -22,6 +23,20 @@ class AgentChoice {
 
   [[nodiscard]] std::vector<std::filesystem::path> folders() const {
     return folder_->empty() ? control::state_folders() : std::vector<std::filesystem::path>{*folder_};
+  }
+
+  // For a command that changes something, and so must not guess.
+  [[nodiscard]] std::vector<std::filesystem::path> certain_folders() const {
+    const std::filesystem::path own = control::kMachineStateFolder;
+    auto chosen = folders();
+    if (chosen.empty()) base::fail("no agent is running in the lab");
+    if (folder_->empty() && !control::names_lab() && chosen.front() != own &&
+        control::has_running_agent(own)) {
+      base::fail(
+          "both this machine and a lab have agents: choose with --state-dir {}, or NEARWIRE_LAB=default",
+          own.native());
+    }
+    return chosen;
   }
 
  private:

@@ -82,12 +82,13 @@ struct Options {
   bool crashed = false;
 
   [[nodiscard]] control::Client agent() const { return control::Client(state_folder); }
-  [[nodiscard]] json request() const {
+  [[nodiscard]] json request(const CLI::App& hook) const {
     if (vm.netns.empty()) return vm;
     control::VmSpec spec = vm;
     spec.netns = std::filesystem::absolute(spec.netns);
     settle_addresses(spec);
     json request = spec;
+    request["keeps_tenant"] = hook.count("--tenant") == 0;
     // A path such as /proc/self/ns/net means something else to the agent.
     request["netns_cookie"] = sockets::cookie_of_netns(sockets::open_netns(spec.netns).get());
     return request;
@@ -109,7 +110,8 @@ CLI::Option* add_description(CLI::App& hook, control::VmSpec& vm) {
   hook.add_option("--address", vm.addresses, "Its IPv4 and IPv6 addresses (default: those of its links)")
       ->delimiter(',')
       ->needs(netns);
-  hook.add_option("--tenant", vm.tenant, "Only VMs of one tenant are paired")->needs(netns);
+  hook.add_option("--tenant", vm.tenant, "Only VMs of one tenant are paired (default: the one that it has)")
+      ->needs(netns);
   hook.add_option("--incarnation", vm.incarnation, "Kept through migrations, and higher after each restart")
       ->check(CLI::NonNegativeNumber)
       ->needs(netns);
@@ -130,7 +132,7 @@ const Command kVm([](CLI::App& nearwire) {
   CLI::App* add = add_hook(*vm, "add", "A VM has started here. Prints its incarnation", *options);
   add_description(*add, options->vm)->required();
   add->callback(
-      [options] { std::cout << options->agent().call("add", options->request()).at("incarnation") << '\n'; });
+      [=] { std::cout << options->agent().call("add", options->request(*add)).at("incarnation") << '\n'; });
 
   CLI::App* depart =
       add_hook(*vm, "depart", "A VM is about to migrate. It may leave once this succeeds", *options);
@@ -140,7 +142,7 @@ const Command kVm([](CLI::App& nearwire) {
   CLI::App* arrive =
       add_hook(*vm, "arrive", "A VM has migrated here. With its name alone, it stays after all", *options);
   add_description(*arrive, options->vm);
-  arrive->callback([options] { options->agent().call("arrive", options->request()); });
+  arrive->callback([=] { options->agent().call("arrive", options->request(*arrive)); });
 
   CLI::App* remove = add_hook(*vm, "remove", "A VM has stopped, or has finished leaving", *options);
   remove->add_flag("--crashed", options->crashed, "Reset its partners' connections, on every host");

@@ -115,8 +115,8 @@ void Enrolments::set_addresses(uint64_t cookie, const Addresses& addresses) {
   }
 }
 
-void Enrolments::tell(const std::string& command, const Enrolment& enrolment,
-                      const nlohmann::json& more) const {
+nlohmann::json Enrolments::tell(const std::string& command, const Enrolment& enrolment,
+                                const nlohmann::json& more) const {
   nlohmann::json request = enrolment.vm;
   request["container"] = enrolment.netns_cookie;
   request["enrolments"] = nlohmann::json::array();
@@ -124,7 +124,7 @@ void Enrolments::tell(const std::string& command, const Enrolment& enrolment,
     if (each.netns_cookie == enrolment.netns_cookie) request["enrolments"].push_back(each);
   }
   request.update(more);
-  Client::if_running(state_folder_).call(command, request);
+  return Client::if_running(state_folder_).call(command, request);
 }
 
 void Enrolments::end(const Enrolment& enrolment, bool loses_link) const {
@@ -140,7 +140,11 @@ void Enrolments::clear_leftovers(const VmSpec& vm) {
         std::ranges::find_first_of(old.vm.addresses, vm.addresses) != old.vm.addresses.end();
     if ((old.vm.name != vm.name && !shares_address) || is_alive(old)) continue;
     erase_if([&](const Enrolment& each) { return each.holder == old.holder; });
-    if (has_running_agent(state_folder_)) end(old);
+    try {
+      end(old);
+    } catch (const std::runtime_error&) {
+      // The agent finds that out when it is told of `vm`.
+    }
   }
 }
 
@@ -148,9 +152,11 @@ void Enrolments::clear_leftovers(const VmSpec& vm) {
 std::string Enrolments::name_for(const std::string& wanted) const {
   std::set<std::string> taken;
   for (const Enrolment& each : all_) taken.insert(each.vm.name);
-  if (has_running_agent(state_folder_)) {
+  try {
     const nlohmann::json status = Client::if_running(state_folder_).status();
     for (const auto& vm : status.at("vms")) taken.insert(vm.at("name").get<std::string>());
+  } catch (const std::runtime_error&) {
+    // An agent that is away or frozen adds a number itself.
   }
   return free_name(wanted.substr(0, kLongestStem),
                    [&](const std::string& name) { return taken.contains(name); });
@@ -170,7 +176,7 @@ void Enrolments::enrol(const std::string& holder, const std::string& network, co
   }
   mark_for_reload(holder, 0);
   if (const auto repeated = find(holder); repeated && !repeated->addresses.empty())
-    return tell("add", *repeated);
+    return void(tell("add", *repeated));
   Enrolment enrolment{holder, network, vm, cookie, false, vm.addresses};
   erase_if([&](const Enrolment& each) { return each.holder == holder; });
   const auto is_others = [&](const Enrolment& each) {
@@ -188,7 +194,11 @@ void Enrolments::enrol(const std::string& holder, const std::string& network, co
     enrolment.joined = true;
     enrolment.vm = first->vm;
     enrolment.vm.netns = vm.netns;
-    enrolment.addresses = network.empty() ? Addresses() : without(vm.addresses, first->vm.addresses);
+    // A container that comes after the plugin may have networks without it. One that joins another could
+    // bring addresses that the other has given itself.
+    const bool brings =
+        !network.empty() || (std::ranges::none_of(all_, is_others) && vm.tenant == first->vm.tenant);
+    enrolment.addresses = brings ? without(vm.addresses, first->vm.addresses) : Addresses();
     if (!enrolment.addresses.empty() && vm.tenant != first->vm.tenant) {
       base::fail(
           "{} is in the tenant {}, so its connections on the network {} stay on TCP: give both the same "
@@ -202,7 +212,8 @@ void Enrolments::enrol(const std::string& holder, const std::string& network, co
   }
   store(all_.emplace_back(enrolment));
   set_addresses(cookie, enrolment.vm.addresses);
-  if (!enrolment.joined || !enrolment.addresses.empty() || changes_tenant) return tell("add", enrolment);
+  if (!enrolment.joined || !enrolment.addresses.empty() || changes_tenant)
+    return void(tell("add", enrolment));
   note_with_agent(enrolment);
   if (is_named && enrolment.vm.tenant != vm.tenant)
     base::fail("it shares the network of {}, and so its tenant {}", enrolment.vm.name, enrolment.vm.tenant);
@@ -242,12 +253,13 @@ bool Enrolments::withdraw(const std::string& holder) {
     // A namespace that someone else made may have other programs in it, whose connections must go on. One
     // that is named by a process is the container's own, which a forced delete is about to kill.
     const bool is_own = leaving->vm.netns.starts_with("/proc/");
-    takes_link || is_own || !is_alive(*leaving) ? end(*leaving, takes_link) : tell("remove", *leaving);
+    takes_link || is_own || !is_alive(*leaving) ? end(*leaving, takes_link) : void(tell("remove", *leaving));
     return true;
   }
   // The agent must have a path to the namespace that it can open again when it restarts.
   if (!leaving->joined) {
     found->joined = false;
+    found->is_heir = leaving->network.empty();
     store(*found);
   }
   Enrolment heir = *found;
@@ -258,12 +270,13 @@ bool Enrolments::withdraw(const std::string& holder) {
   heir.vm.addresses = without(heir.vm.addresses, lost);
   heir.vm.addresses.empty() ? erase_if(shares_namespace) : set_addresses(cookie, heir.vm.addresses);
   if (!lost.empty()) {
-    // A VM ends with all its addresses, so the others go on as its next run.
-    if (!heir.vm.addresses.empty()) tell("add", heir, {{"addresses", lost}});
-    end(heir, takes_link);
+    // A VM ends with all its addresses, so the others go on as its next run. That would be on rings, which
+    // one that has departed must not be.
+    if (heir.vm.addresses.empty() || !tell("add", heir, {{"addresses", lost}}).value("departed", false))
+      end(heir, takes_link);
   }
   if (!heir.vm.addresses.empty())
-    !lost.empty() || !leaving->joined ? tell("add", heir) : note_with_agent(heir);
+    !lost.empty() || !leaving->joined ? void(tell("add", heir)) : note_with_agent(heir);
   return true;
 }
 

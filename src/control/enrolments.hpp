@@ -22,11 +22,12 @@ struct Enrolment {
   bool joined = false;                 // the agent has another one's path to the namespace
   std::vector<std::string> addresses;  // those of the VM's that came with it
   int reloader = 0;                    // a process that has taken its link, and is about to give it back
+  bool is_heir = false;  // of the container that owned the network, whose engine may yet remove the link
 
   bool operator==(const Enrolment&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Enrolment, holder, network, vm, netns_cookie, joined,
-                                                addresses, reloader)
+                                                addresses, reloader, is_heir)
 
 std::vector<Enrolment> read_enrolments(const std::filesystem::path& state_folder);
 
@@ -67,8 +68,8 @@ class Enrolments {
   void set_addresses(uint64_t cookie, const std::vector<std::string>& addresses);
   void store(const Enrolment& enrolment) const;
   // Gives the agent a command about the enrolment's VM, and about no other of that name.
-  void tell(const std::string& command, const Enrolment& enrolment,
-            const nlohmann::json& more = nlohmann::json::object()) const;
+  nlohmann::json tell(const std::string& command, const Enrolment& enrolment,
+                      const nlohmann::json& more = nlohmann::json::object()) const;
   void end(const Enrolment& enrolment, bool loses_link = false) const;
   void erase_if(const std::function<bool(const Enrolment&)>& chosen);
 

@@ -34,10 +34,14 @@ bool has_running_agent(const std::filesystem::path& state_folder) {
   return flock(folder.get(), LOCK_SH | LOCK_NB) != 0 || has_listener(state_folder / kSocketName);
 }
 
-std::vector<std::filesystem::path> state_folders() {
+bool names_lab() {
   const char* lab = secure_getenv("NEARWIRE_LAB");
-  const auto hosts =
-      std::filesystem::path("/run/nearwire/labs") / (lab != nullptr && *lab != 0 ? lab : "default") / "hosts";
+  return lab != nullptr && *lab != 0;
+}
+
+std::vector<std::filesystem::path> state_folders() {
+  const auto hosts = std::filesystem::path("/run/nearwire/labs") /
+                     (names_lab() ? secure_getenv("NEARWIRE_LAB") : "default") / "hosts";
   if (!std::filesystem::exists(hosts)) return {kMachineStateFolder};
   std::vector<std::filesystem::path> folders;
   for (const auto& host : std::filesystem::directory_iterator(hosts)) {
@@ -45,6 +49,9 @@ std::vector<std::filesystem::path> state_folders() {
     if (std::filesystem::exists(host.path() / kSocketName) || has_running_agent(host.path()))
       folders.push_back(host.path());
   }
+  if (!names_lab() && std::ranges::none_of(folders, has_running_agent) &&
+      has_running_agent(kMachineStateFolder))
+    return {kMachineStateFolder};
   std::ranges::sort(folders,
                     [](const auto& a, const auto& b) { return strverscmp(a.c_str(), b.c_str()) < 0; });
   return folders;

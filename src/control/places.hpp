@@ -18,7 +18,10 @@ bool has_listener(const std::filesystem::path& socket_file);
 bool has_running_agent(const std::filesystem::path& state_folder);
 
 // The state folders of the lab's hosts that have an agent, in order, if the lab $NEARWIRE_LAB is up.
-// Otherwise the machine's own state folder.
+// Otherwise the machine's own state folder, which also comes before a lab that is not named and has no agent
+// left.
 std::vector<std::filesystem::path> state_folders();
+// Whether NEARWIRE_LAB is set.
+bool names_lab();
 
 }  // namespace nearwire::control

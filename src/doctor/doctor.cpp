@@ -164,7 +164,7 @@ std::vector<Check> checks(const std::string& config_file, const std::vector<std:
        "Correct that, then run nearwire agent reload. See nearwire-agent.toml(5)."},
       {"agent", kWarning, true, [=] { return check_agents(folders); },
        "Run systemctl start nearwire. Until then all connections use TCP."},
-      {"fleet", kWarning, true, [=] { return check_fleet(folders); },
+      {"fleet", kFailed, true, [=] { return check_fleet(folders); },
        "Start every host's agent, give all the same key, and let ICMP echo and UDP to fleet.listen through."},
       {"lab", kWarning, false, [] { return fmt::format("cgroup2 is at {}", base::cgroup2_mount().native()); },
        "Mount cgroup2. Only the lab, the demo and the benchmarks need it."},

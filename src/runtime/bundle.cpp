@@ -10,7 +10,7 @@
 #include "control/places.hpp"
 #include "front/common/route.hpp"
 #include "front/common/sandbox.hpp"
-#include "runtime/conmon.hpp"
+#include "runtime/engines.hpp"
 #include "runtime/process.hpp"
 #include "runtime/profiles.hpp"
 #include "sockets/namespaces.hpp"
@@ -86,8 +86,10 @@ std::string Bundle::human_name(const std::string& id) const {
   if (is_in_pod())
     return annotation("io.kubernetes.cri.sandbox-namespace") + "/" +
            annotation("io.kubernetes.cri.sandbox-name");
+  const json hostname_file = last_mount_at("/etc/hostname");
   for (const std::string& name :
-       {annotation(kName), annotation("nerdctl/name"), name_from_conmon(getppid())}) {
+       {annotation(kName), annotation("nerdctl/name"), name_from_conmon(getppid()),
+        name_from_docker(hostname_file.is_null() ? "" : hostname_file.value("source", ""), id)}) {
     if (!name.empty()) return name;
   }
   constexpr size_t kRandomIdSize = 64;

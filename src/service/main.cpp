@@ -129,9 +129,11 @@ void write_environment(const std::string& unit) {
 
 void register_host() {
   if (!control::has_running_agent(control::kMachineStateFolder)) base::fail("no agent is running");
-  control::Client(control::kMachineStateFolder, kPatience)
-      .add({"host", kHostsNetwork, sockets::addresses_of_netns(sockets::open_netns(kHostsNetwork).get()),
-            control::machines_tenant()});
+  nlohmann::json request = control::VmSpec{
+      "host", kHostsNetwork, sockets::addresses_of_netns(sockets::open_netns(kHostsNetwork).get()),
+      control::machines_tenant()};
+  request["keeps_tenant"] = true;
+  control::Client(control::kMachineStateFolder, kPatience).call("add", request);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import subprocess
 
 import pytest
@@ -86,6 +87,29 @@ def test_del_of_one_network_fails_only_the_partners_on_that_one(host, lost, kept
     askers[kept].finish()
     host.plugin("DEL", server, host.chained(), IFNAME=kept)
     assert addresses_of(host, server) == []
+
+
+def test_del_of_one_network_leaves_a_departed_vm_departed(host):
+    host.start_agent()
+    netns, address = host.attach("pod")
+    attach_again(host, netns, tenant="shop")
+    host.ask("vm", "depart", *names_of(host))
+    host.plugin("DEL", netns, host.chained(), IFNAME="eth1")
+    [vm] = host.status()["hosts"][0]["vms"]
+    assert (vm["state"], vm["addresses"]) == ("departed", [address])
+
+
+def test_a_container_that_starts_while_the_agent_is_frozen_is_registered_afterwards(host):
+    agent = host.start_agent()
+    netns = host.netns("pod")
+    result = host.bridge(netns)
+    worker = host.status()["hosts"][0]["worker_pid"]
+    agent.send_signal(signal.SIGSTOP)
+    os.waitpid(agent.pid, os.WUNTRACED)
+    os.kill(worker, signal.SIGSTOP)
+    assert "no agent answers" in host.plugin("ADD", netns, host.chained(result, required=True), check=False)["msg"]
+    os.killpg(agent.pid, signal.SIGCONT)
+    wait_until(lambda: names_of(host) == [f"{netns.name}/eth0"], "the registration")
 
 
 def test_a_second_network_of_another_tenant_is_refused_with_its_cause(host):

@@ -6,6 +6,23 @@
 #include "control/places.hpp"
 
 namespace nearwire::agent {
+namespace {
+
+std::string look_up(const std::string& listen, const KnownAddresses& known,
+                    std::string (*find)(const std::string&)) try {
+  return find(listen);
+} catch (const std::runtime_error&) {
+  if (!known.contains(listen)) throw;
+  return known.at(listen);
+}
+
+}  // namespace
+
+std::string Configuration::addresses() const {
+  KnownAddresses known{{settings.fleet_listen, fleet_address}, {settings.metrics_listen, metrics_address}};
+  known.erase("");
+  return known.empty() ? "" : nlohmann::json(known).dump();
+}
 
 fleet::FleetSettings Configuration::fleet() const {
   fleet::FleetSettings fleet{fleet_address,
@@ -17,16 +34,18 @@ fleet::FleetSettings Configuration::fleet() const {
   return fleet;
 }
 
-Configuration configure(const Settings& settings) {
+Configuration configure(const Settings& settings, const KnownAddresses& known) {
   if (settings.fleet_listen.empty() && !settings.fleet_peers.empty())
     base::fail("fleet.peers is set, so fleet.listen must be too");
-  Configuration made{settings, address_to_listen_at(settings.fleet_listen), {}, {}};
+  Configuration made{settings, look_up(settings.fleet_listen, known, address_to_listen_at), {}, {}};
   if (!settings.fleet_listen.empty()) {
     const std::string key = fleet::read_key(settings.fleet_key_file);
     made.fleet_key.assign(key.begin(), key.end());
   }
-  if (!settings.metrics_listen.empty())
-    made.metrics_address = resolve(settings.metrics_listen).front().text();
+  if (!settings.metrics_listen.empty()) {
+    made.metrics_address = look_up(settings.metrics_listen, known,
+                                   [](const std::string& name) { return resolve(name).front().text(); });
+  }
   const fleet::FleetIdentity checked(made.fleet());
   return made;
 }

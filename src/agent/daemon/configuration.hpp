@@ -7,6 +7,10 @@
 
 namespace nearwire::agent {
 
+// In the state folder. It lets a new supervisor start whatever has become of DNS.
+inline constexpr char kAddressesFileName[] = "addresses.json";
+using KnownAddresses = std::map<std::string, std::string>;
+
 // It passes between releases, so fields are only ever added.
 struct Configuration {
   Settings settings;
@@ -16,11 +20,14 @@ struct Configuration {
 
   // Peers that are given by name are left to PeerFinder.
   [[nodiscard]] fleet::FleetSettings fleet() const;
+  // Those at which it listens, by their settings, for kAddressesFileName. Empty if there are none.
+  [[nodiscard]] std::string addresses() const;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Configuration, settings, fleet_address, fleet_key,
                                                 metrics_address)
 
-// Throws an error that names the setting at fault. It may wait for a disk or for DNS.
-Configuration configure(const Settings& settings);
+// Throws an error that names the setting at fault. It may wait for a disk or for DNS. A name that cannot be
+// looked up is taken from `known`.
+Configuration configure(const Settings& settings, const KnownAddresses& known = {});
 
 }  // namespace nearwire::agent

@@ -1,5 +1,7 @@
 #include "agent/daemon/containers.hpp"
 
+#include <fcntl.h>
+
 #include "base/log.hpp"
 #include "sockets/namespaces.hpp"
 
@@ -90,6 +92,29 @@ void Containers::make_way_for(const control::VmSpec& newcomer) {
     }
   }
   for (const auto& [name, addresses] : lost) end_addresses(name, addresses);
+}
+
+void Containers::look_after_heirs() {
+  if (looks_under_way_ != 0) return;
+  for (const auto& [name, member] : registry_.members()) {
+    if (member.vm->departed || std::ranges::none_of(member.enrolments, &Enrolment::is_heir)) continue;
+    ++looks_under_way_;
+    const auto netns =
+        std::make_shared<base::Descriptor>(fcntl(member.vm->netns.descriptor.get(), F_DUPFD_CLOEXEC, 0));
+    looks_.add([netns] { return sockets::addresses_of_netns(netns->get(), sockets::Reach::kAny); },
+               [this, name = name, admission = member.admission](std::future<Addresses> present) {
+                 --looks_under_way_;
+                 const auto same = registry_.members().find(name);
+                 if (same == registry_.members().end() || same->second.admission != admission ||
+                     same->second.vm->departed)
+                   return;
+                 try {
+                   end_addresses(name, without(same->second.vm->spec.addresses, present.get()));
+                 } catch (const std::exception& error) {
+                   log::warning("addresses_not_updated", {{"name", name}, {"error", error.what()}});
+                 }
+               });
+  }
 }
 
 // A VM ends with all its addresses, so the others go on as its next run.

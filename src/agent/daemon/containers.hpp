@@ -8,7 +8,7 @@ namespace nearwire::agent {
 
 class Containers {
  public:
-  explicit Containers(Registry& registry) : registry_(registry) {}
+  Containers(asio::io_context& loop, Registry& registry) : registry_(registry), looks_(loop) {}
 
   // A container that started while no agent ran may have chosen the name of another VM. This gives the name
   // that its own VM has, or would get.
@@ -20,12 +20,16 @@ class Containers {
   void catch_up(const std::vector<control::Enrolment>& all);
   // Takes the addresses of `newcomer` from any container that has lost them.
   void make_way_for(const control::VmSpec& newcomer);
+  // Ends the addresses that have gone since their network's owner did. Call it a few times a second.
+  void look_after_heirs();
 
  private:
   void catch_up(const std::string& name, const std::vector<control::Enrolment>& enrolments);
   void end_addresses(const std::string& name, const std::vector<std::string>& lost);
 
   Registry& registry_;
+  Errands looks_;  // listing addresses waits for a lock of the whole machine's
+  size_t looks_under_way_ = 0;
 };
 
 }  // namespace nearwire::agent

@@ -117,6 +117,8 @@ Host::Host(asio::io_context& loop, const Briefing& briefing, const Configuration
   apply_adjustments();
   disk_.replace_file(state_folder_ / kInvocationFileName,
                      json(briefing.invocation).dump(-1, ' ', false, json::error_handler_t::replace));
+  if (const std::string addresses = configuration.addresses(); !addresses.empty())
+    disk_.replace_file(state_folder_ / kAddressesFileName, addresses);
   if (!records_.adjustments.has_left) find_vms();
 }
 
@@ -220,6 +222,7 @@ void Host::switch_to_tcp(const json& request) {
 
 json Host::status() {
   json status = report_figures(registry_, guests_, totals_);
+  copy_totals();  // so that the next supervisor never shows less
   status.update({{"host", settings_.name},
                  {"version", NEARWIRE_VERSION},
                  {"pid", getppid()},
@@ -312,11 +315,16 @@ json Host::obey(const std::string& command, const json& request) {
     check_namespace(request);
     check_range<int>(request, "pid");
     check_range<uint64_t>(request, "incarnation");
-    const auto spec = request.get<control::VmSpec>();
+    auto spec = request.get<control::VmSpec>();
+    if (request.value("keeps_tenant", false) && registry_.members().contains(spec.name)) {
+      const Vm& known = registry_.vm(spec.name);
+      if (!known.discovered && known.netns.cookie == Netns(spec.netns).cookie)
+        spec.tenant = known.spec.tenant;
+    }
     containers_.make_way_for(spec);
     const uint64_t incarnation = registry_.admit(spec, entrance);
     if (request.contains("enrolments")) registry_.note_enrolments(spec.name, request["enrolments"]);
-    return {{"incarnation", incarnation}};
+    return {{"incarnation", incarnation}, {"departed", registry_.vm(spec.name).departed}};
   }
   if (command == "note_enrolments")
     return registry_.note_enrolments(name(), request.at("enrolments")), json::object();

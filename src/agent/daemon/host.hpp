@@ -42,6 +42,7 @@ class Host {
   // Takes in what the state folder was too slow to give when the worker started.
   void catch_up_with_disk();
   void open_missing_doors() { registry_.open_missing_doors(); }
+  void look_after_containers() { containers_.look_after_heirs(); }
   void count_bytes() { guests_.count(); }
   // Has the running totals written to the state folder, for the next supervisor.
   void copy_totals();
@@ -79,7 +80,7 @@ class Host {
   fleet::CrashMonitor crashes_;
   PeerFinder peer_finder_;
   Registry registry_;
-  Containers containers_{registry_};
+  Containers containers_{loop_, registry_};
   TrafficMeter meter_;
   std::optional<Discovery> discovery_;
   std::future<std::vector<control::Enrolment>> enrolments_;  // until they have been read and admitted

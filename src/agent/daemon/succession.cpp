@@ -9,7 +9,9 @@
 #include <csignal>
 
 #include "base/error.hpp"
+#include "base/files.hpp"
 #include "base/paths.hpp"
+#include "base/standstill.hpp"
 #include "protocol/channel/layout.hpp"
 #include "protocol/wire/messages.hpp"
 
@@ -69,6 +71,17 @@ json run_check(const std::string& program, const Invocation& invocation) {
              WIFSIGNALED(status) ? sigdescr_np(WTERMSIG(status)) : complaint);
 }
 
+KnownAddresses read_known_addresses(const std::filesystem::path& state_folder) {
+  auto known = base::try_without_stalling([file = state_folder / kAddressesFileName] {
+    return json::parse(base::read_file(file)).get<KnownAddresses>();
+  });
+  try {
+    return base::is_ready(known) ? known.get() : KnownAddresses();
+  } catch (const std::exception&) {
+    return {};  // no agent has left any
+  }
+}
+
 }  // namespace
 
 json check_configuration(const Invocation& invocation) {
@@ -90,7 +103,9 @@ Successor examine_successor(const Invocation& invocation) {
 Succession::Succession(const Briefing& briefing) : restarts_(briefing.restarts) {
   const json records = json::parse(briefing.records, nullptr, false);
   if (!records.contains("succession")) {
-    configuration_ = configure(briefing.settings);
+    const KnownAddresses known = read_known_addresses(briefing.invocation.state_folder);
+    configuration_ = configure(briefing.settings, known);
+    is_proven_ = known.contains(briefing.settings.metrics_listen);
     return;
   }
   const json& left = records.at("succession");

@@ -28,7 +28,7 @@ class Succession {
   explicit Succession(const Briefing& briefing);
 
   [[nodiscard]] const Configuration& configuration() const { return configuration_; }
-  // Whether an earlier worker has run with it.
+  // Whether an earlier worker has run with it, or at least with its address for metrics.
   [[nodiscard]] bool is_proven() const { return is_proven_; }
 
   // Only the very next worker tries this one. If that fails to start, the others go back to the present one.

@@ -155,6 +155,7 @@ class Worker {
                        host_.take_command_count());
     ++beats_;
     host_.catch_up_with_disk();
+    host_.look_after_containers();
     if (beats_ % kBeatsBetweenCounts == 0) host_.count_bytes();
     if (beats_ % kBeatsBetweenTrims == 0) malloc_trim(0);
     if (beats_ % kBeatsBetweenChecks == 0) control_->check();

@@ -10,11 +10,15 @@
 namespace nearwire::agent {
 namespace {
 
+// No process gets this far between two counts, and one that says so could make the host's totals wrap around.
+constexpr uint64_t kGarbage = uint64_t{1} << 48;
+
 uint64_t take_uncounted(wire::Mailbox& mailbox, channel::PrivateAtomic<uint64_t> wire::Totals::*figure) {
   uint64_t total = 0;
   for (const wire::Totals& shard : mailbox.totals) total += (shard.*figure).load();
   if (total == (mailbox.counted.*figure).load()) return 0;
-  return total - std::min(total, (mailbox.counted.*figure).exchange(total));
+  const uint64_t uncounted = total - std::min(total, (mailbox.counted.*figure).exchange(total));
+  return uncounted < kGarbage ? uncounted : 0;
 }
 
 }  // namespace

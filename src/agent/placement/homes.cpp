@@ -151,7 +151,7 @@ bool Homes::measure(Household& household, double seconds) const {
   const uint32_t unseen = plan_ - household.shared->plan_seen.load();
   const double used = unseen <= kMostUnseenPlans ? cpu_seconds_of(household.process) : 0;
   const double before = std::exchange(household.cpu_seconds, used);
-  const double load = (used - before) / seconds;
+  const double load = std::max(used - before, 0.0) / seconds;  // its id may have passed to another process
   const uint32_t turns = household.shared->turns.load();
   const double turn_rate = (turns - std::exchange(household.turns, turns)) / seconds;
   if (before == 0) return false;

@@ -339,6 +339,7 @@ class Systemd:
             "--bind-ro=/usr",
             f"--bind-ro={self.prefix}",
             "--private-network",
+            "--system-call-filter=bpf",
         ]
         options += [
             "--register=no",

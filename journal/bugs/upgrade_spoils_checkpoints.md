@@ -1,0 +1,13 @@
+# An upgrade spoils checkpoints
+
+A model found it, as an independent tester.
+
+**How it showed.** A container was checkpointed under 0.3.0, and Nearwire was upgraded. The restore failed.
+
+**Cause.** CRIU's image names the library by its path, and the container mounts that from the host, where it has been replaced.
+
+**Fix.** None; this is open. Each release could be mounted from a folder of its own, but those could never be removed while some image may
+need one, another host would lack them, and 0.3.0's containers have the old path. The failure is visible, and the image restores once its
+release is installed again.
+
+**Test.** `tests/bugs/debian/upgrade_spoils_checkpoints.py`
