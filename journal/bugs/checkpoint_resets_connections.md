@@ -8,4 +8,7 @@ A model found it, as an independent tester.
 
 **Fix.** The runtime waits for the checkpoint, and after one that has stopped the container it removes the VM with no resets.
 
+**A wrong test.** Its first version failed once under load. Podman brings the address up before CRIU makes the sockets, and a packet in between
+draws a reset from the kernel. Plain runc fails in the same way if that gap is widened. The client now drops resets while the restore runs.
+
 **Test.** `tests/bugs/debian/checkpoint_resets_connections.py`

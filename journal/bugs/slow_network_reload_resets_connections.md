@@ -10,7 +10,7 @@ A model found it by reading. It is what remained of [an earlier bug](cni_network
 in their variables. But podman calls the plugin itself, so the plugin reads its caller's command line. In a reload it only marks the attachment, and leaves a
 process that waits for podman's end. If no ADD has taken the mark off by then, that process does the DEL. The agent hears nothing of a reload, and the connections stay on their rings.
 
-**Cost.** A DEL and an ADD by any other program reset connections, however quick they are, as in 0.3.0.
+**Cost.** A DEL and an ADD by any other program than podman reset connections, however quick they are, as in 0.3.0.
 
 **Test.** `tests/bugs/containers/slow_network_reload_resets_connections.py`, and `test_a_reload_that_never_gives_the_link_back_fails_the_partner_once_it_ends`
 in `tests/packaging/test_cni.py`.

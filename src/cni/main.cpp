@@ -116,11 +116,11 @@ class Network {
     });
   }
 
-  // A link that comes back changes nothing. If it has not by the time that `reloader` ends, it is lost.
-  void await_return(const std::string& attachment, pid_t reloader) const {
+  // A link that comes back changes nothing. If it has not by `grace` after `reloader` ends, it is lost.
+  void await_return(const std::string& attachment, pid_t reloader, std::chrono::milliseconds grace) const {
     attempt(false, [&] {
       control::Enrolments(state_folder_).mark_for_reload(attachment, reloader);
-      after_end_of(reloader, [&] {
+      after_end_of(reloader, grace, [&] {
         control::Enrolments enrolments(state_folder_);
         const auto enrolment = enrolments.find(attachment);
         if (enrolment && enrolment->reloader == reloader) enrolments.withdraw(attachment);
@@ -172,9 +172,12 @@ void act_on(const std::string& command, const json& configuration) {
   const Network network(configuration);
   if (command == "ADD") return network.add();
   if (command == "CHECK") return network.check();
-  if (const pid_t caller = getppid(); command == "DEL" && is_reloading_networks(caller))
-    return network.await_return(this_attachment(), caller);
-  if (command == "DEL") return network.remove(this_attachment());
+  if (command == "DEL") {
+    const pid_t caller = getppid();
+    const auto grace = grace_of(caller);
+    return grace ? network.await_return(this_attachment(), caller, *grace)
+                 : network.remove(this_attachment());
+  }
   if (command == "GC") return network.collect_garbage();
   if (command == "STATUS") return network.report_readiness();
   throw Failure(kBadEnvironment,

@@ -5,8 +5,8 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
-#include <array>
 #include <fstream>
+#include <thread>
 #include <vector>
 
 #include "base/error.hpp"
@@ -14,18 +14,21 @@
 
 namespace nearwire::cni {
 
-bool is_reloading_networks(pid_t process) {
+std::optional<std::chrono::milliseconds> grace_of(pid_t process) {
   std::ifstream line(fmt::format("/proc/{}/cmdline", process));
   std::vector<std::string> words;
   for (std::string word; std::getline(line, word, '\0');) {
     if (!word.starts_with('-')) words.push_back(word);
   }
-  constexpr std::array kCommand{"network", "reload"};
-  return !words.empty() && std::filesystem::path(words[0]).filename().native().starts_with("podman") &&
-         std::search(words.begin(), words.end(), kCommand.begin(), kCommand.end()) != words.end();
+  if (words.empty() || !std::filesystem::path(words[0]).filename().native().starts_with("podman")) return {};
+  const auto noun = std::ranges::find(words, "network");
+  const std::string verb = words.end() - noun > 1 ? noun[1] : "";
+  if (verb == "reload") return std::chrono::milliseconds(0);
+  if (verb == "disconnect") return std::chrono::milliseconds(1200);
+  return std::nullopt;
 }
 
-void after_end_of(pid_t process, const std::function<void()>& act) {
+void after_end_of(pid_t process, std::chrono::milliseconds grace, const std::function<void()>& act) {
   const base::Descriptor watched(
       base::check(static_cast<int>(syscall(SYS_pidfd_open, process, 0)), "cannot watch process {}", process));
   const base::Descriptor nothing = base::open_file("/dev/null", O_RDWR);
@@ -36,6 +39,7 @@ void after_end_of(pid_t process, const std::function<void()>& act) {
   pollfd ended{watched.get(), POLLIN, 0};
   while (poll(&ended, 1, -1) != 1) {
   }
+  std::this_thread::sleep_for(grace);
   try {
     act();
   } catch (const std::exception&) {

@@ -175,6 +175,12 @@ void Enrolments::enrol(const std::string& holder, const std::string& network, co
     erase_if([&](const Enrolment& each) { return each.holder == holder; });
   }
   mark_for_reload(holder, 0);
+  // A link whose address has been given to another is not coming back.
+  for (const Enrolment& each : std::vector(all_)) {
+    if (each.reloader != 0 && each.netns_cookie != cookie && each.vm.tenant == vm.tenant &&
+        without(each.addresses, vm.addresses) != each.addresses && has_running_agent(state_folder_))
+      withdraw(each.holder);
+  }
   if (const auto repeated = find(holder); repeated && !repeated->addresses.empty())
     return void(tell("add", *repeated));
   Enrolment enrolment{holder, network, vm, cookie, false, vm.addresses};

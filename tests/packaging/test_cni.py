@@ -107,7 +107,8 @@ def test_a_container_that_starts_while_the_agent_is_frozen_is_registered_afterwa
     agent.send_signal(signal.SIGSTOP)
     os.waitpid(agent.pid, os.WUNTRACED)
     os.kill(worker, signal.SIGSTOP)
-    assert "no agent answers" in host.plugin("ADD", netns, host.chained(result, required=True), check=False)["msg"]
+    refusal = host.plugin("ADD", netns, host.chained(result, required=True), check=False)
+    assert "no agent answers" in refusal["msg"]
     os.killpg(agent.pid, signal.SIGCONT)
     wait_until(lambda: names_of(host) == [f"{netns.name}/eth0"], "the registration")
 

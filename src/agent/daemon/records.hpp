@@ -28,6 +28,13 @@ struct VmRecord {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VmRecord, spec, netns_cookie, discovered, departed,
                                                 destination, run, enrolments)
 
+// A VM whose crash was found late. The processes that started while no agent watched may be its own.
+struct UnseenDeath {
+  VmRecord vm;
+  int64_t found_ms = 0;  // on the steady clock
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UnseenDeath, vm, found_ms)
+
 // Changes made by command, on top of the configuration.
 struct Adjustments {
   Policy policy;
@@ -40,7 +47,7 @@ struct Records {
   std::vector<VmRecord> vms;
   Adjustments adjustments;
   std::string lease_key;  // see LeaseSigner
-  std::vector<VmRecord> unseen_deaths;
+  std::vector<UnseenDeath> unseen_deaths;
   std::vector<VmRecord> released;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Records, vms, adjustments, lease_key, unseen_deaths, released)

@@ -202,9 +202,13 @@ class CrashMonitor::Workings {
     return true;
   }
 
-  void silence(const std::string& name, int netns) {
+  void silence(const MonitoredVm& vm, Time dead_by) {
     const std::lock_guard lock(mutex_);
-    silence_unwatched(name, netns, kForever);
+    const bool has_next_run = std::ranges::any_of(keys_of(vm), [&](const AddressKey& key) {
+      const AddressRecord* known = node_.directory().find(key);
+      return known != nullptr && known->fate != VmFate::kDead;
+    });
+    if (!has_next_run) silence_unwatched(vm.name, vm.netns, dead_by);
   }
 
   void lose(const MonitoredVm& vm, Exit exit) {
@@ -421,13 +425,17 @@ class CrashMonitor::Workings {
   }
 
   Ruling rule(const std::string& name, const AddressKey& peer, Time heard) {
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     const auto found = vms_.find(name);
     if (found == vms_.end()) return {};
     const WatchedVm& vm = found->second;
     // Most of the connections in the host's own namespace have nothing to do with Nearwire.
-    if (!vm.is_host && strangers_.covers(peer)) return strangers_.rule(peer.address, vm, steady_now());
-    return node_.consult(peer, heard, vm, steady_now());
+    if (vm.is_host || !strangers_.covers(peer)) return node_.consult(peer, heard, vm, steady_now());
+    const Ruling ruling = strangers_.rule(peer.address, vm, steady_now());
+    lock.unlock();
+    const bool is_at_stake = ruling.reset_before != kNever || ruling.presumption != Presumption::kNone;
+    return is_at_stake && !is_in_private_subnet(peer.address, identity_.self.endpoint.address) ? ruling
+                                                                                               : Ruling();
   }
 
   // On the probing thread, which has ended before anything that `commit` uses is gone.
@@ -502,8 +510,8 @@ bool CrashMonitor::remove(const std::string& name, Exit exit) {
   return workings_->remove(name, exit);
 }
 
-void CrashMonitor::silence(const std::string& name, int netns) {
-  workings_->silence(name, netns);
+void CrashMonitor::silence(const MonitoredVm& vm, Time dead_by) {
+  workings_->silence(vm, dead_by);
 }
 
 void CrashMonitor::lose(const MonitoredVm& vm, Exit exit) {

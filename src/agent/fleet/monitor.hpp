@@ -72,8 +72,9 @@ class CrashMonitor {
   void depart(const std::string& name);
   // A VM whose process has ended here has crashed, whatever `exit` says. False if it was not being watched.
   bool remove(const std::string& name, Exit exit);
-  // Resets the connections that programs hold in the namespace of a crashed VM that is no longer watched.
-  void silence(const std::string& name, int netns);
+  // For a crashed VM that is no longer watched. Resets the connections of its programs that had started by
+  // `dead_by`, unless a next run has been announced.
+  void silence(const MonitoredVm& vm, std::chrono::milliseconds dead_by);
   // The VM was here before the agent restarted, and its namespace is not. If its process lives, that is
   // awaited.
   void lose(const MonitoredVm& vm, Exit exit);

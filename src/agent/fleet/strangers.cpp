@@ -1,12 +1,44 @@
 #include "agent/fleet/strangers.hpp"
 
+#include <ifaddrs.h>
+#include <netinet/in.h>
+
+#include <cstring>
+#include <memory>
+
+#include "base/error.hpp"
+
 namespace nearwire::fleet {
 namespace {
 
 // A doubt lasts for an hour, but a peer that has answered for this long is somebody else.
 constexpr Time kLongestDoubt = 10s;
 
+Address address_in(const sockaddr& name) {
+  sockaddr_storage whole{};
+  std::memcpy(&whole, &name, name.sa_family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6));
+  return Endpoint::from(whole).address;
+}
+
 }  // namespace
+
+bool is_in_private_subnet(const Address& peer, const Address& fleet_address) {
+  ifaddrs* first = nullptr;
+  base::check(getifaddrs(&first), "cannot list addresses");
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> list(first, freeifaddrs);
+  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != peer.family()) continue;
+    const auto has = [own = address_in(*entry->ifa_addr),
+                      mask = address_in(*entry->ifa_netmask)](const Address& other) {
+      for (size_t index = 0; index < own.bytes.size(); ++index) {
+        if (((own.bytes.at(index) ^ other.bytes.at(index)) & mask.bytes.at(index)) != 0) return false;
+      }
+      return true;
+    };
+    if (has(peer) && !has(fleet_address)) return true;
+  }
+  return false;
+}
 
 std::set<AddressKey> Strangers::with_aliases(std::set<AddressKey> peers) const {
   std::set<AddressKey> aliases;
@@ -49,7 +81,7 @@ Ruling Strangers::rule(const Address& peer, const LocalVm& vm, Time now) {
     if (known == nullptr || (!is_its_own && (known->departed || known->record.anchor == kVanished))) continue;
     // What the container hears is no sign of that VM's life.
     const Ruling ruling = node_.consult(next->second, kNever, vm, now);
-    if (is_its_own && ruling.reset_before > worst.reset_before) {
+    if (ruling.reset_before > worst.reset_before) {
       worst.reset_before = ruling.reset_before;
       worst.settled_at = ruling.settled_at;
       worst.exited = ruling.exited;

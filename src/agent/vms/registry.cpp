@@ -13,6 +13,7 @@
 #include "agent/channels/sweep.hpp"
 #include "agent/fleet/anchors.hpp"
 #include "agent/fleet/message.hpp"
+#include "agent/fleet/transport.hpp"
 #include "base/error.hpp"
 #include "base/log.hpp"
 #include "base/standstill.hpp"
@@ -546,21 +547,47 @@ void Registry::remove(const std::string& name, Exit exit) {
     std::vector<std::shared_ptr<const Process>> guests;
     for (const auto& session : guests_.sessions_in(vm(name))) guests.push_back(session->shared_process());
     Member removed = take_out(name, exit);
+    if (exit == Exit::kCrashed) confirm_unseen_death(name);
     if (exit != Exit::kStopped || guests.empty()) return;
     removed.stragglers = std::move(guests);
     open_parting_door(released_.emplace_back(std::move(removed)));
     return await_stragglers(released_.back());
   }
-  const auto is_named = [&](const VmRecord& dead) { return dead.spec.name == name; };
-  const auto dead = std::ranges::find_if(unseen_deaths_, is_named);
-  if (dead != unseen_deaths_.end() && exit == Exit::kCrashed) {
-    if (const std::optional<Netns> netns = reopen(*dead)) crashes_.silence(name, netns->descriptor.get());
-  }
-  forget_unseen_deaths(is_named);
+  if (exit == Exit::kCrashed) return confirm_unseen_death(name);
+  forget_unseen_deaths([&](const VmRecord& dead) { return dead.spec.name == name; });
+}
+
+void Registry::note_unseen_death(const Member& member) {
+  if (unseen_deaths_.size() < kMostVms)
+    unseen_deaths_.push_back({record_of(member), fleet::steady_now().count()});
+}
+
+// An orchestrator that has been kept waiting may have started the next run already, and then adds it at once.
+void Registry::confirm_unseen_death(const std::string& name) {
+  constexpr std::chrono::seconds kAwaitingNextRun{1};
+  const auto dead =
+      std::ranges::find(unseen_deaths_, name, [](const UnseenDeath& each) { return each.vm.spec.name; });
+  if (dead == unseen_deaths_.end()) return;
+  const auto timer = std::make_shared<asio::steady_timer>(rota_.loop(), kAwaitingNextRun);
+  timer->async_wait([this, timer, reported = *dead](std::error_code) {
+    const auto is_same = [&](const VmRecord& each) { return each.spec == reported.vm.spec; };
+    if (std::ranges::none_of(unseen_deaths_, is_same, &UnseenDeath::vm)) return;
+    forget_unseen_deaths(is_same);
+    try {
+      const std::optional<Netns> netns = reopen(reported.vm);
+      if (!netns) return;
+      fleet::MonitoredVm vm = monitored(reported.vm.spec, reported.vm.run);
+      vm.netns = netns->descriptor.get();
+      crashes_.silence(vm, fleet::Time(reported.found_ms));
+    } catch (const std::exception& error) {
+      log::warning("connections_not_reset", {{"vm", reported.vm.spec.name}, {"error", error.what()}});
+    }
+  });
 }
 
 void Registry::forget_unseen_deaths(const std::function<bool(const VmRecord&)>& chosen) {
-  if (std::erase_if(unseen_deaths_, chosen) != 0) changed_();
+  if (std::erase_if(unseen_deaths_, [&](const UnseenDeath& each) { return chosen(each.vm); }) != 0)
+    changed_();
 }
 
 void Registry::release(const std::string& name) {
@@ -602,7 +629,7 @@ void Registry::forget_released(const std::function<bool(const Vm&)>& chosen) {
 Registry::Member Registry::take_out(const std::string& name, Exit exit) {
   Member& member = members_.at(name);
   if (!crashes_.remove(name, exit) && exit == Exit::kCrashed && !member.vm->departed)
-    crashes_.silence(name, member.vm->netns.descriptor.get());
+    note_unseen_death(member);
   close(member);
   if (!member.swept) start_sweep(member);
   const bool resets = exit == Exit::kCrashed || (exit != Exit::kStopped && !has_departed(name));
@@ -615,7 +642,7 @@ Registry::Member Registry::take_out(const std::string& name, Exit exit) {
 
 void Registry::note_gone(const std::string& name, uint64_t admission, bool unseen) {
   if (!members_.contains(name) || members_.at(name).admission != admission) return;
-  if (unseen && unseen_deaths_.size() < kMostVms) unseen_deaths_.push_back(record_of(members_.at(name)));
+  if (unseen) note_unseen_death(members_.at(name));
   remove(name, Exit::kEnded);
 }
 

@@ -47,8 +47,8 @@ class Registry {
 
   void restore(const Records& stored);
   [[nodiscard]] std::vector<VmRecord> records() const;
-  // VMs whose crash was found late, until it is reported or their namespace is gone or registered again.
-  [[nodiscard]] const std::vector<VmRecord>& unseen_deaths() const { return unseen_deaths_; }
+  // Each lasts until it is reported or its namespace is gone or registered again.
+  [[nodiscard]] const std::vector<UnseenDeath>& unseen_deaths() const { return unseen_deaths_; }
   [[nodiscard]] std::vector<VmRecord> released() const;
 
   // For a VM that starts, arrives or has new addresses. Only an arrival ends a departure. Returns its
@@ -89,6 +89,8 @@ class Registry {
   Member take_out(const std::string& name, Exit exit);
   void await_stragglers(Member& member);
   void forget_released(const std::function<bool(const Vm&)>& chosen);
+  void note_unseen_death(const Member& member);
+  void confirm_unseen_death(const std::string& name);
   void forget_unseen_deaths(const std::function<bool(const VmRecord&)>& chosen);
   void open_parting_door(Member& member);
   void announce(Member& member);
@@ -108,7 +110,7 @@ class Registry {
   std::function<void()> changed_;
   std::map<std::string, Member> members_;
   std::list<Member> released_;
-  std::vector<VmRecord> unseen_deaths_;
+  std::vector<UnseenDeath> unseen_deaths_;
   uint64_t admissions_ = 0;
   bool is_closed_ = false;
   std::set<ino_t> older_namespaces_;  // those that had processes when this worker started

@@ -34,7 +34,7 @@ except OSError as error:
 """
 
 
-def case(host, first_plugins=()):
+def case(host, first_plugins=(), change=lambda: run("podman", "network", "reload", "server")):
     ipam = {"type": "host-local", "ranges": [[{"subnet": "10.31.0.0/24"}]]}
     plugins = [
         {"type": "bridge", "bridge": "shop", "isGateway": True, "ipam": ipam, "capabilities": {"ips": True}}
@@ -49,7 +49,7 @@ def case(host, first_plugins=()):
     host.podman_run("-d", "--name=client", "--network=shop", command=[*PYTHON, ASK])
     host.await_log("client", "first")
     (host.shared / "reloading").touch()
-    run("podman", "network", "reload", "server")
+    change()
     time.sleep(2)
     print("registered:", host.vms())
     (host.shared / "go").touch()

@@ -17,7 +17,11 @@ redis_pair.start("/usr/sbin/runc" if CONTROL else f"{NEARWIRE}-runc")
 if not CONTROL:
     sh(f"{NEARWIRE} vm depart db")
 time.sleep(1)
-sh("podman container checkpoint --tcp-established db; sleep 1; podman container restore --tcp-established db")
+sh("podman container checkpoint --tcp-established db; sleep 1")
+# Podman brings the address up before CRIU has made the sockets. Under any runtime, a packet then draws a reset.
+firewall = f"nsenter --net --target={sh('podman inspect --format={{.State.Pid}} client')} nft"
+sh(f"{firewall} 'table ip gap {{ chain in {{ type filter hook input priority 0; tcp flags rst drop; }}; }}'")
+sh(f"podman container restore --tcp-established db; {firewall} delete table ip gap")
 time.sleep(15)
 before = sh("podman logs client 2>&1").splitlines()
 time.sleep(2)
