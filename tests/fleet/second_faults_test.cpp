@@ -167,7 +167,7 @@ TEST(Silence, TwoShortCutsAroundAnAgentsAbsenceAreNoVerdict) {
   EXPECT_TRUE(fleet.sockets[socket].open());
 }
 
-TEST(Schedules, ThatOnceResetLivingConnectionsDoSoNoLonger) {
+TEST(Schedules, ThatOnceResetLivingConnectionsOrMissedADeathDoSoNoLonger) {
   for (const auto& [hosts, seed] : {std::pair(64, 7055079),
                                     {64, 7022098},
                                     {3, 3674},
@@ -177,6 +177,8 @@ TEST(Schedules, ThatOnceResetLivingConnectionsDoSoNoLonger) {
                                     {3, 514343},
                                     {3, 721831},
                                     {3, 809655},
+                                    {3, 911569},
+                                    {3, 911796},
                                     {5, 205412}}) {
     const Played played = play_schedule(hosts, seed);
     EXPECT_TRUE(played.findings.clean()) << played.story << played.findings.breaches();

@@ -145,6 +145,7 @@ void Simulation::sweep(size_t host, const AddressKey& vm) {
 
   const Time local = now + machine.clock;
   SocketListing listing{local, 0ms, {}, std::exchange(registration.ping_answers, {})};
+  listing.ping_questions = std::exchange(registration.ping_questions, {});
   listing.is_unplugged = [&] { return run.frozen; };
   registration.last_sweep = local;
   for (const size_t socket : run.sockets) {
@@ -182,7 +183,7 @@ void Simulation::sweep(size_t host, const AddressKey& vm) {
     sockets[socket->cookie].last_challenge = now;
     send_segment(socket->cookie, true);
   }
-  std::vector<SocketQuery> queries;
+  std::vector<SocketQuery> queries = orders.pinged;
   for (const ListedSocket* socket : orders.queries)
     queries.emplace_back(query_about(socket->cookie)).asked = local;
   const LocalVm asker = local_vm(registration);
@@ -288,10 +289,13 @@ void Simulation::answer_keepalive(size_t socket) {
 
 void Simulation::ping(size_t host, size_t run, const Address& peer) {
   const AddressKey vm = runs[run].resident.keys[0];
-  send_to_address(run, peer, [this, host, vm, peer](size_t owner) {
-    send_to_address(owner, vm.address, [this, host, vm, peer](size_t) {
+  const Time asked = now + machines[host].clock;
+  send_to_address(run, peer, [this, host, vm, peer, asked](size_t owner) {
+    send_to_address(owner, vm.address, [this, host, vm, peer, asked](size_t) {
       const auto found = machines[host].vms.find(vm);
-      if (found != machines[host].vms.end()) found->second.ping_answers[peer] = found->second.last_sweep;
+      if (found == machines[host].vms.end()) return;
+      found->second.ping_answers[peer] = found->second.last_sweep;
+      found->second.ping_questions[peer] = asked;
     });
   });
 }

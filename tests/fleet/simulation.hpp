@@ -23,6 +23,7 @@ class Simulation {
     SweepPlanner planner{};
     Time sweep_at = kForever;  // on the simulation's clock
     std::map<Address, Time> ping_answers{};
+    std::map<Address, Time> ping_questions{};
     Time last_sweep{};
   };
 

@@ -317,9 +317,14 @@ bool Detector::is_any_behind(Time asked, Time now) const {
 std::vector<Endpoint> Detector::unanswered_since(Time asked) const {
   std::vector<Endpoint> hosts;
   for (const auto& [host, prompt] : prompt_) {
-    if (prompt < asked && reachable_.contains(host)) hosts.push_back(host);
+    if (is_unanswered(host, asked)) hosts.push_back(host);
   }
   return hosts;
+}
+
+bool Detector::is_unanswered(const Endpoint& host, Time asked) const {
+  const auto found = prompt_.find(host);
+  return found != prompt_.end() && found->second < asked && reachable_.contains(host);
 }
 
 std::vector<Detector::Suspect> Detector::suspects() const {

@@ -143,6 +143,7 @@ class Detector {
   [[nodiscard]] bool is_any_behind(Time asked, Time now) const;
   // The reachable hosts of which that is so, whatever they show.
   [[nodiscard]] std::vector<Endpoint> unanswered_since(Time asked) const;
+  [[nodiscard]] bool is_unanswered(const Endpoint& host, Time asked) const;
   // Those that have missed two of this agent's probes, or are near a verdict.
   [[nodiscard]] std::vector<Suspect> suspects() const;
   // The silent hosts that have not answered since before `time`.

@@ -85,6 +85,10 @@ Time Node::welcome(const Resident& vm, Arrival arrival, Time now) {
                        });
   const Time silence_from = now + (crossed ? patience_ : 0ms);
   detector_.hurry(std::min(silence_from, now + Detector::kPatience) + Detector::kHeartbeat);
+  // A silent host may have had the address, and never have been heard by this agent.
+  strangers_ |=
+      arrival == Arrival::kNew && detector_.worst_presumption() == Presumption::kLost &&
+      std::ranges::any_of(vm.keys, [&](const AddressKey& key) { return directory_.find(key) == nullptr; });
   directory_.claim(vm, arrival, now);
   return silence_from;
 }

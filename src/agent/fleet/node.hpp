@@ -130,8 +130,9 @@ class Node {
   [[nodiscard]] size_t reachable_hosts() const { return detector_.reachable().size(); }
 
  private:
-  static constexpr int kDirectTries = 2;    // after them, copies also go through another host
-  static constexpr int kEagerRetries = 20;  // one a tick. After them the peer's agent counts as down
+  static constexpr Time kUnanswered = 800ms;  // longer than any host goes without a probe
+  static constexpr int kDirectTries = 2;      // after them, copies also go through another host
+  static constexpr int kEagerRetries = 20;    // one a tick. After them the peer's agent counts as down
 
   struct OtherHost {
     PeerLink link;
@@ -204,7 +205,6 @@ class Node {
   Ruling reviewed_ruling(const AddressKey& peer, Time now, Time silence_from);
   void rule_on_death(Ruling& ruling, const Directory::Dossier& peer, Time now) const;
   void presume(Ruling& ruling, const Directory::Dossier& peer, Time doubted_from, Time due, Time now) const;
-  [[nodiscard]] bool may_be_queued(Time asked, Time now) const;
   [[nodiscard]] bool may_be_elsewhere(const Directory::Dossier& peer) const;
   void rule_on_silence(Ruling& ruling, const Directory::Dossier& peer, Time silence_from, Time now) const;
 
@@ -238,7 +238,8 @@ class Node {
   Time last_held_up_ = kNever;   // when the agent last began to run, or to run again
   Time last_gap_ = kNever;       // the last time that this agent may have missed news
   Time seeking_until_ = kNever;  // a VM that may be on any host, so each must show that no queue hides it
-  bool strangers_ = false;       // addresses have become known since then, and no sweep has followed yet
+  Time next_seeking_sweep_ = kNever;
+  bool strangers_ = false;  // addresses have become known since then, and no sweep has followed yet
   Time next_stranger_sweep_ = kNever;
   Effects effects_;
   Counters counters_;

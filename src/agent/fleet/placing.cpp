@@ -40,6 +40,10 @@ void Node::seek(Detector::ProbeRound& round, Time now) {
     round.echo.push_back(host);
     send(DatagramKind::kInquiry, host, now, {.after = static_cast<uint64_t>(now.count())}, bridge);
   }
+  // If only such a host's agent is cut off, its VMs can answer for it.
+  if (now < next_seeking_sweep_) return;
+  next_seeking_sweep_ = now + Detector::kHeartbeat + Detector::kTick / 2;
+  add_vms_of(detector_.unanswered_since(now - kUnanswered), effects_.overdue);
 }
 
 void Node::correct_placings(const Incoming& placing, Time now) {

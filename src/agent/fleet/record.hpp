@@ -104,6 +104,7 @@ struct SocketQuery {
     kGone,
     kUnknown,   // the other end may be somewhere that the agent cannot see
     kSilenced,  // needs no reply: the VM at `flow.local` is dead, and has nothing left to deliver
+    kPinged,    // is never sent: `flow.remote` has answered the ping that left at `asked`
   };
 
   State state = State::kAsked;
@@ -146,6 +147,7 @@ struct Ruling {
   Presumption on_strangers = Presumption::kLost;
   // Only the peer's own silence speaks against it, which says nothing while the asker has no link.
   bool rests_on_asking = false;
+  bool wants_ping = false;    // to show that no queue is in front of the peer's host
   bool awaits_queue = false;  // a question on a closed socket's last bytes may still be in one
   bool has_agent = false;     // which can be asked about single connections
 };

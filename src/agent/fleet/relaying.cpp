@@ -31,6 +31,12 @@ void Node::relay(const LocalVm* vm, const std::vector<SocketQuery>& queries, Tim
     } else if (vm == nullptr || (query.state != State::kAsked && vm->departed)) {
       continue;
     }
+    if (query.state == State::kPinged) {
+      const Directory::Dossier* peer = directory_.dossier({query.tenant, query.flow.remote.address});
+      if (peer != nullptr && peer->record.fate == VmFate::kRunning && !peer->departed)
+        detector_.note_prompt(peer->record.host.endpoint, query.asked);
+      continue;
+    }
     if (query.state == State::kAsked) query.incarnation = vm->resident.incarnation;
     if (query.state == State::kAsked || query.state == State::kSilenced) {
       const AddressRecord* peer = directory_.find({query.tenant, query.flow.remote.address});

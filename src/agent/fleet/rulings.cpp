@@ -20,6 +20,7 @@ constexpr Time kAwaitingOwner = 1000ms;
 constexpr Time kAwaitingOwnerAtMost = 1600ms;
 constexpr Time kRepeats = 500ms;
 constexpr Time kLeastAsking = 200ms;
+constexpr Time kShortCut = 1s;  // a partition or a pause that costs no connection
 // A review has to last until the next sweep of a VM with very many sockets. Once one VM's have been reset,
 // those of the others soon follow.
 constexpr Time kReview = 2s;
@@ -42,6 +43,8 @@ Ruling Node::ruling(const AddressKey& peer, Time now, Time silence_from) const {
     ruling.has_agent = !peer.address.is_link_local();  // any router may have the same
     if (now - partitioned_ < kPartitionMemory) ruling.parted_before = partitioned_;
     rule_on_silence(ruling, *known, silence_from, now);
+    ruling.wants_ping = now < seeking_until_ && !known->departed &&
+                        detector_.is_unanswered(record.host.endpoint, now - Detector::kHeldUp);
   }
   if (known->missing_since || record.anchor == kVanished) {
     const Time since = known->missing_since.value_or(record.since);
@@ -123,9 +126,10 @@ void Node::presume(Ruling& ruling, const Directory::Dossier& peer, Time doubted_
   ruling.doubted_from = std::max(doubted_from, now - patience_ + Detector::kTick);
   ruling.rests_on_asking = may_be_elsewhere(peer);
   const Time asked = std::max({doubted_from, peer.heard + Detector::kPressingAt, peer.learned});
-  const bool lost =
-      now >= due && peer.heard < ruling.doubted_from &&
-      !(ruling.rests_on_asking ? may_be_queued(asked, now) : detector_.is_congested(asked, now));
+  // If it may be on any host, its answers and the news of it may be in that host's queue.
+  const Time last_chance = std::max(asked, std::max(doubted_from, peer.heard) + kShortCut);
+  const bool lost = now >= due && peer.heard < ruling.doubted_from && !detector_.is_congested(asked, now) &&
+                    !(ruling.rests_on_asking && detector_.is_any_behind(last_chance, now));
   ruling.presumption = lost ? Presumption::kLost : Presumption::kInDoubt;
 }
 
@@ -134,11 +138,6 @@ bool Node::may_be_elsewhere(const Directory::Dossier& peer) const {
   return peer.departed || peer.is_adrift() ||
          (peer.record.host.endpoint != self_.endpoint &&
           peer.heard > detector_.last_heard(peer.record.host.endpoint) + Detector::kPressingAt);
-}
-
-// Of a VM that may be on any host: its answers, and the news of it, may be in a queue here or there.
-bool Node::may_be_queued(Time asked, Time now) const {
-  return detector_.is_congested(asked, now) || detector_.is_any_behind(asked, now);
 }
 
 void Node::rule_on_silence(Ruling& ruling, const Directory::Dossier& peer, Time silence_from,

@@ -61,7 +61,8 @@ struct SocketListing {
   Time lag{};  // how long it took. A socket may have heard from its peer this much later than it says
   std::vector<ListedSocket> sockets;
   std::map<Address, Time> ping_answers;  // each peer that has answered a ping, and the earliest time of that
-  std::function<bool()> is_unplugged{};  // no link of the VM's has a carrier, as in a pause
+  std::map<Address, Time> ping_questions{};  // when the last of those pings left
+  std::function<bool()> is_unplugged{};      // no link of the VM's has a carrier, as in a pause
 };
 
 enum class SocketVerdict { kKeep, kChallenge, kReset };
@@ -74,6 +75,7 @@ struct SweepOrders {
   std::vector<const ListedSocket*> pleas;  // the same
   std::vector<const ListedSocket*> challenges;
   std::vector<const ListedSocket*> queries;
+  std::vector<SocketQuery> pinged;  // for the Node
 };
 
 class SweepPlanner {
@@ -170,6 +172,7 @@ class SweepPlanner {
   // Returns whether a sample of the sockets is to be asked.
   bool hear(const Address& peer, std::vector<const ListedSocket*>& sockets, Hearing& hearing,
             SweepOrders& orders);
+  static void time_ping(const Address& peer, Hearing& hearing, SweepOrders& orders);
   static void note_elders(Hearing& hearing);
   static void spare_finished(std::vector<const ListedSocket*>& sockets, Hearing& hearing);
   static void spare_strangers(std::vector<const ListedSocket*>& sockets, Hearing& hearing);

@@ -169,6 +169,7 @@ class Sweeper::SweepingThread {
     const size_t reset = territory_.carry_out(orders);
     const bool was_slow = steady_now() - now >= kSlowSending;
     common_->pass_on(name_, tenant_, territory_.queries_about(orders.queries, now));
+    common_->pass_on(name_, tenant_, orders.pinged);
     common_->reset += reset;
     common_->challenged += orders.challenges.size();
     if (reset != 0) log::info("connections_reset", {{"vm", name_}, {"count", reset}});

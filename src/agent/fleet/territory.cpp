@@ -5,6 +5,7 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "agent/fleet/multipath.hpp"
 #include "agent/fleet/transport.hpp"
@@ -95,7 +96,11 @@ SocketListing Territory::list(const SweepPlanner::SweepScope& scope, const Redir
   SocketListing listing{.began = steady_now(), .sockets = {}, .ping_answers = {}};
   for (const auto& [family, pinger] : pingers_) {
     pinger.receive([&](const Address& from, std::string_view payload) {
-      if (payload == ping_payload_) listing.ping_answers[from] = pings_read_;
+      Time asked{};
+      if (payload.size() != kPingBytes + sizeof asked || !payload.starts_with(ping_payload_)) return;
+      std::memcpy(&asked, &payload[kPingBytes], sizeof asked);
+      listing.ping_answers[from] = pings_read_;
+      if (asked <= listing.began) listing.ping_questions[from] = asked;
     });
   }
   pings_read_ = listing.began;
@@ -223,8 +228,10 @@ void Territory::send_packets(const SweepOrders& orders) {
     if (const auto numbers = sockets::read_sequences(socket->flow, socket->interface))
       proxies.try_to_plead(socket->flow, steering_of(*socket), keepalive_for(*numbers));
   }
+  const Time now = steady_now();
+  const std::string payload = ping_payload_ + std::string(reinterpret_cast<const char*>(&now), sizeof now);
   for (const Address& peer : orders.pings)
-    pingers_.try_emplace(peer.family(), peer.family()).first->second.send(peer, ping_payload_);
+    pingers_.try_emplace(peer.family(), peer.family()).first->second.send(peer, payload);
   for (const ListedSocket* socket : orders.challenges) {
     ask(*socket);
     // The VM's own socket then sends the acknowledgement that draws a reset.

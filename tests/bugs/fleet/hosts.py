@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -119,8 +120,8 @@ class Host:
         return sh(f"NEARWIRE_STATE_DIR={self.state} {NW} {words}", check)
 
     def signal(self, number):
-        """Sends it to the supervisor and the worker."""
-        for pid in self.agent.pid, self.worker():
+        """Sends it to the supervisor and the worker. The supervisor never runs beside a stopped worker."""
+        for pid in [self.agent.pid, self.worker()][:: 1 if number == signal.SIGSTOP else -1]:
             os.kill(pid, number)
 
     def worker(self):

@@ -1,0 +1,11 @@
+# A firewall that no agent can see forgets a connection on rings
+
+A model found it, by reading release 0.3.0. It is open for timeouts of under about 35 s.
+
+**Cause.** Such a connection sends one packet in `probe_seconds`, and the agent shortens that only for the tables that it can
+read.
+
+**Why it stays.** The only sign of such a timeout is the answer to a probe that comes too late, and by then the firewall has
+forgotten. Every fixed interval has a shorter timeout. [The default](firewall_forgets_slow_heartbeat.md) covers a minute.
+
+**Test.** `tests/bugs/fleet/unseen_firewall_forgets_connection_on_rings.py` shows it, and is marked as open.
