@@ -12,18 +12,30 @@ took a stranger's bytes, a write hung, and `sendfile` sent the wrong file.
 |---|---|
 | A private duplicate for each call | Not built. Closing it drops the process's POSIX locks on the file, the program's own among them |
 | Keep the number taken until the call ends | Not built. The next `open` would skip the lowest number, and `dup2` onto it would fail |
-| **Use the number only where a close cannot come between** | Chosen |
+| A close waits for the turn, for 1 s at most | The first fix. A thread that was stopped for longer reached the next file. So did a write's last step, which slept outside its turn |
+| A close waits with no limit | Not built. It hangs if the closing thread is the one that serves a page for the other |
+| The closer spoils the step's `msghdr`, which the kernel reads only once it has the file | Not built. It needs no wait, but does nothing for `sendfile`, options or marks |
+| **Keep the number taken until the turn ends** | Chosen |
 
 ## What we chose
 
-- A read that has waited sleeps in `poll`, which does no harm on the wrong file, and reads only within its turn. A close
-  gives the call a private copy, and waits for the turn before it frees the number.
-- A write that has to wait shuts its incoming ring, and sleeps in the kernel in one call.
-- A thread that waits in `poll` for one of these looks again each second, in case its number has been reused.
+- A call that has moved a byte or waited makes its steps within a turn, and never sleeps in one. It sleeps in `poll`, and looks again each
+  second in case its number has been reused. Before that, the program cannot know that the call has begun, and has the same race on TCP.
+- A close gives the call a private copy. If a turn's holder may still use the old number, that is *parked*: it is closed to the program, and
+  the holder frees it. The close waits up to 1 s for that, which decides only whether the next file gets the number.
+- `dup2` needs the number, so it waits. After about 20 s it gives `EBUSY`.
+- A holder that is copying to or from a ring says so, and nobody waits for it. The short path has no extra instruction.
+- A `sendfile` or `splice` gives its file a word in the table, so the guest sees that close too.
+
+## What we got wrong
+
+An independent tester found six faults in the first version within twenty minutes. Three came from waiting for a turn that we took to be
+short: a `sendfile` to a fast reader kept it for the whole file, and a splice slept in it. We had also left that wait under `process_lock`,
+as too rare to matter.
 
 ## What it costs, and what is left
 
-While a write is blocked, the other direction uses TCP. A freeze or a `SIGSTOP` cuts such a write short, as on TCP.
+In a process with several threads, a blocking `sendfile` that outruns its ring copies 64 KiB at a time, where the kernel's made no copy.
+Each `sendfile` there takes `process_lock` twice. A blocking write that waits makes a `ppoll` for each step. None of this was timed.
 
-A socket with unread ring bytes may not sleep in the kernel. So there a `sendfile` or a `splice` checks its file's inode
-at each step, and returns short or gives `EBADF` if another thread has closed that.
+With no descriptor to spare for the copy, a call returns short or gives `EBADF`.

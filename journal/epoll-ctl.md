@@ -27,4 +27,4 @@ another closes the socket, and hand the program stale data. A watch stops when i
 registration takes the same data. Edge-triggered and one-shot watches never lag, since a change re-arms them.
 
 We took seven of these guards out in turn. The cases in `tests/differential/cases/epoll_lag.cpp` caught five, and a sixth after
-a case was sharpened. They do not catch the loss of the guard at `fork`: a child has the same watches, and they filter for it too.
+a case was sharpened. The guard at `fork` needed a socket that is made afterwards, since a child's copies of the watches filter for it too.

@@ -28,7 +28,14 @@ If the soft limit is 4,096 or less and the process has one thread, the descripto
 nothing. With more threads the guest never sets a limit. It takes numbers below it, and when a call of the program's fails with `EMFILE`, it
 gives them up and makes the call again.
 
+## The lowest number
+
+The kernel makes every descriptor at the lowest free number, so the guest's are there for a moment. That broke a thread that closed
+descriptor 2 and opened its log. Renumbering the program's descriptor afterwards would drop its locks on the file. One lock around both
+would be held through an `open` that sleeps. So the guest waits for the program's calls only while 0, 1 or 2 is closed, and the program
+waits for the guest's few microseconds.
+
 ## Left as it is
 
 An `ioctl` or a `clone` that makes a descriptor is not tried again. A thread that is asleep in the guest may keep one descriptor until it
-wakes. A program whose numbers reach the guest's sees them skip.
+wakes. A program whose numbers reach the guest's sees them skip, and one with several threads can see any number above 2 skipped.

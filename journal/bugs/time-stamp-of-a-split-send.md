@@ -8,7 +8,8 @@ the first had the message.
 **Cause.** No write could sleep in the kernel while its socket had a slot.
 
 **Fix.** A control message pins the socket, and a socket with no unread ring bytes makes the program's own call. With
-such bytes the send is still split. `MSG_OOB` was suspected too, but the kernel itself moves the urgent mark each time
+such bytes it is still split, and the control messages go with the last byte, after an empty send has checked them. One
+that a signal or a timeout cuts short then has no stamp. `MSG_OOB` was suspected too, but the kernel itself moves the urgent mark each time
 that a send waits.
 
-**Test.** `Writing.ASendThatWaitsIsStampedAtItsLastByte`.
+**Test.** `Writing.ASendThatWaitsIsStampedAtItsLastByte` and `Writing.ASendThatWaitsOnUnreadBytesIsStampedAtItsLastByte`.

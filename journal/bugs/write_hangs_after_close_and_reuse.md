@@ -7,8 +7,7 @@ never returned.
 
 **Cause.** The guest slept in `ppoll`, and the kernel looks the number up again when that wakes.
 
-**Fix.** The rest of such a write is one call of the kernel's. Where the guest must still poll, it looks again each
-second. See ../closing-under-a-call.md.
+**Fix.** In a process with several threads, such a poll looks again each second. See ../closing-under-a-call.md.
 
 **Test.** `tests/bugs/sockets/write_hangs_after_close_and_reuse.py`.
 `Writing.AWriteThatWaitsOnUnreadBytesOutlastsTheReuseOfItsNumber` has the second case.

@@ -27,18 +27,16 @@ using Kind = File::Kind;
 
 // A forked child often closes the sockets of a set that it goes on to take through exec. The next program
 // would not hear of the bytes that they have unread. With no lock held.
-void hand_back_for_next_program(int first, int last) {
-  for (int descriptor = first; descriptor <= last; ++descriptor) {
-    const Socket* socket = socket_at(descriptor);
-    if (socket == nullptr || !socket->is(State::kSaved) || socket->watches == nullptr ||
-        !socket->holders.may_be_shared())
-      continue;
-    const SocketInUse closing(descriptor);
-    HandBackPatience patience;
-    if (closing.get() != nullptr && knows_more_than_kernel(*closing.get()) &&
-        is_in_set_that_survives_exec(*closing.get()))
-      try_hand_back(*closing.get(), patience);
-  }
+void hand_back_for_next_program(int descriptor) {
+  const Socket* socket = socket_at(descriptor);
+  if (socket == nullptr || !socket->is(State::kSaved) || socket->watches == nullptr ||
+      !socket->holders.may_be_shared())
+    return;
+  const SocketInUse closing(descriptor);
+  HandBackPatience patience;
+  if (closing.get() != nullptr && knows_more_than_kernel(*closing.get()) &&
+      is_in_set_that_survives_exec(*closing.get()))
+    try_hand_back(*closing.get(), patience);
 }
 
 // Forgets a descriptor that is about to be closed. Returns its socket if the process will still hold that.
@@ -119,14 +117,14 @@ class LateClose {
   int copy_ = -1;
 };
 
-// The lowest private or parked descriptor in the range, or -1.
-int next_spared(uint32_t first, uint32_t last) {
+// The lowest descriptor in the range that has a word, or -1. Only the private ones are a vfork child's too.
+int next_known(uint32_t first, uint32_t last) {
   const int own = next_private(first);
-  const uint32_t end = std::min<uint32_t>(own, descriptor_limit());
+  const uint32_t end = in_vfork_child(front::this_thread()) ? 0 : std::min<uint32_t>(own, descriptor_limit());
   for (uint32_t descriptor = first; descriptor < end && descriptor <= last; ++descriptor) {
-    if (is_parked(static_cast<int>(descriptor))) return static_cast<int>(descriptor);
+    if (word_at(descriptor).value != 0) return static_cast<int>(descriptor);
   }
-  return static_cast<uint32_t>(own) <= last ? own : -1;
+  return own >= 0 && static_cast<uint32_t>(own) <= last ? own : -1;
 }
 
 long copy_descriptor(const Call& call) {
@@ -171,7 +169,7 @@ long duplicate(const Call& call) {
 
 long close_descriptor(const Call& call) {
   const auto descriptor = static_cast<int>(call.arg[0]);
-  hand_back_for_next_program(descriptor, descriptor);
+  hand_back_for_next_program(descriptor);
   OtherFile::give_back_number(descriptor);
   Socket* remaining = nullptr;
   {
@@ -198,26 +196,21 @@ long close_descriptors(const Call& call) {
   if (first > last || (flags & ~(CLOSE_RANGE_UNSHARE | CLOSE_RANGE_CLOEXEC)) != 0) return make(call);
   if ((flags & CLOSE_RANGE_UNSHARE) != 0) before_table_parts();
   if ((flags & CLOSE_RANGE_CLOEXEC) != 0) return make(call);
-  if (!in_vfork_child(front::this_thread()) && first < static_cast<uint32_t>(descriptor_limit())) {
-    const auto last_followed = static_cast<int>(std::min<uint32_t>(last, descriptor_limit() - 1));
-    hand_back_for_next_program(static_cast<int>(first), last_followed);
-    for (auto descriptor = static_cast<int>(first); descriptor <= last_followed; ++descriptor) {
-      OtherFile::give_back_number(descriptor);
-      if (may_hold_up_others(descriptor)) close_descriptor(call_of(SYS_close, descriptor));
+  // Each number is closed once, since another thread may then take it. The table must part before any is.
+  if (const long result = sys(SYS_close_range, UINT32_MAX, UINT32_MAX, flags); result != 0) return result;
+  for (;;) {
+    int known = -1;
+    bool is_private = false;
+    {
+      const Locked locked(process_lock);
+      known = next_known(first, last);
+      if (known < 0) return first <= last ? sys(SYS_close_range, first, last, 0) : 0;
+      if (first < static_cast<uint32_t>(known)) sys(SYS_close_range, first, known - 1, 0);
+      is_private = is_a(Kind::kPrivate, known);
     }
+    if (!is_private) close_descriptor(call_of(SYS_close, known));
+    first = known + 1;
   }
-  const Locked locked(process_lock);
-  if (!in_vfork_child(front::this_thread()) && first < static_cast<uint32_t>(descriptor_limit())) {
-    const auto last_followed = static_cast<int>(std::min<uint32_t>(last, descriptor_limit() - 1));
-    for (auto descriptor = static_cast<int>(first); descriptor <= last_followed; ++descriptor) {
-      if (Socket* remaining = unfollow_for_close(descriptor)) close_or_park(*remaining, descriptor);
-    }
-  }
-  for (int own = next_spared(first, last); own >= 0; own = next_spared(first, last)) {
-    if (first < static_cast<uint32_t>(own)) sys(SYS_close_range, first, own - 1, flags);
-    first = own + 1;
-  }
-  return first <= last ? sys(SYS_close_range, first, last, flags) : 0;
 }
 
 }  // namespace nearwire::guest

@@ -199,6 +199,7 @@ void forget_calls_under_way() {
   OtherFile::forget_all();
   for (Socket& socket : sockets) {
     if (socket.parked_cookie != 0) unpark(socket, make);
+    if (socket.acceptors != 0) close_private(socket.acceptors_copy), socket.acceptors = 0;
   }
 }
 

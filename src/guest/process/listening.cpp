@@ -28,17 +28,34 @@ bool has_free_number() {
   return spare != -EMFILE;
 }
 
-// A turn keeps the number from another listener, but no call may sleep in it. One would if another process
-// took the connection first.
-bool must_accept_in_turn(const Socket& listener) {
-  return *channel::single_threaded == 0 && !listener.holders.may_be_shared();
-}
-
 // kRestart if another thread has taken the connection.
 long accept_in_turn(Socket& listener, Call call) {
   const InTurn turn(listener, listener.in.turn);
   call.arg[0] = descriptor_for(listener, static_cast<int>(call.arg[0]));
   return poll_now(static_cast<int>(call.arg[0]), POLLIN) != 0 ? front::block(call) : kRestart;
+}
+
+// kPass if there can be no copy.
+long accept_on_copy(Socket& listener, Call call) {
+  {
+    const Locked locked(process_lock);
+    if (listener.has(Fact::kHasProgramsLocks)) return kPass;
+    if (listener.acceptors == 0) listener.acceptors_copy = private_copy(listener.descriptor);
+    if (listener.acceptors_copy < 0) return kPass;
+    ++listener.acceptors;
+  }
+  call.arg[0] = listener.acceptors_copy;
+  const long result = front::block(call);
+  const Locked locked(process_lock);
+  if (--listener.acceptors == 0) close_private(listener.acceptors_copy);
+  return result;
+}
+
+// Another thread may close the listener once the call has waited, and the next listener may get its number. A
+// turn prevents that, but no call may sleep in one, as this would if another process took the connection.
+long accept_after_waiting(Socket& listener, const Call& call) {
+  if (*channel::single_threaded != 0) return kPass;
+  return listener.holders.may_be_shared() ? accept_on_copy(listener, call) : accept_in_turn(listener, call);
 }
 
 }  // namespace
@@ -65,7 +82,7 @@ long accept_attentively(Socket& listener, const Call& call) {
       if (std::exchange(timeout, kNoticeInterval) == kFirstSleep && !has_free_number()) break;
       continue;
     }
-    const long result = must_accept_in_turn(listener) ? accept_in_turn(listener, call) : kPass;
+    const long result = accept_after_waiting(listener, call);
     if (result == kPass || result == -EMFILE) break;
     if (result != kRestart) return follow_accepted(result, descriptor_for(listener, given));
   }

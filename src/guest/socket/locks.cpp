@@ -30,7 +30,8 @@ bool is_lock_command(int command) {
          command == F_OFD_SETLK || command == F_OFD_SETLKW;
 }
 
-long lock_below_marks(Socket& /*socket*/, const Call& call) {
+long lock_below_marks(Socket& socket, const Call& call) {
+  socket.note(Fact::kHasProgramsLocks);
   auto* programs = pointer<struct flock>(call.arg[2]);
   struct flock asked {};
   if (!copy(&asked, programs, sizeof asked)) return kPass;

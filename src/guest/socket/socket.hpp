@@ -102,6 +102,7 @@ enum class Fact : uint16_t {
   kCannotRedial = 1024,  // with kWasReset: after a real reset, connect would give EISCONN
   kHadEarlyCall = 2048,  // its outgoing ring opened beside a direct call, which may be a read
   kIsConnecting = 4096,  // a connect has given EINPROGRESS, and no later one has told how it ended
+  kHasProgramsLocks = 8192,  // or may have, which the close of any of its descriptors would drop
 };
 
 struct alignas(64) Socket : File {
@@ -134,7 +135,10 @@ struct alignas(64) Socket : File {
   Atomic<uint64_t> doubt;
   uint64_t answer_at;      // in doubt: the tcpi_bytes_received that is proof, or 0. Under process_lock
   uint64_t parked_cookie;  // its SO_COOKIE while it has parked descriptors, or 0. Under process_lock
-  Atomic<int> error;       // this process's copy of a held error (pending_error.hpp)
+  // A listener's private descriptor, while `acceptors` is not 0 (process/listening.cpp). Under process_lock.
+  int acceptors_copy;
+  uint32_t acceptors;
+  Atomic<int> error;  // this process's copy of a held error (pending_error.hpp)
   KernelOptions options;
   // As of taking the slot, or of this process's last change. Under process_lock.
   HeldOptions programs_options;

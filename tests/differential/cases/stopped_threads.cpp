@@ -189,6 +189,71 @@ HUGE_CASE(StoppedRead, IsWokenThoughOtherThreadsWaitOnItsSocket) {
   for (const int socket : {idle.b, peer}) close(socket);
 }
 
+// Takes a thread's id from `orders`, and then runs one of its instructions for each byte.
+void step_on_orders(int orders) {
+  alarm(120);
+  pid_t thread = 0;
+  must(read(orders, &thread, sizeof thread), "read");
+  must(ptrace(PTRACE_SEIZE, thread, 0, 0), "PTRACE_SEIZE");
+  must(ptrace(PTRACE_INTERRUPT, thread, 0, 0), "PTRACE_INTERRUPT");
+  char order = 0;
+  while (waitpid(thread, nullptr, __WALL) == thread && write(orders, &order, 1) == 1 &&
+         read(orders, &order, 1) == 1 && order != '.') {
+    ptrace(PTRACE_SINGLESTEP, thread, 0, 0);
+  }
+  ptrace(PTRACE_DETACH, thread, 0, 0);
+}
+
+// The first sleeper is the lookout, and names the second as it leaves. That one gets a message after each of
+// the first one's instructions.
+HUGE_CASE(StoppedLookout, LeavesItsSuccessorAbleToWake) {
+  alarm(120);  // for a thousand steps on busy cores
+  const Pair orders = unix_pair();
+  const pid_t tracer = in_child([&] { step_on_orders(orders.b); });
+  const Pair first = new_pair();
+  const Pair second = new_pair();
+  std::atomic<pid_t> id = 0;
+  std::atomic<bool> has_left = false;
+  std::atomic<int> heard = 0;
+  std::jthread leaver([&] {
+    id = gettid();
+    char byte = 0;
+    EXPECT_EQ(read(first.a, &byte, 1), 1);
+    has_left = true;
+    while (id != 0) continue;
+  });
+  while (id == 0) std::this_thread::yield();
+  await_sleep(id);
+  usleep(50'000);
+  const std::jthread successor([&] {
+    for (char byte = 0; read(second.a, &byte, 1) == 1;) ++heard;
+  });
+  const pid_t thread = id;
+  must(write(orders.a, &thread, sizeof thread), "write");
+  must(read(orders.a, scratch, 1), "read");
+  put_at_once(first.b, "x");
+  // In a thread of its own, since a write may need a lock that the stopped one holds.
+  std::atomic<int> steps = 0;
+  int sent = 0;
+  std::jthread writer([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); usleep(200)) {
+      if (sent < steps) put_at_once(second.b, "x"), ++sent;
+    }
+  });
+  while (!has_left) {
+    ++steps;
+    usleep(3000);
+    put_at_once(orders.a, "s");
+    must(read(orders.a, scratch, 1), "read");
+  }
+  put_at_once(orders.a, ".");
+  EXPECT_EQ(exit_status(tracer), 0);
+  id = 0;
+  writer = {};
+  EXPECT_TRUE(eventually([&] { return heard == sent; })) << heard << " of " << sent;
+  close(second.b);
+}
+
 // accept4 stops the kernel's own call too, before that has begun.
 HUGE_CASE(StoppedAccept, TakesNothingFromTheNextListener) {
   if (run.state != State::kRings) return;

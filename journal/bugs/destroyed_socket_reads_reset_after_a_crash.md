@@ -1,0 +1,13 @@
+# ss -K gives ECONNRESET in a VM that has seen a crash
+
+**Found by.** A model, while writing the manual of an earlier release.
+
+**How it showed.** The call fails, but not with `ECONNABORTED`.
+
+**Cause.** The agent ends a dead peer's connections by the same request, and the guest turns that error into a reset if the VM has the crash
+mark.
+
+**Fix.** None, and the bug is open. The two leave the same socket behind, and the agent cannot mark each of thousands within the time that
+it has.
+
+**Test.** `tests/bugs/record/destroyed_socket_reads_reset_after_a_crash.py`.

@@ -1,0 +1,25 @@
+#!/usr/bin/python3
+# Open: the agent ends a dead peer's connections just as `ss -K` does.
+"""In a VM that has once lost a connection to a crash, `ss -K` gives ECONNRESET where TCP gives ECONNABORTED.
+
+`control` leaves the crash out.
+"""
+
+from pair import CONTROL, End, SetUp, connect, nw, run
+
+
+def main():
+    a = End("vm0")
+    if not CONTROL:
+        connect(a, End("vm1"))
+        nw("lab", "crash", "vm1")
+        if a("c.recv(1)") != "ECONNRESET":
+            raise SetUp("the crash gave no error")
+    far = End("vm2")
+    connect(a, far, "vm2")
+    nw("lab", "exec", "--plain", "vm0", "--", "ss", "-K", "dst", nw("lab", "addr", "vm2"))
+    print("after ss -K the read gave", got := a("c.recv(1)"))
+    return got != "ECONNABORTED"
+
+
+run(main)
