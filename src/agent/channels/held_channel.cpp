@@ -237,13 +237,15 @@ std::vector<Pair> HeldChannel::seal() {
 }
 
 void HeldChannel::probe(Clock::duration interval) {
-  // Channels that were made together should not come due together.
+  // Channels that were made together should not come due together. The rounds go by the machine's clock, so a
+  // new worker does not put them off.
   constexpr int kPhases = 32;
   const auto now = Clock::now();
-  const int phase = was_probed_ ? 0 : static_cast<int>(id_ % kPhases);
-  if (now - probed_ < interval - interval * phase / kPhases || file_->slot_errands != 0) return;
+  const auto round_at = [&](Clock::time_point time) {
+    return (time.time_since_epoch() + interval * static_cast<int>(id_ % kPhases) / kPhases) / interval;
+  };
+  if (round_at(now) == round_at(probed_) || file_->slot_errands != 0) return;
   probed_ = now;
-  was_probed_ = true;
   // A firewall or a translation that has lost a connection picks it up again only from the end that dialled.
   std::array<std::vector<Tenant>, 2> by_side;
   for (const uint32_t slot : live_slots()) {

@@ -117,7 +117,6 @@ class HeldChannel {
   std::vector<Lease> leases_;  // by slot. The lowest free slot is always the next given out
   size_t unreaped_ = 0;        // connections admitted since slots were last freed
   uint32_t unused_ticks_ = 0;
-  bool was_probed_ = false;
   Clock::time_point probed_ = Clock::now();
 };
 

@@ -1,5 +1,6 @@
 #include "agent/channels/unread.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/epoll.h>
 
@@ -17,6 +18,7 @@
 #include "base/passing.hpp"
 #include "protocol/channel/freezing.hpp"
 #include "protocol/channel/host.hpp"
+#include "protocol/wire/marks.hpp"
 #include "protocol/wire/messages.hpp"
 #include "protocol/wire/registration.hpp"
 
@@ -35,7 +37,7 @@ pid_t process_behind(int pidfd) {
 }
 
 // The position is frozen first, so the holder too will go on from the copy (guest/socket/saved_bytes.hpp).
-std::string copy_out(Channel& memory, uint32_t slot, uint32_t side) {
+std::string copy_out(Channel& memory, uint32_t slot, uint32_t side, bool has_departed) {
   for (channel::Ring& ring : memory.slots[slot].ring) {
     channel::seal(ring);
     wake_sleepers(ring.sleeping);
@@ -44,6 +46,8 @@ std::string copy_out(Channel& memory, uint32_t slot, uint32_t side) {
     base::fail("the holder is in the middle of a write");
   channel::Ring& ring = memory.slots[slot].ring[side];
   if (!channel::has_unread(ring)) return {};
+  if (has_departed)
+    base::fail("the VM's memory may be being copied, and the copy would miss the ring's freezing");
   channel::freeze(ring);
   const uint32_t tenancy = memory.tenancy(slot, side).state.fetch_or(Tenancy::kAnswersForUnread);
   channel::View view;
@@ -82,11 +86,11 @@ struct Findings {
   bool are_sent_safe = true;
 };
 
-Findings unread_bytes_of(const Process& holder, uint64_t cookie) {
+Findings unread_bytes_of(const Process& holder, uint64_t cookie, bool has_departed) {
   std::optional<Findings> found;
   for_each_tenant(holder, [&](Channel& memory, uint32_t slot, uint32_t side) {
     if (found || memory.tenancy(slot, side).cookie != cookie) return;
-    found = {copy_out(memory, slot, side), channel::are_sent_bytes_safe(memory, slot, side)};
+    found = {copy_out(memory, slot, side, has_departed), channel::are_sent_bytes_safe(memory, slot, side)};
   });
   return found.value_or(Findings{});
 }
@@ -128,6 +132,12 @@ std::string unread_registrations_of(const Process& holder, int set) {
   return unread;
 }
 
+// A security module may have refused the taker this mark.
+void mark_as_taken(int socket) {
+  const struct flock lock { F_RDLCK, SEEK_SET, wire::kOutsideMark.start, 1, 0 };
+  fcntl(socket, F_OFD_SETLK, &lock);
+}
+
 void answer(int connection, int error, std::span<const int> descriptors) {
   const wire::HandedBack message{.error = error};
   base::send_message(connection, std::as_bytes(std::span(&message, 1)), descriptors, MSG_DONTWAIT);
@@ -135,11 +145,12 @@ void answer(int connection, int error, std::span<const int> descriptors) {
 
 }  // namespace
 
-void answer_taker(int connection, int socket, int holder) try {
+void answer_taker(int connection, int socket, int holder, bool has_departed) try {
   const auto cookie = socket_option<uint64_t>(socket, SO_COOKIE);
   const Process process(process_behind(holder));
+  if (cookie != UINT64_MAX) mark_as_taken(socket);
   const auto [bytes, are_sent_safe] = cookie != UINT64_MAX
-                                          ? unread_bytes_of(process, cookie)
+                                          ? unread_bytes_of(process, cookie, has_departed)
                                           : Findings{unread_registrations_of(process, socket)};
   const base::Descriptor file(
       base::check(memfd_create("nearwire-unread", MFD_CLOEXEC), "cannot make a memfd"));

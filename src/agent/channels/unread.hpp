@@ -7,7 +7,8 @@
 
 namespace nearwire::agent {
 
-// Answers a wire::Taken on `connection`. `holder` is a pidfd. It looks into that process, so it can block.
-void answer_taker(int connection, int socket, int holder);
+// Answers a wire::Taken on `connection`. `holder` is a pidfd. It looks into that process, so it can block. In
+// a VM that has departed it refuses a socket with unread ring bytes.
+void answer_taker(int connection, int socket, int holder, bool has_departed);
 
 }  // namespace nearwire::agent

@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 
 #include <chrono>
+#include <map>
+#include <mutex>
 #include <thread>
 #include <vector>
 
@@ -19,6 +21,7 @@ constexpr uint32_t kLargestUserSegment = 32767;  // what TCP_MAXSEG accepts
 constexpr int kMostGrownBuffer = 4 << 20;
 constexpr int kReceiveBufferLocked = 2;
 constexpr int kSegmentMilliseconds = 250;
+constexpr int kHopelessSegmentMilliseconds = 5;
 constexpr int kStandInMilliseconds = 3000;
 
 // TCP option kinds.
@@ -57,6 +60,35 @@ base::Descriptor reserve_port(int socket, const Image& image) {
 class SegmentLost : public std::runtime_error {
  public:
   SegmentLost() : runtime_error("the VM dropped a segment sent over its loopback interface") {}
+};
+
+// The namespaces that have lately lost such a segment. A long wait for each would hold up their other
+// hand-backs.
+class LossyNamespaces {
+ public:
+  static void add(int socket) {
+    const std::lock_guard lock(all().mutex_);
+    all().since_.try_emplace(cookie_of(socket), Clock::now());
+  }
+  static bool has(int socket) {
+    const std::lock_guard lock(all().mutex_);
+    std::erase_if(all().since_,
+                  [](const auto& entry) { return Clock::now() - entry.second > std::chrono::seconds(5); });
+    return all().since_.contains(cookie_of(socket));
+  }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  static uint64_t cookie_of(int socket) { return get_option<uint64_t>(socket, SOL_SOCKET, SO_NETNS_COOKIE); }
+  // Never destroyed, since threads may still use it while the process exits.
+  static LossyNamespaces& all() {
+    static auto* const all = new LossyNamespaces;
+    return *all;
+  }
+
+  std::mutex mutex_;
+  std::map<uint64_t, Clock::time_point> since_;
 };
 
 // An old segment had passed the guard's hook before the guard was raised, and has been taken for a part of
@@ -236,8 +268,10 @@ class Builder {
     } catch (const std::system_error&) {
       throw SegmentLost();
     }
+    const int most_ms =
+        !image_.urgent && LossyNamespaces::has(socket_) ? kHopelessSegmentMilliseconds : kSegmentMilliseconds;
     for (int waited_ms = 0; !arrived(); ++waited_ms) {
-      if (waited_ms == kSegmentMilliseconds) throw SegmentLost();
+      if (waited_ms == most_ms) throw SegmentLost();
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
     }
   }
@@ -267,6 +301,7 @@ void build(int socket, const Image& image) {
       return Builder(socket, image, events).build();
     } catch (const SegmentLost&) {
       if (image.urgent) throw;
+      LossyNamespaces::add(socket);
       events = Events::kByCalls;
     } catch (const SegmentTaken&) {
       if (tries >= kMostTries) throw;

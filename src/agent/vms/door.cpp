@@ -129,12 +129,13 @@ void Door::serve(const Request& request, base::Descriptor socket, std::vector<ba
     return vm_.discard(handlers_.hand_back(
         {*hand_back, std::move(socket), std::move(descriptors[0]), std::move(descriptors[1]), reserve}));
   }
-  if (const auto* taken = std::get_if<wire::Taken>(&request); taken != nullptr && handlers_.taken) {
-    handlers_.taken(descriptors[0].get(), *taken);
+  if (const auto* taken = std::get_if<wire::Taken>(&request); taken != nullptr) {
+    if (handlers_.taken) handlers_.taken(descriptors[0].get(), *taken);
     Claim claim(vm_.descriptors, std::ssize(descriptors) + 1);
-    return vm_.errands.add(
-        [socket = std::move(socket), descriptors = std::move(descriptors), claim = std::move(claim),
-         reserve] { answer_taker(socket.get(), descriptors[0].get(), descriptors[1].get()); });
+    return vm_.errands.add([socket = std::move(socket), descriptors = std::move(descriptors),
+                            claim = std::move(claim), reserve, has_departed = vm_.departed] {
+      answer_taker(socket.get(), descriptors[0].get(), descriptors[1].get(), has_departed);
+    });
   }
   if (const auto* unread = std::get_if<wire::Unread>(&request); unread != nullptr && handlers_.unread)
     handlers_.unread(*unread);

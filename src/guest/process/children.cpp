@@ -39,6 +39,13 @@ bool seal_and_save_all() {
   return has_saved_all;
 }
 
+// Where marks are refused, and no agent hands the bytes back.
+bool share_by_memory(Socket& socket) {
+  const InTurn turn(socket, socket.in.turn);
+  SavedBytes* saved = socket.saved.load();
+  return saved == nullptr || saved->share_by_memory();
+}
+
 // With no lock held. False if some socket has bytes that a child could not get.
 bool do_without_slots() {
   HandBackPatience patience;
@@ -49,7 +56,8 @@ bool do_without_slots() {
     Socket* socket = used.get();
     if (socket == nullptr) continue;
     do_without_slot(*socket, patience);
-    can_share_all = can_share_all && (can_be_shared(*socket) || try_hand_back(*socket, patience));
+    can_share_all = can_share_all &&
+                    (can_be_shared(*socket) || try_hand_back(*socket, patience) || share_by_memory(*socket));
   }
   return can_share_all;
 }

@@ -14,6 +14,7 @@
 #include "guest/socket/offers.hpp"
 #include "guest/socket/transfer.hpp"
 #include "guest/sys/marks.hpp"
+#include "guest/sys/standard_numbers.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -22,6 +23,8 @@ using Outcome = Rebuilding::Outcome;
 
 // A refusal other than EAGAIN seldom passes.
 constexpr int kMostRefusals = 3;
+// EAGAIN is from an agent that is busy with the VM's other hand-backs. So many take a minute or more.
+constexpr int kMostTurnsAway = 12'000;
 constexpr int kNoAnswer = -1;
 
 Atomic<uint32_t> owed;  // not 0 if some socket may have Fact::kOwesHandBack
@@ -54,12 +57,14 @@ bool is_awake(long agent, HandBackPatience& patience) {
 template <typename Attempt>
 bool try_with_agent(HandBackPatience& patience, Attempt attempt) {
   int refusals = 0;
+  int turned_away = 0;
   do {
     const long agent = connect_to_agent(patience);
     if (agent < 0) continue;
     const int error = attempt(agent);
     sys(SYS_close, agent);
     if (error == 0) return true;
+    if (error == EAGAIN && ++turned_away < kMostTurnsAway) patience.renew();
     refusals += error != kNoAnswer && error != EAGAIN ? 1 : 0;
   } while (refusals < kMostRefusals && patience.nap());
   return false;
@@ -82,7 +87,7 @@ bool fill_file(int descriptor, int file, const Request& request, HandBackPatienc
 }
 
 Outcome submit(int descriptor, const Request& request, HandBackPatience& patience) {
-  const auto file = static_cast<int>(sys(SYS_memfd_create, "nearwire-hand-back", MFD_CLOEXEC));
+  const auto file = static_cast<int>(open_own(SYS_memfd_create, "nearwire-hand-back", MFD_CLOEXEC));
   if (file < 0) return Rebuilding::kUntouched;
   Outcome outcome = Rebuilding::kUntouched;
   const auto attempt = [&](long agent) {
@@ -104,6 +109,7 @@ Outcome submit(int descriptor, const Request& request, HandBackPatience& patienc
 
 // Closing a copy of the socket would remove this process's marks from it, so these are of another kind.
 bool has_two_free_descriptors() {
+  const GuestTakesNumbers taking;
   int ends[2] = {-1, -1};
   if (sys(SYS_socketpair, AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0, ends) != 0) return false;
   for (const int end : ends) sys(SYS_close, end);
@@ -231,6 +237,8 @@ Outcome rebuild(Socket& socket, HandBackPatience& patience) {
   const Request request{saved != nullptr ? saved->front() : nullptr, saved != nullptr ? saved->unread() : 0,
                         error_to_hand_back(socket)};
   if (request.count == 0 && request.error == 0) return Rebuilding::kDone;
+  // With no marks, nothing would keep the relatives' calls out of it.
+  if (request.count > 0 && saved->is_shared_by_memory()) return Rebuilding::kUntouched;
   remove_process_marks(socket.descriptor, wire::kIntactMark);  // see `cover_write_under_way`
   const Outcome outcome = has_two_free_descriptors() ? submit(socket.descriptor, request, patience)
                                                      : submit_in_child(socket.descriptor, request, patience);

@@ -5,6 +5,7 @@
 #include "guest/process/hand_back.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/sys/standard_numbers.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -68,7 +69,7 @@ bool is_parcel_of(int socket, int file) {
 
 int make_parcel(Socket& socket) {
   if (!can_be_shared(socket)) return -1;
-  const auto file = static_cast<int>(sys(SYS_memfd_create, "nearwire-parcel", MFD_CLOEXEC));
+  const auto file = static_cast<int>(open_own(SYS_memfd_create, "nearwire-parcel", MFD_CLOEXEC));
   if (file < 0) return -1;
   const InTurn receiving(socket, socket.in.turn);
   SavedBytes* saved = socket.saved.load();

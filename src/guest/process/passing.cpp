@@ -85,7 +85,11 @@ class Passing {
     }
     const SocketInUse used(descriptor);
     Socket* socket = used.get();
-    if (socket == nullptr || socket->is(State::kListening)) return;
+    if (socket == nullptr) return;
+    if (socket->is(State::kListening)) {
+      const Locked locked(process_lock);
+      return socket->holders.disown(socket->descriptor);
+    }
     const bool is_saved = try_to_end_rings_and_save(*socket);
     if (is_saved && hand_over_.make_whole(*socket, false)) return;
     const int wrapper = is_saved && call_.number == SYS_sendmsg && copy_message() ? wrap(*socket) : -1;

@@ -13,6 +13,7 @@
 #include "guest/socket/lost_bytes.hpp"
 #include "guest/sys/marks.hpp"
 #include "guest/sys/proc.hpp"
+#include "guest/sys/standard_numbers.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -33,12 +34,18 @@ Answer ask_agent_once(int descriptor, long holder, long holders_descriptor, Hand
   alignas(cmsghdr) char control[CMSG_SPACE(sizeof file)] = {};
   msghdr message{nullptr, 0, &body, 1, control, sizeof control, 0};
   if (send_with_descriptors(agent, &request, sizeof request, descriptor, static_cast<int>(holder)) &&
-      patience.await_input(agent) && sys(SYS_recvmsg, agent, &message, MSG_CMSG_CLOEXEC) > 0 &&
-      CMSG_FIRSTHDR(&message) != nullptr) {
-    __builtin_memcpy(&file, CMSG_DATA(CMSG_FIRSTHDR(&message)), sizeof file);
+      patience.await_input(agent)) {
+    const GuestTakesNumbers taking;
+    if (sys(SYS_recvmsg, agent, &message, MSG_CMSG_CLOEXEC) > 0 && CMSG_FIRSTHDR(&message) != nullptr)
+      __builtin_memcpy(&file, CMSG_DATA(CMSG_FIRSTHDR(&message)), sizeof file);
+    file = static_cast<int>(taking.move_aside(file));
   }
   sys(SYS_close, agent);
   return {file, reply.error == wire::HandedBack::kSentAreInDoubt};
+}
+
+bool are_held(const HeldOptions& options) {
+  return options.on_close.l_onoff != 0 && options.on_close.l_linger == 0 && options.urgent_in_line != 0;
 }
 
 // A socket whose rings have ended has the options kWhileUnread already. The program's own are then known only
@@ -46,8 +53,7 @@ Answer ask_agent_once(int descriptor, long holder, long holders_descriptor, Hand
 HeldOptions programs_options_of(int descriptor) {
   HeldOptions now{};
   now.load(descriptor);
-  const bool are_held = now.on_close.l_onoff != 0 && now.on_close.l_linger == 0 && now.urgent_in_line != 0;
-  return HeldOptions::published(descriptor).value_or(are_held ? HeldOptions{} : now);
+  return HeldOptions::published(descriptor).value_or(are_held(now) ? HeldOptions{} : now);
 }
 
 enum class Copy { kMade, kNoAgent, kNoMemory };
@@ -79,11 +85,21 @@ bool copy_saved_bytes(Socket& socket) {
   return saved != nullptr;
 }
 
+// Where this process's marks are refused, the agent sets the kOutsideMark. But holders could not share unread
+// bytes, so there must be none, in a ring or saved.
+bool has_nothing_unread(Socket& socket, const Call& call) {
+  if (copy_ring(socket, call, HandBackPatience()) != Copy::kMade) return false;
+  HeldOptions now{};
+  now.load(socket.descriptor);
+  return socket.saved.load() == nullptr && !are_held(now) &&
+         surely_has_lasting_mark(socket.descriptor, wire::kOutsideMark);
+}
+
 // False if bytes may be unread that this process cannot get.
 bool get_unread_bytes(Socket& socket, const Call& call) {
   const int descriptor = socket.descriptor;
   // A holder marks the socket before it looks for other holders, and this does the two the other way round.
-  if (!set_lasting_mark(descriptor, wire::kOutsideMark)) return false;
+  if (!set_lasting_mark(descriptor, wire::kOutsideMark)) return has_nothing_unread(socket, call);
   if (find_mark(descriptor, wire::kRingsMark)) {
     if (copy_ring(socket, call, HandBackPatience()) != Copy::kMade) return false;
   } else if (is_agent_there()) {
@@ -97,7 +113,7 @@ bool get_unread_bytes(Socket& socket, const Call& call) {
 }  // namespace
 
 int end_holders_rings_in_set(int set, uint32_t holder) {
-  const long handle = sys(SYS_pidfd_open, holder, 0);
+  const long handle = open_own(SYS_pidfd_open, holder, 0);
   if (handle < 0) return -1;
   HandBackPatience patience;
   int file = -1;

@@ -9,6 +9,7 @@
 #include "guest/process/opening.hpp"
 #include "guest/process/parcel.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/sys/standard_numbers.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -25,12 +26,21 @@ Content look_inside(int wrapper) {
   Content content;
   alignas(cmsghdr) char control[CMSG_SPACE(sizeof content)] = {};
   msghdr message{nullptr, 0, nullptr, 0, control, sizeof control, 0};
+  const GuestTakesNumbers taking;
   if (sys(SYS_recvmsg, wrapper, &message, MSG_PEEK | MSG_DONTWAIT | MSG_CMSG_CLOEXEC) < 0) return content;
   if (const cmsghdr* rights = CMSG_FIRSTHDR(&message)) {
     __builtin_memcpy(static_cast<void*>(&content), CMSG_DATA(rights),
                      std::min(rights->cmsg_len - CMSG_LEN(0), sizeof content));
   }
-  return content;
+  return {static_cast<int>(taking.move_aside(content.socket)),
+          static_cast<int>(taking.move_aside(content.parcel))};
+}
+
+bool make_pair(int (&ends)[2]) {
+  const GuestTakesNumbers taking;
+  if (sys(SYS_socketpair, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) != 0) return false;
+  for (int& end : ends) end = static_cast<int>(taking.move_aside(end));
+  return true;
 }
 
 }  // namespace
@@ -51,8 +61,7 @@ bool HandOver::make_whole(Socket& socket, bool seems_to_reach_guest) {
 int wrap(Socket& socket) {
   int ends[2] = {-1, -1};
   const int parcel = make_parcel(socket);
-  const bool is_whole = parcel >= 0 &&
-                        sys(SYS_socketpair, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) == 0 &&
+  const bool is_whole = parcel >= 0 && make_pair(ends) &&
                         send_with_descriptors(ends[0], "", 0, socket.descriptor, parcel) &&
                         sys(SYS_sendto, ends[1], "", 1, MSG_DONTWAIT, nullptr, 0) == 1 &&
                         set_lasting_mark(ends[1], wire::kWrapperMark);

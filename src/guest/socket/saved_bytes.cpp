@@ -6,11 +6,13 @@
 
 #include "guest/socket/rebuilding.hpp"
 #include "guest/sys/marks.hpp"
+#include "guest/sys/proc.hpp"
 
 namespace nearwire::guest {
 namespace {
 
 constexpr long kPage = 4096;
+constexpr int64_t kNap = 100 * kMicrosecond;
 
 }  // namespace
 
@@ -23,19 +25,16 @@ SavedBytes* SavedBytes::create(size_t count) {
   return saved;
 }
 
-SavedBytes::Turn::Turn(SavedBytes* saved, int descriptor)
-    : descriptor_(saved != nullptr && saved->can_be_shared() ? descriptor : -1) {
-  if (descriptor_ < 0) return;
-  take_turn(descriptor);
-  catch_up(*saved);
+SavedBytes::Turn::Turn(SavedBytes* saved, int descriptor) {
+  if (saved == nullptr) return;
+  if (saved->can_be_shared()) take_turn(descriptor);
+  while (!try_to_take(*saved, descriptor)) nap(kNap);
 }
 
 // Once every byte has been read, only a hand-back of an error still needs the turn.
 SavedBytes::Turn::Turn(SavedBytes& saved, int descriptor) {
-  constexpr int64_t kNap = 100 * kMicrosecond;
   constexpr int kMostNaps = 1000;
-  if (!saved.can_be_shared()) return;
-  for (int naps = saved.was_kept_waiting_ ? kMostNaps - 1 : 0; !try_to_take_turn(descriptor); ++naps) {
+  for (int naps = saved.was_kept_waiting_ ? kMostNaps - 1 : 0; !try_to_take(saved, descriptor); ++naps) {
     if (saved.unread_now(descriptor) == 0 && !find_mark(descriptor, wire::kAskedMark)) {
       saved.unread_ = 0;
       return;
@@ -47,8 +46,20 @@ SavedBytes::Turn::Turn(SavedBytes& saved, int descriptor) {
     nap(kNap);
   }
   saved.was_kept_waiting_ = false;
-  descriptor_ = descriptor;
-  catch_up(saved);
+}
+
+bool SavedBytes::Turn::try_to_take(SavedBytes& saved, int descriptor) {
+  if (saved.is_shared_by_memory_) {
+    uint32_t holder = saved.turns_holder_.load();
+    if ((holder != 0 && is_alive(holder)) || !saved.turns_holder_.compare_exchange(holder, sys(SYS_getpid)))
+      return false;
+    in_memory_ = &saved;
+  } else if (saved.can_be_shared()) {
+    if (!try_to_take_turn(descriptor)) return false;
+    descriptor_ = descriptor;
+    catch_up(saved);
+  }
+  return true;
 }
 
 void SavedBytes::Turn::catch_up(SavedBytes& saved) const {
@@ -63,6 +74,21 @@ void SavedBytes::Turn::catch_up(SavedBytes& saved) const {
 
 SavedBytes::Turn::~Turn() {
   if (descriptor_ >= 0) end_turn(descriptor_);
+  if (in_memory_ != nullptr) in_memory_->turns_holder_.store(0);
+}
+
+// Other threads may be looking at the object, so its address stays.
+bool SavedBytes::share_by_memory() {
+  if (is_shared_by_memory_) return true;
+  const size_t size = sizeof(SavedBytes) + size_;
+  void* shared = map_memory(size, MAP_SHARED | MAP_ANONYMOUS);
+  if (shared == nullptr) return false;
+  __builtin_memcpy(shared, static_cast<void*>(this), size);
+  sys(SYS_madvise, shared, size, MADV_DONTDUMP);
+  is_shared_by_memory_ =
+      sys(SYS_mremap, shared, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, this) == word(this);
+  if (!is_shared_by_memory_) sys(SYS_munmap, shared, size);
+  return is_shared_by_memory_;
 }
 
 std::optional<size_t> SavedBytes::published_unread(int descriptor) {

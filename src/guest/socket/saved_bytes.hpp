@@ -6,11 +6,12 @@
 // program's own values of the held options. So they need no memory in common, and a death leaves nothing
 // locked. While any byte is unread, the socket has the options kWhileUnread.
 //
-// Where marks are refused, the one holder keeps all that itself, and must hand the bytes back before the
-// socket gains another.
+// Where marks are refused, the one holder keeps all that itself, and hands the bytes back before the socket
+// gains another. With no agent, a fork makes this object shared memory instead.
 #pragma once
 
 #include "guest/socket/held_options.hpp"
+#include "protocol/channel/atomic.hpp"
 
 namespace nearwire::guest {
 
@@ -38,9 +39,11 @@ class SavedBytes {
 
    private:
     Turn(SavedBytes& saved, int descriptor);
+    bool try_to_take(SavedBytes& saved, int descriptor);
     void catch_up(SavedBytes& saved) const;
 
-    int descriptor_ = -1;  // unless it has taken the mark
+    int descriptor_ = -1;              // unless it has taken the mark
+    SavedBytes* in_memory_ = nullptr;  // if it has taken the turn there
     bool has_failed_ = false;
   };
 
@@ -54,6 +57,11 @@ class SavedBytes {
 
   // False where marks are refused.
   [[nodiscard]] bool can_be_shared() const { return !is_private_; }
+
+  // For such bytes, with the receiving turn. A child that is forked from then on has this very object. False
+  // if there is no memory.
+  bool share_by_memory();
+  [[nodiscard]] bool is_shared_by_memory() const { return is_shared_by_memory_; }
 
   // Once the bytes are in, and before any other thread can see them. The first holder to save them tells the
   // socket their number and `programs`.
@@ -76,9 +84,11 @@ class SavedBytes {
 
  private:
   size_t size_;
-  size_t unread_;         // the last so many, as of this process's latest turn
-  HeldOptions programs_;  // as this process last knew them
+  size_t unread_;                           // the last so many, as of this process's latest turn
+  HeldOptions programs_;                    // as this process last knew them
+  channel::Atomic<uint32_t> turns_holder_;  // a process id or 0, if they are shared by memory
   bool is_private_;
+  bool is_shared_by_memory_;
   bool was_kept_waiting_;  // in vain, at this process's latest try for the turn
 };
 

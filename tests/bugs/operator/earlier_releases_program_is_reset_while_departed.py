@@ -1,0 +1,34 @@
+#!/usr/bin/python3
+# Open: a running program of 0.3.0 knows only the address that a departure must give up.
+"""After an upgrade, a program of 0.3.0 (needs_0_3_0=True) has ring bytes unread. Its VM departs, and it
+then executes a program outside Nearwire. It finds no agent, and the connection is reset, as under 0.3.0.
+
+`control` leaves the departure out.
+"""
+
+import time
+
+import rig as programs
+from rig import CONTROL, NEARWIRE, OLD, install, main, until
+
+programs.HOLD = programs.HOLD.replace("execvp(sys.argv[1], sys.argv[1:])", "execve(sys.argv[1], sys.argv[1:], {})")
+
+
+def case(rig):
+    command = install(OLD, rig.folder / "usr")
+    host = rig.host(command=command).start()
+    web, db = rig.vm("web", "10.77.0.11"), rig.vm("db", "10.77.0.12")
+    web.add(host), db.add(host)
+    hold, feed = rig.leave_unread(host, web, db, command, "/bin/cat")
+    install(NEARWIRE, rig.folder / "usr")
+    host.ask("agent", "reload")
+    CONTROL or host.ask("vm", "depart", "db")
+    hold.tell()
+    time.sleep(0.3)
+    feed.tell()
+    until(lambda: hold.process.poll() is not None and len(hold.lines) > 2, 15)
+    print(f"expected: cat prints first;second;\ncame:     {hold.lines[2:]}")
+    return hold.lines[2:] == ["first;second;"]
+
+
+main(case)
