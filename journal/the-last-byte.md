@@ -35,6 +35,8 @@ holder can see.
 - A process that takes the socket in that moment could write first. The agent refuses it until the byte has gone.
 - After the agent has sealed a channel, a migration may give each end its own copy of the memory. The first version forgot that, and would have
   sent a byte that the reader also kept. So nothing is taken from a sealed channel, and a seal in the very moment resets the connection.
+- A tester paired a writer that has this with a reader built just before it, which kept the byte too. The messages' version is now 5, so the two
+  are not paired. Release 0.3.0 never was.
 - A half-closed writer notes how many bytes its peer has announced. The peer holds its options before any write that it announces after the
   seal, so a byte past that count is proof too. A backlog is not.
 

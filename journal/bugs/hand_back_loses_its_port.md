@@ -10,4 +10,7 @@
 **Fix.** The agent keeps a socket of its own bound to that port meanwhile. `connect` passes over such a port. It is free again if the agent is
 killed between those few calls.
 
-**Test.** `tests/bugs/record/hand_back_loses_its_port.py`.
+The first such socket had the wildcard address and no `SO_REUSEPORT`, and a tester showed that it kept a server's next worker from binding. It now
+has the address, the option and the owner of the socket that it stands for.
+
+**Test.** `tests/bugs/record/hand_back_loses_its_port.py` and `hand_back_keeps_server_from_binding.py`.

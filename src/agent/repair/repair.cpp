@@ -44,14 +44,19 @@ Flow flow_to_rebuild(const Flow& flow, bool closed) {
 }
 
 // A disconnect frees a port that the program did not bind. `connect` never chooses one that another socket is
-// bound to, and repair mode lets this one share it.
+// bound to, and repair mode lets this one share it. It is like the socket, so as to hinder no other `bind`.
 base::Descriptor reserve_port(int socket, const Image& image) {
   base::Descriptor keeper(::socket(image.family, SOCK_STREAM | SOCK_CLOEXEC, 0));
   if (!keeper) return keeper;
   if (image.family == AF_INET6) set_option(keeper.get(), IPPROTO_IPV6, IPV6_V6ONLY, 0);
   set_tcp(keeper.get(), TCP_REPAIR, TCP_REPAIR_ON);
-  set_option(keeper.get(), SOL_SOCKET, SO_BINDTOIFINDEX, get_option(socket, SOL_SOCKET, SO_BINDTOIFINDEX));
-  const sockaddr_storage name = Endpoint{{}, image.flow.local.port}.name(image.family);
+  set_option(keeper.get(), IPPROTO_IP, IP_FREEBIND, 1);
+  for (const int name : {SO_BINDTOIFINDEX, SO_REUSEPORT})
+    set_option(keeper.get(), SOL_SOCKET, name, get_option(socket, SOL_SOCKET, name));
+  struct stat inode {};
+  base::check(fstat(socket, &inode), "cannot find a socket's user");
+  base::check(fchown(keeper.get(), inode.st_uid, inode.st_gid), "cannot give a socket to its user");
+  const sockaddr_storage name = image.flow.local.name(image.family);
   if (bind(keeper.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0) keeper.reset();
   return keeper;
 }

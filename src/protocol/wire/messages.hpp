@@ -28,7 +28,7 @@
 namespace nearwire::wire {
 
 // Raise on any change to the structures in this folder or their meaning.
-inline constexpr uint32_t kVersion = 4;
+inline constexpr uint32_t kVersion = 5;
 
 // The abstract address, without its leading zero byte and with no trailing one.
 inline constexpr char kAgentAddress[] = "nearwire-agent";

@@ -1,0 +1,14 @@
+# A running program of 0.3.0 finds no agent while its VM is departed
+
+This bug is open.
+
+**Found by.** A model, as an independent tester.
+
+**How it shows.** After an upgrade, such a program has ring bytes unread. Between `vm depart` and the VM's arrival it executes a program outside
+Nearwire, and the connection is reset. That is [a bug of 0.3.0](departed_vm_exec_resets_connection.md).
+
+**Cause.** Half of that fix is in the guest, which tries a second address. The first must be free for the VM's next host.
+
+**What users can do.** Restart the program.
+
+**Test.** `tests/bugs/operator/earlier_releases_program_is_reset_while_departed.py`, which is expected to fail.
