@@ -1,6 +1,7 @@
 # A socket is reset only when its own connection stays silent
 
 [Asking the peer's agent](asking-the-peers-agent.md) came later, and changes what is said here of next owners and of arrivals.
+What is said of a death that no agent saw is replaced by [this entry](bugs/unseen_crash_spares_frozen_programs.md).
 
 Release 0.3.0 reset, unasked, whatever had last been heard before a death. But a death's date is often a guess, the address
 may have a next owner that no agent knows, and a process that exits cleanly leaves a kernel that is still delivering.
@@ -65,7 +66,7 @@ If `--pid` ends while no agent watches and the VM's other programs go on answeri
 
 - `Fleet.WithNoNextOwnerWhatTheDeadVmSaidLastCountsForASecondOnly` is deleted. Its replacement had the simulation send the resets
   itself, so it could not fail. Scripts with real agents cover a dead VM that still answers, and
-  [one of them is open](bugs/crash_while_agent_is_stopped_resets_nothing.md).
+  [one of them was open](bugs/crash_while_agent_is_stopped_resets_nothing.md).
 - `Sweeps.SocketsThatADeadVmStillAnswersOnAreResetUnlessANextOwnerIsAnnounced` tested that set, and three new tests replace it.
 - `Sweeps.ASocketThatOneListingMissesIsFoundByTheNext` had a living peer condemned by a date alone. Its peer is now deaf.
 - Two tests of the CNI plugin left the link up after DEL and GC, so the server went on answering and now keeps its connection.

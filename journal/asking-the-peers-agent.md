@@ -75,6 +75,7 @@ A VM's prompt answer could also end that host's wait. But it would then reset pa
 |---|---|
 | Late: the partner's host lost the watchers | Taken back |
 | Late: the news needs two forwardings | Taken back |
+| Late: a challenge was lost | Taken back |
 | Reset: the judge did not know where a mute VM was | Only if that VM was paused or cut off. A queue or a paused partner no longer excuses it |
 | Late: the partner is paused | **New.** Its silence no longer counts |
 | Late: a VM died in transit while any host had a queue or a cut agent | **New.** It takes the place of the reset above |

@@ -308,12 +308,6 @@ void Referee::check_death(size_t socket) {
   for (const Moment& moment : moments(died - kStep, ended)) {
     if (is_hindered(moment, end.run, victim)) clear = std::max(clear, moment.time + kStep);
   }
-  // Where nobody can vouch for the death, the socket is challenged, and each lost challenge costs time.
-  const Simulation::Run& dead = fleet_.runs[victim];
-  const bool came_back = dead.died_with_host && fleet_.machines[dead.host].booted > died;
-  const bool unvouched = dead.died_in_transit || came_back || end.heard > died + 20ms ||
-                         fleet_.machines[fleet_.runs[end.run].host].lost_files > began_;
-  if (unvouched && end.challenges > 1) clear = std::max(clear, end.last_challenge);
   ++findings_.deaths_heard;
   if (clear == died) findings_.slowest = std::max(findings_.slowest, ended - died);
   if (ended - clear > kPromise) {

@@ -179,6 +179,7 @@ TEST(Schedules, ThatOnceResetLivingConnectionsOrMissedADeathDoSoNoLonger) {
                                     {3, 809655},
                                     {3, 911569},
                                     {3, 911796},
+                                    {3, 956439},
                                     {5, 205412}}) {
     const Played played = play_schedule(hosts, seed);
     EXPECT_TRUE(played.findings.clean()) << played.story << played.findings.breaches();

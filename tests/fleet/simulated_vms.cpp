@@ -178,11 +178,7 @@ void Simulation::sweep(size_t host, const AddressKey& vm) {
   for (const ListedSocket* socket : orders.questions) send_segment(socket->cookie, true);
   for (const ListedSocket* socket : orders.pleas) plead(socket->cookie);
   for (const Address& peer : orders.pings) ping(host, registration.run, peer);
-  for (const ListedSocket* socket : orders.challenges) {
-    ++sockets[socket->cookie].challenges;
-    sockets[socket->cookie].last_challenge = now;
-    send_segment(socket->cookie, true);
-  }
+  for (const ListedSocket* socket : orders.challenges) send_segment(socket->cookie, true);
   std::vector<SocketQuery> queries = orders.pinged;
   for (const ListedSocket* socket : orders.queries)
     queries.emplace_back(query_about(socket->cookie)).asked = local;

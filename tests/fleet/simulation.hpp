@@ -98,8 +98,6 @@ class Simulation {
     Time heard;
     Time made = heard;
     Time ended = kForever;
-    int challenges = 0;
-    Time last_challenge = kNever;
     bool is_owed_reset = false;  // its peer sent one while it was migrating
     Time last_answer = kNever;   // to a keepalive
 

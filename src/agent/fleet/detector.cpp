@@ -299,19 +299,14 @@ bool Detector::is_congested(Time asked, Time now) const {
          round_trip_ < asked + kLeastRounds * kTick && now - asked < kLongestQueue;
 }
 
+// A new agent does not yet know who hears a host that has never answered it.
 bool Detector::is_any_behind(Time asked, Time now) const {
-  // A new agent takes so long to find out who hears such a host.
-  const auto is_unknown = [&](const auto& entry) {
-    const Doubt& state = entry.second;
-    return !heard_.contains(entry.first) && state.asked && !state.silent && state.rounds * kTick <= kAlarmAt;
-  };
-  return std::ranges::any_of(doubts_, is_unknown) ||
-         std::ranges::any_of(unanswered_since(asked), [&](const Endpoint& host) {
-           const Time prompt = prompt_.at(host);
-           const auto found = doubts_.find(host);
-           return now - prompt < kLongestQueue &&
-                  last_alive(host, found != doubts_.end() ? found->second : Doubt()) > prompt + kPressingAt;
-         });
+  return std::ranges::any_of(unanswered_since(asked), [&](const Endpoint& host) {
+    const Time prompt = prompt_.at(host);
+    const auto found = doubts_.find(host);
+    const Time alive = last_alive(host, found != doubts_.end() ? found->second : Doubt());
+    return now - prompt < kLongestQueue && (alive > prompt + kPressingAt || !heard_.contains(host));
+  });
 }
 
 std::vector<Endpoint> Detector::unanswered_since(Time asked) const {
@@ -324,7 +319,7 @@ std::vector<Endpoint> Detector::unanswered_since(Time asked) const {
 
 bool Detector::is_unanswered(const Endpoint& host, Time asked) const {
   const auto found = prompt_.find(host);
-  return found != prompt_.end() && found->second < asked && reachable_.contains(host);
+  return found != prompt_.end() && found->second < asked && !silence_of(host);
 }
 
 std::vector<Detector::Suspect> Detector::suspects() const {

@@ -141,7 +141,7 @@ class Detector {
   [[nodiscard]] bool is_congested(Time asked, Time now) const;
   // True if a host shows signs of life, but has answered nothing that was asked since `asked`.
   [[nodiscard]] bool is_any_behind(Time asked, Time now) const;
-  // The reachable hosts of which that is so, whatever they show.
+  // The hosts that have not answered and have not been judged, whatever they show.
   [[nodiscard]] std::vector<Endpoint> unanswered_since(Time asked) const;
   [[nodiscard]] bool is_unanswered(const Endpoint& host, Time asked) const;
   // Those that have missed two of this agent's probes, or are near a verdict.

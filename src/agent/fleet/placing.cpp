@@ -35,7 +35,7 @@ void Node::seek(Detector::ProbeRound& round, Time now) {
   for (const Endpoint& host : detector_.unanswered_since(now - Detector::kHeldUp)) {
     OtherHost& state = peers_.at(host);
     std::optional<Endpoint> bridge = bridge_to(host, now);
-    if (!bridge && now - state.echoed > Detector::kPatience)
+    if (!bridge && now - state.echoed > Detector::kPatience && !detector_.reachable().empty())
       bridge = state.bridge && random_() % 2 == 0 ? *state.bridge : next_reachable(state.tried);
     round.echo.push_back(host);
     send(DatagramKind::kInquiry, host, now, {.after = static_cast<uint64_t>(now.count())}, bridge);
