@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Open: this test is expected to fail.
 """A server resets one connection while its client migrates, and that reset is lost. The server's firewall drops what
 belongs to no connection, so no keepalive can draw another. The client's other connections must stay, although the
 server has them under other ports and addresses.
@@ -23,6 +24,7 @@ def case():
     one, two = Host(1), Host(2)
     client, server = Vm("client", one, "10.0.0.1").add(), Vm("server", two, "10.0.0.2").add()
     server.sh(f"nft '{RULES}'")
+    server.sh("sysctl -w net.netfilter.nf_conntrack_tcp_timeout_close=0")  # as after a blackout of 10 s
     server("serve(); serve(7001); l = socket.create_server(('', 7002))\n")
     for port in 80, 7000, 7001:
         need(client(f"dial({port}, '10.0.0.2', 1, {port})") == "ok", "no connection")
@@ -40,8 +42,9 @@ def case():
     end = client("outcome('c', 10)")
     time.sleep(1)
     others = [client(f"talk({port})") for port in (80, 7000, 7001)]
-    print("expected: ECONNRESET, and the others ok; came:", end, others)
-    return end is not None and end[0] == "ECONNRESET" and others == ["ok"] * 3
+    print("expected: ECONNRESET; came:", end)
+    need(others == ["ok"] * 3, f"the other connections have been harmed: {others}")
+    return end is not None and end[0] == "ECONNRESET"
 
 
 run(case)
