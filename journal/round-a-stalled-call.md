@@ -27,7 +27,7 @@ The detour is taken on any kernel, so a held lock now delays only that socket's 
 **What we missed.** `/proc` does not say when a socket last heard its peer. That same run reset the first connections of a VM that had just reused an address, because the questions had gone out
 before it started. Such a socket is now reset only after a question that was asked while it existed.
 
-Pairing still needs `sock_diag`, so on an old kernel new connections stay on TCP while a listing is stuck.
+Pairing [asks the socket itself](bugs/held_lock_keeps_host_on_tcp.md) while a listing is stuck.
 
 ## A worker on a stalled disk
 

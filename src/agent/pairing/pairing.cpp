@@ -22,7 +22,8 @@ Flow flow_of(const wire::Offer& offer) {
 }
 
 std::optional<TcpTable::Socket> socket_of(const Session& session, const wire::Offer& offer) {
-  return session.vm().tcp.find(flow_of(offer), offer.cookie, offer.interface);
+  return session.vm().tcp.find({flow_of(offer), offer.cookie, static_cast<uint32_t>(offer.interface),
+                                session.shared_process(), offer.descriptor});
 }
 
 sockets::SocketPlace place_of(const Session& session, const wire::Offer& offer) {

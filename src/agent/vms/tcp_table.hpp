@@ -2,9 +2,11 @@
 #pragma once
 
 #include <cstdint>
+#include <future>
 #include <memory>
 #include <optional>
 
+#include "agent/vms/process.hpp"
 #include "sockets/flow.hpp"
 
 namespace nearwire::sockets {
@@ -24,16 +26,29 @@ class TcpTable {
     uint32_t uid;
   };
 
-  TcpTable();
+  explicit TcpTable(uint64_t netns_cookie);
 
-  // These take no socket's lock. They find nothing while the kernel's own is stuck (diag_lock.hpp).
+  // A socket as its holder describes it.
+  struct Claimed {
+    sockets::Flow flow;
+    uint64_t cookie;
+    uint32_t interface;
+    std::shared_ptr<const Process> holder;
+    int descriptor;
+  };
+
+  // It finds nothing while the kernel's lock is stuck (diag_lock.hpp).
   std::optional<Socket> find(const sockets::Flow& flow);
-  std::optional<Socket> find(const sockets::Flow& flow, uint64_t cookie, uint32_t interface);
+  // Meanwhile this one asks the socket itself, and finds nothing while one such call is stuck in this VM.
+  std::optional<Socket> find(const Claimed& claimed);
 
  private:
-  std::optional<Socket> look_up(const sockets::Flow& flow, uint64_t cookie, uint32_t interface);
+  // Sets `found` unless it returns false.
+  bool look_up(const sockets::Flow& flow, uint64_t cookie, uint32_t interface, std::optional<Socket>& found);
 
   std::shared_ptr<sockets::Diag> diag_;
+  uint64_t netns_cookie_;
+  std::future<std::optional<Socket>> borrowing_;
 };
 
 }  // namespace nearwire::agent

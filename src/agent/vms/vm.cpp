@@ -34,7 +34,7 @@ Netns::Netns(const std::string& path)
 Vm::Vm(Rota& rota, const Quotas& quotas, control::VmSpec description, Netns opened)
     : spec(std::move(description)),
       netns(std::move(opened)),
-      tcp(base::in_netns(netns.descriptor.get(), [] { return TcpTable(); })),
+      tcp(base::in_netns(netns.descriptor.get(), [this] { return TcpTable(netns.cookie); })),
       conntrack(netns.descriptor.get()),
       founding_memory(std::make_shared<Share>(quotas.memory)),
       growth_memory(std::make_shared<Share>(quotas.memory)),
