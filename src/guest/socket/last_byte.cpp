@@ -20,6 +20,16 @@ bool is_next_on_tcp(const Socket& socket) {
          !find_mark(socket.descriptor, wire::kOutsideMark);
 }
 
+// The reader has seen the byte already, so TCP_CORK must not hold it back. Setting this option sends it.
+void push(int descriptor) {
+  int programs = 0;
+  if (queued_bytes(descriptor, SIOCOUTQNSD) == 0 ||
+      !get_option(descriptor, IPPROTO_TCP, TCP_NODELAY, programs))
+    return;
+  set_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(descriptor, IPPROTO_TCP, TCP_NODELAY, programs);
+}
+
 // Once the agent has sealed the channel its memory may be parted, and the reader may not see the byte go.
 void send_or_fail(Socket& socket, unsigned char byte) {
   const int descriptor = socket.descriptor;
@@ -28,6 +38,7 @@ void send_or_fail(Socket& socket, unsigned char byte) {
   if (result == 1) {
     ++socket.out.tcp.bytes;
     --socket.out.ring_bytes;
+    push(descriptor);
   } else if (has_taken_fatal_error(descriptor, result)) {
     hold_error(socket, static_cast<int>(-as_reported(socket, result)));
   } else {
