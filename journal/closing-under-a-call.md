@@ -29,8 +29,8 @@ took a stranger's bytes, a write hung, and `sendfile` sent the wrong file.
 
 ## What we got wrong
 
-An independent tester found six faults in the first version within twenty minutes. Three came from waiting for a turn that we took to be
-short: a `sendfile` to a fast reader kept it for the whole file, and a splice slept in it. We had also left that wait under `process_lock`,
+Independent testers found seven faults in the first version. Four came from waiting for a turn that we took to be
+short: a `sendfile` to a fast reader kept it for the whole file, and a splice and an `accept` slept in it. We had also left that wait under `process_lock`,
 as too rare to matter.
 
 ## What it costs, and what is left

@@ -32,7 +32,7 @@ gives them up and makes the call again.
 
 The kernel makes every descriptor at the lowest free number, so the guest's are there for a moment. That broke a thread that closed
 descriptor 2 and opened its log. Renumbering the program's descriptor afterwards would drop its locks on the file. One lock around both
-would be held through an `open` that sleeps. So the guest waits for the program's calls only while 0, 1 or 2 is closed, and the program
+would be held through an `open` that sleeps. So the guest waits up to 1 s for the program's calls while 0, 1 or 2 is closed, and 1 ms otherwise. The program
 waits for the guest's few microseconds.
 
 ## Left as it is

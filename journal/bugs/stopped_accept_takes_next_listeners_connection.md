@@ -7,8 +7,7 @@ the number.
 
 **Cause.** The guest waits in `poll` first, so that it hears the agent.
 
-**Fix.** The call is then made within a turn. Another process can take the connection of a shared listener first, and the call would sleep
-in that turn, so there it uses a private copy. A shared listener that the program has locked gets no copy, nor does one in a process with no
-descriptor to spare.
+**Fix.** In a process with several threads, the call is then made on a private copy. A listener that the program has locked gets no copy,
+nor does one in a process with no descriptor to spare. We first used a turn, in which [the call could sleep](accept_sleeps_in_turn.md).
 
 **Test.** `tests/bugs/threads/stopped_accept_takes_next_listeners_connection.py`, and `StoppedAccept.TakesNothingFromTheNextListener`.

@@ -91,6 +91,7 @@ void await_unparking(int descriptor) {
     nap(pause);
     waited += pause;
   }
+  const Locked locked(process_lock);  // under which the word is cleared before the descriptor is closed
 }
 
 // Keeps a socket that may linger open until the lock is free again.

@@ -23,19 +23,14 @@ bool waits_for_ever(Socket& listener) {
 }
 
 bool has_free_number() {
-  const long spare = open_own(SYS_eventfd2, 0, O_CLOEXEC);
+  const GuestTakesNumbers taking;
+  const long spare = sys(SYS_eventfd2, 0, O_CLOEXEC);
   if (spare >= 0) sys(SYS_close, spare);
   return spare != -EMFILE;
 }
 
-// kRestart if another thread has taken the connection.
-long accept_in_turn(Socket& listener, Call call) {
-  const InTurn turn(listener, listener.in.turn);
-  call.arg[0] = descriptor_for(listener, static_cast<int>(call.arg[0]));
-  return poll_now(static_cast<int>(call.arg[0]), POLLIN) != 0 ? front::block(call) : kRestart;
-}
-
-// kPass if there can be no copy.
+// Another thread may close the listener once the call has waited, and the next listener may get its number. A
+// turn would prevent that, but the call may sleep. kPass if there can be no copy.
 long accept_on_copy(Socket& listener, Call call) {
   {
     const Locked locked(process_lock);
@@ -49,13 +44,6 @@ long accept_on_copy(Socket& listener, Call call) {
   const Locked locked(process_lock);
   if (--listener.acceptors == 0) close_private(listener.acceptors_copy);
   return result;
-}
-
-// Another thread may close the listener once the call has waited, and the next listener may get its number. A
-// turn prevents that, but no call may sleep in one, as this would if another process took the connection.
-long accept_after_waiting(Socket& listener, const Call& call) {
-  if (*channel::single_threaded != 0) return kPass;
-  return listener.holders.may_be_shared() ? accept_on_copy(listener, call) : accept_in_turn(listener, call);
 }
 
 }  // namespace
@@ -82,9 +70,9 @@ long accept_attentively(Socket& listener, const Call& call) {
       if (std::exchange(timeout, kNoticeInterval) == kFirstSleep && !has_free_number()) break;
       continue;
     }
-    const long result = accept_after_waiting(listener, call);
+    const long result = *channel::single_threaded == 0 ? accept_on_copy(listener, call) : kPass;
     if (result == kPass || result == -EMFILE) break;
-    if (result != kRestart) return follow_accepted(result, descriptor_for(listener, given));
+    return follow_accepted(result, descriptor_for(listener, given));
   }
   // As in the kernel, the call outlives another thread's close.
   for (Call own = call;;) {

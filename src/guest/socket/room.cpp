@@ -19,7 +19,8 @@ constexpr int kSendBufferLocked = 1;  // in SO_BUF_LOCK
 // The last of the three numbers in net.ipv4.tcp_wmem, or its default.
 uint32_t greatest_automatic_buffer() {
   char text[48] = {};
-  const long file = open_own(SYS_open, "/proc/sys/net/ipv4/tcp_wmem", O_RDONLY | O_CLOEXEC);
+  const GuestTakesNumbers taking;
+  const long file = sys(SYS_open, "/proc/sys/net/ipv4/tcp_wmem", O_RDONLY | O_CLOEXEC);
   const long size = sys(SYS_read, file, text, sizeof text);
   sys(SYS_close, file);
   uint32_t greatest = 4 << 20;
@@ -38,7 +39,8 @@ void set_send_buffer(int descriptor, uint32_t size) {
 uint32_t widest_buffer() {
   static Atomic<uint32_t> widest;
   if (widest.load() != 0) return widest.load();
-  const auto spare = static_cast<int>(open_own(SYS_socket, AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const GuestTakesNumbers taking;
+  const auto spare = static_cast<int>(sys(SYS_socket, AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   uint32_t size = 0;
   set_send_buffer(spare, greatest_automatic_buffer());
   if (get_option(spare, SOL_SOCKET, SO_SNDBUF, size)) widest.store(size);

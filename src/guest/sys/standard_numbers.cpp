@@ -10,6 +10,8 @@ namespace {
 constexpr int64_t kNap = 20 * kMicrosecond;
 // A call takes its number first. One that lasts this long has one, and sleeps, as for a FIFO.
 constexpr int64_t kLongestCall = kSecond;
+// The same, where no standard number is at stake.
+constexpr int64_t kUsualCall = kMillisecond;
 
 Atomic<uint32_t> programs_calls;
 Atomic<int64_t> last_began_at;
@@ -51,8 +53,10 @@ ProgramTakesNumber::~ProgramTakesNumber() {
 GuestTakesNumbers::GuestTakesNumbers() : is_counted_(shares_table()) {
   if (!is_counted_) return;
   guests_calls.fetch_add(1);
-  while (programs_calls.load() != 0 && rough_now() - last_began_at.load() < kLongestCall && is_any_closed())
-    nap(kNap);
+  for (; programs_calls.load() != 0; nap(kNap)) {
+    const int64_t age = rough_now() - last_began_at.load();
+    if (age >= kLongestCall || (age >= kUsualCall && !is_any_closed())) return;
+  }
 }
 
 GuestTakesNumbers::~GuestTakesNumbers() {

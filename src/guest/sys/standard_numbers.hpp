@@ -21,7 +21,8 @@ class ProgramTakesNumber {
   bool is_counted_;
 };
 
-// Around a call of the guest's that does, and `move_aside`. It must wait for nothing meanwhile.
+// Around a call of the guest's that does, and the descriptor's close or `move_aside`. It must wait for
+// nothing meanwhile. A descriptor that is closed within it keeps no number at all from the program.
 class GuestTakesNumbers {
  public:
   GuestTakesNumbers();

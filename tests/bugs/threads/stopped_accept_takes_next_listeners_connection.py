@@ -2,7 +2,7 @@
 """A thread's blocking accept has been woken by a connection, and a tracer stops it just then. Another thread closes
 the listener, and the next listener gets its number. The accept then takes that one's connection.
 
-Control: the listener is made after the fork, so no other process can hold it.
+Control: the listener stays open.
 """
 from rig import run
 
@@ -39,15 +39,15 @@ static void trace(void) {
 static int test(void) {
   if (!getenv("LD_PRELOAD")) return puts("accepted on listener 1"), 0;  // the kernel has the listener from the start
   shared = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  if (trigger) first = listener(7101);
+  first = listener(7101);
   if (!fork()) trace();
-  if (!trigger) first = listener(7101);
   int second = listener(7102);
   pthread_t thread;
   pthread_create(&thread, 0, acceptor, 0), usleep(500000);
   call(7102), call(7101);
   while (!shared->stopped) usleep(1000);
-  close(first), fcntl(second, F_DUPFD, first), shared->go = 1;
+  if (trigger) close(first), fcntl(second, F_DUPFD, first);
+  shared->go = 1;
   return pthread_join(thread, 0);
 }
 """, lambda said: said == "accepted on listener 1")
