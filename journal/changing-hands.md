@@ -57,7 +57,7 @@ other way round. A caller gives a request half a second to begin, and then withd
 - While the agent is away, one fork can wait a second, and one `exec` 5 s. If the next program then sends nothing, the peer's clean close
   can read as `ECONNRESET`.
 - A reader that holds its socket's lock can delay a seal by a second, where it was 50 ms.
-- The messages' version is now 4. A running program of 0.3.0 keeps its bytes and can migrate, but gets no new rings.
+- The messages' version is raised. A running program of 0.3.0 keeps its bytes and can migrate, but gets no new rings.
 
 ## Tests that changed
 
