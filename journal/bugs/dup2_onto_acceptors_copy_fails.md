@@ -1,0 +1,12 @@
+# dup2 cannot have the number of a listener's copy
+
+**Found by.** A model, as an independent tester of the fix in [closing under a call](../closing-under-a-call.md).
+
+**How it showed.** A pool of threads accepted on one listener, and `dup2` onto descriptor 896 gave `EBUSY`.
+
+**Cause.** Threads that lose the race for a connection sleep in the kernel on the guest's copy of the listener.
+
+**Fix.** None, and the bug is open. Nothing tells when such a thread has reached the kernel, so freeing the number would bring back [the
+wrong listener's connection](stopped_accept_takes_next_listeners_connection.md), which is worse.
+
+**Test.** `tests/bugs/threads/dup2_onto_acceptors_copy_fails.py`.
