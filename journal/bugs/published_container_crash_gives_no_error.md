@@ -1,13 +1,14 @@
-# A crash behind a published port gave no error
+# A crash behind a published port gives no error
 
 A model found it, as an independent tester of an earlier fix.
 
-**How it showed.** A container dialled another host's published port. The container behind it crashed while its host lived, and the client's
-read never ended.
+**How it showed.** A container dialled another host's published port. The container behind it crashed while its host lived, and no FIN got
+out. The client's read never ended.
 
-**Cause.** A VM stood in for its host's address only when the host fell silent.
+**Cause.** A VM stands in for its host's address only when the host falls silent.
 
-**Fix.** Its death does too. So each end of a container costs one keepalive on each idle connection that other hosts' containers have to its
-host.
+**Fix.** None; this is open, as it was in 0.3.0. Letting any death on that host have the connections asked gave the error, but [reset those
+to a paused neighbour](unrelated_exit_resets_paused_published_port.md), and was undone. A cure needs the dead container's host to say which
+of its translated connections were that container's.
 
 **Test.** `tests/bugs/fleet/published_container_crash_gives_no_error.py`

@@ -81,7 +81,7 @@ Ruling Strangers::rule(const Address& peer, const LocalVm& vm, Time now) {
     if (known == nullptr || (!is_its_own && (known->departed || known->record.anchor == kVanished))) continue;
     // What the container hears is no sign of that VM's life.
     const Ruling ruling = node_.consult(next->second, kNever, vm, now);
-    if (ruling.reset_before > worst.reset_before) {
+    if (is_its_own && ruling.reset_before > worst.reset_before) {
       worst.reset_before = ruling.reset_before;
       worst.settled_at = ruling.settled_at;
       worst.exited = ruling.exited;

@@ -2,8 +2,8 @@
 //
 // Such containers have the same addresses on every host, so no record says who is at the other end of their
 // connections to other hosts. But a VM of any tenant may be, if it has the peer's address, or is on the host
-// that has it and publishes a port. So that VM's death or silence has those connections asked, and only their
-// own silence ends them.
+// that has it and publishes a port. So the death of the first, or the silence of either's host, has those
+// connections asked, and only their own silence ends them.
 #pragma once
 
 #include <map>

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Open: this test is expected to fail.
 """Two containers have their hosts' default tenants. One dials the other by a published port. The server crashes while
 its host lives, and the client gets no error.
 
