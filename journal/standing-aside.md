@@ -19,20 +19,21 @@ The signal makes the thread hold a signal that does not exist, so every wait end
 second for the others, and drops the signal where it has not arrived.
 
 At first we made every such call again, and left alone those that may have done part of their work. A tester then showed waits of 3 s that lasted
-5.5 s, and long writes that were still killed. Now each call is finished as the kernel would have finished it.
+5.5 s, and long writes that were still killed. Now it depends on the call.
 
 | The call | How it goes on |
 |---|---|
-| It has done nothing, and has no timeout or has updated its own | It is made again, straight to the kernel |
+| A plain read, accept or wait, with no timeout or one that it has updated | It is made again, straight to the kernel |
 | `poll` or an epoll wait, with a timeout | The same call, with the time that is left |
-| A call on a socket with a timeout, a long write, or a read with `MSG_WAITALL` | A `poll` for the time that is left, and then the same call for the bytes that are left |
+| Any other, if the filter is the installing thread's alone | It stays in the guest, where an interrupted wait counts as a signal |
+| A write or a read with `MSG_WAITALL`, under a filter for all threads | One call for the bytes that are left, which begins before the filter goes in |
+| Any other under such a filter | It returns short, or is made again with its whole timeout |
 
-A `splice`, `recvmmsg`, `sendmmsg` or read with `SO_RCVLOWAT` has no such rest. It is cut short only by a filter for all threads, and otherwise stays
-in the guest, where an interrupted wait counts as a signal.
+Our second try waited in `poll` before that rest, so that it could not take the socket's error. That was worse: the descriptor's number could
+be another file's by then. Now the rest reports an error that it takes.
 
-That `poll` begins before the filter goes in. It also keeps a second part that would move no byte from taking the socket's error. A thread that
-loses its core in the few instructions before the `poll` can still make it under the filter. One that is finishing a call can meet a handler on
-its spare stack, in the moments when it is not asleep.
+The filter can still kill a thread that loses its core just before the rest, or is stopped and continued before the rest has moved a byte. A
+thread that stays in the guest can meet a handler on its spare stack, in the moments when it is not asleep.
 
 ## What the loader may still ask
 

@@ -6,7 +6,7 @@
 
 **Cause.** A later step of the write took the error from the kernel, and held it for a call that the guest no longer saw.
 
-**Fix.** [The rest of the write](../standing-aside.md) now waits for room first, and makes no step once the socket has hung up. So the error stays
-with the kernel. The script had already stopped failing after other changes, and we did not trace which.
+**Fix.** The script stopped failing after other changes to long writes, and we did not trace which. Under a filter for all threads,
+[the rest of the write](../standing-aside.md) reports an error that it takes. A write that stays in the guest may still be able to hide one.
 
 **Test.** `tests/bugs/threads/sandbox_hides_reset_from_writer.py`

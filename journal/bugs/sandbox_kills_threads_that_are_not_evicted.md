@@ -6,6 +6,6 @@
 
 **Cause.** Those calls were left in the guest, since they may have done a part of their work.
 
-**Fix.** They are got out too, and [their rest is one call of the same kind](../standing-aside.md).
+**Fix.** They are got out too, and [their rest is one call](../standing-aside.md).
 
 **Test.** `tests/bugs/threads/sandbox_kills_threads_that_are_not_evicted.py`

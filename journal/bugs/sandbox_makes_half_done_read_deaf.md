@@ -6,6 +6,6 @@
 
 **Cause.** As for [a plain read](sandbox_makes_blocked_calls_deaf_to_signals.md), but this call cannot be made again.
 
-**Fix.** The thread is got out of the guest, and [the rest of its call](../standing-aside.md) is left to the kernel.
+**Fix.** Once the signals have been [given back](../standing-aside.md), an interrupted `ppoll` counts as a held signal.
 
 **Test.** `tests/bugs/threads/sandbox_makes_half_done_read_deaf.py`

@@ -6,6 +6,7 @@
 
 **Cause.** Each call was made again, with its whole timeout.
 
-**Fix.** It [goes on with the time that is left](../standing-aside.md).
+**Fix.** A wait [goes on with the time that is left](../standing-aside.md). A call with a socket's timeout is left asleep, and begins again only
+under a filter for all threads.
 
 **Test.** `tests/bugs/threads/sandbox_restarts_timeouts.py`

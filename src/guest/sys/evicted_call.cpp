@@ -27,32 +27,37 @@ bool is_write(long number) {
          number == SYS_sendmsg || number == SYS_sendfile;
 }
 
+bool moves_all(const Call& call) {
+  return is_write(call.number) || (flags_of(call) & MSG_WAITALL) != 0;
+}
+
 bool may_block(const Call& call) {
   const bool takes_file_flags = call.number == SYS_preadv2 || call.number == SYS_pwritev2;
   return (flags_of(call) & MSG_DONTWAIT) == 0 && !(takes_file_flags && (call.arg[5] & RWF_NOWAIT) != 0) &&
          (sys(SYS_fcntl, call.arg[0], F_GETFL) & O_NONBLOCK) == 0;
 }
 
-// The same call, for the bytes after those that are done.
+// One call for the bytes after those that are done. SIGPIPE is for a call that has sent nothing.
 class Rest {
  public:
   // False if there are none.
   bool prepare(const Call& whole, size_t done) {
     call = whole;
-    if (call.number == SYS_sendfile) return (call.arg[3] -= word(done)) > 0;
-    if (call.number == SYS_writev || call.number == SYS_pwritev2) {
-      call.arg[1] = word(+segments_);
-      return (call.arg[2] = word(keep_rest(pointer<iovec>(whole.arg[1]), whole.arg[2], done))) != 0;
+    if (whole.number == SYS_sendfile) return (call.arg[3] -= word(done)) > 0;
+    iovec only{pointer<void>(whole.arg[1]), static_cast<size_t>(whole.arg[2])};
+    msghdr given{nullptr, 0, &only, 1, nullptr, 0, 0};
+    if (whole.number == SYS_writev || whole.number == SYS_pwritev2) {
+      given.msg_iov = pointer<iovec>(whole.arg[1]);
+      given.msg_iovlen = whole.arg[2];
+    } else if ((whole.number == SYS_sendmsg || whole.number == SYS_recvmsg) &&
+               !copy_from_outside(&given, pointer<void>(whole.arg[1]), sizeof given)) {
+      return false;
     }
-    if (call.number == SYS_sendmsg || call.number == SYS_recvmsg) {
-      msghdr given{};
-      copy_from_outside(&given, pointer<void>(whole.arg[1]), sizeof given);
-      message_ = {nullptr, 0, segments_, keep_rest(given.msg_iov, given.msg_iovlen, done), nullptr, 0, 0};
-      call.arg[1] = word(&message_);
-      return message_.msg_iovlen != 0;
-    }
-    call.arg[1] += word(done);
-    return (call.arg[2] -= word(done)) > 0;
+    message_ = {nullptr, 0, segments_, keep_rest(given.msg_iov, given.msg_iovlen, done), nullptr, 0, 0};
+    call = is_write(whole.number)
+               ? call_of(SYS_sendmsg, whole.arg[0], &message_, flags_of(whole) | MSG_NOSIGNAL)
+               : call_of(SYS_recvmsg, whole.arg[0], &message_, flags_of(whole));
+    return message_.msg_iovlen != 0;
   }
 
   Call call;
@@ -99,24 +104,15 @@ long wait_out(Call call, int argument, const Thread& thread) {
   return sleep_in(call);
 }
 
-// It waits until the socket is ready. A call that moved no byte would take an error that belongs to the next.
-long finish_on_socket(const Call& call, long done, const Thread& thread) {
-  const bool writes = is_write(call.number);
-  if (!may_block(call)) return done > 0 ? done : kRestart;
+// The rest begins at once: before the filter goes in, and while the descriptor is still the socket's. If it
+// takes the socket's error, no later call can report that.
+long finish_on_socket(const Call& call, long done) {
+  if (done == 0 || (flags_of(call) & MSG_PEEK) != 0) return kRestart;
   Rest rest;
-  if (done > 0 && (!(writes || (flags_of(call) & MSG_WAITALL) != 0) || !rest.prepare(call, done)))
-    return done;
-  timeval option{};
-  pollfd entry{static_cast<int>(call.arg[0]), static_cast<short>(writes ? POLLOUT : POLLIN), 0};
-  get_option(entry.fd, SOL_SOCKET, writes ? SO_SNDTIMEO : SO_RCVTIMEO, option);
-  const int64_t timeout = Deadline::duration(option.tv_sec, option.tv_usec * kMicrosecond);
-  if ((done == 0 && timeout == 0) || (flags_of(call) & MSG_PEEK) != 0) return kRestart;
-  // After a stop the kernel would make a ppoll again, under the filter. A poll goes on by restart_syscall.
-  const long ready =
-      sleep_in(call_of(SYS_poll, &entry, 1, timeout == 0 ? -1 : to_milliseconds(left_of(timeout, thread))));
-  if (done == 0) return ready == 0 ? -EAGAIN : ready == -EINTR ? ready : kRestart;
-  const bool has_failed = (entry.revents & POLLHUP) != 0 && (writes || (entry.revents & POLLERR) != 0);
-  return ready <= 0 || has_failed ? done : done + std::max(sleep_in(rest.call), 0L);
+  if (!moves_all(call) || !may_block(call) || !rest.prepare(call, done)) return done;
+  const long more = sleep_in(rest.call);
+  if (more >= 0) return done + more;
+  return more == -EINTR || more == -EAGAIN || more == -EPIPE || more == -EFAULT ? done : more;
 }
 
 }  // namespace
@@ -159,10 +155,15 @@ Use use_of(const Call& call) {
 }
 
 bool may_show_cut(const Call& call) {
-  if (call.number == SYS_splice || call.number == SYS_recvmmsg || call.number == SYS_sendmmsg) return true;
+  if (moves_all(call) || call.number == SYS_splice || call.number == SYS_recvmmsg ||
+      call.number == SYS_sendmmsg)
+    return true;
+  if (!is_read(call.number) && call.number != SYS_accept && call.number != SYS_accept4) return false;
   int low_mark = 1;
-  return is_read(call.number) &&
-         get_option(static_cast<int>(call.arg[0]), SOL_SOCKET, SO_RCVLOWAT, low_mark) && low_mark > 1;
+  timeval timeout{};
+  get_option(static_cast<int>(call.arg[0]), SOL_SOCKET, SO_RCVLOWAT, low_mark);
+  get_option(static_cast<int>(call.arg[0]), SOL_SOCKET, SO_RCVTIMEO, timeout);
+  return low_mark > 1 || timeout.tv_sec != 0 || timeout.tv_usec != 0;
 }
 
 long finish_evicted_call(const Call& call, long result, Thread& thread) {
@@ -185,7 +186,7 @@ long finish_evicted_call(const Call& call, long result, Thread& thread) {
     default:
       if (!is_read(call.number) && !is_write(call.number)) return was_cut ? kRestart : result;
   }
-  return finish_on_socket(call, was_cut ? 0 : result, thread);
+  return finish_on_socket(call, was_cut ? 0 : result);
 }
 
 }  // namespace nearwire::guest

@@ -9,7 +9,7 @@ namespace nearwire::guest {
 // What a call on the slow path puts in its note: kWaits if it can be evicted.
 Use use_of(const Call& call);
 
-// Whether it might then return short.
+// Whether the program might then notice, by a short count, a late timeout or an early error.
 bool may_show_cut(const Call& call);
 
 // For a thread that holds nothing but its eviction. Takes what the guest would have returned, and gives the

@@ -9,7 +9,7 @@
 namespace nearwire::guest {
 
 // No call may be able to begin a sleep in the guest any more. Each gives up after a second.
-// A call that might return short is left to sleep, unless the filter will apply to its thread too.
+// A call that might show its cut is left to sleep, unless the filter will apply to its thread too.
 void evict_other_threads(bool is_for_all);
 void wait_for_other_threads();
 
