@@ -18,7 +18,7 @@ def create(host, name, command, network=None):
     """Returns the container's id and its first process."""
     key = name.encode().hex().ljust(64, "0")
     bundle = host.folder / "containers" / key
-    (bundle / "root").mkdir(parents=True)
+    (bundle / "root").mkdir(parents=True, exist_ok=True)
     (bundle / "config.v2.json").write_text(json.dumps({"Name": f"/{name}"}))
     (bundle / "hostname").write_text(key[:12])
     binds = {path: path for path in ("/usr", "/lib", "/lib64")} | {"/etc/hostname": str(bundle / "hostname")}
@@ -38,13 +38,19 @@ def create(host, name, command, network=None):
     return key, (bundle / "pid").read_text()
 
 
-def case(host):
-    host.start_agent()
+def start_sender(host):
     sender, pid = create(host, "sender", [*PYTHON, SENDER])
-    run("sh", "-ec", f"""ip netns add reader; ip link add eth0 netns reader type veth peer eth0 netns {pid}
+    run("sh", "-ec", f"""ip link add eth0 netns reader type veth peer eth0 netns {pid}
         ip -n reader address add 10.9.0.1/24 dev eth0; ip -n reader link set eth0 up
         nsenter -t {pid} -n sh -c 'ip address add 10.9.0.2/24 dev eth0; ip link set eth0 up'
         {WRAPPER} start {sender}""")
+    return sender, pid
+
+
+def case(host):
+    host.start_agent()
+    run("ip", "netns", "add", "reader")
+    sender, pid = start_sender(host)
     if not CONTROL:
         run(WRAPPER, "start", create(host, "sidecar", ["sleep", "600"], f"/proc/{pid}/ns/net")[0])
     [vm] = host.ask("vm", "list")
@@ -56,7 +62,10 @@ def case(host):
     ended = until(lambda: "ended" in reader.output(), "", 15, fatal=False)
     print("expected: a VM named sender, and an error after the bytes that had arrived")
     print(f"came:     {vm['name']}, and", reader.output().splitlines()[-1] if ended else "nothing")
-    return vm["name"] == "sender" and bool(ended)
+    _, pid = start_sender(host)
+    is_back = f"/proc/{pid}/ns/net" in [each["netns"] for each in host.ask("vm", "list")]
+    print("registered after it has started again:", is_back)
+    return vm["name"] == "sender" and bool(ended) and is_back
 
 
 main(case)

@@ -9,15 +9,7 @@ Control: the worker is not killed.
 import os
 import signal
 
-from rig import CONTROL, NEARWIRE, OLD, NotSetUp, install, main, until
-
-
-def figure(host, name):
-    """None if the command was left waiting at a socket that 0.2.0 does not take over."""
-    try:
-        return host.status()[name]
-    except NotSetUp:
-        return None
+from rig import CONTROL, NEARWIRE, OLD, install, main, until
 
 
 def case(rig):
@@ -32,9 +24,9 @@ def case(rig):
     install(OLD, rig.folder / "usr")
     if not CONTROL:
         os.kill(worker, signal.SIGKILL)
-        until(lambda: figure(host, "worker_pid") not in (None, worker), 30, "another worker")
+        until(lambda: len(host.events("agent_ready")) == 2, 10, "another worker")
     host.ask("agent", "reload", check=False)  # a downgrade's reload may report a failure, and works
-    until(lambda: figure(host, "version") == "0.2.0", 30, "the earlier release")
+    until(lambda: '"0.2.0"' in host.events("agent_ready")[-1], 10, "the earlier release")
     host.ask("agent", "drain")
     before = db.packets()
     on_tcp = until(lambda: db.packets() > before + 200, 5)

@@ -1,0 +1,21 @@
+#!/usr/bin/python3
+# Open, now and then: this test is expected to fail.
+"""The host goes back to 0.2.0 by a reload. A command that comes between the two workers, as the reload's own does,
+waits at the supervisor's socket, which 0.2.0 replaces. It fails after 5 s, although the new worker runs.
+
+Control: the same release is installed again.
+"""
+
+from rig import CONTROL, NEARWIRE, OLD, install, main
+
+
+def case(rig):
+    host = rig.host(command=install(NEARWIRE, rig.folder / "usr")).start()
+    install(NEARWIRE if CONTROL else OLD, rig.folder / "usr")
+    reload = host.ask("agent", "reload", check=False)
+    assert host.status()["restarts"] == 1
+    print(f"expected: the reload succeeds\ncame:     {reload.returncode} {reload.stderr.strip()}")
+    return reload.returncode == 0
+
+
+main(case, needs_old=True)
