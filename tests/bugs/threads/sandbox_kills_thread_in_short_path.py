@@ -3,7 +3,7 @@
 About one process in 150 is killed: eviction takes a thread whose note has a descriptor for one in a direct call, and does not wait for it.
 But the short paths go on to make calls of their own under that note (finish_for_others: mmap; free_file: getsockopt).
 
-Three launchers try for 20 s, or until the first death. Control: no filter.
+Three launchers try for 60 s, or until the first death. Control: no filter.
 """
 from rig import run
 
@@ -39,7 +39,7 @@ static int once(void) {
 static int test(void) {
   setrlimit(RLIMIT_CORE, &(struct rlimit){});
   volatile struct { int runs, deaths; }* count = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  const double end = now() + (getenv("LD_PRELOAD") ? 20 : 2);
+  const double end = now() + (getenv("LD_PRELOAD") ? 60 : 2);
   for (int launcher = 0; launcher < 3; ++launcher) {
     if (fork()) continue;
     for (int status; now() < end && !count->deaths; ++count->runs) {
