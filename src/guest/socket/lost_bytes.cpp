@@ -81,9 +81,11 @@ bool was_reset_for_all_holders(const Socket& socket, int descriptor) {
           !fin_hides_errors(descriptor));
 }
 
+// The kernel reads the state before it locks the socket, so its counts could have a FIN that the state lacks.
 tcp_info info_of(int descriptor) {
   tcp_info info{};
   get_option(descriptor, IPPROTO_TCP, TCP_INFO, info);
+  info.tcpi_state = static_cast<uint8_t>(tcp_state(descriptor));
   return info;
 }
 

@@ -10,7 +10,7 @@ import time
 
 from pair import CONTROL, End, need_ring_bytes, nw, outcome, run, warm
 
-WORKERS, EACH = 4, 12
+WORKERS, EACH = 4, 25
 
 
 def pass_and_read(c):
