@@ -198,6 +198,12 @@ class Pipe final : public Transfer {
 
 long send_file(Socket& socket, const Call& call) {
   if (call.arg[3] <= 0) return kPass;  // which leaves a pending error alone
+  // The kernel sends before it finds that it cannot store the offset, and those bytes would go uncounted.
+  if (off_t offset = 0; call.arg[2] != 0 && copy(&offset, pointer<void>(call.arg[2]), sizeof offset) &&
+                        !copy(pointer<void>(call.arg[2]), &offset, sizeof offset)) {
+    const Locked locked(process_lock);
+    bar_from_rings(socket, wire::Reason::kSpliced);
+  }
   FileSource source(socket, call);
   const long result = send(socket, source);
   return source.finish() ? result : -EFAULT;

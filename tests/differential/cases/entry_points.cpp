@@ -224,6 +224,21 @@ HEAVY_CASE(Sendfile, WithUnreadBytesOutlastsTheCloseOfItsFile) {
   EXPECT_GIVES(lseek(file, 0, SEEK_CUR), 0);
 }
 
+// The ring has spilled by then, so the kernel makes the call.
+HUGE_CASE(Sendfile, WithAReadOnlyOffsetKeepsTheOrder) {
+  static const off_t kStart = 0;
+  const std::string bytes = pattern(1'100'000);
+  set_nonblocking(a);
+  set_option(a, SO_SNDBUFFORCE, 1 << 20);
+  for (size_t sent = 0; sent < bytes.size(); sent += 1000)
+    put_at_once(a, std::string_view(bytes).substr(sent, 1000));
+  EXPECT_GIVES(sendfile(a, file_with("file"), const_cast<off_t*>(&kStart), 4), -EFAULT);
+  set_option(b, SO_RCVTIMEO, timeval{10, 0});
+  EXPECT_TAKES(b, bytes);
+  put_at_once(a, "next");
+  EXPECT_TAKES(b, "filenext");
+}
+
 CASE(Sendfile, FromASocketToAPipe) {
   put(a, "hello");
   const Pipe pipe;
