@@ -147,6 +147,7 @@ struct Ruling {
   Presumption on_strangers = Presumption::kLost;
   // Only the peer's own silence speaks against it, which says nothing while the asker has no link.
   bool rests_on_asking = false;
+  Time drained_by = kNever;   // the last packets of the address's dead last owner had come by then
   bool wants_ping = false;    // to show that no queue is in front of the peer's host
   bool awaits_queue = false;  // a question on a closed socket's last bytes may still be in one
   bool has_agent = false;     // which can be asked about single connections

@@ -40,6 +40,8 @@ Ruling Node::ruling(const AddressKey& peer, Time now, Time silence_from) const {
   if (record.fate == VmFate::kRemoved) return ruling;
   if (record.fate == VmFate::kRunning) {
     ruling.challenge_before = known->changed_hands + kClockGrain;
+    if (ruling.reset_before != kNever)
+      ruling.drained_by = std::min(ruling.challenge_before, known->born + kLongestQueue);
     ruling.has_agent = !peer.address.is_link_local();  // any router may have the same
     if (now - partitioned_ < kPartitionMemory) ruling.parted_before = partitioned_;
     rule_on_silence(ruling, *known, silence_from, now);

@@ -58,7 +58,7 @@ std::vector<ListedSocket> list_by_diag(Diag& diag, const std::set<Address>& peer
          connecting, connecting ? began - least_wait_so_far(socket) : kNever, is_finished(socket),
          is_held(socket), socket.is_subflow ? socket.inode : 0, socket.mark, socket.uid, socket.service,
          socket.inode});
-    listed.back().is_unconfirmed = socket.info.tcpi_segs_in == 1 && socket.info.tcpi_bytes_acked == 1;
+    listed.back().is_unconfirmed = socket.info.tcpi_bytes_received == 0 && socket.info.tcpi_bytes_acked == 1;
     listed.back().has_bytes_to_send = socket.unacknowledged > 1;
     listed.back().spoke = began - Time(socket.info.tcpi_last_data_sent);
   });

@@ -137,10 +137,13 @@ std::optional<Time> SweepPlanner::Hearing::last_sign(const ListedSocket& socket)
 }
 
 // A miss proves nothing by itself: a hand-back may be rebuilding the other end, or the address may lead
-// elsewhere. So the socket must also be older than the news of a death there, and have been asked.
+// elsewhere. The peer may not
+// have finished the handshake, either. So the socket must also be older than the news of a death there, and
+// have been asked.
 bool SweepPlanner::Hearing::is_disowned(const ListedSocket& socket) const {
   const Queries::Finding finding = open.queries.finding(socket.cookie);
-  const bool may_be_dead_vms = ruling.reset_before != kNever && socket.heard < ruling.challenge_before;
+  const bool may_be_dead_vms = ruling.drained_by != kNever && socket.heard < ruling.drained_by &&
+                               (!socket.is_unconfirmed || predates_death(socket));
   if (!ruling.has_agent || socket.finished || finding.misses < 2 || !may_be_dead_vms) return false;
   return predates_death(socket) ||
          finding.last_miss >= std::max(finding.first_miss, open.unplugged) + kAskingASuccessor;

@@ -27,10 +27,10 @@ void bind_for_probing(int socket, const Endpoint& self) {
   const int family = self.address.family();
   sockets::set_option(socket, SOL_SOCKET, SO_RCVBUFFORCE, kBufferBytes);
   sockets::set_option(socket, SOL_SOCKET, SO_SNDBUFFORCE, kBufferBytes);
-  // The address may come up after the agent does.
-  sockets::set_option(socket, IPPROTO_IP, IP_FREEBIND, 1);
-  // Queues that honour the class let probes pass a link's bulk traffic.
   const bool v4 = family == AF_INET;
+  // The address may come up after the agent does.
+  sockets::set_option(socket, v4 ? IPPROTO_IP : IPPROTO_IPV6, v4 ? IP_FREEBIND : IPV6_FREEBIND, 1);
+  // Queues that honour the class let probes pass a link's bulk traffic.
   sockets::set_option<int>(socket, v4 ? IPPROTO_IP : IPPROTO_IPV6, v4 ? IP_TOS : IPV6_TCLASS,
                            IPTOS_CLASS_CS6);
   const sockaddr_storage name = self.name(family);
