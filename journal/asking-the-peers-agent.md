@@ -66,6 +66,10 @@ Seed 7022098 passed before any of this.
 | A queue, and a VM's crash | [Its host says that nothing more will come](bugs/queue_delays_vm_crash_twice.md) | A datagram for each partner's host |
 | A queue, and a host's crash | [In part](bugs/queue_delays_host_crash_twice.md) | |
 
+Pinging every host takes an idle fleet of 64 from 92 to 485 packets a second for each host, and its agents from 0.23% to 0.57% of a core. The three seconds
+after a host's crash go from 2,325 packets to 4,528. On a quiet machine the last error after that crash came after 1.46 s before, and after 1.47 s now. With the 64 agents
+on four busy cores it came after 1.57 s before, in one run, and after 1.75 to 2.76 s now, in three under a load that was not the same.
+
 Sending verdicts unasked, to a host that hears others and reaches nobody, was dropped for the reason that the last entry gives.
 A VM's prompt answer could also end that host's wait. But it would then reset paused VMs after 1.4 s whenever only its own agent is cut off.
 
@@ -82,3 +86,23 @@ A VM's prompt answer could also end that host's wait. But it would then reset pa
 
 With `--lives` a schedule also has next owners that are firewalled, paused or registered late, standbys, deaths that are wrongly reported, quick returns,
 lost resets and restarts from stale files. A VM that was never registered, or was reported dead and lived on, is owed no error there. One of the latter may be reset while it cannot answer.
+
+## Results
+
+No run of 10,000 schedules of 64 hosts was finished, and **the simulation is not clean**. The code changed between the runs below, mostly for what they found.
+The first row had the old referee.
+
+| Schedules | With a false reset | With only a late error or a missed death |
+|---|---|---|
+| Before: 40,000 of 3 hosts | 12 | 3 |
+| 30,000 of 3 hosts, from seed 800000 | 1: seed 820382, open | 1 |
+| 30,000 of 3 hosts, from 900000 | 2: seed 903575 is open | 2 |
+| 4,000 of 8 hosts, from 900000 | 0 | 0 |
+| 3,000 of 8 hosts with `--lives`, from 600000 | 1: seed 602333, open | 3 |
+| 20,000 of 3 hosts, from 1000000, on the last protocol but one | 0 | 2 |
+| 64 hosts from 33000000, on the same. It was stopped, some time after the first 1,500 | 1: seed 33001515, open | 1: five challenges in a row were lost |
+
+In 820382 and 33001515 a host stops answering behind a sudden queue, and the judge is cut off before it has asked a witness. Only listening all the time would tell
+the two apart. In 903575 the judge's agent restarts and is cut off while the VM that it seeks is behind a queue. In 602333 a frozen agent dates a death late, and the
+next owner is behind a queue on a host whose agent is cut off. Two more with `--lives` and three hosts are open: 305178, where an agent restarts while an unannounced VM is paused,
+and 403951, where a death is dated late and the next owner is registered late behind a queue.
