@@ -190,8 +190,11 @@ void Havoc::migrate(Dice& dice, bool long_pause) {
   }
   fault.during.end = now();
   // The VM was running while the agents waited to be told.
-  const Interval untold{fault.during.end - options.delay_events_ms * kMillisecond, fault.during.end};
-  if (fault.kind == FaultKind::kPause && failure.empty()) fault.during.end = untold.begin;
+  const Interval untold{std::max(fault.during.end - options.delay_events_ms * kMillisecond,
+                                 fault.during.begin + kUsualMigration),
+                        fault.during.end};
+  if (fault.kind == FaultKind::kPause && failure.empty())
+    fault.during.end -= options.delay_events_ms * kMillisecond;
   if (fault.kind == FaultKind::kMigration && untold.length() > 0)
     timeline_.add(Fault{FaultKind::kLateAnnouncement, untold, fault.addresses});
   timeline_.add(fault);

@@ -137,7 +137,9 @@ EndJudge::Excuses EndJudge::second_faults(Interval during) const {
   Excuses excuses;
   Time counted = during.begin;
   for (const Fault& fault : evidence_.timeline().faults) {
-    const Interval overlap{std::max(counted, fault.during.begin), std::min(during.end, fault.during.end)};
+    const Time usual = fault.kind == FaultKind::kBrokenMigration ? kUsualMigration : 0;
+    const Interval overlap{std::max(counted, fault.during.begin + usual),
+                           std::min(during.end, fault.during.end)};
     if (overlap.length() <= 0 || !holds_up_an_error(fault)) continue;
     excuses[name_of(fault.kind)] += overlap.length();
     counted = overlap.end;
@@ -259,8 +261,6 @@ void EndJudge::check_connect() {
 
 // TCP doubles its timeout at each loss, so after a disturbance it may be silent as long again.
 void EndJudge::check_stall(Interval stall) {
-  // The wait for a crash's error has a rule of its own.
-  if (whole_wait.begin != 0) stall.end = std::min(stall.end, whole_wait.begin);
   if (stall.length() <= 0) return;
   const End* peer = witness_.peer != nullptr ? witness_.peer->end : nullptr;
   const bool peer_gone =
@@ -270,7 +270,10 @@ void EndJudge::check_stall(Interval stall) {
       peer_gone && std::ranges::any_of(evidence_.faults_around(end_, stall), [&](const Fault* fault) {
         return drops_packets(*fault) || fault->is_move();
       });
-  const Time patience = Limits::kHang + (has_keepalive && may_miss_a_reset ? kTwoKeepalives : 0);
+  // The wait for a crash's error has a stricter rule of its own, which knows the agents' faults.
+  const bool awaits_crash = whole_wait.begin != 0 && whole_wait.begin < stall.end;
+  const Time patience =
+      Limits::kHang + (awaits_crash || (has_keepalive && may_miss_a_reset) ? kTwoKeepalives : 0);
   const auto disturbs = [&](const Fault* fault) { return drops_packets(*fault); };
   Time excused = stall.begin;
   // A disturbance shortly before may have left TCP's timeout long.

@@ -57,6 +57,9 @@ enum class FaultKind {
 
 const char* name_of(FaultKind kind);
 
+// So much of any short migration excuses no late error.
+inline constexpr Time kUsualMigration = 200 * kMillisecond;
+
 // Packets between two addresses came out of a queue at about this time.
 struct Crossing {
   Time at = 0;
