@@ -47,6 +47,15 @@ int64_t room_in_groups(const HeldChannel::Ends& ends) {
   return std::min(ends[0].session->memory_group().room(), ends[1].session->memory_group().room());
 }
 
+// The same for growth, which leaves an eighth of each group's part to new channels.
+int64_t room_to_grow_in_groups(const HeldChannel::Ends& ends) {
+  const auto room_in = [](MemoryGroup& group) {
+    const int64_t room = group.room();  // which brings the capacity up to date
+    return room - group.share()->quota->capacity / 8;
+  };
+  return std::min(room_in(ends[0].session->memory_group()), room_in(ends[1].session->memory_group()));
+}
+
 }  // namespace
 
 void refuse(Session& session, const wire::Offer& offer, Reason reason) {
@@ -242,8 +251,8 @@ void ChannelTable::widen(Session& session, const wire::Widen& message) {
 int64_t ChannelTable::room_to_grow(const HeldChannel& channel, const Vm& payer) const {
   const int64_t free = memory_->free() - memory_->capacity / 8;
   const int64_t held = payer.founding_memory->held + payer.growth_memory->held;
-  return std::min(
-      {(free - held) / 2, (free - 2 * channel.between_vms().held) / 3, room_in_groups(channel.ends())});
+  return std::min({(free - held) / 2, (free - 2 * channel.between_vms().held) / 3,
+                   room_to_grow_in_groups(channel.ends())});
 }
 
 void ChannelTable::grow(Session& session, const wire::Grow& message) {
