@@ -82,7 +82,7 @@ A VM's prompt answer could also end that host's wait. But it would then reset pa
 | Late: a challenge was lost | Taken back |
 | Reset: the judge did not know where a mute VM was | Only if that VM was paused or cut off. A queue or a paused partner no longer excuses it |
 | Late: the partner is paused | **New.** Its silence no longer counts |
-| Late: a VM died in transit while any host had a queue or a cut agent | **New.** It takes the place of the reset above |
+| Late: a VM died in transit while any host had a queue or a cut agent | **New.** It takes the place of the reset above, and ends 10 s after the death |
 
 With `--lives` a schedule also has next owners that are firewalled, paused or registered late, standbys, deaths that are wrongly reported, quick returns,
 lost resets and restarts from stale files. A VM that was never registered, or was reported dead and lived on, is owed no error there. One of the latter may be reset while it cannot answer.
@@ -99,7 +99,7 @@ The first row had the old referee.
 | 30,000 of 3 hosts, from 900000 | 2: seed 903575 is open | 2 |
 | 4,000 of 8 hosts, from 900000 | 0 | 0 |
 | 3,000 of 8 hosts with `--lives`, from 600000 | 1: seed 602333, open | 3 |
-| 20,000 of 3 hosts, from 1000000, on the last protocol but one | 0 | 2 |
+| 20,000 of 3 hosts, from 1000000, near the last protocol | 0 | 2 |
 | 64 hosts from 33000000, on the same. It was stopped, some time after the first 1,500 | 1: seed 33001515, open | 1: five challenges in a row were lost |
 
 In 820382 and 33001515 a host stops answering behind a sudden queue, and the judge is cut off before it has asked a witness. Only listening all the time would tell

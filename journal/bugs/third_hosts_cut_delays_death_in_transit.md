@@ -9,4 +9,6 @@ agent looks the same.
 **Fix.** That host's VMs are pinged, and a ping carries its time. A prompt answer shows that there is no queue. The error comes
 after 1.42 s. If no VM of the partner's host has a connection to that host, the wait remains, for 10 s at most.
 
+At first that worked in only half of the runs. A sweep of another peer read the answer and dropped it, and the two sweeps kept in step.
+
 **Test.** `tests/bugs/fleet/third_hosts_cut_delays_death_in_transit.py` shows it.

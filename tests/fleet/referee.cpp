@@ -261,7 +261,9 @@ bool Referee::is_hindered(const Moment& moment, size_t partner, size_t victim) c
   if (reporter.slow || (is_up && (!reporter.working || reporter.agent_cut_off))) return true;
   // It may have gone to a host whose news is held up.
   const auto is_held_up = [](const HostState& host) { return host.slow || host.agent_cut_off; };
-  if (dead.died_in_transit && std::ranges::any_of(moment.hosts, is_held_up)) return true;
+  if (dead.died_in_transit && moment.time < dead.died + kLongestQueue &&
+      std::ranges::any_of(moment.hosts, is_held_up))
+    return true;
   if (!dead.died_with_host) return false;
   // The host is back before its verdict, and has yet to get in touch.
   if ((is_up && !meets_judge(dead.host)) || reporter.boot != (&moment - 1)->hosts[dead.host].boot)
@@ -291,7 +293,7 @@ void Referee::check_death(size_t socket) {
   if (end.is_owed_reset && ended == kForever && !fleet_.runs[victim].misreported)
     return findings_.missed_deaths.push_back(describe(socket) + ", which aborted it");
   if (died == kForever) findings_.kept += ended == kForever ? 1 : 0;
-  if (ended <= died || !fleet_.runs[victim].was_registered || fleet_.runs[victim].misreported) return;
+  if (ended <= died || fleet_.runs[victim].is_outsider || fleet_.runs[victim].misreported) return;
   // A `connect` goes on to the address's next owner, as on plain TCP.
   const auto is_successor = [&](const Simulation::Run& run) {
     return run.resident.keys == fleet_.runs[victim].resident.keys;

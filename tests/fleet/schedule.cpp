@@ -293,6 +293,7 @@ class Schedule {
     const size_t host = cast_host();
     if (run(vm).alive() || !fleet_.machines[host].working()) return;
     const size_t next = fleet_.start_unregistered_vm(vm, host);
+    run(vm).is_outsider = true;
     run(vm).has_firewall = chance(2);
     const Time unannounced = chance(3) ? duration() : 0ms;
     tell("vm {} starts on host {}{}, and is announced {} ms later", vm, host,

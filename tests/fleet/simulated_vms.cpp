@@ -97,7 +97,7 @@ void Simulation::abort(size_t socket) {
 
 void Simulation::register_vm(size_t host, size_t run, Arrival arrival, Node& node, Time local) {
   const Resident& resident = runs[run].resident;
-  runs[run].was_registered = true;
+  runs[run].is_outsider = false;
   Registration vm{run, node.welcome(resident, arrival, local)};
   vm.planner.query_all(local + kQueryAfterArrival + (arrival == Arrival::kNew ? 0ms : kQuerySpread / 2));
   if (arrival == Arrival::kNew) {

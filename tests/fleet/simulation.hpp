@@ -72,11 +72,11 @@ class Simulation {
     Time died = kForever;
     bool died_with_host = false;
     bool died_in_transit = false;
-    bool frozen = false;          // so its kernel is silent
-    bool stalled = false;         // it holds a socket's lock, so no sweep of it ends
-    bool has_firewall = false;    // so it answers no segment of a connection that it lacks
-    bool was_registered = false;  // or else it is a machine outside Nearwire
-    bool misreported = false;     // its host has reported its death, and it goes on answering
+    bool frozen = false;        // so its kernel is silent
+    bool stalled = false;       // it holds a socket's lock, so no sweep of it ends
+    bool has_firewall = false;  // so it answers no segment of a connection that it lacks
+    bool is_outsider = false;   // it has started with no registration, and has had none since
+    bool misreported = false;   // its host has reported its death, and it goes on answering
     std::vector<size_t> sockets{};
 
     [[nodiscard]] bool alive() const { return died == kForever; }

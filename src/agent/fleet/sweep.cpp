@@ -94,6 +94,12 @@ SweepOrders SweepPlanner::sweep(const SweepScope& scope, const SocketListing& li
   }
 
   SweepOrders orders;
+  // Any listing reads the answers of all peers, in its scope or not.
+  for (const auto& [peer, asked] : listing.ping_questions) {
+    if (const auto open = cases_.find(peer); open != cases_.end() && open->second.times_pings)
+      orders.pinged.push_back(
+          {.state = SocketQuery::State::kPinged, .flow = {{}, {peer, 0}}, .asked = asked});
+  }
   std::vector<Sockets> to_ask;
   for (auto& [peer, sockets] : by_peer) {
     OpenCase& open = cases_.try_emplace(peer, OpenCase{.looked = true}).first->second;
@@ -162,7 +168,11 @@ bool SweepPlanner::hear(const Address& peer, std::vector<const ListedSocket*>& s
   Ruling& ruling = hearing.ruling;
   OpenCase& open = hearing.open;
   note_elders(hearing);
-  if (ruling.wants_ping) time_ping(peer, hearing, orders);
+  open.times_pings = ruling.wants_ping;
+  if (ruling.wants_ping) {
+    orders.pings.push_back(peer);
+    hearing.look_again(hearing.now + kAnswerDelay);
+  }
   // An answer before this would look like the dead VM's last words, and the next would come 500 ms later.
   if (const Time first_question = ruling.reset_before + kGrain; hearing.now < first_question) {
     hearing.look_again(first_question);
@@ -188,15 +198,6 @@ bool SweepPlanner::hear(const Address& peer, std::vector<const ListedSocket*>& s
   sample(peer, hearing, orders);
   give_verdicts(hearing, orders);
   return asks;
-}
-
-void SweepPlanner::time_ping(const Address& peer, Hearing& hearing, SweepOrders& orders) {
-  if (const auto found = hearing.listing.ping_questions.find(peer);
-      found != hearing.listing.ping_questions.end())
-    orders.pinged.push_back(
-        {.state = SocketQuery::State::kPinged, .flow = {{}, {peer, 0}}, .asked = found->second});
-  orders.pings.push_back(peer);
-  hearing.look_again(hearing.now + kAnswerDelay);
 }
 
 // A dead VM's kernel may go on delivering. A socket that was there at the death is no next owner's for having

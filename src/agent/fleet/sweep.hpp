@@ -132,6 +132,7 @@ class SweepPlanner {
     bool was_vacant = false;         // nothing answered for a while afterwards
     Time unplugged = kNever;         // when the VM was last found with no link
     Time query_before = kNever;      // a socket last heard before this may have missed its reset
+    bool times_pings = false;
     Queries queries{};
     int challenges = 0;
     Time next_challenge = kNever;
@@ -172,7 +173,6 @@ class SweepPlanner {
   // Returns whether a sample of the sockets is to be asked.
   bool hear(const Address& peer, std::vector<const ListedSocket*>& sockets, Hearing& hearing,
             SweepOrders& orders);
-  static void time_ping(const Address& peer, Hearing& hearing, SweepOrders& orders);
   static void note_elders(Hearing& hearing);
   static void spare_finished(std::vector<const ListedSocket*>& sockets, Hearing& hearing);
   static void spare_strangers(std::vector<const ListedSocket*>& sockets, Hearing& hearing);
