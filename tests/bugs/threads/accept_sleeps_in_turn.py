@@ -15,7 +15,7 @@ static struct sockaddr_in at = {AF_INET};
 static volatile double began;
 static pthread_t first;
 static void* watch(void* unused) {
-  while (began == 0 || now() - began < 3) usleep(100000);
+  for (double since; (since = began) == 0 || now() - since < 3;) usleep(100000);
   pthread_kill(first, SIGTERM), sleep(2);
   printf("fcntl on the listener hangs for 5 s, and SIGTERM's handler %s\n", heard ? "runs" : "does not run");
   kill(*(int*)unused, SIGKILL), _exit(0);
