@@ -87,12 +87,16 @@ def make_initrd(work, kernel, command):
     return work / "initrd"
 
 
-def run_on_debians_kernel(*command, timeout=3000, cores=4, boot_options=""):
-    """Passes on what the command prints, and returns its exit status, or None if it gave none."""
+def run_on_debians_kernel(*command, timeout=3000, cores=4, boot_options="", in_turns=False):
+    """Passes on what the command prints, and returns its exit status, or None if it gave none.
+
+    With `in_turns` one thread emulates all the cores, so that none runs while the kernel patches its code.
+    """
     kernel = unpacked_kernel()
     cores = min(cores, len(os.sched_getaffinity(0)))
     with tempfile.TemporaryDirectory(prefix="nearwire-emulator-") as work:
-        qemu = ["timeout", "--foreground", str(timeout), "qemu-system-x86_64", "-accel", "tcg", "-cpu", "max"]
+        qemu = ["timeout", "--foreground", str(timeout), "qemu-system-x86_64", "-cpu", "max"]
+        qemu += ["-accel", "tcg,thread=single" if in_turns else "tcg"]
         qemu += ["-smp", str(cores), "-m", "4G", "-nic", "none", "-nodefaults", "-display", "none"]
         qemu += ["-serial", "stdio", "-no-reboot", "-kernel", *kernel.glob("boot/vmlinuz-*")]
         qemu += ["-initrd", make_initrd(Path(work), kernel, [str(word) for word in command])]

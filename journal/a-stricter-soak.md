@@ -1,0 +1,64 @@
+# A stricter soak
+
+The first soak had gained excuses after failing runs ([the list](checking-0.3.0.md)), and its programs kept clear of two kinds of bug. This entry has what was taken
+back, what the soak then found, and what is still loose.
+
+## What changed
+
+| Before | Now |
+|---|---|
+| Only the time outside second faults was reported | Each wait of over 2 s is listed whole, with the faults that excuse it |
+| A worker's restart or a short migration counted for only 0.2 s | Both count in full. The time for which the lab itself puts off `vm arrive` is excused, since no agent knows the VM then |
+| A partition or a silent queue excused a reset at any later time | Only until 2 s before both ends last wrote |
+| A queue excused a reset after 0.7 s of silence | After 1 s, as a partition does |
+| A failed `connect` was ignored unless it was a reset | A program that listens must refuse nobody, and a time-out needs a fault that drops packets |
+| Any wait after a peer's end could last 11 s | 5 s, unless a keepalive or a crash's error is awaited |
+| Every socket had a keepalive | Half of the programs have none, or all with `--default-sockets 100` |
+| No socket changed hands | One program in six forks, lends its sockets to another program and passes them. Its connections are left out of `rings-used` |
+| The Go program woke every 15 s, which hid a kept mapping | It does not, and no run left one |
+
+## The runs
+
+Each had 4 hosts of 20 VMs, 4,000 of the shop's connections on each host and the usual rates of faults, on 6 cores of a busy machine with Linux 7.3.
+That is at most half of the manual's size. No run had a wrong byte, a false EOF or a leak. None is left out.
+
+| Seed | Commit | Seconds | Differences | Bytes | Breaches |
+|---|---|---|---|---|---|
+| 90001 | 62c20d6 | 240 | The earlier programs | 52 GB | None |
+| 90002 | 62c20d6 | 180 | | 34 GB | None |
+| 90003 | 2c9f8d3 | 420 | No keepalives; 40 programs killed a minute | 79 GB | An error after 2.67 s; 13 departures refused |
+| 90004 | 24fc5ac | 70 | 60 workers killed a minute | 13 GB | 8 errors after up to 2.25 s |
+| 90005 | 24fc5ac | 50 | 40 workers killed a minute | 13 GB | None |
+| 90006 | 371daa5 | 420 | No keepalives; 30 workers killed a minute | 66 GB | An error after 2.06 s |
+| 90007 | 71a5b7d | 420 | No keepalives | 73 GB | An error after 2.05 s; a wait of 5.5 s |
+| 90008 | 8e65380 | 420 | No keepalives | 72 GB | A reset |
+
+| Breach | Cause | Outcome |
+|---|---|---|
+| Late errors beside a killed worker (90003, 90004) | One restart in five took 0.5 to 0.9 s | [Fixed](bugs/dead_workers_taps_delay_its_successor.md). The excuse for restarts had hidden it |
+| Refused departures (90003) | The state file grew while the disk was full | [Fixed](bugs/full_disk_refuses_departure.md) |
+| 2.06 s (90006) | The partner migrated twice around a host's verdict | Not traced further. [A like case](bugs/restarts_and_a_move_add_up.md) was fixed afterwards |
+| 2.05 s (90007) | The lab announced the partner's arrival 0.64 s late | That time is now excused |
+| 5.5 s (90007) | The peer had crashed, and the agent was frozen for 5 s | The new limit of 5 s was wrong there, and such a wait has the earlier 11 s again |
+| The reset (90008) | A new query took an unfinished handshake for a lost socket | [Fixed](bugs/query_resets_unfinished_handshake.md) |
+
+Those two corrections of the checker were made after it had failed. A model that had written neither found each a little looser than release 0.3.0's rule,
+by 0.2 s and by a missing limit, and both were then brought within it.
+
+All other waits of over 2 s lay in a paused partner, a frozen or cut-off agent, or a queue. The longest was 19 s. With 18 runs of the short soak that the tests use, none broke a rule.
+
+No run stood still as those of 0.3.0 had (N107), so there was nothing to compare with Reno. `--congestion reno` is there for that.
+
+## Still loose
+
+- `rings-used` leaves out an end's first 5 MiB, and the tests' run gives every other host an ample budget.
+- A queue excuses a late error for as long as it lasts, and not only for its depth.
+- An EOF from a program that was killed on unread bytes is accepted. The record cannot tell whether those bytes had reached it.
+- The second soak's programs keep their keepalives.
+- The fleet's tests and the sequences run fixed seeds in CI. The slowed links and the longer measurements of the ring-share tests remain.
+
+## The emulated kernel locked up
+
+One run of a script that starts podman on Debian's kernel ended in a soft lockup of that kernel, inside podman, which is not under Nearwire. The kernel
+patches its own code as namespaces and cgroups come and go, which has crashed it before when QEMU runs cores side by side. That is the likely cause, and is not proved.
+Those scripts now emulate their two cores in one thread. Their workloads and limits are the same.
