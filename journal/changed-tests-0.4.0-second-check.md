@@ -76,3 +76,18 @@ The tester's `bystanders_cut_delays_host_crash.py` was not adopted. The docs lis
 | `accept_sleeps_in_turn.py`, `dup2_under_a_send_gives_ebusy.py`, `sendfile_drops_a_later_file_lock.py`, and the other adopted scripts | They are tidied, or differ only in comments and imports. | **As strict.** No workload or verdict changed. |
 
 No changed test is left without an assertion.
+
+## Later changes
+
+Another model, which wrote none of them, read the changes after 30ee4e9.
+
+| Test | Change | Finding |
+|---|---|---|
+| `referee.cpp` | The excuse for a death in transit lasts 10 s at most, and that for unregistered VMs holds only with `--lives`. | **As strict** as the version above, with fewer excuses. The two new excuses remain, and their cases are the open bugs `paused_partner_hears_late_of_death_in_transit.py` and `third_hosts_queue_delays_death_in_transit.py`. |
+| `judge_end.cpp`, `havoc.cpp` | The first 200 ms of a migration count again, and the wait for a crash's error has the limit on a hang again. | **As strict** for the first. With the second, a stall that began before the crash may last 11 s in all, as it could in 0.3.0. The version above held that part to 5 s. |
+| `closed_sockets_collide_in_hand_back.py` | It races 100 sockets again. | **As strict.** |
+| `accept_sleeps_in_turn.py` | Its watchdog reads the time once. It had seen a hang on plain TCP where there was none. | **As strict.** The limit is the same. |
+| `refused_descriptors_fill_the_agent.py`, `mailbox_hole_stalls_agent.py` | Their greeting gives version 5. | **As strict.** |
+| `emulator.py`, `debian/guest.py` | One thread emulates both cores, [after a lockup](a-stricter-soak.md#the-emulated-kernel-locked-up). | The checks, limits and workloads are the same, but a race shows less readily in those scripts. The other tests under emulation keep a thread for each core. |
+
+The old scenario of the `Silence` test is the open bug `unreported_death_behind_firewalled_owner_hangs_reader.py`, and `bystanders_cut_delays_host_crash.py` is adopted as open.
