@@ -22,6 +22,22 @@ both in gain and in p99. The open loop's rate follows TCP's peak in that run, an
 **Wrong guess:** the sketches of these fixes had cost 15% at 40% load and a quarter at peak, and we expected as much. Most of that was a poll of
 each socket every 4 ms, which [the upkeep](upkeep.md) leaves out where an epoll set already asks the kernel.
 
+### After the second round of fixes
+
+The same method compared 0.3.0 with dc3d6bc. An earlier set of six runs is not shown, since its command cut the gains off the output.
+
+| | 0.3.0 | dc3d6bc |
+|---|---|---|
+| Gain at 40% load | 3.16, 2.72, 3.02 | 3.16, 3.01, 3.02 |
+| p99 over TCP's there | 0.96, 1.24, 1.36 | 1.03, 1.17, 1.03 |
+| Gain at peak | 8.47, 6.53, 8.56 | 6.32, 6.32, 9.32 |
+| Requests per CPU-second there | 14,000, 9,940, 13,700 | 8,630, 9,960, 13,300 |
+| The agent's cores at peak | 0.023, 0.028, 0.028 | 0.035, 0.035, 0.035 |
+| Bytes on rings | 98.9% to 99.3% | 98.9% to 99.1% |
+
+There is no cost at 40%. At peak the median is a quarter lower, but each commit had both slow and fast runs, so three cannot tell a cost from chance.
+The agent does take about a quarter more.
+
 ## Other work
 
 These are the real costs. None of the other benchmarks was run again.

@@ -13,5 +13,5 @@ endforeach()
 
 # They time a worker's start, and their many namespaces hold up the kernel for other tests.
 set_tests_properties(bug.full_host_worker_takes_long_to_return bug.dead_workers_taps_delay_its_successor
-                     bug.restarts_and_a_move_add_up
+                     bug.restarts_and_a_move_add_up bug.absent_host_delays_new_workers_verdict
                      PROPERTIES RUN_SERIAL ON)

@@ -1,0 +1,12 @@
+#!/usr/bin/python3
+# Open, now and then: the error is only about 0.1 s late.
+"""A host crashes, and the partner's worker is killed or reloaded just before its verdict. A third host of the fleet has
+been down for long. The new worker waits until it has found that one silent too, and the error comes after over 2 s.
+
+`control`: the worker is left alone.
+"""
+
+from crowded import errors_are_in_time
+from hosts import Host, run
+
+run(lambda: errors_are_in_time((1, 2, 3), lambda number: Host(number, peers=(1, number))))
