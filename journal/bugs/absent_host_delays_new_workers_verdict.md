@@ -8,5 +8,5 @@ The likely reason is the rule that a VM may have gone to a host that has not bee
 
 **Not fixed.** A worker could store which hosts it has long found silent, so that its successor need not wait for them.
 
-**Test.** `tests/bugs/fleet/absent_host_delays_new_workers_verdict.py` has the failing test's workload and limit, and is marked as open. The test of the taps
+**Test.** `tests/bugs/fleet/absent_host_delays_new_workers_verdict.py` has the failing test's workload and limit, and is marked as open. An error after 3 s still fails it. The test of the taps
 now has only two hosts. It still fails on 62c20d6, with 4.9 s.

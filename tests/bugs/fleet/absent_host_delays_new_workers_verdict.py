@@ -9,4 +9,4 @@ been down for long. The new worker waits until it has found that one silent too,
 from crowded import errors_are_in_time
 from hosts import Host, run
 
-run(lambda: errors_are_in_time((1, 2, 3), lambda number: Host(number, peers=(1, number))))
+run(lambda: errors_are_in_time((1, 2, 3), lambda number: Host(number, peers=(1, number)), known_delay=1))
