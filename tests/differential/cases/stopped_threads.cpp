@@ -1,5 +1,6 @@
 // The guest makes one call in several steps. Here a thread is stopped just before a later step, while another
 // closes its descriptor or the connection ends. The kernel has no such step, and stops nowhere.
+#include <linux/futex.h>
 #include <sys/mman.h>
 #include <sys/ptrace.h>
 #include <sys/sendfile.h>
@@ -59,6 +60,14 @@ class StoppedCall {
     std::atomic<bool> may_go_on;
   };
 
+  // The guest also talks to its agent and waits for its locks. A thread that is stopped there holds up the
+  // others.
+  static bool is_step(const user_regs_struct& call) {
+    constexpr int kAbovePrograms = 100;  // and below the guest's descriptors
+    return call.orig_rax == SYS_futex ? static_cast<int>(call.rsi) == FUTEX_WAIT
+                                      : static_cast<int>(call.rdi) < kAbovePrograms;
+  }
+
   void trace(long number, int nth) {
     closefrom(STDERR_FILENO + 1);
     eventually([this] { return shared_->thread != 0; });
@@ -70,7 +79,8 @@ class StoppedCall {
       user_regs_struct registers{};
       ptrace(PTRACE_GETREGS, thread, 0, &registers);
       const bool is_entry = static_cast<long>(registers.rax) == -ENOSYS;
-      if (is_entry && static_cast<long>(registers.orig_rax) == number && --nth == 0) break;
+      const bool is_wanted = is_entry && static_cast<long>(registers.orig_rax) == number;
+      if (is_wanted && is_step(registers) && --nth == 0) break;
       ptrace(PTRACE_SYSCALL, thread, 0, 0);
     }
     shared_->is_stopped = nth == 0;
