@@ -63,7 +63,8 @@ class StoppedCall {
   // The guest also talks to its agent and waits for its locks. A thread that is stopped there holds up the
   // others.
   static bool is_step(const user_regs_struct& call) {
-    constexpr int kAbovePrograms = 100;  // and below the guest's descriptors
+    constexpr int kAbovePrograms = 100;             // and below the guest's descriptors
+    if (call.orig_rax == SYS_accept4) return true;  // which is made on a private copy
     return call.orig_rax == SYS_futex ? static_cast<int>(call.rsi) == FUTEX_WAIT
                                       : static_cast<int>(call.rdi) < kAbovePrograms;
   }
