@@ -94,3 +94,7 @@ The old scenario of the `Silence` test is the open bug `unreported_death_behind_
 
 `dead_workers_taps_delay_its_successor.py` failed after later changes to the fleet, and the system was not fixed. A model that did not write the change read it. With two hosts the script is
 as strict for the taps, but the pair is **loosened, and kept as an open bug**: the old workload is now `absent_host_delays_new_workers_verdict.py`. On that model's advice, an error after 3 s still fails it.
+
+`StoppedRead.OutlastsClose` hung once. Its tracer had probably stopped the thread in the guest's own talk with the agent, under the process's lock. It now stops only at a step of
+the program's call. A model that did not write that found it **as strict** for what the cases check, by reading. It drops a check by accident of a real difference, which is now a known fault.
+Whether the case of a futex still fails without its fix was not run again.
