@@ -30,6 +30,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <map>
+#include <set>
 #include <string>
 #include <thread>
 
@@ -151,11 +152,11 @@ void print_address(uintptr_t address) {
   printf("@ %s %zx\n", file.dli_fname, address - reinterpret_cast<uintptr_t>(file.dli_fbase));
 }
 
-// The cheapest call under each name, since a notice from the agent makes any one call longer.
-std::map<std::string, Cost> step_through(pid_t child, bool traces) {
+// Every call under each name.
+std::map<std::string, std::multiset<Cost>> step_through(pid_t child, bool traces) {
   constexpr uint16_t kReadsCounter = 0x310f;
   constexpr uint16_t kCallsKernel = 0x050f;
-  std::map<std::string, Cost> costs;
+  std::map<std::string, std::multiset<Cost>> costs;
   const char* name = nullptr;
   Cost cost{};
   uint64_t counter = 0;
@@ -177,7 +178,7 @@ std::map<std::string, Cost> step_through(pid_t child, bool traces) {
       must(ptrace(PTRACE_SETREGS, child, 0, &registers), "ptrace");
     }
     if (is_stepping && registers.rip == reinterpret_cast<uintptr_t>(&count_as)) {
-      if (name != nullptr) costs[name] = std::min(costs.try_emplace(name, cost).first->second, cost);
+      if (name != nullptr) costs[name].insert(cost);
       // NOLINTNEXTLINE(performance-no-int-to-ptr): a string of this same program
       name = reinterpret_cast<const char*>(registers.rdi);
       cost = {};
@@ -197,6 +198,9 @@ std::map<std::string, Cost> step_through(pid_t child, bool traces) {
 int main(int argc, char** /*argv*/) {
   const pid_t child = must(fork(), "fork");
   if (child == 0) be_stepped();
-  for (const auto& [name, cost] : step_through(child, argc > 1))
+  for (const auto& [name, costs] : step_through(child, argc > 1)) {
+    // The dearest call is left out, since a notice from the agent makes any one call longer.
+    const Cost& cost = *std::next(costs.rbegin());
     printf("%s %d %d\n", name.c_str(), cost.instructions, cost.system_calls);
+  }
 }

@@ -61,8 +61,7 @@ def endure_checker(lab, protocol, server, vms=(CLIENT, SERVER), migrations=MIGRA
 
 
 def measure(lab, step, **bar):
-    """A busy machine makes few steps in 2 s, so the first weigh more. It may go on, and all count."""
     start = time.monotonic()
-    with lab.on_rings(**bar) as is_met:
-        while (elapsed := time.monotonic() - start) < 2 or (elapsed < 20 and not is_met()):
+    with lab.on_rings(**bar):
+        while time.monotonic() - start < 2:
             step()

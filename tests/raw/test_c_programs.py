@@ -19,7 +19,7 @@ def talker(kind):
 
 
 def talk_on_rings(lab):
-    return lab.on_rings(at_least=36_000_000, network_mbit=8)
+    return lab.on_rings(at_least=36_000_000)
 
 
 def ask(lab):

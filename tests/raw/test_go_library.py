@@ -34,11 +34,6 @@ RACE_THE_SCHEDULER = {
     "TestCancelRequestWhenSharingConnection",
 }
 
-# Nearly all of net's bytes are these tests', and half are one connection's. A connection that waits too long
-# for its slot stays on TCP, so they are repeated until no single one decides the share.
-MOST_BYTES = {"net": {"TestSendfile", "TestTCPReadWriteAllocs", "TestTCPStress"}, "net/http": set()}
-REPEATS = 30
-
 RING_SHARE = {"net": 0.9, "net/http": 0.5}
 
 
@@ -67,9 +62,6 @@ def test_same_results_on_rings(make_lab, toolchain, package):
         plain = run(*arguments, plain=True, env=env)
         with measure:
             ours = run(*arguments, env=env)
-            if repeated := names & MOST_BYTES[package]:
-                again = run("-test.short", f"-test.count={REPEATS}", selection(repeated), env=env)
-                assert again.returncode == 0, again.stdout
         log = WORK / f"{program.stem}.log"
         log.write_text(ours.stdout + ours.stderr)
         assert set(outcomes(plain)) == names, plain.stdout[-2000:] + plain.stderr[-2000:]

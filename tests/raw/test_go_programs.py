@@ -108,7 +108,7 @@ def test_children_get_the_right_front_end(lab, folder, toolchain, form):
     service = build_service(folder, toolchain, form)
     lab.serve("vm0", PORT, TEST_BIN / "raw_talker_dynamic", "serve", PORT)
     for child in ["musl", "dynamic"]:
-        with lab.on_rings(at_least=36_000_000, network_mbit=8):
+        with lab.on_rings(at_least=36_000_000):
             lab.run("vm1", service, "spawn", TEST_BIN / f"raw_talker_{child}", "ask", lab.addr("vm0"), PORT)
 
 

@@ -165,43 +165,21 @@ class Lab:
         wait_until(lambda: self.totals()["shm_bytes"] > before, "bytes to flow on rings", timeout)
 
     @contextlib.contextmanager
-    def _network_of(self, mbit):
-        vms = list(self.host_of) if mbit else []
-        limit = f"tc qdisc add dev eth0 root tbf rate {mbit}mbit burst 128k limit 64m"
-        for vm in vms:
-            self.run(vm, *limit.split(), plain=True)
-        yield
-        for vm in vms:
-            self.run(vm, *"tc qdisc del dev eth0 root".split(), plain=True)
-
-    @contextlib.contextmanager
-    def on_rings(self, share=0.9, at_least=1, since_start=False, bound_to_tcp=lambda: 0, network_mbit=None):
+    def on_rings(self, share=0.9, at_least=1, since_start=False, bound_to_tcp=lambda: 0):
         """Asserts that over `share` of the bytes written in the block, and `at_least` bytes, used rings.
 
-        `bound_to_tcp` gives a running count of bytes that no ring may carry, which are left out. The
-        block gets a function that tells whether the assertion would hold so far.
-
-        A new connection uses TCP for as long as its ends and the agent wait for a core. `network_mbit` slows
-        the VMs' links, so that few bytes pass in that time. It is for a transfer of a fixed size, which has
-        as much on TCP as ever if it fails to move to rings.
+        `bound_to_tcp` gives a running count of bytes that no ring may carry, which are left out.
         """
 
         def counts():
             totals = self.totals()
             return totals["shm_bytes"], totals["tcp_bytes"] - bound_to_tcp()
 
-        def since_before():
-            return [now - then for now, then in zip(counts(), before)]
-
-        def is_enough(ring, tcp):
-            return ring >= at_least and ring > share * (ring + tcp)
-
         before = (0, 0) if since_start else counts()
-        with self._network_of(network_mbit):
-            yield lambda: is_enough(*since_before())
-        ring, tcp = since_before()
+        yield
+        ring, tcp = (now - then for now, then in zip(counts(), before))
         print(f"{ring} bytes on rings, {tcp} on TCP")
-        assert is_enough(ring, tcp), f"{ring} bytes on rings, {tcp} on TCP"
+        assert ring >= at_least and ring > share * (ring + tcp), f"{ring} bytes on rings, {tcp} on TCP"
 
 
 def _exec_args(vm, command, plain, user):
