@@ -10,14 +10,16 @@ given the channel's control pages, which `mremap` can grow over the pool. And a 
 
 ## Options
 
-Only the last two were built. The others were weighed by argument.
+The first and the last two were built. The others were weighed by argument.
 
 | Option | Verdict |
 |---|---|
-| Show the child the few words through a pipe that `vmsplice` has filled | It costs a descriptor for each socket, podman's profile refuses the call, and it does nothing for an outside program or an urgent byte |
+| Show the child the few words through a pipe that `vmsplice` has filled | Added later, for the child of a half-closed writer alone. It costs a descriptor, podman's profile refuses the call, and it does nothing for an outside program or an urgent byte |
 | Have the reader leave its proof as a lock on a bell | A writer that has given up its descriptors has no bell, and AppArmor can refuse the lock |
 | Take all the unread bytes back | A megabyte may not fit in the send buffer, and nothing could be put back then |
 | Take the last byte back at every `shutdown` | It would close what is left below. But every half-close would then make its reader copy the ring, and fail if it has no memory |
+| Have `shutdown` wait for proof, and take the byte if none comes | Every `shutdown` behind unread bytes would sleep until the reader or the agent had run |
+| Send a copy of the last byte, which the reader drops | A writer that is killed before the send would cost the next holder's first byte instead |
 | **Take the last byte back, once a second has passed with no proof** | Kept |
 | **Take a new byte from the peer as proof** | Kept, for a writer that has shut down and can send nothing |
 
@@ -44,5 +46,9 @@ holder can see.
 
 Nothing while the agent answers within a second. Otherwise the reader copies its unread bytes once, and may get one more edge.
 
-A child of a half-closed writer used to see the ring, and now [reads a reset](bugs/half_closed_writers_child_reads_reset.md) if its peer closes
-without a word. That was judged better than a child that can read other connections.
+A child of a half-closed writer used to see the ring, and at first [read a reset](bugs/half_closed_writers_child_reads_reset.md) if its peer closed
+without a word. The pipe closed that.
+
+Taking a byte brought two bugs of its own: [a peek could have it twice](bugs/peek_shows_last_byte_twice.md), and
+[a killed `vfork` child could lose it](bugs/killed_vfork_child_loses_last_byte.md). A search for one design that ends all three found none: each way
+of moving a byte at `shutdown` puts that risk on plain use.

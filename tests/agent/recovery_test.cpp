@@ -21,7 +21,7 @@ class Recovery : public TwoGuests {
   // As if the worker were to die just as it starts to seal the channel.
   void pair_and_begin_to_seal() {
     ASSERT_TRUE(pair(client, server, connection));
-    client_seat().channel->grants.is_ending.store(1);
+    client_seat().channel->grants.unfinished.store(channel::Grants::kEnding);
   }
 
   void expect_recovered() {

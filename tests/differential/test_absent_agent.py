@@ -1,16 +1,15 @@
 """A reader dies on unread ring bytes while its host's agent is paused or recovering."""
 
 import contextlib
-import ctypes
 import json
 import os
 import select
 import signal
 import time
-from pathlib import Path
 from subprocess import PIPE
 
 import pytest
+import tracing
 from harness import PYTHON, wait_until
 from unread import HOLD_UNREAD, SEND_UNREAD, leave_unread
 
@@ -360,12 +359,14 @@ except OSError as error:
     "before, steps, outcome",
     [
         ("", "read answer", "clean"),
+        ("", "read", "clean"),
+        ("backlog", "read", "clean"),
         ("", "answer", "ConnectionResetError"),
         ("", "", "ConnectionResetError"),
         ("backlog", "", "ConnectionResetError"),
     ],
 )
-def test_only_a_new_answer_ends_the_doubt_of_a_half_closed_writers_child(make_lab, before, steps, outcome):
+def test_a_half_closed_writers_child_gets_the_true_end(make_lab, before, steps, outcome):
     with unread_bytes_and_no_agent(make_lab(1, 2), HALF_CLOSER, reads=ANSWERER) as (reader, writer):
         print(before, file=reader.stdin, flush=True)
         reader.wait_for_output("ready")
@@ -389,15 +390,10 @@ except OSError as error:
 
 
 def run_to_send_of_one_byte(process):
-    ptrace, attach, run_to_call, sendto = ctypes.CDLL(None).ptrace, 16, 24, "44"
-    assert ptrace(attach, process.pid, None, None) == 0
+    sendto = 44
+    tracing.seize(process.pid)
     print(file=process.stdin, flush=True)
-    while os.WIFSTOPPED(os.waitpid(process.pid, 0)[1]):
-        call = Path(f"/proc/{process.pid}/syscall").read_text().split()
-        if call[0] == sendto and call[3] == "0x1":
-            return
-        ptrace(run_to_call, process.pid, None, None)
-    pytest.fail("the writer sent no byte")
+    tracing.run_to_call(process.pid, lambda call, _, __, size, *rest: (call, size) == (sendto, 1))
 
 
 def test_a_writer_that_is_killed_with_its_last_byte_in_hand_leaves_a_reset(make_lab):

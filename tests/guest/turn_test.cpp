@@ -7,6 +7,11 @@
 #include <thread>
 #include <vector>
 
+nearwire::guest::Thread& nearwire::front::this_thread() {
+  static thread_local guest::Thread thread{};
+  return thread;
+}
+
 namespace nearwire::guest {
 
 // As in sys/thread.cpp, which needs a front end.

@@ -73,12 +73,14 @@ void ChannelFile::fill(uint32_t block) const {
 
 // One call for each run of blocks, as each call flushes both guests' TLBs.
 void ChannelFile::punch_all_but(const BlockSet& kept) const {
+  memory_->grants.unfinished.fetch_add(channel::Grants::kFreeing);
   for (uint32_t first = 0; first < channel::kBlocks;) {
     uint32_t end = first;
     while (end < channel::kBlocks && !kept[end]) ++end;
     if (end > first) madvise(block_at(*memory_, first), size_t{end - first} * kBlockBytes, MADV_REMOVE);
     first = end + 1;
   }
+  memory_->grants.unfinished.fetch_sub(channel::Grants::kFreeing);
 }
 
 void ChannelFile::mark_sealed() const {

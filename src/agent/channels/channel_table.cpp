@@ -194,7 +194,7 @@ HeldChannel& ChannelTable::enter(uint64_t id, const HeldChannel::Ends& ends,
 
 bool ChannelTable::may_adopt(const ChannelName& name, const ChannelFile& file) const {
   const channel::Channel& memory = file.memory();
-  return memory.header.state.load() == 0 && memory.grants.is_ending.load() == 0 &&
+  return memory.header.state.load() == 0 && memory.grants.unfinished.load() == 0 &&
          !channels_.contains(name.id);
 }
 

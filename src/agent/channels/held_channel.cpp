@@ -218,7 +218,7 @@ void HeldChannel::grow_to(uint32_t blocks, int payer) {
 
 std::vector<Pair> HeldChannel::seal() {
   const std::vector<uint32_t> slots = live_slots();
-  memory().grants.is_ending.store(1);
+  memory().grants.unfinished.fetch_or(channel::Grants::kEnding);
   const std::array is_dead{ends_[0].session->has_ended(), ends_[1].session->has_ended()};
   const std::array unread{std::make_shared<ResetOnClose>(), std::make_shared<ResetOnClose>()};
   for (const int side : {0, 1}) {

@@ -12,8 +12,10 @@ constexpr int64_t kUsualHold = 100 * kMicrosecond;
 // A hold that lasts this long was a mistake: the thread went on to compute, or lost its core.
 constexpr int64_t kOverrun = 5 * kUsualHold;
 
-// A writer holds nothing else that keeps the descriptor open.
+// A writer holds nothing else that keeps the descriptor open. The child of a vfork has a table of its own,
+// and could be killed with the lock.
 [[gnu::hot]] void ring_their_bell(Mapping& mapping) {
+  if (in_vfork_child(front::this_thread())) return ring_bell(mapping.their_bell);
   const Locked locked(mapping.their_bell_lock);
   ring_bell(mapping.their_bell);
 }

@@ -13,7 +13,9 @@
 #include "guest/process/notices.hpp"
 #include "guest/process/vfork.hpp"
 #include "guest/socket/leaving.hpp"
+#include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/socket/ring_proof.hpp"
 #include "guest/sys/signals.hpp"
 #include "guest/wait/sharing.hpp"
 
@@ -87,6 +89,7 @@ void prepare_fork() {
     if (!is_connection(socket)) continue;
     socket.holders.before_fork(socket.descriptor);
     cover_write_under_way(socket);
+    pass_doubt_to_child(socket);
   }
   sets_before_fork();
 }
@@ -116,6 +119,7 @@ void forget_other_threads(Socket& socket) {
 void close_if_only_a_call_had_it(Socket& socket) {
   if (socket.kind == File::Kind::kFree || socket.descriptor_count > 0) return;
   close_private(socket.descriptor);
+  close_proof_pipe(socket);
   advance(socket, Event::kClose);
 }
 
@@ -151,6 +155,9 @@ void after_child_in_parent(Child child, long result) {
   if (child == Child::kFork) {
     sets_after_fork_in_parent();
     if (child_has_marks_to_set) note_newborn(result);
+    for (Socket& socket : sockets) {
+      if (socket.slot.load() != nullptr) close_proof_pipe(socket);
+    }
   } else {
     end_vfork_loan(thread);
     process_lock.lock();

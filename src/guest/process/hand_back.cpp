@@ -140,16 +140,10 @@ int error_to_hand_back(const Socket& socket) {
   return socket.offering.cookie != 0 ? held_error(socket) : 0;
 }
 
-// Both of the socket's turns, and its turn among processes. If the child of a vfork is killed with them, its
-// parent ends them (vfork.hpp).
+// Both of the socket's turns, and its turn among processes.
 class EveryTurn {
  public:
-  explicit EveryTurn(Socket& socket) : turns_(socket), shared_(socket.saved.load(), socket.descriptor) {
-    front::this_thread().vfork_loan.has_turns = true;
-  }
-  ~EveryTurn() { front::this_thread().vfork_loan.has_turns = false; }
-  EveryTurn(const EveryTurn&) = delete;
-  EveryTurn& operator=(const EveryTurn&) = delete;
+  explicit EveryTurn(Socket& socket) : turns_(socket), shared_(socket.saved.load(), socket.descriptor) {}
 
  private:
   InBothTurns turns_;

@@ -10,6 +10,7 @@
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/records.hpp"
+#include "guest/socket/ring_proof.hpp"
 #include "guest/socket/room.hpp"
 #include "guest/wait/epoll_set.hpp"
 #include "guest/wait/sharing.hpp"
@@ -118,6 +119,7 @@ void give_up_descriptors(int needed) {
   close_wait_descriptors();
   close_mailbox_file();
   close_private(program_file);
+  for (Socket& socket : sockets) close_proof_pipe(socket);
   // The bell has just been used to wake other threads, for unread bytes or because their BellSets now hear
   // nothing else. Closing it would take that back.
   bool any_unread = false;

@@ -10,6 +10,7 @@
 #include "guest/process/following.hpp"
 #include "guest/process/hand_back.hpp"
 #include "guest/process/passing.hpp"
+#include "guest/socket/last_byte.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/sys/fault_signals.hpp"
 #include "guest/wait/sharing.hpp"
@@ -195,16 +196,18 @@ long dispatch_in_vfork_child(const Call& call) {
 
 void end_vfork_loan(Thread& thread) {
   const VforkLoan loan = std::exchange(thread.vfork_loan, {});
-  if (loan.file == nullptr) return;
+  if (loan.file == nullptr) return loan.has_process_lock ? process_lock.unlock() : void();
   auto& socket = static_cast<Socket&>(*loan.file);
-  if (loan.has_turns) {
-    end_turn(socket, socket.out.turn);
-    end_turn(socket, socket.in.turn);
+  if (loan.has_process_lock) {
+    finish_resending();
+    finish_leaving(socket, loan.turns[0] != nullptr && loan.turns[1] != nullptr);
   }
-  {
-    const Locked locked(process_lock);
-    end_handing_back(socket);
+  for (TurnLock* turn : loan.turns) {
+    if (turn != nullptr) end_turn(socket, *turn);
   }
+  if (!loan.has_process_lock) process_lock.lock();
+  end_handing_back(socket);
+  process_lock.unlock();
   release(socket);
 }
 

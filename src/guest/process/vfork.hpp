@@ -30,7 +30,7 @@ class SocketInUse {
 // Every call of the child's that reaches the guest, apart from exec.
 long dispatch_in_vfork_child(const Call& call);
 
-// In the parent. Lets go of what the child held, even if it was killed.
+// In the parent. If the child was killed, this finishes what it was doing and lets go of what it held.
 void end_vfork_loan(Thread& thread);
 
 }  // namespace nearwire::guest

@@ -1,6 +1,7 @@
 #include "guest/socket/last_byte.hpp"
 
 #include <linux/sockios.h>
+#include <sys/ioctl.h>
 
 #include "guest/socket/joining.hpp"
 #include "guest/socket/lost_bytes.hpp"
@@ -12,12 +13,10 @@ namespace {
 
 using channel::Tenancy;
 
-// With the sending turn. A process that has taken the socket may have written to it.
-bool is_next_on_tcp(const Socket& socket) {
+// With the sending turn.
+bool is_nothing_sent_since_ring(const Socket& socket) {
   const TcpCount& tcp = socket.out.tcp;
-  return tcp.known && tcp.calls == 0 && tcp.bytes == socket.out.ring.ring().tcp_taken.load() &&
-         tcp_state(socket.descriptor) == TcpState::kEstablished &&
-         !find_mark(socket.descriptor, wire::kOutsideMark);
+  return tcp.known && tcp.calls == 0 && tcp.bytes == socket.out.ring.ring().tcp_taken.load();
 }
 
 // The reader has seen the byte already, so TCP_CORK must not hold it back. Setting this option sends it.
@@ -30,11 +29,35 @@ void push(int descriptor) {
   set_option(descriptor, IPPROTO_TCP, TCP_NODELAY, programs);
 }
 
+// How many bytes the kernel has been given, give or take a constant.
+uint64_t count_given(int descriptor) {
+  tcp_info before{};
+  tcp_info after{};
+  for (get_option(descriptor, IPPROTO_TCP, TCP_INFO, before);; before = after) {
+    const uint32_t queued = queued_bytes(descriptor, SIOCOUTQ);
+    get_option(descriptor, IPPROTO_TCP, TCP_INFO, after);
+    if (before.tcpi_bytes_acked == after.tcpi_bytes_acked) return after.tcpi_bytes_acked + queued;
+  }
+}
+
+// The resend that is under way, under process_lock. It has all that a killed vfork child's parent needs.
+struct {
+  Socket* socket;
+  linger programs;
+  uint64_t given_before;
+  unsigned char byte;
+} resend;
+
+Tenancy& reader_of(const Socket& socket) {
+  return socket.mapping->shared->tenancy(socket.slot_index, 1 - socket.side);
+}
+
 // Once the agent has sealed the channel its memory may be parted, and the reader may not see the byte go.
-void send_or_fail(Socket& socket, unsigned char byte) {
+void send_or_fail(Socket& socket, bool is_sent) {
   const int descriptor = socket.descriptor;
   if (socket.mapping->sealed()) return reset_connection(socket, descriptor);
-  const long result = sys(SYS_sendto, descriptor, &byte, 1, MSG_DONTWAIT | MSG_NOSIGNAL, nullptr, 0);
+  const long result =
+      is_sent ? 1 : sys(SYS_sendto, descriptor, &resend.byte, 1, MSG_DONTWAIT | MSG_NOSIGNAL, nullptr, 0);
   if (result == 1) {
     ++socket.out.tcp.bytes;
     --socket.out.ring_bytes;
@@ -46,6 +69,12 @@ void send_or_fail(Socket& socket, unsigned char byte) {
   }
 }
 
+void end_resend(Socket& socket) {
+  set_option(socket.descriptor, SOL_SOCKET, SO_LINGER, resend.programs);
+  own_tenancy(socket).state.fetch_and(~Tenancy::kIsResending);
+  resend.socket = nullptr;
+}
+
 }  // namespace
 
 // A taker sets its mark and then has the agent look for kIsResending. This does the two the other way round.
@@ -54,17 +83,27 @@ void resend_last_byte(Socket& socket) {
   constexpr int64_t kPatience = 20 * kMillisecond;
   if (!socket.is(State::kDraining) || socket.doubt.load() != 0) return;
   const TurnsIfFree turns(socket, kPatience);
-  if (!turns) return;
+  if (!turns || !is_nothing_sent_since_ring(socket) ||
+      tcp_state(socket.descriptor) != TcpState::kEstablished ||
+      !get_option(socket.descriptor, SOL_SOCKET, SO_LINGER, resend.programs))
+    return;
+  resend.given_before = count_given(socket.descriptor);
+  resend.socket = &socket;
   own_tenancy(socket).state.fetch_or(Tenancy::kIsResending);
-  if (linger before{}; is_next_on_tcp(socket) && !socket.mapping->sealed() &&
-                       get_option(socket.descriptor, SOL_SOCKET, SO_LINGER, before)) {
-    set_option(socket.descriptor, SOL_SOCKET, SO_LINGER, kWhileUnread.on_close);
-    Tenancy& reader = socket.mapping->shared->tenancy(socket.slot_index, 1 - socket.side);
-    if (const auto byte = channel::take_last_byte(socket.mapping->view, socket.out.ring.ring(), reader))
-      send_or_fail(socket, *byte);
-    set_option(socket.descriptor, SOL_SOCKET, SO_LINGER, before);
-  }
-  own_tenancy(socket).state.fetch_and(~Tenancy::kIsResending);
+  set_option(socket.descriptor, SOL_SOCKET, SO_LINGER, kWhileUnread.on_close);
+  // A process that has taken the socket may have written to it.
+  if (!find_mark(socket.descriptor, wire::kOutsideMark) && !socket.mapping->sealed() &&
+      channel::take_last_byte(socket.mapping->view, socket.out.ring.ring(), reader_of(socket), resend.byte))
+    send_or_fail(socket, false);
+  end_resend(socket);
+}
+
+void finish_resending() {
+  if (resend.socket == nullptr) return;
+  Socket& socket = *resend.socket;
+  if ((reader_of(socket).state.load() & Tenancy::kLastByteIsTaken) != 0 && is_nothing_sent_since_ring(socket))
+    send_or_fail(socket, count_given(socket.descriptor) != resend.given_before);
+  end_resend(socket);
 }
 
 }  // namespace nearwire::guest

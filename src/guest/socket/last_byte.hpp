@@ -11,5 +11,7 @@ namespace nearwire::guest {
 // already, if the reader has seen to its bytes or the agent has sealed the channel, or once the socket is in
 // doubt and may be shared.
 void resend_last_byte(Socket& socket);
+// For the parent of a vfork child that was killed with process_lock, before it ends the child's turns.
+void finish_resending();
 
 }  // namespace nearwire::guest

@@ -39,14 +39,17 @@ void hold_options(Socket& socket) {
     programs_options(socket).apply(socket.descriptor);
 }
 
+void put_options_back(Socket& socket, uint32_t tenancy) {
+  await_agents_loan(socket, tenancy);
+  if ((tenancy & (Tenancy::kLingerBegun | Tenancy::kAnswersForUnread)) != 0)
+    programs_options(socket).apply(socket.descriptor);
+}
+
 // Only the first holder to find the ring empty does this, since the program may change its options
 // afterwards.
 void release_options(Socket& socket) {
   const uint32_t tenancy = own_tenancy(socket).state.fetch_or(Tenancy::kDrained);
-  if ((tenancy & Tenancy::kDrained) != 0) return;
-  await_agents_loan(socket, tenancy);
-  if ((tenancy & (Tenancy::kLingerBegun | Tenancy::kAnswersForUnread)) != 0)
-    programs_options(socket).apply(socket.descriptor);
+  if ((tenancy & Tenancy::kDrained) == 0) put_options_back(socket, tenancy);
 }
 
 // With the sending turn, since a write that waits for a page in the kernel holds the lock that setsockopt
@@ -97,10 +100,8 @@ void go_on_without_slot(Socket& socket) {
   post_news(socket, SocketNews::kLeftSlot);
 }
 
-// With both turns.
-void leave_slot(Socket& socket) {
+void let_go_of_slot(Socket& socket) {
   Mapping& mapping = *socket.mapping;
-  give_up_tenancy(socket);
   note_leaving(socket);
   socket.read_at = std::max(socket.read_at, rough_time_of(incoming_of(socket).stamp.load()));
   socket.written_at =
@@ -108,6 +109,24 @@ void leave_slot(Socket& socket) {
   forget_slot(socket);
   mapping.sockets[socket.slot_index].store(nullptr);
   let_go(mapping);
+}
+
+// With both turns.
+void leave_slot(Socket& socket) {
+  give_up_tenancy(socket);
+  let_go_of_slot(socket);
+}
+
+void announce_seal(Socket& socket) {
+  ask_for_reset_on_close(socket);
+  tell_both_sides(socket);
+  post_news(socket, SocketNews::kRingsEnded);
+}
+
+void go_on_after_drain(Socket& socket) {
+  socket.kernel_news.leave_ear(socket.descriptor);
+  socket.holders.unmark(socket.descriptor);
+  go_on_without_slot(socket);
 }
 
 // With both turns.
@@ -135,9 +154,7 @@ void drain(Socket& socket) {
   }
   if (needs_ring) return;
   leave_slot(socket);
-  socket.kernel_news.leave_ear(socket.descriptor);
-  socket.holders.unmark(socket.descriptor);
-  go_on_without_slot(socket);
+  go_on_after_drain(socket);
 }
 
 void drop_saved_if_read(Socket& socket) {
@@ -309,11 +326,25 @@ void end_rings(Socket& socket, Cause cause) {
   if (!socket.is(State::kDraining)) {
     seal_rings(socket);
     advance(socket, Event::kSeal);
-    ask_for_reset_on_close(socket);
-    tell_both_sides(socket);
-    post_news(socket, SocketNews::kRingsEnded);
+    announce_seal(socket);
   }
   drain(socket);
+}
+
+// A slot that has been left may be another connection's by now.
+void finish_leaving(Socket& socket, bool has_both_turns) {
+  if (!socket.is(State::kDraining)) return;
+  if (socket.slot.load() != nullptr) {
+    const uint32_t tenancy = own_tenancy(socket).state.load();
+    const bool has_left =
+        (tenancy & Tenancy::kLeft) != 0 || own_tenancy(socket).cookie != socket.holders.cookie();
+    if (!has_left || !has_both_turns) {
+      if ((tenancy & Tenancy::kDrained) != 0) put_options_back(socket, tenancy);
+      return announce_seal(socket);
+    }
+    let_go_of_slot(socket);
+  }
+  go_on_after_drain(socket);
 }
 
 void end_all_rings(Mapping& mapping) {

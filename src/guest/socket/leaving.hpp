@@ -86,6 +86,9 @@ bool save_unread(Socket& socket);
 void cover_write_under_way(Socket& socket);
 // In the child of a fork, which has no channel.
 void forget_parents_slot(Socket& socket);
+// For the parent of a vfork child that was killed with process_lock, before it ends the child's turns. It
+// does the steps that `settle` would not make again.
+void finish_leaving(Socket& socket, bool has_both_turns);
 // Makes whatever transition is due.
 void settle(Socket& socket);
 void settle_all(Mapping& mapping);

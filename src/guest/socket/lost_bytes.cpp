@@ -12,6 +12,7 @@
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/readiness.hpp"
 #include "guest/socket/rebuilding.hpp"
+#include "guest/socket/ring_proof.hpp"
 #include "guest/sys/marks.hpp"
 
 namespace nearwire::guest {
@@ -272,11 +273,21 @@ void judge_fin_in_doubt(Socket& socket) {
   const int descriptor = socket.descriptor;
   const bool is_lost = surely_has_lasting_mark(descriptor, wire::kLossMark);
   if (socket.doubt.load() == 0 || !(is_lost || peers_stream_has_ended(tcp_state(descriptor)))) return;
-  if (is_lost || !was_reset_for_all_holders(socket, descriptor)) hold_reset(socket, descriptor);
+  if (!is_lost && pipe_has_proof(socket)) {
+    end_doubt(socket, Fate::kSafe);
+  } else if (is_lost || !was_reset_for_all_holders(socket, descriptor)) {
+    hold_reset(socket, descriptor);
+  }
   forget_doubt(socket);
 }
 
+void pass_doubt_to_child(Socket& socket) {
+  if (socket.doubt.load() != 0 && socket.slot.load() != nullptr && sent_after_ring(socket) == 0)
+    open_proof_pipe(socket);
+}
+
 void forget_doubt(Socket& socket) {
+  close_proof_pipe(socket);
   socket.doubt.store(0);
   socket.answer_at = 0;
 }

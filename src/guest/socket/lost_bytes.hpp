@@ -10,6 +10,7 @@
 // that the bytes are safe. If none comes, it sends their last over TCP (last_byte.hpp), unless it has shut
 // down. Until there is proof the socket is "in doubt", and a holder with no slot reads a FIN as a reset. The
 // doubt ends when the peer acknowledges a later byte or sends a new one, or the writer leaves a kProofMark.
+// A forked child also has a way of its own to the reader's word (ring_proof.hpp).
 #pragma once
 
 #include "guest/socket/socket.hpp"
@@ -70,6 +71,8 @@ void judge_fin_in_doubt(Socket& socket);
 void ask_for_reset_on_close(const Socket& socket);
 // For a socket whose rings have ended, if their fate is not known to be safe.
 void begin_doubt(Socket& socket);
+// Just before a fork.
+void pass_doubt_to_child(Socket& socket);
 // The connection is over, or has proof of its own.
 void forget_doubt(Socket& socket);
 // For a socket with a slot, whose fate has become known. The other holders are told only of a safe one.

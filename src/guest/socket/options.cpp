@@ -210,12 +210,14 @@ long show_path_size(const Socket& socket, const Call& call) {
 }
 
 long count_unread(Socket& socket, const Call& call, uint32_t request) {
-  const size_t buffered = buffered_bytes(socket);
+  size_t buffered = buffered_bytes(socket);
   const long result = make_intact(socket, call);
   if (result != 0 || buffered == 0) return result;
   int value = 0;
   copy(&value, pointer<void>(call.arg[2]), sizeof value);
   if (request == FIONREAD && value > 0 && bar_if_urgent_data_waits(socket)) return kHandBackFirst;
+  // Some of them may have moved to the kernel's queue meanwhile.
+  if (value > 0) buffered = std::min(buffered, buffered_bytes(socket));
   value = request == FIONREAD ? value + static_cast<int>(buffered) : 0;
   copy(pointer<void>(call.arg[2]), &value, sizeof value);
   return 0;

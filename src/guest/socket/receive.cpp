@@ -129,7 +129,7 @@ class Reception {
   Next after_ring() {
     // Stale news must not disarm the ring. A quick writer would answer over TCP just then, and renew it.
     if (socket_.kernel_news.is_set() && counts_are_equal()) refresh_kernel_news();
-    if (!tcp_is_quiet()) return socket_.in.ring.disarm() ? turn_to_kernel() : Next::kLookAgain;
+    if (!tcp_is_quiet()) return socket_.in.ring.disarm() ? turn_from_ring_to_kernel() : Next::kLookAgain;
     if (transfer_.done > 0 && !(wait_all_ && may_block())) return Next::kReturn;
     if (may_block()) {
       seen_ = socket_.in.ring.collected();
@@ -140,6 +140,13 @@ class Reception {
     if (std::exchange(socket_.in.was_empty, true) && !has_heard_kernel_) return Next::kHearKernel;
     failure_ = -EAGAIN;
     return Next::kReturn;
+  }
+
+  // A peek claims no bytes. Once the ring is frozen, the kernel may come to have some of them too.
+  Next turn_from_ring_to_kernel() {
+    const bool has_peeked = peek_ && transfer_.done > 0;
+    const Next next = turn_to_kernel();
+    return has_peeked && channel::is_frozen(socket_.incoming(*slot_)) ? Next::kLookAgain : next;
   }
 
   [[nodiscard]] bool counts_are_equal() const {

@@ -94,6 +94,7 @@ Socket* new_socket(uint64_t cookie, Holders::Start start) {
   socket->barrier = wire::Reason::kNone;
   socket->error.store(0);
   socket->doubt.store(0);
+  socket->proof_pipe = -1;
   socket->options = {};
   socket->flow = {};
   socket->offering = {};

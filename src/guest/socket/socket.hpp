@@ -138,6 +138,7 @@ struct alignas(64) Socket : File {
   // A listener's private descriptor, while `acceptors` is not 0 (process/listening.cpp). Under process_lock.
   int acceptors_copy;
   uint32_t acceptors;
+  int proof_pipe;     // a private descriptor (ring_proof.hpp), or -1. Under process_lock
   Atomic<int> error;  // this process's copy of a held error (pending_error.hpp)
   KernelOptions options;
   // As of taking the slot, or of this process's last change. Under process_lock.
@@ -220,6 +221,7 @@ inline int descriptor_for(const Socket& socket, int given) {
 [[gnu::cold]] void serve_others(Socket& socket, TurnLock& turn);
 
 inline void end_turn(Socket& socket, TurnLock& turn) {
+  if (in_vfork_child(front::this_thread())) TurnLock::replace_in_loan(&turn, nullptr);
   if (turn.end()) serve_others(socket, turn);
 }
 

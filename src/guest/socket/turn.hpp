@@ -17,7 +17,12 @@ namespace nearwire::guest {
 
 class alignas(4) TurnLock {
  public:
-  bool try_take() { return try_take_to_copy() && (use_descriptors(), true); }
+  bool try_take() {
+    if (!try_take_to_copy()) return false;
+    if (in_vfork_child(front::this_thread())) replace_in_loan(nullptr, this);
+    use_descriptors();
+    return true;
+  }
   void take() {
     if (!try_take()) wait();
   }
@@ -55,6 +60,9 @@ class alignas(4) TurnLock {
   }
   // Wakes the threads that wait. True if a chore was left.
   [[nodiscard]] bool serve_others();
+
+  // In the child of a vfork, whose parent must end the turns that it is killed with.
+  [[gnu::cold]] static void replace_in_loan(const TurnLock* old, TurnLock* with);
 
   // In the child of a fork, where the holder does not exist. Leaves the page clean if it can.
   void forget_holder() {

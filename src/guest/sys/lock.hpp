@@ -46,15 +46,35 @@ class Lock {
   PrivateAtomic<uint32_t> state_;
 };
 
+// One that the child of a vfork may be killed with.
+class ProcessLock : public Lock {
+ public:
+  void lock() {
+    Lock::lock();
+    note_in_loan(true);
+  }
+  void unlock() {
+    note_in_loan(false);
+    Lock::unlock();
+  }
+
+ private:
+  static void note_in_loan(bool is_held) {
+    if (Thread& thread = front::this_thread(); in_vfork_child(thread))
+      thread.vfork_loan.has_process_lock = is_held;
+  }
+};
+
+template <typename AnyLock>
 class Locked {
  public:
-  explicit Locked(Lock& lock) : lock_(lock) { lock_.lock(); }
+  explicit Locked(AnyLock& lock) : lock_(lock) { lock_.lock(); }
   ~Locked() { lock_.unlock(); }
   Locked(const Locked&) = delete;
   Locked& operator=(const Locked&) = delete;
 
  private:
-  Lock& lock_;
+  AnyLock& lock_;
 };
 
 }  // namespace nearwire::guest

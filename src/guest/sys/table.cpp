@@ -5,7 +5,7 @@
 
 namespace nearwire::guest {
 
-Lock process_lock;
+ProcessLock process_lock;
 constinit DescriptorTable nearwire_descriptor_table{};
 
 namespace {

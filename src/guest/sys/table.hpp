@@ -11,7 +11,7 @@
 namespace nearwire::guest {
 
 // Guards changes to this table, the session, the channels, and each socket's coming and going from its slot.
-extern Lock process_lock;
+extern ProcessLock process_lock;
 
 // The low bits of a descriptor word.
 enum class Path : uint8_t {

@@ -60,11 +60,13 @@ enum class Child : uint8_t {
 
 struct Thread;
 struct File;
+class TurnLock;
 
 // What the child of a vfork holds, and its parent must let go of if the child is killed.
 struct VforkLoan {
-  File* file;      // a socket to which it has a reference
-  bool has_turns;  // of that socket
+  File* file;          // a socket to which it has a reference
+  TurnLock* turns[2];  // of that socket, or null
+  bool has_process_lock;
 };
 
 // What the front end keeps from just before a call that makes a child until just after it.

@@ -4,8 +4,6 @@
 // word stood still is good, and anything else is thrown away.
 #pragma once
 
-#include <optional>
-
 #include "protocol/channel/reader.hpp"
 
 namespace nearwire::channel {
@@ -20,21 +18,21 @@ inline bool is_frozen(const Ring& ring) {
   return (ring.consumed.load() & Ring::kFrozen) != 0;
 }
 
-// For the writer of a sealed ring, who must then send the byte over TCP. It gets none if the ring has been
-// read, or if the reader answers for its bytes.
-inline std::optional<unsigned char> take_last_byte(const View& view, Ring& ring, Tenancy& reader) {
+// For the writer of a sealed ring, who must then send the byte over TCP. False if the ring has been read, or
+// if the reader answers for its bytes. `byte` is set before it is taken.
+inline bool take_last_byte(const View& view, Ring& ring, Tenancy& reader, unsigned char& byte) {
   constexpr int kTries = 8;  // honest parties set a few bits, once each
   constexpr uint32_t kTooLate = Tenancy::kAnswersForUnread | Tenancy::kLeft | Tenancy::kLastByteIsTaken;
   freeze(ring);
   const uint32_t chunk = Tail{ring.tail.load()}.newest();
   const uint32_t length = checked_header(view, chunk).length;
-  if (length == 0) return std::nullopt;
-  const unsigned char byte = record_at(*view.channel, chunk)[sizeof(RecordHeader) + length - 1];
+  if (length == 0) return false;
+  byte = record_at(*view.channel, chunk)[sizeof(RecordHeader) + length - 1];
   uint32_t state = reader.state.load();
   for (int tries = 0; tries < kTries && has_unread(ring) && (state & kTooLate) == 0; ++tries) {
-    if (reader.state.compare_exchange(state, state | Tenancy::kLastByteIsTaken)) return byte;
+    if (reader.state.compare_exchange(state, state | Tenancy::kLastByteIsTaken)) return true;
   }
-  return std::nullopt;
+  return false;
 }
 
 // How many of a frozen ring's bytes are its reader's. That is final once `tenancy` has kAnswersForUnread.

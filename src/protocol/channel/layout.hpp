@@ -180,7 +180,12 @@ struct Demand {
 struct Grants {
   Atomic<uint64_t> blocks[kBlocks / 64];  // a bit a block
   Atomic<uint32_t> is_seed;               // only the first page of block 0 is granted
-  Atomic<uint32_t> is_ending;             // the agent has begun to seal the channel
+  // No successor adopts the channel unless this is 0. The agent sets kEnding as it begins to seal, and adds
+  // kFreeing while it frees pages: a killed thread finishes that call, however long it is held up.
+  Atomic<uint32_t> unfinished;
+
+  static constexpr uint32_t kEnding = 1;
+  static constexpr uint32_t kFreeing = 2;
 };
 
 // A message touches the header, the free map's first words, a doorbell and a slot. The first two share a

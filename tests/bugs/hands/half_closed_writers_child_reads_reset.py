@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: nothing can tell the child that the peer read the bytes before it closed.
 """With the agent frozen, a writer that has shut down forks. Its child reads the peer's clean close as a
 reset, if the peer sends nothing and the parent makes no further call on the socket.
 

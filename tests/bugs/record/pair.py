@@ -54,8 +54,11 @@ class End:
     def tell(self, code):
         self.p.stdin.write(json.dumps(code).encode() + b"\n")
 
+    def is_silent(self, seconds):
+        return not select.select([self.p.stdout], [], [], seconds)[0]
+
     def hear(self):
-        if not select.select([self.p.stdout], [], [], 20)[0] or not (line := self.p.stdout.readline()):
+        if self.is_silent(20) or not (line := self.p.stdout.readline()):
             raise SetUp("a program did not answer")
         return json.loads(line)
 
@@ -68,17 +71,17 @@ class End:
         self.p.wait()
 
 
-def connect(a, b, vm="vm1"):
+def connect(a, b, vm="vm1", rounds=300):
     """Gives both a connection `c` that has carried enough to be on rings."""
     port = b("l = socket.create_server(('', 0))\nl.getsockname()[1]")
     a("c = socket.create_connection((%r, %d))\n0" % (nw("lab", "addr", vm), port))
     b("c = l.accept()[0]; l.close()\n0")
-    warm(a, b)
+    warm(a, b, rounds)
 
 
-def warm(a, b):
-    b.tell("for _ in range(300): c.send(c.recv(1))\n0")
-    a("for _ in range(300): c.send(b'x'); c.recv(1); time.sleep(.0002)\n0")
+def warm(a, b, rounds=300):
+    b.tell(f"for _ in range({rounds}): c.send(c.recv(1))\n0")
+    a(f"for _ in range({rounds}): c.send(b'x'); c.recv(1); time.sleep(.0002)\n0")
     b.hear()
 
 
@@ -129,10 +132,11 @@ def obey():
     os._exit(0)
 
 
-def run(main):
+def run(main, eager=False):
     """`main` returns whether the bug showed."""
     if "role" in sys.argv:
         obey()
+    os.environ |= {"NEARWIRE_EAGER": "1"} if eager else {}
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     try:
         nw("lab", "up", "--hosts", 2, "--vms", 2)

@@ -1,0 +1,15 @@
+# A killed vfork child left its parent's locks taken
+
+**Found by.** A model, as it looked for more of [the same kind](killed_vfork_child_loses_last_byte.md).
+
+**How it showed.** A child that took a socket through `exec` was killed at its fourth system call, with the agent running. The parent never returned from
+`vfork`.
+
+**Cause.** The child works in its parent's memory, under its parent's locks. Only the turns that it held through a hand-back were on record.
+
+**Fix.** The child notes `process_lock` and each turn as it takes them. The parent ends them, after it has made the steps that are not safe to leave half
+done. The child rings a bell with no lock. The lock of an epoll set is not on record, and neither are the few instructions between taking a lock and noting it.
+
+Doing the child's work in a helper process would cover those too, but the parent would then wake on the helper's stack and thread record.
+
+**Test.** `tests/bugs/record/killed_vfork_child_hangs_parent.py`, which kills a child after each of its 190 or so calls, and checks both streams each time.
