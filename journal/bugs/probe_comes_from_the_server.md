@@ -10,7 +10,7 @@ whichever end that was. Each new worker also began their interval afresh.
 
 **Fix.** The guest says in its tenancy which end dialled, and that end is probed. The rounds go by the machine's clock.
 
-**What is left.** Until the next probe, such a firewall still drops what the server sends over TCP, and a lost translation draws a reset for it. On
-plain TCP the client's request would have come first.
+**What was left.** [A firewall that has never seen the connection](new_hosts_firewall_drops_the_answer.md), and
+[one that has lost it](flushed_firewall_drops_the_answer.md), until the next probe.
 
 **Test.** `tests/bugs/record/probe_comes_from_the_server.py`.

@@ -33,8 +33,8 @@ def run_to_call(pid, is_wanted):
     raise OSError("the program did not make the call")
 
 
-def kill_vfork_child(pid, begin, is_wanted):
-    """`begin` has the program make the child, which is killed at the call that is wanted."""
+def stop_vfork_child(pid, begin, is_wanted):
+    """`begin` has the program make the child. Returns that, stopped at the call that is wanted."""
     seize(pid, FOLLOW_VFORK)
     begin()
     while ptrace(CONTINUE, pid, 0, 0) == 0 and wait_for(pid) >> 16 != VFORK_EVENT:
@@ -44,5 +44,9 @@ def kill_vfork_child(pid, begin, is_wanted):
     let_go(pid)
     wait_for(child.value)
     run_to_call(child.value, is_wanted)
-    os.kill(child.value, signal.SIGKILL)
-    wait_for(child.value)
+    return child.value
+
+
+def kill_vfork_child(pid, begin, is_wanted):
+    os.kill(child := stop_vfork_child(pid, begin, is_wanted), signal.SIGKILL)
+    wait_for(child)

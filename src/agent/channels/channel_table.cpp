@@ -246,6 +246,11 @@ void ChannelTable::widen(Session& session, const wire::Widen& message) {
     channel->widen(message.slot, message.side, std::min(message.bytes, wire::Widen::kMostBytes));
 }
 
+void ChannelTable::probe(Session& session, const wire::Probe& message) {
+  HeldChannel* channel = find(message.channel, session, message.side);
+  if (channel != nullptr && probe_interval_.count() != 0) channel->probe(message.slot, message.side);
+}
+
 // Busy channels would fill the budget, so an eighth is kept for new ones. And a reader that never reads
 // spends its writer's share, so two VMs get a third of the rest, which leaves the writer room for others.
 int64_t ChannelTable::room_to_grow(const HeldChannel& channel, const Vm& payer) const {

@@ -34,6 +34,7 @@ class ChannelTable {
   void grow(Session& session, const wire::Grow& message);
   void unread(const Vm& vm, const wire::Unread& message);
   void widen(Session& session, const wire::Widen& message);
+  void probe(Session& session, const wire::Probe& message);
 
   [[nodiscard]] bool may_adopt(const ChannelName& name, const ChannelFile& file) const;
   // Takes over a channel that an earlier agent made for those two processes, which are by side.

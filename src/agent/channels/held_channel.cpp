@@ -252,13 +252,20 @@ void HeldChannel::probe(Clock::duration interval) {
     const int side = (memory().tenancy(slot, 1).state.load() & Tenancy::kHasDialled) != 0 ? 1 : 0;
     by_side[side].push_back(tenant(slot, side));
   }
-  for (const int side : {0, 1}) {
-    if (by_side[side].empty()) continue;
-    vm(side).errands.add(with_slots_kept(
-        file_, [senders = std::move(by_side[side]), process = ends_[side].session->shared_process()] {
-          send_loans(*process, senders);
-        }));
-  }
+  for (const int side : {0, 1}) send_probes(side, std::move(by_side[side]));
+}
+
+void HeldChannel::probe(uint32_t slot, int side) {
+  if (slot < leases_.size() && leases_[slot].is_live && has_room_for_errand())
+    send_probes(side, {tenant(slot, side)});
+}
+
+void HeldChannel::send_probes(int side, std::vector<Tenant> senders) {
+  if (senders.empty()) return;
+  vm(side).errands.add(
+      with_slots_kept(file_, [senders = std::move(senders), process = ends_[side].session->shared_process()] {
+        send_loans(*process, senders);
+      }));
 }
 
 uint32_t HeldChannel::tick_unused() {

@@ -70,6 +70,7 @@ class HeldChannel {
   // A guest has sealed a slot in which `side` has bytes unread.
   void note_unread(uint32_t slot, int side);
   void widen(uint32_t slot, int side, uint32_t bytes);
+  void probe(uint32_t slot, int side);
   // Grants up to `blocks` in all, as far as both sides have mapped, and has them map further ahead.
   void grow_to(uint32_t blocks, int payer);
 
@@ -103,6 +104,7 @@ class HeldChannel {
   void see_to_unread(int side, const std::vector<uint32_t>& slots);
   [[nodiscard]] bool has_room_for_errand() const;
   void settle_adopted_slots(int side);
+  void send_probes(int side, std::vector<Tenant> senders);
 
   Commons& commons_;
   uint64_t id_;

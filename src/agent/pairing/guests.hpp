@@ -60,6 +60,7 @@ class Guests : Session::Handler {
     channels_.unread(session.vm(), message);
   }
   void widen(Session& session, const wire::Widen& message) override { channels_.widen(session, message); }
+  void probe(Session& session, const wire::Probe& message) override { channels_.probe(session, message); }
   void end(Session& session) override;
 
   asio::io_context& loop_;

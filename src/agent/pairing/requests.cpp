@@ -46,6 +46,10 @@ bool is_valid(const wire::Widen& widen) {
   return widen.side < 2 && widen.slot < channel::kSlots;
 }
 
+bool is_valid(const wire::Probe& probe) {
+  return probe.side < 2 && probe.slot < channel::kSlots;
+}
+
 bool is_valid(const wire::Challenge& /*challenge*/) {
   return true;
 }
@@ -92,6 +96,8 @@ Request parse_request(std::span<const std::byte> bytes, size_t descriptors) {
       return parse_as<wire::Taken>(bytes, descriptors == 2);
     case wire::Type::kWiden:
       return parse_as<wire::Widen>(bytes, descriptors == 0);
+    case wire::Type::kProbe:
+      return parse_as<wire::Probe>(bytes, descriptors == 0);
     case wire::Type::kChallenge:
       return parse_as<wire::Challenge>(bytes, descriptors == 0);
     default:

@@ -15,8 +15,9 @@ struct Malformed {};
 struct Ended {};    // the guest has closed the socket
 struct Nothing {};  // no message has come yet
 
-using Request = std::variant<Malformed, Ended, Nothing, wire::Hello, wire::Offer, wire::Mapped, wire::Grow,
-                             wire::Unread, wire::HandBack, wire::Taken, wire::Challenge, wire::Widen>;
+using Request =
+    std::variant<Malformed, Ended, Nothing, wire::Hello, wire::Offer, wire::Mapped, wire::Grow, wire::Unread,
+                 wire::HandBack, wire::Taken, wire::Challenge, wire::Widen, wire::Probe>;
 
 // A message, if its type, size, versions, ranges and number of descriptors are all right. Otherwise
 // Malformed.

@@ -114,6 +114,8 @@ void Session::handle_request() {
     handler_.unread(*this, *unread);
   } else if (const auto* widen = std::get_if<wire::Widen>(&request)) {
     handler_.widen(*this, *widen);
+  } else if (const auto* probe = std::get_if<wire::Probe>(&request)) {
+    handler_.probe(*this, *probe);
   } else {
     log::debug("guest_dropped", {{"vm", vm_.spec.name}, {"pid", process_->pid()}, {"flooding", flooding}});
     return handler_.end(*this);

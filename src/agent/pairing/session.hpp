@@ -31,6 +31,7 @@ class Session : public std::enable_shared_from_this<Session> {
     virtual void grow(Session& session, const wire::Grow& grow) = 0;
     virtual void unread(Session& session, const wire::Unread& unread) = 0;
     virtual void widen(Session& session, const wire::Widen& widen) = 0;
+    virtual void probe(Session& session, const wire::Probe& probe) = 0;
     virtual void end(Session& session) = 0;
   };
 

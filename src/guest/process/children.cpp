@@ -112,6 +112,7 @@ void forget_other_threads(Socket& socket) {
   socket.watches_lock.forget_holder();
   if (socket.kind == File::Kind::kFree) return;
   if (socket.users.load() != 1) socket.users.store(1);
+  if (socket.loans.load() != 0) socket.loans.store(0);
   inherit(socket);
 }
 

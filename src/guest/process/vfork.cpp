@@ -20,12 +20,14 @@ namespace {
 
 // The last reference must go in the parent, where the descriptors are.
 void release_in_child(Thread& thread) {
-  File* file = thread.vfork_loan.file;
-  for (uint32_t users = file != nullptr ? file->users.load() : 0; users > 1;) {
-    if (!file->users.compare_exchange(users, users - 1)) continue;
-    thread.vfork_loan.file = nullptr;
-    return;
+  if (thread.vfork_loan.file == nullptr) return;
+  auto& socket = static_cast<Socket&>(*std::exchange(thread.vfork_loan.file, nullptr));
+  socket.loans.fetch_sub(1);
+  for (uint32_t users = socket.users.load(); users > 1;) {
+    if (socket.users.compare_exchange(users, users - 1)) return;
   }
+  socket.note(Fact::kCloseIsPutOff);
+  post_news(socket, SocketNews::kUnsettled);
 }
 
 bool copies_descriptor(const Call& call) {
@@ -147,6 +149,7 @@ SocketInUse::SocketInUse(int descriptor) {
     socket_ = socket_with_cookie(cookie);
     if (socket_ == nullptr) return;
     socket_->users.fetch_add(1);
+    socket_->loans.fetch_add(1);
     thread.vfork_loan.file = socket_;
   }
   const int own = socket_->descriptor;
@@ -194,6 +197,19 @@ long dispatch_in_vfork_child(const Call& call) {
   return call.number == SYS_sendmsg || call.number == SYS_sendmmsg ? send_rights(call) : kPass;
 }
 
+// Longer than a child waits for an agent. One that is stopped must not hold the program up for ever.
+void await_end_of_loans(int descriptor) {
+  constexpr int64_t kNap = 200 * kMicrosecond;
+  constexpr int64_t kPatience = 2 * kSecond * wire::kHandBackPatienceSeconds;
+  for (int64_t waited = 0; waited < kPatience; waited += kNap) {
+    const Socket* socket = socket_at(descriptor);
+    if (socket == nullptr || socket->descriptor != descriptor || socket->loans.load() == 0) return;
+    process_lock.unlock();
+    nap(kNap);
+    process_lock.lock();
+  }
+}
+
 void end_vfork_loan(Thread& thread) {
   const VforkLoan loan = std::exchange(thread.vfork_loan, {});
   if (loan.file == nullptr) return loan.has_process_lock ? process_lock.unlock() : void();
@@ -207,6 +223,7 @@ void end_vfork_loan(Thread& thread) {
   }
   if (!loan.has_process_lock) process_lock.lock();
   end_handing_back(socket);
+  socket.loans.fetch_sub(1);
   process_lock.unlock();
   release(socket);
 }

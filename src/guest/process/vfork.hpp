@@ -30,6 +30,10 @@ class SocketInUse {
 // Every call of the child's that reaches the guest, apart from exec.
 long dispatch_in_vfork_child(const Call& call);
 
+// Before the program closes or replaces a descriptor. A child that is at work on its socket has no other
+// number for it. With process_lock, which it lets go of while it waits.
+void await_end_of_loans(int descriptor);
+
 // In the parent. If the child was killed, this finishes what it was doing and lets go of what it held.
 void end_vfork_loan(Thread& thread);
 

@@ -377,6 +377,9 @@ long get_own_name(Socket& socket, const Call& call) {
   const auto* size = pointer<socklen_t>(call.arg[2]);
   socklen_t room = 0;
   copy(&room, size, sizeof room);
+  if (!socket.has(Fact::kKeepsOwnName) && socket.holders.may_be_shared() &&
+      tcp_state(socket.descriptor) == TcpState::kClosed)
+    learn_own_name(socket, socket.descriptor);
   const long result = make_intact(socket, call);
   if (result == 0 && socket.has(Fact::kKeepsOwnName))
     copy(pointer<void>(call.arg[1]), &socket.own_name, std::min(room, *size));

@@ -83,6 +83,16 @@ bool wants_session(const Socket& socket) {
   return !socket.holders.was_ever_shared() && session_is_due();
 }
 
+// A worker that is passed all its connections makes no offer, and the agent would take it for a program
+// outside Nearwire. So it calls once they have been busy, which a program that ends with its one connection
+// seldom is.
+bool is_busy_with_given_sockets(const Socket& socket, uint64_t points) {
+  constexpr uint64_t kBusy = 1024;
+  static constinit Atomic<uint64_t> given_traffic;
+  return socket.is(State::kPinned) && socket.barrier == Reason::kShared && session_is_due() &&
+         given_traffic.fetch_add(points) + points >= kBusy;
+}
+
 // A child may exit without closing its socket, so its session counts as a loss until an offer has paid. That
 // is noted first, so that its siblings do not all try meanwhile.
 void note_cost_of_session(Socket& socket) {
@@ -268,6 +278,15 @@ Socket* offered_socket(uint64_t token) {
                                                                                              : nullptr;
 }
 
+// No migration is over so soon.
+void ask_for_probe_if_quiet(const Socket& socket) {
+  constexpr uint32_t kQuietMilliseconds = 10;
+  tcp_info info{};
+  if (socket.holders.dials() && get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info) &&
+      info.tcpi_last_data_sent >= kQuietMilliseconds)
+    send_to_agent(wire::Probe{.side = socket.side, .slot = socket.slot_index, .channel = socket.mapping->id});
+}
+
 bool tries_slot(Socket& socket, Mapping& mapping, uint32_t slot) {
   if (needs_kernel(socket.descriptor)) bar_from_rings(socket, Reason::kSocketOption);
   socket.options.reports_queue = reports_queue(socket.descriptor);
@@ -275,6 +294,7 @@ bool tries_slot(Socket& socket, Mapping& mapping, uint32_t slot) {
       !take_slot(socket, mapping, slot))
     return false;
   socket.offering.tcp_bytes = socket.offering.retry_at = socket.offering.refusals = 0;
+  ask_for_probe_if_quiet(socket);
   return true;
 }
 
@@ -344,11 +364,12 @@ void count_tcp_traffic(Socket& socket, size_t bytes, bool sent) {
   Offering& offering = socket.offering;
   if (sent) add_tcp_bytes(bytes);
   // This call stands for the direct ones before it.
-  add_traffic(offering, (1 + take_direct_calls(socket)) * (1 + bytes / kBytesPerPoint));
+  const uint64_t points = (1 + take_direct_calls(socket)) * (1 + bytes / kBytesPerPoint);
+  add_traffic(offering, points);
   hurry_if_busy(offering, bytes);
   const bool due = has_enough_traffic(socket) && offer_is_due(socket);
   offering.has_tried = due;
-  if (!due && !(sent && wants_session(socket))) return;
+  if (!due && !(sent && wants_session(socket)) && !is_busy_with_given_sockets(socket, points)) return;
   if (due && offering.cookie == 0 && offering.cost == 0 && is_in_process_of_its_own(socket))
     note_cost_of_session(socket);
   const Locked locked(process_lock);

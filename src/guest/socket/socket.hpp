@@ -96,7 +96,7 @@ enum class Fact : uint16_t {
   kShutForWriting = 16,  // by this process
   kHasFailed = 32,       // the program has been given a fatal error
   kKeepsOwnName = 64,    // the guest has disconnected it, and answers getsockname from `own_name`
-  kCloseIsPutOff = 128,  // a short call had a turn at the last close, and counts as a user until it is over
+  kCloseIsPutOff = 128,  // a short call or a vfork child counts as its user, until it is next settled
   kOwesHandBack = 256,   // a thread that held process_lock has left its hand-back for later
   kWasReset = 512,       // by the guest, for lost bytes. The kernel's socket may not look it
   kCannotRedial = 1024,  // with kWasReset: after a real reset, connect would give EISCONN
@@ -138,8 +138,9 @@ struct alignas(64) Socket : File {
   // A listener's private descriptor, while `acceptors` is not 0 (process/listening.cpp). Under process_lock.
   int acceptors_copy;
   uint32_t acceptors;
-  int proof_pipe;     // a private descriptor (ring_proof.hpp), or -1. Under process_lock
-  Atomic<int> error;  // this process's copy of a held error (pending_error.hpp)
+  Atomic<uint32_t> loans;  // to children of vforks (process/vfork.hpp). It rises under process_lock
+  int proof_pipe;          // a private descriptor (ring_proof.hpp), or -1. Under process_lock
+  Atomic<int> error;       // this process's copy of a held error (pending_error.hpp)
   KernelOptions options;
   // As of taking the slot, or of this process's last change. Under process_lock.
   HeldOptions programs_options;

@@ -53,6 +53,7 @@ enum class Type : uint32_t {
   kChallenge,
   kWiden,
   kFar,
+  kProbe,
 };
 
 // Sent first, by a guest that cannot see that the other end is root, or is about to send a socket. The agent
@@ -157,6 +158,16 @@ struct Widen {
   uint64_t channel;
   uint32_t bytes;
   uint32_t unused = 0;
+};
+
+// The sender has dialled the connection in this slot, and has sent nothing on it for a while. It may have
+// come behind another firewall since, which would drop what the server sends until it has seen a packet from
+// this end. So the agent sends one now.
+struct Probe {
+  Type type = Type::kProbe;
+  uint16_t side;
+  uint16_t slot;
+  uint64_t channel;
 };
 
 // The guest has sealed and left a slot, and keeps the socket, while the other end has bytes unread. The agent

@@ -71,9 +71,9 @@ class End:
         self.p.wait()
 
 
-def connect(a, b, vm="vm1", rounds=300):
+def connect(a, b, vm="vm1", rounds=300, port=0):
     """Gives both a connection `c` that has carried enough to be on rings."""
-    port = b("l = socket.create_server(('', 0))\nl.getsockname()[1]")
+    port = b(f"l = socket.create_server(('', {port}))\nl.getsockname()[1]")
     a("c = socket.create_connection((%r, %d))\n0" % (nw("lab", "addr", vm), port))
     b("c = l.accept()[0]; l.close()\n0")
     warm(a, b, rounds)

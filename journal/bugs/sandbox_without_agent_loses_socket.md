@@ -1,0 +1,15 @@
+# A sandbox that is entered with no agent costs a socket with unread ring bytes
+
+This bug is open.
+
+**Found by.** A model, which read it in the code.
+
+**How it shows.** With the agent frozen or stopped, a process installs a seccomp filter, or hands a socket to io_uring, while bytes are unread in its ring.
+The call waits 5 s, and the socket then gives `ECONNRESET`.
+
+**Cause.** The guest sees no read after that call, and only the agent can put bytes in the kernel's queue.
+
+**Why it stays.** The guest cannot go on under a filter that may kill for its calls. Refusing the filter would end most such programs, with all their
+connections, or leave them running with no sandbox. Waiting for the agent without a limit would hang them.
+
+**Test.** `tests/bugs/record/sandbox_without_agent_loses_socket.py`, which is expected to fail.
