@@ -6,9 +6,10 @@ The caller sends a key, from which both ends know every byte and how the convers
 a line of JSON to RECORD as it begins, and one as it ends.
 
 A socket that has changed hands stays on TCP. So with $HANDS_LATE set, each connection makes only plain calls
-until its last round, and changes hands while it is on rings.
+until its last round, and changes hands while it is on rings. Half of the sockets have no keepalive.
 """
 
+import contextlib
 import errno
 import fcntl
 import hashlib
@@ -37,8 +38,8 @@ def scaled(source, most):
     return int(most ** source.random())
 
 
-def rest():
-    time.sleep(dice.choice([0] * 12 + [0.001] * 6 + [0.02] * 3 + [0.1]) if dice.random() < 0.99 else 1.5)
+def length_of_rest():
+    return dice.choice([0] * 12 + [0.001] * 6 + [0.02] * 3 + [0.1]) if dice.random() < 0.99 else 1.5
 
 
 def gather(read, count):
@@ -122,7 +123,7 @@ def have_a_child():
     if dice.random() < 0.5:
         subprocess.run(["/bin/true"])
     else:
-        in_child(lambda: (rest(), (b"", ""))[1])
+        in_child(lambda: (time.sleep(length_of_rest()), (b"", ""))[1])
 
 
 def kill_a_child(link):
@@ -190,35 +191,56 @@ class End:
     def __init__(self, link, record, calls):
         self.link, self.record, self.calls = link, record, calls
         self.facts = {"calls": calls, "opened": time.time(), "read": 0, "key": None, "steps": []}
-        self.facts["hand_overs_on_rings"] = 0
+        self.facts |= {"waits": [], "rests": [], "first_hand_over": None}
         self.is_plain = False
 
     def note(self, **facts):
         os.write(self.record, json.dumps(self.facts | facts | {"at": time.time()}).encode() + b"\n")
 
+    @contextlib.contextmanager
+    def timed(self, kind):
+        """Keeps the long ones among the end's "waits" or "rests"."""
+        began = time.time()
+        try:
+            yield
+        finally:
+            if (ended := time.time()) - began > 1:
+                self.facts[kind].append([began, ended])
+
+    def asking(self):
+        self.facts["asked"] = time.time()
+        return self.timed("waits")
+
+    def rest(self, seconds):
+        with self.timed("rests"):
+            time.sleep(seconds)
+
     def begin(self, step, count):
         if dice.random() < 0.05 and not self.is_plain:
             self.facts["steps"].append("have_a_child")
-            have_a_child()
-        rest()
+            with self.timed("waits"):
+                have_a_child()
+        self.rest(length_of_rest())
         if dice.random() < 0.02 and not self.is_plain:
             self.facts["steps"].append("kill_a_child")
-            kill_a_child(self.link)
+            with self.timed("waits"):
+                kill_a_child(self.link)
         self.facts["steps"] = self.facts["steps"][-7:] + [f"{step.__name__} {count}"]
-        self.facts["asked"] = time.time()
 
     def send(self, data):
         writer = socket.socket.sendall if self.is_plain else dice.choice(WRITERS)
         self.begin(writer, len(data))
-        writer(self.link, data)
+        with self.asking():
+            writer(self.link, data)
 
     def expect(self, data, end="", reader=None):
         usual = [by_recv, by_waitall] if self.is_plain else HAND_OVERS if IS_LATE else READERS
         reader = reader or dice.choice(usual)
         self.begin(reader, len(data))
-        if IS_LATE and data and reader in HAND_OVERS:
-            self.facts["hand_overs_on_rings"] += unread_in_ring(self.link) > 0
-        got, ended = reader(self.link, len(data) + (end != ""))
+        with self.asking():
+            if IS_LATE and data and reader in HAND_OVERS and self.facts["first_hand_over"] is None:
+                self.facts["first_hand_over"] = [reader.__name__, unread_in_ring(self.link)]
+            got, ended = reader(self.link, len(data) + (end != ""))
         self.facts["read"] += len(got)
         if not data.startswith(got):
             raise Over("wrong bytes")
@@ -238,9 +260,10 @@ class End:
             # In half of the late conversations, the first hand-over is that of the ending.
             self.is_plain = IS_LATE and (rounds_left > 0 or script.random() < 0.5)
             for _ in range(script.choice([12 * IS_LATE, 12])):  # chatter, which moves the connection to rings
-                self.link.sendall(b".")
-                if (heard := by_recv(self.link, 1)) != (b".", ""):
-                    raise Over(heard[1] or "wrong bytes")
+                with self.asking():
+                    self.link.sendall(b".")
+                    if (heard := by_recv(self.link, 1)) != (b".", ""):
+                        raise Over(heard[1] or "wrong bytes")
             # Both write before either reads. Only one writes more than any buffer holds.
             messages = script.sample([draw(16 << 10), draw(6 << 20)], 2)
             self.send(messages[self.calls])
@@ -249,12 +272,13 @@ class End:
         leaves = script.random() < 0.5
         # The last message waits in a ring, at times for longer than its writer waits for an agent.
         last, delay = draw(16 << 10), script.choice([0, 0, 0, 0.01, 0.1, 1.5])
-        if leaves != self.calls:
-            self.link.sendall(last)
-        elif self.link.recv(1, socket.MSG_PEEK):
-            time.sleep(delay)
-        else:
-            raise Over("EOF")
+        with self.asking():
+            if leaves != self.calls:
+                self.link.sendall(last)
+            elif not self.link.recv(1, socket.MSG_PEEK):
+                raise Over("EOF")
+        if leaves == self.calls:
+            self.rest(delay)
         if "unread" in ending:
             self.end_on_unread_bytes(leaves == self.calls, ending)
         else:
@@ -289,8 +313,9 @@ class End:
         self.note(outcome=outcome, read_from_kernel=TCP_BYTES_RECEIVED.unpack(info)[0])
 
     def run(self):
-        # As in the stream programs: a reset that is lost in a blackout is sent again only for a keepalive.
-        self.link.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        # On plain TCP, a reset that is lost in a blackout is sent again only for a keepalive.
+        self.facts["keepalive"] = dice.random() < 0.5 or "HANDS_PLAIN" in os.environ
+        self.link.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, self.facts["keepalive"])
         for name, value in {"KEEPIDLE": 4, "KEEPINTVL": 2, "KEEPCNT": 100, "NODELAY": 1}.items():
             self.link.setsockopt(socket.IPPROTO_TCP, getattr(socket, f"TCP_{name}"), value)
         try:

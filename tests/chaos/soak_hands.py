@@ -23,7 +23,17 @@ RESETS = {"ECONNRESET", "EPIPE", "ECONNABORTED"}
 FAULTS = ["kill-agent", "kill-in-hand-back"] * 2 + ["pause"] * 3 + ["drain", "reload", "budget", "crash"]
 STRIKES = {"kill-in-hand-back", "kill-successor-too"}
 PROMISE = 2
+LONGEST_WAIT = 5  # in a conversation, apart from its own rests and an agent's pauses
 LAST_WAIT = 60
+
+
+def time_outside(began, ended, spans):
+    """How much of the time between the two lies in none of the spans."""
+    outside = 0
+    for start, stop in sorted([*spans, [ended, ended]]):
+        outside += max(min(start, ended) - began, 0)
+        began = max(began, stop)
+    return outside
 
 
 class Soak:
@@ -39,7 +49,7 @@ class Soak:
         peer = [self.lab.addr(ANSWERERS)] if vm == CALLERS else []
         seed = f"{self.options.seed}.{len(self.programs)}"
         command = [PYTHON, HANDS, self.record, seed, self.options.pairs, *peer]
-        variables = {"HANDS_LATE": "1"} if self.options.late else {}
+        variables = {f"HANDS_{name.upper()}": "1" for name in ("late", "plain") if vars(self.options)[name]}
         self.programs.append(self.lab.start(vm, *command, plain=self.options.plain, env=variables))
 
     def note(self, fault, began):
@@ -59,7 +69,7 @@ class Soak:
 
     def keep_failing(self):
         dice = random.Random(self.options.seed)
-        while time.time() < self.until:
+        while time.time() < self.until + (LAST_WAIT if self.lacks_a_strike() else 0):
             time.sleep(dice.uniform(0, self.options.rest))
             began, fault = time.time(), dice.choice(self.options.faults)
             host = self.lab.host_of[dice.choice([CALLERS, ANSWERERS])]
@@ -69,6 +79,10 @@ class Soak:
             self.cause(fault, host, dice)
             if fault != "crash":
                 self.note(fault, began)
+
+    def lacks_a_strike(self):
+        is_due = not self.options.plain and any(each["fault"] == "no-hand-back-to-strike" for each in self.faults)
+        return is_due and not any(each["fault"] in STRIKES for each in self.faults)
 
     def strike(self, fault, host, dice):
         until, delay = time.time() + 3, dice.uniform(0, 0.002)
@@ -108,7 +122,14 @@ class Soak:
         ends = {(line["key"], line["calls"], line["opened"]): line for line in lines}.values()
         # A connection can be accepted after its caller has crashed.
         called = {end["key"]: end["opened"] for end in ends if end["calls"] and end["key"]}
-        return [end | {"called": called.get(end["key"], end["opened"])} for end in ends]
+        rests = collections.defaultdict(list)
+        for end in ends:
+            rests[end["key"]] += end["rests"]
+        return [end | {"called": called.get(end["key"], end["opened"]), "rests": rests[end["key"]]} for end in ends]
+
+    def longest_wait_of(self, end):
+        pauses = [[each["began"], each["ended"]] for each in self.faults if each["fault"] == "pause"]
+        return max((time_outside(*wait, pauses + end["rests"]) for wait in end["waits"]), default=0)
 
     def crash_of(self, vm, since):
         crashes = (each for each in self.faults if each["fault"] == f"crash {vm}")
@@ -118,12 +139,14 @@ class Soak:
         own, peer = (CALLERS, ANSWERERS) if end["calls"] else (ANSWERERS, CALLERS)
         if end["outcome"] is None:
             return None if self.crash_of(own, end["opened"]) else "it never finished"
+        if (wait := self.longest_wait_of(end)) > LONGEST_WAIT:
+            return f"it waited {wait:.1f} s"
         if end["outcome"] == "as planned":
             return None
         crash = self.crash_of(peer, end["called"])
         if end["outcome"] not in RESETS or not crash or crash["began"] > end["at"]:
             return f"it got {end['outcome']}"
-        delay = end["at"] - max(crash["ended"], end.get("asked", 0))
+        delay = end["at"] - max(crash["began"], end.get("asked", 0))
         return f"its error took {delay:.1f} s" if delay > PROMISE else None
 
     def run(self):
@@ -151,15 +174,21 @@ class Soak:
         users = sum(end["read"] > end["read_from_kernel"] for end in whole)
         if users < (0.25 if self.options.late else 0.1) * len(whole) and not self.options.plain:
             breaches.append("rings were hardly used")
-        hand_overs = sum(end["hand_overs_on_rings"] for end in ends)
-        if self.options.late and hand_overs < 0.05 * len(ends) and not self.options.plain:
+        # Only a connection's first can have any.
+        hand_overs = [end["first_hand_over"] for end in ends if end["first_hand_over"]]
+        on_rings = collections.Counter(kind for kind, unread in hand_overs if unread > 0)
+        if self.options.late and on_rings.total() < 0.05 * len(ends) and not self.options.plain:
             breaches.append("few sockets changed hands on unread ring bytes")
+        if self.lacks_a_strike():
+            breaches.append("no worker was killed in a hand-back")
         print(*breaches, sep="\n")
         print(dict(collections.Counter(each["fault"].split()[0] for each in self.faults)))
         print(f"{len(ends)} ends read {sum(end['read'] for end in ends)} bytes, {share:.0%} of them on rings")
         print(f"{users} of {len(whole)} ends that finished as planned read from rings")
         if self.options.late:
-            print(f"{hand_overs} hand-overs had unread ring bytes")
+            print(f"{on_rings.total()} of {len(hand_overs)} first hand-overs had unread ring bytes: {dict(on_rings)}")
+        print(f"{sum(not end['keepalive'] for end in ends)} ends had no keepalive")
+        print(f"the longest wait was {max(1, *map(self.longest_wait_of, ends)):.1f} s at most")
         print(f"{len(breaches)} breaches")
         return 1 if breaches else 0
 
