@@ -6,6 +6,7 @@
 
 #include "guest/link/session.hpp"
 #include "guest/process/following.hpp"
+#include "guest/process/vfork.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/kernel_tls.hpp"
 #include "guest/socket/last_byte.hpp"
@@ -176,6 +177,7 @@ void drop_connection(Socket& socket) {
 bool leave_to_other_holders(Socket& socket) {
   const Locked locked(process_lock);
   const bool is_own_table = !in_vfork_child(front::this_thread());
+  if (is_own_table) await_end_of_loans(socket.descriptor);
   if (is_own_table && (socket.holders.census(socket.descriptor) == Census::kAlone ||
                        held_error(socket) != 0 || socket.watches != nullptr))
     return false;

@@ -197,15 +197,13 @@ long dispatch_in_vfork_child(const Call& call) {
   return call.number == SYS_sendmsg || call.number == SYS_sendmmsg ? send_rights(call) : kPass;
 }
 
-// Longer than a child waits for an agent. One that is stopped must not hold the program up for ever.
+// It has no limit, since the socket's next number may be another connection's in the child.
 void await_end_of_loans(int descriptor) {
-  constexpr int64_t kNap = 200 * kMicrosecond;
-  constexpr int64_t kPatience = 2 * kSecond * wire::kHandBackPatienceSeconds;
-  for (int64_t waited = 0; waited < kPatience; waited += kNap) {
+  for (;;) {
     const Socket* socket = socket_at(descriptor);
     if (socket == nullptr || socket->descriptor != descriptor || socket->loans.load() == 0) return;
     process_lock.unlock();
-    nap(kNap);
+    nap(200 * kMicrosecond);
     process_lock.lock();
   }
 }

@@ -302,7 +302,8 @@ void ask_for_reset_on_close(const Socket& socket) {
       socket.mapping->sealed())
     return;
   const wire::Unread message{.side = socket.side, .slot = socket.slot_index, .channel = socket.mapping->id};
-  if (send_to_agent(message)) return;
+  // In the child of a vfork, the session's number may be any file's.
+  if (!in_vfork_child(front::this_thread()) && send_to_agent(message)) return;
   // The session may be over, or its queue full. This needs none, and an impostor would learn nothing.
   if (const long agent = dial_agent(SOCK_NONBLOCK); agent >= 0) {
     sys(SYS_sendto, agent, &message, sizeof message, MSG_DONTWAIT | MSG_NOSIGNAL, nullptr, 0);
