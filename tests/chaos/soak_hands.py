@@ -81,8 +81,8 @@ class Soak:
                 self.note(fault, began)
 
     def lacks_a_strike(self):
-        is_due = not self.options.plain and any(each["fault"] == "no-hand-back-to-strike" for each in self.faults)
-        return is_due and not any(each["fault"] in STRIKES for each in self.faults)
+        caused = {each["fault"] for each in self.faults}
+        return "no-hand-back-to-strike" in caused and not caused & STRIKES and not self.options.plain
 
     def strike(self, fault, host, dice):
         until, delay = time.time() + 3, dice.uniform(0, 0.002)
@@ -125,7 +125,9 @@ class Soak:
         rests = collections.defaultdict(list)
         for end in ends:
             rests[end["key"]] += end["rests"]
-        return [end | {"called": called.get(end["key"], end["opened"]), "rests": rests[end["key"]]} for end in ends]
+        for end in ends:
+            end |= {"called": called.get(end["key"], end["opened"]), "rests": rests[end["key"]]}
+        return list(ends)
 
     def longest_wait_of(self, end):
         pauses = [[each["began"], each["ended"]] for each in self.faults if each["fault"] == "pause"]
@@ -186,7 +188,8 @@ class Soak:
         print(f"{len(ends)} ends read {sum(end['read'] for end in ends)} bytes, {share:.0%} of them on rings")
         print(f"{users} of {len(whole)} ends that finished as planned read from rings")
         if self.options.late:
-            print(f"{on_rings.total()} of {len(hand_overs)} first hand-overs had unread ring bytes: {dict(on_rings)}")
+            print(f"{on_rings.total()} of {len(hand_overs)} first hand-overs had unread ring bytes")
+            print(dict(on_rings))
         print(f"{sum(not end['keepalive'] for end in ends)} ends had no keepalive")
         print(f"the longest wait was {max(1, *map(self.longest_wait_of, ends)):.1f} s at most")
         print(f"{len(breaches)} breaches")
