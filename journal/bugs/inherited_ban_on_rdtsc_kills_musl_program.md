@@ -6,6 +6,7 @@
 
 **Cause.** The library's constructor read the time-stamp counter.
 
-**Fix.** With no filter, it asks first. Under a filter that has been vouched for, it may not call `prctl` yet, and that case remains.
+**Fix.** With no filter, it asks first. Under a filter that has been vouched for, it may not call `prctl` yet. So the clock now starts only as the
+calls are redirected, after the trial of the filter has asked.
 
 **Test.** `tests/bugs/threads/inherited_ban_on_rdtsc_kills_musl_program.py`

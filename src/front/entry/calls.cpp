@@ -14,6 +14,7 @@
 #include "front/rewriter/mappings.hpp"
 #include "guest/link/home.hpp"
 #include "guest/process/address_space.hpp"
+#include "guest/sys/deadline.hpp"
 #include "guest/sys/descriptor_listing.hpp"
 #include "guest/sys/evicted_call.hpp"
 #include "guest/sys/eviction.hpp"
@@ -167,6 +168,7 @@ long nearwire_call_from_alternate_stack(Frame& frame, Thread& thread, long (*fun
 }
 
 bool start_catching_calls() {
+  guest::start_clock();
   if (!start_following_threads()) return false;
   for (long number = 0; number < SYSTEM_CALLS; ++number)
     nearwire_entries[number] = kEntryAddresses[static_cast<size_t>(entry_for(number))];

@@ -33,7 +33,6 @@ void start(char** environment) {
     if (equal(*entry, "NEARWIRE_EAGER=wait")) eager = every_call_waits = true;
     if (equal(*entry, "NEARWIRE_SPIN=0")) spinning_is_allowed = false;
   }
-  start_clock();
   set_help = {hand_back_for_set, end_holders_rings_in_set};
   adopt_inherited_sockets();
 }
