@@ -32,7 +32,8 @@ At first we made every such call again, and left alone those that may have done 
 Our second try waited in `poll` before that rest, so that it could not take the socket's error. That was worse: the descriptor's number could
 be another file's by then. Now the rest reports an error that it takes.
 
-The filter can still kill a thread that loses its core just before the rest, or is stopped and continued before the rest has moved a byte. A
+The rest has [the program's own number](bugs/stop_kills_sandbox_in_rest_of_call.md), but for a `write` in a program that does not ignore `SIGPIPE`.
+The filter can kill that thread if it loses its core just before the rest, or is stopped and continued before the rest has moved a byte. A
 thread that stays in the guest can meet a handler on its spare stack, in the moments when it is not asleep.
 
 ## What the loader may still ask

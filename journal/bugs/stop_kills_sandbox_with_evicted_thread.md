@@ -7,6 +7,6 @@
 **Cause.** The write waited in the guest's `ppoll`, which the kernel makes again after a stop.
 
 **Fix.** [The rest of the write](../standing-aside.md) is now one call, which a stop ends with its count. If it has moved no byte yet, the kernel
-still makes it again under the filter.
+still [makes it again](stop_kills_sandbox_in_rest_of_call.md) under the filter.
 
 **Test.** `tests/bugs/threads/stop_kills_sandbox_with_evicted_thread.py`

@@ -37,7 +37,8 @@ bool may_block(const Call& call) {
          (sys(SYS_fcntl, call.arg[0], F_GETFL) & O_NONBLOCK) == 0;
 }
 
-// One call for the bytes after those that are done. SIGPIPE is for a call that has sent nothing.
+// One call for the bytes after those that are done. The kernel may make it again under the filter, so it has
+// the program's own number, unless that would raise SIGPIPE: that is for a call that has sent nothing.
 class Rest {
  public:
   // False if there are none.
@@ -54,15 +55,28 @@ class Rest {
       return false;
     }
     message_ = {nullptr, 0, segments_, keep_rest(given.msg_iov, given.msg_iovlen, done), nullptr, 0, 0};
-    call = is_write(whole.number)
-               ? call_of(SYS_sendmsg, whole.arg[0], &message_, flags_of(whole) | MSG_NOSIGNAL)
-               : call_of(SYS_recvmsg, whole.arg[0], &message_, flags_of(whole));
-    return message_.msg_iovlen != 0;
+    if (message_.msg_iovlen == 0) return false;
+    call = for_segments(whole);
+    return true;
   }
 
   Call call;
 
  private:
+  [[nodiscard]] Call for_segments(const Call& whole) const {
+    const long number = whole.number;
+    const long flags = flags_of(whole) | (is_write(number) ? MSG_NOSIGNAL : 0);
+    const iovec& first = segments_[0];
+    if (number == SYS_recvfrom || number == SYS_sendto)
+      return call_of(number, whole.arg[0], first.iov_base, first.iov_len, flags);
+    if (number == SYS_recvmsg || number == SYS_sendmsg || !is_ignored(SIGPIPE))
+      return call_of(is_write(number) ? SYS_sendmsg : SYS_recvmsg, whole.arg[0], &message_, flags);
+    Call own = whole;
+    own.arg[1] = number == SYS_write ? word(first.iov_base) : word(&first);
+    if (number == SYS_write) own.arg[2] = word(first.iov_len);
+    return own;
+  }
+
   // Returns how many segments there are, or 0 if all are done.
   size_t keep_rest(const iovec* given, size_t count, size_t done) {
     if (count > std::size(segments_) || !copy_from_outside(segments_, given, count * sizeof *given)) return 0;

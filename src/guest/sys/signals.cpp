@@ -292,6 +292,10 @@ void note_unseen_handler(Thread& thread) {
   if (given_back) thread.held = signal_bit(Evicting::kSignal);
 }
 
+bool is_ignored(int signal) {
+  return word(actions[signal].handler) == word(SIG_IGN);
+}
+
 bool signals_taken_over() {
   return taken_over;
 }

@@ -46,6 +46,7 @@ void take_over_signals();
 // Undoes that for good.
 void give_back_signals();
 bool signals_taken_over();
+bool is_ignored(int signal);
 
 // Stands in for rt_sigaction.
 long change_signal_action(const Call& call);

@@ -1,0 +1,12 @@
+# A filter for all threads cuts calls short
+
+**Found by.** A model had read it in the code, and another showed it.
+
+**How it showed.** A `recvmmsg` and a read with `SO_RCVLOWAT` gave 1 byte in place of 3, and a read's timeout of 4 s lasted 6 s. No byte was lost.
+
+**Cause.** Each thread must be [out of the guest](../standing-aside.md) before the filter applies to it, and only one call of the kernel's can follow.
+
+**Not fixed.** No one call finishes a half-done message and the messages after it, and a socket's timeout cannot be shortened for one call. The
+filter could wait for those calls, but they may never end. Letting the guest's own addresses through the filter would open the program's sandbox.
+
+**Test.** `tests/bugs/threads/filter_for_all_threads_cuts_calls_short.py` is expected to fail.
