@@ -9,6 +9,6 @@ file.
 
 **Not fixed.** [Sums that the code shows](summed_jump_to_a_call_skips_ring_bytes.md) are found now, but no search can tell where any program jumps.
 Every `syscall` of every file would have to leave its place. Some have no room for that, and debuggers, profilers and musl's cancelling need the
-others where they are.
+others where they are. [A trial of that](../unseen-calls.md) bore it out.
 
 **Test.** `tests/bugs/programs/borrowed_call_skips_ring_bytes.sh` is expected to fail.

@@ -7,6 +7,6 @@
 **Cause.** That memory is writable and executable, and is excused because libffi mapped it.
 
 **Not fixed.** A store makes no call. Only the kernel could stop that `syscall`, and [both of its ways](../generated-code.md) were rejected. The other
-cure is TCP for every JVM, Node and Python process with a callback.
+cure is TCP for every JVM, Node and Python process with a callback. [Two newer ways](../unseen-calls.md) were tried too.
 
 **Test.** `tests/bugs/programs/call_in_a_generators_memory_skips_ring_bytes.sh` is expected to fail.

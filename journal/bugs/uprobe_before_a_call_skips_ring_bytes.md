@@ -8,6 +8,7 @@ skipped 1,000 bytes, and gave a clean end of file.
 **Cause.** The redirection's jump lies there. The kernel runs a probed instruction as it is in the file.
 
 **Not fixed.** A probe can be set at any byte and at any time, and the process is not told. Every way of redirecting by patches changes some byte.
-Probes on functions work, and so do static probes, whose `nop` is never moved.
+Probes on functions work, and so do static probes, whose `nop` is never moved. [Trapping the `syscall`'s own place](../unseen-calls.md) turned the
+gap into a crash, and hid every blocked call from debuggers. On 7.3 the kernel leaves the jump alone, and the read gets its 1,000 bytes.
 
 **Test.** `tests/bugs/programs/uprobe_before_a_call_skips_ring_bytes.sh` is expected to fail.
