@@ -9,7 +9,7 @@ used `posix_spawn` or `system`, or was static or written in Go.
 
 **Fix.** Both front ends now follow the same rule, and also count `pivot_root` and `setns`. The library's name is blanked in the program's first
 environment, which `system` and `popen` pass on. `posix_spawn` gets a copy without it. The loader blanks it in place at `execve`, since a goroutine's
-stack has no room for a copy. Left are `fexecve`, `execveat` and a raw `execve` with a copied environment under the library, a `vfork` child that
-installs the filter itself, and launchers in which no code of Nearwire's runs.
+stack has no room for a copy. Left are `execveat` and a raw `execve` with a copied environment under the library, and a `vfork` child that
+installs the filter itself. [Another entry](outside_launcher_prints_preload_error.md) has `fexecve`, and launchers in which no code of Nearwire's runs.
 
 **Test.** `tests/bugs/programs/sandboxed_spawn_prints_preload_error.sh`

@@ -51,8 +51,7 @@ class Examiner {
     const Found entry = find_command(process_.at("args").at(0));
     if (!S_ISREG(entry.status.st_mode)) return WayIn::kLibrary;
     const front::Script script(path_of(entry).c_str());
-    const WayIn way = way_for(script.interpreter() != nullptr ? find(script.interpreter()) : entry);
-    return way == WayIn::kLauncher && !is_plain(entry) ? WayIn::kLibrary : way;
+    return way_for(script.interpreter() != nullptr ? find(script.interpreter()) : entry, entry);
   }
 
  private:
@@ -83,16 +82,17 @@ class Examiner {
            getxattr(path_of(found).c_str(), "security.capability", nullptr, 0) < 0;
   }
 
-  [[nodiscard]] WayIn way_for(const Found& found) const {
+  [[nodiscard]] WayIn way_for(const Found& found, const Found& entry) const {
     if (!S_ISREG(found.status.st_mode)) return WayIn::kLibrary;
     const front::OpenFile file(path_of(found).c_str());
     const front::ElfFile program(file.descriptor());
     if (program.is_foreign()) return WayIn::kNone;
     const std::string front_end = variable_of(process_, "NEARWIRE_FRONT_END=").value_or("");
-    if (!program.valid() || front_end == "libc" || !is_plain(found)) return WayIn::kLibrary;
-    if (program.segment(PT_INTERP) == nullptr) return WayIn::kLauncher;
+    if (!program.valid()) return WayIn::kLibrary;
+    const bool may_launch = front_end != "libc" && is_plain(found) && is_plain(entry);
+    if (program.segment(PT_INTERP) == nullptr) return may_launch ? WayIn::kLauncher : WayIn::kNone;
     char linker[PATH_MAX];
-    const bool needs_loader = front_end == "raw" || program.is_go();
+    const bool needs_loader = may_launch && (front_end == "raw" || program.is_go());
     return needs_loader && program.read_interpreter(linker) && is_plain(find(linker)) ? WayIn::kLauncher
                                                                                       : WayIn::kLibrary;
   }

@@ -13,13 +13,13 @@ std::optional<std::string> variable_of(const nlohmann::json& process, std::strin
 void set_variable(nlohmann::json& process, std::string_view name, const std::string& value);
 
 enum class WayIn : uint8_t {
-  kNone,      // the program is for another processor, and its dynamic linker would complain of the library
+  kNone,      // the program is for another processor, or is static and cannot get the loader
   kLibrary,   // the runtime executes the program itself, with the library in LD_PRELOAD
   kLauncher,  // the program needs the loader, and would start just the same if `nearwire run` executed it
 };
 
 // The runtime executes with rights that a launcher no longer has, and reports a failure in its own way. So
-// any doubt means kLibrary. `system` is the "linux" part of the container's configuration.
+// any doubt rules kLauncher out. `system` is the "linux" part of the container's configuration.
 WayIn way_in(const nlohmann::json& process, const FileTree& files, const nlohmann::json& system);
 
 }  // namespace nearwire::runtime

@@ -83,11 +83,9 @@ bool changes_with_exec(std::string_view path) {
   return path.starts_with("/proc/") || (path.starts_with("/dev/") && !path.starts_with("/dev/shm/"));
 }
 
-bool wants_loader(const char* path, const ElfFile& program, bool all_programs) {
-  if (!program.valid()) return false;
+bool wants_loader(const ElfFile& program, bool all_programs) {
   // A static file without sections has been packed, and unpacks code that the loader would never see.
-  if (program.segment(PT_INTERP) == nullptr)
-    return program.header().e_shnum != 0 && !std::string_view(path).ends_with(kLoaderName);
+  if (program.segment(PT_INTERP) == nullptr) return program.header().e_shnum != 0;
   char linker[256];
   if (!program.read_interpreter(linker)) return false;
   return (all_programs || program.is_go()) && is_plain_executable(linker);
@@ -95,21 +93,25 @@ bool wants_loader(const char* path, const ElfFile& program, bool all_programs) {
 
 enum class Need { kNothing, kLoader, kNoLibrary };
 
-Need need_of(const char* path, const ElfFile& program, const Settings& settings) {
+// `executed` is the program's own path, or its script's.
+Need need_of(const char* executed, const char* path, const ElfFile& program, const Settings& settings) {
   if (program.is_foreign()) return Need::kNoLibrary;
-  return !settings.no_programs && !settings.under_valgrind && !changes_with_exec(path) &&
-                 wants_loader(path, program, settings.all_programs) && is_plain_executable(path)
-             ? Need::kLoader
-             : Need::kNothing;
+  if (!program.valid() || settings.under_valgrind || std::string_view(path).ends_with(kLoaderName))
+    return Need::kNothing;
+  const auto can_be_loaded = [](const char* file) {
+    return !changes_with_exec(file) && is_plain_executable(file);
+  };
+  if (!settings.no_programs && wants_loader(program, settings.all_programs) && can_be_loaded(path) &&
+      (executed == path || can_be_loaded(executed)) && keeps_security_label(executed))
+    return Need::kLoader;
+  return program.segment(PT_INTERP) == nullptr ? Need::kNoLibrary : Need::kNothing;
 }
 
 Need need_of_script(const char* script, const Settings& settings) {
   const Script header(script);
   const char* path = header.interpreter();
   if (struct stat status = {}; path == nullptr || !is_regular(path, status)) return Need::kNothing;
-  const Need need = need_of(path, ElfFile(OpenFile(path).descriptor()), settings);
-  return need == Need::kLoader && (changes_with_exec(script) || !is_plain_executable(script)) ? Need::kNothing
-                                                                                              : need;
+  return need_of(script, path, ElfFile(OpenFile(path).descriptor()), settings);
 }
 
 // Whether the kernel will run this with a dynamic linker. A Go program may have one and no libc.
@@ -150,6 +152,11 @@ char** copy_all_but(std::string_view name, std::span<char* const> variables, cha
 }
 
 }  // namespace
+
+const char* PathOfFile::path() const {
+  struct stat status = {};
+  return is_regular(path_.text(), status) ? path_.text() : nullptr;
+}
 
 FoundInPath::FoundInPath(const char* name, const char* folders) {
   const std::string_view file = name;
@@ -202,9 +209,8 @@ Route::Route(const char* path, char* const* environment) : path_(path), environm
   if (need == Need::kNothing && path != nullptr) {
     const ElfFile program(file_.emplace(path).descriptor());
     is_script_ = !program.has_our_format() && !program.is_foreign();
-    need = is_script_ ? need_of_script(path, settings) : need_of(path, program, settings);
+    need = is_script_ ? need_of_script(path, settings) : need_of(path, path, program, settings);
   }
-  if (need == Need::kLoader && !keeps_security_label(path)) need = Need::kNothing;
   if (need == Need::kNoLibrary) preloads_ = settings.preloads;
   if (need == Need::kLoader) folder_ = settings.folder;
   if (need != Need::kLoader || is_script_) file_.reset();

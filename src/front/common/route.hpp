@@ -7,6 +7,7 @@
 //
 // A dynamic linker complains of a library that it cannot load, on a descriptor that may be a connection. So
 // the library is left out of LD_PRELOAD where it is out of reach, and for a program of another architecture.
+// So it is for a static program that does not get the loader, which would pass it on to either.
 //
 // Nothing here uses libc or allocates, so it is safe after vfork.
 #pragma once
@@ -16,6 +17,7 @@
 #include <string_view>
 
 #include "front/common/elf_file.hpp"
+#include "front/common/text.hpp"
 
 namespace nearwire::front {
 
@@ -34,7 +36,7 @@ class Route {
   // `path` is null for a program that has none.
   Route(const char* path, char* const* environment);
 
-  // For a process that may make no call of its own, and whose child might not find the library.
+  // For a process that may make no call of its own.
   static Route without_library(char* const* environment);
 
   // Whether the program can be executed just as its caller asked.
@@ -83,6 +85,18 @@ bool library_is_out_of_reach(char* const* environment);
 
 // Whether executing exactly this is sure to start a guest, by the library or because it is the loader.
 bool starts_guest(const char* path, char* const* environment);
+
+// A path for a program that is executed by its descriptor. Its Route never leads to the loader.
+class PathOfFile {
+ public:
+  explicit PathOfFile(int descriptor) { path_ << "/proc/self/fd/" << descriptor; }
+
+  // Null if there is none.
+  [[nodiscard]] const char* path() const;
+
+ private:
+  Text<32> path_;
+};
 
 // The file that execvp would choose for `name`. `folders` is the value of PATH, or null.
 class FoundInPath {

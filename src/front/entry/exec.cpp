@@ -41,7 +41,8 @@ long route_and_execute(guest::Call call) {
   const long* arg = plain_arguments_of(call);
   long& variables = call.arg[call.number == SYS_execve ? 2 : 3];
   if (!can_read_environment(guest::pointer<char* const>(variables))) return guest::kPass;
-  const Route route(arg != nullptr ? guest::pointer<const char>(arg[0]) : nullptr,
+  const PathOfFile file(static_cast<int>(call.arg[0]));
+  const Route route(arg != nullptr ? guest::pointer<const char>(arg[0]) : file.path(),
                     guest::pointer<char* const>(variables));
   long result = 0;
   route.try_loader([&](const char* loader, char* const* environment) {

@@ -45,8 +45,8 @@ void before_root_changes() {
   if (is_blind) lose_library();
 }
 
-bool may_be_out_of_reach() {
-  return is_lost;
+bool may_pass_library_on(std::string_view trial) {
+  return trial == "yes" && !is_lost;
 }
 
 }  // namespace nearwire::front

@@ -1,7 +1,10 @@
 // Whether the library is still within reach of a process that may make no call of its own, and so cannot look
 // for it at an exec (see common/route.hpp). It looks one last time before that, and takes the library for
-// lost after any later change of its root.
+// lost after any later change of its root. Nor can it tell whether the next program is a static one. So it
+// passes the library on only with a new assurance, without which its descendants stay on TCP anyway.
 #pragma once
+
+#include <string_view>
 
 #include "guest/sys/call.hpp"
 
@@ -17,9 +20,8 @@ bool can_look_for_library();
 bool changes_root(const guest::Call& call);
 void before_root_changes();
 
-// The library's name is then gone from the LD_PRELOAD that the program started with. The program may have
-// made copies.
-bool may_be_out_of_reach();
+// For a process that cannot look. `trial` is the next program's value of kTrialVariable.
+bool may_pass_library_on(std::string_view trial);
 
 // The library and the loader each define this.
 char* const* programs_environment();

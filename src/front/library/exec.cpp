@@ -8,7 +8,6 @@
 
 #include "front/common/route.hpp"
 #include "front/common/text.hpp"
-#include "front/entry/reach.hpp"
 #include "front/library/library.hpp"
 #include "front/library/objects.hpp"
 
@@ -22,6 +21,7 @@ namespace {
 
 NEARWIRE_HIDDEN hidden_execve{"execve"};
 NEARWIRE_HIDDEN hidden_execvpe{"execvpe"};
+NEARWIRE_HIDDEN hidden_fexecve{"fexecve"};
 
 enum class Lookup { kPath, kName };
 
@@ -32,7 +32,8 @@ int execute(Hidden& hidden, Lookup lookup, const char* program, char* const* arg
     return reinterpret_cast<decltype(&execve)>(hidden.get())(path, arguments, variables);
   };
   const auto start_program = [&](char* const* variables) { return start(program, variables); };
-  if (may_be_out_of_reach()) return Route::without_library(environment).without_loader(start_program);
+  if (must_leave_out_library(environment))
+    return Route::without_library(environment).without_loader(start_program);
   if (program == nullptr || !must_route_programs()) return start(program, environment);
   std::optional<FoundInPath> found;
   const Route route(
@@ -72,6 +73,16 @@ NEARWIRE_EXPORT(execvpe, (const char* name, char* const* arguments, char* const*
 
 NEARWIRE_EXPORT(execvp, (const char* name, char* const* arguments)) {
   return execute(hidden_execvpe, Lookup::kName, name, arguments, environ);
+}
+
+NEARWIRE_EXPORT(fexecve, (int file, char* const* arguments, char* const* environment)) {
+  start_library();
+  const auto start = [&](char* const* variables) {
+    return reinterpret_cast<decltype(&fexecve)>(hidden_fexecve.get())(file, arguments, variables);
+  };
+  if (must_leave_out_library(environment)) return Route::without_library(environment).without_loader(start);
+  if (!must_route_programs()) return start(environment);
+  return Route(PathOfFile(file).path(), environment).without_loader(start);
 }
 
 #define NEARWIRE_EXPORT_LIST(name, hidden, lookup, has_environment)                         \

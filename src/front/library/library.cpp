@@ -10,6 +10,7 @@
 #include "front/common/route.hpp"
 #include "front/common/sandbox.hpp"
 #include "front/common/system.hpp"
+#include "front/common/text.hpp"
 #include "front/entry/calls.hpp"
 #include "front/entry/reach.hpp"
 #include "front/library/objects.hpp"
@@ -217,6 +218,12 @@ bool is_undecided() {
 
 bool must_route_programs() {
   return routes_programs;
+}
+
+bool must_leave_out_library(char* const* environment) {
+  if (can_look_for_library()) return false;
+  const char* trial = value_in(environment, kTrialVariable);
+  return !may_pass_library_on(trial != nullptr ? trial : "");
 }
 
 char* const* programs_environment() {

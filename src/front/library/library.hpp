@@ -25,4 +25,7 @@ void stay_out();
 // Whether a Go or static program that is executed would miss the loader, unless the library sees to it.
 bool must_route_programs();
 
+// Whether a program with this environment must be executed without the library, as entry/reach.hpp says.
+bool must_leave_out_library(char* const* environment);
+
 }  // namespace nearwire::front

@@ -112,7 +112,7 @@ void* watch_call(const long* arguments) {
 }
 
 template <Hidden& hidden>
-void* watch_spawn(const long* /*arguments*/) {
+void* watch_spawn(const long* given) {
   constexpr decltype(&posix_spawn) kSpawnWithoutLibrary =
       [](pid_t* child, const char* program, const posix_spawn_file_actions_t* actions,
          const posix_spawnattr_t* attributes, char* const* arguments, char* const* environment) {
@@ -121,7 +121,9 @@ void* watch_spawn(const long* /*arguments*/) {
                                                                         arguments, variables);
         });
       };
-  return may_be_out_of_reach() ? reinterpret_cast<void*>(kSpawnWithoutLibrary) : nullptr;
+  return must_leave_out_library(guest::pointer<char* const>(given[5]))
+             ? reinterpret_cast<void*>(kSpawnWithoutLibrary)
+             : nullptr;
 }
 
 bool never(const long* /*arguments*/) {

@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "front/common/route.hpp"
+#include "front/common/sandbox.hpp"
 #include "front/common/system.hpp"
 #include "front/common/text.hpp"
 #include "front/entry/exec.hpp"
@@ -151,12 +152,19 @@ bool spells_own_file(std::string_view path) {
   return process == "self" || process == "thread-self" || process == (Text<16>() << own_process_id()).view();
 }
 
-// In place, since a goroutine's stack has no room for a copy.
-void leave_out_library(char* const* environment) {
+template <typename Visit>
+void for_each_value_of(std::string_view name, char* const* environment, Visit visit) {
   for (; page_can_be_read(static_cast<const void*>(environment)) && *environment != nullptr; ++environment) {
-    if (text_at(*environment, page_can_be_read).starts_with(kPreload))
-      blank_library_in(*environment + kPreload.size(), try_to_overwrite);
+    if (text_at(*environment, page_can_be_read).starts_with(name)) visit(*environment + name.size());
   }
+}
+
+// In place, since a goroutine's stack has no room for a copy.
+void mind_library(char* const* environment) {
+  const char* trial = "";
+  for_each_value_of(kTrialVariable, environment, [&trial](const char* value) { trial = value; });
+  if (may_pass_library_on(trial)) return;
+  for_each_value_of(kPreload, environment, [](char* value) { blank_library_in(value, try_to_overwrite); });
 }
 
 }  // namespace
@@ -190,8 +198,8 @@ std::optional<long> disguise(const guest::Call& call) {
 }
 
 long disguise_under_filter(const guest::Call& call) {
-  if (may_be_out_of_reach() && (call.number == SYS_execve || call.number == SYS_execveat))
-    leave_out_library(guest::pointer<char* const>(call.arg[path_argument(call.number) + 2]));
+  if (!can_look_for_library() && (call.number == SYS_execve || call.number == SYS_execveat))
+    mind_library(guest::pointer<char* const>(call.arg[path_argument(call.number) + 2]));
   const auto* path = guest::pointer<const char>(call.arg[path_argument(call.number)]);
   if (!follows_link(call) || !spells_own_file(text_at(path, page_can_be_read))) return guest::kPass;
   const long result = guest::make(with_path(call, link_to_program.text()));

@@ -176,6 +176,8 @@ Loaded load(const OpenFile& file, const char* path, const char* executed, FirstS
 // only a guest can read, so one is started to hand them back.
 [[noreturn]] void execute_plainly(const char* path, int file, const FirstStack& stack) {
   guest::start(stack.environment());
+  if (const char* preloads = value_in(stack.environment(), kPreload))
+    blank_library_in(const_cast<char*>(preloads));
   guest::dispatch(guest::call_of(SYS_execve, path, stack.arguments(), stack.environment()));
   guest::dispatch({SYS_execveat,
                    {file, guest::word(""), guest::word(stack.arguments()), guest::word(stack.environment()),

@@ -9,11 +9,13 @@
 cat >confine.c <<'END'
 #include <errno.h>
 #include <seccomp.h>
+#include <stdlib.h>
 #include <sys/socket.h>
 #include <unistd.h>
 int main(int count, char **arguments) {
   scmp_filter_ctx filter = seccomp_init(SCMP_ACT_ALLOW);
   seccomp_rule_add(filter, SCMP_ACT_ERRNO(EPERM), SCMP_SYS(shutdown), 1, SCMP_A1(SCMP_CMP_EQ, CONTROL ? SHUT_WR : SHUT_RD));
+  setenv("NEARWIRE_SECCOMP_TRIAL", "yes", 1);
   return seccomp_load(filter) ? 2 : execvp(arguments[1], arguments + 1);
 }
 END
@@ -27,5 +29,5 @@ int main(void) {
 }
 END
 gcc -w -DCONTROL=$control confine.c -o confine -lseccomp && gcc -w client.c -o client || exit 2
-compare_tails ./confine env NEARWIRE_SECCOMP_TRIAL=yes ./client
+compare_tails ./confine ./client
 exit $result

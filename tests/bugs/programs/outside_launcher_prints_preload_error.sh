@@ -1,24 +1,23 @@
 #!/bin/bash
-# Open: no code of Nearwire's runs in that launcher.
+# A static launcher does not get the loader, as under a seccomp filter that nobody has vouched for. It passed LD_PRELOAD
+# into a chroot, where the linker complains on standard error. So did a launcher with a filter that gave fexecve a
+# copied environment.
 #
-# A static launcher inherits a seccomp filter that nobody has vouched for, and so does not get the loader. It passes
-# LD_PRELOAD into a chroot, where the linker complains on standard error.
-#
-# `control` leaves out the filter.
-# shellcheck source=lab.sh
-. "$(dirname "$0")/lab.sh"
+# `control` leaves out the filter, and the other reasons for having no loader.
+# shellcheck source=launcher.sh
+. "$(dirname "$0")/launcher.sh"
 
-cat >step.c <<'END'
-#include <seccomp.h>
-#include <string.h>
-#include <unistd.h>
-int main(int count, char **arguments) {
-  if (!strcmp(arguments[1], "chroot") ? chroot("jail") : !CONTROL && seccomp_load(seccomp_init(SCMP_ACT_ALLOW))) return 2;
-  execv(arguments[2], arguments + 2);
-}
-END
-gcc -w -static -DCONTROL=$control step.c -o step -lseccomp || exit 2
-mkdir jail && ldd /bin/echo | grep -o '/[^ ]*' | xargs cp --parents -L -t jail /bin/echo || exit 2
-compare ./step filter ./step chroot /bin/echo 220 ready
-[[ $expected == "220 ready"* ]] || exit 2
+compare_greetings ./static f ./static c
+compare_greetings ./dynamic f ./static c
+compare_greetings ./dynamic fcx
+[ $control = 1 ] && exit $result
+compare_greetings ./dynamic x ./static c
+compare_greetings ./dynamic nx ./static c
+compare_greetings env NEARWIRE_FRONT_END=libc ./static c
+[[ $(run vm1 -- ./static f "$nw" run -- ./dynamic - ./static c /bin/echo 220 ready) == "220 ready"* ]] ||
+  { echo "a launcher that has inherited its filter passes the library on"; result=1; }
+for launcher in static dynamic; do
+  [[ $(run vm1 -- ./$launcher fv /usr/bin/printenv LD_PRELOAD) == */libnearwire.so* ]] ||
+    { echo "a $launcher launcher that vouches for its filter loses the library"; result=1; }
+done
 exit $result
