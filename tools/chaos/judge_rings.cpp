@@ -15,7 +15,6 @@ constexpr Time kForEver = std::numeric_limits<Time>::max();
 constexpr double kMiB = 1 << 20;
 constexpr uint64_t kBulkMessage = 16 << 10;
 constexpr double kRingBytes = kMiB;
-constexpr double kFirstBursts = 5 * kRingBytes;
 constexpr Time kPairing = 250 * kMillisecond;  // from a connect or a meeting
 constexpr Time kAgentRecovery = kSecond;
 constexpr Time kBetweenSamples = 1500 * kMillisecond;
@@ -161,11 +160,9 @@ class RingJudge {
  public:
   RingJudge(const Limits& limits, Verdict& verdict) : limits_(limits), verdict_(verdict) {}
 
-  // Less than a few MiB says nothing: a connection may send that much before it moves up. A writer never
-  // waits for a pool to grow, so its first few bursts spill too.
+  // Less than a few MiB says nothing: a connection may send that much before it moves up.
   void judge_bulk(const std::string& name, const Bytes& bytes, const std::string& details) {
-    if (bytes.due < 4 * kMiB || bytes.due_on_rings >= Limits::kLeastBulkShare * (bytes.due - kFirstBursts))
-      return;
+    if (bytes.due < 4 * kMiB || bytes.due_on_rings >= Limits::kLeastBulkShare * bytes.due) return;
     breach(fmt::format("{}: rings carried {:.1f} of {:.1f} MiB that were read in bulk from a co-resident VM",
                        name, bytes.due_on_rings / kMiB, bytes.due / kMiB),
            details);

@@ -14,10 +14,6 @@ namespace {
 
 using nlohmann::json;
 
-// A small budget is as good as spent long before half of it is granted: a bulk stream's pool needs this much
-// free.
-constexpr double kRoomForGrowth = 3 << 20;
-
 constexpr std::array kNames{
     "migration",    "broken-migration", "pause",       "vm-crash",   "host-crash", "vm-stop",  "vm-start",
     "program-kill", "agent-kill",       "agent-pause", "partition",  "loss",       "queue",    "split",
@@ -56,8 +52,7 @@ void take_line(Timeline& timeline, const json& line) {
   } else if (line.contains("granted")) {
     const json& sample = line["granted"];
     timeline.granted[sample.at("host")][sample.at("at")] =
-        (sample.at("bytes").get<double>() + kRoomForGrowth) /
-        std::max(sample.at("budget").get<double>(), 1.0);
+        sample.at("bytes").get<double>() / std::max(sample.at("budget").get<double>(), 1.0);
   } else if (line.contains("unanswered")) {
     const json& left = line["unanswered"];
     timeline.unanswered.push_back(
