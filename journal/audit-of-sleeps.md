@@ -59,8 +59,8 @@ after a queue. Neither can be tied to the soak's breaches of `rings-used`, whose
 
 ## What the generated sequences cannot do
 
-Each step must have one right answer, so they make no short write and no race. The `FlowControl` cases cover the first, and the `Stopped`
-cases now put a race at a chosen system call. A fixed seed has a price: fresh ones found [a false end of file](bugs/handed_back_reset_is_swallowed.md)
+Each step must have one right answer, so they have [few races](differential-testing.md). The `Stopped`
+cases put a race at a chosen system call. A fixed seed has a price: fresh ones found [a false end of file](bugs/handed_back_reset_is_swallowed.md)
 within four minutes. With that fixed, 175,000 more had no difference.
 
 Of the differential tests that 0.3.0 made less strict, the check that a stopped reader leaves room at once is back, since the hold has gone.

@@ -29,7 +29,7 @@ Most of the work on the driver went into giving each step one right answer.
 
 | What varied on plain TCP | What failed | What works |
 |---|---|---|
-| How much a large write takes | | Buffers forced to 16 MiB, at most 2 MiB unread, and one packet to a peer that may reset |
+| How much a large write takes | | Buffers forced to 16 MiB, and one packet by `sendfile` or `splice` to a peer that may reset |
 | The delayed ACK of a FIN raises an epoll edge | `TCP_QUICKACK` after each step: it sends nothing while the FIN is unread | A route with `quickack 1` |
 | A packet has not always arrived when its write returns | Waiting for `SIOCOUTQNSD`: 3 sequences in 50,000 differed and never again. In a later one that was caught, plain TCP was the late side | Waiting for the ACK |
 | A freeze cuts short `MSG_WAITALL`, `recvmmsg` and a blocking write that have part of their bytes | Several cases failed on the kernel once migrations were added, and a helper program exited on a short write. That looked like a hang in hand-back | No step inside such a call |
@@ -38,12 +38,19 @@ An end that is gone cannot wait for its last packet. So after a close, a reset o
 the driver polls both paths alike for up to 2 s, until they agree. Every answer on the way must be the mask from before or the
 final one. That such news comes at once is left to the cases.
 
-It waits in the same way in one more place: after a write to a reader that had shut down and then died. That death sends no
-packet, and only the reset that a write provokes tells of it. On TCP the end itself waits for its packet's answer, so the kernel's
-path does not need this wait. A write on a ring has no packet, and its answer comes through the agent. Without the wait, 57,216
-sequences showed no difference, because the agent is as a rule quicker than the driver. The wait stays, since a late agent would make
-one. The product could do without it only by sending over TCP whenever the peer has shut down and the ring is empty, and that is every
-write to a half-closed reader that keeps up.
+Release 0.3.0 also waited after a write to a reader that had shut down and died, and ended a standing child before such a death. Both hid
+faults of the product, and both have gone.
+
+Three kinds of step have no one right answer at each call, so the driver compares only what must agree.
+
+| Step | What is compared |
+|---|---|
+| A send through a 64 KiB buffer, in as many short writes as it takes | The total, and later the bytes. The edges for room are dropped |
+| A blocking read, peek or poll that races the peer's send, or sleeps through a migration | Its result |
+| A long send to a peer that resets | That both paths sent something, if the kernel's shows the reset |
+
+Up to 8 MiB may be unread. With buffers forced to 64 MiB a sequence differed, and the kernel was the cause: a socket in `TIME_WAIT` then announces
+a window of 0, which a hand-back's probe picks up as a keepalive does.
 
 ## What each found
 

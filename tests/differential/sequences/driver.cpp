@@ -24,7 +24,8 @@ constexpr int kAnswerLimitMs = 30'000;
 using Clock = std::chrono::steady_clock;
 constexpr std::chrono::seconds kRingsLimit{10};
 
-// One packet, so that a peer that resets on arriving data cannot cut the write short.
+// The kernel's own sendfile and splice go in steps, which may take the error of a peer that resets on
+// arriving data. So they send it one packet.
 constexpr uint32_t kOnePacket = 1000;
 
 void ask_runner(uint8_t request) {
@@ -38,6 +39,8 @@ struct Totals {
   uint64_t migrations = 0;
   uint64_t sends = 0;
   uint64_t sends_on_rings = 0;
+  uint64_t short_writes = 0;
+  uint64_t sleeps = 0;
 };
 
 class Driver {
@@ -68,7 +71,9 @@ class Driver {
   void report() const {
     std::cout << "{\"sequences\": " << totals_.sequences << ", \"steps\": " << totals_.steps
               << ", \"migrations\": " << totals_.migrations << ", \"sends\": " << totals_.sends
-              << ", \"sends_on_rings\": " << totals_.sends_on_rings << "}\n";
+              << ", \"sends_on_rings\": " << totals_.sends_on_rings
+              << ", \"short_writes\": " << totals_.short_writes << ", \"sleeps\": " << totals_.sleeps
+              << "}\n";
   }
 
  private:
@@ -120,16 +125,26 @@ class Driver {
     }
   }
 
-  Answer ask(int path, const Step& step) {
+  // A peer that resets on arriving data cuts a long write short at any byte.
+  bool are_both_cut_by_reset(const Step& step, const Answer& kernel, const Answer& nearwire) {
+    return step.action == Action::kSend && step.size > kOnePacket && kernel.result > 0 &&
+           nearwire.result > 0 && kernel.sigpipes == nearwire.sigpipes && from_[step.end].refused &&
+           (ask(0, {Action::kPoll, step.end}).result & kErr) != 0;
+  }
+
+  void tell(int path, const Step& step) { send(ends_[path][step.end], &step, sizeof step, MSG_NOSIGNAL); }
+
+  Answer hear(int path, const Step& step) {
     const int end = ends_[path][step.end];
     Answer answer;
-    if (send(end, &step, sizeof step, MSG_NOSIGNAL) < 0 || mask(end, kIn, kAnswerLimitMs) == 0 ||
-        read(end, &answer, sizeof answer) != sizeof answer) {
+    if (mask(end, kIn, kAnswerLimitMs) == 0 || read(end, &answer, sizeof answer) != sizeof answer) {
       log_ << step << ": ";
       give_up("the end died or hangs");
     }
     return answer;
   }
+
+  Answer ask(int path, const Step& step) { return tell(path, step), hear(path, step); }
 
   // The connections stay as they are, for the runner to look at.
   [[noreturn]] void give_up(const char* reason) {
@@ -158,10 +173,16 @@ class Driver {
     watches_[0] = watches_[1] = {};
     undisturbed_ = true;
     is_pinned_ = false;
+    is_plain_stream_ = true;
+  }
+
+  static bool is_sent_by(const Step& step, std::string_view way) {
+    return (step.action == Action::kSend || step.action == Action::kTrickle) &&
+           kSendWays[step.variant] == way;
   }
 
   static bool is_splice(const Step& step) {
-    return (step.action == Action::kSend && kSendWays[step.variant] == std::string_view("splice")) ||
+    return is_sent_by(step, "splice") ||
            (step.action == Action::kRecv && kRecvWays[step.variant] == std::string_view("splice"));
   }
 
@@ -185,7 +206,10 @@ class Driver {
   }
 
   void perform(Step step) {
-    Direction& out = from_[step.end];
+    const Direction& out = from_[step.end];
+    const uint64_t room = kMostUnread - std::min<uint64_t>(out.sent - out.taken, kMostUnread);
+    if (step.action == Action::kTrickle && (!is_plain_stream_ || step.size > room))
+      step.action = Action::kSend;
     is_pinned_ |= changes_hands(step) || is_splice(step);
     if (may_hand_back(step) || is_pinned_) undisturbed_ = false;
     switch (step.action) {
@@ -195,10 +219,15 @@ class Driver {
         if (rejoin()) return;
         log_ << "the connection did not move to rings";
         return fail();
+      case Action::kTrickle:
+        return trickle(step);
+      case Action::kAwait:
+        return is_plain_stream_ ? sleep_until_sent(step) : void();
       case Action::kChildSend:
       case Action::kSend:
-        step.size =
-            std::min<uint64_t>(step.size, out.refused ? kOnePacket : kMostUnread - (out.sent - out.taken));
+        step.size = std::min<uint64_t>(step.size, room);
+        if (out.refused && (is_sent_by(step, "sendfile") || is_sent_by(step, "splice")))
+          step.size = std::min(step.size, kOnePacket);
         break;
       case Action::kDie:
       case Action::kShutdown:
@@ -208,7 +237,7 @@ class Driver {
         [[fallthrough]];
       case Action::kUrgent:
       case Action::kLowWater:
-        undisturbed_ = false;
+        undisturbed_ = is_plain_stream_ = false;
         break;
       default:
         break;
@@ -227,14 +256,37 @@ class Driver {
     totals_.sends_on_rings += sends && answer.ring_bytes > 0 ? 1 : 0;
   }
 
+  // Each path has its own short writes, and so its own edges for room.
+  void trickle(const Step& step) {
+    totals_.short_writes += compare(step).short_writes;
+    if ((watches_[step.end].edge_events & kOut) == 0) return;
+    for (int path = 0; path < 2; ++path) ask(path, {Action::kEvents, step.end});
+  }
+
+  // The sleep races the send, or lasts through a migration.
+  void sleep_until_sent(const Step& step) {
+    const Direction& in = from_[1 - step.end];
+    totals_.sleeps += in.sent == in.taken ? 1 : 0;
+    for (int path = 0; path < 2; ++path) tell(path, step);
+    if (step.size % 2 == 1) migrate(step.size / 2 % 2);
+    compare({Action::kSend, static_cast<uint8_t>(1 - step.end), 0, step.size});
+    const Answer kernel = hear(0, step);
+    judge(step, kernel, hear(1, step));
+  }
+
   Answer compare(Step step) {
     step.offset = from_[step.end].sent;
     const Answer kernel = ask(0, step);
-    const Answer nearwire = ask(1, step);
+    return judge(step, kernel, ask(1, step));
+  }
+
+  Answer judge(const Step& step, const Answer& kernel, const Answer& nearwire) {
     const Action action = step.action;
-    const bool sends = action == Action::kSend || action == Action::kUrgent || action == Action::kChildSend;
+    const bool sends = action == Action::kSend || action == Action::kTrickle || action == Action::kUrgent ||
+                       action == Action::kChildSend;
     log_ << step << " -> " << Outcome{kernel.result} << (nearwire.ring_bytes > 0 ? " (ring)\n" : "\n");
-    if (!is_spurious_edge(step, kernel, nearwire) && !nearwire.same_as(kernel)) {
+    if (!is_spurious_edge(step, kernel, nearwire) && !nearwire.same_as(kernel) &&
+        !are_both_cut_by_reset(step, kernel, nearwire)) {
       log_ << "  but Nearwire gave " << Outcome{nearwire.result}
            << (nearwire.digest != kernel.digest ? ", other bytes" : "") << ", SIGPIPEs " << nearwire.sigpipes
            << " for " << kernel.sigpipes;
@@ -243,6 +295,7 @@ class Driver {
     const long count = std::max(kernel.result, 0L);
     if (sends) from_[step.end].sent += count;
     if (action == Action::kFork || action == Action::kChildRecv ||
+        (action == Action::kAwait && kAwaitWays[step.variant] == std::string("read")) ||
         (action == Action::kRecv && kRecvWays[step.variant] != std::string("peek"))) {
       from_[1 - step.end].taken += count;
     }
@@ -312,6 +365,7 @@ class Driver {
   bool apart_ = false;
   bool undisturbed_ = true;  // no step so far may keep the connection on TCP for good
   bool is_pinned_ = false;
+  bool is_plain_stream_ = true;  // it has had no ending, urgent data or low-water mark
   Direction from_[2];
   Watching watches_[2];
   std::ostringstream log_{std::ios::ate};

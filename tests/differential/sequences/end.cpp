@@ -33,6 +33,9 @@ using base::Descriptor;
 volatile sig_atomic_t sigpipes = 0;
 char* program;
 
+constexpr int kBuffer = 2 * kMostUnread;
+constexpr size_t kPipeBytes = 1 << 20;
+
 // A process that is killed by this signal has left a successor.
 constexpr int kSucceeded = SIGTERM;
 
@@ -61,17 +64,16 @@ std::array<Descriptor, 2> descriptor_pair(int (*make)(int*)) {
   return {Descriptor(ends[0]), Descriptor(ends[1])};
 }
 
-// A pipe with room for any one step's bytes.
 std::array<Descriptor, 2> new_pipe() {
   auto ends = descriptor_pair(pipe);
-  must(fcntl(ends[1].get(), F_SETPIPE_SZ, 1 << 20), "F_SETPIPE_SZ");
+  must(fcntl(ends[1].get(), F_SETPIPE_SZ, kPipeBytes), "F_SETPIPE_SZ");
   return ends;
 }
 
 int new_socket(int family) {
   const int made = must(socket(family, SOCK_STREAM, 0), "socket");
   set_option(made, TCP_NODELAY, 1, IPPROTO_TCP);
-  for (const int buffer : {SO_RCVBUFFORCE, SO_SNDBUFFORCE}) set_option(made, buffer, 8 * kMostUnread);
+  for (const int buffer : {SO_RCVBUFFORCE, SO_SNDBUFFORCE}) set_option(made, buffer, kBuffer);
   return made;
 }
 
@@ -88,16 +90,17 @@ class End {
 
   Answer perform(const Step& step) {
     received_.clear();
-    sigpipes = 0;
+    sigpipes = short_writes_ = 0;
     const Action action = step.action;
     // Looking for a mailbox that is not there is slow.
     const bool counts = action == Action::kSend && getenv("LD_PRELOAD") != nullptr;
     const uint64_t before = counts ? ring_bytes_written() : 0;
     const long result = outcome_of(call(step)).value;
-    if (result >= 0 && (action == Action::kSend || action == Action::kUrgent || action == Action::kShutdown))
+    if (result >= 0 && (action == Action::kSend || action == Action::kTrickle || action == Action::kUrgent ||
+                        action == Action::kShutdown))
       await_acknowledgement();
-    return {result, std::hash<std::string>{}(received_), sigpipes,
-            counts ? ring_bytes_written() - before : 0};
+    return {result, std::hash<std::string>{}(received_), sigpipes, counts ? ring_bytes_written() - before : 0,
+            static_cast<uint64_t>(short_writes_)};
   }
 
  private:
@@ -106,6 +109,10 @@ class End {
     switch (step.action) {
       case Action::kSend:
         return send_by(kSendWays[step.variant], pattern(step.size, step.offset));
+      case Action::kTrickle:
+        return trickle(kSendWays[step.variant], pattern(step.size, step.offset));
+      case Action::kAwait:
+        return await_byte(kAwaitWays[step.variant]);
       case Action::kUrgent:
         return send(own, pattern(step.size, step.offset).data(), step.size, MSG_OOB);
       case Action::kRecv:
@@ -188,8 +195,31 @@ class End {
       return sendfile(own, file.get(), nullptr, bytes.size());
     }
     const auto ends = new_pipe();
+    bytes.resize(std::min(bytes.size(), kPipeBytes));
     must(write(ends[1].get(), bytes.data(), bytes.size()), "filling a pipe");
     return splice(ends[0].get(), nullptr, own, nullptr, bytes.size(), 0);
+  }
+
+  long trickle(std::string_view way, const std::string& bytes) {
+    const int own = socket_.get();
+    set_option(own, SO_SNDBUFFORCE, 32 << 10);
+    long sent = 0;
+    for (; sent < std::ssize(bytes) && mask(own, kOut, 20'000) == kOut; ++short_writes_) {
+      const long count = send_by(way, bytes.substr(sent));
+      if (count < 0 && errno != EAGAIN) return count;
+      sent += std::max(count, 0L);
+    }
+    --short_writes_;
+    set_option(own, SO_SNDBUFFORCE, kBuffer);
+    return sent;
+  }
+
+  long await_byte(std::string_view way) {
+    if (way == "poll") return mask(socket_.get(), kIn, -1);
+    set_nonblocking(socket_.get(), false);
+    const long result = receive(way, 1);
+    set_nonblocking(socket_.get());
+    return result;
   }
 
   long receive(std::string_view way, size_t size) {
@@ -363,6 +393,7 @@ class End {
   pid_t child_ = 0;  // that stands by
   Descriptor to_child_;
   std::string received_;
+  int short_writes_ = 0;
 };
 
 // The listener outlives each process that serves. One that is killed is replaced.

@@ -10,10 +10,11 @@ rc::Gen<Number> below(size_t limit, Number least = 0) {
 
 // Mostly small, often across a chunk or a block of a channel's pool, and now and then enough to spill.
 rc::Gen<uint32_t> sizes() {
-  return rc::gen::weightedOneOf<uint32_t>({{8, below<uint32_t>(20)},
-                                           {6, below<uint32_t>(1200)},
-                                           {3, below<uint32_t>(70'000)},
-                                           {1, below<uint32_t>(1'000'000)}});
+  return rc::gen::weightedOneOf<uint32_t>({{32, below<uint32_t>(20)},
+                                           {24, below<uint32_t>(1200)},
+                                           {12, below<uint32_t>(70'000)},
+                                           {4, below<uint32_t>(1'000'000)},
+                                           {1, below<uint32_t>(4'000'000)}});
 }
 
 rc::Gen<Step> steps_of(Action action, size_t variants = 1, rc::Gen<uint32_t> size = rc::gen::just(0U)) {
@@ -32,6 +33,8 @@ std::vector<Kind> kinds_of_step(size_t rare) {
   return {
       {90, steps_of(Action::kSend, std::size(kSendWays), sizes())},
       {80, steps_of(Action::kRecv, std::size(kRecvWays), sizes())},
+      {6, steps_of(Action::kTrickle, std::size(kSendWays), below<uint32_t>(300'000, 1))},
+      {6, steps_of(Action::kAwait, std::size(kAwaitWays), below<uint32_t>(20, 1))},
       {25, steps_of(Action::kPoll)},
       {15, steps_of(Action::kUnread)},
       {12 + 3 * rare, steps_of(Action::kWatch, std::size(kWatchModes))},
@@ -129,7 +132,9 @@ std::vector<std::vector<Step>> rare_sequences() {
 
 std::ostream& operator<<(std::ostream& out, const Step& step) {
   out << (step.end == 0 ? "client " : "server ") << kActionNames[static_cast<int>(step.action)];
-  if (step.action == Action::kSend) out << " by " << kSendWays[step.variant];
+  if (step.action == Action::kAwait) out << " by " << kAwaitWays[step.variant];
+  if (step.action == Action::kSend || step.action == Action::kTrickle)
+    out << " by " << kSendWays[step.variant];
   if (step.action == Action::kRecv) out << " by " << kRecvWays[step.variant];
   if (step.action == Action::kFork) out << " by " << kReaderWays[step.variant];
   if (step.action == Action::kDismiss) out << " by " << kDismissals[step.variant];

@@ -8,9 +8,11 @@
 namespace nearwire::differential {
 
 enum class Action : uint8_t {
-  kSend,    // `size` bytes of the pattern from `offset`, by kSendWays[variant]
-  kUrgent,  // the same with MSG_OOB
-  kRecv,    // at most `size` bytes, by kRecvWays[variant]
+  kSend,     // `size` bytes of the pattern from `offset`, by kSendWays[variant]
+  kUrgent,   // the same with MSG_OOB
+  kTrickle,  // as kSend, through a send buffer so small that it takes many short writes
+  kAwait,  // sleeps by kAwaitWays[variant] until the other end sends `size` bytes. If that is odd, a VM moves
+  kRecv,   // at most `size` bytes, by kRecvWays[variant]
   kPoll,
   kUnread,  // FIONREAD
   kAtMark,
@@ -41,10 +43,10 @@ enum class Action : uint8_t {
   kAccept,
 };
 inline constexpr const char* kActionNames[] = {
-    "send",    "urgent",    "recv",       "poll",       "unread",   "at_mark", "error", "in_line",
-    "peer",    "low_water", "watch",      "events",     "shutdown", "close",   "reset", "duplicate",
-    "fork",    "stand_by",  "child_recv", "child_send", "dismiss",  "succeed", "pass",  "die",
-    "migrate", "rejoin",    "port",       "connect",    "accept"};
+    "send",  "urgent",    "trickle", "await",     "recv",       "poll",       "unread",   "at_mark",
+    "error", "in_line",   "peer",    "low_water", "watch",      "events",     "shutdown", "close",
+    "reset", "duplicate", "fork",    "stand_by",  "child_recv", "child_send", "dismiss",  "succeed",
+    "pass",  "die",       "migrate", "rejoin",    "port",       "connect",    "accept"};
 
 inline constexpr const char* kReaderWays[] = {"fork", "exec", "exec-outside", "spawn", "spawn-outside"};
 inline constexpr const char* kDismissals[] = {"exit", "close", "kill"};
@@ -52,10 +54,12 @@ inline constexpr const char* kSuccessions[] = {"exec", "exit", "close", "kill"};
 inline constexpr const char* kSendWays[] = {"write", "send", "writev", "sendmsg", "sendfile", "splice"};
 inline constexpr const char* kRecvWays[] = {"read",   "recv",  "readv",   "recvmsg", "peek",
                                             "splice", "trunc", "waitall", "oob"};
+inline constexpr const char* kAwaitWays[] = {"read", "peek", "poll"};
 inline constexpr const char* kWatchModes[] = {"level", "edge", "oneshot", "none", "edge-in", "edge-out"};
 
-// Each socket's buffers are forced to hold this much many times over, so that no write is ever short.
-inline constexpr uint32_t kMostUnread = 2 << 20;
+// Each socket's buffers are forced to hold this much four times over, so that only a kTrickle's
+// writes are short.
+inline constexpr uint32_t kMostUnread = 8 << 20;
 
 struct Step {
   Action action = Action::kPoll;
@@ -71,6 +75,7 @@ struct Answer {
   uint64_t digest = 0;  // of the bytes received
   int sigpipes = 0;
   uint64_t ring_bytes = 0;  // that the step wrote
+  uint64_t short_writes = 0;
 
   [[nodiscard]] bool same_as(const Answer& other) const {
     return result == other.result && digest == other.digest && sigpipes == other.sigpipes;
