@@ -1,6 +1,7 @@
 // What /proc and pidfds tell of processes and descriptors.
 #pragma once
 
+#include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/statfs.h>
 #include <sys/wait.h>
@@ -14,6 +15,11 @@
 #include "guest/sys/standard_numbers.hpp"
 
 namespace nearwire::guest {
+
+// The library's comparison would call memcmp.
+inline bool is_same(std::string_view one, std::string_view other) {
+  return std::ranges::equal(one, other, [](char a, char b) { return a == b; });
+}
 
 // A zombie counts as dead: its parent may be the caller.
 inline bool is_alive(uint32_t process) {
@@ -58,13 +64,18 @@ inline bool is_anonymous(int descriptor) {
   return sys(SYS_fstatfs, descriptor, &system) == 0 && system.f_type == ANON_INODE_FS_MAGIC;
 }
 
+// Whether the symbolic link says just that, in under 32 letters. Empty if it may not be read.
+inline std::optional<bool> link_says(long folder, const char* path, std::string_view text) {
+  char found[32];
+  const long size = sys(SYS_readlinkat, folder, path, found, sizeof found);
+  if (size == -EACCES) return std::nullopt;
+  return size > 0 && is_same({found, found + size}, text);
+}
+
 inline bool is_io_uring(int descriptor) {
-  constexpr std::string_view kName = "anon_inode:[io_uring]";
-  char name[kName.size() + 1];
   return is_anonymous(descriptor) &&
-         sys(SYS_readlink, NumberedPath("/proc/thread-self/fd/", descriptor, "").text(), name, sizeof name) ==
-             kName.size() &&
-         std::equal(kName.begin(), kName.end(), name, [](char a, char b) { return a == b; });
+         link_says(AT_FDCWD, NumberedPath("/proc/thread-self/fd/", descriptor, "").text(),
+                   "anon_inode:[io_uring]") == true;
 }
 
 }  // namespace nearwire::guest
