@@ -73,6 +73,11 @@ void count_short_call(File& file) {
   static_cast<Socket&>(file).note(Fact::kCloseIsPutOff);
 }
 
+Holders* holders_with_relatives(File& file) {
+  Holders* holders = file.kind == Kind::kSocket ? &static_cast<Socket&>(file).holders : nullptr;
+  return holders != nullptr && holders->has_relatives() ? holders : nullptr;
+}
+
 // A socket that the program closed during a call may have been passed back since, and have a new record.
 Socket* passed_back(File& file) {
   const Holders* holders = file.kind == Kind::kSocket ? &static_cast<Socket&>(file).holders : nullptr;
@@ -128,6 +133,10 @@ void unfollow(int descriptor, bool is_open) {
   if (file == nullptr || file->kind == Kind::kPrivate) return;
   if (is_open) align_watches(*file);
   set_file_at(descriptor, nullptr);
+  // The kernel keeps a socket open for a call under way, but the close takes this process's mark off it. A
+  // relative must not conclude that it is the only holder.
+  Holders* const family = is_open ? holders_with_relatives(*file) : nullptr;
+  if (family != nullptr && is_noted(descriptor)) family->disown(descriptor);
   if (--file->descriptor_count > 0) {
     if (file->descriptor != descriptor) return;
     int other = 0;
@@ -139,6 +148,7 @@ void unfollow(int descriptor, bool is_open) {
   // The kernel keeps a file open for a call under way. The guest's may take several steps, and need a
   // descriptor.
   const int kept = is_open && file->users.load() > 1 ? private_copy(descriptor) : -1;
+  if (family != nullptr && kept < 0 && file->users.load() > 1) family->disown(descriptor);
   if (kept >= 0 || !is_open) set_descriptor(*file, kept);
   if (kept < 0) finish(*file);
   if (file->users.fetch_sub(1) == 1) release_locked(*file);
