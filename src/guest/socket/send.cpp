@@ -131,7 +131,9 @@ class Transmission {
     const SavedBytes* saved = socket_.saved.load();
     if (!socket_.is(State::kRing) ? slot_ != nullptr || saved != nullptr || is_in_mid_call() : waited_)
       load_write_options(socket_);
-    const bool has_bytes = saved != nullptr || has_unread_in_ring(socket_);
+    // Another holder may have read the saved bytes, or handed them back for a program with no guest.
+    const bool has_bytes =
+        saved != nullptr ? saved->unread_now(descriptor()) > 0 : has_unread_in_ring(socket_);
     if (has_bytes || waited_ || transfer_.must_step_in_turn() ||
         (!has_shut_ring_ && (socket_.is(State::kRing) || transfer_.done > 0))) {
       std::optional<KeptIntact> intact;

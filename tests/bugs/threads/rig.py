@@ -2,6 +2,7 @@
 
 The client gets ADDRESS and TRIGGER (0 or 1) as arguments. The server echoes, except for these single bytes:
 S stops reading for good, L is echoed 2.5 s late, and F is answered by 2,000,000 bytes and a close.
+After DRAIN it reads slowly and answers nothing, until RESET on another connection has it reset this one.
 """
 
 import os
@@ -13,11 +14,17 @@ NW = os.environ["NEARWIRE"]
 os.environ.setdefault("NEARWIRE_LAB", "threads")
 COMPILER = "cc"
 SERVER = r"""
-import socket, threading, time
+import socket, struct, threading, time
+reset = threading.Event()
 def serve(c):
     c.setsockopt(6, socket.TCP_NODELAY, 1)
     try:
         while data := c.recv(65536):
+            if data == b"RESET": reset.set()
+            if data[:5] == b"DRAIN":
+                c.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)), c.settimeout(5)
+                while not reset.wait(0.001): c.recv(65536)
+                break
             if data[:1] == b"S": time.sleep(1000)
             if data[:1] == b"L": time.sleep(2.5)
             if data[:1] == b"F": c.sendall(b"." * 2000000); break
@@ -77,8 +84,31 @@ static int warm(int s) {
   }
   puts("SETUP: not on rings"), exit(2);
 }
+static long write_for_long(int s) { return send(s, mmap(0, 1 << 30, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), 1 << 30, MSG_NOSIGNAL); }
 static int test(void);
 int main(int n, char** v) { setbuf(stdout, 0); address = v[1]; trigger = atoi(v[2]); return test(); }
+"""
+# A tracer that stops the thread which calls `be_traced` as it enters a system call for the nth time, until `tracer->go`.
+# A fork ends rings, so `start_tracer` comes first.
+TRACER = r"""
+#include <sys/ptrace.h>
+#include <sys/user.h>
+static volatile struct { int thread, traced, stopped, go; }* tracer;
+static void be_traced(void) { for (tracer->thread = gettid(); !tracer->traced;) usleep(1000); }
+static int is_stopped_within(double seconds) { for (double end = now() + seconds; !tracer->stopped && now() < end;) usleep(1000); return tracer->stopped; }
+static void start_tracer(long number, int nth) {
+  struct user_regs_struct r = {0};
+  tracer = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (fork()) return;
+  prctl(PR_SET_PDEATHSIG, SIGKILL), closefrom(0);
+  while (!tracer->thread) usleep(1000);
+  ptrace(PTRACE_SEIZE, tracer->thread, 0, 0), ptrace(PTRACE_INTERRUPT, tracer->thread, 0, 0);
+  while (waitpid(tracer->thread, 0, __WALL) > 0 && !ptrace(PTRACE_GETREGS, tracer->thread, 0, &r) &&
+         (nth -= r.orig_rax == number && r.rax == -ENOSYS))
+    tracer->traced = 1, ptrace(PTRACE_SYSCALL, tracer->thread, 0, 0);
+  for (tracer->stopped = nth == 0; !tracer->go;) usleep(1000);
+  _exit(0);
+}
 """
 
 
