@@ -27,6 +27,21 @@ took a stranger's bytes, a write hung, and `sendfile` sent the wrong file.
 - A holder that is copying to or from a ring says so, and nobody waits for it. The short path has no extra instruction.
 - A `sendfile` or `splice` gives its file a word in the table, so the guest sees that close too.
 
+## Accept
+
+A blocking `accept` waits in `poll`, so that it hears the agent. The call that follows may sleep if another thread or process takes the
+connection, so it cannot have a turn. It is made on a private copy, or on the program's number if there can be no copy.
+
+Whoever needs that number *dislodges* the thread, with the signal that [a sandbox](../src/guest/sys/eviction.hpp) uses, and waits for it to
+leave. That is only at `EMFILE`, at a `dup2` onto the copy, and at the close of a listener with no copy.
+
+| Other option | Why not |
+|---|---|
+| No `poll` in a process with threads | Idle servers would keep sealed channels mapped |
+| One thread at a time past the `poll` | Another process can still take its connection |
+| Free the number under a sleeper | A freeze restarts the call, which looks the number up again |
+| Always dislodge, and keep no copy | Every pool of threads would get signals at an ordinary close |
+
 ## What we got wrong
 
 Independent testers found seven faults in the first version. Four came from waiting for a turn that we took to be

@@ -37,5 +37,5 @@ waits for the guest's few microseconds.
 
 ## Left as it is
 
-An `ioctl` or a `clone` that makes a descriptor is not tried again. A thread that is asleep in the guest may keep one descriptor until it
+A thread that is asleep in the guest may keep one descriptor until it
 wakes. A program whose numbers reach the guest's sees them skip, and one with several threads can see any number above 2 skipped.

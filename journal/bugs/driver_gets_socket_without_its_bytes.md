@@ -7,8 +7,6 @@ the kernel after the program's handshake. They would miss its ring bytes, and th
 
 **Cause.** The guest knew none of those calls.
 
-**Fix.** The two ioctls and the map's update pin the socket. So does any word that names it in a `sendmsg` to generic or iSCSI netlink.
-Still unseen: a number that is written as text, as usbip does to sysfs, and netlink by `write` or `sendto`. Those drivers are not on the
-test machine.
+**Fix.** The two ioctls and the map's update pin the socket. [Netlink, sysfs and mounts](driver_misses_socket_on_rings.md) have a rule of their own.
 
 **Test.** The differential cases `Driver.*`.

@@ -1,4 +1,4 @@
-# dup2 cannot have the number of a listener's copy
+# dup2 could not have the number of a listener's copy
 
 **Found by.** A model, as an independent tester of the fix in [closing under a call](../closing-under-a-call.md).
 
@@ -6,7 +6,6 @@
 
 **Cause.** Threads that lose the race for a connection sleep in the kernel on the guest's copy of the listener.
 
-**Fix.** None, and the bug is open. Nothing tells when such a thread has reached the kernel, so freeing the number would bring back [the
-wrong listener's connection](stopped_accept_takes_next_listeners_connection.md), which is worse.
+**Fix.** They are [dislodged](../closing-under-a-call.md#accept), and go back to their wait.
 
 **Test.** `tests/bugs/threads/dup2_onto_acceptors_copy_fails.py`.

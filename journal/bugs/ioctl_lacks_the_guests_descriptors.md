@@ -1,12 +1,12 @@
-# An ioctl cannot have the guest's descriptors
+# An ioctl could not have the guest's descriptors
 
-**Found by.** A model, while writing the manual of an earlier release.
+**Found by.** A model, while writing the manual of an earlier release. Another wrote the script.
 
-**How it showed.** At the limit it gave `EMFILE` seven descriptors early. `CLONE_PIDFD` does too.
+**How it showed.** At the limit it gave `EMFILE` seven descriptors early.
 
-**Cause.** Other calls are made again once the guest has given its descriptors up.
+**Cause.** Other calls are made again once the guest has given its descriptors up. Nothing says that a failed ioctl may be repeated.
 
-**Fix.** None, and the bug is open. Nothing says which ioctls make descriptors, or that a failed one may be repeated. Making room before
-each would cost three system calls wherever the limit is 1,024.
+**Fix.** Room is made first. Where the guest's descriptors lie near the limit, an ioctl on any file but a TCP socket costs one `fcntl`,
+which asks whether the highest number is taken.
 
 **Test.** `tests/bugs/threads/ioctl_lacks_the_guests_descriptors.py`.

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/aio_abi.h>
 #include <linux/seccomp.h>
+#include <linux/sockios.h>
 #include <sys/prctl.h>
 
 #include "guest/guest.hpp"
@@ -14,6 +15,7 @@
 #include "guest/process/closing.hpp"
 #include "guest/process/confinement.hpp"
 #include "guest/process/exec.hpp"
+#include "guest/process/following.hpp"
 #include "guest/process/hand_back.hpp"
 #include "guest/process/kernel_users.hpp"
 #include "guest/process/listening.hpp"
@@ -70,6 +72,9 @@ long with_socket(const Call& call) {
   return with<Socket>(Kind::kSocket, call.arg[kArgument], [&](Socket& socket) {
     for (Call own = call;;) {
       const long result = handle(socket, own);
+      // No later call would report an error that one of this call's steps has taken.
+      if (const long held = result > 0 && !may_follow_descriptors() ? take_held_error(socket) : 0)
+        return held;
       if (result != kHandBackFirst) return result;
       if (!try_to_pin_for_call(socket)) return static_cast<long>(-ENOBUFS);
       own.arg[kArgument] = descriptor_for(socket, static_cast<int>(call.arg[kArgument]));
@@ -141,14 +146,24 @@ long file_control(const Call& call) {
   return is_a(Kind::kPrivate, call.arg[0]) ? -EBADF : kPass;
 }
 
-long control_other_file(const Call& call) {
+long control_file(const Call& call) {
+  const bool is_socket = is_a(Kind::kSocket, call.arg[0]);
+  if (!is_socket || static_cast<uint32_t>(call.arg[1]) == SIOCGSKNS) make_room_for_one_descriptor();
+  if (is_socket) return on_socket<control_socket>(call);
   pin_for_ioctl(call);
   return is_a(Kind::kPrivate, call.arg[0]) ? -EBADF : kPass;
 }
 
-long send_other_message(const Call& call) {
-  pin_for_netlink(call);
-  return send_rights(call);
+long open_file(const Call& call) {
+  const long result = make_descriptors(call);
+  if (result < 0 || pin_all_for_open(call, static_cast<int>(result))) return result;
+  sys(SYS_close, result);
+  return -ENOBUFS;
+}
+
+long use_file_system(const Call& call) {
+  if (!pin_all_for_mount(call)) return -ENOBUFS;
+  return call.number == SYS_mount ? kPass : make_descriptors(call);
 }
 
 long use_bpf(const Call& call) {
@@ -244,7 +259,7 @@ constexpr Rule rule_for(long number) {
     case SYS_recvmmsg:
       return {When::kAnyDescriptors, on_socket_or<receive_messages, receive_rights>};
     case SYS_sendmsg:
-      return {When::kAnyDescriptors, on_socket_or<send_from_buffers, attentively<send_other_message>>};
+      return {When::kAnyDescriptors, on_socket_or<send_from_buffers, attentively<send_rights>>};
     case SYS_sendmmsg:
       return {When::kAnyDescriptors, on_socket_or<send_messages, attentively<send_rights>>};
     case SYS_sendfile:
@@ -276,7 +291,7 @@ constexpr Rule rule_for(long number) {
     case SYS_getsockname:
       return {When::kFirstHasWord, on_socket<get_own_name>};
     case SYS_ioctl:
-      return {When::kAnyDescriptors, on_socket_or<control_socket, control_other_file>};
+      return {When::kAnyDescriptors, control_file};
     case SYS_shutdown:
       return {When::kFirstHasWord, on_socket<shut_down_with_edge>};
     case SYS_listen:
@@ -306,14 +321,17 @@ constexpr Rule rule_for(long number) {
       return {When::kAnyDescriptors, attentively<close_descriptors>};
     case SYS_exit_group:
       return {When::kAnyDescriptors, end_process};
-    // These may fail for want of the descriptors that the guest has taken.
     case SYS_open:
     case SYS_openat:
     case SYS_openat2:
     case SYS_creat:
+      return {When::kGuestMayHaveDescriptors, open_file};
+    case SYS_mount:
+    case SYS_fsopen:
+      return {When::kGuestMayHaveDescriptors, use_file_system};
+    // These may fail for want of the descriptors that the guest has taken.
     case SYS_open_by_handle_at:
     case SYS_open_tree:
-    case SYS_fsopen:
     case SYS_fsmount:
     case SYS_fspick:
     case SYS_mq_open:

@@ -10,6 +10,7 @@
 #include "guest/process/confinement.hpp"
 #include "guest/process/following.hpp"
 #include "guest/process/hand_back.hpp"
+#include "guest/process/listening.hpp"
 #include "guest/process/notices.hpp"
 #include "guest/process/opening.hpp"
 #include "guest/process/passing.hpp"
@@ -68,6 +69,11 @@ void before_replacing(int from, int onto) {
     give_set_to_kernel(descriptor);
   }
   pay_hand_backs();
+}
+
+bool is_listener(int descriptor) {
+  const Socket* socket = socket_at(descriptor);
+  return socket != nullptr && socket->is(State::kListening);
 }
 
 bool may_hold_up_others(int descriptor) {
@@ -142,6 +148,7 @@ long copy_descriptor(const Call& call) {
   if (replaces && from != onto) OtherFile::give_back_number(onto);
   const LateClose replaced(replaces && from != onto && sys(SYS_fcntl, from, F_GETFD) >= 0 ? onto : -1);
   const Locked locked(process_lock);
+  if (replaces) await_end_of_loans(onto);
   if (is_a(Kind::kPrivate, from)) return -EBADF;
   if (replaces && (from == onto || (call.number == SYS_dup3 && (call.arg[2] & ~O_CLOEXEC) != 0) ||
                    (file_at(onto) != nullptr && sys(SYS_fcntl, from, F_GETFD) < 0))) {
@@ -149,6 +156,8 @@ long copy_descriptor(const Call& call) {
   }
   if (replaces && file_at(onto) != nullptr && file_at(from) == file_at(onto))
     return close_beside(socket_at(onto), call);
+  if (replaces && (is_listener(onto) || is_a(Kind::kPrivate, onto)) && dislodge_acceptors(onto))
+    return -EBUSY;
   if (replaces && is_a(Kind::kPrivate, onto) && !is_parked(onto)) give_up_descriptors(onto);
   if (replaces && is_a(Kind::kPrivate, onto)) return -EBUSY;  // another thread is closing the file behind it
   Socket* const remaining = replaces ? unfollow_for_close(onto) : nullptr;
@@ -175,6 +184,11 @@ long close_descriptor(const Call& call) {
   Socket* remaining = nullptr;
   {
     const Locked locked(process_lock);
+    while (await_end_of_loans(descriptor), is_listener(descriptor) && dislodge_acceptors(descriptor)) {
+      process_lock.unlock();
+      nap(kMillisecond);
+      process_lock.lock();
+    }
     if (is_a(Kind::kPrivate, descriptor)) return -EBADF;
     remaining = unfollow_for_close(descriptor);
     if (remaining != nullptr) close_or_park(*remaining, descriptor);
@@ -186,6 +200,7 @@ long close_descriptor(const Call& call) {
 
 void forget_descriptor(int descriptor) {
   const Locked locked(process_lock);
+  await_end_of_loans(descriptor);
   if (Socket* socket = socket_at(descriptor)) expect_new_holder(*socket);  // its registrations live on
   unfollow(descriptor, true);
 }

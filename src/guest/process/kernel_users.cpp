@@ -9,17 +9,58 @@
 
 #include <algorithm>
 
-#include "guest/guest.hpp"
-#include "guest/socket/socket.hpp"
+#include "guest/link/session.hpp"
+#include "guest/process/following.hpp"
+#include "guest/process/hand_back.hpp"
+#include "guest/process/vfork.hpp"
+#include "guest/socket/offers.hpp"
 #include "guest/sys/fault_signals.hpp"
+#include "guest/sys/proc.hpp"
 
 namespace nearwire::guest {
 namespace {
 
+// A driver is a holder that no relative can see. False for a listener.
+bool expect_driver(Socket& socket) {
+  const Locked locked(process_lock);
+  if (socket.is(State::kListening)) return false;
+  socket.holders.disown(socket.descriptor);
+  bar_from_rings(socket, wire::Reason::kRawSystemCalls);
+  return true;
+}
+
 void pin(int descriptor) {
-  const Socket* socket = socket_at(descriptor);
-  if (socket != nullptr && !socket->is(State::kListening))
-    keep_on_tcp(descriptor, wire::Reason::kRawSystemCalls);
+  const SocketInUse used(descriptor);
+  if (used.get() == nullptr || !expect_driver(*used.get())) return;
+  pin_to_kernel(*used.get(), wire::Reason::kRawSystemCalls);
+}
+
+bool pin_all() {
+  {
+    const Locked locked(process_lock);
+    if (process_barrier() == wire::Reason::kNone) set_process_barrier(wire::Reason::kRawSystemCalls);
+  }
+  HandBackPatience patience;
+  bool has_pinned_all = true;
+  for_each_open_socket([&](Socket& socket) {
+    if (expect_driver(socket)) has_pinned_all = has_pinned_all && try_hand_back(socket, patience);
+  });
+  return has_pinned_all;
+}
+
+bool takes_sockets(int netlink_family) {
+  return netlink_family == NETLINK_GENERIC || netlink_family == NETLINK_ISCSI;
+}
+
+// Of the files in sysfs by which usbip takes a socket.
+bool has_drivers_name(std::string_view path) {
+  path.remove_prefix(std::find(path.rbegin(), path.rend(), '/').base() - path.begin());
+  return is_same(path, "attach") || is_same(path, "usbip_sockfd");
+}
+
+bool is_in_sysfs(int descriptor) {
+  struct statfs system {};
+  return sys(SYS_fstatfs, descriptor, &system) == 0 && system.f_type == SYSFS_MAGIC;
 }
 
 // -1 for a bad address.
@@ -44,29 +85,36 @@ void pin_for_ioctl(const Call& call) {
   if (request == SIOCKCMATTACH) pin(number_at(call.arg[2]));
 }
 
-// Each driver has a format of its own, so any word after the header may be a descriptor. A sendmsg to a Unix
-// or UDP socket must cost no system call, and these programs all name the kernel's address.
-void pin_for_netlink(const Call& call) {
-  constexpr size_t kMostBytes = 4096;  // of each segment
-  constexpr size_t kMostSegments = 16;
-  msghdr message{};
+bool pin_all_for_socket(int domain, int protocol) {
+  return domain != AF_NETLINK || !takes_sockets(protocol) || pin_all();
+}
+
+// The kernel has just read the path, so its memory is good.
+bool pin_all_for_open(const Call& call, int descriptor) {
+  const char* path = pointer<char>(call.arg[call.number == SYS_open || call.number == SYS_creat ? 0 : 1]);
+  const char* end = path;
+  while (*static_cast<const volatile char*>(end) != 0) ++end;
+  return !has_drivers_name({path, end}) || !is_in_sysfs(descriptor) || pin_all();
+}
+
+bool pin_all_for_mount(const Call& call) {
+  char type[3] = {};
+  const long address = call.arg[call.number == SYS_mount ? 2 : 0];
+  return address == 0 || !copy_from_outside(type, pointer<void>(address), sizeof type) ||
+         !is_same({type, sizeof type}, {"9p", sizeof type}) || pin_all();
+}
+
+void pin_all_for_file(int descriptor) {
+  int domain = 0;
   int protocol = 0;
-  if (!copy(&message, pointer<void>(call.arg[1]), sizeof message) ||
-      message.msg_namelen != sizeof(sockaddr_nl) ||
-      static_cast<sa_family_t>(number_at(word(message.msg_name))) != AF_NETLINK ||
-      !get_option(static_cast<int>(call.arg[0]), SOL_SOCKET, SO_PROTOCOL, protocol) ||
-      (protocol != NETLINK_GENERIC && protocol != NETLINK_ISCSI)) {
+  if (get_option(descriptor, SOL_SOCKET, SO_DOMAIN, domain)) {
+    if (get_option(descriptor, SOL_SOCKET, SO_PROTOCOL, protocol)) pin_all_for_socket(domain, protocol);
     return;
   }
-  iovec segment{};
-  for (size_t index = 0; index < std::min(message.msg_iovlen, kMostSegments) &&
-                         copy(&segment, message.msg_iov + index, sizeof segment);
-       ++index) {
-    for (size_t at = index == 0 ? sizeof(nlmsghdr) : 0;
-         at + sizeof(int) <= std::min(segment.iov_len, kMostBytes); at += sizeof(int)) {
-      pin(number_at(word(segment.iov_base) + static_cast<long>(at)));
-    }
-  }
+  char path[256];
+  const long size = sys(SYS_readlinkat, AT_FDCWD,
+                        NumberedPath("/proc/thread-self/fd/", descriptor, "").text(), path, sizeof path);
+  if (size > 0 && has_drivers_name({path, path + size}) && is_in_sysfs(descriptor)) pin_all();
 }
 
 void pin_for_bpf(const Call& call) {

@@ -1,12 +1,12 @@
 #include "guest/process/listening.hpp"
 
-#include <fcntl.h>
+#include <optional>
 
+#include "guest/guest.hpp"
 #include "guest/link/session.hpp"
 #include "guest/process/opening.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/socket/offers.hpp"
-#include "guest/sys/standard_numbers.hpp"
 
 namespace nearwire::guest {
 namespace {
@@ -22,28 +22,39 @@ bool waits_for_ever(Socket& listener) {
   return !listener.in.nonblocking && listener.options.receive_timeout == Deadline::kNever;
 }
 
-bool has_free_number() {
-  const GuestTakesNumbers taking;
-  const long spare = sys(SYS_eventfd2, 0, O_CLOEXEC);
-  if (spare >= 0) sys(SYS_close, spare);
-  return spare != -EMFILE;
-}
-
 // Another thread may close the listener once the call has waited, and the next listener may get its number. A
-// turn would prevent that, but the call may sleep. kPass if there can be no copy.
-long accept_on_copy(Socket& listener, Call call) {
+// turn would prevent that, but the call may sleep. So it is made on a private copy, or else on a number that
+// is closed only once the thread has been dislodged. Closing a copy would drop the program's locks.
+long accept_on_steady_number(Socket& listener, Call call, bool may_copy) {
+  Thread& thread = front::this_thread();
+  bool has_copy = false;
   {
     const Locked locked(process_lock);
-    if (listener.has(Fact::kHasProgramsLocks)) return kPass;
-    if (listener.acceptors == 0) listener.acceptors_copy = private_copy(listener.descriptor);
-    if (listener.acceptors_copy < 0) return kPass;
-    ++listener.acceptors;
+    if (may_copy && !listener.has(Fact::kHasProgramsLocks)) {
+      if (listener.acceptors == 0) listener.acceptors_copy = private_copy(listener.descriptor);
+      has_copy = listener.acceptors_copy >= 0;
+    }
+    if (has_copy) ++listener.acceptors;
+    call.arg[0] = thread.waits.accepts_on = has_copy ? listener.acceptors_copy : listener.descriptor;
+    thread.waits.is_accepting = true;
   }
-  call.arg[0] = listener.acceptors_copy;
   const long result = front::block(call);
   const Locked locked(process_lock);
-  if (--listener.acceptors == 0) close_private(listener.acceptors_copy);
+  if (has_copy && --listener.acceptors == 0) close_private(listener.acceptors_copy);
+  thread.waits.is_accepting = false;
+  if (uint64_t held = Evicting::kHeld; !is_sandboxed())
+    __atomic_compare_exchange_n(&thread.held, &held, 0, false, __ATOMIC_RELAXED, __ATOMIC_RELAXED);
   return result;
+}
+
+// kRestart with no signal held if the thread has been dislodged.
+long accept_after_wait(Socket& listener, Call call) {
+  if (*channel::single_threaded != 0) return make_descriptors(call, front::block);
+  if (const long result = accept_on_steady_number(listener, call, true); result != -EMFILE) return result;
+  call.arg[0] = word(&listener);
+  return make_descriptors(call, [](const Call& again) {
+    return accept_on_steady_number(*pointer<Socket>(again.arg[0]), again, false);
+  });
 }
 
 }  // namespace
@@ -60,29 +71,46 @@ long listen_on(Socket& socket, const Call& call) {
 }
 
 long accept_attentively(Socket& listener, const Call& call) {
+  if (!waits_for_ever(listener)) return accept_socket(call);
   const int given = static_cast<int>(call.arg[0]);
-  const bool waits = may_have_channels() && waits_for_ever(listener);
-  for (int64_t timeout = kFirstSleep; waits && may_have_channels(); handle_agent_notices()) {
+  for (int64_t timeout = kFirstSleep; listener.descriptor >= 0; handle_agent_notices()) {
     const bool is_ready = sleep_in_kernel(descriptor_for(listener, given), POLLIN, timeout);
     if (signal_is_held()) return interrupted(Deadline(Deadline::kNever));
-    if (!is_ready) {
-      // The kernel takes a number before it waits.
-      if (std::exchange(timeout, kNoticeInterval) == kFirstSleep && !has_free_number()) break;
+    // The kernel takes a number before it waits.
+    if (!is_ready && may_have_channels() &&
+        (std::exchange(timeout, kNoticeInterval) != kFirstSleep || has_free_number()))
       continue;
-    }
-    const long result = *channel::single_threaded == 0 ? accept_on_copy(listener, call) : kPass;
-    if (result == kPass || result == -EMFILE) break;
-    return follow_accepted(result, descriptor_for(listener, given));
+    const long result = accept_after_wait(listener, call);
+    if (result != kRestart || signal_is_held())
+      return follow_accepted(result, descriptor_for(listener, given));
   }
-  // As in the kernel, the call outlives another thread's close.
-  for (Call own = call;;) {
-    own.arg[0] = descriptor_for(listener, given);
-    const long result = accept_socket(own);
-    if ((result != -EBADF && result != -ENOTSOCK && result != -EINVAL) ||
-        own.arg[0] == descriptor_for(listener, given)) {
-      return result;
-    }
+  return -EBADF;
+}
+
+// The thread cannot go on to another call before it has the signal, since it needs process_lock first.
+bool dislodge_acceptors(int descriptor) {
+  constexpr int64_t kNap = 100 * kMicrosecond;
+  const auto is_in_the_way = [descriptor](const Thread& thread) {
+    const int number = thread.waits.accepts_on;
+    return thread.is_taken && thread.waits.is_accepting &&
+           (descriptor < 0 ? is_a(File::Kind::kPrivate, number) : number == descriptor);
+  };
+  std::optional<Evicting> evicting;
+  for (Thread* thread = newest_thread(); thread != nullptr; thread = thread->older) {
+    if (!is_in_the_way(*thread)) continue;
+    if (!evicting) evicting.emplace();
+    if (thread->is_asleep) Evicting::disturb(*thread);
   }
+  if (!evicting) return false;
+  int64_t patience = 10 * kMillisecond;
+  for (Thread* thread = newest_thread(); thread != nullptr; thread = thread->older) {
+    for (; is_in_the_way(*thread) && thread->is_disturbed && patience > 0; patience -= kNap) nap(kNap);
+  }
+  evicting.reset();  // which drops the signals that have not arrived
+  for (Thread* thread = newest_thread(); thread != nullptr; thread = thread->older) {
+    if (is_in_the_way(*thread)) thread->is_disturbed = false;
+  }
+  return true;
 }
 
 }  // namespace nearwire::guest

@@ -7,6 +7,8 @@
 #include "guest/link/session.hpp"
 #include "guest/process/cookie_index.hpp"
 #include "guest/process/following.hpp"
+#include "guest/process/kernel_users.hpp"
+#include "guest/process/listening.hpp"
 #include "guest/process/notices.hpp"
 #include "guest/process/redial.hpp"
 #include "guest/socket/joining.hpp"
@@ -24,9 +26,18 @@ namespace {
 using Kind = File::Kind;
 using wire::Reason;
 
+// The guest has not seen what was opened before the process's first socket.
+void examine_earlier_files(long first_socket) {
+  static constinit Atomic<bool> has_examined;
+  if (has_examined.load()) return;
+  has_examined.store(true);
+  for (int descriptor = 0; descriptor < first_socket; ++descriptor) pin_all_for_file(descriptor);
+}
+
 // A socket has its listener's options.
 void follow_new_socket(long descriptor, Holders::Start start, const Socket* listener = nullptr) {
   front::catch_all_calls();
+  examine_earlier_files(descriptor);
   // Before the lock, which every thread that connects or closes needs.
   const uint64_t cookie = may_follow_descriptors() ? cookie_of(static_cast<int>(descriptor)) : 0;
   const Locked locked(process_lock);
@@ -84,15 +95,21 @@ long in_programs_turn(const Call& call) {
   return attempt(call);
 }
 
+bool lock_and_dislodge_acceptors() {
+  const Locked locked(process_lock);
+  return dislodge_acceptors(-1);
+}
+
 // Whether a result that is not negative is as a rule a descriptor.
 bool returns_descriptor(const Call& call) {
-  return call.number != SYS_ioctl && call.number != SYS_bpf;
+  return call.number != SYS_bpf;
 }
 
 }  // namespace
 
 long make_descriptors(const Call& call, long (*attempt)(const Call&)) {
   constexpr int kMostNaps = 1000;
+  constexpr int kMostNapsAtLimit = 50;
   for (int naps = 0;;) {
     const uint32_t attempts_before = private_attempts();
     const long result = attempt(call);
@@ -104,6 +121,10 @@ long make_descriptors(const Call& call, long (*attempt)(const Call&)) {
     if (result != -EMFILE) {
       if (result >= 0 && returns_descriptor(call)) note_programs_descriptor(result);
       return result;
+    }
+    if (++naps <= kMostNapsAtLimit && lock_and_dislodge_acceptors()) {
+      nap(kMillisecond);
+      continue;
     }
     // Another thread may have had one open for a moment, under this lock.
     const Locked locked(process_lock);
@@ -123,10 +144,15 @@ void make_room_for_descriptors(size_t count) {
   if (count_private_under_limit() > 0 && !has_free_numbers(count)) give_up_descriptors(-1);
 }
 
+void make_room_for_one_descriptor() {
+  if (may_be_at_limit()) make_descriptors({}, [](const Call&) { return has_free_number() ? 0L : -EMFILE; });
+}
+
 long open_socket(const Call& call) {
-  const long descriptor = make_descriptors(call, in_programs_turn<make>);
   const int domain = static_cast<int>(call.arg[0]);
   const int protocol = static_cast<int>(call.arg[2]);
+  if (!pin_all_for_socket(domain, protocol)) return -ENOBUFS;
+  const long descriptor = make_descriptors(call, in_programs_turn<make>);
   const bool tcp = (domain == AF_INET || domain == AF_INET6) && (protocol == 0 || protocol == IPPROTO_TCP) &&
                    (static_cast<int>(call.arg[1]) & ~(SOCK_NONBLOCK | SOCK_CLOEXEC)) == SOCK_STREAM;
   if (descriptor < 0 || !tcp) return not_followed(descriptor);
@@ -210,6 +236,7 @@ bool adopt_duplicate(int descriptor) {
 }
 
 void examine_foreign_file(int descriptor) {
+  pin_all_for_file(descriptor);
   if (!is_anonymous(descriptor)) return;
   // With nowhere to put an event, this takes none.
   if (sys(SYS_epoll_wait, descriptor, nullptr, 1, 0) != -EINVAL) note_foreign_epoll_set();

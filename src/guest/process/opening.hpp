@@ -18,6 +18,8 @@ long make_descriptors(const Call& call);
 long make_descriptors(const Call& call, long (*attempt)(const Call&));
 // Before a call that would drop descriptors, and not fail, if there were no room for `count`.
 void make_room_for_descriptors(size_t count);
+// Before a call that may make one, and cannot be made again.
+void make_room_for_one_descriptor();
 
 // Follows a TCP socket, which the process may hold already. Null if it is none, or cannot be followed.
 Socket* adopt_socket(int descriptor);

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "guest/sys/standard_numbers.hpp"
+
 namespace nearwire::guest {
 
 namespace {
@@ -138,6 +140,17 @@ bool may_be_near_limit() {
   constexpr long kFar = 1024;
   const long soft = limit_above_private.load();
   return soft != 0 && std::max<long>(highest_made.load(), limit) + kFar > soft;
+}
+
+bool may_be_at_limit() {
+  return may_be_near_limit() && sys(SYS_fcntl, limit_above_private.load() - 1, F_GETFD) >= 0;
+}
+
+bool has_free_number() {
+  const GuestTakesNumbers taking;
+  const long spare = sys(SYS_eventfd2, 0, O_CLOEXEC);
+  if (spare >= 0) sys(SYS_close, spare);
+  return spare != -EMFILE;
 }
 
 uint32_t private_attempts() {

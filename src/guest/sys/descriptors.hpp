@@ -18,6 +18,10 @@ uint32_t private_attempts();
 void note_programs_descriptor(long descriptor);
 // False if the guest's own descriptors are sure to leave the program room for hundreds more.
 bool may_be_near_limit();
+// False if they are sure to leave it one. It costs a system call at most.
+bool may_be_at_limit();
+// Makes a descriptor to find out.
+bool has_free_number();
 
 // The rest need process_lock.
 

@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Open: an ioctl is not made again, since it may have had effects.
-"""An ioctl that makes a descriptor gives EMFILE while Nearwire holds the last free ones. So does CLONE_PIDFD.
+"""An ioctl that makes a descriptor gives EMFILE while Nearwire holds the last free ones.
 
 Control: the descriptors are made by dup.
 """

@@ -132,6 +132,13 @@ HEAVY_CASE(Driver, ThatIsGivenASocketByIoctlGetsEveryByte) {
   expect_kernel_has_all(a, b, [&] { EXPECT_GIVES(ioctl(file_with(""), NBD_SET_SOCK, b), -ENOTTY); });
 }
 
+HEAVY_CASE(Driver, ThatAChildHasGivenASocketKeepsItsParentOnTcp) {
+  const auto give = [b] { EXPECT_GIVES(ioctl(file_with(""), NBD_SET_SOCK, b), -ENOTTY); };
+  EXPECT_EQ(exit_status(in_child(give)), 0);
+  keep_busy(a, b);
+  expect_both_ways(a, b);
+}
+
 HEAVY_CASE(Driver, ThatIsGivenASocketByNetlinkGetsEveryByte) {
   expect_kernel_has_all(a, b, [&] { send_number_by_netlink(NETLINK_GENERIC, b); });
 }
