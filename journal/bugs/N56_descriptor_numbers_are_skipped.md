@@ -7,6 +7,7 @@
 **Cause.** The guest's own descriptors lie [just under 4,096](../private-descriptors.md).
 
 **Not fixed.** They must have some numbers. Moving one out of the way needs a look before every call that makes a descriptor, and other threads may be
-asleep on it. No attempt was built.
+asleep on it. Giving them all up as the program comes near would be simple, but would take every connection of a server off its
+rings as it passes 3,500, to help no program that we know.
 
 **Test.** `tests/bugs/programs/N56_descriptor_numbers_are_skipped.sh` is expected to fail.

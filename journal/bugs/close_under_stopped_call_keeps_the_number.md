@@ -1,0 +1,11 @@
+# A close under a stopped call keeps the number
+
+**Found by.** A model, while writing the manual of an earlier release. Another wrote the script.
+
+**How it showed.** A thread was stopped between two steps of a write, another closed the socket, and the next file got another number.
+
+**Cause.** The stopped thread has read the number.
+
+**Fix.** None, and the bug is open. Freeing it would send [that thread's bytes to the next file](../closing-under-a-call.md).
+
+**Test.** `tests/bugs/threads/close_under_stopped_call_keeps_the_number.py`.

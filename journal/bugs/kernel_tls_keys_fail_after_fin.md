@@ -1,0 +1,12 @@
+# Keys for kernel TLS fail after the peer's FIN
+
+**Found by.** A model, while writing the manual of an earlier release. Another wrote the script.
+
+**How it showed.** A program attached the layer, read the end of the stream and set its keys, which gave `ENOPROTOOPT`.
+
+**Cause.** The guest [puts the layer off](../socket-options.md) until it has keys, and the kernel attaches it only to an established
+socket.
+
+**Fix.** None, and the bug is open. Attaching it at once would keep every program of some OpenSSL releases on TCP.
+
+**Test.** `tests/bugs/debian/kernel_tls_keys_fail_after_fin.py`.
