@@ -62,5 +62,6 @@ def test_sequences_give_the_kernels_answers(make_lab, mix, usual_count, least_on
     for driver in drivers:
         totals.update(json.loads(driver.output().splitlines()[-1]))
     print(f"seed {seed}: {dict(totals)}")
-    assert totals["sequences"] >= count and all(totals[each] > 0 for each in ("migrations", "short_writes", "sleeps"))
+    assert totals["sequences"] >= count
+    assert all(totals[each] > 0 for each in ("migrations", "short_writes", "sleeps"))
     assert totals["sends_on_rings"] > totals["sends"] * least_on_rings

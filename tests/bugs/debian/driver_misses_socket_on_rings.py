@@ -5,6 +5,8 @@ first request never reaches the peer, which listens to its ring.
 Control: the programs are outside Nearwire.
 """
 
+import subprocess
+
 from guest import B, CONTROL, PYTHON, Host, emulate, line, sh, verdict
 
 emulate()
@@ -47,8 +49,10 @@ for way in "nbd", "nbd, opened first", "usbip", "9p":
     before = host.ring_bytes()
     peer = host.start("b", *PYTHON, PEER, plain=CONTROL)
     assert line(peer) == "up"
-    giver = host.start("a", *PYTHON, GIVER, B, way, plain=CONTROL)
+    giver = host.start("a", *PYTHON, GIVER, B, way, plain=CONTROL, stderr=subprocess.STDOUT)
+    host.children.remove(giver)  # A driver may keep it from ending.
     came[way] = line(peer, 90 if set(came.values()) <= {"heard"} else 20)
+    assert came[way] != "closed", giver.stdout.read()
     assert CONTROL or "first" in way or host.ring_bytes() > before, "the connection was not on rings"
     for program in peer, giver:
         program.kill()
