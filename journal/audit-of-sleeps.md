@@ -22,7 +22,7 @@ been seen since. The run's record does not say whether an agent died just then, 
 | In `poll` or epoll with the ring shut | We read the count of such waiters and saw nothing. A tester then found that [a fork corrupts it](bugs/forking_servers_child_hangs.md). Fixed |
 | In a write that needs a wider buffer | [The request could be lost](bugs/widening_is_lost_while_agent_is_away.md). Fixed |
 | In `accept` | [It waited before `EMFILE`](bugs/blocking_accept_waits_before_emfile.md). Fixed |
-| In `poll` on an epoll set whose private descriptor is given up | It can be 1 s late, by design |
+| On an epoll set whose private descriptor is given up | We saw only a `poll` that was 1 s late. A tester found [a hang](bugs/epoll_sleeper_is_deaf_after_emfile.md). Both are fixed |
 | In `MSG_PEEK` with `MSG_WAITALL`, with a descriptor limit of 0 | `select` cannot show a local `shutdown`, so that goes unheard. Read only, and left |
 
 We weighed having the ear report the kernel's bytes too, which would end this kind of hang whatever its cause. It would wake the lookout for

@@ -6,7 +6,8 @@
 
 **Cause.** Only a disconnect puts a reset into the kernel's socket without the agent, and it clears an address that was not bound.
 
-**Fix.** None, and the bug is open. A guest answers from marks, which no other program reads. A guest that held the socket before the reset
-does not look for them either.
+**Fix.** A guest answers from marks, and now looks for them if it held the socket before the reset too. For any other program the bug is
+open. Binding the socket again would hold its port, fails where a listener or another connection has that, and would change a later
+`connect`. Without the disconnect, such a holder would read a false end of file.
 
-**Test.** `tests/bugs/record/earlier_holder_loses_own_address.py`.
+**Test.** `Death.LeavesAnEarlierChildTheSurvivorsAddress`, and `tests/bugs/record/earlier_holder_loses_own_address.py` for what is open.

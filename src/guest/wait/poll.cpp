@@ -161,7 +161,8 @@ class Poll {
     const PollList::Entry& entry = list_.entries[index];
     const PollList::Finding& finding = list_.findings[index];
     if (finding.told == Kind::kEpoll && finding.in_place >= 0) {
-      // Another thread may give that descriptor up, and its number may then name a file that stays silent.
+      // Another thread may close the set, and that descriptor's number may then name a file that stays
+      // silent.
       look_again_at_ = std::min(look_again_at_, rough_now() + kSecond);
       return {finding.in_place, POLLIN, 0};
     }

@@ -111,6 +111,31 @@ bool add_channel(EpollSet& set, Mapping& mapping) {
   return true;
 }
 
+// With process_lock alone. A thread that stayed asleep in a closed private set would hear no later bell. So
+// the set stays open unless its sleepers leave in time.
+void give_up_bells_apart(EpollSet& set) {
+  constexpr int64_t kNap = 100 * kMicrosecond;
+  const Locked locked(set.lock);
+  int apart = std::exchange(set.bells_apart, -1);
+  const auto has_sleepers = [&] { return set.sleepers > set.sleepers_inside; };
+  if (has_sleepers() && register_tagged(apart, process_bell(), EPOLLIN, Tag::kEviction)) {
+    for (int64_t waited = 0; has_sleepers() && waited < 100 * kMillisecond; waited += kNap) {
+      set.lock.unlock();
+      nap(kNap);
+      set.lock.lock();
+    }
+    remove_bell(apart, process_bell());
+  }
+  has_sleepers() ? void(set.bells_apart = apart) : close_private(apart);
+}
+
+void drop_bells(EpollSet& set, bool touch_kernel) {
+  const Locked locked(set.lock);
+  if (touch_kernel && set.has_process_bell && set.descriptor >= 0) take_bells_out_of_programs_set(set);
+  set.mappings.for_each([&](Mapping& mapping) { drop_channel(set, index_of(mapping)); });
+  set.has_process_bell = set.is_evicting = false;
+}
+
 }  // namespace
 
 void take_bells_out_of_programs_set(EpollSet& set) {
@@ -188,10 +213,8 @@ bool listen_for_inner_set(EpollSet& outer, Mapping& mapping) {
 }
 
 void stop_listening(EpollSet& set, bool touch_kernel) {
+  drop_bells(set, touch_kernel);
   const Locked locked(set.lock);
-  if (touch_kernel && set.has_process_bell && set.descriptor >= 0) take_bells_out_of_programs_set(set);
-  set.mappings.for_each([&](Mapping& mapping) { drop_channel(set, index_of(mapping)); });
-  set.has_process_bell = set.is_evicting = false;
   close_private(set.bells_apart);
 }
 
@@ -212,7 +235,9 @@ void forget_channel(Mapping& mapping) {
 void close_wait_descriptors() {
   // A set that still has unread bytes to report keeps its means of waking a sleeper for them.
   for_each_set([](EpollSet& set) {
-    if (set.guests_watches == 0 || set.sleepers == 0) stop_listening(set, true);
+    if (set.guests_watches > 0 && set.sleepers > 0) return;
+    drop_bells(set, true);
+    give_up_bells_apart(set);
   });
   BellSet::close_all(false);
   close_ear();

@@ -125,6 +125,29 @@ CASE(Death, LeavesTheSurvivorItsOwnAddress) {
   EXPECT_NE(name_of(survivor), whole);
 }
 
+CASE(Death, LeavesAnEarlierChildTheSurvivorsAddress) {
+  const auto [survivor, doomed] = option(a, SO_DOMAIN) == AF_INET ? Pair{a, b} : Pair{b, a};
+  const std::string name = name_of(survivor);
+  const Pair gate = unix_pair();
+  const pid_t peer = in_child([survivor = survivor, doomed = doomed] {
+    close(survivor);
+    while (read(doomed, scratch, 1) == 1 && scratch[0] != '.') must(write(doomed, scratch, 1), "write");
+    pause();
+  });
+  close(doomed);
+  warm_up_with_echo(survivor);
+  EXPECT_SENDS(write(survivor, ".unread", 7), 7);
+  const pid_t holder = in_child([&, survivor = survivor] {
+    must(read(gate.b, scratch, 1), "read");
+    EXPECT_EQ(name_of(survivor), name);
+  });
+  kill(peer, SIGKILL);
+  exit_status(peer);
+  EXPECT_GIVES(read(survivor, scratch, 1), -ECONNRESET);
+  must(write(gate.a, "x", 1), "write");
+  EXPECT_EQ(exit_status(holder), 0);
+}
+
 CASE(Death, OnUnreadBytesIsOneEdgeAndNeverAPlainHangUp) {
   const int epoll = epoll_create1(0);
   const Pair gate = unix_pair();
