@@ -277,8 +277,6 @@ void ChannelTable::grow(Session& session, const wire::Grow& message) {
 
 std::unique_ptr<HeldChannel> ChannelTable::drop(HeldChannel& channel, Reason refusal) {
   const std::vector<Pair> waiting = channel.seal();
-  // A guest that makes no call keeps its mapping. A departure has no time for this.
-  if (!channel.vm(0).departed && !channel.vm(1).departed) channel.pool().release();
   const HeldChannel::Ends ends = channel.ends();
   for (const int side : {0, 1}) {
     OfSession& own = by_session_[ends[side].session];

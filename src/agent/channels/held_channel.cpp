@@ -151,11 +151,13 @@ void HeldChannel::settle_adopted_slots(int side) {
 }
 
 void HeldChannel::note_unread(uint32_t slot, int side) {
+  std::vector<uint32_t> slots = slot == wire::Unread::kEverySlot ? live_slots() : std::vector{slot};
   // A repeated message adds no errand.
-  if (slot < leases_.size() && leases_[slot].is_live &&
-      (memory().tenancy(slot, side).state.load() & Tenancy::kLingerWanted) == 0) {
-    see_to_unread(side, {slot});
-  }
+  std::erase_if(slots, [&](uint32_t each) {
+    return each >= leases_.size() || !leases_[each].is_live ||
+           (memory().tenancy(each, side).state.load() & Tenancy::kLingerWanted) != 0;
+  });
+  see_to_unread(side, slots);
 }
 
 // Each end of an honest slot needs two at most. A guest that repeats itself must not queue them without end.
@@ -230,6 +232,9 @@ std::vector<Pair> HeldChannel::seal() {
         unread[side]->add(tenant(slot, side));
     }
   }
+  // A guest that makes no call keeps its mapping, and so does one with unread bytes. A departure has time only
+  // for those.
+  if ((!vm(0).departed && !vm(1).departed) || has_unread(0) || has_unread(1)) pool_.release();
   const auto sealing = std::make_shared<Sealing>(commons_.loop, file_, slots);
   for (const int side : {0, 1}) sealing->add_side(side, *ends_[side].session, unread[side]);
   sealing->start(commons_.file_errands);

@@ -31,7 +31,7 @@ bool is_valid(const wire::Grow& /*grow*/) {
 }
 
 bool is_valid(const wire::Unread& unread) {
-  return unread.side < 2 && unread.slot < channel::kSlots;
+  return unread.side < 2 && (unread.slot < channel::kSlots || unread.slot == wire::Unread::kEverySlot);
 }
 
 bool is_valid(const wire::HandBack& hand_back) {

@@ -192,18 +192,19 @@ bool leave_to_other_holders(Socket& socket) {
 }
 
 // Naps by `nap` until `is_over`, which is false if that gives up. As a rule the reader or the agent takes
-// some tens of microseconds.
+// some tens of microseconds. A call that has given up on one socket does not wait for the rest.
 template <typename IsOver, typename Nap>
-bool await_proof(Socket& socket, IsOver is_over, Nap nap_on) {
-  constexpr int kNapsBetweenRequests = 50;
+bool await_proof(Socket& socket, IsOver is_over, bool has_patience, Nap nap_on) {
+  constexpr int kShortNaps = 25;
+  constexpr int kNapsBetweenRequests = 10;
   for (int naps = 0; !is_over(); ++naps) {
-    if (naps < kNapsBetweenRequests / 2) {
+    if (naps < kShortNaps && has_patience) {
       nap(40 * kMicrosecond);
     } else if (!nap_on()) {
       return false;
     }
     const Locked locked(process_lock);
-    if (naps % kNapsBetweenRequests == kNapsBetweenRequests - 1) ask_for_reset_on_close(socket);
+    if (naps % kNapsBetweenRequests == kNapsBetweenRequests - 1) ask_again_for_reset_on_close(socket);
     settle(socket);
   }
   return true;
@@ -213,9 +214,7 @@ bool await_proof(Socket& socket, IsOver is_over, Nap nap_on) {
 void settle_sent_or_doubt(Socket& socket, HandBackPatience& patience) {
   if (socket.doubt.load() != 0) return lock_and_settle(socket);
   const auto is_safe = [&] { return fate_of_sent(socket, socket.descriptor) == Fate::kSafe; };
-  bool is_settled = is_safe();
-  if (!is_settled && (is_settled = await_proof(socket, is_safe, [&] { return patience.nap_briefly(); })))
-    patience.renew_brief_naps();
+  const bool is_settled = await_proof(socket, is_safe, patience.has_brief_naps(), [&] { return patience.nap_briefly(); });
   const Locked locked(process_lock);
   if (!socket.is(State::kDraining)) return;
   if (is_settled) {
@@ -292,7 +291,7 @@ bool knows_more_than_kernel(Socket& socket) {
 bool await_end_of_doubt(Socket& socket, HandBackPatience& patience) {
   const auto is_over = [&] { return !is_in_doubt(socket); };
   if (is_over()) return true;
-  if (!await_proof(socket, is_over, [&] { return patience.nap(); })) return false;
+  if (!await_proof(socket, is_over, patience.has_naps(), [&] { return patience.nap(); })) return false;
   patience.renew();
   return true;
 }

@@ -252,7 +252,8 @@ bool save_unread(Socket& socket) {
     return true;
   channel::Ring& ring = incoming_of(socket);
   const size_t room = std::min<size_t>(channel::unread_in(ring), sizeof(channel::Channel::pool));
-  SavedBytes* saved = SavedBytes::create(room);
+  const bool takes_marks = find_mark(socket.descriptor, wire::kRingsMark).has_value();
+  SavedBytes* saved = takes_marks ? SavedBytes::create_packed(room) : SavedBytes::create(room);
   if (saved == nullptr) return false;
   channel::freeze(ring);
   if (has_unread(ring)) hold_options(socket);

@@ -121,6 +121,21 @@ bool has_peer_answered(const Socket& socket, int descriptor) {
          !was_ever_rebuilt(descriptor);
 }
 
+// Unless the reader's tenancy has one of the bits `needless`.
+void tell_agent_of_unread(const Socket& socket, uint16_t slot, uint32_t needless) {
+  if (!has_bytes_at_stake(socket) || (peer_state(socket) & needless) != 0 ||
+      socket.mapping->sealed())
+    return;
+  const wire::Unread message{.side = socket.side, .slot = slot, .channel = socket.mapping->id};
+  // In the child of a vfork, the session's number may be any file's.
+  if (!in_vfork_child(front::this_thread()) && send_to_agent(message)) return;
+  // The session may be over, or its queue full. This needs none, and an impostor would learn nothing.
+  if (const long agent = dial_agent(SOCK_NONBLOCK); agent >= 0) {
+    sys(SYS_sendto, agent, &message, sizeof message, MSG_DONTWAIT | MSG_NOSIGNAL, nullptr, 0);
+    sys(SYS_close, agent);
+  }
+}
+
 using NameWords = std::array<uint32_t, wire::kNameWords>;
 
 void keep_own_name(Socket& socket, int descriptor) {
@@ -298,17 +313,11 @@ void end_doubt(Socket& socket, Fate fate) {
 }
 
 void ask_for_reset_on_close(const Socket& socket) {
-  if (!has_bytes_at_stake(socket) || (peer_state(socket) & Tenancy::kLingerDone) != 0 ||
-      socket.mapping->sealed())
-    return;
-  const wire::Unread message{.side = socket.side, .slot = socket.slot_index, .channel = socket.mapping->id};
-  // In the child of a vfork, the session's number may be any file's.
-  if (!in_vfork_child(front::this_thread()) && send_to_agent(message)) return;
-  // The session may be over, or its queue full. This needs none, and an impostor would learn nothing.
-  if (const long agent = dial_agent(SOCK_NONBLOCK); agent >= 0) {
-    sys(SYS_sendto, agent, &message, sizeof message, MSG_DONTWAIT | MSG_NOSIGNAL, nullptr, 0);
-    sys(SYS_close, agent);
-  }
+  tell_agent_of_unread(socket, socket.slot_index, Tenancy::kLingerDone);
+}
+
+void ask_again_for_reset_on_close(const Socket& socket) {
+  tell_agent_of_unread(socket, wire::Unread::kEverySlot, Tenancy::kLingerDone | Tenancy::kLingerWanted);
 }
 
 // A disconnect leaves the error in the kernel's socket, where every holder finds it. But it empties the

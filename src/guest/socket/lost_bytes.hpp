@@ -69,6 +69,8 @@ void judge_fin_in_doubt(Socket& socket);
 
 // Once the outgoing ring is sealed. Does nothing unless bytes are at stake.
 void ask_for_reset_on_close(const Socket& socket);
+// If the agent does not seem to have heard. It then sees to all such sockets of the channel.
+void ask_again_for_reset_on_close(const Socket& socket);
 // For a socket whose rings have ended, if their fate is not known to be safe.
 void begin_doubt(Socket& socket);
 // Just before a fork.

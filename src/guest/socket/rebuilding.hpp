@@ -55,9 +55,10 @@ class HandBackPatience {
 
   // Each is false once the time is used up.
   bool nap();
-  // For a wait that can do without its answer. Those have a second of their own.
+  // For a wait that can do without its answer. Those have one second between them.
   bool nap_briefly();
-  void renew_brief_naps() { brief_naps_left_ = naps_in(1); }
+  [[nodiscard]] bool has_naps() const { return naps_left_ > 0; }
+  [[nodiscard]] bool has_brief_naps() const { return brief_naps_left_ > 0; }
   bool await_input(long descriptor);
 
  private:

@@ -11,18 +11,58 @@
 namespace nearwire::guest {
 namespace {
 
-constexpr long kPage = 4096;
+constexpr size_t kPage = 4096;
+constexpr size_t kAlignment = wire::kCopyUnit;
 constexpr int64_t kNap = 100 * kMicrosecond;
+
+// Starts a page of packed objects. No place in it is used twice.
+struct PackedPage {
+  size_t used;
+  size_t objects;
+};
+
+PackedPage* newest_page;
+
+void* map_undumped(size_t size) {
+  void* memory = map_private(size);
+  // A core file has nothing of a kernel's queue either.
+  if (memory != nullptr) sys(SYS_madvise, memory, size, MADV_DONTDUMP);
+  return memory;
+}
 
 }  // namespace
 
 SavedBytes* SavedBytes::create(size_t count) {
-  const size_t size = sizeof(SavedBytes) + count;
-  auto* saved = static_cast<SavedBytes*>(map_private(size));
-  if (saved == nullptr) return nullptr;
-  sys(SYS_madvise, saved, size, MADV_DONTDUMP);  // a core file has nothing of a kernel's queue either
-  saved->size_ = saved->unread_ = count;
+  auto* saved = static_cast<SavedBytes*>(map_undumped(sizeof(SavedBytes) + count));
+  if (saved != nullptr) saved->size_ = saved->unread_ = count;
   return saved;
+}
+
+SavedBytes* SavedBytes::create_packed(size_t count) {
+  const size_t size = (sizeof(SavedBytes) + count + kAlignment - 1) / kAlignment * kAlignment;
+  if (size >= kPage / 2) return create(count);
+  if (newest_page == nullptr || newest_page->used + size > kPage) {
+    newest_page = static_cast<PackedPage*>(map_undumped(kPage));
+    if (newest_page == nullptr) return nullptr;
+    newest_page->used = kAlignment;
+  }
+  auto* saved = pointer<SavedBytes>(word(newest_page) + word(newest_page->used));
+  newest_page->used += size;
+  ++newest_page->objects;
+  saved->size_ = saved->unread_ = count;
+  saved->is_packed_ = true;
+  return saved;
+}
+
+// A later child must not find a closed connection's bytes.
+void SavedBytes::unmap() {
+  const size_t size = sizeof(SavedBytes) + size_;
+  if (!is_packed_) return static_cast<void>(sys(SYS_munmap, this, size));
+  auto* page = pointer<PackedPage>(word(this) & -word(kPage));
+  __builtin_memset(static_cast<void*>(this), 0, size);
+  if (--page->objects > 0) return;
+  if (page == newest_page) newest_page = nullptr;
+  sys(SYS_munmap, page, kPage);
 }
 
 SavedBytes::Turn::Turn(SavedBytes* saved, int descriptor) {
@@ -79,7 +119,7 @@ SavedBytes::Turn::~Turn() {
 
 // Other threads may be looking at the object, so its address stays.
 bool SavedBytes::share_by_memory() {
-  if (is_shared_by_memory_) return true;
+  if (is_shared_by_memory_ || is_packed_) return is_shared_by_memory_;
   const size_t size = sizeof(SavedBytes) + size_;
   void* shared = map_memory(size, MAP_SHARED | MAP_ANONYMOUS);
   if (shared == nullptr) return false;
@@ -102,7 +142,7 @@ size_t SavedBytes::unread_now(int descriptor) const {
 
 void SavedBytes::show_to_takers(int descriptor) const {
   remove_process_marks(descriptor, wire::kCopyMark);
-  set_process_mark(descriptor, wire::kCopyMark, word(this) / kPage);
+  set_process_mark(descriptor, wire::kCopyMark, word(this) / wire::kCopyUnit);
 }
 
 // A holder unmaps its copy only when it closes the socket, which takes the mark, or when no byte is unread.
@@ -110,7 +150,7 @@ SavedBytes* SavedBytes::copy_from_holder(int descriptor) {
   const auto mark = find_mark(descriptor, wire::kCopyMark);
   const auto fetch = [&](void* to, size_t offset, size_t count) {
     const iovec ours{to, count};
-    const iovec theirs{pointer<void>(mark->number * kPage + word(offset)), count};
+    const iovec theirs{pointer<void>(mark->number * wire::kCopyUnit + word(offset)), count};
     return sys(SYS_process_vm_readv, mark->process, &ours, 1, &theirs, 1, 0) == word(count);
   };
   SavedBytes header{};

@@ -19,9 +19,12 @@ class SavedBytes {
  public:
   // Room for `count` bytes, which the caller copies to `front()`. Null if there is no memory.
   static SavedBytes* create(size_t count);
+  // The same with process_lock, which `unmap` then needs too. A few bytes share a page with other sockets',
+  // since a fork may save thousands. They cannot be shared by memory.
+  static SavedBytes* create_packed(size_t count);
   // Reads another holder's copy, for a process that has the right to trace it. Null if that fails.
   static SavedBytes* copy_from_holder(int descriptor);
-  void unmap() { sys(SYS_munmap, this, sizeof(SavedBytes) + size_); }
+  void unmap();
 
   // Keeps the other processes away from the saved bytes. It waits for one that reads them, or hands them
   // back. The caller holds the socket's receiving turn, which does the same for threads.
@@ -87,6 +90,7 @@ class SavedBytes {
   size_t unread_;                           // the last so many, as of this process's latest turn
   HeldOptions programs_;                    // as this process last knew them
   channel::Atomic<uint32_t> turns_holder_;  // a process id or 0, if they are shared by memory
+  bool is_packed_;
   bool is_private_;
   bool is_shared_by_memory_;
   bool was_kept_waiting_;  // in vain, at this process's latest try for the turn

@@ -65,8 +65,9 @@ inline constexpr MarkField kFamilyMark = mark_field(15);
 inline constexpr MarkField kIntactMark = mark_field(16);
 // Lasting: the bytes that this end wrote to its last ring are safe (guest/socket/lost_bytes.hpp).
 inline constexpr MarkField kProofMark = mark_field(17);
-// A process's: the number is the page at which it has the saved bytes.
+// A process's: the number is the address at which it has the saved bytes, in units of kCopyUnit.
 inline constexpr MarkField kCopyMark = mark_field(18);
+inline constexpr int64_t kCopyUnit = 128;
 // A process's: it is making a later step of a write, which could take the socket's error.
 inline constexpr MarkField kTakingMark = mark_field(22);
 // Lasting: a holder has taken this error too early, and holds it.

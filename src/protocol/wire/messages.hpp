@@ -174,6 +174,9 @@ struct Probe {
 // sees to that end's linger (channel::Tenancy). `side` is the sender's. A guest with no
 // session sends it as the only message on a connection of its own.
 struct Unread {
+  // As `slot`, from a guest whose earlier messages may have found no room.
+  static constexpr uint16_t kEverySlot = 0xffff;
+
   Type type = Type::kUnread;
   uint16_t side;
   uint16_t slot;
