@@ -18,8 +18,7 @@ long as a ring can have bytes, in which a read fails, and which the holder can l
 | Repair mode, set by the agent | `EPERM` | The holder gets `EPERM` when it tries to leave that mode, so with no agent it could never use TCP again |
 | A decoy at the program's descriptor number, with the socket at another | `ENOTCONN` | The socket can still be taken at the other number, and reads a clean EOF there. Every call that the guest passes through would need translating: `epoll_ctl` gave `ENOENT`, and `fstat` another inode |
 
-A BPF security program on `file_receive` could refuse the taking. It would have to be attached for the whole machine, since a taker can be
-anywhere, and was not tried.
+A BPF security program could refuse the taker's read. [That was tried](../unseen-calls.md), with the kernel's counters too, and neither was kept.
 
 A second look, by argument from the kernel's receive path, found no other state. `tcp_recvmsg` gives queued bytes, and then the end of file,
 ahead of any pending error, so no error can stand in front of the gap. What else can fail it is repair mode or a replaced protocol, as with

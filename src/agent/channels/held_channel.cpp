@@ -232,8 +232,8 @@ std::vector<Pair> HeldChannel::seal() {
         unread[side]->add(tenant(slot, side));
     }
   }
-  // A guest that makes no call keeps its mapping, and so does one with unread bytes. A departure has time only
-  // for those.
+  // A guest that makes no call keeps its mapping, and so does one with unread bytes. A departure has time
+  // only for those.
   if ((!vm(0).departed && !vm(1).departed) || has_unread(0) || has_unread(1)) pool_.release();
   const auto sealing = std::make_shared<Sealing>(commons_.loop, file_, slots);
   for (const int side : {0, 1}) sealing->add_side(side, *ends_[side].session, unread[side]);

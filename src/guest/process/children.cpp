@@ -11,6 +11,7 @@
 #include "guest/process/following.hpp"
 #include "guest/process/hand_back.hpp"
 #include "guest/process/notices.hpp"
+#include "guest/process/opening.hpp"
 #include "guest/process/vfork.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/lost_bytes.hpp"
@@ -98,13 +99,11 @@ void prepare_fork() {
 void before_fork_in_vfork_child() {
   hand_back_survivors();
   HandBackPatience patience;
-  for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) {
-    const SocketInUse used(descriptor);
-    if (used.get() == nullptr || used.get()->is(State::kListening)) continue;
-    do_without_slot(*used.get(), patience);
+  for_each_connection_of_child([&](Socket& socket) {
+    do_without_slot(socket, patience);
     const Locked locked(process_lock);
-    expect_new_holder(*used.get());
-  }
+    expect_new_holder(socket);
+  });
 }
 
 // It writes only what differs, so that a fork dirties few pages.
@@ -132,6 +131,7 @@ bool before_child(Child child) {
     if (child == Child::kFork && follows_descriptors()) before_fork_in_vfork_child();
     return true;
   }
+  make_room_for_one_descriptor();  // for CLONE_PIDFD
   before_mask_is_inherited();
   thread.starting_child = follows_descriptors();
   if (!thread.starting_child) return true;

@@ -10,6 +10,7 @@
 #include "guest/process/hand_back.hpp"
 #include "guest/process/notices.hpp"
 #include "guest/process/passing.hpp"
+#include "guest/process/vfork.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/sys/fault_signals.hpp"
@@ -35,24 +36,40 @@ void stop_following() {
   give_up_descriptors(-1);
 }
 
+// The guest may see none of its later calls, which can give the next program any of its sockets.
+void keep_vfork_child_on_tcp() {
+  hand_back_survivors();
+  HandBackPatience patience;
+  for_each_connection_of_child([&](Socket& socket) {
+    {
+      const Locked locked(process_lock);
+      expect_new_holder(socket);
+    }
+    hand_back(socket, patience);
+  });
+}
+
 }  // namespace
 
 // Afterwards the agent may be out of reach, and a migration may not find the process. So it leaves its
 // channels, and has its unread bytes handed back while that can be done. If no agent answers they stay saved,
 // since the guest still sees every call. Rings come back if a later session can begin.
 void before_losing_agent() {
-  if (in_vfork_child(front::this_thread())) return hand_back_survivors();
+  HandBackPatience patience;
+  bool has_agent = true;
+  const auto leave_slot = [&](Socket& socket) {
+    do_without_slot(socket, patience);
+    if (has_agent && knows_more_than_kernel(socket))
+      has_agent = is_agent_there() && try_hand_back(socket, patience);
+  };
+  // It may yet copy any of them for its next program.
+  if (in_vfork_child(front::this_thread()))
+    return hand_back_survivors(), for_each_connection_of_child(leave_slot);
   {
     const Locked locked(process_lock);
     hold_off_slots();
   }
-  HandBackPatience patience;
-  bool has_agent = true;
-  for_each_open_socket([&](Socket& socket) {
-    do_without_slot(socket, patience);
-    if (has_agent && knows_more_than_kernel(socket))
-      has_agent = is_agent_there() && try_hand_back(socket, patience);
-  });
+  for_each_open_socket(leave_slot);
   const Locked locked(process_lock);
   end_session();
   allow_slots();
@@ -102,7 +119,7 @@ void keep_on_tcp(int descriptor, Reason reason) {
 
 void keep_process_on_tcp(Reason reason) {
   if (process_barrier() == Reason::kSeccomp || process_barrier() == reason) return;
-  if (in_vfork_child(front::this_thread())) return hand_back_survivors();
+  if (in_vfork_child(front::this_thread())) return keep_vfork_child_on_tcp();
   {
     const Locked locked(process_lock);
     set_process_barrier(reason);

@@ -29,9 +29,7 @@ void for_each_survivor(Visit visit) {
   const bool is_table_true = !in_vfork_child(front::this_thread());
   for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) {
     const File* file = file_at(descriptor);
-    if (is_table_true ? file == nullptr || file->kind == File::Kind::kPrivate
-                      : is_a(File::Kind::kPrivate, descriptor))
-      continue;
+    if (is_table_true && (file == nullptr || file->kind == File::Kind::kPrivate)) continue;
     if (sys(SYS_fcntl, descriptor, F_GETFD) == 0) visit(descriptor);
   }
 }
@@ -77,7 +75,9 @@ class Departure {
   // Returns an error if the exec must fail. No socket has lost anything then.
   long prepare() {
     for_each_survivor([&](int descriptor) {
-      if (error_ == 0) is_a(File::Kind::kEpoll, descriptor) ? lend(descriptor) : part_with(descriptor);
+      // In the child of a vfork, a socket may have the number of one of the parent's sets.
+      if (error_ == 0) part_with(descriptor);
+      if (error_ == 0 && is_a(File::Kind::kEpoll, descriptor)) lend(descriptor);
     });
     if (!in_vfork_child(front::this_thread())) pay_hand_backs();
     return error_;
@@ -123,14 +123,15 @@ class Departure {
 
   void lend(int descriptor) {
     if (!may_succeed()) return;
+    if (in_vfork_child(front::this_thread())) return static_cast<void>(lend_if_set(descriptor));
     EpollSet* set = nullptr;
     {
       const Locked locked(process_lock);
       if (!is_a(File::Kind::kEpoll, descriptor)) return;
       set = &as_set(*file_at(descriptor));
-      in_vfork_child(front::this_thread()) ? lend_set_in_vfork_child(*set) : lend_set(*set, owe_hand_back);
+      lend_set(*set, owe_hand_back);
     }
-    if (!in_vfork_child(front::this_thread())) find_others_unread(*set, {});
+    find_others_unread(*set, {});
   }
 
   void part_with(int descriptor) {

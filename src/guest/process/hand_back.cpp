@@ -214,7 +214,8 @@ bool await_proof(Socket& socket, IsOver is_over, bool has_patience, Nap nap_on) 
 void settle_sent_or_doubt(Socket& socket, HandBackPatience& patience) {
   if (socket.doubt.load() != 0) return lock_and_settle(socket);
   const auto is_safe = [&] { return fate_of_sent(socket, socket.descriptor) == Fate::kSafe; };
-  const bool is_settled = await_proof(socket, is_safe, patience.has_brief_naps(), [&] { return patience.nap_briefly(); });
+  const bool is_settled =
+      await_proof(socket, is_safe, patience.has_brief_naps(), [&] { return patience.nap_briefly(); });
   const Locked locked(process_lock);
   if (!socket.is(State::kDraining)) return;
   if (is_settled) {

@@ -108,31 +108,26 @@ void for_each_used(const Call& call, Visit visit) {
 bool before_use(long descriptor, HandBackPatience& patience) {
   if (const SocketInUse used(static_cast<int>(descriptor)); used.get() != nullptr)
     return try_hand_back(*used.get(), patience);
-  if (!is_a(File::Kind::kEpoll, descriptor)) return true;
-  lend_set_in_vfork_child(as_set(*file_at(descriptor)));
-  for (int other = 0; other < descriptor_limit(); ++other) {
-    const SocketInUse each(other);
-    if (each.get() != nullptr && each.get()->watches != nullptr && !try_hand_back(*each.get(), patience))
-      return false;
-  }
-  return true;
+  if (!lend_if_set(static_cast<int>(descriptor))) return true;
+  bool is_served = true;
+  for_each_connection_of_child([&](Socket& socket) {
+    is_served = is_served && (socket.watches == nullptr || try_hand_back(socket, patience));
+  });
+  return is_served;
 }
 
 // The copy has no word in the table, so from now on the entry must ask whose each call is. If the copy
 // replaces one of the guest's own descriptors, nothing that needs those may be left for later.
 void before_copy(const Call& call) {
   const auto from = static_cast<int>(call.arg[0]);
-  if (is_a(File::Kind::kEpoll, from)) lend_set_in_vfork_child(as_set(*file_at(from)));
-  if (is_a(File::Kind::kSocket, from)) {
+  lend_if_set(from);
+  if (const SocketInUse copied(from); copied.get() != nullptr) {
     nearwire_wakes_may_be_owed = true;
-    const SocketInUse copied(from);
-    if (copied.get() != nullptr) lock_and_end_rings(*copied.get(), Cause::kChoice);
+    lock_and_end_rings(*copied.get(), Cause::kChoice);
   }
   if (call.number == SYS_dup || call.number == SYS_fcntl || !is_a(File::Kind::kPrivate, call.arg[1])) return;
   HandBackPatience patience;
-  for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) {
-    if (const SocketInUse each(descriptor); each.get() != nullptr) do_without_slot(*each.get(), patience);
-  }
+  for_each_connection_of_child([&](Socket& socket) { do_without_slot(socket, patience); });
 }
 
 }  // namespace
@@ -176,6 +171,15 @@ SocketInUse::~SocketInUse() {
     sys(SYS_dup3, displaced_, borrowed_number_, (displaced_flags_ & FD_CLOEXEC) != 0 ? O_CLOEXEC : 0);
   if (displaced_ >= 0) sys(SYS_close, displaced_);
   release_in_child(thread);
+}
+
+// With nowhere to put an event, the wait takes none.
+bool lend_if_set(int descriptor) {
+  if (!is_a(File::Kind::kEpoll, descriptor) || sys(SYS_epoll_wait, descriptor, nullptr, 1, 0) == -EINVAL)
+    return false;
+  const Locked locked(process_lock);
+  if (is_a(File::Kind::kEpoll, descriptor)) lend_set_in_vfork_child(as_set(*file_at(descriptor)));
+  return true;
 }
 
 long dispatch_in_vfork_child(const Call& call) {

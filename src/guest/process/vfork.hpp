@@ -27,6 +27,17 @@ class SocketInUse {
   long displaced_flags_ = 0;
 };
 
+template <typename Visit>
+void for_each_connection_of_child(Visit visit) {
+  for (int descriptor = 0; descriptor < descriptor_limit(); ++descriptor) {
+    const SocketInUse used(descriptor);
+    if (used.get() != nullptr && !used.get()->is(State::kListening)) visit(*used.get());
+  }
+}
+
+// False if the child's descriptor is not an epoll set that the parent has under that number.
+bool lend_if_set(int descriptor);
+
 // Every call of the child's that reaches the guest, apart from exec.
 long dispatch_in_vfork_child(const Call& call);
 

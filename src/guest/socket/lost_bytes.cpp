@@ -123,9 +123,7 @@ bool has_peer_answered(const Socket& socket, int descriptor) {
 
 // Unless the reader's tenancy has one of the bits `needless`.
 void tell_agent_of_unread(const Socket& socket, uint16_t slot, uint32_t needless) {
-  if (!has_bytes_at_stake(socket) || (peer_state(socket) & needless) != 0 ||
-      socket.mapping->sealed())
-    return;
+  if (!has_bytes_at_stake(socket) || (peer_state(socket) & needless) != 0 || socket.mapping->sealed()) return;
   const wire::Unread message{.side = socket.side, .slot = slot, .channel = socket.mapping->id};
   // In the child of a vfork, the session's number may be any file's.
   if (!in_vfork_child(front::this_thread()) && send_to_agent(message)) return;
