@@ -135,6 +135,9 @@ static void filter_in_vfork_child(void) {
   const pid_t child = vfork();
   if (child == 0) filter();
   EXPECT(waitpid(child, &status, 0) == child && status == 0 && read(ends[0], &byte, 1) == 1 && byte == 'v');
+  // The child could have copied that connection unseen, so only a later one uses rings.
+  pass_a_byte();
+  connect_ends();
 }
 
 // It maps its own file again, as a loader of plug-ins might, and makes that executable only afterwards.

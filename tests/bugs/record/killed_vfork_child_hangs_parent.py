@@ -7,18 +7,26 @@ the guest's locks, its parent hangs. Each connection here has the kill one syste
 import itertools
 
 import tracing
-from pair import CONTROL, End, connect, need_ring_bytes, run
+from pair import CONTROL, End, SetUp, connect, has_ring_bytes, run
 
 EXECVE = 59
 READ_ALL = "c.settimeout(10)\nb''.join(iter(lambda: c.recv(99), b'')).decode()"
 
 
+def connect_with_bytes_unread(parent, peer):
+    """On a busy machine, a few exchanges may be over before the agent has answered."""
+    for rounds in (40, 300, 3000):
+        connect(parent, peer, rounds=rounds)
+        parent("c.send(b'sent')"), peer("c.send(b'unread')")
+        if has_ring_bytes(parent) and has_ring_bytes(peer):
+            return
+    raise SetUp("the bytes are not in rings")
+
+
 def main():
     parent, peer = End("vm0"), End("vm1")
     for calls in itertools.count(1):
-        connect(parent, peer, rounds=40)
-        parent("c.send(b'sent')"), peer("c.send(b'unread')")
-        need_ring_bytes(parent), need_ring_bytes(peer)
+        connect_with_bytes_unread(parent, peer)
         made = []
 
         def is_wanted(call, *arguments):

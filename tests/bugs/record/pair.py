@@ -85,11 +85,15 @@ def warm(a, b, rounds=300):
     b.hear()
 
 
-def need_ring_bytes(end):
+def has_ring_bytes(end):
     """For a connection whose peer has just written: the kernel must have none of those bytes."""
     inode = end("os.fstat(c.fileno()).st_ino")
     row = next(row for row in map(str.split, open(f"/proc/{end.p.pid}/net/tcp")) if row[9] == str(inode))
-    if int(row[4].split(":")[1], 16) != 0 and not PLAIN:
+    return int(row[4].split(":")[1], 16) == 0 or PLAIN
+
+
+def need_ring_bytes(end):
+    if not has_ring_bytes(end):
         raise SetUp("the bytes are not in a ring")
 
 
