@@ -11,6 +11,7 @@
 #include "guest/process/following.hpp"
 #include "guest/process/hand_back.hpp"
 #include "guest/process/notices.hpp"
+#include "guest/process/opening.hpp"
 #include "guest/process/vfork.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/lost_bytes.hpp"
@@ -130,6 +131,7 @@ bool before_child(Child child) {
     if (child == Child::kFork && follows_descriptors()) before_fork_in_vfork_child();
     return true;
   }
+  make_room_for_one_descriptor();  // for CLONE_PIDFD
   before_mask_is_inherited();
   thread.starting_child = follows_descriptors();
   if (!thread.starting_child) return true;
