@@ -153,6 +153,13 @@ TEST(Sites, IgnoreTheBytesInsideAnotherInstruction) {
   EXPECT_TRUE(sites_in({0xb8, 0x0f, 0x05, 0x00, 0x00}).empty());  // mov $0x50f, %eax
 }
 
+TEST(Sites, NeverRedirectTheCallOf32BitPrograms) {
+  const Site site = sites_in({0xb8, 39, 0, 0, 0, 0xcd, 0x80, 0xc3}).at(0);
+  EXPECT_FALSE(site.redirectable());
+  EXPECT_EQ(site.number, Site::kAnyNumber);
+  EXPECT_TRUE(sites_in({0xb8, 0xcd, 0x80, 0x00, 0x00}).empty());  // mov $0x80cd, %eax
+}
+
 TEST(Sites, FollowTheNumberThroughARegister) {
   const auto sites = sites_in({0xba, 42, 0, 0, 0, 0x31, 0xff, 0x89, 0xd0, 0x0f, 0x05});
   ASSERT_EQ(sites.size(), 1U);

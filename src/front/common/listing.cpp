@@ -100,6 +100,11 @@ uint8_t Listing::base_set_at(Code code, uint32_t offset) {
                                                                         : 0;
 }
 
+bool Listing::is_instruction_at(Code code, uint32_t offset) {
+  return list_up_to(code, offset) && lines_[call_].offset == offset &&
+         (oddities() <= kMostOdditiesInCode || number() > 0);
+}
+
 Listing::Verdict Listing::read(Code code, uint32_t offset) {
   if (!list_up_to(code, offset)) return Verdict::kNotSystemCall;
   const bool is_listed = lines_[call_].instruction.flow == Flow::kSystemCall;

@@ -18,6 +18,9 @@ class Listing {
   // The same for the bytes 0F AE. Gives kFsBase, kGsBase or 0.
   uint8_t base_set_at(Code code, uint32_t offset);
 
+  // The same for the bytes CD 80. That call has other numbers and registers, so it is never redirected.
+  bool is_instruction_at(Code code, uint32_t offset);
+
   // After kSystemCall: fills in the site's number and room. `free_from` is the end of the last site's room.
   // `landings` need not have those of short branches.
   void plan(Site& site, uint32_t free_from, const Landings& landings);

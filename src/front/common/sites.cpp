@@ -10,10 +10,11 @@ namespace {
 constexpr size_t kMostSites = 8192;  // glibc has about 550
 constexpr size_t kLongestCode = 1UL << 30;
 
-// The last bytes of `syscall`, `wrfsbase` and `wrgsbase`.
+// The last bytes of `syscall`, `wrfsbase`, `wrgsbase` and `int $0x80`.
 constexpr auto kCandidates = [](const uint8_t* at) {
-  return has_byte(at, 0, 0x0f) &
-         (has_byte(at, 1, 0x05) | (has_byte(at, 1, 0xae) & has_byte(at, 2, 0xd0, 0xf0)));
+  return (has_byte(at, 0, 0x0f) &
+          (has_byte(at, 1, 0x05) | (has_byte(at, 1, 0xae) & has_byte(at, 2, 0xd0, 0xf0)))) |
+         (has_byte(at, 0, 0xcd) & has_byte(at, 1, 0x80));
 };
 
 }  // namespace
@@ -51,9 +52,10 @@ void Sites::consider(uint32_t offset) {
   if (work_ == nullptr) work_ = static_cast<Workspace*>(guest::map_private(sizeof(Workspace)));
   if (work_ == nullptr || count_ == kMostSites) {
     complete_ = false;
-  } else if (code_[offset + 1] != 0x05) {
+  } else if (code_[offset + 1] == 0xae) {
     bases_set_ |= work_->listing.base_set_at(code_, offset);
-  } else if (work_->listing.read(code_, offset) != Listing::Verdict::kNotSystemCall) {
+  } else if (code_[offset] == 0xcd ? work_->listing.is_instruction_at(code_, offset)
+                                   : work_->listing.read(code_, offset) != Listing::Verdict::kNotSystemCall) {
     work_->sites[count_++] = {
         .offset = offset, .number = Site::kAnyNumber, .before = 0, .after = 0, .padding = 0};
   }
