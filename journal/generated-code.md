@@ -54,4 +54,4 @@ Our first rule spared only the first thread's executable stack, and an existing 
 ## What remains
 
 - A program that writes a `syscall` into a generator's memory or an executable stack. Nothing sees a store, short of the first two options above.
-- A private mapping of a file that is no program is searched once, and shows what is later written to that file. This was only read.
+- [A call among executable constants, or one that is written into a program's code before the first trigger](bugs/call_outside_the_searched_code_skips_ring_bytes.md).

@@ -28,9 +28,14 @@ def test_a_generated_call_moves_the_process_to_tcp(ring_bytes, how, when):
 
 
 @WHEN
-@pytest.mark.parametrize("how", ["protected", "in_file"])
-def test_code_with_no_call_keeps_rings(ring_bytes, how, when):
-    assert ring_bytes(TEST_BIN / "raw_generated", how, "libc", when) > 2000
+def test_code_with_no_call_keeps_rings(ring_bytes, when):
+    assert ring_bytes(TEST_BIN / "raw_generated", "protected", "libc", when) > 2000
+
+
+@WHEN
+def test_code_in_a_file_that_could_gain_a_call_moves_the_process_to_tcp(ring_bytes, when):
+    used = ring_bytes(TEST_BIN / "raw_generated", "in_file", "libc", when)
+    assert used == 0 if when == "before" else 50 < used <= 101
 
 
 SCRIPT = """import ctypes, mmap, socket, sys

@@ -110,8 +110,7 @@ Coverage redirect_objects() {
   while (lines.next()) {
     const MapsLine line(lines.text());
     if ((line.protection & PROT_EXEC) == 0 || line.is_kernels) continue;
-    if ((line.protection & PROT_WRITE) != 0 || !is_loaded_code(line))
-      earlier.add(line.pages(), line.protection, line.is_shared);
+    if ((line.protection & PROT_WRITE) != 0 || !is_loaded_code(line)) earlier.add(line);
   }
   Coverage coverage = lines.failed() ? Coverage::kPart : Coverage::kAll;
   for_each_object([&coverage](const dl_phdr_info& object) {

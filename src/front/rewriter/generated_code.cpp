@@ -1,5 +1,6 @@
 #include "front/rewriter/generated_code.hpp"
 
+#include <sys/personality.h>
 #include <sys/shm.h>
 
 #include <algorithm>
@@ -39,6 +40,9 @@ bool asks_for_code(const guest::Call& call) {
 }
 
 bool asks_for_writable_code(const guest::Call& call) {
+  constexpr int kOnlyAsks = -1;
+  if (call.number == SYS_personality)
+    return static_cast<int>(call.arg[0]) != kOnlyAsks && (call.arg[0] & READ_IMPLIES_EXEC) != 0;
   return asks_for_code(call) && (call.number == SYS_shmat || (call.arg[2] & PROT_WRITE) != 0 ||
                                  (call.number == SYS_mmap && (call.arg[3] & MAP_TYPE) != MAP_PRIVATE));
 }
@@ -76,11 +80,15 @@ void meet_generated_code(Code code) {
   if (!is_settled && !this_thread().maps_for_generator) settle(search(code));
 }
 
-void EarlierCode::add(Code code, int protection, bool is_shared) {
-  is_writable_ |= (protection & PROT_WRITE) != 0;
-  found_ = std::max(found_, is_shared || (protection & PROT_READ) == 0 ? Coverage::kPart : search(code));
-  if (found_ == Coverage::kAll && (protection & PROT_WRITE) != 0 && !is_generators_heap(code))
-    found_ = Coverage::kPart;
+void EarlierCode::add(const MapsLine& line) {
+  const bool is_writable = (line.protection & PROT_WRITE) != 0;
+  const bool may_change =
+      line.is_shared ||
+      (!line.path.empty() && !ElfFile(OpenFile(line.path.data()).descriptor()).has_our_format());
+  is_writable_ |= is_writable;
+  found_ = std::max(
+      found_, may_change || (line.protection & PROT_READ) == 0 ? Coverage::kPart : search(line.pages()));
+  if (found_ == Coverage::kAll && is_writable && !is_generators_heap(line.pages())) found_ = Coverage::kPart;
 }
 
 Coverage EarlierCode::coverage() const {

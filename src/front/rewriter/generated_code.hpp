@@ -5,6 +5,7 @@
 // themselves.
 #pragma once
 
+#include "front/rewriter/maps_line.hpp"
 #include "front/rewriter/redirect.hpp"
 #include "front/rewriter/unwinding.hpp"
 #include "guest/sys/call.hpp"
@@ -24,7 +25,7 @@ class JudgingMapping {
   JudgingMapping& operator=(const JudgingMapping&) = delete;
 };
 
-// For executable memory that another mapping may write, or that cannot be searched.
+// For executable memory that the program may change unseen, as through a file, or that cannot be searched.
 void meet_unsearchable_code();
 // For memory that has just become executable, and is readable.
 void meet_generated_code(Code code);
@@ -33,7 +34,7 @@ void meet_generated_code(Code code);
 // be mistaken for it, and judged once the generators are known.
 class EarlierCode {
  public:
-  void add(Code code, int protection, bool is_shared);
+  void add(const MapsLine& line);
   [[nodiscard]] Coverage coverage() const;
 
  private:

@@ -12,6 +12,7 @@
 #include "front/rewriter/stubs.hpp"
 #include "guest/guest.hpp"
 #include "guest/io_uring.hpp"
+#include "guest/sys/fault_signals.hpp"
 #include "guest/sys/lock.hpp"
 
 namespace nearwire::front {
@@ -67,9 +68,7 @@ class FilelessRanges {
 FilelessRanges fileless;
 
 void redirect_or_stay_on_tcp(const ElfFile& file, MappedCode mapped, bool is_private) {
-  if (!file.has_our_format())
-    return (mapped.protection & PROT_READ) != 0 ? meet_generated_code(mapped.bytes())
-                                                : meet_unsearchable_code();
+  if (!file.has_our_format()) return meet_unsearchable_code();
   struct stat status = {};
   if (file.is_nearwire() || sys(SYS_fstat, file.descriptor(), &status) != 0) return;
   const auto file_size = static_cast<uint64_t>(status.st_size);
@@ -99,19 +98,35 @@ long map(const guest::Call& call) {
   return mapping;
 }
 
-void redirect_before_it_runs(const MapsLine& line) {
+bool is_as_in_file(Code pages, int file, uint64_t offset) {
+  for (size_t at = 0; at < pages.size(); at += kPage / 2) {
+    uint8_t stored[kPage / 2] = {};
+    uint8_t mapped[kPage / 2];
+    if (sys(SYS_pread64, file, stored, sizeof stored, offset + at) < 0 ||
+        !guest::copy_from_outside(mapped, &pages[at], sizeof mapped) || !std::ranges::equal(stored, mapped))
+      return false;
+  }
+  return true;
+}
+
+// The file shows where the calls are only if these pages of its mapping are code, and are unchanged.
+void judge_against_file(const MapsLine& line, const ElfFile& file, uintptr_t begin, uintptr_t end) {
+  const Code pages = pages_at(guest::word(begin), guest::word(end - begin));
+  const FileRange range{line.offset + begin - line.begin, pages.size()};
+  if (!is_as_in_file(pages, file.descriptor(), range.offset)) return meet_unsearchable_code();
+  if (file.code_in(range).size == 0) meet_generated_code(pages);
+}
+
+void redirect_before_it_runs(const MapsLine& line, uintptr_t begin, uintptr_t end) {
   const Code pages = line.pages();
   if ((line.protection & PROT_EXEC) != 0 || !redirected_pages_in(pages).empty()) return;
   const OpenFile file(line.path.data());
   if (file.descriptor() < 0) return guest::keep_process_on_tcp(wire::Reason::kRawSystemCalls);
   if (line.protection == 0) sys(SYS_mprotect, pages.data(), pages.size(), PROT_READ);
   const ElfFile program(file.descriptor());
+  judge_against_file(line, program, std::max(begin, line.begin), std::min(end, line.end));
   redirect_or_stay_on_tcp(program, {pages.data(), {line.offset, pages.size()}, line.protection | PROT_READ},
                           true);
-  // The program may have written code over its variables.
-  if ((line.protection & PROT_WRITE) != 0 && program.has_our_format() &&
-      program.code_in({line.offset, pages.size()}).size == 0)
-    meet_unsearchable_code();
   if (line.protection == 0) sys(SYS_mprotect, pages.data(), pages.size(), PROT_NONE);
 }
 
@@ -130,7 +145,7 @@ bool prepare_to_run(uintptr_t begin, uintptr_t end) {
       continue;
     }
     (line.begin < end ? file_below : file_above) = line.begin < end ? line.end : line.begin;
-    if (is_inside) line.is_shared ? meet_unsearchable_code() : redirect_before_it_runs(line);
+    if (is_inside) line.is_shared ? meet_unsearchable_code() : redirect_before_it_runs(line, begin, end);
   }
   if (lines.failed()) guest::keep_process_on_tcp(wire::Reason::kRawSystemCalls);
   if (file_below <= begin) fileless.add(file_below, file_above, age);
@@ -141,6 +156,9 @@ bool prepare_to_run(uintptr_t begin, uintptr_t end) {
 long protect(const guest::Call& call) {
   const auto begin = static_cast<uintptr_t>(call.arg[0]);
   const uintptr_t end = begin + call.arg[1];
+  // Redirected pages differ from their file already, so the program's own changes would not show.
+  if ((call.arg[2] & PROT_WRITE) != 0 && !redirected_pages_in(pages_at(call.arg[0], call.arg[1])).empty())
+    meet_unsearchable_code();
   if ((call.arg[2] & PROT_EXEC) == 0 || (call.arg[2] & PROT_GROWSDOWN) != 0 ||
       this_thread().maps_for_generator)
     return kPass;
@@ -213,6 +231,7 @@ void drop_unchanged_code() {
 
 long follow_code(const guest::Call& call) {
   if (call.number == SYS_mmap) return map(call);
+  if (call.number == SYS_personality) return kPass;  // `JudgingMapping` has judged it
   if (call.number == SYS_shmat) {
     const long result = guest::make(call);
     fileless.forget();
