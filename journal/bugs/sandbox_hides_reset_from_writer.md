@@ -6,7 +6,7 @@
 
 **Cause.** A later step of the write took the error from the kernel, and held it for a call that the guest no longer saw.
 
-**Fix.** The script stopped failing after other changes to long writes, and we did not trace which. Under a filter for all threads,
-[the rest of the write](../standing-aside.md) reports an error that it takes. A write that stays in the guest may still be able to hide one.
+**Fix.** A write [looks for a hang-up](hand_back_cuts_blocking_write_short.md) before each later step, and so leaves the error in the kernel. With that
+look taken out, the script failed 3 times in 3. A reset between the look and the step has [its own entry](sandbox_hides_reset_taken_by_a_step.md).
 
 **Test.** `tests/bugs/threads/sandbox_hides_reset_from_writer.py`
