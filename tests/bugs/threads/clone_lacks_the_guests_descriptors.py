@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: no room is made before a clone.
 """A clone with CLONE_PIDFD gives EMFILE while Nearwire holds the last free descriptors.
 
 Control: the descriptors are made by dup.
