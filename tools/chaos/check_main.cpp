@@ -70,6 +70,8 @@ int run(int argc, char** argv) {
   app.add_option("--least-ring-share", limits.least_ring_share,
                  "Of the bytes between programs under Nearwire")
       ->check(CLI::Range(0.0, 1.0));
+  app.add_option("--first-bursts-mib", limits.first_bursts_mib, "Of each end's bulk, that may take TCP")
+      ->check(CLI::NonNegativeNumber);
   app.add_option("--show", shown, "Breaches to describe for each promise");
   app.add_flag("--json", json, "Print the figures and every breach as JSON");
   try {

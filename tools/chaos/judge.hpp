@@ -43,6 +43,9 @@ struct Limits {
   // Of the run's bytes, and of the co-resident bytes of each style of program and each third of the run. With
   // 0, the use of rings is not judged.
   double least_ring_share = 0.05;
+  // Of an end's bulk, that is not judged. A writer never waits for a pool to grow, so its first bursts can
+  // spill.
+  double first_bursts_mib = 0;
 };
 
 struct Breach {

@@ -162,7 +162,8 @@ class RingJudge {
 
   // Less than a few MiB says nothing: a connection may send that much before it moves up.
   void judge_bulk(const std::string& name, const Bytes& bytes, const std::string& details) {
-    if (bytes.due < 4 * kMiB || bytes.due_on_rings >= Limits::kLeastBulkShare * bytes.due) return;
+    const double judged = bytes.due - limits_.first_bursts_mib * kMiB;
+    if (bytes.due < 4 * kMiB || bytes.due_on_rings >= Limits::kLeastBulkShare * judged) return;
     breach(fmt::format("{}: rings carried {:.1f} of {:.1f} MiB that were read in bulk from a co-resident VM",
                        name, bytes.due_on_rings / kMiB, bytes.due / kMiB),
            details);
