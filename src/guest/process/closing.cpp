@@ -134,12 +134,19 @@ int next_known(uint32_t first, uint32_t last) {
   return own >= 0 && static_cast<uint32_t>(own) <= last ? own : -1;
 }
 
+// Another thread may make one of the guest's descriptors at any number that is free.
+bool is_programs_alone(int descriptor) {
+  if (*channel::single_threaded != 0) return word_at(descriptor).value == 0;
+  const Locked locked(process_lock);
+  return word_at(descriptor).value == 0 && sys(SYS_fcntl, descriptor, F_GETFD) >= 0;
+}
+
 long copy_descriptor(const Call& call) {
   const int from = static_cast<int>(call.arg[0]);
   const int onto = static_cast<int>(call.arg[1]);
   const bool replaces = call.number == SYS_dup2 || call.number == SYS_dup3;
   // The kernel may take long to close another kind of file.
-  if (file_at(from) == nullptr && !(replaces && word_at(onto).value != 0)) {
+  if (file_at(from) == nullptr && (!replaces || is_programs_alone(onto))) {
     const ProgramTakesNumber taking;
     return make(call);
   }

@@ -22,6 +22,20 @@ bool waits_for_ever(Socket& listener) {
   return !listener.in.nonblocking && listener.options.receive_timeout == Deadline::kNever;
 }
 
+// The C library may have sent the same signal, as for setuid, and that one stays held.
+void forget_dislodging(Thread& thread) {
+  constexpr uint64_t kSignal = signal_bit(Evicting::kSignal);
+  if ((thread.held & Evicting::kHeld) != Evicting::kHeld) return;
+  __atomic_fetch_and(&thread.held, ~Evicting::kHeld, __ATOMIC_SEQ_CST);
+  __atomic_fetch_or(&thread.held, thread.signals.to_unblock & kSignal, __ATOMIC_SEQ_CST);
+}
+
+bool has_handler(int signal) {
+  long action[4] = {};  // the handler comes first
+  sys(SYS_rt_sigaction, signal, nullptr, action, sizeof(uint64_t));
+  return action[0] != word(SIG_DFL) && action[0] != word(SIG_IGN);
+}
+
 // Another thread may close the listener once the call has waited, and the next listener may get its number. A
 // turn would prevent that, but the call may sleep. So it is made on a private copy, or else on a number that
 // is closed only once the thread has been dislodged. Closing a copy would drop the program's locks.
@@ -42,8 +56,7 @@ long accept_on_steady_number(Socket& listener, Call call, bool may_copy) {
   const Locked locked(process_lock);
   if (has_copy && --listener.acceptors == 0) close_private(listener.acceptors_copy);
   thread.waits.is_accepting = false;
-  if (uint64_t held = Evicting::kHeld; !is_sandboxed())
-    __atomic_compare_exchange_n(&thread.held, &held, 0, false, __ATOMIC_RELAXED, __ATOMIC_RELAXED);
+  if (!is_sandboxed()) forget_dislodging(thread);
   return result;
 }
 
@@ -95,21 +108,27 @@ bool dislodge_acceptors(int descriptor) {
     return thread.is_taken && thread.waits.is_accepting &&
            (descriptor < 0 ? is_a(File::Kind::kPrivate, number) : number == descriptor);
   };
+  const auto for_each_in_the_way = [&](auto visit) {
+    for (Thread* thread = newest_thread(); thread != nullptr; thread = thread->older) {
+      if (is_in_the_way(*thread)) visit(*thread);
+    }
+  };
+  bool is_any = false;
+  for_each_in_the_way([&](Thread& /*thread*/) { is_any = true; });
+  if (!is_any) return false;
+  // In the end that drops the signal wherever it is pending, and would drop the C library's too.
   std::optional<Evicting> evicting;
-  for (Thread* thread = newest_thread(); thread != nullptr; thread = thread->older) {
-    if (!is_in_the_way(*thread)) continue;
-    if (!evicting) evicting.emplace();
-    if (thread->is_asleep) Evicting::disturb(*thread);
-  }
-  if (!evicting) return false;
+  if (!has_handler(Evicting::kSignal)) evicting.emplace();
+  for_each_in_the_way([](Thread& thread) {
+    if (thread.is_asleep && thread.held == 0) Evicting::disturb(thread);
+  });
   int64_t patience = 10 * kMillisecond;
-  for (Thread* thread = newest_thread(); thread != nullptr; thread = thread->older) {
-    for (; is_in_the_way(*thread) && thread->is_disturbed && patience > 0; patience -= kNap) nap(kNap);
-  }
-  evicting.reset();  // which drops the signals that have not arrived
-  for (Thread* thread = newest_thread(); thread != nullptr; thread = thread->older) {
-    if (is_in_the_way(*thread)) thread->is_disturbed = false;
-  }
+  for_each_in_the_way([&](const Thread& thread) {
+    for (; thread.is_disturbed && patience > 0; patience -= kNap) nap(kNap);
+  });
+  if (!evicting) return true;
+  evicting.reset();
+  for_each_in_the_way([](Thread& thread) { thread.is_disturbed = false; });
   return true;
 }
 

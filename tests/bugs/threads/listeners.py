@@ -12,6 +12,14 @@ static void call_pool(void) {
   for (int i = 0, s; trigger && i < 300; ++i) s = socket(AF_INET, SOCK_STREAM, 0), connect(s, (void*)&at, sizeof at), read(s, &byte, 1), close(s);
   usleep(100000);
 }
+static volatile int is_over;
+static void* connect_on(void* unused) {
+  for (char byte; trigger && !is_over;) {
+    int s = socket(AF_INET, SOCK_STREAM, 0);
+    connect(s, (void*)&at, sizeof at), read(s, &byte, 1), close(s);
+  }
+  return 0;
+}
 static void start_pool(void) {
   socklen_t n = sizeof at; pthread_t thread;
   at.sin_addr.s_addr = htonl(INADDR_LOOPBACK);
