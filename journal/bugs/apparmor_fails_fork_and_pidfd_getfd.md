@@ -11,7 +11,7 @@ stopped, a `fork` on unread ring bytes gave `ENOMEM` until the program had read 
 saved bytes shared memory, with a process id for their turn. Such bytes are never handed back, since no mark could keep the relatives' calls out
 of the rebuild. A relative that executes on them gets an unconnected socket, and the others lose nothing.
 
-**What is left.** A wrapper needs marks too. So with no agent, an `exec` on unread ring bytes gives the next program an error there, even under
+**What is left.** A wrapper needs marks too. So with no agent, an `exec` on unread ring bytes [gives the next program an error](exec_without_marks_or_agent_fails.md) there, even under
 Nearwire. Marks on a memfd for each socket would cure all of it, but every use of a mark would have to find that file. That was not built.
 
 **Test.** `tests/bugs/debian/apparmor_fails_fork_and_pidfd_getfd.py`.

@@ -5,7 +5,8 @@ This bug is open.
 **Found by.** A model, as what was left of [the first fix](ended_channels_escape_the_budget.md).
 
 **How it shows.** A writer has exited or departed, and its reader is slow. The channel's pages stay, but after a change of worker or a departure
-the budget no longer counts them. They go when the reader has read them, and no byte is at risk.
+the budget no longer counts them. So does a drain. A departure or a drain first frees the blocks that
+hold no bytes, but what is left adds up for as long as the readers do not read. The pages go when the reader has read them, and no byte is at risk.
 
 **Cause.** The agent learns that a reader has left from the channel's own memory. A new worker maps only the channels that it adopts, and the
 agent may map nothing of a departed VM.

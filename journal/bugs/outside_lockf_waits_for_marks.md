@@ -12,4 +12,7 @@ may not wait.
 **Why it stays.** The mark that says that no saved byte is left must stay until every other holder has seen it, and a socket that has changed
 hands cannot count its holders. Without it an idle holder would read its copy again. A lock on the first bytes alone works.
 
+Each holder of a copy also has a mark of its own, so the last could seem able to clean up. But a newborn child and a wrapper in a queue have the bytes and no such mark,
+and they would read them twice.
+
 **Test.** `tests/bugs/record/outside_lockf_waits_for_marks.py`, which is expected to fail.

@@ -10,4 +10,7 @@
 **Fix.** The writer freezes the ring before it sends the byte. So a peek that finds the ring frozen after it has asked the kernel begins again.
 `FIONREAD` counts the ring a second time if the kernel has any bytes, and takes the lower count.
 
+A related lead was that `FIONREAD` is one too high if an urgent byte follows the last byte. With one or two urgent bytes it gave the kernel's counts, or
+`ENOBUFS` while the agent stayed frozen.
+
 **Test.** `tests/bugs/record/peek_shows_last_byte_twice.py`

@@ -1,7 +1,5 @@
 """Channels take the memory and address space that they use, and stay within a program's limits."""
 
-import contextlib
-import os
 import resource
 import signal
 import subprocess
@@ -9,7 +7,8 @@ from pathlib import Path
 
 import pytest
 from agent_helpers import ECHO_PEER, PORT, channels_of, host0
-from harness import PYTHON, TEST_BIN, skip_for_want_of, wait_until
+from cgroups import memory_cgroup
+from harness import PYTHON, TEST_BIN, wait_until
 
 MIB = 1 << 20
 
@@ -196,30 +195,6 @@ def test_channels_leave_most_of_what_a_program_has_not_used_of_its_limit(lab):
     print(file=reader.stdin, flush=True)
     reader.wait_for_output("read")
     assert 0 < sum(mapping["Size"] for mapping in channel_mappings(reader.pid)) <= spare // 4
-
-
-@contextlib.contextmanager
-def memory_cgroup(limit):
-    """Yields its folder, and the name of the file that says how much it uses."""
-    root, limit_file, usage_file = Path("/sys/fs/cgroup/memory"), "limit_in_bytes", "usage_in_bytes"
-    if not root.is_dir():
-        root, limit_file, usage_file = Path("/sys/fs/cgroup"), "max", "current"
-        with contextlib.suppress(OSError):
-            (root / "cgroup.subtree_control").write_text("+memory")
-    else:
-        lines = Path("/proc/self/cgroup").read_text().splitlines()
-        own = root / next(line.split(":/", 1)[1] for line in lines if ":memory:" in line)
-        root = own if own.is_dir() else root
-    group = root / f"nearwire-test-{os.getpid()}"
-    try:
-        group.mkdir()
-        (group / f"memory.{limit_file}").write_text(str(limit))
-    except OSError:
-        skip_for_want_of("a memory cgroup")
-    try:
-        yield group, f"memory.{usage_file}"
-    finally:
-        wait_until(lambda: subprocess.run(["rmdir", group]).returncode == 0, "the cgroup to be empty")
 
 
 def queued_in_kernel(lab, vm):

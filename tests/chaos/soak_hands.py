@@ -50,6 +50,8 @@ class Soak:
         seed = f"{self.options.seed}.{len(self.programs)}"
         command = [PYTHON, HANDS, self.record, seed, self.options.pairs, *peer]
         variables = {f"HANDS_{name.upper()}": "1" for name in ("late", "plain") if vars(self.options)[name]}
+        # By default few connections as short as the late ones are judged to be worth rings.
+        variables |= {"NEARWIRE_EAGER": "1"} if self.options.late else {}
         self.programs.append(self.lab.start(vm, *command, plain=self.options.plain, env=variables))
 
     def note(self, fault, began):
@@ -179,7 +181,8 @@ class Soak:
         # Only a connection's first can have any.
         hand_overs = [end["first_hand_over"] for end in ends if end["first_hand_over"]]
         on_rings = collections.Counter(kind for kind, unread in hand_overs if unread > 0)
-        if self.options.late and on_rings.total() < 0.05 * len(ends) and not self.options.plain:
+        are_few = on_rings.total() < max(0.05 * len(ends), 0.2 * len(hand_overs))
+        if self.options.late and are_few and not self.options.plain:
             breaches.append("few sockets changed hands on unread ring bytes")
         if self.lacks_a_strike():
             breaches.append("no worker was killed in a hand-back")

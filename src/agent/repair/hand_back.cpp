@@ -62,6 +62,31 @@ void rebase(int socket, const Positions& wanted) {
   record_differences(socket, {wanted.sent - counted.sent, wanted.taken - counted.taken});
 }
 
+// Has the socket's memory cgroup grant room for bytes that are to be put in, while a refusal still costs
+// nothing. The kernel takes a page in any case, and a socket with no such cgroup needs none.
+class Reservation {
+ public:
+  Reservation(int socket, size_t bytes) : socket_(socket) {
+    constexpr size_t kPage = 4096;
+    socklen_t size = sizeof programs_;
+    if (bytes <= kPage || getsockopt(socket, SOL_SOCKET, SO_RESERVE_MEM, &programs_, &size) != 0) return;
+    const auto wanted =
+        static_cast<int>(std::min<size_t>(programs_ + bytes + bytes / 8 + 2 * kPage, INT32_MAX));
+    is_made_ = setsockopt(socket, SOL_SOCKET, SO_RESERVE_MEM, &wanted, sizeof wanted) == 0;
+    if (!is_made_ && errno == ENOMEM) base::fail_errno("the socket may have no memory for {} bytes", bytes);
+  }
+  ~Reservation() {
+    if (is_made_) setsockopt(socket_, SOL_SOCKET, SO_RESERVE_MEM, &programs_, sizeof programs_);
+  }
+  Reservation(const Reservation&) = delete;
+  Reservation& operator=(const Reservation&) = delete;
+
+ private:
+  int socket_;
+  int programs_ = 0;
+  bool is_made_ = false;
+};
+
 // One hand-back, inside the socket's network namespace. Whatever step it is killed at, another can go on from
 // its note.
 class Attempt {
@@ -73,6 +98,7 @@ class Attempt {
     if (bytes.size() + query(socket_, SIOCINQ) > kLargestReceiveQueue)
       base::fail("a receive queue may hold {} bytes at most", kLargestReceiveQueue);
     check_rebuildable(socket_, flow(), note_.image.given_error != 0);
+    reservation_.emplace(socket_, bytes.size());
     note_.settings = Settings::of(socket_);
     note_.later_settings = LaterSettings::of(socket_);
     reach(Stage::kAnnounced);
@@ -157,6 +183,7 @@ class Attempt {
   }
 
   void conclude(Phase phase) {
+    reservation_.reset();
     stamp(phase);
     file_.remove();
     done_();
@@ -201,6 +228,7 @@ class Attempt {
   int socket_;
   const std::function<void()>& done_;
   Guard guard_;
+  std::optional<Reservation> reservation_;
 };
 
 // Unlike any that the socket's stamp has had, as good as surely.

@@ -62,7 +62,9 @@ void replace_survivors_from(int first, int replacement) {
   const uint64_t cookie = cookie_of(first);
   for (int copy = first; copy < descriptor_limit(); ++copy) {
     const bool is_copy = is_table_true ? file_at(copy) == file_at(first) : cookie_of(copy) == cookie;
-    if (is_copy && sys(SYS_fcntl, copy, F_GETFD) == 0) sys(SYS_dup3, replacement, copy, 0);
+    // One that lies over the hard limit cannot be replaced, and the next program must not read it as it is.
+    if (is_copy && sys(SYS_fcntl, copy, F_GETFD) == 0 && sys(SYS_dup3, replacement, copy, 0) < 0)
+      sys(SYS_fcntl, copy, F_SETFD, FD_CLOEXEC);
   }
 }
 
@@ -86,6 +88,7 @@ class Departure {
   // All of a socket's descriptors get one wrapper.
   void put_wrappers_in_place() {
     if (!needs_wrappers_) return;
+    const RaisedLimit room;
     for_each_survivor([&](int descriptor) {
       const int wrapper = is_wrapper(descriptor) ? -1 : make_wrapper(descriptor, hand_over_);
       if (wrapper < 0) return;
@@ -96,6 +99,7 @@ class Departure {
 
   void undo() const {
     if (!needs_wrappers_) return;
+    const RaisedLimit room;
     for_each_survivor([](int descriptor) {
       const int content = is_wrapper(descriptor) ? socket_in(descriptor) : -1;
       if (content < 0) return;

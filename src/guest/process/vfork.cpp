@@ -132,6 +132,16 @@ void before_copy(const Call& call) {
 
 }  // namespace
 
+RaisedLimit::RaisedLimit() {
+  sys(SYS_prlimit64, 0, RLIMIT_NOFILE, nullptr, &programs_);
+  const rlimit raised{programs_.rlim_max, programs_.rlim_max};
+  if (programs_.rlim_cur < programs_.rlim_max) sys(SYS_prlimit64, 0, RLIMIT_NOFILE, &raised, nullptr);
+}
+
+RaisedLimit::~RaisedLimit() {
+  if (programs_.rlim_cur < programs_.rlim_max) sys(SYS_prlimit64, 0, RLIMIT_NOFILE, &programs_, nullptr);
+}
+
 SocketInUse::SocketInUse(int descriptor) {
   Thread& thread = front::this_thread();
   if (!in_vfork_child(thread)) {
@@ -149,6 +159,7 @@ SocketInUse::SocketInUse(int descriptor) {
   }
   const int own = socket_->descriptor;
   if (own == descriptor || cookie_of(own) == cookie) return;
+  room_.emplace();
   displaced_flags_ = sys(SYS_fcntl, own, F_GETFD);
   if (displaced_flags_ >= 0) displaced_ = sys(SYS_fcntl, own, F_DUPFD_CLOEXEC, 0);
   if ((displaced_flags_ < 0 || displaced_ >= 0) && sys(SYS_dup3, descriptor, own, O_CLOEXEC) == own) {
@@ -156,7 +167,8 @@ SocketInUse::SocketInUse(int descriptor) {
     return;
   }
   // With no descriptor to spare, the next program must not read past bytes that it cannot get.
-  if (socket_->slot.load() != nullptr || socket_->saved.load() != nullptr) spoil(descriptor);
+  const Locked locked(process_lock);
+  is_kernels_alone(*socket_) ? socket_->holders.disown(descriptor) : spoil(descriptor);
   socket_ = nullptr;
 }
 

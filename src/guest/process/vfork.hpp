@@ -7,6 +7,19 @@
 
 namespace nearwire::guest {
 
+// Raises the soft limit on descriptors for as long as it exists. A program may lower that below its open
+// numbers just before an exec, as Go does.
+class RaisedLimit {
+ public:
+  RaisedLimit();
+  ~RaisedLimit();
+  RaisedLimit(const RaisedLimit&) = delete;
+  RaisedLimit& operator=(const RaisedLimit&) = delete;
+
+ private:
+  rlimit programs_{};
+};
+
 // Finds the socket behind one of the calling process's descriptors, and holds a reference to it. The guest's
 // calls on a socket use the number that it has in the parent. So in the child of a vfork, that number is made
 // to name it for as long as this object exists. With no lock held.
@@ -22,6 +35,7 @@ class SocketInUse {
 
  private:
   Socket* socket_ = nullptr;
+  std::optional<RaisedLimit> room_;
   int borrowed_number_ = -1;
   long displaced_ = -1;  // a copy of what the child had there
   long displaced_flags_ = 0;

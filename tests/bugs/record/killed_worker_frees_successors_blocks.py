@@ -4,19 +4,16 @@ old thread then goes on, and wipes bytes that are unread there. A write to the c
 page holds the thread up here. `control` lets it finish before the kill.
 """
 
-import ctypes
-import fcntl
 import json
 import mmap
 import os
 import signal
-import struct
 import time
 from pathlib import Path
 
-from pair import CONTROL, End, SetUp, background, connect, nw, run
+from pair import CONTROL, End, SetUp, background, connect, nw, run, slow_page
 
-USERFAULTFD, MADVISE = 323, "28"
+MADVISE = "28"
 BURST = 300_000
 
 
@@ -34,10 +31,7 @@ def wait_for(condition, what):
 
 def hold_lock_of(file, offset):
     """Until the descriptor that it returns is closed."""
-    page = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE)
-    pager = ctypes.CDLL(None).syscall(USERFAULTFD, os.O_CLOEXEC)
-    fcntl.ioctl(pager, 0xC018AA3F, struct.pack("3Q", 0xAA, 0, 0))
-    fcntl.ioctl(pager, 0xC020AA00, struct.pack("4Q", ctypes.addressof(ctypes.c_char.from_buffer(page)), 4096, 1, 0))
+    page, pager = slow_page()
     background(lambda: os.pwrite(file, page, offset))
     os.read(pager, 32)
     return pager

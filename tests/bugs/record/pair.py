@@ -1,14 +1,19 @@
 """Programs in a lab's VMs that run the lines which a script gives them. `plain` puts them on plain TCP."""
 
+import ctypes
 import errno
-import importlib
+import fcntl
 import json
+import mmap
 import os
 import select
 import signal
 import socket  # noqa: F401 (for the lines that are run)
+import struct
 import subprocess
 import sys
+import tempfile
+import termios  # noqa: F401 (for the lines that are run)
 import threading
 import time
 
@@ -32,15 +37,18 @@ def nw(*words):
 class End:
     """A program in a VM. It runs the lines that it is given, and answers with the value of the last."""
 
-    def __init__(self, vm):
+    def __init__(self, vm, launcher=()):
+        """`launcher` runs outside Nearwire, and gets the rest of the command as its arguments."""
         self.p = subprocess.Popen(
             [
                 NW,
                 "lab",
                 "exec",
-                *["--plain"] * PLAIN,
+                *["--plain"] * (PLAIN or bool(launcher)),
                 vm,
                 "--",
+                *launcher,
+                *[NW, "run", "--"] * (bool(launcher) and not PLAIN),
                 sys.executable,
                 "-u",
                 os.path.abspath(sys.argv[0]),
@@ -97,6 +105,13 @@ def need_ring_bytes(end):
         raise SetUp("the bytes are not in a ring")
 
 
+def load_library(end, source):
+    """Gives the program the functions of some C, as `library`."""
+    with tempfile.TemporaryDirectory() as folder:
+        subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", f"{folder}/c.so"], input=source.encode(), check=True)
+        end(f"library = ctypes.CDLL('{folder}/c.so')\n0")
+
+
 def outcome(call):
     try:
         r = call()
@@ -110,6 +125,16 @@ def background(call):
     t = threading.Thread(target=lambda: r.append(outcome(call)), daemon=True)
     t.start()
     return lambda seconds=3: (t.join(seconds), r[0] if r else "BLOCKED")[1]
+
+
+def slow_page():
+    """Returns a page whose first use waits until the descriptor that comes with it is closed."""
+    userfaultfd, api, register = 323, 0xC018AA3F, 0xC020AA00
+    page = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE)
+    pager = ctypes.CDLL(None).syscall(userfaultfd, os.O_CLOEXEC)
+    fcntl.ioctl(pager, api, struct.pack("3Q", 0xAA, 0, 0))
+    fcntl.ioctl(pager, register, struct.pack("4Q", ctypes.addressof(ctypes.c_char.from_buffer(page)), 4096, 1, 0))
+    return page, pager
 
 
 def drain(c):
@@ -126,9 +151,8 @@ def fill(c):
 
 
 def obey():
-    names = globals() | {name: importlib.import_module(name) for name in ("fcntl", "struct", "termios")}
     script = vars(sys.modules["__main__"])
-    script |= names | script
+    script |= globals() | script
     for line in sys.stdin:
         *lines, last = json.loads(line).split("\n")
         exec("\n".join(lines), script)

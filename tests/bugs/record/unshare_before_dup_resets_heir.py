@@ -4,10 +4,7 @@ Unshareflags does. That program gets an error. After a seccomp filter in place o
 unread ring bytes. `control` makes the copy first.
 """
 
-import subprocess
-import tempfile
-
-from pair import CONTROL, End, connect, need_ring_bytes, run
+from pair import CONTROL, End, connect, load_library, need_ring_bytes, run
 
 SOURCE = r"""
 #define _GNU_SOURCE
@@ -33,15 +30,13 @@ int spawn(int socket, int has_filter, int copies_first) {
 
 def main():
     statuses = []
-    with tempfile.TemporaryDirectory() as folder:
-        subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", f"{folder}/s.so"], input=SOURCE.encode(), check=True)
-        for has_filter in (False, True):
-            parent, peer = End("vm0"), End("vm1")
-            parent(f"import ctypes; spawn = ctypes.CDLL('{folder}/s.so').spawn\n0")
-            connect(parent, peer)
-            peer("c.send(b'unread')")
-            need_ring_bytes(parent)
-            statuses.append(parent(f"spawn(c.fileno(), {has_filter}, {CONTROL})"))
+    for has_filter in (False, True):
+        parent, peer = End("vm0"), End("vm1")
+        load_library(parent, SOURCE)
+        connect(parent, peer)
+        peer("c.send(b'unread')")
+        need_ring_bytes(parent)
+        statuses.append(parent(f"library.spawn(c.fileno(), {has_filter}, {CONTROL})"))
     print("after an unshare and after a filter, the next program ended with", statuses)
     return any(statuses)
 
