@@ -3,8 +3,8 @@ find_package(GTest REQUIRED)
 add_library(fleet_simulation STATIC referee.cpp schedule.cpp simulated_vms.cpp simulation.cpp)
 target_link_libraries(fleet_simulation PUBLIC nearwire_fleet nearwire_repair)
 
-add_executable(fleet_test alarm_test.cpp evidence_test.cpp held_lock_test.cpp missing_test.cpp protocol_test.cpp
-               restart_test.cpp second_faults_test.cpp successor_test.cpp sweeper_test.cpp twin_test.cpp)
+add_executable(fleet_test alarm_test.cpp evidence_test.cpp held_lock_test.cpp lookalikes_test.cpp missing_test.cpp
+               protocol_test.cpp restart_test.cpp second_faults_test.cpp successor_test.cpp sweeper_test.cpp twin_test.cpp)
 target_link_libraries(fleet_test PRIVATE fleet_simulation GTest::gtest_main)
 # In shards, which run side by side. With a sanitizer all of them together take five minutes.
 foreach(shard RANGE 3)

@@ -234,8 +234,7 @@ bool Referee::is_hindered(const Moment& moment, size_t partner, size_t victim) c
   if (partner >= moment.runs.size()) return true;
   const RunState& own = moment.runs[partner];
   const HostState& judge = moment.hosts[own.host];
-  if (!judge.working || !own.announced || !own.audible || own.stalled || judge.slow || judge.agent_cut_off)
-    return true;
+  if (!judge.working || !own.announced || own.stalled || judge.slow || judge.agent_cut_off) return true;
   const auto meets_judge = [&](size_t host) {
     return moment.hosts[host].working && !moment.hosts[host].slow && moment.agents_meet(own.host, host);
   };
@@ -259,11 +258,6 @@ bool Referee::is_hindered(const Moment& moment, size_t partner, size_t victim) c
   const HostState& reporter = moment.hosts[dead.host];
   const bool is_up = moment.is_open(dead.host, dead.host);
   if (reporter.slow || (is_up && (!reporter.working || reporter.agent_cut_off))) return true;
-  // It may have gone to a host whose news is held up.
-  const auto is_held_up = [](const HostState& host) { return host.slow || host.agent_cut_off; };
-  if (dead.died_in_transit && moment.time < dead.died + kLongestQueue &&
-      std::ranges::any_of(moment.hosts, is_held_up))
-    return true;
   if (!dead.died_with_host) return false;
   // The host is back before its verdict, and has yet to get in touch.
   if ((is_up && !meets_judge(dead.host)) || reporter.boot != (&moment - 1)->hosts[dead.host].boot)

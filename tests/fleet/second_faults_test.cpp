@@ -167,9 +167,62 @@ TEST(Silence, TwoShortCutsAroundAnAgentsAbsenceAreNoVerdict) {
   EXPECT_TRUE(fleet.sockets[socket].open());
 }
 
+// A kernel that lacks the connection is the only one that can end it here, and the way to it loses packets.
+TEST(SecondFault, LostChallengesAreRepeatedInTime) {
+  Simulation fleet(3, 1, test_seed(), kSockets);
+  for (int made = 0; made < 300; ++made) fleet.connect(0, 1);
+  fleet.run(1s);
+  fleet.loss = 0.2;
+  fleet.runs[fleet.run_of(1)].died = fleet.now;
+  fleet.start_vm(1, 2);
+  fleet.run(kPromise);
+  for (size_t socket = 0; socket < fleet.sockets.size(); socket += 2)
+    EXPECT_FALSE(fleet.sockets[socket].open());
+}
+
+// The partner's arrival brings a sweep, in a short pause of an owner that no agent knows yet.
+TEST(Silence, AnIdleConnectionToANextOwnerIsAskedForLongerThanAShortPause) {
+  Simulation fleet(3, 1, test_seed(), kSockets);
+  fleet.connect(0, 1);
+  fleet.run(1s);
+  fleet.crash_vm(1, 1);
+  fleet.run(300ms);
+  const size_t next = fleet.start_unregistered_vm(1, 1);
+  const size_t socket = fleet.connect(0, 1);
+  fleet.run(3s);
+  fleet.runs[next].frozen = true;
+  fleet.migrate(0, 0, 2);
+  fleet.run(900ms);
+  fleet.runs[next].frozen = false;
+  fleet.run(3s);
+  EXPECT_TRUE(fleet.sockets[socket].open());
+}
+
+// Host 1 answers no probe, as behind a sudden queue. The first datagrams of its new agent are all that is
+// heard.
+TEST(Silence, AnAgentsFirstDatagramIsASignOfLife) {
+  Simulation fleet(2, 1, test_seed(), kSockets);
+  const size_t socket = fleet.connect(0, 1);
+  fleet.kill_agent(1);
+  fleet.cut = [](size_t from, size_t) { return from == 0; };
+  fleet.run(350ms);
+  fleet.restart_agent(1, true);
+  fleet.run(100ms);
+  fleet.kill_agent(1);
+  fleet.machines[1].side = 1;
+  fleet.run(1100ms);
+  fleet.machines[1].side = 0;
+  fleet.cut = {};
+  fleet.run(3s);
+  EXPECT_TRUE(fleet.sockets[socket].open());
+}
+
 TEST(Schedules, ThatOnceResetLivingConnectionsOrMissedADeathDoSoNoLonger) {
   for (const auto& [hosts, seed] : {std::pair(64, 7055079),
                                     {64, 7022098},
+                                    {64, 33001515},
+                                    {3, 820382},
+                                    {3, 45013503},
                                     {3, 3674},
                                     {3, 101868},
                                     {3, 216183},
@@ -182,6 +235,13 @@ TEST(Schedules, ThatOnceResetLivingConnectionsOrMissedADeathDoSoNoLonger) {
                                     {3, 956439},
                                     {5, 205412}}) {
     const Played played = play_schedule(hosts, seed);
+    EXPECT_TRUE(played.findings.clean()) << played.story << played.findings.breaches();
+  }
+}
+
+TEST(Schedules, WithNextOwnersThatOnceLostAConnectionOrHidADeathDoSoNoLonger) {
+  for (const int seed : {42004009, 42005025, 42009732, 42011689, 42017443, 42017650}) {
+    const Played played = play_schedule(3, seed, Repertoire::kLives);
     EXPECT_TRUE(played.findings.clean()) << played.story << played.findings.breaches();
   }
 }

@@ -114,9 +114,6 @@ void Simulation::register_vm(size_t host, size_t run, Arrival arrival, Node& nod
 // Each host that still answers for the VM sees its process end.
 void Simulation::note_end(size_t host, size_t run) {
   const AddressKey& vm = runs[run].resident.keys[0];
-  const auto at_home = machines[host].vms.find(vm);
-  runs[run].died_in_transit =
-      machines[host].powered && (at_home == machines[host].vms.end() || at_home->second.departed);
   for (size_t other = 0; other < machines.size(); ++other) {
     const auto found = machines[other].vms.find(vm);
     if (other == host || (found != machines[other].vms.end() && found->second.run == run))
@@ -240,6 +237,7 @@ void Simulation::send_to_address(size_t from_run, const Address& to, std::functi
 void Simulation::overhear(size_t from_run, size_t to_run) {
   const Run& run = runs[to_run];
   Machine& machine = machines[run.host];
+  if (on_arrival) on_arrival(run.host, runs[from_run].resident.keys[0].address.text());
   if (!machine.overhears(now)) return;
   const auto found = machine.vms.find(run.resident.keys[0]);
   if (found == machine.vms.end() || found->second.run != to_run) return;

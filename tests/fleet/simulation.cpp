@@ -133,6 +133,7 @@ void Simulation::reboot(size_t host) {
 void Simulation::deliver(const Node::Datagram& datagram, const Endpoint& source) {
   const size_t host = index_of(datagram.to);
   Machine& machine = machines[host];
+  if (on_arrival) on_arrival(host, datagram.bytes);
   if (!machine.agent) return;
   ++machine.packets;
   if (machine.paused) {
@@ -186,6 +187,7 @@ void Simulation::carry(size_t from, size_t to, std::function<void()> deliver) {
   const auto time = arrival(from, to);
   if (!time) return;
   at(*time, [this, from, to, deliver = std::move(deliver)] {
+    if (on_arrival) on_arrival(to, machines[from].host.endpoint.text());
     if (const Time local = now + machines[to].clock; machines[to].overhears(now))
       machines[to].agent->overheard({machines[from].host.endpoint.address}, local - kTapDelay, local);
     deliver();

@@ -71,7 +71,6 @@ class Simulation {
     size_t host;
     Time died = kForever;
     bool died_with_host = false;
-    bool died_in_transit = false;
     bool frozen = false;        // so its kernel is silent
     bool stalled = false;       // it holds a socket's lock, so no sweep of it ends
     bool has_firewall = false;  // so it answers no segment of a connection that it lacks
@@ -163,6 +162,8 @@ class Simulation {
   std::function<void(const Node::Datagram&, const Endpoint& source)> tap;
   std::function<void(size_t socket, size_t judge)> on_reset;      // by an agent
   std::function<void(size_t listener, size_t speaker)> on_heard;  // by a working agent
+  // A datagram, an echo or its reply, or any packet for a VM has reached `host`.
+  std::function<void(size_t host, const std::string& what)> on_arrival;
   std::deque<Machine> machines;
   std::deque<Run> runs;
   std::deque<TcpEnd> sockets;

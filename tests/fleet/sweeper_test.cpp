@@ -176,7 +176,7 @@ TEST_F(Sweeps, AWaitingConnectIsResetOnlyIfItBeganBeforeTheDeath) {
     const Time earlier = steady_now() - 10s;
     ASSERT_EQ(connect(caller.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name), -1);
     ruling = lost_since(kForever);
-    ruling.vacant_since = before ? steady_now() + 50ms : earlier;
+    ruling.vacant_since = ruling.last_call = before ? steady_now() + 50ms : earlier;
     while (reset == 0) ASSERT_TRUE(sweep());
     EXPECT_EQ(sockets::get_option(caller.get(), SOL_SOCKET, SO_ERROR) != 0, before);
   }

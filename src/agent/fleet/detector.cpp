@@ -54,6 +54,7 @@ void Detector::resume(const Suspect& suspect, Time now) {
   const bool had_gap = suspect.probed != kNever && now - suspect.probed > kShortRestart;
   if (doubts_.contains(suspect.host) && (now - suspect.asked >= kStaleVerdict || had_gap))
     doubts_.at(suspect.host).verdict_from = now + kPatience - kHeadStart;
+  if (doubts_.contains(suspect.host) && suspect.nearly_silent) doubts_.at(suspect.host).was_silent = true;
 }
 
 void Detector::forget(const Endpoint& host) {
@@ -299,13 +300,16 @@ bool Detector::is_congested(Time asked, Time now) const {
          round_trip_ < asked + kLeastRounds * kTick && now - asked < kLongestQueue;
 }
 
-// A new agent does not yet know who hears a host that has never answered it.
+// A new agent does not yet know who hears a host that has never answered it, unless its predecessor has
+// asked.
 bool Detector::is_any_behind(Time asked, Time now) const {
   return std::ranges::any_of(unanswered_since(asked), [&](const Endpoint& host) {
     const Time prompt = prompt_.at(host);
     const auto found = doubts_.find(host);
-    const Time alive = last_alive(host, found != doubts_.end() ? found->second : Doubt());
-    return now - prompt < kLongestQueue && (alive > prompt + kPressingAt || !heard_.contains(host));
+    const Doubt state = found != doubts_.end() ? found->second : Doubt();
+    const Time alive = last_alive(host, state);
+    const bool is_unknown = !heard_.contains(host) && !(state.was_silent && alive < prompt);
+    return now - prompt < kLongestQueue && (alive > prompt + kPressingAt || is_unknown);
   });
 }
 

@@ -117,7 +117,7 @@ class Detector {
   [[nodiscard]] bool calm() const;
 
   [[nodiscard]] const std::set<Endpoint>& reachable() const { return reachable_; }
-  [[nodiscard]] size_t mute_hosts() const { return mute_.size(); }
+  [[nodiscard]] const std::set<Endpoint>& mute() const { return mute_; }
   // Equal on two hosts that can reach the same hosts.
   [[nodiscard]] uint64_t digest() const { return digest_; }
   // Those that this host probes as a matter of routine.
@@ -169,6 +169,7 @@ class Detector {
     Time relieved = kNever;      // unless another has done so since the host was last alive
     Time verdict_from = kNever;  // if an earlier agent's count is too old to rely on
     bool silent = false;
+    bool was_silent = false;  // or nearly, for an earlier agent
     Time probed = kNever;
     Time unanswered = kNever;   // the last probe that has had a whole round for its answer
     Time confirmed = kNever;    // the same, for as long as the verdict can be relied on

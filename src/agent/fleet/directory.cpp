@@ -281,8 +281,10 @@ void Directory::conclude(const Resident& vm, VmFate fate, Time since, const std:
 // Takes in a record that has been outranked, if it is news of the death of an earlier owner.
 void Directory::keep_death(Dossier& dossier, const AddressRecord& death, Time now) {
   if (!death.is_death_on_a_host() || death.incarnation == dossier.record.incarnation) return;
+  // Of one death, the earlier date is its host's report, and the later was a presumption.
   if (dossier.death &&
-      (dossier.death->incarnation == death.incarnation || dossier.death->since > death.since))
+      (dossier.death->incarnation == death.incarnation ? dossier.death->since <= death.since + kClearlyOlder
+                                                       : dossier.death->since > death.since))
     return;
   dossier.death = death;
   dossier.changed_hands = now;  // its last packets may have waited in the same queue as this news

@@ -196,7 +196,7 @@ std::optional<Message> decode(std::string_view bytes, Time now) {
     case kQueries:
       while (more()) {
         query_fields(reader, message.queries.emplace_back());
-        reader.valid = reader.valid && message.queries.back().state <= SocketQuery::State::kSilenced;
+        reader.valid = reader.valid && message.queries.back().state < SocketQuery::State::kPinged;
       }
       break;
     default:

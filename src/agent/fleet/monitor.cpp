@@ -137,6 +137,7 @@ class CrashMonitor::Workings {
                      is_host};
     if (departed) node_.depart(resident, steady_now());
     ended_.erase(vm.name);
+    left_.erase(vm.name);
     if (arrival == Arrival::kRestored) return;
     sweeper_.note_arrival(vm.name);  // it may have missed rulings on its way here
     commit();
@@ -177,9 +178,16 @@ class CrashMonitor::Workings {
   bool remove(const std::string& name, Exit exit) {
     const std::lock_guard lock(mutex_);
     const auto removed = vms_.extract(name);
+    if (!removed && exit == Exit::kCrashed && left_.contains(name)) {
+      for (const AddressRecord& record : hosted(left_.at(name))) node_.process_ended(record, steady_now());
+      commit();
+    }
     if (!removed) return false;
     LocalVm& vm = removed.mapped();
     ended_.erase(name);
+    // Its sockets are only noted, since they may be delivering or have other holders.
+    if (exit == Exit::kEnded && !vm.departed && !identity_.alone)
+      sweeper_.note_crash(name, spare_other_addresses({}));
     if (exit == Exit::kDisconnected) {
       if (!vm.departed) sweeper_.note_crash(name, spare_other_addresses(vm.resident.keys));
       exit = Exit::kEnded;
@@ -196,6 +204,8 @@ class CrashMonitor::Workings {
       for (const AddressRecord& record : hosted(vm.resident)) node_.process_ended(record, steady_now());
     } else if (!vm.departed || identity_.alone) {
       node_.directory().end(vm.resident, VmFate::kRemoved, steady_now());
+    } else {
+      left_[name] = vm.resident;
     }
     commit();
     asio::post(loop_, [this] { watch_anchors(); });
@@ -301,11 +311,18 @@ class CrashMonitor::Workings {
     sweeper_.suspect(strangers_.with_aliases(effects.changes.suspect), Sweeper::Translations::kReadAnew);
     sweeper_.suspect(strangers_.with_aliases(effects.overdue), Sweeper::Translations::kAsRead);
     if (effects.suspect_all) sweeper_.suspect_all();
+    std::vector<SocketQuery> of_dead;
     for (const SocketQuery& query : effects.queries) {
+      if (query.state == SocketQuery::State::kAskedOfDead) {
+        if (const auto was = sweeper_.was_of_dead_vm(query))
+          of_dead.emplace_back(query).state =
+              *was ? SocketQuery::State::kWasDeads : SocketQuery::State::kWasNotDeads;
+      }
       for (const auto& [name, vm] : vms_) {
         if (vm.is_addressed(query)) sweeper_.deliver(name, query);
       }
     }
+    if (!of_dead.empty()) relay({}, std::move(of_dead));
     if (effects.overhear_until) overhearer_.listen_until(*effects.overhear_until);
     store_.save(effects.changes.records, node_.directory());
     store_.save_departures(node_.departures());
@@ -410,6 +427,7 @@ class CrashMonitor::Workings {
   }
 
   void give_up_unclaimed(Time now) {
+    std::erase_if(left_, [this](const auto& entry) { return hosted(entry.second).empty(); });
     const auto earlier = std::exchange(unclaimed_, {});
     for (const AddressRecord& record : node_.departures()) {
       const bool is_registered = std::ranges::any_of(vms_, [&](const auto& entry) {
@@ -443,7 +461,8 @@ class CrashMonitor::Workings {
     asio::post(loop_, [this, name, queries = std::move(queries)] {
       const std::lock_guard lock(mutex_);
       const auto found = vms_.find(name);
-      node_.relay(found == vms_.end() ? nullptr : &found->second, queries, steady_now());
+      node_.relay(found == vms_.end() ? nullptr : &found->second, strangers_.addressed(queries),
+                  steady_now());
       commit();
     });
   }
@@ -461,12 +480,13 @@ class CrashMonitor::Workings {
   const Gone gone_;
   std::optional<FleetSockets> transport_;
 
-  std::mutex mutex_;  // over the next seven, and the calls that change the sweeper
+  std::mutex mutex_;  // over the next eight, and the calls that change the sweeper
   Node node_;
   Strangers strangers_;
   Store store_;
   std::map<std::string, WatchedVm> vms_;
-  std::map<std::string, bool> ended_;  // those whose processes have, and whether unseen, until reported
+  std::map<std::string, bool> ended_;     // those whose processes have, and whether unseen, until reported
+  std::map<std::string, Resident> left_;  // departed and removed, until another host announces them
   // Since when each record has been of a departed VM that is not registered, by its key and version.
   std::map<std::pair<AddressKey, uint64_t>, Time> unclaimed_;
   Time next_tick_ = kForever;  // as last given to the timer

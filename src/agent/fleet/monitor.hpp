@@ -70,7 +70,8 @@ class CrashMonitor {
   // This host still answers for the VM until another announces its arrival, and resets its sockets until
   // `remove`.
   void depart(const std::string& name);
-  // A VM whose process has ended here has crashed, whatever `exit` says. False if it was not being watched.
+  // A VM whose process has ended here has crashed, whatever `exit` says. False if it was not being watched. A
+  // crash still counts for one that has departed and been removed, while no other host has announced it.
   bool remove(const std::string& name, Exit exit);
   // For a crashed VM that is no longer watched. Resets the connections of its programs that had started by
   // `dead_by`, unless a next run has been announced.

@@ -182,6 +182,14 @@ std::set<AddressKey> Node::young_addresses(Time now) const {
   return keys;
 }
 
+size_t Node::mute_hosts() const {
+  return std::ranges::count_if(detector_.mute(), [&](const Endpoint& host) {
+    std::set<AddressKey> vms;
+    add_vms_of({host}, vms);
+    return peers_.at(host).seed || !vms.empty();
+  });
+}
+
 Node::OtherHost& Node::peer(const Endpoint& host) {
   const auto found = peers_.find(host);
   if (found != peers_.end()) return found->second;

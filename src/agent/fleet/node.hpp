@@ -125,8 +125,8 @@ class Node {
   [[nodiscard]] Detector& detector() { return detector_; }
   [[nodiscard]] const Counters& counters() const { return counters_; }
   [[nodiscard]] size_t known_hosts() const { return peers_.size(); }
-  // Those whose kernels answer and whose agents do not.
-  [[nodiscard]] size_t mute_hosts() const { return detector_.mute_hosts(); }
+  // Those whose kernels answer and whose agents do not. One that is no seed and has no VM may have retired.
+  [[nodiscard]] size_t mute_hosts() const;
   [[nodiscard]] size_t reachable_hosts() const { return detector_.reachable().size(); }
 
  private:

@@ -25,6 +25,12 @@ void Queries::note(const SocketQuery& reply) {
   const auto found = entries_.find(reply.cookie);
   if (found == entries_.end()) return;
   Finding& finding = found->second.finding;
+  if (reply.state == SocketQuery::State::kWasDeads || reply.state == SocketQuery::State::kWasNotDeads) {
+    finding.is_claimed |= reply.state == SocketQuery::State::kWasDeads;
+    finding.disclaimed = std::max(finding.disclaimed, reply.asked);
+    found->second.unanswered = 0;
+    return;
+  }
   if (reply.asked <= std::max(finding.present, finding.last_miss)) return;
   if (reply.state == SocketQuery::State::kUnknown) {
     finding = {.present = finding.present, .is_unknown = true};

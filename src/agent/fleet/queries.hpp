@@ -19,6 +19,8 @@ class Queries {
     Time first_miss = kForever;
     Time last_miss = kNever;
     bool is_unknown = false;
+    bool is_claimed = false;  // for a dead VM, by its host
+    Time disclaimed = kNever;
   };
 
   // Whether to ask about the socket now. The first query is put off until `first`.

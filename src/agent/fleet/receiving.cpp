@@ -32,8 +32,12 @@ void Node::receive(std::string_view datagram, const Endpoint& source, Time now) 
       send(DatagramKind::kReport, from, now, {.after = message->after}, through);
     return;
   }
-  if (admission == PeerLink::Admission::kUnproven)
+  if (admission == PeerLink::Admission::kUnproven) {
+    // Its content may be a replay, but it is as good a sign of life as any packet that is overheard.
+    if (source == from && detector_.reachable().contains(from))
+      detector_.heard_of(from, earliest_arrival(now), now);
     return send(DatagramKind::kHail, from, now, {.response = message->challenge}, through);
+  }
 
   const Time sent = sender.link.sent_at(*message, now).value_or(earliest_arrival(now));
   for (AddressRecord& record : message->records) record.since += sent;

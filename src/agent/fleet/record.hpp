@@ -102,9 +102,13 @@ struct SocketQuery {
     kAsked,
     kPresent,
     kGone,
-    kUnknown,   // the other end may be somewhere that the agent cannot see
-    kSilenced,  // needs no reply: the VM at `flow.local` is dead, and has nothing left to deliver
-    kPinged,    // is never sent: `flow.remote` has answered the ping that left at `asked`
+    kUnknown,      // the other end may be somewhere that the agent cannot see
+    kSilenced,     // needs no reply: the VM at `flow.local` is dead, and has nothing left to deliver
+    kAskedOfDead,  // whether any dead VM of the host had the other end. Its numbers are those of the
+                   // beginning
+    kWasDeads,
+    kWasNotDeads,
+    kPinged,  // is never sent: `flow.remote` has answered the ping that left at `asked`
   };
 
   State state = State::kAsked;
@@ -137,8 +141,8 @@ struct Ruling {
   Time parted_before = kNever;     // the same, if a verdict in a partition has reset the peer's ends
   Presumption presumption = Presumption::kNone;
   Time doubted_from = kNever;  // only what is heard from this time on answers the presumption
-  // Set while the address has no next owner. A `connect` that began later never called the dead VM.
-  Time vacant_since = kNever;
+  Time vacant_since = kNever;  // set while the address of a VM whose death was seen has no next owner
+  Time last_call = kForever;   // a `connect` that began later never called the dead VM
   // What is heard from this time on may come from a next owner that has not been announced. That one is lost
   // only if it stays silent for as long as a host may.
   Time successor_from = kForever;
@@ -150,6 +154,7 @@ struct Ruling {
   Time drained_by = kNever;   // the last packets of the address's dead last owner had come by then
   bool wants_ping = false;    // to show that no queue is in front of the peer's host
   bool awaits_queue = false;  // a question on a closed socket's last bytes may still be in one
+  bool needs_claim = false;   // the death counts only for the connections that the dead VM's host names
   bool has_agent = false;     // which can be asked about single connections
 };
 

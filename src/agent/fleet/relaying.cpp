@@ -17,6 +17,7 @@ constexpr Time kPromptSilencing = 250ms;
 
 // A VM that has left is no longer its host's to speak for.
 bool LocalVm::is_addressed(const SocketQuery& query) const {
+  if (query.state == State::kAskedOfDead) return false;
   if (query.state != State::kAsked) return query.incarnation == resident.incarnation;
   return !departed && query.peer_incarnation == resident.incarnation;
 }
@@ -28,6 +29,8 @@ void Node::relay(const LocalVm* vm, const std::vector<SocketQuery>& queries, Tim
       const AddressRecord* dead = directory_.find({query.tenant, query.flow.local.address});
       if (dead == nullptr || dead->fate != VmFate::kDead || dead->host != self_) continue;
       query.incarnation = dead->incarnation;
+    } else if (query.state == State::kWasDeads || query.state == State::kWasNotDeads) {
+      // The host replies, and no VM.
     } else if (vm == nullptr || (query.state != State::kAsked && vm->departed)) {
       continue;
     }
@@ -37,7 +40,8 @@ void Node::relay(const LocalVm* vm, const std::vector<SocketQuery>& queries, Tim
         detector_.note_prompt(peer->record.host.endpoint, query.asked);
       continue;
     }
-    if (query.state == State::kAsked) query.incarnation = vm->resident.incarnation;
+    if (query.state == State::kAsked || query.state == State::kAskedOfDead)
+      query.incarnation = vm->resident.incarnation;
     if (query.state == State::kAsked || query.state == State::kSilenced) {
       const AddressRecord* peer = directory_.find({query.tenant, query.flow.remote.address});
       if (peer == nullptr || peer->fate != VmFate::kRunning) continue;

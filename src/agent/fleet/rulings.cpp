@@ -53,11 +53,13 @@ Ruling Node::ruling(const AddressKey& peer, Time now, Time silence_from) const {
     presume(ruling, *known, since + kSettling, since + patience_, now);
     // What answers the pings may be a next owner.
     if (record.anchor == kVanished) ruling.challenge_before = since + kSettling;
+    ruling.last_call = since + kLastCalls;
   } else if (known->reboot.by != kNever &&
              (record.fate == VmFate::kDead || now < known->reboot.learned + kOwnReport)) {
     // What was heard just before the news may have come from a VM that runs elsewhere, unannounced.
     const Time doubted_from = std::min(known->reboot.by, now - Detector::kPatience + Detector::kTick);
     presume(ruling, *known, doubted_from, known->reboot.learned + kLeastAsking, now);
+    ruling.last_call = known->reboot.by + kLastCalls;
   } else if (record.fate == VmFate::kDead) {
     rule_on_death(ruling, *known, now);
   }
@@ -72,7 +74,7 @@ void Node::rule_on_death(Ruling& ruling, const Directory::Dossier& peer, Time no
   ruling.reset_before = fell_silent + kClockGrain;
   // Its last packets may have come with the news, and a next owner may be answering the pings by now.
   ruling.challenge_before = ruling.settled_at;
-  ruling.vacant_since = died + kLastCalls;
+  ruling.vacant_since = ruling.last_call = died + kLastCalls;
   ruling.exited = peer.record.anchor == kExited;
   ruling.awaits_queue = is_congested && ruling.exited && peer.silenced == kNever;
   ruling.on_strangers = detector_.worst_presumption();

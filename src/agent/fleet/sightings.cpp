@@ -14,8 +14,8 @@ void Node::sighted(const AddressKey& peer, Time time) {
   const Directory::Dossier* vm = directory_.dossier(peer);
   if (vm == nullptr || time == kNever) return;
   note_sighting(peer, time);
-  // Even a dead VM's packets, as they come out of a queue, show that this host's link works.
-  if (vm->record.host.endpoint != self_.endpoint && !vm->departed) detector_.note_traffic(time);
+  // Even a dead or departed VM's packets, as they come out of a queue, show that this host's link works.
+  if (vm->record.host.endpoint != self_.endpoint) detector_.note_traffic(time);
   if (has_no_voice(*vm)) {
     Time& last = adrift_heard_.try_emplace(peer, time).first->second;
     last = std::max(last, time);

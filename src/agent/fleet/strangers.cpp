@@ -20,6 +20,12 @@ Address address_in(const sockaddr& name) {
   return Endpoint::from(whole).address;
 }
 
+// At that address, by the word of a host that saw it.
+const AddressRecord* last_death(const Directory::Dossier& vm) {
+  if (vm.record.is_seen_death()) return &vm.record;
+  return vm.death && vm.death->is_seen_death() ? &*vm.death : nullptr;
+}
+
 }  // namespace
 
 bool is_in_private_subnet(const Address& peer, const Address& fleet_address) {
@@ -64,7 +70,7 @@ bool Strangers::is_fresh_doubt(const Directory::Dossier& vm, Time now) const {
   return !silence || now < silence->began + patience_ + kLongestDoubt;
 }
 
-Ruling Strangers::rule(const Address& peer, const LocalVm& vm, Time now) {
+std::vector<const Directory::Dossier*> Strangers::stand_ins(const Address& peer) {
   if (!by_address_) {
     by_address_.emplace();
     const auto is_elsewhere = [this](const AddressRecord& record) { return record.host.boot != self_.boot; };
@@ -73,18 +79,28 @@ Ruling Strangers::rule(const Address& peer, const LocalVm& vm, Time now) {
       by_address_->emplace(record.host.endpoint.address, record.key);
     }
   }
-  // With no `vacant_since`, a socket has to stay silent for longer than a short partition.
-  Ruling worst;
+  std::vector<const Directory::Dossier*> vms;
   for (auto [next, end] = by_address_->equal_range(peer); next != end; ++next) {
     const Directory::Dossier* known = node_.directory().dossier(next->second);
-    const bool is_its_own = next->second.address == peer;
-    if (known == nullptr || (!is_its_own && (known->departed || known->record.anchor == kVanished))) continue;
+    if (known == nullptr) continue;
+    if (next->second.address == peer || (!known->departed && known->record.anchor != kVanished))
+      vms.push_back(known);
+  }
+  return vms;
+}
+
+// With no `vacant_since`, a socket has to stay silent for longer than a short partition.
+Ruling Strangers::rule(const Address& peer, const LocalVm& vm, Time now) {
+  Ruling worst;
+  for (const Directory::Dossier* known : stand_ins(peer)) {
     // What the container hears is no sign of that VM's life.
-    const Ruling ruling = node_.consult(next->second, kNever, vm, now);
-    if (is_its_own && ruling.reset_before > worst.reset_before) {
+    const Ruling ruling = node_.consult(known->record.key, kNever, vm, now);
+    if (last_death(*known) != nullptr && ruling.reset_before > worst.reset_before) {
       worst.reset_before = ruling.reset_before;
       worst.settled_at = ruling.settled_at;
-      worst.exited = ruling.exited;
+      // Behind a host's address, the last death need not be that of the peer.
+      worst.exited = ruling.exited || known->record.key.address != peer;
+      worst.needs_claim = true;
     }
     if (ruling.presumption > worst.presumption && is_fresh_doubt(*known, now)) {
       worst.presumption = ruling.presumption;
@@ -92,6 +108,26 @@ Ruling Strangers::rule(const Address& peer, const LocalVm& vm, Time now) {
     }
   }
   return worst;
+}
+
+std::vector<SocketQuery> Strangers::addressed(const std::vector<SocketQuery>& queries) {
+  std::vector<SocketQuery> all;
+  std::map<Address, std::set<Endpoint>> hosts_by_peer;
+  for (const SocketQuery& query : queries) {
+    if (query.state != SocketQuery::State::kAskedOfDead) {
+      all.push_back(query);
+      continue;
+    }
+    const auto [entry, is_new] = hosts_by_peer.try_emplace(query.flow.remote.address);
+    auto& [peer, hosts] = *entry;
+    if (is_new) {
+      for (const Directory::Dossier* known : stand_ins(peer)) {
+        if (const AddressRecord* death = last_death(*known)) hosts.insert(death->host.endpoint);
+      }
+    }
+    for (const Endpoint& host : hosts) all.emplace_back(query).host = host;
+  }
+  return all;
 }
 
 }  // namespace nearwire::fleet

@@ -2,8 +2,8 @@
 //
 // Such containers have the same addresses on every host, so no record says who is at the other end of their
 // connections to other hosts. But a VM of any tenant may be, if it has the peer's address, or is on the host
-// that has it and publishes a port. So the death of the first, or the silence of either's host, has those
-// connections asked, and only their own silence ends them.
+// that has it and publishes a port. After the death of either, its host is asked which of those connections
+// it had. The silence of either's host has them all asked. In both cases only their own silence ends them.
 #pragma once
 
 #include <map>
@@ -27,8 +27,11 @@ class Strangers {
   // False if the peer is of another tenant, or its own tenant has a word on it.
   [[nodiscard]] bool covers(const AddressKey& peer) const;
   Ruling rule(const Address& peer, const LocalVm& vm, Time now);
+  // Has each question about a dead VM go to every host that may have had it.
+  std::vector<SocketQuery> addressed(const std::vector<SocketQuery>& queries);
 
  private:
+  std::vector<const Directory::Dossier*> stand_ins(const Address& peer);
   [[nodiscard]] bool is_fresh_doubt(const Directory::Dossier& vm, Time now) const;
 
   Node& node_;

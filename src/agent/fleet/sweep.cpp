@@ -57,7 +57,8 @@ void SweepPlanner::note_reply(const SocketQuery& reply, Time now) {
   if (found == cases_.end()) return;
   OpenCase& open = found->second;
   open.queries.note(reply);
-  if (reply.state == SocketQuery::State::kGone) open.due = std::min(open.due, now + kGrain);
+  if (reply.state == SocketQuery::State::kGone || reply.state == SocketQuery::State::kWasDeads)
+    open.due = std::min(open.due, now + kGrain);
 }
 
 Time SweepPlanner::next_sweep() const {
@@ -142,17 +143,23 @@ std::optional<Time> SweepPlanner::Hearing::last_sign(const ListedSocket& socket)
   return present == kNever ? socket.heard : std::max(present, socket.heard.value_or(kNever));
 }
 
-// A miss proves nothing by itself: a hand-back may be rebuilding the other end, or the address may lead
-// elsewhere. The peer may not
-// have finished the handshake, either. So the socket must also be older than the news of a death there, and
-// have been asked.
+// A miss proves nothing by itself: a hand-back or CRIU may be rebuilding the other end, or the address may
+// lead elsewhere. The peer may not have finished the handshake, either. So the socket must have been asked,
+// and be older than the news of a death there. If it is only older than a new owner or a partition, the
+// address must have gone on answering too.
 bool SweepPlanner::Hearing::is_disowned(const ListedSocket& socket) const {
   const Queries::Finding finding = open.queries.finding(socket.cookie);
-  const bool may_be_dead_vms = ruling.drained_by != kNever && socket.heard < ruling.drained_by &&
-                               (!socket.is_unconfirmed || predates_death(socket));
-  if (!ruling.has_agent || socket.finished || finding.misses < 2 || !may_be_dead_vms) return false;
-  return predates_death(socket) ||
-         finding.last_miss >= std::max(finding.first_miss, open.unplugged) + kAskingASuccessor;
+  if (!ruling.has_agent || socket.finished || finding.misses < 2) return false;
+  const bool follows_death = ruling.drained_by != kNever && socket.heard < ruling.drained_by;
+  if (follows_death && predates_death(socket)) return true;
+  if (socket.is_unconfirmed || !(follows_death || predates_change(socket))) return false;
+  const Time asked_from =
+      std::max({finding.first_miss, open.unplugged, follows_death ? kNever : open.unheard});
+  return finding.last_miss >= asked_from + kAskingASuccessor;
+}
+
+bool SweepPlanner::Hearing::predates_change(const ListedSocket& socket) const {
+  return socket.heard && last_sign(socket) < ruling.challenge_before;
 }
 
 // The kernel measured the silence at some moment of the listing, and a close case is spared.
@@ -178,6 +185,7 @@ bool SweepPlanner::hear(const Address& peer, std::vector<const ListedSocket*>& s
     hearing.look_again(first_question);
     return false;
   }
+  if (ruling.needs_claim) spare_unclaimed(sockets, hearing, orders);
   spare_finished(sockets, hearing);
   spare_strangers(sockets, hearing);
   if (sockets.empty()) return false;
@@ -201,13 +209,13 @@ bool SweepPlanner::hear(const Address& peer, std::vector<const ListedSocket*>& s
 }
 
 // A dead VM's kernel may go on delivering. A socket that was there at the death is no next owner's for having
-// heard that, so it has to answer for itself once there is one. After late news, the elders may include a
-// next owner's.
+// heard that, so it has to answer for itself once there is one. After late news, or if the next owner came
+// first, the elders may include its sockets.
 void SweepPlanner::note_elders(Hearing& hearing) {
   const Ruling& ruling = hearing.ruling;
   OpenCase& open = hearing.open;
   if (ruling.vacant_since == kNever) {
-    if (ruling.reset_before != kNever && open.noted <= open.death + kPromptNote)
+    if (ruling.reset_before > open.death - kPromptNote && open.noted <= open.death + kPromptNote)
       hearing.succeeded = ruling.challenge_before;
   } else if (std::exchange(open.death, ruling.vacant_since) != ruling.vacant_since) {
     open.noted = hearing.listing.began;
@@ -218,6 +226,27 @@ void SweepPlanner::note_elders(Hearing& hearing) {
       if (!socket->connecting) open.elders.insert(socket->cookie);
     }
   }
+}
+
+// The dead VM only stands in for the peer. While there is a presumption too, that alone is looked into.
+void SweepPlanner::spare_unclaimed(std::vector<const ListedSocket*>& sockets, Hearing& hearing,
+                                   SweepOrders& orders) {
+  Ruling& ruling = hearing.ruling;
+  Queries& queries = hearing.open.queries;
+  for (const ListedSocket* socket : sockets) {
+    const Queries::Finding finding = queries.finding(socket->cookie);
+    if (!hearing.predates_death(*socket) || finding.is_claimed || finding.disclaimed >= ruling.reset_before)
+      continue;
+    if (queries.try_to_ask(socket->cookie, hearing.now, hearing.now + kGrain))
+      orders.queries_of_dead.push_back(socket);
+    hearing.look_again(queries.next_try(socket->cookie));
+  }
+  if (ruling.presumption != Presumption::kNone) {
+    ruling.reset_before = kNever;
+    return;
+  }
+  std::erase_if(sockets, [&](const ListedSocket* each) { return !queries.finding(each->cookie).is_claimed; });
+  hearing.sockets = sockets;
 }
 
 // No call waits on a finished socket, and an error would make its program drop what it has yet to read. So it
@@ -312,7 +341,6 @@ bool SweepPlanner::needs_asking(Hearing& hearing) {
     const auto found = earlier.find(socket->cookie);
     open.first_asked[socket->cookie] = found != earlier.end() ? found->second : now;
   }
-  const Time least_asking = heard >= ruling.successor_from ? kAskingASuccessor : kAnswerDelay;
   const bool is_lost = ruling.presumption == Presumption::kLost;
   if (ruling.rests_on_asking && (is_lost || now - *open.asked_since >= kUnpluggedLookFrom))
     hearing.look_for_link();
@@ -320,6 +348,10 @@ bool SweepPlanner::needs_asking(Hearing& hearing) {
   // death may be a next owner too.
   const bool has_spoken =
       ruling.vacant_since != kNever && ruling.reset_before != kNever && heard >= ruling.reset_before;
+  // An idle socket's silence says nothing before it is asked, whereas one with bytes to send asks by itself.
+  const bool is_idle = std::ranges::none_of(sockets, &ListedSocket::has_bytes_to_send);
+  const Time least_asking =
+      heard >= ruling.successor_from || (has_spoken && is_idle) ? kAskingASuccessor : kAnswerDelay;
   const Time spared_from =
       std::max(ruling.rests_on_asking ? open.unplugged : kNever, has_spoken ? heard + kLately : kNever);
   hearing.lost = is_lost && !answered && listing.began >= spared_from + kAskingASuccessor &&
@@ -361,7 +393,7 @@ void SweepPlanner::sample(const Address& peer, Hearing& hearing, SweepOrders& or
 SocketVerdict SweepPlanner::verdict_on(const ListedSocket& socket, const Hearing& hearing) {
   const Ruling& ruling = hearing.ruling;
   // It never called the dead VM, and the answer of a next owner may be waiting behind its announcement.
-  if (ruling.vacant_since != kNever && socket.dialled > ruling.vacant_since) return SocketVerdict::kKeep;
+  if (socket.dialled > ruling.last_call) return SocketVerdict::kKeep;
   const bool is_spared = ruling.vacant_since != kNever && ruling.on_strangers != Presumption::kLost &&
                          hearing.open.strangers.contains(socket.cookie);
   if (hearing.lost && !hearing.awaits_answer(socket) && !is_spared) return SocketVerdict::kReset;
@@ -392,20 +424,28 @@ void SweepPlanner::give_verdicts(Hearing& hearing, SweepOrders& orders) {
   OpenCase& open = hearing.open;
   const bool may_challenge = hearing.now + kGrain >= open.next_challenge;
   bool in_doubt = false;
+  bool is_at_stake = false;
+  if (hearing.heard < hearing.listing.began - kSocketRest) open.unheard = hearing.now;
   for (const ListedSocket* socket : hearing.sockets) {
-    if (hearing.ruling.reset_before != kNever && open.queries.finding(socket->cookie).misses > 0 &&
-        !socket->finished) {
+    const bool is_missed = open.queries.finding(socket->cookie).misses > 0 && !socket->finished;
+    if (is_missed && (hearing.ruling.reset_before != kNever || hearing.predates_change(*socket))) {
       hearing.look_for_link();
       orders.pleas.push_back(socket);
+      is_at_stake = true;
     }
     const SocketVerdict verdict = verdict_on(*socket, hearing);
-    if (verdict == SocketVerdict::kReset) orders.resets.push_back(socket);
-    if (verdict != SocketVerdict::kReset)
-      query(*socket, verdict == SocketVerdict::kChallenge, hearing, orders);
+    if (verdict == SocketVerdict::kReset) {
+      orders.resets.push_back(socket);
+      continue;
+    }
+    const bool is_queried = query(*socket, verdict == SocketVerdict::kChallenge, hearing, orders);
     if (verdict != SocketVerdict::kChallenge) continue;
     in_doubt = true;
-    if (may_challenge) orders.challenges.push_back(socket);
+    // A kernel that lacks the connection answers each, so under loss more than the socket's pace is of use.
+    if (may_challenge || is_queried)
+      orders.challenges.insert(orders.challenges.end(), is_missed ? 2 : 1, socket);
   }
+  if (is_at_stake) orders.pings.insert(orders.pings.end(), 2, hearing.sockets[0]->peer);
   if (!in_doubt) return;
   open.doubted_since = std::min(open.doubted_since, hearing.now);
   if (may_challenge) {
@@ -418,17 +458,19 @@ void SweepPlanner::give_verdicts(Hearing& hearing, SweepOrders& orders) {
 }
 
 // A socket that has been sent a keepalive first gets the time for an answer.
-void SweepPlanner::query(const ListedSocket& socket, bool is_challenged, Hearing& hearing,
+bool SweepPlanner::query(const ListedSocket& socket, bool is_challenged, Hearing& hearing,
                          SweepOrders& orders) {
-  if (!hearing.ruling.has_agent || socket.connecting || socket.finished) return;
+  if (!hearing.ruling.has_agent || socket.connecting || socket.finished) return false;
   const bool is_asked = is_challenged || hearing.predates_death(socket);
   const bool may_have_missed_reset = socket.held && !hearing.open.queries.finding(socket.cookie).is_unknown &&
                                      hearing.last_sign(socket).value_or(kNever) < hearing.open.query_before;
-  if (!is_asked && !may_have_missed_reset) return;
+  if (!is_asked && !may_have_missed_reset) return false;
   Queries& queries = hearing.open.queries;
-  if (queries.try_to_ask(socket.cookie, hearing.now + (is_asked ? kAnswerDelay : 0ms), hearing.now + kGrain))
-    orders.queries.push_back(&socket);
+  const bool is_due =
+      queries.try_to_ask(socket.cookie, hearing.now + (is_asked ? kAnswerDelay : 0ms), hearing.now + kGrain);
+  if (is_due) orders.queries.push_back(&socket);
   hearing.look_again(queries.next_try(socket.cookie));
+  return is_due;
 }
 
 void SweepPlanner::ask(const std::vector<Sockets>& peers, SweepOrders& orders) {

@@ -75,6 +75,7 @@ struct SweepOrders {
   std::vector<const ListedSocket*> pleas;  // the same
   std::vector<const ListedSocket*> challenges;
   std::vector<const ListedSocket*> queries;
+  std::vector<const ListedSocket*> queries_of_dead;
   std::vector<SocketQuery> pinged;  // for the Node
 };
 
@@ -131,6 +132,7 @@ class SweepPlanner {
     std::set<uint64_t> strangers{};  // of those that have since shown that they are not the dead VM's
     bool was_vacant = false;         // nothing answered for a while afterwards
     Time unplugged = kNever;         // when the VM was last found with no link
+    Time unheard = kNever;           // or the address with no sign of life
     Time query_before = kNever;      // a socket last heard before this may have missed its reset
     bool times_pings = false;
     Queries queries{};
@@ -165,6 +167,7 @@ class SweepPlanner {
     [[nodiscard]] std::optional<Time> last_sign(const ListedSocket& socket) const;
     [[nodiscard]] bool is_disowned(const ListedSocket& socket) const;
     [[nodiscard]] bool predates_death(const ListedSocket& socket) const;
+    [[nodiscard]] bool predates_change(const ListedSocket& socket) const;
     [[nodiscard]] bool awaits_answer(const ListedSocket& socket) const;
     void look_for_link();
     void look_again(Time at) { open.due = std::min(open.due, at); }
@@ -174,9 +177,12 @@ class SweepPlanner {
   bool hear(const Address& peer, std::vector<const ListedSocket*>& sockets, Hearing& hearing,
             SweepOrders& orders);
   static void note_elders(Hearing& hearing);
+  static void spare_unclaimed(std::vector<const ListedSocket*>& sockets, Hearing& hearing,
+                              SweepOrders& orders);
   static void spare_finished(std::vector<const ListedSocket*>& sockets, Hearing& hearing);
   static void spare_strangers(std::vector<const ListedSocket*>& sockets, Hearing& hearing);
-  static void query(const ListedSocket& socket, bool is_challenged, Hearing& hearing, SweepOrders& orders);
+  // Returns whether it has.
+  static bool query(const ListedSocket& socket, bool is_challenged, Hearing& hearing, SweepOrders& orders);
   static bool needs_asking(Hearing& hearing);
   static bool ask_after_death(Hearing& hearing, SweepOrders& orders);
   void sample(const Address& peer, Hearing& hearing, SweepOrders& orders);

@@ -70,6 +70,7 @@ struct Sweeper::CommonGround {
   std::shared_ptr<const sockets::Redirections> redirections;
   uint64_t redirections_read = 0;
 
+  DeadConnections dead;
   std::atomic<uint64_t> reset = 0;
   std::atomic<uint64_t> challenged = 0;
 };
@@ -152,10 +153,14 @@ class Sweeper::SweepingThread {
   }
 
   // The host's own namespace outlives any process.
-  void silence(const Sparing& spare) try {
-    if (!is_hosts_) common_->pass_on(name_, tenant_, territory_.silence(spare));
-  } catch (const std::exception& error) {
-    log::warning("connections_not_reset", {{"vm", name_}, {"error", error.what()}});
+  void silence(const Sparing& spare) {
+    std::vector<DeadConnections::Beginnings> had;
+    try {
+      if (!is_hosts_) common_->pass_on(name_, tenant_, territory_.silence(spare, &had));
+    } catch (const std::exception& error) {
+      log::warning("connections_not_reset", {{"vm", name_}, {"error", error.what()}});
+    }
+    common_->dead.add(had);
   }
 
   void sweep() {
@@ -168,7 +173,7 @@ class Sweeper::SweepingThread {
     const SweepOrders orders = planner_.sweep(scope, listing, consult, now);
     const size_t reset = territory_.carry_out(orders);
     const bool was_slow = steady_now() - now >= kSlowSending;
-    common_->pass_on(name_, tenant_, territory_.queries_about(orders.queries, now));
+    common_->pass_on(name_, tenant_, territory_.queries_about(orders, now));
     common_->pass_on(name_, tenant_, orders.pinged);
     common_->reset += reset;
     common_->challenged += orders.challenges.size();
@@ -250,7 +255,14 @@ void Sweeper::note_arrival(const std::string& name) {
 }
 
 void Sweeper::note_crash(const std::string& name, const Sparing& spare) {
-  threads_.at(name)->post([&](SweepingThread::Inbox& inbox) { inbox.crashes.push_back(spare); });
+  threads_.at(name)->post([&](SweepingThread::Inbox& inbox) {
+    common_->dead.expect();
+    inbox.crashes.push_back(spare);
+  });
+}
+
+std::optional<bool> Sweeper::was_of_dead_vm(const SocketQuery& query) const {
+  return common_->dead.had({query.unacknowledged, query.expected});
 }
 
 uint64_t Sweeper::sockets_reset() const {

@@ -65,6 +65,10 @@ Segment keepalive_for(const sockets::Sequences& numbers) {
   return {Segment::kAck, numbers.unacknowledged - 1, numbers.expected, 1};
 }
 
+DeadConnections::Beginnings beginnings_of(const sockets::Sequences& numbers) {
+  return {numbers.unacknowledged - numbers.acknowledged, numbers.expected - numbers.received};
+}
+
 Flow through(const Redirections& translations, const Flow& flow) {
   const auto found = translations.find(flow);
   return found == translations.end() ? flow : found->second;
@@ -129,7 +133,8 @@ size_t Territory::carry_out(const SweepOrders& orders) {
   return reset;
 }
 
-std::vector<SocketQuery> Territory::silence(const Sparing& spare) {
+std::vector<SocketQuery> Territory::silence(const Sparing& spare,
+                                            std::vector<DeadConnections::Beginnings>* had) {
   const std::vector<ListedSocket> all = table_.list({}, steady_now());
   std::vector<const ListedSocket*> held;
   for (const ListedSocket& socket : all) {
@@ -138,6 +143,17 @@ std::vector<SocketQuery> Territory::silence(const Sparing& spare) {
       held.push_back(&socket);
   }
   if (spare) spare(netns_.get(), held);
+  if (had != nullptr) {
+    const base::NetnsVisit visit(netns_.get());
+    const auto note = [&](const ListedSocket& socket) {
+      if (const auto numbers = sockets::read_sequences(socket.flow, socket.interface))
+        had->push_back(beginnings_of(*numbers));
+    };
+    for (const ListedSocket* socket : held) note(*socket);
+    for (const ListedSocket& socket : all) {
+      if (!socket.held) note(socket);
+    }
+  }
   table_.reset(held);
   const auto delivers = [](const ListedSocket& socket) { return !socket.held && socket.has_bytes_to_send; };
   if (spare || (std::ranges::any_of(all, delivers) && !sockets::is_unplugged(netns_.get()))) return {};
@@ -150,11 +166,22 @@ std::vector<SocketQuery> Territory::silence(const Sparing& spare) {
   return words;
 }
 
-std::vector<SocketQuery> Territory::queries_about(const std::vector<const ListedSocket*>& sockets, Time now) {
-  if (sockets.empty()) return {};
+std::vector<SocketQuery> Territory::queries_about(const SweepOrders& orders, Time now) {
+  if (orders.queries.empty() && orders.queries_of_dead.empty()) return {};
   const base::NetnsVisit visit(netns_.get());
   std::vector<SocketQuery> queries;
-  for (const ListedSocket* socket : sockets) {
+  for (const ListedSocket* socket : orders.queries_of_dead) {
+    const auto numbers = sockets::read_sequences(socket->flow, socket->interface);
+    if (!numbers) continue;
+    const auto [sent, received] = beginnings_of(*numbers);
+    queries.push_back({.state = SocketQuery::State::kAskedOfDead,
+                       .flow = socket->beyond,
+                       .unacknowledged = sent,
+                       .expected = received,
+                       .cookie = socket->cookie,
+                       .asked = now});
+  }
+  for (const ListedSocket* socket : orders.queries) {
     if (const auto numbers = sockets::read_sequences(socket->flow, socket->interface))
       queries.push_back({.flow = socket->beyond,
                          .unacknowledged = numbers->unacknowledged,

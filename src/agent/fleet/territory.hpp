@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "agent/fleet/dead_connections.hpp"
 #include "agent/fleet/socket_table.hpp"
 #include "base/descriptor.hpp"
 #include "sockets/echo.hpp"
@@ -23,9 +24,11 @@ class Territory {
   size_t carry_out(const SweepOrders& orders);
   // Resets the connections that a crashed VM's programs still hold, on which its kernel would go on
   // answering. If it then has nothing left to deliver, returns one word of that for each peer.
-  std::vector<SocketQuery> silence(const Sparing& spare = {});
+  // `had` gets all of the VM's connections, whether held or closed.
+  std::vector<SocketQuery> silence(const Sparing& spare = {},
+                                   std::vector<DeadConnections::Beginnings>* had = nullptr);
   // Each of these leaves out what it cannot tell now.
-  std::vector<SocketQuery> queries_about(const std::vector<const ListedSocket*>& sockets, Time now);
+  std::vector<SocketQuery> queries_about(const SweepOrders& orders, Time now);
   std::vector<SocketQuery> replies_to(std::vector<SocketQuery> queries);
   // Closes what only sweeps need.
   void rest() { pingers_.clear(); }

@@ -32,6 +32,7 @@ def emulate(boot_options=""):
     from emulator import run_on_debians_kernel
 
     variables = ["IS_EMULATED=1", f"NEARWIRE={NEARWIRE}", "NEARWIRE_LAB=kernel"]
+    variables.append(f"PYTHONPATH={os.environ.get('PYTHONPATH', '')}")
     command = ["prlimit", "--nofile=4096:", "env", *variables, os.path.abspath(sys.argv[0]), *sys.argv[1:]]
     status = run_on_debians_kernel(*command, timeout=540, cores=2, boot_options=boot_options, in_turns=True)
     sys.exit({0: 0, 11: 1}.get(status, 2))

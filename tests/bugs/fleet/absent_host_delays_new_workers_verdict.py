@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open, now and then: the error is only about 0.1 s late.
 """A host crashes, and the partner's worker is killed or reloaded just before its verdict. A third host of the fleet has
 been down for long. The new worker waits until it has found that one silent too, and the error comes after over 2 s.
 
@@ -9,4 +8,4 @@ been down for long. The new worker waits until it has found that one silent too,
 from crowded import errors_are_in_time
 from hosts import Host, run
 
-run(lambda: errors_are_in_time((1, 2, 3), lambda number: Host(number, peers=(1, number)), known_delay=1))
+run(lambda: errors_are_in_time((1, 2, 3), lambda number: Host(number, peers=(1, number))))

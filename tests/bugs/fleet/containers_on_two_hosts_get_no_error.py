@@ -8,11 +8,9 @@ containers with their addresses crash too, and the machine's link is down for 0.
 """
 
 import time
-from pathlib import Path
 
-from hosts import CONTROL, Host, Vm, in_time, need, run, sh, told
+from hosts import CONTROL, OWN, Host, Vm, in_time, need, run, sh, told
 
-OWN = "--tenant host-" + Path("/proc/sys/kernel/random/boot_id").read_text().strip().replace("-", "")
 OTHER = OWN if CONTROL else "--tenant host-other"
 
 

@@ -7,7 +7,7 @@ import time
 from hosts import CONTROL, LAB, Host, Vm, in_time, need, now, sh, told
 
 
-def errors_are_in_time(peers, next_host, known_delay=None):
+def errors_are_in_time(peers, next_host):
     """`next_host` gives the host that is to crash, first before a kill and then before a reload."""
     one = Host(1, peers=peers)
     client = Vm("client", one, "10.0.0.1").add()
@@ -30,6 +30,5 @@ def errors_are_in_time(peers, next_host, known_delay=None):
             os.kill(one.worker() if how == signal.SIGKILL else one.agent.pid, how)
         end = client(f"outcome({number}, 8)")
         print(f"{how.name}: expected ECONNRESET within 2 s of the host's crash; came:", told(end, crashed))
-        need(not known_delay or in_time(end, crashed + known_delay), "the error is later than the known fault explains")
         verdicts.append(in_time(end, crashed))
     return all(verdicts)

@@ -7,10 +7,13 @@ import subprocess
 import sys
 import time
 import traceback
+from pathlib import Path
 
 NW = os.environ.get("NEARWIRE", "nearwire")
 LAB = os.environ.get("NEARWIRE_LAB", "case")
 CONTROL = "control" in sys.argv[1:]
+# The tenant that containers have by default.
+OWN = "--tenant host-" + Path("/proc/sys/kernel/random/boot_id").read_text().strip().replace("-", "")
 now = time.monotonic
 # Runs in each VM, under `nearwire run`. It evaluates one line at a time, and prints the result as JSON.
 GUEST = r"""

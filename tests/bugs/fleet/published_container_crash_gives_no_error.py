@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """Two containers have their hosts' default tenants. One dials the other by a published port. The server crashes while
 its host lives, and the client gets no error.
 
@@ -7,11 +6,8 @@ its host lives, and the client gets no error.
 """
 
 import time
-from pathlib import Path
 
-from hosts import CONTROL, Host, Vm, in_time, need, run, sh, told
-
-OWN = "--tenant host-" + Path("/proc/sys/kernel/random/boot_id").read_text().strip().replace("-", "")
+from hosts import CONTROL, OWN, Host, Vm, in_time, need, run, sh, told
 
 
 def case():

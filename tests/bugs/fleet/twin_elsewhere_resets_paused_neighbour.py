@@ -9,11 +9,9 @@ connection has a TCP-MD5 key, so the agent's keepalives are dropped.
 
 import sys
 import time
-from pathlib import Path
 
-from hosts import CONTROL, Host, Vm, need, run, sh
+from hosts import CONTROL, OWN, Host, Vm, need, run, sh
 
-OWN = "--tenant host-" + Path("/proc/sys/kernel/random/boot_id").read_text().strip().replace("-", "")
 KEY = """import struct
 def keyed(peer):
     s = socket.socket()

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """Containers have the same addresses on every host. A client in its host's default tenant is connected to a neighbour
 that is not under Nearwire, and is paused. An unrelated container with the neighbour's address, of another tenant on another
 host, ends. The client's connection to its living neighbour is reset. With `md5` the neighbour is not paused, but the
@@ -10,11 +9,9 @@ connection has a TCP-MD5 key, so the agent's keepalives are dropped.
 
 import sys
 import time
-from pathlib import Path
 
-from hosts import CONTROL, Host, Vm, need, run
+from hosts import CONTROL, OWN, Host, Vm, need, run
 
-OWN = "--tenant host-" + Path("/proc/sys/kernel/random/boot_id").read_text().strip().replace("-", "")
 KEY = """import struct
 def keyed(peer):
     s = socket.socket()

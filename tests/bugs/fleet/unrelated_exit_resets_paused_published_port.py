@@ -6,11 +6,8 @@ paused for 3 s. An unrelated container on that host ends meanwhile, and the conn
 """
 
 import time
-from pathlib import Path
 
-from hosts import CONTROL, Host, Vm, need, run, sh
-
-OWN = "--tenant host-" + Path("/proc/sys/kernel/random/boot_id").read_text().strip().replace("-", "")
+from hosts import CONTROL, OWN, Host, Vm, need, run, sh
 
 
 def case():

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """A VM dies, and its host never says so. A VM whose firewall drops stray packets takes the address on another host.
 The old VM's partner gets no error.
 

@@ -1,0 +1,35 @@
+// The connections that this host's dead VMs had, for the agents of partners that cannot tell whose address
+// they talk to: see strangers.hpp. A connection is known by the numbers at which its two streams began, which
+// hold through any translation of addresses.
+#pragma once
+
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "agent/fleet/record.hpp"
+
+namespace nearwire::fleet {
+
+// Any thread may call, and no call waits.
+class DeadConnections {
+ public:
+  // Of the stream that a socket sent, and of the one that it received.
+  using Beginnings = std::pair<uint32_t, uint32_t>;
+
+  // Each call of the first is followed by one of the second, once the VM's sockets have been listed.
+  void expect();
+  void add(const std::vector<Beginnings>& sockets);
+  // Whether one of them was the other end of `partner`. Nothing if it is too early to say no.
+  std::optional<bool> had(const Beginnings& partner);
+
+ private:
+  std::mutex mutex_;
+  int expected_ = 0;
+  std::multiset<Beginnings> known_;
+  std::deque<std::multiset<Beginnings>::iterator> by_age_;
+};
+
+}  // namespace nearwire::fleet
