@@ -4,9 +4,11 @@ A model found it, when the test of [a dead worker's taps](dead_workers_taps_dela
 after a host's crash, and a third host of the fleet is down. The error comes after 2.1 to 2.2 s. At 371daa5 it came after 1.3 to 1.4 s.
 
 **Cause.** By the log, the verdict comes in time, and the reset waits until the new worker has found the third host silent too. That takes 1.1 s from its start.
-The likely reason is the rule that a VM may have gone to a host that has not been heard yet, which [ended a false reset](../asking-the-peers-agent.md). No bisection was made.
+A new worker takes every silent VM for one that may have gone elsewhere, and waits for each host that it has not yet heard, since that
+[ended a false reset](../asking-the-peers-agent.md).
 
-**Not fixed.** A worker could store which hosts it has long found silent, so that its successor need not wait for them.
+**Fix.** The stored doubts already say which hosts the last worker had found silent. The new one does not wait for those, unless they show a sign of life.
+The error comes after 1.2 to 1.4 s.
 
-**Test.** `tests/bugs/fleet/absent_host_delays_new_workers_verdict.py` has the failing test's workload and limit, and is marked as open. An error after 3 s still fails it. The test of the taps
+**Test.** `tests/bugs/fleet/absent_host_delays_new_workers_verdict.py` has the failing test's workload and limit. The test of the taps
 now has only two hosts. It still fails on 62c20d6, with 4.9 s.

@@ -8,4 +8,6 @@ A model found it, by reading release 0.3.0. It is open.
 such evidence would reset the paused VM, and so would counting it only for the talker's tenant. The doubt ends once an agent
 announces the address's new owner.
 
+`tests/fleet/lookalikes_test.cpp` plays both runs, and the same packets reach the partner's host in each.
+
 **Test.** `tests/bugs/fleet/borrowed_address_hides_host_crash.py` shows it, and is marked as open.

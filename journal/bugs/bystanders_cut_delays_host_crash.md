@@ -7,4 +7,6 @@ A model found it, as an independent tester. It is open, and the error comes afte
 **Why it stays.** It sees just the same if its own agent is cut off and the dead host's VMs are only paused, which is to cost no
 connection.
 
+`tests/fleet/lookalikes_test.cpp` plays both runs, and the same packets reach the partner's host in each.
+
 **Test.** `tests/bugs/fleet/bystanders_cut_delays_host_crash.py` shows it, and is marked as open.

@@ -8,4 +8,6 @@ A model found it, as an independent tester of release 0.2.0. It is open.
 and a pause of any length must cost no connection. A watcher outside the agent's cgroup would be one more part that can be
 frozen.
 
+`tests/fleet/lookalikes_test.cpp` plays both runs, and the same packets reach the partner's host in each.
+
 **Test.** `tests/bugs/fleet/frozen_agent_hides_crash.py` shows it, and is marked as open.

@@ -8,4 +8,6 @@ after the partner resumes.
 
 **Why it stays.** A VM that lives on a host which has not been told looks the same until then.
 
+`tests/fleet/lookalikes_test.cpp` plays both runs, and the same packets reach the partner's host in each.
+
 **Test.** `tests/bugs/fleet/paused_partner_hears_late_of_death_in_transit.py` shows it, and is marked as open.

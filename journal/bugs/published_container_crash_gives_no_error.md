@@ -7,8 +7,10 @@ out. The client's read never ended.
 
 **Cause.** A VM stands in for its host's address only when the host falls silent.
 
-**Fix.** None; this is open, as it was in 0.3.0. Letting any death on that host have the connections asked gave the error, but [reset those
-to a paused neighbour](unrelated_exit_resets_paused_published_port.md), and was undone. A cure needs the dead container's host to say which
-of its translated connections were that container's.
+**First try.** Letting any death on that host have the connections asked gave the error, but [reset those
+to a paused neighbour](unrelated_exit_resets_paused_published_port.md), and was undone.
+
+**Fix.** The dead container's host [says which connections it had](twin_elsewhere_resets_peer_outside_hosts_subnets.md), by sequence numbers that no
+translation changes. The error comes after 1.2 s.
 
 **Test.** `tests/bugs/fleet/published_container_crash_gives_no_error.py`

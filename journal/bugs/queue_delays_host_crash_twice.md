@@ -15,4 +15,6 @@ There are two ways to count the depth only once, and neither is safe.
   may be the only ones that can hear that host, and only by asking.
 - A host behind a queue could ask about every host all the time. At 64 hosts that adds 2,500 pings a second to a link that is already full.
 
+`tests/fleet/lookalikes_test.cpp` plays both runs, and the same packets reach the partner's host in each.
+
 **Test.** `tests/bugs/fleet/queue_delays_host_crash_twice.py` shows it. `SecondFault.AHostsCrashBehindAStandingQueueTakesOneRoundTripMore` holds what was gained.

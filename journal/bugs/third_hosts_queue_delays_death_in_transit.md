@@ -5,6 +5,8 @@ queue](../asking-the-peers-agent.md#a-vm-that-may-be-anywhere).
 
 **Cause.** The missing VM may be on that host, so the agent waits for one answer through the queue.
 
-**Why it stays.** No agent is told where a VM is going, and a VM that has gone there looks the same until then.
+**Why it stays.** A VM that has gone there looks the same until then. `vm depart --to` is optional, and binds nobody.
+
+`tests/fleet/lookalikes_test.cpp` plays both runs, and the same packets reach the partner's host in each.
 
 **Test.** `tests/bugs/fleet/third_hosts_queue_delays_death_in_transit.py` shows it, and is marked as open.

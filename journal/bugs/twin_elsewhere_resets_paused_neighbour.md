@@ -11,6 +11,6 @@ with the neighbour's address ended on another host, and the connection was reset
 and that is where addresses repeat. The tester's host had no address on its bridge. There a neighbour and a container on another host look
 the same, so that case remains; the script gives the bridge an address.
 
-The tester's own script is kept as [an open bug](twin_elsewhere_resets_peer_outside_hosts_subnets.md).
+The tester's own script has [a fix of its own](twin_elsewhere_resets_peer_outside_hosts_subnets.md).
 
 **Test.** `tests/bugs/fleet/twin_elsewhere_resets_paused_neighbour.py`

@@ -8,8 +8,13 @@ ended on another host, and the connection was reset.
 **Cause.** [Any VM with the peer's address](containers_on_two_hosts_get_no_error.md) stands in for the peer, unless the address is in [one
 of the host's own subnets](twin_elsewhere_resets_paused_neighbour.md).
 
-**Fix.** None; this is open. At the death, such a peer and the dead VM look the same. A cure would prove each connection's other end by its
-sequence numbers while both live. It takes one address in two places and over a second of silence at that very moment, whereas without the
-stand-in no such container ever got its error.
+**Fix.** A death now counts only for the connections that the dead VM had. Its agent notes the sequence numbers at which each began, and the
+partner's agent asks it about each socket that is older than the death. No packet goes on any other connection.
+
+Proving each connection's other end while both live would also cover [a silent host](twins_silent_host_resets_paused_outsider.md). It was not built,
+since it needs a listing of every container's sockets each second, and would still miss the younger ones.
+
+**Cost.** No error comes if the dead VM's host cannot name the connection: its worker has been replaced since, or the socket went with a reset that was lost.
+Release 0.3.0 gave none in any case. Each container's end takes one listing of its sockets, and one query for each idle connection to its host's address.
 
 **Test.** `tests/bugs/fleet/twin_elsewhere_resets_peer_outside_hosts_subnets.py`

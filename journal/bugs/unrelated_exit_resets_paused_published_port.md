@@ -7,6 +7,6 @@ on another host was reset.
 
 **Cause.** For a while, each death on a host counted for every connection to that host's address.
 
-**Fix.** That is undone, so [a crash behind a published port](published_container_crash_gives_no_error.md) is open again.
+**Fix.** That was undone. [A crash behind a published port](published_container_crash_gives_no_error.md) now counts only for its own connections.
 
 **Test.** `tests/bugs/fleet/unrelated_exit_resets_paused_published_port.py`

@@ -1,11 +1,12 @@
 # An unreported death gives no error if the next owner has a firewall
 
-A model found it, by checking a test that had been changed. It is open, and release 0.3.0 has it too.
+A model found it, by checking a test that had been changed. Release 0.3.0 has it too.
 
 **Cause.** The old VM's agent never reports the death, so the new VM may be the same one, registered anew. Its firewall drops
 the challenges.
 
-**Why it stays.** Its agent does miss the socket, but [a miss with no death on record](query_resets_sandboxed_peer.md) has reset
-sound connections. The error comes once the death is reported.
+**Fix.** Its agent does miss the socket. [A miss alone](query_resets_sandboxed_peer.md) has reset sound connections, so three more things must hold for 1.1 s:
+the socket is older than the new owner, it answers no keepalive or plea, and the address answers pings or other connections. A pause or a cut fails the last.
+The same now ends a socket whose peer was reset in a partition. An owner that drops pings too still gives no error.
 
-**Test.** `tests/bugs/fleet/unreported_death_behind_firewalled_owner_hangs_reader.py` shows it, and is marked as open.
+**Test.** `tests/bugs/fleet/unreported_death_behind_firewalled_owner_hangs_reader.py`

@@ -1,4 +1,4 @@
-"""A program that holds a socket's lock, by sending from a page that never comes. It prints a line once it does."""
+"""A program that holds a socket's lock, by sending from a page that never comes."""
 
 STUCK = """
 import ctypes, fcntl, mmap, os, select, signal, socket, struct, threading

@@ -6,8 +6,6 @@ keepalive is answered, just as after a lost reset behind a firewall. The connect
 `control`: the partner does not migrate.
 """
 
-import time
-
 from hosts import CONTROL, Host, Vm, need, run
 
 LOCK = "table ip lock { chain in { type filter hook input priority 0; tcp dport 7000 drop; }; }"
