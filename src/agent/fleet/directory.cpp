@@ -16,7 +16,7 @@ constexpr Time kUnknownAge = 365 * 24h;  // is given as this, so that any other 
 // A record of an earlier boot can outrank those of the next for a moment, until they are defended. So it
 // takes the ages to tell which boot has ended.
 bool shows_reboot(const AddressRecord& next, const AddressRecord& last) {
-  return next.host.endpoint == last.host.endpoint && next.host != last.host && next.since >= last.since;
+  return next.host.is_other_boot_of(last.host) && next.since >= last.since;
 }
 
 }  // namespace
@@ -28,7 +28,10 @@ void Directory::claim(const Resident& vm, Arrival arrival, Time now) {
     const bool is_new = arrival == Arrival::kNew;
     const Time born = same ? known->born : is_new ? now : kNever;
     const bool certain = is_new || (same && known->record.host.boot == self_.boot);
-    const OwnClaim& made = claims_.insert_or_assign(key, OwnClaim{vm, born, certain}).first->second;
+    OwnClaim& made = claims_.insert_or_assign(key, OwnClaim{vm, born, certain}).first->second;
+    made.called_off =
+        is_new && same &&
+        (known->record.fate == VmFate::kDead || (known->departed && known->record.host == self_));
     if (is_new || known == nullptr) {
       announce(key, made, now);
     } else {
@@ -170,7 +173,7 @@ void Directory::adopt(const Endpoint& host) {
 
 void Directory::remind(const Endpoint& host) {
   for (auto& [key, known] : dossiers_) {
-    if (known.record.host.endpoint == host && known.logged == 0) log(known, true);
+    if (known.record.host.endpoint.address == host.address && known.logged == 0) log(known, true);
   }
 }
 
@@ -197,7 +200,7 @@ void Directory::read_log(Message& message) const {
       message.through = next->first - 1;
       return;
     }
-    if (next->second.for_its_host && known.record.host.endpoint != message.to) continue;
+    if (next->second.for_its_host && known.record.host.endpoint.address != message.to.address) continue;
     if (known.death) message.records.push_back(*known.death);
     message.records.push_back(known.record);
   }
@@ -255,7 +258,7 @@ bool Directory::is_contested(const AddressKey& key) const {
 }
 
 bool Directory::of_another_boot(const AddressRecord& record) const {
-  return record.host.endpoint == self_.endpoint && record.host.boot != self_.boot;
+  return record.host.is_other_boot_of(self_);
 }
 
 void Directory::conclude(const Resident& vm, VmFate fate, Time since, const std::optional<Anchor>& mark) {
@@ -388,7 +391,7 @@ bool Directory::outweighs(OwnClaim& claim, const AddressRecord& known) const {
   if (known.fate != VmFate::kRunning) {
     if (claim.died) return same && !known.is_seen_death();
     return !same || known.fate == VmFate::kRemoved || of_another_boot(known) ||
-           (!own && !known.is_seen_death());
+           (!own && (claim.called_off || !known.is_seen_death()));
   }
   if (own) return !same || known.host != self_ || claim.died.has_value();
   if (same) return claim.certain && claim.defences++ < kMostDefences;

@@ -125,6 +125,7 @@ class Directory {
     std::optional<Time> died{};  // while it was here
     int defences = 0;            // against other hosts that say the VM is theirs
     bool departed = false;       // so any host that announces the VM is right
+    bool called_off = false;     // its migration, so what dies on another host is a copy
     bool yielded = false;        // to a younger VM, until that withdraws
   };
   struct KeyHash {

@@ -61,7 +61,7 @@ void Node::learn(const AddressRecord& record, Time now) {
     if (const auto silence = detector_.silence_of(displaced->host.endpoint))
       directory_.note_silent(displaced->host.endpoint, silence->began, now);
   }
-  if (record.fate != VmFate::kRunning || record.host.endpoint == self_.endpoint ||
+  if (record.fate != VmFate::kRunning || record.host.endpoint.address == self_.endpoint.address ||
       record.host.boot == self_.boot)
     return;
   OtherHost& host = peer(record.host.endpoint);

@@ -33,6 +33,10 @@ struct HostBoot {
   Endpoint endpoint;  // where its agent listens
   uint64_t boot = 0;  // changes when the host restarts, and not when only its agent does
 
+  // A host may come back with another port.
+  [[nodiscard]] bool is_other_boot_of(const HostBoot& other) const {
+    return endpoint.address == other.endpoint.address && boot != other.boot;
+  }
   auto operator<=>(const HostBoot&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 

@@ -9,7 +9,7 @@ would reach the next one.
 import signal
 import time
 
-from hosts import CONTROL, Host, Vm, need, run, sh
+from hosts import CONTROL, Host, Vm, need, run
 
 
 def case():
@@ -17,8 +17,7 @@ def case():
     client, server = Vm("client", one, "10.0.0.1").add(), Vm("server", two, "10.0.0.2").add()
     client.sh(f"ip neigh add 10.0.0.2 lladdr {server.mac} dev eth0")
     time.sleep(1)
-    two.crash(server)
-    sh(f"ip link del up2; ip netns del {two.ns}; rm -r {two.state}")
+    two.crash(server), two.wipe()
     two = Host(2)
     time.sleep(3)
     client("background('c', lambda: bool(socket.create_connection(('10.0.0.2', 7000))))")

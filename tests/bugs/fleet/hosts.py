@@ -153,6 +153,10 @@ background('u', source)"""
         for vm in vms:
             vm.crash()
 
+    def wipe(self):
+        """Lets a new Host with this number be its next boot."""
+        sh(f"ip link del up{self.number}; ip netns del {self.ns}; rm -r {self.state}")
+
 
 class Vm:
     """A namespace with a link to its host's bridge, a process that stands for its hypervisor, and one program."""
@@ -214,6 +218,15 @@ class Vm:
 
     def arrive(self, options=""):
         return self.add(f"--incarnation {self.incarnation} {options}", verb="arrive")
+
+    def copy_on(self, host):
+        """What a migration's target has before the switch-over: the same addresses, on a link that leads nowhere."""
+        copy = Vm(self.name, host)
+        sh(f"ip -n {host.ns} link set {copy.link} nomaster")
+        for address in self.addresses:
+            copy.gain(address)
+        copy.incarnation = self.incarnation
+        return copy
 
     def plug(self, up):
         """With its link down, it is as good as paused."""
