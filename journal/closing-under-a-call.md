@@ -33,7 +33,7 @@ A blocking `accept` waits in `poll`, so that it hears the agent. The call that f
 connection, so it cannot have a turn. It is made on a private copy, or on the program's number if there can be no copy.
 
 Whoever needs that number *dislodges* the thread, with the signal that [a sandbox](../src/guest/sys/eviction.hpp) uses, and waits for it to
-leave. That is only at `EMFILE`, at a `dup2` onto the copy, and at the close of a listener with no copy.
+leave. That is only at a `dup2` onto the copy, and at the close of a listener with no copy.
 
 | Other option | Why not |
 |---|---|

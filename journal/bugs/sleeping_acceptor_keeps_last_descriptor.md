@@ -1,4 +1,4 @@
-# A sleeping accept kept the last descriptor
+# A sleeping accept keeps the last descriptor
 
 **Found by.** A model had read it in the code, and another showed it.
 
@@ -6,6 +6,7 @@
 
 **Cause.** As for [`dup2`](dup2_onto_acceptors_copy_fails.md).
 
-**Fix.** A call that gives `EMFILE` dislodges those threads, and is made again.
+**Fix.** None, and the bug is open. We dislodged those threads at `EMFILE`, and took that back since it [made their calls
+fail](emfile_elsewhere_fails_blocked_accept.md).
 
 **Test.** `tests/bugs/threads/sleeping_acceptor_keeps_last_descriptor.py`.

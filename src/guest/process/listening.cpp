@@ -96,6 +96,7 @@ long accept_attentively(Socket& listener, const Call& call) {
     const long result = accept_after_wait(listener, call);
     if (result != kRestart || signal_is_held())
       return follow_accepted(result, descriptor_for(listener, given));
+    timeout = kNoticeInterval;
   }
   return -EBADF;
 }
@@ -104,9 +105,7 @@ long accept_attentively(Socket& listener, const Call& call) {
 bool dislodge_acceptors(int descriptor) {
   constexpr int64_t kNap = 100 * kMicrosecond;
   const auto is_in_the_way = [descriptor](const Thread& thread) {
-    const int number = thread.waits.accepts_on;
-    return thread.is_taken && thread.waits.is_accepting &&
-           (descriptor < 0 ? is_a(File::Kind::kPrivate, number) : number == descriptor);
+    return thread.is_taken && thread.waits.is_accepting && thread.waits.accepts_on == descriptor;
   };
   const auto for_each_in_the_way = [&](auto visit) {
     for (Thread* thread = newest_thread(); thread != nullptr; thread = thread->older) {

@@ -24,8 +24,8 @@ long listen_on(Socket& socket, const Call& call);
 // While there may be channels, this waits for the connection first.
 long accept_attentively(Socket& listener, const Call& call);
 
-// With process_lock, before a descriptor is closed. True if such a thread is accepting on it, or with -1 on
-// any private one. That thread is woken, and the caller must let go of the lock and ask again.
+// With process_lock, before a descriptor is closed. True if such a thread is accepting on it. That thread is
+// woken, and the caller must let go of the lock and ask again.
 bool dislodge_acceptors(int descriptor);
 
 }  // namespace nearwire::guest

@@ -8,7 +8,6 @@
 #include "guest/process/cookie_index.hpp"
 #include "guest/process/following.hpp"
 #include "guest/process/kernel_users.hpp"
-#include "guest/process/listening.hpp"
 #include "guest/process/notices.hpp"
 #include "guest/process/redial.hpp"
 #include "guest/socket/joining.hpp"
@@ -95,11 +94,6 @@ long in_programs_turn(const Call& call) {
   return attempt(call);
 }
 
-bool lock_and_dislodge_acceptors() {
-  const Locked locked(process_lock);
-  return dislodge_acceptors(-1);
-}
-
 // Whether a result that is not negative is as a rule a descriptor.
 bool returns_descriptor(const Call& call) {
   return call.number != SYS_bpf;
@@ -109,7 +103,6 @@ bool returns_descriptor(const Call& call) {
 
 long make_descriptors(const Call& call, long (*attempt)(const Call&)) {
   constexpr int kMostNaps = 1000;
-  constexpr int kMostNapsAtLimit = 50;
   for (int naps = 0;;) {
     const uint32_t attempts_before = private_attempts();
     const long result = attempt(call);
@@ -121,10 +114,6 @@ long make_descriptors(const Call& call, long (*attempt)(const Call&)) {
     if (result != -EMFILE) {
       if (result >= 0 && returns_descriptor(call)) note_programs_descriptor(result);
       return result;
-    }
-    if (++naps <= kMostNapsAtLimit && lock_and_dislodge_acceptors()) {
-      nap(kMillisecond);
-      continue;
     }
     // Another thread may have had one open for a moment, under this lock.
     const Locked locked(process_lock);

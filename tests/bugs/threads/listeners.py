@@ -5,7 +5,8 @@ from rig import TRACER, run
 # Eight threads accept on one listener, which has 300 connections if `trigger` is set.
 POOL = r"""
 static int l;
-static void* serve(void* unused) { for (int s; (s = accept(l, 0, 0)) >= 0;) close(s); return 0; }
+static _Atomic int failures;
+static void* serve(void* unused) { for (int s; (s = accept4(l, 0, 0, 0)) >= 0;) close(s); ++failures; return 0; }
 static struct sockaddr_in at = {AF_INET};
 static void call_pool(void) {
   char byte;
@@ -20,13 +21,31 @@ static void* connect_on(void* unused) {
   }
   return 0;
 }
-static void start_pool(void) {
-  socklen_t n = sizeof at; pthread_t thread;
+static void start_listening(void) {
+  socklen_t n = sizeof at;
   at.sin_addr.s_addr = htonl(INADDR_LOOPBACK);
   setrlimit(RLIMIT_NOFILE, &(struct rlimit){1024, 1024});
   l = socket(AF_INET, SOCK_STREAM, 0), bind(l, (void*)&at, n), listen(l, 64), getsockname(l, (void*)&at, &n);
+}
+static void start_pool(void) {
+  pthread_t thread;
+  start_listening();
   for (int i = 0; i < 8; ++i) pthread_create(&thread, 0, serve, 0);
   call_pool();
+}
+"""
+# One thread accepts. If `trigger` is set, a tracer stops it while its connection is taken, so it then sleeps in the kernel.
+LOSER = TRACER + POOL + r"""
+static void* serve_traced(void* unused) { return be_traced(), serve(0); }
+static void start_loser(void) {
+  pthread_t thread;
+  start_tracer(SYS_accept4, 1), start_listening(), pthread_create(&thread, 0, serve_traced, 0);
+  if (trigger) {
+    connect(socket(AF_INET, SOCK_STREAM, 0), (void*)&at, sizeof at);
+    if (!is_stopped_within(10)) puts("SETUP: not stopped"), exit(2);
+    accept(l, 0, 0);
+  }
+  tracer->go = 1, sleep(1);
 }
 """
 SOURCE = r"""
