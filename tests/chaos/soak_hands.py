@@ -50,8 +50,8 @@ class Soak:
         seed = f"{self.options.seed}.{len(self.programs)}"
         command = [PYTHON, HANDS, self.record, seed, self.options.pairs, *peer]
         variables = {f"HANDS_{name.upper()}": "1" for name in ("late", "plain") if vars(self.options)[name]}
-        # By default few connections as short as the late ones are judged to be worth rings.
-        variables |= {"NEARWIRE_EAGER": "1"} if self.options.late else {}
+        # By default about one in a hundred of these short connections is judged to be worth rings.
+        variables["NEARWIRE_EAGER"] = "1"
         self.programs.append(self.lab.start(vm, *command, plain=self.options.plain, env=variables))
 
     def note(self, fault, began):

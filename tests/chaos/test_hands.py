@@ -3,9 +3,7 @@
 import soak_hands
 
 
-def test_sockets_change_hands_while_agents_fail(tmp_path, monkeypatch):
-    # By default few of these connections are judged to be worth rings, and so few would change hands on them.
-    monkeypatch.setenv("NEARWIRE_EAGER", "1")
+def test_sockets_change_hands_while_agents_fail(tmp_path):
     faults = ["kill-in-hand-back"] * 4 + ["kill-agent", "reload", "drain"]
     options = ["--seed", "1", "--seconds", "15", "--pairs", "4", "--faults", *faults]
     assert soak_hands.main([str(tmp_path / "soak"), *options]) == 0

@@ -20,6 +20,8 @@ bool sync_notes() {
          sys(SYS_membarrier, MEMBARRIER_CMD_PRIVATE_EXPEDITED, 0, 0) == 0;
 }
 
+void exit_if_orphaned() {}
+
 namespace {
 
 // True if a chore was left.

@@ -136,6 +136,7 @@ bool before_child(Child child) {
   thread.starting_child = follows_descriptors();
   if (!thread.starting_child) return true;
   if (child != Child::kFork) {
+    thread.vfork_loan.parent = sys(SYS_getpid);
     const Locked locked(process_lock);
     child_is_starting();
     return true;

@@ -149,6 +149,7 @@ SocketInUse::SocketInUse(int descriptor) {
     return;
   }
   const uint64_t cookie = cookie_of(descriptor);
+  if (cookie == 0) return;
   {
     const Locked locked(process_lock);
     socket_ = socket_with_cookie(cookie);

@@ -52,8 +52,10 @@ void TurnLock::wait() {
   while (!try_for(kSpin)) {
     const uint32_t wanted = wanted_.fetch_or(kSleepers) | kSleepers;
     const uint32_t expected = wanted << 16 | uses_descriptors_.load() << 8 | 1;
-    if (sys(SYS_futex, this, FUTEX_WAIT_PRIVATE, expected, TimeLimit(kMillisecond).argument()) == -ETIMEDOUT)
-      sys(SYS_futex, this, FUTEX_WAIT_PRIVATE, expected, TimeLimit(kSecond).argument());
+    if (sys(SYS_futex, this, FUTEX_WAIT_PRIVATE, expected, TimeLimit(kMillisecond).argument()) ==
+            -ETIMEDOUT &&
+        sys(SYS_futex, this, FUTEX_WAIT_PRIVATE, expected, TimeLimit(kSecond).argument()) == -ETIMEDOUT)
+      exit_if_orphaned();
   }
 }
 

@@ -7,6 +7,7 @@
 #include <linux/futex.h>
 
 #include "guest/sys/kernel.hpp"
+#include "guest/sys/orphan.hpp"
 #include "protocol/channel/atomic.hpp"
 
 namespace nearwire::guest {
@@ -39,8 +40,11 @@ class Lock {
       __builtin_ia32_pause();
       if (state_.load() == kFree && try_lock()) return;
     }
-    while (state_.exchange(kContended) != kFree)
-      sys(SYS_futex, &state_, FUTEX_WAIT_PRIVATE, kContended, nullptr);
+    constexpr timespec kLong{0, 200'000'000};
+    const timespec* limit = in_vfork_child(front::this_thread()) ? &kLong : nullptr;
+    while (state_.exchange(kContended) != kFree) {
+      if (sys(SYS_futex, &state_, FUTEX_WAIT_PRIVATE, kContended, limit) == -ETIMEDOUT) exit_if_orphaned();
+    }
   }
 
   PrivateAtomic<uint32_t> state_;

@@ -67,6 +67,7 @@ struct VforkLoan {
   File* file;          // a socket to which it has a reference
   TurnLock* turns[2];  // of that socket, or null
   bool has_process_lock;
+  uint32_t parent;  // its process id
 };
 
 // What the front end keeps from just before a call that makes a child until just after it.
