@@ -93,16 +93,16 @@ Ruling Node::consult(const AddressKey& peer, Time heard, const LocalVm& vm, Time
   }
   // What a VM hears after it has left says nothing of what this host can reach. The reverse holds too, once
   // another host has announced the VM, or if this host is the one that is cut off.
-  const bool out_of_sight =
-      detector_.reachable().empty() || std::ranges::any_of(vm.resident.keys, [&](const AddressKey& key) {
-        const AddressRecord* known = directory_.find(key);
-        return known != nullptr && known->host.boot != self_.boot;
-      });
+  const bool has_arrived = std::ranges::any_of(vm.resident.keys, [&](const AddressKey& key) {
+    const AddressRecord* known = directory_.find(key);
+    return known != nullptr && known->host.boot != self_.boot;
+  });
+  const bool out_of_sight = has_arrived || detector_.reachable().empty();
   Ruling result = reviewed_ruling(peer, now, out_of_sight ? kForever : vm.silence_from);
-  // It may be frozen, and so unable to ask whether a dead VM's address has a next owner. Its new host will
-  // ask.
-  if (result.presumption == Presumption::kLost && directory_.find(peer)->fate == VmFate::kDead)
-    result.presumption = Presumption::kInDoubt;
+  if (result.presumption == Presumption::kNone || directory_.find(peer)->fate != VmFate::kDead) return result;
+  // It may be frozen, and so unable to ask whether anything lives at a dead VM's address.
+  result.rests_on_asking = true;
+  if (has_arrived) result.presumption = Presumption::kInDoubt;
   return result;
 }
 
