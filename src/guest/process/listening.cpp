@@ -2,7 +2,6 @@
 
 #include <optional>
 
-#include "guest/guest.hpp"
 #include "guest/link/session.hpp"
 #include "guest/process/opening.hpp"
 #include "guest/socket/joining.hpp"
@@ -56,7 +55,7 @@ long accept_on_steady_number(Socket& listener, Call call, bool may_copy) {
   const Locked locked(process_lock);
   if (has_copy && --listener.acceptors == 0) close_private(listener.acceptors_copy);
   thread.waits.is_accepting = false;
-  if (!is_sandboxed()) forget_dislodging(thread);
+  if (process_barrier() != wire::Reason::kSeccomp) forget_dislodging(thread);
   return result;
 }
 
