@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 
 #include "agent/channels/lease.hpp"
+#include "agent/repair/exclusive.hpp"
 #include "agent/repair/hand_back.hpp"
 
 namespace nearwire::agent {
@@ -29,7 +30,11 @@ template <typename Use>
 void with_loan(const Lender& lender, const Tenant& tenant, Use use) {
   uint32_t undisturbed = Tenancy::kAttached | (tenant.state->load() & Tenancy::kHasDialled);
   if (!tenant.state->compare_exchange(undisturbed, undisturbed | Tenancy::kLingerBegun)) return;
-  if (const base::Descriptor socket = borrow(lender, tenant)) use(socket.get());
+  if (const base::Descriptor socket = borrow(lender, tenant)) {
+    // The guest waits only so long for a loan, and a probe would take a hand-back out of repair mode.
+    const sockets::Exclusive exclusive(tenant.cookie);
+    use(socket.get());
+  }
   end_loan(tenant);
 }
 

@@ -11,9 +11,9 @@
 #include <map>
 #include <mutex>
 #include <optional>
-#include <set>
 #include <thread>
 
+#include "agent/repair/exclusive.hpp"
 #include "agent/repair/hand_back.hpp"
 #include "agent/repair/note.hpp"
 #include "base/log.hpp"
@@ -54,38 +54,6 @@ bool has_hung_up(const base::Descriptor& connection) {
   pollfd entry{connection.get(), 0, 0};
   return poll(&entry, 1, 0) > 0;
 }
-
-// One piece of work on a socket at a time, in the whole process.
-class Exclusive {
- public:
-  explicit Exclusive(uint64_t cookie) : cookie_(cookie) {
-    std::unique_lock lock(busy_.mutex);
-    busy_.has_shrunk.wait(lock, [this] { return busy_.cookies.insert(cookie_).second; });
-  }
-  ~Exclusive() {
-    const std::lock_guard lock(busy_.mutex);
-    busy_.cookies.erase(cookie_);
-    busy_.has_shrunk.notify_all();
-  }
-  Exclusive(const Exclusive&) = delete;
-  Exclusive& operator=(const Exclusive&) = delete;
-
- private:
-  struct Busy {
-    std::mutex mutex;
-    std::condition_variable has_shrunk;
-    std::set<uint64_t> cookies;
-  };
-
-  // Never destroyed, since threads may still use it while the process exits.
-  static Busy& busy() {
-    static auto* const busy = new Busy;
-    return *busy;
-  }
-
-  Busy& busy_ = busy();
-  uint64_t cookie_;
-};
 
 void serve(uint64_t vm, HandBackService::Request& request,
            const std::function<std::filesystem::path()>& notes) {

@@ -54,11 +54,13 @@ SavedBytes* SavedBytes::create_packed(size_t count) {
   return saved;
 }
 
-// A later child must not find a closed connection's bytes.
+// A later child must not find a closed connection's bytes. The size goes first, for `copy_from_holder`.
 void SavedBytes::unmap() {
   const size_t size = sizeof(SavedBytes) + size_;
   if (!is_packed_) return static_cast<void>(sys(SYS_munmap, this, size));
   auto* page = pointer<PackedPage>(word(this) & -word(kPage));
+  size_ = 0;
+  __atomic_thread_fence(__ATOMIC_SEQ_CST);
   __builtin_memset(static_cast<void*>(this), 0, size);
   if (--page->objects > 0) return;
   if (page == newest_page) newest_page = nullptr;
@@ -157,7 +159,8 @@ SavedBytes* SavedBytes::copy_from_holder(int descriptor) {
   if (!mark || !fetch(&header, 0, sizeof header)) return nullptr;
   SavedBytes* saved = create(header.unread_now(descriptor));
   if (saved == nullptr) return nullptr;
-  const bool is_fetched = fetch(saved->front(), sizeof header + header.size_ - saved->size_, saved->size_);
+  const bool is_fetched = fetch(saved->front(), sizeof header + header.size_ - saved->size_, saved->size_) &&
+                          fetch(&header, 0, sizeof header) && header.size_ != 0;
   const auto mark_afterwards = find_mark(descriptor, wire::kCopyMark);
   if (is_fetched && mark_afterwards && mark_afterwards->process == mark->process) return saved;
   saved->unmap();
