@@ -11,7 +11,7 @@ sending a byte. The child read `ECONNRESET`, unless the writer had called on the
 child reads the reader's present state when the FIN comes. It cannot reach any other byte of the channel. No other fork makes a pipe.
 [The design](../the-last-byte.md) has the other options.
 
-The error stays where a filter refuses `vmsplice`, and for a program that such a writer executes or passes the socket to. No byte is lost.
+The error stays where a filter refuses `vmsplice`, and [after an `exec` or passing](half_closed_writers_heir_reads_reset.md). No byte is lost.
 
 **Test.** `tests/bugs/hands/half_closed_writers_child_reads_reset.py`. `test_a_half_closed_writers_child_gets_the_true_end` in
 `tests/differential/test_absent_agent.py` checks that a death on unread bytes is still a reset.
