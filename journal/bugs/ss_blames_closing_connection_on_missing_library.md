@@ -7,7 +7,8 @@ A model saw it, as an independent tester.
 **Cause.** The kernel's list is read first, and the guests' records afterwards. A socket that closes in between is established in the one
 and missing from the other.
 
-**Fix.** None; this is open. Looking each such socket up again would cost a lookup for every connection of a program outside Nearwire, and a
-guest drops its record before the kernel closes the socket, so a smaller race would stay. Only the reason in a report is wrong.
+**Fix.** For an operator's command, a socket that no guest reports gets a second look. If a guest has it among its descriptors, it is just being
+opened or closed. Otherwise the kernel is asked whether it has closed meanwhile. Only VMs with guests pay for that, and only for 256 sockets and
+4,096 descriptors in one listing.
 
 **Test.** `tests/bugs/operator/ss_blames_closing_connection_on_missing_library.py`

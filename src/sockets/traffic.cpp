@@ -117,7 +117,7 @@ Traffic TrafficReader::read(Scope scope) {
     if (scope == Scope::kSenders && recent.bytes == 0) continue;
     traffic.connections.push_back({socket.flow, socket.flow, socket.cookie,
                                    socket.state == State::kEstablished, socket.inode, sent.bytes,
-                                   info.tcpi_bytes_received, recent});
+                                   info.tcpi_bytes_received, recent, socket.interface});
   }
   known_ = std::move(known);
   knows_connections_ = true;

@@ -34,10 +34,11 @@ struct Traffic {
     Flow translated;  // as its peer knows it, after the namespace's and the host's firewalls
     uint64_t cookie;
     bool established;
-    uint32_t inode;     // 0 before accept and after the last close
-    uint64_t sent;      // bytes, in its whole life
-    uint64_t received;  // likewise
-    Amount recent;      // sent since the last reading
+    uint32_t inode;          // 0 before accept and after the last close
+    uint64_t sent;           // bytes, in its whole life
+    uint64_t received;       // likewise
+    Amount recent;           // sent since the last reading
+    uint32_t interface = 0;  // the one that it is bound to, if any
   };
 
   std::vector<Connection> connections;

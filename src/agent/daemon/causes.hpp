@@ -57,7 +57,7 @@ inline constexpr std::array kCauses{
     CauseText{Cause::kMigrating, "migrating", "VM is leaving this host"},
     CauseText{Cause::kLittleTraffic, "little_traffic", "little traffic so far"},
     CauseText{Cause::kPairing, "pairing", "offered, and not yet paired"},
-    CauseText{Cause::kShared, "shared", "another process holds the socket"},
+    CauseText{Cause::kShared, "shared", "another process holds the socket, or has held it"},
     CauseText{Cause::kOneProcess, "one_process", "both ends are in one process"},
     CauseText{Cause::kSocketOption, "socket_option", "socket option that needs the kernel"},
     CauseText{Cause::kClosing, "closing", "opening, half closed or closing"},

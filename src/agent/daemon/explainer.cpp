@@ -1,5 +1,7 @@
 #include "agent/daemon/explainer.hpp"
 
+#include <fmt/format.h>
+
 #include "sockets/sequences.hpp"
 
 namespace nearwire::agent {
@@ -8,7 +10,10 @@ void Explainer::forget_vms() {
   owners_.reset();
 }
 
-void Explainer::refresh(const std::string& vm, Clock::duration oldest) {
+void Explainer::refresh(const std::string& vm, Clock::duration oldest, bool is_waiting) {
+  constexpr size_t kMostSecondLooks = 256;
+  second_looks_left_ = is_waiting ? kMostSecondLooks : 0;
+  guests_files_.clear();
   std::erase_if(accounts_, [&, limit = Clock::now() - oldest](const auto& entry) {
     return entry.first == vm || entry.second.taken < limit;
   });
@@ -69,13 +74,30 @@ Vm* Explainer::owner_of(const sockets::Address& address, const std::string& tena
   return owner;
 }
 
-Cause Explainer::cause_at(const Vm& vm, const Name& socket, bool established, bool used) {
+bool Explainer::is_held_by_guest(const Vm& vm, uint32_t inode) {
+  const auto [entry, is_new] = guests_files_.try_emplace(vm.spec.name);
+  auto& files = entry->second;
+  int64_t left = is_new ? 4096 : 0;
+  for (const auto& session : guests_.sessions_in(vm)) {
+    if (left <= 0) break;
+    session->process().each_descriptor([&](int, std::string_view file) { files.emplace(file), --left; },
+                                       left);
+  }
+  return files.contains(fmt::format("socket:[{}]", inode));
+}
+
+Cause Explainer::cause_at(Vm& vm, const TcpTable::Socket& socket, bool used) {
   if (vm.departed) return Cause::kMigrating;
-  if (const Account* account = account_of(vm, socket)) return account->cause;
+  if (const Account* account = account_of(vm, {socket.cookie, socket.inode})) return account->cause;
   // No guest reports a connection that has closed, so the reason that it was on TCP is lost.
-  if (!established) return used ? Cause::kUnseen : Cause::kClosing;
+  if (!socket.established) return used ? Cause::kUnseen : Cause::kClosing;
   if (socket.inode == 0) return Cause::kNotAccepted;
-  return used ? Cause::kNotUnderNearwire : Cause::kUnused;
+  if (!used) return Cause::kUnused;
+  if (second_looks_left_ == 0 || guests_.sessions_in(vm).empty()) return Cause::kNotUnderNearwire;
+  --second_looks_left_;
+  // A guest reports a socket from just after it has got it until just before it closes it.
+  if (is_held_by_guest(vm, socket.inode)) return Cause::kClosing;
+  return vm.tcp.has_closed(socket) ? Cause::kUnseen : Cause::kNotUnderNearwire;
 }
 
 Explanation Explainer::ask_peer(Vm& peer, const sockets::Flow& flow) {
@@ -83,7 +105,7 @@ Explanation Explainer::ask_peer(Vm& peer, const sockets::Flow& flow) {
   const auto entry = peer.conntrack.find(flow.reversed());
   const auto socket = peer.tcp.find(entry ? entry->beyond.reversed() : flow);
   if (!socket) return {Cause::kPairing};
-  const Cause cause = cause_at(peer, {socket->cookie, socket->inode}, socket->established, true);
+  const Cause cause = cause_at(peer, *socket, true);
   if (cause == Cause::kPairing || cause == Cause::kOnRings) return {Cause::kPairing};
   return {cause, true};
 }
@@ -99,8 +121,10 @@ Explanation Explainer::explain(const control::VmSpec& vm, const sockets::Traffic
   // The same address may belong to a VM of this tenant on another host, so the other end must be found.
   if (peer->spec.tenant != vm.tenant)
     return {peer->tcp.find(flow.reversed()) ? Cause::kOtherTenant : Cause::kRemote};
-  const Cause cause = cause_at(*own, {connection.cookie, connection.inode}, connection.established,
-                               connection.sent + connection.received > 0);
+  const Cause cause = cause_at(
+      *own,
+      {connection.flow, connection.cookie, connection.established, connection.inode, 0, connection.interface},
+      connection.sent + connection.received > 0);
   if ((cause == Cause::kUnverified || cause == Cause::kPairing) && sockets::bpf_refusal() != 0)
     return {Cause::kNoBpf};
   if (cause == Cause::kUnverified && !stays_inside && !own->owns(connection.flow.local.address))

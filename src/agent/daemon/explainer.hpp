@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "agent/daemon/causes.hpp"
 #include "agent/vms/registry.hpp"
@@ -39,7 +40,8 @@ class Explainer {
   void forget_vms();
   // What guests say is kept for a while, since every VM's connections lead to the same few peers. After this
   // the VM's guests are asked afresh, and so are the others whose word is older than `oldest`.
-  void refresh(const std::string& vm, Clock::duration oldest);
+  // For an operator who `is_waiting`, a socket that no guest reports gets a second look.
+  void refresh(const std::string& vm, Clock::duration oldest, bool is_waiting);
 
   // `vm` describes the connection's VM, which may have left.
   Explanation explain(const control::VmSpec& vm, const sockets::Traffic::Connection& connection);
@@ -58,13 +60,17 @@ class Explainer {
 
   [[nodiscard]] Accounts gather_accounts(const Vm& vm) const;
   Vm* owner_of(const sockets::Address& address, const std::string& tenant);
-  Cause cause_at(const Vm& vm, const Name& socket, bool established, bool used);
+  bool is_held_by_guest(const Vm& vm, uint32_t inode);
+  Cause cause_at(Vm& vm, const TcpTable::Socket& socket, bool used);
   Explanation ask_peer(Vm& peer, const sockets::Flow& flow);
 
   const Registry& registry_;
   const Guests& guests_;
   std::optional<std::multimap<sockets::Address, Vm*>> owners_;
   std::map<std::string, Accounts> accounts_;  // by VM
+  // Until the next `refresh`.
+  size_t second_looks_left_ = 0;
+  std::map<std::string, std::unordered_set<std::string>> guests_files_;  // by VM, as /proc names them
 };
 
 }  // namespace nearwire::agent

@@ -73,11 +73,11 @@ void TrafficMeter::match_registry() {
       const auto gauge = std::make_shared<Gauge>(
           Gauge{vm.spec, vm.netns.cookie, sockets::TrafficReader(vm.netns.descriptor.get())});
       gauges_.emplace(name, gauge);
-      if (const Progress* earlier = find_progress(totals_, vm.netns.cookie);
-          earlier != nullptr && is_first_match)
-        gauge->reader.resume(earlier->counts);
-      // The VMs that a new worker finds wait for their turns, so that a restart costs the host little.
-      if (!is_first_match || unasked_ == Scope::kNone) request(gauge, unasked_);
+      const Progress* earlier = is_first_match ? find_progress(totals_, vm.netns.cookie) : nullptr;
+      if (earlier != nullptr) gauge->reader.resume(earlier->counts);
+      // The VMs that a new worker finds are listed in their turns, so that a restart costs the host little.
+      if (earlier == nullptr || unasked_ == Scope::kNone)
+        request(gauge, is_first_match ? Scope::kNone : unasked_);
     } catch (const std::system_error& error) {
       log::warning("traffic_not_counted", {{"vm", name}, {"error", error.what()}});
     }
@@ -135,7 +135,7 @@ void TrafficMeter::begin_reading(const std::shared_ptr<Gauge>& gauge) {
   errands_.add(read, [this, gauge, listeners = std::exchange(gauge->listeners, {})](const Reading& reading) {
     const auto began = cpu_time();
     gauge->busy = false;
-    explainer_.refresh(gauge->vm.name, listeners.empty() ? kPeriod : kFreshEnough);
+    explainer_.refresh(gauge->vm.name, listeners.empty() ? kPeriod : kFreshEnough, !listeners.empty());
     gauge->rests_until = count(gauge->vm, reading) > 0 ? Clock::time_point() : Clock::now() + kRest;
     note_progress(gauge);
     if (listeners.empty()) allowance_.spend(gauge->cost + (cpu_time() - began));

@@ -21,10 +21,11 @@ base::Descriptor open_at(int folder, const std::string& name, int flags = O_RDON
   return base::Descriptor(openat(folder, name.c_str(), flags | O_CLOEXEC));
 }
 
-std::vector<Numbered> numbers_in(const base::Descriptor& folder) {
+std::vector<Numbered> numbers_in(const base::Descriptor& folder, size_t most = SIZE_MAX) {
   std::vector<Numbered> numbers;
   alignas(dirent64) std::array<char, 16384> buffer;
-  for (ssize_t size = 0; (size = getdents64(folder.get(), buffer.data(), buffer.size())) > 0;) {
+  for (ssize_t size = 0;
+       numbers.size() < most && (size = getdents64(folder.get(), buffer.data(), buffer.size())) > 0;) {
     for (ssize_t offset = 0; offset < size;) {
       const auto* entry = reinterpret_cast<const dirent64*>(buffer.data() + offset);
       const std::string_view name = entry->d_name;
@@ -101,10 +102,10 @@ std::optional<Process::Socket> Process::socket_at(int descriptor) const {
   return Socket{file.stx_ino, file.stx_uid};
 }
 
-void Process::each_descriptor(const std::function<void(int, std::string_view)>& visit) const {
+void Process::each_descriptor(const std::function<void(int, std::string_view)>& visit, size_t most) const {
   const base::Descriptor table = open_at(folder_.get(), "fd");
   std::array<char, 64> link;
-  for (const auto& [descriptor, inode] : numbers_in(table)) {
+  for (const auto& [descriptor, inode] : numbers_in(table, most)) {
     const ssize_t size =
         readlinkat(table.get(), std::to_string(descriptor).c_str(), link.data(), link.size());
     if (size > 0) visit(descriptor, {link.data(), static_cast<size_t>(size)});

@@ -70,4 +70,9 @@ std::optional<TcpTable::Socket> TcpTable::find(const sockets::Flow& flow) {
   return socket;
 }
 
+bool TcpTable::has_closed(const Socket& socket) {
+  std::optional<Socket> now;
+  return look_up(socket.flow, socket.cookie, socket.interface, now) && !(now && now->established);
+}
+
 }  // namespace nearwire::agent

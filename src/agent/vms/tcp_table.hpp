@@ -24,6 +24,7 @@ class TcpTable {
     bool established;
     uint32_t inode;  // 0 before accept and after the last close
     uint32_t uid;
+    uint32_t interface = 0;
   };
 
   explicit TcpTable(uint64_t netns_cookie);
@@ -41,6 +42,8 @@ class TcpTable {
   std::optional<Socket> find(const sockets::Flow& flow);
   // Meanwhile this one asks the socket itself, and finds nothing while one such call is stuck in this VM.
   std::optional<Socket> find(const Claimed& claimed);
+  // Whether a socket that was established is so no longer. False while the kernel's lock is stuck.
+  bool has_closed(const Socket& socket);
 
  private:
   // Sets `found` unless it returns false.

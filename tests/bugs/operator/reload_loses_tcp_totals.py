@@ -12,38 +12,16 @@ import time
 from rig import CONTROL, main
 
 
-SINK = """
-import socket
-listener = socket.create_server(("", 7002))
-print("listening", flush=True)
-peer = listener.accept()[0]
-while peer.recv(1 << 16): pass
-"""
-SEND = """
-import socket, sys
-peer = socket.create_connection((sys.argv[1], 7002))
-peer.sendall(bytes(50_000_000))
-print("sent", flush=True)
-input()
-"""
-
-
 def case(rig):
     host = rig.host().start()
     web, far = rig.vm("web", "10.77.0.11"), rig.vm("far", "10.77.0.12")
     web.add(host)
-    far.python(None, SINK).said("listening", 10, "the sink")
     time.sleep(2)
-    web.python(None, SEND, far.address).said("sent", 20, "the bytes")
+    rig.send_bulk(web, far)
     time.sleep(0.5)
     if not CONTROL:
         host.ask("agent", "reload")
-    host.status(), time.sleep(2)
-    totals = host.status()["totals"]
-    counted = totals["remote_tcp_bytes"] + totals["unseen_tcp_bytes"]
-    print("expected: about 50000000 bytes as REMOTE")
-    print(f"came:     {counted} as REMOTE or UNSEEN")
-    return counted > 45_000_000
+    return host.has_counted_bulk()
 
 
 main(case)

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open, now and then: this test is expected to fail.
 """Two programs under Nearwire make short connections. For one that closes as it is listed, `ss` says that its process is
 not under Nearwire.
 
