@@ -7,7 +7,7 @@ A model found it while it wrote another test.
 **Cause.** The supervisor keeps the control socket for the next worker, and callers wait in its queue. 0.2.0 makes a new socket, and never
 reads that queue.
 
-**Fix.** None; this is open. The command can be repeated. The outgoing worker could remove the socket and turn its queue away when its
-successor is of that release.
+**Fix.** Once such a worker is ready, the supervisor shuts its socket down and hangs up on the queue, whose callers then try again. The
+outgoing worker cannot do that, since it cannot tell 0.2.0 from 0.3.0, which goes on with the same socket.
 
 **Test.** `tests/bugs/operator/command_waits_in_vain_during_downgrade.py`

@@ -78,6 +78,13 @@ bool catches_sighup(pid_t process) {
          (std::stoull(status.substr(at + kHeading.size()), nullptr, 16) & 1U << (SIGHUP - 1)) != 0;
 }
 
+// Its callers then try again.
+void turn_away(const base::Descriptor& listener) {
+  shutdown(listener.get(), SHUT_RDWR);
+  while (base::Descriptor(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC))) {
+  }
+}
+
 base::Descriptor catch_signals() {
   sigset_t signals;
   sigemptyset(&signals);
@@ -215,6 +222,8 @@ class Supervisor {
       proven_settings_ = worker_settings_;
       if (base::Descriptor own(open(fmt::format("/proc/{}/exe", worker_).c_str(), O_PATH | O_CLOEXEC)); own)
         program_ = std::move(own);
+      // Such a worker makes a control socket of its own, and never looks at this one.
+      if (control_socket_ && !catches_sighup(worker_)) turn_away(std::exchange(control_socket_, {}));
       sd_notify(0, "READY=1");
     }
     sd_notify(0, "WATCHDOG=1");

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open, now and then: this test is expected to fail.
 """The host goes back to 0.2.0 by a reload. A command that comes between the two workers, as the reload's own does,
 waits at the supervisor's socket, which 0.2.0 replaces. It fails after 5 s, although the new worker runs.
 
