@@ -8,7 +8,6 @@ systemd left it, the agent or that target out at boot.
 **Fix.** The agent's unit no longer waits for that target. The fleet's socket binds to an address that does not exist yet. A service that has no
 ordering of its own may now register the machine before that has its addresses, until the next start of a service with the drop-in.
 
-A unit that runs before `basic.target` still makes a cycle. Dropping the drop-in's ordering would cure that too, but the first service of a boot
-would then find no agent to register the machine with. The manual says that such a unit cannot take the drop-in.
+A unit that runs before `basic.target` [needed more](drop_in_makes_an_early_unit_a_cycle.md).
 
 **Test.** `tests/bugs/containers/drop_in_makes_an_ordering_cycle.py` shows it.

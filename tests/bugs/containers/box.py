@@ -375,3 +375,20 @@ class Systemd:
                 self.prefix / "share/nearwire/nearwire.conf"
             )
         self.shell("systemctl daemon-reload")
+
+    def boots_with(self, lines, target):
+        """Whether a service before `target`, the agent and the target all start, each time. `lines` are for its unit."""
+        unit = f"[Unit]\n{lines}Wants={target}\nBefore={target}\n[Service]\nExecStart=/bin/sleep 600\n"
+        both = "nearwire.service early.service"
+        (self.units / "boot.target").write_text(f"[Unit]\nWants={both}\nAfter={both}\n")
+        self.add_service("early", unit, drop_in=not CONTROL)
+        seen = set()
+        for _ in range(10):
+            again = f"systemctl stop boot.target {both} {target}; systemctl daemon-reload; systemctl start boot.target"
+            self.shell(again, check=False)
+            time.sleep(0.3)
+            seen.add(" ".join(self.shell(f"systemctl is-active {both} {target}", check=False).stdout.split()))
+        broken = "journalctl --no-pager | grep 'deleted to break' | cut -d' ' -f6- | sort | uniq -c"
+        print(self.shell(broken, check=False).stdout, end="")
+        print(both, target, "\nexpected: active active active\ncame:    ", sorted(seen))
+        return seen == {"active active active"}
