@@ -207,8 +207,11 @@ std::optional<control::VmSpec> Bundle::vm(int pid) const {
   if (vm.netns.empty() || vm.netns.starts_with("/proc/") || is_pods_sandbox())
     vm.netns = fmt::format("/proc/{}/ns/net", pid);
   if (fs::equivalent(vm.netns, "/proc/self/ns/net")) return std::nullopt;
-  // No code of the container's has run yet, so these are the addresses that its runtime gave it.
-  vm.addresses = sockets::addresses_of_netns(sockets::open_netns(vm.netns).get());
+  // No code of the container's has run yet, so these are the addresses that its runtime gave it. Behind a
+  // proxy every container has the same ones, which nobody else sees, so it claims none.
+  const base::Descriptor netns = sockets::open_netns(vm.netns);
+  vm.addresses = sockets::is_behind_proxy(netns.get()) ? std::vector<std::string>{"127.0.0.1"}
+                                                       : sockets::addresses_of_netns(netns.get());
   return vm.addresses.empty() ? std::nullopt : std::optional(vm);
 }
 

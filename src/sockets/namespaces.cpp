@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <ifaddrs.h>
+#include <linux/ethtool.h>
 #include <linux/nsfs.h>
+#include <linux/sockios.h>
 #include <net/if.h>
 #include <netinet/in.h>
 #include <sched.h>
@@ -93,6 +95,26 @@ std::vector<Address> link_local_addresses(int netns) {
       addresses.push_back(address);
   }
   return addresses;
+}
+
+bool is_behind_proxy(int netns) {
+  const auto list = links_and_addresses(netns);
+  const base::NetnsVisit visit(netns);
+  const base::Descriptor probe(
+      base::check(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot make a socket"));
+  bool has_tap = false;
+  for (const ifaddrs* entry = list.get(); entry != nullptr; entry = entry->ifa_next) {
+    if ((entry->ifa_flags & (IFF_LOOPBACK | IFF_UP)) != IFF_UP) continue;
+    ethtool_drvinfo driver{};
+    driver.cmd = ETHTOOL_GDRVINFO;
+    ifreq request{};
+    std::string_view(entry->ifa_name).copy(request.ifr_name, IFNAMSIZ - 1);
+    request.ifr_data = reinterpret_cast<char*>(&driver);
+    if (ioctl(probe.get(), SIOCETHTOOL, &request) != 0 || std::string_view(driver.bus_info) != "tap")
+      return false;
+    has_tap = true;
+  }
+  return has_tap;
 }
 
 bool is_unplugged(int netns) {

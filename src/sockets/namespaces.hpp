@@ -38,4 +38,7 @@ Counters counters_of_netns(int netns);
 // has no address, as a bridge's port or a sandbox's tap has none.
 bool passes_traffic_on(int netns);
 
+// Whether its only links are taps, from which a program such as slirp4netns makes connections of its own.
+bool is_behind_proxy(int netns);
+
 }  // namespace nearwire::sockets
