@@ -49,8 +49,19 @@ void Containers::catch_up(const std::vector<Enrolment>& all) {
   for (const VmRecord& known : registry_.records()) {
     if (!known.enrolments.empty() && !by_namespace.contains(known.netns_cookie)) attempt(known.spec.name, {});
   }
-  for (const auto& [cookie, enrolments] : by_namespace)
-    attempt(name_of(enrolments[0].vm.name, cookie), enrolments);
+  std::erase_if(by_namespace, [&](const auto& entry) {
+    const auto& [cookie, enrolments] = entry;
+    control::VmSpec vm = enrolments[0].vm;
+    vm.name = name_of(vm.name, cookie);
+    if (!registry_.members().contains(vm.name) && stale_addresses_for(vm).empty()) return false;
+    attempt(vm.name, enrolments);
+    return true;
+  });
+  // The rest only need adding.
+  registry_.in_one_step([&] {
+    for (const auto& [cookie, enrolments] : by_namespace)
+      attempt(name_of(enrolments[0].vm.name, cookie), enrolments);
+  });
 }
 
 // The files may be missing or from a backup, so they change only what the namespace bears out.
@@ -75,7 +86,7 @@ void Containers::catch_up(const std::string& name, const std::vector<Enrolment>&
   if (!enrolments.empty()) registry_.note_enrolments(name, enrolments);
 }
 
-void Containers::make_way_for(const control::VmSpec& newcomer) {
+std::map<std::string, Addresses> Containers::stale_addresses_for(const control::VmSpec& newcomer) const {
   std::map<std::string, Addresses> lost;
   for (const auto& [name, member] : registry_.members()) {
     const Vm& vm = *member.vm;
@@ -91,7 +102,11 @@ void Containers::make_way_for(const control::VmSpec& newcomer) {
       if (lives && !each.network.empty()) lost[name] = without(lost[name], each.addresses);
     }
   }
-  for (const auto& [name, addresses] : lost) end_addresses(name, addresses);
+  return lost;
+}
+
+void Containers::make_way_for(const control::VmSpec& newcomer) {
+  for (const auto& [name, addresses] : stale_addresses_for(newcomer)) end_addresses(name, addresses);
 }
 
 void Containers::look_after_heirs() {

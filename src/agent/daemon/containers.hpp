@@ -25,6 +25,9 @@ class Containers {
 
  private:
   void catch_up(const std::string& name, const std::vector<control::Enrolment>& enrolments);
+  // By VM: what the containers that are registered with one of the newcomer's addresses no longer have.
+  [[nodiscard]] std::map<std::string, std::vector<std::string>> stale_addresses_for(
+      const control::VmSpec& newcomer) const;
   void end_addresses(const std::string& name, const std::vector<std::string>& lost);
 
   Registry& registry_;

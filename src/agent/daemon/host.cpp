@@ -107,12 +107,14 @@ Host::Host(asio::io_context& loop, const Briefing& briefing, const Configuration
       meter_(loop, registry_, guests_, totals_, !settings_.metrics_listen.empty()) {
   guests_.homes().set_enabled(settings_.homes);
   registry_.restore(records_);
-  for (const VmRecord& vm : std::exchange(records_.vms, {})) {
-    // Discovery would find a departed VM again, as a present one.
-    if (!vm.discovered || vm.departed) continue;
-    if (!settings_.discovery_enabled || vm.spec.tenant != settings_.discovery_tenant)
-      registry_.remove(vm.spec.name);
-  }
+  registry_.in_one_step([this] {
+    for (const VmRecord& vm : std::exchange(records_.vms, {})) {
+      // Discovery would find a departed VM again, as a present one.
+      if (!vm.discovered || vm.departed) continue;
+      if (!settings_.discovery_enabled || vm.spec.tenant != settings_.discovery_tenant)
+        registry_.remove(vm.spec.name);
+    }
+  });
   meter_.follow_registry();
   apply_adjustments();
   disk_.replace_file(state_folder_ / kInvocationFileName,
@@ -135,9 +137,11 @@ void Host::leave(bool on) {
   if (!on) return find_vms();
   discovery_.reset();
   enrolments_ = {};
-  for (const VmRecord& vm : registry_.records()) {
-    if (!registry_.vm(vm.spec.name).departed) registry_.release(vm.spec.name);
-  }
+  registry_.in_one_step([this] {
+    for (const VmRecord& vm : registry_.records()) {
+      if (!registry_.vm(vm.spec.name).departed) registry_.release(vm.spec.name);
+    }
+  });
 }
 
 void Host::admit_waiting_containers() {
@@ -316,10 +320,11 @@ json Host::obey(const std::string& command, const json& request) {
     check_range<int>(request, "pid");
     check_range<uint64_t>(request, "incarnation");
     auto spec = request.get<control::VmSpec>();
-    if (request.value("keeps_tenant", false) && registry_.members().contains(spec.name)) {
-      const Vm& known = registry_.vm(spec.name);
-      if (!known.discovered && known.netns.cookie == Netns(spec.netns).cookie)
-        spec.tenant = known.spec.tenant;
+    if (request.value("keeps_tenant", !request.contains("tenant"))) {
+      const uint64_t cookie = Netns(spec.netns).cookie;
+      for (const auto& [other, member] : registry_.members()) {
+        if (member.vm->netns.cookie == cookie) spec.tenant = member.vm->spec.tenant;
+      }
     }
     containers_.make_way_for(spec);
     const uint64_t incarnation = registry_.admit(spec, entrance);
@@ -331,6 +336,7 @@ json Host::obey(const std::string& command, const json& request) {
   if (command == "recall_enrolments") return containers_.enrolled_with(request.at("holder"));
   if (command == "remove") {
     using enum fleet::Exit;
+    if (discovery_ && request.value("crashed", false)) discovery_->expect_next_run(name());
     registry_.remove(name(), request.value("disconnected", false) ? kDisconnected
                              : request.value("ended", false)      ? kEnded
                              : request.value("crashed", false)    ? kCrashed

@@ -68,13 +68,15 @@ void Discovery::reconcile() {
   };
   std::erase_if(followed_,
                 [&](const auto& entry) { return is_gone(entry.first, entry.second.netns_cookie); });
-  for (const VmRecord& record : registry_.records()) {
-    if (record.discovered && is_gone(record.spec.name, record.netns_cookie))
-      registry_.remove(record.spec.name);
-  }
-  for (const auto& [name, netns] : mounted) {
-    if (!followed_.contains(name)) follow(name, netns);
-  }
+  registry_.in_one_step([&] {
+    for (const VmRecord& record : registry_.records()) {
+      if (record.discovered && is_gone(record.spec.name, record.netns_cookie))
+        registry_.remove(record.spec.name);
+    }
+    for (const auto& [name, netns] : mounted) {
+      if (!followed_.contains(name)) follow(name, netns);
+    }
+  });
 }
 
 void Discovery::follow(const std::string& name, const Netns& netns) try {
@@ -90,6 +92,27 @@ void Discovery::follow(const std::string& name, const Netns& netns) try {
   register_addresses(name);
 } catch (const std::exception& error) {
   log::warning("namespace_skipped", {{"name", name}, {"error", error.what()}});
+}
+
+void Discovery::expect_next_run(const std::string& name) {
+  if (discovered(name) != nullptr && followed_.contains(name)) await_connection(name, std::nullopt);
+}
+
+void Discovery::await_connection(const std::string& name, std::optional<int64_t> made) try {
+  const Netns netns(folder_ / name);
+  sockets::Counters of = sockets::counters_of_netns(netns.descriptor.get());
+  const int64_t now = of["TcpActiveOpens"] + of["TcpPassiveOpens"];
+  if (now != made.value_or(now)) {
+    followed_.erase(name);
+    return follow(name, netns);
+  }
+  const auto timer = followed_.at(name).next_look =
+      std::make_shared<asio::steady_timer>(mounts_.get_executor(), std::chrono::milliseconds(250));
+  timer->async_wait([this, name, now, same = std::weak_ptr(timer)](std::error_code) {
+    if (!same.expired()) await_connection(name, now);
+  });
+} catch (const std::exception& error) {
+  log::debug("not_a_namespace", {{"error", error.what()}});
 }
 
 void Discovery::register_addresses(const std::string& name) {

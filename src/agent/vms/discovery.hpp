@@ -14,15 +14,21 @@ class Discovery {
  public:
   Discovery(asio::io_context& loop, Registry& registry, std::filesystem::path folder, std::string tenant);
 
+  // Call it before a VM is removed as crashed. If it was discovered, it is registered again once it has made
+  // a connection. Sooner, it could take its addresses from a next run on another host.
+  void expect_next_run(const std::string& name);
+
  private:
   struct Followed {
     uint64_t netns_cookie;
     asio::posix::stream_descriptor address_events;
+    std::shared_ptr<asio::steady_timer> next_look{};  // for its next run
   };
 
   void await_mounts();
   void reconcile();
   void follow(const std::string& name, const Netns& netns);
+  void await_connection(const std::string& name, std::optional<int64_t> made);
   void register_addresses(const std::string& name);
   [[nodiscard]] const Vm* discovered(const std::string& name) const;
 

@@ -374,6 +374,10 @@ uint64_t Registry::admit(control::VmSpec spec, bool discovered, bool arrives) {
   const bool replaces = members_.contains(spec.name) && vm(spec.name).spec.pid != spec.pid;
   if ((!arrives || replaces) && fleet::has_ended(fleet::anchor_of(spec.pid)))
     base::fail("there is no process {}, so that run of {} has ended", spec.pid, spec.name);
+  if (members_.contains(spec.name) && is_same_run(vm(spec.name), spec, netns)) {
+    spec.incarnation = vm(spec.name).spec.incarnation;
+    if (spec.pid == 0) spec.pid = vm(spec.name).spec.pid;
+  }
   make_way(spec, netns, arrives);
   forget_released([&](const Vm& vm) { return vm.netns.cookie == netns.cookie; });
   forget_unseen_deaths(
@@ -392,13 +396,11 @@ uint64_t Registry::admit(control::VmSpec spec, bool discovered, bool arrives) {
     open_after_sweep(entry->second);
   } else {
     Member& member = entry->second;
-    spec.incarnation = member.vm->spec.incarnation;
-    if (spec.pid == 0) spec.pid = member.vm->spec.pid;
     if (member.vm->departed && !arrives) {
       member.vm->spec = spec;
       member.vm->discovered = discovered;
       settle_addresses();
-      changed_();
+      note_change();
       return spec.incarnation;
     }
     // An earlier agent may have taken it back, and died before that was stored.
@@ -420,13 +422,44 @@ uint64_t Registry::admit(control::VmSpec spec, bool discovered, bool arrives) {
   shut(entry->second.parting_door);
   entry->second.admission = 0;
   settle_addresses();
-  changed_();
+  note_change();
   announce(entry->second);
   log::info("vm_admitted", admitted.spec);
   return admitted.spec.incarnation;
 }
 
+void Registry::in_one_step(const std::function<void()>& changes) {
+  is_in_step_ = true;
+  std::packaged_task<void()> task(changes);
+  task();
+  is_in_step_ = false;
+  if (std::exchange(step_has_changes_, false)) {
+    settle_addresses();
+    changed_();
+    for (auto& [name, member] : members_) {
+      if (member.admission != 0 || member.vm->departed) continue;
+      announce(member);
+      note_progress();
+    }
+  }
+  task.get_future().get();
+}
+
+void Registry::note_change() {
+  if (!is_in_step_) return changed_();
+  step_has_changes_ = true;
+  note_progress();
+}
+
+// The supervisor takes each set of records for a sign of life.
+void Registry::note_progress() {
+  if (Clock::now() < next_progress_) return;
+  changed_();
+  next_progress_ = Clock::now() + std::chrono::milliseconds(200);
+}
+
 void Registry::announce(Member& member) {
+  if (is_in_step_) return;
   member.admission = ++admissions_;
   crashes_.add(monitored(member));
   member.announced = true;
@@ -434,6 +467,7 @@ void Registry::announce(Member& member) {
 
 // A discovered VM chooses its own addresses, so it loses any that another VM of its tenant has too.
 void Registry::settle_addresses() {
+  if (is_in_step_) return;
   std::map<std::pair<std::string_view, Address>, int> claimants;
   for (const auto& [name, member] : members_) {
     if (member.vm->departed) continue;
@@ -534,7 +568,7 @@ void Registry::finish_departure(const std::string& name, Clock::time_point began
   }
   // Recorded only now. An agent killed before this finds the VM present, and seals what is left.
   member.is_sealing = false;
-  changed_();
+  note_change();
   crashes_.depart(name);
   open_parting_door(member);
   const auto took = std::chrono::duration_cast<std::chrono::microseconds>(Clock::now() - began);
@@ -553,7 +587,10 @@ void Registry::remove(const std::string& name, Exit exit) {
     open_parting_door(released_.emplace_back(std::move(removed)));
     return await_stragglers(released_.back());
   }
-  if (exit == Exit::kCrashed) return confirm_unseen_death(name);
+  if (exit == Exit::kCrashed) {
+    crashes_.remove(name, exit);
+    return confirm_unseen_death(name);
+  }
   forget_unseen_deaths([&](const VmRecord& dead) { return dead.spec.name == name; });
 }
 
@@ -587,12 +624,12 @@ void Registry::confirm_unseen_death(const std::string& name) {
 
 void Registry::forget_unseen_deaths(const std::function<bool(const VmRecord&)>& chosen) {
   if (std::erase_if(unseen_deaths_, [&](const UnseenDeath& each) { return chosen(each.vm); }) != 0)
-    changed_();
+    note_change();
 }
 
 void Registry::release(const std::string& name) {
   open_parting_door(released_.emplace_back(take_out(name, Exit::kStopped)));
-  changed_();
+  note_change();
 }
 
 // The door holds the namespace, and with it the link's name, which the VM's next run may want at once.
@@ -615,7 +652,7 @@ void Registry::note_enrolments(const std::string& name, std::vector<control::Enr
   const auto found = members_.find(name);
   if (found == members_.end() || found->second.enrolments == enrolments) return;
   found->second.enrolments = std::move(enrolments);
-  changed_();
+  note_change();
 }
 
 void Registry::forget_released(const std::function<bool(const Vm&)>& chosen) {
@@ -635,7 +672,7 @@ Registry::Member Registry::take_out(const std::string& name, Exit exit) {
   const bool resets = exit == Exit::kCrashed || (exit != Exit::kStopped && !has_departed(name));
   auto taken = members_.extract(name);
   settle_addresses();
-  changed_();
+  note_change();
   log::info("vm_removed", {{"name", name}, {"crashed", exit == Exit::kCrashed}, {"partners_reset", resets}});
   return std::move(taken.mapped());
 }

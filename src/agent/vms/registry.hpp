@@ -67,6 +67,9 @@ class Registry {
   // Removes the VM, unless it has been admitted again since.
   void note_gone(const std::string& name, uint64_t admission, bool unseen);
   void note_enrolments(const std::string& name, std::vector<control::Enrolment> enrolments);
+  // For changes to many VMs, one to each. The work that grows with the number of VMs is done once, at the
+  // end.
+  void in_one_step(const std::function<void()>& changes);
   void open_missing_doors();
   // Before the agent ends. Sends every connection back to TCP, unless a successor is to adopt the channels.
   // Calls `done` when no seal is under way.
@@ -93,6 +96,8 @@ class Registry {
   void confirm_unseen_death(const std::string& name);
   void forget_unseen_deaths(const std::function<bool(const VmRecord&)>& chosen);
   void open_parting_door(Member& member);
+  void note_change();
+  void note_progress();
   void announce(Member& member);
   void settle_addresses();
   void publish_addresses();
@@ -113,6 +118,9 @@ class Registry {
   std::vector<UnseenDeath> unseen_deaths_;
   uint64_t admissions_ = 0;
   bool is_closed_ = false;
+  bool is_in_step_ = false;
+  bool step_has_changes_ = false;
+  Clock::time_point next_progress_;
   std::set<ino_t> older_namespaces_;  // those that had processes when this worker started
 };
 
