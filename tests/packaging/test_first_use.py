@@ -7,8 +7,8 @@ from pathlib import Path
 from debian_system import make_debian
 from harness import wait_until
 from images import write_image
+from machine import Machine
 from real_host import run
-from test_systemd import Machine
 
 SOURCE = Path(__file__).parents[2]
 # Stands in for the image of that name, which would need a registry.

@@ -9,9 +9,9 @@ from pathlib import Path
 from harness import BUILD, sole_use_of
 
 
-def build_package(folder):
+def build_package(folder, build=BUILD):
     with sole_use_of("install_manifest"):
-        subprocess.run(["cpack", "-B", folder], cwd=BUILD, check=True)
+        subprocess.run(["cpack", "-B", folder], cwd=build, check=True)
     os.chmod(folder, 0o755)
     [made] = Path(folder).glob("nearwire_*.deb")
     return made

@@ -1,5 +1,6 @@
 """Builds earlier releases from the repository's history."""
 
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -25,3 +26,14 @@ def build_of(commit):
         subprocess.run(["cmake", "-S", source, "-B", source / "build", *options], check=True)
         subprocess.run(["cmake", "--build", source / "build", "--parallel", "4"], check=True)
     return source / "build"
+
+
+def install(build, prefix):
+    """As a package manager does: each file takes the place of the old one, which running programs keep."""
+
+    def replace(source, target):
+        Path(target).unlink(missing_ok=True)
+        shutil.copy2(source, target)
+
+    for part in "bin", "lib":
+        shutil.copytree(build / part, prefix / part, copy_function=replace, dirs_exist_ok=True)

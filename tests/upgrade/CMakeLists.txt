@@ -10,3 +10,5 @@ include(../support/pytest.cmake)
 add_pytest(upgrade_running test_running_programs.py PROCESSORS 4 TIMEOUT 1500
            ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/agent)
 add_pytest(upgrade_state test_released_state.py PROCESSORS 1 ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/agent)
+add_pytest(upgrade_rolling test_rolling.py PROCESSORS 4 TIMEOUT 1500
+           ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/agent)

@@ -1,16 +1,14 @@
 """An upgrade from an earlier release under its running programs loses no byte, and leaves no channel open."""
 
 import os
-import shutil
 import signal
 import subprocess
-from pathlib import Path
 
 import harness
 import pytest
 from agent_helpers import ECHO_PEER, PORT, channels_of, connections, host0, start_echo, wait_for_path
-from harness import BUILD, PYTHON, Lab, wait_until
-from releases import RELEASE_0_2_0, RELEASE_0_3_0, build_of
+from harness import BUILD, PYTHON, wait_until
+from releases import install
 from unread import HOLD_UNREAD, SEND_UNREAD, leave_unread
 
 ECHO_IN_POLL = """
@@ -21,29 +19,9 @@ while select.select([peer], [], []) and (data := peer.recv(65536)):
 """
 
 
-@pytest.fixture(scope="module", params=[RELEASE_0_2_0, RELEASE_0_3_0])
-def release(request):
-    return build_of(request.param)
-
-
-def install(build, prefix):
-    """As a package manager does: each file takes the place of the old one, which running programs keep."""
-
-    def replace(source, target):
-        Path(target).unlink(missing_ok=True)
-        shutil.copy2(source, target)
-
-    for part in "bin", "lib":
-        shutil.copytree(build / part, prefix / part, copy_function=replace, dirs_exist_ok=True)
-
-
 @pytest.fixture
-def old_lab(release, folder, monkeypatch):
-    """Its agents run from `folder`. Its programs and the test's commands are the release's throughout."""
-    install(release, folder)
-    monkeypatch.setattr(harness, "NEARWIRE", folder / "bin" / "nearwire")
-    with Lab(2, 2) as lab:
-        monkeypatch.setattr(harness, "NEARWIRE", release / "bin" / "nearwire")
+def old_lab(lab_of_release):
+    with lab_of_release(2, 2) as lab:
         yield lab
 
 

@@ -1,0 +1,119 @@
+"""The manual's upgrades from each earlier release, by package and from source, under a live systemd."""
+
+import json
+import os
+import shutil
+import subprocess
+
+import pytest
+from debian_system import build_package, make_debian
+from harness import BUILD, sole_use_of, wait_until
+from machine import NETWORK, Machine
+from real_host import ASK, ECHO, run
+from releases import RELEASE_0_2_0, RELEASE_0_3_0, build_of
+from unread import HOLD_UNREAD, SEND_UNREAD
+
+APT = "apt-get install --yes --allow-downgrades --no-install-recommends"
+CHOICES = """
+ip netns add away && nearwire vm add away --netns /run/netns/away --address 10.0.0.9 --tenant shop
+nearwire vm depart away --to elsewhere
+nearwire agent tcp --port 22 && nearwire agent budget 64MiB
+"""
+
+
+def version_of(package):
+    return run("dpkg-deb", "--field", package, "Version").stdout.strip()
+
+
+def libraries_of(*packages):
+    lists = [run("dpkg-deb", "--field", package, "Depends").stdout for package in packages]
+    return {each.split()[0] for depends in lists for each in depends.split(",")}
+
+
+def status_of(machine):
+    return json.loads(machine.shell("nearwire status --json").stdout)["hosts"][0]
+
+
+def stored_in(status):
+    keys = "name", "state", "incarnation", "addresses", "tenant", "destination"
+    return [[vm[key] for key in keys] for vm in status["vms"]], status["tcp_ports"], status["budget_bytes"]
+
+
+def start_talk(machine, port):
+    machine.start_in("db", ECHO.replace("7000", str(port)))
+    return machine.start_in("web", ASK.replace("7000", str(port)), "10.0.0.2", stdin=subprocess.PIPE)
+
+
+def start_unread(machine):
+    """Returns the reader and the writer, once "unread" lies in their ring."""
+    reader = machine.start_in("db", HOLD_UNREAD + "input(); print(connection.recv(9))", "7009", stdin=subprocess.PIPE)
+    wait_until(lambda: machine.shell("ip netns exec db ss -Htln sport = 7009").stdout, "the reader")
+    writer = machine.start_in("web", SEND_UNREAD, "10.0.0.2", "7009", stdin=subprocess.PIPE)
+
+    def ends():
+        return [each for each in json.loads(machine.shell("nearwire ss --json").stdout) if ":7009" in each["remote"]]
+
+    wait_until(lambda: ends() and ends()[0]["shm_sent"] > 20, "the writer's ring")
+    print(file=writer.stdin, flush=True)
+    reader.wait_for_output("holding")
+    return reader, writer
+
+
+@pytest.mark.parametrize("way", ["package", "source"])
+@pytest.mark.parametrize("commit", [RELEASE_0_2_0, RELEASE_0_3_0])
+def test_an_upgrade_and_the_way_back_lose_nothing(commit, way, package, folder):
+    root, earlier = folder / "root", build_of(commit)
+    packages = {earlier: build_package(folder / "earlier", earlier), BUILD: package}
+    libraries = libraries_of(*packages.values())
+    make_debian(root, package, *libraries)
+
+    def install(build, *then):
+        if way == "package":
+            shutil.copy(packages[build], root / "nearwire.deb")
+            machine.shell(f"{APT} /nearwire.deb")
+        else:
+            with sole_use_of("install_manifest"):
+                command = ["cmake", "--install", build, "--prefix", "/usr/local", "--strip"]
+                run(*command, env=os.environ | {"DESTDIR": str(root)})
+            machine.shell(f"systemctl daemon-reload; systemctl {' '.join(then)} nearwire")
+        assert status_of(machine)["version"] == version_of(packages[build])
+
+    def check_stored(has_totals=True):
+        now = status_of(machine)
+        assert stored_in(now) == stored_in(before)
+        assert not has_totals or now["totals"]["shm_bytes"] >= before["totals"]["shm_bytes"] > 0
+
+    with Machine(root, "--system-call-filter=bpf") as machine:
+        machine.shell(f"{APT} {' '.join(libraries)}")
+        install(earlier, "enable", "--now")
+        machine.shell(NETWORK + CHOICES)
+        clients = [start_talk(machine, 7000)]
+        machine.wait_for_ring_traffic()
+        reader, writer = start_unread(machine)
+        before = status_of(machine)
+
+        install(BUILD, "reload")
+        check_stored()
+        machine.shell("nearwire doctor")
+        clients.append(start_talk(machine, 7001))
+        machine.wait_for_ring_traffic()
+        print(file=reader.stdin, flush=True)
+        assert reader.finish().split() == ["holding", "b'unread'"]
+        writer.finish()
+
+        # Until now the supervisor was the earlier release's.
+        machine.shell("systemctl restart nearwire")
+        check_stored()
+        machine.wait_for_ring_traffic()
+
+        supervisor = machine.unit("MainPID")
+        stops = commit == RELEASE_0_2_0
+        if stops and way == "source":
+            machine.shell("systemctl stop nearwire")
+        install(earlier, "start" if stops else "reload")
+        assert (machine.unit("MainPID") != supervisor) == stops
+        check_stored(has_totals=commit != RELEASE_0_2_0)  # which cannot read their second format
+        machine.shell("nearwire vm depart web")
+        for client in clients:
+            client.assert_running()
+            client.finish()

@@ -1,0 +1,109 @@
+"""A fleet that runs Larkspur is upgraded one host at a time, while VMs move and crash between the two releases."""
+
+import json
+import os
+import signal
+import subprocess
+
+import harness
+from agent_helpers import PORT, start_echo, wait_for_path
+from harness import BUILD, PYTHON, wait_until
+from releases import install
+
+HOSTS, VMS = 3, 5
+SHOP = [f"vm{number}" for number in range(HOSTS * VMS) if number % VMS < 4]
+SILENT = "import signal, socket, sys; peer = socket.create_server(('', int(sys.argv[1]))); signal.pause()"
+AWAIT_RESET = """
+import socket, sys
+peer = socket.create_connection((sys.argv[1], int(sys.argv[2])))
+print("connected", flush=True)
+try:
+    print(peer.recv(1))
+except ConnectionResetError:
+    print("reset")
+"""
+
+
+class Shop:
+    def __init__(self, lab, folder):
+        topology = folder / "topology"
+        topology.write_text("".join(f"{lab.addr(vm)} {lab.host_of[vm]}\n" for vm in SHOP))
+        command = [BUILD / "lib/nearwire/larkspur", "--topology", topology, "--connections", 60, "--rate", 60]
+        self._programs = [lab.start(vm, *command, "--index", index) for index, vm in enumerate(SHOP)]
+        for program in self._programs:
+            program.wait_for_output("ready", 60)
+
+    def _ask(self, number):
+        def ask(program):
+            before = program.output().count("\n")
+            program.assert_running()
+            program.send_signal(number)
+            wait_until(lambda: program.output().count("\n") > before, "a report")
+            return json.loads(program.output().splitlines()[-1])
+
+        return [ask(program) for program in self._programs]
+
+    def _count_requests(self):
+        reports = self._ask(signal.SIGWINCH)
+        assert not [each for each in reports if each["wrong"] or each["errors"] or each["failed_requests"]]
+        return sum(each["requests"] for each in reports)
+
+    def assert_serving(self):
+        self._count_requests()
+        served = 0
+        while served < 50:
+            served += wait_until(self._count_requests, "requests")
+
+    def finish(self):
+        wait_until(lambda: not any(each["unanswered"] for each in self._ask(signal.SIGURG)), "every answer")
+        self._count_requests()
+
+
+def hosts_of(lab):
+    return json.loads(lab.cli("status", "--json").stdout)["hosts"]
+
+
+def check_crash(lab, victim, partner):
+    lab.serve(victim, PORT, PYTHON, "-c", SILENT, PORT)
+    waiting = lab.start(partner, PYTHON, "-c", AWAIT_RESET, lab.addr(victim), PORT)
+    waiting.wait_for_output("connected")
+    lab.cli("lab", "crash", victim)
+    assert waiting.finish(10).split() == ["connected", "reset"]
+
+
+def test_no_request_is_lost_and_crashes_are_heard_across_releases(lab_of_release, folder, monkeypatch):
+    with lab_of_release(HOSTS, VMS) as lab:
+        shop = Shop(lab, folder)
+        lab.wait_for_ring_traffic()
+        install(BUILD, folder)
+        # Each step names a spare VM that crashes, and a VM that is connected to it.
+        crashes = {"host0": [("vm4", "vm10"), ("vm14", "vm0")], "host1": [], "host2": [("vm9", "vm10")]}
+        for index, host in enumerate(lab.hosts):
+            before = hosts_of(lab)[index]
+            assert index == 0 or before["version"] != hosts_of(lab)[0]["version"]
+            reload = [folder / "bin/nearwire", "agent", "reload", "--state-dir", lab.state_folder(host)]
+            subprocess.run(reload, check=True, timeout=60)
+            after = hosts_of(lab)[index]
+            assert os.path.samefile(f"/proc/{after['worker_pid']}/exe", folder / "lib/nearwire/nearwire")
+            assert [vm["incarnation"] for vm in after["vms"]] == [vm["incarnation"] for vm in before["vms"]]
+            assert after["totals"]["shm_bytes"] >= before["totals"]["shm_bytes"]
+            assert after["fleet"]["addresses"] >= before["fleet"]["addresses"]
+            shop.assert_serving()
+
+            # Each VM leaves one release for the other and comes back, until the last step.
+            for vm, away in ("vm1", "host2"), ("vm11", "host0"):
+                home = lab.host_of[vm]
+                for destination in away, home:
+                    lab.migrate(vm, destination)
+                    shop.assert_serving()
+            lab.verify()
+            for victim, partner in crashes[host]:
+                check_crash(lab, victim, partner)
+            assert [each["fleet"]["reachable_hosts"] for each in hosts_of(lab)] == [HOSTS] * HOSTS
+        shop.finish()
+
+        with monkeypatch.context() as patch:
+            patch.setattr(harness, "NEARWIRE", folder / "bin" / "nearwire")
+            client = start_echo(lab, "vm2", "vm3")
+        wait_for_path(lab, "vm2", "shm")
+        client.finish()
