@@ -9,6 +9,10 @@ Nearwire, and the connection is reset. That is [a bug of 0.3.0](departed_vm_exec
 
 **Cause.** Half of that fix is in the guest, which tries a second address. The first must be free for the VM's next host.
 
-**What users can do.** Restart the program.
+**Why it stays.** The source could keep the first address for as long as the VM has such a program. But those exist in the middle of an upgrade,
+when the next host may still run 0.3.0, which refuses an arrival if the address is taken. Lending it only in turns makes that rarer, and no safer. A failed
+migration is worse than this reset, which 0.3.0 has too.
+
+**What users can do.** Restart the program, as the upgrade's steps say.
 
 **Test.** `tests/bugs/operator/earlier_releases_program_is_reset_while_departed.py`, which is expected to fail.

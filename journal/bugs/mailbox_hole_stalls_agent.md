@@ -9,12 +9,25 @@ fault, and with it other VMs' migrations.
 
 **Fix.** None; this is open. `F_SEAL_FUTURE_WRITE` forbids holes, but also the writable mapping that every later agent needs. A limit on the size
 would pass the script, but a guest can grow the file afterwards or map it more often. Asking `mincore` first leaves a race that the guest can repeat.
-The cure is to touch a VM's memory only on that VM's thread. That includes the seal of every channel, which has the same hole and must stay in one
-order with pairing. No byte is at risk, and the supervisor replaces a worker that stalls for long.
+Every channel has the same hole, and any user can have one, so a cure for the mailbox alone is none. No byte is at risk, and the supervisor replaces a worker that stalls for long.
 
 A second try made the memfd immutable, which tmpfs allows from Linux 6.0 on. That does forbid holes, and old and new mappings stay writable. But a new
 worker then cannot open the file for writing, nor can 0.3.0's after a downgrade, so neither could seal it. It also forbids the mode that marks a channel as sealed, and the
 agent's own freeing of blocks. Each time that the agent lifted the flag for those, the guest could begin a punch.
+
+A third try was to touch a VM's memory only on a thread of that VM's. A model of that showed that it does not help. A punch holds the lock on the
+file's list of mappings, and `mmap` and `munmap` wait for that lock while they hold the whole process's. On Linux 7.3, during punches of 1.0 to 1.5 s:
+
+| The VM's thread | It waited | The main thread's next allocation waited |
+|---|---|---|
+| Touches the page, or calls `pwrite` | 1.4 s, 1.5 s | Under 1 ms |
+| Maps the file, as at each Hello | 0.95 s | 0.95 s |
+| Unmaps it, as at each session's end | 1.4 s | 1.4 s |
+
+Memory that cannot be punched was considered too. `memfd_secret` and BPF's arrays do not take futexes, and a file of ramfs can be truncated. With
+`F_SEAL_FUTURE_WRITE`, no later agent could seal a channel before a migration, which would trade a stall for lost bytes.
+
+What is left is a process for each pair of VMs, which would hold all of their channels. That is a new agent, and too large a risk for this release.
 
 **Test.** `tests/bugs/guards/mailbox_hole_stalls_agent.py`, which is marked as open. Its Hello has the present version, and it checks that the agent
 accepted it
