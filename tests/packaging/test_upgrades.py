@@ -46,12 +46,14 @@ def start_talk(machine, port):
 
 def start_unread(machine):
     """Returns the reader and the writer, once "unread" lies in their ring."""
-    reader = machine.start_in("db", HOLD_UNREAD + "input(); print(connection.recv(9))", "7009", stdin=subprocess.PIPE)
+    program = HOLD_UNREAD + "input(); print(connection.recv(9))"
+    reader = machine.start_in("db", program, "7009", stdin=subprocess.PIPE)
     wait_until(lambda: machine.shell("ip netns exec db ss -Htln sport = 7009").stdout, "the reader")
     writer = machine.start_in("web", SEND_UNREAD, "10.0.0.2", "7009", stdin=subprocess.PIPE)
 
     def ends():
-        return [each for each in json.loads(machine.shell("nearwire ss --json").stdout) if ":7009" in each["remote"]]
+        listed = json.loads(machine.shell("nearwire ss --json").stdout)
+        return [each for each in listed if ":7009" in each["remote"]]
 
     wait_until(lambda: ends() and ends()[0]["shm_sent"] > 20, "the writer's ring")
     print(file=writer.stdin, flush=True)

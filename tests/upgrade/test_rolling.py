@@ -1,4 +1,4 @@
-"""A fleet that runs Larkspur is upgraded one host at a time, while VMs move and crash between the two releases."""
+"""A fleet that runs Larkspur is upgraded host by host, while VMs move and crash between the two releases."""
 
 import json
 import os
