@@ -19,4 +19,4 @@ Models read these from the code or the journal of 0.3.0. None has a script of it
 | An epoll watch outlives its file | There is at most one for each number and set, so it cannot grow |
 | `test_agent_stalls.py` failed once with SIGHUP | Its output was lost. Both such tests then passed 36 times, six at once on three cores |
 
-Two are still unexplained, and are among the known faults: an agent that is rarely left with a few descriptors more, and a bulk stream that never paired.
+The agent that was rarely left with a few descriptors more [has been traced](bugs/agent_keeps_descriptors_of_ended_programs.md). A bulk stream that never paired is still unexplained.

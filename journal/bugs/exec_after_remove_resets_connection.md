@@ -8,6 +8,6 @@ reset.
 **Cause.** Only `agent leave` kept a door for hand-backs.
 
 **Fix.** A plain removal keeps one too, until the processes that had sessions have ended. It goes at that moment, since it holds the
-namespace and so the link's name, which a next run may want. A new worker does not open it again.
+namespace and so the link's name, which a next run may want.
 
 **Test.** `tests/bugs/operator/exec_after_remove_resets_connection.py`

@@ -88,6 +88,7 @@ std::string check_configuration(const std::string& file) {
   const agent::Settings settings = agent::load_settings({"", file, {}});
   const fleet::FleetIdentity identity(agent::configure(settings).fleet());
   if (identity.alone) return "valid; with no fleet.listen, crashes on other hosts go unnoticed";
+  agent::require_own_address(identity.self.endpoint.text());
   const bool v4 = identity.self.endpoint.address.is_v4();
   for (const std::string& peer : settings.fleet_peers)
     agent::resolve(peer, identity.self.endpoint.address.family());
@@ -123,6 +124,10 @@ std::string check_fleet(const std::vector<std::filesystem::path>& folders) {
   for (const auto& folder : folders) {
     const nlohmann::json status = control::Client::if_running(folder).status();
     const std::string name = status.at("host");
+    const agent::Settings in_force = control::Client::if_running(folder).call("settings");
+    const agent::Settings wanted = agent::settings_on_disk(folder);
+    if (exists(folder / agent::kInvocationFileName) && in_force.fleet_listen != wanted.fleet_listen)
+      base::fail("{} has not taken up its fleet.listen: run nearwire agent reload", name);
     const nlohmann::json& fleet = status.at("fleet");
     hosts = fleet.at("known_hosts");
     if (const int silent = hosts - fleet.at("reachable_hosts").get<int>())

@@ -80,19 +80,11 @@ std::string holder_of(const Arguments& call) {
   return call.option("root", "") + ":" + call.container;
 }
 
-agent::Settings agents_settings() {
-  const fs::path file = state_folder() / agent::kInvocationFileName;
-  agent::Invocation invocation;
-  if (exists(file)) invocation = json::parse(base::read_file(file));
-  // An agent in a container may have a file that the machine lacks.
-  if (!fs::exists(invocation.config_file)) invocation.config_file.clear();
-  return agent::load_settings(invocation);
-}
-
 void before_create(const Arguments& call) {
   Bundle bundle(call.option("bundle", "b", "."));
   const std::optional<bool> wish = bundle.wish();
-  if (wish ? *wish : agents_settings().containers_by_default) bundle.adopt(call.container);
+  if (wish ? *wish : agent::settings_on_disk(state_folder()).containers_by_default)
+    bundle.adopt(call.container);
 }
 
 void enrol(const Arguments& call, const json& state) {

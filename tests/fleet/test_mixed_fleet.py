@@ -3,22 +3,19 @@
 import json
 import time
 
-import harness
 import pytest
-from harness import BUILD, Lab, wait_until
+from earlier import lab_of_release, release  # noqa: F401
+from harness import BUILD, wait_until
 from partners import PROMISE, Partner, act, fleets, serve
-from test_running_programs import install, release  # noqa: F401
+from releases import install
 
 HOSTS = 6
 
 
 @pytest.fixture
-def old_fleet(release, folder, monkeypatch):  # noqa: F811
+def old_fleet(lab_of_release, folder):  # noqa: F811
     """vm0 and vm1 are on host0, and so on. An agent runs the new build once it is reloaded."""
-    install(release, folder)
-    monkeypatch.setattr(harness, "NEARWIRE", folder / "bin" / "nearwire")
-    with Lab(HOSTS, 2) as lab:
-        monkeypatch.setattr(harness, "NEARWIRE", release / "bin" / "nearwire")
+    with lab_of_release(HOSTS, 2) as lab:
         install(BUILD, folder)
         wait_until(lambda: all(fleet["addresses"] == 4 * HOSTS for fleet in fleets(lab)), "the fleet to form")
         yield lab

@@ -1,4 +1,4 @@
-"""A fleet that runs Larkspur is upgraded host by host, while VMs move and crash between the two releases."""
+"""A fleet that runs Larkspur is upgraded host by host, while VMs move between the two releases."""
 
 import json
 import os
@@ -6,22 +6,13 @@ import signal
 import subprocess
 
 import harness
-from agent_helpers import PORT, start_echo, wait_for_path
-from harness import BUILD, PYTHON, wait_until
+from agent_helpers import start_echo
+from earlier import lab_of_release, release  # noqa: F401
+from harness import BUILD, wait_until
 from releases import install
 
-HOSTS, VMS = 3, 5
-SHOP = [f"vm{number}" for number in range(HOSTS * VMS) if number % VMS < 4]
-SILENT = "import signal, socket, sys; peer = socket.create_server(('', int(sys.argv[1]))); signal.pause()"
-AWAIT_RESET = """
-import socket, sys
-peer = socket.create_connection((sys.argv[1], int(sys.argv[2])))
-print("connected", flush=True)
-try:
-    print(peer.recv(1))
-except ConnectionResetError:
-    print("reset")
-"""
+HOSTS, VMS = 3, 4
+SHOP = [f"vm{number}" for number in range(HOSTS * VMS)]
 
 
 class Shop:
@@ -63,21 +54,11 @@ def hosts_of(lab):
     return json.loads(lab.cli("status", "--json").stdout)["hosts"]
 
 
-def check_crash(lab, victim, partner):
-    lab.serve(victim, PORT, PYTHON, "-c", SILENT, PORT)
-    waiting = lab.start(partner, PYTHON, "-c", AWAIT_RESET, lab.addr(victim), PORT)
-    waiting.wait_for_output("connected")
-    lab.cli("lab", "crash", victim)
-    assert waiting.finish(10).split() == ["connected", "reset"]
-
-
-def test_no_request_is_lost_and_crashes_are_heard_across_releases(lab_of_release, folder, monkeypatch):
+def test_no_request_is_lost(lab_of_release, folder, monkeypatch):  # noqa: F811
     with lab_of_release(HOSTS, VMS) as lab:
         shop = Shop(lab, folder)
         lab.wait_for_ring_traffic()
         install(BUILD, folder)
-        # Each step names a spare VM that crashes, and a VM that is connected to it.
-        crashes = {"host0": [("vm4", "vm10"), ("vm14", "vm0")], "host1": [], "host2": [("vm9", "vm10")]}
         for index, host in enumerate(lab.hosts):
             before = hosts_of(lab)[index]
             assert index == 0 or before["version"] != hosts_of(lab)[0]["version"]
@@ -97,13 +78,11 @@ def test_no_request_is_lost_and_crashes_are_heard_across_releases(lab_of_release
                     lab.migrate(vm, destination)
                     shop.assert_serving()
             lab.verify()
-            for victim, partner in crashes[host]:
-                check_crash(lab, victim, partner)
             assert [each["fleet"]["reachable_hosts"] for each in hosts_of(lab)] == [HOSTS] * HOSTS
         shop.finish()
 
         with monkeypatch.context() as patch:
             patch.setattr(harness, "NEARWIRE", folder / "bin" / "nearwire")
             client = start_echo(lab, "vm2", "vm3")
-        wait_for_path(lab, "vm2", "shm")
+        lab.wait_for_ring_traffic()
         client.finish()

@@ -7,6 +7,7 @@ import subprocess
 import harness
 import pytest
 from agent_helpers import ECHO_PEER, PORT, channels_of, connections, host0, start_echo, wait_for_path
+from earlier import lab_of_release, release  # noqa: F401
 from harness import BUILD, PYTHON, wait_until
 from releases import install
 from unread import HOLD_UNREAD, SEND_UNREAD, leave_unread
@@ -20,7 +21,7 @@ while select.select([peer], [], []) and (data := peer.recv(65536)):
 
 
 @pytest.fixture
-def old_lab(lab_of_release):
+def old_lab(lab_of_release):  # noqa: F811
     with lab_of_release(2, 2) as lab:
         yield lab
 
@@ -95,7 +96,7 @@ def test_an_idle_program_leaves_its_channel_and_hears_what_comes_later(old_lab, 
     client.finish()
 
 
-def test_what_the_release_stored_opens_whole_and_again_after_going_back(old_lab, release, folder):
+def test_what_the_release_stored_opens_whole_and_again_after_going_back(old_lab, release, folder):  # noqa: F811
     def stored():
         status = host0(old_lab)
         vms = [[vm[key] for key in ("name", "state", "incarnation", "addresses")] for vm in status["vms"]]

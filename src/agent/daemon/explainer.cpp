@@ -51,8 +51,9 @@ const Account* Explainer::account_of(const Vm& vm, const Name& socket) {
   if (is_new) accounts = gather_accounts(vm);
   if (const auto found = accounts.by_cookie.find(socket.cookie); found != accounts.by_cookie.end())
     return &found->second;
-  for (const auto& [process, account] : std::exchange(accounts.unnamed, {})) {
-    if (const auto held = process->socket_at(account.descriptor))
+  for (const auto& [holder, account] : std::exchange(accounts.unnamed, {})) {
+    const auto process = holder.lock();
+    if (const auto held = process ? process->socket_at(account.descriptor) : std::nullopt)
       accounts.by_inode.emplace(held->inode, account);
   }
   const auto found = accounts.by_inode.find(socket.inode);

@@ -54,7 +54,7 @@ class Explainer {
   struct Accounts {
     Clock::time_point taken;
     std::unordered_map<uint64_t, Account> by_cookie;
-    std::vector<std::pair<std::shared_ptr<const Process>, Account>> unnamed;
+    std::vector<std::pair<std::weak_ptr<const Process>, Account>> unnamed;
     std::unordered_map<uint64_t, Account> by_inode;
   };
 

@@ -5,6 +5,7 @@
 #include <cstring>
 #include <memory>
 
+#include "base/descriptor.hpp"
 #include "base/error.hpp"
 
 namespace nearwire::agent {
@@ -45,6 +46,14 @@ std::string address_to_listen_at(const std::string& listen) try {
   base::fail("{} stands only for a loopback address: give one that other hosts can reach", listen);
 } catch (const std::runtime_error& error) {
   base::fail("fleet.listen: {}", error.what());
+}
+
+void require_own_address(const std::string& listen) {
+  const sockets::Endpoint endpoint{sockets::Endpoint::parse(listen).address, 0};
+  const sockaddr_storage name = endpoint.name(endpoint.address.family());
+  const base::Descriptor probe(socket(name.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (bind(probe.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0 && errno == EADDRNOTAVAIL)
+    base::fail("fleet.listen: {} is not an address of this host", endpoint.address.text());
 }
 
 }  // namespace nearwire::agent

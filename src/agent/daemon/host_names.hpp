@@ -18,4 +18,8 @@ std::string address_to_listen_at(const std::string& listen);
 // Whether `HOST:PORT` has an address for its host.
 bool is_numeric(const std::string& host_and_port);
 
+// Throws unless the host has that address now. An agent that starts does not ask, since it may come before
+// the network.
+void require_own_address(const std::string& listen);
+
 }  // namespace nearwire::agent

@@ -22,11 +22,12 @@ struct VmRecord {
   uint64_t run =
       0;  // what the fleet calls this run of the VM. Release 0.3.0 has none, and used the incarnation
   std::vector<control::Enrolment> enrolments{};  // of a container, in case the state folder loses them
+  std::vector<pid_t> stragglers{};               // of a removed VM, whose record lasts only while they do
 
   [[nodiscard]] uint64_t run_in_fleet() const { return run != 0 ? run : spec.incarnation; }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VmRecord, spec, netns_cookie, discovered, departed,
-                                                destination, run, enrolments)
+                                                destination, run, enrolments, stragglers)
 
 // A VM whose crash was found late. The processes that started while no agent watched may be its own.
 struct UnseenDeath {

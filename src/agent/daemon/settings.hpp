@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
@@ -35,7 +36,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, name, budget, probe_se
                                                 log_level, fleet_listen, fleet_peers, fleet_key_file,
                                                 fleet_partition_ms)
 
-// In the state folder, for the container runtimes, which have a setting of their own.
+// In the state folder, for `settings_on_disk`.
 inline constexpr char kInvocationFileName[] = "invocation.json";
 
 // What `nearwire agent` was told.
@@ -48,6 +49,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Invocation, state_folder, config
 
 // Throws an error that names the line, the key and what was expected.
 Settings load_settings(const Invocation& invocation);
+
+// What the agent of that state folder would read now.
+Settings settings_on_disk(const std::filesystem::path& state_folder);
 
 // Reads sizes such as 4096, 512Mi or "1.5 GiB". Throws on anything else.
 uint64_t parse_size(const std::string& text);

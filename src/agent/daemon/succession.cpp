@@ -8,6 +8,7 @@
 
 #include <csignal>
 
+#include "agent/daemon/host_names.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "base/paths.hpp"
@@ -88,10 +89,14 @@ json check_configuration(const Invocation& invocation) {
   return {{"configuration", configure(load_settings(invocation))}, {"versions", versions()}};
 }
 
-Successor examine_successor(const Invocation& invocation) {
+Successor examine_successor(const Invocation& invocation, const std::string& fleet_address) {
   const json answer = run_check(base::own_program(), invocation);
-  if (!answer.is_null()) return {answer.at("configuration"), answer.at("versions") == versions()};
-  json configuration = run_check("/proc/self/exe", invocation).at("configuration");
+  json configuration =
+      (answer.is_null() ? run_check("/proc/self/exe", invocation) : answer).at("configuration");
+  if (const std::string next = configuration.value("fleet_address", "");
+      !next.empty() && next != fleet_address)
+    require_own_address(next);
+  if (!answer.is_null()) return {configuration, answer.at("versions") == versions()};
   // That release has defaults of its own, and its command takes any difference for a failure.
   const json defaults = Settings();
   for (const auto& [key, value] : defaults.items()) {

@@ -19,7 +19,8 @@ struct Successor {
 };
 
 // Runs it, for a few seconds at most. Throws if it cannot run, or refuses the configuration.
-Successor examine_successor(const Invocation& invocation);
+// `fleet_address` is the one in use. Another must be the host's.
+Successor examine_successor(const Invocation& invocation, const std::string& fleet_address);
 
 // The part of the supervisor's copy of the records that tells each worker its configuration.
 class Succession {

@@ -156,7 +156,8 @@ std::vector<VmRecord> Registry::records() const {
 std::vector<VmRecord> Registry::released() const {
   std::vector<VmRecord> records;
   for (const Member& member : released_) {
-    if (!member.stragglers_end) records.push_back(record_of(member));
+    VmRecord& record = records.emplace_back(record_of(member));
+    for (const auto& process : member.stragglers) record.stragglers.push_back(process->pid());
   }
   return records;
 }
@@ -165,10 +166,7 @@ void Registry::restore(const Records& stored) {
   unseen_deaths_ = stored.unseen_deaths;
   for (const VmRecord& record : stored.released) {
     try {
-      if (std::optional<Netns> netns = reopen(record)) {
-        open_parting_door(released_.emplace_back(
-            Member{std::make_unique<Vm>(rota_, quotas_, record.spec, std::move(*netns)), nullptr}));
-      }
+      if (std::optional<Netns> netns = reopen(record)) restore_released(record, std::move(*netns));
     } catch (const std::exception& error) {
       log::warning("vm_not_restored", {{"vm", record.spec.name}, {"error", error.what()}});
     }
@@ -220,6 +218,17 @@ void Registry::restore(const VmRecord& record, Netns netns) {
   if (!record.departed) member.door = try_door(*member.vm);
   older_namespaces_.erase(member.vm->netns.inode);
   members_.emplace(record.spec.name, std::move(member));
+}
+
+void Registry::restore_released(const VmRecord& record, Netns netns) {
+  Member& member = released_.emplace_back(
+      Member{std::make_unique<Vm>(rota_, quotas_, record.spec, std::move(netns)), nullptr});
+  open_parting_door(member);
+  for (const pid_t pid : record.stragglers) {
+    if (const auto found = locate(pid); found && found->netns == member.vm->netns.inode)
+      member.stragglers.push_back(std::make_shared<Process>(pid));
+  }
+  if (!record.stragglers.empty()) await_stragglers(member);
 }
 
 std::shared_ptr<Door> Registry::try_door(Vm& vm) try {
@@ -342,6 +351,11 @@ void Registry::make_way(const control::VmSpec& spec, const Netns& netns, bool ar
   if (members_.contains(spec.name) &&
       (!is_same_run(vm(spec.name), spec, netns) || vm(spec.name).spec.tenant != spec.tenant)) {
     const Vm& earlier = vm(spec.name);
+    if (earlier.spec.tenant != spec.tenant && earlier.netns.cookie != netns.cookie && !earlier.departed &&
+        !earlier.discovered && reopen(record_of(members_.at(spec.name)))) {
+      base::fail("another tenant has a VM named {} here: remove that one first, or choose another name",
+                 spec.name);
+    }
     if (spec.incarnation != 0 && spec.incarnation < earlier.spec.incarnation &&
         earlier.spec.incarnation < kLeastChosenIncarnation) {
       base::fail("{} is here as incarnation {}, which is newer than {}", spec.name, earlier.spec.incarnation,
@@ -390,6 +404,8 @@ uint64_t Registry::admit(control::VmSpec spec, bool discovered, bool arrives) {
     const bool is_older = older_namespaces_.erase(netns.inode) > 0;
     const bool is_clean = !netns.has_unix_sockets || (arrives && !is_older);
     Member member{std::make_unique<Vm>(rota_, quotas_, spec, std::move(netns)), nullptr, is_clean};
+    if (quotas_.descriptors->used > quotas_.descriptors->capacity)
+      base::fail("the agent has no open files to spare for {}: raise its hard limit, and restart it", name);
     member.run = name_run(spec, arrives);
     member.door = try_door(*member.vm);
     entry = members_.emplace(name, std::move(member)).first;
@@ -585,7 +601,8 @@ void Registry::remove(const std::string& name, Exit exit) {
     if (exit != Exit::kStopped || guests.empty()) return;
     removed.stragglers = std::move(guests);
     open_parting_door(released_.emplace_back(std::move(removed)));
-    return await_stragglers(released_.back());
+    await_stragglers(released_.back());
+    return note_change();
   }
   if (exit == Exit::kCrashed) {
     crashes_.remove(name, exit);
@@ -634,15 +651,16 @@ void Registry::release(const std::string& name) {
 
 // The door holds the namespace, and with it the link's name, which the VM's next run may want at once.
 void Registry::await_stragglers(Member& member) {
-  while (!member.stragglers.empty()) {
+  for (; !member.stragglers.empty(); member.stragglers.pop_back()) {
     base::Descriptor end = member.stragglers.back()->pidfd();
-    member.stragglers.pop_back();
     if (!end) continue;
     member.stragglers_end = std::make_unique<asio::posix::stream_descriptor>(rota_.loop(), end.release());
     return member.stragglers_end->async_wait(
         asio::posix::descriptor_base::wait_read,
         [this, &member, same = std::weak_ptr(member.vm->turns)](std::error_code cancelled) {
-          if (!cancelled && !same.expired()) await_stragglers(member);
+          if (cancelled || same.expired()) return;
+          member.stragglers.pop_back();
+          await_stragglers(member);
         });
   }
   forget_released([gone = member.vm.get()](const Vm& vm) { return &vm == gone; });

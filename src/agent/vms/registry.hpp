@@ -60,7 +60,7 @@ class Registry {
   // `done` is called once nothing is left to seal, with an empty text or with what has gone wrong.
   using Departed = std::function<void(const std::string& error)>;
   void depart(const std::string& name, const std::string& destination, const Departed& done);
-  // After a plain removal, this worker takes the VM's hand-backs for as long as its guests run.
+  // After a plain removal, the agent takes the VM's hand-backs for as long as its guests run.
   void remove(const std::string& name, Exit exit = Exit::kStopped);
   // Removes a VM that runs on. The agent still takes its hand-backs, while its namespace lasts.
   void release(const std::string& name);
@@ -90,6 +90,7 @@ class Registry {
   // Null if a program in the VM has taken the address. Throws if another agent has.
   std::shared_ptr<Door> try_door(Vm& vm);
   Member take_out(const std::string& name, Exit exit);
+  void restore_released(const VmRecord& record, Netns netns);
   void await_stragglers(Member& member);
   void forget_released(const std::function<bool(const Vm&)>& chosen);
   void note_unseen_death(const Member& member);

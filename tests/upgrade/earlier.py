@@ -1,3 +1,5 @@
+"""Fixtures for tests that begin under each earlier release."""
+
 import contextlib
 
 import harness

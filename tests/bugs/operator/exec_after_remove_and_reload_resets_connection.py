@@ -1,0 +1,10 @@
+#!/usr/bin/python3
+"""As exec_after_remove_resets_connection.py, but the agent is reloaded after the removal.
+
+Control: no reload.
+"""
+
+from removed import hands_back_after
+from rig import CONTROL, main
+
+main(lambda rig: hands_back_after(rig, "vm remove db", *["agent reload"] * (not CONTROL)))
