@@ -96,7 +96,9 @@ def test_an_idle_program_leaves_its_channel_and_hears_what_comes_later(old_lab, 
     client.finish()
 
 
-def test_what_the_release_stored_opens_whole_and_again_after_going_back(old_lab, release, folder):  # noqa: F811
+def test_what_the_release_stored_opens_whole_and_again_after_going_back(
+    old_lab, release, folder  # noqa: F811
+):
     def stored():
         status = host0(old_lab)
         vms = [[vm[key] for key in ("name", "state", "incarnation", "addresses")] for vm in status["vms"]]
