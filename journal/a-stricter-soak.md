@@ -47,7 +47,7 @@ by 0.2 s and by a missing limit, and both were then brought within it.
 
 All other waits of over 2 s lay in a paused partner, a frozen or cut-off agent, or a queue. The longest was 19 s. With 18 runs of the short soak that the tests use, none broke a rule.
 
-No run stood still as those of 0.3.0 had (N107), so there was nothing to compare with Reno. `--congestion reno` is there for that.
+No run stood still as those of 0.3.0 had (N107). [Another entry](stalls-after-a-queue.md) compares BBR with Reno.
 
 ## Still loose
 
