@@ -76,6 +76,18 @@ bool is_listener(int descriptor) {
   return socket != nullptr && socket->is(State::kListening);
 }
 
+// With process_lock, which it lets go of while it waits. A thread that stays for longer is stopped, and then
+// the kernel's own accept would look the number up again too. Or no signal reaches it, and it is asleep.
+void await_acceptors(int descriptor) {
+  if (!is_listener(descriptor)) return;
+  for (const int64_t until = exact_now() + 5 * kSecond;
+       await_end_of_loans(descriptor), dislodge_acceptors(descriptor) && exact_now() < until;) {
+    process_lock.unlock();
+    nap(kMillisecond);
+    process_lock.lock();
+  }
+}
+
 bool may_hold_up_others(int descriptor) {
   return is_a(Kind::kSocket, descriptor) && has_another_thread() && may_linger(descriptor);
 }
@@ -191,11 +203,8 @@ long close_descriptor(const Call& call) {
   Socket* remaining = nullptr;
   {
     const Locked locked(process_lock);
-    while (await_end_of_loans(descriptor), is_listener(descriptor) && dislodge_acceptors(descriptor)) {
-      process_lock.unlock();
-      nap(kMillisecond);
-      process_lock.lock();
-    }
+    await_acceptors(descriptor);
+    await_end_of_loans(descriptor);
     if (is_a(Kind::kPrivate, descriptor)) return -EBADF;
     remaining = unfollow_for_close(descriptor);
     if (remaining != nullptr) close_or_park(*remaining, descriptor);
