@@ -10,21 +10,18 @@ the kernel. The kernel does not say who holds a file.
 | Option | Outcome |
 |---|---|
 | Watch only the process that executed | Release 0.3.0. A grandchild hung |
-| TCP for good if that process ends with the set | One `system` cost a server its rings. A child of a process that had closed the set still hung |
 | A pipe that goes with the set, and hangs up with its last heir | Not built. A program that means to keep the set closes all else |
-| **Look at the processes born since the `exec`** | Chosen |
+| TCP for good after any `exec` | Sure, but it takes Erlang off rings |
+| Search `/proc` for holders that were born since the `exec` | Built, and taken out |
+| **TCP for good if that process ends with the set. If it closes it, examine its descendants** | Chosen. [One `system` costs a server its rings](bugs/epoll_set_stays_on_tcp_after_system.md) |
 
-## What we chose
+## The search
 
-When the process that had the set ends or closes it, the guest lists `/proc`, reads each birth time, and compares the younger processes'
-epoll descriptors with `kcmp`. The first holder takes the old one's place. One search serves all the commands that have ended.
+When the process that had the set ended, the guest read each process's birth time, and compared the younger ones' epoll descriptors with
+`kcmp`. With no holder found, rings returned. It passed its tests, and had three faults.
 
-A process that cannot be examined counts as a holder if the old one has ended. If that has closed the set and lives, only its children do.
-Otherwise any later daemon of root's would keep Erlang on TCP. Where `/proc` hides processes, an ended holder counts for good.
+- Finding nobody proves nothing. A set that the command had passed to an older process hung, where the chosen rule is right.
+- A tester measured a stall after each command: 12 to 25 ms with 800 processes, and 50 ms with 2,800.
+- A server that is not root's could not examine other users' processes, and so often stayed on TCP anyway.
 
-## What it costs, and what is left
-
-A search reads one small file for each process, under the process's lock, once for each command. It was not timed.
-
-It misses [an older process that is passed the set](bugs/epoll_set_passed_on_by_heir_hears_nothing.md), and another user's grandchild of a
-living holder. It can also miss a child that is born during the search, just as process ids wrap round.
+We had traded a loss of speed for a hang, which is the wrong way round.

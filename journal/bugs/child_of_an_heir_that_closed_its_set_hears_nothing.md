@@ -7,6 +7,7 @@ ring bytes of sockets that it did not hold.
 
 **Cause.** A program that was seen alive with no epoll descriptor counted as done with the set.
 
-**Fix.** The guest [looks for the set's heirs](../finding-a-sets-heirs.md).
+**Fix.** It now counts as a user while any of its descendants has an epoll descriptor, or cannot be examined. [Other
+holders](epoll_set_passed_on_by_heir_hears_nothing.md) are still missed.
 
 **Test.** `tests/bugs/sockets/child_of_an_heir_that_closed_its_set_hears_nothing.py`.

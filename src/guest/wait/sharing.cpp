@@ -1,5 +1,6 @@
 #include "guest/wait/sharing.hpp"
 
+#include <dirent.h>
 #include <fcntl.h>
 
 #include "guest/link/sleep.hpp"
@@ -7,7 +8,6 @@
 #include "guest/socket/offers.hpp"
 #include "guest/sys/proc.hpp"
 #include "guest/sys/standard_numbers.hpp"
-#include "guest/wait/heirs.hpp"
 #include "guest/wait/poll.hpp"
 #include "guest/wait/ready_list.hpp"
 #include "protocol/wire/registration.hpp"
@@ -16,19 +16,20 @@ namespace nearwire::guest {
 
 // In memory that the holders share over fork.
 struct SetUsers {
+  static constexpr uint32_t kByExec = 1U << 31;  // with the id of a program that may not run under the guest
+
   Atomic<uint64_t> changes;  // by any holder
   Atomic<uint32_t> joins;
   Atomic<uint32_t> ring_user;  // the last user to let a ring run in the set, or 0
-  // The users, from the first on. 0 ends the list. Each is a process id. Above that, a program that may not
-  // run under the guest has the tick at which the set went through exec.
-  Atomic<uint64_t> ids[1000];
+  Atomic<uint32_t> ids[1000];  // of the users, from the first on. 0 ends the list
 };
 
 namespace {
 
-constexpr int kIdBits = 24;
-// In place of a dead user.
-constexpr uint64_t kGone = UINT64_MAX;
+// In place of a dead user's id.
+constexpr uint32_t kGone = UINT32_MAX;
+// In place of one whose children nobody can find. It counts as a user for good.
+constexpr uint32_t kHeirs = kGone - 1;
 // Looking for a living user costs system calls, and each read of a socket that stays on TCP asks.
 constexpr int64_t kBetweenSearches = 20 * kMillisecond;
 
@@ -40,68 +41,71 @@ uint32_t own_id() {
   return static_cast<uint32_t>(sys(SYS_getpid));
 }
 
-uint32_t id_of(uint64_t user) {
-  return user % (1U << kIdBits);
+// True if that cannot be found out, or if the process has ended.
+bool may_have_epoll_descriptor(uint32_t process) {
+  const long folder =
+      open_own(SYS_open, NumberedPath("/proc/", process, "/fd").text(), O_DIRECTORY | O_CLOEXEC);
+  if (folder < 0) return true;
+  alignas(dirent64) char entries[1024]{};
+  bool found = false;
+  long size = 0;
+  while (!found && (size = sys(SYS_getdents64, folder, entries, sizeof entries)) > 0) {
+    for (long at = 0; at < size && !found;) {
+      const auto& entry = *reinterpret_cast<const dirent64*>(entries + at);
+      found = link_says(folder, &entry.d_name[0], "anon_inode:[eventpoll]") != false;
+      at += entry.d_reclen;
+    }
+  }
+  // An ending process loses all its descriptors at once, and the first two entries are the folder's own.
+  constexpr long kTwoEntries = 48;
+  const bool has_any = size == 0 && sys(SYS_lseek, folder, 0, SEEK_SET) == 0 &&
+                       sys(SYS_getdents64, folder, entries, sizeof entries) > kTwoEntries;
+  sys(SYS_close, folder);
+  return found || !has_any;
 }
 
-uint64_t tick_of(uint64_t user) {
-  return user >> kIdBits;
+// Or a later descendant. Only the children of each one's first thread are listed.
+bool may_have_child_with_epoll_descriptor(uint32_t process, int generations) {
+  const long thread = open_own(SYS_open, NumberedPath("/proc/", process, "/task").text(), O_PATH | O_CLOEXEC);
+  const long file = open_own(SYS_openat, thread, NumberedPath("", process, "/children").text(), O_CLOEXEC);
+  if (thread >= 0) sys(SYS_close, thread);
+  char list[512];
+  const long size = file >= 0 ? sys(SYS_read, file, list, sizeof list) : 0;
+  if (file >= 0) sys(SYS_close, file);
+  if (size == sizeof list || (size > 0 && generations == 0)) return true;
+  for (const char* next = list; next < list + size; ++next) {
+    uint32_t child = 0;
+    next = std::from_chars(next, list + size, child).ptr;
+    if (may_have_epoll_descriptor(child) || may_have_child_with_epoll_descriptor(child, generations - 1))
+      return true;
+  }
+  return false;
 }
 
-uint64_t by_exec(uint32_t process, uint64_t tick) {
-  return tick << kIdBits | process;
-}
-
-bool is_same_user(uint64_t one, uint64_t other) {
-  return id_of(one) == id_of(other) && (tick_of(one) != 0) == (tick_of(other) != 0);
+// What is to stand in a user's entry. A program that has ended with the set may have left it to children.
+uint32_t review_user(uint32_t user) {
+  if (user == kHeirs) return kHeirs;
+  const uint32_t process = user & ~SetUsers::kByExec;
+  if (!is_alive(process)) return process == user ? kGone : kHeirs;
+  if (process == user || may_have_epoll_descriptor(process)) return user;
+  return may_have_child_with_epoll_descriptor(process, 4) ? user : kGone;
 }
 
 // If the list is full, every holder already sees another user in it.
-void add_user(SetUsers& users, uint64_t added) {
-  for (Atomic<uint64_t>& entry : users.ids) {
-    uint64_t user = entry.load();
-    if (is_same_user(user, added) || ((user == 0 || user == kGone) && entry.compare_exchange(user, added)))
-      break;
+void add_user(SetUsers& users, uint32_t added) {
+  for (Atomic<uint32_t>& entry : users.ids) {
+    uint32_t user = entry.load();
+    if (user == added || ((user == 0 || user == kGone) && entry.compare_exchange(user, added))) break;
   }
   users.joins.fetch_add(1);
 }
 
-void remove_user(SetUsers& users, uint64_t removed) {
-  for (Atomic<uint64_t>& entry : users.ids) {
-    uint64_t user = entry.load();
-    if (user == 0) return;
-    if (is_same_user(user, removed)) entry.compare_exchange(user, kGone);
+void remove_user(SetUsers& users, uint32_t removed) {
+  for (Atomic<uint32_t>& entry : users.ids) {
+    uint32_t user = removed;
+    if (entry.load() == 0) return;
+    entry.compare_exchange(user, kGone);
   }
-}
-
-// For a program that no longer has the set. True if one of its descendants may, who then takes its entry.
-bool pass_to_heir(const EpollSet& set, Atomic<uint64_t>& entry, uint64_t user, bool has_ended) {
-  const std::optional<uint32_t> heir = find_heir(set.descriptor, tick_of(user), has_ended ? 0 : id_of(user));
-  if (!heir && has_ended) return true;
-  const bool has_heir = heir.value_or(0) != 0;
-  entry.compare_exchange(user, has_heir ? by_exec(*heir, tick_of(user)) : kGone);
-  return has_heir;
-}
-
-// Of the programs that have ended, the earliest stands for all. So one search does.
-bool review_other_users(const EpollSet& set) {
-  Atomic<uint64_t>* earliest_entry = nullptr;
-  uint64_t earliest = kGone;
-  for (Atomic<uint64_t>& each : set.shared->ids) {
-    Atomic<uint64_t>* entry = &each;
-    uint64_t user = entry->load();
-    if (user == 0) break;
-    if (user == kGone || user == set.sharing.joined_as) continue;
-    if (is_alive(id_of(user))) {
-      if (tick_of(user) == 0 || holds_set(id_of(user), set.descriptor) != false ||
-          pass_to_heir(set, *entry, user, false))
-        return true;
-      continue;
-    }
-    if (tick_of(user) != 0 && user < earliest) std::swap(user, earliest), std::swap(entry, earliest_entry);
-    if (entry != nullptr) entry->compare_exchange(user, kGone);
-  }
-  return earliest_entry != nullptr && pass_to_heir(set, *earliest_entry, earliest, true);
 }
 
 // After this process has been added to the users.
@@ -248,10 +252,19 @@ bool has_other_user(EpollSet& set) {
   if (set.sharing.joined_as == 0) join(set);
   uint32_t ring_user = set.shared->ring_user.load();
   if (ring_user != set.sharing.joined_as) ring_user = set.shared->ring_user.exchange(set.sharing.joined_as);
-  if (!review_other_users(set)) return false;
-  set.shared->ring_user.store(ring_user);
-  set.sharing.has_company_until = rough_now() + kBetweenSearches;
-  return true;
+  for (Atomic<uint32_t>& entry : set.shared->ids) {
+    uint32_t user = entry.load();
+    if (user == 0) break;
+    if (user == kGone || user == set.sharing.joined_as) continue;
+    const uint32_t reviewed = review_user(user);
+    if (reviewed != user) entry.compare_exchange(user, reviewed);
+    if (reviewed != kGone) {
+      set.shared->ring_user.store(ring_user);
+      set.sharing.has_company_until = rough_now() + kBetweenSearches;
+      return true;
+    }
+  }
+  return false;
 }
 
 void use_shared_set(EpollSet& set) {
@@ -401,7 +414,7 @@ void lend_set_in_vfork_child(EpollSet& set) {
   }
   make_users(set);
   set.shared->changes.fetch_add(1);
-  add_user(*set.shared, by_exec(own_id(), ticks_since_boot()));
+  add_user(*set.shared, own_id() | SetUsers::kByExec);
   remove_user(*set.shared, own_id());
 }
 
@@ -409,7 +422,7 @@ void leave_sets_in_vfork_child() {
   if (!any_set_is_shared.load()) return;
   const Locked locked(process_lock);
   for_each_set([](EpollSet& set) {
-    if (set.shared != nullptr) remove_user(*set.shared, by_exec(own_id(), 1));
+    if (set.shared != nullptr) remove_user(*set.shared, own_id() | SetUsers::kByExec);
   });
 }
 

@@ -3,8 +3,8 @@
 // The kernel's set is right for any process, as long as no byte waits in a ring. So rings run in a set only
 // while one process uses it. A process becomes a user at its first call on the set after a fork. A child that
 // only holds the set, or closes it, changes nothing. A program that gets the set through exec may use it
-// unseen, so it counts as a user while it holds the set. After that, so does any process that has been born
-// since the exec and holds it (heirs.hpp).
+// unseen, so it counts as a user until it is seen alive, and neither it nor a descendant has an epoll
+// descriptor. If it ends first, its children may have the set, and no ring ever runs there again.
 //
 // A new user has the agent seal the rings that another process has in the set. It reports their unread bytes
 // itself, until that process has read them or handed them back.

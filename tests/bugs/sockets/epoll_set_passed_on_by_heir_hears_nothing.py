@@ -1,13 +1,12 @@
 #!/usr/bin/python3
-# Open: the guest looks for a set's holders only among the processes that were born after the exec.
-"""A server's epoll set goes through exec to a program outside Nearwire, which passes it to an older process and ends.
-That one waits on the set, and never hears of a new connection's ring bytes.
+# Open: nothing tells who holds an epoll set.
+"""A server's epoll set goes through exec to a program outside Nearwire, which passes it to another process, closes it and
+lives on. The other waits on the set, and never hears of a new connection's ring bytes.
 
-Control: the program lives on.
+Control: the program keeps the set.
 """
 
 import socket
-import time
 
 from ends import run
 from heirs import client, hears_of_new_connection, outsider  # noqa: F401 (`run` finds the client here)
@@ -18,9 +17,10 @@ loop = select.epoll.fromfd(socket.recv_fds(socket.socket(fileno={0}), 1, 1)[1][0
 print("ready", flush=True), input(), print(len(loop.poll(3)), flush=True)
 """
 HEIR = """
-import socket
+import os, socket
 socket.send_fds(socket.socket(fileno={0}), [b"x"], [{1}])
-{2} or input()
+{2} and os.close({1})
+print(flush=True), input()
 """
 
 
@@ -28,10 +28,8 @@ def server(s, trigger):
     def lend(loop):
         ends = [end.detach() for end in socket.socketpair()]
         older = outsider(OLDER.format(ends[0]), ends[0])
-        time.sleep(0.1)
         older.heir = outsider(HEIR.format(ends[1], loop, trigger), ends[1], loop)
-        if trigger:
-            older.heir.wait()
+        older.heir.stdout.readline()
         return older
 
     return hears_of_new_connection(s, lend)

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Open: nothing proves that the command has left the set to no child.
 """A server whose epoll set lacks EPOLL_CLOEXEC runs a command. The set's connections never return to rings.
 
 Control: the set has EPOLL_CLOEXEC.
