@@ -28,6 +28,20 @@ If the soft limit is 4,096 or less and the process has one thread, the descripto
 nothing. With more threads the guest never sets a limit. It takes numbers below it, and when a call of the program's fails with `EMFILE`, it
 gives them up and makes the call again.
 
+## Giving way
+
+**Wrong guess:** that a skipped number harms nobody. [Redis sizes a table](bugs/redis_ignores_clients_under_maxclients.md) by the numbers that it expects.
+
+| Option | Verdict |
+|---|---|
+| Move each descriptor up | Other threads sleep on them, and epoll sets know them by number |
+| Give them up only where the limit leaves room higher up | Redis would still fail under a limit of 10,240 |
+| **Give them up whenever the program comes within 32 numbers** | Chosen. The next ones lie four times as high, or just under the limit |
+
+It costs a growing process its rings for a moment, at about 3,500 descriptors and at each fourfold of that: nine busy connections sent 200 to 350 segments
+each time. A process that has come within 672 of its limit, or an eighth of a small one, stays on TCP until it has fewer. That does not apply to
+descriptors above the limit.
+
 ## The lowest number
 
 The kernel makes every descriptor at the lowest free number, so the guest's are there for a moment. That broke a thread that closed
@@ -38,4 +52,4 @@ waits for the guest's few microseconds.
 ## Left as it is
 
 A thread that is asleep in the guest may keep one descriptor until it
-wakes. A program whose numbers reach the guest's sees them skip, and one with several threads can see any number above 2 skipped.
+wakes. The loader keeps its program's file, and those above the limit stay if the program raises that. A program that reaches such a number sees it skipped, and one with several threads can see any number above 2 skipped.

@@ -99,6 +99,18 @@ bool returns_descriptor(const Call& call) {
   return call.number != SYS_bpf;
 }
 
+// Programs size their tables by the numbers that they expect. The guest's next descriptors lie higher, if the
+// limit allows. The loader could not open its file again.
+void keep_clear_of(long lowest_free) {
+  if (!is_in_headroom(lowest_free)) return;
+  const Locked locked(process_lock);
+  if (!is_in_headroom(lowest_free)) return;
+  const int kept = std::exchange(program_file, -1);
+  give_up_descriptors(-1);
+  program_file = kept;
+  forget_headroom();
+}
+
 }  // namespace
 
 long make_descriptors(const Call& call, long (*attempt)(const Call&)) {
@@ -112,7 +124,10 @@ long make_descriptors(const Call& call, long (*attempt)(const Call&)) {
       continue;
     }
     if (result != -EMFILE) {
-      if (result >= 0 && returns_descriptor(call)) note_programs_descriptor(result);
+      if (result < 0 || !returns_descriptor(call)) return result;
+      note_programs_descriptor(result);
+      if (call.number != SYS_dup2 && call.number != SYS_dup3 && call.number != SYS_fcntl)
+        keep_clear_of(result);
       return result;
     }
     // Another thread may have had one open for a moment, under this lock.
@@ -157,6 +172,7 @@ long accept_socket(const Call& call) {
 long follow_accepted(long descriptor, int listening) {
   if (descriptor < 0) return descriptor;
   note_programs_descriptor(descriptor);
+  keep_clear_of(descriptor);
   if (file_at(listening) == nullptr) adopt_socket(listening);
   const Socket* listener = socket_at(listening);
   // Another thread may have closed the listener meanwhile.

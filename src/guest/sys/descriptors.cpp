@@ -28,6 +28,8 @@ Atomic<uint32_t> attempts;
 Atomic<long> highest_made;  // of the program's descriptors, as far as the guest has seen
 // The soft limit when the guest last took a descriptor under it, or 0.
 Atomic<long> limit_above_private;
+// kHeadroom below those that the guest has taken under the soft limit since it last gave way, or 0.
+Atomic<long> start_of_headroom;
 
 long soft_limit() {
   rlimit limits{};
@@ -49,15 +51,23 @@ long copy_above_soft_limit(int descriptor, const rlimit& limits) {
   return copy;
 }
 
+// A free number further down may be a mere hole, and the guest would have to give way again at once.
+bool has_program_reached(long number) {
+  return !is_a(File::Kind::kPrivate, number) && sys(SYS_fcntl, number, F_GETFD) >= 0;
+}
+
 // `descriptor` shows how far up the program has come, since it is as a rule the lowest number that was free.
 long copy_below_soft_limit(int descriptor, rlim_t soft) {
   if (soft < kLeastLimit) return -1;
-  const rlim_t top = std::min(soft, std::max<rlim_t>(kUsualTop, 4L * std::max(limit, descriptor)));
+  const long in_use = std::max({long{limit}, long{descriptor}, highest_made.load()});
+  const rlim_t top = std::min(soft, std::max<rlim_t>(kUsualTop, 4 * in_use));
   for (const rlim_t band : {std::min(top / 8, kMostPrivate), top / 2}) {
     const auto first = static_cast<long>(top - band);
+    if (band == top / 2 && has_program_reached(first - kHeadroom)) break;
     const bool has_headroom = is_a(File::Kind::kPrivate, descriptor) || descriptor + kHeadroom <= first;
     const long copy = has_headroom ? sys(SYS_fcntl, descriptor, F_DUPFD_CLOEXEC, first) : -1;
     if (copy < 0) continue;
+    if (!is_in_headroom(first - kHeadroom)) start_of_headroom.store(first - kHeadroom);
     limit_above_private.store(static_cast<long>(std::min<rlim_t>(soft, kMaxDescriptors)));
     return copy;
   }
@@ -95,8 +105,10 @@ int private_copy(int descriptor) {
 
 int make_private(long descriptor) {
   if (descriptor < 0) return -1;
-  const int placed = private_copy(static_cast<int>(descriptor));
+  int placed = private_copy(static_cast<int>(descriptor));
   sys(SYS_close, descriptor);
+  if (const long start = start_of_headroom.load(); start != 0 && has_program_reached(start))
+    close_private(placed);
   return placed;
 }
 
@@ -134,6 +146,15 @@ bool has_free_numbers(size_t count) {
 
 void note_programs_descriptor(long descriptor) {
   if (descriptor > highest_made.load()) highest_made.store_release(descriptor);
+}
+
+bool is_in_headroom(long descriptor) {
+  const long start = start_of_headroom.load();
+  return start != 0 && descriptor >= start;
+}
+
+void forget_headroom() {
+  start_of_headroom.store(0);
 }
 
 bool may_be_near_limit() {

@@ -1,7 +1,7 @@
 // The guest's own descriptors, which it calls private. To the program's calls they are closed.
 //
 // They lie above the soft limit if the process has one thread and its hard limit leaves room. Otherwise they
-// lie well above the numbers in use, and the guest gives them up when the program runs out.
+// lie well above the numbers in use, and the guest gives them up when the program comes near.
 #pragma once
 
 #include "guest/sys/table.hpp"
@@ -16,6 +16,8 @@ uint32_t private_attempts();
 
 // For each descriptor that the program gets.
 void note_programs_descriptor(long descriptor);
+// Whether a program that has come this far is about to skip the guest's numbers, or has done so.
+bool is_in_headroom(long descriptor);
 // False if the guest's own descriptors are sure to leave the program room for hundreds more.
 bool may_be_near_limit();
 // False if they are sure to leave it one. It costs a system call at most.
@@ -38,6 +40,8 @@ int make_private(long descriptor);
 void make_room_for_private(int open);
 // Does nothing with -1, and leaves -1.
 void close_private(int& descriptor);
+// Once the guest has given way. Any descriptor that it could not give up no longer counts.
+void forget_headroom();
 // How many of the guest's own lie under the soft limit.
 int count_private_under_limit();
 // True only if the program can make that many more, up to 256.
