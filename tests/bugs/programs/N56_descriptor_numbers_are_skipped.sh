@@ -1,8 +1,6 @@
 #!/bin/bash
-# Open: the guest needs a few descriptors, and a threaded process has no numbers for them that it could not reach.
-#
 # A program with a connection on rings opens 5,000 files. Each should get the lowest free number, but those of the
-# guest's own descriptors are skipped.
+# guest's own descriptors were skipped.
 #
 # `control` opens 1,000.
 # shellcheck source=tail.sh
