@@ -6,7 +6,8 @@
 
 **Cause.** The kernel executed the loader.
 
-**Not fixed.** `PR_SET_MM_EXE_FILE` gave `EPERM` without privilege, and the kernel also wants the old file unmapped first. Nothing else sets that link
-or refuses the write.
+**Not fixed.** `PR_SET_MM_EXE_FILE` gave `EPERM` without privilege, and the kernel also wants the old file unmapped first. So each process would need a private copy of the
+loader's 440 KiB, with no name for profilers, and the disguise would stay for those without the privilege. A trial of that could not be finished, since the machine refused the call
+even to root.
 
 **Test.** `tests/bugs/programs/N123_others_see_the_loader.sh` is expected to fail.

@@ -8,6 +8,7 @@ first, in place of the second and the third.
 **Cause.** The guest keeps the details of [held signals](../real-time-signals.md), and a signalfd is read without it.
 
 **Not fixed.** Following every read of a file would slow them all. Giving the kernel the true signals after each handler would let a sender overtake,
-as one still can across `exec`. Neither was built.
+as one still can across `exec`. Doing that only for a signalfd's own signals would still let one overtake there, and would miss a signalfd that was made before
+the first thread or socket. None of these was built.
 
 **Test.** `tests/bugs/programs/N55_signalfd_sees_stand_in.sh` is expected to fail.

@@ -6,6 +6,7 @@
 
 **Cause.** A thread at home has that policy already, and the kernel does not say who set it.
 
-**Not fixed.** `SCHED_RESET_ON_FORK` could mark Nearwire's own setting, but a thread without privilege may not clear it again.
+**Not fixed.** `SCHED_RESET_ON_FORK` could mark Nearwire's own setting, but a thread without privilege may not clear it again. Homes could do without the policy,
+but it [gives Larkspur a tenth of its gain](../home-cores.md), and what is lost here is only a hint to the scheduler.
 
 **Test.** `test_an_operators_batch_policy_stands` in `tests/placement/test_homes.py` is expected to fail.

@@ -6,7 +6,8 @@
 
 **Cause.** The guest gives up its descriptors before a filter, and only root may follow `/proc/self/map_files`. So the loader falls back on the path.
 
-**Not fixed.** A descriptor that stayed could be closed or reused unseen, and would open a file to a sandbox that has closed all of its own. No
-attempt was built.
+**Not fixed.** A descriptor that stayed could be closed or reused unseen, and would open a file to a sandbox that has closed all of its own. The first could be caught by a `stat`,
+where the filter allows that. But the descriptor would then show in `/proc/self/fd` of every static program with a filter, since the listing is no longer
+edited. That fault would be far commoner, so it was not built.
 
 **Test.** `tests/bugs/programs/filtered_program_opens_its_replacement.sh` is expected to fail.

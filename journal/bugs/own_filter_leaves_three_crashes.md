@@ -8,6 +8,8 @@ copy of its code, and `mlockall` counted the spare stacks.
 **Cause.** The guest has [stood aside](../standing-aside.md).
 
 **Not fixed.** The cures for [the path](bad_pointer_kills_in_place_of_efault.md), [the copy](copied_code_jumps_into_nothing.md) and
-[the stacks](spare_stacks_use_up_locked_memory.md) each need calls that the filter may kill for, or a signal handler.
+[the stacks](spare_stacks_use_up_locked_memory.md) each need calls that the filter may kill for, or a signal handler. Two cures before the filter goes in
+were weighed. The patches could be taken out, but the loader still needs those of calls with a path. The spare stacks could be unmapped, but any thread may be about to step onto its
+own, so every program with threads and a filter would run that risk.
 
 **Test.** `tests/bugs/programs/own_filter_leaves_three_crashes.sh` is expected to fail.
