@@ -9,7 +9,7 @@ by `mount`. The peer never heard the driver's first request.
 that gave it away.
 
 **Fix.** A process stays on TCP once it opens generic or iSCSI netlink or one of usbip's files, or mounts 9P. The search of messages
-has gone. The descriptors below a process's first socket are examined once, since the guest has not seen them opened. A socket that a
+has gone. The descriptors from before a process's first socket are examined once, since the guest has not seen them opened. A socket that a
 driver may have counts as having changed hands. If its unread bytes cannot be handed back, the call gives `ENOBUFS`.
 
 **Test.** `tests/bugs/debian/driver_misses_socket_on_rings.py`, and `Driver.ThatAChildHasGivenASocketKeepsItsParentOnTcp`.

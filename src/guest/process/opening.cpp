@@ -30,6 +30,11 @@ void examine_earlier_files(long first_socket) {
   static constinit Atomic<bool> has_examined;
   if (has_examined.load()) return;
   has_examined.store(true);
+  const auto examine = [first_socket](long folder, const char* /*name*/, int descriptor) {
+    if (descriptor != folder && descriptor != first_socket) pin_all_for_file(descriptor);
+    return false;
+  };
+  if (has_numbered_entry("/proc/thread-self/fd", examine).has_value()) return;
   for (int descriptor = 0; descriptor < first_socket; ++descriptor) pin_all_for_file(descriptor);
 }
 

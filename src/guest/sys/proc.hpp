@@ -1,6 +1,7 @@
 // What /proc and pidfds tell of processes and descriptors.
 #pragma once
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/statfs.h>
@@ -56,6 +57,28 @@ inline std::optional<bool> file_has_word(const char* path, std::string_view word
   }
   sys(SYS_close, file);
   return matched == word.size();
+}
+
+// Whether `is_wanted(folder, name, number)` is true of an entry whose name is a number. Empty if the folder
+// cannot be read.
+template <typename IsWanted>
+std::optional<bool> has_numbered_entry(const char* path, IsWanted is_wanted) {
+  const long folder = open_own(SYS_open, path, O_DIRECTORY | O_CLOEXEC);
+  if (folder < 0) return std::nullopt;
+  alignas(dirent64) char entries[1024]{};
+  bool found = false;
+  long size = 0;
+  while (!found && (size = sys(SYS_getdents64, folder, entries, sizeof entries)) > 0) {
+    for (long at = 0; at < size && !found;) {
+      const auto& entry = *reinterpret_cast<const dirent64*>(entries + at);
+      at += entry.d_reclen;
+      int number = 0;
+      found = std::from_chars(&entry.d_name[0], entries + at, number).ec == std::errc{} &&
+              is_wanted(folder, &entry.d_name[0], number);
+    }
+  }
+  sys(SYS_close, folder);
+  return size < 0 ? std::nullopt : std::optional(found);
 }
 
 // Such as an io_uring, an epoll set or an eventfd.

@@ -1,6 +1,5 @@
 #include "guest/wait/sharing.hpp"
 
-#include <dirent.h>
 #include <fcntl.h>
 
 #include "guest/link/sleep.hpp"
@@ -43,25 +42,13 @@ uint32_t own_id() {
 
 // True if that cannot be found out, or if the process has ended.
 bool may_have_epoll_descriptor(uint32_t process) {
-  const long folder =
-      open_own(SYS_open, NumberedPath("/proc/", process, "/fd").text(), O_DIRECTORY | O_CLOEXEC);
-  if (folder < 0) return true;
-  alignas(dirent64) char entries[1024]{};
-  bool found = false;
-  long size = 0;
-  while (!found && (size = sys(SYS_getdents64, folder, entries, sizeof entries)) > 0) {
-    for (long at = 0; at < size && !found;) {
-      const auto& entry = *reinterpret_cast<const dirent64*>(entries + at);
-      found = link_says(folder, &entry.d_name[0], "anon_inode:[eventpoll]") != false;
-      at += entry.d_reclen;
-    }
-  }
-  // An ending process loses all its descriptors at once, and the first two entries are the folder's own.
-  constexpr long kTwoEntries = 48;
-  const bool has_any = size == 0 && sys(SYS_lseek, folder, 0, SEEK_SET) == 0 &&
-                       sys(SYS_getdents64, folder, entries, sizeof entries) > kTwoEntries;
-  sys(SYS_close, folder);
-  return found || !has_any;
+  const NumberedPath path("/proc/", process, "/fd");
+  const auto may_be_set = [](long folder, const char* name, int /*number*/) {
+    return link_says(folder, name, "anon_inode:[eventpoll]") != false;
+  };
+  // An ending process loses all its descriptors at once.
+  return has_numbered_entry(path.text(), may_be_set) != false ||
+         has_numbered_entry(path.text(), [](auto...) { return true; }) != true;
 }
 
 // Or a later descendant. Only the children of each one's first thread are listed.

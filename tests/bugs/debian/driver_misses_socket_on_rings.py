@@ -28,7 +28,8 @@ def open_link():  # NBD listens only in the first namespace
 def chat():
     for _ in range(300): c.send(b"x"); c.recv(1); time.sleep(.002)
 way = sys.argv[2]
-link = way == "nbd, opened first" and open_link()
+link = way == "nbd, opened first" and socket.socket(fileno=os.dup2((low := open_link()).fileno(), 300))
+if link: low.close()
 c = socket.create_connection((sys.argv[1], 7000)); chat()
 if way == "usbip":
     print("0", c.fileno(), "1 3", file=open("/sys/devices/platform/vhci_hcd.0/attach", "w"), flush=True)

@@ -6,7 +6,8 @@
 #include <map>
 #include <set>
 
-#include "harness/suite.hpp"
+#include "harness/ring_counts.hpp"
+#include "harness/run.hpp"
 
 namespace nearwire::differential {
 namespace {
@@ -243,13 +244,21 @@ HEAVY_CASE(SharedEpoll, ChildThatHasClosedAWatchedSocketHearsItsNextOnes) {
               const int other = accept(listener, nullptr, nullptr);
               const int set = set_with(one, EPOLLONESHOT, one);
               must(control(set, EPOLL_CTL_ADD, other, EPOLLONESHOT, other), "epoll_ctl");
-              for (int round = 0; round < 100; ++round) {
-                const auto [from, to] = round % 2 == 0 ? Pair{one, other} : Pair{other, one};
+              const auto goes_by_ring = [set](int from, int to) {
+                const uint64_t before = ring_bytes_written();
                 must(control(set, EPOLL_CTL_MOD, to, EPOLLIN | EPOLLONESHOT, to), "epoll_ctl");
                 put_at_once(from, "x");
-                ASSERT_EQ(wait_for(set, 5000), readable(to));
+                EXPECT_EQ(wait_for(set, 5000), readable(to));
                 EXPECT_TAKES(to, "x");
-              }
+                return ring_bytes_written() > before;
+              };
+              const auto exchange = [&] {
+                const bool there = goes_by_ring(one, other);
+                return goes_by_ring(other, one) && there;
+              };
+              for (int round = 0; round < 50 && !testing::Test::HasFailure(); ++round) exchange();
+              // A one-shot moves to rings only when it is armed again, however late its slot comes.
+              if (run.state != State::kKernel && run.state != State::kTcp) EXPECT_TRUE(eventually(exchange));
               warm_up(one, other);
             })),
             0);
