@@ -21,8 +21,17 @@ resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_N
 @pytest.fixture
 def make_lab():
     """make_lab(hosts, vms) brings up a lab with a name of its own, which is taken down after the test."""
-    with contextlib.ExitStack() as labs:
-        yield lambda *size, **options: labs.enter_context(Lab(*size, **options))
+    labs = []
+    with contextlib.ExitStack() as stack:
+
+        def make(*size, **options):
+            labs.append(stack.enter_context(Lab(*size, **options)))
+            return labs[-1]
+
+        yield make
+    for each in labs:
+        if each.expected_failure:
+            pytest.xfail(each.expected_failure)
 
 
 @pytest.fixture

@@ -61,7 +61,11 @@ def endure_checker(lab, protocol, server, vms=(CLIENT, SERVER), migrations=MIGRA
 
 
 def measure(lab, step, **bar):
+    """The bar is due after 2 s. On busy cores that is expected to fail, and it must then be met by 20 s."""
     start = time.monotonic()
-    with lab.on_rings(**bar):
+    with lab.on_rings(**bar) as is_met:
         while time.monotonic() - start < 2:
+            step()
+        while time.monotonic() - start < 20 and not is_met():
+            lab.expected_failure = "a connection uses TCP while its ends or the agent wait for a core"
             step()

@@ -74,7 +74,10 @@ add_pytest(raw.early_readers test_early_readers.py)
 add_pytest(raw.generated_code test_generated_code.py)
 add_pytest(raw.routes test_routes.py)
 add_pytest(raw.io_uring test_io_uring.py)
-add_pytest(raw.go_programs test_go_programs.py PROCESSORS 4 TIMEOUT 1800)
+add_pytest(raw.go_programs test_go_programs.py SELECT "not front_end" PROCESSORS 4 TIMEOUT 1800)
+add_pytest(raw.go_children test_go_programs.py SELECT front_end)
+# Their transfers are short. Beside other tests, they would measure the wait for a core.
+set_tests_properties(raw.c_programs raw.go_children PROPERTIES RUN_SERIAL ON)
 add_pytest(raw.go_library test_go_library.py PROCESSORS 4 TIMEOUT 1800)
 # Go's tests use every core, and some give up when one step takes 100 ms.
 set_tests_properties(raw.go_library PROPERTIES RUN_SERIAL ON)

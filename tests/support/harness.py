@@ -97,6 +97,7 @@ class Lab:
         self.host_of = {f"vm{index}": self.hosts[index // vms] for index in range(hosts * vms)}
         self._up_args = ["--hosts", hosts, "--vms", vms, *up_args]
         self._processes = []
+        self.expected_failure = None  # is reported once the test's other checks have passed
 
     def __enter__(self):
         try:
@@ -168,18 +169,25 @@ class Lab:
     def on_rings(self, share=0.9, at_least=1, since_start=False, bound_to_tcp=lambda: 0):
         """Asserts that over `share` of the bytes written in the block, and `at_least` bytes, used rings.
 
-        `bound_to_tcp` gives a running count of bytes that no ring may carry, which are left out.
+        `bound_to_tcp` gives a running count of bytes that no ring may carry, which are left out. The
+        block gets a function that tells whether the assertion would hold so far.
         """
 
         def counts():
             totals = self.totals()
             return totals["shm_bytes"], totals["tcp_bytes"] - bound_to_tcp()
 
+        def since_before():
+            return [now - then for now, then in zip(counts(), before)]
+
+        def is_enough(ring, tcp):
+            return ring >= at_least and ring > share * (ring + tcp)
+
         before = (0, 0) if since_start else counts()
-        yield
-        ring, tcp = (now - then for now, then in zip(counts(), before))
+        yield lambda: is_enough(*since_before())
+        ring, tcp = since_before()
         print(f"{ring} bytes on rings, {tcp} on TCP")
-        assert ring >= at_least and ring > share * (ring + tcp), f"{ring} bytes on rings, {tcp} on TCP"
+        assert is_enough(ring, tcp), f"{ring} bytes on rings, {tcp} on TCP"
 
 
 def _exec_args(vm, command, plain, user):
