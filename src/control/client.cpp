@@ -55,6 +55,8 @@ nlohmann::json Client::call(const std::string& command, nlohmann::json arguments
   arguments["version"] = kVersion;
   arguments["command"] = command;
   const std::string request = arguments.dump() + '\n';
+  if (request.size() > kLongestRequest)
+    base::fail("the request has {} bytes, and the agent takes {} at most", request.size(), kLongestRequest);
   const auto path = state_folder_ / kSocketName;
   const auto deadline = Clock::now() + patience_;
   do {

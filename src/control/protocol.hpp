@@ -19,6 +19,7 @@ inline constexpr char kSocketName[] = "control.sock";
 inline constexpr size_t kMostListedConnections = 32768;
 
 // How many VMs, and how many ports, the command `tcp` can keep on TCP.
+inline constexpr size_t kLongestRequest = 65536;
 inline constexpr size_t kMostSwitches = 4096;
 
 struct VmSpec {

@@ -12,6 +12,8 @@ void Explainer::forget_vms() {
 
 void Explainer::refresh(const std::string& vm, Clock::duration oldest, bool is_waiting) {
   constexpr size_t kMostSecondLooks = 256;
+  constexpr size_t kMostLooksAtPeers = 2048;
+  looks_at_peers_left_ = kMostLooksAtPeers;
   second_looks_left_ = is_waiting ? kMostSecondLooks : 0;
   guests_files_.clear();
   std::erase_if(accounts_, [&, limit = Clock::now() - oldest](const auto& entry) {
@@ -101,7 +103,15 @@ Cause Explainer::cause_at(Vm& vm, const TcpTable::Socket& socket, bool used) {
   return vm.tcp.has_closed(socket) ? Cause::kUnseen : Cause::kNotUnderNearwire;
 }
 
+// Each look keeps the main thread for a few system calls, and a VM may have any number of connections.
+bool Explainer::may_look_at_peer() {
+  if (looks_at_peers_left_ == 0) return false;
+  --looks_at_peers_left_;
+  return true;
+}
+
 Explanation Explainer::ask_peer(Vm& peer, const sockets::Flow& flow) {
+  if (!may_look_at_peer()) return {Cause::kPairing};
   // The peer's own firewall may have redirected the connection, as it does for a sidecar.
   const auto entry = peer.conntrack.find(flow.reversed());
   const auto socket = peer.tcp.find(entry ? entry->beyond.reversed() : flow);
@@ -121,7 +131,7 @@ Explanation Explainer::explain(const control::VmSpec& vm, const sockets::Traffic
   if (own == nullptr) return {Cause::kMigrating};
   // The same address may belong to a VM of this tenant on another host, so the other end must be found.
   if (peer->spec.tenant != vm.tenant)
-    return {peer->tcp.find(flow.reversed()) ? Cause::kOtherTenant : Cause::kRemote};
+    return {!may_look_at_peer() || peer->tcp.find(flow.reversed()) ? Cause::kOtherTenant : Cause::kRemote};
   const Cause cause = cause_at(
       *own,
       {connection.flow, connection.cookie, connection.established, connection.inode, 0, connection.interface},

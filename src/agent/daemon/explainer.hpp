@@ -62,6 +62,7 @@ class Explainer {
   Vm* owner_of(const sockets::Address& address, const std::string& tenant);
   bool is_held_by_guest(const Vm& vm, uint32_t inode);
   Cause cause_at(Vm& vm, const TcpTable::Socket& socket, bool used);
+  bool may_look_at_peer();
   Explanation ask_peer(Vm& peer, const sockets::Flow& flow);
 
   const Registry& registry_;
@@ -69,6 +70,7 @@ class Explainer {
   std::optional<std::multimap<sockets::Address, Vm*>> owners_;
   std::map<std::string, Accounts> accounts_;  // by VM
   // Until the next `refresh`.
+  size_t looks_at_peers_left_ = 0;
   size_t second_looks_left_ = 0;
   std::map<std::string, std::unordered_set<std::string>> guests_files_;  // by VM, as /proc names them
 };

@@ -316,6 +316,10 @@ json Host::obey(const std::string& command, const json& request) {
       return {{"incarnation", registry_.roll_back_departure(name())}};
     }
     const auto entrance = command == "add" ? Registry::Entrance::kAdded : Registry::Entrance::kArrived;
+    // Its file registers it when the leave is undone.
+    if (records_.adjustments.has_left && request.contains("container") &&
+        !registry_.members().contains(name()))
+      return {{"incarnation", 0}};
     check_namespace(request);
     check_range<int>(request, "pid");
     check_range<uint64_t>(request, "incarnation");

@@ -6,12 +6,13 @@
 #include <asio/steady_timer.hpp>
 #include <asio/write.hpp>
 
+#include "control/protocol.hpp"
+
 namespace nearwire::agent {
 namespace {
 
 using Stream = asio::generic::stream_protocol;
 
-constexpr size_t kLongestRequest = 65536;
 constexpr size_t kMostClients = 256;
 constexpr std::chrono::seconds kPatience{60};
 constexpr std::chrono::milliseconds kPauseAfterError{50};
@@ -40,7 +41,7 @@ class Server::Client : public std::enable_shared_from_this<Client> {
     deadline_.async_wait([weak = weak_from_this()](std::error_code cancelled) {
       if (const auto self = weak.lock(); self && !cancelled) self->socket_.close();
     });
-    asio::async_read_until(socket_, asio::dynamic_buffer(input_, kLongestRequest),
+    asio::async_read_until(socket_, asio::dynamic_buffer(input_, control::kLongestRequest),
                            server_->protocol.delimiter,
                            [self = shared_from_this()](std::error_code error, size_t size) {
                              if (!error) self->answer(size);

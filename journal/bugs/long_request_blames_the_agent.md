@@ -1,0 +1,9 @@
+# A long request blamed the agent
+
+A model saw it, as an independent tester. `agent tcp --port 1-65535` said that no agent answers.
+
+**Cause.** The agent hangs up on a request of over 64 KiB.
+
+**Fix.** The command checks the length, and names the limit.
+
+**Test.** `tests/bugs/operator/long_request_blames_the_agent.py`

@@ -1,0 +1,23 @@
+#!/usr/bin/python3
+"""`nearwire agent leave` is to last until it is undone. A container that starts afterwards is registered all the same.
+
+`control` starts it before the command.
+"""
+
+from box import CONTROL, NEARWIRE, main, run, until
+
+
+def case(host):
+    host.use_podman()
+    host.start_agent()
+    CONTROL or run(NEARWIRE, "agent", "leave")
+    host.podman_run("-d", "--name=web", command=["sleep", "100"])
+    CONTROL and run(NEARWIRE, "agent", "leave")
+    came = [list(host.vms())]
+    run(NEARWIRE, "agent", "leave", "--undo")
+    came.append(list(until(host.vms, "the container")))
+    print("expected: [[], ['web']]\ncame:    ", came)
+    return came == [[], ["web"]]
+
+
+main(case)
