@@ -1,6 +1,6 @@
 # A long request blamed the agent
 
-A model saw it, as an independent tester. `agent tcp --port 1-65535` said that no agent answers.
+A model saw it, as an independent tester. `agent tcp` with thousands of names said that no agent answers.
 
 **Cause.** The agent hangs up on a request of over 64 KiB.
 
