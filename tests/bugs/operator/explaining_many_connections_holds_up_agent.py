@@ -31,10 +31,11 @@ def case(rig):
     db.python(None, BEGIN + ACCEPT).said("listening", 10, "the server")
     web.python(None, BEGIN + DIAL, db.address).said("connected", 60, "the connections")
     calls = rig.folder / "calls"
+    host.agent.process.send_signal(signal.SIGSTOP)  # or the supervisor would take the traced worker for hung
     # Before Linux 6.9 another thread makes each lookup, while the main thread waits.
     tracer = rig.start("strace", "-o", calls, "-e", "trace=sendto,futex", "-p", host.status()["worker_pid"])
     tracer.said("strace: Process", 10, "the tracer")
-    listed = host.ask("ss", "web", check=False).stdout.count("another tenant")
+    listed = [each["reason_code"] for each in host.call("connections", name="web")].count("other_tenant")
     tracer.process.send_signal(signal.SIGINT), tracer.process.wait()
     lookups = calls.read_text().count("\n")
     print(f"expected: {COUNT} connections explained by under 8000 calls\ncame:     {listed} by {lookups}")

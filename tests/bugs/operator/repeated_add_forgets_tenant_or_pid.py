@@ -5,19 +5,10 @@ tenant, and so does one that is added as JSON. One that is given another tenant 
 Control: each `add` names everything.
 """
 
-import json
-import socket
 import time
 
 import discovered
 from rig import CONTROL, main, until
-
-
-def add_as_json(host, **fields):
-    with socket.socket(socket.AF_UNIX) as agent:
-        agent.connect(f"{host.state}/control.sock")
-        agent.sendall(json.dumps({"version": 1, "command": "add"} | fields).encode() + b"\n")
-        assert "result" in json.loads(agent.recv(4096))
 
 
 def case(rig):
@@ -31,7 +22,7 @@ def case(rig):
 
     anchor = rig.anchor()
     incarnation = db.add(host, "--tenant", "blue", "--pid", anchor.pid)
-    add_as_json(host, name="db", netns=db.netns, addresses=[db.address], **{"tenant": "blue"} if CONTROL else {})
+    host.call("add", name="db", netns=db.netns, addresses=[db.address], **{"tenant": "blue"} if CONTROL else {})
     came["as JSON"] = host.vms()["db"]["tenant"]
 
     ask, _ = rig.talk(web, db)
