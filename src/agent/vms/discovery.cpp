@@ -54,17 +54,18 @@ void Discovery::await_mounts() {
 }
 
 void Discovery::reconcile() {
-  std::map<std::string, Netns> mounted;
+  std::map<std::string, uint64_t> mounted;  // their cookies
   std::error_code missing;
   for (const auto& entry : std::filesystem::directory_iterator(folder_, missing)) {
     try {
-      mounted.emplace(entry.path().filename(), Netns(entry.path()));
+      mounted.emplace(entry.path().filename(),
+                      sockets::cookie_of_netns(sockets::open_netns(entry.path()).get()));
     } catch (const std::exception& error) {
       log::debug("not_a_namespace", {{"error", error.what()}});
     }
   }
   const auto is_gone = [&](const std::string& name, uint64_t cookie) {
-    return !mounted.contains(name) || mounted.at(name).cookie != cookie;
+    return !mounted.contains(name) || mounted.at(name) != cookie;
   };
   std::erase_if(followed_,
                 [&](const auto& entry) { return is_gone(entry.first, entry.second.netns_cookie); });
@@ -73,15 +74,15 @@ void Discovery::reconcile() {
       if (record.discovered && is_gone(record.spec.name, record.netns_cookie))
         registry_.remove(record.spec.name);
     }
-    for (const auto& [name, netns] : mounted) {
-      if (!followed_.contains(name)) follow(name, netns);
+    for (const auto& [name, cookie] : mounted) {
+      if (!followed_.contains(name)) follow(name);
     }
   });
 }
 
-void Discovery::follow(const std::string& name, const Netns& netns) try {
+void Discovery::follow(const std::string& name) try {
+  const Netns netns(folder_ / name);
   base::Descriptor events = base::in_netns(netns.descriptor.get(), subscribe_to_addresses);
-  followed_.emplace(name, Followed{netns.cookie, {mounts_.get_executor(), events.release()}});
   const bool is_known = std::ranges::any_of(registry_.members(), [&](const auto& member) {
     return member.first == name || member.second.vm->netns.cookie == netns.cookie;
   });
@@ -89,6 +90,7 @@ void Discovery::follow(const std::string& name, const Netns& netns) try {
     registry_.admit({name, folder_ / name, sockets::addresses_of_netns(netns.descriptor.get()), tenant_},
                     Registry::Entrance::kDiscovered);
   }
+  followed_.emplace(name, Followed{netns.cookie, {mounts_.get_executor(), events.release()}});
   register_addresses(name);
 } catch (const std::exception& error) {
   log::warning("namespace_skipped", {{"name", name}, {"error", error.what()}});
@@ -104,7 +106,7 @@ void Discovery::await_connection(const std::string& name, std::optional<int64_t>
   const int64_t now = of["TcpActiveOpens"] + of["TcpPassiveOpens"];
   if (now != made.value_or(now)) {
     followed_.erase(name);
-    return follow(name, netns);
+    return follow(name);
   }
   const auto timer = followed_.at(name).next_look =
       std::make_shared<asio::steady_timer>(mounts_.get_executor(), std::chrono::milliseconds(250));

@@ -27,7 +27,7 @@ class Discovery {
 
   void await_mounts();
   void reconcile();
-  void follow(const std::string& name, const Netns& netns);
+  void follow(const std::string& name);
   void await_connection(const std::string& name, std::optional<int64_t> made);
   void register_addresses(const std::string& name);
   [[nodiscard]] const Vm* discovered(const std::string& name) const;

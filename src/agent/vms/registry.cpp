@@ -454,7 +454,11 @@ void Registry::in_one_step(const std::function<void()>& changes) {
     changed_();
     for (auto& [name, member] : members_) {
       if (member.admission != 0 || member.vm->departed) continue;
-      announce(member);
+      try {
+        announce(member);
+      } catch (const std::exception& error) {
+        log::warning("vm_not_announced", {{"vm", name}, {"error", error.what()}});
+      }
       note_progress();
     }
   }
