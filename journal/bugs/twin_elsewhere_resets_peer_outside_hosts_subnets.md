@@ -9,12 +9,12 @@ ended on another host, and the connection was reset.
 of the host's own subnets](twin_elsewhere_resets_paused_neighbour.md).
 
 **Fix.** A death now counts only for the connections that the dead VM had. Its agent notes the sequence numbers at which each began, and the
-partner's agent asks it about each socket that is older than the death. No packet goes on any other connection.
+partner's agent asks it about each socket to that address. No packet goes on any other connection.
 
 Proving each connection's other end while both live would also cover [a silent host](twins_silent_host_resets_paused_outsider.md). It was not built,
 since it needs a listing of every container's sockets each second, and would still miss the younger ones.
 
-**Cost.** No error comes if the dead VM's host cannot name the connection: its worker has been replaced since, or the socket went with a reset that was lost.
-Release 0.3.0 gave none in any case. Each container's end takes one listing of its sockets, and one query for each idle connection to its host's address.
+**Cost.** Where the host [cannot tell](nested_containers_crash_gives_default_tenant_no_error.md), the address still decides. A host of release 0.3.0 does not reply, and no error comes,
+as under that release. Each container's end takes one listing of its sockets, and one query for each connection to its host's address.
 
 **Test.** `tests/bugs/fleet/twin_elsewhere_resets_peer_outside_hosts_subnets.py`

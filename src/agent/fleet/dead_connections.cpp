@@ -4,6 +4,9 @@ namespace nearwire::fleet {
 namespace {
 
 constexpr size_t kMostKept = 1 << 17;
+// A question does not say which death it is about, so a no holds only while all the recent listings are
+// whole.
+constexpr Time kRecent = 10s;
 
 }  // namespace
 
@@ -12,22 +15,25 @@ void DeadConnections::expect() {
   ++expected_;
 }
 
-void DeadConnections::add(const std::vector<Beginnings>& sockets) {
+void DeadConnections::add(const std::vector<Beginnings>& sockets, bool are_all, Time now) {
   const std::lock_guard lock(mutex_);
   --expected_;
+  (are_all ? last_whole_ : last_partial_) = now;
   for (const Beginnings& socket : sockets) by_age_.push_back(known_.insert(socket));
   for (; by_age_.size() > kMostKept; by_age_.pop_front()) known_.erase(by_age_.front());
 }
 
 // A writer may count its SYN as a byte, which its reader does not.
-std::optional<bool> DeadConnections::had(const Beginnings& partner) {
+std::optional<SocketQuery::State> DeadConnections::had(const Beginnings& partner, Time now) {
+  using enum SocketQuery::State;
   const std::lock_guard lock(mutex_);
   for (const uint32_t own_syn : {0, 1}) {
     for (const uint32_t partners_syn : {0, 1}) {
-      if (known_.contains({partner.second - own_syn, partner.first + partners_syn})) return true;
+      if (known_.contains({partner.second - own_syn, partner.first + partners_syn})) return kWasDeads;
     }
   }
-  return expected_ == 0 ? std::optional(false) : std::nullopt;
+  if (expected_ != 0) return std::nullopt;
+  return now - last_whole_ < kRecent && now - last_partial_ >= kRecent ? kWasNotDeads : kMayBeDeads;
 }
 
 }  // namespace nearwire::fleet

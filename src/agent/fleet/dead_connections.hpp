@@ -21,13 +21,15 @@ class DeadConnections {
 
   // Each call of the first is followed by one of the second, once the VM's sockets have been listed.
   void expect();
-  void add(const std::vector<Beginnings>& sockets);
+  void add(const std::vector<Beginnings>& sockets, bool are_all, Time now);
   // Whether one of them was the other end of `partner`. Nothing if it is too early to say no.
-  std::optional<bool> had(const Beginnings& partner);
+  std::optional<SocketQuery::State> had(const Beginnings& partner, Time now);
 
  private:
   std::mutex mutex_;
   int expected_ = 0;
+  Time last_whole_ = kNever;  // listing
+  Time last_partial_ = kNever;
   std::multiset<Beginnings> known_;
   std::deque<std::multiset<Beginnings>::iterator> by_age_;
 };

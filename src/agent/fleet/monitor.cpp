@@ -150,6 +150,7 @@ class CrashMonitor::Workings {
 
   void resume() {
     const std::lock_guard lock(mutex_);
+    has_resumed_ = true;
     const std::set<AddressKey> young = node_.young_addresses(steady_now());
     const std::set<AddressKey> unsettled = strangers_.with_aliases(node_.unsettled_addresses());
     if ((young.size() + unsettled.size()) * vms_.size() > kMostSuspectedPairs) {
@@ -313,10 +314,8 @@ class CrashMonitor::Workings {
     if (effects.suspect_all) sweeper_.suspect_all();
     std::vector<SocketQuery> of_dead;
     for (const SocketQuery& query : effects.queries) {
-      if (query.state == SocketQuery::State::kAskedOfDead) {
-        if (const auto was = sweeper_.was_of_dead_vm(query))
-          of_dead.emplace_back(query).state =
-              *was ? SocketQuery::State::kWasDeads : SocketQuery::State::kWasNotDeads;
+      if (query.state == SocketQuery::State::kAskedOfDead && has_resumed_) {
+        if (const auto was = sweeper_.was_of_dead_vm(query)) of_dead.emplace_back(query).state = *was;
       }
       for (const auto& [name, vm] : vms_) {
         if (vm.is_addressed(query)) sweeper_.deliver(name, query);
@@ -461,7 +460,7 @@ class CrashMonitor::Workings {
     asio::post(loop_, [this, name, queries = std::move(queries)] {
       const std::lock_guard lock(mutex_);
       const auto found = vms_.find(name);
-      node_.relay(found == vms_.end() ? nullptr : &found->second, strangers_.addressed(queries),
+      node_.relay(found == vms_.end() ? nullptr : &found->second, strangers_.addressed(queries, steady_now()),
                   steady_now());
       commit();
     });
@@ -480,7 +479,7 @@ class CrashMonitor::Workings {
   const Gone gone_;
   std::optional<FleetSockets> transport_;
 
-  std::mutex mutex_;  // over the next eight, and the calls that change the sweeper
+  std::mutex mutex_;  // over the next nine, and the calls that change the sweeper
   Node node_;
   Strangers strangers_;
   Store store_;
@@ -490,6 +489,7 @@ class CrashMonitor::Workings {
   // Since when each record has been of a departed VM that is not registered, by its key and version.
   std::map<std::pair<AddressKey, uint64_t>, Time> unclaimed_;
   Time next_tick_ = kForever;  // as last given to the timer
+  bool has_resumed_ = false;   // until then, VMs that died unseen have yet to be restored
   const Time inherited_watch_ = store_.last_pulse();
   std::set<pid_t> found_ended_;  // at this worker's start
 

@@ -25,8 +25,9 @@ void Queries::note(const SocketQuery& reply) {
   const auto found = entries_.find(reply.cookie);
   if (found == entries_.end()) return;
   Finding& finding = found->second.finding;
-  if (reply.state == SocketQuery::State::kWasDeads || reply.state == SocketQuery::State::kWasNotDeads) {
+  if (reply.is_reply_of_dead()) {
     finding.is_claimed |= reply.state == SocketQuery::State::kWasDeads;
+    finding.may_be_dead |= reply.state == SocketQuery::State::kMayBeDeads;
     finding.disclaimed = std::max(finding.disclaimed, reply.asked);
     found->second.unanswered = 0;
     return;

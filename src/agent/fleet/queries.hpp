@@ -20,6 +20,7 @@ class Queries {
     Time last_miss = kNever;
     bool is_unknown = false;
     bool is_claimed = false;  // for a dead VM, by its host
+    bool may_be_dead = false;
     Time disclaimed = kNever;
   };
 

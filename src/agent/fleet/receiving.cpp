@@ -159,11 +159,14 @@ void Node::take_roster(const Message& roster) {
 // stays unacknowledged, and so is repeated, until it has either defended the VM or given way.
 void Node::take_update(const Incoming& update, OtherHost& peer, Time now) {
   const Message& message = update.message;
+  const uint64_t logged = directory_.log_end();
   std::map<AddressKey, const AddressRecord*> last_words;
   for (const AddressRecord& record : message.records) {
     learn(record, now);
     last_words[record.key] = &record;
   }
+  // What a correction makes this host say must reach its sender as soon as it reaches the others.
+  if (message.through == 0 && directory_.log_end() != logged) awaited_.erase(message.from);
   Message corrections;
   for (const auto& [key, record] : last_words) {
     const AddressRecord& known = *directory_.find(key);

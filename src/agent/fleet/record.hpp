@@ -112,7 +112,8 @@ struct SocketQuery {
                    // beginning
     kWasDeads,
     kWasNotDeads,
-    kPinged,  // is never sent: `flow.remote` has answered the ping that left at `asked`
+    kMayBeDeads,  // a dead VM may have had connections that its agent could not see
+    kPinged,      // is never sent: `flow.remote` has answered the ping that left at `asked`
   };
 
   State state = State::kAsked;
@@ -126,6 +127,10 @@ struct SocketQuery {
   uint64_t cookie = 0;
   Time asked{};     // by the asker's clock
   Endpoint host{};  // that it came from. This is not sent
+
+  [[nodiscard]] bool is_reply_of_dead() const {
+    return state > State::kAskedOfDead && state < State::kPinged;
+  }
 };
 
 // How far silence counts against a peer.
@@ -157,8 +162,9 @@ struct Ruling {
   bool rests_on_asking = false;
   Time drained_by = kNever;   // the last packets of the address's dead last owner had come by then
   bool wants_ping = false;    // to show that no queue is in front of the peer's host
-  bool awaits_queue = false;  // a question on a closed socket's last bytes may still be in one
+  bool awaits_queue = false;  // a question on a closed socket's last bytes may still be in one, or in a pause
   bool needs_claim = false;   // the death counts only for the connections that the dead VM's host names
+  bool takes_maybe = false;   // or that it cannot rule out, since the VM had the peer's very address
   bool has_agent = false;     // which can be asked about single connections
 };
 

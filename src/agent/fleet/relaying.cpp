@@ -29,7 +29,7 @@ void Node::relay(const LocalVm* vm, const std::vector<SocketQuery>& queries, Tim
       const AddressRecord* dead = directory_.find({query.tenant, query.flow.local.address});
       if (dead == nullptr || dead->fate != VmFate::kDead || dead->host != self_) continue;
       query.incarnation = dead->incarnation;
-    } else if (query.state == State::kWasDeads || query.state == State::kWasNotDeads) {
+    } else if (query.is_reply_of_dead()) {
       // The host replies, and no VM.
     } else if (vm == nullptr || (query.state != State::kAsked && vm->departed)) {
       continue;

@@ -57,7 +57,8 @@ void SweepPlanner::note_reply(const SocketQuery& reply, Time now) {
   if (found == cases_.end()) return;
   OpenCase& open = found->second;
   open.queries.note(reply);
-  if (reply.state == SocketQuery::State::kGone || reply.state == SocketQuery::State::kWasDeads)
+  if (reply.state == SocketQuery::State::kGone ||
+      (reply.is_reply_of_dead() && reply.state != SocketQuery::State::kWasNotDeads))
     open.due = std::min(open.due, now + kGrain);
 }
 
@@ -180,12 +181,12 @@ bool SweepPlanner::hear(const Address& peer, std::vector<const ListedSocket*>& s
     orders.pings.push_back(peer);
     hearing.look_again(hearing.now + kAnswerDelay);
   }
+  if (ruling.needs_claim) spare_unclaimed(sockets, hearing, orders);
   // An answer before this would look like the dead VM's last words, and the next would come 500 ms later.
   if (const Time first_question = ruling.reset_before + kGrain; hearing.now < first_question) {
     hearing.look_again(first_question);
     return false;
   }
-  if (ruling.needs_claim) spare_unclaimed(sockets, hearing, orders);
   spare_finished(sockets, hearing);
   spare_strangers(sockets, hearing);
   if (sockets.empty()) return false;
@@ -229,15 +230,16 @@ void SweepPlanner::note_elders(Hearing& hearing) {
 }
 
 // The dead VM only stands in for the peer. While there is a presumption too, that alone is looked into.
+// Otherwise each socket that its host claims is asked whenever it falls silent, for as long as it lasts.
 void SweepPlanner::spare_unclaimed(std::vector<const ListedSocket*>& sockets, Hearing& hearing,
                                    SweepOrders& orders) {
   Ruling& ruling = hearing.ruling;
   Queries& queries = hearing.open.queries;
   for (const ListedSocket* socket : sockets) {
     const Queries::Finding finding = queries.finding(socket->cookie);
-    if (!hearing.predates_death(*socket) || finding.is_claimed || finding.disclaimed >= ruling.reset_before)
-      continue;
-    if (queries.try_to_ask(socket->cookie, hearing.now, hearing.now + kGrain))
+    if (socket->connecting || finding.is_claimed || finding.disclaimed >= ruling.reset_before) continue;
+    const Time first = std::max(hearing.now, ruling.reset_before + kGrain);
+    if (queries.try_to_ask(socket->cookie, first, hearing.now + kGrain))
       orders.queries_of_dead.push_back(socket);
     hearing.look_again(queries.next_try(socket->cookie));
   }
@@ -245,7 +247,15 @@ void SweepPlanner::spare_unclaimed(std::vector<const ListedSocket*>& sockets, He
     ruling.reset_before = kNever;
     return;
   }
-  std::erase_if(sockets, [&](const ListedSocket* each) { return !queries.finding(each->cookie).is_claimed; });
+  std::erase_if(sockets, [&](const ListedSocket* each) {
+    const Queries::Finding finding = queries.finding(each->cookie);
+    return !finding.is_claimed &&
+           !(finding.may_be_dead && ruling.takes_maybe && hearing.predates_death(*each));
+  });
+  if (!std::ranges::all_of(sockets, &ListedSocket::finished)) hearing.look_again(hearing.now + kAnswerDelay);
+  ruling = {.reset_before = hearing.listing.began - kLately, .exited = true};
+  if (!sockets.empty()) hearing.look_for_link();
+  ruling.awaits_queue = hearing.now < hearing.open.unplugged + kAskingASuccessor;
   hearing.sockets = sockets;
 }
 

@@ -155,12 +155,14 @@ class Sweeper::SweepingThread {
   // The host's own namespace outlives any process.
   void silence(const Sparing& spare) {
     std::vector<DeadConnections::Beginnings> had;
+    bool are_all = false;
     try {
       if (!is_hosts_) common_->pass_on(name_, tenant_, territory_.silence(spare, &had));
+      are_all = !is_hosts_ && territory_.shows_every_connection();
     } catch (const std::exception& error) {
       log::warning("connections_not_reset", {{"vm", name_}, {"error", error.what()}});
     }
-    common_->dead.add(had);
+    common_->dead.add(had, are_all, steady_now());
   }
 
   void sweep() {
@@ -261,8 +263,8 @@ void Sweeper::note_crash(const std::string& name, const Sparing& spare) {
   });
 }
 
-std::optional<bool> Sweeper::was_of_dead_vm(const SocketQuery& query) const {
-  return common_->dead.had({query.unacknowledged, query.expected});
+std::optional<SocketQuery::State> Sweeper::was_of_dead_vm(const SocketQuery& query) const {
+  return common_->dead.had({query.unacknowledged, query.expected}, steady_now());
 }
 
 uint64_t Sweeper::sockets_reset() const {

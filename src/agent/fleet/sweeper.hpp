@@ -47,7 +47,7 @@ class Sweeper {
   void note_crash(const std::string& name, const Sparing& spare = {});
 
   // Of the VMs that `note_crash` has named. See DeadConnections::had.
-  [[nodiscard]] std::optional<bool> was_of_dead_vm(const SocketQuery& query) const;
+  [[nodiscard]] std::optional<SocketQuery::State> was_of_dead_vm(const SocketQuery& query) const;
   [[nodiscard]] uint64_t sockets_reset() const;
   [[nodiscard]] uint64_t sockets_challenged() const;
 

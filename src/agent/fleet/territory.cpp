@@ -166,6 +166,15 @@ std::vector<SocketQuery> Territory::silence(const Sparing& spare,
   return words;
 }
 
+bool Territory::shows_every_connection() const {
+  sockets::Counters counters = sockets::counters_of_netns(netns_.get());
+  // A packet for an address that the kernel lacks is a sandbox's, which has a stack of its own.
+  constexpr std::array kTraces{"IpForwDatagrams", "Ip6OutForwDatagrams",   "IpInAddrErrors",
+                               "Ip6InAddrErrors", "TcpExtTCPAbortOnClose", "TcpExtTCPAbortOnData"};
+  return sockets::bpf_refusal() == 0 &&
+         std::ranges::all_of(kTraces, [&](const char* name) { return counters[name] == 0; });
+}
+
 std::vector<SocketQuery> Territory::queries_about(const SweepOrders& orders, Time now) {
   if (orders.queries.empty() && orders.queries_of_dead.empty()) return {};
   const base::NetnsVisit visit(netns_.get());

@@ -27,6 +27,8 @@ class Territory {
   // `had` gets all of the VM's connections, whether held or closed.
   std::vector<SocketQuery> silence(const Sparing& spare = {},
                                    std::vector<DeadConnections::Beginnings>* had = nullptr);
+  // False if some may end beyond its sockets, or have gone with a reset that its peer never got.
+  [[nodiscard]] bool shows_every_connection() const;
   // Each of these leaves out what it cannot tell now.
   std::vector<SocketQuery> queries_about(const SweepOrders& orders, Time now);
   std::vector<SocketQuery> replies_to(std::vector<SocketQuery> queries);

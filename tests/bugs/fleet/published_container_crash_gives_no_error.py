@@ -7,19 +7,15 @@ its host lives, and the client gets no error.
 
 import time
 
-from hosts import CONTROL, OWN, Host, Vm, in_time, need, run, sh, told
+from hosts import CONTROL, OWN, Host, Vm, in_time, need, run, told
+from ports import publish
 
 
 def case():
     one, two = Host(1), Host(2)
     client = Vm("client", one, "192.0.2.101").add(OWN)
     server = Vm("server", two, "172.17.0.2").add("--tenant host-other")
-    sh(
-        f"set -e; ip -n {two.ns} addr add 172.17.0.1/24 dev hub0; ip -n {server.ns} route add default via 172.17.0.1;"
-        f"ip netns exec {two.ns} sh -c 'echo 1 > /proc/sys/net/ipv4/ip_forward';"
-        f"ip netns exec {two.ns} nft 'table ip ports {{ chain in {{ type nat hook prerouting priority -100;"
-        " ip daddr 192.0.2.2 tcp dport 7000 dnat to 172.17.0.2; }; }'"
-    )
+    publish(two, server)
     server("serve()")
     need(client("dial('c', '192.0.2.2')") == "ok", "no connection")
     client("block('c')")

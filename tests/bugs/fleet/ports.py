@@ -1,0 +1,50 @@
+"""Containers behind a published port, their neighbours, and a slow reader."""
+
+import subprocess
+
+from hosts import LAB, sh
+
+# For a Vm. It pauses after each read, and says what came.
+READER = """
+def read(k, pause):
+    n = 0
+    try:
+        while d := S[k].recv(16384): n += len(d); time.sleep(pause)
+    except OSError as e: return f'{n} bytes and {name_of(e)}'
+    return f'{n} bytes and EOF'
+"""
+WHOLE = "2000000 bytes and EOF"
+
+
+def publish(host, vm):
+    """As a container engine does: a gateway address on the bridge, and DNAT from the host's address."""
+    sh(f"ip -n {host.ns} addr add 172.17.0.1/24 dev hub0", False)
+    sh(
+        f"set -e; ip -n {vm.ns} route add default via 172.17.0.1;"
+        f"ip netns exec {host.ns} sh -c 'echo 1 > /proc/sys/net/ipv4/ip_forward';"
+        f"ip netns exec {host.ns} nft 'table ip ports {{ chain in {{ type nat hook prerouting priority -100;"
+        f" ip daddr 192.0.2.{host.number} tcp dport 7000 dnat to {vm.addresses[0]}:7000; }}; }}'"
+    )
+
+
+def jobs(host, count):
+    """Idle containers of that host. Returns their processes."""
+    made = []
+    for number in range(count):
+        made.append(subprocess.Popen(["sleep", "600"]))
+        sh(f"ip netns add {LAB}-job{number}")
+        host.nw(
+            f"vm add job{number} --netns /run/netns/{LAB}-job{number} --address 172.17.0.{10 + number}"
+            f" --tenant host-other --pid {made[-1].pid}"
+        )
+    return made
+
+
+def deliver_after_exit(client, server, address, pause):
+    """The server writes 2 MB, closes and exits. Its kernel goes on delivering to the client's slow reader."""
+    server("S.update(l=socket.create_server(('', 7000)))")
+    client(READER + f"S['c'] = socket.create_connection(('{address}', 7000)); background('c', lambda: read('c', {pause}))")
+    server("c = S['l'].accept()[0]; c.setsockopt(1, 32, 4 << 20); c.sendall(bytes(2000000)); c.close()\n")
+    server.program.stdin.close()
+    if server.program.wait() != 0:
+        raise RuntimeError("the server failed")
