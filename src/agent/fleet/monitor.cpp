@@ -250,6 +250,14 @@ class CrashMonitor::Workings {
     });
   }
 
+  bool has_owner(const MonitoredVm& vm) {
+    const std::lock_guard lock(mutex_);
+    return std::ranges::any_of(keys_of(vm), [&](const AddressKey& key) {
+      const AddressRecord* known = node_.directory().find(key);
+      return known != nullptr && known->fate == VmFate::kRunning;
+    });
+  }
+
   void introduce(const std::vector<Endpoint>& hosts) {
     if (identity_.alone) return;
     std::vector<Endpoint> seeds = identity_.seeds;
@@ -540,6 +548,10 @@ void CrashMonitor::lose(const MonitoredVm& vm, Exit exit) {
 
 bool CrashMonitor::is_on_record(const MonitoredVm& vm) const {
   return workings_->is_on_record(vm);
+}
+
+bool CrashMonitor::has_owner(const MonitoredVm& vm) const {
+  return workings_->has_owner(vm);
 }
 
 void CrashMonitor::introduce(const std::vector<Endpoint>& hosts) {

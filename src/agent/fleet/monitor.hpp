@@ -82,6 +82,9 @@ class CrashMonitor {
   // Whether the fleet has each of the VM's addresses as this incarnation's, and has not seen it end.
   [[nodiscard]] bool is_on_record(const MonitoredVm& vm) const;
 
+  // Whether a running VM, on any host, has one of these addresses.
+  [[nodiscard]] bool has_owner(const MonitoredVm& vm) const;
+
   // More hosts to ask for the fleet, like `peers`. Each call replaces the last one's.
   void introduce(const std::vector<sockets::Endpoint>& hosts);
   // Waits a moment for the state files to be written, before an orderly stop.

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""A container behind a published port exits, and its kernel delivers 2 MB to a slow reader with the default tenant. Other
-containers of its host stop meanwhile, 50 ms apart, and the reader is paused for 2 s afterwards. The stream is cut short.
+"""A container behind a published port exits, and its kernel delivers 2 MB to a slow reader with the default tenant. The reader
+is paused for 3 s, and another container of the server's host ends meanwhile. The stream is cut short.
 
-`control`: they do not stop, and nothing is paused.
+`control`: no other container ends.
 """
 
 import time
@@ -16,12 +16,13 @@ def case():
     client, server = Vm("client", one, "192.0.2.101").add(OWN), Vm("server", two, "172.17.0.2")
     server.process = server.program
     server.add("--tenant host-other"), publish(two, server)
-    others = jobs(two, 40)
+    [job] = jobs(two, 1)
     deliver_after_exit(client, server, "192.0.2.2", 0.06)
-    time.sleep(0.5)
-    for job in [] if CONTROL else others:
-        job.terminate(), job.wait(), time.sleep(0.05)
-    client.plug(CONTROL), time.sleep(2), client.plug(True)
+    time.sleep(1.5)
+    client.plug(False), time.sleep(0.3)
+    if not CONTROL:
+        job.terminate()
+    time.sleep(2.7), client.plug(True)
     end = client("outcome('c', 30)")
     print(f"expected: {WHOLE}; came:", end and end[0])
     return bool(end) and end[0] == WHOLE
