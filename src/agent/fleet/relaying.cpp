@@ -25,12 +25,14 @@ bool LocalVm::is_addressed(const SocketQuery& query) const {
 void Node::relay(const LocalVm* vm, const std::vector<SocketQuery>& queries, Time now) {
   std::map<Endpoint, std::vector<SocketQuery>> by_host;
   for (SocketQuery query : queries) {
+    if (query.is_reply_of_dead()) {
+      if (detector_.reachable().contains(query.host)) by_host[query.host].push_back(query);
+      continue;
+    }
     if (query.state == State::kSilenced) {
       const AddressRecord* dead = directory_.find({query.tenant, query.flow.local.address});
       if (dead == nullptr || dead->fate != VmFate::kDead || dead->host != self_) continue;
       query.incarnation = dead->incarnation;
-    } else if (query.is_reply_of_dead()) {
-      // The host replies, and no VM.
     } else if (vm == nullptr || (query.state != State::kAsked && vm->departed)) {
       continue;
     }
