@@ -35,3 +35,15 @@ The rules and the four verdicts are those of [the first check](changed-tests-0.4
 | `reload_loses_tcp_totals.py` | Its sink starts after the rest of 2 s. | **As strict.** The bytes, the wait before the reload and the bar are the same. |
 | `drop_in_makes_an_ordering_cycle.py`, `exec_after_remove_resets_connection.py`, `child_of_an_heir_that_closed_its_set_hears_nothing.py`, `held_lock_keeps_host_on_tcp.py`, `test_agent_memory.py`, `test_systemd.py`, `test_running_programs.py`, `test_mixed_fleet.py`, `test_absent_agent.py`, the fleet's scripts, `pair.py`, `rig.py` | Code has moved into shared files, with the old values as defaults. | **As strict.** No check was removed. |
 | `recovery_test.cpp`, `sweeper_test.cpp`, `turn_test.cpp`, the fleet's simulation | They follow new fields, or have stubs and hooks. | **As strict.** No limit or check changed. |
+
+## That model's own changes
+
+Another model checked these.
+
+| Test | Change | Finding |
+|---|---|---|
+| `filter_on_arguments_loses_wake_up.sh` | The launcher vouches for its filter itself. | **As strict.** It fails on 0.3.0, and the launcher's next program still has the library. As before, nothing in it asserts that. |
+| `test_generated_code.py` | Code in a file with no call now expects TCP. | **Follows TCP.** The bytes are still checked, and their count is bounded on both sides. |
+| `outside_launcher_prints_preload_error.sh`, `inherited_ban_on_rdtsc_kills_musl_program.py` | They have more cases. | **As strict.** The first case of each is the old one, and each fails without its fix. |
+
+After that check, the program of `N56_descriptor_numbers_are_skipped.sh` moved to `numbers.sh`, and now sets the limit that it already has. It still fails without its fix.
