@@ -144,3 +144,6 @@ Every series, each with fresh seeds, on 32 cores with a load average of 30 to 16
 Repeating the cases under the same load found more than the sequences did: two races in the product
 ([lost-bytes.md](lost-bytes.md), [echoes.md](echoes.md)), and a case that was wrong. It bound a port that `connect` had picked, which may also be an
 older connection's. On plain TCP that failed 142 times in 20,000 beside 100 sockets in `TIME_WAIT`.
+
+Release 0.3.0 then gave CI a fixed seed. With the stricter steps above, 210,000 fresh sequences on four builds of 0.4.0 had no difference: a third
+of each mix, on three busy cores, with 90,105 migrations, 16,550 short writes and 13,373 sleeps. So CI draws fresh ones again, and prints the seed.

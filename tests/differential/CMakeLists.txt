@@ -32,7 +32,6 @@ target_link_libraries(differential_driver PRIVATE differential_calls rapidcheck)
 include(../support/pytest.cmake)
 add_pytest(differential.static test_cases.py SELECT raw_front_end PROCESSORS 8 TIMEOUT 1500)
 add_pytest(differential.cases test_cases.py SELECT "not raw_front_end" PROCESSORS 8 TIMEOUT 1500)
-# A change is judged on the same sequences as the one before it. Run by itself, the file draws fresh ones.
-add_pytest(differential.sequences test_sequences.py PROCESSORS 8 TIMEOUT 1500 ENVIRONMENT NEARWIRE_SEED=1)
+add_pytest(differential.sequences test_sequences.py PROCESSORS 8 TIMEOUT 1500)
 add_pytest(differential.footprint test_footprint.py)
 add_pytest(differential.absent_agent test_absent_agent.py)

@@ -54,6 +54,7 @@ def run_driver(lab, shard, seed, count, mix):
 def test_sequences_give_the_kernels_answers(make_lab, mix, usual_count, least_on_rings):
     count = int(os.environ.get("NEARWIRE_SEQUENCES", usual_count))
     seed = int(os.environ.get("NEARWIRE_SEED", random.randrange(2**32)))
+    print(f"NEARWIRE_SEED={seed} NEARWIRE_SHARDS={SHARDS}", flush=True)
     lab = make_lab(2, 2 * SHARDS)
     drivers = in_shards(lambda shard: run_driver(lab, shard, seed + shard, -(-count // SHARDS), mix))
     if failed := [driver.output() for driver in drivers if driver.returncode != 0]:
