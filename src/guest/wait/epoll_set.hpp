@@ -57,6 +57,7 @@ struct alignas(64) EpollSet : File {
   ScannedChannel scanned[kMostScanned];  // *
 
   SlabPlace slab;
+  bool has_watched_connection;                        // so a channel may have been made for it
   MappingSet mappings;                                // * every channel that it listens to
   MappingSet unscanned;                               // * those of them that are not in `scanned`
   uint32_t guests_watches;                            // how many

@@ -300,6 +300,7 @@ class Control {
     watch.next_of_target = std::exchange(target_->watches, &watch);
     if (Socket* socket = socket_of(watch)) {
       socket->offering.lane = 1 + set_.slab.index % kSleepersLanes;
+      set_.has_watched_connection |= !socket->is(State::kListening);
       has_news_ = choose_reporter(watch, *socket, may_hear);
     } else {
       make_guests(watch, true);  // as every watch on a set is
@@ -548,7 +549,7 @@ EpollSet* new_epoll_set() {
   const Locked locked(set->lock);
   set->thread = 0;
   set->bells_apart = -1;
-  set->is_mixed = set->is_seen_outside = set->has_one_shots = false;
+  set->is_mixed = set->is_seen_outside = set->has_one_shots = set->has_watched_connection = false;
   return set;
 }
 
