@@ -4,6 +4,6 @@ A model found it, as an independent tester of [an earlier fix](twin_elsewhere_re
 
 **Cause.** Every death had to be claimed by its host, also one that was only presumed from that host's silence or reboot.
 
-**Fix.** Such a death counts by the address, as the silence itself does. So does one whose host falls silent just after reporting it.
+**Fix.** Such a death counts by the address, as the silence itself does.
 
 **Test.** `tests/bugs/fleet/failover_hides_host_crash_from_default_tenant.py`

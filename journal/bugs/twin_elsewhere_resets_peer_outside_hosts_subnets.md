@@ -14,7 +14,7 @@ partner's agent asks it about each socket to that address. No packet goes on any
 Proving each connection's other end while both live would also cover [a silent host](twins_silent_host_resets_paused_outsider.md). It was not built,
 since it needs a listing of every container's sockets each second, and would still miss the younger ones.
 
-**Cost.** Where the host [cannot tell](nested_containers_crash_gives_default_tenant_no_error.md), the address still decides. A host of release 0.3.0 does not reply, and no error comes,
-as under that release. Each container's end takes one listing of its sockets, and one query for each connection to its host's address.
+**Cost.** Where the host [cannot tell](nested_containers_crash_gives_default_tenant_no_error.md), the address still decides. So it does if the host
+[does not reply](host_that_stops_after_a_death_hangs_default_tenant.md). Each container's end takes one listing of its sockets, and one query for each connection to its host's address.
 
 **Test.** `tests/bugs/fleet/twin_elsewhere_resets_peer_outside_hosts_subnets.py`

@@ -1,5 +1,7 @@
 #include "agent/fleet/dead_connections.hpp"
 
+#include "agent/fleet/message.hpp"
+
 namespace nearwire::fleet {
 namespace {
 
@@ -9,6 +11,11 @@ constexpr size_t kMostKept = 1 << 17;
 constexpr Time kRecent = 10s;
 
 }  // namespace
+
+DeadConnections::Beginnings DeadConnections::hash_of_ends(const sockets::Flow& flow) {
+  const uint64_t hash = hash_of({reinterpret_cast<const char*>(&flow), sizeof flow});
+  return {static_cast<uint32_t>(hash >> 32), static_cast<uint32_t>(hash)};
+}
 
 void DeadConnections::expect() {
   const std::lock_guard lock(mutex_);
@@ -24,15 +31,18 @@ void DeadConnections::add(const std::vector<Beginnings>& sockets, bool are_all, 
 }
 
 // A writer may count its SYN as a byte, which its reader does not.
-std::optional<SocketQuery::State> DeadConnections::had(const Beginnings& partner, Time now) {
+std::optional<SocketQuery::State> DeadConnections::had(const SocketQuery& partner, Time now) {
   using enum SocketQuery::State;
   const std::lock_guard lock(mutex_);
   for (const uint32_t own_syn : {0, 1}) {
     for (const uint32_t partners_syn : {0, 1}) {
-      if (known_.contains({partner.second - own_syn, partner.first + partners_syn})) return kWasDeads;
+      if (known_.contains({partner.expected - own_syn, partner.unacknowledged + partners_syn}))
+        return kWasDeads;
     }
   }
   if (expected_ != 0) return std::nullopt;
+  // A next owner may have a connection with the same ends.
+  if (known_.contains(hash_of_ends(partner.flow.reversed()))) return kMayBeDeads;
   return now - last_whole_ < kRecent && now - last_partial_ >= kRecent ? kWasNotDeads : kMayBeDeads;
 }
 

@@ -1,6 +1,6 @@
 // The connections that this host's dead VMs had, for the agents of partners that cannot tell whose address
 // they talk to: see strangers.hpp. A connection is known by the numbers at which its two streams began, which
-// hold through any translation of addresses.
+// hold through any translation of addresses, and by its ends, which hold when a socket is rebuilt.
 #pragma once
 
 #include <deque>
@@ -19,11 +19,14 @@ class DeadConnections {
   // Of the stream that a socket sent, and of the one that it received.
   using Beginnings = std::pair<uint32_t, uint32_t>;
 
+  // Stands for the connection in the same table.
+  static Beginnings hash_of_ends(const sockets::Flow& flow);
+
   // Each call of the first is followed by one of the second, once the VM's sockets have been listed.
   void expect();
   void add(const std::vector<Beginnings>& sockets, bool are_all, Time now);
   // Whether one of them was the other end of `partner`. Nothing if it is too early to say no.
-  std::optional<SocketQuery::State> had(const Beginnings& partner, Time now);
+  std::optional<SocketQuery::State> had(const SocketQuery& partner, Time now);
 
  private:
   std::mutex mutex_;

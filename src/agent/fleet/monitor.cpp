@@ -468,7 +468,7 @@ class CrashMonitor::Workings {
     asio::post(loop_, [this, name, queries = std::move(queries)] {
       const std::lock_guard lock(mutex_);
       const auto found = vms_.find(name);
-      node_.relay(found == vms_.end() ? nullptr : &found->second, strangers_.addressed(queries, steady_now()),
+      node_.relay(found == vms_.end() ? nullptr : &found->second, strangers_.addressed(queries),
                   steady_now());
       commit();
     });

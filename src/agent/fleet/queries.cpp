@@ -21,6 +21,11 @@ bool Queries::try_to_ask(uint64_t cookie, Time first, Time now) {
   return true;
 }
 
+bool Queries::is_ignored(uint64_t cookie) const {
+  const auto found = entries_.find(cookie);
+  return found != entries_.end() && found->second.unanswered > 2;
+}
+
 void Queries::note(const SocketQuery& reply) {
   const auto found = entries_.find(reply.cookie);
   if (found == entries_.end()) return;

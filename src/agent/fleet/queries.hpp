@@ -28,6 +28,8 @@ class Queries {
   bool try_to_ask(uint64_t cookie, Time first, Time now);
   // When `try_to_ask` will next agree.
   [[nodiscard]] Time next_try(uint64_t cookie) const { return entries_.at(cookie).due; }
+  // The last two queries have had no reply.
+  [[nodiscard]] bool is_ignored(uint64_t cookie) const;
   void note(const SocketQuery& reply);
   // Misses before that count no longer.
   void note_heard(uint64_t cookie, Time time);

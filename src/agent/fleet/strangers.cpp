@@ -20,6 +20,14 @@ Address address_in(const sockaddr& name) {
   return Endpoint::from(whole).address;
 }
 
+// The last at that address, if a host saw it. One with no version was presumed, or came after the news of a
+// next owner.
+const AddressRecord* witnessed_death(const Directory::Dossier& vm) {
+  const AddressRecord* death = vm.record.fate == VmFate::kDead ? &vm.record : vm.death ? &*vm.death : nullptr;
+  if (death == nullptr || !death->is_seen_death() || death->version == 0) return nullptr;
+  return death != &vm.record && death->since < vm.predecessor_died ? nullptr : death;
+}
+
 }  // namespace
 
 bool is_in_private_subnet(const Address& peer, const Address& fleet_address) {
@@ -64,18 +72,6 @@ bool Strangers::is_fresh_doubt(const Directory::Dossier& vm, Time now) const {
   return !silence || now < silence->began + patience_ + kLongestDoubt;
 }
 
-// The last at that address, if a host saw it and has had the time to say which connections the VM had. One
-// with no version was presumed, or came after the news of a next owner.
-const AddressRecord* Strangers::witnessed_death(const Directory::Dossier& vm, Time now) const {
-  const AddressRecord* death = vm.record.fate == VmFate::kDead ? &vm.record : vm.death ? &*vm.death : nullptr;
-  if (death == nullptr || !death->is_seen_death() || death->version == 0) return nullptr;
-  if (death != &vm.record && death->since < vm.predecessor_died) return nullptr;
-  const auto silence = node_.detector().silence_of(death->host.endpoint);
-  const bool was_cut_short =
-      silence && silence->began < death->since + Detector::kPatience && now >= silence->began + patience_;
-  return was_cut_short ? nullptr : death;
-}
-
 std::vector<const Directory::Dossier*> Strangers::stand_ins(const Address& peer) {
   if (!by_address_) {
     by_address_.emplace();
@@ -101,7 +97,7 @@ Ruling Strangers::rule(const Address& peer, const LocalVm& vm, Time now) {
   for (const Directory::Dossier* known : stand_ins(peer)) {
     // What the container hears is no sign of that VM's life.
     const Ruling ruling = node_.consult(known->record.key, kNever, vm, now);
-    const bool can_be_asked = witnessed_death(*known, now) != nullptr;
+    const bool can_be_asked = witnessed_death(*known) != nullptr;
     // A departed container may be in its blackout while the dead VM delivers. Its new host will ask.
     const bool counts = can_be_asked ? !vm.departed : known->record.key.address == peer;
     if (counts && ruling.reset_before > worst.reset_before) {
@@ -119,7 +115,7 @@ Ruling Strangers::rule(const Address& peer, const LocalVm& vm, Time now) {
   return worst;
 }
 
-std::vector<SocketQuery> Strangers::addressed(const std::vector<SocketQuery>& queries, Time now) {
+std::vector<SocketQuery> Strangers::addressed(const std::vector<SocketQuery>& queries) {
   std::vector<SocketQuery> all;
   std::map<Address, std::set<Endpoint>> hosts_by_peer;
   for (const SocketQuery& query : queries) {
@@ -131,7 +127,7 @@ std::vector<SocketQuery> Strangers::addressed(const std::vector<SocketQuery>& qu
     auto& [peer, hosts] = *entry;
     if (is_new) {
       for (const Directory::Dossier* known : stand_ins(peer)) {
-        if (const AddressRecord* death = witnessed_death(*known, now)) hosts.insert(death->host.endpoint);
+        if (const AddressRecord* death = witnessed_death(*known)) hosts.insert(death->host.endpoint);
       }
     }
     for (const Endpoint& host : hosts) all.emplace_back(query).host = host;

@@ -28,11 +28,10 @@ class Strangers {
   [[nodiscard]] bool covers(const AddressKey& peer) const;
   Ruling rule(const Address& peer, const LocalVm& vm, Time now);
   // Has each question about a dead VM go to every host that may have had it.
-  std::vector<SocketQuery> addressed(const std::vector<SocketQuery>& queries, Time now);
+  std::vector<SocketQuery> addressed(const std::vector<SocketQuery>& queries);
 
  private:
   std::vector<const Directory::Dossier*> stand_ins(const Address& peer);
-  [[nodiscard]] const AddressRecord* witnessed_death(const Directory::Dossier& vm, Time now) const;
   [[nodiscard]] bool is_fresh_doubt(const Directory::Dossier& vm, Time now) const;
 
   Node& node_;

@@ -249,8 +249,8 @@ void SweepPlanner::spare_unclaimed(std::vector<const ListedSocket*>& sockets, He
   }
   std::erase_if(sockets, [&](const ListedSocket* each) {
     const Queries::Finding finding = queries.finding(each->cookie);
-    return !finding.is_claimed &&
-           !(finding.may_be_dead && ruling.takes_maybe && hearing.predates_death(*each));
+    const bool may_be_dead = finding.may_be_dead || queries.is_ignored(each->cookie);
+    return !finding.is_claimed && !(may_be_dead && ruling.takes_maybe && hearing.predates_death(*each));
   });
   if (!std::ranges::all_of(sockets, &ListedSocket::finished)) hearing.look_again(hearing.now + kAnswerDelay);
   ruling = {.reset_before = hearing.listing.began - kLately, .exited = true};

@@ -264,7 +264,7 @@ void Sweeper::note_crash(const std::string& name, const Sparing& spare) {
 }
 
 std::optional<SocketQuery::State> Sweeper::was_of_dead_vm(const SocketQuery& query) const {
-  return common_->dead.had({query.unacknowledged, query.expected}, steady_now());
+  return common_->dead.had(query, steady_now());
 }
 
 uint64_t Sweeper::sockets_reset() const {

@@ -146,6 +146,7 @@ std::vector<SocketQuery> Territory::silence(const Sparing& spare,
   if (had != nullptr) {
     const base::NetnsVisit visit(netns_.get());
     const auto note = [&](const ListedSocket& socket) {
+      had->push_back(DeadConnections::hash_of_ends(socket.flow));
       if (const auto numbers = sockets::read_sequences(socket.flow, socket.interface))
         had->push_back(beginnings_of(*numbers));
     };
