@@ -104,7 +104,8 @@ void Discovery::await_connection(const std::string& name, std::optional<int64_t>
   const Netns netns(folder_ / name);
   sockets::Counters of = sockets::counters_of_netns(netns.descriptor.get());
   const int64_t now = of["TcpActiveOpens"] + of["TcpPassiveOpens"];
-  if (now != made.value_or(now)) {
+  if (now != made.value_or(now) &&
+      !registry_.has_owner({name, "", sockets::addresses_of_netns(netns.descriptor.get()), tenant_})) {
     followed_.erase(name);
     return follow(name);
   }

@@ -14,8 +14,8 @@ class Discovery {
  public:
   Discovery(asio::io_context& loop, Registry& registry, std::filesystem::path folder, std::string tenant);
 
-  // Call it before a VM is removed as crashed. If it was discovered, it is registered again once it has made
-  // a connection. Sooner, it could take its addresses from a next run on another host.
+  // Call it before a VM is removed as crashed. If it was discovered, it is registered again once it makes
+  // a connection while no other VM has its addresses.
   void expect_next_run(const std::string& name);
 
  private:

@@ -146,6 +146,10 @@ Vm& Registry::vm(const std::string& name) const {
   return *found->second.vm;
 }
 
+bool Registry::has_owner(const control::VmSpec& spec) const {
+  return crashes_.has_owner(monitored(spec, 0));
+}
+
 std::vector<VmRecord> Registry::records() const {
   std::vector<VmRecord> records;
   records.reserve(members_.size());

@@ -77,6 +77,8 @@ class Registry {
 
   [[nodiscard]] const std::map<std::string, Member>& members() const { return members_; }
   [[nodiscard]] Vm& vm(const std::string& name) const;
+  // Whether a running VM of the tenant, on any host, has one of the addresses.
+  [[nodiscard]] bool has_owner(const control::VmSpec& spec) const;
   [[nodiscard]] bool has_departed(const std::string& name) const {
     return vm(name).departed && !members_.at(name).is_sealing;
   }
