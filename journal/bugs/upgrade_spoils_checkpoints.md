@@ -10,4 +10,8 @@ A model found it, as an independent tester.
 need one, another host would lack them, and 0.3.0's containers have the old path. The failure is visible, and the image restores once its
 release is installed again.
 
+The runtime could also copy its files into each image, and mount those at the restore. That would help only checkpoints that this release makes, would
+run programs from an image as Nearwire's own, and needs a folder that outlives the image. [The other order of events](checkpoint_after_upgrade_loses_container.md) lost
+the container for good, and is now refused.
+
 **Test.** `tests/bugs/debian/upgrade_spoils_checkpoints.py`

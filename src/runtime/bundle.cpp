@@ -215,6 +215,13 @@ std::optional<control::VmSpec> Bundle::vm(int pid) const {
   return vm.addresses.empty() ? std::nullopt : std::optional(vm);
 }
 
+bool Bundle::has_replaced_files(int pid) const {
+  const std::string prefix = mounted_prefix();
+  std::error_code absent;
+  return !prefix.empty() &&
+         fs::hard_link_count(fmt::format("/proc/{}/root{}{}", pid, prefix, kLauncher), absent) == 0;
+}
+
 std::optional<std::string> Bundle::own_preload_if_hidden(const json& process, int pid) const {
   const std::string prefix = mounted_prefix();
   const std::string library = library_under(prefix);

@@ -33,6 +33,8 @@ class Bundle {
   [[nodiscard]] std::optional<std::string> own_preload_if_hidden(const nlohmann::json& process,
                                                                  int pid) const;
   [[nodiscard]] const nlohmann::json& first_process() const { return config_.at("process"); }
+  // Whether Nearwire has been installed anew since the container, whose first process is `pid`, was made.
+  [[nodiscard]] bool has_replaced_files(int pid) const;
 
  private:
   [[nodiscard]] std::string annotation(const std::string& key) const;

@@ -7,6 +7,7 @@
 //   delete   removes the container from the agent
 //
 // A `restore` stands for `create` and `start`. After a `checkpoint` the container is removed, with no resets.
+// One that could not be restored is refused.
 //
 // Whatever goes wrong there, the real runtime is still called, and the container runs on plain TCP.
 #include <fcntl.h>
@@ -145,6 +146,15 @@ void prepare(Arguments& call, const std::string& runtime) try {
   complain(call, error);
 }
 
+// CRIU would end the container, and leave an image that it cannot restore.
+bool checkpoint_is_doomed(const Arguments& call, const std::string& runtime) try {
+  const json state = state_of(runtime, call);
+  return !state.is_null() &&
+         Bundle(state.at("bundle").get<std::string>()).has_replaced_files(state.at("pid"));
+} catch (const std::exception&) {
+  return false;
+}
+
 bool has_sequel(const Arguments& call) {
   return call.verb == "checkpoint" ||
          (call.verb == "restore" && (has_flag(call, "--detach") || has_flag(call, "-d")));
@@ -180,6 +190,10 @@ int main(int argc, char** argv) try {
   Arguments call({argv + 1, argv + argc});
   if (concerns_agent(call)) {
     prepare(call, runtime);
+    if (call.verb == "checkpoint" && checkpoint_is_doomed(call, runtime))
+      nearwire::base::fail(
+          "Nearwire has been upgraded since {} started, so its checkpoint could not be restored",
+          call.container);
     if (has_sequel(call)) return run_with_sequel(call, runtime);
   }
   execv(runtime.c_str(), as_argv(runtime, call.words).data());

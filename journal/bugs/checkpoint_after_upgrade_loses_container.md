@@ -1,0 +1,12 @@
+# A checkpoint after an upgrade lost the container
+
+A model found it while it worked on [the open half](upgrade_spoils_checkpoints.md) of this fault.
+
+**How it showed.** Nearwire was upgraded under a running container, whose checkpoint then succeeded. The restore failed with `Can't re-create deleted file`,
+and the container's memory was gone. An unstripped build hid that: its library is over CRIU's limit for deleted files, so the checkpoint itself failed.
+
+**Cause.** The container has the earlier release's files mounted and mapped, and those have been deleted.
+
+**Fix.** The runtime refuses that checkpoint, and the container runs on. It cannot be moved by CRIU until it has been restarted.
+
+**Test.** `tests/bugs/containers/checkpoint_after_upgrade_loses_container.py`
