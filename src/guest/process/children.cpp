@@ -111,7 +111,6 @@ void forget_other_threads(Socket& socket) {
   socket.watches_lock.forget_holder();
   if (socket.kind == File::Kind::kFree) return;
   if (socket.users.load() != 1) socket.users.store(1);
-  if (socket.loans.load() != 0) socket.loans.store(0);
   inherit(socket);
 }
 
@@ -136,8 +135,8 @@ bool before_child(Child child) {
   thread.starting_child = follows_descriptors();
   if (!thread.starting_child) return true;
   if (child != Child::kFork) {
-    thread.vfork_loan.parent = sys(SYS_getpid);
     const Locked locked(process_lock);
+    begin_vfork_loan(thread);
     child_is_starting();
     return true;
   }
@@ -161,8 +160,7 @@ void after_child_in_parent(Child child, long result) {
       if (socket.slot.load() != nullptr) close_proof_pipe(socket);
     }
   } else {
-    end_vfork_loan(thread);
-    process_lock.lock();
+    lock_and_end_vfork_loan(thread);
     sets_after_vfork(owe_hand_back);
   }
   child_has_started();

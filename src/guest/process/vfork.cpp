@@ -4,6 +4,7 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <bitset>
 
 #include "guest/process/closing.hpp"
 #include "guest/process/cookie_index.hpp"
@@ -12,22 +13,30 @@
 #include "guest/process/passing.hpp"
 #include "guest/socket/last_byte.hpp"
 #include "guest/socket/leaving.hpp"
+#include "guest/socket/offers.hpp"
 #include "guest/sys/fault_signals.hpp"
 #include "guest/wait/sharing.hpp"
 
 namespace nearwire::guest {
 namespace {
 
-// The last reference must go in the parent, where the descriptors are.
-void release_in_child(Thread& thread) {
-  if (thread.vfork_loan.file == nullptr) return;
-  auto& socket = static_cast<Socket&>(*std::exchange(thread.vfork_loan.file, nullptr));
-  socket.loans.fetch_sub(1);
-  for (uint32_t users = socket.users.load(); users > 1;) {
-    if (socket.users.compare_exchange(users, users - 1)) return;
+// For the socket that a child was killed at. Leaves process_lock taken.
+void take_over_from_child(Socket& socket, uint8_t tag) {
+  const bool has_lock = process_lock.has_tag(tag);
+  const bool has_both_turns = socket.in.turn.has_tag(tag) && socket.out.turn.has_tag(tag);
+  if (has_lock) {
+    finish_resending();
+    finish_leaving(socket, has_both_turns);
+  } else if (has_both_turns) {
+    SavedBytes::Turn{socket.saved.load(), socket.descriptor};  // which sees a hand-back to its end
   }
-  socket.note(Fact::kCloseIsPutOff);
-  post_news(socket, SocketNews::kUnsettled);
+  for (TurnLock* turn : {&socket.out.turn, &socket.in.turn}) {
+    if (turn->has_tag(tag)) end_turn(socket, *turn);
+  }
+  if (!has_lock) process_lock.lock();
+  expect_new_holder(socket);
+  end_handing_back(socket);
+  post_news(socket, SocketNews::kUnsettled | SocketNews::kLeftSlot | SocketNews::kHasBytes);
 }
 
 bool copies_descriptor(const Call& call) {
@@ -154,8 +163,6 @@ SocketInUse::SocketInUse(int descriptor) {
     const Locked locked(process_lock);
     socket_ = socket_with_cookie(cookie);
     if (socket_ == nullptr) return;
-    socket_->users.fetch_add(1);
-    socket_->loans.fetch_add(1);
     thread.vfork_loan.file = socket_;
   }
   const int own = socket_->descriptor;
@@ -183,7 +190,7 @@ SocketInUse::~SocketInUse() {
   if (borrowed_number_ >= 0 && displaced_ >= 0)
     sys(SYS_dup3, displaced_, borrowed_number_, (displaced_flags_ & FD_CLOEXEC) != 0 ? O_CLOEXEC : 0);
   if (displaced_ >= 0) sys(SYS_close, displaced_);
-  release_in_child(thread);
+  thread.vfork_loan.file = nullptr;
 }
 
 // With nowhere to put an event, the wait takes none.
@@ -218,29 +225,35 @@ long dispatch_in_vfork_child(const Call& call) {
 void await_end_of_loans(int descriptor) {
   for (;;) {
     const Socket* socket = socket_at(descriptor);
-    if (socket == nullptr || socket->descriptor != descriptor || socket->loans.load() == 0) return;
+    if (socket == nullptr || socket->descriptor != descriptor || !is_lent(*socket)) return;
     process_lock.unlock();
     nap(200 * kMicrosecond);
     process_lock.lock();
   }
 }
 
-void end_vfork_loan(Thread& thread) {
-  const VforkLoan loan = std::exchange(thread.vfork_loan, {});
-  if (loan.file == nullptr) return loan.has_process_lock ? process_lock.unlock() : void();
-  auto& socket = static_cast<Socket&>(*loan.file);
-  if (loan.has_process_lock) {
-    finish_resending();
-    finish_leaving(socket, loan.turns[0] != nullptr && loan.turns[1] != nullptr);
+void begin_vfork_loan(Thread& thread) {
+  std::bitset<UINT8_MAX + 1> in_use;
+  for (const Thread* other = newest_thread(); other != nullptr; other = other->older) {
+    if (other->is_taken) in_use[other->vfork_loan.tag] = true;
   }
-  for (TurnLock* turn : loan.turns) {
-    if (turn != nullptr) end_turn(socket, *turn);
+  uint8_t tag = VforkLoan::kFirstTag;
+  while (tag != 0 && in_use[tag]) ++tag;
+  thread.vfork_loan.tag = tag;
+  thread.vfork_loan.parent = sys(SYS_getpid);
+}
+
+void lock_and_end_vfork_loan(Thread& thread) {
+  VforkLoan& loan = thread.vfork_loan;
+  // A killed child may have been about to wake a waiter, or have just been woken itself.
+  if (*channel::single_threaded == 0) process_lock.wake_one();
+  if (loan.file != nullptr) {
+    take_over_from_child(static_cast<Socket&>(*loan.file), loan.tag);
+  } else if (!process_lock.has_tag(loan.tag)) {
+    process_lock.lock();
   }
-  if (!loan.has_process_lock) process_lock.lock();
-  end_handing_back(socket);
-  socket.loans.fetch_sub(1);
-  process_lock.unlock();
-  release(socket);
+  loan.file = nullptr;
+  loan.tag = 0;
 }
 
 }  // namespace nearwire::guest

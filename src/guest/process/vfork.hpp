@@ -20,7 +20,7 @@ class RaisedLimit {
   rlimit programs_{};
 };
 
-// Finds the socket behind one of the calling process's descriptors, and holds a reference to it. The guest's
+// Finds the socket behind one of the calling process's descriptors, and keeps it open. The guest's
 // calls on a socket use the number that it has in the parent. So in the child of a vfork, that number is made
 // to name it for as long as this object exists. With no lock held.
 class SocketInUse {
@@ -59,7 +59,9 @@ long dispatch_in_vfork_child(const Call& call);
 // number for it. With process_lock, which it lets go of while it waits.
 void await_end_of_loans(int descriptor);
 
-// In the parent. If the child was killed, this finishes what it was doing and lets go of what it held.
-void end_vfork_loan(Thread& thread);
+// In the parent, with process_lock.
+void begin_vfork_loan(Thread& thread);
+// In the parent, which then has process_lock. If the child was killed, this finishes what it was doing.
+void lock_and_end_vfork_loan(Thread& thread);
 
 }  // namespace nearwire::guest

@@ -113,6 +113,10 @@ void forget_starting_children() {
   slots_held_off = 0;
 }
 
+bool are_slots_held_off() {
+  return slots_held_off != 0;
+}
+
 void hold_off_slots() {
   ++slots_held_off;
 }

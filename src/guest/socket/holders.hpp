@@ -87,5 +87,7 @@ void forget_starting_children();
 // No socket takes a slot between these, as while one thread prepares an exec.
 void hold_off_slots();
 void allow_slots();
+// They are, among other times, for as long as a vfork child lives.
+bool are_slots_held_off();
 
 }  // namespace nearwire::guest

@@ -422,6 +422,8 @@ bool is_in_short_call(Socket& socket) {
 }
 
 void close_socket(Socket& socket) {
+  // Only a close that the guest did not see gets past a loan. The child must not meet another socket here.
+  if (is_lent(socket)) socket.users.fetch_add(1);
   const InBothTurns turns(socket);
   if (socket.is(State::kRing)) {
     seal_rings(socket);

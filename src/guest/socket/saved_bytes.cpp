@@ -15,9 +15,10 @@ constexpr size_t kPage = 4096;
 constexpr size_t kAlignment = wire::kCopyUnit;
 constexpr int64_t kNap = 100 * kMicrosecond;
 
-// Starts a page of packed objects. No place in it is used twice.
+// Starts a page of packed objects. No place in it is used twice. A new page is valid as it is, since the child
+// of a vfork may be killed as it first touches one.
 struct PackedPage {
-  size_t used;
+  size_t used;  // beyond the first kAlignment bytes
   size_t objects;
 };
 
@@ -41,12 +42,11 @@ SavedBytes* SavedBytes::create(size_t count) {
 SavedBytes* SavedBytes::create_packed(size_t count) {
   const size_t size = (sizeof(SavedBytes) + count + kAlignment - 1) / kAlignment * kAlignment;
   if (size >= kPage / 2) return create(count);
-  if (newest_page == nullptr || newest_page->used + size > kPage) {
+  if (newest_page == nullptr || kAlignment + newest_page->used + size > kPage) {
     newest_page = static_cast<PackedPage*>(map_undumped(kPage));
     if (newest_page == nullptr) return nullptr;
-    newest_page->used = kAlignment;
   }
-  auto* saved = pointer<SavedBytes>(word(newest_page) + word(newest_page->used));
+  auto* saved = pointer<SavedBytes>(word(newest_page) + word(kAlignment + newest_page->used));
   newest_page->used += size;
   ++newest_page->objects;
   saved->size_ = saved->unread_ = count;

@@ -80,6 +80,14 @@ long after_direct_error(const Call& call, long result) {
   return socket != nullptr ? as_reported(*socket, result) : result;
 }
 
+bool is_lent(const Socket& socket) {
+  for (Thread* thread = are_slots_held_off() ? newest_thread() : nullptr; thread != nullptr;
+       thread = thread->older) {
+    if (thread->is_taken && thread->vfork_loan.file == &socket) return true;
+  }
+  return false;
+}
+
 // The turns, the news and the count of kernel waiters may be in use by threads that knew the object's last
 // socket.
 Socket* new_socket(uint64_t cookie, Holders::Start start) {

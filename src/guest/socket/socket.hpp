@@ -96,7 +96,7 @@ enum class Fact : uint16_t {
   kShutForWriting = 16,  // by this process
   kHasFailed = 32,       // the program has been given a fatal error
   kKeepsOwnName = 64,    // the guest has disconnected it, and answers getsockname from `own_name`
-  kCloseIsPutOff = 128,  // a short call or a vfork child counts as its user, until it is next settled
+  kCloseIsPutOff = 128,  // a short call had a turn at the last close, and counts as a user until it is over
   kOwesHandBack = 256,   // a thread that held process_lock has left its hand-back for later
   kWasReset = 512,       // by the guest, for lost bytes. The kernel's socket may not look it
   kCannotRedial = 1024,  // with kWasReset: after a real reset, connect would give EISCONN
@@ -138,9 +138,8 @@ struct alignas(64) Socket : File {
   // A listener's private descriptor, while `acceptors` is not 0 (process/listening.cpp). Under process_lock.
   int acceptors_copy;
   uint32_t acceptors;
-  Atomic<uint32_t> loans;  // to children of vforks (process/vfork.hpp). It rises under process_lock
-  int proof_pipe;          // a private descriptor (ring_proof.hpp), or -1. Under process_lock
-  Atomic<int> error;       // this process's copy of a held error (pending_error.hpp)
+  int proof_pipe;     // a private descriptor (ring_proof.hpp), or -1. Under process_lock
+  Atomic<int> error;  // this process's copy of a held error (pending_error.hpp)
   KernelOptions options;
   // As of taking the slot, or of this process's last change. Under process_lock.
   HeldOptions programs_options;
@@ -222,7 +221,6 @@ inline int descriptor_for(const Socket& socket, int given) {
 [[gnu::cold]] void serve_others(Socket& socket, TurnLock& turn);
 
 inline void end_turn(Socket& socket, TurnLock& turn) {
-  if (in_vfork_child(front::this_thread())) TurnLock::replace_in_loan(&turn, nullptr);
   if (turn.end()) serve_others(socket, turn);
 }
 
@@ -284,6 +282,9 @@ long as_reported(Socket& socket, long result);
 long after_direct_error(const Call& call, long result);
 
 // The rest need process_lock.
+
+// Whether the child of a vfork is at work on it (process/vfork.hpp).
+bool is_lent(const Socket& socket);
 
 // A socket in State::kClosed with no descriptor yet, or null if there is no room. Once the caller has put it
 // in the table, it goes on with Event::kOpen.

@@ -59,14 +59,6 @@ void TurnLock::wait() {
   }
 }
 
-void TurnLock::replace_in_loan(const TurnLock* old, TurnLock* with) {
-  for (TurnLock*& turn : front::this_thread().vfork_loan.turns) {
-    if (turn != old) continue;
-    turn = with;
-    return;
-  }
-}
-
 bool TurnLock::serve_others() {
   const uint16_t wanted = wanted_.exchange(0);
   if ((wanted & kSleepers) != 0) sys(SYS_futex, this, FUTEX_WAKE_PRIVATE, INT32_MAX);

@@ -18,11 +18,11 @@ namespace nearwire::guest {
 class alignas(4) TurnLock {
  public:
   bool try_take() {
-    if (!try_take_to_copy()) return false;
-    if (in_vfork_child(front::this_thread())) replace_in_loan(nullptr, this);
-    use_descriptors();
-    return true;
+    if (const uint8_t tag = vfork_tag()) [[unlikely]]
+      return __sync_bool_compare_and_swap(reinterpret_cast<uint16_t*>(this), 0, tag << 8 | 1);
+    return try_take_to_copy() && (use_descriptors(), true);
   }
+  [[nodiscard]] bool has_tag(uint8_t tag) const { return tag != 0 && uses_descriptors_.load() == tag; }
   void take() {
     if (!try_take()) wait();
   }
@@ -61,19 +61,17 @@ class alignas(4) TurnLock {
   // Wakes the threads that wait. True if a chore was left.
   [[nodiscard]] bool serve_others();
 
-  // In the child of a vfork, whose parent must end the turns that it is killed with.
-  [[gnu::cold]] static void replace_in_loan(const TurnLock* old, TurnLock* with);
-
   // In the child of a fork, where the holder does not exist. Leaves the page clean if it can.
   void forget_holder() {
     if (taken_.load() != 0 || wanted_.load() != 0) *this = {};
   }
 
  private:
-  // The values of `uses_descriptors_`, beside 0. A waiter writes the second, and so sees the holder's next
-  // store however briefly the turn was free.
+  // The values of `uses_descriptors_`, beside 0 and a vfork child's tag. A waiter writes the second, and so
+  // sees the holder's next store however briefly the turn was free.
   static constexpr uint8_t kUses = 1;
   static constexpr uint8_t kUsesOld = 2;
+  static_assert(kUsesOld < VforkLoan::kFirstTag);
 
   static constexpr uint16_t kSleepers = 1;
   static constexpr uint16_t kChore = 2;

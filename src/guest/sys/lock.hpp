@@ -17,56 +17,56 @@ using channel::PrivateAtomic;
 
 class Lock {
  public:
-  bool try_lock() {
+  bool try_lock(uint32_t tag = 0) {
     uint32_t expected = kFree;
-    return state_.compare_exchange(expected, kHeld);
+    return state_.compare_exchange(expected, kHeld | tag << kTagShift);
   }
-  void lock() {
-    if (!try_lock()) wait();
+  void lock(uint32_t tag = 0) {
+    if (!try_lock(tag)) wait(tag);
   }
   void unlock() {
-    if (state_.exchange(kFree) == kContended) sys(SYS_futex, &state_, FUTEX_WAKE_PRIVATE, 1);
+    if ((state_.exchange(kFree) & kContended) != 0) wake_one();
   }
+  void wake_one() { sys(SYS_futex, &state_, FUTEX_WAKE_PRIVATE, 1); }
+  [[nodiscard]] bool has_tag(uint32_t tag) const { return tag != 0 && state_.load() >> kTagShift == tag; }
   // In the child of a fork, where the holder does not exist. Leaves the page clean if it can.
   void forget_holder() {
     if (state_.load() != kFree) state_.store(kFree);
   }
 
  private:
-  enum : uint32_t { kFree, kHeld, kContended };
+  enum : uint32_t { kFree = 0, kHeld = 1, kContended = 2 };
+  static constexpr int kTagShift = 2;
 
-  [[gnu::noinline]] void wait() {
+  [[gnu::noinline]] void wait(uint32_t tag) {
     for (int spins = 0; spins < 100; ++spins) {
       __builtin_ia32_pause();
-      if (state_.load() == kFree && try_lock()) return;
+      if (state_.load() == kFree && try_lock(tag)) return;
     }
     constexpr timespec kLong{0, 200'000'000};
     const timespec* limit = in_vfork_child(front::this_thread()) ? &kLong : nullptr;
-    while (state_.exchange(kContended) != kFree) {
-      if (sys(SYS_futex, &state_, FUTEX_WAIT_PRIVATE, kContended, limit) == -ETIMEDOUT) exit_if_orphaned();
+    for (;;) {
+      const uint32_t seen = state_.load();
+      const uint32_t wanted = (seen == kFree ? kHeld | tag << kTagShift : seen) | kContended;
+      if (!state_.replace(seen, wanted)) continue;
+      if (seen == kFree) return;
+      if (sys(SYS_futex, &state_, FUTEX_WAIT_PRIVATE, wanted, limit) == -ETIMEDOUT) exit_if_orphaned();
     }
   }
 
   PrivateAtomic<uint32_t> state_;
 };
 
+// See VforkLoan. It is 0 in any other process.
+inline uint8_t vfork_tag() {
+  const Thread& thread = front::this_thread();
+  return in_vfork_child(thread) ? thread.vfork_loan.tag : 0;
+}
+
 // One that the child of a vfork may be killed with.
 class ProcessLock : public Lock {
  public:
-  void lock() {
-    Lock::lock();
-    note_in_loan(true);
-  }
-  void unlock() {
-    note_in_loan(false);
-    Lock::unlock();
-  }
-
- private:
-  static void note_in_loan(bool is_held) {
-    if (Thread& thread = front::this_thread(); in_vfork_child(thread))
-      thread.vfork_loan.has_process_lock = is_held;
-  }
+  void lock() { Lock::lock(vfork_tag()); }
 };
 
 template <typename AnyLock>

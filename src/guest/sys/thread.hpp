@@ -60,13 +60,15 @@ enum class Child : uint8_t {
 
 struct Thread;
 struct File;
-class TurnLock;
 
-// What the child of a vfork holds, and its parent must let go of if the child is killed.
+// What the parent of a vfork child needs if that is killed, which may be at any instruction.
 struct VforkLoan {
-  File* file;          // a socket to which it has a reference
-  TurnLock* turns[2];  // of that socket, or null
-  bool has_process_lock;
+  static constexpr uint8_t kFirstTag = 3;
+
+  File* volatile file;  // the socket that the child is at work on, which the program cannot close meanwhile
+  // The child puts it in process_lock and in each turn, by the very instruction that takes them. It is 0 if
+  // other children have all the tags.
+  uint8_t tag;
   uint32_t parent;  // its process id
 };
 
