@@ -15,6 +15,7 @@
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/sys/fault_signals.hpp"
+#include "guest/wait/epoll_set.hpp"
 #include "guest/wait/sharing.hpp"
 
 namespace nearwire::guest {
@@ -198,7 +199,11 @@ bool lend_if_set(int descriptor) {
   if (!is_a(File::Kind::kEpoll, descriptor) || sys(SYS_epoll_wait, descriptor, nullptr, 1, 0) == -EINVAL)
     return false;
   const Locked locked(process_lock);
-  if (is_a(File::Kind::kEpoll, descriptor)) lend_set_in_vfork_child(as_set(*file_at(descriptor)));
+  if (!is_a(File::Kind::kEpoll, descriptor)) return true;
+  EpollSet& set = as_set(*file_at(descriptor));
+  front::this_thread().vfork_loan.sets_lock = &set.lock;
+  lend_set_in_vfork_child(set);
+  front::this_thread().vfork_loan.sets_lock = nullptr;
   return true;
 }
 
@@ -247,6 +252,8 @@ void lock_and_end_vfork_loan(Thread& thread) {
   VforkLoan& loan = thread.vfork_loan;
   // A killed child may have been about to wake a waiter, or have just been woken itself.
   if (*channel::single_threaded == 0) process_lock.wake_one();
+  if (Lock* lock = std::exchange(loan.sets_lock, nullptr))
+    lock->has_tag(loan.tag) ? lock->unlock() : lock->wake_one();
   if (loan.file != nullptr) {
     take_over_from_child(static_cast<Socket&>(*loan.file), loan.tag);
   } else if (!process_lock.has_tag(loan.tag)) {

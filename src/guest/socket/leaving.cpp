@@ -106,8 +106,9 @@ void let_go_of_slot(Socket& socket) {
   socket.read_at = std::max(socket.read_at, rough_time_of(incoming_of(socket).stamp.load()));
   socket.written_at =
       std::max(socket.written_at, rough_time_of(socket.outgoing(*socket.slot.load()).stamp.load()));
-  forget_slot(socket);
+  // First, since `finish_leaving` comes here again only while the socket has its slot.
   mapping.sockets[socket.slot_index].store(nullptr);
+  forget_slot(socket);
   let_go(mapping);
 }
 

@@ -15,8 +15,8 @@ constexpr size_t kPage = 4096;
 constexpr size_t kAlignment = wire::kCopyUnit;
 constexpr int64_t kNap = 100 * kMicrosecond;
 
-// Starts a page of packed objects. No place in it is used twice. A new page is valid as it is, since the child
-// of a vfork may be killed as it first touches one.
+// Starts a page of packed objects. No place in it is used twice. A new page is valid as it is, since the
+// child of a vfork may be killed as it first touches one.
 struct PackedPage {
   size_t used;  // beyond the first kAlignment bytes
   size_t objects;

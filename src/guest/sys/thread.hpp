@@ -60,14 +60,16 @@ enum class Child : uint8_t {
 
 struct Thread;
 struct File;
+class Lock;
 
 // What the parent of a vfork child needs if that is killed, which may be at any instruction.
 struct VforkLoan {
   static constexpr uint8_t kFirstTag = 3;
 
   File* volatile file;  // the socket that the child is at work on, which the program cannot close meanwhile
-  // The child puts it in process_lock and in each turn, by the very instruction that takes them. It is 0 if
-  // other children have all the tags.
+  Lock* volatile sets_lock;  // of the epoll set that it is lending
+  // The child puts it in process_lock, a set's lock and in each turn, by the very instruction that takes
+  // them. It is 0 if other children have all the tags.
   uint8_t tag;
   uint32_t parent;  // its process id
 };
