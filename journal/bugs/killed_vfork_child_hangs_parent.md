@@ -7,9 +7,13 @@
 
 **Cause.** The child works in its parent's memory, under its parent's locks. Only the turns that it held through a hand-back were on record.
 
-**Fix.** The child notes `process_lock` and each turn as it takes them. The parent ends them, after it has made the steps that are not safe to leave half
-done. The child rings a bell with no lock. The lock of an epoll set is not on record, and neither are the few instructions between taking a lock and noting it.
+**Fix.** The child tags `process_lock` and each turn as it takes them. The parent ends them, after it has made the steps that are not safe to leave half
+done. The child rings a bell with no lock.
 
-Doing the child's work in a helper process would cover those too, but the parent would then wake on the helper's stack and thread record.
+The first fix allowed for kills at system calls only, on the guess that others were too rare. Random kills then found [a lock](killed_spawn_leaves_lock_unnoted.md),
+[a set](killed_spawn_leaves_set_locked.md) and [wrong bytes](killed_spawn_mixes_saved_bytes.md) within a minute. Nothing proves that every instruction is safe now.
+One that is known not to be is between the two steps that post a socket's news, after which that socket's waits can stall.
+
+Doing the child's work in a helper process would cover them all, but the parent would then wake on the helper's stack and thread record.
 
 **Test.** `tests/bugs/record/killed_vfork_child_hangs_parent.py`, which kills a child after each of its 190 or so calls, and checks both streams each time.

@@ -9,7 +9,6 @@ bytes were handed back to another client's connection.
 **Cause.** The `vfork` child held a reference to the socket when another thread closed it. The child left that last reference for its parent, in a place
 that its next socket overwrote. The close had also moved the socket to a new descriptor, which in the child's own table was closed, or another connection's.
 
-**Fix.** A `close` or `dup2` waits until the child has done with that socket, as a read does. If the child still ends up with the last reference, it posts
-the socket for the parent to release. The child no longer uses the session, whose number can change in the same way.
+**Fix.** A `close` or `dup2` waits until the child has done with that socket, as a read does. So the child needs no reference. The child no longer uses the session, whose number can change in the same way.
 
 **Test.** `tests/bugs/record/spawn_beside_close_leaks_connection.py`

@@ -7,7 +7,7 @@ from pathlib import Path
 
 ptrace = ctypes.CDLL(None).ptrace
 ptrace.argtypes = [ctypes.c_long] * 4
-CONTINUE, DETACH, TO_CALL, EVENT_MESSAGE, SEIZE, INTERRUPT = 7, 17, 24, 0x4201, 0x4206, 0x4207
+CONTINUE, STEP, DETACH, TO_CALL, EVENT_MESSAGE, SEIZE, INTERRUPT = 7, 9, 17, 24, 0x4201, 0x4206, 0x4207
 FOLLOW_VFORK, VFORK_EVENT, ANY_CHILD = 4, 2, 0x40000000
 
 
@@ -47,6 +47,11 @@ def stop_vfork_child(pid, begin, is_wanted):
     return child.value
 
 
-def kill_vfork_child(pid, begin, is_wanted):
-    os.kill(child := stop_vfork_child(pid, begin, is_wanted), signal.SIGKILL)
+def kill_vfork_child(pid, begin, is_wanted, instructions=0):
+    """So many instructions after that call."""
+    child = stop_vfork_child(pid, begin, is_wanted)
+    for _ in range(instructions):
+        ptrace(STEP, child, 0, 0)
+        wait_for(child)
+    os.kill(child, signal.SIGKILL)
     wait_for(child)
