@@ -393,12 +393,11 @@ void give_up_set(EpollSet& set, void (*visit)(File&)) {
 }
 
 void lend_set_in_vfork_child(EpollSet& set) {
-  {
-    // The next program may wait before the parent has run again, and exposed the set.
-    const Locked locked(set.lock);
-    end_all_lag(set);
-    if (set.has_process_bell && set.bells_apart < 0) take_bells_out_of_programs_set(set);
-  }
+  // The next program may wait before the parent has run again, and exposed the set.
+  set.lock.lock(vfork_tag());
+  end_all_lag(set);
+  if (set.has_process_bell && set.bells_apart < 0) take_bells_out_of_programs_set(set);
+  set.lock.unlock();
   make_users(set);
   set.shared->changes.fetch_add(1);
   add_user(*set.shared, own_id() | SetUsers::kByExec);
