@@ -129,6 +129,11 @@ void give_up_bells_apart(EpollSet& set) {
   has_sleepers() ? void(set.bells_apart = apart) : close_private(apart);
 }
 
+// Only the process's bell tells an idle loop of the end of a channel that no set listens to.
+bool awaits_seals(const EpollSet& set) {
+  return set.has_watched_connection && set.shared == nullptr && set.descriptor >= 0;
+}
+
 void drop_bells(EpollSet& set, bool touch_kernel) {
   const Locked locked(set.lock);
   if (touch_kernel && set.has_process_bell && set.descriptor >= 0) take_bells_out_of_programs_set(set);
@@ -168,7 +173,7 @@ void end_eviction_if_done(EpollSet& set) {
 void choose_path(EpollSet& set) {
   const Locked locked(set.lock);
   if (set.is_mixed && set.guests_watches == 0 && set.mappings.empty() && !set.is_evicting &&
-      !is_noted(set.descriptor, Use::kWaits)) {
+      !is_noted(set.descriptor, Use::kWaits) && (live_mappings.empty() || !awaits_seals(set))) {
     set.is_mixed = false;
     if (set.has_process_bell) remove_bell(home_of_bells(set), process_bell());
     set.has_process_bell = false;
@@ -216,6 +221,12 @@ void stop_listening(EpollSet& set, bool touch_kernel) {
   drop_bells(set, touch_kernel);
   const Locked locked(set.lock);
   close_private(set.bells_apart);
+}
+
+void listen_for_seals() {
+  for_each_set([](EpollSet& set) {
+    if (awaits_seals(set)) live_mappings.empty() ? choose_path(set) : static_cast<void>(make_mixed(set));
+  });
 }
 
 // Closing the bell would not take it out of a set, since the other side has it open too.
