@@ -224,6 +224,7 @@ class CrashMonitor::Workings {
 
   void lose(const MonitoredVm& vm, Exit exit) {
     const std::lock_guard lock(mutex_);
+    sweeper_.note_loss();
     const std::vector<AddressKey> keys = keys_of(vm);
     for (AddressRecord record : node_.directory().hosted()) {
       const bool is_link_local =

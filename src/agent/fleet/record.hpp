@@ -163,6 +163,7 @@ struct Ruling {
   Time drained_by = kNever;   // the last packets of the address's dead last owner had come by then
   bool wants_ping = false;    // to show that no queue is in front of the peer's host
   bool awaits_queue = false;  // a question on a closed socket's last bytes may still be in one, or in a pause
+  bool needs_link = false;    // silence after that death counts only while the asker has one
   bool needs_claim = false;   // the death counts only for the connections that the dead VM's host names
   bool takes_maybe = false;   // or that it cannot rule out, since the VM had the peer's very address
   bool has_agent = false;     // which can be asked about single connections

@@ -99,6 +99,7 @@ Ruling Node::consult(const AddressKey& peer, Time heard, const LocalVm& vm, Time
   });
   const bool out_of_sight = has_arrived || detector_.reachable().empty();
   Ruling result = reviewed_ruling(peer, now, out_of_sight ? kForever : vm.silence_from);
+  result.needs_link = true;
   // It may be frozen, and so unable to ask whether a dead VM still delivers or has a next owner. Its new host
   // will ask. But an evacuation can take minutes, and nothing else ends the connections to one that vanished.
   if (result.presumption == Presumption::kLost && directory_.find(peer)->fate == VmFate::kDead &&

@@ -128,6 +128,7 @@ std::vector<SocketQuery> Strangers::addressed(const std::vector<SocketQuery>& qu
     if (is_new) {
       for (const Directory::Dossier* known : stand_ins(peer)) {
         if (const AddressRecord* death = witnessed_death(*known)) hosts.insert(death->host.endpoint);
+        if (known->death && known->record.key.address == peer) hosts.insert(known->death->host.endpoint);
       }
     }
     for (const Endpoint& host : hosts) all.emplace_back(query).host = host;

@@ -253,9 +253,7 @@ void SweepPlanner::spare_unclaimed(std::vector<const ListedSocket*>& sockets, He
     return !finding.is_claimed && !(may_be_dead && ruling.takes_maybe && hearing.predates_death(*each));
   });
   if (!std::ranges::all_of(sockets, &ListedSocket::finished)) hearing.look_again(hearing.now + kAnswerDelay);
-  ruling = {.reset_before = hearing.listing.began - kLately, .exited = true};
-  if (!sockets.empty()) hearing.look_for_link();
-  ruling.awaits_queue = hearing.now < hearing.open.unplugged + kAskingASuccessor;
+  ruling = {.reset_before = hearing.listing.began - kLately, .exited = true, .needs_link = true};
   hearing.sockets = sockets;
 }
 
@@ -300,10 +298,14 @@ void SweepPlanner::spare_strangers(std::vector<const ListedSocket*>& sockets, He
 // While nothing answers at the address, a sample speaks for all its sockets. Otherwise each is asked. Returns
 // whether any socket may be the dead VM's.
 bool SweepPlanner::ask_after_death(Hearing& hearing, SweepOrders& orders) {
-  const auto& [listing, sockets, heard, ruling, open, now, lost, vacant, succeeded] = hearing;
+  auto& [listing, sockets, heard, ruling, open, now, lost, vacant, succeeded] = hearing;
   std::map<uint64_t, Questioning> earlier = std::exchange(open.asked, {});
   const auto is_old = [&](const ListedSocket* socket) { return hearing.predates_death(*socket); };
   if (std::ranges::none_of(sockets, is_old)) return false;
+  if (ruling.needs_link) {
+    hearing.look_for_link();
+    ruling.awaits_queue |= now < open.unplugged + kAskingASuccessor;
+  }
   const bool has_spoken = heard >= ruling.reset_before;
   const Time wait = has_spoken || ruling.vacant_since == kNever ? kAskingASuccessor : kAnswerDelay;
   hearing.vacant = open.unanswered_since && listing.began + kGrain >= *open.unanswered_since + wait &&

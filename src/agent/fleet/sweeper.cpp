@@ -263,6 +263,11 @@ void Sweeper::note_crash(const std::string& name, const Sparing& spare) {
   });
 }
 
+void Sweeper::note_loss() {
+  common_->dead.expect();
+  common_->dead.add({}, false, steady_now());
+}
+
 std::optional<SocketQuery::State> Sweeper::was_of_dead_vm(const SocketQuery& query) const {
   return common_->dead.had(query, steady_now());
 }

@@ -46,6 +46,9 @@ class Sweeper {
   // Has the connections that the VM's programs still hold reset, even if the VM is removed next.
   void note_crash(const std::string& name, const Sparing& spare = {});
 
+  // A VM has died whose sockets cannot be listed.
+  void note_loss();
+
   // Of the VMs that `note_crash` has named. See DeadConnections::had.
   [[nodiscard]] std::optional<SocketQuery::State> was_of_dead_vm(const SocketQuery& query) const;
   [[nodiscard]] uint64_t sockets_reset() const;

@@ -170,8 +170,9 @@ std::vector<SocketQuery> Territory::silence(const Sparing& spare,
 bool Territory::shows_every_connection() const {
   sockets::Counters counters = sockets::counters_of_netns(netns_.get());
   // A packet for an address that the kernel lacks is a sandbox's, which has a stack of its own.
-  constexpr std::array kTraces{"IpForwDatagrams", "Ip6OutForwDatagrams",   "IpInAddrErrors",
-                               "Ip6InAddrErrors", "TcpExtTCPAbortOnClose", "TcpExtTCPAbortOnData"};
+  constexpr std::array kTraces{"IpForwDatagrams",     "Ip6OutForwDatagrams", "IpInAddrErrors",
+                               "Ip6InAddrErrors",     "TcpEstabResets",      "TcpExtTCPDeferAcceptDrop",
+                               "TcpExtTCPAbortOnData"};
   return sockets::bpf_refusal() == 0 &&
          std::ranges::all_of(kTraces, [&](const char* name) { return counters[name] == 0; });
 }
