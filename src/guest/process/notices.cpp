@@ -45,6 +45,7 @@ void leave_channel(Mapping& mapping) {
   deliver_news();
   forget_channel(mapping);
   end_mapping(mapping);
+  if (live_mappings.empty()) listen_for_seals();
 }
 
 void leave_sealed_channels() {
@@ -55,6 +56,7 @@ void leave_sealed_channels() {
 
 void read_messages() {
   while (const auto message = receive_from_agent()) {
+    if (message->type == wire::Type::kGrant) listen_for_seals();
     if (message->type == wire::Type::kAttach) accept_slot(message->attach);
     if (message->type == wire::Type::kRefuse) accept_refusal(message->refuse);
     if (message->type == wire::Type::kFar) note_far(message->far.address_hash);
