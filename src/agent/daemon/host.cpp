@@ -129,7 +129,8 @@ void Host::find_vms() {
       base::try_without_stalling([folder = state_folder_] { return control::read_enrolments(folder); });
   admit_waiting_containers();
   if (settings_.discovery_enabled && !discovery_)
-    discovery_.emplace(loop_, registry_, settings_.discovery_folder, settings_.discovery_tenant);
+    discovery_.emplace(loop_, registry_, settings_.discovery_folder, settings_.discovery_tenant,
+                       records_.crashed_namespaces);
 }
 
 void Host::leave(bool on) {
@@ -179,9 +180,10 @@ void Host::copy_totals() {
 }
 
 void Host::save() {
-  const std::string text = save_records({registry_.records(), records_.adjustments, records_.lease_key,
-                                         registry_.unseen_deaths(), registry_.released()},
-                                        state_folder_, disk_);
+  const std::string text =
+      save_records({registry_.records(), records_.adjustments, records_.lease_key, registry_.unseen_deaths(),
+                    registry_.released(), records_.crashed_namespaces},
+                   state_folder_, disk_);
   last_save_ = saving_.start(make_lasting(text, state_folder_, disk_));
   handlers_.saved(text);
 }

@@ -50,8 +50,10 @@ struct Records {
   std::string lease_key;  // see LeaseSigner
   std::vector<UnseenDeath> unseen_deaths;
   std::vector<VmRecord> released;
+  std::set<uint64_t> crashed_namespaces{};  // the cookies of discovered ones, until they are registered again
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Records, vms, adjustments, lease_key, unseen_deaths, released)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Records, vms, adjustments, lease_key, unseen_deaths, released,
+                                                crashed_namespaces)
 
 // Has the folder's copy written, and returns the text for the supervisor.
 std::string save_records(const Records& records, const std::filesystem::path& state_folder,

@@ -30,10 +30,11 @@ base::Descriptor subscribe_to_addresses() {
 
 // The folder's own events come too early: `ip netns add` makes the file first, and mounts on it afterwards.
 Discovery::Discovery(asio::io_context& loop, Registry& registry, std::filesystem::path folder,
-                     std::string tenant)
+                     std::string tenant, std::set<uint64_t>& crashed)
     : registry_(registry),
       folder_(std::move(folder)),
       tenant_(std::move(tenant)),
+      crashed_(crashed),
       mounts_(loop, base::open_file("/proc/self/mountinfo", O_RDONLY).release()) {
   await_mounts();
   reconcile();
@@ -69,6 +70,9 @@ void Discovery::reconcile() {
   };
   std::erase_if(followed_,
                 [&](const auto& entry) { return is_gone(entry.first, entry.second.netns_cookie); });
+  std::erase_if(crashed_, [&](uint64_t cookie) {
+    return std::ranges::none_of(mounted, [&](const auto& entry) { return entry.second == cookie; });
+  });
   registry_.in_one_step([&] {
     for (const VmRecord& record : registry_.records()) {
       if (record.discovered && is_gone(record.spec.name, record.netns_cookie))
@@ -86,18 +90,21 @@ void Discovery::follow(const std::string& name) try {
   const bool is_known = std::ranges::any_of(registry_.members(), [&](const auto& member) {
     return member.first == name || member.second.vm->netns.cookie == netns.cookie;
   });
-  if (!is_known) {
-    registry_.admit({name, folder_ / name, sockets::addresses_of_netns(netns.descriptor.get()), tenant_},
-                    Registry::Entrance::kDiscovered);
-  }
+  const control::VmSpec spec{name, folder_ / name, sockets::addresses_of_netns(netns.descriptor.get()),
+                             tenant_};
+  const bool runs_elsewhere = !is_known && crashed_.contains(netns.cookie) && registry_.has_owner(spec);
+  if (!runs_elsewhere) crashed_.erase(netns.cookie);
+  if (!is_known && !runs_elsewhere) registry_.admit(spec, Registry::Entrance::kDiscovered);
   followed_.emplace(name, Followed{netns.cookie, {mounts_.get_executor(), events.release()}});
-  register_addresses(name);
+  runs_elsewhere ? await_connection(name, std::nullopt) : register_addresses(name);
 } catch (const std::exception& error) {
   log::warning("namespace_skipped", {{"name", name}, {"error", error.what()}});
 }
 
 void Discovery::expect_next_run(const std::string& name) {
-  if (discovered(name) != nullptr && followed_.contains(name)) await_connection(name, std::nullopt);
+  if (discovered(name) == nullptr || !followed_.contains(name)) return;
+  crashed_.insert(followed_.at(name).netns_cookie);
+  await_connection(name, std::nullopt);
 }
 
 void Discovery::await_connection(const std::string& name, std::optional<int64_t> made) try {

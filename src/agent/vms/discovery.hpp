@@ -12,7 +12,9 @@ namespace nearwire::agent {
 // and follows both by the kernel's events. A namespace or name that is registered by command is left alone.
 class Discovery {
  public:
-  Discovery(asio::io_context& loop, Registry& registry, std::filesystem::path folder, std::string tenant);
+  // `crashed` is for the caller to store, and has the cookies of the namespaces that await a next run.
+  Discovery(asio::io_context& loop, Registry& registry, std::filesystem::path folder, std::string tenant,
+            std::set<uint64_t>& crashed);
 
   // Call it before a VM is removed as crashed. If it was discovered, it is registered again once it makes
   // a connection while no other VM has its addresses.
@@ -35,6 +37,7 @@ class Discovery {
   Registry& registry_;
   std::filesystem::path folder_;
   std::string tenant_;
+  std::set<uint64_t>& crashed_;
   asio::posix::stream_descriptor mounts_;
   std::map<std::string, Followed> followed_;
 };

@@ -1,8 +1,9 @@
 #!/usr/bin/python3
 """A discovered VM is cut off and reported as crashed, and its next run starts on another host. A program in the old
 namespace then tries to connect. Discovery takes that for a next run, which claims the address from the real one.
+So does a reload.
 
-Control: it tries no connection.
+Control: neither happens.
 """
 
 import time
@@ -27,8 +28,11 @@ def case(rig):
     if not CONTROL:
         old.python(None, "import socket; socket.create_connection(('10.77.0.99', 80), 0.1)").process.wait()
     time.sleep(1)
-    print(f"expected: no VM on the old host\ncame:     {list(one.vms())}")
-    return not one.vms()
+    came = [list(one.vms())]
+    CONTROL or one.ask("agent", "reload")
+    came.append(list(one.vms()))
+    print(f"expected: no VM on the old host, [[], []]\ncame:     {came}")
+    return came == [[], []]
 
 
 main(case)
