@@ -8,10 +8,11 @@
 //   The guest's.   The guest alone reports it, from the set's ready list. What the kernel says of it is
 //                  only a reason to put it on that list.
 //
-// A set with none of the guest's is on the direct path: epoll_wait goes straight to the kernel. Any other set
-// is mixed. A wait on a mixed set takes the marks in its channels' doorbells, puts the marked sockets'
-// watches on the ready list in the order in which their bytes arrived, and reports that list before the
-// kernel's events. So its cost follows the channels and the ready connections, and not the open ones.
+// A set with none of the guest's is on the direct path, unless it must hear of a channel's end: epoll_wait
+// goes straight to the kernel. Any other set is mixed. A wait on a mixed set takes the marks in its channels'
+// doorbells, puts the marked sockets' watches on the ready list in the order in which their bytes arrived,
+// and reports that list before the kernel's events. So its cost follows the channels and the ready
+// connections, and not the open ones.
 //
 //   watches.cpp     epoll_ctl, and how a watch changes state
 //   ready_list.cpp  from doorbells to events
