@@ -89,7 +89,7 @@ lost resets and restarts from stale files. A VM that was never registered, or wa
 
 ## Results
 
-No run of 10,000 schedules of 64 hosts was finished, and **the simulation is not clean**. The code changed between the runs below, mostly for what they found.
+[A later entry](lookalikes.md) has newer results. No run of 10,000 schedules of 64 hosts was finished, and **the simulation is not clean**. The code changed between the runs below, mostly for what they found.
 The first row had the old referee.
 
 | Schedules | With a false reset | With only a late error or a missed death |
