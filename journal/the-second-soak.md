@@ -20,5 +20,11 @@ Each run had 24 pairs for 240 s, on 4 busy cores with Linux 7.3. None had a wron
 | 41003 | f81bdb9 | late | 17,570 | 10,974 | 5,506 of 12,404 | 12 | None |
 | 41004 | f81bdb9 | | 8,545 | 2,229 | | 14 | None |
 | 41005 | f81bdb9 | late | 17,025 | 10,068 | 5,041 of 12,055 | 15 | None |
+| 41007 | 82ee761 | late | 15,704 | 9,553 | 4,829 of 11,059 | 17 | None |
+| 41008 | 82ee761 | | 7,919 | 2,069 | | 13 | None |
+| 41009 | 82ee761 | late | 15,978 | 9,146 | 4,528 of 11,223 | 13 | None |
+
+The longest wait was 2.8 s. A tester's own soak of hand-overs ran for 90 s on e9b9e2f and on 82ee761, with no failure in 73,563 of them. That says little about rings,
+since only 11 of the 12,553 that it sampled had unread ring bytes.
 
 Its programs have one thread each, so it cannot find [what goes wrong beside a spawn](bugs/spawn_beside_close_leaks_connection.md).
