@@ -47,3 +47,12 @@ Another model checked these.
 | `outside_launcher_prints_preload_error.sh`, `inherited_ban_on_rdtsc_kills_musl_program.py` | They have more cases. | **As strict.** The first case of each is the old one, and each fails without its fix. |
 
 After that check, the program of `N56_descriptor_numbers_are_skipped.sh` moved to `numbers.sh`, and now sets the limit that it already has. It still fails without its fix.
+
+## Later changes
+
+The first model also read the others' changes from 9e42b7c to efd415b.
+
+| Test | Change | Finding |
+|---|---|---|
+| `differential.sequences` | CI draws a fresh seed and prints it, in place of seed 1. | **As strict.** The counts and checks are the same. A failure can now come with no change to the code. |
+| `killed_vfork_child_hangs_parent.py`, `published_container_crash_gives_no_error.py`, `unrelated_exit_resets_paused_published_port.py`, `tracing.py` | Code has moved into `kills.py` and `ports.py`. | **As strict.** The kills, addresses, times and verdicts are the same. |
