@@ -43,8 +43,8 @@ One such schedule takes 0.6 to 1 s of a core.
 | | 40,000 of 3 hosts, from 61000000 | 1: 61015070 | 15 |
 | | 10,000 of 3 hosts with `--lives`, from 62000000 | 2: 62006499, 62006805 | 28 |
 | | 4,250 of 64 hosts, in three runs that a change of the code ended | 0 | 1: 51000913 |
-| All but [the last fix](bugs/exit_in_readers_blackout_loses_tail.md) | 6,250 of 64 hosts, from 59000000 and 63000000 | 0 | 0 |
-| The last | 0 of 64 hosts, which go on from those | 0 | 0 |
+| All but [the last fix](bugs/exit_in_readers_blackout_loses_tail.md) | 6,500 of 64 hosts, from 59000000 and 63000000 | 0 | 0 |
+| The last | 3,500 of 64 hosts, which go on from those | 0 | 0 |
 | | 20,000 of 3 hosts, from 71000000 | 0 | 4: 71004265, 71010194, 71012012, 71017670 |
 | | 10,000 of 3 hosts with `--lives`, from 72000000 | 1: 72005186 | 18 |
 
