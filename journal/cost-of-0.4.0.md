@@ -38,9 +38,28 @@ The same method compared 0.3.0 with dc3d6bc. An earlier set of six runs is not s
 There is no cost at 40%. At peak the median is a quarter lower, but each commit had both slow and fast runs, so three cannot tell a cost from chance.
 The agent does take about a quarter more.
 
+## Stock programs
+
+The same method compared 0.3.0 with d14389a. These are the gains of every run, and rings carried 99.9% of the bytes or more in each.
+
+| Work | 0.3.0 | d14389a |
+|---|---|---|
+| Redis, checked | 10.5, 11.0, 8.19 | 13.4, 8.86, 10.3 |
+| Redis with redis-benchmark | 11.4, 11.2, 11.2 | 10.4, 11.6, 12.7 |
+| nginx, checked | 4.07, 4.09, 4.32 | 3.90, 3.78, 4.01 |
+| nginx with wrk | 4.36, 3.96, 4.16 | 4.35, 4.20, 4.11 |
+| Go, framed RPC | 5.08, 4.96, 6.96 | 5.10, 5.50, 5.48 |
+| Go, `net/rpc` | 2.40, 2.24, 2.31 | 2.10, 1.90, 2.37 |
+| `net/http` at peak | 1.72, 1.61, 1.55 | 1.75, 1.54, 1.99 |
+| `net/http` at 40% | 1.74, 1.68, 1.68 | 1.71, 1.84, 1.51 |
+| gRPC at peak | 1.30, 1.65, 1.61 | 1.43, 1.47, 1.51 |
+| gRPC at 40% | 1.51, 1.34, 1.45 | 1.62, 1.55, 1.44 |
+
+Only the checked nginx is lower in all three runs, by about 5%.
+
 ## Other work
 
-These are the real costs. None of the other benchmarks was run again.
+These are the real costs. The other benchmarks were not run again.
 
 | Work | Cost |
 |---|---|
