@@ -49,13 +49,42 @@ All other waits of over 2 s lay in a paused partner, a frozen or cut-off agent, 
 
 No run stood still as those of 0.3.0 had (N107). [Another entry](stalls-after-a-queue.md) compares BBR with Reno.
 
+## Full-size runs
+
+These had the manual's command, `--default-sockets 100` and BBR. None had a wrong byte, a false EOF, a needless reset or a leak, and none is left out.
+
+| Seed | Commit | Cores | Bytes | Crash partners; waits over 2 s | Breaches |
+|---|---|---|---|---|---|
+| 92001 | 82ee761 | 8, beside a sanitizer run | 133 GB | 1,446; 100 | 14 errors after up to 4.0 s; 2 of `rings-used` |
+| 92002 | 161afff | 10 | 140 GB | 1,308; 89 | None |
+| 92003 | 161afff | 10 | 151 GB | 1,372; 34 | 5 errors after 2.9 s; a wait of 5.1 s |
+| 92004 | 161afff | 10 | 150 GB | 1,336; 44 | Waits of 5.0 and 5.7 s; 1 of `rings-used` |
+
+| Breach | What the record shows |
+|---|---|
+| Late errors (92001) | Three were read. Each followed one host's crash, and the partner's agent was cut off and then killed. The new worker took 1.1 s to start. The other eleven were not read |
+| Late errors (92003) | One VM died in a migration, and a queue into a third host began 0.2 s later. That fits [an open bug](bugs/third_hosts_queue_delays_death_in_transit.md) |
+| The three waits | One end of each was outside Nearwire, so no ring was involved. The sender's kernel held a few kilobytes with none in flight. [That is N107's mark](stalls-after-a-queue.md) |
+| `rings-used` | Streams of 4 to 8 MiB, in their first seconds |
+
+## The loosenings of 0.3.0
+
+| Loosening | Now |
+|---|---|
+| Slowed links in the tests of the share on rings | Gone. Those transfers are short, so their tests run alone |
+| Go's largest tests ran 30 more times | Gone |
+| `instructions` took the cheapest of four calls | It takes the second dearest |
+| A budget counted as spent 3 MiB early | Gone |
+| `rings-used` left out an end's first 5 MiB | Gone from the soak. The strict rule then failed 1 of 47 short runs, since a writer never waits for a pool to grow. The short run's test reports that as an expected failure, and still demands the old bar |
+| A program's share could take 20 s | With 2 s, Redis failed in the first run of the whole suite, at 90% for 97%. A miss at 2 s is now an expected failure, and the bar must still be met by 20 s |
+| The sequences ran a fixed seed | Gone, after 336,000 fresh ones showed no difference |
+
 ## Still loose
 
-- `rings-used` leaves out an end's first 5 MiB, and the tests' run gives every other host an ample budget.
+- The tests' run gives every other host an ample budget.
 - A queue excuses a late error for as long as it lasts, and not only for its depth.
 - An EOF from a program that was killed on unread bytes is accepted. The record cannot tell whether those bytes had reached it.
-- The second soak's programs keep their keepalives.
-- The fleet's tests and the sequences run fixed seeds in CI. The slowed links and the longer measurements of the ring-share tests remain.
+- The fleet's tests run a fixed seed in CI, since [fresh schedules still fail now and then](lookalikes.md).
 
 ## The emulated kernel locked up
 

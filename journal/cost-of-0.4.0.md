@@ -38,6 +38,19 @@ The same method compared 0.3.0 with dc3d6bc. An earlier set of six runs is not s
 There is no cost at 40%. At peak the median is a quarter lower, but each commit had both slow and fast runs, so three cannot tell a cost from chance.
 The agent does take about a quarter more.
 
+### After the third round of fixes
+
+| | 0.3.0 | 161afff |
+|---|---|---|
+| Gain at 40% load | 3.42, 3.54, 3.16 | 3.63, 3.46, 3.31 |
+| p99 over TCP's there | 0.90, 0.81, 1.04 | 0.66, 0.89, 0.97 |
+| Gain at peak | 7.79, 7.97, 8.26 | 6.95, 8.40, 7.08 |
+| Requests per CPU-second there | 12,800, 12,700, 15,500 | 12,100, 12,900, 11,200 |
+| The agent's cores at peak | 0.023, 0.025, 0.025 | 0.035, 0.035, 0.037 |
+| Bytes on rings | 99.0% to 99.3% | 99.0% to 99.1% |
+
+There is no cost at 40%. At peak the median is 11% lower. The ranges overlap, but this is the second set whose median is lower, so a cost there is likely.
+
 ## Stock programs
 
 The same method compared 0.3.0 with d14389a. These are the gains of every run, and rings carried 99.9% of the bytes or more in each.

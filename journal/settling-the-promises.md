@@ -16,7 +16,7 @@ It also listed seven promises or caveats that had been dropped (N84 to N90). Eac
 | X5 | Default tenants on two hosts | Fixed, but for cases that are known faults |
 | X7 | Socket hooks hide a crash | [Refuted](bugs/socket_hooks_hide_a_crash.md) |
 | X8 | 64 errors in the report after 2 s | Neither shown nor ruled out. It needs 64 machines |
-| X9 | A sleeping reader; stalls after loss | The first is a known fault whose likely cause is fixed. [Plain TCP with BBR](stalls-after-a-queue.md) has such stalls |
+| X9 | A sleeping reader; stalls after loss | Known faults. The first one's likely cause is fixed, and [plain TCP with BBR](stalls-after-a-queue.md) has long stalls too |
 | X10 to X12 | Partitions, queues and stalled links reset connections | Known fault. Fleet says that its sum covers random loss alone |
 | X13, X14 | An address's new owner; a late announcement | Fixed once an agent has announced the VM. Before that, a known fault |
 | X15 | Hand-backs with no agent | Fixed for holders under Nearwire. For the others, known faults |
@@ -37,7 +37,7 @@ It also listed seven promises or caveats that had been dropped (N84 to N90). Eac
 | X32 | A migration with no agent | The lab's page now gives the 10 s |
 | X33 | A held socket lock before Linux 6.9 | Pairing is fixed, and errors come within 2 s, but for a default tenant's |
 | X34 to X36 | What a VM's root, a keyed host or the other end can do | Stated in Fleet and in the trust model |
-| X37 | Mappings and descriptors that were left | [An idle loop](bugs/idle_epoll_loop_keeps_dead_channels.md) and [the agent's descriptors](bugs/agent_keeps_descriptors_of_ended_programs.md) are fixed. An idle pool shrinks |
+| X37 | Mappings and descriptors that were left | [An idle loop](bugs/idle_epoll_loop_keeps_dead_channels.md) and [the agent's descriptors](bugs/agent_keeps_descriptors_of_ended_programs.md) are fixed. A rarer kept channel is a known fault. An idle pool shrinks |
 | X38 to X40 | Looks before Linux 6.9; uninstalling; what is untested | Stated |
 | X41, X42 | What the runs at scale and the soak leave out | Stated |
 | X43 | The manual page's variables | Fixed |

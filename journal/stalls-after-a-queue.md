@@ -33,4 +33,7 @@ The sockets that were sampled after 10 s were in loss recovery, with 400 to 500 
 
 We expected a tiny pacing rate, and unsent bytes with none in flight, as some of the soaks' samples had. Neither appeared: the rate was over 10 MB/s.
 So the experiment shows that BBR alone gives stalls of that length, and not that every stall of those soaks had this cause.
-Four events are also few. The row has left the known faults, since no soak of this release has had such a stall, and the checker still reports one.
+Four events are also few.
+
+We then struck the row from the known faults, too early. [Three full soaks](a-stricter-soak.md#full-size-runs) with BBR had three stalls of 5 to 6 s with unsent bytes and none
+in flight. Each was on a connection with one end outside Nearwire, which can have no ring. The same soaks with Reno have not been run, and would be the next thing to try.
