@@ -17,8 +17,14 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     if (const auto* offer = std::get_if<wire::Offer>(&request))
       require(offer->descriptor >= 0, "a descriptor exists");
     if (const auto* unread = std::get_if<wire::Unread>(&request)) {
-      require(unread->side < 2 && unread->slot < channel::kSlots, "a side and a slot exist");
+      require(
+          unread->side < 2 && (unread->slot < channel::kSlots || unread->slot == wire::Unread::kEverySlot),
+          "a side exists, and a slot exists or stands for all");
     }
+    if (const auto* widen = std::get_if<wire::Widen>(&request))
+      require(widen->side < 2 && widen->slot < channel::kSlots, "a side and a slot exist");
+    if (const auto* probe = std::get_if<wire::Probe>(&request))
+      require(probe->side < 2 && probe->slot < channel::kSlots, "a side and a slot exist");
   }
   return 0;
 }

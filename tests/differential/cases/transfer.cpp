@@ -375,6 +375,8 @@ void expect_stamp_at_last_byte(int a, int b) {
     EXPECT_GIVES(mask(a, 0, 50), 0);
     EXPECT_TAKES(b, std::string_view(bytes).substr(6 << 20));
   };
+  // A stamp carries a copy of its packet, and the kernel drops it if the sender's receive buffer has no room.
+  set_option(a, SO_RCVBUF, 4 << 20);
   set_option(b, SO_RCVBUF, 256 << 10);
   EXPECT_GIVES(meanwhile([&] { return sendmsg(a, &message, 0); }, expect_no_stamp_and_read), bytes.size());
   EXPECT_GIVES(mask(a, 0, 5000), kErr);
