@@ -4,15 +4,6 @@ program's file, and closes it.
 
 Control: no connection comes.
 """
-from listeners import POOL
-from rig import run
+from listeners import dup2_beside_acceptors
 
-run(POOL + r"""
-static int test(void) {
-  pthread_t caller;
-  start_pool(), pthread_create(&caller, 0, connect_on, 0);
-  for (double end = now() + 4; now() < end;)
-    if (dup2(1, 896) != 896 || close(896) != 0) return printf("descriptor 896: %s\n", strerror(errno)), 0;
-  return puts("right"), 0;
-}
-""", lambda said: said == "right", seconds=60)
+dup2_beside_acceptors(retries_ebusy=True)
