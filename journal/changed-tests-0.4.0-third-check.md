@@ -56,3 +56,13 @@ The first model also read the others' changes from 9e42b7c to efd415b.
 |---|---|---|
 | `differential.sequences` | CI draws a fresh seed and prints it, in place of seed 1. | **As strict.** The counts and checks are the same. A failure can now come with no change to the code. |
 | `killed_vfork_child_hangs_parent.py`, `published_container_crash_gives_no_error.py`, `unrelated_exit_resets_paused_published_port.py`, `tracing.py` | Code has moved into `kills.py` and `ports.py`. | **As strict.** The kills, addresses, times and verdicts are the same. |
+
+## Changes after the last failures
+
+A model that wrote none of them checked the changes from 6cbef50 to 0065f60. **One test was loosened.** The finding at the top does not cover these.
+
+| Test | Change | Finding |
+|---|---|---|
+| `fuzz/guest_messages.cpp` | An `Unread` may name `kEverySlot`. The sides and slots of `Widen` and `Probe` are now checked too. | **As strict.** The old rule was wrong, since the guest sends that value. Only `note_unread` gets it. That replaces it with the live slots, and bounds each slot before it is an index. Any other slot out of range still fails. This was only read. |
+| `expect_stamp_at_last_byte` in `transfer.cpp` | The sender asks for a receive buffer of 4 MiB. | **As strict.** The bytes, waits, checks and the reader's buffer are the same. The guest lists `SO_RCVBUF` as harmless, so it takes no socket off rings. This was only read. The author saw the plain kernel fail 2 of 1,954 runs, and then 0 of 7,895. That the stamp had no room is inferred, and was not traced. |
+| `dup2_races_guests_new_descriptor.py` | It goes on after `EBUSY`. Its old form is the open bug `dup2_beside_busy_acceptors_gives_ebusy.py`. | **Loosened.** It was run on 9ec756b, which lacks the fix, and failed 3 of 5 runs, with `EBADF`. The old form failed 4 of 4, once with `EBUSY`. By reading, it can pass vacuously: it counts no successes, so it passes if every `dup2` gives `EBUSY`. The open bug's mark would excuse that too. Neither form checks that connections came, or that no `accept` failed. A floor on successful calls would close the new gap. |
