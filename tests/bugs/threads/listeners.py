@@ -98,11 +98,15 @@ static int test(void) {
   pthread_t caller;
   start_pool(), pthread_create(&caller, 0, connect_on, 0);
   for (double end = now() + 4; now() < end;) {
+    double began = now();
     int copy = dup2(1, 896);
-    if (copy < 0 && errno == EBUSY && RETRIES_EBUSY) continue;
+    if (copy < 0 && errno == EBUSY && RETRIES_EBUSY) {
+      end += now() - began;
+      continue;
+    }
     if (copy != 896 || close(896) != 0) return printf("descriptor 896: %s\n", strerror(errno)), 0;
   }
-  return puts("right"), 0;
+  return puts(failures ? "an accept failed" : "right"), 0;
 }
 """
     run(POOL + body.replace("RETRIES_EBUSY", str(int(retries_ebusy))), lambda said: said == "right", seconds=60)
