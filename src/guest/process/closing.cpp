@@ -192,6 +192,7 @@ long copy_descriptor(const Call& call) {
 
 long duplicate(const Call& call) {
   const long result = make_descriptors(call, copy_descriptor);
+  end_dislodging();
   pay_hand_backs();
   return result;
 }
@@ -202,6 +203,7 @@ long close_descriptor(const Call& call) {
   OtherFile::give_back_number(descriptor);
   Socket* remaining = nullptr;
   {
+    const OnExit dislodged(end_dislodging);
     const Locked locked(process_lock);
     await_acceptors(descriptor);
     await_end_of_loans(descriptor);

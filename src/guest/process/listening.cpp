@@ -13,6 +13,9 @@ namespace {
 constexpr int64_t kFirstSleep = 10 * kMillisecond;
 constexpr int64_t kNoticeInterval = kSecond;
 
+// Under process_lock. It saves a search of the threads, and may be too high after a fork.
+uint32_t dislodgers;
+
 bool waits_for_ever(Socket& listener) {
   if (listener.holders.may_be_shared()) {
     const InBothTurns turns(listener);
@@ -35,6 +38,16 @@ bool has_handler(int signal) {
   return action[0] != word(SIG_DFL) && action[0] != word(SIG_IGN);
 }
 
+// With process_lock. Threads that kept coming back to such a number would never leave it free.
+bool is_being_cleared(int descriptor) {
+  for (Thread* thread = dislodgers > 0 ? newest_thread() : nullptr; thread != nullptr;
+       thread = thread->older) {
+    if (thread->is_taken && thread->waits.is_dislodging && thread->waits.dislodges_from == descriptor)
+      return true;
+  }
+  return false;
+}
+
 // Another thread may close the listener once the call has waited, and the next listener may get its number. A
 // turn would prevent that, but the call may sleep. So it is made on a private copy, or else on a number that
 // is closed only once the thread has been dislodged. Closing a copy would drop the program's locks.
@@ -45,12 +58,14 @@ long accept_on_steady_number(Socket& listener, Call call, bool may_copy) {
     const Locked locked(process_lock);
     if (may_copy && !listener.has(Fact::kHasProgramsLocks)) {
       if (listener.acceptors == 0) listener.acceptors_copy = private_copy(listener.descriptor);
-      has_copy = listener.acceptors_copy >= 0;
+      has_copy = listener.acceptors_copy >= 0 && !is_being_cleared(listener.acceptors_copy);
+      if (!has_copy && listener.acceptors == 0) close_private(listener.acceptors_copy);
     }
     if (has_copy) ++listener.acceptors;
     call.arg[0] = thread.waits.accepts_on = has_copy ? listener.acceptors_copy : listener.descriptor;
-    thread.waits.is_accepting = true;
+    thread.waits.is_accepting = !is_being_cleared(thread.waits.accepts_on);
   }
+  if (!thread.waits.is_accepting) return nap(kMillisecond), kRestart;
   const long result = front::block(call);
   const Locked locked(process_lock);
   if (has_copy && --listener.acceptors == 0) close_private(listener.acceptors_copy);
@@ -114,6 +129,9 @@ bool dislodge_acceptors(int descriptor) {
   bool is_any = false;
   for_each_in_the_way([&](Thread& /*thread*/) { is_any = true; });
   if (!is_any) return false;
+  WaitState& own = front::this_thread().waits;
+  if (!std::exchange(own.is_dislodging, true)) ++dislodgers;
+  own.dislodges_from = descriptor;
   // In the end that drops the signal wherever it is pending, and would drop the C library's too.
   std::optional<Evicting> evicting;
   if (!has_handler(Evicting::kSignal)) evicting.emplace();
@@ -128,6 +146,14 @@ bool dislodge_acceptors(int descriptor) {
   evicting.reset();
   for_each_in_the_way([](Thread& thread) { thread.is_disturbed = false; });
   return true;
+}
+
+void end_dislodging() {
+  WaitState& own = front::this_thread().waits;
+  if (!own.is_dislodging) return;
+  const Locked locked(process_lock);
+  own.is_dislodging = false;
+  --dislodgers;
 }
 
 }  // namespace nearwire::guest

@@ -25,7 +25,9 @@ long listen_on(Socket& socket, const Call& call);
 long accept_attentively(Socket& listener, const Call& call);
 
 // With process_lock, before a descriptor is closed. True if such a thread is accepting on it. That thread is
-// woken, and the caller must let go of the lock and ask again.
+// woken, and the caller must let go of the lock and ask again. No accept then begins on that number until the
+// caller has called the second, with no lock held.
 bool dislodge_acceptors(int descriptor);
+void end_dislodging();
 
 }  // namespace nearwire::guest

@@ -193,8 +193,10 @@ struct WaitState {
   bool has_woken_peer;  // since its last wait
   bool polls_loosely;   // its epoll_wait with no timeout may leave the kernel's events until they are due
   uint8_t deaf_sleeps;  // in a row, in poll, for want of a free BellSet
-  bool is_accepting;    // on `accepts_on`. Both are under process_lock (process/listening.hpp)
+  bool is_accepting;    // on `accepts_on`. These four are under process_lock (process/listening.hpp)
+  bool is_dislodging;   // the threads that accept on `dislodges_from`
   int accepts_on;
+  int dislodges_from;
   uint64_t last_sleep;  // in ticks of the time-stamp counter
   HeldBells held;
   HomeState home;

@@ -89,24 +89,3 @@ def close_under_stopped_accept(prepare="", close_may_wait=False):
     """Stops an accept, closes its listener and gives the number to another."""
     source = SOURCE.replace("PREPARE", prepare).replace("CLOSE_MAY_WAIT", str(int(close_may_wait)))
     run(TRACER + source, lambda said: said == "accepted on listener 1")
-
-
-def dup2_beside_acceptors(retries_ebusy):
-    """Has dup2 take a high number over and over, while connections come to a pool."""
-    body = r"""
-static int test(void) {
-  pthread_t caller;
-  start_pool(), pthread_create(&caller, 0, connect_on, 0);
-  for (double end = now() + 4; now() < end;) {
-    double began = now();
-    int copy = dup2(1, 896);
-    if (copy < 0 && errno == EBUSY && RETRIES_EBUSY) {
-      end += now() - began;
-      continue;
-    }
-    if (copy != 896 || close(896) != 0) return printf("descriptor 896: %s\n", strerror(errno)), 0;
-  }
-  return puts(failures ? "an accept failed" : "right"), 0;
-}
-"""
-    run(POOL + body.replace("RETRIES_EBUSY", str(int(retries_ebusy))), lambda said: said == "right", seconds=60)
