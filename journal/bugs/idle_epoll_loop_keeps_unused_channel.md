@@ -21,7 +21,7 @@ its process has a channel. That cost was not measured.
 | Name the lane in the grant, and have that lane's set listen to the channel | Not built. Sets and polling threads share lanes, so the wrong sleeper could get the channel's bells |
 | Decline a grant when no offer stands | Not built. The connection may also end after the grant |
 
-A set that another process may hold is left as it was. Like a program that sleeps in any other call, it keeps such a
-channel until it next wakes.
+A program that sleeps in any other call keeps such a channel until it next wakes. Shared sets were
+[fixed later](idle_loop_on_shared_set_keeps_channel.md).
 
 **Test.** `tests/bugs/guards/idle_epoll_loop_keeps_unused_channel.py`.

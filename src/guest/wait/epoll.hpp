@@ -74,7 +74,8 @@ void align_watches(File& file);
 // The file is closing. If another process may hold it, the kernel's registrations can outlive it.
 void drop_watches(File& file, bool may_live_on);
 
-// After the process has mapped a channel, or left its last. No socket may ever take a slot in it.
+// After the process has mapped a channel, left its last, or begun to use a shared set. No socket may ever
+// take a slot in that channel.
 void listen_for_seals();
 // Before the channel's bells are closed.
 void forget_channel(Mapping& mapping);

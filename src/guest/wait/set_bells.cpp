@@ -129,9 +129,22 @@ void give_up_bells_apart(EpollSet& set) {
   has_sleepers() ? void(set.bells_apart = apart) : close_private(apart);
 }
 
-// Only the process's bell tells an idle loop of the end of a channel that no set listens to.
+// Only the process's bell tells an idle loop of the end of a channel that no set listens to. A process that
+// merely holds a shared set does not wait on it.
 bool awaits_seals(const EpollSet& set) {
-  return set.has_watched_connection && set.shared == nullptr && set.descriptor >= 0;
+  return set.has_watched_connection && set.descriptor >= 0 &&
+         (set.shared == nullptr || set.sharing.joined_as != 0);
+}
+
+// No bell may lie where another process could take it for an event.
+bool stays_mixed_for_seals(const EpollSet& set) {
+  return !live_mappings.empty() && awaits_seals(set) && (set.shared == nullptr || set.bells_apart >= 0);
+}
+
+// Not even to evict another thread.
+bool may_become_mixed(EpollSet& set) {
+  return set.shared == nullptr ||
+         (set.is_seen_outside && (*channel::single_threaded != 0 || !has_other_user(set)));
 }
 
 void drop_bells(EpollSet& set, bool touch_kernel) {
@@ -173,7 +186,7 @@ void end_eviction_if_done(EpollSet& set) {
 void choose_path(EpollSet& set) {
   const Locked locked(set.lock);
   if (set.is_mixed && set.guests_watches == 0 && set.mappings.empty() && !set.is_evicting &&
-      !is_noted(set.descriptor, Use::kWaits) && (live_mappings.empty() || !awaits_seals(set))) {
+      !is_noted(set.descriptor, Use::kWaits) && !stays_mixed_for_seals(set)) {
     set.is_mixed = false;
     if (set.has_process_bell) remove_bell(home_of_bells(set), process_bell());
     set.has_process_bell = false;
@@ -225,7 +238,9 @@ void stop_listening(EpollSet& set, bool touch_kernel) {
 
 void listen_for_seals() {
   for_each_set([](EpollSet& set) {
-    if (awaits_seals(set)) live_mappings.empty() ? choose_path(set) : static_cast<void>(make_mixed(set));
+    if (!awaits_seals(set)) return;
+    if (!live_mappings.empty() && may_become_mixed(set)) make_mixed(set);
+    choose_path(set);
   });
 }
 

@@ -267,6 +267,7 @@ void use_shared_set(EpollSet& set) {
     must_hand_back = set.guests_watches > 0 && (set.sharing.ring_holder != 0 || has_other_user(set));
     if (must_hand_back) close_rings(set, nullptr);
     choose_path(set);
+    listen_for_seals();
   }
   if (must_hand_back) hand_back_sockets(set);
 }
