@@ -14,6 +14,7 @@
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/sys/marks.hpp"
+#include "guest/sys/proc.hpp"
 #include "guest/sys/signals.hpp"
 #include "guest/wait/sharing.hpp"
 
@@ -41,6 +42,15 @@ long error_of_missing_program(const Call& call) {
                           ? sys(SYS_newfstatat, AT_FDCWD, call.arg[0], &file, 0)
                           : sys(SYS_newfstatat, call.arg[0], call.arg[1], &file, call.arg[4]);
   return result == -ENOENT || result == -ENOTDIR ? result : 0;
+}
+
+// A JVM starts each command through this program, which closes all but the standard descriptors and its own
+// pipes.
+bool runs_jdks_helper(const Call& call) {
+  if (call.number != SYS_execve || !in_vfork_child(front::this_thread()) ||
+      sys(SYS_access, call.arg[0], X_OK) != 0)
+    return false;
+  return is_same(last_name_in(pointer<char>(call.arg[0])), "jspawnhelper");
 }
 
 // Returns -1 if the socket needs none. Other threads must not reach a wrapper, so the socket's turns are kept
@@ -125,6 +135,12 @@ class Departure {
     return *has_guest_;
   }
 
+  // A socket that the next program would only close is closed for it, and so does not change hands.
+  bool closes_at_exec(int descriptor) {
+    if (!is_jdks_helper_) is_jdks_helper_ = call_ != nullptr && runs_jdks_helper(*call_);
+    return *is_jdks_helper_ && descriptor > 2 && sys(SYS_fcntl, descriptor, F_SETFD, FD_CLOEXEC) == 0;
+  }
+
   void lend(int descriptor) {
     if (!may_succeed()) return;
     if (in_vfork_child(front::this_thread())) return static_cast<void>(lend_if_set(descriptor));
@@ -141,7 +157,8 @@ class Departure {
   void part_with(int descriptor) {
     const SocketInUse used(descriptor);
     Socket* socket = used.get();
-    if (socket == nullptr || socket->is(State::kListening) || !may_succeed()) return;
+    if (socket == nullptr || socket->is(State::kListening) || !may_succeed() || closes_at_exec(descriptor))
+      return;
     if (call_ != nullptr && !try_to_end_rings_and_save(*socket)) {
       error_ = -ENOMEM;
       return;
@@ -158,7 +175,8 @@ class Departure {
   long error_ = 0;
   bool has_looked_ = false;
   bool needs_wrappers_ = false;
-  std::optional<bool> has_guest_;  // once it has been found out
+  std::optional<bool> has_guest_;       // once it has been found out
+  std::optional<bool> is_jdks_helper_;  // likewise
 };
 
 bool is_socket(int descriptor) {

@@ -53,9 +53,9 @@ bool takes_sockets(int netlink_family) {
 }
 
 // Of the files in sysfs by which usbip takes a socket.
-bool has_drivers_name(std::string_view path) {
-  path.remove_prefix(std::find(path.rbegin(), path.rend(), '/').base() - path.begin());
-  return is_same(path, "attach") || is_same(path, "usbip_sockfd");
+bool has_drivers_name(const char* path) {
+  const std::string_view name = last_name_in(path);
+  return is_same(name, "attach") || is_same(name, "usbip_sockfd");
 }
 
 bool is_in_sysfs(int descriptor) {
@@ -92,9 +92,7 @@ bool pin_all_for_socket(int domain, int protocol) {
 // The kernel has just read the path, so its memory is good.
 bool pin_all_for_open(const Call& call, int descriptor) {
   const char* path = pointer<char>(call.arg[call.number == SYS_open || call.number == SYS_creat ? 0 : 1]);
-  const char* end = path;
-  while (*static_cast<const volatile char*>(end) != 0) ++end;
-  return !has_drivers_name({path, end}) || !is_in_sysfs(descriptor) || pin_all();
+  return !has_drivers_name(path) || !is_in_sysfs(descriptor) || pin_all();
 }
 
 bool pin_all_for_mount(const Call& call) {
@@ -111,10 +109,10 @@ void pin_all_for_file(int descriptor) {
     if (get_option(descriptor, SOL_SOCKET, SO_PROTOCOL, protocol)) pin_all_for_socket(domain, protocol);
     return;
   }
-  char path[256];
-  const long size = sys(SYS_readlinkat, AT_FDCWD,
-                        NumberedPath("/proc/thread-self/fd/", descriptor, "").text(), path, sizeof path);
-  if (size > 0 && has_drivers_name({path, path + size}) && is_in_sysfs(descriptor)) pin_all();
+  char path[256] = {};
+  sys(SYS_readlinkat, AT_FDCWD, NumberedPath("/proc/thread-self/fd/", descriptor, "").text(), path,
+      sizeof path - 1);
+  if (has_drivers_name(path) && is_in_sysfs(descriptor)) pin_all();
 }
 
 void pin_for_bpf(const Call& call) {

@@ -22,6 +22,16 @@ inline bool is_same(std::string_view one, std::string_view other) {
   return std::ranges::equal(one, other, [](char a, char b) { return a == b; });
 }
 
+// What follows the last slash of a path in good memory. A plain loop would become a call of strlen.
+inline std::string_view last_name_in(const char* path) {
+  const char* end = path;
+  while (const char letter = *static_cast<const volatile char*>(end)) {
+    ++end;
+    if (letter == '/') path = end;
+  }
+  return {path, end};
+}
+
 // A zombie counts as dead: its parent may be the caller.
 inline bool is_alive(uint32_t process) {
   const long handle = open_own(SYS_pidfd_open, process, 0);
