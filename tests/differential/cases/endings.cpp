@@ -2,6 +2,7 @@
 // dials again.
 #include <sys/uio.h>
 
+#include "harness/ring_counts.hpp"
 #include "harness/suite.hpp"
 
 namespace nearwire::differential {
@@ -37,6 +38,8 @@ class Server {
   }
   void die_on_unread_bytes() const {
     warm();
+    // The server's backlog may have taken the whole pool, and no write waits for the agent to grow it.
+    EXPECT_TRUE(eventually(every_pool_has_room));
     EXPECT_SENDS(write(client, "unread", 6), 6);
     kill();
   }

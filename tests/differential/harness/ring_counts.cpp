@@ -6,11 +6,26 @@
 #include <fstream>
 #include <string>
 #include <utility>
+#include <vector>
 
+#include "protocol/channel/layout.hpp"
 #include "protocol/wire/mailbox.hpp"
 
 namespace nearwire::differential {
 namespace {
+
+// Where the process maps the part of each memfd of that name that begins at `offset`.
+template <typename Part>
+std::vector<const Part*> mapped_parts(const char* name, size_t offset) {
+  std::vector<const Part*> parts;
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    if (line.find(name) != std::string::npos &&
+        std::stoull(line.substr(line.find(" rw-s ") + 6), nullptr, 16) == offset)
+      parts.push_back(reinterpret_cast<const Part*>(std::stoull(line, nullptr, 16)));
+  }
+  return parts;
+}
 
 // The part of the mailbox's memfd that begins at `kOffset`, or null.
 template <typename Part, size_t kOffset>
@@ -19,12 +34,7 @@ const Part* mapped_part() {
   static pid_t owner = 0;
   if (std::exchange(owner, getpid()) != getpid()) part = nullptr;  // a child makes its own
   if (part != nullptr) return part;
-  std::ifstream maps("/proc/self/maps");
-  for (std::string line; std::getline(maps, line);) {
-    if (line.find(wire::kMailboxName) == std::string::npos) continue;
-    if (std::stoull(line.substr(line.find(" rw-s ") + 6), nullptr, 16) == kOffset)
-      part = reinterpret_cast<const Part*>(std::stoull(line, nullptr, 16));
-  }
+  for (const Part* found : mapped_parts<Part>(wire::kMailboxName, kOffset)) part = found;
   return part;
 }
 
@@ -40,6 +50,14 @@ uint64_t ring_bytes_written() {
   uint64_t total = 0;
   for (const wire::Totals& shard : mailbox->totals) total += shard.ring_bytes.load();
   return total;
+}
+
+bool every_pool_has_room() {
+  return std::ranges::all_of(
+      mapped_parts<channel::Channel>(channel::kMemfdPrefix, 0), [](const auto* mapped) {
+        return (mapped->header.state.load() & channel::Header::kSealed) != 0 ||
+               std::ranges::any_of(mapped->free_chunks, [](const auto& word) { return word.load() != 0; });
+      });
 }
 
 bool has_used_rings(int socket) {
