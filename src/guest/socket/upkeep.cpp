@@ -30,7 +30,18 @@ void grow_receive_buffer(Socket& socket) {
   flow.receive_room = wanted;
 }
 
-// The peer has just shown that it lives. Otherwise the kernel would probe a busy connection, and with
+// The kernel counts TCP_USER_TIMEOUT from the last packet, and on rings only its probes draw any. Without
+// them the time is soon spent, and the first that is lost ends the connection. This says which of the two
+// ways lets the connection outlast the longer silence.
+bool needs_probes(int descriptor, int64_t idle, int64_t until_put_back) {
+  int timeout_ms = 0;
+  int interval_seconds = 0;
+  return get_option(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, timeout_ms) && timeout_ms != 0 &&
+         get_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, interval_seconds) &&
+         timeout_ms * kMillisecond - idle > idle - until_put_back + interval_seconds * kSecond;
+}
+
+// The peer has just shown that it lives. Otherwise the kernel would probe a busy connection, and with a short
 // TCP_USER_TIMEOUT it ends one after a single probe is lost. Turning keepalive on starts its timer afresh.
 void put_keepalive_back(Socket& socket, int64_t now) {
   if (now < socket.flow.keepalive_at) return;
@@ -39,9 +50,11 @@ void put_keepalive_back(Socket& socket, int64_t now) {
   int idle_seconds = 0;
   if (!get_option(socket.descriptor, SOL_SOCKET, SO_KEEPALIVE, is_on) || is_on == 0) return;
   get_option(socket.descriptor, IPPROTO_TCP, TCP_KEEPIDLE, idle_seconds);
+  const int64_t idle = idle_seconds * kSecond;
+  socket.flow.keepalive_at = now + idle / 4;
+  if (needs_probes(socket.descriptor, idle, idle / 4)) return;
   set_option(socket.descriptor, SOL_SOCKET, SO_KEEPALIVE, 0);
   set_option(socket.descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
-  socket.flow.keepalive_at = now + idle_seconds * kSecond / 4;
 }
 
 // With both turns.
