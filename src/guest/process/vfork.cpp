@@ -245,11 +245,12 @@ void begin_vfork_loan(Thread& thread) {
   uint8_t tag = VforkLoan::kFirstTag;
   while (tag != 0 && in_use[tag]) ++tag;
   thread.vfork_loan.tag = tag;
-  thread.vfork_loan.parent = sys(SYS_getpid);
+  thread.vfork_loan.parent.begin_to_show();
 }
 
 void lock_and_end_vfork_loan(Thread& thread) {
   VforkLoan& loan = thread.vfork_loan;
+  loan.parent.stop_showing();
   // A killed child may have been about to wake a waiter, or have just been woken itself.
   if (*channel::single_threaded == 0) process_lock.wake_one();
   if (Lock* lock = std::exchange(loan.sets_lock, nullptr))

@@ -9,6 +9,7 @@
 #include <cstdint>
 
 #include "guest/sys/call.hpp"
+#include "guest/sys/orphan.hpp"
 #include "guest/sys/signal_queue.hpp"
 #include "guest/sys/wait_state.hpp"
 
@@ -71,7 +72,7 @@ struct VforkLoan {
   // The child puts it in process_lock, a set's lock and in each turn, by the very instruction that takes
   // them. It is 0 if other children have all the tags.
   uint8_t tag;
-  uint32_t parent;  // its process id
+  ParentsLife parent;
 };
 
 // What the front end keeps from just before a call that makes a child until just after it.
