@@ -14,6 +14,7 @@
 #include "front/entry/calls.hpp"
 #include "front/entry/reach.hpp"
 #include "front/library/objects.hpp"
+#include "front/rewriter/changed_pages.hpp"
 #include "front/rewriter/generated_code.hpp"
 #include "front/rewriter/maps_line.hpp"
 #include "front/rewriter/redirect.hpp"
@@ -67,12 +68,24 @@ CodeIdentity identity_in_memory(const dl_phdr_info& object, FileRange mapped) {
   return 0;
 }
 
+bool is_code(const Elf64_Phdr& segment) {
+  return segment.p_type == PT_LOAD && (segment.p_flags & PF_X) != 0;
+}
+
+bool is_spared(const dl_phdr_info& object) {
+  return is_this_library(object) || holds(object, libc.getauxval(AT_SYSINFO_EHDR));
+}
+
+const char* path_of(const dl_phdr_info& object) {
+  return holds(object, libc.getauxval(AT_ENTRY)) ? "/proc/self/exe" : object.dlpi_name;
+}
+
 Coverage redirect_segment(const dl_phdr_info& object, const Elf64_Phdr& segment) {
   const MappedCode mapped{
       address_of(object, segment), {segment.p_offset, segment.p_filesz}, protection_of(segment)};
   const CodeIdentity identity = identity_in_memory(object, mapped.range);
   if (const std::optional<Coverage> coverage = redirect_by_saved_list(identity, mapped)) return *coverage;
-  const OpenFile opened(holds(object, libc.getauxval(AT_ENTRY)) ? "/proc/self/exe" : object.dlpi_name);
+  const OpenFile opened(path_of(object));
   const ElfFile file(opened.descriptor());
   // The file may have been replaced since it was loaded.
   const bool is_same =
@@ -82,11 +95,10 @@ Coverage redirect_segment(const dl_phdr_info& object, const Elf64_Phdr& segment)
 }
 
 Coverage redirect_object(const dl_phdr_info& object) {
-  if (is_this_library(object) || holds(object, libc.getauxval(AT_SYSINFO_EHDR))) return Coverage::kAll;
+  if (is_spared(object)) return Coverage::kAll;
   Coverage coverage = Coverage::kAll;
   for (const Elf64_Phdr& segment : segments_of(object)) {
-    if (segment.p_type == PT_LOAD && (segment.p_flags & PF_X) != 0)
-      coverage = std::max(coverage, redirect_segment(object, segment));
+    if (is_code(segment)) coverage = std::max(coverage, redirect_segment(object, segment));
   }
   return coverage;
 }
@@ -96,7 +108,7 @@ bool is_loaded_code(const MapsLine& line) {
   for_each_object([&](const dl_phdr_info& object) {
     is_found = std::ranges::any_of(segments_of(object), [&](const Elf64_Phdr& segment) {
       const uintptr_t begin = object.dlpi_addr + segment.p_vaddr;
-      return segment.p_type == PT_LOAD && (segment.p_flags & PF_X) != 0 && page_down(begin) <= line.begin &&
+      return is_code(segment) && page_down(begin) <= line.begin &&
              line.end <= page_up(begin + segment.p_memsz);
     });
     return !is_found;
@@ -104,7 +116,21 @@ bool is_loaded_code(const MapsLine& line) {
   return is_found;
 }
 
+bool is_any_code_changed() {
+  const EarlierChanges changes;
+  bool is_found = false;
+  for_each_object([&](const dl_phdr_info& object) {
+    is_found = !is_spared(object) && std::ranges::any_of(segments_of(object), [&](const Elf64_Phdr& segment) {
+      return is_code(segment) && changes.are_in({address_of(object, segment), segment.p_filesz},
+                                                path_of(object), segment.p_offset);
+    });
+    return !is_found;
+  });
+  return is_found;
+}
+
 Coverage redirect_objects() {
+  const bool is_changed = is_any_code_changed();
   EarlierCode earlier;
   Lines lines("/proc/self/maps");
   while (lines.next()) {
@@ -112,7 +138,7 @@ Coverage redirect_objects() {
     if ((line.protection & PROT_EXEC) == 0 || line.is_kernels) continue;
     if ((line.protection & PROT_WRITE) != 0 || !is_loaded_code(line)) earlier.add(line);
   }
-  Coverage coverage = lines.failed() ? Coverage::kPart : Coverage::kAll;
+  Coverage coverage = is_changed || lines.failed() ? Coverage::kPart : Coverage::kAll;
   for_each_object([&coverage](const dl_phdr_info& object) {
     coverage = std::max(coverage, redirect_object(object));
     return true;

@@ -6,6 +6,7 @@
 
 #include "front/common/system.hpp"
 #include "front/common/text.hpp"
+#include "front/rewriter/changed_pages.hpp"
 #include "front/rewriter/generated_code.hpp"
 #include "front/rewriter/maps_line.hpp"
 #include "front/rewriter/redirect.hpp"
@@ -98,17 +99,6 @@ long map(const guest::Call& call) {
   return mapping;
 }
 
-bool is_as_in_file(Code pages, int file, uint64_t offset) {
-  for (size_t at = 0; at < pages.size(); at += kPage / 2) {
-    uint8_t stored[kPage / 2] = {};
-    uint8_t mapped[kPage / 2];
-    if (sys(SYS_pread64, file, stored, sizeof stored, offset + at) < 0 ||
-        !guest::copy_from_outside(mapped, &pages[at], sizeof mapped) || !std::ranges::equal(stored, mapped))
-      return false;
-  }
-  return true;
-}
-
 // The file shows where the calls are only if these pages of its mapping are code, and are unchanged.
 void judge_against_file(const MapsLine& line, const ElfFile& file, uintptr_t begin, uintptr_t end) {
   const Code pages = pages_at(guest::word(begin), guest::word(end - begin));
@@ -194,37 +184,17 @@ long advise(const guest::Call& call) {
   return result;
 }
 
-// Only the kernel knows which pages a debugger or another tool has changed.
-void drop_unchanged_in(Code pages, int page_map) {
-  constexpr uint64_t kPresentAndFromFile = uint64_t{1} << 63 | uint64_t{1} << 61;
-  const auto is_unchanged = [](uint64_t entry) {
-    return (entry & kPresentAndFromFile) == kPresentAndFromFile;
-  };
-  uint64_t entries[64] = {};
-  const long end = guest::word(pages.data() + pages.size()) / kPage;
-  for (long first = guest::word(pages.data()) / kPage; first < end; first += std::ssize(entries)) {
-    const long count = std::min(std::ssize(entries), end - first);
-    const long size = count * guest::word(sizeof *entries);
-    if (sys(SYS_pread64, page_map, entries, size, first * sizeof *entries) != size) return;
-    for (uint64_t* run = entries;
-         (run = std::find_if(run, entries + count, is_unchanged)) != entries + count;) {
-      uint64_t* after = std::find_if_not(run, entries + count, is_unchanged);
-      sys(SYS_madvise, (first + (run - entries)) * kPage, (after - run) * kPage, MADV_DONTNEED);
-      run = after;
-    }
-  }
-}
-
 }  // namespace
 
 void drop_unchanged_code() {
   constexpr long kAddressSpace = 1L << 47;
-  const OpenFile page_map("/proc/self/pagemap");
+  const PageMap page_map;
   for (long from = 0;;) {
     const Code pages =
         redirected_pages_in({guest::pointer<const uint8_t>(from), static_cast<size_t>(kAddressSpace - from)});
     if (pages.empty()) return;
-    drop_unchanged_in(pages, page_map.descriptor());
+    page_map.for_each(PageMap::Kind::kUnchanged, pages,
+                      [](Code part) { sys(SYS_madvise, part.data(), part.size(), MADV_DONTNEED); });
     from = guest::word(pages.data() + pages.size());
   }
 }

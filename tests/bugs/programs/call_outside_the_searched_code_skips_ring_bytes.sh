@@ -1,8 +1,8 @@
 #!/bin/bash
-# Open: a search of constants would take ordinary programs off rings, and nothing watches a program before its first socket.
+# Open: a search of constants would take ordinary programs off rings.
 #
-# A program calls a constant that its linker has put in the executable segment. Or it writes a `syscall` into its own
-# code before its first thread or socket. Either reads past the ring's bytes, and reports a clean end of file.
+# A program calls a constant that its linker has put in the executable segment. A `syscall` there reads past the ring's
+# bytes, and reports a clean end of file.
 #
 # `control` reads through libc.
 # shellcheck source=own_code.sh
@@ -10,5 +10,4 @@
 
 gcc -w -DCONTROL=$control -Wl,-z,noseparate-code client.c -o client || exit 2
 compare_tails ./client constant_as_linked
-compare_tails ./client code early
 exit $result

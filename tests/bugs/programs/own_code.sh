@@ -6,6 +6,7 @@
 
 cat >client.c <<'END'
 #define _GNU_SOURCE
+#include <fcntl.h>
 #include <sys/personality.h>
 #include "tail.h"
 #define IS(name) !strcmp(where, name)
@@ -14,7 +15,8 @@ _Alignas(kPage) const char constant[kPage] = OWN_READ;
 _Alignas(kPage) char variable[kPage] = OWN_READ;
 extern char first_gap[], second_gap[];
 asm(".text; .irp gap, first_gap, second_gap; .balign 4096; \\gap: .fill 4096, 1, 0x90; mov $3, %eax; syscall; ret; .endr");
-void *protect(const void *page, int protection) { return mprotect(page, kPage, protection) ? _exit(2), NULL : page; }
+void *give_up(void) { _exit(2); }
+void *protect(const void *page, int protection) { return mprotect(page, kPage, protection) ? give_up() : page; }
 void *fill(void *page) { return memcpy(page, OWN_READ, 5); }
 void *make(const char *where) {
   if (CONTROL) return read;
@@ -23,6 +25,8 @@ void *make(const char *where) {
   if (IS("variable")) return protect(protect(variable, PROT_READ), kCode);
   if (IS("code")) return protect(fill(protect(first_gap, kData)), kCode);
   if (IS("redirected_code")) return protect(fill(protect(second_gap, kData)), kCode);
+  if (IS("code_by_proc")) return pwrite(open("/proc/self/mem", O_RDWR), OWN_READ, 5, (long)first_gap) == 5 ? first_gap : give_up();
+  if (IS("code_as_nobody")) return setuid(65534) ? give_up() : make("code");
   if (IS("data")) return personality(READ_IMPLIES_EXEC), fill(mmap(0, kPage, kData, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
   int file = memfd_create("code", 0);
   ftruncate(file, kPage);
