@@ -74,6 +74,19 @@ def test_libffi_excuses_only_its_own_memory(ring_bytes, use, when):
     assert ring_bytes(PYTHON, "-c", SCRIPT, use, when) == 0
 
 
+@pytest.mark.parametrize("user", [0, 65534])
+@pytest.mark.parametrize("byte, keeps_rings", [(0xCC, True), (0x0F, False)])
+def test_of_earlier_changes_to_code_only_breakpoints_keep_rings(ring_bytes, user, byte, keeps_rings):
+    change = f"""import os
+def change():
+    unused = ctypes.cast(ctypes.CDLL(None).strfry, ctypes.c_void_p).value
+    os.pwrite(os.open("/proc/self/mem", os.O_RDWR), bytes([{byte}]), unused)
+    os.setuid({user})
+"""
+    used = ring_bytes(PYTHON, "-c", change + SCRIPT, "change", "before")
+    assert used > 2000 if keeps_rings else used == 0
+
+
 def test_many_earlier_patterns_and_callbacks_keep_rings(ring_bytes):
     """Their mappings merge, and have free blocks and fences."""
     many = "def many():\n    return [(callback(), pattern() if n % 4 else 0) for n in range(2000)][::3]\n"
