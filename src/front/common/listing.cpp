@@ -46,7 +46,37 @@ bool flags_are_dead(Code code, uint64_t offset) {
   return true;
 }
 
+// A short function that comes after a table or zeros is listed as more of those, and perhaps out of step.
+bool follows_its_number(Code code, uint32_t offset) {
+  for (uint32_t start = offset - std::min<uint32_t>(offset, Landings::kBehind); start < offset; ++start) {
+    Instruction next = decode(&code[start], &code[offset]);
+    const bool is_number =
+        next.effect == Effect::kConstant && next.immediate >= 0 && next.immediate <= kHighestNumber;
+    if (next.destination != kRax || (!is_number && next.effect != Effect::kCopy)) continue;
+    for (uint32_t at = start; next.effect != Effect::kUnknown && !next.odd;
+         next = decode(&code[at], &code[offset])) {
+      at += next.length;
+      if (at == offset) return true;
+    }
+  }
+  return false;
+}
+
+bool runs_on_as_code(Code code, uint64_t offset) {
+  for (int count = 0; count < kSample && offset < code.size(); ++count) {
+    const Instruction next = decode(&code[offset], code.data() + code.size());
+    if (next.length == 0 || next.odd) return false;
+    if (next.flow == Flow::kReturn || next.flow == Flow::kJump) break;
+    offset += next.length;
+  }
+  return true;
+}
+
 }  // namespace
+
+bool is_call_among_constants(Code constants, uint32_t offset) {
+  return runs_on_as_code(constants, offset + kSystemCallLength) && follows_its_number(constants, offset);
+}
 
 // Decodes from 15 consecutive addresses until one boundary is left. False if that takes it past `limit`.
 bool Listing::converge(uint32_t& position, uint32_t limit) const {
@@ -112,23 +142,8 @@ Listing::Verdict Listing::read(Code code, uint32_t offset) {
   if (is_listed && (odd <= kMostOdditiesInCode || number() > 0))
     return lines_[call_].offset == offset ? Verdict::kSystemCall : Verdict::kDoubtful;
   if (is_listed && odd < kFewestOdditiesInData) return Verdict::kDoubtful;
-  return odd > kMostOdditiesInCode && follows_its_number() ? Verdict::kDoubtful : Verdict::kNotSystemCall;
-}
-
-// A short function that comes after a table or zeros is listed as more of those, and perhaps out of step.
-bool Listing::follows_its_number() const {
-  for (uint32_t start = offset_ - std::min<uint32_t>(offset_, Landings::kBehind); start < offset_; ++start) {
-    Instruction next = decode(&code_[start], &code_[offset_]);
-    const bool is_number =
-        next.effect == Effect::kConstant && next.immediate >= 0 && next.immediate <= kHighestNumber;
-    if (next.destination != kRax || (!is_number && next.effect != Effect::kCopy)) continue;
-    for (uint32_t at = start; next.effect != Effect::kUnknown && !next.odd;
-         next = decode(&code_[at], &code_[offset_])) {
-      at += next.length;
-      if (at == offset_) return true;
-    }
-  }
-  return false;
+  return odd > kMostOdditiesInCode && follows_its_number(code, offset) ? Verdict::kDoubtful
+                                                                       : Verdict::kNotSystemCall;
 }
 
 int Listing::oddities() const {

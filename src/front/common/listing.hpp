@@ -8,6 +8,10 @@
 
 namespace nearwire::front {
 
+// Constants have no listing. Their bytes 0F 05 or CD 80 count as a call if its number is set just before, and
+// what follows is code too.
+bool is_call_among_constants(Code constants, uint32_t offset);
+
 class Listing {
  public:
   enum class Verdict { kNotSystemCall, kSystemCall, kDoubtful };
@@ -43,7 +47,6 @@ class Listing {
   [[nodiscard]] bool can_move(int line, uint32_t free_from) const;
   [[nodiscard]] int32_t number() const;
   [[nodiscard]] int oddities() const;
-  [[nodiscard]] bool follows_its_number() const;
   [[nodiscard]] int room_before(int wanted, uint32_t free_from) const;
   [[nodiscard]] int room_after(int wanted) const;
   [[nodiscard]] bool is_unused_padding(int line) const;

@@ -27,6 +27,7 @@ enum Trait : uint32_t {
   kSetsGsBase = 4,
   kIsGenerator = 8,    // see rewriter/generators.hpp
   kWrapsMapping = 16,  // it defines mmap, so it may stand between a generator and the kernel
+  kHasCallAmongConstants = 32,
 };
 
 class SiteList {

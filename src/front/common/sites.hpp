@@ -88,6 +88,9 @@ struct FileImage {
   [[nodiscard]] Code loaded_from(uint64_t address) const;
 };
 
+// For constants that a linker has put in an executable segment.
+bool has_call_among(Code constants);
+
 // The sites of one stretch of code, in order of address.
 class Sites {
  public:

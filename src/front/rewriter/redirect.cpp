@@ -62,13 +62,33 @@ uint32_t traits_of(const Sites& sites) {
          ((sites.bases_set() & kGsBase) != 0 ? kSetsGsBase : 0U);
 }
 
+// Older linkers put constants on both sides of the code. Some libraries have hundreds of megabytes of them,
+// which a start must not wait for.
+uint32_t traits_of_constants(const FileImage& file) {
+  constexpr size_t kMostSearched = 4UL << 20;
+  for (const Elf64_Phdr& segment : file.segments()) {
+    if (segment.p_type != PT_LOAD || (segment.p_flags & PF_X) == 0 || segment.p_offset > file.bytes.size())
+      continue;
+    const Code rest = file.bytes.subspan(segment.p_offset);
+    const Code all = rest.first(std::min(segment.p_filesz, rest.size()));
+    const FileRange code = file.headers->code_in({segment.p_offset, all.size()});
+    const size_t before = code.offset - segment.p_offset;
+    for (const Code constants : {all.first(before), all.subspan(before + code.size)}) {
+      if (constants.size() <= kMostSearched && has_call_among(constants)) return kHasCallAmongConstants;
+    }
+  }
+  return 0;
+}
+
 // Go's profiler takes the first code in /proc/PID/maps for the program, so its stubs go above it.
 Coverage redirect_found(Code code, std::span<const Site> sites, int protection, uint32_t traits) {
   if ((traits & kSetsThreadRegister) != 0) return Coverage::kNone;
   note_generator(traits, code);
   const bool is_go = (traits & kIsGo) != 0;
   if (is_go) expect_tiny_stacks();
-  return redirect_sites(code, sites, protection, is_go) ? Coverage::kAll : Coverage::kPart;
+  const bool has_all =
+      redirect_sites(code, sites, protection, is_go) && (traits & kHasCallAmongConstants) == 0;
+  return has_all ? Coverage::kAll : Coverage::kPart;
 }
 
 bool may_have_list(CodeIdentity identity, const MappedCode& mapped) {
@@ -112,7 +132,8 @@ Coverage redirect_by_search(const ElfFile& file, const MappedCode& mapped) {
   const KeptVectors kept;
   const Code clean = copy.image().bytes.subspan(range.offset, range.size);
   const Sites sites(clean, copy.image());
-  const uint32_t traits = traits_of(sites) | generator_traits_of(copy.image()) | (file.is_go() ? kIsGo : 0U);
+  const uint32_t traits = traits_of(sites) | generator_traits_of(copy.image()) |
+                          traits_of_constants(copy.image()) | (file.is_go() ? kIsGo : 0U);
   // Code that differs from its file has a breakpoint or another tool's patch in it, and is left alone.
   const auto is_unchanged = [&](const Site& site) {
     return std::ranges::equal(site.bytes_in(code), site.bytes_in(clean));

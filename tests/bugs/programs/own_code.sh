@@ -9,9 +9,13 @@ cat >client.c <<'END'
 #include <fcntl.h>
 #include <sys/personality.h>
 #include "tail.h"
+#ifndef BALLAST
+#define BALLAST 1
+#endif
 #define IS(name) !strcmp(where, name)
 enum { kPage = 4096, kData = PROT_READ | PROT_WRITE, kCode = PROT_READ | PROT_EXEC };
 _Alignas(kPage) const char constant[kPage] = OWN_READ;
+const char ballast[BALLAST] = {1};
 _Alignas(kPage) char variable[kPage] = OWN_READ;
 extern char first_gap[], second_gap[];
 asm(".text; .irp gap, first_gap, second_gap; .balign 4096; \\gap: .fill 4096, 1, 0x90; mov $3, %eax; syscall; ret; .endr");
