@@ -11,4 +11,7 @@ file.
 Every `syscall` of every file would have to leave its place. Some have no room for that, and debuggers, profilers and musl's cancelling need the
 others where they are. [A trial of that](../unseen-calls.md) bore it out.
 
+A `syscall` that stays anywhere in the process can be jumped to, and the guest needs some of its own. So only the kernel could stop this, and each of its ways
+[has failed](../unseen-calls.md). We know of no fix that is left untried.
+
 **Test.** `tests/bugs/programs/borrowed_call_skips_ring_bytes.sh` is expected to fail.

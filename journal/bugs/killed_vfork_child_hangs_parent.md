@@ -12,7 +12,7 @@ done. The child rings a bell with no lock.
 
 The first fix allowed for kills at system calls only, on the guess that others were too rare. Random kills then found [a lock](killed_spawn_leaves_lock_unnoted.md),
 [a set](killed_spawn_leaves_set_locked.md) and [wrong bytes](killed_spawn_mixes_saved_bytes.md) within a minute. Nothing proves that every instruction is safe now.
-One that is known not to be is between the two steps that post a socket's news, after which that socket's waits can stall.
+The last that was known not to be [is fixed](killed_spawn_loses_sockets_news.md).
 
 Doing the child's work in a helper process would cover them all, but the parent would then wake on the helper's stack and thread record.
 

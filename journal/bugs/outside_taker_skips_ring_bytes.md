@@ -26,6 +26,9 @@ kernel TLS or a socket map, and an unprivileged holder can undo neither. The wri
 is read, but the taker would then hang, and so would a reader whose writer has migrated. A tracing program on `pidfd_getfd` could only tell
 the agent afterwards.
 
+Nor can the writer send its ring's bytes again before its FIN. When we killed the writer in place of its `shutdown`, the taker read the same clean EOF, and no code of Nearwire's
+had run on either side. We know of no fix that is left untried.
+
 **What users can do.** Run the taker under Nearwire, or send the VM's traffic to TCP first and let the holder read what it has.
 
 **Test.** `tests/bugs/hands/outside_taker_skips_ring_bytes.py`, which is expected to fail.

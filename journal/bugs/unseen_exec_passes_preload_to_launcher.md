@@ -10,4 +10,8 @@
 **Not fixed.** glibc's linker complains of any library in that variable that it cannot load, and nothing silences it. Redirecting every program's calls
 as it starts would add 0.7 ms to each start, and would not help where the variable comes from outside.
 
+From systemd to the linker in the `chroot`, only the variable's value is Nearwire's. We tried a path, a bare name, `$LIB`, `$ORIGIN` and `LD_AUDIT`, and the linker complained of each.
+A value that it accepts must name a file in every possible root, and so cannot name the library. No fix is possible for that way in, and none is left untried.
+`nearwire run --` before the launcher avoids it, as the drop-in says.
+
 **Test.** `tests/bugs/programs/unseen_exec_passes_preload_to_launcher.sh` is expected to fail.

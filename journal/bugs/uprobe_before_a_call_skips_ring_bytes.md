@@ -11,4 +11,7 @@ skipped 1,000 bytes, and gave a clean end of file.
 Probes on functions work, and so do static probes, whose `nop` is never moved. [Trapping the `syscall`'s own place](../unseen-calls.md) turned the
 gap into a crash, and hid every blocked call from debuggers. On 7.3 the kernel leaves the jump alone, and the read gets its 1,000 bytes.
 
+The gap needs a jump that replaces just one instruction, since the kernel then goes on at the `syscall`. So we tried to widen each such room by five bytes. In Debian's glibc 112 of
+303 cannot be widened, among them calls of `write`, `readv` and `recvfrom`. In the others, a probe on the jump's new place would crash the program. We know of no fix that is left untried.
+
 **Test.** `tests/bugs/programs/uprobe_before_a_call_skips_ring_bytes.sh` is expected to fail.

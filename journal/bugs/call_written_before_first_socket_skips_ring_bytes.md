@@ -1,0 +1,16 @@
+# A call that was written before the first socket read past ring bytes
+
+**Found by.** A model, while fixing [the related faults](call_that_its_file_does_not_show_skips_ring_bytes.md).
+
+**How it showed.** A dynamic program wrote a `syscall` into its own code before its first thread or socket. It skipped 1,000 bytes, and gave a clean end of file.
+
+**Cause.** The library sees no call until then, and the search reads only the file.
+
+**Fix.** The library first asks `/proc/self/pagemap` which pages of code have been written to, and compares those with their file. Any difference but a
+breakpoint means TCP. That list is closed to a program that has changed its user, which is why we had given up. But `/proc/self/smaps` stays open, and says whether any
+code has such a page. Only then is all of it compared.
+
+**Cost.** A small program's first socket takes 0.02 ms longer, or 0.3 ms if it has changed its user (medians of 300). The second grows with the memory in use.
+A program that a tool patches as it starts stays on TCP.
+
+**Test.** `tests/bugs/programs/call_written_before_first_socket_skips_ring_bytes.sh`. `tests/raw/test_generated_code.py` checks that a breakpoint costs no rings.
