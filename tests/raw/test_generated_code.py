@@ -77,13 +77,13 @@ def test_libffi_excuses_only_its_own_memory(ring_bytes, use, when):
 @pytest.mark.parametrize("user", [0, 65534])
 @pytest.mark.parametrize("byte, keeps_rings", [(0xCC, True), (0x0F, False)])
 def test_of_earlier_changes_to_code_only_breakpoints_keep_rings(ring_bytes, user, byte, keeps_rings):
-    change = f"""import os
-def change():
-    unused = ctypes.cast(ctypes.CDLL(None).strfry, ctypes.c_void_p).value
-    os.pwrite(os.open("/proc/self/mem", os.O_RDWR), bytes([{byte}]), unused)
-    os.setuid({user})
+    """The change comes first, since importing `socket` makes an epoll set."""
+    change = f"""import ctypes, os
+unused = ctypes.cast(ctypes.CDLL(None).strfry, ctypes.c_void_p).value
+os.pwrite(os.open("/proc/self/mem", os.O_RDWR), bytes([{byte}]), unused)
+os.setuid({user})
 """
-    used = ring_bytes(PYTHON, "-c", change + SCRIPT, "change", "before")
+    used = ring_bytes(PYTHON, "-c", change + SCRIPT, "callback", "after")
     assert used > 2000 if keeps_rings else used == 0
 
 

@@ -88,9 +88,6 @@ struct FileImage {
   [[nodiscard]] Code loaded_from(uint64_t address) const;
 };
 
-// For constants that a linker has put in an executable segment.
-bool has_call_among(Code constants);
-
 // The sites of one stretch of code, in order of address.
 class Sites {
  public:
@@ -105,6 +102,9 @@ class Sites {
   [[nodiscard]] std::span<const Site> all() const;
   // Which of kFsBase and kGsBase the code has an instruction to set.
   [[nodiscard]] uint8_t bases_set() const { return bases_set_; }
+
+  // For constants that a linker has put in an executable segment.
+  static bool are_any_among(Code constants);
 
  private:
   struct Workspace;

@@ -74,7 +74,7 @@ uint32_t traits_of_constants(const FileImage& file) {
     const FileRange code = file.headers->code_in({segment.p_offset, all.size()});
     const size_t before = code.offset - segment.p_offset;
     for (const Code constants : {all.first(before), all.subspan(before + code.size)}) {
-      if (constants.size() <= kMostSearched && has_call_among(constants)) return kHasCallAmongConstants;
+      if (constants.size() <= kMostSearched && Sites::are_any_among(constants)) return kHasCallAmongConstants;
     }
   }
   return 0;
