@@ -38,7 +38,7 @@ def test_code_in_a_file_that_could_gain_a_call_moves_the_process_to_tcp(ring_byt
     assert used == 0 if when == "before" else 50 < used <= 101
 
 
-SCRIPT = """import ctypes, mmap, socket, sys
+SCRIPT = """import ctypes, mmap, sys
 def callback():
     return ctypes.CFUNCTYPE(ctypes.c_int)(lambda: 0)
 def pattern():
@@ -52,6 +52,7 @@ def memory_through_libffi():
     return ctypes.CDLL(None).mmap(None, 4096, 7, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1, None)
 make = globals()[sys.argv[1]]
 kept = sys.argv[2] == "before" and make()
+import socket  # which makes an epoll set
 listener = socket.create_server(("127.0.0.1", 0))
 client = socket.create_connection(listener.getsockname())
 server = listener.accept()[0]
@@ -77,7 +78,6 @@ def test_libffi_excuses_only_its_own_memory(ring_bytes, use, when):
 @pytest.mark.parametrize("user", [0, 65534])
 @pytest.mark.parametrize("byte, keeps_rings", [(0xCC, True), (0x0F, False)])
 def test_of_earlier_changes_to_code_only_breakpoints_keep_rings(ring_bytes, user, byte, keeps_rings):
-    """The change comes first, since importing `socket` makes an epoll set."""
     change = f"""import ctypes, os
 unused = ctypes.cast(ctypes.CDLL(None).strfry, ctypes.c_void_p).value
 os.pwrite(os.open("/proc/self/mem", os.O_RDWR), bytes([{byte}]), unused)
