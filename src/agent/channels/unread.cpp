@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/epoll.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 #include <map>
@@ -86,13 +87,22 @@ struct Findings {
   bool are_sent_safe = true;
 };
 
-Findings unread_bytes_of(const Process& holder, uint64_t cookie, bool has_departed) {
+// A process that is ending loses its memory before its descriptors.
+bool still_holds(const Process& holder, int descriptor, int socket) {
+  struct stat taken {};
+  const bool has_memory = !holder.read("maps").empty();
+  const auto held = holder.socket_at(descriptor);
+  return has_memory && held && fstat(socket, &taken) == 0 && held->inode == taken.st_ino;
+}
+
+// Nothing if the socket has no slot in that process.
+std::optional<Findings> unread_bytes_of(const Process& holder, uint64_t cookie, bool has_departed) {
   std::optional<Findings> found;
   for_each_tenant(holder, [&](Channel& memory, uint32_t slot, uint32_t side) {
     if (found || memory.tenancy(slot, side).cookie != cookie) return;
     found = {copy_out(memory, slot, side, has_departed), channel::are_sent_bytes_safe(memory, slot, side)};
   });
-  return found.value_or(Findings{});
+  return found;
 }
 
 // By the inodes of their files.
@@ -145,13 +155,14 @@ void answer(int connection, int error, std::span<const int> descriptors) {
 
 }  // namespace
 
-void answer_taker(int connection, int socket, int holder, bool has_departed) try {
+void answer_taker(int connection, int socket, int holder, int holders_descriptor, bool has_departed) try {
   const auto cookie = socket_option<uint64_t>(socket, SO_COOKIE);
   const Process process(process_behind(holder));
   if (cookie != UINT64_MAX) mark_as_taken(socket);
-  const auto [bytes, are_sent_safe] = cookie != UINT64_MAX
-                                          ? unread_bytes_of(process, cookie, has_departed)
+  const auto found = cookie != UINT64_MAX ? unread_bytes_of(process, cookie, has_departed)
                                           : Findings{unread_registrations_of(process, socket)};
+  if (!found && !still_holds(process, holders_descriptor, socket)) return answer(connection, ESRCH, {});
+  const auto [bytes, are_sent_safe] = found.value_or(Findings{});
   const base::Descriptor file(
       base::check(memfd_create("nearwire-unread", MFD_CLOEXEC), "cannot make a memfd"));
   if (write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes))

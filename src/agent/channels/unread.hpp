@@ -9,6 +9,6 @@ namespace nearwire::agent {
 
 // Answers a wire::Taken on `connection`. `holder` is a pidfd. It looks into that process, so it can block. In
 // a VM that has departed it refuses a socket with unread ring bytes.
-void answer_taker(int connection, int socket, int holder, bool has_departed);
+void answer_taker(int connection, int socket, int holder, int holders_descriptor, bool has_departed);
 
 }  // namespace nearwire::agent

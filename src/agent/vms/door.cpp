@@ -133,8 +133,9 @@ void Door::serve(const Request& request, base::Descriptor socket, std::vector<ba
     if (handlers_.taken) handlers_.taken(descriptors[0].get(), *taken);
     Claim claim(vm_.descriptors, std::ssize(descriptors) + 1);
     return vm_.errands.add([socket = std::move(socket), descriptors = std::move(descriptors),
-                            claim = std::move(claim), reserve, has_departed = vm_.departed] {
-      answer_taker(socket.get(), descriptors[0].get(), descriptors[1].get(), has_departed);
+                            claim = std::move(claim), reserve, number = taken->descriptor,
+                            has_departed = vm_.departed] {
+      answer_taker(socket.get(), descriptors[0].get(), descriptors[1].get(), number, has_departed);
     });
   }
   if (const auto* unread = std::get_if<wire::Unread>(&request); unread != nullptr && handlers_.unread)

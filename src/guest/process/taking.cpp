@@ -21,6 +21,7 @@ namespace {
 struct Answer {
   int file = -1;  // a memfd with the bytes that are unread in the holder's ring
   bool is_in_doubt = false;
+  bool is_too_late = false;  // the holder has closed the socket or ended, and its ring is gone
 };
 
 // `holder` is a pidfd.
@@ -41,7 +42,7 @@ Answer ask_agent_once(int descriptor, long holder, long holders_descriptor, Hand
     file = static_cast<int>(taking.move_aside(file));
   }
   sys(SYS_close, agent);
-  return {file, reply.error == wire::HandedBack::kSentAreInDoubt};
+  return {file, reply.error == wire::HandedBack::kSentAreInDoubt, reply.error == ESRCH};
 }
 
 bool are_held(const HeldOptions& options) {
@@ -56,18 +57,19 @@ HeldOptions programs_options_of(int descriptor) {
   return HeldOptions::published(descriptor).value_or(are_held(now) ? HeldOptions{} : now);
 }
 
-enum class Copy { kMade, kNoAgent, kNoMemory };
+enum class Copy { kMade, kNoAnswer, kNoMemory };
 
 Copy copy_ring(Socket& socket, const Call& call, HandBackPatience patience) {
   const HeldOptions programs = programs_options_of(socket.descriptor);
   const auto ask = [&] { return ask_agent_once(socket.descriptor, call.arg[0], call.arg[1], patience); };
   Answer answer = ask();
   // The first request has the agent set reset-on-close for the peer, which takes a moment.
-  while (answer.file < 0 ? patience.nap() : answer.is_in_doubt && patience.nap_briefly()) {
+  while (answer.file < 0 ? !answer.is_too_late && patience.nap()
+                         : answer.is_in_doubt && patience.nap_briefly()) {
     sys(SYS_close, answer.file);
     answer = ask();
   }
-  if (answer.file < 0) return Copy::kNoAgent;
+  if (answer.file < 0) return Copy::kNoAnswer;
   const bool has_room = take_unread_from(socket, answer.file, programs);
   sys(SYS_close, answer.file);
   if (!has_room) return Copy::kNoMemory;
@@ -106,8 +108,9 @@ bool get_unread_bytes(Socket& socket, const Call& call) {
     // The holder's marks may have been refused.
     if (copy_ring(socket, call, HandBackPatience(1)) == Copy::kNoMemory) return false;
   }
-  return socket.saved.load() != nullptr || SavedBytes::published_unread(descriptor).value_or(0) == 0 ||
-         copy_saved_bytes(socket);
+  if (socket.saved.load() != nullptr) return true;
+  const auto unread = SavedBytes::published_unread(descriptor);
+  return unread ? *unread == 0 || copy_saved_bytes(socket) : !find_mark(descriptor, wire::kDiscardMark);
 }
 
 }  // namespace

@@ -51,6 +51,7 @@ bool HandOver::make_whole(Socket& socket, bool seems_to_reach_guest) {
     const Locked locked(process_lock);
     expect_new_holder(socket);
   }
+  learn_of_relatives_error(socket);
   do_without_slot(socket, patience_);
   await_end_of_doubt(socket, patience_);
   const bool is_brief = seems_to_reach_guest && knows_more_than_kernel(socket);

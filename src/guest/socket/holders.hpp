@@ -48,6 +48,10 @@ class Holders {
   // Whether it depends on what the relatives' page says (link/relatives.hpp).
   [[nodiscard]] bool has_relatives() const { return has_relatives_; }
 
+  // Whether a process with no guest may hold it. Needs no lock.
+  [[nodiscard]] bool may_have_outsider(int descriptor) const {
+    return count_others(descriptor) == Census::kChangedHands;
+  }
   [[nodiscard]] Census census(int descriptor) const;
   // When an offer's slot arrives. False if the socket may have got another holder meanwhile. Otherwise
   // forgets all that was shared, and the socket may take the slot.

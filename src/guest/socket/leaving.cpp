@@ -435,6 +435,8 @@ void close_socket(Socket& socket) {
     match_options_to_ring(socket);
     if (socket.doubt.load() != 0) end_doubt(socket, fate_of_sent(socket, socket.descriptor));
   }
+  // For a process that is taking the socket just now.
+  if (has_unread_in_ring(socket)) set_lasting_mark(socket.descriptor, wire::kDiscardMark);
   if (socket.slot.load() != nullptr) leave_slot(socket);
   drop_saved(socket);
   forget_doubt(socket);

@@ -1,5 +1,8 @@
 #include "guest/socket/pending_error.hpp"
 
+#include <sys/uio.h>
+
+#include "guest/link/session.hpp"
 #include "guest/socket/joining.hpp"
 #include "guest/sys/marks.hpp"
 
@@ -16,6 +19,12 @@ bool is_first_to_tell(const Socket& socket) {
   return is_first;
 }
 
+int taken_error(const Socket& socket) {
+  const auto mark =
+      socket.holders.may_be_shared() ? find_mark(socket.descriptor, wire::kTakenMark) : std::nullopt;
+  return mark && mark->length == 1 ? static_cast<int>(mark->number) : 0;
+}
+
 }  // namespace
 
 void hold_error(Socket& socket, int error) {
@@ -30,13 +39,35 @@ void hold_taken_error(Socket& socket, int error) {
   hold_error(socket, error);
 }
 
+// recvmmsg stores the error of a later message in the socket, and no other call stores one without emptying
+// the queue. It cannot be made to fail with ECONNRESET.
+void leave_stand_in_error(const Socket& socket) {
+  if (process_barrier() == wire::Reason::kSeccomp || taken_error(socket) == 0 ||
+      !socket.holders.may_have_outsider(socket.descriptor))
+    return;
+  mmsghdr messages[2] = {};
+  messages[1].msg_hdr.msg_iovlen = UIO_MAXIOV + 1;
+  sys(SYS_recvmmsg, socket.descriptor, messages, std::size(messages), MSG_PEEK | MSG_DONTWAIT, nullptr);
+}
+
+long past_stand_in_error(const Socket& socket, long result) {
+  const int error = result == -EMSGSIZE ? taken_error(socket) : 0;
+  return error != 0 ? -error : result;
+}
+
+// The writer sets its mark and then looks for the kFamilyMark, which this process has just removed.
+void learn_of_relatives_error(Socket& socket) {
+  if (socket.has(Fact::kHasFailed) || socket.error.load() != 0) return;
+  if (const int error = taken_error(socket)) hold_error(socket, error);
+}
+
 // A holder that is stopped in its step cannot say which error it has.
 void learn_of_taken_error(Socket& socket) {
   if (!socket.holders.may_be_shared() || socket.has(Fact::kHasFailed) || socket.error.load() != 0) return;
   const auto mark = find_mark(socket.descriptor, wire::mark_fields(wire::kTakingMark, wire::kTakenMark));
   if (!mark || mark->length != 1 || tcp_state(socket.descriptor) != TcpState::kClosed) return;
-  const auto taken = find_mark(socket.descriptor, wire::kTakenMark);
-  hold_error(socket, taken ? static_cast<int>(taken->number) : ECONNRESET);
+  const int taken = taken_error(socket);
+  hold_error(socket, taken != 0 ? taken : ECONNRESET);
 }
 
 TakingStep::TakingStep(const Socket& socket)

@@ -11,6 +11,13 @@ void hold_error(Socket& socket, int error);
 // For an error that a step of the guest's has taken from the kernel's socket. The other holders can learn of
 // it.
 void hold_taken_error(Socket& socket, int error);
+// After that, for a step of a write. A holder with no guest would read a clean end, so this leaves it another
+// error in the kernel's socket.
+void leave_stand_in_error(const Socket& socket);
+// For a kernel call's result. Gives the error that a stand-in is for.
+long past_stand_in_error(const Socket& socket, long result);
+// Once the socket has changed hands, so that the next holder gets an error that a relative has taken.
+void learn_of_relatives_error(Socket& socket);
 // When the kernel has answered a read with 0, as it does once the error has been taken.
 void learn_of_taken_error(Socket& socket);
 // 0 if there is none.

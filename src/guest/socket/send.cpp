@@ -186,7 +186,9 @@ class Transmission {
     failure_ = as_reported(socket_, result);
     if (!has_taken_fatal_error(descriptor(), result)) return;
     if (slot_ != nullptr) socket_.note(Fact::kHasFailed);
-    if (transfer_.done > 0) hold_taken_error(socket_, static_cast<int>(-failure_));
+    if (transfer_.done == 0) return;
+    hold_taken_error(socket_, static_cast<int>(-failure_));
+    leave_stand_in_error(socket_);
   }
 
   // The kernel stamps the last byte of each call that asks for it. So where more steps may follow, the

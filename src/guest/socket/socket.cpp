@@ -70,6 +70,7 @@ TurnsIfFree::~TurnsIfFree() {
 }
 
 long as_reported(Socket& socket, long result) {
+  result = past_stand_in_error(socket, result);
   if (result != -ECONNABORTED && result != -ECONNRESET && result != -ETIMEDOUT) return result;
   socket.note(Fact::kHasFailed);
   return result == -ECONNABORTED && has_crash_mark() ? -ECONNRESET : result;

@@ -68,6 +68,8 @@ inline constexpr MarkField kProofMark = mark_field(17);
 // A process's: the number is the address at which it has the saved bytes, in units of kCopyUnit.
 inline constexpr MarkField kCopyMark = mark_field(18);
 inline constexpr int64_t kCopyUnit = 128;
+// Lasting: a holder has closed the socket on bytes that were unread in its ring.
+inline constexpr MarkField kDiscardMark = mark_field(19);
 // A process's: it is making a later step of a write, which could take the socket's error.
 inline constexpr MarkField kTakingMark = mark_field(22);
 // Lasting: a holder has taken this error too early, and holds it.

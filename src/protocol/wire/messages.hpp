@@ -206,7 +206,7 @@ struct HandBack {
 // From a process that has taken a socket with pidfd_getfd: the only message on a connection of its own.
 // Carries that socket and the holder's pidfd. The agent seals the channels of each process that has it as
 // `descriptor`, and answers with HandedBack, which carries a memfd with the bytes that are unread in the
-// ring.
+// ring. The error is ESRCH if the holder has let go of the socket or its memory meanwhile.
 //
 // A process that waits on an epoll set sends the set in place of a socket. The agent then seals the rings of
 // the holder's sockets in that set, and the memfd has an epoll_event for each registration whose socket has

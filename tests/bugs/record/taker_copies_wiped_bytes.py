@@ -3,18 +3,11 @@
 those bytes or be refused, and never zeros or a gap. `control` leaves the socket open.
 """
 
-import ctypes
-import os
-
 import tracing
 from pair import CONTROL, End, connect, need_ring_bytes, run
+from taking import CLOSE, take_and_read  # noqa: F401 (for the lines that are run)
 
-CLOSE, READ_PROCESS, GET_DESCRIPTOR = 3, 310, 438
-
-
-def take_and_read(pid, number):
-    taken = ctypes.CDLL(None).syscall(GET_DESCRIPTOR, os.pidfd_open(pid), number, 0)
-    return os.read(taken, 6).decode() if taken >= 0 else "refused"
+READ_PROCESS = 310
 
 
 def main():

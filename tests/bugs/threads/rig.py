@@ -89,13 +89,14 @@ static int test(void);
 int main(int n, char** v) { setbuf(stdout, 0); address = v[1]; trigger = atoi(v[2]); return test(); }
 """
 # A tracer that stops the thread which calls `be_traced` as it enters a system call for the nth time, until `tracer->go`.
-# A fork ends rings, so `start_tracer` comes first.
+# `finish_stopped_call` moves that stop to the call's end. A fork ends rings, so `start_tracer` comes first.
 TRACER = r"""
 #include <sys/ptrace.h>
 #include <sys/user.h>
-static volatile struct { int thread, traced, stopped, go; }* tracer;
+static volatile struct { int thread, traced, stopped, finish, go; }* tracer;
 static void be_traced(void) { for (tracer->thread = gettid(); !tracer->traced;) usleep(1000); }
 static int is_stopped_within(double seconds) { for (double end = now() + seconds; !tracer->stopped && now() < end;) usleep(1000); return tracer->stopped; }
+static void finish_stopped_call(void) { for (tracer->finish = tracer->stopped; tracer->finish;) usleep(1000); }
 static void start_tracer(long number, int nth) {
   struct user_regs_struct r = {0};
   tracer = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
@@ -106,7 +107,8 @@ static void start_tracer(long number, int nth) {
   while (waitpid(tracer->thread, 0, __WALL) > 0 && !ptrace(PTRACE_GETREGS, tracer->thread, 0, &r) &&
          (nth -= r.orig_rax == number && r.rax == -ENOSYS))
     tracer->traced = 1, ptrace(PTRACE_SYSCALL, tracer->thread, 0, 0);
-  for (tracer->stopped = nth == 0; !tracer->go;) usleep(1000);
+  for (tracer->stopped = nth == 0; !tracer->go; usleep(1000))
+    if (tracer->finish) ptrace(PTRACE_SYSCALL, tracer->thread, 0, 0), waitpid(tracer->thread, 0, __WALL), tracer->finish = 0;
   _exit(0);
 }
 """

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: every later step of a write can take the socket's error, and only a rebuild puts one back.
 """A thread is in one long write when the socket goes to a program outside Nearwire. A tracer stops it between two steps
 while the peer resets. The reader gets an end of file.
 
