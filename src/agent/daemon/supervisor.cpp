@@ -14,6 +14,7 @@
 
 #include "agent/agent.hpp"
 #include "agent/daemon/tether.hpp"
+#include "agent/repair/spare_folder.hpp"
 #include "agent/vms/process.hpp"
 #include "agent/vms/running_totals.hpp"
 #include "base/error.hpp"
@@ -261,6 +262,7 @@ class Supervisor {
   base::Descriptor lock_;
   base::Descriptor totals_;
   base::Descriptor fleet_ = file_of("");  // the workers' copy of the fleet's files
+  base::Descriptor spare_folder_ = sockets::make_spare_folder();
   base::Descriptor signals_;
   base::Descriptor tether_;
   base::Descriptor records_;

@@ -16,6 +16,7 @@
 #include "agent/repair/exclusive.hpp"
 #include "agent/repair/hand_back.hpp"
 #include "agent/repair/note.hpp"
+#include "agent/repair/spare_folder.hpp"
 #include "base/log.hpp"
 #include "base/standstill.hpp"
 #include "sockets/options.hpp"
@@ -108,6 +109,11 @@ void finish(const std::filesystem::path& path, const base::Descriptor& netns,
   log::warning("hand_back_failed", {{"note", path}, {"error", error.what()}});
 }
 
+std::vector<std::filesystem::path> files_in(const std::filesystem::path& folder) {
+  std::error_code no_folder;
+  return {std::filesystem::directory_iterator(folder, no_folder), {}};
+}
+
 }  // namespace
 
 // A note matters only if the agent dies, so a disk that has stalled must not hold up a hand-back.
@@ -115,17 +121,17 @@ class HandBackService::Folder {
  public:
   explicit Folder(std::filesystem::path path) : path_(std::move(path)) {}
 
-  // Empty while the disk has stalled.
+  // The spare one while the disk has stalled.
   std::filesystem::path for_next_note() {
     const std::lock_guard lock(mutex_);
-    if (trial_.valid() && !base::is_ready(trial_)) return {};
+    if (trial_.valid() && !base::is_ready(trial_)) return spare_folder();
     trial_ = base::try_without_stalling([file = path_ / "trial"] {
       std::error_code left_to_the_note;
       create_directories(file.parent_path(), left_to_the_note);
       const base::Descriptor made(creat(file.c_str(), 0600));
       unlink(file.c_str());
     });
-    return base::is_ready(trial_) ? path_ : "";
+    return base::is_ready(trial_) ? path_ : spare_folder();
   }
 
  private:
@@ -200,7 +206,7 @@ std::vector<base::Descriptor> HandBackService::submit(Request request) {
   const auto make_job = [&] {
     // A new note must not be taken for an earlier agent's.
     return [vm, request = std::move(request), folder = old_notes_.valid() ? nullptr : folder_]() mutable {
-      serve(vm, request, [&] { return folder != nullptr ? folder->for_next_note() : ""; });
+      serve(vm, request, [&] { return folder != nullptr ? folder->for_next_note() : spare_folder(); });
     };
   };
   std::vector<base::Descriptor> refused;
@@ -214,16 +220,17 @@ std::vector<base::Descriptor> HandBackService::submit(Request request) {
 void HandBackService::take_over_notes(NamespaceFinder find_namespace, SocketFinder find_socket) {
   find_namespace_ = std::move(find_namespace);
   find_socket_ = std::move(find_socket);
-  old_notes_ = base::try_without_stalling([folder = notes_] {
-    std::error_code no_folder;
-    return std::vector<std::filesystem::path>(std::filesystem::directory_iterator(folder, no_folder), {});
-  });
+  take_over_each(files_in(spare_folder()));
+  old_notes_ = base::try_without_stalling([folder = notes_] { return files_in(folder); });
   act_on_notes();
 }
 
 void HandBackService::act_on_notes() {
-  if (!base::is_ready(old_notes_)) return;
-  for (const auto& path : old_notes_.get()) {
+  if (base::is_ready(old_notes_)) take_over_each(old_notes_.get());
+}
+
+void HandBackService::take_over_each(const std::vector<std::filesystem::path>& files) {
+  for (const auto& path : files) {
     const uint64_t vm = NoteFile::vm_of(path);
     base::Descriptor netns = vm != 0 ? find_namespace_(vm) : base::Descriptor();
     queues_->add(vm, SIZE_MAX, [&] {

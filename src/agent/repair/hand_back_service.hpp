@@ -43,7 +43,7 @@ class HandBackService {
   [[nodiscard]] std::vector<base::Descriptor> submit(Request request);
 
   // Sets about the hand-backs that an earlier agent died in the middle of. Call it before the first `submit`.
-  // If the disk has stalled, requests are served with no note until a later `act_on_notes` finds it working.
+  // If the disk has stalled, new notes go to the spare folder until a later `act_on_notes` finds it working.
   void take_over_notes(NamespaceFinder find_namespace, SocketFinder find_socket);
   void act_on_notes();
 
@@ -52,6 +52,8 @@ class HandBackService {
  private:
   class Folder;
   class Queues;
+
+  void take_over_each(const std::vector<std::filesystem::path>& files);
 
   std::filesystem::path notes_;
   std::shared_ptr<Folder> folder_;

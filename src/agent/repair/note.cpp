@@ -3,6 +3,7 @@
 #include <cstring>
 #include <regex>
 
+#include "agent/repair/spare_folder.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "base/log.hpp"
@@ -71,7 +72,12 @@ void NoteFile::save(const Note& note) {
                 note.image.received, note.image.outgoing});
   } catch (const std::system_error& error) {
     log::warning("state_not_saved", {{"error", error.what()}});
+    const auto spare = spare_folder() / path_.filename();
+    const bool may_move = spare.has_parent_path() && spare != path_;
     remove();  // or a successor would go back to an earlier stage
+    if (!may_move) return;
+    path_ = spare;
+    save(note);
   }
 }
 

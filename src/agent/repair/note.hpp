@@ -54,7 +54,8 @@ class NoteFile {
   static uint64_t vm_of(const std::filesystem::path& path);
   static Note read(const std::filesystem::path& path);
 
-  // If the folder cannot take the note, the hand-back goes on with none.
+  // If the folder cannot take the note, it moves to the spare folder. Failing that, the hand-back goes on
+  // with none.
   void save(const Note& note);
   void remove();
 
