@@ -1,20 +1,17 @@
-# A hand-back with no note does not outlive its agent
-
-This bug is open.
+# A hand-back with no note did not outlive its worker
 
 **Found by.** A model, which read it in the code.
 
-**How it shows.** The state folder is full or stalled, and the worker is killed in the few milliseconds of a hand-back. After 5 s the holders get
-`ECONNRESET`. The same follows if the VM's nftables are flushed between such a kill and the successor's start.
+**How it showed.** The state folder was full, and the worker was killed in the few milliseconds of a hand-back. After 5 s the holders got `ECONNRESET`.
 
-By the code, it also follows if the VM is removed in those milliseconds, since a successor drops the notes of VMs that it does not know. That was not run.
+**Cause.** The socket was in pieces, and only the dead worker's memory had its queues.
 
-**Cause.** The socket is in pieces, and only the dead worker's memory had its queues. After a flush, the socket may have acknowledged bytes that
-the note lacks.
+**Fix.** A note that the state folder cannot take goes to a tmpfs, which the supervisor holds and mounts nowhere. A successor looks in both. A note is in
+one place at a time, so there is never an older copy to go back to. Notes do not always go there, since the state folder also outlives the supervisor.
+`/dev/shm` would need no supervisor, but any user could take the name first, and a killed agent would leave programs' bytes there.
 
-**Why it stays.** It takes two faults, and the failure is visible. Refusing a hand-back that can have no note would give an error after one.
-A second place for notes would have to be one that only root can write and that outlives the worker. The supervisor's memory is such a place, but a running supervisor is
-not replaced by an upgrade, so every worker would need both ways.
+**What is left.** The fault remains under a running supervisor of an earlier release, until the agent is restarted, and where the agent may not call `fsmount`.
+A connection is also lost if the VM's nftables are flushed between the kill and the successor's start, since the socket may then have acknowledged bytes that
+the note lacks. By the code, so is one whose VM is removed in those milliseconds. Each gives an error.
 
-**Test.** `tests/bugs/record/agent_killed_in_hand_back_without_note.py`, which is expected to fail.
-`TakeOver.AGuardThatWasRemovedMeanwhileResetsBothEnds` shows the flush.
+**Test.** `tests/bugs/record/agent_killed_in_hand_back_without_note.py`. `TakeOver.AGuardThatWasRemovedMeanwhileResetsBothEnds` shows the flush.

@@ -8,8 +8,8 @@
 
 **Fix.** A write that has sent bytes makes no further step on a socket that has hung up, so the error stays in the kernel. A reset
 can still arrive between that look and the step, and no send leaves the error alone then. So on a shared socket the step is made under a
-mark, and leaves the error that it takes in another. A holder that reads 0 looks for both. One outside Nearwire cannot, and the error then
-waits for the writer's next call. A read with `MSG_WAITALL` makes no step on an empty queue.
+mark, and leaves the error that it takes in another. A holder that reads 0 looks for both. One outside Nearwire cannot, and gets
+[another error](write_under_way_hides_reset_from_outside_reader.md). A read with `MSG_WAITALL` makes no step on an empty queue.
 
 **Test.** `tests/bugs/record/long_write_hides_reset_from_child.py`, and the differential cases `Ending.InALongWriteLeavesTheErrorToAChildForkedEarlier`
 and `StoppedWrite.LeavesAResetToAChildForkedEarlier`.

@@ -9,8 +9,7 @@ dropped until the agent's next probe, up to 30 s later.
 
 **Fix.** A dialler that takes a slot, and has sent nothing over TCP for 10 ms, asks the agent for a probe at once. A busy new connection asks for none.
 
-A probe is sent by leaving repair mode. By the code, one that was held up could have done that in the middle of a hand-back, and such probes make that likelier. So the
-two now exclude each other. That race was not shown, and has no test.
+Such probes made [a race with hand-backs](probe_interrupts_hand_back.md) likelier.
 
 Sending its first request over TCP would need no agent, but idle connections are brought back to rings in order to avoid just that.
 

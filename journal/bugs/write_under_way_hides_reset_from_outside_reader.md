@@ -1,16 +1,17 @@
-# A write under way hides a reset from a reader outside Nearwire
+# A write under way hid a reset from a reader outside Nearwire
 
 **Found by.** A model had read it in the code, and another showed it.
 
 **How it showed.** A socket went through `exec` while a thread was in one long write. A reset came between that write's look at the
 socket and its next step, and the other program read an end of file.
 
-**Cause.** Every send that has moved no byte takes the socket's error, and no flag prevents that. Finishing the write in one call still
-has that call's start.
+**Cause.** Every send that has moved no byte takes the socket's error. The guest held it where only other guests look.
 
-**Fix.** None, and the bug is open. We weighed three ways to put the error back. A hand-back rebuilds the socket under a reader that
-heeds no gate, and could reorder its bytes. A disconnect empties the queue. A failed `recvmmsg` stores its error in the socket and
-spoils nothing, but cannot store `ECONNRESET`. All three come too late for a reader that the reset has woken. On TCP the writer's next
-call takes the error from such a reader in the same way.
+**Fix.** If the socket has changed hands, the writer at once puts another error in its place. A `recvmmsg` whose second message fails
+stores that failure in the socket, and touches no byte. It cannot fail with `ECONNRESET`, so a program outside Nearwire reads
+`EMSGSIZE`. Guests turn that into the true error, which they may then be given twice. A filter that kills for `recvmmsg` now keeps a
+program on TCP. [A reader can still get in between](outside_reader_overtakes_stand_in_error.md).
+
+A hand-back could put the true error back, but would rebuild the socket under a reader that heeds no gate. A disconnect empties the queue.
 
 **Test.** `tests/bugs/threads/write_under_way_hides_reset_from_outside_reader.py`.
