@@ -214,7 +214,9 @@ bool choose_reporter(Watch& watch, Socket& socket, bool may_hear) {
   const bool hears = may_hear && watch.shot != Shot::kUnknown &&
                      is_ready_for(*watch.set, socket, watch.events) &&
                      (watch.is_guests || count_guests_twins(watch) < kMostTwins);
-  hears ? scan_slot(*watch.set, *socket.mapping, socket.slot_index) : keep_ring_shut(watch, true);
+  // A one-shot that waited for a connect or for room may never be armed again, and asks nothing of bytes.
+  const bool ignores_bytes = watch.shot == Shot::kUnknown && (watch.events & kReadable) == 0;
+  hears ? scan_slot(*watch.set, *socket.mapping, socket.slot_index) : keep_ring_shut(watch, !ignores_bytes);
   const bool knows_more = socket.path == Path::kRing ? has_buffered(socket) : !kernel_tells_all(socket);
   // The kernel would still report an error on a one-shot that only the guest has fired, or that it has shown
   // already.
