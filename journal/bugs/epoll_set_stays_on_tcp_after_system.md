@@ -9,5 +9,6 @@ cost.
 have left it to a child.
 
 **Fix.** None, and the bug is open. [A search for such children](../finding-a-sets-heirs.md) was built and taken out again.
+Closing the set for the command, as is done [for a JVM's helper](jvm_stays_on_tcp_after_one_command.md), is no cure: a shell may pass it to a program that wants it.
 
 **Test.** `tests/bugs/sockets/epoll_set_stays_on_tcp_after_system.py`.

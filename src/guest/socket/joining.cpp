@@ -129,16 +129,17 @@ void load_write_options(Socket& socket) {
       timeout_option(socket.descriptor, SO_SNDTIMEO, socket.options.send_timeout_is_past);
 }
 
+void seal_at_once(Socket& socket, channel::Slot& slot) {
+  for (channel::Ring& ring : slot.ring) channel::seal(ring);
+  post_news(socket, SocketNews::kUnsettled);
+}
+
 // The count goes up before the slot is read. `take_slot` sets the slot before anything reads the count.
 bool begin_kernel_wait(Socket& socket) {
   socket.kernel_waiters.fetch_add(1);
   channel::Slot* slot = socket.slot.load();
   if (slot == nullptr) return true;
-  if (!disarm_incoming(socket)) {
-    // A seal needs no turn, and cannot fail.
-    for (channel::Ring& ring : slot->ring) channel::seal(ring);
-    post_news(socket, SocketNews::kUnsettled);
-  }
+  if (!disarm_incoming(socket)) seal_at_once(socket, *slot);
   return !has_unread_in_ring(socket);
 }
 

@@ -35,6 +35,9 @@ void open_outgoing(Socket& socket);  // lets the reader know how much is on TCP
 void load_read_options(Socket& socket);  // those that bear on a read or an accept
 void load_write_options(Socket& socket);
 
+// Needs no lock, and cannot fail. The rings end when the notices are next handled.
+void seal_at_once(Socket& socket, channel::Slot& slot);
+
 // For a thread that is about to sleep on the kernel's socket alone. It keeps the incoming ring disarmed until
 // `end_kernel_wait`, which must follow in any case. False if ring bytes may be unread.
 bool begin_kernel_wait(Socket& socket);

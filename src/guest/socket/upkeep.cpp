@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "guest/link/notices.hpp"
+#include "guest/socket/joining.hpp"
 #include "guest/socket/lost_bytes.hpp"
 #include "guest/socket/room.hpp"
 
@@ -41,6 +42,12 @@ bool needs_probes(int descriptor, int64_t idle, int64_t until_put_back) {
          timeout_ms * kMillisecond - idle > idle - until_put_back + interval_seconds * kSecond;
 }
 
+// Only a packet makes the kernel forget it, and it would count towards the end of the next quiet spell.
+bool has_unanswered_probe(int descriptor) {
+  tcp_info info{};
+  return get_option(descriptor, IPPROTO_TCP, TCP_INFO, info) && info.tcpi_probes != 0;
+}
+
 // The peer has just shown that it lives. Otherwise the kernel would probe a busy connection, and with a short
 // TCP_USER_TIMEOUT it ends one after a single probe is lost. Turning keepalive on starts its timer afresh.
 void put_keepalive_back(Socket& socket, int64_t now) {
@@ -52,6 +59,7 @@ void put_keepalive_back(Socket& socket, int64_t now) {
   get_option(socket.descriptor, IPPROTO_TCP, TCP_KEEPIDLE, idle_seconds);
   const int64_t idle = idle_seconds * kSecond;
   socket.flow.keepalive_at = now + idle / 4;
+  if (has_unanswered_probe(socket.descriptor)) seal_at_once(socket, *socket.slot.load());
   if (needs_probes(socket.descriptor, idle, idle / 4)) return;
   set_option(socket.descriptor, SOL_SOCKET, SO_KEEPALIVE, 0);
   set_option(socket.descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
@@ -93,7 +101,7 @@ bool keep_up(Socket& socket, TurnLock& held) {
     follow_traffic(socket, rough_time_of(now));
     end_turn(socket, other);
   }
-  return has_kernel_news(socket, now);
+  return has_kernel_news(socket, now) || socket.news.load() != 0;
 }
 
 void keep_up_if_due(Socket& socket, TurnLock& turn) {

@@ -12,8 +12,8 @@ inline bool is_upkeep_due(const Socket& socket, uint64_t now) {
   return !socket.kernel_news.was_upkept_lately(now);
 }
 
-// With a slot and the turn `held`. True if the kernel has news, and then the caller must handle the notices
-// before it uses a ring.
+// With a slot and the turn `held`. True if the kernel or the socket has news, and then the caller must handle
+// the notices before it uses a ring.
 [[gnu::cold]] bool keep_up(Socket& socket, TurnLock& held);
 
 // The same if it is due, with no lock held.
