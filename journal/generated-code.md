@@ -32,6 +32,8 @@ name and bytes, and those of `sysenter` and `int 0x80`. It was a search, and no 
 | V8 | Node 18.20.4: the x64 assembler, builtins, back end, regular expressions and WebAssembly | None. Later releases of V8 were not read |
 | Erlang | OTP 25.2.3, `beam/jit` | AsmJit has the instruction, and Erlang never asks for it |
 | PHP | 8.2.32's `opcache/jit`, and the IR library of later releases | Only in the disassembler's table |
+| Ruby | 3.1.2's YJIT, and YJIT and ZJIT of Ruby 4 | None |
+| LuaJIT | 2.1 and OpenResty's, the x64 emitter, callbacks and interpreter | None |
 | PCRE | 8.39, 10.42 and a later SLJIT | None |
 | libffi | 3.4.4 | Its trampoline is a `lea` and a `jmp` |
 

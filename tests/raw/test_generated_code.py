@@ -141,3 +141,36 @@ def test_phps_compiler_keeps_rings(ring_bytes, folder):
     (folder / "talk.php").write_text("<?php " + PHP)
     settings = ["-dzend_extension=opcache", "-dopcache.enable_cli=1", "-dopcache.jit_buffer_size=16M"]
     assert ring_bytes("php", "-n", "-dextension=sockets", *settings, folder / "talk.php") > 2000
+
+
+RUBY = """listener = TCPServer.new("127.0.0.1", 0)
+client, server = TCPSocket.new("127.0.0.1", listener.addr[1]), listener.accept
+2100.times { client.write("x") && server.readpartial(1) }
+puts "passed" if RubyVM::YJIT.enabled?"""
+
+
+def test_rubys_compiler_keeps_rings(ring_bytes):
+    """With too much code to search. Ruby 3.1 maps that before any trigger, hence the loader."""
+    assert ring_bytes("env", "NEARWIRE_FRONT_END=raw", "ruby", "--yjit", "-rsocket", "-e", RUBY) > 2000
+
+
+LUA = """local ffi = require("ffi")
+ffi.cdef[[int socket(int, int, int), bind(int, void*, int), listen(int, int), connect(int, void*, int);
+int accept(int, void*, void*);
+long read(int, void*, long), write(int, void*, long), mmap(void*, long, int, int, int, long);]]
+local C, address = ffi.C, ffi.new("uint8_t[16]", 2, 0, 27, 88, 127, 0, 0, 1)
+local listener, client = C.socket(2, 1, 0), C.socket(2, 1, 0)
+assert(C.bind(listener, address, 16) + C.listen(listener, 1) + C.connect(client, address, 16) == 0)
+local server = C.accept(listener, nil, nil)
+%s
+for _ = 1, 2100 do assert(C.write(client, address, 1) == 1 and C.read(server, address, 1) == 1) end
+if require("jit.util").traceinfo(1) then print("passed") end"""
+
+
+def test_luajit_keeps_rings(ring_bytes):
+    """With too much code to search."""
+    assert ring_bytes("luajit", "-Osizemcode=8192", "-Omaxmcode=8192", "-e", LUA % "") > 2000
+
+
+def test_luajit_excuses_only_its_own_memory(ring_bytes):
+    assert ring_bytes("luajit", "-e", LUA % "C.mmap(nil, 4096, 7, 0x22, -1, 0)") == 0

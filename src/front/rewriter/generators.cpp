@@ -21,6 +21,8 @@ constexpr KnownSymbol kKnownSymbols[] = {
     {"enif_make_atom", kIsGenerator},      // Erlang
     {"zend_jit_status", kIsGenerator},     // PHP's compiler
     {"zend_execute_ex", kIsGenerator},     // PHP, which may have a PCRE of its own
+    {"ruby_run_node", kIsGenerator},       // YJIT
+    {"luaJIT_setmode", kIsGenerator},
     {"pcre2_jit_compile", kIsGenerator},
     {"pcre_jit_exec", kIsGenerator},
     {"ffi_closure_alloc", kIsGenerator},
