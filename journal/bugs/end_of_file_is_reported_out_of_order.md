@@ -1,0 +1,13 @@
+# An end of file is reported after bytes that came later
+
+**Found by.** A model, in tracing a failure of [Redis's own tests](../outside-suites-0.4.0.md). Release 0.3.0 has it too.
+
+**How it showed.** A peer closed one connection, and then wrote to another. One epoll wait reported both, with the bytes first, in 394 of 400 rounds. The kernel has the end of file first.
+No event was late or missing, and a thread that was already asleep got the kernel's order.
+
+**Cause.** Ring bytes are listed by the time of their arrival. An end of file comes from the kernel with no such time, and is listed as it is found.
+
+**Not fixed.** TCP promises no order between connections. Listing the kernel's events first would put them ahead of earlier ring bytes, such as a last command before a close.
+A close could stamp its ring, but that was not tried.
+
+**Test.** `tests/bugs/record/end_of_file_is_reported_out_of_order.py` is expected to fail.
