@@ -3,7 +3,7 @@ find_package(spdlog REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
 # What this command and nearwire-lab have in common.
-set(common command_words.cpp describe.cpp main.cpp table.cpp)
+set(common command_words.cpp describe.cpp main.cpp plain_words.cpp table.cpp)
 add_library(nearwire_command_line OBJECT ${common})
 target_compile_definitions(nearwire_command_line PUBLIC NEARWIRE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(nearwire_command_line PUBLIC nearwire_base CLI11::CLI11)

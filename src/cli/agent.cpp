@@ -120,6 +120,11 @@ void add_operations(CLI::App& agent) {
   tcp->add_flag("--undo", which->off, "Let them use shared memory again");
 }
 
+// A setting's value is TOML if it begins as TOML does. Earlier releases know only the bare form.
+std::string as_setting(const std::string& text) {
+  return text.find_first_of("[\"'") == 0 ? json(text).dump() : text;
+}
+
 const Command kAgent([](CLI::App& nearwire) {
   CLI::App* command =
       nearwire.add_subcommand("agent", "Run this host's agent, or adjust one that is running");
@@ -145,7 +150,7 @@ const Command kAgent([](CLI::App& nearwire) {
   command->callback([=] {
     if (!command->get_subcommands().empty()) return;
     if (*worker) agent::work();
-    if (*name) invocation->overrides.push_back("name=" + name->as<std::string>());
+    if (*name) invocation->overrides.push_back("name=" + as_setting(name->as<std::string>()));
     if (*budget) invocation->overrides.push_back("budget=" + budget->as<std::string>());
     if (*check) return fmt::print("{}\n", agent::check_configuration(*invocation).dump());
     if (!invocation->config_file.empty())

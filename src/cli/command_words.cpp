@@ -3,7 +3,7 @@
 namespace nearwire::cli {
 
 void add_command_words(CLI::App& app, std::vector<std::string>& words) {
-  // CLI11 splits a word such as "[a,b]" if an option allows extra arguments, so expect very many instead.
+  // After "--", CLI11 gives an option only the words that it still expects.
   constexpr int kMostWords = 1 << 20;
   const auto store = [&words](const CLI::results_t& results) {
     words = results;

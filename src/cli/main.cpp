@@ -2,6 +2,7 @@
 #include <iostream>
 
 #include "cli/command.hpp"
+#include "cli/plain_words.hpp"
 
 namespace {
 
@@ -19,7 +20,11 @@ int run(int argc, char** argv) {
   app.require_subcommand(1);
   app.failure_message(explain);
   for (const auto define : nearwire::cli::Command::all()) define(app);
-  CLI11_PARSE(app, argc, argv);
+  try {
+    nearwire::cli::parse_plain_words(app, argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  }
   return 0;
 }
 

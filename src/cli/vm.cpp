@@ -14,10 +14,12 @@ namespace {
 
 using nlohmann::json;
 
-// Takes 10.0.0.1 or 10.0.0.1/24.
+// Takes 10.0.0.1, 10.0.0.1/24 or [fd00::1].
 std::string without_prefix(const std::string& text) {
   const size_t slash = text.find('/');
-  const auto address = sockets::Address::parse(text.substr(0, slash));
+  std::string bare = text.substr(0, slash);
+  if (bare.starts_with('[') && bare.ends_with(']')) bare = bare.substr(1, bare.size() - 2);
+  const auto address = sockets::Address::parse(bare);
   unsigned bits = 0;
   if (slash != std::string::npos &&
       (!CLI::detail::lexical_cast(text.substr(slash + 1), bits) || bits > 8 * address.raw_size())) {
@@ -75,6 +77,11 @@ void add_listing(CLI::App& vm) {
   });
 }
 
+// As a rule a script's variable was not set.
+std::string refuse_empty(const std::string& word) {
+  return word.empty() ? "it is empty" : "";
+}
+
 struct Options {
   std::string state_folder = control::kMachineStateFolder;
   control::VmSpec vm;
@@ -97,9 +104,10 @@ struct Options {
 
 CLI::App* add_hook(CLI::App& vm, const char* name, const char* description, Options& options) {
   CLI::App* hook = vm.add_subcommand(name, description);
-  hook->add_option("name", options.vm.name, "The VM")->required();
+  hook->add_option("name", options.vm.name, "The VM")->required()->check(refuse_empty);
   hook->add_option("--state-dir", options.state_folder, "The agent's state folder")
       ->envname("NEARWIRE_STATE_DIR")
+      ->check(refuse_empty)
       ->capture_default_str();
   return hook;
 }
@@ -107,6 +115,7 @@ CLI::App* add_hook(CLI::App& vm, const char* name, const char* description, Opti
 // Adds the options that describe a VM. Returns --netns, without which the others are refused.
 CLI::Option* add_description(CLI::App& hook, control::VmSpec& vm) {
   CLI::Option* netns = hook.add_option("--netns", vm.netns, "Its network namespace, such as /run/netns/NAME");
+  netns->check(refuse_empty);
   hook.add_option("--address", vm.addresses, "Its IPv4 and IPv6 addresses (default: those of its links)")
       ->delimiter(',')
       ->needs(netns);
