@@ -1,15 +1,18 @@
-# A reload near the limit on files kills each new worker
+# A reload near the limit on files killed each new worker
 
-This bug is open. A model found it, as an independent tester. Release 0.3.0 has it too.
+A model found it, as an independent tester. Release 0.3.0 has it too.
 
-**How it shows.** Under a hard limit of 1,024 files, with 250 programs, every worker after a reload ends with `Too many open files`. The packaged
-unit's limit is 1,048,576, and `doctor` warns below 16,384.
+**How it showed.** Under a hard limit of 1,024 files, with 250 programs, every worker after a reload ended with `Too many open files`.
 
-**Cause.** Sessions are held to a share of the limit. But a new worker's survey keeps three descriptors for every program that has a mailbox, with a
-session or not, until it has adopted their channels.
+**Cause.** Sessions are held to a share of the limit. But a new worker's survey kept three descriptors for every program that has a mailbox, with a
+session or not. A survey that had run out of files also took the programs that it could not open for ended, so a departure could be confirmed with their channels unsealed.
 
-**Why it stays.** A reserve that is released after the survey would let the worker start. But a survey that has run out of files takes the programs that it
-cannot open for ended, and would leave their channels unsealed, which is worse than not starting. The cure is a survey that keeps no descriptor, and fails when
-it cannot look. That changes what every departure rests on, and was not attempted.
+**Fix.** A survey keeps a program's files only if it may adopt one of that program's channels, and only within the VM's share. The sweep looks each program up again by its id.
+That is safe against a reused id, because a memfd is checked by its inode when it is opened. The errand that sweeps also wakes the programs, with
+a bell that it borrows for the moment. A survey is not whole if any look into `/proc` has failed meanwhile for want of files, so the VM is swept again before it may depart.
 
-**Test.** `tests/bugs/operator/reload_at_file_limit_kills_workers.py`, which is expected to fail.
+A reserve of files for the worker's start would have passed the script, and left the second fault.
+
+**Cost.** Near the limit, a new worker may seal a channel that it could have adopted. Its connections then pair again.
+
+**Test.** `tests/bugs/operator/reload_at_file_limit_kills_workers.py`, and in `tests/agent/recovery_test.cpp` the cases `IsNotWholeIfItRanOutOfFiles` and `ASweepWakesAGuestThatHasNoSession`.

@@ -1,11 +1,13 @@
 // What a worker does with a channel that it cannot adopt, and with its predecessor's records.
 #include <sys/ptrace.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <fstream>
 
 #include "agent/channels/sweep.hpp"
+#include "base/error.hpp"
 #include "base/files.hpp"
 #include "two_guests.hpp"
 
@@ -112,6 +114,14 @@ TEST_F(Recovery, SoIsOneThatIsSaidToArriveButWasHereBeforeTheAgent) {
   EXPECT_TRUE(client_seat().sealed());
 }
 
+TEST_F(Recovery, ASweepWakesAGuestThatHasNoSession) {
+  host.agent.remove("vm0");
+  ASSERT_TRUE(eventually([&] { return client.bell_rang(); }));
+  client.mailbox->notices.store(0);
+  host.agent.add(host.spec(0));
+  EXPECT_TRUE(eventually([&] { return client.has_notice(Mailbox::kHungUp) && client.bell_rang(); }));
+}
+
 TEST_F(Recovery, AChannelOfAnotherLayoutStopsADeparture) {
   const agent::ChannelName name{channel::kLayoutVersion + 1, 1, {getpid(), getpid()}, {}, 0};
   const base::Descriptor memfd(memfd_create(name.text().c_str(), MFD_CLOEXEC));
@@ -136,11 +146,32 @@ TEST_F(Recovery, AChannelThatIsLeftToAChildInTheMiddleOfASweepIsFound) {
 
   EXPECT_NE(sweep(stale, {}, signer), agent::Swept::kClean);
   EXPECT_TRUE(std::ranges::any_of(survey(before_fork, 0, closings).guests, [&](const auto& guest) {
-    return guest.process->pid() == child &&
+    return guest.task == child &&
            std::ranges::count(guest.channels, name.id, [](auto& each) { return each.name.id; }) == 1;
   }));
   kill(child, SIGKILL);
   waitpid(child, nullptr, 0);
+}
+
+TEST(Survey, IsNotWholeIfItRanOutOfFiles) {
+  const pid_t child = fork();  // whose limit is nobody else's
+  if (child == 0) {
+    const agent::ChannelName name{channel::kLayoutVersion, 1, {getpid(), getpid()}, {}, 0};
+    const auto memory = agent::map_file<channel::Channel>(agent::make_channel_memfd(name).get());
+    base::check(unshare(CLONE_NEWNET), "cannot make a namespace");
+    asio::io_context loop;
+    const agent::Errands closings(loop);
+    const agent::Residents residents(agent::locate(getpid())->netns, agent::ProcessListing());
+    // With one file to spare it can open a process's folder, and nothing in it.
+    const rlim_t lowest_free = base::Descriptor(dup(STDERR_FILENO)).get();
+    const rlimit limit{lowest_free + 1, lowest_free + 1};
+    base::check(setrlimit(RLIMIT_NOFILE, &limit), "cannot lower the limit");
+    const agent::Survey found = survey(residents, 0, closings);
+    _exit(found.guests.empty() && !found.is_whole ? 0 : 1);
+  }
+  int status = -1;
+  waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
 }
 
 TEST_F(Recovery, AdjustmentsSurvive) {

@@ -3,10 +3,12 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "agent/channels/channel_file.hpp"
 #include "agent/pairing/pager.hpp"
+#include "agent/vms/quota.hpp"
 #include "agent/vms/residents.hpp"
 #include "agent/vms/scheduling.hpp"
 
@@ -18,12 +20,21 @@ struct FoundChannel {
   std::shared_ptr<ChannelFile> file;  // if it might be adopted, and this process is its side 0
 };
 
-// A process that has met an agent.
+// A process that has met an agent. There can be more of them than the agent has files, so each is looked up
+// again by its id. Opening one of its memfds proves that it is the same process, or has the same memory.
 struct FoundGuest {
-  std::shared_ptr<const Process> process;
-  base::Descriptor mailbox_file;
-  std::shared_ptr<Pager> pager;  // null if it has no mailbox that this agent understands
-  std::vector<FoundChannel> channels;
+  // What a session needs, beside the pager's bell.
+  struct Files {
+    std::shared_ptr<const Process> process;
+    base::Descriptor mailbox;
+    Claim claim;
+  };
+
+  pid_t task;
+  Process::Memfd mailbox{};
+  std::shared_ptr<Pager> pager{};  // null if it has no mailbox that this agent understands
+  std::vector<FoundChannel> channels{};
+  std::optional<Files> files{};  // if a channel of its own might be adopted. Only then has the pager a bell
 };
 
 // The CPU time that one errand may spend on a VM's mappings. It is several times what a VM at all its limits
@@ -38,11 +49,16 @@ class Effort {
 
 struct Survey {
   std::vector<FoundGuest> guests;
-  bool is_whole = true;  // false if the VM had too many mappings or new processes to look at
+  bool is_whole = true;  // false after too many mappings or new processes, or a failure to look
 };
 
-// Maps the channels that bear the mark of `signer`, a LeaseSigner's id. Give 0 to map none. A process
-// can leave a channel to a child and exit, so this goes on until no process has been born meanwhile.
-Survey survey(Residents residents, uint32_t signer, const Errands& closings);
+// Maps the channels that bear the mark of `signer`, a LeaseSigner's id, and keeps their processes' files as
+// far as `descriptors` has room. Give 0 to do neither. A process can leave a channel to a child and exit, so
+// this goes on until no process has been born meanwhile.
+Survey survey(Residents residents, uint32_t signer, const Errands& closings,
+              const std::shared_ptr<Share>& descriptors = nullptr);
+
+// After a sweep, and on the same errand: tells each guest to look for seals and to call.
+void invite(const Survey& swept);
 
 }  // namespace nearwire::agent

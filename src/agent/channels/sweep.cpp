@@ -68,13 +68,14 @@ Swept sweep(const Survey& found, const std::unordered_set<ino_t>& adopted, const
     for (const FoundChannel& each : guest.channels) {
       if (adopted.contains(each.memfd.inode)) continue;
       if (effort.is_spent()) return Swept::kUnclean;
-      const base::Descriptor file = guest.process->open(each.memfd);
+      const Process process(guest.task);
+      const base::Descriptor file = process.open(each.memfd);
       if (!file) {
         has_opened_all = false;
       } else if (each.name.layout_version == channel::kLayoutVersion) {
-        sealed += map_and_seal<channel::Channel>(*guest.process, each, file, signer) ? 1 : 0;
+        sealed += map_and_seal<channel::Channel>(process, each, file, signer) ? 1 : 0;
       } else if (each.name.layout_version == release_0_2::kVersion) {
-        sealed += map_and_seal<release_0_2::Layout>(*guest.process, each, file, signer) ? 1 : 0;
+        sealed += map_and_seal<release_0_2::Layout>(process, each, file, signer) ? 1 : 0;
       } else {
         knows_all = false;
       }

@@ -1,6 +1,5 @@
 #include "agent/pairing/guests.hpp"
 
-#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -66,29 +65,28 @@ void Guests::greet(Vm& vm, Session::Greeting greeting) {
   vm.discard(std::move(greeting.socket));
 }
 
-Session* Guests::absent_session_for(Vm& vm, const FoundGuest& guest) {
-  const std::pair key(&vm, guest.process->pid());
+Session* Guests::absent_session_for(Vm& vm, FoundGuest& guest) {
+  const std::pair key(&vm, guest.task);
   if (const auto found = absent_.find(key); found != absent_.end()) return found->second;
   if (!has_room_for_session(vm)) return nullptr;
-  base::Descriptor file(fcntl(guest.mailbox_file.get(), F_DUPFD_CLOEXEC, 0));
-  return absent_[key] = &begin_session(vm, {{}, guest.process, std::move(file), guest.pager});
+  FoundGuest::Files files = std::move(guest.files.value());
+  return absent_[key] = &begin_session(vm, {{}, files.process, std::move(files.mailbox), guest.pager});
 }
 
 std::unordered_set<ino_t> Guests::adopt(const std::map<Vm*, std::shared_ptr<Survey>>& surveys) {
   struct Holder {
     Vm* vm;
-    const FoundGuest* guest;
+    FoundGuest* guest;
     const FoundChannel* found;
   };
   // Only the two processes in its name count: their forked children may have a channel mapped too.
   std::map<ino_t, std::array<std::optional<Holder>, 2>> holders;
   for (const auto& [vm, survey] : surveys) {
-    for (const FoundGuest& guest : survey->guests) {
-      if (!guest.pager || guest.pager->mailbox().wire_version != wire::kVersion) continue;
+    for (FoundGuest& guest : survey->guests) {
+      if (!guest.files || guest.pager->mailbox().wire_version != wire::kVersion) continue;
       for (const FoundChannel& found : guest.channels) {
         for (const int side : {0, 1}) {
-          if (found.name.pids[side] == guest.process->pid())
-            holders[found.memfd.inode][side] = {vm, &guest, &found};
+          if (found.name.pids[side] == guest.task) holders[found.memfd.inode][side] = {vm, &guest, &found};
         }
       }
     }
@@ -108,12 +106,10 @@ std::unordered_set<ino_t> Guests::adopt(const std::map<Vm*, std::shared_ptr<Surv
   return adopted;
 }
 
-void Guests::invite(const Survey& swept, const std::string& vm) {
+void Guests::count(const Survey& swept, const std::string& vm) {
   for (const FoundGuest& guest : swept.guests) {
-    if (!guest.pager) continue;
-    if (guest.pager->mailbox().wire_version == wire::kVersion)
+    if (guest.pager && guest.pager->mailbox().wire_version == wire::kVersion)
       count_bytes(guest.pager->mailbox(), totals_, vm);
-    guest.pager->page(wire::Mailbox::kSeals | wire::Mailbox::kHungUp);
   }
 }
 

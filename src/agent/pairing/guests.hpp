@@ -28,8 +28,8 @@ class Guests : Session::Handler {
   std::shared_ptr<Door> make_door(Vm& vm);
   // Takes over each open channel that the surveys found in both of its processes. Returns their inodes.
   std::unordered_set<ino_t> adopt(const std::map<Vm*, std::shared_ptr<Survey>>& surveys);
-  // After a sweep of the VM of that name: counts its guests' bytes, and tells them to call.
-  void invite(const Survey& swept, const std::string& vm);
+  // After a sweep of the VM of that name: counts its guests' bytes.
+  void count(const Survey& swept, const std::string& vm);
   // Seals all the VM's channels, counts its bytes, hangs up its sessions and unmaps its memory.
   void dismiss(const Vm& vm);
 
@@ -50,7 +50,7 @@ class Guests : Session::Handler {
   [[nodiscard]] bool has_room_for_session(const Vm& vm) const;
   Session& begin_session(Vm& vm, Session::Greeting greeting);
   // Null if the VM has no room for one.
-  Session* absent_session_for(Vm& vm, const FoundGuest& guest);
+  Session* absent_session_for(Vm& vm, FoundGuest& guest);
   void greet(Vm& vm, Session::Greeting greeting);
   void announce_taking(Vm& vm, int socket, const wire::Taken& message);
   void offer(Session& session, const wire::Offer& message) override { pairing_.offer(session, message); }

@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <charconv>
 #include <sstream>
 
@@ -17,8 +18,12 @@
 namespace nearwire::agent {
 namespace {
 
+std::atomic<uint64_t> failures = 0;
+
 base::Descriptor open_at(int folder, const std::string& name, int flags = O_RDONLY) {
-  return base::Descriptor(openat(folder, name.c_str(), flags | O_CLOEXEC));
+  base::Descriptor file(openat(folder, name.c_str(), flags | O_CLOEXEC));
+  if (!file && (errno == EMFILE || errno == ENFILE || errno == ENOMEM)) ++failures;
+  return file;
 }
 
 std::vector<Numbered> numbers_in(const base::Descriptor& folder, size_t most = SIZE_MAX) {
@@ -47,6 +52,10 @@ std::optional<Located> locate_task(pid_t task) {
 }
 
 }  // namespace
+
+uint64_t failed_looks() {
+  return failures;
+}
 
 std::vector<Numbered> all_processes() {
   return numbers_in(open_at(AT_FDCWD, "/proc"));

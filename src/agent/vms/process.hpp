@@ -15,6 +15,10 @@
 
 namespace nearwire::agent {
 
+// How often a look into /proc has failed for want of files or memory, on any thread. That too reads as an
+// empty result, so a search is whole only if this has not changed meanwhile.
+uint64_t failed_looks();
+
 // An entry of a folder in /proc whose name is a number.
 struct Numbered {
   int number;

@@ -74,6 +74,7 @@ bool sweep_namespace(ino_t netns, const LeaseSigner& signer, const Errands& clos
     found = survey(Residents(netns, ProcessListing()), 0, closings);
     swept = sweep(found, {}, signer);
   }
+  invite(found);
   return swept == Swept::kClean;
 }
 
@@ -287,8 +288,9 @@ void Registry::recover(const std::vector<Member*>& members, ProcessListing listi
   };
   std::map<Member*, std::function<Survey()>> surveying;
   for (Member* member : members) {
-    surveying[member] = [=, netns = member->vm->netns.inode, closings = member->vm->closings] {
-      return survey(residents_of(netns), signer.id(), closings);
+    surveying[member] = [=, netns = member->vm->netns.inode, closings = member->vm->closings,
+                         descriptors = member->vm->descriptors] {
+      return survey(residents_of(netns), signer.id(), closings, descriptors);
     };
   }
   std::map<Vm*, std::shared_ptr<Survey>> surveys;
@@ -300,14 +302,16 @@ void Registry::recover(const std::vector<Member*>& members, ProcessListing listi
   std::map<Member*, std::function<Swept()>> sweeping;
   for (const auto& [vm, found] : surveys) {
     sweeping[&members_.at(vm->spec.name)] = [found = found, adopted, signer] {
-      return sweep(*found, *adopted, signer);
+      const Swept swept = sweep(*found, *adopted, signer);
+      invite(*found);
+      return swept;
     };
   }
   std::set<Member*> late(members.begin(), members.end());
   run_for_each(errands, sweeping, [&](Member& member, Swept swept) {
     late.erase(&member);
     member.swept = swept == Swept::kClean;  // otherwise its departure sweeps it again
-    guests_.invite(*surveys.at(member.vm.get()), member.vm->spec.name);
+    guests_.count(*surveys.at(member.vm.get()), member.vm->spec.name);
     if (member.door) member.door->open();
   });
   for (Member* member : late) {
@@ -540,7 +544,7 @@ void Registry::start_sweep(Member& member, std::function<void(Member&)> then) {
       },
       [this, found, name = vm.spec.name, same = std::weak_ptr(vm.turns), barrier = vm.seals_under_way(),
        then = std::move(then)](std::future<bool> is_clean) {
-        guests_.invite(*found, name);
+        guests_.count(*found, name);
         // The VM may have been removed.
         if (!members_.contains(name) || members_.at(name).vm->turns != same.lock()) return;
         Member& swept = members_.at(name);

@@ -67,7 +67,8 @@ void ProcessListing::update() {
   }
 }
 
-Residents::Residents(ino_t netns, const ProcessListing& listing) : netns_(netns), newest_(listing.newest) {
+Residents::Residents(ino_t netns, const ProcessListing& listing)
+    : netns_(netns), earlier_failures_(listing.earlier_failures), newest_(listing.newest) {
   for (const Located& process : listing.processes) {
     if (process.netns == netns) tasks_.insert(process.task);
   }

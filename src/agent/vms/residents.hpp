@@ -13,6 +13,7 @@ namespace nearwire::agent {
 
 // All the machine's processes. Any that it lacks has an id that was given out after `newest`.
 struct ProcessListing {
+  uint64_t earlier_failures = failed_looks();
   pid_t newest = newest_task();
   std::vector<Located> processes = live_processes();
 
@@ -30,6 +31,8 @@ class Residents {
 
   [[nodiscard]] const std::set<pid_t>& tasks() const { return tasks_; }
   [[nodiscard]] size_t tasks_asked() const { return tasks_asked_; }
+  // False if a task, or what was asked of one, may have been missed for want of files.
+  [[nodiscard]] bool is_sure() const { return failed_looks() == earlier_failures_; }
 
   // True if it met a task that may since have had a child in the namespace.
   bool update();
@@ -40,6 +43,7 @@ class Residents {
   ino_t consider(pid_t task);
 
   ino_t netns_;
+  uint64_t earlier_failures_ = failed_looks();
   pid_t newest_ = std::numeric_limits<pid_t>::max();
   std::set<pid_t> tasks_;
   size_t tasks_asked_ = 0;

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: this test is expected to fail.
 """The agent has a low hard limit on open files, and more programs under Nearwire than it has sessions for. A new worker
 runs out of files while it looks into them, and ends. So does each after it.
 
