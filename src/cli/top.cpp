@@ -56,12 +56,18 @@ const Command kTop([](CLI::App& nearwire) {
   command->add_flag("--json", options->json, "Print a line of JSON for each screen");
   command->callback([options, agents = AgentChoice(*command)] {
     control::Sample before = control::take_sample(agents.folders());
-    for (int shown = 0; options->count == 0 || shown < options->count; ++shown) {
+    for (int64_t screen = 1; options->count == 0 || screen <= options->count; ++screen) {
       std::this_thread::sleep_for(std::chrono::duration<double>(options->interval));
-      control::Sample after = control::take_sample(agents.folders());
-      const json rates = control::rates_between(before, after);
-      std::cout << (options->json ? rates.dump() + '\n' : screen_text(rates)) << std::flush;
-      before = std::move(after);
+      try {
+        control::Sample after = control::take_sample(agents.folders());
+        const json rates = control::rates_between(before, after);
+        std::cout << (options->json ? rates.dump() + '\n' : screen_text(rates)) << std::flush;
+        before = std::move(after);
+      } catch (const std::runtime_error& error) {
+        // An agent may be paused or restarting. The next screen covers the gap.
+        if (screen == options->count) throw;
+        std::cerr << "nearwire: " << error.what() << '\n';
+      }
     }
   });
 });

@@ -18,9 +18,23 @@ struct Traffic {
 };
 using Names = std::pair<std::string, std::string>;
 
-// A count can fall, when a host drops out or a socket is handed back.
+// A count can fall, when a host loses its totals or a socket is handed back.
 double rise(const json& before, const json& after, const char* key) {
   return std::max(after.at(key).get<double>() - (before.is_null() ? 0 : before.at(key).get<double>()), 0.0);
+}
+
+// Each sample's totals by VM. A host that gave only one of them would add all that it has ever counted.
+std::pair<json, json> totals_of_hosts_in_both(const Sample& before, const Sample& after) {
+  std::pair totals(json::object(), json::object());
+  for (const json& now : after.status.at("hosts")) {
+    for (const json& earlier : before.status.at("hosts")) {
+      if (now.contains("error") || earlier.contains("error") || earlier.at("host") != now.at("host"))
+        continue;
+      add_vm_totals(totals.first, earlier);
+      add_vm_totals(totals.second, now);
+    }
+  }
+  return totals;
 }
 
 json ranked(const std::map<Names, Traffic>& all, const char* first, const char* second, double seconds) {
@@ -50,6 +64,7 @@ json rates_between(const Sample& before, const Sample& after) {
   std::map<Names, Traffic> vms;
   std::map<std::string, std::string> tenants;
   std::map<std::pair<std::string, sockets::Address>, std::string> owners;
+  const auto [then, latest] = totals_of_hosts_in_both(before, after);
   for (const json& host : after.status.at("hosts")) {
     for (const json& vm : host.value("vms", json::array())) {
       if (vm.at("state") != "present") continue;
@@ -57,8 +72,9 @@ json rates_between(const Sample& before, const Sample& after) {
       tenants[name] = vm.at("tenant");
       for (const json& address : vm.at("addresses"))
         owners[{tenants[name], sockets::Address::parse(address)}] = name;
-      const json earlier = before.status.at("vms").value(name, json());
-      const json& now = after.status.at("vms").at(name);
+      if (!latest.contains(name)) continue;
+      const json earlier = then.value(name, json());
+      const json& now = latest.at(name);
       const uint64_t tcp_before =
           earlier.is_null() ? 0 : std::min(all_tcp_bytes(earlier), all_tcp_bytes(now));
       vms[{name, host.at("host")}] = {rise(earlier, now, "shm_bytes"),

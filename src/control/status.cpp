@@ -29,6 +29,10 @@ uint64_t all_tcp_bytes(const json& totals) {
   return std::max(by_kernel, totals.at("tcp_bytes").get<uint64_t>());
 }
 
+void add_vm_totals(json& by_vm, const json& host) {
+  for (const auto& [name, totals] : host.at("vm_totals").items()) add_to(by_vm[name], totals);
+}
+
 json combined_status(const std::vector<std::filesystem::path>& state_folders, Freshness freshness) {
   std::vector<std::future<json>> answers;
   answers.reserve(state_folders.size());
@@ -44,7 +48,7 @@ json combined_status(const std::vector<std::filesystem::path>& state_folders, Fr
       json host = answers[i].get();
       add_to(all["totals"], host.at("totals"));
       add_to(all["tcp_reasons"], host.value("tcp_reasons", json::object()));
-      for (const auto& [name, totals] : host.at("vm_totals").items()) add_to(all["vms"][name], totals);
+      add_vm_totals(all["vms"], host);
       all["hosts"].push_back(std::move(host));
     } catch (const std::runtime_error& failure) {
       error = failure.what();

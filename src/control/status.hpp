@@ -17,6 +17,9 @@ enum class Freshness { kRecent, kNow };
 nlohmann::json combined_status(const std::vector<std::filesystem::path>& state_folders,
                                Freshness freshness = Freshness::kRecent);
 
+// Adds one host's totals for each of its VMs to {NAME: {totals}}.
+void add_vm_totals(nlohmann::json& by_vm, const nlohmann::json& host);
+
 // All the bytes that some totals have seen on TCP, whichever program sent them.
 uint64_t all_tcp_bytes(const nlohmann::json& totals);
 

@@ -1,12 +1,12 @@
 find_package(GTest REQUIRED)
 
 add_executable(agent_test scripted_guest.cpp adoption_test.cpp backlog_test.cpp budget_test.cpp pairing_test.cpp
-                          recovery_test.cpp sealing_test.cpp settings_test.cpp
+                          rates_test.cpp recovery_test.cpp sealing_test.cpp settings_test.cpp
                           ${PROJECT_SOURCE_DIR}/tools/lab/hypervisor/copy.cpp)
 target_compile_definitions(agent_test PRIVATE SAMPLE_CONFIG="${PROJECT_SOURCE_DIR}/src/agent/agent.toml")
 target_link_libraries(agent_test PRIVATE nearwire_agent nearwire_lab GTest::gtest_main)
 add_dependencies(agent_test nearwire)
-foreach(suite Adoption Backlog Budget EndedChannel Pairing Recovery SealedMark Sealing Settings Worker)
+foreach(suite Adoption Backlog Budget EndedChannel Pairing Rates Recovery SealedMark Sealing Settings Survey Worker)
   string(TOLOWER agent_${suite} name)
   add_test(NAME ${name} COMMAND agent_test --gtest_filter=${suite}.*)
   set_tests_properties(${name} PROPERTIES TIMEOUT 300)
