@@ -9,6 +9,7 @@
 #include "cni/reload.hpp"
 #include "control/client.hpp"
 #include "control/enrolments.hpp"
+#include "control/fields.hpp"
 #include "control/places.hpp"
 
 namespace nearwire::cni {
@@ -44,6 +45,7 @@ const json& previous_result(const json& configuration) {
   if (!configuration.contains("prevResult")) {
     throw Failure(kBadConfiguration, "nearwire must be chained after the plugin that gives out addresses");
   }
+  control::check_fields(configuration, "object", {"prevResult"});
   return configuration["prevResult"];
 }
 
@@ -51,6 +53,8 @@ const json& previous_result(const json& configuration) {
 std::vector<std::string> addresses_in(const json& result) {
   std::vector<std::string> addresses;
   for (const json& ip : result.value("ips", json::array())) {
+    control::check_fields(ip, "number", {"interface"});
+    control::check_fields(ip, "string", {"address"});
     const int interface = ip.value("interface", -1);
     if (interface >= 0 && result.at("interfaces").at(interface).value("sandbox", "").empty()) continue;
     const std::string with_prefix = ip.at("address");
@@ -88,6 +92,7 @@ class Network {
         required_(configuration.value("required", false)) {}
 
   void add() const {
+    control::check_fields(configuration_, "string", {"tenant"});
     const std::string attachment = this_attachment();
     const control::VmSpec vm{human_name(), variable("CNI_NETNS"),
                              addresses_in(previous_result(configuration_)),
@@ -99,7 +104,7 @@ class Network {
   void check() const {
     const std::string attachment = this_attachment();
     attempt(required_, [&] {
-      const auto enrolment = control::Enrolments(state_folder_).find(attachment);
+      const auto enrolment = control::Enrolments(state_folder_).find_or_recall(attachment);
       const std::string name = enrolment ? enrolment->vm.name : attachment;
       const json vms = agent().status().at("vms");
       if (std::none_of(vms.begin(), vms.end(), [&](const json& vm) { return vm.at("name") == name; }))
@@ -164,6 +169,8 @@ class Network {
 };
 
 void act_on(const std::string& command, const json& configuration) {
+  control::check_fields(configuration, "string", {"cniVersion", "name", "stateDir"});
+  control::check_fields(configuration, "boolean", {"required"});
   const std::string version = configuration.at("cniVersion");
   if (std::ranges::find(kVersions, version) == kVersions.end()) {
     throw Failure(kIncompatibleVersion,

@@ -42,6 +42,13 @@ std::optional<std::string> exchange(const std::filesystem::path& path, const std
   return answer;
 }
 
+std::string line_of(const nlohmann::json& request) try {
+  return request.dump() + '\n';
+} catch (const nlohmann::json::type_error&) {
+  base::fail("names and paths must be UTF-8, and one here is not: {}",
+             request.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+}
+
 }  // namespace
 
 Client Client::if_running(const std::filesystem::path& state_folder) {
@@ -54,20 +61,22 @@ Client Client::if_running(const std::filesystem::path& state_folder) {
 nlohmann::json Client::call(const std::string& command, nlohmann::json arguments) const {
   arguments["version"] = kVersion;
   arguments["command"] = command;
-  const std::string request = arguments.dump() + '\n';
+  const std::string request = line_of(arguments);
   if (request.size() > kLongestRequest)
     base::fail("the request has {} bytes, and the agent takes {} at most", request.size(), kLongestRequest);
   const auto path = state_folder_ / kSocketName;
   const auto deadline = Clock::now() + patience_;
+  std::string complaint = fmt::format("no agent answers at {}: {}", path.native(), kHowToStart);
   do {
     if (const auto line = exchange(path, request, deadline)) {
       auto answer = nlohmann::json::parse(*line);
-      if (answer.contains("error")) throw std::runtime_error(answer["error"].get<std::string>());
-      return std::move(answer["result"]);
+      if (!answer.contains("error")) return std::move(answer["result"]);
+      complaint = answer["error"];
+      if (!answer.value("busy", false)) break;
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(2));
   } while (Clock::now() < deadline);
-  base::fail("no agent answers at {}: {}", path.native(), kHowToStart);
+  throw std::runtime_error(complaint);
 }
 
 uint64_t Client::add(const VmSpec& vm) const {
@@ -87,7 +96,7 @@ void Client::remove(const std::string& name, bool crashed) const {
 }
 
 void Client::end(const std::string& name) const {
-  call("remove", {{"name", name}, {"crashed", true}, {"ended", true}});
+  call("remove", {{"name", name}, {"crashed", true}, {"ended", true}, {"as_holder", true}});
 }
 
 nlohmann::json Client::status() const {

@@ -28,7 +28,7 @@ class Client {
   // The VM has stopped or crashed, or, after `depart`, now runs elsewhere.
   void remove(const std::string& name, bool crashed = false) const;
   // The VM has ended in an ordinary way, and its link is gone. Its partners' connections are reset as after a
-  // crash.
+  // crash. It spares a VM that was named after a CNI attachment, and lives on without it.
   void end(const std::string& name) const;
 
   // {"host", "pid" (the supervisor), "worker_pid", "totals": {...}, "vms": [{"name", "state", ...}], ...}

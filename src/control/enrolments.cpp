@@ -75,16 +75,19 @@ std::optional<Enrolment> Enrolments::find(const std::string& holder) const {
   return found == all_.end() ? std::nullopt : std::optional(*found);
 }
 
-// The agent keeps its VMs even if the state folder is emptied or put back from a backup.
-std::optional<Enrolment> Enrolments::find_or_recall(const std::string& holder) try {
-  if (!find(holder) && has_running_agent(state_folder_)) {
-    for (const Enrolment each :
-         Client::if_running(state_folder_).call("recall_enrolments", {{"holder", holder}})) {
-      if (!find(each.holder)) store(all_.emplace_back(each));
-    }
+bool Enrolments::recall(const std::string& holder, uint64_t netns_cookie) try {
+  const size_t known = all_.size();
+  const nlohmann::json request{{"holder", holder}, {"netns_cookie", netns_cookie}};
+  for (const Enrolment each : Client::if_running(state_folder_).call("recall_enrolments", request)) {
+    if (!find(each.holder)) store(all_.emplace_back(each));
   }
-  return find(holder);
+  return all_.size() > known;
 } catch (const std::runtime_error&) {
+  return false;
+}
+
+std::optional<Enrolment> Enrolments::find_or_recall(const std::string& holder) {
+  if (!find(holder)) recall(holder, 0);
   return find(holder);
 }
 
@@ -148,20 +151,23 @@ void Enrolments::clear_leftovers(const VmSpec& vm) {
   }
 }
 
+std::set<std::string> Enrolments::names_at_agent() const try {
+  std::set<std::string> names;
+  const nlohmann::json status = Client::if_running(state_folder_).status();
+  for (const auto& vm : status.at("vms")) names.insert(vm.at("name").get<std::string>());
+  return names;
+} catch (const std::runtime_error&) {
+  return {};  // an agent that is away or frozen adds a number itself
+}
+
 // Names must differ, since the agent takes a second VM of the same name for a restart of the first.
-std::string Enrolments::name_for(const std::string& wanted) const {
-  std::set<std::string> taken;
+std::string Enrolments::name_for(const std::string& wanted, std::set<std::string> taken) const {
   for (const Enrolment& each : all_) taken.insert(each.vm.name);
-  try {
-    const nlohmann::json status = Client::if_running(state_folder_).status();
-    for (const auto& vm : status.at("vms")) taken.insert(vm.at("name").get<std::string>());
-  } catch (const std::runtime_error&) {
-    // An agent that is away or frozen adds a number itself.
-  }
   return free_name(wanted.substr(0, kLongestStem),
                    [&](const std::string& name) { return taken.contains(name); });
 }
 
+// NOLINTNEXTLINE(misc-no-recursion): it starts again when the agent has made up for lost files
 void Enrolments::enrol(const std::string& holder, const std::string& network, const VmSpec& vm,
                        bool is_named) {
   const uint64_t cookie = sockets::cookie_of_netns(sockets::open_netns(vm.netns).get());
@@ -214,7 +220,9 @@ void Enrolments::enrol(const std::string& holder, const std::string& network, co
     std::ranges::copy(enrolment.addresses, std::back_inserter(enrolment.vm.addresses));
   } else {
     clear_leftovers(vm);
-    enrolment.vm.name = name_for(vm.name);
+    const std::set<std::string> names = names_at_agent();
+    if (!names.empty() && recall(holder, cookie)) return enrol(holder, network, vm, is_named);
+    enrolment.vm.name = name_for(vm.name, names);
   }
   store(all_.emplace_back(enrolment));
   set_addresses(cookie, enrolment.vm.addresses);

@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <functional>
 #include <optional>
+#include <set>
 
 #include "base/descriptor.hpp"
 #include "control/protocol.hpp"
@@ -47,6 +48,8 @@ class Enrolments {
 
   [[nodiscard]] const std::vector<Enrolment>& all() const { return all_; }
   [[nodiscard]] std::optional<Enrolment> find(const std::string& holder) const;
+  // Also asks the agent, which keeps its VMs even if the state folder is emptied or put back from a backup.
+  std::optional<Enrolment> find_or_recall(const std::string& holder);
 
   // A name that is taken gets a number after it. Throws if an attachment's tenant is not that of its VM.
   // A container's tenant that `is_named` takes the place of its networks'.
@@ -61,10 +64,13 @@ class Enrolments {
   void mark_for_reload(const std::string& holder, int reloader);
 
  private:
-  std::optional<Enrolment> find_or_recall(const std::string& holder);
+  // Takes in the agent's enrolments of the namespace, or if that is 0 of the holder's. True if any was new.
+  bool recall(const std::string& holder, uint64_t netns_cookie);
   void note_with_agent(const Enrolment& enrolment) const;
   void clear_leftovers(const VmSpec& vm);
-  [[nodiscard]] std::string name_for(const std::string& wanted) const;
+  // Empty if it does not answer.
+  [[nodiscard]] std::set<std::string> names_at_agent() const;
+  [[nodiscard]] std::string name_for(const std::string& wanted, std::set<std::string> taken) const;
   void set_addresses(uint64_t cookie, const std::vector<std::string>& addresses);
   void store(const Enrolment& enrolment) const;
   // Gives the agent a command about the enrolment's VM, and about no other of that name.

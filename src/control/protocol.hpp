@@ -1,6 +1,7 @@
 // The agent's public interface: one JSON object a line, each way, over the Unix stream socket kSocketName in
 // its state folder. A request is {"version": kVersion, "command": NAME, ...}, and its answer is
-// {"result": ...} or {"error": TEXT}. Every command can be repeated with no further effect.
+// {"result": ...} or {"error": TEXT}. An error with "busy": true asks for another try on a new connection.
+// Every command can be repeated with no further effect.
 #pragma once
 
 #include <cstdint>
@@ -18,8 +19,9 @@ inline constexpr char kSocketName[] = "control.sock";
 // The command `connections` lists at most this many for one VM.
 inline constexpr size_t kMostListedConnections = 32768;
 
-// How many VMs, and how many ports, the command `tcp` can keep on TCP.
 inline constexpr size_t kLongestRequest = 65536;
+
+// How many VMs, and how many ports, the command `tcp` can keep on TCP.
 inline constexpr size_t kMostSwitches = 4096;
 
 struct VmSpec {

@@ -96,6 +96,17 @@ def test_bad_requests_get_errors(agent, folder):
         assert json.loads(answers.readline())["result"]["restarts"] == 0
 
 
+def test_a_bad_field_is_named_and_the_last_line_needs_no_end(agent, folder):
+    with socket.socket(socket.AF_UNIX) as control:
+        control.connect(str(folder / "state/control.sock"))
+        control.sendall(b'{"version": 1, "command": "remove", "name": "a", "crashed": "true"}\r\n')
+        control.sendall(b'{"version": 1, "command": "drain"}')
+        control.shutdown(socket.SHUT_WR)
+        refusal, _ = map(json.loads, control.makefile())
+    assert '"crashed" must be of the type boolean' in refusal["error"]
+    assert agent.status()["drained"]
+
+
 def test_metrics_parse_and_names_stay_text(agent):
     name = 'b"\\{é} $(x)'
     agent.cli(*ADD, "/run/netns/b", name, "--address", "10.0.0.2")

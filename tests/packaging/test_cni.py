@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 
@@ -87,6 +88,47 @@ def test_del_of_one_network_fails_only_the_partners_on_that_one(host, lost, kept
     askers[kept].finish()
     host.plugin("DEL", server, host.chained(), IFNAME=kept)
     assert addresses_of(host, server) == []
+
+
+def empty_state_folder(host):
+    shutil.rmtree(host.state / "containers")
+
+
+@pytest.mark.parametrize("between", [lambda host: None, empty_state_folder])
+def test_a_repeated_del_of_the_first_network_spares_the_second(host, between):
+    host.start_agent()
+    netns, _ = host.attach("pod")
+    attach_again(host, netns, tenant="shop")
+    second = addresses_of(host, netns)[1]
+    host.plugin("DEL", netns, host.chained())
+    between(host)
+    host.plugin("DEL", netns, host.chained())
+    assert addresses_of(host, netns) == [second]
+    host.plugin("DEL", netns, host.chained(name="back"), IFNAME="eth1")
+    assert names_of(host) == []
+
+
+@pytest.mark.parametrize("call", ["CHECK", "ADD", "another network"])
+def test_a_pod_is_still_known_once_the_state_folder_has_been_emptied(host, call):
+    host.start_agent()
+    netns, pod = host.netns("pod"), "K8S_POD_NAMESPACE=shop;K8S_POD_NAME=cart"
+    chained = host.chained(host.bridge(netns), required=True)
+    host.plugin("ADD", netns, chained, ARGS=pod)
+    empty_state_folder(host)
+    if call == "another network":
+        assert "ips" in attach_again(host, netns, tenant="shop")
+        host.plugin("DEL", netns, host.chained(name="back"), IFNAME="eth1")
+    else:
+        host.plugin(call, netns, chained, ARGS=pod)
+    assert names_of(host) == ["shop/cart"]
+    host.plugin("DEL", netns, chained, ARGS=pod)
+    assert names_of(host) == []
+
+
+@pytest.mark.parametrize("key, value", [("required", "true"), ("tenant", 7), ("stateDir", None)])
+def test_a_value_of_the_wrong_type_is_named(host, key, value):
+    refusal = host.plugin("ADD", host.host, host.chained({"ips": []}) | {key: value}, check=False)
+    assert refusal["code"] == 7 and f'"{key}" must be' in refusal["msg"]
 
 
 def test_del_of_one_network_leaves_a_departed_vm_departed(host):

@@ -27,11 +27,19 @@ std::string Containers::name_of(const std::string& chosen, uint64_t netns_cookie
   return control::free_name(chosen, [&](const std::string& name) { return members.contains(name); });
 }
 
-std::vector<Enrolment> Containers::enrolled_with(const std::string& holder) const {
+std::vector<Enrolment> Containers::enrolled_with(const std::string& holder, uint64_t netns_cookie) const {
   for (const auto& [name, member] : registry_.members()) {
-    if (std::ranges::count(member.enrolments, holder, &Enrolment::holder) > 0) return member.enrolments;
+    if (netns_cookie != 0 ? member.vm->netns.cookie == netns_cookie
+                          : std::ranges::count(member.enrolments, holder, &Enrolment::holder) > 0)
+      return member.enrolments;
   }
   return {};
+}
+
+bool Containers::has_outlived_holder(const std::string& name) const {
+  const auto found = registry_.members().find(name);
+  return found != registry_.members().end() && !found->second.enrolments.empty() &&
+         std::ranges::count(found->second.enrolments, name, &Enrolment::holder) == 0;
 }
 
 void Containers::catch_up(const std::vector<Enrolment>& all) {

@@ -13,8 +13,11 @@ class Containers {
   // A container that started while no agent ran may have chosen the name of another VM. This gives the name
   // that its own VM has, or would get.
   [[nodiscard]] std::string name_of(const std::string& chosen, uint64_t netns_cookie) const;
-  // The agent's copy of the enrolments of that holder's VM.
-  [[nodiscard]] std::vector<control::Enrolment> enrolled_with(const std::string& holder) const;
+  // Whether the VM of that name has enrolments, and none whose holder has the name.
+  [[nodiscard]] bool has_outlived_holder(const std::string& name) const;
+  // The agent's copy of the enrolments of the namespace's VM, or if that is 0 of the holder's.
+  [[nodiscard]] std::vector<control::Enrolment> enrolled_with(const std::string& holder,
+                                                              uint64_t netns_cookie) const;
 
   // Takes in the state folder's enrolments, as a worker starts.
   void catch_up(const std::vector<control::Enrolment>& all);

@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "base/log.hpp"
 #include "base/standstill.hpp"
+#include "control/fields.hpp"
 #include "sockets/namespaces.hpp"
 
 namespace nearwire::agent {
@@ -38,12 +39,17 @@ std::string text_of(const json& document) {
 
 json parse_command(const std::string& line) {
   constexpr int kDeepest = 8;  // copying and printing JSON recurse
-  return json::parse(line, [](int depth, json::parse_event_t, json& value) {
+  json request = json::parse(line, [](int depth, json::parse_event_t, json& value) {
     if (depth > kDeepest) base::fail("bad request: nested too deeply");
     // The JSON library would cast a fraction or an oversized number to an integer, with no error.
     if (value.is_number_float()) base::fail("bad request: a number is not a 64-bit integer");
     return true;
   });
+  control::check_fields(request, "number", {"version"});
+  control::check_fields(request, "string", {"command", "name", "netns", "tenant", "to"});
+  control::check_fields(request, "boolean", {"crashed", "fresh", "on"});
+  control::check_fields(request, "array", {"addresses", "ports", "vms"});
+  return request;
 }
 
 // The JSON library would cast a number to its field's type, with no error.
@@ -339,8 +345,10 @@ json Host::obey(const std::string& command, const json& request) {
   }
   if (command == "note_enrolments")
     return registry_.note_enrolments(name(), request.at("enrolments")), json::object();
-  if (command == "recall_enrolments") return containers_.enrolled_with(request.at("holder"));
+  if (command == "recall_enrolments")
+    return containers_.enrolled_with(request.at("holder"), request.value("netns_cookie", uint64_t{0}));
   if (command == "remove") {
+    if (request.value("as_holder", false) && containers_.has_outlived_holder(name())) return json::object();
     using enum fleet::Exit;
     if (discovery_ && request.value("crashed", false)) discovery_->expect_next_run(name());
     registry_.remove(name(), request.value("disconnected", false) ? kDisconnected
@@ -364,6 +372,10 @@ json Host::obey(const std::string& command, const json& request) {
   apply_adjustments();
   log::info("adjusted", records_.adjustments);
   return json::object();
+}
+
+std::string Host::refusal(const std::string& complaint, bool busy) {
+  return text_of({{"error", complaint}, {"busy", busy}});
 }
 
 void Host::answer(const std::string& line, bool awaited, Server::Reply reply) {

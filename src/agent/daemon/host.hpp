@@ -34,6 +34,7 @@ class Host {
   // One line of the control protocol. A change is made even if its answer is not `awaited`, but for a
   // departure, which its caller has taken to have failed.
   void answer(const std::string& line, bool awaited, Server::Reply reply);
+  static std::string refusal(const std::string& complaint, bool busy);
   nlohmann::json status();
   // How many commands have come since the last call, not counting `status`, `connections` and `add`.
   uint64_t take_command_count() { return std::exchange(commands_, 0); }

@@ -12,8 +12,8 @@
 namespace nearwire::agent {
 
 // Answers requests that end in a delimiter: lines on the control socket, and HTTP heads for metrics. A
-// request may have 64 KiB, and there may be 256 clients. A client that takes over a minute on one exchange is
-// dropped.
+// request may have 64 KiB, and there may be 256 clients. One that is past either limit is told so and
+// dropped. A client that takes over a minute on one exchange is dropped too.
 class Server {
  public:
   // Call it once, on the loop, at once or later.
@@ -24,6 +24,9 @@ class Server {
     bool many_requests;  // on one connection
     // The answer is not `awaited` if the client has closed its socket.
     std::function<void(const std::string& request, bool awaited, Reply reply)> answer;
+    // The answer to a request that is not heard. One that finds the server `busy` may be made again.
+    std::function<std::string(const std::string& complaint, bool busy)> refusal =
+        [](const std::string& complaint, bool /*busy*/) { return complaint + '\n'; };
   };
 
   // Throws if the address is taken.

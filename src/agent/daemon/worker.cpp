@@ -52,7 +52,7 @@ class Worker {
                std::bind_front(&Precedence::note_delay, &precedence_)}) {
     control_.emplace(loop_, std::filesystem::path(briefing.invocation.state_folder) / control::kSocketName,
                      std::move(control_socket),
-                     Server::Protocol{"\n", true, std::bind_front(&Host::answer, &host_)},
+                     Server::Protocol{"\n", true, std::bind_front(&Host::answer, &host_), Host::refusal},
                      [this] { host_.save(); });
   }
 
@@ -140,8 +140,12 @@ class Worker {
       }
       reply(http_response("200 OK", control::prometheus_text({host_.status()})));
     };
+    const auto refusal = [](const std::string& complaint, bool busy) {
+      return http_response(busy ? "503 Service Unavailable" : "431 Request Header Fields Too Large",
+                           complaint + '\n');
+    };
     return std::make_unique<Server>(loop_, asio::generic::stream_protocol::endpoint(&address, sizeof address),
-                                    Server::Protocol{"\r\n\r\n", false, answer});
+                                    Server::Protocol{"\r\n\r\n", false, answer, refusal});
   } catch (const std::system_error& error) {
     const std::string complaint =
         fmt::format("cannot serve metrics at {}: {}", listen, error.code().message());

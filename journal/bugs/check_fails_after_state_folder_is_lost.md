@@ -1,0 +1,12 @@
+# CHECK and ADD failed after the state folder was lost
+
+A model found it, as an independent tester.
+
+**How it showed.** The state folder was emptied under a running agent. CHECK then failed for every pod. A repeated ADD failed too, and left a file with another name, so that DEL did not remove the VM.
+
+**Cause.** Only DEL asked the agent for its copy of the enrolments.
+
+**Fix.** CHECK asks as DEL does. ADD asks by the namespace, which also covers a further network and a container that joins a pod. It asks only an agent that has just answered,
+so a frozen one delays a container's start no longer than before.
+
+**Test.** `test_a_pod_is_still_known_once_the_state_folder_has_been_emptied` in `tests/packaging/test_cni.py`
