@@ -27,7 +27,13 @@ file's list of mappings, and `mmap` and `munmap` wait for that lock while they h
 Memory that cannot be punched was considered too. `memfd_secret` and BPF's arrays do not take futexes, and a file of ramfs can be truncated. With
 `F_SEAL_FUTURE_WRITE`, no later agent could seal a channel before a migration, which would trade a stall for lost bytes.
 
+A fourth try was to bound the file, by demanding `F_SEAL_GROW` and an honest size. The script was run with such a mailbox, of 4 MiB, which is half of a channel, and with
+11,200 mappings. The agent still waited for 2.0 s in `shmem_falloc_wait`. The punch's length follows the guest's own page tables, which the agent can neither see in time nor limit.
+
+So no fix within one process is sure. The agent must write to each channel, and must map it to do so atomically. A file that a later agent can map for writing can be punched,
+and whichever thread maps or unmaps it then stops the whole process.
+
 What is left is a process for each pair of VMs, which would hold all of their channels. That is a new agent, and too large a risk for this release.
 
 **Test.** `tests/bugs/guards/mailbox_hole_stalls_agent.py`, which is marked as open. Its Hello has the present version, and it checks that the agent
-accepted it
+accepted it.

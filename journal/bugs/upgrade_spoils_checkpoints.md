@@ -14,4 +14,6 @@ The runtime could also copy its files into each image, and mount those at the re
 run programs from an image as Nearwire's own, and needs a folder that outlives the image. [The other order of events](checkpoint_after_upgrade_loses_container.md) lost
 the container for good, and is now refused.
 
+No change to this release can pass the script. The image leaves out the library's clean pages, 0.3.0 made no copy of them, and the upgrade has replaced the only one before any code of this release runs.
+
 **Test.** `tests/bugs/debian/upgrade_spoils_checkpoints.py`

@@ -9,4 +9,6 @@ This bug is open. A model found it as what remained of [an earlier one](unseen_c
 both cases, since the kernel keeps no time of death for a process that has been reaped. The server's parent does not tell either: one
 supervisor may start both runs. Of the two mistakes, this one harms no healthy connection.
 
+Only a watcher that outlives the agent could record the time of death, and that would be an agent with absences of its own.
+
 **Test.** `tests/bugs/operator/young_program_outlives_unseen_crash.py`, which is expected to fail.
