@@ -167,7 +167,7 @@ TEST(Survey, IsNotWholeIfItRanOutOfFiles) {
     const rlimit limit{lowest_free + 1, lowest_free + 1};
     base::check(setrlimit(RLIMIT_NOFILE, &limit), "cannot lower the limit");
     const agent::Survey found = survey(residents, 0, closings);
-    _exit(found.guests.empty() && !found.is_whole ? 0 : 1);
+    _exit(memory && found.guests.empty() && !found.is_whole ? 0 : 1);
   }
   int status = -1;
   waitpid(child, &status, 0);
