@@ -56,7 +56,7 @@ install: all
 	cmake --install $(BUILD) --prefix $(PREFIX) --strip
 
 uninstall:
-	packaging/uninstall $(BUILD)/install_manifest.txt
+	packaging/uninstall $(BUILD)/install_manifest.txt $(if $(filter-out file,$(origin PREFIX)),$(PREFIX))
 
 clean:
 	rm -rf $(BUILD)

@@ -160,6 +160,19 @@ def test_upgrade_and_removal_by_dpkg_drop_no_connection(package, folder):
     assert not [path for path in root.rglob("*nearwire*") if "var/lib" not in str(path)]
 
 
+def test_uninstall_removes_the_prefix_that_it_is_given(folder):
+    with sole_use_of("install_manifest"):
+        for prefix in "first", "last":
+            run("cmake", "--install", BUILD, "--prefix", folder / prefix, "--strip")
+        shutil.move(BUILD / "install_manifest.txt", folder)
+    files = set((folder / "last").rglob("*"))
+    uninstall = "make", "-C", SOURCE, "uninstall", f"BUILD={folder}"
+    assert "not installed in" in run(*uninstall, f"PREFIX={folder}/none", check=False).stderr
+    run(*uninstall, f"PREFIX={folder}/first/")
+    assert not [path for path in (folder / "first").rglob("*") if path.is_file()]
+    assert set((folder / "last").rglob("*")) == files
+
+
 def test_install_keeps_a_configuration_and_uninstall_removes_the_rest(folder):
     environment = os.environ | {"DESTDIR": str(folder / "root")}
     configuration = folder / "root/etc/nearwire/agent.toml"
