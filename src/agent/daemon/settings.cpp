@@ -117,6 +117,11 @@ void complete_peers(Settings& settings) try {
   base::fail("fleet.peers: {}", error.what());
 }
 
+void assign_probe_seconds(Settings& settings, const Words& words) {
+  settings.probe_seconds = number(0, 86400)(words.at(0));
+  settings.has_probe_seconds = true;
+}
+
 void assign_ports(Settings& settings, const Words& words) {
   std::set<uint16_t> ports;
   for (const std::string& word : words) {
@@ -136,7 +141,7 @@ const Key& key_named(const std::string& name) {
       {"name", single(&Settings::name, text)},
       {"budget", single(&Settings::budget, parse_size)},
       {"homes", single(&Settings::homes, truth)},
-      {"probe_seconds", single(&Settings::probe_seconds, number(0, 86400))},
+      {"probe_seconds", {false, assign_probe_seconds}},
       {"tcp.vms", list(&Settings::tcp_vms, text)},
       {"tcp.ports", {true, assign_ports}},
       {"discovery.enabled", single(&Settings::discovery_enabled, truth)},

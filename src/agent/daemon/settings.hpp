@@ -29,6 +29,8 @@ struct Settings {
   std::vector<std::string> fleet_peers;
   std::string fleet_key_file = "/etc/nearwire/fleet.key";
   std::string fleet_partition_ms = "1400";  // or "never"
+  // Whether the file or an override gave that value. Earlier releases have another default.
+  bool has_probe_seconds = false;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, name, budget, probe_seconds, homes, tcp_vms,
                                                 tcp_ports, discovery_enabled, discovery_folder,

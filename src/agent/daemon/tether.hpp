@@ -22,7 +22,9 @@ struct Briefing {
   std::string records;  // the last that a worker sent
   uint64_t restarts = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Briefing, invocation, settings, records, restarts)
+// It leaves a default out if releases differ in it, so that each worker takes its own.
+void to_json(nlohmann::json& document, const Briefing& briefing);
+void from_json(const nlohmann::json& document, Briefing& briefing);
 
 // A memfd with that content, which may be too long for a message.
 base::Descriptor file_of(const std::string& text);
