@@ -256,30 +256,38 @@ void Enrolments::suspend(const std::string& holder) {
 bool Enrolments::withdraw(const std::string& holder) {
   const std::optional<Enrolment> leaving = find_or_recall(holder);
   if (!leaving) return false;
-  const uint64_t cookie = leaving->netns_cookie;
-  const bool takes_link = !leaving->network.empty() && !leaving->addresses.empty();
+  const bool is_dead = !is_alive(*leaving);
+  withdraw(*leaving);
+  // The file may be from a backup, and the agent have a later run of the container.
+  if (const auto later = is_dead ? find_or_recall(holder) : std::nullopt) withdraw(*later);
+  return true;
+}
+
+void Enrolments::withdraw(const Enrolment& leaving) {
+  const uint64_t cookie = leaving.netns_cookie;
+  const bool takes_link = !leaving.network.empty() && !leaving.addresses.empty();
   const auto shares_namespace = [cookie](const Enrolment& each) { return each.netns_cookie == cookie; };
-  erase_if([&](const Enrolment& each) { return each.holder == holder; });
+  erase_if([&](const Enrolment& each) { return each.holder == leaving.holder; });
   const auto found = std::ranges::find_if(
       all_, [&](const Enrolment& each) { return shares_namespace(each) && is_alive(each); });
   if (found == all_.end()) {
     erase_if(shares_namespace);
     // A namespace that someone else made may have other programs in it, whose connections must go on. One
     // that is named by a process is the container's own, which a forced delete is about to kill.
-    const bool is_own = leaving->vm.netns.starts_with("/proc/");
-    takes_link || is_own || !is_alive(*leaving) ? end(*leaving, takes_link) : void(tell("remove", *leaving));
-    return true;
+    const bool is_own = leaving.vm.netns.starts_with("/proc/");
+    takes_link || is_own || !is_alive(leaving) ? end(leaving, takes_link) : void(tell("remove", leaving));
+    return;
   }
   // The agent must have a path to the namespace that it can open again when it restarts.
-  if (!leaving->joined) {
+  if (!leaving.joined) {
     found->joined = false;
-    found->is_heir = leaving->network.empty();
+    found->is_heir = leaving.network.empty();
     store(*found);
   }
   Enrolment heir = *found;
   const Addresses lost =
       takes_link
-          ? leaving->addresses
+          ? leaving.addresses
           : without(heir.vm.addresses, sockets::addresses_of_netns(sockets::open_netns(heir.vm.netns).get()));
   heir.vm.addresses = without(heir.vm.addresses, lost);
   heir.vm.addresses.empty() ? erase_if(shares_namespace) : set_addresses(cookie, heir.vm.addresses);
@@ -290,8 +298,7 @@ bool Enrolments::withdraw(const std::string& holder) {
       end(heir, takes_link);
   }
   if (!heir.vm.addresses.empty())
-    !lost.empty() || !leaving->joined ? void(tell("add", heir)) : note_with_agent(heir);
-  return true;
+    !lost.empty() || !leaving.joined ? void(tell("add", heir)) : note_with_agent(heir);
 }
 
 }  // namespace nearwire::control

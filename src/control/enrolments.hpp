@@ -66,6 +66,7 @@ class Enrolments {
  private:
   // Takes in the agent's enrolments of the namespace, or if that is 0 of the holder's. True if any was new.
   bool recall(const std::string& holder, uint64_t netns_cookie);
+  void withdraw(const Enrolment& leaving);
   void note_with_agent(const Enrolment& enrolment) const;
   void clear_leftovers(const VmSpec& vm);
   // Empty if it does not answer.

@@ -125,6 +125,53 @@ def test_a_pod_is_still_known_once_the_state_folder_has_been_emptied(host, call)
     assert names_of(host) == []
 
 
+def test_del_ends_a_restarted_container_whose_file_is_from_a_backup(host):
+    host.start_agent()
+    first, second = host.netns("first"), host.netns("second")
+    chained = host.chained({"ips": [{"address": "10.22.0.7/24"}]}, required=True)
+    host.plugin("ADD", first, chained, CONTAINERID="db")
+    backup = shutil.copytree(host.state / "containers", host.folder / "backup")
+    host.plugin("DEL", first, chained, CONTAINERID="db")
+    run("umount", "--lazy", first)
+    host.plugin("ADD", second, chained, CONTAINERID="db")
+    shutil.copytree(backup, host.state / "containers", dirs_exist_ok=True)
+    host.plugin("DEL", second, chained, CONTAINERID="db")
+    assert names_of(host) == []
+
+
+@pytest.mark.parametrize("migrates", [False, True])
+def test_a_container_that_was_removed_by_command_stays_removed(host, migrates):
+    host.start_agent()
+    (pod, address), (other, _) = host.attach("pod"), host.attach("other")
+    if migrates:
+        host.ask("vm", "depart", f"{pod.name}/eth0")
+    host.ask("vm", "remove", f"{pod.name}/eth0")
+    host.ask("agent", "leave")
+    host.ask("agent", "reload")
+    host.ask("agent", "leave", "--undo")
+    wait_until(lambda: names_of(host), "the other's return")
+    assert names_of(host) == [f"{other.name}/eth0"]
+    host.plugin("ADD", pod, host.chained({"ips": [{"address": address}]}, required=True))
+    host.ask("agent", "leave")
+    host.ask("agent", "leave", "--undo")
+    wait_until(lambda: len(names_of(host)) == 2, "the return of both")
+
+
+def test_undoing_a_leave_needs_no_files_and_spares_what_has_been_deleted(host):
+    host.start_agent()
+    (kept, _), (deleted, _) = host.attach("kept"), host.attach("deleted")
+    empty_state_folder(host)
+    host.ask("agent", "leave")
+    host.ask("agent", "reload")
+    host.plugin("DEL", deleted, host.chained())
+    run("ip", "-n", deleted.name, "link", "delete", "eth0")
+    host.ask("agent", "leave", "--undo")
+    wait_until(lambda: names_of(host), "the return")
+    assert names_of(host) == [f"{kept.name}/eth0"]
+    host.plugin("DEL", kept, host.chained())
+    assert names_of(host) == []
+
+
 @pytest.mark.parametrize("key, value", [("required", "true"), ("tenant", 7), ("stateDir", None)])
 def test_a_value_of_the_wrong_type_is_named(host, key, value):
     refusal = host.plugin("ADD", host.host, host.chained({"ips": []}) | {key: value}, check=False)

@@ -16,6 +16,16 @@ Addresses present_in(const Vm& vm) {
   return sockets::addresses_of_netns(vm.netns.descriptor.get(), sockets::Reach::kAny);
 }
 
+bool is_still_attached(const VmRecord& container) try {
+  if (container.enrolments.empty() || !std::ranges::all_of(container.enrolments, control::is_alive))
+    return false;
+  const base::Descriptor netns = sockets::open_netns(container.spec.netns);
+  return without(container.spec.addresses, sockets::addresses_of_netns(netns.get(), sockets::Reach::kAny))
+      .empty();
+} catch (const std::runtime_error&) {
+  return false;
+}
+
 }  // namespace
 
 std::string Containers::name_of(const std::string& chosen, uint64_t netns_cookie) const {
@@ -42,10 +52,34 @@ bool Containers::has_outlived_holder(const std::string& name) const {
          std::ranges::count(found->second.enrolments, name, &Enrolment::holder) == 0;
 }
 
+void Containers::note_removal(const std::string& name) {
+  const auto found = registry_.members().find(name);
+  if (found == registry_.members().end() || found->second.enrolments.empty()) return;
+  const Enrolment& enrolment = found->second.enrolments.front();
+  std::erase_if(removed_, [&](const Enrolment& each) {
+    return each.netns_cookie == enrolment.netns_cookie || !control::is_alive(each);
+  });
+  removed_.push_back(enrolment);
+}
+
+void Containers::note_return(uint64_t netns_cookie) {
+  std::erase_if(removed_, [&](const Enrolment& each) { return each.netns_cookie == netns_cookie; });
+}
+
 void Containers::catch_up(const std::vector<Enrolment>& all) {
   std::map<uint64_t, std::vector<Enrolment>> by_namespace;
   for (const Enrolment& each : all) {
     if (control::is_alive(each)) by_namespace[each.netns_cookie].push_back(each);
+  }
+  // The files of those that a leave has removed may have been lost.
+  for (const VmRecord& left : registry_.released()) {
+    if (left.stragglers.empty() && !by_namespace.contains(left.netns_cookie) && is_still_attached(left))
+      by_namespace[left.netns_cookie] = left.enrolments;
+  }
+  const std::vector<VmRecord> present = registry_.records();
+  for (const Enrolment& each : removed_) {
+    if (std::ranges::count(present, each.netns_cookie, &VmRecord::netns_cookie) == 0)
+      by_namespace.erase(each.netns_cookie);
   }
   const auto attempt = [this](const std::string& name, const std::vector<Enrolment>& enrolments) {
     try {
@@ -54,7 +88,7 @@ void Containers::catch_up(const std::vector<Enrolment>& all) {
       log::warning("container_skipped", {{"name", name}, {"error", error.what()}});
     }
   };
-  for (const VmRecord& known : registry_.records()) {
+  for (const VmRecord& known : present) {
     if (!known.enrolments.empty() && !by_namespace.contains(known.netns_cookie)) attempt(known.spec.name, {});
   }
   std::erase_if(by_namespace, [&](const auto& entry) {

@@ -8,7 +8,9 @@ namespace nearwire::agent {
 
 class Containers {
  public:
-  Containers(asio::io_context& loop, Registry& registry) : registry_(registry), looks_(loop) {}
+  // `removed` is Records::removed_containers.
+  Containers(asio::io_context& loop, Registry& registry, std::vector<control::Enrolment>& removed)
+      : registry_(registry), removed_(removed), looks_(loop) {}
 
   // A container that started while no agent ran may have chosen the name of another VM. This gives the name
   // that its own VM has, or would get.
@@ -19,7 +21,12 @@ class Containers {
   [[nodiscard]] std::vector<control::Enrolment> enrolled_with(const std::string& holder,
                                                               uint64_t netns_cookie) const;
 
-  // Takes in the state folder's enrolments, as a worker starts.
+  // Before a command removes the VM, which may be a container that runs on elsewhere.
+  void note_removal(const std::string& name);
+  // Before a runtime adds the container.
+  void note_return(uint64_t netns_cookie);
+
+  // Takes in the state folder's enrolments, as a worker starts or a leave is undone.
   void catch_up(const std::vector<control::Enrolment>& all);
   // Takes the addresses of `newcomer` from any container that has lost them.
   void make_way_for(const control::VmSpec& newcomer);
@@ -34,6 +41,7 @@ class Containers {
   void end_addresses(const std::string& name, const std::vector<std::string>& lost);
 
   Registry& registry_;
+  std::vector<control::Enrolment>& removed_;
   Errands looks_;  // listing addresses waits for a lock of the whole machine's
   size_t looks_under_way_ = 0;
 };

@@ -188,7 +188,7 @@ void Host::copy_totals() {
 void Host::save() {
   const std::string text =
       save_records({registry_.records(), records_.adjustments, records_.lease_key, registry_.unseen_deaths(),
-                    registry_.released(), records_.crashed_namespaces},
+                    registry_.released(), records_.crashed_namespaces, records_.removed_containers},
                    state_folder_, disk_);
   last_save_ = saving_.start(make_lasting(text, state_folder_, disk_));
   handlers_.saved(text);
@@ -324,6 +324,7 @@ json Host::obey(const std::string& command, const json& request) {
       return {{"incarnation", registry_.roll_back_departure(name())}};
     }
     const auto entrance = command == "add" ? Registry::Entrance::kAdded : Registry::Entrance::kArrived;
+    if (request.contains("container")) containers_.note_return(request["container"]);
     // Its file registers it when the leave is undone.
     if (records_.adjustments.has_left && request.contains("container") &&
         !registry_.members().contains(name()))
@@ -349,6 +350,7 @@ json Host::obey(const std::string& command, const json& request) {
     return containers_.enrolled_with(request.at("holder"), request.value("netns_cookie", uint64_t{0}));
   if (command == "remove") {
     if (request.value("as_holder", false) && containers_.has_outlived_holder(name())) return json::object();
+    if (!request.contains("container")) containers_.note_removal(name());
     using enum fleet::Exit;
     if (discovery_ && request.value("crashed", false)) discovery_->expect_next_run(name());
     registry_.remove(name(), request.value("disconnected", false) ? kDisconnected

@@ -81,7 +81,7 @@ class Host {
   fleet::CrashMonitor crashes_;
   PeerFinder peer_finder_;
   Registry registry_;
-  Containers containers_{loop_, registry_};
+  Containers containers_{loop_, registry_, records_.removed_containers};
   TrafficMeter meter_;
   std::optional<Discovery> discovery_;
   std::future<std::vector<control::Enrolment>> enrolments_;  // until they have been read and admitted

@@ -228,6 +228,7 @@ void Registry::restore(const VmRecord& record, Netns netns) {
 void Registry::restore_released(const VmRecord& record, Netns netns) {
   Member& member = released_.emplace_back(
       Member{std::make_unique<Vm>(rota_, quotas_, record.spec, std::move(netns)), nullptr});
+  member.enrolments = record.enrolments;
   open_parting_door(member);
   for (const pid_t pid : record.stragglers) {
     if (const auto found = locate(pid); found && found->netns == member.vm->netns.inode)
