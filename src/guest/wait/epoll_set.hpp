@@ -70,7 +70,9 @@ struct alignas(64) EpollSet : File {
     uint32_t joins_seen;
     uint32_t ring_holder;  // another process that may still have unread ring bytes in the set, or 0
     bool has_reported_holders_edges;
-    bool differs;  // the kernel's list from the watches. For good
+    bool has_missed_changes;  // from before it joined, and has yet to hand back the bytes that they may
+                              // concern
+    bool differs;             // the kernel's list from the watches. For good
     uint64_t own_changes;
     int64_t has_company_until;  // another user was found, and is not looked for again before this
   } sharing;
@@ -150,7 +152,7 @@ bool may_be_registered(const Watch& watch);
 bool has_other_user(EpollSet& set);
 void stop_sharing(EpollSet& set);
 // With no lock held. Gives the socket to the kernel if another process would miss its ring's bytes.
-void serve_other_users(Socket& socket);
+void serve_other_users(EpollSet& set, Socket& socket);
 
 // ---- set_sleep.cpp, for poll. With no lock held
 

@@ -192,7 +192,8 @@ void choose_path(EpollSet& set) {
     set.has_process_bell = false;
   }
   const bool has_work_for_others =
-      set.shared != nullptr && (set.sharing.joined_as == 0 || set.sharing.ring_holder != 0);
+      set.shared != nullptr &&
+      (set.sharing.joined_as == 0 || set.sharing.ring_holder != 0 || set.sharing.has_missed_changes);
   set_path(set, set.is_mixed || has_work_for_others ? Path::kSet : Path::kDirect);
 }
 

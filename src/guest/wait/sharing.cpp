@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "guest/link/notices.hpp"
 #include "guest/link/sleep.hpp"
 #include "guest/socket/leaving.hpp"
 #include "guest/socket/offers.hpp"
@@ -17,7 +18,11 @@ namespace nearwire::guest {
 struct SetUsers {
   static constexpr uint32_t kByExec = 1U << 31;  // with the id of a program that may not run under the guest
 
-  Atomic<uint64_t> changes;  // by any holder
+  static constexpr uint64_t kUnseenChange = uint64_t{1} << 32;
+
+  // By any holder. The low half counts each epoll_ctl, and the high half each holder that may make them
+  // unseen.
+  Atomic<uint64_t> changes;
   Atomic<uint32_t> joins;
   Atomic<uint32_t> ring_user;  // the last user to let a ring run in the set, or 0
   Atomic<uint32_t> ids[1000];  // of the users, from the first on. 0 ends the list
@@ -101,11 +106,17 @@ void note_ring_holder(EpollSet& set) {
   if (holder != own_id()) set.sharing.ring_holder = holder;
 }
 
-// With process_lock.
+// With process_lock. One that changes a set counts the change, and then looks for other users. This does the
+// two the other way round.
 void join(EpollSet& set) {
   set.sharing.joined_as = own_id();
   add_user(*set.shared, set.sharing.joined_as);
   note_ring_holder(set);
+  for_each_set([&](const EpollSet& each) {
+    if (each.shared == nullptr || (&each != &set && each.watches == nullptr)) return;
+    set.sharing.has_missed_changes |=
+        (each.shared->changes.load() - each.sharing.own_changes) % SetUsers::kUnseenChange != 0;
+  });
 }
 
 void make_users(EpollSet& set) {
@@ -192,20 +203,28 @@ void forget_polling_threads(Socket& socket) {
   if (socket.kernel_waiters.load() != count) socket.kernel_waiters.store(count);
 }
 
+bool may_be_watched_in(const EpollSet& set, Socket& socket) {
+  const Locked watched(socket.watches_lock);
+  for (const Watch* watch = socket.watches; watch != nullptr; watch = watch->next_of_target) {
+    if (watch->set == &set || watch->set->watches != nullptr) return true;
+  }
+  return false;
+}
+
+// Whether a relative may have a copy of any bytes that the kernel lacks.
+bool may_share_bytes(const Socket& socket) {
+  return !socket.is(State::kRing) && socket.holders.may_be_shared();
+}
+
 // With no lock held.
-void hand_back_sockets(EpollSet& set) {
+template <typename Test>
+void hand_back_sockets(Test is_needed) {
   for (Socket& socket : sockets) {
-    File* file = socket.kind == File::Kind::kSocket && socket.watches != nullptr && !kernel_tells_all(socket)
+    File* file = socket.kind == File::Kind::kSocket && !kernel_tells_all(socket)
                      ? acquire(File::Kind::kSocket, socket.descriptor)
                      : nullptr;
     if (file == nullptr) continue;
-    bool is_in_set = false;
-    {
-      const Locked watched(file->watches_lock);
-      for (const Watch* watch = file->watches; watch != nullptr; watch = watch->next_of_target)
-        is_in_set |= watch->set == &set || watch->set->watches != nullptr;
-    }
-    if (is_in_set) set_help.hand_back(static_cast<Socket&>(*file));
+    if (is_needed(static_cast<Socket&>(*file))) set_help.hand_back(static_cast<Socket&>(*file));
     release(*file);
   }
 }
@@ -255,8 +274,11 @@ bool has_other_user(EpollSet& set) {
 }
 
 void use_shared_set(EpollSet& set) {
-  if (set.sharing.joined_as != 0 && set.sharing.joins_seen == set.shared->joins.load()) return;
+  if (set.sharing.joined_as != 0 && set.sharing.joins_seen == set.shared->joins.load() &&
+      !set.sharing.has_missed_changes)
+    return;
   bool must_hand_back = false;
+  bool has_missed_changes = false;
   {
     const Locked locked(process_lock);
     if (set.shared == nullptr) return;
@@ -266,10 +288,14 @@ void use_shared_set(EpollSet& set) {
     // A child's watches may be about rings that are still its parent's.
     must_hand_back = set.guests_watches > 0 && (set.sharing.ring_holder != 0 || has_other_user(set));
     if (must_hand_back) close_rings(set, nullptr);
+    has_missed_changes = std::exchange(set.sharing.has_missed_changes, false);
     choose_path(set);
     listen_for_seals();
   }
-  if (must_hand_back) hand_back_sockets(set);
+  if (must_hand_back) hand_back_sockets([&](Socket& socket) { return may_be_watched_in(set, socket); });
+  if (!has_missed_changes) return;
+  hand_back_sockets([](Socket& socket) { return may_share_bytes(socket) && has_buffered(socket); });
+  handle_agent_notices();  // which gives the old watches to the kernel
 }
 
 size_t find_others_unread(EpollSet& set, std::span<epoll_event> unread) {
@@ -311,15 +337,15 @@ void check_registrations(Socket& socket) {
   });
 }
 
-// Another holder of the socket has no watch for the change, and so would miss the bytes whenever it came to
-// wait.
-void serve_other_users(Socket& socket) {
+// A relative has no watch for the change. One that has yet to use the set sees to that when it does.
+void serve_other_users(EpollSet& set, Socket& socket) {
   if (kernel_tells_all(socket) || !has_buffered(socket)) return;
-  bool is_unheard = !socket.is(State::kRing) && socket.holders.may_be_shared();
-  if (!is_unheard) {
+  bool is_unheard = false;
+  {
     const Locked locked(process_lock);
+    is_unheard = may_share_bytes(socket) && (has_other_user(set) || is_used_elsewhere(set));
     const Locked watched(socket.watches_lock);
-    is_unheard = is_used_elsewhere(socket);
+    is_unheard = is_unheard || is_used_elsewhere(socket);
   }
   if (is_unheard) set_help.hand_back(socket);
 }
@@ -389,7 +415,7 @@ void lend_set(EpollSet& set, void (*visit)(File&)) {
 
 void give_up_set(EpollSet& set, void (*visit)(File&)) {
   expose(set);
-  if (set.shared != nullptr) set.shared->changes.fetch_add(1);
+  if (set.shared != nullptr) set.shared->changes.fetch_add(SetUsers::kUnseenChange);
   for_each_target(set, false, visit);
 }
 
@@ -400,7 +426,7 @@ void lend_set_in_vfork_child(EpollSet& set) {
   if (set.has_process_bell && set.bells_apart < 0) take_bells_out_of_programs_set(set);
   set.lock.unlock();
   make_users(set);
-  set.shared->changes.fetch_add(1);
+  set.shared->changes.fetch_add(SetUsers::kUnseenChange);
   add_user(*set.shared, own_id() | SetUsers::kByExec);
   remove_user(*set.shared, own_id());
 }

@@ -9,9 +9,9 @@
 // A new user has the agent seal the rings that another process has in the set. It reports their unread bytes
 // itself, until that process has read them or handed them back.
 //
-// One process's watches know nothing of another's epoll_ctl. So once the other users have gone, the watches
-// are compared with the kernel's list. If they differ, no socket that another process has ever held takes a
-// ring again.
+// One process's watches know nothing of another's epoll_ctl. So a new user that has missed any hands back the
+// saved bytes that it shares. And once the other users have gone, the watches are compared with the kernel's
+// list. If they differ, no socket that another process has ever held takes a ring again.
 #pragma once
 
 #include <sys/epoll.h>

@@ -347,7 +347,7 @@ Controlled control_socket(EpollSet& set, Socket& socket, const Call& call, const
     const Locked locked(process_lock);
     review_watches_locked(socket);
   }
-  if (set.shared != nullptr) serve_other_users(socket);
+  if (set.shared != nullptr) serve_other_users(set, socket);
   return controlled;
 }
 

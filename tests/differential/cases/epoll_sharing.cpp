@@ -54,6 +54,26 @@ CASE(SharedEpoll, ChildRegistersInASetThatItsParentWaitsOn) {
   EXPECT_EQ(wait_for(epoll), Found{});
 }
 
+HEAVY_CASE(SharedEpoll, ChildFindsWhatItsParentChangedBeforeItsFirstWait) {
+  for (const int operation : {EPOLL_CTL_ADD, EPOLL_CTL_MOD, EPOLL_CTL_DEL}) {
+    for (const bool is_nested : {false, true}) {
+      const Pair pair = new_pair();
+      const int inner = operation == EPOLL_CTL_ADD ? epoll_create1(0) : set_with(pair.b, EPOLLIN, 1);
+      const int epoll = is_nested ? set_with(inner, EPOLLIN, 7) : inner;
+      const Pair gate = unix_pair();
+      EXPECT_SENDS(write(pair.a, "hello", 5), 5);
+      const pid_t child = in_child([&] {
+        EXPECT_TAKES(gate.b, "x");
+        EXPECT_EQ(wait_for(epoll), operation == EPOLL_CTL_DEL ? Found{} : readable(7)) << operation;
+        EXPECT_TAKES(pair.b, "hello");
+      });
+      EXPECT_GIVES(control(inner, operation, pair.b, EPOLLIN, 7), 0);
+      put_at_once(gate.a, "x");
+      EXPECT_EQ(exit_status(child), 0);
+    }
+  }
+}
+
 HEAVY_CASE(SharedEpoll, ChildsChangesOutliveIt) {
   const Pair changed = new_pair();
   const Pair removed = new_pair();
