@@ -32,6 +32,8 @@ using Source = PollList::Finding::Source;
 // After this long, a thread leaves its BellSet to busier ones, if they are scarce.
 constexpr int64_t kIdle = 100 * kMillisecond;
 
+constexpr int64_t kLongWait = 50 * kMillisecond;
+
 // After so many sleeps in a row for which no BellSet was free, a thread's sockets stay on TCP for so long.
 constexpr uint8_t kMostDeafSleeps = 4;
 constexpr int64_t kStayOnTcp = 20 * kSecond;
@@ -169,6 +171,23 @@ class Poll {
     return {entry.descriptor, static_cast<short>(entry.events), 0};
   }
 
+  // After a stop, as in a migration, the kernel resumes a poll with its old end, but a ppoll with all the
+  // time that it had left. So a long poll spends its whole milliseconds in poll, and `timeout` is cut to
+  // those.
+  long poll_kernel(size_t count, int64_t& timeout) {
+    Thread& thread = front::this_thread();
+    if (timeout >= kLongWait && timeout != Deadline::kNever && list_.is_plain_poll) {
+      timeout = std::min<int64_t>(timeout / kMillisecond, INT32_MAX) * kMillisecond;
+      const long result = block(call_of(SYS_poll, list_.asked, count, timeout / kMillisecond), thread);
+      if (result == -EINTR) note_unseen_handler(thread);
+      return result;
+    }
+    TimeLimit limit(timeout);
+    const Call call =
+        call_of(SYS_ppoll, list_.asked, count, limit.argument(), signal_mask_, sizeof(uint64_t));
+    return timeout == 0 ? make(call) : block_under_mask(call, thread);
+  }
+
   // Returns less than 0 only for an error or a signal.
   long call_kernel(size_t count, int64_t timeout, BellSet* bells) {
     const int64_t whole = timeout;
@@ -183,11 +202,8 @@ class Poll {
     }
     pollfd& own = list_.asked[count];
     own = {bells != nullptr ? bells->descriptor() : -1, POLLIN, 0};
-    TimeLimit limit(timeout);
     count += bells != nullptr ? 1 : 0;
-    const Call call =
-        call_of(SYS_ppoll, list_.asked, count, limit.argument(), signal_mask_, sizeof(uint64_t));
-    result = timeout == 0 ? make(call) : block_under_mask(call, front::this_thread());
+    result = poll_kernel(count, timeout);
     // A signal ends only a wait that has nothing to report.
     if (result == kRestart && sys(SYS_poll, list_.asked, count, 0) > 0) result = 1;
     // The limit on descriptors binds only a poll that begins.
@@ -466,6 +482,7 @@ long poll_descriptors(const Call& call) {
   PollList list(count);
   if (!list.has_memory()) return -ENOMEM;
   list.count = count;
+  list.is_plain_poll = !is_ppoll;
   if (!copy(list.entries, programs, count * sizeof(pollfd)) || list.is_kernels_alone(timeout)) return kPass;
   Deadline deadline(timeout);
   const long result = list.wait(deadline, is_ppoll ? pointer<void>(call.arg[3]) : nullptr, false);

@@ -46,6 +46,7 @@ class PollList {
   Finding* findings = nullptr;
   pollfd* asked = nullptr;  // what the kernel is given, with room for one more
   size_t count = 0;
+  bool is_plain_poll = false;  // the program has called poll, and neither ppoll nor select
 
  private:
   static constexpr size_t kOnStack = 32;
