@@ -161,7 +161,7 @@ void after_child_in_parent(Child child, long result) {
     }
   } else {
     lock_and_end_vfork_loan(thread);
-    sets_after_vfork(owe_hand_back);
+    sets_after_vfork(owe_hand_back_for_set);
   }
   child_has_started();
   process_lock.unlock();

@@ -28,7 +28,7 @@ constexpr int kMostRefusals = 3;
 constexpr int kMostTurnsAway = 12'000;
 constexpr int kNoAnswer = -1;
 
-Atomic<uint32_t> owed;  // not 0 if some socket may have Fact::kOwesHandBack
+Atomic<uint32_t> owed;  // not 0 if some socket may owe a hand-back
 
 struct Request {
   const unsigned char* bytes;
@@ -262,6 +262,14 @@ bool give_kernel_what_it_lacks(Socket& socket, HandBackPatience& patience) {
   return outcome != Rebuilding::kUntouched;
 }
 
+void owe(File& file, Fact debt) {
+  auto& socket = static_cast<Socket&>(file);
+  if (socket.descriptor < 0) return;
+  end_rings(socket);
+  socket.note(debt);
+  owed.fetch_add(1);
+}
+
 }  // namespace
 
 long connect_to_agent(HandBackPatience& patience) {
@@ -314,6 +322,11 @@ void hand_back(Socket& socket, HandBackPatience& patience) {
   if (!try_hand_back(socket, patience) && !leave_to_other_holders(socket)) drop_connection(socket);
 }
 
+void hand_back_for_set(Socket& socket, HandBackPatience& patience) {
+  if (socket.holders.may_have_outsider(socket.descriptor)) return hand_back(socket, patience);
+  try_hand_back(socket, patience);
+}
+
 // A peek at saved bytes knows of no offset, and the call that failed may have set one.
 bool try_to_pin_for_call(Socket& socket) {
   {
@@ -336,12 +349,12 @@ void pin_to_kernel(Socket& socket, wire::Reason reason) {
   hand_back(socket, patience);
 }
 
-void owe_hand_back(File& file) {
-  auto& socket = static_cast<Socket&>(file);
-  if (socket.descriptor < 0) return;
-  end_rings(socket);
-  socket.note(Fact::kOwesHandBack);
-  owed.fetch_add(1);
+void owe_hand_back(File& socket) {
+  owe(socket, Fact::kOwesHandBack);
+}
+
+void owe_hand_back_for_set(File& socket) {
+  owe(socket, Fact::kOwesSetHandBack);
 }
 
 void pay_hand_backs() {
@@ -349,9 +362,14 @@ void pay_hand_backs() {
   HandBackPatience patience;
   uint32_t seen = owed.load();
   for_each_open_socket([&](Socket& socket) {
-    if (!socket.has(Fact::kOwesHandBack)) return;
-    hand_back(socket, patience);
-    socket.forget(Fact::kOwesHandBack);
+    if (socket.has(Fact::kOwesHandBack)) {
+      hand_back(socket, patience);
+      socket.forget(Fact::kOwesHandBack);
+    }
+    if (socket.has(Fact::kOwesSetHandBack)) {
+      hand_back_for_set(socket, patience);
+      socket.forget(Fact::kOwesSetHandBack);
+    }
   });
   owed.compare_exchange(seen, 0);
 }

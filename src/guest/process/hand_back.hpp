@@ -31,15 +31,20 @@ bool is_agent_there();
 bool try_hand_back(Socket& socket, HandBackPatience& patience);
 // The same, but then the socket fails visibly: in this process alone, if others hold it and can go on.
 void hand_back(Socket& socket, HandBackPatience& patience);
+// For another user of an epoll set in which the socket has a watch. If this fails, every holder still reports
+// and reads its saved bytes. So only a socket that has changed hands, and may have a holder with no watch,
+// fails.
+void hand_back_for_set(Socket& socket, HandBackPatience& patience);
 
 // The socket stays on TCP for good, and the kernel has all its unread bytes.
 void pin_to_kernel(Socket& socket, wire::Reason reason);
 // The same for a call that has answered kHandBackFirst. If this is false, that call fails and nothing else.
 bool try_to_pin_for_call(Socket& socket);
 
-// For code that holds process_lock: the first ends the socket's rings, and the second, once the lock is free,
-// makes the hand-backs that are owed.
+// For code that holds process_lock: the first two end the socket's rings, and the last, once the lock is
+// free, makes the hand-backs that are owed.
 void owe_hand_back(File& socket);
+void owe_hand_back_for_set(File& socket);
 void pay_hand_backs();
 
 }  // namespace nearwire::guest

@@ -9,6 +9,7 @@
 #include "guest/process/opening.hpp"
 #include "guest/process/parcel.hpp"
 #include "guest/socket/offers.hpp"
+#include "guest/sys/proc.hpp"
 #include "guest/sys/standard_numbers.hpp"
 
 namespace nearwire::guest {
@@ -43,6 +44,12 @@ bool make_pair(int (&ends)[2]) {
   return true;
 }
 
+// The next program may then get an earlier release's guest, which cannot open the wrapper.
+bool has_installation_changed() {
+  return file_has_word("/proc/self/maps", "/libnearwire.so (deleted)") == true ||
+         file_has_word("/proc/self/maps", "/nearwire-loader (deleted)") == true;
+}
+
 }  // namespace
 
 // The next holder will have no view of the ring, so a doubt gets the whole patience.
@@ -55,7 +62,8 @@ bool HandOver::make_whole(Socket& socket, bool seems_to_reach_guest) {
   do_without_slot(socket, patience_);
   await_end_of_doubt(socket, patience_);
   const bool is_brief = seems_to_reach_guest && knows_more_than_kernel(socket);
-  return (!is_brief || is_agent_there()) && try_hand_back(socket, is_brief ? brief_patience_ : patience_);
+  if (is_brief && is_agent_there() && try_hand_back(socket, brief_patience_)) return true;
+  return (!is_brief || has_installation_changed()) && try_hand_back(socket, patience_);
 }
 
 // A Unix socket that is closed on unread data resets its other end.

@@ -103,6 +103,7 @@ enum class Fact : uint16_t {
   kHadEarlyCall = 2048,  // its outgoing ring opened beside a direct call, which may be a read
   kIsConnecting = 4096,  // a connect has given EINPROGRESS, and no later one has told how it ended
   kHasProgramsLocks = 8192,  // or may have, which the close of any of its descriptors would drop
+  kOwesSetHandBack = 16384,  // as kOwesHandBack, for another user of an epoll set that it is in
 };
 
 struct alignas(64) Socket : File {

@@ -1,0 +1,14 @@
+# With no agent, a dup2 among threads costs a connection with unread ring bytes
+
+This bug is open.
+
+**Found by.** A model, as an independent tester. Release 0.3.0 has it too.
+
+**How it shows.** The agent is away, and a process with threads puts such a socket in the place of another open file. After 5 s the connection is reset.
+
+**Cause.** Another thread may have begun a call on that number and be about to enter the kernel. It would read the socket past the guest's bytes, so those must be handed back first.
+
+**Why it stays.** Calls on files that the guest does not follow leave no note, so there is no telling that none is under way. Noting them would cost every `read` of every
+file. Failing the `dup2` would keep the connection, but a program that does not check it would go on with the wrong file.
+
+**Test.** `tests/bugs/record/dup2_among_threads_resets_without_agent.py`, which is expected to fail.

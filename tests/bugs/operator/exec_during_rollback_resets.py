@@ -1,0 +1,28 @@
+#!/usr/bin/python3
+"""Release 0.3.0 (needs_0_3_0=True) is installed over this one. While the agent is being replaced, a running program executes
+another on unread ring bytes. That gets the earlier release's library, and reads ECONNRESET.
+
+`control` installs this release again.
+"""
+
+import time
+
+from rig import CONTROL, NEARWIRE, OLD, install, main, until
+
+
+def case(rig):
+    command = install(NEARWIRE, rig.folder / "usr")
+    host = rig.host(command=command).start()
+    web, db = rig.vm("web", "10.77.0.11"), rig.vm("db", "10.77.0.12")
+    web.add(host), db.add(host)
+    hold, feed = rig.leave_unread(host, web, db, command, "/bin/cat")
+    install(NEARWIRE if CONTROL else OLD, rig.folder / "usr")
+    host.stop(), hold.tell()
+    time.sleep(0.2)
+    host.start(), feed.tell()
+    until(lambda: hold.process.poll() is not None and len(hold.lines) > 2, 15)
+    print(f"expected: cat prints first;second;\ncame:     {hold.lines[2:]}")
+    return hold.lines[2:] == ["first;second;"]
+
+
+main(case)
