@@ -6,11 +6,12 @@
 
 **Cause.** The library sees no call until then, and the search reads only the file.
 
-**Fix.** The library first asks `/proc/self/pagemap` which pages of code have been written to, and compares those with their file. Any difference but a
-breakpoint means TCP. That list is closed to a program that has changed its user, which is why we had given up. But `/proc/self/smaps` stays open, and says whether any
+**Fix.** The library first asks `/proc/self/pagemap` which pages of code have been written to, and compares those with their file. A difference that makes the bytes of a
+call means TCP. That list is closed to a program that has changed its user, which is why we had given up. But `/proc/self/smaps` stays open, and says whether any
 code has such a page. Only then is all of it compared.
 
 **Cost.** A small program's first socket takes 0.02 ms longer, or 0.3 ms if it has changed its user (medians of 300). The second grows with the memory in use.
-A program that a tool patches as it starts stays on TCP.
+At first any change but a breakpoint meant TCP. A model then found that this took every program with UCX off rings, since that hooks libc's `mmap` as it is loaded.
+A change that only leads to a `syscall` that the file has is not found. That is [a borrowed call](borrowed_call_skips_ring_bytes.md).
 
-**Test.** `tests/bugs/programs/call_written_before_first_socket_skips_ring_bytes.sh`. `tests/raw/test_generated_code.py` checks that a breakpoint costs no rings.
+**Test.** `tests/bugs/programs/call_written_before_first_socket_skips_ring_bytes.sh`. `tests/raw/test_generated_code.py` checks that a breakpoint or a hook costs no rings.

@@ -76,11 +76,11 @@ def test_libffi_excuses_only_its_own_memory(ring_bytes, use, when):
 
 
 @pytest.mark.parametrize("user", [0, 65534])
-@pytest.mark.parametrize("byte, keeps_rings", [(0xCC, True), (0x0F, False)])
-def test_of_earlier_changes_to_code_only_breakpoints_keep_rings(ring_bytes, user, byte, keeps_rings):
+@pytest.mark.parametrize("code, keeps_rings", [("cc", True), ("e900000000", True), ("0f05", False)])
+def test_of_earlier_changes_to_code_only_a_call_ends_rings(ring_bytes, user, code, keeps_rings):
     change = f"""import ctypes, os
 unused = ctypes.cast(ctypes.CDLL(None).strfry, ctypes.c_void_p).value
-os.pwrite(os.open("/proc/self/mem", os.O_RDWR), bytes([{byte}]), unused)
+os.pwrite(os.open("/proc/self/mem", os.O_RDWR), bytes.fromhex("{code}"), unused)
 os.setuid({user})
 """
     used = ring_bytes(PYTHON, "-c", change + SCRIPT, "callback", "after")

@@ -116,13 +116,13 @@ bool is_loaded_code(const MapsLine& line) {
   return is_found;
 }
 
-bool is_any_code_changed() {
+bool has_code_gained_call() {
   const EarlierChanges changes;
   bool is_found = false;
   for_each_object([&](const dl_phdr_info& object) {
     is_found = !is_spared(object) && std::ranges::any_of(segments_of(object), [&](const Elf64_Phdr& segment) {
-      return is_code(segment) && changes.are_in({address_of(object, segment), segment.p_filesz},
-                                                path_of(object), segment.p_offset);
+      return is_code(segment) && changes.add_call_to({address_of(object, segment), segment.p_filesz},
+                                                     path_of(object), segment.p_offset);
     });
     return !is_found;
   });
@@ -130,7 +130,7 @@ bool is_any_code_changed() {
 }
 
 Coverage redirect_objects() {
-  const bool is_changed = is_any_code_changed();
+  const bool has_new_call = has_code_gained_call();
   EarlierCode earlier;
   Lines lines("/proc/self/maps");
   while (lines.next()) {
@@ -138,7 +138,7 @@ Coverage redirect_objects() {
     if ((line.protection & PROT_EXEC) == 0 || line.is_kernels) continue;
     if ((line.protection & PROT_WRITE) != 0 || !is_loaded_code(line)) earlier.add(line);
   }
-  Coverage coverage = is_changed || lines.failed() ? Coverage::kPart : Coverage::kAll;
+  Coverage coverage = has_new_call || lines.failed() ? Coverage::kPart : Coverage::kAll;
   for_each_object([&coverage](const dl_phdr_info& object) {
     coverage = std::max(coverage, redirect_object(object));
     return true;

@@ -10,7 +10,7 @@
 
 namespace nearwire::front {
 
-// Whether these whole pages hold what the file has at `offset`, apart from breakpoints.
+// Whether these whole pages hold what the file has at `offset`.
 bool is_as_in_file(Code pages, int file, uint64_t offset);
 
 class PageMap {
@@ -59,8 +59,8 @@ class EarlierChanges {
  public:
   EarlierChanges();
 
-  // For code that is mapped from `offset` in the file at `path`.
-  [[nodiscard]] bool are_in(Code code, const char* path, uint64_t offset) const;
+  // For code that is mapped from `offset` in the file at `path`. A breakpoint or a hook's jump adds none.
+  [[nodiscard]] bool add_call_to(Code code, const char* path, uint64_t offset) const;
 
  private:
   PageMap map_;
