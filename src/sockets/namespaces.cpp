@@ -117,15 +117,15 @@ bool is_behind_proxy(int netns) {
   return has_tap;
 }
 
-bool is_unplugged(int netns) {
+std::optional<bool> has_carrier(int netns) {
   const auto list = links_and_addresses(netns);
-  bool has_link = false;
+  std::optional<bool> found;
   for (const ifaddrs* entry = list.get(); entry != nullptr; entry = entry->ifa_next) {
     if ((entry->ifa_flags & IFF_LOOPBACK) != 0) continue;
-    if ((entry->ifa_flags & kHasCarrier) != 0) return false;
-    has_link = true;
+    if ((entry->ifa_flags & kHasCarrier) != 0) return true;
+    found = false;
   }
-  return has_link;
+  return found;
 }
 
 Counters counters_of_netns(int netns) {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -27,8 +28,11 @@ enum class Reach {
 std::vector<std::string> addresses_of_netns(int netns, Reach reach = Reach::kOtherNamespaces);
 // Those of IPv6. They need not be unique, so they serve for news of a crash and never for pairing.
 std::vector<Address> link_local_addresses(int netns);
-// True if it has links besides the loopback, and none of them has a carrier.
-bool is_unplugged(int netns);
+// Whether one of its links besides the loopback has a carrier. Nothing if it has no such link.
+std::optional<bool> has_carrier(int netns);
+inline bool is_unplugged(int netns) {
+  return has_carrier(netns) == false;
+}
 
 // The kernel's counts of its packets, by names such as TcpInSegs.
 using Counters = std::map<std::string, int64_t>;

@@ -176,7 +176,7 @@ void Simulation::sweep(size_t host, const AddressKey& vm) {
   for (const ListedSocket* socket : orders.pleas) plead(socket->cookie);
   for (const Address& peer : orders.pings) ping(host, registration.run, peer);
   for (const ListedSocket* socket : orders.challenges) send_segment(socket->cookie, true);
-  std::vector<SocketQuery> queries = orders.pinged;
+  std::vector<SocketQuery> queries = orders.for_node;
   for (const ListedSocket* socket : orders.queries)
     queries.emplace_back(query_about(socket->cookie)).asked = local;
   const LocalVm asker = local_vm(registration);
@@ -218,6 +218,8 @@ void Simulation::silence(size_t host, size_t run) {
   for (const size_t socket : runs[run].sockets) {
     if (sockets[socket].open()) words.emplace_back(query_about(socket)).state = SocketQuery::State::kSilenced;
   }
+  words.push_back(
+      {.state = SocketQuery::State::kWasUnplugged, .flow = {{}, {runs[run].resident.keys[0].address, 0}}});
   step(host, [&](Node& node, Time local) { node.relay(nullptr, words, local); });
 }
 

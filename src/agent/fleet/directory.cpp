@@ -321,6 +321,7 @@ void Directory::store(const AddressRecord& record, bool pass_on, Time now) {
   known.learned = now;
   known.departed = false;
   known.silenced = kNever;
+  known.was_plugged.reset();
   if (!presumed) known.missing_since.reset();
   if (reused || (record.anchor != kVanished && !presumed)) known.heard = kNever;
   log_.erase(std::exchange(known.logged, 0));

@@ -111,7 +111,7 @@ class CrashMonitor::Workings {
     const std::lock_guard lock(mutex_);
     if (arrival == Arrival::kRestored && node_.directory().is_dead(resident)) {
       const bool unseen = !departed && found_ended_.contains(vm.pid);
-      if (unseen) silence_unwatched(vm.name, vm.netns, inherited_watch_);
+      if (unseen) silence_unwatched(vm, inherited_watch_);
       asio::post(loop_, [this, vm, unseen] { gone_(vm.name, vm.admission, unseen); });
       return;
     }
@@ -120,7 +120,7 @@ class CrashMonitor::Workings {
       const AddressRecord* known = node_.directory().find(key);
       return departed && known != nullptr && known->incarnation != vm.incarnation;
     });
-    sweeper_.add(vm.name, tenant, vm.netns);
+    sweeper_.add(vm.name, tenant, vm.netns, resident.keys);
     overhearer_.add(vm.name, vm.netns);
     if (const auto old = vms_.find(vm.name); old != vms_.end()) {
       Resident given_up = old->second.resident;
@@ -187,8 +187,7 @@ class CrashMonitor::Workings {
     LocalVm& vm = removed.mapped();
     ended_.erase(name);
     // Its sockets are only noted, since they may be delivering or have other holders.
-    if (exit == Exit::kEnded && !vm.departed && !identity_.alone)
-      sweeper_.note_crash(name, spare_other_addresses({}));
+    if (exit == Exit::kEnded && !vm.departed) sweeper_.note_crash(name, spare_other_addresses({}));
     if (exit == Exit::kDisconnected) {
       if (!vm.departed) sweeper_.note_crash(name, spare_other_addresses(vm.resident.keys));
       exit = Exit::kEnded;
@@ -219,7 +218,7 @@ class CrashMonitor::Workings {
       const AddressRecord* known = node_.directory().find(key);
       return known != nullptr && known->fate != VmFate::kDead;
     });
-    if (!has_next_run) silence_unwatched(vm.name, vm.netns, dead_by);
+    if (!has_next_run) silence_unwatched(vm, dead_by);
   }
 
   void lose(const MonitoredVm& vm, Exit exit) {
@@ -407,10 +406,10 @@ class CrashMonitor::Workings {
       sweeper_.note_crash(name, seen_alive == kForever ? Sparing() : spare_next_run(seen_alive));
   }
 
-  void silence_unwatched(const std::string& name, int netns, Time seen_alive) {
-    sweeper_.add(name, 0, netns);
-    note_crash(name, seen_alive);
-    sweeper_.remove(name);
+  void silence_unwatched(const MonitoredVm& vm, Time seen_alive) {
+    sweeper_.add(vm.name, 0, vm.netns, keys_of(vm));
+    note_crash(vm.name, seen_alive);
+    sweeper_.remove(vm.name);
   }
 
   void anchor_ended(const Anchor& anchor, Time seen_alive) {

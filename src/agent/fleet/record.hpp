@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <optional>
 #include <tuple>
 
 #include "sockets/flow.hpp"
@@ -112,8 +113,11 @@ struct SocketQuery {
                    // beginning
     kWasDeads,
     kWasNotDeads,
-    kMayBeDeads,  // a dead VM may have had connections that its agent could not see
-    kPinged,      // is never sent: `flow.remote` has answered the ping that left at `asked`
+    kMayBeDeads,   // a dead VM may have had connections that its agent could not see
+    kAskedOfLink,  // whether the dead VM at `flow.remote` had a carrier, and so may still deliver
+    kWasPlugged,
+    kWasUnplugged,
+    kPinged,  // is never sent: `flow.remote` has answered the ping that left at `asked`
   };
 
   State state = State::kAsked;
@@ -129,8 +133,9 @@ struct SocketQuery {
   Endpoint host{};  // that it came from. This is not sent
 
   [[nodiscard]] bool is_reply_of_dead() const {
-    return state > State::kAskedOfDead && state < State::kPinged;
+    return state > State::kAskedOfDead && state <= State::kMayBeDeads;
   }
+  [[nodiscard]] bool is_about_link() const { return state >= State::kAskedOfLink && state < State::kPinged; }
 };
 
 // How far silence counts against a peer.
@@ -164,9 +169,10 @@ struct Ruling {
   bool wants_ping = false;    // to show that no queue is in front of the peer's host
   bool awaits_queue = false;  // a question on a closed socket's last bytes may still be in one, or in a pause
   bool needs_link = false;    // silence after that death counts only while the asker has one
-  bool needs_claim = false;   // the death counts only for the connections that the dead VM's host names
-  bool takes_maybe = false;   // or that it cannot rule out, since the VM had the peer's very address
-  bool has_agent = false;     // which can be asked about single connections
+  std::optional<bool> may_deliver = false;  // the dead VM's kernel. Nothing if its host has yet to say
+  bool needs_claim = false;  // the death counts only for the connections that the dead VM's host names
+  bool takes_maybe = false;  // or that it cannot rule out, since the VM had the peer's very address
+  bool has_agent = false;    // which can be asked about single connections
 };
 
 }  // namespace nearwire::fleet

@@ -25,6 +25,12 @@ bool LocalVm::is_addressed(const SocketQuery& query) const {
 void Node::relay(const LocalVm* vm, const std::vector<SocketQuery>& queries, Time now) {
   std::map<Endpoint, std::vector<SocketQuery>> by_host;
   for (SocketQuery query : queries) {
+    if (query.is_about_link()) {
+      query.host = self_.endpoint;
+      if (follow_up_on_link(query) && detector_.reachable().contains(query.host))
+        by_host[query.host].push_back(query);
+      continue;
+    }
     if (query.is_reply_of_dead()) {
       if (detector_.reachable().contains(query.host)) by_host[query.host].push_back(query);
       continue;
@@ -64,9 +70,33 @@ void Node::relay(const LocalVm* vm, const std::vector<SocketQuery>& queries, Tim
   }
 }
 
+// `query` comes from `query.host`, which may be this one. True if it has become something to send there.
+bool Node::follow_up_on_link(SocketQuery& query) {
+  const Directory::Dossier* dead = directory_.dossier({query.tenant, query.flow.remote.address});
+  if (dead == nullptr || !dead->record.is_seen_death()) return false;
+  const Endpoint& its_host = dead->record.host.endpoint;
+  if (query.host == self_.endpoint) query.peer_incarnation = dead->record.incarnation;
+  if (query.peer_incarnation != dead->record.incarnation) return false;
+  if (query.state != State::kAskedOfLink) {
+    if (query.host == its_host) directory_.note_plugged(dead->record.key, query.state == State::kWasPlugged);
+    return false;
+  }
+  if (query.host == self_.endpoint) {
+    query.host = its_host;
+    return true;
+  }
+  query.state = dead->was_plugged == true ? State::kWasPlugged : State::kWasUnplugged;
+  return dead->was_plugged.has_value();
+}
+
 void Node::take_queries(const Incoming& incoming, Time now) {
   for (SocketQuery query : incoming.message.queries) {
     query.host = incoming.message.from;
+    if (query.is_about_link()) {
+      if (follow_up_on_link(query))
+        send(DatagramKind::kQueries, query.host, now, {.queries = {query}}, incoming.through);
+      continue;
+    }
     if (query.state != State::kSilenced) {
       effects_.queries.push_back(query);
       continue;

@@ -77,6 +77,7 @@ void Node::rule_on_death(Ruling& ruling, const Directory::Dossier& peer, Time no
   ruling.vacant_since = ruling.last_call = died + kLastCalls;
   ruling.exited = peer.record.anchor == kExited;
   ruling.awaits_queue = is_congested && ruling.exited && peer.silenced == kNever;
+  ruling.may_deliver = peer.was_plugged;
   ruling.on_strangers = detector_.worst_presumption();
   ruling.successor_from = fell_silent + kLastWords;
   ruling.rests_on_asking = peer.heard >= ruling.successor_from;

@@ -99,7 +99,7 @@ SweepOrders SweepPlanner::sweep(const SweepScope& scope, const SocketListing& li
   // Any listing reads the answers of all peers, in its scope or not.
   for (const auto& [peer, asked] : listing.ping_questions) {
     if (const auto open = cases_.find(peer); open != cases_.end() && open->second.times_pings)
-      orders.pinged.push_back(
+      orders.for_node.push_back(
           {.state = SocketQuery::State::kPinged, .flow = {{}, {peer, 0}}, .asked = asked});
   }
   std::vector<Sockets> to_ask;
@@ -190,6 +190,7 @@ bool SweepPlanner::hear(const Address& peer, std::vector<const ListedSocket*>& s
   spare_finished(sockets, hearing);
   spare_strangers(sockets, hearing);
   if (sockets.empty()) return false;
+  await_own_link(peer, hearing, orders);
   if (hearing.heard + hearing.listing.lag + kGrain >= open.unanswered_since ||
       hearing.listing.began - open.last_question > kStaleQuestion + hearing.listing.lag) {
     open.unanswered_since.reset();
@@ -227,6 +228,17 @@ void SweepPlanner::note_elders(Hearing& hearing) {
       if (!socket->connecting) open.elders.insert(socket->cookie);
     }
   }
+}
+
+// A VM that is paused cannot ask for what a dead VM's kernel has left for it. A look at its link takes a lock
+// of the whole machine's, which an error does not wait for if the dead VM's host rules that out in time.
+void SweepPlanner::await_own_link(const Address& peer, Hearing& hearing, SweepOrders& orders) {
+  Ruling& ruling = hearing.ruling;
+  if (!ruling.may_deliver.has_value() && hearing.now < hearing.open.noted + kAskingASuccessor) {
+    orders.for_node.push_back({.state = SocketQuery::State::kAskedOfLink, .flow = {{}, {peer, 0}}});
+    ruling.may_deliver = hearing.now >= ruling.settled_at;
+  }
+  if (ruling.may_deliver == true) ruling.needs_link = ruling.rests_on_asking = true;
 }
 
 // The dead VM only stands in for the peer. While there is a presumption too, that alone is looked into.

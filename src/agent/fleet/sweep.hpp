@@ -76,7 +76,7 @@ struct SweepOrders {
   std::vector<const ListedSocket*> challenges;
   std::vector<const ListedSocket*> queries;
   std::vector<const ListedSocket*> queries_of_dead;
-  std::vector<SocketQuery> pinged;  // for the Node
+  std::vector<SocketQuery> for_node;  // about whole peers
 };
 
 class SweepPlanner {
@@ -177,6 +177,7 @@ class SweepPlanner {
   bool hear(const Address& peer, std::vector<const ListedSocket*>& sockets, Hearing& hearing,
             SweepOrders& orders);
   static void note_elders(Hearing& hearing);
+  static void await_own_link(const Address& peer, Hearing& hearing, SweepOrders& orders);
   static void spare_unclaimed(std::vector<const ListedSocket*>& sockets, Hearing& hearing,
                               SweepOrders& orders);
   static void spare_finished(std::vector<const ListedSocket*>& sockets, Hearing& hearing);

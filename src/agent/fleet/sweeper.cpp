@@ -87,10 +87,12 @@ class Sweeper::SweepingThread {
     bool removed = false;
   };
 
-  SweepingThread(std::shared_ptr<CommonGround> common, std::string name, uint64_t tenant, int netns)
+  SweepingThread(std::shared_ptr<CommonGround> common, std::string name, uint64_t tenant, int netns,
+                 std::vector<AddressKey> keys)
       : common_(std::move(common)),
         name_(std::move(name)),
         tenant_(tenant),
+        keys_(std::move(keys)),
         is_hosts_(is_same_file(netns, common_->host_netns.get())),
         territory_(netns) {}
 
@@ -159,6 +161,10 @@ class Sweeper::SweepingThread {
     try {
       if (!is_hosts_) common_->pass_on(name_, tenant_, territory_.silence(spare, &had));
       are_all = !is_hosts_ && territory_.shows_every_connection();
+      using enum SocketQuery::State;
+      const auto link = territory_.is_plugged() ? kWasPlugged : kWasUnplugged;
+      for (const AddressKey& key : keys_)
+        common_->pass_on(name_, key.tenant, {{.state = link, .flow = {{}, {key.address, 0}}}});
     } catch (const std::exception& error) {
       log::warning("connections_not_reset", {{"vm", name_}, {"error", error.what()}});
     }
@@ -176,7 +182,7 @@ class Sweeper::SweepingThread {
     const size_t reset = territory_.carry_out(orders);
     const bool was_slow = steady_now() - now >= kSlowSending;
     common_->pass_on(name_, tenant_, territory_.queries_about(orders, now));
-    common_->pass_on(name_, tenant_, orders.pinged);
+    common_->pass_on(name_, tenant_, orders.for_node);
     common_->reset += reset;
     common_->challenged += orders.challenges.size();
     if (reset != 0) log::info("connections_reset", {{"vm", name_}, {"count", reset}});
@@ -186,6 +192,7 @@ class Sweeper::SweepingThread {
   const std::shared_ptr<CommonGround> common_;
   const std::string name_;
   const uint64_t tenant_;
+  const std::vector<AddressKey> keys_;
   const bool is_hosts_;
 
   std::mutex mutex_;  // over the inbox, and never held during a sweep
@@ -210,8 +217,8 @@ Sweeper::~Sweeper() {
   common_->relay = nullptr;
 }
 
-void Sweeper::add(const std::string& name, uint64_t tenant, int netns) {
-  auto sweeping = std::make_shared<SweepingThread>(common_, name, tenant, netns);
+void Sweeper::add(const std::string& name, uint64_t tenant, int netns, const std::vector<AddressKey>& keys) {
+  auto sweeping = std::make_shared<SweepingThread>(common_, name, tenant, netns, keys);
   remove(name);
   std::thread([sweeping] { sweeping->run(); }).detach();
   threads_.emplace(name, std::move(sweeping));

@@ -33,7 +33,7 @@ class Sweeper {
   Sweeper& operator=(const Sweeper&) = delete;
 
   // The caller keeps these from running at the same time.
-  void add(const std::string& name, uint64_t tenant, int netns);
+  void add(const std::string& name, uint64_t tenant, int netns, const std::vector<AddressKey>& keys = {});
   void remove(const std::string& name);
   // Has every VM swept, or `only` the one of that name.
   void suspect(const std::set<AddressKey>& peers, Translations translations, const std::string& only = {},

@@ -177,6 +177,10 @@ bool Territory::shows_every_connection() const {
          std::ranges::all_of(kTraces, [&](const char* name) { return counters[name] == 0; });
 }
 
+bool Territory::is_plugged() const {
+  return sockets::has_carrier(netns_.get()).value_or(false);
+}
+
 std::vector<SocketQuery> Territory::queries_about(const SweepOrders& orders, Time now) {
   if (orders.queries.empty() && orders.queries_of_dead.empty()) return {};
   const base::NetnsVisit visit(netns_.get());
