@@ -223,6 +223,7 @@ TEST(Schedules, ThatOnceResetLivingConnectionsOrMissedADeathDoSoNoLonger) {
                                     {64, 33001515},
                                     {3, 820382},
                                     {3, 45013503},
+                                    {3, 45121628},
                                     {3, 3674},
                                     {3, 101868},
                                     {3, 216183},
@@ -240,7 +241,8 @@ TEST(Schedules, ThatOnceResetLivingConnectionsOrMissedADeathDoSoNoLonger) {
 }
 
 TEST(Schedules, WithNextOwnersThatOnceLostAConnectionOrHidADeathDoSoNoLonger) {
-  for (const int seed : {42004009, 42005025, 42009732, 42011689, 42017443, 42017650}) {
+  for (const int seed : {42004009, 42005025, 42009732, 42011689, 42017443, 42017650, 44022290, 72005186,
+                         81011521, 81036772, 81049090}) {
     const Played played = play_schedule(3, seed, Repertoire::kLives);
     EXPECT_TRUE(played.findings.clean()) << played.story << played.findings.breaches();
   }

@@ -206,6 +206,8 @@ class Node {
   Ruling reviewed_ruling(const AddressKey& peer, Time now, Time silence_from);
   void rule_on_death(Ruling& ruling, const Directory::Dossier& peer, Time now) const;
   void presume(Ruling& ruling, const Directory::Dossier& peer, Time doubted_from, Time due, Time now) const;
+  [[nodiscard]] bool may_be_queued(const Directory::Dossier& peer, Time doubted_from, bool anywhere,
+                                   Time now) const;
   [[nodiscard]] bool may_be_elsewhere(const Directory::Dossier& peer) const;
   void rule_on_silence(Ruling& ruling, const Directory::Dossier& peer, Time silence_from, Time now) const;
 

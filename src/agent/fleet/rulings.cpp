@@ -83,7 +83,10 @@ void Node::rule_on_death(Ruling& ruling, const Directory::Dossier& peer, Time no
   ruling.rests_on_asking = peer.heard >= ruling.successor_from;
   const Time due = std::clamp(peer.learned + kRepeats, died + kAwaitingOwner, died + kAwaitingOwnerAtMost);
   ruling.doubted_from = std::max({died + kLastWords, peer.learned + kSettling, now - patience_});
-  const bool overdue = now >= std::max(due, ruling.settled_at + kLeastAsking) && !is_congested;
+  // What has spoken since the death is its kernel, or a next owner on any host.
+  const bool overdue =
+      now >= std::max(due, ruling.settled_at + kLeastAsking) && !is_congested &&
+      !(peer.heard >= ruling.reset_before && may_be_queued(peer, ruling.reset_before, true, now));
   ruling.presumption = overdue ? Presumption::kLost : Presumption::kInDoubt;
 }
 
@@ -132,12 +135,17 @@ void Node::presume(Ruling& ruling, const Directory::Dossier& peer, Time doubted_
   if (ruling.presumption == Presumption::kLost) return;
   ruling.doubted_from = std::max(doubted_from, now - patience_ + Detector::kTick);
   ruling.rests_on_asking = may_be_elsewhere(peer);
-  const Time asked = std::max({doubted_from, peer.heard + Detector::kPressingAt, peer.learned});
-  // If it may be on any host, its answers and the news of it may be in that host's queue.
-  const Time last_chance = std::max(asked, std::max(doubted_from, peer.heard) + kShortCut);
-  const bool lost = now >= due && peer.heard < ruling.doubted_from && !detector_.is_congested(asked, now) &&
-                    !(ruling.rests_on_asking && detector_.is_any_behind(last_chance, now));
+  const bool lost = now >= due && peer.heard < ruling.doubted_from &&
+                    !may_be_queued(peer, doubted_from, ruling.rests_on_asking, now);
   ruling.presumption = lost ? Presumption::kLost : Presumption::kInDoubt;
+}
+
+// Its answers may be in this host's queue. If it may be on any host, they and the news of it may be in that
+// host's.
+bool Node::may_be_queued(const Directory::Dossier& peer, Time doubted_from, bool anywhere, Time now) const {
+  const Time asked = std::max({doubted_from, peer.heard + Detector::kPressingAt, peer.learned});
+  const Time last_chance = std::max(asked, std::max(doubted_from, peer.heard) + kShortCut);
+  return detector_.is_congested(asked, now) || (anywhere && detector_.is_any_behind(last_chance, now));
 }
 
 // It may have left the host that its record names, or has been heard well after that host was.

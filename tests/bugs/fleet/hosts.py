@@ -130,7 +130,7 @@ class Host:
     def worker(self):
         return int(open(f"/proc/{self.agent.pid}/task/{self.agent.pid}/children").read().split()[-1])
 
-    def keep_queue(self, sink, source, depth):
+    def keep_queue(self, sink, source, depth, at_once=False):
         """A flow with a fixed window keeps a queue of about `depth` seconds in front of this host, and loses nothing.
         Returns its true depth."""
         sh(f"tc qdisc add dev up{self.number} root tbf rate 8mbit burst 4kb limit 8mb")
@@ -140,7 +140,7 @@ class Host:
         source(
             f"""u = socket.socket(2, 2); u.setsockopt(1, 32, 8 << 20); u.connect(('{sink.addresses[0]}', 9)); u.send(b'.'); u.recv(1)
 def source():
-    for _ in range({int(depth * 960)}): u.send(bytes(1000)), time.sleep(0.0002)
+    for _ in range({int(depth * 960)}): u.send(bytes(1000)), {at_once} or time.sleep(0.0002)
     for _ in range(30000): u.recv(1), u.send(bytes(1000))
 background('u', source)"""
         )
