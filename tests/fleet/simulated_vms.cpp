@@ -219,7 +219,7 @@ void Simulation::silence(size_t host, size_t run) {
     if (sockets[socket].open()) words.emplace_back(query_about(socket)).state = SocketQuery::State::kSilenced;
   }
   words.push_back(
-      {.state = SocketQuery::State::kWasUnplugged, .flow = {{}, {runs[run].resident.keys[0].address, 0}}});
+      {.state = SocketQuery::State::kNothingRemains, .flow = {{}, {runs[run].resident.keys[0].address, 0}}});
   step(host, [&](Node& node, Time local) { node.relay(nullptr, words, local); });
 }
 

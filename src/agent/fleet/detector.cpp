@@ -62,6 +62,7 @@ void Detector::forget(const Endpoint& host) {
   mute_.erase(host);
   heard_.erase(host);
   prompt_.erase(host);
+  answered_.erase(host);
   witnesses_.erase(host);
   doubts_.erase(host);
 }
@@ -104,8 +105,10 @@ void Detector::note_round_trip(Time asked, Time answered) {
 }
 
 void Detector::note_prompt(const Endpoint& host, Time time) {
-  if (const auto found = prompt_.find(host); found != prompt_.end())
-    found->second = std::max(found->second, time);
+  const auto found = prompt_.find(host);
+  if (found == prompt_.end()) return;
+  found->second = std::max(found->second, time);
+  answered_[host] = last_tick_.value_or(kNever);
 }
 
 // An agent that starts behind a queue has had no witness to ask until now.
@@ -324,6 +327,12 @@ std::vector<Endpoint> Detector::unanswered_since(Time asked) const {
 bool Detector::is_unanswered(const Endpoint& host, Time asked) const {
   const auto found = prompt_.find(host);
   return found != prompt_.end() && found->second < asked && !silence_of(host);
+}
+
+Time Detector::answered_until(const Endpoint& host, Time now) const {
+  const auto last = answered_.find(host);
+  const bool is_answering = last != answered_.end() && now - last->second < kPatience;
+  return is_answering ? std::max(prompt_.at(host), now - kLongestQueue) : kForever;
 }
 
 std::vector<Detector::Suspect> Detector::suspects() const {

@@ -144,6 +144,8 @@ class Detector {
   // The hosts that have not answered and have not been judged, whatever they show.
   [[nodiscard]] std::vector<Endpoint> unanswered_since(Time asked) const;
   [[nodiscard]] bool is_unanswered(const Endpoint& host, Time asked) const;
+  // What it was asked later may be in a queue. kForever if no answers come from it, however late.
+  [[nodiscard]] Time answered_until(const Endpoint& host, Time now) const;
   // Those that have missed two of this agent's probes, or are near a verdict.
   [[nodiscard]] std::vector<Suspect> suspects() const;
   // The silent hosts that have not answered since before `time`.
@@ -191,9 +193,10 @@ class Detector {
   Endpoint self_;
   std::set<Endpoint> reachable_;
   std::set<Endpoint> mute_;
-  std::map<Endpoint, Time> heard_;   // by this agent itself, last
-  std::map<Endpoint, Time> prompt_;  // see note_prompt
-  std::set<Endpoint> witnesses_;     // whose agents have answered this one
+  std::map<Endpoint, Time> heard_;     // by this agent itself, last
+  std::map<Endpoint, Time> prompt_;    // see note_prompt
+  std::map<Endpoint, Time> answered_;  // when the last answer came
+  std::set<Endpoint> witnesses_;       // whose agents have answered this one
   std::map<Endpoint, Doubt> doubts_;
   uint64_t digest_;
   uint64_t ticks_ = 0;

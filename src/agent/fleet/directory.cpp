@@ -135,6 +135,7 @@ void Directory::note_heard(const AddressKey& key, Time time) {
 
 void Directory::note_silenced(const AddressKey& key, Time time) {
   Dossier& known = dossiers_.at(key);
+  known.is_spent = true;
   if (known.silenced != kNever || time <= known.record.since + kClearlyOlder) return;
   known.silenced = time;
   changes_.suspect.insert(key);
@@ -321,7 +322,8 @@ void Directory::store(const AddressRecord& record, bool pass_on, Time now) {
   known.learned = now;
   known.departed = false;
   known.silenced = kNever;
-  known.was_plugged.reset();
+  known.is_spent = false;
+  known.remains = SocketQuery::State::kRemainsUnknown;
   if (!presumed) known.missing_since.reset();
   if (reused || (record.anchor != kVanished && !presumed)) known.heard = kNever;
   log_.erase(std::exchange(known.logged, 0));

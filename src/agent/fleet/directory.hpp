@@ -63,8 +63,9 @@ class Directory {
     std::optional<Time> missing_since{};  // its process there has ended too
     Time heard = kNever;                  // on any connection, since the record came
     Time silenced = kNever;               // it is dead, and its last packet had come by then
-    std::optional<bool> was_plugged{};    // it is dead, and its host has said whether it had a carrier
-    uint64_t logged = 0;                  // its place in the log, or 0
+    bool is_spent = false;                // the same, whenever that was
+    SocketQuery::State remains = SocketQuery::State::kRemainsUnknown;
+    uint64_t logged = 0;  // its place in the log, or 0
 
     // It may be running on a host that has not announced it.
     [[nodiscard]] bool is_adrift() const {
@@ -87,8 +88,11 @@ class Directory {
   void note_departed(const AddressRecord& record);
   void note_missing(const AddressRecord& record, Time now);
   void note_heard(const AddressKey& key, Time time);
+  // `time` may be kNever.
   void note_silenced(const AddressKey& key, Time time);
-  void note_plugged(const AddressKey& key, bool was_plugged) { dossiers_.at(key).was_plugged = was_plugged; }
+  void note_remains(const AddressKey& key, SocketQuery::State remains) {
+    dossiers_.at(key).remains = remains;
+  }
   // `host` has been silent since `since`, so it has not handed over the addresses that were taken after that.
   void note_silent(const Endpoint& host, Time since, Time now);
   // Takes over passing on the records of `host`, which has failed, perhaps half-way through doing so. They

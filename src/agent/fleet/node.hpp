@@ -168,7 +168,7 @@ class Node {
   void answer_inquiry(const Incoming& inquiry, Time now);
   void take_answers(const Incoming& answers, Time now);
   void take_queries(const Incoming& incoming, Time now);
-  bool follow_up_on_link(SocketQuery& query);
+  bool follow_up_on_remains(SocketQuery& query);
   void seek(Detector::ProbeRound& round, Time now);
   void remind_of_adrift_vms(const Endpoint& host, Time now);
   void check_placings(const Detector::ProbeRound& round, Time now);

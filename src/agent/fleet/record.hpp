@@ -3,7 +3,6 @@
 
 #include <chrono>
 #include <cstdint>
-#include <optional>
 #include <tuple>
 
 #include "sockets/flow.hpp"
@@ -113,11 +112,13 @@ struct SocketQuery {
                    // beginning
     kWasDeads,
     kWasNotDeads,
-    kMayBeDeads,   // a dead VM may have had connections that its agent could not see
-    kAskedOfLink,  // whether the dead VM at `flow.remote` had a carrier, and so may still deliver
-    kWasPlugged,
-    kWasUnplugged,
-    kPinged,  // is never sent: `flow.remote` has answered the ping that left at `asked`
+    kMayBeDeads,      // a dead VM may have had connections that its agent could not see
+    kAskedOfRemains,  // what the kernel of the dead VM at `flow.remote` was left with
+    kRemainsUnknown,
+    kNothingRemains,
+    kLinkRemains,  // it had a carrier, so it can send a FIN again
+    kBytesRemain,  // and closed sockets with bytes to deliver
+    kPinged,       // is never sent: `flow.remote` has answered the ping that left at `asked`
   };
 
   State state = State::kAsked;
@@ -135,7 +136,9 @@ struct SocketQuery {
   [[nodiscard]] bool is_reply_of_dead() const {
     return state > State::kAskedOfDead && state <= State::kMayBeDeads;
   }
-  [[nodiscard]] bool is_about_link() const { return state >= State::kAskedOfLink && state < State::kPinged; }
+  [[nodiscard]] bool is_about_remains() const {
+    return state >= State::kAskedOfRemains && state < State::kPinged;
+  }
 };
 
 // How far silence counts against a peer.
@@ -165,14 +168,16 @@ struct Ruling {
   Presumption on_strangers = Presumption::kLost;
   // Only the peer's own silence speaks against it, which says nothing while the asker has no link.
   bool rests_on_asking = false;
-  Time drained_by = kNever;   // the last packets of the address's dead last owner had come by then
-  bool wants_ping = false;    // to show that no queue is in front of the peer's host
-  bool awaits_queue = false;  // a question on a closed socket's last bytes may still be in one, or in a pause
-  bool needs_link = false;    // silence after that death counts only while the asker has one
-  std::optional<bool> may_deliver = false;  // the dead VM's kernel. Nothing if its host has yet to say
-  bool needs_claim = false;  // the death counts only for the connections that the dead VM's host names
-  bool takes_maybe = false;  // or that it cannot rule out, since the VM had the peer's very address
-  bool has_agent = false;    // which can be asked about single connections
+  Time drained_by = kNever;        // the last packets of the address's dead last owner had come by then
+  bool wants_ping = false;         // to show that no queue is in front of the peer's host
+  Time answered_until = kForever;  // a later question to a dead VM's kernel may still be in a queue
+  bool needs_link = false;         // silence after that death counts only while the asker has one
+  bool needs_claim = false;        // the death counts only for the connections that the dead VM's host names
+  bool takes_maybe = false;        // or that it cannot rule out, since the VM had the peer's very address
+  bool has_agent = false;          // which can be asked about single connections
+  SocketQuery::State remains = SocketQuery::State::kNothingRemains;
+
+  [[nodiscard]] bool owes_bytes() const { return remains == SocketQuery::State::kBytesRemain; }
 };
 
 }  // namespace nearwire::fleet

@@ -25,9 +25,9 @@ bool LocalVm::is_addressed(const SocketQuery& query) const {
 void Node::relay(const LocalVm* vm, const std::vector<SocketQuery>& queries, Time now) {
   std::map<Endpoint, std::vector<SocketQuery>> by_host;
   for (SocketQuery query : queries) {
-    if (query.is_about_link()) {
+    if (query.is_about_remains()) {
       query.host = self_.endpoint;
-      if (follow_up_on_link(query) && detector_.reachable().contains(query.host))
+      if (follow_up_on_remains(query) && detector_.reachable().contains(query.host))
         by_host[query.host].push_back(query);
       continue;
     }
@@ -71,29 +71,31 @@ void Node::relay(const LocalVm* vm, const std::vector<SocketQuery>& queries, Tim
 }
 
 // `query` comes from `query.host`, which may be this one. True if it has become something to send there.
-bool Node::follow_up_on_link(SocketQuery& query) {
+bool Node::follow_up_on_remains(SocketQuery& query) {
   const Directory::Dossier* dead = directory_.dossier({query.tenant, query.flow.remote.address});
   if (dead == nullptr || !dead->record.is_seen_death()) return false;
   const Endpoint& its_host = dead->record.host.endpoint;
   if (query.host == self_.endpoint) query.peer_incarnation = dead->record.incarnation;
   if (query.peer_incarnation != dead->record.incarnation) return false;
-  if (query.state != State::kAskedOfLink) {
-    if (query.host == its_host) directory_.note_plugged(dead->record.key, query.state == State::kWasPlugged);
+  if (query.state != State::kAskedOfRemains) {
+    if (query.host != its_host) return false;
+    if (query.state != State::kRemainsUnknown) directory_.note_remains(dead->record.key, query.state);
+    detector_.note_prompt(its_host, query.asked);
     return false;
   }
   if (query.host == self_.endpoint) {
     query.host = its_host;
-    return true;
+  } else {
+    query.state = dead->remains;
   }
-  query.state = dead->was_plugged == true ? State::kWasPlugged : State::kWasUnplugged;
-  return dead->was_plugged.has_value();
+  return true;
 }
 
 void Node::take_queries(const Incoming& incoming, Time now) {
   for (SocketQuery query : incoming.message.queries) {
     query.host = incoming.message.from;
-    if (query.is_about_link()) {
-      if (follow_up_on_link(query))
+    if (query.is_about_remains()) {
+      if (follow_up_on_remains(query))
         send(DatagramKind::kQueries, query.host, now, {.queries = {query}}, incoming.through);
       continue;
     }
@@ -103,9 +105,9 @@ void Node::take_queries(const Incoming& incoming, Time now) {
     }
     // A queue keeps its order, so all that the VM sent has come before this.
     const AddressRecord* dead = directory_.find({query.tenant, query.flow.local.address});
-    if (dead != nullptr && dead->fate == VmFate::kDead && dead->incarnation == query.incarnation &&
-        incoming.sent - dead->since < kPromptSilencing)
-      directory_.note_silenced(dead->key, earliest_arrival(now));
+    if (dead != nullptr && dead->fate == VmFate::kDead && dead->incarnation == query.incarnation)
+      directory_.note_silenced(
+          dead->key, incoming.sent - dead->since < kPromptSilencing ? earliest_arrival(now) : kNever);
   }
 }
 

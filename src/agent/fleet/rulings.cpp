@@ -76,8 +76,9 @@ void Node::rule_on_death(Ruling& ruling, const Directory::Dossier& peer, Time no
   ruling.challenge_before = ruling.settled_at;
   ruling.vacant_since = ruling.last_call = died + kLastCalls;
   ruling.exited = peer.record.anchor == kExited;
-  ruling.awaits_queue = is_congested && ruling.exited && peer.silenced == kNever;
-  ruling.may_deliver = peer.was_plugged;
+  if (!peer.is_spent && peer.remains != SocketQuery::State::kNothingRemains)
+    ruling.answered_until = is_congested ? kNever : detector_.answered_until(peer.record.host.endpoint, now);
+  ruling.remains = peer.remains;
   ruling.on_strangers = detector_.worst_presumption();
   ruling.successor_from = fell_silent + kLastWords;
   ruling.rests_on_asking = peer.heard >= ruling.successor_from;

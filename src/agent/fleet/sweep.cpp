@@ -190,7 +190,7 @@ bool SweepPlanner::hear(const Address& peer, std::vector<const ListedSocket*>& s
   spare_finished(sockets, hearing);
   spare_strangers(sockets, hearing);
   if (sockets.empty()) return false;
-  await_own_link(peer, hearing, orders);
+  ask_dead_vms_host(peer, hearing, orders);
   if (hearing.heard + hearing.listing.lag + kGrain >= open.unanswered_since ||
       hearing.listing.began - open.last_question > kStaleQuestion + hearing.listing.lag) {
     open.unanswered_since.reset();
@@ -230,15 +230,19 @@ void SweepPlanner::note_elders(Hearing& hearing) {
   }
 }
 
-// A VM that is paused cannot ask for what a dead VM's kernel has left for it. A look at its link takes a lock
-// of the whole machine's, which an error does not wait for if the dead VM's host rules that out in time.
-void SweepPlanner::await_own_link(const Address& peer, Hearing& hearing, SweepOrders& orders) {
+// Its kernel may have bytes left, which a paused VM cannot ask for. The reply says whether it can, and shows
+// how far a queue has let the questions through. A look at the VM's own link takes a lock of the whole
+// machine's, which an error does not wait for if the reply rules that out in time.
+void SweepPlanner::ask_dead_vms_host(const Address& peer, Hearing& hearing, SweepOrders& orders) {
+  using enum SocketQuery::State;
   Ruling& ruling = hearing.ruling;
-  if (!ruling.may_deliver.has_value() && hearing.now < hearing.open.noted + kAskingASuccessor) {
-    orders.for_node.push_back({.state = SocketQuery::State::kAskedOfLink, .flow = {{}, {peer, 0}}});
-    ruling.may_deliver = hearing.now >= ruling.settled_at;
-  }
-  if (ruling.may_deliver == true) ruling.needs_link = ruling.rests_on_asking = true;
+  const bool awaits_reply =
+      ruling.remains == kRemainsUnknown && hearing.now < hearing.open.noted + kAskingASuccessor;
+  if (awaits_reply || ruling.answered_until != kForever)
+    orders.for_node.push_back({.state = kAskedOfRemains, .flow = {{}, {peer, 0}}, .asked = hearing.now});
+  const bool may_deliver = ruling.remains >= kLinkRemains && hearing.now < hearing.open.death + kLongestDrain;
+  if (may_deliver || (awaits_reply && hearing.now >= ruling.settled_at))
+    ruling.needs_link = ruling.rests_on_asking = true;
 }
 
 // The dead VM only stands in for the peer. While there is a presumption too, that alone is looked into.
@@ -316,12 +320,13 @@ bool SweepPlanner::ask_after_death(Hearing& hearing, SweepOrders& orders) {
   if (std::ranges::none_of(sockets, is_old)) return false;
   if (ruling.needs_link) {
     hearing.look_for_link();
-    ruling.awaits_queue |= now < open.unplugged + kAskingASuccessor;
+    if (now < open.unplugged + kAskingASuccessor) ruling.answered_until = kNever;
   }
   const bool has_spoken = heard >= ruling.reset_before;
-  const Time wait = has_spoken || ruling.vacant_since == kNever ? kAskingASuccessor : kAnswerDelay;
+  const Time wait =
+      has_spoken || ruling.vacant_since == kNever || ruling.owes_bytes() ? kAskingASuccessor : kAnswerDelay;
   hearing.vacant = open.unanswered_since && listing.began + kGrain >= *open.unanswered_since + wait &&
-                   !ruling.awaits_queue;
+                   ruling.answered_until >= *open.unanswered_since + wait - kAnswerDelay;
   open.was_vacant |= hearing.vacant;
   if (hearing.vacant && now >= ruling.settled_at) return false;
   hearing.look_again(now + kAnswerDelay);
@@ -337,7 +342,7 @@ bool SweepPlanner::ask_after_death(Hearing& hearing, SweepOrders& orders) {
     const Time began = *socket->heard < open.doubted_since ? std::min(open.doubted_since, now) : now;
     Questioning& questioning = open.asked[socket->cookie] =
         found != earlier.end() ? found->second : Questioning{began};
-    ++questioning.questions;
+    if (++questioning.questions == kLeastQuestions) questioning.enough = now;
     orders.questions.push_back(socket);
     orders.pleas.insert(orders.pleas.end(), kPleasForOne, socket);
   }
@@ -374,12 +379,14 @@ bool SweepPlanner::needs_asking(Hearing& hearing) {
       ruling.vacant_since != kNever && ruling.reset_before != kNever && heard >= ruling.reset_before;
   // An idle socket's silence says nothing before it is asked, whereas one with bytes to send asks by itself.
   const bool is_idle = std::ranges::none_of(sockets, &ListedSocket::has_bytes_to_send);
-  const Time least_asking =
-      heard >= ruling.successor_from || (has_spoken && is_idle) ? kAskingASuccessor : kAnswerDelay;
+  const Time least_asking = heard >= ruling.successor_from || (has_spoken && is_idle) || ruling.owes_bytes()
+                                ? kAskingASuccessor
+                                : kAnswerDelay;
   const Time spared_from =
       std::max(ruling.rests_on_asking ? open.unplugged : kNever, has_spoken ? heard + kLately : kNever);
   hearing.lost = is_lost && !answered && listing.began >= spared_from + kAskingASuccessor &&
-                 listing.began + kGrain >= *open.asked_since + least_asking;
+                 listing.began + kGrain >= *open.asked_since + least_asking &&
+                 ruling.answered_until >= *open.asked_since;
   if (lost) {
     open.second_look = now + kSocketRest;
     hearing.look_again(open.second_look);
@@ -426,9 +433,9 @@ SocketVerdict SweepPlanner::verdict_on(const ListedSocket& socket, const Hearing
     const auto asked = hearing.open.asked.find(socket.cookie);
     // The question of this sweep has had no time for an answer.
     const bool is_silent = asked != hearing.open.asked.end() && asked->second.questions > kLeastQuestions &&
-                           hearing.listing.began + kGrain >= asked->second.began + kAskingASuccessor;
-    return hearing.vacant || (is_silent && !ruling.awaits_queue) ? SocketVerdict::kReset
-                                                                 : SocketVerdict::kKeep;
+                           hearing.listing.began + kGrain >= asked->second.began + kAskingASuccessor &&
+                           ruling.answered_until >= asked->second.enough;
+    return hearing.vacant || is_silent ? SocketVerdict::kReset : SocketVerdict::kKeep;
   }
   if (socket.finished) return SocketVerdict::kKeep;
   // The kernel that lacks the other end then has the last word.

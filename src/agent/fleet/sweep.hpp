@@ -108,6 +108,7 @@ class SweepPlanner {
   struct Questioning {
     Time began;
     int questions = 0;
+    Time enough = kForever;  // when it had been asked often enough
   };
 
   // A peer whose connections have to be looked at again.
@@ -177,7 +178,7 @@ class SweepPlanner {
   bool hear(const Address& peer, std::vector<const ListedSocket*>& sockets, Hearing& hearing,
             SweepOrders& orders);
   static void note_elders(Hearing& hearing);
-  static void await_own_link(const Address& peer, Hearing& hearing, SweepOrders& orders);
+  static void ask_dead_vms_host(const Address& peer, Hearing& hearing, SweepOrders& orders);
   static void spare_unclaimed(std::vector<const ListedSocket*>& sockets, Hearing& hearing,
                               SweepOrders& orders);
   static void spare_finished(std::vector<const ListedSocket*>& sockets, Hearing& hearing);

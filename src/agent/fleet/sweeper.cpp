@@ -161,10 +161,9 @@ class Sweeper::SweepingThread {
     try {
       if (!is_hosts_) common_->pass_on(name_, tenant_, territory_.silence(spare, &had));
       are_all = !is_hosts_ && territory_.shows_every_connection();
-      using enum SocketQuery::State;
-      const auto link = territory_.is_plugged() ? kWasPlugged : kWasUnplugged;
+      const SocketQuery::State remains = territory_.remains();
       for (const AddressKey& key : keys_)
-        common_->pass_on(name_, key.tenant, {{.state = link, .flow = {{}, {key.address, 0}}}});
+        common_->pass_on(name_, key.tenant, {{.state = remains, .flow = {{}, {key.address, 0}}}});
     } catch (const std::exception& error) {
       log::warning("connections_not_reset", {{"vm", name_}, {"error", error.what()}});
     }

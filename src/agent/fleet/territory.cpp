@@ -57,6 +57,10 @@ void find_translated(const std::vector<ListedSocket>& all, const std::vector<Soc
   }
 }
 
+bool delivers(const ListedSocket& socket) {
+  return !socket.held && socket.has_bytes_to_send;
+}
+
 sockets::Steering steering_of(const ListedSocket& socket) {
   return {socket.interface, socket.mark, socket.uid, socket.service};
 }
@@ -156,7 +160,6 @@ std::vector<SocketQuery> Territory::silence(const Sparing& spare,
     }
   }
   table_.reset(held);
-  const auto delivers = [](const ListedSocket& socket) { return !socket.held && socket.has_bytes_to_send; };
   if (spare || (std::ranges::any_of(all, delivers) && !sockets::is_unplugged(netns_.get()))) return {};
   std::vector<SocketQuery> words;
   std::set<std::pair<Address, Address>> told;
@@ -177,8 +180,10 @@ bool Territory::shows_every_connection() const {
          std::ranges::all_of(kTraces, [&](const char* name) { return counters[name] == 0; });
 }
 
-bool Territory::is_plugged() const {
-  return sockets::has_carrier(netns_.get()).value_or(false);
+SocketQuery::State Territory::remains() {
+  using enum SocketQuery::State;
+  if (sockets::has_carrier(netns_.get()) != true) return kNothingRemains;
+  return std::ranges::any_of(table_.list({}, steady_now()), delivers) ? kBytesRemain : kLinkRemains;
 }
 
 std::vector<SocketQuery> Territory::queries_about(const SweepOrders& orders, Time now) {

@@ -29,7 +29,8 @@ class Territory {
                                    std::vector<DeadConnections::Beginnings>* had = nullptr);
   // False if some may end beyond its sockets, or have gone with a reset that its peer never got.
   [[nodiscard]] bool shows_every_connection() const;
-  [[nodiscard]] bool is_plugged() const;
+  // After `silence`, what its kernel can still deliver.
+  SocketQuery::State remains();
   // Each of these leaves out what it cannot tell now.
   std::vector<SocketQuery> queries_about(const SweepOrders& orders, Time now);
   std::vector<SocketQuery> replies_to(std::vector<SocketQuery> queries);

@@ -2,7 +2,7 @@
 
 import subprocess
 
-from hosts import LAB, sh
+from hosts import CONTROL, LAB, Host, Vm, sh
 
 # For a Vm. It pauses after each read, and says what came.
 READER = """
@@ -48,3 +48,19 @@ def deliver_after_exit(client, server, address, pause):
     server.program.stdin.close()
     if server.program.wait() != 0:
         raise RuntimeError("the server failed")
+
+
+def read_after_cut(seconds):
+    """A server exits on 2 MB while its reader's VM is cut off, with its carrier up. True if all of them come."""
+    one, two = Host(1), Host(2)
+    client, server = Vm("client", one, "10.0.0.1").add(), Vm("server", two, "10.0.0.2").add(pid=not CONTROL)
+    deliver_after_exit(client, server, "10.0.0.2", 0.02)
+    client.sh(  # the kernel ends the cut, however busy the machine is
+        "nft 'table ip cut { set now { type ipv4_addr; flags timeout;"
+        f" elements = {{ 10.0.0.2 timeout {int(seconds * 1000)}ms }}; }};"
+        " chain in { type filter hook prerouting priority 0; ip saddr @now drop; }; }'"
+    )
+    server.process.kill()
+    end = client("outcome('c', 30)")
+    print(f"expected: {WHOLE}; came:", end and end[0])
+    return bool(end) and end[0] == WHOLE
