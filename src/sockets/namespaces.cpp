@@ -33,6 +33,25 @@ std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> links_and_addresses(int netns) {
   return {first, freeifaddrs};
 }
 
+// Of those that are up, besides the loopback. One that does not say has empty names.
+std::vector<ethtool_drvinfo> drivers_of_links(int netns) {
+  const auto list = links_and_addresses(netns);
+  const base::NetnsVisit visit(netns);
+  const base::Descriptor probe(
+      base::check(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot make a socket"));
+  std::vector<ethtool_drvinfo> drivers;
+  for (const ifaddrs* entry = list.get(); entry != nullptr; entry = entry->ifa_next) {
+    if ((entry->ifa_flags & (IFF_LOOPBACK | IFF_UP)) != IFF_UP) continue;
+    ethtool_drvinfo& driver = drivers.emplace_back();
+    driver.cmd = ETHTOOL_GDRVINFO;
+    ifreq request{};
+    std::string_view(entry->ifa_name).copy(request.ifr_name, IFNAMSIZ - 1);
+    request.ifr_data = reinterpret_cast<char*>(&driver);
+    ioctl(probe.get(), SIOCETHTOOL, &request);
+  }
+  return drivers;
+}
+
 // Reads pairs of lines such as "Tcp: InSegs OutSegs" and "Tcp: 4 5", as TcpInSegs and TcpOutSegs.
 void read_table(const char* path, Counters& counters) {
   std::ifstream file(path);
@@ -98,23 +117,16 @@ std::vector<Address> link_local_addresses(int netns) {
 }
 
 bool is_behind_proxy(int netns) {
-  const auto list = links_and_addresses(netns);
-  const base::NetnsVisit visit(netns);
-  const base::Descriptor probe(
-      base::check(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot make a socket"));
-  bool has_tap = false;
-  for (const ifaddrs* entry = list.get(); entry != nullptr; entry = entry->ifa_next) {
-    if ((entry->ifa_flags & (IFF_LOOPBACK | IFF_UP)) != IFF_UP) continue;
-    ethtool_drvinfo driver{};
-    driver.cmd = ETHTOOL_GDRVINFO;
-    ifreq request{};
-    std::string_view(entry->ifa_name).copy(request.ifr_name, IFNAMSIZ - 1);
-    request.ifr_data = reinterpret_cast<char*>(&driver);
-    if (ioctl(probe.get(), SIOCETHTOOL, &request) != 0 || std::string_view(driver.bus_info) != "tap")
-      return false;
-    has_tap = true;
-  }
-  return has_tap;
+  const std::vector<ethtool_drvinfo> drivers = drivers_of_links(netns);
+  return !drivers.empty() && std::ranges::all_of(drivers, [](const ethtool_drvinfo& each) {
+    return std::string_view(each.bus_info) == "tap";
+  });
+}
+
+bool has_bridge(int netns) {
+  return std::ranges::any_of(drivers_of_links(netns), [](const ethtool_drvinfo& each) {
+    return std::string_view(each.driver) == "bridge";
+  });
 }
 
 std::optional<bool> has_carrier(int netns) {

@@ -44,5 +44,7 @@ bool passes_traffic_on(int netns);
 
 // Whether its only links are taps, from which a program such as slirp4netns makes connections of its own.
 bool is_behind_proxy(int netns);
+// A bridge passes packets on without counting them.
+bool has_bridge(int netns);
 
 }  // namespace nearwire::sockets

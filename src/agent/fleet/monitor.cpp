@@ -28,8 +28,6 @@ namespace {
 
 // The thread does little, and its deadlines must hold on a host whose VMs use every core.
 constexpr int kNiceness = -20;
-// How long a host answers for a VM that has left it, if no other announces the arrival.
-constexpr Time kUnclaimed = 60s;
 constexpr Time kLongestFlush = 200ms;
 // Of VMs and addresses. Past it, listing all of each VM's sockets costs less than naming the addresses.
 constexpr size_t kMostSuspectedPairs = 50000;
@@ -444,7 +442,7 @@ class CrashMonitor::Workings {
       if (is_registered) continue;
       const std::pair which(record.key, record.version);
       const Time since = unclaimed_[which] = earlier.contains(which) ? earlier.at(which) : now;
-      if (now - since >= kUnclaimed)
+      if (now - since >= Node::kUnclaimed)
         node_.directory().end({{record.key}, record.incarnation, {}}, VmFate::kRemoved, now);
     }
   }

@@ -50,7 +50,9 @@ Ruling Node::ruling(const AddressKey& peer, Time now, Time silence_from) const {
   }
   if (known->missing_since || record.anchor == kVanished) {
     const Time since = known->missing_since.value_or(record.since);
-    presume(ruling, *known, since + kSettling, since + patience_, now);
+    // What has gone on answering with nobody to announce it is a machine outside the fleet.
+    if (known->heard < since + (peers_.empty() ? Detector::kPatience : kUnclaimed))
+      presume(ruling, *known, since + kSettling, since + patience_, now);
     // What answers the pings may be a next owner.
     if (record.anchor == kVanished) ruling.challenge_before = since + kSettling;
     ruling.last_call = since + kLastCalls;
@@ -78,7 +80,7 @@ void Node::rule_on_death(Ruling& ruling, const Directory::Dossier& peer, Time no
   ruling.exited = peer.record.anchor == kExited;
   if (!peer.is_spent && peer.remains != SocketQuery::State::kNothingRemains)
     ruling.answered_until = is_congested ? kNever : detector_.answered_until(peer.record.host.endpoint, now);
-  ruling.remains = peer.remains;
+  ruling.remains = peer.is_spent ? std::min(peer.remains, SocketQuery::State::kLinkRemains) : peer.remains;
   ruling.on_strangers = detector_.worst_presumption();
   ruling.successor_from = fell_silent + kLastWords;
   ruling.rests_on_asking = peer.heard >= ruling.successor_from;

@@ -236,9 +236,9 @@ void SweepPlanner::note_elders(Hearing& hearing) {
 void SweepPlanner::ask_dead_vms_host(const Address& peer, Hearing& hearing, SweepOrders& orders) {
   using enum SocketQuery::State;
   Ruling& ruling = hearing.ruling;
-  const bool awaits_reply =
-      ruling.remains == kRemainsUnknown && hearing.now < hearing.open.noted + kAskingASuccessor;
-  if (awaits_reply || ruling.answered_until != kForever)
+  const bool is_early = hearing.now < hearing.open.noted + kAskingASuccessor;
+  const bool awaits_reply = is_early && ruling.remains == kRemainsUnknown;
+  if ((is_early && ruling.remains != kNothingRemains) || ruling.answered_until != kForever)
     orders.for_node.push_back({.state = kAskedOfRemains, .flow = {{}, {peer, 0}}, .asked = hearing.now});
   const bool may_deliver = ruling.remains >= kLinkRemains && hearing.now < hearing.open.death + kLongestDrain;
   if (may_deliver || (awaits_reply && hearing.now >= ruling.settled_at))

@@ -105,6 +105,11 @@ class Sweeper::SweepingThread {
     posted_.notify_one();
   }
 
+  void tell_of_remains(SocketQuery::State remains) const {
+    for (const AddressKey& key : keys_)
+      common_->pass_on(name_, key.tenant, {{.state = remains, .flow = {{}, {key.address, 0}}}});
+  }
+
   void run() {
     pthread_setname_np(pthread_self(), "nearwire-sweep");
     setpriority(PRIO_PROCESS, gettid(), kNiceness);
@@ -160,10 +165,8 @@ class Sweeper::SweepingThread {
     bool are_all = false;
     try {
       if (!is_hosts_) common_->pass_on(name_, tenant_, territory_.silence(spare, &had));
+      tell_of_remains(territory_.remains());
       are_all = !is_hosts_ && territory_.shows_every_connection();
-      const SocketQuery::State remains = territory_.remains();
-      for (const AddressKey& key : keys_)
-        common_->pass_on(name_, key.tenant, {{.state = remains, .flow = {{}, {key.address, 0}}}});
     } catch (const std::exception& error) {
       log::warning("connections_not_reset", {{"vm", name_}, {"error", error.what()}});
     }
@@ -263,6 +266,7 @@ void Sweeper::note_arrival(const std::string& name) {
 }
 
 void Sweeper::note_crash(const std::string& name, const Sparing& spare) {
+  threads_.at(name)->tell_of_remains(SocketQuery::State::kBytesRemain);  // until its thread has looked
   threads_.at(name)->post([&](SweepingThread::Inbox& inbox) {
     common_->dead.expect();
     inbox.crashes.push_back(spare);

@@ -177,7 +177,8 @@ bool Territory::shows_every_connection() const {
                                "Ip6InAddrErrors",     "TcpEstabResets",      "TcpExtTCPDeferAcceptDrop",
                                "TcpExtTCPAbortOnData"};
   return sockets::bpf_refusal() == 0 &&
-         std::ranges::all_of(kTraces, [&](const char* name) { return counters[name] == 0; });
+         std::ranges::all_of(kTraces, [&](const char* name) { return counters[name] == 0; }) &&
+         !sockets::has_bridge(netns_.get());
 }
 
 SocketQuery::State Territory::remains() {

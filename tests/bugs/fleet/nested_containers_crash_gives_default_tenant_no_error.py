@@ -7,17 +7,15 @@ was the VM's. A client with the default tenant gets no error.
 
 import time
 
-from hosts import CONTROL, OWN, Host, Vm, in_time, need, run, sh, told
+from hosts import CONTROL, OWN, Host, Vm, in_time, need, run, told
+from ports import nest
 
 
 def case():
     one, two = Host(1), Host(2)
     client = Vm("client", one, "10.0.0.1").add("--tenant t" if CONTROL else OWN)
-    vm, server = Vm("vm", two, "10.0.0.2").add("--tenant t"), Vm("server", two, "172.18.0.2")
-    sh(f"ip -n {two.ns} link set {server.link} netns {vm.ns}")
-    vm.sh(f"ip link set {server.link} up"), vm.sh(f"ip addr add 172.18.0.1/24 dev {server.link}")
-    vm.sh("sysctl -w net.ipv4.ip_forward=1"), server.sh("ip route add default via 172.18.0.1")
-    vm.sh("nft 'table ip n { chain in { type nat hook prerouting priority -100; iif eth0 dnat to 172.18.0.2; }; }'")
+    vm = Vm("vm", two, "10.0.0.2").add("--tenant t")
+    server = nest(vm)
     server("serve()")
     need(client("dial('c', '10.0.0.2')") == "ok", "no connection")
     client("block('c')"), time.sleep(1)

@@ -1,0 +1,27 @@
+"""The next owner of a dead VM's address."""
+
+import time
+
+from hosts import Host, Vm, in_time, need, told
+
+STRAYS = "tcp flags & syn == 0 ct state != established drop;"
+
+
+def replace_unreported(rules):
+    """A VM with these firewall rules follows one whose death nobody reports. True if the old one's partner is told in time."""
+    one, two = Host(1), Host(2)
+    client, old = Vm("client", one, "10.0.0.1").add(), Vm("old", two, "10.0.0.2").add(pid=False)
+    new = Vm("new", one, mac=old.mac)
+    if rules:
+        new.sh(f"nft 'table inet wall {{ chain in {{ type filter hook input priority 0; {rules} }}; }}'")
+    old("serve()")
+    need(client("dial('c', '10.0.0.2')") == "ok", "no connection")
+    client("block('c')")
+    time.sleep(1)
+    crashed = old.crash()
+    new.gain("10.0.0.2")
+    new.sh("ip link set eth0 address " + new.mac)
+    new.add()
+    end = client("outcome('c', 5)")
+    print("expected: ECONNRESET within 2 s; came:", told(end, crashed))
+    return in_time(end, crashed)
