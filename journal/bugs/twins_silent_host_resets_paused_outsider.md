@@ -8,4 +8,12 @@ Nor can a living one, if the VM was failed over, died in a migration, or [may ha
 **Why it stays.** It takes one address in two places, a host that falls silent, and an unrelated peer that is silent for the same 1.4 s. Undoing the stand-in
 would leave every such container with no error after a plain crash of its peer's host. Proof in advance needs a listing of every container's sockets each second.
 
+A second attempt found nothing else that tells the two apart once the host is silent.
+
+| Idea | Why not |
+|---|---|
+| The twin's host announces its link's address, and the partner's neighbour table is compared with that | It would pass the script, but a peer outside the host's subnets is nearly always behind a router |
+| A VM in a private subnet of its host stands in for nobody | Containers with routed subnets look the same, and would lose their errors |
+| Ask the twin's host about each new connection to an address that it has | Every connection between two hosts' containers would cost a query, and only programs under Nearwire tell the agent of theirs |
+
 **Test.** `tests/bugs/fleet/twins_silent_host_resets_paused_outsider.py` shows it, and is marked as open.

@@ -1,0 +1,10 @@
+# A VM that outlives its reported death gives no error at its real one
+
+A model read it from the code, and another showed it. It is open, and release 0.3.0 has it too.
+
+**Cause.** The VM was removed when its `--pid` ended, so no agent watches it or can report a second death.
+
+**Why it stays.** What takes new bytes at a dead VM's address may be any machine, and resetting it when it falls silent [cost a paused one its connections](paused_stranger_at_dead_address_is_reset.md).
+Another `vm add` avoids it.
+
+**Test.** `tests/bugs/fleet/second_death_after_reported_one_gives_no_error.py` shows it, and is marked as open.
