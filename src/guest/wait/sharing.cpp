@@ -322,7 +322,8 @@ bool is_in_set_that_survives_exec(Socket& socket) {
 void check_registrations(Socket& socket) {
   if (!any_set_is_shared.load() || !socket.holders.was_ever_shared()) return;
   for_each_set([&](EpollSet& set) {
-    if (set.descriptor < 0 || !has_changed_elsewhere(set)) return;
+    if (set.descriptor < 0) return;
+    if (const Locked locked(set.lock); !has_changed_elsewhere(set)) return;
     if (!set.sharing.differs && has_other_user(set)) {
       socket.offering.not_before = rough_now() + 10 * kBetweenSearches;
       return end_rings(socket);
