@@ -65,6 +65,13 @@ class PollMemory {
 
 constinit PollMemory poll_memory;
 
+// A forked child may poll for no events, to learn which descriptors to close. That is no use of its parent's
+// set.
+uint32_t events_of_set(File& set, const PollList::Entry& entry) {
+  const uint32_t wanted = entry.events & kReadable;
+  return wanted != 0 && has_ring_events(as_set(set)) ? wanted : 0;
+}
+
 class Poll {
  public:
   Poll(PollList& list, Deadline& deadline, const void* signal_mask, bool for_select)
@@ -119,7 +126,7 @@ class Poll {
     if (file == nullptr || file->kind == Kind::kPrivate) return 0;
     if (file->kind == Kind::kEpoll) {
       has_rings_ |= !as_set(*file).mappings.empty();
-      return has_ring_events(as_set(*file)) ? kReadable : 0;
+      return events_of_set(*file, entry);
     }
     auto& socket = static_cast<Socket&>(*file);
     channel::Slot* slot = socket.slot.load();
@@ -234,7 +241,7 @@ class Poll {
                      : amend_events(static_cast<Socket&>(*file), events, entry.events);
         break;
       case Kind::kEpoll:
-        events |= has_ring_events(as_set(*file)) ? kReadable & entry.events : 0;
+        events |= events_of_set(*file, entry);
         break;
       case Kind::kPrivate:
         events = POLLNVAL;

@@ -5,7 +5,8 @@ request. That takes 5 s, and resets the connection. With the agent running, the 
 `control` leaves the change out.
 """
 
-from pair import CONTROL, End, connect, has_ring_bytes, need_ring_bytes, nw, run, warm
+from pair import CONTROL, End, connect, need_ring_bytes, nw, run
+from served import returns_to_rings
 
 
 def change_after_fork(a, b, is_frozen):
@@ -19,17 +20,6 @@ def change_after_fork(a, b, is_frozen):
     got = b("len(e.poll(5))"), b("c.recv(9)"), b("c.send(b'reply')"), a("c.recv(9)")
     print("the wait, the read, the write and the peer's read gave", got)
     return got == (1, 7, 5, 5)
-
-
-def returns_to_rings(a, b):
-    for _ in range(30):
-        warm(a, b)
-        a("c.send(b'x')")
-        is_on_rings = b("len(e.poll(5))") and has_ring_bytes(b)
-        b("c.recv(1)")
-        if is_on_rings:
-            return True
-    return print("the connection stays on TCP")
 
 
 def main():
