@@ -3,15 +3,22 @@
 from pair import CONTROL, End, SetUp, connect, need_ring_bytes, nw
 
 
-def loses_request(deed):
-    """`deed` is a line that the server runs. It has the set `e`, with the connection `c` and a listener `l`."""
+def ask_patiently(end, code):
+    """Each wait for the agent is counted in naps, and so takes much longer on busy cores."""
+    end.tell(code), end.is_silent(120)
+    return end.hear()
+
+
+def loses_request(*deeds):
+    """The server runs those lines. It has the set `e`, with the connection `c` and a listener `l`."""
     server, client = End("vm0"), End("vm1")
     connect(client, server, "vm0")
     server("e, l = select.epoll(), socket.create_server(('', 0)); e.register(l); e.register(c, select.EPOLLIN)\ne.poll(0)")
     client("c.send(b'request')"), need_ring_bytes(server)
     CONTROL or nw("lab", "pause", "host0")
-    server(f"{deed}\n0")
-    came = [server("e.poll(5) == [(c.fileno(), select.EPOLLIN)]"), server("c.recv(99)"), server("c.send(b'reply')")]
+    for deed in deeds:
+        ask_patiently(server, f"{deed}\n0")
+    came = [ask_patiently(server, code) for code in ("e.poll(5) == [(c.fileno(), select.EPOLLIN)]", "c.recv(99)", "c.send(b'reply')")]
     print("the server's wait, read and write gave", came)
     if came[1] == "EOF":
         raise SetUp("that is a worse bug than this one")
