@@ -72,18 +72,22 @@ def test_a_service_address_uses_rings(agent, version, place, masquerade):
     client.finish()
 
 
+def add_forgetful_firewall(agent):
+    agent.run("nft", """table inet firewall { chain forward {
+        type filter hook forward priority 0
+        ct state established accept
+        tcp flags syn accept
+        meta l4proto tcp reject with tcp reset
+    }; }""")
+    agent.run("sysctl", "net.netfilter.nf_conntrack_tcp_loose=0",
+              "net.netfilter.nf_conntrack_tcp_timeout_established=6")
+
+
 @pytest.mark.parametrize("probe_seconds, survives", [(60, True), (0, False)])
 def test_a_stateful_firewall_remembers_a_connection_on_rings(folder, probe_seconds, survives):
     with LoneAgent(folder, "--set", f"probe_seconds={probe_seconds}") as agent:
         two_vms(agent)
-        agent.run("nft", """table inet firewall { chain forward {
-            type filter hook forward priority 0
-            ct state established accept
-            tcp flags syn accept
-            meta l4proto tcp reject with tcp reset
-        }; }""")
-        agent.run("sysctl", "net.netfilter.nf_conntrack_tcp_loose=0",
-                  "net.netfilter.nf_conntrack_tcp_timeout_established=6")
+        add_forgetful_firewall(agent)
         client = start_echo(agent, "10.0.2.2")
         wait_for_path(agent, "a", "shm")
         time.sleep(13)
@@ -100,14 +104,7 @@ def test_a_stateful_firewall_remembers_a_connection_on_rings(folder, probe_secon
 def test_a_firewall_remembers_a_connection_that_rests_on_rings(agent):
     """A probe that waited for the next heartbeat would come after the firewall's timeout."""
     two_vms(agent)
-    agent.run("nft", """table inet firewall { chain forward {
-        type filter hook forward priority 0
-        ct state established accept
-        tcp flags syn accept
-        meta l4proto tcp reject with tcp reset
-    }; }""")
-    agent.run("sysctl", "net.netfilter.nf_conntrack_tcp_loose=0",
-              "net.netfilter.nf_conntrack_tcp_timeout_established=6")
+    add_forgetful_firewall(agent)
     client = start_echo(agent, "10.0.2.2")
     wait_for_path(agent, "a", "shm")
     client.send_signal(signal.SIGSTOP)

@@ -11,27 +11,7 @@ import time
 from pathlib import Path
 
 from box import CONTROL, PYTHON, main, run
-
-
-ECHO = """
-import socket
-peer = socket.create_server(("", 7000)).accept()[0]
-while data := peer.recv(100):
-    peer.sendall(data)
-"""
-ASK = """
-import os, socket, time
-peer = socket.socket()
-while peer.connect_ex(("10.31.0.2", 7000)):
-    time.sleep(0.05)
-peer.sendall(b"one"); print("first:", peer.recv(100))
-while not os.path.exists("/shared/go"):
-    time.sleep(0.05)
-try:
-    peer.sendall(b"two"); print("second:", peer.recv(100))
-except OSError as error:
-    print("second:", error)
-"""
+from traffic import ASK_TWICE, ECHO_ONE
 
 
 def case(host, first_plugins=(), change=lambda: run("podman", "network", "reload", "server")):
@@ -45,8 +25,8 @@ def case(host, first_plugins=(), change=lambda: run("podman", "network", "reload
     )
     host.use_podman("cni")
     host.start_agent()
-    host.podman_run("-d", "--name=server", "--network=shop", command=[*PYTHON, ECHO])
-    host.podman_run("-d", "--name=client", "--network=shop", command=[*PYTHON, ASK])
+    host.podman_run("-d", "--name=server", "--network=shop", command=[*PYTHON, ECHO_ONE])
+    host.podman_run("-d", "--name=client", "--network=shop", command=[*PYTHON, ASK_TWICE, "10.31.0.2"])
     host.await_log("client", "first")
     (host.shared / "reloading").touch()
     change()

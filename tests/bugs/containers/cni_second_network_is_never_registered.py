@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 
 from box import CONTROL, PYTHON, main, run, until
+from traffic import READER
 
 
 SENDER = """
@@ -21,19 +22,6 @@ def send(peer):
 listener = socket.create_server(("", 7000))
 while True:
     threading.Thread(target=send, args=[listener.accept()[0]]).start()
-"""
-READER = """
-import socket, sys, time
-peer = socket.socket()
-while peer.connect_ex((sys.argv[1], 7000)):
-    time.sleep(0.05)
-print("connected")
-try:
-    while peer.recv(16384):
-        time.sleep(0.01)
-    print("ended: end of file")
-except OSError as error:
-    print("ended:", error)
 """
 
 

@@ -9,39 +9,20 @@ namespace for dead: it resets the healthy connections to it, and drops it from `
 import time
 
 from box import CONTROL, NEARWIRE, PYTHON, Process, main, run
+from traffic import ASK_TWICE, ECHO_ONE
 
 
 WIRING = """ip netns add db; ip link add db0 up master podman0 type veth peer eth0 netns db
             ip -n db link set eth0 up; ip -n db address add 10.88.0.99/16 dev eth0"""
-ECHO = """
-import socket
-peer = socket.create_server(("", 7000)).accept()[0]
-while data := peer.recv(100):
-    peer.sendall(data)
-"""
-ASK = """
-import os, socket, time
-peer = socket.socket()
-while peer.connect_ex(("10.88.0.99", 7000)):
-    time.sleep(0.05)
-peer.sendall(b"one"); print("first:", peer.recv(100))
-while not os.path.exists("/shared/go"):
-    time.sleep(0.05)
-try:
-    peer.sendall(b"two"); print("second:", peer.recv(100))
-except OSError as error:
-    print("second:", error)
-time.sleep(100)
-"""
 
 
 def case(host):
     host.use_podman()
     host.start_agent()
-    host.podman_run("-d", "--name=client", command=[*PYTHON, ASK])
+    host.podman_run("-d", "--name=client", command=[*PYTHON, ASK_TWICE + "time.sleep(100)", "10.88.0.99"])
     run("sh", "-ec", WIRING)
     run(NEARWIRE, "vm", "add", "db", "--netns=/run/netns/db", "--tenant", host.ask("vm", "list")[0]["tenant"])
-    server = Process("nsenter", "--net=/run/netns/db", NEARWIRE, "run", "--", *PYTHON, ECHO)
+    server = Process("nsenter", "--net=/run/netns/db", NEARWIRE, "run", "--", *PYTHON, ECHO_ONE)
     host.await_log("client", "first")
     if not CONTROL:
         host.stop_agent()

@@ -7,20 +7,12 @@ linker's error before the service's own bytes. PrivateTmp does the same if it hi
 """
 
 from box import CONTROL, Systemd, main
-
-
-CLIENT = """
-import socket
-peer = socket.create_connection(("127.0.0.1", 7000), 20)
-peer.sendall(b"hello\\n")
-peer.shutdown(socket.SHUT_WR)
-print(peer.makefile("rb").read())
-"""
+from traffic import SAY_HELLO
 
 
 def case(host):
     machine = Systemd(host)
-    (machine.root / "client.py").write_text(CLIENT)
+    (machine.root / "client.py").write_text(SAY_HELLO)
     (machine.units / "echo.socket").write_text("[Socket]\nListenStream=127.0.0.1:7000\nAccept=yes\n")
     unit = "[Service]\nExecStart=/usr/bin/cat\nStandardInput=socket\n"
     hardening = "NoExecPaths=/\nExecPaths=/usr/bin/cat /usr/lib /usr/lib64\n"

@@ -8,27 +8,13 @@ first container later stops, the agent resets the healthy connections to the sec
 import time
 
 from box import CONTROL, PYTHON, main, run
+from traffic import ECHO_ONE, TWO_WORDS
 
 
-ECHO = """
-import socket
-listener = socket.create_server(("", 7000))
-print("listening")
-peer = listener.accept()[0]
-while data := peer.recv(100):
-    peer.sendall(data)
-"""
 ASK = """
 import os, socket, time
 peer = socket.create_connection(("10.88.0.10", 7000), 5)
-peer.sendall(b"one"); print("first:", peer.recv(100))
-while not os.path.exists("/shared/go"):
-    time.sleep(0.05)
-try:
-    peer.sendall(b"two"); print("second:", peer.recv(100))
-except OSError as error:
-    print("second:", error)
-"""
+""" + TWO_WORDS
 
 
 def case(host):
@@ -36,7 +22,7 @@ def case(host):
     host.start_agent()
     host.podman_run("-d", "--name=old", "--ip=10.88.0.10", command=["sleep", "1000"])
     run("podman", "network", "disconnect", "podman", "old")
-    host.podman_run("-d", "--name=new", "--ip=10.88.0.10", command=[*PYTHON, ECHO])
+    host.podman_run("-d", "--name=new", "--ip=10.88.0.10", command=[*PYTHON, ECHO_ONE])
     host.await_log("new", "listening")
     host.podman_run("-d", "--name=client", command=[*PYTHON, ASK])
     host.await_log("client", "first")

@@ -10,34 +10,14 @@ import os
 import time
 
 from box import CONTROL, PYTHON, main, run, until
-
-
-SENDER = """
-import socket
-peer = socket.create_server(("", 7000)).accept()[0]
-while True:
-    peer.sendall(bytes(65536))
-"""
-READER = """
-import socket, time
-peer = socket.socket()
-while peer.connect_ex(("10.88.0.10", 7000)):
-    time.sleep(0.05)
-print("connected")
-try:
-    while peer.recv(16384):
-        time.sleep(0.01)
-    print("ended: end of file")
-except OSError as error:
-    print("ended:", error)
-"""
+from traffic import READER, SENDER
 
 
 def case(host):
     host.use_podman()
     host.start_agent()
     host.podman_run("-d", "--name=sender", "--ip=10.88.0.10", command=[*PYTHON, SENDER])
-    host.podman_run("-d", "--name=reader", command=[*PYTHON, READER])
+    host.podman_run("-d", "--name=reader", command=[*PYTHON, READER, "10.88.0.10"])
     host.await_log("reader", "connected")
     time.sleep(1)
     if not CONTROL:

@@ -9,40 +9,19 @@ rejoin, the agent takes main for dead and resets the healthy connections to it.
 import time
 
 from box import CONTROL, PYTHON, main, run
-
-
-ECHO = """
-import socket
-listener = socket.create_server(("", 7000))
-peer = listener.accept()[0]
-while data := peer.recv(100):
-    peer.sendall(data)
-"""
-ASK = """
-import os, socket, time
-peer = socket.socket()
-while peer.connect_ex(("10.88.0.10", 7000)):
-    time.sleep(0.05)
-peer.sendall(b"one"); print("first:", peer.recv(100))
-while not os.path.exists("/shared/go"):
-    time.sleep(0.05)
-try:
-    peer.sendall(b"two"); print("second:", peer.recv(100))
-except OSError as error:
-    print("second:", error)
-"""
+from traffic import ASK_TWICE, ECHO_ONE
 
 
 def case(host):
     host.use_podman()
     host.start_agent()
     host.podman_run(
-        "-d", "--name=main", "--ip=10.88.0.10", "--annotation=nearwire/enabled=false", command=[*PYTHON, ECHO]
+        "-d", "--name=main", "--ip=10.88.0.10", "--annotation=nearwire/enabled=false", command=[*PYTHON, ECHO_ONE]
     )
     host.podman_run("-d", "--name=sidecar", "--network=container:main", command=["sleep", "1000"])
     if not CONTROL:
         run("podman", "restart", "--time=0", "main")
-    host.podman_run("-d", "--name=client", command=[*PYTHON, ASK])
+    host.podman_run("-d", "--name=client", command=[*PYTHON, ASK_TWICE, "10.88.0.10"])
     host.await_log("client", "first")
     print("registered:", host.vms())
     run("podman", "stop", "--time=0", "sidecar")

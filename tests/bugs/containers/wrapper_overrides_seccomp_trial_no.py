@@ -7,16 +7,9 @@ does not help with a profile that Nearwire misjudges.
 """
 
 from box import CONTROL, PYTHON, main
+from traffic import ECHO_ONE
 
 
-ECHO = """
-import socket
-listener = socket.create_server(("", 7000))
-print("listening")
-peer = listener.accept()[0]
-while data := peer.recv(100):
-    peer.sendall(data)
-"""
 ASK = """
 import os, socket, time
 peer = socket.create_connection(("10.88.0.10", 7000))
@@ -30,7 +23,7 @@ time.sleep(100)
 def case(host):
     host.use_podman()
     host.start_agent()
-    host.podman_run("-d", "--name=server", "--ip=10.88.0.10", command=[*PYTHON, ECHO])
+    host.podman_run("-d", "--name=server", "--ip=10.88.0.10", command=[*PYTHON, ECHO_ONE])
     host.await_log("server", "listening")
     first = ["env", "NEARWIRE_SECCOMP_TRIAL=no"] * CONTROL
     host.podman_run("-d", "--name=client", "--env=NEARWIRE_SECCOMP_TRIAL=no", command=[*first, *PYTHON, ASK])

@@ -16,6 +16,7 @@ import socket
 import sys
 import time
 
+from crowd import workers
 from in_lab import in_a_lab, lab, start, status, warm
 from talk import CONTROL, hear, tell
 
@@ -38,19 +39,6 @@ def client(host):
     input()
     s.sendall(MESSAGE)
     print("sent")
-    input()
-
-
-def workers():
-    listener = socket.create_server(("127.0.0.1", 0))
-    for _ in range(60):
-        if os.fork() == 0:
-            (s := socket.create_connection(listener.getsockname())).send(b"x")
-            time.sleep(100)
-            os._exit(0)
-        with listener.accept()[0] as peer:
-            peer.recv(1)
-    print("started")
     input()
 
 

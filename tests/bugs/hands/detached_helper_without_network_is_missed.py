@@ -8,13 +8,12 @@ that the peer has sent meanwhile, but it does get the clean EOF that follows the
 `unshare -n`.
 """
 
-import socket
 import subprocess
 import time
 
+from parts import half_closing_server
 from roles import (
     CONTROL,
-    accepted,
     address,
     connected,
     expect,
@@ -28,14 +27,6 @@ from roles import (
     wait_to_be_told,
     warm,
 )
-
-
-def peer():
-    s = accepted()
-    warm(s, False, 600)
-    s.sendall(b"A" * 1000)
-    s.shutdown(socket.SHUT_WR)
-    wait_to_be_told()
 
 
 def helper(descriptor):
@@ -56,7 +47,7 @@ def front(host, control):
 
 
 def case():
-    expect(start(1, peer), "listening")
+    expect(start(1, half_closing_server), "listening")
     expect(first := start(0, front, address(1), CONTROL), "started")
     print("bytes unread in the parent's ring:", expect(first, "unread"))
     tell(first)

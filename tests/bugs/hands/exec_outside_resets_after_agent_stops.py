@@ -9,16 +9,15 @@ running.
 
 import os
 import signal
-import socket
 import sys
 import time
 
+from parts import half_closing_client
 from roles import (
     CONTROL,
     accepted,
     address,
     agent_pid,
-    connected,
     expect,
     in_ring,
     need_ring,
@@ -30,13 +29,6 @@ from roles import (
     verdict,
     wait_to_be_told,
 )
-
-
-def client(host):
-    s = connected(host)
-    s.sendall(b"A" * 1000)
-    s.shutdown(socket.SHUT_WR)
-    wait_to_be_told()
 
 
 def successor(descriptor, began):
@@ -55,7 +47,7 @@ def server():
 
 def case():
     expect(reader := start(0, server), "listening")
-    start(1, client, address(0))
+    start(1, half_closing_client, address(0))
     need_ring(expect(reader, "unread"))
     CONTROL or os.kill(agent_pid(), signal.SIGTERM)
     time.sleep(1)

@@ -10,31 +10,11 @@ import socket
 import threading
 import time
 
-from roles import (
-    CONTROL,
-    accepted,
-    address,
-    connected,
-    expect,
-    in_ring,
-    need_ring,
-    run,
-    start,
-    tell,
-    verdict,
-    wait_to_be_told,
-)
+from parts import draining_server
+from roles import CONTROL, address, connected, expect, in_ring, need_ring, run, start, tell, verdict
 
 SIZE = 20_000_000
 ROUNDS = 30
-
-
-def server(port):
-    s = accepted(port)
-    s.sendall(b"A" * 1000)
-    wait_to_be_told()
-    while s.recv(1 << 20):
-        pass
 
 
 def client(host, port, passes):
@@ -55,7 +35,7 @@ def client(host, port, passes):
 
 
 def one(port):
-    expect(reader := start(0, server, port), "listening")
+    expect(reader := start(0, draining_server, port), "listening")
     writer = start(1, client, address(0), port, not CONTROL)
     need_ring(expect(writer, "unread"))
     expect(writer, "passed")

@@ -13,9 +13,9 @@ import socket
 import threading
 import time
 
+from parts import draining_server
 from roles import (
     CONTROL,
-    accepted,
     address,
     connected,
     expect,
@@ -28,14 +28,6 @@ from roles import (
     verdict,
     wait_to_be_told,
 )
-
-
-def server(port):
-    s = accepted(port)
-    s.sendall(b"A" * 1000)
-    wait_to_be_told()
-    while s.recv(1 << 20):
-        pass
 
 
 def write_all(s, results):
@@ -69,7 +61,7 @@ def client(host, port, passes):
 
 
 def case(port=7000):
-    expect(reader := start(0, server, port), "listening")
+    expect(reader := start(0, draining_server, port), "listening")
     writer = start(1, client, address(0), port, not CONTROL)
     need_ring(expect(writer, "unread"))
     expect(writer, "full")

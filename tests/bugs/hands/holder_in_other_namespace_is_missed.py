@@ -11,9 +11,9 @@ does get the clean EOF that follows them. The control starts the worker in vm0.
 import socket
 import time
 
+from parts import half_closing_server
 from roles import (
     CONTROL,
-    accepted,
     address,
     connected,
     expect,
@@ -26,14 +26,6 @@ from roles import (
     wait_to_be_told,
     warm,
 )
-
-
-def peer():
-    s = accepted()
-    warm(s, False, 600)
-    s.sendall(b"A" * 1000)
-    s.shutdown(socket.SHUT_WR)
-    wait_to_be_told()
 
 
 def front(host, carrier):
@@ -53,7 +45,7 @@ def worker(carrier):
 
 def case():
     one, other = socket.socketpair()
-    expect(start(1, peer), "listening")
+    expect(start(1, half_closing_server), "listening")
     second = start(0 if CONTROL else 2, worker, other.fileno(), pass_fds=[other.fileno()])
     first = start(0, front, address(1), one.fileno(), pass_fds=[one.fileno()])
     print("bytes unread in the front's ring:", expect(first, "unread"))

@@ -10,55 +10,14 @@ control leaves the agent running.
 import os
 import select
 import signal
-import socket
-import subprocess
-import time
 
-from roles import (
-    CONTROL,
-    accepted,
-    address,
-    agent_pid,
-    connected,
-    expect,
-    in_ring,
-    need_ring,
-    read_to_end,
-    role_command,
-    run,
-    start,
-    tell,
-    verdict,
-    wait_to_be_told,
-)
-
-
-def client(host):
-    s = connected(host)
-    s.sendall(b"A" * 1000)
-    s.shutdown(socket.SHUT_WR)
-    wait_to_be_told()
-
-
-def receiver(carrier):
-    s = socket.socket(fileno=socket.recv_fds(socket.socket(fileno=carrier), 1, 1)[1][0])
-    print("read", s.family.name, read_to_end(s.fileno()))
-
-
-def server():
-    one, other = socket.socketpair()
-    helper = subprocess.Popen(role_command(receiver, other.fileno()), env={}, pass_fds=[other.fileno()])
-    s = accepted()
-    time.sleep(0.2)
-    print("unread", max(in_ring(s), 0))
-    wait_to_be_told()
-    socket.send_fds(one, [b"."], [s.fileno()])
-    helper.wait()
+from parts import half_closing_client, passing_server
+from roles import CONTROL, address, agent_pid, expect, need_ring, run, start, tell, verdict
 
 
 def case():
-    expect(sender := start(0, server), "listening")
-    start(1, client, address(0))
+    expect(sender := start(0, passing_server), "listening")
+    start(1, half_closing_client, address(0))
     need_ring(expect(sender, "unread"))
     if not CONTROL:
         supervisor = agent_pid()

@@ -10,16 +10,14 @@ import errno
 import socket
 import time
 
+from parts import late_reader
 from roles import (
     CONTROL,
-    accepted,
     address,
     connected,
     expect,
-    in_ring,
     lab,
     need_ring,
-    read_to_end,
     run,
     start,
     tell,
@@ -47,16 +45,8 @@ def client(host):
     wait_to_be_told()
 
 
-def server():
-    s = accepted()
-    time.sleep(0.2)
-    print("unread", in_ring(s))
-    wait_to_be_told()
-    print("read", read_to_end(s.fileno()))
-
-
 def case():
-    expect(reader := start(0, server), "listening")
+    expect(reader := start(0, late_reader), "listening")
     writer = start(1, client, address(0))
     need_ring(expect(reader, "unread"))
     CONTROL or lab("pause", "host0")

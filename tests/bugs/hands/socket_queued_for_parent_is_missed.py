@@ -11,9 +11,9 @@ that follows them. In the control the manager takes the descriptor at once.
 import socket
 import time
 
+from parts import half_closing_server
 from roles import (
     CONTROL,
-    accepted,
     address,
     connected,
     expect,
@@ -26,14 +26,6 @@ from roles import (
     wait_to_be_told,
     warm,
 )
-
-
-def peer():
-    s = accepted()
-    warm(s, False, 600)
-    s.sendall(b"A" * 1000)
-    s.shutdown(socket.SHUT_WR)
-    wait_to_be_told()
 
 
 def front(host, carrier):
@@ -49,7 +41,7 @@ def front(host, carrier):
 
 def case():
     one, other = socket.socketpair()
-    expect(start(1, peer), "listening")
+    expect(start(1, half_closing_server), "listening")
     expect(child := start(0, front, address(1), one.fileno(), pass_fds=[one.fileno()]), "passed")
     if CONTROL:
         descriptor = socket.recv_fds(other, 1, 1)[1][0]

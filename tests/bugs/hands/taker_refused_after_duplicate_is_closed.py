@@ -8,14 +8,13 @@ back the one that tells a taker where the bytes are. The control makes no duplic
 
 import ctypes
 import os
-import socket
 import time
 
+from parts import half_closing_client
 from roles import (
     CONTROL,
     accepted,
     address,
-    connected,
     expect,
     in_ring,
     need_ring,
@@ -27,13 +26,6 @@ from roles import (
 )
 
 PIDFD_GETFD = 438
-
-
-def client(host):
-    s = connected(host)
-    s.sendall(b"A" * 1000)
-    s.shutdown(socket.SHUT_WR)
-    wait_to_be_told()
 
 
 def server(duplicates):
@@ -55,7 +47,7 @@ def taker(pid, number):
 
 def case():
     expect(holder := start(0, server, not CONTROL), "listening")
-    start(1, client, address(0))
+    start(1, half_closing_client, address(0))
     need_ring(expect(holder, "unread"))
     pid, number = map(int, expect(holder, "holding").split())
     return verdict("1000 A, then EOF", expect(start(0, taker, pid, number), "read"))

@@ -9,14 +9,13 @@ socket, and gets EBUSY. The control does not call system().
 import ctypes
 import errno
 import os
-import socket
 import time
 
+from parts import half_closing_client
 from roles import (
     CONTROL,
     accepted,
     address,
-    connected,
     expect,
     in_ring,
     need_ring,
@@ -26,13 +25,6 @@ from roles import (
     verdict,
     wait_to_be_told,
 )
-
-
-def client(host):
-    s = connected(host)
-    s.sendall(b"A" * 1000)
-    s.shutdown(socket.SHUT_WR)
-    wait_to_be_told()
 
 
 def server(control):
@@ -55,7 +47,7 @@ def taker(pid, descriptor):
 
 def case():
     expect(holder := start(0, server, CONTROL), "listening")
-    start(1, client, address(0))
+    start(1, half_closing_client, address(0))
     pid, descriptor, unread = map(int, expect(holder, "holding").split())
     need_ring(unread)
     return verdict("1000 A, then EOF", expect(start(0, taker, pid, descriptor), "read"))

@@ -18,11 +18,7 @@ from rig import CONTROL, main, sh
 def case(rig):
     by_kill = sys.argv[1:] == ["kill"]
     host = rig.host()
-    disk = host.state.parent / "disk"
-    disk.mkdir()
-    sh("mount", "-t", "tmpfs", "-o", "size=4m", "tmpfs", disk)
-    rig.mounts.append(disk)
-    host.state = disk / "state"
+    disk = host.keep_state_on_disk("4m")
     host.start()
     web, db = rig.vm("web", "10.77.0.11"), rig.vm("db", "10.77.0.12")
     web.add(host), db.add(host)

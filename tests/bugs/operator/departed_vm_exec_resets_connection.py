@@ -9,9 +9,8 @@ Control: `agent drain` seals the same rings, and leaves the door open.
 """
 
 import sys
-import time
 
-from rig import NEARWIRE, main, until
+from rig import NEARWIRE, cat_gets_all, main
 
 
 WAYS = {
@@ -28,16 +27,7 @@ def case(rig):
     web.add(host), db.add(host)
     hold, feed = rig.leave_unread(host, web, db, NEARWIRE, "env", "-u", "LD_PRELOAD", "cat")
     host.ask(*WAYS[(sys.argv[1:] or ["depart"])[0]])
-    time.sleep(2)
-    began = time.monotonic()
-    hold.tell()
-    time.sleep(0.3)
-    feed.tell()
-    until(lambda: hold.process.poll() is not None, 15)
-    time.sleep(0.2)
-    print("expected: cat prints first;second; at once")
-    print(f"came:     {hold.lines[2:]} after {time.monotonic() - began:.1f} s, and the writer {feed.lines}")
-    return hold.lines[2:] == ["first;second;"]
+    return cat_gets_all(hold, feed)
 
 
 main(case)

@@ -10,11 +10,7 @@ from rig import CONTROL, main, sh
 
 def case(rig):
     host = rig.host()
-    disk = host.state.parent / "disk"
-    disk.mkdir()
-    sh("mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", disk)
-    rig.mounts.append(disk)
-    host.state = disk / "state"
+    disk = host.keep_state_on_disk("1m")
     if not CONTROL:
         sh("dd", "if=/dev/zero", f"of={disk}/other", "bs=4k", check=False)
     host.start()

@@ -12,21 +12,9 @@ Control: the hosts are in the fleet from their start, and are reloaded all the s
 import sys
 import time
 
-from rig import CONTROL, ECHO, NEARWIRE, main, sh
+from rig import CONTROL, ECHO, NEARWIRE, QUIET, main, sh
 
 
-QUIET = """
-import socket, sys
-peer = socket.create_connection((sys.argv[1], 7000))
-peer.send(b"hello"), peer.recv(5)
-print("connected", flush=True)
-input()
-try:
-    peer.send(b"hello")
-    print("result", peer.recv(5))
-except OSError as error:
-    print("result", error)
-"""
 SINK = """
 import socket, threading
 def drain(peer):

@@ -11,21 +11,7 @@ Control: the source's process ends after `vm arrive` and `vm remove`.
 import sys
 import time
 
-from rig import CONTROL, main, until
-
-
-QUIET = """
-import socket, sys
-peer = socket.create_connection((sys.argv[1], 7000))
-peer.send(b"hello"), peer.recv(5)
-print("connected", flush=True)
-input()
-try:
-    peer.send(b"hello")
-    print("result", peer.recv(5))
-except OSError as error:
-    print("result", error)
-"""
+from rig import CONTROL, QUIET, main, until
 
 
 def case(rig):

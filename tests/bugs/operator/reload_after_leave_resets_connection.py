@@ -7,9 +7,7 @@ stalls for 5 s, the bytes are lost and both ends get ECONNRESET, although the ag
 Control: no reload after the leave.
 """
 
-import time
-
-from rig import CONTROL, NEARWIRE, main, until
+from rig import CONTROL, NEARWIRE, cat_gets_all, main
 
 
 def case(rig):
@@ -20,16 +18,7 @@ def case(rig):
     host.ask("agent", "leave")
     if not CONTROL:
         host.ask("agent", "reload")
-    time.sleep(2)
-    began = time.monotonic()
-    hold.tell()
-    time.sleep(0.3)
-    feed.tell()
-    until(lambda: hold.process.poll() is not None, 15)
-    time.sleep(0.2)
-    print("expected: cat prints first;second; at once")
-    print(f"came:     {hold.lines[2:]} after {time.monotonic() - began:.1f} s, and the writer {feed.lines}")
-    return hold.lines[2:] == ["first;second;"]
+    return cat_gets_all(hold, feed)
 
 
 main(case)

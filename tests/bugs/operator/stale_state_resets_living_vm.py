@@ -12,17 +12,13 @@ Control: the file system has room.
 import sys
 import time
 
-from rig import CONTROL, main, sh
+from rig import CONTROL, QUIET, main, sh
 
 
 def case(rig):
     from_backup = sys.argv[1:] == ["backup"]
     host = rig.host()
-    disk = host.state.parent / "disk"
-    disk.mkdir()
-    sh("mount", "-t", "tmpfs", "-o", "size=4m", "tmpfs", disk)
-    rig.mounts.append(disk)
-    host.state = disk / "state"
+    disk = host.keep_state_on_disk("4m")
     host.start()
     web, db = rig.vm("web", "10.77.0.11"), rig.vm("db", "10.77.0.12")
     first = rig.anchor()
@@ -56,16 +52,4 @@ def case(rig):
     return client.is_talking() and results[1] == "result b'hello'"
 
 
-QUIET = """
-import socket, sys
-peer = socket.create_connection((sys.argv[1], 7000))
-peer.send(b"hello"), peer.recv(5)
-print("connected", flush=True)
-input()
-try:
-    peer.send(b"hello")
-    print("result", peer.recv(5))
-except OSError as error:
-    print("result", error)
-"""
 main(case)

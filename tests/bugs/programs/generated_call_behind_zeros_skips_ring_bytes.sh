@@ -4,19 +4,9 @@
 # reports a clean end of file.
 #
 # `control` puts the stub at the start of the page.
-# shellcheck source=lab.sh
-. "$(dirname "$0")/lab.sh"
+# shellcheck source=tail.sh
+. "$(dirname "$0")/tail.sh"
 
-cat >server.py <<'END'
-import socket
-listener = socket.create_server(("", 7000)); listener.settimeout(20)
-open("up", "w").close()
-for _ in range(2):
-    s = listener.accept()[0]
-    for _ in range(3000): s.sendall(s.recv(1))
-    s.sendall(b"x" * 1000)
-    s.close()
-END
 cat >client.c <<'END'
 #include <arpa/inet.h>
 #include <stdio.h>
@@ -40,7 +30,5 @@ int main(int count, char **arguments) {
 }
 END
 gcc -w -DCONTROL=$control client.c -o client || exit 2
-("$nw" lab exec vm0 -- python3 server.py &) 2>/dev/null
-for _ in $(seq 100); do [ -e up ] && break; sleep 0.1; done
-compare ./client "$("$nw" lab addr vm0)"
+compare ./client "$PEER"
 exit $result
