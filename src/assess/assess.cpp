@@ -108,6 +108,8 @@ class Peers {
       for (const sockets::Flow& flow : ever_vaguer(end.latest.flow))
         by_flow_.emplace(key_of(end, flow), &end);
     }
+    // A server's own firewall may have redirected the port that its client dialled.
+    for (const auto& [cookie, end] : record.ends) by_flow_.emplace(key_of(end, end.latest.translated), &end);
   }
 
   // A connection may close between the readings of its two places. Another end at the peer's port, or else at

@@ -143,6 +143,12 @@ class Network {
     for (const control::Enrolment& each : control::read_enrolments(state_folder_)) {
       if (each.network == name_ && !valid.contains(each.holder)) remove(each.holder);
     }
+    // The agent keeps its VMs even if the state folder is emptied.
+    attempt(false, [&] {
+      for (const std::string holder : agent().call("recall_holders", {{"network", name_}})) {
+        if (!valid.contains(holder)) remove(holder);
+      }
+    });
   }
 
   void report_readiness() const {

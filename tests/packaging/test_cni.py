@@ -125,6 +125,17 @@ def test_a_pod_is_still_known_once_the_state_folder_has_been_emptied(host, call)
     assert names_of(host) == []
 
 
+def test_gc_needs_no_files(host):
+    host.start_agent()
+    (kept, _), _ = host.attach("kept"), host.attach("forgotten")
+    other = host.netns("other")
+    host.plugin("ADD", other, host.chained(host.bridge(other), name="elsewhere"))
+    empty_state_folder(host)
+    valid = {"cni.dev/valid-attachments": [{"containerID": kept.name, "ifname": "eth0"}]}
+    host.plugin("GC", host.host, host.chained(cniVersion="1.1.0", **valid))
+    assert names_of(host) == [f"{kept.name}/eth0", f"{other.name}/eth0"]
+
+
 def test_del_ends_a_restarted_container_whose_file_is_from_a_backup(host):
     host.start_agent()
     first, second = host.netns("first"), host.netns("second")

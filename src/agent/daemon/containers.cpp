@@ -46,6 +46,16 @@ std::vector<Enrolment> Containers::enrolled_with(const std::string& holder, uint
   return {};
 }
 
+std::vector<std::string> Containers::holders_on(const std::string& network) const {
+  std::vector<std::string> holders;
+  for (const auto& [name, member] : registry_.members()) {
+    for (const Enrolment& each : member.enrolments) {
+      if (each.network == network) holders.push_back(each.holder);
+    }
+  }
+  return holders;
+}
+
 bool Containers::has_outlived_holder(const std::string& name) const {
   const auto found = registry_.members().find(name);
   return found != registry_.members().end() && !found->second.enrolments.empty() &&

@@ -15,6 +15,7 @@ class Containers {
   // A container that started while no agent ran may have chosen the name of another VM. This gives the name
   // that its own VM has, or would get.
   [[nodiscard]] std::string name_of(const std::string& chosen, uint64_t netns_cookie) const;
+  [[nodiscard]] std::vector<std::string> holders_on(const std::string& network) const;
   // Whether the VM of that name has enrolments, and none whose holder has the name.
   [[nodiscard]] bool has_outlived_holder(const std::string& name) const;
   // The agent's copy of the enrolments of the namespace's VM, or if that is 0 of the holder's.

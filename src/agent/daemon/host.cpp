@@ -346,6 +346,7 @@ json Host::obey(const std::string& command, const json& request) {
   }
   if (command == "note_enrolments")
     return registry_.note_enrolments(name(), request.at("enrolments")), json::object();
+  if (command == "recall_holders") return containers_.holders_on(request.at("network"));
   if (command == "recall_enrolments")
     return containers_.enrolled_with(request.at("holder"), request.value("netns_cookie", uint64_t{0}));
   if (command == "remove") {
