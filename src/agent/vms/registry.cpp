@@ -218,7 +218,7 @@ void Registry::restore(const VmRecord& record, Netns netns) {
   member.run = record.run_in_fleet();
   member.enrolments = record.enrolments;
   member.vm->discovered = record.discovered;
-  member.vm->departed = record.departed;
+  member.vm->departed = member.has_stored_departure = record.departed;
   member.vm->destination = record.destination;
   if (!record.departed) member.door = try_door(*member.vm);
   older_namespaces_.erase(member.vm->netns.inode);
@@ -564,7 +564,10 @@ void Registry::depart(const std::string& name, const std::string& destination, c
   const auto began = Clock::now();
   Vm& leaving = vm(name);
   Member& member = members_.at(name);
-  if (leaving.departed && !member.is_sealing && leaving.destination == destination) return done({});
+  const bool is_in_doubt = std::exchange(member.has_stored_departure, false) && leaving.departed;
+  if (is_in_doubt) member.swept = false;
+  if (leaving.departed && !member.is_sealing && member.swept && leaving.destination == destination)
+    return done({});
   // Each guest that the seal wakes would otherwise take the CPU, and lengthen the pause.
   hurry(rota_.loop());
   const bool was_here = !std::exchange(leaving.departed, true);
@@ -572,7 +575,7 @@ void Registry::depart(const std::string& name, const std::string& destination, c
   leaving.destination = destination;
   close(member);
   publish_addresses();
-  if (was_here && !member.swept) start_sweep(member);
+  if ((was_here || is_in_doubt) && !member.swept) start_sweep(member);
   finish_departure(name, began, done);
 }
 

@@ -29,7 +29,8 @@ class Registry {
     uint64_t admission =
         0;  // differs each time that the fleet is told that the VM is here. 0: it is about to be
     std::shared_ptr<Door> parting_door{};  // for hand-backs, while it runs here as a departed VM
-    bool announced = false;                // this worker has told the fleet that the VM is here
+    bool has_stored_departure = false;  // only the records say that it was sealed, and they may be a backup
+    bool announced = false;             // this worker has told the fleet that the VM is here
     std::vector<control::Enrolment> enrolments{};
     // Once it has been removed: the processes that may still need its parting door, and the end of the last.
     std::vector<std::shared_ptr<const Process>> stragglers{};
