@@ -1,6 +1,7 @@
 """Unchanged images under Debian's containerd, with nearwire-runc as its runtime."""
 
 import json
+from pathlib import Path
 
 import pytest
 from container_host import RUNTIME
@@ -25,6 +26,17 @@ def start(host, name, kind, *arguments):
     options = ["--rm", "--read-only", "--cni", "--cgroup", f"{host.cgroup}/{name}"]
     container = [image(kind), name, "/program", *arguments]
     return host.start("ctr", "run", "--runc-binary", RUNTIME, *options, *container)
+
+
+@pytest.mark.parametrize("key", ["runc", '"runc"', "'runc'"])
+def test_the_charts_script_adds_its_runtime_once_however_runc_is_spelt(host, key):
+    script = Path(__file__).resolve().parents[2] / "packaging/kubernetes/chart/files/configure-containerd"
+    config = host.folder / "config.toml"
+    table = f'[plugins."io.containerd.grpc.v1.cri".containerd.runtimes.{key}]'
+    config.write_text(f'version = 2\n{table}\nruntime_type = "io.containerd.runc.v2"\n')
+    for _ in range(2):
+        host.run("sh", script, config, RUNTIME, "true")
+    assert config.read_text().count(f'BinaryName = "{RUNTIME}"') == 1
 
 
 @pytest.mark.parametrize("with_plugin", [False, True])

@@ -23,6 +23,7 @@ metricsPort: 0
 
 node:
   # Where each node keeps the files that its pods use. They stay there after an uninstall.
+  # If you change it later, also change BinaryName of the runtime nearwire in each node's containerd.
   folder: /opt/nearwire
   # Whether to add the runtime to containerd's configuration, and to restart containerd once for that.
   configureContainerd: true
