@@ -15,6 +15,7 @@
 #include "base/mounts.hpp"
 #include "base/paths.hpp"
 #include "control/client.hpp"
+#include "control/places.hpp"
 #include "doctor/probes.hpp"
 
 namespace nearwire::doctor {
@@ -84,8 +85,13 @@ std::string check_descriptors() {
   return at_least("the hard limit on open files", limit.rlim_max, kEnoughDescriptors);
 }
 
-std::string check_configuration(const std::string& file) {
-  const agent::Settings settings = agent::load_settings({"", file, {}});
+std::string check_configuration(const std::string& file, const std::vector<std::filesystem::path>& folders) {
+  // The machine's agent may have been started with a file or overrides of its own, as the chart's is.
+  const bool is_machines = file.empty() && folders.size() == 1 &&
+                           folders[0] == control::kMachineStateFolder &&
+                           control::has_running_agent(folders[0]);
+  const agent::Settings settings =
+      is_machines ? agent::settings_on_disk(folders[0]) : agent::load_settings({"", file, {}});
   const fleet::FleetIdentity identity(agent::configure(settings).fleet());
   if (identity.alone) return "valid; with no fleet.listen, crashes on other hosts go unnoticed";
   agent::require_own_address(identity.self.endpoint.text());
@@ -165,7 +171,7 @@ std::vector<Check> checks(const std::string& config_file, const std::vector<std:
       {"mappings", kWarning, false,
        [] { return at_least("vm.max_map_count", sysctl("vm.max_map_count"), kEnoughMappings); },
        "Run sysctl -w vm.max_map_count=65530."},
-      {"configuration", kFailed, true, [=] { return check_configuration(config_file); },
+      {"configuration", kFailed, true, [=] { return check_configuration(config_file, folders); },
        "Correct that, then run nearwire agent reload. See nearwire-agent.toml(5)."},
       {"agent", kWarning, true, [=] { return check_agents(folders); },
        "Run systemctl start nearwire. Until then all connections use TCP."},

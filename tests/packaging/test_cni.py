@@ -168,6 +168,32 @@ def test_a_container_that_was_removed_by_command_stays_removed(host, migrates):
     wait_until(lambda: len(names_of(host)) == 2, "the return of both")
 
 
+def test_a_container_that_has_migrated_back_is_one_again(host):
+    host.start_agent()
+    (pod, _), (other, _) = host.attach("pod"), host.attach("other")
+    name = f"{pod.name}/eth0"
+
+    def names_after_undoing_a_leave():
+        host.ask("agent", "leave")
+        host.ask("agent", "leave", "--undo")
+        wait_until(lambda: names_of(host), "the return")
+        return names_of(host)
+
+    def migrate_away():
+        host.ask("vm", "depart", name)
+        host.ask("vm", "remove", name)
+
+    def migrate_away_and_back():
+        migrate_away()
+        host.ask("vm", "arrive", name, "--netns", pod, "--tenant", "shop")
+
+    migrate_away_and_back()
+    assert names_after_undoing_a_leave() == [f"{other.name}/eth0", name]
+    migrate_away_and_back()
+    migrate_away()
+    assert names_after_undoing_a_leave() == [f"{other.name}/eth0"]
+
+
 def test_undoing_a_leave_needs_no_files_and_spares_what_has_been_deleted(host):
     host.start_agent()
     (kept, _), (deleted, _) = host.attach("kept"), host.attach("deleted")

@@ -65,15 +65,16 @@ bool Containers::has_outlived_holder(const std::string& name) const {
 void Containers::note_removal(const std::string& name) {
   const auto found = registry_.members().find(name);
   if (found == registry_.members().end() || found->second.enrolments.empty()) return;
-  const Enrolment& enrolment = found->second.enrolments.front();
-  std::erase_if(removed_, [&](const Enrolment& each) {
-    return each.netns_cookie == enrolment.netns_cookie || !control::is_alive(each);
-  });
-  removed_.push_back(enrolment);
+  std::erase_if(removed_, std::not_fn(control::is_alive));
+  std::ranges::copy(found->second.enrolments, std::back_inserter(removed_));
 }
 
-void Containers::note_return(uint64_t netns_cookie) {
-  std::erase_if(removed_, [&](const Enrolment& each) { return each.netns_cookie == netns_cookie; });
+std::vector<Enrolment> Containers::forget_removal(uint64_t netns_cookie) {
+  const auto is_its = [&](const Enrolment& each) { return each.netns_cookie == netns_cookie; };
+  std::vector<Enrolment> enrolments;
+  std::ranges::copy_if(removed_, std::back_inserter(enrolments), is_its);
+  std::erase_if(removed_, is_its);
+  return enrolments;
 }
 
 void Containers::catch_up(const std::vector<Enrolment>& all) {

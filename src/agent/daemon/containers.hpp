@@ -24,8 +24,8 @@ class Containers {
 
   // Before a command removes the VM, which may be a container that runs on elsewhere.
   void note_removal(const std::string& name);
-  // Before a runtime adds the container.
-  void note_return(uint64_t netns_cookie);
+  // Lets the container's files count again. Returns the enrolments that it had at its removal, if any.
+  std::vector<control::Enrolment> forget_removal(uint64_t netns_cookie);
 
   // Takes in the state folder's enrolments, as a worker starts or a leave is undone.
   void catch_up(const std::vector<control::Enrolment>& all);

@@ -88,6 +88,8 @@ Host::Host(asio::io_context& loop, const Briefing& briefing, const Configuration
            int totals_file, int fleet_file, Handlers handlers)
     : loop_(loop),
       state_folder_(briefing.invocation.state_folder),
+      invocation_(json(briefing.invocation).dump(-1, ' ', false, json::error_handler_t::replace)),
+      addresses_(configuration.addresses()),
       settings_(configuration.settings),
       restarts_(briefing.restarts),
       handlers_(std::move(handlers)),
@@ -123,11 +125,18 @@ Host::Host(asio::io_context& loop, const Briefing& briefing, const Configuration
   });
   meter_.follow_registry();
   apply_adjustments();
-  disk_.replace_file(state_folder_ / kInvocationFileName,
-                     json(briefing.invocation).dump(-1, ' ', false, json::error_handler_t::replace));
-  if (const std::string addresses = configuration.addresses(); !addresses.empty())
-    disk_.replace_file(state_folder_ / kAddressesFileName, addresses);
+  publish_configuration();
   if (!records_.adjustments.has_left) find_vms();
+}
+
+void Host::publish_configuration() {
+  disk_.replace_file(state_folder_ / kInvocationFileName, invocation_);
+  if (!addresses_.empty()) disk_.replace_file(state_folder_ / kAddressesFileName, addresses_);
+}
+
+void Host::refill_folder() {
+  save();
+  publish_configuration();
 }
 
 void Host::find_vms() {
@@ -324,7 +333,7 @@ json Host::obey(const std::string& command, const json& request) {
       return {{"incarnation", registry_.roll_back_departure(name())}};
     }
     const auto entrance = command == "add" ? Registry::Entrance::kAdded : Registry::Entrance::kArrived;
-    if (request.contains("container")) containers_.note_return(request["container"]);
+    if (request.contains("container")) containers_.forget_removal(request["container"]);
     // Its file registers it when the leave is undone.
     if (records_.adjustments.has_left && request.contains("container") &&
         !registry_.members().contains(name()))
@@ -341,6 +350,8 @@ json Host::obey(const std::string& command, const json& request) {
     }
     containers_.make_way_for(spec);
     const uint64_t incarnation = registry_.admit(spec, entrance);
+    if (auto earlier = containers_.forget_removal(registry_.vm(spec.name).netns.cookie); !earlier.empty())
+      registry_.note_enrolments(spec.name, std::move(earlier));
     if (request.contains("enrolments")) registry_.note_enrolments(spec.name, request["enrolments"]);
     return {{"incarnation", incarnation}, {"departed", registry_.vm(spec.name).departed}};
   }

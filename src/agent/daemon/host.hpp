@@ -40,6 +40,8 @@ class Host {
   uint64_t take_command_count() { return std::exchange(commands_, 0); }
 
   void save();
+  // Writes all the agent's files, for a state folder that has been emptied.
+  void refill_folder();
   // Takes in what the state folder was too slow to give when the worker started.
   void catch_up_with_disk();
   void open_missing_doors() { registry_.open_missing_doors(); }
@@ -58,6 +60,7 @@ class Host {
   void once_saved(std::function<void(const std::string& error)> then);
   void list_connections(const std::string& name, const Respond& respond);
   nlohmann::json obey(const std::string& command, const nlohmann::json& request);
+  void publish_configuration();
   void find_vms();
   void admit_waiting_containers();
   void leave(bool on);
@@ -67,6 +70,8 @@ class Host {
 
   asio::io_context& loop_;
   std::filesystem::path state_folder_;
+  std::string invocation_;  // the texts of two files there
+  std::string addresses_;
   Settings settings_;
   uint64_t restarts_;
   Handlers handlers_;

@@ -51,7 +51,7 @@ struct Records {
   std::vector<UnseenDeath> unseen_deaths;
   std::vector<VmRecord> released;
   std::set<uint64_t> crashed_namespaces{};  // the cookies of discovered ones, until they are registered again
-  // One enrolment of each container that was removed by command. Its files no longer register it.
+  // The enrolments of each container that was removed by command. Its files no longer register it.
   std::vector<control::Enrolment> removed_containers{};
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Records, vms, adjustments, lease_key, unseen_deaths, released,

@@ -53,7 +53,7 @@ class Worker {
     control_.emplace(loop_, std::filesystem::path(briefing.invocation.state_folder) / control::kSocketName,
                      std::move(control_socket),
                      Server::Protocol{"\n", true, std::bind_front(&Host::answer, &host_), Host::refusal},
-                     [this] { host_.save(); });
+                     [this] { host_.refill_folder(); });
   }
 
   [[noreturn]] void run() {
