@@ -10,6 +10,6 @@ end of file.
 **Fix.** A child that has waited long for a lock or a turn looks whether its parent lives, and exits if not. The parent's call never returned, so that is as if
 it had died just before. Taking the lock over would leave the child working on what the dead thread had half done.
 
-That look missed [two kinds of end](spawned_child_misses_parents_end.md), and has been replaced.
+That look missed [two kinds of end](spawned_child_misses_parents_end.md), and is now only the second choice.
 
 **Test.** `tests/bugs/record/killed_spawner_leaves_hung_child.py`

@@ -10,6 +10,7 @@ child was in a new PID namespace, or a third thread had executed a program.
 **Fix.** For the time of the `vfork`, the parent's thread names a futex as the one that it is about to take, in its list of robust futexes. The kernel marks that as the thread dies, in the memory that
 the child shares. `set_tid_address` would do that too, but must be undone by a call after the `vfork`, when another thread may have installed a filter that kills for it.
 
-**Cost.** One to three more system calls for each spawn. The child can still hang if the thread holds a robust mutex as it spawns, or a filter refuses `get_robust_list`.
+**Cost.** Two to five more system calls for each spawn. If the thread holds a robust mutex as it spawns, or a filter refuses `get_robust_list`, the child
+[goes by the id as before](robust_mutex_holder_leaves_hung_child.md).
 
 **Test.** `tests/bugs/record/spawned_child_misses_parents_end.py`

@@ -5,12 +5,14 @@
 #include "guest/sys/fault_signals.hpp"
 #include "guest/sys/front.hpp"
 #include "guest/sys/kernel.hpp"
+#include "guest/sys/proc.hpp"
 
 namespace nearwire::guest {
 
 // A list that is in use, or is no list any more, is left alone.
 void ParentsLife::begin_to_show() {
   futex_ = sys(SYS_gettid);
+  process_ = sys(SYS_getpid);
   list_ = nullptr;
   robust_list_head* list = nullptr;
   size_t size = 0;
@@ -30,6 +32,12 @@ void ParentsLife::begin_to_show() {
 
 void ParentsLife::stop_showing() {
   if (list_ != nullptr) std::exchange(list_, nullptr)->list_op_pending = nullptr;
+}
+
+// With no list, the id must do. In a new PID namespace the child sees no parent.
+bool ParentsLife::is_over() const {
+  if (list_ != nullptr) return (futex_ & FUTEX_OWNER_DIED) != 0;
+  return sys(SYS_getppid) != 0 && !is_alive(process_);
 }
 
 void exit_if_orphaned() {

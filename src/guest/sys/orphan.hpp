@@ -17,10 +17,11 @@ class ParentsLife {
   void begin_to_show();
   void stop_showing();
 
-  [[nodiscard]] bool is_over() const { return (futex_ & FUTEX_OWNER_DIED) != 0; }
+  [[nodiscard]] bool is_over() const;
 
  private:
   volatile uint32_t futex_;
+  uint32_t process_;
   robust_list_head* list_;     // the thread's, while it names the futex
   robust_list_head own_list_;  // for a thread that has none
 };
