@@ -1,5 +1,7 @@
 """Code that is made at run time misses no byte, and the usual generators keep rings. See generated.c."""
 
+import subprocess
+
 import pytest
 from harness import PYTHON, TEST_BIN
 
@@ -85,6 +87,18 @@ os.setuid({user})
 """
     used = ring_bytes(PYTHON, "-c", change + SCRIPT, "callback", "after")
     assert used > 2000 if keeps_rings else used == 0
+
+
+def test_a_callback_needs_no_file_of_a_program_that_has_changed_its_user(ring_bytes, folder):
+    library = folder / "closed.so"
+    subprocess.run(["cc", "-shared", "-xc", "/dev/null", "-o", library], check=True)
+    library.chmod(0o700)
+    start = f"""import ctypes, os
+ctypes.CDLL("{library}")
+first = ctypes.CFUNCTYPE(ctypes.c_int)(int)
+os.setuid(65534)
+"""
+    assert ring_bytes(PYTHON, "-c", start + SCRIPT, "callback", "after") > 2000
 
 
 def test_many_earlier_patterns_and_callbacks_keep_rings(ring_bytes):

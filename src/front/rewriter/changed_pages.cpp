@@ -7,18 +7,6 @@
 namespace nearwire::front {
 namespace {
 
-// This list is open to a process that has changed its user, but the kernel walks all memory to make it.
-bool has_any_changed_code() {
-  bool is_code = false;
-  for (Lines lines("/proc/self/smaps"); lines.next();) {
-    std::string_view rest = lines.text();
-    const std::string_view name = take_until(rest, " ");
-    if (!name.ends_with(':')) is_code = (MapsLine(lines.text()).protection & PROT_EXEC) != 0;
-    if (is_code && (name == "Anonymous:" || name == "Swap:") && !rest.ends_with(" 0 kB")) return true;
-  }
-  return false;
-}
-
 // Whether `test(stored, mapped)` holds for each part of the pages.
 template <typename Test>
 bool holds_against_file(Code pages, int file, uint64_t offset, Test test) {
@@ -53,18 +41,39 @@ bool is_as_in_file(Code pages, int file, uint64_t offset) {
                             [](Code stored, Code mapped) { return std::ranges::equal(stored, mapped); });
 }
 
-EarlierChanges::EarlierChanges() : may_be_anywhere_(!map_.can_be_read() && has_any_changed_code()) {}
+// smaps is open to a process that has changed its user, but the kernel walks all memory to make it.
+EarlierChanges::EarlierChanges() {
+  if (map_.can_be_read()) return;
+  Code code;
+  for (Lines lines("/proc/self/smaps"); lines.next();) {
+    std::string_view rest = lines.text();
+    const std::string_view name = take_until(rest, " ");
+    if (!name.ends_with(':')) {
+      const MapsLine line(lines.text());
+      code = (line.protection & PROT_EXEC) != 0 ? line.pages() : Code();
+    }
+    if (code.empty() || (name != "Anonymous:" && name != "Swap:") || rest.ends_with(" 0 kB")) continue;
+    if (count_ < std::size(mappings_)) mappings_[count_++] = code;
+    Code& last = mappings_[count_ - 1];
+    last = Code(last.data(), code.data() + code.size());
+    code = {};
+  }
+}
 
 bool EarlierChanges::add_call_to(Code code, const char* path, uint64_t offset) const {
   const size_t before = reinterpret_cast<uintptr_t>(code.data()) % kPage;
   const Code pages(code.data() - before, page_up(before + code.size()));
-  const auto gains_call = [&](Code part) {
-    return !holds_against_file(part, OpenFile(path).descriptor(), offset + (part.data() - code.data()),
-                               gains_no_call);
-  };
-  if (!map_.can_be_read()) return may_be_anywhere_ && gains_call(pages);
   bool is_found = false;
-  map_.for_each(PageMap::Kind::kChanged, pages, [&](Code part) { is_found = is_found || gains_call(part); });
+  const auto compare = [&](Code part) {
+    is_found = is_found || !holds_against_file(part, OpenFile(path).descriptor(),
+                                               offset + (part.data() - code.data()), gains_no_call);
+  };
+  if (map_.can_be_read()) map_.for_each(PageMap::Kind::kChanged, pages, compare);
+  for (const Code mapping : std::span(mappings_, count_)) {
+    const uint8_t* begin = std::max(mapping.data(), pages.data());
+    const uint8_t* end = std::min(mapping.data() + mapping.size(), pages.data() + pages.size());
+    if (begin < end) compare({begin, end});
+  }
   return is_found;
 }
 

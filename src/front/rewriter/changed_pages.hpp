@@ -64,7 +64,9 @@ class EarlierChanges {
 
  private:
   PageMap map_;
-  bool may_be_anywhere_;
+  // Without the map: the executable mappings that have such pages. The last grows to hold any further ones.
+  Code mappings_[32];
+  size_t count_ = 0;
 };
 
 }  // namespace nearwire::front
