@@ -1,0 +1,30 @@
+# The tests that changed for 0.4.0: a fourth check
+
+A model that did not write the change read each changed or deleted line in `tests` and `tools/chaos`, from commit 4fa5591 to 8424ee0, and compared moved code with its original.
+Where something was run, the finding says so. Tests that were only added, or only lost the mark of an open bug, are not listed.
+
+The rules and the four verdicts are those of [the first check](changed-tests-0.4.0.md). **One time limit was loosened, in scripts that are newer than 4fa5591.**
+
+## Checks, limits and timing that changed
+
+| Test | Change | Finding |
+|---|---|---|
+| `dup2_races_guests_new_descriptor.py` | It no longer tries again after `EBUSY`, and has a second 4 s with 64 acceptors. The open copy, `dup2_beside_busy_acceptors_gives_ebusy.py`, is deleted. | **As strict,** and as its first form. Its first 4 s are the deleted script's case. At 4fa5591 it failed 1 run of 5 on 3 busy cores, so one pass proves little. |
+| `die_on_unread_bytes` in `endings.cpp` | It waits for a free chunk in the pool before its 6-byte write. | **As strict.** The old one demanded a ring for a write to a full pool, which by design spills. The write, its demand for a ring and the checks of the reset stay, and the pool must now get room. |
+| `record/idle_helpers.py`, for three scripts | A program has 140 s to answer in place of 20 s, because waits for a frozen agent are counted in naps and stretch on busy cores. | **Loosened,** in time only. The scripts judge whether the connection survives, and those checks stay. But 20 s was also their only bound on a wait that the manual gives as 5 s. |
+| `Simulation::silence` | The dead VM's host also says that nothing of it remains. | **As strict.** The agent now sends that word. No seed or rule was removed, and six seeds were added. The simulation never says that bytes or a link remain there, so only the scripts test those. |
+| `Recovery.AChannelThatIsLeftToAChildInTheMiddleOfASweepIsFound` | It reads the process's id from another field. | **As strict.** |
+
+## Moved code and new options
+
+| Tests | Change | Finding |
+|---|---|---|
+| 18 scripts of `bugs/hands`, and `roles.py` | Shared programs moved to `parts.py`, `sandbox.py` and `main_thread.py`. | **As strict.** The bodies are the same. |
+| 10 of `bugs/containers` | Programs moved to `traffic.py`. | **As strict.** The shared reader takes a new socket for each try to connect, and the echo prints a line that is not judged. |
+| 7 of `bugs/operator` | A program, a disk and a verdict moved to `rig.py`. | **As strict.** The sizes, sleeps and limits are the same. |
+| 6 of `bugs/fleet`, and `hosts.py` | Set-ups and cases moved to four modules. A queue can be filled at once. | **As strict.** The firewall's rule and the limit of 2 s are the same, and the option is off for the old scripts. |
+| 5 of `bugs/programs` | They use the server of `tail.sh`. | **As strict.** It sends the same bytes. It waits 60 s for a client in place of 20 s, but each run still has 10 s. |
+| 3 of `bugs/guards` | Bodies moved to `idle_loop.py` and `crowd.py`. | **As strict.** `idle_epoll_loop_keeps_unused_channel.py` still exits with 1 on 0.3.0. |
+| 3 of `bugs/record` | Bodies moved to `worker_kills.py`, `taking.py` and `served.py`. | **As strict.** `agent_killed_in_hand_back_without_note.py` exits with 1 at 4fa5591. |
+| `threads/rig.py`, `shared_write.py` | They have options for two new scripts. | **As strict.** They are off for the old ones. `write_under_way_hides_reset_from_outside_reader.py` exits with 1 at 4fa5591. |
+| `test_agent_networks.py`, `ring_counts.cpp` | A firewall's set-up and a search of the mappings became functions. | **As strict.** |
