@@ -322,6 +322,10 @@ void hand_back(Socket& socket, HandBackPatience& patience) {
   if (!try_hand_back(socket, patience) && !leave_to_other_holders(socket)) drop_connection(socket);
 }
 
+void hand_back_or_reset(Socket& socket, HandBackPatience& patience) {
+  if (!try_hand_back(socket, patience)) drop_connection(socket);
+}
+
 void hand_back_for_set(Socket& socket, HandBackPatience& patience) {
   if (socket.holders.may_have_outsider(socket.descriptor)) return hand_back(socket, patience);
   try_hand_back(socket, patience);

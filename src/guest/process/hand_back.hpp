@@ -31,6 +31,8 @@ bool is_agent_there();
 bool try_hand_back(Socket& socket, HandBackPatience& patience);
 // The same, but then the socket fails visibly: in this process alone, if others hold it and can go on.
 void hand_back(Socket& socket, HandBackPatience& patience);
+// For a socket that an epoll set would go on waiting for: a failure resets the connection.
+void hand_back_or_reset(Socket& socket, HandBackPatience& patience);
 // For another user of an epoll set in which the socket has a watch. If this fails, every holder still reports
 // and reads its saved bytes. So only a socket that has changed hands, and may have a holder with no watch,
 // fails.
