@@ -293,9 +293,10 @@ void use_shared_set(EpollSet& set) {
     listen_for_seals();
   }
   if (must_hand_back) hand_back_sockets([&](Socket& socket) { return may_be_watched_in(set, socket); });
-  if (!has_missed_changes) return;
-  hand_back_sockets([](Socket& socket) { return may_share_bytes(socket) && has_buffered(socket); });
-  handle_agent_notices();  // which gives the old watches to the kernel
+  if (has_missed_changes)
+    hand_back_sockets([](Socket& socket) { return may_share_bytes(socket) && has_buffered(socket); });
+  if (must_hand_back || has_missed_changes)
+    handle_agent_notices();  // which gives the old watches to the kernel
 }
 
 size_t find_others_unread(EpollSet& set, std::span<epoll_event> unread) {

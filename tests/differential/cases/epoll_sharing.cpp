@@ -102,6 +102,14 @@ CASE(SharedEpoll, ChildArmsAOneShotAgain) {
   EXPECT_EQ(wait_for(epoll), Found{});
 }
 
+HEAVY_CASE(SharedEpoll, OneShotOnOldBytesFiresInOneProcess) {
+  const int epoll = set_with(b, EPOLLIN | EPOLLONESHOT, 7);
+  put(a, "hello");
+  EXPECT_EQ(exit_status(in_child([&] { EXPECT_EQ(wait_for(epoll), readable(7)); })), 0);
+  EXPECT_EQ(wait_for(epoll), Found{});
+  EXPECT_TAKES(b, "hello");
+}
+
 CASE(SharedEpoll, AnotherProgramGetsTheDataAndNothingElse) {
   const int epoll = set_with(b, EPOLLIN, 7);
   EXPECT_EQ(meanwhile([&] { return wait_for(epoll, -1).size(); }, [&] { put(a, "hello"); }), 1);
