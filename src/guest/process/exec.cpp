@@ -149,7 +149,7 @@ class Departure {
       const Locked locked(process_lock);
       if (!is_a(File::Kind::kEpoll, descriptor)) return;
       set = &as_set(*file_at(descriptor));
-      lend_set(*set, owe_hand_back);
+      lend_set(*set, owe_hand_back_for_set);
     }
     find_others_unread(*set, {});
   }

@@ -218,13 +218,14 @@ bool may_share_bytes(const Socket& socket) {
 
 // With no lock held.
 template <typename Test>
-void hand_back_sockets(Test is_needed) {
+void hand_back_sockets(void (*hand_back)(Socket&, HandBackPatience&), Test is_needed) {
+  HandBackPatience patience;
   for (Socket& socket : sockets) {
     File* file = socket.kind == File::Kind::kSocket && !kernel_tells_all(socket)
                      ? acquire(File::Kind::kSocket, socket.descriptor)
                      : nullptr;
     if (file == nullptr) continue;
-    if (is_needed(static_cast<Socket&>(*file))) set_help.hand_back(static_cast<Socket&>(*file));
+    if (is_needed(static_cast<Socket&>(*file))) hand_back(static_cast<Socket&>(*file), patience);
     release(*file);
   }
 }
@@ -292,11 +293,14 @@ void use_shared_set(EpollSet& set) {
     choose_path(set);
     listen_for_seals();
   }
-  if (must_hand_back) hand_back_sockets([&](Socket& socket) { return may_be_watched_in(set, socket); });
+  if (must_hand_back)
+    hand_back_sockets(set_help.hand_back_watched,
+                      [&](Socket& socket) { return may_be_watched_in(set, socket); });
   if (has_missed_changes)
-    hand_back_sockets([](Socket& socket) { return may_share_bytes(socket) && has_buffered(socket); });
-  if (must_hand_back || has_missed_changes)
-    handle_agent_notices();  // which gives the old watches to the kernel
+    hand_back_sockets(set_help.hand_back,
+                      [](Socket& socket) { return may_share_bytes(socket) && has_buffered(socket); });
+  // That gives the old watches to the kernel.
+  if (must_hand_back || has_missed_changes) handle_agent_notices();
 }
 
 size_t find_others_unread(EpollSet& set, std::span<epoll_event> unread) {
@@ -349,7 +353,7 @@ void serve_other_users(EpollSet& set, Socket& socket) {
     const Locked watched(socket.watches_lock);
     is_unheard = is_unheard || is_used_elsewhere(socket);
   }
-  if (is_unheard) set_help.hand_back(socket);
+  if (HandBackPatience patience; is_unheard) set_help.hand_back(socket, patience);
 }
 
 void stop_sharing(EpollSet& set) {

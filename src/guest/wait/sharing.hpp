@@ -18,6 +18,7 @@
 
 #include <span>
 
+#include "guest/socket/rebuilding.hpp"
 #include "guest/wait/epoll.hpp"
 
 namespace nearwire::guest {
@@ -25,7 +26,9 @@ namespace nearwire::guest {
 // What this folder needs of the one above it, which fills it in when the guest starts. With no lock held.
 struct SetHelp {
   // Ends the socket's rings, and puts its unread bytes in the kernel's queue.
-  void (*hand_back)(Socket& socket);
+  void (*hand_back)(Socket& socket, HandBackPatience& patience);
+  // The same if each relative that holds it has a watch, so that a failure need not cost the connection.
+  void (*hand_back_watched)(Socket& socket, HandBackPatience& patience);
   // Seals the rings that the process `holder` has in the set, without its help. Returns a file with an
   // epoll_event for each registration whose ring has bytes unread, or -1.
   int (*end_holders_rings)(int set, uint32_t holder);
