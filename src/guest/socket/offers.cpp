@@ -278,12 +278,22 @@ Socket* offered_socket(uint64_t token) {
                                                                                              : nullptr;
 }
 
+// Such a connection meets no new firewall when its VM migrates.
+bool is_within_vm(int descriptor) {
+  wire::Endpoint own{};
+  wire::Endpoint peer{};
+  return read_endpoint(SYS_getsockname, descriptor, own) &&
+         read_endpoint(SYS_getpeername, descriptor, peer) &&
+         std::ranges::equal(own.address, peer.address,
+                            [](uint8_t one, uint8_t other) { return one == other; });
+}
+
 // No migration is over so soon.
 void ask_for_probe_if_quiet(const Socket& socket) {
   constexpr uint32_t kQuietMilliseconds = 10;
   tcp_info info{};
   if (socket.holders.dials() && get_option(socket.descriptor, IPPROTO_TCP, TCP_INFO, info) &&
-      info.tcpi_last_data_sent >= kQuietMilliseconds)
+      info.tcpi_last_data_sent >= kQuietMilliseconds && !is_within_vm(socket.descriptor))
     send_to_agent(wire::Probe{.side = socket.side, .slot = socket.slot_index, .channel = socket.mapping->id});
 }
 
