@@ -11,6 +11,6 @@ whether or not that child ever used the set.
 **Fix.** The change does so only if another process uses the set. One that begins to use it later sees that it has missed a change, and then makes the hand-back itself.
 Asking who holds the socket was the first idea, but a server's other threads make their changes while the child still lives.
 
-A program that gets the set through `exec`, without the socket, hears of such bytes only after the holder's next call on the set.
+The price is paid by [a later user that lacks the socket](child_without_socket_misses_event.md).
 
 **Test.** `tests/bugs/record/epoll_ctl_after_fork_resets_without_agent.py`. The case `SharedEpoll.ChildFindsWhatItsParentChangedBeforeItsFirstWait` covers the later user.

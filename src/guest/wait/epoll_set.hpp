@@ -151,7 +151,8 @@ bool may_be_registered(const Watch& watch);
 // With process_lock. Whether another process may wait on the set, and so would miss ring bytes.
 bool has_other_user(EpollSet& set);
 void stop_sharing(EpollSet& set);
-// With no lock held. Gives the socket to the kernel if another process would miss its ring's bytes.
+// With no lock held. Each gives the socket to the kernel if another process would miss its ring's bytes.
+void before_adding(EpollSet& set, Socket& socket);
 void serve_other_users(EpollSet& set, Socket& socket);
 
 // ---- set_sleep.cpp, for poll. With no lock held

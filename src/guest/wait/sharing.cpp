@@ -216,6 +216,14 @@ bool may_share_bytes(const Socket& socket) {
   return !socket.is(State::kRing) && socket.holders.may_be_shared();
 }
 
+// With no lock held, for saved bytes that another holder has taken.
+void drop_old_copy(Socket& socket, HandBackPatience& /*patience*/) {
+  const InTurn turn(socket, socket.in.turn);
+  if (SavedBytes* saved = socket.saved.load())
+    SavedBytes::Turn{*saved, socket.descriptor};  // which catches up
+  post_news(socket, SocketNews::kUnsettled);
+}
+
 // With no lock held.
 template <typename Test>
 void hand_back_sockets(void (*hand_back)(Socket&, HandBackPatience&), Test is_needed) {
@@ -299,8 +307,11 @@ void use_shared_set(EpollSet& set) {
   if (has_missed_changes)
     hand_back_sockets(set_help.hand_back,
                       [](Socket& socket) { return may_share_bytes(socket) && has_buffered(socket); });
-  // That gives the old watches to the kernel.
-  if (must_hand_back || has_missed_changes) handle_agent_notices();
+  // A user that has come and gone may have handed bytes back, and then spent or removed their registration.
+  hand_back_sockets(drop_old_copy, [](Socket& socket) {
+    return socket.is(State::kSaved) && socket.watches != nullptr && !has_buffered(socket);
+  });
+  handle_agent_notices();  // which gives the old watches to the kernel
 }
 
 size_t find_others_unread(EpollSet& set, std::span<epoll_event> unread) {
@@ -341,6 +352,14 @@ void check_registrations(Socket& socket) {
   for_each_set([&](EpollSet& set) {
     if (set.shared != nullptr && set.sharing.differs) bar_from_rings(socket, wire::Reason::kShared);
   });
+}
+
+// A hand-back makes the socket look closed for a moment, and another user would have no watch to hide that.
+void before_adding(EpollSet& set, Socket& socket) {
+  if (kernel_tells_all(socket) || !has_buffered(socket)) return;
+  if (const Locked locked(process_lock); !has_other_user(set)) return;
+  HandBackPatience patience;
+  set_help.hand_back(socket, patience);
 }
 
 // A relative has no watch for the change. One that has yet to use the set sees to that when it does.

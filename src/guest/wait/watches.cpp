@@ -330,6 +330,7 @@ bool prepare(EpollSet& set, Socket& socket, uint32_t events) {
 }
 
 Controlled control_socket(EpollSet& set, Socket& socket, const Call& call, const epoll_event& wanted) {
+  if (set.shared != nullptr && static_cast<int>(call.arg[1]) == EPOLL_CTL_ADD) before_adding(set, socket);
   bool may_hear = set.shared == nullptr && set.watches == nullptr && is_ready_for(set, socket, wanted.events);
   const bool is_prepared =
       may_hear || kernel_tells_all(socket) || static_cast<int>(call.arg[1]) == EPOLL_CTL_DEL;

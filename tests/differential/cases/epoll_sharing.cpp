@@ -110,6 +110,32 @@ HEAVY_CASE(SharedEpoll, OneShotOnOldBytesFiresInOneProcess) {
   EXPECT_TAKES(b, "hello");
 }
 
+HEAVY_CASE(SharedEpoll, SocketThatAChildHasRemovedIsNotReported) {
+  const int epoll = set_with(b, EPOLLIN, 7);
+  put(a, "hello");
+  EXPECT_EQ(exit_status(in_child([&] { EXPECT_GIVES(control(epoll, EPOLL_CTL_DEL, b, 0, 0), 0); })), 0);
+  EXPECT_EQ(wait_for(epoll), Found{});
+  EXPECT_TAKES(b, "hello");
+}
+
+HUGE_CASE(SharedEpoll, SleeperSeesOnlyTheBytesOfASocketThatIsAdded) {
+  for (int round = 0; round < 20; ++round) {
+    const Pair pair = new_pair();
+    const int epoll = epoll_create1(0);
+    const Pair gate = unix_pair();
+    EXPECT_SENDS(write(pair.a, "hello", 5), 5);
+    const pid_t child = in_child([&] {
+      EXPECT_EQ(wait_for(epoll), Found{});
+      put_at_once(gate.b, "x");
+      EXPECT_EQ(wait_for(epoll, 20'000), readable(7));
+    });
+    EXPECT_TAKES(gate.a, "x");
+    EXPECT_GIVES(control(epoll, EPOLL_CTL_ADD, pair.b, EPOLLIN, 7), 0);
+    EXPECT_EQ(exit_status(child), 0);
+    EXPECT_TAKES(pair.b, "hello");
+  }
+}
+
 CASE(SharedEpoll, AnotherProgramGetsTheDataAndNothingElse) {
   const int epoll = set_with(b, EPOLLIN, 7);
   EXPECT_EQ(meanwhile([&] { return wait_for(epoll, -1).size(); }, [&] { put(a, "hello"); }), 1);
