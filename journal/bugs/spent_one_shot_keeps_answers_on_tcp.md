@@ -7,6 +7,6 @@
 **Cause.** The JVM waits for a connect with `EPOLLOUT | EPOLLONESHOT`, and leaves the fired registration in its set. A one-shot that was armed on TCP stays the
 kernel's until it is armed again, and each such watch kept the incoming ring shut.
 
-**Fix.** It does so only if it asks for bytes. Of the tester's 19 MiB of answers, 6 KiB now come over TCP.
+**Fix.** One that asks for room and no bytes, on a socket that has room, no longer does. [A wider rule was wrong](armed_one_shot_sees_hand_back_as_hang_up.md). Of the tester's 19 MiB of answers, 6 KiB now come over TCP.
 
 **Test.** `tests/bugs/threads/spent_one_shot_keeps_answers_on_tcp.py`.

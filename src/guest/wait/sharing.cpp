@@ -1,6 +1,7 @@
 #include "guest/wait/sharing.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include "guest/link/notices.hpp"
 #include "guest/link/sleep.hpp"
@@ -216,11 +217,26 @@ bool may_share_bytes(const Socket& socket) {
   return !socket.is(State::kRing) && socket.holders.may_be_shared();
 }
 
+// Whether a relative may have changed the socket's registration. True if that cannot be found out.
+bool may_be_in_changed_set(const Socket& socket) {
+  struct stat inode {};
+  bool is_listed = socket.watches != nullptr || sys(SYS_fstat, socket.descriptor, &inode) != 0;
+  const auto match = [&](std::string_view line) {
+    const auto listed = wire::parse_registration(line);
+    is_listed |= listed && listed->inode == inode.st_ino;
+  };
+  const Locked locked(process_lock);
+  for_each_set([&](const EpollSet& set) {
+    if (!is_listed && set.descriptor >= 0 && has_changed_elsewhere(set) && !for_each_registration(set, match))
+      is_listed = true;
+  });
+  return is_listed;
+}
+
 // With no lock held, for saved bytes that another holder has taken.
 void drop_old_copy(Socket& socket, HandBackPatience& /*patience*/) {
   const InTurn turn(socket, socket.in.turn);
-  if (SavedBytes* saved = socket.saved.load())
-    SavedBytes::Turn{*saved, socket.descriptor};  // which catches up
+  const SavedBytes::Turn caught_up(socket.saved.load(), socket.descriptor);
   post_news(socket, SocketNews::kUnsettled);
 }
 
@@ -305,8 +321,9 @@ void use_shared_set(EpollSet& set) {
     hand_back_sockets(set_help.hand_back_watched,
                       [&](Socket& socket) { return may_be_watched_in(set, socket); });
   if (has_missed_changes)
-    hand_back_sockets(set_help.hand_back,
-                      [](Socket& socket) { return may_share_bytes(socket) && has_buffered(socket); });
+    hand_back_sockets(set_help.hand_back, [](Socket& socket) {
+      return may_share_bytes(socket) && has_buffered(socket) && may_be_in_changed_set(socket);
+    });
   // A user that has come and gone may have handed bytes back, and then spent or removed their registration.
   hand_back_sockets(drop_old_copy, [](Socket& socket) {
     return socket.is(State::kSaved) && socket.watches != nullptr && !has_buffered(socket);

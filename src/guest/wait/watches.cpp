@@ -208,15 +208,21 @@ bool has_missed_arrivals(const Watch& watch, const Socket& socket) {
   return (watch.events & kReadable) != 0 && missed > 0 && missed < channel::kPositionMask / 2;
 }
 
+// A one-shot that waited for a connect or for room may never be armed again. While it has yet to fire, the
+// kernel would report a hand-back to it as a hang-up.
+bool is_spent(const Watch& watch, const Socket& socket) {
+  return watch.shot == Shot::kUnknown && (watch.events & kReadable) == 0 && socket.slot.load() != nullptr &&
+         (poll_now(socket.descriptor, watch.events & kWritable) & kWritable) != 0;
+}
+
 // Gives the watch to the guest or to the kernel, as its socket now requires. `may_hear` is false if its ring
 // must stay shut in any case. Returns whether the watch has news.
 bool choose_reporter(Watch& watch, Socket& socket, bool may_hear) {
   const bool hears = may_hear && watch.shot != Shot::kUnknown &&
                      is_ready_for(*watch.set, socket, watch.events) &&
                      (watch.is_guests || count_guests_twins(watch) < kMostTwins);
-  // A one-shot that waited for a connect or for room may never be armed again, and asks nothing of bytes.
-  const bool ignores_bytes = watch.shot == Shot::kUnknown && (watch.events & kReadable) == 0;
-  hears ? scan_slot(*watch.set, *socket.mapping, socket.slot_index) : keep_ring_shut(watch, !ignores_bytes);
+  hears ? scan_slot(*watch.set, *socket.mapping, socket.slot_index)
+        : keep_ring_shut(watch, !is_spent(watch, socket));
   const bool knows_more = socket.path == Path::kRing ? has_buffered(socket) : !kernel_tells_all(socket);
   // The kernel would still report an error on a one-shot that only the guest has fired, or that it has shown
   // already.
