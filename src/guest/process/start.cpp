@@ -28,7 +28,7 @@ void start(char** environment) {
     if (equal(*entry, "NEARWIRE_EAGER=wait")) eager = every_call_waits = true;
     if (equal(*entry, "NEARWIRE_SPIN=0")) spinning_is_allowed = false;
   }
-  set_help = {hand_back, hand_back_for_set, end_holders_rings_in_set};
+  set_help = {hand_back_or_reset, hand_back_for_set, end_holders_rings_in_set};
   adopt_inherited_sockets();
 }
 

@@ -25,7 +25,8 @@ namespace nearwire::guest {
 
 // What this folder needs of the one above it, which fills it in when the guest starts. With no lock held.
 struct SetHelp {
-  // Ends the socket's rings, and puts its unread bytes in the kernel's queue.
+  // Ends the socket's rings, and puts its unread bytes in the kernel's queue. A failure resets the
+  // connection.
   void (*hand_back)(Socket& socket, HandBackPatience& patience);
   // The same if each relative that holds it has a watch, so that a failure need not cost the connection.
   void (*hand_back_watched)(Socket& socket, HandBackPatience& patience);
