@@ -28,3 +28,13 @@ The rules and the four verdicts are those of [the first check](changed-tests-0.4
 | 3 of `bugs/record` | Bodies moved to `worker_kills.py`, `taking.py` and `served.py`. | **As strict.** `agent_killed_in_hand_back_without_note.py` exits with 1 at 4fa5591. |
 | `threads/rig.py`, `shared_write.py` | They have options for two new scripts. | **As strict.** They are off for the old ones. `write_under_way_hides_reset_from_outside_reader.py` exits with 1 at 4fa5591. |
 | `test_agent_networks.py`, `ring_counts.cpp` | A firewall's set-up and a search of the mappings became functions. | **As strict.** |
+
+## The checker's own changes
+
+Another model read these, and did not run them.
+
+| Test | Change | Finding |
+|---|---|---|
+| `call_outside_the_searched_code_skips_ring_bytes.sh`, `own_code.sh` | The open script shows two other cases. | **As strict.** Its old cases, `constant_as_linked` and `code early`, must now pass in two new scripts. The mark needs only one of the two new cases to fail, as before. |
+| `killed_spawner_leaves_hung_child.py`, `tracing.py` | The body is in `orphans.py`, and `kill_vfork_child` is split. | **As strict.** The stops, their order, the 10 s and the verdict are the same. |
+| `test_generated_code.py` | `socket` is imported after the early use. Its new test of earlier changes expects rings for `cc` and a jump, and TCP for `0f05`. | **As strict.** No bar changed, and the early cases now come before the first trigger. The new test checks only the path; `call_written_before_first_socket_skips_ring_bytes.sh` checks the bytes. |
