@@ -1,6 +1,6 @@
 # The tests that changed for 0.4.0: a fourth check
 
-A model that did not write the change read each changed or deleted line in `tests` and `tools/chaos`, from commit 4fa5591 to 8424ee0, and compared moved code with its original.
+A model that did not write the change read each changed or deleted line in `tests` and `tools/chaos`, from commit 4fa5591 to c9ec4ac, and compared moved code with its original.
 Where something was run, the finding says so. Tests that were only added, or only lost the mark of an open bug, are not listed.
 
 The rules and the four verdicts are those of [the first check](changed-tests-0.4.0.md). **One time limit was loosened, in scripts that are newer than 4fa5591.**

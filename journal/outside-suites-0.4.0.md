@@ -30,6 +30,8 @@ Each suite ran once more in the same way, on 3 cores of a busy machine. We left 
 Redis's failure is "Diskless load swapdb (async_loading): new database is exposed after swapping". The test closes a replica's link, and asks the replica at once whether the link is up.
 Redis's commit 5f69ce0d8 quotes the same failure, and mends it as a race in the test. But Nearwire can widen that race, as 0.3.0 can: [an end of file is reported after later bytes](bugs/end_of_file_is_reported_out_of_order.md).
 
+After three more changes to the rewriter, all three ran again at 0ac126b. Each gave the same results as plain TCP, and Redis had no failure that time.
+
 The 42 older cases ran at 4fa5591 and at accfc1b, and 40 passed each time, **`ordinary-calls` among them**. `frozen_agent_crash_news` fails as under 0.3.0.
 
 The other was `host_crash_many_connections`, which wants 120,000 errors within 2 s. On those cores 0.3.0 misses that too. In six alternating runs at a load average of 70,
