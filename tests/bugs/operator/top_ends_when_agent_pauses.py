@@ -25,10 +25,16 @@ def case(rig):
         top.lines.clear()
         return until(lambda: top.said("{") or top.process.poll() is not None, 20) and top.process.poll() is None
 
-    def send(number):
-        return lambda: [os.kill(pid, number) for pid in (host.agent.pid, worker)]
+    def pause():
+        os.kill(host.agent.pid, signal.SIGSTOP)
+        os.waitpid(host.agent.pid, os.WUNTRACED)
+        os.kill(worker, signal.SIGSTOP)
 
-    came = outlasts(send(signal.SIGSTOP), send(signal.SIGCONT)) and outlasts(host.stop, host.start)
+    def resume():
+        # A supervisor that is running kills a stopped worker.
+        os.kill(worker, signal.SIGCONT), os.kill(host.agent.pid, signal.SIGCONT)
+
+    came = outlasts(pause, resume) and outlasts(host.stop, host.start)
     print("expected: further screens\ncame:    ", top.lines[-1:] if came else f"status {top.process.poll()}")
     return came
 
