@@ -16,8 +16,14 @@ Addresses present_in(const Vm& vm) {
   return sockets::addresses_of_netns(vm.netns.descriptor.get(), sockets::Reach::kAny);
 }
 
+// A DEL takes its link, and a process its path. A namespace that someone else made shows nothing of an end.
+bool would_show_its_end(const Enrolment& enrolment) {
+  return !enrolment.network.empty() || enrolment.vm.netns.starts_with("/proc/");
+}
+
 bool is_still_attached(const VmRecord& container) try {
-  if (container.enrolments.empty() || !std::ranges::all_of(container.enrolments, control::is_alive))
+  if (container.enrolments.empty() || !std::ranges::all_of(container.enrolments, would_show_its_end) ||
+      !std::ranges::all_of(container.enrolments, control::is_alive))
     return false;
   const base::Descriptor netns = sockets::open_netns(container.spec.netns);
   return without(container.spec.addresses, sockets::addresses_of_netns(netns.get(), sockets::Reach::kAny))

@@ -1,0 +1,13 @@
+#!/usr/bin/python3
+"""A container in a lasting namespace is deleted during `agent leave`. The undo registers it again, and the namespace's
+next container runs under its name and tenant.
+
+`control` deletes it before the leave.
+"""
+
+from box import NEARWIRE, main, run
+from lasting_namespace import next_container_is_itself
+
+LEAVE = NEARWIRE, "agent", "leave"
+
+main(lambda host: next_container_is_itself(host, lambda: run(*LEAVE), lambda: run(*LEAVE, "--undo")))
