@@ -18,6 +18,11 @@ inline bool kernel_tells_all(const Socket& socket) {
   return socket.path == Path::kDirect;
 }
 
+// A hand-back shows an error or a hang-up for a moment, and leaves the socket as one that has changed hands.
+inline bool may_come_from_hand_back(const Socket& socket, uint32_t events) {
+  return (events & kAlwaysReported) != 0 && socket.slot.load() == nullptr && socket.holders.may_be_shared();
+}
+
 inline bool writes_to_ring(const Socket& socket) {
   channel::Slot* slot = socket.slot.load();
   return slot != nullptr && is_running(socket.outgoing(*slot));

@@ -44,7 +44,7 @@ class KernelEvents {
     written_ = received;
     uint32_t bells = 0;
     MappingSet rung;  // heard last, since that may let go of the lock
-    for (const epoll_event event : std::span(array(), received)) {
+    for (epoll_event event : std::span(array(), received)) {
       if (const Tag tag{event.data.u64}; tag.is_ours()) {
         if (set_.unscanned_count > 0 && tag.index() < kMaxMappings) rung.add(tag.index());
         ++bells;

@@ -181,6 +181,20 @@ bool claims(Watch& watch, uint32_t events) {
   return is_origin(watch, events) || (watch.has_twin && !confirm_twin(watch) && is_origin(watch, events));
 }
 
+// A watch may have become the kernel's since the kernel gave this event, at the end of a hand-back. Brings
+// the event up to date then, and returns true if nothing is left of it.
+[[gnu::cold, gnu::noinline]] bool is_outdated(EpollSet& set, epoll_event& event) {
+  const Watch* watch = set.by_data.chain_of(event.data.u64);
+  while (watch != nullptr && watch->data != event.data.u64) watch = watch->by_data.next;
+  if (watch == nullptr || watch->is_guests || watch->has_twin || (watch->events & EPOLLONESHOT) != 0 ||
+      watch->target == nullptr || watch->target->kind != File::Kind::kSocket || has_changed_elsewhere(set) ||
+      !may_come_from_hand_back(static_cast<Socket&>(*watch->target), event.events))
+    return false;
+  const uint32_t now = poll_now(watch->target->descriptor, watch->events & kEventBits);
+  if (watch->target->descriptor >= 0 && (now & (kAlwaysReported | POLLNVAL)) == 0) event.events = now;
+  return event.events == 0;
+}
+
 }  // namespace
 
 [[gnu::hot, gnu::flatten]] void take_marks(EpollSet& set, std::span<const ScannedWord> words, uint64_t now) {
@@ -258,12 +272,13 @@ void take_marks(EpollSet& set, Mapping& mapping, uint64_t now) {
   return false;
 }
 
-bool absorb(EpollSet& set, const epoll_event& event) {
+bool absorb(EpollSet& set, epoll_event& event) {
   Watch* found = set.by_data.chain_of(event.data.u64);
   for (; found != nullptr && found->is_guests; found = found->by_data.next) {
     if (found->data == event.data.u64 && claims(*found, event.events)) break;
   }
-  if (found == nullptr || !found->is_guests) return false;
+  if (found == nullptr || !found->is_guests)
+    return (event.events & kAlwaysReported) != 0 && is_outdated(set, event);
   Watch& watch = *found;
   if ((event.events & POLLHUP) != 0 && std::exchange(watch.has_shown_reset, false)) return true;
   const bool was_exact = watch.kernel_events == (watch.events | kAlwaysReported);

@@ -64,8 +64,9 @@ inline bool has_reportable(EpollSet& set) {
   return false;
 }
 
-// Takes an event of the kernel's if it is about one of the guest's watches, and lists that watch.
-bool absorb(EpollSet& set, const epoll_event& event);
+// Takes an event of the kernel's if it is about one of the guest's watches, and lists that watch. Also
+// takes or corrects one that a hand-back has caused.
+bool absorb(EpollSet& set, epoll_event& event);
 
 // With the file's watches_lock, and no set's.
 
