@@ -8,7 +8,6 @@ wait must tell of that one, if only by an error, and the other must keep its byt
 import os
 import select
 
-from idle_helpers import ask_patiently
 from pair import CONTROL, End, connect, need_ring_bytes, nw, outcome, run
 
 
@@ -29,7 +28,7 @@ def main():
         need_ring_bytes(b)
     if not CONTROL:
         nw("lab", "pause", "host0")
-    verdict = ask_patiently(b, "childs_verdict(added, other)")
+    verdict = b("childs_verdict(added, other)")
     print("the child", ["is right", "has no event", "lost the other", "has no event, and lost the other"][verdict])
     return verdict != 0
 
