@@ -1,9 +1,29 @@
 #include "guest/socket/rebuilding.hpp"
 
+#include <algorithm>
+
 #include "guest/sys/marks.hpp"
 #include "protocol/wire/messages.hpp"
 
 namespace nearwire::guest {
+namespace {
+
+constexpr int64_t kNap = 5 * kMillisecond;
+
+// On busy cores a nap takes much longer than was asked.
+int64_t cost_of_nap(int64_t began) {
+  return std::clamp(exact_now() - began, kNap, 100 * kMillisecond);
+}
+
+bool nap_from(int64_t& left) {
+  if (left <= 0) return false;
+  const int64_t began = exact_now();
+  nap(kNap);
+  left -= cost_of_nap(began);
+  return true;
+}
+
+}  // namespace
 
 long stamp_on(int descriptor) {
   struct stat inode {};
@@ -77,22 +97,18 @@ void spoil(int descriptor) {
 }
 
 bool HandBackPatience::nap() {
-  if (naps_left_ == 0) return false;
-  --naps_left_;
-  guest::nap(kNapMilliseconds * kMillisecond);
-  return true;
+  return nap_from(left_);
 }
 
 bool HandBackPatience::nap_briefly() {
-  if (brief_naps_left_ == 0) return false;
-  --brief_naps_left_;
-  guest::nap(kNapMilliseconds * kMillisecond);
-  return true;
+  return nap_from(brief_left_);
 }
 
 bool HandBackPatience::await_input(long descriptor) {
-  for (pollfd entry{static_cast<int>(descriptor), POLLIN, 0}; naps_left_ > 0; --naps_left_) {
-    if (sys(SYS_poll, &entry, 1, kNapMilliseconds) > 0) return true;
+  for (pollfd entry{static_cast<int>(descriptor), POLLIN, 0}; left_ > 0;) {
+    const int64_t began = exact_now();
+    if (sys(SYS_poll, &entry, 1, kNap / kMillisecond) > 0) return true;
+    left_ -= cost_of_nap(began);
   }
   return false;
 }

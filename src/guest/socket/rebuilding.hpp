@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "guest/sys/kernel.hpp"
 #include "protocol/wire/positions.hpp"
 
 namespace nearwire::guest {
@@ -44,31 +45,30 @@ void fail_visibly(int descriptor);
 // lose nothing. If there is none, the close is a reset for as long as saved bytes are unread.
 void spoil(int descriptor);
 
-// The time that one of the program's calls may wait for agents. It is counted in naps, so that a paused VM
-// spends none.
+// The time that one of the program's calls may wait for agents. It is spent in naps, each of which
+// counts for 100 ms at most, so that a paused VM spends next to none.
 class HandBackPatience {
  public:
-  explicit HandBackPatience(int seconds = wire::kHandBackPatienceSeconds) : naps_(naps_in(seconds)) {}
+  explicit HandBackPatience(int seconds = wire::kHandBackPatienceSeconds) : whole_(time_for(seconds)) {}
 
   // After a success. Time runs out only on an agent that gets nothing done.
-  void renew() { naps_left_ = naps_; }
+  void renew() { left_ = whole_; }
 
   // Each is false once the time is used up.
   bool nap();
   // For a wait that can do without its answer. Those have one second between them.
   bool nap_briefly();
-  [[nodiscard]] bool has_naps() const { return naps_left_ > 0; }
-  [[nodiscard]] bool has_brief_naps() const { return brief_naps_left_ > 0; }
+  [[nodiscard]] bool has_naps() const { return left_ > 0; }
+  [[nodiscard]] bool has_brief_naps() const { return brief_left_ > 0; }
   bool await_input(long descriptor);
 
  private:
-  static constexpr int kNapMilliseconds = 5;
-  // A nap takes a little longer than asked.
-  static constexpr int naps_in(int seconds) { return seconds * 1000 / kNapMilliseconds * 9 / 10; }
+  // The work between naps takes a little time too.
+  static constexpr int64_t time_for(int seconds) { return seconds * kSecond * 19 / 20; }
 
-  int naps_;
-  int naps_left_ = naps_;
-  int brief_naps_left_ = naps_in(1);
+  int64_t whole_;
+  int64_t left_ = whole_;
+  int64_t brief_left_ = time_for(1);
 };
 
 // One request. It needs the turn.

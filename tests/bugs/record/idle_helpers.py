@@ -3,12 +3,6 @@
 from pair import CONTROL, End, SetUp, connect, need_ring_bytes, nw
 
 
-def ask_patiently(end, code):
-    """Each wait for the agent is counted in naps, and so takes much longer on busy cores."""
-    end.tell(code), end.is_silent(120)
-    return end.hear()
-
-
 def loses_request(*deeds):
     """The server runs those lines. It has the set `e`, with the connection `c` and a listener `l`."""
     server, client = End("vm0"), End("vm1")
@@ -17,8 +11,8 @@ def loses_request(*deeds):
     client("c.send(b'request')"), need_ring_bytes(server)
     CONTROL or nw("lab", "pause", "host0")
     for deed in deeds:
-        ask_patiently(server, f"{deed}\n0")
-    came = [ask_patiently(server, code) for code in ("e.poll(5) == [(c.fileno(), select.EPOLLIN)]", "c.recv(99)", "c.send(b'reply')")]
+        server(f"{deed}\n0")
+    came = [server(code) for code in ("e.poll(5) == [(c.fileno(), select.EPOLLIN)]", "c.recv(99)", "c.send(b'reply')")]
     print("the server's wait, read and write gave", came)
     if came[1] == "EOF":
         raise SetUp("that is a worse bug than this one")
