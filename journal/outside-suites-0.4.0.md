@@ -32,7 +32,7 @@ Redis's commit 5f69ce0d8 quotes the same failure, and mends it as a race in the 
 
 After three more changes to the rewriter, all three ran again at 0ac126b. Each gave the same results as plain TCP, and Redis had no failure that time.
 
-The 42 older cases ran at 4fa5591 and at accfc1b, and 40 passed each time, **`ordinary-calls` among them**. `frozen_agent_crash_news` fails as under 0.3.0.
+The 42 older cases ran at 4fa5591, accfc1b and 1d31be2, and 40 passed each time, **`ordinary-calls` among them**. `frozen_agent_crash_news` fails as under 0.3.0.
 
 The other was `host_crash_many_connections`, which wants 120,000 errors within 2 s. On those cores 0.3.0 misses that too. In six alternating runs at a load average of 70,
 it took 1.98 to 2.36 s (median 2.22), and accfc1b took 2.13 to 2.44 s (median 2.28). We had no quiet machine to run it on.
