@@ -1,9 +1,9 @@
 # The tests that changed for 0.4.0: a fourth check
 
-A model that did not write the change read each changed or deleted line in `tests` and `tools/chaos`, from commit 4fa5591 to c9ec4ac, and compared moved code with its original.
+A model that did not write the change read each changed or deleted line in `tests` and `tools/chaos`, from commit 4fa5591 to b8ca0a3 and in the fleet's changes that followed it, and compared moved code with its original.
 Where something was run, the finding says so. Tests that were only added, or only lost the mark of an open bug, are not listed.
 
-The rules and the four verdicts are those of [the first check](changed-tests-0.4.0.md). **One time limit was loosened, in scripts that are newer than 4fa5591.**
+The rules and the four verdicts are those of [the first check](changed-tests-0.4.0.md). **One time limit was loosened, and has been put back. No test is left loosened.**
 
 ## Checks, limits and timing that changed
 
@@ -11,7 +11,10 @@ The rules and the four verdicts are those of [the first check](changed-tests-0.4
 |---|---|---|
 | `dup2_races_guests_new_descriptor.py` | It no longer tries again after `EBUSY`, and has a second 4 s with 64 acceptors. The open copy, `dup2_beside_busy_acceptors_gives_ebusy.py`, is deleted. | **As strict,** and as its first form. Its first 4 s are the deleted script's case. At 4fa5591 it failed 1 run of 5 on 3 busy cores, so one pass proves little. |
 | `die_on_unread_bytes` in `endings.cpp` | It waits for a free chunk in the pool before its 6-byte write. | **As strict.** The old one demanded a ring for a write to a full pool, which by design spills. The write, its demand for a ring and the checks of the reset stay, and the pool must now get room. |
-| `record/idle_helpers.py`, for three scripts | A program has 140 s to answer in place of 20 s, because waits for a frozen agent are counted in naps and stretch on busy cores. | **Loosened,** in time only. The scripts judge whether the connection survives, and those checks stay. But 20 s was also their only bound on a wait that the manual gives as 5 s. |
+| `record/idle_helpers.py`, for four new scripts | A program was given 140 s to answer in place of 20 s, because waits for a frozen agent stretched on busy cores. | **Loosened, and taken back.** That was the scripts' only bound on a wait that the manual gives as 5 s. [The wait is fixed](bugs/busy_cores_stretch_wait_for_agent.md), and the limit is 20 s again. |
+| `top_ends_when_agent_pauses.py` | It stops the supervisor before the worker, and resumes them in the other order. | **As strict.** A running supervisor kills a stopped worker, so the old order could test a restart in place of a pause. The limits and the verdict are the same. |
+| `keep_queue` in `fleet/hosts.py` | Both ends of its flow have receive buffers of 8 MiB. | **As strict.** A packet that was dropped there made the queue shallower. Its rate and depth are the same. |
+| `pause_after_migration_without_fleet_resets.py` | The pause lasts 5.5 s in place of 2.5 s, with a reload in it. The exchange just before it is gone. | **As strict.** The first 2.5 s are the old pause. A connection that is lost before it now fails the last exchange. |
 | `Simulation::silence` | The dead VM's host also says that nothing of it remains. | **As strict.** The agent now sends that word. No seed or rule was removed, and six seeds were added. The simulation never says that bytes or a link remain there, so only the scripts test those. |
 | `Recovery.AChannelThatIsLeftToAChildInTheMiddleOfASweepIsFound` | It reads the process's id from another field. | **As strict.** |
 
@@ -27,6 +30,7 @@ The rules and the four verdicts are those of [the first check](changed-tests-0.4
 | 3 of `bugs/guards` | Bodies moved to `idle_loop.py` and `crowd.py`. | **As strict.** `idle_epoll_loop_keeps_unused_channel.py` still exits with 1 on 0.3.0. |
 | 3 of `bugs/record` | Bodies moved to `worker_kills.py`, `taking.py` and `served.py`. | **As strict.** `agent_killed_in_hand_back_without_note.py` exits with 1 at 4fa5591. |
 | `threads/rig.py`, `shared_write.py` | They have options for two new scripts. | **As strict.** They are off for the old ones. `write_under_way_hides_reset_from_outside_reader.py` exits with 1 at 4fa5591. |
+| `armed_one_shot_sees_hand_back_as_hang_up.py` | Its program moved to `watchers.py`. | **As strict.** It has the same rounds and verdict. Its registration now has the descriptor as its data. |
 | `test_agent_networks.py`, `ring_counts.cpp` | A firewall's set-up and a search of the mappings became functions. | **As strict.** |
 
 ## The checker's own changes
