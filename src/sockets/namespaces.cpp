@@ -123,10 +123,28 @@ bool is_behind_proxy(int netns) {
   });
 }
 
+std::map<std::string, uint64_t> packets_sent(int netns) {
+  constexpr int kColumn = 10;
+  const base::NetnsVisit visit(netns);
+  std::ifstream file("/proc/thread-self/net/dev");
+  std::map<std::string, uint64_t> sent;
+  for (std::string line; std::getline(file, line);) {
+    const size_t colon = line.find(':');
+    if (colon == std::string::npos) continue;
+    const size_t name = line.find_first_not_of(' ');
+    std::istringstream figures(line.substr(colon + 1));
+    uint64_t& packets = sent[line.substr(name, colon - name)];
+    for (int column = 0; column < kColumn; ++column) figures >> packets;
+  }
+  sent.erase("lo");
+  return sent;
+}
+
 bool has_bridge(int netns) {
-  return std::ranges::any_of(drivers_of_links(netns), [](const ethtool_drvinfo& each) {
-    return std::string_view(each.driver) == "bridge";
-  });
+  return packets_sent(netns).size() > 1 &&
+         std::ranges::any_of(drivers_of_links(netns), [](const ethtool_drvinfo& each) {
+           return std::string_view(each.driver) == "bridge";
+         });
 }
 
 std::optional<bool> has_carrier(int netns) {

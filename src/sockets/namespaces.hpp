@@ -28,6 +28,9 @@ enum class Reach {
 std::vector<std::string> addresses_of_netns(int netns, Reach reach = Reach::kOtherNamespaces);
 // Those of IPv6. They need not be unique, so they serve for news of a crash and never for pairing.
 std::vector<Address> link_local_addresses(int netns);
+// By each link besides the loopback. Unlike a look at links or addresses, this waits for no lock of the whole
+// machine's, which others can hold for seconds.
+std::map<std::string, uint64_t> packets_sent(int netns);
 // Whether one of its links besides the loopback has a carrier. Nothing if it has no such link.
 std::optional<bool> has_carrier(int netns);
 inline bool is_unplugged(int netns) {

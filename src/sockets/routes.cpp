@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cerrno>
+#include <system_error>
 
 namespace nearwire::sockets {
 namespace {
@@ -20,14 +21,14 @@ nlmsghdr* begin_request(Buffer& buffer, uint16_t type, uint16_t flags, const rtm
   return request;
 }
 
-const nlattr* attribute_of(const nlmsghdr& message, uint16_t type) {
+const nlattr* attribute_of(const nlmsghdr& message, uint16_t type, size_t header = sizeof(rtmsg)) {
   std::pair<uint16_t, const nlattr*> search(type, nullptr);
   const auto keep = [](const nlattr* attribute, void* data) {
     auto& [wanted, found] = *static_cast<decltype(search)*>(data);
     if (mnl_attr_get_type(attribute) == wanted) found = attribute;
     return MNL_CB_OK;
   };
-  mnl_attr_parse(&message, sizeof(rtmsg), keep, &search);
+  mnl_attr_parse(&message, header, keep, &search);
   return search.second;
 }
 
@@ -68,6 +69,37 @@ bool Routes::has_several_hops(const Address& peer) {
     found = attribute_of(route, RTA_MULTIPATH) != nullptr || attribute_of(route, RTA_NH_ID) != nullptr;
   });
   return found;
+}
+
+bool Subnet::contains(const Address& other) const {
+  if (other.family() != address.family()) return false;
+  const size_t first = address.bytes.size() - address.raw_size();
+  for (int bit = 0; bit < prefix; ++bit) {
+    const size_t byte = first + bit / 8;
+    if (((address.bytes.at(byte) ^ other.bytes.at(byte)) & (0x80 >> bit % 8)) != 0) return false;
+  }
+  return true;
+}
+
+std::vector<Subnet> own_subnets(int family) {
+  Buffer buffer{};
+  nlmsghdr* request = mnl_nlmsg_put_header(buffer.data());
+  request->nlmsg_type = RTM_GETADDR;
+  request->nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP;
+  static_cast<ifaddrmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(ifaddrmsg)))->ifa_family = family;
+  std::vector<Subnet> subnets;
+  const auto note = [&](const nlmsghdr& answer) {
+    const auto& header = *static_cast<const ifaddrmsg*>(mnl_nlmsg_get_payload(&answer));
+    const nlattr* own = attribute_of(answer, IFA_LOCAL, sizeof header);
+    if (own == nullptr) own = attribute_of(answer, IFA_ADDRESS, sizeof header);
+    if (own != nullptr && header.ifa_family == family)
+      subnets.push_back({Address::from(family, mnl_attr_get_payload(own)), header.ifa_prefixlen});
+  };
+  // A change of the addresses interrupts the listing.
+  int error = EINTR;
+  while (error == EINTR) error = Netlink(NETLINK_ROUTE).ask(request, request->nlmsg_len, note);
+  if (error != 0) throw std::system_error(error, std::generic_category(), "cannot list addresses");
+  return subnets;
 }
 
 }  // namespace nearwire::sockets

@@ -23,4 +23,14 @@ class Routes {
   std::map<Address, bool> hops_;
 };
 
+struct Subnet {
+  Address address;
+  int prefix = 0;  // in bits, of the address in its own family
+
+  [[nodiscard]] bool contains(const Address& other) const;
+};
+
+// Of the calling thread's links. From Linux 6.9 on this waits for no lock, whereas `getifaddrs` does.
+std::vector<Subnet> own_subnets(int family);
+
 }  // namespace nearwire::sockets

@@ -13,6 +13,7 @@
 #include "base/files.hpp"
 #include "base/netns.hpp"
 #include "protocol/wire/crash_mark.hpp"
+#include "sockets/namespaces.hpp"
 #include "sockets/options.hpp"
 
 namespace nearwire::fleet {
@@ -130,6 +131,26 @@ TEST_F(Sweeps, ACrashedVmLosesItsConnectionsToOthersAndNoOther) {
   territory().silence();
   EXPECT_EQ(send(held.server, "x", 1, MSG_NOSIGNAL), -1);
   EXPECT_EQ(send(inside.server, "x", 1, MSG_NOSIGNAL), 1);
+}
+
+// A look at the carrier can wait seconds for a lock, so it must be left out while packets leave.
+TEST_F(Sweeps, AVmCountsAsUnpluggedOnlyOnceItsQuestionsHaveNotLeft) {
+  start_vm(0);
+  base::write_file("/proc/sys/net/ipv6/conf/default/disable_ipv6", "1");
+  ASSERT_EQ(system("ip link add own up type veth peer name far && ip link set far up && "  // NOLINT
+                   "ip address add 192.0.2.1/24 dev own"),
+            0);
+  const auto is_unplugged = [&] {
+    return territory().list({.everything = true, .peers = {}}, {}).is_unplugged();
+  };
+  SweepOrders ping;
+  ping.pings.push_back(Address::parse("192.0.2.2"));
+  territory().carry_out(ping);
+  while (sockets::packets_sent(base::current_netns().get()).at("own") == 0) std::this_thread::sleep_for(10ms);
+  ASSERT_EQ(system("ip link set far down"), 0);  // NOLINT
+  EXPECT_FALSE(is_unplugged());
+  territory().carry_out(ping);
+  EXPECT_TRUE(is_unplugged());
 }
 
 TEST_F(Sweeps, AfterADeathOnlyTheConnectionsThatStaySilentAreReset) {

@@ -1,24 +1,14 @@
 #include "agent/fleet/strangers.hpp"
 
-#include <ifaddrs.h>
-#include <netinet/in.h>
+#include <algorithm>
 
-#include <cstring>
-#include <memory>
-
-#include "base/error.hpp"
+#include "sockets/routes.hpp"
 
 namespace nearwire::fleet {
 namespace {
 
 // A doubt lasts for an hour, but a peer that has answered for this long is somebody else.
 constexpr Time kLongestDoubt = 10s;
-
-Address address_in(const sockaddr& name) {
-  sockaddr_storage whole{};
-  std::memcpy(&whole, &name, name.sa_family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6));
-  return Endpoint::from(whole).address;
-}
 
 // The last at that address, if a host saw it. One with no version was presumed, or came after the news of a
 // next owner.
@@ -31,21 +21,9 @@ const AddressRecord* witnessed_death(const Directory::Dossier& vm) {
 }  // namespace
 
 bool is_in_private_subnet(const Address& peer, const Address& fleet_address) {
-  ifaddrs* first = nullptr;
-  base::check(getifaddrs(&first), "cannot list addresses");
-  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> list(first, freeifaddrs);
-  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != peer.family()) continue;
-    const auto has = [own = address_in(*entry->ifa_addr),
-                      mask = address_in(*entry->ifa_netmask)](const Address& other) {
-      for (size_t index = 0; index < own.bytes.size(); ++index) {
-        if (((own.bytes.at(index) ^ other.bytes.at(index)) & mask.bytes.at(index)) != 0) return false;
-      }
-      return true;
-    };
-    if (has(peer) && !has(fleet_address)) return true;
-  }
-  return false;
+  return std::ranges::any_of(sockets::own_subnets(peer.family()), [&](const sockets::Subnet& subnet) {
+    return subnet.contains(peer) && !subnet.contains(fleet_address);
+  });
 }
 
 std::set<AddressKey> Strangers::with_aliases(std::set<AddressKey> peers) const {

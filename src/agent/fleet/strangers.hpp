@@ -13,7 +13,7 @@
 namespace nearwire::fleet {
 
 // True if the calling thread's namespace has a subnet with `peer` in it that other hosts are not reached by,
-// such as its containers' bridge. It may wait for a lock of the whole machine's.
+// such as its containers' bridge. Before Linux 6.9 it may wait for a lock of the whole machine's.
 bool is_in_private_subnet(const Address& peer, const Address& fleet_address);
 
 class Strangers {

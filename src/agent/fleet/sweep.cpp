@@ -231,17 +231,15 @@ void SweepPlanner::note_elders(Hearing& hearing) {
 }
 
 // Its kernel may have bytes left, which a paused VM cannot ask for. The reply says whether it can, and shows
-// how far a queue has let the questions through. A look at the VM's own link takes a lock of the whole
-// machine's, which an error does not wait for if the reply rules that out in time.
+// how far a queue has let the questions through.
 void SweepPlanner::ask_dead_vms_host(const Address& peer, Hearing& hearing, SweepOrders& orders) {
   using enum SocketQuery::State;
   Ruling& ruling = hearing.ruling;
   const bool is_early = hearing.now < hearing.open.noted + kAskingASuccessor;
-  const bool awaits_reply = is_early && ruling.remains == kRemainsUnknown;
   if ((is_early && ruling.remains != kNothingRemains) || ruling.answered_until != kForever)
     orders.for_node.push_back({.state = kAskedOfRemains, .flow = {{}, {peer, 0}}, .asked = hearing.now});
   const bool may_deliver = ruling.remains >= kLinkRemains && hearing.now < hearing.open.death + kLongestDrain;
-  if (may_deliver || (awaits_reply && hearing.now >= ruling.settled_at))
+  if (may_deliver || (is_early && ruling.remains == kRemainsUnknown))
     ruling.needs_link = ruling.rests_on_asking = true;
 }
 

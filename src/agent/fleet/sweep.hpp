@@ -62,7 +62,7 @@ struct SocketListing {
   std::vector<ListedSocket> sockets;
   std::map<Address, Time> ping_answers;  // each peer that has answered a ping, and the earliest time of that
   std::map<Address, Time> ping_questions{};  // when the last of those pings left
-  std::function<bool()> is_unplugged{};      // no link of the VM's has a carrier, as in a pause
+  std::function<bool()> is_unplugged{};      // the last questions found no link with a carrier
 };
 
 enum class SocketVerdict { kKeep, kChallenge, kReset };

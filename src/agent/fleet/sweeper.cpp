@@ -165,12 +165,17 @@ class Sweeper::SweepingThread {
     bool are_all = false;
     try {
       if (!is_hosts_) common_->pass_on(name_, tenant_, territory_.silence(spare, &had));
-      tell_of_remains(territory_.remains());
+      if (!territory_.has_bytes_left()) tell_of_remains(SocketQuery::State::kLinkRemains);
       are_all = !is_hosts_ && territory_.shows_every_connection();
     } catch (const std::exception& error) {
       log::warning("connections_not_reset", {{"vm", name_}, {"error", error.what()}});
     }
     common_->dead.add(had, are_all, steady_now());
+    try {
+      if (!territory_.has_carrier()) tell_of_remains(SocketQuery::State::kNothingRemains);
+    } catch (const std::exception& error) {
+      log::warning("connections_not_checked", {{"vm", name_}, {"error", error.what()}});
+    }
   }
 
   void sweep() {

@@ -118,11 +118,16 @@ SocketListing Territory::list(const SweepPlanner::SweepScope& scope, const Redir
     socket.peer = socket.beyond.remote.address;
   }
   listing.is_unplugged = [this, known = std::optional<bool>()]() mutable {
-    if (!known) known = sockets::is_unplugged(netns_.get());
+    if (!known) known = were_questions_stopped();
     return *known;
   };
   listing.lag = steady_now() - listing.began;
   return listing;
+}
+
+// An error must not wait for a look at the carrier, so that is left out if any packet has gone.
+bool Territory::were_questions_stopped() const {
+  return sent_ && sent_ == sockets::packets_sent(netns_.get()) && sockets::is_unplugged(netns_.get());
 }
 
 size_t Territory::carry_out(const SweepOrders& orders) {
@@ -181,10 +186,12 @@ bool Territory::shows_every_connection() const {
          !sockets::has_bridge(netns_.get());
 }
 
-SocketQuery::State Territory::remains() {
-  using enum SocketQuery::State;
-  if (sockets::has_carrier(netns_.get()) != true) return kNothingRemains;
-  return std::ranges::any_of(table_.list({}, steady_now()), delivers) ? kBytesRemain : kLinkRemains;
+bool Territory::has_bytes_left() {
+  return std::ranges::any_of(table_.list({}, steady_now()), delivers);
+}
+
+bool Territory::has_carrier() const {
+  return sockets::has_carrier(netns_.get()) == true;
 }
 
 std::vector<SocketQuery> Territory::queries_about(const SweepOrders& orders, Time now) {
@@ -261,6 +268,7 @@ void Territory::set_crash_mark() {
 }
 
 void Territory::send_packets(const SweepOrders& orders) {
+  sent_ = sockets::packets_sent(netns_.get());
   const base::NetnsVisit visit(netns_.get());
   sockets::Injectors injectors;
   sockets::Proxies proxies;

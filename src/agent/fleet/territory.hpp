@@ -29,16 +29,21 @@ class Territory {
                                    std::vector<DeadConnections::Beginnings>* had = nullptr);
   // False if some may end beyond its sockets, or have gone with a reset that its peer never got.
   [[nodiscard]] bool shows_every_connection() const;
-  // After `silence`, what its kernel can still deliver.
-  SocketQuery::State remains();
+  // After `silence`, whether its kernel has bytes to deliver, and whether it can.
+  bool has_bytes_left();
+  [[nodiscard]] bool has_carrier() const;
   // Each of these leaves out what it cannot tell now.
   std::vector<SocketQuery> queries_about(const SweepOrders& orders, Time now);
   std::vector<SocketQuery> replies_to(std::vector<SocketQuery> queries);
   // Closes what only sweeps need.
-  void rest() { pingers_.clear(); }
+  void rest() {
+    pingers_.clear();
+    sent_.reset();
+  }
   [[nodiscard]] const SocketTable& table() const { return table_; }
 
  private:
+  [[nodiscard]] bool were_questions_stopped() const;
   void set_crash_mark();
   void send_packets(const SweepOrders& orders);
 
@@ -47,6 +52,7 @@ class Territory {
   sockets::Services services_;
   std::map<int, sockets::EchoSocket> pingers_;  // by address family
   Time pings_read_ = kNever;
+  std::optional<std::map<std::string, uint64_t>> sent_;  // by its links, before the last questions
   std::string ping_payload_;  // random, so that the answers to the VM's own pings are not mistaken for these
   bool is_marked_ = false;
 };
