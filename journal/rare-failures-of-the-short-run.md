@@ -14,11 +14,11 @@ A model looped the run of `tests/chaos/test_chaos.py` to trace two rare failures
 would stay away from 142 about one time in five. Six commits have changed the fleet's code since 9ec756b, and one of them, a4ff37b,
 cured false resets. Nothing shows that this was one of those.
 
-**The late errors** came after 2.02 to 2.03 s, to four ends. They are not fixed. A VM crashed as it arrived on a host that was split
+**The late errors** came after 2.02 to 2.03 s, to four ends. A VM crashed as it arrived on a host that was split
 from its source, and that lost 17% of its frames. The source removed the VM 0.59 s after the crash. The partner left the source
 at 1.41 s, and the next host reset its connections at 1.76 s. But by then a second migration had paused it, for 383 ms.
 
 The logs show why no host reset them sooner. The source reset its other VMs' connections at 1.41 s, and the partner had departed 3 ms before. It reached the next host at 1.44 s, and
 had to ask there for 0.1 s. That host's reset was logged 0.2 s later than that, as was one on a third host. By then the partner had been frozen for 0.13 s.
-Five runs shared six cores, and that migration took 383 ms with no blackout, so the likely cause of those 0.2 s is the wait for a core or for the kernel's lock on links. That is not proved.
-An error that is due at 1.4 s leaves 0.6 s for such pauses, and nothing was changed.
+The likely cause of those 0.2 s is [the kernel's lock on links](the-lock-on-links.md), which sweeps no longer wait for. The record cannot prove that.
+An error that is due at 1.4 s still leaves only 0.6 s for such pauses.

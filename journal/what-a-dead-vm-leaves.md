@@ -19,7 +19,7 @@ That replaced a narrower rule for containers. It is not waited for if the host h
 | Spare every paused partner | Its error would be late after every plain crash |
 | The host tells the partners unasked | One lost datagram, or the partner's migration or new agent, would cost the bytes |
 | Put it in the death's record | The record leaves before the host has looked, and a second version could outrank a next owner |
-| Look at the partner's link first, and ask only if it is down | That look takes the kernel's lock on links, which every plain crash's error would then wait for |
+| Ask only if the partner is paused | The reply is needed for a queue and a cut as well |
 
 **Wrong guess.** We first waited for the host's answer for as long as it showed any sign of life. Two hosts that reach each other only through others may never exchange one.
 That made 27 more of 80,000 schedules late, and failed three tests. A queue's answers come late but do come, hence the 1.4 s.

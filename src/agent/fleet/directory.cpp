@@ -71,6 +71,15 @@ void Directory::give_up_for_dead(const Resident& vm, Time since) {
   conclude(vm, VmFate::kDead, since, kVanished);
 }
 
+void Directory::revise(const AddressKey& key, VmFate fate, Time now) {
+  AddressRecord record = *find(key);
+  ++record.version;
+  record.fate = fate;
+  record.since = now;
+  record.anchor = {};
+  store(record, true, now);
+}
+
 void Directory::merge(const AddressRecord& record, Time now) {
   const auto found = dossiers_.find(record.key);
   const AddressRecord* known = found == dossiers_.end() ? nullptr : &found->second.record;

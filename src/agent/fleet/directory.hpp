@@ -82,6 +82,8 @@ class Directory {
   // An anchor of kExited goes into the record.
   void end(const Resident& vm, VmFate fate, Time since);
   void give_up_for_dead(const Resident& vm, Time since);
+  // Changes the fate of a VM that has left. Only for a host with no fleet: it could outrank the VM's arrival.
+  void revise(const AddressKey& key, VmFate fate, Time now);
 
   void merge(const AddressRecord& record, Time now);
   // These two take effect if `record` is the VM's latest, and last until a later one comes.

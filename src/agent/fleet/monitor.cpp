@@ -28,6 +28,8 @@ namespace {
 
 // The thread does little, and its deadlines must hold on a host whose VMs use every core.
 constexpr int kNiceness = -20;
+// How long a host answers for a VM that has left it, if no other announces the arrival.
+constexpr Time kUnclaimed = 60s;
 constexpr Time kLongestFlush = 200ms;
 // Of VMs and addresses. Past it, listing all of each VM's sockets costs less than naming the addresses.
 constexpr size_t kMostSuspectedPairs = 50000;
@@ -178,6 +180,8 @@ class CrashMonitor::Workings {
     const std::lock_guard lock(mutex_);
     const auto removed = vms_.extract(name);
     if (!removed && exit == Exit::kCrashed && left_.contains(name)) {
+      for (const AddressKey& key : let_go(left_.at(name)))
+        node_.directory().revise(key, VmFate::kDead, steady_now());
       for (const AddressRecord& record : hosted(left_.at(name))) node_.process_ended(record, steady_now());
       commit();
     }
@@ -200,6 +204,7 @@ class CrashMonitor::Workings {
       node_.directory().end(vm.resident, VmFate::kDead, steady_now());
     } else if (exit == Exit::kEnded) {
       for (const AddressRecord& record : hosted(vm.resident)) node_.process_ended(record, steady_now());
+      if (identity_.alone) left_[name] = vm.resident;
     } else if (!vm.departed || identity_.alone) {
       node_.directory().end(vm.resident, VmFate::kRemoved, steady_now());
     } else {
@@ -306,6 +311,28 @@ class CrashMonitor::Workings {
       }
     }
     return records;
+  }
+
+  // With no fleet, its addresses that have left this host and are not known to be dead.
+  std::vector<AddressKey> let_go(const Resident& vm) {
+    std::vector<AddressKey> keys;
+    std::ranges::copy_if(vm.keys, std::back_inserter(keys), [&](const AddressKey& key) {
+      const AddressRecord* known = node_.directory().find(key);
+      return identity_.alone && known != nullptr && known->incarnation == vm.incarnation &&
+             (known->fate == VmFate::kRemoved || known->anchor == kVanished);
+    });
+    return keys;
+  }
+
+  // With no fleet nobody can announce a migrated VM, so one that goes on answering has arrived.
+  void note_heard_alone(const AddressKey& peer, Time heard) {
+    const AddressRecord* known = node_.directory().find(peer);
+    if (known == nullptr || known->anchor != kVanished || heard < known->since + Detector::kPatience) return;
+    node_.directory().revise(peer, VmFate::kRemoved, steady_now());
+    asio::post(loop_, [this] {
+      const std::lock_guard lock(mutex_);
+      commit();
+    });
   }
 
   // With the mutex held, after any change to the node. The datagrams leave before the caller has its answer,
@@ -432,7 +459,9 @@ class CrashMonitor::Workings {
   }
 
   void give_up_unclaimed(Time now) {
-    std::erase_if(left_, [this](const auto& entry) { return hosted(entry.second).empty(); });
+    std::erase_if(left_, [this](const auto& entry) {
+      return hosted(entry.second).empty() && let_go(entry.second).empty();
+    });
     const auto earlier = std::exchange(unclaimed_, {});
     for (const AddressRecord& record : node_.departures()) {
       const bool is_registered = std::ranges::any_of(vms_, [&](const auto& entry) {
@@ -442,7 +471,7 @@ class CrashMonitor::Workings {
       if (is_registered) continue;
       const std::pair which(record.key, record.version);
       const Time since = unclaimed_[which] = earlier.contains(which) ? earlier.at(which) : now;
-      if (now - since >= Node::kUnclaimed)
+      if (now - since >= kUnclaimed)
         node_.directory().end({{record.key}, record.incarnation, {}}, VmFate::kRemoved, now);
     }
   }
@@ -452,6 +481,7 @@ class CrashMonitor::Workings {
     const auto found = vms_.find(name);
     if (found == vms_.end()) return {};
     const WatchedVm& vm = found->second;
+    if (identity_.alone) note_heard_alone(peer, heard);
     // Most of the connections in the host's own namespace have nothing to do with Nearwire.
     if (vm.is_host || !strangers_.covers(peer)) return node_.consult(peer, heard, vm, steady_now());
     const Ruling ruling = strangers_.rule(peer.address, vm, steady_now());

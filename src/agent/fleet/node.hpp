@@ -41,8 +41,6 @@ class Node {
   // A hypervisor's process at the source ends as the VM arrives elsewhere. If no host has announced the VM
   // after this long, its old host gives it up for dead.
   static constexpr Time kDepartureGrace = 500ms;
-  // How long a host answers for a VM that has left it and may live, if no other announces the arrival.
-  static constexpr Time kUnclaimed = 60s;
 
   struct Datagram {
     Endpoint to;

@@ -50,9 +50,7 @@ Ruling Node::ruling(const AddressKey& peer, Time now, Time silence_from) const {
   }
   if (known->missing_since || record.anchor == kVanished) {
     const Time since = known->missing_since.value_or(record.since);
-    // What has gone on answering with nobody to announce it is a machine outside the fleet.
-    if (known->heard < since + (peers_.empty() ? Detector::kPatience : kUnclaimed))
-      presume(ruling, *known, since + kSettling, since + patience_, now);
+    presume(ruling, *known, since + kSettling, since + patience_, now);
     // What answers the pings may be a next owner.
     if (record.anchor == kVanished) ruling.challenge_before = since + kSettling;
     ruling.last_call = since + kLastCalls;

@@ -1,10 +1,11 @@
 #!/usr/bin/python3
 """Two hosts have no fleet. A VM migrates between them, and its process at the source ends before `vm remove`. It goes on
-answering, but any later pause of 2 s resets its partners at the source.
+answering, but any later pause of 2 s resets its partners at the source. So does a reload in that pause.
 
 `control`: the source removes the VM first.
 """
 
+import signal
 import time
 
 from hosts import CONTROL, Host, Vm, need, run
@@ -22,8 +23,9 @@ def case():
         one.nw("vm remove server")
     source.kill(), source.wait(), time.sleep(2.5)
     one.nw("vm remove server")
-    need(client("talk('c')") == "ok", "the connection was lost with no pause")
-    server.plug(False), time.sleep(2.5), server.plug(True), time.sleep(1)
+    server.plug(False), time.sleep(2.5)
+    one.agent.send_signal(signal.SIGHUP), time.sleep(3)
+    server.plug(True), time.sleep(1)
     said = client("talk('c')")
     print("expected: ok; came:", said)
     return said == "ok"
