@@ -140,6 +140,17 @@ std::map<std::string, uint64_t> packets_sent(int netns) {
   return sent;
 }
 
+bool has_running_link(int netns) {
+  const base::Descriptor probe(
+      base::check(base::in_netns(netns, [] { return socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0); }),
+                  "cannot make a socket"));
+  return std::ranges::any_of(packets_sent(netns), [&](const auto& link) {
+    ifreq request{};
+    link.first.copy(request.ifr_name, IFNAMSIZ - 1);
+    return ioctl(probe.get(), SIOCGIFFLAGS, &request) != 0 || (request.ifr_flags & IFF_RUNNING) != 0;
+  });
+}
+
 bool has_bridge(int netns) {
   return packets_sent(netns).size() > 1 &&
          std::ranges::any_of(drivers_of_links(netns), [](const ethtool_drvinfo& each) {

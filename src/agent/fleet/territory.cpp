@@ -165,7 +165,7 @@ std::vector<SocketQuery> Territory::silence(const Sparing& spare,
     }
   }
   table_.reset(held);
-  if (spare || (std::ranges::any_of(all, delivers) && !sockets::is_unplugged(netns_.get()))) return {};
+  if (spare || (std::ranges::any_of(all, delivers) && has_carrier())) return {};
   std::vector<SocketQuery> words;
   std::set<std::pair<Address, Address>> told;
   for (const ListedSocket& socket : all) {
@@ -191,7 +191,7 @@ bool Territory::has_bytes_left() {
 }
 
 bool Territory::has_carrier() const {
-  return sockets::has_carrier(netns_.get()) == true;
+  return sockets::has_running_link(netns_.get()) && sockets::has_carrier(netns_.get()) == true;
 }
 
 std::vector<SocketQuery> Territory::queries_about(const SweepOrders& orders, Time now) {
