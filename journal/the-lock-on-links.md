@@ -17,8 +17,9 @@ We timed each part of every slow sweep, in eight short soaks on four cores of a 
 **Fix.** The look is there to show that the questions could leave. `/proc/net/dev` counts the packets that did, and takes no lock. So the carrier is looked at only if none has left since the last questions.
 A default tenant's check of its host's subnets now lists only addresses, which takes no lock from Linux 6.9 on. A VM with one link is not searched for a bridge.
 
-A dead VM's host also waited for it, and so said too late that nothing more would come. On that machine `queue_delays_vm_crash_twice` failed 14 of 18 runs, with or without the changes above.
+A dead VM's host also waited for it, and so could say too late that nothing more would come.
 The host now takes a VM with no running link to have no carrier, which needs no lock. That flag lags, but a link sends nothing until it is set.
+We wrongly took that wait for the cause of [another failure](bugs/queue_delays_vm_crash_twice.md).
 
 | Option | Why not |
 |---|---|

@@ -9,4 +9,7 @@ depth once more.
 comes through the same queue, so all that came before it is the dead VM's. The error comes after 1.18 s. Doing so with the news
 of the death itself was dropped: a closed socket behind such a queue sends in bursts a second apart, and would lose its tail.
 
+**A second cause.** With six runs side by side, the script later failed 14 of 18. The word had overtaken the news of the death, which was waiting for the answer to an earlier update,
+and so was dropped. The death's record now goes just before it.
+
 **Test.** `tests/bugs/fleet/queue_delays_vm_crash_twice.py` shows it.

@@ -63,6 +63,14 @@ void Node::relay(const LocalVm* vm, const std::vector<SocketQuery>& queries, Tim
     }
   }
   for (const auto& [host, all] : by_host) {
+    // The news of the death may be waiting for an earlier update's answer, and must come first.
+    std::vector<const Directory::Dossier*> dead;
+    for (const SocketQuery& query : all) {
+      if (query.state != State::kSilenced) continue;
+      const Directory::Dossier* vm = directory_.dossier({query.tenant, query.flow.local.address});
+      if (std::ranges::count(dead, vm) == 0) dead.push_back(vm);
+    }
+    send_records(dead, host, now);
     for (size_t start = 0; start < all.size(); start += kQueriesPerMessage) {
       const auto part = std::span(all).subspan(start, std::min(kQueriesPerMessage, all.size() - start));
       send(DatagramKind::kQueries, host, now, {.queries = {part.begin(), part.end()}}, bridge_to(host, now));
