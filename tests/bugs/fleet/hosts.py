@@ -135,10 +135,12 @@ class Host:
         Returns its true depth."""
         sh(f"tc qdisc add dev up{self.number} root tbf rate 8mbit burst 4kb limit 8mb")
         sink(
-            "u = socket.socket(2, 2); u.bind(('', 9))\ndef sink():\n    while True: u.sendto(b'.', u.recvfrom(2000)[1])\nbackground('u', sink)"
+            "u = socket.socket(2, 2); u.setsockopt(1, 33, 8 << 20); u.bind(('', 9))\n"
+            "def sink():\n    while True: u.sendto(b'.', u.recvfrom(2000)[1])\nbackground('u', sink)"
         )
         source(
-            f"""u = socket.socket(2, 2); u.setsockopt(1, 32, 8 << 20); u.connect(('{sink.addresses[0]}', 9)); u.send(b'.'); u.recv(1)
+            f"""u = socket.socket(2, 2); u.setsockopt(1, 32, 8 << 20); u.setsockopt(1, 33, 8 << 20)
+u.connect(('{sink.addresses[0]}', 9)); u.send(b'.'); u.recv(1)
 def source():
     for _ in range({int(depth * 960)}): u.send(bytes(1000)), {at_once} or time.sleep(0.0002)
     for _ in range(30000): u.recv(1), u.send(bytes(1000))
