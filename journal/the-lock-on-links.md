@@ -27,5 +27,5 @@ We wrongly took that wait for the cause of [another failure](bugs/queue_delays_v
 | The counts of carrier changes in sysfs | It needs a mount for each namespace |
 | Look on another thread, and use the last answer | A pause that begins meanwhile would count as silence |
 
-A VM that is otherwise idle and lacks its peer's link address sends one packet a second, so it still looks. The test is `Sweeps.AVmCountsAsUnpluggedOnlyOnceItsQuestionsHaveNotLeft`.
+A VM that is otherwise idle and lacks its peer's link address sends one packet a second, so it still looks. So does one that uses [several links](bugs/bridged_vm_in_pause_reads_reset.md). The test is `Sweeps.AVmCountsAsUnpluggedOnlyOnceItsQuestionsHaveNotLeft`.
 No script holds that lock, since it would stall every other test.

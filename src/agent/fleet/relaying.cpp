@@ -67,8 +67,8 @@ void Node::relay(const LocalVm* vm, const std::vector<SocketQuery>& queries, Tim
     std::vector<const Directory::Dossier*> dead;
     for (const SocketQuery& query : all) {
       if (query.state != State::kSilenced) continue;
-      const Directory::Dossier* vm = directory_.dossier({query.tenant, query.flow.local.address});
-      if (std::ranges::count(dead, vm) == 0) dead.push_back(vm);
+      const Directory::Dossier* known = directory_.dossier({query.tenant, query.flow.local.address});
+      if (std::ranges::count(dead, known) == 0) dead.push_back(known);
     }
     send_records(dead, host, now);
     for (size_t start = 0; start < all.size(); start += kQueriesPerMessage) {

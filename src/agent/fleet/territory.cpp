@@ -125,9 +125,14 @@ SocketListing Territory::list(const SweepPlanner::SweepScope& scope, const Redir
   return listing;
 }
 
-// An error must not wait for a look at the carrier, so that is left out if any packet has gone.
+// An error must not wait for a look at the carrier, so that is left out if a packet has gone by the only link
+// in use. One that is stacked on another, as a bridge is, counts packets that go nowhere.
 bool Territory::were_questions_stopped() const {
-  return sent_ && sent_ == sockets::packets_sent(netns_.get()) && sockets::is_unplugged(netns_.get());
+  if (!sent_) return false;
+  const auto sent = sockets::packets_sent(netns_.get());
+  const bool has_one_link =
+      std::ranges::count_if(sent, [](const auto& link) { return link.second != 0; }) == 1;
+  return !(has_one_link && sent != sent_) && sockets::is_unplugged(netns_.get());
 }
 
 size_t Territory::carry_out(const SweepOrders& orders) {

@@ -1,0 +1,30 @@
+#!/usr/bin/python3
+"""A paused VM has its address on a bridge over its link. Its peer closes and exits, and it reads a reset for the end of file.
+
+`control`: the server's VM has no --pid.
+"""
+
+import time
+
+from hosts import CONTROL, Host, Vm, need, run
+
+
+def case():
+    one = Host(1)
+    client, server = Vm("client", one), Vm("server", one, "10.0.0.2")
+    client.sh("ip link add inner0 up type bridge"), client.sh("ip link set eth0 master inner0")
+    client.sh("ip addr add 10.0.0.1/24 dev inner0")
+    server.process = server.program
+    client.add(), server.add(pid=not CONTROL)
+    server("serve()")
+    need(client("dial('c', '10.0.0.2')") == "ok", "no connection")
+    client("block('c')"), client.plug(False)
+    while "LOWER_UP" in client.sh("ip link show inner0"):
+        time.sleep(0.05)
+    server.program.kill(), time.sleep(2), client.plug(True)
+    end = client("outcome('c', 20)")
+    print("expected: EOF; came:", end and end[0])
+    return bool(end) and end[0] == "EOF"
+
+
+run(case)
