@@ -1,8 +1,9 @@
-"""The next owner of a dead VM's address."""
+"""Deaths that are reported late or never."""
 
+import signal
 import time
 
-from hosts import Host, Vm, in_time, need, told
+from hosts import Host, Vm, in_time, need, now, told
 
 STRAYS = "tcp flags & syn == 0 ct state != established drop;"
 
@@ -25,3 +26,22 @@ def replace_unreported(rules):
     end = client("outcome('c', 5)")
     print("expected: ECONNRESET within 2 s; came:", told(end, crashed))
     return in_time(end, crashed)
+
+
+def report_after_answers(seconds, reloads=False):
+    """With no fleet, a missing VM answers for so long, and is then reported as crashed. True if its partner is told in time."""
+    one = Host(1, peers=())
+    client, server = Vm("client", one, "10.0.0.1").add(), Vm("server", one, "10.0.0.2").add()
+    server("serve()")
+    need(client("dial('c', '10.0.0.2')") == "ok", "no connection")
+    client("block('c')")
+    one.nw("vm depart server")
+    server.process.kill(), time.sleep(seconds)
+    if reloads:
+        one.agent.send_signal(signal.SIGHUP), time.sleep(2)
+    server.crash()
+    one.nw("vm remove server --crashed")
+    reported = now()
+    end = client("outcome('c', 5)")
+    print("expected: ECONNRESET within 2 s; came:", told(end, reported))
+    return in_time(end, reported)
