@@ -9,4 +9,6 @@ A model found it, as an independent tester.
 **Fix.** CHECK asks as DEL does. ADD asks by the namespace, which also covers a further network and a container that joins a pod. It asks only an agent that has just answered,
 so a frozen one delays a container's start no longer than before.
 
-**Test.** `test_a_pod_is_still_known_once_the_state_folder_has_been_emptied` in `tests/packaging/test_cni.py`
+A model then read that ADD could ask without end, if the agent's only enrolment was the holder's own and had no addresses, as an heir's has. It now asks once, and such an ADD is refused as before.
+
+**Test.** `test_a_pod_is_still_known_once_the_state_folder_has_been_emptied` and `test_an_add_ends_if_the_agent_recalls_its_holder_with_no_addresses` in `tests/packaging/test_cni.py`

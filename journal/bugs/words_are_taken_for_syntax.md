@@ -12,6 +12,6 @@ next word for the tenant, `--incarnation 010` was eight, a number past 64 bits b
 takes that off before any check, and reads whole numbers as decimal. Turning off `allow_extra_args` was the first idea, but that also ends `--vm a b`,
 and does nothing for `++`. The hooks refuse an empty name, namespace or folder.
 
-**Cost.** `--port '[80,443]'` and `--pid 0x10` worked by accident, and are now refused with their cause. An address may still have brackets.
+**Cost.** `--port '[80,443]'` and `--pid 0x10` worked by accident, and are now refused with their cause. An address may still have brackets, and a number the spaces that `ps` pads it with. A first version refused those.
 
 **Test.** `tests/bugs/operator/words_are_taken_for_syntax.py`

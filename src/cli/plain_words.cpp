@@ -38,7 +38,8 @@ void take_words_as_typed(CLI::App& app) {  // NOLINT(misc-no-recursion)
     const auto restore = [type, is_flag](std::string& word) -> std::string {
       if (word.ends_with(kDisguise)) word.pop_back();
       if (is_flag) return word.empty() ? "it takes no value" : "";
-      if (type.starts_with("INT") || type.starts_with("UINT")) return make_decimal(word);
+      // As ps and wc pad them.
+      if (type.starts_with("INT") || type.starts_with("UINT")) return make_decimal(CLI::detail::trim(word));
       return type.starts_with("FLOAT") ? check_fraction(word) : "";
     };
     option->transform(CLI::Validator(restore, ""));

@@ -221,7 +221,8 @@ void Enrolments::enrol(const std::string& holder, const std::string& network, co
   } else {
     clear_leftovers(vm);
     const std::set<std::string> names = names_at_agent();
-    if (!names.empty() && recall(holder, cookie)) return enrol(holder, network, vm, is_named);
+    if (!names.empty() && !std::exchange(has_recalled_namespace_, true) && recall(holder, cookie))
+      return enrol(holder, network, vm, is_named);
     enrolment.vm.name = name_for(vm.name, names);
   }
   store(all_.emplace_back(enrolment));

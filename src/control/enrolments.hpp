@@ -83,6 +83,7 @@ class Enrolments {
   std::filesystem::path state_folder_;
   base::Descriptor lock_;
   std::vector<Enrolment> all_;
+  bool has_recalled_namespace_ = false;
 };
 
 }  // namespace nearwire::control

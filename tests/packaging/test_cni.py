@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 
 import pytest
@@ -123,6 +124,23 @@ def test_a_pod_is_still_known_once_the_state_folder_has_been_emptied(host, call)
     assert names_of(host) == ["shop/cart"]
     host.plugin("DEL", netns, chained, ARGS=pod)
     assert names_of(host) == []
+
+
+def test_an_add_ends_if_the_agent_recalls_its_holder_with_no_addresses(host):
+    host.start_agent()
+    netns = host.netns("pod")
+    result = host.bridge(netns)
+    host.plugin("ADD", netns, host.chained(result))
+    [file] = (host.state / "containers").glob("*.json")
+    heir = json.loads(file.read_text()) | {"addresses": []}
+    request = {"version": 1, "command": "note_enrolments", "name": heir["vm"]["name"], "enrolments": [heir]}
+    with socket.socket(socket.AF_UNIX) as agent:
+        agent.connect(str(host.state / "control.sock"))
+        agent.sendall(json.dumps(request).encode() + b"\n")
+        assert "result" in json.loads(agent.makefile().readline())
+    empty_state_folder(host)
+    assert host.plugin("ADD", netns, host.chained(result)) == result
+    assert names_of(host) == [heir["vm"]["name"]]
 
 
 def test_gc_needs_no_files(host):

@@ -42,6 +42,7 @@ def case(rig):
 
     tenant, ten = (["--tenant", ""], "10") if CONTROL else (["--tenant="], "010")
     expect("the incarnation", "10", ask("vm", "add", "vm", "--netns", vm.netns, "--incarnation", ten))
+    ask("vm", "add", "vm", "--netns", vm.netns, "--pid", f"  {rig.anchor().pid}")  # as ps pads it
     ask("vm", "add", *tenant, "vm", "--netns", vm.netns)
 
     host.ask("vm", "depart", "vm")
