@@ -26,3 +26,22 @@ That made 27 more of 80,000 schedules late, and failed three tests. A queue's an
 
 **Cost.** Each partner VM sends a datagram every 0.1 s while it asks, which is once or twice after a plain crash. Each death takes one more listing of sockets, and a host with no fleet now lists those of
 each container that ends. A crash that leaves a carrier and closed sockets with bytes gives its error after 1.2 s, not 0.2 s.
+
+## Results
+
+These are fresh schedules on 0fde94f, with the referee of [the last entry](lookalikes.md#results). The simulation's dead VMs have nothing to deliver, so only the scripts test that.
+
+| Schedules | With a false reset | With a late error | With a missed death |
+|---|---|---|---|
+| 1,560 of 64 hosts, from seed 94000000 | 0 | 0 | 0 |
+| 10,000 of 8 hosts, from 93000000 | 0 | 4 | 0 |
+| 100,000 of 3 hosts, from 92000000 | 1: 92058751 | 15 | 0 |
+| 40,000 of 3 hosts with `--lives`, from 91000000 | 3: 91016280, 91016391, 91016905 | 83 | 5 |
+
+One schedule of 64 hosts took about 4 s of a busy core, so 10,000 were not reached. **The simulation is still not clean, and CI keeps its fixed seeds.** Its 300 schedules with `--lives` would fail every other run with fresh ones.
+
+The code before these changes fails the first three of those seeds too. In 91016905 a next owner's announcement is in a queue, and the only VM that showed its host's life is failed over.
+On 80,000 other schedules with `--lives`, [one rule for queues](bugs/queue_after_exit_loses_tail.md) took those with a false reset from 7 to 4, and those with a late error from 160 to 162.
+
+Eleven of those 80,000 had a missed death, and five were traced. Two were still asking, under loss, when the schedule ended. In one, packets from a queue made the socket look busy.
+In two, an agent with no files did not yet know the peer when it made its one query after an arrival, so a lost reset stayed lost. That is not fixed, and has not been shown on the real system.
