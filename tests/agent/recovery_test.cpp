@@ -156,12 +156,14 @@ TEST_F(Recovery, AChannelThatIsLeftToAChildInTheMiddleOfASweepIsFound) {
 TEST(Survey, IsNotWholeIfItRanOutOfFiles) {
   const pid_t child = fork();  // whose limit is nobody else's
   if (child == 0) {
-    const agent::ChannelName name{channel::kLayoutVersion, 1, {getpid(), getpid()}, {}, 0};
-    const auto memory = agent::map_file<channel::Channel>(agent::make_channel_memfd(name).get());
     base::check(unshare(CLONE_NEWNET), "cannot make a namespace");
     asio::io_context loop;
     const agent::Errands closings(loop);
     const agent::Residents residents(agent::locate(getpid())->netns, agent::ProcessListing());
+    // UBSan needs two files the first time that it checks a type, so it must meet the survey's types now.
+    if (!survey(residents, 0, closings).is_whole) _exit(2);
+    const agent::ChannelName name{channel::kLayoutVersion, 1, {getpid(), getpid()}, {}, 0};
+    const auto memory = agent::map_file<channel::Channel>(agent::make_channel_memfd(name).get());
     // With one file to spare it can open a process's folder, and nothing in it.
     const rlim_t lowest_free = base::Descriptor(dup(STDERR_FILENO)).get();
     const rlimit limit{lowest_free + 1, lowest_free + 1};
