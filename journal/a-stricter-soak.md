@@ -67,6 +67,31 @@ These had the manual's command, `--default-sockets 100` and BBR. None had a wron
 | The three waits | One end of each was outside Nearwire, so no ring was involved. The sender's kernel held a few kilobytes with none in flight. [That is N107's mark](stalls-after-a-queue.md) |
 | `rings-used` | Streams of 4 to 8 MiB, in their first seconds |
 
+### With Reno, on the last code
+
+These ran on 0fde94f with `--congestion reno`, two at a time, on 9 or 10 cores each. None had a wrong byte, a false EOF, a needless reset or a leak, and none is left out.
+
+| Seed | Bytes | Crash partners; waits over 2 s | Breaches |
+|---|---|---|---|
+| 93001 | 121 GB | 1,650; 197 | 5 errors after up to 5.7 s; 3 waits of up to 9.9 s; 3 migrations with no answer from an agent; 1 of `rings-used` |
+| 93002 | 110 GB | 1,565; 193 | 3 errors after up to 3.4 s; 3 waits of up to 7.0 s; 1 of `rings-used` |
+| 93003 | 107 GB | 1,730; 195 | 16 errors after up to 2.3 s; 9 waits of up to 10.2 s; 2 of `rings-used` |
+| 93004 | 108 GB | 1,759; 150 | 4 errors after up to 2.8 s; a wait of 6.1 s; 4 of `rings-used` |
+
+These are worse than the runs above, and we cannot say how much of that is the code's. Our mistake was to share the machine. A sanitizer run, a simulation and other records ran beside
+them, the load was near 200, and the same simulation took four times as long as on a quiet day. They checked a quarter fewer bytes.
+
+| Breach | What the record shows |
+|---|---|
+| 93001 and 93002 | All six waits and five of the late errors fell in the same 25 s, in two separate labs. So the machine was the likely cause. The waits were of VMs that stood frozen while a new worker took 6 to 9 s to answer |
+| The other three errors (93001) | The dead VM's agent was frozen, and they came 2.3 s after it ran again |
+| Late errors (93003) | All followed one host's crash. The partners' agent was killed 1.4 s later, just as its verdict was due, and their host lost 11% of its frames |
+| Waits (93003) | All were of VMs in migrations to one host, which crashed. The lab took about 10 s to fail them. Why is not traced |
+| Late errors (93004) | A VM died in a migration, beside a partition or a killed agent |
+| The wait (93004) | It followed a queue and loss, in a migration that took 4.7 s. It is not traced |
+
+No wait had N107's mark of unsent bytes with none in flight, where three runs with BBR had three.
+
 ## The loosenings of 0.3.0
 
 | Loosening | Now |

@@ -42,3 +42,8 @@ Another model read these, and did not run them.
 | `call_outside_the_searched_code_skips_ring_bytes.sh`, `own_code.sh` | The open script shows two other cases. | **As strict.** Its old cases, `constant_as_linked` and `code early`, must now pass in two new scripts. The mark needs only one of the two new cases to fail, as before. |
 | `killed_spawner_leaves_hung_child.py`, `tracing.py` | The body is in `orphans.py`, and `kill_vfork_child` is split. | **As strict.** The stops, their order, the 10 s and the verdict are the same. |
 | `test_generated_code.py` | `socket` is imported after the early use. Its new test of earlier changes expects rings for `cc` and a jump, and TCP for `0f05`. | **As strict.** No bar changed, and the early cases now come before the first trigger. The new test checks only the path; `call_written_before_first_socket_skips_ring_bytes.sh` checks the bytes. |
+
+## After this check
+
+`Survey.IsNotWholeIfItRanOutOfFiles`, a new test, failed under UBSan. That needs two files the first time that it checks a type, and the test leaves one.
+The test now makes one survey before it lowers the limit, and demands that this one is whole. Its limit and its checks are the same.

@@ -51,6 +51,21 @@ The agent does take about a quarter more.
 
 There is no cost at 40%. At peak the median is 11% lower. The ranges overlap, but this is the second set whose median is lower, so a cost there is likely.
 
+### After the last round of fixes
+
+| | 0.3.0 | 0fde94f |
+|---|---|---|
+| Gain at 40% load | 3.18, 3.44, 2.71 | 3.15, 2.76, 3.14 |
+| p99 over TCP's there | 1.01, 0.76, 0.63 | 1.10, 1.06, 0.78 |
+| Gain at peak | 7.95, 3.69, 9.14 | 4.87, 4.50, 8.26 |
+| p99 over TCP's there | 0.16, 0.31, 0.10 | 0.32, 0.31, 0.18 |
+| Requests per CPU-second there | 13,000, 4,600, 13,100 | 6,970, 4,320, 13,000 |
+| The agent's cores at peak | 0.026, 0.120, 0.023 | 0.052, 0.140, 0.036 |
+| Bytes on rings | 98.8% to 99.4% | 98.6% to 99.3% |
+
+The median at peak is 39% lower. The machine was disturbed: in the second run of each commit its cores waited 6 s for their host, and 0.3.0 gained only 3.69.
+No such wait explains the new code's first run.
+
 ## Stock programs
 
 The same method compared 0.3.0 with d14389a. These are the gains of every run, and rings carried 99.9% of the bytes or more in each.

@@ -36,4 +36,5 @@ So the experiment shows that BBR alone gives stalls of that length, and not that
 Four events are also few.
 
 We then struck the row from the known faults, too early. [Three full soaks](a-stricter-soak.md#full-size-runs) with BBR had three stalls of 5 to 6 s with unsent bytes and none
-in flight. Each was on a connection with one end outside Nearwire, which can have no ring. The same soaks with Reno have not been run, and would be the next thing to try.
+in flight. Each was on a connection with one end outside Nearwire, which can have no ring. [Four such soaks with Reno](a-stricter-soak.md#with-reno-on-the-last-code) had longer waits of other kinds, and no sample in them had that mark.
+That fits BBR as the cause. With three events against none, it is no proof.
