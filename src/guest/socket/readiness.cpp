@@ -29,11 +29,11 @@ bool may_have_lost_bytes(const Socket& socket) {
 
 }  // namespace
 
-// A frozen ring looks unread for ever, so saved bytes speak for it. The slot is read first, since the socket
-// has its saved bytes before it leaves that.
+// A frozen ring looks unread for ever, so saved bytes speak for it. They are looked for again after the ring,
+// since another thread may save the bytes and leave the slot meanwhile.
 bool has_buffered(Socket& socket) {
-  const bool in_ring = has_unread_in_ring(socket);
-  if (socket.saved.load() == nullptr) return in_ring && unread_by_any_holder(socket) > 0;
+  if (socket.saved.load() == nullptr && unread_by_any_holder(socket) > 0) return true;
+  if (socket.saved.load() == nullptr) return false;
   if (!socket.in.turn.try_for(kPatience)) return true;
   const SavedBytes* saved = socket.saved.load();
   const bool has_saved = saved != nullptr && saved->unread_now(socket.descriptor) > 0;
