@@ -87,3 +87,9 @@ there gives the partner no error. With no reload the error comes in 0.25 s, and 
 | L12 | Held in part | One run looked for channels that stayed mapped, and found none |
 | B10 to B12, B14 to B16, and every other D, M, F, A, L, P, O and R | Could not judge | The runs did not exercise or measure them |
 | Every T, K and U | Could not judge | The runs had no hostile VM, container runtime, installation or upgrade |
+
+## Afterwards
+
+Another model repeated breach 1, and [fixed its likely cause](bugs/fork_beside_wait_loses_read_edge.md). That and ce05f58 are the only changes to the code since these runs.
+In 25 more runs of that load on 0fde94f, one write gave `EAGAIN` just after `poll` had found the socket writable (D10). That is not traced. Three of 12 runs on 4fa5591 had a read
+give `EAGAIN` in the same way, and none on 0fde94f did.
