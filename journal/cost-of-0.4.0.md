@@ -64,7 +64,20 @@ There is no cost at 40%. At peak the median is 11% lower. The ranges overlap, bu
 | Bytes on rings | 98.8% to 99.4% | 98.6% to 99.3% |
 
 The median at peak is 39% lower. The machine was disturbed: in the second run of each commit its cores waited 6 s for their host, and 0.3.0 gained only 3.69.
-No such wait explains the new code's first run.
+No such wait explains the new code's first run. So we ran a second set, on the final code. No core waited over 0.3 s in it.
+
+| | 0.3.0 | 4017378 |
+|---|---|---|
+| Gain at 40% load | 2.95, 3.23, 3.35 | 3.25, 3.25, 2.83 |
+| p99 over TCP's there | 1.27, 0.88, 0.97 | 1.00, 0.91, 1.56 |
+| Gain at peak | 7.07, 7.57, 7.58 | 7.02, 8.26, 8.97 |
+| p99 over TCP's there | 0.20, 0.19, 0.20 | 0.21, 0.16, 0.16 |
+| Requests per CPU-second there | 11,300, 12,800, 11,900 | 10,300, 12,000, 13,900 |
+| The agent's cores at peak | 0.027, 0.027, 0.028 | 0.043, 0.034, 0.031 |
+| Bytes on rings | 98.8% to 99.2% | 99.0% to 99.2% |
+
+Over all six runs the medians are 3.21 and 3.15 at 40%, and 7.58 and 7.64 at peak. The manual gives those of the new code. So no cost shows for Larkspur, though the
+runs vary too much to rule out a small one. The agent takes about a third more.
 
 ## Stock programs
 
