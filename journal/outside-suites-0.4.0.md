@@ -35,4 +35,4 @@ After three more changes to the rewriter, all three ran again at 0ac126b. Each g
 The 42 older cases ran at 4fa5591, accfc1b and 1d31be2, and 40 passed each time, **`ordinary-calls` among them**. `frozen_agent_crash_news` fails as under 0.3.0.
 
 The other was `host_crash_many_connections`, which wants 120,000 errors within 2 s. On those cores 0.3.0 misses that too. In six alternating runs at a load average of 70,
-it took 1.98 to 2.36 s (median 2.22), and accfc1b took 2.13 to 2.44 s (median 2.28). We had no quiet machine to run it on.
+it took 1.98 to 2.36 s (median 2.22), and accfc1b took 2.13 to 2.44 s (median 2.28). Later, one run of 0fde94f on a quiet machine took 1.40 s.
