@@ -47,3 +47,4 @@ Another model read these, and did not run them.
 
 `Survey.IsNotWholeIfItRanOutOfFiles`, a new test, failed under UBSan. That needs two files the first time that it checks a type, and the test leaves one.
 The test now makes one survey before it lowers the limit, and demands that this one is whole. Its limit and its checks are the same.
+A model that did not write this change read it and ran it 330 times, and found it **as strict.**

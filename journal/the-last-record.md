@@ -93,3 +93,6 @@ there gives the partner no error. With no reload the error comes in 0.25 s, and 
 Another model repeated breach 1, and [fixed its likely cause](bugs/fork_beside_wait_loses_read_edge.md). That and ce05f58 are the only changes to the code since these runs.
 In 25 more runs of that load on 0fde94f, one write gave `EAGAIN` just after `poll` had found the socket writable (D10). That is not traced. Three of 12 runs on 4fa5591 had a read
 give `EAGAIN` in the same way, and none on 0fde94f did.
+
+With that fix, a third model ran the load 17 times. None hung, which proves little at that rate, and one had the `EAGAIN` after epoll. Stepping both threads lost 7 edges in 184 rounds
+before the fix, and none in 2,770 after it. It also found [a smaller fault](bugs/zero_wait_misses_unread_byte.md).
