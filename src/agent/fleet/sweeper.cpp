@@ -105,9 +105,19 @@ class Sweeper::SweepingThread {
     posted_.notify_one();
   }
 
+  // With `consulting`, or in a call of the Sweeper's, which cannot meet its destructor.
+  void relay_remains(SocketQuery::State remains) const {
+    if (!common_->relay) return;
+    for (const AddressKey& key : keys_) {
+      SocketQuery word{.state = remains, .flow = {{}, {key.address, 0}}};
+      word.tenant = key.tenant;
+      common_->relay(name_, {word});
+    }
+  }
+
   void tell_of_remains(SocketQuery::State remains) const {
-    for (const AddressKey& key : keys_)
-      common_->pass_on(name_, key.tenant, {{.state = remains, .flow = {{}, {key.address, 0}}}});
+    const std::shared_lock lock(common_->consulting);
+    relay_remains(remains);
   }
 
   void run() {
@@ -271,7 +281,7 @@ void Sweeper::note_arrival(const std::string& name) {
 }
 
 void Sweeper::note_crash(const std::string& name, const Sparing& spare) {
-  threads_.at(name)->tell_of_remains(SocketQuery::State::kBytesRemain);  // until its thread has looked
+  threads_.at(name)->relay_remains(SocketQuery::State::kBytesRemain);  // until its thread has looked
   threads_.at(name)->post([&](SweepingThread::Inbox& inbox) {
     common_->dead.expect();
     inbox.crashes.push_back(spare);
