@@ -90,7 +90,7 @@ there gives the partner no error. With no reload the error comes in 0.25 s, and 
 
 ## Afterwards
 
-Another model repeated breach 1, and [fixed its likely cause](bugs/fork_beside_wait_loses_read_edge.md). That and ce05f58 are the only changes to the code since these runs.
+Another model repeated breach 1, and [fixed its likely cause](bugs/fork_beside_wait_loses_read_edge.md). That, ce05f58 and [the order of two locks](bugs/crash_takes_two_locks_in_the_wrong_order.md) are the only changes to the code since these runs.
 In 25 more runs of that load on 0fde94f, one write gave `EAGAIN` just after `poll` had found the socket writable (D10). That is not traced. Three of 12 runs on 4fa5591 had a read
 give `EAGAIN` in the same way, and none on 0fde94f did.
 
