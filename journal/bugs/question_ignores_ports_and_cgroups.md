@@ -21,3 +21,7 @@ A keepalive that goes astray still gets no answer. So such a connection is lost 
 
 **Test.** `tests/bugs/fleet/question_ignores_ports_and_cgroups.py` shows it. It marks by group, which a firewall reads from the
 sending socket just as it reads a cgroup.
+
+The script's first form failed in 6 runs of 600, and once in CI, through a fault of its own. Its server chose the connections to lose by the client's port alone.
+Two addresses can have the same port, and each of those 6 runs had such a pair, so the server had lost a connection that was meant to stay. It now chooses by address and port.
+With the ports forced to clash, the first form fails and this one passes. Our first guess was a race in the agent, because the connection that CI named was the first to be dialled.

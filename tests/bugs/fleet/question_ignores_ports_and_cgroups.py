@@ -22,13 +22,14 @@ def steered(k, kind, source, server):
     c.connect((server, 7001 if kind == 'port' else 7000))
     said = talk(k)
     block(k)
-    return said, c.getsockname()[1]
+    return said, c.getsockname()[:2]
 """
-# Closed in repair mode, a socket sends nothing.
+# Closed in repair mode, a socket sends nothing. Two addresses can have the same port.
 FORGET = """
-def forget(ports):
+def forget(ends):
     for c in S.values():
-        if c.getpeername()[1] in ports:
+        address, port = c.getpeername()[:2]
+        if [address.removeprefix('::ffff:'), port] in ends:
             c.setsockopt(6, 19, 1), __import__('ctypes').CDLL(None).connect(c.fileno(), bytes(16), 16)
 """
 NETS = {4: ("10.{}.0.{}", 24), 6: ("fd00:{}::{}", 64)}
@@ -80,21 +81,21 @@ def case():
     server.add()
     server("serve(), serve(7001)"), server(FORGET)
     kinds = [(ruled, 1, kind) for kind in RULES] + [(spread, 3, f"spread{n}") for n in range(6)]
-    ports = {}
+    ends = {}
     for version, (form, _) in NETS.items():
         for vm, number, kind in kinds:
             for fate in ("kept", "lost") if vm is ruled else ("kept",):
                 key = f"{fate}-{kind}-v{version}"
-                said, ports[vm, key] = vm(f"steered{key, kind, form.format(1, number), form.format(9, 2)}")
+                said, ends[vm, key] = vm(f"steered{key, kind, form.format(1, number), form.format(9, 2)}")
                 need(said == "ok", f"{key} does not work")
-    lost = [each for each in ports if each[1].startswith("lost") and not CONTROL]
-    server(f"forget({[ports[each] for each in lost]})")
+    lost = [each for each in ends if each[1].startswith("lost") and not CONTROL]
+    server(f"forget({[ends[each] for each in lost]})")
     ruled.add(), spread.add()
     time.sleep(1)
     if not CONTROL:
         one.nw("vm remove server"), server.add()
     time.sleep(2.5)
-    wrong = [key for vm, key in ports if (vm(f"outcome({key!r}, 0)") is not None) != ((vm, key) in lost)]
+    wrong = [key for vm, key in ends if (vm(f"outcome({key!r}, 0)") is not None) != ((vm, key) in lost)]
     print("expected: only the lost connections end; wrong:", wrong)
     return not wrong
 
