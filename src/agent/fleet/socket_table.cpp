@@ -102,6 +102,14 @@ size_t SocketTable::reset(const std::vector<const ListedSocket*>& sockets) {
   return base::in_netns(netns_, [&] { return sockets::reset_with_packets(std::move(flows)); });
 }
 
+bool SocketTable::is_half_open(const sockets::Flow& flow) {
+  const auto look = [flow](Diag& diag) {
+    const auto found = diag.find(flow);
+    return found && found->state == sockets::State::kSynReceived;
+  };
+  return try_diag<bool>(look).value_or(false);
+}
+
 bool SocketTable::is_jammed() const {
   return last_call_.valid() && !base::is_ready(last_call_);
 }

@@ -27,6 +27,9 @@ class SocketTable {
   // Takes sockets of the last listing, and returns how many it has reset.
   size_t reset(const std::vector<const ListedSocket*>& sockets);
 
+  // Whether `flow.local` has answered a SYN and awaits the rest of the handshake. False if it cannot tell.
+  bool is_half_open(const sockets::Flow& flow);
+
   // True while a call to sock_diag stands still.
   [[nodiscard]] bool is_jammed() const;
   // Since the last listing began, some of the work has gone by the detour.

@@ -33,6 +33,15 @@ bool is_near(uint32_t one, uint32_t other) {
   return one - other + kMostApart <= 2 * kMostApart;
 }
 
+// A miss would keep the keepalives coming. An end that still awaits the handshake's last packet answers each
+// with a time stamp whose echo it then refuses, since Linux 6.15.
+void find_half_open(SocketTable& table, const std::vector<SocketQuery*>& missing) {
+  for (SocketQuery* query : missing) {
+    if (query->is_unconfirmed != 0 && table.is_half_open(query->flow.reversed()))
+      query->state = SocketQuery::State::kPresent;
+  }
+}
+
 // A translation on the way may have changed either end. A socket that has kept one is known by its numbers.
 void find_translated(const std::vector<ListedSocket>& all, const std::vector<SocketQuery*>& missing) {
   std::set<Endpoint> ends;
@@ -255,6 +264,7 @@ std::vector<SocketQuery> Territory::replies_to(std::vector<SocketQuery> queries)
     }
   }
   if (missing.empty()) return queries;
+  find_half_open(table_, missing);
   const std::vector<ListedSocket> all = table_.list({}, steady_now());
   base::in_netns(netns_.get(), [&] { find_translated(all, missing); });
   return queries;
