@@ -131,8 +131,17 @@ void SweepPlanner::OpenCase::discount(Time lost) {
   for (auto& [cookie, questioning] : asked) questioning.began += lost;
 }
 
+// A link may have come back at the very end of the first look that finds it, which can wait long for a lock.
+// Its search for neighbours then takes a second more. So that time runs from the sweep after that look.
 void SweepPlanner::Hearing::look_for_link() {
-  if (listing.is_unplugged && listing.is_unplugged()) open.unplugged = now;
+  if (listing.is_unplugged && listing.is_unplugged()) {
+    open.unplugged = now;
+    open.looks_to_trust_link = 2;
+  } else if (open.looks_to_trust_link > 0 && now > open.unplugged &&
+             now < open.unplugged + kAskingASuccessor) {
+    open.unplugged = now;
+    --open.looks_to_trust_link;
+  }
 }
 
 bool SweepPlanner::Hearing::awaits_answer(const ListedSocket& socket) const {

@@ -132,9 +132,10 @@ class SweepPlanner {
     std::set<uint64_t> elders{};              // the cookies of the sockets that there were then
     std::set<uint64_t> strangers{};  // of those that have since shown that they are not the dead VM's
     bool was_vacant = false;         // nothing answered for a while afterwards
-    Time unplugged = kNever;         // when the VM was last found with no link
-    Time unheard = kNever;           // or the address with no sign of life
+    Time unplugged = kNever;         // when the VM may last have had no link
+    Time unheard = kNever;           // when the address was last found with no sign of life
     Time query_before = kNever;      // a socket last heard before this may have missed its reset
+    int looks_to_trust_link = 0;
     bool times_pings = false;
     Queries queries{};
     int challenges = 0;
