@@ -56,4 +56,4 @@ Our first rule spared only the first thread's executable stack, and an existing 
 ## What remains
 
 - A program that writes a `syscall` into a generator's memory or an executable stack. Nothing sees a store, short of the first two options above.
-- [A call among over 4 MiB of executable constants, or one that is written into code through `/proc`](bugs/call_outside_the_searched_code_skips_ring_bytes.md).
+- [A call that is written into code through `/proc`](bugs/call_outside_the_searched_code_skips_ring_bytes.md).

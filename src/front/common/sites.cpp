@@ -20,6 +20,7 @@ constexpr auto kCandidates = [](const uint8_t* at) {
 }  // namespace
 
 bool Sites::are_any_among(Code constants) {
+  if (constants.size() > UINT32_MAX) return true;  // an offset could not name them all
   bool is_found = false;
   for_each_match(constants, kCandidates, [&](uint32_t offset) {
     is_found = is_found || (constants[offset + 1] != 0xae && is_call_among_constants(constants, offset));

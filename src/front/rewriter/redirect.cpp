@@ -63,9 +63,8 @@ uint32_t traits_of(const Sites& sites) {
 }
 
 // Older linkers put constants on both sides of the code. Some libraries have hundreds of megabytes of them,
-// which a start must not wait for.
+// and a start with no saved list waits for all of those.
 uint32_t traits_of_constants(const FileImage& file) {
-  constexpr size_t kMostSearched = 4UL << 20;
   for (const Elf64_Phdr& segment : file.segments()) {
     if (segment.p_type != PT_LOAD || (segment.p_flags & PF_X) == 0 || segment.p_offset > file.bytes.size())
       continue;
@@ -74,7 +73,7 @@ uint32_t traits_of_constants(const FileImage& file) {
     const FileRange code = file.headers->code_in({segment.p_offset, all.size()});
     const size_t before = code.offset - segment.p_offset;
     for (const Code constants : {all.first(before), all.subspan(before + code.size)}) {
-      if (constants.size() <= kMostSearched && Sites::are_any_among(constants)) return kHasCallAmongConstants;
+      if (Sites::are_any_among(constants)) return kHasCallAmongConstants;
     }
   }
   return 0;
