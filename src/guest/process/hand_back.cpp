@@ -239,6 +239,7 @@ Outcome rebuild(Socket& socket, HandBackPatience& patience) {
   const Outcome outcome = has_two_free_descriptors() ? submit(socket.descriptor, request, patience)
                                                      : submit_in_child(socket.descriptor, request, patience);
   if (outcome == Rebuilding::kUntouched) return outcome;
+  count_move();
   forget_what_kernel_lacked(socket);
   patience.renew();
   return outcome;

@@ -102,6 +102,7 @@ void go_on_without_slot(Socket& socket) {
 
 void let_go_of_slot(Socket& socket) {
   Mapping& mapping = *socket.mapping;
+  if (socket.saved.load() != nullptr) count_move();
   note_leaving(socket);
   socket.read_at = std::max(socket.read_at, rough_time_of(incoming_of(socket).stamp.load()));
   socket.written_at =

@@ -27,7 +27,24 @@ struct SocketNews {
 // Needs no lock.
 void post_news(Socket& socket, uint8_t bits);
 
-// With process_lock.
+// Unread bytes move from a ring to saved bytes, and from there to the kernel. A wait that looks meanwhile may
+// find them in neither place. This comes before they leave the old one, and needs no lock.
+void count_move();
+
+// For a wait that will not sleep, and so would never be woken for such bytes. It is made before the wait
+// looks.
+class Moves {
+ public:
+  Moves();
+  // After a look. If so, the wait calls `catch_up`, with no lock held, and looks again.
+  [[nodiscard]] bool may_have_hidden_bytes() const;
+  void catch_up();
+
+ private:
+  uint32_t seen_;
+};
+
+// With process_lock. The caller delivers all the news, and takes until there is none.
 SocketNews take_news();
 // In the child of a fork.
 void forget_news();

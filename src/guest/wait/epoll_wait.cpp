@@ -35,6 +35,7 @@ class Wait {
     if (received > 0) kernel_.sift(received);
     long result = 0;
     uint32_t rounds_cut_short = 0;
+    Moves moves;
     for (Spinner spinner(&deadline_, set_.guests_watches, thread_);; received = 0) {
       if (received == 0 && (result = await_news(spinner)) < 0) break;
       if ((result = report()) != 0) break;
@@ -45,7 +46,11 @@ class Wait {
         handle_agent_notices();
         set_.lock.lock();
       }
-      if (deadline_.is_immediate() && !may_have_more && !has_reportable(set_)) break;
+      if (!deadline_.is_immediate() || may_have_more || has_reportable(set_)) continue;
+      if (!moves.may_have_hidden_bytes()) break;
+      set_.lock.unlock();
+      moves.catch_up();
+      set_.lock.lock();
     }
     if (set_.sleepers > 0) hand_over(set_);
     // The spinner has settled by now, so these count towards the next spin.

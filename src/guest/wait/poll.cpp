@@ -78,6 +78,7 @@ class Poll {
       : list_(list), deadline_(deadline), signal_mask_(signal_mask), for_select_(for_select) {}
 
   long run() {
+    Moves moves;
     for (Spinner spinner(&deadline_, list_.count);;) {
       handle_agent_notices();
       long ready = survey();
@@ -91,7 +92,11 @@ class Poll {
         }
       }
       if (for_kernel_ > 0 || (ready == 0 && signal_mask_ != nullptr)) ready = ask_kernel(0, nullptr);
-      if (ready != 0 || deadline_.is_immediate()) return ready;
+      if (ready >= 0 && moves.may_have_hidden_bytes()) {
+        moves.catch_up();
+      } else if (ready != 0 || deadline_.is_immediate()) {
+        return ready;
+      }
     }
   }
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open, now and then: the watch is listed again only when the forking thread has left the ring.
 """A byte is unread in a ring. One thread calls epoll_wait with a timeout of 0 while another forks, and is told of nothing.
 
 Control: the fork comes after the waits.
