@@ -15,3 +15,6 @@ endforeach()
 set_tests_properties(bug.full_host_worker_takes_long_to_return bug.dead_workers_taps_delay_its_successor
                      bug.restarts_and_a_move_add_up bug.absent_host_delays_new_workers_verdict
                      PROPERTIES RUN_SERIAL ON)
+# Their set-up needs a machine that answers promptly, with or without Nearwire.
+set_tests_properties(bug.quick_return_is_taken_for_crash bug.connect_during_a_restart_is_reset
+                     bug.uwsgi_reload_truncates_downloads PROPERTIES RUN_SERIAL ON)
