@@ -12,7 +12,7 @@ def replace_unreported(rules):
     """A VM with these firewall rules follows one whose death nobody reports. True if the old one's partner is told in time."""
     one, two = Host(1), Host(2)
     client, old = Vm("client", one, "10.0.0.1").add(), Vm("old", two, "10.0.0.2").add(pid=False)
-    new = Vm("new", one, mac=old.mac)
+    new = Vm("new", one)  # with the old one's MAC already, its IPv6 start-up would draw that one's packets
     if rules:
         new.sh(f"nft 'table inet wall {{ chain in {{ type filter hook input priority 0; {rules} }}; }}'")
     old("serve()")
@@ -21,7 +21,7 @@ def replace_unreported(rules):
     time.sleep(1)
     crashed = old.crash()
     new.gain("10.0.0.2")
-    new.sh("ip link set eth0 address " + new.mac)
+    new.sh("ip link set eth0 address " + old.mac)
     new.add()
     end = client("outcome('c', 5)")
     print("expected: ECONNRESET within 2 s; came:", told(end, crashed))
