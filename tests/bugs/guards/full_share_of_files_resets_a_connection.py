@@ -24,10 +24,16 @@ from talk import CONTROL, hear, tell
 MESSAGE = b"these bytes were confirmed\n"
 
 
+def data_segments(s):
+    return s.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 160)[152:]
+
+
 def server():
     listener = socket.create_server(("", 7000))
     print("listening")
-    s = warm(listener.accept()[0], False)
+    s = listener.accept()[0]
+    while s.recv(1) == b"x":
+        s.send(b"x")
     input()
     os.dup2(s.fileno(), 0)
     os.execve("/bin/sh", ["sh", "-c", "exec head -n 1 2>&1"], {"PATH": os.environ["PATH"]})
@@ -35,6 +41,9 @@ def server():
 
 def client(host):
     s = warm(socket.create_connection((host, 7000)), True)
+    while data_segments(s) != data_segments(warm(s, True, 1)):  # the agent may be late
+        pass
+    s.send(b".")
     print("connected")
     input()
     s.sendall(MESSAGE)
