@@ -16,7 +16,7 @@ def main():
         if a("c.recv(1)") != "ECONNRESET":
             raise SetUp("the crash gave no error")
     far = End("vm2")
-    connect(a, far, "vm2")
+    connect(a, far, "vm2", rounds=300)
     nw("lab", "exec", "--plain", "vm0", "--", "ss", "-K", "dst", nw("lab", "addr", "vm2"))
     print("after ss -K the read gave", got := a("c.recv(1)"))
     return got != "ECONNABORTED"

@@ -79,12 +79,25 @@ class End:
         self.p.wait()
 
 
-def connect(a, b, vm="vm1", rounds=300, port=0):
-    """Gives both a connection `c` that has carried enough to be on rings."""
+def connect(a, b, vm="vm1", rounds=None, port=0):
+    """Gives both a connection `c` that has carried so many exchanges, or else enough to be on rings."""
     port = b(f"l = socket.create_server(('', {port}))\nl.getsockname()[1]")
     a("c = socket.create_connection((%r, %d))\n0" % (nw("lab", "addr", vm), port))
     b("c = l.accept()[0]; l.close()\n0")
-    warm(a, b, rounds)
+    warm(a, b, 299 if rounds is None else rounds)
+    if rounds is None:
+        await_rings(a, b)
+
+
+def await_rings(a, b):
+    """Makes one exchange, and more if a busy machine has held the agent up."""
+    data_segments = "c.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 160)[152:].hex()"
+    end = time.monotonic() + 5
+    while time.monotonic() < end:
+        before = a(data_segments)
+        warm(a, b, 1)
+        if PLAIN or a(data_segments) == before:
+            return
 
 
 def warm(a, b, rounds=300):

@@ -23,7 +23,7 @@ def receive_records(c, count, size):
 def main():
     nw("lab", "migrate", "vm1", "host1")
     reader, writer = End("vm0"), End("vm1")
-    connect(reader, writer)
+    connect(reader, writer, rounds=300)
     CONTROL or reader("background(lambda: time.sleep(99))\n0")
     reader.tell("receive_records(c, 3, 100)")
     writer("for _ in range(2): time.sleep(.2); c.send(bytes(150))\n0")
