@@ -11,4 +11,8 @@ A model found it, as an independent tester.
 **A wrong test.** Its first version failed once under load. Podman brings the address up before CRIU makes the sockets, and a packet in between
 draws a reset from the kernel. Plain runc fails in the same way if that gap is widened. The client now drops resets while the restore runs.
 
+The second version failed on overloaded cores. `redis-cli` sets a keepalive that gives up after 30 s of silence, and there the emulated checkpoint and
+restore took longer. The client's kernel ended the connection with `ETIMEDOUT`, as it does under plain runc. The test now raises the
+socket's `TCP_KEEPCNT`, so the same keepalives go out and only a reset can end the connection.
+
 **Test.** `tests/bugs/debian/checkpoint_resets_connections.py`

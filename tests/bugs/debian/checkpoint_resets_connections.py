@@ -7,6 +7,7 @@ restored container registered again.
 `control` uses plain runc.
 """
 
+import atexit
 import time
 
 import redis_pair
@@ -14,6 +15,8 @@ from guest import CONTROL, NEARWIRE, emulate, sh, verdict
 
 emulate()
 redis_pair.start("/usr/sbin/runc" if CONTROL else f"{NEARWIRE}-runc")
+redis_pair.make_client_patient()
+atexit.register(lambda: print("the client's last line:", sh("podman logs --tail 1 client 2>&1"), flush=True))
 if not CONTROL:
     sh(f"{NEARWIRE} vm depart db")
 time.sleep(1)

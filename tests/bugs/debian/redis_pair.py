@@ -1,12 +1,18 @@
 """Two Redis containers under podman, on the emulated machine."""
 
+import ctypes
 import os
+import re
+import socket
 import subprocess
 import tempfile
 import time
 from pathlib import Path
 
 from guest import NEARWIRE, sh, within
+
+SYS_PIDFD_GETFD = 438
+MOST_KEEPALIVES = 127
 
 
 def start(runtime):
@@ -26,3 +32,17 @@ tar -C image -c . | podman import -q - localhost/redis"""
     sh(f"{run} --name client localhost/redis /usr/bin/redis-cli -h 10.88.0.10 -r -1 -i 0.05 incr x")
     time.sleep(3)
     return run
+
+
+def make_client_patient():
+    """redis-cli gives up after 30 s of silence, and an emulated checkpoint and restore can take longer.
+
+    It goes on sending a keepalive every 5 s, but now for longer than the emulated machine may run.
+    """
+    pid = sh("podman inspect --format={{.State.Pid}} client")
+    listing = sh(f"nsenter --net --target={pid} ss -Htnp state established dport 6379")
+    number = re.search(rf"pid={pid},fd=(\d+)", listing)[1]
+    process = os.pidfd_open(int(pid))
+    with socket.socket(fileno=ctypes.CDLL(None).syscall(SYS_PIDFD_GETFD, process, int(number), 0)) as copy:
+        copy.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, MOST_KEEPALIVES)
+    os.close(process)
