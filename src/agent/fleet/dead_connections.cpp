@@ -28,6 +28,12 @@ void DeadConnections::add(const std::vector<Beginnings>& sockets, bool are_all, 
   (are_all ? last_whole_ : last_partial_) = now;
   for (const Beginnings& socket : sockets) by_age_.push_back(known_.insert(socket));
   for (; by_age_.size() > kMostKept; by_age_.pop_front()) known_.erase(by_age_.front());
+  added_.notify_all();
+}
+
+void DeadConnections::await_expected(Time limit) {
+  std::unique_lock lock(mutex_);
+  added_.wait_for(lock, limit, [this] { return expected_ == 0; });
 }
 
 // A writer may count its SYN as a byte, which its reader does not.

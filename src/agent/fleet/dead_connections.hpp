@@ -3,6 +3,7 @@
 // hold through any translation of addresses, and by its ends, which hold when a socket is rebuilt.
 #pragma once
 
+#include <condition_variable>
 #include <deque>
 #include <mutex>
 #include <optional>
@@ -13,7 +14,7 @@
 
 namespace nearwire::fleet {
 
-// Any thread may call, and no call waits.
+// Any thread may call, and only `await_expected` waits.
 class DeadConnections {
  public:
   // Of the stream that a socket sent, and of the one that it received.
@@ -25,11 +26,13 @@ class DeadConnections {
   // Each call of the first is followed by one of the second, once the VM's sockets have been listed.
   void expect();
   void add(const std::vector<Beginnings>& sockets, bool are_all, Time now);
+  void await_expected(Time limit);
   // Whether one of them was the other end of `partner`. Nothing if it is too early to say no.
   std::optional<SocketQuery::State> had(const SocketQuery& partner, Time now);
 
  private:
   std::mutex mutex_;
+  std::condition_variable added_;
   int expected_ = 0;
   Time last_whole_ = kNever;  // listing
   Time last_partial_ = kNever;

@@ -31,6 +31,7 @@ constexpr int kNiceness = -20;
 // How long a host answers for a VM that has left it, if no other announces the arrival.
 constexpr Time kUnclaimed = 60s;
 constexpr Time kLongestFlush = 200ms;
+constexpr Time kLongestSilencing = 1500ms;  // the supervisor gives a silent worker 2.2 s
 // Of VMs and addresses. Past it, listing all of each VM's sockets costs less than naming the addresses.
 constexpr size_t kMostSuspectedPairs = 50000;
 
@@ -272,7 +273,10 @@ class CrashMonitor::Workings {
     commit();
   }
 
-  void flush() { store_.flush(kLongestFlush); }
+  void flush() {
+    sweeper_.await_crashes(kLongestSilencing);  // the next worker will not know of those VMs
+    store_.flush(kLongestFlush);
+  }
 
   nlohmann::json status() {
     const std::lock_guard lock(mutex_);

@@ -87,7 +87,8 @@ class CrashMonitor {
 
   // More hosts to ask for the fleet, like `peers`. Each call replaces the last one's.
   void introduce(const std::vector<sockets::Endpoint>& hosts);
-  // Waits a moment for the state files to be written, before an orderly stop.
+  // Waits a moment for dead VMs' sockets to be reset and the state files to be written, before an orderly
+  // stop.
   void flush();
 
   // Counters and the fleet's size, for `nearwire status`. All values are numbers.

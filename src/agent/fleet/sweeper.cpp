@@ -288,6 +288,10 @@ void Sweeper::note_crash(const std::string& name, const Sparing& spare) {
   });
 }
 
+void Sweeper::await_crashes(Time limit) const {
+  common_->dead.await_expected(limit);
+}
+
 void Sweeper::note_loss() {
   common_->dead.expect();
   common_->dead.add({}, false, steady_now());

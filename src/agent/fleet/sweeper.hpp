@@ -1,5 +1,5 @@
 // Runs the sweeps of this host's VMs. Each VM has a thread of its own for them, so one that has very many
-// sockets delays no other. No call here waits for a sweep, and any thread may call.
+// sockets delays no other. Only `await_crashes` waits for one, and any thread may call.
 #pragma once
 
 #include <functional>
@@ -45,6 +45,8 @@ class Sweeper {
   void note_arrival(const std::string& name);
   // Has the connections that the VM's programs still hold reset, even if the VM is removed next.
   void note_crash(const std::string& name, const Sparing& spare = {});
+  // Waits until that is done for all of them, for `limit` at most. Hold no lock that the callbacks take.
+  void await_crashes(Time limit) const;
 
   // A VM has died whose sockets cannot be listed.
   void note_loss();
