@@ -76,9 +76,10 @@ std::string answer_with(const std::function<json()>& result) try {
   return text_of({{"error", error.what()}});
 }
 
-std::set<uint64_t> incarnations_in(const Records& records) {
-  std::set<uint64_t> incarnations;
-  for (const VmRecord& vm : records.vms) incarnations.insert(vm.run_in_fleet());
+fleet::CrashMonitor::Registered incarnations_in(const Records& records) {
+  fleet::CrashMonitor::Registered incarnations;
+  for (const VmRecord& vm : records.vms)
+    incarnations.emplace(vm.run_in_fleet(), vm.departed ? 0 : vm.spec.pid);
   return incarnations;
 }
 

@@ -48,6 +48,15 @@ std::vector<AddressKey> keys_of(const MonitoredVm& vm) {
   return keys;
 }
 
+// Stale files name the process that a VM had before it migrated away and back, whose end was no crash.
+Anchor present_anchor(const AddressRecord& record, const CrashMonitor::Registered& registered) {
+  if (record.fate != VmFate::kRunning || registered.count(record.incarnation) != 1) return record.anchor;
+  const pid_t pid = registered.find(record.incarnation)->second;
+  if (pid == 0 || pid == record.anchor.pid || !has_ended(record.anchor)) return record.anchor;
+  const Anchor present = anchor_of(pid);
+  return has_ended(present) ? record.anchor : present;
+}
+
 struct WatchedVm : LocalVm {
   uint64_t admission;
   Time seen_alive;  // before this worker began to watch its process
@@ -61,7 +70,7 @@ struct WatchedVm : LocalVm {
 class CrashMonitor::Workings {
  public:
   Workings(const FleetSettings& settings, const std::filesystem::path& state_folder, int memfd,
-           const std::set<uint64_t>& registered, Gone gone)
+           const Registered& registered, Gone gone)
       : identity_(settings),
         gone_(std::move(gone)),
         node_(identity_.self, identity_.secret, identity_.seeds, random_number(), identity_.patience),
@@ -73,6 +82,7 @@ class CrashMonitor::Workings {
     for (AddressRecord record : stored.records) {
       // A host that was alone had no address. Passed on, that would be a host that nobody can reach.
       if (record.host == HostBoot{Endpoint(), identity_.self.boot}) record.host = identity_.self;
+      if (record.host.boot == identity_.self.boot) record.anchor = present_anchor(record, registered);
       if (!identity_.alone || record.host.boot == identity_.self.boot) node_.learn(record, now);
     }
     for (const AddressRecord& record : stored.departures) node_.resume_departure(record);
@@ -545,7 +555,7 @@ class CrashMonitor::Workings {
 };
 
 CrashMonitor::CrashMonitor(const FleetSettings& settings, const std::filesystem::path& state_folder,
-                           int memfd, const std::set<uint64_t>& registered, Gone gone)
+                           int memfd, const Registered& registered, Gone gone)
     : workings_(std::make_unique<Workings>(settings, state_folder, memfd, registered, std::move(gone))) {}
 
 CrashMonitor::~CrashMonitor() = default;

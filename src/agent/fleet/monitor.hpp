@@ -11,9 +11,9 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
 #include <nlohmann/json.hpp>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -55,10 +55,12 @@ class CrashMonitor {
   // late, so that the sockets of the namespace's younger processes have been spared.
   using Gone = std::function<void(const std::string& name, uint64_t admission, bool unseen)>;
 
-  // `memfd` passes from each worker to the next, or is -1. `registered` has the incarnations of the VMs that
-  // the last agent had. Throws if a setting is wrong or the port is taken.
+  // The incarnations of the VMs that the last agent had, each with its `pid`, or 0 if it has departed.
+  using Registered = std::multimap<uint64_t, pid_t>;
+
+  // `memfd` passes from each worker to the next, or is -1. Throws if a setting is wrong or the port is taken.
   CrashMonitor(const FleetSettings& settings, const std::filesystem::path& state_folder, int memfd,
-               const std::set<uint64_t>& registered, Gone gone);
+               const Registered& registered, Gone gone);
   ~CrashMonitor();
 
   // The VM has started or arrived here, or its departure was rolled back.
