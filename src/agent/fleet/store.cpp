@@ -1,9 +1,11 @@
 #include "agent/fleet/store.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 
 #include <sstream>
+#include <tuple>
 
 #include "agent/fleet/transport.hpp"
 #include "base/files.hpp"
@@ -45,6 +47,15 @@ std::vector<Detector::Suspect> parse_suspects(const std::string& text) try {
   return {};
 }
 
+// A copy that has kept its original's times was made after it was last written.
+bool is_copy(const std::filesystem::path& path) {
+  constexpr unsigned kTimes = STATX_BTIME | STATX_MTIME;
+  struct statx file {};
+  return statx(AT_FDCWD, path.c_str(), 0, kTimes, &file) == 0 && (file.stx_mask & kTimes) == kTimes &&
+         std::tie(file.stx_btime.tv_sec, file.stx_btime.tv_nsec) >
+             std::tie(file.stx_mtime.tv_sec, file.stx_mtime.tv_nsec);
+}
+
 }  // namespace
 
 Store::Store(std::filesystem::path folder, uint64_t boot, int memfd)
@@ -72,7 +83,7 @@ void Store::write_pulse(Time now) {
 }
 
 // The VMs that a backup names may have been registered anew since. A restored file has a later time of change
-// than it says.
+// than it says, unless its whole folder was moved back.
 Time Store::last_pulse_on_disk() const {
   auto pulse = base::try_without_stalling([path = folder_ / kNames[kPulse], header = header_] {
     struct stat file {};
@@ -80,7 +91,8 @@ Time Store::last_pulse_on_disk() const {
     std::istringstream fields(bytes.starts_with(header) ? bytes.substr(header.size()) : "");
     Time::rep steady = 0;
     time_t written = 0;
-    return fields >> steady >> written && file.st_ctime <= written + 1 ? Time(steady) : kNever;
+    return fields >> steady >> written && file.st_ctime <= written + 1 && !is_copy(path) ? Time(steady)
+                                                                                         : kNever;
   });
   return base::is_ready(pulse) ? pulse.get() : kNever;
 }
