@@ -313,16 +313,15 @@ void Host::begin(const json& request, const Respond& respond) {
   if (command == "connections") return list_connections(request.at("name"), respond);
   if (command == "status" && request.value("fresh", false))
     return meter_.catch_up([this, respond] { respond([this] { return status(); }); });
-  const auto member = registry_.members().find(request.value("name", ""));
-  const bool returns =
-      command == "arrive" && member != registry_.members().end() && member->second.vm->departed;
+  const bool admits = command == "add" || command == "arrive";
   const json result = obey(command, request);
   const auto answer = [respond, result](const std::string& /*unsaved*/ = {}) {
     respond([&] { return json(result); });
   };
   // These promise that nothing more is written to some rings, and an agent that forgot a return would take
-  // the VM's new rings for sealed. A full disk must not keep them from working.
-  command == "drain" || command == "tcp" || command == "leave" || returns ? once_saved(answer) : answer();
+  // the VM's new rings for sealed. Nobody would register a forgotten VM again. A full disk must not keep them
+  // from working.
+  command == "drain" || command == "tcp" || command == "leave" || admits ? once_saved(answer) : answer();
 }
 
 json Host::obey(const std::string& command, const json& request) {
