@@ -130,7 +130,12 @@ bool has_libc(const char* path, int scripts_left) {
   const size_t size = std::min<size_t>(folder.size(), PATH_MAX);
   auto* path = static_cast<char*>(__builtin_alloca(size + kLibraryName.size() + 1));
   join(path, {folder.data(), size}, kLibraryName);
-  return OpenFile(path).descriptor();
+  const OpenFile library(path);
+  struct stat status = {};
+  const bool is_going = library.descriptor() >= 0 &&
+                        sys(SYS_newfstatat, library.descriptor(), "", &status, AT_EMPTY_PATH) == 0 &&
+                        (status.st_mode & S_ISVTX) != 0;
+  return is_going ? -ENOENT : library.descriptor();
 }
 
 // Only the dynamic linker can expand a name such as $LIB, and exec may free a descriptor for it.

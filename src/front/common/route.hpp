@@ -7,7 +7,8 @@
 //
 // A dynamic linker complains of a library that it cannot load, on a descriptor that may be a connection. So
 // the library is left out of LD_PRELOAD where it is out of reach, and for a program of another architecture.
-// So it is for a static program that does not get the loader, which would pass it on to either.
+// So it is for a static program that does not get the loader, which would pass it on to either. An uninstall
+// gives the library the sticky bit a while before it goes, which counts as out of reach.
 //
 // Nothing here uses libc or allocates, so it is safe after vfork.
 #pragma once
