@@ -15,7 +15,7 @@ channel::Ring& incoming_of(const Socket& socket) {
 
 // The agent may have borrowed the socket to change its options. The wait is rationed for the whole channel,
 // since the agent may have died, and the other side can write what is waited for.
-void await_agents_loan(const Socket& socket, uint32_t tenancy) {
+void await_agents_loan(Socket& socket, uint32_t tenancy) {
   constexpr uint32_t kNapsPerSecond = 200;
   if ((tenancy & Tenancy::kLingerBegun) == 0) return;
   Mapping& mapping = *socket.mapping;
@@ -27,6 +27,7 @@ void await_agents_loan(const Socket& socket, uint32_t tenancy) {
        ++mapping.naps) {
     nap(50 * kMicrosecond);
   }
+  if ((own_tenancy(socket).state.load() & Tenancy::kLingerDone) == 0) socket.note(Fact::kMayBeOnLoan);
 }
 
 // The options come first, since the writer trusts the bit.

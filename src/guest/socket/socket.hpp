@@ -104,6 +104,7 @@ enum class Fact : uint16_t {
   kIsConnecting = 4096,  // a connect has given EINPROGRESS, and no later one has told how it ended
   kHasProgramsLocks = 8192,  // or may have, which the close of any of its descriptors would drop
   kOwesSetHandBack = 16384,  // as kOwesHandBack, for another user of an epoll set that it is in
+  kMayBeOnLoan = 32768,      // the guest has given up waiting for the agent, which may still hold it
 };
 
 struct alignas(64) Socket : File {

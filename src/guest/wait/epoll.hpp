@@ -71,6 +71,8 @@ void free_epoll_set(EpollSet& set);
 void remove_fired_one_shots(int descriptor);
 // Before any one of the file's descriptors is closed.
 void align_watches(File& file);
+// The socket is closing for good. The kernel would keep its registrations while the agent has a descriptor.
+void remove_registrations(Socket& socket);
 // The file is closing. If another process may hold it, the kernel's registrations can outlive it.
 void drop_watches(File& file, bool may_live_on);
 

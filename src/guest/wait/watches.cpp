@@ -519,6 +519,12 @@ void remove_fired_one_shots(int descriptor) {
   }
 }
 
+void remove_registrations(Socket& socket) {
+  for_each_watch(socket, [](Watch& watch) {
+    if (is_named(watch)) tell_kernel(watch, EPOLL_CTL_DEL);
+  });
+}
+
 void drop_watches(File& file, bool may_live_on) {
   if (file.watches == nullptr) return;
   const Locked watched(file.watches_lock);
