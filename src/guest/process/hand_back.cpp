@@ -260,6 +260,8 @@ bool give_kernel_what_it_lacks(Socket& socket, HandBackPatience& patience) {
   end_handing_back(socket);
   // A wait that looked meanwhile has spent an edge, or missed the bytes that are still saved.
   if (outcome == Rebuilding::kUntouched) post_news(socket, SocketNews::kHasBytes);
+  if (socket.watches != nullptr && poll_now(socket.descriptor, POLLRDHUP) != 0)
+    post_news(socket, SocketNews::kHasEnded);
   return outcome != Rebuilding::kUntouched;
 }
 

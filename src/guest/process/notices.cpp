@@ -32,6 +32,8 @@ void deliver(Socket& socket, uint8_t bits) {
     release_if_call_is_over(socket);
   }
   if (socket.is(State::kClosed)) return;
+  // Before the review, which has the kernel raise the edges that the guest still owes.
+  if (has(SocketNews::kHasEnded)) repeat_end(socket);
   if (has(SocketNews::kTookSlot)) check_registrations(socket);
   if (has(SocketNews::kRingsEnded | SocketNews::kLeftSlot)) BellSet::wake_all_locked();
   if (has(SocketNews::kTookSlot | SocketNews::kRingsEnded | SocketNews::kLeftSlot) || socket.path != path)

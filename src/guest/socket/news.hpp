@@ -19,6 +19,8 @@ struct SocketNews {
   static constexpr uint8_t kHasBytes = 8;
   // A transition may be due. Call `settle` first.
   static constexpr uint8_t kUnsettled = 16;
+  // A hand-back has hidden its end of file or its error, which is to be reported as if it had just come.
+  static constexpr uint8_t kHasEnded = 32;
 
   Socket* socket;  // null if there is no more news. It may have been closed since, or even be a new one
   uint8_t bits;

@@ -309,7 +309,7 @@ void spread(File& file, News news, const EpollSet* awake, uint64_t now) {
         channel::Slot* slot = socket.slot.load();
         if (slot == nullptr || !note_arrivals(*watch, socket.incoming(*slot), now)) continue;
       } else {
-        if ((watch->events & kReadable) == 0) continue;
+        if (news == News::kEdge && (watch->events & kReadable) == 0) continue;
         watch->has_edge = true;
       }
       list(*watch);

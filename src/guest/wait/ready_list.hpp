@@ -73,6 +73,7 @@ bool absorb(EpollSet& set, epoll_event& event);
 enum class News : uint8_t {
   kArrivals,  // its ring may have new bytes
   kEdge,      // what it has counts as new
+  kEnd,       // the same, also for a watch that does not ask for bytes
 };
 // Lists the file's watches, in every set and in the sets around those. `awake` needs no waking. `now` is for
 // kArrivals.

@@ -491,6 +491,11 @@ void repeat_edge(Socket& socket) {
   spread(socket, News::kEdge);
 }
 
+void repeat_end(Socket& socket) {
+  const Locked watched(socket.watches_lock);
+  spread(socket, News::kEnd);
+}
+
 void expect_new_edge(Socket& socket) {
   for_each_watch(socket, [](Watch& watch) { watch.has_shown_reset = false; });
 }
