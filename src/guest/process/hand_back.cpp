@@ -153,7 +153,10 @@ class EveryTurn {
 
 // With every turn, once the kernel has all that there is to tell.
 void forget_what_kernel_lacked(Socket& socket) {
-  if (SavedBytes* saved = socket.saved.load()) saved->consume(saved->unread(), socket.descriptor);
+  if (SavedBytes* saved = socket.saved.load()) {
+    saved->consume(saved->unread(), socket.descriptor);
+    socket.saved_are_gone.store(true);
+  }
   take_held_error(socket);
   remove_lasting_marks(socket.descriptor, wire::kAskedMark);
 }

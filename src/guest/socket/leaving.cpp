@@ -278,6 +278,7 @@ bool save_unread(Socket& socket) {
   saved->publish(socket.descriptor,
                  HeldOptions::published(socket.descriptor).value_or(socket.programs_options));
   saved->show_to_takers(socket.descriptor);
+  socket.saved_are_gone.store(false);
   socket.saved.store(saved);
   return true;
 }
@@ -376,6 +377,7 @@ void settle_all(Mapping& mapping) {
 
 void take_saved(Socket& socket, SavedBytes& saved) {
   saved.show_to_takers(socket.descriptor);
+  socket.saved_are_gone.store(false);
   socket.saved.store(&saved);
   advance(socket, Event::kSave);
 }

@@ -33,7 +33,7 @@ bool may_have_lost_bytes(const Socket& socket) {
 // since another thread may save the bytes and leave the slot meanwhile.
 bool has_buffered(Socket& socket) {
   if (socket.saved.load() == nullptr && unread_by_any_holder(socket) > 0) return true;
-  if (socket.saved.load() == nullptr) return false;
+  if (socket.saved.load() == nullptr || socket.saved_are_gone.load()) return false;
   if (!socket.in.turn.try_for(kPatience)) return true;
   const SavedBytes* saved = socket.saved.load();
   const bool has_saved = saved != nullptr && saved->unread_now(socket.descriptor) > 0;
@@ -43,7 +43,7 @@ bool has_buffered(Socket& socket) {
 
 uint32_t amend_events(Socket& socket, uint32_t from_kernel, uint32_t wanted) {
   // The kernel's socket looks closed for part of that time. Otherwise it may have spent an edge on its room.
-  if (socket.is(State::kHandingBack))
+  if (socket.is(State::kHandingBack) && (held_error(socket) != 0 || !socket.saved_are_gone.load()))
     return (kReadable | ((from_kernel & kAlwaysReported) == 0 ? from_kernel & kWritable : 0)) & wanted;
   const bool is_buffered = has_buffered(socket);
   uint32_t events = from_kernel;

@@ -193,6 +193,7 @@ class Reception {
       count_ring_bytes_read(socket_, taken);
     }
     has_emptied_ = saved.unread() == 0;
+    if (has_emptied_) socket_.saved_are_gone.store(true);
     return had_bytes && is_satisfied() ? Next::kReturn : turn_to_kernel();
   }
 

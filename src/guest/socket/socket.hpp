@@ -122,6 +122,8 @@ struct alignas(64) Socket : File {
   Atomic<uint16_t> facts;
   Atomic<uint8_t> news;  // bits of SocketNews
   wire::Reason barrier;  // if not kNone, why it stays on TCP for good. Under process_lock
+  // Its saved bytes have all been read or handed back. Set within the receiving turn, for those who lack it.
+  Atomic<bool> saved_are_gone;
   Socket* next_with_news;
   // Sleepers that watch the kernel's socket alone, so that the ring must not be armed. They hold no
   // reference, so this count outlives the socket.
