@@ -1,0 +1,13 @@
+# A non-blocking read sleeps while another thread's command waits for the agent
+
+**Found by.** A model, as an independent tester.
+
+**How it showed.** The agent was frozen. A thread started a command with an environment of its own, which inherited a socket with unread ring bytes.
+Another thread's non-blocking read of that socket returned after 4.5 s. A command that keeps `LD_PRELOAD` waits for only 1 s. No byte is lost.
+
+**Cause.** From reading: `rebuild` takes both of the socket's turns before it waits for an agent to answer. A read or a write waits for its turn with no limit.
+
+**Fix.** None, and the bug is open. The turns could be taken for each attempt, once an agent has answered. The bytes to hand back could then change between attempts,
+and there was no time to test that against kills of the agent and of the holders.
+
+**Test.** `tests/bugs/record/nonblocking_read_sleeps_in_hand_back.py` showed it in 15 of 15 runs.
