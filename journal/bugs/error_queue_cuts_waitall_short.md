@@ -1,0 +1,14 @@
+# An entry in the error queue cuts short a read with MSG_WAITALL
+
+**Found by.** A model, while testing the system as an independent tester.
+
+**How it showed.** A socket had `IP_RECVERR`, and a zero-copy completion that it had not yet collected. A read of 20 bytes with `MSG_WAITALL` returned the 10 that
+were in the ring, which a program takes for the end of the stream. Plain TCP waited for the rest.
+
+**Promise broken.** Unmodified programs see the results and error codes of plain TCP.
+
+**Cause.** `is_news_for_read` takes `POLLERR` for a pending error whenever `IP_RECVERR` is on, though the error queue raises it too. `take_queued` then ends a read that has bytes.
+
+**Fix.** None, and the bug is open. A socket with both `IP_RECVERR` and `SO_ZEROCOPY` could stay on TCP.
+
+**Test.** `tests/bugs/record/error_queue_cuts_waitall_short.py`
