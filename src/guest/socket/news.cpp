@@ -43,12 +43,15 @@ void count_move() {
 
 Moves::Moves() : seen_(delivered_moves.load()) {}
 
-bool Moves::may_have_hidden_bytes() const {
-  return moves.load() != seen_;
+// Other sockets' bytes may go on moving for seconds. But each byte moves only twice, so one of any three
+// looks finds it. A wait gives up on finding more after three, and on finding any after three empty ones.
+bool Moves::may_have_hidden_bytes(bool has_found_some) const {
+  return moves.load() != seen_ && looks_ < (has_found_some ? 3 : 5);
 }
 
 // Another thread may have taken the notice, and have yet to act on it. The handler waits for that thread.
 void Moves::catch_up() {
+  ++looks_;
   seen_ = moves.load();
   notice_handler();
 }

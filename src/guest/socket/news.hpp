@@ -39,11 +39,12 @@ class Moves {
  public:
   Moves();
   // After a look. If so, the wait calls `catch_up`, with no lock held, and looks again.
-  [[nodiscard]] bool may_have_hidden_bytes() const;
+  [[nodiscard]] bool may_have_hidden_bytes(bool has_found_some) const;
   void catch_up();
 
  private:
   uint32_t seen_;
+  uint32_t looks_ = 1;
 };
 
 // With process_lock. The caller delivers all the news, and takes until there is none.

@@ -47,7 +47,7 @@ class Wait {
         set_.lock.lock();
       }
       if (!deadline_.is_immediate() || may_have_more || has_reportable(set_)) continue;
-      if (!moves.may_have_hidden_bytes()) break;
+      if (!moves.may_have_hidden_bytes(false)) break;
       set_.lock.unlock();
       moves.catch_up();
       set_.lock.lock();

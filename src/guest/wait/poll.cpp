@@ -92,7 +92,7 @@ class Poll {
         }
       }
       if (for_kernel_ > 0 || (ready == 0 && signal_mask_ != nullptr)) ready = ask_kernel(0, nullptr);
-      if (ready >= 0 && moves.may_have_hidden_bytes()) {
+      if (ready >= 0 && moves.may_have_hidden_bytes(ready > 0)) {
         moves.catch_up();
       } else if (ready != 0 || deadline_.is_immediate()) {
         return ready;
