@@ -24,4 +24,6 @@ The search found no call in any of the 17 shared libraries among the 24, so they
 
 Each time is the median of 11 alternating runs, or 3 for the last row, on three cores of a busy machine. Differences of up to 30 ms were noise.
 
+The time depends on the constants. With 100 MiB of random bytes a program took 0.02 s. With 16 MiB that held only the two bytes of `syscall`, over and over, it took 13 s.
+
 **Test.** `tests/bugs/programs/call_among_many_constants_skips_ring_bytes.sh`. [A write through `/proc/self/mem`](call_outside_the_searched_code_skips_ring_bytes.md) is still open.

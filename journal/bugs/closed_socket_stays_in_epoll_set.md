@@ -11,6 +11,9 @@ A later `epoll_wait` reported its `data`, which may be a freed pointer or the nu
 
 **Cost.** A few system calls, only in the close of such a socket.
 
+The guest cannot see a program outside Nearwire that has taken such a socket with `pidfd_getfd`. The close deletes the registrations then too, though TCP would keep them
+for that program's descriptor.
+
 **What is left.** These are only read, and each needs an agent that is stopped in a loan.
 
 - A registration stays if it was made by a descriptor that was closed earlier, or if another thread is in a call on the socket at its close.
