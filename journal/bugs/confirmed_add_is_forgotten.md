@@ -10,6 +10,6 @@ on TCP, and its crash gave its partner no error. It showed once on a full disk w
 **Fix.** Both are answered once the record is stored, as a return from a migration already was. They still succeed if it cannot be stored
 anywhere.
 
-**Cost.** Each waits for one write of state.json, or up to 250 ms when the disk stalls.
+**Cost.** Each waits for one write of state.json, or up to 250 ms when the disk stalls, or 750 ms when [the spare folder stalls too](stalled_spare_folder_hangs_add.md).
 
 **Test.** `tests/bugs/fleet/confirmed_add_is_forgotten.py`

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
 
 #include "agent/daemon/reports.hpp"
 #include "base/error.hpp"
@@ -292,6 +293,16 @@ void Host::once_saved(std::function<void(const std::string& error)> then) {
               });
 }
 
+// The spare folder may stall too. Only the timer holds `then`, which keeps a client's place at the socket.
+void Host::once_saved_or_stalled(std::function<void()> then) {
+  constexpr std::chrono::milliseconds kLongestWait{750};  // a service's drop-in waits 1 s
+  const auto timer = std::make_shared<asio::steady_timer>(loop_, kLongestWait);
+  timer->async_wait([timer, then = std::move(then)](std::error_code) { then(); });
+  once_saved([weak = std::weak_ptr(timer)](const std::string& /*unsaved*/) {
+    if (const auto waiting = weak.lock()) waiting->cancel();
+  });
+}
+
 void Host::list_connections(const std::string& name, const Respond& respond) {
   meter_.list(name, [this, name, respond](const TrafficMeter::Reading& reading) {
     respond([&] {
@@ -313,15 +324,18 @@ void Host::begin(const json& request, const Respond& respond) {
   if (command == "connections") return list_connections(request.at("name"), respond);
   if (command == "status" && request.value("fresh", false))
     return meter_.catch_up([this, respond] { respond([this] { return status(); }); });
-  const bool admits = command == "add" || command == "arrive";
+  const auto member = registry_.members().find(request.value("name", ""));
+  const bool returns =
+      command == "arrive" && member != registry_.members().end() && member->second.vm->departed;
   const json result = obey(command, request);
   const auto answer = [respond, result](const std::string& /*unsaved*/ = {}) {
     respond([&] { return json(result); });
   };
   // These promise that nothing more is written to some rings, and an agent that forgot a return would take
-  // the VM's new rings for sealed. Nobody would register a forgotten VM again. A full disk must not keep them
-  // from working.
-  command == "drain" || command == "tcp" || command == "leave" || admits ? once_saved(answer) : answer();
+  // the VM's new rings for sealed. A full disk must not keep them from working.
+  if (command == "drain" || command == "tcp" || command == "leave" || returns) return once_saved(answer);
+  // Nobody would register a forgotten VM again.
+  command == "add" || command == "arrive" ? once_saved_or_stalled(answer) : answer();
 }
 
 json Host::obey(const std::string& command, const json& request) {

@@ -58,6 +58,7 @@ class Host {
   void begin(const nlohmann::json& request, const Respond& respond);
   void depart(const std::string& name, const std::string& destination, const Respond& respond);
   void once_saved(std::function<void(const std::string& error)> then);
+  void once_saved_or_stalled(std::function<void()> then);
   void list_connections(const std::string& name, const Respond& respond);
   nlohmann::json obey(const std::string& command, const nlohmann::json& request);
   void publish_configuration();
