@@ -102,12 +102,18 @@ size_t SocketTable::reset(const std::vector<const ListedSocket*>& sockets) {
   return base::in_netns(netns_, [&] { return sockets::reset_with_packets(std::move(flows)); });
 }
 
-bool SocketTable::is_half_open(const sockets::Flow& flow) {
-  const auto look = [flow](Diag& diag) {
-    const auto found = diag.find(flow);
-    return found && found->state == sockets::State::kSynReceived;
+// All in one call, since each call starts a thread.
+std::set<sockets::Flow> SocketTable::half_open_among(std::set<sockets::Flow> flows) {
+  if (flows.empty()) return {};
+  const auto look = [flows = std::move(flows)](Diag& diag) {
+    std::set<sockets::Flow> half_open;
+    for (const sockets::Flow& flow : flows) {
+      const auto found = diag.find(flow);
+      if (found && found->state == sockets::State::kSynReceived) half_open.insert(flow);
+    }
+    return half_open;
   };
-  return try_diag<bool>(look).value_or(false);
+  return try_diag<std::set<sockets::Flow>>(look).value_or(std::set<sockets::Flow>());
 }
 
 bool SocketTable::is_jammed() const {

@@ -27,8 +27,8 @@ class SocketTable {
   // Takes sockets of the last listing, and returns how many it has reset.
   size_t reset(const std::vector<const ListedSocket*>& sockets);
 
-  // Whether `flow.local` has answered a SYN and awaits the rest of the handshake. False if it cannot tell.
-  bool is_half_open(const sockets::Flow& flow);
+  // Those whose local end has answered a SYN and awaits the rest of the handshake. None if it cannot tell.
+  std::set<sockets::Flow> half_open_among(std::set<sockets::Flow> flows);
 
   // True while a call to sock_diag stands still.
   [[nodiscard]] bool is_jammed() const;

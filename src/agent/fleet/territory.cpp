@@ -36,8 +36,13 @@ bool is_near(uint32_t one, uint32_t other) {
 // A miss would keep the keepalives coming. An end that still awaits the handshake's last packet answers each
 // with a time stamp whose echo it then refuses, since Linux 6.15.
 void find_half_open(SocketTable& table, const std::vector<SocketQuery*>& missing) {
+  std::set<Flow> unconfirmed;
+  for (const SocketQuery* query : missing) {
+    if (query->is_unconfirmed != 0) unconfirmed.insert(query->flow.reversed());
+  }
+  const std::set<Flow> half_open = table.half_open_among(std::move(unconfirmed));
   for (SocketQuery* query : missing) {
-    if (query->is_unconfirmed != 0 && table.is_half_open(query->flow.reversed()))
+    if (query->is_unconfirmed != 0 && half_open.contains(query->flow.reversed()))
       query->state = SocketQuery::State::kPresent;
   }
 }
