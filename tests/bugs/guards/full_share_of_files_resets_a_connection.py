@@ -31,19 +31,17 @@ def data_segments(s):
 def server():
     listener = socket.create_server(("", 7000))
     print("listening")
-    s = listener.accept()[0]
-    while s.recv(1) == b"x":
-        s.send(b"x")
+    s = warm(listener.accept()[0], False)
     input()
     os.dup2(s.fileno(), 0)
     os.execve("/bin/sh", ["sh", "-c", "exec head -n 1 2>&1"], {"PATH": os.environ["PATH"]})
 
 
 def client(host):
-    s = warm(socket.create_connection((host, 7000)), True)
-    while data_segments(s) != data_segments(warm(s, True, 1)):  # the agent may be late
-        pass
-    s.send(b".")
+    s = warm(socket.create_connection((host, 7000)), True, 15)
+    for _ in range(25):
+        if data_segments(s) != data_segments(warm(s, True, 1)):
+            time.sleep(0.2)  # the agent may be late
     print("connected")
     input()
     s.sendall(MESSAGE)
