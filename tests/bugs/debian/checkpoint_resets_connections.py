@@ -21,8 +21,10 @@ if not CONTROL:
     sh(f"{NEARWIRE} vm depart db")
 time.sleep(1)
 sh("podman container checkpoint --tcp-established db; sleep 1")
+if (client := sh("podman inspect --format={{.State.Pid}} client")) == "0":
+    verdict(False)
 # Podman brings the address up before CRIU has made the sockets. Under any runtime, a packet then draws a reset.
-firewall = f"nsenter --net --target={sh('podman inspect --format={{.State.Pid}} client')} nft"
+firewall = f"nsenter --net --target={client} nft"
 sh(f"{firewall} 'table ip gap {{ chain in {{ type filter hook input priority 0; tcp flags rst drop; }}; }}'")
 sh(f"podman container restore --tcp-established db; {firewall} delete table ip gap")
 time.sleep(15)
