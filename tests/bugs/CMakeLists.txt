@@ -17,4 +17,7 @@ set_tests_properties(bug.full_host_worker_takes_long_to_return bug.dead_workers_
                      PROPERTIES RUN_SERIAL ON)
 # Their set-up needs a machine that answers promptly, with or without Nearwire.
 set_tests_properties(bug.quick_return_is_taken_for_crash bug.connect_during_a_restart_is_reset
-                     bug.uwsgi_reload_truncates_downloads PROPERTIES RUN_SERIAL ON)
+                     PROPERTIES RUN_SERIAL ON)
+# On busy cores plain TCP loses a response too. The second makes its own load, and compares the two there.
+set_tests_properties(bug.uwsgi_reload_truncates_downloads bug.uwsgi_reload_on_busy_cores_truncates_downloads
+                     PROPERTIES RUN_SERIAL ON)
