@@ -1,0 +1,21 @@
+#!/usr/bin/python3
+# Open: the runtimes tell the agent of a container only after they have written its file.
+"""The state folder's disk is full. The agent works on, and takes `vm add`, but no container that starts is registered. When
+one is killed, its partner's read never ends.
+
+`control` does not fill the disk.
+"""
+
+from box import CONTROL, main, run
+from kept_out import hears_of_crash
+
+
+def case(host):
+    host.use_podman()
+    run("sh", "-ec", "mkdir -p /run/nearwire/agent; mount -t tmpfs -o size=4m tmpfs /run/nearwire/agent")
+    host.start_agent()
+    CONTROL or run("cp", "/dev/zero", "/run/nearwire/agent/filler", check=False)
+    return hears_of_crash(host)
+
+
+main(case)
