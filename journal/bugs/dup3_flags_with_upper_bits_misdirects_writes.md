@@ -10,6 +10,8 @@ pipe went to the old peer, with no error. A copy of a socket that is made in thi
 **Cause.** The flags are an `int`, and the kernel ignores the upper half of their register. `copy_descriptor` tests all 64 bits for unknown flags, and so
 expects the call to change nothing. The guest's table then keeps the number's old meaning. `confinement.cpp` reads the type of a `setns` in the same way.
 
-**Fix.** None, and the bug is open. The flags should be cut to an `int`.
+**Fix.** Both are cut to an `int`, as are [all such arguments](calls_mind_upper_bits_of_ints.md).
+
+**Cost.** None.
 
 **Test.** `tests/bugs/record/dup3_flags_with_upper_bits_misdirects_writes.py`

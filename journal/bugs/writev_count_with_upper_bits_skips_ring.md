@@ -11,6 +11,9 @@
 `Buffers::use_segments` reads all 64 bits, finds over 1,024 segments, and expects the kernel to refuse the call. So the call is made unchanged and uncounted.
 `preadv2`, `pwritev2` and `evicted_call.cpp` read the count in the same way.
 
-**Fix.** None, and the bug is open. Each of these should cut the count to 32 bits. The count in a `msghdr` is really 64 bits wide.
+**Fix.** Each of these cuts the count to 32 bits. The short path needed no change, since it leaves a large count to this one. The count in a `msghdr` is really 64 bits wide.
+We then [looked for the same mistake elsewhere](calls_mind_upper_bits_of_ints.md).
+
+**Cost.** None.
 
 **Test.** `tests/bugs/record/writev_count_with_upper_bits_skips_ring.py`

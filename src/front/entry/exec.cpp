@@ -16,7 +16,8 @@ namespace {
 // flags.
 const long* plain_arguments_of(const guest::Call& call) {
   if (call.number == SYS_execve) return call.arg;
-  return static_cast<int>(call.arg[0]) == AT_FDCWD && call.arg[4] == 0 ? call.arg + 1 : nullptr;
+  return static_cast<int>(call.arg[0]) == AT_FDCWD && static_cast<int>(call.arg[4]) == 0 ? call.arg + 1
+                                                                                         : nullptr;
 }
 
 bool can_read_text(const char* text) {

@@ -169,8 +169,9 @@ long copy_descriptor(const Call& call) {
   const Locked locked(process_lock);
   if (replaces) await_end_of_loans(onto);
   if (is_a(Kind::kPrivate, from)) return -EBADF;
-  if (replaces && (from == onto || (call.number == SYS_dup3 && (call.arg[2] & ~O_CLOEXEC) != 0) ||
-                   (file_at(onto) != nullptr && sys(SYS_fcntl, from, F_GETFD) < 0))) {
+  if (replaces &&
+      (from == onto || (call.number == SYS_dup3 && (static_cast<int>(call.arg[2]) & ~O_CLOEXEC) != 0) ||
+       (file_at(onto) != nullptr && sys(SYS_fcntl, from, F_GETFD) < 0))) {
     return make(call);  // which changes nothing
   }
   if (replaces && file_at(onto) != nullptr && file_at(from) == file_at(onto))

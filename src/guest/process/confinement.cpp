@@ -25,7 +25,8 @@ using wire::Reason;
 bool hides_agent(const Call& call) {
   constexpr long kNamespaces = CLONE_NEWNET | CLONE_NEWUSER;
   if (call.number == SYS_unshare) return (call.arg[0] & kNamespaces) != 0;
-  return call.number != SYS_setns || call.arg[1] == 0 || (call.arg[1] & kNamespaces) != 0;
+  const auto kind = static_cast<int>(call.arg[1]);
+  return call.number != SYS_setns || kind == 0 || (kind & kNamespaces) != 0;
 }
 
 // The guest's tables no longer describe every thread's descriptors, or it may make no more calls of its own.

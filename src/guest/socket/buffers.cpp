@@ -72,7 +72,7 @@ class Buffers final : public Transfer {
                 ((call_.arg[5] & kNoSignal) != 0 ? MSG_NOSIGNAL : 0);
         [[fallthrough]];
       default:
-        return use_segments(pointer<iovec>(call_.arg[1]), call_.arg[2]) && size > 0;
+        return use_segments(pointer<iovec>(call_.arg[1]), static_cast<uint32_t>(call_.arg[2])) && size > 0;
     }
   }
 

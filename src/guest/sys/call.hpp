@@ -3,7 +3,8 @@
 
 namespace nearwire::guest {
 
-// One system call, as the program made it.
+// One system call, as the program made it. The upper half of an argument that is an int may hold anything, so
+// cut it off before a comparison.
 struct Call {
   long number;
   long arg[6];

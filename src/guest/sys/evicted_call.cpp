@@ -49,7 +49,7 @@ class Rest {
     msghdr given{nullptr, 0, &only, 1, nullptr, 0, 0};
     if (whole.number == SYS_writev || whole.number == SYS_pwritev2) {
       given.msg_iov = pointer<iovec>(whole.arg[1]);
-      given.msg_iovlen = whole.arg[2];
+      given.msg_iovlen = static_cast<uint32_t>(whole.arg[2]);
     } else if ((whole.number == SYS_sendmsg || whole.number == SYS_recvmsg) &&
                !copy_from_outside(&given, pointer<void>(whole.arg[1]), sizeof given)) {
       return false;

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: the guest reads all 64 bits of an argument that is an int.
 """A C program passes `struct {int flags, mode;}` by value, and calls dup3 with it to put a pipe in its socket's
 place. The compiler leaves `mode` in the upper half of the flags' register, which the kernel ignores. The guest expects the
 call to fail, and goes on treating the number as the socket. What is written to the pipe then reaches the old peer.

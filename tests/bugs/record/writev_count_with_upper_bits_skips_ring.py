@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: the guest reads all 64 bits of an argument that is an int.
 """A C program passes `struct {struct iovec* items; int count, room;}` by value, and calls writev and readv with it. The
 compiler leaves `room` in the upper half of the count's register, which the kernel ignores. The guest takes the count for too
 large, and passes the call on unseen. Later bytes then overtake the writev's, and the readv misses the ring's.
