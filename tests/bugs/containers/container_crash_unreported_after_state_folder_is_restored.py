@@ -19,7 +19,8 @@ def case(host):
     host.use_podman()
     host.start_agent()
     host.podman_run("-d", "--name=reader", command=[*PYTHON, READER, "10.88.0.10"])
-    run("tar", "-C", "/run/nearwire/agent", "-cf", "/run/backup.tar", ".")
+    back_up = "tar", "-C", "/run/nearwire/agent", "-cf", "/run/backup.tar", "."
+    until(lambda: run(*back_up, check=False).returncode == 0, "a backup that meets no write")
     host.podman_run("-d", "--name=sender", "--ip=10.88.0.10", command=[*PYTHON, SENDER])
     host.await_log("reader", "connected")
     if not CONTROL:

@@ -7,10 +7,22 @@ commands and the registration of containers, until the supervisor is restarted.
 Control: only the folder's contents are deleted.
 """
 
+import os
 import shutil
 import time
 
-from rig import CONTROL, main, sh
+from rig import CONTROL, main, sh, until
+
+
+def delete(folder):
+    """A removal fails if it meets one of the agent's writes. The agent's new folder is left alone."""
+    original = os.open(folder, os.O_RDONLY)
+
+    def is_gone():
+        shutil.rmtree(folder, ignore_errors=True)
+        return not os.path.exists(folder) or not os.path.samefile(original, folder)
+
+    until(is_gone, 5, "the folder's removal")
 
 
 def case(rig):
@@ -20,7 +32,7 @@ def case(rig):
     client, _ = rig.talk(web, db)
     host.wait_for_rings()
 
-    sh("find", host.state, "-mindepth", "1", "-delete") if CONTROL else shutil.rmtree(host.state)
+    sh("find", host.state, "-mindepth", "1", "-delete") if CONTROL else delete(host.state)
     time.sleep(6)
     assert client.is_talking() and host.agent.process.poll() is None
     print("expected: every command works")

@@ -8,7 +8,7 @@ Control: the copy has no control.sock, as with tar.
 
 import time
 
-from rig import CONTROL, main, sh
+from rig import CONTROL, back_up, main, sh
 
 
 def case(rig):
@@ -19,7 +19,7 @@ def case(rig):
     host.wait_for_rings()
 
     backup = rig.folder / "backup"
-    sh("cp", "-a", host.state, backup)
+    back_up("cp", "-aT", host.state, backup)
     if CONTROL:
         (backup / "control.sock").unlink()
     sh("cp", "-a", f"{backup}/.", host.state)

@@ -12,7 +12,7 @@ Control: the file system has room.
 import sys
 import time
 
-from rig import CONTROL, QUIET, main, sh
+from rig import CONTROL, QUIET, back_up, main, sh
 
 
 def case(rig):
@@ -26,7 +26,7 @@ def case(rig):
     time.sleep(1)
 
     if from_backup:
-        sh("tar", "-C", host.state, "-cf", rig.folder / "backup.tar", ".")
+        back_up("tar", "-C", host.state, "-cf", rig.folder / "backup.tar", ".")
     elif not CONTROL:
         sh("dd", "if=/dev/zero", f"of={disk}/other", "bs=4k", check=False)
     host.ask("vm", "remove", "db")
