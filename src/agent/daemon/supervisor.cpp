@@ -37,6 +37,7 @@ constexpr int kMostMissedAsleep = 2;
 constexpr int kMostMissedAtStart = 30;
 constexpr auto kLongestReload = 7s;
 constexpr auto kLongestExit = 100ms;
+constexpr auto kLongestClosing = 5s;
 constexpr auto kPauseAfterFailedStart = 200ms;
 // A dead worker's replacement should not queue behind busy guests.
 constexpr int kNiceness = -10;
@@ -64,6 +65,11 @@ bool has_changed(pid_t worker, int& status) {
     child = waitpid(-1, &status, WNOHANG | WUNTRACED);
   } while (child > 0 && child != worker);
   return child == worker;
+}
+
+void await_children() {
+  const auto end = Clock::now() + kLongestClosing;
+  while (waitpid(-1, nullptr, WNOHANG) >= 0 && Clock::now() < end) std::this_thread::sleep_for(2ms);
 }
 
 bool is_runnable(pid_t process) {
@@ -136,6 +142,7 @@ class Supervisor {
         std::this_thread::sleep_for(kPauseAfterFailedStart);
       }
     }
+    if (adopts_closer_) await_children();
   }
 
  private:
@@ -236,7 +243,8 @@ class Supervisor {
       if (caught.ssi_signo == SIGCHLD) continue;
       if (caught.ssi_signo != SIGHUP) {
         stopping_ = true;
-        sd_notify(0, "STOPPING=1");
+        // In a container with cgroup v1, systemd can miss the end of a process that outlives this one.
+        adopts_closer_ = sd_notify(0, "STOPPING=1") > 0 && prctl(PR_SET_CHILD_SUBREAPER, 1) == 0;
         kill(worker_, SIGTERM);
       } else {
         reloaded_at_ = Clock::now();
@@ -273,6 +281,7 @@ class Supervisor {
   bool worker_ready_ = false;
   std::optional<Clock::time_point> reloaded_at_;  // of this worker, which may have refused
   bool stopping_ = false;
+  bool adopts_closer_ = false;
 };
 
 }  // namespace
