@@ -21,6 +21,18 @@ bool would_show_its_end(const Enrolment& enrolment) {
   return !enrolment.network.empty() || enrolment.vm.netns.starts_with("/proc/");
 }
 
+// A file outlasts a link that the engine has removed. The plugin says when its own addresses go.
+Addresses still_held(const std::vector<Enrolment>& enrolments) {
+  const control::VmSpec& vm = enrolments.at(0).vm;
+  Addresses lost = vm.addresses;
+  for (const Enrolment& each : enrolments) {
+    if (!each.network.empty()) lost = without(lost, each.addresses);
+  }
+  if (lost.empty()) return vm.addresses;
+  const base::Descriptor netns = sockets::open_netns(vm.netns);
+  return without(vm.addresses, without(lost, sockets::addresses_of_netns(netns.get(), sockets::Reach::kAny)));
+}
+
 bool is_still_attached(const VmRecord& container) try {
   if (container.enrolments.empty() || !std::ranges::all_of(container.enrolments, would_show_its_end) ||
       !std::ranges::all_of(container.enrolments, control::is_alive))
@@ -128,6 +140,8 @@ void Containers::catch_up(const std::string& name, const std::vector<Enrolment>&
   control::VmSpec enrolled = enrolments.empty() ? control::VmSpec() : enrolments[0].vm;
   enrolled.name = name;
   if (!registry_.members().contains(name)) {
+    if (!enrolments.empty()) enrolled.addresses = still_held(enrolments);
+    if (enrolled.addresses.empty()) return;
     make_way_for(enrolled);
     registry_.admit(enrolled, Registry::Entrance::kAdded);
   } else if (const Vm& vm = registry_.vm(name); !vm.departed) {

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: a new worker registers a container's file without asking whether its namespace still has the addresses.
 """A container ends while its sidecar runs on, and its address goes to a VM on another host. A reload of the first host's
 agent registers the ended container again, and then reports its death. So the living VM counts as dead. When it does
 crash, its partner gets no error. With the argument `pause`, the VM is paused during the reload, and is reset.
