@@ -1,17 +1,16 @@
-# A mistake in agent.toml keeps new containers out of Nearwire
+# A mistake in agent.toml kept new containers out of Nearwire
 
-This bug is open. A model that was testing the system found it.
+A model that was testing the system found it.
 
 **How it showed.** The operator saved `budget = 512MiB`, without quotes. The reload refused the file and the agent ran on. Every container that
-started from then on was left unregistered and without the library. `podman run` said nothing, and the complaint went to the container's log. When one
-was killed with bytes left to send, its partner's read did not end.
+started from then on was left unregistered and without the library. When one was killed with bytes left to send, its partner's read did not end.
 
-**Promise.** A failed reload keeps the old settings, and a crashed VM's partner gets an error within 2 s. The manual's list of containers that are not
-registered lacks this case.
+**Cause.** `before_create` parses the whole file to learn `containers.by_default`. An error in any line skipped `Bundle::adopt`.
 
-**Cause.** `before_create` parses the whole file to learn `containers.by_default`. An error in any line skips `Bundle::adopt`, and a container that
-was not adopted is not enrolled at its start.
+**Fix.** If the file is refused, the runtime asks the running agent for the setting. That alone could let in a container that the operator has kept
+out, since `by_default = false` counts without a reload. So the runtime does not ask if a line of the file gives `by_default` anything but `true`.
 
-**A possible cure.** Fall back to the running agent's settings, or to the default, if the file does not parse.
+**Cost.** While the file is wrong, each `create` makes one more call to the agent, and waits up to 5 s for one that is frozen. With no agent running,
+the container stays out as before.
 
-**Test.** `tests/bugs/containers/refused_configuration_keeps_containers_out.py`, which is expected to fail.
+**Test.** `tests/bugs/containers/refused_configuration_keeps_containers_out.py`

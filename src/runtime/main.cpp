@@ -16,11 +16,13 @@
 #include <sys/wait.h>
 
 #include <cstdlib>
+#include <regex>
 #include <sstream>
 
 #include "agent/daemon/settings.hpp"
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "control/client.hpp"
 #include "control/enrolments.hpp"
 #include "control/places.hpp"
 #include "runtime/arguments.hpp"
@@ -81,11 +83,29 @@ std::string holder_of(const Arguments& call) {
   return call.option("root", "") + ":" + call.container;
 }
 
+// The setting counts as soon as it is saved, so a file that is refused may know better than the agent.
+bool may_keep_containers_out() {
+  const std::string file = agent::invocation_on_disk(state_folder()).config_file;
+  const std::regex not_true(R"(by_default(?!\s*=\s*true\b))");
+  std::istringstream lines(base::read_file(file.empty() ? agent::kDefaultConfigFile : file));
+  for (std::string line; std::getline(lines, line);) {
+    if (std::regex_search(line.substr(0, line.find('#')), not_true)) return true;
+  }
+  return false;
+}
+
+// An agent that has refused its file goes on with the settings that it had.
+bool adopts_by_default() try {
+  return agent::settings_on_disk(state_folder()).containers_by_default;
+} catch (const std::runtime_error&) {
+  if (!control::has_running_agent(state_folder()) || may_keep_containers_out()) throw;
+  return control::Client::if_running(state_folder()).call("settings").at("containers_by_default");
+}
+
 void before_create(const Arguments& call) {
   Bundle bundle(call.option("bundle", "b", "."));
   const std::optional<bool> wish = bundle.wish();
-  if (wish ? *wish : agent::settings_on_disk(state_folder()).containers_by_default)
-    bundle.adopt(call.container);
+  if (wish ? *wish : adopts_by_default()) bundle.adopt(call.container);
 }
 
 void enrol(const Arguments& call, const json& state) {

@@ -272,13 +272,17 @@ Settings load_settings(const Invocation& invocation) {
   return settings;
 }
 
-Settings settings_on_disk(const std::filesystem::path& state_folder) {
+Invocation invocation_on_disk(const std::filesystem::path& state_folder) {
   const std::filesystem::path file = state_folder / kInvocationFileName;
   Invocation invocation;
   if (exists(file)) invocation = nlohmann::json::parse(base::read_file(file));
   // An agent in a container may have a file that the machine lacks.
   if (!std::filesystem::exists(invocation.config_file)) invocation.config_file.clear();
-  return load_settings(invocation);
+  return invocation;
+}
+
+Settings settings_on_disk(const std::filesystem::path& state_folder) {
+  return load_settings(invocation_on_disk(state_folder));
 }
 
 }  // namespace nearwire::agent

@@ -52,7 +52,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Invocation, state_folder, config
 // Throws an error that names the line, the key and what was expected.
 Settings load_settings(const Invocation& invocation);
 
-// What the agent of that state folder would read now.
+// What the agent of that state folder was told, and what it would read now.
+Invocation invocation_on_disk(const std::filesystem::path& state_folder);
 Settings settings_on_disk(const std::filesystem::path& state_folder);
 
 // Reads sizes such as 4096, 512Mi or "1.5 GiB". Throws on anything else.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: the runtimes read the whole file at each start, and give up if any line is wrong.
 """The operator saves agent.toml with a mistake. The reload refuses it and keeps the old settings, but each container that
 starts now is left out of Nearwire for its whole life. When one is killed, its partner's read never ends.
 
