@@ -1,14 +1,16 @@
-# A full state folder keeps new containers unregistered
+# A full state folder kept new containers unregistered
 
-This bug is open. A model that was testing the system found it.
+A model that was testing the system found it.
 
 **How it showed.** The state folder's disk was full. No container that started was registered, although the agent answered. When one was killed with
 bytes left to send, its partner's read did not end.
 
-**Promise.** While the state folder's disk is full, changes go to the spare folder. A crashed VM's partner gets an error within 2 s.
+**Cause.** `Enrolments::enrol` writes the container's file before it tells the agent, and stopped when the write failed.
 
-**Cause.** `Enrolments::enrol` writes the container's file before it tells the agent, and stops when the write fails.
+**Fix.** `Enrolments::store` passes over a full disk or quota while an agent runs. The agent keeps its own copy of the enrolments, from which a
+`delete` recalls them, as it does after the state folder has been emptied.
 
-**A possible cure.** Tell the agent all the same. It keeps its own copy of the enrolments, from which a `delete` can recall them.
+**Cost.** Such a container has no file, so only the agent's records know of it. With no agent running, the write fails as before. So does the first
+container on a disk that has no room for the folder `containers`.
 
-**Test.** `tests/bugs/containers/full_state_folder_keeps_containers_out.py`, which is expected to fail.
+**Test.** `tests/bugs/containers/full_state_folder_keeps_containers_out.py`

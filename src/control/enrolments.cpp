@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <set>
+#include <system_error>
 #include <utility>
 
 #include "base/error.hpp"
@@ -106,8 +107,12 @@ void Enrolments::erase_if(const std::function<bool(const Enrolment&)>& chosen) {
   });
 }
 
-void Enrolments::store(const Enrolment& enrolment) const {
+// A full disk must not keep the news from the agent, whose copy makes up for a file that is missing or old.
+void Enrolments::store(const Enrolment& enrolment) const try {
   base::replace_file(file_of(state_folder_, enrolment.holder), nlohmann::json(enrolment).dump());
+} catch (const std::system_error& error) {
+  const bool is_full = error.code().value() == ENOSPC || error.code().value() == EDQUOT;
+  if (!is_full || !has_running_agent(state_folder_)) throw;
 }
 
 void Enrolments::set_addresses(uint64_t cookie, const Addresses& addresses) {

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: the runtimes tell the agent of a container only after they have written its file.
 """The state folder's disk is full. The agent works on, and takes `vm add`, but no container that starts is registered. When
 one is killed, its partner's read never ends.
 
