@@ -30,6 +30,16 @@ fs::path file_of(const fs::path& state_folder, std::string holder) {
 
 using Addresses = std::vector<std::string>;
 
+// Whether it has outlived the container that owned its network, and the engine has removed the link since.
+bool is_stranded(const Enrolment& enrolment) try {
+  if (!enrolment.is_heir || !is_alive(enrolment)) return false;
+  const base::Descriptor netns = sockets::open_netns(enrolment.vm.netns);
+  return without(enrolment.vm.addresses, sockets::addresses_of_netns(netns.get(), sockets::Reach::kAny)) ==
+         enrolment.vm.addresses;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
 }  // namespace
 
 Addresses without(Addresses all, const Addresses& some) {
@@ -140,14 +150,17 @@ void Enrolments::end(const Enrolment& enrolment, bool loses_link) const {
 }
 
 // Removes dead containers that have the name or an address of `vm`. They are left behind by a runtime that
-// was killed before it could report their end.
+// was killed before it could report their end. Stranded sidecars give up the name too.
 void Enrolments::clear_leftovers(const VmSpec& vm) {
   for (const Enrolment& old : std::vector(all_)) {
     const bool shares_address =
         old.vm.tenant == vm.tenant &&
         std::ranges::find_first_of(old.vm.addresses, vm.addresses) != old.vm.addresses.end();
-    if ((old.vm.name != vm.name && !shares_address) || is_alive(old)) continue;
-    erase_if([&](const Enrolment& each) { return each.holder == old.holder; });
+    const bool stranded = old.vm.name == vm.name && is_stranded(old);
+    if (!stranded && ((old.vm.name != vm.name && !shares_address) || is_alive(old))) continue;
+    erase_if([&](const Enrolment& each) {
+      return each.holder == old.holder || (stranded && each.netns_cookie == old.netns_cookie);
+    });
     try {
       end(old);
     } catch (const std::runtime_error&) {
@@ -156,10 +169,14 @@ void Enrolments::clear_leftovers(const VmSpec& vm) {
   }
 }
 
-std::set<std::string> Enrolments::names_at_agent() const try {
+std::set<std::string> Enrolments::names_at_agent(const fs::path& own_netns) const try {
   std::set<std::string> names;
   const nlohmann::json status = Client::if_running(state_folder_).status();
-  for (const auto& vm : status.at("vms")) names.insert(vm.at("name").get<std::string>());
+  for (const auto& vm : status.at("vms")) {
+    std::error_code absent;
+    if (!vm.value("discovered", false) || !fs::equivalent(vm.value("netns", ""), own_netns, absent))
+      names.insert(vm.at("name").get<std::string>());
+  }
   return names;
 } catch (const std::runtime_error&) {
   return {};  // an agent that is away or frozen adds a number itself
@@ -225,7 +242,7 @@ void Enrolments::enrol(const std::string& holder, const std::string& network, co
     std::ranges::copy(enrolment.addresses, std::back_inserter(enrolment.vm.addresses));
   } else {
     clear_leftovers(vm);
-    const std::set<std::string> names = names_at_agent();
+    const std::set<std::string> names = names_at_agent(vm.netns);
     if (!names.empty() && !std::exchange(has_recalled_namespace_, true) && recall(holder, cookie))
       return enrol(holder, network, vm, is_named);
     enrolment.vm.name = name_for(vm.name, names);

@@ -69,8 +69,8 @@ class Enrolments {
   void withdraw(const Enrolment& leaving);
   void note_with_agent(const Enrolment& enrolment) const;
   void clear_leftovers(const VmSpec& vm);
-  // Empty if it does not answer.
-  [[nodiscard]] std::set<std::string> names_at_agent() const;
+  // Empty if it does not answer. It leaves out a VM that was discovered in `own_netns`, which will make way.
+  [[nodiscard]] std::set<std::string> names_at_agent(const std::filesystem::path& own_netns) const;
   [[nodiscard]] std::string name_for(const std::string& wanted, std::set<std::string> taken) const;
   void set_addresses(uint64_t cookie, const std::vector<std::string>& addresses);
   void store(const Enrolment& enrolment) const;

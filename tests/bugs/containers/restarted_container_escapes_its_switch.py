@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: the sidecar's file keeps the name of a VM that the agent has removed.
 """The setting `tcp.vms` names the container db, which is restarted as Docker does it while its sidecar runs on. It comes
 back as the VM db-2, although no VM has the name db, and its connections use shared memory.
 
