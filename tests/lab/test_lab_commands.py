@@ -13,7 +13,7 @@ from lab_helpers import in_background, listing, pings, refusal, serve_echo
 
 
 def traces_of(lab):
-    mounts = Path("/proc/self/mounts").read_text().splitlines()
+    mounts = Path("/proc/self/mounts").read_text(errors="replace").splitlines()
     cgroup2 = next(line.split()[1] for line in mounts if line.split()[2] == "cgroup2")
     paths = [Path("/run/nearwire/labs", lab.name), Path(cgroup2, f"nearwire-lab-{lab.name}")]
     return [path for path in paths if path.exists()] + [line for line in mounts if lab.name in line]

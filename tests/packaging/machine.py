@@ -20,7 +20,7 @@ done
 
 def hierarchies():
     """The cgroup mounts in which systemd keeps track of processes."""
-    mounts = [line.split() for line in Path("/proc/self/mounts").read_text().splitlines()]
+    mounts = [line.split() for line in Path("/proc/self/mounts").read_text(errors="replace").splitlines()]
     return [Path(mount[1]) for mount in mounts if mount[2] == "cgroup2" or "name=systemd" in mount[3]]
 
 
