@@ -12,7 +12,8 @@ from test_agent_networks import SERVICE, two_vms
 
 @pytest.fixture
 def cgroup():
-    [mount] = [line.split()[1] for line in open("/proc/self/mounts", errors="replace") if line.split()[2] == "cgroup2"]
+    mounts = [line.split() for line in open("/proc/self/mounts", errors="replace")]
+    [mount] = [fields[1] for fields in mounts if fields[2] == "cgroup2"]
     made = Path(mount, f"nearwire-hooks-{secrets.token_hex(4)}")
     made.mkdir()
     yield made
