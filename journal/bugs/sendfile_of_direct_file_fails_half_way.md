@@ -9,6 +9,6 @@
 **Cause.** The guest copies the file in pieces for a send that must not sleep. The kernel's socket takes a part of one, which leaves an offset that is not aligned.
 Neither `pread` nor `sendfile` can go on from there.
 
-**Fix.** None, and the bug is open. The guest could keep the rest of a piece for the next step, or read from an aligned offset. Or such a file could end the rings, and get the kernel's own call.
+**Fix.** Such a file gets the kernel's own call, as [a file of `/proc`](sendfile_of_proc_file_fails_half_way.md) does. A blocking socket that sends one goes to TCP for good.
 
-**Test.** `tests/bugs/record/sendfile_of_direct_file_fails_half_way.py`
+**Test.** `tests/bugs/record/sendfile_of_direct_file_fails_half_way.py` passes, and shows nothing, on a file system that refuses `O_DIRECT` or takes unaligned reads.

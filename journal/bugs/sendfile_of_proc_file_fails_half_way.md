@@ -10,6 +10,8 @@
 **Cause.** `FileSource` fills the ring with `pread`, which takes files that the kernel's `sendfile` refuses, such as those in `/proc/PID`. When the ring
 is full or has ended, a non-blocking socket gets the kernel's own `sendfile`, and with it the error.
 
-**Fix.** None, and the bug is open. Rings could serve only regular files that have a size, and leave the rest to the kernel.
+**Fix.** `is_for_kernel_only` leaves a file to the kernel's own `sendfile` if it has `O_DIRECT`, if it has no size and its file system has no blocks, or if it is
+a character device other than `/dev/zero` and `/dev/urandom`. A non-blocking socket keeps its rings. A blocking one goes to TCP for good, after a hand-back if it has unread bytes.
+Every `sendfile` on rings costs an `fstat` and an `fcntl` more. A test of the size alone would have taken a socket off its rings for an empty file.
 
 **Test.** `tests/bugs/record/sendfile_of_proc_file_fails_half_way.py`

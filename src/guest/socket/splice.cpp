@@ -3,6 +3,9 @@
 #include <fcntl.h>
 #include <linux/tcp.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -12,11 +15,26 @@
 #include "guest/link/session.hpp"
 #include "guest/socket/offers.hpp"
 #include "guest/socket/other_file.hpp"
+#include "guest/socket/readiness.hpp"
 #include "guest/socket/transfer.hpp"
 #include "guest/sys/standard_numbers.hpp"
 
 namespace nearwire::guest {
 namespace {
+
+// Whether pread may take this file where sendfile refuses it, or cannot go on from every offset. A file that
+// both refuse needs no care. The files of /proc and its like have no size, and their file systems no blocks.
+bool is_for_kernel_only(long file) {
+  struct stat status {};
+  if (sys(SYS_fstat, file, &status) != 0) return false;
+  const bool is_zero_or_urandom = status.st_rdev == makedev(1, 5) || status.st_rdev == makedev(1, 9);
+  if (S_ISCHR(status.st_mode)) return !is_zero_or_urandom;
+  if (!S_ISREG(status.st_mode) && !S_ISBLK(status.st_mode)) return false;
+  if ((sys(SYS_fcntl, file, F_GETFL) & O_DIRECT) != 0) return true;
+  struct statfs system {};
+  return S_ISREG(status.st_mode) && status.st_size == 0 && sys(SYS_fstatfs, file, &system) == 0 &&
+         system.f_blocks == 0;
+}
 
 // Reads at an offset of its own, so the file is consumed only as far as the socket took it.
 class FileSource final : public Transfer {
@@ -204,7 +222,17 @@ long send_file(Socket& socket, const Call& call) {
     const Locked locked(process_lock);
     bar_from_rings(socket, wire::Reason::kSpliced);
   }
+  const bool kernel_only = !is_kernels_alone(socket) && is_for_kernel_only(call.arg[1]);
+  // The kernel's call may sleep on a blocking socket, which must then have no bytes to hand back.
+  if (kernel_only && !(socket.is(State::kRing) && socket.in.nonblocking)) {
+    {
+      const Locked locked(process_lock);
+      bar_from_rings(socket, wire::Reason::kSpliced);
+    }
+    if (has_buffered(socket)) return kHandBackFirst;
+  }
   FileSource source(socket, call);
+  source.kernel_only = kernel_only;
   const long result = send(socket, source);
   return source.finish() ? result : -EFAULT;
 }

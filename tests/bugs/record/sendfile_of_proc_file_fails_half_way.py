@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: the guest reads for its ring any file that pread takes, though the kernel's sendfile refuses some.
 """A program sends a process's smaps as Go's io.Copy does: by sendfile, or by read and write if the first call gives EINVAL.
 On TCP the first call does. Here it succeeds, and EINVAL comes once the ring is full, too late for the program to fall back.
 
