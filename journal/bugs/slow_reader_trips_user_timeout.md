@@ -11,7 +11,11 @@ or migration. One of three copies ended after 975,513 of 19,800,000 bytes, and t
 opens no window. The kernel ends a connection whose window has been shut for `TCP_USER_TIMEOUT`. On TCP the window opens whenever the reader has taken a part of its receive buffer, about 100 KB
 on a new connection. So a reader must be several times as fast as on TCP: for a timeout of 20 s, over 52 KB/s.
 
-**Fix.** None, and the bug is open. `load_ring_limit` in `guest/socket/room.cpp` could keep the ring small for a socket with this option, as it does for `TCP_NOTSENT_LOWAT`.
-Or a reader with unread ring bytes could move the kernel's bytes to saved bytes at the pace of its reads.
+**Fix.** In part, and the bug is open. `load_ring_limit` gives a socket with a timeout under 20 s a ring in proportion: 256 KiB for 5 s, and never under 64 KiB.
+For a timeout of 1.25 s or more, a reader then needs at most 52 KB/s more than on TCP. Such a socket stays on rings, but its longer bursts spill to TCP sooner.
+A slower reader can still lose its connection, and so can one whose writer sets the option when the ring is already full, as the first script's does.
+A ring small enough for every reader would put the large messages of gRPC, which sets 20 s, on TCP. The whole cure is a reader that moves the kernel's bytes to
+saved bytes at the pace of its reads, which is no small change.
 
 **Test.** `tests/bugs/record/slow_reader_trips_user_timeout.py` showed it in 20 of 20 runs.
+`tests/bugs/record/slow_reader_trips_short_user_timeout.py` checks the part that is fixed.

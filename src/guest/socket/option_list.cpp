@@ -56,13 +56,26 @@ constexpr uint8_t kHarmlessOfSockets[] = {SO_DEBUG,
                                           SO_ZEROCOPY,
                                           SO_RESERVE_MEM,
                                           SO_TXREHASH};
-constexpr uint8_t kHarmlessOfTcp[] = {TCP_NODELAY,          TCP_MAXSEG,       TCP_CORK,
-                                      TCP_KEEPINTVL,        TCP_KEEPCNT,      TCP_SYNCNT,
-                                      TCP_LINGER2,          TCP_DEFER_ACCEPT, TCP_WINDOW_CLAMP,
-                                      TCP_QUICKACK,         TCP_CONGESTION,   TCP_THIN_LINEAR_TIMEOUTS,
-                                      TCP_THIN_DUPACK,      TCP_USER_TIMEOUT, TCP_FASTOPEN,
-                                      TCP_FASTOPEN_CONNECT, TCP_FASTOPEN_KEY, TCP_FASTOPEN_NO_COOKIE,
-                                      kTcpMostRto,          kTcpLeastRto,     kTcpMostDelayedAck};
+constexpr uint8_t kHarmlessOfTcp[] = {TCP_NODELAY,
+                                      TCP_MAXSEG,
+                                      TCP_CORK,
+                                      TCP_KEEPINTVL,
+                                      TCP_KEEPCNT,
+                                      TCP_SYNCNT,
+                                      TCP_LINGER2,
+                                      TCP_DEFER_ACCEPT,
+                                      TCP_WINDOW_CLAMP,
+                                      TCP_QUICKACK,
+                                      TCP_CONGESTION,
+                                      TCP_THIN_LINEAR_TIMEOUTS,
+                                      TCP_THIN_DUPACK,
+                                      TCP_FASTOPEN,
+                                      TCP_FASTOPEN_CONNECT,
+                                      TCP_FASTOPEN_KEY,
+                                      TCP_FASTOPEN_NO_COOKIE,
+                                      kTcpMostRto,
+                                      kTcpLeastRto,
+                                      kTcpMostDelayedAck};
 constexpr uint8_t kHarmlessOfIp[] = {IP_TOS,
                                      IP_TTL,
                                      IP_OPTIONS,
@@ -105,7 +118,7 @@ constexpr uint8_t kHarmlessOfIpv6[] = {IPV6_V6ONLY,
 
 constexpr uint8_t kLoadedOfSockets[] = {SO_RCVTIMEO_OLD, SO_RCVTIMEO_NEW, SO_SNDTIMEO_OLD, SO_SNDTIMEO_NEW,
                                         SO_SNDBUF,       SO_SNDBUFFORCE,  SO_BUF_LOCK,     SO_KEEPALIVE};
-constexpr uint8_t kLoadedOfTcp[] = {TCP_NOTSENT_LOWAT, TCP_INQ, TCP_KEEPIDLE};
+constexpr uint8_t kLoadedOfTcp[] = {TCP_NOTSENT_LOWAT, TCP_INQ, TCP_KEEPIDLE, TCP_USER_TIMEOUT};
 
 // Options at the socket's level that are harmless while their value is in a range. SO_RCVLOWAT reads 0, and
 // acts as 1, on a plain TCP socket from an MPTCP listener, which Go uses by default.

@@ -48,6 +48,16 @@ uint32_t widest_buffer() {
   return size;
 }
 
+// The kernel ends a connection whose window stays shut for TCP_USER_TIMEOUT, and reading the ring opens none.
+// So a short timeout gets a ring that a slow reader can empty in that time. gRPC's 20 s get a whole one.
+uint32_t limit_for_user_timeout(int descriptor) {
+  constexpr uint64_t kMillisecondsForWholeRing = 20'000;
+  uint32_t timeout = 0;
+  if (!get_option(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, timeout) || timeout == 0) return kRingBytes;
+  const uint64_t share = uint64_t{kRingBytes} * timeout / kMillisecondsForWholeRing;
+  return static_cast<uint32_t>(std::clamp<uint64_t>(share, kRingBytes / 16, kRingBytes));
+}
+
 }  // namespace
 
 // A program that sizes its buffers is asking for back-pressure. The kernel doubles SO_SNDBUF, and its
@@ -62,6 +72,7 @@ void load_ring_limit(Socket& socket) {
   get_option(socket.descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, unsent);
   uint32_t limit = (locks & kSendBufferLocked) != 0 ? size / 4 : kRingBytes;
   if (unsent != 0) limit = std::min(limit, unsent);
+  limit = std::min(limit, limit_for_user_timeout(socket.descriptor));
   socket.out.limit = std::clamp(limit, kLeastLimit, kRingBytes);
   socket.flow.wanted_buffer.store(0);
   socket.flow.send_buffer = (locks & kSendBufferLocked) != 0 ? UINT32_MAX : size;
