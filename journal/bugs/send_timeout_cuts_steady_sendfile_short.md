@@ -9,6 +9,6 @@ Plain TCP sent it all. On rings the call returned half after 2 s. One thread is 
 
 **Cause.** The kernel makes a `sendfile` or a `splice` as one send for every 16 pages, and each has the whole timeout. The guest's steps share one deadline, as is right for a `write`.
 
-**Fix.** None, and the bug is open. `wait_for_kernel` could start the deadline again whenever such a call has moved another 64 KiB.
+**Fix.** `wait_for_kernel` starts the deadline again whenever a `sendfile` or a `splice` has moved another 64 KiB. That costs no system call.
 
 **Test.** `tests/bugs/record/send_timeout_cuts_steady_sendfile_short.py`

@@ -21,6 +21,8 @@ namespace {
 
 // A record that finds no room in the pool is halved, down to about this size.
 constexpr uint32_t kLeastPiece = 4096;
+// See Transfer::goes_in_pieces.
+constexpr size_t kKernelsPiece = 64 << 10;
 
 class Transmission {
  public:
@@ -253,7 +255,11 @@ class Transmission {
   bool wait_for_kernel() {
     failure_ = 0;
     if (shut_incoming_ring()) return true;
-    if (!std::exchange(waited_, true)) deadline_ = Deadline(socket_.options.send_timeout);
+    const bool is_new_piece = transfer_.goes_in_pieces && transfer_.done - timed_from_ >= kKernelsPiece;
+    if (!std::exchange(waited_, true) || is_new_piece) {
+      deadline_ = Deadline(socket_.options.send_timeout);
+      timed_from_ = transfer_.done;
+    }
     handle_agent_notices();
     if (!await_kernel(descriptor(), POLLOUT, deadline_, awaits_widening(socket_))) return end_with(-EAGAIN);
     return !signal_is_held() || end_with(interrupted(deadline_));
@@ -265,6 +271,7 @@ class Transmission {
   Call call_{};                    // the kernel call that has been announced
   size_t span_ = 0;                // the most that it can send
   size_t by_tcp_ = 0;              // sent, and not yet counted as traffic
+  size_t timed_from_ = 0;          // what had been sent when `deadline_` began
   long failure_ = 0;
   bool pool_is_low_ = false;
   bool has_checked_control_ = false;

@@ -43,6 +43,7 @@ class FileSource final : public Transfer {
       : socket_(socket), call_(call), file_(socket, socket.out.turn, call.arg[1]) {
     descriptor = static_cast<int>(call.arg[0]);
     size = std::min<size_t>(call.arg[3], kMostBytes);
+    goes_in_pieces = true;
     lets_others_in = *channel::single_threaded == 0;
   }
 
@@ -118,7 +119,7 @@ class Pipe final : public Transfer {
         receiving_(receiving) {
     descriptor = given;
     size = std::min(length, kMostBytes);
-    kernel_only = consumes = true;
+    kernel_only = consumes = goes_in_pieces = true;
   }
 
   long run() {

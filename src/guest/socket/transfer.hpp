@@ -44,6 +44,7 @@ class Transfer {
   bool is_under_way = false;          // the program's call has waited, or has moved an earlier message
   bool has_control_messages = false;  // of a send
   bool lets_others_in = false;        // between its steps
+  bool goes_in_pieces = false;        // the kernel would make a send of each 64 KiB, as for sendfile
   bool consumes = false;              // `move` cannot be undone, as with a pipe
 
  protected:

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: a sendfile in steps has one deadline, where the kernel has one for each 64 KiB.
 """A process with two threads sends a file by one blocking sendfile, with an SO_SNDTIMEO of 2 s. Its reader never pauses for
 long, but takes over 4 s in all. On TCP the whole file is sent. Here the call returns short after 2 s.
 
