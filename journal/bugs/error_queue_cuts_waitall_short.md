@@ -9,6 +9,7 @@ were in the ring, which a program takes for the end of the stream. Plain TCP wai
 
 **Cause.** `is_news_for_read` takes `POLLERR` for a pending error whenever `IP_RECVERR` is on, though the error queue raises it too. `take_queued` then ends a read that has bytes.
 
-**Fix.** None, and the bug is open. A socket with both `IP_RECVERR` and `SO_ZEROCOPY` could stay on TCP.
+**Fix.** On a socket with `SO_ZEROCOPY`, `POLLERR` alone no longer ends a read that has bytes, and the socket keeps its rings. The cost is that a passing ICMP error
+does not cut such a read short either, as it would on TCP with `IP_RECVERR`. The next call gets that error. An error that ends the connection still ends the read.
 
 **Test.** `tests/bugs/record/error_queue_cuts_waitall_short.py`

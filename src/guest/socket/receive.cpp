@@ -36,6 +36,15 @@ bool is_news_for_read(int descriptor, uint32_t events) {
   return is_on(IPPROTO_IP, IP_RECVERR) || is_on(IPPROTO_IPV6, IPV6_RECVERR);
 }
 
+// For a read that has bytes and waits for more. Nothing tells a zero-copy completion from a passing error
+// without taking one of them, so on such a socket the read goes on, and leaves any error for the next call.
+bool ends_long_read(int descriptor) {
+  const uint32_t events = poll_now(descriptor, POLLRDHUP);
+  int zero_copy = 0;
+  if (events == POLLERR) get_option(descriptor, SOL_SOCKET, SO_ZEROCOPY, zero_copy);
+  return zero_copy == 0 && is_news_for_read(descriptor, events);
+}
+
 class Reception {
  public:
   Reception(Socket& socket, Transfer& transfer)
@@ -334,7 +343,7 @@ class Reception {
     if (!waited_ && !socket_.is(State::kRing)) load_read_options(socket_);
     if (transfer_.done > 0) {
       // A read of an empty queue would take an error that must stay where every holder and call finds it.
-      const bool has_ended = is_news_for_read(descriptor(), poll_now(descriptor(), POLLRDHUP));
+      const bool has_ended = ends_long_read(descriptor());
       const bool is_empty = queued_bytes(descriptor(), FIONREAD) == 0;
       if (is_at_urgent_mark()) return kNothingAtHand;
       if (is_empty) return has_ended ? kNothingAtHand : -EAGAIN;

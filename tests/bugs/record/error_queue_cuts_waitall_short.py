@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: with IP_RECVERR, the guest takes an entry of the error queue for the end of the stream.
 """A socket has IP_RECVERR, and the completion of a zero-copy send in its error queue. A read with MSG_WAITALL that has begun
 with ring bytes then returns short, as if the stream had ended. On TCP it waits for the rest.
 
@@ -8,7 +7,7 @@ with ring bytes then returns short, as if the stream had ended. On TCP it waits 
 
 import time
 
-from pair import CONTROL, End, await_rings, connect, run, warm
+from pair import CONTROL, End, connect, run, warm_onto_rings
 
 IP_RECVERR, SO_ZEROCOPY, MSG_ZEROCOPY = 11, 60, 0x4000000
 
@@ -19,8 +18,7 @@ def main():
     reader(f"c.setsockopt(socket.IPPROTO_IP, {IP_RECVERR}, 1); c.setsockopt(socket.SOL_SOCKET, {SO_ZEROCOPY}, 1)\n0")
     reader(f"c.send(b'x', {0 if CONTROL else MSG_ZEROCOPY})")
     writer("c.recv(1)")
-    warm(reader, writer)
-    await_rings(reader, writer)
+    warm_onto_rings(writer, reader)
     writer("c.send(bytes(10))")
     time.sleep(0.1)
     reader.tell("c.recv(20, socket.MSG_WAITALL)")
