@@ -217,7 +217,12 @@ long count_unread(Socket& socket, const Call& call, uint32_t request) {
   copy(&value, pointer<void>(call.arg[2]), sizeof value);
   if (request == FIONREAD && value > 0 && bar_if_urgent_data_waits(socket)) return kHandBackFirst;
   // Some of them may have moved to the kernel's queue meanwhile.
-  if (value > 0) buffered = std::min(buffered, buffered_bytes(socket));
+  if (const size_t now = value > 0 ? buffered_bytes(socket) : buffered; now < buffered) {
+    // The kernel's count may be from before they moved. Any that are left are counted last, and so only once.
+    if (const long again = make_intact(socket, call); again != 0) return again;
+    copy(&value, pointer<void>(call.arg[2]), sizeof value);
+    buffered = std::min(now, buffered_bytes(socket));
+  }
   value = request == FIONREAD ? value + static_cast<int>(buffered) : 0;
   copy(pointer<void>(call.arg[2]), &value, sizeof value);
   return 0;

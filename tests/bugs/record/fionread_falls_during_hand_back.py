@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open, now and then: the hand-back must come between two steps of the ioctl.
 """A socket has 1,000 unread bytes in its ring and 500 in the kernel's queue. One thread keeps asking FIONREAD, while another
 sets an option that has the ring's bytes handed back. The count falls to 500 for one call, though nothing was read.
 
