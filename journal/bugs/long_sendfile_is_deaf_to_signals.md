@@ -10,6 +10,7 @@ hundreds of megabytes more. Another thread's `ioctl(FIONBIO)` on the socket wait
 **Cause.** The kernel looks for a signal after each piece of a `sendfile`. The guest holds the signal, and looks for it only when the call has to wait for room.
 `fill_ring` and `write_kernel_at_once` go on for as long as the reader keeps up, and `fill_ring` keeps the sending turn meanwhile.
 
-**Fix.** None, and the bug is open. Both loops could end a `sendfile` that has moved bytes once a signal is held, and `fill_ring` could let other threads have the turn.
+**Fix.** Both loops end a `sendfile` or a `splice` that has moved 64 KiB once a signal is held. That costs no system call. `fill_ring` still keeps the turn,
+so another thread's `ioctl(FIONBIO)` waits for as long as the reader keeps up. Giving the turn away there would change how threads' calls interleave.
 
 **Test.** `tests/bugs/record/long_sendfile_is_deaf_to_signals.py` showed the bug in 20 of 20 runs, but needs a reader that keeps up.

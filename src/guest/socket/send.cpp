@@ -66,6 +66,12 @@ class Transmission {
     return waited_ || transfer_.done > 0 || transfer_.is_under_way;
   }
 
+  // The kernel looks for a signal between pieces, even if it never has to wait.
+  void stop_if_signalled() {
+    if (transfer_.goes_in_pieces && transfer_.done >= kKernelsPiece && signal_is_held())
+      transfer_.size = transfer_.done;
+  }
+
   void account() {
     if (socket_.is(State::kRing) && slot_is_spent(socket_)) lock_and_settle(socket_);
     if (by_tcp_ > 0) count_tcp_traffic(socket_, std::exchange(by_tcp_, 0), true);
@@ -125,6 +131,7 @@ class Transmission {
       transfer_.done += length;
       notify_peer(socket_);
       count_ring_bytes_written(socket_, length, front::this_thread());
+      stop_if_signalled();
     }
   }
 
@@ -211,6 +218,7 @@ class Transmission {
       begin_kernel_call(limit, MSG_DONTWAIT | (limit < transfer_.left() ? MSG_MORE : 0));
       result = span_ > 0 || limit == 0 || transfer_.left() == 0 ? make(call_) : -EAGAIN;
       end_kernel_call(result);
+      stop_if_signalled();
       // A long sendfile lets other threads have the turn between its steps, as the kernel does.
       if (result > 0 && result == static_cast<long>(span_) && transfer_.left() > 0 &&
           transfer_.lets_others_in)

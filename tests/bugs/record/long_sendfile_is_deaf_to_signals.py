@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open, now and then: the reader must keep up for a while, so that the call never waits.
 """A sendfile of 512 MiB has a source that is slower than its reader, as a cold disk is. Here that is /dev/urandom. An alarm
 comes after 20 ms. On TCP the call returns at once. Here it goes on, with the handler put off, until it has to wait for room.
 
