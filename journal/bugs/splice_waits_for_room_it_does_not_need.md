@@ -10,6 +10,8 @@ So did one from a pipe at its end, which has nothing to send. On plain TCP both 
 **Cause.** A `splice` cannot be told not to sleep, and must not while bytes may have to be handed back. So `Pipe::sure_room` allows it nothing unless the socket
 polls as writable, and the guest does not notice that the pipe has ended.
 
-**Fix.** None, and the bug is open. An empty pipe with no writer could give 0 at once. The room could be worked out from `SO_MEMINFO`.
+**Fix.** None, and the bug is open. The room could be worked out from `SO_MEMINFO`, but the kernel charges each piece an overhead that the guest cannot know.
+Too high a guess would sleep in the kernel with the turn held, and stall a hand-back. A hand-back before the call would make it fail while the agent is away.
+Giving 0 at once for an empty pipe with no writer would cure only the second case.
 
 **Test.** `tests/bugs/record/splice_waits_for_room_it_does_not_need.py`
