@@ -8,6 +8,7 @@
 
 #include "agent/channels/channel_file.hpp"
 #include "agent/pairing/pager.hpp"
+#include "agent/vms/idle_guests.hpp"
 #include "agent/vms/quota.hpp"
 #include "agent/vms/residents.hpp"
 #include "agent/vms/scheduling.hpp"
@@ -35,6 +36,7 @@ struct FoundGuest {
   std::shared_ptr<Pager> pager{};  // null if it has no mailbox that this agent understands
   std::vector<FoundChannel> channels{};
   std::optional<Files> files{};  // if a channel of its own might be adopted. Only then has the pager a bell
+  IdleGuests::Bell bell{};       // if it speaks this agent's version
 };
 
 // The CPU time that one errand may spend on a VM's mappings. It is several times what a VM at all its limits

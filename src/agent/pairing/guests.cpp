@@ -47,6 +47,7 @@ Session& Guests::begin_session(Vm& vm, Session::Greeting greeting) {
 }
 
 void Guests::greet(Vm& vm, Session::Greeting greeting) {
+  vm.idle_guests.remove(greeting.process->pid());
   if (auto absent = absent_.extract({&vm, greeting.process->pid()})) {
     Session& session = *absent.mapped();
     if (session.is_continued_by(greeting)) {
@@ -143,8 +144,14 @@ void Guests::end(Session& session) {
   if (sessions.empty()) sessions_.erase(&vm);
 }
 
-void Guests::dismiss(const Vm& vm) {
-  while (!sessions_in(vm).empty()) end(**sessions_in(vm).begin());
+void Guests::dismiss(Vm& vm) {
+  if (!sessions_in(vm).empty()) vm.idle_guests.forget_ended();
+  while (!sessions_in(vm).empty()) {
+    Session& session = **sessions_in(vm).begin();
+    const Process& process = session.process();
+    vm.idle_guests.add(process.pid(), IdleGuests::bell_of(process, session.mailbox().bell_descriptor.load()));
+    end(session);
+  }
   if (vm.departed) channels_.note_departure(vm);
 }
 

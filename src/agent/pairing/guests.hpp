@@ -31,7 +31,7 @@ class Guests : Session::Handler {
   // After a sweep of the VM of that name: counts its guests' bytes.
   void count(const Survey& swept, const std::string& vm);
   // Seals all the VM's channels, counts its bytes, hangs up its sessions and unmaps its memory.
-  void dismiss(const Vm& vm);
+  void dismiss(Vm& vm);
 
   // Seals the channels that the policy forbids, and pairs the offers that it now allows.
   void enforce(Policy policy);

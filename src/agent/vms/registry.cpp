@@ -78,6 +78,10 @@ bool sweep_namespace(ino_t netns, const LeaseSigner& signer, const Errands& clos
   return swept == Swept::kClean;
 }
 
+void note_idle_guests(Vm& vm, const Survey& found) {
+  for (const FoundGuest& guest : found.guests) vm.idle_guests.add(guest.task, guest.bell);
+}
+
 // Runs each VM's job, and passes `take` the results. It gives up on one that has come to a standstill, and on
 // all after a time that healthy VMs never need.
 template <typename Result, typename Take>
@@ -296,6 +300,7 @@ void Registry::recover(const std::vector<Member*>& members, ProcessListing listi
   }
   std::map<Vm*, std::shared_ptr<Survey>> surveys;
   run_for_each(errands, surveying, [&](Member& member, Survey found) {
+    note_idle_guests(*member.vm, found);
     surveys[member.vm.get()] = std::make_shared<Survey>(std::move(found));
   });
 
@@ -549,6 +554,7 @@ void Registry::start_sweep(Member& member, std::function<void(Member&)> then) {
         // The VM may have been removed.
         if (!members_.contains(name) || members_.at(name).vm->turns != same.lock()) return;
         Member& swept = members_.at(name);
+        note_idle_guests(*swept.vm, *found);
         swept.swept = is_clean.get();
         if (then) then(swept);
       });
@@ -608,10 +614,26 @@ void Registry::finish_departure(const std::string& name, Clock::time_point began
   done({});
 }
 
+// A departed VM's are left to its next host.
+std::vector<std::shared_ptr<const Process>> Registry::guests_of(const Vm& vm) const {
+  std::map<pid_t, std::shared_ptr<const Process>> guests;
+  for (const auto& session : guests_.sessions_in(vm))
+    guests[session->process().pid()] = session->shared_process();
+  int64_t room = vm.departed ? 0 : vm.descriptors->room();
+  vm.idle_guests.each([&](const Process& idle) {
+    if (room-- <= 0) return false;
+    if (!guests.contains(idle.pid())) guests[idle.pid()] = std::make_shared<Process>(idle.pid());
+    return true;
+  });
+  std::vector<std::shared_ptr<const Process>> all;
+  all.reserve(guests.size());
+  for (auto& [pid, process] : guests) all.push_back(std::move(process));
+  return all;
+}
+
 void Registry::remove(const std::string& name, Exit exit) {
   if (members_.contains(name)) {
-    std::vector<std::shared_ptr<const Process>> guests;
-    for (const auto& session : guests_.sessions_in(vm(name))) guests.push_back(session->shared_process());
+    auto guests = guests_of(vm(name));
     Member removed = take_out(name, exit);
     if (exit == Exit::kCrashed) confirm_unseen_death(name);
     if (exit != Exit::kStopped || guests.empty()) return;

@@ -92,6 +92,7 @@ class Registry {
   [[nodiscard]] uint64_t name_run(const control::VmSpec& spec, bool arrives) const;
   // Null if a program in the VM has taken the address. Throws if another agent has.
   std::shared_ptr<Door> try_door(Vm& vm);
+  [[nodiscard]] std::vector<std::shared_ptr<const Process>> guests_of(const Vm& vm) const;
   Member take_out(const std::string& name, Exit exit);
   void restore_released(const VmRecord& record, Netns netns);
   void await_stragglers(Member& member);

@@ -6,6 +6,7 @@
 
 #include "agent/vms/barrier.hpp"
 #include "agent/vms/errands.hpp"
+#include "agent/vms/idle_guests.hpp"
 #include "agent/vms/quota.hpp"
 #include "agent/vms/scheduling.hpp"
 #include "agent/vms/tcp_table.hpp"
@@ -50,6 +51,7 @@ struct Vm {
   bool discovered = false;
   bool departed = false;
   std::string destination;  // the host it has departed for, if known
+  IdleGuests idle_guests;
 
   Netns netns;
   TcpTable tcp;

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: a removal keeps its door for hand-backs only for programs that have a session just then.
 """As exec_after_remove_resets_connection.py, but a departure was called off before. The program has made no socket call
 since, so the agent does not know of it. A restart of the agent does the same, and so does a reload after a drain.
 
