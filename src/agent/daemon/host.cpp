@@ -378,6 +378,7 @@ json Host::obey(const std::string& command, const json& request) {
     if (request.value("as_holder", false) && containers_.has_outlived_holder(name())) return json::object();
     if (!request.contains("container")) containers_.note_removal(name());
     using enum fleet::Exit;
+    if (discovery_) discovery_->note_removal(name());
     if (discovery_ && request.value("crashed", false)) discovery_->expect_next_run(name());
     registry_.remove(name(), request.value("disconnected", false) ? kDisconnected
                              : request.value("ended", false)      ? kEnded

@@ -50,7 +50,9 @@ struct Records {
   std::string lease_key;  // see LeaseSigner
   std::vector<UnseenDeath> unseen_deaths;
   std::vector<VmRecord> released;
-  std::set<uint64_t> crashed_namespaces{};  // the cookies of discovered ones, until they are registered again
+  // The cookies of those in discovery's folder whose VMs were removed, crashed or not, until it finds them
+  // again.
+  std::set<uint64_t> crashed_namespaces{};
   // The enrolments of each container that was removed by command. Its files no longer register it.
   std::vector<control::Enrolment> removed_containers{};
 };

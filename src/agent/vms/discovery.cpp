@@ -101,6 +101,14 @@ void Discovery::follow(const std::string& name) try {
   log::warning("namespace_skipped", {{"name", name}, {"error", error.what()}});
 }
 
+void Discovery::note_removal(const std::string& name) {
+  const auto member = registry_.members().find(name);
+  if (member == registry_.members().end()) return;
+  const uint64_t cookie = member->second.vm->netns.cookie;
+  if (std::ranges::any_of(followed_, [&](const auto& entry) { return entry.second.netns_cookie == cookie; }))
+    crashed_.insert(cookie);
+}
+
 void Discovery::expect_next_run(const std::string& name) {
   if (discovered(name) == nullptr || !followed_.contains(name)) return;
   crashed_.insert(followed_.at(name).netns_cookie);

@@ -12,10 +12,13 @@ namespace nearwire::agent {
 // and follows both by the kernel's events. A namespace or name that is registered by command is left alone.
 class Discovery {
  public:
-  // `crashed` is for the caller to store, and has the cookies of the namespaces that await a next run.
+  // `crashed` is for the caller to store, and has the cookies of the namespaces whose VMs were removed.
   Discovery(asio::io_context& loop, Registry& registry, std::filesystem::path folder, std::string tenant,
             std::set<uint64_t>& crashed);
 
+  // Call it before a VM is removed by command. No later worker discovers its namespace while another VM has
+  // its addresses.
+  void note_removal(const std::string& name);
   // Call it before a VM is removed as crashed. If it was discovered, it is registered again once it makes
   // a connection while no other VM has its addresses.
   void expect_next_run(const std::string& name);

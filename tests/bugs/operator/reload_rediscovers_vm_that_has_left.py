@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: discovery remembers only the namespaces that were removed as crashed.
 """A discovered VM migrates as the manual says, and its old namespace has not been deleted yet. A reload of the source's
 agent registers that namespace again, which takes the address from the VM on its new host. When that VM crashes, its
 partner gets no error.
