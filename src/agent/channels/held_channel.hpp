@@ -84,6 +84,7 @@ class HeldChannel {
   // Frees the pages that the channel should not have, if there are any.
   void audit();
 
+  [[nodiscard]] const std::vector<Lease>& leases() const { return leases_; }
   [[nodiscard]] bool carries_any_of(const std::set<uint16_t>& ports) const;
   [[nodiscard]] bool has_unread(int side) const;
   [[nodiscard]] bool is_left_by(int side) const;

@@ -62,6 +62,19 @@ const Account* Explainer::account_of(const Vm& vm, const Name& socket) {
   return found == accounts.by_inode.end() ? nullptr : &found->second;
 }
 
+std::unordered_set<uint64_t> Explainer::leased_sockets(const Vm& vm) const {
+  std::unordered_set<uint64_t> cookies;
+  for (const auto& [id, channel] : guests_.channels().all()) {
+    for (const int side : {0, 1}) {
+      if (&channel->vm(side) != &vm) continue;
+      for (const Lease& lease : channel->leases()) {
+        if (lease.is_live) cookies.insert(lease.ends[side].cookie);
+      }
+    }
+  }
+  return cookies;
+}
+
 // The VM that has the address. If several have it, the one in `tenant` is chosen.
 Vm* Explainer::owner_of(const sockets::Address& address, const std::string& tenant) {
   if (!owners_) {
@@ -141,6 +154,20 @@ Explanation Explainer::explain(const control::VmSpec& vm, const sockets::Traffic
   if (cause == Cause::kUnverified && !stays_inside && !own->owns(connection.flow.local.address))
     return {Cause::kUnregistered};
   return cause == Cause::kPairing ? ask_peer(*peer, flow.reversed()) : Explanation{cause};
+}
+
+Explanation Explainer::explain_tcp(const control::VmSpec& vm,
+                                   const sockets::Traffic::Connection& connection) {
+  const Explanation why = explain(vm, connection);
+  if (why.cause != Cause::kOnRings) return why;
+  const Policy& policy = guests_.policy();
+  const sockets::Flow& flow = connection.translated;
+  const Vm* peer = owner_of(flow.remote.address, vm.tenant);
+  if (peer != nullptr && peer->departed) return {Cause::kMigrating, true};
+  const bool is_switched = policy.drained || policy.vms.contains(vm.name) ||
+                           (peer != nullptr && policy.vms.contains(peer->spec.name)) ||
+                           policy.ports.contains(flow.local.port) || policy.ports.contains(flow.remote.port);
+  return {is_switched ? Cause::kPolicy : Cause::kLittleTraffic};
 }
 
 }  // namespace nearwire::agent

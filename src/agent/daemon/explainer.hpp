@@ -47,6 +47,10 @@ class Explainer {
   Explanation explain(const control::VmSpec& vm, const sockets::Traffic::Connection& connection);
   // Null if no process under Nearwire has the socket. It is valid until the next call.
   const Account* account_of(const Vm& vm, const Name& socket);
+  // The cookies of the VM's sockets that have a slot in an open channel. An idle guest has not seen a seal.
+  [[nodiscard]] std::unordered_set<uint64_t> leased_sockets(const Vm& vm) const;
+  // As `explain`, for a connection that is known not to be on rings, whatever its guest says.
+  Explanation explain_tcp(const control::VmSpec& vm, const sockets::Traffic::Connection& connection);
 
  private:
   // A record gives the cookie of a socket that has been offered. For the others the kernel must be asked

@@ -88,12 +88,13 @@ json report_figures(const Registry& registry, Guests& guests, const RunningTotal
 
 json report_connections(const Vm& vm, const sockets::Traffic& traffic, Explainer& explainer) {
   json connections = json::array();
+  const std::unordered_set<uint64_t> leased = explainer.leased_sockets(vm);
   for (const sockets::Traffic::Connection& socket : traffic.connections) {
     if (connections.size() == control::kMostListedConnections) break;
     const Account* given = explainer.account_of(vm, {socket.cookie, socket.inode});
     const Account account = given != nullptr ? *given : Account{};
-    const bool on_rings = account.cause == Cause::kOnRings;
-    const Explanation why = on_rings ? Explanation{Cause::kOnRings} : explainer.explain(vm.spec, socket);
+    const bool on_rings = account.cause == Cause::kOnRings && leased.contains(socket.cookie);
+    const Explanation why = on_rings ? Explanation{Cause::kOnRings} : explainer.explain_tcp(vm.spec, socket);
     const std::string reason = (why.lies_with_peer ? "peer: " : "") + std::string(text_of(why.cause).words);
     connections.push_back({{"vm", vm.spec.name},
                            {"pid", account.pid},

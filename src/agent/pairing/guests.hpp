@@ -44,6 +44,7 @@ class Guests : Session::Handler {
   [[nodiscard]] const Policy& policy() const { return policy_; }
   [[nodiscard]] const Pairing& pairing() const { return pairing_; }
   ChannelTable& channels() { return channels_; }
+  [[nodiscard]] const ChannelTable& channels() const { return channels_; }
   [[nodiscard]] sockets::HandBackService& hand_backs() { return hand_backs_; }
 
  private:

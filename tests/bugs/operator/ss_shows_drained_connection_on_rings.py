@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: `ss` repeats the program's own record, which changes only at its next socket call.
 """After `agent drain`, `ss` gives the path `shm` for the end of an idle client, while `status` has no connection on rings.
 It does so too after `agent tcp`, and after the peer has departed or been removed.
 
