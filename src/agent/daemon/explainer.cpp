@@ -16,6 +16,7 @@ void Explainer::refresh(const std::string& vm, Clock::duration oldest, bool is_w
   looks_at_peers_left_ = kMostLooksAtPeers;
   second_looks_left_ = is_waiting ? kMostSecondLooks : 0;
   guests_files_.clear();
+  idle_guests_files_.clear();
   std::erase_if(accounts_, [&, limit = Clock::now() - oldest](const auto& entry) {
     return entry.first == vm || entry.second.taken < limit;
   });
@@ -102,6 +103,20 @@ bool Explainer::is_held_by_guest(const Vm& vm, uint32_t inode) {
   return files.contains(fmt::format("socket:[{}]", inode));
 }
 
+bool Explainer::is_held_by_idle_guest(const Vm& vm, uint32_t inode) {
+  const auto [entry, is_new] = idle_guests_files_.try_emplace(vm.spec.name);
+  auto& files = entry->second;
+  // With no door, the guests could not reach the agent if they tried.
+  if (is_new && registry_.members().at(vm.spec.name).door) {
+    int64_t left = 4096;
+    vm.idle_guests.each([&](const Process& process) {
+      process.each_descriptor([&](int, std::string_view file) { files.emplace(file), --left; }, left);
+      return left > 0;
+    });
+  }
+  return files.contains(fmt::format("socket:[{}]", inode));
+}
+
 Cause Explainer::cause_at(Vm& vm, const TcpTable::Socket& socket, bool used) {
   if (vm.departed) return Cause::kMigrating;
   if (const Account* account = account_of(vm, {socket.cookie, socket.inode})) return account->cause;
@@ -109,6 +124,7 @@ Cause Explainer::cause_at(Vm& vm, const TcpTable::Socket& socket, bool used) {
   if (!socket.established) return used ? Cause::kUnseen : Cause::kClosing;
   if (socket.inode == 0) return Cause::kNotAccepted;
   if (!used) return Cause::kUnused;
+  if (second_looks_left_ > 0 && is_held_by_idle_guest(vm, socket.inode)) return Cause::kLittleTraffic;
   if (second_looks_left_ == 0 || guests_.sessions_in(vm).empty()) return Cause::kNotUnderNearwire;
   --second_looks_left_;
   // A guest reports a socket from just after it has got it until just before it closes it.

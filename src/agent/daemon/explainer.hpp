@@ -65,6 +65,7 @@ class Explainer {
   [[nodiscard]] Accounts gather_accounts(const Vm& vm) const;
   Vm* owner_of(const sockets::Address& address, const std::string& tenant);
   bool is_held_by_guest(const Vm& vm, uint32_t inode);
+  bool is_held_by_idle_guest(const Vm& vm, uint32_t inode);
   Cause cause_at(Vm& vm, const TcpTable::Socket& socket, bool used);
   bool may_look_at_peer();
   Explanation ask_peer(Vm& peer, const sockets::Flow& flow);
@@ -77,6 +78,7 @@ class Explainer {
   size_t looks_at_peers_left_ = 0;
   size_t second_looks_left_ = 0;
   std::map<std::string, std::unordered_set<std::string>> guests_files_;  // by VM, as /proc names them
+  std::map<std::string, std::unordered_set<std::string>> idle_guests_files_;
 };
 
 }  // namespace nearwire::agent

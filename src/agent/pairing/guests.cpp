@@ -40,6 +40,7 @@ Session& Guests::begin_session(Vm& vm, Session::Greeting greeting) {
   Session::Handler& handler = *this;
   const auto session = std::make_shared<Session>(loop_, vm, handler, std::move(greeting));
   sessions_[&vm].insert(session);
+  vm.idle_guests.remove(session->process().pid());
   homes_.add(session->mailbox().home, session->process().pid(),
              [&vm](auto job) { vm.errands.add(std::move(job)); });
   session->start();

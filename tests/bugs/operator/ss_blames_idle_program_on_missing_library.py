@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: the agent knows a program only once it has called, which an idle one does not.
 """After a migration that was called off, or a restart of the agent, `ss` says that an idle program is not under Nearwire.
 The manual's remedy is to start it again, though nothing is wrong with it.
 
