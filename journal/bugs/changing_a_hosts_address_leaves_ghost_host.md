@@ -13,4 +13,8 @@ its own ghost are answered at once, which hides the queue from it, as in [the ea
 
 **A possible cure.** Retire an endpoint when the same boot is heard at another, and never count an address of one's own as another host.
 
+**Why it is open.** That cure is not small. A datagram's header names its sender only by endpoint. The boot travels in the records of VMs, so a host
+with no VM never gives it, and hosts that share a kernel must not be taken for one. Rosters carry bare endpoints, so any agent that has not yet retired
+the old one, or is of an earlier release, would bring it back. A wrong retirement would leave a living host unwatched. No cure has been tried.
+
 **Test.** `tests/bugs/operator/changing_a_hosts_address_leaves_ghost_host.py`, which is expected to fail.
