@@ -15,6 +15,7 @@ also pays a reading of the time-stamp counter. Both stay within the limits of `t
 |---|---|
 | Errors | One `poll`, unless an epoll set that has the socket asked the kernel within 4 ms |
 | Receive buffer | Twice the largest burst, by raising `SO_RCVLOWAT` and putting it back |
+| Window | A full receive buffer grows by what [a slow reader](bugs/slow_reader_trips_user_timeout.md) takes from the ring, even a sealed one |
 | Send buffer | Four times the largest burst that the peer has read, at a spill. It is at least what a small pool has kept out of the ring |
 | Keepalive | Turned off and on, four times in each idle period, if the peer has read or written. Not [under a long `TCP_USER_TIMEOUT`](bugs/short_pause_ends_connection_with_user_timeout.md) |
 

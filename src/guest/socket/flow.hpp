@@ -17,6 +17,13 @@ struct Peak {
   uint64_t most;
 };
 
+// A reader is busy with its ring while later bytes may wait in the kernel.
+struct Backlog {
+  int64_t since;        // when that was first seen or the window was last looked at, or 0 if it is not so
+  uint64_t ring_bytes;  // all that had been read from rings then
+  uint32_t tcp_bytes;   // the same for TCP. Another count means another backlog
+};
+
 struct Flow {
   // The tick at which an epoll set that would hear of the socket's errors last asked the kernel, or null.
   Atomic<const uint64_t*> set_asked_at;
@@ -24,6 +31,7 @@ struct Flow {
   // Under the receiving turn.
   Peak received;
   uint64_t receive_room;  // what the kernel's buffer has been grown to take
+  Backlog backlog;
 
   // Under the sending turn.
   Peak sent;

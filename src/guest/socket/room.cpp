@@ -48,8 +48,9 @@ uint32_t widest_buffer() {
   return size;
 }
 
-// The kernel ends a connection whose window stays shut for TCP_USER_TIMEOUT, and reading the ring opens none.
-// So a short timeout gets a ring that a slow reader can empty in that time. gRPC's 20 s get a whole one.
+// The kernel ends a connection whose window stays shut for TCP_USER_TIMEOUT, and a reader that has set
+// SO_RCVBUF opens none while it reads the ring (upkeep.cpp). So a short timeout gets a ring that a slow
+// reader can empty in that time. gRPC's 20 s get a whole one.
 uint32_t limit_for_user_timeout(int descriptor) {
   constexpr uint64_t kMillisecondsForWholeRing = 20'000;
   uint32_t timeout = 0;

@@ -1,7 +1,6 @@
 #!/usr/bin/python3
-# Open: the kernel's window stays shut for as long as the reader is busy with the ring.
 """A server with a TCP_USER_TIMEOUT of 3 s sends a long answer to a client that reads steadily, at 128 KB/s. On TCP the
-window opens about once a second. Here it stays shut while the ring's 1 MiB is read, and the kernel ends the connection.
+window opens about once a second. If it stays shut while the ring's 1 MiB is read, the kernel ends the connection.
 
 `control` sets no timeout. `plain` sets it, on plain TCP.
 """
