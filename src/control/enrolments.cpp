@@ -117,12 +117,16 @@ void Enrolments::erase_if(const std::function<bool(const Enrolment&)>& chosen) {
   });
 }
 
-// A full disk must not keep the news from the agent, whose copy makes up for a file that is missing or old.
+// A full disk must not keep the news from the agent. But its copy is asked for only if a file is missing, so
+// a namespace's other files would pass for the whole.
 void Enrolments::store(const Enrolment& enrolment) const try {
   base::replace_file(file_of(state_folder_, enrolment.holder), nlohmann::json(enrolment).dump());
 } catch (const std::system_error& error) {
   const bool is_full = error.code().value() == ENOSPC || error.code().value() == EDQUOT;
-  if (!is_full || !has_running_agent(state_folder_)) throw;
+  const auto is_kin = [&](const Enrolment& each) { return each.netns_cookie == enrolment.netns_cookie; };
+  if (!is_full || !has_running_agent(state_folder_) ||
+      std::ranges::any_of(read_enrolments(state_folder_), is_kin))
+    throw;
 }
 
 void Enrolments::set_addresses(uint64_t cookie, const Addresses& addresses) {
