@@ -8,7 +8,8 @@ started from then on was left unregistered and without the library. When one was
 **Cause.** `before_create` parses the whole file to learn `containers.by_default`. An error in any line skipped `Bundle::adopt`.
 
 **Fix.** If the file is refused, the runtime asks the running agent for the setting. That alone could let in a container that the operator has kept
-out, since `by_default = false` counts without a reload. So the runtime does not ask if a line of the file gives `by_default` anything but `true`.
+out, since `by_default = false` counts without a reload. So the runtime does not ask if the file says
+[anything about `containers`](misspelt_setting_lets_containers_in.md) but `by_default = true`.
 
 **Cost.** While the file is wrong, each `create` makes one more call to the agent, and waits up to 5 s for one that is frozen. With no agent running,
 the container stays out as before.

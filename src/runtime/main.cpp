@@ -83,13 +83,20 @@ std::string holder_of(const Arguments& call) {
   return call.option("root", "") + ":" + call.container;
 }
 
-// The setting counts as soon as it is saved, so a file that is refused may know better than the agent.
+// The setting counts as soon as it is saved, so a file that is refused may know better than the agent. Its
+// key may be the misspelt word.
 bool may_keep_containers_out() {
   const std::string file = agent::invocation_on_disk(state_folder()).config_file;
-  const std::regex not_true(R"(by_default(?!\s*=\s*true\b))");
+  const std::regex heading(R"(^\s*\[)");
+  const std::regex concerned(R"(^\W*container|by.?default)", std::regex::icase);
+  const std::regex harmless(R"(\s*((containers\.)?by_default\s*=\s*true|\[\s*containers\s*\])?\s*)");
+  bool is_in_table = false;
   std::istringstream lines(base::read_file(file.empty() ? agent::kDefaultConfigFile : file));
   for (std::string line; std::getline(lines, line);) {
-    if (std::regex_search(line.substr(0, line.find('#')), not_true)) return true;
+    line = line.substr(0, line.find('#'));
+    const bool is_concerned = std::regex_search(line, concerned);
+    if (std::regex_search(line, heading)) is_in_table = is_concerned;
+    if ((is_in_table || is_concerned) && !std::regex_match(line, harmless)) return true;
   }
   return false;
 }
