@@ -38,3 +38,15 @@ No other model has read these yet.
 | `record/pair.py`, `full_share_of_files_resets_a_connection.py` | They wait as is described above. | Both pass with the agent paused for 1 s or more, and passed 8 runs each on overloaded cores. |
 | `checkpoint_resets_connections.py` | A client that has ended by the end of the checkpoint counts as the bug. | Without the fix, the script used to report a failed set-up. It now exits with 1, and it passes with the fix. |
 | `uwsgi_reload_on_busy_cores_truncates_downloads.sh` | It is new, and is marked as open now and then. | Its first run showed the bug, with 13 responses cut off against 3 on plain TCP. |
+
+## A check of those changes, and of two later ones
+
+Another model, which wrote none of them, read the first two rows above and two later changes. **None loosens what its test checks, but one disabled another script, and one failed the lint. Both have been put right.**
+
+| Test | Change | Finding |
+|---|---|---|
+| `record/pair.py` | It makes exactly 300 exchanges, and fails if none of the last 50 uses rings. | **As strict, but it disabled a script.** It renamed `await_rings`, which `error_queue_cuts_waitall_short.py` still imported. Python then exits with 1, which passed for that script's open bug. The script now waits for rings in the direction that it reads. In that form it showed the bug in 50 runs of 50 before the fix, and its control and plain TCP pass. |
+| `full_share_of_files_resets_a_connection.py` | It makes exactly 40 exchanges, with pauses. | **As strict.** The count is the original one, and the check of rings and the verdict are the same. The agent may be up to 5 s late, which is not what the script judges. It passes. |
+| `checkpoint_resets_connections.py` | A client that has ended counts as the bug. | **As strict.** The new branch can only fail, where the script failed before in another way. This change was read and not run. |
+| Four scripts that copy or delete a running agent's folder | They try again if the copy or removal meets one of the agent's writes. | **As strict.** Only the set-up is repeated, within a time limit, and it fails if no try succeeds. The removal still requires the original folder to be gone. The verdicts are the same, and all four pass. |
+| Five readers of `/proc/self/mounts` | They replace bytes that are not UTF-8. | **As strict.** The names that they look for are ASCII. Beside such a mount the old form of `box.py` raised an error, and the new one works. One line was too long for flake8, and has been split. |
