@@ -82,6 +82,24 @@ void note_idle_guests(Vm& vm, const Survey& found) {
   for (const FoundGuest& guest : found.guests) vm.idle_guests.add(guest.task, guest.bell);
 }
 
+// A departed VM's are left to its next host.
+std::vector<pid_t> idle_guests_of(const Vm& vm) {
+  std::vector<pid_t> pids;
+  if (!vm.departed)
+    vm.idle_guests.each([&](const Process& idle) { return pids.push_back(idle.pid()), true; });
+  return pids;
+}
+
+// Opens the last of `pids` that is still in the VM, and forgets it and those after it. Null if there is none.
+std::shared_ptr<const Process> take_resident(std::vector<pid_t>& pids, const Vm& vm) {
+  while (!pids.empty()) {
+    auto process = std::make_shared<const Process>(pids.back());
+    pids.pop_back();
+    if (const auto found = locate(process->pid()); found && found->netns == vm.netns.inode) return process;
+  }
+  return nullptr;
+}
+
 // Runs each VM's job, and passes `take` the results. It gives up on one that has come to a standstill, and on
 // all after a time that healthy VMs never need.
 template <typename Result, typename Take>
@@ -166,6 +184,7 @@ std::vector<VmRecord> Registry::released() const {
   std::vector<VmRecord> records;
   for (const Member& member : released_) {
     VmRecord& record = records.emplace_back(record_of(member));
+    record.stragglers = member.later_stragglers;
     for (const auto& process : member.stragglers) record.stragglers.push_back(process->pid());
   }
   return records;
@@ -234,10 +253,7 @@ void Registry::restore_released(const VmRecord& record, Netns netns) {
       Member{std::make_unique<Vm>(rota_, quotas_, record.spec, std::move(netns)), nullptr});
   member.enrolments = record.enrolments;
   open_parting_door(member);
-  for (const pid_t pid : record.stragglers) {
-    if (const auto found = locate(pid); found && found->netns == member.vm->netns.inode)
-      member.stragglers.push_back(std::make_shared<Process>(pid));
-  }
+  member.later_stragglers = record.stragglers;
   if (!record.stragglers.empty()) await_stragglers(member);
 }
 
@@ -614,30 +630,16 @@ void Registry::finish_departure(const std::string& name, Clock::time_point began
   done({});
 }
 
-// A departed VM's are left to its next host.
-std::vector<std::shared_ptr<const Process>> Registry::guests_of(const Vm& vm) const {
-  std::map<pid_t, std::shared_ptr<const Process>> guests;
-  for (const auto& session : guests_.sessions_in(vm))
-    guests[session->process().pid()] = session->shared_process();
-  int64_t room = vm.departed ? 0 : vm.descriptors->room();
-  vm.idle_guests.each([&](const Process& idle) {
-    if (room-- <= 0) return false;
-    if (!guests.contains(idle.pid())) guests[idle.pid()] = std::make_shared<Process>(idle.pid());
-    return true;
-  });
-  std::vector<std::shared_ptr<const Process>> all;
-  all.reserve(guests.size());
-  for (auto& [pid, process] : guests) all.push_back(std::move(process));
-  return all;
-}
-
 void Registry::remove(const std::string& name, Exit exit) {
   if (members_.contains(name)) {
-    auto guests = guests_of(vm(name));
+    std::vector<std::shared_ptr<const Process>> guests;
+    for (const auto& session : guests_.sessions_in(vm(name))) guests.push_back(session->shared_process());
+    std::vector<pid_t> idle = idle_guests_of(vm(name));
     Member removed = take_out(name, exit);
     if (exit == Exit::kCrashed) confirm_unseen_death(name);
-    if (exit != Exit::kStopped || guests.empty()) return;
+    if (exit != Exit::kStopped || (guests.empty() && idle.empty())) return;
     removed.stragglers = std::move(guests);
+    removed.later_stragglers = std::move(idle);
     open_parting_door(released_.emplace_back(std::move(removed)));
     await_stragglers(released_.back());
     return note_change();
@@ -689,7 +691,12 @@ void Registry::release(const std::string& name) {
 
 // The door holds the namespace, and with it the link's name, which the VM's next run may want at once.
 void Registry::await_stragglers(Member& member) {
-  for (; !member.stragglers.empty(); member.stragglers.pop_back()) {
+  for (;; member.stragglers.pop_back()) {
+    if (member.stragglers.empty()) {
+      auto next = take_resident(member.later_stragglers, *member.vm);
+      if (!next) break;
+      member.stragglers.push_back(std::move(next));
+    }
     base::Descriptor end = member.stragglers.back()->pidfd();
     if (!end) continue;
     member.stragglers_end = std::make_unique<asio::posix::stream_descriptor>(rota_.loop(), end.release());

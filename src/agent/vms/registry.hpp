@@ -35,6 +35,7 @@ class Registry {
     // Once it has been removed: the processes that may still need its parting door, and the end of the last.
     std::vector<std::shared_ptr<const Process>> stragglers{};
     std::unique_ptr<asio::posix::stream_descriptor> stragglers_end{};
+    std::vector<pid_t> later_stragglers{};  // more of them, each of which is opened only in its turn
   };
 
   // `changed` is called when `records` would answer differently.
@@ -92,7 +93,6 @@ class Registry {
   [[nodiscard]] uint64_t name_run(const control::VmSpec& spec, bool arrives) const;
   // Null if a program in the VM has taken the address. Throws if another agent has.
   std::shared_ptr<Door> try_door(Vm& vm);
-  [[nodiscard]] std::vector<std::shared_ptr<const Process>> guests_of(const Vm& vm) const;
   Member take_out(const std::string& name, Exit exit);
   void restore_released(const VmRecord& record, Netns netns);
   void await_stragglers(Member& member);
