@@ -50,3 +50,6 @@ Another model, which wrote none of them, read the first two rows above and two l
 | `checkpoint_resets_connections.py` | A client that has ended counts as the bug. | **As strict.** The new branch can only fail, where the script failed before in another way. This change was read and not run. |
 | Four scripts that copy or delete a running agent's folder | They try again if the copy or removal meets one of the agent's writes. | **As strict.** Only the set-up is repeated, within a time limit, and it fails if no try succeeds. The removal still requires the original folder to be gone. The verdicts are the same, and all four pass. |
 | Five readers of `/proc/self/mounts` | They replace bytes that are not UTF-8. | **As strict.** The names that they look for are ASCII. Beside such a mount the old form of `box.py` raised an error, and the new one works. One line was too long for flake8, and has been split. |
+
+A third model, which did not write it, read the change to `containers/stop_leaves_a_process_behind.py` without running it, and found it **as strict**: one stop with the closer held up for a second
+replaces ten stops that left the race to chance, the checks for an admitted VM and for a killed process are the same, and the stop must now also end within 20 s.
