@@ -57,22 +57,30 @@ void add_receive_room(int descriptor, uint32_t size, uint32_t queued, uint32_t b
 
 // Opens the window if it is shut or nearly so, by no more than the `read` bytes. The kernel keeps it shut
 // while under a sixteenth of the buffer is free. The mark's return raises an edge, as the new bytes will.
-void open_window(int descriptor, uint64_t read) {
+// False if it must be tried again.
+bool open_window(const Socket& socket, uint64_t read) {
   constexpr int kReceiveBufferLocked = 2;  // in SO_BUF_LOCK
+  const int descriptor = socket.descriptor;
   uint32_t memory[SK_MEMINFO_RCVBUF + 1] = {};
-  if (!get_option(descriptor, SOL_SOCKET, SO_MEMINFO, memory)) return;
+  if (!get_option(descriptor, SOL_SOCKET, SO_MEMINFO, memory)) return true;
   const uint32_t size = memory[SK_MEMINFO_RCVBUF];
   const uint32_t enough = size / 8 + 2 * kWindowStep;
-  if (memory[SK_MEMINFO_RMEM_ALLOC] + enough < size) return;
+  if (memory[SK_MEMINFO_RMEM_ALLOC] + enough < size) return true;
   int locks = 0;
   get_option(descriptor, SOL_SOCKET, SO_BUF_LOCK, locks);
   const uint32_t queued = queued_bytes(descriptor, FIONREAD);
   if (queued < size / 8 || queued == 0 || (locks & kReceiveBufferLocked) != 0 || needs_kernel(descriptor))
-    return;
-  add_receive_room(descriptor, size, queued, static_cast<uint32_t>(std::min<uint64_t>(read, enough)));
-  // This announces the window. It finds a byte, so it takes no pending error and passes no urgent mark.
-  char byte = 0;
-  sys(SYS_recvfrom, descriptor, &byte, 1, MSG_PEEK | MSG_DONTWAIT, nullptr, nullptr);
+    return true;
+  // A fork waits for no turn, and its child must not get the raised mark. It freezes the ring with this lock.
+  if (!process_lock.try_lock(vfork_tag())) return false;
+  if (!channel::is_frozen(socket.in.ring.ring())) {
+    add_receive_room(descriptor, size, queued, static_cast<uint32_t>(std::min<uint64_t>(read, enough)));
+    // This announces the window. It finds a byte, so it takes no pending error and passes no urgent mark.
+    char byte = 0;
+    sys(SYS_recvfrom, descriptor, &byte, 1, MSG_PEEK | MSG_DONTWAIT, nullptr, nullptr);
+  }
+  process_lock.unlock();
+  return true;
 }
 
 // The kernel ends a connection whose window stays shut for TCP_USER_TIMEOUT, or for minutes after its close.
@@ -89,7 +97,7 @@ void pace_window(Socket& socket, int64_t now) {
   if (backlog.since != 0 && backlog.tcp_bytes == in.tcp.bytes) {
     const uint64_t read = in.ring_bytes - backlog.ring_bytes;
     if (read < kWindowStep || now - backlog.since < kSlow || in.tcp.calls != 0) return;
-    open_window(socket.descriptor, read);
+    if (!open_window(socket, read)) return;
   }
   backlog = {.since = now, .ring_bytes = in.ring_bytes, .tcp_bytes = in.tcp.bytes};
 }

@@ -1,0 +1,67 @@
+#!/usr/bin/python3
+"""A slow reader's thread is held up just after its upkeep has raised SO_RCVLOWAT. Another thread forks, and the parent exits.
+The child then has that mark for good, so it would sleep through a short message.
+
+`control` does not hold the thread up.
+"""
+
+import os
+import socket
+import subprocess
+import threading
+import time
+
+from pair import CONTROL, End, SetUp, connect, has_ring_bytes, run
+
+may_read = threading.Event()
+
+
+def start_reader(c):
+    def read():
+        may_read.wait()
+        while c.recv(8192):
+            time.sleep(0.025)
+
+    thread = threading.Thread(target=read, daemon=True)
+    thread.start()
+    return thread.native_id
+
+
+def mark_in_child(c):
+    parent = os.getpid()
+    if os.fork():
+        os._exit(0)
+    while os.getppid() == parent:
+        time.sleep(0.01)
+    return c.getsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT)
+
+
+def main():
+    client, server = End("vm0"), End("vm1")
+    # The channel's pool must first have grown.
+    for _ in range(20):
+        connect(client, server)
+        server("for _ in range(56): c.sendall(bytes(16384)); time.sleep(.002)\n0")
+        if has_ring_bytes(client):
+            break
+        client("c.close()"), server("c.close()"), time.sleep(0.1)
+    else:
+        raise SetUp("the ring did not take the answer's start")
+    server("c.sendall(bytes(448 << 10))")
+    delay = [] if CONTROL else ["-e", "inject=setsockopt:delay_exit=500000"]
+    command = ["timeout", "15", "strace", "-p", str(client("start_reader(c)")), "-e", "trace=setsockopt", *delay]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as tracer:
+        try:
+            tracer.stderr.readline()
+            client("may_read.set()")
+            if not any("SO_RCVLOWAT" in line for line in tracer.stderr):
+                raise SetUp("the reader did not raise the mark")
+            time.sleep(0.1)
+            mark = client("mark_in_child(c)")
+        finally:
+            tracer.terminate()
+    print(f"the child's SO_RCVLOWAT is {mark}")
+    return mark != 1
+
+
+run(main)
