@@ -11,3 +11,10 @@ holder that found the loss, and none at all after a hand-over that had waited in
 
 **Test.** The differential cases `Ending.OfAHalfClosedReaderFailsTheSecondWrite` and
 `Ending.OfAHalfClosedReaderBreaksThePipeForAChildForkedEarlier`, and the generated sequences.
+
+**A wrong test.** The first case failed once on Debian's kernel, and then in about 1 run of 5,000: its second write succeeded. The first byte had gone out on TCP, and had drawn no answer.
+A C program with no Nearwire did the same in 26 of 60,000 runs, and in none of 60,000 once the server waited for the ACK of its FIN before it was killed. So the kernel can drop a byte that meets a
+dead socket together with that delayed ACK. We infer that the ACK closes the socket on another core just then. The case's server now waits in the same way, its checks are unchanged, and it passed
+64,000 runs on rings.
+
+We first blamed the agent's loan of the dying socket, but `TCPAbortOnClose` stayed at 0. Setting `TCP_QUICKACK` on the client did not help.

@@ -168,8 +168,12 @@ CASE(Ending, OfAHalfClosedReaderBreaksThePipeForAChildForkedEarlier) {
   EXPECT_EQ(exit_status(child), 0);
 }
 
+// The kernel can drop a byte that meets a dead socket just as the delayed ACK of its FIN does.
 CASE(Ending, OfAHalfClosedReaderFailsTheSecondWrite) {
-  const Server server([](int own) { shutdown(own, SHUT_WR); });
+  const Server server([](int own) {
+    shutdown(own, SHUT_WR);
+    eventually([&] { return state_of(own) == TCP_FIN_WAIT2; });
+  });
   server.warm();
   server.kill();
   EXPECT_GIVES(send(server.client, "x", 1, MSG_NOSIGNAL), 1);
