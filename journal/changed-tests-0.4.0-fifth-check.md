@@ -53,3 +53,7 @@ Another model, which wrote none of them, read the first two rows above and two l
 
 A third model, which did not write it, read the change to `containers/stop_leaves_a_process_behind.py` without running it, and found it **as strict**: one stop with the closer held up for a second
 replaces ten stops that left the race to chance, the checks for an admitted VM and for a killed process are the same, and the stop must now also end within 20 s.
+
+Another model, which did not write it, checked the wait for the FIN's ACK in `Ending.OfAHalfClosedReaderFailsTheSecondWrite`, and found it **as strict, and no loosening**.
+The old case was wrong: in a C program on plain TCP, the second write succeeded in 34 of 15,000 tries without the wait and in none of 15,000 with it.
+The checks are the same and the writes still follow the kill at once, so by a reading of the code before the fix, which was not run, the case would still show its bug and hides no fault of the product.
