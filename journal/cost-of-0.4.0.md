@@ -79,6 +79,30 @@ No such wait explains the new code's first run. So we ran a second set, on the f
 Over all six runs the medians are 3.21 and 3.15 at 40%, and 7.58 and 7.64 at peak. The manual gives those of the new code. So no cost shows for Larkspur, though the
 runs vary too much to rule out a small one. The agent takes about a third more.
 
+### After the fixes to slow readers, `sendfile` and arguments
+
+The first set ran during a full CI, which seems to have shared its host: TCP's own requests per CPU-second were at about half their usual level.
+
+| | 0.3.0 | ad364b6 |
+|---|---|---|
+| Gain at 40% load | 1.78, 2.69, 2.87 | 1.97, 2.72, 1.96 |
+| Gain at peak | 4.76, 7.54, 4.99 | 5.31, 3.37, 4.48 |
+| Bytes on rings | 98.0% to 99.1% | 96.7% to 98.7% |
+
+One of those runs of the new code is under the 97% that we ask of Larkspur. The second set ran with no CI beside it.
+
+| | 0.3.0 | 9aa6e16 |
+|---|---|---|
+| Gain at 40% load | 3.14, 3.18, 3.03 | 3.19, 3.24, 3.06 |
+| p99 over TCP's there | 1.06, 0.96, 1.07 | 0.99, 0.87, 1.15 |
+| Gain at peak | 7.82, 8.63, 7.27 | 7.17, 8.61, 8.09 |
+| p99 over TCP's there | 0.15, 0.14, 0.21 | 0.20, 0.18, 0.19 |
+| Requests per CPU-second there | 13,500, 12,200, 12,900 | 11,900, 12,400, 13,100 |
+| The agent's cores at peak | 0.025, 0.026, 0.021 | 0.033, 0.034, 0.032 |
+| Bytes on rings | 99.1% to 99.3% | 99.0% to 99.3% |
+
+No cost shows on a quiet host, beyond the agent's third. On a busy one the new code may lose more than 0.3.0, but three runs cannot tell.
+
 ## Stock programs
 
 The same method compared 0.3.0 with d14389a. These are the gains of every run, and rings carried 99.9% of the bytes or more in each.
